@@ -16,7 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
-	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/store/recovery"
 	"github.com/larchpoint/plimsoll/internal/store/replica"
 )
 
@@ -84,7 +84,7 @@ func (cmd *cellRecoverCmd) dropAgain(ctx context.Context, c *console, biller str
 
 // expectBills corrects the recovery by how far the biller has closed windows.
 func (cmd *cellRecoverCmd) expectBills(ctx context.Context, c *console, closed billing.Progress) error {
-	reach := intake.Reach{Before: closed.Through}
+	reach := recovery.Reach{Before: closed.Through}
 	for _, before := range closed.Held {
 		reach.Hold(before)
 	}

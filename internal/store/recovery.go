@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/store/recovery"
 	"github.com/larchpoint/plimsoll/internal/store/replica"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
@@ -20,7 +20,7 @@ func (s *server) correctRecovery(w http.ResponseWriter, r *http.Request) (any, e
 
 // expectBills replies with the recovery's watermark as it was before.
 func (s *server) expectBills(w http.ResponseWriter, r *http.Request) (any, error) {
-	var reach intake.Reach
+	var reach recovery.Reach
 	if err := httpapi.Decode(w, r, &reach); err != nil {
 		return nil, err
 	}

@@ -6,14 +6,14 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/store/recovery"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func (s *testStore) expectBills() {
 	testkit.Check(s.t, s.ask(func(done func(error), now clock.Now) {
-		s.core.ExpectBills(intake.Reach{Before: s.closedBefore()}, done, now)
+		s.core.ExpectBills(recovery.Reach{Before: s.closedBefore()}, done, now)
 	}))
 }
 

@@ -89,7 +89,7 @@ func (c *Core) DeclareLost(id event.Producer, by, reason string, done func(error
 		p, err := d.Producer(id)
 		if err != nil && enrol.MayHaveForgotten(d, id) {
 			if p, err = enrol.Forgotten(d, id); err == nil {
-				c.lose(d, p, by, reason)
+				c.term.salvager.Lose(d, p, by, reason)
 			}
 		}
 		if err != nil || p.State == wire.State_STATE_LOST {
@@ -104,14 +104,9 @@ func (c *Core) DeclareLost(id event.Producer, by, reason string, done func(error
 		case c.term.young(len(d.Head.Minimum()), d.Now):
 			return cell.Errorf(cell.Unavailable, "the leader is new, and %v may be about to reconnect", id)
 		}
-		c.lose(d, p, by, reason)
+		c.term.salvager.Lose(d, p, by, reason)
 		return nil
 	}, done, now)
-}
-
-func (c *Core) lose(d *draft.Draft, p *ledger.Producer, by, reason string) {
-	d.Lose(p, by, reason)
-	c.branchOff(d, p)
 }
 
 func (c *Core) control(change *wire.Control, done func(error), now clock.Now) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/enrol"
 	"github.com/larchpoint/plimsoll/internal/store/flow"
@@ -27,7 +28,7 @@ func (c *Core) admit(d *draft.Draft, s *Session, hello *wire.Hello, by string) e
 	return nil
 }
 
-// leaderSessions implements enrol.Sessions.
+// leaderSessions implements enrol.Sessions and recovery.Leader.
 type leaderSessions struct{ *Core }
 
 func (l leaderSessions) Owner(p *ledger.Producer, now clock.Now) enrol.Owner {
@@ -51,6 +52,17 @@ func (l leaderSessions) End(p *ledger.Producer, why error) {
 	for _, s := range slices.Clone(l.term.presenceOf(p).sessions) {
 		l.refuse(s, wire.RefusalKind_REFUSAL_BUSY, why)
 	}
+}
+
+func (l leaderSessions) Attended(p *ledger.Producer) bool {
+	at := l.term.presence[p.Producer]
+	return at != nil && len(at.sessions) > 0
+}
+
+func (l leaderSessions) Salvaged(p *ledger.Producer, b *checked.Batch) { l.warnRivals(p, b) }
+
+func (l leaderSessions) RetireSettled(d *draft.Draft, host string) {
+	l.term.registrar.RetireSettled(d, host)
 }
 
 // ownerSession implements enrol.Owner.

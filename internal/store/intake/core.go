@@ -28,6 +28,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/store/recovery"
 	"github.com/larchpoint/plimsoll/internal/store/stall"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -106,8 +107,7 @@ type leaderTerm struct {
 	backlog  flow.Backlog[*Session]
 	space
 
-	// salvage is nil until the term has met events that a recovery kept.
-	salvage *salvage
+	salvager *recovery.Salvager
 
 	// cellClock, clocks, copies and levels are from the last consensus.Pipeline.
 	cellClock event.Time
@@ -235,6 +235,7 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string][]*Session{},
 		refusals: stall.Refusals{}, rivalry: newRivalry(), registrar: enrol.NewRegistrar(c.applied, leaderSessions{c}),
 		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot,
+		salvager: recovery.NewSalvager(leaderSessions{c}),
 		schedule: flow.NewSchedule(len(c.applied.Minimum()), now),
 		backlog:  flow.NewBacklog[*Session](flow.Options{Credit: c.cfg.Credit, AlwaysFanOut: c.cfg.AlwaysFanOut}, now),
 	}

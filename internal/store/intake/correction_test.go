@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/recovery"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -22,7 +23,7 @@ func TestP7ARecoveryTakesCorrectionsUntilItIsConfirmed(t *testing.T) {
 	r.restart(r.follower.Checkpoint())
 	give := func(before time.Duration, held ...*wire.HeldTenant) error {
 		bills := &wire.Bills{Before: int64(at(before)), Held: held}
-		reach := Reach{Before: at(before)}
+		reach := recovery.Reach{Before: at(before)}
 		for _, h := range held {
 			reach.Hold(event.Time(h.Before))
 		}

@@ -60,7 +60,7 @@ func TestP1KeptEventsLandThoughTheirHostHasBeenBusy(t *testing.T) {
 		}
 		run := r.follower.applied.Producer(h.id).Runs.Tip()
 		goBack(true)
-		r.leader.term.salvage.mostKeys = 1
+		r.leader.term.salvager.MostKeys = 1
 
 		next := r.connect(newHello("h", "next"))
 		var events event.Builder

@@ -4,8 +4,8 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
-	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
+	"github.com/larchpoint/plimsoll/internal/store/recovery"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -35,14 +35,5 @@ func (c *Core) Names(request cell.NamesRequest) (cell.Names, error) {
 // TakeWord tells a recovered cell that no event of an epoch after a seq was billed. The journal's
 // events in doubt after it then land, and those up to it are left out.
 func (c *Core) TakeWord(w cell.Word, done func(error), now clock.Now) {
-	c.change(func(d *draft.Draft) error {
-		if !c.id.Recovered() {
-			return cell.Errorf(cell.Conflict, "the cell has never been recovered, so no event is in doubt")
-		}
-		if _, err := d.Producer(w.Producer); err != nil {
-			return err
-		}
-		word := &wire.Word{Host: w.Host, Epoch: uint32(w.Epoch), Ticket: w.Ticket, Through: uint64(min(w.Through, runs.End))}
-		return d.Control(&wire.Control{Change: &wire.Control_Bills{Bills: &wire.Bills{Word: word}}})
-	}, done, now)
+	c.change(func(d *draft.Draft) error { return recovery.TakeWord(d, w) }, done, now)
 }

@@ -72,23 +72,14 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 		Head: t.head, Entry: &wire.Entry{Version: wire.EntryVersion, Term: t.number}, Index: index, Cell: c.id, Now: now, CellClock: t.cellClock,
 	}}
 	d := &f.Draft
-	if newLife { // alone, since it decides the floor of whoever enrols next
+	if newLife {
 		t.beganLife = true
-		d.Raise(c.id.FoundedAt)
-		if p.Salvage == nil { // otherwise the events that were cut off land again at their own levels first
-			d.Raise(wire.LevelOf(noteOf(p.GivenUp).Level))
-		}
-		c.enrolGivenUp(d, p.GivenUp)
-		life := &wire.Life{Id: c.id.Life, Published: int64(c.id.Published)}
-		if c.id.Recovered() { // the ledger must know that, even if the survivor's log has no earlier life
-			life.Published = max(life.Published, 1)
-		}
-		draft.Must(d.Control(&wire.Control{Change: &wire.Control_BeginLife{BeginLife: life}}))
+		t.salvager.BeginLife(d, p.GivenUp, p.Salvage != nil)
 	} else if p.Salvage != nil {
-		if !c.stepFirstPass(d, p.GivenUp, p.Salvage) && !overdue {
+		if !t.salvager.StepFirstPass(d, p.GivenUp, p.Salvage) && !overdue {
 			return nil
 		}
-	} else if !c.stepKept(d, p.GivenUp, p.Kept) {
+	} else if !t.salvager.StepKept(d, p.GivenUp, p.Kept) {
 		if !overdue && !due {
 			return nil
 		}
@@ -178,7 +169,7 @@ func (c *Core) take(d *filling, s *Session) {
 		b.Bound = int64(p.Bound)
 	}
 	c.term.use(b.Size())
-	c.term.salvage.noteNewcomers(p, b)
+	c.term.salvager.NoteLanding(p, b)
 	if b.Backlog {
 		s.account.Dequeue(b.Load())
 		d.backlogBytes, d.backlogEvents = d.backlogBytes+b.Size(), d.backlogEvents+int(b.Count)

@@ -56,7 +56,7 @@ func TestAReplayGivesTheStateThatWasApplied(t *testing.T) {
 	apply, encode, err := r.leader.Replay(r.id, index, earlier)
 	r.check(err)
 	for i, e := range r.log[from:] {
-		r.check(apply(index+uint64(i)+1, e.Term, marshal(e)))
+		r.check(apply(index+uint64(i)+1, e.Term, testkit.Must(proto.Marshal(e))))
 	}
 	if string(encode()) != string(r.follower.Checkpoint()) {
 		t.Fatal("the states differ")

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/checked"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -158,5 +159,17 @@ func (c *Core) remindOfRivals(now clock.Now) {
 	for _, s := range due {
 		r.reminders[s.applied.Host]++
 		c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, errUnwatched)
+	}
+}
+
+// warnRivals notes that a recovery has landed a kept batch of p, so that the host's journals do not land a retry of its events.
+func (c *Core) warnRivals(p *ledger.Producer, b *checked.Batch) {
+	if r := &c.term.rivalry; r.watches[p.Host] != nil {
+		r.note(p.Producer, b.Keys())
+	}
+	for _, other := range c.term.head.Members(p.Host) {
+		for _, s := range c.term.presenceOf(other).sessions {
+			s.rivalled = true
+		}
 	}
 }

@@ -57,7 +57,7 @@ var bugs = []bug{
 	{"levels: new cell ignores an old founder", "store/consensus/level.go", "level = min(level, max(m.Level, cell.FirstLevel))", "_ = m"},
 	{"levels: old replica is admitted", "store/consensus/level.go", "if stated >= c.cellLevel() {", "if stated >= 0 {"},
 	{"levels: recovered cell ignores a host's level", "store/intake/level.go", "|| !c.id.Recovered() {", "|| true {"},
-	{"levels: salvaged events land at level 1", "store/intake/salvage.go", "d.Raise(part.LevelAfter())", ""},
+	{"levels: salvaged events land at level 1", "store/recovery/salvage.go", "d.Raise(part.LevelAfter())", ""},
 	{"levels: checkpoint forgets the level", "store/ledger/checkpoint.go", "l.level = wire.LevelOf(s.Level)", ""},
 	{"levels: raising entry has the old version", "store/ledger/level.go", "l.level, e.Version = level, wire.RaisingEntryVersion", "l.level = level"},
 	{"levels: joined run spans an upgrade", "store/pack/join.go", "if i > from && (entry.RaisesLevel", "if false && (entry.RaisesLevel"},

@@ -1,4 +1,4 @@
-package intake
+package recovery
 
 import (
 	"iter"
@@ -14,35 +14,44 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
-	"github.com/larchpoint/plimsoll/internal/store/enrol"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
-// cutOff is what is known of the entries that a recovery cuts off. The applied state is exact, whatever is
-// damaged before it. Later damage may hide a naming of any epoch, and an event that lands under a wrong name
-// can land again. So such damage ends what is known of every epoch so far, until a recap or departure says that again.
-// But an epoch is known again from its next landing if the next entry shows that the damage hid no naming, or that
-// landing shows that it hid none of this epoch.
+// cutOff is what is known about the entries that a recovery cuts off.
+//
+// The applied state is exact, whatever is damaged before it. But a hole, which is a stretch of unreadable entries after the applied state,
+// may hide a naming of any epoch, and an event that lands under a wrong name could land a second time. So a hole ends what is known about
+// the names of every epoch so far, until a recap or a departure gives an epoch's names again. An epoch's names are also known
+// again from its next landing, in two cases: the entry after the hole shows that the hole had no naming at all, or the landing
+// shows, by having no recap, that the hole did not name this epoch.
 type cutOff struct {
+	// note is the result so far, and epochs indexes its epochs.
 	note   wire.GivenUp
 	epochs map[event.Producer]*wire.GivenUpEpoch
-	named  map[event.Producer]bool // its names are still known
-	seen   map[event.Producer]bool // an entry after the applied state speaks of it
+	// named has the epochs whose names and last seq are known.
+	named map[event.Producer]bool
+	// paused has the epochs whose names are known, but whose last seq a hole has hidden.
+	paused map[event.Producer]bool
+	// suspect has the epochs that the last hole may have named, for as long as their next landings can show that it did not.
+	suspect map[event.Producer]bool
+	// seen has the epochs that any entry after the applied state mentions.
+	seen map[event.Producer]bool
+	// unread counts the entries since the last that could be read, and holeTerm is the term of the last hole's first entry.
+	unread   uint32
+	holeTerm uint64
 
-	unread uint32                  // the entries since the last that could be read
-	paused map[event.Producer]bool // its names would be known, but not its seq
-	// The same for those that the last hole may have named, while their next landings can show that it did not.
-	suspect  map[event.Producer]bool
-	holeTerm uint64 // of its first entry
-
-	saved         map[event.Producer][]runs.Range
-	save          func([]byte) bool // nil once it has failed
+	// saved has the seqs of each epoch that are in saved parts.
+	saved map[event.Producer][]runs.Range
+	// save stores a part. It is nil once it has failed.
+	save func([]byte) bool
+	// part is the part that is being filled, and bytes and weight are its size.
 	part          wire.Entry
 	bytes, weight int
 }
 
-// GiveUp implements consensus.App. The note is a wire.GivenUp, and a part is a wire.Entry with only batches, their clues and their level.
-func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte {
-	applied := c.applied.Snapshot()
+// GiveUp does the work of consensus.App.GiveUp, from the applied state and the note of an earlier recovery, which may be empty.
+// The note that it makes is a wire.GivenUp. Each part is a wire.Entry with only batches, their clues and their level.
+func GiveUp(applied *ledger.Snapshot, earlier []byte) func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte {
 	return func(entries iter.Seq[consensus.CutEntry], save func([]byte) bool) []byte {
 		cut := &cutOff{
 			epochs: map[event.Producer]*wire.GivenUpEpoch{}, named: map[event.Producer]bool{}, seen: map[event.Producer]bool{},
@@ -74,7 +83,7 @@ func (c *Core) GiveUp(earlier []byte) func(iter.Seq[consensus.CutEntry], func([]
 			cut.add(&wire.GivenUpEpoch{Enrolled: e.Enrolled, Seq: e.Seq, State: e.State})
 		}
 		for _, id := range slices.SortedFunc(maps.Keys(cut.seen), event.Producer.Compare) {
-			// If it is still unknown, the damage hid its enrolment. A notice of no kind says so.
+			// If the epoch is still unknown, the damage hid its enrolment. A notice with no kind says so.
 			cut.add(&wire.GivenUpEpoch{Enrolled: &wire.Notice{Host: id.Host, Epoch: uint32(id.Epoch)}})
 		}
 		return marshal(&cut.note)
@@ -92,6 +101,7 @@ type landingAt struct {
 	first event.Seq
 }
 
+// take reads the next entry that is cut off, which may be unreadable.
 func (cut *cutOff) take(from consensus.CutEntry) {
 	e := new(entry.Entry)
 	if from.Data == nil || e.Parse(from.Data) != nil {
@@ -119,7 +129,7 @@ func (cut *cutOff) take(from consensus.CutEntry) {
 		delete(cut.suspect, draft.ProducerOf(r.Enrolled))
 	}
 	for _, n := range e.Notices {
-		if n.Departure != nil { // it stands for the recap
+		if n.Departure != nil { // a departure stands for a recap
 			delete(cut.suspect, draft.ProducerOf(n))
 		}
 	}
@@ -179,7 +189,7 @@ func (cut *cutOff) leave(id event.Producer, last *wire.Departure, state wire.Sta
 	}
 }
 
-// learn takes an epoch's names from a departure or recap, which may be nil, if that reaches back to what is known.
+// learn takes an epoch's names from a departure or a recap, if its runs reach back to the last seq that is known. last may be nil.
 func (cut *cutOff) learn(id event.Producer, last *wire.Departure) {
 	known := cut.epochs[id]
 	if last != nil && !cut.named[id] {
@@ -215,8 +225,8 @@ func (cut *cutOff) keepAll(batches []*wire.Landing, from *wire.Entry, only map[e
 	}
 }
 
-// inherit takes over the epochs of which an earlier note knows more, as its parts had yet to land. It passes
-// over a host that has since landed other events, which may be retries of those.
+// inherit takes over the epochs about which an earlier recovery's note knows more, because that recovery's parts had yet to land. It
+// passes over a host that has since landed other events, as those may be retries of the events in the parts.
 func (cut *cutOff) inherit(earlier []*wire.GivenUpEpoch) map[event.Producer]bool {
 	old, movedOn, taken := runs.Set{}, map[string]bool{}, map[event.Producer]bool{}
 	for _, e := range earlier {
@@ -284,7 +294,7 @@ func marshal(m proto.Message) []byte {
 	return data
 }
 
-// tableOf is for a naming that a ledger has taken.
+// tableOf returns the runs of a naming that a ledger has accepted.
 func tableOf(n *wire.Naming) runs.Table {
 	table, err := runs.TableOf(n.Runs)
 	draft.Must(err)
@@ -298,28 +308,3 @@ func noteOf(note []byte) *wire.GivenUp {
 }
 
 func givenUpIn(note []byte) []*wire.GivenUpEpoch { return noteOf(note).Epochs }
-
-// enrolGivenUp enrols again the producers that only the entries after a survivor's damage had. Each then
-// holds the watermark until its events have landed again, or it is declared lost.
-func (c *Core) enrolGivenUp(d *draft.Draft, note []byte) {
-	var hidden []event.Producer
-	for _, e := range givenUpIn(note) {
-		n := e.Enrolled
-		if n.Kind != wire.NoticeKind_NOTICE_ENROLLED {
-			hidden = append(hidden, draft.ProducerOf(n))
-			continue
-		}
-		if d.Head.Producer(draft.ProducerOf(n)) != nil || e.State == wire.State_STATE_RETIRED && e.Seq == 0 {
-			continue
-		}
-		n.Floor = max(n.Floor, int64(d.Head.Watermark()))
-		p, err := d.Enrol(n)
-		draft.Must(err)
-		if len(n.JournalId) == 0 && !p.IsDebt() { // it was enrolled only to be declared lost
-			c.lose(d, p, "cell recover", "it was declared lost in entries that a recovery gave up")
-		}
-	}
-	for _, id := range hidden { // last, as they take new numbers
-		enrol.StandIn(d, id)
-	}
-}

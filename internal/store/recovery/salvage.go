@@ -1,4 +1,4 @@
-package intake
+package recovery
 
 import (
 	"bytes"
@@ -21,90 +21,87 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
-// A life that went back lands again the events that were cut off, with their names, times and clues. It makes
-// one pass over them before it hears any host or operator, and more as they are needed. It keeps two invariants:
-//
-//  1. No event lands before an earlier one of its host that a journal may yet send. So a host stops at its
-//     first event that the damage took, and all that lands before a loss has the epoch and seq that it had.
-//  2. An event is kept until it has landed. If its epoch is declared lost first, it lands under a new one, as
-//     a damaged journal's do. The ledger lists the kept events, so whichever replica leads then waits for them.
-//
-// Each step is judged by the ledger, so a new term can begin them again.
-
 // reviewEvery is how often the leader looks for kept events that need wait no longer.
 const reviewEvery = 100 * time.Millisecond
 
-// salvage is what one term knows of the kept events.
+// salvage is what one term of a leader knows about the kept events.
 type salvage struct {
-	epochs     []*salvaged // by host and epoch, until nothing is left to do for them
-	byID       map[event.Producer]*salvaged
-	hosts      map[string]*newcomers // of those epochs
-	level      int                   // that the earlier life had reached
-	passing    bool
-	search     search
-	mostKeys   int // in one search
+	// epochs has the epochs for which something may be left to do, by host and epoch.
+	epochs []*salvaged
+	// byID has every epoch of the note whose names are known, including those that have been dropped from the list above.
+	byID map[event.Producer]*salvaged
+	// hosts has an entry for the host of each of epochs.
+	hosts map[string]*newcomers
+	// level is the level that the earlier life had reached.
+	level int
+	// passing is true during a pass over the parts.
+	passing bool
+	search  search
+	// reviewedAt is the boot time at which the leader last looked for events that can land.
 	reviewedAt time.Duration
 }
 
+// salvaged is the progress of one epoch of the earlier life.
 type salvaged struct {
 	*wire.GivenUpEpoch
 	keptEvents
-	earlier  *salvaged        // of the same host
-	branch   *ledger.Producer // takes over when the producer is lost
-	rest     runs.Ranges      // the events of the branch
-	due      bool             // in this pass
-	began    event.Seq        // what had landed before it
-	readable event.Seq        // a pass could not land the event after this
-	sought   event.Seq        // the last whose retries the search looks for
+	earlier  *salvaged        // the previous epoch of the same host, or nil
+	branch   *ledger.Producer // the epoch that takes over once producer has been declared lost, or nil
+	rest     runs.Ranges      // the seqs that the events of branch had in the earlier life
+	due      bool             // whether the present pass lands events of this epoch
+	began    event.Seq        // the last seq that had landed when the present pass began
+	readable event.Seq        // no pass tries to go beyond this seq, since one has failed to land the next event
+	sought   event.Seq        // the last event whose retries the present search looks for
 }
 
-// keptEvents is those of one epoch, by the names and seqs that they had.
+// keptEvents is the kept events of one epoch, by the names and seqs that they had in the earlier life.
 type keptEvents struct {
-	table    runs.Table
-	saved    runs.Ranges
-	producer *ledger.Producer
+	table    runs.Table       // the name of each seq
+	saved    runs.Ranges      // the seqs that the parts have
+	producer *ledger.Producer // the epoch's row in the head ledger
 }
 
-// stepFirstPass reports whether it has taken a step, which needs an entry of its own.
-func (c *Core) stepFirstPass(d *draft.Draft, note []byte, parts consensus.Salvage) bool {
-	if s := c.term.salvage; s != nil {
-		return s.passing && c.stepPass(d, s, parts)
+// StepFirstPass takes the next step of the pass that comes before any host is heard. It reports whether it has taken
+// a step. If it has, d must take nothing else.
+func (r *Salvager) StepFirstPass(d *draft.Draft, note []byte, parts consensus.Salvage) bool {
+	if s := r.salvage; s != nil {
+		return s.passing && r.stepPass(d, s, parts)
 	}
-	s := c.loadSalvage(d, note)
-	for _, e := range s.epochs { // each takes the last names that it had
+	s := r.loadSalvage(d, note)
+	for _, e := range s.epochs { // each epoch takes the last names that it had in the earlier life
 		p := e.producer
 		if tail := e.table.From(p.Seq); !p.Left() && !p.Closed && (!slices.Equal(tail, p.Runs.From(p.Seq)) || e.Naming.MaxSkewMs > p.MaxSkewMS) {
 			d.Name(p, &wire.Naming{Runs: tail.Wire(), MaxSkewMs: e.Naming.MaxSkewMs})
 		}
 	}
-	c.markDue(s)
+	r.markDue(d, s)
 	s.passing = true
 	return true
 }
 
-// stepKept is stepFirstPass for the time after that, when hosts are heard too.
-func (c *Core) stepKept(d *draft.Draft, note []byte, parts consensus.Salvage) bool {
-	s := c.term.salvage
+// StepKept is StepFirstPass for the time after the first pass, when hosts are heard too. parts is nil if none are kept.
+func (r *Salvager) StepKept(d *draft.Draft, note []byte, parts consensus.Salvage) bool {
+	s := r.salvage
 	switch {
 	case parts == nil:
 		return false
 	case s == nil:
-		c.loadSalvage(d, note)
+		r.loadSalvage(d, note)
 	case s.passing:
-		return c.stepPass(d, s, parts)
+		return r.stepPass(d, s, parts)
 	case s.search.stage == reading:
-		c.stepSearch(d, s, parts)
+		r.stepSearch(d, s, parts)
 	case d.Now.Boot-s.reviewedAt >= reviewEvery:
 		s.reviewedAt = d.Now.Boot
-		if s.passing = c.markDue(s); !s.passing {
-			return c.release(d, s, parts)
+		if s.passing = r.markDue(d, s); !s.passing {
+			return r.release(d, s, parts)
 		}
 	}
 	return false
 }
 
-func (c *Core) loadSalvage(d *draft.Draft, note []byte) *salvage {
-	s := &salvage{byID: map[event.Producer]*salvaged{}, hosts: map[string]*newcomers{}, mostKeys: maxWatchedKeys, level: wire.LevelOf(noteOf(note).Level)}
+func (r *Salvager) loadSalvage(d *draft.Draft, note []byte) *salvage {
+	s := &salvage{byID: map[event.Producer]*salvaged{}, hosts: map[string]*newcomers{}, level: wire.LevelOf(noteOf(note).Level)}
 	for _, known := range givenUpIn(note) {
 		if p := d.Head.Producer(draft.ProducerOf(known.Enrolled)); known.Naming != nil && p != nil {
 			e := &salvaged{GivenUpEpoch: known, keptEvents: keptEvents{tableOf(known.Naming), runs.RangesOf(known.Saved), p}, readable: runs.End}
@@ -119,11 +116,11 @@ func (c *Core) loadSalvage(d *draft.Draft, note []byte) *salvage {
 		}
 	}
 	s.watchNewcomers(d.Head)
-	c.term.salvage = s
+	r.salvage = s
 	return s
 }
 
-// shared is the last event that the ledger calls by the name that it had. A copy of the journal may have renamed the rest.
+// shared is the last event that the ledger calls by its earlier name. A copy of the journal may have renamed the later events.
 func (e keptEvents) shared() event.Seq { return e.table.Shared(e.producer.Runs) }
 
 // unlanded is the kept events that have not landed under their own epoch.
@@ -135,7 +132,7 @@ func (e keptEvents) branchID() []byte {
 	return fmt.Appendf(nil, "%s%d %d", ledger.KeptPrefix, e.producer.Epoch, e.producer.Seq)
 }
 
-// findBranch follows the loss of e's epoch.
+// findBranch looks for the epoch that has taken over e's events, if e's own epoch has been declared lost.
 func (e *salvaged) findBranch(head *ledger.Ledger) {
 	if e.producer.State != wire.State_STATE_LOST {
 		return
@@ -149,7 +146,7 @@ func (e *salvaged) findBranch(head *ledger.Ledger) {
 	}
 }
 
-// listKept has the ledger list the events that a pass has left.
+// listKept has the ledger list the kept events that have yet to land. It reports whether that has added to the entry.
 func (s *salvage) listKept(d *draft.Draft) (changed bool) {
 	list := new(wire.Kept)
 	for _, e := range s.epochs {
@@ -164,10 +161,11 @@ func (s *salvage) listKept(d *draft.Draft) (changed bool) {
 	return changed
 }
 
-// branchOff comes with the loss of p, on any leader. It enrols an epoch that holds the watermark for the kept events.
-func (c *Core) branchOff(d *draft.Draft, p *ledger.Producer) {
+// branchOff follows the loss of p, on any leader, whether or not that leader has the parts. It enrols an epoch
+// that holds the watermark for p's kept events.
+func (r *Salvager) branchOff(d *draft.Draft, p *ledger.Producer) {
 	at := slices.IndexFunc(d.Head.Kept(), func(k *wire.KeptEpoch) bool { return k.Host == p.Host && event.Epoch(k.Epoch) == p.Epoch })
-	if at < 0 || c.isPastRecovery(p) {
+	if at < 0 || isPastRecovery(d, p) {
 		return
 	}
 	listed := d.Head.Kept()[at]
@@ -183,27 +181,27 @@ func (c *Core) branchOff(d *draft.Draft, p *ledger.Producer) {
 		Naming: &wire.Naming{Runs: kept.table.Select(rest, 0).Wire(), Closed: true, Owes: owes.Wire(), MaxSkewMs: p.MaxSkewMS},
 	})
 	draft.Must(err)
-	if s := c.term.salvage; s != nil && s.byID[p.Producer] != nil {
+	if s := r.salvage; s != nil && s.byID[p.Producer] != nil {
 		s.byID[p.Producer].findBranch(d.Head)
 	}
 }
 
-// next returns the epoch under which kept events may land now, and those events by the seqs that they had.
-// A journal that is connected sends its own.
-func (c *Core) next(e *salvaged) (*ledger.Producer, runs.Ranges) {
+// next returns the epoch under which kept events may land now, and those events by their earlier seqs. It returns no
+// events while the journal is connected, since the journal then sends its own.
+func (r *Salvager) next(e *salvaged) (*ledger.Producer, runs.Ranges) {
 	p := e.producer
 	if b := e.branch; b != nil && !b.Left() {
 		var events runs.Ranges
 		var before event.Seq
-		for _, r := range e.rest {
-			if after, through := max(b.Seq, before), min(b.Limit, before+r.Through-r.After); after < through {
-				events.Add(r.After+after-before, r.After+through-before)
+		for _, seqs := range e.rest {
+			if after, through := max(b.Seq, before), min(b.Limit, before+seqs.Through-seqs.After); after < through {
+				events.Add(seqs.After+after-before, seqs.After+through-before)
 			}
-			before += r.Through - r.After
+			before += seqs.Through - seqs.After
 		}
 		return b, events.Through(e.readable)
 	}
-	if p.Left() || c.attended(p) {
+	if p.Left() || r.leader.Attended(p) {
 		return p, nil
 	}
 	last := min(e.saved.Reach(p.Seq), e.shared(), p.Limit, e.readable)
@@ -213,26 +211,21 @@ func (c *Core) next(e *salvaged) (*ledger.Producer, runs.Ranges) {
 	return p, runs.Between(p.Seq, max(last, p.Seq))
 }
 
-func (c *Core) attended(p *ledger.Producer) bool {
-	at := c.term.presence[p.Producer]
-	return at != nil && len(at.sessions) > 0
-}
-
 // markDue chooses the epochs of the next pass, and reports whether there are any.
-func (c *Core) markDue(s *salvage) (some bool) {
+func (r *Salvager) markDue(d *draft.Draft, s *salvage) (some bool) {
 	for _, e := range s.epochs {
-		under, events := c.next(e)
-		e.due, e.began = len(events) > 0 && !c.mustWait(e) || c.mayEnd(e), under.Seq
+		under, events := r.next(e)
+		e.due, e.began = len(events) > 0 && !r.mustWait(d, e) || r.mayEnd(e), under.Seq
 		some = some || e.due
 	}
 	return some
 }
 
 // mustWait reports whether an earlier epoch of e's host lacks events that only its journal can send.
-func (c *Core) mustWait(e *salvaged) bool {
+func (r *Salvager) mustWait(d *draft.Draft, e *salvaged) bool {
 	for e = e.earlier; e != nil; e = e.earlier {
-		if p := e.producer; !c.hasMovedOn(p) {
-			if _, events := c.next(e); e.Partial || p.Seq+events.Count() < event.Seq(e.Seq) {
+		if p := e.producer; !hasMovedOn(d, p) {
+			if _, events := r.next(e); e.Partial || p.Seq+events.Count() < event.Seq(e.Seq) {
 				return true
 			}
 		}
@@ -240,20 +233,21 @@ func (c *Core) mustWait(e *salvaged) bool {
 	return false
 }
 
-func (c *Core) hasMovedOn(p *ledger.Producer) bool { return p.Left() || c.isPastRecovery(p) }
+func hasMovedOn(d *draft.Draft, p *ledger.Producer) bool { return p.Left() || isPastRecovery(d, p) }
 
 // isPastRecovery reports whether p's bound is past all that was saved before the recovery.
-func (c *Core) isPastRecovery(p *ledger.Producer) bool {
-	return p.Bound > max(c.id.Began, c.id.Published).Add(draft.LeadOf(p))
+func isPastRecovery(d *draft.Draft, p *ledger.Producer) bool {
+	return p.Bound > max(d.Cell.Began, d.Cell.Published).Add(draft.LeadOf(p))
 }
 
-// release gives up the parts if no epoch can have a use for them. It reports whether that has added to the entry.
-func (c *Core) release(d *draft.Draft, s *salvage, parts consensus.Salvage) bool {
+// release gives up the parts if no epoch can have a use for them, and otherwise keeps them for another pass. It reports
+// whether it has added to the entry.
+func (r *Salvager) release(d *draft.Draft, s *salvage, parts consensus.Salvage) bool {
 	s.epochs = slices.DeleteFunc(s.epochs, func(e *salvaged) bool {
 		if e.branch != nil {
 			return e.branch.Left()
 		}
-		return c.hasMovedOn(e.producer) || len(e.unlanded()) == 0 && !e.complete()
+		return hasMovedOn(d, e.producer) || len(e.unlanded()) == 0 && !e.complete()
 	})
 	needed := map[string]bool{}
 	for _, e := range s.epochs {
@@ -268,13 +262,13 @@ func (c *Core) release(d *draft.Draft, s *salvage, parts consensus.Salvage) bool
 	return s.listKept(d)
 }
 
-// stepPass reports whether it has taken a step.
-func (c *Core) stepPass(d *draft.Draft, s *salvage, parts consensus.Salvage) bool {
+// stepPass lands the next part that has events which are due, or ends the pass. It returns false while it waits for a part to be read.
+func (r *Salvager) stepPass(d *draft.Draft, s *salvage, parts consensus.Salvage) bool {
 	for len(d.Entry.Batches) == 0 {
 		data, more := parts.Next()
 		if !more {
-			c.endPass(d, s)
-			c.release(d, s, parts)
+			r.endPass(d, s)
+			r.release(d, s, parts)
 			s.listKept(d)
 			return true
 		}
@@ -284,8 +278,8 @@ func (c *Core) stepPass(d *draft.Draft, s *salvage, parts consensus.Salvage) boo
 		var part wire.Entry
 		draft.Must(proto.Unmarshal(data, &part))
 		for _, b := range part.Batches {
-			if e := s.byID[event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}]; e != nil && e.due && !c.awaitsSearch(s, e, b, &part) {
-				c.landAgain(d, e, b, &part)
+			if e := s.byID[event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}]; e != nil && e.due && !r.awaitsSearch(s, e, b, &part) {
+				r.landAgain(d, e, b, &part)
 			}
 		}
 	}
@@ -293,11 +287,11 @@ func (c *Core) stepPass(d *draft.Draft, s *salvage, parts consensus.Salvage) boo
 }
 
 // landAgain lands as much of an old batch as follows what has landed.
-func (c *Core) landAgain(d *draft.Draft, e *salvaged, old *wire.Landing, part *wire.Entry) {
-	p, events := c.next(e)
+func (r *Salvager) landAgain(d *draft.Draft, e *salvaged, old *wire.Landing, part *wire.Entry) {
+	p, events := r.next(e)
 	oldFirst := event.Seq(old.FirstSeq)
 	switch {
-	case len(events) == 0 || c.mustWait(e):
+	case len(events) == 0 || r.mustWait(d, e):
 		e.due = false
 		return
 	case events[0].After+1 < oldFirst: // a part could not be read
@@ -316,12 +310,12 @@ func (c *Core) landAgain(d *draft.Draft, e *salvaged, old *wire.Landing, part *w
 	if err == nil && (p == e.branch || count < int(old.Count)) {
 		err = b.Narrow(skip, count)
 	}
-	if err != nil || checked.NewChecker(p.Producer, c.id.Window).Check(b) != nil || b.Earliest < p.Bound {
+	if err != nil || checked.NewChecker(p.Producer, d.Cell.Window).Check(b) != nil || b.Earliest < p.Bound {
 		return
 	}
-	if n := c.term.salvage.beforeRepeat(p.Host, b); n < count {
+	if n := r.salvage.beforeRepeat(p.Host, b); n < count {
 		e.readable = events[0].After + event.Seq(n)
-		c.landAgain(d, e, old, part)
+		r.landAgain(d, e, old, part)
 		return
 	}
 	landing := entry.Landing{Host: []byte(p.Host), Epoch: p.Epoch, FirstSeq: p.Seq + 1, Count: b.Count, Sum: event.Sum(b.Sum), Block: b.Block, Bound: p.Bound}
@@ -333,27 +327,28 @@ func (c *Core) landAgain(d *draft.Draft, e *salvaged, old *wire.Landing, part *w
 	}
 	d.Raise(part.LevelAfter())
 	d.Entry.AllKeyed = part.AllKeyed // the entry has no batch of another part
-	c.warnRivals(p, b)
+	r.leader.Salvaged(p, b)
 }
 
-// complete reports whether an epoch that had closed or retired has all its events, and has yet to do so again.
-// A loss is for an operator to repeat.
+// complete reports whether an epoch that had closed or retired in the earlier life has all its events again, and has yet to close
+// or retire in this life. An epoch that had been declared lost is left for an operator to declare lost again.
 func (e *salvaged) complete() bool {
 	p, hadEnded := e.producer, e.Naming.Closed || e.State == wire.State_STATE_RETIRED
 	return hadEnded && !p.Left() && !p.Closed && p.Seq == event.Seq(e.Seq) && e.shared() >= p.Seq
 }
 
-func (c *Core) mayEnd(e *salvaged) bool { return e.complete() && !c.attended(e.producer) }
+func (r *Salvager) mayEnd(e *salvaged) bool { return e.complete() && !r.leader.Attended(e.producer) }
 
-func (c *Core) endPass(d *draft.Draft, s *salvage) {
+// endPass closes or retires the epochs that are complete, and notes where the pass could get no further.
+func (r *Salvager) endPass(d *draft.Draft, s *salvage) {
 	s.passing = false
 	d.Raise(s.level)
 	for _, e := range s.epochs {
-		if p, events := c.next(e); e.due && !s.hosts[p.Host].waits && len(events) > 0 && p.Seq == e.began {
+		if p, events := r.next(e); e.due && !s.hosts[p.Host].waits && len(events) > 0 && p.Seq == e.began {
 			e.readable = events[0].After
 		}
 		switch p := e.producer; {
-		case !c.mayEnd(e):
+		case !r.mayEnd(e):
 		case e.Naming.Closed:
 			d.Name(p, &wire.Naming{Runs: p.Runs.From(p.Seq).Wire(), Closed: true, Owes: e.Naming.Owes})
 		default:
@@ -361,7 +356,7 @@ func (c *Core) endPass(d *draft.Draft, s *salvage) {
 		}
 	}
 	for _, e := range s.epochs {
-		c.term.registrar.RetireSettled(d, e.producer.Host)
+		r.leader.RetireSettled(d, e.producer.Host)
 	}
 	s.advanceSearch(d)
 }

@@ -1,4 +1,4 @@
-package intake
+package recovery
 
 import (
 	"github.com/larchpoint/plimsoll/event"
@@ -12,29 +12,32 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 )
 
-// While events are kept, another journal of their host may land a retry of one, as it finds no such event in the
-// cell. So a kept event lands only if it is unlike all its host's newcomers: the events that have landed, and that
-// the earlier life had not. The log has those, whoever led. If there are any, one pass gathers the keys of the kept
-// events whose turn has come, the log is searched for them, and the next pass lands up to the first that was found.
-// If the log lacks a newcomer, none lands. Their own journal, or a declared loss, then accounts for them.
+// While events are kept, another journal of their host may land a retry of a kept event, because that journal finds no such event in the
+// cell. So a kept event lands only if it is unlike all of its host's newcomers. A newcomer is an event that has landed, and that the
+// earlier life did not have. The log has every newcomer, whichever replica led when it landed.
+//
+// If a host has newcomers, one pass gathers the keys of the kept events whose turn has come. The log is then searched for those keys,
+// and the next pass lands the kept events up to the first whose key was found. If the log no longer has some newcomer, no kept event
+// of that host lands. The events' own journal, or a declared loss, then accounts for them.
 
-// newcomers is what is known of one host's.
+// newcomers is what is known about one host's newcomers.
 type newcomers struct {
 	old   runs.Set // the names that the earlier life had
-	exist bool
-	waits bool // the rest of this pass is for a search
-	// During a search: the keys that are sought, with whether each has been found, and the newcomers that were compared.
-	sought   map[uint64]bool
-	compared runs.Set
-	unknown  bool // the search has missed some
+	exist bool     // whether the host has any newcomers
+	waits bool     // whether the rest of the present pass only gathers keys for a search
+
+	// The remaining fields are set only during a search.
+	sought   map[uint64]bool // the keys of kept events, and whether a newcomer has been found with each
+	compared runs.Set        // the newcomers that have been compared with sought
+	unknown  bool            // whether the search ended without having compared every newcomer
 }
 
-// search is for as many keys as fit. Further kept events have the next.
+// search is one reading of the log, for as many keys as fit in memory. Further kept events wait for the next search.
 type search struct {
 	stage searchStage
-	keys  int
-	next  uint64 // the entry to read
-	end   uint64 // from this one on, newcomers are compared as they land
+	keys  int    // about how many keys have been gathered
+	next  uint64 // the next entry to read
+	end   uint64 // from this entry on, newcomers are compared as they land
 }
 
 type searchStage int
@@ -66,7 +69,7 @@ func (n *newcomers) anyUncompared(head *ledger.Ledger, host string) bool {
 
 // noteNewcomers takes a batch that a journal lands, or has landed, under p.
 func (s *salvage) noteNewcomers(p *ledger.Producer, b *checked.Batch) {
-	if s == nil || b.Count == 0 || s.hosts[p.Host] == nil {
+	if b.Count == 0 || s.hosts[p.Host] == nil {
 		return
 	}
 	n, after := s.hosts[p.Host], event.Seq(b.FirstSeq)-1
@@ -82,7 +85,8 @@ func (s *salvage) noteNewcomers(p *ledger.Producer, b *checked.Batch) {
 	}
 }
 
-// landedBatch is for a batch of the log or of a part, which was checked as it landed. It is nil if its clues are broken.
+// landedBatch turns a landing of the log or of a part, which was checked when it first landed, back into a batch.
+// It returns nil if the landing's clues are broken.
 func landedBatch(l *wire.Landing, e *wire.Entry) *checked.Batch {
 	first := event.Seq(l.FirstSeq)
 	clues, err := clue.In(e, event.Producer{Host: l.Host, Epoch: event.Epoch(l.Epoch)}, first, int(l.Count))
@@ -93,16 +97,16 @@ func landedBatch(l *wire.Landing, e *wire.Entry) *checked.Batch {
 }
 
 // awaitsSearch reports whether a kept batch of e must wait for a search, and gathers its keys for that.
-func (c *Core) awaitsSearch(s *salvage, e *salvaged, old *wire.Landing, part *wire.Entry) bool {
+func (r *Salvager) awaitsSearch(s *salvage, e *salvaged, old *wire.Landing, part *wire.Entry) bool {
 	n, last := s.hosts[e.producer.Host], event.Seq(old.FirstSeq)+event.Seq(old.Count)-1
 	if n == nil || !n.exist {
-		return n == nil // then it has been released
+		return n == nil // the host's kept events have been released
 	}
-	if _, events := c.next(e); len(events) == 0 || last <= events[0].After || s.search.stage == searched && last <= e.sought && !n.waits {
+	if _, events := r.next(e); len(events) == 0 || last <= events[0].After || s.search.stage == searched && last <= e.sought && !n.waits {
 		return false
 	}
 	n.waits = true
-	if s.search.stage != gathering || s.search.keys >= s.mostKeys {
+	if s.search.stage != gathering || s.search.keys >= r.MostKeys {
 		return true
 	}
 	if n.sought == nil {
@@ -119,7 +123,7 @@ func (c *Core) awaitsSearch(s *salvage, e *salvaged, old *wire.Landing, part *wi
 	return true
 }
 
-// advanceSearch follows a pass.
+// advanceSearch follows each pass. It starts a search if the pass gathered keys, and otherwise forgets the last search.
 func (s *salvage) advanceSearch(d *draft.Draft) {
 	for _, n := range s.hosts {
 		n.waits = false
@@ -142,8 +146,8 @@ func (s *salvage) advanceSearch(d *draft.Draft) {
 	}
 }
 
-// stepSearch goes through the entries that have been read.
-func (c *Core) stepSearch(d *draft.Draft, s *salvage, log consensus.Salvage) {
+// stepSearch compares the newcomers in the entries that have been read so far.
+func (r *Salvager) stepSearch(d *draft.Draft, s *salvage, log consensus.Salvage) {
 	for s.search.next < s.search.end {
 		entries, next := log.Since(s.search.next)
 		if next == 0 {
@@ -175,7 +179,7 @@ func (s *salvage) searchEntry(head *ledger.Ledger, from consensus.CutEntry) {
 	}
 }
 
-// beforeRepeat is how many of a batch's events come before the first of which a retry may have landed.
+// beforeRepeat counts the events of a kept batch that come before the first event of which a retry may have landed.
 func (s *salvage) beforeRepeat(host string, b *checked.Batch) int {
 	switch n := s.hosts[host]; {
 	case !n.exist:
@@ -189,16 +193,4 @@ func (s *salvage) beforeRepeat(host string, b *checked.Batch) int {
 		}
 	}
 	return int(b.Count)
-}
-
-// warnRivals is for the opposite order. It keeps the host's journals from landing a retry of a kept batch that has landed.
-func (c *Core) warnRivals(p *ledger.Producer, b *checked.Batch) {
-	if r := &c.term.rivalry; r.watches[p.Host] != nil {
-		r.note(p.Producer, b.Keys())
-	}
-	for _, other := range c.term.head.Members(p.Host) {
-		for _, s := range c.term.presenceOf(other).sessions {
-			s.rivalled = true
-		}
-	}
 }
