@@ -25,10 +25,22 @@ func billingTroubles(r *survey.Cell) (troubles []string) {
 	someRun := slices.ContainsFunc(billers, func(b cell.ReaderStatus) bool { return b.Running })
 	for _, b := range billers {
 		if !b.Running && (!someRun || b.ClosedThrough > 0 || strings.HasPrefix(b.Name, "tally")) {
-			troubles = append(troubles, fmt.Sprintf("reader %s has stopped reporting; %s; otherwise restart it", b.Name, maybeWaiting))
+			troubles = append(troubles, fmt.Sprintf("reader %s has stopped reporting; %s; otherwise restart it%s", b.Name, maybeWaiting, unlessReplaced(b, billers)))
 		}
 	}
 	return troubles
+}
+
+// unlessReplaced qualifies the advice to restart a reader, if another with the same certificate runs.
+// A database that is moved or restored under another name leaves its old position behind, and must not be billed from twice.
+func unlessReplaced(stopped cell.ReaderStatus, readers []cell.ReaderStatus) string {
+	certificate, _ := cell.SplitOwner(stopped.Name)
+	for _, other := range readers {
+		if name, _ := cell.SplitOwner(other.Name); other.Running && name == certificate {
+			return fmt.Sprintf(", unless %s has replaced it, as after a database is moved or restored: then remove the old position with `DELETE /v1/readers/%s`", other.Name, stopped.Name)
+		}
+	}
+	return ""
 }
 
 // lossLines describes a cell's latest declared losses.

@@ -94,6 +94,6 @@ func (s *server) deleteReader(_ http.ResponseWriter, r *http.Request) (any, erro
 		return nil, err
 	}
 	return nil, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) {
-		s.core.DeleteReader(cell.OwnedName(name, owner), turn, done, now)
+		s.core.DeleteReader(intake.Registration{Name: name, Owner: owner, ByOperator: link.PeerOf(r).Is(link.Operator)}, turn, done, now)
 	})
 }

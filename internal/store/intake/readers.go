@@ -85,18 +85,20 @@ func (r Registration) listedAs(l *ledger.Ledger) (name, owner string) {
 	switch present := l.Reader(r.Name).GetOwner(); {
 	case r.Owner != "":
 		return l.PositionName(r.Name, r.Owner), r.Owner
-	case present == "" || r.ByOperator:
+	case r.ByOperator || present == "" && l.Reader(cell.OwnedName(r.Name, anonymousOwner)) == nil:
 		return r.Name, present
 	}
 	return cell.OwnedName(r.Name, anonymousOwner), anonymousOwner
 }
 
-// DeleteReader forgets a position, if it is registered. With a cell.OwnedName it forgets only that owner's.
-func (c *Core) DeleteReader(owned string, turn Turn, done func(error), now clock.Now) {
+// DeleteReader forgets the position that r would set, if that is registered. So only an operator can remove
+// an owner's position without naming the owner.
+func (c *Core) DeleteReader(r Registration, turn Turn, done func(error), now clock.Now) {
 	c.change(func(d *draft.Draft) error {
-		name, owner := cell.SplitOwner(owned)
-		if owner != "" {
-			name = d.Head.PositionName(name, owner)
+		name, _ := r.listedAs(d.Head)
+		if r.Owner == "" && name != r.Name && d.Head.Reader(name) == nil { // success would suggest that the owner's position had gone
+			return cell.Errorf(cell.Conflict, "the position %s belongs to %s: to remove it, add ?owner=%[2]s or use an operator's certificate",
+				r.Name, d.Head.Reader(r.Name).GetOwner())
 		}
 		return c.inTurn(d, name, turn, controlling(&wire.Control{Change: &wire.Control_DeleteReader{DeleteReader: draft.Clip(name)}}))
 	}, done, now)

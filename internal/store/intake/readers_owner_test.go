@@ -24,11 +24,12 @@ func TestReadersThatShareANameKeepPositionsOfTheirOwn(t *testing.T) {
 	register := func(owner string, index uint64, level int) {
 		r.register(Registration{Name: "b", Owner: owner, Cursor: cell.Cursor{Index: index}, Level: level})
 	}
-	remove := func(owner string) {
-		r.check(r.ask(func(done func(error), now clock.Now) {
-			r.leader.DeleteReader(cell.OwnedName("b", owner), Turn{}, done, now)
-		}))
+	tryToRemove := func(owner string) error {
+		return r.ask(func(done func(error), now clock.Now) {
+			r.leader.DeleteReader(Registration{Name: "b", Owner: owner}, Turn{}, done, now)
+		})
 	}
+	remove := func(owner string) { r.check(tryToRemove(owner)) }
 
 	register("", 1, 1)
 	register("one", 2, 2) // the same biller, upgraded
@@ -50,6 +51,20 @@ func TestReadersThatShareANameKeepPositionsOfTheirOwn(t *testing.T) {
 	register("", 5, 2) // a reader of this release that names no owner is not taken over
 	register("one", 9, 2)
 	want("b()@5 b~one(one)@9")
+
+	remove("")
+	remove("one")
+	register("one", 1, 2)
+	register("", 6, 1)
+	remove("") // a reader that names no owner removes its own position, and never an owner's
+	if err := tryToRemove(""); cell.CodeOf(err) != cell.Conflict {
+		t.Errorf("a removal that names no owner gives %v", err)
+	}
+	want("b(one)@1")
+	register("", 6, 1)
+	remove("one")
+	register("", 7, 1) // it keeps its position when the plain name falls free
+	want("b~unnamed(unnamed)@7")
 }
 
 // SetReader is Register for a reader of this release that gives only its cursor.

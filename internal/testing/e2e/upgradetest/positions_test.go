@@ -27,7 +27,11 @@ func TestP1RetentionWaitsForEachDatabaseAndArchiveThatShareACertificate(t *testi
 	}
 	first := l.StartBiller(r.New, "billing", "first.db")
 	l.awaitClose(first)
-	awaitPositions(1)
+	testkit.Eventually(t, "the biller to tell the cell of a close", func() bool { // only then does `status` know it for a biller
+		var list struct{ Readers []cell.ReaderStatus }
+		testkit.Check(t, l.Net.Call(l.Ctx, l.Addrs[0], http.MethodGet, "/v1/readers", nil, &list))
+		return len(list.Readers) == 1 && list.Readers[0].ClosedThrough > 0
+	})
 	first.Stop()
 	stopped := awaitPositions(1)[0]
 
@@ -40,6 +44,8 @@ func TestP1RetentionWaitsForEachDatabaseAndArchiveThatShareACertificate(t *testi
 	if readers := awaitPositions(4); stopped.Name != "billing" || !slices.Contains(readers, stopped) {
 		t.Errorf("the stopped biller was at %+v, and the positions are now %+v", stopped, readers)
 	}
+
+	l.awaitStatus("remove the old position with `DELETE /v1/readers/billing`")
 
 	first.Start(r.New)
 	l.awaitClose(first)
