@@ -122,6 +122,43 @@ func TestP7BillsAreTheSameAcrossRestartsAndLittleMemory(t *testing.T) {
 	})
 }
 
+func TestP9TrackedBillsAreTheSameAcrossRestartsAndRivals(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		for seed := range uint64(6) {
+			h, dsn := billingtest.GenerateTracked(seed), fresh()
+			if h.Window%time.Second != 0 { // a cell's windows are whole seconds
+				continue
+			}
+			var billers sync.WaitGroup
+			for _, memory := range []int64{1, DefaultMemory} {
+				billers.Go(func() {
+					for end := billingtest.Start; end < h.End; {
+						end = min(end.Add(3*h.Window), h.End)
+						if err := billUntil(t.Context(), Config{DB: dsn, Memory: memory}, cellsOf(h, 1), end); err != nil {
+							t.Error(err)
+						}
+					}
+				})
+			}
+			billers.Wait()
+			checkBills(t, dsn, h, firstWindowOf(h))
+			var got, want []billing.Unresolved
+			for _, u := range unresolvedIn(t, dsn) {
+				got = append(got, u.Unresolved)
+			}
+			for start := billingtest.Start.Window(h.Window); start < h.End; start = start.Add(h.Window) {
+				want = append(want, h.Close(start).Listed...)
+			}
+			if got, want := billingtest.InOrder(got), billingtest.InOrder(want); !slices.Equal(got, want) {
+				t.Errorf("seed %d lists %+v, want %+v", seed, got, want)
+			}
+		}
+	})
+}
+
 func TestP7BusyHostsAreBilledAlikeByRivalsThatRestart(t *testing.T) {
 	for seed := range uint64(2) {
 		h, config := billingtest.GenerateBusy(seed), tempDB(t)

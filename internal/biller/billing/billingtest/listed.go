@@ -38,9 +38,10 @@ func (l listedTime) entries(name Name, reason billing.Reason) []billing.Unresolv
 	return []billing.Unresolved{{For: first, Reason: reason, Tenant: name.Tenant, Sandbox: name.Sandbox, Detail: reason.Describe(sum)}}
 }
 
-// InOrder returns unresolved entries by tenant, sandbox, reason and window.
+// InOrder returns unresolved entries by tenant, sandbox, reason, window and detail.
 func InOrder(entries []billing.Unresolved) []billing.Unresolved {
 	return slices.SortedFunc(slices.Values(entries), func(a, b billing.Unresolved) int {
-		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Sandbox, b.Sandbox), cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.For, b.For))
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Sandbox, b.Sandbox), cmp.Compare(a.Reason, b.Reason),
+			cmp.Compare(a.For, b.For), cmp.Compare(a.Detail, b.Detail))
 	})
 }
