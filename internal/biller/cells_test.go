@@ -216,7 +216,7 @@ func TestP7ACellThatIsDroppedKeepsItsHistory(t *testing.T) {
 			testkit.Check(t, billUntil(t.Context(), config, cells, h.End))
 			checkBills(t, config.DB, h, firstWindowOf(h))
 			unexpected := func(u billdb.Unresolved) bool {
-				followsRecovery := u.Reason == billing.MaybeBilled && u.For < middle && u.Start >= middle // stalledAt gave the cell another life
+				followsRecovery := h.MayBeRetry(u.Unresolved, u.Start) && u.For < middle && u.Start >= middle // stalledAt gave the cell another life
 				return u.Reason != billing.NotRetained && !followsRecovery
 			}
 			if got := unresolvedIn(t, config.DB); slices.ContainsFunc(got, unexpected) {

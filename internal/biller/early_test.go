@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -50,9 +51,14 @@ func TestP10RivalsThatRestartWriteEachEarlyRowOnce(t *testing.T) {
 		}
 		testkit.Check(t, billUntil(t.Context(), Config{DB: dsn}, cellsOf(h, 9), h.End))
 		checkBills(t, dsn, h, billingtest.Start)
-		db := openDB(t, dsn)
+		db, retries := openDB(t, dsn), map[event.Time]int64{}
+		for _, u := range unresolvedIn(t, dsn) { // each new life makes the meters that are moved out of closed windows suspect
+			if retries[u.Start]++; !h.MayBeRetry(u.Unresolved, u.Start) {
+				t.Errorf("%+v is unresolved", u)
+			}
+		}
 		for w, err := range db.Windows(t.Context(), 0, 0) {
-			if want := len(h.Close(w.Start).Adjustments); err != nil || w.Unresolved != 0 || w.Adjustments != int64(want) {
+			if want := len(h.Close(w.Start).Adjustments); err != nil || w.Unresolved != retries[w.Start] || w.Adjustments != int64(want) {
 				t.Errorf("%+v, want %d adjustments: %v", w, want, err)
 			}
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
@@ -171,11 +170,7 @@ func (x *trial) check(name string) {
 // those to follow a recovery, and to be of a sandbox with a meter that was moved into the window from an earlier one.
 func (x *trial) withoutRetries(w *core.Window) []billing.Unresolved {
 	return slices.DeleteFunc(slices.Clone(w.Unresolved), func(u billing.Unresolved) bool {
-		moved := func(e naive.Event) bool {
-			hasMeter := slices.ContainsFunc(e.Values, func(v event.Value) bool { return !event.IsSize(v.Name) })
-			return hasMeter && e.Time.Window(x.Window) == w.Start && e.Place().Window(x.Window) == u.For && u.For < w.Start
-		}
-		return u.Reason == billing.MaybeBilled && x.life > 1 && slices.ContainsFunc(x.Names()[billingtest.Name{Tenant: u.Tenant, Sandbox: u.Sandbox}], moved)
+		return x.life > 1 && x.MayBeRetry(u, w.Start)
 	})
 }
 

@@ -38,6 +38,16 @@ func (l listedTime) entries(name Name, reason billing.Reason) []billing.Unresolv
 	return []billing.Unresolved{{For: first, Reason: reason, Tenant: name.Tenant, Sandbox: name.Sandbox, Detail: reason.Describe(sum)}}
 }
 
+// MayBeRetry reports whether an entry of the window at start is a maybe_billed that the history bears out: its sandbox
+// has an event with a meter that was moved into that window, from the earlier one that the entry is for.
+func (h History) MayBeRetry(u billing.Unresolved, start event.Time) bool {
+	moved := func(e naive.Event) bool {
+		hasMeter := slices.ContainsFunc(e.Values, func(v event.Value) bool { return !event.IsSize(v.Name) })
+		return hasMeter && e.Time.Window(h.Window) == start && e.Place().Window(h.Window) == u.For
+	}
+	return u.Reason == billing.MaybeBilled && u.For < start && slices.ContainsFunc(h.Names()[Name{u.Tenant, u.Sandbox}], moved)
+}
+
 // InOrder returns unresolved entries by tenant, sandbox, reason, window and detail.
 func InOrder(entries []billing.Unresolved) []billing.Unresolved {
 	return slices.SortedFunc(slices.Values(entries), func(a, b billing.Unresolved) int {
