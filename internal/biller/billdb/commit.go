@@ -1,6 +1,7 @@
 package billdb
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -92,6 +93,9 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		if err == nil {
 			err = s.db.writeUnresolved(ctx, tx, w.Windows)
 		}
+		if err == nil && s.byTenant {
+			err = recountUnresolved(ctx, tx, w.Windows)
+		}
 		if err == nil {
 			err = s.writeNames(ctx, tx, w.Names)
 		}
@@ -171,6 +175,19 @@ func (t *billTables) addRows(w *core.Window) {
 			text = text[:0]
 		}
 	}
+}
+
+// recountUnresolved gives each whole window the count of its entries. A part that is billed again after a
+// restart may find fewer than it wrote, so the biller's own count of the earlier parts' entries can be short.
+func recountUnresolved(ctx context.Context, tx *transaction, windows []*core.Window) error {
+	const recount = `UPDATE windows SET unresolved = (SELECT count(*) FROM unresolved WHERE unresolved.window_start = windows.window_start)
+		WHERE window_start >= $1 AND window_start <= $2`
+	if len(windows) == 0 {
+		return nil
+	}
+	byStart := func(a, b *core.Window) int { return cmp.Compare(a.Start, b.Start) }
+	_, err := tx.ExecContext(ctx, recount, int64(slices.MinFunc(windows, byStart).Start), int64(slices.MaxFunc(windows, byStart).Start))
+	return err
 }
 
 // writeUnresolved numbers each window's entries on from those of its earlier parts.

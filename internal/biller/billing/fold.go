@@ -42,7 +42,7 @@ type Folder struct {
 	all          []*producer
 	folded       []*producer // those of the last Fold
 	workers      []*folder
-	closedBefore []event.Time // by cell; see Recovered
+	closedBefore [][]Progress // by cell; see Recovered
 	files        []*file
 	stuck        int64        // what the last Spill could not free, and so must not prompt the next
 	handed       atomic.Int64 // the bytes of sealed slices that the Book has yet to take
@@ -52,16 +52,24 @@ type Folder struct {
 func (b *Book) Folder() *Folder {
 	f := &Folder{book: b, from: b.AsOf, sealed: b.AsOf, producers: map[producerKey]*producer{}}
 	f.slicer = slicer{grid: &b.grid, low: b.AsOf, owners: map[event.Time]event.Time{}}
-	f.closedBefore = make([]event.Time, b.Cells)
+	f.closedBefore = make([][]Progress, b.Cells)
 	for range b.Workers {
 		f.workers = append(f.workers, &folder{Folder: f, drafts: map[event.Time]*draft{}})
 	}
 	return f
 }
 
-// Recovered says that a cell has been recovered, after the windows before some time were closed. The cell may
-// lack events that those billed, so the retry of a meter from then may be billed again, and is listed.
-func (f *Folder) Recovered(cell int, closed event.Time) { f.closedBefore[cell] = closed }
+// Recovered says how far the windows were closed at each of a cell's recoveries. The cell may lack events that
+// those windows billed, so the retry of a meter from then may be billed again, and is listed.
+func (f *Folder) Recovered(cell int, closed []Progress) { f.closedBefore[cell] = closed }
+
+// crossesRecovery reports whether a tenant's event has been moved out of a window that was closed before
+// a recovery of its cell, into a window that was not.
+func (f *Folder) crossesRecovery(cell int, tenant string, place, window event.Time) bool {
+	return slices.ContainsFunc(f.closedBefore[cell], func(closed Progress) bool {
+		return place < closed.Of(tenant) && closed.Of(tenant) <= window
+	})
+}
 
 type producerKey struct {
 	cell int
@@ -289,7 +297,7 @@ func (w *folder) sumMeters(d *draft, p *producer, shapes []event.Shape, refs []u
 			continue
 		}
 		if places[i] < d.window {
-			if closed := w.closedBefore[p.cell]; places[i] < closed && closed <= d.window {
+			if w.crossesRecovery(p.cell, shape.Tenant, places[i], d.window) {
 				w.meter(d, meter{shape.Tenant, shape.Sandbox, places[i].Window(w.book.Window), maybeBilled}).addProduct(1, 1)
 			}
 			for j, amount := range mine {

@@ -26,7 +26,7 @@ type Closer struct {
 	tallies   []event.Tally
 	seqs      []Seqs
 	disputes  []billing.Unresolved
-	recovered map[int]event.Time
+	recovered map[int][]billing.Progress
 
 	recorded map[billing.Unresolved]bool // those of Saved, and those that carry has taken
 }

@@ -59,8 +59,8 @@ type Checkpoint struct {
 	Tallies  []event.Tally        `json:"tallies"`
 	Seqs     []Seqs               `json:"seqs,omitzero"`     // at least the events of those tallies
 	Disputes []billing.Unresolved `json:"disputes,omitzero"` // that no window has recorded yet
-	// Recovered has, for each cell that has been recovered, the end of the last window that an earlier life may have closed.
-	Recovered map[int]event.Time `json:"recovered,omitzero"`
+	// Recovered has, for each cell that has been recovered, how far each of its earlier lives may have closed each tenant's windows.
+	Recovered map[int][]billing.Progress `json:"recovered,omitzero"`
 }
 
 // Retain returns those to keep of some checkpoints, which are oldest first: the last, and the base.

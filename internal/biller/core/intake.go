@@ -24,8 +24,8 @@ type Intake struct {
 	next      event.Time // the start of the next slice to seal; Unset until a new database's is known
 	first     event.Time // the lowest watermark or manifest seen
 	early     earlyIntake
-	recovered map[int]event.Time // as in Checkpoint; it is replaced, and never changed
-	now       event.Time         // about the highest time that any cell has shown
+	recovered map[int][]billing.Progress // as in Checkpoint; it is replaced, and never changed
+	now       event.Time                 // about the highest time that any cell has shown
 }
 
 // feed is the position in one cell.
@@ -69,7 +69,7 @@ func (f *feed) resumeAt(t event.Time) cell.Cursor {
 type Sealed struct {
 	*billing.Slice
 	cells     []sealedCell
-	recovered map[int]event.Time // as in Checkpoint
+	recovered map[int][]billing.Progress // as in Checkpoint
 }
 
 // levels returns the highest that each cell has shown.
@@ -118,10 +118,11 @@ func newIntake(config Config, saved Saved, book *billing.Book) *Intake {
 func (in *Intake) noteLife(slot int, life uint64) {
 	f := in.feeds[slot]
 	if f.life != life && (f.opening != nil || in.saved.Checkpoint != nil) {
-		closed := max(in.saved.ClosedThrough, in.saved.Early.Closed.Through, in.next.Window(in.config.Window), in.early.handed.Through)
-		recovered := map[int]event.Time{}
+		whole := billing.Progress{Through: max(in.saved.ClosedThrough, in.next.Window(in.config.Window))}
+		closed := whole.Max(in.saved.Early.Closed).Max(in.early.handed)
+		recovered := map[int][]billing.Progress{}
 		maps.Copy(recovered, in.recovered)
-		recovered[slot] = max(recovered[slot], closed)
+		recovered[slot] = append(slices.Clip(recovered[slot]), closed)
 		in.recovered = recovered
 		in.Recovered(slot, recovered[slot])
 	}
