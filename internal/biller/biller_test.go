@@ -105,6 +105,7 @@ func cut(cells []*fakeCell, end event.Time) []*fakeCell {
 
 // A biller with one byte of memory spills whenever it can, and archives every dormant sandbox.
 func TestP7BillsAreTheSameAcrossRestartsAndLittleMemory(t *testing.T) {
+	billingtest.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for seed := range uint64(12) {
 			h, config := billingtest.Generate(seed), Config{DB: fresh(), Memory: []int64{0, 1, 0, 1 << 10}[seed%4]}
@@ -123,9 +124,7 @@ func TestP7BillsAreTheSameAcrossRestartsAndLittleMemory(t *testing.T) {
 }
 
 func TestP9TrackedBillsAreTheSameAcrossRestartsAndRivals(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes several seconds")
-	}
+	billingtest.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for seed := range uint64(6) {
 			h, dsn := billingtest.GenerateTracked(seed), fresh()
@@ -228,6 +227,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestP7BillerKilledDuringACloseLosesAndDoublesNothing(t *testing.T) {
+	billingtest.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		dsn, r, kills := fresh(), rand.New(rand.NewPCG(1, 1)), 0
 		// The kills come later and later in the close, so that a slow machine gets through too.
@@ -391,6 +391,7 @@ func TestRestartResumesFromTheCursorThatItRegisters(t *testing.T) {
 // A full store frees nothing behind the registered cursor, and closes nothing until it has. The
 // state here is so large that the next checkpoint would not otherwise be due for 20 windows.
 func TestStalledBillerLetsRetentionPassEveryClosedWindow(t *testing.T) {
+	billingtest.Slow(t)
 	h := billingtest.History{Cells: 1, Window: time.Second, End: billingtest.Start.Add(5 * time.Second), Journals: make([]billingtest.Journal, 1)}
 	h.Journals[0].Producer = event.Producer{Host: "h", Epoch: 1}
 	for i := range 500 {
@@ -488,6 +489,7 @@ func unresolvedIn(t *testing.T, dsn string) (all []billdb.Unresolved) {
 }
 
 func TestReadingGoesOnWhileManyWindowsWaitForACommit(t *testing.T) {
+	billingtest.Slow(t)
 	h, config, read := steady(), tempDB(t), make(chan struct{})
 	h.Window, h.End = time.Second, minute(40)
 	for i := range h.Journals {

@@ -128,6 +128,7 @@ func TestP7ACellThatIsAddedIsBilledAsIfItHadAlwaysBeenThere(t *testing.T) {
 
 // The last checkpoint has part of an open hour, in which the new cell has earlier events.
 func TestP7ACellIsAddedBehindTheLastCheckpoint(t *testing.T) {
+	billingtest.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h := upgradedHistory()
 		h.Window = 200 * time.Second
@@ -199,6 +200,7 @@ func TestP7ChangesOfCellsThatWouldLoseEventsAreRefused(t *testing.T) {
 }
 
 func TestP7ACellThatIsDroppedKeepsItsHistory(t *testing.T) {
+	billingtest.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for i, h := range twoCellHistories(4) {
 			middle := middleOf(h)
@@ -227,6 +229,7 @@ func TestP7ACellThatIsDroppedKeepsItsHistory(t *testing.T) {
 }
 
 func TestP7ACellIsNotDroppedWhileItHasAHostOrAnythingToBill(t *testing.T) {
+	billingtest.Slow(t)
 	h := twoCellHistories(1)[0]
 	middle := middleOf(h)
 	idle := withTenure(h, 0, middle.Add(-2*h.Window))
@@ -273,6 +276,7 @@ func TestHostsInACellThatWasDroppedAreReported(t *testing.T) {
 
 // The standby has no flag, and makes no commit that could tell it: it is waiting for the cell.
 func TestP7AStandbyStopsWaitingForACellThatAnotherHasDropped(t *testing.T) {
+	billingtest.Slow(t)
 	h := twoCellHistories(1)[0]
 	middle := middleOf(h)
 	h = withTenure(h, 0, middle.Add(-2*h.Window))

@@ -26,6 +26,7 @@ func slowCells(h billingtest.History) []*fakeCell {
 }
 
 func TestBillingThroughATransactionPooler(t *testing.T) {
+	billingtest.Slow(t)
 	h, dsn := steady(), billingtest.PgBouncer(t)
 	for _, end := range []event.Time{billingtest.Start.Add(3 * h.Window), billingtest.Start.Add(7 * h.Window), h.End} {
 		testkit.Check(t, billUntil(t.Context(), Config{DB: dsn}, slowCells(h), end))

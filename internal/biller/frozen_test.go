@@ -84,6 +84,7 @@ func TestP7FrozenDatabaseOfFormat3Resumes(t *testing.T) {
 
 // Release 0.2 closed three windows of this one for every tenant but one.
 func TestP10FrozenDatabaseOfFormat3WithPartsResumes(t *testing.T) {
+	billingtest.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for _, byTenant := range []bool{true, false} {
 			h, config := upgradedHistory(), Config{DB: fresh(), ByTenant: byTenant}

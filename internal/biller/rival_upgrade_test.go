@@ -43,6 +43,7 @@ func upgradeByRivals(t *testing.T, first, second rereadHook, join <-chan struct{
 }
 
 func TestTwoBillersDoNotDropEachOthersSecondReading(t *testing.T) {
+	billingtest.Slow(t)
 	var finished atomic.Int32
 	underWay := make(chan struct{})
 	join := sync.OnceFunc(func() { close(underWay) })

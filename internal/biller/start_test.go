@@ -19,6 +19,7 @@ import (
 )
 
 func TestABillerStartsWhicheverReplyIsLost(t *testing.T) {
+	billingtest.Slow(t)
 	_, dsn := billingtest.Postgres(t)
 	proxy := &flakyProxy{}
 	url := proxy.start(t, dsn)
@@ -79,6 +80,7 @@ func TestADroppedCellIsToldSoAndEndsNoBillerThatOnceAddedIt(t *testing.T) {
 
 // The reply to the commit that drops the cell is lost. A biller that is started later cannot know whether that was logged.
 func TestADropIsLoggedEvenIfItsCommitIsNotHeardOf(t *testing.T) {
+	billingtest.Slow(t)
 	_, dsn := billingtest.Postgres(t)
 	h, proxy := withTenure(steady(), 0, minute(60)), &flakyProxy{}
 	stalled := func() []*fakeCell { return []*fakeCell{stalledAt(cellsOf(h, 1)[0], minute(180)), cellsOf(h, 1)[1]} }

@@ -25,6 +25,14 @@ import (
 
 var seeds = flag.Int("seeds", 150, "how many histories of each kind to generate")
 
+// seedCount is how many histories of each kind a test bills.
+func seedCount() int {
+	if testing.Short() {
+		return *seeds / 20
+	}
+	return *seeds
+}
+
 // trial bills a history, with restarts at random.
 type trial struct {
 	*testing.T
@@ -245,7 +253,7 @@ func compareWithNaive(t *testing.T, kinds map[string]func(uint64) billingtest.Hi
 	for kind, generate := range kinds {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			count := *seeds
+			count := seedCount()
 			if kind == "busy" {
 				count /= 15
 			}
@@ -271,7 +279,7 @@ func compareWithNaive(t *testing.T, kinds map[string]func(uint64) billingtest.Hi
 					}
 				})
 			}
-			if kind != "busy" && min(spills, stows, runs, adjustments) == 0 {
+			if kind != "busy" && !testing.Short() && min(spills, stows, runs, adjustments) == 0 {
 				t.Errorf("the histories are too easy: %d spills, %d stows, %d runs and %d adjustments", spills, stows, runs, adjustments)
 			}
 		})

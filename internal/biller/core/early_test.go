@@ -32,7 +32,7 @@ func TestP10RowsClosedEarlyAreThoseOfTheWholeWindow(t *testing.T) {
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			count, rows, early := *seeds, 0, 0
+			count, rows, early := seedCount(), 0, 0
 			if kind == "busy" {
 				count /= 15
 			}

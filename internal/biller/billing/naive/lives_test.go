@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 )
 
@@ -400,6 +401,7 @@ func (l life) unhurried() bool {
 
 // Where steps follow each other within the skew, two lives can leave the same events. Those are only counted.
 func TestP9TheRulesChargeNoMoreThanRan(t *testing.T) {
+	billingtest.Slow(t)
 	kinds, unhurried, failed := map[string]int{}, 0, 0
 	try := func(l life) {
 		r, ok := l.play()

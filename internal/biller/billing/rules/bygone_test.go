@@ -68,7 +68,7 @@ func TestP9BygonesChangeNoLaterCharge(t *testing.T) {
 	}
 	var compared uint64
 	seeds := []uint64{85207} // a wake finds a bygone sleeper in another cell
-	for seed := range *pasts {
+	for seed := range shortened(*pasts) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
@@ -102,7 +102,7 @@ func TestP9BygonesChangeNoLaterCharge(t *testing.T) {
 			}
 		}
 	}
-	if compared < *pasts/10 {
+	if compared < shortened(*pasts)/10 {
 		t.Errorf("only %d were compared", compared)
 	}
 }

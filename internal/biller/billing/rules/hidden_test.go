@@ -64,7 +64,7 @@ func sightings(s *Step, places []event.Time) (all []Sighting) {
 }
 
 func TestP9HiddenRenewsChangeNoVerdictThatIsCalledExact(t *testing.T) {
-	for seed := range *histories {
+	for seed := range shortened(*histories) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		single, steps, places := overtaking(r)
 		each, together := Judge{Hosts: hostInTwoCells}, Judge{Hosts: hostInTwoCells}
