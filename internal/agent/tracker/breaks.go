@@ -56,6 +56,21 @@ func (c *Core) goOn(s *sandbox, n int) {
 	}
 }
 
+// crossMissed is for a stop that is about to be taken back. It takes the run that the stop seemed to end through the breaks
+// that came while the stop waited.
+func (c *Core) crossMissed(stop *Pending) {
+	s, missed := stop.sandbox, c.breaksSeen-stop.breaksSeen
+	from, ran := s.around(tagOf(stop.id))
+	if missed == 0 || !ran || !stop.step.Stops() {
+		return
+	}
+	c.signBreaks(s, missed)
+	c.renewAtResumes(s, c.lastBreaks(missed), s.before(tagOf(stop.id)))
+	for _, later := range from[1:] {
+		c.sayHeard(s, later.tag)
+	}
+}
+
 // countBreaks counts the last breaks that came after a change.
 func (c *Core) countBreaks(at Moment) int {
 	if len(c.breaks) > 0 && c.cfg.BreaksSince != nil {
@@ -137,6 +152,9 @@ func (c *Core) renewAfter(p *Pending) {
 		return
 	}
 	from, _ := p.sandbox.around(tagOf(p.id))
+	for !p.history && len(from) > 1 && from[1].kind == event.Renew { // the tracker may not have known that those resizes were in a run
+		from = from[1:]
+	}
 	// A late change that the journal has yet to answer for may be an old one that is given again.
 	superseded := len(from) > 1 && (!from[1].has(unsaved) || from[1].has(replayed|justHappened))
 	breaks = slices.DeleteFunc(slices.Clone(breaks), func(b *knownBreak) bool {

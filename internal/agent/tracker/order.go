@@ -23,7 +23,8 @@ func inOrder(changes []known) []*known {
 	if slices.ContainsFunc(given, func(k *known) bool { return k.has(suspect) }) {
 		// A resize outside any run was refused, and a wrong clock may have dated it within a run.
 		// A run may also have ended with no stop. So the times must tell a life with nothing odd in it.
-		if gain = oddities(takesAndStops(given)); oddities(takesAndStops(sorted)) > 0 || gain == 0 && !newestFirst(given) {
+		gain = oddities(takesAndStops(given))
+		if oddities(takesAndStops(sorted)) > 0 || gain == 0 && (!newestFirst(given) || oddities(given) == 0) {
 			return given
 		}
 	}

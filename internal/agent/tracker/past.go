@@ -180,7 +180,9 @@ func (c *Core) cross(s *sandbox, l *listing) {
 	if !l.crossed {
 		l.crossed = true
 		c.signBreaks(s, l.breaks)
-		c.renewAtResumes(s, c.lastBreaks(l.breaks), &known{terms: &sharedTerms{terms: l.terms}})
+		// Under an unchecked clock the journal counts every break that may have followed.
+		breaks := slices.DeleteFunc(slices.Clone(c.lastBreaks(l.breaks)), func(b *knownBreak) bool { return !b.Rebooted && b.Up < l.time.Add(-time.Millisecond) })
+		c.renewAtResumes(s, breaks, &known{terms: &sharedTerms{terms: l.terms}})
 	}
 }
 

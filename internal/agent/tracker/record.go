@@ -230,6 +230,7 @@ func (c *Core) retract(p *Pending) {
 	s, queued := p.sandbox, c.byID[p.id] == p
 	if queued {
 		c.rebaseReports(s, tagOf(p.id))
+		c.crossMissed(p)
 	}
 	c.remove(s, s.find(tagOf(p.id)))
 	delete(c.uptimes, tagOf(p.id))
@@ -237,7 +238,7 @@ func (c *Core) retract(p *Pending) {
 	if queued {
 		c.given++
 		s.changed, s.proven, s.waiting = c.given, false, nil
-		c.goOn(s, c.breaksSeen-p.breaksSeen)
+		c.afterChange(s, true)
 	}
 	c.tidy(s)
 }
