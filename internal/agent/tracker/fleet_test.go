@@ -243,6 +243,9 @@ func (f *fleet) vanish(d *daemon, l *life) {
 	f.tell(d.name, l.Sandbox, "dies unreported")
 	l.excuse(afterEvidence, l.evidence, f.now)
 	l.excuse(unlistedDeath, f.now, f.now.Add(maxLease))
+	if l.unseen != event.Unset && l.imaged != event.Unset { // the image does not list it, so the original's last event has its lease
+		l.excuse(unlistedDeath, l.imaged, l.imaged.Add(maxLease))
+	}
 	l.become(nil, 0, f.now)
 	l.changed, l.died, l.paused = f.now, f.now, false
 	d.forget(l.Name)
@@ -262,6 +265,7 @@ func (f *fleet) powerOff(d *daemon) {
 	for _, l := range f.lives {
 		if restores { // the image knows nothing of what its original had yet to say, nor of its suspensions
 			l.excuse(afterEvidence, d.stated[l.Name], f.now)
+			l.imaged = f.now
 		} else if l.host == d && cut && f.now.Sub(d.listedNone) < markAge { // a journal that lists nothing writes no signs of life
 			l.excuse(afterEvidence, l.evidence, f.now)
 		} else if l.host == d && cut {

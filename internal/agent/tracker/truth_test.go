@@ -42,6 +42,7 @@ type life struct {
 
 	evidence event.Time // some event must show that it ran until then
 	restored bool       // its host has rebooted since its last take or resize
+	imaged   event.Time // when an image last replaced its host's journal
 	unseen   event.Time // if it has had no evidence in this boot: when it began to run
 }
 
@@ -90,7 +91,9 @@ func (l *life) see(now event.Time) {
 // prove takes a moment at which a tracker has saved all that it knows, and renews the sandbox at some interval.
 func (l *life) prove(now event.Time, interval time.Duration) {
 	l.see(now)
-	l.evidence = max(l.evidence, now.Add(-interval))
+	if now > l.evidence.Add(interval+time.Second) || l.evidence > l.changed { // a take that is heard of within a second gets no renew at once
+		l.evidence = max(l.evidence, now.Add(-interval))
+	}
 }
 
 // judge compares every instant of a verdict with what ran. It adds the time that it excuses, and the time that ran, to counts.
