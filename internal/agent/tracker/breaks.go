@@ -95,21 +95,6 @@ func (c *Core) breaksAfter(t event.Time) (n int) {
 	return n
 }
 
-// order is negative if a change is known to have happened before a break, positive if after, and otherwise zero.
-func (c *Core) order(change Moment, b *knownBreak) int {
-	switch read := change.Uptime; {
-	case read.BootID == b.At.BootID && read.Elapsed <= b.At.Elapsed:
-		return -1
-	case read.BootID == b.At.BootID || read.BootID == c.now.Uptime.BootID && read.BootID != "":
-		return 1
-	case c.clockWasWrong:
-		return 0
-	case change.Time < b.Up:
-		return -1
-	}
-	return 1
-}
-
 // lastBreaks returns the last n breaks, or all that the tracker has.
 func (c *Core) lastBreaks(n int) []*knownBreak { return c.breaks[max(len(c.breaks)-n, 0):] }
 
@@ -145,21 +130,63 @@ func (c *Core) canDate(p *Pending) bool {
 	return !c.clockWasWrong || p.uptime.BootID != ""
 }
 
-// renewAfter renews a sandbox at the end of each suspension that it went through under a take or resize.
-func (c *Core) renewAfter(p *Pending) {
+// breaksFollowing returns the last breaks that came after a change. For a time that it did not watch, the journal counts
+// every break that may have followed, so the change's uptime or a steady clock leaves out those that did not.
+func (c *Core) breaksFollowing(p *Pending) []*knownBreak {
 	breaks := c.lastBreaks(c.breaksSince(p.moment()))
-	if len(breaks) == 0 {
+	for len(breaks) > 0 && !c.mayFollow(breaks[0], p.moment()) {
+		breaks = breaks[1:]
+	}
+	return breaks
+}
+
+func (c *Core) mayFollow(b *knownBreak, change Moment) bool {
+	if read := change.Uptime; read.BootID != "" {
+		return read.BootID == b.At.BootID && read.Elapsed <= b.At.Elapsed
+	}
+	return c.clockWasWrong || change.Time < b.Up
+}
+
+// notePlace keeps the place among the breaks of a change of the history, for renewHistory. Reboots alone need no renews.
+func (c *Core) notePlace(p *Pending) {
+	if !slices.ContainsFunc(c.breaks, func(b *knownBreak) bool { return !b.Rebooted }) {
+		return
+	}
+	if n := len(c.breaksFollowing(p)); n > 0 {
+		c.breaksBefore[tagOf(p.id)] = int32(c.breaksSeen - n)
+	}
+}
+
+// renewHistory renews a sandbox at the end of each suspension that its history ran through. It must wait until
+// the whole history is saved, since a later change may have come before the suspension.
+func (c *Core) renewHistory(s *sandbox) {
+	if len(c.breaksBefore) == 0 {
+		return
+	}
+	superseded := 0 // how many of the last breaks followed the next change
+	for _, k := range slices.Backward(inOrder(s.changes)) {
+		before, found := c.breaksBefore[k.tag]
+		if !found {
+			continue
+		}
+		breaks := c.lastBreaks(c.breaksSeen - int(before))
+		if !k.kind.IsStop() {
+			c.renewAtResumes(s, breaks[:max(len(breaks)-superseded, 0)], k)
+		}
+		superseded = max(superseded, len(breaks))
+	}
+}
+
+// renewAfter renews a sandbox at the end of each suspension that followed a late take or resize. The heard notes
+// of the later changes go first, and overrule the renews of the suspensions that came after those changes.
+func (c *Core) renewAfter(p *Pending) {
+	breaks := c.breaksFollowing(p)
+	if len(breaks) == 0 || breaks[0].Rebooted {
 		return
 	}
 	from, _ := p.sandbox.around(tagOf(p.id))
-	for !p.history && len(from) > 1 && from[1].kind == event.Renew { // the tracker may not have known that those resizes were in a run
-		from = from[1:]
+	for _, later := range from[1:] {
+		c.sayHeard(p.sandbox, later.tag)
 	}
-	// A late change that the journal has yet to answer for may be an old one that is given again.
-	superseded := len(from) > 1 && (!from[1].has(unsaved) || from[1].has(replayed|justHappened))
-	breaks = slices.DeleteFunc(slices.Clone(breaks), func(b *knownBreak) bool {
-		early := c.order(p.moment(), b) > 0 || p.uptime.BootID != "" && p.uptime.BootID != b.At.BootID // for a time that it did not watch, the journal counts every break that may have followed
-		return early || superseded && c.order(Moment{from[1].at, c.uptimes[from[1].tag]}, b) < 0
-	})
 	c.renewAtResumes(p.sandbox, breaks, p.known())
 }

@@ -64,9 +64,8 @@ type Core struct {
 	steppedAt     time.Duration // on the steady clock: when the tracker began, or last saw the wall clock step
 
 	table
-	recent  recentChanges
-	uptimes map[tag]event.Uptime // of the unsaved changes that have one
-	given   uint32               // counts the changes that were added to the table
+	recent recentChanges
+	given  uint32 // counts the changes that were added to the table
 	past
 	schedule
 	outbox
@@ -75,7 +74,7 @@ type Core struct {
 // NewCore returns a Core that is ready for the history, which must be true as of now.
 func NewCore(cfg Config, now Now) *Core {
 	list := cfg.List()
-	c := &Core{cfg: cfg, began: now, now: now, steadySince: now.Time, steppedAt: now.Steady, uptimes: map[tag]event.Uptime{}, table: newTable(cfg.MaxBytes)}
+	c := &Core{cfg: cfg, began: now, now: now, steadySince: now.Time, steppedAt: now.Steady, table: newTable(cfg.MaxBytes)}
 	c.maxLate = cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, journal.DefaultMaxLate)
 	c.outbox = outbox{byID: map[string]*Pending{}, batchLimit: MaxBatch}
 	c.readList(list)

@@ -20,6 +20,7 @@ type past struct {
 	formerDropped event.Time
 	incomplete    bool                // the list has dropped some sandboxes
 	held          []*Pending          // resizes of the history that lie in no known run
+	breaksBefore  map[tag]int32       // for the changes of the history that a break followed: how many had come before
 	strays        map[Name][]*Pending // those that still did at its end
 	started       bool
 }
@@ -32,12 +33,13 @@ type listing struct {
 	breaks  int           // how many of the last breaks came after that time
 	former  bool          // that event has no boot, as when a tracker of release 0.3 saved it
 	foreign bool          // no tracker is known to have begun it, so it is left alone unless the history has it
-	crossed bool          // its breaks have been dealt with
+	wentOn  bool          // the history has a change from before its breaks
 	stopped bool          // this tracker has saved a stop of the sandbox
 }
 
 func (c *Core) readList(list journal.Running) {
 	c.listed, c.lastEvent = map[Name]*listing{}, list.LastEvent
+	c.breaksBefore = map[tag]int32{}
 	c.strays = map[Name][]*Pending{}
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
 	c.addBreaks(list.Breaks)
@@ -89,10 +91,10 @@ func (c *Core) takeListed(name Name) bool {
 
 // mention prepares for a change of the history. A history that has no take before the change begins within the listed run.
 func (c *Core) mention(change *Change) {
-	// Saving the history moves the journal's list on, so what follows from the listing goes first.
+	// Saving the history moves the journal's list on, so the signs go first.
 	l := c.listed[change.Name]
-	if l != nil && l.breaks > 0 && !l.crossed && c.countBreaks(Moment{event.TimeOf(change.At), change.Uptime}) >= l.breaks {
-		c.cross(c.getOrAdd(change.Name), l)
+	if l != nil && l.breaks > 0 && !l.wentOn && c.countBreaks(Moment{event.TimeOf(change.At), change.Uptime}) >= l.breaks {
+		c.signListed(c.getOrAdd(change.Name), l)
 	}
 	if !change.Step.Takes() {
 		c.takeListed(change.Name)
@@ -140,6 +142,7 @@ func (c *Core) Start(renew bool) {
 	}
 	c.each(func(s *sandbox) {
 		c.joinFormer(s)
+		c.renewHistory(s)
 		if l := c.listed[s.name()]; l != nil && len(s.changes) > 0 {
 			c.takeUp(s, l)
 		}
@@ -149,6 +152,7 @@ func (c *Core) Start(renew bool) {
 		c.afterChange(s, c.now.Steady-c.began.Steady > prompt)
 		c.tidy(s)
 	})
+	c.breaksBefore = nil
 }
 
 // joinFormer signs the last event that a tracker of release 0.3 saved. The sign has a boot, so the time from there to this tracker's events is covered.
@@ -165,9 +169,10 @@ func (c *Core) joinFormer(s *sandbox) {
 // takeUp goes on from the listed event of a sandbox that has known changes. The listing has then served its purpose.
 func (c *Core) takeUp(s *sandbox, l *listing) {
 	delete(c.listed, s.name())
-	if s.changes[0].has(fromList) {
-		c.cross(s, l)
-	} else if !l.crossed {
+	if l.wentOn || s.changes[0].has(fromList) {
+		c.signListed(s, l)
+		c.renewListed(s, l)
+	} else {
 		c.signLastLease(s, l)
 	}
 	if !s.runs && !l.stopped { // the journal had the stop, and lists renews that overtook it
@@ -175,15 +180,17 @@ func (c *Core) takeUp(s *sandbox, l *listing) {
 	}
 }
 
-// cross is for a listed run that went on until the history says otherwise. It states what follows for the breaks since the listed event.
-func (c *Core) cross(s *sandbox, l *listing) {
-	if !l.crossed {
-		l.crossed = true
-		c.signBreaks(s, l.breaks)
-		// Under an unchecked clock the journal counts every break that may have followed.
-		breaks := slices.DeleteFunc(slices.Clone(c.lastBreaks(l.breaks)), func(b *knownBreak) bool { return !b.Rebooted && b.Up < l.time.Add(-time.Millisecond) })
-		c.renewAtResumes(s, breaks, &known{terms: &sharedTerms{terms: l.terms}})
-	}
+// signListed is for a listed run that went on until the history says otherwise. It signs the breaks since the listed event.
+func (c *Core) signListed(s *sandbox, l *listing) {
+	l.wentOn = true
+	c.signBreaks(s, l.breaks)
+}
+
+// renewListed renews such a run at the end of each suspension since the listed event.
+func (c *Core) renewListed(s *sandbox, l *listing) {
+	// Under an unchecked clock the journal counts every break that may have followed.
+	breaks := slices.DeleteFunc(slices.Clone(c.lastBreaks(l.breaks)), func(b *knownBreak) bool { return !b.Rebooted && b.Up < l.time.Add(-time.Millisecond) })
+	c.renewAtResumes(s, breaks, &known{terms: &sharedTerms{terms: l.terms}})
 }
 
 // signLastLease is for a listed run that ended at an unknown time. The run is taken to have ended with its

@@ -193,9 +193,6 @@ func (c *Core) addKnown(s *sandbox, p *Pending) {
 	} else if p.prompt {
 		k.flags |= justHappened
 	}
-	if p.uptime.BootID != "" && len(c.breaks) > 0 {
-		c.uptimes[k.tag] = p.uptime
-	}
 	c.add(s, k, p.own)
 	c.given++
 	p.sandbox, s.changed, s.waiting = s, c.given, nil
@@ -219,9 +216,6 @@ func (c *Core) enqueue(p *Pending) {
 	if p.mayPrecedeBreaks() {
 		c.signBreaks(p.sandbox, c.breaksSince(p.moment()))
 	}
-	if p.mayPrecedeBreaks() && p.history && c.canDate(p) { // a recorded change may yet be taken back, so its renews wait for the answer
-		c.renewAfter(p)
-	}
 	c.pending.push(p)
 }
 
@@ -233,7 +227,6 @@ func (c *Core) retract(p *Pending) {
 		c.crossMissed(p)
 	}
 	c.remove(s, s.find(tagOf(p.id)))
-	delete(c.uptimes, tagOf(p.id))
 	c.follow(s)
 	if queued {
 		c.given++

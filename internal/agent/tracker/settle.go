@@ -78,12 +78,14 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 	if p.sandbox != nil && fresh && p.replacesRun {
 		c.say(p.sandbox, assumedReap, Moment{p.event.Time - 1, p.uptime})
 	}
-	// The journal has just dated a fresh change. The wall clock may have shown the time of an older one again, so
-	// the list says better which breaks followed that, unless the list has dropped the sandbox.
-	dropped := l == nil && c.incomplete
+	// The journal has just dated a fresh change. The wall clock may have shown the time of an older change again,
+	// so the list says better which breaks followed that one, unless the list has dropped the sandbox.
+	datable := c.canDate(p) || c.cfg.BreaksSince != nil && (fresh || l == nil && c.incomplete && p.sandbox != nil && p.known() == p.sandbox.last())
 	switch {
-	case !p.mayPrecedeBreaks():
-	case c.canDate(p) && !p.history, !c.canDate(p) && c.cfg.BreaksSince != nil && (fresh || dropped && p.known() == p.sandbox.last()):
+	case p.sandbox == nil || !datable:
+	case !c.started:
+		c.notePlace(p)
+	case p.mayPrecedeBreaks():
 		c.renewAfter(p)
 	}
 	if p.sandbox != nil && p.event.Time < c.horizon() {
@@ -104,7 +106,7 @@ func (c *Core) savedByFailedTry(p *Pending, result journal.Saved) bool {
 	if p.savedBefore.Epoch == result.Epoch {
 		return p.tried && result.Seq > p.savedBefore.Seq
 	}
-	return p.tried && result.Time > c.lastEvent // the tracker had saved nothing yet, or the epoch has changed
+	return p.tried && result.Time > c.lastEvent && (p.history || !result.Moved) // the tracker had saved nothing yet, or the epoch has changed
 }
 
 // isNews reports whether a recorded change that another tracker has saved still says what runs. It does if the
@@ -147,6 +149,9 @@ func (c *Core) refused(p *Pending, refusal error) error {
 			c.retract(p)
 			p.sandbox = nil
 		}
+	}
+	if p.sandbox != nil && !c.started && c.canDate(p) {
+		c.notePlace(p)
 	}
 	if p.sandbox != nil && tooOld && !p.bareStop && c.salvage(p, agedInQueue) {
 		return nil
@@ -192,6 +197,5 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 		c.sayHeard(s, tagOf(p.id))
 	}
 	p.known().flags &^= unsaved
-	delete(c.uptimes, tagOf(p.id))
 	c.tidy(s)
 }
