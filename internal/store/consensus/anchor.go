@@ -1,11 +1,7 @@
 package consensus
 
 import (
-	"errors"
-	"io/fs"
-	"path/filepath"
-
-	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 // A checkpoint says that the events before it have landed, so no host would send those of a damaged
@@ -14,37 +10,14 @@ import (
 //
 // There are two, with one copy each. The older is replaced once the newer is old enough to serve.
 
-const anchorName = "anchor"
-
 // anchors has the position of each, or zero.
-type anchors [2]position
-
-// saveAnchor returns the position of what the slot then holds. A replica can do without, so a failure is no fault.
-func (f *files) saveAnchor(slot int, cp *checkpoint) position {
-	if f.overwrite(anchorName+copies[slot], encodeJSON(kindCheckpoint, cp, cp.data)) != nil {
-		return position{}
-	}
-	return cp.At
-}
-
-// readAnchor returns an empty checkpoint for one that is damaged or missing.
-func (f *files) readAnchor(slot int) (*checkpoint, error) {
-	data, err := disk.ReadFile(f.fs, filepath.Join(f.dir, anchorName+copies[slot]))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	cp := new(checkpoint)
-	if cp.data, err = decodeJSON(data, kindCheckpoint, cp); err != nil {
-		cp = new(checkpoint)
-	}
-	return cp, nil
-}
+type anchors [2]datadir.Position
 
 // loadAnchors takes one that cannot be read for none, rather than keep the replica from starting.
 func (c *Core) loadAnchors() {
 	c.anchors = anchors{}
 	for slot := range c.anchors {
-		cp, err := c.files.readAnchor(slot)
+		cp, err := c.dir.ReadAnchor(slot)
 		if c.warnOn("cannot read an earlier checkpoint", err); err == nil {
 			c.anchors[slot] = cp.At
 		}
@@ -64,9 +37,9 @@ func (c *Core) spareAnchor() int {
 		older = 1
 	}
 	switch newer := c.anchors[1-older]; {
-	case !c.files.joins(newer):
+	case !c.dir.Joins(newer):
 		return 1 - older
-	case newer.Index < max(c.firstUnread(), 1), !c.files.joins(c.anchors[older]):
+	case newer.Index < max(c.firstUnread(), 1), !c.dir.Joins(c.anchors[older]):
 		return older
 	}
 	return -1
@@ -75,7 +48,7 @@ func (c *Core) spareAnchor() int {
 // rewindTo returns the state that a recovery must start from, if an entry is damaged that has been applied
 // and is still awaited. The zero position is the empty state. An anchor may be inside the damage, as one bit
 // spoils a whole packed segment. The log then ends at the anchor, and expires up to there.
-func (c *Core) rewindTo() (origin position, ok bool) {
+func (c *Core) rewindTo() (origin datadir.Position, ok bool) {
 	if len(c.damage) == 0 || c.raft == nil || !c.holds(c.restored) {
 		return origin, false
 	}
@@ -86,8 +59,8 @@ func (c *Core) rewindTo() (origin position, ok bool) {
 			first = min(first, max(d.From, awaited))
 		}
 	}
-	for _, at := range append(c.anchors[:], position{}) {
-		if first <= applied && at.Index < first && origin.Index <= at.Index && c.files.joins(at) {
+	for _, at := range append(c.anchors[:], datadir.Position{}) {
+		if first <= applied && at.Index < first && origin.Index <= at.Index && c.dir.Joins(at) {
 			origin, ok = at, true
 		}
 	}

@@ -4,10 +4,9 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/raft/v3/confchange"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -16,11 +15,11 @@ import (
 
 // advance is what the job that drops entries needs for that.
 type advance struct {
-	from     position // zero for the empty state
+	from     datadir.Position // zero for the empty state
 	fromSlot int
 	toSlot   int
 	id       Identity
-	founders membership
+	founders datadir.Membership
 	app      App
 }
 
@@ -31,11 +30,11 @@ func (c *Core) planAdvance(keep uint64) *advance {
 	}
 	a := &advance{id: c.state.Charter.Identity, founders: c.state.Charter.Founders, app: c.app}
 	for slot, at := range c.anchors {
-		if at.Index < max(c.firstUnread(), keep) && at.Index > a.from.Index && c.files.joins(at) {
+		if at.Index < max(c.firstUnread(), keep) && at.Index > a.from.Index && c.dir.Joins(at) {
 			a.from, a.fromSlot = at, slot
 		}
 	}
-	if !c.files.joins(a.from) || a.from.Index+1 >= keep {
+	if !c.dir.Joins(a.from) || a.from.Index+1 >= keep {
 		return nil
 	}
 	// The other slot leaves this one whole through a crash, but may have no file yet.
@@ -46,20 +45,20 @@ func (c *Core) planAdvance(keep uint64) *advance {
 }
 
 // advanceAnchor saves the state at which the log will begin, if that is after the anchor. It reports whether it wrote the slot.
-func (f *files) advanceAnchor(a *advance, first uint64) (at position, wrote bool, err error) {
+func advanceAnchor(f *datadir.Dir, a *advance, first uint64) (at datadir.Position, wrote bool, err error) {
 	if first <= a.from.Index+1 {
 		return at, false, nil
 	}
-	cp := new(checkpoint)
+	cp := new(datadir.Checkpoint)
 	if a.from.Index > 0 {
-		if cp, err = f.readAnchor(a.fromSlot); err != nil || cp.At != a.from {
+		if cp, err = f.ReadAnchor(a.fromSlot); err != nil || cp.At != a.from {
 			return at, false, errors.Join(err, errors.New("the earlier checkpoint is damaged"))
 		}
 	}
-	apply, encode, err := a.app.Replay(a.id, cp.At.Index, cp.data)
+	apply, encode, err := a.app.Replay(a.id, cp.At.Index, cp.Data)
 	for err == nil && cp.At.Index+1 < first {
 		var entries []seglog.Entry
-		if entries, err = f.log.Read(cp.At.Index+1, first, maxMessageBytes); len(entries) == 0 {
+		if entries, err = f.Log.Read(cp.At.Index+1, first, maxMessageBytes); len(entries) == 0 {
 			return at, false, errors.Join(err, fmt.Errorf("entry %d cannot be read", cp.At.Index+1))
 		}
 		for i := 0; i < len(entries) && err == nil; i++ {
@@ -67,38 +66,17 @@ func (f *files) advanceAnchor(a *advance, first uint64) (at position, wrote bool
 			if e.Index > a.founders.Index && min(cp.Members.Index, cp.At.Index) <= a.founders.Index {
 				cp.Members = a.founders
 			}
-			cp.At = position{e.Term, e.Index}
+			cp.At = datadir.Position{Term: e.Term, Index: e.Index}
 			if pb.EntryType(e.Type) == pb.EntryNormal {
 				err = apply(e.Index, e.Term, e.Data)
 			} else if err = apply(e.Index, e.Term, nil); e.Index > max(a.founders.Index, cp.Members.Index) {
-				cp.Members = cp.Members.after(e.Index, e.Data, cp.Members.change)
+				cp.Members = cp.Members.Replay(e.Index, e.Data)
 			}
 		}
 	}
 	if err != nil {
 		return at, false, err
 	}
-	cp.data = encode()
-	return f.saveAnchor(a.toSlot, cp), true, nil
-}
-
-// change does what a Raft node with these members would.
-func (m membership) change(cc *pb.ConfChangeV2) *pb.ConfState {
-	changer := confchange.Changer{Tracker: tracker.MakeProgressTracker(1, 0)}
-	t := &changer.Tracker
-	var err error
-	if t.Config, t.Progress, err = confchange.Restore(changer, m.confState()); err == nil {
-		switch autoLeave, joint := cc.EnterJoint(); {
-		case cc.LeaveJoint():
-			t.Config, t.Progress, err = changer.LeaveJoint()
-		case joint:
-			t.Config, t.Progress, err = changer.EnterJoint(autoLeave, cc.Changes...)
-		default:
-			t.Config, t.Progress, err = changer.Simple(cc.Changes...)
-		}
-	}
-	if err != nil {
-		panic("consensus: a committed change does not fit the members: " + err.Error())
-	}
-	return t.ConfState()
+	cp.Data = encode()
+	return f.SaveAnchor(a.toSlot, cp), true, nil
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
@@ -117,7 +118,7 @@ func TestP1ASurvivorThatDiesAsItGoesBackIntoADamagedSegmentGetsPastIt(t *testing
 func TestP1GoingBackDoesNotMakeEarlierDamageAwaitedAgain(t *testing.T) {
 	c, n, awaited := survives(t, 2000)
 	passed, bad := min(n.anchors[0].Index, n.anchors[1].Index)-1, awaited+5
-	if slices.Contains(n.anchors[:], position{}) || passed <= n.Log().FirstIndex() || passed >= awaited {
+	if slices.Contains(n.anchors[:], datadir.Position{}) || passed <= n.Log().FirstIndex() || passed >= awaited {
 		t.Fatalf("the log begins at %d, with the anchors %v and a reader at %d", n.Log().FirstIndex(), n.anchors, awaited)
 	}
 	n.findsRot(passed)

@@ -133,7 +133,7 @@ func TestP1ASurvivorGoesBackThoughRetentionFollowsItsReader(t *testing.T) {
 			}
 			n.findsRot(bad)
 			for slot, at := range n.anchors {
-				if got := testkit.Must(n.files.readAnchor(slot)).Members; at == n.origin() && fmt.Sprint(got) != fmt.Sprint(n.members) {
+				if got := testkit.Must(n.dir.ReadAnchor(slot)).Members; at == n.origin() && fmt.Sprint(got) != fmt.Sprint(n.members) {
 					t.Errorf("the anchor has the members %+v, want %+v", got, n.members)
 				}
 			}

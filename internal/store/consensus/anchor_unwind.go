@@ -1,10 +1,9 @@
 package consensus
 
 import (
-	"errors"
-	"path/filepath"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -15,13 +14,13 @@ const unwindEvery, unwindAgainAfter = 50 * time.Millisecond, time.Minute
 
 // unwinding is the progress of that. The loop leaves it alone while its job runs.
 type unwinding struct {
-	at     position
+	at     datadir.Position
 	id     Identity
-	encode func() *checkpoint
-	later  *checkpoint
+	encode func() *datadir.Checkpoint
+	later  *datadir.Checkpoint
 	app    Unwinding
 	next   uint64
-	anchor *checkpoint // once it is done
+	anchor *datadir.Checkpoint // once it is done
 }
 
 func (c *Core) tickUnwinding() {
@@ -31,10 +30,10 @@ func (c *Core) tickUnwinding() {
 	case !lacks || c.short(c.space) || !c.holds(c.restored):
 		c.unwinding = nil
 	case u == nil:
-		if state := later(c.given(), c.restored); want.To <= state.Index && state.Index <= c.durable {
-			c.unwinding = &unwinding{at: c.files.at(want.To), id: c.state.Charter.Identity, encode: c.takeCheckpoint(), next: want.To + 1}
+		if state := datadir.Later(c.given(), c.restored); want.To <= state.Index && state.Index <= c.durable {
+			c.unwinding = &unwinding{at: c.dir.At(want.To), id: c.state.Charter.Identity, encode: c.takeCheckpoint(), next: want.To + 1}
 		}
-	case u.at.Index > want.To || !c.files.joins(u.at):
+	case u.at.Index > want.To || !c.dir.Joins(u.at):
 		c.unwinding, c.unwindTimer = nil, timer(c.now.Boot+unwindAgainAfter)
 	case u.anchor == nil:
 		c.stepUnwinding(u)
@@ -49,10 +48,10 @@ func (c *Core) stepUnwinding(u *unwinding) {
 	c.chore(&c.steppingBack, func() (err error) {
 		if u.later == nil {
 			u.later = u.encode()
-			u.app, err = c.app.Unwind(u.id, u.at.Index, u.later.data)
+			u.app, err = c.app.Unwind(u.id, u.at.Index, u.later.Data)
 		}
 		var entries []seglog.Entry
-		if entries, unread = c.files.log.Read(u.next, u.later.At.Index+1, maxMessageBytes); err != nil || unread != nil {
+		if entries, unread = c.dir.Log.Read(u.next, u.later.At.Index+1, maxMessageBytes); err != nil || unread != nil {
 			return err
 		}
 		return u.take(entries)
@@ -68,7 +67,7 @@ func (c *Core) stepUnwinding(u *unwinding) {
 
 func (u *unwinding) take(entries []seglog.Entry) (err error) {
 	for _, e := range entries {
-		if u.next++; isApps(e) {
+		if u.next++; datadir.IsApps(e) {
 			err = u.app.Take(e.Index, e.Term, e.Data)
 		}
 		if err != nil {
@@ -81,20 +80,7 @@ func (u *unwinding) take(entries []seglog.Entry) (err error) {
 	state, err := u.app.EndPass()
 	if u.next = u.at.Index + 1; state != nil {
 		// The members may be later ones, whose changes are then passed over. A recovery replaces them.
-		u.anchor = &checkpoint{At: u.at, Members: u.later.Members, UnwoundFrom: u.later.At.Index, data: state}
+		u.anchor = &datadir.Checkpoint{At: u.at, Members: u.later.Members, UnwoundFrom: u.later.At.Index, Data: state}
 	}
 	return err
-}
-
-// dropInexactAnchors comes before a recovery starts from origin. The new life's entries will not fit an anchor that
-// differs from it there.
-func (f *files) dropInexactAnchors(origin position) error {
-	for slot := range len(anchors{}) {
-		if cp, err := f.readAnchor(slot); err == nil && cp.At != origin && cp.UnwoundFrom > origin.Index {
-			if err := errors.Join(f.fs.Remove(filepath.Join(f.dir, anchorName+copies[slot])), f.fs.SyncDir(f.dir)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -4,11 +4,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 // lookUp finds the earlier state in the cluster's history, once it has twice been given the entries since.
@@ -47,7 +50,7 @@ func (l *lookUp) EndPass() ([]byte, error) {
 
 // upgrade restarts a replica with no anchors.
 func (n *node) upgrade() {
-	n.c.must(n.files.remove(anchorName))
+	n.removeAnchors()
 	n.unwinds = true
 	n.reboot()
 	n.start()
@@ -112,7 +115,7 @@ func TestP1AnAnchorThatWasWorkedOutIsAdvancedPastAChangeOfMembers(t *testing.T) 
 
 	n.rots(first + 5)
 	for _, each := range []*node{leader, other, n} {
-		c.must(each.files.remove(anchorName))
+		each.removeAnchors()
 		each.kill()
 	}
 	for _, each := range c.nodes {
@@ -141,8 +144,8 @@ func TestP1ARecoveryFromAnotherAnchorDropsOneThatWasWorkedOutFromLaterEntries(t 
 	if newer < awaited || newer+5 > n.checkpointed {
 		t.Fatalf("the newer anchor is at %d, with a reader at %d and a checkpoint at %d", newer, awaited, n.checkpointed)
 	}
-	older := slices.IndexFunc(n.anchors[:], func(at position) bool { return at.Index != newer })
-	c.must(n.disk.Remove(filepath.Join(n.files.dir, anchorName+copies[older])))
+	older := slices.IndexFunc(n.anchors[:], func(at datadir.Position) bool { return at.Index != newer })
+	c.must(n.disk.Remove(filepath.Join(n.dir.Path(), anchorFiles[older])))
 	n.kill()
 	n.unwinds = true
 	n.start()
@@ -155,4 +158,15 @@ func TestP1ARecoveryFromAnotherAnchorDropsOneThatWasWorkedOutFromLaterEntries(t 
 	if n.anchors[older].Index == awaited-1 {
 		t.Fatalf("it went back to entry %d, and still has the anchor that was worked out from later ones", newer)
 	}
+}
+
+var anchorFiles = []string{"anchor.a", "anchor.b"}
+
+func (n *node) removeAnchors() {
+	for _, name := range anchorFiles {
+		if err := n.disk.Remove(filepath.Join(n.dir.Path(), name)); !errors.Is(err, fs.ErrNotExist) {
+			n.c.must(err)
+		}
+	}
+	n.c.must(n.disk.SyncDir(n.dir.Path()))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -105,28 +106,7 @@ type Salvage interface {
 }
 
 // Identity is what all replicas of a cell agree on outside the log.
-type Identity struct {
-	Cell   uint64        `json:"cell,string"` // zero until the replica belongs to a cell
-	Name   string        `json:"name"`
-	Window time.Duration `json:"window"`
-	// Life changes at each recovery. Published is the highest watermark of earlier lives.
-	Life      uint64     `json:"life,string"`
-	Published event.Time `json:"published"`
-	Earlier   []Life     `json:"earlier,omitempty"`
-	// Began orders recoveries of which neither comes from the other. It is Unset in a cell's first life.
-	Began event.Time `json:"began,omitzero"`
-	// FoundedAt is the level at which the cell began, or zero for level 1. The log has the present level.
-	FoundedAt int `json:"founded_at_level,omitzero"`
-}
-
-// Recovered reports whether this life of the cell began with a recovery.
-func (id Identity) Recovered() bool { return len(id.Earlier) > 0 || id.Published != event.Unset }
+type Identity = datadir.Identity
 
 // Life is a life of the cell that a recovery ended.
-type Life struct {
-	ID uint64 `json:"id,string"`
-	// LastIndex is the last entry that the present log is known to share with that life's.
-	LastIndex uint64 `json:"last_index"`
-	// Unconfirmed says that it was a recovery too, of whose confirmation the survivor had no trace.
-	Unconfirmed bool `json:"unconfirmed,omitzero"`
-}
+type Life = datadir.Life

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
@@ -11,12 +12,12 @@ import (
 // progress is how far this run of Raft has got.
 type progress struct {
 	commit  uint64
-	applied position
+	applied datadir.Position
 	// restored is the checkpoint that the App started from. While the log is being copied it is
 	// ahead of applied, and entries up to it are passed over.
-	restored position
+	restored datadir.Position
 	// ahead is the last entry that a leader gave the App before its own disk had it.
-	ahead position
+	ahead datadir.Position
 	// settled says that the replica has applied up to settleAt, which a leader had committed
 	// after this replica started.
 	settled  bool
@@ -37,14 +38,14 @@ type proposal struct {
 }
 
 // given is the last entry that the App has had from this run of Raft.
-func (p *progress) given() position { return later(p.applied, p.ahead) }
+func (p *progress) given() datadir.Position { return datadir.Later(p.applied, p.ahead) }
 
 func (c *Core) apply(m *pb.Message) {
 	if !c.state.Logged && c.durable > 0 {
 		c.state.Logged, c.dirty = true, true
 	}
 	for _, e := range m.Entries {
-		c.applied = position{e.GetTerm(), e.GetIndex()}
+		c.applied = datadir.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 		data := e.Data
 		if e.GetType() != pb.EntryNormal {
 			c.applyChange(e)
@@ -66,7 +67,7 @@ func (c *Core) apply(m *pb.Message) {
 	c.settle()
 }
 
-func (c *Core) give(at position, data []byte) {
+func (c *Core) give(at datadir.Position, data []byte) {
 	if len(c.proposed) > 0 && c.proposed[0].index == at.Index {
 		c.proposedBytes -= int64(len(c.proposed[0].data))
 		c.proposed[0], c.proposed = proposal{}, c.proposed[1:]
@@ -100,7 +101,7 @@ func (c *Core) propose() {
 		data, soon := c.app.Propose(Pipeline{
 			NextIndex: c.last.Index + 1, InFlightEntries: len(c.proposed), InFlightBytes: c.proposedBytes,
 			CellClock: c.cellClock(), Clocks: &c.clocks.keeper, Space: c.cellSpace(), RoundTrip: c.roundTrip(),
-			Woke: c.woke(), Copies: c.copying.board, Levels: statedLevels{c}, GivenUp: c.givenUp.note, Salvage: c.partsIf(c.salvaging()), Kept: c.partsIf(c.keeping()),
+			Woke: c.woke(), Copies: c.copying.board, Levels: statedLevels{c}, GivenUp: c.givenUp.Note, Salvage: c.partsIf(c.salvaging()), Kept: c.partsIf(c.keeping()),
 		}, c.now)
 		c.work.Soon = soon
 		if len(data) == 0 {

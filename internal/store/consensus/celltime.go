@@ -1,19 +1,17 @@
 package consensus
 
 import (
-	"errors"
 	"maps"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 const (
-	clockFile = "clock"
 	// A peer's clocks count for so long after its hello, if that came within celltime.Tolerance.
 	readingLasts = 10 * time.Second
 	// The kept time is stored again once it has moved this far.
@@ -33,12 +31,6 @@ type heardClocks struct {
 	at time.Duration
 }
 
-// storedClock outlives the process, but is of no use after a reboot. So it is never synced.
-type storedClock struct {
-	BootID string `json:"boot_id"`
-	celltime.Kept
-}
-
 func (c *Core) cellClock() event.Time { return c.clocks.keeper.Verdict().Offset.At(c.now.Boot) }
 
 // KeptTime is the time that this replica carries on its boot-time clock, or nil.
@@ -46,7 +38,7 @@ func (c *Core) KeptTime() *celltime.Kept { return c.clocks.keeper.Kept() }
 
 // hearClocks leaves out a hello that was held up, as its clocks would look slow.
 func (c *Core) hearClocks(p *peer) {
-	if _, member := c.roster.byID(p.id); !member && c.KeptTime() != nil || !p.current || p.at-p.Echo > celltime.Tolerance*3/4 {
+	if _, member := c.roster.ByID(p.id); !member && c.KeptTime() != nil || !p.current || p.at-p.Echo > celltime.Tolerance*3/4 {
 		return
 	}
 	r := celltime.Reading{Wall: clock.OffsetOf(p.Wall, p.at)}
@@ -62,7 +54,7 @@ func (c *Core) hearClocks(p *peer) {
 func (c *Core) clockJury() (ids []uint64) {
 	founding := c.KeptTime() == nil
 	for _, m := range c.roster.Members {
-		if m.ID != c.state.ID && (founding || c.roster.votes(m.ID)) {
+		if m.ID != c.state.ID && (founding || c.roster.Votes(m.ID)) {
 			ids = append(ids, m.ID)
 		}
 	}
@@ -95,7 +87,7 @@ func (c *Core) judgeClocks() {
 // loadClock goes on without a file that is damaged or missing, as after a reboot.
 func (c *Core) loadClock() error {
 	c.clocks.heard = map[uint64]heardClocks{}
-	stored, err := readUnsynced[*storedClock](c.files, filepath.Join(c.cfg.Dir, clockFile), kindClock)
+	stored, err := c.dir.ReadClock()
 	if stored != nil && stored.BootID == c.cfg.BootID {
 		c.clocks.keeper.Restore(stored.Kept)
 		c.clocks.stored = &stored.Kept
@@ -110,14 +102,6 @@ func (c *Core) storeClock() {
 		return
 	}
 	c.clocks.stored, c.clocks.storing = kept, true
-	files, path := c.cfg.FS, filepath.Join(c.cfg.Dir, clockFile)
-	data := encodeJSON(kindClock, storedClock{c.cfg.BootID, *kept}, nil)
-	c.start(func() error {
-		f, err := files.Create(path)
-		if err != nil {
-			return err
-		}
-		_, err = f.WriteAt(data, 0)
-		return errors.Join(err, f.Close())
-	}, func(error) { c.clocks.storing = false })
+	store := datadir.Clock{BootID: c.cfg.BootID, Kept: *kept}
+	c.start(func() error { return c.dir.WriteClock(store) }, func(error) { c.clocks.storing = false })
 }

@@ -25,7 +25,7 @@ func TestP5TwoWrongClocksAreNotTheWholeCellWhileADiskIsReplaced(t *testing.T) {
 	}
 	right.start()
 	c.until("the new disk to join", func() bool {
-		_, joined := leader.members.byID(right.state.ID)
+		_, joined := leader.members.ByID(right.state.ID)
 		return joined
 	})
 	for _, n := range c.nodes {

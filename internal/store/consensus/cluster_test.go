@@ -18,6 +18,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -224,7 +226,7 @@ func (n *node) start() {
 		Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: fmt.Sprint(n.boots), Segments: seglog.Options{SegmentBytes: n.c.segmentBytes, Unpack: unpackPlain},
 		FS: machine{n.disk, n.run}, Rand: rand.New(rand.NewPCG(n.c.rand.Uint64(), 0)), Log: log, EarlyBytes: n.c.earlyBytes, MaxBytes: n.maxBytes,
 	}, n, n.clock())
-	if diskFull(err) || errors.Is(err, memdisk.ErrDead) {
+	if datadir.IsFull(err) || errors.Is(err, memdisk.ErrDead) {
 		n.kill()
 		return
 	}
@@ -280,7 +282,7 @@ func (n *node) work() {
 		if r := m.raft; r.GetType() == pb.MsgAppResp && !r.GetReject() && r.GetTerm() == n.state.Term && r.GetIndex() > n.durable {
 			c.broken("%s acknowledged entry %d, and has synced %d", n.addr, r.GetIndex(), n.durable)
 		}
-		if m.kind == kindParcel && m.parcel.Packed != nil {
+		if m.kind == record.Parcel && m.parcel.Packed != nil {
 			c.parcels++
 		}
 		frame, to := slices.Concat(m.Encode()...), c.nodes[m.To[0]-'a']

@@ -12,7 +12,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -46,6 +48,10 @@ type Config struct {
 	Log        *slog.Logger
 }
 
+func (cfg Config) dirOptions() datadir.Options {
+	return datadir.Options{FS: cfg.FS, Path: cfg.Dir, Addr: cfg.Addr, WitnessDir: cfg.WitnessDir, Segments: cfg.Segments, Log: cfg.Log}
+}
+
 // Job is disk work. The driver calls Run off the loop and then Core.Finish on it. Jobs may
 // overlap and end in any order.
 type Job struct {
@@ -67,17 +73,17 @@ type Work struct {
 
 // Core is one replica. Only Log and Read are safe off the loop.
 type Core struct {
-	cfg   Config
-	app   App
-	files *files
-	now   clock.Now
-	run   uint64
-	work  Work
-	jobs  int // handed out and not finished
+	cfg  Config
+	app  App
+	dir  *datadir.Dir
+	now  clock.Now
+	run  uint64
+	work Work
+	jobs int // handed out and not finished
 
-	state   state
-	members membership // as applied
-	roster  membership // the newest known, from the log or from a peer
+	state   datadir.State
+	members datadir.Membership // as applied
+	roster  datadir.Membership // the newest known, from the log or from a peer
 	peers   map[string]*peer
 	clocks  clocks
 	gate    *gate // nil once the disk is known to be current
@@ -88,7 +94,7 @@ type Core struct {
 	// change is disk work that must be done, with no job running, before Raft starts over.
 	change     func() error
 	changeWait timer
-	told       position // committed, according to a peer
+	told       datadir.Position // committed, according to a peer
 
 	writer
 	progress
@@ -105,8 +111,8 @@ type Core struct {
 
 	space          int64 // that this replica can still store
 	helloTimer     timer
-	listeningSince time.Duration // hellos are dropped while the replica starts over
-	fallback       position      // of the checkpoint that was kept for a copy; zero if there is none
+	listeningSince time.Duration    // hellos are dropped while the replica starts over
+	fallback       datadir.Position // of the checkpoint that was kept for a copy; zero if there is none
 	anchors        anchors
 	givenUp        givenUp
 	misnamed       misnamed
@@ -128,16 +134,16 @@ func (t *timer) due(now clock.Now, every time.Duration) bool {
 
 // Open locks and reads a replica's directory. app is first called from Work.
 func Open(cfg Config, app App, now clock.Now) (*Core, error) {
-	f, err := openFiles(cfg)
+	f, err := datadir.Open(cfg.dirOptions())
 	if err != nil {
 		return nil, err
 	}
-	c := &Core{cfg: cfg, app: app, files: f, now: now, peers: map[string]*peer{}, change: func() error { return nil }}
+	c := &Core{cfg: cfg, app: app, dir: f, now: now, peers: map[string]*peer{}, change: func() error { return nil }}
 	c.run, c.cfg.EarlyBytes = c.newID(), cmp.Or(cfg.EarlyBytes, defaultEarlyBytes)
 	c.cfg.Level, c.refusedLevels = cmp.Or(cfg.Level, cell.HighestLevel), map[string]int{}
 	c.copying.cache.MaxBytes = cmp.Or(cfg.CopyBytes, fanout.DefaultCacheBytes)
 	if err := c.recall(); err != nil {
-		return nil, errors.Join(err, f.close())
+		return nil, errors.Join(err, f.Close())
 	}
 	return c, nil
 }
@@ -149,11 +155,11 @@ func (c *Core) recall() error {
 		return err
 	}
 	c.judgeClocks()
-	w, err := c.files.readWitness()
+	w, err := c.dir.ReadWitness()
 	if err != nil {
 		return err
 	}
-	saved, _, err := load[state](c.files, stateName, kindState)
+	saved, err := c.dir.LoadState()
 	switch {
 	case err != nil:
 		return err
@@ -162,7 +168,7 @@ func (c *Core) recall() error {
 	default:
 		c.state = *saved
 		c.consultWitness(w)
-		if c.state.Logged && c.files.log.LastIndex() == 0 {
+		if c.state.Logged && c.dir.Log.LastIndex() == 0 {
 			c.state.Fence.Emptied, c.dirty = true, true
 		}
 	}
@@ -173,13 +179,13 @@ func (c *Core) recall() error {
 // restart knows what was committed, and so what a recovery may keep.
 func (c *Core) Close() error {
 	if c.raft != nil && c.work.Err == nil && c.applied.Index > c.checkpointed && c.given() == c.applied {
-		c.warnOn("cannot save a checkpoint", c.files.saveCheckpoint(c.takeCheckpoint()()))
+		c.warnOn("cannot save a checkpoint", c.dir.SaveCheckpoint(c.takeCheckpoint()()))
 	}
-	return c.files.close()
+	return c.dir.Close()
 }
 
 // Log is the replica's log. Only applied entries are final, and it may lack the newest of those: see Read.
-func (c *Core) Log() *seglog.Log { return c.files.log }
+func (c *Core) Log() *seglog.Log { return c.dir.Log }
 
 func (c *Core) newID() uint64 { return newID(c.cfg.Rand) }
 
@@ -194,7 +200,7 @@ func (c *Core) Step(m *Message, now clock.Now) {
 	if c.change != nil {
 		return
 	}
-	if m.kind == kindHello {
+	if m.kind == record.Hello {
 		c.onHello(m)
 		return
 	}
@@ -203,27 +209,27 @@ func (c *Core) Step(m *Message, now clock.Now) {
 		return
 	}
 	switch m.kind {
-	case kindRaft:
+	case record.Raft:
 		if c.restore(m) {
 			c.onRaft(m)
 		}
-	case kindCopies:
+	case record.Copies:
 		c.onCopies(m)
-	case kindWantCheckpoint:
+	case record.WantCheckpoint:
 		c.sendCheckpoint(m.from)
-	case kindCheckpoint:
+	case record.Checkpoint:
 		c.receiveCheckpoint(m.checkpoint)
-	case kindWantAnchor:
+	case record.WantAnchor:
 		c.sendAnchor(m.from, m.span)
-	case kindAnchor:
+	case record.Anchor:
 		c.receiveAnchor(m.checkpoint)
-	case kindWantEntries:
+	case record.WantEntries:
 		c.sendEntries(m.from, m.span)
-	case kindEntries:
+	case record.Entries:
 		c.repair(m.entries)
-	case kindWantParcel:
+	case record.WantParcel:
 		c.sendParcel(m.from, m.parcel)
-	case kindParcel:
+	case record.Parcel:
 		c.receiveParcel(m.parcel)
 	}
 }
@@ -293,8 +299,6 @@ func (c *Core) fail(err error) {
 	}
 }
 
-func diskFull(err error) bool { return disk.IsFull(err) && !errors.Is(err, seglog.ErrFailed) }
-
 // restart stops Raft, to start it again after change, which must be safe to repeat. Writes that
 // have not begun are dropped: nobody has been told of them.
 func (c *Core) restart(change func() error) {
@@ -313,17 +317,17 @@ func (c *Core) startOver() {
 	}
 	err := c.change()
 	if err == nil {
-		err = c.files.log.Sync()
+		err = c.dir.Log.Sync()
 	}
 	if err == nil {
-		c.last = c.files.last()
+		c.last = c.dir.Last()
 		c.durable = c.last.Index
 		w := c.takeWrite()
-		if err = w.run(c.files); err != nil {
+		if err = w.run(c.dir); err != nil {
 			c.dirty = true
 		}
 	}
-	if c.writeErr = err; diskFull(err) {
+	if c.writeErr = err; datadir.IsFull(err) {
 		c.changeWait = timer(c.now.Boot + retryEvery)
 		return
 	}
@@ -338,7 +342,7 @@ func (c *Core) startOver() {
 
 // startRaft builds the App's state and the Raft node from the disk.
 func (c *Core) startRaft() error {
-	founders, base := c.state.Charter.Founders, c.files.base()
+	founders, base := c.state.Charter.Founders, c.dir.Base()
 	c.progress, c.election, c.upkeep = progress{}, election{stopping: c.stopping}, upkeep{}
 	c.members, c.helloTimer, c.listeningSince = founders, 0, c.now.Boot
 	c.newest.clear()
@@ -350,7 +354,7 @@ func (c *Core) startRaft() error {
 	if err := errors.Join(c.loadFallback(), c.loadGivenUp()); err != nil {
 		return err
 	}
-	cp, data, err := load[checkpoint](c.files, checkpointName, kindCheckpoint)
+	cp, err := c.dir.LoadCheckpoint()
 	if cp == nil || cp.At.Index < c.fetch.through {
 		c.fetch = fetch{}
 	}
@@ -359,12 +363,12 @@ func (c *Core) startRaft() error {
 		return err
 	case cp != nil && cp.At.Index >= base.Index:
 	case base.Index == 0:
-		cp, data = &checkpoint{}, nil // the log is whole, so replay it
+		cp = new(datadir.Checkpoint) // the log is whole, so replay it
 	default:
 		c.cfg.Log.Error("no usable checkpoint: asking the other replicas for one")
 		return nil
 	}
-	if err := c.app.Restore(c.state.Charter.Identity, cp.At.Index, data); err != nil {
+	if err := c.app.Restore(c.state.Charter.Identity, cp.At.Index, cp.Data); err != nil {
 		return fmt.Errorf("restoring the checkpoint in %s: %w", c.cfg.Dir, err)
 	}
 	// One from before this life can have the founders of a life that was cut shorter since.
@@ -376,11 +380,11 @@ func (c *Core) startRaft() error {
 	if c.holds(cp.At) {
 		c.applied = cp.At
 	} else if c.holds(cp.Base) { // the peer that sent it has nothing earlier, so damage there could never be repaired
-		c.applied = later(base, cp.Base)
+		c.applied = datadir.Later(base, cp.Base)
 	}
-	_, packed := c.files.log.NewestPacked()
+	_, packed := c.dir.Log.NewestPacked()
 	if c.applied.Index < packed && packed < cp.At.Index {
-		c.applied = c.files.at(packed) // the App has no use for them, and they are slow to read
+		c.applied = c.dir.At(packed) // the App has no use for them, and they are slow to read
 	}
 	c.commit = max(c.applied.Index, c.provenCommit(), packed)
 	if c.holds(c.told) {
@@ -404,17 +408,17 @@ func (c *Core) startRaft() error {
 }
 
 // holds reports whether the synced log has a committed entry, or has had it.
-func (c *Core) holds(p position) bool {
-	return p.Index <= c.durable && c.files.at(p.Index) == p || p.Index < c.files.log.FirstIndex() // last, as retention may run meanwhile
+func (c *Core) holds(p datadir.Position) bool {
+	return p.Index <= c.durable && c.dir.At(p.Index) == p || p.Index < c.dir.Log.FirstIndex() // last, as retention may run meanwhile
 }
 
 // unawareOf reports whether the log has an entry that a peer knows to be committed, with no leader to say so.
-func (c *Core) unawareOf(committed position) bool {
+func (c *Core) unawareOf(committed datadir.Position) bool {
 	return c.leader == raft.None && committed.Index > c.commit && c.holds(committed)
 }
 
 // learnCommitted starts Raft again, which is the only time that it takes a commit index from anyone but a leader.
-func (c *Core) learnCommitted(committed position) {
+func (c *Core) learnCommitted(committed datadir.Position) {
 	c.told = committed
 	c.restart(func() error { return nil })
 }

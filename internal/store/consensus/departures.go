@@ -2,6 +2,8 @@ package consensus
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 // This file has each place where the Core relies on more than etcd's Raft promises. Each has a test
@@ -60,7 +62,7 @@ func (c *Core) applyAhead() {
 		if p.index > c.commit || p.index != c.given().Index+1 || unwritten > maxAheadBytes || p.index > c.applied.Index+maxAheadEntries {
 			return
 		}
-		c.ahead = position{c.state.Term, p.index}
+		c.ahead = datadir.Position{Term: c.state.Term, Index: p.index}
 		c.give(c.ahead, p.data)
 	}
 }

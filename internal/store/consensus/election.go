@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 const (
@@ -78,7 +80,7 @@ func (c *Core) onRaft(in *Message) {
 	current := m.GetTerm() >= c.state.Term
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
-		if !c.state.Fence.admits(m.GetTerm(), position{m.GetLogTerm(), m.GetIndex()}) {
+		if !c.state.Fence.Admits(m.GetTerm(), datadir.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 			return
 		}
 		vote, term := c.state.Vote, c.state.Term
@@ -137,8 +139,8 @@ func (c *Core) raiseTerm(term uint64) {
 // fit reports whether this replica could lead. One whose log lacks a change of members that a peer
 // has told of would count the votes of the wrong replicas.
 func (c *Core) fit() bool {
-	return c.raft != nil && c.gate == nil && !c.stopping && !c.removed() && c.writeErr == nil && c.members.votes(c.state.ID) &&
-		c.applied.Index >= c.restored.Index && c.last.Index >= c.roster.Index && c.state.Fence.admits(c.state.Term+1, c.last) && !c.blockedByDamage()
+	return c.raft != nil && c.gate == nil && !c.stopping && !c.removed() && c.writeErr == nil && c.members.Votes(c.state.ID) &&
+		c.applied.Index >= c.restored.Index && c.last.Index >= c.roster.Index && c.state.Fence.Admits(c.state.Term+1, c.last) && !c.blockedByDamage()
 }
 
 // mayCampaign also waits for committed entries to be applied, as Raft would read them to look for changes of members.
@@ -201,7 +203,7 @@ func (c *Core) acceptHandOver() {
 	}
 }
 
-func (c *Core) handOver(to member, why string) {
+func (c *Core) handOver(to datadir.Member, why string) {
 	if c.raft.BasicStatus().LeadTransferee == raft.None {
 		c.cfg.Log.Info("handing over the lead", "to", to.Addr, "because", why)
 		c.raft.TransferLeader(to.ID)

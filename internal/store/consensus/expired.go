@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
+)
 
 // repairPatience is how long peers have to mend an entry that retention no longer needs.
 const repairPatience = 3 * time.Second
@@ -24,16 +28,16 @@ func (c *Core) readableFrom() (first uint64) {
 
 // inherited is the last entry that this replica brought into a recovered cell, or zero.
 func (c *Core) inherited() uint64 {
-	if ch := c.state.Charter; len(ch.Earlier) > 0 && ch.Founders.only(c.state.ID) {
+	if ch := c.state.Charter; len(ch.Earlier) > 0 && ch.Founders.Only(c.state.ID) {
 		return ch.Founders.Index
 	}
 	return 0
 }
 
 // base is the entry after which a peer can copy the log.
-func (c *Core) base() position {
+func (c *Core) base() datadir.Position {
 	if first := c.readableFrom(); first > 0 {
-		return later(c.files.at(first-1), c.files.base())
+		return datadir.Later(c.dir.At(first-1), c.dir.Base())
 	}
-	return c.files.base()
+	return c.dir.Base()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -49,7 +50,7 @@ func (c *Core) reportCopies() {
 		return
 	}
 	if leader := c.addrOf(c.leader); leader != "" {
-		c.send(leader, &Message{kind: kindCopies, news: news})
+		c.send(leader, &Message{kind: record.Copies, news: news})
 	}
 }
 
@@ -75,7 +76,7 @@ func (c *Core) tickCopies() {
 
 // abridge wraps one of Raft's messages. Encode leaves out the blocks that the recipient holds.
 func (c *Core) abridge(addr string, m *pb.Message) *Message {
-	out := &Message{kind: kindRaft, raft: m}
+	out := &Message{kind: record.Raft, raft: m}
 	for _, e := range m.Entries {
 		if !c.leading || e.GetTerm() != c.state.Term {
 			continue

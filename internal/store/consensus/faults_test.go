@@ -170,7 +170,7 @@ func TestACellGrowsToFiveAndShrinksAgain(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	change := func(do func(*Core, string) error, n *node, voters int) {
 		c.until("the change", func() bool { return c.leader() != nil && do(c.leader().Core, n.addr) == nil })
-		if m := c.leader().members; len(m.Voters) != voters || len(m.addrs()) != voters {
+		if m := c.leader().members; len(m.Voters) != voters || len(m.Addrs()) != voters {
 			t.Fatalf("want %d voters, have %+v", voters, m)
 		}
 	}

@@ -9,17 +9,19 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchpoint/plimsoll/internal/format/crc"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
 func samples() (frames [][]byte) {
 	entries := []seglog.Entry{{Index: 7, Term: 2, Data: []byte("seven")}, {Index: 8, Term: 3, Type: 2}}
 	for _, m := range []*Message{
-		{kind: kindRaft, raft: &pb.Message{Type: pb.MsgApp.Enum(), Term: new(uint64(3)), Entries: toRaft(entries)}},
-		{kind: kindHello, hello: &hello{Term: 3, Roster: membership{Members: []member{{1, "a:1"}}}}},
-		{kind: kindCheckpoint, checkpoint: &checkpoint{At: position{2, 7}, data: []byte("state")}},
-		{kind: kindWantEntries, span: span{7, 8}},
-		{kind: kindEntries, entries: entries},
+		{kind: record.Raft, raft: &pb.Message{Type: pb.MsgApp.Enum(), Term: new(uint64(3)), Entries: toRaft(entries)}},
+		{kind: record.Hello, hello: &hello{Term: 3, Roster: datadir.Membership{Members: []datadir.Member{{ID: 1, Addr: "a:1"}}}}},
+		{kind: record.Checkpoint, checkpoint: &datadir.Checkpoint{At: datadir.Position{Term: 2, Index: 7}, Data: []byte("state")}},
+		{kind: record.WantEntries, span: span{7, 8}},
+		{kind: record.Entries, entries: entries},
 	} {
 		m.from, m.cell, m.life, m.id, m.run, m.echo = "a:1", 1, 2, 3, 4, 5
 		frames = append(frames, slices.Concat(m.Encode()...))
@@ -40,25 +42,25 @@ func TestRecordsRefuseDamageAndOtherVersions(t *testing.T) {
 		}
 		for i := range frame {
 			frame[i] ^= 4
-			if _, err := Decode(frame); !errors.Is(err, errDamaged) {
+			if _, err := Decode(frame); !errors.Is(err, record.ErrDamaged) {
 				t.Fatalf("a flip in byte %d gave %v", i, err)
 			}
 			frame[i] ^= 4
 		}
 		frame[0]++
-		if _, err := Decode(resealed(frame)); !errors.Is(err, errVersion) {
+		if _, err := Decode(resealed(frame)); !errors.Is(err, record.ErrVersion) {
 			t.Fatalf("another version gave %v", err)
 		}
 	}
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, frame := range append(samples(), encodeJSON(kindState, state{ID: 1}, nil)) {
+	for _, frame := range append(samples(), record.EncodeJSON(record.State, datadir.State{ID: 1}, nil)) {
 		f.Add(frame)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		data = resealed(data)
-		_, _ = decodeJSON(data, kindState, &state{})
+		_, _ = record.DecodeJSON(data, record.State, &datadir.State{})
 		m, err := Decode(data)
 		if err != nil {
 			return

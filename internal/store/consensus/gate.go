@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 // gate keeps a replica out of Raft until it is safe to take part with a disk that may be old.
@@ -17,36 +18,19 @@ type gate struct {
 	vouched  bool
 }
 
-// fence stands in for whatever an old disk has forgotten.
-type fence struct {
-	Term      uint64   // counts as voted in
-	Reported  position // the most current log of the peers
-	Witnessed position // the end of this log, if the witness saw more than the disk has
-	// Committed is an entry that a witness saw committed, here or at a peer whose disk is old. If no
-	// log has it, two disks are old. Unlike the rest, only a recovery gives it up.
-	Committed position `json:",omitzero"`
-	// Emptied says that the log was found gone, with nothing to tell how far it went. It lasts until the replica has caught up.
-	Emptied bool `json:",omitempty"`
-}
-
-// admits reports whether a candidate, which may be this replica, can have its vote.
-func (f fence) admits(term uint64, last position) bool {
-	return term > f.Term && !last.before(f.Reported) && !last.before(f.Witnessed) && !last.before(f.Committed)
-}
-
-func (c *Core) consultWitness(w witness) {
+func (c *Core) consultWitness(w datadir.Witness) {
 	c.gate = &gate{since: c.now.Boot}
 	if w.ID != c.state.ID || w.Boot != c.cfg.BootID || w.Boot == "" {
 		return
 	}
 	f := &c.state.Fence
 	if w.Life == c.state.Charter.Life {
-		f.Committed = later(f.Committed, w.Committed)
+		f.Committed = datadir.Later(f.Committed, w.Committed)
 	}
 	switch {
-	case w.Serial > c.state.Serial || w.Term > c.state.Term || c.files.last().before(w.Last):
-		c.cfg.Log.Error("the disk is older than what this replica has acknowledged", "has", c.files.last().Index, "had", w.Last.Index)
-		c.gate.term, f.Witnessed, c.dirty = w.Term, later(f.Witnessed, w.Last), true // saved, to outlive a reboot
+	case w.Serial > c.state.Serial || w.Term > c.state.Term || c.dir.Last().Before(w.Last):
+		c.cfg.Log.Error("the disk is older than what this replica has acknowledged", "has", c.dir.Last().Index, "had", w.Last.Index)
+		c.gate.term, f.Witnessed, c.dirty = w.Term, datadir.Later(f.Witnessed, w.Last), true // saved, to outlive a reboot
 		c.state.Serial = max(c.state.Serial, w.Serial)
 	case !c.state.InDoubt && w.Line == c.state.Line:
 		c.gate = nil
@@ -63,7 +47,7 @@ func (c *Core) reporter(id uint64) *peer {
 
 // reports returns the other voters that have reported from at least the given term, and the ids of the rest.
 func (c *Core) reports(term uint64) (reported []*peer, missing []uint64) {
-	for _, id := range c.roster.otherVoters(c.state.ID) {
+	for _, id := range c.roster.OtherVoters(c.state.ID) {
 		if p := c.reporter(id); p != nil && p.SavedTerm >= term {
 			reported = append(reported, p)
 		} else {
@@ -74,12 +58,12 @@ func (c *Core) reports(term uint64) (reported []*peer, missing []uint64) {
 }
 
 // alone reports whether this replica is the only voter that it knows of.
-func (c *Core) alone() bool { return c.roster.only(c.state.ID) }
+func (c *Core) alone() bool { return c.roster.Only(c.state.ID) }
 
 // newcomers returns the learners and invited replicas that a lone voter has not heard from. If its
 // disk is old, they may have become a majority without it.
 func (c *Core) newcomers() []string {
-	return slices.DeleteFunc(c.roster.addrs(), func(addr string) bool {
+	return slices.DeleteFunc(c.roster.Addrs(), func(addr string) bool {
 		p := c.peers[addr]
 		return !c.alone() || addr == c.cfg.Addr || p != nil && p.current
 	})
@@ -98,8 +82,8 @@ func (c *Core) gatherEvidence() evidence {
 		wantTerm: g.wantTerm, waited: c.now.Boot - g.since, vouched: g.vouched,
 	}
 	e.known = c.state.Fence
-	e.known.Term, e.known.Reported = max(c.state.Term, g.term), position{}
-	for _, id := range c.roster.otherVoters(c.state.ID) {
+	e.known.Term, e.known.Reported = max(c.state.Term, g.term), datadir.Position{}
+	for _, id := range c.roster.OtherVoters(c.state.ID) {
 		if p := c.reporter(id); p != nil {
 			e.reports[id] = report{
 				term: p.Term, savedTerm: p.SavedTerm, last: p.Last,
@@ -157,36 +141,36 @@ func (c *Core) awaited() string {
 // entries too, or they are known to have been committed, that no longer follows.
 func (c *Core) lowerFence() {
 	f := &c.state.Fence
-	if f.admits(f.Term+1, c.last) || c.roster.Index < c.state.Joined {
+	if f.Admits(f.Term+1, c.last) || c.roster.Index < c.state.Joined {
 		return
 	}
 	reported, missing := c.reports(f.Term)
-	if len(reported) == 0 || !c.roster.covered(c.state.ID, missing) || slices.ContainsFunc(reported, func(p *peer) bool { return p.Old }) && c.knownOld() {
+	if len(reported) == 0 || !c.roster.Covered(c.state.ID, missing) || slices.ContainsFunc(reported, func(p *peer) bool { return p.Old }) && c.knownOld() {
 		return
 	}
-	var best position
+	var best datadir.Position
 	for _, p := range reported {
-		best = later(best, p.Last)
+		best = datadir.Later(best, p.Last)
 	}
-	if best.before(f.Reported) {
+	if best.Before(f.Reported) {
 		f.Reported, c.dirty = best, true
 	}
-	if best.before(f.Witnessed) && !best.before(f.Committed) {
+	if best.Before(f.Witnessed) && !best.Before(f.Committed) {
 		f.Witnessed, c.dirty = best, true
 	}
 }
 
 // knownOld reports whether the log lacks entries that the witness saw it acknowledge, or was lost whole.
 func (c *Core) knownOld() bool {
-	return c.state.Fence.Emptied || c.last.before(c.state.Fence.Witnessed)
+	return c.state.Fence.Emptied || c.last.Before(c.state.Fence.Witnessed)
 }
 
 // lacksCommitted reports whether an entry is known to have been committed that no replica that is up has.
 func (c *Core) lacksCommitted() bool {
 	committed := c.state.Fence.Committed
-	return c.last.before(committed) && !slices.ContainsFunc(c.roster.Members, func(m member) bool {
+	return c.last.Before(committed) && !slices.ContainsFunc(c.roster.Members, func(m datadir.Member) bool {
 		p := c.heard(m)
-		return p != nil && !p.Last.before(committed)
+		return p != nil && !p.Last.Before(committed)
 	})
 }
 
@@ -202,6 +186,6 @@ func (c *Core) Vouch() error {
 	if c.gate != nil {
 		c.gate.vouched = true
 	}
-	c.state.Fence.Reported, c.dirty = position{}, true
+	c.state.Fence.Reported, c.dirty = datadir.Position{}, true
 	return nil
 }

@@ -32,7 +32,7 @@ func (c *Core) checkRoomForParts(shared uint64) error {
 		if !size.measuring {
 			var bytes int64
 			count := func(part []byte) bool { bytes += int64(len(part)); return true }
-			note := c.app.GiveUp(c.givenUp.note)
+			note := c.app.GiveUp(c.givenUp.Note)
 			c.chore(&size.measuring, func() error { note(cutEntries, count); return nil }, func(error) {
 				size.shared, size.bytes, size.known = shared, bytes, true
 			})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -36,7 +37,7 @@ func (n *node) takesParts(parts Salvage) bool {
 
 func (n *node) appsEntries(from uint64) (all []uint64) {
 	for index := from; index <= n.applied.Index; index++ {
-		if isApps(testkit.Must(n.Log().Read(index, index+1, 1))[0]) {
+		if datadir.IsApps(testkit.Must(n.Log().Read(index, index+1, 1))[0]) {
 			all = append(all, index)
 		}
 	}
@@ -67,7 +68,7 @@ func TestP1NoReplicaJoinsUntilTheEntriesAfterTheDamageAreSalvaged(t *testing.T) 
 	if len(n.salvaged) < len(want) || !slices.Equal(n.salvaged[:len(want)], want) {
 		t.Errorf("it salvages %v, want %v", n.salvaged, want)
 	}
-	if names := testkit.Must(n.files.partNames()); len(names) > 0 {
+	if names := testkit.Must(n.dir.PartNames()); len(names) > 0 {
 		t.Errorf("%d parts are left", len(names))
 	}
 }
@@ -92,7 +93,7 @@ func TestP1ASurvivorKeepsItsPartsAndTheLeadUntilTheyAreNotNeeded(t *testing.T) {
 	})
 	n.salvaged, n.salvageEnded, n.keepsParts = nil, false, false
 	n.start()
-	c.until("another pass", func() bool { return n.salvageEnded && !n.givenUp.hasParts })
+	c.until("another pass", func() bool { return n.salvageEnded && !n.givenUp.HasParts })
 	if len(n.salvaged) < len(want) || !slices.Equal(n.salvaged[:len(want)], want) {
 		t.Errorf("it salvages %v, want %v", n.salvaged, want)
 	}
@@ -159,7 +160,7 @@ func TestP1ASurvivorThatDiesAsItGoesBackSalvagesAllTheSame(t *testing.T) {
 			}
 			n.recoversApart()
 		}
-		c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.hasParts })
+		c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.HasParts })
 		if !slices.Equal(n.salvaged, want) {
 			t.Fatalf("after %d calls it salvages %v, want %v", calls, n.salvaged, want)
 		}
@@ -196,7 +197,7 @@ func TestP1ASurvivorSalvagesAllThatFollowsTwoDamagedEntries(t *testing.T) {
 		if c.runFor(3 * damageSettles); late {
 			n.recovers()
 		}
-		c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.hasParts })
+		c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.HasParts })
 		got := slices.DeleteFunc(n.salvaged, func(index uint64) bool { return index < first }) // those are in the log too
 		if len(got) < len(want) || !slices.Equal(got[:len(want)], want) {
 			t.Errorf("late %t: it salvages %v, want %v", late, got, want)

@@ -3,6 +3,8 @@ package consensus
 import (
 	"slices"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 // This file judges disks, so that one that is full or hung keeps neither the lead nor old segments
@@ -60,10 +62,10 @@ func (c *Core) cellSpace() int64 { return c.spaceUnder(c.state.ID, c.space) }
 
 // spaceUnder is what a majority can still store if it includes the replica with this id and space.
 func (c *Core) spaceUnder(id uint64, space int64) int64 {
-	others := make([]int64, 0, maxVoters+1)
+	others := make([]int64, 0, datadir.MaxVoters+1)
 	for _, m := range c.members.Members {
 		switch p := c.heard(m); {
-		case m.ID == id || !c.members.votes(m.ID):
+		case m.ID == id || !c.members.Votes(m.ID):
 		case m.ID == c.state.ID:
 			others = append(others, c.space)
 		case p != nil:
@@ -123,7 +125,7 @@ func anyPeer(*peer) bool { return true }
 
 // successor returns the follower that has the most of the log, of those that are able and suit. None
 // can have caught up with a leader that has yet to commit an entry.
-func (c *Core) successor(suits func(*peer) bool) (best member, report *peer) {
+func (c *Core) successor(suits func(*peer) bool) (best datadir.Member, report *peer) {
 	var most uint64
 	for _, m := range c.members.Members {
 		p := c.heard(m)
@@ -153,7 +155,7 @@ func (c *Core) considerResigning(paused bool) {
 		return
 	}
 	reached := c.given().Index
-	for _, id := range c.members.otherVoters(c.state.ID) {
+	for _, id := range c.members.OtherVoters(c.state.ID) {
 		reached += c.progressOf(id).Match
 	}
 	if paused || reached != c.reached || c.given().Index >= c.last.Index || !c.majorityWithout() {

@@ -6,6 +6,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -42,9 +44,9 @@ const (
 type fetch struct {
 	stage    fetchStage
 	from     string
-	through  uint64   // the last entry to ask for
-	after    position // the entry that the next parcel follows
-	arriving *parcel  // so far; once whole, it waits here for the one before it to be stored
+	through  uint64           // the last entry to ask for
+	after    datadir.Position // the entry that the next parcel follows
+	arriving *parcel          // so far; once whole, it waits here for the one before it to be stored
 	storing  bool
 	askTimer timer
 	heardAt  time.Duration
@@ -52,7 +54,7 @@ type fetch struct {
 
 // parcel is committed entries. In a request it has only After, and in Last the most that is wanted.
 type parcel struct {
-	After, Last position
+	After, Last datadir.Position
 	Packed      *seglog.Packed `json:",omitempty"` // if nil, data is encoded entries
 	// A message has the part of data that starts at Offset, of Bytes in all.
 	Offset, Bytes int
@@ -83,8 +85,8 @@ func (c *Core) wouldFetch(leader *peer) bool {
 // majorityWithout reports whether most voters are up, could lead and can write, not counting this replica.
 func (c *Core) majorityWithout() bool {
 	up := 0
-	for _, id := range c.roster.otherVoters(c.state.ID) {
-		if m, _ := c.roster.byID(id); c.heard(m).able() {
+	for _, id := range c.roster.OtherVoters(c.state.ID) {
+		if m, _ := c.roster.ByID(id); c.heard(m).able() {
 			up++
 		}
 	}
@@ -104,7 +106,7 @@ func (c *Core) considerFetch(addr string, leader *peer) {
 }
 
 // fetchAfter returns the fetch that goes on once a checkpoint is installed, which may be none.
-func (c *Core) fetchAfter(cp *checkpoint) fetch {
+func (c *Core) fetchAfter(cp *datadir.Checkpoint) fetch {
 	f := c.fetch
 	if f.stage != fetchingCheckpoint || c.commit < c.last.Index {
 		return fetch{}
@@ -144,44 +146,44 @@ func (c *Core) endFetch() {
 
 func (c *Core) askForParcel() {
 	if f := &c.fetch; f.after.Index < f.through && f.askTimer.due(c.now, askAgainAfter) {
-		c.send(f.from, &Message{kind: kindWantParcel, parcel: &parcel{After: f.after, Last: position{Index: f.through}}})
+		c.send(f.from, &Message{kind: record.WantParcel, parcel: &parcel{After: f.after, Last: datadir.Position{Index: f.through}}})
 	}
 }
 
 // sendParcel answers a request, if this log has the entry that it names and has applied what follows.
 func (c *Core) sendParcel(addr string, want *parcel) {
 	through := min(want.Last.Index, c.applied.Index)
-	if c.raft == nil || c.jobs >= maxPeerJobs || want.After.Index >= through || c.files.at(want.After.Index) != want.After {
+	if c.raft == nil || c.jobs >= maxPeerJobs || want.After.Index >= through || c.dir.At(want.After.Index) != want.After {
 		return
 	}
 	p := &parcel{After: want.After}
-	c.start(func() error { return c.files.readParcel(p, through) }, func(err error) {
+	c.start(func() error { return readParcel(c.dir, p, through) }, func(err error) {
 		if c.readFailed(err); err != nil || c.raft == nil {
 			return
 		}
 		for at := 0; at < p.Bytes; at += partBytes {
 			part := *p
 			part.Offset, part.data = at, p.data[at:min(at+partBytes, p.Bytes)]
-			c.send(addr, &Message{kind: kindParcel, parcel: &part})
+			c.send(addr, &Message{kind: record.Parcel, parcel: &part})
 		}
 	})
 }
 
 // readParcel fills p with what follows p.After, up to the entry through at most.
-func (f *files) readParcel(p *parcel, through uint64) error {
-	packed, end, err := f.log.Export(p.After.Index + 1)
+func readParcel(f *datadir.Dir, p *parcel, through uint64) error {
+	packed, end, err := f.Log.Export(p.After.Index + 1)
 	if err != nil {
 		return err
 	}
 	if packed != nil && packed.Last <= through {
 		p.Packed, p.data = packed, packed.Data
-		p.Last, p.Bytes = position{packed.Terms[len(packed.Terms)-1].Term, packed.Last}, len(p.data)
+		p.Last, p.Bytes = datadir.Position{Term: packed.Terms[len(packed.Terms)-1].Term, Index: packed.Last}, len(p.data)
 		return nil
 	}
-	entries, err := f.log.Read(p.After.Index+1, min(end, through+1), parcelBytes)
+	entries, err := f.Log.Read(p.After.Index+1, min(end, through+1), parcelBytes)
 	for _, e := range entries {
 		p.data = append(appendEntryHead(p.data, e, len(e.Data)), e.Data...)
-		p.Last, p.Bytes = position{e.Term, e.Index}, len(p.data)
+		p.Last, p.Bytes = datadir.Position{Term: e.Term, Index: e.Index}, len(p.data)
 	}
 	return err
 }
@@ -224,9 +226,9 @@ func (c *Core) storeParcel() {
 	}
 	f.arriving, f.after, f.askTimer, f.storing = nil, p.Last, 0, true
 	c.askForParcel()
-	c.start(func() error { return c.files.appendParcel(p, entries) }, func(err error) {
+	c.start(func() error { return appendParcel(c.dir, p, entries) }, func(err error) {
 		if errors.Is(err, seglog.ErrFailed) {
-			c.fail(errors.Join(err, c.files.dropWitness()))
+			c.fail(errors.Join(err, c.dir.DropWitness()))
 		}
 		if f.stage != fetchingParcels { // the replica is starting over for another reason
 			return
@@ -249,21 +251,21 @@ func (p *parcel) entries() ([]seglog.Entry, error) {
 	return decodeEntries(p.data)
 }
 
-func (f *files) appendParcel(p *parcel, entries []seglog.Entry) error {
+func appendParcel(f *datadir.Dir, p *parcel, entries []seglog.Entry) error {
 	if p.Packed != nil {
 		packed := *p.Packed
 		packed.Data = p.data
-		return f.log.Adopt(&packed)
+		return f.Log.Adopt(&packed)
 	}
-	if err := f.log.Append(entries); err != nil {
+	if err := f.Log.Append(entries); err != nil {
 		return err
 	}
-	return f.log.Sync()
+	return f.Log.Sync()
 }
 
 // overBudget reports whether so many more bytes would take the log past Config.MaxBytes.
 func (c *Core) overBudget(bytes int) bool {
-	return c.cfg.MaxBytes > 0 && c.files.log.Bytes()+int64(bytes) > c.cfg.MaxBytes
+	return c.cfg.MaxBytes > 0 && c.dir.Log.Bytes()+int64(bytes) > c.cfg.MaxBytes
 }
 
 // refusesForBudget reports whether a replica that has no vote yet lacks room for more entries. A voter
@@ -272,6 +274,6 @@ func (c *Core) refusesForBudget(bytes int) bool {
 	if c.writing != nil {
 		bytes += c.writing.bytes
 	}
-	c.outOfBudget = !c.roster.votes(c.state.ID) && c.overBudget(bytes+c.queued.bytes)
+	c.outOfBudget = !c.roster.Votes(c.state.ID) && c.overBudget(bytes+c.queued.bytes)
 	return c.outOfBudget
 }

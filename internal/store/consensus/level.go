@@ -22,7 +22,7 @@ type statedLevels struct{ core *Core }
 
 func (s statedLevels) Below(level int) (lower, unheard []string) {
 	c := s.core
-	for _, addr := range c.roster.addrs() {
+	for _, addr := range c.roster.Addrs() {
 		switch stated := c.levelAt(addr); {
 		case stated == 0:
 			unheard = append(unheard, addr)
@@ -61,7 +61,7 @@ func (c *Core) admitsLevel(m *Message) bool {
 		return true
 	}
 	delete(c.peers, m.from)
-	if c.refusedLevels[m.from] == 0 && slices.Contains(c.roster.addrs(), m.from) {
+	if c.refusedLevels[m.from] == 0 && slices.Contains(c.roster.Addrs(), m.from) {
 		c.cfg.Log.Error("a replica runs a release that is too old for the cell's level, and is not admitted; upgrade it",
 			"replica", m.from, "replica_level", stated, "cell_level", c.cellLevel())
 		c.refusedLevels[m.from] = stated

@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 const maxNameBytes = 128
@@ -34,8 +35,8 @@ func (f Founding) Check() error {
 		return cell.Errorf(cell.Invalid, "a cell's name must be 1 to %d bytes of printable text", maxNameBytes)
 	case f.Window < time.Second || f.Window%time.Second != 0 || 24*time.Hour%f.Window != 0:
 		return cell.Errorf(cell.Invalid, "the window must be a whole number of seconds that divides a day, and %v is not", f.Window)
-	case len(f.Members) == 0 || len(f.Members) > maxVoters:
-		return cell.Errorf(cell.Invalid, "a cell has 1 to %d replicas", maxVoters)
+	case len(f.Members) == 0 || len(f.Members) > datadir.MaxVoters:
+		return cell.Errorf(cell.Invalid, "a cell has 1 to %d replicas", datadir.MaxVoters)
 	}
 	return nil
 }
@@ -48,14 +49,14 @@ func (c *Core) Member() Member {
 // becomeBlank takes a new id. That id has promised nothing, so there is no gate. Any log stays
 // until a cell takes the replica in.
 func (c *Core) becomeBlank() {
-	c.state, c.dirty = state{ID: c.newID(), Serial: c.state.Serial}, true
-	c.gate, c.roster = nil, membership{}
+	c.state, c.dirty = datadir.State{ID: c.newID(), Serial: c.state.Serial}, true
+	c.gate, c.roster = nil, datadir.Membership{}
 }
 
-func (c *Core) join(ch charter, roster membership) {
+func (c *Core) join(ch datadir.Charter, roster datadir.Membership) {
 	c.cfg.Log.Info("joining a cell", "cell", ch.Name)
 	c.restart(func() error {
-		if err := c.files.erase(); err != nil {
+		if err := c.dir.Erase(); err != nil {
 			return err
 		}
 		c.state.Charter, c.state.Joined, c.roster, c.dirty = ch, roster.Index, roster, true
@@ -81,20 +82,20 @@ func (c *Core) Init(f Founding) error {
 	case c.last.Index > 0:
 		return cell.Errorf(cell.Conflict, "%s has a log in %s from an earlier cell: empty that directory first", c.cfg.Addr, c.cfg.Dir)
 	}
-	var founders membership
+	var founders datadir.Membership
 	for _, m := range f.Members {
-		if _, twice := founders.find(func(x member) bool { return x.ID == m.ID || x.Addr == m.Addr }); twice || m.ID == 0 || m.ID>>63 != 0 {
+		if _, twice := founders.Find(func(x datadir.Member) bool { return x.ID == m.ID || x.Addr == m.Addr }); twice || m.ID == 0 || m.ID>>63 != 0 {
 			return cell.Errorf(cell.Invalid, "replica %s is named twice, or has no valid id", m.Addr)
 		}
-		founders.Members, founders.Voters = append(founders.Members, member{m.ID, m.Addr}), append(founders.Voters, m.ID)
+		founders.Members, founders.Voters = append(founders.Members, datadir.Member{ID: m.ID, Addr: m.Addr}), append(founders.Voters, m.ID)
 	}
-	if !slices.Contains(founders.Members, member{c.state.ID, c.cfg.Addr}) {
+	if !slices.Contains(founders.Members, datadir.Member{ID: c.state.ID, Addr: c.cfg.Addr}) {
 		return cell.Errorf(cell.Conflict, "%s is not among the replicas of the new cell", c.cfg.Addr)
 	}
 	id := Identity{Cell: c.newID(), Name: f.Name, Window: f.Window, Life: c.newID()}
 	if f.Level() > cell.FirstLevel {
 		id.FoundedAt = f.Level()
 	}
-	c.join(charter{id, founders}, founders)
+	c.join(datadir.Charter{Identity: id, Founders: founders}, founders)
 	return nil
 }

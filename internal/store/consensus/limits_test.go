@@ -82,7 +82,7 @@ func TestP7RecoveryDropsWhatOnlyAFollowerHad(t *testing.T) {
 	leader.diskDelay = 0
 	leader.start()
 	c.runFor(3 * time.Second)
-	if tail := survivor.last; c.committed() < tail.Index || b.files.at(tail.Index) == tail {
+	if tail := survivor.last; c.committed() < tail.Index || b.dir.At(tail.Index) == tail {
 		t.Fatalf("the others have not replaced the survivor's entry %v", tail)
 	}
 	leader.kill()
@@ -225,12 +225,12 @@ func TestAPeersCheckpointPassesDamageThatNoPeerRetains(t *testing.T) {
 	c.retain = 1 << 30
 	c.runFor(time.Second)
 	cp := leader.takeCheckpoint()()
-	cp.Base = leader.files.base()
+	cp.Base = leader.dir.Base()
 	n.start()
 	if !n.holds(cp.Base) || n.holds(cp.At) {
 		t.Fatalf("the log ends at %v, and the checkpoint is from %v to %v", n.last, cp.Base, cp.At)
 	}
-	c.must(n.files.saveCheckpoint(cp))
+	c.must(n.dir.SaveCheckpoint(cp))
 	n.kill()
 	if n.start(); n.applied.Index < cp.Base.Index {
 		t.Fatalf("it reads on from entry %d, and its peers have none before %d", n.applied.Index, cp.Base.Index+1)

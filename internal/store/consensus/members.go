@@ -1,89 +1,28 @@
 package consensus
 
 import (
-	"encoding/json"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/record"
 )
 
-const (
-	maxVoters = 7
-	// With fewer voters than this, the loss of any one stops the cell.
-	safeVoters = 3
-)
+// With fewer voters than safeVoters, the loss of any one stops the cell.
+const safeVoters = 3
 
-// member is a Raft id and its address. An empty disk has a new id.
-type member struct {
-	ID   uint64
-	Addr string
-}
-
-// membership is the cell's replicas after the entry Index. Its slices are never changed in place.
-type membership struct {
-	Index    uint64
-	Members  []member
-	Voters   []uint64
-	Outgoing []uint64 `json:",omitempty"` // the voters before a joint change that is under way
-	Learners []uint64 `json:",omitempty"`
-	Invited  []string `json:",omitempty"` // addresses where an empty replica is to be taken in
-	Removed  []string `json:",omitempty"` // the last addresses that an operator took out, so that a removal can be repeated
-}
-
-// note is the context of a Raft configuration change.
-type note struct {
-	Add             member `json:",omitzero"`
-	Invite, Dismiss string `json:",omitempty"`
-}
-
-func (m membership) confState() *pb.ConfState {
-	return &pb.ConfState{Voters: m.Voters, VotersOutgoing: m.Outgoing, Learners: m.Learners, AutoLeave: new(len(m.Outgoing) > 0)}
-}
-
-func (m membership) votes(id uint64) bool {
-	return slices.Contains(m.Voters, id) || slices.Contains(m.Outgoing, id)
-}
-
-func (m membership) find(match func(member) bool) (member, bool) {
-	if i := slices.IndexFunc(m.Members, match); i >= 0 {
-		return m.Members[i], true
-	}
-	return member{}, false
-}
-
-func (m membership) byID(id uint64) (member, bool) {
-	return m.find(func(x member) bool { return x.ID == id })
-}
-
-// at returns the one of ids that has an address.
-func (m membership) at(addr string, ids []uint64) (member, bool) {
-	return m.find(func(x member) bool { return x.Addr == addr && slices.Contains(ids, x.ID) })
-}
-
-// addrs returns the addresses of members and invited replicas, sorted.
-func (m membership) addrs() []string {
-	all := slices.Clone(m.Invited)
-	for _, x := range m.Members {
-		all = append(all, x.Addr)
-	}
-	slices.Sort(all)
-	return slices.Compact(all)
-}
-
-func (c *Core) learnRoster(m membership) {
+func (c *Core) learnRoster(m datadir.Membership) {
 	if m.Index > c.roster.Index || len(c.roster.Members) == 0 {
 		c.roster, c.helloTimer = m, 0
 	}
 }
 
 func (c *Core) removed() bool {
-	_, ok := c.roster.byID(c.state.ID)
+	_, ok := c.roster.ByID(c.state.ID)
 	return !ok && c.roster.Index > c.state.Joined
 }
 
@@ -105,43 +44,15 @@ func (c *Core) provenCommit() uint64 {
 func (c *Core) applyChange(e *pb.Entry) {
 	if s := &c.state; e.GetIndex() > s.Changed.Index {
 		s.Changed, c.dirty = c.applied, true
-		s.Changing = slices.DeleteFunc(slices.Clone(s.Changing), func(at position) bool { return at.Index <= s.Changed.Index })
+		s.Changing = slices.DeleteFunc(slices.Clone(s.Changing), func(at datadir.Position) bool { return at.Index <= s.Changed.Index })
 	}
 	if e.GetIndex() <= c.members.Index {
 		return
 	}
-	next := c.members.after(e.GetIndex(), e.Data, func(change *pb.ConfChangeV2) *pb.ConfState { return c.raft.ApplyConfChange(change) })
+	next := c.members.After(e.GetIndex(), e.Data, func(change *pb.ConfChangeV2) *pb.ConfState { return c.raft.ApplyConfChange(change) })
 	c.members, c.checkpointTimer = next, 0
 	c.learnRoster(next)
-	c.cfg.Log.Info("members changed", "index", next.Index, "replicas", next.addrs(), "voters", len(next.Voters), "copying", len(next.Learners))
-}
-
-// after returns the members that follow an entry which changes them.
-func (m membership) after(index uint64, data []byte, apply func(*pb.ConfChangeV2) *pb.ConfState) membership {
-	var change pb.ConfChangeV2
-	var n note
-	err := proto.Unmarshal(data, &change)
-	if err == nil && len(change.Context) > 0 {
-		err = json.Unmarshal(change.Context, &n)
-	}
-	if err != nil {
-		panic(fmt.Sprintf("consensus: entry %d is not a change of members: %v", index, err))
-	}
-	conf := apply(&change)
-	next := membership{Index: index, Voters: conf.Voters, Outgoing: conf.VotersOutgoing, Learners: conf.Learners}
-	for _, one := range append(slices.Clone(m.Members), n.Add) {
-		if next.votes(one.ID) || slices.Contains(next.Learners, one.ID) {
-			next.Members = append(next.Members, one)
-		}
-	}
-	next.Invited = slices.DeleteFunc(append(slices.Clone(m.Invited), n.Invite), func(addr string) bool {
-		_, taken := next.find(func(one member) bool { return one.Addr == addr })
-		return addr == "" || addr == n.Dismiss || taken
-	})
-	if next.Removed = m.Removed; n.Dismiss != "" {
-		next.Removed = append([]string{n.Dismiss}, next.Removed[:min(len(next.Removed), maxVoters)]...)
-	}
-	return next
+	c.cfg.Log.Info("members changed", "index", next.Index, "replicas", next.Addrs(), "voters", len(next.Voters), "copying", len(next.Learners))
 }
 
 func single(kind pb.ConfChangeType, id uint64) *pb.ConfChangeSingle {
@@ -149,14 +60,14 @@ func single(kind pb.ConfChangeType, id uint64) *pb.ConfChangeSingle {
 }
 
 // changeMembers proposes a change, unless another is under way. Callers try again until they see its effect.
-func (c *Core) changeMembers(n note, changes ...*pb.ConfChangeSingle) {
+func (c *Core) changeMembers(n datadir.ChangeNote, changes ...*pb.ConfChangeSingle) {
 	if !c.mayPropose() || c.applied.Index < c.changeIndex || len(c.members.Outgoing) > 0 {
 		return
 	}
 	if len(changes) == 0 { // no changes at all would mean "leave the joint configuration"
 		changes = append(changes, single(pb.ConfChangeUpdateNode, c.state.ID))
 	}
-	if c.raft.ProposeConfChange(&pb.ConfChangeV2{Changes: changes, Context: mustJSON(n)}) == nil {
+	if c.raft.ProposeConfChange(&pb.ConfChangeV2{Changes: changes, Context: record.JSON(n)}) == nil {
 		c.changeIndex = c.last.Index + 1
 	}
 	c.drain()
@@ -169,23 +80,23 @@ func (c *Core) tendMembers() {
 	if c.markTimer.due(c.now, time.Second) {
 		c.recent, c.mark = c.mark, c.applied.Index
 	}
-	for _, addr := range c.members.addrs() {
+	for _, addr := range c.members.Addrs() {
 		p := c.peers[addr]
 		if !c.leading || p == nil || !p.current || c.now.Boot-p.at > peerSilence {
 			continue
 		}
-		_, isMember := c.members.byID(p.id)
-		learner, copying := c.members.at(addr, c.members.Learners)
-		voter, voting := c.members.at(addr, c.members.Voters)
+		_, isMember := c.members.ByID(p.id)
+		learner, copying := c.members.At(addr, c.members.Learners)
+		voter, voting := c.members.At(addr, c.members.Voters)
 		switch {
 		case voting && voter.ID != p.id && (p.blank && !isMember || copying && learner.ID == p.id):
-			c.changeMembers(note{Invite: addr}, single(pb.ConfChangeRemoveNode, voter.ID))
+			c.changeMembers(datadir.ChangeNote{Invite: addr}, single(pb.ConfChangeRemoveNode, voter.ID))
 		case copying && learner.ID != p.id && p.blank != isMember: // the learner's disk is gone
-			c.changeMembers(note{Invite: addr}, single(pb.ConfChangeRemoveNode, learner.ID))
+			c.changeMembers(datadir.ChangeNote{Invite: addr}, single(pb.ConfChangeRemoveNode, learner.ID))
 		case p.blank && !isMember:
-			c.changeMembers(note{Add: member{p.id, addr}}, single(pb.ConfChangeAddLearnerNode, p.id))
+			c.changeMembers(datadir.ChangeNote{Add: datadir.Member{ID: p.id, Addr: addr}}, single(pb.ConfChangeAddLearnerNode, p.id))
 		case copying && learner.ID == p.id && p.Settled && c.progressOf(p.id).Match >= c.recent:
-			c.changeMembers(note{}, single(pb.ConfChangeAddNode, p.id))
+			c.changeMembers(datadir.ChangeNote{}, single(pb.ConfChangeAddNode, p.id))
 		}
 	}
 }
@@ -202,17 +113,17 @@ func (c *Core) Add(addr string) error {
 	if stated := c.refusedLevels[addr]; stated != 0 {
 		return CheckLevel(addr, stated, c.cellLevel())
 	}
-	if learner, ok := c.members.at(addr, c.members.Learners); ok {
+	if learner, ok := c.members.At(addr, c.members.Learners); ok {
 		return cell.Errorf(cell.Unavailable, "%s has copied the log up to entry %d of %d", addr, c.progressOf(learner.ID).Match, c.last.Index)
 	}
-	if voter, ok := c.members.at(addr, c.members.Voters); ok && (voter.ID == c.state.ID || c.heard(voter) != nil) {
+	if voter, ok := c.members.At(addr, c.members.Voters); ok && (voter.ID == c.state.ID || c.heard(voter) != nil) {
 		return nil
 	}
-	if all := c.members.addrs(); !slices.Contains(all, addr) {
-		if len(all) >= maxVoters {
-			return cell.Errorf(cell.Conflict, "a cell has at most %d replicas", maxVoters)
+	if all := c.members.Addrs(); !slices.Contains(all, addr) {
+		if len(all) >= datadir.MaxVoters {
+			return cell.Errorf(cell.Conflict, "a cell has at most %d replicas", datadir.MaxVoters)
 		}
-		c.changeMembers(note{Invite: addr})
+		c.changeMembers(datadir.ChangeNote{Invite: addr})
 	}
 	return cell.Errorf(cell.Unavailable, "waiting for an empty replica at %s", addr)
 }
@@ -223,7 +134,7 @@ func (c *Core) Remove(addr string, force bool) error {
 	if !c.leading {
 		return c.notLeader()
 	}
-	switch all := c.members.addrs(); {
+	switch all := c.members.Addrs(); {
 	case slices.Contains(all, addr):
 	case slices.Contains(c.members.Removed, addr):
 		return nil
@@ -235,7 +146,7 @@ func (c *Core) Remove(addr string, force bool) error {
 	for _, m := range c.members.Members {
 		if m.Addr == addr {
 			changes = append(changes, single(pb.ConfChangeRemoveNode, m.ID))
-		} else if c.members.votes(m.ID) {
+		} else if c.members.Votes(m.ID) {
 			voters++
 			if m.ID == c.state.ID || c.heard(m).able() {
 				up++
@@ -249,7 +160,7 @@ func (c *Core) Remove(addr string, force bool) error {
 		return cell.Errorf(cell.Conflict, "without %s the cell would have %d of the %d voting replicas that it needs to outlive the loss of one: add another first, or give --force", addr, voters, safeVoters)
 	}
 	if addr != c.cfg.Addr {
-		c.changeMembers(note{Dismiss: addr}, changes...)
+		c.changeMembers(datadir.ChangeNote{Dismiss: addr}, changes...)
 	} else if to, p := c.successor(anyPeer); p != nil {
 		c.handOver(to, "being removed")
 	}

@@ -14,7 +14,9 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -31,7 +33,7 @@ import (
 type Message struct {
 	To string // the recipient's address, which is not encoded
 
-	kind           kind
+	kind           record.Kind
 	from           string
 	cell, life, id uint64
 	// run is drawn at each start of the sender. echo is the recipient's run as the sender knows
@@ -40,7 +42,7 @@ type Message struct {
 
 	raft       *pb.Message
 	hello      *hello
-	checkpoint *checkpoint
+	checkpoint *datadir.Checkpoint
 	parcel     *parcel
 	span       span
 	entries    []seglog.Entry
@@ -59,8 +61,8 @@ type span struct{ From, To uint64 }
 // probe and its answer, and a blank replica's invitation.
 type hello struct {
 	To      string // the address at which the sender looks for the recipient
-	Charter charter
-	Roster  membership
+	Charter datadir.Charter
+	Roster  datadir.Membership
 	Reply   bool
 	Level   int // the highest that the sender understands; release 0.3 states none
 	Wall    event.Time
@@ -73,28 +75,28 @@ type hello struct {
 
 	Term      uint64
 	SavedTerm uint64
-	WantTerm  uint64   // asks the recipient to leave all earlier terms
-	Last      position // of the log, synced or not
-	Base      position // the entry before the log's first, which is committed
-	Changed   position // the last change of members that it has applied
-	Settled   bool     // has caught up since it started
-	Old       bool     // is known to have lost entries
-	Stuck     bool     // cannot write
-	Fit       bool     // could lead
-	Saving    bool     // answers no request for a vote until a write has ended
-	WantsLead bool     `json:",omitempty"` // has events that a recovery kept
+	WantTerm  uint64           // asks the recipient to leave all earlier terms
+	Last      datadir.Position // of the log, synced or not
+	Base      datadir.Position // the entry before the log's first, which is committed
+	Changed   datadir.Position // the last change of members that it has applied
+	Settled   bool             // has caught up since it started
+	Old       bool             // is known to have lost entries
+	Stuck     bool             // cannot write
+	Fit       bool             // could lead
+	Saving    bool             // answers no request for a vote until a write has ended
+	WantsLead bool             `json:",omitempty"` // has events that a recovery kept
 	WriteTime time.Duration
-	Committed position `json:",omitzero"` // from one that is Old: an entry that every leader must have
+	Committed datadir.Position `json:",omitzero"` // from one that is Old: an entry that every leader must have
 
-	Unconfirmed bool      `json:",omitempty"` // its life is a recovery that may yet be abandoned
-	Stands      bool      `json:",omitempty"` // its life is a confirmed recovery, and it has yielded to no other
-	Recoverable *position `json:",omitempty"` // the last entry that a recovery from it could keep, if that is not Last
+	Unconfirmed bool              `json:",omitempty"` // its life is a recovery that may yet be abandoned
+	Stands      bool              `json:",omitempty"` // its life is a confirmed recovery, and it has yielded to no other
+	Recoverable *datadir.Position `json:",omitempty"` // the last entry that a recovery from it could keep, if that is not Last
 
 	// From a leader only.
 	Leader bool
 	Commit uint64
-	Packed span     // its newest packed segment
-	Match  position // what it believes the recipient holds
+	Packed span             // its newest packed segment
+	Match  datadir.Position // what it believes the recipient holds
 }
 
 const (
@@ -104,7 +106,7 @@ const (
 
 // Bulk reports whether m belongs on the ordered path for large messages, which must not delay the others.
 func (m *Message) Bulk() bool {
-	return m.kind == kindEntries || m.kind == kindCheckpoint || m.kind == kindAnchor || m.kind == kindParcel || m.raft.GetType() == pb.MsgApp
+	return m.kind == record.Entries || m.kind == record.Checkpoint || m.kind == record.Anchor || m.kind == record.Parcel || m.raft.GetType() == pb.MsgApp
 }
 
 // Heartbeat reports whether m is a heartbeat or its answer. These need keep no order.
@@ -125,33 +127,33 @@ func (m *Message) Encode() [][]byte {
 	k, entries := m.kind, m.entries
 	var body [][]byte
 	switch m.kind {
-	case kindRaft:
+	case record.Raft:
 		r := m.raft
 		entries = fromRaft(r.Entries)
 		if len(m.omit) > 0 {
-			k, head = kindAbridged, m.appendOmissions(head)
+			k, head = record.Abridged, m.appendOmissions(head)
 		}
 		head = append(head, mustProto(&pb.Message{
 			Type: r.Type, To: r.To, From: r.From, Term: r.Term, LogTerm: r.LogTerm, Index: r.Index,
 			Commit: r.Commit, Reject: r.Reject, RejectHint: r.RejectHint, Context: r.Context,
 		})...)
-	case kindHello:
-		head = append(head, mustJSON(m.hello)...)
-	case kindCheckpoint, kindAnchor:
-		head, body = append(head, mustJSON(m.checkpoint)...), [][]byte{m.checkpoint.data}
-	case kindWantParcel, kindParcel:
-		head, body = append(head, mustJSON(m.parcel)...), [][]byte{m.parcel.data}
-	case kindCopies:
-		head = append(head, mustJSON(m.news)...)
+	case record.Hello:
+		head = append(head, record.JSON(m.hello)...)
+	case record.Checkpoint, record.Anchor:
+		head, body = append(head, record.JSON(m.checkpoint)...), [][]byte{m.checkpoint.Data}
+	case record.WantParcel, record.Parcel:
+		head, body = append(head, record.JSON(m.parcel)...), [][]byte{m.parcel.data}
+	case record.Copies:
+		head = append(head, record.JSON(m.news)...)
 	default:
-		head = append(head, mustJSON(m.span)...)
+		head = append(head, record.JSON(m.span)...)
 	}
 	for _, e := range entries {
 		parts, size := m.sentOf(e)
 		body = append(body, appendEntryHead(make([]byte, 0, entryHead), e, size))
 		body = append(body, parts...)
 	}
-	return record(k, head, body...)
+	return record.Encode(k, head, body...)
 }
 
 func appendEntryHead(dst []byte, e seglog.Entry, size int) []byte {
@@ -165,7 +167,7 @@ func (m *Message) appendOmissions(head []byte) []byte {
 	for i, o := range omit {
 		omit[i].Sum = crc.Of(m.raft.Entries[o.Index-first].Data)
 	}
-	text := mustJSON(omit)
+	text := record.JSON(omit)
 	return append(binary.BigEndian.AppendUint32(head, uint32(len(text))), text...)
 }
 
@@ -184,12 +186,12 @@ func (m *Message) sentOf(e seglog.Entry) (parts [][]byte, size int) {
 
 // Decode reads a message, which keeps referring to data.
 func Decode(data []byte) (*Message, error) {
-	k, head, body, err := parseRecord(data)
+	k, head, body, err := record.Parse(data)
 	if err != nil {
 		return nil, err
 	}
 	if len(head) < messageHead {
-		return nil, errDamaged
+		return nil, record.ErrDamaged
 	}
 	m := &Message{kind: k}
 	for i, field := range []*uint64{&m.cell, &m.life, &m.id, &m.run, &m.echo} {
@@ -197,7 +199,7 @@ func Decode(data []byte) (*Message, error) {
 	}
 	end := messageHead + int(binary.BigEndian.Uint16(head[messageHead-2:]))
 	if end > len(head) {
-		return nil, errDamaged
+		return nil, record.ErrDamaged
 	}
 	m.from = string(head[messageHead:end])
 	if err := m.decodeDetail(head[end:], body); err != nil {
@@ -208,10 +210,10 @@ func Decode(data []byte) (*Message, error) {
 
 func (m *Message) decodeDetail(detail, body []byte) (err error) {
 	switch m.kind {
-	case kindCheckpoint, kindAnchor:
-		m.checkpoint = &checkpoint{data: body}
+	case record.Checkpoint, record.Anchor:
+		m.checkpoint = &datadir.Checkpoint{Data: body}
 		return json.Unmarshal(detail, m.checkpoint)
-	case kindWantParcel, kindParcel:
+	case record.WantParcel, record.Parcel:
 		m.parcel = &parcel{data: body}
 		return json.Unmarshal(detail, m.parcel)
 	}
@@ -219,27 +221,27 @@ func (m *Message) decodeDetail(detail, body []byte) (err error) {
 		return err
 	}
 	switch m.kind {
-	case kindAbridged:
+	case record.Abridged:
 		if len(detail) < 4 || uint64(binary.BigEndian.Uint32(detail)) > uint64(len(detail)-4) {
-			return errDamaged
+			return record.ErrDamaged
 		}
 		end := 4 + binary.BigEndian.Uint32(detail)
 		if err := json.Unmarshal(detail[4:end], &m.omitted); err != nil {
 			return err
 		}
-		m.kind = kindRaft
+		m.kind = record.Raft
 		return m.decodeDetail(detail[end:], body)
-	case kindCopies:
+	case record.Copies:
 		return json.Unmarshal(detail, &m.news)
-	case kindRaft:
+	case record.Raft:
 		m.raft = &pb.Message{}
 		err = proto.Unmarshal(detail, m.raft)
 		m.raft.Entries, m.entries = toRaft(m.entries), nil
 		return err
-	case kindHello:
+	case record.Hello:
 		m.hello = &hello{}
 		return json.Unmarshal(detail, m.hello)
-	case kindWantCheckpoint, kindWantAnchor, kindWantEntries, kindEntries:
+	case record.WantCheckpoint, record.WantAnchor, record.WantEntries, record.Entries:
 		return json.Unmarshal(detail, &m.span)
 	}
 	return fmt.Errorf("unknown kind %d", m.kind)
@@ -248,12 +250,12 @@ func (m *Message) decodeDetail(detail, body []byte) (err error) {
 func decodeEntries(body []byte) (entries []seglog.Entry, err error) {
 	for len(body) > 0 {
 		if len(body) < entryHead {
-			return nil, errDamaged
+			return nil, record.ErrDamaged
 		}
 		end := entryHead + uint64(binary.BigEndian.Uint32(body[17:]))
 		e := seglog.Entry{Index: binary.BigEndian.Uint64(body), Term: binary.BigEndian.Uint64(body[8:]), Type: body[16]}
 		if end > uint64(len(body)) || e.Index == math.MaxUint64 || len(entries) > 0 && e.Index != entries[len(entries)-1].Index+1 {
-			return nil, errDamaged
+			return nil, record.ErrDamaged
 		}
 		e.Data, body = body[entryHead:end:end], body[end:]
 		entries = append(entries, e)

@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 // startAs starts a replica at its own address, with another's as its --advertise.
@@ -23,7 +25,7 @@ func TestAReplicaThatAdvertisesAnothersAddressDisturbsNobody(t *testing.T) {
 		}
 		wrong.startAs(healthy)
 		c.reaches(3*time.Second, func() bool {
-			heard = heard && leader.heard(member{id, healthy.addr}) != nil
+			heard = heard && leader.heard(datadir.Member{ID: id, Addr: healthy.addr}) != nil
 			return false
 		})
 		if !heard || healthy.state.ID != id || leader.state.Term != term || c.committed() < before+100 {

@@ -4,6 +4,9 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/record"
 )
 
 const (
@@ -28,7 +31,7 @@ func (c *Core) sameLife(m *Message) bool {
 }
 
 // heard returns the report of a member that is up.
-func (c *Core) heard(m member) *peer {
+func (c *Core) heard(m datadir.Member) *peer {
 	if p := c.peers[m.Addr]; p != nil && p.id == m.ID && !p.blank && p.current && c.now.Boot-p.at < peerSilence {
 		return p
 	}
@@ -36,15 +39,15 @@ func (c *Core) heard(m member) *peer {
 }
 
 func (c *Core) addrOf(id uint64) string {
-	if m, ok := c.roster.byID(id); ok {
+	if m, ok := c.roster.ByID(id); ok {
 		return m.Addr
 	}
-	m, _ := c.members.byID(id)
+	m, _ := c.members.ByID(id)
 	return m.Addr
 }
 
 func (c *Core) greetAll() {
-	known := c.roster.addrs()
+	known := c.roster.Addrs()
 	for _, addr := range known {
 		if addr != c.cfg.Addr && !c.removed() {
 			c.greet(addr, false)
@@ -78,15 +81,15 @@ func (c *Core) greet(addr string, reply bool) {
 	}
 	if c.isLeader {
 		h.Leader = true
-		h.Packed.From, h.Packed.To = c.files.log.NewestPacked()
+		h.Packed.From, h.Packed.To = c.dir.Log.NewestPacked()
 		if c.leading {
 			h.Commit = c.commit
 		}
 		if p := c.peers[addr]; p != nil {
-			h.Match = c.files.at(c.progressOf(p.id).Match)
+			h.Match = c.dir.At(c.progressOf(p.id).Match)
 		}
 	}
-	c.send(addr, &Message{kind: kindHello, hello: h})
+	c.send(addr, &Message{kind: record.Hello, hello: h})
 }
 
 func (c *Core) onHello(m *Message) {
@@ -95,7 +98,7 @@ func (c *Core) onHello(m *Message) {
 		c.hearMisnamed(h.To)
 		return
 	}
-	known := slices.Contains(c.roster.addrs(), m.from)
+	known := slices.Contains(c.roster.Addrs(), m.from)
 	if m.cell != 0 && !c.blank() && !c.sameLife(m) {
 		c.hearOtherLife(m)
 		return
@@ -104,7 +107,7 @@ func (c *Core) onHello(m *Message) {
 		return
 	}
 	p := &peer{hello: *h, id: m.id, run: m.run, blank: m.cell == 0, current: m.echo == c.run, at: c.now.Boot}
-	if !p.current && old != nil && old.id != p.id && c.heard(member{old.id, m.from}) != nil {
+	if !p.current && old != nil && old.id != p.id && c.heard(datadir.Member{ID: old.id, Addr: m.from}) != nil {
 		return // another disk claims the address of one that is up, and has heard nothing that was sent there
 	}
 	c.hearClocks(p)
@@ -145,7 +148,7 @@ func (c *Core) isMisnamed() bool {
 // heed acts on a report from a replica of the cell.
 func (c *Core) heed(addr string, p *peer) {
 	if c.blank() {
-		if _, ok := p.Roster.byID(c.state.ID); ok {
+		if _, ok := p.Roster.ByID(c.state.ID); ok {
 			c.join(p.Charter, p.Roster)
 		}
 		return
@@ -154,25 +157,25 @@ func (c *Core) heed(addr string, p *peer) {
 	if p.Stands {
 		c.hearConfirmed()
 	}
-	if c.state.Fence.Committed.before(p.Committed) {
+	if c.state.Fence.Committed.Before(p.Committed) {
 		c.state.Fence.Committed, c.dirty = p.Committed, true
 	}
 	if c.removed() {
-		if slices.Contains(c.roster.addrs(), c.cfg.Addr) {
+		if slices.Contains(c.roster.Addrs(), c.cfg.Addr) {
 			c.cfg.Log.Warn("the cell has dropped this disk's id and wants the address: joining as an empty replica")
 			c.restart(func() error { return nil })
 			c.becomeBlank()
 		}
 		return
 	}
-	if _, ok := c.roster.byID(p.id); ok && p.WantTerm > c.state.Term {
+	if _, ok := c.roster.ByID(p.id); ok && p.WantTerm > c.state.Term {
 		led := c.isLeader
 		c.raiseTerm(p.WantTerm)
 		if led {
 			c.campaignAt = c.now.Boot + TickEvery // by then the others have been asked too
 		}
 	}
-	if _, ok := c.roster.byID(p.id); ok && c.leader == 0 {
+	if _, ok := c.roster.ByID(p.id); ok && c.leader == 0 {
 		c.raiseTerm(p.SavedTerm) // a fence drops requests for votes, so no refusal would tell of this term
 	}
 	if c.fetch.stage == fetchingParcels {

@@ -162,7 +162,7 @@ func (c *cluster) heal(victim *node) {
 // stillVotes reports whether every other replica has a voter at the victim's address.
 func (c *cluster) stillVotes(victim *node) bool {
 	return !slices.ContainsFunc(c.nodes, func(n *node) bool {
-		_, votes := n.roster.at(victim.addr, n.roster.Voters)
+		_, votes := n.roster.At(victim.addr, n.roster.Voters)
 		return n != victim && !votes
 	})
 }

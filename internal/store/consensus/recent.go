@@ -52,8 +52,8 @@ func (r *recent) read(lo, hi uint64, maxBytes int) []seglog.Entry {
 // Read returns entries as seglog.Log.Sift does, from memory if it can. The caller must know that
 // those before hi have been applied, and must not change their data. It is safe off the loop.
 func (c *Core) Read(lo, hi uint64, maxBytes int, sieve seglog.Sieve) ([]seglog.Entry, error) {
-	if entries := c.newest.read(lo, hi, maxBytes); entries != nil && lo >= c.files.log.FirstIndex() {
+	if entries := c.newest.read(lo, hi, maxBytes); entries != nil && lo >= c.dir.Log.FirstIndex() {
 		return entries, nil
 	}
-	return c.files.log.Sift(lo, hi, maxBytes, sieve)
+	return c.dir.Log.Sift(lo, hi, maxBytes, sieve)
 }

@@ -6,10 +6,9 @@ import (
 	"sync"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -59,8 +58,8 @@ func (c *Core) neverConfirmed() bool {
 		return false
 	}
 	for index := max(c.given().Index, c.restored.Index, c.state.Charter.Founders.Index) + 1; index <= c.durable; {
-		entries, err := c.files.log.Read(index, c.durable+1, maxMessageBytes)
-		if err != nil || len(entries) == 0 || slices.ContainsFunc(entries, func(e seglog.Entry) bool { return isApps(e) && c.app.Confirms(e.Data) }) {
+		entries, err := c.dir.Log.Read(index, c.durable+1, maxMessageBytes)
+		if err != nil || len(entries) == 0 || slices.ContainsFunc(entries, func(e seglog.Entry) bool { return datadir.IsApps(e) && c.app.Confirms(e.Data) }) {
 			return false
 		}
 		index += uint64(len(entries))
@@ -84,44 +83,21 @@ func (c *Core) stands() bool {
 	return len(c.state.Charter.Earlier) > 0 && !c.unconfirmed() && c.superseded() == ""
 }
 
-func (id Identity) comesFrom(life uint64) bool {
-	return slices.ContainsFunc(id.Earlier, func(l Life) bool { return l.ID == life })
-}
-
-// follows reports whether id is a later life of the same cell. If a recovery is done again from another
-// disk, neither life comes from the other, and the operator's last word stands.
-func (id Identity) follows(other Identity) bool {
-	return id.comesFrom(other.Life) || id.Cell == other.Cell && !other.comesFrom(id.Life) && id.Began > other.Began
-}
-
-// redoes reports whether id is a later recovery from a life that other comes from too, with no confirmed life between.
-func (id Identity) redoes(other Identity) bool {
-	for _, l := range slices.Backward(id.Earlier) {
-		if other.comesFrom(l.ID) {
-			return id.follows(other)
-		}
-		if !l.Unconfirmed || l.ID == other.Life {
-			break
-		}
-	}
-	return false
-}
-
 // hearOtherLife takes a hello from another life or cell. A recovery may be a mistake until it is
 // confirmed. So a life yields to it before that only if it had stalled, with the survivor in reach.
 // A recovery that was done again, and is not confirmed, loses to the first if that is.
 func (c *Core) hearOtherLife(m *Message) {
 	h, before := m.hello, c.peers[m.from]
-	earlier := c.state.Charter.follows(h.Charter.Identity)
-	if earlier && h.Leader && (!h.Unconfirmed || c.state.Charter.comesFrom(m.life)) {
+	earlier := c.state.Charter.Follows(h.Charter.Identity)
+	if earlier && h.Leader && (!h.Unconfirmed || c.state.Charter.ComesFrom(m.life)) {
 		c.earlierLed = Outlived{m.from, max(h.Wall, c.earlierLed.At)}
 	}
-	wins := c.stands() && h.Unconfirmed && h.Charter.redoes(c.state.Charter.Identity)
-	loses := h.Stands && c.state.Charter.redoes(h.Charter.Identity) && (c.state.YieldedToEarlier || c.neverConfirmed())
+	wins := c.stands() && h.Unconfirmed && h.Charter.Redoes(c.state.Charter.Identity)
+	loses := h.Stands && c.state.Charter.Redoes(h.Charter.Identity) && (c.state.YieldedToEarlier || c.neverConfirmed())
 	if (earlier || wins) && !h.Reply { // its address may have left the roster
 		c.greet(m.from, true)
 	}
-	if wins || !loses && !h.Charter.follows(c.state.Charter.Identity) {
+	if wins || !loses && !h.Charter.Follows(c.state.Charter.Identity) {
 		return
 	}
 	if s := &c.state; !h.Unconfirmed && (s.SupersededBy == "" || s.YieldedToEarlier && !loses) {
@@ -224,7 +200,7 @@ func (c *Core) recover(published event.Time, force bool) error {
 			return err
 		}
 	}
-	id.Earlier = append(slices.Clone(id.Earlier), Life{id.Life, shared, c.neverConfirmed()})
+	id.Earlier = append(slices.Clone(id.Earlier), Life{ID: id.Life, LastIndex: shared, Unconfirmed: c.neverConfirmed()})
 	for i := range id.Earlier {
 		id.Earlier[i].LastIndex = min(id.Earlier[i].LastIndex, shared)
 	}
@@ -240,7 +216,7 @@ func (c *Core) recover(published event.Time, force bool) error {
 // new life would not wait for the hosts that it had never heard of, and would replace a better archive's.
 func (c *Core) lacksLog() bool {
 	last := c.recoverable().Index
-	return last == 0 || last < c.state.Joined && c.state.Joined != neverJoined
+	return last == 0 || last < c.state.Joined && c.state.Joined != datadir.NeverJoined
 }
 
 // checkSurvivor refuses a recovery that the cell does not need, or that another replica would make better.
@@ -248,10 +224,10 @@ func (c *Core) checkSurvivor() error {
 	up, heard, best, most := 0, 0, c.cfg.Addr, c.recoverable()
 	for _, m := range c.roster.Members {
 		p, self := c.heard(m), m.ID == c.state.ID
-		if p != nil && most.before(p.recoverable()) {
+		if p != nil && most.Before(p.recoverable()) {
 			best, most = m.Addr, p.recoverable()
 		}
-		if c.roster.votes(m.ID) && (p != nil && !p.Old || self && !c.knownOld()) {
+		if c.roster.Votes(m.ID) && (p != nil && !p.Old || self && !c.knownOld()) {
 			up++
 		}
 		if p != nil || self {
@@ -272,7 +248,7 @@ func (c *Core) checkSurvivor() error {
 	return nil
 }
 
-func (h *hello) recoverable() position {
+func (h *hello) recoverable() datadir.Position {
 	if h.Recoverable != nil {
 		return *h.Recoverable
 	}
@@ -280,9 +256,9 @@ func (h *hello) recoverable() position {
 }
 
 func (c *Core) beginLife(id Identity, shared uint64) {
-	founders := membership{
-		Members: []member{{c.state.ID, c.cfg.Addr}}, Voters: []uint64{c.state.ID},
-		Invited: slices.DeleteFunc(c.roster.addrs(), func(addr string) bool { return addr == c.cfg.Addr }),
+	founders := datadir.Membership{
+		Members: []datadir.Member{{ID: c.state.ID, Addr: c.cfg.Addr}}, Voters: []uint64{c.state.ID},
+		Invited: slices.DeleteFunc(c.roster.Addrs(), func(addr string) bool { return addr == c.cfg.Addr }),
 	}
 	copying, origin := !c.holds(c.restored), c.origin()
 	_, rewinds := c.rewindTo()
@@ -290,52 +266,52 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 	c.recovered = true
 	cut := c.alone() && shared < c.last.Index
 	if cut {
-		c.state.Fence.Witnessed = later(c.state.Fence.Witnessed, c.last)
+		c.state.Fence.Witnessed = datadir.Later(c.state.Fence.Witnessed, c.last)
 	}
 	if rewinds {
 		c.state.ReadBefore = c.firstUnread()
 	}
 	c.state.ReadBefore = min(c.state.ReadBefore, shared+1)
-	var givenUp []byte
+	var saveNote func() error
 	giveUp := c.giveUp(shared)
-	c.start(func() error { givenUp = giveUp(); return nil }, func(error) {}) // the restart waits for it
+	c.start(func() error { saveNote = giveUp(); return nil }, func(error) {}) // the restart waits for it
 	saveOrigin := func() error { return nil }
 	if !copying && !rewinds && c.given() == c.applied && c.applied.Index > max(c.checkpointed, c.restored.Index) {
 		// Or the new life would start from an earlier checkpoint, and need entries that may be damaged.
 		encode := sync.OnceValue(c.takeCheckpoint())
-		saveOrigin = func() error { return c.files.saveCheckpoint(encode()) }
+		saveOrigin = func() error { return c.dir.SaveCheckpoint(encode()) }
 	}
 	c.restart(func() error {
-		if err := saveOrigin(); err != nil && !diskFull(err) {
+		if err := saveOrigin(); err != nil && !datadir.IsFull(err) {
 			return err
 		}
-		if givenUp != nil {
-			if err := c.files.save(givenUpName, givenUp); err != nil {
+		if saveNote != nil {
+			if err := saveNote(); err != nil {
 				return err
 			}
 		}
 		// Or after a crash it would lead the earlier life, with a log that lacks what that committed, or forget what had been read.
 		if cut || rewinds {
-			if err := c.files.saveState(c.state); err != nil {
+			if err := c.dir.SaveState(c.state); err != nil {
 				return err
 			}
 		}
 		if copying || rewinds {
-			if err := c.files.fallBack(origin); err != nil {
+			if err := c.dir.FallBack(origin); err != nil {
 				return err
 			}
 		}
-		if err := c.files.log.Truncate(min(shared, c.files.log.LastIndex())); err != nil {
+		if err := c.dir.Log.Truncate(min(shared, c.dir.Log.LastIndex())); err != nil {
 			return err
 		}
-		founders.Index = c.files.log.LastIndex()
+		founders.Index = c.dir.Log.LastIndex()
 		s := &c.state
-		s.Charter, s.Joined, s.Fence, c.dirty = charter{id, founders}, founders.Index, fence{}, true
+		s.Charter, s.Joined, s.Fence, c.dirty = datadir.Charter{Identity: id, Founders: founders}, founders.Index, datadir.Fence{}, true
 		s.SupersededBy, s.YieldedToEarlier, s.Logged = "", false, founders.Index > 0
 		if s.Changed.Index > founders.Index {
-			s.Changed, s.Changing = position{}, nil
+			s.Changed, s.Changing = datadir.Position{}, nil
 		}
-		c.gate, c.roster, c.peers, c.told = nil, founders, map[string]*peer{}, position{}
+		c.gate, c.roster, c.peers, c.told = nil, founders, map[string]*peer{}, datadir.Position{}
 		return nil
 	})
 }
@@ -376,16 +352,13 @@ func (c *Core) knownCommitted() (known uint64, whole bool) {
 	}
 	known, whole = max(min(c.commit, c.durable), c.durable-min(c.durable, maxUncommitted)), true
 	for index := c.durable; index > known; index-- {
-		entries, err := c.files.log.Read(index, index+1, maxMessageBytes)
+		entries, err := c.dir.Log.Read(index, index+1, maxMessageBytes)
 		if err != nil {
 			c.readFailed(err)
 			whole = false
-		} else if len(entries) > 0 && isApps(entries[0]) {
+		} else if len(entries) > 0 && datadir.IsApps(entries[0]) {
 			known = max(known, c.app.Proves(index, entries[0].Data))
 		}
 	}
 	return known, whole
 }
-
-// isApps reports whether an entry is the App's, and not Raft's own.
-func isApps(e seglog.Entry) bool { return pb.EntryType(e.Type) == pb.EntryNormal && len(e.Data) > 0 }

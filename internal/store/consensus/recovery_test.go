@@ -37,7 +37,7 @@ func (n *node) GiveUp([]byte) func(iter.Seq[CutEntry], func([]byte) bool) []byte
 
 // noted reads the note that the replica keeps from GiveUp.
 func (n *node) noted() (unapplied, applied uint64) {
-	_, _ = fmt.Sscan(string(n.givenUp.note), &unapplied, &applied)
+	_, _ = fmt.Sscan(string(n.givenUp.Note), &unapplied, &applied)
 	return unapplied, applied
 }
 
@@ -181,7 +181,7 @@ func TestTheFallbackGoesOnceTheCopyHasEnded(t *testing.T) {
 	n.start()
 	c.until("a fallback", func() bool { return n.fallback.Index > 0 })
 	c.runFor(15 * time.Second)
-	if names, _ := n.disk.List("/data"); strings.Contains(strings.Join(names, " "), fallbackName) {
+	if names, _ := n.disk.List("/data"); strings.Contains(strings.Join(names, " "), "fallback") {
 		t.Fatal(names)
 	}
 }
@@ -241,7 +241,7 @@ func TestACellThatStallsWithAllItsReplicasUpCanBeRecovered(t *testing.T) {
 	c.staysLeaderless(10 * time.Second)
 	survivor := leader
 	for _, n := range c.nodes {
-		if n.unconfirmedLife = true; survivor.last.before(n.last) {
+		if n.unconfirmedLife = true; survivor.last.Before(n.last) {
 			survivor = n
 		}
 	}
@@ -314,7 +314,7 @@ func TestP4AnAbandonedLifeNeverServesAgain(t *testing.T) {
 	survivor.unconfirmedLife = false
 	for _, n := range old {
 		c.until("its removal", func() bool {
-			return survivor.Remove(n.addr, true) == nil && !slices.Contains(survivor.roster.addrs(), n.addr)
+			return survivor.Remove(n.addr, true) == nil && !slices.Contains(survivor.roster.Addrs(), n.addr)
 		})
 	}
 	for range 2 { // the second time, no replica of the later life is there to tell them

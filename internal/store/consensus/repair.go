@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -39,7 +41,7 @@ func (c *Core) blockedByDamage() bool {
 func (c *Core) scrub() {
 	from, next := c.scrubFrom, uint64(0)
 	c.chore(&c.scrubbing, func() (err error) {
-		next, err = c.files.log.Scrub(from, scrubBytes)
+		next, err = c.dir.Log.Scrub(from, scrubBytes)
 		return err
 	}, func(err error) {
 		c.readFailed(err)
@@ -58,7 +60,7 @@ func (c *Core) checkTail() {
 	c.tailChecked = true
 	c.chore(&c.checkingTail, func() (err error) {
 		for from != 0 && from <= to && err == nil {
-			from, err = c.files.log.Scrub(from, scrubBytes)
+			from, err = c.dir.Log.Scrub(from, scrubBytes)
 		}
 		return err
 	}, c.readFailed)
@@ -83,7 +85,7 @@ func (c *Core) survey() {
 	var found []error
 	c.chore(&c.surveying, func() error {
 		for from != 0 && from < to && len(found) < maxDamage {
-			next, err := c.files.log.Scrub(from, scrubBytes)
+			next, err := c.dir.Log.Scrub(from, scrubBytes)
 			if err != nil {
 				found = append(found, err)
 			}
@@ -103,13 +105,13 @@ func (c *Core) survey() {
 
 // askForRepair asks the next peer for the next span.
 func (c *Core) askForRepair() {
-	first := c.files.log.FirstIndex()
+	first := c.dir.Log.FirstIndex()
 	c.damage = slices.DeleteFunc(c.damage, func(d span) bool { return d.To < first })
-	up := slices.DeleteFunc(slices.Clone(c.roster.Members), func(m member) bool { return c.heard(m) == nil })
+	up := slices.DeleteFunc(slices.Clone(c.roster.Members), func(m datadir.Member) bool { return c.heard(m) == nil })
 	if len(up) > 0 && len(c.damage) > 0 && !c.repairing {
 		c.asked++
 		d := c.damage[c.asked/len(up)%len(c.damage)]
-		c.send(up[c.asked%len(up)].Addr, &Message{kind: kindWantEntries, span: span{max(d.From, first), d.To}})
+		c.send(up[c.asked%len(up)].Addr, &Message{kind: record.WantEntries, span: span{max(d.From, first), d.To}})
 	}
 }
 
@@ -121,24 +123,24 @@ func (c *Core) sendEntries(addr string, want span) {
 	}
 	var entries []seglog.Entry
 	c.start(func() (err error) {
-		entries, err = c.files.log.Read(want.From, min(want.To+1, want.From+maxTailEntries), maxMessageBytes)
+		entries, err = c.dir.Log.Read(want.From, min(want.To+1, want.From+maxTailEntries), maxMessageBytes)
 		return err
 	}, func(err error) {
 		if c.readFailed(err); len(entries) > 0 {
-			c.send(addr, &Message{kind: kindEntries, entries: entries})
+			c.send(addr, &Message{kind: record.Entries, entries: entries})
 		}
 	})
 }
 
 func (c *Core) repair(entries []seglog.Entry) {
-	if i := slices.IndexFunc(entries, func(e seglog.Entry) bool { return c.files.at(e.Index).Term != e.Term }); i >= 0 {
+	if i := slices.IndexFunc(entries, func(e seglog.Entry) bool { return c.dir.At(e.Index).Term != e.Term }); i >= 0 {
 		entries = entries[:i]
 	}
 	if c.repairing || len(entries) == 0 || !c.isDamaged(entries[0].Index) {
 		return
 	}
 	from, to := entries[0].Index, entries[len(entries)-1].Index
-	c.chore(&c.repairing, func() error { return c.files.log.Repair(entries) }, func(err error) {
+	c.chore(&c.repairing, func() error { return c.dir.Log.Repair(entries) }, func(err error) {
 		if err != nil {
 			c.readFailed(err)
 			return
@@ -155,7 +157,7 @@ func (c *Core) reread() {
 	d := c.damage[c.rereads%len(c.damage)]
 	var read uint64
 	c.chore(&c.rereading, func() error {
-		entries, err := c.files.log.Read(d.From, d.To+1, maxMessageBytes)
+		entries, err := c.dir.Log.Read(d.From, d.To+1, maxMessageBytes)
 		read = uint64(len(entries))
 		return err
 	}, func(error) {

@@ -32,11 +32,11 @@ type storage struct {
 
 func (s *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	c := s.core
-	return &pb.HardState{Term: new(c.state.Term), Vote: new(c.state.Vote), Commit: new(c.commit)}, c.members.confState(), nil
+	return &pb.HardState{Term: new(c.state.Term), Vote: new(c.state.Vote), Commit: new(c.commit)}, c.members.ConfState(), nil
 }
 
-func (s *storage) FirstIndex() (uint64, error) { return s.core.files.log.FirstIndex(), nil }
-func (s *storage) LastIndex() (uint64, error)  { return s.core.files.log.LastIndex(), nil }
+func (s *storage) FirstIndex() (uint64, error) { return s.core.dir.Log.FirstIndex(), nil }
+func (s *storage) LastIndex() (uint64, error)  { return s.core.dir.Log.LastIndex(), nil }
 
 // Snapshot never has one: a follower that is behind the retained log asks for a checkpoint itself.
 func (s *storage) Snapshot() (*pb.Snapshot, error) {
@@ -44,7 +44,7 @@ func (s *storage) Snapshot() (*pb.Snapshot, error) {
 }
 
 func (s *storage) Term(index uint64) (uint64, error) {
-	term, err := s.core.files.log.Term(index)
+	term, err := s.core.dir.Log.Term(index)
 	switch {
 	case errors.Is(err, seglog.ErrCompacted):
 		return 0, raft.ErrCompacted
@@ -102,7 +102,7 @@ func (s *storage) fetch(lo, hi uint64) {
 	s.fetching = append(s.fetching, lo)
 	var run []*pb.Entry
 	c.start(func() error {
-		entries, err := c.files.log.Read(lo, min(hi, lo+maxTailEntries), maxMessageBytes)
+		entries, err := c.dir.Log.Read(lo, min(hi, lo+maxTailEntries), maxMessageBytes)
 		run = toRaft(entries)
 		return err
 	}, func(err error) {

@@ -3,6 +3,8 @@ package consensus
 import (
 	"slices"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 // Time limits follow what the replicas measure, so that a slow disk or a long link is not taken
@@ -39,9 +41,9 @@ func (r roundTrips) shortest() (least time.Duration) {
 // ofMajority returns the least value of a measure that enough of the other voters meet to make a
 // majority with this replica. If too few are up, it is the highest among those that are.
 func (c *Core) ofMajority(measure func(*peer) time.Duration) time.Duration {
-	values := make([]time.Duration, 0, maxVoters)
+	values := make([]time.Duration, 0, datadir.MaxVoters)
 	for _, m := range c.roster.Members {
-		if p := c.heard(m); p != nil && c.roster.votes(m.ID) {
+		if p := c.heard(m); p != nil && c.roster.Votes(m.ID) {
 			values = append(values, measure(p))
 		}
 	}
@@ -76,7 +78,7 @@ func (c *Core) slowerThan(p *peer) bool { return muchSlower(c.writeTime(), p.Wri
 
 // outpaced reports whether a follower with a much quicker disk could lead.
 func (c *Core) outpaced() bool {
-	return slices.ContainsFunc(c.roster.Members, func(m member) bool {
+	return slices.ContainsFunc(c.roster.Members, func(m datadir.Member) bool {
 		p := c.heard(m)
 		return p != nil && p.Fit && !p.Leader && c.slowerThan(p)
 	})
@@ -111,7 +113,7 @@ func (c *Core) electionAwaitsDisks() bool {
 	for _, m := range c.roster.Members {
 		p := c.heard(m)
 		switch {
-		case p == nil || !c.roster.votes(m.ID):
+		case p == nil || !c.roster.Votes(m.ID):
 		case p.Leader: // the last word of a leader that has died is often of a write
 		case !p.Saving && p.Fit:
 			ready++

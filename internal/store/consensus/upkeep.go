@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -37,12 +39,12 @@ type upkeep struct {
 	checkpointTurns            int  // that have come since the last one
 	checkpointDue              bool // and waits until the log has all that the App has, as a restart needs
 	anchoring, advancing       bool // a job may write an anchor; the one that drops entries may
-	arrivingAnchor             *checkpoint
+	arrivingAnchor             *datadir.Checkpoint
 	anchorsAsked               int
 	anchorTimer, unwindTimer   timer
 	unwinding                  *unwinding
-	steppingBack, cannotUnwind bool        // its job runs; the App has failed at it
-	arriving                   *checkpoint // from a peer, so far
+	steppingBack, cannotUnwind bool                // its job runs; the App has failed at it
+	arriving                   *datadir.Checkpoint // from a peer, so far
 	scrubFrom                  uint64
 	tailChecked, checkingTail  bool
 	surveyed, surveying        bool
@@ -73,7 +75,7 @@ func (c *Core) chore(busy *bool, run func() error, done func(error)) {
 }
 
 func (c *Core) warnOn(what string, err error) {
-	if err != nil && !diskFull(err) {
+	if err != nil && !datadir.IsFull(err) {
 		c.cfg.Log.Warn(what, "error", err)
 	}
 }
@@ -134,32 +136,32 @@ func (c *Core) startCheckpoint() {
 	}
 	encode := c.takeCheckpoint()
 	c.checkpointDue, c.sinceCheckpoint, c.checkpointTurns = false, 0, 0
-	var cp *checkpoint
+	var cp *datadir.Checkpoint
 	caughtUp := c.fallback.Index > 0 && c.holds(c.restored)
-	var anchor position
+	var anchor datadir.Position
 	slot := c.spareAnchor()
 	c.anchoring = c.anchoring || slot >= 0
 	save := func() error {
 		cp = encode()
-		err := c.files.saveCheckpoint(cp)
+		err := c.dir.SaveCheckpoint(cp)
 		if err == nil && caughtUp {
-			err = c.files.remove(fallbackName)
+			err = c.dir.RemoveFallback()
 		}
 		if err == nil && slot >= 0 {
-			anchor = c.files.saveAnchor(slot, cp)
+			anchor = c.dir.SaveAnchor(slot, cp)
 		}
 		return err
 	}
 	c.chore(&c.checkpointing, save, func(err error) {
 		c.warnOn("cannot save a checkpoint", err)
 		if c.anchoring = c.anchoring && slot < 0; err == nil {
-			c.checkpointed, c.checkpointSize = cp.At.Index, len(cp.data)
+			c.checkpointed, c.checkpointSize = cp.At.Index, len(cp.Data)
 		}
 		if err == nil && slot >= 0 {
 			c.anchors[slot] = anchor
 		}
 		if err == nil && caughtUp {
-			c.fallback = position{}
+			c.fallback = datadir.Position{}
 		}
 	})
 }
@@ -174,18 +176,18 @@ func (c *Core) measure() {
 			return // the last reading stands, and a disk that is failing shows in writes
 		}
 		if c.cfg.MaxBytes > 0 {
-			free = min(free, c.cfg.MaxBytes-c.files.log.Bytes())
+			free = min(free, c.cfg.MaxBytes-c.dir.Log.Bytes())
 		}
 		c.space = max(free, 0)
 	})
 }
 
 // takeCheckpoint captures the state. The function that it returns encodes it, and may run off the loop.
-func (c *Core) takeCheckpoint() func() *checkpoint {
-	cp := &checkpoint{At: later(c.given(), c.restored), Members: c.members}
+func (c *Core) takeCheckpoint() func() *datadir.Checkpoint {
+	cp := &datadir.Checkpoint{At: datadir.Later(c.given(), c.restored), Members: c.members}
 	encode := c.app.Snapshot()
-	return func() *checkpoint {
-		cp.data = encode()
+	return func() *datadir.Checkpoint {
+		cp.Data = encode()
 		return cp
 	}
 }
@@ -210,7 +212,7 @@ func (c *Core) retain() {
 	if keep > saved+1 && (c.space < lowSpace || c.short(c.space)) {
 		c.checkpointTimer = 0
 	}
-	if keep = min(keep, saved+1); keep > c.files.log.FirstIndex() {
+	if keep = min(keep, saved+1); keep > c.dir.Log.FirstIndex() {
 		c.dropBefore(keep, unapplied)
 	}
 }
@@ -221,13 +223,13 @@ func (c *Core) dropBefore(keep uint64, unapplied span) {
 		c.retentionTimer = 0
 		return
 	}
-	var anchor position
+	var anchor datadir.Position
 	var advanced bool
 	var lost error
 	c.advancing = plan != nil
-	firstAfter := c.files.log.FirstAfterDrop
+	firstAfter := c.dir.Log.FirstAfterDrop
 	if c.short(c.space) {
-		firstAfter = c.files.log.FirstAfterTrim
+		firstAfter = c.dir.Log.FirstAfterTrim
 	}
 	c.chore(&c.dropping, func() error {
 		keep, err := c.pinned(keep, unapplied)
@@ -236,9 +238,9 @@ func (c *Core) dropBefore(keep uint64, unapplied span) {
 		}
 		first, err := firstAfter(keep)
 		if plan != nil {
-			anchor, advanced, lost = c.files.advanceAnchor(plan, first)
+			anchor, advanced, lost = advanceAnchor(c.dir, plan, first)
 		}
-		return errors.Join(err, c.files.log.DropBefore(keep), c.files.log.Trim(first))
+		return errors.Join(err, c.dir.Log.DropBefore(keep), c.dir.Log.Trim(first))
 	}, func(err error) {
 		c.warnOn("cannot drop old segments", err)
 		c.warnOn("cannot keep an earlier checkpoint", lost)
@@ -252,12 +254,12 @@ func (c *Core) dropBefore(keep uint64, unapplied span) {
 // if it cannot tell, and runs off the loop.
 func (c *Core) pinned(keep uint64, unapplied span) (uint64, error) {
 	for index := max(unapplied.From, 1); index <= unapplied.To; {
-		entries, err := c.files.log.Read(index, unapplied.To+1, maxMessageBytes)
+		entries, err := c.dir.Log.Read(index, unapplied.To+1, maxMessageBytes)
 		if len(entries) == 0 || err != nil {
 			return 0, err
 		}
 		for _, e := range entries {
-			if index++; isApps(e) {
+			if index++; datadir.IsApps(e) {
 				keep = min(keep, c.app.Pins(e.Data))
 			}
 		}
@@ -292,7 +294,7 @@ func (c *Core) needed() uint64 {
 
 func (c *Core) wantCheckpoint(addr string) {
 	if c.wantTimer.due(c.now, wantEvery) {
-		c.send(addr, &Message{kind: kindWantCheckpoint})
+		c.send(addr, &Message{kind: record.WantCheckpoint})
 	}
 }
 
@@ -310,7 +312,7 @@ func (c *Core) sendCheckpoint(addr string) {
 
 func (c *Core) shareCheckpoint(addr string) {
 	encode, base := c.takeCheckpoint(), c.base()
-	var cp *checkpoint
+	var cp *datadir.Checkpoint
 	c.chore(&c.sharing, func() error {
 		cp = encode()
 		return nil
@@ -319,37 +321,37 @@ func (c *Core) shareCheckpoint(addr string) {
 			return
 		}
 		cp.Base = base
-		c.sendInParts(addr, kindCheckpoint, cp)
+		c.sendInParts(addr, record.Checkpoint, cp)
 	})
 }
 
-func (c *Core) sendInParts(addr string, k kind, cp *checkpoint) {
-	cp.Bytes = len(cp.data)
+func (c *Core) sendInParts(addr string, k record.Kind, cp *datadir.Checkpoint) {
+	cp.Bytes = len(cp.Data)
 	for at := 0; at == 0 || at < cp.Bytes; at += maxMessageBytes {
 		part := *cp
-		part.Offset, part.data = at, cp.data[at:min(at+maxMessageBytes, cp.Bytes)]
+		part.Offset, part.Data = at, cp.Data[at:min(at+maxMessageBytes, cp.Bytes)]
 		c.send(addr, &Message{kind: k, checkpoint: &part})
 	}
 }
 
 // joinParts returns nil for a part that does not follow those so far. The whole is then asked for again.
-func joinParts(soFar **checkpoint, part *checkpoint) (cp *checkpoint, whole bool) {
+func joinParts(soFar **datadir.Checkpoint, part *datadir.Checkpoint) (cp *datadir.Checkpoint, whole bool) {
 	switch cp = *soFar; {
 	case part.Offset == 0:
 		cp = new(*part)
-	case cp != nil && cp.At == part.At && cp.Bytes == part.Bytes && len(cp.data) == part.Offset:
-		cp.data = append(cp.data, part.data...)
+	case cp != nil && cp.At == part.At && cp.Bytes == part.Bytes && len(cp.Data) == part.Offset:
+		cp.Data = append(cp.Data, part.Data...)
 	default:
 		return nil, false
 	}
-	if *soFar = cp; len(cp.data) < cp.Bytes {
+	if *soFar = cp; len(cp.Data) < cp.Bytes {
 		return cp, false
 	}
 	*soFar, cp.Bytes = nil, 0
 	return cp, true
 }
 
-func (c *Core) receiveCheckpoint(part *checkpoint) {
+func (c *Core) receiveCheckpoint(part *datadir.Checkpoint) {
 	cp, whole := joinParts(&c.arriving, part)
 	if cp == nil {
 		return
@@ -363,28 +365,28 @@ func (c *Core) receiveCheckpoint(part *checkpoint) {
 
 // install starts over from a peer's checkpoint. The log stays if it reaches the peer's; otherwise
 // nothing in it can count towards a commit, and it is emptied to continue from there.
-func (c *Core) install(cp *checkpoint) {
+func (c *Core) install(cp *datadir.Checkpoint) {
 	next := c.fetchAfter(cp)
 	needed := c.raft == nil || !c.holds(cp.Base) || c.blockedByDamage() || next.stage == fetchingParcels
 	if c.isLeader || !needed || c.fetch.stage == fetchingParcels {
 		return
 	}
-	if cp.At.Index < max(c.files.log.FirstIndex()-1, c.applied.Index) {
+	if cp.At.Index < max(c.dir.Log.FirstIndex()-1, c.applied.Index) {
 		return
 	}
 	c.cfg.Log.Info("starting from a peer's checkpoint", "index", cp.At.Index, "log_from", cp.Base.Index+1)
 	c.raiseTerm(cp.At.Term)
 	c.restart(func() error {
-		if err := c.files.keepFallback(); err != nil {
+		if err := c.dir.KeepFallback(); err != nil {
 			return err
 		}
 		// The checkpoint goes first, as it suits the old log too. On a full disk it needs that log's space.
-		err := c.files.saveCheckpoint(cp)
-		if err != nil && !diskFull(err) {
+		err := c.dir.SaveCheckpoint(cp)
+		if err != nil && !datadir.IsFull(err) {
 			return err
 		}
-		if c.files.log.FirstIndex() <= cp.Base.Index && c.files.at(cp.Base.Index) != cp.Base {
-			if err := c.files.log.Reset(cp.Base.Index, cp.Base.Term); err != nil {
+		if c.dir.Log.FirstIndex() <= cp.Base.Index && c.dir.At(cp.Base.Index) != cp.Base {
+			if err := c.dir.Log.Reset(cp.Base.Index, cp.Base.Term); err != nil {
 				return err
 			}
 		}

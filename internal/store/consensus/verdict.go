@@ -1,8 +1,9 @@
 package consensus
 
 import (
-	"slices"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 // gatePatience is how long a replica that has enough reports waits for the rest, since passing
@@ -12,8 +13,8 @@ const gatePatience = time.Second
 // evidence is all that the restart gate decides by.
 type evidence struct {
 	self   uint64
-	roster membership
-	known  fence // the highest term and the latest entry that the disk or the witness tells of
+	roster datadir.Membership
+	known  datadir.Fence // the highest term and the latest entry that the disk or the witness tells of
 	// reports has the other voters that have spoken since this replica started, by id.
 	reports   map[uint64]report
 	newcomers int    // learners and invited replicas that a lone voter has not heard from
@@ -25,7 +26,7 @@ type evidence struct {
 // report is a voter's latest word.
 type report struct {
 	term, savedTerm uint64
-	last            position
+	last            datadir.Position
 	up              bool // it spoke a moment ago, and can write
 	miscounts       bool // it leads, and counts on entries that this disk lacks
 }
@@ -40,8 +41,8 @@ const (
 
 type verdict struct {
 	kind  verdictKind
-	term  uint64 // to ask for
-	fence fence  // to pass with
+	term  uint64        // to ask for
+	fence datadir.Fence // to pass with
 }
 
 // decide is the restart gate's rule. A disk that may be old can have forgotten votes and
@@ -52,7 +53,7 @@ func decide(e evidence) verdict {
 	f.Term = max(f.Term, e.wantTerm)
 	var missing []uint64
 	answering := false // one of the missing is up, and will soon have saved the term
-	for _, id := range e.roster.otherVoters(e.self) {
+	for _, id := range e.roster.OtherVoters(e.self) {
 		r, spoke := e.reports[id]
 		if !spoke || r.savedTerm < e.wantTerm {
 			missing = append(missing, id)
@@ -60,7 +61,7 @@ func decide(e evidence) verdict {
 			continue
 		}
 		f.Term = max(f.Term, r.term)
-		f.Reported = later(f.Reported, r.last)
+		f.Reported = datadir.Later(f.Reported, r.last)
 		miscounted = miscounted || r.miscounts
 	}
 	patient := e.waited < gatePatience
@@ -68,9 +69,9 @@ func decide(e evidence) verdict {
 	case e.vouched && answering:
 		return verdict{kind: keepWaiting}
 	case e.vouched:
-	case !e.roster.covered(e.self, missing), e.newcomers > 0:
+	case !e.roster.Covered(e.self, missing), e.newcomers > 0:
 		return verdict{kind: keepWaiting}
-	case e.roster.only(e.self) && patient:
+	case e.roster.Only(e.self) && patient:
 		// Replicas that were added since the disk was current would greet it by then.
 		return verdict{kind: keepWaiting}
 	}
@@ -84,34 +85,4 @@ func decide(e evidence) verdict {
 		return verdict{kind: keepWaiting}
 	}
 	return verdict{kind: askForTerm, term: f.Term + 1}
-}
-
-// otherVoters returns the ids of all voters but self, the outgoing ones included.
-func (m membership) otherVoters(self uint64) (ids []uint64) {
-	for _, x := range m.Members {
-		if x.ID != self && m.votes(x.ID) {
-			ids = append(ids, x.ID)
-		}
-	}
-	return ids
-}
-
-// only reports whether self is the only voter.
-func (m membership) only(self uint64) bool { return slices.Equal(m.Voters, []uint64{self}) }
-
-// covered reports whether no majority can be formed of self and the missing voters alone. A lone
-// voter has nobody to ask.
-func (m membership) covered(self uint64, missing []uint64) bool {
-	for _, voters := range [][]uint64{m.Voters, m.Outgoing} {
-		unknown := 0
-		for _, id := range voters {
-			if id == self || slices.Contains(missing, id) {
-				unknown++
-			}
-		}
-		if unknown > len(voters)/2 && !slices.Equal(voters, []uint64{self}) {
-			return false
-		}
-	}
-	return true
 }

@@ -4,13 +4,15 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 func TestP1TheRestartGatesRule(t *testing.T) {
-	roster := func(voters, outgoing, learners []uint64) membership {
-		m := membership{Voters: voters, Outgoing: outgoing, Learners: learners}
+	roster := func(voters, outgoing, learners []uint64) datadir.Membership {
+		m := datadir.Membership{Voters: voters, Outgoing: outgoing, Learners: learners}
 		for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(voters, outgoing, learners)))) {
-			m.Members = append(m.Members, member{ID: id})
+			m.Members = append(m.Members, datadir.Member{ID: id})
 		}
 		return m
 	}
@@ -22,17 +24,17 @@ func TestP1TheRestartGatesRule(t *testing.T) {
 		copying  = roster([]uint64{1, 2}, nil, []uint64{4})
 		swapping = roster([]uint64{1, 2, 4}, []uint64{1, 2, 3}, nil)
 
-		behind      = report{term: 4, savedTerm: 4, last: position{3, 90}, up: true}
-		ahead       = report{term: 5, savedTerm: 5, last: position{5, 70}, up: true}
-		miscounting = report{term: 5, savedTerm: 5, last: position{5, 70}, up: true, miscounts: true}
-		saving      = report{term: 6, savedTerm: 5, last: position{5, 70}, up: true}
-		moved       = report{term: 6, savedTerm: 6, last: position{5, 70}, up: true}
+		behind      = report{term: 4, savedTerm: 4, last: datadir.Position{Term: 3, Index: 90}, up: true}
+		ahead       = report{term: 5, savedTerm: 5, last: datadir.Position{Term: 5, Index: 70}, up: true}
+		miscounting = report{term: 5, savedTerm: 5, last: datadir.Position{Term: 5, Index: 70}, up: true, miscounts: true}
+		saving      = report{term: 6, savedTerm: 5, last: datadir.Position{Term: 5, Index: 70}, up: true}
+		moved       = report{term: 6, savedTerm: 6, last: datadir.Position{Term: 5, Index: 70}, up: true}
 
-		witnessed = fence{Term: 9, Witnessed: position{9, 99}}
+		witnessed = datadir.Fence{Term: 9, Witnessed: datadir.Position{Term: 9, Index: 99}}
 		wait      = verdict{kind: keepWaiting}
 		askFor6   = verdict{kind: askForTerm, term: 6}
-		passAt5   = verdict{kind: pass, fence: fence{Term: 5, Reported: position{5, 70}}}
-		passAt6   = verdict{kind: pass, fence: fence{Term: 6, Reported: position{5, 70}}}
+		passAt5   = verdict{kind: pass, fence: datadir.Fence{Term: 5, Reported: datadir.Position{Term: 5, Index: 70}}}
+		passAt6   = verdict{kind: pass, fence: datadir.Fence{Term: 6, Reported: datadir.Position{Term: 5, Index: 70}}}
 	)
 	const long = time.Hour
 	for _, row := range []struct {
@@ -46,7 +48,7 @@ func TestP1TheRestartGatesRule(t *testing.T) {
 		{"a stranger does not count", evidence{roster: three, reports: reports{2: ahead, 9: ahead}, waited: long}, wait},
 		{
 			"the witness raises the fence", evidence{roster: three, known: witnessed, reports: reports{2: behind, 3: ahead}},
-			verdict{kind: pass, fence: fence{Term: 9, Reported: position{5, 70}, Witnessed: position{9, 99}}},
+			verdict{kind: pass, fence: datadir.Fence{Term: 9, Reported: datadir.Position{Term: 5, Index: 70}, Witnessed: datadir.Position{Term: 9, Index: 99}}},
 		},
 		{"a leader counts on lost entries", evidence{roster: three, reports: reports{2: behind, 3: miscounting}}, askFor6},
 		{"the new term is not saved yet", evidence{roster: three, reports: reports{2: moved, 3: saving}, wantTerm: 6}, wait},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 // leaderlessFor is how long a replica serves pages with no leader. They are right but stale, and
@@ -33,8 +34,8 @@ func (c *Core) View() View {
 	id := c.state.Charter.Identity
 	v := View{Identity: id, CellClock: c.cellClock(), Stored: c.applied.Index, Shared: c.shared(), Space: c.space, CommitTime: c.commitTime(), Voters: len(c.roster.Voters), Status: cell.Status{
 		Cell: id.Name, CellID: id.Cell, Life: id.Life, WindowSeconds: int64(id.Window / time.Second),
-		Replica: c.cfg.Addr, Leader: c.addrOf(c.leader), Role: cell.Follower, Replicas: c.roster.addrs(),
-		Term: c.state.Term, AppliedIndex: c.given().Index, Bytes: c.files.log.Bytes(), Detail: c.obstacle(),
+		Replica: c.cfg.Addr, Leader: c.addrOf(c.leader), Role: cell.Follower, Replicas: c.roster.Addrs(),
+		Term: c.state.Term, AppliedIndex: c.given().Index, Bytes: c.dir.Log.Bytes(), Detail: c.obstacle(),
 	}}
 	v.ReadableFrom = c.readableFrom()
 	v.Status.ReplicaLevel, v.Status.TooOld = c.cfg.Level, c.tooOld()
@@ -68,7 +69,7 @@ func (c *Core) View() View {
 func (c *Core) obstacle() string {
 	owed := c.state.Fence.Reported
 	leaderless := c.leader == 0 && (!c.settled || c.now.Boot-c.ledAt > leaderlessFor)
-	me, listed := c.roster.byID(c.state.ID)
+	me, listed := c.roster.ByID(c.state.ID)
 	switch {
 	case c.writeErr != nil && !c.leading:
 		return fmt.Sprintf("it cannot write to %s (%v); free some space", c.cfg.Dir, c.writeErr)
@@ -84,7 +85,7 @@ func (c *Core) obstacle() string {
 		return fmt.Sprintf("the cell was recovered from another disk and runs at %s; to rejoin, empty %s and restart", c.superseded(), c.cfg.Dir)
 	case leaderless && c.recoveringElsewhere():
 		return fmt.Sprintf("the cell was recovered from another disk and runs at %s; keep this disk until that is confirmed", c.recoveringAt)
-	case c.state.Joined == neverJoined:
+	case c.state.Joined == datadir.NeverJoined:
 		return "it was restored from an archive, and waits for `plimsoll cell recover --watermark`; if the cell runs elsewhere, empty " + c.cfg.Dir + " and restart"
 	case c.removed():
 		return "it was removed from the cell; stop it, or bring it back with `plimsoll cell add`"
@@ -105,7 +106,7 @@ func (c *Core) obstacle() string {
 		return "its checkpoints are damaged, and it waits for one from another replica"
 	case leaderless && c.majorityUp() && c.commitTime() > minElection:
 		return fmt.Sprintf("an election is under way, and is slow because the replicas' disks and links take up to %v for a commit; wait, and check them", c.commitTime().Round(100*time.Millisecond))
-	case leaderless && c.last.before(owed):
+	case leaderless && c.last.Before(owed):
 		return fmt.Sprintf("it may have acknowledged entries up to %d, and waits for a leader that has them; if none can come and this disk was never restored or rolled back, run `%s`", owed.Index, c.vouchCommand())
 	case leaderless:
 		return "it knows of no leader, which takes a majority of the replicas; start those that are stopped, and see their logs for " +

@@ -48,7 +48,7 @@ func TestACandidateKilledBeforeItsTermIsSavedLosesNothingCommitted(t *testing.T)
 		before := c.committed()
 		c.until("new entries", func() bool { return c.committed() >= before+2 })
 		candidate.kill()
-		if behind.last.before(ahead.last) {
+		if behind.last.Before(ahead.last) {
 			c.broken("a log that ends at %v and lacks committed entries outranks one that ends at %v", ahead.last, behind.last)
 		}
 		clear(c.cut)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 // maxQueuedBytes limits the entries that wait for a follower's disk. Beyond it appends are dropped.
@@ -27,20 +29,20 @@ type writer struct {
 	writeErr  error
 	writeWait timer
 
-	last      position // the end of the log as Raft sees it
-	durable   uint64   // up to here the log is synced, and no write will replace it
+	last      datadir.Position // the end of the log as Raft sees it
+	durable   uint64           // up to here the log is synced, and no write will replace it
 	savedTerm uint64
 	slowest   time.Duration // of the recent writes
 }
 
 // write is what must be on disk before some messages may be sent.
 type write struct {
-	state    *state
+	state    *datadir.State
 	entries  []*pb.Entry
 	bytes    int
-	logged   int      // how many of the entries are in the log already
-	witness  *witness // nil while the disk is in doubt
-	lost     position // the least that the witness may say
+	logged   int              // how many of the entries are in the log already
+	witness  *datadir.Witness // nil while the disk is in doubt
+	lost     datadir.Position // the least that the witness may say
 	replies  []*pb.Message
 	began    time.Duration
 	appended *atomic.Bool // set by its job, once only the sync is left
@@ -58,7 +60,7 @@ func (c *Core) enqueue(m *pb.Message) {
 		c.damage = nil // whatever is still damaged will be found again
 	}
 	c.noteChanges(m.Entries)
-	c.last = position{last.GetTerm(), last.GetIndex()}
+	c.last = datadir.Position{Term: last.GetTerm(), Index: last.GetIndex()}
 	c.queued.entries = extend(c.queued.entries, m.Entries)
 	c.queued.logged = min(c.queued.logged, len(c.queued.entries)-len(m.Entries))
 	c.queued.bytes += dataBytes(m.Entries)
@@ -67,7 +69,7 @@ func (c *Core) enqueue(m *pb.Message) {
 // noteChanges has the next write save where entries that are about to be written change the members.
 func (c *Core) noteChanges(entries []*pb.Entry) {
 	for _, e := range entries {
-		if at := (position{e.GetTerm(), e.GetIndex()}); e.GetType() != pb.EntryNormal && !slices.Contains(c.state.Changing, at) {
+		if at := (datadir.Position{Term: e.GetTerm(), Index: e.GetIndex()}); e.GetType() != pb.EntryNormal && !slices.Contains(c.state.Changing, at) {
 			c.state.Changing, c.dirty = append(slices.Clip(c.state.Changing), at), true
 		}
 	}
@@ -99,18 +101,18 @@ func (c *Core) takeWrite() *write {
 		w.state, c.dirty = new(c.state), false
 	}
 	if c.blank() {
-		last = position{} // its id has acknowledged nothing, and joining a cell erases the log
+		last = datadir.Position{} // its id has acknowledged nothing, and joining a cell erases the log
 	}
 	if c.gate == nil {
 		// What an old disk has lost stays in the witness, in case the disk is rolled back again.
 		f := c.state.Fence
 		w.lost = f.Witnessed
-		w.witness = &witness{
-			Boot: c.cfg.BootID, ID: c.state.ID, Serial: c.state.Serial, Term: c.state.Term, Last: later(last, w.lost), Line: c.state.Line,
+		w.witness = &datadir.Witness{
+			Boot: c.cfg.BootID, ID: c.state.ID, Serial: c.state.Serial, Term: c.state.Term, Last: datadir.Later(last, w.lost), Line: c.state.Line,
 			Committed: f.Committed, Life: c.state.Charter.Life,
 		}
 		if c.raft != nil {
-			w.witness.Committed = later(f.Committed, c.given())
+			w.witness.Committed = datadir.Later(f.Committed, c.given())
 		}
 	}
 	return &w
@@ -145,7 +147,7 @@ func (c *Core) startWrite() {
 	if c.writeErr != nil { // waiting for space says nothing of the disk's speed
 		w.began = c.now.Boot
 	}
-	c.start(func() error { return w.run(c.files) }, c.wrote)
+	c.start(func() error { return w.run(c.dir) }, c.wrote)
 }
 
 // appendEarly copies a large write's entries into the log while the write before it syncs, so
@@ -156,11 +158,11 @@ func (c *Core) appendEarly() {
 		return
 	}
 	entries, cuts := fromRaft(q.entries[q.logged:]), c.storage.cuts
-	if entries[0].Index != c.files.log.LastIndex()+1 { // to replace entries, the witness must be told first
+	if entries[0].Index != c.dir.Log.LastIndex()+1 { // to replace entries, the witness must be told first
 		return
 	}
 	c.early, c.earlyAt = true, c.now.Boot
-	c.start(func() error { return c.files.log.Append(entries) }, func(err error) {
+	c.start(func() error { return c.dir.Log.Append(entries) }, func(err error) {
 		// After a failure the write itself appends them again, and meets the cause.
 		c.early = false
 		if err == nil && c.raft != nil && cuts == c.storage.cuts {
@@ -179,57 +181,57 @@ func (c *Core) release(replies []*pb.Message) {
 }
 
 // run can be repeated after a full disk.
-func (w *write) run(f *files) error {
+func (w *write) run(f *datadir.Dir) error {
 	err := w.save(f)
-	if err != nil && !diskFull(err) {
+	if err != nil && !datadir.IsFull(err) {
 		// The page cache may now differ from the disk, so the next start must ask the peers.
-		return errors.Join(fmt.Errorf("writing to %s: %w", f.dir, err), f.dropWitness())
+		return errors.Join(fmt.Errorf("writing to %s: %w", f.Path(), err), f.DropWitness())
 	}
 	return err
 }
 
-func (w *write) save(f *files) error {
+func (w *write) save(f *datadir.Dir) error {
 	if w.state != nil {
-		if err := f.saveState(*w.state); err != nil {
+		if err := f.SaveState(*w.state); err != nil {
 			return err
 		}
 	}
 	if len(w.entries) > 0 {
 		fresh := w.entries[w.logged:]
-		if len(fresh) > 0 && fresh[0].GetIndex() <= f.log.LastIndex() && w.witness != nil {
+		if len(fresh) > 0 && fresh[0].GetIndex() <= f.Log.LastIndex() && w.witness != nil {
 			// A crash may leave the log cut here, and that is not an old disk.
 			cut := *w.witness
-			cut.Last = later(f.at(fresh[0].GetIndex()-1), w.lost)
-			if err := f.attest(cut); err != nil {
+			cut.Last = datadir.Later(f.At(fresh[0].GetIndex()-1), w.lost)
+			if err := f.Attest(cut); err != nil {
 				return err
 			}
 		}
-		if err := f.log.Append(fromRaft(fresh)); err != nil {
+		if err := f.Log.Append(fromRaft(fresh)); err != nil {
 			return err
 		}
 		w.logged = len(w.entries) // appending them again would cut off what is appended early behind them
 		w.appended.Store(true)
-		if last := w.entries[w.logged-1].GetIndex(); f.log.LastIndex() < last {
-			return fmt.Errorf("entry %d was about to be acknowledged, and the log ends at %d", last, f.log.LastIndex())
+		if last := w.entries[w.logged-1].GetIndex(); f.Log.LastIndex() < last {
+			return fmt.Errorf("entry %d was about to be acknowledged, and the log ends at %d", last, f.Log.LastIndex())
 		}
-		if err := f.log.Sync(); err != nil {
+		if err := f.Log.Sync(); err != nil {
 			return err
 		}
 	}
 	if w.witness == nil {
 		return nil
 	}
-	return f.attest(*w.witness)
+	return f.Attest(*w.witness)
 }
 
 func (c *Core) wrote(err error) {
 	w := c.writing
-	if diskFull(err) && c.writeErr == nil {
+	if datadir.IsFull(err) && c.writeErr == nil {
 		c.cfg.Log.Error("the disk is full", "error", err)
 	}
 	c.running, c.writeErr = false, err
 	if err != nil {
-		if !diskFull(err) {
+		if !datadir.IsFull(err) {
 			c.fail(err)
 		}
 		return

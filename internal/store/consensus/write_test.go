@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -14,7 +15,7 @@ import (
 func TestP1AWriteThatIsRepeatedAfterAFullDiskKeepsWhatWasAppendedEarly(t *testing.T) {
 	fs := memdisk.New(1)
 	config := Config{FS: fs, Dir: "/data", Log: slog.New(slog.DiscardHandler)}
-	f, entries := testkit.Must(openFiles(config)), []seglog.Entry{{Index: 1, Term: 1}, {Index: 2, Term: 1}, {Index: 3, Term: 1}}
+	f, entries := testkit.Must(datadir.Open(config.dirOptions())), []seglog.Entry{{Index: 1, Term: 1}, {Index: 2, Term: 1}, {Index: 3, Term: 1}}
 	begin := func(from, to, logged int) *write {
 		c := new(Core)
 		c.queued = write{entries: toRaft(entries[from:to]), logged: logged}
@@ -27,17 +28,17 @@ func TestP1AWriteThatIsRepeatedAfterAFullDiskKeepsWhatWasAppendedEarly(t *testin
 		return nil
 	})
 	first := begin(0, 1, 0)
-	if err := first.run(f); !diskFull(err) || !first.appended.Load() {
+	if err := first.run(f); !datadir.IsFull(err) || !first.appended.Load() {
 		t.Fatalf("the sync of a new term on a full disk gave %v", err)
 	}
-	testkit.Check(t, f.log.Append(entries[1:2]))
+	testkit.Check(t, f.Log.Append(entries[1:2]))
 	fs.SetHook(nil)
 	testkit.Check(t, first.run(f))
 	testkit.Check(t, begin(1, 2, 1).run(f))
 	if begin(2, 3, 1).run(f) == nil {
 		t.Error("an entry that is not in the log was acknowledged")
 	}
-	if fs.Crash(); testkit.Must(openFiles(config)).log.LastIndex() != 2 {
+	if fs.Crash(); testkit.Must(datadir.Open(config.dirOptions())).Log.LastIndex() != 2 {
 		t.Error("an acknowledged entry is gone")
 	}
 }

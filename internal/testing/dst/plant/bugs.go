@@ -84,7 +84,7 @@ var bugs = []bug{
 	{"replica acknowledges before its sync", "store/seglog/sync.go", "job.files = append(job.files, job.tail.file)", "_ = job"},
 	{"no restart gate", "store/consensus/gate.go", "c.gate = &gate{since: c.now.Boot}", "if c.state.ID != 0 { return }"},
 	{"witness vouches for an old disk", "store/consensus/gate.go", "case w.Serial > c.state.Serial", "case !c.state.InDoubt:\nc.gate = nil\ncase w.Serial > c.state.Serial"},
-	{"old disk votes for any log", "store/consensus/gate.go", "return term > f.Term &&", "return true || term > f.Term &&"},
+	{"old disk votes for any log", "store/datadir/state.go", "return term > f.Term &&", "return true || term > f.Term &&"},
 	{"election does not wait for disks", "store/consensus/election.go", "&& c.electionAwaitsDisks()", "&& false"},
 	{"election does not wait for distant replicas", "store/consensus/timing.go", "c.distance()/ticksPerRoundTrip", "0"},
 	{"welcome is given up on slow disks", "store/intake/waiting.go", "s.send(new(wire.Down))", "_ = new(wire.Down)"},
@@ -95,8 +95,8 @@ var bugs = []bug{
 	{"entry applied ahead is applied again", "store/consensus/apply.go", "max(c.restored.Index, c.ahead.Index)", "c.restored.Index"},
 	{"memory outlives a recovery", "store/consensus/core.go", "c.newest.clear()", ""},
 	{"entry proves itself committed", "store/intake/propose.go", "uint32(index-c.index)", "uint32(1)"},
-	{"sync of copied entries is skipped", "store/consensus/write.go", "if err := f.log.Sync(); err != nil {", "if len(fresh) == 0 {\n} else if err := f.log.Sync(); err != nil {"},
-	{"damage is not repaired", "store/consensus/repair.go", "return c.files.log.Repair(entries)", "return nil"},
+	{"sync of copied entries is skipped", "store/consensus/write.go", "if err := f.Log.Sync(); err != nil {", "if len(fresh) == 0 {\n} else if err := f.Log.Sync(); err != nil {"},
+	{"damage is not repaired", "store/consensus/repair.go", "return c.dir.Log.Repair(entries)", "return nil"},
 
 	// These were real, and the simulation found them.
 	{"log trusts pages of a failed sync", "store/seglog/open.go", "disk.Rewrite(s.file, unproven[i].offset, s.bytes)", "error(nil)"},
