@@ -16,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/recovery"
 	"github.com/larchpoint/plimsoll/internal/store/replica"
 )
@@ -39,6 +40,9 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 	defer func() { _ = db.Close() }()
 	billed, unusable := db.BilledNames(ctx, m.Identity.Cell)
 	if billed.Level > cell.FirstLevel { // first, so that no billed event lands again at a lower level
+		if err := consensus.CheckLevel(m.Addr, m.Level, billed.Level); err != nil { // release 0.3 would only refuse a field
+			return fmt.Errorf("the bills show the cell's level: %w", err)
+		}
 		if err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/bills", cell.Bills{Level: billed.Level}, nil); err != nil {
 			return err
 		}

@@ -161,6 +161,11 @@ func TestP7ARecoveredCellRegainsItsLevel(t *testing.T) {
 			}
 			recoverWith("--watermark", time.Now().UTC().Format(time.RFC3339Nano))
 			l.awaitLevel(0, 1)
+			l.Replicas[0].Restart(r.Old)
+			if _, err := l.Try(r.New, l.AsOperator("cell", "recover", "--replica", l.Addrs[0], "--bills", l.Path("bills.db"))...); err == nil || !strings.Contains(err.Error(), "upgrade that replica") {
+				t.Errorf("bills of level 2, given to a survivor on the old release, get %v", err)
+			}
+			l.Replicas[0].Restart(r.New)
 			giveBills := func() { recoverWith("--bills", l.Path("bills.db")) }
 			startHost := func() { host.Start(r.New) }
 			first, second := startHost, giveBills
