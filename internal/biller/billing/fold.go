@@ -87,8 +87,7 @@ type producer struct {
 	counted              int64      // of its bytes, among the workers'
 	oldest               event.Time // no step that has yet to be filed has an earlier slice
 
-	numbered uint32 // tracks so far
-	trail    trail
+	trail trail
 
 	queue  []*Batch // its part of the present Fold
 	spans  []Span   // of its part of the last
@@ -116,6 +115,7 @@ type folder struct {
 	places  []event.Time
 	meters  []*Sum
 	record  []byte
+	links   []uint32 // as in a trail
 
 	lastShapes [4096]uint16 // by a hash of its sandbox, the last tracked shape that resolve has met in any batch
 }
@@ -126,6 +126,7 @@ type placed struct {
 	refs     []uint16
 	kinds    []event.Type
 	places   []event.Time
+	linked   bool // whether folder.links is for these
 }
 
 // shapeSlot is what one shape of a batch resolves to.
@@ -245,7 +246,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	if len(c.Moves) > 0 {
 		places = w.places
 	}
-	w.batch = placed{batch.FirstSeq, c.Refs, c.Types, places}
+	w.batch = placed{batch.FirstSeq, c.Refs, c.Types, places, false}
 	for grain, tally := range c.TalliesBy(p.digest, batch.FirstSeq, w.book.GrainAt) {
 		to := from + int(tally.Events)
 		p.addSpan(grain.Window(w.book.Window), batch.FirstSeq+event.Seq(from)-1, batch.FirstSeq+event.Seq(to)-1)

@@ -27,7 +27,7 @@ type track struct {
 	filedIn  event.Time // the slice of the last record
 	due      event.Time // see arrival
 	body     extent     // the record's, up to the last step's gaps; it may be empty if it has no name
-	number   uint32     // among its producer's; see trail
+	linked   uint32     // the low half of the seq of its last event that has a link, or 0; see trail
 }
 
 const (

@@ -184,8 +184,6 @@ func (w *folder) resolve(p *producer, shapes []event.Shape, atLevel2 bool) {
 		p.tracks = append(p.tracks, track{})
 		t := &p.tracks[len(p.tracks)-1]
 		t.key, t.slice, t.filedIn, t.lease = *k, noSlice, noSlice, unknown
-		p.numbered++
-		t.number = p.numbered
 		w.shapes[i].track = t
 		w.tenants = append(w.tenants, shapes[i].Tenant)
 	}

@@ -14,7 +14,7 @@ type trail struct {
 	wanted bool
 	next   event.Seq // of the event after its last
 	places []event.Time
-	tracks []uint32 // each event's track.number, or 0 for a usage event
+	links  []uint32 // for each event, how many seqs back its track's event before is; 0 if that is unknown
 }
 
 const (
@@ -39,46 +39,62 @@ func firstRecent(places []event.Time, most int) int {
 	return first
 }
 
+// linkBatch gives the events of the batch that is being folded their links, unless they have them.
+// A usage event has none, and none leads to it.
+func (w *folder) linkBatch() {
+	batch := &w.batch
+	if batch.linked {
+		return
+	}
+	batch.linked, w.links = true, w.links[:0]
+	for i, ref := range batch.refs {
+		t, seq, link := w.shapes[ref].track, uint32(batch.firstSeq)+uint32(i), uint32(0)
+		if batch.kinds[i] != event.Usage {
+			if t.linked != 0 {
+				link = seq - t.linked
+			}
+			t.linked = seq
+		}
+		w.links = append(w.links, link)
+	}
+}
+
 // extendTrail adds the batch that has just been folded.
 func (w *folder) extendTrail(p *producer) {
+	w.linkBatch()
 	t, most := &p.trail, w.longestTrail()
 	first := firstRecent(w.batch.places, most)
-	places, refs := w.batch.places[first:], w.batch.refs[first:]
+	places := w.batch.places[first:]
 	if first > 0 || t.next != w.batch.firstSeq {
-		t.places, t.tracks = t.places[:0], t.tracks[:0]
+		t.places, t.links = t.places[:0], t.links[:0]
 	}
 	if len(t.places)+len(places) > cap(t.places) {
 		old := firstRecent(t.places, most-len(places))
 		room := 2 * (len(t.places) - old + len(places))
 		t.places = append(make([]event.Time, 0, room), t.places[old:]...)
-		t.tracks = append(make([]uint32, 0, room), t.tracks[old:]...)
+		t.links = append(make([]uint32, 0, room), t.links[old:]...)
 	}
-	t.places = append(t.places, places...)
-	for i, ref := range refs {
-		number := w.shapes[ref].track.number
-		if w.batch.kinds[first+i] == event.Usage {
-			number = 0
-		}
-		t.tracks = append(t.tracks, number)
-	}
+	t.places, t.links = append(t.places, places...), append(t.links, w.links[first:]...)
 	t.next = w.batch.firstSeq + event.Seq(len(w.batch.refs))
 }
 
-// eventsBefore gives a track's events before a seq of the present batch, from the last back, with none left out.
-func (w *folder) eventsBefore(p *producer, t *track, seq event.Seq) iter.Seq[rules.Sighting] {
+// eventsBefore gives the events of a track before one that the present batch has, from the last back, with none left out.
+func (w *folder) eventsBefore(p *producer, seq event.Seq) iter.Seq[rules.Sighting] {
 	return func(yield func(rules.Sighting) bool) {
+		w.linkBatch()
 		batch, trail := &w.batch, &p.trail
-		for i, ref := range slices.Backward(batch.refs[:seq-batch.firstSeq]) {
-			if w.shapes[ref].track == t && batch.kinds[i] != event.Usage && !yield(rules.Sighting{Seq: batch.firstSeq + event.Seq(i), Place: batch.places[i]}) {
+		at := int(seq - batch.firstSeq) // below 0, it counts back from the end of the trail
+		for link := w.links[at]; link != 0; {
+			var place event.Time
+			switch at -= int(link); {
+			case at >= 0:
+				place, link = batch.places[at], w.links[at]
+			case trail.next == batch.firstSeq && -at <= len(trail.links):
+				place, link = trail.places[len(trail.links)+at], trail.links[len(trail.links)+at]
+			default:
 				return
 			}
-		}
-		if trail.next != batch.firstSeq {
-			return
-		}
-		first := trail.next - event.Seq(len(trail.tracks))
-		for i, number := range slices.Backward(trail.tracks) {
-			if number == t.number && !yield(rules.Sighting{Seq: first + event.Seq(i), Place: trail.places[i]}) {
+			if !yield(rules.Sighting{Seq: batch.firstSeq + event.Seq(at), Place: place}) {
 				return
 			}
 		}
@@ -89,7 +105,7 @@ func (w *folder) eventsBefore(p *producer, t *track, seq event.Seq) iter.Seq[rul
 func (w *folder) noteOvertaken(p *producer, t *track, seq event.Seq, place event.Time) {
 	var seen []rules.Sighting
 	earlier := 0 // of those last seen, in a row
-	for s := range w.eventsBefore(p, t, seq) {
+	for s := range w.eventsBefore(p, seq) {
 		seen = append(seen, s)
 		if earlier++; s.Place > place {
 			earlier = 0
