@@ -468,7 +468,7 @@ func TestNaiveBillerKeepsTheSizesOfTwoLivesApart(t *testing.T) {
 	}
 }
 
-// TestNaiveBiller uses the examples in docs/billing/billing.md.
+// TestNaiveBiller uses the examples in docs/billing/rules.md.
 func TestNaiveBiller(t *testing.T) {
 	at := func(host string, ms micros, kind string, leaseMS integer) sited {
 		return site("c0", &usage{Host: host, Seq: uint64(ms), Time: ms * 1000, Type: kind, Values: map[string]integer{"lease_ms": leaseMS}})

@@ -1,6 +1,6 @@
 package main
 
-// The billing rules, written from docs/billing/billing.md alone. They look at one name's whole history, and carry nothing over.
+// The billing rules, written from docs/reference/billing-rules.md alone. They look at one name's whole history, and carry nothing over.
 
 import (
 	"cmp"

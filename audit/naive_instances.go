@@ -1,6 +1,6 @@
 package main
 
-// Rule 7 of docs/billing/billing.md: which stays, in several cells, are of one sandbox.
+// Rule 7 of docs/reference/billing-rules.md: which stays, in several cells, are of one sandbox.
 
 import "slices"
 

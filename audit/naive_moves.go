@@ -1,6 +1,6 @@
 package main
 
-// Rule 8 of docs/billing/billing.md: how far the last event of a stay covers, once the sandbox has moved on.
+// Rule 8 of docs/reference/billing-rules.md: how far the last event of a stay covers, once the sandbox has moved on.
 
 import (
 	"math"

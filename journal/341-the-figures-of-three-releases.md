@@ -138,7 +138,7 @@ These have PostgreSQL 7 ms away, and passed the checker. The first is three runs
 | The biller is killed 2 s before the end, and started a second later | Does not read the hour again | 1,573 ms; 11.8 s on the eight busy cores, at `e0b0859` |
 | One of two billers is killed 2 s before the end | The same | 578 ms; the other had made the last commit |
 
-A close is later if an event in the last seconds makes the biller [read renews again](../docs/billing/billing.md#adjustments), since it scans the cell's log for them. After a stall, it includes billing all that the stall held back.
+A close is later if an event in the last seconds makes the biller [read renews again](../docs/billing/rules.md#adjustments), since it scans the cell's log for them. After a stall, it includes billing all that the stall held back.
 
 | Written in a day, scaled from short runs | Goal | SQLite | PostgreSQL, with its log |
 | --- | --- | --- | --- |

@@ -13,7 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// charger follows the bills as docs/billing/billing.md says, and charges each key once.
+// charger follows the bills as docs/billing/consuming.md says, and charges each key once.
 type charger struct {
 	highest  int64
 	charged  map[rowKey]int64 // microseconds

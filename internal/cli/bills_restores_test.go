@@ -57,7 +57,7 @@ func (r *restoredDB) bill(t *testing.T, whole, parts int) {
 	r.backups = append(r.backups, testkit.Must(os.ReadFile(r.path)))
 }
 
-// csvFollower follows the bills as docs/billing/billing.md says.
+// csvFollower follows the bills as docs/billing/consuming.md says.
 type csvFollower struct {
 	highest int64
 	has     map[string]bool

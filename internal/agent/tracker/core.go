@@ -2,7 +2,7 @@
 //
 // A tracker only states facts: that a change happened, that the daemon saw a sandbox alive or could not find it,
 // and that the host was up until a reboot. It never reads its earlier events back, and never corrects them.
-// The biller works out the bill from the facts of every tracker and copy, by rules 10 to 13 of docs/billing/billing.md.
+// The biller works out the bill from the facts of every tracker and copy, by rules 10 to 13 of docs/reference/billing-rules.md.
 //
 // Core decides which events to save, and has no goroutine, clock or I/O. Tracker drives a Core against a journal.
 package tracker

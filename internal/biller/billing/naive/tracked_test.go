@@ -192,7 +192,7 @@ func storyOf(seed uint64) (r record, ok bool) {
 	var last [5]event.Type
 	for i, a := range s.Acts {
 		if a.Event.Type == event.Renew && i > 0 && s.Acts[i-1].Host != a.Host && s.Acts[i-1].At == a.At {
-			a.Event.Type = event.Adopt // it aborts a move, as docs/hosts.md asks
+			a.Event.Type = event.Adopt // it aborts a move, as docs/integrating/hosts.md asks
 		}
 		if raced := a.Event.Type == event.Renew && last[a.Host] == event.Reap; !a.Repeat && !raced {
 			e := naive.Event{Cell: a.Host % (1 + int(seed%2)), Event: a.Event}
