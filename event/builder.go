@@ -128,9 +128,18 @@ func (b *Builder) internUnnamed(s *Shape) uint16 {
 }
 
 func (s *Shape) equalButForSandbox(o *Shape) bool {
-	return s.Tenant == o.Tenant && s.Change == o.Change && s.Boot == o.Boot && s.Tracked == o.Tracked && s.Note == o.Note &&
-		slices.Equal(s.Sizes, o.Sizes) && slices.Equal(s.Meters, o.Meters) && slices.Equal(s.Labels, o.Labels) &&
+	if s.Tenant != o.Tenant || !slices.Equal(s.Sizes, o.Sizes) || !slices.Equal(s.Meters, o.Meters) || !slices.Equal(s.Labels, o.Labels) {
+		return false
+	}
+	if s.lacksLevel2Fields() && o.lacksLevel2Fields() { // the usual case, which needs no further call
+		return true
+	}
+	return s.Change == o.Change && s.Boot == o.Boot && s.Tracked == o.Tracked && s.Note == o.Note &&
 		sameSet(s.MoreSizes, o.MoreSizes) && sameSet(s.Dimensions, o.Dimensions)
+}
+
+func (s *Shape) lacksLevel2Fields() bool {
+	return !s.Tracked && s.Note == 0 && s.Change == "" && s.Boot == "" && s.MoreSizes == nil && s.Dimensions == nil
 }
 
 // sameSet is slices.Equal, except that a nil slice differs from an empty one.

@@ -225,20 +225,20 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		}
 		if !saved[i].Duplicate {
 			placed = *e
-			d := j.date(e, at)
-			j.placeBy(&placed, d, at)
-			d = j.keepInLife(e, &placed, &saved[i], d, at, turns)
-			j.keepOrder(e, &placed, &saved[i], d, at)
+			d := j.date(e, &at)
+			j.placeBy(&placed, &d, &at)
+			j.keepInLife(e, &placed, &saved[i], &d, &at, turns)
+			j.keepOrder(e, &placed, &saved[i], &d, &at)
 			if e.Tracked {
 				placed.Boot = j.spells.bootOf(d, at)
 			}
-			by, from := j.recordOf(d, spell, at), source
+			by, from := j.recordOf(d, spell, &at), source
 			if by.Spell != event.Unset {
 				from = j.sandboxes.source(by.Spell)
 			}
-			by = j.dateStop(e, &placed, &saved[i], at, by, from)
-			by = j.markUndated(e, at, by, from)
-			c.add(&placed, by, j.idFlags(e, &placed, at), limit)
+			by = j.dateStop(e, &placed, &saved[i], &at, by, from)
+			by = j.markUndated(e, &at, by, from)
+			c.add(&placed, by, j.idFlags(e, &placed, &at), limit)
 			j.noteIfLate(&late, e, &placed)
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
@@ -273,7 +273,7 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 				return 0, 0, err
 			}
 		}
-		try, q := a.describe(&e, j.place(&e, at), w)
+		try, q := a.describe(&e, j.place(&e, &at), w)
 		saved[i] = Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}
 		w.queries, w.attempts = append(w.queries, q), append(w.attempts, try)
 		if len(w.queries) < retryid.Group && i+1 < len(saved) {

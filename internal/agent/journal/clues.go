@@ -12,7 +12,7 @@ import (
 // events can be alike in all else.
 
 // idFlags returns what the record of a new event says of it.
-func (j *Journal) idFlags(given, placed *event.Event, at reading) (f flags) {
+func (j *Journal) idFlags(given, placed *event.Event, at *reading) (f flags) {
 	if j.opt.LocalIDs {
 		f = flagLocalIDs
 	}

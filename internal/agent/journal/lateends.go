@@ -22,7 +22,7 @@ func (s *sandboxes) blindSince() moment {
 }
 
 // markUndated takes what dateStop made of an event, and returns what takes the place of that.
-func (j *Journal) markUndated(given *event.Event, at reading, by moment, from running.Source) moment {
+func (j *Journal) markUndated(given *event.Event, at *reading, by moment, from running.Source) moment {
 	if !running.Stops(given.Type) || given.Hold != "" || given.Tracked || !slices.ContainsFunc(j.spells.List, spell.followsReboot) {
 		return by
 	}

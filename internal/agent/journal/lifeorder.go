@@ -14,14 +14,14 @@ import (
 // appendTurns is what the events of one append have made of their sandboxes, as the list has only what is synced.
 type appendTurns map[running.Name]running.Turn
 
-// keepInLife places such an event again, by the wall clock, and returns how it is now dated.
-func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating, at reading, turns appendTurns) dating {
+// keepInLife places such an event again, by the wall clock, and updates d to say how it is now dated.
+func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d *dating, at *reading, turns appendTurns) {
 	present := at.time
 	if at.blind { // it is no earlier than this
 		present = j.floor
 	}
 	if !at.fault && !at.blind || at.wall.Add(j.opt.MaxSkew) >= present {
-		return d
+		return
 	}
 	name := running.Name{Tenant: strings.Clone(given.Tenant), Sandbox: strings.Clone(given.Sandbox)}
 	last, known := turns[name]
@@ -41,7 +41,7 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating
 		since = before.Stray
 	}
 	if takenForTrue && nearWall && (t.Add(j.opt.MaxSkew) < since || turnedSince) {
-		d = dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readNear, Delta: clock.Offset(at.time - at.wall)}}
+		*d = dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readNear, Delta: clock.Offset(at.time - at.wall)}}
 		if at.blind {
 			d.Doubt, d.Delta = readThere, clock.Offset(min(at.wall-t, 0))
 		}
@@ -50,9 +50,8 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d dating
 		j.amend(given, placed, result)
 	}
 	if given.Type.IsLifecycle() {
-		turns[name] = last.Then(given.Type, trueTime(placed), j.byThisBoot(d))
+		turns[name] = last.Then(given.Type, trueTime(placed), j.byThisBoot(*d))
 	}
-	return d
 }
 
 // byThisBoot reports whether an unchecked clock of this boot is taken to have given an event its time.

@@ -47,7 +47,7 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 			return nil, cell.Errorf(cell.Invalid, `event %d: a lookup needs an "id" and a "time", and takes no "hold"`, i+1)
 		}
 		e, d := *given, j.dateOwnTime(given.Time, at)
-		try, q := a.describe(&e, j.place(&e, at), w)
+		try, q := a.describe(&e, j.place(&e, &at), w)
 		queries := []retryid.Query{q}
 		j.ids.Screen(queries)
 		first, known, err := a.judge(&try, queries[0])

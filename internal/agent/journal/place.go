@@ -24,7 +24,7 @@ type dating struct {
 
 // place gives an event a time that the floor and the clock allow. It returns the time that the
 // caller gave, unless a hold overrides it.
-func (j *Journal) place(e *event.Event, at reading) (asked ownTime) {
+func (j *Journal) place(e *event.Event, at *reading) (asked ownTime) {
 	d := j.date(e, at)
 	if e.Hold == "" {
 		asked = ownTime{e.Time, e.Time}
@@ -32,28 +32,29 @@ func (j *Journal) place(e *event.Event, at reading) (asked ownTime) {
 	if asked.given != event.Unset && d.uptime != nil && !d.unchecked() {
 		asked.age += event.Time(d.Delta)
 	}
-	j.placeBy(e, d, at)
+	j.placeBy(e, &d, at)
 	return asked
 }
 
 // ownTime is the time that a caller gave, and the one that its age is judged by. They differ if an uptime has shown the clock's error.
 type ownTime struct{ given, age event.Time }
 
-func (j *Journal) date(e *event.Event, at reading) dating {
+func (j *Journal) date(e *event.Event, at *reading) dating {
 	switch {
 	case e.Hold != "":
-		return j.dateHold(e.Hold, at)
+		return j.dateHold(e.Hold, *at)
 	case e.Time == event.Unset:
 		return dating{present: at.unchecked, given: at.stamp, stamped: true}
 	case j.uptimeOf(e, at).BootID != "":
-		return j.dateByUptime(e.Time, &e.Hints.Uptime, at)
+		return j.dateByUptime(e.Time, &e.Hints.Uptime, *at)
 	case at.byJournal && at.byClock != Clock{}:
-		return j.dateByClock(e.Time, at.byClock, at)
+		return j.dateByClock(e.Time, at.byClock, *at)
 	case at.byJournal:
-		return j.dateByJournal(e.Time, at)
+		return j.dateByJournal(e.Time, *at)
 	}
-	at.byWall = at.byWall || e.Hints != nil // a tracker's daemon reads every time from the wall clock
-	d := j.dateOwnTime(e.Time, at)
+	own := *at
+	own.byWall = at.byWall || e.Hints != nil // a tracker's daemon reads every time from the wall clock
+	d := j.dateOwnTime(e.Time, own)
 	if d.unchecked() && d.Delta != 0 && d.Doubt == readThere && !hasRoomForFirstTime(e) { // it may be shifted and lifted yet
 		d.given, d.Delta = d.given+event.Time(d.Delta), 0
 	}
@@ -152,7 +153,7 @@ func (j *Journal) dateHold(token string, at reading) dating {
 	return d
 }
 
-func (j *Journal) placeBy(e *event.Event, d dating, at reading) {
+func (j *Journal) placeBy(e *event.Event, d *dating, at *reading) {
 	skew := j.opt.MaxSkew
 	// No sound clock is this far below a floor that it has itself given.
 	wrong := d.present && j.floor > at.time.Add(skew+ceilingLead)
@@ -174,7 +175,7 @@ func (j *Journal) placeBy(e *event.Event, d dating, at reading) {
 
 // recordOf returns the name of the clock that an event's record must have, and its reading. That is the
 // zero value if the record of the append will do, which has the name present.
-func (j *Journal) recordOf(d dating, present event.Time, at reading) moment {
+func (j *Journal) recordOf(d dating, present event.Time, at *reading) moment {
 	if d.present {
 		d.Via, d.read = present, at.time
 	}

@@ -192,7 +192,7 @@ func (s *sandboxes) endOf(placed *event.Event, seq event.Seq, from running.Sourc
 // running when the machine went down, is dated then, and so is one that gives that very time. It takes
 // an event as it was given and as it has been placed, its result, and what recordOf made of it.
 // It returns what takes the place of that.
-func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at reading, by moment, from running.Source) moment {
+func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at *reading, by moment, from running.Source) moment {
 	if !given.Type.IsLifecycle() {
 		return by
 	}

@@ -198,7 +198,7 @@ func ownName(e *event.Event) running.Name {
 
 // keepOrder places an event again if a step back has put it before the one that it follows.
 // Its record does not say so, and a shift goes by its first time.
-func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating, at reading) {
+func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *dating, at *reading) {
 	s, b, t := &j.sandboxes.vitals.Step, &j.stepBack, trueTime(placed)
 	lifecycle, kind := given.Type.IsLifecycle(), orderedAs(given.Type)
 	if given.Note == event.Sign || !lifecycle && (!s.spans(t) || !b.resumed) { // a sign's time is the journal's own, of an earlier moment
@@ -207,7 +207,7 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 	if !s.spans(t) || !b.resumed {
 		delete(b.placed, running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox})
 		if s.By > 0 && b.resumed && t > s.To && len(j.holds.live) > 0 { // a further step may bring it within reach of a hold that it overtook
-			read, _ := j.whenRead(given, t, at)
+			read, _ := j.whenRead(given, t, *at)
 			b.noteRead(ownName(given), given.Type, readAt{read, min(read, at.boot)})
 		}
 		return
@@ -224,7 +224,7 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d dating,
 		last.latest = max(last.latest, j.sandboxes.Latest(name))
 	}
 	if b.holds[given.Hold] == nil {
-		read, exact := j.whenRead(given, t, at)
+		read, exact := j.whenRead(given, t, *at)
 		rival, inAppend := b.rival(name, kind), known && last.after == j.assigned
 		// An append is in order, and a caller's time that the clock has only just shown is as good as a stamp.
 		// But a wake after a reap can only be a late one.
@@ -258,7 +258,7 @@ func (j *Journal) whenRead(given *event.Event, t event.Time, at reading) (read t
 	if given.Hold == "" && given.Time == event.Unset {
 		return at.boot, true
 	}
-	if read := j.uptimeOf(given, at); read.BootID == j.opt.BootID {
+	if read := j.uptimeOf(given, &at); read.BootID == j.opt.BootID {
 		return read.Elapsed, true
 	}
 	return at.bootAt(t), false

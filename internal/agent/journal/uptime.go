@@ -40,7 +40,7 @@ func (j *Journal) BreaksSince(t event.Time, read event.Uptime, now clock.Now) []
 	j.NoteAlive(now)
 	at, e := j.read(now), event.Event{Time: t, Hints: &event.Hints{Uptime: read}}
 	all := j.spells.breaks()
-	return all[len(all)-j.spells.countBreaks(all, j.date(&e, at), at):]
+	return all[len(all)-j.spells.countBreaks(all, j.date(&e, &at), at):]
 }
 
 // look shows the boots a reading of the clocks. A new stretch is synced before any event that carries its name.
@@ -96,7 +96,7 @@ func (ws walls) at(read event.Uptime, shown event.Time) *wall {
 }
 
 // uptimeOf returns the reading that came with an event's own time, or the zero value. A reading from the future counts as none.
-func (j *Journal) uptimeOf(e *event.Event, at reading) event.Uptime {
+func (j *Journal) uptimeOf(e *event.Event, at *reading) event.Uptime {
 	if e.Hints == nil || e.Time == event.Unset || e.Hold != "" {
 		return event.Uptime{}
 	}
