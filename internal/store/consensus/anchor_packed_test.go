@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
@@ -21,21 +23,21 @@ func survivesPacked(t *testing.T) (c *cluster, n *node, anchor uint64, holder se
 			n.awaits, n.keeps = new(index), new(index)
 		}
 	}
-	c.runFor(2 * checkpointEvery)
+	c.runFor(2 * upkeep.CheckpointEvery)
 	for range 20 {
-		anchor = max(n.anchors[0].Index, n.anchors[1].Index)
+		anchor = max(n.upkeep.Origins.Anchors[0].Index, n.upkeep.Origins.Anchors[1].Index)
 		if holder, _ = n.Log().Holder(anchor); holder.Packed && 1 < holder.First && holder.First < anchor && anchor+2 < holder.Last {
 			break
 		}
 		await(anchor + 1)
-		c.runFor(2 * checkpointEvery)
+		c.runFor(2 * upkeep.CheckpointEvery)
 	}
 	await(holder.Last)
-	c.runFor(2 * checkpointEvery)
+	c.runFor(2 * upkeep.CheckpointEvery)
 	leader.kill()
 	other.kill()
-	if first := n.Log().FirstIndex(); !holder.Packed || first == 1 || first != holder.First || min(n.anchors[0].Index, n.anchors[1].Index) != anchor {
-		t.Fatalf("the log begins at %d, with the anchors %v and a reader at the end of %+v", first, n.anchors, holder)
+	if first := n.Log().FirstIndex(); !holder.Packed || first == 1 || first != holder.First || min(n.upkeep.Origins.Anchors[0].Index, n.upkeep.Origins.Anchors[1].Index) != anchor {
+		t.Fatalf("the log begins at %d, with the anchors %v and a reader at the end of %+v", first, n.upkeep.Origins.Anchors, holder)
 	}
 	n.reboot()
 	n.disk.FlipBitAt(fmt.Sprintf("/data/log/%016x-%08x.pack", holder.First, holder.ID), 40)
@@ -71,13 +73,13 @@ func TestP1ASurvivorGoesBackToAnAnchorInsideADamagedSegment(t *testing.T) {
 			case "by the reader":
 				n.Damaged(&seglog.DamageError{From: holder.Last, To: holder.Last})
 			case "after the recovery":
-				n.scrubTimer = timer(n.now.Boot + time.Hour)
+				n.upkeep.Damage.ScrubTimer = chore.After(n.now, time.Hour)
 				if kept := n.recovers(); kept < holder.Last {
 					t.Fatalf("it has met the damage, and keeps %d entries", kept)
 				}
 				fallthrough
 			default:
-				c.until("the scrub", func() bool { return n.isDamaged(holder.Last) })
+				c.until("the scrub", func() bool { return n.upkeep.Damage.Has(holder.Last) })
 			}
 			if kept := n.recovers(); kept != anchor {
 				t.Fatalf("it keeps %d entries, with an anchor at %d and damage in %+v", kept, anchor, holder)
@@ -90,7 +92,7 @@ func TestP1ASurvivorGoesBackToAnAnchorInsideADamagedSegment(t *testing.T) {
 
 func TestP1ASurvivorThatDiesAsItGoesBackIntoADamagedSegmentGetsPastIt(t *testing.T) {
 	c, n, anchor, holder := survivesPacked(t)
-	c.until("the scrub", func() bool { return n.isDamaged(holder.Last) })
+	c.until("the scrub", func() bool { return n.upkeep.Damage.Has(holder.Last) })
 	life, wentBack := n.state.Charter.Life, false
 	n.apart = true
 	n.recoversApart()
@@ -117,9 +119,9 @@ func TestP1ASurvivorThatDiesAsItGoesBackIntoADamagedSegmentGetsPastIt(t *testing
 // The anchor's own reader had yet to pass the first of two damaged entries.
 func TestP1GoingBackDoesNotMakeEarlierDamageAwaitedAgain(t *testing.T) {
 	c, n, awaited := survives(t, 2000)
-	passed, bad := min(n.anchors[0].Index, n.anchors[1].Index)-1, awaited+5
-	if slices.Contains(n.anchors[:], datadir.Position{}) || passed <= n.Log().FirstIndex() || passed >= awaited {
-		t.Fatalf("the log begins at %d, with the anchors %v and a reader at %d", n.Log().FirstIndex(), n.anchors, awaited)
+	passed, bad := min(n.upkeep.Origins.Anchors[0].Index, n.upkeep.Origins.Anchors[1].Index)-1, awaited+5
+	if slices.Contains(n.upkeep.Origins.Anchors[:], datadir.Position{}) || passed <= n.Log().FirstIndex() || passed >= awaited {
+		t.Fatalf("the log begins at %d, with the anchors %v and a reader at %d", n.Log().FirstIndex(), n.upkeep.Origins.Anchors, awaited)
 	}
 	n.findsRot(passed)
 	if n.findsRot(bad); n.recovers() != bad-1 {

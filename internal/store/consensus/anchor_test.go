@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -28,8 +30,8 @@ func survives(t *testing.T, retain uint64) (c *cluster, n *node, awaited uint64)
 	leader, n, other := c.roles()
 	leader.kill()
 	other.kill()
-	if n.checkpointed < awaited+50 || (n.Log().FirstIndex() > 1) != (retain > 0) {
-		t.Fatalf("the log begins at %d, with a checkpoint at %d and a reader at %d", n.Log().FirstIndex(), n.checkpointed, awaited)
+	if n.upkeep.Checkpoints.Index() < awaited+50 || (n.Log().FirstIndex() > 1) != (retain > 0) {
+		t.Fatalf("the log begins at %d, with a checkpoint at %d and a reader at %d", n.Log().FirstIndex(), n.upkeep.Checkpoints.Index(), awaited)
 	}
 	return c, n, awaited
 }
@@ -37,7 +39,7 @@ func survives(t *testing.T, retain uint64) (c *cluster, n *node, awaited uint64)
 func (n *node) findsRot(index uint64) {
 	n.rots(index)
 	n.Damaged(&seglog.DamageError{From: index, To: index})
-	n.c.runFor(2 * damageSettles)
+	n.c.runFor(2 * upkeep.DamageSettles)
 }
 
 // refill gives the other replicas empty disks, and waits until they vote.
@@ -128,12 +130,12 @@ func TestP1ASurvivorGoesBackThoughRetentionFollowsItsReader(t *testing.T) {
 			leader.kill()
 			other.kill()
 			bad := awaited + 5
-			if first := n.Log().FirstIndex(); first <= n.members.Index || first > awaited || n.short(n.space) != short {
-				t.Fatalf("the log begins at %d, with a reader at %d and a change of members at %d; %d bytes are free", first, awaited, n.members.Index, n.space)
+			if first := n.Log().FirstIndex(); first <= n.members.Index || first > awaited || n.upkeep.Short(n.upkeep.Space()) != short {
+				t.Fatalf("the log begins at %d, with a reader at %d and a change of members at %d; %d bytes are free", first, awaited, n.members.Index, n.upkeep.Space())
 			}
 			n.findsRot(bad)
-			for slot, at := range n.anchors {
-				if got := testkit.Must(n.dir.ReadAnchor(slot)).Members; at == n.origin() && fmt.Sprint(got) != fmt.Sprint(n.members) {
+			for slot, at := range n.upkeep.Origins.Anchors {
+				if got := testkit.Must(n.dir.ReadAnchor(slot)).Members; at == n.upkeep.Origins.Origin() && fmt.Sprint(got) != fmt.Sprint(n.members) {
 					t.Errorf("the anchor has the members %+v, want %+v", got, n.members)
 				}
 			}
@@ -191,20 +193,20 @@ func TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy(t *testing.T) {
 func TestASurvivorLeadsThoughItsLastCheckpointIsBeforeDamageThatNobodyAwaits(t *testing.T) {
 	for _, known := range []bool{true, false} {
 		c := newCluster(t, 1, 3)
-		c.runFor(2 * checkpointEvery)
+		c.runFor(2 * upkeep.CheckpointEvery)
 		leader, n, other := c.roles()
-		c.until("a checkpoint that is done", func() bool { return !n.checkpointing && !n.checkpointDue })
-		n.checkpointTimer, n.scrubTimer = timer(n.now.Boot+time.Hour), timer(n.now.Boot+time.Hour)
-		c.until("more entries", func() bool { return n.applied.Index > n.checkpointed+20 })
+		c.until("a checkpoint that is done", func() bool { return !n.upkeep.Checkpoints.Saving && !n.upkeep.Checkpoints.Due() })
+		n.upkeep.Checkpoints.Timer, n.upkeep.Damage.ScrubTimer = chore.After(n.now, time.Hour), chore.After(n.now, time.Hour)
+		c.until("more entries", func() bool { return n.applied.Index > n.upkeep.Checkpoints.Index()+20 })
 		leader.kill()
 		other.kill()
-		bad, applied := n.checkpointed+5, n.applied.Index
+		bad, applied := n.upkeep.Checkpoints.Index()+5, n.applied.Index
 		n.awaits = new(bad + 1)
 		if known {
 			n.findsRot(bad)
 		} else {
 			n.rots(bad)
-			c.runFor(2 * damageSettles)
+			c.runFor(2 * upkeep.DamageSettles)
 		}
 		if kept := n.recovers(); kept < applied {
 			t.Fatalf("it keeps %d entries of %d", kept, applied)
@@ -218,7 +220,7 @@ func TestP4ALoneReplicaThatDiesAsItGoesBackNeverLeadsItsEarlierLife(t *testing.T
 	for calls := 1; ; calls++ {
 		c := newCluster(t, 1, 1)
 		n := c.nodes[0]
-		c.until("a checkpoint", func() bool { return n.checkpointed > 20 })
+		c.until("a checkpoint", func() bool { return n.upkeep.Checkpoints.Index() > 20 })
 		n.findsRot(10)
 		life, committed, left := n.state.Charter.Life, n.durable, calls
 		n.apart = true

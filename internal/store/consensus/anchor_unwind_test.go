@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 )
 
 // lookUp finds the earlier state in the cluster's history, once it has twice been given the entries since.
@@ -79,14 +80,14 @@ func TestP1ASurvivorThatNeverHadAnAnchorNamesTheDamageThatIsAwaited(t *testing.T
 	bad := awaited + 5
 	n.rots(bad)
 	n.upgrade()
-	c.runFor(2 * damageSettles)
-	if !n.isDamaged(bad) {
+	c.runFor(2 * upkeep.DamageSettles)
+	if !n.upkeep.Damage.Has(bad) {
 		t.Fatalf("it has not met the damage at %d", bad)
 	}
 	if kept := n.recovers(); kept < bad {
 		t.Fatalf("with no anchor it went back to entry %d", kept)
 	}
-	c.runFor(2 * damageSettles)
+	c.runFor(2 * upkeep.DamageSettles)
 	stall := n.View().Status.Detail
 	if !strings.Contains(stall, fmt.Sprintf("entries %d to", bad)) || !strings.Contains(stall, "cell recover --from") || n.Log().FirstIndex() > awaited {
 		t.Fatalf("with damage at %d, its log begins at %d, and it says %q", bad, n.Log().FirstIndex(), stall)
@@ -140,22 +141,22 @@ func TestP1AnAnchorThatWasWorkedOutIsAdvancedPastAChangeOfMembers(t *testing.T) 
 // The new life's entries follow from the state that it began with. One that was worked out has yet to become the same.
 func TestP1ARecoveryFromAnotherAnchorDropsOneThatWasWorkedOutFromLaterEntries(t *testing.T) {
 	c, n, awaited := survives(t, 2000)
-	newer := max(n.anchors[0].Index, n.anchors[1].Index)
-	if newer < awaited || newer+5 > n.checkpointed {
-		t.Fatalf("the newer anchor is at %d, with a reader at %d and a checkpoint at %d", newer, awaited, n.checkpointed)
+	newer := max(n.upkeep.Origins.Anchors[0].Index, n.upkeep.Origins.Anchors[1].Index)
+	if newer < awaited || newer+5 > n.upkeep.Checkpoints.Index() {
+		t.Fatalf("the newer anchor is at %d, with a reader at %d and a checkpoint at %d", newer, awaited, n.upkeep.Checkpoints.Index())
 	}
-	older := slices.IndexFunc(n.anchors[:], func(at datadir.Position) bool { return at.Index != newer })
+	older := slices.IndexFunc(n.upkeep.Origins.Anchors[:], func(at datadir.Position) bool { return at.Index != newer })
 	c.must(n.disk.Remove(filepath.Join(n.dir.Path(), anchorFiles[older])))
 	n.kill()
 	n.unwinds = true
 	n.start()
-	c.until("an anchor that is worked out", func() bool { return n.anchors[older].Index == awaited-1 })
+	c.until("an anchor that is worked out", func() bool { return n.upkeep.Origins.Anchors[older].Index == awaited-1 })
 	n.unwinds = false
 	bad := newer + 2
 	if n.findsRot(bad); n.recovers() != bad-1 {
 		t.Fatalf("it keeps %d entries, with damage at %d", n.state.Joined, bad)
 	}
-	if n.anchors[older].Index == awaited-1 {
+	if n.upkeep.Origins.Anchors[older].Index == awaited-1 {
 		t.Fatalf("it went back to entry %d, and still has the anchor that was worked out from later ones", newer)
 	}
 }

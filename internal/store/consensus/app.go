@@ -8,11 +8,13 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // App is the replicated state machine and its leader. Its methods are called on the loop only, but for Pins, Replay and Unwind.
 type App interface {
+	upkeep.App
 	// Restore replaces all state by a checkpoint taken after entry index; data is empty in a new
 	// cell. It is the first call, and comes again whenever the replica starts over.
 	Restore(id Identity, index uint64, data []byte) error
@@ -33,38 +35,18 @@ type App interface {
 	// Snapshot captures the applied state, quickly. The function that it returns encodes that
 	// state as a checkpoint, and is called once, off the loop.
 	Snapshot() func() []byte
-	// Replay is Restore, Apply and Snapshot for a state of its own. It and its functions are called off the loop.
-	Replay(id Identity, index uint64, data []byte) (apply func(index, term uint64, data []byte) error, encode func() []byte, err error)
-	// Unwind begins to work out the state after entry index from a later checkpoint. It and its result are called off the loop.
-	Unwind(id Identity, index uint64, later []byte) (Unwinding, error)
 	// Confirmed reports whether the applied state has begun the present life, and any recovery is confirmed.
 	Confirmed() bool
 	// Confirms reports whether an entry would confirm a recovery.
 	Confirms(data []byte) bool
-	// Keep returns the first index that retention must keep. It is asked about once a second.
-	// Entries tell the time, so now is zero unless a full disk keeps them out.
-	Keep(now clock.Now) uint64
-	// Pins returns the first index that an entry would make retention keep, or math.MaxUint64. It may be called off the loop.
-	Pins(data []byte) uint64
-	// Awaited returns the first index that is yet to be read by whoever must read it, however young the earlier ones are.
-	Awaited() uint64
 	// AppliedWatermark is the watermark of the applied state.
 	AppliedWatermark() event.Time
 	// GiveUp captures the applied state before a recovery cuts off committed entries. The function that it returns
 	// is called once, off the loop, with those and any others that are yet to be applied. It saves parts for the new
 	// life to propose again, at least one and until that fails, and returns a note of what it must not forget.
 	GiveUp(earlierNote []byte) func(entries iter.Seq[CutEntry], save func(part []byte) bool) (note []byte)
-	// Reserve is the Pipeline.Space below which the App, as leader, begins to turn events away.
-	Reserve() int64
 	// Level is the cell's level in the applied state. A replica that states a lower one is not admitted.
 	Level() int
-}
-
-// Unwinding makes passes over the App's entries between an earlier state and a later one.
-type Unwinding interface {
-	Take(index, term uint64, data []byte) error
-	// EndPass returns a checkpoint of the earlier state from which a recovery can start, or nil for another pass.
-	EndPass() ([]byte, error)
 }
 
 // Pipeline is what a leader needs to know to shape its next entry.
@@ -110,3 +92,6 @@ type Identity = datadir.Identity
 
 // Life is a life of the cell that a recovery ended.
 type Life = datadir.Life
+
+// Unwinding is what App.Unwind returns.
+type Unwinding = upkeep.Unwinding

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
@@ -29,7 +30,7 @@ type progress struct {
 	changeIndex uint64 // of the last change of members that this leader proposed
 	// recent is what had been applied a second or two ago. A learner that has it has caught up.
 	recent, mark uint64
-	markTimer    timer
+	markTimer    chore.Timer
 }
 
 type proposal struct {
@@ -72,7 +73,7 @@ func (c *Core) give(at datadir.Position, data []byte) {
 		c.proposedBytes -= int64(len(c.proposed[0].data))
 		c.proposed[0], c.proposed = proposal{}, c.proposed[1:]
 	}
-	c.sinceCheckpoint += int64(len(data))
+	c.upkeep.Checkpoints.Applied(len(data))
 	c.newest.add(seglog.Entry{Index: at.Index, Term: at.Term, Data: data})
 	c.app.Apply(at.Index, at.Term, data, c.now)
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 type barriers struct {
 	waiting []barrier
 	rounds  uint64
-	retry   timer
+	retry   chore.Timer
 }
 
 type barrier struct {
@@ -79,7 +80,7 @@ func (c *Core) tendBarriers() {
 	n := len(b.waiting)
 	// A lone voter answers without checking its term, so it is asked only once it leads.
 	canAsk := c.leading || c.raft != nil && !c.isLeader && c.leader != raft.None
-	if n > 0 && !b.waiting[n-1].confirmed && canAsk && b.retry.due(c.now, retryEvery) {
+	if n > 0 && !b.waiting[n-1].confirmed && canAsk && b.retry.Due(c.now, retryEvery) {
 		b.rounds++
 		c.raft.ReadIndex(roundName(c.run, b.rounds))
 		c.drain()

@@ -18,6 +18,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
@@ -86,7 +87,7 @@ type node struct {
 	unwinds                bool // its App can work out an earlier state
 	apart                  bool // it has begun a life beside the one whose history is kept
 	inCharge, wasBlank     bool
-	nextProposal           timer
+	nextProposal           chore.Timer
 	padding                int // of its checkpoints
 	maxBytes, reserve      int64
 	keeps, awaits          *uint64   // if set, what Keep and Awaited answer
@@ -163,7 +164,7 @@ func (c *cluster) until(what string, done func() bool) {
 		for _, n := range c.nodes {
 			if n.Core != nil {
 				c.Logf("%s term %d applied %v commit %d last %v fence %v damage %v members %d/%d: %.60s",
-					n.addr, n.state.Term, n.applied, n.commit, n.last, n.state.Fence, n.damage, len(n.members.Members), len(n.roster.Members), n.View().Status.Detail)
+					n.addr, n.state.Term, n.applied, n.commit, n.last, n.state.Fence, n.upkeep.Damage.Spans(), len(n.members.Members), len(n.roster.Members), n.View().Status.Detail)
 			}
 		}
 		c.broken("never reached: %s", what)
@@ -404,7 +405,7 @@ func (n *node) Propose(p Pipeline, now clock.Now) ([]byte, bool) {
 	if p.Salvage != nil && !n.takesParts(p.Salvage) {
 		return nil, false
 	}
-	if n.c.idle || p.InFlightEntries >= 8 || !n.nextProposal.due(now, 15*time.Millisecond) {
+	if n.c.idle || p.InFlightEntries >= 8 || !n.nextProposal.Due(now, 15*time.Millisecond) {
 		return nil, false
 	}
 	data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, p.NextIndex), n.c.rand.Uint64())
@@ -451,7 +452,7 @@ func (n *node) intact() bool {
 	for next := n.Log().FirstIndex(); next <= n.applied.Index; {
 		entries, err := n.Log().Read(next, n.applied.Index+1, 1<<20)
 		if err != nil {
-			n.readFailed(err)
+			n.upkeep.Damage.ReadFailed(err)
 			return false
 		}
 		for _, e := range entries {

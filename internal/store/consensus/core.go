@@ -12,10 +12,12 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -93,43 +95,30 @@ type Core struct {
 	storage *storage
 	// change is disk work that must be done, with no job running, before Raft starts over.
 	change     func() error
-	changeWait timer
+	changeWait chore.Timer
 	told       datadir.Position // committed, according to a peer
 
 	writer
 	progress
 	election
-	upkeep
+	transfers
+	upkeep *upkeep.Keeper
+	chores chore.Runner
 	headway
 	barriers barriers
 	newest   recent
 	copying  copying
 
 	fetch       fetch
-	fetchTimer  timer // until which no fetch begins
-	outOfBudget bool  // the last append was refused, to keep to MaxBytes
+	fetchTimer  chore.Timer // until which no fetch begins
+	outOfBudget bool        // the last append was refused, to keep to MaxBytes
 
-	space          int64 // that this replica can still store
-	helloTimer     timer
-	listeningSince time.Duration    // hellos are dropped while the replica starts over
-	fallback       datadir.Position // of the checkpoint that was kept for a copy; zero if there is none
-	anchors        anchors
+	helloTimer     chore.Timer
+	listeningSince time.Duration // hellos are dropped while the replica starts over
 	givenUp        givenUp
 	misnamed       misnamed
 	refusedLevels  map[string]int // what each replica that is not admitted has stated, by address
 	otherLives
-}
-
-// timer is the boot time at which something is next due. The zero timer is due at once.
-type timer time.Duration
-
-// due reports whether t has passed, and if so sets it again.
-func (t *timer) due(now clock.Now, every time.Duration) bool {
-	if now.Boot < time.Duration(*t) {
-		return false
-	}
-	*t = timer(now.Boot + every)
-	return true
 }
 
 // Open locks and reads a replica's directory. app is first called from Work.
@@ -142,6 +131,8 @@ func Open(cfg Config, app App, now clock.Now) (*Core, error) {
 	c.run, c.cfg.EarlyBytes = c.newID(), cmp.Or(cfg.EarlyBytes, defaultEarlyBytes)
 	c.cfg.Level, c.refusedLevels = cmp.Or(cfg.Level, cell.HighestLevel), map[string]int{}
 	c.copying.cache.MaxBytes = cmp.Or(cfg.CopyBytes, fanout.DefaultCacheBytes)
+	c.chores = chore.Runner{Loop: loop{c}, Log: cfg.Log}
+	c.upkeep = upkeep.New(upkeep.Config{Dir: f, App: app, Replica: tended{c}, Chores: c.chores})
 	if err := c.recall(); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
@@ -178,8 +169,8 @@ func (c *Core) recall() error {
 // Close releases the directory. No job may be running. It first saves a checkpoint, which is how a
 // restart knows what was committed, and so what a recovery may keep.
 func (c *Core) Close() error {
-	if c.raft != nil && c.work.Err == nil && c.applied.Index > c.checkpointed && c.given() == c.applied {
-		c.warnOn("cannot save a checkpoint", c.dir.SaveCheckpoint(c.takeCheckpoint()()))
+	if c.raft != nil && c.work.Err == nil && c.applied.Index > c.upkeep.Checkpoints.Index() && c.given() == c.applied {
+		c.chores.Warn("cannot save a checkpoint", c.dir.SaveCheckpoint(c.takeCheckpoint()()))
 	}
 	return c.dir.Close()
 }
@@ -226,7 +217,7 @@ func (c *Core) Step(m *Message, now clock.Now) {
 	case record.WantEntries:
 		c.sendEntries(m.from, m.span)
 	case record.Entries:
-		c.repair(m.entries)
+		c.upkeep.Damage.Repair(m.entries)
 	case record.WantParcel:
 		c.sendParcel(m.from, m.parcel)
 	case record.Parcel:
@@ -256,7 +247,7 @@ func (c *Core) Tick(now clock.Now) {
 	}
 	c.drain()
 	c.tickFetch()
-	if c.helloTimer.due(now, helloEvery) {
+	if c.helloTimer.Due(now, helloEvery) {
 		c.greetAll()
 	}
 }
@@ -271,11 +262,11 @@ func (c *Core) Finish(j *Job, now clock.Now) {
 // Work polls the App and returns all that has become due.
 func (c *Core) Work(now clock.Now) Work {
 	c.now = now
-	if c.change != nil && c.jobs == 0 && c.work.Err == nil && c.changeWait.due(now, 0) {
+	if c.change != nil && c.jobs == 0 && c.work.Err == nil && c.changeWait.Due(now, 0) {
 		c.startOver()
 	}
 	c.drain()
-	c.startCheckpoint()
+	c.upkeep.StartCheckpoint()
 	c.applyAhead()
 	c.acceptHandOver()
 	c.propose()
@@ -328,7 +319,7 @@ func (c *Core) startOver() {
 		}
 	}
 	if c.writeErr = err; datadir.IsFull(err) {
-		c.changeWait = timer(c.now.Boot + retryEvery)
+		c.changeWait = chore.After(c.now, retryEvery)
 		return
 	}
 	if err == nil {
@@ -343,15 +334,15 @@ func (c *Core) startOver() {
 // startRaft builds the App's state and the Raft node from the disk.
 func (c *Core) startRaft() error {
 	founders, base := c.state.Charter.Founders, c.dir.Base()
-	c.progress, c.election, c.upkeep = progress{}, election{stopping: c.stopping}, upkeep{}
+	c.progress, c.election, c.transfers = progress{}, election{stopping: c.stopping}, transfers{}
+	c.upkeep.Restart()
 	c.members, c.helloTimer, c.listeningSince = founders, 0, c.now.Boot
 	c.newest.clear()
 	c.learnRoster(founders)
 	if c.blank() {
 		return nil
 	}
-	c.loadAnchors()
-	if err := errors.Join(c.loadFallback(), c.loadGivenUp()); err != nil {
+	if err := errors.Join(c.upkeep.Origins.Load(), c.loadGivenUp()); err != nil {
 		return err
 	}
 	cp, err := c.dir.LoadCheckpoint()
@@ -395,7 +386,7 @@ func (c *Core) startRaft() error {
 		return nil
 	}
 	// A pass over a long log takes days, so starts that all began at its oldest entry might never finish one.
-	c.scrubFrom = base.Index + c.run%(c.last.Index-base.Index+1)
+	c.upkeep.Damage.ScrubFrom = base.Index + c.run%(c.last.Index-base.Index+1)
 	c.storage = &storage{core: c}
 	c.resetElection()
 	c.raft, err = raft.NewRawNode(&raft.Config{
@@ -408,9 +399,7 @@ func (c *Core) startRaft() error {
 }
 
 // holds reports whether the synced log has a committed entry, or has had it.
-func (c *Core) holds(p datadir.Position) bool {
-	return p.Index <= c.durable && c.dir.At(p.Index) == p || p.Index < c.dir.Log.FirstIndex() // last, as retention may run meanwhile
-}
+func (c *Core) holds(p datadir.Position) bool { return c.dir.Holds(p, c.durable) }
 
 // unawareOf reports whether the log has an entry that a peer knows to be committed, with no leader to say so.
 func (c *Core) unawareOf(committed datadir.Position) bool {

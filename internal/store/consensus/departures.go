@@ -54,7 +54,7 @@ const maxAheadBytes, maxAheadEntries = 16 << 20, maxProposed
 // would hold them back until they are on this disk too, which makes every slow write here a slow
 // commit. It stops at any other entry, such as a change of members.
 func (c *Core) applyAhead() {
-	for c.leading && c.writeErr == nil && !c.checkpointDue && len(c.proposed) > 0 {
+	for c.leading && c.writeErr == nil && !c.upkeep.Checkpoints.Due() && len(c.proposed) > 0 {
 		p, unwritten := c.proposed[0], c.queued.bytes
 		if c.writing != nil {
 			unwritten += c.writing.bytes

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
@@ -29,7 +30,7 @@ type election struct {
 	lastTick, heardLeader, campaignAt time.Duration
 	raftTickAt                        time.Duration // when a leader's Raft is next ticked
 	wokeAt                            time.Duration // see woke
-	handOverWait                      timer
+	handOverWait                      chore.Timer
 	handedOver                        *pb.Message // a leader's request to take over
 	stopping                          bool
 	owesVote                          bool // it led when asked to stop, and its successor may need its vote

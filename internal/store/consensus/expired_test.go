@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -24,7 +25,7 @@ func TestDamagePastRetentionThatNoPeerMendsHasExpired(t *testing.T) {
 	c.must(err)
 	n.disk.FlipBitAt(path, int64(bytes.Index(segment, entries[0].Data)))
 	n.Damaged(&seglog.DamageError{From: first + 1, To: first + 1})
-	c.runFor(2 * repairPatience)
+	c.runFor(2 * upkeep.RepairPatience)
 	if from := n.View().ReadableFrom; from != 0 {
 		t.Fatalf("entries before %d have expired, though retention keeps them all", from)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 )
 
 // outage runs until a new leader has committed something, and returns how long that took.
@@ -141,7 +142,7 @@ func TestTheScrubFindsDamageThatNobodyReads(t *testing.T) {
 	c.idle = true
 	leader, paths := c.leader(), c.leader().disk.Paths()
 	leader.disk.FlipBit(paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".seg") })])
-	if c.runFor(scrubRest + 5*time.Second); !leader.intact() {
+	if c.runFor(upkeep.ScrubRest + 5*time.Second); !leader.intact() {
 		t.Fatal("the damage is still there")
 	}
 }

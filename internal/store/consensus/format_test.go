@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 )
 
 func samples() (frames [][]byte) {
@@ -20,7 +21,7 @@ func samples() (frames [][]byte) {
 		{kind: record.Raft, raft: &pb.Message{Type: pb.MsgApp.Enum(), Term: new(uint64(3)), Entries: toRaft(entries)}},
 		{kind: record.Hello, hello: &hello{Term: 3, Roster: datadir.Membership{Members: []datadir.Member{{ID: 1, Addr: "a:1"}}}}},
 		{kind: record.Checkpoint, checkpoint: &datadir.Checkpoint{At: datadir.Position{Term: 2, Index: 7}, Data: []byte("state")}},
-		{kind: record.WantEntries, span: span{7, 8}},
+		{kind: record.WantEntries, span: upkeep.Span{From: 7, To: 8}},
 		{kind: record.Entries, entries: entries},
 	} {
 		m.from, m.cell, m.life, m.id, m.run, m.echo = "a:1", 1, 2, 3, 4, 5

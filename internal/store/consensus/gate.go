@@ -71,7 +71,7 @@ func (c *Core) newcomers() []string {
 
 // knowsItsCell reports whether the roster is as new as this disk can make it, and has this replica.
 func (c *Core) knowsItsCell() bool {
-	replaying := c.roster.Index < c.state.Changed.Index && len(c.damage) == 0 && c.applied.Index < c.commit
+	replaying := c.roster.Index < c.state.Changed.Index && len(c.upkeep.Damage.Spans()) == 0 && c.applied.Index < c.commit
 	return !c.blank() && !c.removed() && c.roster.Index >= c.state.Joined && !replaying
 }
 

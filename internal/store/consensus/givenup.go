@@ -6,8 +6,10 @@ import (
 	"iter"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 )
 
 // A recovery that ends the log before damage cuts off committed entries that can still be read, and their
@@ -23,7 +25,7 @@ type givenUp struct {
 	next              int
 	part              []byte // the next, if it has been read
 	failingSince      time.Duration
-	retry             timer
+	retry             chore.Timer
 	doneAt            uint64 // the entry that ends a pass
 	wanted            bool   // the parts outlast that
 	reading, removing bool
@@ -37,7 +39,7 @@ type stretch struct {
 	entries      []CutEntry
 	reading      bool
 	failingSince time.Duration
-	retry        timer
+	retry        chore.Timer
 }
 
 // toGiveUp returns what a recovery cuts off if it keeps only the entries up to shared, followed by any parts that
@@ -55,7 +57,7 @@ func (c *Core) toGiveUp(shared uint64) (datadir.GivenUpHead, iter.Seq[CutEntry])
 		more := readCutEntries(c.dir, min(applied, shared), applied, head.Through, yield)
 		for i := 0; more && inherits && i < old.Parts; i++ {
 			part, err := c.dir.ReadPart(old.GivenUpHead, i)
-			c.warnOn("cannot read some entries that an earlier recovery kept", err)
+			c.chores.Warn("cannot read some entries that an earlier recovery kept", err)
 			more = err != nil || yield(CutEntry{Data: part, Part: true})
 		}
 	}
@@ -88,7 +90,7 @@ func (c *Core) giveUp(shared uint64) func() (saveNote func() error) {
 			return true
 		}
 		if !inherits { // or they go with the new ones
-			c.warnOn("cannot remove the entries that an earlier recovery kept", c.dir.RemoveParts(old.GivenUpHead))
+			c.chores.Warn("cannot remove the entries that an earlier recovery kept", c.dir.RemoveParts(old.GivenUpHead))
 		}
 		data := note(cutEntries, save)
 		return func() error { return c.dir.SaveGivenUp(head, data) }
@@ -138,7 +140,7 @@ func (c *Core) keeping() bool {
 
 // wantsLead reports whether this replica has kept the parts, and nothing would make it hand the lead on again.
 func (c *Core) wantsLead() bool {
-	return c.keeping() && max(c.waited(), c.writeTime()) <= slowWrite && c.space >= lowSpace && !c.short(c.space)
+	return c.keeping() && max(c.waited(), c.writeTime()) <= slowWrite && c.upkeep.Space() >= upkeep.LowSpace && !c.upkeep.Short(c.upkeep.Space())
 }
 
 // tickGivenUp removes the parts once they are in the log, or the replica has gone on without them.
@@ -146,20 +148,20 @@ func (c *Core) tickGivenUp() {
 	g := &c.givenUp
 	ended := c.leading && g.doneAt > 0 && c.applied.Index >= g.doneAt
 	inUse := c.salvaging() && !ended || c.keeping() && (!ended || g.wanted)
-	if !g.HasParts || g.removing || !c.settled || inUse || !g.retry.due(c.now, retryEvery) {
+	if !g.HasParts || g.removing || !c.settled || inUse || !g.retry.Due(c.now, retryEvery) {
 		return
 	}
 	head, note := g.GivenUpHead, g.Note
 	if head.Passed = true; c.salvaging() && g.wanted {
-		c.chore(&g.removing, func() error { return c.dir.SaveGivenUp(head, note) }, func(err error) {
-			if c.warnOn("cannot save that the recovery has landed what it could", err); err == nil && g.Life == head.Life {
+		c.chores.Run(&g.removing, func() error { return c.dir.SaveGivenUp(head, note) }, func(err error) {
+			if c.chores.Warn("cannot save that the recovery has landed what it could", err); err == nil && g.Life == head.Life {
 				g.Passed = true
 			}
 		})
 		return
 	}
-	c.chore(&g.removing, func() error { return c.dir.RemoveParts(head) }, func(err error) {
-		if c.warnOn("cannot remove the entries that a recovery kept", err); err == nil {
+	c.chores.Run(&g.removing, func() error { return c.dir.RemoveParts(head) }, func(err error) {
+		if c.chores.Warn("cannot remove the entries that a recovery kept", err); err == nil {
 			g.HasParts, g.Owed = false, false
 		}
 	})
@@ -194,7 +196,7 @@ func (r partReader) Next() (part []byte, more bool) {
 	if part, g.part = g.part, nil; part != nil {
 		g.next++
 	}
-	if g.next < g.Parts && !g.reading && !g.removing && g.retry.due(c.now, 0) {
+	if g.next < g.Parts && !g.reading && !g.removing && g.retry.Due(c.now, 0) {
 		c.readPart(g.next)
 	}
 	return part, part != nil || g.next < g.Parts
@@ -205,7 +207,7 @@ func (c *Core) readPart(i int) {
 	g := &c.givenUp
 	head := g.GivenUpHead
 	var part []byte
-	c.chore(&g.reading, func() (err error) {
+	c.chores.Run(&g.reading, func() (err error) {
 		part, err = c.dir.ReadPart(head, i)
 		return err
 	}, func(err error) {
@@ -214,9 +216,9 @@ func (c *Core) readPart(i int) {
 		case err == nil:
 			g.part, g.failingSince = append([]byte{}, part...), 0
 		case g.failingSince == 0:
-			g.failingSince, g.retry = c.now.Boot, timer(c.now.Boot+rereadEvery)
-		case c.now.Boot-g.failingSince < damageSettles:
-			g.retry = timer(c.now.Boot + rereadEvery)
+			g.failingSince, g.retry = c.now.Boot, chore.After(c.now, upkeep.RereadEvery)
+		case c.now.Boot-g.failingSince < upkeep.DamageSettles:
+			g.retry = chore.After(c.now, upkeep.RereadEvery)
 		default:
 			c.cfg.Log.Error("cannot read some entries that the recovery kept: their hosts must send them again", "error", err)
 			g.part, g.failingSince = []byte{}, 0
@@ -231,23 +233,23 @@ func (r partReader) Since(from uint64) ([]CutEntry, uint64) {
 		return entries, next
 	}
 	first := max(from, c.givenUp.Kept+1, c.dir.Log.FirstIndex())
-	if !s.reading && first <= c.applied.Index && s.retry.due(c.now, 0) {
-		c.readStretch(from, span{first, c.applied.Index})
+	if !s.reading && first <= c.applied.Index && s.retry.Due(c.now, 0) {
+		c.readStretch(from, upkeep.Span{From: first, To: c.applied.Index})
 	}
 	return nil, 0
 }
 
 // readStretch passes over an entry that no peer has repaired in time.
-func (c *Core) readStretch(from uint64, within span) {
+func (c *Core) readStretch(from uint64, within upkeep.Span) {
 	s := &c.givenUp.since
 	var entries []seglog.Entry
-	c.chore(&s.reading, func() (err error) {
+	c.chores.Run(&s.reading, func() (err error) {
 		entries, err = c.dir.Log.Read(within.From, within.To+1, maxMessageBytes)
 		return err
 	}, func(err error) {
-		if c.readFailed(err); len(entries) == 0 {
-			if s.failingSince = cmp.Or(s.failingSince, c.now.Boot); c.now.Boot-s.failingSince < damageSettles {
-				s.retry = timer(c.now.Boot + rereadEvery)
+		if c.upkeep.Damage.ReadFailed(err); len(entries) == 0 {
+			if s.failingSince = cmp.Or(s.failingSince, c.now.Boot); c.now.Boot-s.failingSince < upkeep.DamageSettles {
+				s.retry = chore.After(c.now, upkeep.RereadEvery)
 				return
 			}
 		}

@@ -14,7 +14,7 @@ type copySize struct {
 }
 
 // roomForParts is how much the parts may take. They need as much again in the log.
-func (c *Core) roomForParts() int64 { return c.space / 2 }
+func (c *Core) roomForParts() int64 { return c.upkeep.Space() / 2 }
 
 // checkRoomForParts refuses a recovery that would cut off readable events with no room to keep them.
 // The events then stay in the log, until the operator has made room or forces the recovery.
@@ -33,7 +33,7 @@ func (c *Core) checkRoomForParts(shared uint64) error {
 			var bytes int64
 			count := func(part []byte) bool { bytes += int64(len(part)); return true }
 			note := c.app.GiveUp(c.givenUp.Note)
-			c.chore(&size.measuring, func() error { note(cutEntries, count); return nil }, func(error) {
+			c.chores.Run(&size.measuring, func() error { note(cutEntries, count); return nil }, func(error) {
 				size.shared, size.bytes, size.known = shared, bytes, true
 			})
 		}
@@ -46,5 +46,5 @@ func (c *Core) checkRoomForParts(shared uint64) error {
 	const mebibyte = 1 << 20
 	return cell.Errorf(cell.Conflict, "%s needs %d MiB free to keep the readable events that follow its damage, and has %d MiB: free some space or raise its --max-bytes, "+
 		"or recover from the archive with --from. With --force it keeps what fits, and the rest is lost unless hosts still have it",
-		c.cfg.Addr, 2*size.bytes/mebibyte+1, c.space/mebibyte)
+		c.cfg.Addr, 2*size.bytes/mebibyte+1, c.upkeep.Space()/mebibyte)
 }

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -132,11 +134,11 @@ func TestP1ASurvivorThatDiesAsItGoesBackSalvagesAllTheSame(t *testing.T) {
 	for calls := 1; ; calls += 3 {
 		c := newCluster(t, 1, 1)
 		n := c.nodes[0]
-		c.until("a checkpoint", func() bool { return n.checkpointed > 20 })
+		c.until("a checkpoint", func() bool { return n.upkeep.Checkpoints.Index() > 20 })
 		c.idle = true
 		c.runFor(time.Second)
-		bad := n.checkpointed - 5
-		c.idle, n.nextProposal = false, timer(time.Hour)
+		bad := n.upkeep.Checkpoints.Index() - 5
+		c.idle, n.nextProposal = false, chore.Timer(time.Hour)
 		want, life, left := n.appsEntries(bad+1), n.state.Charter.Life, calls
 		n.findsRot(bad)
 		n.apart, n.salvages = true, true
@@ -156,7 +158,7 @@ func TestP1ASurvivorThatDiesAsItGoesBackSalvagesAllTheSame(t *testing.T) {
 		if n.state.Charter.Life == life {
 			if n.last.Index >= bad {
 				n.Damaged(&seglog.DamageError{From: bad, To: bad})
-				c.runFor(2 * damageSettles)
+				c.runFor(2 * upkeep.DamageSettles)
 			}
 			n.recoversApart()
 		}
@@ -194,7 +196,7 @@ func TestP1ASurvivorSalvagesAllThatFollowsTwoDamagedEntries(t *testing.T) {
 			n.rots(first)
 		}
 		n.recovers()
-		if c.runFor(3 * damageSettles); late {
+		if c.runFor(3 * upkeep.DamageSettles); late {
 			n.recovers()
 		}
 		c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.HasParts })
@@ -209,12 +211,12 @@ func TestP1ASurvivorSalvagesAllThatFollowsTwoDamagedEntries(t *testing.T) {
 func TestP1ARecoveryWaitsForAnAnchorThatIsBeingAdvanced(t *testing.T) {
 	_, n, awaited := survives(t, 2000)
 	n.findsRot(awaited + 5)
-	advanced := n.anchors
-	n.anchors, n.advancing = anchors{}, true
+	advanced := n.upkeep.Origins.Anchors
+	n.upkeep.Origins.Anchors, n.upkeep.Origins.Advancing = upkeep.Anchors{}, true
 	if err := n.Recover(n.now.Wall); cell.CodeOf(err) != cell.Unavailable {
 		t.Fatalf("the recovery gives %v, and keeps the damage", err)
 	}
-	n.anchors, n.advancing = advanced, false
+	n.upkeep.Origins.Anchors, n.upkeep.Origins.Advancing = advanced, false
 	if kept := n.recovers(); kept != awaited+4 {
 		t.Fatalf("it keeps %d entries, with damage at %d", kept, awaited+5)
 	}

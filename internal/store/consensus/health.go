@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 )
 
 // This file judges disks, so that one that is full or hung keeps neither the lead nor old segments
@@ -15,10 +16,7 @@ const (
 	slowWrite     = time.Second
 	hungWrite     = 10 * time.Second
 	handOverEvery = 5 * time.Second
-	lowSpace      = 64 << 20
-	// Space that differs by less than this part of a reserve is alike, as replicas free it at different moments.
-	reserveParts = 4
-	stuckLeader  = 2 * time.Second // with damage in its way
+	stuckLeader   = 2 * time.Second // with damage in its way
 	// A leader that gets nowhere for this long, beyond what its followers' disks and links explain, steps down.
 	leastPatience = 5 * time.Second
 )
@@ -51,14 +49,8 @@ func (c *Core) stuck() bool { return c.writeErr != nil || c.outOfBudget || c.hun
 // able reports whether a peer is up, could lead, and can write.
 func (p *peer) able() bool { return p != nil && p.Fit && !p.Stuck }
 
-// short reports whether so much space is near the reserve, where the App begins to turn events away.
-func (c *Core) short(space int64) bool {
-	reserve := c.app.Reserve()
-	return space < reserve+reserve/reserveParts
-}
-
 // cellSpace is what a majority that includes this replica can still store.
-func (c *Core) cellSpace() int64 { return c.spaceUnder(c.state.ID, c.space) }
+func (c *Core) cellSpace() int64 { return c.spaceUnder(c.state.ID, c.upkeep.Space()) }
 
 // spaceUnder is what a majority can still store if it includes the replica with this id and space.
 func (c *Core) spaceUnder(id uint64, space int64) int64 {
@@ -67,7 +59,7 @@ func (c *Core) spaceUnder(id uint64, space int64) int64 {
 		switch p := c.heard(m); {
 		case m.ID == id || !c.members.Votes(m.ID):
 		case m.ID == c.state.ID:
-			others = append(others, c.space)
+			others = append(others, c.upkeep.Space())
 		case p != nil:
 			others = append(others, p.Space)
 		}
@@ -83,10 +75,10 @@ func (c *Core) spaceUnder(id uint64, space int64) int64 {
 // replica has a reserve of its own, so space is counted in those.
 func (c *Core) roomier(p *peer) bool {
 	ours, theirs := c.cellSpace(), c.spaceUnder(p.id, p.Space)
-	if c.space < lowSpace && p.Space > c.space+lowSpace {
+	if c.upkeep.Space() < upkeep.LowSpace && p.Space > c.upkeep.Space()+upkeep.LowSpace {
 		return true
 	}
-	return c.short(ours) && float64(theirs)/float64(p.Reserve) > float64(ours)/float64(c.app.Reserve())+1.0/reserveParts
+	return c.upkeep.Short(ours) && float64(theirs)/float64(p.Reserve) > float64(ours)/float64(c.app.Reserve())+1.0/upkeep.ReserveParts
 }
 
 // considerHandOver gives up the lead when another replica would serve better.
@@ -94,7 +86,7 @@ func (c *Core) considerHandOver() {
 	if !c.isLeader {
 		return
 	}
-	if c.blockedByDamage() && c.now.Boot-c.damagedAt > stuckLeader {
+	if c.blockedByDamage() && c.upkeep.Damage.Age() > stuckLeader {
 		c.raiseTerm(c.state.Term + 1)
 		return
 	}
@@ -108,7 +100,7 @@ func (c *Core) considerHandOver() {
 		suits = func(p *peer) bool {
 			return c.slowerThan(p) && (c.progressOf(p.id).Match == c.last.Index || c.commit > c.durable)
 		}
-	case c.space < lowSpace || c.short(c.cellSpace()):
+	case c.upkeep.Space() < upkeep.LowSpace || c.upkeep.Short(c.cellSpace()):
 		suits = c.roomier
 	case len(c.state.Charter.Earlier) > 0 && !c.keeping():
 		why = "it has events that a recovery kept"
@@ -116,7 +108,7 @@ func (c *Core) considerHandOver() {
 	default:
 		return
 	}
-	if to, p := c.successor(suits); p != nil && (c.stopping || c.handOverWait.due(c.now, handOverEvery)) {
+	if to, p := c.successor(suits); p != nil && (c.stopping || c.handOverWait.Due(c.now, handOverEvery)) {
 		c.handOver(to, why)
 	}
 }

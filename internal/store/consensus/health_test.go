@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
@@ -239,7 +240,7 @@ func TestRetentionGoesByTheReplicasClockOnlyWhileItsDiskIsFull(t *testing.T) {
 	}
 	c.runFor(10 * time.Second)
 	for _, n := range c.nodes {
-		if c.now-n.keptAt.Boot > 2*retentionEvery {
+		if c.now-n.keptAt.Boot > 2*upkeep.RetentionEvery {
 			t.Errorf("%s was last asked what to keep at %v, and it is %v", n.addr, n.keptAt.Boot, c.now)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
@@ -48,7 +49,7 @@ type fetch struct {
 	after    datadir.Position // the entry that the next parcel follows
 	arriving *parcel          // so far; once whole, it waits here for the one before it to be stored
 	storing  bool
-	askTimer timer
+	askTimer chore.Timer
 	heardAt  time.Duration
 }
 
@@ -79,7 +80,7 @@ func (c *Core) trimForFetch(m *pb.Message, leader string) {
 // the cell can do without this replica meanwhile.
 func (c *Core) wouldFetch(leader *peer) bool {
 	return c.last.Index < leader.Packed.From && c.holds(leader.Base) &&
-		c.writeErr == nil && len(c.damage) == 0 && c.now.Boot >= time.Duration(c.fetchTimer) && c.majorityWithout()
+		c.writeErr == nil && len(c.upkeep.Damage.Spans()) == 0 && c.now.Boot >= time.Duration(c.fetchTimer) && c.majorityWithout()
 }
 
 // majorityWithout reports whether most voters are up, could lead and can write, not counting this replica.
@@ -137,7 +138,7 @@ func (c *Core) tickFetch() {
 
 func (c *Core) endFetch() {
 	stopped := c.fetch.stage == fetchingParcels
-	c.fetch, c.fetchTimer = fetch{}, timer(c.now.Boot+fetchRest)
+	c.fetch, c.fetchTimer = fetch{}, chore.After(c.now, fetchRest)
 	if stopped {
 		c.cfg.Log.Info("copied packed segments", "through", c.last.Index)
 		c.restart(func() error { return nil })
@@ -145,7 +146,7 @@ func (c *Core) endFetch() {
 }
 
 func (c *Core) askForParcel() {
-	if f := &c.fetch; f.after.Index < f.through && f.askTimer.due(c.now, askAgainAfter) {
+	if f := &c.fetch; f.after.Index < f.through && f.askTimer.Due(c.now, askAgainAfter) {
 		c.send(f.from, &Message{kind: record.WantParcel, parcel: &parcel{After: f.after, Last: datadir.Position{Index: f.through}}})
 	}
 }
@@ -158,7 +159,7 @@ func (c *Core) sendParcel(addr string, want *parcel) {
 	}
 	p := &parcel{After: want.After}
 	c.start(func() error { return readParcel(c.dir, p, through) }, func(err error) {
-		if c.readFailed(err); err != nil || c.raft == nil {
+		if c.upkeep.Damage.ReadFailed(err); err != nil || c.raft == nil {
 			return
 		}
 		for at := 0; at < p.Bytes; at += partBytes {
@@ -196,7 +197,7 @@ func (c *Core) receiveParcel(part *parcel) {
 	}
 	f.heardAt = c.now.Boot // even a repeat shows that the answer may be behind it
 	if f.askTimer != 0 {
-		f.askTimer = timer(c.now.Boot + askAgainAfter)
+		f.askTimer = chore.After(c.now, askAgainAfter)
 	}
 	switch p := f.arriving; {
 	case part.After != f.after || part.Last.Index > f.through || p.whole():
@@ -234,7 +235,7 @@ func (c *Core) storeParcel() {
 			return
 		}
 		if f.storing, f.heardAt = false, c.now.Boot; err != nil {
-			c.warnOn("cannot store a peer's segment", err)
+			c.chores.Warn("cannot store a peer's segment", err)
 			c.endFetch()
 			return
 		}

@@ -160,10 +160,10 @@ func TestTheScrubStartsAnywhereAndStillReadsEverything(t *testing.T) {
 		for range 5 {
 			n.kill()
 			n.start()
-			starts[n.scrubFrom] = true
+			starts[n.upkeep.Damage.ScrubFrom] = true
 		}
 		n.spoilOldest()
-		c.until("a repair", func() bool { return n.asked > 0 })
+		c.until("a repair", func() bool { return n.upkeep.Damage.Asks() > 0 })
 		if len(starts) < 3 {
 			t.Fatalf("five scrubs started at %v", starts)
 		}

@@ -50,7 +50,7 @@ func (c *Core) applyChange(e *pb.Entry) {
 		return
 	}
 	next := c.members.After(e.GetIndex(), e.Data, func(change *pb.ConfChangeV2) *pb.ConfState { return c.raft.ApplyConfChange(change) })
-	c.members, c.checkpointTimer = next, 0
+	c.members, c.upkeep.Checkpoints.Timer = next, 0
 	c.learnRoster(next)
 	c.cfg.Log.Info("members changed", "index", next.Index, "replicas", next.Addrs(), "voters", len(next.Voters), "copying", len(next.Learners))
 }
@@ -77,7 +77,7 @@ func (c *Core) changeMembers(n datadir.ChangeNote, changes ...*pb.ConfChangeSing
 // they have copied the log. The voter that an empty replica replaces is dropped first. It can
 // acknowledge nothing more, and while it is a voter, every restart gate waits for its report.
 func (c *Core) tendMembers() {
-	if c.markTimer.due(c.now, time.Second) {
+	if c.markTimer.Due(c.now, time.Second) {
 		c.recent, c.mark = c.mark, c.applied.Index
 	}
 	for _, addr := range c.members.Addrs() {

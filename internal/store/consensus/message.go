@@ -18,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 )
 
 // Message goes from one replica to another. It may be lost, repeated or reordered, though
@@ -44,7 +45,7 @@ type Message struct {
 	hello      *hello
 	checkpoint *datadir.Checkpoint
 	parcel     *parcel
-	span       span
+	span       upkeep.Span
 	entries    []seglog.Entry
 	news       fanout.News
 	// omit is what Encode will leave out of the entries, and omitted what Decode found left out.
@@ -53,9 +54,6 @@ type Message struct {
 
 // From is the address that the sender gives as its own.
 func (m *Message) From() string { return m.from }
-
-// span is the entries From to To, both included.
-type span struct{ From, To uint64 }
 
 // hello is what replicas tell each other several times a second. It is also the restart gate's
 // probe and its answer, and a blank replica's invitation.
@@ -95,7 +93,7 @@ type hello struct {
 	// From a leader only.
 	Leader bool
 	Commit uint64
-	Packed span             // its newest packed segment
+	Packed upkeep.Span      // its newest packed segment
 	Match  datadir.Position // what it believes the recipient holds
 }
 

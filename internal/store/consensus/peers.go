@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/record"
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 )
 
 const (
@@ -62,16 +63,16 @@ func (c *Core) greetAll() {
 func (c *Core) greet(addr string, reply bool) {
 	h := &hello{
 		To: addr, Level: c.cfg.Level, Kept: c.clocks.keeper.Kept(),
-		Charter: c.state.Charter, Roster: c.roster, Reply: reply, Wall: c.now.Wall, Space: c.space,
-		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.base(), Changed: c.state.Changed,
+		Charter: c.state.Charter, Roster: c.roster, Reply: reply, Wall: c.now.Wall, Space: c.upkeep.Space(),
+		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.upkeep.Base(), Changed: c.state.Changed,
 		Settled: c.settled, Old: c.knownOld(), Stuck: c.stuck(), Fit: c.fit(),
 		Saving: c.saving(), WriteTime: c.writeTime(), Reserve: c.app.Reserve(), Stands: c.stands(), WantsLead: c.wantsLead(),
 	}
 	if h.Old {
 		h.Committed = c.state.Fence.Committed
 	}
-	if h.Unconfirmed = c.unconfirmed(); c.recoverable() != c.last {
-		h.Recoverable = new(c.recoverable())
+	if h.Unconfirmed = c.unconfirmed(); c.upkeep.Origins.Recoverable() != c.last {
+		h.Recoverable = new(c.upkeep.Origins.Recoverable())
 	}
 	if h.Sent = c.now.Boot; c.peers[addr] != nil {
 		h.Echo = c.peers[addr].Sent + c.now.Boot - c.peers[addr].at
@@ -199,7 +200,7 @@ func (c *Core) heedLeader(addr string, p *peer) {
 		c.settle()
 	}
 	c.considerFetch(addr, p)
-	unrepairable := slices.ContainsFunc(c.damage, func(d span) bool { return d.To > c.applied.Index && d.From <= p.Base.Index })
+	unrepairable := slices.ContainsFunc(c.upkeep.Damage.Spans(), func(d upkeep.Span) bool { return d.To > c.applied.Index && d.From <= p.Base.Index })
 	switch {
 	case !c.holds(p.Base) && (c.last.Index < p.Base.Index || c.durable >= p.Base.Index), unrepairable:
 		c.wantCheckpoint(addr)

@@ -23,8 +23,8 @@ func TestALeaderServesWhatOnlyItsFollowersHaveSynced(t *testing.T) {
 		}
 
 		// It goes on saving checkpoints, and none is ahead of its log.
-		saved := leader.checkpointed
-		c.until("a checkpoint", func() bool { return leader.checkpointed > saved })
+		saved := leader.upkeep.Checkpoints.Index()
+		c.until("a checkpoint", func() bool { return leader.upkeep.Checkpoints.Index() > saved })
 		leader.reboot()
 		leader.diskDelay = 0
 		leader.start()

@@ -17,8 +17,6 @@ const (
 	watermarkLead = 10 * time.Second
 	// A replica that has listened this long has heard the peers that are up.
 	listenFor = 2 * peerSilence
-	// Entries that stay unreadable this long are damaged.
-	damageSettles = 3 * rereadEvery
 )
 
 // otherLives is what a replica has heard of the cell's other lives since it started.
@@ -159,7 +157,7 @@ func (c *Core) ForceRecover(published event.Time) error { return c.recover(publi
 
 func (c *Core) recover(published event.Time, force bool) error {
 	id := c.state.Charter.Identity
-	_, rewinds := c.rewindTo()
+	rewinds := c.upkeep.Origins.Rewinds()
 	stranded := rewinds && c.alone() // it leads, and no reader or copy can get past its damage
 	canLeadAlone := c.alone() && !c.knownOld() && !c.blockedByDamage() && !stranded && !c.yields()
 	switch {
@@ -184,7 +182,7 @@ func (c *Core) recover(published event.Time, force bool) error {
 	}
 	if c.lacksLog() && !force {
 		return cell.Errorf(cell.Conflict, "%s has not finished copying the log, and a recovery could keep only %d entries: recover from another disk, "+
-			"or from the archive with --from. If there is neither, give --force, and check every host against your inventory", c.cfg.Addr, c.recoverable().Index)
+			"or from the archive with --from. If there is neither, give --force, and check every host against your inventory", c.cfg.Addr, c.upkeep.Origins.Recoverable().Index)
 	}
 	if c.leading && c.salvaging() {
 		return cell.Errorf(cell.Unavailable, "%s is still landing the events that its last recovery cut off", c.cfg.Addr)
@@ -215,13 +213,13 @@ func (c *Core) recover(published event.Time, force bool) error {
 // lacksLog reports whether a recovery would keep no entry, or end before this replica was taken in. The
 // new life would not wait for the hosts that it had never heard of, and would replace a better archive's.
 func (c *Core) lacksLog() bool {
-	last := c.recoverable().Index
+	last := c.upkeep.Origins.Recoverable().Index
 	return last == 0 || last < c.state.Joined && c.state.Joined != datadir.NeverJoined
 }
 
 // checkSurvivor refuses a recovery that the cell does not need, or that another replica would make better.
 func (c *Core) checkSurvivor() error {
-	up, heard, best, most := 0, 0, c.cfg.Addr, c.recoverable()
+	up, heard, best, most := 0, 0, c.cfg.Addr, c.upkeep.Origins.Recoverable()
 	for _, m := range c.roster.Members {
 		p, self := c.heard(m), m.ID == c.state.ID
 		if p != nil && most.Before(p.recoverable()) {
@@ -260,8 +258,8 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 		Members: []datadir.Member{{ID: c.state.ID, Addr: c.cfg.Addr}}, Voters: []uint64{c.state.ID},
 		Invited: slices.DeleteFunc(c.roster.Addrs(), func(addr string) bool { return addr == c.cfg.Addr }),
 	}
-	copying, origin := !c.holds(c.restored), c.origin()
-	_, rewinds := c.rewindTo()
+	copying, origin := !c.holds(c.restored), c.upkeep.Origins.Origin()
+	rewinds := c.upkeep.Origins.Rewinds()
 	c.cfg.Log.Warn("recovering the cell from this replica", "published", id.Published, "committed", shared, "was_copying", copying)
 	c.recovered = true
 	cut := c.alone() && shared < c.last.Index
@@ -269,14 +267,14 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 		c.state.Fence.Witnessed = datadir.Later(c.state.Fence.Witnessed, c.last)
 	}
 	if rewinds {
-		c.state.ReadBefore = c.firstUnread()
+		c.state.ReadBefore = c.upkeep.Origins.FirstUnread()
 	}
 	c.state.ReadBefore = min(c.state.ReadBefore, shared+1)
 	var saveNote func() error
 	giveUp := c.giveUp(shared)
 	c.start(func() error { saveNote = giveUp(); return nil }, func(error) {}) // the restart waits for it
 	saveOrigin := func() error { return nil }
-	if !copying && !rewinds && c.given() == c.applied && c.applied.Index > max(c.checkpointed, c.restored.Index) {
+	if !copying && !rewinds && c.given() == c.applied && c.applied.Index > max(c.upkeep.Checkpoints.Index(), c.restored.Index) {
 		// Or the new life would start from an earlier checkpoint, and need entries that may be damaged.
 		encode := sync.OnceValue(c.takeCheckpoint())
 		saveOrigin = func() error { return c.dir.SaveCheckpoint(encode()) }
@@ -316,32 +314,13 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 	})
 }
 
-// keptEntries returns the last entry that a recovery keeps. No peer can repair one that is yet to be applied from its origin.
+// keptEntries returns the last entry that a recovery keeps.
 func (c *Core) keptEntries() (uint64, error) {
-	if len(c.damage) > 0 && (c.advancing || c.anchoring) { // retention may have dropped what follows the old one
-		return 0, cell.Errorf(cell.Unavailable, "%s is replacing the checkpoint to which it must go back", c.cfg.Addr)
+	last, busy := c.upkeep.Origins.LastToKeep(c.knownCommitted)
+	if busy != "" {
+		return 0, cell.Errorf(cell.Unavailable, "%s %s", c.cfg.Addr, busy)
 	}
-	origin := c.origin()
-	if c.recoverable() == origin {
-		return origin.Index, nil
-	}
-	if c.checkingTail {
-		return 0, cell.Errorf(cell.Unavailable, "%s is checking the end of its log", c.cfg.Addr)
-	}
-	kept, whole := c.knownCommitted()
-	_, rewinds := c.rewindTo()
-	if (!whole || rewinds || c.blockedByDamage()) && (len(c.damage) == 0 || c.now.Boot-c.damagedAt < damageSettles) {
-		return 0, cell.Errorf(cell.Unavailable, "%s cannot read the end of its log, and is trying again", c.cfg.Addr)
-	}
-	if (rewinds || c.blockedByDamage()) && c.needsSurvey() {
-		return 0, cell.Errorf(cell.Unavailable, "%s is looking for earlier damage in its log", c.cfg.Addr)
-	}
-	for _, d := range c.damage {
-		if d.To > origin.Index {
-			kept = min(kept, d.From-1)
-		}
-	}
-	return max(kept, origin.Index), nil
+	return last, nil
 }
 
 // knownCommitted is the last synced entry that is certain to have been committed. A restart forgets
@@ -354,7 +333,7 @@ func (c *Core) knownCommitted() (known uint64, whole bool) {
 	for index := c.durable; index > known; index-- {
 		entries, err := c.dir.Log.Read(index, index+1, maxMessageBytes)
 		if err != nil {
-			c.readFailed(err)
+			c.upkeep.Damage.ReadFailed(err)
 			whole = false
 		} else if len(entries) > 0 && datadir.IsApps(entries[0]) {
 			known = max(known, c.app.Proves(index, entries[0].Data))

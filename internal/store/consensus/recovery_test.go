@@ -95,7 +95,7 @@ func TestP1ASurvivorThatWasCopyingRecoversFromWhatItHadBefore(t *testing.T) {
 				c.idle = true // it takes packed segments only if it knows all its log to be committed
 				c.runFor(6 * time.Second)
 				c.idle = false
-				least := survivor.checkpointed
+				least := survivor.upkeep.Checkpoints.Index()
 				if s.packs {
 					least = survivor.applied.Index
 				}
@@ -135,7 +135,7 @@ func (n *node) isRefusedAsCopying() {
 	n.c.Helper()
 	life := n.state.Charter.Life
 	if err := n.Recover(n.now.Wall); cell.CodeOf(err) != cell.Conflict || !strings.Contains(err.Error(), "not finished copying") {
-		n.c.Fatalf("a recovery that could keep %d of %d entries gives %v", n.recoverable().Index, n.c.committed(), err)
+		n.c.Fatalf("a recovery that could keep %d of %d entries gives %v", n.upkeep.Origins.Recoverable().Index, n.c.committed(), err)
 	}
 	if n.c.runFor(time.Second); n.state.Charter.Life != life {
 		n.c.Fatal("a refused recovery began a life")
@@ -179,7 +179,7 @@ func TestTheFallbackGoesOnceTheCopyHasEnded(t *testing.T) {
 	n.kill()
 	c.runFor(15 * time.Second)
 	n.start()
-	c.until("a fallback", func() bool { return n.fallback.Index > 0 })
+	c.until("a fallback", func() bool { return n.upkeep.Origins.Fallback.Index > 0 })
 	c.runFor(15 * time.Second)
 	if names, _ := n.disk.List("/data"); strings.Contains(strings.Join(names, " "), "fallback") {
 		t.Fatal(names)
@@ -271,10 +271,12 @@ func (n *node) rots(index uint64) {
 func TestP1ARecoveryEndsTheLogBeforeDamageThatNoCheckpointCovers(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	leader, n, other := c.roles()
-	c.until("entries after a checkpoint", func() bool { return n.checkpointed > 0 && n.applied.Index > n.checkpointed+20 })
+	c.until("entries after a checkpoint", func() bool {
+		return n.upkeep.Checkpoints.Index() > 0 && n.applied.Index > n.upkeep.Checkpoints.Index()+20
+	})
 	leader.kill()
 	other.kill()
-	bad := n.checkpointed + 5
+	bad := n.upkeep.Checkpoints.Index() + 5
 	n.rots(bad)
 	n.kill()
 	n.start()

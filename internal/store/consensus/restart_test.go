@@ -293,7 +293,7 @@ func TestP1TwoKnownOldDisksStallTheCell(t *testing.T) {
 func TestARestartKnowsTheMembersWithoutACheckpoint(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	_, a, b := c.roles()
-	a.checkpointing = true
+	a.upkeep.Checkpoints.Saving = true
 	b.wipe()
 	b.start()
 	c.converge()

@@ -96,7 +96,7 @@ func (s *storage) forgetFetched() {
 
 func (s *storage) fetch(lo, hi uint64) {
 	c, cuts := s.core, s.cuts
-	if slices.Contains(s.fetching, lo) || len(s.fetching) >= maxFetched || c.isDamaged(lo) {
+	if slices.Contains(s.fetching, lo) || len(s.fetching) >= maxFetched || c.upkeep.Damage.Has(lo) {
 		return
 	}
 	s.fetching = append(s.fetching, lo)
@@ -111,7 +111,7 @@ func (s *storage) fetch(lo, hi uint64) {
 			return
 		}
 		if err != nil {
-			c.readFailed(err)
+			c.upkeep.Damage.ReadFailed(err)
 			return
 		}
 		s.fetched = append(slices.Delete(s.fetched, 0, max(0, len(s.fetched)+1-maxFetched)), run)

@@ -63,5 +63,5 @@ func TestEntriesThatCouldNotBeReadAreTriedAgain(t *testing.T) {
 	c.runFor(3 * time.Second)
 	n.disk.SetHook(nil)
 	c.converge()
-	c.until("no damage", func() bool { return len(n.damage) == 0 })
+	c.until("no damage", func() bool { return len(n.upkeep.Damage.Spans()) == 0 })
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
@@ -15,9 +16,9 @@ func TestALargeCheckpointWaitsWhileTheLogHardlyGrowsButNotForEver(t *testing.T) 
 		maxBytes int64
 		every    time.Duration
 	}{
-		"small":                  {every: checkpointEvery},
-		"large":                  {padding: usualCheckpoint / 2, every: idleCheckpoints * checkpointEvery},
-		"large, and little room": {padding: usualCheckpoint / 2, maxBytes: lowSpace, every: checkpointEvery},
+		"small":                  {every: upkeep.CheckpointEvery},
+		"large":                  {padding: upkeep.UsualCheckpoint / 2, every: upkeep.IdleCheckpoints * upkeep.CheckpointEvery},
+		"large, and little room": {padding: upkeep.UsualCheckpoint / 2, maxBytes: upkeep.LowSpace, every: upkeep.CheckpointEvery},
 	} {
 		c := newCluster(t, 1, 1)
 		n := c.nodes[0]
@@ -25,8 +26,8 @@ func TestALargeCheckpointWaitsWhileTheLogHardlyGrowsButNotForEver(t *testing.T) 
 		n.padding, n.maxBytes = want.padding, want.maxBytes
 		n.start()
 		gap := func() time.Duration {
-			was, began := n.checkpointed, c.now
-			c.reaches(2*want.every, func() bool { return n.checkpointed > was })
+			was, began := n.upkeep.Checkpoints.Index(), c.now
+			c.reaches(2*want.every, func() bool { return n.upkeep.Checkpoints.Index() > was })
 			return c.now - began
 		}
 		gap()

@@ -32,12 +32,12 @@ type View struct {
 // View describes the replica as of the last input.
 func (c *Core) View() View {
 	id := c.state.Charter.Identity
-	v := View{Identity: id, CellClock: c.cellClock(), Stored: c.applied.Index, Shared: c.shared(), Space: c.space, CommitTime: c.commitTime(), Voters: len(c.roster.Voters), Status: cell.Status{
+	v := View{Identity: id, CellClock: c.cellClock(), Stored: c.applied.Index, Shared: c.shared(), Space: c.upkeep.Space(), CommitTime: c.commitTime(), Voters: len(c.roster.Voters), Status: cell.Status{
 		Cell: id.Name, CellID: id.Cell, Life: id.Life, WindowSeconds: int64(id.Window / time.Second),
 		Replica: c.cfg.Addr, Leader: c.addrOf(c.leader), Role: cell.Follower, Replicas: c.roster.Addrs(),
 		Term: c.state.Term, AppliedIndex: c.given().Index, Bytes: c.dir.Log.Bytes(), Detail: c.obstacle(),
 	}}
-	v.ReadableFrom = c.readableFrom()
+	v.ReadableFrom = c.upkeep.ReadableFrom()
 	v.Status.ReplicaLevel, v.Status.TooOld = c.cfg.Level, c.tooOld()
 	if !c.blank() {
 		v.Status.Level = c.cellLevel()
@@ -54,9 +54,9 @@ func (c *Core) View() View {
 	case c.leading:
 		v.Status.Role = cell.Leader
 	}
-	if v.Serving == nil && len(c.damage) > 0 {
-		v.Status.Detail = fmt.Sprintf("entries %d to %d are damaged, and are being fetched from the other replicas", c.damage[0].From, c.damage[0].To)
-		if _, ok := c.rewindTo(); ok && c.alone() {
+	if v.Serving == nil && len(c.upkeep.Damage.Spans()) > 0 {
+		v.Status.Detail = fmt.Sprintf("entries %d to %d are damaged, and are being fetched from the other replicas", c.upkeep.Damage.Spans()[0].From, c.upkeep.Damage.Spans()[0].To)
+		if c.upkeep.Origins.Rewinds() && c.alone() {
 			v.Status.Detail += "; if none has them, run `plimsoll cell recover --watermark` again, and hosts will send what follows"
 		} else if c.alone() {
 			v.Status.Detail += "; if none has them, restore the cell from its archive with `plimsoll cell recover --from`"

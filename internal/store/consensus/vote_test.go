@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 )
 
 // A candidate that wins on the other two votes, and is killed before its term is on disk, could win
@@ -44,7 +46,7 @@ func TestACandidateKilledBeforeItsTermIsSavedLosesNothingCommitted(t *testing.T)
 			c.runFor(helloEvery + 2*TickEvery)
 			c.cut[way] = false
 		}
-		behind.helloTimer = timer(c.now + time.Second)
+		behind.helloTimer = chore.Timer(c.now + time.Second)
 		before := c.committed()
 		c.until("new entries", func() bool { return c.committed() >= before+2 })
 		candidate.kill()

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
@@ -27,7 +28,7 @@ type writer struct {
 	early     bool // a job is appending queued entries
 	earlyAt   time.Duration
 	writeErr  error
-	writeWait timer
+	writeWait chore.Timer
 
 	last      datadir.Position // the end of the log as Raft sees it
 	durable   uint64           // up to here the log is synced, and no write will replace it
@@ -57,7 +58,7 @@ func (c *Core) enqueue(m *pb.Message) {
 	if first.GetIndex() <= c.last.Index {
 		c.durable = min(c.durable, first.GetIndex()-1)
 		c.storage.forgetFetched()
-		c.damage = nil // whatever is still damaged will be found again
+		c.upkeep.Damage.Forget()
 	}
 	c.noteChanges(m.Entries)
 	c.last = datadir.Position{Term: last.GetTerm(), Index: last.GetIndex()}
@@ -139,7 +140,7 @@ func (c *Core) startWrite() {
 	}
 	if c.writing == nil {
 		c.writing = c.takeWrite()
-	} else if !c.writeWait.due(c.now, retryEvery) {
+	} else if !c.writeWait.Due(c.now, retryEvery) {
 		return
 	}
 	w := c.writing

@@ -247,3 +247,11 @@ func (f *Dir) LoadState() (*State, error) {
 
 // Path is the directory's path.
 func (f *Dir) Path() string { return f.path }
+
+// Free is the free space of the directory's file system.
+func (f *Dir) Free() (int64, error) { return f.fs.Free(f.path) }
+
+// Holds reports whether the log, which is synced up to durable, has a committed entry or has had it.
+func (f *Dir) Holds(p Position, durable uint64) bool {
+	return p.Index <= durable && f.At(p.Index) == p || p.Index < f.Log.FirstIndex() // FirstIndex is read last, as retention may run meanwhile
+}

@@ -96,12 +96,12 @@ var bugs = []bug{
 	{"memory outlives a recovery", "store/consensus/core.go", "c.newest.clear()", ""},
 	{"entry proves itself committed", "store/intake/propose.go", "uint32(index-c.index)", "uint32(1)"},
 	{"sync of copied entries is skipped", "store/consensus/write.go", "if err := f.Log.Sync(); err != nil {", "if len(fresh) == 0 {\n} else if err := f.Log.Sync(); err != nil {"},
-	{"damage is not repaired", "store/consensus/repair.go", "return c.dir.Log.Repair(entries)", "return nil"},
+	{"damage is not repaired", "store/upkeep/damage.go", "return d.dir.Log.Repair(entries)", "return nil"},
 
 	// These were real, and the simulation found them.
 	{"log trusts pages of a failed sync", "store/seglog/open.go", "disk.Rewrite(s.file, unproven[i].offset, s.bytes)", "error(nil)"},
 	{"ceiling trusts pages of a failed sync", "agent/journal/journal.go", "err := rewriteSynced(j.marks, size)", "_, err := size, j.marks.Sync()"},
-	{"recovery commits a deposed leader's entries", "store/consensus/recovery.go", "kept, whole := c.knownCommitted()", "kept, whole := c.durable, true"},
+	{"recovery commits a deposed leader's entries", "store/upkeep/origins.go", "last, whole := known()", "last, whole := v.Durable, true"},
 	{"damage to the last commit is cut as a tear", "agent/journal/journal.go", "s.end = whole", "_ = whole"},
 
 	// Seeds seldom or never reach these, so each has a test in byHand.
