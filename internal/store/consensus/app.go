@@ -1,13 +1,13 @@
 package consensus
 
 import (
-	"iter"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/store/givenup"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -15,6 +15,7 @@ import (
 // App is the replicated state machine and its leader. Its methods are called on the loop only, but for Pins, Replay and Unwind.
 type App interface {
 	upkeep.App
+	givenup.App
 	// Restore replaces all state by a checkpoint taken after entry index; data is empty in a new
 	// cell. It is the first call, and comes again whenever the replica starts over.
 	Restore(id Identity, index uint64, data []byte) error
@@ -41,10 +42,6 @@ type App interface {
 	Confirms(data []byte) bool
 	// AppliedWatermark is the watermark of the applied state.
 	AppliedWatermark() event.Time
-	// GiveUp captures the applied state before a recovery cuts off committed entries. The function that it returns
-	// is called once, off the loop, with those and any others that are yet to be applied. It saves parts for the new
-	// life to propose again, at least one and until that fails, and returns a note of what it must not forget.
-	GiveUp(earlierNote []byte) func(entries iter.Seq[CutEntry], save func(part []byte) bool) (note []byte)
 	// Level is the cell's level in the applied state. A replica that states a lower one is not admitted.
 	Level() int
 }
@@ -66,27 +63,6 @@ type Pipeline struct {
 	Kept            Salvage // the same parts, once the App has been through them and kept them
 }
 
-// CutEntry is a committed entry, as of the life that a recovery ends. One that cannot be read has a term and no data.
-type CutEntry struct {
-	Term    uint64
-	Data    []byte
-	Applied bool
-	Part    bool // Data is a part that was saved with the earlier note. These come last.
-}
-
-// Salvage gives each leader the parts from GiveUp, from the first.
-type Salvage interface {
-	// Next returns nil if the next has yet to be read, or there are no more.
-	Next() (part []byte, more bool)
-	// Done says that the entry which is being proposed is the last that comes of them.
-	Done()
-	// Keep says that of this pass over them. They are kept, and Next begins again.
-	Keep()
-	// Since returns some of the applied entries that have followed the recovery, from an index or else the first,
-	// and the index after them. That is zero if they have yet to be read. It leaves out any that cannot be.
-	Since(from uint64) (entries []CutEntry, next uint64)
-}
-
 // Identity is what all replicas of a cell agree on outside the log.
 type Identity = datadir.Identity
 
@@ -95,3 +71,9 @@ type Life = datadir.Life
 
 // Unwinding is what App.Unwind returns.
 type Unwinding = upkeep.Unwinding
+
+// CutEntry is an entry that App.GiveUp reads.
+type CutEntry = givenup.CutEntry
+
+// Salvage gives a leader the parts that App.GiveUp saved.
+type Salvage = givenup.Salvage

@@ -62,7 +62,7 @@ func (c *Core) apply(m *pb.Message) {
 	if c.isLeader && !c.leading && c.applied.Term == c.state.Term {
 		c.leading, c.settleAt, c.changeIndex, c.mark, c.markTimer = true, c.applied.Index, 0, c.applied.Index, 0
 		c.copying.board = fanout.NewBoard(c.last.Index + 1)
-		c.givenUp.rewind()
+		c.givenUp.Rewind()
 		c.app.Lead(c.state.Term, c.now)
 	}
 	c.settle()
@@ -102,7 +102,7 @@ func (c *Core) propose() {
 		data, soon := c.app.Propose(Pipeline{
 			NextIndex: c.last.Index + 1, InFlightEntries: len(c.proposed), InFlightBytes: c.proposedBytes,
 			CellClock: c.cellClock(), Clocks: &c.clocks.keeper, Space: c.cellSpace(), RoundTrip: c.roundTrip(),
-			Woke: c.woke(), Copies: c.copying.board, Levels: statedLevels{c}, GivenUp: c.givenUp.Note, Salvage: c.partsIf(c.salvaging()), Kept: c.partsIf(c.keeping()),
+			Woke: c.woke(), Copies: c.copying.board, Levels: statedLevels{c}, GivenUp: c.givenUp.Note(), Salvage: c.givenUp.SalvageIf(c.givenUp.Salvaging()), Kept: c.givenUp.SalvageIf(c.givenUp.Keeping()),
 		}, c.now)
 		c.work.Soon = soon
 		if len(data) == 0 {

@@ -15,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/store/givenup"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
@@ -115,7 +116,7 @@ type Core struct {
 
 	helloTimer     chore.Timer
 	listeningSince time.Duration // hellos are dropped while the replica starts over
-	givenUp        givenUp
+	givenUp        *givenup.Store
 	misnamed       misnamed
 	refusedLevels  map[string]int // what each replica that is not admitted has stated, by address
 	otherLives
@@ -133,6 +134,7 @@ func Open(cfg Config, app App, now clock.Now) (*Core, error) {
 	c.copying.cache.MaxBytes = cmp.Or(cfg.CopyBytes, fanout.DefaultCacheBytes)
 	c.chores = chore.Runner{Loop: loop{c}, Log: cfg.Log}
 	c.upkeep = upkeep.New(upkeep.Config{Dir: f, App: app, Replica: tended{c}, Chores: c.chores})
+	c.givenUp = givenup.New(givenup.Config{Dir: f, App: app, Chores: c.chores, View: tended{c}.View, ReadFailed: c.upkeep.Damage.ReadFailed})
 	if err := c.recall(); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
@@ -242,7 +244,7 @@ func (c *Core) Tick(now clock.Now) {
 	if c.raft != nil && c.gate == nil {
 		c.tickElection()
 	}
-	if c.leading && !c.salvaging() {
+	if c.leading && !c.givenUp.Salvaging() {
 		c.tendMembers()
 	}
 	c.drain()
@@ -342,7 +344,7 @@ func (c *Core) startRaft() error {
 	if c.blank() {
 		return nil
 	}
-	if err := errors.Join(c.upkeep.Origins.Load(), c.loadGivenUp()); err != nil {
+	if err := errors.Join(c.upkeep.Origins.Load(), c.givenUp.Load()); err != nil {
 		return err
 	}
 	cp, err := c.dir.LoadCheckpoint()

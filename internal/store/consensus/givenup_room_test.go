@@ -36,7 +36,7 @@ func TestP1ASurvivorWithNoRoomKeepsItsEventsUntilItHasSome(t *testing.T) {
 	n.cfg.MaxBytes = 0
 	c.runFor(3 * time.Second)
 	n.recovers()
-	c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.HasParts })
+	c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.HasParts() })
 	got := slices.DeleteFunc(n.salvaged, func(index uint64) bool { return index < bad }) // those are in the log too
 	if len(got) < len(want) || !slices.Equal(got[:len(want)], want) {
 		t.Errorf("it salvages %v, want %v", got, want)

@@ -95,7 +95,7 @@ func TestP1ASurvivorKeepsItsPartsAndTheLeadUntilTheyAreNotNeeded(t *testing.T) {
 	})
 	n.salvaged, n.salvageEnded, n.keepsParts = nil, false, false
 	n.start()
-	c.until("another pass", func() bool { return n.salvageEnded && !n.givenUp.HasParts })
+	c.until("another pass", func() bool { return n.salvageEnded && !n.givenUp.HasParts() })
 	if len(n.salvaged) < len(want) || !slices.Equal(n.salvaged[:len(want)], want) {
 		t.Errorf("it salvages %v, want %v", n.salvaged, want)
 	}
@@ -107,7 +107,7 @@ func TestASurvivorIsGivenAllTheReadableEntriesSinceItsRecovery(t *testing.T) {
 	n.salvages, n.keepsParts = true, true
 	n.findsRot(awaited + 5)
 	kept := n.recovers()
-	c.until("entries of the new life", func() bool { return n.keeping() && n.applied.Index > kept+50 })
+	c.until("entries of the new life", func() bool { return n.givenUp.Keeping() && n.applied.Index > kept+50 })
 	c.idle = true
 	c.runFor(time.Second)
 	want := n.appsEntries(kept + 1)
@@ -117,7 +117,7 @@ func TestASurvivorIsGivenAllTheReadableEntriesSinceItsRecovery(t *testing.T) {
 	var got []uint64
 	var from uint64
 	c.until("the end of the log", func() bool {
-		entries, next := n.partsIf(true).Since(from)
+		entries, next := n.givenUp.SalvageIf(true).Since(from)
 		for _, e := range entries {
 			got = append(got, binary.BigEndian.Uint64(e.Data))
 		}
@@ -162,7 +162,7 @@ func TestP1ASurvivorThatDiesAsItGoesBackSalvagesAllTheSame(t *testing.T) {
 			}
 			n.recoversApart()
 		}
-		c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.HasParts })
+		c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.HasParts() })
 		if !slices.Equal(n.salvaged, want) {
 			t.Fatalf("after %d calls it salvages %v, want %v", calls, n.salvaged, want)
 		}
@@ -199,7 +199,7 @@ func TestP1ASurvivorSalvagesAllThatFollowsTwoDamagedEntries(t *testing.T) {
 		if c.runFor(3 * upkeep.DamageSettles); late {
 			n.recovers()
 		}
-		c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.HasParts })
+		c.until("the salvage", func() bool { return n.salvageEnded && !n.givenUp.HasParts() })
 		got := slices.DeleteFunc(n.salvaged, func(index uint64) bool { return index < first }) // those are in the log too
 		if len(got) < len(want) || !slices.Equal(got[:len(want)], want) {
 			t.Errorf("late %t: it salvages %v, want %v", late, got, want)

@@ -102,7 +102,7 @@ func (c *Core) considerHandOver() {
 		}
 	case c.upkeep.Space() < upkeep.LowSpace || c.upkeep.Short(c.cellSpace()):
 		suits = c.roomier
-	case len(c.state.Charter.Earlier) > 0 && !c.keeping():
+	case len(c.state.Charter.Earlier) > 0 && !c.givenUp.Keeping():
 		why = "it has events that a recovery kept"
 		suits = func(p *peer) bool { return p.WantsLead && c.progressOf(p.id).Match >= c.commit }
 	default:
@@ -162,3 +162,8 @@ func (c *Core) considerResigning(paused bool) {
 
 // benched keeps a replica that has stepped down from winning again with its longer log.
 func (c *Core) benched() bool { return c.now.Boot < c.benchedTill && c.majorityWithout() }
+
+// wantsLead reports whether this replica has kept parts from a recovery, and nothing would make it hand the lead on again.
+func (c *Core) wantsLead() bool {
+	return c.givenUp.Keeping() && max(c.waited(), c.writeTime()) <= slowWrite && c.upkeep.Space() >= upkeep.LowSpace && !c.upkeep.Short(c.upkeep.Space())
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/givenup"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -184,7 +185,7 @@ func (c *Core) recover(published event.Time, force bool) error {
 		return cell.Errorf(cell.Conflict, "%s has not finished copying the log, and a recovery could keep only %d entries: recover from another disk, "+
 			"or from the archive with --from. If there is neither, give --force, and check every host against your inventory", c.cfg.Addr, c.upkeep.Origins.Recoverable().Index)
 	}
-	if c.leading && c.salvaging() {
+	if c.leading && c.givenUp.Salvaging() {
 		return cell.Errorf(cell.Unavailable, "%s is still landing the events that its last recovery cut off", c.cfg.Addr)
 	}
 	// The end of the log may be a deposed leader's, with a watermark past hosts that it never heard
@@ -194,7 +195,7 @@ func (c *Core) recover(published event.Time, force bool) error {
 		return err
 	}
 	if !force {
-		if err := c.checkRoomForParts(shared); err != nil {
+		if err := c.givenUp.CheckRoom(c.cutAt(shared), c.cfg.Addr); err != nil {
 			return err
 		}
 	}
@@ -270,9 +271,7 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 		c.state.ReadBefore = c.upkeep.Origins.FirstUnread()
 	}
 	c.state.ReadBefore = min(c.state.ReadBefore, shared+1)
-	var saveNote func() error
-	giveUp := c.giveUp(shared)
-	c.start(func() error { saveNote = giveUp(); return nil }, func(error) {}) // the restart waits for it
+	saveNote := c.givenUp.CopyAside(c.cutAt(shared)) // the restart waits for its job
 	saveOrigin := func() error { return nil }
 	if !copying && !rewinds && c.given() == c.applied && c.applied.Index > max(c.upkeep.Checkpoints.Index(), c.restored.Index) {
 		// Or the new life would start from an earlier checkpoint, and need entries that may be damaged.
@@ -283,10 +282,8 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 		if err := saveOrigin(); err != nil && !datadir.IsFull(err) {
 			return err
 		}
-		if saveNote != nil {
-			if err := saveNote(); err != nil {
-				return err
-			}
+		if err := saveNote(); err != nil {
+			return err
 		}
 		// Or after a crash it would lead the earlier life, with a log that lacks what that committed, or forget what had been read.
 		if cut || rewinds {
@@ -312,6 +309,12 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 		c.gate, c.roster, c.peers, c.told = nil, founders, map[string]*peer{}, datadir.Position{}
 		return nil
 	})
+}
+
+// cutAt describes a recovery that keeps the entries up to shared.
+func (c *Core) cutAt(shared uint64) givenup.Cut {
+	committed, _ := c.knownCommitted()
+	return givenup.Cut{Kept: shared, Committed: committed, Space: c.upkeep.Space()}
 }
 
 // keptEntries returns the last entry that a recovery keeps.

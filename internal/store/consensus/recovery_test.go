@@ -37,7 +37,7 @@ func (n *node) GiveUp([]byte) func(iter.Seq[CutEntry], func([]byte) bool) []byte
 
 // noted reads the note that the replica keeps from GiveUp.
 func (n *node) noted() (unapplied, applied uint64) {
-	_, _ = fmt.Sscan(string(n.givenUp.Note), &unapplied, &applied)
+	_, _ = fmt.Sscan(string(n.givenUp.Note()), &unapplied, &applied)
 	return unapplied, applied
 }
 

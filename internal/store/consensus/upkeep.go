@@ -21,7 +21,7 @@ func (c *Core) blockedByDamage() bool { return c.upkeep.Damage.After(c.applied.I
 func (c *Core) tickUpkeep() {
 	c.upkeep.TickSpace()
 	if c.raft != nil {
-		c.tickGivenUp()
+		c.givenUp.Tick(c.leading)
 		c.upkeep.Tick()
 	}
 }
