@@ -10,25 +10,29 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
-// progress is how far this run of Raft has got.
+// progress is how far the replica has got since Raft last started.
 type progress struct {
+	// commit is the last entry that is known to be committed. applied is the last entry that Raft has handed over to be applied.
 	commit  uint64
 	applied datadir.Position
-	// restored is the checkpoint that the App started from. While the log is being copied it is
-	// ahead of applied, and entries up to it are passed over.
+	// restored is the checkpoint that the App started from. While the log is being copied, restored is
+	// ahead of applied, and the App is not given the entries up to it.
 	restored datadir.Position
-	// ahead is the last entry that a leader gave the App before its own disk had it.
+	// ahead is the last entry that a leader gave the App before the leader's own disk had it.
 	ahead datadir.Position
-	// settled says that the replica has applied up to settleAt, which a leader had committed
-	// after this replica started.
-	settled  bool
+	// settleAt is an entry that a leader had committed after Raft started here, or zero if none is known yet.
+	// settled is true once the replica has applied that entry.
 	settleAt uint64
+	settled  bool
 
-	proposed      []proposal // that the App has yet to get
+	// proposed has this leader's proposals that the App has yet to be given, in order. proposedBytes is their size.
+	proposed      []proposal
 	proposedBytes int64
 
-	changeIndex uint64 // of the last change of members that this leader proposed
-	// recent is what had been applied a second or two ago. A learner that has it has caught up.
+	// changeIndex is the entry of the last change of members that this leader proposed.
+	changeIndex uint64
+	// recent is the entry that had been applied one to two seconds ago. A learner that has it has caught up.
+	// Each time that markTimer is due, recent takes the value of mark, and mark that of applied.
 	recent, mark uint64
 	markTimer    chore.Timer
 }

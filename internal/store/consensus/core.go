@@ -74,52 +74,68 @@ type Work struct {
 	Err      error // the replica must stop
 }
 
-// Core is one replica. Only Log and Read are safe off the loop.
+// Core is one replica. Only Log and Read are safe off the loop. Its times are boot times.
 type Core struct {
-	cfg  Config
-	app  App
-	dir  *datadir.Dir
-	now  clock.Now
-	run  uint64
+	cfg Config
+	app App
+	dir *datadir.Dir
+	// now is the time of the present input.
+	now clock.Now
+	// run is drawn at each start of the process. A message that echoes it was made after that start.
+	run uint64
+	// work is what has become due since the driver last called Work.
 	work Work
-	jobs int // handed out and not finished
+	// jobs counts the jobs that have been started and have not finished.
+	jobs   int
+	chores chore.Runner
 
-	state   datadir.State
-	members datadir.Membership // as applied
-	roster  datadir.Membership // the newest known, from the log or from a peer
-	peers   map[string]*peer
-	clocks  clocks
-	gate    *gate // nil once the disk is known to be current
+	// state is what the state file has, or will have after the next write if dirty is true.
+	state datadir.State
+	// members is the membership as of the last applied entry. roster is the newest membership that is known, from the log or from a peer.
+	members, roster datadir.Membership
+	// peers has the last hello from each address.
+	peers  map[string]*peer
+	clocks clocks
+	// gate is nil once the disk is known to be current. Until then the replica takes no part in Raft.
+	gate *gate
 
 	// raft is nil while the replica is blank, lacks a checkpoint, fetches packed segments or is starting over.
 	raft    *raft.RawNode
 	storage *storage
-	// change is disk work that must be done, with no job running, before Raft starts over.
-	change     func() error
+	// change is not nil while the replica is starting over. It is disk work that must be done, with no job running, before Raft starts again.
+	change func() error
+	// changeWait is when change may next be tried, after it has found the disk full.
 	changeWait chore.Timer
-	told       datadir.Position // committed, according to a peer
+	// told is an entry that a peer has said is committed. Raft takes it for committed when it next starts.
+	told datadir.Position
 
 	writer
+	headway
+	otherLives
+	// progress, election and transfers begin afresh each time that Raft starts.
 	progress
 	election
 	transfers
-	upkeep *upkeep.Keeper
-	chores chore.Runner
-	headway
+
+	upkeep   *upkeep.Keeper
+	givenUp  *givenup.Store
 	barriers barriers
 	newest   recent
 	copying  copying
 
-	fetch       fetch
-	fetchTimer  chore.Timer // until which no fetch begins
-	outOfBudget bool        // the last append was refused, to keep to MaxBytes
+	// fetch is the copying of packed segments from a leader. No new fetch begins before fetchTimer.
+	fetch      fetch
+	fetchTimer chore.Timer
+	// outOfBudget is true if the last append was refused in order to keep to Config.MaxBytes.
+	outOfBudget bool
 
-	helloTimer     chore.Timer
-	listeningSince time.Duration // hellos are dropped while the replica starts over
-	givenUp        *givenup.Store
+	// helloTimer is when the peers are next greeted. Setting it to zero tells them of a change at the next tick.
+	helloTimer chore.Timer
+	// listeningSince is when the replica last finished starting over. It heard no hellos before then.
+	listeningSince time.Duration
 	misnamed       misnamed
-	refusedLevels  map[string]int // what each replica that is not admitted has stated, by address
-	otherLives
+	// refusedLevels has the level that each replica which is not admitted has stated, by address.
+	refusedLevels map[string]int
 }
 
 // Open locks and reads a replica's directory. app is first called from Work.

@@ -1,8 +1,20 @@
-// Package consensus is one replica's part in its cell's Raft group: the log, elections,
-// membership, the restart gate, checkpoints, repair and retention.
+// Package consensus is one replica's part in its cell's Raft group: writing the log, elections, membership, the restart gate,
+// copying from peers, and beginning a new life. It hands the rest to packages beside it:
 //
-// A Core holds no goroutine, clock or socket. Its driver feeds it with Step, Tick and Finish from
-// one loop, and after each batch of input carries out its Work. Disk access is in Jobs, which run
-// off the loop, so that heartbeats never wait for a disk. Only a replica that starts over, and so
-// takes no part meanwhile, uses the disk on the loop.
+//	datadir   the replica's files, and the types that are stored in them
+//	record    the framing of those files and of messages
+//	upkeep    checkpoints, retention, repair, and the states to which a recovery can go back
+//	givenup   the committed entries that a recovery cuts off
+//
+// A Core holds no goroutine, clock or socket. Its driver feeds it with Step, Tick and Finish from one loop, and after each
+// batch of input carries out its Work. The invariants are:
+//
+//  1. The App gets an entry only once a majority has synced it. The leader need not be part of that majority.
+//  2. No vote or acknowledgement leaves a replica before the write that it speaks of has been synced.
+//  3. A replica whose disk may be old takes no part in Raft until it has passed the restart gate. It then votes for no log that is
+//     behind its fence. A replica with an empty disk takes a new id.
+//  4. A barrier passes only after a majority has confirmed the leader, so a leader that wakes from a pause gives no stale answer.
+//  5. Disk access is in Jobs, which run off the loop, so that heartbeats never wait for a disk. Only a replica that starts over,
+//     or that decides on a recovery, uses the disk on the loop.
+//  6. A recovery keeps only entries that the survivor knows to have been committed. Replicas of different lives exchange only hellos.
 package consensus

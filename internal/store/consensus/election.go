@@ -19,21 +19,32 @@ const (
 	ownPause = 150 * time.Millisecond
 )
 
-// election is who leads. The Core times campaigns itself and ticks Raft only as leader: so the
-// restart gate can forbid them, and the timeouts come from Config.Rand.
+// election is who leads. The Core times campaigns itself, and ticks Raft only as leader. That lets the
+// restart gate forbid campaigns, and lets the timeouts come from Config.Rand.
 type election struct {
-	leader   uint64
-	ledAt    time.Duration // when the leader last changed
-	isLeader bool          // in Raft's eyes
-	leading  bool          // between App.Lead and App.Follow
+	// leader is the id of the leader, or raft.None. It last changed at ledAt.
+	leader uint64
+	ledAt  time.Duration
+	// isLeader is true while Raft takes this replica for the leader. leading is true from App.Lead to App.Follow, which is
+	// only once the replica has also applied every entry of earlier terms.
+	isLeader, leading bool
 
-	lastTick, heardLeader, campaignAt time.Duration
-	raftTickAt                        time.Duration // when a leader's Raft is next ticked
-	wokeAt                            time.Duration // see woke
-	handOverWait                      chore.Timer
-	handedOver                        *pb.Message // a leader's request to take over
-	stopping                          bool
-	owesVote                          bool // it led when asked to stop, and its successor may need its vote
+	// lastTick is when the election was last ticked, and heardLeader is when a leader was last heard.
+	lastTick, heardLeader time.Duration
+	// campaignAt is when this replica will campaign, unless it hears a leader first.
+	campaignAt time.Duration
+	// raftTickAt is when a leader's Raft is next ticked.
+	raftTickAt time.Duration
+	// wokeAt is when the last long pause of this process ended.
+	wokeAt time.Duration
+	// handOverWait is when a leader may next try to hand over.
+	handOverWait chore.Timer
+	// handedOver is a leader's request that this replica take over, until the request has been acted on or dropped.
+	handedOver *pb.Message
+	// stopping is true once Stop has been called. It outlasts a restart of Raft.
+	stopping bool
+	// owesVote is true if the replica led when it was asked to stop, so that its successor may need its vote.
+	owesVote bool
 }
 
 func (c *Core) resetElection() {

@@ -23,10 +23,14 @@ const (
 
 // headway is how a leader has been getting on. It outlives Raft's restarts.
 type headway struct {
-	reached     uint64 // a sum that rises with every entry that a follower stores or the App gets
-	reachedAt   time.Duration
-	resigned    int           // how often it has stepped down, since another replica last led for long
-	benchedTill time.Duration // it leaves elections to the others
+	// reached is a sum that rises with every entry that a follower stores or the App gets.
+	reached uint64
+	// reachedAt is when reached last changed, or when the leader last had no reason to expect it to.
+	reachedAt time.Duration
+	// resigned counts the times that this replica has stepped down, since another replica last led for long.
+	resigned int
+	// benchedTill is the time until which this replica leaves elections to the others.
+	benchedTill time.Duration
 }
 
 // waited is how long the disk has had a write that it has not finished.

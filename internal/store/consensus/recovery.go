@@ -20,13 +20,17 @@ const (
 	listenFor = 2 * peerSilence
 )
 
-// otherLives is what a replica has heard of the cell's other lives since it started.
+// otherLives is what a replica has heard of the cell's other lives since its process started.
 type otherLives struct {
-	supersededBy string // a replica of a later life, to which this one has yielded
-	recoveringAt string // one of a later life that is not confirmed
+	// supersededBy is the address of a replica of a later life to which this replica has yielded, or is empty.
+	supersededBy string
+	// recoveringAt is the address of a replica of a later life that is not confirmed, or is empty. It was last heard at recoveryAt.
+	recoveringAt string
 	recoveryAt   time.Duration
-	earlierLed   Outlived
-	recovered    bool // this run began the present life
+	// earlierLed is the last that has been heard of a leader of an earlier life.
+	earlierLed Outlived
+	// recovered is true if this process began the present life.
+	recovered bool
 }
 
 // Outlived says that a replica of an earlier life was leading it at some time.

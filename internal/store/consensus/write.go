@@ -21,19 +21,28 @@ const defaultEarlyBytes = 256 << 10
 // writer is the group commit: one write runs while the next gathers. Large entries are copied into
 // the log meanwhile, so that the next write has only to sync them.
 type writer struct {
-	queued    write
-	dirty     bool   // the state has changed since the last write was taken
-	writing   *write // running, or waiting for space
-	running   bool
-	early     bool // a job is appending queued entries
-	earlyAt   time.Duration
+	// queued is the next write, which is still gathering.
+	queued write
+	// dirty is true if the state has changed since the last write was taken.
+	dirty bool
+	// writing is the write that has been taken and has not succeeded, or nil. It is running, or else waits for space.
+	writing *write
+	running bool
+	// early is true while a job appends queued entries ahead of their write. That job began at earlyAt.
+	early   bool
+	earlyAt time.Duration
+	// writeErr is the result of the last write. A write that found the disk full is tried again at writeWait.
 	writeErr  error
 	writeWait chore.Timer
 
-	last      datadir.Position // the end of the log as Raft sees it
-	durable   uint64           // up to here the log is synced, and no write will replace it
+	// last is the end of the log as Raft sees it, including entries that have yet to be written.
+	last datadir.Position
+	// durable is the entry up to which the log is synced, and will not be replaced by any queued write. It is at most last.Index.
+	durable uint64
+	// savedTerm is the term in the last state that was synced.
 	savedTerm uint64
-	slowest   time.Duration // of the recent writes
+	// slowest is the time of the slowest recent write.
+	slowest time.Duration
 }
 
 // write is what must be on disk before some messages may be sent.

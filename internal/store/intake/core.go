@@ -1,16 +1,33 @@
-// Package intake is the state machine of a replica. On every replica it applies entries to the
-// ledger. On the leader it also takes hosts' sessions, checks their batches, folds them into
-// entries, hands out backlog credit and explains stalls.
+// Package intake is the state machine of a replica. On every replica it applies entries to the ledger. On the leader
+// it also keeps the hosts' sessions, queues their batches, and folds batches and operators' requests into entries.
 //
-// It holds no goroutine, clock, socket or file. Everything but Checker runs on the replica's loop,
-// and so do the callbacks, which must not block or call back in.
-//
-// The way of a batch:
+// A batch passes through four calls:
 //
 //	Checker.Check   decodes it, off the loop
 //	Core.Receive    queues it on its session
 //	Core.Propose    checks it against the head ledger and puts it in an entry
 //	Core.Apply      checks it again, against the applied ledger, and acknowledges it
+//
+// The leader hands these jobs to packages beside this one:
+//
+//	enrol      answers a hello
+//	checked    checks the events of a batch
+//	flow       says who may send, how much and when
+//	draft      builds one entry
+//	recovery   proposes what a recovered cell needs
+//	stall      explains the watermark
+//
+// The invariants are:
+//
+//  1. The applied ledger depends only on the committed entries, so every replica reaches the same state.
+//  2. The leader's head ledger is the applied ledger plus the entries in flight. If a proposal is lost, the term ends.
+//  3. A host is told only what the applied ledger says. Even its welcome waits for an entry to commit.
+//  4. A batch lands only if it continues its producer's seq and checksum, and has no event below the producer's bound.
+//     Only a session that owns an epoch raises that epoch's bound.
+//  5. Each request is answered exactly once, at the latest when the term ends.
+//
+// A Core holds no goroutine, clock, socket or file. Everything but Checker runs on the replica's loop,
+// and so do the callbacks, which must not block or call back in.
 package intake
 
 import (
@@ -55,14 +72,20 @@ type Config struct {
 
 // Core implements consensus.App.
 type Core struct {
-	cfg       Config
-	id        consensus.Identity
-	applied   *ledger.Ledger
-	index     uint64
-	appliedAt time.Duration // zero until this process has applied an entry, or found its disk full
-	parsed    entry.Entry   // reused
-	leader    string        // as last told by Follow
-	term      *leaderTerm   // nil unless this replica leads
+	cfg Config
+	// id is the identity that Restore gave, with Published raised by any applied correction.
+	id consensus.Identity
+	// applied is the state after the entry at index.
+	applied *ledger.Ledger
+	index   uint64
+	// appliedAt is the boot time of the last applied entry. It is zero until this process has applied an entry, or has found its disk full.
+	appliedAt time.Duration
+	// parsed is reused for each entry that is applied.
+	parsed entry.Entry
+	// leader is the address that Follow last gave, which may be empty.
+	leader string
+	// term is nil unless this replica leads.
+	term *leaderTerm
 }
 
 // leaderTerm is what a leader keeps in memory. All of it is dropped when the term ends. Its times are boot times.
@@ -118,15 +141,18 @@ type leaderTerm struct {
 	doubtingCopy string
 }
 
-// flight is what is owed when a proposed entry has been applied.
+// flight is what the leader must do once a proposed entry has been applied.
 type flight struct {
-	index         uint64
-	proposedAt    time.Duration
-	acks          []*Session
-	risen         []*presence // of the producers whose bounds it raises
-	done          []func(error, clock.Now)
-	backlogBytes  int
-	backlogEvents int
+	index      uint64
+	proposedAt time.Duration
+	// acks has the sessions whose events or seals the entry lands.
+	acks []*Session
+	// risen has the producers whose bounds the entry raises.
+	risen []*presence
+	// done has the answers to the entry's requests.
+	done []func(error, clock.Now)
+	// backlogBytes and backlogEvents measure the entry's backlog.
+	backlogBytes, backlogEvents int
 }
 
 var _ consensus.App = (*Core)(nil)

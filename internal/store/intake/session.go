@@ -29,40 +29,55 @@ const (
 
 // Session is one ship connection.
 type Session struct {
-	send func(*wire.Down) // nil once closed
-	slot int              // in leaderTerm.sessions
+	// send is nil once the session is closed.
+	send func(*wire.Down)
+	// slot is the session's index in leaderTerm.sessions, or -1 if it was refused before it got one.
+	slot int
 
+	// agentVersion, grace and helloClock are from the hello.
 	agentVersion string
 	grace        time.Duration
-	agentOf      string // the host that its hello names, unless it is an adopter
-	greeting     string // the host that its hello names, until the hello is answered
+	helloClock   hostClock
+	// agentOf is the host that the hello names. It is empty for an adopter, which is not that host's agent.
+	agentOf string
+	// greeting is the host that the hello names, until the hello has been answered. It is the session's key in leaderTerm.greetings.
+	greeting string
 
-	head, applied *ledger.Producer // its row in each ledger; applied is nil until the welcome
-	presence      *presence        // nil until it is admitted
-	report        *wire.Report
-	clock         hostClock // in its last report
-	helloClock    hostClock
-	census        census
-	grants        grantChanges
-	elsewhere     event.Seq           // landedElsewhere, at the welcome
-	welcomedAt    []*wire.EpochLanded // how far its host's epochs had landed then
-	welcomeTime   time.Duration
-	rivalled      bool       // another of them has landed events since its admission
-	since         event.Time // when the report last changed in kind
-	heard         event.Time // the last message, by the cell clock
-	pulse         flow.Pulse
-
-	queue       []*checked.Batch
-	queuedBytes int
-	ready       bool // is in leaderTerm.ready
-	account     flow.Account[*Session]
-
-	// seat is what the journal was admitted as. Its Findings are dropped once the welcome has carried them.
-	seat enrol.Seat
-	// seen is the last entry that the host is known to have heard of.
-	seen uint64
+	// head, presence and seat are set once the session has been admitted. head is its producer's row in the head ledger.
+	// The seat's Findings are dropped once the welcome has carried them.
+	head     *ledger.Producer
+	presence *presence
+	seat     enrol.Seat
+	// applied is the producer's row in the applied ledger. It is nil until the welcome.
+	applied *ledger.Producer
 	// challenges has the entry in which each other run first asked for the session's epoch.
 	challenges map[runs.ID]uint64
+
+	// report is the host's last report, and clock is the time that the report gave. report is never nil.
+	report *wire.Report
+	clock  hostClock
+	// since is when the report last changed in kind, and heard is when the last message came. Both are by the cell clock.
+	since, heard event.Time
+	// seen is the last entry that the host is known to have heard of.
+	seen   uint64
+	pulse  flow.Pulse
+	census census
+	grants grantChanges
+
+	// welcomeTime is the boot time of the welcome. welcomedAt is how far each of the host's epochs had landed then,
+	// and elsewhere counts the events of all those epochs but the session's own.
+	welcomeTime time.Duration
+	welcomedAt  []*wire.EpochLanded
+	elsewhere   event.Seq
+	// rivalled is true once another epoch of the host has landed events since the session was admitted.
+	rivalled bool
+
+	// queue has the batches that wait for an entry, in order, and queuedBytes is their size.
+	queue       []*checked.Batch
+	queuedBytes int
+	// ready is true while the session is in leaderTerm.ready.
+	ready   bool
+	account flow.Account[*Session]
 }
 
 // Open starts a session. by names the peer, which the caller has found to be allowed this hello.
