@@ -60,15 +60,15 @@ func (c *Core) goOn(s *sandbox, n int) {
 // that came while the stop waited.
 func (c *Core) crossMissed(stop *Pending) {
 	s, missed := stop.sandbox, c.breaksSeen-stop.breaksSeen
-	from, ran := s.around(tagOf(stop.id))
-	if missed == 0 || !ran || !stop.step.Stops() {
+	previous := s.runningBefore(tagOf(stop.id))
+	if missed == 0 || previous == nil || !stop.step.Stops() {
 		return
 	}
 	c.signBreaks(s, missed)
-	c.renewAtResumes(s, c.lastBreaks(missed), s.before(tagOf(stop.id)))
-	for _, later := range from[1:] {
+	for _, later := range s.changes[s.find(tagOf(stop.id))+1:] {
 		c.sayHeard(s, later.tag)
 	}
+	c.renewAtResumes(s, c.lastBreaks(missed), previous)
 }
 
 // countBreaks counts the last breaks that came after a change.

@@ -90,16 +90,15 @@ func (c *Core) say(s *sandbox, kind statementKind, at Moment) *statement {
 }
 
 // rebaseReports is for the first queued change, which is about to be taken back. The renews and doubts that rest on
-// it go over to the change before it. If the sandbox did not run under that change, they are dropped.
+// it go over to the change that the sandbox ran under until it was given. If there is none, they are dropped.
 func (c *Core) rebaseReports(s *sandbox, change tag) {
-	_, ran := s.around(change)
+	previous := s.runningBefore(change)
 	for _, report := range slices.Backward(c.reports.items) {
 		switch {
 		case c.isFree(report):
 			return
 		case report.sandbox != s || report.tag != change || report.kind != renewal && report.kind != missingNote:
-		case ran:
-			previous := s.before(change)
+		case previous != nil:
 			report.tag, report.terms = previous.tag, previous.terms
 		default:
 			report.dropped, s.missing = true, false

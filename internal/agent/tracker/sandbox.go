@@ -80,6 +80,18 @@ func (s *sandbox) before(t tag) *known {
 	return nil
 }
 
+// runningBefore returns the change that the sandbox ran under when the change with a tag was given, or nil if it did not run.
+func (s *sandbox) runningBefore(t tag) (last *known) {
+	runs := false
+	for _, k := range inOrder(s.changes[:s.find(t)]) {
+		last, runs = k, k.runsAfter(runs)
+	}
+	if !runs {
+		return nil
+	}
+	return last
+}
+
 // last returns the change that happened last. The sandbox must have a change.
 func (s *sandbox) last() *known {
 	if len(s.changes) == 1 {
