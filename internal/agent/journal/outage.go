@@ -29,6 +29,7 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 	r.Time, r.Down, r.Unchecked, r.MaxLateMS = at.time, j.sandboxes.Down().Time, at.blind, j.opt.maxLate().Milliseconds()
 	r.ClockWasWrong = j.spells.Walls.wrongSince(at.time.Add(-j.opt.maxLate()))
 	r.Recalled = j.ids.RecalledUpTo() != event.Unset
+	r.LastSaved = Saved{Epoch: j.state.Epoch, Seq: j.Saved().Seq}
 	r.Behind, r.LastEvent = j.mayBeBehind(), j.sandboxes.lastEvent
 	if at.blind {
 		r.Clock = Clock{j.opt.BootID, clock.OffsetOf(at.time, at.boot)}

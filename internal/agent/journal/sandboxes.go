@@ -71,6 +71,8 @@ type Running struct {
 	ClockWasWrong bool `json:"-"`
 	// Recalled says that the journal has learned from the cell of ids that another journal of its host saved.
 	Recalled bool `json:"-"`
+	// LastSaved has the Epoch and Seq of the journal's last event, so a caller can tell its own later appends from older ones.
+	LastSaved Saved `json:"-"`
 	// Source identifies the open journal within its process, so that a tracker can tell when it takes over from another.
 	Source any `json:"-"`
 }

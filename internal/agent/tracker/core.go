@@ -76,7 +76,7 @@ func NewCore(cfg Config, now Now) *Core {
 	list := cfg.List()
 	c := &Core{cfg: cfg, began: now, now: now, steadySince: now.Time, steppedAt: now.Steady, table: newTable(cfg.MaxBytes)}
 	c.maxLate = cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, journal.DefaultMaxLate)
-	c.outbox = outbox{byID: map[string]*Pending{}, batchLimit: MaxBatch}
+	c.outbox = outbox{byID: map[string]*Pending{}, batchLimit: MaxBatch, lastSaved: list.LastSaved}
 	c.readList(list)
 	return c
 }

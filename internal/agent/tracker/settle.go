@@ -106,7 +106,7 @@ func (c *Core) savedByFailedTry(p *Pending, result journal.Saved) bool {
 	if p.savedBefore.Epoch == result.Epoch {
 		return p.tried && result.Seq > p.savedBefore.Seq
 	}
-	return p.tried && result.Time > c.lastEvent && (p.history || !result.Moved) // the tracker had saved nothing yet, or the epoch has changed
+	return p.tried && result.Time > c.lastEvent // the epoch has changed since
 }
 
 // isNews reports whether a recorded change that another tracker has saved still says what runs. It does if the
@@ -118,16 +118,11 @@ func (c *Core) isNews(p *Pending, result journal.Saved, list func() journal.Runn
 	switch {
 	case p.tried && p.prompt:
 		return true
-	case len(earlier) > 0 && p.tried && p.savedBefore.Epoch == 0: // the earlier changes were in the same doubt, and have been kept
-		return true
 	case len(earlier) > 0 && c.clockWasWrong:
 		return list().Recalled && result.Time > c.lastEvent
 	case len(earlier) > 0:
 		return slices.ContainsFunc(earlier, func(k known) bool { return k.at < at })
 	case !p.step.Takes() || slices.ContainsFunc(later, func(k known) bool { return k.kind.IsTake() }):
-		return false
-	}
-	if c.listed[s.name()] != nil && !list().Recalled { // the list had the name before this tracker tried to save anything
 		return false
 	}
 	listed := slices.ContainsFunc(list().Sandboxes, func(l journal.Sandbox) bool { return l.Name == s.name() })
