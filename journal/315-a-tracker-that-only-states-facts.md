@@ -23,13 +23,20 @@ A change counts as soon as it is given, so that `Alive` is asked while the journ
 | A `missing` is enough before a new take | An adopt on the same host let rule 12 cover the dead time up to it. | An assumed reap goes just before such a take. |
 | A resize outside any run was refused, so drop it | Its take may come late. | It is kept aside until a late take claims it. |
 
-The renew at the end of a break took four tries. Saying it for every change of the history trusted bare times, and a clock that had shown a time twice then put a renew before its take. Saying it only for fresh changes lost it whenever the daemon died between two appends. It now goes by the uptime or a steady clock where there is one, and by the journal's list otherwise.
+The renew at the end of a break took five tries. Saying it for every change of the history trusted bare times, and a clock that had shown a time twice then put a renew before its take. Saying it only for fresh changes lost it whenever the daemon died between two appends. Saying it before the change was saved let it outlive the `heard` that should have overruled it. It now waits until the whole history is saved. It goes by the uptime or a steady clock where there is one, and by the journal's list otherwise.
 
 ## Evidence
 
 `TestP9TheBillsOfTrackersAreWhatRan` runs the real core, journal and biller on up to three hosts. It compares every instant with what ran, and every window with the rules. Its first 400 seeds had 50 wrong histories. All were faults of the tracker or of the test's own truth; the biller never differed from the rules. Nine planted bugs are each caught.
 
-Of 12,000 further seeds, 38 were wrong.
+Of 12,000 further seeds, 38 were wrong. After their fixes, 3 of 12,000 fresh seeds are wrong, each by under 2 s; see [bug 561](bugs/bug-561-rare-tracker-histories.md). That run had 533 hours of running and 194,202 adjustments, and excused this much:
+
+| Limit | Time |
+| --- | --- |
+| Free between a boot and its first evidence | 15.7 h |
+| Free after the last evidence | 4.5 h |
+| Wrong, and listed as `unwatched` | 26 min |
+| Charged within a lease of a death that has no time | 12 min |
 
 Power cuts are constant in these histories, which is why so much time is free. The generator leaves out what docs/integrating/daemons.md lists as silent: under a wrong clock every change has an uptime and comes in order, and a host does not reboot twice with a wrong clock unchecked. The scenarios in package `host` cover bare times under wrong clocks.
 

@@ -210,6 +210,18 @@ func TestP9TheBillsOfTrackersAreWhatRan(t *testing.T) {
 	t.Logf("%d adjustments; %v", adjustments, total)
 }
 
+// Each of these histories is billed wrongly by a few seconds at most.
+func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
+	var wrong []error
+	for _, seed := range []uint64{12210, 21913, 22821, 30416, 33503, 40175} {
+		if _, err := try(seed, bug{}, map[limit]time.Duration{}); err != nil {
+			first, _, _ := strings.Cut(err.Error(), "\n")
+			wrong = append(wrong, fmt.Errorf("seed %d: %s", seed, first))
+		}
+	}
+	testkit.KnownBug(t, 561, errors.Join(wrong...))
+}
+
 func TestEveryPlantedBugIsCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it tries many seeds for each bug")
