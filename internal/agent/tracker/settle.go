@@ -153,7 +153,7 @@ func (c *Core) refused(p *Pending, refusal error) error {
 	if p.sandbox != nil && !c.started && c.canDate(p) {
 		c.notePlace(p)
 	}
-	if p.sandbox != nil && tooOld && !p.bareStop && c.salvage(p, agedInQueue) {
+	if p.sandbox != nil && tooOld && !p.bareStop && c.restateOld(p, agedInQueue) {
 		return nil
 	}
 	c.finish(p, p.late)
@@ -163,9 +163,9 @@ func (c *Core) refused(p *Pending, refusal error) error {
 	return refusal
 }
 
-// salvage states what the journal can still take of a change that is too old, if the journal may lack that change.
+// restateOld states what the journal can still take of a change that is too old, if the journal may lack that change.
 // It reports whether the change stays in the queue.
-func (c *Core) salvage(p *Pending, agedInQueue bool) bool {
+func (c *Core) restateOld(p *Pending, agedInQueue bool) bool {
 	s := p.sandbox
 	from, _ := s.around(tagOf(p.id))
 	if p.step.Stops() { // the journal takes a stop of any age that has no meters, since a repeat changes no bill
