@@ -791,6 +791,8 @@ components:
         cause: {$ref: "#/components/schemas/Cause"}
         host_up: {type: boolean, description: "An agent of the host is in touch, under any epoch, even if it is turned away."}
         agent_version: {type: string, description: The release that a connected host runs.}
+        branch_of: {type: integer, description: The epoch from which its journal went on.}
+        closed: {type: boolean, description: Its journal has left it with no seal.}
         detail: {type: string, description: Only when one host is asked for.}
         remedy: {type: string, description: Only when one host is asked for.}
     Name:
@@ -897,6 +899,7 @@ components:
         replica: {type: string}
         leader: {type: string}
         role: {type: string, enum: [leader, follower, recovering, unreachable]}
+        life: {type: string, description: Changes at each recovery.}
         room: {type: string, enum: [ample, reserve, full], description: Only the leader gives it.}
         unconfirmed: {type: boolean, description: "The cell was recovered, and waits to be confirmed."}
         window_seconds: {type: integer}

@@ -487,7 +487,7 @@ late in the return. Live events then waited up to 3 s, and the checker passed.
 
 - **Hosts in a cell.** 4,000 is the most that has met the goals. With 7,000 on one machine, under TLS and with two cores a replica, the checker passed, and a failover held the watermark back by 15 s. With 16,000 under TLS and 100,000 events/s, all on 26 cores of one machine, the checker passed and a killed leader cost one election. But windows closed in 3.7 s p50, the failover held them back by 18 s, and a replica took 1.4 GiB.
 - **Failover in a large cell** takes [seconds](#the-steady-state-and-failover). With release 0.2.0, 4,000 hosts on one machine and four cores for each replica, a killed leader held one close back for 3.7 s (median of three; worst 3.8), against a goal of 1.5. [Without spare connections](164-a-connection-to-every-replica.md#with-4000-hosts) it was 6.4 s (6.9).
-- **Exporting packed history** whole is [slower](../docs/integrating/readers.md#speed) than billing or searching it. A replica keeps three packed segments open, each of which can take over 100 MB, and [scans take turns](../docs/integrating/readers.md#searching).
+- **Exporting packed history** whole is [slower](../reader/README.md#figures) than billing or searching it. A replica keeps three packed segments open, each of which can take over 100 MB, and [scans take turns](../docs/reference/exports.md#searching).
 - **One biller for many cells** is the slowest part of a return. Give cells their own billers if that matters.
 
 ### Sizing
