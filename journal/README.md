@@ -1,0 +1,234 @@
+# The journal
+
+This is the project's history. Each entry gives a problem, the options that were tried or weighed, and the choice. Entries describe their own day, so [the manual](../docs/README.md) is the place for how things work now. [Bugs](bugs/README.md) have their own table.
+
+A decision stands unless its line says that it was replaced. Figures are of the commit that they were measured on.
+
+## Foundations
+
+- [1](01-prior-art.md): What other systems do about watermarks and absent producers.
+- [3](03-encoding.md): Events are stored in columns.
+- [4](04-transport.md): Streams are plain frames, and not gRPC.
+- [300](300-events-of-level-2.md): Usage, notes, sizes and dimensions in the block and the sums.
+- [305](305-levels.md): A cell's level lets two releases run side by side.
+- [340](340-a-manual-sorted-by-reader.md): Where each kind of fact goes in the manual.
+
+## The journal and its disk
+
+- [41](41-journal-records.md): A record is a block, and small records are packed later.
+- [46](46-a-tear-or-damage.md): A bad last record is judged by its shape and a receipt.
+- [127](127-files-that-lose-their-names.md): A journal notices deleted files, and survives a lack of descriptors.
+- [117](117-running-sandboxes.md): The journal lists the running sandboxes, and dates stops after a reboot.
+- [245](245-the-parts-of-a-journal.md): The first split of `Journal` into parts.
+- [311](311-level-and-retries.md): What level 2 changes in the state, in retries and in the list.
+
+## Retry ids
+
+- [43](43-ids-on-disk.md): Ids are kept in sorted files behind Bloom filters. **Partly replaced:** [116](116-ids-for-a-day.md) syncs the files, and no longer rebuilds them.
+- [116](116-ids-for-a-day.md): Ids last for a day, and an older retry is refused.
+- [169](169-local-ids.md): An option keeps ids off the wire.
+
+## Time and clocks
+
+- [115](115-holds-and-the-wait-for-retries.md): Holds outlive restarts, and the floor waits 3 s for retries.
+- [120](120-which-clock-to-believe.md): A host keeps checked time on its boot-time clock. **Partly replaced:** after [190](190-no-clock-is-outvoted.md), a majority cannot prove the time.
+- [190](190-no-clock-is-outvoted.md): One clock that disagrees keeps the time unproven.
+- [310](310-boots.md): A boot's name ends at any sign of a pause.
+
+## Copies, forks and damage
+
+- [40](40-decide-at-the-welcome.md): Anything unusual ends the connection, and is decided at the next welcome. **Partly replaced:** [150](150-one-name-for-each-event.md) replaced its rules for forks.
+- [44](44-copies-and-bad-disks.md): A copy ships as its original did, and three stalls get an end. **Partly replaced:** after [91](91-a-file-copy-promises-nothing.md), a copy promises nothing.
+- [45](45-holds-and-copies.md): When a fork may move a held event. **Partly replaced:** [150](150-one-name-for-each-event.md) replaced its rules for clones.
+- [49](49-gaps-and-id-space.md): An epoch can owe a loss, and ids get room on a full disk. **Replaced** by [150](150-one-name-for-each-event.md) and [116](116-ids-for-a-day.md).
+- [87](87-forks-with-damage.md): A forked journal finds its landed events by content. **Replaced** by [150](150-one-name-for-each-event.md) and [196](196-when-two-events-have-one-name.md).
+- [91](91-a-file-copy-promises-nothing.md): A copy of the files takes a new epoch, and the old one stalls.
+- [125](125-a-witness-for-journals.md): A witness outside the journal shows a restore.
+- [126](126-old-images-and-the-store.md): What the store can tell an old image. **Partly replaced:** [150](150-one-name-for-each-event.md) removed the search for forks.
+- [150](150-one-name-for-each-event.md): An event has one name in every copy. **Partly replaced:** [196](196-when-two-events-have-one-name.md) brought back a smaller comparison.
+- [195](195-a-crash-loop-of-runs.md): A host that crashes in a loop must not outgrow its hello.
+- [196](196-when-two-events-have-one-name.md): Clones compare their events with the cell's log.
+
+## The agent and its commands
+
+- [12](12-agent-memory.md): A budget for request bodies, and a moving limit on the heap.
+- [14](14-appends-over-http.md): Where an append over HTTP spends its time.
+- [15](15-headers-under-a-cap.md): Large headers share a budget.
+- [53](53-cutting-json.md): One request is parsed on several cores.
+- [243](243-the-programs-own-pages.md): The binary's own pages count toward the agent's memory.
+- [244](244-garbage-and-the-collector.md): What garbage collection costs an append.
+- [331](331-resuming-an-append.md): An interrupted `append` can be run again.
+- [332](332-one-file-for-several-commands.md): A config file has a section for each command.
+- [143](143-a-log-that-nobody-reads.md): No service waits for its log.
+
+## Trackers
+
+- [180](180-a-tracker-for-daemons.md): A tracker in Go and another in Python, which repair their own events. **Replaced** by [315](315-a-tracker-that-only-states-facts.md) and [320](320-the-tracker-over-http.md). The history of changes remains.
+- [315](315-a-tracker-that-only-states-facts.md): The tracker only states facts, and the biller works out the bill.
+- [320](320-the-tracker-over-http.md): The agent runs the tracker for every other language.
+- [321](321-a-large-tracker-in-a-small-agent.md): How a large tracker fits in the agent's memory.
+
+## Shipping and flow control
+
+- [30](30-entries-describe-themselves.md): Each entry carries its watermark and manifests.
+- [31](31-backlog-credit.md): Backlog credit goes to the oldest bounds first.
+- [32](32-a-full-store.md): A full store keeps a reserve, so that it can still seal.
+- [42](42-reconnecting.md): A dial that is given up on goes on, and serves a later attempt. **Partly replaced:** see [164](164-a-connection-to-every-replica.md) and [165](165-the-slowest-requests.md).
+- [72](72-pace.md): A large cell sets its hosts' pace.
+- [74](74-overload.md): Overload becomes lag.
+- [137](137-hosts-that-have-left.md): Producers that have left live in a copy-on-write tree.
+- [138](138-a-return-larger-than-the-store.md): Why a return larger than the store stalled. **Replaced:** [158](158-a-horizon-for-small-stores.md) ends the stall.
+- [158](158-a-horizon-for-small-stores.md): In a small store, events far ahead of the watermark wait on their hosts.
+- [163](163-fan-out.md): Hosts send a backlog to every replica.
+- [164](164-a-connection-to-every-replica.md): A host keeps a spare connection to every replica.
+- [170](170-hosts-that-rest.md): Idle hosts rest until a window's end is near.
+- [252](252-a-welcome-that-was-not-sent.md): A session's queue dropped a welcome when its writer lagged.
+
+## Grants
+
+- [172](172-grants.md): Hosts hold grants, so an absence delays only their tenants.
+- [173](173-grants-after-a-recovery.md): Grants after a recovery.
+- [176](176-a-window-for-each-tenant.md): The biller closes a window in parts, by tenant.
+- [177](177-telling-readers-who-is-final.md): Pages say which tenants are final.
+
+## Consensus and the log
+
+- [10](10-segment-log.md): Damage is told from a torn tail, and repaired from a peer. **Partly replaced:** [22](22-shelves.md) replaced its growing manifest.
+- [11](11-packing.md): Old segments are packed.
+- [20](20-old-disks.md): A replica that may have forgotten passes a gate before it votes.
+- [21](21-driving-raft.md): Heartbeats never wait for a disk or a backlog.
+- [22](22-shelves.md): Old segments are listed on shelves.
+- [33](33-leader-disk.md): A commit does not wait for the leader's own disk. **Partly replaced:** [145](145-what-gained-nothing.md) removed what gained nothing.
+- [135](135-slow-is-not-dead.md): A slow replica is not taken for dead.
+- [136](136-a-replaced-disk-leaves-at-once.md): A replaced disk's membership ends at once.
+- [139](139-departures-from-raft.md): Where the replica relies on more than Raft's library promises.
+- [200](200-eight-syncs.md): An election takes eight syncs, and not eleven.
+- [222](222-copying-packed-segments.md): A new replica copies packed segments as files.
+
+## Recovering a cell
+
+- [23](23-edges-of-recovery.md): Edge cases of the gate and of recovery.
+- [24](24-what-a-recovery-may-keep.md): What a survivor keeps, and what readers are told.
+- [48](48-billed-in-an-earlier-life.md): An operator says which events an earlier life billed. **Replaced** by [151](151-what-was-billed.md). One question remains for a recovery with no bills.
+- [90](90-stamps-that-a-copy-corrected.md): A journal asks about stamps that a copy may have corrected. **Replaced** by [151](151-what-was-billed.md).
+- [151](151-what-was-billed.md): The biller records the names of the events that it billed.
+- [185](185-billed-for-some-tenants.md): Recovering while windows are closed for only some tenants. **Replaced** by [194](194-a-record-for-partly-closed-windows.md).
+- [194](194-a-record-for-partly-closed-windows.md): The biller's record covers partly closed windows.
+- [197](197-an-earlier-epoch.md): An earlier epoch's events are carried when they cannot be sent again.
+- [199](199-epochs-after-a-recovery.md): A recovered cell's epoch numbers repeat no forgotten one.
+- [301](301-a-fingerprint-in-the-exported-id.md): An exported id ends in a checksum.
+
+## Reading
+
+- [50](50-read-path.md): The read path keeps no tables.
+- [51](51-text-exports.md): Exports render each shape once.
+- [52](52-decoding.md): What limits the decoding of one stream.
+- [54](54-drafts-and-parts.md): Pages and exports are made on several cores.
+- [111](111-the-roster.md): Clients check which cell answered, and learn its members.
+- [112](112-reads-that-stall-or-skip-ids.md): Stalled pages, expired damage, and streams without ids.
+- [141](141-a-reader-that-is-behind.md): How a reader's lag is measured.
+- [168](168-reading-from-every-replica.md): A reader that is behind draws on every replica.
+- [223](223-a-catalog-for-each-segment.md): Each segment has a catalog for searches.
+- [224](224-joined-pages.md): A biller reads packed blocks as they are stored.
+
+## The billing rules
+
+- [100](100-stays.md): Time is charged by stays, as proven or guessed.
+- [101](101-slices-and-adjustments.md): A late event is billed as a difference, which also gives slices. **Partly replaced:** [203](203-the-last-second.md) shrinks the last slices.
+- [186](186-one-sandbox-in-two-cells.md): A sandbox that moves between cells is charged once.
+- [208](208-the-next-lifes-claim.md): A stay does not take the terms of the name's next life.
+- [236](236-a-stop-that-was-retried.md): A retried stop of an earlier life does not void a claim.
+- [325](325-rules-for-tracked-events.md): Rules 10 to 13 in the incremental biller.
+
+## The biller
+
+- [60](60-folding.md): Events are folded into steps, and checked against a naive biller. **Partly replaced:** [100](100-stays.md) replaced its five rules.
+- [61](61-resume-state.md): State is committed with each window, in shards. **Replaced** by [102](102-database-3.md).
+- [62](62-sizes-behind-a-closed-window.md): A rank for each size keeps closed windows exact. **Replaced** by [100](100-stays.md) and [101](101-slices-and-adjustments.md).
+- [63](63-spilling.md): Open windows spill to scratch files. **Partly replaced:** after [101](101-slices-and-adjustments.md), slices spill.
+- [64](64-steps-by-window.md): Steps are filed by window. **Partly replaced:** after [101](101-slices-and-adjustments.md), they are filed by slice.
+- [65](65-the-archive.md): Every sandbox is remembered, and looked up only if its past matters. **Partly replaced:** [102](102-database-3.md) replaced its tree.
+- [66](66-sheets.md): Rows are stored as sheets of JSON. **Partly replaced:** [102](102-database-3.md) gives each tenant a fixed sheet.
+- [102](102-database-3.md): A window's commit has no state, and checkpoints are written apart.
+- [103](103-what-limits-a-return.md): What limits the billing of a mass return. **Partly replaced:** [209](209-a-biller-that-keeps-up.md) removed that limit.
+- [110](110-opening-the-billing-database.md): The biller checks that a database is its own.
+- [146](146-asking-for-names.md): A close does not wait for a frozen leader.
+- [160](160-a-backup-over-an-open-file.md): A backup that is copied over an open SQLite file is refused.
+- [203](203-the-last-second.md): Slices shrink toward a window's end.
+- [204](204-a-million-rows.md): Committing the rows of a million tenants.
+- [209](209-a-biller-that-keeps-up.md): The biller keeps up with a mass return.
+- [210](210-sandboxes-that-do-not-fit.md): Running sandboxes can spill to scratch files.
+- [217](217-a-reading-before-every-bill.md): A late renew does not make the biller read the cell again. **Partly replaced:** [247](247-what-a-late-event-overtakes.md) adds the trail that it rejected.
+- [247](247-what-a-late-event-overtakes.md): The biller keeps a trail of the renews that a late event overtakes.
+- [231](231-cells-that-come-and-go.md): Cells can be added to a database, and dropped.
+
+## Operating
+
+- [83](83-under-systemd.md): The package, run under systemd.
+- [140](140-rescue.md): The rescuer calls the operator's program.
+- [142](142-leaving-without-an-operator.md): A host can retire itself.
+- [227](227-a-survivor-from-a-bucket.md): An archive can stand in for a survivor.
+- [228](228-archiving-with-no-lock.md): Archivers need no lock and no state.
+- [335](335-manifests-out-of-the-dataset.md): The archive's manifests lie apart from its Parquet files.
+- [232](232-the-fleet-at-a-glance.md): One status and one page for a whole fleet.
+- [239](239-revoking-one-certificate.md): One certificate can be revoked.
+- [330](330-loopback-and-other-users.md): A loopback port with no TLS refuses other users.
+
+## Performance
+
+- [2](02-baseline.md): The first measurements.
+- [5](05-mass-return.md): The first bottlenecks of a mass return. **Partly replaced:** [34](34-pacing.md) replaced its window and write-back.
+- [6](06-steady-state.md): The CPU cost of the steady state.
+- [13](13-odd-data.md): The interfaces on data unlike the generator's.
+- [34](34-pacing.md): A return is paced. **Partly replaced:** [145](145-what-gained-nothing.md) removed what gained nothing.
+- [35](35-the-start-of-a-return.md): Why a return started slowly. **Partly replaced:** [145](145-what-gained-nothing.md) removed what gained nothing.
+- [73](73-backlog-between-machines.md): What limits a return between machines. **Partly replaced:** [163](163-fan-out.md) adopts what it rejected.
+- [81](81-fair-peers.md): PostgreSQL and JetStream are driven as fast as they go.
+- [145](145-what-gained-nothing.md): Three mechanisms are removed for showing no gain.
+- [165](165-the-slowest-requests.md): Why the slowest requests of a return were slow.
+- [182](182-the-figures-of-the-first-release.md): The figures of release 0.1.0.
+- [183](183-against-the-release.md): Release 0.2's changes, timed against 0.1.0.
+- [212](212-a-return-on-separate-machines.md): A return on separate machines.
+- [213](213-live-events-over-capped-paths.md): Live events' latency over capped paths.
+- [214](214-what-the-store-costs-a-return.md): What the store costs a return on one machine.
+- [218](218-what-a-beat-costs.md): What each beat costs the replicas.
+- [219](219-the-agent-against-the-release.md): The agent, timed against 0.1.0.
+- [341](341-the-figures-of-three-releases.md): The figures of releases 0.1 to 0.3.
+
+## The model and the simulators
+
+- [80](80-model.md): An exhaustive model that is small enough for CI.
+- [82](82-assumptions-checked.md): Assumptions about disks, networks and libraries are tested.
+- [70](70-checker.md): The simulator's checker keeps no events.
+- [71](71-simulated-time.md): How the simulator makes hours of backlog.
+- [130](130-what-really-ran.md): Bills are checked against what really ran.
+- [131](131-stories.md): Generated sandboxes move, lapse and are retried.
+- [132](132-a-real-hour-in-three-minutes.md): A real hour's close is timed in three minutes.
+- [133](133-one-reading-for-every-audit.md): One reading of the log serves every host's check.
+- [85](85-deterministic-simulation.md): All the cores run on one thread, from a seed.
+- [134](134-the-biller-on-each-seed.md): The biller runs on each seed's log.
+- [25](25-checks-that-could-not-fail.md): The checker's excuses are narrowed.
+- [92](92-what-a-recovery-was-excused.md): After a recovery, every event must be billed, land or have a loss. **Partly replaced:** [150](150-one-name-for-each-event.md) and [151](151-what-was-billed.md) replaced its fixes.
+- [191](191-excuses-by-the-event.md): Faults of clocks excuse single events, and not whole seeds.
+- [86](86-what-the-seeds-found.md): The faults that the first seeds found.
+- [93](93-two-more-from-the-seeds.md): Two later faults of replicas.
+- [184](184-where-the-large-changes-met.md): The faults found where release 0.2's changes met.
+- [198](198-seeds-with-a-recovery.md): The faults found by seeds with a recovery.
+- [235](235-two-hundred-thousand-seeds.md): The faults found by a long search.
+
+## The audit, and reviews of tests
+
+- [88](88-audit.md): The audit sees the binary only from outside.
+- [89](89-what-the-audit-excuses.md): Each of the audit's excuses is compared with what its fault forces.
+- [155](155-the-audit-keeps-the-truth.md): The audit knows what each sandbox really used.
+- [156](156-auditing-an-upgrade-and-a-recovery.md): Auditing an upgrade and a recovery.
+- [157](157-the-last-audit.md): The audit of release 0.2.0.
+- [240](240-auditing-the-archive-and-the-fleet.md): Auditing the archive and the fleet.
+- [159](159-a-second-reading.md): A second reading of loosened checks.
+- [187](187-a-second-reading-of-the-billers-tests.md): A second reading of the biller's tests.
+- [201](201-stalls-on-the-release.md): Tests of stalls are run against release 0.1.
+- [237](237-a-second-reading-of-the-fault-tests.md): A second reading of the fault tests.
+
+## Suspicions that were looked into
+
+[The biller's database](suspicions-billdb.md), [enrolling and grants](suspicions-copies.md), [recovery and the archive](suspicions-recovery.md), [replicas](suspicions-replicas.md), [the billing rules](suspicions-rules.md), [the list of sandboxes](suspicions-tracker.md).
