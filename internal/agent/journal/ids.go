@@ -75,8 +75,8 @@ func (a *admission) describe(e *event.Event, asked ownTime, w *scratch) (try att
 }
 
 // contentHash covers all that an event says but its id, its time, and what a tracker or the journal chooses anew
-// for each try: the boot, the name of the change, and a tracked event's lease. Stored ids keep such hashes, so the
-// hash of an event that needs no level 2 must never change.
+// for each try: the boot, the name of the change, a tracked event's lease, and the sizes and dimensions that a tracker fills in.
+// Stored ids keep such hashes, so the hash of an event that needs no level 2 must never change.
 func (w *scratch) contentHash(e *event.Event) uint32 {
 	b := append(w.data[:0], byte(e.Type))
 	b = varint.AppendSized(varint.AppendSized(b, e.Tenant), e.Sandbox)
@@ -93,6 +93,14 @@ func (w *scratch) contentHash(e *event.Event) uint32 {
 	for _, l := range given {
 		b = varint.AppendSized(varint.AppendSized(b, l.Name), l.Text)
 	}
+	if !hasTrackersSets(e) {
+		b = appendSets(b, e)
+	}
+	w.data = b
+	return uint32(xxh3.Hash(b))
+}
+
+func appendSets(b []byte, e *event.Event) []byte {
 	if e.Sizes != nil {
 		b = append(b, sizesMark, 0, byte(len(e.Sizes)))
 	}
@@ -105,8 +113,7 @@ func (w *scratch) contentHash(e *event.Event) uint32 {
 	for _, l := range e.Dimensions {
 		b = varint.AppendSized(varint.AppendSized(b, l.Name), l.Text)
 	}
-	w.data = b
-	return uint32(xxh3.Hash(b))
+	return b
 }
 
 // Each of these, followed by a zero, is a varint in a form that no label's length has.

@@ -25,6 +25,8 @@ func TimedID(name running.Name, at event.Time, reason string) string {
 	return h[:8] + "-" + h[8:12] + "-" + h[12:16] + "-" + h[16:20] + "-" + h[20:]
 }
 
+const timedIDBytes = 36
+
 // stepsOf has the steps that a tracker saves as each type of event.
 var stepsOf = map[event.Type][]string{
 	event.Claim: {"start"}, event.Adopt: {"adopt"}, event.Wake: {"wake"}, event.Renew: {"resize", "meter"},
@@ -81,6 +83,22 @@ func (j *Journal) byEarlierTracker(s *Sandbox) bool {
 func isTrackersMeter(e *event.Event, key uint64) bool {
 	has := func(reason string) bool { return key == retryid.Key(TimedID(nameOf(e), e.FirstTime(), reason)) }
 	return e.Type == event.Renew && (has("meter") || has("meter "+Amounts(e, false)))
+}
+
+// hasTrackersSets reports whether a tracker may have filled in an event's sizes and dimensions. A tracker fills them in
+// from the changes that it knows, so the next tracker may give the same change other sets. A meter whose daemon
+// gave dimensions has the kind of id that covers the amounts, and those dimensions with them.
+func hasTrackersSets(e *event.Event) bool {
+	if e.Sizes == nil && e.Dimensions == nil || e.Sandbox == "" || len(e.ID) != timedIDBytes {
+		return false
+	}
+	step := "meter"
+	if steps := stepsOf[e.Type]; e.Tracked && len(steps) > 0 {
+		step = steps[0]
+	} else if e.Type != event.Usage {
+		return false
+	}
+	return e.ID == TimedID(nameOf(e), e.FirstTime(), step)
 }
 
 type timedIDsKey struct{}

@@ -147,6 +147,20 @@ func TestTheListHasTheTermsOfTheLastChange(t *testing.T) {
 	}
 }
 
+func TestBug636TheListKeepsAResizeThatAnAssumedReapOvertook(t *testing.T) {
+	a := newTracked(t, 1)
+	a.save(withTerms(event.Claim, "a", 1, 30_000))
+	a.wait(time.Minute)
+	assumed := tracked(event.Reap, "sb")
+	assumed.Labels = []event.Label{{Name: event.AssumedLabel, Text: "true"}}
+	a.save(assumed)
+	a.wait(time.Second)
+	a.save(dated(withTerms(event.Renew, "b", 4, 30_000), a.truth.Add(-30*time.Second)), withTerms(event.Renew, "", 4, 30_000))
+	if list := a.Running().Sandboxes; len(list) != 1 || list[0].VCPUMilli != 4000 || list[0].Sizes.List()[0].Amount != 4 {
+		t.Errorf("the list is %+v, want the size of the resize", list)
+	}
+}
+
 func TestASetIsKeptUnlessItIsReplaced(t *testing.T) {
 	a := newTracked(t, 1)
 	claim, clears := withTerms(event.Claim, "", 2, 1000), about(event.Renew, "sb")

@@ -38,9 +38,13 @@ type recentChanges struct{ newer, older map[uint64]uint64 }
 
 // identify gives a change the id that every release has given it. The first change with a sandbox, step and time has
 // an id made of those three. A later meter or resize with other amounts has an id that covers the amounts too.
+// So has every meter with dimensions of its own, since the journal does not compare the dimensions of the other meters.
 // A sandbox cannot start or stop twice at one time, so a second take or stop with other amounts is refused.
 func (r *recentChanges) identify(c *Change) (identity, error) {
 	at, amounts := event.TimeOf(c.At), c.amounts()
+	if c.Step == Meter && c.Dimensions != nil {
+		return r.identifyExactly(c, amounts), nil
+	}
 	id := journal.TimedID(c.Name, at, string(c.Step))
 	same, seen := r.note(id, amounts)
 	switch {
@@ -51,9 +55,14 @@ func (r *recentChanges) identify(c *Change) (identity, error) {
 	case c.Step.Takes() || c.Step.Stops():
 		return identity{}, errOtherAmounts(c.Sandbox, c.Step)
 	}
-	id = journal.TimedID(c.Name, at, string(c.Step)+" "+amounts)
-	_, seen = r.note(id, amounts)
-	return identity{id: id, exact: true, repeat: seen}, nil
+	return r.identifyExactly(c, amounts), nil
+}
+
+// identifyExactly gives a change the id that covers its amounts.
+func (r *recentChanges) identifyExactly(c *Change, amounts string) identity {
+	id := journal.TimedID(c.Name, event.TimeOf(c.At), string(c.Step)+" "+amounts)
+	_, seen := r.note(id, amounts)
+	return identity{id: id, exact: true, repeat: seen}
 }
 
 // amounts stands for all that a change says which is billed.

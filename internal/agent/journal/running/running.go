@@ -490,7 +490,8 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	superseded := shape.Change != "" && at < min(e.changed, e.Time) && (reordered || from.Spell == event.Unset && e.spell == event.Unset)
 	// A stop that was held or retried ends the renews that overtook it.
 	overtaken := Stops(kind) && e.last == event.Renew && !superseded
-	if shape.Change != "" && !superseded && reordered && !overtaken && e.live && !Stops(kind) { // renews have overtaken a take or resize
+	// Renews or an assumed reap have overtaken a take or resize. A later tracker may renew the sandbox in spite of that reap.
+	if shape.Change != "" && !superseded && reordered && (e.live || e.tracked) && !Stops(kind) {
 		e.changed, e.tracked = at, true
 		t.giveTerms(e, shape)
 	}
