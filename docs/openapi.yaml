@@ -259,6 +259,7 @@ paths:
                 required: [stopped]
                 properties:
                   stopped: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/Name"}, description: "The request's sandboxes that do not run, which the daemon may forget."}
+                  outdated: {type: array, items: {type: integer}, description: "The changes, counted from 1, that were old ones given again. Keep them out of the next history."}
                   ignored: {type: boolean, description: "An alive request was older than another request, or a repeat."}
         default: {$ref: "#/components/responses/Error"}
   /v1/trackers/{token}/changes:

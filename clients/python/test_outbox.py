@@ -19,7 +19,7 @@ class SendsStaleAnswers(Outbox):
 
 
 def play(seed: int, kind: type[Outbox]) -> None:
-    dice, outbox = random.Random(seed), kind(1, [])
+    dice, outbox = random.Random(seed), kind(1, [], EPOCH)
     running: set[Name] = set()  # in truth
     known: set[Name] = set()  # to the agent
     changed: dict[Name, str] = {}  # the time of the last change that the agent has
@@ -30,7 +30,7 @@ def play(seed: int, kind: type[Outbox]) -> None:
                 steps: list[Step] = ["resize", "end"] if name in running else ["start"]
                 step = dice.choice(steps)
                 (running.discard if step == "end" else running.add)(name)
-                outbox.record(Change(name, step, time, Size(1)), now, late=False)
+                outbox.record(Change(name, step, time, Size(1)), now, time)
             case "ask":
                 asked, names = outbox.begin_round(now, time, 10)
                 assert set(names) == running, "alive is asked about the running sandboxes"
@@ -63,7 +63,7 @@ class OutboxTest(unittest.TestCase):
                 play(seed, SendsStaleAnswers)
 
     def test_an_outage_keeps_the_last_yes_before_the_first_no(self) -> None:
-        outbox = Outbox(1, [Change(NAMES[0], "start", EPOCH, Size(1))])
+        outbox = Outbox(1, [Change(NAMES[0], "start", EPOCH, Size(1))], EPOCH)
         outbox.started([])
         for now, alive in enumerate([True, True, False, False, True, True]):
             asked, names = outbox.begin_round(now, EPOCH + timedelta(seconds=now), 10)

@@ -1,6 +1,7 @@
 """The Tracker against real agents, which it kills. Run by internal/testing/e2e/kittest, with PLIMSOLL naming the
 program, and STORE and DB a `plimsoll up` whose windows are a second."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -13,7 +14,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Any
 
 from plimsoll import Agent, Cell, Change, Error, Name, Size, Step, Tracker
-from plimsoll.events import micros
+from plimsoll.events import Sandbox, micros
 from plimsoll.transport import call
 
 LEASE = timedelta(seconds=0.6)
@@ -158,6 +159,77 @@ class TrackerTest(unittest.TestCase):
         tracker.record(start)
         time.sleep(LEASE.total_seconds())
         self.assert_billed(start, end)
+
+    def test_bug_635_an_old_stop_that_is_given_again_ends_no_later_run(self) -> None:
+        tracker = self.track()
+        tracker.record(first := self.change("start"))
+        tracker.record(pause := self.change("hibernate"))
+        tracker.record(Change(self.name, "wake", pause.at, Size(1000)))
+        tracker.record(old := self.change("end"))
+        tracker.record(Change(self.name, "start", old.at + timedelta(microseconds=1), Size(1000)))
+        tracker.record(old)  # is confirmed before the restart
+        self.kill_agent()
+        with self.assertLogs("plimsoll"), self.assertRaises(TimeoutError):
+            tracker.record(pause, timeout=0.5)  # is still queued at the restart
+        self.start_agent()
+        tracker.record(self.change("resize"))
+        self.await_renew()
+        tracker.record(end := self.change("end"))
+        self.assertEqual(sum(int(row["running_us"]) for row in self.bills()), micros(end.at) - micros(first.at) - 1)
+
+    def test_bug_638_only_a_first_no_ends_a_sandbox_with_no_history(self) -> None:
+        first = self.track()
+        first.record(self.change("start"))
+        first.close()
+        answers: list[bool] = []
+        with self.assertLogs("plimsoll"):
+            tracker = self.track(alive=lambda name: answers[-1])  # raises at first
+        answers.append(True)
+        self.await_renew()
+        answers.append(False)
+        time.sleep(LEASE.total_seconds())
+        self.kill_agent()
+        self.start_agent()
+        tracker.record(self.change("resize"))  # is refused if the sandbox was ended
+        tracker.record(self.change("end"))
+
+    def test_bug_639_a_sandbox_that_the_old_daemon_starts_during_a_takeover_runs_on(self) -> None:
+        old, start = Tracker(self.agent, lease=LEASE), self.change("start")
+        saved: list[Change] = []
+
+        class Racing(Agent):
+            def running(self) -> list[Sandbox]:
+                listed = super().running()
+                with contextlib.suppress(Error):
+                    old.record(start)
+                    saved.append(start)
+                return listed
+
+        self.agent = Racing(self.dir)
+        with self.assertLogs("plimsoll", "ERROR"):
+            new = self.track(alive=lambda name: True)
+            with self.assertRaises(Error):
+                old.record(self.change("meter"))
+        self.assertEqual(len(Agent(self.dir).running()), len(saved))
+        new.record(self.change("end"))
+
+    def test_bug_640_a_death_during_the_first_question_does_not_make_an_absence_free(self) -> None:
+        first = self.track()
+        first.record(start := self.change("start"))
+        first.close()
+        time.sleep(2 * LEASE.total_seconds())
+        deaths: list[Change] = []
+
+        def alive(name: Name) -> bool:
+            deaths.append(self.change("end"))
+            return False
+
+        second = Tracker(self.agent, [start], lease=timedelta(seconds=30), alive=alive)
+        eventually(lambda: deaths)
+        time.sleep(LEASE.total_seconds())  # the daemon hears of the death later
+        second.record(deaths[0])
+        second.close()
+        self.assert_billed(start, deaths[0])
 
     def test_at_level_1_changes_stay_queued_and_the_cause_is_named(self) -> None:
         self.agent = agent = RefusingAgent(self.dir)

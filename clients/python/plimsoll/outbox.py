@@ -19,10 +19,11 @@ class Entry:
 
     def __init__(self, change: Change, queued: bool) -> None:
         self.name = Name(*change.name)
-        self.json = change.as_json()
+        self.json, self.at = change.as_json(), change.at
         self.takes, self.stops, self.only_meters = change.takes, change.stops, change.step == "meter"
         self.queued = queued  # the agent has yet to answer for it
         self.in_history = True
+        self.outdated = False  # the agent has said that it is an old change, given again
         self.refusal: Error | None = None
 
 
@@ -44,32 +45,43 @@ class _Sandbox:
     changed_after: int = 0  # the last round that began before its last change
     last: Round | None = None  # the round of its last answer
     alive: bool = False  # that answer
+    vouched: bool = False  # the journal listed it, the history left it out, and the first answer of alive was not no
+    latest: datetime | None = None  # the time of its last change that was in order
 
 
 class Outbox:
     """The agent decides which sandboxes run. Each reply names those that do not, and only then are they forgotten here."""
 
-    def __init__(self, period: float, history: Iterable[Change]) -> None:
+    def __init__(self, period: float, history: Iterable[Change], began: datetime) -> None:
         self.queue: deque[Entry] = deque()
         self.rounds: OrderedDict[int, Round] = OrderedDict()  # with answers to send, oldest first
         self._period = period
+        self._began = began  # the history had every change before this time that was not saved
         self._sandboxes: dict[Name, _Sandbox] = {}
         self._due: OrderedDict[Name, float] = OrderedDict()  # when to ask alive, soonest first
         self._stops: OrderedDict[Name, list[Entry]] = OrderedDict()  # see _remains
         self._first_history = [Entry(change, queued=False) for change in history]  # until the agent has saved it
         self._round_number = 0
+        for entry in self._first_history:
+            if not entry.only_meters:
+                self._sandbox(entry.name).latest = entry.at
 
-    def record(self, change: Change, now: float, late: bool) -> Entry:
-        """late says that the change happened so long ago that a renew is due already."""
+    def record(self, change: Change, now: float, time: datetime) -> Entry:
+        """now is by the monotonic clock, and time by the wall clock."""
         entry = Entry(change, queued=True)
         self.queue.append(entry)
         if not entry.only_meters:
             sandbox = self._sandbox(entry.name)
+            # In a history, an old change that is given again would pass for the latest. So such a change waits to be posted.
+            latest = sandbox.latest or self._began
+            entry.in_history = entry.at >= latest or time < latest  # the second means that the clock has stepped back
+            if entry.in_history:
+                sandbox.latest = entry.at
             sandbox.queued += 1
             sandbox.changed_after = self._round_number
             if entry.stops:
                 self._due.pop(entry.name, None)
-            elif late:
+            elif (time - entry.at).total_seconds() > self._period:  # a renew is due already
                 self._due[entry.name] = 0
                 self._due.move_to_end(entry.name, last=False)
             else:
@@ -84,7 +96,7 @@ class Outbox:
             if not entry.only_meters:
                 sandbox = self._sandboxes[entry.name]
                 sandbox.queued -= 1
-                if not entry.refusal:
+                if not entry.refusal and not entry.outdated:
                     sandbox.kept.append(entry)
                 if not sandbox.queued:
                     self._due.setdefault(entry.name, now + self._period)
@@ -104,7 +116,8 @@ class Outbox:
 
     def _sandbox(self, name: Name) -> _Sandbox:
         if name not in self._sandboxes:
-            self._sandboxes[name] = _Sandbox(self._stops.pop(name, []))
+            kept = self._stops.pop(name, [])
+            self._sandboxes[name] = _Sandbox(kept, latest=max((entry.at for entry in kept), default=None))
         return self._sandboxes[name]
 
     def history(self) -> list[Entry]:
@@ -113,8 +126,8 @@ class Outbox:
         return [entry for entry in (*self._first_history, *kept, *self.queue) if entry.in_history]
 
     def vouched(self) -> list[Name]:
-        """The sandboxes that run on only because alive last said so."""
-        return [name for name, sandbox in self._sandboxes.items() if sandbox.alive and not sandbox.kept and not sandbox.queued]
+        """The sandboxes that run on only because alive did not deny them at first. A later no is only a doubt, as for any sandbox."""
+        return [name for name, sandbox in self._sandboxes.items() if sandbox.vouched and not sandbox.kept]
 
     def started(self, stopped: Iterable[Name]) -> None:
         """Takes the agent's reply to the history. Every sandbox that runs is then due."""
@@ -131,7 +144,7 @@ class Outbox:
         explained = {entry.name for entry in self._first_history}
         for name in listed:
             if name not in explained:
-                self._sandbox(name)
+                self._sandbox(name).vouched = True
                 self._due[name] = 0
 
     def ask_all(self) -> None:
@@ -153,6 +166,8 @@ class Outbox:
             if not sandbox or sandbox.changed_after >= asked.number:
                 continue
             last = sandbox.last
+            if not last and not alive:
+                sandbox.vouched = False
             if last and last.number in self.rounds and last.number > sandbox.changed_after and sandbox.alive == alive:
                 if not alive:
                     continue

@@ -23,6 +23,7 @@ _TICK = 0.05  # seconds between looks for sandboxes that are due
 _START_WAIT = 2  # seconds for which a new tracker waits for a journal that is not ready
 _CLOCK_JUMP = 1  # seconds by which the wall clock outruns the monotonic one across a suspension
 _MAX_ITEMS, _MAX_BYTES = 1000, 1 << 19  # of one request
+_NOT_READY = ("level", "not_enrolled", "sealed", "journal_full")  # the codes of a journal that takes no events at present
 
 _Item = TypeVar("_Item")
 
@@ -58,7 +59,7 @@ class Tracker:
         self._closed = threading.Event()
 
         self._changed = threading.Condition()  # guards all below
-        self._outbox = Outbox(lease.total_seconds() / 3, _checked(history))
+        self._outbox = Outbox(lease.total_seconds() / 3, _checked(history), datetime.now(UTC))
         self._started = False  # the agent's present process has the history
         self._problem: Error | None = None  # why nothing is being saved
         self._ending = Error("unavailable", "the tracker is closed")  # what calls raise once it has stopped
@@ -74,12 +75,12 @@ class Tracker:
 
     def _await_start(self, timeout: float | None) -> None:
         """With no history to save, a tracker that the journal is not ready for may start later, and queues changes meanwhile."""
-        hopeless, not_ready = ("not_found", "too_large", "invalid"), ("level", "not_enrolled", "sealed", "journal_full")
+        hopeless = ("not_found", "too_large", "invalid")
         may_start_later = not self._outbox.history()
         first_wait = _START_WAIT if timeout is None else min(timeout, _START_WAIT)
         self._changed.wait_for(lambda: self._started or self._problem_is(*hopeless), first_wait)
         self._await(
-            lambda: self._started or self._problem_is(*hopeless) or may_start_later and self._problem_is(*not_ready),
+            lambda: self._started or self._problem_is(*hopeless) or may_start_later and self._problem_is(*_NOT_READY),
             None if timeout is None else timeout - first_wait,
         )
         if self._problem and self._problem_is(*hopeless):
@@ -100,7 +101,7 @@ class Tracker:
         with self._changed:
             if self._closed.is_set():
                 raise Error(self._ending.code, str(self._ending))
-            entry = self._outbox.record(change, time.monotonic(), late=datetime.now(UTC) - change.at > self._lease / 3)
+            entry = self._outbox.record(change, time.monotonic(), datetime.now(UTC))
             self._changed.notify_all()
             self._await(lambda: not entry.queued, timeout)
         if entry.refusal:
@@ -141,7 +142,7 @@ class Tracker:
     def _ask(self) -> None:
         """Is the only caller of alive. The sender cannot be, since a caller of record may hold alive's lock and wait for it."""
         while self._alive and not self._closed.is_set() and not self._adopt_listed():
-            self._closed.wait(RETRY_PAUSE)
+            pass
         while self._ask_those_due():
             pass
         threading.Thread(target=self._send, name="plimsoll-send", daemon=True).start()
@@ -154,13 +155,22 @@ class Tracker:
 
     def _adopt_listed(self) -> bool:
         try:
+            self._fence_others()
             listed = self._agent.running()
         except Error as failure:
-            self._note(failure)
+            self._recover_from(failure)
             return False
         with self._changed:
             self._outbox.adopt(Name(sandbox["tenant"], sandbox["sandbox"]) for sandbox in listed)
         return True
+
+    def _fence_others(self) -> None:
+        """Comes before the reading of the list, or an earlier daemon could start a sandbox that alive is never asked about."""
+        try:
+            self._put([], [], 1, more=True)
+        except Error as failure:
+            if failure.code not in _NOT_READY:  # otherwise no daemon can start anything
+                raise
 
     def _ask_those_due(self) -> bool:
         """Returns whether more may be due."""
@@ -223,7 +233,7 @@ class Tracker:
     def _put(self, entries: list[Entry], vouched: list[Name], part: int, more: bool) -> set[Name]:
         body = {"history": [entry.json for entry in entries], "alive": [name_json(name) for name in vouched]}
         try:
-            return self._call("PUT", "", body | {"lease_ms": self._lease // timedelta(milliseconds=1), "part": part, "more": more, "renew": False})
+            return _stopped(self._call("PUT", "", body | {"lease_ms": self._lease // timedelta(milliseconds=1), "part": part, "more": more, "renew": False}))
         except Error as failure:
             if failure.code == "not_found" and part == 1:
                 raise Error("not_found", "the agent is of a release before 0.4, and runs no tracker: upgrade the agent first") from failure
@@ -248,25 +258,25 @@ class Tracker:
         if asked:
             self._post_answers(asked)
 
-    def _call(self, method: str, path: str, body: dict[str, Any]) -> set[Name]:
-        """Returns the sandboxes of the request that do not run."""
+    def _call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
         if self._closed.is_set():
             raise Error("closed", "the tracker is closed")
-        reply = self._agent.tracker_call(method, self._token + path, body | ({"seq": next(self._seq)} if path else {}))
-        return {Name(name["tenant"], name["sandbox"]) for name in reply.get("stopped", ())}
+        return self._agent.tracker_call(method, self._token + path, body | ({"seq": next(self._seq)} if path else {}))
 
     def _post_changes(self, entries: list[Entry]) -> None:
         """After a refusal the others are sent again, which is harmless if the agent has saved them."""
         while entries:
             try:
-                finished, stopped = entries, self._call("POST", "/changes", {"changes": [entry.json for entry in entries]})
+                finished, reply = entries, self._call("POST", "/changes", {"changes": [entry.json for entry in entries]})
             except Error as failure:
                 if not failure.changes:
                     raise
-                finished, stopped = _refused(entries, failure), set()
+                finished, reply = _refused(entries, failure), {}
                 finished[0].refusal = failure
+            for number in reply.get("outdated", ()):
+                entries[number - 1].outdated = True
             with self._changed:
-                self._outbox.settle(finished, stopped, time.monotonic())
+                self._outbox.settle(finished, _stopped(reply), time.monotonic())
                 self._changed.notify_all()
             entries = [entry for entry in entries if entry.queued]
 
@@ -277,7 +287,7 @@ class Tracker:
         for some in _batches(answers, lambda answer: answer[0]):
             alive, missing = ([name_json(name) for name, answer in some if answer == wanted] for wanted in (True, False))
             try:
-                stopped |= self._call("POST", "/alive", {"time": asked.time.isoformat(), "alive": alive, "missing": missing})
+                stopped |= _stopped(self._call("POST", "/alive", {"time": asked.time.isoformat(), "alive": alive, "missing": missing}))
             except Error as failure:
                 if failure.code not in ("invalid", "too_large"):
                     raise
@@ -296,6 +306,11 @@ def _checked(history: Iterable[Change]) -> Iterable[Change]:
             _log.warning("a change of %r in the history is left out: %s", change.name, refusal)
         else:
             yield change
+
+
+def _stopped(reply: dict[str, Any]) -> set[Name]:
+    """Returns the sandboxes of a request that do not run."""
+    return {Name(name["tenant"], name["sandbox"]) for name in reply.get("stopped", ())}
 
 
 def _refused(entries: list[Entry], refusal: Error) -> list[Entry]:

@@ -38,6 +38,8 @@ type Request struct {
 type Reply struct {
 	// Stopped has those of the request's sandboxes that the tracker does not take to be running. The daemon may forget them.
 	Stopped []tracker.Name `json:"stopped"`
+	// Outdated has the changes, counted from 1, that were old ones given again. The daemon must keep them out of its next history.
+	Outdated []int `json:"outdated,omitzero"`
 	// Ignored says that an "alive" request was older than another request, or a repeat.
 	Ignored bool `json:"ignored,omitzero"`
 }
@@ -179,9 +181,16 @@ func (s *Service) Changes(ctx context.Context, in Request) (reply Reply, err err
 func (r *run) record(ctx context.Context, body Body) (Reply, error) {
 	stopped := stoppedSet{run: r}
 	var refused *cell.Error
+	var outdated []int
 	changes := newBatch(body, func(changes []tracker.Change, before int) error {
 		defer stopped.addChanges(changes)
-		err := save(ctx, func(ctx context.Context) error { return r.Record(ctx, changes...) })
+		err := save(ctx, func(ctx context.Context) error {
+			indexes, err := r.RecordAll(ctx, changes)
+			for _, index := range indexes {
+				outdated = append(outdated, before+index+1)
+			}
+			return err
+		})
 		refusals, _ := errors.AsType[tracker.Refusals](err)
 		if len(refusals) == 0 {
 			return err
@@ -208,11 +217,14 @@ func (r *run) record(ctx context.Context, body Body) (Reply, error) {
 	if refused != nil {
 		return Reply{}, refused
 	}
-	return stopped.reply(), nil
+	reply := stopped.reply()
+	reply.Outdated = outdated
+	return reply, nil
 }
 
 // Alive serves POST /v1/trackers/{token}/alive.
 func (s *Service) Alive(ctx context.Context, in Request) (reply Reply, err error) {
+	arrived := time.Now()
 	request, alive, missing, err := readAlive(in.Body)
 	if err != nil {
 		return reply, err
@@ -227,8 +239,7 @@ func (s *Service) Alive(ctx context.Context, in Request) (reply Reply, err error
 			return err
 		}
 		r.newestSeq = seq
-		asked := tracker.Moment{Time: event.TimeOf(request.Time)}
-		if err := save(ctx, func(ctx context.Context) error { return r.Report(ctx, asked, alive, missing) }); err != nil {
+		if err := r.report(ctx, request.Time, arrived, alive, missing); err != nil {
 			return err
 		}
 		r.reportedSeq = seq
@@ -240,6 +251,23 @@ func (s *Service) Alive(ctx context.Context, in Request) (reply Reply, err error
 		return nil
 	})
 	return reply, err
+}
+
+// report saves the answers that a daemon began to ask for at one time, and that arrived at another.
+//
+// A no shows a death only by the time of its answer, and a missing note from before the sandbox's stop would make
+// the time since its last renew free. So the note is dated at the arrival, unless the answers have waited out an outage.
+func (r *run) report(ctx context.Context, asked, arrived time.Time, alive, missing []tracker.Name) error {
+	answered := asked
+	if took := arrived.Sub(asked); took > 0 && took < r.lease {
+		answered = arrived
+	}
+	return save(ctx, func(ctx context.Context) error {
+		if err := r.Report(ctx, tracker.Moment{Time: event.TimeOf(asked)}, alive, nil); err != nil {
+			return err
+		}
+		return r.Report(ctx, tracker.Moment{Time: event.TimeOf(answered)}, nil, missing)
+	})
 }
 
 func readAlive(body Body) (request decode.TrackerRequest, alive, missing []tracker.Name, err error) {

@@ -73,6 +73,20 @@ func (c *Core) Record(change *Change) *Pending {
 	return p
 }
 
+// IsOutdated takes a change that is Done and was not refused. It reports whether the change is an old take, resize or stop
+// that was given again, and says nothing of its sandbox's present state. In a history, such a change would pass for the latest.
+func (c *Core) IsOutdated(p *Pending) bool {
+	if p.step == Meter || p.sandbox != nil {
+		return false
+	}
+	s := c.get(Name{Tenant: p.event.Tenant, Sandbox: p.event.Sandbox})
+	if s == nil {
+		return true
+	}
+	from, _ := s.around(tagOf(p.id))
+	return len(from) == 0 || len(takesAndStops(from[1:])) > 0
+}
+
 // Replay queues a part of the history, whose changes have passed Check. The error is for a history that is past MaxBytes.
 func (c *Core) Replay(part []Change) error {
 	var admitted []*Pending

@@ -215,8 +215,14 @@ func (r Refusals) Unwrap() error { return r[0].Err }
 
 // Record returns once the journal has answered for every change. If any was refused, the error is Refusals.
 func (t *Tracker) Record(ctx context.Context, changes ...Change) error {
+	_, err := t.RecordAll(ctx, changes)
+	return err
+}
+
+// RecordAll is Record, and also returns the indexes of the changes that were outdated; see Core.IsOutdated.
+func (t *Tracker) RecordAll(ctx context.Context, changes []Change) (outdated []int, err error) {
 	if t.life.Err() != nil {
-		return context.Cause(t.life)
+		return nil, context.Cause(t.life)
 	}
 	all := make([]*Pending, len(changes))
 	for i := range changes {
@@ -232,18 +238,22 @@ func (t *Tracker) Record(ctx context.Context, changes ...Change) error {
 		}
 	})
 	if err := t.await(ctx, func() bool { return !slices.ContainsFunc(all, func(p *Pending) bool { return !p.Done }) }); err != nil {
-		return err
+		return nil, err
 	}
 	var refusals Refusals
-	for i, p := range all {
-		if p.Err != nil {
-			refusals = append(refusals, Refusal{i, p.Err})
+	t.locked(func(c *Core) {
+		for i, p := range all {
+			if p.Err != nil {
+				refusals = append(refusals, Refusal{i, p.Err})
+			} else if c.IsOutdated(p) {
+				outdated = append(outdated, i)
+			}
 		}
-	}
+	})
 	if refusals != nil {
-		return refusals
+		return outdated, refusals
 	}
-	return nil
+	return outdated, nil
 }
 
 // Report renews the sandboxes that were alive at a time, and doubts those that were missing. It ignores a name

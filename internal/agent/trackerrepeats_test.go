@@ -1,0 +1,62 @@
+package agent
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+)
+
+func with(base, more object) object {
+	all := maps.Clone(base)
+	maps.Copy(all, more)
+	return all
+}
+
+func TestBug635AReplyNamesTheOldChangesThatWereGivenAgain(t *testing.T) {
+	r := startForTracker(t)
+	now := time.Now()
+	life := []object{
+		change("a", "start", now.Add(-4*time.Second)), change("a", "end", now.Add(-3*time.Second)),
+		change("a", "start", now.Add(-2*time.Second)), change("a", "resize", now.Add(-time.Second)),
+	}
+	r.does("PUT first", object{})
+	if got := r.does("POST first/changes", object{"seq": 1, "changes": life}).Outdated; got != nil {
+		t.Errorf("the new changes %v are outdated", got)
+	}
+	for _, put := range []string{"first", "second"} { // the second tracker never knew the first run
+		r.does("PUT "+put, object{"history": life[2:]})
+		for i, c := range life {
+			if got := r.does("POST "+put+"/changes", object{"seq": 1, "changes": []object{c}}).Outdated; slices.Equal(got, []int{1}) != (i < 2) {
+				t.Errorf("for change %d, the %s tracker says that %v are outdated", i+1, put, got)
+			}
+		}
+	}
+}
+
+func TestBug637MetersThatAreGivenAgainToATrackerWithOtherSetsAreDuplicates(t *testing.T) {
+	r := startForTracker(t)
+	now, meters := time.Now(), object{"meters": object{"egress": 5}}
+	start := with(change("a", "start", now.Add(-4*time.Second)), object{"sizes": object{"gpu": 1}, "dimensions": object{"region": "eu"}})
+	meter := with(change("a", "meter", now.Add(-3*time.Second)), meters)
+	again := []object{meter, with(change("a", "hibernate", now.Add(-2*time.Second)), meters), with(change("a", "wake", now.Add(-time.Second)), meters)}
+	r.does("PUT first", object{"history": slices.Concat([]object{start}, again, []object{change("a", "end", now)})})
+	r = r.restarted()
+	r.does("PUT second", object{})
+	saved := r.status().SavedSeq
+	r.does("POST second/changes", object{"seq": 1, "changes": again[:2]})
+	if got := r.status().SavedSeq; got > saved+1 { // the heard note of the hibernate
+		t.Errorf("%d events were saved again", got-saved)
+	}
+	r.does("POST second/changes", object{"seq": 2, "changes": again[2:]})
+
+	r.does("PUT third", object{})
+	r.denies("POST third/changes", object{"seq": 1, "changes": []object{with(meter, object{"meters": object{"egress": 6}})}}, cell.IDConflict, "other amounts")
+	saved = r.status().SavedSeq
+	r.does("POST third/changes", object{"seq": 2, "changes": []object{with(meter, object{"dimensions": object{"model": "small"}})}})
+	if r.status().SavedSeq != saved+1 {
+		t.Error("a meter with dimensions of its own was taken for another")
+	}
+}
