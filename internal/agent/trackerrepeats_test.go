@@ -60,3 +60,16 @@ func TestBug637MetersThatAreGivenAgainToATrackerWithOtherSetsAreDuplicates(t *te
 		t.Error("a meter with dimensions of its own was taken for another")
 	}
 }
+
+func TestBug641ATakeThatTheEarlierDaemonSavedDuringATakeoverBeginsItsRun(t *testing.T) {
+	r := startForTracker(t)
+	now := time.Now()
+	takes := []object{change("long ago", "start", now.Add(-time.Hour)), change("just now", "start", now)}
+	r.does("PUT old", object{"history": takes})
+	r.does("PUT new", object{})
+	reply := r.does("POST new/changes", object{"seq": 1, "changes": takes})
+	if len(reply.Stopped) != 1 || reply.Stopped[0].Sandbox != "long ago" {
+		t.Errorf("the stopped sandboxes are %v", reply.Stopped)
+	}
+	r.does("POST new/changes", object{"seq": 2, "changes": []object{change("just now", "resize", time.Now())}})
+}

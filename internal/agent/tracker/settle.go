@@ -124,6 +124,8 @@ func (c *Core) isNews(p *Pending, result journal.Saved, list func() journal.Runn
 		return slices.ContainsFunc(earlier, func(k known) bool { return k.at < at })
 	case !p.step.Takes() || slices.ContainsFunc(later, func(k known) bool { return k.kind.IsTake() }):
 		return false
+	case c.listed[s.name()] != nil && c.began.Time.Sub(at) < c.cfg.Lease:
+		return true // the earlier daemon saved the take after this one had read its history, so this tracker has assumed an end
 	}
 	listed := slices.ContainsFunc(list().Sandboxes, func(l journal.Sandbox) bool { return l.Name == s.name() })
 	return listed || p.tried && list().Incomplete
