@@ -62,7 +62,7 @@ type misnamed struct {
 	// The epoch's checksum is the journal's own, so all of them are alike. That needs no log.
 	sumAgrees bool
 	aliases   []Alias
-	expired   runs.Ranges // the events in doubt whose place in the epoch the log no longer has
+	expired   runs.Ranges // the events for which the log no longer has a place where they may have landed
 	passed    map[twinsIn]twinSearch
 }
 
@@ -81,7 +81,7 @@ type twinSearch struct {
 func (r *Recall) newMisnamed() (*misnamed, error) {
 	j := r.j
 	m := &misnamed{ids: j.ids, epoch: j.state.Epoch, doubts: r.doubts, aliases: r.landed.Aliases}
-	m.expired = r.doubts.Without(r.taken[m.epoch]).Without(runs.Between(0, j.state.Carried))
+	m.expired = r.doubts.Without(r.taken[m.epoch]).Without(runs.Between(0, j.state.Carried)).With(r.expiredAliases())
 	end := r.landed.Epochs[m.epoch]
 	if len(m.doubts) == 0 || end > j.Saved().Seq {
 		return m, nil
@@ -89,6 +89,17 @@ func (r *Recall) newMisnamed() (*misnamed, error) {
 	probe, err := j.Probe(end)
 	m.sumAgrees = probe.Known && probe.Sum == r.landed.Sums[m.epoch]
 	return m, err
+}
+
+// expiredAliases returns the events that may have landed at other seqs, if this reading wanted those seqs and did not get them.
+func (r *Recall) expiredAliases() (expired runs.Ranges) {
+	for _, a := range r.landed.Aliases {
+		places := runs.Between(a.OtherAfter, a.OtherAfter+a.Through-a.After)
+		for _, gone := range places.Within(r.wanted[a.Epoch]).Without(r.taken[a.Epoch]) {
+			expired = expired.With(runs.Between(a.After+gone.After-a.OtherAfter, a.After+gone.Through-a.OtherAfter))
+		}
+	}
+	return expired
 }
 
 // landedOf returns those of a record's events that the checksum shows to have landed. It leaves local ids out.

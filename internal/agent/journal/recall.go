@@ -378,7 +378,7 @@ func (r *Recall) addRepeat(at place, weighty bool) {
 // findUnindexed walks the journal for the repeats that its own ids do not show: those whose first tries
 // landed with no id or with another lease, and those whose ids it has forgotten while they waited.
 func (r *Recall) findUnindexed() error {
-	if !r.hasUnindexed() && len(r.doubts) == 0 {
+	if !r.hasUnindexed() && len(r.doubts) == 0 && len(r.expiredAliases()) == 0 {
 		return nil
 	}
 	misnamed, err := r.newMisnamed()
