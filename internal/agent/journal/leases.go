@@ -43,14 +43,14 @@ type leaseRetry struct {
 
 // retryKey stands for an event's content, but for its lease. It also leaves out the size of a tracker's meter,
 // which is only what that tracker took it to be: one of the two may have heard of a resize late. For the same reason it leaves
-// out the sizes and dimensions that a tracker may have added. Release 0.3 saved a tracker's meter as a renew.
+// out the sizes and dimensions that a tracker may have added. Any other daemon means the dimensions that it gives.
 func (w *scratch) retryKey(e *event.Event, key uint64) uint64 {
 	bare := *e
 	if isTrackersMeter(e, key) {
 		bare.Values = slices.DeleteFunc(slices.Clone(e.Values), func(v event.Value) bool { return !isMeter(v) })
 		bare.Type = event.Usage
 	}
-	if e.Tracked || e.Type == event.Usage {
+	if e.Tracked || isTrackersMeter(e, key) {
 		bare.Sizes, bare.Dimensions = nil, nil
 	}
 	return w.twinKey(&bare, event.Unset)

@@ -80,9 +80,10 @@ func (j *Journal) byEarlierTracker(s *Sandbox) bool {
 }
 
 // isTrackersMeter tells that by the key of an event's id, which is all that lands of a local id.
+// Release 0.3 saved a tracker's meter as a renew.
 func isTrackersMeter(e *event.Event, key uint64) bool {
 	has := func(reason string) bool { return key == retryid.Key(TimedID(nameOf(e), e.FirstTime(), reason)) }
-	return e.Type == event.Renew && (has("meter") || has("meter "+Amounts(e, false)))
+	return (e.Type == event.Usage || e.Type == event.Renew) && (has("meter") || has("meter "+Amounts(e, false)))
 }
 
 // hasTrackersSets reports whether a tracker may have filled in an event's sizes and dimensions. A tracker fills them in

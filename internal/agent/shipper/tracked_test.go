@@ -1,6 +1,7 @@
 package shipper
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -81,6 +82,37 @@ func TestP1ACutOffImageLeavesOutWhatItsOriginalLandedWithOtherTerms(t *testing.T
 				w.run(5 * time.Second)
 				w.wantAllLanded()
 			})
+		}
+	}
+}
+
+// A daemon gives one id to two meters that differ only in their dimensions. A cut-off image cannot refuse the second, so both must land.
+func TestP1ACutOffImageLandsAMeterThatReusesAnIDWithOtherDimensions(t *testing.T) {
+	for _, localIDs := range []bool{false, true} {
+		w, m := newTrackedWorld(t, 1)
+		m.localIDs = localIDs
+		m.reboot()
+		w.run(time.Second)
+		image := m.fs.Clone()
+		meter := event.Event{
+			ID: "reused", Type: event.Usage, Tenant: "t", Sandbox: "sb", Time: m.now().Wall,
+			Values: []event.Value{{Name: "tokens", Amount: 7}}, Dimensions: []event.Label{{Name: "model", Text: "small"}},
+		}
+		m.give(meter)
+		w.run(2 * time.Second)
+		m.goAway()
+		delete(w.store.landed, "sb") // the store knows events by their sandboxes, and would take the second for a repeat
+		delete(w.store.billed, "sb")
+		other := w.add(image)
+		other.goAway()
+		other.boots = 10
+		other.reboot()
+		meter.Dimensions = []event.Label{{Name: "model", Text: "large"}}
+		other.give(meter)
+		w.comeBack(other)
+		w.run(5 * time.Second)
+		if got := w.store.landed["sb"].Dimensions; !slices.Equal(got, meter.Dimensions) {
+			t.Errorf("local ids %t: the second meter has not landed: %+v", localIDs, w.store.landed["sb"])
 		}
 	}
 }
