@@ -188,7 +188,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		err = j.granting.check(call, events, saved, instant{now.Boot, at.time, j.floor})
 	}
 	if err == nil {
-		err = j.sandboxes.checkUndated(events, saved, now, j.opt.maxLate())
+		err = j.sandboxes.checkUndated(events, saved)
 	}
 	if err == nil {
 		err = j.useLevel(needed)

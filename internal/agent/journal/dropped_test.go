@@ -99,7 +99,8 @@ func TestP9AStopWithNoTimeIsRefusedOnceBothFilesOfTheDroppedAreLost(t *testing.T
 	a.save(dated(about(event.Reap, "next-0"), down))
 	a.wantLastBilledAt(died)
 	a.wait(DefaultMaxLate + time.Minute)
-	a.save(about(event.Reap, "another host's"))
+	a.refuses(cell.Invalid, about(event.Reap, "another lost one")) // a stamp would still bill the outage
+	a.save(dated(about(event.Reap, "another host's"), a.truth))
 }
 
 func reapWithout(t *testing.T, names ...string) error {

@@ -230,9 +230,9 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at *readin
 
 // checkUndated refuses a new stop with no time if its sandbox may have been running at the last reboot, and the list has lost
 // all trace of it. Stamping that stop would bill the outage. Dating it at the reboot would cut short a sandbox of another host.
-// The doubt lasts for maxLate after the reboot, which is as long as a daemon may take to report anything else.
-func (s *sandboxes) checkUndated(events Events, saved []Saved, now clock.Now, maxLate time.Duration) error {
-	if !s.Untraced() || s.Down() == (moment{}) || now.Boot-s.vitals.Opened > maxLate {
+// The doubt never ends, because a stop with no time can be of any age.
+func (s *sandboxes) checkUndated(events Events, saved []Saved) error {
+	if !s.Untraced() || s.Down() == (moment{}) {
 		return nil
 	}
 	seen := map[running.Name]bool{}
