@@ -1,7 +1,6 @@
 package shipper
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func (w *world) damagedEpochs() (epochs []event.Epoch) {
@@ -102,7 +100,8 @@ func TestP8ASecondRecoveryOwesNoBilledEventOfALostEpoch(t *testing.T) {
 }
 
 // A meter is billed, and its daemon never hears that it was saved. The host's disk goes with the store's.
-func TestP7ARetryOfABilledEventThatARecoveryLacksIsNotBilledAgain(t *testing.T) {
+// No journal can tell the retry from a late event, so it lands. The biller lists it because it is moved out of a closed window.
+func TestP7ARetryOfABilledEventThatARecoveryLacksIsMovedOutOfItsWindow(t *testing.T) {
 	w, m := newWorld(t, 1)
 	survivor, meter := w.store.survivor(), m.meter("a")
 	m.give(meter)
@@ -121,9 +120,8 @@ func TestP7ARetryOfABilledEventThatARecoveryLacksIsNotBilledAgain(t *testing.T) 
 	w.run(2 * time.Second)
 	next.give(meter)
 	w.run(3 * time.Second)
-	var wrong error
-	if at, landed := w.store.landed["a"]; landed && at.Time >= w.store.closedBefore() {
-		wrong = fmt.Errorf("it lands again at %v, in a window that is yet to be billed", at.Time)
+	closed := w.store.closedBefore()
+	if at, landed := w.store.landed["a"]; !landed || at.Time < closed || w.billedAt("a") >= closed {
+		t.Errorf("the windows before %v are closed, and the retry lands as %+v", closed, at)
 	}
-	testkit.KnownBug(t, 324, wrong)
 }

@@ -28,6 +28,15 @@ func (l *Lab) awaitStatus(words string) {
 	})
 }
 
+// recoverFirst runs a step of `cell recover` on the first replica, until it succeeds.
+func (l *Lab) recoverFirst(args ...string) {
+	l.Helper()
+	testkit.Retry(l, func() error {
+		_, err := l.Try(l.New, l.AsOperator(append([]string{"cell", "recover", "--replica", l.Addrs[0]}, args...)...)...)
+		return err
+	})
+}
+
 func TestACellThatIsFoundedWithAnOldReplicaBeginsAtLevel1(t *testing.T) {
 	r := Build(t)
 	for name, replicas := range map[string][]string{"first": {r.Old, r.New, r.New}, "second": {r.New, r.Old, r.New}} {
@@ -153,20 +162,14 @@ func TestP7ARecoveredCellRegainsItsLevel(t *testing.T) {
 			l.EmptyReplica(2)
 
 			l.Replicas[0].Start(r.New)
-			recoverWith := func(args ...string) {
-				testkit.Retry(t, func() error {
-					_, err := l.Try(r.New, l.AsOperator(append([]string{"cell", "recover", "--replica", l.Addrs[0]}, args...)...)...)
-					return err
-				})
-			}
-			recoverWith("--watermark", time.Now().UTC().Format(time.RFC3339Nano))
+			l.recoverFirst("--watermark", time.Now().UTC().Format(time.RFC3339Nano))
 			l.awaitLevel(0, 1)
 			l.Replicas[0].Restart(r.Old)
 			if _, err := l.Try(r.New, l.AsOperator("cell", "recover", "--replica", l.Addrs[0], "--bills", l.Path("bills.db"))...); err == nil || !strings.Contains(err.Error(), "upgrade that replica") {
 				t.Errorf("bills of level 2, given to a survivor on the old release, get %v", err)
 			}
 			l.Replicas[0].Restart(r.New)
-			giveBills := func() { recoverWith("--bills", l.Path("bills.db")) }
+			giveBills := func() { l.recoverFirst("--bills", l.Path("bills.db")) }
 			startHost := func() { host.Start(r.New) }
 			first, second := startHost, giveBills
 			if witness == "bills" {
@@ -176,7 +179,7 @@ func TestP7ARecoveredCellRegainsItsLevel(t *testing.T) {
 			l.awaitLevel(0, 2)
 			second()
 			host.save(strings.Replace(usageEvent, `"id":"usage"`, `"id":"later"`, 1))
-			recoverWith("--confirm")
+			l.recoverFirst("--confirm")
 			biller.Start(r.New)
 			l.awaitClose(biller)
 			if billed := l.billed(r.New, "bills.db"); billed != 12 {
