@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // settle connects until the journal knows the time, and is cut off before it has sent anything.
@@ -75,48 +76,63 @@ func TestP9TwoCopiesThatHaveBothSettledDateALostBootAlike(t *testing.T) {
 	}
 }
 
-// The backup goes through more wrong clocks than the cell keeps, before the original learns the time. Each copy then
-// makes its own guess, and the boots of their parts differ, so that billing does not charge the time between the parts.
-func TestP9TwoCopiesDateALostBootAlikeOrGiveItTwoNames(t *testing.T) {
-	land := func(more int) (apart time.Duration, first, second event.Boot) {
-		w, m := newTrackedWorld(t, 1)
-		m.goAway()
+// landInTwoParts saves two events a second apart under a wrong clock. A backup lands the first, and the original the second.
+// Before the original learns the time, the backup goes through more wrong clocks. The result is how the two events are billed.
+func landInTwoParts(t *testing.T, more int, tracked bool) (apart time.Duration, first, second event.Boot) {
+	w, m := newTrackedWorld(t, 1)
+	m.goAway()
+	w.elapsed += time.Minute
+	m.skew = time.Hour
+	m.reboot()
+	save := func() string { return m.stamp(1, func(e *event.Event) { e.Tracked = tracked })()[0] }
+	early, backup := save(), m.fs.Copy()
+	w.elapsed += time.Second
+	late := save()
+	w.elapsed += time.Minute
+	other := w.add(backup)
+	other.boots = 10
+	other.reboot()
+	other.settle()
+	for other.skew = 2 * time.Hour; more > 0; more-- {
 		w.elapsed += time.Minute
-		m.skew = time.Hour
-		m.reboot()
-		saveTracked := func() string { return m.stamp(1, func(e *event.Event) { e.Tracked = true })()[0] }
-		early, backup := saveTracked(), m.fs.Copy()
-		w.elapsed += time.Second
-		late := saveTracked()
-		w.elapsed += time.Minute
-		other := w.add(backup)
-		other.boots = 10
 		other.reboot()
+		other.save(1)
 		other.settle()
-		for other.skew = 2 * time.Hour; more > 0; more-- {
-			w.elapsed += time.Minute
-			other.reboot()
-			other.save(1)
-			other.settle()
-		}
-		w.elapsed += 10 * time.Minute
-		m.skew = 0
-		m.reboot()
-		m.settle()
-		other.cut = false
-		w.run(5 * time.Second)
-		other.goAway()
-		m.cut = false
-		w.run(10 * time.Second)
-		w.wantAllLanded()
-		return w.billedAt(late).Sub(w.billedAt(early)), w.store.landed[early].Boot, w.store.landed[late].Boot
 	}
-	if apart, first, second := land(wire.MaxClocks - 1); apart != time.Second || first != second || !first.Guessed() {
+	w.elapsed += 10 * time.Minute
+	m.skew = 0
+	m.reboot()
+	m.settle()
+	other.cut = false
+	w.run(5 * time.Second)
+	other.goAway()
+	m.cut = false
+	w.run(10 * time.Second)
+	w.wantAllLanded()
+	return w.billedAt(late).Sub(w.billedAt(early)), w.store.landed[early].Boot, w.store.landed[late].Boot
+}
+
+// Once the backup has gone through more wrong clocks than the cell keeps, each copy makes its own guess.
+// The boots of their parts then differ, so that billing does not charge the time between the parts.
+func TestP9TwoCopiesDateALostBootAlikeOrGiveItTwoNames(t *testing.T) {
+	if apart, first, second := landInTwoParts(t, wire.MaxClocks-1, true); apart != time.Second || first != second || !first.Guessed() {
 		t.Errorf("while the cell keeps the guess, two events that were a second apart are billed %v apart, in boots %q and %q", apart, first, second)
 	}
-	if apart, first, second := land(wire.MaxClocks); apart == time.Second || first == second || !first.Guessed() || !second.Guessed() {
+	if apart, first, second := landInTwoParts(t, wire.MaxClocks, true); apart == time.Second || first == second || !first.Guessed() || !second.Guessed() {
 		t.Errorf("once the cell has dropped the guess, the two are billed %v apart, in boots %q and %q", apart, first, second)
 	}
+}
+
+// Untracked events have no boot, so nothing tells billing that the two parts were dated by different guesses.
+func TestP9TwoCopiesDateALostBootsUntrackedEventsAlike(t *testing.T) {
+	if apart, _, _ := landInTwoParts(t, wire.MaxClocks-1, false); apart != time.Second {
+		t.Errorf("while the cell keeps the guess, two events that were a second apart are billed %v apart", apart)
+	}
+	var wrong error
+	if apart, _, _ := landInTwoParts(t, wire.MaxClocks, false); apart != time.Second {
+		wrong = fmt.Errorf("two events that were a second apart are billed %v apart, with no mark", apart)
+	}
+	testkit.KnownBug(t, 154, wrong)
 }
 
 // The original is still in that boot, and so knows the error. The backup lands its part first.
