@@ -507,3 +507,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [615](bug-615-a-reader-removed-anothers-position.md) | A reader that names no owner removed the biller's position | `TestReadersThatShareANameKeepPositionsOfTheirOwn` |
 | [616](bug-616-advice-to-restart-a-replaced-biller.md) | After a database was moved, `status` advised restarting a biller that was running | `TestP1RetentionWaitsForEachDatabaseAndArchiveThatShareACertificate` |
 | [617](bug-617-bills-of-level-2-and-an-old-survivor.md) | `cell recover --bills` did not say that the survivor's release was too old | `TestP7ARecoveredCellRegainsItsLevel` |
+| [680](bug-680-a-copy-dropped-a-meter-with-other-dimensions.md) | A cut-off copy dropped a meter that reused an id with other dimensions | `TestP1ACutOffImageLandsAMeterThatReusesAnIDWithOtherDimensions` |

@@ -25,3 +25,5 @@
 **In the biller.** A guessed shift is part of a tracked event's `boot`. So rule 12 does not join two copies' parts, and rule 13 lists all time next to such an event as `guessed`. `TestP9UnwatchedAndGuessedTimeIsListed` shows it.
 
 **Release 0.4.** An estimated shift is now part of the boot's name ([310](../310-boots.md)). Two copies that estimate differently land their parts in two boots, so billing charges nothing between the parts and lists the time as `guessed`. `TestP9TwoCopiesDateALostBootAlikeOrGiveItTwoNames` replaces the expected failure. Untracked events have no boot, and are billed as before.
+
+**Still open for untracked events**, as `TestP9TwoCopiesDateALostBootsUntrackedEventsAlike` shows: one second is billed as 26 minutes. [356](../356-what-is-still-silent.md) has the marks that were considered.

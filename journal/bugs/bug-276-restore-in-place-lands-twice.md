@@ -27,3 +27,5 @@
 **Tests.** `TestP1ABackupThatIsRestoredOverNewerSegmentsLandsNoneOfThemAgain` and `TestP1ABackupThatSpansARestartLandsNothingAgain`. The tester's script now bills 12,100. The third fix has `TestP1ABackupThatSpansARestartAndShipsBeforeItsOriginalLandsNothingTwice` and `TestP1ABackupThatSpansARestartAndIsOvertakenLandsNothingTwice`. Those tests now take the runs out of the backup's records, so that they still reach the comparison. The fourth has `TestP1ABackupThatSpansARestartAndOutlastsTheLogLandsNothingTwice`, and `TestP1ABackupOfAnEarlierReleaseThatOutlastsTheLogLandsNothingTwice` shows what remains.
 
 **Release 0.4.** A recall now notes which places the log still had. An inherited event whose record names no run, whose place the log has lost, and which the checksum does not vouch for is owed, so the epoch stalls as `damaged`. An image of release 0.2 whose events never landed stalls too, and its loss is then real, but declared. The expected failure is now a plain test. An event whose twin landed at another seq is not covered, as the cell can point to that place only while it has the log.
+
+**Twins at other seqs.** That last sentence was wrong: the cell works out those places from its tables of runs, which outlast the log. Events whose other place the log has lost are now owed too. `TestP1EventsOfAnEarlierReleaseWhoseTwinsHaveLeftTheLogLandOnce` landed them twice before, whichever copy came first.

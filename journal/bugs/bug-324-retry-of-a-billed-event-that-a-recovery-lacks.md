@@ -31,3 +31,5 @@
 **Tests.** `TestP7ARetryWaitsForTheBilledEventsThatAnotherJournalHasYetToLandAgain`, `TestP7ARetryWaitsForAJournalThatTheSurvivorNeverKnew`, and the two whose names end in `DoNotWaitForEachOther`. `TestP7ARetryOfABilledEventThatARecoveryLacksIsNotBilledAgain` shows what remains.
 
 **Now listed.** The biller notes, in its checkpoint, how far windows were closed when a cell's life changed. Each later event with meters that is moved out of one of those windows is billed as before, and listed as `maybe_billed`. Listing only where the cell has resealed a window with other events was considered and dropped: a retry can land beside its first try, and the manifests then agree. `TestP7AMeterThatMayHaveBeenBilledBeforeARecoveryIsListed` shows it. The journal still cannot tell the retry, which is what the shipper's test shows.
+
+**A limit.** `TestP7ARetryOfABilledMeterThatARecoveryLacksIsListed` follows the double bill through real processes to its `maybe_billed` entry. The shipper's expected failure is now `TestP7ARetryOfABilledEventThatARecoveryLacksIsMovedOutOfItsWindow`.

@@ -20,3 +20,5 @@
 **Tests.** `TestP9AJournalCorrectsATimeFromAClockThatOnlyAnotherSaw` shows the fix, and the others in `foreignclocks_test.go` its bounds. `TestP9ACopyCorrectsATimeFromAClockThatOnlyItsOriginalSaw`, in which nothing lands, is an expected failure. The simulation's checker makes no allowance for any of this, so a fresh seed can still fail by it.
 
 **Release 0.4.** A tracker's event can carry the kernel's boot id and the boot-time clock. Any copy that knows that boot dates the event by its own offset for the boot, and leaves `boot` empty if it did not watch the moment. `TestP9ACopyCorrectsATimeFromAClockThatOnlyItsOriginalSaw` now gives that reading, for three errors and a copy that is cut off or not. A bare time still cannot name its clock, which is a limit.
+
+**Still open for a bare time** from a clock that a connected original saw. The original could have told the cell, so that case is no limit. `TestP9ACopyCorrectsABareTimeFromAClockThatItsConnectedOriginalSaw` is its expected failure.
