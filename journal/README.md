@@ -84,6 +84,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [164](164-a-connection-to-every-replica.md): A host keeps a spare connection to every replica.
 - [170](170-hosts-that-rest.md): Idle hosts rest until a window's end is near.
 - [252](252-a-welcome-that-was-not-sent.md): A session's queue dropped a welcome when its writer lagged.
+- [342](342-the-parts-of-intake.md): The packages that came out of `intake`, and what stayed.
 
 ## Grants
 
@@ -105,6 +106,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [139](139-departures-from-raft.md): Where the replica relies on more than Raft's library promises.
 - [200](200-eight-syncs.md): An election takes eight syncs, and not eleven.
 - [222](222-copying-packed-segments.md): A new replica copies packed segments as files.
+- [343](343-the-parts-of-consensus.md): The packages that came out of `consensus`, and what stayed.
 
 ## Recovering a cell
 
