@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -209,17 +210,31 @@ func (a Archive) check(ctx context.Context, v *version) error {
 	case v.events == nil:
 		return nil
 	}
-	file := objectReader{ctx, a.bucket, *v.events}
+	file, err := a.openToCheck(ctx, *v.events)
+	if err != nil {
+		return naming(v.events.Key, err)
+	}
 	if m.Summed {
-		if err := export.CheckParquet(file, file.Size); err != nil {
-			return naming(file.Key, err)
+		if err := export.CheckParquet(file, v.events.Size); err != nil {
+			return naming(v.events.Key, err)
 		}
 	}
-	tally, err := export.TallyParquet(file, file.Size)
+	tally, err := export.TallyParquet(file, v.events.Size)
 	if err == nil && tally != m.Tally {
 		err = fmt.Errorf("it has %+v, and its manifest %+v", tally, m.Tally)
 	}
 	return naming(v.events.Key, err)
+}
+
+// openToCheck reads a small file in one request. A check reads its file twice, and in many pieces.
+func (a Archive) openToCheck(ctx context.Context, o bucket.Object) (io.ReaderAt, error) {
+	file := objectReader{ctx, a.bucket, o}
+	if o.Size > smallBytes {
+		return file, nil
+	}
+	data := make([]byte, o.Size)
+	_, err := file.ReadAt(data, 0)
+	return bytes.NewReader(data), err
 }
 
 // objectReader is an object as an io.ReaderAt.

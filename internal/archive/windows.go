@@ -25,6 +25,8 @@ type windowTask struct {
 	*Archiver
 	life uint64
 	next event.Time // the first window that is not known to be archived; Unset until it is found
+	// archived has the windows from next on that were found whole at the start of this life.
+	archived map[event.Time]bool
 	// sweepAt is when to look for misplaced manifests again.
 	sweepAt time.Time
 }
@@ -78,13 +80,24 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 			return err
 		}
 		t.next = max(oldest, first)
+		t.archived = nil
+		if !behind {
+			t.archived, err = t.findArchived(ctx, t.next, cp.Watermark.Window(cp.Window), cp.Window)
+		}
+		if err != nil && cell.CodeOf(err) != cell.CursorExpired { // save passes over what retention has dropped meanwhile
+			return err
+		}
 		t.life = cp.Life
 	}
 	for ; t.next.Add(cp.Window) <= cp.Watermark; t.next = t.next.Add(cp.Window) {
+		if t.archived[t.next] {
+			continue
+		}
 		if err := t.save(ctx, t.next, cp); err != nil {
 			return fmt.Errorf("the window at %s: %w", t.next, err)
 		}
 	}
+	t.archived = nil
 	t.sweep(ctx)
 	ctx, cancel := context.WithTimeout(ctx, cellPatience)
 	defer cancel()

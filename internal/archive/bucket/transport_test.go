@@ -22,9 +22,7 @@ const silence = time.Second
 
 // behindTLS returns a bucket on a server that offers HTTP/2, as a load balancer does.
 func behindTLS(t *testing.T, wrap func(net.Conn) net.Conn, handler http.HandlerFunc) Bucket {
-	if testing.Short() {
-		t.Skip("it waits for timeouts")
-	}
+	testkit.Slow(t)
 	t.Parallel()
 	server := httptest.NewUnstartedServer(handler)
 	server.Listener = wrappingListener{server.Listener, wrap}

@@ -172,9 +172,12 @@ type parquetFile struct {
 	bytes   int // in the open row group
 }
 
+// compression is shared by all files, as it keeps their encoders. Making those takes longer than writing a small file.
+var compression = &zstd.Codec{Level: zstd.SpeedFastest}
+
 func newParquet(out io.Writer) *parquetFile {
 	f := &parquetFile{summer: &summer{out: out}}
-	f.out = parquet.NewGenericWriter[parquetRow](f.summer, parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest}),
+	f.out = parquet.NewGenericWriter[parquetRow](f.summer, parquet.Compression(compression),
 		parquet.WriteBufferSize(bufferBytes), parquet.KeyValueMetadata(sumKey, sumMark+blankSum))
 	for i := range f.columns {
 		f.columns[i] = &column{number: i}
