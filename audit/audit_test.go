@@ -16,6 +16,9 @@ import (
 
 // TestP1ToP9FromOutside plays the shortest scenario, and then falsifies its record in every way that a rule should catch.
 func TestP1ToP9FromOutside(t *testing.T) {
+	if testing.Short() { // the audit imports nothing of Plimsoll, not even testkit
+		t.Skip("it starts processes")
+	}
 	dir, err := os.MkdirTemp("", "audit") // t.TempDir is too long for a socket
 	if err != nil {
 		t.Fatal(err)

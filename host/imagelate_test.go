@@ -101,7 +101,7 @@ func lateOnAnImage(t *testing.T, seed uint64) {
 
 func TestAnImageCorrectsItsOriginalsRenewsForLateChanges(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(200) {
+	for seed := range testkit.Seeds(uint64(200)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { lateOnAnImage(t, seed) })
 	}
 }

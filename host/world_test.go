@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const worldTick = 100 * time.Millisecond
@@ -428,10 +429,7 @@ func TestATrackerBillsWhatRanThroughAnyTrouble(t *testing.T) { runSeeds(t, (*wor
 func runSeeds(t *testing.T, plot func(*world)) {
 	t.Parallel()
 	seeds, _ := strconv.Atoi(os.Getenv("TRACKER_SEEDS"))
-	if seeds == 0 && testing.Short() {
-		seeds = 10
-	}
-	for seed := range uint64(cmp.Or(seeds, 200)) {
+	for seed := range uint64(cmp.Or(seeds, testkit.Seeds(200))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runWorld(t, seed, plot) })
 	}
 }

@@ -3,11 +3,13 @@ package host
 import (
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestATrackerBillsWhatRanThroughARecorderThatHasOnlyAppendAndRunning(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(20) {
+	for seed := range testkit.Seeds(uint64(20)) {
 		for _, plot := range []func(*world){(*world).outlivedJournals, (*world).slowBootHearsLate} {
 			runWorld(t, seed, func(w *world) {
 				w.plain = true

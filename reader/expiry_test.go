@@ -6,10 +6,12 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
 func TestWhatOneReplicaStillRetainsIsServed(t *testing.T) {
+	testkit.Slow(t)
 	log := feedtest.NewLog(1, 60)
 	replicas := log.Serve(t, 3, link.Options{})
 	client := open(t, reader.Options{Replicas: []string{replicas[0].Addr, replicas[1].Addr, replicas[2].Addr}})

@@ -4,12 +4,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // Answers come in any order, twice or never, and entries change size by a factor of thousands.
 func TestP3APlanGivesEachEntryOnceAndInOrder(t *testing.T) {
 	const frameBytes = 4096
-	for seed := range uint64(200) {
+	for seed := range testkit.Seeds(uint64(200)) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		var sizes []int
 		for range 12 {

@@ -78,6 +78,7 @@ func growLong(log *feedtest.Log, megabytes int) {
 }
 
 func TestP3AReaderFarBehindDrawsOnEveryReplica(t *testing.T) {
+	testkit.Slow(t)
 	log := feedtest.NewLog(8, 0)
 	growLong(log, 80)
 	log.Grow(20)
@@ -106,6 +107,7 @@ func TestP3AReaderFarBehindDrawsOnEveryReplica(t *testing.T) {
 }
 
 func TestP3AFaultyReplicaCostsAReaderFarBehindOnlyTime(t *testing.T) {
+	testkit.Slow(t)
 	for name, fault := range map[string]func(*testing.T, []*feedtest.Replica, []*path){
 		"stopped": func(_ *testing.T, r []*feedtest.Replica, _ []*path) { go r[0].Stop() },
 		"cut off": func(_ *testing.T, r []*feedtest.Replica, _ []*path) { r[0].CutAt.Store(1) },

@@ -17,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -145,6 +146,7 @@ func TestP3FailoverSkipsAndRepeatsNothing(t *testing.T) {
 }
 
 func TestAReaderLeavesAReplicaThatKeepsLagging(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	log := feedtest.NewLog(1, 1)
 	replicas := log.Serve(t, 2, link.Options{})
@@ -180,6 +182,7 @@ func (c slowConn) Read(p []byte) (int, error) {
 }
 
 func TestALinkTooSlowForTheSilenceLimitStillGetsThrough(t *testing.T) {
+	testkit.Slow(t)
 	log := feedtest.NewLog(1, 0)
 	log.Add(&wire.Entry{Notices: []*wire.Notice{{Kind: wire.NoticeKind_NOTICE_FENCED, By: strings.Repeat("x", 800<<10)}}})
 	client := open(t, reader.Options{
@@ -264,6 +267,7 @@ func TestAHostReadsOnlyItsOwnEvents(t *testing.T) {
 
 // A replica reads several stretches of a long log at once, and guesses their length from the last.
 func TestP3LongStreamOfUnevenEntriesSkipsNothing(t *testing.T) {
+	testkit.Slow(t)
 	log, r := feedtest.NewLog(1, 0), rand.New(rand.NewPCG(1, 1))
 	const entries = 1500
 	for i, size := 0, 0; i < entries; i++ {

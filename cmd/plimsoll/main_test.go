@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -24,6 +25,10 @@ import (
 var binary string
 
 func TestMain(m *testing.M) {
+	flag.Parse()
+	if testing.Short() { // every test here starts processes
+		return
+	}
 	dir := testkit.Must(os.MkdirTemp("", "plimsoll"))
 	defer os.RemoveAll(dir)
 	binary = testkit.Must(uptest.Build("../..", dir))

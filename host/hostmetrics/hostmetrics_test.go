@@ -13,6 +13,7 @@ import (
 )
 
 func TestAnEmbeddedJournalHasTheAgentsMetrics(t *testing.T) {
+	testkit.Slow(t)
 	cell := celltest.Start(celltest.Options{})
 	defer cell.Close()
 	journal := testkit.Must(host.Open(host.Options{Host: "h", Dir: t.TempDir(), WitnessDir: t.TempDir(), Replicas: cell.Addrs}))

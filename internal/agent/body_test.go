@@ -48,6 +48,7 @@ func (u upload) wantStatus(want int) {
 }
 
 func TestAStalledUploadKeepsNoOtherBatchOut(t *testing.T) {
+	testkit.Slow(t)
 	r := start(t, configFor(t, startCell(t, "")), "/readyz")
 	batch := strings.Repeat(renew, 600_000/len(renew)) // more than the socket buffers, so it has been read
 
@@ -94,6 +95,7 @@ func gzipped(text string) string {
 }
 
 func TestAGzipBodyIsLimitedAfterDecoding(t *testing.T) {
+	testkit.Slow(t)
 	r := start(t, configFor(t, startCell(t, "")), "/readyz")
 	const encoding = "Content-Encoding"
 	var counts Counts

@@ -133,6 +133,7 @@ func TestWithBothListsOfTokensDamagedAStaleTrackerIsStillFenced(t *testing.T) {
 }
 
 func TestBadInputSavesNothingAndFencesNobody(t *testing.T) {
+	testkit.Slow(t)
 	r := startForTracker(t)
 	now := time.Now()
 	r.does("PUT live", object{"history": []object{change("a", "start", now)}})
@@ -213,6 +214,7 @@ func TestAHistoryInPartsEndsListedSandboxesOnlyAfterTheLast(t *testing.T) {
 }
 
 func TestALongHistoryCanComeWhole(t *testing.T) {
+	testkit.Slow(t)
 	r := startForTracker(t)
 	r.does("PUT a", object{"history": starts(0, 12_000)}) // more than is held in memory
 	var metrics string
@@ -226,9 +228,7 @@ func TestALongHistoryCanComeWhole(t *testing.T) {
 }
 
 func TestAFullJournalAnswersWithItsCause(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for a request's timeout")
-	}
+	testkit.Slow(t)
 	t.Parallel()
 	replicas := startCell(t, "")
 	r := start(t, configFor(t, replicas), "/readyz")
@@ -254,9 +254,7 @@ func TestAFullJournalAnswersWithItsCause(t *testing.T) {
 }
 
 func TestARetiredHostRefusesItsTrackerAtOnce(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for a retirement")
-	}
+	testkit.Slow(t)
 	t.Parallel()
 	replicas := startCell(t, "")
 	r := start(t, configFor(t, replicas), "/readyz")
@@ -289,6 +287,7 @@ func fenceIfIdle(ctx context.Context, replica string) error {
 }
 
 func TestALateChangeIsSavedWithItsNotesBeforeTheReply(t *testing.T) {
+	testkit.Slow(t)
 	r := startForTracker(t)
 	r.does("PUT a", object{})
 	for i := range 50 {

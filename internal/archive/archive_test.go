@@ -89,6 +89,7 @@ func TestTheFrozenArchiveVerifiesAndKeepsItsNames(t *testing.T) {
 }
 
 func TestTheFrozenArchiveBringsItsCellBack(t *testing.T) {
+	testkit.Slow(t)
 	for name, harm := range map[string]func(frozen){
 		"whole":                    func(frozen) {},
 		"an old stretch damaged":   func(f frozen) { f.edit("recovery/*/log/*004-*", flipped) },
@@ -156,6 +157,7 @@ func TestVerifyNamesEachKindOfHarm(t *testing.T) {
 }
 
 func TestNoDamageToAWindowMakesVerifyPanic(t *testing.T) {
+	testkit.Slow(t)
 	f := openFrozen(t)
 	objects := testkit.Must(f.bucket.List(t.Context(), f.windowPrefix(at("16:15:12"))))
 	v := &version{stem: strings.TrimSuffix(objects[1].Key, eventsExt), manifestKey: objects[0].Key, events: &objects[1]}

@@ -13,6 +13,7 @@ import (
 )
 
 func TestEveryFlippedBitOfAWindowOrItsManifestIsFound(t *testing.T) {
+	testkit.Slow(t)
 	f := openFrozen(t)
 	var m storedManifest
 	stem := f.windowPrefix(at("16:15:10")) + "0000000000000000"

@@ -37,6 +37,7 @@ func (v *fillingVolume) Delete(ctx context.Context, key string) error {
 }
 
 func TestAFullVolumeGivesUpItsExpiredLogAndCanStillBeRestored(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, ctx := celltest.Start(celltest.Options{}), testkit.Context(t)
 	defer c.Close()

@@ -57,6 +57,7 @@ func (f frozen) sweepThrough(b bucket.Bucket) {
 }
 
 func TestASweepThatDiesAtAnyCallLosesNoManifest(t *testing.T) {
+	testkit.Slow(t)
 	want := openFrozen(t).report()
 	for last, died := int32(0), true; died; last++ {
 		f := openFrozen(t)
@@ -78,6 +79,7 @@ func TestASweepThatDiesAtAnyCallLosesNoManifest(t *testing.T) {
 }
 
 func TestVerifyPassesWhileAnArchiverMovesManifestsAndAddsWindows(t *testing.T) {
+	testkit.Slow(t)
 	for moment, reached := int32(1), true; reached; moment++ {
 		f := openFrozen(t)
 		archive := func() {

@@ -50,6 +50,7 @@ func adjusted(t *testing.T, dsn string) (all []string) {
 }
 
 func TestP9WhatComesLateIsAnAdjustmentForItsOwnWindow(t *testing.T) {
+	testkit.Slow(t)
 	for name, c := range map[string]struct{ events, want string }{
 		"a reap just after its window": {"a 50 claim; a 59.9 reap egress=1000 at=60.5", "[1>0: -0.1 map[egress:1000]]"},
 		"a lost host's reap":           {"a 10 claim lease=70; a 12.5 reap at=200", "[3>0: -47.5 map[] 3>1: -20 map[]]"},
@@ -78,6 +79,7 @@ func TestP9RenewsThatRetentionHasDroppedAreUnresolved(t *testing.T) {
 }
 
 func TestWhatFromHasLeftOutIsUnresolved(t *testing.T) {
+	testkit.Slow(t)
 	for events, want := range map[string]billdb.Unresolved{
 		"a 100 renew; a 130 reap":             {Start: minute(2), Unresolved: billing.Unresolved{For: minute(2), Reason: billing.UnknownSize}},
 		"a 70 claim size=1; a 80 reap at=200": {Start: minute(3), Unresolved: billing.Unresolved{For: minute(1), Reason: billing.BeforeHistory}},
@@ -94,6 +96,7 @@ func TestWhatFromHasLeftOutIsUnresolved(t *testing.T) {
 
 // The lease is known only to the book, and not from the events that the renews follow.
 func TestALateRenewAfterAWakeNeedsNoSecondReading(t *testing.T) {
+	testkit.Slow(t)
 	h, config := script("a 0 claim lease=15; a 5 hibernate; b 120 wake; b 125 renew; b 130 renew; b 155 renew; b 160 renew; b 165 renew; b 170 reap"), tempDB(t)
 	cells := cellsOf(h, 1)
 	testkit.Check(t, billUntil(t.Context(), config, cells, h.End))
@@ -117,6 +120,7 @@ func TestStaysExplainARow(t *testing.T) {
 }
 
 func TestNoRowIsExplainedByACheckpointFromBeforeItsAdjustment(t *testing.T) {
+	testkit.Slow(t)
 	before, earlier := billingtest.Parse("a 10 claim lease=70", time.Minute), tempDB(t)
 	before.End = minute(2)
 	billUntilSaved(t, earlier, cellsOf(before, 1), before.End)

@@ -24,6 +24,7 @@ func billAcrossAnAssumedStop(t *testing.T, frozen string, from event.Time) (seco
 }
 
 func TestP9AnAssumedStopThatRelease02ReadIsPassedOver(t *testing.T) {
+	testkit.Slow(t)
 	if billed := billAcrossAnAssumedStop(t, "", event.Unset); billed != 320 {
 		t.Fatalf("a new database charges %d s of 320", billed)
 	}

@@ -105,7 +105,7 @@ func cut(cells []*fakeCell, end event.Time) []*fakeCell {
 
 // A biller with one byte of memory spills whenever it can, and archives every dormant sandbox.
 func TestP7BillsAreTheSameAcrossRestartsAndLittleMemory(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for seed := range uint64(12) {
 			h, config := billingtest.Generate(seed), Config{DB: fresh(), Memory: []int64{0, 1, 0, 1 << 10}[seed%4]}
@@ -124,7 +124,7 @@ func TestP7BillsAreTheSameAcrossRestartsAndLittleMemory(t *testing.T) {
 }
 
 func TestP9TrackedBillsAreTheSameAcrossRestartsAndRivals(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for seed := range uint64(6) {
 			h, dsn := billingtest.GenerateTracked(seed), fresh()
@@ -159,6 +159,7 @@ func TestP9TrackedBillsAreTheSameAcrossRestartsAndRivals(t *testing.T) {
 }
 
 func TestP7BusyHostsAreBilledAlikeByRivalsThatRestart(t *testing.T) {
+	testkit.Slow(t)
 	for seed := range uint64(2) {
 		h, config := billingtest.GenerateBusy(seed), tempDB(t)
 		var billers sync.WaitGroup
@@ -227,7 +228,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestP7BillerKilledDuringACloseLosesAndDoublesNothing(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		dsn, r, kills := fresh(), rand.New(rand.NewPCG(1, 1)), 0
 		// The kills come later and later in the close, so that a slow machine gets through too.
@@ -305,6 +306,7 @@ func TestP7RecoveredCellIsBilledOnce(t *testing.T) {
 
 // The oldest event may be weeks of reading away.
 func TestRecoveredCellIsNotReadFromItsOldestEvent(t *testing.T) {
+	testkit.Slow(t)
 	h, config := steady(), tempDB(t)
 	billEachWindow(t, h, config, billingtest.Start.Add(9*h.Window))
 	cells := cellsOf(h, 1)
@@ -319,6 +321,7 @@ func TestRecoveredCellIsNotReadFromItsOldestEvent(t *testing.T) {
 
 // A window that retention has dropped whole has no manifest in the stream, just like an empty one.
 func TestP7WindowThatOneCellNoLongerRetainsIsNotBilledAsEmpty(t *testing.T) {
+	testkit.Slow(t)
 	h := steady()
 	for _, billed := range []time.Duration{0, 2 * h.Window} {
 		config, cells := tempDB(t), cellsOf(h, 1)
@@ -357,6 +360,7 @@ func TestReapedSandboxIsRememberedForYears(t *testing.T) {
 
 // The retained windows may be whole, and still lack the claims that gave their sandboxes' sizes.
 func TestNewDatabaseNeedsFromIfACellHasDroppedEvents(t *testing.T) {
+	testkit.Slow(t)
 	h := steady()
 	h.Cells, h.Journals = 1, h.Journals[:1]
 	h.Journals[0].Events = h.Journals[0].Events[120:]
@@ -376,6 +380,7 @@ func TestNewDatabaseNeedsFromIfACellHasDroppedEvents(t *testing.T) {
 }
 
 func TestRestartResumesFromTheCursorThatItRegisters(t *testing.T) {
+	testkit.Slow(t)
 	h, config := steady(), tempDB(t)
 	billEachWindow(t, h, config, billingtest.Start.Add(3*h.Window))
 	state := testkit.Must(openDB(t, config.DB).Load(t.Context())).Saved().Checkpoint
@@ -391,7 +396,7 @@ func TestRestartResumesFromTheCursorThatItRegisters(t *testing.T) {
 // A full store frees nothing behind the registered cursor, and closes nothing until it has. The
 // state here is so large that the next checkpoint would not otherwise be due for 20 windows.
 func TestStalledBillerLetsRetentionPassEveryClosedWindow(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	h := billingtest.History{Cells: 1, Window: time.Second, End: billingtest.Start.Add(5 * time.Second), Journals: make([]billingtest.Journal, 1)}
 	h.Journals[0].Producer = event.Producer{Host: "h", Epoch: 1}
 	for i := range 500 {
@@ -450,6 +455,7 @@ func TestWindowsBeforeOneThatStaysOpenAreCommitted(t *testing.T) {
 }
 
 func TestClosedWindowThatARecoveredCellResealsDifferentlyIsReported(t *testing.T) {
+	testkit.Slow(t)
 	for name, spoil := range map[string]func([]event.Event) []event.Event{
 		"another time": func(events []event.Event) []event.Event { events[3].Time++; return events },
 		"emptied":      func(events []event.Event) []event.Event { events[3].Time = minute(9); return events },
@@ -489,7 +495,7 @@ func unresolvedIn(t *testing.T, dsn string) (all []billdb.Unresolved) {
 }
 
 func TestReadingGoesOnWhileManyWindowsWaitForACommit(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	h, config, read := steady(), tempDB(t), make(chan struct{})
 	h.Window, h.End = time.Second, minute(40)
 	for i := range h.Journals {

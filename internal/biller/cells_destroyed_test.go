@@ -44,7 +44,7 @@ func TestDroppingACellThatWasDestroyed(t *testing.T) {
 
 // Closed windows are billed again from the checkpoint, now without the cell. Their bills stand, and each is reported once.
 func TestP7ALostCellChangesNoClosedWindowAndNoOtherCellsBills(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	for _, byTenant := range []bool{false, true} {
 		h, config := upgradedHistory(), tempDB(t)
 		config.ByTenant = byTenant
@@ -103,7 +103,7 @@ func (destroyed) Status(ctx context.Context) (cell.Status, error) {
 }
 
 func TestACellIsLostBeforeTheFirstCheckpointWithItsStoreStillNamed(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	h, config := steady(), tempDB(t)
 	cells := cellsOf(h, 1)
 	cells[1].pages = nil

@@ -101,6 +101,7 @@ func hasDropped(db *billdb.DB) bool {
 }
 
 func TestP7ACellThatIsAddedIsBilledAsIfItHadAlwaysBeenThere(t *testing.T) {
+	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for i, h := range twoCellHistories(8) {
 			middle := middleOf(h)
@@ -128,7 +129,7 @@ func TestP7ACellThatIsAddedIsBilledAsIfItHadAlwaysBeenThere(t *testing.T) {
 
 // The last checkpoint has part of an open hour, in which the new cell has earlier events.
 func TestP7ACellIsAddedBehindTheLastCheckpoint(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h := upgradedHistory()
 		h.Window = 200 * time.Second
@@ -147,6 +148,7 @@ func TestP7ACellIsAddedBehindTheLastCheckpoint(t *testing.T) {
 }
 
 func TestP7ACellIsAddedToADatabaseOfFormat2AsItIsUpgraded(t *testing.T) {
+	testkit.Slow(t)
 	h, config := upgradedHistory(), tempDB(t)
 	thaw(t, "testdata/bills-v2-two-cells.db.gz", config.DB)
 	at := upgradedAt.Add(h.Window)
@@ -161,6 +163,7 @@ func TestP7ACellIsAddedToADatabaseOfFormat2AsItIsUpgraded(t *testing.T) {
 }
 
 func TestP7ChangesOfCellsThatWouldLoseEventsAreRefused(t *testing.T) {
+	testkit.Slow(t)
 	h := twoCellHistories(1)[0]
 	middle := middleOf(h)
 	// Only some tenants' windows are closed beyond the start.
@@ -200,7 +203,7 @@ func TestP7ChangesOfCellsThatWouldLoseEventsAreRefused(t *testing.T) {
 }
 
 func TestP7ACellThatIsDroppedKeepsItsHistory(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for i, h := range twoCellHistories(4) {
 			middle := middleOf(h)
@@ -229,7 +232,7 @@ func TestP7ACellThatIsDroppedKeepsItsHistory(t *testing.T) {
 }
 
 func TestP7ACellIsNotDroppedWhileItHasAHostOrAnythingToBill(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	h := twoCellHistories(1)[0]
 	middle := middleOf(h)
 	idle := withTenure(h, 0, middle.Add(-2*h.Window))
@@ -257,6 +260,7 @@ func TestP7ACellIsNotDroppedWhileItHasAHostOrAnythingToBill(t *testing.T) {
 }
 
 func TestHostsInACellThatWasDroppedAreReported(t *testing.T) {
+	testkit.Slow(t)
 	h := twoCellHistories(1)[0]
 	middle := middleOf(h)
 	h = withTenure(h, 0, middle.Add(-2*h.Window))
@@ -276,7 +280,7 @@ func TestHostsInACellThatWasDroppedAreReported(t *testing.T) {
 
 // The standby has no flag, and makes no commit that could tell it: it is waiting for the cell.
 func TestP7AStandbyStopsWaitingForACellThatAnotherHasDropped(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	h := twoCellHistories(1)[0]
 	middle := middleOf(h)
 	h = withTenure(h, 0, middle.Add(-2*h.Window))

@@ -35,7 +35,7 @@ func billUntilSaved(t *testing.T, config Config, cells []*fakeCell, asOf event.T
 }
 
 func TestADatabaseThatLosesCommitsIsReported(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	_, dsn := billingtest.Postgres(t)
 	conn := testkit.Must(pgx.Connect(t.Context(), dsn))
 	h, log, closes := steady(), &strings.Builder{}, 0

@@ -51,6 +51,7 @@ func (f *follower) catchUp(t *testing.T, dsn string) {
 
 // Before the restore each window has a commit of its own, and after it they share few. One cell's clock is far ahead at first.
 func TestP7AFollowerOfCommitsMissesNoRowAfterARestore(t *testing.T) {
+	testkit.Slow(t)
 	h, config, f := steady(), tempDB(t), follower{}
 	billTo := func(end, now event.Time, ahead time.Duration) {
 		cells := cellsOf(h, 1)
@@ -75,7 +76,7 @@ func TestP7AFollowerOfCommitsMissesNoRowAfterARestore(t *testing.T) {
 // One biller is frozen while its standby takes over, and a failover then loses all that the standby did.
 // The first finds the database as it left it.
 func TestP7AFollowerOfCommitsMissesNoRowOfABillerThatNeverSawItsRival(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	conn, dsn := billingtest.Postgres(t)
 	h, f := steady(), follower{}
 	setClocks := func(cells []*fakeCell, now event.Time) []*fakeCell {
@@ -126,7 +127,7 @@ func awayFrom(h billingtest.History, from event.Time) *fakeCell {
 
 // A host is away, so all that the failover loses is parts.
 func TestP10ADatabaseThatLosesOnlyPartsIsReportedAndFollowed(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	conn, dsn := billingtest.Postgres(t)
 	h, log, f := steady(), &strings.Builder{}, follower{}
 	h.Cells, h.Journals = 1, h.Journals[:1]

@@ -26,7 +26,7 @@ func slowCells(h billingtest.History) []*fakeCell {
 }
 
 func TestBillingThroughATransactionPooler(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	h, dsn := steady(), billingtest.PgBouncer(t)
 	for _, end := range []event.Time{billingtest.Start.Add(3 * h.Window), billingtest.Start.Add(7 * h.Window), h.End} {
 		testkit.Check(t, billUntil(t.Context(), Config{DB: dsn}, slowCells(h), end))
@@ -44,6 +44,7 @@ func TestBillingThroughATransactionPooler(t *testing.T) {
 }
 
 func TestABillerWhoseFilesAreReplacedStops(t *testing.T) {
+	testkit.Slow(t)
 	h, path, backup := steady(), filepath.Join(t.TempDir(), "bills.db"), filepath.Join(t.TempDir(), "backup.db")
 	testkit.Check(t, billUntil(t.Context(), Config{DB: backup}, slowCells(h), billingtest.Start.Add(h.Window)))
 	var restore sync.Once

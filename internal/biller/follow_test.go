@@ -146,10 +146,12 @@ func followTwoRestores(t *testing.T, through event.Time) error {
 }
 
 func TestP7AFollowerMissesNoRowIfANewerBackupIsRestoredAfterAnOlder(t *testing.T) {
+	testkit.Slow(t)
 	testkit.Check(t, followTwoRestores(t, minute(120)))
 }
 
 func TestP7AFollowerThatLostNothingMissesNoRowOfANewerBackup(t *testing.T) {
+	testkit.Slow(t)
 	testkit.Check(t, followTwoRestores(t, minute(60)))
 }
 

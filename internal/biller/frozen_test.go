@@ -58,6 +58,7 @@ var freeze = flag.Bool("freeze", false, "write the frozen database; only for a n
 
 // The frozen database ends with sandboxes running, asleep and archived.
 func TestP7FrozenDatabaseOfFormat3Resumes(t *testing.T) {
+	testkit.Slow(t)
 	const frozen = "testdata/bills-v3.db.gz"
 	h, config := upgradedHistory(), tempDB(t)
 	if *freeze {
@@ -84,7 +85,7 @@ func TestP7FrozenDatabaseOfFormat3Resumes(t *testing.T) {
 
 // Release 0.2 closed three windows of this one for every tenant but one.
 func TestP10FrozenDatabaseOfFormat3WithPartsResumes(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for _, byTenant := range []bool{true, false} {
 			h, config := upgradedHistory(), Config{DB: fresh(), ByTenant: byTenant}
@@ -101,6 +102,7 @@ func TestP10FrozenDatabaseOfFormat3WithPartsResumes(t *testing.T) {
 
 // Release 0.2 upgraded this one from bills-v2-two-cells, and closed four more windows.
 func TestP7FrozenDatabaseThatWasUpgradedToFormat3Resumes(t *testing.T) {
+	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, config := upgradedHistory(), Config{DB: fresh()}
 		billingtest.Thaw(t, "testdata/bills-v3-from-v2", config.DB)

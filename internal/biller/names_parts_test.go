@@ -87,7 +87,7 @@ func (c *leavingCell) Names(ctx context.Context, request cell.NamesRequest) (cel
 }
 
 func TestP7ACellThatIsAwayHoldsNoWindowBeforeItsFirstEvent(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	h, config := twoTenants(8, []int{0, 1, 2, 3, 4, 5, 6, 7}, []int{5}), tempDB(t)
 	cells := cellsOf(h, 1)
 	away := &leavingCell{fakeCell: cells[1]}

@@ -64,7 +64,7 @@ func (c *awayCell) Names(ctx context.Context, request cell.NamesRequest) (cell.N
 }
 
 func TestACellThatWasAwayAfterACloseIsAskedForTheNamesAgain(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	h, config := steady(), tempDB(t)
 	c := &awayCell{fakeCell: cellsOf(h, 1)[0]}
 	db := testkit.Must(billdb.Open(t.Context(), config.DB))
@@ -96,7 +96,7 @@ func (c *endingCell) Names(context.Context, cell.NamesRequest) (cell.Names, erro
 
 // The cell's last pages have been read when it is destroyed, or recovered, and then the biller is stopped.
 func TestP7EveryClosedWindowHasItsNamesThoughItsCellEnds(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	for _, code := range []cell.Code{cell.Unavailable, cell.CursorDiverged} {
 		t.Run(string(code), func(t *testing.T) {
 			h, config := billingtest.Generate(5), tempDB(t)

@@ -15,7 +15,7 @@ import (
 // A cell that has no room for all the windows which it must seal again needs the biller to move on meanwhile.
 // One of those has other events than were billed, and is dropped before the biller restarts.
 func TestABillerLetsARecoveredCellDropClosedWindowsThatItHasSealedAgain(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	h, config := steady(), tempDB(t)
 	hour := func(n int) event.Time { return billingtest.Start.Add(time.Duration(n) * h.Window) }
 	billEachWindow(t, h, config, hour(9))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -43,7 +44,7 @@ func upgradeByRivals(t *testing.T, first, second rereadHook, join <-chan struct{
 }
 
 func TestTwoBillersDoNotDropEachOthersSecondReading(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	var finished atomic.Int32
 	underWay := make(chan struct{})
 	join := sync.OnceFunc(func() { close(underWay) })
@@ -69,6 +70,7 @@ func TestTwoBillersDoNotDropEachOthersSecondReading(t *testing.T) {
 }
 
 func TestABillerTakesOverFromOneWhoseSecondReadingHangs(t *testing.T) {
+	testkit.Slow(t)
 	hung := make(chan struct{})
 	hang := sync.OnceFunc(func() { close(hung) })
 	upgradeByRivals(t, func(ctx context.Context, _ func(*reader.Page) error) error {

@@ -19,7 +19,7 @@ import (
 )
 
 func TestABillerStartsWhicheverReplyIsLost(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	_, dsn := billingtest.Postgres(t)
 	proxy := &flakyProxy{}
 	url := proxy.start(t, dsn)
@@ -44,6 +44,7 @@ func TestABillerStartsWhicheverReplyIsLost(t *testing.T) {
 }
 
 func TestTimeoutsThatHavePassedDoNotLengthenTheNext(t *testing.T) {
+	testkit.Slow(t)
 	b := &biller{Config: Config{Log: slog.New(slog.DiscardHandler), patience: time.Millisecond}}
 	tries := 0
 	testkit.Check(t, b.ask(t.Context(), func(ctx context.Context) error {
@@ -65,6 +66,7 @@ func TestTimeoutsThatHavePassedDoNotLengthenTheNext(t *testing.T) {
 
 // The standby was given the cell with --add-cell, and keeps that.
 func TestADroppedCellIsToldSoAndEndsNoBillerThatOnceAddedIt(t *testing.T) {
+	testkit.Slow(t)
 	h, config := withTenure(steady(), 0, minute(60)), tempDB(t)
 	cells := cellsOf(h, 1)
 	config.DropCells = []string{second}
@@ -80,7 +82,7 @@ func TestADroppedCellIsToldSoAndEndsNoBillerThatOnceAddedIt(t *testing.T) {
 
 // The reply to the commit that drops the cell is lost. A biller that is started later cannot know whether that was logged.
 func TestADropIsLoggedEvenIfItsCommitIsNotHeardOf(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	_, dsn := billingtest.Postgres(t)
 	h, proxy := withTenure(steady(), 0, minute(60)), &flakyProxy{}
 	stalled := func() []*fakeCell { return []*fakeCell{stalledAt(cellsOf(h, 1)[0], minute(180)), cellsOf(h, 1)[1]} }

@@ -141,7 +141,7 @@ func appendUntilDone(t *testing.T, seed uint64, forgetful bool) bool {
 }
 
 func TestAnInterruptedAppendThatIsRunAgainSavesEachEventOnce(t *testing.T) {
-	seeds := map[bool]uint64{false: 20, true: 1}[testing.Short()]
+	seeds := testkit.Seeds(uint64(20))
 	for seed := range seeds {
 		if !appendUntilDone(t, seed, false) {
 			t.Errorf("seed %d", seed)
@@ -190,9 +190,7 @@ func TestEventsInDoubtAreNotSentAgainIfNoIDCanStopThem(t *testing.T) {
 }
 
 func TestARunningProgramThatBeginsAsBeforeLosesNoEvent(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for two seconds")
-	}
+	testkit.Slow(t)
 	a := newRememberingAgent(t)
 	a.expect(1, 3, "", strings.Repeat(renewLine, 3)+"oops", "--stream")
 	in, program := io.Pipe()

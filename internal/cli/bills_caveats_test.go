@@ -27,6 +27,7 @@ func hoursFlags(from, to int) string {
 }
 
 func TestEveryListingSaysThatItsRangeHasALossOrSomethingUnresolved(t *testing.T) {
+	testkit.Slow(t)
 	path, commit := hourlyDB(t)
 	lossy, late := hourWith(1), hourWith(3, "a")
 	lossy.Losses = []core.Loss{{Cell: "c", Loss: cell.Loss{Producer: event.Producer{Host: "h1", Epoch: 1}, Reason: "fire"}}}
@@ -52,6 +53,7 @@ func TestEveryListingSaysThatItsRangeHasALossOrSomethingUnresolved(t *testing.T)
 }
 
 func TestACommitNumberFromTheFutureIsRefused(t *testing.T) {
+	testkit.Slow(t)
 	path, commit := hourlyDB(t)
 	commit(hourWith(0, "a"), hourWith(1, "a"))
 	for _, ahead := range []time.Duration{time.Minute, 365 * 24 * time.Hour} {

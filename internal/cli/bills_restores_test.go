@@ -88,6 +88,7 @@ func (f *csvFollower) poll(t *testing.T, flags ...string) (given bool) {
 }
 
 func TestP10AFollowerMissesNoRowWhicheverBackupsAreRestored(t *testing.T) {
+	testkit.Slow(t)
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		r := &restoredDB{path: filepath.Join(t.TempDir(), "bills.db"), now: hourOf(6)}

@@ -84,6 +84,7 @@ func expect(t *testing.T, status int, want, line string) {
 }
 
 func TestCheckConfigRefusesWhatTheCommandDoes(t *testing.T) {
+	testkit.Slow(t)
 	t.Chdir(t.TempDir())
 	t.Setenv("PLIMSOLL_STORE", "127.0.0.1:1")
 	const agent, store = "agent --host h --dir d ", "store --dir d --listen "
@@ -147,6 +148,7 @@ func TestAnyFlagCanBeAVariableAndAnEmptyOneIsUnset(t *testing.T) {
 }
 
 func TestAWaitForADeadReplicaIsExplained(t *testing.T) {
+	testkit.Slow(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()
 	var out bytes.Buffer

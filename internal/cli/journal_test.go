@@ -13,9 +13,11 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestJournalCommands(t *testing.T) {
+	testkit.Slow(t)
 	dir, copied, now := t.TempDir(), t.TempDir(), clock.System{}.Now()
 	check := func(err error) {
 		t.Helper()

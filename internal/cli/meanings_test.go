@@ -30,6 +30,7 @@ func resolve(t *testing.T, line, flag string) string {
 }
 
 func TestASettingNeverTakesAnotherCommandsMeaning(t *testing.T) {
+	testkit.Slow(t)
 	const (
 		agent    = "host: h1, dir: /j, store: a:1, listen: a:2, max-bytes: 2MiB"
 		replica  = "dir: /s, listen: a:1, retain: 100h, max-bytes: 3MiB"

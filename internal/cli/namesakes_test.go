@@ -10,9 +10,11 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestP6NeitherOfTwoMachinesIsRetiredWhileOneReconnects(t *testing.T) {
+	testkit.Slow(t)
 	for name, connected := range map[string]func(epoch event.Epoch, look int32) bool{
 		"the older, for a moment": func(epoch event.Epoch, look int32) bool { return epoch == 2 || look > 2 },
 		"the newer, for long":     func(epoch event.Epoch, _ int32) bool { return epoch == 1 },

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAPathThatNeedsAShellIsRefused(t *testing.T) {
+	testkit.Slow(t)
 	t.Chdir(t.TempDir())
 	t.Setenv("PLIMSOLL_STORE", "127.0.0.1:1")
 	for _, line := range []string{

@@ -36,6 +36,7 @@ type testCell struct {
 }
 
 func newCell(t *testing.T, replicas int, base store.Config) *testCell {
+	testkit.Slow(t)
 	t.Parallel()
 	c := &testCell{T: t, ca: t.TempDir(), stops: make([]func(), replicas)}
 	c.ip = testkit.OwnIP()

@@ -17,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const (
@@ -238,6 +239,7 @@ func FuzzDecoder(f *testing.F) {
 
 // Each body spans several windows, and then goes on in some other way.
 func TestALongInputIsReadAsIfItWereNotCut(t *testing.T) {
+	testkit.Slow(t)
 	trap := `{` + required + `,"labels":{"a":"` + strings.Repeat("},{", 3000) + `"}}`
 	for _, form := range [][3]string{{"\uFEFF", "\r\n\n", "\n"}, {"[\n", ",\n ", "]"}, {"[", ",", "]\n[]"}, {"", "", ""}} {
 		var events []string

@@ -72,6 +72,7 @@ func TestP9ADuplicateListsItsSandboxAsTheLastRecalledEventLeftIt(t *testing.T) {
 
 // Reads stand for the work, as they do not depend on the machine.
 func TestP8EventsThatAreAlikeTakeNoQuadraticWork(t *testing.T) {
+	testkit.Slow(t)
 	const alike = 2000
 	r, reads := newRig(t, 1), 0
 	meter := dated(about(event.Renew, "sb"), start.Add(-time.Second+1))

@@ -18,6 +18,7 @@ import (
 )
 
 func TestP1ARepeatIsFoundThoughItsOwnIDHasExpired(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for _, adopter := range []bool{false, true} {
 		t.Run(fmt.Sprint("adopter ", adopter), func(t *testing.T) {
@@ -48,6 +49,7 @@ func TestP1ARepeatIsFoundThoughItsOwnIDHasExpired(t *testing.T) {
 }
 
 func TestP1ARepeatIsFoundAfterTheDiskHasRefusedOtherIDs(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for _, local := range []bool{false, true} {
 		t.Run(fmt.Sprint("local ids ", local), func(t *testing.T) {

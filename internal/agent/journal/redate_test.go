@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestP9ABootThatEndsOnAWrongClockIsDatedByItsSoundOne(t *testing.T) {
@@ -70,6 +71,7 @@ func TestP9AnEventWhoseSyncFailedIsShiftedWithItsSpell(t *testing.T) {
 
 // A sandbox runs for ten seconds of a boot whose clock nothing has checked, and dies with the machine.
 func TestP9AStopThatARebootDatesIsShiftedWithTheBootThatEnded(t *testing.T) {
+	testkit.Slow(t)
 	type clocks struct{ ended, next time.Duration }
 	orders := map[string]func(a *away, reap func()){
 		"reaped, then checked": func(a *away, reap func()) { reap() },

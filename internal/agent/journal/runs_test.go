@@ -8,9 +8,11 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestP1NoRestartGivesANameTwice(t *testing.T) {
+	testkit.Slow(t)
 	r := newRig(t, 1)
 	given := runs.Set{}
 	for i := range 3 * keptRuns {

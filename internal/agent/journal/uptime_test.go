@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // newTracked returns a journal that is cut off from a cell at level 2.
@@ -269,10 +270,7 @@ func TestP9ALostSlowBootIsPlacedAfterALongBootWithARightClock(t *testing.T) {
 // Each event is dated when it happens, and saved then or after any number of further breaks and restarts.
 func TestNoBootSpansABreak(t *testing.T) {
 	names := slices.Sorted(maps.Keys(breaks))
-	seeds := uint64(400)
-	if testing.Short() {
-		seeds /= 20
-	}
+	seeds := testkit.Seeds(uint64(400))
 	for seed := range seeds {
 		a, random := newTracked(t, seed), rand.New(rand.NewPCG(seed, 0))
 		var waiting []event.Event

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAnAppendReturnsAtItsDeadlineWhileItsSyncHangs(t *testing.T) {
+	testkit.Slow(t)
 	c, files := startCell(t), memdisk.New(1)
 	cfg := c.config(nil, false)
 	cfg.FS = files
@@ -38,6 +39,7 @@ func TestAnAppendReturnsAtItsDeadlineWhileItsSyncHangs(t *testing.T) {
 }
 
 func TestAnAppendReturnsAtItsDeadlineWhileTheLockIsHeld(t *testing.T) {
+	testkit.Slow(t)
 	c := startCell(t)
 	p := c.open(c.config(memdisk.New(1), false))
 	ctx, cancel := context.WithTimeout(c.ctx, 100*time.Millisecond)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // heldPacks is a disk on which a compaction waits before it writes its result.
@@ -29,6 +30,7 @@ func (h heldPacks) Create(path string) (disk.File, error) {
 
 // Each takes about 12 MiB, and the agent's 64 have no room for both.
 func TestAVeryLargeAppendWaitsForACompaction(t *testing.T) {
+	testkit.Slow(t)
 	c, fs := startCell(t), memdisk.New(1)
 	c.check(c.open(c.config(fs, false)).Close())
 	compacting, reached := context.WithCancel(c.ctx)

@@ -19,6 +19,7 @@ import (
 
 // The machine has booted without the volume that holds its backlog.
 func TestP6RetireFailsWhileAnotherJournalOfTheHostHasNotLeft(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, volume := startCell(t), memdisk.New(1)
 	c.check(c.open(c.config(volume, false)).Close())
@@ -34,6 +35,7 @@ func TestP6RetireFailsWhileAnotherJournalOfTheHostHasNotLeft(t *testing.T) {
 }
 
 func TestP1WaitLandedFailsWhileDamagedEventsAreOwed(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, fs := startCell(t), memdisk.New(1)
 	c.check(c.open(c.config(fs, false)).Close())
@@ -67,6 +69,7 @@ func TestP1WaitLandedFailsWhileDamagedEventsAreOwed(t *testing.T) {
 
 // The old epoch stalls for what the original may have saved, none of which is the copy's.
 func TestWaitLandedVouchesForACopyWhoseOriginalIsAway(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, fs := startCell(t), memdisk.New(1)
 	c.check(c.open(c.config(fs, false)).Close())
@@ -78,6 +81,7 @@ func TestWaitLandedVouchesForACopyWhoseOriginalIsAway(t *testing.T) {
 }
 
 func TestP6AFenceIfIdleWaitsForTheSandboxesOfAHostThatWasAway(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for name, end := range map[string]func(*testCell, *Producer){
 		"it stops": func(c *testCell, p *Producer) {

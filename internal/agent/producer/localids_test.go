@@ -12,6 +12,7 @@ import (
 )
 
 func TestP1ChangingLocalIDsOrAdoptingIsNoFork(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, fs := startCell(t), memdisk.New(1)
 	var want []string

@@ -14,6 +14,7 @@ import (
 )
 
 func TestAHostBehindANATConnectsWhicheverReplicaLeads(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, outside := startCell(t), []string{"localhost:1", "localhost:2", "localhost:3"}
 	for turn := range outside {

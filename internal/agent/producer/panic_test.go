@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // panickyFS has files whose next write panics once armed is set.
@@ -33,6 +34,7 @@ func (f panickyFile) WriteAt(p []byte, offset int64) (int, error) {
 
 // A daemon that appends from a net/http handler recovers from panics without meaning to.
 func TestP1NothingPassesAsSavedAfterARecoveredPanic(t *testing.T) {
+	testkit.Slow(t)
 	c, armed := startCell(t), new(atomic.Bool)
 	cfg := c.config(nil, false)
 	cfg.FS = panickyFS{memdisk.New(1), armed}

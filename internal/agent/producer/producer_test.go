@@ -158,6 +158,7 @@ func (c *testCell) wantEachOnce(lost int) {
 }
 
 func TestP1ConcurrentAppendsLandOnceThroughAChangeOfLeader(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c := startCell(t)
 	cfg := c.config(memdisk.New(1), false)
@@ -188,6 +189,7 @@ func TestP1ConcurrentAppendsLandOnceThroughAChangeOfLeader(t *testing.T) {
 }
 
 func TestP1ABacklogLandsOnCredit(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, fs := startCell(t), memdisk.New(1)
 	c.check(c.open(c.config(fs, false)).Close())
@@ -202,6 +204,7 @@ func TestP1ABacklogLandsOnCredit(t *testing.T) {
 }
 
 func TestP6RetireAndRejoin(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, fs := startCell(t), memdisk.New(1)
 	cfg := c.config(fs, false)
@@ -219,6 +222,7 @@ func TestP6RetireAndRejoin(t *testing.T) {
 }
 
 func TestP6TheWatermarkWaitsForTheAdoptedSeal(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, fs := startCell(t), memdisk.New(1)
 	c.check(c.open(c.config(fs, false)).Close())
@@ -237,6 +241,7 @@ func TestP6TheWatermarkWaitsForTheAdoptedSeal(t *testing.T) {
 }
 
 func TestP1ForkRecoveryThroughTheReadService(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, fs := startCell(t), memdisk.New(1)
 	c.check(c.open(c.config(fs, false)).Close())
@@ -266,6 +271,7 @@ func TestP1ForkRecoveryThroughTheReadService(t *testing.T) {
 }
 
 func TestAdoptingADamagedJournalSalvagesAndNamesTheGap(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, fs := startCell(t), memdisk.New(1)
 	c.check(c.open(c.config(fs, false)).Close())
@@ -283,6 +289,7 @@ func TestAdoptingADamagedJournalSalvagesAndNamesTheGap(t *testing.T) {
 }
 
 func TestASlowLinkConnects(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c := startCell(t)
 	cfg := c.config(memdisk.New(1), false)
@@ -315,6 +322,7 @@ func pingBriefly(ctx context.Context, p *Producer) error {
 }
 
 func TestPingNoticesAHungDisk(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, fs := startCell(t), memdisk.New(1)
 	p := c.open(c.config(fs, false))
@@ -328,6 +336,7 @@ func TestPingNoticesAHungDisk(t *testing.T) {
 }
 
 func TestPingNoticesADiskThatHangsOutsideTheJournal(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, fs := startCell(t), memdisk.New(1)
 	p := c.open(c.config(fs, false))

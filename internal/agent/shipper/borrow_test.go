@@ -18,6 +18,7 @@ import (
 
 // loseFull declares a host lost that is cut off with a backlog of so many batches, each in a segment, and no room.
 func (m *machine) loseFull(batches, events int) (names []string) {
+	testkit.Slow(m.t)
 	m.goAway()
 	for range batches {
 		names = append(names, m.save(events)...)

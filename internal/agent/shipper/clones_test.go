@@ -69,6 +69,7 @@ func (w *world) wantNoLoss() {
 }
 
 func TestP1ACloneOfARunningProcessLandsItsOwnEvents(t *testing.T) {
+	testkit.Slow(t)
 	for _, lost := range []bool{false, true} { // the original then lands its events under another epoch
 		for _, shared := range []int{0, 2} {
 			for _, own := range []int{0, 2, 3, 5} {
@@ -124,7 +125,7 @@ func TestP1ACloneThatTheLogCanNoLongerBeComparedWithOwesALoss(t *testing.T) {
 
 func TestP1ClonesOfRunningProcessesLandEachEventOnce(t *testing.T) {
 	t.Parallel()
-	for seed := range *seedsFlag {
+	for seed := range testkit.Seeds(*seedsFlag) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			w, _ := newWorld(t, seed)
 			for i := range 60 {

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The store fails a test in which an event lands twice.
@@ -140,6 +141,7 @@ func TestP1TwoCopiesBeginOneEpochWithDifferentDamage(t *testing.T) {
 
 // Another copy keeps the old epoch healthy or retires it, so nothing there stands for the gap.
 func TestP1AForkDoesNotHideDamage(t *testing.T) {
+	testkit.Slow(t)
 	for _, order := range []string{"other first", "damaged first", "other retired", "other idle"} {
 		for _, tail := range []int{0, 2} {
 			t.Run(fmt.Sprint(order, tail), func(t *testing.T) {

@@ -21,6 +21,7 @@ func (w *world) damagedEpochs() (epochs []event.Epoch) {
 
 // The journal has had more epochs than it remembers. Only the second has events.
 func TestP1EpochsThatAJournalHasForgottenEndAsALoss(t *testing.T) {
+	testkit.Slow(t)
 	for _, survivorKnows := range []bool{false, true} {
 		w, m := newWorld(t, 1)
 		rejoin := func() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // saveUntilFull returns when each event really happened. Only landing can then make room.
@@ -24,6 +25,8 @@ func (m *machine) saveUntilFull(segments int) map[string]event.Time {
 }
 
 func TestP1ABacklogThatFillsTheDiskLandsThoughItMustBeRewritten(t *testing.T) {
+	testkit.Slow(t)
+	testkit.Slow(t)
 	needs := map[string]struct {
 		skew   time.Duration
 		grants bool
@@ -73,6 +76,7 @@ func TestP1ABacklogThatFillsTheDiskLandsThoughItMustBeRewritten(t *testing.T) {
 
 // Each start adds a run to the state, and a seal adds to it too.
 func TestP1AJournalOnAFullDiskCanAlwaysBeOpenedAndSealed(t *testing.T) {
+	testkit.Slow(t)
 	w, m := newWorld(t, 1)
 	m.goAway()
 	m.saveUntilFull(1)
@@ -89,6 +93,7 @@ func TestP1AJournalOnAFullDiskCanAlwaysBeOpenedAndSealed(t *testing.T) {
 }
 
 func TestP1ABacklogThatFillsTheDiskLandsUnderANewEpoch(t *testing.T) {
+	testkit.Slow(t)
 	w, m := newWorld(t, 1)
 	m.goAway()
 	m.saveUntilFull(1)

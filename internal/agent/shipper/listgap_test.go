@@ -89,7 +89,7 @@ func TestP9ATrackerEndsASandboxWhoseStopIsDamagedAndHasLeftTheLog(t *testing.T) 
 }
 
 func TestP9AfterAnyDamageTheListIsRightOrIncomplete(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range testkit.Seeds(uint64(200)) {
 		w, m := newWorld(t, 1)
 		random, running := rand.New(rand.NewPCG(seed, 1)), map[string]bool{}
 		var story []string

@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // meter is an event that a daemon can send again. The store fails the test if it lands twice.
@@ -272,6 +273,8 @@ func TestP8ScatteredRepeatsTakeNoQuadraticWork(t *testing.T) {
 }
 
 func TestP1RepeatsThatAreTooScatteredToLeaveOutAreOwedAndNotSent(t *testing.T) {
+	testkit.Slow(t)
+	testkit.Slow(t)
 	w, _ := resendBetweenRenews(t, 134_000)
 	w.run(3 * time.Second)
 	if _, landed := w.store.landed["renew-130000"]; !landed {
@@ -281,6 +284,7 @@ func TestP1RepeatsThatAreTooScatteredToLeaveOutAreOwedAndNotSent(t *testing.T) {
 }
 
 func TestP1NoneOfManyScatteredRepeatsLandsTwice(t *testing.T) {
+	testkit.Slow(t)
 	w, _ := resendBetweenRenews(t, 20_000)
 	w.run(5 * time.Second)
 	w.wantAllLanded()

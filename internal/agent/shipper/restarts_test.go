@@ -3,10 +3,14 @@ package shipper
 import (
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The host is in a crash loop while it is connected, and then while it is cut off.
 func TestP1ACrashLoopKeepsTheHelloSmallAndTheEpochItsOwn(t *testing.T) {
+	testkit.Slow(t)
+	testkit.Slow(t)
 	w, m := newWorld(t, 1)
 	for range 600 {
 		m.reboot()

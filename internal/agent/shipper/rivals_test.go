@@ -8,10 +8,13 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The store fails the test if an event lands twice.
 func TestP1TwoTriesThatRaceThroughTwoJournalsLandOnce(t *testing.T) {
+	testkit.Slow(t)
+	testkit.Slow(t)
 	for _, lag := range []time.Duration{0, 30 * time.Millisecond, 400 * time.Millisecond} {
 		withAndWithoutLocalIDs(t, fmt.Sprint("lag ", lag), func(t *testing.T, w *world, m *machine) {
 			twin := m.successor(m.fs.Copy())

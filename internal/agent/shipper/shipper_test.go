@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func (m *machine) goAway() {
@@ -110,6 +111,7 @@ func TestP6AFencedHostSealsLandsAndStaysOut(t *testing.T) {
 
 // everyCrashPoint runs a recovery with the power cut at each write in turn.
 func everyCrashPoint(t *testing.T, prepare func(*world, *machine) *machine, want string) {
+	testkit.Slow(t)
 	for n, died := 0, true; died; n++ {
 		w, m := newWorld(t, uint64(n))
 		m = prepare(w, m)

@@ -22,6 +22,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const start = event.Time(1_800_000_000_000_000)
@@ -330,7 +331,7 @@ func (m *machine) rot() {
 // With bits flipping, events can be lost. None may land twice or late, and shipping must go on.
 func TestP5RotNeverDoublesOrDelaysPastTheWatermark(t *testing.T) {
 	t.Parallel()
-	for seed := range *seedsFlag {
+	for seed := range testkit.Seeds(*seedsFlag) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			w, m := newWorld(t, seed)
 			for i := range 150 {
@@ -374,7 +375,7 @@ var seedsFlag = flag.Uint64("seeds", 150, "how many seeds each random test tries
 
 func TestP1P2P5ThroughCrashesCutsAndClockSteps(t *testing.T) {
 	t.Parallel()
-	for seed := range *seedsFlag {
+	for seed := range testkit.Seeds(*seedsFlag) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			w := runUpsets(t, seed, false)
 			if len(w.store.ledger().Epochs("h")) != 1 {
@@ -400,7 +401,7 @@ func TestP1P2P5ThroughCrashesCutsAndClockSteps(t *testing.T) {
 
 func TestP1CopiesOfAJournalLandEachEventOnce(t *testing.T) {
 	t.Parallel()
-	for seed := range *seedsFlag {
+	for seed := range testkit.Seeds(*seedsFlag) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runUpsets(t, seed, true) })
 	}
 }

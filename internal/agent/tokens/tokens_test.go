@@ -76,10 +76,7 @@ func play(seed uint64, wrap func(disk.FS) disk.FS) error {
 }
 
 func TestAFenceOutlastsPowerCutsAFullDiskAndDamage(t *testing.T) {
-	seeds, caught := uint64(100), 0
-	if testing.Short() {
-		seeds /= 20
-	}
+	seeds, caught := testkit.Seeds(uint64(100)), 0
 	for seed := range seeds {
 		if err := play(seed, func(files disk.FS) disk.FS { return files }); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // playPacking plays a seeded story to a Core, and returns all that can be seen of it. It calls idle whenever nothing is queued.
@@ -61,10 +62,7 @@ func playPacking(seed uint64, idle func(*Core)) (seen []string) {
 }
 
 func TestPackingChangesNoEvent(t *testing.T) {
-	seeds := uint64(200)
-	if testing.Short() {
-		seeds /= 20
-	}
+	seeds := testkit.Seeds(uint64(200))
 	packed, caught := 0, 0
 	for seed := range seeds {
 		// A sandbox that has ever stopped stays unpacked while it is among the stopped ones, so those are let go.

@@ -63,9 +63,7 @@ func liveBytes() int {
 }
 
 func TestAChangeWaitsForOneAppendWhileAHundredThousandAreRenewed(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it tracks 100,000 sandboxes")
-	}
+	testkit.Slow(t)
 	synctest.Test(t, func(t *testing.T) {
 		j := &slowJournal{sync: 20 * time.Millisecond}
 		driver := crowd(t, j, tracker.Options{Paced: true}, 100_000)
@@ -84,9 +82,7 @@ func TestAChangeWaitsForOneAppendWhileAHundredThousandAreRenewed(t *testing.T) {
 }
 
 func TestAFullTrackerRefusesOnlyNewSandboxes(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it tracks 100,000 sandboxes")
-	}
+	testkit.Slow(t)
 	before := liveBytes()
 	driver := crowd(t, &slowJournal{}, tracker.Options{MaxBytes: tracker.AgentBytes}, 100_000)
 	defer driver.Fence()

@@ -185,10 +185,7 @@ func (f *fleet) describe(events []naive.Event) string {
 // A real tracker, journal and biller meet late, repeated and disordered changes, killed daemons, failing journals, reboots,
 // suspensions, images, moves and wrong clocks. Run with -v to see how much time each limit excuses.
 func TestP9TheBillsOfTrackersAreWhatRan(t *testing.T) {
-	count := *seeds
-	if testing.Short() {
-		count /= 20
-	}
+	count := testkit.Seeds(*seeds)
 	var mu sync.Mutex
 	total, adjustments := map[limit]time.Duration{}, 0
 	t.Run("seeds", func(t *testing.T) {
@@ -223,9 +220,7 @@ func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
 }
 
 func TestEveryPlantedBugIsCaught(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it tries many seeds for each bug")
-	}
+	testkit.Slow(t)
 	without := func(note event.NoteKind) bug { return bug{keeps: func(e *event.Event) bool { return e.Note != note }} }
 	for name, planted := range map[string]bug{
 		"no heard": without(event.Heard), "no sign": without(event.Sign), "no missing": without(event.Missing),

@@ -67,6 +67,7 @@ func TestARestoredFileGetsItsLogBack(t *testing.T) {
 }
 
 func TestDatabases(t *testing.T) {
+	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		t.Run("records come back from runs, also once merged", func(t *testing.T) { testRuns(t, openNew(t, fresh())) })
 		t.Run("a commit whose answer was lost counts once", func(t *testing.T) { testLostAnswer(t, openNew(t, fresh())) })

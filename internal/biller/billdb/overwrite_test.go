@@ -91,6 +91,7 @@ func TestABackupThatIsCopiedOverTheFileOfAKilledBillerIsRefused(t *testing.T) {
 
 // Any SQLite client that opens and closes the mixture empties the log into it.
 func TestAMixtureIsRefusedAfterAnotherClientHasEmptiedItsLog(t *testing.T) {
+	testkit.Slow(t)
 	dir := t.TempDir()
 	path := filepath.Join(dir, "bills.db")
 	db := openNew(t, path)

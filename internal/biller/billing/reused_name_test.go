@@ -62,6 +62,7 @@ func costOfAge(t *testing.T, a *agedBook, days int) error {
 }
 
 func TestAReusedNameThatMovesCostsMoreWithAge(t *testing.T) {
+	testkit.Slow(t)
 	testkit.KnownBug(t, 67, costOfAge(t, newAgedBook(2, func(minute int, emit func(int, int, event.Type)) {
 		emit(min(minute%3, 1), 0, []event.Type{event.Claim, event.Adopt, event.Reap}[minute%3])
 	}), 3))

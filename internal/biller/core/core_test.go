@@ -25,14 +25,6 @@ import (
 
 var seeds = flag.Int("seeds", 150, "how many histories of each kind to generate")
 
-// seedCount is how many histories of each kind a test bills.
-func seedCount() int {
-	if testing.Short() {
-		return *seeds / 20
-	}
-	return *seeds
-}
-
 // trial bills a history, with restarts at random.
 type trial struct {
 	*testing.T
@@ -239,6 +231,7 @@ func TestP9WorkedExamples(t *testing.T) {
 
 // The order of arrival, the slices, the memory, restarts and recoveries must all make no difference.
 func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
+	testkit.Slow(t)
 	compareWithNaive(t, map[string]func(uint64) billingtest.History{
 		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "moves": billingtest.GenerateMoves,
 		"reuses": billingtest.GenerateReuses, "images": billingtest.GenerateImages, "busy": billingtest.GenerateBusy,
@@ -246,6 +239,7 @@ func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
 }
 
 func TestP9TrackedBillsAreThoseOfTheNaiveRules(t *testing.T) {
+	testkit.Slow(t)
 	compareWithNaive(t, map[string]func(uint64) billingtest.History{"tracked": billingtest.GenerateTracked, "scrambled": billingtest.GenerateScrambled})
 }
 
@@ -253,7 +247,7 @@ func compareWithNaive(t *testing.T, kinds map[string]func(uint64) billingtest.Hi
 	for kind, generate := range kinds {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			count := seedCount()
+			count := testkit.Seeds(*seeds)
 			if kind == "busy" {
 				count /= 15
 			}

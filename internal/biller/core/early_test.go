@@ -32,7 +32,7 @@ func TestP10RowsClosedEarlyAreThoseOfTheWholeWindow(t *testing.T) {
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			count, rows, early := seedCount(), 0, 0
+			count, rows, early := testkit.Seeds(*seeds), 0, 0
 			if kind == "busy" {
 				count /= 15
 			}
@@ -168,6 +168,7 @@ func TestP10AnEventBehindAClosedRowIsRecordedAsUnresolved(t *testing.T) {
 
 // The stall's slices go to scratch files, the sandboxes that end go to the archive, and none of it stays in memory.
 func TestASixHourStallIsBilledWithinItsMemory(t *testing.T) {
+	testkit.Slow(t)
 	const windows, tenants, memory = 6 * 360, 20, 8 << 20
 	s := newStall(t)
 	s.Window, s.config.Window, s.config.MaxBytes, s.config.Names = 10*time.Second, 10*time.Second, memory, []string{"a"}

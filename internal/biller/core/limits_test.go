@@ -21,7 +21,7 @@ import (
 
 // Each window has megabytes of steps, so it is sorted in pieces, and read from a file by shard.
 func TestLargeWindowsAreBilledWhole(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	const perSecond, perWindow = 1000, 60 * 1000
 	values := []event.Value{{Name: "egress", Amount: 3}, {Name: event.LeaseMS, Amount: 1000}, {Name: event.MemoryMiB, Amount: 1}, {Name: event.VCPUMilli, Amount: 2}}
 	for _, maxBytes := range []int64{3 << 20, 1 << 30} {

@@ -46,7 +46,7 @@ func TestLongNamesCountAgainstMemoryAndFillPages(t *testing.T) {
 
 // A step with a long name is filed early, and so is not joined with those that follow it.
 func TestP9LongNamesAreBilledAsTheNaiveRulesHaveIt(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	kinds := []func(uint64) billingtest.History{
 		billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateMoves, billingtest.GenerateReuses, billingtest.GenerateImages,
 	}

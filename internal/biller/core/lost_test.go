@@ -23,7 +23,7 @@ func TestP9AnEventThatARecoveryLosesIsNeverChargedSilently(t *testing.T) {
 		return h
 	}
 	outcomes := map[bool]int{}
-	for seed := range uint64(300) {
+	for seed := range testkit.Seeds(uint64(300)) {
 		x := newTrial(t, history(others+"; a 65 claim lease=200 size=1"), seed)
 		x.config.LongestSlice, x.config.ByTenant, x.faults = 10*time.Second, seed%3 == 0, float64(seed%2)
 		x.life = 2 * seed

@@ -7,14 +7,13 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
 // This takes about a second. With each name put into a sorted list, it takes many minutes.
 func TestAWindowWithHalfAMillionValueNamesClosesSoon(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	const events, perEvent = 2000, 256
 	s := newStall(t)
 	s.config.Names, s.config.ByTenant, s.config.MaxBytes = []string{"a"}, false, 1<<30

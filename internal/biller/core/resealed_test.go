@@ -70,6 +70,7 @@ func TestBillingGoesOnAfterARestartInsideAResealedWindow(t *testing.T) {
 // A recovered cell seals closed windows again, a page at a time. The biller saves after each, the cell drops all
 // before its cursor, and the biller restarts. Some of those pages have events of the windows that are still open.
 func TestP7ARestartWhileACellSealsClosedWindowsAgainLosesNothing(t *testing.T) {
+	testkit.Slow(t)
 	h := billingtest.History{Cells: 1, Window: time.Minute, End: minute(12)}
 	for _, host := range []string{"a", "b", "c"} {
 		j := billingtest.Journal{Producer: event.Producer{Host: host, Epoch: 1}}

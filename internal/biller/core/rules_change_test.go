@@ -98,13 +98,13 @@ func (x *trial) checkRevised(changed event.Time) (differed bool) {
 }
 
 func TestP9AChangeOfRulesIsPostedAsAdjustments(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	t.Parallel()
 	changeRules(t, *seeds, billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateMoves, billingtest.GenerateReuses)
 }
 
 func TestP9AChangeOfRulesFindsTheAssumedStopsThatTheFormerRead(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	t.Parallel()
 	changeRules(t, *seeds/3, billingtest.GenerateImages)
 }

@@ -16,6 +16,7 @@ import (
 )
 
 func TestRunningSandboxesThatDoNotFitWaitInScratchFiles(t *testing.T) {
+	testkit.Slow(t)
 	const sandboxes, memory = 2000, 128 << 10
 	h := billingtest.History{Cells: 1, Window: time.Minute, End: billingtest.Start.Add(3 * time.Minute)}
 	for host := range 4 {
@@ -62,7 +63,7 @@ func (f fillingFile) WriteAt(data []byte, at int64) (int, error) {
 
 func TestP7AFullScratchDiskStopsTheBillerAndChangesNoBill(t *testing.T) {
 	stops := 0
-	for seed := range uint64(12) {
+	for seed := range testkit.Seeds(uint64(12)) {
 		x := newTrial(t, billingtest.GenerateLives(seed).AmongTenants(5), seed)
 		x.config.ByTenant, x.faults = seed%2 == 0, 0.1
 		x.config.MaxBytes, x.config.Spread, x.config.Workers = 1<<9, spread.Tasks, 3

@@ -46,6 +46,7 @@ func savedBytes(t *testing.T, events string) (most int64) {
 }
 
 func TestARunOfTrackedRenewsIsOneStepAcrossUsage(t *testing.T) {
+	testkit.Slow(t)
 	const terms = " lease=30 size=1 memory_mib=1 boot=A"
 	life := func(seconds int) string {
 		return "a 0 claim change=1" + terms + "; " + repeated("a %[1]d renew"+terms+"; a %[1]d.5 usage tokens=1", 10, seconds, 10) + fmt.Sprint("a ", seconds, " reap boot=A change=2")
@@ -56,6 +57,7 @@ func TestARunOfTrackedRenewsIsOneStepAcrossUsage(t *testing.T) {
 }
 
 func TestMetersOnTheRenewsOfASleeperDoNotPileUpInMemory(t *testing.T) {
+	testkit.Slow(t)
 	life := func(seconds int) string {
 		return "a 0 claim lease=30 size=1; a 1 hibernate; " + repeated("a %d renew bytes=1", 10, seconds, 10) + fmt.Sprint("a ", seconds, " wake")
 	}

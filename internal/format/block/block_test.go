@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func init() { _ = flag.Set("rapid.seed", "1") }
@@ -69,6 +70,7 @@ func TestAViewNeverWritesToItsBlock(t *testing.T) {
 
 // Keys are checked several at a time, and times only if they could leave their range.
 func TestOneBadKeyOrTimeIsRefusedWhereverItIs(t *testing.T) {
+	testkit.Slow(t)
 	const events, shapes = 303, 300
 	for name, spoil := range map[string]func(c *event.Columns, i int){
 		"shape":      func(c *event.Columns, i int) { c.Refs[i] = shapes },

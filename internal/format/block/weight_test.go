@@ -32,6 +32,7 @@ func TestWeightCountsEveryPartOfABlock(t *testing.T) {
 }
 
 func TestWeightIsNearTheMemoryOfBlocksThatGrowTheMost(t *testing.T) {
+	testkit.Slow(t)
 	plain := event.Event{Type: event.Renew, Tenant: "t", Sandbox: "s", Time: 1}
 	metered, named := plain, plain
 	for i := range 250 {

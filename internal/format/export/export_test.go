@@ -163,6 +163,7 @@ func sameRow(a, b row) bool {
 }
 
 func TestEveryFormatReadsBackAsTheFilteredEvents(t *testing.T) {
+	testkit.Slow(t)
 	for format, read := range readers {
 		t.Run(format, rapid.MakeCheck(func(t *rapid.T) {
 			events := rapid.SliceOfN(eventtest.AnyEvent, 1, 30).Draw(t, "events")
@@ -189,6 +190,7 @@ func TestEveryFormatReadsBackAsTheFilteredEvents(t *testing.T) {
 }
 
 func TestManyPartsKeepTheirOrder(t *testing.T) {
+	testkit.Slow(t)
 	var batches []Batch
 	var want []row
 	seq := 1<<53 - 9000 // on the way it needs quotes

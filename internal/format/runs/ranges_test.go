@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestRangesSubtractLikeBits(t *testing.T) {
+	testkit.Slow(t)
 	of := func(bits uint8) (rs Ranges) {
 		for i := range event.Seq(8) {
 			if bits>>i&1 == 1 {

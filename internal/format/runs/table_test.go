@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // A table is checked against the list of names that it stands for.
 func TestTablesAgreeWithListsOfNames(t *testing.T) {
+	testkit.Slow(t)
 	type name struct {
 		run    ID
 		number event.Seq

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const start = event.Time(1_800_000_000_000_000)
@@ -119,6 +120,7 @@ func TestP5SmallStepsDoNotWalkTheCellClock(t *testing.T) {
 }
 
 func TestTheCellClockFollowsADriftingBootClock(t *testing.T) {
+	testkit.Slow(t)
 	c := proven()
 	for range 300 {
 		c.stepAll(50 * time.Millisecond) // 500 parts in a million

@@ -11,10 +11,12 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // survivesPacked leaves one replica whose reader awaits the last entry of a packed segment, which also has an anchor.
 func survivesPacked(t *testing.T) (c *cluster, n *node, anchor uint64, holder seglog.Segment) {
+	testkit.Slow(t)
 	c = newCluster(t, 1, 3)
 	c.packs = true
 	leader, n, other := c.roles()

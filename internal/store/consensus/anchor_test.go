@@ -18,6 +18,7 @@ import (
 
 // survives leaves one replica of a cell whose reader has kept 600 entries behind, and returns the first that it awaits.
 func survives(t *testing.T, retain uint64) (c *cluster, n *node, awaited uint64) {
+	testkit.Slow(t)
 	c = newCluster(t, 1, 3)
 	c.retain = retain
 	for range 70 {
@@ -108,6 +109,7 @@ func (n *node) Replay(_ Identity, index uint64, data []byte) (func(uint64, uint6
 
 // Only the reader keeps the log, which so begins just before what it awaits. A replica is replaced meanwhile.
 func TestP1ASurvivorGoesBackThoughRetentionFollowsItsReader(t *testing.T) {
+	testkit.Slow(t)
 	for _, short := range []bool{false, true} {
 		t.Run(fmt.Sprint("short of space ", short), func(t *testing.T) {
 			c := newCluster(t, 1, 3)
@@ -149,6 +151,7 @@ func TestP1ASurvivorGoesBackThoughRetentionFollowsItsReader(t *testing.T) {
 
 // The reader stands still, from before the copy until the disaster.
 func TestP1ASurvivorThatCopiedTheLogGoesBackToItsPeersAnchor(t *testing.T) {
+	testkit.Slow(t)
 	c := newCluster(t, 1, 3)
 	leader, n, other := c.roles()
 	c.runFor(20 * time.Second)
@@ -191,6 +194,7 @@ func TestASurvivorsDamageThatNobodyAwaitsStopsNoReaderOrCopy(t *testing.T) {
 
 // The entry has been applied and nobody awaits it, but a restart from the last checkpoint would need it.
 func TestASurvivorLeadsThoughItsLastCheckpointIsBeforeDamageThatNobodyAwaits(t *testing.T) {
+	testkit.Slow(t)
 	for _, known := range []bool{true, false} {
 		c := newCluster(t, 1, 3)
 		c.runFor(2 * upkeep.CheckpointEvery)
@@ -217,6 +221,7 @@ func TestASurvivorLeadsThoughItsLastCheckpointIsBeforeDamageThatNobodyAwaits(t *
 }
 
 func TestP4ALoneReplicaThatDiesAsItGoesBackNeverLeadsItsEarlierLife(t *testing.T) {
+	testkit.Slow(t)
 	for calls := 1; ; calls++ {
 		c := newCluster(t, 1, 1)
 		n := c.nodes[0]

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // lookUp finds the earlier state in the cluster's history, once it has twice been given the entries since.
@@ -96,6 +97,7 @@ func TestP1ASurvivorThatNeverHadAnAnchorNamesTheDamageThatIsAwaited(t *testing.T
 
 // A replica has been replaced since what is awaited, and an entry must be repaired. Then the reader moves on, and retention follows.
 func TestP1AnAnchorThatWasWorkedOutIsAdvancedPastAChangeOfMembers(t *testing.T) {
+	testkit.Slow(t)
 	c := newCluster(t, 1, 3)
 	leader, n, other := c.roles()
 	await := func(index uint64) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // outage runs until a new leader has committed something, and returns how long that took.
@@ -38,7 +39,7 @@ func TestAFailedLeaderIsReplacedQuickly(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var took []time.Duration
-			for seed := range *seeds {
+			for seed := range testkit.Seeds(*seeds) {
 				c := newCluster(t, seed, 3)
 				c.runFor(200*time.Millisecond + c.upTo(time.Second))
 				leader := c.leader()
@@ -75,6 +76,7 @@ func TestP4AWakingLeaderConfirmsNothingStale(t *testing.T) {
 }
 
 func TestTroubleOnAFollowerCausesNoElection(t *testing.T) {
+	testkit.Slow(t)
 	c := newCluster(t, 1, 3)
 	leader, a, _ := c.roles()
 	term := leader.state.Term
@@ -104,6 +106,7 @@ func TestTroubleOnAFollowerCausesNoElection(t *testing.T) {
 }
 
 func TestP3DamageIsRepairedFromPeers(t *testing.T) {
+	testkit.Slow(t)
 	harms := map[string]func(n *node, path string){
 		"flipped": func(n *node, path string) { n.disk.FlipBit(path) },
 		"missing": func(n *node, path string) { n.c.must(n.disk.Remove(path)) },
@@ -137,6 +140,7 @@ func TestP3DamageIsRepairedFromPeers(t *testing.T) {
 }
 
 func TestTheScrubFindsDamageThatNobodyReads(t *testing.T) {
+	testkit.Slow(t)
 	c := newCluster(t, 1, 3)
 	c.runFor(2 * time.Second)
 	c.idle = true
@@ -148,6 +152,7 @@ func TestTheScrubFindsDamageThatNobodyReads(t *testing.T) {
 }
 
 func TestAReplicaBehindTheRetainedLogCopiesAllOfIt(t *testing.T) {
+	testkit.Slow(t)
 	c := newCluster(t, 1, 3)
 	c.retain = 300
 	leader, behind, empty := c.roles()
@@ -168,6 +173,7 @@ func TestAReplicaBehindTheRetainedLogCopiesAllOfIt(t *testing.T) {
 }
 
 func TestACellGrowsToFiveAndShrinksAgain(t *testing.T) {
+	testkit.Slow(t)
 	c := newCluster(t, 1, 3)
 	change := func(do func(*Core, string) error, n *node, voters int) {
 		c.until("the change", func() bool { return c.leader() != nil && do(c.leader().Core, n.addr) == nil })

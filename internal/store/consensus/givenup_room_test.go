@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // cramped returns a survivor with no room for what follows its damage, once it has refused to recover.
@@ -32,6 +33,7 @@ func cramped(t *testing.T) (c *cluster, n *node, bad uint64, readable []uint64) 
 }
 
 func TestP1ASurvivorWithNoRoomKeepsItsEventsUntilItHasSome(t *testing.T) {
+	testkit.Slow(t)
 	c, n, bad, want := cramped(t)
 	n.cfg.MaxBytes = 0
 	c.runFor(3 * time.Second)
@@ -44,6 +46,7 @@ func TestP1ASurvivorWithNoRoomKeepsItsEventsUntilItHasSome(t *testing.T) {
 }
 
 func TestASurvivorWithNoRoomCanBeForced(t *testing.T) {
+	testkit.Slow(t)
 	_, n, bad, _ := cramped(t)
 	if kept := n.recoversBy(n.ForceRecover); kept != bad-1 {
 		t.Errorf("it keeps %d entries, with damage at %d", kept, bad)

@@ -131,6 +131,7 @@ func TestASurvivorIsGivenAllTheReadableEntriesSinceItsRecovery(t *testing.T) {
 
 // The disk fails at each call in turn, and the recovery is given again if it had not begun.
 func TestP1ASurvivorThatDiesAsItGoesBackSalvagesAllTheSame(t *testing.T) {
+	testkit.Slow(t)
 	for calls := 1; ; calls += 3 {
 		c := newCluster(t, 1, 1)
 		n := c.nodes[0]

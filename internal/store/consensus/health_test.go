@@ -11,11 +11,12 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func eachSeed(t *testing.T, size int, test func(c *cluster)) {
 	t.Parallel()
-	for seed := range *seeds / 5 {
+	for seed := range testkit.Seeds(*seeds / 5) {
 		test(newCluster(t, seed, size))
 	}
 }
@@ -41,6 +42,7 @@ func (c *cluster) setReserves(bytes int64) {
 }
 
 func TestALeaderNearItsReserveHandsOverToARoomierReplica(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 5, func(c *cluster) {
 		c.setReserves(1 << 30)
 		leader, alsoShort, _ := c.roles()
@@ -69,6 +71,7 @@ func TestReplicasThatAreAllShortOfSpaceKeepTheirLeader(t *testing.T) {
 }
 
 func TestAFullFollowerFreesWhatTheLeaderHasDropped(t *testing.T) {
+	testkit.Slow(t)
 	for name, test := range map[string]struct {
 		segmentBytes int64
 		keepsItsEnd  bool
@@ -95,6 +98,7 @@ func TestAFullFollowerFreesWhatTheLeaderHasDropped(t *testing.T) {
 }
 
 func TestAFullDiskThatWinsAnElectionHandsOver(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 3, func(c *cluster) {
 		full, a, b := c.roles()
 		a.kill()
@@ -119,6 +123,7 @@ func (n *node) hangEarlyWrite() {
 }
 
 func TestALeaderWhoseEarlyWriteHangsHandsOver(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 3, func(c *cluster) {
 		leader := c.leader()
 		leader.hangEarlyWrite()
@@ -127,6 +132,7 @@ func TestALeaderWhoseEarlyWriteHangsHandsOver(t *testing.T) {
 }
 
 func TestAFollowerWhoseEarlyWriteHangsHoldsUpNoElection(t *testing.T) {
+	testkit.Slow(t)
 	eachSeed(t, 5, func(c *cluster) {
 		leader, hung, _ := c.roles()
 		hung.hangEarlyWrite()
@@ -160,6 +166,7 @@ func appendsTo(n *node) func(*node, *Message) bool {
 }
 
 func TestAFollowerThatStaysBehindHoldsRetentionOnlyWhileThereIsRoom(t *testing.T) {
+	testkit.Slow(t)
 	c := newCluster(t, 1, 3)
 	leader, behind, _ := c.roles()
 	c.setReserves(1 << 30)
@@ -176,6 +183,7 @@ func TestAFollowerThatStaysBehindHoldsRetentionOnlyWhileThereIsRoom(t *testing.T
 }
 
 func TestALeaderThatCannotSendEntriesStepsDown(t *testing.T) {
+	testkit.Slow(t)
 	for name, size := range map[string]int{"of three": 3, "of five": 5} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, size, func(c *cluster) {
@@ -189,6 +197,7 @@ func TestALeaderThatCannotSendEntriesStepsDown(t *testing.T) {
 
 // Stepping down cannot help, so it must not keep the entries from ever arriving.
 func TestACellWhoseEntriesAllTravelSlowlySettlesOnALeader(t *testing.T) {
+	testkit.Slow(t)
 	c := newCluster(t, 1, 3)
 	c.loses = func(_ *node, m *Message) bool {
 		if m.raft.GetType() != pb.MsgApp {

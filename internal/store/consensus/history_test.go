@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // plain is a packed segment whose entries are only cut short of the zeros that they end with.
@@ -77,6 +78,7 @@ func TestAVoterThatWasLongAwayTakesPackedSegments(t *testing.T) {
 }
 
 func TestACopyKeepsToItsBudgetAndGoesOnAfterRetention(t *testing.T) {
+	testkit.Slow(t)
 	c := packedCluster(t, 3)
 	leader, emptied, _ := c.roles()
 	emptied.wipe()
@@ -96,6 +98,7 @@ func TestACopyKeepsToItsBudgetAndGoesOnAfterRetention(t *testing.T) {
 }
 
 func TestP3ACopySurvivesACrashAtEveryStep(t *testing.T) {
+	testkit.Slow(t)
 	c := packedCluster(t, 4)
 	for ops := 20; ops < 400; ops += 19 {
 		_, emptied, _ := c.roles()
@@ -114,7 +117,7 @@ func TestP3ACopySurvivesACrashAtEveryStep(t *testing.T) {
 }
 
 func TestP3RandomFaultsWithPackedSegments(t *testing.T) {
-	for seed := range *seeds {
+	for seed := range testkit.Seeds(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := newClusterWithSegments(t, seed, []int{3, 3, 5}[seed%3], 1<<10)

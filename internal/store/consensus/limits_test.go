@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // A disk from when the cell had one replica believes that it is a majority by itself.
@@ -140,6 +141,7 @@ func TestARemovalDoesNotCountOnAReplicaThatCannotWrite(t *testing.T) {
 
 // The producer table never shrinks, so in time a checkpoint outgrows any frame.
 func TestACheckpointLargerThanAFrameReachesAnEmptyReplica(t *testing.T) {
+	testkit.Slow(t)
 	c := newCluster(t, 1, 3)
 	c.retain = 50
 	c.runFor(12 * time.Second)
@@ -152,7 +154,7 @@ func TestACheckpointLargerThanAFrameReachesAnEmptyReplica(t *testing.T) {
 
 // A pass over a long log takes days. If each start began at the oldest entry, the rest might never be read.
 func TestTheScrubStartsAnywhereAndStillReadsEverything(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range testkit.Seeds(uint64(20)) {
 		c := newCluster(t, seed, 3)
 		c.runFor(5 * time.Second)
 		_, n, _ := c.roles()

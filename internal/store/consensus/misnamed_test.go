@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // startAs starts a replica at its own address, with another's as its --advertise.
@@ -16,7 +17,7 @@ func (n *node) startAs(other *node) {
 }
 
 func TestAReplicaThatAdvertisesAnothersAddressDisturbsNobody(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range testkit.Seeds(uint64(8)) {
 		c := newCluster(t, seed, 3)
 		leader, healthy, wrong := c.roles()
 		id, term, before, heard := healthy.state.ID, leader.state.Term, c.committed(), true

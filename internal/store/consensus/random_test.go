@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 var seeds = flag.Uint64("seeds", 40, "how many seeds TestP3RandomFaults runs")
@@ -16,7 +17,7 @@ var seeds = flag.Uint64("seeds", 40, "how many seeds TestP3RandomFaults runs")
 // TestP3RandomFaults checks that an index means the same entry on every replica, whatever fails,
 // and that the cell heals by itself. One disk at a time loses data.
 func TestP3RandomFaults(t *testing.T) {
-	for seed := range *seeds {
+	for seed := range testkit.Seeds(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			randomFaults(t, seed)

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestALeaderServesWhatOnlyItsFollowersHaveSynced(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range testkit.Seeds(uint64(20)) {
 		c := newCluster(t, seed, 3)
 		leader, a, b := c.roles()
 		leader.diskDelay = 400 * time.Millisecond

@@ -76,6 +76,7 @@ func (n *node) startsLife(begin func(event.Time) error) uint64 {
 
 // A peer's checkpoint says that events have landed which the log lacks, so a recovery must not start from it.
 func TestP1ASurvivorThatWasCopyingRecoversFromWhatItHadBefore(t *testing.T) {
+	testkit.Slow(t)
 	for name, s := range map[string]struct {
 		packs, wiped bool
 		retain       uint64
@@ -143,6 +144,7 @@ func (n *node) isRefusedAsCopying() {
 }
 
 func TestP1AnEmptiedReplicaIsNoSurvivorUntilItHasCopiedTheLog(t *testing.T) {
+	testkit.Slow(t)
 	for name, reached := range map[string]func(*node) bool{
 		"taken in": func(n *node) bool { return !n.blank() },
 		"a part":   func(n *node) bool { return n.durable > 0 },
@@ -172,6 +174,7 @@ func TestP1AnEmptiedReplicaIsNoSurvivorUntilItHasCopiedTheLog(t *testing.T) {
 }
 
 func TestTheFallbackGoesOnceTheCopyHasEnded(t *testing.T) {
+	testkit.Slow(t)
 	c := newCluster(t, 1, 3)
 	c.retain = 50
 	c.runFor(10 * time.Second)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // replaceSlowly gives a follower an empty disk that is too slow to finish the copy, and returns
@@ -18,7 +19,7 @@ func (c *cluster) replaceSlowly(n *node) {
 }
 
 func TestP1RebootsDuringACopyNeedNoOperator(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range testkit.Seeds(uint64(12)) {
 		c := newCluster(t, seed, 3)
 		leader, replaced, other := c.roles()
 		c.replaceSlowly(replaced)

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestSlowDisksElectALeaderWithinEightSyncs(t *testing.T) {
@@ -19,7 +21,7 @@ func TestSlowDisksElectALeaderWithinEightSyncs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var took []time.Duration
-			for seed := range *seeds / 4 {
+			for seed := range testkit.Seeds(*seeds / 4) {
 				c := newClusterWithSegments(t, seed, len(syncs)+1, 1<<20) // closing a segment takes five syncs
 				leader := c.leader()
 				survivors := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == leader })
@@ -79,7 +81,7 @@ func TestEquallySlowDisksKeepTheirLeader(t *testing.T) {
 
 func TestDistantReplicasElectALeaderAndAnswerQueries(t *testing.T) {
 	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond, 1600 * time.Millisecond} {
-		for seed := range uint64(10) {
+		for seed := range testkit.Seeds(uint64(10)) {
 			c := newCluster(t, seed, 3)
 			c.delay = roundTrip / 2
 			c.runFor(10 * roundTrip)

@@ -34,6 +34,7 @@ func unsealedBefore(l *feedtest.Log, at cell.Cursor) (sum event.Tally) {
 }
 
 func TestP10AStreamSaysWhoIsFinalAtJustTheCursorOfItsPage(t *testing.T) {
+	testkit.Slow(t)
 	l, r := heldLog(t)
 	client := testkit.Must(reader.Open(reader.Options{Replicas: []string{r.Addr}}))
 	defer func() { _ = client.Close() }()

@@ -15,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/feed"
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 type page struct {
@@ -106,6 +107,7 @@ func TestP3ClientsThatInterleaveAndRepeatGetTheirOwnPages(t *testing.T) {
 
 // From its third page on, a client that keeps its limit is sent what was drafted before it asked.
 func TestP3DraftedPagesAreThoseThatANewClientGets(t *testing.T) {
+	testkit.Slow(t)
 	for _, limit := range []int{1, 7, 100} {
 		log := feedtest.NewLog(3, 150)
 		replicas := log.Serve(t, 2, link.Options{})
@@ -227,6 +229,7 @@ func TestRefusals(t *testing.T) {
 }
 
 func TestP4ACutOffReplicaServesNothingStale(t *testing.T) {
+	testkit.Slow(t)
 	log := feedtest.NewLog(1, 60)
 	r := log.Serve(t, 1, link.Options{})[0]
 	r.CutAt.Store(30)

@@ -232,6 +232,7 @@ func (h *history) checkList(s search, sealed []cell.Manifest) {
 }
 
 func TestP3AFilteredReadIsTheWholeReadFilteredWhateverStateTheIndexIsIn(t *testing.T) {
+	testkit.Slow(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -281,6 +282,7 @@ func TestSearchesAndWindowsOpenNoSegmentThatTheIndexRulesOutEvenAfterDamage(t *t
 }
 
 func TestP3AJoinedStreamHasEachProducersEventsInOrderAndAllBeforeItsCursor(t *testing.T) {
+	testkit.Slow(t)
 	for seed := range uint64(3) {
 		h := newHistory(t, seed)
 		for range 20 {
@@ -339,6 +341,7 @@ func TestFiltersThatCouldBeMisreadAreRefused(t *testing.T) {
 }
 
 func TestScansThatStandStillHoldUpNoQueryOrBiller(t *testing.T) {
+	testkit.Slow(t)
 	h := newHistory(t, 6)
 	h.indexAll()
 	stuck := make(chan struct{})

@@ -22,10 +22,7 @@ import (
 
 // eachUpgradedHistory gives logs whose level rises half way, in a segment that is packed or not, and has a catalog or not.
 func eachUpgradedHistory(t *testing.T, test func(*history)) {
-	seeds := uint64(8)
-	if testing.Short() {
-		seeds = 2
-	}
+	seeds := testkit.Seeds(uint64(8))
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			h := &history{T: t, Log: feedtest.NewLog(seed, 0), rand: rand.New(rand.NewPCG(seed, 2))}
@@ -121,6 +118,7 @@ func (h *history) readJSON(query url.Values) (names []eventName, levels []int, e
 }
 
 func TestAPageThatStatesNoLevelEndsExactlyAtTheFirstEventThatNeedsOne(t *testing.T) {
+	testkit.Slow(t)
 	eachUpgradedHistory(t, func(h *history) {
 		for range 20 {
 			start, tenant := h.anyStart(), ""

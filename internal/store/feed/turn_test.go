@@ -31,6 +31,7 @@ func (l smallBuffers) Accept() (net.Conn, error) {
 }
 
 func TestStalledPageReadersKeepNobodyOutAndLoseNothing(t *testing.T) {
+	testkit.Slow(t)
 	const stalled = 20
 	log := feedtest.NewLog(1, 8000)
 	r := log.Serve(t, 1, link.Options{WrapListener: func(l net.Listener) net.Listener { return smallBuffers{l} }})[0]

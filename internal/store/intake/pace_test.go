@@ -8,9 +8,11 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/flow"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestOnlyALargeCellSlowsItsHostsAndMoreWhileMessagesQueue(t *testing.T) {
+	testkit.Slow(t)
 	r := newRig(t)
 	first, enrolled := r.enrol("first"), 1
 	for _, c := range []struct {

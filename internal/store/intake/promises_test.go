@@ -15,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const (
@@ -297,7 +298,7 @@ func TestP7ARecoveredCellSealsTheSameWindows(t *testing.T) {
 // Hosts send, reconnect and retire at random while leaders die with entries in flight. The log is
 // then checked against a count made from what the hosts were told had landed.
 func TestP4P5P7RandomTraffic(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range testkit.Seeds(uint64(30)) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { randomTraffic(t, rand.New(rand.NewPCG(seed, 0))) })
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/draft"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // dropRecaps leaves the log as a release that wrote none would have.
@@ -20,6 +21,7 @@ func (r *rig) dropRecaps() {
 
 // The damage comes after the survivor's checkpoint. The host has not left, and its disk is destroyed.
 func TestP1EventsOutliveUnappliedDamageThatHidANaming(t *testing.T) {
+	testkit.Slow(t)
 	for _, hidden := range []string{"its enrolment", "its run", "its run and an event", "another host's run", "another host's run and an event"} {
 		for _, pause := range []time.Duration{0, 3 * time.Minute} {
 			r := newRig(t)

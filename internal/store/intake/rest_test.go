@@ -10,9 +10,11 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/flow"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestIdleHostsOfALargeCellRestUntilABillWaitsForThem(t *testing.T) {
+	testkit.Slow(t)
 	const window, step = time.Minute, 500 * time.Millisecond
 	r := newRig(t)
 	r.id.Window = window

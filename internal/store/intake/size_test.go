@@ -11,9 +11,11 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestAnEntryOfWideEventsIsLimitedByWhatItDecodesTo(t *testing.T) {
+	testkit.Slow(t)
 	for _, backlog := range []bool{false, true} {
 		r := newRig(t)
 		var hosts []*host

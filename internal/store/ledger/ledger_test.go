@@ -184,6 +184,7 @@ func FuzzRestore(f *testing.F) {
 
 // After a stall of days with short windows, all the manifests would not fit in one entry.
 func TestP7ALongStallSealsOverSeveralEntries(t *testing.T) {
+	testkit.Slow(t)
 	const windows = 1_000_000
 	l := New()
 	finish(t, l, 1, &wire.Entry{Notices: []*wire.Notice{notice(wire.NoticeKind_NOTICE_ENROLLED, "a")}})

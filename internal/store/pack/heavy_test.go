@@ -49,6 +49,7 @@ func joinAll(s *segment) (sums map[string]event.Sum, heaviest int) {
 }
 
 func TestAnOpenSegmentOfWideEventsTakesLittleMemory(t *testing.T) {
+	testkit.Slow(t)
 	entries := wideTraffic(maxKeptWeight * 5 / 4)
 	packed, before := packAll(entries), testkit.LiveHeap()
 	s := testkit.Must(Unpack(packed)).(*segment)
@@ -97,6 +98,7 @@ func TestAHeavySegmentGivesWhatALightOneDoes(t *testing.T) {
 }
 
 func TestUsualTrafficIsNotHeavy(t *testing.T) {
+	testkit.Slow(t)
 	const part = 8
 	entries, _ := liveTraffic(4000/part, 50_000/part, seglog.DefaultSegmentBytes*9/8/part)
 	if weight := part * testkit.Must(Unpack(packAll(entries))).(*segment).weight(); weight > maxKeptWeight {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestARecoveryIsSavedBeforeItsReply(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	fs := memdisk.New(1)
 	nodes := found(t, start(t, "127.0.0.1:0", fs, ""), blank(t), blank(t))

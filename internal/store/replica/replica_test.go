@@ -165,6 +165,7 @@ func requireLog(t *testing.T, n *node, want int) {
 }
 
 func TestReplicasComeAndGo(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	nodes := found(t, blank(t), blank(t), blank(t))
 	leader := fill(t, nodes, 200, 20_000)
@@ -193,6 +194,7 @@ func TestReplicasComeAndGo(t *testing.T) {
 }
 
 func TestInitRepeatsAndRefuses(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	one, other, spare := found(t, blank(t))[0], found(t, blank(t))[0], blank(t)
 	found(t, one)

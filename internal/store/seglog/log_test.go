@@ -155,7 +155,7 @@ func (m *model) verify(t *testing.T, l *Log) {
 }
 
 func TestP1SyncedEntriesSurviveACrashAtAnyPoint(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range testkit.Seeds(uint64(200)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			rng, files := rand.New(rand.NewPCG(seed, 1)), memdisk.New(seed)
 			m := &model{versions: [][]uint64{{0}}, synced: 1, term: 1}
@@ -228,7 +228,7 @@ func damage(files *memdisk.FS, path string, rng *rand.Rand) {
 func TestDamageIsNeverServedAndIsRepaired(t *testing.T) {
 	peer, repairs := filled(memdisk.New(0)), 0
 	testkit.OK(peer.Append(entriesAt(601, 10, 3)))
-	for seed := range uint64(200) {
+	for seed := range testkit.Seeds(uint64(200)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			rng, files := rand.New(rand.NewPCG(seed, 2)), memdisk.New(seed)
 			l := filled(files)

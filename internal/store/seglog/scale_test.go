@@ -115,6 +115,7 @@ func BenchmarkLongLog(b *testing.B) {
 
 // A recovery that goes back before damage cuts entries that were committed, and so may be packed and shelved.
 func TestALogThatIsCutInsideAShelfGoesOnFromThere(t *testing.T) {
+	testkit.Slow(t)
 	for cut := uint64(1); cut < 600; cut += 23 {
 		files, rng := memdisk.New(cut), rand.New(rand.NewPCG(cut, 1))
 		l := filled(files)

@@ -29,6 +29,7 @@ func oneSegment(files disk.FS, dir string) *Log {
 }
 
 func TestATrimFreesAFullDiskWhereverItIsInterrupted(t *testing.T) {
+	testkit.Slow(t)
 	const keep = 500
 	for ops, interrupted := 0, true; interrupted; ops++ {
 		for seed := range uint64(4) {
@@ -91,7 +92,7 @@ func TestATrimFreesBlocksOfARealFile(t *testing.T) {
 
 func TestP1SyncedEntriesSurviveTrimsAndACrashAtAnyPoint(t *testing.T) {
 	var trimmed int
-	for seed := range uint64(100) {
+	for seed := range testkit.Seeds(uint64(100)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			rng, files := rand.New(rand.NewPCG(seed, 3)), memdisk.New(seed)
 			m := &model{versions: [][]uint64{{0}}, synced: 1, term: 1}

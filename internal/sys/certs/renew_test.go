@@ -25,6 +25,7 @@ func certificateIn(dir string) *x509.Certificate {
 }
 
 func TestARevokedKeyIsNeverSignedAgain(t *testing.T) {
+	testkit.Slow(t)
 	for _, lost := range []string{"nothing", revokedDir, issuedDir, link.RevokedFile} {
 		ca, stolen, fresh := newCA(t), t.TempDir(), t.TempDir()
 		sign := func(dir string, req Request) error {

@@ -113,6 +113,7 @@ func TestARevocationDuringAReplacementHoldsOnBothCAs(t *testing.T) {
 }
 
 func TestCommandsOnOneCARunSideBySide(t *testing.T) {
+	testkit.Slow(t)
 	ca := newCA(t)
 	var revoked []*x509.Certificate
 	for range 10 {

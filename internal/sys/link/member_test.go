@@ -38,6 +38,7 @@ func serveLeader(t *testing.T, ca string, others func() []string) string {
 }
 
 func TestForwardKeepsTheCallerAndOnlyAMemberMayNameOne(t *testing.T) {
+	testkit.Slow(t)
 	ca, dir := newCA(t), t.TempDir()
 	var member, leader atomic.Value
 	leader.Store(serveLeader(t, ca, func() []string { return []string{member.Load().(string)} }))
@@ -73,6 +74,7 @@ func TestForwardKeepsTheCallerAndOnlyAMemberMayNameOne(t *testing.T) {
 }
 
 func TestAMemberThatIsSlowToReachIsServedAtItsFirstRequest(t *testing.T) {
+	testkit.Slow(t)
 	ca, dir := newCA(t), t.TempDir()
 	member := issue(t, ca, t.TempDir(), link.Replica, "b")
 	const hung = "127.0.0.1:1" // which is never dialled

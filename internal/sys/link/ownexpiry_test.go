@@ -13,6 +13,7 @@ import (
 
 // Its peer admitted it under the first certificate, and would let it go on leading.
 func TestAReplicaEndsItsStreamsWhenAReplacedCertificateExpires(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	ca, dir := newCA(t), t.TempDir()
 	addr := serve(t, issue(t, ca, t.TempDir(), link.Replica, "peer"), echoMux(link.Replica))

@@ -44,6 +44,7 @@ func awaitClose(t *testing.T, what string, conn *link.Conn) {
 }
 
 func TestARevokedClientLosesEveryConnection(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	ca, dir, own := newCA(t), t.TempDir(), t.TempDir()
 	addr := serve(t, issue(t, ca, dir, link.Replica, "a"), whoMux())
@@ -70,6 +71,7 @@ func TestARevokedClientLosesEveryConnection(t *testing.T) {
 }
 
 func TestAClientLeavesAServerThatItNoLongerTrusts(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	ca, dir := newCA(t), t.TempDir()
 	host := issue(t, ca, dir, link.Host, "h")
@@ -91,6 +93,7 @@ func TestAClientLeavesAServerThatItNoLongerTrusts(t *testing.T) {
 }
 
 func TestARevocationOutlastsItsFileAndItsProcess(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for name, harm := range map[string]func(list, other []byte) []byte{
 		"removed":   func(_, _ []byte) []byte { return nil },
@@ -131,6 +134,7 @@ func TestARevocationOutlastsItsFileAndItsProcess(t *testing.T) {
 }
 
 func TestListsAreReadAsTheyAreSavedOrRefused(t *testing.T) {
+	testkit.Slow(t)
 	ca, otherCA, dir := newCA(t), newCA(t), t.TempDir()
 	issue(t, ca, dir, link.Reader, "gone")
 	issue(t, otherCA, t.TempDir(), link.Reader, "other")

@@ -80,6 +80,7 @@ func TestCertificatesDecide(t *testing.T) {
 }
 
 func TestCertificatesReloadWithoutARestart(t *testing.T) {
+	testkit.Slow(t)
 	dir, next := t.TempDir(), newCA(t)
 	addr := serve(t, issue(t, newCA(t), dir, link.Replica, "a"), whoMux())
 	operator := issue(t, next, t.TempDir(), link.Operator, "ops")
@@ -120,6 +121,7 @@ func TestWebPagesAreRefused(t *testing.T) {
 }
 
 func TestOpenStreamsEndWhenTheirCAIsDroppedOrTheirCertificateExpires(t *testing.T) {
+	testkit.Slow(t)
 	dir, old, kept, briefDir := t.TempDir(), newCA(t), newCA(t), t.TempDir()
 	trust := func(dir string, cas ...string) {
 		var bundle []byte

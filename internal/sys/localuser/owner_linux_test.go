@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"os"
 	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // connect returns the client's end of a new connection, and the addresses of both ends.
@@ -25,6 +27,7 @@ func connect(t testing.TB, addr string) (conn net.Conn, client, server netip.Add
 var lookups = map[string]func(client, server netip.AddrPort) (int, error){"netlink": ownerByNetlink, "proc": ownerByProc}
 
 func TestASocketHasAnOwnerOnlyWhileItIsOpen(t *testing.T) {
+	testkit.Slow(t)
 	for name, lookup := range lookups {
 		for _, addr := range []string{"127.0.0.1:0", "127.1.2.3:0", "[::1]:0"} {
 			t.Run(name+" "+addr, func(t *testing.T) {

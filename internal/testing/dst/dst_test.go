@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 var (
@@ -42,6 +44,7 @@ func TestP1WithADamagedSurvivor(t *testing.T) { runSeeds(t, RunWithDamagedSurviv
 func TestLevels(t *testing.T) { runSeeds(t, RunWithUpgrade, (*seeds+2)/3) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, seeds uint64) {
+	seeds = testkit.Seeds(seeds)
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var out io.Writer
 	if *story {
@@ -94,7 +97,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, seeds uint64) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	traces := map[uint64]bool{}
-	for seed := range uint64(12) {
+	for seed := range testkit.Seeds(uint64(12)) {
 		var once, again strings.Builder
 		silent, a, b := Run(seed, nil), Run(seed, &once), Run(seed, &again)
 		if a.Trace != b.Trace || a.Trace != silent.Trace || once.String() != again.String() {

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // TestP10Bills is TestP7AndP9 with hosts that go by grants, and a biller that closes by tenant. Its
@@ -21,7 +22,7 @@ import (
 func TestP10Bills(t *testing.T) {
 	var parts atomic.Int64
 	t.Run("seeds", func(t *testing.T) {
-		for seed := *first; seed < *first+(*billedSeeds+1)/2; seed++ {
+		for seed := *first; seed < *first+(testkit.Seeds(*billedSeeds)+1)/2; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(seed, nil)
@@ -44,7 +45,7 @@ func TestP10Bills(t *testing.T) {
 			})
 		}
 	})
-	if t.Logf("%d commits of parts", parts.Load()); parts.Load() == 0 && *billedSeeds >= 10 {
+	if t.Logf("%d commits of parts", parts.Load()); parts.Load() == 0 && testkit.Seeds(*billedSeeds) >= 10 {
 		t.Error("nothing closed early")
 	}
 }

@@ -1,8 +1,13 @@
 package dst
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
 
 func TestSeedsTakeEveryPathToTheLog(t *testing.T) {
+	testkit.Slow(t)
 	wanted := map[string]bool{
 		"hello on a spare connection": true, "host carried by a follower": true,
 		"entry rebuilt from copies": true, "append dropped for want of a copy": true, "credit ran out": true,
@@ -18,6 +23,7 @@ func TestSeedsTakeEveryPathToTheLog(t *testing.T) {
 }
 
 func TestSeedsSalvageAndKeepEvents(t *testing.T) {
+	testkit.Slow(t)
 	wanted := map[string]bool{"events salvaged": true, "kept events given a new epoch": true}
 	for seed := uint64(1); len(wanted) > 0; seed++ {
 		if seed > 400 {

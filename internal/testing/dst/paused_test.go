@@ -3,11 +3,14 @@ package dst
 import (
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // Every replica is paused. One host reboots meanwhile, with a right clock, and gets through to them
 // before the host that has kept the time does.
 func TestP9APausedCellDoesNotOutvoteARebootedHost(t *testing.T) {
+	testkit.Slow(t)
 	const pause = 12 * time.Second
 	defer func() {
 		if failure := recover(); failure != nil {

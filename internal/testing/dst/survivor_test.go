@@ -12,6 +12,7 @@ import (
 // The survivor keeps a damaged entry that its reader has passed. It once got no leader, and its log expires up to there.
 // A change to the system can make the seed miss that, so package consensus has directed tests of both.
 func TestTheSeedOfASurvivorThatKeepsItsDamage(t *testing.T) {
+	testkit.Slow(t)
 	r := RunWithDamagedSurvivor(920179, nil)
 	if r.Failure != nil {
 		t.Fatal(r.Failure)

@@ -53,7 +53,8 @@ func checkStandsFor(got, want *ledger.Ledger) error {
 
 // The logs of some seeds have forks, losses, retirements and grants. Each state on the way forward could be a survivor's.
 func TestP1AStateThatIsWorkedOutBackwardsHasWhatHadLanded(t *testing.T) {
-	for seed := range *seeds / 100 {
+	testkit.Slow(t)
+	for seed := range testkit.Seeds(*seeds / 100) {
 		for _, grants := range []bool{false, true} {
 			w := newWorld(*first+seed, nil)
 			if grants {

@@ -95,9 +95,7 @@ func (c *typeChecker) chainedStepsIn(p listedPackage) (found []token.Position) {
 }
 
 func TestNoStepsAreChainedWithCmpOr(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it compiles every package")
-	}
+	testkit.Slow(t)
 	for _, module := range []string{"../../..", "../../../bench"} {
 		c := newTypeChecker(t, module, "./...")
 		for _, p := range c.packages {
@@ -112,9 +110,7 @@ func TestNoStepsAreChainedWithCmpOr(t *testing.T) {
 }
 
 func TestChainedStepsAreFound(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs the go command")
-	}
+	testkit.Slow(t)
 	const source = `package p; import ("cmp"; "os"; "errors")
 		var _ = cmp.Or(os.Remove("a"), errors.New("b"))
 		var _ = cmp.Or(os.Remove("a"), os.Remove("b"))

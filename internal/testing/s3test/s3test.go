@@ -55,6 +55,7 @@ type Server struct {
 
 // Start returns a server that lasts as long as the test, or skips the test if Garage is not installed.
 func Start(t testing.TB) *Server {
+	testkit.Slow(t)
 	if _, err := exec.LookPath("garage"); err != nil {
 		t.Skip("garage is not installed")
 	}

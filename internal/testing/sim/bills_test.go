@@ -25,6 +25,7 @@ func alteredBiller(t *testing.T, script string) string {
 }
 
 func TestP9ABillerThatChargesWronglyFails(t *testing.T) {
+	testkit.Slow(t)
 	// No bill has a value, and every size is even.
 	for name, script := range map[string]string{
 		"nothing":            `s/("(running|vcpu_milli|memory_mib)_us"):[0-9]+/\1:0/g`,
@@ -53,6 +54,7 @@ func TestP9ABillerThatChargesWronglyFails(t *testing.T) {
 }
 
 func TestAnHourEndsOnADistantDatabaseThatDropsAConnection(t *testing.T) {
+	testkit.Slow(t)
 	if _, err := exec.LookPath("postgres"); err != nil {
 		t.Skip("postgres is not on PATH")
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
 	"github.com/larchpoint/plimsoll/internal/testing/sim"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The simulator starts its own binary, so the test binary stands in for the command.
@@ -45,6 +46,7 @@ func plimsoll(t *testing.T, args ...string) (status int, out, errs string) {
 // passes runs a command that prints a report, which must be clean and add up.
 func passes(t *testing.T, args ...string) (r report.Report) {
 	t.Helper()
+	testkit.Slow(t)
 	status, out, errs := plimsoll(t, append(args, "--json")...)
 	if err := json.Unmarshal([]byte(out), &r); err != nil || status != 0 || !r.OK {
 		t.Fatalf("status %d, %v\n%s\n%s", status, err, errs, out)
@@ -243,6 +245,7 @@ faults:
 }
 
 func TestWrongUsageStartsNothing(t *testing.T) {
+	testkit.Slow(t)
 	dir := t.TempDir()
 	good := write(t, dir, "good.yaml", "name: a")
 	several := []string{"sim", good, "--record", filepath.Join(dir, "r"), "--start", "2020-01-01T00:00:00Z", "--dir", filepath.Join(dir, "run")}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func terms(lease time.Duration) []event.Value {
@@ -73,7 +74,7 @@ func plainJournal(random *rand.Rand) (journal []Landed) {
 
 func TestLedgerAgreesWithTheRulesOnWholeHistories(t *testing.T) {
 	until := origin.Add(35 * time.Second)
-	for seed := range uint64(500) {
+	for seed := range testkit.Seeds(uint64(500)) {
 		var got, want Account
 		ledger, histories := NewLedger(&got, until, seed%2 == 0), map[string][]Landed{}
 		for _, e := range plainJournal(rand.New(rand.NewPCG(seed, 0))) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // roamer is one name that moves among three cells, with long overlaps and old hosts that go on renewing.
@@ -106,7 +107,7 @@ func roam(seed uint64) *roamer {
 
 func TestP9ASandboxThatRoamsAmongCellsIsChargedForWhatItRan(t *testing.T) {
 	var wrong []string
-	for seed := range *stories {
+	for seed := range testkit.Seeds(*stories) {
 		r := roam(seed)
 		takes := slices.DeleteFunc(slices.Clone(r.history), func(e Landed) bool { return e.Type != event.Adopt })
 		allowed := Largest.For(0, event.Time(len(takes))*event.Time(MaxSkew.Microseconds()))

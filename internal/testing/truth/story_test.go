@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 var stories = flag.Uint64("stories", 3000, "how many stories to bill")
@@ -34,7 +35,7 @@ func TestP9TheRulesGiveWhatReallyRan(t *testing.T) {
 	for _, fleet := range []Fleet{{1, 1}, {4, 1}, {6, 2}, {12, 3}} {
 		var account Account
 		var wrong []string
-		for seed := range *stories {
+		for seed := range testkit.Seeds(*stories) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			s := Tell(random, fleet, "t", fmt.Sprint(seed), time.Minute)
 			if err := s.Charge(&account, land(s, fleet, random, skew), origin.Add(2*time.Minute), skew); err != nil {
@@ -55,7 +56,7 @@ func TestP9TheRulesGiveWhatReallyRan(t *testing.T) {
 func TestP9TwoSandboxesOfOneNameAreBilledApart(t *testing.T) {
 	fleet, until := Fleet{4, 1}, origin.Add(2*time.Minute)
 	var wrong []string
-	for seed := range *stories {
+	for seed := range testkit.Seeds(*stories) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		var both []Landed
 		var want Usage

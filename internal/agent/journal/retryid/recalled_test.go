@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // shared is a key that every reading stores anew.
@@ -39,6 +40,7 @@ func (r *rig) wantRecalled(from, through event.Seq) {
 
 // Two journals of a host that take turns read each other's ids every minute, and each file takes a descriptor.
 func TestP8DaysOfReadingsKeepFewFilesAndEveryRecentID(t *testing.T) {
+	testkit.Slow(t)
 	const day = 24 * 60
 	r := newRig(t, 1)
 	now := start
@@ -57,6 +59,7 @@ func TestP8DaysOfReadingsKeepFewFilesAndEveryRecentID(t *testing.T) {
 }
 
 func TestP1APowerCutInAMergeLosesNoRecalledID(t *testing.T) {
+	testkit.Slow(t)
 	for n, died := 0, true; died; n++ {
 		r := newRig(t, uint64(n))
 		r.disk.DieAfter(n)

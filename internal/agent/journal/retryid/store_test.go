@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const start = event.Time(1_800_000_000_000_000)
@@ -103,6 +104,7 @@ func (r *rig) wantAll() {
 }
 
 func TestP1APowerCutAtAnyPointLosesNoID(t *testing.T) {
+	testkit.Slow(t)
 	for n, died := 0, true; died; n++ {
 		r := newRig(t, uint64(n))
 		r.disk.DieAfter(n)

@@ -13,6 +13,7 @@ import (
 func numbered(i int) Name { return Name{"acme", fmt.Sprint(i)} }
 
 func TestASpillKeepsEveryNameAcrossItsLevelsAndAPowerCut(t *testing.T) {
+	testkit.Slow(t)
 	const names = 200_000 // more than the first level has slots
 	files, endOf := memdisk.New(1), func(i int) Moment { return Moment{Time: event.Time(1 + i%2)} }
 	s := NewSpill(files, "/spill", 1<<30)

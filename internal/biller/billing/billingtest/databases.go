@@ -47,7 +47,9 @@ func Standby(t testing.TB, of *pgx.Conn) string {
 
 // startPostgres serves the data that a program makes.
 func startPostgres(t testing.TB, maker string, args ...string) (*pgx.Conn, string) {
-	Slow(t)
+	if testing.Short() { // only test files may import testkit here
+		t.Skip("it starts PostgreSQL")
+	}
 	program, err := exec.LookPath("postgres")
 	if err != nil {
 		t.Skip("postgres is not on PATH")

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 var (
@@ -401,7 +401,7 @@ func (l life) unhurried() bool {
 
 // Where steps follow each other within the skew, two lives can leave the same events. Those are only counted.
 func TestP9TheRulesChargeNoMoreThanRan(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	kinds, unhurried, failed := map[string]int{}, 0, 0
 	try := func(l life) {
 		r, ok := l.play()
@@ -419,7 +419,7 @@ func TestP9TheRulesChargeNoMoreThanRan(t *testing.T) {
 		}
 	}
 	everyLife(*depth, try)
-	for seed := range *lives {
+	for seed := range testkit.Seeds(*lives) {
 		try(someLife(seed))
 		try(someLife(seed).raced(seed))
 		try(someLife(seed).racedLate(seed))

@@ -247,10 +247,7 @@ func TestP9TrackedLivesAreBilledAsWellAsMendedOnes(t *testing.T) {
 
 func compareWithMended(t *testing.T, source func(uint64) (record, event.Time, [len(cellOf)]event.Time, bool), way string) {
 	t.Parallel()
-	seeds, compared := *trackedLives, 0
-	if testing.Short() {
-		seeds /= 20
-	}
+	seeds, compared := testkit.Seeds(*trackedLives), 0
 	for seed := range seeds {
 		r, lease, skews, ok := source(seed)
 		if !ok {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 var pasts = flag.Uint64("pasts", 30000, "how many histories to part into bygones and the rest")
@@ -68,7 +69,7 @@ func TestP9BygonesChangeNoLaterCharge(t *testing.T) {
 	}
 	var compared uint64
 	seeds := []uint64{85207} // a wake finds a bygone sleeper in another cell
-	for seed := range shortened(*pasts) {
+	for seed := range testkit.Seeds(*pasts) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
@@ -102,7 +103,7 @@ func TestP9BygonesChangeNoLaterCharge(t *testing.T) {
 			}
 		}
 	}
-	if compared < shortened(*pasts)/10 {
+	if compared < testkit.Seeds(*pasts)/10 {
 		t.Errorf("only %d were compared", compared)
 	}
 }

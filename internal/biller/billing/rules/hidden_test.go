@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // overtaking makes the events of up to three hosts, some of which were stamped before those that precede
@@ -64,7 +65,7 @@ func sightings(s *Step, places []event.Time) (all []Sighting) {
 }
 
 func TestP9HiddenRenewsChangeNoVerdictThatIsCalledExact(t *testing.T) {
-	for seed := range shortened(*histories) {
+	for seed := range testkit.Seeds(*histories) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		single, steps, places := overtaking(r)
 		each, together := Judge{Hosts: hostInTwoCells}, Judge{Hosts: hostInTwoCells}

@@ -7,17 +7,10 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 var histories = flag.Uint64("histories", 30_000, "how many histories to bill both ways")
-
-// shortened is a number of seeds, or a twentieth of it if the tests are run with -short.
-func shortened(seeds uint64) uint64 {
-	if testing.Short() {
-		return seeds / 20
-	}
-	return seeds
-}
 
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
@@ -102,7 +95,7 @@ func TestP9PlainTrackedHistoriesGetTheVerdictOfTheFullRules(t *testing.T) {
 func comparePlain(t *testing.T, generate func(*rand.Rand) []Step) {
 	hosts := func(number uint32) Host { return Host{Cell: 1 + int(number/2), Name: fmt.Sprint(number)} }
 	plain := uint64(0)
-	for seed := range shortened(*histories) {
+	for seed := range testkit.Seeds(*histories) {
 		steps := generate(rand.New(rand.NewPCG(seed, 0)))
 		direct, full := Judge{Hosts: hosts}, Judge{Hosts: hosts}
 		if direct.billPlain(steps) {
@@ -113,7 +106,7 @@ func comparePlain(t *testing.T, generate func(*rand.Rand) []Step) {
 			t.Fatalf("seed %d: %+v\ngot  %s\nwant %s", seed, steps, got, want)
 		}
 	}
-	if plain < shortened(*histories)/4 {
-		t.Errorf("only %d of %d histories were plain", plain, shortened(*histories))
+	if plain < testkit.Seeds(*histories)/4 {
+		t.Errorf("only %d of %d histories were plain", plain, testkit.Seeds(*histories))
 	}
 }

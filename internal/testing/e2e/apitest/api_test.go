@@ -76,6 +76,7 @@ func await(t *testing.T, addr, path, text string) {
 // startCell returns the addresses of three replicas, joined by commas.
 func startCell(t *testing.T) string {
 	t.Helper()
+	testkit.Slow(t)
 	addrs := make([]string, 3)
 	for i := range addrs {
 		addrs[i], _ = serve(t, "store", "--witness-dir", t.TempDir())

@@ -20,6 +20,7 @@ import (
 
 // The store would drop each segment at once, were it not for the stopped biller's registered cursor.
 func TestP7TallyUnderTLSResumesBehindRetention(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
@@ -85,6 +86,7 @@ func TestP7TallyUnderTLSResumesBehindRetention(t *testing.T) {
 
 // A second journal of the host assumes a stop, within the run that the first records.
 func TestP9TallyPassesOverAnAssumedStop(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	store := testkit.FreeAddr("127.0.0.1")
 	background(t, "store", "--listen", store, "--dir", t.TempDir(), "--witness-dir", t.TempDir())

@@ -26,6 +26,7 @@ func (c hourAgo) Now() clock.Now {
 }
 
 func TestAWallClockThatStepsPastTheCertificatesCutsNobodyOff(t *testing.T) {
+	testkit.Slow(t)
 	ca, replicaDir := t.TempDir(), t.TempDir()
 	testkit.Check(t, certs.NewCA(ca, time.Hour))
 	issue := func(dir string, role link.Role, valid time.Duration) *link.Net {

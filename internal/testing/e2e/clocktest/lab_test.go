@@ -130,6 +130,7 @@ type machine struct {
 func now() event.Time { return event.TimeOf(time.Now()) }
 
 func newLab(t *testing.T) *lab {
+	testkit.Slow(t)
 	t.Parallel()
 	l := &lab{T: t, ctx: t.Context(), dir: t.TempDir(), happened: map[string][2]event.Time{}}
 	ip := testkit.OwnIP()

@@ -64,6 +64,7 @@ type lab struct {
 }
 
 func newLab(t *testing.T) *lab {
+	testkit.Slow(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	// A socket's path must be short, which that of t.TempDir is not.

@@ -26,7 +26,7 @@ const (
 var tenants = []string{"acme", "Zoë & Co/eu", "t3"}
 
 func TestExampleDaemons(t *testing.T) {
-	needProcesses(t)
+	testkit.Slow(t)
 	dir := t.TempDir()
 	binary := testkit.Must(uptest.Build(module, dir))
 	daemon := goDaemon(t, module)
@@ -87,13 +87,8 @@ func TestExampleDaemons(t *testing.T) {
 	})
 }
 
-func needProcesses(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts processes")
-	}
-}
-
 func needPython(t *testing.T) {
+	testkit.Slow(t)
 	if python("-c", "import sys; sys.exit(sys.version_info < (3, 11))").Run() != nil {
 		t.Skip("needs Python 3.11")
 	}

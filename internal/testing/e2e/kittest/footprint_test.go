@@ -52,7 +52,7 @@ func manyStarts(first, count int) (starts []tracker.Change, names []tracker.Name
 }
 
 func TestATrackerOf100000SandboxesFitsInTheAgent(t *testing.T) {
-	needProcesses(t)
+	testkit.Slow(t)
 	binary := testkit.Must(uptest.Build(module, t.TempDir()))
 	up := testkit.Must(uptest.Start(binary, t.TempDir(), uptest.FreePorts()))
 	t.Cleanup(func() { testkit.Check(t, up.Stop()) })

@@ -139,9 +139,7 @@ func wantEvents(t *testing.T, got, want []event.Event) {
 // The leader and the agent are killed while events land. Then every replica's disk is destroyed, and the
 // cell is restored from its archive.
 func TestEveryFieldOfEveryTypeOfEventComesOutByEveryWay(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it starts processes")
-	}
+	testkit.Slow(t)
 	t.Parallel()
 	const batches, batchSize = 60, 25
 	events := seededEvents(batches * batchSize)

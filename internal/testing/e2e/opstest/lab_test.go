@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -34,7 +35,8 @@ import (
 var binary = os.Getenv("OPSTEST_BINARY")
 
 func TestMain(m *testing.M) {
-	if binary == "" {
+	flag.Parse()
+	if binary == "" && !testing.Short() {
 		dir := testkit.Must(os.MkdirTemp("", "opstest"))
 		defer os.RemoveAll(dir)
 		binary = testkit.Must(uptest.Build("../../../..", dir))
@@ -68,6 +70,7 @@ func newLab(t *testing.T) *lab {
 }
 
 func startLab(t *testing.T, o labOptions) *lab {
+	testkit.Slow(t)
 	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Minute)
 	// A socket's path must be short, which that of t.TempDir is not.
 	l := &lab{T: t, ctx: ctx, dir: testkit.Must(os.MkdirTemp("", "opstest")), ip: testkit.OwnIP()}

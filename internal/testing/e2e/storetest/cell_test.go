@@ -58,6 +58,7 @@ type replica struct {
 }
 
 func newCell(t *testing.T, replicas int, flags ...string) *testCell {
+	testkit.Slow(t)
 	t.Parallel()
 	network, err := link.New(link.Options{})
 	c := &testCell{T: t, net: network, flags: flags, ip: testkit.OwnIP()}

@@ -35,9 +35,7 @@ func Main(m *testing.M) {
 // Build returns both releases, which it builds once. It skips the test if that is short, or the history is missing.
 func Build(t testing.TB) Releases {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("it builds two releases and starts processes")
-	}
+	testkit.Slow(t)
 	if exec.Command("git", "-C", module, "cat-file", "-e", oldCommit+"^{commit}").Run() != nil {
 		t.Skipf("this checkout lacks the history of commit %s, which is release 0.3.0", oldCommit)
 	}
