@@ -43,7 +43,7 @@ func (s *seen) take(t *testing.T, log *feedtest.Log, p *reader.Page) {
 	t.Helper()
 	for _, b := range p.Batches {
 		for i, e := range b.All() {
-			s.rows = append(s.rows, feedtest.Row{Producer: b.Producer, Seq: b.FirstSeq + event.Seq(i), Event: e.Clone()})
+			s.rows = append(s.rows, feedtest.Row{Producer: b.Producer, Seq: b.FirstSeq + event.Seq(i), Event: e.Clone(), Level: p.Level})
 		}
 	}
 	if want := log.WatermarkAt(p.Cursor); p.Watermark != want {
@@ -59,7 +59,7 @@ func (s *seen) expect(t *testing.T, rows []feedtest.Row) {
 	}
 	for i, want := range rows {
 		if want.At = (cell.Cursor{}); !reflect.DeepEqual(s.rows[i], want) {
-			t.Fatalf("row %d is %+v, want %+v", i, s.rows[i], want)
+			t.Fatalf("row %d is %#v, want %#v", i, s.rows[i], want)
 		}
 	}
 }
