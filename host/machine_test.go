@@ -42,6 +42,7 @@ type machine struct {
 	recorded    []recorded // stops that wait for the journal
 	maxLate     time.Duration
 	confirmed   map[Name]time.Time // the last stop
+	given       map[Name][]Change  // the takes, resizes and stops that this tracker has been given, each once
 
 	inFlight func() // an append of a daemon that has died
 	early    bool   // it is saved before the next tracker reads the list
@@ -196,6 +197,10 @@ func (m *machine) track(lease time.Duration, history []Change) {
 	m.lease, m.started, m.recorded, m.sender = lease, false, nil, tracker.Sender{Journal: m}
 	m.tracker = tracker.NewCore(tracker.Config{Lease: lease, Paced: true}.Connect(recorder), m.read())
 	m.land()
+	m.given = map[Name][]Change{}
+	for _, c := range history {
+		m.noteGiven(c)
+	}
 	for part := range slices.Chunk(bySandbox(history), tracker.MaxBatch) {
 		testkit.Check(m.t, m.tracker.Replay(part))
 	}
@@ -210,10 +215,25 @@ func (m *machine) land() {
 
 // record gives a change that is true, so any refusal is of a resize that is given again after its stop.
 func (m *machine) record(c Change) {
+	m.noteGiven(c)
 	m.observe()
 	if pending := m.tracker.Record(&c); c.Step.Stops() {
 		m.recorded = append(m.recorded, recorded{c, pending})
 	}
+}
+
+func (m *machine) noteGiven(c Change) {
+	isRepeat := func(earlier Change) bool { return earlier.Step == c.Step && earlier.At.Equal(c.At) }
+	if c.Step != Meter && !slices.ContainsFunc(m.given[c.Name], isRepeat) {
+		m.given[c.Name] = append(m.given[c.Name], c)
+	}
+}
+
+// toldItRuns reports whether the last change that the tracker was given is a take or resize. It does not ask the
+// tracker, which could then excuse itself by forgetting the sandbox.
+func (m *machine) toldItRuns(name Name) bool {
+	given := m.given[name]
+	return len(given) > 0 && given[len(given)-1].Step.Sizes()
 }
 
 func (m *machine) renew(alive func(Name) bool) {

@@ -30,14 +30,15 @@ func (b *bench) replaced() host.Recorder {
 	return relisted{b.journal, func(r *host.Running) { r.Sandboxes, r.Down, r.Breaks = nil, event.Unset, nil }}
 }
 
-// counted is a journal that counts the appends that it takes, each of which may cost a sync.
+// counted is a journal that counts its calls, and the appends that it takes, each of which may cost a sync.
 type counted struct {
 	*memjournal.Journal
-	appends int
+	calls, appends int
 }
 
 func (j *counted) Append(ctx context.Context, events []event.Event) ([]host.Saved, error) {
 	saved, err := j.Journal.Append(ctx, events)
+	j.calls++
 	if err == nil {
 		j.appends++
 	}
@@ -94,8 +95,8 @@ func TestATrackerTakesUpAHistory(t *testing.T) {
 			}
 			b.stopAt(1)
 			j := &counted{Journal: b.journal}
-			if b.trackThrough(j, history...); j.appends > 3 {
-				b.Errorf("it took %d appends", j.appends)
+			if b.trackThrough(j, history...); j.appends > 3 || j.calls > len(history)+20 { // each change is refused once, after a few halvings
+				b.Errorf("it took %d appends, in %d calls", j.appends, j.calls)
 			}
 			return "0-1 x1"
 		},

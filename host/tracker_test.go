@@ -213,7 +213,7 @@ func TestATrackerBillsWhatHappened(t *testing.T) {
 	})
 }
 
-// A change is recognized after an upgrade only if its id stays the same. The Python client's test has this one too.
+// A change is recognized after an upgrade only if its id stays the same.
 func TestAChangesIDIsFixed(t *testing.T) {
 	var id string
 	tracker := testkit.Must(host.Track(t.Context(), spy(func(e event.Event) { id = e.ID }), host.TrackOptions{}))

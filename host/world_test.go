@@ -102,7 +102,7 @@ func (l *life) outlive(down, now event.Time) {
 // seeRunning is for a moment at which the tracker must renew each sandbox that has had no evidence in this boot.
 func (w *world) seeRunning() {
 	for _, l := range w.lives {
-		if w.tracker.Runs(l.Name) {
+		if w.toldItRuns(l.Name) {
 			l.see(w.now)
 		}
 	}
