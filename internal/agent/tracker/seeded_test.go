@@ -164,6 +164,10 @@ func try(seed uint64, planted bug, counts map[limit]time.Duration) (adjustments 
 			return 0, fmt.Errorf("%w\n%s%s", err, strings.Join(f.story, ""), f.describe(events))
 		}
 	}
+	// The journal and the rules say themselves what is unwatched, so only an image may earn that excuse.
+	if !f.images && counts[unwatched] > 0 {
+		return 0, fmt.Errorf("with no image, %v is %s\n%s", counts[unwatched], unwatched, strings.Join(f.story, ""))
+	}
 	for _, w := range db.Windows {
 		adjustments += len(w.Adjustments)
 	}
@@ -205,6 +209,13 @@ func TestP9TheBillsOfTrackersAreWhatRan(t *testing.T) {
 		}
 	})
 	t.Logf("%d adjustments; %v", adjustments, total)
+	var excused time.Duration
+	for _, why := range []limit{beforeEvidence, afterEvidence, unlistedDeath, unwatched} {
+		excused += total[why]
+	}
+	if count >= 100 && (excused > total["ran"]/15 || total[unwatched] > total["ran"]/200) { // fewer seeds vary too much
+		t.Errorf("the limits excuse too much of what ran: %v", total)
+	}
 }
 
 // Each of these histories is billed wrongly by a few seconds at most.
