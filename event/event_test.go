@@ -20,7 +20,7 @@ func init() { _ = flag.Set("rapid.seed", "1") }
 
 func TestColumnsKeepEventsThroughCutsAndJoins(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		events := rapid.SliceOf(eventtest.AnyEvent).Draw(t, "events")
+		events := eventtest.Batch(0, -1).Draw(t, "events")
 		cut := rapid.IntRange(0, len(events)).Draw(t, "cut")
 		head, tail := eventtest.Columns(events), eventtest.Columns(events)
 		head.Truncate(cut)
@@ -70,7 +70,7 @@ func TestFingerprintFollowsContentAndNotMoves(t *testing.T) {
 func TestTalliesMatchANaiveCount(t *testing.T) {
 	key := event.Producer{Host: "h", Epoch: 2}.DigestKey()
 	rapid.Check(t, func(t *rapid.T) {
-		events := rapid.SliceOf(eventtest.AnyEvent).Draw(t, "events")
+		events := eventtest.Batch(0, -1).Draw(t, "events")
 		want, got := map[event.Time]event.Tally{}, map[event.Time]event.Tally{}
 		for i, e := range events {
 			tally := want[e.Time/3e6*3e6]

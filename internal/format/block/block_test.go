@@ -21,7 +21,7 @@ func init() { _ = flag.Set("rapid.seed", "1") }
 func TestEventsComeBackExactly(t *testing.T) {
 	var reused event.Columns
 	rapid.Check(t, func(t *rapid.T) {
-		events := slices.Repeat(rapid.SliceOf(eventtest.AnyEvent).Draw(t, "events"), rapid.SampledFrom([]int{1, 300}).Draw(t, "times"))
+		events := slices.Repeat(eventtest.Batch(0, -1).Draw(t, "events"), rapid.SampledFrom([]int{1, 300}).Draw(t, "times"))
 		data := block.Append([]byte("before"), eventtest.Columns(events))[len("before"):]
 		if err := block.Decode(data, &reused); err != nil || !reflect.DeepEqual(eventtest.Events(&reused), events) {
 			t.Fatalf("got %+v, %v", eventtest.Events(&reused), err)
@@ -47,7 +47,7 @@ func TestBareEventsKeepOnlyTheLabelThatBillsDependOn(t *testing.T) {
 func TestAViewNeverWritesToItsBlock(t *testing.T) {
 	var c event.Columns
 	rapid.Check(t, func(t *rapid.T) {
-		events := rapid.SliceOfN(eventtest.AnyEvent, 2, 20).Draw(t, "events")
+		events := eventtest.Batch(2, 20).Draw(t, "events")
 		data := block.Append(nil, eventtest.Columns(events))
 		before := slices.Clone(data)
 		to := rapid.IntRange(1, len(events)).Draw(t, "to")
@@ -130,7 +130,7 @@ func TestNewerVersionIsRefusedByName(t *testing.T) {
 // Whatever decodes must be valid events that survive being encoded again.
 func FuzzDecode(f *testing.F) {
 	for seed := range 20 {
-		f.Add(block.Append(nil, eventtest.Columns(slices.Repeat(rapid.SliceOfN(eventtest.AnyEvent, 1, 4).Example(seed), 1+seed%2*300))))
+		f.Add(block.Append(nil, eventtest.Columns(slices.Repeat(eventtest.Batch(1, 4).Example(seed), 1+seed%2*300))))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var c, again event.Columns

@@ -10,7 +10,7 @@ import (
 
 func TestABlockMentionsEachOfItsTenantsAndSandboxes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		events := rapid.SliceOfN(eventtest.AnyEvent, 1, 200).Draw(t, "events")
+		events := eventtest.Batch(1, 200).Draw(t, "events")
 		data := Append(nil, eventtest.Columns(events))
 		for _, e := range events {
 			if !MayMention(data, e.Tenant, "", e.Sandbox) {

@@ -16,7 +16,7 @@ import (
 
 func TestWeightCountsEveryPartOfABlock(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		events := rapid.SliceOfN(eventtest.AnyEvent, 1, 200).Draw(t, "events")
+		events := eventtest.Batch(1, 200).Draw(t, "events")
 		data, c, text := Append(nil, eventtest.Columns(events)), new(event.Columns), 0
 		testkit.OK(Decode(data, c))
 		for _, s := range c.Shapes {

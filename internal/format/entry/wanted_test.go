@@ -22,7 +22,7 @@ func init() { _ = flag.Set("rapid.seed", "1") }
 
 func TestAnEntryWithoutIDsIsThatOfTheSameEventsWithNone(t *testing.T) {
 	withAndWithout := rapid.Custom(func(t *rapid.T) (blocks [2][]byte) {
-		events := slices.Repeat(rapid.SliceOfN(eventtest.AnyEvent, 1, 4).Draw(t, "events"), 300)
+		events := slices.Repeat(eventtest.Batch(1, 4).Draw(t, "events"), 300)
 		for i := range events {
 			events[i].ID = ""
 		}

@@ -166,7 +166,7 @@ func TestEveryFormatReadsBackAsTheFilteredEvents(t *testing.T) {
 	testkit.Slow(t)
 	for format, read := range readers {
 		t.Run(format, rapid.MakeCheck(func(t *rapid.T) {
-			events := rapid.SliceOfN(eventtest.AnyEvent, 1, 30).Draw(t, "events")
+			events := eventtest.Batch(1, 30).Draw(t, "events")
 			one := events[len(events)/2]
 			f := rapid.SampledFrom([]entry.Wanted{{}, {Tenant: one.Tenant}, {Sandbox: one.Sandbox}, {From: one.Time, To: events[0].Time}}).Draw(t, "filter")
 			var out bytes.Buffer

@@ -50,7 +50,7 @@ func packAll(entries []seglog.Entry) []byte {
 func TestP3EveryEntryComesBackByteForByte(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		senders := []*sender{{host: "a", epoch: 1}, {host: "a", epoch: 2}, {host: "b", epoch: 1, seq: 1 << 40}}
-		pool := rapid.SliceOfN(eventtest.AnyEvent, 1, 8).Draw(t, "pool")
+		pool := eventtest.Batch(1, 8).Draw(t, "pool")
 		var entries []seglog.Entry
 		odd := false // something was drawn that a leader or a host does not usually write
 		for range rapid.IntRange(0, 12).Draw(t, "entries") {

@@ -91,6 +91,12 @@ var AnyEvent = rapid.Custom(func(t *rapid.T) event.Event {
 	return e.Clone()
 })
 
+// Batch generates from least to most events; a negative most is no limit. Half of its slices have only events of level 1.
+// Those have a format of their own, which a slice of AnyEvent would almost never take.
+func Batch(least, most int) *rapid.Generator[[]event.Event] {
+	return rapid.OneOf(rapid.SliceOfN(Event, least, most), rapid.SliceOfN(AnyEvent, least, most))
+}
+
 // AsGiven returns a stored event as a caller could have appended it: without what the journal sets.
 func AsGiven(e event.Event) event.Event {
 	e = Unsigned(e)
