@@ -126,11 +126,13 @@ func TestP7BillsAreTheSameAcrossRestartsAndLittleMemory(t *testing.T) {
 func TestP9TrackedBillsAreTheSameAcrossRestartsAndRivals(t *testing.T) {
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		billed := 0
 		for seed := range uint64(6) {
 			h, dsn := billingtest.GenerateTracked(seed), fresh()
 			if h.Window%time.Second != 0 { // a cell's windows are whole seconds
 				continue
 			}
+			billed++
 			var billers sync.WaitGroup
 			for _, memory := range []int64{1, DefaultMemory} {
 				billers.Go(func() {
@@ -154,6 +156,9 @@ func TestP9TrackedBillsAreTheSameAcrossRestartsAndRivals(t *testing.T) {
 			if got, want := billingtest.InOrder(got), billingtest.InOrder(want); !slices.Equal(got, want) {
 				t.Errorf("seed %d lists %+v, want %+v", seed, got, want)
 			}
+		}
+		if billed < 3 {
+			t.Errorf("only %d histories were billed", billed)
 		}
 	})
 }

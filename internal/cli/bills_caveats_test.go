@@ -36,7 +36,7 @@ func TestEveryListingSaysThatItsRangeHasALossOrSomethingUnresolved(t *testing.T)
 	for _, listing := range []string{"", "--json", "--windows", "--adjustments", "--unresolved", "--provisional", "--tenant a", "--after-commit 0"} {
 		for hours, want := range map[[2]int][2]bool{{0, 1}: {}, {1, 2}: {true, false}, {2, 3}: {false, true}, {3, 4}: {false, true}, {4, 5}: {}, {0, 5}: {true, true}} {
 			status, said := billsSays(t, path, listing+hoursFlags(hours[0], hours[1]))
-			if got := [2]bool{strings.Contains(said, `host "h1": "fire"`), strings.Contains(said, "not_retained")}; status != 0 || got != want {
+			if got := [2]bool{strings.Contains(said, `host "h1": "fire"`), strings.Contains(said, "not_retained")}; status != 0 || got != want || want == [2]bool{} && said != "" {
 				t.Errorf("%s for hours %v: status %d and %q", listing, hours, status, said)
 			}
 		}
