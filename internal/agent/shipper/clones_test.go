@@ -211,6 +211,7 @@ func releasedCopies(t *testing.T, own, others int) (w *world, m, other *machine)
 }
 
 func TestP1CopiesFromTheFirstReleaseLandTheirOwnEvents(t *testing.T) {
+	testkit.Slow(t)
 	for _, others := range []int{0, 2, 3, 5} {
 		t.Run(fmt.Sprint(others), func(t *testing.T) {
 			w, m, other := releasedCopies(t, 3, others)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The store fails these tests if an event lands twice.
@@ -45,6 +46,7 @@ func TestP1AnEarlierEpochThatIsSentAgainLeavesOutWhatARetryHasLanded(t *testing.
 }
 
 func TestP1ARetryThatCouldNotBeReadIsLeftOutOnceItCanBe(t *testing.T) {
+	testkit.Slow(t)
 	w, m := newWorld(t, 1)
 	m.goAway()
 	first := m.meter("meter")
@@ -77,6 +79,7 @@ func TestP1ARetryThatCouldNotBeReadIsLeftOutOnceItCanBe(t *testing.T) {
 
 // The retry's epoch was declared lost, so an epoch that is enrolled only for that owes it.
 func TestP8ADebtForARetryThatCouldNotBeReadEndsOnceItCanBe(t *testing.T) {
+	testkit.Slow(t)
 	w, m := newWorld(t, 1)
 	m.goAway()
 	first := m.meter("meter")

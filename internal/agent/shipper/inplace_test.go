@@ -99,6 +99,7 @@ func TestP1ABackupThatIsRestoredOverNewerSegmentsLandsNoneOfThemAgain(t *testing
 // The state is from before a restart, the segments are from after it, and no file names that run. Release 0.2 wrote none,
 // and a backup that copies one file at a time may not have listed it. The store fails the test if an event lands twice.
 func TestP1ABackupThatSpansARestartLandsNothingAgain(t *testing.T) {
+	testkit.Slow(t)
 	for n := range 16 {
 		ids, oldMark, goesOn, expired := n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0
 		if goesOn && expired {
@@ -143,6 +144,7 @@ func TestP1ABackupThatSpansARestartLandsNothingAgain(t *testing.T) {
 // The backup's events had not landed, so there was nothing to compare them with. The original then has them in other places.
 // The store fails the test if an event lands twice.
 func TestP1ABackupThatSpansARestartAndShipsBeforeItsOriginalLandsNothingTwice(t *testing.T) {
+	testkit.Slow(t)
 	for n := range 32 {
 		image, restartsAgain, savedBefore, together, heard := n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0, n&16 != 0
 		t.Run(fmt.Sprintf("image %t, restarts again %t, saved before %t, together %t, heard %t", image, restartsAgain, savedBefore, together, heard), func(t *testing.T) {
@@ -431,6 +433,7 @@ func (m *machine) damageAcrossARestart(w *world, damaged, intact int, alsoEarlie
 
 // The damage may begin in the run before. The store fails the test if an event lands twice.
 func TestP6ABackupThatSpansARestartNamesTheDamagedEventsOfItsLaterRun(t *testing.T) {
+	testkit.Slow(t)
 	for n := range 4 {
 		damaged, alsoEarlier := 1+n&1, n&2 != 0
 		withAndWithoutLocalIDs(t, fmt.Sprintf("%d damaged, also earlier %t", damaged, alsoEarlier), func(t *testing.T, w *world, m *machine) {

@@ -65,6 +65,7 @@ func landInTurn(t *testing.T, w *world, first, second *machine, forgotten []stri
 
 // A meter is billed, and its daemon gives it to another journal, which is back first. The store fails the test if it is billed again.
 func TestP7ARetryWaitsForTheBilledEventsThatAnotherJournalHasYetToLandAgain(t *testing.T) {
+	testkit.Slow(t)
 	disks := map[string]func(*memdisk.FS) *memdisk.FS{
 		"backup": (*memdisk.FS).Copy, "new": func(*memdisk.FS) *memdisk.FS { return memdisk.New(2) },
 	}

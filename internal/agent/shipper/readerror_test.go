@@ -168,6 +168,7 @@ func (w *world) wantLanded(names []string) {
 }
 
 func TestP2EventsThatAreRefusedForOverAMinuteKeepTheirOrder(t *testing.T) {
+	testkit.Slow(t)
 	upsets := map[string]func(*machine){
 		"nothing":             func(*machine) {},
 		"a restart":           func(m *machine) { m.run(90 * time.Second); m.cut = false; m.run(90 * time.Second); m.reboot() },

@@ -261,6 +261,7 @@ func (m *machine) giveAll(events []event.Event) {
 
 // Each repeat splits the table of runs. Allocations stand for the work, as they do not depend on the machine.
 func TestP8ScatteredRepeatsTakeNoQuadraticWork(t *testing.T) {
+	testkit.Slow(t)
 	w, _ := resendBetweenRenews(t, 4000)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

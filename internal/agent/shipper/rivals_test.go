@@ -143,6 +143,7 @@ func TestP1ARetryWithALocalIDLandsOnceThoughItsFirstTryWasStamped(t *testing.T) 
 
 // The store fails the test if an event lands twice.
 func TestP1ClonesThatRepeatEveryRenewLandEachOnceInFewEpochs(t *testing.T) {
+	testkit.Slow(t)
 	for _, count := range []int{2, 3} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
 			w, m := newWorld(t, 1)

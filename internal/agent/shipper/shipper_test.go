@@ -65,6 +65,7 @@ func TestP5AnEmptyQueueDoesNotMeanNow(t *testing.T) {
 }
 
 func TestP5TheBoundFollowsABacklog(t *testing.T) {
+	testkit.Slow(t)
 	w, m := newWorld(t, 1)
 	m.goAway()
 	for range 6 {

@@ -36,6 +36,7 @@ func (m *machine) saveNoise(events, bytes int) []string {
 }
 
 func TestP1LandedEventsMakeWayForAnotherJournalsIDs(t *testing.T) {
+	testkit.Slow(t)
 	w, m := newWorld(t, 1)
 	next := m.successor(memdisk.New(2))
 	w.run(3 * time.Second)
@@ -56,6 +57,7 @@ func TestP1LandedEventsMakeWayForAnotherJournalsIDs(t *testing.T) {
 
 // The horizon refuses no time that the wall clock has just shown. The store fails the test if the retry lands.
 func TestP1ARetryIsLeftOutThoughItsFirstTrysIDCouldNotBeStored(t *testing.T) {
+	testkit.Slow(t)
 	w, m := newWorld(t, 1)
 	landed := m.landMany()
 	next := m.successor(memdisk.New(2))
