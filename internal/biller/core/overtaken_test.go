@@ -13,7 +13,7 @@ import (
 
 // One host renews many sandboxes six times, and then stops them all as of their second renew.
 func TestALateStopCostsTheSameHoweverManySandboxesItsHostHas(t *testing.T) {
-	billingtest.Slow(t)
+	testkit.Slow(t)
 	const sandboxes = 100_000
 	var took time.Duration
 	folder := billing.New(billing.Options{Cells: 1, Window: time.Hour, MaxBytes: 1 << 30}, 1).Folder()
