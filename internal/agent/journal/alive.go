@@ -214,9 +214,9 @@ func (s *sandboxes) lastSignOfLife() moment {
 			alive = moment{Time: read, Spell: p.From}
 		}
 	}
-	if index := s.history.active().index; len(index) > 0 && index[len(index)-1].blindFrom == alive.Spell {
+	if last := s.history.LastRecord(); last != nil && last.BlindFrom == alive.Spell {
 		if p := s.spells.named(alive.Spell); p == nil || p.Shift == nil { // or else the record may have been shifted
-			alive.Time = max(alive.Time, index[len(index)-1].savedAt)
+			alive.Time = max(alive.Time, last.SavedAt)
 		}
 	}
 	return s.spells.resolve(alive)

@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -23,13 +24,13 @@ const MaxQueuedBytes = 32 << 20
 
 // Commit is the appends that share one sync.
 type Commit struct {
-	full     []encoded // runs that filled a record, and take less memory encoded
-	run      *scratch  // the events after those
-	first    event.Seq // of run
-	runBy    moment    // if run's times are not by the commit's clock: the latest, and their clock's name
-	runIDs   flags     // as idFlags gives them, of all its events
+	full     []wal.Encoded // runs that filled a record, and take less memory encoded
+	run      *wal.Buffer   // the events after those
+	first    event.Seq     // of run
+	runBy    moment        // if run's times are not by the commit's clock: the latest, and their clock's name
+	runIDs   wal.Flags     // as idFlags gives them, of all its events
 	earliest event.Time
-	origin   origin
+	origin   wal.Origin
 	moved    uint64
 	holds    []string // the tokens of its events, whose holds end if it succeeds
 	closed   bool     // being written, so later appends go to the next
@@ -49,17 +50,16 @@ func (c *Commit) Result() (done bool, err error) {
 const maxDatingParts = 64
 
 // parts reports whether an event with such flags needs another record than run's.
-func (c *Commit) parts(ids flags) bool {
-	mixes := origin{flags: c.runIDs | ids}.mixed()
-	return (ids^c.runIDs)&flagLocalIDs != 0 || mixes && len(c.full) < maxDatingParts
+func (c *Commit) parts(ids wal.Flags) bool {
+	mixes := wal.Origin{Flags: c.runIDs | ids}.Mixed()
+	return (ids^c.runIDs)&wal.FlagLocalIDs != 0 || mixes && len(c.full) < maxDatingParts
 }
 
 // add closes the run first if it has reached limit bytes, is by another clock, or treats its ids otherwise.
-func (c *Commit) add(e *event.Event, by moment, ids flags, limit int) {
-	if c.run.full() || c.run.Bytes() >= limit || (by.Spell != c.runBy.Spell || c.parts(ids)) && c.run.Len() > 0 {
-		last := c.encode()
-		last.data = slices.Clone(last.data)
-		c.full, c.first = append(c.full, last), last.last()+1
+func (c *Commit) add(e *event.Event, by moment, ids wal.Flags, limit int) {
+	if c.run.Full() || c.run.Bytes() >= limit || (by.Spell != c.runBy.Spell || c.parts(ids)) && c.run.Len() > 0 {
+		last := c.encode().Clone()
+		c.full, c.first = append(c.full, last), last.Last()+1
 		c.run.Reset()
 	}
 	if c.run.Len() == 0 || by.Time > c.runBy.Time {
@@ -77,24 +77,22 @@ func (c *Commit) add(e *event.Event, by moment, ids flags, limit int) {
 }
 
 // encode returns the record of run, in run's memory.
-func (c *Commit) encode() encoded {
-	e := encodeRecord(c.run.data[:0], c.first, &c.run.Columns, origin{flags: c.runIDs})
-	e.flags |= c.runIDs
-	e.savedAt, e.blindFrom = c.runBy.Time, c.runBy.Spell
-	c.run.data = e.data
+func (c *Commit) encode() wal.Encoded {
+	e := c.run.Encode(c.first, c.runIDs)
+	e.SavedAt, e.BlindFrom = c.runBy.Time, c.runBy.Spell
 	return e
 }
 
 func (c *Commit) bytes() int {
-	n := c.run.Bytes() + headerBytes + runBytes
+	n := c.run.Bytes() + wal.HeaderBytes + wal.RunStartBytes
 	for i := range c.full {
-		n += len(c.full[i].data) + runBytes
+		n += c.full[i].StoredBytes()
 	}
 	return n
 }
 
 func (c *Commit) end(err error) {
-	c.run.release()
+	c.run.Release()
 	c.full, c.run, c.holds, c.done, c.err = nil, nil, nil, true, err
 }
 
@@ -201,9 +199,9 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		return nil, err
 	}
 	spell := j.spells.of(at, now, j.floor)
-	if n := len(j.queue); fresh > 0 && (n == 0 || j.queue[n-1].closed || j.queue[n-1].origin.blindFrom != spell) {
-		o := origin{savedAt: at.time, blindFrom: spell}
-		j.queue = append(j.queue, &Commit{run: getScratch(), first: j.assigned + 1, earliest: event.MaxTime, origin: o})
+	if n := len(j.queue); fresh > 0 && (n == 0 || j.queue[n-1].closed || j.queue[n-1].origin.BlindFrom != spell) {
+		o := wal.Origin{SavedAt: at.time, BlindFrom: spell}
+		j.queue = append(j.queue, &Commit{run: wal.GetBuffer(), first: j.assigned + 1, earliest: event.MaxTime, origin: o})
 	}
 	// A duplicate waits for the last commit too, as its first copy may be in it.
 	var c *Commit
@@ -248,7 +246,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		}
 	}
 	if fresh > 0 && at.unchecked {
-		c.origin.savedAt = at.time // the end of its spell
+		c.origin.SavedAt = at.time // the end of its spell
 	}
 	j.assigned += event.Seq(fresh)
 	j.counts.Duplicates += uint64(count - fresh)
@@ -305,7 +303,7 @@ func (j *Journal) NextCommit() *Job {
 	c := j.queue[0]
 	c.closed, j.committing = true, true
 	err := j.makeRoom(int64(c.bytes()))
-	w := write{commit: c, file: j.file, marks: j.marks, witness: j.witness.files, epoch: j.state.Epoch, salt: j.salt, after: j.Saved(), offset: j.active().bytes, room: j.room()}
+	w := write{commit: c, records: j.log.BeginCommit(), marks: j.marks, witness: j.witness.files, epoch: j.state.Epoch, room: j.room()}
 	w.ahead, w.savedBy = j.ahead.nextWrite(j.fs, j.dir), lastRun(j.state.Enrolment.Runs)
 	w.ids = j.ids.BeginLog(j.history.at(c.first + event.Seq(c.run.Len()) - 1))
 	return &Job{
@@ -322,47 +320,21 @@ func (j *Journal) NextCommit() *Job {
 // write is a commit on its way to the disk.
 type write struct {
 	commit  *Commit
-	file    disk.File
+	records *wal.Commit
 	marks   disk.File
 	witness witnessFiles
 	ids     *retryid.LogWrite
 	ahead   aheadWrite
 	epoch   event.Epoch
-	savedBy runStart
-	salt    uint32
-	after   Position
-	offset  int64
+	savedBy wal.RunStart
 	room    int64
-	records []record
-	broken  bool // what the file holds is unknown
 }
 
 var errBudget = fmt.Errorf("--max-bytes is spent: %w", syscall.EDQUOT)
 
 func (w *write) run() error {
-	c, before, offset := w.commit, w.after.Sum, w.offset
-	parts := append(slices.Clip(c.full), c.encode())
-	if parts[0].first != w.after.Seq+1 {
-		panic("journal: a commit does not follow the saved events")
-	}
-	for i := range parts {
-		o := c.origin
-		if parts[i].blind() {
-			o.savedAt, o.blindFrom = parts[i].savedAt, parts[i].blindFrom
-		}
-		if i == 0 {
-			o.flags |= flagBegin
-		}
-		if i == len(parts)-1 {
-			o.flags |= flagEnd
-		}
-		parts[i].name(w.savedBy)
-		o.flags |= blanks(parts[i].data[headerBytes:], offset+headerBytes) << blanksShift
-		r := parts[i].frame(w.salt, before, o)
-		r.offset = offset
-		w.records, before, offset = append(w.records, r), r.sum, r.endOffset()
-	}
-	if offset-w.offset > w.room {
+	c := w.commit
+	if w.records.Frame(append(slices.Clip(c.full), c.encode()), c.origin, w.savedBy) > w.room {
 		return errBudget
 	}
 	if err := w.ahead.run(); err != nil {
@@ -371,25 +343,14 @@ func (w *write) run() error {
 	if err := w.ids.Reserve(); err != nil {
 		return err
 	}
-	var err error
-	for i := 0; i < len(parts) && err == nil; i++ {
-		_, err = w.file.WriteAt(parts[i].data, w.records[i].offset)
+	if err := w.records.Write(); err != nil {
+		return err
 	}
-	var fatal error
-	if err != nil {
-		fatal = w.file.Truncate(w.offset)
-	}
-	if fatal == nil {
-		fatal = w.file.Sync()
-	}
-	if err == nil && fatal == nil {
-		end := w.records[len(w.records)-1].end()
-		writeReceipt(w.marks, w.epoch, end, offset, w.savedBy)
-		w.witness.attest(w.epoch, end)
-		w.ids.Write()
-	}
-	w.broken = fatal != nil
-	return errors.Join(err, fatal)
+	end, segmentSize := w.records.End()
+	writeReceipt(w.marks, w.epoch, end, segmentSize, w.savedBy)
+	w.witness.attest(w.epoch, end)
+	w.ids.Write()
+	return nil
 }
 
 func (j *Journal) finishCommit(w *write, err error) error {
@@ -398,11 +359,7 @@ func (j *Journal) finishCommit(w *write, err error) error {
 	c := w.commit
 	switch {
 	case err == nil:
-		for _, r := range w.records {
-			j.active().add(r)
-			j.bytes += headerBytes + int64(r.length)
-			j.counts.Events += uint64(r.count)
-		}
+		j.counts.Events += j.log.EndCommit(w.records)
 		j.ahead.wrote(w.ahead)
 		j.sandboxes.noteCommit(c)
 		for _, token := range c.holds {
@@ -413,15 +370,15 @@ func (j *Journal) finishCommit(w *write, err error) error {
 		j.counts.Moved += c.moved
 		j.queue = j.queue[1:]
 		c.end(nil)
-		if slices.ContainsFunc(w.records, func(r record) bool { return r.mixed() }) {
+		if w.records.AnyMixed() {
 			j.secureDating(j.history.end())
 		}
 		if j.failed != nil {
 			j.abandon(j.failed)
 		}
-	case !w.broken && disk.NoDescriptor(err):
+	case !w.records.Broken() && disk.NoDescriptor(err):
 		j.abandon(cell.Errorf(cell.Unavailable, "nothing was saved: %v", err))
-	case w.broken || !disk.IsFull(err):
+	case w.records.Broken() || !disk.IsFull(err):
 		j.stop(err)
 	case j.failed == nil && j.makeWay(int64(c.bytes())):
 		return nil // the commit is tried again

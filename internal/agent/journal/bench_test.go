@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -47,7 +48,7 @@ func BenchmarkReturn(b *testing.B) {
 	for _, compact := range []bool{false, true} {
 		b.Run(fmt.Sprint("compacted=", compact), func(b *testing.B) {
 			r := newRig(b, 1)
-			for _, e := range sized(segmentEvents) {
+			for _, e := range sized(wal.SegmentEvents) {
 				r.now.Wall, r.now.Boot = r.now.Wall.Add(7*time.Millisecond), r.now.Boot+7*time.Millisecond
 				r.save(e)
 			}
@@ -61,8 +62,8 @@ func BenchmarkReturn(b *testing.B) {
 					seq = batch.End.Seq
 				}
 			}
-			b.ReportMetric(float64(b.N*segmentEvents)/b.Elapsed().Seconds(), "events/s")
-			b.ReportMetric(float64(r.Bytes())/segmentEvents, "disk-B/event")
+			b.ReportMetric(float64(b.N*wal.SegmentEvents)/b.Elapsed().Seconds(), "events/s")
+			b.ReportMetric(float64(r.Bytes())/wal.SegmentEvents, "disk-B/event")
 		})
 	}
 }

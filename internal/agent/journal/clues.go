@@ -3,6 +3,7 @@ package journal
 import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
@@ -12,28 +13,18 @@ import (
 // events can be alike in all else.
 
 // idFlags returns what the record of a new event says of it.
-func (j *Journal) idFlags(given, placed *event.Event, at *reading) (f flags) {
+func (j *Journal) idFlags(given, placed *event.Event, at *reading) (f wal.Flags) {
 	if j.opt.LocalIDs {
-		f = flagLocalIDs
+		f = wal.FlagLocalIDs
 	}
 	switch {
 	case given.ID == "":
 		return f
 	case given.Hold == "" && given.Time == placed.FirstTime() && !at.timedIDs:
-		return f | flagOwnTimes
+		return f | wal.FlagOwnTimes
 	}
-	return f | flagOtherTimes
+	return f | wal.FlagOtherTimes
 }
-
-// dating returns the flags that say who dated the events with ids. A record of release 0.2 has neither.
-func (o origin) dating() flags {
-	if o.flags&(flagIDs|flagOwnTimes) == flagIDs {
-		return flagOtherTimes
-	}
-	return o.flags & (flagOwnTimes | flagOtherTimes)
-}
-
-func (o origin) mixed() bool { return o.dating() == flagOwnTimes|flagOtherTimes }
 
 // secureDating syncs the ids up to a place, as they alone will say who dated the events of a mixed record. If that
 // fails, a retry after a power cut may give any time.
@@ -44,8 +35,8 @@ func (j *Journal) secureDating(through place) {
 }
 
 // askedIn is the time that the caller gave an event of a record, if the record shows that.
-func askedIn(r *record, e *event.Event) retryid.Asked {
-	return askedIf(r.dating() == flagOwnTimes, e)
+func askedIn(r *wal.Record, e *event.Event) retryid.Asked {
+	return askedIf(r.Dating() == wal.FlagOwnTimes, e)
 }
 
 // askedIf gives nothing for an event that may have lost its first time for want of room.
@@ -56,13 +47,12 @@ func askedIf(ownTime bool, e *event.Event) retryid.Asked {
 	return retryid.AskedFor(e.FirstTime())
 }
 
-// addClues takes a record's events from first to the batch's end. Unless the record is mixed or has
-// local ids, c is not used.
-func (b *Batch) addClues(r *record, first event.Seq, c *event.Columns) {
-	if r.dating() == flagOwnTimes {
-		b.clues.OwnTimes.Add(first-1, b.End.Seq)
+// addClues is a wal.Note.
+func (b *Batch) addClues(r *wal.Record, first, last event.Seq, c *event.Columns) {
+	if r.Dating() == wal.FlagOwnTimes {
+		b.clues.OwnTimes.Add(first-1, last)
 	}
-	if !r.mixed() && !r.localIDs() || len(c.IDs.Packed) == 0 {
+	if !r.Mixed() && !r.LocalIDs() || len(c.IDs.Packed) == 0 {
 		return
 	}
 	var id []byte
@@ -72,10 +62,10 @@ func (b *Batch) addClues(r *record, first event.Seq, c *event.Columns) {
 		}
 		id = c.IDs.AppendText(id[:0], i)
 		key := clue.Key{Seq: first + event.Seq(i), Hash: retryid.Key(string(id))}
-		if r.localIDs() {
+		if r.LocalIDs() {
 			b.clues.Keys = append(b.clues.Keys, key)
 		}
-		if r.mixed() {
+		if r.Mixed() {
 			b.unsure = append(b.unsure, key)
 		}
 	}

@@ -56,7 +56,7 @@ func TestP1IDsSurviveAClockJumpDuringACommit(t *testing.T) {
 func TestP1APlannedBranchKeepsADamagedTailsNumbers(t *testing.T) {
 	r := newRig(t, 1)
 	r.save(renews(1)...)
-	r.disk.FlipBit(r.path(r.active()))
+	r.disk.FlipBit(r.log.Path(r.log.Active()))
 	r.must(r.Prepare(&Enrolment{Plan: Plan{Branch: &Branch{Epoch: 1, Seq: 1}, Carry: runs.Between(1, runs.End)}}))
 	r.disk.Crash()
 	r.reopen()
@@ -79,7 +79,7 @@ func TestACorrectionMakesRoomOnAFullDisk(t *testing.T) {
 	r.rebootBlind(time.Hour)
 	fill(3, 1)
 	r.Landed(landed)
-	r.disk.SetCapacity(r.disk.Used() - 2*r.segments[0].bytes)
+	r.disk.SetCapacity(r.disk.Used() - 2*r.log.Segments()[0].Bytes())
 	r.now.Wall = start
 	r.must(r.Settle(CellTime{Time: start}, ShiftLimits{}, r.now))
 	events, _ := r.shipped(landed.Seq)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -28,7 +30,7 @@ func CopyOut(from Options, to disk.FS, parent string, now clock.Now) (dirs []str
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
 	notes := filepath.Join(parent, fmt.Sprintf("refused-%x", xxh3.HashString(from.Dir)))
-	err = patiently(from.FS, newRefusalNotes(to, notes, from.BootID, now), func(files disk.FS) (err error) {
+	err = badsector.Patiently(from.FS, badsector.NewNotes(to, notes, from.BootID, now), func(files disk.FS) (err error) {
 		dirs, err = copyOut(files, from, to, parent)
 		return err
 	})
@@ -67,12 +69,12 @@ func (j *Journal) readsMoreThan(files disk.FS, dir string) bool {
 	if err != nil || decodeMeta(data, &unread) != nil {
 		return !errors.Is(err, fs.ErrNotExist)
 	}
-	return slices.ContainsFunc(j.segments, func(s *segment) bool {
-		if unread[s.name()] == 0 {
+	return slices.ContainsFunc(j.log.Segments(), func(s *wal.Segment) bool {
+		if unread[s.Name()] == 0 {
 			return false
 		}
-		_, read, err := salvageWhole(j.fs, j.path(s))
-		return err == nil && read.lost < unread[s.name()]
+		_, read, err := badsector.ReadFile(j.fs, j.log.Path(s))
+		return err == nil && read.Lost < unread[s.Name()]
 	})
 }
 
@@ -92,7 +94,7 @@ func (j *Journal) stateToHandOver() (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	witnessed, err := j.witness.consult(state, &j.eventLog)
+	witnessed, err := j.witness.consult(state, &j.log)
 	if witnessed != nil {
 		return *witnessed, err
 	}
@@ -124,7 +126,7 @@ func (j *Journal) copyTo(twin *Journal, state State) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := writeSynced(marks, encodeReceipt(state.Epoch, j.Saved()), receiptOffset); err != nil {
+	if err := disk.WriteSynced(marks, encodeReceipt(state.Epoch, j.Saved()), receiptOffset); err != nil {
 		return err
 	}
 	if err := files.SyncDir(dir); err != nil {
@@ -135,22 +137,22 @@ func (j *Journal) copyTo(twin *Journal, state State) (err error) {
 
 func (j *Journal) copyFiles(files disk.FS, dir string) error {
 	names, unread := []string{markFile, spellsFile, spareFile, grantsFile}, map[string]int{}
-	_, spent := j.fs.(salvaging)
+	_, spent := j.fs.(badsector.FS)
 	mayLack := map[string]bool{} // landing the events around a gap cannot be undone, so that waits as well
-	for _, s := range j.segments {
-		names, mayLack[s.name()] = append(names, s.name()), spent || j.history.landed(s)
+	for _, s := range j.log.Segments() {
+		names, mayLack[s.Name()] = append(names, s.Name()), spent || j.history.landed(s)
 	}
 	for _, name := range names {
-		data, read, err := salvageWhole(j.fs, filepath.Join(j.dir, name))
-		if unread[name] = read.lost; err == nil && !mayLack[name] {
-			err = read.cause
+		data, read, err := badsector.ReadFile(j.fs, filepath.Join(j.dir, name))
+		if unread[name] = read.Lost; err == nil && !mayLack[name] {
+			err = read.Cause
 		}
 		if err == nil {
-			err = writeFile(files, filepath.Join(dir, name), data)
+			err = disk.CreateSynced(files, filepath.Join(dir, name), data)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return writeFile(files, filepath.Join(dir, unreadFile), encodeMeta(unread))
+	return disk.CreateSynced(files, filepath.Join(dir, unreadFile), encodeMeta(unread))
 }

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -12,7 +13,7 @@ import (
 func TestP1ACopyThatLacksWhatCanNowBeReadIsFollowedByAnother(t *testing.T) {
 	r, to := newRig(t, 1), memdisk.New(2)
 	r.save(renews(3)...)
-	first := r.path(r.active())
+	first := r.log.Path(r.log.Active())
 	r.must(r.CloseSegment())
 	r.save(renews(2)...)
 	r.must(r.Close())
@@ -27,10 +28,10 @@ func TestP1ACopyThatLacksWhatCanNowBeReadIsFollowedByAnother(t *testing.T) {
 		}
 	}
 	r.refuse(memdisk.OpRead, first, syscall.EIO)
-	if _, err := CopyOut(r.options, to, "/copies", r.now); !isRefusal(err) {
+	if _, err := CopyOut(r.options, to, "/copies", r.now); !badsector.IsRefusal(err) {
 		t.Fatalf("the first try gives %v", err)
 	}
-	r.elapse(readPatience)
+	r.elapse(badsector.Wait)
 	wantEvents(2)
 	wantEvents(2)
 	r.disk.SetHook(nil)
@@ -43,9 +44,9 @@ func TestP1ASideFileThatCannotBeReadIsNotCopiedAsZerosAtOnce(t *testing.T) {
 	r.save(renews(3)...)
 	r.must(r.Close())
 	r.refuse(memdisk.OpRead, markFile, syscall.EIO)
-	if _, err := CopyOut(r.options, to, "/copies", r.now); !isRefusal(err) {
+	if _, err := CopyOut(r.options, to, "/copies", r.now); !badsector.IsRefusal(err) {
 		t.Fatalf("the first try gives %v", err)
 	}
-	r.elapse(readPatience)
+	r.elapse(badsector.Wait)
 	testkit.Must(CopyOut(r.options, to, "/copies", r.now))
 }

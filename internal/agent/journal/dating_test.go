@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -237,7 +238,7 @@ func TestP1ALongBacklogIsShiftedInStepsWhileAppendsGoOn(t *testing.T) {
 	a.reboot(-time.Hour)
 	began := a.truth
 	for range shiftStep + 3 {
-		a.save(renews(segmentEvents)...)
+		a.save(renews(wal.SegmentEvents)...)
 	}
 	a.save(about(event.Claim, "listed"))
 	steps := 1
@@ -245,7 +246,7 @@ func TestP1ALongBacklogIsShiftedInStepsWhileAppendsGoOn(t *testing.T) {
 		if !a.Unsettled(a.now) || steps > 3*shiftStep {
 			t.Fatalf("after step %d, it is unsettled: %t", steps, a.Unsettled(a.now))
 		}
-		a.save(renews(segmentEvents)...)
+		a.save(renews(wal.SegmentEvents)...)
 		if steps == 1 {
 			a.disk.Kill()
 			a.reopen()

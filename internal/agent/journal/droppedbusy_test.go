@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 const overflowing = 20_000 // sandboxes
@@ -113,7 +114,7 @@ func TestP9AHostIsBusyThoughItsListWasLost(t *testing.T) {
 	r := newRig(t, 1)
 	r.save(manyOf(event.Claim, 1, time.Hour)...)
 	r.land()
-	r.dropLanded(segmentBytes)
+	r.dropLanded(wal.SegmentBytes)
 	r.must(r.disk.Remove(r.sandboxes.files.path))
 	r.disk.Kill()
 	r.reopen()
@@ -133,7 +134,7 @@ func TestP9AHostIsBusyThoughItsListHadNoRoomOrLostBothFiles(t *testing.T) {
 					if full {
 						r.dropWithNoRoomFor("running.tmp", "running")
 					} else {
-						r.dropLanded(segmentBytes)
+						r.dropLanded(wal.SegmentBytes)
 						r.must(errors.Join(r.disk.Remove("/j/"+runningFile), r.disk.Remove("/j/"+runningCopy)))
 					}
 					r.pass(2 * time.Second)

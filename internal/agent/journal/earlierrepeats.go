@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
@@ -30,7 +31,7 @@ func (r *Recall) eachUnsent(visit func(view *Journal, events runs.Ranges) error)
 // reachUnsent has the reading begin early enough for them.
 func (r *Recall) reachUnsent() error {
 	return r.eachUnsent(func(view *Journal, events runs.Ranges) error {
-		earliest, err := view.earliest(events.Before(0))
+		earliest, err := view.log.Earliest(events.Before(0))
 		if r.From = min(r.From, earliest); earliest == event.Unset { // some cannot be read
 			r.From = 0
 		}
@@ -44,12 +45,12 @@ func (r *Recall) dropEarlierRepeats() error {
 	defer w.release()
 	return r.eachUnsent(func(view *Journal, events runs.Ranges) error {
 		epoch := view.state.Epoch
-		if err := r.walkForRepeats(view, events, func(from *record, c *event.Columns) error {
+		if err := r.walkForRepeats(view, events, func(from *wal.Record, c *event.Columns) error {
 			if c == nil || !r.hasUnindexed() {
 				return nil
 			}
 			for i, e := range c.All() {
-				at := place{Epoch: epoch, Seq: from.first + event.Seq(i)}
+				at := place{Epoch: epoch, Seq: from.First + event.Seq(i)}
 				if !events.Has(at.Seq) {
 					continue
 				}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -38,7 +39,8 @@ func (j *Journal) Prepare(next *Enrolment) (err error) {
 	if j.failed != nil {
 		return j.failed
 	}
-	next.Parent, next.Saved, j.surveyed = j.state.Epoch, j.Saved(), survey{}
+	next.Parent, next.Saved = j.state.Epoch, j.Saved()
+	j.log.ForgetSurvey()
 	if next.JournalID, err = j.newID(); err != nil {
 		return err
 	}
@@ -69,7 +71,7 @@ func (j *Journal) nameNext(plan Plan) (runs.Table, error) {
 func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now clock.Now) (err error) {
 	defer func() {
 		if disk.IsFull(err) {
-			j.doublings = min(j.doublings+1, maxDoublings)
+			j.doublings = min(j.doublings+1, wal.MaxDoublings)
 		} else if err == nil {
 			j.doublings = 0
 		}
@@ -95,38 +97,25 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	if err := j.carry(state); err != nil {
 		return err
 	}
-	segments, moved := j.carrying.segments, j.carrying.moved
+	draft, moved := j.carrying.draft, j.carrying.moved
 	defer func() { j.carrying = nil }() // until then, it keeps what it borrows from making way for the state
-	last := segments[len(segments)-1]
-	if state.Carried = last.end.Seq; j.carrying.loan != nil {
+	if state.Carried = draft.End().Seq; j.carrying.loan != nil {
 		state.Enrolment.Borrowed, state.Enrolment.Shifts = state.Carried, j.carrying.shifts
 	}
-	var file *disk.Pinned
-	if err := j.withNameRoom(func() (err error) {
-		file, err = j.create(last)
-		return err
-	}); err != nil {
+	if err := j.log.Ready(draft); err != nil {
 		return err
 	}
 	if rejoin {
 		state.Seal = nil
 	} else if state.Seal != nil {
-		state.Seal = new(last.end)
+		state.Seal = new(draft.End())
 	}
 	if err := j.setState(state); err != nil {
-		return errors.Join(err, file.Close())
+		return errors.Join(err, draft.Close())
 	}
-	for _, s := range j.segments {
-		s.index = nil
-	}
-	j.segments = slices.DeleteFunc(j.segments, func(s *segment) bool { return s.bytes == 0 && j.remove(s) == nil })
-	j.current, j.segments = len(j.segments), append(j.segments, segments...)
-	for _, s := range segments {
-		j.bytes += s.bytes
-	}
-	j.setFile(file)
-	j.owed = j.state.leftBehind()
-	j.verified, j.reached, j.assigned = Verified{}, 0, last.end.Seq
+	j.log.Adopt(draft)
+	j.log.KeepOwed(j.state.leftBehind())
+	j.verified, j.reached, j.assigned = Verified{}, 0, draft.End().Seq
 	j.granting.reset(j.Saved().Seq)
 	floor = max(floor, state.Enrolment.Least)
 	j.floor = max(j.floor, floor)
@@ -143,7 +132,7 @@ const keptEpochs, keptSpans = 64, maxRuns
 func (j *Journal) rememberedPast() []Past {
 	past, epochs, spans := j.state.Past, 0, 0
 	for i, p := range slices.Backward(past) {
-		if p.Epoch >= j.segments[0].epoch {
+		if p.Epoch >= j.log.Segments()[0].Epoch() {
 			continue
 		}
 		if epochs, spans = epochs+1, spans+len(p.Enrolment.Runs); epochs > keptEpochs || spans > keptSpans {
@@ -157,17 +146,8 @@ func (j *Journal) rememberedPast() []Past {
 // promises nothing.
 func (j *Journal) View(p Past) *Journal {
 	v := &Journal{opt: j.opt, timekeeper: j.timekeeper, progress: progress{reached: p.Landed.Seq}}
-	v.history = history{&v.eventLog, &v.progress}
-	v.eventLog = eventLog{segmentDir: j.segmentDir, segments: []*segment{{epoch: p.Epoch}}, step: j.step}
+	v.history = history{&v.log, &v.progress}
+	v.fs, v.dir, v.log = j.fs, j.dir, j.log.View(p.Epoch, p.Saved)
 	v.state = State{Host: j.state.Host, CellID: j.state.CellID, Epoch: p.Epoch, Enrolment: p.Enrolment, EnrolFloor: p.EnrolFloor}
-	for _, s := range j.segments[:j.current] {
-		if s.epoch == p.Epoch && s.start.Seq < p.Saved.Seq {
-			v.active().end = s.start
-			v.segments = append(v.segments, &segment{epoch: s.epoch, start: s.start, end: s.end, bytes: s.bytes, loan: s.loan, outline: s.outlined()})
-		}
-	}
-	if last := v.active(); last.end.Seq < p.Saved.Seq {
-		last.end = p.Saved
-	}
 	return v
 }

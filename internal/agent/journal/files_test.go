@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -48,7 +49,7 @@ func TestKeepCountsAgainFromALandingInARecoveredCell(t *testing.T) {
 
 func TestALackOfDescriptorsRefusesOnlyTheAppendThatMeetsIt(t *testing.T) {
 	r := newRig(t, 1)
-	r.save(renews(segmentEvents)...)
+	r.save(renews(wal.SegmentEvents)...)
 	r.disk.SetHook(func(op memdisk.Op, _ string) error {
 		if op == memdisk.OpCreate {
 			return syscall.EMFILE
@@ -57,7 +58,7 @@ func TestALackOfDescriptorsRefusesOnlyTheAppendThatMeetsIt(t *testing.T) {
 	})
 	r.refuses(cell.Unavailable, renews(1)...)
 	r.disk.SetHook(nil)
-	if got := r.save(renews(1)...)[0].Seq; got != segmentEvents+1 {
+	if got := r.save(renews(1)...)[0].Seq; got != wal.SegmentEvents+1 {
 		t.Fatalf("the next event has seq %d", got)
 	}
 }
@@ -66,7 +67,7 @@ func TestP1AnIdleJournalSavesItsDeletedSegmentAgainAtEveryCrashPoint(t *testing.
 	for n, died := 0, true; died; n++ {
 		r := newRig(t, uint64(n))
 		r.save(renews(100)...)
-		r.must(r.disk.Remove(r.path(r.active())))
+		r.must(r.disk.Remove(r.log.Path(r.log.Active())))
 		r.disk.DieAfter(n)
 		_, _ = r.Mend() // the power may go
 		died = r.disk.Dead()

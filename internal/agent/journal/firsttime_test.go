@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -139,7 +140,7 @@ func TestP9AStopJustAheadOfASlowBootsClockIsNotPlacedBeforeItsClaim(t *testing.T
 			if !cutOff {
 				a.save(about(event.Claim, "sb"))
 				a.land()
-				a.dropLanded(segmentBytes)
+				a.dropLanded(wal.SegmentBytes)
 			}
 			if a.reboot(-slow); cutOff {
 				a.save(dated(about(event.Claim, "sb"), a.now.Wall))

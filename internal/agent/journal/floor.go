@@ -56,7 +56,7 @@ func (j *Journal) RaiseFloor(bound event.Time) { j.floor = max(j.floor, bound) }
 // Bound is the promise that can go with the events up to seq: no later event, whether saved,
 // being synced, stamped or yet to come, has an earlier time.
 func (j *Journal) Bound(seq event.Seq) (event.Time, error) {
-	bound, err := j.earliest(seq)
+	bound, err := j.log.Earliest(seq)
 	for _, c := range j.queue {
 		bound = min(bound, c.earliest)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -87,15 +88,15 @@ func (r *Recall) correctForeignTimes() error {
 	if started := j.recalled.started; started.Epoch == j.state.Epoch {
 		after = max(after, started.Seq)
 	}
-	for _, s := range slices.Clone(j.from(after)) {
+	for _, s := range slices.Clone(j.log.From(after)) {
 		to, unsent := map[event.Seq]event.Time{}, runs.Between(after, runs.End).Without(r.landed.Own)
-		ownTimes := func(r record) bool { return r.is(flagOwnTimes) }
-		err := j.history.replay(j.history.at(max(after, s.start.Seq)), j.history.at(s.end.Seq), ownTimes, func(first place, saved *record, c *event.Columns) error {
+		ownTimes := func(r wal.Record) bool { return r.Is(wal.FlagOwnTimes) }
+		err := j.history.replay(j.history.at(max(after, s.Start().Seq)), j.history.at(s.End().Seq), ownTimes, func(first place, saved *wal.Record, c *event.Columns) error {
 			for i, e := range c.All() {
 				seq, t := first.Seq+event.Seq(i), e.FirstTime()
 				shift := j.foreignShift(t, trueTime(e) < t, r.began)
 				corrected := trueTime(e) > t || shift < 0 && trueTime(e) <= t+shift
-				readLater := !saved.blind() && saved.savedAt.Add(j.opt.MaxSkew) < t+shift
+				readLater := !saved.Blind() && saved.SavedAt.Add(j.opt.MaxSkew) < t+shift
 				if shift == 0 || corrected || readLater || e.ID == "" || !unsent.Has(seq) {
 					continue
 				}

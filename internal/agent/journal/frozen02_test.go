@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
@@ -37,7 +38,7 @@ func thawSecondRelease(t *testing.T) *rig {
 	for _, entry := range entries {
 		data, err := os.ReadFile(filepath.Join(secondReleaseDir, entry.Name()))
 		r.must(err)
-		r.must(writeFile(r.disk, "/j/"+entry.Name(), data))
+		r.must(disk.CreateSynced(r.disk, "/j/"+entry.Name(), data))
 	}
 	r.reopen()
 	return r

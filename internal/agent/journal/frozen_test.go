@@ -44,7 +44,7 @@ func thaw(t *testing.T, change func(name string, data []byte)) *rig {
 		data, err := os.ReadFile(filepath.Join(frozenDir, entry.Name()))
 		r.must(err)
 		change(entry.Name(), data)
-		r.must(writeFile(r.disk, "/j/"+entry.Name(), data))
+		r.must(disk.CreateSynced(r.disk, "/j/"+entry.Name(), data))
 	}
 	return r
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -32,7 +33,7 @@ func FuzzGrantsFile(f *testing.F) {
 			}
 			return grants.Restore(true, records, 5, 0).List()
 		}
-		data := slices.Concat(first, frame(record), make([]byte, sectorBytes))
+		data := slices.Concat(first, frame(record), make([]byte, disk.SectorBytes))
 		records, _, _ := parseGrants(data)
 		had := restore(data)
 		if again := restore(frameGrants(1, grants.Restore(true, records, 5, 0).Whole())); !reflect.DeepEqual(again, had) {
@@ -82,12 +83,12 @@ func FuzzSideFiles(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, which uint8, data []byte, mark string) {
 		r, want := newSideRig(t)
-		r.must(writeFile(r.disk, "/j/"+dispensable[int(which)%len(dispensable)], data))
+		r.must(disk.CreateSynced(r.disk, "/j/"+dispensable[int(which)%len(dispensable)], data))
 		if strings.HasPrefix(mark, runMarkPrefix) && !strings.Contains(mark, "/") {
-			r.must(writeFile(r.disk, "/j/"+mark, nil))
+			r.must(disk.CreateSynced(r.disk, "/j/"+mark, nil))
 		}
 		var err error
-		if r.Journal, err = Open(r.options, r.now); errors.Is(err, errVersion) {
+		if r.Journal, err = Open(r.options, r.now); errors.Is(err, wal.ErrVersion) {
 			return
 		}
 		r.must(err)
@@ -99,6 +100,17 @@ func FuzzSideFiles(f *testing.F) {
 		}
 		if table := r.state.Enrolment.Runs; table.Names(runs.Between(0, r.Saved().Seq)).Count() != uint64(len(got)) {
 			t.Fatalf("%d events have the runs %v", len(got), table)
+		}
+	})
+}
+
+func FuzzMark(f *testing.F) {
+	f.Add(encodeMeta(mark{Number: 1}))
+	f.Add(append(make([]byte, receiptOffset), encodeReceipt(1, Position{Seq: 2, Sum: 3})...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_ = decodeMeta(data, new(mark))
+		if at := readReceipt(data, 1); at != (Position{}) && !bytes.HasPrefix(data[receiptOffset:], encodeReceipt(1, at)) {
+			t.Fatalf("the receipt for %v is not in the file", at)
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -88,7 +89,7 @@ func (g *granting) load(end place, m mark, now clock.Now) error {
 func parseGrants(data []byte) (records []*wire.GrantRecord, used int, err error) {
 	for {
 		content, err := unframe(data[used:])
-		if errors.Is(err, errVersion) {
+		if errors.Is(err, wal.ErrVersion) {
 			return nil, 0, err
 		}
 		r := new(wire.GrantRecord)
@@ -104,7 +105,7 @@ func parseGrants(data []byte) (records []*wire.GrantRecord, used int, err error)
 func tornGrants(data []byte, used int) bool {
 	rest := data[used:]
 	size := min(metaHead, len(rest))
-	if hasFrame(rest) || blanks(rest[:size], int64(used)) > 0 {
+	if hasFrame(rest) || disk.BlankSectors(rest[:size], int64(used)) > 0 {
 		return !hasFrame(rest)
 	}
 	if size < metaHead {
@@ -117,7 +118,7 @@ func tornGrants(data []byte, used int) bool {
 		return false
 	}
 	size += int(min(le.Uint32(rest[4:]), uint32(len(rest)-size)))
-	return blanks(rest[:size], int64(used)) > 0
+	return disk.BlankSectors(rest[:size], int64(used)) > 0
 }
 
 func hasFrame(data []byte) bool {
@@ -206,5 +207,5 @@ func writeAt(files disk.FS, path string, data []byte, offset int64) error {
 	if err != nil {
 		return err
 	}
-	return writeSynced(f, data, offset)
+	return disk.WriteSynced(f, data, offset)
 }

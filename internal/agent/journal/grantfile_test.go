@@ -14,7 +14,7 @@ import (
 
 func (r *grantRig) reopenWith(data []byte) {
 	r.disk.Kill()
-	r.must(writeFile(r.disk, grantsPath, data))
+	r.must(disk.CreateSynced(r.disk, grantsPath, data))
 	r.reopen()
 }
 
@@ -57,10 +57,10 @@ func TestP10AFlippedBitInALastReleaseIsNoTear(t *testing.T) {
 func TestATornGrantCostsNoOther(t *testing.T) {
 	r := newGrantRig(t)
 	first := frameGrants(1, &wire.GrantRecord{Grants: []*wire.Grant{{Tenant: "kept", Start: int64(start)}}})
-	last := frameGrants(1, &wire.GrantRecord{Grants: []*wire.Grant{{Tenant: string(bytes.Repeat([]byte("x"), 2*sectorBytes)), Start: int64(start)}}})
+	last := frameGrants(1, &wire.GrantRecord{Grants: []*wire.Grant{{Tenant: string(bytes.Repeat([]byte("x"), 2*disk.SectorBytes)), Start: int64(start)}}})
 	for sector := range 3 {
 		data := slices.Concat(first, last, make([]byte, leastGrantZeros))
-		clear(data[max(len(first), sector*sectorBytes) : (sector+1)*sectorBytes])
+		clear(data[max(len(first), sector*disk.SectorBytes) : (sector+1)*disk.SectorBytes])
 		r.reopenWith(data)
 		r.wantGrants("kept")
 	}

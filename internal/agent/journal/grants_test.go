@@ -291,7 +291,7 @@ func TestGrantsOfVersion1OpenWhole(t *testing.T) {
 		r.must(os.WriteFile(frozenGrants, data[:r.granting.file.offset+16], 0o600))
 	}
 	r.must(r.Close())
-	r.must(writeFile(r.disk, grantsPath, testkit.Must(os.ReadFile(frozenGrants))))
+	r.must(disk.CreateSynced(r.disk, grantsPath, testkit.Must(os.ReadFile(frozenGrants))))
 	r.reopen()
 	if got := r.Grants(); got.All || !slices.Equal(got.Grants, []Grant{{Tenant: "pÿ", Start: start.Add(-time.Second)}}) {
 		t.Fatalf("got %+v", got)

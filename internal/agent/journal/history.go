@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -13,28 +14,28 @@ import (
 
 // history is the saved events, and how far they have landed.
 type history struct {
-	*eventLog
+	*wal.Log
 	progress *progress
 }
 
 // at is the place after an event of the present epoch.
-func (h history) at(seq event.Seq) place { return place{Epoch: h.epoch(), Seq: seq} }
+func (h history) at(seq event.Seq) place { return place{Epoch: h.Epoch(), Seq: seq} }
 
 // end is the place after the last saved event.
 func (h history) end() place { return h.at(h.Saved().Seq) }
 
 // landed reports whether none of a segment's events is left to ship. An earlier epoch's have all
 // landed, been carried over or are owed.
-func (h history) landed(s *segment) bool {
-	return s.epoch != h.epoch() || s.end.Seq <= h.progress.verified.Seq
+func (h history) landed(s *wal.Segment) bool {
+	return s.Epoch() != h.Epoch() || s.End().Seq <= h.progress.verified.Seq
 }
 
 // deleted is the place up to which the oldest segments are known to have gone.
 func (h history) deleted(past []Past) (through place) {
-	for _, p := range append(slices.Clip(past), Past{Epoch: h.epoch(), Saved: h.Saved()}) {
+	for _, p := range append(slices.Clip(past), Past{Epoch: h.Epoch(), Saved: h.Saved()}) {
 		kept := p.Saved.Seq
-		if i := slices.IndexFunc(h.segments, func(s *segment) bool { return s.epoch == p.Epoch && s.bytes > 0 }); i >= 0 {
-			kept = h.segments[i].start.Seq
+		if i := slices.IndexFunc(h.Segments(), func(s *wal.Segment) bool { return s.Epoch() == p.Epoch && s.Bytes() > 0 }); i >= 0 {
+			kept = h.Segments()[i].Start().Seq
 		}
 		if kept > 0 {
 			through = place{Epoch: p.Epoch, Seq: kept}
@@ -45,8 +46,8 @@ func (h history) deleted(past []Past) (through place) {
 
 // replay visits the readable events after one place and up to another, a record at a time. It skips
 // the segments in which no record is wanted.
-func (h history) replay(after, through place, wanted func(record) bool, visit func(first place, r *record, c *event.Columns) error) error {
-	return h.replayWithGaps(after, through, wanted, func(first place, r *record, c *event.Columns) error {
+func (h history) replay(after, through place, wanted func(wal.Record) bool, visit func(first place, r *wal.Record, c *event.Columns) error) error {
+	return h.replayWithGaps(after, through, wanted, func(first place, r *wal.Record, c *event.Columns) error {
 		if c == nil {
 			return nil
 		}
@@ -55,20 +56,20 @@ func (h history) replay(after, through place, wanted func(record) bool, visit fu
 }
 
 // replayWithGaps also visits, with no columns, the records that are damaged or gone.
-func (h history) replayWithGaps(after, through place, wanted func(record) bool, visit func(first place, r *record, c *event.Columns) error) error {
-	for _, s := range h.segments {
-		if !after.Before(s.placeAt(s.end.Seq)) || !s.placeAt(s.start.Seq).Before(through) {
+func (h history) replayWithGaps(after, through place, wanted func(wal.Record) bool, visit func(first place, r *wal.Record, c *event.Columns) error) error {
+	for _, s := range h.Segments() {
+		if !after.Before(placeAt(s, s.End().Seq)) || !placeAt(s, s.Start().Seq).Before(through) {
 			continue
 		}
-		seq := s.seqAt(after)
-		records, err := h.records(s, seq)
+		seq := seqAt(s, after)
+		records, err := h.Records(s, seq)
 		if err == nil && slices.ContainsFunc(records, wanted) {
-			err = h.walk(s, records, seq, func(r *record, c *event.Columns) error {
-				first := s.placeAt(max(r.first, seq+1))
+			err = h.Walk(s, records, seq, func(r *wal.Record, c *event.Columns) error {
+				first := placeAt(s, max(r.First, seq+1))
 				if through.Before(first) {
 					return nil
 				}
-				if c != nil && through.Before(s.placeAt(r.last())) {
+				if c != nil && through.Before(placeAt(s, r.Last())) {
 					c.Truncate(int(through.Seq - first.Seq + 1))
 				}
 				return visit(first, r, c)
@@ -77,8 +78,8 @@ func (h history) replayWithGaps(after, through place, wanted func(record) bool, 
 		if err != nil {
 			return err
 		}
-		if h.landed(s) && s != h.active() {
-			s.index = nil
+		if h.landed(s) && s != h.Active() {
+			s.DropIndex()
 		}
 	}
 	return nil
@@ -87,15 +88,14 @@ func (h history) replayWithGaps(after, through place, wanted func(record) bool, 
 var errOpening = errors.New("the journal is still being opened")
 
 // release deletes the oldest segment, once what a start needs of it is in other files.
-func (j *Journal) release(i int) error {
+func (j *Journal) release(s *wal.Segment) error {
 	if j.ids == nil {
 		return errOpening
 	}
 	if j.Borrowing() {
 		return errLending
 	}
-	s := j.segments[i]
-	end := s.placeAt(s.end.Seq)
+	end := placeAt(s, s.End().Seq)
 	if err := j.secureIDs(end); err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (j *Journal) release(i int) error {
 	if err != nil && !disk.IsFull(err) {
 		return err
 	}
-	if err := j.drop(i); err != nil {
+	if err := j.log.Trim(s); err != nil {
 		return err
 	}
 	if err != nil {

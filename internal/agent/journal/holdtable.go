@@ -13,6 +13,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -99,10 +101,10 @@ func (t *holdTable) write(h *hold, token []byte) error {
 		t.file = disk.Pin(t.fs, path, f)
 	}
 	if len(t.free) == 0 {
-		if _, err := t.file.WriteAt(make([]byte, pageBytes), int64(t.slots)*holdSlotBytes); err != nil {
+		if _, err := t.file.WriteAt(make([]byte, badsector.PageBytes), int64(t.slots)*holdSlotBytes); err != nil {
 			return err
 		}
-		for i := range pageBytes / holdSlotBytes {
+		for i := range badsector.PageBytes / holdSlotBytes {
 			t.free = append(t.free, t.slots+i)
 		}
 		t.slots += len(t.free)
@@ -218,7 +220,7 @@ func (t *holdTable) fail(taken []string, cause error) {
 // load takes up the holds that a restart has interrupted, and ends those whose time is before least.
 func (t *holdTable) load(at reading, now clock.Now, least event.Time) error {
 	path := filepath.Join(t.dir, holdsFile)
-	data, _, err := salvageFile(t.fs, path)
+	data, err := disk.ReadFile(t.fs, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -232,7 +234,7 @@ func (t *holdTable) load(at reading, now clock.Now, least event.Time) error {
 	for ; (t.slots+1)*holdSlotBytes <= len(data); t.slots++ {
 		slot := data[t.slots*holdSlotBytes:][:holdSlotBytes]
 		content, err := unframe(slot)
-		if errors.Is(err, errVersion) {
+		if errors.Is(err, wal.ErrVersion) {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		if err != nil || len(content) < tokenBytes+8 {

@@ -9,7 +9,9 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 // neverAgain fails unless a retry is a duplicate, or is refused as too old.
@@ -80,7 +82,7 @@ func TestP1IDsThatDamageTakesLetNoRetryThrough(t *testing.T) {
 	for name, spoil := range map[string]func(r *rig){
 		"first frame": func(r *rig) { r.disk.FlipBitAt(log, 60) },
 		"last frame":  func(r *rig) { r.disk.FlipBitAt(log, 160) },
-		"zeroed":      func(r *rig) { r.must(writeAt(r.disk, log, make([]byte, pageBytes), 0)) },
+		"zeroed":      func(r *rig) { r.must(writeAt(r.disk, log, make([]byte, badsector.PageBytes), 0)) },
 		"deleted":     func(r *rig) { r.must(r.disk.Remove(log)) },
 		"last frame, and no limits, as 0.2.0 left it": func(r *rig) {
 			r.disk.FlipBitAt(log, 160)
@@ -121,7 +123,7 @@ func TestP1AnIDWhoseRecordAndLogAreBothLostLetsNoRetryThrough(t *testing.T) {
 	r.save(e)
 	r.land()
 	r.pass(time.Second)
-	r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
+	r.disk.FlipBitAt(r.log.Path(r.log.Active()), wal.HeaderBytes+5)
 	r.disk.CrashKeeping(0)
 	r.reopen()
 	r.refuses(cell.Invalid, e)
@@ -137,7 +139,7 @@ func TestP1ARetryThatAWrongClockHasDatedIsJudgedByItsTrueTime(t *testing.T) {
 		r.elapse(time.Second)
 		r.now.Wall = r.now.Wall.Add(-off)
 		r.pass(time.Second)
-		r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
+		r.disk.FlipBitAt(r.log.Path(r.log.Active()), wal.HeaderBytes+5)
 		r.disk.CrashKeeping(0)
 		r.reopen()
 		r.neverAgain(e)
@@ -150,7 +152,7 @@ func TestAPowerCutAfterEventsWithNoIDsShortensNoHorizon(t *testing.T) {
 		r := newRig(t, seed)
 		r.save(identified("a", start))
 		for range 3 {
-			r.save(renews(segmentEvents)...)
+			r.save(renews(wal.SegmentEvents)...)
 			r.land()
 			r.dropLanded(1 << 40)
 		}
@@ -228,7 +230,7 @@ func TestP1AnIDThatAWrongClockDatedAndDamageTookLetsNoRetryThrough(t *testing.T)
 			a.wait(time.Second)
 			a.NoteAlive(a.now)
 			a.must(a.Close())
-			a.disk.FlipBitAt(a.path(a.active()), headerBytes+5)
+			a.disk.FlipBitAt(a.log.Path(a.log.Active()), wal.HeaderBytes+5)
 			a.must(a.disk.Remove("/j/ids-0000000001.log"))
 			if off > 0 { // nothing is left of that clock
 				a.loseSpells()
@@ -245,7 +247,7 @@ func TestATimeAheadIsMovedAfterDamageTookAnID(t *testing.T) {
 	a := newAway(t, 1)
 	a.save(identified("lost", a.now.Wall))
 	a.must(a.Close())
-	a.disk.FlipBitAt(a.path(a.active()), headerBytes+5)
+	a.disk.FlipBitAt(a.log.Path(a.log.Active()), wal.HeaderBytes+5)
 	a.must(a.disk.Remove("/j/ids-0000000001.log"))
 	a.reopen()
 	a.must(a.settle())
@@ -264,10 +266,10 @@ func TestP1OnlyTheFutureTimesThatLostIDsHadAreRefused(t *testing.T) {
 		for i := range others + 1 {
 			lost = append(lost, identified(fmt.Sprint(i), a.now.Wall.Add(time.Hour+time.Duration(i*i%97)*time.Second)))
 		}
-		offset := a.active().bytes
+		offset := a.log.Active().Bytes()
 		a.save(lost...)
 		a.disk.Crash()
-		a.disk.FlipBitAt(a.path(a.active()), offset+headerBytes+5)
+		a.disk.FlipBitAt(a.log.Path(a.log.Active()), offset+wal.HeaderBytes+5)
 		_ = a.disk.Remove("/j/ids-0000000001.log") // the power cut may have
 		for life := range 2 {
 			a.reopen()
@@ -293,7 +295,7 @@ func TestAPowerCutLongAfterDamageShortensNoHorizon(t *testing.T) {
 	r.save(old)
 	r.save(identified("sound", start))
 	r.must(r.closeFiles())
-	r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
+	r.disk.FlipBitAt(r.log.Path(r.log.Active()), wal.HeaderBytes+5)
 	r.reopen()
 	r.pass(15 * time.Second)
 	last := identified("last", r.now.Wall)

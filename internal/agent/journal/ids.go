@@ -10,8 +10,10 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -29,14 +31,15 @@ const (
 // place is a position in the journal's whole history.
 type place = retryid.Position
 
-func (s *segment) placeAt(seq event.Seq) place { return place{Epoch: s.epoch, Seq: seq} }
+// placeAt is the place after an event of a segment's epoch.
+func placeAt(s *wal.Segment, seq event.Seq) place { return place{Epoch: s.Epoch(), Seq: seq} }
 
 // seqAt is the seq after which the segment's events follow a place that is before its end.
-func (s *segment) seqAt(p place) event.Seq {
-	if p.Epoch == s.epoch {
-		return max(s.start.Seq, p.Seq)
+func seqAt(s *wal.Segment, p place) event.Seq {
+	if p.Epoch == s.Epoch() {
+		return max(s.Start().Seq, p.Seq)
 	}
-	return s.start.Seq
+	return s.Start().Seq
 }
 
 // attempt is what an event says that decides whether it is a retry, or too late.
@@ -228,9 +231,9 @@ func (a *admission) find(try *attempt, q retryid.Query) (first retryid.Entry, kn
 
 // idReadFailed returns the refusal for a file of ids that cannot be read. Damage stops the journal.
 func (j *Journal) idReadFailed(err error, boot time.Duration) error {
-	if isRefusal(err) && !j.idReads.spent(boot) {
+	if badsector.IsRefusal(err) && !j.idReads.Spent(boot) {
 		return cell.Errorf(cell.Unavailable, "nothing was saved, as the ids that are remembered cannot be read: %v", err)
-	} else if isRefusal(err) {
+	} else if badsector.IsRefusal(err) {
 		err = j.ids.GiveUp(err)
 	}
 	j.stop(err)
@@ -284,7 +287,7 @@ func fitIDs(ids *retryid.Store, now event.Time) {
 
 // yieldIDs forgets some old ids if that can help a commit to fit, and reports whether it did.
 func (j *Journal) yieldIDs(commitBytes int64) bool {
-	fits := j.opt.MaxBytes == 0 || commitBytes <= j.opt.MaxBytes-j.bytes
+	fits := j.opt.MaxBytes == 0 || commitBytes <= j.opt.MaxBytes-j.log.Bytes()
 	return fits && j.trimmedAt != event.Unset && j.ids.Shorten(j.trimmedAt)
 }
 
@@ -304,7 +307,7 @@ func (j *Journal) NextIDJob() *Job {
 		switch err = job.Finish(err); {
 		case errors.Is(err, retryid.ErrRestart):
 			j.stop(err)
-		case disk.IsFull(err) && !j.committing && !j.dropLanded(segmentBytes):
+		case disk.IsFull(err) && !j.committing && !j.dropLanded(wal.SegmentBytes):
 			j.yieldIDs(0)
 		}
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
@@ -70,7 +71,7 @@ func TestP1AnIDOutlivesDamageToItsLandedRecord(t *testing.T) {
 	r.land()
 	r.pass(time.Second)
 	r.disk.Kill()
-	r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
+	r.disk.FlipBitAt(r.log.Path(r.log.Active()), wal.HeaderBytes+5)
 	r.reopen()
 	if len(r.verify().Damage) == 0 || !r.save(events...)[2].Duplicate {
 		t.Fatal("the record is whole, or a retry was saved again")

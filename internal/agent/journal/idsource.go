@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 // idSource is where a start finds the ids that their own files lack.
@@ -30,19 +31,19 @@ func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryi
 	}
 	w := getScratch()
 	defer w.release()
-	hasIDs := func(r record) bool { return r.is(flagIDs) }
-	return s.history.replay(after, through, hasIDs, func(first place, r *record, c *event.Columns) error {
+	hasIDs := func(r wal.Record) bool { return r.Is(wal.FlagIDs) }
+	return s.history.replay(after, through, hasIDs, func(first place, r *wal.Record, c *event.Columns) error {
 		for i, e := range c.All() {
 			at := place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}
 			if e.ID == "" {
 				continue
 			}
-			age := retryid.Age{Saved: r.savedAt, Dated: e.ReportedTime}
-			if r.blind() {
+			age := retryid.Age{Saved: r.SavedAt, Dated: e.ReportedTime}
+			if r.Blind() {
 				age.Saved = retryid.Unknown
 			}
 			entry := retryid.Entry{Key: retryid.Key(e.ID), Position: at, Time: e.Time, Moved: e.Moved(), Content: w.contentHash(e), Asked: askedIn(r, e)}
-			if err := visit(&entry, age, at.Epoch != s.history.epoch() || at.Seq <= s.state.Carried); err != nil {
+			if err := visit(&entry, age, at.Epoch != s.history.Epoch() || at.Seq <= s.state.Carried); err != nil {
 				return err
 			}
 		}
@@ -53,27 +54,27 @@ func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryi
 // lacks implements retryid.Source.
 func (s idSource) lacks(after, through place) (gap retryid.Gap, err error) {
 	reached := after
-	for _, seg := range s.history.segments {
-		start, end := seg.placeAt(seg.start.Seq), seg.placeAt(seg.end.Seq)
+	for _, seg := range s.history.Segments() {
+		start, end := placeAt(seg, seg.Start().Seq), placeAt(seg, seg.End().Seq)
 		if !after.Before(end) || !reached.Before(through) {
 			continue
 		}
 		if reached.Before(start) && !s.joins(reached, start) {
 			gap.Last = start
 		}
-		if reached = end; seg.bytes == 0 {
-			if seg.events() > 0 {
+		if reached = end; seg.Bytes() == 0 {
+			if seg.Events() > 0 {
 				gap.Last = end
 			}
 			continue
 		}
-		records, err := s.history.records(seg, seg.seqAt(after))
+		records, err := s.history.Records(seg, seqAt(seg, after))
 		if err != nil {
 			return gap, err
 		}
 		for _, r := range records {
-			if r.is(flagHole) && !through.Before(seg.placeAt(r.first)) {
-				gap = retryid.Gap{Last: seg.placeAt(r.last()), Damaged: true}
+			if r.IsHole() && !through.Before(placeAt(seg, r.First)) {
+				gap = retryid.Gap{Last: placeAt(seg, r.Last()), Damaged: true}
 			}
 		}
 	}
@@ -103,16 +104,16 @@ func (s idSource) joins(end, start place) bool {
 
 // savedBy implements retryid.Source, by the next record that a checked clock has dated.
 func (s idSource) savedBy(through place) (event.Time, error) {
-	for _, seg := range s.history.segments {
-		if seg.bytes == 0 || !through.Before(seg.placeAt(seg.end.Seq)) {
+	for _, seg := range s.history.Segments() {
+		if seg.Bytes() == 0 || !through.Before(placeAt(seg, seg.End().Seq)) {
 			continue
 		}
-		records, err := s.history.records(seg, seg.seqAt(through))
+		records, err := s.history.Records(seg, seqAt(seg, through))
 		if err != nil {
 			return 0, err
 		}
-		if i := slices.IndexFunc(records, func(r record) bool { return !r.is(flagHole) && !r.blind() }); i >= 0 {
-			return min(records[i].savedAt.Add(retryid.MaxAhead), s.ended), nil
+		if i := slices.IndexFunc(records, func(r wal.Record) bool { return !r.IsHole() && !r.Blind() }); i >= 0 {
+			return min(records[i].SavedAt.Add(retryid.MaxAhead), s.ended), nil
 		}
 	}
 	return s.ended, nil

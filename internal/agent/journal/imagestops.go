@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -29,12 +30,12 @@ type outageStops map[running.Name][]*outageStop
 func (r *Recall) FindOutageStops() error {
 	j, stops, outlived := r.j, r.stops, r.outlived
 	after := max(r.base, j.reached, r.stopsFound)
-	return j.walkOn(&r.stopsFound, runs.Between(after, runs.End), func(saved *record, c *event.Columns) error {
+	return j.log.WalkOn(&r.stopsFound, runs.Between(after, runs.End), func(saved *wal.Record, c *event.Columns) error {
 		if c == nil {
 			return nil
 		}
 		for i, e := range c.All() {
-			at, seq := trueTime(e), saved.first+event.Seq(i)
+			at, seq := trueTime(e), saved.First+event.Seq(i)
 			if seq <= after || !e.Type.IsLifecycle() {
 				continue
 			}
@@ -48,7 +49,7 @@ func (r *Recall) FindOutageStops() error {
 			}
 			switch {
 			case !running.Stops(e.Type):
-				if saved.blind() && at < r.rebooted {
+				if saved.Blind() && at < r.rebooted {
 					outlived[ownName(e)] = at
 				}
 			case len(e.Values) > 0 || !correctable(e) || r.landed.Own.Has(seq):
@@ -97,8 +98,8 @@ func (r *Recall) moveOutageStops() error {
 			}
 		}
 	}
-	for _, s := range slices.Clone(j.from(r.base)) {
-		if !slices.ContainsFunc(seqs, func(seq event.Seq) bool { return s.start.Seq < seq && seq <= s.end.Seq }) {
+	for _, s := range slices.Clone(j.log.From(r.base)) {
+		if !slices.ContainsFunc(seqs, func(seq event.Seq) bool { return s.Start().Seq < seq && seq <= s.End().Seq }) {
 			continue
 		}
 		if err := j.redate(s, to, clock.Now{Boot: r.boot}); err != nil {
@@ -109,25 +110,25 @@ func (r *Recall) moveOutageStops() error {
 }
 
 // redate rewrites a segment so that some of its events are billed at later times.
-func (j *Journal) redate(s *segment, to map[event.Seq]event.Time, now clock.Now) error {
-	if s == j.active() {
+func (j *Journal) redate(s *wal.Segment, to map[event.Seq]event.Time, now clock.Now) error {
+	if s == j.log.Active() {
 		if err := j.rotate(); err != nil {
 			return err
 		}
 	}
-	records, err := j.recordsToRewrite(s, now)
+	records, err := j.log.RecordsToRewrite(s, now.Boot)
 	if err != nil {
 		return err
 	}
-	p := j.newPacker(s.epoch, s.start)
-	defer p.release()
-	err = j.walk(s, records, 0, func(r *record, c *event.Columns) error {
+	p := j.log.NewPacker(s.Epoch(), s.Start())
+	defer p.Release()
+	err = j.log.Walk(s, records, 0, func(r *wal.Record, c *event.Columns) error {
 		if c == nil {
-			p.skip(r)
+			p.Skip(r)
 			return nil
 		}
 		for i, e := range c.All() {
-			if at, moves := to[r.first+event.Seq(i)]; moves {
+			if at, moves := to[r.First+event.Seq(i)]; moves {
 				least := e.Time
 				unlift(e)
 				move(e, at, true)
@@ -136,7 +137,7 @@ func (j *Journal) redate(s *segment, to map[event.Seq]event.Time, now clock.Now)
 				j.sandboxes.noteForeign(e, running.Source{})
 				tryLift(e, least)
 			}
-			p.addEvent(r.origin, e)
+			p.AddEvent(r.Origin, e)
 		}
 		return nil
 	})

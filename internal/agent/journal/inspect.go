@@ -2,17 +2,19 @@ package journal
 
 import (
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // Inspect reads a journal without locking or changing it. Only the methods that read may be used.
 func Inspect(files disk.FS, dir string) (*Journal, error) {
-	return inspect(salvaging{files}, dir)
+	return inspect(badsector.FS{FS: files}, dir)
 }
 
 func inspect(files disk.FS, dir string) (*Journal, error) {
 	j := &Journal{opt: Options{FS: files, Dir: dir}}
-	j.history = history{&j.eventLog, &j.progress}
+	j.history = history{&j.log, &j.progress}
 	var err error
 	if j.state, _, err = readState(files, dir); err != nil {
 		return nil, describeMissing(dir, err)
@@ -37,31 +39,31 @@ type Report struct {
 
 // FirstSeq is the first event that has not been trimmed.
 func (j *Journal) FirstSeq() event.Seq {
-	if j.state.Epoch == 0 || j.segments[j.current].bytes > 0 {
+	if j.state.Epoch == 0 || j.log.FirstOfEpoch().Bytes() > 0 {
 		return 1
 	}
-	return min(j.segments[j.current].end.Seq, j.verified.Seq) + 1
+	return min(j.log.FirstOfEpoch().End().Seq, j.verified.Seq) + 1
 }
 
 // Verify reads every event of the present epoch, and recomputes the running checksum.
 func (j *Journal) Verify() (Report, error) {
 	report := Report{
 		Producer: j.Producer(), Sealed: j.state.Seal != nil, FirstSeq: j.FirstSeq(),
-		SavedSeq: j.Saved().Seq, LandedSeq: j.verified.Seq, Bytes: j.bytes, Damage: []Damage{},
+		SavedSeq: j.Saved().Seq, LandedSeq: j.verified.Seq, Bytes: j.log.Bytes(), Damage: []Damage{},
 	}
 	var prints []event.Fingerprint
-	var previous *record
-	err := j.walkFrom(report.FirstSeq-1, func(r *record, c *event.Columns) error {
-		ok := c != nil && (previous == nil || previous.sum == r.before)
+	var previous *wal.Record
+	err := j.log.WalkFrom(report.FirstSeq-1, func(r *wal.Record, c *event.Columns) error {
+		ok := c != nil && (previous == nil || previous.Sum == r.Before)
 		if previous = r; ok {
-			prints = r.shipped(c).Fingerprints(prints[:0])
-			ok = r.before.After(r.first, prints) == r.sum
+			prints = r.Shipped(c).Fingerprints(prints[:0])
+			ok = r.Before.After(r.First, prints) == r.Sum
 		}
 		if ok {
-			report.Events += uint64(r.count)
+			report.Events += uint64(r.Count)
 		} else {
-			first := max(r.first, report.FirstSeq)
-			report.Damage = append(report.Damage, Damage{File: j.from(first - 1)[0].name(), From: first, To: r.last()})
+			first := max(r.First, report.FirstSeq)
+			report.Damage = append(report.Damage, Damage{File: j.log.From(first - 1)[0].Name(), From: first, To: r.Last()})
 		}
 		return nil
 	})

@@ -11,7 +11,7 @@
 //	mark                    two 4 KiB slots, written in turn: ceiling, clock anchor, progress; then a receipt
 //	spells                  the unchecked clocks that events were stamped by, until they are shifted; see also unlisted.go
 //	spare                   room for that, when its file cannot be replaced; see spellfiles.go
-//	EPOCH-SEQ-SUM.seg       the records that follow that position; empty if they are borrowed, see loan.go
+//	EPOCH-SEQ-SUM.seg       the records that follow that position; empty if they are borrowed, see wal.Loan
 //	holds                   the live holds; see holdtable.go
 //	grants                  the grants in use, if the epoch has had any; see grantfile.go
 //	running, running.copy   the sandboxes that were running at some position
@@ -19,7 +19,7 @@
 //	recalled                how much of what other journals of the host have landed is among them; see recall.go
 //	ahead                   the future times that retries can have; see ahead.go
 //	run-*                   empty; where each run began, in case an older state is restored; see runmarks.go
-//	unreadable-*            empty; since when starts have failed for a read; see patience.go
+//	unreadable-*            empty; since when starts have failed for a read; see package badsector
 //	ids-*                   the ids that are remembered; see package retryid
 //
 // Outside the directory, each witness, journal-HASH, holds a second copy of the receipt.
@@ -31,19 +31,7 @@
 //
 //	"PLM" | version (1) | length (4) | CRC-32C of the rest (4) | content
 //
-// A record is a 72-byte header and a block:
-//
-//	 0 "PLJ", version    4 flags             8 count            12 block length
-//	16 first seq        24 sum before       32 sum after        40 earliest time
-//	48 floor, if blind  56 time of saving   64 block's CRC-32C  68 header's CRC-32C, salted
-//
-// In version 2 the block is followed by the seq after which its run began (8) and that run's id (8). Its length and CRC cover those.
-//
-// A commit is one or more records under one sync, and begins only after the one before it has been
-// synced. So a bad record is a torn tail only if no later commit, segment, mark or receipt covers it, and it
-// has the shape of one. The top half of the flags counts the block's sectors that hold only zeros.
-// One flag says that the record's ids are local: its block has them, and its sums and batches do not.
-// Two say who dated its events that have ids: the caller, the journal, or both; see clues.go.
+// Package wal draws the records of a segment.
 package journal
 
 import (
@@ -59,7 +47,9 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -94,42 +84,42 @@ type Options struct {
 
 // Journal is an open journal. It joins parts that each have one job, and holds what they must agree on.
 type Journal struct {
-	eventLog
+	log wal.Log
 	timekeeper
 	progress
-	history history // of eventLog and progress
+	history history // of log and progress
 
 	opt     Options
+	fs      disk.FS // the one that the journal was loaded through
+	dir     string
 	lock    io.Closer
 	marks   *disk.Pinned
-	file    *disk.Pinned // the active segment's
 	witness witness
 
 	state       State
-	mark        mark     // the newest that is synced
-	receiptRun  runStart // of the receipt that the start found
+	mark        mark         // the newest that is synced
+	receiptRun  wal.RunStart // of the receipt that the start found
 	markedAt    time.Duration
 	failed      error // set for good once the disk cannot be trusted
 	full        error // why the last commit was refused, until there may be room
 	unsettled   error // the state on disk may not be the one in memory
 	uncorrected error // a correction may not be durable, so nothing may ship
 	carrying    *carrying
+	doublings   int // of the size of the next borrowing's segments
 	sealing     bool
 
 	queue               []*Commit
 	assigned            event.Seq // the last seq given out
 	ids                 *retryid.Store
-	rewriteReads        patience
 	wall                wallWatch
 	attendance          attendance
 	recalled            recalled
 	ahead               ahead
-	idReads             patience
+	idReads             badsector.Patience
 	kept                keptFiles // the first release's files of ids
 	sandboxes           sandboxes
 	counts              Counts
 	committing, marking bool
-	compactor           compactor
 
 	floor     event.Time
 	doubtful  event.Time // the earliest event whose sync failed
@@ -172,7 +162,7 @@ func (job *Job) do() bool {
 
 // Open locks a journal and recovers it from any crash.
 func Open(opt Options, now clock.Now) (j *Journal, err error) {
-	err = patiently(opt.FS, newRefusalNotes(opt.FS, opt.Dir, opt.BootID, now), func(files disk.FS) (err error) {
+	err = badsector.Patiently(opt.FS, badsector.NewNotes(opt.FS, opt.Dir, opt.BootID, now), func(files disk.FS) (err error) {
 		opt.FS = files
 		j, err = openOnce(opt, now)
 		return err
@@ -182,15 +172,14 @@ func Open(opt Options, now clock.Now) (j *Journal, err error) {
 
 func openOnce(opt Options, now clock.Now) (*Journal, error) {
 	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), witness: newWitness(opt), spells: newSpells(opt), doubtful: event.MaxTime}
-	j.history = history{&j.eventLog, &j.progress}
-	j.compactor = compactor{history: j.history}
+	j.history = history{&j.log, &j.progress}
 	j.holds = newHoldTable(opt.FS, opt.Dir, j)
 	j.sandboxes = newSandboxes(opt, j.history, &j.spells)
 	j.granting = newGranting(opt)
 	if err := j.open(now); err != nil {
 		return nil, errors.Join(err, j.closeFiles())
 	}
-	j.refusals = newRefusals(j.owed)
+	j.log.WaitForRefusedReads()
 	return j, nil
 }
 
@@ -229,16 +218,14 @@ func (j *Journal) open(now clock.Now) (err error) {
 	if j.state.Epoch == 0 {
 		return j.openUnenrolled(now)
 	}
-	if err := j.checkDevice(j.active()); err != nil {
-		return err
-	}
-	if err := j.openActive(); err != nil {
+	if err := j.log.OpenActive(!j.history.landed(j.log.Active())); err != nil {
 		return err
 	}
 	if err := j.consultWitness(); err != nil {
 		return err
 	}
-	j.landings, j.owed = j.mark.Landings, j.state.leftBehind()
+	j.landings = j.mark.Landings
+	j.log.KeepOwed(j.state.leftBehind())
 	j.opt.Rejoin = j.opt.Rejoin && j.state.Seal != nil
 	if state := j.state; state.Enrolment.Shared != nil && *state.Enrolment.Shared > j.Saved().Seq {
 		state.Enrolment.Shared = new(j.Saved().Seq)
@@ -256,9 +243,9 @@ func (j *Journal) open(now clock.Now) (err error) {
 	if err := j.beginRun(); err != nil {
 		return err
 	}
-	j.dropIndexes(0)
+	j.dropIndexes(j.log.Segments())
 	// This also indexes the backlog before the store is waiting for it.
-	if err := j.spells.reserveNames(&j.eventLog, j.verified.Seq); err != nil {
+	if err := j.spells.reserveNames(&j.log, j.verified.Seq); err != nil {
 		return err
 	}
 	j.spells.down = j.sandboxes.blindSince()
@@ -401,155 +388,6 @@ func (j *Journal) newID() ([]byte, error) {
 	return id, err
 }
 
-// load reads the mark and lists the segments, writing nothing. It returns the names of files
-// that unfinished work left behind.
-func (j *Journal) load() (leftovers []string, err error) {
-	j.segmentDir = segmentDir{fs: j.opt.FS, dir: j.opt.Dir, salt: j.state.Salt}
-	var receipt Position
-	if j.mark, receipt, j.receiptRun, err = readMark(j.fs, j.dir, j.state.Epoch); err != nil {
-		return nil, err
-	}
-	names, err := j.fs.List(j.dir)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range names {
-		s, ok := parseSegmentName(name)
-		if strings.HasSuffix(name, ".tmp") || ok && s.epoch > j.state.Epoch {
-			leftovers = append(leftovers, name)
-		} else if isKeptName(name) {
-			j.kept = keptFiles{j.fs, append(j.kept.paths, filepath.Join(j.dir, name))}
-		} else if ok {
-			if err := j.addSegment(s, j.state.Epoch); err != nil {
-				return nil, err
-			}
-		}
-	}
-	if j.state.Epoch == 0 {
-		return leftovers, nil
-	}
-	if j.current == len(j.segments) || j.segments[j.current].start.Seq > 0 {
-		// Stands for what has been trimmed or deleted.
-		j.segments = slices.Insert(j.segments, j.current, &segment{epoch: j.state.Epoch})
-	}
-	for i, s := range j.segments {
-		if i+1 < len(j.segments) && j.segments[i+1].epoch == s.epoch {
-			s.end = j.segments[i+1].start
-		} else if err := j.findEnd(s, receipt); err != nil {
-			return nil, err
-		}
-	}
-	return leftovers, nil
-}
-
-// findEnd indexes the last segment of an epoch, leaving out a torn tail.
-func (j *Journal) findEnd(s *segment, receipt Position) error {
-	if s.epoch == j.state.Epoch {
-		if j.mark.Epoch == s.epoch {
-			j.verified, j.reached = j.mark.Verified, max(j.mark.Reached, j.mark.Verified.Seq)
-			if j.mark.Saved.Seq > s.end.Seq {
-				s.end = j.mark.Saved
-			}
-		}
-		if receipt.Seq > s.end.Seq {
-			s.end = receipt
-		}
-		if next := j.state.Next; next != nil && next.Saved.Seq > s.end.Seq {
-			s.end = next.Saved
-		}
-		if j.state.Seal != nil {
-			s.end = *j.state.Seal
-		}
-	}
-	for _, past := range j.state.Past {
-		if past.Epoch == s.epoch && past.Saved.Seq > s.end.Seq {
-			s.end = past.Saved
-		}
-	}
-	records, whole, err := j.scan(s)
-	if err != nil {
-		return err
-	}
-	if whole.Seq > s.end.Seq && s.epoch == j.state.Epoch && j.state.Seal == nil && !j.endsAt(s, receipt) {
-		if err := j.checkTail(s, records, whole); err != nil {
-			return err
-		}
-		s.end = whole
-	}
-	if records = cutTorn(records, s.end.Seq); len(records) > 0 && records[len(records)-1].last() > s.end.Seq {
-		s.end = records[len(records)-1].end()
-	}
-	s.setIndex(records)
-	return nil
-}
-
-// openActive readies the last segment for appends.
-func (j *Journal) openActive() (err error) {
-	s := j.active()
-	size := int64(0)
-	if n := len(s.index); n > 0 {
-		if s.index[n-1].is(flagHole) {
-			return j.rotate() // the next segment's name keeps the position that the hole ends at
-		}
-		size = s.index[n-1].endOffset()
-	}
-	file, err := j.fs.Open(j.path(s))
-	if errors.Is(err, fs.ErrNotExist) {
-		j.file, err = j.create(s)
-		return err
-	} else if err != nil {
-		return err
-	}
-	j.file, j.bytes, s.bytes = disk.Pin(j.fs, j.path(s), file), j.bytes-s.bytes+size, size
-	if err := j.file.Truncate(size); err != nil {
-		return err
-	}
-	if err := disk.Rewrite(j.file, s.lastCommit(), size); err != nil {
-		return err
-	}
-	return j.file.Sync()
-}
-
-func (j *Journal) create(s *segment) (*disk.Pinned, error) {
-	f, err := j.fs.Create(j.path(s))
-	if err != nil {
-		return nil, err
-	}
-	if err := j.fs.SyncDir(j.dir); err != nil {
-		// The name may or may not survive, and would end the segment before it.
-		j.stop(err)
-		return nil, errors.Join(j.failed, f.Close())
-	}
-	return disk.Pin(j.fs, j.path(s), f), nil
-}
-
-// rotate closes the active segment and begins the next.
-func (j *Journal) rotate() error {
-	if j.failed != nil || j.active().events() == 0 {
-		return j.failed
-	}
-	if !j.history.landed(j.active()) {
-		if err := j.restoreActive(); err != nil {
-			return err
-		}
-		j.keepNameRoom()
-	}
-	s := &segment{epoch: j.state.Epoch, start: j.Saved(), end: j.Saved()}
-	f, err := j.create(s)
-	if err != nil {
-		return err
-	}
-	j.segments = append(j.segments, s)
-	j.setFile(f)
-	j.granting.closeActive = false
-	return nil
-}
-
-func (j *Journal) setFile(f *disk.Pinned) {
-	_ = j.file.Close() // all that it holds has been synced
-	j.file = f
-}
-
 // Close saves what waits, lowers the ceiling to the floor so that the next start moves nothing,
 // and unlocks the journal. No job may be under way.
 func (j *Journal) Close() error {
@@ -570,12 +408,12 @@ func (j *Journal) closeFiles() (err error) {
 	if j.ids != nil {
 		j.ids.Close()
 	}
-	for _, c := range []io.Closer{j.file, j.marks, j.holds.file, j.witness.files, &j.sandboxes.Spill, j.lock} {
+	for _, c := range []io.Closer{&j.log, j.marks, j.holds.file, j.witness.files, &j.sandboxes.Spill, j.lock} {
 		if c != nil {
 			err = errors.Join(err, c.Close())
 		}
 	}
-	j.file, j.marks, j.holds.file, j.witness.files, j.lock = nil, nil, nil, nil, nil
+	j.marks, j.holds.file, j.witness.files, j.lock = nil, nil, nil, nil
 	return err
 }
 

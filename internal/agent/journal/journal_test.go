@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -159,7 +160,7 @@ func TestP1ACrashAtAnyPointOfAnAppendSavesAllOrNone(t *testing.T) {
 			r := newRig(t, seed)
 			r.disk.DieAfter(n)
 			acked, possible := event.Seq(0), []event.Seq{0}
-			for _, events := range [][]event.Event{renews(2), big, renews(segmentEvents), renews(1)} {
+			for _, events := range [][]event.Event{renews(2), big, renews(wal.SegmentEvents), renews(1)} {
 				possible = []event.Seq{acked, acked + event.Seq(len(events))}
 				if _, err := r.try(events...); err != nil {
 					break
@@ -186,8 +187,9 @@ func TestP1ATailTornAtAnyByteIsCut(t *testing.T) {
 		if r.save(renews(3)...); keep+size == r.Bytes() {
 			return
 		}
-		r.must(r.file.Truncate(keep + size))
-		r.must(r.file.Sync())
+		file := r.activeFile()
+		r.must(file.Truncate(keep + size))
+		r.must(file.Sync())
 		r.disk.CrashKeeping(0) // with no receipt, as for a commit that never ended
 		r.reopen()
 		if seq := r.save(renews(1)...)[0].Seq; seq != 3 || len(r.verify().Damage) > 0 {
@@ -204,11 +206,11 @@ func TestP1AFlippedBitAtAnyByteIsDamageAndNotATear(t *testing.T) {
 		if r.save(renews(3)...); offset == r.Bytes() {
 			return
 		}
-		want := Damage{r.active().name(), 1, 2}
+		want := Damage{File: r.log.Active().Name(), From: 1, To: 2}
 		if offset >= first {
 			want.From, want.To = 3, 5
 		}
-		r.disk.FlipBitAt(r.path(r.active()), offset)
+		r.disk.FlipBitAt(r.log.Path(r.log.Active()), offset)
 		r.disk.CrashKeeping(0)
 		r.reopen()
 		bound, _ := r.Bound(0)
@@ -241,7 +243,7 @@ func TestADeletedSegmentIsDamage(t *testing.T) {
 			r.save(renews(2)...)
 		}
 		r.must(r.Close())
-		r.must(r.disk.Remove(r.path(r.segments[victim])))
+		r.must(r.disk.Remove(r.log.Path(r.log.Segments()[victim])))
 		r.reopen()
 		got := r.verify()
 		if len(got.Damage) != 1 || got.Damage[0].From != event.Seq(2*victim+1) || got.Events != 4 || got.SavedSeq != 6 {
@@ -385,13 +387,13 @@ func TestCompactionDoesNotPullTheBoundDown(t *testing.T) {
 		r.now.Wall += 1000
 		r.save(renews(1)...)
 	}
-	before, err := r.earliest(200)
+	before, err := r.log.Earliest(200)
 	r.must(err)
 	r.must(r.CloseSegment())
 	job := r.NextCompaction(0)
 	job.Run()
 	r.must(job.Finish())
-	if after, err := r.earliest(200); err != nil || after != before {
+	if after, err := r.log.Earliest(200); err != nil || after != before {
 		t.Fatalf("the events after 200 start at %v, and now at %v: %v", before, after, err)
 	}
 }
@@ -421,27 +423,6 @@ func TestP6OnlyTheOriginalOrASealedCopyCanBeAdopted(t *testing.T) {
 	r.disk.FlipBit("/j/state")
 	r.reopen()
 	r.refuses(cell.Sealed, renews(1)...)
-}
-
-func FuzzScan(f *testing.F) {
-	events := renews(2)
-	events[0].Time, events[1].Time = start, start
-	data, r := appendRecord(nil, 1, Position{}, eventtest.Columns(events), origin{savedAt: start, flags: flagBegin})
-	data, _ = appendRecord(data, 1, r.end(), eventtest.Columns(events), origin{savedAt: start, flags: flagEnd})
-	f.Add(data)
-	f.Add(encodeMeta(mark{Number: 1}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = decodeMeta(data, new(mark)), readReceipt(data, 1)
-		damagedTail(data, 1, 0, 0, Position{}, origin{})
-		next := event.Seq(1)
-		records, _ := scan(data, 1, Position{})
-		for _, r := range cutTorn(records, 0) {
-			if r.first != next || !r.is(flagHole) && r.endOffset() > int64(len(data)) {
-				t.Fatalf("record %+v, where %d was next", r, next)
-			}
-			next = r.last() + 1
-		}
-	})
 }
 
 func TestAFullDiskCostsOnlyTheOldestLandedSegments(t *testing.T) {

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -35,7 +37,7 @@ func isKeptName(name string) bool {
 // each calls visit with the ids of the kept files, in order.
 func (k *keptFiles) each(visit func(e *retryid.Entry, savedAt event.Time) error) error {
 	for _, path := range k.paths {
-		data, _, err := salvageFile(k.fs, path)
+		data, err := disk.ReadFile(k.fs, path)
 		if err != nil {
 			return err
 		}
@@ -67,7 +69,7 @@ func keptFrames(data []byte) (frames [][]byte, err error) {
 	for len(data) > 0 {
 		content, err := unframe(data)
 		switch {
-		case errors.Is(err, errVersion):
+		case errors.Is(err, wal.ErrVersion):
 			return nil, err
 		case err == nil && len(content) > 8 && (len(content)-8)%keptEntryBytes == 0:
 			frames, data = append(frames, content), data[metaHead+len(content):]
@@ -95,7 +97,7 @@ func (j *Journal) dropKept() error {
 
 func (k *keptFiles) remove() error {
 	for ; len(k.paths) > 0; k.paths = k.paths[1:] {
-		if err := k.fs.Remove(k.paths[0]); err != nil && !isLoss(err) {
+		if err := k.fs.Remove(k.paths[0]); err != nil && !badsector.IsLoss(err) {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 const (
@@ -66,6 +67,6 @@ func (ls landings) with(epoch event.Epoch, seq event.Seq, now event.Time, keep t
 }
 
 // before reports whether all of a segment is known to have landed by a time.
-func (ls landings) before(s *segment, t event.Time) bool {
-	return slices.ContainsFunc(ls, func(l landing) bool { return l.By <= t && l.covers(s.epoch, s.end.Seq) })
+func (ls landings) before(s *wal.Segment, t event.Time) bool {
+	return slices.ContainsFunc(ls, func(l landing) bool { return l.By <= t && l.covers(s.Epoch(), s.End().Seq) })
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -210,7 +211,7 @@ func TestP9ALateRenewDatesAStopDuringTheShift(t *testing.T) {
 	a.reboot(-time.Hour)
 	a.save(dated(about(event.Renew, "sb"), renewed))
 	for range shiftStep + 3 {
-		a.save(renews(segmentEvents)...)
+		a.save(renews(wal.SegmentEvents)...)
 	}
 	if err := a.settle(); !errors.Is(err, ErrShifting) {
 		t.Fatalf("the first step gives %v", err)

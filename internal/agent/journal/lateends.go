@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 // An unchecked clock cannot say whether an event is from after the last sign of life, or from before the boot. So what
@@ -69,12 +70,12 @@ func (j *Journal) newLateEnds(after event.Seq) (lateEnds, error) {
 			bootID = p.BootID
 		}
 	}
-	pending := func(r record) bool {
-		p, _ := j.spells.clockOf(r.blindFrom)
+	pending := func(r wal.Record) bool {
+		p, _ := j.spells.clockOf(r.BlindFrom)
 		return p != nil && len(l.outages) > 0
 	}
 	defer l.keep()
-	return l, j.history.replay(j.history.at(0), j.history.at(after), pending, func(_ place, r *record, c *event.Columns) error {
+	return l, j.history.replay(j.history.at(0), j.history.at(after), pending, func(_ place, r *wal.Record, c *event.Columns) error {
 		p, by := j.spells.shifting(r)
 		for _, e := range c.All() {
 			if p != nil && !by.Undated {

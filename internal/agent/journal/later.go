@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 const (
@@ -82,7 +83,7 @@ func (j *Journal) findLater(events Events, found []Found, at reading) {
 		}
 	}
 	times := 0
-	gather := func(r *record, c *event.Columns) {
+	gather := func(r *wal.Record, c *event.Columns) {
 		if times <= maxLaterTimes {
 			times += j.gatherLater(asked, r, c, at)
 		}
@@ -105,25 +106,21 @@ func (j *Journal) mayHaveLater(name running.Name, t event.Time) bool {
 }
 
 // walkBack visits the records of the newest segments, until one has nothing after a time. It reports whether it got that far.
-func (j *Journal) walkBack(to foundTime, at reading, visit func(*record, *event.Columns)) (whole bool) {
+func (j *Journal) walkBack(to foundTime, at reading, visit func(*wal.Record, *event.Columns)) (whole bool) {
 	read := 0
-	for _, s := range slices.Backward(j.segments) {
-		if s.events() == 0 {
+	for _, s := range slices.Backward(j.log.Segments()) {
+		if s.Events() == 0 {
 			continue
-		} else if read++; s.bytes == 0 || read > maxLaterSegments {
+		} else if read++; s.Bytes() == 0 || read > maxLaterSegments {
 			return whole
 		}
-		records := s.index
-		if len(records) == 0 || records[0].first > s.start.Seq+1 {
-			unindexed := *s // a landed segment's index would stay in memory
-			var err error
-			if records, err = j.records(&unindexed, 0); err != nil {
-				return false
-			}
+		records, err := j.log.PeekRecords(s)
+		if err != nil {
+			return false
 		}
 		later, damaged := false, false
 		whole = false
-		err := j.walk(s, records, 0, func(r *record, c *event.Columns) error {
+		err = j.log.Walk(s, records, 0, func(r *wal.Record, c *event.Columns) error {
 			if damaged = damaged || c == nil; c != nil {
 				later = later || j.foundTimeOf(r, slices.Max(c.Times), at).compare(to) > 0
 				whole = whole || j.foundTimeOf(r, c.Times[0], at).compare(to) <= 0
@@ -139,9 +136,9 @@ func (j *Journal) walkBack(to foundTime, at reading, visit func(*record, *event.
 }
 
 // foundTimeOf takes a time by the clock of a record.
-func (j *Journal) foundTimeOf(r *record, t event.Time, at reading) foundTime {
+func (j *Journal) foundTimeOf(r *wal.Record, t event.Time, at reading) foundTime {
 	rebooted := at.blind && j.sandboxes.Down().Time != event.Unset
-	p, by := j.spells.clockOf(r.blindFrom)
+	p, by := j.spells.clockOf(r.BlindFrom)
 	if p == nil {
 		return foundTime{t, rebooted}
 	}
@@ -154,11 +151,11 @@ func (j *Journal) foundTimeOf(r *record, t event.Time, at reading) foundTime {
 }
 
 // gatherLater returns how many times it has added.
-func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *record, c *event.Columns, at reading) (added int) {
+func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *wal.Record, c *event.Columns, at reading) (added int) {
 	if !slices.ContainsFunc(c.Shapes, func(s event.Shape) bool { return asked[running.Name{Tenant: s.Tenant, Sandbox: s.Sandbox}] != nil }) {
 		return 0
 	}
-	unchecked, _ := j.spells.clockOf(r.blindFrom)
+	unchecked, _ := j.spells.clockOf(r.BlindFrom)
 	for _, e := range c.All() {
 		o, t := asked[nameOf(e)], trueTime(e)
 		if o == nil || !e.Type.IsLifecycle() {

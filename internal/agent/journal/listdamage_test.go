@@ -7,14 +7,16 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
 func TestP9AListThatLacksADamagedTakeOrStopSaysSo(t *testing.T) {
 	spoils := map[string]func(r *rig, path string){
-		"a flipped bit":   func(r *rig, path string) { r.disk.FlipBitAt(path, headerBytes+5) },
+		"a flipped bit":   func(r *rig, path string) { r.disk.FlipBitAt(path, wal.HeaderBytes+5) },
 		"a deleted file":  func(r *rig, path string) { r.must(r.disk.Remove(path)); r.must(r.disk.SyncDir("/j")) },
-		"an emptied file": func(r *rig, path string) { r.must(writeFile(r.disk, path, nil)) },
+		"an emptied file": func(r *rig, path string) { r.must(disk.CreateSynced(r.disk, path, nil)) },
 		"a refused read":  func(r *rig, path string) { r.refuse(memdisk.OpRead, path, syscall.EIO) },
 	}
 	for name, spoil := range spoils {
@@ -24,7 +26,7 @@ func TestP9AListThatLacksADamagedTakeOrStopSaysSo(t *testing.T) {
 				r.save(about(event.Claim, "before"), about(event.Claim, "hibernate"))
 				r.must(r.CloseSegment())
 				r.save(about(kind, kind.String()))
-				path := r.path(r.active())
+				path := r.log.Path(r.log.Active())
 				r.must(r.CloseSegment())
 				r.save(about(event.Claim, "after"))
 				if r.beDown(time.Second); r.Running().Incomplete {
@@ -52,7 +54,7 @@ func TestP9AListThatLacksADamagedTakeSaysSo(t *testing.T) {
 	r.save(about(event.Adopt, "damaged"))
 	r.pass(time.Second)
 	r.save(about(event.Claim, "intact"))
-	r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
+	r.disk.FlipBitAt(r.log.Path(r.log.Active()), wal.HeaderBytes+5)
 	r.beDown(time.Second)
 	got := r.Running()
 	listed := func(name string) bool {
@@ -68,7 +70,7 @@ func TestDamageToEventsThatTheListHasLeavesItComplete(t *testing.T) {
 	r.save(about(event.Adopt, "damaged"))
 	r.must(r.sandboxes.save(r.history.end()))
 	r.save(about(event.Claim, "intact"))
-	r.disk.FlipBitAt(r.path(r.active()), headerBytes+5)
+	r.disk.FlipBitAt(r.log.Path(r.log.Active()), wal.HeaderBytes+5)
 	if r.beDown(time.Second); len(r.Running().Sandboxes) != 2 || r.Running().Incomplete {
 		t.Fatalf("the list is %+v", r.Running())
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
@@ -20,7 +22,7 @@ func stoppedUnfiled(t *testing.T) *rig {
 	}
 	r.save(about(event.Claim, "stopped"))
 	r.land()
-	r.dropLanded(segmentBytes)
+	r.dropLanded(wal.SegmentBytes)
 	r.pass(time.Second)
 	r.save(about(event.Reap, "stopped"), about(event.Claim, "begun"))
 	r.land()
@@ -35,7 +37,7 @@ func (r *rig) dropWithNoRoomFor(endings ...string) {
 		}
 		return nil
 	})
-	if !r.dropLanded(segmentBytes) {
+	if !r.dropLanded(wal.SegmentBytes) {
 		r.t.Fatal("no segment made way")
 	}
 	r.disk.SetHook(nil)
@@ -81,7 +83,7 @@ func TestP9AListThatLacksDeletedEventsSaysSoAndHasNoStoppedSandbox(t *testing.T)
 func TestP9TheListOutlastsTheLossOfEitherOfItsFiles(t *testing.T) {
 	for how, lose := range map[string]func(r *rig, path string){
 		"deleted": func(r *rig, path string) { r.must(r.disk.Remove(path)) },
-		"emptied": func(r *rig, path string) { r.must(writeFile(r.disk, path, nil)) },
+		"emptied": func(r *rig, path string) { r.must(disk.CreateSynced(r.disk, path, nil)) },
 		"flipped": func(r *rig, path string) { r.disk.FlipBitAt(path, 100) },
 	} {
 		r := stoppedUnfiled(t)

@@ -9,6 +9,7 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -41,7 +42,7 @@ func encodeList(list *sandboxList) []byte {
 	}
 	size := metaHead
 	encode(func(text []byte) { size += len(text) })
-	data := make([]byte, metaHead, size+(-size&(pageBytes-1)))
+	data := make([]byte, metaHead, size+(-size&(badsector.PageBytes-1)))
 	encode(func(text []byte) { data = append(data, text...) })
 	copy(data, frameHead(formatVersion, data[metaHead:]))
 	return data[:cap(data)]
@@ -79,7 +80,7 @@ func (f *listFiles) readOne(path string, list *sandboxList) (data []byte, intact
 	if data, err = disk.ReadFile(f.fs, path); err == nil {
 		err = decodeMeta(data, list)
 	}
-	if err != nil && !isLoss(err) && !errors.Is(err, errUnreadable) {
+	if err != nil && !badsector.IsLoss(err) && !errors.Is(err, errUnreadable) {
 		return nil, false, fmt.Errorf("%s: %w", path, err)
 	}
 	return data, err == nil, nil

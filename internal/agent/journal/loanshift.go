@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
@@ -17,14 +18,14 @@ import (
 func (j *Journal) settledAfter(seq event.Seq) (runs.Ranges, error) {
 	var unshifted runs.Ranges
 	if g := j.spells.progress; g != nil && g.epoch == j.state.Epoch {
-		for _, s := range j.from(g.through) {
-			records, err := j.records(s, g.through)
+		for _, s := range j.log.From(g.through) {
+			records, err := j.log.Records(s, g.through)
 			if err != nil {
 				return nil, err
 			}
 			for i := range records {
-				if p, _ := j.spells.clockOf(records[i].blindFrom); p != nil && p.Shift != nil && *p.Shift != 0 {
-					unshifted.Add(max(records[i].first-1, g.through), records[i].last())
+				if p, _ := j.spells.clockOf(records[i].BlindFrom); p != nil && p.Shift != nil && *p.Shift != 0 {
+					unshifted.Add(max(records[i].First-1, g.through), records[i].Last())
 				}
 			}
 		}
@@ -43,9 +44,9 @@ type carriedShifts struct {
 }
 
 // note takes a record that is about to be carried.
-func (c *carriedShifts) note(all *spells, r *record, events *event.Columns) error {
-	p, by := all.clockOf(r.blindFrom)
-	if known, _ := c.spells().clockOf(r.blindFrom); p == nil || known != nil {
+func (c *carriedShifts) note(all *spells, r *wal.Record, events *event.Columns) error {
+	p, by := all.clockOf(r.BlindFrom)
+	if known, _ := c.spells().clockOf(r.BlindFrom); p == nil || known != nil {
 		return nil
 	}
 	for _, e := range events.All() {
@@ -58,8 +59,8 @@ func (c *carriedShifts) note(all *spells, r *record, events *event.Columns) erro
 		if c.MaxSkew = all.maxSkew; c.spells().named(p.From) == nil {
 			c.Spells = append(c.Spells, *p)
 		}
-		if by.Via != r.blindFrom {
-			c.Aliases = append(slices.Clip(c.Aliases), alias{r.blindFrom, by})
+		if by.Via != r.BlindFrom {
+			c.Aliases = append(slices.Clip(c.Aliases), alias{r.BlindFrom, by})
 		}
 		break
 	}
@@ -71,13 +72,13 @@ func (c *carriedShifts) spells() *spells {
 }
 
 // apply shifts an event of a record if it is such a one, and returns what its new record says of it.
-func (c *carriedShifts) apply(r *record, e *event.Event) origin {
-	o := r.origin
+func (c *carriedShifts) apply(r *wal.Record, e *event.Event) wal.Origin {
+	o := r.Origin
 	if len(c.Spells) == 0 || hasRoomForFirstTime(e) {
 		return o
 	}
 	if p, by := c.spells().shifting(r); p != nil {
-		o.savedAt, o.blindFrom = p.shift(r, e, by, event.Unset, c.MaxSkew), shiftedName
+		o.SavedAt, o.BlindFrom = p.shift(r, e, by, event.Unset, c.MaxSkew), shiftedName
 	}
 	return o
 }

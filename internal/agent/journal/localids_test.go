@@ -3,7 +3,6 @@ package journal
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -110,26 +109,6 @@ func TestP9AShiftKeepsIDsLocal(t *testing.T) {
 	}
 	if saved := a.save(events[0])[0]; !saved.Duplicate {
 		t.Errorf("a retry gave %+v", saved)
-	}
-}
-
-// The file is one record with local ids. Every release must read it, so it never changes.
-func TestAFrozenRecordWithLocalIDsKeepsItsSums(t *testing.T) {
-	const path, salt = "testdata/local-ids.seg", 7
-	events := withIDs("id-", renews(3))
-	for i := range events {
-		events[i].Time = start
-	}
-	if _, err := os.Stat(path); err != nil && *freeze {
-		data, _ := appendRecord(nil, salt, Position{}, eventtest.Columns(events), origin{savedAt: start, flags: flagBegin | flagEnd | flagLocalIDs})
-		testkit.Check(t, os.WriteFile(path, data, 0o600))
-	}
-	r, body, ok := parseRecord(testkit.Must(os.ReadFile(path)), salt)
-	var stored, shipped event.Columns
-	testkit.Check(t, block.Decode(body, &stored))
-	testkit.Check(t, block.Decode(testkit.Must(withoutIDs(&r, body)), &shipped))
-	if !ok || !r.localIDs() || fmt.Sprint(eventtest.Events(&stored)) != fmt.Sprint(events) || r.before.After(1, shipped.Fingerprints(nil)) != r.sum {
-		t.Errorf("%+v holds %+v", r, eventtest.Events(&stored))
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 func TestTheFullestMarkFitsItsSlot(t *testing.T) {
 	const epoch, seq, uptime = 9999, 999_999_999_999, 3 * 365 * 24 * time.Hour
 	at, id := event.MaxTime, strings.Repeat("f", 36)
-	offset, position, after := clock.Offset(at), Position{seq, math.MaxUint64}, place{Epoch: epoch, Seq: seq}
+	offset, position, after := clock.Offset(at), Position{Seq: seq, Sum: math.MaxUint64}, place{Epoch: epoch, Seq: seq}
 	m := mark{
 		Number: seq, Ceiling: at, Epoch: epoch, Saved: position, Reached: seq, RetryWait: at, HasGrants: true,
 		Looked:   uptime.Milliseconds(),

@@ -14,7 +14,8 @@ func (j *Journal) Mend() (mended bool, err error) {
 	if j.failed != nil || j.unsettled != nil {
 		return false, nil
 	}
-	for _, file := range append([]*disk.Pinned{j.file, j.marks, j.holds.file}, j.witness.files...) {
+	mended, err = j.log.RestoreActive()
+	for _, file := range append([]*disk.Pinned{j.marks, j.holds.file}, j.witness.files...) {
 		if file == nil {
 			continue
 		}
@@ -25,12 +26,9 @@ func (j *Journal) Mend() (mended bool, err error) {
 	return mended || lost, errors.Join(err, problem)
 }
 
-// restoreActive must come before the active segment takes a commit or is closed.
+// restoreActive must come before the active segment takes a commit.
 func (j *Journal) restoreActive() error {
-	if j.file == nil {
-		return nil
-	}
-	_, err := j.file.Restore()
+	_, err := j.log.RestoreActive()
 	return err
 }
 
@@ -66,7 +64,7 @@ func (j *Journal) mendState() (lost bool, err error) {
 	}
 	j.state = state
 	if relocked {
-		err = j.witness.open(j.state, &j.eventLog) // its name follows the identity
+		err = j.witness.open(j.state, &j.log) // its name follows the identity
 	}
 	return true, err
 }

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,18 +10,23 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
+var le = binary.LittleEndian
+
 const (
-	lockFile  = "lock"
-	markFile  = "mark"
-	markSlot  = pageBytes // a page each, so that a torn write spoils only one
-	metaMagic = "PLM"
-	metaHead  = 12
+	formatVersion = 1
+	lockFile      = "lock"
+	markFile      = "mark"
+	markSlot      = badsector.PageBytes // a page each, so that a torn write spoils only one
+	metaMagic     = "PLM"
+	metaHead      = 12
 	// runsVersion of the state added runs. A release that does not know them would give their names to other events.
 	runsVersion = 2
 	// loanVersion is only for a state with borrowed events. A release that does not know them would delete them.
@@ -34,13 +40,6 @@ const (
 var stateFiles = [...]string{"state", "state.copy"}
 
 var errUnreadable = errors.New("its checksum is wrong")
-
-// errVersion marks intact data from another release, which must never pass for damage.
-var errVersion = errors.New("this release does not read that")
-
-func otherVersion(version byte) error {
-	return fmt.Errorf("it has format version %d, and %w", version, errVersion)
-}
 
 // State is what rarely changes: who the journal is.
 type State struct {
@@ -191,7 +190,7 @@ func unframeUpTo(newest byte, data []byte) ([]byte, error) {
 	case le.Uint32(data[8:]) != metaSum(data[:8], content):
 		return nil, errUnreadable
 	case data[3] < formatVersion || data[3] > newest:
-		return nil, otherVersion(data[3])
+		return nil, wal.OtherVersion(data[3])
 	}
 	return content, nil
 }
@@ -214,7 +213,7 @@ func encodeAs(version byte, v any) []byte {
 		panic("journal: " + err.Error())
 	}
 	data := frameAs(version, text)
-	return append(data, make([]byte, -len(data)&(pageBytes-1))...)
+	return append(data, make([]byte, -len(data)&(badsector.PageBytes-1))...)
 }
 
 func decodeMeta(data []byte, v any) error { return decodeUpTo(formatVersion, data, v) }
@@ -242,7 +241,7 @@ func readState(files disk.FS, dir string) (state State, whole bool, err error) {
 		switch {
 		case problem == nil:
 			first, err = data, nil
-		case errors.Is(problem, errVersion):
+		case errors.Is(problem, wal.ErrVersion):
 			return state, false, fmt.Errorf("%s: %w", filepath.Join(dir, name), problem)
 		case i == 0 || !errors.Is(problem, fs.ErrNotExist):
 			err = fmt.Errorf("%s: %w", filepath.Join(dir, name), problem)
@@ -261,7 +260,7 @@ func (j *Journal) writeState(s State, mayUseSpare bool) error {
 	mayOverwrite := mayUseSpare || len(data) <= len(encodeState(j.state))
 	for _, name := range stateFiles {
 		path := filepath.Join(j.opt.Dir, name)
-		err := disk.Replace(j.opt.FS, path, slices.Concat(data, make([]byte, pageBytes)))
+		err := disk.Replace(j.opt.FS, path, slices.Concat(data, make([]byte, badsector.PageBytes)))
 		if disk.IsFull(err) && mayOverwrite {
 			// A full disk must still be sealed. The other copy covers a crash during this write.
 			err = j.withRoom(func() error { return overwrite(j.opt.FS, path, data) })
@@ -282,15 +281,6 @@ func rewriteSynced(f disk.File, size int64) error {
 	return f.Sync()
 }
 
-// writeSynced writes, syncs and closes.
-func writeSynced(f disk.File, data []byte, offset int64) error {
-	_, err := f.WriteAt(data, offset)
-	if err == nil {
-		err = f.Sync()
-	}
-	return errors.Join(err, f.Close())
-}
-
 func overwrite(files disk.FS, path string, data []byte) error {
 	f, err := files.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -308,18 +298,18 @@ func overwrite(files disk.FS, path string, data []byte) error {
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
-	return writeSynced(f, data, 0)
+	return disk.WriteSynced(f, data, 0)
 }
 
 // readMark returns the newer intact mark, or the zero mark, and the epoch's receipt with its run.
-func readMark(files disk.FS, dir string, epoch event.Epoch) (newest mark, receipt Position, run runStart, err error) {
-	data, _, err := salvageFile(files, filepath.Join(dir, markFile))
+func readMark(files disk.FS, dir string, epoch event.Epoch) (newest mark, receipt Position, run wal.RunStart, err error) {
+	data, err := disk.ReadFile(files, filepath.Join(dir, markFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return newest, receipt, run, nil
 	}
 	for slot := range slices.Chunk(data[:min(receiptOffset, len(data))], markSlot) {
 		var m mark
-		if err := decodeMeta(slot, &m); errors.Is(err, errVersion) {
+		if err := decodeMeta(slot, &m); errors.Is(err, wal.ErrVersion) {
 			return newest, receipt, run, fmt.Errorf("%s: %w", filepath.Join(dir, markFile), err)
 		} else if err == nil && m.Number > newest.Number {
 			newest = m
@@ -337,7 +327,7 @@ func openMark(files disk.FS, dir string) (disk.File, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return f, err
 	}
-	if err := disk.Replace(files, path, make([]byte, receiptOffset+sectorBytes)); err != nil {
+	if err := disk.Replace(files, path, make([]byte, receiptOffset+disk.SectorBytes)); err != nil {
 		return nil, err
 	}
 	return files.Open(path)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
@@ -32,9 +33,9 @@ func (j *Journal) TakeNames(landedAs runs.Table, landed Position) (bool, error) 
 	if probe, err := j.Probe(landed.Seq); err != nil || !probe.Known || probe.Sum != landed.Sum {
 		return false, err
 	}
-	for _, s := range j.from(after) {
-		records, err := j.records(s, after)
-		if err != nil || slices.ContainsFunc(records, func(r record) bool { return r.first <= landed.Seq && (r.run.id != 0 || r.is(flagHole)) }) {
+	for _, s := range j.log.From(after) {
+		records, err := j.log.Records(s, after)
+		if err != nil || slices.ContainsFunc(records, func(r wal.Record) bool { return r.First <= landed.Seq && (r.Run.ID != 0 || r.IsHole()) }) {
 			return false, err
 		}
 	}
@@ -103,20 +104,20 @@ func (r *Recall) expiredAliases() (expired runs.Ranges) {
 }
 
 // landedOf returns those of a record's events that the checksum shows to have landed. It leaves local ids out.
-func (m *misnamed) landedOf(r *record) runs.Ranges {
-	if !m.sumAgrees || r.localIDs() && r.is(flagIDs) {
+func (m *misnamed) landedOf(r *wal.Record) runs.Ranges {
+	if !m.sumAgrees || r.LocalIDs() && r.Is(wal.FlagIDs) {
 		return nil
 	}
-	return runs.Between(r.first-1, r.last()).Within(m.doubts)
+	return runs.Between(r.First-1, r.Last()).Within(m.doubts)
 }
 
 // unvouched returns those of a record's events that may have landed under other names, though nothing can show it any more.
 // A record that names its run has the right names.
-func (m *misnamed) unvouched(r *record) runs.Ranges {
-	if r.run.id != 0 {
+func (m *misnamed) unvouched(r *wal.Record) runs.Ranges {
+	if r.Run.ID != 0 {
 		return nil
 	}
-	return runs.Between(r.first-1, r.last()).Within(m.expired)
+	return runs.Between(r.First-1, r.Last()).Within(m.expired)
 }
 
 // oweUnvouched gives those events up. Sending them could bill them twice, and leaving them out could lose them in silence.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -37,7 +38,7 @@ func (j *Journal) SeekPrecedents(landed []Stretch) (*Precedents, error) {
 			continue
 		}
 		for _, stretch := range slices.Backward(landed) {
-			seq, own, err := j.lastDatedBy(s.From, max(stretch.After, j.verified.Seq), stretch.Through)
+			seq, own, err := lastDatedBy(&j.log, s.From, max(stretch.After, j.verified.Seq), stretch.Through)
 			if err != nil {
 				return nil, err
 			}
@@ -55,25 +56,25 @@ func (j *Journal) SeekPrecedents(landed []Stretch) (*Precedents, error) {
 }
 
 // lastDatedBy finds the last event in a range that a shift of the spell moves by just that much.
-func (l *eventLog) lastDatedBy(spell event.Time, after, through event.Seq) (seq event.Seq, own precedent, err error) {
-	for _, s := range slices.Backward(l.from(after)) {
-		if after >= through || s.start.Seq >= through {
+func lastDatedBy(l *wal.Log, spell event.Time, after, through event.Seq) (seq event.Seq, own precedent, err error) {
+	for _, s := range slices.Backward(l.From(after)) {
+		if after >= through || s.Start().Seq >= through {
 			continue
 		}
-		records, err := l.records(s, after)
+		records, err := l.Records(s, after)
 		if err != nil {
 			return 0, own, err
 		}
 		for i, r := range slices.Backward(records) {
-			if r.blindFrom != spell || r.first > through || r.is(flagHole) {
+			if r.BlindFrom != spell || r.First > through || r.IsHole() {
 				continue
 			}
-			err := l.walk(s, records[i:i+1], after, func(r *record, c *event.Columns) error {
+			err := l.Walk(s, records[i:i+1], after, func(r *wal.Record, c *event.Columns) error {
 				if c == nil {
 					return nil
 				}
 				for k, e := range c.All() {
-					if at := max(r.first, after+1) + event.Seq(k); at <= through && e.FirstTime() <= r.savedAt {
+					if at := max(r.First, after+1) + event.Seq(k); at <= through && e.FirstTime() <= r.SavedAt {
 						seq, own = at, precedent{spell, e.FirstTime(), trueTime(e)}
 					}
 				}

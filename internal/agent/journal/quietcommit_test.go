@@ -5,19 +5,20 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 func TestDamageToALastCommitWithNoIDsShortensNoHorizon(t *testing.T) {
-	for name, at := range map[string]int64{"header": 20, "block": headerBytes + 5} {
+	for name, at := range map[string]int64{"header": 20, "block": wal.HeaderBytes + 5} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
 			first := identified("first", start)
 			r.save(first)
 			r.save(renews(2)...)
-			offset := r.active().bytes
+			offset := r.log.Active().Bytes()
 			r.save(renews(3)...)
 			r.disk.Kill()
-			r.disk.FlipBitAt(r.path(r.active()), offset+at)
+			r.disk.FlipBitAt(r.log.Path(r.log.Active()), offset+at)
 			for _, id := range []string{"while down", "while down again"} {
 				r.now.Wall, r.now.Boot = r.now.Wall.Add(10*time.Second), r.now.Boot+10*time.Second
 				r.reopen()

@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -200,7 +201,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 		j.cover(covered, &landed)
 		return nil, nil
 	}
-	earliest, err := j.earliest(r.base)
+	earliest, err := j.log.Earliest(r.base)
 	if err != nil {
 		return nil, err
 	}
@@ -387,7 +388,7 @@ func (r *Recall) findUnindexed() error {
 	}
 	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), getScratch()
 	defer w.release()
-	return r.walkForRepeats(j, runs.Between(r.base, runs.End), func(from *record, c *event.Columns) error {
+	return r.walkForRepeats(j, runs.Between(r.base, runs.End), func(from *wal.Record, c *event.Columns) error {
 		landed := misnamed.landedOf(from)
 		r.repeats[j.state.Epoch], r.weighty[j.state.Epoch] = append(r.repeats[j.state.Epoch], landed...), append(r.weighty[j.state.Epoch], landed...)
 		if c == nil {
@@ -395,7 +396,7 @@ func (r *Recall) findUnindexed() error {
 		}
 		r.unvouched = r.unvouched.With(misnamed.unvouched(from).Without(landed))
 		for i, e := range c.All() {
-			seq := from.first + event.Seq(i)
+			seq := from.First + event.Seq(i)
 			if seq <= r.base || r.landed.Own.Has(seq) || landed.Has(seq) {
 				continue
 			}
@@ -416,14 +417,14 @@ func (r *Recall) findUnindexed() error {
 }
 
 // walkForRepeats takes a step through some events of the journal, or of a view of it.
-func (r *Recall) walkForRepeats(in *Journal, events runs.Ranges, visit func(*record, *event.Columns) error) error {
+func (r *Recall) walkForRepeats(in *Journal, events runs.Ranges, visit func(*wal.Record, *event.Columns) error) error {
 	done := r.repeatsFound[in.state.Epoch]
-	err := in.walkOn(&done, events, visit)
+	err := in.log.WalkOn(&done, events, visit)
 	r.repeatsFound[in.state.Epoch] = done
 	return err
 }
 
-func (r *Recall) repeatsByID(from *record, at place, e *event.Event, upTo event.Time, w *scratch) (bool, error) {
+func (r *Recall) repeatsByID(from *wal.Record, at place, e *event.Event, upTo event.Time, w *scratch) (bool, error) {
 	j, key := r.j, retryid.Key(e.ID)
 	other, repeat, err := j.ids.FindRecalled(key)
 	repeat = repeat && r.wanted[other.Epoch].Has(other.Seq) && // a recovery may have undone an earlier reading's
@@ -469,8 +470,8 @@ func (s *sandboxes) noteForeign(e *event.Event, from running.Source) {
 	if !e.Type.IsLifecycle() || s.HasLater(nameOf(e), e.Time) {
 		return
 	}
-	w := getScratch()
-	defer w.release()
+	w := wal.GetBuffer()
+	defer w.Release()
 	w.Add(e)
 	s.Note(&w.Columns, from)
 	s.filed, s.overdue = place{}, true

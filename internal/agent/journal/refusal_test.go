@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -67,7 +68,7 @@ func TestP1AStartWhoseReadsFailChangesNothingThatItCouldNotRead(t *testing.T) {
 			before := r.contents(name)
 			r.refuse(memdisk.OpRead, name, syscall.EIO)
 			for range 3 {
-				if _, err := Open(r.options, r.now); !isRefusal(err) {
+				if _, err := Open(r.options, r.now); !badsector.IsRefusal(err) {
 					t.Fatalf("opening gave %v", err)
 				}
 				r.elapse(20 * time.Second)
@@ -99,7 +100,7 @@ func TestAFileThatStaysUnreadableCountsAsDamagedAfterAMinute(t *testing.T) {
 		if _, err := Open(r.options, r.now); err == nil {
 			t.Fatalf("%s: the first start went on", name)
 		}
-		r.elapse(readPatience)
+		r.elapse(badsector.Wait)
 		r.reopen()
 		r.save(renews(1)...)
 		r.neverAgain(claim)
@@ -115,7 +116,7 @@ func TestP1AnIDFileThatCannotBeReadForAMomentIsKept(t *testing.T) {
 	r.refuses(cell.Unavailable, events[0])
 	r.save(renews(1)...)
 	r.disk.Kill()
-	if _, err := Open(r.options, r.now); !isRefusal(err) {
+	if _, err := Open(r.options, r.now); !badsector.IsRefusal(err) {
 		t.Fatalf("opening gave %v", err)
 	}
 	r.disk.SetHook(nil)
@@ -126,7 +127,7 @@ func TestP1AnIDFileThatCannotBeReadForAMomentIsKept(t *testing.T) {
 	r.refuse(memdisk.OpRead, ".idx", syscall.EIO) // for good
 	for range 2 {
 		r.refuses(cell.Unavailable, events[0])
-		r.pass(readPatience / 2)
+		r.pass(badsector.Wait / 2)
 	}
 	r.refuses(cell.Internal, events[0])
 	r.disk.SetHook(nil)
@@ -147,7 +148,7 @@ func TestP1ASyncOfTheIDsThatFailedIsNotDoneByTheNext(t *testing.T) {
 		}
 		r.disk.SetHook(nil)
 		if evicted { // the kernel has let go of the pages, and reads what the disk has
-			r.must(writeAt(r.disk, "/j/ids-0000000001.log", make([]byte, pageBytes), 0))
+			r.must(writeAt(r.disk, "/j/ids-0000000001.log", make([]byte, badsector.PageBytes), 0))
 		}
 		if !r.dropLanded(1) {
 			t.Fatal("the segment was kept")

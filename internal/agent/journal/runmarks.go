@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -72,47 +73,47 @@ func (j *Journal) withMarkedRuns(state State) (_ State, found bool, err error) {
 	}
 	lastBegan := state.Enrolment.Runs[len(state.Enrolment.Runs)-1].After
 	intactTo := lastBegan
-	for _, s := range j.from(lastBegan) { // the start has indexed the one that was open
-		for _, r := range s.after(lastBegan) {
-			if table := state.Enrolment.Runs; r.run.id != 0 && r.run.id != table.Tip() && r.first > lastBegan && !table.Has(r.run.id) {
-				state, found = state.withRun(r.run.id, min(max(r.run.after, intactTo), r.first-1)), true
+	for _, s := range j.log.From(lastBegan) { // the start has indexed the one that was open
+		for _, r := range s.Indexed(lastBegan) {
+			if table := state.Enrolment.Runs; r.Run.ID != 0 && r.Run.ID != table.Tip() && r.First > lastBegan && !table.Has(r.Run.ID) {
+				state, found = state.withRun(r.Run.ID, min(max(r.Run.After, intactTo), r.First-1)), true
 			}
-			if !r.is(flagHole) {
-				intactTo = r.last()
+			if !r.IsHole() {
+				intactTo = r.Last()
 			}
 		}
 	}
 	table := state.Enrolment.Runs
-	if r := j.receiptRun; r.id != 0 && !table.Has(r.id) && r.after >= max(intactTo, lastRun(table).after) && r.after < j.Saved().Seq {
-		state, found = state.withRun(r.id, r.after), true
+	if r := j.receiptRun; r.ID != 0 && !table.Has(r.ID) && r.After >= max(intactTo, lastRun(table).After) && r.After < j.Saved().Seq {
+		state, found = state.withRun(r.ID, r.After), true
 	}
 	return state, found, nil
 }
 
 // runAfter is the run that saved the next event, or zero if the next intact record does not say.
 func (j *Journal) runAfter(seq event.Seq) (runs.ID, error) {
-	for _, s := range j.from(seq) {
-		records, err := j.records(s, seq)
+	for _, s := range j.log.From(seq) {
+		records, err := j.log.Records(s, seq)
 		if err != nil {
 			return 0, err
 		}
 		for _, r := range records {
-			if r.is(flagHole) {
+			if r.IsHole() {
 				continue
 			}
-			if min(r.run.after, r.first-1) > seq {
+			if min(r.Run.After, r.First-1) > seq {
 				return 0, nil
 			}
-			return r.run.id, nil
+			return r.Run.ID, nil
 		}
 	}
 	return 0, nil
 }
 
 // lastRun is the run that saves events now.
-func lastRun(table runs.Table) runStart {
+func lastRun(table runs.Table) wal.RunStart {
 	last := table[len(table)-1]
-	return runStart{last.Run, last.After}
+	return wal.RunStart{ID: last.Run, After: last.After}
 }
 
 // withRun returns the state with a run that began after an event.
@@ -152,7 +153,7 @@ func (j *Journal) markRun() error {
 	last := table[len(table)-1]
 	if !slices.ContainsFunc(marks, func(m runMark) bool { return m.run == last.Run }) {
 		name := runMark{j.state.Epoch, last.After, last.Run, table[len(table)-2].Run}.name()
-		if err := writeFile(j.fs, filepath.Join(j.dir, name), nil); unlessFull(err) != nil {
+		if err := disk.CreateSynced(j.fs, filepath.Join(j.dir, name), nil); unlessFull(err) != nil {
 			return err
 		}
 	}

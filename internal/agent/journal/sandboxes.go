@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -155,12 +156,12 @@ func (s *sandboxes) noteOwn(c *event.Columns, from running.Source) {
 // noteCommit takes the events of a commit that has been synced.
 func (s *sandboxes) noteCommit(c *Commit) {
 	for i := range c.full {
-		if err := block.DecodeBare(c.full[i].data[headerBytes:], &c.run.decoded); err != nil {
+		if err := block.DecodeBare(c.full[i].Block(), &c.run.Decoded); err != nil {
 			panic("journal: a block that was just encoded cannot be read: " + err.Error())
 		}
-		s.noteOwn(&c.run.decoded, s.source(cmp.Or(c.full[i].blindFrom, c.origin.blindFrom)))
+		s.noteOwn(&c.run.Decoded, s.source(cmp.Or(c.full[i].BlindFrom, c.origin.BlindFrom)))
 	}
-	s.noteOwn(&c.run.Columns, s.source(cmp.Or(c.runBy.Spell, c.origin.blindFrom)))
+	s.noteOwn(&c.run.Columns, s.source(cmp.Or(c.runBy.Spell, c.origin.BlindFrom)))
 	saved := s.history.Saved().Seq
 	maps.DeleteFunc(s.waiting, func(_ running.Name, e newEnd) bool { return e.seq <= saved })
 }
@@ -321,8 +322,8 @@ func (s *sandboxes) tend(now event.Time, mayWrite bool) error {
 	if s.overdue = s.overdue || len(s.vitals.Reboots) > 0; s.overdue {
 		return s.catchUp()
 	}
-	start, filed := s.history.active().start.Seq, s.filed
-	recent := filed.Epoch == s.history.epoch() && start < filed.Seq+event.Seq(replayedPerSandbox*s.Entries())
+	start, filed := s.history.Active().Start().Seq, s.filed
+	recent := filed.Epoch == s.history.Epoch() && start < filed.Seq+event.Seq(replayedPerSandbox*s.Entries())
 	if start == 0 || recent {
 		return nil
 	}
@@ -381,21 +382,21 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 }
 
 func (s *sandboxes) replay(after, through place, carried event.Seq, in boot) error {
-	return s.history.replayWithGaps(after, through, func(record) bool { return true }, func(first place, r *record, c *event.Columns) error {
+	return s.history.replayWithGaps(after, through, func(wal.Record) bool { return true }, func(first place, r *wal.Record, c *event.Columns) error {
 		// What this epoch carried over was noted in the one before.
 		if c == nil {
-			if first.Epoch != s.history.epoch() || r.last() > carried {
+			if first.Epoch != s.history.Epoch() || r.Last() > carried {
 				s.NoteGap()
-				s.unread = s.unread.with(place{Epoch: first.Epoch, Seq: first.Seq - 1}, place{Epoch: first.Epoch, Seq: r.last()})
+				s.unread = s.unread.with(place{Epoch: first.Epoch, Seq: first.Seq - 1}, place{Epoch: first.Epoch, Seq: r.Last()})
 			}
 			return nil
 		}
-		if first.Epoch == s.history.epoch() && first.Seq <= carried {
+		if first.Epoch == s.history.Epoch() && first.Seq <= carried {
 			c.Drop(int(min(carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))
 		}
-		from := s.sourceIn(s.spells.Unlisted.bootAt(in, first), r.blindFrom, r.blind() && !takenBack(c))
-		if !r.blind() && r.savedAt <= from.Until { // the clock had stepped back, and the record of that is lost
-			from.Until = r.savedAt - 1
+		from := s.sourceIn(s.spells.Unlisted.bootAt(in, first), r.BlindFrom, r.Blind() && !takenBack(c))
+		if !r.Blind() && r.SavedAt <= from.Until { // the clock had stepped back, and the record of that is lost
+			from.Until = r.SavedAt - 1
 		}
 		s.noteOwn(c, from)
 		return nil

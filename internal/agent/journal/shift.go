@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -48,7 +49,7 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 	}
 	j.Flush()
 	after := j.landedThrough(limits.Landed)
-	seen, err := j.blindRecords(min(after, j.verified.Seq))
+	seen, err := blindRecords(&j.log, min(after, j.verified.Seq))
 	if err != nil {
 		return err
 	}
@@ -78,7 +79,7 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 	unshifted := j.spells.unshifted()
 	chooser.choose(j.spells.List, lastUse)
 	j.spells.noteGuesses(unshifted)
-	unread := slices.ContainsFunc(j.from(after), func(s *segment) bool { return s.refusal != nil }) // it may hide any spell's events
+	unread := slices.ContainsFunc(j.log.From(after), func(s *wal.Segment) bool { return s.Refusal() != nil }) // it may hide any spell's events
 	needed := slices.ContainsFunc(j.spells.List, func(s spell) bool { return !s.Done && *s.Shift != 0 && (unread || lastUse(s.From) != event.Unset) })
 	j.spells.checkWalls(clock.OffsetOf(chooser.present, now.Boot))
 	j.shiftHolds(chooser.present)
@@ -139,17 +140,17 @@ func (j *Journal) landedThrough(landed Position) event.Seq {
 type extent struct{ first, savedAt event.Time }
 
 // blindRecords describes the records after seq, by their spells.
-func (l *eventLog) blindRecords(seq event.Seq) (map[event.Time]extent, error) {
+func blindRecords(l *wal.Log, seq event.Seq) (map[event.Time]extent, error) {
 	seen := map[event.Time]extent{}
-	for _, s := range l.from(seq) {
-		records, err := l.records(s, seq)
+	for _, s := range l.From(seq) {
+		records, err := l.Records(s, seq)
 		if err != nil {
 			return nil, err
 		}
 		for i := range records {
-			if r := &records[i]; r.blind() && r.blindFrom < undatedName {
-				e := seen[r.blindFrom]
-				seen[r.blindFrom] = extent{cmp.Or(e.first, r.savedAt), max(e.savedAt, r.savedAt)}
+			if r := &records[i]; r.Blind() && r.BlindFrom < undatedName {
+				e := seen[r.BlindFrom]
+				seen[r.BlindFrom] = extent{cmp.Or(e.first, r.SavedAt), max(e.savedAt, r.SavedAt)}
 			}
 		}
 	}
@@ -172,69 +173,69 @@ func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now
 		g = &shifting{epoch: j.state.Epoch, after: after, through: after, saved: j.Saved().Seq, ends: ends}
 		j.spells.progress = g
 	}
-	left := int64(shiftStep+len(j.from(g.saved))) * segmentBytes
+	left := int64(shiftStep+len(j.log.From(g.saved))) * wal.SegmentBytes
 	g.saved = j.Saved().Seq
-	note := func(_ place, _ *record, c *event.Columns) error {
+	note := func(_ place, _ *wal.Record, c *event.Columns) error {
 		g.sandboxes.Note(c, running.Source{})
 		for _, e := range c.All() {
 			g.ends.note(e)
 		}
 		return nil
 	}
-	for _, s := range slices.Clone(j.from(max(after, g.through))) {
+	for _, s := range slices.Clone(j.log.From(max(after, g.through))) {
 		if left <= 0 {
 			return ErrShifting
 		}
-		left -= max(s.bytes, int64(s.events())*segmentBytes/segmentEvents)
+		left -= max(s.Bytes(), int64(s.Events())*wal.SegmentBytes/wal.SegmentEvents)
 		if err := j.shiftSegment(s, after, least, now); err != nil {
 			return err
 		}
-		if err := j.history.replay(j.history.at(max(after, g.through)), j.history.at(s.end.Seq), func(record) bool { return true }, note); err != nil {
+		if err := j.history.replay(j.history.at(max(after, g.through)), j.history.at(s.End().Seq), func(wal.Record) bool { return true }, note); err != nil {
 			return err
 		}
-		g.through = s.end.Seq
+		g.through = s.End().Seq
 		g.ends.keep()
 	}
 	return nil
 }
 
-func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, now clock.Now) error {
-	records, err := j.recordsToRewrite(s, now)
+func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time, now clock.Now) error {
+	records, err := j.log.RecordsToRewrite(s, now.Boot)
 	g := j.spells.progress
 	clear(g.ends.fresh)
-	changes := func(r record) bool {
+	changes := func(r wal.Record) bool {
 		p, by := j.spells.shifting(&r)
-		own, _ := j.spells.clockOf(r.blindFrom)
+		own, _ := j.spells.clockOf(r.BlindFrom)
 		renamed := own != nil && j.state.Level.Used >= level.Tracked && j.spells.Boots.IsGuessed(own.BootID)
 		return p != nil || by.Undated || renamed
 	}
 	if err != nil || !slices.ContainsFunc(records, changes) {
 		return err
 	}
-	if s == j.active() {
+	if s == j.log.Active() {
 		if err := j.rotate(); err != nil {
 			return err
 		}
 	}
-	p := j.newPacker(s.epoch, s.start)
-	defer p.release()
+	p := j.log.NewPacker(s.Epoch(), s.Start())
+	defer p.Release()
 	moved := uint64(0)
-	err = j.walk(s, records, 0, func(r *record, c *event.Columns) error {
+	err = j.log.Walk(s, records, 0, func(r *wal.Record, c *event.Columns) error {
 		if c == nil {
-			p.skip(r)
+			p.Skip(r)
 			return nil
 		}
 		spell, by := j.spells.shifting(r)
 		for i, e := range c.All() {
-			seq, was, o := r.first+event.Seq(i), e.Moved(), r.origin
+			seq, was, o := r.First+event.Seq(i), e.Moved(), r.Origin
 			if seq == after+1 {
-				p.flush() // what keeps a wrong stamp keeps its time of saving, by which it can be found
+				p.Flush() // what keeps a wrong stamp keeps its time of saving, by which it can be found
 			}
 			if seq > after {
 				billed := trueTime(e)
 				least := max(least, min(j.floor, e.Time)) // no bound has passed the event
 				if spell != nil {
-					o.savedAt = spell.shift(r, e, by, least, j.opt.MaxSkew)
+					o.SavedAt = spell.shift(r, e, by, least, j.opt.MaxSkew)
 				}
 				if by.Undated {
 					g.ends.redate(e, least)
@@ -245,7 +246,7 @@ func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, no
 			if e.Moved() && !was {
 				moved++
 			}
-			p.addEvent(o, e)
+			p.AddEvent(o, e)
 		}
 		return nil
 	})
@@ -260,12 +261,12 @@ func (j *Journal) shiftSegment(s *segment, after event.Seq, least event.Time, no
 }
 
 // shift gives an event of one of the spell's records its true time, and returns that of its saving.
-func (s *spell) shift(r *record, e *event.Event, by callerClock, least event.Time, skew time.Duration) event.Time {
-	if s.Exact || by.Via != r.blindFrom {
+func (s *spell) shift(r *wal.Record, e *event.Event, by callerClock, least event.Time, skew time.Duration) event.Time {
+	if s.Exact || by.Via != r.BlindFrom {
 		return s.shiftEvent(e, by, least, skew)
 	}
 	s.shiftByGuess(e, least, skew)
-	return s.shiftSaving(r.savedAt, skew)
+	return s.shiftSaving(r.SavedAt, skew)
 }
 
 // shiftEvent places an event by the time that it first had, and the clock that gave that. It returns

@@ -34,7 +34,7 @@ func TestHoldsAndSandboxesOfVersion1OpenWhole(t *testing.T) {
 	for _, name := range names {
 		data, err := os.ReadFile(filepath.Join(frozenSideDir, name))
 		r.must(err)
-		r.must(writeFile(r.disk, "/j/"+name, data))
+		r.must(disk.CreateSynced(r.disk, "/j/"+name, data))
 	}
 	r.reopen()
 	want := []Sandbox{{Name: running.Name{Tenant: "acme", Sandbox: "pÿ"}, LastEvent: "claim", Time: start, LeaseMS: 30_000}}

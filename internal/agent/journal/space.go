@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -22,18 +23,18 @@ func (j *Journal) Landed(v Verified) {
 	j.verified, j.reached = v, max(j.reached, v.Seq)
 	if v.Seq > before {
 		j.full = nil
-		j.dropIndexes(len(j.segments) - len(j.from(before)))
+		j.dropIndexes(j.log.From(before))
 	}
 }
 
-// dropIndexes forgets the landed records of the segments from the given one on.
-func (j *Journal) dropIndexes(from int) {
-	for _, s := range j.segments[from:] {
+// dropIndexes frees the memory of the landed records of some consecutive segments.
+func (j *Journal) dropIndexes(segments []*wal.Segment) {
+	for _, s := range segments {
 		if !j.history.landed(s) {
-			s.index = s.after(j.verified.Seq)
+			s.DropIndexThrough(j.verified.Seq)
 			return
 		}
-		s.index = nil
+		s.DropIndex()
 	}
 }
 
@@ -46,7 +47,7 @@ func (j *Journal) room() int64 {
 		return math.MaxInt64
 	}
 	others := j.ids.Charge() + j.sandboxes.files.size() + j.sandboxes.Spill.Bytes() + j.holds.bytes()
-	return min(j.opt.MaxBytes, max(j.opt.MaxBytes, retryid.MinBudget)-others) - j.bytes
+	return min(j.opt.MaxBytes, max(j.opt.MaxBytes, retryid.MinBudget)-others) - j.log.Bytes()
 }
 
 // makeRoom prepares for a commit of at most the given size.
@@ -60,8 +61,8 @@ func (j *Journal) makeRoom(size int64) error {
 	if err := j.spells.secure(); err != nil {
 		return err
 	}
-	s := j.active()
-	if j.granting.closeActive || s.events() >= segmentEvents || s.bytes >= segmentBytes || j.opt.MaxBytes > 0 && s.bytes >= j.opt.MaxBytes/budgetSegments {
+	s := j.log.Active()
+	if j.granting.closeActive || s.Events() >= wal.SegmentEvents || s.Bytes() >= wal.SegmentBytes || j.opt.MaxBytes > 0 && s.Bytes() >= j.opt.MaxBytes/budgetSegments {
 		return j.rotate()
 	}
 	if j.failed != nil {
@@ -70,18 +71,29 @@ func (j *Journal) makeRoom(size int64) error {
 	return j.restoreActive()
 }
 
+// rotate closes the active segment, if it has events, and begins the next. No commit may be being written.
+func (j *Journal) rotate() error {
+	if j.failed != nil || j.log.Active().Events() == 0 {
+		return j.failed
+	}
+	if err := j.log.Rotate(!j.history.landed(j.log.Active())); err != nil {
+		return err
+	}
+	j.granting.closeActive = false
+	return nil
+}
+
 // dropLanded deletes landed segments, oldest first, until it has freed size bytes. It reports
 // whether it freed any. No commit may be being written.
 func (j *Journal) dropLanded(size int64) bool {
-	before := j.bytes
-	for j.state.Epoch != 0 && before-j.bytes < size {
-		i := j.oldest()
-		s := j.segments[i]
-		if !j.history.landed(s) || s == j.active() && (s.events() == 0 || j.rotate() != nil) || j.release(i) != nil {
+	before := j.log.Bytes()
+	for j.state.Epoch != 0 && before-j.log.Bytes() < size {
+		s := j.log.Oldest()
+		if !j.history.landed(s) || s == j.log.Active() && (s.Events() == 0 || j.rotate() != nil) || j.release(s) != nil {
 			break
 		}
 	}
-	return j.bytes < before
+	return j.log.Bytes() < before
 }
 
 // makeWay frees some room for a commit that did not fit: landed segments, or else the oldest ids.
@@ -90,7 +102,7 @@ func (j *Journal) makeWay(size int64) bool { return j.dropLanded(size) || j.yiel
 // withRoom runs write, and again for as long as the disk is full and landed segments can make way.
 func (j *Journal) withRoom(write func() error) error {
 	err := write()
-	for size := int64(1); disk.IsFull(err) && !j.committing && j.dropLanded(size); size = min(2*size+segmentBytes, 1<<40) {
+	for size := int64(1); disk.IsFull(err) && !j.committing && j.dropLanded(size); size = min(2*size+wal.SegmentBytes, 1<<40) {
 		err = write()
 	}
 	return err
@@ -105,8 +117,8 @@ func (j *Journal) Trim(now clock.Now) error {
 			return err
 		}
 	}
-	if j.full != nil && j.room() >= min(segmentBytes, j.opt.MaxBytes/2) {
-		if free, err := j.fs.Free(j.dir); err == nil && free >= segmentBytes {
+	if j.full != nil && j.room() >= min(wal.SegmentBytes, j.opt.MaxBytes/2) {
+		if free, err := j.fs.Free(j.dir); err == nil && free >= wal.SegmentBytes {
 			j.full = nil
 		}
 	}
@@ -123,12 +135,11 @@ func (j *Journal) Trim(now clock.Now) error {
 
 func (j *Journal) dropOld(now event.Time) error {
 	for {
-		i := j.oldest()
-		s := j.segments[i]
-		if s == j.active() || !j.history.landed(s) || !j.landings.before(s, now.Add(-j.opt.Keep)) {
+		s := j.log.Oldest()
+		if s == j.log.Active() || !j.history.landed(s) || !j.landings.before(s, now.Add(-j.opt.Keep)) {
 			return nil
 		}
-		if err := j.release(i); err != nil {
+		if err := j.release(s); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -34,7 +36,7 @@ func newSpellFiles(opt Options) spellFiles {
 func (f *spellFiles) read() (newest []byte, err error) {
 	var files [2][]byte
 	for i, path := range []string{f.path, f.spare} {
-		if files[i], _, err = salvageFile(f.fs, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if files[i], err = disk.ReadFile(f.fs, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
@@ -42,7 +44,7 @@ func (f *spellFiles) read() (newest []byte, err error) {
 	f.spareUsed, f.copied = false, false
 	for i, data := range [][]byte{files[0], files[1], files[1][len(files[1])/2:]} {
 		var content struct{ Number uint64 }
-		if err := decodeUpTo(spellsVersion, data, &content); errors.Is(err, errVersion) {
+		if err := decodeUpTo(spellsVersion, data, &content); errors.Is(err, wal.ErrVersion) {
 			return nil, fmt.Errorf("%s: %w", f.path, err)
 		} else if err != nil {
 			continue
@@ -85,7 +87,7 @@ func (f *spellFiles) reserve(data []byte) {
 		return
 	}
 	defer file.Close() // it is only a copy
-	want := int64(2 * (len(data) + -len(data)&(pageBytes-1) + pageBytes))
+	want := int64(2 * (len(data) + -len(data)&(badsector.PageBytes-1) + badsector.PageBytes))
 	size, err := file.Size()
 	if err != nil || len(data) == 0 && size >= want {
 		return
@@ -109,7 +111,7 @@ func (f *spellFiles) writeSpare(data []byte) error {
 		return errors.Join(errors.New("it does not fit"), err, file.Close())
 	}
 	f.spareUsed = true
-	if err := errors.Join(writeSynced(file, data, f.nextHalf*(size/2)), f.fs.SyncDir(filepath.Dir(f.spare))); err != nil {
+	if err := errors.Join(disk.WriteSynced(file, data, f.nextHalf*(size/2)), f.fs.SyncDir(filepath.Dir(f.spare))); err != nil {
 		return err
 	}
 	f.nextHalf ^= 1

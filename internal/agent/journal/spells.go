@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -231,8 +232,8 @@ func (s *spells) pendingThisBoot() bool {
 }
 
 // reserveNames keeps a new spell from taking the name of a lost one.
-func (s *spells) reserveNames(log *eventLog, landed event.Seq) error {
-	seen, err := log.blindRecords(landed)
+func (s *spells) reserveNames(log *wal.Log, landed event.Seq) error {
+	seen, err := blindRecords(log, landed)
 	for from := range seen {
 		s.Last = max(s.Last, from)
 	}
@@ -351,10 +352,10 @@ func compareDone(a, b spell) int {
 }
 
 // shifting returns the pending spell of a record, if its events have to be shifted.
-func (s *spells) shifting(r *record) (*spell, callerClock) {
-	p, by := s.clockOf(r.blindFrom)
+func (s *spells) shifting(r *wal.Record) (*spell, callerClock) {
+	p, by := s.clockOf(r.BlindFrom)
 	// An earlier shift may have left only some of a stray spell's records in the future.
-	if p == nil || *p.Shift == 0 || p.stray() && !p.gave(r.savedAt, s.maxSkew) {
+	if p == nil || *p.Shift == 0 || p.stray() && !p.gave(r.SavedAt, s.maxSkew) {
 		return nil, by
 	}
 	return p, by

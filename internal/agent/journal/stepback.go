@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -172,12 +173,12 @@ func (j *Journal) resumeStepBack(s *step, at reading) {
 			j.spells.Unlisted.Joined[i].Through, j.spells.newUnlisted = end, true
 		}
 	}
-	err := j.history.replay(s.After, j.history.end(), func(record) bool { return true }, func(first place, r *record, c *event.Columns) error {
+	err := j.history.replay(s.After, j.history.end(), func(wal.Record) bool { return true }, func(first place, r *wal.Record, c *event.Columns) error {
 		began := j.clockAt(first, at)
-		if r.savedAt > began.time { // it is from before the step, as the clock has yet to show that time again
+		if r.SavedAt > began.time { // it is from before the step, as the clock has yet to show that time again
 			return nil
 		}
-		appended := min(began.bootAt(r.savedAt)+sameClock, at.boot) // a commit takes appends for a moment
+		appended := min(began.bootAt(r.SavedAt)+sameClock, at.boot) // a commit takes appends for a moment
 		for i, e := range c.All() {
 			by := j.clockAt(place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}, at)
 			if said := by.bootAt(e.FirstTime()); s.spans(e.FirstTime()) && e.Type.IsLifecycle() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 func TestP9ASmallStepBackPutsNoEventBeforeItsSandboxsPrevious(t *testing.T) {
@@ -255,7 +256,7 @@ func playStepBack(t *testing.T, how, script string) (billed []event.Time) {
 			a.wait(200 * time.Millisecond)
 		case "file":
 			a.land()
-			a.dropLanded(segmentBytes)
+			a.dropLanded(wal.SegmentBytes)
 		case "restart":
 			a.NoteAlive(a.now)
 			a.must(a.Close())

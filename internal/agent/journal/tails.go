@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -230,9 +231,9 @@ func (j *Journal) saveCorrections(events []event.Event, now clock.Now) *Commit {
 }
 
 // noteLate takes an event that has never been seen to land.
-func (r *Recall) noteLate(saved *record, e *event.Event) {
-	at, savedAt := trueTime(e), saved.savedAt
-	if saved.blind() {
+func (r *Recall) noteLate(saved *wal.Record, e *event.Event) {
+	at, savedAt := trueTime(e), saved.SavedAt
+	if saved.Blind() {
 		savedAt = event.MaxTime
 	}
 	if start := r.startAfter(at); correctable(e) && start <= savedAt && start != event.MaxTime {

@@ -1,10 +1,10 @@
 package journal
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 // Limits on holds.
@@ -31,10 +31,10 @@ type Hold struct {
 }
 
 // Position is a place in one epoch: just after the event at Seq.
-type Position struct {
-	Seq event.Seq `json:"seq"`
-	Sum event.Sum `json:"sum,string"`
-}
+type Position = wal.Position
+
+// Damage says that some saved events cannot be read.
+type Damage = wal.Damage
 
 // Counts are totals since the journal was opened.
 type Counts struct {
@@ -42,15 +42,4 @@ type Counts struct {
 	Moved      uint64 `json:"moved"`
 	Duplicates uint64 `json:"duplicates"`
 	Commits    uint64 `json:"commits"`
-}
-
-// Damage says that the saved events From to To cannot be read.
-type Damage struct {
-	File string    `json:"file"`
-	From event.Seq `json:"from"`
-	To   event.Seq `json:"to"`
-}
-
-func (d *Damage) Error() string {
-	return fmt.Sprintf("events %d to %d are damaged or missing (%s)", d.From, d.To, d.File)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -58,12 +59,12 @@ func (j *Journal) Shippable(after Position, through event.Seq, bound event.Time,
 	if err != nil || max(t.AllFrom(), t.StoredFrom(grants.All)) <= bound {
 		return b, err
 	}
-	w := getScratch()
-	defer w.release()
-	if err := block.DecodeBare(b.Block, &w.decoded); err != nil {
+	w := wal.GetBuffer()
+	defer w.Release()
+	if err := block.DecodeBare(b.Block, &w.Decoded); err != nil {
 		return Batch{}, err
 	}
-	c, last := &w.decoded, b.End.Seq
+	c, last := &w.Decoded, b.End.Seq
 	var early bool // the first that cannot ship has its grant
 	for i, ref := range c.Refs {
 		seq, tenant := after.Seq+event.Seq(i)+1, c.Shapes[ref].Tenant
@@ -93,37 +94,37 @@ func (j *Journal) Shippable(after Position, through event.Seq, bound event.Time,
 // moveUpToGrants rewrites the segment that holds the next event, and moves none beyond through. It does
 // nothing until all of those have grants, so that once is enough.
 func (j *Journal) moveUpToGrants(after, through event.Seq, now clock.Now) (moved bool, err error) {
-	t, s := j.granting.table, j.from(after)[0]
-	if s == j.active() && j.committing {
+	t, s := j.granting.table, j.log.From(after)[0]
+	if s == j.log.Active() && j.committing {
 		j.granting.closeActive = true
 		return false, nil
 	}
-	if s == j.active() {
+	if s == j.log.Active() {
 		if err := j.rotate(); err != nil {
 			return false, err
 		}
 	}
-	records, err := j.recordsToRewrite(s, now)
+	records, err := j.log.RecordsToRewrite(s, now.Boot)
 	if err != nil {
 		return false, err
 	}
-	p := j.newPacker(s.epoch, s.start)
-	defer p.release()
+	p := j.log.NewPacker(s.Epoch(), s.Start())
+	defer p.Release()
 	granted, count := true, uint64(0)
-	err = j.walk(s, records, 0, func(r *record, c *event.Columns) error {
+	err = j.log.Walk(s, records, 0, func(r *wal.Record, c *event.Columns) error {
 		if c == nil {
-			p.skip(r)
+			p.Skip(r)
 			return nil
 		}
 		for i, e := range c.All() {
-			seq := r.first + event.Seq(i)
+			seq := r.First + event.Seq(i)
 			switch floor := j.grantFloor(seq, e.Tenant, t.StoredFrom(e.Tenant)); {
 			case seq <= after || seq > through || e.Time >= floor:
 			case floor == grants.Never:
 				granted = false
 				t.Use(e.Tenant, j.assigned, now.Boot)
 			case !liftable(e):
-				j.granting.unliftable = place{Epoch: s.epoch, Seq: seq}
+				j.granting.unliftable = place{Epoch: s.Epoch(), Seq: seq}
 				return ErrUnliftable
 			default:
 				if !e.Moved() {
@@ -132,7 +133,7 @@ func (j *Journal) moveUpToGrants(after, through event.Seq, now clock.Now) (moved
 				lift(e, floor)
 				moved = true
 			}
-			p.addEvent(r.origin, e)
+			p.AddEvent(r.Origin, e)
 		}
 		return nil
 	})
@@ -154,7 +155,7 @@ func (j *Journal) Ungranted(after event.Seq, stored grants.Stored) (last event.S
 		return last, nil
 	}
 	all := runs.Between(after, runs.End)
-	refused, storedErr := j.ask(all, question{event.MaxTime, stored.From})
-	ungranted, ownErr := j.ask(all.Without(j.needNoGrant()), question{event.MaxTime, j.granting.table.From})
+	refused, storedErr := j.log.Ask(all, wal.Question{Latest: event.MaxTime, TimeOf: stored.From})
+	ungranted, ownErr := j.log.Ask(all.Without(j.needNoGrant()), wal.Question{Latest: event.MaxTime, TimeOf: j.granting.table.From})
 	return min(last, refused.With(ungranted).Before(after)), cmp.Or(storedErr, ownErr)
 }

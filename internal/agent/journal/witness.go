@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -44,18 +45,18 @@ func (w *witness) paths(state State) (paths []string) {
 // consultWitness makes a journal that lacks events which it once confirmed go on as a copy, so that
 // its epoch stalls for them. It then begins the witness afresh.
 func (j *Journal) consultWitness() error {
-	state, err := j.witness.consult(j.state, &j.eventLog)
+	state, err := j.witness.consult(j.state, &j.log)
 	if err == nil && state != nil {
 		err = j.setState(*state)
 	}
 	if err != nil {
 		return err
 	}
-	return j.witness.open(j.state, &j.eventLog)
+	return j.witness.open(j.state, &j.log)
 }
 
 // consult returns the state as a copy's if a witness saw more than the journal has, or else nil.
-func (w *witness) consult(state State, log *eventLog) (*State, error) {
+func (w *witness) consult(state State, log *wal.Log) (*State, error) {
 	lacked, err := w.lackedReceipts(state, log)
 	if err != nil || len(lacked) == 0 {
 		return nil, err
@@ -70,7 +71,7 @@ func (w *witness) consult(state State, log *eventLog) (*State, error) {
 }
 
 // lackedReceipts returns the witnesses' receipts for commits that the journal does not have.
-func (w *witness) lackedReceipts(state State, log *eventLog) (lacked [][]byte, err error) {
+func (w *witness) lackedReceipts(state State, log *wal.Log) (lacked [][]byte, err error) {
 	for _, path := range w.paths(state) {
 		data, err := disk.ReadFile(w.fs, path)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -92,7 +93,7 @@ func (w *witness) lackedReceipts(state State, log *eventLog) (lacked [][]byte, e
 }
 
 // lacks reports whether a log in the present epoch is known never to have reached a receipt's position.
-func lacks(log *eventLog, present event.Epoch, receipt []byte) (bool, error) {
+func lacks(log *wal.Log, present event.Epoch, receipt []byte) (bool, error) {
 	epoch, at := parseReceipt(receipt)
 	if epoch != present || epoch == 0 {
 		return epoch > present, nil
@@ -105,7 +106,7 @@ func lacks(log *eventLog, present event.Epoch, receipt []byte) (bool, error) {
 }
 
 // open begins the witness afresh.
-func (w *witness) open(state State, log *eventLog) error {
+func (w *witness) open(state State, log *wal.Log) error {
 	lacked, err := w.lackedReceipts(state, log)
 	if err != nil {
 		return err

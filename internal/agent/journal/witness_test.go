@@ -21,7 +21,7 @@ func (r *rig) backUp() (restore func()) {
 	return func() {
 		r.disk.Kill()
 		for path, data := range files {
-			r.must(writeFile(r.disk, path, data))
+			r.must(disk.CreateSynced(r.disk, path, data))
 		}
 		r.reopen()
 	}
@@ -59,7 +59,7 @@ func TestP1AWitnessKnowsWhatWasSavedBeforeARestoreWasUndone(t *testing.T) {
 func TestAFrozenWitnessIsRead(t *testing.T) {
 	r := newWitnessedRig(t)
 	r.disk.Kill()
-	r.must(writeFile(r.disk, r.witness.paths(r.state)[0], testkit.Must(os.ReadFile("testdata/witness-v1/journal"))))
+	r.must(disk.CreateSynced(r.disk, r.witness.paths(r.state)[0], testkit.Must(os.ReadFile("testdata/witness-v1/journal"))))
 	if r.reopen(); r.State().Enrolment.Witnessed != 101 {
 		t.Fatalf("it gives %+v", r.State().Enrolment)
 	}

@@ -17,9 +17,9 @@ var bugs = []bug{
 	{"rules: a checkpoint forgets listed time", "biller/billing/save.go", "t.listed[l] = r.Int()", "t.listed[l] = 0 * r.Int()"},
 
 	// Hosts.
-	{"journal confirms before its sync", "agent/journal/append.go", "fatal = w.file.Sync()", "fatal = nil"},
-	{"journal goes on after a failed sync", "agent/journal/append.go", "w.broken = fatal != nil", "fatal = nil"},
-	{"journal ships what it recovers unsynced", "agent/journal/journal.go", "return j.file.Sync()", "return nil"},
+	{"journal confirms before its sync", "agent/journal/wal/commit.go", "fatal = c.file.Sync()", "fatal = nil"},
+	{"journal goes on after a failed sync", "agent/journal/wal/commit.go", "c.broken = fatal != nil", "fatal = nil"},
+	{"journal ships what it recovers unsynced", "agent/journal/wal/open.go", "return l.file.Sync()", "return nil"},
 	{"bound ahead of its batch", "agent/shipper/batch.go", "s.promise(next.End.Seq,", "s.promise(s.j.Saved().Seq,"},
 	{"bound passes an event being synced", "agent/journal/floor.go", "bound = min(bound, c.earliest)", "_ = c"},
 	{"bound passes an event whose sync failed", "agent/journal/floor.go", "min(bound, j.floor, j.doubtful)", "min(bound, j.floor)"},
@@ -102,18 +102,18 @@ var bugs = []bug{
 	{"log trusts pages of a failed sync", "store/seglog/open.go", "disk.Rewrite(s.file, unproven[i].offset, s.bytes)", "error(nil)"},
 	{"ceiling trusts pages of a failed sync", "agent/journal/journal.go", "err := rewriteSynced(j.marks, size)", "_, err := size, j.marks.Sync()"},
 	{"recovery commits a deposed leader's entries", "store/upkeep/origins.go", "last, whole := known()", "last, whole := v.Durable, true"},
-	{"damage to the last commit is cut as a tear", "agent/journal/journal.go", "s.end = whole", "_ = whole"},
+	{"damage to the last commit is cut as a tear", "agent/journal/wal/open.go", "s.end = whole", "_ = whole"},
 
 	// Seeds seldom or never reach these, so each has a test in byHand.
 	{"branch moves what was billed", "store/enrol/epochs.go", "plan.KeepFrom != 0 &&", "false &&"},
 	{"restored image takes over an idle epoch", "store/enrol/admit.go", "return !outrun &&", "return (true || !outrun) &&"},
 	{"leader reads only its disk", "store/consensus/recent.go", "entries != nil &&", "false &&"},
 	{"unconfirmed cell takes unbilled events", "agent/shipper/recovery.go", "case f.unconfirmed:\n\t\tv.wait = doubt\n", ""},
-	{"stamp that a copy may have corrected is trusted", "agent/journal/select.go", "r.blind() && r.blindFrom < t", "false"},
+	{"stamp that a copy may have corrected is trusted", "agent/journal/select.go", "r.Blind() && r.BlindFrom < t", "false"},
 	{"backup restored in place passes for the journal", "agent/journal/witness.go", "} else if !missing {", "} else if !missing || true {"},
 	{"file copy takes over an epoch", "agent/journal/witness.go", "if s.Seal == nil && s.Enrolment.Shared == nil {", "if false {"},
 	{"old events are looked for only at the welcome", "agent/shipper/recovery.go", "if floor < s.findings.sealedBefore {", "if floor < 0 {"},
-	{"commit has no receipt", "agent/journal/journal.go", "s.end = receipt", "_ = receipt"},
+	{"commit has no receipt", "agent/journal/load.go", "raise(e.receipt)", ""},
 
 	// Events of level 2.
 	{"boots: one outlasts a reboot", "agent/journal/boots/boots.go", "key := look.KernelID\n", "key := \"\"\n"},
@@ -128,7 +128,7 @@ var bugs = []bug{
 	{"grants: the frontier waits for an absent host", "store/intake/frontier.go", "case cell.Unreachable, cell.Fenced", "case cell.Fenced"},
 	{"grants: an old connection changes them", "store/intake/grants.go", "case s.presence.newestOwner != s:", "case false:"},
 	{"grants: released before its events land", "agent/journal/grants/sweep.go", "min(e.lastSeq, p.Saved) <= p.Landed &&", ""},
-	{"grants: release is not synced", "agent/journal/grantfile.go", "return writeSynced(f, data, offset)", "return f.Close()"},
+	{"grants: release is not synced", "agent/journal/grantfile.go", "return disk.WriteSynced(f, data, offset)", "return f.Close()"},
 	{"grants: taken up from before the recovery", "agent/journal/grants/table.go", "max(e.stored, t.talk.published)", "e.stored"},
 	{"grants: landed events need one again", "agent/journal/ungranted.go", " || seq <= max(t.Settled(), j.reached)", ""},
 	{"grants: a hold does not keep its own", "agent/journal/granting.go", `if h.tenant != "" {`, "if false {"},

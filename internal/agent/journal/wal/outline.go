@@ -1,4 +1,4 @@
-package journal
+package wal
 
 import (
 	"encoding/binary"
@@ -12,18 +12,21 @@ import (
 )
 
 // Each welcome of a recovered cell asks several times which events are earlier than something. A closed segment keeps
-// its answers, so that the next welcome goes on where the last step ended. A rewrite drops them with the rest of it.
+// its answers, so that the next welcome goes on where the last step ended. A rewrite of the segment drops its answers.
 
-// maxAnswers is how many a segment keeps. Any more count against no step, so a question that keeps changing still ends.
+// maxAnswers is how many answers a segment keeps. A further question counts against no step, so that a caller whose
+// question keeps changing still finishes.
 const maxAnswers = 16
 
-// question asks for the events that are before their tenant's time. None of those times is after latest.
-type question struct {
-	latest event.Time
-	timeOf func(tenant string) event.Time
+// Question asks for the events that are earlier than the time which TimeOf gives for their tenant. No such time may be
+// after Latest.
+type Question struct {
+	Latest event.Time
+	TimeOf func(tenant string) event.Time
 }
 
-func earlierThan(t event.Time) question { return question{t, func(string) event.Time { return t }} }
+// EarlierThan asks for the events of any tenant that are earlier than t.
+func EarlierThan(t event.Time) Question { return Question{t, func(string) event.Time { return t }} }
 
 // outline is what decoding all of a segment has shown.
 type outline struct {
@@ -34,24 +37,24 @@ type outline struct {
 }
 
 // key is the same for questions that differ only beyond the segment's times and tenants.
-func (o *outline) key(q question) xxh3.Uint128 {
+func (o *outline) key(q Question) xxh3.Uint128 {
 	var times []byte
 	for _, tenant := range o.tenants {
-		times = binary.LittleEndian.AppendUint64(times, uint64(min(max(q.timeOf(tenant.Value()), o.earliest), o.latest+1)))
+		times = binary.LittleEndian.AppendUint64(times, uint64(min(max(q.TimeOf(tenant.Value()), o.earliest), o.latest+1)))
 	}
 	return xxh3.Hash128(times)
 }
 
-// outlined returns the segment's outline, which a view of it shares.
-func (s *segment) outlined() *outline {
+// outlined returns the segment's outline, which any View of the segment shares.
+func (s *Segment) outlined() *outline {
 	if s.outline == nil {
 		s.outline = new(outline)
 	}
 	return s.outline
 }
 
-// ask returns those of some events that are readable and answer a question. It works in steps.
-func (l *eventLog) ask(among runs.Ranges, q question) (found runs.Ranges, err error) {
+// Ask returns the events in among that are readable and answer a question. It can return ErrSurveying.
+func (l *Log) Ask(among runs.Ranges, q Question) (found runs.Ranges, err error) {
 	for _, s := range l.having(among) {
 		some, err := l.askSegment(s, among.Before(0), q)
 		if err != nil {
@@ -64,22 +67,22 @@ func (l *eventLog) ask(among runs.Ranges, q question) (found runs.Ranges, err er
 	return found.Within(among), nil
 }
 
-// askSegment may leave out the events up to seq.
-func (l *eventLog) askSegment(s *segment, seq event.Seq, q question) (found runs.Ranges, err error) {
+// askSegment is Ask for one segment. Its answer may leave out the events up to seq.
+func (l *Log) askSegment(s *Segment, seq event.Seq, q Question) (found runs.Ranges, err error) {
 	o := s.outlined()
 	if found, known := o.answers[o.key(q)]; known {
 		return found, nil
 	}
-	records, err := l.records(s, seq)
-	mayHave := func(r record) bool { return r.earliest < q.latest }
+	records, err := l.Records(s, seq)
+	mayHave := func(r Record) bool { return r.Earliest < q.Latest }
 	if err != nil || !slices.ContainsFunc(records, mayHave) {
 		return nil, err
 	}
-	keep := s != l.active() && s.start.Seq >= seq && len(o.answers) < maxAnswers && !o.damaged
+	keep := s != l.Active() && s.start.Seq >= seq && len(o.answers) < maxAnswers && !o.damaged
 	var wanted runs.Ranges
 	for _, r := range records {
 		if keep || mayHave(r) {
-			wanted.Add(r.first-1, r.last())
+			wanted.Add(r.First-1, r.Last())
 		}
 	}
 	if keep {
@@ -88,7 +91,7 @@ func (l *eventLog) askSegment(s *segment, seq event.Seq, q question) (found runs
 		}
 	}
 	seen, listed := outline{earliest: event.MaxTime, answers: o.answers}, map[unique.Handle[string]]bool{}
-	err = l.walkAmong(wanted, func(r *record, c *event.Columns) error {
+	err = l.WalkAmong(wanted, func(r *Record, c *event.Columns) error {
 		if c == nil {
 			keep, o.damaged = false, true
 			return nil
@@ -96,13 +99,13 @@ func (l *eventLog) askSegment(s *segment, seq event.Seq, q question) (found runs
 		limits := make([]event.Time, len(c.Shapes))
 		for i := range c.Shapes {
 			tenant := unique.Make(c.Shapes[i].Tenant)
-			if limits[i] = q.timeOf(tenant.Value()); !listed[tenant] {
+			if limits[i] = q.TimeOf(tenant.Value()); !listed[tenant] {
 				listed[tenant], seen.tenants = true, append(seen.tenants, tenant)
 			}
 		}
 		for i, t := range c.Times {
 			if seen.earliest, seen.latest = min(seen.earliest, t), max(seen.latest, t); t < limits[c.Refs[i]] {
-				found.Add(r.first-1+event.Seq(i), r.first+event.Seq(i))
+				found.Add(r.First-1+event.Seq(i), r.First+event.Seq(i))
 			}
 		}
 		return nil
