@@ -226,7 +226,7 @@ func (l *lab) populate(c *cell) {
 		c.hosts = append(c.hosts, c.join())
 	}
 	l.cells = append(l.cells, c)
-	c.stopWatcher = l.background(watcher{c.addrs, l.path("tls/audit"), l.Grants, l.retains(), l.upgrades()}.record)
+	c.stopWatcher = l.background(watcher{c.addrs, l.path("tls/audit"), l.Grants, l.retains()}.record)
 }
 
 // watchBills lists the bills with the billers' own binary.

@@ -30,7 +30,6 @@ type watcher struct {
 	TLSDir  string   `name:"tls-dir" help:"A reader's certificate."`
 	Tenants bool     `help:"Hosts run with --grants. Also asks for tenants' watermarks."`
 	Retains bool     `help:"The cell's --retain is shorter than the run. Registers a reader named audit, and tries old cursors."`
-	Plain   bool     `help:"The cell may run release 0.1, whose pages have no filters."`
 }
 
 type watch struct {
@@ -72,7 +71,7 @@ func (config watcher) record(ctx context.Context, rec *recorder) (err error) {
 		group.Go(func() { w.follow(ctx) })
 		group.Go(func() { w.hop(ctx) })
 	}
-	if !w.Plain && !w.Retains {
+	if !w.Retains {
 		group.Go(func() { w.searchAgain(ctx) })
 	}
 	if w.Tenants && !w.Retains {
