@@ -129,6 +129,7 @@ type page struct {
 	Notices   []notice `json:"notices,omitempty"`
 	Cursor    string   `json:"cursor"`
 	Watermark micros   `json:"watermark"`
+	Level     int      `json:"level,omitempty"` // at which the page's events landed
 	Done      bool     `json:"done,omitempty"`
 	Early     *early   `json:"early,omitempty"`
 

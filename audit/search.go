@@ -107,7 +107,7 @@ func (w *watch) search(ctx context.Context, rng *rand.Rand, s *search) error {
 	for query.Set("wait", "500ms"); ; {
 		query.Set("limit", fmt.Sprint(1<<rng.IntN(11)))
 		var p page
-		if err := w.call(ctx, w.anyReplica(), "/v1/events?"+query.Encode(), nil, &p); err != nil {
+		if err := w.call(ctx, w.anyReplica(), w.withLevel("/v1/events", query), nil, &p); err != nil {
 			return err
 		}
 		if p.Done {

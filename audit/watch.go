@@ -22,6 +22,8 @@ const (
 	finalLimit = 3 * time.Minute
 	// latestTenants is from how many of the last events a tenant is drawn.
 	latestTenants = 1000
+	// secondLevel is the highest level of a cell whose billing rules the audit knows.
+	secondLevel = 2
 )
 
 // watcher reads one cell in every way that HTTP offers, and records the replies.
@@ -38,6 +40,8 @@ type watch struct {
 	rec    *recorder
 	cell   string
 	window micros
+	// level is the level that the watcher states. It is empty if the cell began with a release that refuses the parameter.
+	level  string
 	passes atomic.Int64
 
 	mu    sync.Mutex
@@ -47,6 +51,7 @@ type watch struct {
 type replicaStatus struct {
 	Cell, Role    string
 	WindowSeconds int64 `json:"window_seconds"`
+	ReplicaLevel  int   `json:"replica_level"`
 }
 
 // record watches until ctx ends, and then reads the whole cell again from each replica.
@@ -62,6 +67,9 @@ func (config watcher) record(ctx context.Context, rec *recorder) (err error) {
 			return errors.Join(errors.New("the cell never answered"), err)
 		}
 		w.cell, w.window = status.Cell, micros(status.WindowSeconds)*second
+		if status.ReplicaLevel >= secondLevel {
+			w.level = fmt.Sprint(secondLevel)
+		}
 	}
 	var group sync.WaitGroup
 	kept := w.newPass()
@@ -97,6 +105,14 @@ func (config watcher) record(ctx context.Context, rec *recorder) (err error) {
 
 func (w *watch) anyReplica() string { return w.Store[rand.IntN(len(w.Store))] }
 
+// withLevel returns a path with a query that states the watcher's level.
+func (w *watch) withLevel(path string, query url.Values) string {
+	if w.level != "" {
+		query.Set("level", w.level)
+	}
+	return path + "?" + query.Encode()
+}
+
 func (w *watch) line(replica string) line { return line{Cell: w.cell, Replica: replica, Sent: now()} }
 
 // pass is one walk from the oldest event on.
@@ -121,7 +137,7 @@ func (w *watch) next(ctx context.Context, p *pass, replica string, limit int, go
 	}
 	l := w.line(replica)
 	l.Client, l.Page = p.name, &page{}
-	if err := w.call(ctx, replica, "/v1/events?"+query.Encode(), nil, l.Page); err != nil {
+	if err := w.call(ctx, replica, w.withLevel("/v1/events", query), nil, l.Page); err != nil {
 		if r, ok := errors.AsType[*refusal](err); ok && r.Status < 500 {
 			l.Page = &page{Refused: r.Code}
 			w.rec.add(l)
@@ -177,7 +193,7 @@ func (w *watch) keep(ctx context.Context, p *pass) {
 		}
 		if err == nil {
 			// If this fails, the position that was registered before still protects the pass.
-			_ = w.send(ctx, http.MethodPut, w.anyReplica(), "/v1/readers/audit", map[string]string{"cursor": p.cursor}, new(any))
+			_ = w.send(ctx, http.MethodPut, w.anyReplica(), w.withLevel("/v1/readers/audit", url.Values{}), map[string]string{"cursor": p.cursor}, new(any))
 		}
 		nap := time.Second
 		if round%4 == 0 {
@@ -192,7 +208,7 @@ func (w *watch) keep(ctx context.Context, p *pass) {
 func (w *watch) sample(ctx context.Context, cursor string) {
 	l := w.line(w.anyReplica())
 	l.Page = &page{Sample: true, From: cursor}
-	err := w.call(ctx, l.Replica, "/v1/events?limit=20&cursor="+url.QueryEscape(cursor), nil, l.Page)
+	err := w.call(ctx, l.Replica, w.withLevel("/v1/events", url.Values{"limit": {"20"}, "cursor": {cursor}}), nil, l.Page)
 	if r, ok := errors.AsType[*refusal](err); ok && r.Status < 500 {
 		l.Page.Refused, err = r.Code, nil
 	}
@@ -237,7 +253,7 @@ func (w *watch) manifest(ctx context.Context, replica string, at micros, recount
 		for p := (page{Cursor: m.FromCursor}); !p.Done; events = append(events, p.Events...) {
 			query := url.Values{"cursor": {p.Cursor}, "until": {m.ToCursor}, "limit": {"10000"}}
 			p = page{}
-			if err := w.call(ctx, replica, "/v1/events?"+query.Encode(), nil, &p); err != nil {
+			if err := w.call(ctx, replica, w.withLevel("/v1/events", query), nil, &p); err != nil {
 				return err
 			}
 		}
