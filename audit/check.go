@@ -58,10 +58,11 @@ type cellCheck struct {
 	// crashes gives when each host's agents were killed. It is nil if the faults came from outside, with no record.
 	crashes map[string][]micros
 
-	landed    []usage  // the longest final reading
-	watermark micros   // and where it ended
-	events    []usage  // the same, with what a recovery has lost
-	forgot    []string // the tenant of each event that was read only before a recovery
+	landed    []usage          // the longest final reading
+	watermark micros           // and where it ended
+	events    []usage          // the same, with what a recovery has lost
+	forgot    []string         // the tenant of each event that was read only before a recovery
+	levels    map[position]int // at which each event landed
 	passes    map[string][]*page
 	ends      map[string]int // how many events lie before each cursor
 	states    map[producer]hostState
@@ -131,6 +132,12 @@ func (c *cellCheck) had(kind, target string) bool {
 }
 
 func (c *cellCheck) recovered() bool { return c.had(faultRecovered, c.name) }
+
+// position names an event of a cell.
+type position struct {
+	producer
+	seq uint64
+}
 
 // walk is a pass, put together again.
 type walk struct {
@@ -207,10 +214,21 @@ func (c *cellCheck) checkPasses() bool {
 		}
 		c.compare(w, final)
 	}
+	c.levels = map[position]int{}
 	for _, w := range walks {
 		c.remember(w)
+		c.noteLevels(pages[w.name])
 	}
+	c.noteLevels(pages[final.name]) // an event can land at a higher level after a recovery
 	return true
+}
+
+func (c *cellCheck) noteLevels(pages []*page) {
+	for _, p := range pages {
+		for _, e := range p.Events {
+			c.levels[position{e.producer(), e.Seq}] = p.Level
+		}
+	}
 }
 
 // remember puts back what a pass of the earlier life read and a recovery has lost. It landed, and was billed.
@@ -232,10 +250,6 @@ func (c *cellCheck) remember(w *walk) {
 }
 
 func (c *cellCheck) compare(w, final *walk) {
-	type position struct {
-		producer
-		seq uint64
-	}
 	// After `cell recover` a pass of the old life has another order, but must have had the same events.
 	unmatched := map[position]*usage{}
 	for i := range w.events {

@@ -25,8 +25,9 @@ func keepBooks(windows []closedWindow, cells []*cellCheck) *books {
 	names := map[[2]string][]sited{}
 	for _, c := range cells {
 		for i := range c.events {
-			e := &c.events[i]
-			names[[2]string{e.Tenant, e.Sandbox}] = append(names[[2]string{e.Tenant, e.Sandbox}], site(c.name, e))
+			e := site(c.name, &c.events[i])
+			e.level = c.levels[position{e.producer(), e.Seq}]
+			names[[2]string{e.Tenant, e.Sandbox}] = append(names[[2]string{e.Tenant, e.Sandbox}], e)
 		}
 	}
 	for name, events := range names {

@@ -20,19 +20,28 @@ const (
 func (e *usage) isTake() bool { return e.Type == "claim" || e.Type == "wake" || e.Type == "adopt" }
 func (e *usage) isStop() bool { return e.Type == "hibernate" || e.Type == "reap" }
 
-// sited is an event with its cell and its place.
+// sited is an event with its cell, its place, and the level at which it landed.
 type sited struct {
 	*usage
-	cell string
-	at   micros
+	cell  string
+	at    micros
+	level int
 }
 
-func site(cell string, e *usage) sited {
+func site(cell string, e *usage) sited { return sited{usage: e, cell: cell, at: e.place()} }
+
+// place is the time at which an event is billed.
+func (e *usage) place() micros {
 	if e.Reported != 0 && !e.ClockFault {
-		return sited{e, cell, min(e.Time, e.Reported)}
+		return min(e.Time, e.Reported)
 	}
-	return sited{e, cell, e.Time}
+	return e.Time
 }
+
+// countTerms gives how many of an event's values are terms. The others are meters.
+func (e *usage) countTerms() int { return len(terms{}.after(e)) }
+
+func (e *usage) hasMeter() bool { return len(e.Values) > e.countTerms() }
 
 // machine is a host of one cell.
 type machine struct{ cell, host string }
@@ -113,6 +122,7 @@ func (h *history) findStays(host machine) {
 			h.stays = append(h.stays, open)
 		case open != nil:
 			open.events = append(open.events, e)
+		case stop != nil && e.level >= secondLevel && e.hasMeter() && e.countTerms() == 0: // it only carries meters
 		case stop == nil || e.at > stop.at+slack:
 			strays = append(slices.DeleteFunc(strays, func(stray sited) bool { return e.at > stray.at+hour }), e)
 			if stop == nil || e.at > strays[0].at+slack {
