@@ -331,6 +331,8 @@ var forgeries = map[string]func(r *record){
 	"P9 adjustments":           func(r *record) { r.adjustments()[0].For -= 24 * hour },
 	"P9 adjustments: none":     func(r *record) { r.add(line{Adjustments: &[]adjustment{}}) },
 	"nothing unresolved":       func(r *record) { r.add(line{Unresolved: []unresolved{{Reason: "not_retained"}}}) },
+	"nothing unresolved: a retry with no recovery": func(r *record) { r.add(line{Unresolved: []unresolved{{Reason: "maybe_billed"}}}) },
+	"nothing unresolved: a guess with no tracker":  func(r *record) { r.add(line{Unresolved: []unresolved{{Reason: "guessed"}}}) },
 	"explanations": func(r *record) {
 		e := r.last(func(l *line) bool { return l.Explanation != nil }).Explanation
 		e.Stays = append(e.Stays, amounts{Running: "1"})

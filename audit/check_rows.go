@@ -113,6 +113,7 @@ func (v *verdict) checkBills(lines []line, windows []closedWindow, rows map[rowK
 }
 
 // checkUnresolved allows an unresolved adjustment only where the history is really not to be had.
+// The reasons unwatched and guessed are never due, as the audit sends no tracked event. Nor is collected, as its billers read from the start.
 func (r *recount) checkUnresolved(lines []line, cells []*cellCheck) {
 	for key, want := range r.want.rows {
 		if key.start < r.upgraded && !r.rows[key].equals(want.amounts) {
@@ -122,10 +123,26 @@ func (r *recount) checkUnresolved(lines []line, cells []*cellCheck) {
 	lostEvents := slices.ContainsFunc(cells, func(c *cellCheck) bool { return len(c.forgot) > 0 })
 	for _, l := range lines {
 		for _, u := range l.Unresolved {
+			if u.Reason == "maybe_billed" { // the event is billed as usual, so its tenant's rows must still add up
+				r.expect("nothing unresolved", slices.ContainsFunc(cells, func(c *cellCheck) bool { return c.mayBeRetry(u) }), "%+v", u)
+				continue
+			}
 			r.expect("nothing unresolved", u.Reason == "before_history" && u.For < r.upgraded || u.Reason == "resealed" && lostEvents, "%+v", u)
 			r.unsettled[u.Tenant] = cmp.Or(r.unsettled[u.Tenant], "unresolved")
 		}
 	}
+}
+
+// mayBeRetry reports whether the cell bears out an entry: the entry's sandbox has an event with a meter that was moved
+// into the entry's window, from a window that the cell may have sealed before its recovery.
+func (c *cellCheck) mayBeRetry(u unresolved) bool {
+	if !c.recovered() || u.For >= min(u.Start, c.faults[fault{Kind: faultResumed, Target: c.name}]) {
+		return false
+	}
+	return slices.ContainsFunc(c.events, func(e usage) bool {
+		moved := e.Time-e.Time%c.window == u.Start && e.place()-e.place()%c.window == u.For
+		return moved && e.Tenant == u.Tenant && e.Sandbox == u.Sandbox && e.hasMeter()
+	})
 }
 
 // timeIsKnown reports whether the rules fix the time in a row. Whether the biller still knows a sandbox's

@@ -229,11 +229,12 @@ type adjustment struct {
 
 // unresolved is a line of `bills --unresolved`.
 type unresolved struct {
-	Start  micros `json:"window_start"`
-	For    micros `json:"for_window_start"`
-	Reason string `json:"reason"`
-	Tenant string `json:"tenant"`
-	Detail string `json:"detail"`
+	Start   micros `json:"window_start"`
+	For     micros `json:"for_window_start"`
+	Reason  string `json:"reason"`
+	Tenant  string `json:"tenant"`
+	Sandbox string `json:"sandbox"`
+	Detail  string `json:"detail"`
 }
 
 // explanation is the output of `bills --explain`.
