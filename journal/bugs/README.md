@@ -507,4 +507,13 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [615](bug-615-a-reader-removed-anothers-position.md) | A reader that names no owner removed the biller's position | `TestReadersThatShareANameKeepPositionsOfTheirOwn` |
 | [616](bug-616-advice-to-restart-a-replaced-biller.md) | After a database was moved, `status` advised restarting a biller that was running | `TestP1RetentionWaitsForEachDatabaseAndArchiveThatShareACertificate` |
 | [617](bug-617-bills-of-level-2-and-an-old-survivor.md) | `cell recover --bills` did not say that the survivor's release was too old | `TestP7ARecoveredCellRegainsItsLevel` |
+| [635](bug-635-an-old-stop-given-again-ended-a-later-run.md) | An old stop that was given again ended a later run at the agent's next restart | `TestBug635AReplyNamesTheOldChangesThatWereGivenAgain` |
+| [636](bug-636-the-list-lost-a-resize-behind-an-assumed-reap.md) | The list lost a late resize that an assumed reap had overtaken | `TestBug636TheListKeepsAResizeThatAnAssumedReapOvertook` |
+| [637](bug-637-meters-given-again-were-a-conflict.md) | Meters that were given again to a later tracker were refused as a conflict | `TestBug637MetersThatAreGivenAgainToATrackerWithOtherSetsAreDuplicates` |
+| [638](bug-638-one-failed-answer-ended-a-sandbox.md) | One failed or wrong answer of `alive` ended a sandbox that had no history | `test_bug_638_only_a_first_no_ends_a_sandbox_with_no_history` |
+| [639](bug-639-a-start-between-the-list-and-the-fence.md) | A sandbox that the old daemon started during a takeover was ended | `test_bug_639_a_sandbox_that_the_old_daemon_starts_during_a_takeover_runs_on` |
+| [640](bug-640-a-missing-note-dated-before-the-death.md) | A `missing` note was dated before the death that it had seen | `test_bug_640_a_death_during_the_first_question_does_not_make_an_absence_free` |
+| [641](bug-641-a-take-saved-during-a-takeover.md) | A take that the old daemon saved during a takeover began no run | `TestBug641ATakeThatTheEarlierDaemonSavedDuringATakeoverBeginsItsRun` |
+| [642](bug-642-the-renews-of-0-3-were-not-recognized.md) | The sandboxes of a real tracker of release 0.3 were not recognized | `TestBug642TheListKnowsAnEarlierTrackersSandboxByItsTake` |
+| [643](bug-643-a-full-list-in-place-of-a-history.md) | With no history, sandboxes that the list had dropped went unrenewed in silence | `TestBug643ATrackerSaysThatTheListCannotStandInForAllOfAHistory` |
 | [680](bug-680-a-copy-dropped-a-meter-with-other-dimensions.md) | A cut-off copy dropped a meter that reused an id with other dimensions | `TestP1ACutOffImageLandsAMeterThatReusesAnIDWithOtherDimensions` |

@@ -305,8 +305,8 @@ func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clue
 
 func (r *Recall) take(at place, e *event.Event, clues clue.Set, w *scratch) error {
 	ids := r.j.ids
-	entry := retryid.Entry{Position: at, Time: e.Time, Moved: e.Moved(), Content: w.contentHash(e)}
 	key, keyed := clues.KeyOf(at.Seq, e)
+	entry := retryid.Entry{Position: at, Time: e.Time, Moved: e.Moved(), Content: w.landedContent(e, key)}
 	if !keyed {
 		r.twins = true
 		return r.takeTwin(&entry, w.twinKey(e, e.FirstTime()), e)

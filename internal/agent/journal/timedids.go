@@ -62,21 +62,25 @@ func changeOf(e *event.Event, at, savedAt event.Time) *lateChange {
 	return nil
 }
 
-// byEarlierTracker reports whether a tracker of release 0.3 saved a listed sandbox's last event. Such an event is not marked, but its
-// id follows from its time. A time that was corrected, or an id that has expired, gives a false no, and the lease then ends the run.
+// byEarlierTracker reports whether a tracker of release 0.3 saved a listed sandbox's last event, or the take of its run.
+// Such an event is not marked, but its id follows from its time. The id of most renews also covers an offset between
+// two clocks, which is why the take is tried. A time that was corrected, or an id that has expired, gives a false no,
+// and the lease then ends the run.
 func (j *Journal) byEarlierTracker(s *Sandbox) bool {
 	if s.LeaseMS == 0 || j.Level() < level.Tracked || j.failed != nil {
 		return false
 	}
-	last := j.sandboxes.LastType(s.Name)
-	reasons := stepsOf[last]
-	if last == event.Renew {
-		reasons = append([]string{"renew"}, reasons...)
+	hasAny := func(at event.Time, reasons ...string) bool {
+		return slices.ContainsFunc(reasons, func(reason string) bool {
+			_, known, err := j.ids.FindOwn(retryid.Key(TimedID(s.Name, at, reason)))
+			return known && err == nil
+		})
 	}
-	return slices.ContainsFunc(reasons, func(reason string) bool {
-		_, known, err := j.ids.FindOwn(retryid.Key(TimedID(s.Name, s.Time, reason)))
-		return known && err == nil
-	})
+	last := j.sandboxes.LastType(s.Name)
+	if hasAny(s.Time, stepsOf[last]...) {
+		return true
+	}
+	return last == event.Renew && (hasAny(s.Time, "renew") || hasAny(j.sandboxes.LastTurn(s.Name).At, "start", "adopt", "wake"))
 }
 
 // isTrackersMeter tells that by the key of an event's id, which is all that lands of a local id.
@@ -90,16 +94,31 @@ func isTrackersMeter(e *event.Event, key uint64) bool {
 // from the changes that it knows, so the next tracker may give the same change other sets. A meter whose daemon
 // gave dimensions has the kind of id that covers the amounts, and those dimensions with them.
 func hasTrackersSets(e *event.Event) bool {
-	if e.Sizes == nil && e.Dimensions == nil || e.Sandbox == "" || len(e.ID) != timedIDBytes {
-		return false
+	return len(e.ID) == timedIDBytes && e.ID == idOfTrackersSets(e)
+}
+
+// idOfTrackersSets returns the id that an event has if a tracker filled in its sets, or "" if no tracker can have.
+func idOfTrackersSets(e *event.Event) string {
+	switch steps := stepsOf[e.Type]; {
+	case e.Sizes == nil && e.Dimensions == nil || e.Sandbox == "":
+		return ""
+	case e.Type == event.Usage:
+		return TimedID(nameOf(e), e.FirstTime(), "meter")
+	case e.Tracked && len(steps) > 0:
+		return TimedID(nameOf(e), e.FirstTime(), steps[0])
 	}
-	step := "meter"
-	if steps := stepsOf[e.Type]; e.Tracked && len(steps) > 0 {
-		step = steps[0]
-	} else if e.Type != event.Usage {
-		return false
+	return ""
+}
+
+// landedContent is the contentHash of a landed event, which has only the key of its id if that id was local.
+func (w *scratch) landedContent(e *event.Event, key uint64) uint32 {
+	named := *e
+	if e.ID == "" {
+		if id := idOfTrackersSets(e); id != "" && retryid.Key(id) == key {
+			named.ID = id
+		}
 	}
-	return e.ID == TimedID(nameOf(e), e.FirstTime(), step)
+	return w.contentHash(&named)
 }
 
 type timedIDsKey struct{}

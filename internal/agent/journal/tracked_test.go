@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
@@ -189,6 +190,35 @@ func TestTheListKnowsTheSandboxesOfAnEarlierTracker(t *testing.T) {
 	a.reboot(0)
 	if list := a.List(a.now).Sandboxes; !list[0].Tracked || !list[0].Former || list[0].Breaks != 1 || list[1].Tracked || list[1].Former {
 		t.Errorf("the list is %+v", list)
+	}
+}
+
+func TestBug642TheListKnowsAnEarlierTrackersSandboxByItsTake(t *testing.T) {
+	a, lease := newTracked(t, 1), event.Value{Name: event.LeaseMS, Amount: 9000}
+	// Release 0.3 adds to a renew's reason how many microseconds its two clocks are apart.
+	for _, given := range []struct {
+		kind   event.Type
+		reason string
+	}{{event.Claim, "start"}, {event.Renew, "renew -3"}} {
+		e := dated(about(given.kind, "sb", lease), a.truth)
+		e.ID = TimedID(nameOf(&e), e.Time, given.reason)
+		a.save(e)
+		a.wait(3 * time.Second)
+	}
+	a.restart()
+	if list := a.List(a.now).Sandboxes; !list[0].Tracked || !list[0].Former {
+		t.Errorf("the list is %+v", list)
+	}
+}
+
+func TestBug637AMeterWithALocalIDHasItsContentAgainOnceItHasLanded(t *testing.T) {
+	saved := usage("")
+	saved.Time, saved.Dimensions = 1e15, []event.Label{{Name: "region", Text: "eu"}}
+	landed := saved.Clone()
+	saved.ID = TimedID(nameOf(&saved), saved.Time, "meter")
+	var w scratch
+	if w.landedContent(&landed, retryid.Key(saved.ID)) != w.contentHash(&saved) {
+		t.Error("a retry of the meter would conflict with the landed event")
 	}
 }
 

@@ -17,7 +17,7 @@ const maxTwinClaims = 1 << 14
 // twinKey leaves out the lease, which a daemon may have changed before its retry.
 func (w *scratch) twinKey(e *event.Event, t event.Time) uint64 {
 	bare := *e
-	bare.Values = withoutLease(nil, e.Values)
+	bare.ID, bare.Values = "", withoutLease(nil, e.Values)
 	w.contentHash(&bare)
 	return xxh3.HashSeed(w.data, uint64(t))
 }

@@ -23,6 +23,7 @@ type past struct {
 	breaksBefore  map[tag]int32       // for the changes of the history that a break followed: how many had come before
 	strays        map[Name][]*Pending // those that still did at its end
 	started       bool
+	vouched       bool // some sandbox runs on only by the list
 }
 
 // listing is what the journal's list says of one sandbox.
@@ -71,7 +72,9 @@ func (c *Core) Unmentioned() (names []Name) {
 // It reports whether the sandbox was such a one.
 func (c *Core) Vouch(name Name) bool {
 	l := c.listed[name]
-	return l != nil && !l.foreign && c.takeListed(name)
+	taken := l != nil && !l.foreign && c.takeListed(name)
+	c.vouched = c.vouched || taken
+	return taken
 }
 
 // takeListed begins a sandbox's known changes with its listed run, if it has no known change.
