@@ -125,7 +125,7 @@ func (j *Journal) resumeUnenrolled(now clock.Now) error {
 			return err
 		}
 	}
-	j.spells.Walls.resume(anchor{}, j.mark.Vitals, j.opt.BootID)
+	j.spells.Walls.resume(basis{}, j.mark.Vitals, j.opt.BootID)
 	j.spells.Boots = slices.DeleteFunc(filed.Boots, func(s boots.Stretch) bool { return s.KernelID != j.opt.BootID })
 	j.spells.resumeBoots(j.mark.Vitals, moment{})
 	j.noteWall(now)
@@ -189,12 +189,12 @@ func (s *sandboxes) slow(p *spell) bool {
 // A process that is not the host's own finds no reboot.
 func (s *sandboxes) loadVitals(m mark, bootID string, owner bool) (rebooted bool) {
 	s.vitals = m.Vitals
-	if s.vitals.Time == event.Unset { // the first release kept only the anchor
-		s.vitals.BootID, s.vitals.Time = m.Anchor.BootID, m.Anchor.Time
+	if s.vitals.Time == event.Unset { // the first release kept only the basis
+		s.vitals.BootID, s.vitals.Time = m.Basis.BootID, m.Basis.Time
 	}
 	s.resumeLeast()
 	s.lastAlive = s.lastSignOfLife()
-	s.spells.Walls.resume(m.Anchor, s.vitals, bootID)
+	s.spells.Walls.resume(m.Basis, s.vitals, bootID)
 	s.spells.resumeBoots(s.vitals, s.lastAlive)
 	s.spells.resumeAside(m, owner)
 	if !owner || s.vitals.Time == event.Unset || s.vitals.BootID == bootID {

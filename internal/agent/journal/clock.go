@@ -21,7 +21,7 @@ var ErrTimeUnknown = errors.New("the time is not known")
 type timekeeper struct {
 	bootID       string
 	maxSkew      time.Duration
-	anchor       anchor
+	basis        basis
 	cellClock    event.Time // Unset while cut off
 	contradicted bool       // the cell clock disagrees, and nothing shows which is right
 	cellAhead    bool       // while contradicted: its last reading was further ahead of the journal's time than the skew
@@ -32,8 +32,8 @@ func newTimekeeper(opt Options) timekeeper {
 	return timekeeper{bootID: opt.BootID, maxSkew: opt.MaxSkew}
 }
 
-// anchor is the time when the clocks last agreed, tied to the boot-time clock.
-type anchor struct {
+// basis is the time when the clocks last agreed, tied to the boot-time clock.
+type basis struct {
 	BootID string        `json:"boot_id"`
 	Boot   time.Duration `json:"boot"`
 	Time   event.Time    `json:"time"` // Unset if they have not since the boot
@@ -45,27 +45,27 @@ type anchor struct {
 	Borrowed bool `json:"borrowed,omitzero"`
 }
 
-func (a *anchor) offset() clock.Offset { return clock.OffsetOf(a.Time, a.Boot) }
+func (a *basis) offset() clock.Offset { return clock.OffsetOf(a.Time, a.Boot) }
 
-// usable reports whether a stored anchor holds for this boot.
-func (a *anchor) usable(bootID string, now clock.Now) bool {
+// usable reports whether a stored basis holds for this boot.
+func (a *basis) usable(bootID string, now clock.Now) bool {
 	return a.BootID == bootID && a.Boot <= now.Boot && !a.Borrowed
 }
 
-// wallState is how the wall clock stands to the anchor.
+// wallState is how the wall clock stands to the basis.
 type wallState int
 
 const (
-	wallFresh   wallState = iota // there is no anchor
+	wallFresh   wallState = iota // there is no basis
 	wallSteady                   // it agrees
-	wallWrong                    // it differs, and the cell has sided with the anchor
+	wallWrong                    // it differs, and the cell has sided with the basis
 	wallStepped                  // it differs: either it is wrong, or the machine was paused
 )
 
 func (k *timekeeper) agree(a, b clock.Offset) bool { return a.Within(k.maxSkew, b) }
 
 func (k *timekeeper) wallState(now clock.Now) wallState {
-	switch a := &k.anchor; {
+	switch a := &k.basis; {
 	case a.Time == event.Unset:
 		return wallFresh
 	case k.agree(now.WallOffset(), a.offset()):
@@ -81,8 +81,8 @@ type reading struct {
 	time      event.Time
 	wall      event.Time
 	boot      time.Duration
-	fault     bool          // the wall clock is not believed, and time comes from the anchor
-	blind     bool          // there is no anchor
+	fault     bool          // the wall clock is not believed, and time comes from the basis
+	blind     bool          // there is no basis
 	unchecked bool          // time may have to be shifted, so nothing may be promised by it
 	stamp     event.Time    // only in an append: when it was called, which is before any wait for a grant
 	called    time.Duration // the same, on the boot-time clock
@@ -92,7 +92,7 @@ type reading struct {
 	timedIDs  bool          // only in an append: a retry may give another time, since its id stands for that
 }
 
-// read decides what time it is. The anchor moves only with the cell clock, so a series of small
+// read decides what time it is. The basis moves only with the cell clock, so a series of small
 // steps cannot walk a host that is cut off away from true time.
 func (k *timekeeper) read(now clock.Now) reading {
 	r := reading{time: min(max(now.Wall, 1), event.MaxTime), wall: min(max(now.Wall, 1), event.MaxTime), boot: now.Boot, unchecked: k.contradicted}
@@ -100,7 +100,7 @@ func (k *timekeeper) read(now clock.Now) reading {
 	case wallFresh:
 		r.blind, r.unchecked = true, true
 	case wallWrong, wallStepped:
-		r.time, r.fault = k.anchor.offset().At(now.Boot), true
+		r.time, r.fault = k.basis.offset().At(now.Boot), true
 		r.unchecked = r.unchecked || state == wallStepped
 	case wallSteady:
 	}
@@ -123,45 +123,45 @@ type CellTime struct {
 	Delay time.Duration // the longest that it can have been on its way, if that is known
 }
 
-// judge returns the anchor that a reading of the cell clock justifies, if any. Only a host with no
-// anchor takes the cell's word alone. Any other needs one of its own two clocks to agree.
-func (k *timekeeper) judge(c CellTime, now clock.Now) (anchor, bool) {
+// judge returns the basis that a reading of the cell clock justifies, if any. Only a host with no
+// basis takes the cell's word alone. Any other needs one of its own two clocks to agree.
+func (k *timekeeper) judge(c CellTime, now clock.Now) (basis, bool) {
 	earliest, wall := clock.OffsetOf(c.Time, now.Boot), now.WallOffset()
 	latest := clock.OffsetOf(c.Time.Add(c.Delay), now.Boot)
 	nearest := func(o clock.Offset) clock.Offset { return min(max(o, earliest), latest) }
 	fits := func(o clock.Offset) bool { return c.Doubt != clock.Unknown && k.agree(o, nearest(o)) }
-	anchorAt := func(o clock.Offset) anchor {
-		a := anchor{BootID: k.bootID, Boot: now.Boot, Time: o.At(now.Boot)}
-		a.Proven = c.Doubt == clock.Proven && fits(o) || k.anchor.Proven && o == k.anchor.offset()
+	basisAt := func(o clock.Offset) basis {
+		a := basis{BootID: k.bootID, Boot: now.Boot, Time: o.At(now.Boot)}
+		a.Proven = c.Doubt == clock.Proven && fits(o) || k.basis.Proven && o == k.basis.offset()
 		if !k.agree(wall, o) {
 			a.WrongWall = new(wall)
 		}
 		return a
 	}
-	state, kept := k.wallState(now), k.anchor.offset()
+	state, kept := k.wallState(now), k.basis.offset()
 	switch {
 	case state == wallFresh && fits(wall):
-		return anchorAt(nearest(wall)), true
+		return basisAt(nearest(wall)), true
 	case state == wallFresh:
-		return anchorAt(earliest), c.Doubt == clock.Proven && c.Delay <= borrowWithin
+		return basisAt(earliest), c.Doubt == clock.Proven && c.Delay <= borrowWithin
 	case fits(kept):
-		return anchorAt(kept), state == wallSteady || c.Doubt <= clock.Agreed
+		return basisAt(kept), state == wallSteady || c.Doubt <= clock.Agreed
 	case fits(wall) && (state == wallSteady || c.Doubt == clock.Proven):
-		return anchorAt(nearest(wall)), true
+		return basisAt(nearest(wall)), true
 	}
 	// A carried time is never too high, so a cell clock that is behind it proves nothing. One that is
 	// ahead may show a pause of this machine, even if the cell doubts it.
 	unopposed := kept > latest || c.Doubt == clock.Unknown && k.agree(kept, nearest(kept))
-	return anchorAt(kept), k.anchor.Proven && state != wallStepped && unopposed
+	return basisAt(kept), k.basis.Proven && state != wallStepped && unopposed
 }
 
 // Observe takes a reading of the cell clock that came after the welcome, and so after an unknown
 // delay. It may put the time in doubt, and only Settle ends that.
 func (k *timekeeper) Observe(c CellTime, now clock.Now) {
-	if k.cellClock = c.Time; k.anchor.Time == event.Unset {
+	if k.cellClock = c.Time; k.basis.Time == event.Unset {
 		return
 	}
-	cell, a := clock.OffsetOf(c.Time, now.Boot), &k.anchor
+	cell, a := clock.OffsetOf(c.Time, now.Boot), &k.basis
 	switch next, known := k.judge(c, now); {
 	case !known || next.offset() != a.offset():
 		k.contradicted, k.cellAhead = true, k.isAhead(c.Time, now)
@@ -174,7 +174,7 @@ func (k *timekeeper) Observe(c CellTime, now clock.Now) {
 // follow makes up for the drift of the boot-time clock. The cell's reading is low by its delay, so
 // within a second above it the host's own clocks decide.
 func (k *timekeeper) follow(cell clock.Offset, now clock.Now) {
-	a := &k.anchor
+	a := &k.basis
 	own := a.offset()
 	if k.wallState(now) == wallSteady {
 		own, a.WrongWall = now.WallOffset(), nil
@@ -204,13 +204,13 @@ func (j *Journal) Settle(c CellTime, limits ShiftLimits, now clock.Now) error {
 	next, known := j.judge(c, now)
 	j.cellAhead = !known && j.isAhead(c.Time, now)
 	if j.contradicted = !known; !known {
-		if j.anchor.Time != event.Unset {
+		if j.basis.Time != event.Unset {
 			j.spells.of(j.read(now), now, j.floor) // so that the doubt outlives the process
 		}
 		ahead := now.Wall.Sub(c.Time).Round(time.Second)
 		return fmt.Errorf("%w: the wall clock is %v from the cell clock, and nothing shows which is right", ErrTimeUnknown, ahead)
 	}
-	j.anchor, j.cellClock = next, c.Time
+	j.basis, j.cellClock = next, c.Time
 	err := j.shiftSpells(limits, now)
 	if _, unheard := errors.AsType[Unheard](err); unheard { // appends go on meanwhile, and a spell with no shift takes an unchecked clock
 		j.timekeeper, j.spells.List = before, spells
@@ -228,7 +228,7 @@ func (k *timekeeper) Testimony(now clock.Now) (t event.Time, proven bool) {
 	case wallFresh:
 		return now.Wall, false
 	case wallSteady, wallWrong:
-		return k.anchor.offset().At(now.Boot), k.anchor.Proven && state == wallSteady
+		return k.basis.offset().At(now.Boot), k.basis.Proven && state == wallSteady
 	default:
 		return event.Unset, false
 	}

@@ -468,7 +468,7 @@ func TestP9ACheckedTimeIsNotShiftedForASlowCell(t *testing.T) {
 func TestP9AStraySpellMovesNoSpellOfThisBoot(t *testing.T) {
 	const hour = clock.Offset(time.Hour / time.Microsecond)
 	right := clock.OffsetOf(start, time.Hour)
-	c := shiftChooser{bootID: "b", maxSkew: 5 * time.Second, boot: time.Hour, present: start, anchor: right}
+	c := shiftChooser{bootID: "b", maxSkew: 5 * time.Second, boot: time.Hour, present: start, basis: right}
 	spells := []spell{
 		{From: start.Add(-2 * time.Hour), BootID: "b", Offset: right + hour, Start: int64(start.Add(59 * time.Minute)), Exact: true},
 		{From: start.Add(-time.Hour), Start: int64(start.Add(time.Minute))},

@@ -120,7 +120,7 @@ func TestP9LateEventsJustAheadOfASlowClockKeepTheirTimes(t *testing.T) {
 func TestP9ACopysGuessMovesNoStampOfARightClock(t *testing.T) {
 	const hour = clock.Offset(time.Hour / time.Microsecond)
 	right, began := clock.OffsetOf(start, time.Hour), start.Add(-time.Minute)
-	c := shiftChooser{bootID: "now", maxSkew: 5 * time.Second, boot: time.Hour, present: start, anchor: right}
+	c := shiftChooser{bootID: "now", maxSkew: 5 * time.Second, boot: time.Hour, present: start, basis: right}
 	spells := []spell{
 		{From: began, BootID: "lost", Offset: right + hour, Start: int64(began.Add(time.Hour)), Exact: true, followed: new(500_000 - hour)},
 		{From: began + 1, BootID: "lost", Offset: right, Start: int64(began.Add(time.Second)), Exact: true},

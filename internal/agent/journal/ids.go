@@ -352,7 +352,7 @@ func (j *Journal) savedBy(now clock.Now) event.Time {
 	if at := j.read(now); !at.unchecked {
 		by = at.time
 	}
-	if m := j.mark; m.Anchor.Time != event.Unset && m.Vitals.Time != event.Unset {
+	if m := j.mark; m.Basis.Time != event.Unset && m.Vitals.Time != event.Unset {
 		by = min(by, m.Vitals.Time.Add(retryid.MaxAhead))
 	}
 	return by

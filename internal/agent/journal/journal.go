@@ -8,7 +8,7 @@
 //
 //	lock                    empty; its file identity tells the journal from a copy
 //	state, state.copy       host, cell, epoch, runs and seal; replaced whole, or on a full disk overwritten
-//	mark                    two 4 KiB slots, written in turn: ceiling, clock anchor, progress; then a receipt
+//	mark                    two 4 KiB slots, written in turn: ceiling, clock basis, progress; then a receipt
 //	spells                  the unchecked clocks that events were stamped by, until they are shifted; see also unlisted.go
 //	spare                   room for that, when its file cannot be replaced; see spellfiles.go
 //	EPOCH-SEQ-SUM.seg       the records that follow that position; empty if they are borrowed, see wal.Loan
@@ -234,8 +234,8 @@ func (j *Journal) open(now clock.Now) (err error) {
 		}
 	}
 	j.assigned, j.floor = j.Saved().Seq, max(j.mark.Ceiling, j.state.EnrolFloor)
-	if j.mark.Anchor.usable(j.opt.BootID, now) {
-		j.anchor = j.mark.Anchor
+	if j.mark.Basis.usable(j.opt.BootID, now) {
+		j.basis = j.mark.Basis
 	}
 	if err := j.resume(now); err != nil {
 		return err
@@ -286,7 +286,7 @@ func (j *Journal) resume(now clock.Now) error {
 		return err
 	}
 	// The host's two clocks agree with each other after a pause, so only the spell recalls that the cell did not.
-	j.contradicted = j.anchor.Time != event.Unset && j.spells.pendingThisBoot()
+	j.contradicted = j.basis.Time != event.Unset && j.spells.pendingThisBoot()
 	firstRelease := j.mark.Vitals.Time == event.Unset
 	if j.sandboxes.loadVitals(j.mark, j.opt.BootID, j.opt.Host != "") {
 		if err := j.markReboot(now); err != nil {

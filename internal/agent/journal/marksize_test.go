@@ -21,7 +21,7 @@ func TestTheFullestMarkFitsItsSlot(t *testing.T) {
 	m := mark{
 		Number: seq, Ceiling: at, Epoch: epoch, Saved: position, Reached: seq, RetryWait: at, HasGrants: true,
 		Looked:   uptime.Milliseconds(),
-		Anchor:   anchor{BootID: id, Boot: uptime, Time: at, WrongWall: &offset, Proven: true},
+		Basis:    basis{BootID: id, Boot: uptime, Time: at, WrongWall: &offset, Proven: true},
 		Verified: Verified{Position: position, Life: math.MaxUint64, Index: seq},
 		Landings: slices.Repeat(landings{{epoch, seq, at}}, maxLandings),
 		Vitals: vitals{

@@ -150,8 +150,8 @@ type Verified struct {
 type mark struct {
 	Number    uint64      `json:"number"`
 	Ceiling   event.Time  `json:"ceiling"`
-	Anchor    anchor      `json:"anchor"`
-	Epoch     event.Epoch `json:"epoch"` // of the positions
+	Basis     basis       `json:"anchor"` // the stored name is older than the type's
+	Epoch     event.Epoch `json:"epoch"`  // of the positions
 	Saved     Position    `json:"saved"`
 	Verified  Verified    `json:"verified"`
 	Reached   event.Seq   `json:"reached,omitzero"` // the highest that Verified has been

@@ -68,7 +68,7 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 	}
 	chooser := shiftChooser{
 		bootID: j.opt.BootID, maxSkew: j.opt.MaxSkew, boot: now.Boot,
-		present: j.Time(now), anchor: j.anchor.offset(), least: max(limits.Least, j.floor),
+		present: j.Time(now), basis: j.basis.offset(), least: max(limits.Least, j.floor),
 		walls: j.spells.Walls, callers: callers,
 	}
 	lastUse := func(from event.Time) event.Time { return max(seen[from].savedAt, j.sandboxes.LastEnd(from)) }

@@ -14,7 +14,7 @@ type shiftChooser struct {
 	maxSkew time.Duration
 	boot    time.Duration // the boot-time clock, now
 	present event.Time    // the journal's time
-	anchor  clock.Offset
+	basis   clock.Offset
 	least   event.Time // the floor, or what the store has made final if that is higher
 
 	walls walls
@@ -70,7 +70,7 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 // follow returns the shift by which a copy has landed some of a lost boot, or nil if there is none, or it would
 // put the spell's end after limit. The boot's other spells go by that one.
 func (c *shiftChooser) follow(s, later *spell, earlier []spell, limit clock.Offset) *clock.Offset {
-	shift, end := s.followed, min(event.Time(limit), c.anchor.At(c.boot)).Add(c.maxSkew)
+	shift, end := s.followed, min(event.Time(limit), c.basis.At(c.boot)).Add(c.maxSkew)
 	if shift == nil && c.clearsFloor(s, 0) && event.Time(s.End) <= end {
 		return nil // a clock that may have been right is better evidence than a copy's guess about another
 	}
@@ -90,7 +90,7 @@ func (c *shiftChooser) follow(s, later *spell, earlier []spell, limit clock.Offs
 // alone. That is judged by the newest time of its boot, or else each small error would add to the next.
 func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.Offset {
 	skew := clock.Offset(c.maxSkew.Microseconds())
-	known := clock.Offset(c.anchor.At(c.boot)) // the wall clock may be a skew ahead of it
+	known := clock.Offset(c.basis.At(c.boot)) // the wall clock may be a skew ahead of it
 	toLater := min(clock.Offset(later.Start)+*later.Shift, known) - clock.Offset(s.End)
 	fits := func(shift clock.Offset) bool {
 		return c.clearsFloor(s, shift) && shift <= toLater+skew
@@ -115,8 +115,8 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 	if s.sharesBoot(later) {
 		wrongBy = newest.Offset + *newest.Shift - s.Offset
 	}
-	// The present clock may itself be off by the skew. A spell that is nearer the anchor is the better one.
-	errorOf := func(o clock.Offset) clock.Offset { return max(o-c.anchor, c.anchor-o) }
+	// The present clock may itself be off by the skew. A spell that is nearer the basis is the better one.
+	errorOf := func(o clock.Offset) clock.Offset { return max(o-c.basis, c.basis-o) }
 	better := s.BootID == c.bootID && errorOf(s.Offset) < errorOf(s.Offset+wrongBy)
 	if better {
 		return 0

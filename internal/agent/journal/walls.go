@@ -47,7 +47,7 @@ func (w *wall) continuedBy(next *wall, skew time.Duration) bool {
 type walls []wall
 
 // resume adds what the mark says: how long the last stretch went on, or the first, which is not saved by itself.
-func (ws *walls) resume(a anchor, v vitals, bootID string) {
+func (ws *walls) resume(a basis, v vitals, bootID string) {
 	if n := len(*ws); n > 0 && (*ws)[n-1].BootID == v.BootID {
 		last, offset := &(*ws)[n-1], clock.OffsetOf(v.Time, v.Boot)
 		if last.right() && v.Boot > last.To && last.Kept.Within(time.Second, offset) { // a slight drift is not saved
