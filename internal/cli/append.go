@@ -145,6 +145,9 @@ func (l *appendLoad) checkThenSend(ctx context.Context, in io.Reader) error {
 	if err := l.check(in); err != nil {
 		return fmt.Errorf("%w; nothing was saved", err)
 	}
+	if err := l.checkNotCutShort(); err != nil {
+		return err
+	}
 	return l.sendHeld(ctx, true)
 }
 
@@ -208,6 +211,7 @@ func (l *appendLoad) stream(ctx context.Context, in io.Reader) error {
 		select {
 		case part, ok = <-waiting:
 		case <-timeout:
+			return part, true
 		}
 		if len(part.Body) >= appendRequestBytes {
 			select {
@@ -217,11 +221,17 @@ func (l *appendLoad) stream(ctx context.Context, in io.Reader) error {
 		}
 		return part, ok
 	}
-	if err := l.holdPossibleRepeat(next); err != nil {
+	ended, err := l.holdPossibleRepeat(next)
+	if err != nil {
 		return err
 	}
 	if ctx.Err() != nil { // an interrupt has cut the input short, which says nothing of whether it is a repeat
 		return errInterrupted
+	}
+	if ended {
+		if err := l.checkNotCutShort(); err != nil {
+			return errors.Join(readErr, err)
+		}
 	}
 	if err := l.sendHeld(ctx, false); err != nil {
 		return err

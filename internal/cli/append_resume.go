@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -27,6 +28,7 @@ import (
 type resumption struct {
 	attempt     *attempt.Attempt   // nil until the first event has been read
 	interrupted []*attempt.Attempt // earlier runs whose first event was the same
+	ahead       []*attempt.Attempt // those that have sent more events than this input has had, with none known to differ
 	repeated    []*attempt.Attempt // those whose sent events this input has repeated in full
 	held, sent  runningPrefix
 	heldFile    *os.File
@@ -64,16 +66,45 @@ func (l *appendLoad) begin(first appendPart) (err error) {
 	line, _, _ := bytes.Cut(first.Body, []byte("\n"))
 	key := attempt.Key(agentIdentity(l.cmd.Agent), line)
 	l.attempt, l.timed = attempt.New(dir, key), first.Timed
-	if l.cmd.Resume == nil || *l.cmd.Resume {
-		l.interrupted, err = attempt.Interrupted(dir, key)
+	if err := l.makeHeldFile(dir); err != nil {
+		return err
 	}
-	return err
+	if l.cmd.Resume != nil && !*l.cmd.Resume {
+		return nil
+	}
+	if l.interrupted, err = attempt.Interrupted(dir, key); err != nil {
+		return err
+	}
+	l.ahead = slices.Clone(l.interrupted)
+	if l.cmd.ResumeDir != "" || len(l.interrupted) > 0 {
+		return nil
+	}
+	return checkOtherUsers(dir, key)
 }
 
-// agentIdentity is the same for the ways of writing one socket's path, whether or not the agent is running.
+// checkOtherUsers keeps a run under sudo from repeating the interrupted run of the user who typed it.
+// Another user's record could say anything, so it is followed only when --resume-dir names it.
+func checkOtherUsers(ownDir, key string) error {
+	for _, dir := range disk.AllLastingDirs() {
+		if dir != ownDir && attempt.Unfinished(dir, key) {
+			return fmt.Errorf("another user's append began with the same event, and has not finished; "+
+				"give --resume-dir %s to go on from it, or --no-resume to save every event anew", dir)
+		}
+	}
+	return nil
+}
+
+// agentIdentity is the same for the usual ways of writing one agent's address.
 func agentIdentity(addr string) string {
 	if !agent.IsPath(addr) {
+		addr = strings.ToLower(addr)
+		if port, isLocal := strings.CutPrefix(addr, "localhost:"); isLocal {
+			return "127.0.0.1:" + port
+		}
 		return addr
+	}
+	if target, err := filepath.EvalSymlinks(addr); err == nil {
+		addr = target
 	}
 	if info, err := os.Stat(addr); err == nil && info.IsDir() {
 		addr = filepath.Join(addr, agent.SocketName)
@@ -89,41 +120,45 @@ func (l *appendLoad) hold(part appendPart) error {
 		if err := l.begin(part); err != nil {
 			return err
 		}
-		if err := l.makeHeldFile(); err != nil {
-			return err
-		}
 	}
 	for line := range bytes.Lines(part.Body) {
 		l.held.add(line)
-		for _, earlier := range l.interrupted {
+		l.ahead = slices.DeleteFunc(l.ahead, func(earlier *attempt.Attempt) bool {
 			if earlier.Sent.Events == l.held.events && earlier.Sent == l.held.prefix() {
 				l.repeated = append(l.repeated, earlier)
 			}
-		}
+			return earlier.Sent.Events <= l.held.events || earlier.Differs(l.held.events, line)
+		})
 	}
 	return l.heldParts.Encode(&part)
 }
 
-func (l *appendLoad) makeHeldFile() (err error) {
-	if l.heldFile, err = os.CreateTemp("", "plimsoll-append-"); err != nil {
+// makeHeldFile puts a stream's file beside the record, so that a stream needs no temporary directory.
+func (l *appendLoad) makeHeldFile(recordDir string) (err error) {
+	dir := os.TempDir()
+	if l.cmd.Stream {
+		dir = recordDir
+	}
+	if l.heldFile, err = os.CreateTemp(dir, "plimsoll-append-"); err != nil {
 		return err
 	}
 	l.heldParts = gob.NewEncoder(l.heldFile)
 	return os.Remove(l.heldFile.Name())
 }
 
-// holdPossibleRepeat holds a stream's parts until it has as many events as any interrupted run sent.
+// holdPossibleRepeat holds a stream's parts until it has repeated each interrupted run, or differs from it.
 // A running program may well begin with the same event each time, and its events must not wait long.
 // So a stream whose first event has no time counts as a repeat only while it comes as fast as a file would.
-func (l *appendLoad) holdPossibleRepeat(next func(timeout <-chan time.Time) (appendPart, bool)) error {
+// At a timeout, next returns an empty part.
+func (l *appendLoad) holdPossibleRepeat(next func(timeout <-chan time.Time) (appendPart, bool)) (ended bool, err error) {
 	const patience, patienceForEachEvent = 2 * time.Second, 100 * time.Microsecond
 	part, ok := next(nil)
-	for began := time.Now(); ok; {
+	for began := time.Now(); len(part.Body) > 0; {
 		if err := l.hold(part); err != nil {
-			return err
+			return false, err
 		}
-		if !l.mayRepeatMore() {
-			return nil
+		if len(l.ahead) == 0 {
+			return false, nil
 		}
 		var timeout <-chan time.Time
 		if !l.timed && l.cmd.Resume == nil {
@@ -131,11 +166,17 @@ func (l *appendLoad) holdPossibleRepeat(next func(timeout <-chan time.Time) (app
 		}
 		part, ok = next(timeout)
 	}
-	return nil
+	return !ok, nil
 }
 
-func (l *appendLoad) mayRepeatMore() bool {
-	return slices.ContainsFunc(l.interrupted, func(a *attempt.Attempt) bool { return a.Sent.Events > l.held.events })
+// checkNotCutShort refuses an input that has ended among the events that an interrupted run sent, as
+// it does when the program that writes it fails.
+func (l *appendLoad) checkNotCutShort() error {
+	if len(l.ahead) == 0 || len(l.repeated) > 0 {
+		return nil
+	}
+	return fmt.Errorf("an interrupted append sent %d events that begin the same, and this input ends after %d; "+
+		"give the whole input to go on, or --no-resume to save these events again; nothing was saved", l.ahead[0].Sent.Events, l.held.events)
 }
 
 // sendHeld chooses the attempt, and sends the parts that were held, which may be the whole input.
@@ -177,7 +218,7 @@ func (l *appendLoad) chooseAttempt(ctx context.Context, whole bool) error {
 			return err
 		}
 		l.attempt = earlier
-	} else if !whole && len(l.interrupted) > 0 {
+	} else if len(l.interrupted) > 0 {
 		fmt.Fprintln(l.notes, "An interrupted append began with the same event. This input has not repeated it, so it is saved as new events.")
 	}
 	l.attempt.Input = input

@@ -216,3 +216,67 @@ func TestAppendGivesANoteNoID(t *testing.T) {
 		t.Fatalf("the ids are %v", a.ids)
 	}
 }
+
+// A program that announces itself with a fixed id begins each run with the same event.
+func TestAStreamIsHeldOnlyUntilItDiffersFromAnInterruptedOne(t *testing.T) {
+	const first = `{"id":"hello","type":"claim","tenant":"t","sandbox":"base"}` + "\n"
+	a := newRememberingAgent(t)
+	a.expect(1, 51, "", first+strings.Repeat(renewLine, 50)+"oops", "--stream")
+	in, program := io.Pipe()
+	savedWhileRunning := 0
+	go func() {
+		defer program.Close()
+		_, _ = io.WriteString(program, first+renewLine+strings.ReplaceAll(renewLine, `"s"`, `"other"`))
+		for deadline := time.Now().Add(testkit.Patience); savedWhileRunning < 53 && time.Now().Before(deadline); {
+			time.Sleep(10 * time.Millisecond)
+			savedWhileRunning = a.count()
+		}
+	}()
+	if status, output := a.run(in, "--stream"); status != 0 || savedWhileRunning != 53 {
+		t.Fatalf("status %d, %d saved while the program ran, and %q", status, savedWhileRunning, output)
+	}
+}
+
+// The program that feeds the second run may itself be cut short, and sooner than the first run was.
+func TestAnInputThatEndsWithinAnInterruptedOneIsNotSavedAgain(t *testing.T) {
+	for _, flags := range []string{"", "--stream", "--resume"} {
+		a, two := newRememberingAgent(t), renewLine+renewLine
+		a.expect(1, 4, "", two+two, "", lostAfterSave)
+		a.expect(1, 4, "ends after 2", two, flags)
+		a.expect(1, 4, "nothing was saved", two+`{"ty`, flags)
+		a.expect(0, 4, "Saved before: 4", two+two, flags)
+	}
+}
+
+func TestAnAppendIsResumedUnderAnotherNameOfItsAgent(t *testing.T) {
+	a := newRememberingAgent(t)
+	a.expect(1, 1, "", renewLine, "", lostAfterSave)
+	a.addr = strings.Replace(a.addr, "127.0.0.1", "localhost", 1)
+	a.expect(0, 1, "Saved before: 1", renewLine, "")
+
+	t.Chdir(t.TempDir())
+	testkit.Check(t, os.WriteFile("agent.sock", nil, 0o600))
+	testkit.Check(t, os.Symlink("agent.sock", "link.sock"))
+	if direct, linked := agentIdentity("./agent.sock"), agentIdentity("./link.sock"); direct != linked {
+		t.Errorf("one socket is both %s and %s", direct, linked)
+	}
+}
+
+func TestAStreamNeedsNoTemporaryDirectory(t *testing.T) {
+	a := newRememberingAgent(t)
+	t.Setenv("TMPDIR", a.dir+"/absent")
+	a.expect(0, 1, "Events saved: 1", renewLine, "--stream")
+}
+
+func TestAnAppendUnderSudoDoesNotRepeatAnotherUsersInterruptedOne(t *testing.T) {
+	a := newRememberingAgent(t)
+	a.dir = testkit.Must(os.MkdirTemp("/var/tmp", "plimsoll-9"))
+	defer os.RemoveAll(a.dir)
+	a.expect(1, 1, "", renewLine, "", lostAfterSave)
+	var out strings.Builder
+	status := Main(t.Context(), []string{"append", "--agent", a.addr}, strings.NewReader(renewLine), &out, &out)
+	if status != 1 || a.count() != 1 || !strings.Contains(out.String(), "--resume-dir "+a.dir) {
+		t.Fatalf("status %d, %d saved and %q", status, a.count(), out.String())
+	}
+	a.expect(0, 1, "Saved before: 1", renewLine, "")
+}

@@ -60,6 +60,7 @@ func (l *appendLoad) requestFor(part appendPart) (body []byte, skipped int, err 
 	body, kinds := l.request[:0], part.IDs
 	for line := range bytes.Lines(part.Body) {
 		l.sent.add(line)
+		l.attempt.Mark(l.sent.events, line)
 		switch place := l.sent.events; {
 		case place <= l.attempt.Confirmed:
 			skipped++

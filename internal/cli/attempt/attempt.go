@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -53,6 +54,7 @@ type Attempt struct {
 	Record
 	dir, key, name string
 	file           *os.File // nil until the first Save
+	marks          marks
 }
 
 // Key names the runs that could be repeats of each other: those to one agent, with the same first event.
@@ -94,6 +96,13 @@ func Interrupted(dir, key string) (found []*Attempt, err error) {
 	return found, nil
 }
 
+// Unfinished reports whether a directory has the record of an attempt with a key. It opens no
+// record, so the directory may be another user's.
+func Unfinished(dir, key string) bool {
+	entries, _ := os.ReadDir(dir) // most users cannot read the directories of others
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return strings.HasPrefix(entry.Name(), key) && !expired(entry) })
+}
+
 func expired(entry fs.DirEntry) bool {
 	if !strings.HasPrefix(entry.Name(), filePrefix) {
 		return false
@@ -114,7 +123,10 @@ func (a *Attempt) open() (err error) {
 	if _, err := os.Stat(a.path()); err != nil { // its run may have finished between the two calls above
 		return err
 	}
-	return binary.Read(a.file, binary.LittleEndian, &a.Record)
+	if err := binary.Read(a.file, binary.LittleEndian, &a.Record); err != nil {
+		return err
+	}
+	return a.marks.read(a.file, a.Sent.Events)
 }
 
 // AppendID appends the id for the event at a place in the input, which needs no quoting in JSON.
@@ -150,6 +162,9 @@ func (a *Attempt) Save() error {
 }
 
 func (a *Attempt) write() error {
+	if err := a.marks.write(a.file); err != nil {
+		return err
+	}
 	return binary.Write(io.NewOffsetWriter(a.file, 0), binary.LittleEndian, &a.Record)
 }
 

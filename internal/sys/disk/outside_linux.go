@@ -20,7 +20,9 @@ func memoryPlaces(uid int) []string {
 	return []string{"/run/plimsoll", fmt.Sprint("/dev/shm/plimsoll-", uid)}
 }
 
-func lastingPlace(uid int) string { return fmt.Sprint("/var/tmp/plimsoll-", uid) }
+const lastingPrefix = "/var/tmp/plimsoll-"
+
+func lastingPlace(uid int) string { return fmt.Sprint(lastingPrefix, uid) }
 
 // MemoryDir returns a directory of this user's that no snapshot of a disk brings back, or "".
 func MemoryDir() string { return firstOwned(memoryPlaces(os.Getuid())...) }
@@ -31,6 +33,12 @@ func LastingDir() string {
 		return serviceStateDir
 	}
 	return firstOwned(lastingPlace(os.Getuid()))
+}
+
+// AllLastingDirs returns the places that LastingDir may have given to any user of this machine.
+func AllLastingDirs() []string {
+	dirs, _ := filepath.Glob(lastingPrefix + "[0-9]*") // the pattern is well formed
+	return append(dirs, serviceStateDir)
 }
 
 // WitnessDirs returns the places for the witness of a journal in dir: the one that was chosen, or
