@@ -55,6 +55,7 @@ type archiveCmd struct {
 	Name   string        `help:"Its name as a registered reader (default: the certificate's name, or archive). A second archive of a cell needs another."`
 	Every  time.Duration `default:"10s" help:"How often to archive the log and a checkpoint. A restored cell needs what came later from its hosts."`
 	Retain time.Duration `default:"48h" help:"How much of the log a restored cell gets, at least. Windows are kept for ever."`
+	volatileFlags
 	metricsFlags
 }
 
@@ -75,6 +76,11 @@ func (cmd *archiveCmd) checkConfig() error {
 	}
 	if err := cmd.checkCertificate(link.Use{Roles: []link.Role{link.Reader, link.Operator}}); err != nil {
 		return err
+	}
+	if dir, _ := bucket.LocalDir(cmd.To); dir != "" { // checkFlags has refused a bad escape
+		if err := cmd.checkDurable(dir); err != nil {
+			return err
+		}
 	}
 	return cmd.checkMetrics(cmd.netFlags)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/larchpoint/plimsoll/internal/archive/bucket"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 )
 
@@ -71,7 +73,8 @@ func pathIn(value *kong.Value) string {
 	case slices.Contains(pathPlaceholders, placeholder):
 		return text
 	case placeholder == "URL" && strings.HasPrefix(text, "file://"):
-		return strings.TrimPrefix(text, "file://")
+		dir, _ := bucket.LocalDir(text) // opening the archive reports a bad escape
+		return cmp.Or(dir, strings.TrimPrefix(text, "file://"))
 	case placeholder == "URL" && strings.HasPrefix(text, "s3://"):
 		return strings.TrimPrefix(text, "s3://")
 	case placeholder == "ADDR" && !strings.Contains(text, ":"): // a socket

@@ -33,7 +33,8 @@ func TestAPathThatNeedsAShellIsRefused(t *testing.T) {
 		t.Errorf("the refused commands left %v", left)
 	}
 	testkit.Check(t, os.Mkdir("$odd", 0o700))
-	for _, line := range []string{"tally --db ./~/b.db", "tally --db data.d/b.db", "tally --db ./db:5432/b", "tally --db b~", "up --dir ./$odd", "read -o 2027-01-05T10:00.csv"} {
+	for _, line := range []string{"tally --db ./~/b.db", "tally --db data.d/b.db", "tally --db ./db:5432/b", "tally --db b~", "up --dir ./$odd",
+		"archive --to file:///mnt/caf%C3%A9", "archive --to file:///mnt/my%20old%20archive", "read -o 2027-01-05T10:00.csv"} {
 		expect(t, 0, "valid", line+" --check-config")
 	}
 }

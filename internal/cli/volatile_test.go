@@ -21,8 +21,13 @@ func TestDataInMemoryIsRefusedUnlessAllowed(t *testing.T) {
 	t.Chdir(t.TempDir())
 	testkit.Check(t, os.Symlink(memory, "link"))
 	testkit.Check(t, os.Symlink(memory+"/absent", "dangling"))
+	testkit.Check(t, os.MkdirAll("a/b", 0o700))
+	testkit.Check(t, os.Symlink("a/b", "short"))
+	testkit.Check(t, os.Symlink("../../link/absent", "a/b/relative"))
 	t.Setenv("PLIMSOLL_STORE", "127.0.0.1:1")
-	for _, path := range []string{memory + "/new/deep", "link/new", "dangling"} {
+	expect(t, 1, "is on tmpfs", "archive --check-config --to file://"+memory+"/archive")
+	expect(t, 0, "valid", "archive --check-config --allow-volatile --to file://"+memory+"/archive")
+	for _, path := range []string{memory + "/new/deep", "link/new", "dangling", "link/../new", "short/relative"} {
 		for _, line := range []string{"agent --host h --dir ", "store --listen 127.0.0.1:1 --dir ", "tally --db ", "up --dir "} {
 			expect(t, 1, "is on tmpfs", line+path)
 			expect(t, 1, "--allow-volatile", line+path+" --check-config")

@@ -53,10 +53,19 @@ func Open(o Options) (Bucket, error) {
 		name, prefix, _ := strings.Cut(rest, "/") // as the AWS command line reads it: nothing is escaped
 		return openS3(name, prefix, o)
 	case scheme == "file" && strings.HasPrefix(rest, "/"):
-		dir, err := url.PathUnescape(rest)
+		dir, err := LocalDir(o.URL)
 		return directory(dir), err
 	}
 	return nil, fmt.Errorf("%q is neither file:///DIR, with three slashes, nor s3://BUCKET/PREFIX", o.URL)
+}
+
+// LocalDir returns the directory that a file:// URL names, or "" for any other URL.
+func LocalDir(address string) (string, error) {
+	path, isFile := strings.CutPrefix(address, "file://")
+	if !isFile {
+		return "", nil
+	}
+	return url.PathUnescape(path)
 }
 
 // PutBytes is Put for what is already in memory.

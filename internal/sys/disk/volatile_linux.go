@@ -1,9 +1,11 @@
 package disk
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,7 +16,8 @@ var memoryFileSystems = map[uint32]string{unix.TMPFS_MAGIC: "tmpfs", unix.RAMFS_
 // CheckDurable refuses a path on a file system that is only in memory. For a path that does not
 // exist yet, it checks the file system on which the path would be made.
 func CheckDurable(path string) error {
-	kind := memoryFileSystem(path)
+	// A file's name that is joined to the path is cleaned, so a path with ".." can lead to two places.
+	kind := cmp.Or(memoryFileSystem(path), memoryFileSystem(filepath.Clean(path)))
 	if kind == "" {
 		return nil
 	}
@@ -30,19 +33,22 @@ func memoryFileSystem(path string) string {
 		if unix.Statfs(path, &stat) == nil {
 			return memoryFileSystems[uint32(stat.Type)]
 		}
-		path = nearerToExisting(filepath.Clean(path))
+		path = nearerToExisting(path)
 	}
 	return ""
 }
 
 // nearerToExisting returns the target of a dangling link, or the parent of any other missing path.
+// It never cleans the path, since ".." after a link leads out of the link's target.
 func nearerToExisting(path string) string {
+	path = strings.TrimRight(path, "/")
+	parent, _ := filepath.Split(path)
 	target, err := os.Readlink(path)
 	switch {
 	case err != nil:
-		return filepath.Dir(path)
+		return cmp.Or(parent, ".")
 	case filepath.IsAbs(target):
 		return target
 	}
-	return filepath.Dir(path) + "/" + target
+	return parent + target
 }
