@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func (m *machine) fillDisk() { m.fs.SetCapacity(1) }
@@ -184,6 +185,7 @@ func TestP1AnUnreadableTailIsNotCut(t *testing.T) {
 
 // Appends and the watchdog wait for each step.
 func TestP1ALongBacklogOfALostDiskIsCarriedInSteps(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	w, m := newWorld(t, 1)
 	m.goAway()

@@ -138,6 +138,7 @@ func TestP6AnAdopterMayDieAtAnyStep(t *testing.T) {
 }
 
 func TestP6TwoAdoptersRace(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		w, m := newWorld(t, seed)
