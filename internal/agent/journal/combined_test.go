@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // Each of these takes two or three faults at once.
@@ -91,7 +92,7 @@ func TestACorrectionMakesRoomOnAFullDisk(t *testing.T) {
 }
 
 func TestACrashWhileAJournalIsMadeDoesNotTurnItIntoACopy(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range testkit.Seeds(uint64(40)) {
 		for n := range 12 {
 			files := memdisk.New(seed)
 			opt := Options{FS: files, Dir: "/j", Host: "h", Rand: rand.NewChaCha8([32]byte{})}

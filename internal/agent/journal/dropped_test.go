@@ -12,6 +12,7 @@ import (
 )
 
 func (a *away) claimMany(prefix string, n int) {
+	testkit.Slow(a.t)
 	a.wait(time.Second)
 	claims := make([]event.Event, n)
 	for i := range claims {
@@ -82,12 +83,14 @@ func TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped(t *testing.T)
 }
 
 func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheFileOfTheDroppedIsLost(t *testing.T) {
+	testkit.Slow(t)
 	testkit.Check(t, reapWithout(t, spillFile))
 	testkit.Check(t, reapWithout(t, spillFile+".copy"))
 }
 
 // Nothing then says whether the sandbox ran here until the reboot, or on another host until now.
 func TestP9AStopWithNoTimeIsRefusedOnceBothFilesOfTheDroppedAreLost(t *testing.T) {
+	testkit.Slow(t)
 	a, died := rebootWithout(t, spillFile, spillFile+".copy")
 	a.refuses(cell.Invalid, about(event.Reap, "next-0"))
 	a.refuses(cell.Invalid, about(event.Claim, "other"), about(event.Hibernate, "next-0"))

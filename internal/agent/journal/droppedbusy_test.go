@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const overflowing = 20_000 // sandboxes
@@ -32,6 +33,7 @@ func (r *rig) attended(d time.Duration) {
 }
 
 func TestP9AHostIsBusyWhileASandboxThatItsListHasDroppedMayRun(t *testing.T) {
+	testkit.Slow(t)
 	for _, c := range []struct {
 		lease          time.Duration
 		restart, stops bool
@@ -67,6 +69,7 @@ func TestP9AHostIsBusyWhileASandboxThatItsListHasDroppedMayRun(t *testing.T) {
 }
 
 func TestP10ATenantKeepsItsGrantThoughTheListHasDroppedItsSandbox(t *testing.T) {
+	testkit.Slow(t)
 	r := newGrantRig(t, "quiet", "acme")
 	claim := manyOf(event.Claim, 1, 5*time.Minute)[0]
 	claim.Tenant = "quiet"
@@ -84,6 +87,7 @@ func TestP10ATenantKeepsItsGrantThoughTheListHasDroppedItsSandbox(t *testing.T) 
 }
 
 func TestP8ADroppedSandboxThatRenewsWithNoValuesKeepsItsLease(t *testing.T) {
+	testkit.Slow(t)
 	for _, dies := range []int{0, overflowing - 1} { // the first is dropped again, and the last stays listed
 		r := newGrantRig(t, "acme")
 		for _, kind := range []event.Type{event.Claim, event.Renew, event.Renew, event.Reap} {

@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // neverAgain fails unless a retry is a duplicate, or is refused as too old.
@@ -36,6 +37,7 @@ func (r *rig) fillIDFile(name string) {
 }
 
 func TestP1ASlowClockLetsNoForgottenIDThrough(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	a := newAway(t, 1)
 	a.wait(time.Minute)
@@ -62,6 +64,7 @@ func TestP1ASlowClockLetsNoForgottenIDThrough(t *testing.T) {
 }
 
 func TestP1AHoldsTokenLetsNoForgottenIDThrough(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	a := newAway(t, 1)
 	hold, err := a.Hold(0, a.now)
@@ -148,7 +151,7 @@ func TestP1ARetryThatAWrongClockHasDatedIsJudgedByItsTrueTime(t *testing.T) {
 }
 
 func TestAPowerCutAfterEventsWithNoIDsShortensNoHorizon(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range testkit.Seeds(uint64(8)) {
 		r := newRig(t, seed)
 		r.save(identified("a", start))
 		for range 3 {
@@ -167,6 +170,7 @@ func TestAPowerCutAfterEventsWithNoIDsShortensNoHorizon(t *testing.T) {
 }
 
 func TestP1IDsFromAFastClockAreTheLastToMakeWay(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	r := newRig(t, 1)
 	e := identified("ahead", start.Add(10*time.Hour))
@@ -183,6 +187,7 @@ func TestP1IDsFromAFastClockAreTheLastToMakeWay(t *testing.T) {
 
 // Each commit takes 90 bytes of the log of ids, where a file takes 36 for an id.
 func TestSingleAppendsWithIDsNeverFillASmallJournal(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	r := newRig(t, 1, func(o *Options) { o.MaxBytes = 16 << 20 })
 	for n := range 700_000 {
@@ -203,6 +208,7 @@ func TestSingleAppendsWithIDsNeverFillASmallJournal(t *testing.T) {
 }
 
 func TestIDsFromALargerBudgetDoNotFillASmallerOneForGood(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	r := newRig(t, 1)
 	for i := range 4 { // which are merged into a file that must stay until more follow it

@@ -18,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const start = event.Time(1_800_000_000_000_000)
@@ -154,6 +155,7 @@ func noise(n int) []event.Event {
 }
 
 func TestP1ACrashAtAnyPointOfAnAppendSavesAllOrNone(t *testing.T) {
+	testkit.Slow(t)
 	big := noise(80) // more than one record
 	for seed := range uint64(3) {
 		for n, died := 0, true; died; n++ {
@@ -199,6 +201,7 @@ func TestP1ATailTornAtAnyByteIsCut(t *testing.T) {
 }
 
 func TestP1AFlippedBitAtAnyByteIsDamageAndNotATear(t *testing.T) {
+	testkit.Slow(t)
 	for offset := int64(0); ; offset++ {
 		r := newRig(t, 1)
 		r.save(renews(2)...)

@@ -141,6 +141,7 @@ func (a *away) outlive(by time.Duration) event.Time {
 
 // Anything may come between the boot, the late renew, the stop and the shift. Every clock is as slow, so that a lost boot's error is known.
 func TestP9ALateRenewDatesAStopWhateverComesBetween(t *testing.T) {
+	testkit.Slow(t)
 	const slow = -time.Hour
 	steps := map[string]func(*away){
 		"nothing": func(*away) {},
@@ -206,6 +207,7 @@ func TestP9ALateRenewDatesOnlyTheStopOfItsRun(t *testing.T) {
 
 // The stop comes between two steps of the shift, when the time is known and the list has yet to be corrected.
 func TestP9ALateRenewDatesAStopDuringTheShift(t *testing.T) {
+	testkit.Slow(t)
 	a := newAway(t, 1)
 	renewed := a.outlive(10 * time.Second)
 	a.reboot(-time.Hour)

@@ -38,6 +38,7 @@ func (r *rig) wantShipped(seq event.Seq, ids []string, random *rand.Rand) {
 }
 
 func TestP1LocalIDsStopDuplicatesAndAreNotShipped(t *testing.T) {
+	testkit.Slow(t)
 	for seed := range uint64(5) {
 		r, random := newRig(t, seed), rand.New(rand.NewPCG(seed, 0))
 		var sent []event.Event

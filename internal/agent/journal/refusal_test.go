@@ -108,6 +108,7 @@ func TestAFileThatStaysUnreadableCountsAsDamagedAfterAMinute(t *testing.T) {
 }
 
 func TestP1AnIDFileThatCannotBeReadForAMomentIsKept(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	r := newRig(t, 1)
 	events, want := r.flood("a", 9)

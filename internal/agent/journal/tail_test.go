@@ -12,6 +12,7 @@ import (
 
 // The power fails just after a confirmation, so no mark and no later commit vouches for it.
 func TestP1DamageToAnyRecordOfTheLastCommitIsNotCut(t *testing.T) {
+	testkit.Slow(t)
 	r := newRig(t, 1)
 	r.save(renews(2)...)
 	end := r.Bytes()
