@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"os/user"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -149,7 +150,9 @@ func (l *lab) refused(words string, args ...string) {
 func (l *lab) replicaDir(i int) string { return filepath.Join(l.dir, fmt.Sprint("replica", i)) }
 
 func (l *lab) startReplica(i int) *process {
-	return l.start("store", "--dir", l.replicaDir(i), "--listen", l.addrs[i], "--witness-dir", l.replicaDir(i)+".witness")
+	nobody := testkit.Must(user.Lookup("nobody")) // who runs the unprivileged commands
+	group := testkit.Must(user.LookupGroupId(nobody.Gid)).Name
+	return l.start("store", "--dir", l.replicaDir(i), "--listen", l.addrs[i], "--witness-dir", l.replicaDir(i)+".witness", "--allow-group", group)
 }
 
 // states is a host's epochs, such as "retired, live".
