@@ -190,6 +190,36 @@ func TestBug643ATrackerSaysThatTheListCannotStandInForAllOfAHistory(t *testing.T
 	})
 }
 
+// steppedJournal says that the wall clock has lately been wrong.
+type steppedJournal struct{ *memjournal.Journal }
+
+func (j steppedJournal) Running() host.Running {
+	list := j.Journal.Running()
+	list.ClockWasWrong = true
+	return list
+}
+
+func TestBug645AStopThatTheEarlierDaemonSavedDuringATakeoverCountsAfterAWrongClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		journal := steppedJournal{memjournal.New()}
+		start := host.Change{Name: host.Name{Tenant: "t", Sandbox: "sb"}, Step: host.Start, At: time.Now(), Size: host.Size{VCPUMilli: 1}}
+		options := host.TrackOptions{History: []host.Change{start}}
+		earlier := testkit.Must(host.Track(t.Context(), journal, options))
+		time.Sleep(5 * time.Second)
+		stop := host.Change{Name: start.Name, Step: host.End, At: time.Now()}
+		testkit.Check(t, earlier.Record(t.Context(), stop))
+		time.Sleep(2 * time.Second)
+		later := testkit.Must(host.Track(t.Context(), journal, options))
+		testkit.Check(t, later.Record(t.Context(), stop))
+		saved := len(journal.Events())
+		time.Sleep(time.Minute)
+		testkit.Check(t, later.Close(t.Context()))
+		if renews := journal.Events()[saved:]; len(renews) > 0 {
+			t.Errorf("after its stop, the sandbox has %d more events", len(renews))
+		}
+	})
+}
+
 func TestBelowLevel2ATrackerKeepsItsChangesAndSaysWhatToDo(t *testing.T) {
 	runScripts(t, map[string]func(*bench) string{"": func(b *bench) string {
 		var log lockedBuffer

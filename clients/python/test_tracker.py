@@ -12,6 +12,7 @@ import unittest
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime, timedelta
 from typing import Any
+from unittest import mock
 
 from plimsoll import Agent, Cell, Change, Error, Name, Size, Step, Tracker
 from plimsoll.events import Sandbox, micros
@@ -230,6 +231,19 @@ class TrackerTest(unittest.TestCase):
         second.record(deaths[0])
         second.close()
         self.assert_billed(start, deaths[0])
+
+    def test_bug_646_a_stop_that_grows_too_old_while_the_agent_runs_takes_effect(self) -> None:
+        self.enterContext(mock.patch("plimsoll.tracker._LONG_WAIT", 1))
+        self.agent = agent = RefusingAgent(self.dir)
+        tracker, horizon = self.track(), datetime.now(UTC) - timedelta(hours=24)
+        tracker.record(Change(self.name, "start", horizon + timedelta(seconds=3), Size(1000)))
+        self.await_renew()
+        agent.refusal = Error("journal_full", "no room")
+        with self.assertLogs("plimsoll"), self.assertRaises(TimeoutError):
+            tracker.record(Change(self.name, "end", horizon + timedelta(seconds=3.5)), timeout=4)
+        agent.refusal = None
+        tracker.record(self.change("meter"))
+        self.assertEqual(agent.running(), [])
 
     def test_at_level_1_changes_stay_queued_and_the_cause_is_named(self) -> None:
         self.agent = agent = RefusingAgent(self.dir)

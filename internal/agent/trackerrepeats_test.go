@@ -73,3 +73,16 @@ func TestBug641ATakeThatTheEarlierDaemonSavedDuringATakeoverBeginsItsRun(t *test
 	}
 	r.does("POST new/changes", object{"seq": 2, "changes": []object{change("just now", "resize", time.Now())}})
 }
+
+func TestBug644AResizeTakesBackAnAssumedEnd(t *testing.T) {
+	r := startForTracker(t)
+	now := time.Now()
+	old := []object{change("a", "start", now.Add(-2*time.Hour)), change("a", "resize", now.Add(-time.Hour))}
+	r.does("PUT old", object{"history": old})
+	resize := change("a", "resize", time.Now())
+	r.does("PUT new", object{})
+	r.denies("POST new/changes", object{"seq": 1, "changes": old[1:]}, cell.Invalid, "not running")
+	if reply := r.does("POST new/changes", object{"seq": 2, "changes": []object{resize}}); len(reply.Stopped) > 0 {
+		t.Errorf("the stopped sandboxes are %v", reply.Stopped)
+	}
+}

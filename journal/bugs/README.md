@@ -516,4 +516,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [641](bug-641-a-take-saved-during-a-takeover.md) | A take that the old daemon saved during a takeover began no run | `TestBug641ATakeThatTheEarlierDaemonSavedDuringATakeoverBeginsItsRun` |
 | [642](bug-642-the-renews-of-0-3-were-not-recognized.md) | The sandboxes of a real tracker of release 0.3 were not recognized | `TestBug642TheListKnowsAnEarlierTrackersSandboxByItsTake` |
 | [643](bug-643-a-full-list-in-place-of-a-history.md) | With no history, sandboxes that the list had dropped went unrenewed in silence | `TestBug643ATrackerSaysThatTheListCannotStandInForAllOfAHistory` |
+| [644](bug-644-a-resize-before-an-assumed-end.md) | A resize from just before a sandbox's stop was refused by a tracker with no history | `TestBug644AResizeTakesBackAnAssumedEnd` |
+| [645](bug-645-a-stop-saved-during-a-takeover.md) | After a wrong clock, a stop that the old daemon saved during a takeover was passed over | `TestBug645AStopThatTheEarlierDaemonSavedDuringATakeoverCountsAfterAWrongClock` |
+| [646](bug-646-a-stop-aged-in-the-clients-queue.md) | A stop that waited out `--max-late` in the Python client's queue was refused | `test_bug_646_a_stop_that_grows_too_old_while_the_agent_runs_takes_effect` |
 | [680](bug-680-a-copy-dropped-a-meter-with-other-dimensions.md) | A cut-off copy dropped a meter that reused an id with other dimensions | `TestP1ACutOffImageLandsAMeterThatReusesAnIDWithOtherDimensions` |

@@ -23,6 +23,7 @@ class Entry:
         self.takes, self.stops, self.only_meters = change.takes, change.stops, change.step == "meter"
         self.queued = queued  # the agent has yet to answer for it
         self.in_history = True
+        self.recorded = 0.0  # by the monotonic clock
         self.outdated = False  # the agent has said that it is an old change, given again
         self.refusal: Error | None = None
 
@@ -69,6 +70,7 @@ class Outbox:
     def record(self, change: Change, now: float, time: datetime) -> Entry:
         """now is by the monotonic clock, and time by the wall clock."""
         entry = Entry(change, queued=True)
+        entry.recorded = now
         self.queue.append(entry)
         if not entry.only_meters:
             sandbox = self._sandbox(entry.name)

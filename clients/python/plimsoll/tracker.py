@@ -22,6 +22,7 @@ _MIN_LEASE = timedelta(milliseconds=300)
 _TICK = 0.05  # seconds between looks for sandboxes that are due
 _START_WAIT = 2  # seconds for which a new tracker waits for a journal that is not ready
 _CLOCK_JUMP = 1  # seconds by which the wall clock outruns the monotonic one across a suspension
+_LONG_WAIT = 60  # seconds in the queue after which a change goes in a history, where it may be past --max-late
 _MAX_ITEMS, _MAX_BYTES = 1000, 1 << 19  # of one request
 _NOT_READY = ("level", "not_enrolled", "sealed", "journal_full")  # the codes of a journal that takes no events at present
 
@@ -61,6 +62,7 @@ class Tracker:
         self._changed = threading.Condition()  # guards all below
         self._outbox = Outbox(lease.total_seconds() / 3, _checked(history), datetime.now(UTC))
         self._started = False  # the agent's present process has the history
+        self._started_at = 0.0  # by the monotonic clock
         self._problem: Error | None = None  # why nothing is being saved
         self._ending = Error("unavailable", "the tracker is closed")  # what calls raise once it has stopped
         self._draining = False  # no more renews fall due
@@ -227,7 +229,7 @@ class Tracker:
             stopped |= self._put(entries, names, number, more=number < len(parts))
         with self._changed:
             self._outbox.started(stopped - set(vouched))
-            self._started = True
+            self._started, self._started_at = True, time.monotonic()
             self._changed.notify_all()
 
     def _put(self, entries: list[Entry], vouched: list[Name], part: int, more: bool) -> set[Name]:
@@ -253,6 +255,8 @@ class Tracker:
         with self._changed:
             self._changed.wait_for(lambda: self._outbox.queue or self._outbox.rounds or self._closed.is_set())
             waiting, asked = list(self._outbox.queue), next(iter(self._outbox.rounds.values()), None)
+        if waiting and time.monotonic() - max(waiting[0].recorded, self._started_at) > _LONG_WAIT:
+            self._start()
         for entries in _batches(waiting, lambda entry: entry.json):
             self._post_changes(entries)
         if asked:

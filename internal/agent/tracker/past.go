@@ -23,7 +23,8 @@ type past struct {
 	breaksBefore  map[tag]int32       // for the changes of the history that a break followed: how many had come before
 	strays        map[Name][]*Pending // those that still did at its end
 	started       bool
-	vouched       bool // some sandbox runs on only by the list
+	historyEnd    journal.Saved // the last saved of the history's changes that the journal already had
+	vouched       bool          // some sandbox runs on only by the list
 }
 
 // listing is what the journal's list says of one sandbox.
@@ -36,6 +37,7 @@ type listing struct {
 	foreign bool          // no tracker is known to have begun it, so it is left alone unless the history has it
 	wentOn  bool          // the history has a change from before its breaks
 	stopped bool          // this tracker has saved a stop of the sandbox
+	assumed bool          // that stop is only assumed
 }
 
 func (c *Core) readList(list journal.Running) {
@@ -75,6 +77,15 @@ func (c *Core) Vouch(name Name) bool {
 	taken := l != nil && !l.foreign && c.takeListed(name)
 	c.vouched = c.vouched || taken
 	return taken
+}
+
+// revive takes back the assumed end of a listed sandbox for a new resize, which shows that the sandbox ran on.
+// Alive says no to a sandbox that has only just stopped, and the daemon may still have changes of it to record.
+func (c *Core) revive(change *Change) {
+	l, at := c.listed[change.Name], event.TimeOf(change.At)
+	if l != nil && l.assumed && change.Step == Resize && at > max(l.time, c.horizon()) && at <= c.now.Time.Add(leastStep) {
+		c.takeListed(change.Name)
+	}
 }
 
 // takeListed begins a sandbox's known changes with its listed run, if it has no known change.
@@ -212,7 +223,7 @@ func (c *Core) Abandon(name Name) bool {
 	if l == nil || l.stopped {
 		return false
 	}
-	l.stopped = true
+	l.stopped, l.assumed = true, true
 	s := c.getOrAdd(name)
 	c.signLastLease(s, l)
 	c.say(s, assumedReap, c.began.Moment)

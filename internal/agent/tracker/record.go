@@ -45,6 +45,7 @@ func (p *Pending) mayPrecedeBreaks() bool {
 
 // Record queues a change that has passed Check.
 func (c *Core) Record(change *Change) *Pending {
+	c.revive(change)
 	p := c.admit(change, false)
 	if p.Done || c.byID[p.id] != nil {
 		return p

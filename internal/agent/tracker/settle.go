@@ -67,13 +67,16 @@ func (c *Core) keep(b *Batch, refused bool) {
 func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.Running) {
 	p, duplicate := out.Pending, result.Duplicate
 	fresh := !duplicate || c.savedByFailedTry(p, result)
+	if p.history && !fresh && savedAfter(result, c.historyEnd) {
+		c.historyEnd = result
+	}
 	if p.sandbox != nil && !fresh && !p.history && !c.isNews(p, result, list) {
 		c.retract(p)
 		p.sandbox = nil
 	}
 	l := c.listed[Name{Tenant: p.event.Tenant, Sandbox: p.event.Sandbox}]
 	if l != nil && fresh && p.step.Stops() {
-		l.stopped = true
+		l.stopped, l.assumed = true, false
 	}
 	if p.sandbox != nil && fresh && p.replacesRun {
 		c.say(p.sandbox, assumedReap, Moment{p.event.Time - 1, p.uptime})
@@ -101,6 +104,10 @@ func (c *Core) hearPrevious(p *Pending) {
 	}
 }
 
+func savedAfter(a, b journal.Saved) bool {
+	return a.Epoch > b.Epoch || a.Epoch == b.Epoch && a.Seq > b.Seq
+}
+
 // savedByFailedTry reports whether a duplicate is the work of one of this tracker's appends, whose answer was lost.
 func (c *Core) savedByFailedTry(p *Pending, result journal.Saved) bool {
 	if p.savedBefore.Epoch == result.Epoch {
@@ -115,17 +122,20 @@ func (c *Core) isNews(p *Pending, result journal.Saved, list func() journal.Runn
 	s, at := p.sandbox, p.event.Time
 	i := s.find(tagOf(p.id))
 	earlier, later := s.changes[:i], s.changes[i+1:]
+	// The earlier daemon may have saved so recent a change after this one had read its history.
+	inTakeover := c.began.Time.Sub(at) < c.cfg.Lease && at <= c.now.Time
 	switch {
 	case p.tried && p.prompt:
 		return true
-	case len(earlier) > 0 && c.clockWasWrong:
-		return list().Recalled && result.Time > c.lastEvent
+	case len(earlier) > 0 && c.clockWasWrong: // the times alone do not give the order
+		followsHistory := inTakeover && at > earlier[len(earlier)-1].at && savedAfter(result, c.historyEnd)
+		return followsHistory || list().Recalled && result.Time > c.lastEvent
 	case len(earlier) > 0:
 		return slices.ContainsFunc(earlier, func(k known) bool { return k.at < at })
 	case !p.step.Takes() || slices.ContainsFunc(later, func(k known) bool { return k.kind.IsTake() }):
 		return false
-	case c.listed[s.name()] != nil && c.began.Time.Sub(at) < c.cfg.Lease:
-		return true // the earlier daemon saved the take after this one had read its history, so this tracker has assumed an end
+	case c.listed[s.name()] != nil && inTakeover: // this tracker has assumed an end, so the list no longer has the sandbox
+		return true
 	}
 	listed := slices.ContainsFunc(list().Sandboxes, func(l journal.Sandbox) bool { return l.Name == s.name() })
 	return listed || p.tried && list().Incomplete
@@ -172,6 +182,7 @@ func (c *Core) restateOld(p *Pending, agedInQueue bool) bool {
 	from, _ := s.around(tagOf(p.id))
 	if p.step.Stops() { // the journal takes a stop of any age that has no meters, since a repeat changes no bill
 		l := c.listed[s.name()]
+		agedInQueue = agedInQueue || p.history && c.started && len(from) == 1 // in the queue of a daemon that gives its history again
 		p.bareStop = agedInQueue || l != nil && (len(from) == 1 || p.event.Time > l.time)
 		return p.bareStop
 	}
