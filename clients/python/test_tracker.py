@@ -168,7 +168,10 @@ class TrackerTest(unittest.TestCase):
         tracker.record(Change(self.name, "wake", pause.at, Size(1000)))
         tracker.record(old := self.change("end"))
         tracker.record(Change(self.name, "start", old.at + timedelta(microseconds=1), Size(1000)))
-        tracker.record(old)  # is confirmed before the restart
+        tracker.record(pause)  # is confirmed before the restart
+        self.kill_agent()
+        self.start_agent()
+        tracker.record(self.change("resize"))
         self.kill_agent()
         with self.assertLogs("plimsoll"), self.assertRaises(TimeoutError):
             tracker.record(pause, timeout=0.5)  # is still queued at the restart
