@@ -246,7 +246,11 @@ func upgrade(c *cell, rng *rand.Rand) {
 		biller.start()
 	}
 	c.watchBills()
-	c.sleep(10)
+	c.sleep(5)
+	for _, c := range c.cells {
+		c.operate("cell", "upgrade")
+	}
+	c.sleep(5)
 	c.breakReplica(rng, "wipe")
 	c.hosts[1].suffer("adopt", 1)
 }
