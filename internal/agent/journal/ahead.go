@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -46,7 +47,7 @@ func (a *ahead) load(files disk.FS, dir string, forgotten, floor event.Time) err
 	switch {
 	case err == nil:
 		a.inherited = slices.Clone(a.Spans)
-	case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnreadable):
+	case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, frames.ErrUnreadable):
 		return fmt.Errorf("%s: %w", path, err)
 	case forgotten == retryid.Unknown:
 		a.loseUpTo(floor)

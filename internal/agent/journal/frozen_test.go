@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -88,7 +89,7 @@ func TestAFileOfANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
 			if data[3] = 5; strings.HasSuffix(name, ".seg") {
 				le.PutUint32(data[68:], crc.Update(state.Salt, data[:68]))
 			} else {
-				le.PutUint32(data[8:], metaSum(data[:8], data[metaHead:][:le.Uint32(data[4:])]))
+				copy(data, frames.Head(data[3], data[frames.HeadBytes:][:le.Uint32(data[4:])]))
 			}
 			path, newer = "/j/"+name, data
 		})

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -33,14 +33,14 @@ func FuzzGrantsFile(f *testing.F) {
 			}
 			return grants.Restore(true, records, 5, 0).List()
 		}
-		data := slices.Concat(first, frame(record), make([]byte, disk.SectorBytes))
+		data := slices.Concat(first, frames.Wrap(record), make([]byte, disk.SectorBytes))
 		records, _, _ := parseGrants(data)
 		had := restore(data)
 		if again := restore(frameGrants(1, grants.Restore(true, records, 5, 0).Whole())); !reflect.DeepEqual(again, had) {
 			t.Fatalf("%+v comes back as %+v", had, again)
 		}
 		had = append(had, restore(first)...)
-		if copy(data[int(at)%len(data):], junk); hasFrame(junk) {
+		if copy(data[int(at)%len(data):], junk); frames.AnyIn(junk) {
 			return
 		}
 		r := newGrantRig(t)
@@ -88,7 +88,7 @@ func FuzzSideFiles(f *testing.F) {
 			r.must(disk.CreateSynced(r.disk, "/j/"+mark, nil))
 		}
 		var err error
-		if r.Journal, err = Open(r.options, r.now); errors.Is(err, wal.ErrVersion) {
+		if r.Journal, err = Open(r.options, r.now); errors.Is(err, frames.ErrVersion) {
 			return
 		}
 		r.must(err)

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -63,7 +63,7 @@ func (g *granting) load(end place, m mark, now clock.Now) error {
 		return nil
 	}
 	tail := bytes.TrimRight(data[min(used, len(data)):], "\x00")
-	if len(tail) > 0 && !tornGrants(data, used) {
+	if len(tail) > 0 && !frames.Torn(data, used) {
 		records = nil
 	}
 	g.table = grants.Restore(g.byTenant, records, end.Seq, now.Boot)
@@ -82,55 +82,21 @@ func (g *granting) load(end place, m mark, now clock.Now) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(rewriteSynced(f, int64(len(data))), f.Close())
+	return errors.Join(disk.RewriteSynced(f, int64(len(data))), f.Close())
 }
 
 // parseGrants returns the records up to the first that cannot be read, and the bytes that they take.
 func parseGrants(data []byte) (records []*wire.GrantRecord, used int, err error) {
 	for {
-		content, err := unframe(data[used:])
-		if errors.Is(err, wal.ErrVersion) {
+		content, err := frames.Unwrap(data[used:])
+		if errors.Is(err, frames.ErrVersion) {
 			return nil, 0, err
 		}
 		r := new(wire.GrantRecord)
 		if err != nil || proto.Unmarshal(content, r) != nil {
 			return records, used, nil
 		}
-		records, used = append(records, r), used+metaHead+len(content)
-	}
-}
-
-// tornGrants reports whether what follows the intact records has the shape of a write that a crash cut
-// short: it is the last, and one of its sectors was never written.
-func tornGrants(data []byte, used int) bool {
-	rest := data[used:]
-	size := min(metaHead, len(rest))
-	if hasFrame(rest) || disk.BlankSectors(rest[:size], int64(used)) > 0 {
-		return !hasFrame(rest)
-	}
-	if size < metaHead {
-		return false
-	}
-	// If only its length is damaged, the checksum fits the bytes that are there.
-	written := slices.Clone(rest[:max(len(bytes.TrimRight(rest, "\x00")), metaHead)])
-	le.PutUint32(written[4:], uint32(len(written)-metaHead))
-	if _, err := unframe(written); err == nil {
-		return false
-	}
-	size += int(min(le.Uint32(rest[4:]), uint32(len(rest)-size)))
-	return disk.BlankSectors(rest[:size], int64(used)) > 0
-}
-
-func hasFrame(data []byte) bool {
-	for {
-		at := bytes.Index(data, []byte(metaMagic))
-		if at < 0 {
-			return false
-		}
-		if _, err := unframe(data[at:]); err == nil {
-			return true
-		}
-		data = data[at+1:]
+		records, used = append(records, r), used+frames.HeadBytes+len(content)
 	}
 }
 
@@ -199,7 +165,7 @@ func frameGrants(epoch event.Epoch, r *wire.GrantRecord) []byte {
 	if err != nil {
 		panic("journal: encoding grants: " + err.Error())
 	}
-	return frame(content)
+	return frames.Wrap(content)
 }
 
 func writeAt(files disk.FS, path string, data []byte, offset int64) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -201,8 +202,8 @@ func TestAGrantWhoseReleaseWasLostDoesNotWaitToBeIdleAgain(t *testing.T) {
 func TestP10ALostOrDamagedFileGrantsNothingUntilTheWelcome(t *testing.T) {
 	for _, spoil := range []func(*memdisk.FS){
 		func(fs *memdisk.FS) { testkit.OK(fs.Remove(grantsPath)) },
-		func(fs *memdisk.FS) { fs.FlipBitAt(grantsPath, metaHead) },
-		func(fs *memdisk.FS) { fs.FlipBitAt(grantsPath, 2*metaHead+4) },
+		func(fs *memdisk.FS) { fs.FlipBitAt(grantsPath, frames.HeadBytes) },
+		func(fs *memdisk.FS) { fs.FlipBitAt(grantsPath, 2*frames.HeadBytes+4) },
 	} {
 		r := newGrantRig(t, "a")
 		r.get("b")

@@ -14,7 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -115,8 +115,8 @@ func (t *holdTable) write(h *hold, token []byte) error {
 		content = le.AppendUint64(content, uint64(h.time))
 	}
 	slot := make([]byte, holdClockAt, holdSlotBytes)
-	copy(slot, frame(content))
-	err := writeSlot(t.file, h.slot, append(slot, frame(le.AppendUint64(nil, uint64(h.offset)))...))
+	copy(slot, frames.Wrap(content))
+	err := writeSlot(t.file, h.slot, append(slot, frames.Wrap(le.AppendUint64(nil, uint64(h.offset)))...))
 	if err != nil {
 		t.ending = append(t.ending, h) // the slot may hold it all the same
 	}
@@ -233,8 +233,8 @@ func (t *holdTable) load(at reading, now clock.Now, least event.Time) error {
 	t.file = disk.Pin(t.fs, path, f)
 	for ; (t.slots+1)*holdSlotBytes <= len(data); t.slots++ {
 		slot := data[t.slots*holdSlotBytes:][:holdSlotBytes]
-		content, err := unframe(slot)
-		if errors.Is(err, wal.ErrVersion) {
+		content, err := frames.Unwrap(slot)
+		if errors.Is(err, frames.ErrVersion) {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		if err != nil || len(content) < tokenBytes+8 {
@@ -245,7 +245,7 @@ func (t *holdTable) load(at reading, now clock.Now, least event.Time) error {
 		if lifted := content[tokenBytes+8:]; len(lifted) == 8 {
 			h.time = event.Time(le.Uint64(lifted))
 		}
-		if offset, _ := unframe(slot[holdClockAt:]); len(offset) == 8 {
+		if offset, _ := frames.Unwrap(slot[holdClockAt:]); len(offset) == 8 {
 			h.offset = clock.Offset(le.Uint64(offset))
 		}
 		h.expiry = now.Boot + min(h.end.Sub(at.time), MaxHoldTTL)
@@ -254,7 +254,7 @@ func (t *holdTable) load(at reading, now clock.Now, least event.Time) error {
 	t.endBefore(least)
 	// A crash of the process leaves ends that can be read and are not yet durable.
 	t.named = true
-	return rewriteSynced(t.file, int64(len(data)))
+	return disk.RewriteSynced(t.file, int64(len(data)))
 }
 
 // tokenTime is what the clock read when a hold was taken. The token has it, so it outlives the hold.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -337,7 +338,7 @@ func TestP1IDsOutliveTheSegmentsOfAFullDisk(t *testing.T) {
 }
 
 func FuzzKeptFrames(f *testing.F) {
-	f.Add(frame(make([]byte, 8+keptEntryBytes)))
+	f.Add(frames.Wrap(make([]byte, 8+keptEntryBytes)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frames, _ := keptFrames(data)
 		for _, content := range frames {

@@ -27,11 +27,9 @@
 // The state, the running sandboxes and each mark slot are a frame of JSON, with zeros to a multiple
 // of 4 KiB. The receipt is a frame of the epoch (4), seq (8) and sum (8) of the last
 // commit. In the mark, a frame of that seq (8) and of its segment's size (8) follows, and one of that
-// sum (8) and of its run, as in a record (16). A frame is, with little-endian numbers:
+// sum (8) and of its run, as in a record (16).
 //
-//	"PLM" | version (1) | length (4) | CRC-32C of the rest (4) | content
-//
-// Package wal draws the records of a segment.
+// Package frames draws a frame, and package wal draws the records of a segment.
 package journal
 
 import (
@@ -200,7 +198,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := rewriteSynced(j.marks, size); err != nil {
+	if err := disk.RewriteSynced(j.marks, size); err != nil {
 		return err
 	}
 	if err := j.opt.FS.SyncDir(j.opt.Dir); err != nil {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -65,23 +65,23 @@ func parseKeptEntry(data []byte) *retryid.Entry {
 }
 
 // keptFrames returns the content of each intact frame.
-func keptFrames(data []byte) (frames [][]byte, err error) {
+func keptFrames(data []byte) (contents [][]byte, err error) {
 	for len(data) > 0 {
-		content, err := unframe(data)
+		content, err := frames.Unwrap(data)
 		switch {
-		case errors.Is(err, wal.ErrVersion):
+		case errors.Is(err, frames.ErrVersion):
 			return nil, err
 		case err == nil && len(content) > 8 && (len(content)-8)%keptEntryBytes == 0:
-			frames, data = append(frames, content), data[metaHead+len(content):]
+			contents, data = append(contents, content), data[frames.HeadBytes+len(content):]
 		default:
-			skip := bytes.Index(data[1:], []byte(metaMagic))
+			skip := bytes.Index(data[1:], []byte(frames.Magic))
 			if skip < 0 {
-				return frames, nil
+				return contents, nil
 			}
 			data = data[1+skip:]
 		}
 	}
-	return frames, nil
+	return contents, nil
 }
 
 // dropKept deletes the kept files, once their ids are safe in the store.

@@ -10,6 +10,7 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -40,11 +41,11 @@ func encodeList(list *sandboxList) []byte {
 			panic("journal: " + err.Error())
 		}
 	}
-	size := metaHead
+	size := frames.HeadBytes
 	encode(func(text []byte) { size += len(text) })
-	data := make([]byte, metaHead, size+(-size&(badsector.PageBytes-1)))
+	data := make([]byte, frames.HeadBytes, size+(-size&(badsector.PageBytes-1)))
 	encode(func(text []byte) { data = append(data, text...) })
-	copy(data, frameHead(formatVersion, data[metaHead:]))
+	copy(data, frames.Head(frames.FirstVersion, data[frames.HeadBytes:]))
 	return data[:cap(data)]
 }
 
@@ -80,7 +81,7 @@ func (f *listFiles) readOne(path string, list *sandboxList) (data []byte, intact
 	if data, err = disk.ReadFile(f.fs, path); err == nil {
 		err = decodeMeta(data, list)
 	}
-	if err != nil && !badsector.IsLoss(err) && !errors.Is(err, errUnreadable) {
+	if err != nil && !badsector.IsLoss(err) && !errors.Is(err, frames.ErrUnreadable) {
 		return nil, false, fmt.Errorf("%s: %w", path, err)
 	}
 	return data, err == nil, nil

@@ -11,9 +11,9 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
-	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -21,12 +21,9 @@ import (
 var le = binary.LittleEndian
 
 const (
-	formatVersion = 1
-	lockFile      = "lock"
-	markFile      = "mark"
-	markSlot      = badsector.PageBytes // a page each, so that a torn write spoils only one
-	metaMagic     = "PLM"
-	metaHead      = 12
+	lockFile = "lock"
+	markFile = "mark"
+	markSlot = badsector.PageBytes // a page each, so that a torn write spoils only one
 	// runsVersion of the state added runs. A release that does not know them would give their names to other events.
 	runsVersion = 2
 	// loanVersion is only for a state with borrowed events. A release that does not know them would delete them.
@@ -38,8 +35,6 @@ const (
 
 // The state is kept twice, since without it no event could land. The first is never the older.
 var stateFiles = [...]string{"state", "state.copy"}
-
-var errUnreadable = errors.New("its checksum is wrong")
 
 // State is what rarely changes: who the journal is.
 type State struct {
@@ -162,40 +157,7 @@ type mark struct {
 	HasGrants bool        `json:"has_grants,omitzero"` // so a missing file of grants has been lost
 }
 
-func metaSum(head, text []byte) uint32 {
-	return crc.Update(crc.Of(head), text)
-}
-
-func frame(content []byte) []byte { return frameAs(formatVersion, content) }
-
-func frameAs(version byte, content []byte) []byte {
-	return append(frameHead(version, content), content...)
-}
-
-func frameHead(version byte, content []byte) []byte {
-	data := append([]byte(metaMagic), version)
-	data = le.AppendUint32(data, uint32(len(content)))
-	return le.AppendUint32(data, metaSum(data, content))
-}
-
-// unframe returns the content of the frame at the start of data.
-func unframe(data []byte) ([]byte, error) { return unframeUpTo(formatVersion, data) }
-
-func unframeUpTo(newest byte, data []byte) ([]byte, error) {
-	if len(data) < metaHead || string(data[:3]) != metaMagic || int64(le.Uint32(data[4:])) > int64(len(data)-metaHead) {
-		return nil, errUnreadable
-	}
-	content := data[metaHead:][:le.Uint32(data[4:])]
-	switch {
-	case le.Uint32(data[8:]) != metaSum(data[:8], content):
-		return nil, errUnreadable
-	case data[3] < formatVersion || data[3] > newest:
-		return nil, wal.OtherVersion(data[3])
-	}
-	return content, nil
-}
-
-func encodeMeta(v any) []byte { return encodeAs(formatVersion, v) }
+func encodeMeta(v any) []byte { return encodeAs(frames.FirstVersion, v) }
 
 func encodeState(s State) []byte {
 	if s.Level.Used > level.First {
@@ -212,14 +174,14 @@ func encodeAs(version byte, v any) []byte {
 	if err != nil {
 		panic("journal: " + err.Error())
 	}
-	data := frameAs(version, text)
+	data := frames.WrapAs(version, text)
 	return append(data, make([]byte, -len(data)&(badsector.PageBytes-1))...)
 }
 
-func decodeMeta(data []byte, v any) error { return decodeUpTo(formatVersion, data, v) }
+func decodeMeta(data []byte, v any) error { return decodeUpTo(frames.FirstVersion, data, v) }
 
 func decodeUpTo(newest byte, data []byte, v any) error {
-	text, err := unframeUpTo(newest, data)
+	text, err := frames.UnwrapUpTo(newest, data)
 	if err != nil {
 		return err
 	}
@@ -241,7 +203,7 @@ func readState(files disk.FS, dir string) (state State, whole bool, err error) {
 		switch {
 		case problem == nil:
 			first, err = data, nil
-		case errors.Is(problem, wal.ErrVersion):
+		case errors.Is(problem, frames.ErrVersion):
 			return state, false, fmt.Errorf("%s: %w", filepath.Join(dir, name), problem)
 		case i == 0 || !errors.Is(problem, fs.ErrNotExist):
 			err = fmt.Errorf("%s: %w", filepath.Join(dir, name), problem)
@@ -273,14 +235,6 @@ func (j *Journal) writeState(s State, mayUseSpare bool) error {
 	return nil
 }
 
-// rewriteSynced makes the start of a file durable, even if an earlier process wrote it and its sync failed.
-func rewriteSynced(f disk.File, size int64) error {
-	if err := disk.Rewrite(f, 0, size); err != nil {
-		return err
-	}
-	return f.Sync()
-}
-
 func overwrite(files disk.FS, path string, data []byte) error {
 	f, err := files.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -309,7 +263,7 @@ func readMark(files disk.FS, dir string, epoch event.Epoch) (newest mark, receip
 	}
 	for slot := range slices.Chunk(data[:min(receiptOffset, len(data))], markSlot) {
 		var m mark
-		if err := decodeMeta(slot, &m); errors.Is(err, wal.ErrVersion) {
+		if err := decodeMeta(slot, &m); errors.Is(err, frames.ErrVersion) {
 			return newest, receipt, run, fmt.Errorf("%s: %w", filepath.Join(dir, markFile), err)
 		} else if err == nil && m.Number > newest.Number {
 			newest = m

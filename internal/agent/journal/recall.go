@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -59,7 +60,7 @@ func (r *recalled) load(files disk.FS, dir string) error {
 	if err == nil {
 		err = decodeMeta(data, r)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnreadable) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, frames.ErrUnreadable) {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

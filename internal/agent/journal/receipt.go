@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -20,12 +21,12 @@ func encodeReceipt(epoch event.Epoch, at Position) []byte {
 	var buf [receiptBytes]byte
 	content := le.AppendUint32(buf[:0], uint32(epoch))
 	content = le.AppendUint64(content, uint64(at.Seq))
-	return frame(le.AppendUint64(content, uint64(at.Sum)))
+	return frames.Wrap(le.AppendUint64(content, uint64(at.Sum)))
 }
 
 // parseReceipt returns epoch zero unless data begins with a receipt.
 func parseReceipt(data []byte) (event.Epoch, Position) {
-	content, err := unframe(data)
+	content, err := frames.Unwrap(data)
 	if err != nil || len(content) != receiptBytes {
 		return 0, Position{}
 	}
@@ -34,7 +35,7 @@ func parseReceipt(data []byte) (event.Epoch, Position) {
 
 // writeReceipt adds the size of the segment, and the run. If the segment still has that size, no commit can follow the receipt's.
 func writeReceipt(marks disk.File, epoch event.Epoch, at Position, segmentSize int64, run wal.RunStart) {
-	data := slices.Concat(encodeReceipt(epoch, at), encodeSize(at, segmentSize), frame(run.AppendTo(le.AppendUint64(nil, uint64(at.Sum)))))
+	data := slices.Concat(encodeReceipt(epoch, at), encodeSize(at, segmentSize), frames.Wrap(run.AppendTo(le.AppendUint64(nil, uint64(at.Sum)))))
 	_, _ = marks.WriteAt(data, receiptOffset) // the events are saved all the same, and the next mark meets the cause
 }
 
@@ -44,11 +45,11 @@ func (j *Journal) endsAt(s *wal.Segment, receipt Position) bool {
 	if err != nil || receipt.Seq <= s.Start().Seq {
 		return false
 	}
-	return bytes.HasPrefix(marks[min(receiptOffset+metaHead+receiptBytes, len(marks)):], encodeSize(receipt, s.Bytes()))
+	return bytes.HasPrefix(marks[min(receiptOffset+frames.HeadBytes+receiptBytes, len(marks)):], encodeSize(receipt, s.Bytes()))
 }
 
 func encodeSize(at Position, size int64) []byte {
-	return frame(le.AppendUint64(le.AppendUint64(nil, uint64(at.Seq)), uint64(size)))
+	return frames.Wrap(le.AppendUint64(le.AppendUint64(nil, uint64(at.Seq)), uint64(size)))
 }
 
 // readReceipt returns the position that the mark file's receipt gives for an epoch, if any.
@@ -61,8 +62,8 @@ func readReceipt(marks []byte, epoch event.Epoch) Position {
 
 // readReceiptRun returns the run that made the commit of the mark file's receipt, or zero.
 func readReceiptRun(marks []byte, receipt Position) wal.RunStart {
-	offset := receiptOffset + metaHead + receiptBytes + len(encodeSize(receipt, 0))
-	content, err := unframe(marks[min(offset, len(marks)):])
+	offset := receiptOffset + frames.HeadBytes + receiptBytes + len(encodeSize(receipt, 0))
+	content, err := frames.Unwrap(marks[min(offset, len(marks)):])
 	if err != nil || len(content) != 8+wal.RunStartBytes || receipt.Seq == 0 || event.Sum(le.Uint64(content)) != receipt.Sum {
 		return wal.RunStart{}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -392,7 +393,7 @@ func TestSpellsOfVersion1AreRead(t *testing.T) {
 	a.work()
 	a.disk.Kill()
 	a.loseSpells()
-	a.must(disk.Replace(a.disk, "/j/"+spellsFile, frame([]byte(frozen))))
+	a.must(disk.Replace(a.disk, "/j/"+spellsFile, frames.Wrap([]byte(frozen))))
 	a.reopen()
 	a.wantTrueTimes()
 }

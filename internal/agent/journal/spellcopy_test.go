@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 )
 
 // loseSpells deletes every copy of them.
@@ -22,7 +24,7 @@ func TestP9ADamagedFileOfSpellsLeavesNoEventUncorrected(t *testing.T) {
 				a.work()
 				for _, name := range files {
 					a.disk.CrashKeeping(0)
-					a.disk.FlipBitAt("/j/"+name, metaHead+5)
+					a.disk.FlipBitAt("/j/"+name, frames.HeadBytes+5)
 					a.wait(time.Minute)
 					a.reopen()
 				}

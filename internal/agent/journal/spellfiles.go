@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -44,7 +44,7 @@ func (f *spellFiles) read() (newest []byte, err error) {
 	f.spareUsed, f.copied = false, false
 	for i, data := range [][]byte{files[0], files[1], files[1][len(files[1])/2:]} {
 		var content struct{ Number uint64 }
-		if err := decodeUpTo(spellsVersion, data, &content); errors.Is(err, wal.ErrVersion) {
+		if err := decodeUpTo(spellsVersion, data, &content); errors.Is(err, frames.ErrVersion) {
 			return nil, fmt.Errorf("%s: %w", f.path, err)
 		} else if err != nil {
 			continue
@@ -65,7 +65,7 @@ func (f *spellFiles) write(content any) error {
 	if err != nil {
 		return err
 	}
-	data := frameAs(spellsVersion, text)
+	data := frames.WrapAs(spellsVersion, text)
 	if err = disk.Replace(f.fs, f.path, data); err == nil {
 		f.reserve(data)
 		return nil

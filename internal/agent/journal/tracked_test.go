@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
@@ -333,7 +334,7 @@ func TestAnOpenThatFailsBeforeEnrolmentLeavesTheStateAlone(t *testing.T) {
 	a.reopen()
 	a.must(a.Close())
 	before := a.contents("/unenrolled/state")
-	a.must(disk.Replace(a.disk, "/unenrolled/"+recalledFile, encodeAs(formatVersion+1, recalled{})))
+	a.must(disk.Replace(a.disk, "/unenrolled/"+recalledFile, encodeAs(frames.FirstVersion+1, recalled{})))
 	a.options.Rand = rand.NewChaCha8([32]byte{1})
 	if _, err := Open(a.options, a.now); err == nil || !reflect.DeepEqual(a.contents("/unenrolled/state"), before) {
 		t.Errorf("the open gave %v, or changed the state", err)

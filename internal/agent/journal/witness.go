@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -79,7 +80,7 @@ func (w *witness) lackedReceipts(state State, log *wal.Log) (lacked [][]byte, er
 		} else if err != nil {
 			return nil, fmt.Errorf("reading the journal's witness: %w", err)
 		}
-		for receipt := range slices.Chunk(data, metaHead+receiptBytes) {
+		for receipt := range slices.Chunk(data, frames.HeadBytes+receiptBytes) {
 			if missing, err := lacks(log, state.Epoch, receipt); err != nil {
 				return nil, err
 			} else if !missing {

@@ -22,3 +22,11 @@ func CreateSynced(files FS, path string, data []byte) error {
 	}
 	return nil
 }
+
+// RewriteSynced makes the first size bytes of a file durable, even if an earlier process wrote them and its sync failed.
+func RewriteSynced(f File, size int64) error {
+	if err := Rewrite(f, 0, size); err != nil {
+		return err
+	}
+	return f.Sync()
+}

@@ -3,11 +3,11 @@ package wal
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/reuse"
@@ -218,7 +218,7 @@ func scan(data []byte, salt uint32, start Position) ([]Record, error) {
 	for offset := 0; offset < len(data); {
 		r, _, ok := parseRecord(data[offset:], salt)
 		if !ok && isHeader(data[offset:], salt) && !isKnownVersion(data[offset+3]) {
-			return nil, OtherVersion(data[offset+3])
+			return nil, frames.OtherVersion(data[offset+3])
 		}
 		if !ok || r.First <= start.Seq {
 			skip := bytes.Index(data[offset+1:], recordMagic)
@@ -270,14 +270,6 @@ func (o Origin) Dating() Flags {
 
 // Mixed reports whether only some of the events with ids have their caller's time. The record then does not say which.
 func (o Origin) Mixed() bool { return o.Dating() == FlagOwnTimes|FlagOtherTimes }
-
-// ErrVersion marks intact data from another release, which must never pass for damage.
-var ErrVersion = errors.New("this release does not read that")
-
-// OtherVersion returns an ErrVersion that names the version.
-func OtherVersion(version byte) error {
-	return fmt.Errorf("it has format version %d, and %w", version, ErrVersion)
-}
 
 // Position is a place in one epoch: just after the event at Seq.
 type Position struct {

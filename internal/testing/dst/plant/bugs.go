@@ -100,7 +100,7 @@ var bugs = []bug{
 
 	// These were real, and the simulation found them.
 	{"log trusts pages of a failed sync", "store/seglog/open.go", "disk.Rewrite(s.file, unproven[i].offset, s.bytes)", "error(nil)"},
-	{"ceiling trusts pages of a failed sync", "agent/journal/journal.go", "err := rewriteSynced(j.marks, size)", "_, err := size, j.marks.Sync()"},
+	{"ceiling trusts pages of a failed sync", "agent/journal/journal.go", "err := disk.RewriteSynced(j.marks, size)", "_, err := size, j.marks.Sync()"},
 	{"recovery commits a deposed leader's entries", "store/upkeep/origins.go", "last, whole := known()", "last, whole := v.Durable, true"},
 	{"damage to the last commit is cut as a tear", "agent/journal/wal/open.go", "s.end = whole", "_ = whole"},
 
