@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -261,7 +262,7 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 	w.queries, w.attempts = w.queries[:0], w.attempts[:0]
 	for i, given := range events.All() {
 		if e = *given; e.Hold != "" {
-			if _, ok := tokenTime(e.Hold); !ok {
+			if _, ok := holds.TimeOf(e.Hold); !ok {
 				return 0, 0, cell.Errorf(cell.Invalid, `event %d: "hold" %.80q is not a token that a journal gave`, i+1, e.Hold)
 			}
 		}

@@ -28,7 +28,7 @@ func (j *Journal) Seal() error {
 		return err
 	}
 	j.sealing = false
-	j.holds.endBefore(event.MaxTime)
+	j.holds.EndBefore(event.MaxTime)
 	return nil
 }
 
@@ -119,7 +119,7 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	j.granting.reset(j.Saved().Seq)
 	floor = max(floor, state.Enrolment.Least)
 	j.floor = max(j.floor, floor)
-	j.holds.endBefore(floor) // the watermark has passed them
+	j.holds.EndBefore(floor) // the watermark has passed them
 	j.counts.Moved += moved
 	j.opt.Rejoin = j.opt.Rejoin && !rejoin
 	return nil

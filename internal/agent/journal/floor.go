@@ -30,7 +30,7 @@ func (j *Journal) target(now clock.Now) event.Time {
 	if j.awaitingRetries(now) {
 		return event.Unset
 	}
-	return min(j.Time(now).Add(-j.opt.Grace), j.holds.oldest(j.read(now), now), j.granting.waitingFloor(), j.limit(now))
+	return min(j.Time(now).Add(-j.opt.Grace), j.holds.Oldest(j.holdsNow(now)), j.granting.waitingFloor(), j.limit(now))
 }
 
 // Advance raises the floor as far as the clock, the holds and the ceiling allow.

@@ -264,12 +264,12 @@ func (j *Journal) useNeededGrants(now clock.Now, until time.Duration) (known boo
 			t.Use(tenant, 0, until)
 		}
 	}
-	j.holds.lapse(j.read(now), now)
+	j.holds.Lapse(j.holdsNow(now))
 	known = j.unlisted(now) == 0
-	for _, h := range j.holds.live {
-		known = known && !h.restored
-		if h.tenant != "" {
-			t.Use(h.tenant, 0, until)
+	for _, h := range j.holds.All() {
+		known = known && !h.Restored
+		if h.Tenant != "" {
+			t.Use(h.Tenant, 0, until)
 		}
 	}
 	return known

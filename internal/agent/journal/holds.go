@@ -1,39 +1,29 @@
 package journal
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/hex"
 	"hash/crc32"
-	"io"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
-// holdTag follows the time in a token, and names the clock that gave it.
-type holdTag [3]byte
-
 // soundTag names a checked clock.
-var soundTag holdTag
+var soundTag holds.Tag
 
 // tagOf takes nil for a checked clock. The name alone would not do: a spell that a full disk kept
 // from being saved leaves its name to another.
-func tagOf(s *spell) holdTag {
+func tagOf(s *spell) holds.Tag {
 	if s == nil {
 		return soundTag
 	}
 	sum := crc32.ChecksumIEEE(le.AppendUint64(le.AppendUint64(nil, uint64(s.From)), uint64(s.Offset)))
-	return holdTag(le.AppendUint32(nil, sum%(1<<24-1)+1))
-}
-
-// tokenTag takes a token that tokenTime accepts.
-func tokenTag(token string) holdTag {
-	raw, _ := hex.DecodeString(token)
-	return holdTag(raw[8:])
+	return holds.Tag(le.AppendUint32(nil, sum%(1<<24-1)+1))
 }
 
 // Hold takes a time, and keeps the floor at or below it for ttl. The caller may be given it once
@@ -50,7 +40,7 @@ func (j *Journal) HoldFor(call *Call, tenant string, ttl time.Duration, now cloc
 	if err := j.Refusal(); err != nil {
 		return Hold{}, err
 	}
-	if len(j.holds.live) >= MaxHolds && j.Holds(now) >= MaxHolds {
+	if j.holds.Len() >= MaxHolds && j.Holds(now) >= MaxHolds {
 		return Hold{}, cell.Errorf(cell.Unavailable, "there are already %d holds: use or release some", MaxHolds)
 	}
 	if tenant != "" {
@@ -67,36 +57,54 @@ func (j *Journal) HoldFor(call *Call, tenant string, ttl time.Duration, now cloc
 	} else if err != nil {
 		return Hold{}, cell.Errorf(cell.Unavailable, "the unchecked clock cannot be recorded: %v", err)
 	}
-	h := &hold{time: max(at.time, j.granting.floorOf(tenant, j.floor)), tenant: tenant, offset: clock.OffsetOf(at.time, at.boot), end: at.time.Add(ttl), expiry: now.Boot + ttl}
-	token, err := j.holds.take(h, at.time, io.MultiReader(bytes.NewReader(tag[:]), j.opt.Rand))
+	h := &holds.Hold{
+		Time: max(at.time, j.granting.floorOf(tenant, j.floor)), End: at.time.Add(ttl), Expiry: now.Boot + ttl,
+		Tenant: tenant, Offset: clock.OffsetOf(at.time, at.boot),
+	}
+	token, err := holds.NewToken(at.time, tag, j.opt.Rand)
 	if err != nil {
 		return Hold{}, err
 	}
-	return Hold{token, h.time, h.end}, nil
+	if err := j.holds.Take(token, h); err != nil {
+		return Hold{}, holdRefusal(err)
+	}
+	return Hold{token, h.Time, h.End}, nil
+}
+
+func holdRefusal(cause error) error {
+	if disk.IsFull(cause) {
+		return errFull(cause)
+	}
+	return cell.Errorf(cell.Unavailable, "the hold cannot be saved: %v", cause)
+}
+
+// holdsNow reads the clocks for the table of holds.
+func (j *Journal) holdsNow(now clock.Now) holds.Now {
+	at := j.read(now)
+	return holds.Now{Time: at.time, Boot: now.Boot, Blind: at.blind}
 }
 
 // shiftHolds makes the floor wait for the holds that were taken by a clock that was ahead. None is
 // raised, as a restart lets the floor begin at the time in its slot.
 func (j *Journal) shiftHolds(present event.Time) {
-	for token, h := range j.holds.live {
-		if p := j.spells.ofHold(token, present); p != nil && !h.shifted {
-			read, _ := tokenTime(token) // the journal made it
-			h.end, h.shifted = h.end+event.Time(*p.Shift), true
-			h.time = min(h.time, max(read+event.Time(*p.Shift), j.floor))
+	for token, h := range j.holds.All() {
+		if p := j.spells.ofHold(token, present); p != nil && !h.Shifted {
+			read, _ := holds.TimeOf(token) // the journal made it
+			h.End, h.Shifted = h.End+event.Time(*p.Shift), true
+			h.Time = min(h.Time, max(read+event.Time(*p.Shift), j.floor))
 		}
 	}
 }
 
 // HoldSynced reports whether a hold may be given to its caller: it is durable, or has already lapsed.
 func (j *Journal) HoldSynced(token string) (bool, error) {
-	if cause := j.holds.refused[token]; cause != nil {
-		delete(j.holds.refused, token)
+	if cause := j.holds.TakeRefusal(token); cause != nil {
 		if j.failed != nil {
 			return false, j.failed
 		}
 		return false, holdRefusal(cause)
 	}
-	if h := j.holds.live[token]; h != nil && !h.synced {
+	if h := j.holds.Get(token); h != nil && !h.Synced() {
 		return false, j.failed
 	}
 	err := j.Refusal()
@@ -107,30 +115,43 @@ func (j *Journal) HoldSynced(token string) (bool, error) {
 }
 
 // Release ends a hold.
-func (j *Journal) Release(token string) { j.holds.release(token) }
+func (j *Journal) Release(token string) { j.holds.Release(token) }
 
 // HoldsUnsynced reports whether NextHoldSync has work.
-func (j *Journal) HoldsUnsynced() bool { return j.holds.unsynced() }
+func (j *Journal) HoldsUnsynced() bool { return j.holds.Unsynced() }
 
 // NextHoldSync returns the job that syncs the holds which have been taken or have ended, or nil if
 // there are none or one is under way.
-func (j *Journal) NextHoldSync() *Job { return j.holds.nextSync() }
+func (j *Journal) NextHoldSync() *Job {
+	sync := j.holds.BeginSync()
+	if sync == nil {
+		return nil
+	}
+	return &Job{run: sync.Run, finish: sync.Finish}
+}
 
 // Holds is the number of live holds.
 func (j *Journal) Holds(now clock.Now) int {
-	j.holds.lapse(j.read(now), now)
-	return len(j.holds.live)
+	j.holds.Lapse(j.holdsNow(now))
+	return j.holds.Len()
 }
 
 // ListHolds returns the live holds, the oldest first.
 func (j *Journal) ListHolds(now clock.Now) []Hold {
-	j.holds.lapse(j.read(now), now)
-	return j.holds.list()
+	j.holds.Lapse(j.holdsNow(now))
+	list := make([]Hold, 0, j.holds.Len())
+	for token, h := range j.holds.All() {
+		if h.Synced() {
+			list = append(list, Hold{token, h.Time, h.End})
+		}
+	}
+	slices.SortFunc(list, func(a, b Hold) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Token, b.Token)) })
+	return list
 }
 
 // HeldAt returns the time of the oldest live hold, or MaxTime, and whether it keeps the floor down.
 func (j *Journal) HeldAt(now clock.Now) (event.Time, bool) {
-	j.holds.lapse(j.read(now), now)
-	oldest := j.holds.oldestLive()
+	j.holds.Lapse(j.holdsNow(now))
+	oldest := j.holds.OldestLive()
 	return oldest, oldest < j.Time(now).Add(-j.opt.Grace)
 }

@@ -12,7 +12,7 @@
 //	spells                  the unchecked clocks that events were stamped by, until they are shifted; see also unlisted.go
 //	spare                   room for that, when its file cannot be replaced; see spellfiles.go
 //	EPOCH-SEQ-SUM.seg       the records that follow that position; empty if they are borrowed, see wal.Loan
-//	holds                   the live holds; see holdtable.go
+//	holds                   the live holds; see package holds
 //	grants                  the grants in use, if the epoch has had any; see grantfile.go
 //	running, running.copy   the sandboxes that were running at some position
 //	running.dropped         those that neither that nor memory has room for, with a copy; see running/spill.go
@@ -46,6 +46,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -121,19 +122,13 @@ type Journal struct {
 
 	floor     event.Time
 	doubtful  event.Time // the earliest event whose sync failed
-	holds     holdTable
+	holds     holds.Table
 	granting  granting
 	retries   retryWait
 	trimmedAt event.Time // the last time that Trim could believe
 	spells    spells
 	stepBack  stepBack
 	syncs     syncWatch
-}
-
-// health is how a part learns that the journal has stopped writing, or makes it stop.
-type health interface {
-	Failed() error
-	stop(cause error)
 }
 
 // Job is disk work. Run may overlap the journal's methods and other jobs; Finish may not.
@@ -171,7 +166,7 @@ func Open(opt Options, now clock.Now) (j *Journal, err error) {
 func openOnce(opt Options, now clock.Now) (*Journal, error) {
 	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), witness: newWitness(opt), spells: newSpells(opt), doubtful: event.MaxTime}
 	j.history = history{&j.log, &j.progress}
-	j.holds = newHoldTable(opt.FS, opt.Dir, j)
+	j.holds = holds.New(opt.FS, opt.Dir, holds.Health{Failed: j.Failed, Stop: j.stop})
 	j.sandboxes = newSandboxes(opt, j.history, &j.spells)
 	j.granting = newGranting(opt)
 	if err := j.open(now); err != nil {
@@ -274,10 +269,10 @@ func (j *Journal) resume(now clock.Now) error {
 	if j.state.Seal != nil {
 		leastHold = event.MaxTime
 	}
-	if err := j.holds.load(j.read(now), now, leastHold); err != nil {
+	if err := j.holds.Load(j.holdsNow(now), leastHold); err != nil {
 		return err
 	}
-	j.floor = max(min(j.floor, j.holds.oldest(j.read(now), now)), j.state.EnrolFloor)
+	j.floor = max(min(j.floor, j.holds.Oldest(j.holdsNow(now))), j.state.EnrolFloor)
 	j.retries = retryWait{began: j.mark.RetryWait, wanted: j.opt.Host != ""}
 	j.awaitingRetries(now)
 	if err := j.spells.load(); err != nil {
@@ -406,12 +401,12 @@ func (j *Journal) closeFiles() (err error) {
 	if j.ids != nil {
 		j.ids.Close()
 	}
-	for _, c := range []io.Closer{&j.log, j.marks, j.holds.file, j.witness.files, &j.sandboxes.Spill, j.lock} {
+	for _, c := range []io.Closer{&j.log, j.marks, &j.holds, j.witness.files, &j.sandboxes.Spill, j.lock} {
 		if c != nil {
 			err = errors.Join(err, c.Close())
 		}
 	}
-	j.marks, j.holds.file, j.witness.files, j.lock = nil, nil, nil, nil
+	j.marks, j.witness.files, j.lock = nil, nil, nil
 	return err
 }
 

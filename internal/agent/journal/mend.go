@@ -14,11 +14,12 @@ func (j *Journal) Mend() (mended bool, err error) {
 	if j.failed != nil || j.unsettled != nil {
 		return false, nil
 	}
+	files := []interface{ Restore() (bool, error) }{j.marks, &j.holds}
+	for _, file := range j.witness.files {
+		files = append(files, file)
+	}
 	mended, err = j.log.RestoreActive()
-	for _, file := range append([]*disk.Pinned{j.marks, j.holds.file}, j.witness.files...) {
-		if file == nil {
-			continue
-		}
+	for _, file := range files {
 		lost, problem := file.Restore()
 		mended, err = mended || lost, errors.Join(err, problem)
 	}

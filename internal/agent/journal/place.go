@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -138,9 +139,9 @@ func apart(a, b clock.Offset) clock.Offset { return max(a-b, b-a) }
 // dateHold goes by the clock that the token names.
 func (j *Journal) dateHold(token string, at reading) dating {
 	var d dating
-	d.given, _ = tokenTime(token) // the append has checked the token
+	d.given, _ = holds.TimeOf(token) // the append has checked the token
 	switch p := j.spells.ofHold(token, at.time); {
-	case p == nil && j.holds.live[token] == nil && d.given > at.time.Add(j.opt.MaxSkew), p == nil && tokenTag(token) != soundTag:
+	case p == nil && j.holds.Get(token) == nil && d.given > at.time.Add(j.opt.MaxSkew), p == nil && holds.TagOf(token) != soundTag:
 		d.present, d.Doubt = at.unchecked, readElsewhere
 		return d
 	case p == nil:

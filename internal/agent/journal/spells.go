@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -313,8 +314,8 @@ func (s *spell) gave(t event.Time, skew time.Duration) bool {
 // ofHold returns the spell whose clock gave a token its time, or nil if the time is true or its spell is gone.
 // A token of release 0.2 names none, and goes by the times that a recent spell showed.
 func (s *spells) ofHold(token string, present event.Time) *spell {
-	t, _ := tokenTime(token)
-	tag := tokenTag(token)
+	t, _ := holds.TimeOf(token)
+	tag := holds.TagOf(token)
 	for i, p := range slices.Backward(s.List) {
 		showed := t >= event.Time(p.Start) && (p.Shift == nil || t <= event.Time(p.End) && p.endedWithin(lateWithin, present))
 		if p.Exact && tagOf(&p) == tag || !p.Exact && tag != soundTag && showed {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -41,7 +42,7 @@ func (s *step) gave(o clock.Offset) bool {
 // stepBack is what has happened since the step. A start works it out again.
 type stepBack struct {
 	resumed bool
-	holds   map[string]*hold            // taken before it, so they are in order as they are
+	holds   map[string]*holds.Hold      // taken before it, so they are in order as they are
 	placed  map[running.Name]placedTurn // since it, as the list of sandboxes has only what is synced
 	read    map[running.Name]lastRead
 	unread  readAt // stands for every sandbox, if a start could not read all the events since it
@@ -148,8 +149,8 @@ func (j *Journal) clockAt(p place, present reading) reading {
 // heldSince reports whether a hold that is still open was taken after a step, at a time that had been shown before it.
 // The step must then outlast the next, so the two count as one.
 func (j *Journal) heldSince(s *step) bool {
-	for token, h := range j.holds.live {
-		if taken, _ := tokenTime(token); s.spans(taken) && s.gave(h.offset) { // the journal made it
+	for token, h := range j.holds.All() {
+		if taken, _ := holds.TimeOf(token); s.spans(taken) && s.gave(h.Offset) { // the journal made it
 			return true
 		}
 	}
@@ -157,14 +158,14 @@ func (j *Journal) heldSince(s *step) bool {
 }
 
 func (j *Journal) beginStepBack() {
-	j.stepBack = stepBack{holds: maps.Clone(j.holds.live), placed: map[running.Name]placedTurn{}, read: map[running.Name]lastRead{}}
+	j.stepBack = stepBack{holds: maps.Collect(j.holds.All()), placed: map[running.Name]placedTurn{}, read: map[running.Name]lastRead{}}
 }
 
 // resumeStepBack goes through the holds and the events that earlier processes have saved since a step.
 func (j *Journal) resumeStepBack(s *step, at reading) {
 	j.beginStepBack()
 	b := &j.stepBack
-	maps.DeleteFunc(b.holds, func(_ string, h *hold) bool { return s.gave(h.offset) })
+	maps.DeleteFunc(b.holds, func(_ string, h *holds.Hold) bool { return s.gave(h.Offset) })
 	if j.state.Epoch == 0 {
 		return
 	}
@@ -207,7 +208,7 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *dating
 	}
 	if !s.spans(t) || !b.resumed {
 		delete(b.placed, running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox})
-		if s.By > 0 && b.resumed && t > s.To && len(j.holds.live) > 0 { // a further step may bring it within reach of a hold that it overtook
+		if s.By > 0 && b.resumed && t > s.To && j.holds.Len() > 0 { // a further step may bring it within reach of a hold that it overtook
 			read, _ := j.whenRead(given, t, *at)
 			b.noteRead(ownName(given), given.Type, readAt{read, min(read, at.boot)})
 		}
@@ -252,9 +253,9 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *dating
 
 // whenRead returns when an event's time was read, on the boot-time clock, and whether the journal read it.
 func (j *Journal) whenRead(given *event.Event, t event.Time, at reading) (read time.Duration, exact bool) {
-	if h := j.holds.live[given.Hold]; h != nil {
-		taken, _ := tokenTime(given.Hold) // the journal made it
-		return taken.Sub(h.offset.At(0)), true
+	if h := j.holds.Get(given.Hold); h != nil {
+		taken, _ := holds.TimeOf(given.Hold) // the journal made it
+		return taken.Sub(h.Offset.At(0)), true
 	}
 	if given.Hold == "" && given.Time == event.Unset {
 		return at.boot, true

@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 // Limits on holds.
 const (
 	DefaultHoldTTL = 30 * time.Second
-	MaxHoldTTL     = 5 * time.Minute
+	MaxHoldTTL     = holds.MaxTTL
 	MaxHolds       = 1 << 16
 )
 

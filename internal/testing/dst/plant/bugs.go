@@ -23,12 +23,12 @@ var bugs = []bug{
 	{"bound ahead of its batch", "agent/shipper/batch.go", "s.promise(next.End.Seq,", "s.promise(s.j.Saved().Seq,"},
 	{"bound passes an event being synced", "agent/journal/floor.go", "bound = min(bound, c.earliest)", "_ = c"},
 	{"bound passes an event whose sync failed", "agent/journal/floor.go", "min(bound, j.floor, j.doubtful)", "min(bound, j.floor)"},
-	{"floor passes a hold", "agent/journal/floor.go", "j.holds.oldest(j.read(now), now), j.granting.waitingFloor()", "j.granting.waitingFloor()"},
+	{"floor passes a hold", "agent/journal/floor.go", "j.holds.Oldest(j.holdsNow(now)), j.granting.waitingFloor()", "j.granting.waitingFloor()"},
 	{"floor passes the synced ceiling", "agent/journal/floor.go", "min(j.target(now), j.mark.Ceiling)", "j.target(now)"},
 	{"floor forgotten at a restart", "agent/journal/journal.go", "max(j.mark.Ceiling, j.state.EnrolFloor)", "j.state.EnrolFloor"},
 	{"late event keeps its time", "agent/journal/place.go", "case e.Time < floor:", "case false:"},
 	{"stamps of a wrong clock are not corrected", "agent/journal/shiftchooser.go", "if wrongBy.Within(c.maxSkew, 0) && !farFromCell {", "if true || farFromCell {"},
-	{"floor starts above a restored hold", "agent/journal/journal.go", "min(j.floor, j.holds.oldest(j.read(now), now))", "j.floor"},
+	{"floor starts above a restored hold", "agent/journal/journal.go", "min(j.floor, j.holds.Oldest(j.holdsNow(now)))", "j.floor"},
 	{"reboot ends no sandbox", "agent/journal/sandboxes.go", "s.Reboot(r.LastAlive, s.maxSkew)", "_ = r"},
 	{"segment goes before its ids are synced", "agent/journal/retryid/log.go", "if !l.unsynced {", "if true {"},
 	{"sealed journal takes appends", "agent/journal/append.go", "case j.state.Seal != nil || j.sealing:", "case false:"},
@@ -131,7 +131,7 @@ var bugs = []bug{
 	{"grants: release is not synced", "agent/journal/grantfile.go", "return disk.WriteSynced(f, data, offset)", "return f.Close()"},
 	{"grants: taken up from before the recovery", "agent/journal/grants/table.go", "max(e.stored, t.talk.published)", "e.stored"},
 	{"grants: landed events need one again", "agent/journal/ungranted.go", " || seq <= max(t.Settled(), j.reached)", ""},
-	{"grants: a hold does not keep its own", "agent/journal/granting.go", `if h.tenant != "" {`, "if false {"},
+	{"grants: a hold does not keep its own", "agent/journal/granting.go", `if h.Tenant != "" {`, "if false {"},
 	{"grants: the floor passes a waiting claim", "agent/journal/floor.go", ", j.granting.waitingFloor()", ""},
 }
 
