@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -136,7 +137,7 @@ func (j *Journal) copyTo(twin *Journal, state State) (err error) {
 }
 
 func (j *Journal) copyFiles(files disk.FS, dir string) error {
-	names, unread := []string{markFile, spellsFile, spareFile, grantsFile}, map[string]int{}
+	names, unread := []string{markFile, spellsFile, spareFile, grantfile.Name}, map[string]int{}
 	_, spent := j.fs.(badsector.FS)
 	mayLack := map[string]bool{} // landing the events around a gap cannot be undone, so that waits as well
 	for _, s := range j.log.Segments() {

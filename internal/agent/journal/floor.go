@@ -100,7 +100,7 @@ func (j *Journal) newMark() mark {
 	return mark{
 		Number: j.mark.Number + 1, Ceiling: max(j.mark.Ceiling, j.floor), Basis: j.basis,
 		Epoch: j.state.Epoch, Saved: j.Saved(), Verified: j.verified, Reached: j.reached, Landings: j.landings,
-		Vitals: j.sandboxes.vitals, Looked: j.spells.Aside.looked(), RetryWait: j.retries.began, HasGrants: j.granting.filed,
+		Vitals: j.sandboxes.vitals, Looked: j.spells.Aside.looked(), RetryWait: j.retries.began, HasGrants: j.granting.file.Exists(),
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -24,20 +25,20 @@ import (
 // Whatever record follows the first, the grants are the same once the file has been replaced by one record.
 // Whatever bytes then overwrite the file, it gives no grant that it never had.
 func FuzzGrantsFile(f *testing.F) {
-	first := frameGrants(1, &wire.GrantRecord{Grants: []*wire.Grant{{Tenant: "a", Start: int64(start)}, {Tenant: "b", Start: int64(start)}}})
+	first := grantfile.Frame(1, &wire.GrantRecord{Grants: []*wire.Grant{{Tenant: "a", Start: int64(start)}, {Tenant: "b", Start: int64(start)}}})
 	f.Add(testkit.Must(proto.Marshal(&wire.GrantRecord{Epoch: 1, Settled: 2, Grants: []*wire.Grant{{Tenant: "c", Start: int64(start)}}, Releases: []string{"a"}})), []byte{0}, uint16(50))
 	f.Fuzz(func(t *testing.T, record, junk []byte, at uint16) {
 		restore := func(data []byte) []Grant {
-			records, used, err := parseGrants(data)
+			records, used, err := grantfile.Parse(data)
 			if err != nil || used > len(data) {
 				t.Fatalf("%d of %d bytes are used: %v", used, len(data), err)
 			}
 			return grants.Restore(true, records, 5, 0).List()
 		}
 		data := slices.Concat(first, frames.Wrap(record), make([]byte, disk.SectorBytes))
-		records, _, _ := parseGrants(data)
+		records, _, _ := grantfile.Parse(data)
 		had := restore(data)
-		if again := restore(frameGrants(1, grants.Restore(true, records, 5, 0).Whole())); !reflect.DeepEqual(again, had) {
+		if again := restore(grantfile.Frame(1, grants.Restore(true, records, 5, 0).Whole())); !reflect.DeepEqual(again, had) {
 			t.Fatalf("%+v comes back as %+v", had, again)
 		}
 		had = append(had, restore(first)...)

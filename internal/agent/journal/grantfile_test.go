@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -44,10 +45,10 @@ func TestP10NoDamageBringsBackAReleasedGrant(t *testing.T) {
 // Release 0.2.0 added its releases to the file, and a full disk still does.
 func TestP10AFlippedBitInALastReleaseIsNoTear(t *testing.T) {
 	r := newGrantRig(t)
-	first := frameGrants(1, &wire.GrantRecord{Grants: []*wire.Grant{{Tenant: "released", Start: int64(start)}}})
-	last := frameGrants(1, &wire.GrantRecord{Releases: []string{"released"}})
+	first := grantfile.Frame(1, &wire.GrantRecord{Grants: []*wire.Grant{{Tenant: "released", Start: int64(start)}}})
+	last := grantfile.Frame(1, &wire.GrantRecord{Releases: []string{"released"}})
 	for bit := range 8 * len(last) {
-		data := slices.Concat(first, last, make([]byte, leastGrantZeros))
+		data := slices.Concat(first, last, make([]byte, grantfile.LeastZeros))
 		data[len(first)+bit/8] ^= 1 << (bit % 8)
 		r.reopenWith(data)
 		r.wantNoGrant("released", fmt.Sprint("a flip of bit ", bit))
@@ -56,10 +57,10 @@ func TestP10AFlippedBitInALastReleaseIsNoTear(t *testing.T) {
 
 func TestATornGrantCostsNoOther(t *testing.T) {
 	r := newGrantRig(t)
-	first := frameGrants(1, &wire.GrantRecord{Grants: []*wire.Grant{{Tenant: "kept", Start: int64(start)}}})
-	last := frameGrants(1, &wire.GrantRecord{Grants: []*wire.Grant{{Tenant: string(bytes.Repeat([]byte("x"), 2*disk.SectorBytes)), Start: int64(start)}}})
+	first := grantfile.Frame(1, &wire.GrantRecord{Grants: []*wire.Grant{{Tenant: "kept", Start: int64(start)}}})
+	last := grantfile.Frame(1, &wire.GrantRecord{Grants: []*wire.Grant{{Tenant: string(bytes.Repeat([]byte("x"), 2*disk.SectorBytes)), Start: int64(start)}}})
 	for sector := range 3 {
-		data := slices.Concat(first, last, make([]byte, leastGrantZeros))
+		data := slices.Concat(first, last, make([]byte, grantfile.LeastZeros))
 		clear(data[max(len(first), sector*disk.SectorBytes) : (sector+1)*disk.SectorBytes])
 		r.reopenWith(data)
 		r.wantGrants("kept")

@@ -3,7 +3,6 @@ package journal
 import (
 	"cmp"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -40,14 +40,10 @@ type Grants struct {
 
 // granting is the journal's grants, and the calls that wait for some.
 type granting struct {
-	fs       disk.FS
-	path     string
 	byTenant bool
 
 	table   *grants.Table
-	file    grantFile
-	filed   bool // the epoch has had a file
-	syncing bool
+	file    grantfile.File
 	waiting []*Call
 	billed  runs.Ranges // as of the last welcome
 	sweptAt time.Duration
@@ -104,14 +100,50 @@ func (c *Call) stamp(at reading, now clock.Now, maxSkew time.Duration) event.Tim
 
 func newGranting(opt Options) granting {
 	byTenant := opt.Grants || opt.Host == "" // an adopter too asks only for what its events need
-	g := granting{fs: opt.FS, path: filepath.Join(opt.Dir, grantsFile), byTenant: byTenant}
+	g := granting{file: grantfile.New(opt.FS, opt.Dir), byTenant: byTenant}
 	g.reset(0)
 	return g
 }
 
 // reset begins a table for an epoch that has saved the events up to a seq.
 func (g *granting) reset(saved event.Seq) {
-	g.table, g.file, g.filed = grants.New(g.byTenant, saved), grantFile{}, false
+	g.table = grants.New(g.byTenant, saved)
+	g.file.Reset()
+}
+
+// load takes up the stored grants of the epoch that ends at end. m is the last mark, which says whether there should be a file.
+func (g *granting) load(end place, m mark, now clock.Now) error {
+	records, err := g.file.Load(end.Epoch, m.Epoch == end.Epoch && m.HasGrants)
+	if err != nil {
+		return err
+	}
+	if g.file.Exists() {
+		g.table = grants.Restore(g.byTenant, records, end.Seq, now.Boot)
+	} else {
+		g.reset(end.Seq)
+	}
+	return nil
+}
+
+// GrantsUnsynced reports whether NextGrantSync has work.
+func (j *Journal) GrantsUnsynced() bool {
+	return j.granting.table.HasUnsynced() && !j.granting.file.Syncing()
+}
+
+// NextGrantSync returns the job that syncs the starts and the releases, or nil if there are none or one
+// is under way. After a failure they are still unsynced.
+func (j *Journal) NextGrantSync() *Job {
+	if !j.GrantsUnsynced() {
+		return nil
+	}
+	sync := j.granting.file.BeginSync(j.state.Epoch, j.granting.table)
+	return &Job{run: sync.Run, finish: func(err error) error {
+		sync.Finish(err)
+		if disk.IsFull(err) && !j.committing {
+			j.dropLanded(sync.Bytes())
+		}
+		return err
+	}}
 }
 
 // GrantTable is for the shipper, which speaks to the store for it. A new epoch has a new one.

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -19,7 +20,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-const grantsPath = "/j/" + grantsFile
+const grantsPath = "/j/" + grantfile.Name
 
 // grantRig is a journal that goes by grants, and a store that gives them from its frontier.
 type grantRig struct {
@@ -224,7 +225,7 @@ func TestGrantsTakeNoMoreRoomAsTimePasses(t *testing.T) {
 		r.get(fmt.Sprint("tenant-", i))
 		r.tend(30 * time.Second)
 	}
-	if size := len(testkit.Must(disk.ReadFile(r.disk, grantsPath))); size > leastGrantZeros+1024 || r.GrantTable().Len() > 2 || len(r.stored) > 2 {
+	if size := len(testkit.Must(disk.ReadFile(r.disk, grantsPath))); size > grantfile.LeastZeros+1024 || r.GrantTable().Len() > 2 || len(r.stored) > 2 {
 		t.Fatalf("the file has %d bytes, the table %d grants and the store %d", size, r.GrantTable().Len(), len(r.stored))
 	}
 	r.GrantTable().Disconnected()
@@ -289,7 +290,8 @@ func TestGrantsOfVersion1OpenWhole(t *testing.T) {
 	r.get("pÿ")
 	if _, err := os.Stat(frozenGrants); *freeze && err != nil {
 		data := testkit.Must(disk.ReadFile(r.disk, grantsPath))
-		r.must(os.WriteFile(frozenGrants, data[:r.granting.file.offset+16], 0o600))
+		_, used, _ := grantfile.Parse(data)
+		r.must(os.WriteFile(frozenGrants, data[:used+16], 0o600))
 	}
 	r.must(r.Close())
 	r.must(disk.CreateSynced(r.disk, grantsPath, testkit.Must(os.ReadFile(frozenGrants))))

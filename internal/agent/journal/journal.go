@@ -13,7 +13,7 @@
 //	spare                   room for that, when its file cannot be replaced; see spellfiles.go
 //	EPOCH-SEQ-SUM.seg       the records that follow that position; empty if they are borrowed, see wal.Loan
 //	holds                   the live holds; see package holds
-//	grants                  the grants in use, if the epoch has had any; see grantfile.go
+//	grants                  the grants in use, if the epoch has had any; see package grantfile
 //	running, running.copy   the sandboxes that were running at some position
 //	running.dropped         those that neither that nor memory has room for, with a copy; see running/spill.go
 //	recalled                how much of what other journals of the host have landed is among them; see recall.go

@@ -440,3 +440,8 @@ func TestAFullDiskCostsOnlyTheOldestLandedSegments(t *testing.T) {
 		t.Fatalf("one event took the room of %d", r.FirstSeq()-1)
 	}
 }
+
+// writeAt overwrites a part of a file, and syncs it.
+func writeAt(files disk.FS, path string, data []byte, offset int64) error {
+	return disk.WriteSynced(testkit.Must(files.Open(path)), data, offset)
+}

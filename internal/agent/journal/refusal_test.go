@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -60,7 +61,7 @@ func withEveryFile(t *testing.T) (*grantRig, event.Event) {
 	return r, claim
 }
 
-var sideFiles = []string{markFile, holds.FileName, grantsFile, runningFile, spellsFile, ".log"}
+var sideFiles = []string{markFile, holds.FileName, grantfile.Name, runningFile, spellsFile, ".log"}
 
 func TestP1AStartWhoseReadsFailChangesNothingThatItCouldNotRead(t *testing.T) {
 	for _, name := range sideFiles {

@@ -128,7 +128,7 @@ var bugs = []bug{
 	{"grants: the frontier waits for an absent host", "store/intake/frontier.go", "case cell.Unreachable, cell.Fenced", "case cell.Fenced"},
 	{"grants: an old connection changes them", "store/intake/grants.go", "case s.presence.newestOwner != s:", "case false:"},
 	{"grants: released before its events land", "agent/journal/grants/sweep.go", "min(e.lastSeq, p.Saved) <= p.Landed &&", ""},
-	{"grants: release is not synced", "agent/journal/grantfile.go", "return disk.WriteSynced(f, data, offset)", "return f.Close()"},
+	{"grants: release is not synced", "agent/journal/grantfile/sync.go", "return disk.WriteSynced(f, data, offset)", "return f.Close()"},
 	{"grants: taken up from before the recovery", "agent/journal/grants/table.go", "max(e.stored, t.talk.published)", "e.stored"},
 	{"grants: landed events need one again", "agent/journal/ungranted.go", " || seq <= max(t.Settled(), j.reached)", ""},
 	{"grants: a hold does not keep its own", "agent/journal/granting.go", `if h.Tenant != "" {`, "if false {"},
