@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -304,7 +305,7 @@ func (j *Journal) NextCommit() *Job {
 	c := j.queue[0]
 	c.closed, j.committing = true, true
 	err := j.makeRoom(int64(c.bytes()))
-	w := write{commit: c, records: j.log.BeginCommit(), marks: j.marks, witness: j.witness.files, epoch: j.state.Epoch, room: j.room()}
+	w := write{commit: c, records: j.log.BeginCommit(), marks: j.marks, witness: j.witness, epoch: j.state.Epoch, room: j.room()}
 	w.ahead, w.savedBy = j.ahead.nextWrite(j.fs, j.dir), lastRun(j.state.Enrolment.Runs)
 	w.ids = j.ids.BeginLog(j.history.at(c.first + event.Seq(c.run.Len()) - 1))
 	return &Job{
@@ -323,7 +324,7 @@ type write struct {
 	commit  *Commit
 	records *wal.Commit
 	marks   disk.File
-	witness witnessFiles
+	witness receipt.Witness
 	ids     *retryid.LogWrite
 	ahead   aheadWrite
 	epoch   event.Epoch
@@ -348,8 +349,10 @@ func (w *write) run() error {
 		return err
 	}
 	end, segmentSize := w.records.End()
-	writeReceipt(w.marks, w.epoch, end, segmentSize, w.savedBy)
-	w.witness.attest(w.epoch, end)
+	synced := receipt.Receipt{Epoch: w.epoch, At: end}
+	// If this fails, the events are saved all the same, and the next mark meets the cause.
+	_, _ = w.marks.WriteAt(synced.ForMark(segmentSize, w.savedBy), receiptOffset)
+	w.witness.Attest(synced)
 	w.ids.Write()
 	return nil
 }

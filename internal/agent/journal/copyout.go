@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -43,7 +44,7 @@ func copyOut(files disk.FS, from Options, to disk.FS, parent string) (dirs []str
 	if err != nil {
 		return nil, err
 	}
-	j.opt, j.witness = from, newWitness(from)
+	j.opt = from
 	state, err := j.stateToHandOver()
 	if err != nil {
 		return nil, err
@@ -95,7 +96,7 @@ func (j *Journal) stateToHandOver() (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	witnessed, err := j.witness.consult(state, &j.log)
+	witnessed, err := j.stateByWitness(state)
 	if witnessed != nil {
 		return *witnessed, err
 	}
@@ -127,7 +128,7 @@ func (j *Journal) copyTo(twin *Journal, state State) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := disk.WriteSynced(marks, encodeReceipt(state.Epoch, j.Saved()), receiptOffset); err != nil {
+	if err := disk.WriteSynced(marks, receipt.Receipt{Epoch: state.Epoch, At: j.Saved()}.Encode(), receiptOffset); err != nil {
 		return err
 	}
 	if err := files.SyncDir(dir); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -108,10 +109,10 @@ func FuzzSideFiles(f *testing.F) {
 
 func FuzzMark(f *testing.F) {
 	f.Add(encodeMeta(mark{Number: 1}))
-	f.Add(append(make([]byte, receiptOffset), encodeReceipt(1, Position{Seq: 2, Sum: 3})...))
+	f.Add(append(make([]byte, receiptOffset), receipt.Receipt{Epoch: 1, At: Position{Seq: 2, Sum: 3}}.Encode()...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_ = decodeMeta(data, new(mark))
-		if at := readReceipt(data, 1); at != (Position{}) && !bytes.HasPrefix(data[receiptOffset:], encodeReceipt(1, at)) {
+		if at := receiptIn(data).Position(1); at != (Position{}) && !bytes.HasPrefix(data[receiptOffset:], receipt.Receipt{Epoch: 1, At: at}.Encode()) {
 			t.Fatalf("the receipt for %v is not in the file", at)
 		}
 	})

@@ -25,11 +25,7 @@
 // Outside the directory, each witness, journal-HASH, holds a second copy of the receipt.
 //
 // The state, the running sandboxes and each mark slot are a frame of JSON, with zeros to a multiple
-// of 4 KiB. The receipt is a frame of the epoch (4), seq (8) and sum (8) of the last
-// commit. In the mark, a frame of that seq (8) and of its segment's size (8) follows, and one of that
-// sum (8) and of its run, as in a record (16).
-//
-// Package frames draws a frame, and package wal draws the records of a segment.
+// of 4 KiB. Packages frames, receipt and wal draw the other formats.
 package journal
 
 import (
@@ -47,6 +43,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -93,7 +90,7 @@ type Journal struct {
 	dir     string
 	lock    io.Closer
 	marks   *disk.Pinned
-	witness witness
+	witness receipt.Witness
 
 	state       State
 	mark        mark         // the newest that is synced
@@ -164,7 +161,7 @@ func Open(opt Options, now clock.Now) (j *Journal, err error) {
 }
 
 func openOnce(opt Options, now clock.Now) (*Journal, error) {
-	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), witness: newWitness(opt), spells: newSpells(opt), doubtful: event.MaxTime}
+	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), spells: newSpells(opt), doubtful: event.MaxTime}
 	j.history = history{&j.log, &j.progress}
 	j.holds = holds.New(opt.FS, opt.Dir, holds.Health{Failed: j.Failed, Stop: j.stop})
 	j.sandboxes = newSandboxes(opt, j.history, &j.spells)
@@ -401,12 +398,12 @@ func (j *Journal) closeFiles() (err error) {
 	if j.ids != nil {
 		j.ids.Close()
 	}
-	for _, c := range []io.Closer{&j.log, j.marks, &j.holds, j.witness.files, &j.sandboxes.Spill, j.lock} {
+	for _, c := range []io.Closer{&j.log, j.marks, &j.holds, j.witness, &j.sandboxes.Spill, j.lock} {
 		if c != nil {
 			err = errors.Join(err, c.Close())
 		}
 	}
-	j.marks, j.witness.files, j.lock = nil, nil, nil
+	j.marks, j.witness, j.lock = nil, receipt.Witness{}, nil
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 // load reads the mark and lists the segments, writing nothing. It returns the names of files
@@ -92,5 +93,10 @@ func (e evidence) KnownEnd(s *wal.Segment) Position {
 
 // MayGoOn implements wal.Evidence.
 func (e evidence) MayGoOn(s *wal.Segment) bool {
-	return s.Epoch() == e.j.state.Epoch && e.j.state.Seal == nil && !e.j.endsAt(s, e.receipt)
+	j := e.j
+	if s.Epoch() != j.state.Epoch || j.state.Seal != nil {
+		return false
+	}
+	marks, err := disk.ReadFile(j.fs, filepath.Join(j.dir, markFile))
+	return err != nil || !receiptIn(marks).Ends(s, e.receipt)
 }

@@ -14,12 +14,8 @@ func (j *Journal) Mend() (mended bool, err error) {
 	if j.failed != nil || j.unsettled != nil {
 		return false, nil
 	}
-	files := []interface{ Restore() (bool, error) }{j.marks, &j.holds}
-	for _, file := range j.witness.files {
-		files = append(files, file)
-	}
 	mended, err = j.log.RestoreActive()
-	for _, file := range files {
+	for _, file := range []interface{ Restore() (bool, error) }{j.marks, &j.holds, j.witness} {
 		lost, problem := file.Restore()
 		mended, err = mended || lost, errors.Join(err, problem)
 	}
@@ -65,7 +61,7 @@ func (j *Journal) mendState() (lost bool, err error) {
 	}
 	j.state = state
 	if relocked {
-		err = j.witness.open(j.state, &j.log) // its name follows the identity
+		err = j.openWitness() // its name follows the identity
 	}
 	return true, err
 }

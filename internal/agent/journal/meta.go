@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -23,7 +24,9 @@ var le = binary.LittleEndian
 const (
 	lockFile = "lock"
 	markFile = "mark"
-	markSlot = badsector.PageBytes // a page each, so that a torn write spoils only one
+	// receiptOffset is where the last commit's receipt is in the mark file.
+	receiptOffset = 2 * markSlot
+	markSlot      = badsector.PageBytes // a page each, so that a torn write spoils only one
 	// runsVersion of the state added runs. A release that does not know them would give their names to other events.
 	runsVersion = 2
 	// loanVersion is only for a state with borrowed events. A release that does not know them would delete them.
@@ -256,22 +259,26 @@ func overwrite(files disk.FS, path string, data []byte) error {
 }
 
 // readMark returns the newer intact mark, or the zero mark, and the epoch's receipt with its run.
-func readMark(files disk.FS, dir string, epoch event.Epoch) (newest mark, receipt Position, run wal.RunStart, err error) {
+func readMark(files disk.FS, dir string, epoch event.Epoch) (newest mark, synced Position, run wal.RunStart, err error) {
 	data, err := disk.ReadFile(files, filepath.Join(dir, markFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return newest, receipt, run, nil
+		return newest, synced, run, nil
 	}
 	for slot := range slices.Chunk(data[:min(receiptOffset, len(data))], markSlot) {
 		var m mark
 		if err := decodeMeta(slot, &m); errors.Is(err, frames.ErrVersion) {
-			return newest, receipt, run, fmt.Errorf("%s: %w", filepath.Join(dir, markFile), err)
+			return newest, synced, run, fmt.Errorf("%s: %w", filepath.Join(dir, markFile), err)
 		} else if err == nil && m.Number > newest.Number {
 			newest = m
 		}
 	}
-	receipt = readReceipt(data, epoch)
-	return newest, receipt, readReceiptRun(data, receipt), err
+	marked := receiptIn(data)
+	synced = marked.Position(epoch)
+	return newest, synced, marked.Run(synced), err
 }
+
+// receiptIn takes the content of the mark file.
+func receiptIn(marks []byte) receipt.Marked { return marks[min(receiptOffset, len(marks)):] }
 
 // openMark opens the mark file with both slots allocated, so that a full disk cannot stop the
 // ceiling, and with it the bound.

@@ -59,7 +59,7 @@ func TestP1AWitnessKnowsWhatWasSavedBeforeARestoreWasUndone(t *testing.T) {
 func TestAFrozenWitnessIsRead(t *testing.T) {
 	r := newWitnessedRig(t)
 	r.disk.Kill()
-	r.must(disk.CreateSynced(r.disk, r.witness.paths(r.state)[0], testkit.Must(os.ReadFile("testdata/witness-v1/journal"))))
+	r.must(disk.CreateSynced(r.disk, r.witnessPaths(r.state)[0], testkit.Must(os.ReadFile("testdata/witness-v1/journal"))))
 	if r.reopen(); r.State().Enrolment.Witnessed != 101 {
 		t.Fatalf("it gives %+v", r.State().Enrolment)
 	}

@@ -110,7 +110,7 @@ var bugs = []bug{
 	{"leader reads only its disk", "store/consensus/recent.go", "entries != nil &&", "false &&"},
 	{"unconfirmed cell takes unbilled events", "agent/shipper/recovery.go", "case f.unconfirmed:\n\t\tv.wait = doubt\n", ""},
 	{"stamp that a copy may have corrected is trusted", "agent/journal/select.go", "r.Blind() && r.BlindFrom < t", "false"},
-	{"backup restored in place passes for the journal", "agent/journal/witness.go", "} else if !missing {", "} else if !missing || true {"},
+	{"backup restored in place passes for the journal", "agent/journal/receipt/witness.go", "if missing {", "if missing && false {"},
 	{"file copy takes over an epoch", "agent/journal/witness.go", "if s.Seal == nil && s.Enrolment.Shared == nil {", "if false {"},
 	{"old events are looked for only at the welcome", "agent/shipper/recovery.go", "if floor < s.findings.sealedBefore {", "if floor < 0 {"},
 	{"commit has no receipt", "agent/journal/load.go", "raise(e.receipt)", ""},
