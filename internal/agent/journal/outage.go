@@ -108,7 +108,7 @@ func (s *sandboxes) datingOf(listed *Sandbox) dating {
 func (ws walls) wrongSince(since event.Time) bool {
 	for i, w := range ws {
 		wentBack := i > 0 && w.Offset.At(w.Seen) < ws[i-1].Offset.At(ws[i-1].To).Add(-sameClock)
-		if w.Unchecked && wentBack || !w.Unchecked && !w.right() && w.Kept.At(w.To) >= since {
+		if wentBack && (w.Unchecked || ws[i-1].Unchecked) || !w.Unchecked && !w.right() && w.Kept.At(w.To) >= since {
 			return true
 		}
 	}

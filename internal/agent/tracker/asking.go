@@ -3,8 +3,6 @@ package tracker
 import (
 	"context"
 	"time"
-
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 const (
@@ -14,26 +12,37 @@ const (
 	claimWait = time.Second
 )
 
-// StartAsking is Start for a Paced tracker. From then on the tracker calls alive before each renew, and for each
-// listed sandbox that the history leaves out. With a nil alive, it renews every running sandbox and ends those others.
+// StartAsking is Start for a Paced tracker. The tracker calls alive before each renew, also while the history waits for
+// the journal, and for each listed sandbox that the history leaves out.
+// With a nil alive, it renews every running sandbox and ends those others.
 func (t *Tracker) StartAsking(ctx context.Context, alive func(Name) bool) error {
+	toClaim, claimed := make(chan []Name, 1), make(chan struct{})
+	go t.keepAsking(alive, toClaim, claimed) // Close does not wait for it, as alive may be waiting for Close's caller
 	unmentioned, err := t.start(ctx, true)
 	if err != nil {
 		return err
 	}
-	claimed := make(chan struct{})
-	go func() { // Close does not wait for it, as alive may be waiting for Close's caller
-		t.claim(unmentioned, answers(unmentioned, alive, false))
-		close(claimed)
-		for t.askDue(alive); clock.Sleep(t.life, askTick); {
-			t.askDue(alive)
-		}
-	}()
+	toClaim <- unmentioned
 	select {
 	case <-claimed:
 	case <-time.After(claimWait):
 	}
 	return t.flush(ctx)
+}
+
+// keepAsking is the only caller of alive, until the tracker ends. It closes claimed once it has asked about the names from toClaim.
+func (t *Tracker) keepAsking(alive func(Name) bool, toClaim <-chan []Name, claimed chan<- struct{}) {
+	for {
+		select {
+		case <-t.life.Done():
+			return
+		case unmentioned := <-toClaim:
+			t.claim(unmentioned, answers(unmentioned, alive, false))
+			close(claimed)
+		case <-time.After(askTick):
+		}
+		t.askDue(alive)
+	}
 }
 
 // askDue asks about every sandbox that is due, a batch at a time, and holds no lock while it asks.

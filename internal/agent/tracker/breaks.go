@@ -121,6 +121,19 @@ func (c *Core) renewAtResumes(s *sandbox, breaks []*knownBreak, change *known) {
 	}
 }
 
+// doubtResumes is for a no that arrives late. The sandbox may have been renewed at the end of each suspension
+// since that no, so each such renew is followed by a missing note of its own.
+func (c *Core) doubtResumes(s *sandbox, no Moment) {
+	if c.isPrompt(no) {
+		return
+	}
+	for _, b := range c.breaksFollowing(no) {
+		if !b.Rebooted {
+			c.say(s, missingNote, Moment{Time: b.Resumed}).hints = &b.resumed
+		}
+	}
+}
+
 func (c *Core) sign(s *sandbox, b *knownBreak) {
 	c.signs.push(&statement{sandbox: s, kind: signNote, at: b.Shown, hints: &b.down})
 }
@@ -132,9 +145,9 @@ func (c *Core) canDate(p *Pending) bool {
 
 // breaksFollowing returns the last breaks that came after a change. For a time that it did not watch, the journal counts
 // every break that may have followed, so the change's uptime or a steady clock leaves out those that did not.
-func (c *Core) breaksFollowing(p *Pending) []*knownBreak {
-	breaks := c.lastBreaks(c.breaksSince(p.moment()))
-	for len(breaks) > 0 && !c.mayFollow(breaks[0], p.moment()) {
+func (c *Core) breaksFollowing(change Moment) []*knownBreak {
+	breaks := c.lastBreaks(c.breaksSince(change))
+	for len(breaks) > 0 && !c.mayFollow(breaks[0], change) {
 		breaks = breaks[1:]
 	}
 	return breaks
@@ -152,7 +165,7 @@ func (c *Core) notePlace(p *Pending) {
 	if !slices.ContainsFunc(c.breaks, func(b *knownBreak) bool { return !b.Rebooted }) {
 		return
 	}
-	if n := len(c.breaksFollowing(p)); n > 0 {
+	if n := len(c.breaksFollowing(p.moment())); n > 0 {
 		c.breaksBefore[tagOf(p.id)] = int32(c.breaksSeen - n)
 	}
 }
@@ -180,7 +193,7 @@ func (c *Core) renewHistory(s *sandbox) {
 // renewAfter renews a sandbox at the end of each suspension that followed a late take or resize. The heard notes
 // of the later changes go first, and overrule the renews of the suspensions that came after those changes.
 func (c *Core) renewAfter(p *Pending) {
-	breaks := c.breaksFollowing(p)
+	breaks := c.breaksFollowing(p.moment())
 	if len(breaks) == 0 || breaks[0].Rebooted {
 		return
 	}

@@ -97,7 +97,6 @@ func (d *daemon) isAlive(name tracker.Name) bool { return !d.asks || d.lifeOf(na
 func (d *daemon) work() {
 	d.observe()
 	switch {
-	case !d.started:
 	case !d.pushes:
 		q := d.core.Due()
 		alive := make([]bool, len(q.Names))

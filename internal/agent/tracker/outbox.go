@@ -65,6 +65,7 @@ type Batch struct {
 type outgoing struct {
 	*Pending
 	index     int  // of its event
+	withDoubt bool // the doubt about the run that it replaces comes before that event
 	withHeard bool // its heard note follows that event
 }
 
@@ -156,6 +157,12 @@ func (c *Core) changeBatch() *Batch {
 		// While refusals split the history, its notes go apart. The changes that the journal has then cost no sync each.
 		apart := p.history && c.batchLimit < MaxBatch
 		out := outgoing{Pending: p, index: len(b.Events), withHeard: p.late && p.sandbox != nil && !apart && c.mayHear(p.sandbox, tagOf(p.id))}
+		// A crash must not part a take from its doubt. A take that the journal may misdate can be an old one, so its doubt waits for the answer.
+		if out.withDoubt = p.replacesRun && c.canDate(p); out.withDoubt {
+			kind, at := p.doubtBefore()
+			b.Events = append(b.Events, c.statementEvent(&statement{sandbox: p.sandbox, kind: kind, at: at.Time, hints: c.hintsOf(at)}))
+			out.index++
+		}
 		b.changes, b.Events = append(b.changes, out), append(b.Events, c.eventOf(p))
 		if out.withHeard {
 			b.Events = append(b.Events, c.statementEvent(&statement{sandbox: p.sandbox, kind: heardNote, tag: tagOf(p.id)}))
@@ -192,11 +199,22 @@ func (c *Core) statementBatch(from *queue[*statement]) *Batch {
 			break
 		}
 		b.count++
-		if s.sending = true; !s.dropped {
+		if s.sending = true; !s.dropped && !c.isOverruled(s) {
 			b.Events = append(b.Events, c.statementEvent(s))
 		}
 	}
 	return b
+}
+
+// isOverruled reports whether a statement is a renew from after a stop that the journal already has.
+// Such a renew changes no bill, but would put the sandbox back on the journal's list, for a later tracker to take up.
+func (c *Core) isOverruled(renew *statement) bool {
+	s := renew.sandbox
+	if renew.kind != renewal || s.runs || len(s.changes) == 0 || c.clockWasWrong {
+		return false
+	}
+	stop := s.last()
+	return !stop.has(unsaved) && renew.at > stop.at
 }
 
 func (c *Core) statementEvent(s *statement) event.Event {

@@ -22,6 +22,7 @@ type past struct {
 	held          []*Pending          // resizes of the history that lie in no known run
 	breaksBefore  map[tag]int32       // for the changes of the history that a break followed: how many had come before
 	strays        map[Name][]*Pending // those that still did at its end
+	early         earlyAnswers
 	started       bool
 	historyEnd    journal.Saved // the last saved of the history's changes that the journal already had
 	vouched       bool          // some sandbox runs on only by the list
@@ -29,20 +30,22 @@ type past struct {
 
 // listing is what the journal's list says of one sandbox.
 type listing struct {
-	terms   terms
-	time    event.Time    // of its last event
-	lease   time.Duration // of that event
-	breaks  int           // how many of the last breaks came after that time
-	former  bool          // that event has no boot, as when a tracker of release 0.3 saved it
-	foreign bool          // no tracker is known to have begun it, so it is left alone unless the history has it
-	wentOn  bool          // the history has a change from before its breaks
-	stopped bool          // this tracker has saved a stop of the sandbox
-	assumed bool          // that stop is only assumed
+	terms    terms
+	time     event.Time    // of its last event
+	lease    time.Duration // of that event
+	breaks   int           // how many of the last breaks came after that time
+	former   bool          // that event has no boot, as when a tracker of release 0.3 saved it
+	foreign  bool          // no tracker is known to have begun it, so it is left alone unless the history has it
+	wentOn   bool          // the history has a change from before its breaks
+	replaced bool          // the history begins with a new start, so the listed run ended at an unknown time
+	stopped  bool          // this tracker has saved a stop of the sandbox
+	assumed  bool          // that stop is only assumed
 }
 
 func (c *Core) readList(list journal.Running) {
 	c.listed, c.lastEvent = map[Name]*listing{}, list.LastEvent
 	c.breaksBefore = map[tag]int32{}
+	c.early = earlyAnswers{}
 	c.strays = map[Name][]*Pending{}
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
 	c.addBreaks(list.Breaks)
@@ -124,6 +127,25 @@ func (c *Core) mention(change *Change) {
 	}
 }
 
+// replacesListed reports whether a take shows that the listed run before it has ended at an unknown time.
+// A wake or adopt shows that only if the tracker has assumed the end, since an adopt may follow an aborted move.
+func (c *Core) replacesListed(p *Pending) bool {
+	l := c.listed[p.sandbox.name()]
+	if l == nil || p.step != Start && !(l.assumed && p.step.Takes()) {
+		return false
+	}
+	return p.sandbox.before(tagOf(p.id)) == nil && (c.clockWasWrong || p.event.Time > l.time)
+}
+
+// mayReplaceUnlisted reports whether a start is so late that an earlier tracker may have assumed the end of the run before it
+// only after the start. That run is then off the list, and has no doubt before the start.
+func (c *Core) mayReplaceUnlisted(p *Pending) bool {
+	if p.step != Start || p.prompt || p.sandbox.before(tagOf(p.id)) != nil {
+		return false
+	}
+	return c.clockWasWrong || p.event.Time < c.lastEvent
+}
+
 // withListedSets completes the terms of a sandbox's first known change. A wake or adopt keeps the sets of an earlier
 // run, which only the list may still know.
 func (c *Core) withListedSets(change *Change, own terms) terms {
@@ -163,10 +185,11 @@ func (c *Core) Start(renew bool) {
 		if s.runs && renew && !s.missing {
 			c.sayRenew(s, c.began.Moment)
 		}
+		c.reportEarly(s)
 		c.afterChange(s, c.now.Steady-c.began.Steady > prompt)
 		c.tidy(s)
 	})
-	c.breaksBefore = nil
+	c.breaksBefore, c.early = nil, nil
 }
 
 // joinFormer signs the last event that a tracker of release 0.3 saved. The sign has a boot, so the time from there to this tracker's events is covered.
@@ -183,7 +206,7 @@ func (c *Core) joinFormer(s *sandbox) {
 // takeUp goes on from the listed event of a sandbox that has known changes. The listing has then served its purpose.
 func (c *Core) takeUp(s *sandbox, l *listing) {
 	delete(c.listed, s.name())
-	if l.wentOn || s.changes[0].has(fromList) {
+	if !l.replaced && (l.wentOn || s.changes[0].has(fromList)) {
 		c.signListed(s, l)
 		c.renewListed(s, l)
 	} else {

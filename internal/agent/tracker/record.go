@@ -38,6 +38,19 @@ func (p *Pending) known() *known { return &p.sandbox.changes[p.sandbox.find(tagO
 
 func (p *Pending) moment() Moment { return Moment{p.event.Time, p.uptime} }
 
+// doubtBefore returns the doubt that goes just before a take, to end a run whose end has no time. Before a start it is a missing note,
+// which no heard note overrules. Before an adopt a missing note would let the old run cover the time up to that adopt.
+func (p *Pending) doubtBefore() (statementKind, Moment) {
+	at := Moment{p.event.Time - 1, p.uptime}
+	if at.Uptime.Elapsed > 0 {
+		at.Uptime.Elapsed -= time.Microsecond
+	}
+	if p.step == Start {
+		return missingNote, at
+	}
+	return assumedReap, at
+}
+
 // mayPrecedeBreaks reports whether the change is a new take or resize that a reboot or suspension may have followed.
 func (p *Pending) mayPrecedeBreaks() bool {
 	return p.sandbox != nil && p.step.Sizes() && (p.history || !p.prompt)
@@ -118,8 +131,8 @@ func (c *Core) releaseHeld(last bool) {
 		switch {
 		case c.inRun(p):
 			c.enqueue(p)
-			if p.sandbox != nil && c.started {
-				c.afterChange(p.sandbox, true)
+			if p.sandbox != nil {
+				c.afterChange(p.sandbox, c.started)
 			}
 		case last:
 			c.retract(p)
@@ -145,6 +158,7 @@ func (c *Core) recallStrays(s *sandbox, take *Pending) {
 		} else if s.find(tagOf(p.id)) < 0 {
 			c.addKnown(s, p)
 			p.known().flags &^= replayed // it no longer has its place in the history's order
+			c.follow(s)
 			c.held = append(c.held, p)
 		}
 	}
@@ -188,9 +202,11 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 		return &Pending{Done: true, Err: change.refusal(cell.TooLarge, "the tracker has %d running sandboxes, which fill its %d MiB", c.running, c.limit>>20)}
 	}
 	s = c.getOrAdd(change.Name)
-	p.replacesRun = !history && s.runs && (change.Step == Start || change.Step.Takes() && s.missing) && at > s.last().at
+	p.replacesRun = !history && s.runs && (change.Step == Start || change.Step.Takes() && s.missing) && (p.prompt || at > s.last().at)
 	p.own = c.withListedSets(change, p.own)
 	c.addKnown(s, p)
+	// A renew of the take's very time has already ended the old run there.
+	p.replacesRun = (p.replacesRun || c.replacesListed(p)) && at != s.lastRenew
 	return p
 }
 

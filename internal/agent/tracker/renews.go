@@ -23,7 +23,7 @@ type Question struct {
 
 // afterChange gives a running sandbox its turns. A sandbox that is urgent is also asked about at once.
 func (c *Core) afterChange(s *sandbox, urgent bool) {
-	if !c.cfg.Paced || !c.started || !s.runs {
+	if !c.cfg.Paced || !s.runs {
 		return
 	}
 	if urgent {
@@ -93,12 +93,15 @@ func (c *Core) Report(at Moment, name Name, alive bool) {
 	s := c.get(name)
 	switch {
 	case s == nil || !s.runs:
+	case !c.started:
+		c.early.add(name, answer{at, alive})
 	case alive:
 		s.missing = false
 		c.sayRenew(s, at)
 	case !s.missing:
 		s.missing, s.proven, s.waiting = true, false, nil
 		c.say(s, missingNote, at)
+		c.doubtResumes(s, at)
 	}
 }
 

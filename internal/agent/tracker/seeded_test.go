@@ -218,16 +218,13 @@ func TestP9TheBillsOfTrackersAreWhatRan(t *testing.T) {
 	}
 }
 
-// Each of these histories is billed wrongly by a few seconds at most.
+// Each of these histories was once billed wrongly by a few seconds.
 func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
-	var wrong []error
 	for _, seed := range []uint64{12210, 21913, 22821, 30416, 33503, 40175} {
 		if _, err := try(seed, bug{}, map[limit]time.Duration{}); err != nil {
-			first, _, _ := strings.Cut(err.Error(), "\n")
-			wrong = append(wrong, fmt.Errorf("seed %d: %s", seed, first))
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
-	testkit.KnownBug(t, 561, errors.Join(wrong...))
 }
 
 func TestEveryPlantedBugIsCaught(t *testing.T) {

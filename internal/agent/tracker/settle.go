@@ -78,8 +78,12 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 	if l != nil && fresh && p.step.Stops() {
 		l.stopped, l.assumed = true, false
 	}
-	if p.sandbox != nil && fresh && p.replacesRun {
-		c.say(p.sandbox, assumedReap, Moment{p.event.Time - 1, p.uptime})
+	if p.sandbox != nil && fresh && c.replacesListed(p) {
+		l.replaced = true
+	}
+	if p.sandbox != nil && fresh && !out.withDoubt && (p.replacesRun || c.mayReplaceUnlisted(p)) {
+		kind, at := p.doubtBefore()
+		c.say(p.sandbox, kind, at)
 	}
 	// The journal has just dated a fresh change. The wall clock may have shown the time of an older change again,
 	// so the list says better which breaks followed that one, unless the list has dropped the sandbox.

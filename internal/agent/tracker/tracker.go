@@ -132,7 +132,8 @@ func (t *Tracker) flush(ctx context.Context) error {
 }
 
 // AddHistory saves a part of the history. Giving a change again is harmless. It refuses a part
-// that has a change which fails Check, and saves none of that part.
+// that has a change which fails Check, and saves none of that part. A Paced tracker only queues the part, so that
+// StartAsking can ask about every sandbox while the journal fails.
 func (t *Tracker) AddHistory(ctx context.Context, part []Change) error {
 	for i := range part {
 		if err := part[i].Check(); err != nil {
@@ -141,7 +142,10 @@ func (t *Tracker) AddHistory(ctx context.Context, part []Change) error {
 	}
 	for some := range slices.Chunk(part, MaxBatch) {
 		var tooLarge error
-		if err := t.save(ctx, func(c *Core) { tooLarge = c.Replay(some) }); err != nil {
+		replay := func(c *Core) { tooLarge = c.Replay(some) }
+		if t.core.cfg.Paced {
+			t.locked(replay)
+		} else if err := t.save(ctx, replay); err != nil {
 			return err
 		}
 		if tooLarge != nil {
