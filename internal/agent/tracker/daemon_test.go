@@ -26,10 +26,13 @@ type daemon struct {
 
 	reports   []*report // in the order in which they happened; those that it has heard of are its history
 	forgotten []tracker.Change
-	stated    map[tracker.Name]event.Time // its trackers have saved all that happened here until then
+	stated    map[tracker.Name]event.Time    // its trackers have saved all that happened here until then
+	leases    map[tracker.Name]time.Duration // the longest that its last saved take or renew can have
+	deaths    []death                        // that its journal may have no note of
 
 	core       *tracker.Core // nil while it is down
 	lease      time.Duration
+	began      event.Time
 	started    bool
 	nextReport time.Duration // if it pushes
 	appends    int           // if it is set, the daemon dies after so many more
@@ -47,13 +50,19 @@ func (d *daemon) list() journal.Running {
 
 func (d *daemon) start() {
 	d.lease = pick(d.fleet, 3*time.Second, 4*time.Second, maxLease)
+	for _, l := range d.lives {
+		d.leases[l.Name] = max(d.leases[l.Name], d.lease)
+	}
+	for i := range d.deaths {
+		d.deaths[i].noticed = true
+	}
 	d.tell(d.name, "starts a tracker with a lease of", d.lease)
 	d.core = tracker.NewCore(tracker.Config{
 		Lease: d.lease, Paced: !d.pushes,
 		List:        d.list,
 		BreaksSince: func(at tracker.Moment) int { return len(d.journal.BreaksSince(at.Time, at.Uptime, d.clocks())) },
 	}, tracker.Now{Moment: d.moment(), Steady: d.steady()})
-	d.started, d.nextReport, d.appends = false, 0, 0
+	d.began, d.started, d.nextReport, d.appends = d.now, false, 0, 0
 	var history []tracker.Change
 	for _, r := range d.reports {
 		if r.heard {
@@ -91,7 +100,13 @@ func (d *daemon) forget(name tracker.Name) {
 	d.reports = slices.DeleteFunc(d.reports, func(r *report) bool { return r.Name == name })
 }
 
-func (d *daemon) isAlive(name tracker.Name) bool { return !d.asks || d.lifeOf(name).host == d }
+func (d *daemon) isAlive(name tracker.Name) bool {
+	alive := !d.asks || d.lifeOf(name).host == d
+	for i := range d.deaths {
+		d.deaths[i].noticed = d.deaths[i].noticed || !alive && d.deaths[i].life.Name == name
+	}
+	return alive
+}
 
 // work is one tick of a daemon that is up.
 func (d *daemon) work() {

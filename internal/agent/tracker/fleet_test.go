@@ -55,16 +55,16 @@ func newFleet(seed uint64, planted bug) *fleet {
 	f.wrongClocks, f.images = f.one(3), f.one(3)
 	f.lateness = pick(f, 2, 5, 20)
 	f.disorder = !f.wrongClocks && f.one(2)
+	for _, name := range []string{"a", "b", "c"} {
+		f.lives = append(f.lives, &life{Name: tracker.Name{Tenant: "tenant " + name, Sandbox: name}, egress: map[event.Time]int64{}})
+	}
 	for i := range pick(f, 1, 2, 2, 3) {
-		d := &daemon{machine: newMachine(f, fmt.Sprint("h", i)), asks: f.one(2), pushes: f.one(3), stated: map[tracker.Name]event.Time{}}
+		d := &daemon{machine: newMachine(f, fmt.Sprint("h", i)), asks: f.one(2), pushes: f.one(3), stated: map[tracker.Name]event.Time{}, leases: map[tracker.Name]time.Duration{}}
 		f.hosts = append(f.hosts, d)
 		d.start()
 	}
 	if len(f.hosts) > 1 { // the rules allow for a second of skew between hosts
 		f.spacing = 1100 * time.Millisecond
-	}
-	for _, name := range []string{"a", "b", "c"} {
-		f.lives = append(f.lives, &life{Name: tracker.Name{Tenant: "tenant " + name, Sandbox: name}})
 	}
 	return f
 }
@@ -112,14 +112,18 @@ func (f *fleet) happen(l *life, d *daemon, step tracker.Step) {
 	}
 	if !step.Takes() {
 		c.Meters = map[string]int64{"egress": 1 + f.random.Int64N(100)}
-		l.egress += c.Meters["egress"]
+		l.egress[f.now] += c.Meters["egress"]
 	}
 	switch {
 	case step.Sizes():
 		c.VCPUMilli = 1 + f.random.Int64N(9)
-		l.become(d, c.VCPUMilli, f.now)
+		c.MemoryMiB = 1 + int64(f.now)%997 // varies apart from the vCPUs
+		l.become(d, c.Size, f.now)
 	case step.Stops():
-		l.become(nil, 0, f.now)
+		l.become(nil, tracker.Size{}, f.now)
+	}
+	if step == tracker.Adopt {
+		d.excuseDeathOf(l, f.now) // with no note of the death, the adopt may be of a move that was aborted
 	}
 	l.changed = f.now
 	f.tell(d.name, l.Sandbox, step, c.VCPUMilli)
@@ -225,6 +229,9 @@ func (f *fleet) setClock(d *daemon, wrong time.Duration) {
 			l.beginBoot(f.now.Add(-tick))
 		}
 	}
+	if wrong > d.wrong {
+		d.excuseDeaths()
+	}
 	d.wrong = wrong
 }
 
@@ -242,11 +249,11 @@ func (f *fleet) vanish(d *daemon, l *life) {
 	}
 	f.tell(d.name, l.Sandbox, "dies unreported")
 	l.excuse(afterEvidence, l.evidence, f.now)
-	l.excuse(unlistedDeath, f.now, f.now.Add(maxLease))
+	d.deaths = append(d.deaths, death{life: l, at: f.now, lease: d.leases[l.Name]})
 	if l.unseen != event.Unset && l.imaged != event.Unset { // the image does not list it, so the original's last event has its lease
 		l.excuse(unlistedDeath, l.imaged, l.imaged.Add(maxLease))
 	}
-	l.become(nil, 0, f.now)
+	l.become(nil, tracker.Size{}, f.now)
 	l.changed, l.died, l.paused = f.now, f.now, false
 	d.forget(l.Name)
 }
@@ -264,8 +271,9 @@ func (f *fleet) powerOff(d *daemon) {
 	f.tell(d.name, "goes down; its image is restored:", restores, "; its power is cut:", cut)
 	for _, l := range f.lives {
 		if restores { // the image knows nothing of what its original had yet to say, nor of its suspensions
-			l.excuse(afterEvidence, d.stated[l.Name], f.now)
+			l.excused = append(l.excused, span{from: d.stated[l.Name], to: f.now, limit: afterEvidence, host: d})
 			l.imaged = f.now
+			d.excuseDeathOf(l, event.MaxTime) // the image may not list it, or may take its own moment for a power cut
 		} else if l.host == d && cut && f.now.Sub(d.listedNone) < markAge { // a journal that lists nothing writes no signs of life
 			l.excuse(afterEvidence, l.evidence, f.now)
 		} else if l.host == d && cut {
@@ -287,6 +295,7 @@ func (f *fleet) powerOff(d *daemon) {
 
 // stand stops a host and its sandboxes for a while.
 func (f *fleet) stand(d *daemon, length time.Duration) {
+	d.excuseDeaths()
 	d.away, d.left = f.now.Add(length), f.now
 	for _, l := range f.lives {
 		if l.host == d {
@@ -316,6 +325,9 @@ func (f *fleet) comeBack(d *daemon) {
 
 // noteEvidence notes how far a tracker that is at work must have proved each sandbox that it runs.
 func (f *fleet) noteEvidence(d *daemon) {
+	if d.idle() && d.original == nil && d.image == nil {
+		d.deaths = slices.DeleteFunc(d.deaths, func(dead death) bool { return dead.noticed })
+	}
 	for _, l := range f.lives {
 		if !d.idle() || !d.settled(l.Name) {
 			continue
@@ -323,6 +335,9 @@ func (f *fleet) noteEvidence(d *daemon) {
 		if d.stated[l.Name] = f.now; l.host == d {
 			l.prove(f.now, d.lease/3+2*tick)
 			d.stated[l.Name] = l.evidence
+			if d.image == nil && l.evidence > d.began {
+				d.leases[l.Name] = d.lease
+			}
 		}
 	}
 }

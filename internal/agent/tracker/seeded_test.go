@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -90,13 +91,14 @@ func (f *fleet) bill(h billingtest.History) (*memdb.DB, error) {
 	return db, nil
 }
 
-// charge is microseconds of running, those times the size, and the meter.
-type charge struct{ running, vcpu, egress int64 }
+// charge is microseconds of running, those times each size, and the meter.
+type charge struct{ running, vcpu, memory, egress int64 }
 
 func (c *charge) add(line billing.Line, sign int64) {
 	row := line.Row(0, 0)
 	c.running += sign * row.RunningUS.Int64()
 	c.vcpu += sign * row.VCPUMilliUS.Int64()
+	c.memory += sign * row.MemoryMiBUS.Int64()
 	if egress := row.Values["egress"]; egress != nil {
 		c.egress += sign * egress.Int64()
 	}
@@ -134,16 +136,35 @@ func (f *fleet) checkBills(l *life, db *memdb.DB, window time.Duration, covers [
 			micros := int64(min(c.To, from.Window(window).Add(window)) - from)
 			in(from).running -= micros
 			in(from).vcpu -= micros * c.VCPUMilli
+			in(from).memory -= micros * c.MemoryMiB
 		}
 	}
-	var egress int64
+	for at, amount := range l.egress {
+		in(at).egress -= amount
+	}
 	for _, start := range slices.Sorted(maps.Keys(left)) {
-		if egress += left[start].egress; left[start].running != 0 || left[start].vcpu != 0 {
-			return fmt.Errorf("%s is billed %+v more than the rules give, in the window from %v", l.Sandbox, *left[start], f.since(start))
+		if *left[start] != (charge{}) {
+			return fmt.Errorf("%s is billed %+v more than its covers and meters, in the window from %v", l.Sandbox, *left[start], f.since(start))
 		}
 	}
-	if egress != l.egress {
-		return fmt.Errorf("%s used %d, and is billed %d", l.Sandbox, l.egress, egress)
+	return nil
+}
+
+// checkListed wants the real biller to list all the time that the rules find unwatched, since that time is excused only as listed.
+func (f *fleet) checkListed(l *life, db *memdb.DB, spans []naive.Span) error {
+	first, seconds := event.MaxTime, 0.0
+	for _, w := range db.Windows {
+		for _, u := range w.Unresolved {
+			if u.Reason == billing.Unwatched && u.Tenant == l.Tenant && u.Sandbox == l.Sandbox {
+				first = min(first, u.For)
+				seconds += testkit.Must(strconv.ParseFloat(strings.TrimPrefix(u.Detail, "seconds: "), 64))
+			}
+		}
+	}
+	for _, s := range spans {
+		if seconds -= s.To.Sub(s.From).Seconds(); s.From < first || seconds < -1e-7 {
+			return fmt.Errorf("%s has unwatched time from %v that is not listed", l.Sandbox, f.since(s.From))
+		}
 	}
 	return nil
 }
@@ -160,7 +181,7 @@ func try(seed uint64, planted bug, counts map[limit]time.Duration) (adjustments 
 	for _, l := range f.lives {
 		events := h.Names()[billingtest.Name(l.Name)]
 		verdict := naive.Rules(events)
-		if err := errors.Join(l.judge(verdict, counts, f.since), f.checkBills(l, db, h.Window, verdict.Covers)); err != nil {
+		if err := errors.Join(l.judge(verdict, counts, f.since), f.checkBills(l, db, h.Window, verdict.Covers), f.checkListed(l, db, verdict.Unwatched)); err != nil {
 			return 0, fmt.Errorf("%w\n%s%s", err, strings.Join(f.story, ""), f.describe(events))
 		}
 	}
@@ -220,7 +241,7 @@ func TestP9TheBillsOfTrackersAreWhatRan(t *testing.T) {
 
 // Each of these histories was once billed wrongly by a few seconds.
 func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
-	for _, seed := range []uint64{12210, 21913, 22821, 30416, 33503, 40175} {
+	for _, seed := range []uint64{472, 640, 1042, 1806, 1932, 2513, 2797, 12210, 21913, 22821, 30416, 33503, 40175, 57060, 57220} {
 		if _, err := try(seed, bug{}, map[limit]time.Duration{}); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

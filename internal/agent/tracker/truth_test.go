@@ -22,8 +22,9 @@ const (
 
 type span struct {
 	from, to event.Time
-	size     int64 // of time that ran
-	limit    limit // of time that is excused
+	size     tracker.Size // of time that ran
+	limit    limit        // of time that is excused
+	host     *daemon      // where the time ran; an excuse that has a host is only for the time that ran there
 }
 
 func (s span) has(t event.Time) bool { return s.from <= t && t < s.to }
@@ -32,11 +33,11 @@ func (s span) has(t event.Time) bool { return s.from <= t && t < s.to }
 type life struct {
 	tracker.Name
 	host    *daemon // nil while it is stopped
-	size    int64
+	size    tracker.Size
 	paused  bool
 	changed event.Time
-	died    event.Time // at an unknown time, when it last did so
-	egress  int64
+	died    event.Time           // at an unknown time, when it last did so
+	egress  map[event.Time]int64 // by when it was metered
 	ran     []span
 	excused []span
 
@@ -53,11 +54,11 @@ func (l *life) excuse(why limit, from, to event.Time) {
 }
 
 // become takes a take, resize or stop, each of which is evidence.
-func (l *life) become(host *daemon, size int64, now event.Time) {
+func (l *life) become(host *daemon, size tracker.Size, now event.Time) {
 	l.pause(now)
 	l.see(now)
-	if l.host, l.size, l.evidence, l.restored = host, size, now, false; size != 0 {
-		l.ran = append(l.ran, span{from: now, to: event.MaxTime, size: size})
+	if l.host, l.size, l.evidence, l.restored = host, size, now, false; host != nil {
+		l.ran = append(l.ran, span{from: now, to: event.MaxTime, size: size, host: host})
 	}
 }
 
@@ -68,7 +69,7 @@ func (l *life) pause(now event.Time) {
 }
 
 func (l *life) resume(now event.Time, rebooted bool) {
-	l.ran = append(l.ran, span{from: now, to: event.MaxTime, size: l.size})
+	l.ran = append(l.ran, span{from: now, to: event.MaxTime, size: l.size, host: l.host})
 	l.restored = l.restored || rebooted
 	l.beginBoot(now)
 }
@@ -100,7 +101,10 @@ func (l *life) prove(now event.Time, interval time.Duration) {
 func (l *life) judge(v naive.Verdict, counts map[limit]time.Duration, at func(event.Time) float64) error {
 	var billed []span
 	for _, c := range v.Covers {
-		billed = append(billed, span{from: c.From, to: c.To, size: c.VCPUMilli})
+		if slices.ContainsFunc(billed, func(s span) bool { return max(s.from, c.From) < min(s.to, c.To) }) {
+			return fmt.Errorf("%s is billed twice after %v", l.Sandbox, at(c.From))
+		}
+		billed = append(billed, span{from: c.From, to: c.To, size: tracker.Size{VCPUMilli: c.VCPUMilli, MemoryMiB: c.MemoryMiB}})
 	}
 	excused := slices.Clone(l.excused)
 	for _, s := range v.Unwatched {
@@ -113,16 +117,18 @@ func (l *life) judge(v naive.Verdict, counts map[limit]time.Duration, at func(ev
 	slices.Sort(edges)
 	for i := 1; i < len(edges); i++ {
 		from, length := edges[i-1], edges[i].Sub(edges[i-1])
-		charged, ran := sizeAt(billed, from), sizeAt(l.ran, from)
-		if ran != 0 {
+		charged, ran := spanAt(billed, from), spanAt(l.ran, from)
+		if ran.has(from) {
 			counts["ran"] += length
 		}
-		if charged == ran {
+		if charged.size == ran.size && charged.has(from) == ran.has(from) {
 			continue
 		}
-		k := slices.IndexFunc(excused, func(s span) bool { return s.has(from) && s.limit.allows(charged, ran) })
+		k := slices.IndexFunc(excused, func(s span) bool {
+			return s.has(from) && (s.host == nil || s.host == ran.host) && s.limit.allows(charged.has(from), ran.has(from))
+		})
 		if k < 0 && length > 0 {
-			return fmt.Errorf("%s ran at size %d from %v to %v, and is billed at size %d", l.Sandbox, ran, at(from), at(edges[i]), charged)
+			return fmt.Errorf("%s ran at size %v from %v to %v, and is billed at size %v", l.Sandbox, ran.size, at(from), at(edges[i]), charged.size)
 		} else if k >= 0 {
 			counts[excused[k].limit] += length
 		}
@@ -130,19 +136,46 @@ func (l *life) judge(v naive.Verdict, counts map[limit]time.Duration, at func(ev
 	return nil
 }
 
-func (l limit) allows(charged, ran int64) bool {
+func (l limit) allows(charged, ran bool) bool {
 	switch l {
 	case beforeEvidence, afterEvidence:
-		return charged == 0
+		return !charged
 	case unlistedDeath:
-		return ran == 0
+		return !ran
 	}
 	return true
 }
 
-func sizeAt(spans []span, t event.Time) int64 {
+func spanAt(spans []span, t event.Time) span {
 	if i := slices.IndexFunc(spans, func(s span) bool { return s.has(t) }); i >= 0 {
-		return spans[i].size
+		return spans[i]
 	}
-	return 0
+	return span{}
+}
+
+// death is the end of a run at a time that nobody knows.
+type death struct {
+	life    *life
+	at      event.Time
+	lease   time.Duration
+	noticed bool // a tracker has been told no, or has had a history without the sandbox
+}
+
+// excuseDeaths takes a reboot, a suspension or a step forward of the clock. A sandbox that died shortly before, unnoticed,
+// leaves the same events as one that ran until then.
+func (d *daemon) excuseDeaths() {
+	for _, dead := range d.deaths {
+		if d.now <= dead.at.Add(dead.lease+markAge) {
+			dead.life.excuse(unlistedDeath, dead.at, min(d.now, dead.at.Add(dead.lease)))
+		}
+	}
+}
+
+// excuseDeathOf excuses the lease after each death of a sandbox that the journal may have no note of, up to a time.
+func (d *daemon) excuseDeathOf(l *life, until event.Time) {
+	for _, dead := range d.deaths {
+		if dead.life == l {
+			l.excuse(unlistedDeath, dead.at, min(until, dead.at.Add(dead.lease)))
+		}
+	}
 }
