@@ -20,6 +20,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [127](127-files-that-lose-their-names.md): A journal notices deleted files, and survives a lack of descriptors.
 - [117](117-running-sandboxes.md): The journal lists the running sandboxes, and dates stops after a reboot.
 - [245](245-the-parts-of-a-journal.md): The first split of `Journal` into parts.
+- [353](353-the-journal-in-packages.md): The log, receipts, holds and the grants file become packages; what blocks the rest.
 - [311](311-level-and-retries.md): What level 2 changes in the state, in retries and in the list.
 
 ## Retry ids
@@ -197,6 +198,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [218](218-what-a-beat-costs.md): What each beat costs the replicas.
 - [219](219-the-agent-against-the-release.md): The agent, timed against 0.1.0.
 - [341](341-the-figures-of-three-releases.md): The figures of releases 0.1 to 0.3.
+- [354](354-copies-in-an-append.md): An append stops copying the clock's reading for each event.
 
 ## The model and the simulators
 

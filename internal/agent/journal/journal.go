@@ -4,6 +4,20 @@
 // A Journal holds no goroutine, clock or lock. Its methods must not overlap, except that the slow
 // part of a Job runs beside them.
 //
+// # Invariants
+//
+//  1. An append is synced, whole or not at all, before it succeeds or ships.
+//  2. No seq is used twice in an epoch.
+//  3. No new event is given a time below the floor, and no bound above the floor is promised.
+//  4. A bound is at or below every event that is unsent or unsynced, and every live hold.
+//  5. A segment is trimmed only after the ids of its events are durable in other files.
+//
+// # Parts
+//
+// Package wal has the saved events, and receipt vouches for the last commit. Packages retryid, running, holds, grants
+// and boots each keep one table, and grantfile stores the grants. This package orders their steps, decides the
+// time of each event, and keeps the state.
+//
 // # Files
 //
 //	lock                    empty; its file identity tells the journal from a copy
@@ -80,52 +94,93 @@ type Options struct {
 
 // Journal is an open journal. It joins parts that each have one job, and holds what they must agree on.
 type Journal struct {
+	// log is the saved events. Every event that it lists is durable.
 	log wal.Log
+	// timekeeper decides what time it is.
 	timekeeper
+	// progress is how far the saved events are known to have landed.
 	progress
-	history history // of log and progress
+	// history is the view of log and progress that the ids and the sandboxes are given.
+	history history
 
-	opt     Options
-	fs      disk.FS // the one that the journal was loaded through
-	dir     string
-	lock    io.Closer
-	marks   *disk.Pinned
+	// opt is what Open was given, except that Rejoin is true only until the rejoin has happened.
+	opt Options
+	// fs and dir are those that the journal was loaded from. They differ from opt's only during CopyOut.
+	fs  disk.FS
+	dir string
+	// lock keeps other processes out of the directory. It is nil in a journal that is only read.
+	lock io.Closer
+	// marks is the open mark file, which also takes the receipt of each commit.
+	marks *disk.Pinned
+	// witness takes the same receipts, outside the directory.
 	witness receipt.Witness
 
-	state       State
-	mark        mark         // the newest that is synced
-	receiptRun  wal.RunStart // of the receipt that the start found
-	markedAt    time.Duration
-	failed      error // set for good once the disk cannot be trusted
-	full        error // why the last commit was refused, until there may be room
-	unsettled   error // the state on disk may not be the one in memory
-	uncorrected error // a correction may not be durable, so nothing may ship
-	carrying    *carrying
-	doublings   int // of the size of the next borrowing's segments
-	sealing     bool
+	// state is what the state files hold, unless unsettled is set.
+	state State
+	// mark is the newest mark that is synced. The floor is raised no further than its ceiling.
+	mark mark
+	// receiptRun is the run of the receipt that the start found, or zero.
+	receiptRun wal.RunStart
+	// markedAt is when the last mark began to be written, on the boot-time clock.
+	markedAt time.Duration
+	// failed is set for good once the disk cannot be trusted, or the journal is closed. No commit begins after that.
+	failed error
+	// full is why the last append was refused for want of room. It is nil again once there may be room.
+	full error
+	// unsettled is set while the state on the disk may differ from state. Appends are refused meanwhile.
+	unsettled error
+	// uncorrected is set if a rewrite of events' times may not be durable. Nothing may ship meanwhile.
+	uncorrected error
+	// carrying is the copy of events into a new epoch that is under way, or nil.
+	carrying *carrying
+	// doublings is how often the size of borrowed segments has been doubled since Begin last succeeded.
+	doublings int
+	// sealing is true from the call of Seal until the seal is in the state. Appends are refused meanwhile.
+	sealing bool
 
-	queue               []*Commit
-	assigned            event.Seq // the last seq given out
-	ids                 *retryid.Store
-	wall                wallWatch
-	attendance          attendance
-	recalled            recalled
-	ahead               ahead
-	idReads             badsector.Patience
-	kept                keptFiles // the first release's files of ids
-	sandboxes           sandboxes
-	counts              Counts
+	// queue lists the commits that have not ended, oldest first. Only the first can be being written.
+	queue []*Commit
+	// assigned is the last seq given out. The events after Saved and up to assigned are in queue.
+	assigned event.Seq
+	// ids recognises retries. It covers the events up to assigned, and is nil until Open has loaded it.
+	ids *retryid.Store
+	// wall knows for how long the wall clock may have run without a step.
+	wall wallWatch
+	// attendance is since when a caller could always have saved a renew.
+	attendance attendance
+	// recalled is how much of what the host's other journals have landed is covered by ids.
+	recalled recalled
+	// ahead lists the future times that retries can have.
+	ahead ahead
+	// idReads is for how long the device has refused reads of the files of ids.
+	idReads badsector.Patience
+	// kept lists the files of ids that release 0.1 wrote, until ids has taken them over.
+	kept keptFiles
+	// sandboxes lists the sandboxes that are running, as of the saved events.
+	sandboxes sandboxes
+	// counts has the totals since Open.
+	counts Counts
+	// committing and marking are true while a job writes a commit or a mark. There is at most one job of each kind.
 	committing, marking bool
 
-	floor     event.Time
-	doubtful  event.Time // the earliest event whose sync failed
-	holds     holds.Table
-	granting  granting
-	retries   retryWait
-	trimmedAt event.Time // the last time that Trim could believe
-	spells    spells
-	stepBack  stepBack
-	syncs     syncWatch
+	// floor is the least time that a new event can have. It is never below a bound that was promised.
+	floor event.Time
+	// doubtful is the earliest time of any event whose sync failed, or MaxTime. No bound passes it.
+	doubtful event.Time
+	// holds has the live holds. The floor is raised past none of them.
+	holds holds.Table
+	// granting has the tenants' grants, and the calls that wait for one.
+	granting granting
+	// retries keeps the floor still while callers may be retrying, after a start or a full disk.
+	retries retryWait
+	// trimmedAt is the last time that Trim read from a clock that it could believe, or Unset.
+	trimmedAt event.Time
+	// spells lists the unchecked clocks that have stamped events, until those events are shifted.
+	spells spells
+	// stepBack keeps each sandbox's events in order after the wall clock has stepped back.
+	stepBack stepBack
+	// syncs follows the age of the disk work that is under way.
+	syncs syncWatch
 }
 
 // Job is disk work. Run may overlap the journal's methods and other jobs; Finish may not.
