@@ -171,12 +171,14 @@ class TrackerTest(unittest.TestCase):
         tracker.record(pause)  # is confirmed before the restart
         self.kill_agent()
         self.start_agent()
-        tracker.record(self.change("resize"))
+        tracker.record(self.change("meter"))  # returns once the agent has the history
+        tracker.record(self.change("resize"))  # is refused if the run has ended
         self.kill_agent()
         with self.assertLogs("plimsoll"), self.assertRaises(TimeoutError):
             tracker.record(pause, timeout=0.5)  # is still queued at the restart
         self.start_agent()
-        tracker.record(self.change("resize"))
+        tracker.record(self.change("meter"))  # returns once the agent has the history
+        tracker.record(self.change("resize"))  # is refused if the run has ended
         self.await_renew()
         tracker.record(end := self.change("end"))
         self.assertEqual(sum(int(row["running_us"]) for row in self.bills()), micros(end.at) - micros(first.at) - 1)
