@@ -100,6 +100,7 @@ class Outbox:
                 sandbox.queued -= 1
                 if not entry.refusal and not entry.outdated:
                     sandbox.kept.append(entry)
+                    sandbox.latest = sandbox.latest or entry.at
                 if not sandbox.queued:
                     self._due.setdefault(entry.name, now + self._period)
         self.forget(stopped)
