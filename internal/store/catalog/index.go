@@ -115,6 +115,9 @@ func (s Stride) mayMatch(wanted entry.Wanted, window time.Duration) bool {
 // catalog a read has missed, else the next older one. It takes only those that end by the entry
 // final, which is committed. While it reads a segment it calls rest, whose error ends the turn.
 func (x *Index) Step(final uint64, window time.Duration, rest func() error) (bool, error) {
+	if window == 0 { // the replica has been dropped from its cell, and its log will be erased when it joins one
+		return false, nil
+	}
 	s, ok := x.next(final)
 	if !ok {
 		return false, nil
