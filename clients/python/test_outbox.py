@@ -62,6 +62,13 @@ class OutboxTest(unittest.TestCase):
             for seed in range(100):
                 play(seed, SendsStaleAnswers)
 
+    def test_bug_648_a_history_begins_with_no_confirmed_stop(self) -> None:
+        outbox, fast = Outbox(1, [], EPOCH), EPOCH + timedelta(hours=1)
+        steps: list[tuple[Step, datetime]] = [("start", EPOCH), ("end", fast), ("start", EPOCH + timedelta(seconds=2))]
+        for step, time in steps:
+            outbox.settle([outbox.record(Change(NAMES[0], step, time, Size(1)), 0, time)], NAMES if step == "end" else [], 0)
+        self.assertEqual([entry.json["step"] for entry in outbox.history()], ["start"])
+
     def test_an_outage_keeps_the_last_yes_before_the_first_no(self) -> None:
         outbox = Outbox(1, [Change(NAMES[0], "start", EPOCH, Size(1))], EPOCH)
         outbox.started([])

@@ -86,3 +86,18 @@ func TestBug644AResizeTakesBackAnAssumedEnd(t *testing.T) {
 		t.Errorf("the stopped sandboxes are %v", reply.Stopped)
 	}
 }
+
+func TestBug647AnOldStopInTheSameRequestRefusesNoResize(t *testing.T) {
+	r := startForTracker(t)
+	now := time.Now()
+	life := []object{
+		change("a", "start", now.Add(-5*time.Second)), change("a", "resize", now.Add(-4*time.Second)),
+		change("a", "end", now.Add(-3*time.Second)), change("a", "start", now.Add(-2*time.Second)),
+	}
+	r.does("PUT first", object{"history": life})
+	r.does("PUT second", object{"history": life[3:]})
+	reply := r.does("POST second/changes", object{"seq": 1, "changes": []object{life[1], life[2], change("a", "resize", now), life[2]}})
+	if len(reply.Stopped) > 0 || !slices.Equal(reply.Outdated, []int{1, 2, 4}) {
+		t.Errorf("the reply is %+v", reply)
+	}
+}

@@ -519,4 +519,6 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [644](bug-644-a-resize-before-an-assumed-end.md) | A resize from just before a sandbox's stop was refused by a tracker with no history | `TestBug644AResizeTakesBackAnAssumedEnd` |
 | [645](bug-645-a-stop-saved-during-a-takeover.md) | After a wrong clock, a stop that the old daemon saved during a takeover was passed over | `TestBug645AStopThatTheEarlierDaemonSavedDuringATakeoverCountsAfterAWrongClock` |
 | [646](bug-646-a-stop-aged-in-the-clients-queue.md) | A stop that waited out `--max-late` in the Python client's queue was refused | `test_bug_646_a_stop_that_grows_too_old_while_the_agent_runs_takes_effect` |
+| [647](bug-647-an-old-stop-refused-the-next-resize.md) | An old stop that was given again made the tracker refuse a resize in the same request | `TestBug647AnOldStopInTheSameRequestRefusesNoResize` |
+| [648](bug-648-a-lone-stop-under-a-fast-clock.md) | A stop that a fast clock had dated ended the next run at the agent's restart | `test_bug_648_a_history_begins_with_no_confirmed_stop` |
 | [680](bug-680-a-copy-dropped-a-meter-with-other-dimensions.md) | A cut-off copy dropped a meter that reused an id with other dimensions | `TestP1ACutOffImageLandsAMeterThatReusesAnIDWithOtherDimensions` |

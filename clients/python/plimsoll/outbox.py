@@ -124,8 +124,11 @@ class Outbox:
         return self._sandboxes[name]
 
     def history(self) -> list[Entry]:
-        """What starts the agent's tracker: each running sandbox's confirmed changes, and then all unconfirmed ones."""
-        kept = (entry for sandbox in self._sandboxes.values() for entry in sandbox.kept)
+        """What starts the agent's tracker: each running sandbox's confirmed changes, and then all unconfirmed ones.
+
+        A stop with no take before it is left out. If a fast clock dated it, the agent would put it after the next take.
+        """
+        kept = (entry for sandbox in self._sandboxes.values() for entry in itertools.dropwhile(lambda first: first.stops, sandbox.kept))
         return [entry for entry in (*self._first_history, *kept, *self.queue) if entry.in_history]
 
     def vouched(self) -> list[Name]:
@@ -190,7 +193,7 @@ class Outbox:
 
 
 def _remains(kept: list[Entry]) -> list[Entry]:
-    """What a later history needs of a stopped sandbox: its last stop, so that a take that is given again begins no run,
+    """What a later history needs of a stopped sandbox: its last stop, whose time tells a take that is given again,
     and after a hibernate the changes that gave its sizes and dimensions, which a wake may keep."""
     stop = [entry for entry in kept if entry.stops][-1:]
     if not stop or stop[0].json["step"] == "end":
