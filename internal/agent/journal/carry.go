@@ -120,8 +120,7 @@ func (s source) carryTo(p *wal.Packer, r *wal.Record, events *event.Columns, shi
 		if s.keep.Has(seq) {
 			to = floor
 		}
-		o := shifts.apply(r, e)
-		o.Run = wal.RunStart{} // the new epoch's state names them, and is written after them
+		o := shifts.apply(r, e).Carried()
 		if e.Time < to {
 			liftAnew(e, to)
 			moved++

@@ -112,9 +112,8 @@ func (m *misnamed) landedOf(r *wal.Record) runs.Ranges {
 }
 
 // unvouched returns those of a record's events that may have landed under other names, though nothing can show it any more.
-// A record that names its run has the right names.
 func (m *misnamed) unvouched(r *wal.Record) runs.Ranges {
-	if r.Run.ID != 0 {
+	if r.Named() {
 		return nil
 	}
 	return runs.Between(r.First-1, r.Last()).Within(m.expired)

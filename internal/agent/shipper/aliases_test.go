@@ -52,3 +52,40 @@ func TestP1EventsOfAnEarlierReleaseWhoseTwinsHaveLeftTheLogLandOnce(t *testing.T
 		})
 	}
 }
+
+// Two copies go on from the same event, so the cell takes the events of one for possible twins of the other's. Records of this release
+// name their runs and cannot be misnamed. That stays true of events that a new epoch has carried, whose records name none.
+func TestP1CarriedEventsLandThoughAnotherCopysHaveLeftTheLog(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.save(2)
+	w.run(time.Second)
+	m.goAway()
+	slow := w.add(m.fs.Copy())
+	slow.goAway()
+	quick := w.add(m.fs.Copy())
+	quick.goAway()
+	m.close()
+	w.run(3 * time.Second)
+	names := slow.save(3)
+	quick.save(3)
+	slow.cut = false
+	for i := 0; i < 1000 && slow.j.State().Epoch == 1; i++ {
+		w.run(25 * time.Millisecond)
+	}
+	slow.goAway()
+	if state := slow.j.State(); state.Carried != 3 {
+		t.Fatalf("epoch %d has carried %d events", state.Epoch, state.Carried)
+	}
+	slow.reboot()
+	w.comeBack(quick)
+	w.run(5 * time.Second)
+	quick.goAway()
+	w.store.expire()
+	w.comeBack(slow)
+	w.run(10 * time.Second)
+	for _, name := range names {
+		if _, landed := w.store.landed[name]; !landed {
+			t.Fatalf("%s has not landed: %+v", name, w.store.holders())
+		}
+	}
+}

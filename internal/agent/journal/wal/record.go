@@ -43,6 +43,7 @@ const (
 	FlagLocalIDs                     // the ids are not shipped, and the sums leave them out
 	FlagOwnTimes                     // some event with an id has the time that its caller gave
 	FlagOtherTimes                   // some event with an id has another time
+	flagWasNamed                     // the events were carried from a record that named its run; release 0.3 ignores this flag
 )
 
 // Origin is how a record's events came to be saved. The log stores it, and keeps it through every rewrite.
@@ -77,9 +78,23 @@ func ParseRunStart(data []byte) RunStart {
 // LocalIDs reports whether the record's ids stay on the host.
 func (o Origin) LocalIDs() bool { return o.Flags&FlagLocalIDs != 0 }
 
+// Named reports whether the record names its run, or was carried from a record that did. A restore cannot have given
+// such events the names of another run.
+func (o Origin) Named() bool { return o.Run.ID != 0 || o.Flags&flagWasNamed != 0 }
+
+// Carried returns the origin that the events have in a new epoch. The state of that epoch names them, and is written
+// after them, so their records name no run.
+func (o Origin) Carried() Origin {
+	if o.Named() {
+		o.Flags |= flagWasNamed
+	}
+	o.Run = RunStart{}
+	return o
+}
+
 // joins reports whether events of the two origins may share a record.
 func (o Origin) joins(other Origin) bool {
-	return o.BlindFrom == other.BlindFrom && o.LocalIDs() == other.LocalIDs() && o.Run == other.Run
+	return o.BlindFrom == other.BlindFrom && o.LocalIDs() == other.LocalIDs() && o.Run == other.Run && o.Named() == other.Named()
 }
 
 // Shipped returns a record's events as the store gets them, which is what the record's checksums cover. The result
