@@ -59,6 +59,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [243](243-the-programs-own-pages.md): The binary's own pages count toward the agent's memory.
 - [244](244-garbage-and-the-collector.md): What garbage collection costs an append.
 - [331](331-resuming-an-append.md): An interrupted `append` can be run again.
+- [360](360-other-inputs-for-the-commands.md): Other inputs for the fixes to `append`, settings, bills and the archive.
 - [332](332-one-file-for-several-commands.md): A config file has a section for each command.
 - [143](143-a-log-that-nobody-reads.md): No service waits for its log.
 

@@ -522,3 +522,10 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [647](bug-647-an-old-stop-refused-the-next-resize.md) | An old stop that was given again made the tracker refuse a resize in the same request | `TestBug647AnOldStopInTheSameRequestRefusesNoResize` |
 | [648](bug-648-a-lone-stop-under-a-fast-clock.md) | A stop that a fast clock had dated ended the next run at the agent's restart | `test_bug_648_a_history_begins_with_no_confirmed_stop` |
 | [680](bug-680-a-copy-dropped-a-meter-with-other-dimensions.md) | A cut-off copy dropped a meter that reused an id with other dimensions | `TestP1ACutOffImageLandsAMeterThatReusesAnIDWithOtherDimensions` |
+| [700](bug-700-a-stream-held-for-ever.md) | A stream that began like an interrupted one was held back, and lost at a signal | `TestAStreamIsHeldOnlyUntilItDiffersFromAnInterruptedOne` |
+| [701](bug-701-a-shorter-rerun-doubled.md) | A rerun whose input ended early saved its events again | `TestAnInputThatEndsWithinAnInterruptedOneIsNotSavedAgain` |
+| [702](bug-702-another-name-of-the-agent.md) | A rerun under another name of the agent saved events again | `TestAnAppendIsResumedUnderAnotherNameOfItsAgent` |
+| [703](bug-703-a-rerun-under-sudo.md) | Root's rerun of another user's append saved events again | `TestAnAppendUnderSudoDoesNotRepeatAnotherUsersInterruptedOne` |
+| [704](bug-704-a-stream-needed-tmpdir.md) | `append --stream` failed with no temporary directory | `TestAStreamNeedsNoTemporaryDirectory` |
+| [705](bug-705-an-archive-in-memory.md) | An archive on tmpfs was accepted | `TestDataInMemoryIsRefusedUnlessAllowed` |
+| [706](bug-706-escapes-taken-for-a-variable.md) | A `file://` URL with two escapes was refused | `TestAPathThatNeedsAShellIsRefused` |
