@@ -234,6 +234,7 @@ func TestP9ATimeKeepsItsClockAcrossARestart(t *testing.T) {
 }
 
 func TestP1ALongBacklogIsShiftedInStepsWhileAppendsGoOn(t *testing.T) {
+	testkit.Slow(t)
 	a := newAway(t, 1)
 	a.reboot(-time.Hour)
 	began := a.truth
@@ -373,6 +374,7 @@ func TestP9ARightTimeIsNotShiftedWithThoseOfAMisledCell(t *testing.T) {
 
 // The clock is slow by more than --max-late, and is set right between a reading and its append.
 func TestP9ATimeOfAVerySlowClockIsNotTooLate(t *testing.T) {
+	testkit.Slow(t)
 	const slow = -72 * time.Hour
 	for _, how := range []string{"connected", "rebooted", "rebooted and settled"} {
 		for _, id := range []string{"", "id"} {
