@@ -126,7 +126,7 @@ func (a *Archiver) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plain, own := Archive{a.Bucket, status.Cell}, guarded{a.Bucket, identity{status.Cell, status.CellID, status.WindowSeconds}}
+	plain, own := Archive{a.Bucket, status.Cell}, guard(a.Bucket, identity{status.Cell, status.CellID, status.WindowSeconds})
 	_, err = a.Bucket.Get(ctx, plain.identityKey())
 	switch missing := errors.Is(err, fs.ErrNotExist); {
 	case missing && registered:

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync/atomic"
+	"time"
 
 	"github.com/larchpoint/plimsoll/internal/archive/bucket"
 )
@@ -15,6 +17,15 @@ import (
 type guarded struct {
 	bucket.Bucket
 	cell identity
+	// passedAt is when the check after a write last passed.
+	passedAt *atomic.Pointer[time.Time]
+}
+
+// checkLasts is how long the check after one write also serves as the check before the next. It is less than a request takes.
+const checkLasts = 2 * time.Millisecond
+
+func guard(b bucket.Bucket, cell identity) guarded {
+	return guarded{b, cell, new(atomic.Pointer[time.Time])}
 }
 
 func (g guarded) check(ctx context.Context) error {
@@ -32,11 +43,17 @@ func (g guarded) check(ctx context.Context) error {
 
 // Put also looks afterwards, since a write can take minutes.
 func (g guarded) Put(ctx context.Context, key string, write func(io.Writer) error) error {
-	if err := g.check(ctx); err != nil {
-		return err
+	if at := g.passedAt.Load(); at == nil || time.Since(*at) > checkLasts {
+		if err := g.check(ctx); err != nil {
+			return err
+		}
 	}
 	if err := g.Bucket.Put(ctx, key, write); err != nil {
 		return err
 	}
-	return g.check(ctx)
+	if err := g.check(ctx); err != nil {
+		return err
+	}
+	g.passedAt.Store(new(time.Now()))
+	return nil
 }

@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -89,13 +88,8 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 		}
 		t.life = cp.Life
 	}
-	for ; t.next.Add(cp.Window) <= cp.Watermark; t.next = t.next.Add(cp.Window) {
-		if t.archived[t.next] {
-			continue
-		}
-		if err := t.save(ctx, t.next, cp); err != nil {
-			return fmt.Errorf("the window at %s: %w", t.next, err)
-		}
+	if err := t.saveSealed(ctx, cp); err != nil {
+		return err
 	}
 	t.archived = nil
 	t.sweep(ctx)
@@ -176,15 +170,8 @@ func (t *windowTask) afterCuts(ctx context.Context, oldest event.Time, opening c
 
 // save archives a window, unless that is done. If a recovery has changed it, the version that is
 // billed belongs where queries find it. That is the first, unless the recovery's bills show that it is the present one.
-func (t *windowTask) save(ctx context.Context, start event.Time, cp *backup.Checkpoint) error {
-	found, err := t.archive.listPlaced(ctx, t.archive.windowPrefix(start))
-	if err != nil {
-		return err
-	}
-	m, err := ask(ctx, func(ctx context.Context) (cell.Manifest, error) { return t.Reader.ResealedWindow(ctx, start) })
-	if err == nil && !m.Sealed {
-		err = errors.New("it is no longer sealed, as the cell was recovered")
-	}
+func (t *windowTask) save(ctx context.Context, start event.Time, cp *backup.Checkpoint, p prepared) error {
+	found, m, err := p.found, p.manifest, p.err
 	billed := cp.Bills(start, m.Digest)
 	if err == nil && billed {
 		found, err = t.setAsideOthers(ctx, t.archive.windowStem(m), found)
@@ -192,7 +179,7 @@ func (t *windowTask) save(ctx context.Context, start event.Time, cp *backup.Chec
 		found, err = t.keepFirstVersion(ctx, m, found)
 	}
 	if err == nil {
-		err = t.saveVersion(ctx, m, billed, found)
+		err = t.saveVersion(ctx, m, billed, found, p.file)
 	}
 	if cell.CodeOf(err) != cell.CursorExpired {
 		return err
@@ -279,7 +266,8 @@ func (a Archive) copyTo(ctx context.Context, key string, o bucket.Object) error 
 	})
 }
 
-func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, billed bool, found []bucket.Object) (err error) {
+// saveVersion writes the events, if they are missing, and then the manifest. It exports the events unless it is given their file.
+func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, billed bool, found []bucket.Object, file []byte) (err error) {
 	stem := t.archive.windowStem(m)
 	has := func(key string) bool {
 		return slices.ContainsFunc(found, func(o bucket.Object) bool { return o.Key == key })
@@ -307,10 +295,13 @@ func (t *windowTask) saveVersion(ctx context.Context, m cell.Manifest, billed bo
 			return err
 		}
 	}
-	if m.Events > 0 {
-		if err := t.archive.bucket.Put(ctx, stem+eventsExt, func(out io.Writer) error { return t.export(ctx, m, out) }); err != nil {
-			return err
-		}
+	if file != nil {
+		err = bucket.PutBytes(ctx, t.archive.bucket, stem+eventsExt, file)
+	} else if m.Events > 0 {
+		err = t.archive.bucket.Put(ctx, stem+eventsExt, func(out io.Writer) error { return t.export(ctx, m, out) })
+	}
+	if err != nil {
+		return err
 	}
 	if err := t.archive.putJSON(ctx, manifestKey(stem), storedManifest{m, m.Events > 0}); err != nil {
 		return err
