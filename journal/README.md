@@ -234,6 +234,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [187](187-a-second-reading-of-the-billers-tests.md): A second reading of the biller's tests.
 - [201](201-stalls-on-the-release.md): Tests of stalls are run against release 0.1.
 - [237](237-a-second-reading-of-the-fault-tests.md): A second reading of the fault tests.
+- [349](349-a-second-reading-for-0-4.md): A second reading of the tests that changed for 0.4.0.
+- [350](350-the-short-suite.md): The short suite.
 
 ## Suspicions that were looked into
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // untakenReply is a client that takes nothing until its deadline is cut short by ended.
@@ -28,6 +30,7 @@ func (r *untakenReply) Write(data []byte) (int, error) {
 }
 
 func TestUntakenPartsOfABackupAreFewAndHaveADeadline(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	handler := sendPart(make(chan struct{}, maxBackupReplies), func(*http.Request) ([]byte, error) { return []byte("part"), nil })
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)

@@ -52,6 +52,7 @@ func loneCell(t *testing.T, image string) *testCell {
 }
 
 func TestAFrozenReplicaGivesTheSameAnswers(t *testing.T) {
+	testkit.Slow(t)
 	if *freeze {
 		writeFrozen(loneCell(t, ""))
 	}
@@ -61,6 +62,7 @@ func TestAFrozenReplicaGivesTheSameAnswers(t *testing.T) {
 
 // Its make.sh says what release 0.2.0 left there.
 func TestAFrozenReplicaWithGrantsAndCatalogsGivesTheSameAnswers(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	checkAnswers(t, "testdata/v2/replica", "testdata/v2/answers.json", "127.0.0.1:14900")
 }

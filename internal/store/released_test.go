@@ -63,6 +63,7 @@ func (c *testCell) awaitHosts(want string) {
 }
 
 func TestP1TheJournalsOfTheFirstReleaseLandEachEventOnce(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c := loneCell(t, filepath.Join(releasedFleet, "replica"))
 	c.addrs[0], c.configs[0].Advertise, c.configs[0].MaxBytes = "127.77.0.1:7400", "127.77.0.1:7400", 0

@@ -220,6 +220,7 @@ func TestP10ALostOrDamagedFileGrantsNothingUntilTheWelcome(t *testing.T) {
 }
 
 func TestGrantsTakeNoMoreRoomAsTimePasses(t *testing.T) {
+	testkit.Slow(t)
 	r := newGrantRig(t)
 	for i := range 3000 {
 		r.get(fmt.Sprint("tenant-", i))

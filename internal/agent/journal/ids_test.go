@@ -14,9 +14,11 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestP1AnIDGivesItsFirstResultAcrossRestarts(t *testing.T) {
+	testkit.Slow(t)
 	for _, kept := range []float64{0, 0.5, 1} {
 		idGivesItsFirstResult(t, kept)
 	}
@@ -143,6 +145,8 @@ func (r *rig) idFiles() []string {
 }
 
 func TestP1IDsAreRememberedForADayWithoutTheirSegments(t *testing.T) {
+	testkit.Slow(t)
+	testkit.Slow(t)
 	t.Parallel()
 	t.Run("unsynced writes are lost", func(t *testing.T) { idsOverADay(t, 0, func(m *memdisk.FS) { m.CrashKeeping(0) }) })
 	t.Run("they are kept", func(t *testing.T) { idsOverADay(t, 0, func(m *memdisk.FS) { m.CrashKeeping(1) }) })
@@ -191,6 +195,7 @@ func idsOverADay(t *testing.T, perCrash int, crash func(*memdisk.FS)) {
 }
 
 func TestP1AnIDIsRememberedFromItsOwnTimeIfThatIsLater(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	r := newRig(t, 1)
 	e := withIDs("ahead", renews(1))[0]
@@ -205,6 +210,7 @@ func TestP1AnIDIsRememberedFromItsOwnTimeIfThatIsLater(t *testing.T) {
 }
 
 func TestP1AFailingIDFileNeverLetsARetryThrough(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	r := newRig(t, 1)
 	r.disk.SetHook(func(op memdisk.Op, path string) error {
@@ -238,6 +244,7 @@ func TestP1AFailingIDFileNeverLetsARetryThrough(t *testing.T) {
 }
 
 func TestP1ADamagedIDFileWhoseSegmentsHaveGoneShortensTheHorizon(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	r := newRig(t, 1)
 	events, _ := r.flood("a", 9)
@@ -253,6 +260,7 @@ func TestP1ADamagedIDFileWhoseSegmentsHaveGoneShortensTheHorizon(t *testing.T) {
 }
 
 func TestP1AForgottenIDThatIsUsedAgainKeepsItsNewResult(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	r := newRig(t, 1, func(o *Options) { o.Keep = 100 * time.Hour })
 	e := withIDs("once", renews(1))[0]
@@ -273,6 +281,7 @@ func TestP1AForgottenIDThatIsUsedAgainKeepsItsNewResult(t *testing.T) {
 }
 
 func TestAClockThatWasYearsAheadDoesNotKeepIDsOrSegmentsForYears(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		r := newRig(t, 1)
@@ -301,6 +310,7 @@ func TestAClockThatWasYearsAheadDoesNotKeepIDsOrSegmentsForYears(t *testing.T) {
 }
 
 func TestP1IDsOutliveTheSegmentsThatMakeWay(t *testing.T) {
+	testkit.Slow(t)
 	for n, died := 0, true; died; n++ {
 		r := newRig(t, uint64(n), func(o *Options) { o.MaxBytes = 128 << 10 })
 		events := withIDs("a", renews(2))
@@ -370,6 +380,7 @@ func TestP1IDsOutliveACrashWhileAFullDiskMakesWay(t *testing.T) {
 }
 
 func TestIDsCountAgainstTheBudget(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	const budget = 72 << 20
 	r := newRig(t, 1, func(o *Options) { o.MaxBytes = budget })

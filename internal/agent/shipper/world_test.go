@@ -400,6 +400,7 @@ func TestP1P2P5ThroughCrashesCutsAndClockSteps(t *testing.T) {
 }
 
 func TestP1CopiesOfAJournalLandEachEventOnce(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for seed := range testkit.Seeds(*seedsFlag) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runUpsets(t, seed, true) })

@@ -62,8 +62,9 @@ func (f fillingFile) WriteAt(data []byte, at int64) (int, error) {
 }
 
 func TestP7AFullScratchDiskStopsTheBillerAndChangesNoBill(t *testing.T) {
+	testkit.Slow(t)
 	stops := 0
-	for seed := range testkit.Seeds(uint64(12)) {
+	for seed := range uint64(12) {
 		x := newTrial(t, billingtest.GenerateLives(seed).AmongTenants(5), seed)
 		x.config.ByTenant, x.faults = seed%2 == 0, 0.1
 		x.config.MaxBytes, x.config.Spread, x.config.Workers = 1<<9, spread.Tasks, 3

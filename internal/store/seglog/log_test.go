@@ -262,7 +262,7 @@ func TestDamageIsNeverServedAndIsRepaired(t *testing.T) {
 			}
 		})
 	}
-	if repairs < 200 {
+	if repairs < testkit.Seeds(200) {
 		t.Fatalf("only %d repairs were needed", repairs)
 	}
 }

@@ -118,7 +118,7 @@ func TestP1SyncedEntriesSurviveTrimsAndACrashAtAnyPoint(t *testing.T) {
 			}
 		})
 	}
-	if trimmed < 100 {
+	if trimmed < testkit.Seeds(100) {
 		t.Fatalf("only %d steps left a trimmed segment", trimmed)
 	}
 }
