@@ -131,7 +131,7 @@ func (c *Core) mention(change *Change) {
 // A wake or adopt shows that only if the tracker has assumed the end, since an adopt may follow an aborted move.
 func (c *Core) replacesListed(p *Pending) bool {
 	l := c.listed[p.sandbox.name()]
-	if l == nil || p.step != Start && !(l.assumed && p.step.Takes()) {
+	if l == nil || !p.step.Takes() || p.step != Start && !l.assumed {
 		return false
 	}
 	return p.sandbox.before(tagOf(p.id)) == nil && (c.clockWasWrong || p.event.Time > l.time)
