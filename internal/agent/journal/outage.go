@@ -17,6 +17,7 @@ func (j *Journal) List(now clock.Now) Running {
 		s := &r.Sandboxes[i]
 		s.Former = !s.Tracked && j.byEarlierTracker(s)
 		s.Tracked = s.Tracked || s.Former
+		s.LastChange = j.sandboxes.LastChange(s.Name)
 	}
 	return r
 }

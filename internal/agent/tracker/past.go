@@ -32,6 +32,7 @@ type past struct {
 type listing struct {
 	terms    terms
 	time     event.Time    // of its last event
+	changed  event.Time    // of its last take or resize, if the list knows that, or else of its last event
 	lease    time.Duration // of that event
 	breaks   int           // how many of the last breaks came after that time
 	former   bool          // that event has no boot, as when a tracker of release 0.3 saved it
@@ -55,7 +56,7 @@ func (c *Core) readList(list journal.Running) {
 			s.Breaks++
 		}
 		own := terms{Size: Size{s.VCPUMilli, s.MemoryMiB}, sizes: s.Sizes.List(), dimensions: s.Dimensions.List()}
-		c.listed[s.Name] = &listing{terms: own, time: s.Time, lease: time.Duration(s.LeaseMS) * time.Millisecond, breaks: s.Breaks, former: s.Former || !s.Tracked, foreign: !s.Tracked}
+		c.listed[s.Name] = &listing{terms: own, time: s.Time, changed: cmp.Or(s.LastChange, s.Time), lease: time.Duration(s.LeaseMS) * time.Millisecond, breaks: s.Breaks, former: s.Former || !s.Tracked, foreign: !s.Tracked}
 		if list.Incomplete && s.Former && (c.formerDropped == event.Unset || s.Time < c.formerDropped) {
 			c.formerDropped = s.Time
 		}
@@ -134,7 +135,7 @@ func (c *Core) replacesListed(p *Pending) bool {
 	if l == nil || !p.step.Takes() || p.step != Start && !l.assumed {
 		return false
 	}
-	return p.sandbox.before(tagOf(p.id)) == nil && (c.clockWasWrong || p.event.Time > l.time)
+	return p.sandbox.before(tagOf(p.id)) == nil && (c.clockWasWrong || p.event.Time > l.changed)
 }
 
 // mayReplaceUnlisted reports whether a start is so late that an earlier tracker may have assumed the end of the run before it

@@ -59,6 +59,8 @@ type Sandbox struct {
 	Tracked bool `json:"tracked,omitzero"`
 	// Former says that a tracker of release 0.3 saved the last event, which therefore has no boot. Only the journal's list gives it.
 	Former bool `json:"former,omitzero"`
+	// LastChange is the true time of its last tracked take or resize, or Unset. Only the journal's list gives it.
+	LastChange event.Time `json:"-"`
 	// Breaks is how many of the list's last breaks came after Time. Only the journal's list gives it.
 	Breaks int `json:"breaks,omitzero"`
 	// Ended is set if the machine has rebooted since, to the last time at which it was known to be up.
@@ -289,6 +291,14 @@ func (t *Table) LastTurn(name Name) Turn {
 func (t *Table) LastTime(name Name) event.Time {
 	if e := t.find(name); e != nil {
 		return e.Time
+	}
+	return event.Unset
+}
+
+// LastChange is the time of a sandbox's last tracked take, resize or stop, or Unset.
+func (t *Table) LastChange(name Name) event.Time {
+	if e := t.find(name); e != nil {
+		return e.changed
 	}
 	return event.Unset
 }
