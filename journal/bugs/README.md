@@ -498,7 +498,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [540](bug-540-a-refused-address-stayed-refused.md) | `cell add` refused an address for good, once an old replica had been there | `TestP3AnOldReplicaIsNotAdmittedAtLevel2` |
 | [550](bug-550-a-refused-append-missed-a-wrong-clock.md) | A refused append did not show the journal a wrong clock | `TestP9ARefusedAppendShowsTheJournalAWrongClock` |
 | [560](bug-560-two-trackers-on-one-go-journal.md) | Two trackers on one Go journal each renew what the other has ended | `TestASecondTrackerFencesTheFirst` |
-| [561](bug-561-rare-tracker-histories.md) | About one seeded history in 4,000 is misbilled by a few seconds (open) | `TestTheRarestHistoriesAreBilledAsTheyRan` |
+| [561](bug-561-rare-tracker-histories.md) | About one seeded history in 4,000 is misbilled by a few seconds | `TestTheRarestHistoriesAreBilledAsTheyRan` |
 | [580](bug-580-a-doubted-event-covered-past-its-successor.md) | A doubted event covered up to an adopt beyond its host's next event | See the entry |
 | [581](bug-581-a-wakes-label-was-searched-for-ever.md) | The biller searched for a wake's label for ever | See the entry |
 | [582](bug-582-a-note-passed-for-a-beginning.md) | A note passed for a sandbox's beginning | `TestP9ASandboxWhoseBeginningWasDroppedIsUnresolved` |
@@ -529,3 +529,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [704](bug-704-a-stream-needed-tmpdir.md) | `append --stream` failed with no temporary directory | `TestAStreamNeedsNoTemporaryDirectory` |
 | [705](bug-705-an-archive-in-memory.md) | An archive on tmpfs was accepted | `TestDataInMemoryIsRefusedUnlessAllowed` |
 | [706](bug-706-escapes-taken-for-a-variable.md) | A `file://` URL with two escapes was refused | `TestAPathThatNeedsAShellIsRefused` |
+| [690](bug-690-a-stray-resize-revived-a-sandbox.md) | A late take made a stopped sandbox run on at size zero | `TestTheRarestHistoriesAreBilledAsTheyRan` |

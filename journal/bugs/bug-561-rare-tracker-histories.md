@@ -1,9 +1,15 @@
-# Bug 561: about one seeded history in 4,000 is misbilled by a few seconds (open)
+# Bug 561: about one seeded history in 4,000 was misbilled by a few seconds
 
-**Shows.** Seeds 12210, 21913, 22821, 30416, 33503 and 40175 of `TestP9TheBillsOfTrackersAreWhatRan`. Each is off by 0.3 to 4 s, and nothing is listed as unresolved.
+**Showed.** Seeds of `TestP9TheBillsOfTrackersAreWhatRan` were off by 0.3 to 7 s, and nothing was listed as unresolved.
 
-**Cause, where it was traced.** In 12210 and 30416 a sandbox dies at an unknown time while a new tracker waits for a failing journal to take its history. A tracker asks `Alive` only after that. The host is then suspended, and the tracker signs and renews the dead sandbox across the suspension. Seeds 21913 and 22821 also have a death with no time. They and the other two were not traced to a cause.
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 12210, 30416 | A sandbox died while a new tracker's history waited for a failing journal. The tracker asked nothing until then, and renewed the sandbox at the end of a suspension. | It asks while the history waits, and states the answers with their own times. A late no is said again after each later suspension. |
+| 21913, 40175 | The same wait, with the death just after it. No renew showed that the sandbox ran during the wait. | The same |
+| 22821, 57060 | The history had only a new start of a listed name. The tracker took that for proof that the listed run went on, and signed and renewed the dead run. | A new start replaces the listed run, and a `missing` note goes before it in the same append. |
+| 33503 | A cut-off host's clock stepped forward and then back. The journal noticed a step back only if it led to an unchecked clock. So the tracker trusted the times, and took an old start that was given again for a new one. | A step back from an unchecked clock counts too. |
+| 57220 | Renews that waited in the queue were saved after the late stop that overruled them, and put the sandbox back on the list. A later tracker took that run up. | Such renews are not saved. |
 
-**What would mend the first.** Ask `Alive` while the history waits. Release 0.3 never called `Alive` before `Track` returned, and a daemon may rely on that.
+The Python client already asked while it waited, so only the late no is new for it.
 
-**Test.** `TestTheRarestHistoriesAreBilledAsTheyRan` is an expected failure.
+**Tests.** `TestTheRarestHistoriesAreBilledAsTheyRan` and `TestATrackerBillsARunWhoseEndHasNoTime`.
