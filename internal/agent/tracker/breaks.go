@@ -47,6 +47,9 @@ func (c *Core) resume() {
 
 // goOn takes a sandbox through the last n breaks, which this tracker has lived through, if the sandbox runs. Its next renew is due at once.
 func (c *Core) goOn(s *sandbox, n int) {
+	if c.early.endsWithNo(s.name()) { // a sign would be saved before that no, and a crash could lose the no
+		return
+	}
 	if s.runs {
 		c.signBreaks(s, n)
 		c.afterChange(s, true)

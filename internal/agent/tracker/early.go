@@ -22,6 +22,11 @@ func (e earlyAnswers) add(name Name, next answer) {
 	}
 }
 
+func (e earlyAnswers) endsWithNo(name Name) bool {
+	kept := e[name]
+	return len(kept) > 0 && !kept[len(kept)-1].alive
+}
+
 // reportEarly states a sandbox's early answers, each with its own time.
 func (c *Core) reportEarly(s *sandbox) {
 	for _, a := range c.early[s.name()] {

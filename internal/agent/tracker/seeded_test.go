@@ -241,7 +241,7 @@ func TestP9TheBillsOfTrackersAreWhatRan(t *testing.T) {
 
 // Each of these histories was once billed wrongly by a few seconds.
 func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
-	for _, seed := range []uint64{472, 640, 1042, 1806, 1932, 2513, 2797, 12210, 21913, 22821, 30416, 33503, 40175, 57060, 57220, 101642} {
+	for _, seed := range []uint64{472, 640, 1042, 1806, 1932, 2513, 2797, 12210, 21913, 22821, 30416, 33503, 40175, 57060, 57220, 101642, 202123, 205102, 211168} {
 		if _, err := try(seed, bug{}, map[limit]time.Duration{}); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

@@ -127,11 +127,11 @@ func (c *Core) isNews(p *Pending, result journal.Saved, list func() journal.Runn
 	i := s.find(tagOf(p.id))
 	earlier, later := s.changes[:i], s.changes[i+1:]
 	// The earlier daemon may have saved so recent a change after this one had read its history.
-	inTakeover := c.began.Time.Sub(at) < c.cfg.Lease && at <= c.now.Time
+	inTakeover := c.began.Time.Sub(at).Abs() < c.cfg.Lease && at <= c.now.Time
 	switch {
 	case p.tried && p.prompt:
 		return true
-	case len(earlier) > 0 && c.clockWasWrong: // the times alone do not give the order
+	case len(earlier) > 0 && (c.clockWasWrong || list().ClockWasWrong): // the times alone do not give the order
 		followsHistory := inTakeover && at > earlier[len(earlier)-1].at && savedAfter(result, c.historyEnd)
 		return followsHistory || list().Recalled && result.Time > c.lastEvent
 	case len(earlier) > 0:
