@@ -101,3 +101,16 @@ func TestBug647AnOldStopInTheSameRequestRefusesNoResize(t *testing.T) {
 		t.Errorf("the reply is %+v", reply)
 	}
 }
+
+func TestBug649AnOldStopThatTheHistorySkippedEndsNoLaterRun(t *testing.T) {
+	r := startForTracker(t)
+	var life []object
+	for i, step := range []string{"start", "hibernate", "wake", "hibernate", "wake"} {
+		life = append(life, change("a", step, time.Now().Add(time.Duration(i-10)*time.Second)))
+	}
+	r.does("PUT first", object{"history": life})
+	r.does("PUT second", object{"history": []object{life[0], life[3], life[4]}})
+	if reply := r.does("POST second/changes", object{"seq": 1, "changes": life[1:2]}); len(reply.Stopped) > 0 {
+		t.Errorf("the reply is %+v", reply)
+	}
+}

@@ -135,7 +135,9 @@ func (c *Core) isNews(p *Pending, result journal.Saved, list func() journal.Runn
 		followsHistory := inTakeover && at > earlier[len(earlier)-1].at && savedAfter(result, c.historyEnd)
 		return followsHistory || list().Recalled && result.Time > c.lastEvent
 	case len(earlier) > 0:
-		return slices.ContainsFunc(earlier, func(k known) bool { return k.at < at })
+		// A history may skip runs, so an old change can fit best at the end of the life, where it does not belong.
+		misplaced := s.last() == &s.changes[i] && slices.ContainsFunc(earlier, func(k known) bool { return k.at > at })
+		return !misplaced && slices.ContainsFunc(earlier, func(k known) bool { return k.at < at })
 	case !p.step.Takes() || slices.ContainsFunc(later, func(k known) bool { return k.kind.IsTake() }):
 		return false
 	case c.listed[s.name()] != nil && inTakeover: // this tracker has assumed an end, so the list no longer has the sandbox
