@@ -23,7 +23,7 @@ Changes came late, twice and out of order, and sandboxes moved between hosts and
 | 10 | All but clocks | 7,774 | Bug 644 |
 | 11 | All | 8,264 | One wrong bill: bug 647. A refused resize: bug 648. After the fixes, no wrong bill. |
 | 12, 14 | All | 14,031 | Passed |
-| 13 | All | 7,793 | No wrong bill. Refused resizes: bug 649, and the takeover below. |
+| 13 | All | 7,793 | No wrong bill. Refused resizes: bug 649, and the takeover below. After that fix, one wrong bill: the rest of bug 647. It was not run a third time. |
 
 In every run with a verdict, the three billers agreed on rows, adjustments and unresolved entries, and `--explain` added up. No fault was found in the biller.
 
@@ -42,6 +42,7 @@ Directed cases found bugs 638, 640, 642, 643 and 646, and reading found 639. 128
 
 - A step of 30 s shows some times twice. If changes have no uptime, the windows near it are not judged, as the manual promises nothing. In two runs, the tenants' errors in those windows came to 36% and 40% of the windows' time. The largest were undercharges, of up to 14 s. Part of that is time which other limits make free.
 - Within `--max-late` of a wrong clock, a change that the old daemon saves after the new one has read its history can still be passed over. The manual says to read the history afterwards.
+- A late resize that is dated before the last renew is still refused once a tracker has assumed its sandbox's end. The daemon is told, and a history that has the resize mends the bill.
 - A yes that is dated before its sandbox's take is charged a lease. The client has then broken its rule to leave out sandboxes that have changed.
 
 A disk that is really full, a suspension and a live clone were not tried.

@@ -96,8 +96,8 @@ func TestBug647AnOldStopInTheSameRequestRefusesNoResize(t *testing.T) {
 	}
 	r.does("PUT first", object{"history": life})
 	r.does("PUT second", object{"history": life[3:]})
-	reply := r.does("POST second/changes", object{"seq": 1, "changes": []object{life[1], life[2], change("a", "resize", now), life[2]}})
-	if len(reply.Stopped) > 0 || !slices.Equal(reply.Outdated, []int{1, 2, 4}) {
+	reply := r.does("POST second/changes", object{"seq": 1, "changes": []object{life[1], life[2], life[3], change("a", "resize", now), life[2]}})
+	if len(reply.Stopped) > 0 || !slices.Equal(reply.Outdated, []int{1, 2, 5}) {
 		t.Errorf("the reply is %+v", reply)
 	}
 }

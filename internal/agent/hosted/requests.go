@@ -222,26 +222,18 @@ func (r *run) record(ctx context.Context, body Body) (Reply, error) {
 	return reply, nil
 }
 
-// addAfterStops returns a function that adds a change to a batch. A resize that follows its sandbox's stop begins
+// addAfterStops returns a function that adds a change to a batch. A resize that follows any stop of its sandbox begins
 // a new batch, since that stop may be an old one that is given again, and only the journal's answer can tell.
 func addAfterStops(changes *batch[tracker.Change]) func(tracker.Change) error {
 	return func(c tracker.Change) error {
-		if c.Step == tracker.Resize && endsInStop(changes.items, c.Name) {
+		stopsIt := func(earlier tracker.Change) bool { return earlier.Name == c.Name && earlier.Step.Stops() }
+		if c.Step == tracker.Resize && slices.ContainsFunc(changes.items, stopsIt) {
 			if err := changes.flush(); err != nil {
 				return err
 			}
 		}
 		return changes.add(c)
 	}
-}
-
-func endsInStop(changes []tracker.Change, name tracker.Name) bool {
-	for i := len(changes) - 1; i >= 0; i-- {
-		if c := &changes[i]; c.Name == name && (c.Step.Stops() || c.Step.Takes()) {
-			return c.Step.Stops()
-		}
-	}
-	return false
 }
 
 // Alive serves POST /v1/trackers/{token}/alive.
