@@ -153,7 +153,8 @@ func (l *appendLoad) makeHeldFile(recordDir string) (err error) {
 func (l *appendLoad) holdPossibleRepeat(next func(timeout <-chan time.Time) (appendPart, bool)) (ended bool, err error) {
 	const patience, patienceForEachEvent = 2 * time.Second, 100 * time.Microsecond
 	part, ok := next(nil)
-	for began := time.Now(); len(part.Body) > 0; {
+	var waited time.Duration // for the input alone: a stall of this machine's disk says nothing about the stream
+	for len(part.Body) > 0 {
 		if err := l.hold(part); err != nil {
 			return false, err
 		}
@@ -162,9 +163,11 @@ func (l *appendLoad) holdPossibleRepeat(next func(timeout <-chan time.Time) (app
 		}
 		var timeout <-chan time.Time
 		if !l.timed && l.cmd.Resume == nil {
-			timeout = time.After(patience + time.Duration(l.held.events)*patienceForEachEvent - time.Since(began))
+			timeout = time.After(patience + time.Duration(l.held.events)*patienceForEachEvent - waited)
 		}
+		began := time.Now()
 		part, ok = next(timeout)
+		waited += time.Since(began)
 	}
 	return !ok, nil
 }

@@ -522,6 +522,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [647](bug-647-an-old-stop-refused-the-next-resize.md) | An old stop that was given again made the tracker refuse a resize in the same request | `TestBug647AnOldStopInTheSameRequestRefusesNoResize` |
 | [648](bug-648-a-lone-stop-under-a-fast-clock.md) | A stop that a fast clock had dated ended the next run at the agent's restart | `test_bug_648_a_history_begins_with_no_confirmed_stop` |
 | [649](bug-649-an-old-stop-that-the-history-skipped.md) | An old stop that the history had skipped ended a later run when it was given again | `TestBug649AnOldStopThatTheHistorySkippedEndsNoLaterRun` |
+| [660](bug-660-a-stalled-disk-ended-a-resume.md) | A stalled disk made a repeated stream pass for a new one | `TestBug660AStalledDiskDoesNotMakeARepeatPassForANewStream` |
 | [680](bug-680-a-copy-dropped-a-meter-with-other-dimensions.md) | A cut-off copy dropped a meter that reused an id with other dimensions | `TestP1ACutOffImageLandsAMeterThatReusesAnIDWithOtherDimensions` |
 | [700](bug-700-a-stream-held-for-ever.md) | A stream that began like an interrupted one was held back, and lost at a signal | `TestAStreamIsHeldOnlyUntilItDiffersFromAnInterruptedOne` |
 | [701](bug-701-a-shorter-rerun-doubled.md) | A rerun whose input ended early saved its events again | `TestAnInputThatEndsWithinAnInterruptedOneIsNotSavedAgain` |
