@@ -32,6 +32,7 @@ func shortDir(t testing.TB) string {
 
 // startCell runs three replicas. Certificates, if any, are in a directory for each role under pki.
 func startCell(t testing.TB, pki string) (addrs []string) {
+	testkit.Slow(t)
 	c := celltest.Start(celltest.Options{PKI: pki})
 	t.Cleanup(c.Close)
 	return c.Addrs

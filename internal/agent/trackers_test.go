@@ -94,7 +94,6 @@ func (r *rig) restarted() *rig {
 }
 
 func startForTracker(t *testing.T) *rig {
-	testkit.Slow(t)
 	t.Parallel()
 	return start(t, configFor(t, startCell(t, "")), "/readyz")
 }

@@ -198,6 +198,7 @@ func consecutivePorts(t *testing.T, n int) int {
 }
 
 func TestMachinesWorkOutTheirPartsAndTheirRecordsMerge(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	const machines = 9 // so that hosts are audited on other machines than their checkers
 	dir := t.TempDir()

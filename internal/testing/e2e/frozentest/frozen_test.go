@@ -35,6 +35,7 @@ var hosts = []string{"plain", "local", "granted", "tracked", "replaced"}
 
 // thaw copies a frozen directory.
 func thaw(t *testing.T, name string) string {
+	testkit.Slow(t)
 	dir := t.TempDir()
 	testkit.Check(t, os.CopyFS(dir, os.DirFS(frozen+name)))
 	return dir
