@@ -39,6 +39,7 @@ The tests against cells of releases 0.1 and 0.2, and bug 376's two tests, went w
 - `TestBoots` makes no suspension shorter than 20 ms. The journal sees those over 10 ms, and no machine suspends faster.
 - The three page tests start a biller, and keep their checks.
 - The audit follows the new paths and columns. It checks the form of an exported id's suffix, but not its value.
+- The audit accepts `maybe_billed` only where a recovery and a moved meter bear it out.
 - The tests of moved packages changed only in their names.
 
 None of the 205 new or renamed tests asserts nothing.

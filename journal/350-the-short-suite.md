@@ -9,4 +9,6 @@ The whole suite takes over 20 minutes on two cores, and almost no test looked at
 
 Times on a shared machine misled: a test of 0.6 s of CPU took 18 s. Running each test alone under a limit of CPU time found the slow ones far sooner than a whole run did.
 
+On two cores of a shared machine the short suite took 84 s, with its packages compiled and `-count=1`. That is one run. Linking and vetting 86 test programs is a large part of it.
+
 The audit and `billingtest` call `testing.Short` themselves, since neither may import `testkit`.
