@@ -157,8 +157,8 @@ func (c *Core) changeBatch() *Batch {
 		// While refusals split the history, its notes go apart. The changes that the journal has then cost no sync each.
 		apart := p.history && c.batchLimit < MaxBatch
 		out := outgoing{Pending: p, index: len(b.Events), withHeard: p.late && p.sandbox != nil && !apart && c.mayHear(p.sandbox, tagOf(p.id))}
-		// A crash must not part a take from its doubt. A take that the journal may misdate can be an old one, so its doubt waits for the answer.
-		if out.withDoubt = p.replacesRun && c.canDate(p); out.withDoubt {
+		// A crash must not part a take from its doubt. Under a wrong clock a late take may be an old one, so its doubt waits for the answer.
+		if out.withDoubt = p.replacesRun && (!c.clockWasWrong || p.prompt && !p.history); out.withDoubt {
 			kind, at := p.doubtBefore()
 			b.Events = append(b.Events, c.statementEvent(&statement{sandbox: p.sandbox, kind: kind, at: at.Time, hints: c.hintsOf(at)}))
 			out.index++
