@@ -4,7 +4,7 @@
 
 | Excuse | Was | Is |
 | --- | --- | --- |
-| A death with no time | 12 s after every such death | The lease in force, and only if a break, an adopt or a restored image came before any note of the death |
+| A death with no time | 12 s after every such death | The lease in force, and only if a break, an adopt, a wake or a restored image came before any note of the death |
 | A restored image | Free time for every sandbox, on any host | Only time that ran on the image's host |
 | Unwatched time | Whatever the naive rules listed | The real biller must list it too |
 | Before a boot's first evidence | A reboot, and later suspensions of a sandbox that a reboot restored | The same. Without the suspensions, 2 of 2,000 seeds fail: the next tracker cannot know when the sandbox was restored. |
@@ -28,3 +28,4 @@ Ten of 2,000 seeds charged a dead run until its name was started again. In each,
 
 - **A rule in place of the doubt.** Rule 12 could let an event cover nothing if its host's next event is a new claim, and the tracker would need none of the above. But another host may save a run's stop, and lives of that kind lost up to 92 s.
 - **An assumed reap after a late stop**, to take the sandbox off the list. It also took off a late wake that was dated before the reap, and a daemon that relies on `Alive` alone would then have lost that run.
+- **A doubt before a wake too.** It mended 4 seeds of 12,000. But another copy of the journal may have saved the hibernate, and the run before it then lost its lease. So a wake is excused as an adopt is.

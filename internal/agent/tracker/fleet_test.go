@@ -122,8 +122,8 @@ func (f *fleet) happen(l *life, d *daemon, step tracker.Step) {
 	case step.Stops():
 		l.become(nil, tracker.Size{}, f.now)
 	}
-	if step == tracker.Adopt {
-		d.excuseDeathOf(l, f.now) // with no note of the death, the adopt may be of a move that was aborted
+	if step == tracker.Adopt || step == tracker.Wake {
+		d.excuseDeathOf(l, f.now) // with no note of the death, the take may follow an aborted move, or a hibernate that another copy saved
 	}
 	l.changed = f.now
 	f.tell(d.name, l.Sandbox, step, c.VCPUMilli)
