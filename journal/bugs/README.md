@@ -532,3 +532,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [705](bug-705-an-archive-in-memory.md) | An archive on tmpfs was accepted | `TestDataInMemoryIsRefusedUnlessAllowed` |
 | [706](bug-706-escapes-taken-for-a-variable.md) | A `file://` URL with two escapes was refused | `TestAPathThatNeedsAShellIsRefused` |
 | [690](bug-690-a-stray-resize-revived-a-sandbox.md) | A late take made a stopped sandbox run on at size zero | `TestTheRarestHistoriesAreBilledAsTheyRan` |
+| [691](bug-691-more-rare-tracker-histories.md) | Under narrower excuses, about one seeded history in 3,000 is misbilled (open) | `TestTheRemainingRareHistoriesAreBilledAsTheyRan` |
