@@ -137,11 +137,12 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 }
 
 // clearsFloor reports whether a spell, so shifted, begins no further below its floor than a sound clock can.
-// The last sign of life before its boot counts as a floor, if a checked clock gave that.
+// The last sign of life before its boot counts as a floor, if a checked clock gave that. Only the walls can
+// say so: a boot that ends before its first spell is saved leaves a sign of life by an unchecked clock, with no spell.
 func (c *shiftChooser) clearsFloor(s *spell, shift clock.Offset) bool {
 	floor := s.From
 	if s.Down.Spell == event.Unset && s.BootID != c.bootID {
-		floor = max(floor, s.Down.Time)
+		floor = max(floor, min(s.Down.Time, c.walls.before(s.BootID).lastChecked()))
 	}
 	return event.Time(s.Start+int64(shift)) >= floor.Add(-c.maxSkew-ceilingLead)
 }

@@ -107,17 +107,27 @@ func (ws *walls) check(skew time.Duration, trueOffset func(*wall) clock.Offset) 
 	return true
 }
 
+// lastChecked returns the latest true time at which a checked stretch was seen, or Unset.
+func (ws walls) lastChecked() (last event.Time) {
+	for _, w := range ws {
+		if !w.Unchecked {
+			last = max(last, w.Kept.At(w.To))
+		}
+	}
+	return last
+}
+
+// before returns the stretches that precede a boot. If the boot has been forgotten, so have those stretches.
+func (ws walls) before(bootID string) walls {
+	first := slices.IndexFunc(ws, func(w wall) bool { return w.BootID == bootID })
+	return ws[:max(first, 0)]
+}
+
 // misjudged reports whether a stretch was found wrong by a time that has since proved wrong itself. The verdict
 // put it before a time that had already passed, while its own readings lie between that and the present.
 // Or it put it after the present, and its own readings are not.
 func (ws walls) misjudged(i int, present event.Time, skew time.Duration) bool {
-	var passed event.Time
-	for _, w := range ws[:i] {
-		if !w.Unchecked {
-			passed = max(passed, w.Kept.At(w.To))
-		}
-	}
-	w := &ws[i]
+	w, passed := &ws[i], ws[:i].lastChecked()
 	judged, last := w.Kept.At(w.To), w.Offset.At(w.To)
 	refutes := func(earliest event.Time) bool { return judged < earliest && earliest <= last }
 	early := refutes(passed.Add(-skew)) || refutes(w.Floor.Add(-skew-ceilingLead))
