@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -46,19 +47,25 @@ func (c *Core) join(s *Session) {
 	}
 }
 
-// displacedBy picks the session that makes room for a new one. Of copies that are all at work it is the
-// newest, or each would be ended in turn before it had landed anything.
+// displacedBy picks the session that makes room for a new one. A silent session goes first. Otherwise the
+// newest session with the newcomer's role goes: if the oldest went, journals that are all at work would be
+// ended in turn before any had landed an event. A producer's owners can be several sealed copies of one run.
 func (at *presence) displacedBy(newcomer *Session) *Session {
-	displaced := at.sessions[0]
+	var newestOwner, newestOther *Session
 	for _, s := range at.sessions {
-		if newcomer.pulse.HeardAt() >= s.pulse.SilentAt() || newcomer.owns() && s.owns() {
+		switch {
+		case newcomer.pulse.HeardAt() >= s.pulse.SilentAt():
 			return s
-		}
-		if !s.owns() {
-			displaced = s
+		case s.owns():
+			newestOwner = s
+		default:
+			newestOther = s
 		}
 	}
-	return displaced
+	if newcomer.owns() {
+		return cmp.Or(newestOwner, newestOther)
+	}
+	return cmp.Or(newestOther, at.sessions[0])
 }
 
 func (at *presence) leave(s *Session) {
