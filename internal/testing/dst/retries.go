@@ -71,7 +71,7 @@ func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agen
 				case earlier != nil && (!status.Connected || earlier[h.agent] && !left) && h.cellKeepsAll():
 					h.retryCutOff(f, happened)
 				case earlier == nil || earlier[h.agent] && !left || !status.Connected || status.Problem != "":
-				case h.lostTime != h.lostTimeShown && h.ship.peer.closed: // its session ended while it was frozen, which no clock of its own shows
+				case h.sleptThroughSessionEnd():
 					if h.cellKeepsAll() {
 						h.retryCutOff(f, happened)
 					}
@@ -86,6 +86,14 @@ func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agen
 			w.retryOnEveryDisk(f, happened, earlier, earlier != nil && w.check.current.find(at.Producer).left, rounds-1)
 		}
 	})
+}
+
+// sleptThroughSessionEnd reports whether the leader ended the host's session while the host was frozen or paused.
+// The shipper still says that it is connected, but the host has been cut off since it last heard from the leader.
+func (h *host) sleptThroughSessionEnd() bool {
+	frozen := h.lostTime != h.lostTimeShown
+	paused := h.now-h.ship.heardAt > h.shipper.Silence() // a process that was running would have disconnected by now
+	return h.ship.peer.closed && (frozen || paused)
 }
 
 func (w *world) cellKeepsAll() bool { return w.plan.retain == forever }
