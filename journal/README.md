@@ -35,6 +35,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [120](120-which-clock-to-believe.md): A host keeps checked time on its boot-time clock. **Partly replaced:** after [190](190-no-clock-is-outvoted.md), a majority cannot prove the time.
 - [190](190-no-clock-is-outvoted.md): One clock that disagrees keeps the time unproven.
 - [310](310-boots.md): A boot's name ends at any sign of a pause.
+- [365](365-what-fresh-seeds-found.md): What fresh seeds found in lost boots, sessions and the checker.
 
 ## Copies, forks and damage
 

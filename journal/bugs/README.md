@@ -531,5 +531,8 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [704](bug-704-a-stream-needed-tmpdir.md) | `append --stream` failed with no temporary directory | `TestAStreamNeedsNoTemporaryDirectory` |
 | [705](bug-705-an-archive-in-memory.md) | An archive on tmpfs was accepted | `TestDataInMemoryIsRefusedUnlessAllowed` |
 | [706](bug-706-escapes-taken-for-a-variable.md) | A `file://` URL with two escapes was refused | `TestAPathThatNeedsAShellIsRefused` |
+| [750](bug-750-an-unchecked-sign-of-life-was-a-floor.md) | A new journal's fast clock moved the events of its next boot | `TestP9ASignOfLifeByAnUncheckedClockMovesNoLaterBoot` |
+| [751](bug-751-five-owners-displaced-each-other.md) | Five sealed copies of a journal never landed | `TestMoreOwnersThanMayConnectLeaveTheFirstOneToFinish` |
+| [752](bug-752-a-right-clock-that-only-a-daemon-read.md) | A right clock that only a daemon read is not believed (open) | `TestP9ALostBootGoesByARightClockThatOnlyADaemonRead` |
 | [690](bug-690-a-stray-resize-revived-a-sandbox.md) | A late take made a stopped sandbox run on at size zero | `TestTheRarestHistoriesAreBilledAsTheyRan` |
 | [691](bug-691-more-rare-tracker-histories.md) | Under narrower excuses, about one seeded history in 3,000 is misbilled (open) | `TestTheRemainingRareHistoriesAreBilledAsTheyRan` |
