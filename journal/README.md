@@ -70,6 +70,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [180](180-a-tracker-for-daemons.md): A tracker in Go and another in Python, which repair their own events. **Replaced** by [315](315-a-tracker-that-only-states-facts.md) and [320](320-the-tracker-over-http.md). The history of changes remains.
 - [315](315-a-tracker-that-only-states-facts.md): The tracker only states facts, and the biller works out the bill.
 - [358](358-the-excuses-of-the-seeded-fleet.md): What the seeded fleet of trackers may excuse, and what narrower excuses found.
+- [366](366-four-causes-of-rare-wrong-bills.md): Four causes of rare wrong bills in the tracker, and the orders of changes that failed.
 - [320](320-the-tracker-over-http.md): The agent runs the tracker for every other language.
 - [321](321-a-large-tracker-in-a-small-agent.md): How a large tracker fits in the agent's memory.
 - [347](347-the-tracker-on-real-processes.md): The tracker's bills against what ran, on real processes under faults.

@@ -2,14 +2,14 @@
 
 **Shows.** After the fixes of [bug 561](bug-561-rare-tracker-histories.md), and with [narrower excuses](../358-the-excuses-of-the-seeded-fleet.md), 4 of the 12,000 seeds from 500000 are off by 2 to 12 s. Two more are from an earlier run. Nothing is listed as unresolved.
 
-The causes below were read from the events. No fix has confirmed them.
+**Fixed.** Seeds 307073, 501782, 502759, 504429 and 511901 had [four causes](../366-four-causes-of-rare-wrong-bills.md).
+
+**Open.** The causes below were read from the events. No fix has confirmed them.
 
 | Seed | Likely cause |
 | --- | --- |
-| 307073, 511901 | Changes came out of order, and `inOrder` found the given order as likely a life as the order of the times. |
 | 301016 | Under a slow clock, an old stop that was given again passed for one that the earlier daemon saved during a takeover. A resize was then refused. |
-| 504429 | While the journal failed, a suspension's sign went ahead of a queued `missing` note, and that note was never saved. |
-| 502759 | A sandbox died at an unknown time, and got a sign for a step of the clock well past its last lease. |
-| 501782 | A renew at the end of a suspension had only a `missing` note after it, so it covered time before a later adopt. |
+| 703510 | A history's renew at the end of an old break put a stopped sandbox back on the journal's list. The next tracker assumed its end, and an old resize that was given again revived it. With no `Alive`, the sandbox was then renewed until that tracker ended. |
+| 707706 | Under a wrong clock, the doubt before a history's start waits for the journal's answer. The journal saved the start, every answer was lost, and the host went down. |
 
 **Test.** `TestTheRemainingRareHistoriesAreBilledAsTheyRan` is an expected failure.

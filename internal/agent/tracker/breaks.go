@@ -47,14 +47,10 @@ func (c *Core) resume() {
 
 // goOn takes a sandbox through the last n breaks, which this tracker has lived through, if the sandbox runs. Its next renew is due at once.
 func (c *Core) goOn(s *sandbox, n int) {
-	if c.early.endsWithNo(s.name()) { // a sign would be saved before that no, and a crash could lose the no
-		return
-	}
-	if s.runs {
+	c.afterChange(s, true)
+	// After a no, a sign counts for nothing. But it could be saved before that no, and a crash could then lose the no.
+	if s.runs && !s.missing && !c.early.endsWithNo(s.name()) {
 		c.signBreaks(s, n)
-		c.afterChange(s, true)
-	}
-	if s.runs && !s.missing {
 		c.renewAtResumes(s, c.lastBreaks(n), s.last())
 	}
 }
@@ -103,11 +99,16 @@ func (c *Core) lastBreaks(n int) []*knownBreak { return c.breaks[max(len(c.break
 
 // signBreaks says that the host was up until each of the last n breaks, unless this tracker has said so for the sandbox.
 func (c *Core) signBreaks(s *sandbox, n int) {
-	breaks := c.lastBreaks(n)
-	for _, b := range breaks[:max(len(breaks)-int(s.signed), 0)] {
+	for _, b := range c.unsignedBreaks(s, n) {
 		c.sign(s, b)
 	}
-	s.signed = max(s.signed, uint8(len(breaks)))
+	s.signed = max(s.signed, uint8(len(c.lastBreaks(n))))
+}
+
+// unsignedBreaks returns those of the last n breaks for which the sandbox has no sign.
+func (c *Core) unsignedBreaks(s *sandbox, n int) []*knownBreak {
+	breaks := c.lastBreaks(n)
+	return breaks[:max(len(breaks)-int(s.signed), 0)]
 }
 
 // renewAtResumes is for a sandbox that ran under a change before some breaks. A suspension or a step of the

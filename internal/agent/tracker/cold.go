@@ -15,6 +15,7 @@ const (
 
 	recordHeadBytes  = 16
 	packedKnownBytes = 20
+	packedFoundBytes = 8
 )
 
 // cold holds running sandboxes that nothing points to, in half the memory of the table's own form and with
@@ -24,6 +25,7 @@ const (
 //
 //	tenant bytes (2) | sandbox bytes (2) | changes (2) | signed (1) | flags (1) | lastRenew (8) | names
 //	and for each change: at (8) | the number of its terms (4) | tag (6) | kind (1) | flags (1)
+//	and with the flag packedFound: found (8)
 type cold struct {
 	buckets [][]byte // by the hash of the name; nil until first used
 	count   int
@@ -33,6 +35,7 @@ type cold struct {
 const (
 	packedProven = 1 << iota
 	packedMissing
+	packedFound
 )
 
 var le = binary.LittleEndian
@@ -47,6 +50,13 @@ func (r record) names() []byte {
 }
 
 func (r record) size() int {
+	if r[7]&packedFound != 0 {
+		return r.changesEnd() + packedFoundBytes
+	}
+	return r.changesEnd()
+}
+
+func (r record) changesEnd() int {
 	return recordHeadBytes + len(r.names()) + packedKnownBytes*int(le.Uint16(r[4:]))
 }
 
@@ -86,10 +96,15 @@ func (t *table) pack(s *sandbox) {
 	name := s.name()
 	bucket := t.cold.bucketOf(name)
 	b := *bucket
-	if size := len(b) + recordHeadBytes + len(s.names) + packedKnownBytes*len(s.changes); size > cap(b) {
+	size := len(b) + recordHeadBytes + len(s.names) + packedKnownBytes*len(s.changes)
+	var flags byte
+	if s.found != event.Unset {
+		flags |= packedFound
+		size += packedFoundBytes
+	}
+	if size > cap(b) {
 		b = withRoom(b, size)
 	}
-	var flags byte
 	if s.proven {
 		flags |= packedProven
 	}
@@ -104,6 +119,9 @@ func (t *table) pack(s *sandbox) {
 		b = le.AppendUint32(le.AppendUint64(b, uint64(k.at)), k.terms.number)
 		b = append(append(b, k.tag[:]...), byte(k.kind), byte(k.flags))
 	}
+	if s.found != event.Unset {
+		b = le.AppendUint64(b, uint64(s.found))
+	}
 	*bucket = b
 	t.cold.count++
 	delete(t.sandboxes, maphash.Comparable(hashSeed, name))
@@ -116,7 +134,10 @@ func (t *table) unpack(bucket *[]byte, offset int) *sandbox {
 		names: string(r.names()), tenantBytes: uint32(len(r.tenant())), changes: make([]known, 0, le.Uint16(r[4:])), runs: true,
 		signed: r[6], proven: r[7]&packedProven != 0, missing: r[7]&packedMissing != 0, lastRenew: event.Time(le.Uint64(r[8:])),
 	}
-	for k := range slices.Chunk(r[recordHeadBytes+len(s.names):r.size()], packedKnownBytes) {
+	if r[7]&packedFound != 0 {
+		s.found = event.Time(le.Uint64(r[r.changesEnd():]))
+	}
+	for k := range slices.Chunk(r[recordHeadBytes+len(s.names):r.changesEnd()], packedKnownBytes) {
 		terms := t.terms.byNumber[le.Uint32(k[8:])]
 		s.changes = append(s.changes, known{at: event.Time(le.Uint64(k)), terms: terms, tag: tag(k[12:]), kind: event.Type(k[18]), flags: knownFlags(k[19])})
 	}

@@ -3,13 +3,14 @@ package tracker
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 )
 
 // inOrder takes a sandbox's changes in the order in which they were given, and returns pointers to them in the
 // order in which they happened. That is the order given, since a clock can step back. The times decide only if
-// they tell a likelier life, or an equally likely life when the clock cannot be to blame.
+// they tell a likelier life, or an equally likely life when the clock cannot be to blame, or if the tracker has witnessed disorder.
 func inOrder(changes []known) []*known {
 	given := make([]*known, len(changes))
 	for i := range changes {
@@ -19,8 +20,17 @@ func inOrder(changes []known) []*known {
 		return given
 	}
 	sorted := slices.SortedStableFunc(slices.Values(given), byTime)
+	hasSuspect := slices.ContainsFunc(given, func(k *known) bool { return k.has(suspect) })
+	mended, lag := sortWitnessed(given)
+	// Within a second, a rounded time or a step too small to see may be to blame for the disorder.
+	if lag > prompt && !hasSuspect {
+		return sorted
+	}
+	if oddities(mended) <= oddities(given) {
+		given = mended
+	}
 	gain := oddities(given) - oddities(sorted)
-	if slices.ContainsFunc(given, func(k *known) bool { return k.has(suspect) }) {
+	if hasSuspect {
 		// A resize outside any run was refused, and a wrong clock may have dated it within a run.
 		// A run may also have ended with no stop. So the times must tell a life with nothing odd in it.
 		gain = oddities(takesAndStops(given))
@@ -32,6 +42,24 @@ func inOrder(changes []known) []*known {
 		return sorted
 	}
 	return given
+}
+
+// sortWitnessed returns the changes with each row of witnessed changes in order of time. The lag is the longest time by which
+// a witnessed change is dated before another that was given earlier.
+func sortWitnessed(given []*known) (mended []*known, lag time.Duration) {
+	mended = slices.Clone(given)
+	var latest event.Time
+	for i, k := range given {
+		if !k.has(witnessed) {
+			continue
+		}
+		latest = max(latest, k.at)
+		lag = max(lag, latest.Sub(k.at))
+		for ; i > 0 && mended[i-1].has(witnessed) && mended[i-1].at > k.at; i-- {
+			mended[i-1], mended[i] = k, mended[i-1]
+		}
+	}
+	return mended, lag
 }
 
 // movesJustHappened reports whether the times put a change that had only just happened well before one that was given earlier.
@@ -50,7 +78,7 @@ func byTime(a, b *known) int { return cmp.Compare(a.sortTime(), b.sortTime()) }
 
 // sortTime puts the run that the journal listed before every change.
 func (k *known) sortTime() event.Time {
-	if k.has(fromList) {
+	if k.isListedRun() {
 		return event.Unset
 	}
 	return k.at

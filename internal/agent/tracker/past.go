@@ -99,7 +99,7 @@ func (c *Core) takeListed(name Name) bool {
 		return false
 	}
 	s := c.getOrAdd(name)
-	c.add(s, known{at: l.time, kind: event.Wake, flags: fromList}, l.terms)
+	c.add(s, known{at: l.time, kind: event.Wake}, l.terms)
 	if c.started {
 		c.takeUp(s, l)
 		c.afterChange(s, true)
@@ -119,7 +119,7 @@ func (c *Core) mention(change *Change) {
 		return
 	}
 	s := c.get(change.Name)
-	if s == nil || len(s.changes) == 0 || !s.changes[0].has(fromList) {
+	if s == nil || len(s.changes) == 0 || !s.changes[0].isListedRun() {
 		return
 	}
 	// The listed run stays only if the history has its stop, and this take is of a later run.
@@ -207,7 +207,7 @@ func (c *Core) joinFormer(s *sandbox) {
 // takeUp goes on from the listed event of a sandbox that has known changes. The listing has then served its purpose.
 func (c *Core) takeUp(s *sandbox, l *listing) {
 	delete(c.listed, s.name())
-	if !l.replaced && (l.wentOn || s.changes[0].has(fromList)) {
+	if !l.replaced && (l.wentOn || s.changes[0].isListedRun()) {
 		c.signListed(s, l)
 		c.renewListed(s, l)
 	} else {

@@ -29,6 +29,8 @@ type Pending struct {
 	tried       bool          // an append that failed may have saved it
 	savedBefore journal.Saved // if so, the last event that was confirmed before that append
 	breaksSeen  int           // how many breaks the tracker had seen when it was given
+	unsigned    []*knownBreak // the breaks that get a sign once the journal has answered, if the change still counts
+	signsEnd    uint64        // the place of the last of those signs in their queue
 	replacesRun bool          // it is a take of a sandbox whose last run has ended at an unknown time
 	bareStop    bool          // the journal refused this stop for its age, so it is sent again without its meters
 }
@@ -202,7 +204,7 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 		return &Pending{Done: true, Err: change.refusal(cell.TooLarge, "the tracker has %d running sandboxes, which fill its %d MiB", c.running, c.limit>>20)}
 	}
 	s = c.getOrAdd(change.Name)
-	p.replacesRun = !history && s.runs && (change.Step == Start || change.Step.Takes() && s.missing) && (p.prompt || at > s.last().at)
+	p.replacesRun = !history && s.runs && (change.Step == Start || change.Step.Takes() && s.wasMissing(at)) && (p.prompt || at > s.last().at)
 	p.own = c.withListedSets(change, p.own)
 	c.addKnown(s, p)
 	// A renew of the take's very time has already ended the old run there.
@@ -224,11 +226,15 @@ func (c *Core) addKnown(s *sandbox, p *Pending) {
 	} else if p.prompt {
 		k.flags |= justHappened
 	}
+	// A clock that was once wrong may have shown a time twice, so then only a change that has just happened is witnessed.
+	if k.has(watched) && !p.history && k.at > c.steadySince && (p.prompt || !c.clockWasWrong) {
+		k.flags |= witnessed
+	}
 	c.add(s, k, p.own)
 	c.given++
 	p.sandbox, s.changed, s.waiting = s, c.given, nil
 	if p.step.Takes() {
-		s.missing, s.proven = false, false
+		s.missing, s.found, s.proven = false, event.Unset, false
 	}
 }
 
@@ -241,11 +247,16 @@ func (c *Core) dimensionsOf(s *sandbox, at event.Time) []event.Label {
 	return cmp.Or(s.changeAt(at), &s.changes[0]).terms.dimensions
 }
 
-// enqueue queues a change, and what follows for each break that came after a take or resize.
+// enqueue queues a change. Each break that came after a take or resize gets a sign. A recorded change may prove to be
+// an old one that was given again, whose run ended long before the break, so its signs wait for the journal's answer.
 func (c *Core) enqueue(p *Pending) {
 	c.byID[p.id] = p
-	if p.mayPrecedeBreaks() {
+	switch {
+	case !p.mayPrecedeBreaks():
+	case p.history:
 		c.signBreaks(p.sandbox, c.breaksSince(p.moment()))
+	default:
+		p.unsigned = c.unsignedBreaks(p.sandbox, c.breaksSince(p.moment()))
 	}
 	c.pending.push(p)
 }

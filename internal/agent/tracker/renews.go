@@ -96,7 +96,9 @@ func (c *Core) Report(at Moment, name Name, alive bool) {
 	case !c.started:
 		c.early.add(name, answer{at, alive})
 	case alive:
-		s.missing = false
+		if s.missing {
+			s.missing, s.found = false, at.Time
+		}
 		c.sayRenew(s, at)
 	case !s.missing:
 		s.missing, s.proven, s.waiting = true, false, nil

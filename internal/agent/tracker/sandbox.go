@@ -24,11 +24,14 @@ const (
 	justHappened                           // when it was given, so no change that was given earlier can be later
 	replayed                               // it is from the history
 	suspect                                // a wrong clock may have dated the change
-	fromList                               // no change: it stands for the run that the journal listed, and has no tag
+	witnessed                              // watched, and this tracker itself saw the wall clock show that time
 	unsaved                                // the journal has yet to answer for the change
 )
 
 func (k *known) has(flag knownFlags) bool { return k.flags&flag != 0 }
+
+// isListedRun reports whether the entry is no change, and stands for the run that the journal listed.
+func (k *known) isListedRun() bool { return k.tag == tag{} }
 
 // runsAfter takes whether the sandbox ran before the change.
 func (k *known) runsAfter(ran bool) bool { return k.kind.IsTake() || ran && !k.kind.IsStop() }
@@ -38,6 +41,7 @@ type sandbox struct {
 	names       string  // the tenant, then the sandbox
 	changes     []known // the latest, in the order in which they were given
 	lastRenew   event.Time
+	found       event.Time // of the first yes after the last no, if that no came since the last take
 	waiting     *statement // the last renew in the queue, if a later renew may take its place
 	tenantBytes uint32
 	changed     uint32 // Core.given at the latest change
@@ -53,6 +57,9 @@ type sandbox struct {
 func (s *sandbox) name() Name {
 	return Name{Tenant: s.names[:s.tenantBytes], Sandbox: s.names[s.tenantBytes:]}
 }
+
+// wasMissing reports whether the daemon has said no since the last take, and gave no yes between that no and a time.
+func (s *sandbox) wasMissing(at event.Time) bool { return s.missing || at <= s.found }
 
 // find returns the index in changes of the change with a tag, or -1.
 func (s *sandbox) find(t tag) int {

@@ -241,17 +241,17 @@ func TestP9TheBillsOfTrackersAreWhatRan(t *testing.T) {
 
 // Each of these histories was once billed wrongly by a few seconds.
 func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
-	for _, seed := range []uint64{472, 640, 1042, 1806, 1932, 2513, 2797, 12210, 21913, 22821, 30416, 33503, 40175, 57060, 57220, 101642, 202123, 205102, 211168, 300402} {
+	for _, seed := range []uint64{472, 640, 1042, 1806, 1932, 2513, 2797, 12210, 21913, 22821, 30416, 33503, 40175, 57060, 57220, 101642, 202123, 205102, 211168, 300402, 307073, 501782, 502759, 504429, 511901} {
 		if _, err := try(seed, bug{}, map[limit]time.Duration{}); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }
 
-// Each of these histories is still billed wrongly, by up to 13 s.
+// Each of these histories is still billed wrongly, by up to 5 s.
 func TestTheRemainingRareHistoriesAreBilledAsTheyRan(t *testing.T) {
 	var wrong []error
-	for _, seed := range []uint64{301016, 307073, 501782, 502759, 504429, 511901} {
+	for _, seed := range []uint64{301016, 703510, 707706} {
 		if _, err := try(seed, bug{}, map[limit]time.Duration{}); err != nil {
 			first, _, _ := strings.Cut(err.Error(), "\n")
 			wrong = append(wrong, fmt.Errorf("seed %d: %s", seed, first))

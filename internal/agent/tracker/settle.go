@@ -103,7 +103,7 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 
 // hearPrevious is for a change that the journal has taken although it looked too old. The change before it got no heard note for that reason.
 func (c *Core) hearPrevious(p *Pending) {
-	if previous := p.sandbox.before(tagOf(p.id)); previous != nil && !previous.has(fromList) {
+	if previous := p.sandbox.before(tagOf(p.id)); previous != nil && !previous.isListedRun() {
 		c.say(p.sandbox, heardNote, Moment{}).tag = previous.tag
 	}
 }
@@ -203,6 +203,9 @@ func (c *Core) restateOld(p *Pending, agedInQueue bool) bool {
 	return false
 }
 
+// isUnconfirmed reports whether the journal has yet to answer for a change or its signs. Until then the daemon must keep the change for its history.
+func (c *Core) isUnconfirmed(p *Pending) bool { return !p.Done || c.signs.popped < p.signsEnd }
+
 // finish takes the first change off the queue.
 func (c *Core) finish(p *Pending, needsHeard bool) {
 	c.pending.pop()
@@ -211,6 +214,10 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 	s := p.sandbox
 	if s == nil {
 		return
+	}
+	for _, b := range p.unsigned {
+		c.sign(s, b)
+		p.signsEnd = c.signs.pushed()
 	}
 	if needsHeard {
 		c.sayHeard(s, tagOf(p.id))

@@ -252,7 +252,7 @@ func (t *Tracker) RecordAll(ctx context.Context, changes []Change) (outdated []i
 			}
 		}
 	})
-	if err := t.await(ctx, func() bool { return !slices.ContainsFunc(all, func(p *Pending) bool { return !p.Done }) }); err != nil {
+	if err := t.await(ctx, func() bool { return !slices.ContainsFunc(all, t.core.isUnconfirmed) }); err != nil {
 		return nil, err
 	}
 	var refusals Refusals

@@ -1,0 +1,148 @@
+package tracker
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// script drives a Core that has one sandbox, on a clock that counts seconds.
+type script struct {
+	*Core
+	t    *testing.T
+	list journal.Running
+}
+
+var scripted = Name{Tenant: "tenant", Sandbox: "sandbox"}
+
+func atSecond(second float64) event.Time {
+	return event.TimeOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)).Add(time.Duration(second * float64(time.Second)))
+}
+
+// newScript starts a tracker at second 100.
+func newScript(t *testing.T, list journal.Running) *script {
+	s := &script{t: t, list: list}
+	s.Core = NewCore(Config{Lease: DefaultLease, List: func() journal.Running { return s.list }}, Now{Moment: Moment{Time: atSecond(100)}})
+	s.Start(true)
+	return s
+}
+
+func (s *script) until(second float64) {
+	s.Observe(Now{Moment{Time: atSecond(second)}, s.now.Steady + atSecond(second).Sub(s.now.Time)})
+}
+
+func (s *script) give(step Step, second float64) *Pending {
+	return s.Record(&Change{Name: scripted, Step: step, At: atSecond(second).Std(), Size: Size{VCPUMilli: 1}})
+}
+
+func (s *script) answer(second float64, alive bool) {
+	s.until(second)
+	s.Report(s.now.Moment, scripted, alive)
+}
+
+// appendOne saves the next append, and returns the kinds of its events. A duplicate is a change that an earlier tracker saved.
+func (s *script) appendOne(duplicate bool) (kinds []string) {
+	batch := s.Next()
+	var saved []journal.Saved
+	for _, e := range batch.Events {
+		saved = append(saved, journal.Saved{Duplicate: duplicate && e.ID != ""})
+		if e.Type == event.Note {
+			kinds = append(kinds, e.Note.String())
+		} else {
+			kinds = append(kinds, e.Type.String())
+		}
+	}
+	testkit.Check(s.t, s.Settle(batch, saved, nil))
+	return kinds
+}
+
+// wantSaved saves all that waits, and compares the kinds of the events.
+func (s *script) wantSaved(want string, duplicate bool) {
+	s.t.Helper()
+	var kinds []string
+	for s.Status().Queued > 0 {
+		kinds = append(kinds, s.appendOne(duplicate)...)
+	}
+	if got := strings.Join(kinds, " "); got != want {
+		s.t.Errorf("saved %q, want %q", got, want)
+	}
+}
+
+func TestASteadyClockOrdersChanges(t *testing.T) {
+	type given struct {
+		step   Step
+		second float64
+	}
+	for name, c := range map[string]struct {
+		unchecked bool
+		changes   []given
+		runs      bool
+	}{
+		"an end whose wake has yet to come": {false, []given{{Start, 90}, {Hibernate, 92}, {Start, 140}, {Resize, 95}, {End, 130}}, true},
+		"beside a change of an unchecked clock": {
+			true, []given{{Start, 101}, {Resize, 50}, {Hibernate, 110}, {End, 149.6}, {Wake, 149.4}}, false,
+		},
+		"but not a wake whose time was rounded down": {false, []given{{Start, 101}, {Hibernate, 110.5}, {Wake, 110}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, journal.Running{ClockWasWrong: c.unchecked})
+			s.until(150)
+			for _, change := range c.changes {
+				testkit.Check(t, s.give(change.step, change.second).Err)
+			}
+			if s.Runs(scripted) != c.runs {
+				t.Errorf("the sandbox runs: %v", !c.runs)
+			}
+		})
+	}
+}
+
+func TestNoSignOvertakesAMissingNote(t *testing.T) {
+	s := newScript(t, journal.Running{})
+	s.give(Start, 100)
+	s.wantSaved("claim heard", false)
+	s.answer(110, false)
+	s.list.Breaks = []journal.Break{{Shown: atSecond(110), Down: atSecond(110), Up: atSecond(200), Resumed: atSecond(200)}}
+	s.Observe(Now{Moment{Time: atSecond(200)}, s.now.Steady})
+	s.wantSaved("missing", false)
+}
+
+func TestOnlyANewTakeSignsTheRebootsAfterIt(t *testing.T) {
+	list := journal.Running{Breaks: []journal.Break{{Shown: atSecond(60), Down: atSecond(60), Up: atSecond(90), Rebooted: true}}}
+	s := newScript(t, list)
+	s.give(Start, 10)
+	s.wantSaved("claim heard", true)
+
+	s = newScript(t, list)
+	take := s.give(Start, 10)
+	if s.appendOne(false); !s.isUnconfirmed(take) {
+		t.Error("the take is confirmed before its sign is saved")
+	}
+	if s.wantSaved("sign", false); s.isUnconfirmed(take) {
+		t.Error("the take is never confirmed")
+	}
+}
+
+func TestAnAdoptEndsARunThatWasMissingAtItsTime(t *testing.T) {
+	for _, packed := range []bool{false, true} {
+		for adopted, want := range map[float64]string{119: "reap adopt heard", 121: "adopt heard"} {
+			t.Run(fmt.Sprint(packed, adopted), func(t *testing.T) {
+				s := newScript(t, journal.Running{})
+				s.give(Start, 100)
+				s.answer(110, false)
+				s.answer(120, true)
+				s.wantSaved("claim heard missing renew", false)
+				if s.until(125); packed {
+					s.packAll()
+				}
+				s.give(Adopt, adopted)
+				s.wantSaved(want, false)
+			})
+		}
+	}
+}
