@@ -11,5 +11,11 @@
 | 301016 | Under a slow clock, an old stop that was given again passed for one that the earlier daemon saved during a takeover. A resize was then refused. |
 | 703510 | A history's renew at the end of an old break put a stopped sandbox back on the journal's list. The next tracker assumed its end, and an old resize that was given again revived it. With no `Alive`, the sandbox was then renewed until that tracker ended. |
 | 707706 | Under a wrong clock, the doubt before a history's start waits for the journal's answer. The journal saved the start, every answer was lost, and the host went down. |
+| 805751 | An old adopt that was given again was taken for news, and its run was renewed. |
+| 807085, 808253 | A sandbox died at an unknown time, and its name was started again while the journal failed. No doubt was saved between the runs. |
+| 802930 | A renew at the end of a step of the clock followed a hibernate, and no later `heard` overruled that renew. |
+| 811173 | An adopt was recorded just after the clock had stepped forward and back. The step got no sign or renew, so the run was free. |
+
+After the four fixes, 2 of the 9,000 seeds from 700000 and 5 of the 12,000 seeds from 800000 fail. All seven failed before the fixes too. So the rate has not fallen measurably: there are many causes, and each is rare.
 
 **Test.** `TestTheRemainingRareHistoriesAreBilledAsTheyRan` is an expected failure.

@@ -248,10 +248,10 @@ func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
 	}
 }
 
-// Each of these histories is still billed wrongly, by up to 5 s.
+// Each of these histories is still billed wrongly, by some seconds.
 func TestTheRemainingRareHistoriesAreBilledAsTheyRan(t *testing.T) {
 	var wrong []error
-	for _, seed := range []uint64{301016, 703510, 707706} {
+	for _, seed := range []uint64{301016, 703510, 707706, 802930, 805751, 807085, 808253, 811173} {
 		if _, err := try(seed, bug{}, map[limit]time.Duration{}); err != nil {
 			first, _, _ := strings.Cut(err.Error(), "\n")
 			wrong = append(wrong, fmt.Errorf("seed %d: %s", seed, first))
