@@ -138,6 +138,9 @@ type Event struct {
 	// Set by the journal only.
 	ReportedTime Time // if the event was moved, the time that it could not keep; else Unset
 	ClockFault   bool // moved while the host had no good clock
+	// Guessed says that an untracked event was moved by an estimate of its clock's error. It needs level 2.
+	// A tracked event says so in its Boot instead.
+	Guessed bool
 }
 
 // Moved reports whether the event could not keep its own time.
@@ -185,6 +188,8 @@ func (e *Event) Normalize() error {
 		return errors.New(`"time" must be after 1970-01-01T00:00:00Z and before the year 10000`)
 	case e.Moved() || e.ClockFault:
 		return errors.New(`"reported_time" and "clock_fault" are set by the journal`)
+	case e.Guessed:
+		return errors.New(`"guessed" is set by the journal`)
 	case slices.ContainsFunc(e.Labels, isFirstTime):
 		return fmt.Errorf("label %q is set by the journal", FirstTimeLabel)
 	case len(e.Values) > MaxValues:

@@ -99,11 +99,14 @@ func (c *checker) checkTracked(f *fact, landed *event.Event) {
 	content := func(e *event.Event) event.Event {
 		kept := e.Clone()
 		kept.ID, kept.Hold, kept.Hints, kept.Boot, kept.Labels = "", "", nil, "", nil
-		kept.Time, kept.ReportedTime, kept.ClockFault = event.Unset, event.Unset, false
+		kept.Time, kept.ReportedTime, kept.ClockFault, kept.Guessed = event.Unset, event.Unset, false, false
 		return kept
 	}
 	if !reflect.DeepEqual(content(landed), content(&f.event)) {
 		fail("P1", "%v was given as %+v, and lands as %+v", f, f.event, *landed)
+	}
+	if landed.Guessed {
+		c.reached["guessed event"]++
 	}
 	read, certain := f.readIn()
 	if !landed.Tracked || !certain {
