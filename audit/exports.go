@@ -101,7 +101,7 @@ func (c *cell) recordSelection(format string, s *selection) {
 	c.rec.add(l)
 }
 
-const csvColumns = "host epoch seq id type tenant sandbox time reported_time clock_fault values labels sizes dimensions tracked boot change note"
+const csvColumns = "host epoch seq id type tenant sandbox time reported_time clock_fault values labels sizes dimensions tracked boot change note guessed"
 
 func decodeCSV(_ *cell, file *os.File) (events []usage, err error) {
 	rows, err := csv.NewReader(file).ReadAll()

@@ -58,7 +58,7 @@ func (b *Builder) Add(e *Event) {
 		}
 	}
 	if e.Moved() {
-		b.Moves = append(b.Moves, Move{b.Len(), e.ReportedTime, e.ClockFault})
+		b.Moves = append(b.Moves, Move{b.Len(), e.ReportedTime, e.ClockFault, e.Guessed})
 	}
 	b.IDs.Packed = PackID(b.IDs.Packed, e.ID)
 	b.IDs.end(b.Len())

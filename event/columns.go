@@ -29,6 +29,7 @@ type Move struct {
 	Index      int
 	Reported   Time
 	ClockFault bool
+	Guessed    bool
 }
 
 // Columns is a run of one producer's consecutive events, held by field. Work that depends only
@@ -148,7 +149,7 @@ func (c *Columns) All() iter.Seq2[int, *Event] {
 				Tracked: shape.Tracked, Boot: shape.Boot, Change: shape.Change, Note: shape.Note,
 			}
 			if len(moves) > 0 && moves[0].Index == i {
-				e.ReportedTime, e.ClockFault = moves[0].Reported, moves[0].ClockFault
+				e.ReportedTime, e.ClockFault, e.Guessed = moves[0].Reported, moves[0].ClockFault, moves[0].Guessed
 				moves = moves[1:]
 			}
 			if !yield(i, &e) {

@@ -10,7 +10,7 @@ import (
 // NeedsLevel2 reports whether e has a type or field that release 0.3 does not know. A cell takes such
 // an event only at level 2, since an older reader would bill it wrongly.
 func (e *Event) NeedsLevel2() bool {
-	return e.Type > Reap || e.Tracked || e.Sizes != nil || e.Dimensions != nil || e.Note != 0 || e.Change != "" || e.Boot != ""
+	return e.Type > Reap || e.Tracked || e.Sizes != nil || e.Dimensions != nil || e.Note != 0 || e.Change != "" || e.Boot != "" || e.Guessed
 }
 
 // NeedsLevel2 reports whether every event with this shape needs level 2. An event of the type Usage
@@ -21,6 +21,9 @@ func (s *Shape) NeedsLevel2() bool {
 
 // NeedsLevel2 reports whether any of the events needs level 2. A shape that no event uses does not count.
 func (c *Columns) NeedsLevel2() bool {
+	if slices.ContainsFunc(c.Moves, func(m Move) bool { return m.Guessed }) {
+		return true
+	}
 	for i := range c.Shapes {
 		if c.Shapes[i].NeedsLevel2() {
 			return c.hasLevel2Type() || slices.ContainsFunc(c.Refs, func(ref uint16) bool { return c.Shapes[ref].NeedsLevel2() })

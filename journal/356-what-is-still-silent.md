@@ -9,10 +9,10 @@ No known bug should lose data or bill wrongly with no mark. Each remaining suspe
 | Bug 166, after `--max-late` | The stop was stamped | It is refused by name |
 | Bug 324 | Billed twice, and listed | A limit |
 | A second CloudEvents id | The cursor diverges, and a sealed window is `resealed`. An open window has no mark. | A limit. The docs say not to merge exports of open windows by id. |
-| Bug 154, untracked | 1 s was billed as 26 minutes | A known issue |
+| Bug 154, untracked | 1 s was billed as 26 minutes | Listed since, as [361](361-marking-guessed-events.md) tells |
 | Bug 403, with a bare time | An event was billed an hour early | A known issue |
 
-## Why bug 154 has no mark yet
+## Why bug 154 had no mark at first
 
 These options were reasoned about. None was built.
 

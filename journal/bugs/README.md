@@ -150,7 +150,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [151](bug-151-a-boot-that-dated-nothing.md) | A boot that dated nothing moved an earlier one | `TestP9ABootThatDatedNothingMovesNoEarlierOne` |
 | [152](bug-152-a-duplicate-of-141.md) | A duplicate of bug 141 | See the entry |
 | [153](bug-153-shifted-with-a-misled-cell.md) | Right times were shifted with those of a misled cell | `TestP9ARightTimeIsNotShiftedWithThoseOfAMisledCell` |
-| [154](bug-154-two-copies-date-a-lost-boot.md) | Two copies of a journal date one lost boot differently (fixed for tracked events) | `TestP9TwoCopiesDateALostBootAlike` |
+| [154](bug-154-two-copies-date-a-lost-boot.md) | Two copies of a journal date one lost boot differently | `TestP9TwoCopiesDateALostBootAlike` |
 | [155](bug-155-a-retry-gave-the-moved-time.md) | After a power cut, a retry gave the time that its event was moved to | `TestP1ARetryOfAShiftedEventGivesTheFirstResultAfterAPowerCut` |
 | [156](bug-156-a-fast-clocks-retry.md) | A retry that a fast clock had dated was saved twice | `TestP1ARetryThatAWrongClockHasDatedIsJudgedByItsTrueTime` |
 | [157](bug-157-a-shifted-stamp-billed-again.md) | A stamp that a copy had shifted was billed again | `TestP7WithoutTheBillsAStampThatACopyShiftedIsNotBilledAgain` |

@@ -1,4 +1,4 @@
-# Bug 154: two copies of a journal date one lost boot differently (fixed for tracked events)
+# Bug 154: two copies of a journal date one lost boot differently
 
 **How it shows.** A cut-off host stamps by a wrong clock, its journal is copied, and both copies start in a new boot. One lands some of those events, and the other the rest. The time between the two parts is billed wrongly, by up to the time between the copies' starts. The review of release 0.2.0 found it in 3 of 1,000 seeds, as part of bug 110.
 
@@ -20,10 +20,10 @@
 
 **Tests.** `TestP9TwoCopiesDateALostBootAlike` shows the first fix. `TestP9TwoCopiesThatHaveBothSettledDateALostBootAlike` and `TestP9ACopyGoesByTheErrorThatItsOriginalHasMeasured` show the second. `TestP9TwoCopiesThatSettleAtOnceDateALostBootAlike` had no cell between its two journals, and now passes the guesses on as one does. `TestP9ACopyDoesNotFollowAGuessThatItKnowsToBeWrong` pins what cannot be mended. The simulation's `checkDuration` still leaves these stamps out.
 
-**Still open** once the ledger has dropped the guess for want of room. That was briefly listed as a limit that no system could avoid, and two readers disagreed. The ledger could keep a guess until its events have landed, but it does not know which those are, and that was not built. `TestP9TwoCopiesDateALostBootAlikeAfterManyMoreWrongClocks` shows it.
+**The copies can still disagree** once the ledger has dropped the guess for want of room. That was briefly listed as a limit that no system could avoid, and two readers disagreed. The ledger could keep a guess until its events have landed, but it does not know which those are, and that was not built. `TestP9TwoCopiesDateALostBootAlikeAfterManyMoreWrongClocks` shows it.
 
 **In the biller.** A guessed shift is part of a tracked event's `boot`. So rule 12 does not join two copies' parts, and rule 13 lists all time next to such an event as `guessed`. `TestP9UnwatchedAndGuessedTimeIsListed` shows it.
 
-**Release 0.4.** An estimated shift is now part of the boot's name ([310](../310-boots.md)). Two copies that estimate differently land their parts in two boots, so billing charges nothing between the parts and lists the time as `guessed`. `TestP9TwoCopiesDateALostBootAlikeOrGiveItTwoNames` replaces the expected failure. Untracked events have no boot, and are billed as before.
+**Release 0.4.** An estimated shift is now part of the boot's name ([310](../310-boots.md)). Two copies that estimate differently land their parts in two boots, so billing charges nothing between the parts and lists the time as `guessed`. `TestP9TwoCopiesDateALostBootAlikeOrGiveItTwoNames` replaces the expected failure.
 
-**Still open for untracked events**, as `TestP9TwoCopiesDateALostBootsUntrackedEventsAlike` shows: one second is billed as 26 minutes. [356](../356-what-is-still-silent.md) has the marks that were considered.
+**Untracked events** were still billed wrongly with no mark: one second as 26 minutes. At level 2 each one that an estimate has moved is now marked `guessed`, and the bill lists its sandbox ([361](../361-marking-guessed-events.md)). The amount is unchanged, so this is a limit. `TestP9TwoCopiesDateALostBootsUntrackedEventsAlike` goes on to the bill. At level 2, the simulation's `checkDuration` leaves out only the stamps that are marked.

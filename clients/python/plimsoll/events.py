@@ -34,6 +34,7 @@ class Event(TypedDict):
     seq: NotRequired[int]
     reported_time: NotRequired[str]
     clock_fault: NotRequired[bool]
+    guessed: NotRequired[bool]
 
 
 class Sandbox(TypedDict):

@@ -89,7 +89,7 @@ func (c *carrying) step(present *Journal, sources []source, least event.Time) er
 			if events == nil {
 				return ErrStalePlan
 			}
-			if err := c.shifts.note(&present.spells, r, events); err != nil {
+			if err := c.shifts.note(present, r, events); err != nil {
 				return err
 			}
 			c.through = r.Last()

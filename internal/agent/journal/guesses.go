@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -28,6 +29,29 @@ func (s *spell) undecided() bool { return s.Shift == nil && s.followed == nil &&
 
 // awaitsGuess reports whether only a guess can give it one.
 func (s *spell) awaitsGuess(bootID string) bool { return s.undecided() && s.BootID != bootID }
+
+// Two copies do not always share one guess, as when the cell has dropped it. So at level 2 each untracked event
+// that a guess has moved says so, and billing lists its sandbox.
+
+// marksGuesses reports whether the events that a spell moves are marked.
+func (j *Journal) marksGuesses(s *spell) bool {
+	return j.Level() >= level.Tracked && (s.stray() || s.BootID != j.opt.BootID)
+}
+
+// useLevelForMarks must succeed before a shift marks an event, since releases without level 2 cannot read the mark.
+func (j *Journal) useLevelForMarks() error {
+	if !slices.ContainsFunc(j.spells.List, func(s spell) bool { return *s.Shift != 0 && j.marksGuesses(&s) }) {
+		return nil
+	}
+	return j.setLevel(j.state.Level.Use(level.Tracked))
+}
+
+// markGuessed follows the shift of an event by an estimate.
+func markGuessed(e *event.Event) {
+	if !e.Tracked && trueTime(e) != e.FirstTime() {
+		e.Guessed = true
+	}
+}
 
 // followGuesses takes the cell's, for the spells that have no precedent.
 func (s *spells) followGuesses(guesses []Guess) {

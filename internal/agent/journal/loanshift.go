@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
@@ -41,10 +42,12 @@ type carriedShifts struct {
 	Spells  []spell       `json:"spells"`
 	Aliases []alias       `json:"aliases,omitzero"`
 	MaxSkew time.Duration `json:"max_skew"`
+	Guessed []event.Time  `json:"guessed,omitzero"` // the names of the spells whose events are marked
 }
 
 // note takes a record that is about to be carried.
-func (c *carriedShifts) note(all *spells, r *wal.Record, events *event.Columns) error {
+func (c *carriedShifts) note(present *Journal, r *wal.Record, events *event.Columns) error {
+	all := &present.spells
 	p, by := all.clockOf(r.BlindFrom)
 	if known, _ := c.spells().clockOf(r.BlindFrom); p == nil || known != nil {
 		return nil
@@ -58,6 +61,9 @@ func (c *carriedShifts) note(all *spells, r *wal.Record, events *event.Columns) 
 		}
 		if c.MaxSkew = all.maxSkew; c.spells().named(p.From) == nil {
 			c.Spells = append(c.Spells, *p)
+			if present.marksGuesses(p) && present.state.Level.Used >= level.Tracked {
+				c.Guessed = append(c.Guessed, p.From)
+			}
 		}
 		if by.Via != r.BlindFrom {
 			c.Aliases = append(slices.Clip(c.Aliases), alias{r.BlindFrom, by})
@@ -79,6 +85,9 @@ func (c *carriedShifts) apply(r *wal.Record, e *event.Event) wal.Origin {
 	}
 	if p, by := c.spells().shifting(r); p != nil {
 		o.SavedAt, o.BlindFrom = p.shift(r, e, by, event.Unset, c.MaxSkew), shiftedName
+		if slices.Contains(c.Guessed, p.From) {
+			markGuessed(e)
+		}
 	}
 	return o
 }

@@ -91,6 +91,9 @@ func (j *Journal) shiftSpells(limits ShiftLimits, now clock.Now) error {
 		if err := j.noteUnshifted(runs.Between(min(j.verified.Seq, after), after)); err != nil {
 			return err
 		}
+		if err := j.useLevelForMarks(); err != nil {
+			return err
+		}
 		// With no room, a restart chooses the shifts again for what has not landed.
 		if err := j.withRoom(j.spells.save); err != nil && !disk.IsFull(err) {
 			return err
@@ -236,6 +239,9 @@ func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time
 				least := max(least, min(j.floor, e.Time)) // no bound has passed the event
 				if spell != nil {
 					o.SavedAt = spell.shift(r, e, by, least, j.opt.MaxSkew)
+				}
+				if spell != nil && j.marksGuesses(spell) {
+					markGuessed(e)
 				}
 				if by.Undated {
 					g.ends.redate(e, least)

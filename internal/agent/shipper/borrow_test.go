@@ -186,6 +186,35 @@ func TestP9AnEventOfTheLargestSizeIsShiftedOnAFullDisk(t *testing.T) {
 	}
 }
 
+// Such an event is shifted as it is carried, and must be marked there.
+func TestP9AnEventOfTheLargestSizeIsMarkedAsGuessedOnAFullDisk(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		w, m := newTrackedWorld(t, 1)
+		m.goAway()
+		w.run(5 * time.Second)
+		m.skew = time.Hour
+		m.reboot()
+		largest := m.stamp(1, func(e *event.Event) {
+			for i := range event.MaxLabels {
+				e.Labels = append(e.Labels, event.Label{Name: fmt.Sprintf("l%03d", i)})
+			}
+		})()[0]
+		m.skew = 0
+		m.reboot()
+		m.loseFull(2, 50)
+		if reboots {
+			m.borrow()
+			m.reboot()
+		}
+		m.cut = false
+		w.run(10 * time.Second)
+		w.wantAllLanded()
+		if got := w.store.landed[largest]; !got.Guessed {
+			t.Errorf("with a further reboot %t, it lands at %v from %v with no mark", reboots, got.Time, got.ReportedTime)
+		}
+	}
+}
+
 // The store fails the test if an event is billed in two lives.
 func TestP9AFullDiskChangesNoVerdictOnAWrongClocksEventsAfterARecovery(t *testing.T) {
 	type fate struct{ landed, sealed bool }

@@ -2,12 +2,19 @@ package shipper
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
 )
 
 // settle connects until the journal knows the time, and is cut off before it has sent anything.
@@ -78,7 +85,7 @@ func TestP9TwoCopiesThatHaveBothSettledDateALostBootAlike(t *testing.T) {
 
 // landInTwoParts saves two events a second apart under a wrong clock. A backup lands the first, and the original the second.
 // Before the original learns the time, the backup goes through more wrong clocks. The result is how the two events are billed.
-func landInTwoParts(t *testing.T, more int, tracked bool) (apart time.Duration, first, second event.Boot) {
+func landInTwoParts(t *testing.T, more int, tracked bool) (apart time.Duration, first, second landing) {
 	w, m := newTrackedWorld(t, 1)
 	m.goAway()
 	w.elapsed += time.Minute
@@ -109,30 +116,98 @@ func landInTwoParts(t *testing.T, more int, tracked bool) (apart time.Duration, 
 	m.cut = false
 	w.run(10 * time.Second)
 	w.wantAllLanded()
-	return w.billedAt(late).Sub(w.billedAt(early)), w.store.landed[early].Boot, w.store.landed[late].Boot
+	return w.billedAt(late).Sub(w.billedAt(early)), w.store.landed[early], w.store.landed[late]
 }
 
 // Once the backup has gone through more wrong clocks than the cell keeps, each copy makes its own guess.
 // The boots of their parts then differ, so that billing does not charge the time between the parts.
 func TestP9TwoCopiesDateALostBootAlikeOrGiveItTwoNames(t *testing.T) {
-	if apart, first, second := landInTwoParts(t, wire.MaxClocks-1, true); apart != time.Second || first != second || !first.Guessed() {
-		t.Errorf("while the cell keeps the guess, two events that were a second apart are billed %v apart, in boots %q and %q", apart, first, second)
+	if apart, first, second := landInTwoParts(t, wire.MaxClocks-1, true); apart != time.Second || first.Boot != second.Boot || !first.Boot.Guessed() {
+		t.Errorf("while the cell keeps the guess, two events that were a second apart are billed %v apart, in boots %q and %q", apart, first.Boot, second.Boot)
 	}
-	if apart, first, second := landInTwoParts(t, wire.MaxClocks, true); apart == time.Second || first == second || !first.Guessed() || !second.Guessed() {
-		t.Errorf("once the cell has dropped the guess, the two are billed %v apart, in boots %q and %q", apart, first, second)
+	if apart, first, second := landInTwoParts(t, wire.MaxClocks, true); apart == time.Second || first.Boot == second.Boot || !first.Boot.Guessed() || !second.Boot.Guessed() {
+		t.Errorf("once the cell has dropped the guess, the two are billed %v apart, in boots %q and %q", apart, first.Boot, second.Boot)
 	}
 }
 
-// Untracked events have no boot, so nothing tells billing that the two parts were dated by different guesses.
+// billAsOneRun bills two landed events as the claim and the reap of one sandbox. It returns the time charged, and what is unresolved.
+func billAsOneRun(t *testing.T, claim, reap landing) (charged time.Duration, unresolved []billing.Unresolved) {
+	claim.Type, reap.Type = event.Claim, event.Reap
+	h := billingtest.History{Cells: 1, Window: time.Hour, End: billingtest.Start.Add(4 * time.Hour)}
+	for i, l := range []landing{claim, reap} {
+		l.Sandbox = "sb"
+		l.Time += billingtest.Start - start
+		l.ReportedTime += billingtest.Start - start
+		h.Journals = append(h.Journals, billingtest.Journal{Producer: event.Producer{Host: "h", Epoch: event.Epoch(i + 1)}, Events: []event.Event{l.Event}})
+	}
+	db := new(memdb.DB)
+	b := testkit.Must(db.Start(core.Config{Names: []string{"cell"}, Options: billing.Options{Window: h.Window, LongestSlice: h.Window, MaxBytes: 1 << 30}}))
+	defer b.Discard()
+	for _, page := range append([]reader.Page{{Cursor: cell.Cursor{Cell: 1, Life: 1}}}, h.Pages(0, 1, 1)...) {
+		testkit.Check(t, b.Read(0, &page))
+	}
+	for _, w := range db.Windows {
+		for _, line := range w.Lines {
+			charged += time.Duration(line.Row(0, 0).RunningUS.Int64()) * time.Microsecond
+		}
+		unresolved = append(unresolved, w.Unresolved...)
+	}
+	return charged, unresolved
+}
+
+// Untracked events have no boot. Each says that its time is a guess, so the bill lists their sandbox, whether or not the copies agree.
 func TestP9TwoCopiesDateALostBootsUntrackedEventsAlike(t *testing.T) {
-	if apart, _, _ := landInTwoParts(t, wire.MaxClocks-1, false); apart != time.Second {
-		t.Errorf("while the cell keeps the guess, two events that were a second apart are billed %v apart", apart)
+	for _, more := range []int{wire.MaxClocks - 1, wire.MaxClocks} {
+		apart, first, second := landInTwoParts(t, more, false)
+		if cellKeepsGuess := more < wire.MaxClocks; cellKeepsGuess != (apart == time.Second) {
+			t.Errorf("after %d more clocks, two events that were a second apart are billed %v apart", more, apart)
+		}
+		if !first.Guessed || !second.Guessed {
+			t.Errorf("after %d more clocks, the events land with no mark: %+v and %+v", more, first, second)
+		}
+		charged, unresolved := billAsOneRun(t, first, second)
+		want := []billing.Unresolved{{For: billingtest.Start, Reason: billing.Guessed, Tenant: "t", Sandbox: "sb", Detail: "events: 2"}}
+		if charged != apart || !slices.Equal(unresolved, want) {
+			t.Errorf("after %d more clocks, %v is charged as %v, and the bill lists %+v", more, apart, charged, unresolved)
+		}
 	}
-	var wrong error
-	if apart, _, _ := landInTwoParts(t, wire.MaxClocks, false); apart != time.Second {
-		wrong = fmt.Errorf("two events that were a second apart are billed %v apart, with no mark", apart)
+}
+
+func TestOnlyAnEstimatedShiftAtLevel2MarksAnEvent(t *testing.T) {
+	for name, c := range map[string]struct {
+		world         func(*testing.T, uint64) (*world, *machine)
+		wrong         time.Duration
+		lostBoot      bool
+		shifted, mark bool
+	}{
+		"a fast clock in a lost boot":  {newTrackedWorld, time.Hour, true, true, true},
+		"a slow clock in a lost boot":  {newTrackedWorld, -time.Hour, true, true, true},
+		"a right clock in a lost boot": {newTrackedWorld, 0, true, false, false},
+		"an error that is measured":    {newTrackedWorld, time.Hour, false, true, false},
+		"a cell at level 1":            {newWorld, time.Hour, true, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, m := c.world(t, 1)
+			m.goAway()
+			w.elapsed += time.Minute
+			m.skew = c.wrong
+			m.reboot()
+			saved := m.save(1)[0]
+			if w.elapsed += time.Minute; c.lostBoot {
+				m.skew = 0
+				m.reboot()
+			}
+			m.cut = false
+			w.run(10 * time.Second)
+			w.wantAllLanded()
+			if e := w.store.landed[saved]; e.Guessed != c.mark || (w.billedAt(saved) != e.FirstTime()) != c.shifted {
+				t.Errorf("it lands as %+v", e)
+			}
+			if usesLevel2 := m.j.State().Level.Used == cell.HighestLevel; usesLevel2 != c.mark {
+				t.Errorf("the journal's levels are %+v", m.j.State().Level)
+			}
+		})
 	}
-	testkit.KnownBug(t, 154, wrong)
 }
 
 // The original is still in that boot, and so knows the error. The backup lands its part first.

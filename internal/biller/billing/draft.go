@@ -34,6 +34,7 @@ const (
 	summed      use = iota // the value with its name
 	usageEvents            // events of the type usage, which are in no step
 	maybeBilled            // events with meters of the sandbox with its name, which may have been billed before a recovery
+	guessed                // events of the sandbox with its name that have event.Event.Guessed
 )
 
 // countUsage counts one of a tenant's usage events.
@@ -224,7 +225,10 @@ func (r *round) addMeters(b *Book) error {
 				r.totals.addMeter(account{window, tenant}, borrow(name), sum)
 			case what == usageEvents:
 				r.totals.add(tenant, &Usage{Events: sum[0]})
-			case r.window >= b.Since:
+			case r.window < b.Since:
+			case what == guessed:
+				r.totals.listed[listing{account{window, tenant}, guessedEvents, string(name)}] += int64(sum[0])
+			default:
 				r.totals.listed[listing{account{window, tenant}, MaybeBilled, string(name)}] += int64(sum[0])
 			}
 		}

@@ -243,7 +243,8 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	began := p.latest
 	w.places = placesOf(c, w.places)
 	places, amounts, from := c.Times, c.Amounts, 0
-	if len(c.Moves) > 0 {
+	moves := c.Moves
+	if len(moves) > 0 {
 		places = w.places
 	}
 	w.batch = placed{batch.FirstSeq, c.Refs, c.Types, places, false}
@@ -262,6 +263,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 			w.interrupt(p, c.Refs[from:to])
 		}
 		amounts = w.sumMeters(d, p, c.Shapes, c.Refs[from:to], places[from:to], amounts)
+		moves = w.countGuessed(d, c, moves, to)
 		from = to
 	}
 	if p.trail.wanted {

@@ -18,6 +18,20 @@ type listing struct {
 	sandbox string // empty if it is for all of the tenant's
 }
 
+// guessedEvents is Guessed for a listing whose amount is a count of untracked events, and not a time.
+const guessedEvents Reason = "guessed events"
+
+// countGuessed adds to d, unless it is nil, the guessed events among the moves before an index. It returns the later moves.
+func (w *folder) countGuessed(d *draft, c *event.Columns, moves []event.Move, before int) []event.Move {
+	for ; len(moves) > 0 && moves[0].Index < before; moves = moves[1:] {
+		if i := moves[0].Index; d != nil && moves[0].Guessed {
+			shape := &c.Shapes[c.Refs[i]]
+			w.meter(d, meter{shape.Tenant, shape.Sandbox, w.places[i].Window(w.book.Window), guessed}).addProduct(1, 1)
+		}
+	}
+	return moves
+}
+
 // listDifference counts the time that rule 13 lists now, less what it listed before the slice.
 func (w *worker) listDifference(sb *sandbox, arrivals []arrival, before, after []rules.Listing) {
 	for len(before) > 0 && len(after) > 0 && before[0] == after[0] {
@@ -73,6 +87,9 @@ func (t *totals) finishListed(tenants *names[string]) {
 	}
 	for u, sum := range sums {
 		u.For, u.Detail = sum.first, u.Reason.Describe(sum.amount)
+		if u.Reason == guessedEvents {
+			u.Reason = Guessed
+		}
 		t.unresolved[u] = true
 	}
 	t.listed = map[listing]int64{}
@@ -81,7 +98,7 @@ func (t *totals) finishListed(tenants *names[string]) {
 // Describe gives the Detail of an entry that has an amount: microseconds, or else a count.
 func (r Reason) Describe(amount int64) string {
 	switch r {
-	case MaybeBilled:
+	case MaybeBilled, guessedEvents:
 		return fmt.Sprint("events: ", amount)
 	case Collected:
 		return fmt.Sprint("cuts: ", amount)

@@ -97,6 +97,9 @@ func TestP9UnwatchedAndGuessedTimeIsListed(t *testing.T) {
 		"a 0 claim lease=30 boot=A change=1; a#2 5 renew boot= change=2; a 10 reap boot=A change=3":    nil,
 		"a 0 claim lease=30 boot=~A change=1; a 10 renew boot=~A; a#2 25 reap boot=~B change=2":        {"0s for 0s guessed sb seconds: 25.000000"},
 		"a 0 claim lease=30 boot=A change=1; a 10 sign boot=A; a 50 renew boot=B; a 55 missing boot=B": nil,
+		// Untracked events are counted, in the window that has them, from the first window in which one is placed.
+		"a 0 claim; a 10 renew at=70 guessed; a 65 usage x=1 at=71 guessed; a 66 reap at=72": {"1m0s for 0s guessed sb events: 2"},
+		"a 0 claim lease=30 boot=~A; a 5 usage x=1 at=6 guessed; a 9 reap boot=~A":           {"0s for 0s guessed sb events: 1", "0s for 0s guessed sb seconds: 9.000000"},
 	} {
 		x := newTrial(t, billingtest.Parse(events, time.Minute), 1)
 		x.finish()

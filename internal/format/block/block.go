@@ -17,7 +17,8 @@
 // Single numbers are unsigned varints. Empty ints and streams take no bytes.
 //
 // A block has version 3 if one of its events needs level 2, and otherwise version 2. Version 3 has the
-// same layout. It allows the types usage and note, an empty sandbox, and more fields in a shape.
+// same layout. It allows the types usage and note, an empty sandbox, more fields in a shape, and
+// guessed << 17 in the first number of a move.
 package block
 
 import (
@@ -282,6 +283,9 @@ func (r *reader) amounts(c *event.Columns) {
 	r.ints(&c.Amounts, n)
 }
 
+// guessedMove is a bit above every index, so a block of version 2 that has it is malformed.
+const guessedMove = event.MaxColumnEvents << 1
+
 func (w *writer) moves(c *event.Columns) {
 	w.number(len(c.Moves))
 	values := resize(&w.values, len(c.Moves))
@@ -289,6 +293,9 @@ func (w *writer) moves(c *event.Columns) {
 		values[i] = int64(m.Index) << 1
 		if m.ClockFault {
 			values[i]++
+		}
+		if m.Guessed {
+			values[i] += guessedMove
 		}
 	}
 	w.ints(values)
@@ -301,9 +308,13 @@ func (w *writer) moves(c *event.Columns) {
 func (r *reader) moves(c *event.Columns) {
 	n, last := r.UpTo(c.Len()), -1
 	for _, v := range r.ints(&r.values, n) {
+		guessed := r.level2 && v >= guessedMove
+		if guessed {
+			v -= guessedMove
+		}
 		index := int(v >> 1)
 		r.Check(last < index && index < c.Len())
-		c.Moves, last = append(c.Moves, event.Move{Index: index, ClockFault: v&1 == 1}), index
+		c.Moves, last = append(c.Moves, event.Move{Index: index, ClockFault: v&1 == 1, Guessed: guessed}), index
 	}
 	for i, shift := range r.ints(&r.values, n) {
 		m := &c.Moves[i]

@@ -9,7 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-const csvHeader = "host,epoch,seq,id,type,tenant,sandbox,time,reported_time,clock_fault,values,labels,sizes,dimensions,tracked,boot,change,note\n"
+const csvHeader = "host,epoch,seq,id,type,tenant,sandbox,time,reported_time,clock_fault,values,labels,sizes,dimensions,tracked,boot,change,note,guessed\n"
 
 // CSVText returns a text cell that a spreadsheet will not take for a formula. To undo it, drop
 // one leading apostrophe.
@@ -63,6 +63,7 @@ func (f *csvRows) Append(dst []byte) []byte {
 		dst = f.clock.append(dst, m.Reported)
 	}
 	dst = f.join(strconv.AppendBool(append(dst, ','), m != nil && m.ClockFault), cuts[1:], `""`)
+	dst = strconv.AppendBool(append(dst, ','), m != nil && m.Guessed)
 	f.skip()
 	return dst
 }
@@ -81,7 +82,7 @@ func (f *csvRows) render(s *event.Shape) {
 	f.renderLevel2(s)
 }
 
-// renderLevel2 adds the cells from sizes on to the last piece.
+// renderLevel2 adds the cells from sizes through note to the last piece.
 func (f *csvRows) renderLevel2(s *event.Shape) {
 	if !s.NeedsLevel2() {
 		f.text = append(f.text, ",,,false,,,"...)

@@ -38,6 +38,7 @@ type row struct {
 	Dimensions                map[string]string
 	Boot                      *string
 	Change, Note              string
+	Guessed                   bool
 }
 
 // exact is an integer that is quoted if and only if a float64 might not hold it.
@@ -61,7 +62,7 @@ func fromJSON[T any](text string) (v T) {
 func rowOf(seq int, e event.Event) row {
 	r := row{
 		"h-1", 2, exact(seq), e.ID, e.Type.String(), e.Tenant, e.Sandbox, e.Time, e.ReportedTime, e.ClockFault,
-		amounts(e.Values), texts(e.Labels), amounts(e.Sizes), texts(e.Dimensions), nil, e.Change, "",
+		amounts(e.Values), texts(e.Labels), amounts(e.Sizes), texts(e.Dimensions), nil, e.Change, "", e.Guessed,
 	}
 	if e.Tracked {
 		r.Boot = new(string(e.Boot))
@@ -115,12 +116,13 @@ var readers = map[string]func(data string) []row{
 				Source, ID, Type, Host string
 				Epoch                  int64
 				Time, ReportedTime     event.Time
-				ClockFault             bool
+				ClockFault, Guessed    bool
 				Data                   row
 			}](line)
 			r := e.Data
 			r.Host, r.Epoch, r.Seq = strings.TrimSuffix(strings.TrimPrefix(e.Source, "/plimsoll/c%201/"), "/2"), e.Epoch, exact(fromJSON[int64](e.ID))
 			r.Type, r.Time, r.ReportedTime, r.ClockFault = strings.TrimPrefix(e.Type, "plimsoll.usage."), e.Time, e.ReportedTime, e.ClockFault
+			r.Guessed = e.Guessed
 			rows = append(rows, r)
 		}
 		return rows
@@ -140,7 +142,7 @@ var readers = map[string]func(data string) []row{
 			rows = append(rows, row{
 				c[0], fromJSON[int64](c[1]), exact(fromJSON[int64](c[2])), c[3], c[4], c[5], c[6], testkit.Must(event.ParseTime(c[7])), reported,
 				fromJSON[bool](c[9]), fromJSON[map[string]exact](c[10]), fromJSON[map[string]string](c[11]),
-				fromJSON[map[string]exact](c[12]), fromJSON[map[string]string](c[13]), boot, c[16], c[17],
+				fromJSON[map[string]exact](c[12]), fromJSON[map[string]string](c[13]), boot, c[16], c[17], fromJSON[bool](c[18]),
 			})
 		}
 		return rows
@@ -149,7 +151,7 @@ var readers = map[string]func(data string) []row{
 		for _, p := range testkit.Must(parquet.Read[parquetRow](strings.NewReader(data), int64(len(data)))) {
 			rows = append(rows, row{
 				p.Host, p.Epoch, exact(p.Seq), p.ID, p.Type, p.Tenant, p.Sandbox, event.Time(p.Time), event.Time(p.ReportedTime), p.ClockFault,
-				exactly(p.Values), p.Labels, exactly(p.Sizes), p.Dimensions, p.Boot, p.Change, p.Note,
+				exactly(p.Values), p.Labels, exactly(p.Sizes), p.Dimensions, p.Boot, p.Change, p.Note, p.Guessed,
 			})
 		}
 		return rows

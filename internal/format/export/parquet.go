@@ -19,6 +19,7 @@ type parquetRow struct {
 	Boot       *string           `parquet:"boot,optional,dict"` // null unless the event is tracked
 	Change     string            `parquet:"change,optional"`
 	Note       string            `parquet:"note,optional,dict"`
+	Guessed    bool              `parquet:"guessed"`
 }
 
 // level1Row is the whole schema of the files that releases up to 0.3 wrote.
@@ -105,6 +106,7 @@ var leaves = [...]func(c *column){
 			c.putGiven(text(s.Note.String()))
 		}
 	},
+	func(c *column) { c.put(parquet.BooleanValue(c.at.move() != nil && c.at.move().Guessed)) },
 }
 
 // putSet adds the keys or the values of an optional map. A nil set adds nothing, and so becomes null.

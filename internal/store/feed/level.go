@@ -22,6 +22,7 @@ func (w *walk) checkBiller(s span) error {
 }
 
 // checkEvent refuses an event of the decoded batch if it needs level 2, which the reader has not stated.
+// An event that is merely guessed passes, since that field changes no amount.
 func (p *pager) checkEvent(i int) error {
 	c := &p.columns
 	if c.Types[i] <= event.Reap && !c.Shapes[c.Refs[i]].NeedsLevel2() {

@@ -214,7 +214,9 @@ func (h *history) checkDuration(f *fact, at place) {
 		return
 	}
 	// Each copy of a journal dates a lost boot by its own next one, and the cell does not say how another has.
-	if s.doubt != nil && (f.host.copied || f.host.adoptedCopy) && s.mayBeShifted() {
+	// At level 2, that excuses only an event that the bill lists.
+	excused := h.check.tracking == nil || at.guessed || was.guessed
+	if s.doubt != nil && (f.host.copied || f.host.adoptedCopy) && s.mayBeShifted() && excused {
 		return
 	}
 	h.check.reached["duration checked"]++

@@ -84,6 +84,8 @@ var AnyEvent = rapid.Custom(func(t *rapid.T) event.Event {
 	}
 	if e.Tracked {
 		e.Boot = event.Boot(boot.Draw(t, "boot"))
+	} else if e.Moved() {
+		e.Guessed = maybe("guessed")
 	}
 	if e.Note == event.Heard || e.Tracked && e.Type != event.Note && maybe("has change") {
 		e.Change = change.Draw(t, "change")
@@ -100,7 +102,7 @@ func Batch(least, most int) *rapid.Generator[[]event.Event] {
 // AsGiven returns a stored event as a caller could have appended it: without what the journal sets.
 func AsGiven(e event.Event) event.Event {
 	e = Unsigned(e)
-	e.ReportedTime, e.ClockFault, e.Boot = event.Unset, false, ""
+	e.ReportedTime, e.ClockFault, e.Guessed, e.Boot = event.Unset, false, false, ""
 	return e
 }
 

@@ -2,6 +2,7 @@ package billingtest
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -36,6 +37,16 @@ func (l listedTime) entries(name Name, reason billing.Reason) []billing.Unresolv
 	}
 	first := slices.Min(slices.Collect(maps.Keys(l)))
 	return []billing.Unresolved{{For: first, Reason: reason, Tenant: name.Tenant, Sandbox: name.Sandbox, Detail: reason.Describe(sum)}}
+}
+
+// guessedEntries returns the one entry for a name's guessed events in the window at start, if it has any.
+func (h History) guessedEntries(name Name, events []naive.Event, start event.Time) []billing.Unresolved {
+	places := naive.GuessedPlaces(slices.DeleteFunc(slices.Clone(events), func(e naive.Event) bool { return e.Time.Window(h.Window) != start }))
+	if len(places) == 0 {
+		return nil
+	}
+	first := slices.Min(places).Window(h.Window)
+	return []billing.Unresolved{{For: first, Reason: billing.Guessed, Tenant: name.Tenant, Sandbox: name.Sandbox, Detail: fmt.Sprint("events: ", len(places))}}
 }
 
 // MayBeRetry reports whether an entry of the window at start is a maybe_billed that the history bears out: its sandbox

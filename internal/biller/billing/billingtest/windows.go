@@ -51,7 +51,8 @@ func (h History) Close(start event.Time) (c Closed) {
 			unwatched.add(verdict.Unwatched, length, side.sign)
 			guessed.add(verdict.Guessed, length, side.sign)
 		}
-		c.Listed = InOrder(slices.Concat(c.Listed, unwatched.entries(name, billing.Unwatched), guessed.entries(name, billing.Guessed)))
+		c.Listed = slices.Concat(c.Listed, unwatched.entries(name, billing.Unwatched), guessed.entries(name, billing.Guessed))
+		c.Listed = InOrder(append(c.Listed, h.guessedEntries(name, events, start)...))
 		for _, e := range events {
 			if start <= e.Time && e.Time < end {
 				sums.row(e.Tenant, start).Events++

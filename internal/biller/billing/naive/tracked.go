@@ -46,6 +46,16 @@ func (e *Event) onlyMeters() bool {
 	return e.Type == event.Renew && !e.Tracked && !e.AtLevel1 && len(e.Values) > 0 && !givesTerms
 }
 
+// GuessedPlaces is the part of rule 13 for untracked events. It returns the place of each event that the rule counts.
+func GuessedPlaces(events []Event) (places []event.Time) {
+	for _, e := range events {
+		if e.Guessed {
+			places = append(places, e.Place())
+		}
+	}
+	return places
+}
+
 // restate applies rules 10 to 13 to each host's events.
 func (j *judge) restate() {
 	var restated []*Event

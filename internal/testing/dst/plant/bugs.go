@@ -14,6 +14,7 @@ var bugs = []bug{
 	{"rules: a step forgets its meters", "biller/billing/track.go", "t.Marks.Add(shape.marks)", ""},
 	{"rules: usage is read again as a renew", "biller/billing/reread.go", "batch.Types[i] != event.Usage && ", ""},
 	{"rules: a guessed boot is not listed as it runs", "biller/billing/sandbox.go", " || a.Boot.Doubtful()", ""},
+	{"rules: a guessed event is counted in every slice", "biller/billing/fold.go", "moves = w.countGuessed(", "_ = w.countGuessed("},
 	{"rules: a checkpoint forgets listed time", "biller/billing/save.go", "t.listed[l] = r.Int()", "t.listed[l] = 0 * r.Int()"},
 
 	// Hosts.
@@ -119,6 +120,7 @@ var bugs = []bug{
 	{"boots: one outlasts a reboot", "agent/journal/boots/boots.go", "key := look.KernelID\n", "key := \"\"\n"},
 	{"boots: one outlasts a suspension", "agent/journal/boots/boots.go", "case suspended > leastSuspension:", "case false:"},
 	{"boots: a late event gets the present one", "agent/journal/append.go", "j.spells.bootOf(d, at)", "j.spells.Boots.Present()"},
+	{"boots: an estimated shift marks no untracked event", "agent/journal/guesses.go", "e.Guessed = true", ""},
 	{"boots: a carried event loses its dimensions", "agent/journal/carry.go", "o := shifts.apply(r, e)", "o := shifts.apply(r, e)\ne.Dimensions = nil"},
 
 	// Grants.
@@ -136,6 +138,7 @@ var bugs = []bug{
 }
 
 var byHand = map[string]test{
+	"boots: an estimated shift marks no untracked event":      {"agent/shipper", "TestP9TwoCopiesDateALostBootsUntrackedEventsAlike"},
 	"grants: a hold does not keep its own":                    {"agent/journal", "TestP10AGrantOutlastsItsEventsAndItsHolds"},
 	"earlier epoch is not sent again":                         {"agent/shipper", "TestARecoveredCellGetsARetiredEpochAgain"},
 	"grants: held tenant counts as billed":                    {"agent/shipper", "TestP7OnlyTheTenantsThatWereClosedCountAsBilled"},

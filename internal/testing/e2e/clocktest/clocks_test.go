@@ -1,10 +1,13 @@
 package clocktest
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -161,6 +164,36 @@ func TestP9ARebootWithAWrongClockWhileCutOffKeepsDurations(t *testing.T) {
 				t.Errorf("4 s is billed as %v", ran)
 			}
 		})
+	}
+}
+
+// The wrong clock's boot is over before the host reaches the cell, so the journal can only estimate the error.
+func TestP9TheBillListsAnUntrackedEventOfALostBootAsGuessed(t *testing.T) {
+	l := newLab(t)
+	h := l.newHost("h")
+	h.reboot(l.nowhere, time.Hour)
+	h.save("estimated")
+	h.reboot(l.store, 0)
+	h.save("known")
+	if events := l.landed(); !events["estimated"].Guessed || events["known"].Guessed {
+		t.Fatalf("the events land as %+v", events)
+	}
+	db := filepath.Join(t.TempDir(), "bills.db")
+	billing, stop := context.WithCancel(l.ctx)
+	var biller sync.WaitGroup
+	defer biller.Wait()
+	defer stop()
+	biller.Go(func() {
+		cli.Main(billing, []string{"tally", "--store", l.store, "--db", db}, nil, io.Discard, t.Output())
+	})
+	var listed strings.Builder
+	l.eventually("an unresolved entry", func(cell.Watermark) bool {
+		listed.Reset()
+		cli.Main(l.ctx, []string{"bills", "--db", db, "--unresolved"}, nil, &listed, io.Discard)
+		return strings.Contains(listed.String(), ",guessed,t,estimated,")
+	})
+	if got := listed.String(); !strings.Contains(got, "events: 1") || strings.Contains(got, "known") {
+		t.Errorf("the bill lists:\n%s", got)
 	}
 }
 

@@ -272,7 +272,7 @@ func (l *lab) landed() map[string]event.Event {
 		for _, b := range page.Batches {
 			for _, e := range b.All() {
 				first := []event.Label{{Name: event.FirstTimeLabel, Text: e.FirstTime().String()}}
-				events[strings.Clone(e.Sandbox)] = event.Event{Time: e.Time, ReportedTime: e.ReportedTime, ClockFault: e.ClockFault, Labels: first}
+				events[strings.Clone(e.Sandbox)] = event.Event{Time: e.Time, ReportedTime: e.ReportedTime, ClockFault: e.ClockFault, Guessed: e.Guessed, Labels: first}
 			}
 		}
 		return nil
