@@ -2,7 +2,7 @@
 
 **Shows.** After the fixes of [bug 561](bug-561-rare-tracker-histories.md), and with [narrower excuses](../358-the-excuses-of-the-seeded-fleet.md), 4 of the 12,000 seeds from 500000 are off by 2 to 12 s. Two more are from an earlier run. Nothing is listed as unresolved.
 
-**Fixed.** Seeds 307073, 501782, 502759, 504429 and 511901 had [four causes](../366-four-causes-of-rare-wrong-bills.md).
+**Fixed.** Seeds 307073, 501782, 502759, 504429 and 511901 had [four causes](../366-four-causes-of-rare-wrong-bills.md). Seed 811173 had a fifth: a take that was under a second old got no sign or renew for a step of the clock within that second.
 
 **Open.** The causes below were read from the events. No fix has confirmed them.
 
@@ -14,8 +14,8 @@
 | 805751 | An old adopt that was given again was taken for news, and its run was renewed. |
 | 807085, 808253 | A sandbox died at an unknown time, and its name was started again while the journal failed. No doubt was saved between the runs. |
 | 802930 | A renew at the end of a step of the clock followed a hibernate, and no later `heard` overruled that renew. |
-| 811173 | An adopt was recorded just after the clock had stepped forward and back. The step got no sign or renew, so the run was free. |
+| 900061, 907561, 907814, 908933, 909106, 909823 | Not yet read. All but 907814 charge time that did not run. |
 
-After the four fixes, 2 of the 9,000 seeds from 700000 and 5 of the 12,000 seeds from 800000 fail. All seven failed before the fixes too. So the rate has not fallen measurably: there are many causes, and each is rare.
+After the four fixes, 2 of the 9,000 seeds from 700000 and 5 of the 12,000 seeds from 800000 fail. After the fifth, 6 of the 12,000 seeds from 900000 fail. All thirteen failed before the fixes too. So the rate has not fallen measurably: there are many causes, and each is rare.
 
 **Test.** `TestTheRemainingRareHistoriesAreBilledAsTheyRan` is an expected failure.

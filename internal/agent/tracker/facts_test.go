@@ -128,6 +128,17 @@ func TestOnlyANewTakeSignsTheRebootsAfterIt(t *testing.T) {
 	}
 }
 
+func TestAPromptTakeCrossesAStepOfTheClock(t *testing.T) {
+	s := newScript(t, journal.Running{})
+	s.cfg.BreaksSince = func(Moment) int { return len(s.list.Breaks) }
+	s.until(110.2)
+	s.list.Breaks = []journal.Break{{Shown: atSecond(110.2), Down: atSecond(110.2), Up: atSecond(110.2), Resumed: atSecond(110.2)}}
+	s.Observe(Now{Moment{Time: atSecond(3710.2)}, s.now.Steady})
+	s.Observe(Now{Moment{Time: atSecond(110.4)}, s.now.Steady + 200*time.Millisecond})
+	s.give(Start, 110)
+	s.wantSaved("claim heard sign renew", false)
+}
+
 func TestAnAdoptEndsARunThatWasMissingAtItsTime(t *testing.T) {
 	for _, packed := range []bool{false, true} {
 		for adopted, want := range map[float64]string{119: "reap adopt heard", 121: "adopt heard"} {

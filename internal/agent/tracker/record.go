@@ -24,6 +24,7 @@ type Pending struct {
 	queued      time.Duration // on the steady clock
 	history     bool
 	prompt      bool          // when it was given
+	stepped     bool          // the wall clock stepped, or the tracker began, between the change and when it was given
 	inTime      bool          // when it was given, it was not past the journal's horizon
 	late        bool          // renews may have overtaken it, so it needs a heard note
 	tried       bool          // an append that failed may have saved it
@@ -55,7 +56,7 @@ func (p *Pending) doubtBefore() (statementKind, Moment) {
 
 // mayPrecedeBreaks reports whether the change is a new take or resize that a reboot or suspension may have followed.
 func (p *Pending) mayPrecedeBreaks() bool {
-	return p.sandbox != nil && p.step.Sizes() && (p.history || !p.prompt)
+	return p.sandbox != nil && p.step.Sizes() && (p.history || !p.prompt || p.stepped)
 }
 
 // Record queues a change that has passed Check.
@@ -189,6 +190,7 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	p := &Pending{identity: id, event: change.event(), step: change.Step, own: change.terms(), uptime: change.Uptime, queued: c.now.Steady, breaksSeen: c.breaksSeen, history: history, late: history}
 	at, s := p.event.Time, c.get(change.Name)
 	p.event.ID, p.prompt, p.inTime = id.id, c.isPrompt(p.moment()), at >= c.horizon()
+	p.stepped = c.now.Steady-c.now.Time.Sub(at) < c.steppedAt
 	if p.prompt && !history && p.uptime.BootID == "" { // the journal may be away until that clock has been set
 		p.uptime = c.uptimeAt(at)
 	}
