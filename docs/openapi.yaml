@@ -172,6 +172,25 @@ paths:
                         state: {type: string, enum: [running, stopped], description: "Its sandbox's, whether or not the list has room for it. Absent if the journal cannot tell."}
                         ended: {$ref: "#/components/schemas/Time"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sandboxes/tracked:
+    get:
+      tags: [agent]
+      operationId: listTrackedSandboxes
+      summary: List the running sandboxes that a tracker began, with those that an incomplete list leaves out.
+      parameters:
+        - {name: part, in: query, schema: {type: integer, minimum: 0, maximum: 127}, description: "The `next` of the last reply."}
+      responses:
+        "200":
+          description: One part, which may be empty.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sandboxes]
+                properties:
+                  sandboxes: {type: array, items: {$ref: "#/components/schemas/Sandbox"}}
+                  next: {type: integer, description: The last part has none.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sandboxes:
     get:
       tags: [agent]
@@ -261,6 +280,7 @@ paths:
                   stopped: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/Name"}, description: "The request's sandboxes that do not run, which the daemon may forget."}
                   outdated: {type: array, items: {type: integer}, description: "The changes, counted from 1, that were old ones given again. Keep them out of the next history."}
                   ignored: {type: boolean, description: "An alive request was older than another request, or a repeat."}
+                  may_lack_sandboxes: {type: boolean, description: "The journal may not know of some running sandboxes, as when it is a copy. Only a history can have those renewed."}
         default: {$ref: "#/components/responses/Error"}
   /v1/trackers/{token}/changes:
     parameters: *trackerToken

@@ -159,6 +159,12 @@ func (j *Journal) Holds() []Hold { return j.p.Holds() }
 // crashed needs it to put its record right.
 func (j *Journal) Running() Running { return j.p.Running() }
 
+// TrackedPart is a part of the running sandboxes that trackers began.
+type TrackedPart = journal.TrackedPart
+
+// Tracked returns one such part, counted from 0. The parts also have the sandboxes that Running leaves out for want of room.
+func (j *Journal) Tracked(part int) TrackedPart { return j.p.Tracked(part) }
+
 // Status reports progress, and any trouble.
 func (j *Journal) Status() Status { return j.p.Status() }
 

@@ -3,7 +3,6 @@ package host_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
@@ -170,24 +169,6 @@ func (l *lockedBuffer) Write(p []byte) (int, error) {
 	l.Lock()
 	defer l.Unlock()
 	return l.Buffer.Write(p)
-}
-
-func TestBug643ATrackerSaysThatTheListCannotStandInForAllOfAHistory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		journal, history := memjournal.New(), make([]host.Change, 100)
-		for i := range history { // long names fill the list soon
-			name := host.Name{Tenant: "t", Sandbox: fmt.Sprint(i, strings.Repeat("x", 50_000))}
-			history[i] = host.Change{Name: name, Step: host.Start, At: time.Now(), Size: host.Size{VCPUMilli: 1}}
-		}
-		for _, given := range [][]host.Change{history, history, nil} {
-			var log lockedBuffer
-			options := host.TrackOptions{History: given, Log: slog.New(slog.NewTextHandler(&log, nil)), Alive: func(host.Name) bool { return true }}
-			testkit.Check(t, testkit.Must(host.Track(t.Context(), journal, options)).Close(t.Context()))
-			if says := strings.Contains(log.String(), "are not renewed"); says != (given == nil) {
-				t.Errorf("with a history of %d, the log has %.300q", len(given), log.String())
-			}
-		}
-	})
 }
 
 // steppedJournal says that the wall clock has lately been wrong.

@@ -91,6 +91,11 @@ func (t *Tracker) Record(ctx context.Context, c Change) error {
 	return err
 }
 
+// MayLackSandboxes reports whether the journal may not know of some running sandboxes, as when it was restored from a copy.
+// Alive is never asked about those, so they are renewed only if the history had them. The answer can become true later,
+// when a copy first reaches its cell. If the history was empty or left sandboxes out, the tracker also logs an error.
+func (t *Tracker) MayLackSandboxes() bool { return t.driver.MayLackSandboxes() }
+
 // Close saves what is queued, unless ctx ends first, and stops renewing. Sandboxes are left
 // running, for the next Track to take up. The journal stays open.
 func (t *Tracker) Close(ctx context.Context) error { return t.driver.Close(ctx) }

@@ -75,6 +75,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [320](320-the-tracker-over-http.md): The agent runs the tracker for every other language.
 - [321](321-a-large-tracker-in-a-small-agent.md): How a large tracker fits in the agent's memory.
 - [347](347-the-tracker-on-real-processes.md): The tracker's bills against what ran, on real processes under faults.
+- [363](363-taking-over-a-crowded-host.md): How a tracker with no history finds the sandboxes that the list has dropped.
 
 ## Shipping and flow control
 

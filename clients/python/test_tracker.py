@@ -65,6 +65,8 @@ class TrackerTest(unittest.TestCase):
 
     def retire(self) -> None:
         """Lets the cell go on closing windows for the next test."""
+        if self.process.poll() is not None:  # a test has failed while its agent was killed
+            self.start_agent()
         self.process.terminate()
         self.assertEqual(self.process.wait(PATIENCE), 0)
 
@@ -103,6 +105,24 @@ class TrackerTest(unittest.TestCase):
         second.record(end := self.change("end"))
         self.assert_billed(start, end)
 
+    def test_bug_643_sandboxes_that_the_list_dropped_run_on_too(self) -> None:
+        names = [Name(self.tenant, f"{i}{'x' * 50_000}") for i in range(100)]  # long names fill the list soon
+        began = datetime.now(UTC)
+        Tracker(self.agent, [Change(name, "start", began, Size(1000)) for name in names]).close()
+        self.assertLess(len(self.agent.running()), len(names))
+        with contextlib.closing(Tracker(self.agent, alive=lambda name: True)) as second:
+            self.assertEqual(call(self.dir, None, "GET", "/v1/status")[0]["tracker"]["sandboxes"], len(names))
+            self.assertFalse(second.may_lack_sandboxes)
+        self.track()
+        self.assertEqual(list(self.agent.tracked()), [])
+
+    def test_bug_735_a_journal_that_may_lack_sandboxes_is_logged(self) -> None:
+        tracker = self.track(alive=lambda name: True)
+        lacking = mock.patch.object(self.agent, "tracker_call", return_value={"stopped": [], "may_lack_sandboxes": True})
+        with self.assertLogs("plimsoll", "ERROR") as logs, lacking:
+            eventually(lambda: logs.output)
+            self.assertEqual((tracker.may_lack_sandboxes, "are not renewed" in logs.output[0]), (True, True))
+
     def test_with_no_yes_a_sandbox_with_no_history_is_ended(self) -> None:
         for alive in (None, lambda name: False):
             first = self.track()
@@ -134,9 +154,11 @@ class TrackerTest(unittest.TestCase):
 
         tracker = self.track(alive=alive)
         tracker.record(start := self.change("start", sizes={"gpu": 2}, dimensions={"region": "eu"}))
-        self.kill_agent()
-        with self.assertLogs("plimsoll"), self.assertRaisesRegex(TimeoutError, self.dir):
-            tracker.record(self.change("meter", meters={"egress": 5}), timeout=2 * LEASE.total_seconds())
+        with self.assertLogs("plimsoll") as logs:
+            self.kill_agent()
+            with self.assertRaisesRegex(TimeoutError, self.dir):
+                tracker.record(self.change("meter", meters={"egress": 5}), timeout=2 * LEASE.total_seconds())
+            eventually(lambda: logs.output)
         with lock:
             threading.Timer(LEASE.total_seconds(), self.start_agent).start()
             tracker.record(resize := self.change("resize", sizes={"gpu": 3}), timeout=PATIENCE)
@@ -173,9 +195,11 @@ class TrackerTest(unittest.TestCase):
         self.start_agent()
         tracker.record(self.change("meter"))  # returns once the agent has the history
         tracker.record(self.change("resize"))  # is refused if the run has ended
-        self.kill_agent()
-        with self.assertLogs("plimsoll"), self.assertRaises(TimeoutError):
-            tracker.record(pause, timeout=0.5)  # is still queued at the restart
+        with self.assertLogs("plimsoll") as logs:
+            self.kill_agent()
+            with self.assertRaises(TimeoutError):
+                tracker.record(pause, timeout=0.5)  # is still queued at the restart
+            eventually(lambda: logs.output)
         self.start_agent()
         tracker.record(self.change("meter"))  # returns once the agent has the history
         tracker.record(self.change("resize"))  # is refused if the run has ended

@@ -136,6 +136,27 @@ func (j *Journal) Running() host.Running {
 	return list
 }
 
+// Tracked is host.Journal's.
+func (j *Journal) Tracked(part int) host.TrackedPart {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.journal.Tracked(part, j.now())
+}
+
+// FindTracked is for a tracker, and returns one of the sandboxes of Tracked.
+func (j *Journal) FindTracked(name host.Name) (journal.Sandbox, bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.journal.FindTracked(name, j.now())
+}
+
+// MayLackTracked is for a tracker; see host.Tracker.MayLackSandboxes.
+func (j *Journal) MayLackTracked() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.journal.MayLackTracked()
+}
+
 // BreaksSince is host.Journal's.
 func (j *Journal) BreaksSince(at event.Time, uptime event.Uptime) []journal.Break {
 	j.mu.Lock()

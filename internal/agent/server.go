@@ -92,6 +92,7 @@ func (s *server) routes() *http.ServeMux {
 	mux.HandleFunc("POST /v1/grants", s.writer(s.grant))
 	mux.HandleFunc("GET /v1/grants", s.writer(s.listGrants))
 	mux.HandleFunc("GET /v1/sandboxes", s.writer(s.listSandboxes))
+	mux.HandleFunc("GET /v1/sandboxes/tracked", s.writer(s.listTracked))
 	mux.HandleFunc("DELETE /v1/holds/{hold}", s.writer(s.release))
 	mux.HandleFunc("PUT /v1/trackers/{token}", s.trackerHandler(s.trackers.Start))
 	mux.HandleFunc("POST /v1/trackers/{token}/changes", s.trackerHandler(s.trackers.Changes))

@@ -2,15 +2,18 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent/decode"
 	"github.com/larchpoint/plimsoll/internal/agent/hosted"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/tokens"
 	"github.com/larchpoint/plimsoll/internal/agent/tracker"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -46,6 +49,17 @@ func admitTracker(status host.Status, rejoins bool) error {
 		return cell.Errorf(cell.Level, "a tracker needs a cell of level %d, and host %s knows its cell at level %d: "+
 			"upgrade the replicas and readers, and then run `plimsoll cell upgrade`", trackerLevel, status.Host, status.Level)
 	}
+	return nil
+}
+
+// listTracked serves GET /v1/sandboxes/tracked.
+func (s *server) listTracked(w http.ResponseWriter, r *http.Request) error {
+	given := cmp.Or(r.URL.Query().Get("part"), "0")
+	part, err := strconv.Atoi(given)
+	if err != nil || part < 0 || part >= running.Parts {
+		return cell.Errorf(cell.Invalid, `"part" must be left out, or be the "next" of an earlier reply, not %.40q`, given)
+	}
+	httpapi.Reply(w, s.journal.Tracked(part))
 	return nil
 }
 

@@ -299,3 +299,41 @@ func TestALateChangeIsSavedWithItsNotesBeforeTheReply(t *testing.T) {
 		}
 	}
 }
+
+func TestBug643APutTakesOverOrEndsTheSandboxesThatTheListDropped(t *testing.T) {
+	testkit.Slow(t)
+	r := startForTracker(t)
+	r.does("PUT a", object{"history": starts(0, 20_000)})
+	r = r.restarted()
+	tracked := func() (all []string) {
+		for part, more := 0, true; more; {
+			var some host.TrackedPart
+			testkit.Check(t, r.call("GET", fmt.Sprint("/v1/sandboxes/tracked?part=", part), nil, &some))
+			for _, s := range some.Sandboxes {
+				all = append(all, s.Sandbox)
+			}
+			part, more = some.Next, some.Next != 0
+		}
+		return all
+	}
+	alive := tracked()
+	if len(alive) != 20_000 {
+		t.Fatalf("%d sandboxes are listed", len(alive))
+	}
+	alive = alive[:19_900]
+	if reply := r.does("PUT b", object{"alive": names(alive...)}); reply.MayLackSandboxes || r.trackerStatus().Sandboxes != len(alive) || !slices.Equal(tracked(), alive) {
+		t.Errorf("the reply is %+v, the tracker has %d sandboxes and the journal %d", reply, r.trackerStatus().Sandboxes, len(tracked()))
+	}
+	for _, part := range []string{"-1", "128", "x"} {
+		if err := r.call("GET", "/v1/sandboxes/tracked?part="+part, nil, nil); cell.CodeOf(err) != cell.Invalid {
+			t.Errorf("part %s gives %v", part, err)
+		}
+	}
+
+	r.stop()
+	testkit.Check(t, os.Remove(filepath.Join(r.cfg.Dir, "running.shelf")))
+	r = start(t, r.cfg, "/readyz")
+	if list := tracked(); r.does("PUT c", object{"alive": names(list...)}).MayLackSandboxes != (len(list) < len(alive)) {
+		t.Errorf("with no shelf, %d are listed, and the reply says otherwise", len(list))
+	}
+}

@@ -515,7 +515,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [640](bug-640-a-missing-note-dated-before-the-death.md) | A `missing` note was dated before the death that it had seen | `test_bug_640_a_death_during_the_first_question_does_not_make_an_absence_free` |
 | [641](bug-641-a-take-saved-during-a-takeover.md) | A take that the old daemon saved during a takeover began no run | `TestBug641ATakeThatTheEarlierDaemonSavedDuringATakeoverBeginsItsRun` |
 | [642](bug-642-the-renews-of-0-3-were-not-recognized.md) | The sandboxes of a real tracker of release 0.3 were not recognized | `TestBug642TheListKnowsAnEarlierTrackersSandboxByItsTake` |
-| [643](bug-643-a-full-list-in-place-of-a-history.md) | With no history, sandboxes that the list had dropped went unrenewed in silence | `TestBug643ATrackerSaysThatTheListCannotStandInForAllOfAHistory` |
+| [643](bug-643-a-full-list-in-place-of-a-history.md) | With no history, sandboxes that the list had dropped went unrenewed in silence | `TestBug643ATrackerWithNoHistoryTakesOverTheSandboxesThatTheListDropped` |
 | [644](bug-644-a-resize-before-an-assumed-end.md) | A resize from just before a sandbox's stop was refused by a tracker with no history | `TestBug644AResizeTakesBackAnAssumedEnd` |
 | [645](bug-645-a-stop-saved-during-a-takeover.md) | After a wrong clock, a stop that the old daemon saved during a takeover was passed over | `TestBug645AStopThatTheEarlierDaemonSavedDuringATakeoverCountsAfterAWrongClock` |
 | [646](bug-646-a-stop-aged-in-the-clients-queue.md) | A stop that waited out `--max-late` in the Python client's queue was refused | `test_bug_646_a_stop_that_grows_too_old_while_the_agent_runs_takes_effect` |
@@ -536,3 +536,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [752](bug-752-a-right-clock-that-only-a-daemon-read.md) | A right clock that only a daemon read is not believed (open) | `TestP9ALostBootGoesByARightClockThatOnlyADaemonRead` |
 | [690](bug-690-a-stray-resize-revived-a-sandbox.md) | A late take made a stopped sandbox run on at size zero | `TestTheRarestHistoriesAreBilledAsTheyRan` |
 | [691](bug-691-more-rare-tracker-histories.md) | Under narrower excuses, about one seeded history in 3,000 is misbilled (open) | `TestTheRemainingRareHistoriesAreBilledAsTheyRan` |
+| [735](bug-735-a-restored-journal-lacked-sandboxes-in-silence.md) | A restored journal lacked sandboxes in silence | `TestBug735AnImageKnowsThatItLacksASandboxWhichItsOriginalBegan` |

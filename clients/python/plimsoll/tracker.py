@@ -39,7 +39,9 @@ class Tracker:
     history is what really happened: the changes of every sandbox that is running, from the start, adopt or wake
     of its present run or earlier, and of every one whose stop record has not confirmed, each sandbox's in the
     order in which they happened. A sandbox that the journal lists and history leaves out runs on if alive says
-    so. Otherwise it is charged up to its last renew, or until its machine went down.
+    so. Otherwise it is charged up to its last renew, or until its machine went down. While may_lack_sandboxes is
+    true, as on a journal that was restored from a copy, the journal may not list every sandbox. The tracker then logs an
+    error if the history was empty or left some out.
 
     lease is the most that a customer overpays if the host is destroyed. alive is asked before each renew, so
     that a sandbox is not renewed between its death and the report of it. It may wait for a lock that callers
@@ -66,6 +68,9 @@ class Tracker:
         self._problem: Error | None = None  # why nothing is being saved
         self._ending = Error("unavailable", "the tracker is closed")  # what calls raise once it has stopped
         self._draining = False  # no more renews fall due
+        self._watches_journal = False  # the daemon relies on the journal's list, and has not been warned that it may lack some
+        self._had_history = bool(self._outbox.history())
+        self.may_lack_sandboxes = False  # by the agent's last reply
 
         try:
             with self._changed:
@@ -147,6 +152,8 @@ class Tracker:
             pass
         while self._ask_those_due():
             pass
+        with self._changed:
+            self._watches_journal = self._alive is not None and (not self._had_history or bool(self._outbox.vouched()))
         threading.Thread(target=self._send, name="plimsoll-send", daemon=True).start()
         offset = time.time() - time.monotonic()
         while self._ask_those_due() or not self._closed.wait(_TICK):
@@ -158,12 +165,14 @@ class Tracker:
     def _adopt_listed(self) -> bool:
         try:
             self._fence_others()
-            listed = self._agent.running()
+            listing = self._agent.listing()
+            dropped = self._agent.tracked() if listing.get("incomplete") else ()
+            names = [Name(sandbox["tenant"], sandbox["sandbox"]) for sandbox in itertools.chain(listing["sandboxes"], dropped)]
         except Error as failure:
             self._recover_from(failure)
             return False
         with self._changed:
-            self._outbox.adopt(Name(sandbox["tenant"], sandbox["sandbox"]) for sandbox in listed)
+            self._outbox.adopt(names)
         return True
 
     def _fence_others(self) -> None:
@@ -253,8 +262,11 @@ class Tracker:
     def _post_what_waits(self) -> None:
         """Sends the changes first, since the oldest answers may follow some of them."""
         with self._changed:
-            self._changed.wait_for(lambda: self._outbox.queue or self._outbox.rounds or self._closed.is_set())
+            patience = self._lease.total_seconds() if self._watches_journal else None
+            busy = self._changed.wait_for(lambda: self._outbox.queue or self._outbox.rounds or self._closed.is_set(), patience)
             waiting, asked = list(self._outbox.queue), next(iter(self._outbox.rounds.values()), None)
+        if not busy:  # a copy of a journal may learn what it lacks only from the cell, and only a reply can say so
+            self._call("POST", "/alive", {"time": datetime.now(UTC).isoformat(), "alive": [], "missing": []})
         if waiting and time.monotonic() - max(waiting[0].recorded, self._started_at) > _LONG_WAIT:
             self._start()
         for entries in _batches(waiting, lambda entry: entry.json):
@@ -265,7 +277,15 @@ class Tracker:
     def _call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
         if self._closed.is_set():
             raise Error("closed", "the tracker is closed")
-        return self._agent.tracker_call(method, self._token + path, body | ({"seq": next(self._seq)} if path else {}))
+        reply = self._agent.tracker_call(method, self._token + path, body | ({"seq": next(self._seq)} if path else {}))
+        self.may_lack_sandboxes = reply.get("may_lack_sandboxes", False)
+        if self.may_lack_sandboxes and self._watches_journal and not body.get("more"):  # a later part may have what is lacking
+            self._watches_journal = False
+            _log.error(
+                "the journal may not know of some running sandboxes, as it is a copy or has lost their names. "
+                "Those are not renewed: start a tracker whose history has every running sandbox"
+            )
+        return reply
 
     def _post_changes(self, entries: list[Entry]) -> None:
         """After a refusal the others are sent again, which is harmless if the agent has saved them."""

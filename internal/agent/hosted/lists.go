@@ -73,7 +73,7 @@ func (s *stoppedSet) addChanges(changes []tracker.Change) {
 
 // reply leaves out the sandboxes that a later batch has started again.
 func (s *stoppedSet) reply() Reply {
-	return Reply{Stopped: append([]tracker.Name{}, slices.DeleteFunc(s.names, s.run.Runs)...)}
+	return Reply{Stopped: append([]tracker.Name{}, slices.DeleteFunc(s.names, s.run.Runs)...), MayLackSandboxes: s.run.MayLackSandboxes()}
 }
 
 // load estimates the memory of the sandboxes that a history leaves running. It keeps only hashes of their names.

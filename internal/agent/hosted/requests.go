@@ -42,6 +42,8 @@ type Reply struct {
 	Outdated []int `json:"outdated,omitzero"`
 	// Ignored says that an "alive" request was older than another request, or a repeat.
 	Ignored bool `json:"ignored,omitzero"`
+	// MayLackSandboxes says that the journal may not know of some running sandboxes. Only a history can have those renewed.
+	MayLackSandboxes bool `json:"may_lack_sandboxes,omitzero"`
 }
 
 // startRequest is a PUT without its lists.
@@ -114,8 +116,7 @@ func (r *run) takeHistory(ctx context.Context, request startRequest, body Body) 
 		return save(ctx, func(ctx context.Context) error { return r.AddHistory(ctx, changes) })
 	})
 	vouched := newBatch(body, func(names []tracker.Name, _ int) error {
-		r.Vouch(names)
-		return nil
+		return save(ctx, func(ctx context.Context) error { return r.Vouch(ctx, names) })
 	})
 	if _, err := read(body, decode.StartForm, decode.TrackerLists{Change: history.add, Alive: vouched.add}); err != nil {
 		return Reply{}, err
@@ -124,7 +125,7 @@ func (r *run) takeHistory(ctx context.Context, request startRequest, body Body) 
 		return Reply{}, err
 	}
 	if request.More == nil || !*request.More {
-		if err := save(ctx, func(ctx context.Context) error { return r.Start(ctx, false) }); err != nil {
+		if err := r.endHistory(ctx); err != nil {
 			return Reply{}, err
 		}
 	}
@@ -134,6 +135,18 @@ func (r *run) takeHistory(ctx context.Context, request startRequest, body Body) 
 		}
 	}
 	return stopped.reply(), nil
+}
+
+// endHistory assumes the end of each sandbox of an earlier tracker that the daemon has not named.
+func (r *run) endHistory(ctx context.Context) error {
+	err := save(ctx, func(ctx context.Context) error { return r.Start(ctx, false) })
+	for more := true; more && err == nil; {
+		err = save(ctx, func(ctx context.Context) (err error) {
+			more, err = r.EndDropped(ctx)
+			return err
+		})
+	}
+	return err
 }
 
 // renewAtStart renews the sandboxes in "alive", a batch at a time. A daemon that gives no such list has only its history

@@ -30,6 +30,7 @@
 //	grants                  the grants in use, if the epoch has had any; see package grantfile
 //	running, running.copy   the sandboxes that were running at some position
 //	running.dropped         those that neither that nor memory has room for, with a copy; see running/spill.go
+//	running.shelf           the names and terms of dropped sandboxes, for a tracker; see running/shelved.go
 //	recalled                how much of what other journals of the host have landed is among them; see recall.go
 //	ahead                   the future times that retries can have; see ahead.go
 //	run-*                   empty; where each run began, in case an older state is restored; see runmarks.go
@@ -453,7 +454,7 @@ func (j *Journal) closeFiles() (err error) {
 	if j.ids != nil {
 		j.ids.Close()
 	}
-	for _, c := range []io.Closer{&j.log, j.marks, &j.holds, j.witness, &j.sandboxes.Spill, j.lock} {
+	for _, c := range []io.Closer{&j.log, j.marks, &j.holds, j.witness, &j.sandboxes.Spill, &j.sandboxes.Shelf, j.lock} {
 		if c != nil {
 			err = errors.Join(err, c.Close())
 		}

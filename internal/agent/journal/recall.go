@@ -448,6 +448,11 @@ func isMeter(v event.Value) bool {
 // remember stores an id. If the disk has no room for it, shipping matters more, and it is held only for findUnindexed.
 func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 	j := r.j
+	// Any sandbox that the list neither has nor has dropped may be on another machine.
+	listed := j.sandboxes.HasLater(nameOf(e), event.Unset) || e.Tracked && j.sandboxes.State(nameOf(e)) == running.Live
+	if j.opt.Host != "" && (r.lost || !listed) {
+		j.sandboxes.noteStranger(e)
+	}
 	forAppends := j.opt.Host != "" && !r.lost // an adopter takes none
 	switch {
 	case !forAppends && e.ID != "" && !r.forgetful(): // the journal's own ids have shown that it has no repeat
@@ -458,7 +463,7 @@ func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 	}
 	r.lost = j.ids.Recall(entry, e.FirstTime()) != nil
 	r.lost = r.lost || j.opt.Host != "" && j.recalled.words.note(j.ids, entry.Position, e) != nil
-	if j.sandboxes.HasLater(nameOf(e), event.Unset) { // any other may be on another machine
+	if listed {
 		j.sandboxes.noteForeign(e, running.Source{Until: r.rebooted})
 	}
 }

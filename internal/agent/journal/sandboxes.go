@@ -109,6 +109,7 @@ func newSandboxes(opt Options, h history, s *spells) sandboxes {
 		limit = min(limit, max(opt.MaxBytes, retryid.MinBudget)/8)
 	}
 	table := running.Table{Spill: running.NewSpill(opt.FS, filepath.Join(opt.Dir, spillFile), limit)}
+	table.Shelf = running.NewShelf(opt.FS, filepath.Join(opt.Dir, shelfFile), limit)
 	return sandboxes{Table: table, history: h, spells: s, files: newListFiles(opt), maxSkew: opt.MaxSkew, waiting: map[running.Name]newEnd{}}
 }
 
@@ -128,6 +129,9 @@ type sandboxList struct {
 	LastEvent event.Time `json:"last_event_time,omitzero"`
 	Downs     []moment   `json:"downs,omitzero"`
 	Unread    gap        `json:"unread,omitzero"`
+
+	Shelved   int64    `json:"shelved,omitzero"`
+	Strangers []uint64 `json:"strangers,omitzero"`
 }
 
 // Running lists the sandboxes whose last saved event is not a stop.
@@ -288,7 +292,7 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 	s.Spill.Sync()
 	s.vitals.Running = s.Census()
 	live, stopped := s.Store()
-	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Lost(), s.Traced(), s.lastEvent, s.downs, s.unread}
+	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Lost(), s.Traced(), s.lastEvent, s.downs, s.unread, s.SyncShelf(), s.Strangers()}
 	err := s.files.write(encodeList(&list))
 	if disk.IsFull(err) && lastChance {
 		list.Stopped = nil // the running ones matter more, and may fit in the old file
@@ -342,13 +346,15 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 	lost := list.Through.Before(deleted)
 	if s.overdue = lost; lost {
 		list.Sandboxes, list.Stopped, list.Incomplete, list.Traced = nil, nil, s.files.size() > 0 || !firstRelease, false
-		list.Spilled, list.Lost = running.Spilled{}, running.Census{}
+		list.Spilled, list.Lost, list.Shelved = running.Spilled{}, running.Census{}, 0
 	}
 	if err := s.Spill.Resume(list.Spilled); err != nil {
 		return err
 	}
 	s.Restore(append(list.Sandboxes, list.Stopped...), list.Incomplete, list.Down)
 	s.RestoreDropped(list.Dropped, list.Traced)
+	s.ResumeShelf(list.Shelved)
+	s.RestoreStrangers(list.Strangers)
 	s.RestoreLost(list.Lost)
 	s.lastEvent, s.downs, s.unread = list.LastEvent, list.Downs, list.Unread
 	at := list.Through

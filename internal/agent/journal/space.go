@@ -46,7 +46,7 @@ func (j *Journal) room() int64 {
 	if j.opt.MaxBytes == 0 {
 		return math.MaxInt64
 	}
-	others := j.ids.Charge() + j.sandboxes.files.size() + j.sandboxes.Spill.Bytes() + j.holds.Bytes()
+	others := j.ids.Charge() + j.sandboxes.files.size() + j.sandboxes.Spill.Bytes() + j.sandboxes.Shelf.Bytes() + j.holds.Bytes()
 	return min(j.opt.MaxBytes, max(j.opt.MaxBytes, retryid.MinBudget)-others) - j.log.Bytes()
 }
 

@@ -38,6 +38,12 @@ func (t *Tracker) keepAsking(alive func(Name) bool, toClaim <-chan []Name, claim
 			return
 		case unmentioned := <-toClaim:
 			t.claim(unmentioned, answers(unmentioned, alive, false))
+			for t.life.Err() == nil && t.claimDropped(alive) {
+				t.askDue(alive)
+			}
+			if alive != nil && t.reliesOnJournal() && !t.warnOfLacking() {
+				go t.watchForLacking()
+			}
 			close(claimed)
 		case <-time.After(askTick):
 		}

@@ -50,6 +50,8 @@ type Config struct {
 	// BreaksSince returns how many of the journal's last breaks came after a change happened. If it is nil, the
 	// change's time is compared with the times of the breaks, which is right unless the wall clock was wrong.
 	BreaksSince func(Moment) int
+	// Register has the sandboxes that the list has dropped. If it is nil, only the history can name those.
+	Register Register
 }
 
 // Core is the state of a tracker. Call Observe before any other method whenever time has passed.

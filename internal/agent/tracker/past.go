@@ -26,6 +26,9 @@ type past struct {
 	started       bool
 	historyEnd    journal.Saved // the last saved of the history's changes that the journal already had
 	vouched       bool          // some sandbox runs on only by the list
+	hadHistory    bool          // the history had a change
+	droppedPart   int           // the next for NextDropped
+	droppedDone   bool
 }
 
 // listing is what the journal's list says of one sandbox.
@@ -43,6 +46,11 @@ type listing struct {
 	assumed  bool          // that stop is only assumed
 }
 
+func newListing(s *journal.Sandbox) *listing {
+	own := terms{Size: Size{s.VCPUMilli, s.MemoryMiB}, sizes: s.Sizes.List(), dimensions: s.Dimensions.List()}
+	return &listing{terms: own, time: s.Time, changed: cmp.Or(s.LastChange, s.Time), lease: time.Duration(s.LeaseMS) * time.Millisecond, breaks: s.Breaks, former: s.Former || !s.Tracked, foreign: !s.Tracked}
+}
+
 func (c *Core) readList(list journal.Running) {
 	c.listed, c.lastEvent = map[Name]*listing{}, list.LastEvent
 	c.breaksBefore = map[tag]int32{}
@@ -55,8 +63,7 @@ func (c *Core) readList(list journal.Running) {
 		if i := len(list.Breaks) - 1 - s.Breaks; i >= 0 && list.Breaks[i].Down.Sub(s.Time).Abs() <= time.Millisecond {
 			s.Breaks++
 		}
-		own := terms{Size: Size{s.VCPUMilli, s.MemoryMiB}, sizes: s.Sizes.List(), dimensions: s.Dimensions.List()}
-		c.listed[s.Name] = &listing{terms: own, time: s.Time, changed: cmp.Or(s.LastChange, s.Time), lease: time.Duration(s.LeaseMS) * time.Millisecond, breaks: s.Breaks, former: s.Former || !s.Tracked, foreign: !s.Tracked}
+		c.listed[s.Name] = newListing(&s)
 		if list.Incomplete && s.Former && (c.formerDropped == event.Unset || s.Time < c.formerDropped) {
 			c.formerDropped = s.Time
 		}
@@ -78,7 +85,7 @@ func (c *Core) Unmentioned() (names []Name) {
 // It reports whether the sandbox was such a one.
 func (c *Core) Vouch(name Name) bool {
 	l := c.listed[name]
-	taken := l != nil && !l.foreign && c.takeListed(name)
+	taken := l != nil && !l.foreign && c.takeListed(name) || c.takeDropped(name)
 	c.vouched = c.vouched || taken
 	return taken
 }
@@ -86,6 +93,9 @@ func (c *Core) Vouch(name Name) bool {
 // revive takes back the assumed end of a listed sandbox for a new resize, which shows that the sandbox ran on.
 // Alive says no to a sandbox that has only just stopped, and the daemon may still have changes of it to record.
 func (c *Core) revive(change *Change) {
+	if change.Step == Resize || change.Step.Stops() { // Alive may not have been asked yet
+		c.takeDropped(change.Name)
+	}
 	l, at := c.listed[change.Name], event.TimeOf(change.At)
 	if l != nil && l.assumed && change.Step == Resize && at > max(l.time, c.horizon()) && at <= c.now.Time.Add(leastStep) {
 		c.takeListed(change.Name)
@@ -109,13 +119,16 @@ func (c *Core) takeListed(name Name) bool {
 
 // mention prepares for a change of the history. A history that has no take before the change begins within the listed run.
 func (c *Core) mention(change *Change) {
+	c.hadHistory = true
 	// Saving the history moves the journal's list on, so the signs go first.
 	l := c.listed[change.Name]
 	if l != nil && l.breaks > 0 && !l.wentOn && c.countBreaks(Moment{event.TimeOf(change.At), change.Uptime}) >= l.breaks {
 		c.signListed(c.getOrAdd(change.Name), l)
 	}
 	if !change.Step.Takes() {
-		c.takeListed(change.Name)
+		if !c.takeListed(change.Name) {
+			c.takeDropped(change.Name)
+		}
 		return
 	}
 	s := c.get(change.Name)
@@ -244,7 +257,10 @@ func (c *Core) signLastLease(s *sandbox, l *listing) {
 // Abandon assumes the end of a sandbox that was Unmentioned at Start. It reports whether it had yet to do so.
 func (c *Core) Abandon(name Name) bool {
 	l := c.listed[name]
-	if l == nil || l.stopped {
+	if l == nil {
+		return c.abandonDropped(name)
+	}
+	if l.stopped {
 		return false
 	}
 	l.stopped, l.assumed = true, true

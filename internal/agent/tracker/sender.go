@@ -31,9 +31,11 @@ type (
 // Connect returns the configuration with the questions that a Core asks of a journal.
 func (cfg Config) Connect(r Recorder) Config {
 	cfg.List = r.Running
+	source := r.Running().Source // a wrapper that passes on the list gives the journal itself there
+	cfg.Register, _ = source.(Register)
 	finder, can := r.(breakFinder)
-	if !can { // a wrapper that passes on the list gives the journal itself there
-		finder, can = r.Running().Source.(breakFinder)
+	if !can {
+		finder, can = source.(breakFinder)
 	}
 	if can {
 		cfg.BreaksSince = func(at Moment) int { return len(finder.BreaksSince(at.Time, at.Uptime)) }

@@ -156,8 +156,8 @@ func (t *Tracker) AddHistory(ctx context.Context, part []Change) error {
 }
 
 // Vouch says that sandboxes are alive, so those that the journal lists and the history leaves out run on. It renews none.
-func (t *Tracker) Vouch(names []Name) {
-	t.locked(func(c *Core) {
+func (t *Tracker) Vouch(ctx context.Context, names []Name) error {
+	return t.save(ctx, func(c *Core) {
 		for _, name := range names {
 			c.Vouch(name)
 		}
@@ -189,7 +189,6 @@ func (t *Tracker) start(ctx context.Context, renew bool) (unmentioned []Name, er
 // claim lets each sandbox that the history left out run on if it is alive, and assumes the end of the others.
 func (t *Tracker) claim(names []Name, alive []bool) {
 	var ended []Name
-	defer t.warnOfUnlisted()
 	t.locked(func(c *Core) {
 		for i, name := range names {
 			if alive[i] && c.Vouch(name) {
@@ -202,16 +201,6 @@ func (t *Tracker) claim(names []Name, alive []bool) {
 	})
 	for _, name := range ended {
 		t.log.Warn("a listed sandbox is not in the history and is not known to be alive, so it is taken to have ended", "tenant", name.Tenant, "sandbox", name.Sandbox)
-	}
-}
-
-// warnOfUnlisted logs, once, that a daemon relies on a list which has dropped sandboxes.
-func (t *Tracker) warnOfUnlisted() {
-	var relies bool
-	t.locked(func(c *Core) { relies, c.vouched = c.vouched && c.incomplete, false })
-	if relies {
-		t.log.Error("the history leaves out running sandboxes, and the journal's list has dropped some for want of room. " +
-			"Those are not renewed: start a tracker whose history has every running sandbox")
 	}
 }
 

@@ -28,7 +28,18 @@ const noLease = math.MaxInt64
 type droppedSet struct {
 	leaseMS int64
 	ended   Moment
-	hashes  map[uint64]struct{}
+	hashes  map[uint64]shelved
+	shelved int // how many of those have a record
+}
+
+// put adds a hash, or replaces the place of its record.
+func (s *droppedSet) put(hash uint64, at shelved) {
+	if s.hashes[hash].offset != 0 {
+		s.shelved--
+	}
+	if s.hashes[hash] = at; at.offset != 0 {
+		s.shelved++
+	}
 }
 
 // hash is the same in every process, unlike key.
@@ -37,56 +48,60 @@ func (n Name) hash() uint64 { return xxh3.HashStringSeed(n.Sandbox, xxh3.HashStr
 // dropped is all that a table has dropped. No name is in two sets, or in one and in the table.
 type dropped []droppedSet
 
-// add reports whether there was room.
-func (d *dropped) add(hash uint64, ended Moment, leaseMS int64) bool {
+// add returns the set that has the hash, or nil if there was no room.
+func (d *dropped) add(hash uint64, ended Moment, leaseMS int64) *droppedSet {
 	count := 0
 	for _, set := range *d {
 		count += len(set.hashes)
 	}
 	if count >= MaxDropped {
-		return false
+		return nil
 	}
 	i := slices.IndexFunc(*d, func(set droppedSet) bool {
 		return set.ended == ended && (set.leaseMS == noLease) == (leaseMS == noLease)
 	})
 	if i < 0 {
-		i, *d = len(*d), append(*d, droppedSet{ended: ended, hashes: map[uint64]struct{}{}})
+		i, *d = len(*d), append(*d, droppedSet{ended: ended, hashes: map[uint64]shelved{}})
 	}
 	set := &(*d)[i]
-	set.hashes[hash], set.leaseMS = struct{}{}, max(set.leaseMS, leaseMS)
-	return true
+	set.hashes[hash], set.leaseMS = shelved{}, max(set.leaseMS, leaseMS)
+	return set
+}
+
+// setOf returns the set that has a hash, or nil.
+func (d dropped) setOf(hash uint64) *droppedSet {
+	for i := range d {
+		if _, has := d[i].hashes[hash]; has {
+			return &d[i]
+		}
+	}
+	return nil
 }
 
 func (d dropped) endOf(name Name) Moment {
-	for _, set := range d {
-		if _, has := set.hashes[name.hash()]; has {
-			return set.ended
-		}
+	if set := d.setOf(name.hash()); set != nil {
+		return set.ended
 	}
 	return Moment{}
 }
 
-func (d dropped) has(name Name) bool {
-	return slices.ContainsFunc(d, func(set droppedSet) bool {
-		_, has := set.hashes[name.hash()]
-		return has
-	})
-}
+func (d dropped) has(name Name) bool { return len(d) > 0 && d.setOf(name.hash()) != nil }
 
 func (d dropped) anyEnded() bool {
 	return slices.ContainsFunc(d, func(set droppedSet) bool { return set.ended != Moment{} })
 }
 
-// remove returns the longest lease of the name's set, or zero if it is in none.
-func (d *dropped) remove(name Name) (leaseMS int64) {
-	*d = slices.DeleteFunc(*d, func(set droppedSet) bool {
-		if _, has := set.hashes[name.hash()]; has {
-			leaseMS = set.leaseMS
-			delete(set.hashes, name.hash())
-		}
-		return len(set.hashes) == 0
-	})
-	return leaseMS
+// remove returns the longest lease of the name's set and the place of the name's record, or zeros if the name is in no set.
+func (d *dropped) remove(hash uint64) (leaseMS int64, at shelved) {
+	set := d.setOf(hash)
+	if set == nil {
+		return 0, shelved{}
+	}
+	leaseMS, at = set.leaseMS, set.hashes[hash]
+	set.put(hash, shelved{})
+	delete(set.hashes, hash)
+	*d = slices.DeleteFunc(*d, func(set droppedSet) bool { return len(set.hashes) == 0 })
+	return leaseMS, at
 }
 
 // redate replaces each set's end.
@@ -102,11 +117,14 @@ func (t *Table) drop(e *entry) {
 	if t.drops++; leaseMS <= 0 {
 		leaseMS = noLease
 	}
-	if t.forgot = true; !t.dropped.add(hash, ended, leaseMS) {
-		t.Spill.Whole = t.Spill.whole() || !t.untraced
-		t.Spill.add(hash, ended)
-		t.untraced, t.spilledLeaseMS = true, max(t.spilledLeaseMS, leaseMS)
+	t.forgot = true
+	if set := t.dropped.add(hash, ended, leaseMS); set != nil {
+		set.put(hash, t.shelve(e))
+		return
 	}
+	t.Spill.Whole = t.Spill.whole() || !t.untraced
+	t.Spill.add(hash, ended)
+	t.untraced, t.spilledLeaseMS = true, max(t.spilledLeaseMS, leaseMS)
 }
 
 // Leased is List, with the longest lease that it can have for each sandbox that lost its own in a drop.

@@ -86,6 +86,7 @@ func Stops(t event.Type) bool { return t == event.Hibernate || t == event.Reap }
 // Table is the running sandboxes, and for a while the stopped ones. The zero value is empty.
 type Table struct {
 	Spill Spill // for the dropped that memory has no room for
+	Shelf Shelf // for the names and terms of the others
 
 	entries        []entry
 	numbers        map[uint64]int32 // by key: an entry's index, plus one
@@ -98,7 +99,8 @@ type Table struct {
 	spilledLeaseMS int64  // the longest of those that are not in dropped
 	down           Moment // the last reboot's
 	lost           Census
-	packed         []byte // scratch for giveTerms
+	strangers      map[uint64]bool // by hash; see NoteStranger
+	packed         []byte          // scratch for giveTerms and shelve
 }
 
 // Source says how some events stand to the last reboot.
@@ -141,6 +143,7 @@ type entry struct {
 	stray              event.Time // see Turn
 	overtaking         Renewal    // see Overtaken
 	raised             Raised
+	shelved            shelved // its record from when it was last dropped
 
 	Time, Ended, EndedIn          event.Time
 	VCPUMilli, MemoryMiB, LeaseMS int64
@@ -423,7 +426,12 @@ func (t *Table) number(name Name) int32 {
 	}
 	// Joining the names copies them, as they may be slices of a whole request.
 	e := entry{names: name.Tenant + name.Sandbox, tenantBytes: int32(len(name.Tenant))}
-	e.leaseAtMost = cmp.Or(t.dropped.remove(name), t.spilledLeaseMS)
+	if len(t.dropped)+len(t.strangers) > 0 {
+		hash := name.hash()
+		e.leaseAtMost, e.shelved = t.dropped.remove(hash)
+		delete(t.strangers, hash)
+	}
+	e.leaseAtMost = cmp.Or(e.leaseAtMost, t.spilledLeaseMS)
 	t.entries = append(t.entries, e)
 	t.numbers[key] = int32(len(t.entries))
 	t.bytes += e.bytes()
@@ -702,4 +710,5 @@ func (t *Table) shed() {
 		return a.name().compare(b.name())
 	})
 	t.removeIf(func(*entry) bool { return t.bytes > MaxBytes*3/4 })
+	t.settleShelf()
 }
