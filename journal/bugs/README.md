@@ -537,3 +537,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [690](bug-690-a-stray-resize-revived-a-sandbox.md) | A late take made a stopped sandbox run on at size zero | `TestTheRarestHistoriesAreBilledAsTheyRan` |
 | [691](bug-691-more-rare-tracker-histories.md) | Under narrower excuses, about one seeded history in 3,000 is misbilled (open) | `TestTheRemainingRareHistoriesAreBilledAsTheyRan` |
 | [735](bug-735-a-restored-journal-lacked-sandboxes-in-silence.md) | A restored journal lacked sandboxes in silence | `TestBug735AnImageKnowsThatItLacksASandboxWhichItsOriginalBegan` |
+| [736](bug-736-a-disordered-change-of-a-dropped-sandbox.md) | A change that comes out of order misleads the record of a dropped sandbox (open) | `TestBug736AnOlderResizeOfADroppedSandboxLeavesItsSize` |

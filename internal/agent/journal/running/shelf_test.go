@@ -195,6 +195,19 @@ func TestAShelfWithNoRoomSaysThatItLacksSandboxes(t *testing.T) {
 	}
 }
 
+func TestBug736AnOlderResizeOfADroppedSandboxLeavesItsSize(t *testing.T) {
+	c, name := newCrowd(1), crowdName(0)
+	before := c.now
+	for i := range crowdNames {
+		c.sizes[crowdName(i)] = 2
+		c.note(event.Renew, crowdName(i), "resize")
+	}
+	testkit.Check(t, c.wrong(false))
+	older := []event.Value{{Name: event.VCPUMilli, Amount: 1}}
+	c.apply(&event.Event{Type: event.Renew, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: before, Tracked: true, Change: "older", Values: older})
+	testkit.KnownBug(t, 736, c.wrong(false))
+}
+
 func FuzzAShelfOfAnyContentOpens(f *testing.F) {
 	record := appendInts(appendNameAndTerms(nil, &entry{names: "ts", tenantBytes: 1, tracked: true}), 1, 1, 0)
 	f.Add(record, []byte{1, 0, 0, 0})
