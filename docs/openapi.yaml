@@ -279,6 +279,7 @@ paths:
                 properties:
                   stopped: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/Name"}, description: "The request's sandboxes that do not run, which the daemon may forget."}
                   outdated: {type: array, items: {type: integer}, description: "The changes, counted from 1, that were old ones given again. Keep them out of the next history."}
+                  boot_id: {type: string, description: "The boot id of the agent's kernel, in the reply to a PUT. A client that has the same boot id may give uptimes."}
                   ignored: {type: boolean, description: "An alive request was older than another request, or a repeat."}
                   may_lack_sandboxes: {type: boolean, description: "The journal may not know of some running sandboxes, as when it is a copy. Only a history can have those renewed."}
         default: {$ref: "#/components/responses/Error"}

@@ -19,4 +19,6 @@ type Hints struct {
 	DerivedID bool
 	// Ageless lets a stop with no values be older than the ids that the journal remembers. A repeat of such a stop changes no bill.
 	Ageless bool
+	// WithPrevious makes the event a duplicate if the event before it in the append is a duplicate. The event must have no id.
+	WithPrevious bool
 }

@@ -173,6 +173,12 @@ func (m *machine) BreaksSince(at event.Time, uptime event.Uptime) []journal.Brea
 	return m.journal.BreaksSince(at, uptime, m.clocks())
 }
 
+func (m *machine) KeepInOrder(readings []journal.Reading) {
+	if !m.refusing {
+		m.journal.KeepInOrder(readings, m.clocks())
+	}
+}
+
 func (m *machine) uptime() event.Uptime {
 	return event.Uptime{BootID: fmt.Sprint(m.booted), Elapsed: m.now.Sub(m.booted)}
 }

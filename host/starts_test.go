@@ -104,10 +104,7 @@ func (w *world) hardStarts() {
 			w.settle()
 			w.cutOff, w.bootsWrong = w.one(2), w.anyWrongClock()
 			w.tell("the next boot is off by", w.bootsWrong, "and cut off:", w.cutOff)
-			// A slightly slow boot may show the times of the unsaved changes again. Only an uptime tells which clock gave one.
-			w.stamps = -2*time.Minute < w.bootsWrong && w.bootsWrong < 0
 			w.reboot()
-			w.stamps = false
 			if w.pass(w.upTo(10 * time.Second)); w.one(2) {
 				w.setClock(0)
 			}
@@ -131,10 +128,8 @@ func (w *world) hardStarts() {
 
 func TestATrackerBillsWhatRanThroughHardStarts(t *testing.T) { runSeeds(t, (*world).hardStarts) }
 
-// slowBoots has a boot's clock show again some of the time in which changes were left unsaved. A bare time does not say
-// which of the two clocks showed it, so the daemon gives uptimes.
+// slowBoots has a boot's clock show again some of the time in which changes were left unsaved.
 func (w *world) slowBoots() {
-	w.stamps = true
 	for range 3 {
 		w.pass(w.upTo(6 * time.Second))
 		w.settle()
@@ -156,16 +151,27 @@ func (w *world) slowBoots() {
 }
 
 func TestATrackerKeepsItsHistoryInOrderThroughASlowBoot(t *testing.T) {
+	runSeeds(t, func(w *world) {
+		w.stamps = true
+		w.slowBoots()
+	})
+}
+
+func TestBug742ABareTimeThatASlowBootShowsAgainIsDatedByTheNextChange(t *testing.T) {
 	runSeeds(t, (*world).slowBoots)
 }
 
-// A slow boot's clock shows the time of an unsaved resize again only after it has dated the next. Only the uptime tells the two clocks apart.
+// A slow boot's clock shows the time of an unsaved resize again only after it has dated the next.
 func TestAChangeStaysBeforeALaterOneThatASlowClockDatedEarlier(t *testing.T) {
-	for _, cutOff := range []bool{false, true} {
+	for _, c := range []struct{ cutOff, stamps bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		w, l := quietWorld(t)
 		resize := func(size int64) {
 			l.account(w.now)
-			l.size, l.history = size, append(l.history, Change{Name: l.Name, Step: Resize, At: w.wall().Std(), Uptime: w.uptime(), Size: Size{VCPUMilli: size}})
+			change := Change{Name: l.Name, Step: Resize, At: w.wall().Std(), Size: Size{VCPUMilli: size}}
+			if c.stamps {
+				change.Uptime = w.uptime()
+			}
+			l.size, l.history = size, append(l.history, change)
 		}
 		w.change(l, false)
 		w.pass(2 * time.Second)
@@ -174,7 +180,7 @@ func TestAChangeStaysBeforeALaterOneThatASlowClockDatedEarlier(t *testing.T) {
 		resize(20)
 		w.pass(2 * time.Second)
 		l.account(w.now)
-		w.cutOff, w.bootsWrong = cutOff, -45*time.Second
+		w.cutOff, w.bootsWrong = c.cutOff, -45*time.Second
 		w.powerCycle(30 * time.Second)
 		l.since = w.now
 		resize(30)
@@ -185,7 +191,7 @@ func TestAChangeStaysBeforeALaterOneThatASlowClockDatedEarlier(t *testing.T) {
 		w.cutOff = false
 		w.pass(time.Second)
 		if events := w.events(l.Name); billOf(events) != l.ran {
-			t.Errorf("cut off: %v; %+v is billed as %+v: %s", cutOff, l.ran, billOf(events), describe(events))
+			t.Errorf("%+v: %+v is billed as %+v: %s", c, l.ran, billOf(events), describe(events))
 		}
 	}
 }

@@ -106,6 +106,19 @@ func TestATrackerTakesOverTheListedSandboxes(t *testing.T) {
 			b.trackThrough(b.journal)
 			return "0-10 x1"
 		},
+		"bug 743: a late resize of a run that is taken to have ended counts, and the run stays ended": func(b *bench) string {
+			b.stopAt(25)
+			b.until(100)
+			b.trackThrough(b.journal)
+			resize := b.change(host.Resize, 5, 2)
+			resize.Meters = map[string]int64{"egress": 7}
+			b.give(resize, resize)
+			b.stopAt(200)
+			b.trackThrough(b.journal)
+			b.until(300)
+			b.wantMetered("egress", 7)
+			return "0-5 x1, 5-20 x2"
+		},
 		"a death long before a reboot is not charged until the reboot": func(b *bench) string {
 			b.stopAt(15)
 			b.until(1000)
@@ -199,6 +212,47 @@ func TestBug645AStopThatTheEarlierDaemonSavedDuringATakeoverCountsAfterAWrongClo
 			t.Errorf("after its stop, the sandbox has %d more events", len(renews))
 		}
 	})
+}
+
+func TestBug741ChangesThatTheEarlierDaemonSavedAfterTheHistoryCountAfterAWrongClock(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps []host.Step
+		gap   time.Duration // before the later tracker begins
+	}{
+		"a stop":                 {[]host.Step{host.End}, time.Second},
+		"a stop, long before":    {[]host.Step{host.End}, time.Hour},
+		"a stop and a new start": {[]host.Step{host.End, host.Start}, time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			journal := steppedJournal{memjournal.New()}
+			change := func(sandbox string, step host.Step) host.Change {
+				time.Sleep(2 * time.Second)
+				return host.Change{Name: host.Name{Tenant: "t", Sandbox: sandbox}, Step: step, At: time.Now(), Size: host.Size{VCPUMilli: 1}}
+			}
+			history := []host.Change{change("other", host.Start), change("sb", host.Start), change("other", host.End)}
+			earlier := testkit.Must(host.Track(t.Context(), journal, host.TrackOptions{History: history[:2]}))
+			var missed []host.Change
+			for _, step := range c.steps {
+				missed = append(missed, change("sb", step))
+				testkit.Check(t, earlier.Record(t.Context(), missed[len(missed)-1]))
+			}
+			testkit.Check(t, earlier.Record(t.Context(), history[2])) // late, so the history's last save follows the missed changes
+			time.Sleep(c.gap)
+			later := testkit.Must(host.Track(t.Context(), journal, host.TrackOptions{History: history}))
+			for _, change := range missed {
+				testkit.Check(t, later.Record(t.Context(), change))
+			}
+			if len(missed) > 1 { // the first run's stop, given once more, is old by now
+				testkit.Check(t, later.Record(t.Context(), missed[0]))
+			}
+			saved := len(journal.Events())
+			time.Sleep(time.Minute)
+			testkit.Check(t, later.Close(t.Context()))
+			if renewed := len(journal.Events()) > saved; renewed != missed[len(missed)-1].Step.Takes() {
+				t.Errorf("%s: renewed is %v", name, renewed)
+			}
+		})
+	}
 }
 
 func TestBelowLevel2ATrackerKeepsItsChangesAndSaysWhatToDo(t *testing.T) {

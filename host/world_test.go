@@ -61,6 +61,8 @@ type world struct {
 
 	trusting bool // the tracker has no Alive
 	stamps   bool // the daemon dates its changes with Now, so they have an uptime
+
+	smallSteps bool // a wrong clock is off by so little that it shows some times twice
 }
 
 func (w *world) tell(what ...any) {
@@ -196,6 +198,9 @@ func (w *world) startWith(lease time.Duration) {
 }
 
 func (w *world) wrongClock() time.Duration {
+	if w.smallSteps {
+		return []time.Duration{-30 * time.Second, 30 * time.Second}[w.random.IntN(2)]
+	}
 	return []time.Duration{-time.Hour, -10 * time.Minute, 10 * time.Minute, time.Hour}[w.random.IntN(4)] + w.upTo(time.Minute)
 }
 
@@ -425,6 +430,16 @@ func describe(events []naive.Event) (text string) {
 
 // The bills are exact to the microsecond. TRACKER_SEEDS=N tries more seeds.
 func TestATrackerBillsWhatRanThroughAnyTrouble(t *testing.T) { runSeeds(t, (*world).mixedTrouble) }
+
+// These seeds have a start that a fast clock dated while the journal failed, and that a later history gives again.
+func TestBug740AStartThatAnUnseenClockDatedDoesNotEndItsOwnRun(t *testing.T) {
+	for _, seed := range []uint64{18, 20, 387} {
+		runWorld(t, seed, func(w *world) {
+			w.smallSteps = true
+			w.mixedTrouble()
+		})
+	}
+}
 
 func runSeeds(t *testing.T, plot func(*world)) {
 	t.Parallel()

@@ -38,7 +38,9 @@ Directed cases found bugs 638, 640, 642, 643 and 646, and reading found 639. 128
 | A stopped sandbox that stays listed after a clock step | Its bill is right, and is still judged. |
 | Refused resizes on a restored journal whose history left their sandbox out | The manual now asks for the whole history there. The bill is still judged. |
 
-## What stays wrong
+## What stayed wrong
+
+[Entry 364](364-bare-times-under-a-stepped-clock.md) follows up the first three.
 
 - A step of 30 s shows some times twice. If changes have no uptime, the windows near it are not judged, as the manual promises nothing. In two runs, the tenants' errors in those windows came to 36% and 40% of the windows' time. The largest were undercharges, of up to 14 s. Part of that is time which other limits make free.
 - Within `--max-late` of a wrong clock, a change that the old daemon saves after the new one has read its history can still be passed over. The manual says to read the history afterwards.

@@ -76,6 +76,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [321](321-a-large-tracker-in-a-small-agent.md): How a large tracker fits in the agent's memory.
 - [347](347-the-tracker-on-real-processes.md): The tracker's bills against what ran, on real processes under faults.
 - [363](363-taking-over-a-crowded-host.md): How a tracker with no history finds the sandboxes that the list has dropped.
+- [364](364-bare-times-under-a-stepped-clock.md): Changes with no uptime under a stepped clock, against release 0.3.0.
 
 ## Shipping and flow control
 

@@ -123,6 +123,20 @@ class TrackerTest(unittest.TestCase):
             eventually(lambda: logs.output)
             self.assertEqual((tracker.may_lack_sandboxes, "are not renewed" in logs.output[0]), (True, True))
 
+    def test_bug_744_a_change_by_a_clock_that_the_agent_never_saw_is_billed_at_its_true_time(self) -> None:
+        tracker, true_time = self.track(), time.time_ns
+        self.kill_agent()
+        with mock.patch("time.time_ns", lambda: true_time() - 30 * 10**9):
+            time.sleep(0.2)
+            began = datetime.now(UTC)
+            time.sleep(1.5)
+        with contextlib.suppress(TimeoutError):  # it is late, and the clock is right again
+            tracker.record(Change(self.name, "start", began - timedelta(seconds=30), Size(1000)), timeout=0)
+        self.start_agent()
+        tracker.record(end := self.change("end"))
+        billed = sum(int(row["running_us"]) for row in self.bills())
+        self.assertAlmostEqual(billed, micros(end.at) - micros(began), delta=100_000)
+
     def test_with_no_yes_a_sandbox_with_no_history_is_ended(self) -> None:
         for alive in (None, lambda name: False):
             first = self.track()

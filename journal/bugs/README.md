@@ -534,6 +534,12 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [750](bug-750-an-unchecked-sign-of-life-was-a-floor.md) | A new journal's fast clock moved the events of its next boot | `TestP9ASignOfLifeByAnUncheckedClockMovesNoLaterBoot` |
 | [751](bug-751-five-owners-displaced-each-other.md) | Five sealed copies of a journal never landed | `TestMoreOwnersThanMayConnectLeaveTheFirstOneToFinish` |
 | [752](bug-752-a-right-clock-that-only-a-daemon-read.md) | A right clock that only a daemon read is not believed (open) | `TestP9ALostBootGoesByARightClockThatOnlyADaemonRead` |
+| [740](bug-740-a-start-doubted-its-own-run.md) | A start that an unseen clock had dated ended its own run | `TestBug740AStartThatAnUnseenClockDatedDoesNotEndItsOwnRun` |
+| [741](bug-741-a-takeover-after-a-wrong-clock.md) | After a wrong clock, changes that the old daemon saved during a takeover were passed over | `TestBug741ChangesThatTheEarlierDaemonSavedAfterTheHistoryCountAfterAWrongClock` |
+| [742](bug-742-a-time-that-two-clocks-showed.md) | A bare time that two clocks showed was dated after the next change | `TestBug742ABareTimeThatASlowBootShowsAgainIsDatedByTheNextChange` |
+| [743](bug-743-a-late-resize-of-an-abandoned-run.md) | A late resize was refused, with its meters, once a tracker had assumed the end of its run | `TestATrackerTakesOverTheListedSandboxes` |
+| [744](bug-744-a-clock-that-only-python-saw.md) | The Python client let the agent take a wrong clock for true | `test_bug_744_a_change_by_a_clock_that_the_agent_never_saw_is_billed_at_its_true_time` |
+| [745](bug-745-a-clock-that-only-the-tracker-saw.md) | A Go tracker misdates a late change by a clock that its journal never saw (open) | `TestBug745ALateChangeByAClockThatOnlyTheTrackerSawIsBilledFromItsTrueTime` |
 | [690](bug-690-a-stray-resize-revived-a-sandbox.md) | A late take made a stopped sandbox run on at size zero | `TestTheRarestHistoriesAreBilledAsTheyRan` |
 | [691](bug-691-more-rare-tracker-histories.md) | Under narrower excuses, about one seeded history in 3,000 is misbilled (open) | `TestTheRemainingRareHistoriesAreBilledAsTheyRan` |
 | [735](bug-735-a-restored-journal-lacked-sandboxes-in-silence.md) | A restored journal lacked sandboxes in silence | `TestBug735AnImageKnowsThatItLacksASandboxWhichItsOriginalBegan` |

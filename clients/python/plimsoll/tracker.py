@@ -7,12 +7,14 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from typing import Any, TypeVar
 
 from .agent import Agent
 from .change import Change
-from .events import Name
+from .clocks import Clocks
+from .events import Name, micros
 from .outbox import Entry, Outbox, Round, name_json
 from .transport import RETRY_PAUSE, Error
 
@@ -60,9 +62,12 @@ class Tracker:
         self._token = secrets.token_hex(16)
         self._seq = itertools.count(1)
         self._closed = threading.Event()
+        self._agent_boot_id = ""  # that of the agent's kernel, once the agent has answered
 
         self._changed = threading.Condition()  # guards all below
         self._outbox = Outbox(lease.total_seconds() / 3, _checked(history), datetime.now(UTC))
+        self._clocks = Clocks()
+        self._clocks.look()
         self._started = False  # the agent's present process has the history
         self._started_at = 0.0  # by the monotonic clock
         self._problem: Error | None = None  # why nothing is being saved
@@ -108,11 +113,17 @@ class Tracker:
         with self._changed:
             if self._closed.is_set():
                 raise Error(self._ending.code, str(self._ending))
-            entry = self._outbox.record(change, time.monotonic(), datetime.now(UTC))
+            entry = self._outbox.record(self._with_uptime(change), time.monotonic(), datetime.now(UTC))
             self._changed.notify_all()
             self._await(lambda: not entry.queued, timeout)
         if entry.refusal:
             raise entry.refusal
+
+    def _with_uptime(self, change: Change) -> Change:
+        """The agent may be away for all the time that a clock is wrong. The lock must be held."""
+        self._clocks.look()
+        uptime = change.uptime or self._clocks.uptime_at(1000 * micros(change.at), self._agent_boot_id)
+        return replace(change, uptime=uptime) if uptime else change
 
     def close(self, timeout: float | None = 10) -> None:
         """Saves what is queued, and stops renewing. Sandboxes are left running, for the next Tracker to take up."""
@@ -186,6 +197,7 @@ class Tracker:
     def _ask_those_due(self) -> bool:
         """Returns whether more may be due."""
         with self._changed:
+            self._clocks.look()
             if self._draining or self._closed.is_set():
                 return False
             asked, names = self._outbox.begin_round(time.monotonic(), datetime.now(UTC), _MAX_ITEMS)
@@ -244,7 +256,9 @@ class Tracker:
     def _put(self, entries: list[Entry], vouched: list[Name], part: int, more: bool) -> set[Name]:
         body = {"history": [entry.json for entry in entries], "alive": [name_json(name) for name in vouched]}
         try:
-            return _stopped(self._call("PUT", "", body | {"lease_ms": self._lease // timedelta(milliseconds=1), "part": part, "more": more, "renew": False}))
+            reply = self._call("PUT", "", body | {"lease_ms": self._lease // timedelta(milliseconds=1), "part": part, "more": more, "renew": False})
+            self._agent_boot_id = reply.get("boot_id", "")
+            return _stopped(reply)
         except Error as failure:
             if failure.code == "not_found" and part == 1:
                 raise Error("not_found", "the agent is of a release before 0.4, and runs no tracker: upgrade the agent first") from failure

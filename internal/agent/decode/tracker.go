@@ -240,11 +240,18 @@ func (d *trackerDecoder) changeField(c *tracker.Change, field string) (err error
 	case "labels":
 		c.Labels, err = readMap(d, field, d.ownText)
 	case "uptime":
-		err = d.knownFields(field, uptimeFields, func(field string) error { return d.uptimeField(&c.Uptime, field) })
+		err = d.uptime(&c.Uptime)
 	default:
 		err = d.nameField(&c.Name, field)
 	}
 	return err
+}
+
+func (d *trackerDecoder) uptime(u *event.Uptime) error {
+	if err := d.knownFields("uptime", uptimeFields, func(field string) error { return d.uptimeField(u, field) }); err != nil {
+		return fmt.Errorf(`in "uptime", %w`, err)
+	}
+	return nil
 }
 
 func (d *trackerDecoder) uptimeField(u *event.Uptime, field string) (err error) {

@@ -53,6 +53,7 @@ func TestABadRequestOfATrackerNamesItsField(t *testing.T) {
 		`{"more":1}`:                                 `"more" must be true or false`,
 		`{"alive":["s"]}`:                            `name 1 of "alive"`,
 		`{"alive":[{"tenant":"t"}]}`:                 `"sandbox" is required`,
+		second(aStart + `,"uptime":{"boot":1}`):      `in "uptime", unknown field "boot"`,
 		second(aStart + `,"gpu":1`):                  `change 2 of "history": unknown field "gpu"`,
 		second(aStart + `,"sizes":{"g":1.5}`):        `in "sizes", "g" must be a whole number`,
 		second(aStart + `,"labels":{"a":1}`):         `in "labels", "a" must be a string`,

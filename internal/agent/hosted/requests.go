@@ -44,6 +44,8 @@ type Reply struct {
 	Ignored bool `json:"ignored,omitzero"`
 	// MayLackSandboxes says that the journal may not know of some running sandboxes. Only a history can have those renewed.
 	MayLackSandboxes bool `json:"may_lack_sandboxes,omitzero"`
+	// BootID is that of the agent's kernel, in the reply to a PUT. A client with the same boot id may give uptimes.
+	BootID string `json:"boot_id,omitzero"`
 }
 
 // startRequest is a PUT without its lists.
@@ -134,7 +136,9 @@ func (r *run) takeHistory(ctx context.Context, request startRequest, body Body) 
 			return Reply{}, err
 		}
 	}
-	return stopped.reply(), nil
+	reply := stopped.reply()
+	reply.BootID = tracker.ReadClocks().Uptime.BootID
+	return reply, nil
 }
 
 // endHistory assumes the end of each sandbox of an earlier tracker that the daemon has not named.

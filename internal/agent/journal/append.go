@@ -243,7 +243,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
 			}
-		} else if recalledUpTo != event.Unset {
+		} else if recalledUpTo != event.Unset && e.ID != "" {
 			j.noteDuplicate(e, saved[i], recalledUpTo)
 		}
 	}
@@ -283,6 +283,10 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 		a.refusal = idRefusal(j.ids)
 		for k, q := range w.queries {
 			n := i + 1 - len(w.queries) + k
+			if w.attempts[k].follows && n > 0 && saved[n-1].Duplicate {
+				saved[n] = saved[n-1]
+				continue
+			}
 			saved[n].Seq = j.assigned + event.Seq(fresh) + 1
 			if err := a.admit(&w.attempts[k], q, &saved[n]); err != nil {
 				return 0, 0, a.explain(err, events, n)

@@ -53,6 +53,7 @@ type attempt struct {
 	derived bool // its id stands for its content
 	hasID   bool
 	ageless bool // it may be of any age, as a repeat would change no bill
+	follows bool // it is saved only if the event before it is
 }
 
 // describe takes an event that has been placed, and the time that its caller gave.
@@ -61,6 +62,7 @@ func (a *admission) describe(e *event.Event, asked ownTime, w *scratch) (try att
 	anyAge := a.byJournal || e.Hints != nil && e.Hints.Ageless
 	try.ageless = e.Type == event.Note || anyAge && running.Stops(e.Type) && len(e.Values) == 0
 	if !try.hasID {
+		try.follows = e.Hints != nil && e.Hints.WithPrevious
 		return try, q
 	}
 	if try.truly = e.Time; e.Moved() && !e.ClockFault {

@@ -198,6 +198,11 @@ func (p *Producer) MayLackTracked() bool {
 	return p.journal.MayLackTracked()
 }
 
+// KeepInOrder is the journal's.
+func (p *Producer) KeepInOrder(readings []journal.Reading) {
+	p.locked(func() { p.journal.KeepInOrder(readings, p.cfg.Clock.Now()) })
+}
+
 // BreaksSince returns the reboots, suspensions and steps forward of the clock that followed a caller's time, oldest first.
 // The uptime is the reading that came with that time, or the zero value.
 func (p *Producer) BreaksSince(t event.Time, read event.Uptime) (all []journal.Break) {

@@ -144,7 +144,7 @@ func (c *Core) sign(s *sandbox, b *knownBreak) {
 
 // canDate reports whether the journal surely knows when a change happened, even if it saved the change long ago.
 func (c *Core) canDate(p *Pending) bool {
-	return !c.clockWasWrong || p.uptime.BootID != ""
+	return !c.clockWasWrong || p.uptime.BootID != "" && !p.deduced
 }
 
 // breaksFollowing returns the last breaks that came after a change. For a time that it did not watch, the journal counts

@@ -52,6 +52,8 @@ type Config struct {
 	BreaksSince func(Moment) int
 	// Register has the sandboxes that the list has dropped. If it is nil, only the history can name those.
 	Register Register
+	// KeepInOrder is the journal's method of that name. It may be nil.
+	KeepInOrder func([]journal.Reading)
 }
 
 // Core is the state of a tracker. Call Observe before any other method whenever time has passed.

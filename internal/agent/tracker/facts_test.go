@@ -141,7 +141,7 @@ func TestAPromptTakeCrossesAStepOfTheClock(t *testing.T) {
 
 func TestAnAdoptEndsARunThatWasMissingAtItsTime(t *testing.T) {
 	for _, packed := range []bool{false, true} {
-		for adopted, want := range map[float64]string{119: "reap adopt heard", 121: "adopt heard"} {
+		for adopted, want := range map[float64]string{119: "adopt reap heard", 121: "adopt heard"} {
 			t.Run(fmt.Sprint(packed, adopted), func(t *testing.T) {
 				s := newScript(t, journal.Running{})
 				s.give(Start, 100)

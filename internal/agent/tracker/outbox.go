@@ -65,8 +65,8 @@ type Batch struct {
 type outgoing struct {
 	*Pending
 	index     int  // of its event
-	withDoubt bool // the doubt about the run that it replaces comes before that event
-	withHeard bool // its heard note follows that event
+	withDoubt bool // the doubt about the run that it replaces follows that event
+	withHeard bool // its heard note follows too
 }
 
 // Mark stands for everything that was queued at some time.
@@ -157,18 +157,24 @@ func (c *Core) changeBatch() *Batch {
 		// While refusals split the history, its notes go apart. The changes that the journal has then cost no sync each.
 		apart := p.history && c.batchLimit < MaxBatch
 		out := outgoing{Pending: p, index: len(b.Events), withHeard: p.late && p.sandbox != nil && !apart && c.mayHear(p.sandbox, tagOf(p.id))}
-		// A crash must not part a take from its doubt. Under a wrong clock a late take may be an old one, so its doubt waits for the answer.
-		if out.withDoubt = p.replacesRun && (!c.clockWasWrong || p.prompt && !p.history); out.withDoubt {
-			kind, at := p.doubtBefore()
-			b.Events = append(b.Events, c.statementEvent(&statement{sandbox: p.sandbox, kind: kind, at: at.Time, hints: c.hintsOf(at)}))
-			out.index++
-		}
+		out.withDoubt = p.replacesRun && c.canDate(p)
 		b.changes, b.Events = append(b.changes, out), append(b.Events, c.eventOf(p))
+		if out.withDoubt { // a crash must not part a take from its doubt
+			b.Events = append(b.Events, c.doubtEvent(p))
+		}
 		if out.withHeard {
 			b.Events = append(b.Events, c.statementEvent(&statement{sandbox: p.sandbox, kind: heardNote, tag: tagOf(p.id)}))
 		}
 	}
 	return b
+}
+
+// doubtEvent returns the doubt that follows a take in its append. The journal leaves the doubt out if it has the take
+// already, since a wrong clock can make the take of the listed run look like that of a later run.
+func (c *Core) doubtEvent(take *Pending) event.Event {
+	kind, at := take.doubtBefore()
+	hints := &event.Hints{Uptime: at.Uptime, WithPrevious: true}
+	return c.statementEvent(&statement{sandbox: take.sandbox, kind: kind, at: at.Time, hints: hints})
 }
 
 func (c *Core) eventOf(p *Pending) event.Event {

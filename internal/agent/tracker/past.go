@@ -24,11 +24,14 @@ type past struct {
 	strays        map[Name][]*Pending // those that still did at its end
 	early         earlyAnswers
 	started       bool
-	historyEnd    journal.Saved // the last saved of the history's changes that the journal already had
-	vouched       bool          // some sandbox runs on only by the list
-	hadHistory    bool          // the history had a change
-	droppedPart   int           // the next for NextDropped
+	hadHistory    bool // the history had a change
+	droppedPart   int  // the next for NextDropped
 	droppedDone   bool
+	historyEnd    savePlace // the last saved of the history's changes that the journal already had
+	// lastSaves is kept only if the clock had been wrong when the tracker began. It says where the journal has
+	// the last known change of each sandbox, by the hash of the name, unless this tracker saved that change.
+	lastSaves map[uint64]savePlace
+	vouched   bool // some sandbox runs on only by the list
 }
 
 // listing is what the journal's list says of one sandbox.
@@ -57,6 +60,9 @@ func (c *Core) readList(list journal.Running) {
 	c.early = earlyAnswers{}
 	c.strays = map[Name][]*Pending{}
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
+	if list.ClockWasWrong {
+		c.lastSaves = map[uint64]savePlace{}
+	}
 	c.addBreaks(list.Breaks)
 	for _, s := range list.Sandboxes {
 		// A step of the clock takes no time, so an event at its very moment may be on either side of it.
@@ -115,6 +121,32 @@ func (c *Core) takeListed(name Name) bool {
 		c.afterChange(s, true)
 	}
 	return true
+}
+
+// datedByOrder returns a part of the history, with an uptime for each change that only its place among its sandbox's changes can date.
+func (c *Core) datedByOrder(part []Change) []Change {
+	if !c.clockWasWrong || c.cfg.KeepInOrder == nil {
+		return part
+	}
+	part = slices.Clone(part)
+	lives := map[Name][]*Change{}
+	for i := range part {
+		lives[part[i].Name] = append(lives[part[i].Name], &part[i])
+	}
+	for _, life := range lives {
+		if len(life) == 1 {
+			continue
+		}
+		readings := make([]journal.Reading, len(life))
+		for i, change := range life {
+			readings[i] = journal.Reading{Time: event.TimeOf(change.At), Uptime: change.Uptime}
+		}
+		c.cfg.KeepInOrder(readings)
+		for i, change := range life {
+			change.Uptime = readings[i].Uptime
+		}
+	}
+	return part
 }
 
 // mention prepares for a change of the history. A history that has no take before the change begins within the listed run.

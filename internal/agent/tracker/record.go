@@ -21,6 +21,7 @@ type Pending struct {
 	sandbox     *sandbox // nil if the change has no place among the known changes, as for a meter or a repeat
 	own         terms
 	uptime      event.Uptime
+	deduced     bool          // that uptime follows from the order of the history, and the daemon gave none
 	queued      time.Duration // on the steady clock
 	history     bool
 	prompt      bool          // when it was given
@@ -68,9 +69,7 @@ func (c *Core) Record(change *Change) *Pending {
 	}
 	if s := p.sandbox; s != nil {
 		if !c.inRun(p) {
-			c.retract(p)
-			c.recent.forget(p.id)
-			return &Pending{Done: true, Err: change.refusal(cell.Invalid, "it is not running, so it cannot have a resize")}
+			return c.recordOutsideRun(change, p)
 		}
 		// The journal's order of two changes follows their times. If this change is not the last, the later
 		// changes may have been misread for want of it, and the renews after them too.
@@ -90,6 +89,24 @@ func (c *Core) Record(change *Change) *Pending {
 	return p
 }
 
+// recordOutsideRun is for a resize that lies in no known run. The resize is refused, unless it lies in a listed run
+// whose end the tracker has assumed: after the run's last change, and before its last renew.
+func (c *Core) recordOutsideRun(change *Change, p *Pending) *Pending {
+	s, l, at := p.sandbox, c.listed[change.Name], p.event.Time
+	c.retract(p)
+	if l == nil || !l.assumed || len(s.changes) > 0 || c.clockWasWrong || at <= max(l.changed, c.horizon()) || at > l.time {
+		c.recent.forget(p.id)
+		return &Pending{Done: true, Err: change.refusal(cell.Invalid, "it is not running, so it cannot have a resize")}
+	}
+	l.terms, l.changed = p.own, at
+	p.sandbox = nil
+	c.enqueue(p)
+	// The heard note gives the later renews the new size. It also overrules the assumed end, so a missing note takes that end's place.
+	c.say(s, missingNote, c.began.Moment)
+	c.say(s, heardNote, Moment{}).tag = tagOf(p.id)
+	return p
+}
+
 // IsOutdated takes a change that is Done and was not refused. It reports whether the change is an old take, resize or stop
 // that was given again, and says nothing of its sandbox's present state. In a history, such a change would pass for the latest.
 func (c *Core) IsOutdated(p *Pending) bool {
@@ -106,6 +123,8 @@ func (c *Core) IsOutdated(p *Pending) bool {
 
 // Replay queues a part of the history, whose changes have passed Check. The error is for a history that is past MaxBytes.
 func (c *Core) Replay(part []Change) error {
+	given := part
+	part = c.datedByOrder(given)
 	var admitted []*Pending
 	var tooLarge error
 	for _, meters := range []bool{false, true} { // a meter needs the dimensions of the changes around it
@@ -118,6 +137,7 @@ func (c *Core) Replay(part []Change) error {
 			if cell.CodeOf(p.Err) == cell.TooLarge {
 				tooLarge = p.Err
 			} else if !p.Done && !p.repeat && c.byID[p.id] == nil {
+				p.deduced = part[i].Uptime != given[i].Uptime
 				admitted = append(admitted, p)
 			}
 		}

@@ -26,21 +26,32 @@ type (
 	breakFinder interface {
 		BreaksSince(at event.Time, uptime event.Uptime) []journal.Break
 	}
+	orderKeeper interface {
+		KeepInOrder(readings []journal.Reading)
+	}
 )
 
 // Connect returns the configuration with the questions that a Core asks of a journal.
 func (cfg Config) Connect(r Recorder) Config {
 	cfg.List = r.Running
-	source := r.Running().Source // a wrapper that passes on the list gives the journal itself there
+	source := r.Running().Source
 	cfg.Register, _ = source.(Register)
-	finder, can := r.(breakFinder)
-	if !can {
-		finder, can = source.(breakFinder)
-	}
-	if can {
+	if finder, can := methodsOf[breakFinder](r, source); can {
 		cfg.BreaksSince = func(at Moment) int { return len(finder.BreaksSince(at.Time, at.Uptime)) }
 	}
+	if keeper, can := methodsOf[orderKeeper](r, source); can {
+		cfg.KeepInOrder = keeper.KeepInOrder
+	}
 	return cfg
+}
+
+// methodsOf looks for optional methods on a Recorder, and then on its list's source, which is the journal behind a wrapper.
+func methodsOf[Methods any](r Recorder, source any) (Methods, bool) {
+	if found, can := r.(Methods); can {
+		return found, true
+	}
+	found, can := source.(Methods)
+	return found, can
 }
 
 // Sender appends a tracker's batches. It does without a grant that cannot be had, since a change has already happened.

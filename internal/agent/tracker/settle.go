@@ -1,10 +1,12 @@
 package tracker
 
 import (
+	"hash/maphash"
 	"slices"
 	"sync"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
 
@@ -67,12 +69,15 @@ func (c *Core) keep(b *Batch, refused bool) {
 func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.Running) {
 	p, duplicate := out.Pending, result.Duplicate
 	fresh := !duplicate || c.savedByFailedTry(p, result)
-	if p.history && !fresh && savedAfter(result, c.historyEnd) {
-		c.historyEnd = result
+	if p.history && !fresh && placeOf(result).after(c.historyEnd) {
+		c.historyEnd = placeOf(result)
 	}
 	if p.sandbox != nil && !fresh && !p.history && !c.isNews(p, result, list) {
 		c.retract(p)
 		p.sandbox = nil
+	}
+	if p.sandbox != nil {
+		c.noteSave(p.sandbox, result, fresh)
 	}
 	l := c.listed[Name{Tenant: p.event.Tenant, Sandbox: p.event.Sandbox}]
 	if l != nil && fresh && p.step.Stops() {
@@ -108,8 +113,35 @@ func (c *Core) hearPrevious(p *Pending) {
 	}
 }
 
-func savedAfter(a, b journal.Saved) bool {
-	return a.Epoch > b.Epoch || a.Epoch == b.Epoch && a.Seq > b.Seq
+// savePlace is an event's place in the order of its host's journals.
+type savePlace struct {
+	epoch event.Epoch
+	seq   event.Seq
+}
+
+func placeOf(result journal.Saved) savePlace { return savePlace{result.Epoch, result.Seq} }
+
+func (p savePlace) after(other savePlace) bool {
+	return p.epoch > other.epoch || p.epoch == other.epoch && p.seq > other.seq
+}
+
+// noteSave keeps lastSaves up to date with a change that counts.
+func (c *Core) noteSave(s *sandbox, result journal.Saved, fresh bool) {
+	if c.lastSaves == nil {
+		return
+	}
+	key := maphash.Comparable(hashSeed, s.name())
+	if fresh {
+		delete(c.lastSaves, key)
+	} else if place := placeOf(result); place.after(c.lastSaves[key]) {
+		c.lastSaves[key] = place
+	}
+}
+
+// followsKnown reports whether an earlier tracker saved a change after all the known changes of its sandbox.
+func (c *Core) followsKnown(s *sandbox, result journal.Saved) bool {
+	last, found := c.lastSaves[maphash.Comparable(hashSeed, s.name())]
+	return found && placeOf(result).after(last)
 }
 
 // savedByFailedTry reports whether a duplicate is the work of one of this tracker's appends, whose answer was lost.
@@ -132,8 +164,8 @@ func (c *Core) isNews(p *Pending, result journal.Saved, list func() journal.Runn
 	case p.tried && p.prompt:
 		return true
 	case len(earlier) > 0 && (c.clockWasWrong || list().ClockWasWrong): // the times alone do not give the order
-		followsHistory := inTakeover && at > earlier[len(earlier)-1].at && savedAfter(result, c.historyEnd)
-		return followsHistory || list().Recalled && result.Time > c.lastEvent
+		followsHistory := inTakeover && at > earlier[len(earlier)-1].at && placeOf(result).after(c.historyEnd)
+		return followsHistory || c.followsKnown(s, result) || list().Recalled && result.Time > c.lastEvent
 	case len(earlier) > 0:
 		// A history may skip runs, so an old change can fit best at the end of the life, where it does not belong.
 		misplaced := s.last() == &s.changes[i] && slices.ContainsFunc(earlier, func(k known) bool { return k.at > at })

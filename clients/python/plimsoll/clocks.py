@@ -1,0 +1,61 @@
+"""What the wall clock has shown, so that a change keeps its true time although the agent never saw that clock."""
+
+import time
+from collections import deque
+from dataclasses import dataclass
+from pathlib import Path
+
+from .change import Uptime
+
+_LEAST_STEP = 100_000_000  # the smallest jump of the wall clock that counts as a step, in nanoseconds
+_MAX_SPANS = 64
+
+
+@dataclass
+class _Span:
+    """A stretch of the boot-time clock in which the wall clock did not step. All numbers are nanoseconds."""
+
+    offset: int  # the wall clock less the boot-time clock
+    first: int
+    last: int
+
+
+class Clocks:
+    """Follows the steps of the wall clock. The caller must lock."""
+
+    def __init__(self) -> None:
+        self._spans: deque[_Span] = deque(maxlen=_MAX_SPANS)
+        try:
+            self._boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        except OSError:  # this is not Linux, or there is no /proc
+            self._boot_id = ""
+
+    def look(self) -> None:
+        if not self._boot_id:
+            return
+        before, wall, elapsed = time.clock_gettime_ns(time.CLOCK_BOOTTIME), time.time_ns(), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+        if elapsed - before < _LEAST_STEP // 10:  # or else a pause between the readings would look like a step
+            self.note(wall, elapsed)
+
+    def note(self, wall: int, elapsed: int) -> None:
+        """Takes a reading of the wall clock and the boot-time clock."""
+        offset, present = wall - elapsed, self._spans[-1] if self._spans else None
+        if present and abs(offset - present.offset) <= _LEAST_STEP:
+            present.offset, present.last = offset, elapsed
+        elif present:  # nothing says when the clock stepped, so the two spans overlap
+            self._spans.append(_Span(offset, present.last, elapsed))
+            present.last = elapsed
+        else:
+            self._spans.append(_Span(offset, elapsed, elapsed))
+
+    def uptime_at(self, wall: int, boot_id: str) -> Uptime | None:
+        """Returns when the wall clock last showed a time, which is the reading that a journal would choose.
+
+        It returns None if the clock has never stepped, as the agent then knows as much, or if this machine is not in the given boot.
+        """
+        if len(self._spans) < 2 or boot_id != self._boot_id:
+            return None
+        for span in reversed(self._spans):
+            if span.first <= wall - span.offset <= span.last:
+                return Uptime(boot_id, wall - span.offset)
+        return None
