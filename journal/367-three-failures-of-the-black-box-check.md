@@ -4,7 +4,7 @@ The check ran ten scenarios side by side on a busy machine, with seeds from 9110
 
 ## Five times placed about an hour early
 
-This is [bug 770](bugs/bug-770-a-worked-out-time-goes-by-another-clock.md). Two small tests give the same errors on the source of 0.3.0.
+This is [bug 770](bugs/bug-770-a-worked-out-time-goes-by-another-clock.md). Two small tests give the same errors on the source of 0.3.0. The released binary fails the same line with the same seed, for three events. Those were dated 90 s ahead of a right clock, and were corrected by an earlier fast clock's error of one or two hours.
 
 ## Three events of a "healthy" host were moved
 

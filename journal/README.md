@@ -36,6 +36,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [190](190-no-clock-is-outvoted.md): One clock that disagrees keeps the time unproven.
 - [310](310-boots.md): A boot's name ends at any sign of a pause.
 - [365](365-what-fresh-seeds-found.md): What fresh seeds found in lost boots, sessions and the checker.
+- [367](367-three-failures-of-the-black-box-check.md): Three failures of the black-box check, and their causes.
 
 ## Copies, forks and damage
 

@@ -534,6 +534,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [750](bug-750-an-unchecked-sign-of-life-was-a-floor.md) | A new journal's fast clock moved the events of its next boot | `TestP9ASignOfLifeByAnUncheckedClockMovesNoLaterBoot` |
 | [751](bug-751-five-owners-displaced-each-other.md) | Five sealed copies of a journal never landed | `TestMoreOwnersThanMayConnectLeaveTheFirstOneToFinish` |
 | [752](bug-752-a-right-clock-that-only-a-daemon-read.md) | A right clock that only a daemon read is not believed (open) | `TestP9ALostBootGoesByARightClockThatOnlyADaemonRead` |
+| [770](bug-770-a-worked-out-time-goes-by-another-clock.md) | A time that a daemon works out from a wrong clock can go by another clock (open) | `TestP9ATimeWorkedOutFromASlowClockIsNotTakenForAnHourLate` |
 | [740](bug-740-a-start-doubted-its-own-run.md) | A start that an unseen clock had dated ended its own run | `TestBug740AStartThatAnUnseenClockDatedDoesNotEndItsOwnRun` |
 | [741](bug-741-a-takeover-after-a-wrong-clock.md) | After a wrong clock, changes that the old daemon saved during a takeover were passed over | `TestBug741ChangesThatTheEarlierDaemonSavedAfterTheHistoryCountAfterAWrongClock` |
 | [742](bug-742-a-time-that-two-clocks-showed.md) | A bare time that two clocks showed was dated after the next change | `TestBug742ABareTimeThatASlowBootShowsAgainIsDatedByTheNextChange` |
