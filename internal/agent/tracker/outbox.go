@@ -212,15 +212,19 @@ func (c *Core) statementBatch(from *queue[*statement]) *Batch {
 	return b
 }
 
-// isOverruled reports whether a statement is a renew from after a stop that the journal already has.
-// Such a renew changes no bill, but would put the sandbox back on the journal's list, for a later tracker to take up.
+// isOverruled reports whether a statement is a renew that a change has overtaken, and that must not be saved.
+// A renew of the change's very time would be placed after the change and its heard note, and so would undo the change.
+// A renew from after a stop changes no bill, but would put the sandbox back on the journal's list, for a later tracker to take up.
 func (c *Core) isOverruled(renew *statement) bool {
 	s := renew.sandbox
-	if renew.kind != renewal || s.runs || len(s.changes) == 0 || c.clockWasWrong {
+	if renew.kind != renewal || len(s.changes) == 0 || c.clockWasWrong {
 		return false
 	}
-	stop := s.last()
-	return !stop.has(unsaved) && renew.at > stop.at
+	last := s.last()
+	if last.has(unsaved) || last.tag == renew.tag {
+		return false
+	}
+	return renew.at == last.at || renew.at > last.at && !s.runs
 }
 
 func (c *Core) statementEvent(s *statement) event.Event {
