@@ -507,6 +507,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [615](bug-615-a-reader-removed-anothers-position.md) | A reader that names no owner removed the biller's position | `TestReadersThatShareANameKeepPositionsOfTheirOwn` |
 | [616](bug-616-advice-to-restart-a-replaced-biller.md) | After a database was moved, `status` advised restarting a biller that was running | `TestP1RetentionWaitsForEachDatabaseAndArchiveThatShareACertificate` |
 | [617](bug-617-bills-of-level-2-and-an-old-survivor.md) | `cell recover --bills` did not say that the survivor's release was too old | `TestP7ARecoveredCellRegainsItsLevel` |
+| [618](bug-618-indexing-with-no-window.md) | A replica that was added back to its cell could panic while indexing | `TestTheLogOfAReplicaWithNoCellIsNotIndexed` |
 | [635](bug-635-an-old-stop-given-again-ended-a-later-run.md) | An old stop that was given again ended a later run at the agent's next restart | `TestBug635AReplyNamesTheOldChangesThatWereGivenAgain` |
 | [636](bug-636-the-list-lost-a-resize-behind-an-assumed-reap.md) | The list lost a late resize that an assumed reap had overtaken | `TestBug636TheListKeepsAResizeThatAnAssumedReapOvertook` |
 | [637](bug-637-meters-given-again-were-a-conflict.md) | Meters that were given again to a later tracker were refused as a conflict | `TestBug637MetersThatAreGivenAgainToATrackerWithOtherSetsAreDuplicates` |
@@ -524,6 +525,8 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [649](bug-649-an-old-stop-that-the-history-skipped.md) | An old stop that the history had skipped ended a later run when it was given again | `TestBug649AnOldStopThatTheHistorySkippedEndsNoLaterRun` |
 | [660](bug-660-a-stalled-disk-ended-a-resume.md) | A stalled disk made a repeated stream pass for a new one | `TestBug660AStalledDiskDoesNotMakeARepeatPassForANewStream` |
 | [680](bug-680-a-copy-dropped-a-meter-with-other-dimensions.md) | A cut-off copy dropped a meter that reused an id with other dimensions | `TestP1ACutOffImageLandsAMeterThatReusesAnIDWithOtherDimensions` |
+| [690](bug-690-a-stray-resize-revived-a-sandbox.md) | A late take made a stopped sandbox run on at size zero | `TestTheRarestHistoriesAreBilledAsTheyRan` |
+| [691](bug-691-more-rare-tracker-histories.md) | Under narrower excuses, about one seeded history in 3,000 is misbilled (open) | `TestTheRemainingRareHistoriesAreBilledAsTheyRan` |
 | [700](bug-700-a-stream-held-for-ever.md) | A stream that began like an interrupted one was held back, and lost at a signal | `TestAStreamIsHeldOnlyUntilItDiffersFromAnInterruptedOne` |
 | [701](bug-701-a-shorter-rerun-doubled.md) | A rerun whose input ended early saved its events again | `TestAnInputThatEndsWithinAnInterruptedOneIsNotSavedAgain` |
 | [702](bug-702-another-name-of-the-agent.md) | A rerun under another name of the agent saved events again | `TestAnAppendIsResumedUnderAnotherNameOfItsAgent` |
@@ -531,17 +534,18 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [704](bug-704-a-stream-needed-tmpdir.md) | `append --stream` failed with no temporary directory | `TestAStreamNeedsNoTemporaryDirectory` |
 | [705](bug-705-an-archive-in-memory.md) | An archive on tmpfs was accepted | `TestDataInMemoryIsRefusedUnlessAllowed` |
 | [706](bug-706-escapes-taken-for-a-variable.md) | A `file://` URL with two escapes was refused | `TestAPathThatNeedsAShellIsRefused` |
-| [750](bug-750-an-unchecked-sign-of-life-was-a-floor.md) | A new journal's fast clock moved the events of its next boot | `TestP9ASignOfLifeByAnUncheckedClockMovesNoLaterBoot` |
-| [751](bug-751-five-owners-displaced-each-other.md) | Five sealed copies of a journal never landed | `TestMoreOwnersThanMayConnectLeaveTheFirstOneToFinish` |
-| [752](bug-752-a-right-clock-that-only-a-daemon-read.md) | A right clock that only a daemon read is not believed (open) | `TestP9ALostBootGoesByARightClockThatOnlyADaemonRead` |
-| [770](bug-770-a-worked-out-time-goes-by-another-clock.md) | A time that a daemon works out from a wrong clock can go by another clock (open) | `TestP9ATimeWorkedOutFromASlowClockIsNotTakenForAnHourLate` |
+| [730](bug-730-carried-events-passed-for-misnamed.md) | Carried events passed for misnamed events of release 0.2 | `TestP1CarriedEventsLandThoughAnotherCopysHaveLeftTheLog` |
+| [731](bug-731-a-renew-undid-a-change-of-its-time.md) | A renew undid a change of its own time | `TestARenewIsNotSavedBehindAChangeOfItsOwnTime` |
+| [735](bug-735-a-restored-journal-lacked-sandboxes-in-silence.md) | A restored journal lacked sandboxes in silence | `TestBug735AnImageKnowsThatItLacksASandboxWhichItsOriginalBegan` |
+| [736](bug-736-a-disordered-change-of-a-dropped-sandbox.md) | A change that comes out of order misleads the record of a dropped sandbox (open) | `TestBug736AnOlderResizeOfADroppedSandboxLeavesItsSize` |
 | [740](bug-740-a-start-doubted-its-own-run.md) | A start that an unseen clock had dated ended its own run | `TestBug740AStartThatAnUnseenClockDatedDoesNotEndItsOwnRun` |
 | [741](bug-741-a-takeover-after-a-wrong-clock.md) | After a wrong clock, changes that the old daemon saved during a takeover were passed over | `TestBug741ChangesThatTheEarlierDaemonSavedAfterTheHistoryCountAfterAWrongClock` |
 | [742](bug-742-a-time-that-two-clocks-showed.md) | A bare time that two clocks showed was dated after the next change | `TestBug742ABareTimeThatASlowBootShowsAgainIsDatedByTheNextChange` |
 | [743](bug-743-a-late-resize-of-an-abandoned-run.md) | A late resize was refused, with its meters, once a tracker had assumed the end of its run | `TestATrackerTakesOverTheListedSandboxes` |
 | [744](bug-744-a-clock-that-only-python-saw.md) | The Python client let the agent take a wrong clock for true | `test_bug_744_a_change_by_a_clock_that_the_agent_never_saw_is_billed_at_its_true_time` |
 | [745](bug-745-a-clock-that-only-the-tracker-saw.md) | A Go tracker misdates a late change by a clock that its journal never saw (open) | `TestBug745ALateChangeByAClockThatOnlyTheTrackerSawIsBilledFromItsTrueTime` |
-| [690](bug-690-a-stray-resize-revived-a-sandbox.md) | A late take made a stopped sandbox run on at size zero | `TestTheRarestHistoriesAreBilledAsTheyRan` |
-| [691](bug-691-more-rare-tracker-histories.md) | Under narrower excuses, about one seeded history in 3,000 is misbilled (open) | `TestTheRemainingRareHistoriesAreBilledAsTheyRan` |
-| [735](bug-735-a-restored-journal-lacked-sandboxes-in-silence.md) | A restored journal lacked sandboxes in silence | `TestBug735AnImageKnowsThatItLacksASandboxWhichItsOriginalBegan` |
-| [736](bug-736-a-disordered-change-of-a-dropped-sandbox.md) | A change that comes out of order misleads the record of a dropped sandbox (open) | `TestBug736AnOlderResizeOfADroppedSandboxLeavesItsSize` |
+| [746](bug-746-no-renew-after-a-step.md) | A sandbox that starts just before a step forward gets no renew at its end (open) | See the entry |
+| [750](bug-750-an-unchecked-sign-of-life-was-a-floor.md) | A new journal's fast clock moved the events of its next boot | `TestP9ASignOfLifeByAnUncheckedClockMovesNoLaterBoot` |
+| [751](bug-751-five-owners-displaced-each-other.md) | Five sealed copies of a journal never landed | `TestMoreOwnersThanMayConnectLeaveTheFirstOneToFinish` |
+| [752](bug-752-a-right-clock-that-only-a-daemon-read.md) | A right clock that only a daemon read is not believed (open) | `TestP9ALostBootGoesByARightClockThatOnlyADaemonRead` |
+| [770](bug-770-a-worked-out-time-goes-by-another-clock.md) | A time that a daemon works out from a wrong clock can go by another clock (open) | `TestP9ATimeWorkedOutFromASlowClockIsNotTakenForAnHourLate` |
