@@ -16,6 +16,8 @@ import (
 // A daemon can send a copy, or a new journal, a time from a wrong clock that only another journal saw. The callers'
 // times which that one has corrected show the clock. So the recall learns it from the cell's log, and corrects by
 // it the callers' times that have yet to be sent, and those of the next few minutes.
+// The readings that the other journal has reported come first: see shownclocks.go. This file adds the readings
+// after the last report, and the clocks of a journal or a leader of release 0.3.0, which report none.
 
 // foreignClock is a wall clock that another journal of the host has found wrong.
 type foreignClock struct {
@@ -69,8 +71,7 @@ func (j *Journal) foreignShift(t event.Time, future bool, now event.Time) event.
 	for _, c := range slices.Backward(j.recalled.Clocks) {
 		showed := c.First.Add(-skew) <= t && t <= min(c.Last.Add(lateWithin), cmp.Or(c.Ended, event.MaxTime)) && now <= c.Until && c.truly(t) <= now.Add(skew)
 		unlikely := c.Shift > 0 && t < c.truly(c.Last).Add(-skew) || c.Shift < 0 && future
-		watched := func(w wall) bool { return w.Kept.At(w.Seen) <= c.truly(t) && c.truly(t) <= w.Kept.At(w.To) }
-		if showed && unlikely && !slices.ContainsFunc(j.spells.Walls, watched) {
+		if showed && unlikely && !j.spells.Walls.watched(c.truly(t)) {
 			return event.Time(c.Shift)
 		}
 	}
@@ -81,7 +82,7 @@ func (j *Journal) foreignShift(t event.Time, future bool, now event.Time) event.
 // its events before that clock was read, with true times that the clock then showed again.
 func (r *Recall) correctForeignTimes() error {
 	j := r.j
-	if len(j.recalled.Clocks) == 0 {
+	if len(j.recalled.Clocks)+len(r.mistaken) == 0 {
 		return nil
 	}
 	after := max(r.base, j.reached, j.state.Carried)
@@ -90,14 +91,23 @@ func (r *Recall) correctForeignTimes() error {
 	}
 	for _, s := range slices.Clone(j.log.From(after)) {
 		to, unsent := map[event.Seq]event.Time{}, runs.Between(after, runs.End).Without(r.landed.Own)
-		ownTimes := func(r wal.Record) bool { return r.Is(wal.FlagOwnTimes) }
+		ownTimes := func(saved wal.Record) bool { return saved.Is(wal.FlagOwnTimes) || len(r.mistaken) > 0 }
 		err := j.history.replay(j.history.at(max(after, s.Start().Seq)), j.history.at(s.End().Seq), ownTimes, func(first place, saved *wal.Record, c *event.Columns) error {
 			for i, e := range c.All() {
 				seq, t := first.Seq+event.Seq(i), e.FirstTime()
-				shift := j.foreignShift(t, trueTime(e) < t, r.began)
+				shift, shown := r.mistaken[t]
+				if !shown {
+					shift = j.foreignShift(t, trueTime(e) < t, r.began)
+				}
 				corrected := trueTime(e) > t || shift < 0 && trueTime(e) <= t+shift
-				readLater := !saved.Blind() && saved.SavedAt.Add(j.opt.MaxSkew) < t+shift
-				if shift == 0 || corrected || readLater || e.ID == "" || !unsent.Has(seq) {
+				if shift == 0 || corrected || !unsent.Has(seq) {
+					continue
+				}
+				if shown {
+					to[seq] = t + shift
+					continue
+				}
+				if readLater := !saved.Blind() && saved.SavedAt.Add(j.opt.MaxSkew) < t+shift; readLater || e.ID == "" {
 					continue
 				}
 				if own, known, err := j.ids.FindOwn(retryid.Key(e.ID)); err != nil {
@@ -114,6 +124,9 @@ func (r *Recall) correctForeignTimes() error {
 		if err != nil {
 			return err
 		}
+	}
+	if len(r.mistaken) > 0 {
+		j.shown.bare = nil
 	}
 	return nil
 }

@@ -150,6 +150,8 @@ type Journal struct {
 	attendance attendance
 	// recalled is how much of what the host's other journals have landed is covered by ids.
 	recalled recalled
+	// shown is the wrong clocks that the host's journals have told the cell of.
+	shown shownClocks
 	// ahead lists the future times that retries can have.
 	ahead ahead
 	// idReads is for how long the device has refused reads of the files of ids.

@@ -46,7 +46,7 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		if given.ID == "" || given.Time == event.Unset || given.Hold != "" {
 			return nil, cell.Errorf(cell.Invalid, `event %d: a lookup needs an "id" and a "time", and takes no "hold"`, i+1)
 		}
-		e, d := *given, j.dateOwnTime(given.Time, at)
+		e, d := *given, j.dateBareTime(given.Time, at)
 		try, q := a.describe(&e, j.place(&e, &at), w)
 		queries := []retryid.Query{q}
 		j.ids.Screen(queries)

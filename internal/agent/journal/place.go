@@ -55,7 +55,7 @@ func (j *Journal) date(e *event.Event, at *reading) dating {
 	}
 	own := *at
 	own.byWall = at.byWall || e.Hints != nil // a tracker's daemon reads every time from the wall clock
-	d := j.dateOwnTime(e.Time, own)
+	d := j.dateBareTime(e.Time, own)
 	if d.unchecked() && d.Delta != 0 && d.Doubt == readThere && !hasRoomForFirstTime(e) { // it may be shifted and lifted yet
 		d.given, d.Delta = d.given+event.Time(d.Delta), 0
 	}
@@ -67,6 +67,11 @@ func (d *dating) unchecked() bool { return d.present || d.Via != event.Unset }
 // dateOwnTime takes a caller's time for the latest reading of the wall clock that it can be, and else for a true time.
 func (j *Journal) dateOwnTime(t event.Time, at reading) dating {
 	return j.dateByForeignClocks(j.dateBySeenClocks(t, at), at)
+}
+
+// dateBareTime is dateOwnTime for a time that names no clock, which any journal of the host may have seen.
+func (j *Journal) dateBareTime(t event.Time, at reading) dating {
+	return j.dateByForeignClocks(j.dateByShownClocks(j.dateBySeenClocks(t, at), &at), at)
 }
 
 // dateByForeignClocks corrects a time that was taken for true, if a clock that only another journal saw has given it.

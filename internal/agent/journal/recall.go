@@ -163,6 +163,8 @@ type Recall struct {
 	starts []event.Time
 	late   lateChanges
 	tails  map[running.Name]*tail
+	// mistaken has the error of each saved bare time that the welcome has shown to be a wrong clock's reading.
+	mistaken map[event.Time]event.Time
 	// How far the journal has been walked for those, and each epoch for repeats.
 	stopsFound   event.Seq
 	repeatsFound map[event.Epoch]event.Seq
@@ -175,6 +177,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	if !landed.Earlier {
 		r.doubts = j.doubts(&landed)
 		r.findUnlisted()
+		r.mistaken = j.mistakenTimes(now)
 	}
 	r.repeats, r.weighty = map[event.Epoch][]runs.Range{}, map[event.Epoch][]runs.Range{}
 	r.taken = map[event.Epoch]runs.Ranges{}
@@ -196,7 +199,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 	if landed.Earlier && len(r.wanted) == 0 {
 		return nil, nil
 	}
-	if j.recalled.heard = j.recalled.heard || !landed.Earlier; len(r.wanted)+len(r.unlisted) == 0 {
+	if j.recalled.heard = j.recalled.heard || !landed.Earlier; len(r.wanted)+len(r.unlisted)+len(r.mistaken) == 0 {
 		j.sandboxes.endGap()
 		j.recalled.compared = place{}
 		j.cover(covered, &landed)

@@ -111,6 +111,9 @@ func (j *Journal) uptimeOf(e *event.Event, at *reading) event.Uptime {
 func (j *Journal) dateByUptime(t event.Time, read *event.Uptime, at reading) dating {
 	seen := j.spells.Walls.at(*read, t)
 	if seen == nil {
+		if c := j.shown.shownWith(t, read); c != nil {
+			return dating{given: t, read: min(c.truly(t), c.truly(c.Last)), uptime: read, callerClock: callerClock{Delta: c.Shift}}
+		}
 		d := j.dateByForeignClocks(dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readElsewhere}}, at)
 		d.uptime = read
 		return d

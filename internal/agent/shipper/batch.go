@@ -50,6 +50,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 		if beat || up.Batch != nil || r.backlog > 0 && s.report.backlog == 0 {
 			up.Report = &wire.Report{SavedSeq: uint64(s.j.Saved().Seq), BacklogBytes: r.backlog, Trouble: r.trouble, Detail: r.detail}
 			s.testify(up.Report, now)
+			s.tellClocks(up.Report, now)
 			s.report, s.reportAt = r, now.Boot
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // saveAt saves an event with an id and its caller's time.
@@ -69,8 +68,8 @@ func TestP9AJournalCorrectsATimeFromAClockThatOnlyAnotherSaw(t *testing.T) {
 	}
 }
 
-// The original is connected while its clock is wrong, so it could tell the cell. But it lands no caller's time from that clock,
-// and only such an event shows the clock to a copy. The daemon gives the copy a time with no uptime.
+// The original is connected while its clock is wrong, and lands no caller's time from that clock.
+// The daemon gives the copy a time with no uptime.
 func TestP9ACopyCorrectsABareTimeFromAClockThatItsConnectedOriginalSaw(t *testing.T) {
 	w, m := newWorld(t, 1)
 	w.elapsed += 2 * time.Hour
@@ -90,11 +89,9 @@ func TestP9ACopyCorrectsABareTimeFromAClockThatItsConnectedOriginalSaw(t *testin
 	name := other.saveAt(read)
 	w.run(10 * time.Second)
 	w.wantAllLanded()
-	var wrong error
 	if off := w.billedAt(name).Sub(happened); off.Abs() > time.Second {
-		wrong = fmt.Errorf("the event is billed %v from its true time, with no mark", off)
+		t.Errorf("the event is billed %v from its true time", off)
 	}
-	testkit.KnownBug(t, 403, wrong)
 }
 
 // The original saves a true time while cut off, and is down an hour later, when a copy's slow clock shows that time again.

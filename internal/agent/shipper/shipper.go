@@ -97,6 +97,7 @@ type session struct {
 	busy     error // why a journal that is fenced has not sealed
 	promised event.Time
 	report   report
+	told     toldClocks
 
 	heartbeatAt, reportAt time.Duration
 	resting               time.Duration // how much later heartbeats come, both ways

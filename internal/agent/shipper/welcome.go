@@ -41,6 +41,7 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 		return err
 	}
 	s.roster.Joined(w.CellId, w.Replicas)
+	s.own.HearShownClocks(shownClocksOf(w))
 	s.state, s.problem = shipping, ""
 	s.owner, s.findings = w.Role == wire.Role_ROLE_OWNER, findingsOf(w.Findings)
 	s.closing.window = time.Duration(w.WindowSeconds) * time.Second

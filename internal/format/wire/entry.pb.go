@@ -1362,8 +1362,9 @@ func (*Control_Clocks) isControl_Change() {}
 type HostClocks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
-	SaidAt        int64                  `protobuf:"fixed64,2,opt,name=said_at,json=saidAt,proto3" json:"said_at,omitempty"` // the cell clock
+	SaidAt        int64                  `protobuf:"fixed64,2,opt,name=said_at,json=saidAt,proto3" json:"said_at,omitempty"` // the cell clock; less event.MaxTime if there are only shown clocks
 	Clocks        []*WrongClock          `protobuf:"bytes,3,rep,name=clocks,proto3" json:"clocks,omitempty"`                 // oldest first
+	Shown         []*ShownClock          `protobuf:"bytes,4,rep,name=shown,proto3" json:"shown,omitempty"`                   // oldest first; release 0.3.0 keeps the field and does not use it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,6 +1420,106 @@ func (x *HostClocks) GetClocks() []*WrongClock {
 	return nil
 }
 
+func (x *HostClocks) GetShown() []*ShownClock {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
+}
+
+// ShownClock is a stretch in which a host's wall clock was wrong by a measured amount.
+type ShownClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootId        string                 `protobuf:"bytes,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Offset        int64                  `protobuf:"fixed64,2,opt,name=offset,proto3" json:"offset,omitempty"` // its readings less the boot-time clock's
+	Shift         int64                  `protobuf:"fixed64,3,opt,name=shift,proto3" json:"shift,omitempty"`   // the true time less its readings
+	First         int64                  `protobuf:"fixed64,4,opt,name=first,proto3" json:"first,omitempty"`   // its first reading
+	Last          int64                  `protobuf:"fixed64,5,opt,name=last,proto3" json:"last,omitempty"`     // its last reading, or the latest so far
+	Ended         bool                   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
+	Outlived      bool                   `protobuf:"varint,7,opt,name=outlived,proto3" json:"outlived,omitempty"` // only in a report: the host has since run for five minutes, so the cell forgets the clock
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShownClock) Reset() {
+	*x = ShownClock{}
+	mi := &file_entry_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShownClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShownClock) ProtoMessage() {}
+
+func (x *ShownClock) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShownClock.ProtoReflect.Descriptor instead.
+func (*ShownClock) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ShownClock) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *ShownClock) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ShownClock) GetShift() int64 {
+	if x != nil {
+		return x.Shift
+	}
+	return 0
+}
+
+func (x *ShownClock) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *ShownClock) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *ShownClock) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *ShownClock) GetOutlived() bool {
+	if x != nil {
+		return x.Outlived
+	}
+	return false
+}
+
 // WrongClock is the error that a journal has found for a clock. That is a guess if the clock's boot was over.
 type WrongClock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1431,7 +1532,7 @@ type WrongClock struct {
 
 func (x *WrongClock) Reset() {
 	*x = WrongClock{}
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1544,7 @@ func (x *WrongClock) String() string {
 func (*WrongClock) ProtoMessage() {}
 
 func (x *WrongClock) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1557,7 @@ func (x *WrongClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
 func (*WrongClock) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{14}
+	return file_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WrongClock) GetBootId() string {
@@ -1490,7 +1591,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1603,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1616,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{15}
+	return file_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Kept) GetEpochs() []*KeptEpoch {
@@ -1537,7 +1638,7 @@ type KeptEpoch struct {
 
 func (x *KeptEpoch) Reset() {
 	*x = KeptEpoch{}
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1650,7 @@ func (x *KeptEpoch) String() string {
 func (*KeptEpoch) ProtoMessage() {}
 
 func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1663,7 @@ func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptEpoch.ProtoReflect.Descriptor instead.
 func (*KeptEpoch) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{16}
+	return file_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeptEpoch) GetHost() string {
@@ -1615,7 +1716,7 @@ type Bills struct {
 
 func (x *Bills) Reset() {
 	*x = Bills{}
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1728,7 @@ func (x *Bills) String() string {
 func (*Bills) ProtoMessage() {}
 
 func (x *Bills) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1741,7 @@ func (x *Bills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bills.ProtoReflect.Descriptor instead.
 func (*Bills) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{17}
+	return file_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Bills) GetNames() []*RunRanges {
@@ -1724,7 +1825,7 @@ type BilledWindow struct {
 
 func (x *BilledWindow) Reset() {
 	*x = BilledWindow{}
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1837,7 @@ func (x *BilledWindow) String() string {
 func (*BilledWindow) ProtoMessage() {}
 
 func (x *BilledWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1850,7 @@ func (x *BilledWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledWindow.ProtoReflect.Descriptor instead.
 func (*BilledWindow) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{18}
+	return file_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BilledWindow) GetStart() int64 {
@@ -1779,7 +1880,7 @@ type BilledRun struct {
 
 func (x *BilledRun) Reset() {
 	*x = BilledRun{}
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1892,7 @@ func (x *BilledRun) String() string {
 func (*BilledRun) ProtoMessage() {}
 
 func (x *BilledRun) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1905,7 @@ func (x *BilledRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledRun.ProtoReflect.Descriptor instead.
 func (*BilledRun) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{19}
+	return file_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BilledRun) GetRun() uint64 {
@@ -1846,7 +1947,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1959,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1972,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{20}
+	return file_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -1903,7 +2004,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2016,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2029,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{21}
+	return file_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Word) GetHost() string {
@@ -1982,7 +2083,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2095,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2108,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{22}
+	return file_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -2072,7 +2173,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2185,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2198,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{23}
+	return file_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Life) GetId() uint64 {
@@ -2247,12 +2348,22 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedBy\x12.\n" +
 	"\x06clocks\x18\x10 \x01(\v2\x14.plimsoll.HostClocksH\x00R\x06clocksB\b\n" +
-	"\x06change\"g\n" +
+	"\x06change\"\x93\x01\n" +
 	"\n" +
 	"HostClocks\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x17\n" +
 	"\asaid_at\x18\x02 \x01(\x10R\x06saidAt\x12,\n" +
-	"\x06clocks\x18\x03 \x03(\v2\x14.plimsoll.WrongClockR\x06clocks\"S\n" +
+	"\x06clocks\x18\x03 \x03(\v2\x14.plimsoll.WrongClockR\x06clocks\x12*\n" +
+	"\x05shown\x18\x04 \x03(\v2\x14.plimsoll.ShownClockR\x05shown\"\xaf\x01\n" +
+	"\n" +
+	"ShownClock\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x10R\x06offset\x12\x14\n" +
+	"\x05shift\x18\x03 \x01(\x10R\x05shift\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\x10R\x05first\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\x10R\x04last\x12\x14\n" +
+	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x1a\n" +
+	"\boutlived\x18\a \x01(\bR\boutlived\"S\n" +
 	"\n" +
 	"WrongClock\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x16\n" +
@@ -2330,7 +2441,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -2347,17 +2458,18 @@ var file_entry_proto_goTypes = []any{
 	(*Window)(nil),         // 12: plimsoll.Window
 	(*Control)(nil),        // 13: plimsoll.Control
 	(*HostClocks)(nil),     // 14: plimsoll.HostClocks
-	(*WrongClock)(nil),     // 15: plimsoll.WrongClock
-	(*Kept)(nil),           // 16: plimsoll.Kept
-	(*KeptEpoch)(nil),      // 17: plimsoll.KeptEpoch
-	(*Bills)(nil),          // 18: plimsoll.Bills
-	(*BilledWindow)(nil),   // 19: plimsoll.BilledWindow
-	(*BilledRun)(nil),      // 20: plimsoll.BilledRun
-	(*HeldTenant)(nil),     // 21: plimsoll.HeldTenant
-	(*Word)(nil),           // 22: plimsoll.Word
-	(*ReaderPosition)(nil), // 23: plimsoll.ReaderPosition
-	(*Life)(nil),           // 24: plimsoll.Life
-	(*GrantChange)(nil),    // 25: plimsoll.GrantChange
+	(*ShownClock)(nil),     // 15: plimsoll.ShownClock
+	(*WrongClock)(nil),     // 16: plimsoll.WrongClock
+	(*Kept)(nil),           // 17: plimsoll.Kept
+	(*KeptEpoch)(nil),      // 18: plimsoll.KeptEpoch
+	(*Bills)(nil),          // 19: plimsoll.Bills
+	(*BilledWindow)(nil),   // 20: plimsoll.BilledWindow
+	(*BilledRun)(nil),      // 21: plimsoll.BilledRun
+	(*HeldTenant)(nil),     // 22: plimsoll.HeldTenant
+	(*Word)(nil),           // 23: plimsoll.Word
+	(*ReaderPosition)(nil), // 24: plimsoll.ReaderPosition
+	(*Life)(nil),           // 25: plimsoll.Life
+	(*GrantChange)(nil),    // 26: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -2367,7 +2479,7 @@ var file_entry_proto_depIdxs = []int32{
 	12, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	11, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	10, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	25, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	26, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	5,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	4,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
 	12, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
@@ -2382,24 +2494,25 @@ var file_entry_proto_depIdxs = []int32{
 	10, // 19: plimsoll.Departure.naming:type_name -> plimsoll.Naming
 	8,  // 20: plimsoll.Naming.runs:type_name -> plimsoll.Span
 	9,  // 21: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	23, // 22: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	24, // 23: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	18, // 24: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	16, // 25: plimsoll.Control.kept:type_name -> plimsoll.Kept
+	24, // 22: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	25, // 23: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	19, // 24: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	17, // 25: plimsoll.Control.kept:type_name -> plimsoll.Kept
 	14, // 26: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
-	15, // 27: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
-	17, // 28: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
-	8,  // 29: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
-	9,  // 30: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	22, // 31: plimsoll.Bills.word:type_name -> plimsoll.Word
-	21, // 32: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	20, // 33: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
-	19, // 34: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	16, // 27: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
+	15, // 28: plimsoll.HostClocks.shown:type_name -> plimsoll.ShownClock
+	18, // 29: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
+	8,  // 30: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
+	9,  // 31: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	23, // 32: plimsoll.Bills.word:type_name -> plimsoll.Word
+	22, // 33: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	21, // 34: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	20, // 35: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -2424,7 +2537,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

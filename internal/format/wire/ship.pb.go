@@ -1001,8 +1001,10 @@ type Report struct {
 	Detail       string  `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The time by a clock that has not stepped, if it has one. It is steady if it has agreed with the
 	// cell clock during this boot.
-	Clock         int64 `protobuf:"fixed64,13,opt,name=clock,proto3" json:"clock,omitempty"`
-	ClockSteady   bool  `protobuf:"varint,14,opt,name=clock_steady,json=clockSteady,proto3" json:"clock_steady,omitempty"`
+	Clock       int64 `protobuf:"fixed64,13,opt,name=clock,proto3" json:"clock,omitempty"`
+	ClockSteady bool  `protobuf:"varint,14,opt,name=clock_steady,json=clockSteady,proto3" json:"clock_steady,omitempty"`
+	// Every few seconds, if there are any. Unlike the rest of a report, these are stored for the host's other journals.
+	Shown         []*ShownClock `protobuf:"bytes,80,rep,name=shown,proto3" json:"shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1079,13 @@ func (x *Report) GetClockSteady() bool {
 		return x.ClockSteady
 	}
 	return false
+}
+
+func (x *Report) GetShown() []*ShownClock {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
 }
 
 // Down goes from store to host. The first has a welcome or a refusal. After the welcome the
@@ -1271,6 +1280,7 @@ type Welcome struct {
 	// The host's epochs that have events, as of the standing.
 	Landed        []*EpochLanded `protobuf:"bytes,50,rep,name=landed,proto3" json:"landed,omitempty"`
 	Guesses       []*WrongClock  `protobuf:"bytes,80,rep,name=guesses,proto3" json:"guesses,omitempty"` // the first that the host has given for each clock
+	Shown         []*ShownClock  `protobuf:"bytes,81,rep,name=shown,proto3" json:"shown,omitempty"`     // that the host's journals have reported
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1413,6 +1423,13 @@ func (x *Welcome) GetLanded() []*EpochLanded {
 func (x *Welcome) GetGuesses() []*WrongClock {
 	if x != nil {
 		return x.Guesses
+	}
+	return nil
+}
+
+func (x *Welcome) GetShown() []*ShownClock {
+	if x != nil {
+		return x.Shown
 	}
 	return nil
 }
@@ -2300,14 +2317,15 @@ const file_ship_proto_rawDesc = "" +
 	"\bby_grant\x18\x1e \x01(\bR\abyGrant\x12\x1b\n" +
 	"\tcopied_to\x18\x14 \x03(\tR\bcopiedTo\x12%\n" +
 	"\x05clues\x18( \x01(\v2\x0f.plimsoll.CluesR\x05clues\x121\n" +
-	"\brecalled\x18) \x03(\v2\x15.plimsoll.EpochLandedR\brecalled\"\xce\x01\n" +
+	"\brecalled\x18) \x03(\v2\x15.plimsoll.EpochLandedR\brecalled\"\xfa\x01\n" +
 	"\x06Report\x12\x1b\n" +
 	"\tsaved_seq\x18\x01 \x01(\x04R\bsavedSeq\x12#\n" +
 	"\rbacklog_bytes\x18\x02 \x01(\x04R\fbacklogBytes\x12+\n" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
-	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xea\x03\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteady\x12*\n" +
+	"\x05shown\x18P \x03(\v2\x14.plimsoll.ShownClockR\x05shownJ\x04\b\x0f\x10\x10\"\xea\x03\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -2328,7 +2346,7 @@ const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"carried_to\x18\x16 \x01(\tR\tcarriedTo\x12\x14\n" +
 	"\x05owing\x18( \x03(\rR\x05owing\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\"\xa5\x04\n" +
+	"\x05level\x182 \x01(\rR\x05level\"\xd1\x04\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
@@ -2347,7 +2365,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
 	"\tpublished\x18\x1f \x01(\x10R\tpublished\x12-\n" +
 	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landed\x12.\n" +
-	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguessesJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"Y\n" +
+	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguesses\x12*\n" +
+	"\x05shown\x18Q \x03(\v2\x14.plimsoll.ShownClockR\x05shownJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"Y\n" +
 	"\vEpochLanded\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
@@ -2493,10 +2512,11 @@ var file_ship_proto_goTypes = []any{
 	(*Branch)(nil),          // 25: plimsoll.Branch
 	(*Span)(nil),            // 26: plimsoll.Span
 	(*Clues)(nil),           // 27: plimsoll.Clues
-	(*GrantAnswer)(nil),     // 28: plimsoll.GrantAnswer
-	(*Grants)(nil),          // 29: plimsoll.Grants
-	(*HeldTenant)(nil),      // 30: plimsoll.HeldTenant
-	(*Word)(nil),            // 31: plimsoll.Word
+	(*ShownClock)(nil),      // 28: plimsoll.ShownClock
+	(*GrantAnswer)(nil),     // 29: plimsoll.GrantAnswer
+	(*Grants)(nil),          // 30: plimsoll.Grants
+	(*HeldTenant)(nil),      // 31: plimsoll.HeldTenant
+	(*Word)(nil),            // 32: plimsoll.Word
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
@@ -2513,34 +2533,36 @@ var file_ship_proto_depIdxs = []int32{
 	27, // 11: plimsoll.Batch.clues:type_name -> plimsoll.Clues
 	14, // 12: plimsoll.Batch.recalled:type_name -> plimsoll.EpochLanded
 	0,  // 13: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
-	13, // 14: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	21, // 15: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	22, // 16: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	28, // 17: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
-	1,  // 18: plimsoll.Welcome.role:type_name -> plimsoll.Role
-	15, // 19: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	29, // 20: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	14, // 21: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
-	24, // 22: plimsoll.Welcome.guesses:type_name -> plimsoll.WrongClock
-	17, // 23: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
-	19, // 24: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
-	17, // 25: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
-	16, // 26: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
-	30, // 27: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	20, // 28: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	31, // 29: plimsoll.Findings.words:type_name -> plimsoll.Word
-	26, // 30: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
-	15, // 31: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
-	18, // 32: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
-	18, // 33: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
-	2,  // 34: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 35: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	15, // 36: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	28, // 14: plimsoll.Report.shown:type_name -> plimsoll.ShownClock
+	13, // 15: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
+	21, // 16: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	22, // 17: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	29, // 18: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	1,  // 19: plimsoll.Welcome.role:type_name -> plimsoll.Role
+	15, // 20: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
+	30, // 21: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	14, // 22: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
+	24, // 23: plimsoll.Welcome.guesses:type_name -> plimsoll.WrongClock
+	28, // 24: plimsoll.Welcome.shown:type_name -> plimsoll.ShownClock
+	17, // 25: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
+	19, // 26: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
+	17, // 27: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
+	16, // 28: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
+	31, // 29: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	20, // 30: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	32, // 31: plimsoll.Findings.words:type_name -> plimsoll.Word
+	26, // 32: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
+	15, // 33: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
+	18, // 34: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
+	18, // 35: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
+	2,  // 36: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 37: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	15, // 38: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }

@@ -24,6 +24,7 @@ func NoteGuesses(d *draft.Draft, h *wire.Hello) {
 	}
 	if len(all) > len(known) {
 		kept := &wire.HostClocks{Host: h.Host, SaidAt: int64(d.Head.Clock()), Clocks: all[max(len(all)-wire.MaxClocks, 0):]}
+		kept.Shown = d.Head.HostClocks(h.Host).GetShown()
 		draft.Must(d.Control(&wire.Control{Change: &wire.Control_Clocks{Clocks: kept}}))
 	}
 }

@@ -158,6 +158,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 		WindowSeconds: uint32(c.id.Window / time.Second),
 		Role:          s.seat.Role, Agrees: s.seat.Agrees, Reach: uint64(s.seat.Reach), Findings: s.seat.Findings, Stranded: s.seat.Stranded, Others: s.seat.Others,
 		Grants: p.Grants.Wire(), Published: int64(c.id.Published), Guesses: c.applied.Clocks(p.Host),
+		Shown: c.applied.HostClocks(p.Host).GetShown(),
 	}
 	for _, e := range c.applied.Epochs(p.Host) {
 		if e.Seq > 0 {
@@ -189,6 +190,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 			s.since = c.term.cellClock
 		}
 		c.term.hearClock(s, r, now)
+		c.noteShownClocks(s, r.Shown, now)
 		// A copy, so that a session keeps nothing else of a message, however large.
 		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: draft.Clip(r.Detail)}
 		s.account.Report(r.BacklogBytes)

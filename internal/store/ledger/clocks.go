@@ -31,10 +31,13 @@ func (c clocks) with(h *wire.HostClocks) clocks {
 	return slices.Insert(c, i, h)
 }
 
-// Clocks returns what a host's journals have said of its wrong clocks, oldest first. The caller must not change them.
-func (l *Ledger) Clocks(host string) []*wire.WrongClock {
+// Clocks returns the guesses that a host's journals have made for its wrong clocks, oldest first. The caller must not change them.
+func (l *Ledger) Clocks(host string) []*wire.WrongClock { return l.HostClocks(host).GetClocks() }
+
+// HostClocks returns all that a host's journals have said of its wrong clocks, or nil. The caller must not change it.
+func (l *Ledger) HostClocks(host string) *wire.HostClocks {
 	if i, found := l.clocks.find(host); found {
-		return l.clocks[i].Clocks
+		return l.clocks[i]
 	}
 	return nil
 }
