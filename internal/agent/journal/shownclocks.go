@@ -91,6 +91,15 @@ func (ws walls) watched(t event.Time) bool {
 	return slices.ContainsFunc(ws, func(w wall) bool { return w.Kept.At(w.Seen) <= t && t <= w.Kept.At(w.To) })
 }
 
+// watchedBeside is watched for a moment of another journal's clock. A journal that was restored without a reboot has a stretch
+// that spans the time in which its original ran, so in the clock's own boot only what this process has seen counts.
+func (j *Journal) watchedBeside(c *ShownClock, t event.Time) bool {
+	if c.BootID == j.opt.BootID && t < (c.Offset+c.Shift).At(j.wall.opened) {
+		return false
+	}
+	return j.spells.Walls.watched(t)
+}
+
 // include reports whether the journal has seen all of a clock for itself.
 func (ws walls) include(c *ShownClock) bool {
 	return slices.ContainsFunc(ws, func(w wall) bool {
@@ -105,11 +114,11 @@ func (j *Journal) shownShift(t, givenAt event.Time) event.Time {
 	readAt := event.Unset
 	for i := range j.shown.heard {
 		c := &j.shown.heard[i]
-		if !c.showed(t, skew) || c.truly(t) > givenAt.Add(skew) || walls.watched(c.truly(t)) || walls.include(c) || walls.outlived(c, givenAt) {
+		if !c.showed(t, skew) || c.truly(t) > givenAt.Add(skew) || j.watchedBeside(c, c.truly(t)) || walls.include(c) || walls.outlived(c, givenAt) {
 			continue
 		}
 		// A right clock shows a fast clock's reading again, unless that moment is yet to come, or passed while the clock was still fast.
-		shownAgain := t <= givenAt.Add(skew) && (t >= min(c.truly(c.Last), givenAt).Add(-skew) || walls.watched(t))
+		shownAgain := t <= givenAt.Add(skew) && (t >= min(c.truly(c.Last), givenAt).Add(-skew) || j.watchedBeside(c, t))
 		if c.Shift > 0 || !shownAgain {
 			readAt = max(readAt, c.truly(t))
 		}
