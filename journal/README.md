@@ -66,6 +66,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 
 ## Trackers
 
+- [362](362-the-cell-keeps-wrong-clocks.md): The cell keeps the times that a wrong clock showed, for the host's other journals.
 - [356](356-what-is-still-silent.md): Which wrong bills still have no mark, and why.
 - [180](180-a-tracker-for-daemons.md): A tracker in Go and another in Python, which repair their own events. **Replaced** by [315](315-a-tracker-that-only-states-facts.md) and [320](320-the-tracker-over-http.md). The history of changes remains.
 - [315](315-a-tracker-that-only-states-facts.md): The tracker only states facts, and the biller works out the bill.

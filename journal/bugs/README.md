@@ -399,7 +399,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [400](bug-400-a-spanning-backup-after-a-later-epoch.md) | A backup that spanned a restart landed again what a later epoch had landed | `TestP1ABackupThatSpansARestartLandsNothingThatALaterEpochHasLanded` |
 | [401](bug-401-a-spanning-backup-leaves-a-fork.md) | The original of a backup that spanned a restart left their epoch forked | `TestP6TheOriginalOfABackupThatSpansARestartClosesTheirEpoch` |
 | [402](bug-402-a-clock-judged-past-the-present.md) | A fast cell left a right clock on record as slow | `TestP9ARightClockThatWasJudgedPastThePresentDatesNoLaterTime` |
-| [403](bug-403-a-copy-never-saw-the-wrong-clock.md) | A copy takes a time for true if only its original saw the clock (fixed for changes with an uptime) | `TestP9AJournalCorrectsATimeFromAClockThatOnlyAnotherSaw` |
+| [403](bug-403-a-copy-never-saw-the-wrong-clock.md) | A copy takes a time for true if only its original saw the clock (narrowed) | `TestP9AJournalCorrectsATimeFromAClockThatOnlyAnotherSaw` |
 | [404](bug-404-a-daemon-dies-after-a-late-change.md) | A daemon that died just after saving a late change billed a lease of the outage | `TestADaemonThatDiesWhileItSavesALateMeterBillsNoOutage` |
 | [406](bug-406-a-cell-that-is-behind-brings-the-gap-back.md) | The archive's gap came back while a recovered cell was behind | `TestANewArchiveBeginsAfterTheLastWindowThatRetentionHasCut` |
 | [407](bug-407-a-slow-boot-hides-a-late-change.md) | After a slow boot, a late resize or wake repaired nothing | `TestATrackerRepairsWhatOvertookALateChangeAfterASlowBoot` |

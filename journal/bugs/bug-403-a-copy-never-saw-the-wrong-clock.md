@@ -1,4 +1,4 @@
-# Bug 403: a copy takes a time for true if only its original saw the clock (fixed for changes with an uptime)
+# Bug 403: a copy takes a time for true if only its original saw the clock (narrowed)
 
 **How it shows.** In seed 970182 of `TestP1WithADamagedSurvivor`, a journal was copied, and its host's clock then stepped back an hour. The daemon dated an event by that clock. The original corrected it. The copy, cut off, saved a retry with the same time. A recovery and damage took the first try, so the retry landed, and was billed an hour early.
 
@@ -21,4 +21,6 @@
 
 **Release 0.4.** A tracker's event can carry the kernel's boot id and the boot-time clock. Any copy that knows that boot dates the event by its own offset for the boot, and leaves `boot` empty if it did not watch the moment. `TestP9ACopyCorrectsATimeFromAClockThatOnlyItsOriginalSaw` now gives that reading, for three errors and a copy that is cut off or not. A bare time still cannot name its clock, which is a limit.
 
-**Still open for a bare time** from a clock that a connected original saw. The original could have told the cell, so that case is no limit. `TestP9ACopyCorrectsABareTimeFromAClockThatItsConnectedOriginalSaw` is its expected failure.
+**A bare time** from a clock that a connected original saw is now corrected: the original tells the cell of the clock's readings ([362](../362-the-cell-keeps-wrong-clocks.md)). That closes the first open case above, and events with no id. `TestP9ACopyCorrectsABareTimeFromAClockThatItsConnectedOriginalSaw` is a plain test, and `shownclocks_test.go` has the bounds.
+
+**Still open.** A cut-off copy saves such a time, and its process ends before it reaches the cell. Only its memory said that the time was bare. A mark in the record would mend this. `TestP9ACopyCorrectsABareTimeThatItSavedBeforeARestart` is the expected failure.
