@@ -536,3 +536,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [752](bug-752-a-right-clock-that-only-a-daemon-read.md) | A right clock that only a daemon read is not believed (open) | `TestP9ALostBootGoesByARightClockThatOnlyADaemonRead` |
 | [690](bug-690-a-stray-resize-revived-a-sandbox.md) | A late take made a stopped sandbox run on at size zero | `TestTheRarestHistoriesAreBilledAsTheyRan` |
 | [691](bug-691-more-rare-tracker-histories.md) | Under narrower excuses, about one seeded history in 3,000 is misbilled (open) | `TestTheRemainingRareHistoriesAreBilledAsTheyRan` |
+| [725](bug-725-a-restored-journal-moved-an-event.md) | A restored journal moves an event that the watermark had not passed (open) | Seed 362121 of `TestP9` |
