@@ -55,6 +55,9 @@ func eventsOfJSON(t *testing.T, text string) (events []event.Event) {
 		for _, name := range []string{"host", "epoch", "seq", "time", "reported_time", "clock_fault"} {
 			delete(fields, name)
 		}
+		if string(fields["guessed"]) == "false" { // as Parquet has it; the decoder refuses any other value
+			delete(fields, "guessed")
+		}
 		testkit.Check(t, json.NewEncoder(&appendable).Encode(fields))
 	}
 	var decoder decode.Decoder
