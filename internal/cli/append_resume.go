@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,6 +34,7 @@ type resumption struct {
 	held, sent  runningPrefix
 	heldFile    *os.File
 	heldParts   *gob.Encoder
+	agentHash   uint64 // of this run's agentIdentity
 	timed       bool   // whether the first event has an id or a time, which a running program would not repeat
 	request     []byte // reused for each request's body
 }
@@ -64,8 +66,9 @@ func (l *appendLoad) begin(first appendPart) (err error) {
 		return err
 	}
 	line, _, _ := bytes.Cut(first.Body, []byte("\n"))
-	key := attempt.Key(agentIdentity(l.cmd.Agent), line)
-	l.attempt, l.timed = attempt.New(dir, key), first.Timed
+	address := agentIdentity(l.cmd.Agent)
+	key := attempt.Key(socketOrPort(address), line)
+	l.attempt, l.timed, l.agentHash = attempt.New(dir, key), first.Timed, xxh3.HashString(address)
 	if err := l.makeHeldFile(dir); err != nil {
 		return err
 	}
@@ -112,6 +115,14 @@ func agentIdentity(addr string) string {
 	dir, _ := filepath.Abs(filepath.Dir(addr)) // if these fail, no agent will be reached
 	dir, _ = filepath.EvalSymlinks(dir)
 	return filepath.Join(dir, filepath.Base(addr))
+}
+
+// socketOrPort leaves out an address's host, since one agent can have several DNS names.
+func socketOrPort(addr string) string {
+	if _, port, err := net.SplitHostPort(addr); err == nil && !agent.IsPath(addr) {
+		return port
+	}
+	return addr
 }
 
 // hold keeps a part back, and compares it with what the interrupted runs sent.
@@ -224,7 +235,7 @@ func (l *appendLoad) chooseAttempt(ctx context.Context, whole bool) error {
 	} else if len(l.interrupted) > 0 {
 		fmt.Fprintln(l.notes, "An interrupted append began with the same event. This input has not repeated it, so it is saved as new events.")
 	}
-	l.attempt.Input = input
+	l.attempt.Input, l.attempt.Agent = input, l.agentHash
 	for _, other := range l.interrupted {
 		if other != earlier {
 			other.Close()
@@ -233,17 +244,26 @@ func (l *appendLoad) chooseAttempt(ctx context.Context, whole bool) error {
 	return nil
 }
 
-// runToResume prefers a run of the same input, and then the run that got furthest. A stream's input is zero.
+// runToResume prefers a run to the same address, then a run of the same input, and then the run that
+// got furthest. A stream's input is zero.
 func (l *appendLoad) runToResume(input attempt.Prefix) (*attempt.Attempt, error) {
 	if len(l.repeated) == 0 {
 		return nil, nil
 	}
-	for _, earlier := range slices.Backward(l.repeated) {
+	candidates := slices.DeleteFunc(slices.Clone(l.repeated), func(earlier *attempt.Attempt) bool { return earlier.Agent != l.agentHash })
+	if len(candidates) == 0 {
+		if l.cmd.Resume == nil {
+			return nil, errors.New("an interrupted append sent the same events to this port under another address; " +
+				"give --resume if it is the same agent, or --no-resume to save them here anew; nothing was saved")
+		}
+		candidates = l.repeated
+	}
+	for _, earlier := range slices.Backward(candidates) {
 		if earlier.Input == input {
 			return earlier, nil
 		}
 	}
-	furthest := l.repeated[len(l.repeated)-1]
+	furthest := candidates[len(candidates)-1]
 	if eitherIsStream := input.Events == 0 || furthest.Input.Events == 0; eitherIsStream || l.cmd.Resume != nil {
 		return furthest, nil
 	}

@@ -262,6 +262,16 @@ func TestAnAppendIsResumedUnderAnotherNameOfItsAgent(t *testing.T) {
 	}
 }
 
+func TestAnAppendToWhatMayBeTheSameAgentNeedsAChoice(t *testing.T) {
+	for _, flags := range []string{"", "--stream"} {
+		a := newRememberingAgent(t)
+		a.expect(1, 1, "", renewLine, flags, lostAfterSave)
+		a.addr = strings.Replace(a.addr, "127.0.0.1", "[::ffff:127.0.0.1]", 1)
+		a.expect(1, 1, "--resume if it is the same agent", renewLine, flags)
+		a.expect(0, 1, "Saved before: 1", renewLine, flags+" --resume")
+	}
+}
+
 func TestAStreamNeedsNoTemporaryDirectory(t *testing.T) {
 	a := newRememberingAgent(t)
 	t.Setenv("TMPDIR", a.dir+"/absent")

@@ -43,6 +43,7 @@ type Prefix struct {
 
 // Record is what is stored. It is smaller than a sector, so it is overwritten all or nothing.
 type Record struct {
+	Agent     uint64 // a hash of the agent's address
 	Input     Prefix // the whole input, or zero for a stream
 	Sent      Prefix // the events that may be saved
 	Confirmed int64  // how many of those are known to be saved
@@ -57,9 +58,9 @@ type Attempt struct {
 	marks          marks
 }
 
-// Key names the runs that could be repeats of each other: those to one agent, with the same first event.
-func Key(agent string, firstEvent []byte) string {
-	return fmt.Sprintf("%s%016x%016x-", filePrefix, xxh3.HashString(agent), xxh3.Hash(firstEvent))
+// Key names the runs that could be repeats of each other: those to one socket path or port, with the same first event.
+func Key(socketOrPort string, firstEvent []byte) string {
+	return fmt.Sprintf("%s%016x%016x-", filePrefix, xxh3.HashString(socketOrPort), xxh3.Hash(firstEvent))
 }
 
 // New returns an attempt that has no file yet.
