@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
@@ -52,7 +53,7 @@ type closing struct {
 }
 
 type mergeResult struct {
-	*billing.Merge
+	*state.Merge
 	err error
 }
 
@@ -90,7 +91,7 @@ func (c *closing) run(ctx, process context.Context) (err error) {
 			err = c.advancePreview()
 		case result := <-c.merged:
 			if err = result.err; err == nil {
-				c.closer.Book().FinishMerge(result.Merge)
+				c.closer.Book().Store().FinishMerge(result.Merge)
 			}
 		case <-c.writer.committed:
 		case <-tick.C:
@@ -174,7 +175,7 @@ func (c *closing) keepUp() error {
 		return err
 	}
 	if !c.writer.hasStaged() && c.writer.leads.Load() {
-		if merge := book.PlanMerge(c.writer.forMerges()); merge != nil {
+		if merge := book.Store().PlanMerge(c.writer.forMerges()); merge != nil {
 			c.merges.Go(func() { c.merged <- mergeResult{merge, merge.Run()} })
 		}
 	}
@@ -222,7 +223,7 @@ func (c *closing) checkpoint() error {
 // stageTenants has the database learn new tenants before a window names them.
 func (c *closing) stageTenants() error {
 	const tenantsPerWrite = 8 << 10
-	fresh := c.closer.Book().Tenants(c.tenants)
+	fresh := c.closer.Book().TenantsMet(c.tenants)
 	if len(fresh) < tenantsPerWrite/8 {
 		return nil // so few cost a window's commit nothing
 	}

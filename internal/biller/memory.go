@@ -57,10 +57,10 @@ func (b *biller) weight(page *reader.Page) (events int64) {
 func (b *biller) checkMemory(book *billing.Book) {
 	const interval, bytesPerRunning = 10 * time.Minute, 1500 // with its share of all else
 	const bytesPerNameByte = 4                               // likewise
-	if stowed, held := book.Stowed(); stowed > 0 && time.Since(b.warnedAt) > interval {
+	if stowed, held := book.Store().Stowed(); stowed > 0 && time.Since(b.warnedAt) > interval {
 		b.warnedAt = time.Now()
 		b.Log.Warn("the running sandboxes have outgrown --memory, so some wait in scratch files, which slows billing; raise it",
-			"needed_mib", (int64(stowed+held)*bytesPerRunning+book.LongNames()*bytesPerNameByte)>>20)
+			"needed_mib", (int64(stowed+held)*bytesPerRunning+book.Store().LongNames()*bytesPerNameByte)>>20)
 	}
 }
 

@@ -7,7 +7,10 @@ import (
 	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
@@ -19,7 +22,7 @@ const (
 
 // round is the billing of one slice.
 type round struct {
-	*Slice
+	*fold.Slice
 	window event.Time // the start of the slice's window
 	totals *totals
 	party
@@ -45,24 +48,24 @@ type worker struct {
 	strays     []strays
 
 	// The shard that it is billing.
-	shard              *shard
+	shard              *state.Shard
 	parts              [][]byte // its arrivals
 	links              []link
 	groups             []group
-	index              keyIndex // one more than a key's place in groups
-	added              []sandbox
+	index              ident.Index // one more than a key's place in groups
+	added              []state.Sandbox
 	room, list, framed []byte
 
 	// The sandbox that it is billing.
 	pending       []pendingRecord
-	arrivals      []arrival
+	arrivals      []fold.Arrival
 	old, steps    []rules.Step // without and with the arrivals
 	before, after rules.Judge
 }
 
 // group is the chain of links to one sandbox's arrivals.
 type group struct {
-	key         key
+	key         ident.Key
 	tenant      uint32
 	first, last int32
 	met         bool // in the shard
@@ -80,8 +83,8 @@ type pendingRecord struct {
 }
 
 // Advance bills a slice. Slices come in order, none left out.
-func (b *Book) Advance(slice *Slice) error {
-	defer slice.handed.Add(-slice.bytes)
+func (b *Book) Advance(slice *fold.Slice) error {
+	defer slice.Release()
 	if b.AsOf != event.Unset && slice.Start != b.AsOf {
 		panic(fmt.Sprintf("billing: a slice begins at %v, after one that ended at %v", slice.Start, b.AsOf))
 	}
@@ -98,70 +101,59 @@ func (b *Book) billRound(r *round) error {
 		if err := b.revise(r); err != nil {
 			return err
 		}
-		r.named = r.named[:len(b.unnamed.sandboxes)]
+		r.named = r.named[:len(b.store.Unnamed.Sandboxes)]
 	}
-	if err := r.sort(b); err != nil {
+	if err := r.Sort(b.pool, b.MaxBytes); err != nil {
 		return err
 	}
 	// A slice that is too large for memory takes several turns, between which the archive is written.
-	turns := min(int(8*int64(r.size())/max(b.MaxBytes, 1<<20))+1, shards/8)
+	turns := min(int(8*int64(r.Size())/max(b.MaxBytes, 1<<20))+1, ident.Shards/8)
 	for turn := range turns {
-		if b.retiredBytes() > b.MaxBytes/16 { // not after the last turn, when a window may be waiting
-			if err := b.archive(); err != nil {
+		if b.store.RetiredBytes() > b.MaxBytes/16 { // not after the last turn, when a window may be waiting
+			if err := b.store.Archive(); err != nil {
 				return err
 			}
 		}
-		first, end := shards*turn/turns, shards*(turn+1)/turns
-		some := make([]*shard, end-first)
+		first, end := ident.Shards*turn/turns, ident.Shards*(turn+1)/turns
+		some := make([]*state.Shard, end-first)
 		for i := range some {
-			some[i] = &b.shards[first+i]
+			some[i] = &b.store.Shards[first+i]
 		}
 		if err := b.billShards(r, first, some); err != nil {
 			return err
 		}
 	}
-	if err := b.billUnnamed(r, &b.unnamed); err != nil {
+	if err := b.billUnnamed(r, &b.store.Unnamed); err != nil {
 		return err
 	}
-	b.measure()
+	b.store.Measure()
 	return r.addMeters(b)
 }
 
 // Close returns the bill of the window that the last slice ended, and begins the next.
 func (b *Book) Close() Bill {
 	b.doubtUnjoined()
-	bill := b.totals.finish(&b.tenants, b.AsOf-b.length)
+	bill := b.totals.finish(&b.Tenants, b.AsOf-b.Length)
 	carry := b.takeCarry()
 	bill.add(carry.Counts)
 	bill.Early = carry.Earlier
 	return bill
 }
 
-func (b *Book) newRound(slice *Slice, to *totals, party party) *round {
+func (b *Book) newRound(slice *fold.Slice, to *totals, party party) *round {
 	return &round{
 		Slice: slice, window: slice.Start.Window(b.Window), totals: to, party: party,
-		named: make([]bool, len(b.unnamed.sandboxes)), former: slice.Start < b.FormerUntil,
+		named: make([]bool, len(b.store.Unnamed.Sandboxes)), former: slice.Start < b.FormerUntil,
 	}
-}
-
-func (b *Book) measure() {
-	held := b.unnamed.heldBytes()
-	for i := range b.shards {
-		held += b.shards[i].heldBytes()
-	}
-	stowed, _ := b.Stowed()
-	b.crowded.Store(stowed > 0)
-	b.held.Store(held)
-	b.bytes.Store(held + b.retiredBytes())
 }
 
 // billShards bills consecutive shards, or copies of them, the first of which has the given number.
-func (b *Book) billShards(r *round, first int, some []*shard) error {
-	stowed, held := b.Stowed()
-	nanos := (6*r.size() + held*nanosPerSandbox + stowed*nanosPerStowed) / shards * len(some)
+func (b *Book) billShards(r *round, first int, some []*state.Shard) error {
+	stowed, held := b.store.Stowed()
+	nanos := (6*r.Size() + held*nanosPerSandbox + stowed*nanosPerStowed) / ident.Shards * len(some)
 	err := b.work(r, len(some), nanos, func(w *worker, i int) error {
-		had := some[i].heldBytes()
-		if err := b.fetch(some[i]); err != nil {
+		had := some[i].HeldBytes()
+		if err := b.store.Fetch(some[i]); err != nil {
 			return err
 		}
 		if err := w.gather(first + i); err != nil {
@@ -170,7 +162,7 @@ func (b *Book) billShards(r *round, first int, some []*shard) error {
 		if w.billShard(some[i]); r.rehearsal {
 			return nil
 		}
-		return b.fit(some[i], had)
+		return b.store.Fit(some[i], had)
 	})
 	if err != nil {
 		return err
@@ -185,13 +177,13 @@ func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) err
 		w.before.Former, w.after.Former = r.former, r.former && !r.revising
 		w.before.Unlabelled, w.after.Unlabelled = b.FormerUntil, b.FormerUntil
 	}
-	err := b.spread(tasks, nanos, func(worker, task int) error { return do(b.workers[worker], task) })
+	err := b.pool.Do(tasks, nanos, func(worker, task int) error { return do(b.workers[worker], task) })
 	cached := 0
 	for _, w := range b.workers {
 		r.totals.take(w)
 		cached += len(w.used)
 	}
-	_ = b.spread(len(b.workers), cached*nanosPerSandbox, func(_, i int) error {
+	_ = b.pool.Do(len(b.workers), cached*nanosPerSandbox, func(_, i int) error {
 		b.workers[i].rest()
 		return nil
 	})
@@ -218,21 +210,21 @@ func wiped[T any](scratch []T) []T {
 
 // gather reads a shard's arrivals, and links those of each sandbox.
 func (w *worker) gather(number int) error {
-	w.index.reset(len(w.groups))
+	w.index.Reset(len(w.groups))
 	w.parts, w.links, w.groups = w.parts[:0], w.links[:0], w.groups[:0]
-	for i := range w.segments {
-		part, err := w.segments[i].part(number)
+	for i := range w.Segments {
+		part, err := w.Segments[i].Part(number)
 		if err != nil {
 			return err
 		}
 		warm.Slice(part)
-		for at := 0; at < len(part); at += recordLength(part[at:]) {
+		for at := 0; at < len(part); at += fold.RecordLength(part[at:]) {
 			if !w.billsRecord(part[at:]) {
 				continue
 			}
 			next := int32(len(w.links))
-			if g := w.groupOf(recordKey(part[at:]), true); g.first == none {
-				g.first, g.last, g.tenant = next, next, recordTenant(part[at:])
+			if g := w.groupOf(fold.RecordKey(part[at:]), true); g.first == none {
+				g.first, g.last, g.tenant = next, next, fold.RecordTenant(part[at:])
 			} else {
 				w.links[g.last].next = next
 				g.last = next
@@ -247,17 +239,17 @@ func (w *worker) gather(number int) error {
 }
 
 // groupOf returns a key's group. If there is none, it adds one or returns nil.
-func (w *worker) groupOf(k *key, add bool) *group {
-	slot := w.index.find(k, func(i int32) *key { return &w.groups[i].key })
-	if slot.number == 0 {
+func (w *worker) groupOf(k *ident.Key, add bool) *group {
+	slot := w.index.Find(k, func(i int32) *ident.Key { return &w.groups[i].key })
+	if slot.Number == 0 {
 		if !add {
 			return nil
 		}
 		w.groups = append(w.groups, group{key: *k, first: none})
-		w.index.fill(slot, k)
+		w.index.Fill(slot, k)
 		return &w.groups[len(w.groups)-1]
 	}
-	return &w.groups[slot.number-1]
+	return &w.groups[slot.Number-1]
 }
 
 // collect decodes a group's arrivals, and counts their events.
@@ -271,14 +263,14 @@ func (w *worker) collect(g *group) {
 	}
 	if len(w.pending) > 1 { // workers filed them, and the rules are quicker on steps that are in order
 		for i := range w.pending {
-			w.arrivals = readArrivals(w.arrivals[:0], w.pending[i].record, w.Start, true)
+			w.arrivals = fold.ReadArrivals(w.arrivals[:0], w.pending[i].record, w.Start, true)
 			w.pending[i].place = w.arrivals[0].Place
 		}
 		slices.SortFunc(w.pending, func(a, b pendingRecord) int { return cmp.Compare(a.place, b.place) })
 	}
 	w.arrivals = w.arrivals[:0]
 	for _, p := range w.pending {
-		w.arrivals = readArrivals(w.arrivals, p.record, w.Start, false)
+		w.arrivals = fold.ReadArrivals(w.arrivals, p.record, w.Start, false)
 	}
 	line := w.line(g.tenant)
 	for i := range w.arrivals {
@@ -287,20 +279,20 @@ func (w *worker) collect(g *group) {
 }
 
 // billShard bills the shard's sandboxes and those that arrive, but for those that must wait.
-func (w *worker) billShard(sh *shard) {
+func (w *worker) billShard(sh *state.Shard) {
 	w.shard = sh
-	sh.keep(func(sb *sandbox) bool {
-		if !w.bills(sb.tenant) {
+	sh.Keep(func(sb *state.Sandbox) bool {
+		if !w.bills(sb.Tenant) {
 			return true
 		}
 		w.arrivals = w.arrivals[:0]
-		if g := w.groupOf(&sb.key, false); g != nil {
+		if g := w.groupOf(&sb.Key, false); g != nil {
 			g.met = true
 			w.collect(g)
 		}
 		return w.bill(sb)
 	})
-	whole := !w.book.hasPast() && sh.retired.room == 0
+	whole := !w.book.hasPast() && sh.Retired.Room == 0
 	for i := range w.groups {
 		if i%warm.Together == 0 {
 			w.warmGroups(w.groups[i:])
@@ -310,9 +302,9 @@ func (w *worker) billShard(sh *shard) {
 			continue
 		}
 		w.collect(g)
-		sb := sandbox{key: g.key, tenant: g.tenant, whole: whole, horizon: w.Start}
+		sb := state.Sandbox{Key: g.key, Tenant: g.tenant, Whole: whole, Horizon: w.Start}
 		if w.book.UpgradedCells > 0 {
-			sb.horizon = max(w.Start, w.book.Since+margin) // summaries reach up to the upgrade
+			sb.Horizon = max(w.Start, w.book.Since+state.Margin) // summaries reach up to the upgrade
 		}
 		if len(w.named) > 0 {
 			w.takeUnnamed(&sb)
@@ -321,10 +313,10 @@ func (w *worker) billShard(sh *shard) {
 			w.added = append(w.added, sb)
 		}
 	}
-	sh.add(w.added...)
+	sh.Add(w.added...)
 	clear(w.added)
 	w.added = w.added[:0]
-	w.retireDormant(w.book.MaxDormant / shards)
+	w.retireDormant(w.book.MaxDormant / ident.Shards)
 }
 
 // warmGroups fetches the first record and the tenant's name for the first few of some groups.
@@ -333,7 +325,7 @@ func (w *worker) warmGroups(groups []group) {
 		if g := &groups[i]; !g.met {
 			l := &w.links[g.first]
 			warm.Start(w.parts[l.part][l.at:])
-			warm.Name(w.book.tenants.value(g.tenant))
+			warm.Name(w.book.Tenants.Value(g.tenant))
 		}
 	}
 }
@@ -342,23 +334,23 @@ func (w *worker) warmGroups(groups []group) {
 func (w *worker) retireDormant(limit int) {
 	sh := w.shard
 	var rests []event.Time
-	for i := 0; i < len(sh.sandboxes) && len(sh.sandboxes) > limit; i++ {
-		if sb := &sh.sandboxes[i]; w.bills(sb.tenant) && sb.settled <= w.End && sb.rests() <= w.End {
-			rests = append(rests, sb.rests())
+	for i := 0; i < len(sh.Sandboxes) && len(sh.Sandboxes) > limit; i++ {
+		if sb := &sh.Sandboxes[i]; w.bills(sb.Tenant) && sb.Settled <= w.End && sb.Rests() <= w.End {
+			rests = append(rests, sb.Rests())
 		}
 	}
 	if len(rests) > limit {
 		slices.Sort(rests)
 		cut := rests[len(rests)-limit/4*3-1]
-		sh.keep(func(sb *sandbox) bool {
-			if !w.bills(sb.tenant) || sb.rests() > cut {
+		sh.Keep(func(sb *state.Sandbox) bool {
+			if !w.bills(sb.Tenant) || sb.Rests() > cut {
 				return true
 			}
-			w.retire(sb, sb.name(), sb.appendSteps(w.old[:0]))
+			w.retire(sb, sb.Name(), sb.AppendSteps(w.old[:0]))
 			return false
 		})
 	}
-	if cap(sh.sandboxes) > 2*len(sh.sandboxes)+16 {
-		sh.resize(0)
+	if cap(sh.Sandboxes) > 2*len(sh.Sandboxes)+16 {
+		sh.Resize(0)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -16,7 +17,7 @@ import (
 // agedBook drives a Book with hourly windows, a minute at a time, with the events of one sandbox name.
 type agedBook struct {
 	book        *billing.Book
-	folder      *billing.Folder
+	folder      *fold.Folder
 	now, sealed event.Time
 	minute      int
 	script      minuteScript

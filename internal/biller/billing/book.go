@@ -9,17 +9,34 @@
 package billing
 
 import (
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 )
 
-// shards is the number of parts that a Book works in.
-const shards = 256
+// The Book's own interface uses these types of its parts.
+type (
+	// Batch is a run of one producer's events.
+	Batch = fold.Batch
+	// Progress gives each tenant the end of a window.
+	Progress = fold.Progress
+	// Scratch is a file for what does not fit in memory.
+	Scratch = memory.Scratch
+	// Sum is an amount of a bill.
+	Sum = wide.Sum
+)
+
+// ErrBadState marks saved state that is damaged, missing, or of an unknown version.
+var ErrBadState = state.ErrBadState
 
 // Options configure a Book and its Folder.
 type Options struct {
@@ -32,7 +49,7 @@ type Options struct {
 
 	// MaxBytes is the memory for sandboxes and open slices. See Folder.Fullness.
 	MaxBytes int64
-	Scratch  func() (Scratch, error)
+	Scratch  func() (memory.Scratch, error)
 	// MaxDormant is the most sandboxes to keep in memory that neither run nor have been reaped.
 	MaxDormant int
 
@@ -41,7 +58,7 @@ type Options struct {
 	// Reread visits a cell's batches again, from the first that may have a time of since or later,
 	// until visit returns false or there are no more. It may leave out what the cell no longer
 	// retains, and what does not match those parts of the filter that are set.
-	Reread func(cell int, since event.Time, filter Filter, visit func(Batch) bool) error
+	Reread func(cell int, since event.Time, filter Filter, visit func(fold.Batch) bool) error
 	// Posted visits a tenant's rows in the windows that start in [from, to), once all that have been closed
 	// are committed, and the adjustments in them, each with the window that it is for.
 	Posted func(tenant string, from, to event.Time, visit func(row Row, adjusted event.Time)) error
@@ -59,66 +76,48 @@ type Filter struct {
 	Before event.Time
 }
 
-// spread does tasks on as many workers as that many nanoseconds of work deserve.
-func (o *Options) spread(tasks, nanos int, do func(worker, task int) error) error {
-	const nanosPerWorker = 200_000
-	return o.spreadOver(min(o.Workers, nanos/nanosPerWorker), tasks, do)
-}
-
-func (o *Options) spreadOver(workers, tasks int, do func(worker, task int) error) error {
-	if o.Spread != nil && workers > 1 {
-		return o.Spread(workers, tasks, do)
-	}
-	for task := range tasks {
-		if err := do(0, task); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // Book holds what the slices so far have left of every sandbox. Its methods must not overlap. After
 // an error it cannot be used.
 type Book struct {
 	Options
 	State
-	grid
-	tenants names[string]
-	hosts   names[rules.Host]
-	shards  [shards]shard
-	unnamed shard // see upgrade.go
+	fold.Grid
+	*ident.Names
+	pool    spread.Pool
+	store   *state.Store
 	workers []*worker
 	totals  *totals // of the window that AsOf is in, or ends
 
-	overtakings overtakings
-
-	nextFile int64
-	merging  int64        // the file that a Merge is writing, or 0
-	reached  atomic.Int64 // AsOf
-	crowded  atomic.Bool  // whether any sandbox is stowed
-	held     atomic.Int64 // the bytes of the sandboxes in memory
-	bytes    atomic.Int64 // those and the retired records, as of the last slice
+	// The Folder shares these.
+	overtakings fold.Overtakings
+	reached     atomic.Int64 // AsOf
 }
 
 // New returns an empty Book, whose files are numbered from firstFile on, which is above 0.
 func New(options Options, firstFile int64) *Book {
-	b := &Book{Options: options, State: State{Edition: edition}, grid: newGrid(&options), totals: newTotals(), nextFile: firstFile}
-	b.Workers = max(b.Workers, 1)
-	b.unnamed.unnamed = true
-	for range b.Workers {
-		b.workers = append(b.workers, &worker{book: b, before: rules.Judge{Hosts: b.hosts.value}, after: rules.Judge{Hosts: b.hosts.value}})
+	b := &Book{Options: options, State: State{Edition: edition}, Names: new(ident.Names), totals: newTotals()}
+	b.Grid = fold.NewGrid(b.Window, b.LongestSlice, b.ShortestSlice)
+	b.pool = spread.Pool{Run: b.Spread, Workers: max(b.Workers, 1)}
+	budget := &memory.Budget{MaxBytes: b.MaxBytes, Scratch: b.Scratch}
+	b.store = state.New(state.Config{Cells: b.Cells, Names: b.Names, Budget: budget, Pool: b.pool, Pages: b.Pages}, firstFile)
+	for range b.pool.Workers {
+		b.workers = append(b.workers, &worker{book: b, before: rules.Judge{Hosts: b.Hosts.Value}, after: rules.Judge{Hosts: b.Hosts.Value}})
 	}
 	return b
 }
 
-// Bytes is the memory of the Book's sandboxes.
-func (b *Book) Bytes() int64 { return b.bytes.Load() }
-
-// Tenants returns the names that the Book has met, but for the first so many.
-func (b *Book) Tenants(skip int) []string { return b.tenants.all()[skip:] }
-
-func (b *Book) tenantNumber(name string) uint32 { return b.tenants.number(name, strings.Clone) }
-
-func (b *Book) hostNumber(h rules.Host) uint32 {
-	return b.hosts.number(h, func(h rules.Host) rules.Host { return rules.Host{Cell: h.Cell, Name: strings.Clone(h.Name)} })
+// Folder returns the Folder that fills the Book's slices. It passes over the events before AsOf.
+func (b *Book) Folder() *fold.Folder {
+	return fold.New(fold.Config{
+		Cells: b.Cells, Grid: &b.Grid, Names: b.Names, Budget: b.store.Budget, Pool: b.pool, Billed: &b.reached, Overtakings: &b.overtakings,
+	}, b.AsOf)
 }
+
+// Store returns the Book's sandboxes. Its methods count as the Book's.
+func (b *Book) Store() *state.Store { return b.store }
+
+// Bytes is the memory of the Book's sandboxes.
+func (b *Book) Bytes() int64 { return b.store.Budget.Sandboxes.Load() }
+
+// TenantsMet returns the names that the Book has met, but for the first so many.
+func (b *Book) TenantsMet(skip int) []string { return b.Tenants.All()[skip:] }

@@ -2,9 +2,9 @@ package billing
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 )
 
 // No rule looks beyond one tenant, so each tenant can be at a window of its own. Book.AsOf is where
@@ -39,17 +39,17 @@ func (p *party) billsRecord(records []byte) bool {
 	if !p.onlyListed && p.listed == nil {
 		return true
 	}
-	return p.bills(recordTenant(records))
+	return p.bills(fold.RecordTenant(records))
 }
 
 // partyOf returns the tenants whose times pass a test.
-func (b *Book) partyOf(times Progress, passes func(event.Time) bool) party {
+func (b *Book) partyOf(times fold.Progress, passes func(event.Time) bool) party {
 	p := party{onlyListed: !passes(times.Through)}
 	for tenant, t := range times.Held {
 		if passes(t) != p.onlyListed {
 			continue
 		}
-		number := int(b.tenantNumber(tenant))
+		number := int(b.TenantNumber(tenant))
 		p.listed = append(p.listed, make([]bool, max(number+1-len(p.listed), 0))...)
 		p.listed[number] = true
 	}
@@ -57,77 +57,17 @@ func (b *Book) partyOf(times Progress, passes func(event.Time) bool) party {
 }
 
 // partyFor returns the tenants that have yet to be billed for a slice.
-func (b *Book) partyFor(slice *Slice) party {
+func (b *Book) partyFor(slice *fold.Slice) party {
 	return b.partyOf(b.Ahead, func(through event.Time) bool { return through < slice.End })
 }
 
 // Reached returns the time up to which a tenant has been billed.
 func (s *State) Reached(tenant string) event.Time { return max(s.AsOf, s.Ahead.Of(tenant)) }
 
-// Copy returns the open slices from start to the end of its window, as they are now. A slice must
-// begin at start.
-func (f *Folder) Copy(start event.Time) (copies []*Slice) {
-	const nanosPerTrack = 60
-	end := start.Window(f.book.Window) + f.book.length
-	due := slices.DeleteFunc(slices.Clone(f.all), func(p *producer) bool { return p.oldest >= end })
-	nanos := 0
-	for _, p := range due {
-		nanos += len(p.tracks) * nanosPerTrack
-	}
-	_ = f.book.spread(len(due), nanos, func(worker, i int) error {
-		f.workers[worker].flush(due[i], end)
-		return nil
-	})
-	for grain := start; grain < end; grain = f.book.next(grain) {
-		segments := f.segmentsOf(grain)
-		if len(segments) == 0 && grain > start {
-			continue
-		}
-		if len(copies) > 0 {
-			copies[len(copies)-1].End = grain
-		}
-		copies = append(copies, &Slice{Start: grain, End: end, segments: segments})
-	}
-	return copies
-}
-
-// segmentsOf sorts all that an open slice has into segments, whose bytes never change, and returns those.
-func (f *Folder) segmentsOf(start event.Time) []segment {
-	var drafts []*draft
-	var before, after int64
-	for _, w := range f.workers {
-		if d := w.drafts[start]; d != nil {
-			drafts = append(drafts, d)
-			before += d.bytes()
-		}
-	}
-	if len(drafts) == 0 {
-		return nil
-	}
-	merge(drafts...)
-	for _, d := range drafts {
-		after += d.bytes()
-	}
-	f.workers[0].bytes += after - before
-	return slices.Clone(drafts[0].segments)
-}
-
-// Tally sums a cell's events in the open slices that start in [from, to).
-func (f *Folder) Tally(cell int, from, to event.Time) (sum event.Tally) {
-	for _, w := range f.workers {
-		for start, d := range w.drafts {
-			if from <= start && start < to {
-				sum.Add(d.tallies[cell])
-			}
-		}
-	}
-	return sum
-}
-
 // CloseEarly bills the rest of one window, as Copy gave it, for the tenants whom next puts further
 // than they are. They must have been billed up to the first slice, and all their events must be in.
 // The bill has no Counts: they come with the whole window's.
-func (b *Book) CloseEarly(copies []*Slice, next Progress) (Bill, error) {
+func (b *Book) CloseEarly(copies []*fold.Slice, next fold.Progress) (Bill, error) {
 	window, end := copies[0].Start.Window(b.Window), copies[len(copies)-1].End
 	moves := b.Ahead.Combine(next, func(was, now event.Time) event.Time {
 		if was < end && end <= now {
@@ -137,7 +77,7 @@ func (b *Book) CloseEarly(copies []*Slice, next Progress) (Bill, error) {
 	})
 	party, to := b.partyOf(moves, func(t event.Time) bool { return t == end }), newTotals()
 	if window < b.AsOf {
-		to = b.totals.split(&party, b.tenantNumber)
+		to = b.totals.split(&party, b.TenantNumber)
 	}
 	for _, slice := range copies {
 		if err := b.billRound(b.newRound(slice, to, party)); err != nil {
@@ -145,7 +85,7 @@ func (b *Book) CloseEarly(copies []*Slice, next Progress) (Bill, error) {
 		}
 	}
 	b.Ahead = b.Ahead.Max(moves)
-	bill := to.finish(&b.tenants, window)
+	bill := to.finish(&b.Tenants, window)
 	carry := b.Carried[int64(window)]
 	carry.add(bill.Counts)
 	carry.Adjustments += int64(len(bill.Adjustments))
@@ -162,14 +102,14 @@ func (b *Book) CloseEarly(copies []*Slice, next Progress) (Bill, error) {
 
 // takeCarry returns what the early rounds have counted of the window that the last slice ended.
 func (b *Book) takeCarry() Carry {
-	window := int64(b.AsOf - b.length)
+	window := int64(b.AsOf - b.Length)
 	carry, found := b.Carried[window]
 	if found {
 		b.Carried = maps.Clone(b.Carried)
 		delete(b.Carried, window)
 	}
 	if b.Ahead.Through <= b.AsOf {
-		b.Ahead = Progress{}
+		b.Ahead = fold.Progress{}
 	}
 	return carry
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -22,17 +23,17 @@ func TestSpansGiveTheLastFoldsEventsByWindow(t *testing.T) {
 		}
 		return billing.Batch{Cell: cell, Producer: host, FirstSeq: first, Columns: &builder.Columns}
 	}
-	span := func(cell int, window event.Time, after, through event.Seq) billing.Span {
-		return billing.Span{Cell: cell, Producer: host, Window: window, After: after, Through: through}
+	span := func(cell int, window event.Time, after, through event.Seq) fold.Span {
+		return fold.Span{Cell: cell, Producer: host, Window: window, After: after, Through: through}
 	}
 	folder := billing.New(billing.Options{Cells: 2, Window: time.Hour, MaxBytes: 1 << 20}, 1).Folder()
 	for i, c := range []struct {
 		batches []billing.Batch
-		want    []billing.Span
+		want    []fold.Span
 	}{
-		{[]billing.Batch{batch(0, 1, 0, 20), batch(0, 3, 59, 60, 90)}, []billing.Span{span(0, hour, 0, 3), span(0, next, 3, 5)}},
-		{[]billing.Batch{batch(0, 6, 91), batch(0, 9, 92)}, []billing.Span{span(0, next, 5, 6), span(0, next, 8, 9)}},
-		{[]billing.Batch{batch(1, 1, 5)}, []billing.Span{span(1, hour, 0, 1)}},
+		{[]billing.Batch{batch(0, 1, 0, 20), batch(0, 3, 59, 60, 90)}, []fold.Span{span(0, hour, 0, 3), span(0, next, 3, 5)}},
+		{[]billing.Batch{batch(0, 6, 91), batch(0, 9, 92)}, []fold.Span{span(0, next, 5, 6), span(0, next, 8, 9)}},
+		{[]billing.Batch{batch(1, 1, 5)}, []fold.Span{span(1, hour, 0, 1)}},
 		{nil, nil},
 	} {
 		_, err := folder.Fold(c.batches, hour)

@@ -5,7 +5,10 @@ import (
 	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 )
 
 // Some unresolved entries have an amount, which slices add to and take from as they do usage. A window
@@ -21,19 +24,8 @@ type listing struct {
 // guessedEvents is Guessed for a listing whose amount is a count of untracked events, and not a time.
 const guessedEvents Reason = "guessed events"
 
-// countGuessed adds to d, unless it is nil, the guessed events among the moves before an index. It returns the later moves.
-func (w *folder) countGuessed(d *draft, c *event.Columns, moves []event.Move, before int) []event.Move {
-	for ; len(moves) > 0 && moves[0].Index < before; moves = moves[1:] {
-		if i := moves[0].Index; d != nil && moves[0].Guessed {
-			shape := &c.Shapes[c.Refs[i]]
-			w.meter(d, meter{shape.Tenant, shape.Sandbox, w.places[i].Window(w.book.Window), guessed}).addProduct(1, 1)
-		}
-	}
-	return moves
-}
-
 // listDifference counts the time that rule 13 lists now, less what it listed before the slice.
-func (w *worker) listDifference(sb *sandbox, arrivals []arrival, before, after []rules.Listing) {
+func (w *worker) listDifference(sb *state.Sandbox, arrivals []fold.Arrival, before, after []rules.Listing) {
 	for len(before) > 0 && len(after) > 0 && before[0] == after[0] {
 		before, after = before[1:], after[1:]
 	}
@@ -45,8 +37,8 @@ func (w *worker) listDifference(sb *sandbox, arrivals []arrival, before, after [
 		}
 		for from := max(l.From, w.book.Since); from < l.To; {
 			window := from.Window(w.book.Window)
-			end := min(l.To, window+w.book.length)
-			w.addListed(listing{account{window, sb.tenant}, reason, name}, sign*int64(end-from))
+			end := min(l.To, window+w.book.Length)
+			w.addListed(listing{account{window, sb.Tenant}, reason, name}, sign*int64(end-from))
 			from = end
 		}
 	}
@@ -67,7 +59,7 @@ func (w *worker) addListed(l listing, amount int64) {
 }
 
 // finishListed turns the amounts that have grown into one unresolved entry for each sandbox and reason.
-func (t *totals) finishListed(tenants *names[string]) {
+func (t *totals) finishListed(tenants *ident.Table[string]) {
 	type grown struct {
 		first  event.Time
 		amount int64
@@ -77,7 +69,7 @@ func (t *totals) finishListed(tenants *names[string]) {
 		if amount <= 0 {
 			continue
 		}
-		u := Unresolved{Reason: l.reason, Tenant: tenants.value(l.tenant), Sandbox: l.sandbox}
+		u := Unresolved{Reason: l.reason, Tenant: tenants.Value(l.tenant), Sandbox: l.sandbox}
 		sum, found := sums[u]
 		if !found || l.window < sum.first {
 			sum.first = l.window

@@ -1,15 +1,13 @@
 package billing
 
 import (
-	"errors"
-	"math"
 	"slices"
-	"strings"
-	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/upgrade"
 )
 
 // The summaries of format 2 were made by other rules. They have no names, keep each cell apart, and do
@@ -25,196 +23,15 @@ func (b *Book) Rebuild(start event.Time) (rebuilt bool, err error) {
 		return false, nil
 	}
 	for cell := range b.UpgradedCells {
-		var failed error
-		r := rereading{book: b, names: map[rereadName]*[]rules.Step{}}
-		err := b.Reread(cell, event.Unset, Filter{Before: b.Since}, func(batch Batch) bool {
-			if r.add(batch); r.bytes > b.MaxBytes/8 {
-				failed = r.archive()
-			}
-			return failed == nil
+		err := upgrade.ArchiveLog(b.store, b.Since, func(visit func(fold.Batch) bool) error {
+			return b.Reread(cell, event.Unset, Filter{Before: b.Since}, visit)
 		})
-		if err == nil && failed == nil {
-			failed = r.archive()
-		}
-		if err != nil || failed != nil {
-			return false, errors.Join(err, failed)
+		if err != nil {
+			return false, err
 		}
 	}
 	b.Rebuilt = true
 	return true, nil
-}
-
-// rereading has the steps of one cell that have been read again, and are not yet archived.
-type rereading struct {
-	book  *Book
-	names map[rereadName]*[]rules.Step
-	bytes int64
-	room  []event.Time
-}
-
-// rereadName is a sandbox in one journal.
-type rereadName struct {
-	host            uint32
-	epoch           event.Epoch
-	tenant, sandbox string
-}
-
-func (r *rereading) add(batch Batch) {
-	const stepBytes, nameBytes = 2 * int64(unsafe.Sizeof(rules.Step{})), 150
-	places, host := batch.Times, r.book.hostNumber(rules.Host{Cell: batch.Cell, Name: batch.Host})
-	if len(batch.Moves) > 0 {
-		r.room = placesOf(batch.Columns, r.room)
-		places = r.room
-	}
-	byShape := make([]*[]rules.Step, len(batch.Shapes))
-	for i, ref := range batch.Refs {
-		shape := &batch.Shapes[ref]
-		name := rereadName{host, batch.Epoch, shape.Tenant, shape.Sandbox}
-		if byShape[ref] == nil {
-			byShape[ref] = r.names[name]
-		}
-		if batch.Times[i] >= r.book.Since {
-			if steps := byShape[ref]; steps != nil { // the last step cannot go on past this event
-				(*steps)[len(*steps)-1].Flags |= rules.Reread
-			}
-			continue
-		}
-		if byShape[ref] == nil {
-			name.tenant, name.sandbox = strings.Clone(name.tenant), strings.Clone(name.sandbox)
-			byShape[ref] = new([]rules.Step)
-			r.names[name] = byShape[ref]
-			r.bytes += nameBytes + int64(len(name.tenant)+len(name.sandbox))
-		}
-		seq, steps := batch.FirstSeq+event.Seq(i), byShape[ref]
-		s := rules.Step{Place: places[i], Before: places[i], Until: places[i], Seq: seq, LastSeq: seq, Host: host, Epoch: batch.Epoch, Kind: batch.Types[i]}
-		if !rules.IsStop(s.Kind) {
-			s.Terms = rules.TermsOf(shape.Sizes)
-		} else if event.IsAssumed(shape.Labels) {
-			s.Flags = rules.Assumed
-		}
-		if n := len(*steps); n == 0 || !(*steps)[n-1].Join(&s) {
-			*steps = append(*steps, s)
-			r.bytes += stepBytes
-		}
-	}
-}
-
-func (r *rereading) archive() error {
-	b := r.book
-	var room []byte
-	for name, steps := range r.names {
-		for i := range *steps {
-			(*steps)[i].Flags |= rules.Reread
-		}
-		k := keyOf(name.tenant, name.sandbox)
-		room = appendRecord(room[:0], &k, name.tenant, name.sandbox, b.encodeSteps(nil, *steps, 0))
-		b.shards[k[0]].retired.add(history.AppendRecord(nil, k.locator(name.tenant), room))
-	}
-	clear(r.names)
-	r.bytes = 0
-	return b.archive()
-}
-
-func isReread(s rules.Step) bool { return s.Flags&rules.Reread != 0 }
-
-// history makes all the steps that the Book has of a name into those that are judged, by the former
-// rules or the present ones. It overwrites them.
-func (b *Book) history(steps []rules.Step, former bool) []rules.Step {
-	if former {
-		steps = slices.DeleteFunc(steps, isReread)
-	} else if slices.ContainsFunc(steps, isReread) {
-		steps = b.dropFolded(b.trimSummaries(steps))
-	}
-	return rules.DropSplit(steps)
-}
-
-// dropFolded leaves each event once. Those between the last save of format 2 and the upgrade were both
-// read again and folded, and format 2 may also have kept one as a straggler.
-func (b *Book) dropFolded(steps []rules.Step) []rules.Step {
-	isFolded := func(s *rules.Step) bool { return s.Flags&(rules.Reread|rules.Summary) == 0 && s.Place < b.Since }
-	var folded []rules.Step
-	steps = slices.DeleteFunc(steps, func(s rules.Step) bool {
-		if isFolded(&s) {
-			folded = append(folded, s)
-		}
-		return isFolded(&s)
-	})
-	has := func(s *rules.Step, kind event.Type, place event.Time) bool {
-		return slices.ContainsFunc(folded, func(f rules.Step) bool {
-			spans := !rules.IsStop(kind) && f.Seq <= s.Seq && s.Seq <= f.LastSeq
-			isFirst := f.Kind == kind && f.Place == place && (f.Seq == s.Seq || kind == s.Stop)
-			return f.Host == s.Host && f.Epoch == s.Epoch && (spans || isFirst || f.Stop == kind && f.StopAt == place)
-		})
-	}
-	for range len(folded) {
-		s := folded[0]
-		if folded = folded[1:]; s.Renews > 0 || !has(&s, s.Kind, s.Place) || s.Stop != 0 && !has(&s, s.Stop, s.StopAt) {
-			folded = append(folded, s)
-		}
-	}
-	steps = slices.DeleteFunc(steps, func(s rules.Step) bool { return isReread(s) && has(&s, s.Kind, s.Place) })
-	return append(steps, folded...)
-}
-
-// trimSummaries leaves of a name's summaries what the steps that were read again do not say. Doing
-// so twice changes nothing.
-func (b *Book) trimSummaries(steps []rules.Step) []rules.Step {
-	var read []rules.Step
-	first := event.Time(math.MaxInt64)
-	for _, s := range steps {
-		if isReread(s) {
-			read, first = append(read, s), min(first, s.Place)
-		}
-	}
-	kept := steps[:0]
-	for _, s := range steps {
-		if s.Flags&rules.Summary == 0 {
-			kept = append(kept, s)
-			continue
-		}
-		from, given := event.MaxTime, uint8(0)
-		for i := range read {
-			if read[i].Host == s.Host {
-				from = min(from, read[i].Place)
-			}
-			if b.cellOf(&read[i]) == b.cellOf(&s) {
-				given |= read[i].Given
-			}
-		}
-		switch {
-		case from > s.Last():
-			kept = append(kept, s)
-		case from > s.Place: // the log has the end of its stay
-			s.Before, s.Until, s.Renews, s.Stop, s.StopAt = s.Place, s.Place, 0, 0, 0
-			kept = append(kept, s)
-		case s.Given&^given != 0: // the log has all of its stay, whose terms come from a stay that it has dropped
-			at := first - margin
-			s.Place, s.Before, s.Until, s.StopAt = at, at, at, at
-			s.Kind, s.Renews, s.Stop = event.Claim, 0, event.Hibernate
-			s.Flags |= rules.Borrowed
-			kept = append(kept, s)
-		}
-	}
-	return kept
-}
-
-func (b *Book) cellOf(s *rules.Step) int { return b.hosts.value(s.Host).Cell }
-
-// reviseUnnamed revises the summaries whose names no log has, and drops those that have been named.
-func (b *Book) reviseUnnamed(r *round) error {
-	return b.work(r, 1, 0, func(w *worker, _ int) error {
-		w.shard = &b.unnamed
-		i := -1
-		b.unnamed.keep(func(sb *sandbox) bool {
-			if i++; r.named[i] || !r.bills(sb.tenant) {
-				return !r.named[i]
-			}
-			steps := sb.appendSteps(nil)
-			w.reviseVisitor(&visitor{steps: steps, charged: steps})
-			return w.settle(sb, nil)
-		})
-		return nil
-	})
 }
 
 // wasJoined reports whether release 0.2 may have charged a name that is being revised by steps that it never
@@ -226,7 +43,7 @@ func (w *worker) wasJoined() bool {
 	cells := map[int]bool{}
 	for i := range w.steps {
 		if s := &w.steps[i]; s.Place < w.book.Since {
-			cells[w.book.cellOf(s)] = true
+			cells[w.book.CellOf(s)] = true
 		}
 	}
 	runsOn := func(c rules.Cover) bool { return c.To > w.book.Since }
@@ -244,7 +61,7 @@ func (b *Book) doubtUnjoined() {
 }
 
 // doubtSummaries records a name as unresolved if what it is charged rests on what only a summary says.
-func (w *worker) doubtSummaries(sb *sandbox, arrivals []arrival, verdict *rules.Verdict) {
+func (w *worker) doubtSummaries(sb *state.Sandbox, arrivals []fold.Arrival, verdict *rules.Verdict) {
 	if !slices.ContainsFunc(w.steps, func(s rules.Step) bool { return s.Place < w.book.Since }) {
 		return
 	}
@@ -275,7 +92,7 @@ func (w *worker) coverTwice(covers []rules.Cover, verdict *rules.Verdict) bool {
 			return d.Cell != c.Cell && max(c.From, d.From, w.book.Since) < min(c.To, d.To)
 		}
 		claimed := func(s rules.Step) bool {
-			return isKnownClaim(&s) && s.Place < w.book.Since && w.book.cellOf(&s) == int(c.Cell)
+			return isKnownClaim(&s) && s.Place < w.book.Since && w.book.CellOf(&s) == int(c.Cell)
 		}
 		return slices.ContainsFunc(old, beside) && !slices.ContainsFunc(w.steps, claimed)
 	})
@@ -295,14 +112,19 @@ func (w *worker) misleads(s *rules.Step, covers []rules.Cover) bool {
 	given, heard := uint8(0), false
 	for i := range w.steps {
 		if later := &w.steps[i]; later.Flags&(rules.Summary|rules.StandIn) == 0 && later.Place >= s.Place {
-			if isKnownClaim(later) && w.book.cellOf(later) == w.book.cellOf(s) {
+			if isKnownClaim(later) && w.book.CellOf(later) == w.book.CellOf(s) {
 				return false
 			}
 			given, heard = given|later.Given, heard || later.Host == s.Host && later.Place < w.book.Since
 		}
 	}
 	runs := s.Stop == 0 && !rules.IsStop(s.Kind) && s.Until+s.Reach() > w.book.Since
-	lacksItsSize := func(c rules.Cover) bool { return !c.Sized() && s.Sized() && int(c.Cell) != w.book.cellOf(s) }
+	lacksItsSize := func(c rules.Cover) bool { return !c.Sized() && s.Sized() && int(c.Cell) != w.book.CellOf(s) }
 	return s.Flags&rules.Borrowed != 0 && s.Given&^given != 0 || slices.ContainsFunc(covers, lacksItsSize) ||
-		w.revising && runs && !heard && !w.shard.unnamed // its last event may have raced a stop
+		w.revising && runs && !heard && !w.shard.Unnamed // its last event may have raced a stop
+}
+
+// history makes all the steps of a name into those that are judged. It overwrites them.
+func (b *Book) history(steps []rules.Step, former bool) []rules.Step {
+	return upgrade.Sources{Names: b.Names, Since: b.Since}.Reconcile(steps, former)
 }

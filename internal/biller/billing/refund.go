@@ -7,6 +7,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 )
 
 // Release 0.2 did not always charge by its own rules. Where a late event parted renews that had confirmed
@@ -21,10 +23,10 @@ type strays struct {
 }
 
 // noteStrays takes the renews that a late event has left unconfirmed, of a sandbox that is being revised.
-func (w *worker) noteStrays(sb *sandbox) {
+func (w *worker) noteStrays(sb *state.Sandbox) {
 	for _, span := range w.before.Unconfirmed() {
 		if span[1] > w.book.Since {
-			w.strays = append(w.strays, strays{sb.tenant, sb.name(), max(span[0], w.book.Since), span[1]})
+			w.strays = append(w.strays, strays{sb.Tenant, sb.Name(), max(span[0], w.book.Since), span[1]})
 		}
 	}
 }
@@ -46,8 +48,8 @@ func (w *worker) noteUnread(v *visitor) {
 		leansOnPast := s.Kind == event.Renew || !s.Complete()
 		for j, other := range v.charged {
 			archived := j != i && other.Flags&rules.Summary != 0 && other.Flags&rules.Archived != 0
-			if archived && (leansOnPast || other.Last()+margin >= s.Place) {
-				w.strays = append(w.strays, strays{v.tenant, v.name(), since, w.Start})
+			if archived && (leansOnPast || other.Last()+state.Margin >= s.Place) {
+				w.strays = append(w.strays, strays{v.Tenant, v.Name(), since, w.Start})
 				return
 			}
 		}
@@ -89,14 +91,14 @@ func (b *Book) refundTenant(r *round, all []strays, owed map[account]*Usage) {
 	for a, u := range owed {
 		var most event.Time
 		for _, s := range all {
-			most += max(min(s.to, a.window+b.length)-max(s.from, a.window), 0)
+			most += max(min(s.to, a.window+b.Length)-max(s.from, a.window), 0)
 		}
 		excess := new(big.Int).Neg(u.Running.Big())
 		switch {
 		case *u == Usage{}:
 		case most == 0 || excess.Sign() < 0 || excess.Cmp(big.NewInt(int64(most))) > 0:
 			for _, s := range all {
-				r.totals.unresolved[Unresolved{For: s.from.Window(b.Window), Reason: BeforeHistory, Tenant: b.tenants.value(s.tenant), Sandbox: s.sandbox}] = true
+				r.totals.unresolved[Unresolved{For: s.from.Window(b.Window), Reason: BeforeHistory, Tenant: b.Tenants.Value(s.tenant), Sandbox: s.sandbox}] = true
 			}
 		case a.window == r.window:
 			r.totals.add(a.tenant, u)
@@ -108,16 +110,16 @@ func (b *Book) refundTenant(r *round, all []strays, owed map[account]*Usage) {
 
 // owed returns, for a tenant's windows from one on, what the rules give up to the round less what has been charged.
 func (b *Book) owed(r *round, tenant uint32, from event.Time) (map[account]*Usage, error) {
-	names, err := b.historyOf(b.tenants.value(tenant))
+	names, err := b.store.HistoryOf(b.File, b.Tenants.Value(tenant), b.UpgradedCells)
 	if err != nil {
 		return nil, err
 	}
-	owed, judge := map[account]*Usage{}, rules.Judge{Hosts: b.hosts.value}
+	owed, judge := map[account]*Usage{}, rules.Judge{Hosts: b.Hosts.Value}
 	for _, name := range names {
-		for _, c := range judge.Bill(b.history(name.steps, false)).Charged {
-			for at, to := max(c.From, from), min(c.To, r.Start); at < to; at = at.Window(b.Window) + b.length {
+		for _, c := range judge.Bill(b.history(name.Steps, false)).Charged {
+			for at, to := max(c.From, from), min(c.To, r.Start); at < to; at = at.Window(b.Window) + b.Length {
 				window := at.Window(b.Window)
-				lateUsage(owed, account{window, tenant}).charge(&c.Size, min(to, window+b.length)-at)
+				lateUsage(owed, account{window, tenant}).charge(&c.Size, min(to, window+b.Length)-at)
 			}
 		}
 	}
@@ -132,7 +134,7 @@ func (b *Book) owed(r *round, tenant uint32, from event.Time) (map[account]*Usag
 			deduct(a.window, *u)
 		}
 	}
-	return owed, b.Posted(b.tenants.value(tenant), from, r.window, func(row Row, adjusted event.Time) {
+	return owed, b.Posted(b.Tenants.Value(tenant), from, r.window, func(row Row, adjusted event.Time) {
 		if adjusted == event.Unset {
 			deduct(row.Start, row.time())
 			return
@@ -144,19 +146,11 @@ func (b *Book) owed(r *round, tenant uint32, from event.Time) (map[account]*Usag
 
 // time returns a row's time that is charged.
 func (r *Row) time() Usage {
-	return Usage{Running: sumOf(r.RunningUS), Sized: [...]Sum{sumOf(r.VCPUMilliUS), sumOf(r.MemoryMiBUS)}}
+	return Usage{Running: wide.Of(r.RunningUS), Sized: [...]wide.Sum{wide.Of(r.VCPUMilliUS), wide.Of(r.MemoryMiBUS)}}
 }
 
 // negated returns the opposite of the time that is charged.
 func (u Usage) negated() Usage {
-	neg := func(s Sum) Sum { return sumOf(new(big.Int).Neg(s.Big())) }
-	return Usage{Running: neg(u.Running), Sized: [...]Sum{neg(u.Sized[rules.VCPU]), neg(u.Sized[rules.Memory])}}
-}
-
-func sumOf(n *big.Int) (s Sum) {
-	mask := new(big.Int).SetUint64(1<<64 - 1)
-	for i := range s {
-		s[i] = new(big.Int).And(new(big.Int).Rsh(n, uint(64*i)), mask).Uint64()
-	}
-	return s
+	neg := func(s wide.Sum) wide.Sum { return wide.Of(new(big.Int).Neg(s.Big())) }
+	return Usage{Running: neg(u.Running), Sized: [...]wide.Sum{neg(u.Sized[rules.VCPU]), neg(u.Sized[rules.Memory])}}
 }

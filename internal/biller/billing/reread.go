@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 )
 
@@ -53,7 +54,7 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 			continue
 		}
 		for _, s := range v.inexact {
-			cell := b.hosts.value(s.Host).Cell
+			cell := b.Hosts.Value(s.Host).Cell
 			byCell[cell] = append(byCell[cell], &search{visitor: v, step: s, forLabel: labelled && s.MayBeAssumed(b.FormerUntil)})
 		}
 	}
@@ -66,7 +67,7 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 	}
 	for _, s := range slices.Concat(byCell...) {
 		if !s.apply() && r.window >= b.Since && (!r.revising || s.step.Last()+s.step.Reach() > b.Since) {
-			r.totals.unresolved[Unresolved{For: s.step.Place.Window(b.Window), Reason: NotRetained, Tenant: b.tenants.value(s.tenant), Sandbox: s.name()}] = true
+			r.totals.unresolved[Unresolved{For: s.step.Place.Window(b.Window), Reason: NotRetained, Tenant: b.Tenants.Value(s.Tenant), Sandbox: s.Name()}] = true
 		}
 	}
 	return nil
@@ -100,7 +101,7 @@ func (b *Book) search(cell int, searches []*search) error {
 	var filter Filter
 	since := event.MaxTime
 	for i, s := range searches {
-		name := journalName{event.Producer{Host: b.hosts.value(s.step.Host).Name, Epoch: s.step.Epoch}, b.tenants.value(s.tenant), s.name()}
+		name := journalName{event.Producer{Host: b.Hosts.Value(s.step.Host).Name, Epoch: s.step.Epoch}, b.Tenants.Value(s.Tenant), s.Name()}
 		byName[name] = append(byName[name], s)
 		ends[name.Producer] = max(ends[name.Producer], s.step.LastSeq)
 		if since = min(since, s.since()); s.forLabel {
@@ -108,14 +109,14 @@ func (b *Book) search(cell int, searches []*search) error {
 		}
 		filter = filter.widen(Filter{Host: name.Host, Tenant: name.tenant, Sandbox: name.sandbox}, i == 0)
 	}
-	return b.Reread(cell, since, filter, func(batch Batch) bool {
+	return b.Reread(cell, since, filter, func(batch fold.Batch) bool {
 		end, wanted := ends[batch.Producer]
 		if !wanted {
 			return true
 		}
 		places := batch.Times
 		if len(batch.Moves) > 0 {
-			places = placesOf(batch.Columns, nil)
+			places = fold.PlacesOf(batch.Columns, nil)
 		}
 		byShape := make([][]*search, len(batch.Shapes))
 		for i := range batch.Shapes {
@@ -173,5 +174,19 @@ func (s *search) apply() (found bool) {
 		part.Flags |= rules.Vague
 		return []rules.Step{*part}
 	})
+	return found
+}
+
+// uncover takes a visitor's overtaken renews out of the steps that hide them, and reports whether there were any.
+func (b *Book) uncover(v *visitor) (found bool) {
+	for _, o := range b.overtakings.Of(&v.Key) {
+		took := v.takeApart(func(s *rules.Step) []rules.Step {
+			if s.Host != o.Host || s.Epoch != o.Epoch {
+				return nil
+			}
+			return s.Peel(o.Events)
+		})
+		found = found || took
+	}
 	return found
 }

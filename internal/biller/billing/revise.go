@@ -5,8 +5,11 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 )
 
 // A Book takes its own verdict on a name's steps for what has been charged. So one that an earlier
@@ -37,14 +40,14 @@ func (s *State) revisesAt(t event.Time) bool { return t == s.FormerUntil && s.fo
 
 // revise does that for the tenants of a round that begins at FormerUntil.
 func (b *Book) revise(next *round) error {
-	if err := b.archive(); err != nil {
+	if err := b.store.Archive(); err != nil {
 		return err
 	}
-	r := b.newRound(&Slice{Start: next.Start, End: next.Start}, next.totals, next.party)
+	r := b.newRound(&fold.Slice{Start: next.Start, End: next.Start}, next.totals, next.party)
 	r.revising, r.former = true, true
-	runs, inMemory := b.Runs, map[key]bool{}
-	for i := range b.shards {
-		if err := b.reviseShard(r, &b.shards[i], inMemory); err != nil {
+	runs, inMemory := b.store.Runs, map[ident.Key]bool{}
+	for i := range b.store.Shards {
+		if err := b.reviseShard(r, &b.store.Shards[i], inMemory); err != nil {
 			return err
 		}
 	}
@@ -59,37 +62,37 @@ func (b *Book) revise(next *round) error {
 }
 
 // reviseShard revises a shard's sandboxes, and notes their keys.
-func (b *Book) reviseShard(r *round, sh *shard, revised map[key]bool) error {
-	had := sh.heldBytes()
-	if err := b.fetch(sh); err != nil {
+func (b *Book) reviseShard(r *round, sh *state.Shard, revised map[ident.Key]bool) error {
+	had := sh.HeldBytes()
+	if err := b.store.Fetch(sh); err != nil {
 		return err
 	}
 	w := b.workers[0]
-	sh.keep(func(sb *sandbox) bool {
-		if r.bills(sb.tenant) {
-			revised[sb.key] = true
+	sh.Keep(func(sb *state.Sandbox) bool {
+		if r.bills(sb.Tenant) {
+			revised[sb.Key] = true
 			w.waitForRevision(sh, *sb)
 		}
-		return !r.bills(sb.tenant)
+		return !r.bills(sb.Tenant)
 	})
 	if err := b.serveVisitors(r); err != nil {
 		return err
 	}
-	return b.fit(sh, had)
+	return b.store.Fit(sh, had)
 }
 
-func (w *worker) waitForRevision(sh *shard, sb sandbox) {
-	sb.whole = sb.whole && !w.book.Rebuilt
-	w.waiting = append(w.waiting, &visitor{sandbox: sb, shard: sh, steps: sb.appendSteps(nil), need: past})
+func (w *worker) waitForRevision(sh *state.Shard, sb state.Sandbox) {
+	sb.Whole = sb.Whole && !w.book.Rebuilt
+	w.waiting = append(w.waiting, &visitor{Sandbox: sb, shard: sh, steps: sb.AppendSteps(nil), need: past})
 }
 
 // reviseArchive revises the names that only some runs have, in batches.
-func (b *Book) reviseArchive(r *round, runs []history.Run, inMemory map[key]bool) error {
+func (b *Book) reviseArchive(r *round, runs []history.Run, inMemory map[ident.Key]bool) error {
 	const batch = 32 << 10
-	var found []record
-	err := b.eachName(runs, r.party, func(name record) error {
-		if !inMemory[name.key] && b.needsRevision(name.steps, r.Start) {
-			found = append(found, record{key: name.key, tenant: name.tenant, name: name.name})
+	var found []state.Record
+	err := b.eachName(runs, r.party, func(name state.Record) error {
+		if !inMemory[name.Key] && b.needsRevision(name.Steps, r.Start) {
+			found = append(found, state.Record{Key: name.Key, Tenant: name.Tenant, Name: name.Name})
 		}
 		if len(found) < batch {
 			return nil
@@ -112,55 +115,55 @@ func (b *Book) needsRevision(steps []rules.Step, now event.Time) bool {
 	w.before.Former, w.after.Former, w.after.Unlabelled = true, false, b.FormerUntil
 	steps = rules.DropSplit(steps)
 	before, after := w.before.Bill(steps), w.after.Bill(steps)
-	hasSummaries := b.UpgradedCells > 0 && (after.NeedsPast || after.MayRepeat && after.Stays[0].From < b.Since+margin)
+	hasSummaries := b.UpgradedCells > 0 && (after.NeedsPast || after.MayRepeat && after.Stays[0].From < b.Since+state.Margin)
 	return hasSummaries || len(after.Inexact)+len(w.before.Unconfirmed()) > 0 || after.Undecided >= now || !slices.Equal(before.Covers, after.Covers) || !slices.Equal(before.Charged, after.Charged)
 }
 
 // reviseNames fetches some names from the archive, and revises them.
-func (b *Book) reviseNames(r *round, names []record) error {
-	var had [shards]int64
-	for i := range b.shards {
-		had[i] = b.shards[i].heldBytes()
+func (b *Book) reviseNames(r *round, names []state.Record) error {
+	var had [ident.Shards]int64
+	for i := range b.store.Shards {
+		had[i] = b.store.Shards[i].HeldBytes()
 	}
 	w := b.workers[0]
 	for _, found := range names {
-		sb := sandbox{key: found.key, tenant: b.tenantNumber(found.tenant), horizon: max(r.Start, b.Since+margin)}
-		sb.setText(found.name, nil)
+		sb := state.Sandbox{Key: found.Key, Tenant: b.TenantNumber(found.Tenant), Horizon: max(r.Start, b.Since+state.Margin)}
+		sb.SetText(found.Name, nil)
 		w.round, w.arrivals = r, w.arrivals[:0]
 		w.takeUnnamed(&sb)
-		w.waitForRevision(&b.shards[sb.key[0]], sb)
+		w.waitForRevision(&b.store.Shards[sb.Key[0]], sb)
 	}
 	if err := b.serveVisitors(r); err != nil || len(names) == 0 {
 		return err
 	}
-	err := b.work(r, shards, 0, func(w *worker, i int) error {
-		w.shard = &b.shards[i]
-		if err := b.fetch(w.shard); err != nil {
+	err := b.work(r, ident.Shards, 0, func(w *worker, i int) error {
+		w.shard = &b.store.Shards[i]
+		if err := b.store.Fetch(w.shard); err != nil {
 			return err
 		}
-		w.retireDormant(b.MaxDormant / shards)
-		return b.fit(w.shard, had[i])
+		w.retireDormant(b.MaxDormant / ident.Shards)
+		return b.store.Fit(w.shard, had[i])
 	})
-	if err == nil && b.retiredBytes() > b.MaxBytes/16 {
-		err = b.archive()
+	if err == nil && b.store.RetiredBytes() > b.MaxBytes/16 {
+		err = b.store.Archive()
 	}
 	return err
 }
 
 // eachName visits each name of a party that some runs have, with all their steps for it.
-func (b *Book) eachName(runs []history.Run, p party, visit func(record) error) error {
-	var names []record
+func (b *Book) eachName(runs []history.Run, p party, visit func(state.Record) error) error {
+	var names []state.Record
 	for _, span := range b.locatorsOf(p) {
 		err := history.EachLocator(b.Pages, runs, span[0], span[1], func(bodies [][]byte) error {
 			names = names[:0]
 			for _, body := range bodies {
-				found, err := b.readRecord(body)
+				found, err := b.store.ReadRecord(body)
 				if err != nil {
 					return err
 				}
-				if at := slices.IndexFunc(names, func(r record) bool { return r.key == found.key }); at >= 0 {
-					names[at].steps = append(names[at].steps, found.steps...)
-				} else if found.name != "" && p.bills(b.tenantNumber(found.tenant)) {
+				if at := slices.IndexFunc(names, func(r state.Record) bool { return r.Key == found.Key }); at >= 0 {
+					names[at].Steps = append(names[at].Steps, found.Steps...)
+				} else if found.Name != "" && p.bills(b.TenantNumber(found.Tenant)) {
 					names = append(names, found)
 				}
 			}
@@ -185,7 +188,7 @@ func (b *Book) locatorsOf(p party) (spans [][2]int64) {
 	}
 	for tenant, listed := range p.listed {
 		if listed {
-			first, last := tenantLocators(b.tenants.value(uint32(tenant)))
+			first, last := ident.TenantLocators(b.Tenants.Value(uint32(tenant)))
 			spans = append(spans, [2]int64{first, last})
 		}
 	}

@@ -4,7 +4,10 @@ import (
 	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 )
 
 const (
@@ -18,19 +21,19 @@ const (
 
 // bill charges a sandbox for the slice, with the worker's arrivals. It reports whether the sandbox
 // stays in its shard: otherwise it has been archived, or waits as a visitor.
-func (w *worker) bill(sb *sandbox) bool {
+func (w *worker) bill(sb *state.Sandbox) bool {
 	switch {
-	case len(w.arrivals) == 0 && sb.settled <= w.Start:
-		if sb.state == reaped && sb.rests() <= w.End {
-			w.retire(sb, sb.name(), sb.appendSteps(w.old[:0]))
+	case len(w.arrivals) == 0 && sb.Settled <= w.Start:
+		if sb.Phase == state.Reaped && sb.Rests() <= w.End {
+			w.retire(sb, sb.Name(), sb.AppendSteps(w.old[:0]))
 			return false
 		}
 		return true
-	case sb.state == running && (len(w.arrivals) == 0 || len(w.arrivals) == 1 && w.renew(sb, &w.arrivals[0])):
+	case sb.Phase == state.Running && (len(w.arrivals) == 0 || len(w.arrivals) == 1 && w.renew(sb, &w.arrivals[0])):
 		w.chargeRunning(sb)
 		return true
 	}
-	w.old = sb.appendSteps(w.old[:0])
+	w.old = sb.AppendSteps(w.old[:0])
 	need := w.rebill(sb, w.old, w.arrivals)
 	if need != nothing {
 		w.wait(sb, need)
@@ -40,54 +43,54 @@ func (w *worker) bill(sb *sandbox) bool {
 }
 
 // renew takes the common arrival, if this is it: the running host renews in time, on the same terms.
-func (w *worker) renew(sb *sandbox, a *arrival) bool {
-	tail, terms, reach := &sb.tail, sb.terms, sb.terms.Reach()
+func (w *worker) renew(sb *state.Sandbox, a *fold.Arrival) bool {
+	tail, terms, reach := &sb.Tail, sb.Terms, sb.Terms.Reach()
 	terms.Update(&a.Terms)
 	switch {
 	case a.Kind != event.Renew || a.Stop != 0 || a.Host != tail.Host || a.Epoch != tail.Epoch || a.Seq <= tail.LastSeq || a.Boot.Doubtful():
 		return false
-	case a.Place < w.Start || a.Place > sb.last+reach || a.Gap() > reach || !terms.Equal(&sb.terms):
+	case a.Place < w.Start || a.Place > sb.Last+reach || a.Gap() > reach || !terms.Equal(&sb.Terms):
 		return false
 	}
-	if a.after != tail.LastSeq || !sb.mayHideRenews() || !tail.Join(&a.Step) {
+	if a.After != tail.LastSeq || !mayHideRenews(sb) || !tail.Join(&a.Step) {
 		return false
 	}
-	sb.last = a.Until
-	sb.settled = a.Until + reach + 1
+	sb.Last = a.Until
+	sb.Settled = a.Until + reach + 1
 	return true
 }
 
 // mayHideRenews reports whether nothing depends on the renews of a running sandbox's tail: all
 // were in time, and no other event is near enough to need them.
-func (sb *sandbox) mayHideRenews() bool {
-	tail := &sb.tail
-	for i := range sb.others {
-		s := &sb.others[i]
+func mayHideRenews(sb *state.Sandbox) bool {
+	tail := &sb.Tail
+	for i := range sb.Others {
+		s := &sb.Others[i]
 		last := s.Last()
 		if s.Host != tail.Host || tail.Kind == event.Renew && (s.Stop != 0 || rules.IsStop(s.Kind)) {
-			last += margin
+			last += state.Margin
 		}
 		if last > tail.Place {
 			return false
 		}
 	}
-	return tail.Gap() <= sb.terms.Reach()
+	return tail.Gap() <= sb.Terms.Reach()
 }
 
 // chargeRunning charges a sandbox whose cover runs on from before the slice, until its lease ends.
-func (w *worker) chargeRunning(sb *sandbox) {
-	expiry := sb.settled - 1
+func (w *worker) chargeRunning(sb *state.Sandbox) {
+	expiry := sb.Settled - 1
 	if expiry < w.End {
 		w.counts.Lapsed++
 	}
-	if w.book.Truncated && !sb.claimed {
-		w.doubtCover(sb, nil, sb.terms.Given, expiry > w.Start, expiry < w.End)
+	if w.book.Truncated && !sb.Claimed {
+		w.doubtCover(sb, nil, sb.Terms.Given, expiry > w.Start, expiry < w.End)
 	}
 	if expiry == w.Start {
 		return
 	}
-	w.line(sb.tenant).charge(&sb.terms.Size, min(expiry, w.End)-w.Start)
-	if !sb.terms.Sized() && w.Start == w.window {
+	w.line(sb.Tenant).charge(&sb.Terms.Size, min(expiry, w.End)-w.Start)
+	if !sb.Terms.Sized() && w.Start == w.window {
 		w.counts.Unsized++
 	}
 }
@@ -103,19 +106,19 @@ const (
 
 // rebill bills a sandbox's steps with and without some arrivals, into the worker's judges. The steps
 // with the arrivals are left in w.steps.
-func (w *worker) rebill(sb *sandbox, old []rules.Step, arrivals []arrival) need {
+func (w *worker) rebill(sb *state.Sandbox, old []rules.Step, arrivals []fold.Arrival) need {
 	w.steps = append(w.steps[:0], old...)
 	early := false
 	for i := range arrivals {
-		early = early || arrivals[i].Place < sb.horizon
+		early = early || arrivals[i].Place < sb.Horizon
 		if len(old) < crowdedSteps || !w.join(&arrivals[i]) {
 			w.steps = append(w.steps, arrivals[i].Step)
 		}
 	}
 	after := w.after.Bill(w.steps)
-	early = early || len(arrivals) > 0 && after.Altered < sb.horizon
-	hasPast := !sb.whole || len(sb.older()) > 0
-	if hasPast && (early || after.NeedsPast || w.lacksBeginning(arrivals, after) || after.MayRepeat && w.shard.mayBeAbandoned(&sb.key)) {
+	early = early || len(arrivals) > 0 && after.Altered < sb.Horizon
+	hasPast := !sb.Whole || len(sb.Older()) > 0
+	if hasPast && (early || after.NeedsPast || w.lacksBeginning(arrivals, after) || after.MayRepeat && w.shard.MayBeAbandoned(&sb.Key)) {
 		return past
 	}
 	for len(after.Inexact) > 0 && w.splitArrivals(arrivals, after.Inexact) {
@@ -129,21 +132,21 @@ func (w *worker) rebill(sb *sandbox, old []rules.Step, arrivals []arrival) need 
 }
 
 // join adds an arrival to the one of w.steps that it follows, and reports whether it could.
-func (w *worker) join(a *arrival) bool {
+func (w *worker) join(a *fold.Arrival) bool {
 	for i := len(w.steps) - 1; i >= 0; i-- {
-		if s := &w.steps[i]; s.Host == a.Host && s.Epoch == a.Epoch && s.LastSeq == a.after {
-			return len(a.gaps) == 0 && s.Join(&a.Step)
+		if s := &w.steps[i]; s.Host == a.Host && s.Epoch == a.Epoch && s.LastSeq == a.After {
+			return len(a.Gaps) == 0 && s.Join(&a.Step)
 		}
 	}
 	return false
 }
 
 // splitArrivals takes apart those of some of w.steps that arrived with their gaps, and reports whether any did.
-func (w *worker) splitArrivals(arrivals []arrival, inexact []int) (split bool) {
+func (w *worker) splitArrivals(arrivals []fold.Arrival, inexact []int) (split bool) {
 	for _, i := range inexact {
 		for j := range arrivals {
-			if a := &arrivals[j]; len(a.gaps) > 0 && a.Marks&rules.SomeMeters == 0 && a.Step == w.steps[i] {
-				w.steps = replace(w.steps, i, a.Split(a.places()))
+			if a := &arrivals[j]; len(a.Gaps) > 0 && a.Marks&rules.SomeMeters == 0 && a.Step == w.steps[i] {
+				w.steps = replace(w.steps, i, a.Split(a.Places()))
 				split = true
 			}
 		}
@@ -159,10 +162,10 @@ func replace(steps []rules.Step, i int, parts []rules.Step) []rules.Step {
 
 // settle charges the difference that rebill found, and gives the sandbox its new steps. It reports
 // whether the sandbox stays in memory.
-func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
+func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 	before, after := &w.before.Verdict, &w.after.Verdict
 	for i := range arrivals {
-		sb.due = max(sb.due, arrivals[i].due)
+		sb.Due = max(sb.Due, arrivals[i].Due)
 		if arrivals[i].Place < w.book.Since {
 			w.unresolve(sb, arrivals, arrivals[i].Place, BeforeHistory)
 		}
@@ -198,38 +201,38 @@ func (w *worker) settle(sb *sandbox, arrivals []arrival) bool {
 	w.counts.Unsized += unsized(after.Covers, w.window, w.End) - unsized(before.Covers, w.window, w.Start)
 
 	last := &after.Last
-	sb.open, sb.last, sb.terms, sb.settled = after.Open > 0, last.Place, last.Terms, 0
-	sb.due = max(sb.due, after.Undecided)
+	sb.Open, sb.Last, sb.Terms, sb.Settled = after.Open > 0, last.Place, last.Terms, 0
+	sb.Due = max(sb.Due, after.Undecided)
 	if waits {
-		sb.settled = w.book.Since + 1
+		sb.Settled = w.book.Since + 1
 	}
 	for i := range after.Stays {
-		sb.settled = max(sb.settled, after.Stays[i].To+1)
+		sb.Settled = max(sb.Settled, after.Stays[i].To+1)
 	}
 	switch {
 	case last.Runs && last.Others < w.End && last.Place < w.End && last.Place+last.Terms.Reach() >= w.End:
-		sb.state = running
+		sb.Phase = state.Running
 	case last.Kind == event.Reap:
-		sb.state = reaped
+		sb.Phase = state.Reaped
 	default:
-		sb.state = tangled
+		sb.Phase = state.Tangled
 	}
 	name := nameOf(sb, arrivals)
-	if sb.state == reaped && sb.rests() <= w.End {
+	if sb.Phase == state.Reaped && sb.Rests() <= w.End {
 		w.retire(sb, name, w.steps)
 		return false
 	}
-	if sb.nameBytes == 0 && name != "" {
-		sb.setText(name, sb.older())
+	if sb.NameBytes == 0 && name != "" {
+		sb.SetText(name, sb.Older())
 	}
 	w.keepSteps(sb, after)
 	return true
 }
 
 // keepSteps gives a sandbox w.steps. If it can, it puts away all but the latest.
-func (w *worker) keepSteps(sb *sandbox, verdict *rules.Verdict) {
+func (w *worker) keepSteps(sb *state.Sandbox, verdict *rules.Verdict) {
 	steps, end, last := w.steps, len(w.steps)-1, &verdict.Last
-	if end >= manySteps && !w.shard.unnamed && sb.due < w.End {
+	if end >= manySteps && !w.shard.Unnamed && sb.Due < w.End {
 		bygones, found := w.after.FindIdleMeters(steps)
 		if !found {
 			bygones, found = w.after.FindBygones(steps, w.End)
@@ -242,25 +245,25 @@ func (w *worker) keepSteps(sb *sandbox, verdict *rules.Verdict) {
 	steps[last.Step], steps[end] = steps[end], steps[last.Step]
 	tail := &steps[end]
 	standsIn := end == 1 && steps[0].Flags&rules.StandIn != 0
-	if end == 0 || standsIn || !last.Apart || w.shard.unnamed || tail.Seq == 0 || tail.Place+margin > w.End || sb.due >= w.End {
-		sb.setSteps(steps)
+	if end == 0 || standsIn || !last.Apart || w.shard.Unnamed || tail.Seq == 0 || tail.Place+state.Margin > w.End || sb.Due >= w.End {
+		sb.SetSteps(steps)
 		return
 	}
 	stay := lastStayOf(verdict, tail.Host)
 	if tail.Kind == event.Renew && stay.To <= tail.Place { // a stand-in would hide that its stay has been counted
-		sb.setSteps(steps)
+		sb.SetSteps(steps)
 		return
 	}
 	if verdict.Open > 1 || verdict.Open == 1 && tail.Stop != 0 { // a stay other than the tail's
-		w.shard.abandon(&sb.key)
+		w.shard.Abandon(&sb.Key)
 	}
 	w.putAway(sb, steps[:end])
-	sb.others, sb.tail, sb.horizon = nil, *tail, max(sb.horizon, tail.Place+margin)
+	sb.Others, sb.Tail, sb.Horizon = nil, *tail, max(sb.Horizon, tail.Place+state.Margin)
 	if stay.Kind == event.Renew { // its renews may have confirmed each other, and a stop among them would undo that
-		sb.horizon = max(sb.horizon, tail.Until+margin)
+		sb.Horizon = max(sb.Horizon, tail.Until+state.Margin)
 	}
 	if tail.Kind == event.Renew || !tail.Complete() {
-		sb.others = []rules.Step{{
+		sb.Others = []rules.Step{{
 			Place: tail.Place, Before: tail.Place, Until: tail.Place, Seq: tail.Seq - 1, LastSeq: tail.Seq - 1,
 			Terms: last.Terms, Host: tail.Host, Epoch: tail.Epoch, Kind: event.Adopt, Flags: rules.StandIn,
 		}}
@@ -268,7 +271,7 @@ func (w *worker) keepSteps(sb *sandbox, verdict *rules.Verdict) {
 }
 
 // putAwayBygones gives a sandbox those of w.steps that are not bygone, and puts away the rest.
-func (w *worker) putAwayBygones(sb *sandbox, bygones *rules.Bygones) {
+func (w *worker) putAwayBygones(sb *state.Sandbox, bygones *rules.Bygones) {
 	var older, kept []rules.Step
 	for i, s := range w.steps {
 		if bygones.Steps[i] {
@@ -278,11 +281,11 @@ func (w *worker) putAwayBygones(sb *sandbox, bygones *rules.Bygones) {
 		}
 	}
 	if bygones.Open {
-		w.shard.abandon(&sb.key)
+		w.shard.Abandon(&sb.Key)
 	}
 	w.putAway(sb, older)
-	sb.setSteps(append(kept, w.steps[w.after.Last.Step]))
-	sb.horizon = max(sb.horizon, bygones.Horizon, sb.due+1)
+	sb.SetSteps(append(kept, w.steps[w.after.Last.Step]))
+	sb.Horizon = max(sb.Horizon, bygones.Horizon, sb.Due+1)
 }
 
 // lastStayOf returns the last stay of a host that has one.
@@ -295,17 +298,17 @@ func lastStayOf(verdict *rules.Verdict, host uint32) *rules.Stay {
 }
 
 // nameOf returns a sandbox's name, or "" if it is unknown. It may point into the arrivals.
-func nameOf(sb *sandbox, arrivals []arrival) string {
-	for i := 0; i < len(arrivals) && sb.nameBytes == 0; i++ {
-		if name := arrivals[i].name; len(name) > 0 {
-			return borrow(name)
+func nameOf(sb *state.Sandbox, arrivals []fold.Arrival) string {
+	for i := 0; i < len(arrivals) && sb.NameBytes == 0; i++ {
+		if name := arrivals[i].Name; len(name) > 0 {
+			return ident.Borrow(name)
 		}
 	}
-	return sb.name()
+	return sb.Name()
 }
 
 // chargeDifference charges what is covered now up to the slice's end, less what was up to its start.
-func (w *worker) chargeDifference(sb *sandbox, arrivals []arrival, before, after []rules.Cover) {
+func (w *worker) chargeDifference(sb *state.Sandbox, arrivals []fold.Arrival, before, after []rules.Cover) {
 	for len(before)+len(after) > 0 {
 		var order int
 		switch {
@@ -333,7 +336,7 @@ func (w *worker) chargeDifference(sb *sandbox, arrivals []arrival, before, after
 
 // charge adds the time between two instants to the windows that it is in. If the second is the
 // earlier, it takes that time away.
-func (w *worker) charge(sb *sandbox, arrivals []arrival, size *[rules.Dimensions]int64, from, to event.Time) {
+func (w *worker) charge(sb *state.Sandbox, arrivals []fold.Arrival, size *[rules.Dimensions]int64, from, to event.Time) {
 	sign := event.Time(1)
 	if to < from {
 		from, to, sign = to, from, -1
@@ -349,20 +352,20 @@ func (w *worker) charge(sb *sandbox, arrivals []arrival, size *[rules.Dimensions
 			w.late = map[account]*Usage{}
 		}
 		window := from.Window(w.book.Window)
-		end := min(to, window+w.book.length)
-		lateUsage(w.late, account{window, sb.tenant}).charge(size, sign*(end-from))
+		end := min(to, window+w.book.Length)
+		lateUsage(w.late, account{window, sb.Tenant}).charge(size, sign*(end-from))
 		from = end
 	}
 	if from < to {
-		w.line(sb.tenant).charge(size, sign*(to-from))
+		w.line(sb.Tenant).charge(size, sign*(to-from))
 	}
 }
 
-func (w *worker) unresolve(sb *sandbox, arrivals []arrival, at event.Time, reason Reason) {
+func (w *worker) unresolve(sb *state.Sandbox, arrivals []fold.Arrival, at event.Time, reason Reason) {
 	if w.window < w.book.Since {
 		return // the window is not billed
 	}
-	u := Unresolved{For: at.Window(w.book.Window), Reason: reason, Tenant: w.book.tenants.value(sb.tenant), Sandbox: strings.Clone(nameOf(sb, arrivals))}
+	u := Unresolved{For: at.Window(w.book.Window), Reason: reason, Tenant: w.book.Tenants.Value(sb.Tenant), Sandbox: strings.Clone(nameOf(sb, arrivals))}
 	if n := len(w.unresolved) - 1; n >= 0 && w.unresolved[n].Sandbox == u.Sandbox && w.unresolved[n].Tenant == u.Tenant && w.unresolved[n].Reason == reason {
 		w.unresolved[n].For = min(w.unresolved[n].For, u.For)
 		return

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 )
 
 // stripes is how many locks the tenants' usage is behind.
@@ -94,10 +96,10 @@ type meters struct {
 	sorted int // so many of the list are in order of name, each once; those after are as they came
 }
 
-func (t *totals) addMeter(a account, name string, sum Sum) {
+func (t *totals) addMeter(a account, name string, sum wide.Sum) {
 	m := t.meters[a]
 	if at, found := slices.BinarySearchFunc(m.list[:m.sorted], Meter{Name: name}, compareMeters); found {
-		m.list[at].Sum.add(sum)
+		m.list[at].Sum.Add(sum)
 		return
 	}
 	if m.list = append(m.list, Meter{strings.Clone(name), sum}); len(m.list) > 2*m.sorted {
@@ -114,7 +116,7 @@ func (m *meters) sort() {
 	joined := m.list[:0]
 	for _, meter := range m.list {
 		if last := len(joined) - 1; last >= 0 && joined[last].Name == meter.Name {
-			joined[last].Sum.add(meter.Sum)
+			joined[last].Sum.Add(meter.Sum)
 		} else {
 			joined = append(joined, meter)
 		}
@@ -163,7 +165,7 @@ func (t *totals) clone() *totals {
 }
 
 // finish returns the bill of the window that starts at a time, and empties the totals.
-func (t *totals) finish(tenants *names[string], window event.Time) Bill {
+func (t *totals) finish(tenants *ident.Table[string], window event.Time) Bill {
 	t.finishListed(tenants)
 	bill := Bill{Counts: t.Counts, Unresolved: slices.SortedFunc(maps.Keys(t.unresolved), compareUnresolved)}
 	bill.Adjustments = t.adjust(tenants, window)
@@ -177,7 +179,7 @@ func (t *totals) finish(tenants *names[string], window event.Time) Bill {
 		for j := range s.lines {
 			u := &s.lines[j]
 			s.index[u.tenant/stripes] = 0
-			bill.Lines = append(bill.Lines, Line{Tenant: tenants.value(u.tenant), Usage: u.Usage, Meters: t.metersOf(account{window, u.tenant})})
+			bill.Lines = append(bill.Lines, Line{Tenant: tenants.Value(u.tenant), Usage: u.Usage, Meters: t.metersOf(account{window, u.tenant})})
 		}
 		s.lines = s.lines[:0]
 	}
@@ -186,7 +188,7 @@ func (t *totals) finish(tenants *names[string], window event.Time) Bill {
 }
 
 // adjust lists the adjustments, and adds them to the window's own usage.
-func (t *totals) adjust(tenants *names[string], window event.Time) (adjustments []Adjustment) {
+func (t *totals) adjust(tenants *ident.Table[string], window event.Time) (adjustments []Adjustment) {
 	t.dropEmptyLines()
 	for a := range t.meters {
 		if a.window != window {
@@ -198,7 +200,7 @@ func (t *totals) adjust(tenants *names[string], window event.Time) (adjustments 
 		if *u == (Usage{}) && len(meters) == 0 {
 			continue
 		}
-		adjustments = append(adjustments, Adjustment{a.window, Line{tenants.value(a.tenant), *u, meters}})
+		adjustments = append(adjustments, Adjustment{a.window, Line{tenants.Value(a.tenant), *u, meters}})
 		t.add(a.tenant, u)
 		for _, m := range meters {
 			t.addMeter(account{window, a.tenant}, m.Name, m.Sum)

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 )
 
 // A Book that is Truncated lacks the beginnings of the sandboxes that ran when its cells' logs begin.
@@ -12,7 +14,7 @@ import (
 // that such a sandbox has not given since may have been in its claim.
 
 // lacksBeginning reports whether an arrival shows that a sandbox ran, and none of w.steps says since when.
-func (w *worker) lacksBeginning(arrivals []arrival, verdict *rules.Verdict) bool {
+func (w *worker) lacksBeginning(arrivals []fold.Arrival, verdict *rules.Verdict) bool {
 	for i := 0; i < len(arrivals) && w.book.Truncated; i++ {
 		a := &arrivals[i].Step
 		switch {
@@ -35,7 +37,7 @@ func accountsForItsHost(s, later *rules.Step) bool {
 // a renew may be an old host's, which ran on after an adopt that has been dropped.
 func (b *Book) accountsFor(s *rules.Stay, later *rules.Step) bool {
 	switch {
-	case later.Kind != event.Adopt && b.hosts.value(s.Host).Cell != b.cellOf(later):
+	case later.Kind != event.Adopt && b.Hosts.Value(s.Host).Cell != b.CellOf(later):
 		return false
 	case s.Kind == event.Claim || s.Kind == event.Wake:
 		return s.From < later.Place+rules.Slack
@@ -44,10 +46,10 @@ func (b *Book) accountsFor(s *rules.Stay, later *rules.Step) bool {
 }
 
 // doubtTerms records a sandbox as unresolved if the slice charges it by terms that a dropped claim may have given.
-func (w *worker) doubtTerms(sb *sandbox, arrivals []arrival, verdict *rules.Verdict) {
+func (w *worker) doubtTerms(sb *state.Sandbox, arrivals []fold.Arrival, verdict *rules.Verdict) {
 	from := w.firstChanged(arrivals)
 	claimed := slices.ContainsFunc(verdict.Stays, func(s rules.Stay) bool { return s.Kind == event.Claim })
-	for i := 0; i < len(verdict.Covers) && w.book.Truncated && !sb.claimed; i++ {
+	for i := 0; i < len(verdict.Covers) && w.book.Truncated && !sb.Claimed; i++ {
 		c := &verdict.Covers[i]
 		if w.book.followsClaim(&verdict.Stays[c.Stay], verdict) {
 			continue
@@ -57,12 +59,12 @@ func (w *worker) doubtTerms(sb *sandbox, arrivals []arrival, verdict *rules.Verd
 			w.doubtCover(sb, arrivals, c.Given, c.To > from, c.To < w.End && slices.Contains(verdict.Lapses, c.To))
 		}
 	}
-	sb.claimed = sb.claimed || claimed
+	sb.Claimed = sb.Claimed || claimed
 }
 
 // doubtOldHosts records a sandbox as unresolved if the slice charges a stay that a dropped take would have given
 // other terms, or an earlier end. It reports whether such a stay goes on, and so must be judged in full again.
-func (w *worker) doubtOldHosts(sb *sandbox, arrivals []arrival, verdict *rules.Verdict) (goesOn bool) {
+func (w *worker) doubtOldHosts(sb *state.Sandbox, arrivals []fold.Arrival, verdict *rules.Verdict) (goesOn bool) {
 	for i := 0; i < len(verdict.Charged) && w.book.Truncated; i++ {
 		c := &verdict.Charged[i]
 		stay := &verdict.Stays[c.Stay]
@@ -70,7 +72,7 @@ func (w *worker) doubtOldHosts(sb *sandbox, arrivals []arrival, verdict *rules.V
 			continue
 		}
 		from := w.firstChanged(arrivals)
-		if slices.ContainsFunc(arrivals, func(a arrival) bool { return a.Host == stay.Host }) { // which can prove its time in closed windows
+		if slices.ContainsFunc(arrivals, func(a fold.Arrival) bool { return a.Host == stay.Host }) { // which can prove its time in closed windows
 			from = w.book.Since
 		}
 		if max(c.From, from) < min(c.To, w.End) {
@@ -83,12 +85,12 @@ func (w *worker) doubtOldHosts(sb *sandbox, arrivals []arrival, verdict *rules.V
 
 // doubtCuts records a sandbox as unresolved where time begins that a dropped take would have had charged, by showing a
 // stop to be an old host's. It reports whether that is the first window, and the slice is still before it.
-func (w *worker) doubtCuts(sb *sandbox, arrivals []arrival, verdict *rules.Verdict) (waits bool) {
+func (w *worker) doubtCuts(sb *state.Sandbox, arrivals []fold.Arrival, verdict *rules.Verdict) (waits bool) {
 	for i := 0; i < len(verdict.Withheld) && w.book.Truncated; i++ {
 		c := &verdict.Withheld[i]
 		from := max(c.From, w.book.Since)
 		// With no lease, it can reach the first window only through an event that comes long after.
-		lengthened := c.From < from && slices.ContainsFunc(arrivals, func(a arrival) bool { return a.Place == c.To })
+		lengthened := c.From < from && slices.ContainsFunc(arrivals, func(a fold.Arrival) bool { return a.Place == c.To })
 		switch {
 		case c.To <= from:
 		case w.book.followsClaim(&verdict.Stays[c.Stay], verdict):
@@ -108,7 +110,7 @@ func (w *worker) doubtCuts(sb *sandbox, arrivals []arrival, verdict *rules.Verdi
 
 // countCollected counts the cuts of a verdict that doubtCuts does not list, or takes them back. Each is by a host with
 // no retained take. That is a collector, unless it clears up an earlier life of the name, and nothing can tell which.
-func (w *worker) countCollected(sb *sandbox, verdict *rules.Verdict, sign int64) {
+func (w *worker) countCollected(sb *state.Sandbox, verdict *rules.Verdict, sign int64) {
 	for i := 0; i < len(verdict.Withheld) && w.book.Truncated; i++ {
 		c := &verdict.Withheld[i]
 		from, until := max(c.From, w.book.Since), w.End
@@ -116,13 +118,13 @@ func (w *worker) countCollected(sb *sandbox, verdict *rules.Verdict, sign int64)
 			until = w.Start
 		}
 		if from < min(c.To, until) && c.Belied == event.Unset && w.book.followsClaim(&verdict.Stays[c.Stay], verdict) {
-			w.addListed(listing{account: account{from.Window(w.book.Window), sb.tenant}, reason: Collected}, sign)
+			w.addListed(listing{account: account{from.Window(w.book.Window), sb.Tenant}, reason: Collected}, sign)
 		}
 	}
 }
 
 // firstChanged returns the time from which the slice, with some arrivals, charges a sandbox.
-func (w *worker) firstChanged(arrivals []arrival) event.Time {
+func (w *worker) firstChanged(arrivals []fold.Arrival) event.Time {
 	from := w.Start
 	for i := range arrivals {
 		from = min(from, arrivals[i].Place)
@@ -131,7 +133,7 @@ func (w *worker) firstChanged(arrivals []arrival) event.Time {
 }
 
 // doubtCover is doubtTerms for one cover of a sandbox whose claim is gone.
-func (w *worker) doubtCover(sb *sandbox, arrivals []arrival, given uint8, charged, lapses bool) {
+func (w *worker) doubtCover(sb *state.Sandbox, arrivals []fold.Arrival, given uint8, charged, lapses bool) {
 	if charged && given&rules.SizeBits != rules.SizeBits {
 		w.unresolve(sb, arrivals, w.window, UnknownSize)
 	}
@@ -142,8 +144,8 @@ func (w *worker) doubtCover(sb *sandbox, arrivals []arrival, given uint8, charge
 
 // followsClaim reports whether a stay's terms go back to a claim that the Book has.
 func (b *Book) followsClaim(stay *rules.Stay, verdict *rules.Verdict) bool {
-	cell := b.hosts.value(stay.Host).Cell
+	cell := b.Hosts.Value(stay.Host).Cell
 	return slices.ContainsFunc(verdict.Stays, func(s rules.Stay) bool {
-		return s.Kind == event.Claim && s.From < stay.From+rules.Slack && (stay.Kind != event.Renew || b.hosts.value(s.Host).Cell == cell)
+		return s.Kind == event.Claim && s.From < stay.From+rules.Slack && (stay.Kind != event.Renew || b.Hosts.Value(s.Host).Cell == cell)
 	})
 }

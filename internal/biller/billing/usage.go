@@ -1,15 +1,11 @@
 package billing
 
 import (
-	"encoding/binary"
 	"math/big"
-	"math/bits"
-	"slices"
-	"strconv"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
-	"github.com/larchpoint/plimsoll/internal/format/varint"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 )
 
 // Row is one tenant's usage in the window [Start, End), as it is read back.
@@ -24,88 +20,32 @@ type Row struct {
 	Commit      int64               // the number of the commit that wrote it; 0 if it is provisional, or in format 2
 }
 
-// Sum is a 192-bit two's complement number, low word first. It has room for 2^64 products of an
-// int64 and a stretch of time.
-type Sum [3]uint64
-
-func (s *Sum) add(v Sum) {
-	var carry uint64
-	s[0], carry = bits.Add64(s[0], v[0], 0)
-	s[1], carry = bits.Add64(s[1], v[1], carry)
-	s[2] += v[2] + carry
-}
-
-func (s *Sum) addProduct(a, b int64) {
-	high, low := bits.Mul64(uint64(a), uint64(b))
-	high -= uint64(b)&uint64(a>>63) + uint64(a)&uint64(b>>63)
-	s.add(Sum{low, high, uint64(int64(high) >> 63)})
-}
-
-func (s Sum) small() bool {
-	sign := uint64(int64(s[0]) >> 63)
-	return s[1] == sign && s[2] == sign
-}
-
-// Big returns the sum's value.
-func (s Sum) Big() *big.Int {
-	if s.small() {
-		return big.NewInt(int64(s[0]))
-	}
-	raw := make([]byte, 0, 24)
-	for _, word := range slices.Backward(s[:]) {
-		raw = binary.BigEndian.AppendUint64(raw, word)
-	}
-	n := new(big.Int).SetBytes(raw)
-	if int64(s[2]) < 0 {
-		n.Sub(n, new(big.Int).Lsh(big.NewInt(1), 192))
-	}
-	return n
-}
-
-// AppendDecimal appends the sum's digits.
-func (s Sum) AppendDecimal(dst []byte) []byte {
-	if s.small() {
-		return strconv.AppendInt(dst, int64(s[0]), 10)
-	}
-	return s.Big().Append(dst, 10)
-}
-
-// append encodes a sum as three signed varints.
-func (s Sum) append(dst []byte) []byte {
-	for _, word := range s {
-		dst = binary.AppendVarint(dst, int64(word))
-	}
-	return dst
-}
-
-func readSum(r *varint.Reader) Sum { return Sum{uint64(r.Int()), uint64(r.Int()), uint64(r.Int())} }
-
 // Usage is a count of events, and time that is charged.
 type Usage struct {
 	Events  uint64
-	Running Sum                   // microseconds
-	Sized   [rules.Dimensions]Sum // the same, times each size
+	Running wide.Sum                   // microseconds
+	Sized   [rules.Dimensions]wide.Sum // the same, times each size
 }
 
 // charge adds a stretch of time at one size, or takes it away if it is negative.
 func (u *Usage) charge(size *[rules.Dimensions]int64, micros event.Time) {
 	sign := uint64(micros >> 63)
-	u.Running.add(Sum{uint64(micros), sign, sign})
-	u.Sized[rules.VCPU].addProduct(size[rules.VCPU], int64(micros))
-	u.Sized[rules.Memory].addProduct(size[rules.Memory], int64(micros))
+	u.Running.Add(wide.Sum{uint64(micros), sign, sign})
+	u.Sized[rules.VCPU].AddProduct(size[rules.VCPU], int64(micros))
+	u.Sized[rules.Memory].AddProduct(size[rules.Memory], int64(micros))
 }
 
 func (u *Usage) add(v *Usage) {
 	u.Events += v.Events
-	u.Running.add(v.Running)
-	u.Sized[rules.VCPU].add(v.Sized[rules.VCPU])
-	u.Sized[rules.Memory].add(v.Sized[rules.Memory])
+	u.Running.Add(v.Running)
+	u.Sized[rules.VCPU].Add(v.Sized[rules.VCPU])
+	u.Sized[rules.Memory].Add(v.Sized[rules.Memory])
 }
 
 // Meter is the sum of a value that is no size.
 type Meter struct {
 	Name string
-	Sum  Sum
+	Sum  wide.Sum
 }
 
 // Line is one tenant's usage, as it is written.

@@ -4,29 +4,32 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 )
 
 // visitor is a sandbox that has left its shard to wait for what it needs. All visitors of a round
 // are served together, in few requests.
 type visitor struct {
-	sandbox
-	shard    *shard
+	state.Sandbox
+	shard    *state.Shard
 	steps    []rules.Step // in place of the sandbox's
 	charged  []rules.Step // in a round that revises: those by which it has been charged
-	arrivals []arrival
+	arrivals []fold.Arrival
 	need     need
 	inexact  []rules.Step
 }
 
-func (w *worker) wait(sb *sandbox, need need) {
-	v := &visitor{sandbox: *sb, shard: w.shard, steps: slices.Clone(w.old), arrivals: slices.Clone(w.arrivals), need: need}
-	if v.nameBytes == 0 {
-		v.setText(nameOf(sb, w.arrivals), sb.older())
+func (w *worker) wait(sb *state.Sandbox, need need) {
+	v := &visitor{Sandbox: *sb, shard: w.shard, steps: slices.Clone(w.old), arrivals: slices.Clone(w.arrivals), need: need}
+	if v.NameBytes == 0 {
+		v.SetText(nameOf(sb, w.arrivals), sb.Older())
 	}
 	for i := range v.arrivals {
-		v.arrivals[i].name, v.arrivals[i].gaps = nil, slices.Clone(v.arrivals[i].gaps)
+		v.arrivals[i].Name, v.arrivals[i].Gaps = nil, slices.Clone(v.arrivals[i].Gaps)
 	}
 	w.enlist(v)
 }
@@ -55,7 +58,7 @@ func (w *worker) enlist(v *visitor) {
 // the step. Its gaps give the places of its events, but not the label of a wake.
 func (v *visitor) unsplit(s rules.Step) rules.Step {
 	for i := range v.arrivals {
-		if a := &v.arrivals[i]; len(a.gaps) > 0 && a.Host == s.Host && a.Epoch == s.Epoch && a.Seq == s.Seq && s.Kind == event.Wake {
+		if a := &v.arrivals[i]; len(a.Gaps) > 0 && a.Host == s.Host && a.Epoch == s.Epoch && a.Seq == s.Seq && s.Kind == event.Wake {
 			return a.Step
 		}
 	}
@@ -74,7 +77,7 @@ func (b *Book) serveVisitors(r *round) error {
 		if len(visitors) == 0 {
 			return nil
 		}
-		slices.SortFunc(visitors, func(u, v *visitor) int { return slices.Compare(u.key[:], v.key[:]) })
+		slices.SortFunc(visitors, func(u, v *visitor) int { return slices.Compare(u.Key[:], v.Key[:]) })
 		var byShard [][]*visitor
 		for i, v := range visitors {
 			if i == 0 || v.shard != visitors[i-1].shard {
@@ -94,12 +97,12 @@ func (b *Book) serveVisitors(r *round) error {
 				if r.revising {
 					v.need = w.reviseVisitor(v)
 				} else {
-					v.need = w.rebill(&v.sandbox, v.steps, v.arrivals)
+					v.need = w.rebill(&v.Sandbox, v.steps, v.arrivals)
 				}
 				if v.need != nothing {
 					w.enlist(v)
-				} else if w.settle(&v.sandbox, v.arrivals) {
-					v.shard.add(v.sandbox)
+				} else if w.settle(&v.Sandbox, v.arrivals) {
+					v.shard.Add(v.Sandbox)
 				}
 			}
 			return nil
@@ -109,14 +112,14 @@ func (b *Book) serveVisitors(r *round) error {
 
 // recall gives their archived steps to the visitors that need them.
 func (b *Book) recall(r *round, byShard [][]*visitor) error {
-	byKey := map[key]*visitor{}
+	byKey := map[ident.Key]*visitor{}
 	wanted := map[int64]bool{}
 	var locators []int64
 	var retired [][]byte
-	want := func(k key, tenant string, v *visitor) {
+	want := func(k ident.Key, tenant string, v *visitor) {
 		byKey[k] = v
-		wanted[k.locator(tenant)] = true
-		locators = append(locators, k.locator(tenant))
+		wanted[k.Locator(tenant)] = true
+		locators = append(locators, k.Locator(tenant))
 	}
 	for _, visitors := range byShard {
 		before := len(locators)
@@ -125,22 +128,22 @@ func (b *Book) recall(r *round, byShard [][]*visitor) error {
 				continue
 			}
 			v.takeOlder(b)
-			if v.whole {
+			if v.Whole {
 				if r.revising {
 					v.charged = slices.Clone(v.steps)
 				}
 				continue
 			}
-			tenant := b.tenants.value(v.tenant)
-			want(v.key, tenant, v)
+			tenant := b.Tenants.Value(v.Tenant)
+			want(v.Key, tenant, v)
 			for cell := range b.UpgradedCells {
-				want(releasedKey(cell, tenant, v.name()), "", v)
+				want(ident.ReleasedKey(cell, tenant, v.Name()), "", v)
 			}
 			v.steps = slices.DeleteFunc(v.steps, func(s rules.Step) bool { return s.Flags&rules.Archived != 0 })
-			v.whole = true
+			v.Whole = true
 		}
 		if len(locators) > before {
-			retired = append(retired, visitors[0].shard.retired.chunks()...)
+			retired = append(retired, visitors[0].shard.Retired.Chunks()...)
 		}
 	}
 	if len(locators) == 0 {
@@ -150,27 +153,27 @@ func (b *Book) recall(r *round, byShard [][]*visitor) error {
 		if !wanted[locator] {
 			return nil
 		}
-		found, err := b.readRecord(body)
-		if v := byKey[found.key]; v != nil {
-			if v.nameBytes == 0 {
-				v.setText(found.name, nil)
+		found, err := b.store.ReadRecord(body)
+		if v := byKey[found.Key]; v != nil {
+			if v.NameBytes == 0 {
+				v.SetText(found.Name, nil)
 			}
-			for _, s := range found.steps {
+			for _, s := range found.Steps {
 				s.Flags |= rules.Archived
 				v.steps = append(v.steps, s)
 			}
 		}
 		return err
 	}
-	for _, records := range append(retired, b.unnamed.retired.chunks()...) {
+	for _, records := range append(retired, b.store.Unnamed.Retired.Chunks()...) {
 		if err := history.EachRecord(records, visit); err != nil {
 			return err
 		}
 	}
 	slices.Sort(locators)
-	err := history.Lookup(b.Pages, b.Runs, slices.Compact(locators), visit)
+	err := history.Lookup(b.Pages, b.store.Runs, slices.Compact(locators), visit)
 	for k, v := range byKey {
-		if k != v.key {
+		if k != v.Key {
 			continue
 		}
 		if r.revising {
@@ -184,15 +187,15 @@ func (b *Book) recall(r *round, byShard [][]*visitor) error {
 // takeOlder puts the older steps that the visitor has in the place of its stand-in.
 func (v *visitor) takeOlder(b *Book) {
 	recent := slices.DeleteFunc(v.steps, func(s rules.Step) bool { return s.Flags&rules.StandIn != 0 })
-	v.steps, _ = b.decodeSteps(recent, v.older())
-	v.text = v.text[:v.nameBytes]
+	v.steps, _ = b.store.DecodeSteps(recent, v.Older())
+	v.Text = v.Text[:v.NameBytes]
 }
 
 // unjoin keeps the visitor's arrivals from being joined to its steps, and reports whether any may have been.
 func (v *visitor) unjoin() (joined bool) {
 	for i := range v.arrivals {
-		joined = joined || v.arrivals[i].after != 0 && len(v.steps) >= crowdedSteps
-		v.arrivals[i].after = 0
+		joined = joined || v.arrivals[i].After != 0 && len(v.steps) >= crowdedSteps
+		v.arrivals[i].After = 0
 	}
 	return joined
 }
@@ -209,7 +212,7 @@ func (v *visitor) takeApart(split func(*rules.Step) []rules.Step) (took bool) {
 	}
 	for i := range len(v.arrivals) {
 		a := v.arrivals[i]
-		a.gaps = nil
+		a.Gaps = nil
 		for j, part := range split(&v.arrivals[i].Step) {
 			if a.Step, took = part, true; j == 0 {
 				v.arrivals[i] = a

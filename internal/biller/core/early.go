@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -90,7 +91,7 @@ func (in *Intake) noteEarly(i int, page *reader.Page) error {
 }
 
 // noteSealed counts a slice that has left the Folder.
-func (in *Intake) noteSealed(slice *billing.Slice) {
+func (in *Intake) noteSealed(slice *fold.Slice) {
 	for i, tally := range slice.Tallies {
 		in.early.sealedOf[i].Add(tally)
 	}
@@ -134,7 +135,7 @@ func (in *Intake) refreshFinal() {
 // Part is a window for the Closer to bill early, for some tenants.
 type Part struct {
 	sealed *Sealed // an empty slice, at the start of the first that is open
-	copies []*billing.Slice
+	copies []*fold.Slice
 	next   billing.Progress
 	level  event.Time // as in Window
 }
@@ -187,7 +188,7 @@ func (in *Intake) NextPart() *Part {
 		}
 		return handed
 	})
-	part := &Part{sealed: &Sealed{recovered: in.recovered, Slice: &billing.Slice{Start: in.next, End: in.next}}, copies: in.Copy(max(start, in.next)), next: in.early.handed}
+	part := &Part{sealed: &Sealed{recovered: in.recovered, Slice: &fold.Slice{Start: in.next, End: in.next}}, copies: in.Copy(max(start, in.next)), next: in.early.handed}
 	if _, more := in.due(open, sealed); more == event.MaxTime && open >= sealed {
 		part.level = in.early.handed.Through
 	}

@@ -10,16 +10,17 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
 // Intake folds the cells' pages, and seals each slice that all their watermarks have passed. Its
 // methods must not overlap. After an error it can only be discarded.
 type Intake struct {
-	*billing.Folder
+	*fold.Folder
 	config    Config
 	saved     Saved
-	book      *billing.Book // only for its grains
+	book      *billing.Book // only for what may overlap with the Closer
 	feeds     []*feed
 	next      event.Time // the start of the next slice to seal; Unset until a new database's is known
 	first     event.Time // the lowest watermark or manifest seen
@@ -67,7 +68,7 @@ func (f *feed) resumeAt(t event.Time) cell.Cursor {
 
 // Sealed is a slice for the Closer.
 type Sealed struct {
-	*billing.Slice
+	*fold.Slice
 	cells     []sealedCell
 	recovered map[int][]billing.Progress // as in Checkpoint
 }
@@ -156,7 +157,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 		}
 	}
 	latest, err := in.Fold(batches, in.Low())
-	if late, ok := errors.AsType[*billing.LateError](err); ok {
+	if late, ok := errors.AsType[*fold.LateError](err); ok {
 		return fmt.Errorf("cell %q broke its watermark: %w", in.config.Names[late.Cell], err)
 	}
 	for span := range in.Spans {
@@ -274,7 +275,7 @@ func (in *Intake) resealed() (sealed *Sealed) {
 			c.after = f.marks[at].cursor
 		}
 		if sealed == nil {
-			sealed = &Sealed{Slice: &billing.Slice{Start: in.next, End: in.next}, cells: make([]sealedCell, len(in.feeds))}
+			sealed = &Sealed{Slice: &fold.Slice{Start: in.next, End: in.next}, cells: make([]sealedCell, len(in.feeds))}
 		}
 		sealed.cells[i] = c
 	}
@@ -336,5 +337,11 @@ func (in *Intake) Preview(windows int) *billing.Preview {
 		return nil
 	}
 	last := in.next.Window(in.config.Window).Add(time.Duration(windows) * in.config.Window)
-	return in.Folder.Preview(in.next, min(max(in.now, in.next)+1, last))
+	return in.book.Preview(in.Peek(in.next, min(max(in.now, in.next)+1, last)))
+}
+
+// Discard closes the scratch files. Neither the Intake nor its Closer can be used afterwards.
+func (in *Intake) Discard() {
+	in.Folder.Discard()
+	in.book.Store().Discard()
 }

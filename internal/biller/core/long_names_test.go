@@ -31,7 +31,7 @@ func TestLongNamesCountAgainstMemoryAndFillPages(t *testing.T) {
 	restarted := testkit.Must(x.db.Start(x.config))
 	defer restarted.Discard()
 	for name, book := range map[string]*billing.Book{"billed": first.Book(), "loaded": restarted.Book()} {
-		if stowed, held := book.Stowed(); stowed+held != sandboxes || held == 0 || held*nameBytes > memory {
+		if stowed, held := book.Store().Stowed(); stowed+held != sandboxes || held == 0 || held*nameBytes > memory {
 			t.Errorf("%s: %d sandboxes are stowed, and the names of %d take %d bytes of %d", name, stowed, held, held*nameBytes, memory)
 		}
 	}

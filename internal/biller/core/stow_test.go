@@ -41,7 +41,7 @@ func TestRunningSandboxesThatDoNotFitWaitInScratchFiles(t *testing.T) {
 	restarted := testkit.Must(x.db.Start(x.config))
 	defer restarted.Discard()
 	for name, book := range map[string]*billing.Book{"billed": first.Book(), "loaded": restarted.Book()} {
-		if stowed, held := book.Stowed(); stowed+held != sandboxes || held == 0 || book.Bytes() > memory {
+		if stowed, held := book.Store().Stowed(); stowed+held != sandboxes || held == 0 || book.Bytes() > memory {
 			t.Errorf("%s: %d sandboxes are stowed, and %d take %d bytes of %d", name, stowed, held, book.Bytes(), memory)
 		}
 	}

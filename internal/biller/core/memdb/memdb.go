@@ -221,11 +221,11 @@ func (b *Biller) Save() error {
 	if b.Book().AsOf == event.Unset {
 		return nil
 	}
-	if merge := b.Book().PlanMerge(b.db); merge != nil {
+	if merge := b.Book().Store().PlanMerge(b.db); merge != nil {
 		if err := merge.Run(); err != nil {
 			return err
 		}
-		b.Book().FinishMerge(merge)
+		b.Book().Store().FinishMerge(merge)
 	}
 	checkpoint, _, err := b.Checkpoint()
 	if err == nil {

@@ -1,4 +1,4 @@
-package billing
+package fold
 
 import "github.com/larchpoint/plimsoll/event"
 

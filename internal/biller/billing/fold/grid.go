@@ -1,4 +1,4 @@
-package billing
+package fold
 
 import (
 	"cmp"
@@ -7,24 +7,25 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// grid cuts each window into grains, of which slices are made. They have one length but for the last
+// Grid cuts each window into grains, of which slices are made. They have one length but for the last
 // few, which shrink toward the window's end. A slice costs little for a sandbox with no event in it,
 // so the close is then left with the events of about a second.
-type grid struct {
-	length event.Time   // of a window
+type Grid struct {
+	Length event.Time   // of a window
 	grain  event.Time   // the longest; it divides length
 	tail   []event.Time // how long before a window's end each of the short grains begins, falling
 }
 
-func newGrid(o *Options) grid {
-	g := grid{length: event.Time(o.Window.Microseconds())}
-	longest := event.Time(cmp.Or(o.LongestSlice, 5*time.Minute).Microseconds())
-	shortest := event.Time(cmp.Or(o.ShortestSlice, time.Second).Microseconds())
-	parts := (g.length + longest - 1) / longest
-	for g.length%parts != 0 {
+// NewGrid returns the grid for a window. Slices last from shortest to longest, by default from a second to five minutes.
+func NewGrid(window, longestSlice, shortestSlice time.Duration) Grid {
+	g := Grid{Length: event.Time(window.Microseconds())}
+	longest := event.Time(cmp.Or(longestSlice, 5*time.Minute).Microseconds())
+	shortest := event.Time(cmp.Or(shortestSlice, time.Second).Microseconds())
+	parts := (g.Length + longest - 1) / longest
+	for g.Length%parts != 0 {
 		parts++
 	}
-	g.grain = g.length / parts
+	g.grain = g.Length / parts
 	// Each slice has a fifth of its own length to be billed in, and the first a twelfth: 25, 5 and 1 s of an hour.
 	for left := g.grain / 12; left >= shortest; left /= 5 {
 		g.tail = append(g.tail, left)
@@ -33,10 +34,10 @@ func newGrid(o *Options) grid {
 }
 
 // GrainAt returns the grain that has t. Every slice begins and ends where a grain does.
-func (g *grid) GrainAt(t event.Time) (start, end event.Time) {
+func (g *Grid) GrainAt(t event.Time) (start, end event.Time) {
 	start = t.Window(g.grain.Sub(0))
 	end = start + g.grain
-	if len(g.tail) == 0 || end%g.length != 0 {
+	if len(g.tail) == 0 || end%g.Length != 0 {
 		return start, end
 	}
 	for _, left := range g.tail {
@@ -49,17 +50,20 @@ func (g *grid) GrainAt(t event.Time) (start, end event.Time) {
 }
 
 // next returns the start of the grain after the one that has t.
-func (g *grid) next(t event.Time) event.Time {
+func (g *Grid) next(t event.Time) event.Time {
 	_, end := g.GrainAt(t)
 	return end
 }
 
 // Grain is the length of the longest grain.
-func (g *grid) Grain() time.Duration { return g.grain.Sub(0) }
+func (g *Grid) Grain() time.Duration { return g.grain.Sub(0) }
 
 // NearsEnd reports whether a slice that begins at t has so little of its window left that other
 // work should wait for the close.
-func (g *grid) NearsEnd(t event.Time) bool {
+func (g *Grid) NearsEnd(t event.Time) bool {
 	const lastGrains = 2
-	return len(g.tail) > 0 && g.length-t%g.length <= g.tail[max(len(g.tail)-lastGrains, 0)]
+	return len(g.tail) > 0 && g.Length-t%g.Length <= g.tail[max(len(g.tail)-lastGrains, 0)]
 }
+
+// windowOf returns the start of the window that has t.
+func (g *Grid) windowOf(t event.Time) event.Time { return t.Window(g.Length.Sub(0)) }

@@ -1,30 +1,31 @@
-package billing
+package fold
 
 import (
 	"encoding/binary"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
-// arrival is a step on its way from the Folder to the Book. A record has one or more that came one
-// after another for a sandbox in its journal, and never outlasts the process.
+// Arrival is a step on its way from the Folder to the Book. A record has one or more that came one
+// After another for a sandbox in its journal, and never outlasts the process.
 //
 //	record  length of all of it (4) | key (16) | tenant | host | due | body
 //	body    name text | gaps | after | step | any number of: gaps | step
 //	gaps    any number of: gap + 1; and then 0
-type arrival struct {
+type Arrival struct {
 	rules.Step
-	// after is the seq of the renew or take that came just before the step for this sandbox in its
+	// After is the seq of the renew or take that came just before the step for this sandbox in its
 	// journal. It is 0 if that is unknown.
-	after event.Seq
-	// due, for a record with a stop, is the start of the latest slice that its journal had reached, if
+	After event.Seq
+	// Due, for a record with a stop, is the start of the latest slice that its journal had reached, if
 	// that is a later one. An event there may be overruled by the stop, which must not be put away first.
-	due  event.Time
-	name []byte // of the sandbox; empty if the Book is sure to have it, or another arrival has
-	gaps []byte // between all its places; empty if the Folder knew the lease
+	Due  event.Time
+	Name []byte // of the sandbox; empty if the Book is sure to have it, or another arrival has
+	Gaps []byte // between all its places; empty if the Folder knew the lease
 }
 
 // base is what a track's step is encoded against.
@@ -37,12 +38,12 @@ type base struct {
 
 const lengthBytes = 4
 
-func recordLength(records []byte) int { return int(binary.LittleEndian.Uint32(records)) }
+func RecordLength(records []byte) int { return int(binary.LittleEndian.Uint32(records)) }
 
-func recordKey(records []byte) *key { return (*key)(records[lengthBytes:]) }
+func RecordKey(records []byte) *ident.Key { return (*ident.Key)(records[lengthBytes:]) }
 
-func recordTenant(records []byte) uint32 {
-	tenant, _ := binary.Uvarint(records[lengthBytes+keyBytes:])
+func RecordTenant(records []byte) uint32 {
+	tenant, _ := binary.Uvarint(records[lengthBytes+ident.KeyBytes:])
 	return uint32(tenant)
 }
 
@@ -83,10 +84,10 @@ func (t *track) appendStep(dst []byte) []byte {
 	return t.AppendAfter(dst, t.base.last, t.base.seq, t.base.sameTerms)
 }
 
-// readArrivals decodes the first of some records of a slice, or only its first step. It keeps
+// ReadArrivals decodes the first of some records of a slice, or only its first step. It keeps
 // pointers into them.
-func readArrivals(dst []arrival, records []byte, slice event.Time, onlyFirst bool) []arrival {
-	record := records[lengthBytes+keyBytes : recordLength(records)]
+func ReadArrivals(dst []Arrival, records []byte, slice event.Time, onlyFirst bool) []Arrival {
+	record := records[lengthBytes+ident.KeyBytes : RecordLength(records)]
 	r := varint.NewReader(record)
 	r.Uint()
 	step := rules.Step{Host: uint32(r.Uint()), Until: slice}
@@ -97,17 +98,17 @@ func readArrivals(dst []arrival, records []byte, slice event.Time, onlyFirst boo
 		gaps := record[len(record)-r.Len():]
 		for r.Uint() != 0 {
 		}
-		a.due, a.name, a.gaps = due, name, gaps[:max(len(gaps)-r.Len()-1, 0)]
+		a.Due, a.Name, a.Gaps = due, name, gaps[:max(len(gaps)-r.Len()-1, 0)]
 		if first {
 			step.LastSeq = event.Seq(r.Uint())
-			a.Step, a.after, name = step, step.LastSeq, nil
+			a.Step, a.After, name = step, step.LastSeq, nil
 			a.Read(&r)
 			continue
 		}
 		before := &dst[len(dst)-2].Step
 		a.Step = *before
 		a.Read(&r)
-		a.after = seqBefore(before, a.Place)
+		a.After = seqBefore(before, a.Place)
 	}
 	if r.Bad() {
 		panic("billing: a step's record is malformed")
@@ -115,10 +116,10 @@ func readArrivals(dst []arrival, records []byte, slice event.Time, onlyFirst boo
 	return dst
 }
 
-// places returns the place of each event but the stop, if the arrival has its gaps.
-func (a *arrival) places() []event.Time {
+// Places returns the place of each event but the stop, if the arrival has its gaps.
+func (a *Arrival) Places() []event.Time {
 	places := []event.Time{a.Place}
-	for r := varint.NewReader(a.gaps); r.Len() > 0; {
+	for r := varint.NewReader(a.Gaps); r.Len() > 0; {
 		places = append(places, places[len(places)-1]+event.Time(r.Uint()-1))
 	}
 	return places

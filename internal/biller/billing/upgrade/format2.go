@@ -1,4 +1,6 @@
-package billing
+// Package upgrade makes steps of what release 0.1 left: the summaries in its database, and the events
+// that its cells still retain.
+package upgrade
 
 import (
 	"encoding/binary"
@@ -9,7 +11,9 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
@@ -35,37 +39,35 @@ import (
 //	fields     tenant | host | epoch | seq | due | place | until | gap | stop after | events | lease | 2 × size
 const releasedVersion = 2
 
-func releasedKey(cell int, tenant, sandbox string) key {
-	return hashName(binary.AppendUvarint(make([]byte, 0, 128), uint64(cell)), tenant, sandbox)
-}
+// format2 decodes a database of format 2 into a Store.
+type format2 struct{ *state.Store }
 
-// Upgrade fills a new Book from the shards and archived parcels of a database of format 2, whose
-// oldest shard is as of one time and whose windows are closed through another.
-func (b *Book) Upgrade(asOf, closedThrough event.Time, states, parcels iter.Seq2[[]byte, error]) error {
-	b.State = State{AsOf: asOf, Since: closedThrough, Edition: edition, FormerUntil: closedThrough, UpgradedCells: b.Cells}
+// ReadFormat2 fills a new Store from the shards and archived parcels of a database of format 2.
+func ReadFormat2(store *state.Store, states, parcels iter.Seq2[[]byte, error]) error {
+	f := format2{store}
 	count := 0
-	for state, err := range states {
+	for sealed, err := range states {
 		if err == nil {
-			err = b.upgradeShard(state)
+			err = f.upgradeShard(sealed)
 		}
 		if err != nil {
 			return err
 		}
 		count++
 	}
-	if count != shards {
-		return fmt.Errorf("%w: it has %d shards of %d", ErrBadState, count, shards)
+	if count != ident.Shards {
+		return fmt.Errorf("%w: it has %d shards of %d", state.ErrBadState, count, ident.Shards)
 	}
-	b.joinUnnamed()
+	f.joinUnnamed()
 	for parcel, err := range parcels {
 		if err == nil {
 			parcel, err = unseal(parcel)
 		}
 		if err == nil {
-			err = b.upgradeRecords(parcel)
+			err = f.upgradeRecords(parcel)
 		}
-		if err == nil && int64(b.unnamed.retired.room) > b.MaxBytes/8 {
-			err = b.archive()
+		if err == nil && int64(f.Unnamed.Retired.Room) > f.Budget.MaxBytes/8 {
+			err = f.Archive()
 		}
 		if err != nil {
 			return err
@@ -77,78 +79,78 @@ func (b *Book) Upgrade(asOf, closedThrough event.Time, states, parcels iter.Seq2
 func unseal(sealed []byte) ([]byte, error) {
 	body, intact := crc.Open(sealed)
 	if !intact || len(body) == 0 || body[0] != releasedVersion {
-		return nil, fmt.Errorf("%w: its checksum or version is wrong", ErrBadState)
+		return nil, fmt.Errorf("%w: its checksum or version is wrong", state.ErrBadState)
 	}
 	return body[1:], nil
 }
 
-func (b *Book) upgradeShard(state []byte) error {
-	body, err := unseal(state)
+func (f format2) upgradeShard(sealed []byte) error {
+	body, err := unseal(sealed)
 	if err != nil {
 		return err
 	}
 	r := varint.NewReader(body)
 	asOf := event.Time(r.Uint())
 	r.Uint()
-	add := func(k key, tenant string, steps []rules.Step) {
-		sb := sandbox{key: k, tenant: b.tenantNumber(tenant), whole: true, claimed: true, settled: event.MaxTime, horizon: asOf}
+	add := func(k ident.Key, tenant string, steps []rules.Step) {
+		sb := state.Sandbox{Key: k, Tenant: f.TenantNumber(tenant), Whole: true, Claimed: true, Settled: event.MaxTime, Horizon: asOf}
 		if r.Check(len(steps) > 0) {
-			sb.setSteps(steps)
+			sb.SetSteps(steps)
 		}
-		b.unnamed.sandboxes = append(b.unnamed.sandboxes, sb)
+		f.Unnamed.Sandboxes = append(f.Unnamed.Sandboxes, sb)
 	}
 	for range r.UpTo(r.Len()) {
-		var k key
-		copy(k[:], r.Take(keyBytes))
+		var k ident.Key
+		copy(k[:], r.Take(ident.KeyBytes))
 		tenant := string(r.Sized())
 		r.Uint()
-		add(k, tenant, b.readSummaries(&r))
+		add(k, tenant, f.readSummaries(&r))
 	}
 	for range r.UpTo(r.Len()) {
 		tenant := string(r.Sized())
-		k, step := b.readStraggler(&r)
+		k, step := f.readStraggler(&r)
 		add(k, tenant, []rules.Step{step})
 	}
 	records := r.Sized()
 	if !r.Done() {
-		return errMalformed
+		return state.ErrMalformed
 	}
-	return b.upgradeRecords(records)
+	return f.upgradeRecords(records)
 }
 
 // joinUnnamed sorts the unnamed sandboxes, and gives each its stragglers.
-func (b *Book) joinUnnamed() {
-	all := b.unnamed.sandboxes
-	slices.SortStableFunc(all, func(x, y sandbox) int { return slices.Compare(x.key[:], y.key[:]) })
+func (f format2) joinUnnamed() {
+	all := f.Unnamed.Sandboxes
+	slices.SortStableFunc(all, func(x, y state.Sandbox) int { return slices.Compare(x.Key[:], y.Key[:]) })
 	joined := all[:0]
 	for _, sb := range all {
-		if n := len(joined) - 1; n >= 0 && joined[n].key == sb.key {
-			joined[n].others = sb.appendSteps(joined[n].others)
+		if n := len(joined) - 1; n >= 0 && joined[n].Key == sb.Key {
+			joined[n].Others = sb.AppendSteps(joined[n].Others)
 		} else {
 			joined = append(joined, sb)
 		}
 	}
-	b.unnamed.sandboxes = joined
+	f.Unnamed.Sandboxes = joined
 }
 
-func (b *Book) upgradeRecords(records []byte) error {
+func (f format2) upgradeRecords(records []byte) error {
 	var room []byte
 	for list := varint.NewReader(records); list.Len() > 0; {
-		var found record
-		copy(found.key[:], list.Take(keyBytes))
+		var found state.Record
+		copy(found.Key[:], list.Take(ident.KeyBytes))
 		r := varint.NewReader(list.Sized())
 		r.Uint()
-		if found.steps = b.readSummaries(&r); !r.Done() {
-			return errMalformed
+		if found.Steps = f.readSummaries(&r); !r.Done() {
+			return state.ErrMalformed
 		}
-		room = appendRecord(room[:0], &found.key, "", "", b.encodeSteps(nil, found.steps, 0))
-		b.unnamed.retired.add(history.AppendRecord(nil, found.key.locator(""), room))
+		room = state.AppendRecord(room[:0], &found.Key, "", "", f.EncodeSteps(nil, found.Steps, 0))
+		f.Unnamed.Retired.Add(history.AppendRecord(nil, found.Key.Locator(""), room))
 	}
 	return nil
 }
 
-func (b *Book) readReleasedHost(r *varint.Reader) uint32 {
-	return b.hostNumber(rules.Host{Cell: r.UpTo(b.Cells - 1), Name: borrow(r.Sized())})
+func (f format2) readReleasedHost(r *varint.Reader) uint32 {
+	return f.HostNumber(rules.Host{Cell: r.UpTo(f.Cells - 1), Name: ident.Borrow(r.Sized())})
 }
 
 // rank is an event of a summary. The zero rank is none.
@@ -158,13 +160,13 @@ type rank struct {
 }
 
 // readSummaries returns a step for each host. All get the size that any host set last.
-func (b *Book) readSummaries(r *varint.Reader) []rules.Step {
+func (f format2) readSummaries(r *varint.Reader) []rules.Step {
 	steps := make([]rules.Step, r.UpTo(r.Len()))
 	var sizes rules.Terms
 	var setAt [rules.Dimensions]event.Time
 	taken := event.Unset // the last take of any host
 	for i := range steps {
-		host, flags := b.readReleasedHost(r), r.Uint()
+		host, flags := f.readReleasedHost(r), r.Uint()
 		lease := event.Time(r.UpTo(math.MaxInt/1000)) * 1000
 		amounts := [rules.Dimensions]int64{r.Int(), r.Int()}
 		var before rank
@@ -234,12 +236,12 @@ func summaryStep(take, last event.Time, flags uint64) rules.Step {
 }
 
 // readStraggler returns a step that was not yet in its summary. It has one event, and perhaps a stop.
-func (b *Book) readStraggler(r *varint.Reader) (k key, s rules.Step) {
-	s.Host = b.readReleasedHost(r)
+func (f format2) readStraggler(r *varint.Reader) (k ident.Key, s rules.Step) {
+	s.Host = f.readReleasedHost(r)
 	window := event.Time(r.Uint())
 	body := varint.NewReader(r.Sized())
 	body.Take(1)
-	copy(k[:], body.Take(keyBytes))
+	copy(k[:], body.Take(ident.KeyBytes))
 	word := func(n int) uint64 {
 		var bytes [8]byte
 		copy(bytes[:], body.Take(n))
@@ -260,44 +262,4 @@ func (b *Book) readStraggler(r *varint.Reader) (k key, s rules.Step) {
 	}
 	r.Check(body.Done() && s.Kind.IsLifecycle())
 	return k, s
-}
-
-// findUnnamed returns the indices of the unnamed sandboxes that have a name's old keys.
-func (b *Book) findUnnamed(tenant, name string) (indices []int) {
-	for cell := range b.UpgradedCells {
-		old := releasedKey(cell, tenant, name)
-		i, found := slices.BinarySearchFunc(b.unnamed.sandboxes, &old, func(sb sandbox, k *key) int { return slices.Compare(sb.key[:], k[:]) })
-		if found {
-			indices = append(indices, i)
-		}
-	}
-	return indices
-}
-
-// takeUnnamed gives a sandbox that has just arrived the steps that were left under its old keys.
-func (w *worker) takeUnnamed(sb *sandbox) {
-	for _, i := range w.book.findUnnamed(w.book.tenants.value(sb.tenant), nameOf(sb, w.arrivals)) {
-		if !w.named[i] {
-			w.named[i] = true
-			sb.setSteps(w.book.unnamed.sandboxes[i].appendSteps(sb.appendSteps(nil)))
-			sb.claimed = true
-		}
-	}
-}
-
-// billUnnamed bills the sandboxes that still have no name, and archives those that have come to rest.
-func (b *Book) billUnnamed(r *round, unnamed *shard) error {
-	if len(unnamed.sandboxes) == 0 {
-		return nil
-	}
-	return b.work(r, 1, 0, func(w *worker, _ int) error {
-		w.shard, w.arrivals = unnamed, w.arrivals[:0]
-		i := -1
-		unnamed.keep(func(sb *sandbox) bool {
-			i++
-			return !r.named[i] && (!r.bills(sb.tenant) || w.bill(sb))
-		})
-		w.retireDormant(0)
-		return nil
-	})
 }

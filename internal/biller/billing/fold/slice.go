@@ -1,4 +1,4 @@
-package billing
+package fold
 
 import (
 	"maps"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
@@ -16,7 +17,7 @@ import (
 // so that a running sandbox costs one step, or else for several of the sandboxes' lives, so that a
 // backlog of short ones is billed as it is read. It is safe for concurrent use.
 type slicer struct {
-	*grid
+	*Grid
 	low event.Time // the lowest watermark; it changes only between folds
 	// So many sandboxes have lately been reaped, while all ran for so many seconds. These too change only between folds.
 	reaps, lived float64
@@ -26,7 +27,7 @@ type slicer struct {
 }
 
 func (s *slicer) sliceOf(grain event.Time) event.Time {
-	if s.grain == s.length && len(s.tail) == 0 {
+	if s.grain == s.Length && len(s.tail) == 0 {
 		return grain
 	}
 	s.mu.Lock()
@@ -38,7 +39,7 @@ func (s *slicer) decide(grain event.Time) event.Time {
 	owner, decided := s.owners[grain]
 	if !decided {
 		owner = grain
-		if grain > s.low+2*s.grain && grain%s.length != 0 {
+		if grain > s.low+2*s.grain && grain%s.Length != 0 {
 			before, _ := s.GrainAt(grain - 1)
 			if start := s.decide(before); !s.outlives(grain - start) {
 				owner = start
@@ -70,7 +71,7 @@ func (s *slicer) note(reaps, lived float64) {
 func (s *slicer) take(start, low event.Time) (end event.Time, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for end = s.next(start); end%s.length != 0; end = s.next(end) {
+	for end = s.next(start); end%s.Length != 0; end = s.next(end) {
 		if owner, decided := s.owners[end]; decided && owner != start || !decided && s.next(end) > low {
 			break
 		}
@@ -91,7 +92,7 @@ type Slice struct {
 	Tallies    []event.Tally // by cell
 
 	drafts   []*draft  // until sort
-	segments []segment // after it
+	Segments []segment // after it
 	bytes    int64
 	handed   *atomic.Int64 // counts bytes until the Book has taken the slice
 }
@@ -112,11 +113,11 @@ func (f *Folder) Seal(start, low event.Time) *Slice {
 			nanos += len(p.tracks) * nanosPerTrack
 		}
 	}
-	_ = f.book.spread(len(due), nanos, func(worker, i int) error {
+	_ = f.config.Pool.Do(len(due), nanos, func(worker, i int) error {
 		f.workers[worker].flush(due[i], end)
 		return nil
 	})
-	slice := &Slice{Start: start, End: end, Tallies: make([]event.Tally, f.book.Cells), handed: &f.handed}
+	slice := &Slice{Start: start, End: end, Tallies: make([]event.Tally, f.config.Cells), handed: &f.handed}
 	for _, w := range f.workers {
 		if d := w.drafts[start]; d != nil {
 			for cell, tally := range d.tallies {
@@ -132,13 +133,13 @@ func (f *Folder) Seal(start, low event.Time) *Slice {
 	f.sealed = end
 	f.stuck = min(f.stuck, max(f.bytes()-f.room()/4*3, 0))
 	f.handed.Add(slice.bytes)
-	f.dropFiles(event.Time(f.book.reached.Load()))
+	f.dropFiles(event.Time(f.config.Billed.Load()))
 	return slice
 }
 
 // silent reports whether a producer has had no event for long before a time.
 func (f *Folder) silent(p *producer, now event.Time) bool {
-	return p.latest+f.book.grain+rules.AssumedLease < now
+	return p.latest+f.config.grain+rules.AssumedLease < now
 }
 
 // flush files a producer's steps in the slices before end. If it is silent, it drops its tracks.
@@ -182,31 +183,34 @@ func (f *Folder) open() (starts []event.Time) {
 	return slices.Compact(starts)
 }
 
-// sort turns the slice's drafts into segments. Unless it is large, it also reads those that are
+// Sort turns the slice's drafts into segments. Unless it is large, it also reads those that are
 // in files, which saves a read for each shard.
-func (s *Slice) sort(b *Book) error {
+func (s *Slice) Sort(pool spread.Pool, maxBytes int64) error {
 	nanos := 0
 	for _, d := range s.drafts {
-		nanos += d.room
+		nanos += d.Room
 	}
-	_ = b.spread(len(s.drafts), nanos, func(_, i int) error {
+	_ = pool.Do(len(s.drafts), nanos, func(_, i int) error {
 		merge(s.drafts[i])
 		return nil
 	})
 	for _, d := range s.drafts {
-		s.segments = append(s.segments, d.segments...)
+		s.Segments = append(s.Segments, d.segments...)
 	}
 	s.drafts = nil
-	if int64(s.size()) > b.MaxBytes/16 || !slices.ContainsFunc(s.segments, func(s segment) bool { return s.file != nil }) {
+	if int64(s.Size()) > maxBytes/16 || !slices.ContainsFunc(s.Segments, func(s segment) bool { return s.file != nil }) {
 		return nil
 	}
-	return b.spread(len(s.segments), s.size()/2, func(_, i int) error { return s.segments[i].load() })
+	return pool.Do(len(s.Segments), s.Size()/2, func(_, i int) error { return s.Segments[i].load() })
 }
 
-// size is the bytes of the slice's segments, wherever they are.
-func (s *Slice) size() (n int) {
-	for i := range s.segments {
-		n += int(s.segments[i].parts[meterPart+1])
+// Size is the bytes of the slice's segments, wherever they are.
+func (s *Slice) Size() (n int) {
+	for i := range s.Segments {
+		n += int(s.Segments[i].parts[MeterPart+1])
 	}
 	return n
 }
+
+// Release tells the Folder that a sealed slice has been billed, so that its memory is free.
+func (s *Slice) Release() { s.handed.Add(-s.bytes) }

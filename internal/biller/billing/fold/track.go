@@ -1,9 +1,10 @@
-package billing
+package fold
 
 import (
 	"encoding/binary"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
@@ -18,7 +19,7 @@ type track struct {
 	reached event.Time // the highest place in the steps before this one
 	calm    event.Time // a step that begins shortly before this takes in no renew; see overtake
 
-	key      key
+	key      ident.Key
 	tenant   uint32
 	stride   uint16 // the shape that has one, if striding
 	striding bool

@@ -1,4 +1,7 @@
-package billing
+// Package fold turns events into steps, and files the steps by slice, which is a window or a part of one.
+// A slice is sealed once every cell's watermark has passed it. Open slices that do not fit in memory
+// wait in scratch files.
+package fold
 
 import (
 	"cmp"
@@ -8,7 +11,11 @@ import (
 	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
@@ -34,7 +41,7 @@ func (e *LateError) Error() string {
 // Folder holds the open slices. Its methods must not overlap with each other, though they may with
 // the Book's. After an error it can only be discarded.
 type Folder struct {
-	book         *Book
+	config       Config
 	from         event.Time // the Book was loaded with all before this
 	sealed       event.Time
 	slicer       slicer
@@ -48,12 +55,25 @@ type Folder struct {
 	handed       atomic.Int64 // the bytes of sealed slices that the Book has yet to take
 }
 
-// Folder returns the Folder that fills the Book's slices. It passes over the events before AsOf.
-func (b *Book) Folder() *Folder {
-	f := &Folder{book: b, from: b.AsOf, sealed: b.AsOf, producers: map[producerKey]*producer{}}
-	f.slicer = slicer{grid: &b.grid, low: b.AsOf, owners: map[event.Time]event.Time{}}
-	f.closedBefore = make([][]Progress, b.Cells)
-	for range b.Workers {
+// Config is what a Folder shares with the Book that takes its slices.
+type Config struct {
+	Cells int
+	*Grid
+	*ident.Names
+	Budget *memory.Budget
+	Pool   spread.Pool
+	// Billed is the event.Time up to which the Book has taken slices.
+	Billed *atomic.Int64
+	// Overtakings is where the Folder leaves the events that a late one is placed among.
+	Overtakings *Overtakings
+}
+
+// New returns a Folder that passes over the events before a time.
+func New(config Config, from event.Time) *Folder {
+	f := &Folder{config: config, from: from, sealed: from, producers: map[producerKey]*producer{}}
+	f.slicer = slicer{Grid: config.Grid, low: from, owners: map[event.Time]event.Time{}}
+	f.closedBefore = make([][]Progress, config.Cells)
+	for range max(config.Pool.Workers, 1) {
 		f.workers = append(f.workers, &folder{Folder: f, drafts: map[event.Time]*draft{}})
 	}
 	return f
@@ -108,12 +128,12 @@ type folder struct {
 	batch   placed   // the one that it is folding
 	desk    tracking // what it lends to a producer, or holds for one meanwhile
 	kept    []*track
-	keys    []key
+	keys    []ident.Key
 	tenants []string
 	shapes  []shapeSlot
 	strides []stride // by shape; all zero between calls of extend
 	places  []event.Time
-	meters  []*Sum
+	meters  []*wide.Sum
 	record  []byte
 	links   []uint32 // as in a trail
 
@@ -162,7 +182,7 @@ func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err
 		total += weight
 	}
 	slices.SortFunc(producers, func(p, q *producer) int { return cmp.Compare(q.weight, p.weight) })
-	err = f.book.spread(len(producers), total, func(worker, i int) error {
+	err = f.config.Pool.Do(len(producers), total, func(worker, i int) error {
 		for _, batch := range producers[i].queue {
 			if err := f.workers[worker].fold(producers[i], batch); err != nil {
 				return err
@@ -170,7 +190,7 @@ func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err
 		}
 		return nil
 	})
-	latest = make([]event.Time, f.book.Cells)
+	latest = make([]event.Time, f.config.Cells)
 	for _, p := range producers {
 		clear(p.queue)
 		p.queue = p.queue[:0]
@@ -217,9 +237,9 @@ func (f *Folder) producer(key producerKey) *producer {
 	p := f.producers[key]
 	if p == nil {
 		key.Host = strings.Clone(key.Host)
-		host := f.book.hostNumber(rules.Host{Cell: key.cell, Name: key.Host})
+		host := f.config.HostNumber(rules.Host{Cell: key.cell, Name: key.Host})
 		p = &producer{producerKey: key, host: host, digest: key.DigestKey(), oldest: event.MaxTime}
-		p.index.reset(0)
+		p.index.Reset(0)
 		f.producers[key] = p
 		f.all = append(f.all, p)
 	}
@@ -241,16 +261,16 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	warm.Slice(c.Types)
 	w.meters = w.meters[:0]
 	began := p.latest
-	w.places = placesOf(c, w.places)
+	w.places = PlacesOf(c, w.places)
 	places, amounts, from := c.Times, c.Amounts, 0
 	moves := c.Moves
 	if len(moves) > 0 {
 		places = w.places
 	}
 	w.batch = placed{batch.FirstSeq, c.Refs, c.Types, places, false}
-	for grain, tally := range c.TalliesBy(p.digest, batch.FirstSeq, w.book.GrainAt) {
+	for grain, tally := range c.TalliesBy(p.digest, batch.FirstSeq, w.config.GrainAt) {
 		to := from + int(tally.Events)
-		p.addSpan(grain.Window(w.book.Window), batch.FirstSeq+event.Seq(from)-1, batch.FirstSeq+event.Seq(to)-1)
+		p.addSpan(w.config.windowOf(grain), batch.FirstSeq+event.Seq(from)-1, batch.FirstSeq+event.Seq(to)-1)
 		var d *draft
 		if grain >= w.sealed {
 			d = w.draftFor(grain)
@@ -276,8 +296,8 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	return nil
 }
 
-// placesOf gives each event its place, in room. It does nothing if no event was moved.
-func placesOf(c *event.Columns, room []event.Time) []event.Time {
+// PlacesOf gives each event its place, in room. It does nothing if no event was moved.
+func PlacesOf(c *event.Columns, room []event.Time) []event.Time {
 	if len(c.Moves) == 0 {
 		return room
 	}
@@ -301,33 +321,33 @@ func (w *folder) sumMeters(d *draft, p *producer, shapes []event.Shape, refs []u
 		}
 		if places[i] < d.window {
 			if w.crossesRecovery(p.cell, shape.Tenant, places[i], d.window) {
-				w.meter(d, meter{shape.Tenant, shape.Sandbox, places[i].Window(w.book.Window), maybeBilled}).addProduct(1, 1)
+				w.meter(d, meter{shape.Tenant, shape.Sandbox, w.config.windowOf(places[i]), maybeBilled}).AddProduct(1, 1)
 			}
 			for j, amount := range mine {
-				w.meter(d, meter{shape.Tenant, shape.Meters[j], places[i].Window(w.book.Window), summed}).addProduct(amount, 1)
+				w.meter(d, meter{shape.Tenant, shape.Meters[j], w.config.windowOf(places[i]), Summed}).AddProduct(amount, 1)
 			}
 			continue
 		}
 		if s.draft != d {
 			s.draft, s.meters = d, int32(len(w.meters))
 			for _, name := range shape.Meters {
-				w.meters = append(w.meters, w.meter(d, meter{shape.Tenant, name, d.window, summed}))
+				w.meters = append(w.meters, w.meter(d, meter{shape.Tenant, name, d.window, Summed}))
 			}
 		}
 		for j, amount := range mine {
-			w.meters[int(s.meters)+j].addProduct(amount, 1)
+			w.meters[int(s.meters)+j].AddProduct(amount, 1)
 		}
 	}
 	return amounts
 }
 
-func (w *folder) meter(d *draft, m meter) *Sum {
+func (w *folder) meter(d *draft, m meter) *wide.Sum {
 	sum := d.meters[m]
 	if sum == nil {
 		if d.meters == nil {
-			d.meters = map[meter]*Sum{}
+			d.meters = map[meter]*wide.Sum{}
 		}
-		sum = new(Sum)
+		sum = new(wide.Sum)
 		d.meters[meter{strings.Clone(m.tenant), strings.Clone(m.name), m.window, m.use}] = sum
 		w.bytes += meterBytes
 	}

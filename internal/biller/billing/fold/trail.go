@@ -1,4 +1,4 @@
-package billing
+package fold
 
 import (
 	"iter"
@@ -27,7 +27,7 @@ func (t *trail) bytes() int64 { return int64(cap(t.places)) * trailEventBytes }
 
 // longestTrail is the most events that a trail keeps. With room to grow, all take a sixteenth of the memory.
 func (f *Folder) longestTrail() int {
-	return int(f.book.MaxBytes / 32 / trailEventBytes / int64(len(f.all)))
+	return int(f.config.Budget.MaxBytes / 32 / trailEventBytes / int64(len(f.all)))
 }
 
 // firstRecent returns where the part of some places begins that a trail keeps.
@@ -115,6 +115,7 @@ func (w *folder) noteOvertaken(p *producer, t *track, seq event.Seq, place event
 	}
 	if len(seen)-earlier >= rules.ShownRenews {
 		slices.Reverse(seen)
-		w.book.noteOvertaken(&t.key, overtaken{host: p.host, epoch: p.Epoch, grain: p.latest, events: seen})
+		one := overtaken{Host: p.host, Epoch: p.Epoch, grain: p.latest, Events: seen}
+		w.config.Overtakings.note(&t.key, one, w.config.Budget.MaxBytes/64, event.Time(w.config.Billed.Load()))
 	}
 }

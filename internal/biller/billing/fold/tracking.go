@@ -1,4 +1,4 @@
-package billing
+package fold
 
 import (
 	"encoding/binary"
@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
@@ -20,8 +21,8 @@ import (
 // begins and ends within the batch never reaches the producer's memory.
 type tracking struct {
 	tracks []track
-	index  keyIndex // one more than a key's place in tracks
-	text   []byte   // the tracks' bodies, and what they have outgrown
+	index  ident.Index // one more than a key's place in tracks
+	text   []byte      // the tracks' bodies, and what they have outgrown
 }
 
 // extent is where a body is in tracking.text.
@@ -31,13 +32,13 @@ const trackBytes = int64(unsafe.Sizeof(track{})) + 16 // with its slot in the in
 
 func (k *tracking) bytes() int64 { return int64(cap(k.tracks))*trackBytes + int64(cap(k.text)) }
 
-func (k *tracking) keyAt(i int32) *key { return &k.tracks[i].key }
+func (k *tracking) keyAt(i int32) *ident.Key { return &k.tracks[i].key }
 
 func (k *tracking) body(t *track) []byte { return k.text[t.body.at:][:t.body.length] }
 
 // hasLongName reports whether a track's body begins with a name that is not worth copying at each weeding.
 func (k *tracking) hasLongName(t *track) bool {
-	const long = 4 * shortName
+	const long = 256
 	if t.body.length <= long {
 		return false
 	}
@@ -60,10 +61,10 @@ func (k *tracking) write(t *track, more []byte) {
 
 // reindex makes the index anew, with room for so many more tracks.
 func (k *tracking) reindex(more int) {
-	k.index.reset(len(k.tracks) + more)
+	k.index.Reset(len(k.tracks) + more)
 	for i := range k.tracks {
 		key := &k.tracks[i].key
-		k.index.fill(k.index.find(key, k.keyAt), key)
+		k.index.Fill(k.index.Find(key, k.keyAt), key)
 	}
 }
 
@@ -136,7 +137,7 @@ func (w *folder) count(p *producer) {
 
 // keyOfTracked returns the key of a batch's shape, given those of the shapes before it. Each change has a shape of its
 // own, so a tracked sandbox has several. Finding an earlier one takes a fraction of the time of hashing the name again.
-func (w *folder) keyOfTracked(shapes []event.Shape, i int) key {
+func (w *folder) keyOfTracked(shapes []event.Shape, i int) ident.Key {
 	shape := &shapes[i]
 	last := &w.lastShapes[xxh3.HashString(shape.Sandbox)%uint64(len(w.lastShapes))]
 	earlier := int(*last)
@@ -144,7 +145,7 @@ func (w *folder) keyOfTracked(shapes []event.Shape, i int) key {
 	if earlier < i && shapes[earlier].Sandbox == shape.Sandbox && shapes[earlier].Tenant == shape.Tenant {
 		return w.keys[earlier]
 	}
-	return keyOf(shape.Tenant, shape.Sandbox)
+	return ident.KeyOf(shape.Tenant, shape.Sandbox)
 }
 
 // resolve finds or makes the track of each of a batch's shapes. Each loop is short, so that its
@@ -162,7 +163,7 @@ func (w *folder) resolve(p *producer, shapes []event.Shape, atLevel2 bool) {
 		slot.terms.Set(shape.Sizes)
 		slot.assumed, slot.marks = event.IsAssumed(shape.Labels), rules.MarksOf(shape, atLevel2)
 		if !shape.Tracked {
-			w.keys = append(w.keys, keyOf(shape.Tenant, shape.Sandbox))
+			w.keys = append(w.keys, ident.KeyOf(shape.Tenant, shape.Sandbox))
 			continue
 		}
 		slot.boot, slot.change = rules.BootOf(shape), rules.ChangeOf(shape)
@@ -175,12 +176,12 @@ func (w *folder) resolve(p *producer, shapes []event.Shape, atLevel2 bool) {
 	w.tenants = w.tenants[:0]
 	for i := range w.keys {
 		k := &w.keys[i]
-		slot := p.index.find(k, p.keyAt)
-		if slot.number != 0 {
-			w.shapes[i].track = &p.tracks[slot.number-1]
+		slot := p.index.Find(k, p.keyAt)
+		if slot.Number != 0 {
+			w.shapes[i].track = &p.tracks[slot.Number-1]
 			continue
 		}
-		p.index.fill(slot, k)
+		p.index.Fill(slot, k)
 		p.tracks = append(p.tracks, track{})
 		t := &p.tracks[len(p.tracks)-1]
 		t.key, t.slice, t.filedIn, t.lease = *k, noSlice, noSlice, unknown
@@ -189,9 +190,9 @@ func (w *folder) resolve(p *producer, shapes []event.Shape, atLevel2 bool) {
 	}
 	for i, tenant := range w.tenants {
 		if i%warm.Together == 0 {
-			warmNumbers(&w.book.tenants, w.tenants[i:])
+			ident.WarmNumbers(&w.config.Tenants, w.tenants[i:])
 		}
-		p.tracks[known+i].tenant = w.book.tenantNumber(tenant)
+		p.tracks[known+i].tenant = w.config.TenantNumber(tenant)
 	}
 	clear(w.tenants)
 }

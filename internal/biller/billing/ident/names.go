@@ -1,16 +1,19 @@
-package billing
+package ident
 
 import (
 	"hash/maphash"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
-// names numbers values, so that what refers to them needs no pointer. It is safe for concurrent use.
+// Table numbers values, so that what refers to them needs no pointer. It is safe for concurrent use.
 // Looking one up takes no lock, since every core asks for the largest tenants.
-type names[T comparable] struct {
+type Table[T comparable] struct {
 	values atomic.Pointer[[]T]
 	// slots is an open-addressed table, at most half full. A slot has half of a hash, and then one
 	// more than a number. Once filled it never changes.
@@ -23,7 +26,7 @@ var nameSeed = maphash.MakeSeed() // it decides nothing but the slots
 func hashOf[T comparable](v T) uint32 { return uint32(maphash.Comparable(nameSeed, v)) }
 
 // number returns v's number. If v is new, it keeps own(v), which must not share a larger buffer.
-func (n *names[T]) number(v T, own func(T) T) uint32 {
+func (n *Table[T]) number(v T, own func(T) T) uint32 {
 	hash := hashOf(v)
 	if number, ok := n.find(v, hash); ok {
 		return number
@@ -33,7 +36,7 @@ func (n *names[T]) number(v T, own func(T) T) uint32 {
 	if number, ok := n.find(v, hash); ok {
 		return number
 	}
-	values := append(n.all(), own(v))
+	values := append(n.All(), own(v))
 	n.values.Store(&values)
 	if 2*len(values) > len(n.table()) {
 		n.grow()
@@ -42,21 +45,21 @@ func (n *names[T]) number(v T, own func(T) T) uint32 {
 	return uint32(len(values) - 1)
 }
 
-func (n *names[T]) find(v T, hash uint32) (number uint32, ok bool) {
+func (n *Table[T]) find(v T, hash uint32) (number uint32, ok bool) {
 	slots := n.table()
 	for i := hash; len(slots) > 0; i++ {
 		slot := slots[i&uint32(len(slots)-1)].Load()
 		if slot == 0 {
 			break
 		}
-		if number := uint32(slot) - 1; uint32(slot>>32) == hash && n.value(number) == v {
+		if number := uint32(slot) - 1; uint32(slot>>32) == hash && n.Value(number) == v {
 			return number, true
 		}
 	}
 	return 0, false
 }
 
-func (n *names[T]) grow() {
+func (n *Table[T]) grow() {
 	old := n.table()
 	slots := make([]atomic.Uint64, max(2*len(old), 16))
 	for i := range old {
@@ -74,24 +77,24 @@ func fillSlot(slots []atomic.Uint64, slot uint64) {
 	}
 }
 
-func (n *names[T]) table() []atomic.Uint64 {
+func (n *Table[T]) table() []atomic.Uint64 {
 	if slots := n.slots.Load(); slots != nil {
 		return *slots
 	}
 	return nil
 }
 
-func (n *names[T]) all() []T {
+func (n *Table[T]) All() []T {
 	if values := n.values.Load(); values != nil {
 		return *values
 	}
 	return nil
 }
 
-func (n *names[T]) value(number uint32) T { return (*n.values.Load())[number] }
+func (n *Table[T]) Value(number uint32) T { return (*n.values.Load())[number] }
 
-// warmNumbers fetches what numbering the first few of some names will read.
-func warmNumbers(n *names[string], some []string) {
+// WarmNumbers fetches what numbering the first few of some names will read.
+func WarmNumbers(n *Table[string], some []string) {
 	const cached = 1 << 12 // so small a table stays in a core's cache
 	var numbers [warm.Together]uint32
 	slots := n.table()
@@ -106,6 +109,23 @@ func warmNumbers(n *names[string], some []string) {
 		numbers[i] = max(uint32(slots[numbers[i]].Load()), 1) - 1
 	}
 	for i := range some {
-		warm.Name(n.value(numbers[i]))
+		warm.Name(n.Value(numbers[i]))
 	}
 }
+
+// Names numbers the tenants and hosts that a biller has met. The numbers never outlast the process.
+type Names struct {
+	Tenants Table[string]
+	Hosts   Table[rules.Host]
+}
+
+func (n *Names) TenantNumber(name string) uint32 { return n.Tenants.number(name, strings.Clone) }
+
+func (n *Names) HostNumber(h rules.Host) uint32 {
+	return n.Hosts.number(h, func(h rules.Host) rules.Host { return rules.Host{Cell: h.Cell, Name: strings.Clone(h.Name)} })
+}
+
+func (n *Names) CellOf(s *rules.Step) int { return n.Hosts.Value(s.Host).Cell }
+
+// Borrow returns bytes as a string that is valid only as long as they are.
+func Borrow(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }

@@ -1,33 +1,28 @@
-package billing
+package fold
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 )
 
-// Scratch is an empty file that need not outlast its Folder.
-type Scratch interface {
-	io.ReaderAt
-	io.WriterAt
-	io.Closer
-}
-
 // file has the segments of one Spill.
 type file struct {
-	Scratch
+	memory.Scratch
 	end  atomic.Int64
 	last event.Time // the highest slice
 }
 
 // room is the memory for the open slices. The Book's sandboxes come first, but never take it all.
-func (f *Folder) room() int64 { return max(f.book.MaxBytes-f.book.Bytes(), f.book.MaxBytes/2) }
+func (f *Folder) room() int64 {
+	return max(f.config.Budget.MaxBytes-f.config.Budget.Sandboxes.Load(), f.config.Budget.MaxBytes/2)
+}
 
 func (f *Folder) bytes() (n int64) {
 	for _, w := range f.workers {
@@ -45,7 +40,7 @@ func (f *Folder) Fullness() float64 {
 // Spill moves open slices to a new scratch file, the latest first, until a quarter of their memory
 // is free. The tracks of running sandboxes mostly stay, and so does an index of what has moved.
 func (f *Folder) Spill() error {
-	scratch, err := f.book.Scratch()
+	scratch, err := f.config.Budget.Scratch()
 	if err != nil {
 		return spillError(err)
 	}
@@ -67,7 +62,7 @@ func (f *Folder) Spill() error {
 		chosen, out.last = append(chosen, drafts), max(out.last, start)
 	}
 	defer func() { f.stuck = max(f.bytes()-goal, 0) }()
-	return f.book.spreadOver(f.book.Workers, len(chosen), func(worker, i int) error {
+	return f.config.Pool.All(len(chosen), func(worker, i int) error {
 		w, drafts := f.workers[worker], chosen[i]
 		for _, d := range drafts {
 			w.bytes -= d.bytes() - draftBytes
@@ -89,15 +84,15 @@ func (f *Folder) shedTracks(bytes int64) {
 	if f.trackBytes() <= bytes {
 		return
 	}
-	_ = f.book.spread(len(f.all), int(f.trackBytes()), func(worker, i int) error {
+	_ = f.config.Pool.Do(len(f.all), int(f.trackBytes()), func(worker, i int) error {
 		f.workers[worker].lighten(f.all[i])
 		return nil
 	})
-	excess, n := f.trackBytes()-f.book.share(4, 2), 0
+	excess, n := f.trackBytes()-f.config.Budget.Share(4, 2), 0
 	for ; excess > 0 && n < len(f.all); n++ {
 		excess -= f.all[n].counted
 	}
-	_ = f.book.spreadOver(f.book.Workers, n, func(worker, i int) error {
+	_ = f.config.Pool.All(n, func(worker, i int) error {
 		f.workers[worker].weed(f.all[i], func(*track) bool { return false })
 		f.workers[worker].count(f.all[i])
 		return nil
@@ -131,7 +126,7 @@ func (f *file) take(s *segment) error {
 	if s.data == nil {
 		return nil
 	}
-	for i := range meterPart + 1 {
+	for i := range MeterPart + 1 {
 		if part := s.data[s.parts[i]:s.parts[i+1]]; len(part) > 0 {
 			body := part[:len(part)-crc.Size]
 			binary.BigEndian.PutUint32(part[len(body):], crc.Of(body))
@@ -150,7 +145,7 @@ func (s *segment) load() error {
 	if s.data != nil {
 		return nil
 	}
-	s.data = make([]byte, s.parts[meterPart+1])
+	s.data = make([]byte, s.parts[MeterPart+1])
 	return s.read(s.data, 0)
 }
 
@@ -161,8 +156,8 @@ func (s *segment) read(into []byte, from int) error {
 	return nil
 }
 
-// part returns one of a segment's parts, which it may read from its file.
-func (s *segment) part(i int) (part []byte, err error) {
+// Part returns one of a segment's parts, which it may read from its file.
+func (s *segment) Part(i int) (part []byte, err error) {
 	switch from, to := int(s.parts[i]), int(s.parts[i+1]); {
 	case from == to:
 		return nil, nil
@@ -189,8 +184,7 @@ func (f *Folder) dropFiles(from event.Time) {
 	})
 }
 
-// Discard closes the scratch files. Neither the Folder, its slices nor its Book can be used afterwards.
+// Discard closes the scratch files. Neither the Folder nor its slices can be used afterwards.
 func (f *Folder) Discard() {
 	f.dropFiles(event.MaxTime)
-	f.book.closeStowage()
 }

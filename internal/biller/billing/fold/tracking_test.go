@@ -1,4 +1,4 @@
-package billing
+package fold
 
 import (
 	"fmt"
@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -14,7 +16,7 @@ import (
 func TestLongNamesStayWithNeitherTheProducerNorTheWorker(t *testing.T) {
 	const batches, perBatch, nameBytes = 4, 100, 30_000
 	now := event.TimeOf(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC))
-	f := New(Options{Cells: 1, Window: time.Hour, MaxBytes: 1 << 30}, 1).Folder()
+	f := New(Config{Cells: 1, Grid: new(NewGrid(time.Hour, 0, 0)), Names: new(ident.Names), Budget: &memory.Budget{MaxBytes: 1 << 30}}, event.Unset)
 	for i := range batches {
 		var b event.Builder
 		for n := range perBatch {

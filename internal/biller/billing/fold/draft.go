@@ -1,0 +1,177 @@
+package fold
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+)
+
+const (
+	// segmentBytes is how many bytes of records a draft gathers before it sorts them.
+	segmentBytes = 1 << 20
+	// What counts against MaxBytes, with the slack of maps.
+	draftBytes, meterBytes, indexBytes = 400, 150, 4 * (ident.Shards + 2)
+)
+
+// meter is one of a tenant's summed values, in the window that starts at a time.
+type meter struct {
+	tenant, name string
+	window       event.Time
+	use          Use
+}
+
+// Use says what a meter of a slice is a sum of.
+type Use uint8
+
+const (
+	Summed      Use = iota // the value with its name
+	UsageEvents            // events of the type usage, which are in no step
+	maybeBilled            // events with meters of the sandbox with its name, which may have been billed before a recovery
+	Guessed                // events of the sandbox with its name that have event.Event.Guessed
+)
+
+// countUsage counts one of a tenant's usage events.
+func (w *folder) countUsage(d *draft, tenant string) {
+	w.meter(d, meter{tenant: tenant, window: d.window, use: UsageEvents}).AddProduct(1, 1)
+}
+
+// draft is one worker's share of an open slice.
+type draft struct {
+	start, window event.Time
+	tallies       []event.Tally // by cell
+	meters        map[meter]*wide.Sum
+	memory.Records
+	segments []segment
+}
+
+// segment is some of a slice's arrivals, with a part for each shard and then one for the meters. A
+// part that is not empty ends with room for a CRC-32C, which is filled if it goes to a file.
+//
+//	meter  tenant text | name text | window | use | sum
+type segment struct {
+	data   []byte // nil if it is only in file
+	file   *file
+	offset int64
+	parts  *[MeterPart + 2]uint32 // where each starts
+}
+
+const MeterPart = ident.Shards
+
+func (d *draft) bytes() int64 {
+	n := draftBytes + d.Room + meterBytes*len(d.meters)
+	for i := range d.segments {
+		n += indexBytes + len(d.segments[i].data)
+	}
+	return int64(n)
+}
+
+// draftFor returns the worker's share of the slice that a grain is in.
+func (w *folder) draftFor(grain event.Time) *draft {
+	if w.last == nil || w.lastGrain != grain {
+		w.last, w.lastGrain = w.draft(w.slicer.sliceOf(grain)), grain
+	}
+	return w.last
+}
+
+// draft returns the worker's share of a slice.
+func (w *folder) draft(start event.Time) *draft {
+	if w.last != nil && w.last.start == start {
+		return w.last
+	}
+	d := w.drafts[start]
+	if d == nil {
+		d = &draft{start: start, window: w.config.windowOf(start), tallies: make([]event.Tally, w.config.Cells)}
+		w.drafts[start] = d
+		w.bytes += draftBytes
+	}
+	return d
+}
+
+// file adds a track's steps to its slice.
+func (w *folder) file(p *producer, t *track) {
+	d := w.draft(t.slice)
+	w.record = t.append(w.record[:0], p)
+	w.bytes += int64(d.Add(w.record))
+	t.filedIn = t.slice
+	t.slice, t.due, t.body = noSlice, event.Unset, extent{}
+	if d.Room > segmentBytes {
+		sorted := newSegment(&draft{Records: d.Records}) // the meters stay, as Fold points to them
+		d.segments = append(d.segments, sorted)
+		w.bytes += int64(indexBytes + len(sorted.data) - d.Room)
+		d.Release()
+	}
+}
+
+// newSegment sorts the drafts' records by shard, and adds their meters.
+func newSegment(drafts ...*draft) segment {
+	var sums []byte
+	var all [][]byte
+	for _, d := range drafts {
+		all = append(all, d.Chunks()...)
+		for m, sum := range d.meters {
+			sums = varint.AppendSized(varint.AppendSized(sums, m.tenant), m.name)
+			sums = sum.Append(append(binary.AppendVarint(sums, int64(m.window)), byte(m.use)))
+		}
+	}
+	var at [MeterPart + 1]uint32
+	at[MeterPart] = uint32(len(sums))
+	for _, chunk := range all {
+		warm.Slice(chunk)
+		for len(chunk) > 0 {
+			n := RecordLength(chunk)
+			at[chunk[lengthBytes]] += uint32(n)
+			chunk = chunk[n:]
+		}
+	}
+	s := segment{parts: new([MeterPart + 2]uint32)}
+	for i, size := range at {
+		at[i] = s.parts[i]
+		if size > 0 {
+			size += crc32.Size
+		}
+		s.parts[i+1] = s.parts[i] + size
+	}
+	s.data = make([]byte, s.parts[MeterPart+1])
+	copy(s.data[at[MeterPart]:], sums)
+	for _, chunk := range all {
+		for len(chunk) > 0 {
+			n, shard := RecordLength(chunk), chunk[lengthBytes]
+			at[shard] += uint32(copy(s.data[at[shard]:], chunk[:n]))
+			chunk = chunk[n:]
+		}
+	}
+	return s
+}
+
+// merge moves all that some drafts of one slice have to the first one's segments.
+func merge(drafts ...*draft) {
+	first := drafts[0]
+	if s := newSegment(drafts...); len(s.data) > 0 {
+		first.segments = append(first.segments, s)
+	}
+	for _, d := range drafts {
+		d.Release()
+		d.meters = nil
+		if d != first {
+			first.segments = append(first.segments, d.segments...)
+			d.segments = nil
+		}
+	}
+}
+
+// countGuessed adds to d, unless it is nil, the guessed events among the moves before an index. It returns the later moves.
+func (w *folder) countGuessed(d *draft, c *event.Columns, moves []event.Move, before int) []event.Move {
+	for ; len(moves) > 0 && moves[0].Index < before; moves = moves[1:] {
+		if i := moves[0].Index; d != nil && moves[0].Guessed {
+			shape := &c.Shapes[c.Refs[i]]
+			w.meter(d, meter{shape.Tenant, shape.Sandbox, w.config.windowOf(w.places[i]), Guessed}).AddProduct(1, 1)
+		}
+	}
+	return moves
+}

@@ -1,0 +1,34 @@
+// Package memory has the budget that the halves of the biller share, and the buffers that count against it.
+package memory
+
+import (
+	"io"
+	"sync/atomic"
+)
+
+// Scratch is an empty file that need not outlast its Folder.
+type Scratch interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+}
+
+// Budget is the memory that the open slices and the sandboxes share. It is safe for concurrent use.
+type Budget struct {
+	MaxBytes int64
+	// Scratch makes a file for what does not fit.
+	Scratch func() (Scratch, error)
+	// Sandboxes is the bytes of the sandboxes and their retired records, as of the last slice.
+	Sandboxes atomic.Int64
+	// Crowded says that some sandboxes are stowed in scratch files.
+	Crowded atomic.Bool
+}
+
+// Share returns so many eighths of MaxBytes. Sandboxes and their tracks may together take more than
+// MaxBytes, if that saves stowing any. Once some are stowed, the collector needs the room more.
+func (b *Budget) Share(roomy, crowded int64) int64 {
+	if b.Crowded.Load() {
+		return b.MaxBytes / 8 * crowded
+	}
+	return b.MaxBytes / 8 * roomy
+}

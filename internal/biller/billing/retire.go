@@ -1,0 +1,47 @@
+package billing
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
+)
+
+// retire adds a sandbox's older steps and some more to its shard's records, as it leaves memory.
+func (w *worker) retire(sb *state.Sandbox, name string, steps []rules.Step) {
+	if sb.Open {
+		w.shard.Abandon(&sb.Key)
+	}
+	w.list = w.book.store.EncodeSteps(append(w.list[:0], sb.Older()...), steps, state.Unarchivable)
+	w.archiveList(sb, name)
+}
+
+// putAway adds to a sandbox's older steps, and archives them if they are many.
+func (w *worker) putAway(sb *state.Sandbox, steps []rules.Step) {
+	sb.Whole = sb.Whole && !slices.ContainsFunc(steps, func(s rules.Step) bool { return s.Flags&rules.Archived != 0 })
+	w.list = w.book.store.EncodeSteps(append(w.list[:0], sb.Older()...), steps, state.Unarchivable)
+	if len(w.list) > mostOlderBytes {
+		w.archiveList(sb, sb.Name())
+		w.list, sb.Whole = w.list[:0], false
+	}
+	sb.SetText(sb.Name(), w.list)
+}
+
+// archiveList makes a record of w.list.
+func (w *worker) archiveList(sb *state.Sandbox, name string) {
+	if len(w.list) == 0 {
+		return
+	}
+	tenant := w.book.Tenants.Value(sb.Tenant)
+	locator := sb.Key.Locator(tenant)
+	if w.shard.Unnamed {
+		locator = sb.Key.Locator("")
+	}
+	w.room = state.AppendRecord(w.room[:0], &sb.Key, tenant, name, w.list)
+	w.framed = history.AppendRecord(w.framed[:0], locator, w.room)
+	w.shard.Retired.Add(w.framed)
+}
+
+// hasPast reports whether the archive, or a released biller, may know a name.
+func (b *Book) hasPast() bool { return len(b.store.Runs) > 0 || b.UpgradedCells > 0 }

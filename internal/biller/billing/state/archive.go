@@ -1,0 +1,164 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+)
+
+// No step is ever forgotten. Those of a sandbox that has ended, and the older ones of a sandbox that
+// has many, become a record in the archive. A name's history is the steps of all its records, and
+// those in memory. The archive is read only for a sandbox whose bill may depend on its past, so most
+// records are written once and never looked at. Numbers are varints, and a text is a length and bytes.
+//
+//	record  tenant text | name text | key (16), if the name is empty | steps text
+//	steps   any number of: host | step
+//	host    0 if it is that of the step before, or else one more than its cell | name text
+//
+// rules.Step.Append gives the form of a step. After a host of 0 its base is the step before, and
+// otherwise the zero step. So two lists of steps can be joined as they are.
+
+// ErrBadState marks saved state that is damaged, missing, or of an unknown version.
+var ErrBadState = history.ErrBadState
+
+var ErrMalformed = fmt.Errorf("%w: a sandbox is malformed", ErrBadState)
+
+// Record is the decoded form.
+type Record struct {
+	Key          ident.Key
+	Tenant, Name string
+	Steps        []rules.Step
+}
+
+// Unarchivable has the flags of the steps that must not be archived.
+const Unarchivable = rules.StandIn | rules.Archived
+
+func AppendRecord(dst []byte, k *ident.Key, tenant, name string, steps []byte) []byte {
+	dst = varint.AppendSized(varint.AppendSized(dst, tenant), name)
+	if name == "" {
+		dst = append(dst, k[:]...)
+	}
+	return varint.AppendSized(dst, steps)
+}
+
+// EncodeSteps appends those of the steps that have none of the flags in skip.
+func (st *Store) EncodeSteps(dst []byte, steps []rules.Step, skip rules.Flags) []byte {
+	var before *rules.Step
+	for i := range steps {
+		switch s := &steps[i]; {
+		case s.Flags&skip != 0:
+			continue
+		case before != nil && before.Host == s.Host:
+			dst = s.Append(append(dst, 0), before)
+		default:
+			host := st.Hosts.Value(s.Host)
+			dst = s.Append(varint.AppendSized(binary.AppendUvarint(dst, uint64(host.Cell)+1), host.Name), &rules.Step{})
+		}
+		before = &steps[i]
+	}
+	return dst
+}
+
+// DecodeSteps appends the steps of a list, and reports whether it is well formed.
+func (st *Store) DecodeSteps(dst []rules.Step, list []byte) ([]rules.Step, bool) {
+	r := varint.NewReader(list)
+	for s := (rules.Step{}); r.Len() > 0; dst = append(dst, s) {
+		if cell := r.UpTo(st.Cells); cell > 0 {
+			s = rules.Step{Host: st.HostNumber(rules.Host{Cell: cell - 1, Name: ident.Borrow(r.Sized())})}
+		} else {
+			r.Check(s.Kind != 0)
+		}
+		s.Read(&r)
+	}
+	return dst, r.Done()
+}
+
+func (st *Store) ReadRecord(body []byte) (Record, error) {
+	r := varint.NewReader(body)
+	found := st.decodeRecord(&r)
+	if !r.Done() {
+		return Record{}, ErrMalformed
+	}
+	return found, nil
+}
+
+func (st *Store) decodeRecord(r *varint.Reader) (found Record) {
+	found.Tenant, found.Name = string(r.Sized()), string(r.Sized())
+	if found.Name == "" {
+		copy(found.Key[:], r.Take(ident.KeyBytes))
+	} else {
+		found.Key = ident.KeyOf(found.Tenant, found.Name)
+	}
+	var ok bool
+	found.Steps, ok = st.DecodeSteps(nil, r.Sized())
+	r.Check(ok)
+	return found
+}
+
+func (st *Store) RetiredBytes() (n int64) {
+	for i := range st.Shards {
+		n += int64(st.Shards[i].Retired.Room)
+	}
+	return n + int64(st.Unnamed.Retired.Room)
+}
+
+// Archive writes the shards' records as a run.
+func (st *Store) Archive() error {
+	size := st.RetiredBytes()
+	if size == 0 {
+		return nil
+	}
+	var lists [][]byte
+	for part := range totalsPart {
+		retired := &st.shardAt(part).Retired
+		lists = append(lists, retired.Chunks()...)
+		defer retired.Release()
+	}
+	run, err := history.Write(st.Pages, st.newFile(), lists, func(tasks int, do func(int) error) error {
+		return st.Pool.Do(tasks, 5*int(size), func(_, task int) error { return do(task) })
+	})
+	st.Runs = append(slices.Clip(st.Runs), run)
+	return err
+}
+
+func (st *Store) newFile() int64 {
+	st.nextFile++
+	return st.nextFile - 1
+}
+
+// Merge is the joining of some of the archive's runs.
+type Merge struct {
+	pages  history.Store
+	file   int64
+	runs   []history.Run
+	merged history.Run
+}
+
+// PlanMerge returns a merge that is worth doing, or nil. There is one at a time, until FinishMerge.
+// It will reach the Book's Pages through the given store.
+func (st *Store) PlanMerge(pages history.Store) *Merge {
+	runs := history.Mergeable(st.Runs)
+	if runs == nil || st.Merging != 0 {
+		return nil
+	}
+	st.Merging = st.newFile()
+	return &Merge{pages: pages, file: st.Merging, runs: runs}
+}
+
+// Run does the merge. It may overlap with the Book's methods.
+func (m *Merge) Run() (err error) {
+	m.merged, err = history.Merge(m.pages, m.file, m.runs)
+	return err
+}
+
+// FinishMerge puts the result of a merge that has run in the place of its runs.
+func (st *Store) FinishMerge(m *Merge) {
+	kept := slices.DeleteFunc(slices.Clone(st.Runs), func(r history.Run) bool { return slices.Contains(m.runs, r) })
+	st.Runs = append(kept, m.merged)
+	st.Merging = 0
+}

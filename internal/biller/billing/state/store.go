@@ -1,0 +1,60 @@
+// Package state keeps each sandbox's steps between slices: in memory, in scratch files, in checkpoints
+// and in the archive. It applies no billing rule.
+package state
+
+import (
+	"sync/atomic"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
+)
+
+// Store holds the steps of every sandbox that the slices so far have had: in memory, in scratch files
+// or in the archive. Its methods must not overlap, but for those that work on one shard.
+type Store struct {
+	Config
+	Shards  [ident.Shards]Shard
+	Unnamed Shard // the sandboxes of release 0.1 that no event has named yet
+	// Runs is the archive. The list is replaced and never changed, so a checkpoint may share it.
+	Runs []history.Run
+
+	nextFile int64
+	Merging  int64        // the file that a Merge is writing, or 0
+	held     atomic.Int64 // the bytes of the sandboxes in memory
+}
+
+// Config is what a Store depends on.
+type Config struct {
+	Cells int
+	*ident.Names
+	Budget *memory.Budget
+	Pool   spread.Pool
+	Pages  history.Store
+}
+
+// New returns an empty Store, whose files are numbered from firstFile on, which is above 0.
+func New(config Config, firstFile int64) *Store {
+	st := &Store{Config: config, nextFile: firstFile}
+	st.Unnamed.Unnamed = true
+	return st
+}
+
+func (st *Store) Measure() {
+	held := st.Unnamed.HeldBytes()
+	for i := range st.Shards {
+		held += st.Shards[i].HeldBytes()
+	}
+	stowed, _ := st.Stowed()
+	st.Budget.Crowded.Store(stowed > 0)
+	st.held.Store(held)
+	st.Budget.Sandboxes.Store(held + st.RetiredBytes())
+}
+
+func (st *Store) shardAt(part int) *Shard {
+	if part == unnamedPart {
+		return &st.Unnamed
+	}
+	return &st.Shards[part]
+}

@@ -1,0 +1,97 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+)
+
+// Running sandboxes are billed in every slice, so they are kept in memory if they fit. The shards
+// that do not are stowed in scratch files between slices, in the form of a checkpoint.
+
+// stowage is the sandboxes of a shard that are in its scratch file. It may have others in memory.
+type stowage struct {
+	file         memory.Scratch // nil until it is first needed
+	bytes, count int
+	longNames    int64
+}
+
+func stowError(err error) error {
+	return fmt.Errorf("scratch file for the sandboxes that do not fit in memory: %w", err)
+}
+
+// Stowed counts the sandboxes that wait in scratch files, and those that do not.
+func (st *Store) Stowed() (stowed, held int) {
+	for i := range st.Shards {
+		stowed += st.Shards[i].stowed.count
+		held += len(st.Shards[i].Sandboxes)
+	}
+	return stowed, held
+}
+
+// LongNames is what the names of all those take beyond a usual name's bytes.
+func (st *Store) LongNames() (bytes int64) {
+	for i := range st.Shards {
+		bytes += st.Shards[i].longNames + st.Shards[i].stowed.longNames
+	}
+	return bytes
+}
+
+// Fit counts what a shard's sandboxes have grown by since they took so many bytes, and stows them if
+// the Book then holds too many. None of them may be stowed already.
+func (st *Store) Fit(sh *Shard, had int64) error {
+	sh.longNames = longNames(sh.Sandboxes)
+	if st.held.Add(sh.HeldBytes()-had) <= st.Budget.Share(7, 4) || len(sh.Sandboxes) == 0 {
+		return nil
+	}
+	if sh.stowed.file == nil {
+		file, err := st.Budget.Scratch()
+		if err != nil {
+			return stowError(err)
+		}
+		sh.stowed.file = file
+	}
+	data := crc.Seal(st.appendShard(nil, sh))
+	if _, err := sh.stowed.file.WriteAt(data, 0); err != nil {
+		return stowError(err)
+	}
+	st.held.Add(-sh.HeldBytes())
+	st.Budget.Crowded.Store(true)
+	sh.stowed.bytes, sh.stowed.count, sh.stowed.longNames = len(data), len(sh.Sandboxes), sh.longNames
+	sh.Sandboxes, sh.longNames = nil, 0
+	return nil
+}
+
+// Fetch brings all of a shard's sandboxes into memory. It leaves the file as it is, so it can be used on a clone.
+func (st *Store) Fetch(sh *Shard) error {
+	if sh.stowed.count == 0 {
+		return nil
+	}
+	data := make([]byte, sh.stowed.bytes)
+	if n, err := sh.stowed.file.ReadAt(data, 0); n < len(data) {
+		return stowError(err)
+	}
+	body, ok := crc.Open(data)
+	if !ok {
+		return stowError(errors.New("its checksum is wrong"))
+	}
+	r := varint.NewReader(body)
+	if st.fillShard(sh, &r); !r.Done() {
+		return stowError(ErrMalformed)
+	}
+	sh.longNames += sh.stowed.longNames
+	sh.stowed = stowage{file: sh.stowed.file}
+	return nil
+}
+
+// Discard closes the shards' scratch files.
+func (st *Store) Discard() {
+	for i := range st.Shards {
+		if file := st.Shards[i].stowed.file; file != nil {
+			_ = file.Close() // nothing in it matters any more
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+)
+
+// HistoryOf gathers all the steps of each of a tenant's names.
+func (st *Store) HistoryOf(file int64, tenant string, upgradedCells int) (map[ident.Key]*Record, error) {
+	var mu sync.Mutex
+	found := map[ident.Key]*Record{}
+	add := func(r Record, skip rules.Flags) {
+		mu.Lock()
+		defer mu.Unlock()
+		if found[r.Key] == nil {
+			found[r.Key] = &Record{}
+		}
+		all := found[r.Key]
+		all.Name = cmp.Or(all.Name, r.Name)
+		all.Steps = append(all.Steps, slices.DeleteFunc(r.Steps, func(s rules.Step) bool { return s.Flags&skip != 0 })...)
+	}
+	err := st.eachPart(file, func(part int, r *varint.Reader) error {
+		if part == totalsPart {
+			r.Take(r.Len())
+			return nil
+		}
+		st.readShard(r, func(int) {}, func(sb Sandbox, owner string) {
+			if owner == tenant {
+				steps, ok := st.DecodeSteps(sb.AppendSteps(nil), sb.Older())
+				r.Check(ok)
+				add(Record{Key: sb.Key, Name: sb.Name(), Steps: steps}, Unarchivable)
+			}
+		})
+		return nil
+	})
+	visit := func(_ int64, body []byte) error {
+		if owner := varint.NewReader(body); ident.Borrow(owner.Sized()) != tenant {
+			return nil
+		}
+		r, err := st.ReadRecord(body)
+		add(r, 0)
+		return err
+	}
+	if err == nil {
+		first, last := ident.TenantLocators(tenant)
+		err = history.Range(st.Pages, st.Runs, first, last, visit)
+	}
+	if err != nil || upgradedCells == 0 {
+		return found, err
+	}
+	return found, st.addReleased(tenant, upgradedCells, found, visit)
+}
+
+// addReleased adds to a tenant's names what the archive has under their old keys.
+func (st *Store) addReleased(tenant string, upgradedCells int, found map[ident.Key]*Record, visit history.Visit) error {
+	byOldKey := map[ident.Key]*Record{}
+	for _, r := range found {
+		for cell := 0; cell < upgradedCells && r.Name != ""; cell++ {
+			byOldKey[ident.ReleasedKey(cell, tenant, r.Name)] = r
+		}
+	}
+	first, last := ident.TenantLocators("")
+	return history.Range(st.Pages, st.Runs, first, last, func(locator int64, body []byte) error {
+		old, err := st.ReadRecord(body)
+		if err != nil {
+			return err
+		}
+		if r := byOldKey[old.Key]; r != nil {
+			r.Steps = append(r.Steps, old.Steps...)
+			return nil
+		}
+		return visit(locator, body)
+	})
+}

@@ -1,0 +1,76 @@
+// Package wide has the integers that a bill is summed in, which cannot overflow.
+package wide
+
+import (
+	"encoding/binary"
+	"math/big"
+	"math/bits"
+	"slices"
+	"strconv"
+
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+)
+
+// Sum is a 192-bit two's complement number, low word first. It has room for 2^64 products of an
+// int64 and a stretch of time.
+type Sum [3]uint64
+
+func (s *Sum) Add(v Sum) {
+	var carry uint64
+	s[0], carry = bits.Add64(s[0], v[0], 0)
+	s[1], carry = bits.Add64(s[1], v[1], carry)
+	s[2] += v[2] + carry
+}
+
+func (s *Sum) AddProduct(a, b int64) {
+	high, low := bits.Mul64(uint64(a), uint64(b))
+	high -= uint64(b)&uint64(a>>63) + uint64(a)&uint64(b>>63)
+	s.Add(Sum{low, high, uint64(int64(high) >> 63)})
+}
+
+func (s Sum) small() bool {
+	sign := uint64(int64(s[0]) >> 63)
+	return s[1] == sign && s[2] == sign
+}
+
+// Big returns the sum's value.
+func (s Sum) Big() *big.Int {
+	if s.small() {
+		return big.NewInt(int64(s[0]))
+	}
+	raw := make([]byte, 0, 24)
+	for _, word := range slices.Backward(s[:]) {
+		raw = binary.BigEndian.AppendUint64(raw, word)
+	}
+	n := new(big.Int).SetBytes(raw)
+	if int64(s[2]) < 0 {
+		n.Sub(n, new(big.Int).Lsh(big.NewInt(1), 192))
+	}
+	return n
+}
+
+// AppendDecimal appends the sum's digits.
+func (s Sum) AppendDecimal(dst []byte) []byte {
+	if s.small() {
+		return strconv.AppendInt(dst, int64(s[0]), 10)
+	}
+	return s.Big().Append(dst, 10)
+}
+
+// Append encodes a sum as three signed varints.
+func (s Sum) Append(dst []byte) []byte {
+	for _, word := range s {
+		dst = binary.AppendVarint(dst, int64(word))
+	}
+	return dst
+}
+
+func Read(r *varint.Reader) Sum { return Sum{uint64(r.Int()), uint64(r.Int()), uint64(r.Int())} }
+
+func Of(n *big.Int) (s Sum) {
+	mask := new(big.Int).SetUint64(1<<64 - 1)
+	for i := range s {
+		s[i] = new(big.Int).And(new(big.Int).Rsh(n, uint(64*i)), mask).Uint64()
+	}
+	return s
+}
