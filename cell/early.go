@@ -9,9 +9,10 @@ type Early struct {
 	Frontier event.Time `json:"frontier"`
 	// HeldTenants has the watermark of each tenant that may still get events before Frontier.
 	HeldTenants map[string]event.Time `json:"held_tenants"`
-	// Tally and Losses are those up to the cursor, of all the unsealed windows behind Frontier together.
+	// Tally, Losses and Drops are those up to the cursor, of all the unsealed windows behind Frontier together.
 	event.Tally
 	Losses []Loss `json:"losses"`
+	Drops  []Drop `json:"drops,omitempty"`
 }
 
 // Watermark returns a time before which all of a tenant's events lie before the cursor.

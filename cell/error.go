@@ -28,6 +28,7 @@ const (
 	Internal       Code = "internal"        // 500
 	Unavailable    Code = "unavailable"     // 503: try again, here or on another replica
 	NotEnrolled    Code = "not_enrolled"    // 503
+	NotLanded      Code = "not_landed"      // 504: no refusal, since the events are written and may yet land
 	JournalFull    Code = "journal_full"    // 507
 )
 

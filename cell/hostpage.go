@@ -15,4 +15,5 @@ type HostCounts struct {
 	Fenced  int `json:"fenced"`
 	Retired int `json:"retired"`
 	Lost    int `json:"lost"`
+	Dropped int `json:"dropped"`
 }

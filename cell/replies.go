@@ -65,6 +65,7 @@ type Manifest struct {
 	Resealed bool `json:"resealed,omitzero"`
 	event.Tally
 	Losses     []Loss `json:"losses"`
+	Drops      []Drop `json:"drops,omitempty"`
 	FromCursor Cursor `json:"from_cursor"`
 	ToCursor   Cursor `json:"to_cursor"`
 	// HeldTenants is not nil if the window is unsealed and behind the frontier. It lists, in order, the
@@ -92,6 +93,7 @@ const (
 	NoticeFenced   NoticeKind = "fenced"
 	NoticeRetired  NoticeKind = "retired"
 	NoticeLost     NoticeKind = "lost"
+	NoticeDropped  NoticeKind = "dropped"
 )
 
 // Notice tells readers that a producer changed state.
@@ -99,6 +101,7 @@ type Notice struct {
 	Kind NoticeKind `json:"kind"`
 	event.Producer
 	Loss *Loss  `json:"loss,omitzero"`
+	Drop *Drop  `json:"drop,omitzero"`
 	By   string `json:"by,omitzero"` // who fenced it, and any reason that they gave
 }
 
@@ -111,7 +114,11 @@ const (
 	StateFenced  State = "fenced"
 	StateRetired State = "retired"
 	StateLost    State = "lost"
+	StateDropped State = "dropped"
 )
+
+// Left reports whether a producer in this state has left the minimum.
+func (s State) Left() bool { return s == StateRetired || s == StateLost || s == StateDropped }
 
 // Host is one epoch of a host.
 type Host struct {

@@ -2,6 +2,7 @@
 //
 // An event is saved once Append returns: it is synced to the host's own disk, and lands in the
 // cell exactly once, however long the host is cut off. Only the first start needs the store.
+// A host whose disk dies with it can use AckLanded instead.
 package host
 
 import (
@@ -54,6 +55,16 @@ type Options struct {
 	Grants bool
 	// GrantIdle is how long a grant outlasts its tenant's last sandbox here. Zero is 10 min.
 	GrantIdle time.Duration
+	// Ack says when an append returns. Empty is AckLocal. With AckLanded, a host that dies holds the bills only for FenceAfter,
+	// and loses no saved event even with its disk. It is off because such a host saves nothing while it is cut off.
+	// Turn it on where the disk dies with the machine. It cannot go with Grants. See journal/395-dropping-silent-hosts.md.
+	//
+	// A change takes effect once the journal has reached the cell and enrolled a new epoch. Status.Ack has the mode in force.
+	Ack Ack
+	// AckTimeout is how long an append waits to land, with AckLanded. Zero is 5 s.
+	AckTimeout time.Duration
+	// FenceAfter is the silence after which the cell drops this host, with AckLanded. Zero is 5 s, and the least is 1 s.
+	FenceAfter time.Duration
 	// WitnessDir is a directory that is not restored with Dir, for telling the journal from a backup
 	// of it. Empty means two: one in memory, and one under /var/tmp. In a container that loses
 	// those when it restarts, give a volume of its own.
@@ -112,7 +123,7 @@ func Open(o Options) (*Journal, error) {
 		Host: o.Host, Dir: o.Dir, Replicas: o.Replicas, Grace: o.Grace, MaxSkew: o.MaxSkew,
 		Keep: o.Keep, MaxBytes: o.MaxBytes, MaxLate: o.MaxLate, LocalIDs: o.LocalIDs, Rejoin: o.Rejoin,
 		WitnessDirs: witnessDirs, Net: net, Log: log.Logger(),
-		Grants: o.Grants, GrantIdle: o.GrantIdle,
+		Grants: o.Grants, GrantIdle: o.GrantIdle, Ack: o.Ack, AckTimeout: o.AckTimeout, FenceAfter: o.FenceAfter,
 	})
 	if err != nil {
 		return nil, err
@@ -126,6 +137,10 @@ func Open(o Options) (*Journal, error) {
 // A refusal is a *cell.Error with the code Invalid, TooLarge, IDConflict, NotEnrolled, Sealed,
 // JournalFull, NoGrant or Unavailable, and changes nothing. After any other error, ctx's included, the
 // events may or may not be saved: give them ids, and try again.
+//
+// With AckLanded it returns only once the events have landed, with the places and times that they have in the cell. If that
+// takes longer than AckTimeout, the error has the code NotLanded. That is no refusal, since the events may yet land. While the
+// host is disconnected, an append with a new claim, wake or adopt is refused with Unavailable.
 func (j *Journal) Append(ctx context.Context, events []event.Event) ([]Saved, error) {
 	return j.p.Append(ctx, events)
 }

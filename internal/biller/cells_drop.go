@@ -154,7 +154,7 @@ func (d *departure) look(ctx context.Context) (bool, error) {
 }
 
 func stillThere(hosts []cell.Host) []cell.Host {
-	return slices.DeleteFunc(slices.Clone(hosts), func(h cell.Host) bool { return h.State == cell.StateRetired || h.State == cell.StateLost })
+	return slices.DeleteFunc(slices.Clone(hosts), func(h cell.Host) bool { return h.State.Left() })
 }
 
 func checkLeft(hosts []cell.Host) error {

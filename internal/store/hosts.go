@@ -18,7 +18,7 @@ import (
 const maxHostsPerPage = 10_000
 
 var (
-	hostStates   = []cell.State{cell.StateLive, cell.StateFenced, cell.StateRetired, cell.StateLost}
+	hostStates   = []cell.State{cell.StateLive, cell.StateFenced, cell.StateRetired, cell.StateLost, cell.StateDropped}
 	pagingParams = []string{"limit", "after", "state", "prefix"}
 )
 

@@ -209,6 +209,8 @@ func (s *server) logNotice(n cell.Notice) {
 	switch n.Kind {
 	case cell.NoticeLost:
 		s.Log.Warn("producer declared lost", "producer", n.String(), "landed_seq", n.Loss.LandedSeq, "by", n.Loss.By, "reason", n.Loss.Reason)
+	case cell.NoticeDropped:
+		s.Log.Warn("silent producer dropped", "producer", n.String(), "landed_seq", n.Drop.LandedSeq, "bound", n.Drop.From)
 	case cell.NoticeEnrolled: // thousands come at once
 		s.Log.Debug("producer enrolled", "producer", n.String())
 		if n.Epoch > 1 {

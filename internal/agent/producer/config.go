@@ -35,6 +35,9 @@ type Config struct {
 	Rejoin    bool
 	Grants    bool
 	GrantIdle time.Duration
+	// Ack, AckTimeout and FenceAfter are as in host.Options.
+	Ack                    Ack
+	AckTimeout, FenceAfter time.Duration
 	// WitnessDirs are places that are not restored with Dir, such as disk.WitnessDirs gives.
 	WitnessDirs []string
 
@@ -60,6 +63,9 @@ func (c *Config) complete() error {
 		return errors.New("the time that an idle grant is kept must not be negative")
 	case c.MaxLate != 0 && c.MaxLate < journal.MinMaxLate:
 		return fmt.Errorf("ids must be remembered for at least %v, not %v", journal.MinMaxLate, c.MaxLate)
+	}
+	if err := c.completeAck(); err != nil {
+		return err
 	}
 	if err := disk.CheckOutside(c.Dir, c.WitnessDirs); err != nil {
 		return err

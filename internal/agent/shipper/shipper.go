@@ -277,9 +277,7 @@ func position(st *wire.Standing) journal.Position {
 	return journal.Position{Seq: event.Seq(st.GetSeq()), Sum: event.Sum(st.GetSum())}
 }
 
-func hasLeft(st *wire.Standing) bool {
-	return st.GetState() == wire.State_STATE_RETIRED || st.GetState() == wire.State_STATE_LOST
-}
+func hasLeft(st *wire.Standing) bool { return st.GetState().Left() }
 
 func stateName(st *wire.Standing) string {
 	switch st.GetState() {
@@ -289,6 +287,8 @@ func stateName(st *wire.Standing) string {
 		return "retired"
 	case wire.State_STATE_LOST:
 		return "declared lost"
+	case wire.State_STATE_DROPPED:
+		return "dropped"
 	}
 	return "live"
 }

@@ -19,7 +19,7 @@ func Early(e *wire.Early) *cell.Early {
 		early.HeldTenants[tenant] = event.Time(watermark)
 	}
 	for _, l := range e.Losses {
-		early.Losses = append(early.Losses, Loss(l))
+		appendLossOrDrop(&early.Losses, &early.Drops, l)
 	}
 	return early
 }

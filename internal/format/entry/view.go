@@ -68,6 +68,7 @@ var noticeKinds = map[wire.NoticeKind]cell.NoticeKind{
 	wire.NoticeKind_NOTICE_FENCED:   cell.NoticeFenced,
 	wire.NoticeKind_NOTICE_RETIRED:  cell.NoticeRetired,
 	wire.NoticeKind_NOTICE_LOST:     cell.NoticeLost,
+	wire.NoticeKind_NOTICE_DROPPED:  cell.NoticeDropped,
 }
 
 // AppendNotices appends the entry's notices.
@@ -77,7 +78,9 @@ func (e *Entry) AppendNotices(dst []cell.Notice) []cell.Notice {
 		if n.Kind == wire.NoticeKind_NOTICE_FENCED {
 			notice.By = n.By
 		}
-		if n.Loss != nil {
+		if n.Loss.GetDropped() {
+			notice.Drop = new(Drop(n.Loss))
+		} else if n.Loss != nil {
 			notice.Loss = new(Loss(n.Loss))
 		}
 		dst = append(dst, notice)
@@ -90,6 +93,21 @@ func Loss(l *wire.Loss) cell.Loss {
 	return cell.Loss{
 		Producer:  event.Producer{Host: l.Host, Epoch: event.Epoch(l.Epoch)},
 		LandedSeq: event.Seq(l.LandedSeq), From: event.Time(l.From), To: event.Time(l.To), By: l.By, Reason: l.Reason,
+	}
+}
+
+// Drop converts a drop to its public form.
+func Drop(l *wire.Loss) cell.Drop {
+	span := Loss(l)
+	return cell.Drop{Producer: span.Producer, LandedSeq: span.LandedSeq, From: span.From, To: span.To}
+}
+
+// appendLossOrDrop appends l to the list of its kind.
+func appendLossOrDrop(losses *[]cell.Loss, drops *[]cell.Drop, l *wire.Loss) {
+	if l.Dropped {
+		*drops = append(*drops, Drop(l))
+	} else {
+		*losses = append(*losses, Loss(l))
 	}
 }
 
@@ -111,7 +129,7 @@ func Describe(w *wire.Window, length time.Duration, losses []*wire.Loss, to cell
 	}
 	for _, l := range losses {
 		if event.Time(l.From) < m.End && event.Time(l.To) >= m.Start {
-			m.Losses = append(m.Losses, Loss(l))
+			appendLossOrDrop(&m.Losses, &m.Drops, l)
 		}
 	}
 	return m
@@ -128,7 +146,7 @@ func (e *Entry) Manifest(start event.Time, length time.Duration, after cell.Curs
 	return m
 }
 
-// AppendManifests appends, in order, the windows that this entry seals and that have events or losses.
+// AppendManifests appends, in order, the windows that this entry seals and that have events, losses or drops.
 func (e *Entry) AppendManifests(dst []cell.Manifest, length time.Duration, after cell.Cursor) []cell.Manifest {
 	var starts []event.Time
 	for _, w := range e.Sealed {

@@ -31,6 +31,7 @@ const (
 	NoticeKind_NOTICE_FENCED   NoticeKind = 2
 	NoticeKind_NOTICE_RETIRED  NoticeKind = 3
 	NoticeKind_NOTICE_LOST     NoticeKind = 4
+	NoticeKind_NOTICE_DROPPED  NoticeKind = 5 // only at level 2
 )
 
 // Enum value maps for NoticeKind.
@@ -41,6 +42,7 @@ var (
 		2: "NOTICE_FENCED",
 		3: "NOTICE_RETIRED",
 		4: "NOTICE_LOST",
+		5: "NOTICE_DROPPED",
 	}
 	NoticeKind_value = map[string]int32{
 		"NOTICE_UNKNOWN":  0,
@@ -48,6 +50,7 @@ var (
 		"NOTICE_FENCED":   2,
 		"NOTICE_RETIRED":  3,
 		"NOTICE_LOST":     4,
+		"NOTICE_DROPPED":  5,
 	}
 )
 
@@ -95,7 +98,7 @@ type Entry struct {
 	Added []*Window `protobuf:"bytes,9,rep,name=added,proto3" json:"added,omitempty"`
 	// The windows that this entry seals, by start, leaving out those with no events.
 	Sealed []*Window `protobuf:"bytes,10,rep,name=sealed,proto3" json:"sealed,omitempty"`
-	// Every declared loss that overlaps a window which this entry seals.
+	// Every declared loss and drop that overlaps a window which this entry seals.
 	Losses  []*Loss   `protobuf:"bytes,11,rep,name=losses,proto3" json:"losses,omitempty"`
 	Namings []*Naming `protobuf:"bytes,12,rep,name=namings,proto3" json:"namings,omitempty"`
 	// The entry so many before this one had been committed when this one was proposed.
@@ -565,12 +568,12 @@ type Notice struct {
 	JournalId     []byte                 `protobuf:"bytes,4,opt,name=journal_id,json=journalId,proto3" json:"journal_id,omitempty"` // enrolled
 	Floor         int64                  `protobuf:"fixed64,5,opt,name=floor,proto3" json:"floor,omitempty"`                        // enrolled
 	Branch        *Branch                `protobuf:"bytes,6,opt,name=branch,proto3" json:"branch,omitempty"`                        // enrolled
-	Loss          *Loss                  `protobuf:"bytes,7,opt,name=loss,proto3" json:"loss,omitempty"`                            // lost
+	Loss          *Loss                  `protobuf:"bytes,7,opt,name=loss,proto3" json:"loss,omitempty"`                            // lost or dropped
 	By            string                 `protobuf:"bytes,8,opt,name=by,proto3" json:"by,omitempty"`                                // fenced: who asked
 	Naming        *Naming                `protobuf:"bytes,10,opt,name=naming,proto3" json:"naming,omitempty"`                       // enrolled; absent from before there were runs
 	IfIdle        bool                   `protobuf:"varint,11,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`        // fenced: the journal is to seal only once no sandbox is running and no hold is open
 	Adopted       bool                   `protobuf:"varint,12,opt,name=adopted,proto3" json:"adopted,omitempty"`                    // fenced: by the adopter of the journal that owns the epoch, so a copy is not to seal
-	Departure     *Departure             `protobuf:"bytes,30,opt,name=departure,proto3" json:"departure,omitempty"`                 // retired or lost; absent from before release 0.3
+	Departure     *Departure             `protobuf:"bytes,30,opt,name=departure,proto3" json:"departure,omitempty"`                 // retired, lost or dropped; absent from before release 0.3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,10 +926,12 @@ type Naming struct {
 	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Runs  []*Span                `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
 	// No journal speaks for the epoch any more. It retires once the events that it owes have landed.
-	Closed        bool         `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
-	Owes          []*RunRanges `protobuf:"bytes,5,rep,name=owes,proto3" json:"owes,omitempty"`
-	MaxSkewMs     uint32       `protobuf:"varint,10,opt,name=max_skew_ms,json=maxSkewMs,proto3" json:"max_skew_ms,omitempty"` // as in the hello. The ledger keeps the highest.
-	ByCopy        bool         `protobuf:"varint,11,opt,name=by_copy,json=byCopy,proto3" json:"by_copy,omitempty"`            // a copy gave the runs, so the original may not have been through the last
+	Closed    bool         `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
+	Owes      []*RunRanges `protobuf:"bytes,5,rep,name=owes,proto3" json:"owes,omitempty"`
+	MaxSkewMs uint32       `protobuf:"varint,10,opt,name=max_skew_ms,json=maxSkewMs,proto3" json:"max_skew_ms,omitempty"` // as in the hello. The ledger keeps the highest.
+	ByCopy    bool         `protobuf:"varint,11,opt,name=by_copy,json=byCopy,proto3" json:"by_copy,omitempty"`            // a copy gave the runs, so the original may not have been through the last
+	// Set if the epoch may be dropped. A naming that closes an epoch leaves this as it was.
+	Droppable     *Droppable `protobuf:"bytes,12,opt,name=droppable,proto3" json:"droppable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1010,6 +1015,67 @@ func (x *Naming) GetByCopy() bool {
 	return false
 }
 
+func (x *Naming) GetDroppable() *Droppable {
+	if x != nil {
+		return x.Droppable
+	}
+	return nil
+}
+
+// Droppable says that an epoch's journal confirms events only once they have landed, and that all which it had confirmed has landed.
+type Droppable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FenceAfterMs  uint32                 `protobuf:"varint,1,opt,name=fence_after_ms,json=fenceAfterMs,proto3" json:"fence_after_ms,omitempty"` // the silence after which the leader drops the epoch
+	Life          uint64                 `protobuf:"fixed64,2,opt,name=life,proto3" json:"life,omitempty"`                                      // of the cell. It counts in no other, as a recovery can lose events that had landed.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Droppable) Reset() {
+	*x = Droppable{}
+	mi := &file_entry_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Droppable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Droppable) ProtoMessage() {}
+
+func (x *Droppable) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Droppable.ProtoReflect.Descriptor instead.
+func (*Droppable) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Droppable) GetFenceAfterMs() uint32 {
+	if x != nil {
+		return x.FenceAfterMs
+	}
+	return 0
+}
+
+func (x *Droppable) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+// Loss is a span of time in which an epoch that left with no seal may have had more events.
 type Loss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -1019,13 +1085,14 @@ type Loss struct {
 	To            int64                  `protobuf:"fixed64,5,opt,name=to,proto3" json:"to,omitempty"`
 	By            string                 `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
 	Reason        string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Dropped       bool                   `protobuf:"varint,8,opt,name=dropped,proto3" json:"dropped,omitempty"` // none of those events had been confirmed, so readers are told of a drop and of no loss
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1104,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1117,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{10}
+	return file_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Loss) GetHost() string {
@@ -1102,6 +1169,13 @@ func (x *Loss) GetReason() string {
 	return ""
 }
 
+func (x *Loss) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
 type Window struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Start  int64                  `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1116,7 +1190,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1202,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1215,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{11}
+	return file_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Window) GetStart() int64 {
@@ -1199,7 +1273,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1285,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1298,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{12}
+	return file_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Control) GetChange() isControl_Change {
@@ -1370,7 +1444,7 @@ type HostClocks struct {
 
 func (x *HostClocks) Reset() {
 	*x = HostClocks{}
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1456,7 @@ func (x *HostClocks) String() string {
 func (*HostClocks) ProtoMessage() {}
 
 func (x *HostClocks) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1469,7 @@ func (x *HostClocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostClocks.ProtoReflect.Descriptor instead.
 func (*HostClocks) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{13}
+	return file_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HostClocks) GetHost() string {
@@ -1431,7 +1505,7 @@ type WrongClock struct {
 
 func (x *WrongClock) Reset() {
 	*x = WrongClock{}
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1517,7 @@ func (x *WrongClock) String() string {
 func (*WrongClock) ProtoMessage() {}
 
 func (x *WrongClock) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1530,7 @@ func (x *WrongClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
 func (*WrongClock) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{14}
+	return file_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WrongClock) GetBootId() string {
@@ -1490,7 +1564,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1576,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1589,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{15}
+	return file_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Kept) GetEpochs() []*KeptEpoch {
@@ -1537,7 +1611,7 @@ type KeptEpoch struct {
 
 func (x *KeptEpoch) Reset() {
 	*x = KeptEpoch{}
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1623,7 @@ func (x *KeptEpoch) String() string {
 func (*KeptEpoch) ProtoMessage() {}
 
 func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1636,7 @@ func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptEpoch.ProtoReflect.Descriptor instead.
 func (*KeptEpoch) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{16}
+	return file_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeptEpoch) GetHost() string {
@@ -1615,7 +1689,7 @@ type Bills struct {
 
 func (x *Bills) Reset() {
 	*x = Bills{}
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1701,7 @@ func (x *Bills) String() string {
 func (*Bills) ProtoMessage() {}
 
 func (x *Bills) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1714,7 @@ func (x *Bills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bills.ProtoReflect.Descriptor instead.
 func (*Bills) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{17}
+	return file_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Bills) GetNames() []*RunRanges {
@@ -1724,7 +1798,7 @@ type BilledWindow struct {
 
 func (x *BilledWindow) Reset() {
 	*x = BilledWindow{}
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1810,7 @@ func (x *BilledWindow) String() string {
 func (*BilledWindow) ProtoMessage() {}
 
 func (x *BilledWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1823,7 @@ func (x *BilledWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledWindow.ProtoReflect.Descriptor instead.
 func (*BilledWindow) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{18}
+	return file_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BilledWindow) GetStart() int64 {
@@ -1779,7 +1853,7 @@ type BilledRun struct {
 
 func (x *BilledRun) Reset() {
 	*x = BilledRun{}
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1865,7 @@ func (x *BilledRun) String() string {
 func (*BilledRun) ProtoMessage() {}
 
 func (x *BilledRun) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1878,7 @@ func (x *BilledRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledRun.ProtoReflect.Descriptor instead.
 func (*BilledRun) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{19}
+	return file_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BilledRun) GetRun() uint64 {
@@ -1846,7 +1920,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1932,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1945,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{20}
+	return file_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -1903,7 +1977,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1989,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2002,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{21}
+	return file_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Word) GetHost() string {
@@ -1982,7 +2056,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2068,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2081,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{22}
+	return file_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -2072,7 +2146,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2158,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2171,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{23}
+	return file_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Life) GetId() uint64 {
@@ -2209,7 +2283,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\"1\n" +
 	"\tRunRanges\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
-	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xd0\x01\n" +
+	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\x83\x02\n" +
 	"\x06Naming\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\"\n" +
@@ -2218,7 +2292,11 @@ const file_entry_proto_rawDesc = "" +
 	"\x04owes\x18\x05 \x03(\v2\x13.plimsoll.RunRangesR\x04owes\x12\x1e\n" +
 	"\vmax_skew_ms\x18\n" +
 	" \x01(\rR\tmaxSkewMs\x12\x17\n" +
-	"\aby_copy\x18\v \x01(\bR\x06byCopy\"\x9b\x01\n" +
+	"\aby_copy\x18\v \x01(\bR\x06byCopy\x121\n" +
+	"\tdroppable\x18\f \x01(\v2\x13.plimsoll.DroppableR\tdroppable\"E\n" +
+	"\tDroppable\x12$\n" +
+	"\x0efence_after_ms\x18\x01 \x01(\rR\ffenceAfterMs\x12\x12\n" +
+	"\x04life\x18\x02 \x01(\x06R\x04life\"\xb5\x01\n" +
 	"\x04Loss\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1d\n" +
@@ -2227,7 +2305,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\x10R\x04from\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\x10R\x02to\x12\x0e\n" +
 	"\x02by\x18\x06 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\"\x85\x01\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x18\n" +
+	"\adropped\x18\b \x01(\bR\adropped\"\x85\x01\n" +
 	"\x06Window\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x10R\x05start\x12\x16\n" +
 	"\x06events\x18\x02 \x01(\x04R\x06events\x12\x14\n" +
@@ -2308,14 +2387,15 @@ const file_entry_proto_rawDesc = "" +
 	"\tpublished\x18\x02 \x01(\x10R\tpublished\x12\x1f\n" +
 	"\vkeeps_bills\x18\x03 \x01(\bR\n" +
 	"keepsBills\x12)\n" +
-	"\x10published_before\x18\x04 \x01(\x10R\x0fpublishedBefore*m\n" +
+	"\x10published_before\x18\x04 \x01(\x10R\x0fpublishedBefore*\x81\x01\n" +
 	"\n" +
 	"NoticeKind\x12\x12\n" +
 	"\x0eNOTICE_UNKNOWN\x10\x00\x12\x13\n" +
 	"\x0fNOTICE_ENROLLED\x10\x01\x12\x11\n" +
 	"\rNOTICE_FENCED\x10\x02\x12\x12\n" +
 	"\x0eNOTICE_RETIRED\x10\x03\x12\x0f\n" +
-	"\vNOTICE_LOST\x10\x04B5Z3github.com/larchpoint/plimsoll/internal/format/wireb\x06proto3"
+	"\vNOTICE_LOST\x10\x04\x12\x12\n" +
+	"\x0eNOTICE_DROPPED\x10\x05B5Z3github.com/larchpoint/plimsoll/internal/format/wireb\x06proto3"
 
 var (
 	file_entry_proto_rawDescOnce sync.Once
@@ -2330,7 +2410,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -2343,63 +2423,65 @@ var file_entry_proto_goTypes = []any{
 	(*Span)(nil),           // 8: plimsoll.Span
 	(*RunRanges)(nil),      // 9: plimsoll.RunRanges
 	(*Naming)(nil),         // 10: plimsoll.Naming
-	(*Loss)(nil),           // 11: plimsoll.Loss
-	(*Window)(nil),         // 12: plimsoll.Window
-	(*Control)(nil),        // 13: plimsoll.Control
-	(*HostClocks)(nil),     // 14: plimsoll.HostClocks
-	(*WrongClock)(nil),     // 15: plimsoll.WrongClock
-	(*Kept)(nil),           // 16: plimsoll.Kept
-	(*KeptEpoch)(nil),      // 17: plimsoll.KeptEpoch
-	(*Bills)(nil),          // 18: plimsoll.Bills
-	(*BilledWindow)(nil),   // 19: plimsoll.BilledWindow
-	(*BilledRun)(nil),      // 20: plimsoll.BilledRun
-	(*HeldTenant)(nil),     // 21: plimsoll.HeldTenant
-	(*Word)(nil),           // 22: plimsoll.Word
-	(*ReaderPosition)(nil), // 23: plimsoll.ReaderPosition
-	(*Life)(nil),           // 24: plimsoll.Life
-	(*GrantChange)(nil),    // 25: plimsoll.GrantChange
+	(*Droppable)(nil),      // 11: plimsoll.Droppable
+	(*Loss)(nil),           // 12: plimsoll.Loss
+	(*Window)(nil),         // 13: plimsoll.Window
+	(*Control)(nil),        // 14: plimsoll.Control
+	(*HostClocks)(nil),     // 15: plimsoll.HostClocks
+	(*WrongClock)(nil),     // 16: plimsoll.WrongClock
+	(*Kept)(nil),           // 17: plimsoll.Kept
+	(*KeptEpoch)(nil),      // 18: plimsoll.KeptEpoch
+	(*Bills)(nil),          // 19: plimsoll.Bills
+	(*BilledWindow)(nil),   // 20: plimsoll.BilledWindow
+	(*BilledRun)(nil),      // 21: plimsoll.BilledRun
+	(*HeldTenant)(nil),     // 22: plimsoll.HeldTenant
+	(*Word)(nil),           // 23: plimsoll.Word
+	(*ReaderPosition)(nil), // 24: plimsoll.ReaderPosition
+	(*Life)(nil),           // 25: plimsoll.Life
+	(*GrantChange)(nil),    // 26: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
 	5,  // 1: plimsoll.Entry.notices:type_name -> plimsoll.Notice
-	13, // 2: plimsoll.Entry.controls:type_name -> plimsoll.Control
-	12, // 3: plimsoll.Entry.added:type_name -> plimsoll.Window
-	12, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
-	11, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
+	14, // 2: plimsoll.Entry.controls:type_name -> plimsoll.Control
+	13, // 3: plimsoll.Entry.added:type_name -> plimsoll.Window
+	13, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
+	12, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	10, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	25, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	26, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	5,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	4,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
-	12, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
+	13, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
 	6,  // 11: plimsoll.Entry.recaps:type_name -> plimsoll.Departure
 	3,  // 12: plimsoll.LandingClues.clues:type_name -> plimsoll.Clues
 	0,  // 13: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
 	7,  // 14: plimsoll.Notice.branch:type_name -> plimsoll.Branch
-	11, // 15: plimsoll.Notice.loss:type_name -> plimsoll.Loss
+	12, // 15: plimsoll.Notice.loss:type_name -> plimsoll.Loss
 	10, // 16: plimsoll.Notice.naming:type_name -> plimsoll.Naming
 	6,  // 17: plimsoll.Notice.departure:type_name -> plimsoll.Departure
 	5,  // 18: plimsoll.Departure.enrolled:type_name -> plimsoll.Notice
 	10, // 19: plimsoll.Departure.naming:type_name -> plimsoll.Naming
 	8,  // 20: plimsoll.Naming.runs:type_name -> plimsoll.Span
 	9,  // 21: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	23, // 22: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	24, // 23: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	18, // 24: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	16, // 25: plimsoll.Control.kept:type_name -> plimsoll.Kept
-	14, // 26: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
-	15, // 27: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
-	17, // 28: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
-	8,  // 29: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
-	9,  // 30: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	22, // 31: plimsoll.Bills.word:type_name -> plimsoll.Word
-	21, // 32: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	20, // 33: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
-	19, // 34: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	11, // 22: plimsoll.Naming.droppable:type_name -> plimsoll.Droppable
+	24, // 23: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	25, // 24: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	19, // 25: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	17, // 26: plimsoll.Control.kept:type_name -> plimsoll.Kept
+	15, // 27: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
+	16, // 28: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
+	18, // 29: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
+	8,  // 30: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
+	9,  // 31: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	23, // 32: plimsoll.Bills.word:type_name -> plimsoll.Word
+	22, // 33: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	21, // 34: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	20, // 35: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -2408,7 +2490,7 @@ func file_entry_proto_init() {
 		return
 	}
 	file_grants_proto_init()
-	file_entry_proto_msgTypes[12].OneofWrappers = []any{
+	file_entry_proto_msgTypes[13].OneofWrappers = []any{
 		(*Control_SetReader)(nil),
 		(*Control_DeleteReader)(nil),
 		(*Control_BeginLife)(nil),
@@ -2424,7 +2506,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

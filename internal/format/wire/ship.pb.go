@@ -147,6 +147,7 @@ const (
 	State_STATE_FENCED  State = 2
 	State_STATE_RETIRED State = 3
 	State_STATE_LOST    State = 4
+	State_STATE_DROPPED State = 5
 )
 
 // Enum value maps for State.
@@ -157,6 +158,7 @@ var (
 		2: "STATE_FENCED",
 		3: "STATE_RETIRED",
 		4: "STATE_LOST",
+		5: "STATE_DROPPED",
 	}
 	State_value = map[string]int32{
 		"STATE_UNKNOWN": 0,
@@ -164,6 +166,7 @@ var (
 		"STATE_FENCED":  2,
 		"STATE_RETIRED": 3,
 		"STATE_LOST":    4,
+		"STATE_DROPPED": 5,
 	}
 )
 
@@ -609,15 +612,21 @@ type JournalEpoch struct {
 	// Random, and synced before it is sent. Each epoch has its own.
 	JournalId []byte `protobuf:"bytes,2,opt,name=journal_id,json=journalId,proto3" json:"journal_id,omitempty"`
 	// With these two, a recovered cell recreates a producer that it has forgotten.
-	EnrolFloor    int64         `protobuf:"fixed64,3,opt,name=enrol_floor,json=enrolFloor,proto3" json:"enrol_floor,omitempty"`
-	Branch        *Branch       `protobuf:"bytes,4,opt,name=branch,proto3" json:"branch,omitempty"`
-	Runs          []*Span       `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"` // with the empty ones, since the store may know any of them as the owner
-	Saved         uint64        `protobuf:"varint,6,opt,name=saved,proto3" json:"saved,omitempty"`
-	Copy          bool          `protobuf:"varint,7,opt,name=copy,proto3" json:"copy,omitempty"`                         // another run may have saved more under this epoch
-	GivenUp       bool          `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`    // the journal can send no more of this earlier epoch
-	OwesLoss      bool          `protobuf:"varint,9,opt,name=owes_loss,json=owesLoss,proto3" json:"owes_loss,omitempty"` // saved events are gone whose names are not known
-	Parent        uint32        `protobuf:"varint,10,opt,name=parent,proto3" json:"parent,omitempty"`                    // the journal's epoch before this one, which it may have forgotten
-	Withdrawn     []*Withdrawal `protobuf:"bytes,20,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`               // the requests for an epoch to follow this one
+	EnrolFloor int64         `protobuf:"fixed64,3,opt,name=enrol_floor,json=enrolFloor,proto3" json:"enrol_floor,omitempty"`
+	Branch     *Branch       `protobuf:"bytes,4,opt,name=branch,proto3" json:"branch,omitempty"`
+	Runs       []*Span       `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"` // with the empty ones, since the store may know any of them as the owner
+	Saved      uint64        `protobuf:"varint,6,opt,name=saved,proto3" json:"saved,omitempty"`
+	Copy       bool          `protobuf:"varint,7,opt,name=copy,proto3" json:"copy,omitempty"`                         // another run may have saved more under this epoch
+	GivenUp    bool          `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`    // the journal can send no more of this earlier epoch
+	OwesLoss   bool          `protobuf:"varint,9,opt,name=owes_loss,json=owesLoss,proto3" json:"owes_loss,omitempty"` // saved events are gone whose names are not known
+	Parent     uint32        `protobuf:"varint,10,opt,name=parent,proto3" json:"parent,omitempty"`                    // the journal's epoch before this one, which it may have forgotten
+	Withdrawn  []*Withdrawal `protobuf:"bytes,20,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`               // the requests for an epoch to follow this one
+	// Above zero if appends under this epoch return only once they have landed: the silence after which it may be dropped.
+	FenceAfterMs uint32 `protobuf:"varint,30,opt,name=fence_after_ms,json=fenceAfterMs,proto3" json:"fence_after_ms,omitempty"`
+	// In such an epoch, how many of the first events may have been confirmed without landing, under an earlier epoch.
+	SavedLocally uint64 `protobuf:"varint,31,opt,name=saved_locally,json=savedLocally,proto3" json:"saved_locally,omitempty"`
+	// The events that were never confirmed and cannot be read, so that nobody owes them: after, through, after, through, …
+	Forsaken      []uint64 `protobuf:"varint,32,rep,packed,name=forsaken,proto3" json:"forsaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +734,27 @@ func (x *JournalEpoch) GetParent() uint32 {
 func (x *JournalEpoch) GetWithdrawn() []*Withdrawal {
 	if x != nil {
 		return x.Withdrawn
+	}
+	return nil
+}
+
+func (x *JournalEpoch) GetFenceAfterMs() uint32 {
+	if x != nil {
+		return x.FenceAfterMs
+	}
+	return 0
+}
+
+func (x *JournalEpoch) GetSavedLocally() uint64 {
+	if x != nil {
+		return x.SavedLocally
+	}
+	return 0
+}
+
+func (x *JournalEpoch) GetForsaken() []uint64 {
+	if x != nil {
+		return x.Forsaken
 	}
 	return nil
 }
@@ -1518,7 +1548,9 @@ type Findings struct {
 	Forgotten       bool            `protobuf:"varint,61,opt,name=forgotten,proto3" json:"forgotten,omitempty"`                                    // the bills have events of the host that neither the cell nor this journal knows
 	Copied          bool            `protobuf:"varint,70,opt,name=copied,proto3" json:"copied,omitempty"`                                          // some of those may be a copy's, as they are not known to be of an older journal
 	// The names of the epoch's last landed events, if the journal has others at those seqs.
-	LandedAs      []*Span `protobuf:"bytes,62,rep,name=landed_as,json=landedAs,proto3" json:"landed_as,omitempty"`
+	LandedAs []*Span `protobuf:"bytes,62,rep,name=landed_as,json=landedAs,proto3" json:"landed_as,omitempty"`
+	// Every event that the journal has confirmed after its landing is in this life of the cell.
+	HasConfirmed  bool `protobuf:"varint,80,opt,name=has_confirmed,json=hasConfirmed,proto3" json:"has_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1712,6 +1744,13 @@ func (x *Findings) GetLandedAs() []*Span {
 		return x.LandedAs
 	}
 	return nil
+}
+
+func (x *Findings) GetHasConfirmed() bool {
+	if x != nil {
+		return x.HasConfirmed
+	}
+	return false
 }
 
 type EarlierFindings struct {
@@ -2260,7 +2299,7 @@ const file_ship_proto_rawDesc = "" +
 	"\vmax_skew_ms\x18G \x01(\rR\tmaxSkewMs\x12.\n" +
 	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguesses\x12\x1d\n" +
 	"\n" +
-	"cell_level\x18Z \x01(\rR\tcellLevelJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xe0\x02\n" +
+	"cell_level\x18Z \x01(\rR\tcellLevelJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x03\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2275,7 +2314,10 @@ const file_ship_proto_rawDesc = "" +
 	"\towes_loss\x18\t \x01(\bR\bowesLoss\x12\x16\n" +
 	"\x06parent\x18\n" +
 	" \x01(\rR\x06parent\x122\n" +
-	"\twithdrawn\x18\x14 \x03(\v2\x14.plimsoll.WithdrawalR\twithdrawn\"Y\n" +
+	"\twithdrawn\x18\x14 \x03(\v2\x14.plimsoll.WithdrawalR\twithdrawn\x12$\n" +
+	"\x0efence_after_ms\x18\x1e \x01(\rR\ffenceAfterMs\x12#\n" +
+	"\rsaved_locally\x18\x1f \x01(\x04R\fsavedLocally\x12\x1a\n" +
+	"\bforsaken\x18  \x03(\x04R\bforsaken\"Y\n" +
 	"\n" +
 	"Withdrawal\x12\x1d\n" +
 	"\n" +
@@ -2352,7 +2394,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x10\n" +
-	"\x03own\x18\x04 \x01(\x04R\x03own\"\xd0\x06\n" +
+	"\x03own\x18\x04 \x01(\x04R\x03own\"\xf5\x06\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -2379,7 +2421,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x10awaits_forgotten\x18< \x01(\bR\x0fawaitsForgotten\x12\x1c\n" +
 	"\tforgotten\x18= \x01(\bR\tforgotten\x12\x16\n" +
 	"\x06copied\x18F \x01(\bR\x06copied\x12+\n" +
-	"\tlanded_as\x18> \x03(\v2\x0e.plimsoll.SpanR\blandedAs\"q\n" +
+	"\tlanded_as\x18> \x03(\v2\x0e.plimsoll.SpanR\blandedAs\x12#\n" +
+	"\rhas_confirmed\x18P \x01(\bR\fhasConfirmed\"q\n" +
 	"\x0fEarlierFindings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\x04R\amissing\x12.\n" +
@@ -2432,7 +2475,7 @@ const file_ship_proto_rawDesc = "" +
 	"ROLE_GUEST\x10\x00\x12\x0e\n" +
 	"\n" +
 	"ROLE_OWNER\x10\x01\x12\r\n" +
-	"\tROLE_COPY\x10\x02*_\n" +
+	"\tROLE_COPY\x10\x02*r\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2440,7 +2483,8 @@ const file_ship_proto_rawDesc = "" +
 	"\fSTATE_FENCED\x10\x02\x12\x11\n" +
 	"\rSTATE_RETIRED\x10\x03\x12\x0e\n" +
 	"\n" +
-	"STATE_LOST\x10\x04*\xa1\x01\n" +
+	"STATE_LOST\x10\x04\x12\x11\n" +
+	"\rSTATE_DROPPED\x10\x05*\xa1\x01\n" +
 	"\vRefusalKind\x12\x13\n" +
 	"\x0fREFUSAL_UNKNOWN\x10\x00\x12\x16\n" +
 	"\x12REFUSAL_NOT_LEADER\x10\x01\x12\x12\n" +

@@ -11,6 +11,8 @@ const (
 	EntryVersion = 1
 	// RaisingEntryVersion is that of an Entry which raises the cell's level. A replica that knows no levels stops at it.
 	RaisingEntryVersion = 2
+	// DropEntryVersion is that of an Entry which tells of a drop. A reader that knows no levels would take the drop for a loss, and stops.
+	DropEntryVersion = RaisingEntryVersion
 	// ShipVersion is that of the ship service, which hosts and replicas of releases 0.3 and later speak.
 	ShipVersion = 3
 	// ReadVersion is that of the read service, which released readers also speak.

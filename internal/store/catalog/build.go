@@ -133,6 +133,7 @@ func (b *builder) extendStride(e *entry.Entry) bool {
 	}
 	s.Watermark, s.SealedBefore = e.Watermark, e.SealedBefore
 	s.Notices, s.Sealed, s.Losses = e.Notices, e.Sealed, e.Losses
+	s.VersionDrops()
 	crosses := event.Time(e.Watermark).Window(b.window) != event.Time(e.WatermarkBefore).Window(b.window)
 	return crosses || len(e.Notices)+len(e.Sealed)+len(e.Losses) > 0
 }

@@ -47,6 +47,7 @@ func (s *Series) Finish(d *Draft) []byte {
 	}
 	s.addRecaps(d)
 	Must(d.Head.Close(d.Index, d.Entry, d.Cell.Window))
+	d.Entry.VersionDrops()
 	data, err := proto.Marshal(d.Entry)
 	Must(err)
 	return data

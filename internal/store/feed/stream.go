@@ -354,6 +354,7 @@ func selection(s span, host string) (*wire.Logged, error) {
 	if len(own.Batches)+len(own.Notices) == 0 {
 		return nil, nil
 	}
+	own.VersionDrops()
 	var err error
 	logged.Entry, err = proto.Marshal(own)
 	return logged, err

@@ -97,6 +97,8 @@ func (c *Core) DeclareLost(id event.Producer, by, reason string, done func(error
 		}
 		s := c.term.connection(id, d.Now)
 		switch {
+		case p.State == wire.State_STATE_DROPPED:
+			return cell.Errorf(cell.Conflict, "%v was dropped, and every event that it had confirmed has landed", id)
 		case p.Left():
 			return cell.Errorf(cell.Conflict, "%v has retired, and all its events have landed", id)
 		case s != nil && !s.cannotLand() && !c.mayAwaitConfirmation(s):

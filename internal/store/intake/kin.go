@@ -33,7 +33,7 @@ func (c *Core) landedElsewhere(p *ledger.Producer) (count event.Seq) {
 // if others have landed events since their welcomes. Only a welcome makes a journal read those events' ids.
 func (c *Core) tellOfDepartures(notices []*wire.Notice) {
 	for _, n := range notices {
-		if c.term == nil || n.Kind != wire.NoticeKind_NOTICE_RETIRED && n.Kind != wire.NoticeKind_NOTICE_LOST {
+		if c.term == nil || !n.Kind.Leaves() {
 			continue
 		}
 		for _, p := range c.applied.Members(n.Host) {

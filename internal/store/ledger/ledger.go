@@ -56,8 +56,8 @@ type Ledger struct {
 	hosts       map[string][]*Producer // those in the minimum, by epoch
 	departed    departed
 	minimum     boundHeap
-	open        []Window // by start
-	losses      []*wire.Loss
+	open        []Window     // by start
+	losses      []*wire.Loss // and drops
 	readers     map[string]*wire.ReaderPosition
 	droppedBy   string
 	marks       []*wire.LedgerMark

@@ -26,6 +26,8 @@ type naming struct {
 	MaxSkewMS uint32
 	// ByCopy says that Runs are a copy's, from whose word a recovered cell has recreated the epoch.
 	ByCopy bool
+	// Droppable is set if the epoch could be dropped in some life of the cell. See Ledger.FenceAfter.
+	Droppable *wire.Droppable
 }
 
 // Landed is the names of the events that have landed under p.
@@ -58,7 +60,11 @@ func (l *Ledger) Name(n *wire.Naming) error {
 	case tail[0].After != p.Seq:
 		return fmt.Errorf("the runs of %v change after seq %d, and %d have landed", p.Producer, tail[0].After, p.Seq)
 	}
-	p.naming = naming{Runs: p.Runs.Splice(tail), Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: max(p.MaxSkewMS, n.MaxSkewMs)}
+	droppable := n.Droppable
+	if n.Closed {
+		droppable = p.Droppable
+	}
+	p.naming = naming{Runs: p.Runs.Splice(tail), Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: max(p.MaxSkewMS, n.MaxSkewMs), Droppable: droppable}
 	l.findLimit(p)
 	return nil
 }
@@ -70,11 +76,11 @@ func namingOf(n *wire.Naming, journalID []byte) (naming, error) {
 		return naming{Runs: runs.Unnamed(journalID)}, nil
 	}
 	table, err := runs.TableOf(n.Runs)
-	return naming{Runs: table, Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: n.MaxSkewMs, ByCopy: n.ByCopy}, err
+	return naming{Runs: table, Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: n.MaxSkewMs, ByCopy: n.ByCopy, Droppable: n.Droppable}, err
 }
 
 func (n naming) wire() *wire.Naming {
-	return &wire.Naming{Runs: n.Runs.Wire(), Closed: n.Closed, Owes: n.Owes.Wire(), MaxSkewMs: n.MaxSkewMS, ByCopy: n.ByCopy}
+	return &wire.Naming{Runs: n.Runs.Wire(), Closed: n.Closed, Owes: n.Owes.Wire(), MaxSkewMs: n.MaxSkewMS, ByCopy: n.ByCopy, Droppable: n.Droppable}
 }
 
 func (l *Ledger) findLimit(p *Producer) {

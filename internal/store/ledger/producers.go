@@ -32,9 +32,7 @@ type Producer struct {
 }
 
 // Left reports whether p has left the minimum.
-func (p *Producer) Left() bool {
-	return p.State == wire.State_STATE_RETIRED || p.State == wire.State_STATE_LOST
-}
+func (p *Producer) Left() bool { return p.State.Left() }
 
 // Standing describes p as of the entry at index.
 func (p *Producer) Standing(index uint64) *wire.Standing {
@@ -131,6 +129,9 @@ func (l *Ledger) Note(n *wire.Notice) error {
 		p.State = wire.State_STATE_RETIRED
 	case n.Kind == wire.NoticeKind_NOTICE_LOST && fenced && n.Loss != nil && l.mayStartLoss(p, event.Time(n.Loss.From)):
 		p.State = wire.State_STATE_LOST
+		l.losses = append(l.losses, n.Loss)
+	case n.Kind == wire.NoticeKind_NOTICE_DROPPED && fenced && l.FenceAfter(p) > 0 && n.Loss.GetDropped() && event.Time(n.Loss.From) == p.Bound:
+		p.State = wire.State_STATE_DROPPED
 		l.losses = append(l.losses, n.Loss)
 	default:
 		return fmt.Errorf("%v does not fit %v, which is in %v", n.Kind, id, p.State)

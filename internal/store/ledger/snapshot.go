@@ -13,8 +13,8 @@ import (
 // departed is the producers that have left, in order. They are kept for ever and never change, so
 // copies of the table share them, and a copy takes no time.
 type departed struct {
-	tree *btree.BTreeG[*Producer]
-	lost int
+	tree          *btree.BTreeG[*Producer]
+	lost, dropped int
 }
 
 func newDeparted() departed {
@@ -26,12 +26,15 @@ func compareNames(a, b *Producer) int { return a.Compare(b.Producer) }
 
 func (d *departed) add(p *Producer) {
 	d.tree.ReplaceOrInsert(p)
-	if p.State == wire.State_STATE_LOST {
+	switch p.State {
+	case wire.State_STATE_LOST:
 		d.lost++
+	case wire.State_STATE_DROPPED:
+		d.dropped++
 	}
 }
 
-func (d *departed) clone() departed { return departed{d.tree.Clone(), d.lost} }
+func (d *departed) clone() departed { return departed{d.tree.Clone(), d.lost, d.dropped} }
 
 func (d *departed) from(first event.Producer) iter.Seq[*Producer] {
 	return func(yield func(*Producer) bool) { d.tree.AscendGreaterOrEqual(&Producer{Producer: first}, yield) }
@@ -81,7 +84,10 @@ func (s *Snapshot) Producers(first event.Producer, withDeparted bool) iter.Seq[*
 // Level is the cell's level.
 func (s *Snapshot) Level() int { return wire.LevelOf(s.rest.Level) }
 
-// Departed counts the producers that have left.
+// Departed counts the producers that have retired, and those that were declared lost.
 func (s *Snapshot) Departed() (retired, lost int) {
-	return s.departed.tree.Len() - s.departed.lost, s.departed.lost
+	return s.departed.tree.Len() - s.departed.lost - s.departed.dropped, s.departed.lost
 }
+
+// Dropped counts the producers that were dropped.
+func (s *Snapshot) Dropped() int { return s.departed.dropped }

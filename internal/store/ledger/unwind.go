@@ -73,7 +73,7 @@ func (u *Unwinding) Take(e *entry.Entry) error {
 		s := u.of(n.Host, n.Epoch)
 		s.enrolled = s.enrolled || n.Kind == wire.NoticeKind_NOTICE_ENROLLED
 		s.fenced = s.fenced || n.Kind == wire.NoticeKind_NOTICE_FENCED
-		s.left = s.left || n.Kind == wire.NoticeKind_NOTICE_RETIRED || n.Kind == wire.NoticeKind_NOTICE_LOST
+		s.left = s.left || n.Kind.Leaves()
 	}
 	for _, n := range e.Forced {
 		u.of(n.Host, n.Epoch).forced = true

@@ -101,7 +101,9 @@ func CheckNoneForgotten(l *ledger.Ledger, runsKnown func(*ledger.Producer) bool,
 	lost, away := map[string]bool{}, map[string]bool{}
 	_, losses := l.Open(l.Watermark(), event.MaxTime)
 	for _, loss := range losses {
-		lost[loss.Host] = true
+		if !loss.Dropped {
+			lost[loss.Host] = true
+		}
 	}
 	for _, p := range l.Minimum() {
 		if !runsKnown(p) {

@@ -77,7 +77,7 @@ func GiveUp(applied *ledger.Snapshot, earlier []byte) func(iter.Seq[consensus.Cu
 		cut.savePart() // even an empty one, as epochs may have left with no more events
 		for id, e := range cut.epochs {
 			e.Saved = runs.Union(cut.saved[id]).Through(event.Seq(e.Seq)).Wire()
-			e.Partial = !cut.named[id] && e.State != wire.State_STATE_RETIRED && e.State != wire.State_STATE_LOST
+			e.Partial = !cut.named[id] && !e.State.Left()
 		}
 		for _, e := range givenUpIn(earlier) {
 			cut.add(&wire.GivenUpEpoch{Enrolled: e.Enrolled, Seq: e.Seq, State: e.State})
@@ -176,6 +176,8 @@ func (cut *cutOff) follow(e *entry.Entry) {
 			cut.leave(id, n.Departure, wire.State_STATE_RETIRED)
 		case n.Kind == wire.NoticeKind_NOTICE_LOST:
 			cut.leave(id, n.Departure, wire.State_STATE_LOST)
+		case n.Kind == wire.NoticeKind_NOTICE_DROPPED:
+			cut.leave(id, n.Departure, wire.State_STATE_DROPPED)
 		}
 	}
 	for _, r := range e.Recaps {
@@ -243,7 +245,7 @@ func (cut *cutOff) inherit(earlier []*wire.GivenUpEpoch) map[event.Producer]bool
 		switch known := cut.epochs[id]; {
 		case known == nil:
 			cut.add(e)
-		case known.Seq > e.Seq || known.State == wire.State_STATE_RETIRED || known.State == wire.State_STATE_LOST || known.Naming.Closed,
+		case known.Seq > e.Seq || known.State.Left() || known.Naming.Closed,
 			uint64(tableOf(known.Naming).Shared(tableOf(e.Naming))) < known.Seq:
 			continue
 		default:

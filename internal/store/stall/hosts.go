@@ -40,6 +40,7 @@ type HostList struct {
 func (v *View) ListHosts(q HostQuery) *HostList {
 	list := &HostList{query: q, table: v.Applied.Snapshot(), members: map[event.Producer]cell.Host{}}
 	list.counts.Retired, list.counts.Lost = list.table.Departed()
+	list.counts.Dropped = list.table.Dropped()
 	for _, p := range v.Applied.Minimum() {
 		if states[p.State] == cell.StateFenced {
 			list.counts.Fenced++
@@ -60,7 +61,7 @@ func (l *HostList) Page() cell.HostPage {
 	if first.Compare(q.After) < 0 {
 		first = q.After
 	}
-	withDeparted := q.wantsState(cell.StateRetired) || q.wantsState(cell.StateLost)
+	withDeparted := q.wantsState(cell.StateRetired) || q.wantsState(cell.StateLost) || q.wantsState(cell.StateDropped)
 	for p := range l.table.Producers(first, withDeparted) {
 		if !q.wantsHost(p.Host) { // the wanted names are next to each other
 			break
@@ -104,7 +105,7 @@ func (v *View) describe(p *ledger.Producer, withWords bool) cell.Host {
 
 var states = map[wire.State]cell.State{
 	wire.State_STATE_LIVE: cell.StateLive, wire.State_STATE_FENCED: cell.StateFenced,
-	wire.State_STATE_RETIRED: cell.StateRetired, wire.State_STATE_LOST: cell.StateLost,
+	wire.State_STATE_RETIRED: cell.StateRetired, wire.State_STATE_LOST: cell.StateLost, wire.State_STATE_DROPPED: cell.StateDropped,
 }
 
 // hostIsUp reports whether a host's agent is in touch, whichever epoch it runs and even if it is refused.

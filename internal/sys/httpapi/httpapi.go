@@ -33,7 +33,7 @@ var statuses = map[cell.Code]int{
 	cell.Level: http.StatusConflict, cell.TrackerFenced: http.StatusConflict,
 	cell.CursorExpired: http.StatusGone, cell.CursorDiverged: http.StatusGone, cell.Resealed: http.StatusGone, cell.Sealed: http.StatusGone,
 	cell.TooLarge: http.StatusRequestEntityTooLarge, cell.Internal: http.StatusInternalServerError,
-	cell.Unavailable: http.StatusServiceUnavailable, cell.NotEnrolled: http.StatusServiceUnavailable,
+	cell.Unavailable: http.StatusServiceUnavailable, cell.NotEnrolled: http.StatusServiceUnavailable, cell.NotLanded: http.StatusGatewayTimeout,
 	cell.JournalFull: http.StatusInsufficientStorage, cell.BadEncoding: http.StatusUnsupportedMediaType,
 }
 
