@@ -16,7 +16,9 @@ type Row struct {
 	RunningUS   *big.Int
 	VCPUMilliUS *big.Int
 	MemoryMiBUS *big.Int
+	SizesUS     map[string]*big.Int // microseconds times each further size, without sums of 0; nil if none is left
 	Values      map[string]*big.Int // the sum of each meter; nil if there is none
+	Lines       []RowLine           // nil if no amount has dimensions, or if the lines have not been read
 	Commit      int64               // the number of the commit that wrote it; 0 if it is provisional, or in format 2
 }
 

@@ -62,19 +62,22 @@ func (h History) Close(start event.Time) (c Closed) {
 	}
 	totals := map[string]*billing.Row{}
 	for _, key := range slices.SortedFunc(maps.Keys(sums.rows), rowKey.compare) {
-		r := sums.rows[key]
-		if r.Events == 0 && r.RunningUS.Sign() == 0 && r.VCPUMilliUS.Sign() == 0 && r.MemoryMiBUS.Sign() == 0 && r.Values == nil {
+		r := *sums.rows[key]
+		r.Lines = slices.Clone(r.Lines)
+		tidyLines(&r)
+		if r.Events == 0 && r.RunningUS.Sign() == 0 && r.VCPUMilliUS.Sign() == 0 && r.MemoryMiBUS.Sign() == 0 && r.Values == nil && r.SizesUS == nil && r.Lines == nil {
 			continue
 		}
 		if key.start != start {
-			c.Adjustments = append(c.Adjustments, *r)
+			c.Adjustments = append(c.Adjustments, r)
 		}
 		if totals[key.tenant] == nil {
 			totals[key.tenant] = newRow(key.tenant, start, end)
 		}
-		addRow(totals[key.tenant], r)
+		addRow(totals[key.tenant], sums.rows[key])
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(totals)) {
+		tidyLines(totals[tenant])
 		c.Rows = append(c.Rows, *totals[tenant])
 	}
 	return c
@@ -127,10 +130,15 @@ func (s sums) addCovers(tenant string, covers []naive.Cover, end event.Time, sig
 	for _, c := range covers {
 		for from := c.From; from < min(c.To, end); {
 			r := s.row(tenant, from)
-			micros := big.NewInt(sign * int64(min(c.To, r.End)-from))
-			r.RunningUS.Add(r.RunningUS, micros)
-			r.VCPUMilliUS.Add(r.VCPUMilliUS, new(big.Int).Mul(micros, big.NewInt(c.VCPUMilli)))
-			r.MemoryMiBUS.Add(r.MemoryMiBUS, new(big.Int).Mul(micros, big.NewInt(c.MemoryMiB)))
+			line := newLine(c.Dimensions)
+			line.RunningUS.SetInt64(sign * int64(min(c.To, r.End)-from))
+			line.VCPUMilliUS.Mul(line.RunningUS, big.NewInt(c.VCPUMilli))
+			line.MemoryMiBUS.Mul(line.RunningUS, big.NewInt(c.MemoryMiB))
+			for _, size := range c.Sizes {
+				line.SizesUS = addSums(line.SizesUS, map[string]*big.Int{size.Name: new(big.Int).Mul(line.RunningUS, big.NewInt(size.Amount))})
+			}
+			addAmounts(r, line)
+			addLine(r, line)
 			from = r.End
 		}
 	}
@@ -139,24 +147,27 @@ func (s sums) addCovers(tenant string, covers []naive.Cover, end event.Time, sig
 func (s sums) addMeters(e *naive.Event) {
 	for _, v := range e.Values {
 		if !event.IsSize(v.Name) {
-			addMeter(s.row(e.Tenant, e.Place()), v.Name, big.NewInt(v.Amount))
+			r, line := s.row(e.Tenant, e.Place()), newLine(e.Dimensions)
+			line.Values = map[string]*big.Int{v.Name: big.NewInt(v.Amount)}
+			addAmounts(r, line)
+			addLine(r, line)
 		}
 	}
 }
 
-func addMeter(r *billing.Row, name string, amount *big.Int) {
-	if r.Values == nil {
-		r.Values = map[string]*big.Int{}
-	}
-	r.Values[name] = new(big.Int).Add(cmp.Or(r.Values[name], new(big.Int)), amount)
+// addAmounts adds to a row's own amounts. It leaves the row's lines alone.
+func addAmounts(to *billing.Row, more billing.RowLine) {
+	to.RunningUS.Add(to.RunningUS, more.RunningUS)
+	to.VCPUMilliUS.Add(to.VCPUMilliUS, more.VCPUMilliUS)
+	to.MemoryMiBUS.Add(to.MemoryMiBUS, more.MemoryMiBUS)
+	to.SizesUS = withoutZeros(addSums(to.SizesUS, more.SizesUS))
+	to.Values = addSums(to.Values, more.Values)
 }
 
 func addRow(to, r *billing.Row) {
 	to.Events += r.Events
-	to.RunningUS.Add(to.RunningUS, r.RunningUS)
-	to.VCPUMilliUS.Add(to.VCPUMilliUS, r.VCPUMilliUS)
-	to.MemoryMiBUS.Add(to.MemoryMiBUS, r.MemoryMiBUS)
-	for name, amount := range r.Values {
-		addMeter(to, name, amount)
+	addAmounts(to, billing.RowLine{RunningUS: r.RunningUS, VCPUMilliUS: r.VCPUMilliUS, MemoryMiBUS: r.MemoryMiBUS, SizesUS: r.SizesUS, Values: r.Values})
+	for _, line := range r.Lines {
+		addLine(to, line)
 	}
 }
