@@ -38,10 +38,13 @@ type base struct {
 
 const lengthBytes = 4
 
+// RecordLength returns the bytes of the first of some records.
 func RecordLength(records []byte) int { return int(binary.LittleEndian.Uint32(records)) }
 
+// RecordKey returns the sandbox of the first of some records.
 func RecordKey(records []byte) *ident.Key { return (*ident.Key)(records[lengthBytes:]) }
 
+// RecordTenant returns the tenant of the first of some records.
 func RecordTenant(records []byte) uint32 {
 	tenant, _ := binary.Uvarint(records[lengthBytes+ident.KeyBytes:])
 	return uint32(tenant)

@@ -29,6 +29,7 @@ type meter struct {
 // Use says what a meter of a slice is a sum of.
 type Use uint8
 
+// The uses of a meter.
 const (
 	Summed      Use = iota // the value with its name
 	UsageEvents            // events of the type usage, which are in no step
@@ -61,6 +62,7 @@ type segment struct {
 	parts  *[MeterPart + 2]uint32 // where each starts
 }
 
+// MeterPart is the part of a segment that follows the shards.
 const MeterPart = ident.Shards
 
 func (d *draft) bytes() int64 {

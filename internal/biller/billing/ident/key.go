@@ -15,8 +15,10 @@ import (
 // sized string, and then the name. The first byte is its shard.
 type Key [KeyBytes]byte
 
+// KeyBytes is the length of a Key.
 const KeyBytes = 16
 
+// KeyOf returns the key of a tenant's sandbox.
 func KeyOf(tenant, sandbox string) Key { return hashName(make([]byte, 0, 128), tenant, sandbox) }
 
 func hashName(prefix []byte, tenant, sandbox string) Key {
@@ -91,6 +93,7 @@ func (x *Index) Fill(slot *keySlot, k *Key) {
 	}
 }
 
+// ReleasedKey returns the key that release 0.1 gave a sandbox in one cell.
 func ReleasedKey(cell int, tenant, sandbox string) Key {
 	return hashName(binary.AppendUvarint(make([]byte, 0, 128), uint64(cell)), tenant, sandbox)
 }

@@ -84,6 +84,7 @@ func (n *Table[T]) table() []atomic.Uint64 {
 	return nil
 }
 
+// All returns the values in the order of their numbers.
 func (n *Table[T]) All() []T {
 	if values := n.values.Load(); values != nil {
 		return *values
@@ -91,6 +92,7 @@ func (n *Table[T]) All() []T {
 	return nil
 }
 
+// Value returns the value that has a number.
 func (n *Table[T]) Value(number uint32) T { return (*n.values.Load())[number] }
 
 // WarmNumbers fetches what numbering the first few of some names will read.
@@ -119,12 +121,15 @@ type Names struct {
 	Hosts   Table[rules.Host]
 }
 
+// TenantNumber returns a tenant's number, and copies the name if it is new.
 func (n *Names) TenantNumber(name string) uint32 { return n.Tenants.number(name, strings.Clone) }
 
+// HostNumber returns a host's number, and copies the name if it is new.
 func (n *Names) HostNumber(h rules.Host) uint32 {
 	return n.Hosts.number(h, func(h rules.Host) rules.Host { return rules.Host{Cell: h.Cell, Name: strings.Clone(h.Name)} })
 }
 
+// CellOf returns the slot of the cell that a step's host is in.
 func (n *Names) CellOf(s *rules.Step) int { return n.Hosts.Value(s.Host).Cell }
 
 // Borrow returns bytes as a string that is valid only as long as they are.

@@ -35,6 +35,7 @@ func (r *Records) Add(record []byte) (grown int) {
 	return grown
 }
 
+// Chunks returns all the records, in order.
 func (r *Records) Chunks() [][]byte { return append(slices.Clip(r.full), r.last) }
 
 // Share returns records that can be added to without changing r. They last until r is released.
@@ -42,6 +43,7 @@ func (r *Records) Share() Records {
 	return Records{full: slices.Clip(r.full), last: slices.Clip(r.last), Room: r.Room}
 }
 
+// Release empties the Records, and lets others reuse the chunks.
 func (r *Records) Release() {
 	for _, chunk := range r.Chunks() {
 		if cap(chunk) == mostChunk {

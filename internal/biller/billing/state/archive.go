@@ -26,6 +26,7 @@ import (
 // ErrBadState marks saved state that is damaged, missing, or of an unknown version.
 var ErrBadState = history.ErrBadState
 
+// ErrMalformed marks a sandbox that cannot be decoded.
 var ErrMalformed = fmt.Errorf("%w: a sandbox is malformed", ErrBadState)
 
 // Record is the decoded form.
@@ -38,6 +39,7 @@ type Record struct {
 // Unarchivable has the flags of the steps that must not be archived.
 const Unarchivable = rules.StandIn | rules.Archived
 
+// AppendRecord encodes a record, given steps from EncodeSteps.
 func AppendRecord(dst []byte, k *ident.Key, tenant, name string, steps []byte) []byte {
 	dst = varint.AppendSized(varint.AppendSized(dst, tenant), name)
 	if name == "" {
@@ -78,6 +80,7 @@ func (st *Store) DecodeSteps(dst []rules.Step, list []byte) ([]rules.Step, bool)
 	return dst, r.Done()
 }
 
+// ReadRecord decodes what AppendRecord wrote.
 func (st *Store) ReadRecord(body []byte) (Record, error) {
 	r := varint.NewReader(body)
 	found := st.decodeRecord(&r)
@@ -100,6 +103,7 @@ func (st *Store) decodeRecord(r *varint.Reader) (found Record) {
 	return found
 }
 
+// RetiredBytes is the memory of the records that wait for the next run of the archive.
 func (st *Store) RetiredBytes() (n int64) {
 	for i := range st.Shards {
 		n += int64(st.Shards[i].Retired.Room)

@@ -47,10 +47,13 @@ type Sandbox struct {
 	Text []byte
 }
 
+// Name returns the sandbox's name, which is empty if it is unknown.
 func (sb *Sandbox) Name() string { return ident.Borrow(sb.Text[:sb.NameBytes]) }
 
+// Older returns the encoded steps that have been put away, and that the archive lacks.
 func (sb *Sandbox) Older() []byte { return sb.Text[sb.NameBytes:] }
 
+// SetText keeps copies of a name and of older steps.
 func (sb *Sandbox) SetText(name string, older []byte) {
 	sb.Text = append(append(make([]byte, 0, len(name)+len(older)), name...), older...)
 	sb.NameBytes = int32(len(name))
@@ -76,11 +79,11 @@ func (sb *Sandbox) SetSteps(steps []rules.Step) {
 type state uint8
 
 const (
-	// Tangled: by the rules, until it is settled.
+	// Tangled is billed by the rules, until it is settled.
 	Tangled state = iota
-	// Running: only its last step has cover left, which lasts for the whole of its lease.
+	// Running says that only its last step has cover left, which lasts for the whole of its lease.
 	Running
-	// Reaped: as tangled, and its last event is a reap, so it goes to the archive once it rests.
+	// Reaped is billed as Tangled is, and its last event is a reap, so it goes to the archive once it rests.
 	Reaped
 )
 
@@ -96,6 +99,7 @@ const (
 // Rests returns the time from which on the sandbox can be archived.
 func (sb *Sandbox) Rests() event.Time { return max(sb.Settled, sb.Last+Margin, sb.Due+1) }
 
+// HeldBytes is about the memory of the shard's sandboxes.
 func (sh *Shard) HeldBytes() int64 {
 	return int64(cap(sh.Sandboxes))*sandboxBytes + int64(len(sh.Sandboxes))*textBytes + sh.longNames
 }
@@ -117,6 +121,7 @@ func (sh *Shard) Add(sandboxes ...Sandbox) {
 	sh.longNames += longNames(sandboxes)
 }
 
+// Resize leaves room for so many more sandboxes, and a few besides.
 func (sh *Shard) Resize(more int) {
 	room := len(sh.Sandboxes) + more
 	room += room/8 + 4
@@ -162,6 +167,7 @@ func bloomBits(k *ident.Key) (bits [4]uint16) {
 	return bits
 }
 
+// Abandon notes that a sandbox has been put away with a stay still open.
 func (sh *Shard) Abandon(k *ident.Key) {
 	if sh.abandoned == nil {
 		sh.abandoned = new([abandonedBytes]byte)
@@ -171,6 +177,7 @@ func (sh *Shard) Abandon(k *ident.Key) {
 	}
 }
 
+// MayBeAbandoned reports false if Abandon has never had the key.
 func (sh *Shard) MayBeAbandoned(k *ident.Key) bool {
 	if sh.abandoned == nil {
 		return false

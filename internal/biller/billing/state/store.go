@@ -41,6 +41,7 @@ func New(config Config, firstFile int64) *Store {
 	return st
 }
 
+// Measure tells the Budget what the sandboxes now take.
 func (st *Store) Measure() {
 	held := st.Unnamed.HeldBytes()
 	for i := range st.Shards {

@@ -15,6 +15,7 @@ import (
 // int64 and a stretch of time.
 type Sum [3]uint64
 
+// Add adds v to the sum.
 func (s *Sum) Add(v Sum) {
 	var carry uint64
 	s[0], carry = bits.Add64(s[0], v[0], 0)
@@ -22,6 +23,7 @@ func (s *Sum) Add(v Sum) {
 	s[2] += v[2] + carry
 }
 
+// AddProduct adds a × b to the sum.
 func (s *Sum) AddProduct(a, b int64) {
 	high, low := bits.Mul64(uint64(a), uint64(b))
 	high -= uint64(b)&uint64(a>>63) + uint64(a)&uint64(b>>63)
@@ -65,8 +67,10 @@ func (s Sum) Append(dst []byte) []byte {
 	return dst
 }
 
+// Read decodes what Append wrote.
 func Read(r *varint.Reader) Sum { return Sum{uint64(r.Int()), uint64(r.Int()), uint64(r.Int())} }
 
+// Of returns the low 192 bits of n.
 func Of(n *big.Int) (s Sum) {
 	mask := new(big.Int).SetUint64(1<<64 - 1)
 	for i := range s {
