@@ -57,9 +57,7 @@ func (b *Builder) Add(e *Event) {
 			b.Amounts = append(b.Amounts, v.Amount)
 		}
 	}
-	if e.Moved() {
-		b.Moves = append(b.Moves, Move{b.Len(), e.ReportedTime, e.ClockFault, e.Guessed})
-	}
+	b.Moves = e.AppendMove(b.Moves, b.Len())
 	b.IDs.Packed = PackID(b.IDs.Packed, e.ID)
 	b.IDs.end(b.Len())
 	b.Refs = append(b.Refs, b.intern(s))

@@ -24,12 +24,27 @@ type Shape struct {
 	Note       NoteKind
 }
 
-// Move records that the event at Index did not keep its own time.
+// Move records that the event at Index did not keep its own time, or is guessed. A guessed event that kept its
+// time has that time as Reported.
 type Move struct {
 	Index      int
 	Reported   Time
 	ClockFault bool
 	Guessed    bool
+}
+
+// Moved reports whether the event, which has the given time, did not keep its own.
+func (m *Move) Moved(t Time) bool { return !m.Guessed || m.Reported != t }
+
+// AppendMove appends the Move of an event that has the given index, if the event needs one.
+func (e *Event) AppendMove(moves []Move, index int) []Move {
+	switch {
+	case e.Moved():
+		return append(moves, Move{index, e.ReportedTime, e.ClockFault, e.Guessed})
+	case e.Guessed:
+		return append(moves, Move{Index: index, Reported: e.Time, Guessed: true})
+	}
+	return moves
 }
 
 // Columns is a run of one producer's consecutive events, held by field. Work that depends only
@@ -149,7 +164,10 @@ func (c *Columns) All() iter.Seq2[int, *Event] {
 				Tracked: shape.Tracked, Boot: shape.Boot, Change: shape.Change, Note: shape.Note,
 			}
 			if len(moves) > 0 && moves[0].Index == i {
-				e.ReportedTime, e.ClockFault, e.Guessed = moves[0].Reported, moves[0].ClockFault, moves[0].Guessed
+				if moves[0].Moved(e.Time) {
+					e.ReportedTime, e.ClockFault = moves[0].Reported, moves[0].ClockFault
+				}
+				e.Guessed = moves[0].Guessed
 				moves = moves[1:]
 			}
 			if !yield(i, &e) {

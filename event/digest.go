@@ -89,7 +89,9 @@ func (c *Columns) TalliesBy(key DigestKey, first Seq, stretchAt func(Time) (star
 				tally.Digest += key.Term(first+Seq(i), times[i])
 			}
 			for ; len(moves) > 0 && moves[0].Index < i; moves = moves[1:] {
-				tally.Moved++
+				if moves[0].Moved(times[moves[0].Index]) {
+					tally.Moved++
+				}
 			}
 			tally.Events = uint64(i - from)
 			if !yield(start, tally) {

@@ -138,8 +138,8 @@ type Event struct {
 	// Set by the journal only.
 	ReportedTime Time // if the event was moved, the time that it could not keep; else Unset
 	ClockFault   bool // moved while the host had no good clock
-	// Guessed says that an untracked event was moved by an estimate of its clock's error. It needs level 2.
-	// A tracked event says so in its Boot instead.
+	// Guessed says that the journal cannot vouch for the event's time, so the bill lists its sandbox. Either the clock's error
+	// is an estimate, or more than one clock can have given the caller's time. The event need not be moved. It needs level 2.
 	Guessed bool
 }
 

@@ -14,6 +14,8 @@ type Uptime struct {
 type Hints struct {
 	// Uptime was read together with the event's Time, and so names the clock that gave that time.
 	Uptime Uptime
+	// Deduced says that a tracker worked Uptime out from Time. Another clock may have given that time instead.
+	Deduced bool
 	// DerivedID says that the event's id is a hash of everything that the daemon said. An event whose
 	// id is known is then a duplicate, even if the tracker has added other terms to it this time.
 	DerivedID bool

@@ -53,7 +53,7 @@ const maxDatingParts = 64
 
 // parts reports whether an event with such flags needs another record than run's.
 func (c *Commit) parts(ids wal.Flags) bool {
-	mixes := wal.Origin{Flags: c.runIDs | ids}.Mixed()
+	mixes := wal.Origin{Flags: c.runIDs | ids}.Mixed() || (ids^c.runIDs)&wal.FlagRemoteTimes != 0
 	return (ids^c.runIDs)&wal.FlagLocalIDs != 0 || mixes && len(c.full) < maxDatingParts
 }
 
@@ -238,7 +238,8 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 			}
 			by = j.dateStop(e, &placed, &saved[i], &at, by, from)
 			by = j.markUndated(e, &at, by, from)
-			c.add(&placed, by, j.idFlags(e, &placed, &at), limit)
+			unjudged := j.markIfUnsure(&placed, &d, &at)
+			c.add(&placed, by, j.idFlags(e, &placed, &at)|unjudged, limit)
 			j.noteIfLate(&late, e, &placed)
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
@@ -274,6 +275,9 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 			}
 		}
 		try, q := a.describe(&e, j.place(&e, &at), w)
+		if e.Guessed {
+			needed = level.Tracked
+		}
 		saved[i] = Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}
 		w.queries, w.attempts = append(w.queries, q), append(w.attempts, try)
 		if len(w.queries) < retryid.Group && i+1 < len(saved) {

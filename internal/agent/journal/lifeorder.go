@@ -42,7 +42,7 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d *datin
 	}
 	// A tracker dates a missing note just before a late start, so that note can precede saved takes and stops.
 	if takenForTrue && nearWall && given.Note != event.Missing && (t.Add(j.opt.MaxSkew) < since || turnedSince) {
-		*d = dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readNear, Delta: clock.Offset(at.time - at.wall)}}
+		*d = dating{present: at.unchecked, bare: true, given: t, callerClock: callerClock{Doubt: readNear, Delta: clock.Offset(at.time - at.wall)}}
 		if at.blind {
 			d.Doubt, d.Delta = readThere, clock.Offset(min(at.wall-t, 0))
 		}

@@ -16,6 +16,8 @@ type dating struct {
 	callerClock      // with neither Via nor present, the time plus Delta is true
 	present     bool // Via is the spell of the append, which may have no name yet
 	stamped     bool // the journal gave the time, when the append was called
+	bare        bool // nothing names the clock that gave the time, so the journal has chosen one
+	estimated   bool // the clock's boot ended before its error was measured
 	given       event.Time
 	// read is the given time plus Delta, but no later than the journal has seen that clock go. It is
 	// set only for a clock that is not the present one.
@@ -34,6 +36,7 @@ func (j *Journal) place(e *event.Event, at *reading) (asked ownTime) {
 		asked.age += event.Time(d.Delta)
 	}
 	j.placeBy(e, &d, at)
+	e.Guessed = j.needsMark(e, &d, at)
 	return asked
 }
 
@@ -47,7 +50,9 @@ func (j *Journal) date(e *event.Event, at *reading) dating {
 	case e.Time == event.Unset:
 		return dating{present: at.unchecked, given: at.stamp, stamped: true}
 	case j.uptimeOf(e, at).BootID != "":
-		return j.dateByUptime(e.Time, &e.Hints.Uptime, *at)
+		d := j.dateByUptime(e.Time, &e.Hints.Uptime, *at)
+		d.bare = d.bare || e.Hints.Deduced
+		return d
 	case at.byJournal && at.byClock != Clock{}:
 		return j.dateByClock(e.Time, at.byClock, *at)
 	case at.byJournal:
@@ -72,11 +77,12 @@ func (j *Journal) dateOwnTime(t event.Time, at reading) dating {
 // dateByForeignClocks corrects a time that was taken for true, if a clock that only another journal saw has given it.
 func (j *Journal) dateByForeignClocks(d dating, at reading) dating {
 	t := d.given
+	d.bare = true
 	if len(j.recalled.Clocks) == 0 || at.unchecked || d.unchecked() || d.Delta != 0 {
 		return d
 	}
 	if shift := j.foreignShift(t, t > at.time.Add(j.opt.MaxSkew), at.time); shift != 0 {
-		return dating{given: t, read: t + shift, callerClock: callerClock{Delta: clock.Offset(shift)}}
+		return dating{bare: true, given: t, read: t + shift, callerClock: callerClock{Delta: clock.Offset(shift)}}
 	}
 	return d
 }
@@ -128,6 +134,9 @@ func (j *Journal) dateByWall(t event.Time, w *wall, at reading) (d dating) {
 	if d.given = t; !by.Within(sameClock, w.Offset) {
 		d.Delta = by - w.Offset
 	}
+	if w.BootID != j.opt.BootID && !d.Delta.Within(j.opt.MaxSkew, 0) {
+		d.estimated = w.Unchecked || j.spells.Boots.IsGuessed(w.BootID)
+	}
 	if !d.present {
 		d.read = min(t, w.Offset.At(w.To)) + event.Time(d.Delta)
 	}
@@ -142,11 +151,11 @@ func (j *Journal) dateHold(token string, at reading) dating {
 	d.given, _ = holds.TimeOf(token) // the append has checked the token
 	switch p := j.spells.ofHold(token, at.time); {
 	case p == nil && j.holds.Get(token) == nil && d.given > at.time.Add(j.opt.MaxSkew), p == nil && holds.TagOf(token) != soundTag:
-		d.present, d.Doubt = at.unchecked, readElsewhere
+		d.present, d.Doubt, d.bare = at.unchecked, readElsewhere, true
 		return d
 	case p == nil:
 	case p.Shift != nil:
-		d.Delta = *p.Shift
+		d.Delta, d.estimated = *p.Shift, j.spells.Boots.IsGuessed(p.BootID)
 	default:
 		d.Via = p.From
 	}

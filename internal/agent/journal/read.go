@@ -30,12 +30,20 @@ func IsDamage(err error) bool { return wal.IsDamage(err) }
 // If the event after seq cannot be read, the error is a *Damage.
 func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 	var b Batch
-	read, err := j.log.Read(seq, through, b.addClues)
+	var unjudged []unjudgedRun
+	suspect := j.suspectsAClock()
+	read, err := j.log.Read(seq, through, func(r *wal.Record, first, last event.Seq, c *event.Columns) {
+		b.addClues(r, first, last, c)
+		if suspect && r.Is(wal.FlagPromptTimes|wal.FlagRemoteTimes) {
+			unjudged = append(unjudged, unjudgedRun{r.Origin, int(first - seq - 1), int(last - seq - 1)})
+		}
+	})
 	if err != nil {
 		return Batch{}, err
 	}
-	b.End, b.Block = read.End, read.Block
-	return b, nil
+	b.End = read.End
+	b.Block, err = j.markUnjudged(read.Block, unjudged)
+	return b, err
 }
 
 // Walk calls visit with each run of saved events after seq, in order. The

@@ -43,6 +43,8 @@ type recalled struct {
 	Tails       tails `json:"tails,omitzero"`
 	// The wrong clocks that those events show.
 	Clocks foreignClocks `json:"clocks,omitzero"`
+	// OtherFound is when the journal last found that another journal of the host had landed events, or Unset.
+	OtherFound event.Time `json:"other_found,omitzero"`
 
 	started   place // the end of the journal at the start
 	inherited place // the events up to here were there at the start, and have yet to be compared
@@ -184,6 +186,9 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 		end := landed.Epochs[epoch]
 		after := max(j.recalled.Epochs[epoch], min(j.reachedIn(epoch), landed.Alike[epoch]))
 		lacked := runs.Between(min(after, end), end).Without(landed.Known[epoch])
+		if len(lacked) > 0 {
+			j.recalled.OtherFound = r.began
+		}
 		if epoch == j.state.Epoch {
 			lacked = lacked.With(r.doubts)
 		}

@@ -97,6 +97,7 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 	}
 	toSound, anySound := c.shiftToEarlierClock(s, earlier, fits)
 	toWall, anyWall := c.shiftToWall(s, event.Time(clock.Offset(s.End)+toLater+skew), !fits(0) && !anySound)
+	toCaller, anyCaller := c.shiftToCallersClock(s, fits)
 	var shift clock.Offset
 	switch {
 	case s.sharesBoot(later):
@@ -106,6 +107,8 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 	case fits(0):
 	case anySound:
 		shift = toSound
+	case anyCaller:
+		shift = toCaller
 	case fits(*later.Shift): // a hardware clock is often as wrong at one boot as at the next
 		shift = *later.Shift
 	default: // as late as fits: the floor stands still while a host is cut off, so the boot before may have gone well past it
@@ -164,6 +167,18 @@ func (c *shiftChooser) shiftToWall(s *spell, limit event.Time, orGuess bool) (cl
 		gave := followed && slices.ContainsFunc(c.callers[w.BootID], func(o clock.Offset) bool { return o.Within(2*sameClock, w.Offset) })
 		if (gave || orGuess) && c.clearsFloor(s, shift) && max(w.Offset.At(w.To), event.Time(s.End)+event.Time(shift)) <= limit {
 			return shift, true
+		}
+	}
+	return 0, false
+}
+
+// shiftToCallersClock looks for a wall clock of a lost boot that could have been right, and that only a caller read, together
+// with the uptime. It returns the shift that puts the spell on that clock.
+func (c *shiftChooser) shiftToCallersClock(s *spell, fits func(clock.Offset) bool) (clock.Offset, bool) {
+	for _, read := range slices.Backward(c.callers[s.BootID]) {
+		seen := slices.ContainsFunc(c.walls, func(w wall) bool { return w.BootID == s.BootID && w.Offset.Within(c.maxSkew, read) })
+		if !seen && fits(read-s.Offset) {
+			return read - s.Offset, true
 		}
 	}
 	return 0, false

@@ -67,5 +67,5 @@ func TestP9ALostBootGoesByARightClockThatOnlyADaemonRead(t *testing.T) {
 	if e := a.lastSaved(); e.Time != happened && !e.ClockFault {
 		t.Errorf("it happened at %v, and lands at %v with no mark", happened, e.Time)
 	}
-	testkit.KnownBug(t, 752, a.lastMisbilled(happened))
+	testkit.Check(t, a.lastMisbilled(happened))
 }

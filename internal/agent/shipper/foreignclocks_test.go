@@ -7,7 +7,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // saveAt saves an event with an id and its caller's time.
@@ -69,32 +68,46 @@ func TestP9AJournalCorrectsATimeFromAClockThatOnlyAnotherSaw(t *testing.T) {
 	}
 }
 
-// The original is connected while its clock is wrong, so it could tell the cell. But it lands no caller's time from that clock,
-// and only such an event shows the clock to a copy. The daemon gives the copy a time with no uptime.
-func TestP9ACopyCorrectsABareTimeFromAClockThatItsConnectedOriginalSaw(t *testing.T) {
-	w, m := newWorld(t, 1)
-	w.elapsed += 2 * time.Hour
-	w.run(time.Second)
-	image := m.fs.Copy()
-	m.skew = -time.Hour
-	w.run(time.Second)
-	m.save(1)
-	read, happened := m.now().Wall, w.store.now()
-	w.run(2 * time.Second)
-	m.goAway()
-	w.copies = nil
-	other := w.add(image)
-	other.boots = 10
-	other.reboot()
-	w.run(5 * time.Second)
-	name := other.saveAt(read)
-	w.run(10 * time.Second)
-	w.wantAllLanded()
-	var wrong error
-	if off := w.billedAt(name).Sub(happened); off.Abs() > time.Second {
-		wrong = fmt.Errorf("the event is billed %v from its true time, with no mark", off)
+// The original lands no caller's time from its wrong clock, and only such an event shows the clock to another journal.
+// The daemon gives the other journal a time with no uptime and no id.
+func TestP9AJournalMarksABareTimeFromAClockThatOnlyAnotherSaw(t *testing.T) {
+	for _, wrong := range []time.Duration{-time.Hour, -time.Minute, time.Hour} {
+		for _, how := range []string{"connected", "cut off", "cut off and restarted", "replaced"} {
+			t.Run(fmt.Sprint(wrong, " ", how), func(t *testing.T) {
+				w, m := newTrackedWorld(t, 1)
+				w.elapsed += 2 * time.Hour
+				w.run(time.Second)
+				image := m.fs.Copy()
+				m.skew = wrong
+				w.run(time.Second)
+				m.save(1)
+				read, happened := m.now().Wall, w.store.now()
+				w.run(2 * time.Second)
+				m.goAway()
+				if w.copies = nil; how == "replaced" {
+					image = memdisk.New(2)
+				}
+				other := w.add(image)
+				other.boots = 10
+				other.reboot()
+				if how == "connected" || how == "replaced" {
+					w.run(5 * time.Second)
+				}
+				name := other.stamp(1, func(e *event.Event) { e.Time = read })()[0]
+				if how == "cut off and restarted" {
+					other.fs.Kill()
+					other.open()
+				}
+				prompt := other.saveAt(other.now().Wall)
+				w.run(10 * time.Second)
+				w.wantAllLanded()
+				w.wantTrueOrGuessed(name, happened)
+				if w.store.landed[prompt].Guessed {
+					t.Error("a reading of the right clock is marked")
+				}
+			})
+		}
 	}
-	testkit.KnownBug(t, 403, wrong)
 }
 
 // The original saves a true time while cut off, and is down an hour later, when a copy's slow clock shows that time again.

@@ -21,7 +21,7 @@ type listing struct {
 	sandbox string // empty if it is for all of the tenant's
 }
 
-// guessedEvents is Guessed for a listing whose amount is a count of untracked events, and not a time.
+// guessedEvents is Guessed for a listing whose amount is a count of events, and not a time.
 const guessedEvents Reason = "guessed events"
 
 // listDifference counts the time that rule 13 lists now, less what it listed before the slice.

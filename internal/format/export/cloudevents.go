@@ -59,9 +59,9 @@ func (f *cloudEvents) Append(dst []byte) []byte {
 		if m.ClockFault {
 			dst = append(dst, `,"clockfault":true`...)
 		}
-		if m.Guessed {
-			dst = append(dst, `,"guessed":true`...)
-		}
+	}
+	if f.guessed() {
+		dst = append(dst, `,"guessed":true`...)
 	}
 	dst = f.appendID(f.join(dst, f.pieces(f.render), `"`))
 	f.skip()

@@ -63,7 +63,7 @@ func (f *csvRows) Append(dst []byte) []byte {
 		dst = f.clock.append(dst, m.Reported)
 	}
 	dst = f.join(strconv.AppendBool(append(dst, ','), m != nil && m.ClockFault), cuts[1:], `""`)
-	dst = strconv.AppendBool(append(dst, ','), m != nil && m.Guessed)
+	dst = strconv.AppendBool(append(dst, ','), f.guessed())
 	f.skip()
 	return dst
 }

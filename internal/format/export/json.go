@@ -42,9 +42,9 @@ func (j *JSON) Append(dst []byte) []byte {
 		if m.ClockFault {
 			dst = append(dst, `"clock_fault":true,`...)
 		}
-		if m.Guessed {
-			dst = append(dst, `"guessed":true,`...)
-		}
+	}
+	if j.guessed() {
+		dst = append(dst, `"guessed":true,`...)
 	}
 	dst = j.join(dst, j.pieces(j.renderMembers), `"`)
 	j.skip()

@@ -106,7 +106,7 @@ var leaves = [...]func(c *column){
 			c.putGiven(text(s.Note.String()))
 		}
 	},
-	func(c *column) { c.put(parquet.BooleanValue(c.at.move() != nil && c.at.move().Guessed)) },
+	func(c *column) { c.put(parquet.BooleanValue(c.at.guessed())) },
 }
 
 // putSet adds the keys or the values of an optional map. A nil set adds nothing, and so becomes null.

@@ -38,7 +38,7 @@ func (b *cursor) skip() {
 	if len(b.amounts) > 0 {
 		b.amounts = b.amounts[len(b.shape().Meters):]
 	}
-	if b.move() != nil {
+	if b.hasMove() {
 		b.moves = b.moves[1:]
 	}
 	b.next++
@@ -57,8 +57,13 @@ func (b *cursor) seq() event.Seq { return b.first + event.Seq(b.next) }
 
 func (b *cursor) shape() *event.Shape { return &b.c.Shapes[b.c.Refs[b.next]] }
 
+func (b *cursor) hasMove() bool { return len(b.moves) > 0 && b.moves[0].Index == b.next }
+
+func (b *cursor) guessed() bool { return b.hasMove() && b.moves[0].Guessed }
+
+// move is nil for an event that kept its own time.
 func (b *cursor) move() *event.Move {
-	if len(b.moves) > 0 && b.moves[0].Index == b.next {
+	if b.hasMove() && b.moves[0].Moved(b.c.Times[b.next]) {
 		return &b.moves[0]
 	}
 	return nil

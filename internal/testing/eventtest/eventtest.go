@@ -84,9 +84,8 @@ var AnyEvent = rapid.Custom(func(t *rapid.T) event.Event {
 	}
 	if e.Tracked {
 		e.Boot = event.Boot(boot.Draw(t, "boot"))
-	} else if e.Moved() {
-		e.Guessed = maybe("guessed")
 	}
+	e.Guessed = maybe("guessed")
 	if e.Note == event.Heard || e.Tracked && e.Type != event.Note && maybe("has change") {
 		e.Change = change.Draw(t, "change")
 	}

@@ -22,7 +22,9 @@ func (d directory) NewPacker(epoch event.Epoch, start Position) *Packer {
 // note carries an origin over to the record being built. Taking the latest time of saving keeps
 // ids and landed events for longer, never shorter.
 func (p *Packer) note(o Origin) {
-	p.origin = Origin{SavedAt: max(p.origin.SavedAt, o.SavedAt), BlindFrom: o.BlindFrom, Run: o.Run, Flags: o.Flags&(FlagLocalIDs|flagWasNamed) | o.Dating() | p.origin.Dating()}
+	const ofAnyEvent = FlagPromptTimes | FlagRemoteTimes
+	flags := o.Flags&(FlagLocalIDs|flagWasNamed) | (o.Flags|p.origin.Flags)&ofAnyEvent | o.Dating() | p.origin.Dating()
+	p.origin = Origin{SavedAt: max(p.origin.SavedAt, o.SavedAt), BlindFrom: o.BlindFrom, Run: o.Run, Flags: flags}
 }
 
 // AddEvent adds the next event. It begins a new record if the last record is full or has another origin.

@@ -36,14 +36,16 @@ type Flags uint32
 
 // These are stored, so their values never change.
 const (
-	flagBegin      Flags = 1 << iota // the first record of a commit, so all earlier records had been synced
-	flagEnd                          // the last record of a commit
-	FlagIDs                          // some event has an id
-	flagHole                         // never stored: stands for events that cannot be read
-	FlagLocalIDs                     // the ids are not shipped, and the sums leave them out
-	FlagOwnTimes                     // some event with an id has the time that its caller gave
-	FlagOtherTimes                   // some event with an id has another time
-	flagWasNamed                     // the events were carried from a record that named its run; release 0.3 ignores this flag
+	flagBegin       Flags = 1 << iota // the first record of a commit, so all earlier records had been synced
+	flagEnd                           // the last record of a commit
+	FlagIDs                           // some event has an id
+	flagHole                          // never stored: stands for events that cannot be read
+	FlagLocalIDs                      // the ids are not shipped, and the sums leave them out
+	FlagOwnTimes                      // some event with an id has the time that its caller gave
+	FlagOtherTimes                    // some event with an id has another time
+	flagWasNamed                      // the events were carried from a record that named its run; release 0.3 ignores this flag
+	FlagPromptTimes                   // some event's time names no clock, and was near the reading of a wall clock that was not checked yet
+	FlagRemoteTimes                   // some event's time names no clock, and was far from the wall clock's reading
 )
 
 // Origin is how a record's events came to be saved. The log stores it, and keeps it through every rewrite.
@@ -94,7 +96,8 @@ func (o Origin) Carried() Origin {
 
 // joins reports whether events of the two origins may share a record.
 func (o Origin) joins(other Origin) bool {
-	return o.BlindFrom == other.BlindFrom && o.LocalIDs() == other.LocalIDs() && o.Run == other.Run && o.Named() == other.Named()
+	sameKind := (o.Flags^other.Flags)&(FlagLocalIDs|FlagRemoteTimes) == 0
+	return sameKind && o.BlindFrom == other.BlindFrom && o.Run == other.Run && o.Named() == other.Named()
 }
 
 // Shipped returns a record's events as the store gets them, which is what the record's checksums cover. The result

@@ -62,7 +62,7 @@ func inJournal(r *rand.Rand, saved []savedEvent, beat, end event.Time) (events [
 		}
 		if e.Time < floor {
 			e.Time, e.ReportedTime = floor, e.Time
-			e.Guessed = !e.Tracked && e.ReportedTime%3 == 0
+			e.Guessed = e.ReportedTime%3 == 0
 		}
 		if e.Time < end {
 			events = append(events, e.Event)

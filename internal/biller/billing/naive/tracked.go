@@ -46,7 +46,7 @@ func (e *Event) onlyMeters() bool {
 	return e.Type == event.Renew && !e.Tracked && !e.AtLevel1 && len(e.Values) > 0 && !givesTerms
 }
 
-// GuessedPlaces is the part of rule 13 for untracked events. It returns the place of each event that the rule counts.
+// GuessedPlaces is the part of rule 13 for the field guessed. It returns the place of each event that the rule counts.
 func GuessedPlaces(events []Event) (places []event.Time) {
 	for _, e := range events {
 		if e.Guessed {

@@ -1,0 +1,148 @@
+package journal
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// A hold or an uptime names the clock that gave a caller's time. A bare time does not, so place.go picks the likeliest
+// clock. This file has the one rule that keeps a wrong pick from passing in silence:
+//
+//	If any clock that can have given the time would put the event elsewhere, the event is marked as guessed.
+//
+// The rule does not depend on how the pick was made, and moves nothing. An append applies the rule. But the journal may
+// learn only later that a clock was wrong, or that another journal ran in its place. So a record says whether such
+// news could matter to its events, and Read applies the rule to those events again. No checksum covers the mark, so that
+// needs no write, and works on a full disk.
+
+// bareTime is a caller's time that names no clock, and what the journal made of it.
+type bareTime struct {
+	given, billed event.Time
+	saved         event.Time // the true time of the append, or a later time
+	prompt        bool       // the wall clock showed about the given time at the append
+}
+
+// suspectsAClock reports whether any clock of the host is known to have been wrong, or was watched by another journal.
+// If not, every bare time is true.
+func (j *Journal) suspectsAClock() bool {
+	wrong := func(w wall) bool { return !w.Offset.Within(j.opt.MaxSkew, w.Kept) }
+	return j.recalled.OtherFound != event.Unset || slices.ContainsFunc(j.spells.Walls, wrong)
+}
+
+// isUnsure is the rule. A prompt time can have come from any clock that showed it. Any other time can also have been worked
+// out from a reading, or have come from another machine's right clock, or from a clock that only another journal watched.
+func (j *Journal) isUnsure(t bareTime) bool {
+	skew, oldest := j.opt.MaxSkew, t.billed.Add(-j.opt.maxLate())
+	disagrees := func(correction clock.Offset) bool {
+		happened := t.given + event.Time(correction)
+		return happened >= oldest && min(happened, t.saved).Sub(min(t.billed, t.saved)).Abs() > skew
+	}
+	reach := skew
+	if !t.prompt {
+		if j.mayBeOfUnseenClock(t) || t.given <= t.saved.Add(skew) && disagrees(0) {
+			return true
+		}
+		reach = lateWithin
+	}
+	all := j.spells.Walls
+	for i := range all {
+		w, after := &all[i], reach
+		if i+1 < len(all) && all[i+1].BootID != w.BootID { // the machine can have outlived the journal's process
+			after = lateWithin
+		}
+		begun := w.Kept.At(w.From) <= t.saved.Add(skew)
+		if begun && w.Offset.At(w.From-reach) <= t.given && t.given <= w.Offset.At(w.To+after) && disagrees(w.Kept-w.Offset) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(j.recalled.Clocks, func(c foreignClock) bool {
+		return c.First.Add(-lateWithin) <= t.given && t.given <= c.Last.Add(lateWithin) && disagrees(c.Shift)
+	})
+}
+
+// mayBeOfUnseenClock reports whether a time that is not prompt can have been read while another journal watched the host's
+// clock. That clock can have shown anything.
+func (j *Journal) mayBeOfUnseenClock(t bareTime) bool {
+	found := j.recalled.OtherFound
+	if found == event.Unset || t.billed > found.Add(j.opt.maxLate()) {
+		return false
+	}
+	return t.given <= found.Add(lateWithin) || t.given > t.billed.Add(j.opt.MaxSkew)
+}
+
+// needsMark applies the rule to an event that an append has placed. A time that rests on an estimate is marked too.
+func (j *Journal) needsMark(placed *event.Event, d *dating, at *reading) bool {
+	switch {
+	case j.Level() < level.Tracked:
+		return false
+	case d.estimated:
+		return true
+	case !d.bare || at.unchecked || d.unchecked() || d.Delta == 0 && !j.suspectsAClock():
+		return false
+	}
+	return j.isUnsure(bareTime{given: d.given, billed: trueTime(placed), saved: at.time, prompt: j.isPrompt(d, at)})
+}
+
+func (j *Journal) isPrompt(d *dating, at *reading) bool {
+	return d.given.Sub(at.wall).Abs() <= j.opt.MaxSkew
+}
+
+// markIfUnsure marks an event that is about to be saved. It returns the flag that the event's record needs if Read may have
+// to judge the event again.
+func (j *Journal) markIfUnsure(placed *event.Event, d *dating, at *reading) wal.Flags {
+	if !d.bare && !d.estimated {
+		return 0
+	}
+	switch needed := j.needsMark(placed, d, at); {
+	case needed && j.state.Level.Used >= level.Tracked:
+		placed.Guessed = true
+	case !j.isPrompt(d, at):
+		return wal.FlagRemoteTimes
+	case needed || at.unchecked || d.unchecked():
+		return wal.FlagPromptTimes
+	}
+	return 0
+}
+
+// unjudgedRun is the events that one record with such a flag gives to a batch.
+type unjudgedRun struct {
+	wal.Origin
+	first, last int // indexes in the batch
+}
+
+// markUnjudged returns a batch's block with the marks that the journal now knows its events to need.
+func (j *Journal) markUnjudged(stored []byte, runs []unjudgedRun) ([]byte, error) {
+	if len(runs) == 0 || j.Level() < level.Tracked {
+		return stored, nil
+	}
+	w := wal.GetBuffer()
+	defer w.Release()
+	if err := block.Decode(stored, &w.Decoded); err != nil {
+		return nil, err
+	}
+	var moves []event.Move
+	for i, e := range w.Decoded.All() {
+		if len(runs) > 0 && i > runs[0].last {
+			runs = runs[1:]
+		}
+		if len(runs) > 0 && i >= runs[0].first && !e.Guessed {
+			e.Guessed = j.isUnsure(j.bareTimeOf(e, runs[0].Origin))
+		}
+		moves = e.AppendMove(moves, i)
+	}
+	w.Decoded.Moves = moves
+	return block.Append(nil, &w.Decoded), nil
+}
+
+func (j *Journal) bareTimeOf(e *event.Event, o wal.Origin) bareTime {
+	t := bareTime{given: e.FirstTime(), billed: trueTime(e), saved: o.SavedAt, prompt: o.Flags&wal.FlagRemoteTimes == 0}
+	if o.BlindFrom != event.Unset { // SavedAt may be a reading of the caller's clock, and so be too early
+		t.saved = max(t.saved, j.spells.Walls.lastChecked())
+	}
+	return t
+}
