@@ -130,6 +130,9 @@ func (s *server) watch(ctx context.Context) {
 		case <-ticker.C:
 		}
 		load, err := onLoop(ctx, s, func(now clock.Now) (intake.Load, error) { return s.core.Load(now), nil })
+		for err == nil && !load.Done() {
+			err = s.replica.Call(ctx, func(now clock.Now) { s.core.CountMore(&load.Count, now) })
+		}
 		if err != nil {
 			return
 		}

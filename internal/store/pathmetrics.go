@@ -18,7 +18,7 @@ func newPathMetrics(s *server, add promauto.Factory) pathMetrics {
 	counter("copied_bytes_total", "Backlog that hosts have copied to this replica.", func() int64 { return s.replica.CopyCounts().KeptBytes })
 	counter("copied_bytes_used_total", "Copied backlog that the leader did not have to send.", func() int64 { return s.replica.CopyCounts().UsedBytes })
 	counter("copy_misses_total", "Appends dropped for want of a copy.", func() int64 { return s.replica.CopyCounts().Misses })
-	add.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "host_connections", Help: "Hosts' connections, spares included."},
+	add.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "host_connections", Help: "Hosts' connections, idle ones included."},
 		func() float64 { return float64(s.hostsConnected.Load()) })
 	return pathMetrics{
 		carried: add.NewGauge(prometheus.GaugeOpts{Name: prefix + "carried_hosts", Help: "Hosts that reach the leader through this replica."}),

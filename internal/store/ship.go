@@ -24,21 +24,21 @@ const (
 	refusalTimeout = time.Second
 )
 
-// ship serves one host's connection, which is a spare whenever it has no session.
+// ship serves one host's connection, which is an idle connection whenever it has no session.
 func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer) {
 	up, leave := s.enter(ctx, conn, peer)
 	defer leave()
-	if up.GetSpare() {
-		up = s.keepSpare(ctx, conn)
+	if up.GetIdle() {
+		up = s.keepIdle(ctx, conn, up)
 	}
 	for up != nil && s.permits(conn, peer, up.Hello) {
 		if up.Hello.Carry && s.carry(ctx, conn, peer, up) {
 			return
 		}
-		if spare := s.converse(ctx, conn, peer, up.Hello); !spare {
+		if idle := s.converse(ctx, conn, peer, up.Hello); !idle {
 			return
 		}
-		up = s.keepSpare(ctx, conn)
+		up = s.keepIdle(ctx, conn, up)
 	}
 }
 
@@ -66,9 +66,9 @@ func (s *server) permits(conn *link.Conn, peer link.Peer, hello *wire.Hello) boo
 	return err == nil
 }
 
-// converse runs a session, and reports whether it has left the connection fit to be a spare. This
+// converse runs a session, and reports whether it has left the connection fit to be an idle connection. This
 // goroutine writes, and another reads.
-func (s *server) converse(ctx context.Context, conn *link.Conn, peer link.Peer, hello *wire.Hello) (spare bool) {
+func (s *server) converse(ctx context.Context, conn *link.Conn, peer link.Peer, hello *wire.Hello) (idle bool) {
 	box := &mailbox{wake: make(chan struct{}, 1)}
 	var session *intake.Session // only on the loop
 	if !s.replica.Do(func(now clock.Now) { session = s.core.Open(hello, peer.Name, box.put, now) }) {
@@ -82,7 +82,7 @@ func (s *server) converse(ctx context.Context, conn *link.Conn, peer link.Peer, 
 	defer cancel()
 	welcomed := false
 	defer func() {
-		if !spare {
+		if !idle {
 			_ = conn.Close() // which ends the reading
 		}
 	}()

@@ -19,6 +19,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/feed"
+	"github.com/larchpoint/plimsoll/internal/store/herald"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
 	"github.com/larchpoint/plimsoll/internal/store/replica"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -56,6 +57,7 @@ type server struct {
 	progress  atomic.Pointer[progress]
 	load      atomic.Pointer[intake.Load] // as watch last saw it; nil at first
 	admission *admission
+	herald    herald.Herald
 	reserve   int64
 	metrics   *metrics
 
@@ -152,7 +154,7 @@ func open(cfg Config) (*server, error) {
 	}
 	s := &server{Config: cfg, admission: newAdmission(), maxHosts: cfg.Net.MaxConnections() * 7 / 8}
 	s.core = intake.New(intake.Config{
-		Retain: cfg.Retain, Applied: s.applied, Lapsed: cfg.Net.Lapsed,
+		Retain: cfg.Retain, Applied: s.applied, Announce: s.herald.Announce, Lapsed: cfg.Net.Lapsed,
 		Replicas: func() []string { return s.replica.Status().Replicas },
 	})
 	s.applied(0, nil)

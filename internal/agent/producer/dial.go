@@ -13,7 +13,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
-const dialKeep = 2 * time.Second // how long a late connection waits to be used
+// dialKeep is how long a connection waits for an attempt to take it, before it becomes an idle connection.
+const dialKeep = 50 * time.Millisecond
 
 // dialer moves on quickly from a replica that does not answer, so that a frozen leader or the end
 // of an outage costs little. The dial goes on, and serves a later attempt, so a slow link
@@ -25,7 +26,7 @@ type dialer struct {
 	to        map[string]*target
 	handshake func(addr string, took time.Duration, failed bool) // as in the shipper; called from any goroutine
 	dials     sync.WaitGroup
-	spares    *spares
+	idleConns *idleConns
 }
 
 type target struct {
@@ -66,12 +67,13 @@ type dialed struct {
 	took time.Duration
 }
 
-// greet sends an attempt's hello, on a spare if there is one, and says how long the connection took to make.
-func (d *dialer) greet(ctx context.Context, attempt shipper.Attempt) (*link.Conn, time.Duration, error) {
-	if conn := d.spares.greet(attempt.Addr, attempt.Hello, attempt.Patience); conn != nil {
+// greet sends an attempt's hello, on an idle connection if there is one, and says how long the connection took to make.
+// It gives up when turn ends. A dial that it has begun goes on until ctx ends.
+func (d *dialer) greet(ctx, turn context.Context, attempt shipper.Attempt) (*link.Conn, time.Duration, error) {
+	if conn := d.idleConns.greet(turn, attempt.Addr, attempt.Hello, attempt.Patience); conn != nil {
 		return conn, 0, nil
 	}
-	conn, took, err := d.dial(ctx, attempt.Addr, attempt.Patience)
+	conn, took, err := d.dial(ctx, turn, attempt.Addr, attempt.Patience)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -81,21 +83,7 @@ func (d *dialer) greet(ctx context.Context, attempt shipper.Attempt) (*link.Conn
 	return conn, took, nil
 }
 
-// keepSpares is spares.keep, and first makes spares of the connections that came too late for their
-// attempts. It calls opened for each of those before it returns.
-func (d *dialer) keepSpares(ctx context.Context, addrs []string, opened func(addr string)) {
-	for addr, to := range d.to {
-		select {
-		case late := <-to.ready:
-			d.spares.open(ctx, addr, late.conn)
-			opened(addr)
-		default:
-		}
-	}
-	d.spares.keep(ctx, addrs)
-}
-
-func (d *dialer) dial(ctx context.Context, addr string, patience time.Duration) (*link.Conn, time.Duration, error) {
+func (d *dialer) dial(ctx, turn context.Context, addr string, patience time.Duration) (*link.Conn, time.Duration, error) {
 	if d.to[addr] == nil {
 		d.to[addr] = &target{ready: make(chan dialed), unanswered: map[*context.CancelFunc]bool{}}
 	}
@@ -115,8 +103,8 @@ func (d *dialer) dial(ctx context.Context, addr string, patience time.Duration) 
 		return nil, 0, err
 	case <-time.After(patience):
 		return nil, 0, fmt.Errorf("%s has not answered in %v", addr, patience)
-	case <-ctx.Done():
-		return nil, 0, ctx.Err()
+	case <-turn.Done():
+		return nil, 0, turn.Err()
 	}
 }
 
@@ -125,7 +113,7 @@ func (d *dialer) attempt(ctx context.Context, addr string, to *target, failed ch
 	dialing, cancel := context.WithCancel(ctx)
 	defer cancel()
 	to.await(&cancel)
-	conn, err := d.net.DialNoting(dialing, addr, wire.ShipService, func() {
+	conn, err := d.net.Ranked(link.HostRank).DialNoting(dialing, addr, wire.ShipService, func() {
 		if to.settle(&cancel, true) {
 			accepted = time.Now()
 			to.accepted.Add(1)
@@ -144,11 +132,11 @@ func (d *dialer) attempt(ctx context.Context, addr string, to *target, failed ch
 	}
 	select {
 	case to.ready <- dialed{conn, time.Since(began)}:
-		return
 	case <-time.After(dialKeep):
+		d.idleConns.open(ctx, addr, conn)
 	case <-ctx.Done():
+		_ = conn.Close() // never used
 	}
-	_ = conn.Close() // never used
 }
 
 // closeWith closes conn when ctx ends, which also ends any send or receive, unless keep reports

@@ -28,7 +28,7 @@ func TestAReplicaThatIsSlowToAnswerGetsOneConnectionAtATime(t *testing.T) {
 			}}))
 			d := &dialer{net: network, to: map[string]*target{}, handshake: func(string, time.Duration, bool) {}}
 			for range tries {
-				if _, _, err := d.dial(t.Context(), "127.0.0.1:1", 250*time.Millisecond); err == nil {
+				if _, _, err := d.dial(t.Context(), t.Context(), "127.0.0.1:1", 250*time.Millisecond); err == nil {
 					t.Fatal("a silent replica answered")
 				}
 			}
@@ -55,7 +55,7 @@ func TestTheDialsOfAnOutageEndInOneHandshake(t *testing.T) {
 		}}))
 		d := &dialer{net: network, to: map[string]*target{}, handshake: func(string, time.Duration, bool) {}}
 		for range 8 {
-			if _, _, err := d.dial(t.Context(), "127.0.0.1:1", 250*time.Millisecond); err == nil {
+			if _, _, err := d.dial(t.Context(), t.Context(), "127.0.0.1:1", 250*time.Millisecond); err == nil {
 				t.Fatal("a replica answered during the outage")
 			}
 		}

@@ -50,6 +50,11 @@ type Producer struct {
 	changed chan struct{} // closed at the next news from the store; nil if nobody waits
 	newest  *sharedCommit
 	fatal   error // what ends an adoption
+	// endTurn ends the present attempt at a connection, or the wait for the next one if betweenAttempts is true.
+	endTurn         context.CancelCauseFunc
+	betweenAttempts bool
+
+	idle *idleConns // its lock is taken after mu
 
 	sendNow, tendNow, holdsNow, grantsNow, askNow signal
 	holdsSynced                                   chan struct{} // closed after the next sync of the holds
@@ -109,8 +114,11 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 		cfg: cfg, adopter: adopter, journal: j, tender: make(gate, 1), writer: make(gate, 1), bulky: make(gate, 1),
 		sendNow: make(signal, 1), tendNow: make(signal, 1), holdsNow: make(signal, 1), holdsSynced: make(chan struct{}),
 		pings: make(chan struct{}), grantsNow: make(signal, 1), askNow: make(signal, 1),
-		shipper: shipper.New(j, shipper.Options{Replicas: cfg.Replicas, Adopt: adopter, FenceReason: cfg.fenceReason, Rejoin: cfg.Rejoin, Jitter: rand.N[time.Duration]}),
 	}
+	p.idle = newIdleConns(cfg.Net, p.idleOpened, p.leaderAnnounced)
+	p.shipper = shipper.New(j, shipper.Options{
+		Replicas: cfg.Replicas, Adopt: adopter, FenceReason: cfg.fenceReason, Rejoin: cfg.Rejoin, Jitter: rand.N[time.Duration], IdleTo: p.idle.has,
+	})
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.close = sync.OnceValue(p.shutDown)
 	p.loops.Go(p.ship)
@@ -293,6 +301,8 @@ func (p *Producer) WaitLanded(ctx context.Context) error {
 	var seq event.Seq
 	var owed error
 	p.askAgain()
+	p.locked(p.shipper.Hurry)
+	p.sendNow.raise()
 	err := p.until(ctx, func() (settled bool) {
 		if now := p.journal.State().Epoch; now != epoch { // a new epoch numbers them afresh
 			epoch, seq = now, p.journal.Saved().Seq
@@ -331,11 +341,9 @@ func (p *Producer) chores(trim bool) error {
 	defer p.tender.leave()
 	mendErr := p.mend()
 	p.locked(p.wakeHolds) // some may have lapsed
-	marked, markErr := p.do(func() *journal.Job { return p.journal.NextMark(p.cfg.Clock.Now()) })
+	_, markErr := p.do(func() *journal.Job { return p.journal.NextMark(p.cfg.Clock.Now()) })
 	var trimErr error
-	if marked {
-		p.sendNow.raise()
-	}
+	p.sendNow.raise()       // the ceiling may have risen, or a trouble begun
 	if trim && !p.adopter { // which does not know how long the agent was told to keep events and ids
 		p.locked(func() { trimErr = p.journal.Trim(p.cfg.Clock.Now()) })
 	}

@@ -59,16 +59,13 @@ func (p *Producer) rest() {
 // shipUntilLeft keeps a connection to the leader until the journal has left or is closed.
 func (p *Producer) shipUntilLeft() {
 	quietUntil := time.Now().Add(logAfter)
-	dialer := &dialer{net: p.cfg.Net, to: map[string]*target{}}
+	dialer := &dialer{net: p.cfg.Net, to: map[string]*target{}, idleConns: p.idle}
 	dialer.handshake = func(addr string, took time.Duration, failed bool) {
 		p.locked(func() { p.shipper.Handshake(addr, took, failed) })
 	}
-	dialer.spares = newSpares(p.cfg.Net, func(addr string) {
-		p.locked(func() { p.shipper.SpareOpened(addr) })
-	})
 	connections, closeAll := context.WithCancel(p.ctx)
 	defer dialer.dials.Wait()
-	defer dialer.spares.running.Wait()
+	defer dialer.idleConns.running.Wait()
 	defer closeAll()
 	if !p.adopter { // an adopter goes where its operator says, and may not be able to write
 		p.recallMembers()
@@ -76,7 +73,9 @@ func (p *Producer) shipUntilLeft() {
 	for p.ctx.Err() == nil {
 		var attempt shipper.Attempt
 		var left bool
+		var turn context.Context
 		p.locked(func() {
+			turn = p.nextTurn(connections, false)
 			p.cfg.Net.NoteTime(p.journal.Present(p.cfg.Clock.Now()))
 			if left = p.shipper.Status().Left; !left {
 				attempt = p.shipper.Connect(p.cfg.Clock.Now())
@@ -92,11 +91,12 @@ func (p *Producer) shipUntilLeft() {
 		case attempt.Read != nil:
 			err = p.compare(connections, attempt)
 		default:
-			err = p.converse(connections, dialer, attempt)
+			err = p.converse(connections, turn, dialer, attempt)
 		}
 		var wait time.Duration
 		var before shipper.Status
 		p.locked(func() {
+			turn = p.nextTurn(connections, true)
 			before, wait = p.shipper.Status(), p.shipper.Disconnected(err, p.cfg.Clock.Now())
 			if p.adopter && (errors.Is(err, shipper.ErrDenied) || p.journal.Failed() != nil) {
 				p.fatal = errors.Join(err, p.journal.Failed())
@@ -117,9 +117,30 @@ func (p *Producer) shipUntilLeft() {
 				p.cfg.Log.Warn("not connected to the store", "replica", attempt.Addr, "reason", err)
 			}
 		}
-		clock.Sleep(p.ctx, wait)
+		clock.Sleep(turn, wait)
 	}
 }
+
+// nextTurn returns the context of the next attempt, or of the wait before one. A new leader's announcement can end it.
+// The lock must be held.
+func (p *Producer) nextTurn(connections context.Context, waits bool) (turn context.Context) {
+	if p.endTurn != nil {
+		p.endTurn(nil)
+	}
+	turn, p.endTurn = context.WithCancelCause(connections)
+	p.betweenAttempts = waits
+	return turn
+}
+
+func (p *Producer) leaderAnnounced(addr string, a *wire.Announcement) {
+	p.locked(func() {
+		if follow, interrupt := p.shipper.Announced(addr, a); interrupt || follow && p.betweenAttempts {
+			p.endTurn(shipper.ErrNewLeader)
+		}
+	})
+}
+
+func (p *Producer) idleOpened(addr string) { p.locked(func() { p.shipper.IdleOpened(addr) }) }
 
 // compare streams the host's part of the log to the shipper, and returns why that ended.
 func (p *Producer) compare(connections context.Context, attempt shipper.Attempt) error {
@@ -143,18 +164,23 @@ func (p *Producer) compare(connections context.Context, attempt shipper.Attempt)
 }
 
 // converse runs one connection, and returns why it ended.
-func (p *Producer) converse(connections context.Context, dialer *dialer, attempt shipper.Attempt) error {
-	ctx, cancel := context.WithCancel(connections)
+func (p *Producer) converse(connections, turn context.Context, dialer *dialer, attempt shipper.Attempt) (err error) {
+	defer func() {
+		if errors.Is(context.Cause(turn), shipper.ErrNewLeader) {
+			err = shipper.ErrNewLeader
+		}
+	}()
+	ctx, cancel := context.WithCancel(turn)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	conn, took, err := dialer.greet(connections, attempt)
+	conn, took, err := dialer.greet(connections, turn, attempt)
 	if err != nil {
 		return err
 	}
 	keep := closeWith(ctx, conn)
 	if err := p.awaitWelcome(ctx, conn, welcomeTimeout+2*took); err != nil {
-		if _, spare := errors.AsType[leavesSpare](err); spare && keep() {
-			dialer.spares.add(connections, attempt.Addr, conn)
+		if _, idle := errors.AsType[leavesIdle](err); idle && keep() {
+			dialer.idleConns.add(connections, attempt.Addr, conn)
 		}
 		return err
 	}
@@ -203,11 +229,11 @@ func (p *Producer) transmit(ctx, connections context.Context, conn *link.Conn, d
 		var err error
 		p.locked(func() {
 			now := p.cfg.Clock.Now()
-			if addrs, due := p.shipper.Spares(now); due {
-				dialer.keepSpares(connections, addrs, p.shipper.SpareOpened)
+			if addrs, due := p.shipper.IdleWanted(now); due {
+				dialer.idleConns.keep(connections, addrs)
 			}
 			up, wait, err = p.shipper.Next(now)
-			p.shipper.Copy(up, dialer.spares.offer)
+			p.shipper.Copy(up, dialer.idleConns.offer)
 			p.wakeGrants()
 		})
 		if err != nil {
@@ -242,8 +268,8 @@ func (p *Producer) receive(ctx context.Context, conn *link.Conn, timeout time.Du
 	take := func() error {
 		epoch, before = p.journal.State().Epoch, p.journal.Verified().Seq
 		err := p.shipper.Receive(&down, p.cfg.Clock.Now())
-		if err != nil && p.shipper.LeavesSpare(&down) {
-			err = leavesSpare{err}
+		if err != nil && p.shipper.LeavesIdle(&down) {
+			err = leavesIdle{err}
 		}
 		if now := p.journal.State().Epoch; now != epoch {
 			epoch, before = now, 0

@@ -23,6 +23,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	if s.state == shipping && s.timeInDoubt(now) {
 		return nil, 0, errTimeInDoubt
 	}
+	s.plannedRest = s.resting
 	up, wait := &wire.Up{Seen: s.seen}, min(s.heartbeatAt+s.resting-now.Boot, s.untilClosing(now))
 	beat, backlog := wait <= 0, uint64(0)
 	if s.state == shipping {
@@ -61,14 +62,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	}
 	up.Running = s.answerCensus(now)
 	s.closing.sentBound(s.promised)
-	if s.pace > 0 && now.Boot < s.pacedUntil && beat {
-		return up, 0, nil // out of turn, for a window's end; if that moved the turns, they would bunch
-	}
-	s.pacedUntil = now.Boot
-	if s.pace > 0 {
-		s.pacedUntil += s.pace - s.opt.Jitter(s.pace/8) // so that hosts which connected together drift apart
-	}
-	s.heartbeatAt = s.beatAfter(max(now.Boot+Heartbeat-LiveEvery, s.pacedUntil))
+	s.takeTurn(beat, now)
 	return up, 0, nil
 }
 
@@ -93,17 +87,15 @@ func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Dur
 	}
 	through, next := min(s.limit.seq, s.j.Saved().Seq), journal.Batch{End: s.sent}
 	ready := s.sent.Seq < through && len(s.inFlight) < maxInFlight
-	pause = Heartbeat
-	if ready && s.liveAt == 0 {
-		s.liveAt = s.beatAfter(max(now.Boot, s.pacedUntil))
-	}
-	switch {
-	case backlog > 0:
+	pause = s.quiet()
+	if backlog > 0 {
 		ready = ready && s.spent < s.credit
-	case ready && !s.more && !beat && now.Boot < s.liveAt:
-		ready, pause = false, s.liveAt-now.Boot
-	default:
-		ready = ready && s.live < maxLiveBytes
+	} else if ready {
+		wait := s.untilLive(beat, now)
+		ready = wait <= 0 && s.live < maxLiveBytes
+		if wait > 0 {
+			pause = wait
+		}
 	}
 	if ready {
 		next, err = s.read(through, now)
@@ -156,5 +148,6 @@ func (s *Shipper) track(b *wire.Batch, now clock.Now) {
 	} else {
 		f.live = b.Load()
 	}
-	s.inFlight, s.live, s.liveAt = append(s.inFlight, f), s.live+f.live, 0
+	s.inFlight, s.live = append(s.inFlight, f), s.live+f.live
+	s.liveAt, s.hurriedAt = 0, 0
 }

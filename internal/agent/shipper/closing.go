@@ -30,7 +30,7 @@ func (s *Shipper) untilClosing(now clock.Now) time.Duration {
 		case err != nil: // the next batch reports it
 			c.at = now.Boot + Heartbeat
 		case bound < c.end:
-			c.at = now.Boot + min(max(c.end.Sub(bound), LiveEvery/2), 2*(Heartbeat+s.pace))
+			c.at = now.Boot + min(max(c.end.Sub(bound), LiveEvery/2), 2*s.quiet())
 		default:
 			c.reached, c.end = true, bound.Window(c.window).Add(c.window)
 			c.at = s.beatAfter(now.Boot + s.turn(now))
@@ -39,13 +39,13 @@ func (s *Shipper) untilClosing(now clock.Now) time.Duration {
 	return c.at - now.Boot
 }
 
-// turn spreads a large cell's bounds over half its pace. A host whose clock is slow has waited already.
+// turn spreads a large cell's bounds over the time that its leader needs to read them. A host whose clock is slow has waited already.
 func (s *Shipper) turn(now clock.Now) time.Duration {
-	if s.pace == 0 {
+	if s.crowd() == 0 {
 		return 0
 	}
 	slow := now.Boot + s.cellAhead - time.Duration(s.j.Time(now))*time.Microsecond
-	return max(s.opt.Jitter(s.pace/2)-max(slow, 0), 0)
+	return max(s.opt.Jitter(s.crowd()/3)-max(slow, 0), 0)
 }
 
 // sentBound notes a message that had the highest bound there was. Looking again after each spares an

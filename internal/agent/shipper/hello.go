@@ -36,6 +36,7 @@ type Attempt struct {
 func (s *Shipper) Connect(now clock.Now) Attempt {
 	s.own.RetryReads(now)
 	s.own.BeginStep()
+	s.followAnnouncement()
 	if s.recalling.unfinished != nil {
 		s.state = comparing
 		return Attempt{Addr: s.current, Step: true}
@@ -64,7 +65,7 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 	shown, _ := s.own.Testimony(now)
 	hello.Clock = int64(shown)
 	hello.Carry = s.wantsCarrying(now.Boot)
-	return Attempt{Addr: s.current, Hello: &wire.Up{Hello: hello}, Patience: s.dialPatience()}
+	return Attempt{Addr: s.current, Hello: &wire.Up{Hello: hello, Listens: true}, Patience: s.dialPatience()}
 }
 
 func milliseconds(d time.Duration) uint32 {

@@ -10,15 +10,14 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// A host keeps a spare connection to each replica but the one that it ships through. A spare takes
+// A host keeps an idle connection to each replica but the one that it ships through. An idle connection takes
 // the next hello with no handshake, and meanwhile carries copies of backlog if the leader asks.
 // A host that cannot reach the leader asks a follower to carry its connection.
 const (
-	// Missing spares are dialled about this often. The wait grows with the cell's pace, so that
-	// their handshakes never crowd out those of hosts that have no connection at all.
-	sparesEvery    = 4 * time.Second
-	sparesPerPace  = 40
-	carryAfterDial = 4 // times the patience with a dial; an election would have ended by then
+	// Missing idle connections are dialled once in dialIdleEvery, and dialIdlePerHost more for each host of the cell.
+	// So their handshakes take a replica about a core and a half at most.
+	dialIdleEvery, dialIdlePerHost = time.Second, 600 * time.Microsecond
+	carryAfterDial                 = 4 // times the patience with a dial; an election would have ended by then
 )
 
 var errLeaderInReach = fmt.Errorf("the leader can be reached again: %w", ErrReconnect)
@@ -28,11 +27,11 @@ type paths struct {
 	rumour rumour
 
 	// Of the present connection.
-	carriedTo string // the leader, if a follower carries it
-	inReach   bool   // a spare has since been opened to that leader
-	members   []string
-	copyTo    []string
-	sparesAt  time.Duration
+	carriedTo  string // the leader, if a follower carries it
+	inReach    bool   // an idle connection has since been opened to that leader
+	members    []string
+	copyTo     []string
+	dialIdleAt time.Duration
 }
 
 // rumour is a run of refusals that have all named one leader, with no long silence between them.
@@ -58,23 +57,29 @@ func (r *route) wantsCarrying(now time.Duration) bool {
 
 // hearPaths takes each message from the store.
 func (r *route) hearPaths(down *wire.Down, now time.Duration) {
+	if down.Hosts > 0 {
+		r.hosts = int(down.Hosts)
+	}
 	if down.CarriedTo != "" {
 		r.carriedTo = down.CarriedTo
 	}
 	if down.Welcome != nil {
 		r.members = down.Welcome.Replicas
-		r.sparesAt = now + r.jitter(sparesPeriod(paceIn(down)))
+		r.dialIdleAt = now + r.jitter(r.dialIdlePeriod())
+		r.welcomedIn(down.Term)
 	}
 	if len(down.Replicas) > 0 {
 		r.members = down.Replicas
 	}
 	if len(r.copyTo) == 0 && len(down.CopyTo) > 0 {
-		r.sparesAt = now
+		r.dialIdleAt = now
 	}
 	r.copyTo = down.CopyTo
 }
 
-func sparesPeriod(pace time.Duration) time.Duration { return sparesEvery + sparesPerPace*pace }
+func (r *route) dialIdlePeriod() time.Duration {
+	return dialIdleEvery + time.Duration(r.hosts)*dialIdlePerHost
+}
 
 // endPaths ends an attempt or a connection.
 func (r *route) endPaths(cause error, got reply, welcomed bool, now time.Duration) {
@@ -97,25 +102,25 @@ func (r *route) endPaths(cause error, got reply, welcomed bool, now time.Duratio
 	r.paths = paths{rumour: heard}
 }
 
-// Spares returns, now and then, the replicas to which the host should have a spare. The driver
+// IdleWanted returns, now and then, the replicas to which the host should have an idle connection. The driver
 // dials those that it lacks, and closes its others.
-func (r *route) Spares(now clock.Now) (addrs []string, due bool) {
-	if r.members == nil || now.Boot < r.sparesAt {
+func (r *route) IdleWanted(now clock.Now) (addrs []string, due bool) {
+	if r.members == nil || now.Boot < r.dialIdleAt {
 		return nil, false
 	}
-	r.sparesAt = now.Boot + sparesPeriod(r.pace)/2 + r.jitter(sparesPeriod(r.pace))
+	r.dialIdleAt = now.Boot + r.dialIdlePeriod()/2 + r.jitter(r.dialIdlePeriod())
 	return slices.DeleteFunc(slices.Clone(r.members), func(addr string) bool { return addr == r.current }), true
 }
 
-// SpareOpened takes the news that a replica has completed a handshake.
-func (r *route) SpareOpened(addr string) { r.inReach = r.inReach || addr == r.carriedTo }
+// IdleOpened takes the news that a replica has completed a handshake.
+func (r *route) IdleOpened(addr string) { r.inReach = r.inReach || addr == r.carriedTo }
 
-// LeavesSpare reports whether a message that ends an attempt leaves its connection fit to be a spare.
-func (r *route) LeavesSpare(down *wire.Down) bool {
+// LeavesIdle reports whether a message that ends an attempt leaves its connection fit to be an idle connection.
+func (r *route) LeavesIdle(down *wire.Down) bool {
 	return down.GetRefusal().GetKind() == wire.RefusalKind_REFUSAL_NOT_LEADER && r.members == nil && r.carriedTo == ""
 }
 
-// Copy offers a message's block to the spares that the leader has named, and notes in the message
+// Copy offers a message's block to the idle connections that the leader has named, and notes in the message
 // which took it. Call it before the message is sent.
 func (r *route) Copy(up *wire.Up, offer func(addr string, block []byte) bool) {
 	if !up.GetBatch().GetBacklog() {

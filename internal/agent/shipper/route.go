@@ -19,9 +19,12 @@ const (
 	shunFor = time.Second
 
 	// DialPatience is the least that an attempt waits for its connection.
-	DialPatience      = 250 * time.Millisecond
-	maxHandshake      = time.Second
-	backOffHandshakes = 8 // how many of a slow replica's handshakes a wait may last
+	DialPatience = 250 * time.Millisecond
+	maxHandshake = time.Second
+
+	// Each host beyond uncrowdedHosts makes a replica slower to answer by crowdPerHost when all call at once.
+	uncrowdedHosts         = 640
+	crowdPerHost, maxCrowd = 60 * time.Microsecond, time.Second
 )
 
 // route chooses the replica to try, and when.
@@ -29,17 +32,19 @@ type route struct {
 	roster  *roster.Roster
 	turns   roster.Turns
 	jitter  func(time.Duration) time.Duration
+	idleTo  func(addr string) bool // as in Options
 	current string
 	reply   reply // to the present attempt
 	hinted  bool  // the present attempt follows a hint
 	paths
+	announcements
 
 	failures   int // attempts since the last welcome
 	silent     int // attempts since the last answer
 	lastSilent string
 
-	pace       time.Duration            // the last that a leader set; it tells how crowded the cell is
-	small      bool                     // the cell has welcomed this host, and set no pace
+	hosts      int                      // in the cell, as a replica last said
+	small      bool                     // the cell has welcomed this host, and is not crowded
 	handshakes map[string]time.Duration // how long the last with each replica took; it doubles while they fail
 	again      time.Duration            // paces deliberate reconnections
 }
@@ -52,7 +57,7 @@ type reply struct {
 }
 
 func newRoute(opt Options, cell uint64) route {
-	r := route{roster: roster.New(opt.Replicas, cell), turns: roster.Turns{}, jitter: opt.Jitter, handshakes: map[string]time.Duration{}}
+	r := route{roster: roster.New(opt.Replicas, cell), turns: roster.Turns{}, jitter: opt.Jitter, idleTo: opt.IdleTo, handshakes: map[string]time.Duration{}}
 	if len(opt.Replicas) > 0 {
 		r.current = opt.Replicas[0]
 	}
@@ -73,6 +78,11 @@ func (r *route) Handshake(addr string, took time.Duration, failed bool) {
 	r.handshakes[addr] = min(took, maxHandshake)
 }
 
+// crowd is about how long a replica takes to answer one message from every host. It is zero in a small cell.
+func (r *route) crowd() time.Duration {
+	return min(time.Duration(max(r.hosts-uncrowdedHosts, 0))*crowdPerHost, maxCrowd)
+}
+
 // slowness tells how crowded the present replica is. In a small cell, a slow one has failed instead.
 func (r *route) slowness() time.Duration {
 	if r.small {
@@ -82,7 +92,7 @@ func (r *route) slowness() time.Duration {
 }
 
 // dialPatience grows in a crowded cell, where every replica is slow and moving on only adds handshakes.
-func (r *route) dialPatience() time.Duration { return DialPatience + 2*max(r.pace, r.slowness()) }
+func (r *route) dialPatience() time.Duration { return DialPatience + 2*max(r.crowd(), r.slowness()) }
 
 // asks reports whether the addresses must first say which cell they belong to.
 func (r *route) asks() bool { return r.roster.Cell() == 0 && r.roster.Size() > 1 }
@@ -105,7 +115,7 @@ func (r *route) moveOn(cause error, welcomed bool, now time.Duration) time.Durat
 	got := r.reply
 	r.reply = reply{}
 	r.endPaths(cause, got, welcomed, now)
-	r.small = (r.small || welcomed) && r.pace == 0
+	r.small = (r.small || welcomed) && r.crowd() == 0
 	if welcomed {
 		r.hinted = false
 	}
@@ -122,6 +132,9 @@ func (r *route) moveOn(cause error, welcomed bool, now time.Duration) time.Durat
 	}
 	r.rest(cause, got.came, now)
 	r.failures++
+	if r.announced != "" {
+		return 0
+	}
 
 	// A hint is one step aside from the turns, so a leader's name that leads nowhere from here
 	// cannot keep the host from another address of the same replica.
@@ -130,7 +143,7 @@ func (r *route) moveOn(cause error, welcomed bool, now time.Duration) time.Durat
 		r.current = got.leader
 		return 0
 	}
-	wait := r.backOff(cause, welcomed)
+	wait := r.backOff(cause)
 	addrs := r.roster.Addrs()
 	r.current = r.turns.Next(addrs, slices.Index(addrs, r.current)+1)
 	return wait
@@ -171,16 +184,16 @@ func (r *route) promising(got reply, now time.Duration) bool {
 	return true
 }
 
-func (r *route) backOff(cause error, welcomed bool) time.Duration {
+func (r *route) backOff(cause error) time.Duration {
 	if errors.Is(cause, ErrDenied) {
 		return retryDenied
 	}
 	// Slow down gently: an election is over after a dozen tries.
 	wait := min(retryFirst*time.Duration(1+r.failures/2), retryLongest)
-	// A connection costs several messages, and after a failover the whole cell makes one.
-	spread := wait/2 + 3*r.pace
-	if !welcomed {
-		spread += backOffHandshakes * r.slowness()
+	// During an election the whole cell is trying. A host that will hear the winner's announcement leaves room for the others.
+	spread := wait/2 + r.crowd()/2
+	if r.willHearLeader() {
+		spread += r.crowd()
 	}
 	return wait/2 + r.jitter(spread)
 }

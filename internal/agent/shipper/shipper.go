@@ -41,6 +41,8 @@ type Options struct {
 	Rejoin      bool // enrol again once a journal that is already sealed has left
 	// Jitter returns a random duration below its argument.
 	Jitter func(time.Duration) time.Duration
+	// IdleTo, if set, reports whether the driver has an idle connection to a replica.
+	IdleTo func(addr string) bool
 }
 
 // state is where a shipper is. The package's comment describes each.
@@ -98,13 +100,11 @@ type session struct {
 	promised event.Time
 	report   report
 
-	heartbeatAt, reportAt time.Duration
-	resting               time.Duration // how much later heartbeats come, both ways
-	pacedUntil            time.Duration // live events wait at least until then
-	liveAt                time.Duration // when the waiting live events go; zero if none wait
-	cellAhead             time.Duration // the cell clock less the boot-time clock
-	census                census
-	closing               closing
+	reportAt time.Duration
+
+	pacing
+	census  census
+	closing closing
 }
 
 type flight struct {
@@ -152,9 +152,10 @@ func (s *Shipper) Status() Status {
 
 func (s *Shipper) welcomed() bool { return s.state == shipping || s.state == stalled }
 
-// Silence is how long the store may say nothing before it counts as gone.
+// Silence is how long the store may say nothing before it counts as gone: the gap between its heartbeats, and an allowance
+// that depends only on the cell's size and this host's link.
 func (s *Shipper) Silence() time.Duration {
-	return silence + 2*s.pace + s.resting + s.patience.allowance()
+	return silence + s.pace + s.resting + s.crowd() + s.patience.allowance()
 }
 
 // Receive takes a message from the store. An error ends the connection. A welcome or a refusal
@@ -166,7 +167,6 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	}
 	switch {
 	case down.Refusal != nil:
-		s.pace = max(s.pace, paceIn(down)) // a host that has just started learns how crowded the cell is
 		return s.refused(down.Refusal)
 	case !s.welcomed() && down.Welcome == nil && down.Standing == nil:
 		return nil // the leader is there, and the welcome waits for a commit
@@ -182,11 +182,9 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 			return err
 		}
 	}
-	s.findBeat(event.Time(down.CellClock), now)
+	s.pacing.hear(down, now)
 	s.seen = max(s.seen, down.Standing.GetIndex())
 	s.credit = max(s.credit, down.Credit)
-	s.pace = paceIn(down)
-	s.resting = min(time.Duration(down.RestMs)*time.Millisecond, maxRest).Truncate(LiveEvery) // which keeps to the beat
 	s.census.asked = down.AskRunning
 	if down.Welcome != nil {
 		s.census.answered = 0
@@ -204,22 +202,6 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 		return err
 	}
 	return s.acknowledge(down.Standing, now)
-}
-
-func paceIn(down *wire.Down) time.Duration {
-	return min(time.Duration(down.PaceMs)*time.Millisecond, maxPace)
-}
-
-// findBeat follows the cell clock. A delay on the way can only make a reading too low, so higher
-// ones count at once and lower ones slowly.
-func (s *Shipper) findBeat(cell event.Time, now clock.Now) {
-	ahead := time.Duration(cell)*time.Microsecond - now.Boot
-	s.cellAhead = max(ahead, min(s.cellAhead-(s.cellAhead-ahead)/16, ahead+LiveEvery))
-}
-
-// beatAfter returns the first beat after a boot time.
-func (s *Shipper) beatAfter(t time.Duration) time.Duration {
-	return t + LiveEvery - ((t+s.cellAhead)%LiveEvery+LiveEvery)%LiveEvery
 }
 
 // acknowledge checks that what has landed is what this connection sent.
@@ -260,9 +242,9 @@ func (s *Shipper) landed(st *wire.Standing) {
 	s.j.Landed(journal.Verified{Position: position(st), Life: s.life, Index: st.Index})
 }
 
-// Waiting reports whether saved events have not been sent, so that a message from the store may
+// Waiting reports whether saved events have not been sent or a rest has been cut short, so that a message from the store may
 // give Next something to do.
-func (s *Shipper) Waiting() bool { return s.sent.Seq < s.j.Saved().Seq }
+func (s *Shipper) Waiting() bool { return s.sent.Seq < s.j.Saved().Seq || s.resting < s.plannedRest }
 
 // NextCompaction returns a job that packs events which will not be sent soon, because the host is
 // cut off or the store gives no credit, or nil.

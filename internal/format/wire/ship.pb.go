@@ -271,11 +271,12 @@ type Up struct {
 	Seen    uint64                 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"` // the index of the last standing that the host has had
 	Running *Running               `protobuf:"bytes,10,opt,name=running,proto3" json:"running,omitempty"`
 	Grants  *GrantChange           `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"` // only from the owner
-	// A block that the host has also sent to the leader. It comes alone, on a spare: a connection that
-	// began with spare, or whose hello was answered with REFUSAL_NOT_LEADER. A spare may
+	// A block that the host has also sent to the leader. It comes alone, on an idle connection: one that
+	// began with idle, or whose hello was answered with REFUSAL_NOT_LEADER. An idle connection may
 	// stay silent, and takes a hello at any time, which an empty message then acknowledges.
 	Copy          []byte `protobuf:"bytes,20,opt,name=copy,proto3" json:"copy,omitempty"`
-	Spare         bool   `protobuf:"varint,21,opt,name=spare,proto3" json:"spare,omitempty"` // in place of the first hello
+	Idle          bool   `protobuf:"varint,21,opt,name=idle,proto3" json:"idle,omitempty"`       // in place of the first hello
+	Listens       bool   `protobuf:"varint,22,opt,name=listens,proto3" json:"listens,omitempty"` // with idle or a hello: the host takes announcements while this connection is idle
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,9 +360,16 @@ func (x *Up) GetCopy() []byte {
 	return nil
 }
 
-func (x *Up) GetSpare() bool {
+func (x *Up) GetIdle() bool {
 	if x != nil {
-		return x.Spare
+		return x.Idle
+	}
+	return false
+}
+
+func (x *Up) GetListens() bool {
+	if x != nil {
+		return x.Listens
 	}
 	return false
 }
@@ -1121,7 +1129,7 @@ type Down struct {
 	CellClock  int64    `protobuf:"fixed64,4,opt,name=cell_clock,json=cellClock,proto3" json:"cell_clock,omitempty"`
 	ClockDoubt uint32   `protobuf:"varint,14,opt,name=clock_doubt,json=clockDoubt,proto3" json:"clock_doubt,omitempty"` // a clock.Doubt
 	Refusal    *Refusal `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`                           // the store then closes the connection
-	// Above zero in a large cell, whose leader could not keep up with the usual beat. The host
+	// Above zero in all but the smallest cells. The host
 	// leaves so many milliseconds between live messages, heartbeats included, and the store's
 	// heartbeats come that much later.
 	PaceMs uint32 `protobuf:"varint,6,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
@@ -1137,7 +1145,13 @@ type Down struct {
 	// With each standing: the epochs in the minimum that owe events which this journal has saved.
 	Owing []uint32 `protobuf:"varint,40,rep,packed,name=owing,proto3" json:"owing,omitempty"`
 	// With the welcome and each later standing: the cell's committed level. Absent at level 1.
-	Level         uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
+	// How many producers the cell has. A host in a crowd waits longer for answers, and spreads its attempts.
+	Hosts uint32 `protobuf:"varint,23,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// Paced messages go at multiples of so many milliseconds by the cell clock, so that one entry takes many.
+	StrideMs      uint32        `protobuf:"varint,24,opt,name=stride_ms,json=strideMs,proto3" json:"stride_ms,omitempty"`
+	Term          uint64        `protobuf:"varint,25,opt,name=term,proto3" json:"term,omitempty"`                // with each standing: the leader's Raft term
+	Announcement  *Announcement `protobuf:"bytes,26,opt,name=announcement,proto3" json:"announcement,omitempty"` // alone, on an idle connection whose host listens
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1291,87 @@ func (x *Down) GetLevel() uint32 {
 	return 0
 }
 
+func (x *Down) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *Down) GetStrideMs() uint32 {
+	if x != nil {
+		return x.StrideMs
+	}
+	return 0
+}
+
+func (x *Down) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Down) GetAnnouncement() *Announcement {
+	if x != nil {
+		return x.Announcement
+	}
+	return nil
+}
+
+// Announcement says that its sender has begun to lead the cell.
+type Announcement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CellId        uint64                 `protobuf:"fixed64,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announcement) Reset() {
+	*x = Announcement{}
+	mi := &file_ship_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announcement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announcement) ProtoMessage() {}
+
+func (x *Announcement) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
+func (*Announcement) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Announcement) GetCellId() uint64 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
+func (x *Announcement) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Welcome comes with a standing that covers every batch which the leader had accepted.
 type Welcome struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1307,7 +1402,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_ship_proto_msgTypes[9]
+	mi := &file_ship_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1414,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[9]
+	mi := &file_ship_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1427,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{9}
+	return file_ship_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Welcome) GetCellId() uint64 {
@@ -1459,7 +1554,7 @@ type EpochLanded struct {
 
 func (x *EpochLanded) Reset() {
 	*x = EpochLanded{}
-	mi := &file_ship_proto_msgTypes[10]
+	mi := &file_ship_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1566,7 @@ func (x *EpochLanded) String() string {
 func (*EpochLanded) ProtoMessage() {}
 
 func (x *EpochLanded) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[10]
+	mi := &file_ship_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1579,7 @@ func (x *EpochLanded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochLanded.ProtoReflect.Descriptor instead.
 func (*EpochLanded) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{10}
+	return file_ship_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EpochLanded) GetEpoch() uint32 {
@@ -1557,7 +1652,7 @@ type Findings struct {
 
 func (x *Findings) Reset() {
 	*x = Findings{}
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1664,7 @@ func (x *Findings) String() string {
 func (*Findings) ProtoMessage() {}
 
 func (x *Findings) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1677,7 @@ func (x *Findings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Findings.ProtoReflect.Descriptor instead.
 func (*Findings) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{11}
+	return file_ship_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Findings) GetLife() uint64 {
@@ -1764,7 +1859,7 @@ type EarlierFindings struct {
 
 func (x *EarlierFindings) Reset() {
 	*x = EarlierFindings{}
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1871,7 @@ func (x *EarlierFindings) String() string {
 func (*EarlierFindings) ProtoMessage() {}
 
 func (x *EarlierFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1884,7 @@ func (x *EarlierFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierFindings.ProtoReflect.Descriptor instead.
 func (*EarlierFindings) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{12}
+	return file_ship_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EarlierFindings) GetEpoch() uint32 {
@@ -1830,7 +1925,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_ship_proto_msgTypes[13]
+	mi := &file_ship_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1937,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[13]
+	mi := &file_ship_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1950,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{13}
+	return file_ship_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Stretch) GetEpoch() uint32 {
@@ -1911,7 +2006,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_ship_proto_msgTypes[14]
+	mi := &file_ship_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2018,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[14]
+	mi := &file_ship_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2031,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{14}
+	return file_ship_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Checksum) GetSeq() uint64 {
@@ -1966,7 +2061,7 @@ type OldBranch struct {
 
 func (x *OldBranch) Reset() {
 	*x = OldBranch{}
-	mi := &file_ship_proto_msgTypes[15]
+	mi := &file_ship_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2073,7 @@ func (x *OldBranch) String() string {
 func (*OldBranch) ProtoMessage() {}
 
 func (x *OldBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[15]
+	mi := &file_ship_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2086,7 @@ func (x *OldBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldBranch.ProtoReflect.Descriptor instead.
 func (*OldBranch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{15}
+	return file_ship_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OldBranch) GetEpoch() uint32 {
@@ -2034,7 +2129,7 @@ type PartlyBilled struct {
 
 func (x *PartlyBilled) Reset() {
 	*x = PartlyBilled{}
-	mi := &file_ship_proto_msgTypes[16]
+	mi := &file_ship_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2141,7 @@ func (x *PartlyBilled) String() string {
 func (*PartlyBilled) ProtoMessage() {}
 
 func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[16]
+	mi := &file_ship_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2154,7 @@ func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartlyBilled.ProtoReflect.Descriptor instead.
 func (*PartlyBilled) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{16}
+	return file_ship_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartlyBilled) GetLandedBefore() int64 {
@@ -2100,7 +2195,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_ship_proto_msgTypes[17]
+	mi := &file_ship_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2207,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[17]
+	mi := &file_ship_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2220,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{17}
+	return file_ship_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Standing) GetSeq() uint64 {
@@ -2191,7 +2286,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ship_proto_msgTypes[18]
+	mi := &file_ship_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2298,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[18]
+	mi := &file_ship_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2311,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{18}
+	return file_ship_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Refusal) GetKind() RefusalKind {
@@ -2266,7 +2361,7 @@ var File_ship_proto protoreflect.FileDescriptor
 const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"ship.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\"\x96\x02\n" +
+	"ship.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\"\xae\x02\n" +
 	"\x02Up\x12%\n" +
 	"\x05hello\x18\x01 \x01(\v2\x0f.plimsoll.HelloR\x05hello\x12%\n" +
 	"\x05batch\x18\x02 \x01(\v2\x0f.plimsoll.BatchR\x05batch\x12(\n" +
@@ -2275,8 +2370,9 @@ const file_ship_proto_rawDesc = "" +
 	"\arunning\x18\n" +
 	" \x01(\v2\x11.plimsoll.RunningR\arunning\x12-\n" +
 	"\x06grants\x18\x1e \x01(\v2\x15.plimsoll.GrantChangeR\x06grants\x12\x12\n" +
-	"\x04copy\x18\x14 \x01(\fR\x04copy\x12\x14\n" +
-	"\x05spare\x18\x15 \x01(\bR\x05spare\"Q\n" +
+	"\x04copy\x18\x14 \x01(\fR\x04copy\x12\x12\n" +
+	"\x04idle\x18\x15 \x01(\bR\x04idle\x12\x18\n" +
+	"\alistens\x18\x16 \x01(\bR\alistens\"Q\n" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
@@ -2349,7 +2445,7 @@ const file_ship_proto_rawDesc = "" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
-	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xea\x03\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xed\x04\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -2370,7 +2466,14 @@ const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"carried_to\x18\x16 \x01(\tR\tcarriedTo\x12\x14\n" +
 	"\x05owing\x18( \x03(\rR\x05owing\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\"\xa5\x04\n" +
+	"\x05level\x182 \x01(\rR\x05level\x12\x14\n" +
+	"\x05hosts\x18\x17 \x01(\rR\x05hosts\x12\x1b\n" +
+	"\tstride_ms\x18\x18 \x01(\rR\bstrideMs\x12\x12\n" +
+	"\x04term\x18\x19 \x01(\x04R\x04term\x12:\n" +
+	"\fannouncement\x18\x1a \x01(\v2\x16.plimsoll.AnnouncementR\fannouncement\";\n" +
+	"\fAnnouncement\x12\x17\n" +
+	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa5\x04\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
@@ -2507,7 +2610,7 @@ func file_ship_proto_rawDescGZIP() []byte {
 }
 
 var file_ship_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ship_proto_goTypes = []any{
 	(Trouble)(0),            // 0: plimsoll.Trouble
 	(Role)(0),               // 1: plimsoll.Role
@@ -2522,69 +2625,71 @@ var file_ship_proto_goTypes = []any{
 	(*Batch)(nil),           // 10: plimsoll.Batch
 	(*Report)(nil),          // 11: plimsoll.Report
 	(*Down)(nil),            // 12: plimsoll.Down
-	(*Welcome)(nil),         // 13: plimsoll.Welcome
-	(*EpochLanded)(nil),     // 14: plimsoll.EpochLanded
-	(*Findings)(nil),        // 15: plimsoll.Findings
-	(*EarlierFindings)(nil), // 16: plimsoll.EarlierFindings
-	(*Stretch)(nil),         // 17: plimsoll.Stretch
-	(*Checksum)(nil),        // 18: plimsoll.Checksum
-	(*OldBranch)(nil),       // 19: plimsoll.OldBranch
-	(*PartlyBilled)(nil),    // 20: plimsoll.PartlyBilled
-	(*Standing)(nil),        // 21: plimsoll.Standing
-	(*Refusal)(nil),         // 22: plimsoll.Refusal
-	(*GrantChange)(nil),     // 23: plimsoll.GrantChange
-	(*WrongClock)(nil),      // 24: plimsoll.WrongClock
-	(*Branch)(nil),          // 25: plimsoll.Branch
-	(*Span)(nil),            // 26: plimsoll.Span
-	(*Clues)(nil),           // 27: plimsoll.Clues
-	(*GrantAnswer)(nil),     // 28: plimsoll.GrantAnswer
-	(*Grants)(nil),          // 29: plimsoll.Grants
-	(*HeldTenant)(nil),      // 30: plimsoll.HeldTenant
-	(*Word)(nil),            // 31: plimsoll.Word
+	(*Announcement)(nil),    // 13: plimsoll.Announcement
+	(*Welcome)(nil),         // 14: plimsoll.Welcome
+	(*EpochLanded)(nil),     // 15: plimsoll.EpochLanded
+	(*Findings)(nil),        // 16: plimsoll.Findings
+	(*EarlierFindings)(nil), // 17: plimsoll.EarlierFindings
+	(*Stretch)(nil),         // 18: plimsoll.Stretch
+	(*Checksum)(nil),        // 19: plimsoll.Checksum
+	(*OldBranch)(nil),       // 20: plimsoll.OldBranch
+	(*PartlyBilled)(nil),    // 21: plimsoll.PartlyBilled
+	(*Standing)(nil),        // 22: plimsoll.Standing
+	(*Refusal)(nil),         // 23: plimsoll.Refusal
+	(*GrantChange)(nil),     // 24: plimsoll.GrantChange
+	(*WrongClock)(nil),      // 25: plimsoll.WrongClock
+	(*Branch)(nil),          // 26: plimsoll.Branch
+	(*Span)(nil),            // 27: plimsoll.Span
+	(*Clues)(nil),           // 28: plimsoll.Clues
+	(*GrantAnswer)(nil),     // 29: plimsoll.GrantAnswer
+	(*Grants)(nil),          // 30: plimsoll.Grants
+	(*HeldTenant)(nil),      // 31: plimsoll.HeldTenant
+	(*Word)(nil),            // 32: plimsoll.Word
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
 	10, // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
 	11, // 2: plimsoll.Up.report:type_name -> plimsoll.Report
 	5,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
-	23, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
+	24, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
 	7,  // 5: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
 	9,  // 6: plimsoll.Hello.plan:type_name -> plimsoll.Plan
-	24, // 7: plimsoll.Hello.guesses:type_name -> plimsoll.WrongClock
-	25, // 8: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
-	26, // 9: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	25, // 7: plimsoll.Hello.guesses:type_name -> plimsoll.WrongClock
+	26, // 8: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	27, // 9: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
 	8,  // 10: plimsoll.JournalEpoch.withdrawn:type_name -> plimsoll.Withdrawal
-	27, // 11: plimsoll.Batch.clues:type_name -> plimsoll.Clues
-	14, // 12: plimsoll.Batch.recalled:type_name -> plimsoll.EpochLanded
+	28, // 11: plimsoll.Batch.clues:type_name -> plimsoll.Clues
+	15, // 12: plimsoll.Batch.recalled:type_name -> plimsoll.EpochLanded
 	0,  // 13: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
-	13, // 14: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	21, // 15: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	22, // 16: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	28, // 17: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
-	1,  // 18: plimsoll.Welcome.role:type_name -> plimsoll.Role
-	15, // 19: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	29, // 20: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	14, // 21: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
-	24, // 22: plimsoll.Welcome.guesses:type_name -> plimsoll.WrongClock
-	17, // 23: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
-	19, // 24: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
-	17, // 25: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
-	16, // 26: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
-	30, // 27: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	20, // 28: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	31, // 29: plimsoll.Findings.words:type_name -> plimsoll.Word
-	26, // 30: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
-	15, // 31: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
-	18, // 32: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
-	18, // 33: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
-	2,  // 34: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 35: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	15, // 36: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	14, // 14: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
+	22, // 15: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	23, // 16: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	29, // 17: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	13, // 18: plimsoll.Down.announcement:type_name -> plimsoll.Announcement
+	1,  // 19: plimsoll.Welcome.role:type_name -> plimsoll.Role
+	16, // 20: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
+	30, // 21: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	15, // 22: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
+	25, // 23: plimsoll.Welcome.guesses:type_name -> plimsoll.WrongClock
+	18, // 24: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
+	20, // 25: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
+	18, // 26: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
+	17, // 27: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
+	31, // 28: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	21, // 29: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	32, // 30: plimsoll.Findings.words:type_name -> plimsoll.Word
+	27, // 31: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
+	16, // 32: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
+	19, // 33: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
+	19, // 34: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
+	2,  // 35: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 36: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	16, // 37: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }
@@ -2600,7 +2705,7 @@ func file_ship_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ship_proto_rawDesc), len(file_ship_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

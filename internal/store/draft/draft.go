@@ -50,6 +50,8 @@ type Draft struct {
 	// Now and CellClock stand still while the entry is built.
 	Now       clock.Now
 	CellClock event.Time
+	// ClockSettled is true if the replicas' clocks leave CellClock in no doubt.
+	ClockSettled bool
 
 	added         []ledger.Window // what the batches so far add to each window
 	departureRuns int             // counts the runs that the departures so far list

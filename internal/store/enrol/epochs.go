@@ -109,12 +109,27 @@ func (a *admission) recreateForgotten() error {
 }
 
 func (a *admission) enrolPresent() (err error) {
-	floor := a.draft.Head.Floor()
+	floor := max(a.draft.Head.Floor(), a.firstBound())
 	if a.hello.Plan.GetKeepTimes() {
 		floor = max(a.draft.Head.Watermark(), a.draft.Head.Frontier(a.draft.Cell.Window))
 	}
 	a.present.producer, err = a.draft.Enrol(a.notice(a.present, a.freeEpoch(), floor))
 	return err
+}
+
+// firstBound is the bound that a journal which begins with no events would send as soon as it was welcomed, or Unset.
+// The journal enrols there. At the watermark it would hold every window until its first bound had landed, and
+// a stream of new hosts would pass that hold on without end.
+//
+// A floor never falls, so the host's clock and the cell's must agree, and the earlier of them counts.
+func (a *admission) firstBound() event.Time {
+	d, hostClock := a.draft, event.Time(a.hello.Clock)
+	empty := a.present.Saved == 0 && a.present.Branch == nil
+	agreed := d.ClockSettled && hostClock.Valid() && hostClock.Sub(d.CellClock).Abs() <= time.Duration(a.hello.MaxSkewMs)*time.Millisecond
+	if !empty || !agreed || d.Head.Unconfirmed() {
+		return event.Unset
+	}
+	return min(hostClock, d.CellClock).Add(-time.Duration(a.hello.GraceMs) * time.Millisecond)
 }
 
 // enrolDebt enrols an epoch that no journal has, to hold the watermark for some events of another epoch.

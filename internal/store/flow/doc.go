@@ -1,9 +1,10 @@
 // Package flow decides which hosts may send to the leader, how much, and when.
 //
-// It has four parts, which the leader drives:
+// It has five parts, which the leader drives:
 //
 //	Schedule   for the whole cell: the pace of live messages, the rest of idle hosts, and the leader's tick
 //	Pulse      for one session: when its next heartbeat is due, and when it counts as silent
+//	Alarms     which sessions have such a deadline now
 //	Burst      how long the leader gathers live batches for one entry
 //	Backlog    credit for backlog, the order and rate in which it enters the log, and its copies to followers
 //

@@ -6,11 +6,20 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
+// A replica's cost goes by messages and entries far more than by events, so hosts ship lazily. The price is that an event
+// stays on its host's disk alone for up to a pace. A cell of a few hosts would gain nothing, and has no pace.
 const (
+	// beat is the period on which hosts send whatever cannot wait. Paces and strides are multiples of it.
+	beat = 25 * time.Millisecond
 	// UnpacedHosts is how many hosts may all send on every beat.
-	UnpacedHosts = 640
-	// Each further host lengthens the pace of every host by pacePerHost, so the leader gets at most about 17,000 messages a second.
-	pacePerHost = 60 * time.Microsecond
+	UnpacedHosts = 64
+	// Above that, the pace is a beat for each hostsPerBeat hosts, up to usualPace.
+	hostsPerBeat, usualPace = 32, 250 * time.Millisecond
+	// Each host beyond LargeCell lengthens the pace of every host by pacePerHost more.
+	LargeCell   = 640
+	pacePerHost = 50 * time.Microsecond
+	// The hosts' turns are bunched, up to hostsPerStride at once, so that the log has few entries.
+	hostsPerStride = 200
 	// maxPace is well within SilentAfter.
 	maxPace = time.Second
 )
@@ -24,18 +33,15 @@ const (
 	// The mean is not used, since one garbage collection raises it.
 	queueing             = 10 * time.Millisecond
 	stretchUp, relaxDown = 1.2, 0.95
-	// MaxStretch is the most by which the pace is multiplied.
+	// MaxStretch is the most by which pacePerHost is multiplied.
 	MaxStretch = 8
-	// A new leader starts slow, since the whole cell is about to connect to it.
-	firstStretch = 2
-	// A host waits up to two paces for a silent leader, and up to three more before it tries another replica.
-	reconnectPaces = 5
 )
 
 // pacer sets the gap that each host leaves between its live messages.
 type pacer struct {
 	pace     time.Duration
-	stretch  float64       // multiplies the pace; from 1 to MaxStretch
+	stride   time.Duration
+	stretch  float64       // multiplies pacePerHost; from 1 to MaxStretch
 	quickest time.Duration // the shortest round trip of the term
 	judgedAt time.Duration // the boot time at which stretch was last reviewed
 	samples  int           // counts the round trips since judgedAt
@@ -43,11 +49,23 @@ type pacer struct {
 }
 
 func newPacer(producers int, now clock.Now) pacer {
-	return pacer{pace: paceOf(producers, firstStretch), stretch: firstStretch, quickest: time.Second, judgedAt: now.Boot}
+	p := pacer{stretch: 1, quickest: time.Second, judgedAt: now.Boot}
+	p.fit(producers)
+	return p
 }
 
-func paceOf(producers int, stretch float64) time.Duration {
-	return min(time.Duration(float64(max(producers-UnpacedHosts, 0))*stretch*float64(pacePerHost)), maxPace)
+// fit sets the pace and the stride for so many producers.
+func (p *pacer) fit(producers int) {
+	if producers <= UnpacedHosts {
+		p.pace, p.stride = 0, 0
+		return
+	}
+	usual := min(time.Duration(producers/hostsPerBeat)*beat, usualPace)
+	crowd := time.Duration(float64(max(producers-LargeCell, 0)) * p.stretch * float64(pacePerHost))
+	pace := min(usual+crowd, maxPace)
+	strides := (producers + hostsPerStride - 1) / hostsPerStride
+	p.stride = max((pace / time.Duration(strides)).Truncate(beat), beat)
+	p.pace = pace.Truncate(p.stride)
 }
 
 // judge sets the pace. roundTrip is zero if it is unknown.
@@ -61,18 +79,16 @@ func (p *pacer) judge(producers int, roundTrip time.Duration, now clock.Now) {
 	if now.Boot-p.judgedAt >= judgeEvery {
 		if 2*p.slow <= p.samples {
 			p.stretch = max(p.stretch*relaxDown, 1)
-		} else if p.pace > 0 && p.pace < maxPace {
+		} else if producers > LargeCell && p.pace < maxPace {
 			p.stretch = min(p.stretch*stretchUp, MaxStretch)
 		}
 		p.judgedAt, p.samples, p.slow = now.Boot, 0, 0
 	}
-	p.pace = paceOf(producers, p.stretch)
+	p.fit(producers)
 }
 
-// LeastPace is the pace of a cell with so many producers whose leader has no queue.
-func LeastPace(producers int) time.Duration { return paceOf(producers, 1) }
-
-// ReconnectTime is how long the hosts of a cell with so many producers may take to find a new leader.
+// ReconnectTime is how long the hosts of a cell with so many producers may take to find a new leader, even with no announcement.
 func ReconnectTime(producers int) time.Duration {
-	return 2*SilentAfter + reconnectPaces*paceOf(producers, MaxStretch)
+	const perHost, most = 300 * time.Microsecond, 5 * time.Second
+	return 2*SilentAfter + min(time.Duration(max(producers-LargeCell, 0))*perHost, most)
 }

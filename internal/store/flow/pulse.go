@@ -52,6 +52,9 @@ func (p *Pulse) Reassure(now clock.Now) bool {
 	return true
 }
 
+// ReassureAt is when Reassure will next be true.
+func (p *Pulse) ReassureAt() time.Duration { return p.toldAt + reassureEvery }
+
 // Resting reports whether the last message let the host rest.
 func (p *Pulse) Resting() bool { return p.rest > 0 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// tickEvery is the time between the leader's visits to every session.
+	// tickEvery is the time between the leader's looks at its alarms.
 	tickEvery = 30 * time.Millisecond
 	// UsualBoundsEvery is the least time between entries that have only bounds, while no host rests.
 	UsualBoundsEvery = 25 * time.Millisecond
@@ -55,7 +55,7 @@ func NewSchedule(producers int, now clock.Now) Schedule {
 	return Schedule{pacer: newPacer(producers, now)}
 }
 
-// Due reports whether it is time for Tick, and for the leader to visit its sessions.
+// Due reports whether it is time for Tick, and for the leader to ring its alarms.
 func (s *Schedule) Due(now clock.Now) bool {
 	if s.rest > 0 {
 		return now.Boot-s.tickedAt >= restingTickEvery
@@ -79,6 +79,9 @@ func (s *Schedule) TickedAt() time.Duration { return s.tickedAt }
 
 // Pace is the gap that each host should leave between its live messages.
 func (s *Schedule) Pace() time.Duration { return s.pacer.pace }
+
+// Stride is the period, by the cell clock, to which hosts keep their paced messages. It divides the pace.
+func (s *Schedule) Stride() time.Duration { return s.pacer.stride }
 
 // Rest is how much later than usual an idle host's heartbeats may come. It is zero while bounds are awaited.
 func (s *Schedule) Rest() time.Duration { return s.rest }

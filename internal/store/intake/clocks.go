@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -38,6 +39,16 @@ func (t *leaderTerm) doubtFor(s *Session, now clock.Now) clock.Doubt {
 	return t.clocks.DoubtFor(s.applied.Host, last.offset, now)
 }
 
+// clockBehind is how far the host's clock may be behind the cell's, which keeps its bounds back. A report that was slow to
+// arrive makes the clock seem further behind than it is, so the answer is at most the skew that the host tolerates.
+func (s *Session) clockBehind(cellClock event.Time, now clock.Now) time.Duration {
+	tolerated := draft.LeadOf(s.applied) / 2
+	if !s.clock.shown {
+		return tolerated
+	}
+	return min(max(cellClock.Sub(s.clock.offset.At(now.Boot)), 0), tolerated)
+}
+
 // allHeardAt is the time since which every host in the minimum has reported, for any of its epochs.
 func (t *leaderTerm) allHeardAt() time.Duration {
 	heard := map[string]time.Duration{}
@@ -53,11 +64,9 @@ func (t *leaderTerm) allHeardAt() time.Duration {
 	return since
 }
 
-// watchDoubt notes a copy that does not know the time. It holds no watermark, so no holder shows it.
-func (t *leaderTerm) watchDoubt(s *Session) {
-	if s.applied != nil && !s.owns() && s.report.Trouble == wire.Trouble_TROUBLE_TIME_UNKNOWN {
-		t.doubtingCopy = s.applied.Host
-	}
+// doubtsAsCopy reports whether the session is a copy's that does not know the time. It holds no watermark, so no holder shows it.
+func (s *Session) doubtsAsCopy() bool {
+	return !s.owns() && s.report.Trouble == wire.Trouble_TROUBLE_TIME_UNKNOWN
 }
 
 // hostClocks gives the clock of every session of the producers in the minimum, and none for one that is away.

@@ -61,10 +61,14 @@ type Config struct {
 	// AlwaysFanOut gains only coverage, and its speed was not measured. It is off because copies multiply a host's
 	// upload. Only the simulation should turn it on. See journal/163-fan-out.md.
 	AlwaysFanOut bool
+	// MoreHosts paces the hosts as if there were so many more. It gains only coverage, and only the simulation should set it.
+	MoreHosts int
 	// Replicas returns the addresses that hosts are told of.
 	Replicas func() []string
 	// Lapsed, if set, returns when a host's certificate expired, if it is being turned away for that.
 	Lapsed func(host string) (time.Time, bool)
+	// Announce, if set, is called with what to tell hosts when this replica begins to lead, and with nil when it stops.
+	Announce func(*wire.Announcement)
 	// Applied, if set, follows each entry that is not void, and each Restore with a nil entry.
 	// The entry is valid only during the call.
 	Applied func(index uint64, e *entry.Entry)
@@ -114,15 +118,16 @@ type leaderTerm struct {
 	presence map[event.Producer]*presence
 	// greetings has the sessions whose hellos have not been answered, by host.
 	greetings map[string][]*Session
-	// present is a lower limit on the producers that are connected. It is counted only while hosts rest.
-	present   int
+	absent    absentees
+	alarms    *flow.Alarms[*Session]
 	registrar *enrol.Registrar
 	refusals  stall.Refusals
 	rivalry   rivalry
 
-	// ready has each session with queued batches, and queuedBytes is the size of all those batches.
-	ready       []*Session
-	queuedBytes int
+	// Each session with queued batches is in ready, in order of arrival, until an entry finds that its next batch is
+	// backlog or is held back. It is then in deferred. queuedBytes is the size of all queued batches.
+	ready, deferred []*Session
+	queuedBytes     int
 	// urgent is true if something other than a bound is queued.
 	urgent   bool
 	burst    flow.Burst
@@ -137,6 +142,8 @@ type leaderTerm struct {
 	clocks    *celltime.Keeper
 	copies    *fanout.Board
 	levels    consensus.Levels
+	// clocksPolledAt is when clocks was last offered the hosts' clocks.
+	clocksPolledAt time.Duration
 	// doubtingCopy is a host of whose journal a copy did not know the time at the last tick, or is empty.
 	doubtingCopy string
 }
@@ -247,6 +254,7 @@ func (c *Core) apply(term uint64, data []byte) error {
 		return err
 	}
 	c.takeCorrections()
+	c.followMinimum(e.Notices)
 	c.tellOfDepartures(e.Notices)
 	if c.cfg.Applied != nil {
 		c.cfg.Applied(c.index, e)
@@ -262,8 +270,15 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 		refusals: stall.Refusals{}, rivalry: newRivalry(), registrar: enrol.NewRegistrar(c.applied, leaderSessions{c}),
 		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot,
 		salvager: recovery.NewSalvager(leaderSessions{c}),
-		schedule: flow.NewSchedule(len(c.applied.Minimum()), now),
-		backlog:  flow.NewBacklog[*Session](flow.Options{Credit: c.cfg.Credit, AlwaysFanOut: c.cfg.AlwaysFanOut}, now),
+		schedule: flow.NewSchedule(c.crowd(), now), alarms: flow.NewAlarms[*Session](now.Boot), absent: allAbsent(c.applied),
+		backlog: flow.NewBacklog[*Session](flow.Options{Credit: c.cfg.Credit, AlwaysFanOut: c.cfg.AlwaysFanOut}, now),
+	}
+	c.announce(&wire.Announcement{CellId: c.id.Cell, Term: term})
+}
+
+func (c *Core) announce(a *wire.Announcement) {
+	if c.cfg.Announce != nil {
+		c.cfg.Announce(a)
 	}
 }
 
@@ -276,6 +291,7 @@ func (c *Core) Follow(leader string, now clock.Now) {
 	if t == nil {
 		return
 	}
+	c.announce(nil)
 	c.refuseAll(wire.RefusalKind_REFUSAL_NOT_LEADER, errNotLeader)
 	c.term = nil
 	for _, f := range t.flights {

@@ -11,7 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-func TestOnlyALargeCellSlowsItsHostsAndMoreWhileMessagesQueue(t *testing.T) {
+func TestThePaceGrowsWithTheCellAndInALargeOneWhileMessagesQueue(t *testing.T) {
 	testkit.Slow(t)
 	r := newRig(t)
 	first, enrolled := r.enrol("first"), 1
@@ -22,9 +22,10 @@ func TestOnlyALargeCellSlowsItsHostsAndMoreWhileMessagesQueue(t *testing.T) {
 	}{
 		{flow.UnpacedHosts, 2 * time.Millisecond, 0},
 		{flow.UnpacedHosts, 100 * time.Millisecond, 0},
-		{flow.UnpacedHosts + 500, 11 * time.Millisecond, 30},
-		{flow.UnpacedHosts + 500, 100 * time.Millisecond, 30 * flow.MaxStretch},
-		{flow.UnpacedHosts + 500, 2 * time.Millisecond, 30},
+		{333, 100 * time.Millisecond, 250},
+		{flow.LargeCell + 500, 11 * time.Millisecond, 250 + 25},
+		{flow.LargeCell + 500, 100 * time.Millisecond, 250 + 25*flow.MaxStretch},
+		{flow.LargeCell + 500, 2 * time.Millisecond, 250 + 25},
 	} {
 		for ; enrolled < c.hosts; enrolled++ {
 			r.enrol(fmt.Sprint("h", enrolled))

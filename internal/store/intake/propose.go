@@ -2,7 +2,6 @@ package intake
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -70,6 +69,7 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	}
 	f := &filling{flight: flight{index: index, proposedAt: now.Boot}, Draft: draft.Draft{
 		Head: t.head, Entry: &wire.Entry{Version: wire.EntryVersion, Term: t.number}, Index: index, Cell: c.id, Now: now, CellClock: t.cellClock,
+		ClockSettled: !t.clocks.Verdict().Unsettled(),
 	}}
 	d := &f.Draft
 	if newLife {
@@ -99,7 +99,7 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 
 // boundsDue reports whether what is queued may have an entry, even if it is only bounds.
 func (t *leaderTerm) boundsDue(now clock.Now) bool {
-	return len(t.ready) > 0 && now.Boot-t.proposedAt >= t.schedule.BoundsEvery()
+	return t.anyQueued() && now.Boot-t.proposedAt >= t.schedule.BoundsEvery()
 }
 
 // pacedClock is the cell clock, except that it neither falls nor leaps ahead. The watermark of a
@@ -118,25 +118,50 @@ func (t *leaderTerm) pacedClock(e *wire.Entry, idle time.Duration) event.Time {
 	return max(t.head.Clock(), min(t.cellClock, limit))
 }
 
-// takeBatches takes live batches in order of arrival, and then backlog, oldest bound first.
+func (t *leaderTerm) anyQueued() bool { return len(t.ready)+len(t.deferred) > 0 }
+
+// takeBatches takes live batches in order of arrival, and then backlog, oldest bound first. However long the queue of
+// live batches is, it looks only at those that it takes. The deferred sessions are few, as credit limits the backlog.
 func (c *Core) takeBatches(d *filling) {
 	t := c.term
-	for i, s := range t.ready {
-		for !d.fullOfLive() && c.mayLand(s) && !s.queue[0].Backlog {
+	c.reviewDeferred()
+	for len(t.ready) > 0 && !d.fullOfLive() {
+		s := t.ready[0]
+		t.ready[0], t.ready = nil, t.ready[1:]
+		for !d.fullOfLive() && c.offersLive(s) {
 			c.take(d, s)
 		}
-		if d.fullOfLive() { // those that had their turn go to the back
-			t.ready = append(t.ready[i+1:], t.ready[:i+1]...)
-			break
-		}
+		c.relist(s)
 	}
 	c.takeBacklog(d)
-	t.urgent = false
-	t.ready = slices.DeleteFunc(t.ready, func(s *Session) bool {
-		s.ready = len(s.queue) > 0
-		t.urgent = t.urgent || s.ready && !s.queue[0].Backlog && !c.tooFarAhead(s)
-		return !s.ready
-	})
+	c.reviewDeferred()
+	t.urgent = len(t.ready) > 0
+}
+
+func (c *Core) offersLive(s *Session) bool { return c.mayLand(s) && !s.queue[0].Backlog }
+
+// relist puts a session that is in neither list at the back of the one where it belongs, if any.
+func (c *Core) relist(s *Session) {
+	t := c.term
+	s.listed = len(s.queue) > 0
+	s.isDeferred = s.listed && !c.offersLive(s)
+	switch {
+	case s.isDeferred:
+		t.deferred = append(t.deferred, s)
+		t.visitBy(s, 0)
+	case s.listed:
+		t.ready = append(t.ready, s)
+	}
+}
+
+func (c *Core) reviewDeferred() {
+	t := c.term
+	deferred := t.deferred
+	t.deferred = deferred[:0]
+	for _, s := range deferred {
+		c.relist(s)
+	}
+	clear(deferred[len(t.deferred):])
 }
 
 func (d *filling) fullOfLive() bool {
@@ -235,7 +260,7 @@ func (c *Core) takeBacklog(d *filling) {
 	}
 	offers := func(s *Session) bool { return c.offersBacklog(s, d.Now) }
 	var accounts []*flow.Account[*Session]
-	for _, s := range t.ready {
+	for _, s := range t.deferred {
 		if offers(s) {
 			accounts = append(accounts, &s.account)
 		}

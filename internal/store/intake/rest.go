@@ -19,8 +19,3 @@ func (c *Core) heartbeat(s *Session, now clock.Now) {
 		c.tell(s, nil, now)
 	}
 }
-
-// standsForProducer reports whether the session is connected, and the one to count its producer by.
-func (s *Session) standsForProducer(now clock.Now) bool {
-	return s.applied != nil && !s.applied.Left() && !s.silent(now) && s.presence.sessions[0] == s
-}

@@ -148,16 +148,10 @@ func (r *rivalry) note(p event.Producer, keys []checked.Key) {
 
 // remindOfRivals has a journal connect again, and so read what its rivals have landed. It can then answer that a retry
 // is a duplicate. The waits double, so that two busy journals mostly ship.
-func (c *Core) remindOfRivals(now clock.Now) {
-	r := &c.term.rivalry
-	var due []*Session
-	for _, s := range c.term.sessions {
-		if s.rivalled && s.applied != nil && now.Boot-s.welcomeTime >= firstReminder<<r.reminders[s.applied.Host] && s.elsewhere != c.landedElsewhere(s.applied) {
-			due = append(due, s)
-		}
-	}
-	for _, s := range due {
-		r.reminders[s.applied.Host]++
+func (c *Core) remindOfRivals(s *Session, now clock.Now) {
+	r, host := &c.term.rivalry, s.applied.Host
+	if s.rivalled && now.Boot-s.welcomeTime >= firstReminder<<r.reminders[host] && s.elsewhere != c.landedElsewhere(s.applied) {
+		r.reminders[host]++
 		c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, errUnwatched)
 	}
 }

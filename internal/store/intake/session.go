@@ -61,6 +61,7 @@ type Session struct {
 	// seen is the last entry that the host is known to have heard of.
 	seen   uint64
 	pulse  flow.Pulse
+	alarm  flow.Alarm
 	census census
 	grants grantChanges
 
@@ -75,9 +76,9 @@ type Session struct {
 	// queue has the batches that wait for an entry, in order, and queuedBytes is their size.
 	queue       []*checked.Batch
 	queuedBytes int
-	// ready is true while the session is in leaderTerm.ready.
-	ready   bool
-	account flow.Account[*Session]
+	// listed is true while the session is in leaderTerm.ready or leaderTerm.deferred, and isDeferred says which.
+	listed, isDeferred bool
+	account            flow.Account[*Session]
 }
 
 // Open starts a session. by names the peer, which the caller has found to be allowed this hello.
@@ -108,6 +109,7 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 	s.slot, t.sessions = len(t.sessions), append(t.sessions, s)
 	s.helloClock = newHostClock(hello.Clock, now)
 	t.awaitsWelcome(s, hello.Host)
+	t.visitBy(s, s.pulse.ReassureAt())
 	// The welcome waits for an entry to commit, even an empty one. That shows that this replica
 	// still leads, and lands whatever the producer's earlier sessions had in flight.
 	// A refusal waits too, as a deposed leader does not know the newest journals.
@@ -153,6 +155,8 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	s.applied, s.heard, s.since = p, t.cellClock, t.cellClock
 	s.pulse.Heard(now)
 	s.noteRunsKnown()
+	c.noteAbsence(p, now)
+	t.visitBy(s, now.Boot)
 	w := &wire.Welcome{
 		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
 		WindowSeconds: uint32(c.id.Window / time.Second),
@@ -182,7 +186,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		return
 	}
 	s.seen, s.heard = max(s.seen, m.seen), c.term.cellClock
-	s.pulse.Heard(now)
+	c.heardFrom(s, s.pulse.Heard, now)
 	s.census.take(m.running)
 	if r := m.report; r != nil {
 		if r.Trouble != s.report.Trouble || (r.BacklogBytes > 0) != (s.report.BacklogBytes > 0) {
@@ -190,7 +194,8 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		}
 		c.term.hearClock(s, r, now)
 		// A copy, so that a session keeps nothing else of a message, however large.
-		s.report = &wire.Report{SavedSeq: r.SavedSeq, BacklogBytes: r.BacklogBytes, Trouble: r.Trouble, Detail: draft.Clip(r.Detail)}
+		s.report.SavedSeq, s.report.BacklogBytes = r.SavedSeq, r.BacklogBytes
+		s.report.Trouble, s.report.Detail = r.Trouble, draft.Clip(r.Detail)
 		s.account.Report(r.BacklogBytes)
 		s.noteRunsKnown()
 	}
@@ -214,6 +219,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 	}
 	if s.send != nil {
 		c.term.backlog.Enlist(&s.account)
+		c.term.visitBy(s, s.nextVisit(now))
 	}
 }
 
@@ -236,13 +242,13 @@ func (c *Core) enqueue(s *Session, b *checked.Batch, now clock.Now) {
 	b.QueuedAt = now.Boot
 	s.queue = append(s.queue, b)
 	s.queuedBytes, t.queuedBytes = s.queuedBytes+b.Size(), t.queuedBytes+b.Size()
-	t.burst.Arrived(len(t.ready) > 0, t.urgent, now)
+	t.burst.Arrived(t.anyQueued(), t.urgent, now)
 	t.urgent = t.urgent || !b.Bare()
 	if b.Backlog {
 		s.account.Enqueue(b.Load())
 	}
-	if !s.ready {
-		s.ready, t.ready = true, append(t.ready, s)
+	if !s.listed {
+		s.listed, t.ready = true, append(t.ready, s)
 	}
 }
 
@@ -263,7 +269,6 @@ func (c *Core) Close(s *Session) {
 	}
 	t := c.term
 	t.answered(s)
-	t.present = 0
 	last := t.sessions[len(t.sessions)-1]
 	t.sessions[s.slot], last.slot = last, s.slot
 	t.sessions = slices.Delete(t.sessions, len(t.sessions)-1, len(t.sessions))
@@ -271,6 +276,9 @@ func (c *Core) Close(s *Session) {
 	s.queue, s.queuedBytes = nil, 0
 	if s.presence != nil {
 		s.presence.leave(s)
+	}
+	if s.applied != nil {
+		c.noteAbsence(s.applied, clock.Now{Boot: t.schedule.TickedAt()})
 	}
 }
 
@@ -284,7 +292,7 @@ func (c *Core) refuse(s *Session, kind wire.RefusalKind, why error) {
 		if kind == wire.RefusalKind_REFUSAL_RESYNC && s.presence != nil && s.owns() && !s.cannotLand() {
 			s.presence.expectedBy = s.pulse.SilentAt()
 		}
-		s.send(&wire.Down{Refusal: r, PaceMs: uint32(flow.LeastPace(len(c.applied.Minimum())).Milliseconds())})
+		s.send(&wire.Down{Refusal: r, Hosts: uint32(len(c.applied.Minimum()))})
 		c.Close(s)
 	}
 }
@@ -296,41 +304,13 @@ func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now c
 	if s.send != nil {
 		pace := c.term.schedule.Pace()
 		s.pulse.Told(pace, rest, now)
+		c.term.visitBy(s, s.nextVisit(now))
 		s.send(&wire.Down{
 			Welcome: w, Standing: s.applied.Standing(c.index), Credit: s.account.Credit(), AskRunning: int64(s.census.asked),
 			CellClock: int64(c.term.cellClock), ClockDoubt: uint32(c.term.doubtFor(s, now)),
 			PaceMs: uint32(pace.Milliseconds()), RestMs: uint32(rest.Milliseconds()), Grants: s.grants.answer,
+			StrideMs: uint32(c.term.schedule.Stride().Milliseconds()), Hosts: uint32(len(c.applied.Minimum())), Term: c.term.number,
 			CopyTo: c.copyTo(s, now), Owing: c.stillOwing(s), Level: wire.LevelField(c.applied.Level()),
 		})
 	}
-}
-
-// tick sends the heartbeats. They also carry landed bounds and fences, which are in no hurry.
-func (c *Core) tick(roundTrip time.Duration, now clock.Now) {
-	t := c.term
-	if !t.schedule.Due(now) {
-		return
-	}
-	t.schedule.Tick(flow.Cell{
-		Producers: len(c.applied.Minimum()), RoundTrip: roundTrip, Clock: t.cellClock, Window: c.id.Window,
-		Watermark: c.applied.Watermark(), Published: c.id.Published,
-	}, now)
-	t.present, t.doubtingCopy = 0, ""
-	for _, s := range t.sessions {
-		if t.schedule.Rest() > 0 && s.standsForProducer(now) {
-			t.present++
-		}
-		if s.applied == nil {
-			c.reassure(s, now)
-		} else if now.Boot >= s.pulse.HeartbeatAt(s.pulse.Resting() && s.idle()) {
-			c.heartbeat(s, now)
-		}
-		t.watchDoubt(s)
-		c.liftBound(s)
-		c.watchHoldUp(s, now)
-	}
-	c.remindOfRivals(now)
-	t.clocks.Poll(t.hostClocks)
-	t.clocks.RollCall(t.allHeardAt, now)
-	t.backlog.Tick(t.room == ample, t.queuedBytes, now)
 }

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -31,8 +32,8 @@ func (c *Core) watermarkHeldBy(counts func(*ledger.Producer) bool, now clock.Now
 	}
 	w.SecondsLeft = t.backlog.SecondsToLand(w.BacklogEvents)
 	w.HeldBy = v.Holders(counts, w.SecondsLeft)
-	if t.schedule.Rest() > 0 && t.present != len(c.applied.Minimum()) {
-		w.HeldBy = v.AppendAbsent(w.HeldBy, counts)
+	if t.schedule.Rest() > 0 {
+		w.HeldBy = v.AppendAbsent(w.HeldBy, maps.Values(t.absent), counts)
 	}
 	return w, nil
 }
@@ -65,13 +66,13 @@ type Load struct {
 	QueuedBytes   int
 	PushingBack   bool // the store is too full to take every host's events
 	BacklogEvents uint64
-	Reasons       map[cell.Reason]int // counts the producers in the minimum
-	Furthest      cell.Holder         // the one with the lowest bound
+	stall.Count               // of the producers in the minimum, by reason
+	Furthest      cell.Holder // the producer with the lowest bound
 	Troubles      []cell.Trouble
 	Ahead         time.Duration // of the watermark, over the clocks
 }
 
-// Load looks at every producer in the minimum.
+// Load describes the leader. In a large cell its Count is not yet Done, and needs calls of CountMore.
 func (c *Core) Load(now clock.Now) Load {
 	t := c.term
 	if t == nil {
@@ -83,8 +84,19 @@ func (c *Core) Load(now clock.Now) Load {
 		Sessions: len(t.sessions), Pace: t.schedule.Pace(), QueuedBytes: t.queuedBytes, PushingBack: t.room != ample,
 		BacklogEvents: t.backlogEvents(now), Troubles: v.Troubles(t.doubtingCopy, c.awaitsProof(now)), Ahead: max(v.Ahead(), 0),
 	}
-	load.Reasons, load.Furthest = v.Reasons()
+	load.Count, load.Furthest = v.BeginCount(), v.Furthest()
+	v.CountMore(&load.Count)
 	return load
+}
+
+// CountMore takes one short step of a Load's count. If the term has ended, it empties the count.
+func (c *Core) CountMore(count *stall.Count, now clock.Now) {
+	if c.term == nil {
+		*count = stall.Count{}
+		return
+	}
+	v := c.view(now)
+	v.CountMore(count)
 }
 
 func (t *leaderTerm) backlogEvents(now clock.Now) (events uint64) {
@@ -121,10 +133,6 @@ func (c *Core) view(now clock.Now) stall.View {
 // leaderMemory implements stall.Leader.
 type leaderMemory struct{ *Core }
 
-func (m leaderMemory) Connected(id event.Producer, now clock.Now) bool {
-	return m.term.connection(id, now) != nil
-}
-
 func (m leaderMemory) Connection(id event.Producer, now clock.Now) (stall.Connection, bool) {
 	s := m.term.connection(id, now)
 	if s == nil {
@@ -134,7 +142,7 @@ func (m leaderMemory) Connection(id event.Producer, now clock.Now) (stall.Connec
 		Applied: s.applied, AgentVersion: s.agentVersion, Trouble: s.report.Trouble, Detail: s.report.Detail, Since: s.since,
 		Unlanded: s.unlanded(), Backlog: s.account.HasBacklog(), Queued: len(s.queue) > 0, BoundInFlight: s.head.Bound > s.applied.Bound,
 		LacksRoom: m.lacksRoom(s), PastHorizon: m.tooFarAhead(s), SlowLink: s.pulse.SlowLink(now),
-		Grace: s.grace, Excused: s.pulse.Excused(), RisenAt: s.presence.risenAt,
+		ClockBehind: s.clockBehind(m.term.cellClock, now), Grace: s.grace, Excused: s.pulse.Excused(), RisenAt: s.presence.risenAt,
 	}, true
 }
 

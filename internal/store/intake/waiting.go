@@ -36,6 +36,6 @@ func (t *leaderTerm) answered(s *Session) {
 func (c *Core) Arriving(s *Session, now clock.Now) {
 	if s.send != nil && s.applied != nil {
 		s.heard = c.term.cellClock
-		s.pulse.Arriving(now)
+		c.heardFrom(s, s.pulse.Arriving, now)
 	}
 }

@@ -48,7 +48,8 @@ func (v *View) Explain(p *ledger.Producer) cell.Holder {
 // causeOf returns what holds back a connected producer, or the empty cause if nothing does.
 func (v *View) causeOf(c Connection) cell.Cause {
 	reported, stuck := troubles[c.Trouble], v.stuck(c)
-	slowStore := v.Uncommitted > slowCommit || (stuck || c.Backlog) && v.LastCommit > slowCommit/2
+	late := stuck || v.trails(c)
+	slowStore := v.Uncommitted > slowCommit || (late || c.Backlog) && v.LastCommit > slowCommit/2
 	switch {
 	case reported.stops:
 		return reported.cause
@@ -58,7 +59,7 @@ func (v *View) causeOf(c Connection) cell.Cause {
 		return cell.CauseAwaitsWatermark
 	case slowStore && c.Backlog: // any host builds up a backlog while the store is slow
 		return cell.CauseStoreSlow
-	case c.SlowLink && (stuck || c.Backlog):
+	case c.SlowLink && (late || c.Backlog):
 		return cell.CauseSlowLink
 	case c.Backlog:
 		return cell.CauseBacklog
@@ -68,10 +69,12 @@ func (v *View) causeOf(c Connection) cell.Cause {
 		return reported.cause
 	case slowStore:
 		return cell.CauseStoreSlow
-	case stuck && (c.Queued || c.BoundInFlight):
+	case late && (c.Queued || c.BoundInFlight):
 		return cell.CauseStoreBusy
 	case stuck:
 		return cell.CauseNotArriving
+	case late:
+		return cell.CauseSlowLink
 	case v.Ahead() > aheadAfter:
 		return cell.CauseWatermarkAhead
 	case v.Applied.Unconfirmed():
@@ -86,6 +89,12 @@ func (v *View) stuck(c Connection) bool {
 	patience := stuckAfter + max(c.Excused, v.Rest)
 	old := v.CellClock.Sub(c.Applied.Bound) > patience+c.Grace
 	return old && (c.RisenAt == 0 || v.Now.Boot-c.RisenAt > patience)
+}
+
+// trails reports whether a producer's landed bound is far behind its host's own clock. An overloaded cell's bounds keep
+// rising, but more slowly than the time.
+func (v *View) trails(c Connection) bool {
+	return v.CellClock.Sub(c.Applied.Bound) > stuckAfter+max(c.Excused, v.Rest)+c.Grace+c.ClockBehind
 }
 
 // keptWaiting reports whether p is its host's latest epoch, and the host waits for its welcome because commits are slow.

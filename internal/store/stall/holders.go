@@ -2,6 +2,7 @@ package stall
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -39,18 +40,21 @@ func (v *View) Holders(counts func(*ledger.Producer) bool, secondsLeft float64) 
 
 // AppendAbsent adds to a list from Holders the other producers that count and are not connected. While hosts rest,
 // their bounds are seconds old, so a host that has just gone would take that long to be among the lowest.
-func (v *View) AppendAbsent(holders []cell.Holder, counts func(*ledger.Producer) bool) []cell.Holder {
+func (v *View) AppendAbsent(holders []cell.Holder, notConnected iter.Seq[*ledger.Producer], counts func(*ledger.Producer) bool) []cell.Holder {
+	if len(holders) == mostHolders {
+		return holders
+	}
 	listed := map[event.Producer]bool{}
 	for _, h := range holders {
 		listed[h.Producer] = true
 	}
 	var absent []*ledger.Producer
-	for _, p := range v.Applied.Minimum() {
-		if !v.Leader.Connected(p.Producer, v.Now) && !listed[p.Producer] && counts(p) {
+	for p := range notConnected {
+		if !listed[p.Producer] && counts(p) {
 			absent = append(absent, p)
 		}
 	}
-	slices.SortStableFunc(absent, func(a, b *ledger.Producer) int { return cmp.Compare(a.Bound, b.Bound) })
+	slices.SortFunc(absent, func(a, b *ledger.Producer) int { return cmp.Or(cmp.Compare(a.Bound, b.Bound), a.Compare(b.Producer)) })
 	for _, p := range absent[:min(len(absent), mostHolders-len(holders))] {
 		h := v.Explain(p)
 		h.Remedy = v.remedy(h)
@@ -59,16 +63,40 @@ func (v *View) AppendAbsent(holders []cell.Holder, counts func(*ledger.Producer)
 	return holders
 }
 
-// Reasons counts the producers in the minimum by their reasons, and explains the producer with the lowest bound.
-func (v *View) Reasons() (counts map[cell.Reason]int, furthest cell.Holder) {
-	counts = map[cell.Reason]int{}
-	for i, p := range v.Applied.Minimum() {
-		h := v.Explain(p)
-		counts[h.Reason]++
-		if i == 0 {
-			h.Remedy = v.remedy(h)
-			furthest = h
+// Furthest explains the producer with the lowest bound, if there is one.
+func (v *View) Furthest() (h cell.Holder) {
+	if minimum := v.Applied.Minimum(); len(minimum) > 0 {
+		h = v.Explain(minimum[0])
+		h.Remedy = v.remedy(h)
+	}
+	return h
+}
+
+// countStep is how many producers one step of a Count explains, which takes under a millisecond.
+const countStep = 512
+
+// Count counts the producers in the minimum by their reasons. It goes in steps, so that batches can land in between.
+type Count struct {
+	Reasons map[cell.Reason]int
+	// rest has the producers that have yet to be explained.
+	rest []*ledger.Producer
+}
+
+// Done reports whether every producer has been counted.
+func (c *Count) Done() bool { return len(c.rest) == 0 }
+
+// BeginCount returns a Count of the producers that are in the minimum now.
+func (v *View) BeginCount() Count {
+	return Count{Reasons: map[cell.Reason]int{}, rest: slices.Clone(v.Applied.Minimum())}
+}
+
+// CountMore takes one step of a Count.
+func (v *View) CountMore(c *Count) {
+	step := min(len(c.rest), countStep)
+	for _, p := range c.rest[:step] {
+		if !p.Left() {
+			c.Reasons[v.Explain(p).Reason]++
 		}
 	}
-	return counts, furthest
+	c.rest = c.rest[step:]
 }

@@ -6,7 +6,7 @@
 //
 //  1. Every producer in the minimum has exactly one cause. If several apply, the first in causeOf is named.
 //  2. Every cause but the empty one has a remedy. No text from a host chooses the cause or the remedy.
-//  3. A producer whose bound is old and has stopped rising is never called healthy.
+//  3. A producer whose bound is old is never called healthy, even if the bound is rising.
 //  4. The causes that outlast a leader, such as a fork or damage, are read from the ledger, so every leader names the same one.
 package stall
 
@@ -25,8 +25,6 @@ import (
 type Leader interface {
 	// Connection describes the session that speaks for a producer. ok is false if the producer has no session that is heard.
 	Connection(id event.Producer, now clock.Now) (c Connection, ok bool)
-	// Connected is the ok of Connection alone, which costs less.
-	Connected(id event.Producer, now clock.Now) bool
 	// LastHeard is when any session of a producer last spoke in this term, by the cell clock, or Unset.
 	LastHeard(id event.Producer) event.Time
 	// AwaitsWelcome reports whether a hello from a host has yet to be answered.
@@ -86,6 +84,8 @@ type Connection struct {
 	PastHorizon bool
 	// SlowLink is true if a message from the host was lately slow to arrive.
 	SlowLink bool
+	// ClockBehind is how far the host's clock is behind the cell clock, or zero.
+	ClockBehind time.Duration
 	// Grace is how far the host keeps its bound behind its clock on purpose.
 	Grace time.Duration
 	// Excused is the longest rest that the host has been allowed since it was last heard.

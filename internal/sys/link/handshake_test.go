@@ -6,7 +6,10 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestAHandshakeKeepsItsSlotOnlyWhileItComputes(t *testing.T) {
@@ -18,19 +21,19 @@ func TestAHandshakeKeepsItsSlotOnlyWhileItComputes(t *testing.T) {
 	}
 	var first *gatedConn
 	for range cap(handshakeSlots) {
-		if first, _ = open(); first.takeSlot() != nil {
+		if first, _ = open(); first.takeSlot(FirstRank) != nil {
 			t.Fatal("a free slot was refused")
 		}
 	}
 	late, client := open()
-	if err := late.takeSlot(); !errors.Is(err, errCrowded) {
+	if err := late.takeSlot(FirstRank); !errors.Is(err, errCrowded) {
 		t.Fatalf("with no slot free: %v", err)
 	}
 	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("the client was not dropped: %v", err)
 	}
 	go func() { _, _ = first.Read(make([]byte, 1)) }() // its client stays silent
-	if next, _ := open(); next.takeSlot() != nil {
+	if next, _ := open(); next.takeSlot(FirstRank) != nil {
 		t.Error("a handshake that waits for its client kept its slot")
 	}
 }
@@ -45,4 +48,37 @@ func TestHandshakesLeaveProcessorsFreeUnderACPULimit(t *testing.T) {
 	} else if slots := cap(handshakeSlots); slots != 1 {
 		t.Fatalf("%d handshakes compute at once on two processors", slots)
 	}
+}
+
+func TestHostsHandshakesQueueBehindOthersAndAreNotDropped(t *testing.T) {
+	usual := handshakeQueues
+	defer func() { handshakeQueues = usual }()
+	synctest.Test(t, func(t *testing.T) {
+		slots, served := make(chan struct{}, 1), make(chan Rank)
+		handshakeQueues = queuesBefore(slots)
+		slots <- struct{}{}
+		arrivals := []Rank{IdleRank, IdleRank, IdleRank, HostRank, HostRank, HostRank, FirstRank}
+		for _, rank := range arrivals {
+			go func() {
+				server, _ := net.Pipe()
+				if err := (&gatedConn{Conn: server}).takeSlot(rankOf([]string{string(rank)})); err != nil {
+					t.Errorf("%q: %v", rank, err)
+				}
+				served <- rank
+			}()
+			time.Sleep(handshakeWait - time.Millisecond)
+		}
+		if !HandshakesWaiting() {
+			t.Error("no host is said to wait")
+		}
+		var order []Rank
+		for range arrivals {
+			<-slots
+			order = append(order, <-served)
+			synctest.Wait()
+		}
+		if !slices.Equal(order, []Rank{IdleRank, FirstRank, HostRank, HostRank, HostRank, IdleRank, IdleRank}) {
+			t.Errorf("they were served in the order %q", order)
+		}
+	})
 }

@@ -44,6 +44,7 @@ type Net struct {
 	dates    *dates
 	reviewer *reviewer // nil without TLS
 	servers  *serverKeys
+	rank     Rank
 
 	localUsers localuser.Policy
 }
@@ -107,6 +108,9 @@ func (n *Net) connect(ctx context.Context, addr string) (net.Conn, error) {
 	config, err := n.keys.clientConfig(hostOf(addr), cmp.Or(n.options.ServerRole, Replica))
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
+	}
+	if n.rank != FirstRank {
+		config.NextProtos = []string{string(n.rank)}
 	}
 	reviewed := &reviewedConn{Conn: conn, by: n.reviewer}
 	secured := tls.Client(reviewed, reviewed.secure(config, false))

@@ -57,7 +57,7 @@ func (n *Net) Listen(addr string) (net.Listener, error) {
 		MinVersion: tls.VersionTLS13,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			conn := hello.Conn.(*gatedConn)
-			if err := conn.takeSlot(); err != nil {
+			if err := conn.takeSlot(rankOf(hello.SupportedProtos)); err != nil {
 				return nil, err
 			}
 			config, _ := n.keys.current() // it has loaded before

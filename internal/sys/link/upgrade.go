@@ -44,7 +44,11 @@ func (n *Net) DialNoting(ctx context.Context, addr, service string, accepted fun
 }
 
 func (n *Net) dialStream(ctx context.Context, addr, service, stripe string) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	timeout := dialTimeout
+	if n.rank != FirstRank {
+		timeout = hostDialTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	socket, err := n.connect(ctx, addr)
 	if err != nil {

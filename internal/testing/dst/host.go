@@ -43,8 +43,10 @@ type agent struct {
 
 	journal          *journal.Journal
 	shipper          *shipper.Shipper
+	backingOff       bool
+	waits            int // counts the waits between attempts
 	ship             *conn
-	spares           map[string]*conn
+	idleConns        map[string]*conn
 	openedAt         time.Duration // on the boot-time clock
 	writing, tending bool
 	syncingHolds     bool
@@ -97,7 +99,7 @@ func (h *host) open() error {
 	for _, i := range h.rand.Perm(len(h.replicas)) {
 		addrs = append(addrs, prefix+h.replicas[i].name)
 	}
-	h.agent = &agent{spares: map[string]*conn{}, given: addrs, journal: j, shipper: shipper.New(j, shipper.Options{Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, Jitter: h.upTo})}
+	h.agent = &agent{idleConns: map[string]*conn{}, given: addrs, journal: j, shipper: shipper.New(j, shipper.Options{Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, Jitter: h.upTo, IdleTo: h.hasIdle})}
 	h.openedAt = h.clock().Boot
 	h.checkSandboxes()
 	p.settle = h.work
@@ -125,7 +127,7 @@ func (h *host) work() {
 
 func (h *host) send() {
 	for h.ship != nil && h.shipper.Status().Connected {
-		h.keepSpares()
+		h.keepIdle()
 		up, wait, err := h.shipper.Next(h.clock())
 		switch {
 		case err != nil:
@@ -220,10 +222,10 @@ func (h *host) connect() {
 	}
 	name, translated := strings.CutPrefix(attempt.Addr, throughNAT)
 	to := h.replicaAt(name)
-	if spare := h.spares[attempt.Addr]; spare != nil && attempt.Read == nil {
-		delete(h.spares, attempt.Addr)
-		h.reached["hello on a spare connection"]++
-		h.greet(spare, to, attempt)
+	if idle := h.idleConns[attempt.Addr]; idle != nil && attempt.Read == nil {
+		delete(h.idleConns, attempt.Addr)
+		h.reached["hello on an idle connection"]++
+		h.greet(idle, to, attempt)
 		return
 	}
 	if !h.reaches(attempt.Addr, to) {
@@ -256,15 +258,20 @@ func (h *host) greet(near *conn, to *replica, attempt shipper.Attempt) {
 	lostTime := h.lostTime
 	near.receive = func(message any) {
 		down, _ := message.(*wire.Down)
+		if a := down.GetAnnouncement(); a != nil { // it has crossed the hello
+			h.hearAnnouncement(attempt.Addr, a)
+			return
+		}
+		near.term = max(near.term, down.GetTerm())
 		if down.GetWelcome() != nil {
 			h.lostTimeShown = lostTime
 		}
 		near.credit = max(near.credit, down.GetCredit())
-		spare := h.shipper.LeavesSpare(down)
+		idle := h.shipper.LeavesIdle(down)
 		err := h.receive(to, message)
-		if err != nil && spare {
+		if err != nil && idle {
 			h.ship = nil
-			h.addSpare(attempt.Addr, near)
+			h.addIdle(attempt.Addr, near)
 		}
 		if err != nil {
 			h.disconnect(err)
@@ -322,7 +329,7 @@ func (h *host) disconnect(cause error) {
 		h.tell("%s disconnects: %v", h.name, cause)
 	}
 	if wait := h.shipper.Disconnected(cause, h.clock()); !before.Left {
-		h.process.after(wait, h.connect)
+		h.connectAfter(wait)
 	}
 }
 

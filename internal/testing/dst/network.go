@@ -47,6 +47,8 @@ type conn struct {
 	heardAt       time.Duration
 	inbound       []any
 	credit, spent uint64 // at a host's end
+	term          uint64 // of the last standing, at a host's end
+	listening     bool   // for announcements, at a replica's end
 	closed        bool
 }
 

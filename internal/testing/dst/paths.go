@@ -3,7 +3,9 @@ package dst
 import (
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/larchpoint/plimsoll/internal/agent/shipper"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
@@ -14,43 +16,100 @@ type pathPlan struct {
 	fanOut    bool
 	credit    int64
 	copyBytes int
+	moreHosts int // for which the leader paces the few that there are
 }
 
 func (w *world) drawPaths() pathPlan {
-	return pathPlan{fanOut: !w.oneIn(4), credit: pick[int64](w, 0, 1, 200), copyBytes: pick(w, 0, 0, 1, 300)}
+	return pathPlan{fanOut: !w.oneIn(4), credit: pick[int64](w, 0, 1, 200), copyBytes: pick(w, 0, 0, 1, 300), moreHosts: pick(w, 0, 0, 100, 333)}
 }
 
-// keepSpares does what the producer's spares do.
-func (h *host) keepSpares() {
-	addrs, due := h.shipper.Spares(h.clock())
+// keepIdle does what the producer's idleConns do.
+func (h *host) keepIdle() {
+	addrs, due := h.shipper.IdleWanted(h.clock())
 	if !due {
 		return
 	}
-	for _, addr := range slices.Sorted(maps.Keys(h.spares)) {
+	for _, addr := range slices.Sorted(maps.Keys(h.idleConns)) {
 		if !slices.Contains(addrs, addr) {
-			h.spares[addr].close()
-			delete(h.spares, addr)
+			h.idleConns[addr].close()
+			delete(h.idleConns, addr)
 		}
 	}
 	for _, addr := range addrs {
 		to := h.replicaAt(addr)
-		if h.spares[addr] != nil || !h.reaches(addr, to) {
+		if h.idleConns[addr] != nil || !h.reaches(addr, to) {
 			continue
 		}
 		if near, far := h.process.dial(to.machine); near != nil {
 			to.serveShip(far)
-			h.addSpare(addr, near)
-			h.shipper.SpareOpened(addr)
+			to.listen(far)
+			h.addIdle(addr, near)
+			h.shipper.IdleOpened(addr)
 		}
 	}
 }
 
-func (h *host) addSpare(addr string, c *conn) {
-	h.spares[addr].close()
-	h.spares[addr], c.busy = c, nil
-	c.receive = func(any) {
+func (h *host) addIdle(addr string, c *conn) {
+	h.idleConns[addr].close()
+	h.idleConns[addr], c.busy = c, nil
+	c.receive = func(message any) {
+		if down, open := message.(*wire.Down); open {
+			h.hearAnnouncement(addr, down.Announcement)
+			return
+		}
 		c.close()
-		delete(h.spares, addr)
+		delete(h.idleConns, addr)
+	}
+}
+
+func (h *host) hasIdle(addr string) bool { return h.idleConns[addr] != nil }
+
+func (h *host) hearAnnouncement(addr string, a *wire.Announcement) {
+	connected := h.shipper.Status().Connected
+	follow, interrupt := h.shipper.Announced(addr, a)
+	if connected && interrupt != (a.Term > h.ship.term) {
+		fail("progress", "%s ships in term %d, has heard of term %d, and leaves: %t", h.name, h.ship.term, a.Term, interrupt)
+	}
+	switch {
+	case interrupt && h.ship != nil:
+		h.reached["connection left for an announced leader"]++
+		h.disconnect(shipper.ErrNewLeader)
+	case follow && h.backingOff:
+		h.connectAfter(0)
+	}
+}
+
+// connectAfter replaces any wait for the next attempt.
+func (h *host) connectAfter(wait time.Duration) {
+	h.waits++
+	h.backingOff = true
+	mine := h.waits
+	h.process.after(wait, func() {
+		if h.waits == mine {
+			h.backingOff = false
+			h.connect()
+		}
+	})
+}
+
+// announce does what package herald does.
+func (r *replica) announce(a *wire.Announcement) {
+	r.announcement = a
+	if r.process == nil {
+		return
+	}
+	for _, c := range r.process.conns {
+		if c.listening {
+			r.listen(c)
+		}
+	}
+}
+
+// listen notes that a host's connection has become idle.
+func (r *replica) listen(c *conn) {
+	c.listening = true
+	if r.announcement != nil {
+		c.send(&wire.Down{Announcement: r.announcement})
 	}
 }
 
@@ -66,11 +125,11 @@ func (c *conn) spend(up *wire.Up) {
 }
 
 func (h *host) offerCopy(addr string, block []byte) bool {
-	spare := h.spares[addr]
-	if spare != nil {
-		spare.send(&wire.Up{Copy: block})
+	idle := h.idleConns[addr]
+	if idle != nil {
+		idle.send(&wire.Up{Copy: block})
 	}
-	return spare != nil
+	return idle != nil
 }
 
 func (r *replica) keepCopy(block []byte) {
@@ -103,6 +162,7 @@ func (r *replica) carry(host *conn, first *wire.Up) bool {
 		return false
 	}
 	r.reached["host carried by a follower"]++
+	host.listening = false
 	to.serveShip(far)
 	first.Hello.Carry = false // it is carried no further
 	leader.send(first)

@@ -29,13 +29,14 @@ const (
 // replica is a machine of the store. Its methods do what packages replica and store do.
 type replica struct {
 	*machine
-	core    *consensus.Core
-	intake  *intake.Core
-	index   *catalog.Index
-	level   int // that its process states
-	polling bool
-	harmed  bool // its disk has lost synced data, at some time
-	heard   map[event.Producer]time.Duration
+	core         *consensus.Core
+	intake       *intake.Core
+	index        *catalog.Index
+	level        int // that its process states
+	polling      bool
+	announcement *wire.Announcement // nil unless it leads
+	harmed       bool               // its disk has lost synced data, at some time
+	heard        map[event.Producer]time.Duration
 
 	// The boot and the disk on which it last kept the right time.
 	keptIn string
@@ -54,10 +55,10 @@ func (w *world) replicaAt(addr string) *replica { return w.replicas[addr[0]-'a']
 
 func (r *replica) open() (err error) {
 	p := r.process
-	r.level = r.chooseLevel()
+	r.level, r.announcement = r.chooseLevel(), nil
 	r.intake = intake.New(intake.Config{
 		Retain: r.plan.retain, Reserve: storeReserve, Replicas: func() []string { return r.core.View().Status.Replicas },
-		Credit: r.paths.credit, AlwaysFanOut: r.paths.fanOut,
+		Credit: r.paths.credit, AlwaysFanOut: r.paths.fanOut, MoreHosts: r.paths.moreHosts, Announce: r.announce,
 	})
 	cfg := consensus.Config{
 		Dir: storeDir, Addr: r.name, BootID: r.bootID, MaxBytes: r.plan.storeBytes, FS: mounts{r.disk, r.tmpfs},
@@ -188,7 +189,10 @@ func (r *replica) serveShip(c *conn) {
 		c.send(down)
 		switch {
 		case down.Refusal.GetKind() == wire.RefusalKind_REFUSAL_NOT_LEADER && producer.Host == "":
-			hello = nil // it is now a spare
+			if !hello.Ask {
+				r.listen(c)
+			}
+			hello = nil
 		case down.Refusal != nil:
 			c.close()
 		}
@@ -209,7 +213,7 @@ func (r *replica) serveShip(c *conn) {
 			r.keepCopy(up.Copy)
 		case hello == nil && r.carry(c, up):
 		case hello == nil:
-			hello = up.Hello
+			hello, c.listening = up.Hello, false
 			session = r.intake.Open(hello, hello.Host, send, r.clock())
 		default:
 			r.heard[producer] = r.now
@@ -217,7 +221,7 @@ func (r *replica) serveShip(c *conn) {
 		}
 	}
 	c.deadline(func() time.Duration {
-		if hello == nil { // a spare may be silent
+		if hello == nil { // an idle connection may be silent
 			c.heardAt = r.now
 		}
 		return 30 * time.Second
