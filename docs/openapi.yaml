@@ -39,7 +39,7 @@ paths:
           application/cloudevents-batch+json: {schema: {type: array, items: {type: object}}}
       responses:
         "200":
-          description: The events are synced to the host's disk.
+          description: The events are synced to the host's disk. With `--ack landed` they have landed, and 504 `not_landed` says that they may yet.
           content:
             application/json:
               schema: {oneOf: [{$ref: "#/components/schemas/Saved"}, {$ref: "#/components/schemas/SavedCounts"}]}
@@ -364,7 +364,7 @@ paths:
     get:
       tags: [store]
       operationId: listWindows
-      summary: List the windows that have events or losses.
+      summary: List the windows that have events, losses or drops.
       parameters:
         - {name: from, in: query, description: "Only windows that end after this time. Without it, the oldest whose seal is retained.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: to, in: query, description: Only windows that start before this time., schema: {$ref: "#/components/schemas/Time"}}
@@ -486,7 +486,7 @@ paths:
       parameters:
         - {name: host, in: query, description: Only this host., schema: {type: string}}
         - {name: prefix, in: query, description: Only hosts whose names start with this., schema: {type: string}}
-        - {name: state, in: query, description: "Only these states, with commas between: live, fenced, retired, lost.", schema: {type: string}}
+        - {name: state, in: query, description: "Only these states, with commas between: live, fenced, retired, lost, dropped.", schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}}
         - {name: after, in: query, description: The last reply's `next`., schema: {type: string}}
       responses:
@@ -504,7 +504,7 @@ paths:
                     type: object
                     description: Of the whole cell. It comes with `prefix`, `state`, `limit` or `after`.
                     required: [live, fenced, retired, lost]
-                    properties: {live: {type: integer}, fenced: {type: integer}, retired: {type: integer}, lost: {type: integer}}
+                    properties: {live: {type: integer}, fenced: {type: integer}, retired: {type: integer}, lost: {type: integer}, dropped: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
   /v1/hosts/{host}/{epoch}/fence:
     parameters: &producer
@@ -593,7 +593,7 @@ components:
                   code:
                     type: string
                     enum: [invalid, bad_cursor, forbidden, not_found, conflict, id_conflict, cursor_expired, cursor_diverged, resealed,
-                      sealed, too_large, bad_encoding, internal, unavailable, not_enrolled, journal_full, no_grant, level, fenced]
+                      sealed, too_large, bad_encoding, internal, unavailable, not_enrolled, journal_full, no_grant, level, fenced, not_landed]
                   events: {type: array, maxItems: 1000, items: {type: integer}, description: "With no_grant, those that lack one, counted from 1."}
                   changes: {type: array, maxItems: 2000, items: {type: integer}, description: "The changes of a tracker's request that were refused, counted from 1."}
                   tenants: {type: array, maxItems: 1000, items: {type: string}, description: "With no_grant, those whose grants did not come."}
@@ -685,10 +685,11 @@ components:
       type: object
       required: [kind, host, epoch]
       properties:
-        kind: {type: string, enum: [enrolled, fenced, retired, lost]}
+        kind: {type: string, enum: [enrolled, fenced, retired, lost, dropped]}
         host: {type: string}
         epoch: {type: integer}
         loss: {$ref: "#/components/schemas/Loss"}
+        drop: {$ref: "#/components/schemas/Drop"}
         by: {type: string, description: "Who fenced it, and any reason that they gave."}
     Page:
       type: object
@@ -714,6 +715,7 @@ components:
             moved: {type: integer, format: int64}
             digest: {type: string, pattern: "^[0-9a-f]{16}$"}
             losses: {type: array, items: {$ref: "#/components/schemas/Loss"}}
+            drops: {type: array, items: {$ref: "#/components/schemas/Drop"}}
     Watermark:
       type: object
       required: [watermark, cursor, held_by]
@@ -769,6 +771,16 @@ components:
         to: {$ref: "#/components/schemas/Time"}
         by: {type: string}
         reason: {type: string}
+    Drop:
+      type: object
+      description: A silent host with `--ack landed` was removed. It had confirmed no event after landed_seq, so this is no loss.
+      required: [host, epoch, landed_seq, from, to]
+      properties:
+        host: {type: string}
+        epoch: {type: integer}
+        landed_seq: {type: integer, format: int64}
+        from: {$ref: "#/components/schemas/Time"}
+        to: {$ref: "#/components/schemas/Time"}
     Manifest:
       type: object
       required: [start, end, sealed, events, moved, digest, losses, from_cursor, to_cursor]
@@ -781,6 +793,7 @@ components:
         moved: {type: integer, format: int64}
         digest: {type: string, pattern: "^[0-9a-f]{16}$"}
         losses: {type: array, items: {$ref: "#/components/schemas/Loss"}}
+        drops: {type: array, description: Absent if there are none., items: {$ref: "#/components/schemas/Drop"}}
         from_cursor: {$ref: "#/components/schemas/Cursor"}
         to_cursor: {$ref: "#/components/schemas/Cursor"}
         held_tenants:
@@ -806,7 +819,7 @@ components:
       properties:
         host: {type: string}
         epoch: {type: integer}
-        state: {type: string, enum: [live, fenced, retired, lost]}
+        state: {type: string, enum: [live, fenced, retired, lost, dropped]}
         landed_seq: {type: integer, format: int64}
         bound: {$ref: "#/components/schemas/Time"}
         connected: {type: boolean}
@@ -897,6 +910,7 @@ components:
         level: {type: integer, description: "The cell's, as far as this host has learned it."}
         boot: {type: string, description: "Names the stretch in which the host is running now."}
         grants: {type: integer, description: Tenants whose grants are held or asked for.}
+        ack: {type: string, enum: [local, landed], description: "When appends return, under the present epoch."}
         id_horizon_seconds: {type: integer, description: How far back every id is remembered.}
         ids_shortened: {type: boolean, description: The horizon is less than `--max-late`.}
         tracker:

@@ -202,6 +202,10 @@ func (j *Journal) WaitLanded(ctx context.Context) error { return j.p.WaitLanded(
 // has changed. After any other error the journal may be sealed: open it with Rejoin to go on using it.
 func (j *Journal) Retire(ctx context.Context) error { return j.p.Retire(ctx) }
 
+// ForceRetire is Retire for a machine that is about to be taken away. It does not wait for sandboxes or holds: it saves a
+// reap with the label event.AssumedLabel for each sandbox that is still running, and seals the journal at once.
+func (j *Journal) ForceRetire(ctx context.Context) error { return j.p.ForceRetire(ctx) }
+
 // Ping returns nil once the writer and the shipper have shown that they are not hung, whether or
 // not the store can be reached. It suits a watchdog.
 func (j *Journal) Ping(ctx context.Context) error { return j.p.Ping(ctx) }

@@ -37,6 +37,8 @@ type Config struct {
 	// RetireOnExit has Run retire the host when its context ends, taking up to RetireTimeout.
 	RetireOnExit  bool
 	RetireTimeout time.Duration
+	// ForceRetire has that reap the sandboxes which are still running, instead of waiting for them.
+	ForceRetire bool
 }
 
 // Run opens the journal and serves it until ctx ends.

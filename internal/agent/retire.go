@@ -26,10 +26,14 @@ func awaitExit(serving, asked context.Context, cfg Config, journal *host.Journal
 	if !cfg.RetireOnExit {
 		return nil
 	}
-	cfg.Log.Info("retiring, once no sandbox is running", "timeout", cfg.RetireTimeout.String())
+	retire, message := journal.Retire, "retiring, once no sandbox is running"
+	if cfg.ForceRetire {
+		retire, message = journal.ForceRetire, "retiring, whatever is running"
+	}
+	cfg.Log.Info(message, "timeout", cfg.RetireTimeout.String())
 	ctx, cancel := context.WithTimeout(serving, cfg.RetireTimeout)
 	defer cancel()
 	// The daemon may have a claim that the journal could not take.
 	clock.Sleep(ctx, min(retryWait, max(cfg.RetireTimeout-leastToRetire, 0)))
-	return journal.Retire(ctx)
+	return retire(ctx)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -36,6 +37,12 @@ type agentCmd struct {
 	// no_grant. See journal/172-grants.md.
 	Grants    bool          `help:"Start sandboxes only for tenants that the store has granted, so that this host holds up no others while it is away. A claim may then be refused with no_grant."`
 	GrantIdle time.Duration `default:"10m" help:"With --grants, how long a grant outlasts its tenant's last sandbox here."`
+	// Ack, set to landed, lets the cell drop a dead host after FenceAfter with no loss, where it would otherwise hold the bills
+	// until somebody acts. It is local by default because the other mode saves nothing while the host is cut off. Choose landed where
+	// the disk dies with the machine. See journal/395-dropping-silent-hosts.md.
+	Ack        host.Ack      `enum:"local,landed" default:"local" help:"When an append returns: once it is on this host's disk (local), or once it is in the cell (landed). With landed, the host saves nothing while it is cut off, and the cell drops it if it falls silent."`
+	AckTimeout time.Duration `default:"5s" help:"With --ack landed, how long an append waits to land. It then gets not_landed."`
+	FenceAfter time.Duration `default:"5s" help:"With --ack landed, the silence after which the cell drops this host."`
 	// Rejoin puts a host whose journal was sealed back in service with no operator; the gain was not measured. It is
 	// off because a seal usually means that the host was retired, and a new epoch holds the watermark again. Turn it
 	// on for a machine that is meant to come back. See journal/40-decide-at-the-welcome.md.
@@ -43,7 +50,7 @@ type agentCmd struct {
 	// RetireOnExit keeps a host that is stopped for good from stalling its cell; the gain was not measured. It is off
 	// because every restart then retires the host, which takes no events until it has reached the store again. Turn it
 	// on under an autoscaler. See journal/142-leaving-without-an-operator.md.
-	RetireOnExit  bool          `help:"On SIGTERM or SIGINT, wait for the sandboxes to stop, land the journal and leave the watermark. Implies --rejoin."`
+	RetireOnExit  retireMode    `help:"On SIGTERM or SIGINT, wait for the sandboxes to stop, land the journal and leave the watermark. With =force, reap the sandboxes as assumed instead of waiting. Implies --rejoin."`
 	RetireTimeout time.Duration `default:"25s" help:"How long --retire-on-exit may take. The agent then exits 1."`
 	witnessFlags
 	volatileFlags
@@ -52,6 +59,15 @@ type agentCmd struct {
 func (a *agentCmd) checkFlags() error {
 	if a.GrantIdle <= 0 {
 		return usagef("--grant-idle must be above zero")
+	}
+	if a.Ack == host.AckLanded && a.Grants {
+		return usagef("--ack landed cannot go with --grants: such a host holds up no tenant for longer than --fence-after")
+	}
+	if a.FenceAfter < producer.MinFenceAfter || a.FenceAfter > producer.MaxFenceAfter {
+		return usagef("--fence-after must be from %v to %v", producer.MinFenceAfter, producer.MaxFenceAfter)
+	}
+	if err := checkPositive("--ack-timeout", a.AckTimeout); err != nil {
+		return err
 	}
 	if a.MaxLate < journal.MinMaxLate {
 		return usagef("--max-late must be at least %v", journal.MinMaxLate)
@@ -114,11 +130,12 @@ func (a *agentCmd) Run(ctx context.Context, c *console) error {
 	return agent.Run(ctx, agent.Config{
 		Options: host.Options{
 			Host: a.Host, Dir: a.Dir, Replicas: a.Store, Grace: exact(a.Grace), MaxSkew: a.MaxSkew, Keep: exact(a.Keep),
-			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, LocalIDs: a.LocalIDs, Rejoin: a.Rejoin || a.RetireOnExit,
+			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, LocalIDs: a.LocalIDs, Rejoin: a.Rejoin || a.RetireOnExit != stay,
 			WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
 			Grants: a.Grants, GrantIdle: a.GrantIdle, AllowVolatile: a.AllowVolatile,
+			Ack: a.Ack, AckTimeout: a.AckTimeout, FenceAfter: a.FenceAfter,
 		},
 		Listen: a.Listen, SocketGroup: a.SocketGroup, MetricsListen: a.MetricsListen,
-		RetireOnExit: a.RetireOnExit, RetireTimeout: a.RetireTimeout,
+		RetireOnExit: a.RetireOnExit != stay, ForceRetire: a.RetireOnExit == retireByForce, RetireTimeout: a.RetireTimeout,
 	})
 }

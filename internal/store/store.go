@@ -58,6 +58,7 @@ type server struct {
 	load      atomic.Pointer[intake.Load] // as watch last saw it; nil at first
 	admission *admission
 	herald    herald.Herald
+	canary    canary
 	reserve   int64
 	metrics   *metrics
 
@@ -107,6 +108,7 @@ func Run(ctx context.Context, cfg Config) error {
 		serveErr = cfg.Net.Serve(serving, listener, s.routes())
 	})
 	running.Go(func() { s.watch(ctx) })
+	running.Go(func() { s.flyCanary(ctx) })
 	running.Go(func() { s.mendLog(ctx) })
 	err = s.replica.Run(ctx)
 	stopServing()
@@ -154,7 +156,7 @@ func open(cfg Config) (*server, error) {
 	}
 	s := &server{Config: cfg, admission: newAdmission(), maxHosts: cfg.Net.MaxConnections() * 7 / 8}
 	s.core = intake.New(intake.Config{
-		Retain: cfg.Retain, Applied: s.applied, Announce: s.herald.Announce, Lapsed: cfg.Net.Lapsed,
+		Retain: cfg.Retain, Applied: s.applied, Announce: s.herald.Announce, Lapsed: cfg.Net.Lapsed, Crowded: s.canary.crowded,
 		Replicas: func() []string { return s.replica.Status().Replicas },
 	})
 	s.applied(0, nil)

@@ -145,6 +145,8 @@ func (j *Journal) Refusal() error {
 		return cell.Errorf(cell.Sealed, "the journal of %v is sealed: start the agent with --rejoin to enrol a new epoch", j.Producer())
 	case j.state.Epoch == 0:
 		return cell.Errorf(cell.NotEnrolled, "host %s has not enrolled yet: it must reach the store once before it can save events", j.state.Host)
+	case j.AcksLanded() && j.Level() < level.Tracked:
+		return j.errAckNeedsLevel()
 	case disk.IsFull(j.unsettled):
 		return errFull(j.unsettled)
 	case j.unsettled != nil:
@@ -183,7 +185,11 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	if at.stamp = call.stamp(at, now, j.opt.MaxSkew); call != nil {
 		at.byJournal, at.byClock, at.timedIDs = call.ByJournal, call.ByClock, call.timedIDs
 	}
-	fresh, needed, err := j.number(events, saved, at, now)
+	confirmation := j.newConfirmation(saved)
+	fresh, needed, err := j.number(events, saved, confirmation, at, now)
+	if err == nil {
+		err = j.checkConnected(call, events, saved)
+	}
 	if err == nil {
 		err = j.granting.check(call, events, saved, instant{now.Boot, at.time, j.floor})
 	}
@@ -199,6 +205,9 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 			j.refuseAsFull(err)
 		}
 		return nil, err
+	}
+	if call != nil {
+		call.Confirmation = confirmation
 	}
 	spell := j.spells.of(at, now, j.floor)
 	if n := len(j.queue); fresh > 0 && (n == 0 || j.queue[n-1].closed || j.queue[n-1].origin.BlindFrom != spell) {
@@ -257,7 +266,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 }
 
 // number works out each event's result, and the level that the events need. It changes nothing but the ids.
-func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now) (fresh, needed int, err error) {
+func (j *Journal) number(events Events, saved []Saved, confirmation *Confirmation, at reading, now clock.Now) (fresh, needed int, err error) {
 	a, w := j.newAdmission(at, now), getScratch()
 	defer w.release()
 	var e event.Event
@@ -289,12 +298,14 @@ func (j *Journal) number(events Events, saved []Saved, at reading, now clock.Now
 			n := i + 1 - len(w.queries) + k
 			if w.attempts[k].follows && n > 0 && saved[n-1].Duplicate {
 				saved[n] = saved[n-1]
+				confirmation.noteFollower(n)
 				continue
 			}
 			saved[n].Seq = j.assigned + event.Seq(fresh) + 1
 			if err := a.admit(&w.attempts[k], q, &saved[n]); err != nil {
 				return 0, 0, a.explain(err, events, n)
 			}
+			confirmation.note(n, confirmedID{q.Key, w.attempts[k].recalled})
 			if !saved[n].Duplicate {
 				fresh++
 			}

@@ -113,13 +113,11 @@ func (c *carrying) step(present *Journal, sources []source, least event.Time) er
 // carryTo gives a packer the events of a record that are the source's, and returns how many had to move.
 func (s source) carryTo(p *wal.Packer, r *wal.Record, events *event.Columns, shifts *carriedShifts, floor, least event.Time) (moved uint64) {
 	for i, e := range events.All() {
-		seq, to := r.First+event.Seq(i), max(floor, least)
+		seq := r.First + event.Seq(i)
 		if !s.events.Has(seq) {
 			continue
 		}
-		if s.keep.Has(seq) {
-			to = floor
-		}
+		to := carriedFloor(floor, least, s.keep.Has(seq))
 		o := shifts.apply(r, e).Carried()
 		if e.Time < to {
 			liftAnew(e, to)
@@ -128,6 +126,14 @@ func (s source) carryTo(p *wal.Packer, r *wal.Record, events *event.Columns, shi
 		p.AddEvent(o, e)
 	}
 	return moved
+}
+
+// carriedFloor is the least time that a carried event has in a new epoch.
+func carriedFloor(floor, least event.Time, keepsTime bool) event.Time {
+	if keepsTime {
+		return floor
+	}
+	return max(floor, least)
 }
 
 // abandonCarry deletes the files of every later epoch. A Begin that failed at its last step leaves them too.

@@ -39,7 +39,7 @@ func (j *Journal) Prepare(next *Enrolment) (err error) {
 	if j.failed != nil {
 		return j.failed
 	}
-	next.Parent, next.Saved = j.state.Epoch, j.Saved()
+	next.Parent, next.Saved, next.Ack = j.state.Epoch, j.Saved(), j.nextAck()
 	j.log.ForgetSurvey()
 	if next.JournalID, err = j.newID(); err != nil {
 		return err
@@ -87,6 +87,8 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	if met := j.state.Enrolment.Met; met.Life != 0 {
 		state.Enrolment.Met = Verified{Position: Position{Seq: state.Enrolment.Count(met.Seq)}, Life: met.Life}
 	}
+	state.Enrolment.Ack.SavedLocally = j.state.carriedLocally(state.Enrolment, j.Saved().Seq)
+	state.Forsaken = j.state.forsakenAfter()
 	rejoin := state.Enrolment.Branch == nil && j.state.Epoch != 0
 	state.Past = j.rememberedPast()
 	if old := j.state; old.Epoch != 0 {

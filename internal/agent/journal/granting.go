@@ -65,6 +65,10 @@ type Call struct {
 	ByJournal bool
 	// ByClock says which of its clocks that is, if the list named one.
 	ByClock Clock
+	// CutOff says that the host cannot land events at present. An epoch that confirms only landed events then refuses a new take.
+	CutOff bool
+	// Confirmation is set by an append that must land before it returns.
+	Confirmation *Confirmation
 
 	timedIDs bool
 	tenants  []string // that it waits for; nil until it has

@@ -44,16 +44,17 @@ func seqAt(s *wal.Segment, p place) event.Seq {
 
 // attempt is what an event says that decides whether it is a retry, or too late.
 type attempt struct {
-	asked   event.Time // the caller's own time, if any
-	age     event.Time // that, as its age is judged
-	dated   event.Time // that, or its hold's
-	truly   event.Time // that, less the error of the clock that it is taken to be from
-	twin    uint64     // its key among the events that were recalled with no id, if it may be one
-	content uint32
-	derived bool // its id stands for its content
-	hasID   bool
-	ageless bool // it may be of any age, as a repeat would change no bill
-	follows bool // it is saved only if the event before it is
+	asked    event.Time // the caller's own time, if any
+	age      event.Time // that, as its age is judged
+	dated    event.Time // that, or its hold's
+	truly    event.Time // that, less the error of the clock that it is taken to be from
+	twin     uint64     // its key among the events that were recalled with no id, if it may be one
+	content  uint32
+	derived  bool // its id stands for its content
+	hasID    bool
+	ageless  bool // it may be of any age, as a repeat would change no bill
+	follows  bool // it is saved only if the event before it is
+	recalled bool // its first copy has been found among the events of another journal
 }
 
 // describe takes an event that has been placed, and the time that its caller gave.
@@ -188,7 +189,7 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	case err != nil:
 		return err
 	case known && (try.derived || first.Repeats(&retryid.Entry{Content: try.content, Asked: asked})):
-		*result = Saved{Epoch: first.Epoch, Seq: first.Seq, Time: first.Time, Moved: first.Moved, Duplicate: true}
+		*result = duplicateOf(first)
 		return nil
 	case known:
 		return errIDConflict
@@ -200,6 +201,10 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 		Key: q.Key, Position: a.j.history.at(result.Seq), Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
 	}, retryid.Age{Saved: a.savedAt, Dated: try.age})
 	return nil
+}
+
+func duplicateOf(first retryid.Entry) Saved {
+	return Saved{Epoch: first.Epoch, Seq: first.Seq, Time: first.Time, Moved: first.Moved, Duplicate: true}
 }
 
 // judge finds an id, or else refuses an event that may be a retry all the same.
@@ -220,14 +225,19 @@ func (a *admission) judge(try *attempt, q retryid.Query) (first retryid.Entry, k
 // find looks among the journal's own ids, and then among those that it has recalled.
 func (a *admission) find(try *attempt, q retryid.Query) (first retryid.Entry, known bool, err error) {
 	ids := a.j.ids
-	if first, known, err = ids.Find(q); known || err != nil || a.recalledUpTo == event.Unset {
+	first, known, err = ids.Find(q)
+	if known && a.j.isForsaken(first.Position) {
+		first, known = retryid.Entry{}, false
+	}
+	if known || err != nil || a.recalledUpTo == event.Unset {
 		return first, known, err
 	}
 	if first, known, err = ids.FindRecalled(q.Key); known || err != nil || try.twin == 0 {
+		try.recalled = known
 		return first, known, err
 	}
 	first, known, err = a.j.recalled.twins.claim(ids, try.twin, q.Key)
-	first.Content = try.content
+	first.Content, try.recalled = try.content, known
 	return first, known, err
 }
 

@@ -87,6 +87,8 @@ type Options struct {
 	// Grants makes a take wait for its tenant's grant. One is released after GrantIdle, by default 10 min.
 	Grants    bool
 	GrantIdle time.Duration
+	// AckLanded is the mode of acknowledgement for new epochs. See Ack.
+	AckLanded bool
 	BootID    string
 	Rand      io.Reader
 	// WitnessDirs are places that are not restored with Dir. Each gets a witness.
@@ -425,7 +427,7 @@ func (j *Journal) newState() (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	return State{Host: j.opt.Host, Salt: le.Uint32(id), Next: &Enrolment{JournalID: id, Runs: runs.Table{}}}, nil
+	return State{Host: j.opt.Host, Salt: le.Uint32(id), Next: &Enrolment{JournalID: id, Runs: runs.Table{}, Ack: Ack{Landed: j.opt.AckLanded}}}, nil
 }
 
 func (j *Journal) newID() ([]byte, error) {

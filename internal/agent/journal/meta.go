@@ -32,7 +32,8 @@ const (
 	// loanVersion is only for a state with borrowed events. A release that does not know them would delete them.
 	loanVersion = 3
 	// stateVersion is only for a journal that has saved an event of level 2. A release that cannot decode such an
-	// event would take its record for damage.
+	// event would take its record for damage. It is also for a journal that confirms only landed events, where such a release
+	// would confirm at the local sync under an epoch that the cell may drop.
 	stateVersion = 4
 )
 
@@ -53,6 +54,7 @@ type State struct {
 	Next       *Enrolment  `json:"next,omitzero"`    // an epoch that has been asked for and not yet begun
 	Past       []Past      `json:"past,omitzero"`
 	Level      level.Gate  `json:"level,omitzero"`
+	Forsaken   []Forsaken  `json:"forsaken,omitzero"` // oldest first
 }
 
 // Past is an earlier epoch, for a recovered cell that has lost its events. It outlasts its segments.
@@ -92,6 +94,8 @@ type Enrolment struct {
 	Shifts carriedShifts `json:"shifts,omitzero"`
 	// Withdrawn is the requests for an epoch to follow this one that came to nothing, oldest first.
 	Withdrawn []Withdrawal `json:"withdrawn,omitzero"`
+	// Ack is how the epoch confirms appends.
+	Ack Ack `json:"ack,omitzero"`
 	Plan
 }
 
@@ -110,6 +114,7 @@ type Plan struct {
 	Saved   Position    `json:"saved,omitzero"`       // the old epoch's end at the time, so no recovery may cut it
 	Carry   runs.Ranges `json:"carry,omitzero"`       // the old epoch's events that the new one begins with
 	Earlier Rescue      `json:"earlier,omitzero"`     // and before those
+	Forsake runs.Ranges `json:"forsake,omitzero"`     // the old epoch's events that will be Forsaken
 
 	// In a recovered cell, the carried events that were billed Keep their times, and the rest move up to Least.
 	Keep      runs.Ranges `json:"keep,omitzero"`
@@ -163,7 +168,7 @@ type mark struct {
 func encodeMeta(v any) []byte { return encodeAs(frames.FirstVersion, v) }
 
 func encodeState(s State) []byte {
-	if s.Level.Used > level.First {
+	if s.Level.Used > level.First || s.usesAckLanded() {
 		return encodeAs(stateVersion, s)
 	}
 	if s.Enrolment.Borrowed > 0 || slices.ContainsFunc(s.Past, func(p Past) bool { return p.Enrolment.Borrowed > 0 }) {

@@ -43,21 +43,24 @@ func (p *Producer) AppendAll(ctx context.Context, events journal.Events) ([]Save
 
 // AppendCall is AppendAll on the call's terms.
 func (p *Producer) AppendCall(ctx context.Context, call *journal.Call, events journal.Events) (saved []Saved, err error) {
-	err = p.withGrants(ctx, call.In(ctx), func() (err error) {
-		saved, err = p.appendOnce(ctx, call, events)
+	called := time.Now()
+	call = call.In(ctx)
+	err = p.withGrants(ctx, call, func() (err error) {
+		saved, err = p.appendWhenReady(ctx, call, events)
 		if errors.Is(err, journal.ErrIDsLacking) && p.awaitRecall(ctx) {
-			saved, err = p.appendOnce(ctx, call, events)
+			saved, err = p.appendWhenReady(ctx, call, events)
 		}
 		return err
 	})
-	return saved, err
+	if err != nil || call.Confirmation == nil {
+		return saved, err
+	}
+	return p.confirm(ctx, call.Confirmation, saved, called)
 }
 
 // awaitRecall gives the journal as long to read its host's ids as to get a grant, and reports whether it has.
 func (p *Producer) awaitRecall(ctx context.Context) bool {
-	wait, cancel := context.WithTimeout(ctx, journal.GrantWait)
-	defer cancel()
-	return p.until(wait, func() bool { return !p.journal.LacksIDs() }) == nil
+	return p.within(ctx, journal.GrantWait, func() bool { return !p.journal.LacksIDs() })
 }
 
 // bulkyEvents is the size from which an append and a compaction take turns.
@@ -66,7 +69,7 @@ const bulkyEvents = 1 << 16
 // replyTime is how long its caller is given to be done with the results.
 const replyTime = 2 * time.Second
 
-func (p *Producer) appendOnce(ctx context.Context, call *journal.Call, events journal.Events) ([]Saved, error) {
+func (p *Producer) appendOnce(ctx context.Context, call *journal.Call, events journal.Events, mayPause bool) ([]Saved, error) {
 	if events.Len() >= bulkyEvents {
 		if err := p.bulky.enter(ctx); err != nil {
 			return nil, err
@@ -85,8 +88,14 @@ func (p *Producer) appendOnce(ctx context.Context, call *journal.Call, events jo
 	var first, due, overdue bool
 	func() {
 		defer p.mu.Unlock()
+		now := p.cfg.Clock.Now()
+		if mayPause && p.shipper.PausesAppends(now) {
+			err = errPaused
+			return
+		}
+		call.CutOff = !p.shipper.CanLand()
 		var commit *journal.Commit
-		if commit, err = p.journal.AppendCall(call, events, saved, p.cfg.Clock.Now()); commit != nil {
+		if commit, err = p.journal.AppendCall(call, events, saved, now); commit != nil {
 			if first = p.newest == nil || p.newest.commit != commit; first {
 				p.newest = &sharedCommit{commit: commit, ended: make(chan struct{})}
 			}

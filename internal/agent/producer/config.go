@@ -108,6 +108,7 @@ type Status struct {
 	Connected bool        `json:"connected"`
 	Boot      event.Boot  `json:"boot"`  // the stretch in which the host is running now
 	Level     int         `json:"level"` // the cell's, as far as this journal has learned it
+	Ack       Ack         `json:"ack"`   // the present epoch's mode, which follows Config.Ack once a new epoch has enrolled
 
 	Sealed     bool           `json:"sealed"`
 	Left       bool           `json:"left"` // sealed, landed and out of the minimum

@@ -2,18 +2,22 @@ package producer
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
 
-// Lookup says what the journal makes of normalized events, and saves none. Those that it knows are synced.
+// Lookup says what the journal makes of normalized events, and saves none. Those that it knows are synced, and with AckLanded have landed.
 func (p *Producer) Lookup(ctx context.Context, events journal.Events) (found []journal.Found, err error) {
 	if err := p.lockBy(ctx); err != nil {
 		return nil, err
 	}
 	var waiting *sharedCommit
+	var confirmation *journal.Confirmation
 	func() {
 		defer p.mu.Unlock()
+		confirmation = p.journal.ConfirmAll()
 		if found, err = p.journal.Lookup(events, p.cfg.Clock.Now()); p.newest != nil {
 			if done, _ := p.newest.commit.Result(); !done {
 				waiting = p.newest
@@ -22,6 +26,9 @@ func (p *Producer) Lookup(ctx context.Context, events journal.Events) (found []j
 	}()
 	if err == nil && waiting != nil {
 		err = p.share(ctx, waiting, false)
+	}
+	if err == nil && confirmation != nil && slices.ContainsFunc(found, func(f Found) bool { return f.Known }) {
+		_, err = p.confirm(ctx, confirmation, nil, time.Now())
 	}
 	return found, err
 }

@@ -102,7 +102,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 		FS: disk.Sparing{FS: cfg.FS}, Dir: cfg.Dir, Host: cfg.Host, Grace: cfg.Grace, MaxSkew: cfg.MaxSkew, Keep: cfg.Keep,
 		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), Rand: crand.Reader, WitnessDirs: cfg.WitnessDirs,
 		MaxLate: cfg.MaxLate, RetryWait: journal.RetryWait, Rejoin: cfg.Rejoin, LocalIDs: cfg.LocalIDs,
-		Grants: cfg.Grants, GrantIdle: cfg.GrantIdle,
+		Grants: cfg.Grants, GrantIdle: cfg.GrantIdle, AckLanded: cfg.Ack == AckLanded,
 	}, cfg.Clock.Now())
 	if err != nil {
 		return nil, err
@@ -118,6 +118,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	p.idle = newIdleConns(cfg.Net, p.idleOpened, p.leaderAnnounced)
 	p.shipper = shipper.New(j, shipper.Options{
 		Replicas: cfg.Replicas, Adopt: adopter, FenceReason: cfg.fenceReason, Rejoin: cfg.Rejoin, Jitter: rand.N[time.Duration], IdleTo: p.idle.has,
+		FenceAfter: cfg.FenceAfter,
 	})
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.close = sync.OnceValue(p.shutDown)
@@ -228,6 +229,9 @@ func (p *Producer) Status() Status {
 		Bound: ship.Bound, Connected: ship.Connected, Sealed: j.State().Seal != nil, Left: ship.Left,
 		ClockFault: j.ClockFault(now), Holds: j.Holds(now), Bytes: j.Bytes(), Counts: j.Counts(), Detail: ship.Problem,
 		Grants: j.GrantTable().Len(), Level: j.Level(), Boot: j.Boot(now),
+	}
+	if s.Ack = AckLocal; j.AcksLanded() {
+		s.Ack = AckLanded
 	}
 	horizon := j.IDHorizon(now)
 	s.IDHorizonSeconds, s.IDsShortened = int64(horizon.Seconds()), horizon < p.cfg.MaxLate

@@ -17,11 +17,18 @@ const idlePoll = 100 * time.Millisecond
 // Retire waits until no sandbox is running and no hold is open, seals the journal, and returns once
 // it has landed and left the minimum. The seal is the proof, so it needs nobody's leave. It fails if
 // another epoch of the host is in the minimum, whose journal may be on this machine.
-func (p *Producer) Retire(ctx context.Context) error {
+func (p *Producer) Retire(ctx context.Context) error { return p.retire(ctx, p.sealOnceIdle) }
+
+// ForceRetire is Retire with no wait for sandboxes or holds. It saves an assumed reap for each sandbox that is running.
+func (p *Producer) ForceRetire(ctx context.Context) error {
+	return p.retire(ctx, func(ctx context.Context) error { return p.exclusively(ctx, p.reapAndSeal) })
+}
+
+func (p *Producer) retire(ctx context.Context, seal func(context.Context) error) error {
 	if err := p.WaitEnrolled(ctx); err != nil && cell.CodeOf(err) != cell.Sealed {
 		return fmt.Errorf("the host has not retired, as it has not finished enrolling: %w", err)
 	}
-	if err := p.sealOnceIdle(ctx); err != nil {
+	if err := seal(ctx); err != nil {
 		return fmt.Errorf("the host has not retired: %w", err)
 	}
 	p.askAgain()
@@ -71,6 +78,24 @@ func (p *Producer) sealIfIdle() error {
 		return err
 	}
 	return j.Seal()
+}
+
+// reapAndSeal holds the lock throughout, so that no renew can follow a reap.
+func (p *Producer) reapAndSeal() error {
+	if p.ctx.Err() != nil {
+		return errClosed
+	}
+	if p.journal.State().Seal != nil {
+		return nil
+	}
+	reaped, err := p.journal.ReapAll(p.cfg.Clock.Now())
+	if err != nil { // the machine is going away, and a journal with no seal would hold the bills
+		p.cfg.Log.Error("some running sandboxes could not be reaped, and will be billed to the end of their leases", "error", err)
+	}
+	if reaped > 0 {
+		p.cfg.Log.Warn("sandboxes were still running, and are taken to have ended", "count", reaped)
+	}
+	return p.journal.Seal()
 }
 
 // askAgain renews what a journal that has left knows of its host's other epochs, if any were in the minimum.

@@ -20,7 +20,7 @@ type findings struct {
 	landed, billed             runs.Ranges
 	words                      []*wire.Word
 	unconfirmed, forked        bool
-	copied                     bool
+	copied, hasConfirmed       bool
 	held                       []*wire.HeldTenant
 	earlier                    []*wire.EarlierFindings
 	partlyBilled               []*wire.PartlyBilled
@@ -33,7 +33,7 @@ func findingsOf(f *wire.Findings) findings {
 		billedFrom: event.Time(f.GetBilledFrom()), lostBefore: event.Time(f.GetLostBefore()),
 		landed: runs.RangesOf(f.GetLanded()), billed: runs.RangesOf(f.GetBilled()),
 		words: f.GetWords(), unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(), copied: f.GetCopied(),
-		held: f.GetHeld(), partlyBilled: f.GetPartlyBilled(), earlier: f.GetEarlier(),
+		held: f.GetHeld(), partlyBilled: f.GetPartlyBilled(), earlier: f.GetEarlier(), hasConfirmed: f.GetHasConfirmed(),
 	}
 }
 
@@ -71,6 +71,7 @@ func (s *Shipper) plan() (*journal.Enrolment, error) {
 	}
 	plan := journal.Plan{Life: f.life, Least: f.published, Carry: own.Carry, Keep: own.Keep}
 	plan.Branch = &journal.Branch{Epoch: own.Epoch, Seq: own.Carry[0].After}
+	plan.Forsake = unreadable.Within(s.unconfirmed())
 	earlier, from, err := s.planEarlier()
 	switch {
 	case errors.Is(err, journal.ErrSurveying), err != nil && len(own.Carry.Through(j.State().Carried)) == 0: // or the carried events can go first

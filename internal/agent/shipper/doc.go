@@ -44,5 +44,6 @@
 //	owed.go      the events that an earlier epoch could not read
 //	kin.go       the host's other epochs, and whether all has landed
 //	grants.go    asks and releases, and the events that wait for one
+//	ack.go       appends that wait to land, and a change of that mode
 //	batch.go     what to send, and when
 package shipper

@@ -77,26 +77,27 @@ func (s *Shipper) epochs() []*wire.JournalEpoch {
 	state, saved := s.own.State(), s.own.Saved().Seq
 	var all []*wire.JournalEpoch
 	for _, past := range state.Past {
-		e := describeEpoch(past.Epoch, past.Enrolment, past.EnrolFloor, past.Saved.Seq)
+		e := s.describeEpoch(past.Epoch, past.Enrolment, past.EnrolFloor, past.Saved.Seq)
 		e.GivenUp = s.givenUp[past.Epoch]
 		all = append(all, e)
 	}
 	if state.Epoch != 0 {
-		e := describeEpoch(state.Epoch, state.Enrolment, state.EnrolFloor, saved)
+		e := s.describeEpoch(state.Epoch, state.Enrolment, state.EnrolFloor, saved)
 		e.GivenUp = true // if it is an earlier one, it can be sent again only once the next has begun
 		all = append(all, e)
 	}
 	if next := state.Next; next != nil {
-		all = append(all, describeEpoch(0, *next, event.Unset, next.Count(saved)))
+		all = append(all, s.describeEpoch(0, *next, event.Unset, next.Count(saved)))
 	}
 	return all
 }
 
-func describeEpoch(epoch event.Epoch, e journal.Enrolment, floor event.Time, saved event.Seq) *wire.JournalEpoch {
+func (s *Shipper) describeEpoch(epoch event.Epoch, e journal.Enrolment, floor event.Time, saved event.Seq) *wire.JournalEpoch {
 	described := &wire.JournalEpoch{
 		Epoch: uint32(epoch), JournalId: e.JournalID, EnrolFloor: int64(floor), Runs: e.Runs.Wire(),
 		Saved: uint64(saved), Copy: e.Shared != nil, OwesLoss: e.OwesLoss, Parent: uint32(e.Parent),
 	}
+	s.describeAck(described, e.Ack)
 	if b := e.Branch; b != nil {
 		described.Branch = &wire.Branch{Epoch: uint32(b.Epoch), Seq: uint64(b.Seq)}
 	}
@@ -155,5 +156,5 @@ func (s *Shipper) Disconnected(cause error, now clock.Now) time.Duration {
 	if stray := s.roster.Stray(); stray != nil && !welcomed && !errors.Is(cause, roster.ErrForeign) {
 		s.problem += "; and " + stray.Error()
 	}
-	return s.moveOn(cause, welcomed, now.Boot)
+	return s.beforeDrop(s.moveOn(cause, welcomed, now.Boot))
 }

@@ -61,7 +61,7 @@ func (s *Shipper) Hurry() { s.hurried = s.own.Assigned() }
 
 // awaited reports whether somebody waits for the unsent events to land.
 func (s *Shipper) awaited() bool {
-	return s.hurried > s.sent.Seq || s.own.State().Seal != nil
+	return s.hurried > s.sent.Seq || s.own.State().Seal != nil || s.own.AcksLanded()
 }
 
 // untilLive returns how long the unsent live events wait. Zero or less means that they go now. beat says that a message is due anyway.

@@ -39,6 +39,8 @@ type Options struct {
 	// FenceReason goes into the notice of an adopter's fence.
 	FenceReason string
 	Rejoin      bool // enrol again once a journal that is already sealed has left
+	// FenceAfter is the silence after which the cell may drop an epoch that confirms only landed events.
+	FenceAfter time.Duration
 	// Jitter returns a random duration below its argument.
 	Jitter func(time.Duration) time.Duration
 	// IdleTo, if set, reports whether the driver has an idle connection to a replica.
@@ -67,6 +69,7 @@ type Shipper struct {
 	comparison *compare.Comparison // the next attempt makes it
 	recalling  recalling
 	rereading  rereading
+	ackChange  ackChange
 	unheard    journal.Unheard // for each hello until one is welcomed
 
 	bound   event.Time // the landed one
@@ -228,6 +231,9 @@ func (s *Shipper) acknowledge(st *wire.Standing, now clock.Now) error {
 		return fmt.Errorf("%v is %s: %w", s.j.Producer(), stateName(st), ErrReconnect)
 	case at.Seq == s.limit.seq && !s.mayIdle(at.Seq):
 		return fmt.Errorf("after event %d: %w: %w", at.Seq, s.limit.why, ErrReconnect)
+	}
+	if err := s.reconnectToChangeAck(now); err != nil {
+		return err
 	}
 	return s.lookAgain(now)
 }

@@ -174,7 +174,7 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 	}
 	s.sent, s.promised, s.recalling.readings = at, event.Time(st.Bound), 0
 	s.landed(st)
-	return nil
+	return s.changeAck(now)
 }
 
 // mustSeal reports whether the journal has been told to seal, and has not. A fence may be for when it is idle.
@@ -243,7 +243,8 @@ func (s *Shipper) finished(w *wire.Welcome, st *wire.Standing) bool {
 
 // witnessSawMore reports whether the epoch has left or was closed without events that this journal is known to lack.
 func (s *Shipper) witnessSawMore(w *wire.Welcome, st *wire.Standing) bool {
-	return w.Role == wire.Role_ROLE_GUEST && event.Seq(st.Seq) < s.j.State().Enrolment.Witnessed
+	lacked := runs.Between(event.Seq(st.Seq), s.j.State().Enrolment.Witnessed)
+	return w.Role == wire.Role_ROLE_GUEST && len(lacked.Without(s.unconfirmed())) > 0
 }
 
 // findLimit lowers the limit to before the first event that cannot be sent under the welcomed epoch.

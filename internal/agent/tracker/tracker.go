@@ -316,7 +316,7 @@ func (t *Tracker) send(sender *Sender) {
 			}
 			continue
 		}
-		saved, err := sender.Send(t.life, batch, func() time.Duration { return t.now().Steady })
+		saved, err := t.awaitLanding(sender.Send(t.life, batch, func() time.Duration { return t.now().Steady }))
 		var refusal error
 		t.locked(func(c *Core) {
 			refusal = c.Settle(batch, saved, err)

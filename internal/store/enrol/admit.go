@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -23,6 +25,8 @@ type admission struct {
 	earlier []*claim
 	// landed is the names of all the host's events that have landed, under any epoch.
 	landed runs.Set
+	// hasConfirmed is true if this life of the cell has every event that the journal has confirmed after a landing.
+	hasConfirmed bool
 	// seated is the result, once decide has succeeded.
 	seated Seat
 }
@@ -126,6 +130,7 @@ func (a *admission) readClaims() error {
 		claims = append(claims, c)
 	}
 	claims[0].OwesLoss = claims[0].OwesLoss || a.lacksForebears(claims[0])
+	a.hasConfirmed = a.findConfirmed(claims)
 	a.earlier, a.present = claims[:len(claims)-1], claims[len(claims)-1]
 	return nil
 }
@@ -177,8 +182,9 @@ func (a *admission) inheritFence() {
 }
 
 // missing returns the events of an earlier epoch that have not landed, even as retries, and that no later epoch carries.
+// Those that the journal has forsaken were never confirmed, and are not missed.
 func (a *admission) missing(c *claim) runs.Set {
-	missing := c.table.Names(c.saved()).Without(a.landed)
+	missing := c.table.Names(c.saved().Without(runs.RangesOf(c.Forsaken))).Without(a.landed)
 	delete(missing, runs.Repeats)
 	for _, later := range a.earlier[slices.Index(a.earlier, c)+1:] {
 		if len(missing) > 0 {
@@ -263,7 +269,8 @@ func (a *admission) role(c *claim) (wire.Role, error) {
 func (a *admission) rename(c *claim, n *wire.Naming) {
 	p := c.producer
 	tail := c.table.From(p.Seq)
-	if !n.Closed && !p.ByCopy && slices.Equal(tail, p.Runs.From(p.Seq)) && a.hello.MaxSkewMs <= p.MaxSkewMS {
+	n.Droppable = a.offer(c).Terms(a.draft, p.Seq)
+	if !n.Closed && !p.ByCopy && proto.Equal(n.Droppable, p.Droppable) && slices.Equal(tail, p.Runs.From(p.Seq)) && a.hello.MaxSkewMs <= p.MaxSkewMS {
 		return
 	}
 	n.Runs, n.MaxSkewMs = tail.Wire(), a.hello.MaxSkewMs
@@ -289,6 +296,8 @@ func (a *admission) seat(c *claim, role wire.Role) {
 	s := Seat{Producer: c.producer, Role: role, Reach: c.producer.Limit, Agrees: c.agrees(), Findings: a.findings(c), Kin: a.kin()}
 	if role != wire.Role_ROLE_OWNER {
 		s.Reach = a.reach(c)
+	} else {
+		s.Offer = a.offer(c)
 	}
 	forgotten := a.billedForgotten()
 	s.Findings.Awaited = uint32(a.awaited(s.Owing))

@@ -74,6 +74,8 @@ type Seat struct {
 	Agrees bool
 	// Findings is what the cell knows about the journal's events.
 	Findings *wire.Findings
+	// Offer says when the epoch may be dropped. Only an owner makes one.
+	Offer Offer
 	Kin
 }
 

@@ -113,7 +113,9 @@ func (a *admission) enrolPresent() (err error) {
 	if a.hello.Plan.GetKeepTimes() {
 		floor = max(a.draft.Head.Watermark(), a.draft.Head.Frontier(a.draft.Cell.Window))
 	}
-	a.present.producer, err = a.draft.Enrol(a.notice(a.present, a.freeEpoch(), floor))
+	n := a.notice(a.present, a.freeEpoch(), floor)
+	n.Naming.Droppable = a.offer(a.present).Terms(a.draft, 0)
+	a.present.producer, err = a.draft.Enrol(n)
 	return err
 }
 

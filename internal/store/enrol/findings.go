@@ -16,6 +16,7 @@ func (a *admission) findings(c *claim) *wire.Findings {
 	f := &wire.Findings{
 		Life: a.draft.Cell.Life, Watermark: int64(head.Watermark()), Landed: c.table.Find(a.landed).Wire(),
 		Published: int64(a.draft.Cell.Published), SealedBefore: int64(a.draft.Cell.Published.Window(a.draft.Cell.Window)), Unconfirmed: head.Unconfirmed(),
+		HasConfirmed: a.hasConfirmed,
 	}
 	if bills.Before != event.Unset {
 		f.BilledBefore, f.Billed = int64(bills.Before), c.table.Find(bills.Names).Wire()

@@ -25,6 +25,7 @@ func (c *Core) admit(d *draft.Draft, s *Session, hello *wire.Hello, by string) e
 	s.head, s.seat = seat.Producer, seat
 	s.account = flow.NewAccount(s, s.head)
 	c.join(s)
+	c.term.watchSession(s, d.Now)
 	return nil
 }
 

@@ -15,6 +15,7 @@
 //	flow       says who may send, how much and when
 //	draft      builds one entry
 //	recovery   proposes what a recovered cell needs
+//	silence    times the hosts that may be dropped
 //	stall      explains the watermark
 //
 // The invariants are:
@@ -69,6 +70,8 @@ type Config struct {
 	Lapsed func(host string) (time.Time, bool)
 	// Announce, if set, is called with what to tell hosts when this replica begins to lead, and with nil when it stops.
 	Announce func(*wire.Announcement)
+	// Crowded, if set, reports whether hosts are waiting for the replica before they reach the Core, as for a handshake.
+	Crowded func() bool
 	// Applied, if set, follows each entry that is not void, and each Restore with a nil entry.
 	// The entry is valid only during the call.
 	Applied func(index uint64, e *entry.Entry)
@@ -123,6 +126,7 @@ type leaderTerm struct {
 	registrar *enrol.Registrar
 	refusals  stall.Refusals
 	rivalry   rivalry
+	drops     dropper
 
 	// Each session with queued batches is in ready, in order of arrival, until an entry finds that its next batch is
 	// backlog or is held back. It is then in deferred. queuedBytes is the size of all queued batches.
@@ -269,7 +273,7 @@ func (c *Core) Lead(term uint64, now clock.Now) {
 		number: term, began: now.Boot, head: c.applied.Clone(), presence: map[event.Producer]*presence{}, greetings: map[string][]*Session{},
 		refusals: stall.Refusals{}, rivalry: newRivalry(), registrar: enrol.NewRegistrar(c.applied, leaderSessions{c}),
 		cellClock: now.Wall, clocks: new(celltime.Keeper), proposedAt: now.Boot,
-		salvager: recovery.NewSalvager(leaderSessions{c}),
+		salvager: recovery.NewSalvager(leaderSessions{c}), drops: newDropper(c.applied, now),
 		schedule: flow.NewSchedule(c.crowd(), now), alarms: flow.NewAlarms[*Session](now.Boot), absent: allAbsent(c.applied),
 		backlog: flow.NewBacklog[*Session](flow.Options{Credit: c.cfg.Credit, AlwaysFanOut: c.cfg.AlwaysFanOut}, now),
 	}

@@ -18,6 +18,8 @@ type presence struct {
 	heard    event.Time    // the last word from a session that has ended
 	risenAt  time.Duration // when a higher bound last landed; zero if none has in this term
 	holdUp   holdUp
+	// quietFrom is the boot time from which silence counts, going by hellos and by the sessions that have ended. It is zero if there were none.
+	quietFrom time.Duration
 	// runsKnown says that an owner has listed the epoch's runs in this term, and has not reported damage, which can hide some.
 	runsKnown bool
 	// expectedBy is when an owner that could land, and was told to connect again, counts as silent.
@@ -71,6 +73,7 @@ func (at *presence) displacedBy(newcomer *Session) *Session {
 func (at *presence) leave(s *Session) {
 	at.sessions = slices.DeleteFunc(at.sessions, func(other *Session) bool { return other == s })
 	at.heard = max(at.heard, s.heard)
+	at.quietFrom = max(at.quietFrom, s.quietFrom())
 	if at.newestOwner == s {
 		at.newestOwner = nil
 	}

@@ -48,6 +48,7 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 	t.levels = p.Levels
 	t.gauge(p.Space-p.InFlightBytes, c.cfg.Reserve, now)
 	c.tick(p.RoundTrip, now)
+	c.doubtSilences(now)
 	if p.InFlightEntries < maxInFlightEntries && p.InFlightBytes < maxInFlightBytes {
 		data = c.build(p, now)
 		t.recent[0] += int64(len(data))
@@ -63,7 +64,7 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	overdue := idle >= clockEvery || idle >= idleEvery && len(t.head.Minimum()) == 0
 	due := !t.burst.Gathering(now) && (t.boundsDue(now) || t.urgent && t.room == ample) ||
 		idle >= requestsEvery && len(t.requests) > 0 ||
-		c.backlogDue(now)
+		c.backlogDue(now) || c.nextSilent(now) != nil
 	if !newLife && !overdue && !due && p.Salvage == nil && p.Kept == nil {
 		return nil
 	}
@@ -85,7 +86,8 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 		}
 		c.takeBatches(f)
 		c.takeRequests(f)
-		if !overdue && len(d.Entry.Batches) == 0 && len(d.Entry.Notices) == 0 && len(f.done) == 0 {
+		c.dropSilent(d)
+		if !overdue && len(d.Entry.Batches) == 0 && len(d.Entry.Notices) == 0 && len(d.Entry.Namings) == 0 && len(f.done) == 0 {
 			return nil
 		}
 	}

@@ -98,11 +98,13 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errNotLeader)
 		return s
 	}
+	t.heardHello(hello, now)
 	if err := enrol.CheckHello(hello, c.id); err != nil {
 		c.refuse(s, wire.RefusalKind_REFUSAL_DENIED, err)
 		return s
 	}
 	if len(t.sessions) >= MaxSessions {
+		t.overloaded(now)
 		c.refuse(s, wire.RefusalKind_REFUSAL_BUSY, errors.New("the leader has all the sessions it can take"))
 		return s
 	}
@@ -235,6 +237,9 @@ func (c *Core) enqueue(s *Session, b *checked.Batch, now clock.Now) {
 	holdingBack := t.room != ample || c.pastHorizon(t.cellClock)
 	awaited := holdingBack && c.holdsWindow(s.head.Bound) && len(s.queue) == 0
 	crowded := t.queuedBytes+b.Size() > maxQueuedBytes && !awaited
+	if crowded {
+		t.overloaded(now)
+	}
 	if crowded || s.queuedBytes+b.Size() > maxSessionBytes {
 		c.refuse(s, wire.RefusalKind_REFUSAL_BUSY, errors.New("the leader's queue is full"))
 		return

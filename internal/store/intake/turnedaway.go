@@ -19,6 +19,13 @@ func agentOf(hello *wire.Hello) string {
 // TurnedAway takes a refusal that was sent before any session. The hello may be nil.
 func (c *Core) TurnedAway(hello *wire.Hello, r *wire.Refusal, now clock.Now) {
 	c.noteRefusal(agentOf(hello), r, now.Boot)
+	if c.term == nil {
+		return
+	}
+	c.term.heardHello(hello, now)
+	if r.Kind == wire.RefusalKind_REFUSAL_BUSY {
+		c.term.overloaded(now)
+	}
 }
 
 // noteRefusal remembers that a host was turned away, if the ledger has that host.

@@ -1,0 +1,109 @@
+package shipper
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// attemptsBeforeDrop is the least number of times that a host which may be dropped tries to connect within FenceAfter.
+const attemptsBeforeDrop = 5
+
+// CanLand reports whether an event that is saved now would be sent.
+func (s *Shipper) CanLand() bool { return s.state == shipping && s.j == s.own }
+
+// Confirmed reports whether all of an append's events have landed. An error says that some never will.
+func (s *Shipper) Confirmed(c *journal.Confirmation) (bool, error) {
+	noneOwed := s.kin.epoch == s.own.Producer().Epoch && len(s.kin.owing) == 0
+	return s.own.Confirmed(c, noneOwed)
+}
+
+// describeAck adds an epoch's mode of acknowledgement to its part of the hello.
+func (s *Shipper) describeAck(described *wire.JournalEpoch, ack journal.Ack) {
+	described.Forsaken = s.own.State().ForsakenIn(event.Epoch(described.Epoch)).Wire()
+	if ack.Landed {
+		described.FenceAfterMs, described.SavedLocally = milliseconds(s.opt.FenceAfter), uint64(ack.SavedLocally)
+	}
+}
+
+// beforeDrop shortens a wait between attempts, so that a healthy host which is backing off does not pass for dead.
+// Taking the remainder keeps the waits of many hosts spread out.
+func (s *Shipper) beforeDrop(wait time.Duration) time.Duration {
+	longest := s.opt.FenceAfter / attemptsBeforeDrop
+	if !s.own.AcksLanded() || longest == 0 || wait <= longest {
+		return wait
+	}
+	return longest - wait%longest
+}
+
+// unconfirmed returns the events of the present epoch, saved or yet to be, of which no caller can have been told that they are saved.
+// A recovered cell can lack events that had landed, so there the answer is none until the store says otherwise.
+func (s *Shipper) unconfirmed() runs.Ranges {
+	if s.j != s.own || !s.own.AcksLanded() || !s.findings.hasConfirmed {
+		return nil
+	}
+	confirmed := max(s.own.State().Enrolment.Ack.SavedLocally, s.own.Reached())
+	return runs.Between(confirmed, runs.End).Without(s.findings.landed)
+}
+
+// A change of mode takes a new epoch, and the old epoch lands whole first. A busy host always has some event on its way,
+// so its appends pause for a moment once its backlog has landed.
+const (
+	// LongestAckPause is the longest for which PausesAppends is true at a time.
+	LongestAckPause = 2 * time.Second
+	// ackChangeRetry is the time from a pause that did not bring the new epoch to the next pause.
+	ackChangeRetry = 10 * time.Second
+)
+
+// ackChange is the progress of a change of mode.
+type ackChange struct {
+	// backlog is how many events the epoch had saved at the last welcome.
+	backlog event.Seq
+	// pausedUntil is the boot time at which the latest pause ends, or zero if there has been none.
+	pausedUntil time.Duration
+	// tried is true once the connection has been ended for the change in that pause.
+	tried bool
+}
+
+var errAckChanged = errors.New("the mode of acknowledgement has changed")
+
+// PausesAppends reports whether appends should wait for a change of mode. One that does not wait is still safe, since the new epoch carries it.
+func (s *Shipper) PausesAppends(now clock.Now) bool {
+	return now.Boot < s.ackChange.pausedUntil && s.own.WantsOtherAck()
+}
+
+// readyForOtherAck reports whether the journal should ask for an epoch of the other mode now. It begins a pause if one is due.
+func (s *Shipper) readyForOtherAck(now clock.Now) bool {
+	c, landed := &s.ackChange, s.own.Verified().Seq
+	if !s.owner || !s.own.WantsOtherAck() || s.own.State().Seal != nil || s.own.Failed() != nil || landed < c.backlog {
+		return false
+	}
+	if c.pausedUntil == 0 || now.Boot >= c.pausedUntil+ackChangeRetry {
+		c.pausedUntil, c.tried = now.Boot+LongestAckPause, false
+	}
+	return landed == s.own.Assigned()
+}
+
+// changeAck is the last step of a welcome that lets the journal ship.
+func (s *Shipper) changeAck(now clock.Now) error {
+	s.ackChange.backlog = s.own.Saved().Seq
+	if !s.readyForOtherAck(now) || s.findings.unconfirmed {
+		return nil
+	}
+	return s.branch(errAckChanged, false)
+}
+
+// reconnectToChangeAck ends the connection once the epoch has landed whole, since only a welcome can begin another.
+func (s *Shipper) reconnectToChangeAck(now clock.Now) error {
+	if !s.readyForOtherAck(now) || s.ackChange.tried {
+		return nil
+	}
+	s.ackChange.tried = true
+	return fmt.Errorf("%w: %w", errAckChanged, ErrReconnect)
+}
