@@ -157,9 +157,20 @@ const (
 	Leader     Role = "leader"
 	Follower   Role = "follower"
 	Recovering Role = "recovering"
+	// Spare is the role of a spare replica while it does not vote. It follows the log and serves readers.
+	Spare Role = "spare"
 	// NoAnswer is the role, in a list of replicas, of one that could not be asked.
 	NoAnswer Role = "unreachable"
 )
+
+// Serves reports whether a replica with this role answers readers.
+func (r Role) Serves() bool { return r == Leader || r == Follower || r == Spare }
+
+// SpareReplica is a replica that votes only in place of a dead voter.
+type SpareReplica struct {
+	Replica     string `json:"replica"`
+	StandsInFor string `json:"stands_in_for,omitzero"` // the voter in whose place it votes now
+}
 
 // Room is how much a cell still takes.
 type Room string
@@ -196,6 +207,8 @@ type Status struct {
 	ReplicaLevel int `json:"replica_level,omitzero"`
 	// TooOld lists those of Replicas that are not admitted, because they state a level below the cell's.
 	TooOld []string `json:"too_old,omitempty"`
+	// Spares lists those of Replicas that are spares.
+	Spares []SpareReplica `json:"spares,omitempty"`
 }
 
 // Window is the length of the cell's windows.

@@ -928,6 +928,15 @@ components:
             problem: {type: string, description: Why the tracker saves nothing.}
         refusal: {type: string, description: Why appends are refused.}
         detail: {type: string, description: Why shipping is held up.}
+    Spares:
+      type: array
+      description: The replicas that vote only in place of a dead voter.
+      items:
+        type: object
+        required: [replica]
+        properties:
+          replica: {type: string}
+          stands_in_for: {type: string, description: The voter in whose place the spare votes now.}
     ReplicaStatus:
       type: object
       required: [cell, replica, leader, role]
@@ -935,7 +944,7 @@ components:
         cell: {type: string}
         replica: {type: string}
         leader: {type: string}
-        role: {type: string, enum: [leader, follower, recovering, unreachable]}
+        role: {type: string, enum: [leader, follower, spare, recovering, unreachable]}
         life: {type: string, description: Changes at each recovery.}
         room: {type: string, enum: [ample, reserve, full], description: Only the leader gives it.}
         unconfirmed: {type: boolean, description: "The cell was recovered, and waits to be confirmed."}
@@ -946,5 +955,6 @@ components:
         level: {type: integer, description: "The cell's level. Release 0.3 gives none, which means 1."}
         replica_level: {type: integer, description: "The highest level that this replica understands. Release 0.3 gives none, which means 1."}
         too_old: {type: array, items: {type: string}, description: "The replicas that are not admitted, as they state a level below the cell's."}
+        spares: {$ref: "#/components/schemas/Spares"}
         silent: {type: array, items: {type: string}, description: The replicas that this one does not hear.}
         detail: {type: string, description: Why the replica does not serve.}

@@ -72,7 +72,12 @@ func (f *replicaFlags) ask(ctx context.Context, c *console, method, path string,
 	return m, err
 }
 
-type cellAddCmd struct{ replicaFlags }
+type cellAddCmd struct {
+	replicaFlags
+	// Spare lets a cell of three outlive a second failure, a minute after the first, with no command. It is off because
+	// the usual addition is a voter. Turn it on where a dead machine may wait for hours. See journal/400-spare-replicas.md.
+	Spare bool `help:"Add a spare, which follows the log and votes only in place of a voter that has been dead for a minute."`
+}
 
 func (cmd *cellAddCmd) Run(ctx context.Context, c *console) error {
 	m, err := cmd.ask(ctx, c, http.MethodGet, "/v1/cell/member", nil)
@@ -89,10 +94,13 @@ func (cmd *cellAddCmd) Run(ctx context.Context, c *console) error {
 	if err := consensus.CheckLevel(cmd.Replica, m.Level, status.Level); err != nil {
 		return err
 	}
+	if err := consensus.CheckSpares(status.Level); err != nil && cmd.Spare {
+		return err
+	}
 	var leader consensus.Member
 	// A copy can take hours, so go on for as long as the answer changes.
 	for last := ""; ; {
-		err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/add", replica.Change{Replica: m.Addr}, &leader)
+		err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/add", replica.Change{Replica: m.Addr, Spare: cmd.Spare}, &leader)
 		if err == nil {
 			break
 		}
@@ -102,7 +110,11 @@ func (cmd *cellAddCmd) Run(ctx context.Context, c *console) error {
 		last = err.Error()
 		c.Log.Info("still adding", "progress", last)
 	}
-	_, err = fmt.Fprintf(c.Out, "%s is a voting replica of cell %s. Voting replicas: %d.\n", m.Addr, leader.Identity.Name, leader.Voters)
+	kind := "voting"
+	if cmd.Spare {
+		kind = "spare"
+	}
+	_, err = fmt.Fprintf(c.Out, "%s is a %s replica of cell %s. Voting replicas: %d.\n", m.Addr, kind, leader.Identity.Name, leader.Voters)
 	return err
 }
 

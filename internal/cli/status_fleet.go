@@ -171,7 +171,7 @@ func printCellRow(table io.Writer, r *survey.Cell) {
 		hosts = fmt.Sprintf("%d of %d connected", h.Connected, h.Live+h.Fenced)
 	}
 	for _, v := range r.Replicas {
-		if v.Role == cell.Leader || v.Role == cell.Follower {
+		if v.Role.Serves() {
 			serving++
 		}
 	}
@@ -202,7 +202,7 @@ func troublesOf(r *survey.Cell) (troubles []string) {
 			troubles = append(troubles, fmt.Sprintf("reader %s is %s behind", reader.Name, behind))
 		}
 	}
-	return slices.Concat(troubles, billingTroubles(r), lossLines(r))
+	return slices.Concat(troubles, swapLines(r), billingTroubles(r), lossLines(r))
 }
 
 func printFleet(table io.Writer, f survey.Fleet) {

@@ -20,6 +20,7 @@ type storeCmd struct {
 	Retain     time.Duration `help:"How long sealed events are kept, at least." default:"840h"`
 	MaxBytes   byteSize      `help:"The most that the log may take, such as 500GiB. By default, the whole disk." placeholder:"SIZE"`
 	WitnessDir string        `help:"A directory that is not restored with --dir, for telling a restart from an old disk. By default /run/plimsoll, or one under /dev/shm." placeholder:"DIR"`
+	SwapAfter  time.Duration `help:"How long a voter must be dead before this replica, as leader, gives its vote to a spare." default:"1m"`
 	volatileFlags
 	localUserFlags
 	netFlags
@@ -35,6 +36,9 @@ func (s *storeCmd) checkFlags() error {
 	}
 	if err := checkPositive("--retain", s.Retain); err != nil {
 		return err
+	}
+	if s.SwapAfter < time.Second {
+		return usagef("--swap-after must be at least 1s")
 	}
 	if err := checkHostPort("--listen", s.Listen); err != nil {
 		return err
@@ -73,7 +77,7 @@ func (s *storeCmd) Run(ctx context.Context, c *console) error {
 		}
 	}
 	return store.Run(ctx, store.Config{
-		Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Retain: s.Retain,
+		Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Retain: s.Retain, SwapAfter: s.SwapAfter,
 		MaxBytes: int64(s.MaxBytes), WitnessDir: s.WitnessDir, Net: network, Log: c.Log,
 	})
 }

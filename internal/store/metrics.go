@@ -65,6 +65,7 @@ func newMetrics(s *server) *metrics {
 	reading("term", "The Raft term, which rises at each election.", func() float64 { return float64(s.replica.Status().Term) })
 	reading("applied_index", "The last applied entry.", func() float64 { return float64(s.replica.Applied()) })
 	reading("log_bytes", "The size of the retained log.", func() float64 { return float64(s.replica.Status().Bytes) })
+	addReplicaMetrics(s, registry)
 	m := &metrics{
 		registry:    registry,
 		clocks:      newClockMetrics(s, add),

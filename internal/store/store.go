@@ -44,6 +44,7 @@ type Config struct {
 	Retain     time.Duration // by default, DefaultRetain
 	MaxBytes   int64         // zero for the whole disk
 	WitnessDir string        // empty for no witness
+	SwapAfter  time.Duration // how long a voter is dead before a spare takes its place; by default, a minute
 	Net        *link.Net
 	Clock      clock.Clock
 	FS         disk.FS
@@ -161,7 +162,7 @@ func open(cfg Config) (*server, error) {
 	})
 	s.applied(0, nil)
 	s.replica, err = replica.Open(replica.Config{
-		Dir: cfg.Dir, Addr: cfg.Advertise, WitnessDir: cfg.WitnessDir, MaxBytes: cfg.MaxBytes,
+		Dir: cfg.Dir, Addr: cfg.Advertise, WitnessDir: cfg.WitnessDir, MaxBytes: cfg.MaxBytes, SwapAfter: cfg.SwapAfter,
 		Net: cfg.Net, Clock: cfg.Clock, FS: cfg.FS, Log: cfg.Log,
 	}, s.core)
 	if err != nil {

@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: "{{ $labels.cell }} has {{ $value }} voting replicas, so the loss of any one stops it."
           action: Add a replica with `plimsoll cell add`.
+      - alert: PlimsollSpareStandsIn
+        expr: max by (cell) (plimsoll_store_spares_voting unless on (cell, instance) plimsoll_store_leader == 0) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A spare of {{ $labels.cell }} votes in place of a dead replica.
+          action: Run `plimsoll status`, which names that replica. Restart it, or replace it with an empty one.
       - alert: PlimsollStoreFull
         expr: max by (cell) (plimsoll_store_pushing_back) == 1
         for: 1m

@@ -354,3 +354,18 @@ tests:
               action: Run `plimsoll bills --windows` for each loss's host, cell and reason, before that period is invoiced.
       - {eval_time: 268m, alertname: PlimsollBillHasLoss, exp_alerts: *loss}
       - {eval_time: 271m, alertname: PlimsollBillHasLoss}
+  - interval: 1m
+    input_series: # a spare that votes, and one that only a replica which is cut off takes for a voter
+      - {series: 'plimsoll_store_spares_voting{cell="c1",instance="a"}', values: 1x20}
+      - {series: 'plimsoll_store_spares_voting{cell="c2",instance="a"}', values: 0x20}
+      - {series: 'plimsoll_store_spares_voting{cell="c2",instance="b"}', values: 1x20}
+      - {series: 'plimsoll_store_leader{cell="c2",instance="b"}', values: 0x20}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: PlimsollSpareStandsIn}
+      - eval_time: 15m
+        alertname: PlimsollSpareStandsIn
+        exp_alerts:
+          - exp_labels: {cell: c1, severity: warning}
+            exp_annotations:
+              summary: A spare of c1 votes in place of a dead replica.
+              action: Run `plimsoll status`, which names that replica. Restart it, or replace it with an empty one.

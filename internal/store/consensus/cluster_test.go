@@ -51,6 +51,7 @@ type cluster struct {
 	pinned       uint64 // by every entry, if it is not zero
 	parcels      int    // packed segments that were sent whole
 	segmentBytes int64
+	swapAfter    time.Duration
 	broken       func(format string, args ...any)
 	trace        uint32 // a checksum of every message
 }
@@ -226,6 +227,7 @@ func (n *node) start() {
 	core, err := Open(Config{
 		Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: fmt.Sprint(n.boots), Segments: seglog.Options{SegmentBytes: n.c.segmentBytes, Unpack: unpackPlain},
 		FS: machine{n.disk, n.run}, Rand: rand.New(rand.NewPCG(n.c.rand.Uint64(), 0)), Log: log, EarlyBytes: n.c.earlyBytes, MaxBytes: n.maxBytes,
+		SwapAfter: n.c.swapAfter,
 	}, n, n.clock())
 	if datadir.IsFull(err) || errors.Is(err, memdisk.ErrDead) {
 		n.kill()

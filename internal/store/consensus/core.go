@@ -18,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/givenup"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/standin"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -46,9 +47,11 @@ type Config struct {
 	EarlyBytes int // the least that is worth copying into the log during a sync; zero for the default
 	CopyBytes  int // the limit on copies of hosts' blocks; zero for the default
 	Level      int // the highest that the replica states; zero for cell.HighestLevel. A simulation lowers it to stand for an earlier release.
-	FS         disk.FS
-	Rand       *rand.Rand // must not repeat from one start to the next
-	Log        *slog.Logger
+	// SwapAfter is how long a voter is dead before a spare takes its place. Zero means standin.DefaultAfter.
+	SwapAfter time.Duration
+	FS        disk.FS
+	Rand      *rand.Rand // must not repeat from one start to the next
+	Log       *slog.Logger
 }
 
 func (cfg Config) dirOptions() datadir.Options {
@@ -96,6 +99,8 @@ type Core struct {
 	// peers has the last hello from each address.
 	peers  map[string]*peer
 	clocks clocks
+	// seats times how long each voter has been dead, in a cell that has spares.
+	seats standin.Watch
 	// gate is nil once the disk is known to be current. Until then the replica takes no part in Raft.
 	gate *gate
 
@@ -148,6 +153,7 @@ func Open(cfg Config, app App, now clock.Now) (*Core, error) {
 	c.run, c.cfg.EarlyBytes = c.newID(), cmp.Or(cfg.EarlyBytes, defaultEarlyBytes)
 	c.cfg.Level, c.refusedLevels = cmp.Or(cfg.Level, cell.HighestLevel), map[string]int{}
 	c.copying.cache.MaxBytes = cmp.Or(cfg.CopyBytes, fanout.DefaultCacheBytes)
+	c.seats.After = cmp.Or(cfg.SwapAfter, standin.DefaultAfter)
 	c.chores = chore.Runner{Loop: loop{c}, Log: cfg.Log}
 	c.upkeep = upkeep.New(upkeep.Config{Dir: f, App: app, Replica: tended{c}, Chores: c.chores})
 	c.givenUp = givenup.New(givenup.Config{Dir: f, App: app, Chores: c.chores, View: tended{c}.View, ReadFailed: c.upkeep.Damage.ReadFailed})
@@ -263,6 +269,7 @@ func (c *Core) Tick(now clock.Now) {
 	if c.leading && !c.givenUp.Salvaging() {
 		c.tendMembers()
 	}
+	c.tendSpares()
 	c.drain()
 	c.tickFetch()
 	if c.helloTimer.Due(now, helloEvery) {

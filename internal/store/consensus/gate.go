@@ -37,9 +37,10 @@ func (c *Core) consultWitness(w datadir.Witness) {
 	}
 }
 
-// reporter returns the hello of a member that has spoken since this replica started, or nil.
+// reporter returns the hello of a member that has spoken since this replica started, or nil. A member
+// that is replaying its log does not count yet, because its hello may name the voters from before a change.
 func (c *Core) reporter(id uint64) *peer {
-	if p := c.peers[c.addrOf(id)]; p != nil && p.id == id && p.current && !p.blank {
+	if p := c.peers[c.addrOf(id)]; p != nil && p.id == id && p.current && !p.blank && !p.Replaying {
 		return p
 	}
 	return nil
@@ -71,8 +72,12 @@ func (c *Core) newcomers() []string {
 
 // knowsItsCell reports whether the roster is as new as this disk can make it, and has this replica.
 func (c *Core) knowsItsCell() bool {
-	replaying := c.roster.Index < c.state.Changed.Index && len(c.upkeep.Damage.Spans()) == 0 && c.applied.Index < c.commit
-	return !c.blank() && !c.removed() && c.roster.Index >= c.state.Joined && !replaying
+	return !c.blank() && !c.removed() && c.roster.Index >= c.state.Joined && !c.replayingMembers()
+}
+
+// replayingMembers reports whether the replica has restarted, and has yet to apply again a change of members that it once knew of.
+func (c *Core) replayingMembers() bool {
+	return c.roster.Index < c.state.Changed.Index && len(c.upkeep.Damage.Spans()) == 0 && c.applied.Index < c.commit
 }
 
 func (c *Core) gatherEvidence() evidence {

@@ -59,9 +59,14 @@ func single(kind pb.ConfChangeType, id uint64) *pb.ConfChangeSingle {
 	return &pb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(id)}
 }
 
+// mayChangeMembers reports whether this replica leads, and no change of members is under way.
+func (c *Core) mayChangeMembers() bool {
+	return c.mayPropose() && c.applied.Index >= c.changeIndex && len(c.members.Outgoing) == 0
+}
+
 // changeMembers proposes a change, unless another is under way. Callers try again until they see its effect.
 func (c *Core) changeMembers(n datadir.ChangeNote, changes ...*pb.ConfChangeSingle) {
-	if !c.mayPropose() || c.applied.Index < c.changeIndex || len(c.members.Outgoing) > 0 {
+	if !c.mayChangeMembers() {
 		return
 	}
 	if len(changes) == 0 { // no changes at all would mean "leave the joint configuration"
@@ -95,6 +100,7 @@ func (c *Core) tendMembers() {
 			c.changeMembers(datadir.ChangeNote{Invite: addr}, single(pb.ConfChangeRemoveNode, learner.ID))
 		case p.blank && !isMember:
 			c.changeMembers(datadir.ChangeNote{Add: datadir.Member{ID: p.id, Addr: addr}}, single(pb.ConfChangeAddLearnerNode, p.id))
+		case c.members.IsSpare(addr) || c.members.StandIn(addr) != "": // it gets a vote only by a swap
 		case copying && learner.ID == p.id && p.Settled && c.progressOf(p.id).Match >= c.recent:
 			c.changeMembers(datadir.ChangeNote{}, single(pb.ConfChangeAddNode, p.id))
 		}
@@ -105,27 +111,58 @@ func (c *Core) notLeader() error {
 	return cell.Errorf(cell.Unavailable, "replica %s does not lead", c.cfg.Addr)
 }
 
-// Add moves towards having a voter at addr. Call it on the leader until it is not Unavailable.
+// Add moves towards having an ordinary voter at addr, which may be a spare's. Call it on the leader until it is not Unavailable.
 func (c *Core) Add(addr string) error {
+	if err := c.checkAddition(addr); err != nil {
+		return err
+	}
+	if !slices.Contains(c.members.Addrs(), addr) {
+		return c.invite(datadir.ChangeNote{Invite: addr})
+	}
+	_, copying := c.members.At(addr, c.members.Learners)
+	switch r := c.describe(addr); {
+	case r.Spare && (r.Votes || r.Ready && !r.Lags):
+		c.changeMembers(datadir.ChangeNote{Spare: datadir.Spare{Addr: addr}}, single(pb.ConfChangeAddNode, c.memberAt(addr).ID))
+		return cell.Errorf(cell.Unavailable, "the spare %s is becoming an ordinary voter", addr)
+	case r.Votes && r.Up && !copying:
+		return nil
+	}
+	return c.stillAdding(addr)
+}
+
+func (c *Core) checkAddition(addr string) error {
 	if !c.leading {
 		return c.notLeader()
 	}
 	if stated := c.refusedLevels[addr]; stated != 0 {
 		return CheckLevel(addr, stated, c.cellLevel())
 	}
+	return nil
+}
+
+// invite makes a new address one of the cell's, so that tendMembers takes in the empty replica there.
+func (c *Core) invite(n datadir.ChangeNote) error {
+	if len(c.members.Addrs()) >= datadir.MaxVoters {
+		return cell.Errorf(cell.Conflict, "a cell has at most %d replicas", datadir.MaxVoters)
+	}
+	c.changeMembers(n)
+	return c.stillAdding(n.Invite)
+}
+
+// stillAdding says how far the replica at one of the cell's addresses has got.
+func (c *Core) stillAdding(addr string) error {
 	if learner, ok := c.members.At(addr, c.members.Learners); ok {
-		return cell.Errorf(cell.Unavailable, "%s has copied the log up to entry %d of %d", addr, c.progressOf(learner.ID).Match, c.last.Index)
-	}
-	if voter, ok := c.members.At(addr, c.members.Voters); ok && (voter.ID == c.state.ID || c.heard(voter) != nil) {
-		return nil
-	}
-	if all := c.members.Addrs(); !slices.Contains(all, addr) {
-		if len(all) >= datadir.MaxVoters {
-			return cell.Errorf(cell.Conflict, "a cell has at most %d replicas", datadir.MaxVoters)
-		}
-		c.changeMembers(datadir.ChangeNote{Invite: addr})
+		return cell.Errorf(cell.Unavailable, "%s has copied the log up to entry %d of %d", addr, c.copiedBy(learner), c.last.Index)
 	}
 	return cell.Errorf(cell.Unavailable, "waiting for an empty replica at %s", addr)
+}
+
+// copiedBy is the last entry that a learner has. Raft does not know of the packed segments that it is fetching.
+func (c *Core) copiedBy(learner datadir.Member) uint64 {
+	if p := c.heard(learner); p != nil {
+		return p.Last.Index
+	}
+	return c.progressOf(learner.ID).Match
 }
 
 // Remove moves towards having no replica at addr. Call it on the leader until it is not Unavailable.
@@ -156,7 +193,9 @@ func (c *Core) Remove(addr string, force bool) error {
 	if up <= voters/2 {
 		return cell.Errorf(cell.Conflict, "without %s the cell would have %d voting replicas with %d up and able to write, which is no majority", addr, voters, up)
 	}
-	if len(changes) > 0 && voters < safeVoters && !force {
+	spare, isSpare := c.members.SpareAt(addr)
+	idle := isSpare && spare.StandsInFor == ""
+	if len(changes) > 0 && !idle && voters < safeVoters && !force {
 		return cell.Errorf(cell.Conflict, "without %s the cell would have %d of the %d voting replicas that it needs to outlive the loss of one: add another first, or give --force", addr, voters, safeVoters)
 	}
 	if addr != c.cfg.Addr {
@@ -167,9 +206,9 @@ func (c *Core) Remove(addr string, force bool) error {
 	return cell.Errorf(cell.Unavailable, "%s is being removed", addr)
 }
 
-// established reports whether this replica is a voter, and no longer just half way to being one.
+// established reports whether this replica is a spare, or is a voter and no longer just half way to being one.
 // Until a swap has ended, the cell needs a majority of the old voters too.
 func (c *Core) established() bool {
 	m := c.members
-	return slices.Contains(m.Voters, c.state.ID) && (len(m.Outgoing) == 0 || slices.Contains(m.Outgoing, c.state.ID))
+	return m.IsSpare(c.cfg.Addr) || slices.Contains(m.Voters, c.state.ID) && (len(m.Outgoing) == 0 || slices.Contains(m.Outgoing, c.state.ID))
 }

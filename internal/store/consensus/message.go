@@ -83,6 +83,7 @@ type hello struct {
 	Fit       bool             // could lead
 	Saving    bool             // answers no request for a vote until a write has ended
 	WantsLead bool             `json:",omitempty"` // has events that a recovery kept
+	Replaying bool             `json:",omitempty"` // Roster is older than Changed, until the sender has applied its log again
 	WriteTime time.Duration
 	Committed datadir.Position `json:",omitzero"` // from one that is Old: an entry that every leader must have
 

@@ -65,7 +65,7 @@ func (c *Core) greet(addr string, reply bool) {
 		To: addr, Level: c.cfg.Level, Kept: c.clocks.keeper.Kept(),
 		Charter: c.state.Charter, Roster: c.roster, Reply: reply, Wall: c.now.Wall, Space: c.upkeep.Space(),
 		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.upkeep.Base(), Changed: c.state.Changed,
-		Settled: c.settled, Old: c.knownOld(), Stuck: c.stuck(), Fit: c.fit(),
+		Settled: c.settled, Old: c.knownOld(), Stuck: c.stuck(), Fit: c.fit(), Replaying: c.replayingMembers(),
 		Saving: c.saving(), WriteTime: c.writeTime(), Reserve: c.app.Reserve(), Stands: c.stands(), WantsLead: c.wantsLead(),
 	}
 	if h.Old {

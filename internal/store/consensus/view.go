@@ -39,6 +39,7 @@ func (c *Core) View() View {
 	}}
 	v.ReadableFrom = c.upkeep.ReadableFrom()
 	v.Status.ReplicaLevel, v.Status.TooOld = c.cfg.Level, c.tooOld()
+	v.Status.Spares = c.spareStatuses()
 	if !c.blank() {
 		v.Status.Level = c.cellLevel()
 	}
@@ -53,6 +54,8 @@ func (c *Core) View() View {
 		v.Serving = cell.Errorf(cell.Unavailable, "replica %s is not serving: %s", c.cfg.Addr, v.Status.Detail)
 	case c.leading:
 		v.Status.Role = cell.Leader
+	case c.idleSpare():
+		v.Status.Role = cell.Spare
 	}
 	if v.Serving == nil && len(c.upkeep.Damage.Spans()) > 0 {
 		v.Status.Detail = fmt.Sprintf("entries %d to %d are damaged, and are being fetched from the other replicas", c.upkeep.Damage.Spans()[0].From, c.upkeep.Damage.Spans()[0].To)

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// MaxVoters limits the replicas of a cell.
+// MaxVoters limits the replicas of a cell, spares included.
 const MaxVoters = 7
 
 // Member is a Raft id and its address. A replica with an empty disk has a new id.
@@ -29,17 +29,21 @@ type Membership struct {
 	Learners []uint64 `json:",omitempty"`
 	Invited  []string `json:",omitempty"` // addresses where an empty replica is to be taken in
 	Removed  []string `json:",omitempty"` // the last addresses that an operator took out, so that a removal can be repeated
+	// The fields below need level 2.
+	Spares  []Spare  `json:",omitempty"`
+	Demoted []uint64 `json:",omitempty"` // the outgoing voters that become learners when the joint change ends
 }
 
 // ChangeNote is the context of a Raft configuration change.
 type ChangeNote struct {
 	Add             Member `json:",omitzero"`
 	Invite, Dismiss string `json:",omitempty"`
+	Spare           Spare  `json:",omitzero"` // a new spare, or one that now stands in for a voter
 }
 
 // ConfState is the membership as Raft knows it.
 func (m Membership) ConfState() *pb.ConfState {
-	return &pb.ConfState{Voters: m.Voters, VotersOutgoing: m.Outgoing, Learners: m.Learners, AutoLeave: new(len(m.Outgoing) > 0)}
+	return &pb.ConfState{Voters: m.Voters, VotersOutgoing: m.Outgoing, Learners: m.Learners, LearnersNext: m.Demoted, AutoLeave: new(len(m.Outgoing) > 0)}
 }
 
 // Votes reports whether an id is a voter, counting the outgoing voters of a joint change.
@@ -87,7 +91,7 @@ func (m Membership) After(index uint64, data []byte, apply func(*pb.ConfChangeV2
 		panic(fmt.Sprintf("datadir: entry %d is not a change of members: %v", index, err))
 	}
 	conf := apply(&change)
-	next := Membership{Index: index, Voters: conf.Voters, Outgoing: conf.VotersOutgoing, Learners: conf.Learners}
+	next := Membership{Index: index, Voters: conf.Voters, Outgoing: conf.VotersOutgoing, Learners: conf.Learners, Demoted: conf.LearnersNext}
 	for _, one := range append(slices.Clone(m.Members), n.Add) {
 		if next.Votes(one.ID) || slices.Contains(next.Learners, one.ID) {
 			next.Members = append(next.Members, one)
@@ -100,6 +104,7 @@ func (m Membership) After(index uint64, data []byte, apply func(*pb.ConfChangeV2
 	if next.Removed = m.Removed; n.Dismiss != "" {
 		next.Removed = append([]string{n.Dismiss}, next.Removed[:min(len(next.Removed), MaxVoters)]...)
 	}
+	next.Spares = m.sparesAfter(n, next)
 	return next
 }
 

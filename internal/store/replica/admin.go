@@ -21,6 +21,7 @@ import (
 type Change struct {
 	Replica string `json:"replica"`
 	Force   bool   `json:"force,omitzero"` // lets a removal leave fewer than three voters
+	Spare   bool   `json:"spare,omitzero"` // adds a replica that votes only in place of a dead voter
 }
 
 // Recovery is the body of /v1/cell/recover.
@@ -54,6 +55,9 @@ func (r *Replica) add(c Change) error {
 	if _, _, err := net.SplitHostPort(c.Replica); err != nil || len(c.Replica) > maxAddrBytes {
 		return cell.Errorf(cell.Invalid, "replica %.80q is not host:port", c.Replica)
 	}
+	if c.Spare {
+		return r.core.AddSpare(c.Replica)
+	}
 	return r.core.Add(c.Replica)
 }
 
@@ -72,7 +76,7 @@ func (r *Replica) recover(in Recovery) error {
 func (r *Replica) servingElsewhere(ctx context.Context, own cell.Status, counts func(cell.Status) bool) (addr string) {
 	others := slices.DeleteFunc(slices.Clone(own.Replicas), func(addr string) bool { return addr == own.Replica })
 	for i, s := range cellclient.Statuses(ctx, r.cfg.Net, own.CellID, others) {
-		if (s.Role == cell.Leader || s.Role == cell.Follower) && s.Leader != own.Leader && counts(s) {
+		if s.Role.Serves() && s.Leader != own.Leader && counts(s) {
 			return others[i]
 		}
 	}

@@ -40,9 +40,10 @@ const (
 // Config describes one replica.
 type Config struct {
 	Dir        string
-	Addr       string // as advertised
-	WitnessDir string // empty for no witness
-	MaxBytes   int64  // zero for the whole disk
+	Addr       string        // as advertised
+	WitnessDir string        // empty for no witness
+	MaxBytes   int64         // zero for the whole disk
+	SwapAfter  time.Duration // as in consensus.Config
 	Net        *link.Net
 	Clock      clock.Clock
 	FS         disk.FS
@@ -82,7 +83,7 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 	now := cfg.Clock.Now()
 	core, err := consensus.Open(consensus.Config{
 		Dir: cfg.Dir, Addr: cfg.Addr, WitnessDir: cfg.WitnessDir, BootID: cfg.Clock.BootID(), MaxBytes: cfg.MaxBytes,
-		Segments: segments, FS: cfg.FS, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
+		Segments: segments, SwapAfter: cfg.SwapAfter, FS: cfg.FS, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
 	}, app, now)
 	if err != nil {
 		return nil, err

@@ -7,7 +7,8 @@
 /** @typedef {{hosts: Host[], counts: {retired: number, lost: number}, next?: string}} HostPage */
 /** @typedef {{cell_clock: string, held_by: Holder[], frontier?: string}} Holders */
 /** @typedef {Holders & {watermark: string, troubles?: {cause: string, detail: string, remedy: string}[], backlog_events: number, seconds_left?: number}} Watermark */
-/** @typedef {{cell: string, replica: string, role: string, replicas: string[] | null, window_seconds: number, level?: number, too_old?: string[], term: number, bytes: number, detail?: string, room?: string, unconfirmed?: boolean}} Status */
+/** @typedef {{replica: string, stands_in_for?: string}} Spare */
+/** @typedef {{cell: string, replica: string, role: string, replicas: string[] | null, window_seconds: number, level?: number, too_old?: string[], spares?: Spare[], term: number, bytes: number, detail?: string, room?: string, unconfirmed?: boolean}} Status */
 /** @typedef {{name: string, cursor_time: string, behind_seconds: number, pins_retention: boolean, running?: boolean, closed_through?: string}} Reader */
 /** @typedef {{host: string, epoch: number, from: string, to: string, reason: string, cell?: string}} Loss */
 /** @typedef {{start: string, sealed: boolean, events: number, moved: number, losses: Loss[]}} Manifest */

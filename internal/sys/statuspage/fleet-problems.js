@@ -5,7 +5,7 @@ import { problemsOfCell, worstFirst } from "./problems.js";
 
 /** @typedef {import("./api.js").Holder} Holder */
 /** @typedef {import("./problems.js").Problem} Problem */
-/** @typedef {{cell: string, cell_id?: string, store: string[], leader: string, replicas: import("./api.js").Status[] | null, room?: string, error?: string}} CellHead */
+/** @typedef {{cell: string, cell_id?: string, store: string[], leader: string, replicas: import("./api.js").Status[] | null, spares?: import("./api.js").Spare[], room?: string, error?: string}} CellHead */
 /** @typedef {{hosts?: {live: number, fenced: number, connected: number}, readers?: import("./api.js").Reader[], losses?: import("./api.js").Loss[]}} CellLists */
 /** @typedef {CellHead & CellLists & Partial<import("./api.js").Watermark>} CellReport */
 /** @typedef {{window_start: string, window_end: string, closed_at: string, events: number, losses: import("./api.js").Loss[], adjustments: number, unresolved: number}} Window */
@@ -31,7 +31,7 @@ export function ofCell(c) {
     holders: { fresh: cell_clock ? { cell_clock, held_by } : undefined },
     replicas: { fresh: replicas },
     readers: { fresh: c.readers },
-    status: { fresh: { unconfirmed: held_by.some((h) => h.cause === "recovery_unconfirmed") } },
+    status: { fresh: { unconfirmed: held_by.some((h) => h.cause === "recovery_unconfirmed"), spares: c.spares } },
     hosts: {},
     askedByBiller: true,
   }));

@@ -3,6 +3,7 @@
 import { get, Part } from "./api.js";
 import { advice, byId, clock, count, fill, fillList, lossLines, name, pageOf, plural, put, secondsBetween, sentence, showFailure, showVerdict, span } from "./draw.js";
 import { cellName, lagOf, ofCell, ofDropped, problemsOfFleet } from "./fleet-problems.js";
+import { serves } from "./problems.js";
 import { showTenants } from "./tenants.js";
 
 /** @typedef {import("./draw.js").Cell} Cell */
@@ -56,7 +57,8 @@ function showBilling({ bills, biller }) {
 /** @type {(c: CellReport, found: Problem[], fine: string) => Cell[]} */
 function cellRow(c, found, fine) {
   const replicas = c.replicas ?? [];
-  const up = replicas.filter((r) => r.role === "leader" || r.role === "follower");
+  const up = replicas.filter(serves);
+  const spares = c.spares ? `, with ${plural(c.spares.length, "spare")}` : "";
   const lag = lagOf(c);
   const state = found.length === 0 ? fine : c.watermark ? STATE_OF_TONE[found[0].tone] : "down";
   return [
@@ -64,7 +66,7 @@ function cellRow(c, found, fine) {
     fleet.failure ? "unknown" : state,
     lag === undefined ? "unknown" : span(lag),
     c.hosts ? `${count(c.hosts.connected)} of ${count(c.hosts.live + c.hosts.fenced)}` : "",
-    replicas.length > 0 ? `${up.length} of ${replicas.length}` : "",
+    replicas.length > 0 ? `${up.length} of ${replicas.length}${spares}` : "",
     { text: [...found.map((p) => p.text), fine === "healthy" ? c.error : ""].map(sentence).join(" ").trim() },
   ];
 }

@@ -11,7 +11,7 @@ import { clock, count, name, plural, secondsBetween, span } from "./draw.js";
 /**
  * What a cell has said, to its own page or to a biller.
  * @typedef {object} Answers
- * @property {Answer<{unconfirmed?: boolean, role?: string, detail?: string}>} status
+ * @property {Answer<{unconfirmed?: boolean, role?: string, detail?: string, spares?: import("./api.js").Spare[]}>} status
  * @property {Answer<Pick<import("./api.js").Watermark, "watermark" | "cell_clock" | "troubles">>} watermark
  * @property {Answer<import("./api.js").Holders>} holders
  * @property {Answer<import("./api.js").Status[]>} replicas
@@ -40,6 +40,9 @@ const STORE_CAUSES = {
 
 /** @type {(r: Reader) => boolean} */
 export const isBehind = (r) => r.behind_seconds > READER_BEHIND_SECONDS;
+
+/** @type {(r: import("./api.js").Status) => boolean} */
+export const serves = (r) => ["leader", "follower", "spare"].includes(r.role);
 
 /** The alerts tell archivers by their names too. @type {(r: Reader) => boolean} */
 export const isBiller = (r) => !r.name.startsWith("archive");
@@ -127,12 +130,15 @@ function* ofTheReplicas(parts) {
   const replicas = parts.replicas.fresh ?? [];
   /** @type {(r: import("./api.js").Status) => string} */
   const trouble = (r) => {
-    if (r.role !== "leader" && r.role !== "follower") return r.role;
+    if (!serves(r)) return r.role;
     return r.detail && !r.unconfirmed ? "in trouble" : "";
   };
+  const swapped = (parts.status.fresh?.spares ?? []).filter((s) => s.stands_in_for);
+  for (const s of swapped) yield { text: `The spare ${s.replica} votes in place of ${s.stands_in_for}`, tone: "warn" };
   for (const [state, group] of Map.groupBy(replicas.filter(trouble), trouble)) {
     const verb = group.length === 1 ? "is" : "are";
-    yield { text: `${group.length} of ${plural(replicas.length, "replica")} ${verb} ${state}`, tone: state === "unreachable" ? "bad" : "warn" };
+    const covered = group.every((r) => swapped.some((s) => s.stands_in_for === r.replica));
+    yield { text: `${group.length} of ${plural(replicas.length, "replica")} ${verb} ${state}`, tone: state === "unreachable" && !covered ? "bad" : "warn" };
   }
 }
 

@@ -17,13 +17,14 @@ import (
 
 // Cell is what one cell says. It has no watermark, and an error instead, if the cell does not serve.
 type Cell struct {
-	Cell          string    `json:"cell"`
-	CellID        uint64    `json:"cell_id,string,omitzero"`
-	Store         []string  `json:"store"` // the addresses that it was asked by
-	Leader        string    `json:"leader"`
-	WindowSeconds int64     `json:"window_seconds"`
-	Level         int       `json:"level,omitzero"`
-	Replicas      []Replica `json:"replicas"`
+	Cell          string              `json:"cell"`
+	CellID        uint64              `json:"cell_id,string,omitzero"`
+	Store         []string            `json:"store"` // the addresses that it was asked by
+	Leader        string              `json:"leader"`
+	WindowSeconds int64               `json:"window_seconds"`
+	Level         int                 `json:"level,omitzero"`
+	Replicas      []Replica           `json:"replicas"`
+	Spares        []cell.SpareReplica `json:"spares,omitempty"`
 	*cell.Watermark
 	// These two hide the watermark's, since a recovered cell gives them without it.
 	HeldBy    []cell.Holder       `json:"held_by,omitzero"`
@@ -117,7 +118,7 @@ func (r *Cell) ask(ctx context.Context, client *cellclient.Client) error {
 
 // AskReplicas fills in what each replica says of itself, within two seconds. It follows Ask, which finds them.
 func (r *Cell) AskReplicas(ctx context.Context, network *link.Net, client *cellclient.Client) {
-	var term uint64
+	var term, applied uint64
 	r.CellID = client.Cell()
 	var tooOld []string
 	for _, a := range cellclient.Statuses(ctx, network, r.CellID, slices.Sorted(slices.Values(client.Replicas()))) {
@@ -127,6 +128,9 @@ func (r *Cell) AskReplicas(ctx context.Context, network *link.Net, client *cellc
 		if a.Cell != "" && a.Term >= term {
 			r.Cell, r.WindowSeconds, r.Leader, term = a.Cell, a.WindowSeconds, cmp.Or(a.Leader, r.Leader), a.Term
 			r.Room = cmp.Or(a.Room, r.Room)
+		}
+		if a.AppliedIndex > applied {
+			r.Spares, applied = a.Spares, a.AppliedIndex
 		}
 		// One replica may have been reached by two names.
 		if !slices.ContainsFunc(r.Replicas, func(v Replica) bool { return v.Replica == a.Replica }) {

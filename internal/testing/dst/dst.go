@@ -57,6 +57,7 @@ func (w *world) play() (result Result) {
 		w.storm()
 		w.calm()
 	}
+	w.outliveAVoter()
 	if w.oneIn(6) {
 		w.runFor(500 * ms)
 		w.crawl()

@@ -35,6 +35,8 @@ type plan struct {
 	segmentBytes             int64
 	witness, pack, encode    bool
 	registered               bool
+	spares                   int
+	swapAfter                time.Duration
 }
 
 // A theme names faults that are likely to be drawn together.

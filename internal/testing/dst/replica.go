@@ -64,7 +64,7 @@ func (r *replica) open() (err error) {
 		Dir: storeDir, Addr: r.name, BootID: r.bootID, MaxBytes: r.plan.storeBytes, FS: mounts{r.disk, r.tmpfs},
 		Segments: seglog.Options{SegmentBytes: r.plan.segmentBytes, Unpack: pack.Unpack},
 		Rand:     rand.New(rand.NewPCG(r.rand.Uint64(), 0)), Log: r.logger(r.name),
-		EarlyBytes: int(r.plan.segmentBytes / 64), CopyBytes: r.paths.copyBytes, Level: r.level,
+		EarlyBytes: int(r.plan.segmentBytes / 64), CopyBytes: r.paths.copyBytes, Level: r.level, SwapAfter: r.plan.swapAfter,
 	}
 	if r.plan.witness {
 		cfg.WitnessDir = "/run"

@@ -53,6 +53,7 @@ func (w *world) found() {
 	}
 	w.replicas[0].call(func() { must(w.replicas[0].core.Init(founding)) })
 	w.await(w.lackOfReplicas)
+	w.addSpares()
 
 	rd := &reader{world: w}
 	if w.plan.registered {

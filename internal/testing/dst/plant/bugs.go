@@ -52,6 +52,14 @@ var bugs = []bug{
 	{"missing events of a lost epoch are not owed", "store/enrol/admit.go", "if len(missing) > 0 {\n\t\ta.enrolDebt", "if false {\n\t\ta.enrolDebt"},
 	{"earlier epoch is not sent again", "store/enrol/admit.go", "!a.draft.Cell.Recovered() || c.GivenUp", "true || c.GivenUp"},
 
+	// Spare replicas.
+	{"spares: no spare is swapped in", "store/standin/standin.go", "if swap, due := w.nextIn(); due {", "if swap, due := w.nextIn(); due && false {"},
+	{"spares: dead voter keeps its vote", "store/consensus/spares.go", `if s.Out != "" {`, `if s.Out != "" && s.In == s.Seat {`},
+	{"spares: vote is never given back", "store/standin/standin.go", "return w.nextBack()", "return Swap{}, false"},
+	{"spares: restart in a swap forgets the demoted", "store/datadir/members.go", " LearnersNext: m.Demoted,", ""},
+	{"spares: spare is promoted as any learner", "store/consensus/members.go", "case c.members.IsSpare(addr) || ", "case "},
+	{"spares: gate trusts a peer that is replaying", "store/consensus/gate.go", " && !p.Replaying", ""},
+
 	// Levels.
 	{"levels: upgrade does not wait for an old replica", "store/intake/level.go", "for _, addr := range lower {", "for _, addr := range lower[:0] {"},
 	{"levels: upgrade does not wait for an old reader", "store/intake/level.go", "wire.LevelOf(r.Level) < level {", "wire.LevelOf(r.Level) < 0 {"},
@@ -150,6 +158,7 @@ var byHand = map[string]test{
 	"two epochs land one name":                                {"store/intake", "TestP1OfTwoEpochsThatNameAnEventOnlyOneLandsIt"},
 	"branch moves what was billed":                            {"store/intake", "TestP7ABranchIsRefusedOnceTheWatermarkHasPassedWhatItMustKeep"},
 	"restored image takes over an idle epoch":                 {"agent/shipper", "TestP1ARestoredImageDoesNotHideWhatItsOriginalNeverSent"},
+	"spares: gate trusts a peer that is replaying":            {"store/consensus", "TestP1AnOldDiskWaitsForAPeerThatHasYetToReplayASwap"},
 	"leader reads only its disk":                              {"store/consensus", "TestALeaderServesWhatOnlyItsFollowersHaveSynced"},
 	"unconfirmed cell takes unbilled events":                  {"agent/shipper", "TestP7EventsThatMayHaveMissedTheirWindowWaitForTheConfirmation"},
 	"stamp that a copy may have corrected is trusted":         {"agent/shipper", "TestP7AStampThatACopyCorrectedIsBilledOnce"},

@@ -51,6 +51,8 @@ func (b bug) simulate(flags ...string) ([]byte, error) {
 		suite = "TestLevels"
 	} else if strings.HasPrefix(b.name, "boots:") {
 		suite = "TestBoots"
+	} else if strings.HasPrefix(b.name, "spares:") {
+		suite = "TestSpares"
 	}
 	return test{"testing/dst", suite}.run(append(flags, "-failures=1")...)
 }
