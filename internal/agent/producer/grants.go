@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -36,6 +37,13 @@ func (p *Producer) Grant(ctx context.Context, tenant string) (grant Grant, err e
 func (p *Producer) Grants() (grants Grants) {
 	p.locked(func() { grants = p.journal.Grants() })
 	return grants
+}
+
+// HasGrant reports whether a take of the tenant would be saved without waiting for a grant.
+func (p *Producer) HasGrant(tenant string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.journal.GrantTable().From(tenant) != grants.Never
 }
 
 // withGrants makes a call, and again when the grants that it lacks have come, for up to GrantWait.

@@ -10,14 +10,14 @@ import (
 	"io"
 	"math"
 	"math/big"
+	"strconv"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/proc"
-	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
 	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
-// billRow is a line of `plimsoll bills`, or of `plimsoll bills --windows`.
+// billRow is what `plimsoll bills` prints for a row, for a window with --windows, or for a line with --lines.
 type billRow struct {
 	Start       event.Time `json:"window_start"`
 	End         event.Time `json:"window_end"`
@@ -27,12 +27,18 @@ type billRow struct {
 	VCPUMilliUS wrapped `json:"vcpu_milli_us"`
 	MemoryMiBUS wrapped `json:"memory_mib_us"`
 	Values      map[string]wrapped
+	SizesUS     map[string]wrapped `json:"sizes_us"`
+	Dimensions  map[string]string  // of a line
 }
 
 // wrapped is the low 64 bits of a sum, which is a number or a decimal string.
 type wrapped int64
 
 func (w *wrapped) UnmarshalJSON(text []byte) error {
+	if small, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		*w = wrapped(small)
+		return nil
+	}
 	n, ok := new(big.Int).SetString(string(bytes.Trim(text, `"`)), 10)
 	if !ok {
 		return fmt.Errorf("%s is not a whole number", text)
@@ -46,7 +52,17 @@ func (r *billRow) usage() truth.Usage {
 	for name, amount := range r.Values {
 		u.AddValue(name, int64(amount))
 	}
+	for name, amount := range r.SizesUS {
+		u.AddSize(name, int64(amount))
+	}
 	return u
+}
+
+func (r *billRow) line() (line truth.Line) {
+	for name, value := range r.Dimensions {
+		line = line.With(name, value)
+	}
+	return line
 }
 
 // eachRow reads the bills as a user does, with the biller's own `bills` command.
@@ -83,42 +99,4 @@ func (b *bills) eachRowOf(ctx context.Context, db string, visit func(*billRow), 
 		return fmt.Errorf("reading the bills: %w: %s", err, &complaint)
 	}
 	return nil
-}
-
-func (b *bills) readDatabase(ctx context.Context) error {
-	var last event.Time
-	origin := b.timeline.Load().Origin
-	first, accounted := origin.Add(-b.Workload.Backlog.Span), b.Workload.AccountedUntil(origin)
-	err := b.eachRow(ctx, func(w *billRow) {
-		if w.Start < last {
-			b.violations.Addf("P7", "the biller's database has window %s twice", w.Start)
-		}
-		if last = w.End; w.Start < b.BilledUntil && (w.End > first || w.Events > 0) {
-			b.Windows++
-		}
-	}, "--windows")
-	if err != nil {
-		return err
-	}
-	b.Charged = new(truth.Account)
-	var timer *rowTimer
-	if b.closesByTenant() {
-		timer = b.newRowTimer()
-	}
-	return b.eachRow(ctx, func(row *billRow) {
-		if timer != nil {
-			timer.add(row)
-		}
-		if row.Start < accounted {
-			b.Charged.Charge(row.Tenant, row.usage())
-		}
-		if row.Start >= b.BilledUntil {
-			return
-		}
-		if n := len(b.Billed); n == 0 || b.Billed[n-1].Start != row.Start {
-			b.Billed = append(b.Billed, check.Window{Start: row.Start})
-		}
-		w := &b.Billed[len(b.Billed)-1]
-		w.Events, w.Tenants = w.Events+row.Events, w.Tenants+row.Events*check.TenantHash(row.Tenant)
-	})
 }

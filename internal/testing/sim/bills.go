@@ -113,10 +113,14 @@ func (b *bills) finish(ctx context.Context, final event.Time) error {
 	}
 	b.biller.stop(stopTimeout)
 	b.BilledUntil = until
-	errs := []error{b.readDatabase(ctx)}
+	spans, err := b.readWindows(ctx)
+	if err != nil {
+		return err
+	}
+	errs := []error{b.readRows(ctx, spans)}
 	// A new biller needs the whole log, and a window to compare.
 	if b.closesByTenant() && b.Workload.Retain > b.elapsed()+b.patience() && b.Windows > 0 {
-		errs = append(errs, b.compareWithWholeWindows(ctx))
+		errs = append(errs, b.compareWithWholeWindows(ctx, spans))
 	}
 	for _, l := range b.leases {
 		errs = append(errs, l.release(ctx))

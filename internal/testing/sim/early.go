@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -14,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/proc"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/actor"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
+	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
 // This file follows a biller that closes by tenant, as it does in a workload with grants.
@@ -62,7 +62,7 @@ type rowTimer struct {
 }
 
 func (b *bills) newRowTimer() *rowTimer {
-	b.Early = &report.EarlyRows{Free: report.NewHistogram()}
+	b.Early = report.NewEarlyRows()
 	t := &rowTimer{bills: b, origin: b.timeline.Load().Origin, whole: map[time.Duration]time.Duration{}}
 	for _, c := range b.Closes {
 		t.whole[c.End] = c.At
@@ -72,7 +72,7 @@ func (b *bills) newRowTimer() *rowTimer {
 
 // add counts a row of a window that ends during live load. Its tenant is free unless the first part
 // of that window left it out.
-func (t *rowTimer) add(row *billRow) {
+func (t *rowTimer) add(rows *report.EarlyRows, row *billRow) {
 	end := row.End.Sub(t.origin)
 	if end <= 0 || end > t.Workload.Duration {
 		return
@@ -92,49 +92,76 @@ func (t *rowTimer) add(row *billRow) {
 		}
 		free = false
 	}
-	t.Early.Add(at-end, max(int64(row.RunningUS), 0), free)
+	rows.Add(at-end, max(int64(row.RunningUS), 0), free)
+	if t.Workload.RebootsHostsAt(end) {
+		rows.AddInReboot(at-end, free)
+	}
 }
 
 // compareWithWholeWindows has a second biller, which closes only whole windows, bill the run again.
-func (b *bills) compareWithWholeWindows(ctx context.Context) error {
-	const first = 3 // differences to report
+func (b *bills) compareWithWholeWindows(ctx context.Context, spans []span) error {
 	db := filepath.Join(b.biller.spec.SafeDir, "whole-windows.db")
 	if err := b.billAgain(ctx, db); err != nil {
 		return err
+	}
+	return eachSpan(ctx, spans, func(ctx context.Context, s span) error {
+		if s.from >= b.BilledUntil {
+			return nil
+		}
+		return b.compareRows(ctx, db, span{s.from, min(s.to, b.BilledUntil)})
+	})
+}
+
+// compareRows checks the biller's rows in a span against those in db.
+func (b *bills) compareRows(ctx context.Context, db string, s span) error {
+	const first = 3 // differences to report
+	type amounts struct {
+		End    event.Time
+		Events uint64
+		Names  int // of values and sizes, which counts also those that are zero
+		Usage  truth.Usage
+	}
+	amountsOf := func(row *billRow) amounts {
+		return amounts{row.End, row.Events, len(row.Values) + len(row.SizesUS), row.usage()}
 	}
 	type key struct {
 		start  event.Time
 		tenant string
 	}
-	whole, differences := map[key]string{}, 0
-	differ := func(k key, byTenant, want string) {
+	whole, differences := map[key]amounts{}, 0
+	differ := func(k key, byTenant, want any) {
 		if differences++; differences <= first {
-			b.violations.Addf("P10", "window %s of %s was closed by tenant with %s, and the whole window gives %s", k.start, k.tenant, byTenant, want)
+			b.violations.Addf("P10", "window %s of %s was closed by tenant with %+v, and the whole window gives %+v", k.start, k.tenant, byTenant, want)
 		}
 	}
-	to := []string{"--to", b.BilledUntil.String()}
-	err := b.eachRowOf(ctx, db, func(row *billRow) { whole[key{row.Start, row.Tenant}] = fmt.Sprintf("%+v", *row) }, to...)
+	err := b.eachRowOf(ctx, db, func(row *billRow) { whole[key{row.Start, row.Tenant}] = amountsOf(row) }, s.flags()...)
 	if err != nil {
 		return err
 	}
 	err = b.eachRow(ctx, func(row *billRow) {
 		k := key{row.Start, row.Tenant}
-		if got := fmt.Sprintf("%+v", *row); got != whole[k] {
-			differ(k, got, cmp.Or(whole[k], "no such row, or only one"))
+		got := amountsOf(row)
+		if want, found := whole[k]; !found {
+			differ(k, got, "no such row, or only one")
+		} else if got != want {
+			differ(k, got, want)
 		}
 		delete(whole, k)
-	}, to...)
+	}, s.flags()...)
+	if err != nil {
+		return err
+	}
 	for k, want := range whole {
 		differ(k, "no row", want)
 	}
-	return err
+	return nil
 }
 
 // billAgain runs a plain `tally` on a new database until that has closed all that the biller has.
 func (b *bills) billAgain(ctx context.Context, db string) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	args := []string{"tally", "--db", db, "--allow-volatile", b.securityFlag(operator)}
+	args := []string{"tally", "--db", db, "--allow-volatile", "--memory", fmt.Sprint(b.Workload.BillerGiB, "GiB"), b.securityFlag(operator)}
 	for _, cell := range b.Workload.CellsOf(b.biller.spec.Biller) {
 		args = append(args, "--store", strings.Join(b.layout.cells[cell], ","))
 	}
@@ -142,7 +169,7 @@ func (b *bills) billAgain(ctx context.Context, db string) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	err := retry(ctx, b.patience(), "billing the whole windows again", func(ctx context.Context) error {
+	err := retry(ctx, b.rereadPatience(), "billing the whole windows again", func(ctx context.Context) error {
 		return b.eachRowOf(ctx, db, func(*billRow) {}, "--windows", "--to", b.BilledUntil.String())
 	})
 	stop()

@@ -28,6 +28,8 @@ type evidence struct {
 	cell   int
 	spools map[string]*check.Spool // of the exposed hosts
 	owed   truth.Account
+	// lateness is how far behind the watermark an event can be placed.
+	lateness time.Duration
 
 	mu       sync.Mutex
 	complete bool                     // every event of the run has been taken
@@ -37,11 +39,14 @@ type evidence struct {
 }
 
 func newEvidence(r *run, cell int) *evidence {
-	return &evidence{run: r, cell: cell, spools: map[string]*check.Spool{}, ledgers: map[string]*truth.Ledger{}, awaited: map[string]bool{}}
+	return &evidence{
+		run: r, cell: cell, lateness: latestMove + r.Workload.StampFirst.Max + r.Workload.LongestFault(),
+		spools: map[string]*check.Spool{}, ledgers: map[string]*truth.Ledger{}, awaited: map[string]bool{},
+	}
 }
 
 // spoolPath is where a machine keeps what landed for a host.
-func (r *run) spoolPath(host string) string { return filepath.Join(r.Dir, "landed", host) }
+func (r *run) spoolPath(host string) string { return filepath.Join(r.HostDir, "landed", host) }
 
 // expect is told of each of the cell's hosts before the run.
 func (e *evidence) expect(h workload.Host) {
@@ -86,10 +91,8 @@ func (e *evidence) account(b reader.Batch, watermark event.Time) {
 	for _, landed := range b.All() {
 		ledger.Add(b.Epoch, landed)
 	}
-	if ledger.Crowded() {
-		// Later batches of this page may still lie before the page's watermark.
-		ledger.Settle(min(watermark, b.Times[0]).Add(-latestMove - e.Workload.StampFirst.Max - e.Workload.LongestFault()))
-	}
+	// Later batches of this page may still lie before the page's watermark.
+	ledger.Advance(min(watermark, b.Times[0]).Add(-e.lateness))
 }
 
 // close is called once the observer has passed the last event.

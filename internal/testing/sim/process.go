@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -163,6 +164,9 @@ func (p *process) start() error {
 	}
 	cmd := proc.Command(context.Background(), binary, args...)
 	cmd.Env = append(cmd.Env, "PLIMSOLL_ALLOW_VOLATILE=true") // a variable, as an earlier release's biller has no such flag
+	if p.spec.Role == actor.Hosts && !p.spec.Hosts[0].Backlogged {
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", p.cores()))
+	}
 	// Its own group keeps an interrupt from reaching it before the parent has noticed.
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	orders, err := cmd.StdinPipe()
@@ -181,6 +185,18 @@ func (p *process) start() error {
 	err = json.NewEncoder(orders).Encode(p.spec)
 	p.spec.Life++
 	return err
+}
+
+// cores is how many threads a group of hosts may run at once: twice its share of the machine. If each of
+// a hundred processes had a thread for every core, they would spend their time looking for work.
+func (p *process) cores() int {
+	here := 0
+	for _, group := range p.run.groups {
+		here += len(group.spec.Hosts)
+	}
+	all := runtime.GOMAXPROCS(0)
+	share := (2*all*len(p.spec.Hosts) + here - 1) / here
+	return min(share, all)
 }
 
 // watch reads a life's notes, and fails the run if it ends unasked.

@@ -151,6 +151,9 @@ func (r *run) plan() (err error) {
 		}
 		r.Machines, port = []string{"127.0.0.1"}, func(replica int) int { return ports[replica] }
 	}
+	if r.Start != event.Unset && w.Backlog.Hosts == 0 {
+		r.Start = w.FirstStart(r.Start)
+	}
 	r.layout = newLayout(w, r.Machines, port)
 	r.HostDir = cmp.Or(r.HostDir, filepath.Join(r.Dir, "hosts"))
 	for _, dir := range []string{r.Dir, r.HostDir} {
@@ -233,6 +236,10 @@ func (r *run) planHosts() error {
 	if err != nil {
 		return err
 	}
+	credentials, err := r.credentials.CopyTo(filepath.Join(r.HostDir, "tls"))
+	if err != nil {
+		return err
+	}
 	filling := map[string]*process{}
 	for _, h := range hosts {
 		for _, o := range r.observers {
@@ -246,7 +253,8 @@ func (r *run) planHosts() error {
 		if p == nil || len(p.spec.Hosts) == hostsPerProcess {
 			name := fmt.Sprint("hosts-", len(r.groups))
 			p = r.newProcess(name, actor.Spec{Role: actor.Hosts, Dir: filepath.Join(r.HostDir, name)})
-			p.spec.Credentials.Dir = filepath.Join(r.HostDir, "tls") // thousands of syncs, kept off the replicas' disk
+			// The hosts' certificates and receipts are kept off the replicas' disk.
+			p.spec.Credentials, p.spec.SafeDir = credentials, filepath.Join(r.HostDir, "kept", name)
 			filling[kind], r.groups = p, append(r.groups, p)
 			if r.Workload.Suffers(h, workload.Join) {
 				p.faults, p.ready = []workload.Fault{r.Workload.Faults[h.Faults[0]]}, true // down until it joins
@@ -262,6 +270,12 @@ func (r *run) planHosts() error {
 func (r *run) patience() time.Duration {
 	b := r.Workload.Backlog
 	return basePatience + time.Duration(float64(b.Hosts)*b.RatePerHost*float64(b.Span)/slowestRate)
+}
+
+// rereadPatience is how long a reader may take for the whole log, live load included.
+func (r *run) rereadPatience() time.Duration {
+	w := r.Workload
+	return r.patience() + time.Duration(float64(w.Cells)*w.Rate*float64(w.Duration)/slowestRate)
 }
 
 // firstTimeline puts a run with a backlog in the past, so far that it cannot reach the backlog's
@@ -409,8 +423,7 @@ func (r *run) prepare(ctx context.Context) error {
 	if t.JumpAt = fault.Real().Add(notice); w.Backlog.Hosts > 0 {
 		t.Start = t.JumpAt.Add(settle)
 	} else {
-		// On a whole second, so that a window does not end just before a fault and count as steady.
-		t.Start = t.JumpAt.Window(time.Second).Add(time.Second)
+		t.Start = w.FirstStart(t.JumpAt)
 		t.Origin = t.Start
 	}
 	r.timeline.Store(&t)

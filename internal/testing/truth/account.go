@@ -7,6 +7,7 @@
 package truth
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -21,6 +22,7 @@ type Usage struct {
 	VCPUMilliUS int64 `json:",omitzero"`
 	MemoryMiBUS int64 `json:",omitzero"`
 	Values      int64 `json:",omitzero"` // the sum of each amount times a hash of its name
+	SizesUS     int64 `json:",omitzero"` // likewise, of each further size multiplied by time
 }
 
 // Size is a sandbox's size.
@@ -38,6 +40,41 @@ func (u *Usage) Add(v Usage) {
 	u.VCPUMilliUS += v.VCPUMilliUS
 	u.MemoryMiBUS += v.MemoryMiBUS
 	u.Values += v.Values
+	u.SizesUS += v.SizesUS
+}
+
+// Times returns u with each amount multiplied by n.
+func (u Usage) Times(n int64) Usage {
+	return Usage{n * u.RunningUS, n * u.VCPUMilliUS, n * u.MemoryMiBUS, n * u.Values, n * u.SizesUS}
+}
+
+// AddSize counts an amount of a further size, multiplied by time.
+func (u *Usage) AddSize(name string, amount int64) { u.SizesUS += oddHash(name) * amount }
+
+// Line stands for a set of dimensions. The empty set is zero.
+type Line int64
+
+// With returns the line that has one more dimension. The order of dimensions does not matter.
+func (l Line) With(name, value string) Line {
+	return l + Line(xxh3.HashStringSeed(value, xxh3.HashString(name)))
+}
+
+// LineOf returns the line of an event's dimensions.
+func LineOf(dimensions []event.Label) (line Line) {
+	for _, d := range dimensions {
+		line = line.With(d.Name, d.Text)
+	}
+	return line
+}
+
+// weight is zero for the empty set. It is no sum over the dimensions, or else two lines could swap a value unseen.
+func (l Line) weight() int64 {
+	if l == 0 {
+		return 0
+	}
+	var raw [8]byte
+	binary.LittleEndian.PutUint64(raw[:], uint64(l))
+	return int64(xxh3.Hash(raw[:]) | 1)
 }
 
 // AddValue counts an amount of a meter.
@@ -65,16 +102,22 @@ type Group struct {
 	Usage
 	// Weighted is the sum of each tenant's usage times a hash of its name. It differs if usage goes
 	// to another tenant of the group.
-	Weighted Usage  `json:",omitzero"`
-	Example  string `json:",omitzero"` // one of the tenants
+	Weighted Usage `json:",omitzero"`
+	// Lines is like Weighted, with each line's usage also multiplied by a hash of its dimensions.
+	Lines   Usage  `json:",omitzero"`
+	Example string `json:",omitzero"` // one of the tenants
 }
 
-// Charge counts a tenant's usage.
-func (a *Account) Charge(tenant string, u Usage) {
+// Charge counts a tenant's usage that has no dimensions.
+func (a *Account) Charge(tenant string, u Usage) { a.ChargeLine(tenant, 0, u) }
+
+// ChargeLine counts usage on one of a tenant's lines.
+func (a *Account) ChargeLine(tenant string, line Line, u Usage) {
 	weight := oddHash(tenant)
 	g := &a.Groups[uint64(weight)>>1%groups]
 	g.Add(u)
-	g.Weighted.Add(Usage{weight * u.RunningUS, weight * u.VCPUMilliUS, weight * u.MemoryMiBUS, weight * u.Values})
+	g.Weighted.Add(u.Times(weight))
+	g.Lines.Add(u.Times(weight * line.weight()))
 	if g.Example == "" {
 		g.Example = tenant
 	}
@@ -95,6 +138,7 @@ func (a *Account) Merge(b *Account) {
 		g := &a.Groups[i]
 		g.Add(other.Usage)
 		g.Weighted.Add(other.Weighted)
+		g.Lines.Add(other.Lines)
 		if g.Example == "" {
 			g.Example = other.Example
 		}
@@ -117,15 +161,19 @@ func Differences(owed, billed *Account) (found []string) {
 		if who == "" {
 			who = got.Example
 		}
-		gotValues := got.Values
-		got.Values = want.Values
+		gotValues, gotSizes := got.Values, got.SizesUS
+		got.Values, got.SizesUS = want.Values, want.SizesUS
 		switch {
 		case got.Usage != want.Usage:
 			found = append(found, fmt.Sprintf("the group of %s was billed %v, for %v", who, got.Usage, want.Usage))
 		case gotValues != want.Values:
 			found = append(found, fmt.Sprintf("the group of %s was billed other values than its events gave", who))
+		case gotSizes != want.SizesUS:
+			found = append(found, fmt.Sprintf("the group of %s was billed other sizes than its sandboxes had", who))
 		case got.Weighted != want.Weighted:
 			found = append(found, fmt.Sprintf("in the group of %s, one tenant was billed for another", who))
+		case got.Lines != want.Lines:
+			found = append(found, fmt.Sprintf("in the group of %s, usage was billed on a line of other dimensions", who))
 		}
 	}
 	return found

@@ -10,8 +10,8 @@ import (
 )
 
 // Ledger works out what one host's sandboxes ran, from the host's events in journal order. It is
-// for traffic in which a sandbox stays on its host, has no meters, and gives the same lease and
-// size on every event. Its memory follows the sandboxes that are alive, not the events.
+// for traffic in which a sandbox stays on its host, has meters only in usage events, and keeps its
+// lease, sizes and dimensions. Its memory follows the sandboxes that are alive, not the events.
 //
 // A sandbox runs from a take to the next stop. The host's skew cancels out of that, so the
 // result is exact.
@@ -32,8 +32,11 @@ const leastCrowd = 4096
 type sandbox struct {
 	tenant string
 	size   Size
+	sizes  int64 // Usage.SizesUS for one microsecond
+	line   Line
 	lease  time.Duration
-	steps  []step // not yet charged, in journal order
+	steps  []step  // not yet charged, in journal order
+	room   [4]step // for the first steps, which are usually all
 }
 
 type step struct {
@@ -56,21 +59,46 @@ func (l *Ledger) Add(epoch event.Epoch, e *event.Event) {
 	if e.Time >= l.until {
 		return
 	}
+	if e.Type == event.Usage {
+		l.addMeters(e)
+		return
+	}
 	place := (&Landed{Event: *e}).Place()
 	if place < l.settled && l.err == nil {
 		l.err = fmt.Errorf("an event of %s at %s came after all before %s had been accounted for", e.Sandbox, place, l.settled)
 	}
 	s := l.sandboxes[e.Sandbox]
 	if s == nil {
-		s = newSandbox(e)
+		s = &sandbox{tenant: e.Tenant}
+		s.steps = s.room[:0]
 		l.sandboxes[e.Sandbox] = s
+	}
+	if s.lease == 0 && !isStop(e.Type) {
+		s.takeTerms(e)
+	}
+	if len(s.steps) == cap(s.steps) {
+		l.settle(s) // before its steps take more memory
 	}
 	s.steps = append(s.steps, step{place, epoch, e.Type})
 	l.steps++
 }
 
-func newSandbox(e *event.Event) *sandbox {
-	s := &sandbox{tenant: e.Tenant}
+func (l *Ledger) addMeters(e *event.Event) {
+	var used Usage
+	for _, v := range e.Values {
+		used.AddValue(v.Name, v.Amount)
+	}
+	l.account.ChargeLine(e.Tenant, LineOf(e.Dimensions), used)
+}
+
+// takeTerms keeps the lease, sizes and dimensions of a take or renew.
+func (s *sandbox) takeTerms(e *event.Event) {
+	s.line = LineOf(e.Dimensions)
+	var microsecond Usage
+	for _, size := range e.Sizes {
+		microsecond.AddSize(size.Name, size.Amount)
+	}
+	s.sizes = microsecond.SizesUS
 	for _, v := range e.Values {
 		switch v.Name {
 		case event.VCPUMilli:
@@ -81,28 +109,64 @@ func newSandbox(e *event.Event) *sandbox {
 			s.lease = time.Duration(v.Amount) * time.Millisecond
 		}
 	}
-	return s
 }
 
 // Crowded reports whether it is time to call Settle.
 func (l *Ledger) Crowded() bool { return l.steps >= l.crowdedAt }
 
+// Advance notes that no later event is placed before horizon, and calls Settle if that is due.
+func (l *Ledger) Advance(horizon event.Time) {
+	l.settled = max(l.settled, horizon)
+	if l.Crowded() {
+		l.Settle(horizon)
+	}
+}
+
 // Settle charges and forgets the stays that are over. No later event is placed before horizon.
 func (l *Ledger) Settle(horizon event.Time) {
 	l.settled = max(l.settled, horizon)
 	for name, s := range l.sandboxes {
-		n, end := s.over(horizon)
-		if n == 0 {
-			continue
-		}
-		l.charge(s, s.steps[:n], min(end, l.until))
-		l.steps -= n
-		s.steps = slices.Delete(s.steps, 0, n)
+		l.settle(s)
 		if len(s.steps) == 0 {
 			delete(l.sandboxes, name)
 		}
 	}
 	l.crowdedAt = max(leastCrowd, 2*l.steps)
+}
+
+// settle charges and forgets the steps of one sandbox that no later event can bear on.
+func (l *Ledger) settle(s *sandbox) {
+	if n, end := s.over(l.settled); n > 0 {
+		l.charge(s, s.steps[:n], min(end, l.until))
+		l.steps -= n
+		s.steps = slices.Delete(s.steps, 0, n)
+	}
+	if n := s.provenRenews(l.settled); n > 0 {
+		l.chargeTime(s, s.size.For(s.steps[0].place, s.steps[n].place))
+		s.steps[0].place = s.steps[n].place // what is left of the stay begins at the last of those renews
+		l.steps -= n
+		s.steps = slices.Delete(s.steps, 1, n+1)
+	}
+}
+
+// provenRenews counts the renews that follow the first step, if that is a take, each within the lease of
+// the step before it. All are placed before horizon, and before every step that follows them.
+func (s *sandbox) provenRenews(horizon event.Time) (n int) {
+	if len(s.steps) == 0 || !isTake(s.steps[0].kind) {
+		return 0
+	}
+	for i, next := range s.steps[1:] {
+		last := s.steps[i]
+		inTime := last.place <= next.place && next.place <= last.place.Add(s.lease)
+		if n == i && next.kind == event.Renew && next.epoch == last.epoch && inTime && next.place < horizon {
+			n++
+			continue
+		}
+		for n > 0 && next.place <= s.steps[n].place {
+			n--
+		}
+	}
+	return n
 }
 
 // over returns how many of the steps no other step can bear on, and a time by which their stays
@@ -165,11 +229,17 @@ func (l *Ledger) charge(s *sandbox, journal []step, end event.Time) {
 		}
 	}
 	if !sensible || !proven && hasLateStop(journal) {
-		l.account.ChargeByRules(s.tenant, ByRules(s.history(journal), end))
-		return
+		ran, guessed = Usage{}, ByRules(s.history(journal), end)
 	}
-	l.account.Charge(s.tenant, ran)
-	l.account.ChargeByRules(s.tenant, guessed)
+	ran.Add(guessed)
+	l.chargeTime(s, ran)
+	l.account.ByRulesUS += guessed.RunningUS
+}
+
+// chargeTime charges running time to the sandbox's line, with the sandbox's further sizes.
+func (l *Ledger) chargeTime(s *sandbox, ran Usage) {
+	ran.SizesUS = ran.RunningUS * s.sizes
+	l.account.ChargeLine(s.tenant, s.line, ran)
 }
 
 // hasLateStop reports whether a stop was appended after an event that it happened before.

@@ -33,14 +33,11 @@ func (h *host) account(events []event.Event, saved []producer.Saved) {
 		e.Time = s.Time
 		h.ledger.Add(s.Epoch, &e)
 	}
-	if !h.ledger.Crowded() {
-		return
-	}
 	horizon := saved[len(saved)-1].Time
 	for _, e := range h.held {
 		horizon = min(horizon, e.Time)
 	}
-	h.ledger.Settle(horizon.Add(-settleLag - w.ClockSkew))
+	h.ledger.Advance(horizon.Add(-settleLag - w.ClockSkew))
 }
 
 func (h *host) closeAccount() error {

@@ -21,6 +21,7 @@ import (
 func (h *host) waitsForGrants() bool { return h.Workload.Grants && !h.Backlogged }
 
 func (h *host) append(ctx context.Context, events []event.Event) ([]producer.Saved, error) {
+	ctx = context.WithoutCancel(ctx) // an append that can be given up needs a goroutine for its commit
 	if h.Workload.Grants && h.Backlogged {
 		return h.producer.AppendUngranted(ctx, events)
 	}
@@ -57,21 +58,13 @@ func (h *host) awaitPromise(ctx context.Context) (err error) {
 	return err
 }
 
-// hold takes a hold for an event, which for a take comes with a grant.
-func (h *host) hold(ctx context.Context, e *event.Event) (producer.Hold, error) {
-	if h.waitsForGrants() && isTake(e) {
-		return h.producer.HoldFor(ctx, e.Tenant, holdTTL)
-	}
-	return h.producer.Hold(holdTTL)
-}
-
 // needsGrant reports whether the batch has a take that must wait for one.
 func (h *host) needsGrant() bool {
 	if !h.waitsForGrants() {
 		return false
 	}
 	return slices.ContainsFunc(h.batch, func(e event.Event) bool {
-		return isTake(&e) && !slices.ContainsFunc(h.producer.Grants().Grants, func(g producer.Grant) bool { return g.Tenant == e.Tenant })
+		return isTake(&e) && !h.producer.HasGrant(e.Tenant)
 	})
 }
 

@@ -1,12 +1,10 @@
 package actor
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -26,10 +24,6 @@ const (
 
 	maxLiveBatch = 4096
 	retryEvery   = 200 * time.Millisecond
-	holdTTL      = 5 * time.Minute
-	// Past this many unlanded events, a host's next ones are timed with the earlier due time of
-	// the last one queued, which errs high.
-	maxUnlanded = 1 << 16
 )
 
 // errReceipts stops a host: without its receipts, nothing about it can be checked.
@@ -63,11 +57,6 @@ type host struct {
 	batch  []event.Event
 	dues   []time.Duration
 	random *rand.Rand
-}
-
-type heldEvent struct {
-	due time.Duration
-	event.Event
 }
 
 func (h *host) elapsed() time.Duration { return h.clocks.Timeline().Elapsed() }
@@ -129,25 +118,19 @@ func (h *host) gather(ctx context.Context, now time.Duration) error {
 		h.batch, h.dues = append(h.batch, h.held[0].Event), append(h.dues, h.held[0].due)
 		h.held = h.held[1:]
 	}
-	stampFirst, origin := h.Workload.StampFirst, h.clocks.Timeline().Origin
+	origin := h.clocks.Timeline().Origin
+	var stampFirst []heldEvent
 	for due, more := h.nextDue(); more && due <= now && len(h.batch) < maxLiveBatch; due, more = h.nextDue() {
 		var e event.Event
-		called := h.trueTime()
-		if h.source.Take(h.lifecycle, origin, &e); h.random.Float64() >= stampFirst.Share {
+		h.source.Take(h.lifecycle, origin, &e)
+		if h.random.Float64() >= h.Workload.StampFirst.Share {
 			h.batch, h.dues = append(h.batch, e), append(h.dues, due)
-		} else if hold, err := h.hold(ctx, &e); err == nil {
-			e.Hold, e.Time = hold.Token, hold.Time
-			h.checkHold(hold.Time, called)
-			due = h.Workload.BatchDue(h.Host, due+time.Duration(h.random.Float64()*float64(stampFirst.Max)))
-			at, _ := slices.BinarySearchFunc(h.held, due, func(e heldEvent, due time.Duration) int { return cmp.Compare(e.due, due) })
-			h.held = slices.Insert(h.held, at, heldEvent{due, e})
-		} else if cell.CodeOf(err) == cell.NoGrant {
-			h.abandon(e.Sandbox, len(h.batch))
-		} else if len(h.Faults) == 0 {
-			return err
+			continue
 		}
+		due += time.Duration(h.random.Float64() * float64(h.Workload.StampFirst.Max))
+		stampFirst = append(stampFirst, heldEvent{h.Workload.BatchDue(h.Host, due), len(h.batch), e})
 	}
-	return nil
+	return h.takeHolds(ctx, stampFirst)
 }
 
 // appendLive returns an error only if the host has no fault to excuse it, or its record is in doubt.
@@ -171,22 +154,44 @@ func (h *host) appendLive(ctx context.Context) error {
 		}
 		return nil
 	}
-	now := h.elapsed()
+	h.checkTimes(saved, called)
+	h.timeAppend(saved)
+	return nil
+}
+
+// checkTimes checks the times that the journal gave to the batch, in a call that began at the true time called.
+func (h *host) checkTimes(saved []producer.Saved, called event.Time) {
+	checked := event.Unset // the events of one call nearly always share their stamp
 	for i, s := range saved {
-		if h.batch[i].Time == event.Unset && !s.Moved && !s.Duplicate {
-			h.checkStamp(s.Time, called)
-		}
-		if s.Moved && !s.Duplicate {
+		switch {
+		case s.Duplicate:
+		case s.Moved:
 			h.checkMove(s.Time)
-		}
-		if !s.Duplicate {
-			h.appends.Record(now-h.dues[i], 1)
-		}
-		if !s.Duplicate && !h.Backlogged && !h.underFault(h.dues[i]) {
-			h.landings.saved(s.Epoch, s.Seq, h.dues[i], now)
+		case h.batch[i].Time == event.Unset && s.Time != checked:
+			h.checkStamp(s.Time, called)
+			checked = s.Time
 		}
 	}
-	return nil
+}
+
+// timeAppend records the latencies of the batch, once for each run of events that were due together.
+func (h *host) timeAppend(saved []producer.Saved) {
+	now := h.elapsed()
+	var count int64
+	for i, s := range saved {
+		if s.Duplicate {
+			continue
+		}
+		count++
+		if next := i + 1; next < len(saved) && !saved[next].Duplicate && h.dues[next] == h.dues[i] {
+			continue
+		}
+		h.appends.Record(now-h.dues[i], count)
+		if !h.Backlogged && !h.underFault(h.dues[i]) {
+			h.landings.saved(unlanded{s.Epoch, s.Seq, h.dues[i], count}, now)
+		}
+		count = 0
+	}
 }
 
 // underFault includes the second before a fault, since those events may be caught by it.
@@ -243,48 +248,4 @@ func (h *host) save(ctx context.Context, events []event.Event) ([]producer.Saved
 		return nil, errors.Join(errReceipts, failed)
 	}
 	return saved, err
-}
-
-// landings times a host's events from when they were due until they have landed.
-type landings struct {
-	histogram *report.Histogram
-
-	mu      sync.Mutex
-	epoch   event.Epoch
-	seq     event.Seq
-	waiting []unlanded
-}
-
-type unlanded struct {
-	epoch event.Epoch
-	seq   event.Seq
-	due   time.Duration
-	count int64
-}
-
-func (l *landings) saved(epoch event.Epoch, seq event.Seq, due, now time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch n := len(l.waiting); {
-	case epoch == l.epoch && seq <= l.seq:
-		l.histogram.Record(now-due, 1)
-	case n == maxUnlanded:
-		l.waiting[n-1] = unlanded{epoch, seq, l.waiting[n-1].due, l.waiting[n-1].count + 1}
-	default:
-		l.waiting = append(l.waiting, unlanded{epoch, seq, due, 1})
-	}
-}
-
-func (l *landings) landed(epoch event.Epoch, seq event.Seq, now time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.epoch, l.seq = epoch, seq
-	for ; len(l.waiting) > 0; l.waiting = l.waiting[1:] {
-		// An event of an earlier epoch went through fork recovery, and is not timed.
-		if e := l.waiting[0]; e.epoch > epoch || e.epoch == epoch && e.seq > seq {
-			break
-		} else if e.epoch == epoch {
-			l.histogram.Record(now-e.due, e.count)
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"os"
 	"path/filepath"
 	"time"
 
@@ -28,4 +29,26 @@ func (c Credentials) Issue(role link.Role, name string, addrs ...string) error {
 		return nil
 	}
 	return certs.Issue(c.CADir, c.Options(name).TLSDir, certs.Request{Role: role, Name: name, Addrs: addrs, Valid: CertificatesValid})
+}
+
+// CopyTo returns credentials of the same CA that keep everything under dir. A CA syncs a record of
+// each certificate that it issues, so for thousands of hosts it matters which disk the CA is on.
+func (c Credentials) CopyTo(dir string) (Credentials, error) {
+	if c.CADir == "" {
+		return c, nil
+	}
+	copied := Credentials{CADir: filepath.Join(dir, "ca"), Dir: filepath.Join(dir, "issued")}
+	if err := os.MkdirAll(copied.CADir, 0o700); err != nil {
+		return copied, err
+	}
+	for _, name := range []string{link.CAFile, certs.CAKeyFile} {
+		text, err := os.ReadFile(filepath.Join(c.CADir, name))
+		if err != nil {
+			return copied, err
+		}
+		if err := os.WriteFile(filepath.Join(copied.CADir, name), text, 0o600); err != nil {
+			return copied, err
+		}
+	}
+	return copied, nil
 }

@@ -34,6 +34,9 @@ func (r *Report) Summary() string {
 	latency("steady close", r.SteadyCloseMS)
 	if e := r.Early; e != nil {
 		line("by tenant", "%.2f%% of rows and %.1f%% of running time closed within %s; p99 %.0f ms if no host held them", 100*e.TenantShare, 100*e.UsageShare, onTime, e.FreeP99MS)
+		if r := e.Reboot; r != nil {
+			line("in a reboot", "%.2f%% of rows closed within %s; %.2f%% of those that no host held", 100*r.TenantShare, onTime, 100*r.FreeShare)
+		}
 		latency("new grant", e.GrantMS)
 	}
 	line("longest stall", "%.0f ms; elections: %d", r.StallMS, r.Elections)

@@ -3,7 +3,7 @@
 // A host has a fixed number of slots, and each event goes to a random one. An empty slot is
 // claimed, or one time in three adopted. A sandbox renews, sometimes hibernates and wakes, and is
 // reaped at its first event after its log-normal lifetime. Its name is a UUID, and its tenant,
-// sizes, lease and labels never change.
+// sizes, lease, labels and dimensions never change. A usage event is a meter of a running sandbox.
 package traffic
 
 import (
@@ -30,19 +30,19 @@ const (
 // Model is what the hosts of one workload share. It is safe for concurrent use.
 type Model struct {
 	w          *workload.Workload
-	tenants    []string
 	cumulative []float64 // of the tenants' weights
 	sizes      [][]event.Value
 	labels     [][]event.Label // the choices for each label, by name
+	terms      terms
 }
 
-// NewModel uses the workload's seed, tenants, sandboxes, lifetime, ids and labels.
+// NewModel uses the workload's seed, tenants, sandboxes, lifetime, ids, labels, dimensions, sizes and usage.
 func NewModel(w *workload.Workload) *Model {
-	m := &Model{w: w}
+	m := &Model{w: w, terms: newTerms(w), cumulative: make([]float64, 0, w.Tenants)}
 	total := 0.0
 	for rank := 1; rank <= w.Tenants; rank++ {
 		total += math.Pow(float64(rank), -w.TenantZipf)
-		m.tenants, m.cumulative = append(m.tenants, fmt.Sprintf("tenant-%04d", rank)), append(m.cumulative, total)
+		m.cumulative = append(m.cumulative, total)
 	}
 	leases := []int64{30_000, 60_000, 300_000}
 	if w.Lease > 0 {
@@ -80,6 +80,8 @@ type sandbox struct {
 	name, tenant string // name is empty in an empty slot
 	sizes        []event.Value
 	labels       []event.Label
+	moreSizes    []event.Value
+	dimensions   []event.Label
 	ends         event.Time
 	asleep       bool
 }
@@ -90,7 +92,8 @@ type Host struct {
 	random *rand.Rand
 	slots  []sandbox
 	uuids  strings.Builder
-	only   []string // if set, the tenants that new sandboxes are drawn from
+	meters []event.Value // unused, from one allocation
+	only   []string      // if set, the tenants that new sandboxes are drawn from
 }
 
 // Host returns a generator. Two with the same arguments give the same events, and two with
@@ -112,6 +115,16 @@ func stream(seed uint64, host, purpose int) *rand.Rand {
 // Next makes e the host's event at time now. It leaves e.Time unset. The event's slices are
 // shared, and must not be changed.
 func (h *Host) Next(now event.Time, e *event.Event) {
+	if isUsage := h.w.Usage > 0 && h.random.Float64() < h.w.Usage && h.nextUsage(e); !isUsage {
+		h.nextStep(now, e)
+	}
+	if h.w.IDs == "uuid" {
+		e.ID = h.UUID()
+	}
+}
+
+// nextStep makes e the next step in the life of a random slot's sandbox.
+func (h *Host) nextStep(now event.Time, e *event.Event) {
 	s := &h.slots[h.random.IntN(len(h.slots))]
 	kind := event.Renew
 	switch {
@@ -128,8 +141,8 @@ func (h *Host) Next(now event.Time, e *event.Event) {
 		kind, s.asleep = event.Hibernate, true
 	}
 	*e = event.Event{Type: kind, Tenant: s.tenant, Sandbox: s.name, Values: s.sizes, Labels: s.labels}
-	if h.w.IDs == "uuid" {
-		e.ID = h.uuid()
+	if kind != event.Hibernate && kind != event.Reap {
+		e.Sizes, e.Dimensions = s.moreSizes, s.dimensions
 	}
 	if kind == event.Reap {
 		*s = sandbox{}
@@ -148,7 +161,7 @@ func (h *Host) drawTenant() string {
 		return h.only[h.random.IntN(len(h.only))]
 	}
 	rank, _ := slices.BinarySearch(h.cumulative, h.random.Float64()*h.cumulative[len(h.cumulative)-1])
-	return h.tenants[rank]
+	return fmt.Sprintf("tenant-%04d", rank+1)
 }
 
 // Confine draws a tenant for each slot, and returns them. Until Free, new sandboxes are only theirs.
@@ -168,17 +181,20 @@ func (h *Host) newSandbox(now event.Time) sandbox {
 	tenant := h.drawTenant()
 	life := float64(h.w.Lifetime.Microseconds()) * math.Exp(lifetimeSigma*h.random.NormFloat64())
 	s := sandbox{
-		name: strings.Clone(h.uuid()), tenant: tenant, ends: now + event.Time(life),
+		name: strings.Clone(h.UUID()), tenant: tenant, ends: now + event.Time(life),
 		sizes: h.sizes[h.random.IntN(len(h.sizes))],
 	}
+	s.labels = slices.Grow(s.labels, len(h.labels))
 	for _, choices := range h.labels {
 		s.labels = append(s.labels, choices[h.random.IntN(len(choices))])
 	}
+	s.moreSizes = h.terms.drawSizes(h.random)
+	s.dimensions = h.terms.drawDimensions(h.random)
 	return s
 }
 
-// uuid returns a version 4 UUID. Many share one allocation.
-func (h *Host) uuid() string {
+// UUID returns a version 4 UUID. Many share one allocation.
+func (h *Host) UUID() string {
 	var raw [16]byte
 	binary.BigEndian.PutUint64(raw[:], h.random.Uint64()&^0xF000|0x4000)
 	binary.BigEndian.PutUint64(raw[8:], h.random.Uint64()>>2|1<<63)

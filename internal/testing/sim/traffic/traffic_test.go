@@ -71,3 +71,30 @@ func BenchmarkNext(b *testing.B) {
 		})
 	}
 }
+
+func TestUsageSizesAndDimensionsAreDrawnAsAsked(t *testing.T) {
+	w, _ := parse(t, "{name: a, ids: uuid, labels: 1, dimensions: 2, sizes: 1, usage: 0.2, lifetime: 1s, sandboxes_per_host: 50}")
+	const events = 100_000
+	h, usage, regions := NewModel(w).Host(0, 0), 0, map[string]int{}
+	for i := range events {
+		var e event.Event
+		h.Next(origin.Add(time.Duration(i)*time.Millisecond), &e)
+		if normal := e.Clone(); normal.Normalize() != nil || !reflect.DeepEqual(e, normal) {
+			t.Fatalf("%+v is invalid or not in order", e)
+		}
+		if e.Type == event.Usage {
+			usage++
+			continue
+		}
+		if e.Type == event.Hibernate || e.Type == event.Reap {
+			continue
+		}
+		if len(e.Sizes) != 1 || len(e.Dimensions) != 2 {
+			t.Fatalf("%+v lacks its sizes or dimensions", e)
+		}
+		regions[e.Dimensions[1].Text]++
+	}
+	if math.Abs(float64(usage)/events-0.2) > 0.005 || len(regions) != 8 || regions["region-0"] < 4*regions["region-7"] {
+		t.Errorf("%d usage events, and the regions %v", usage, regions)
+	}
+}

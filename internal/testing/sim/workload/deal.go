@@ -61,6 +61,22 @@ func (w *Workload) Watched(h Host) bool { return w.Exposed(h) || w.UpsetsClockOf
 // SharesSandboxes reports whether several hosts may have events for one sandbox.
 func (w *Workload) SharesSandboxes() bool { return w.Trace != "" || w.Scripted() }
 
+// HasLines reports whether the generated events have dimensions, so that the bills have lines to check.
+func (w *Workload) HasLines() bool { return w.Dimensions > 0 }
+
+// longestAlignedWindow is the longest window whose boundary a run waits for before live load starts.
+const longestAlignedWindow = time.Minute
+
+// FirstStart is the first time, from earliest on, at which live load can start without a backlog. That is a
+// window's boundary, so that a fault's time says where in a window it falls. With long windows it is a whole second.
+func (w *Workload) FirstStart(earliest event.Time) event.Time {
+	step := w.Window
+	if step > longestAlignedWindow {
+		step = time.Second
+	}
+	return (earliest - 1).Window(step).Add(step)
+}
+
 // AccountedUntil is the end of the last window that ends during live load, which starts at origin.
 // Usage is checked up to there.
 func (w *Workload) AccountedUntil(origin event.Time) event.Time {
@@ -200,6 +216,13 @@ const Aftermath = 5 * time.Second
 
 // Covers reports whether at is during f or its aftermath.
 func (f Fault) Covers(at time.Duration) bool { return f.At <= at && at <= f.At+f.For+Aftermath }
+
+// RebootsHostsAt reports whether some host is down for a reboot at the given time.
+func (w *Workload) RebootsHostsAt(at time.Duration) bool {
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool {
+		return f.At < at && at <= f.At+f.For && f.Do == Reboot && f.Target == OnHost
+	})
+}
 
 // Service is when h has live load: from when it joins until it is removed.
 func (w *Workload) Service(h Host) (from, to time.Duration) {

@@ -41,6 +41,9 @@ type Workload struct {
 	IDs              string        `yaml:"ids"`
 	LocalIDs         bool          `yaml:"local_ids"`
 	Labels           int           `yaml:"labels"`
+	Dimensions       int           `yaml:"dimensions"`
+	Sizes            int           `yaml:"sizes"`
+	Usage            float64       `yaml:"usage"`
 	ClockSkew        time.Duration `yaml:"clock_skew"`
 	Batch            time.Duration `yaml:"batch"`
 	StampFirst       StampFirst    `yaml:"stamp_first"`
@@ -253,6 +256,9 @@ func (w *Workload) checkKeys() error {
 		rule{w.Tenants > 0 && w.SandboxesPerHost > 0, "tenants and sandboxes_per_host must be at least 1"},
 		rule{w.IDs == "none" || w.IDs == "uuid", "ids must be none or uuid"},
 		rule{0 <= w.Labels && w.Labels <= 256, "labels must be from 0 to 256"},
+		rule{0 <= w.Dimensions && w.Dimensions <= 8 && 0 <= w.Sizes && w.Sizes <= 8, "dimensions and sizes must be from 0 to 8"},
+		rule{0 <= w.Usage && w.Usage < 1, "usage must be from 0 to below 1"},
+		rule{!w.SharesSandboxes() || !w.HasLines() && w.Sizes == 0 && w.Usage == 0, "dimensions, sizes and usage are for plain traffic"},
 		rule{0 < w.Billers && w.Billers <= w.Cells, "billers must be from 1 to cells"},
 		rule{0 < w.BillerGiB && w.BillerGiB <= 1<<20, "biller_gib must be from 1 to 1048576"},
 		rule{w.Lease >= 0 && w.Lease%time.Millisecond == 0, "lease must be a whole number of milliseconds"},

@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
+	"github.com/larchpoint/plimsoll/internal/testing/truth"
+)
+
+// This file sums up a biller's database once the run has ended.
+
+// span is some closed windows that follow each other.
+type span struct{ from, to event.Time }
+
+func (s span) flags() []string {
+	if s.from == event.Unset {
+		return []string{"--to", s.to.String()}
+	}
+	return []string{"--from", s.from.String(), "--to", s.to.String()}
+}
+
+// readWindows counts the closed windows, and splits them into a span for each core.
+func (b *bills) readWindows(ctx context.Context) (spans []span, err error) {
+	var windows []span
+	first := b.timeline.Load().Origin.Add(-b.Workload.Backlog.Span)
+	err = b.eachRow(ctx, func(w *billRow) {
+		if n := len(windows); n > 0 && w.Start < windows[n-1].to {
+			b.violations.Addf("P7", "the biller's database has window %s twice", w.Start)
+		}
+		windows = append(windows, span{w.Start, w.End})
+		if w.Start < b.BilledUntil && (w.End > first || w.Events > 0) {
+			b.Windows++
+		}
+	}, "--windows")
+	from := event.Unset // the spans leave no gap, so a row that belongs to no window is read too
+	for some := range slices.Chunk(windows, 1+len(windows)/runtime.GOMAXPROCS(0)) {
+		to := some[len(some)-1].to
+		spans, from = append(spans, span{from, to}), to
+	}
+	return spans, err
+}
+
+// eachSpan visits the spans side by side, since a large run has tens of millions of rows and lines.
+func eachSpan(ctx context.Context, spans []span, visit func(context.Context, span) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, s := range spans {
+		group.Go(func() error { return visit(ctx, s) })
+	}
+	return group.Wait()
+}
+
+// readRows adds up the events and the usage that were billed.
+func (b *bills) readRows(ctx context.Context, spans []span) error {
+	b.Charged = new(truth.Account)
+	var timer *rowTimer
+	if b.closesByTenant() {
+		timer = b.newRowTimer()
+	}
+	return eachSpan(ctx, spans, func(ctx context.Context, s span) error { return b.readSpan(ctx, s, timer) })
+}
+
+func (b *bills) readSpan(ctx context.Context, s span, timer *rowTimer) error {
+	accounted := b.Workload.AccountedUntil(b.timeline.Load().Origin)
+	var charged truth.Account
+	charge := func(row *billRow) {
+		if row.Start < accounted {
+			charged.ChargeLine(row.Tenant, row.line(), row.usage())
+		}
+	}
+	var billed []check.Window
+	var sums check.LineSums
+	early := report.NewEarlyRows()
+	err := b.eachRow(ctx, func(row *billRow) {
+		if timer != nil {
+			timer.add(early, row)
+		}
+		if b.Workload.HasLines() {
+			sums.Row(row.Start, row.Tenant, row.usage())
+		} else {
+			charge(row)
+		}
+		if row.Start < b.BilledUntil {
+			billed = countEvents(billed, row)
+		}
+	}, s.flags()...)
+	if err == nil && b.Workload.HasLines() {
+		err = b.eachRow(ctx, func(line *billRow) {
+			sums.Line(line.Start, line.Tenant, line.usage())
+			charge(line)
+		}, append(s.flags(), "--lines")...)
+	}
+	if err != nil {
+		return err
+	}
+	sums.Compare(&b.violations)
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.Charged.Merge(&charged)
+	b.Billed = append(b.Billed, billed...)
+	if timer != nil {
+		b.Early.Merge(early)
+	}
+	return nil
+}
+
+// countEvents counts a row's events in the last of the windows, or in a new one.
+func countEvents(windows []check.Window, row *billRow) []check.Window {
+	if n := len(windows); n == 0 || windows[n-1].Start != row.Start {
+		windows = append(windows, check.Window{Start: row.Start})
+	}
+	w := &windows[len(windows)-1]
+	w.Events += row.Events
+	w.Tenants += row.Events * check.TenantHash(row.Tenant)
+	return windows
+}
