@@ -167,7 +167,7 @@ func (h *history) corrected(f *fact, at place) bool {
 		slices.ContainsFunc(f.rivals, func(r stamp) bool { return r.mayBeShifted() && h.fits(f, at, r.at, r) }))
 }
 
-// checkDated holds an event with a hold or a caller's time to when it really happened.
+// checkDated holds an event with a hold or a caller's time to when it really happened, unless the bill lists the event.
 func (h *history) checkDated(f *fact, at place) {
 	d, w := f.dated, h.check.world
 	if d == nil {
@@ -177,11 +177,14 @@ func (h *history) checkDated(f *fact, at place) {
 	if h.fits(f, at, d.happened, d.stamp) {
 		return
 	}
-	for _, rival := range f.rivals {
-		if h.fits(f, at, rival.at, rival) {
-			w.reached["excuse needed: two clocks showed a caller's time"]++
-			return
-		}
+	byRival := slices.ContainsFunc(f.rivals, func(rival stamp) bool { return h.fits(f, at, rival.at, rival) })
+	if byRival && at.guessed {
+		w.reached["misplaced caller's time that is listed"]++
+		return
+	}
+	if byRival && !f.stamp.canMark {
+		w.reached["excuse needed: two clocks showed a time, at level 1"]++
+		return
 	}
 	if d.fromWall && !d.shown.looked && d.shown != d.by.showing && d.shown.wallError().Abs() > maxSkew/2 {
 		w.reached["excuse needed: a wrong clock came and went between two looks"]++

@@ -107,6 +107,9 @@ func (c *checker) checkTracked(f *fact, landed *event.Event) {
 	}
 	if landed.Guessed {
 		c.reached["guessed event"]++
+		if !f.host.badClock && !f.host.irregular && !c.cellClockWrong {
+			fail("P9", "%v is guessed, though its host has had one journal and a right clock", f)
+		}
 	}
 	read, certain := f.readIn()
 	if !landed.Tracked || !certain {

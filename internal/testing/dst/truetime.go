@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 )
 
@@ -114,6 +115,7 @@ type stamp struct {
 	lostTime  time.Duration // the machine's, so far
 	unheard   time.Duration // of that, what no welcome had shown yet
 	doubt     *doubt        // nil if the journal knew the time
+	canMark   bool          // the journal knew its cell at a level that has the field guessed
 }
 
 // stampNow notes that the journal is about to read its clock, for an event or a hold.
@@ -130,7 +132,7 @@ func (h *host) circumstances() stamp {
 	return stamp{
 		doubt: h.doubt, by: h, at: h.trueTime(), wall: h.clock().Wall, floor: h.promised,
 		wrongBy: h.journal.Time(h.clock()).Sub(h.trueTime()), bootID: h.bootID, lostTime: h.lostTime, unheard: h.lostTime - h.lostTimeShown,
-		suspended: h.suspendedFor(),
+		suspended: h.suspendedFor(), canMark: h.journal.Level() >= cell.HighestLevel,
 	}
 }
 
