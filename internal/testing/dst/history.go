@@ -249,7 +249,9 @@ func (h *history) checkPlace(f *fact, at place) {
 	if h.earlier == nil || f.host.irregular {
 		return
 	}
-	if was, had := h.earlier.landed[f]; was != at && (had || at.time < h.closedFor(f.event.Tenant)) {
+	was, had := h.earlier.landed[f]
+	was.guessed = was.guessed || at.guessed // the journal may since have learned of level 2 or of a wrong clock, but may not lose a mark
+	if was != at && (had || at.time < h.closedFor(f.event.Tenant)) {
 		fail("P7", "%v lands as %+v after the recovery, and had landed as %+v", f, at, was)
 	}
 }
