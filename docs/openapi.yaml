@@ -858,6 +858,7 @@ components:
           description: The kernel's boot id and boot-time clock, read together with `at`.
           additionalProperties: false
           properties: {boot_id: {type: string}, elapsed_ns: {type: integer, format: int64}}
+        uptime_deduced: {type: boolean, description: "The client worked `uptime` out from `at`, so the event is marked `guessed` if another clock can have given `at`."}
     SavedCounts:
       type: object
       required: [saved, moved, duplicates]

@@ -63,6 +63,7 @@ type world struct {
 	stamps   bool // the daemon dates its changes with Now, so they have an uptime
 
 	smallSteps bool // a wrong clock is off by so little that it shows some times twice
+	mayList    bool // a sandbox that has a guessed event may be billed for other times, though not for other meters
 }
 
 func (w *world) tell(what ...any) {
@@ -369,6 +370,10 @@ func runWorld(t *testing.T, seed uint64, plot func(*world)) {
 		events := w.events(l.Name)
 		got := billOf(events)
 		less := usage{l.ran.running - got.running, l.ran.vcpu - got.vcpu, l.ran.egress - got.egress}
+		if w.mayList && isListed(events) && less != (usage{}) && less.egress == 0 {
+			t.Logf("%s is listed, and billed %+v less than it ran", l.Sandbox, less)
+			continue
+		}
 		if less.running < -l.overpaid || less.running > l.unproven || less.vcpu < -9*l.overpaid || less.vcpu > 9*l.unproven || less.egress != 0 {
 			t.Fatalf("seed %d: %s is billed %+v, and ran %+v; they part %s\n%s%s", seed, l.Sandbox, got, l.ran, l.parting(events), strings.Join(w.story, ""), describe(events))
 		}

@@ -55,6 +55,7 @@ class Change:
     sizes: Mapping[str, int] | None = None
     dimensions: Mapping[str, str] | None = None
     uptime: Uptime | None = None
+    uptime_deduced: bool = False  # set by Tracker, when it has worked the uptime out from at
 
     def __post_init__(self) -> None:
         micros(self.at)  # refuses a time with no zone
@@ -98,6 +99,8 @@ class Change:
         fields |= {key: dict(given) for key, given in (("sizes", self.sizes), ("dimensions", self.dimensions)) if given is not None}
         if self.uptime:
             fields["uptime"] = dict(zip(Uptime._fields, self.uptime))
+        if self.uptime_deduced:
+            fields["uptime_deduced"] = True
         return fields
 
     @property

@@ -123,7 +123,7 @@ class Tracker:
         """The agent may be away for all the time that a clock is wrong. The lock must be held."""
         self._clocks.look()
         uptime = change.uptime or self._clocks.uptime_at(1000 * micros(change.at), self._agent_boot_id)
-        return replace(change, uptime=uptime) if uptime else change
+        return replace(change, uptime=uptime, uptime_deduced=True) if uptime != change.uptime else change
 
     def close(self, timeout: float | None = 10) -> None:
         """Saves what is queued, and stops renewing. Sandboxes are left running, for the next Tracker to take up."""

@@ -28,7 +28,7 @@ var (
 
 var (
 	nameFields   = []string{"tenant", "sandbox"}
-	changeFields = []string{"tenant", "sandbox", "step", "at", "vcpu_milli", "memory_mib", "sizes", "dimensions", "meters", "labels", "uptime"}
+	changeFields = []string{"tenant", "sandbox", "step", "at", "vcpu_milli", "memory_mib", "sizes", "dimensions", "meters", "labels", "uptime", "uptime_deduced"}
 	uptimeFields = []string{"boot_id", "elapsed_ns"}
 )
 
@@ -241,6 +241,8 @@ func (d *trackerDecoder) changeField(c *tracker.Change, field string) (err error
 		c.Labels, err = readMap(d, field, d.ownText)
 	case "uptime":
 		err = d.uptime(&c.Uptime)
+	case "uptime_deduced":
+		c.UptimeDeduced, err = d.boolean(field)
 	default:
 		err = d.nameField(&c.Name, field)
 	}

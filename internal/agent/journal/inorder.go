@@ -47,7 +47,7 @@ func (s showing) isAfter(other showing) bool {
 	case !s.found() || !other.found():
 		return false
 	case s.BootID == other.BootID:
-		return s.Elapsed > other.Elapsed+freshWithin
+		return s.Elapsed > other.Elapsed+sameClock
 	}
 	return s.wall > other.wall
 }

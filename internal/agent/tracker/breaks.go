@@ -197,6 +197,7 @@ func (c *Core) renewHistory(s *sandbox) {
 // renewAfter renews a sandbox at the end of each suspension that followed a late take or resize. The heard notes
 // of the later changes go first, and overrule the renews of the suspensions that came after those changes.
 func (c *Core) renewAfter(p *Pending) {
+	c.renewAtStep(p)
 	breaks := c.breaksFollowing(p.moment())
 	if len(breaks) == 0 || breaks[0].Rebooted {
 		return

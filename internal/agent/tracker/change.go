@@ -57,6 +57,8 @@ type Change struct {
 	At   time.Time `json:"at"` // when it happened
 	// Uptime is optional. Read together with At, it lets a journal date the change although the wall clock was wrong.
 	Uptime event.Uptime `json:"uptime,omitzero"`
+	// UptimeDeduced is for client libraries. It says that Uptime was worked out from At, so another clock may have given At.
+	UptimeDeduced bool `json:"uptime_deduced,omitzero"`
 	Size
 	// Sizes and Dimensions each replace the sandbox's earlier set whole. A nil map keeps that set, and an empty
 	// map clears it. A Start keeps nothing. The Dimensions of a meter or a stop apply only to its own Meters.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/wallspans"
 )
 
 const (
@@ -66,6 +67,7 @@ type Core struct {
 	steadySince   event.Time
 	clockWasWrong bool          // by the journal's account, or it has stepped back since
 	steppedAt     time.Duration // on the steady clock: when the tracker began, or last saw the wall clock step
+	spans         wallspans.Spans
 
 	table
 	recent recentChanges
@@ -81,6 +83,7 @@ func NewCore(cfg Config, now Now) *Core {
 	c := &Core{cfg: cfg, began: now, now: now, steadySince: now.Time, steppedAt: now.Steady, table: newTable(cfg.MaxBytes)}
 	c.maxLate = cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, journal.DefaultMaxLate)
 	c.outbox = outbox{byID: map[string]*Pending{}, batchLimit: MaxBatch, lastSaved: list.LastSaved}
+	c.spans.Note(now.Time, now.Uptime.Elapsed)
 	c.readList(list)
 	return c
 }
@@ -96,6 +99,7 @@ func (c *Core) Observe(now Now) {
 		c.steppedAt = now.Steady
 	}
 	c.now = now
+	c.spans.Note(now.Time, now.Uptime.Elapsed)
 	c.packIdle()
 	if step > leastStep {
 		c.resume()

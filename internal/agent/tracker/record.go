@@ -21,7 +21,8 @@ type Pending struct {
 	sandbox     *sandbox // nil if the change has no place among the known changes, as for a meter or a repeat
 	own         terms
 	uptime      event.Uptime
-	deduced     bool          // that uptime follows from the order of the history, and the daemon gave none
+	deduced     bool          // that uptime follows from the order of the history or from the steps of the clock, and the daemon gave none
+	bareTime    bool          // the daemon did not read an uptime together with the time
 	queued      time.Duration // on the steady clock
 	history     bool
 	prompt      bool          // when it was given
@@ -214,6 +215,10 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	if p.prompt && !history && p.uptime.BootID == "" { // the journal may be away until that clock has been set
 		p.uptime = c.uptimeAt(at)
 	}
+	if !history && p.uptime.BootID == "" {
+		p.uptime, p.deduced = c.uptimeBySpans(at), true
+	}
+	p.bareTime = change.Uptime.BootID == "" || change.UptimeDeduced
 	p.repeat = p.repeat || s != nil && change.Step != Meter && s.find(tagOf(id.id)) >= 0
 	if s != nil && len(s.changes) > 0 && len(change.Meters) > 0 && !change.Step.Sizes() && change.Dimensions == nil {
 		p.event.Dimensions = c.dimensionsOf(s, at)

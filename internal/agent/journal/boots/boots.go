@@ -25,8 +25,8 @@ const (
 	maxStretches = 64
 	// leastSuspension is above the error of the clocks' readings, and below the time that a machine takes to suspend.
 	leastSuspension = 10 * time.Millisecond
-	// reach is how long before the first look after a break a caller may have read a time that is in the new stretch.
-	reach = time.Second
+	// Reach is how long before the first look after a break a caller may have read a time that is in the new stretch.
+	Reach = time.Second
 	// jitter allows for the rounding of a time to a reading of the boot-time clock.
 	jitter = time.Millisecond
 	// A table must be saved again once the wall clock has moved this far, or a restart could take small steps for a large one.
@@ -123,9 +123,9 @@ func (s *Stretch) successor(look Look, maxSkew time.Duration) (next Stretch, bro
 	case suspended > leastSuspension:
 		// The suspension ended no earlier than awake before this look, and began no later than suspended before it.
 		awake := max(look.Uptime-s.To-suspended, 0)
-		return begin(look, look.Uptime-max(min(awake, suspended-2*jitter, reach), 0)), true
+		return begin(look, look.Uptime-max(min(awake, suspended-2*jitter, Reach), 0)), true
 	case look.Wall.At(0).Sub(s.Wall.At(0)) > maxSkew:
-		next = begin(look, min(max(look.Uptime-reach, s.To), look.Uptime))
+		next = begin(look, min(max(look.Uptime-Reach, s.To), look.Uptime))
 		next.Stepped = look.Wall
 		return next, true
 	case look.Behind && !s.Behind:
@@ -137,7 +137,7 @@ func (s *Stretch) successor(look Look, maxSkew time.Duration) (next Stretch, bro
 // firstOfKernel returns the stretch of the first look at a kernel's boot. A suspension before that look has no known time.
 func firstOfKernel(look Look) Stretch {
 	if look.Suspended > leastSuspension {
-		return begin(look, max(look.Uptime-reach, 1))
+		return begin(look, max(look.Uptime-Reach, 1))
 	}
 	return begin(look, 0)
 }

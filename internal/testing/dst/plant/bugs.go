@@ -129,6 +129,8 @@ var bugs = []bug{
 	{"boots: one outlasts a suspension", "agent/journal/boots/boots.go", "case suspended > leastSuspension:", "case false:"},
 	{"boots: a late event gets the present one", "agent/journal/append.go", "j.spells.bootOf(d, at)", "j.spells.Boots.Present()"},
 	{"boots: an estimated shift marks no untracked event", "agent/journal/guesses.go", "e.Guessed = true", ""},
+	{"boots: an append marks no time that two clocks showed", "agent/journal/unsure.go", "placed.Guessed = true", ""},
+	{"boots: a time is not judged again once its clock is checked", "agent/journal/read.go", "if suspect && ", "if false && suspect && "},
 	{"boots: a carried event loses its dimensions", "agent/journal/carry.go", "o := shifts.apply(r, e)", "o := shifts.apply(r, e)\ne.Dimensions = nil"},
 
 	// Grants.
