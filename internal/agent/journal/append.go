@@ -206,6 +206,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		}
 		return nil, err
 	}
+	j.noteClock(confirmation, at, count-fresh)
 	if call != nil {
 		call.Confirmation = confirmation
 	}

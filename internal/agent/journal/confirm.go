@@ -1,10 +1,12 @@
 package journal
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
@@ -20,6 +22,8 @@ type Confirmation struct {
 	through event.Seq
 	// leftBehind is true if an earlier epoch has an event that was neither carried nor seen to land. Only the store knows whether it did.
 	leftBehind bool
+	// mayBeShifted is true if a correction of the clock may have changed some event's time since the event was saved.
+	mayBeShifted bool
 	err        error
 }
 
@@ -71,7 +75,54 @@ func (j *Journal) Confirmed(c *Confirmation, noneOwed bool) (bool, error) {
 			}
 		}
 	}
-	return c.err == nil && j.verified.Seq >= c.through && (noneOwed || !c.leftBehind), c.err
+	if c.err != nil || j.verified.Seq < c.through || c.leftBehind && !noneOwed {
+		return false, c.err
+	}
+	if c.mayBeShifted {
+		j.readTimes(c)
+	}
+	return true, nil
+}
+
+// noteClock records whether the results of an append may have times that a wrong clock gave. c may be nil.
+func (j *Journal) noteClock(c *Confirmation, at reading, duplicates int) {
+	if c != nil {
+		wasWrong := func(s spell) bool { return s.Shift != nil && *s.Shift != 0 }
+		c.mayBeShifted = at.unchecked || j.spells.pending() || duplicates > 0 && slices.ContainsFunc(j.spells.List, wasWrong)
+	}
+}
+
+// readTimes takes the results' times from the events themselves. An event whose segment is gone or damaged keeps the time that it was saved with.
+func (j *Journal) readTimes(c *Confirmation) {
+	results, wanted := map[place][]*Saved{}, map[event.Epoch][]runs.Range{}
+	for i := range c.saved {
+		if result := &c.saved[i]; !c.ids[i].recalled {
+			at := place{Epoch: result.Epoch, Seq: result.Seq}
+			results[at] = append(results[at], result)
+			wanted[at.Epoch] = append(wanted[at.Epoch], runs.Range{After: at.Seq - 1, Through: at.Seq})
+		}
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(wanted)) {
+		view := j
+		if epoch != j.state.Epoch {
+			view = j.ViewOf(epoch)
+		}
+		if view == nil {
+			continue
+		}
+		_ = view.log.WalkAmong(runs.Union(wanted[epoch]), func(r *wal.Record, events *event.Columns) error {
+			if events == nil {
+				return nil
+			}
+			for i, e := range events.All() {
+				for _, result := range results[place{Epoch: epoch, Seq: r.First + event.Seq(i)}] {
+					result.Time, result.Moved = e.Time, e.Moved()
+				}
+			}
+			return nil
+		})
+	}
+	j.dropIndexes(j.log.Segments())
 }
 
 // locate corrects the i-th result, and notes what must happen before that event counts as landed.

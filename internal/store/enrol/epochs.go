@@ -113,9 +113,7 @@ func (a *admission) enrolPresent() (err error) {
 	if a.hello.Plan.GetKeepTimes() {
 		floor = max(a.draft.Head.Watermark(), a.draft.Head.Frontier(a.draft.Cell.Window))
 	}
-	n := a.notice(a.present, a.freeEpoch(), floor)
-	n.Naming.Droppable = a.offer(a.present).Terms(a.draft, 0)
-	a.present.producer, err = a.draft.Enrol(n)
+	a.present.producer, err = a.draft.Enrol(a.notice(a.present, a.freeEpoch(), floor))
 	return err
 }
 
@@ -157,7 +155,8 @@ func journalless(id event.Producer, floor event.Time) *wire.Notice {
 func (a *admission) notice(c *claim, epoch event.Epoch, floor event.Time) *wire.Notice {
 	return &wire.Notice{
 		Kind: wire.NoticeKind_NOTICE_ENROLLED, Host: a.hello.Host, Epoch: uint32(epoch), JournalId: c.JournalId,
-		Floor: int64(floor), Branch: c.Branch, Naming: &wire.Naming{Runs: c.table.From(0).Wire(), MaxSkewMs: a.hello.MaxSkewMs},
+		Floor: int64(floor), Branch: c.Branch,
+		Naming: &wire.Naming{Runs: c.table.From(0).Wire(), MaxSkewMs: a.hello.MaxSkewMs, Droppable: a.offer(c).Terms(a.draft, 0)},
 	}
 }
 

@@ -20,6 +20,8 @@ type presence struct {
 	holdUp   holdUp
 	// quietFrom is the boot time from which silence counts, going by hellos and by the sessions that have ended. It is zero if there were none.
 	quietFrom time.Duration
+	// greeter is the last session whose hello spoke for a producer that may be dropped. It may be nil.
+	greeter *Session
 	// runsKnown says that an owner has listed the epoch's runs in this term, and has not reported damage, which can hide some.
 	runsKnown bool
 	// expectedBy is when an owner that could land, and was told to connect again, counts as silent.

@@ -98,7 +98,7 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errNotLeader)
 		return s
 	}
-	t.heardHello(hello, now)
+	t.heardHello(hello, s, now)
 	if err := enrol.CheckHello(hello, c.id); err != nil {
 		c.refuse(s, wire.RefusalKind_REFUSAL_DENIED, err)
 		return s

@@ -24,6 +24,8 @@ const (
 	slowCommit = time.Second
 	// catchUpTime is how long a leader goes on doubting silences after it has fallen behind or turned a host away.
 	catchUpTime = 3 * time.Second
+	// searchTime is what a host may spend on a replica that does not answer. A new or woken leader adds it to the time of each host that it has yet to hear.
+	searchTime = 2500 * time.Millisecond
 	// A host that a new leader has yet to hear is spared until arrivalGap after another such host has found the leader.
 	arrivalGap = time.Second
 	// longestGrace limits a new leader's grace. These hosts back off for less time than others do, and arrivalGap covers a slow crowd.
@@ -81,19 +83,27 @@ func (c *Core) acceptOffers(d *draft.Draft) {
 	})
 }
 
-// heardHello counts a hello as word from each epoch that it names, even if it will be refused. A host's new journal does not speak for its old one.
-func (t *leaderTerm) heardHello(hello *wire.Hello, now clock.Now) {
+// heardHello counts a hello as word from its journal's epoch, even if the hello will be refused. s is nil if it has no session.
+func (t *leaderTerm) heardHello(hello *wire.Hello, s *Session, now clock.Now) {
 	for _, p := range t.head.Members(hello.GetHost()) {
-		named := slices.ContainsFunc(hello.Epochs, func(e *wire.JournalEpoch) bool { return bytes.Equal(e.JournalId, p.Enrolled.JournalId) })
-		if !named || t.head.FenceAfter(p) == 0 {
+		if t.head.FenceAfter(p) == 0 || !speaksFor(hello, p) {
 			continue
 		}
 		at := t.presenceOf(p)
 		if at.quietFrom == 0 && len(at.sessions) == 0 {
 			t.drops.lastArrival = now.Boot
 		}
-		at.quietFrom = max(at.quietFrom, now.Boot)
+		at.quietFrom, at.greeter = max(at.quietFrom, now.Boot), s
 	}
+}
+
+// speaksFor reports whether a hello is from p's own journal. A copy of that journal, or the host's new one, does not show that the original is alive.
+func speaksFor(hello *wire.Hello, p *ledger.Producer) bool {
+	if len(hello.Epochs) == 0 {
+		return false
+	}
+	present := hello.Epochs[len(hello.Epochs)-1]
+	return !present.Copy && bytes.Equal(present.JournalId, p.Enrolled.JournalId)
 }
 
 // overloaded notes that the leader is behind, or has no room for some host. Any host's silence may then be the leader's fault.
@@ -143,15 +153,18 @@ var errUnheard = errors.New("the leader has not heard this connection for a whil
 func (c *Core) lookAtSilence(p *ledger.Producer, now clock.Now) time.Duration {
 	t := c.term
 	limit, at := t.head.FenceAfter(p), t.presenceOf(p)
-	if len(t.greetings[p.Host]) > 0 || c.hasLapsed(p.Host) {
+	if at.greeter != nil && at.greeter.greeting == "" {
+		at.greeter = nil
+	}
+	if at.greeter != nil || c.hasLapsed(p.Host) {
 		return now.Boot + limit/10
 	}
 	quietFrom := at.quietFrom
 	for _, s := range at.sessions {
 		quietFrom = max(quietFrom, s.quietFrom())
 	}
-	if quietFrom == 0 {
-		return max(t.began+limit, t.drops.lastArrival+arrivalGap)
+	if listening := max(t.began, t.woke); quietFrom <= listening {
+		return max(listening+searchTime+limit, t.drops.lastArrival+arrivalGap)
 	}
 	limit = max(limit, 3*t.schedule.Pace()) // a host that keeps to the pace is never half way
 	if halfWay := quietFrom + limit/2; now.Boot < halfWay {

@@ -22,7 +22,7 @@ func (c *Core) TurnedAway(hello *wire.Hello, r *wire.Refusal, now clock.Now) {
 	if c.term == nil {
 		return
 	}
-	c.term.heardHello(hello, now)
+	c.term.heardHello(hello, nil, now)
 	if r.Kind == wire.RefusalKind_REFUSAL_BUSY {
 		c.term.overloaded(now)
 	}
