@@ -24,7 +24,7 @@ type Confirmation struct {
 	leftBehind bool
 	// mayBeShifted is true if a correction of the clock may have changed some event's time since the event was saved.
 	mayBeShifted bool
-	err        error
+	err          error
 }
 
 // confirmedID is what an append has learnt of one event's id.

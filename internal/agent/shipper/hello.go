@@ -87,7 +87,7 @@ func (s *Shipper) epochs() []*wire.JournalEpoch {
 		all = append(all, e)
 	}
 	if next := state.Next; next != nil {
-		all = append(all, s.describeEpoch(0, *next, event.Unset, next.Count(saved)))
+		all = append(all, s.describeEpoch(0, state.Requested(), event.Unset, next.Count(saved)))
 	}
 	return all
 }
