@@ -244,7 +244,9 @@ func (c *closing) advancePreview() error {
 		drafts = slices.DeleteFunc(drafts, func(d billing.Draft) bool { return d.Start < c.closer.From })
 		packed := make([]billdb.Draft, len(drafts))
 		for i, draft := range drafts {
-			packed[i] = billdb.PackDraft(draft)
+			if packed[i], err = billdb.PackDraft(draft); err != nil {
+				return err
+			}
 		}
 		c.writer.setProvisional(packed)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
-	"github.com/larchpoint/plimsoll/internal/format/export"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -28,6 +27,7 @@ type billsCmd struct {
 	Adjustments bool       `help:"Print the corrections to earlier windows that the rows include." xor:"what"`
 	Unresolved  bool       `help:"Print the corrections that may be owed and could not be worked out." xor:"what"`
 	Explain     bool       `help:"Print the sandboxes and stays behind the rows of --tenant." xor:"what"`
+	Lines       bool       `help:"Print each row or adjustment as its lines, one for each set of dimensions."`
 	From        event.Time `help:"Only windows that start at or after this time." placeholder:"TIME"`
 	To          event.Time `help:"Only windows before this time, which must be the end of a window that is closed, for --tenant if that is given." placeholder:"TIME"`
 	Tenant      string     `help:"Only this tenant."`
@@ -42,6 +42,9 @@ func (cmd *billsCmd) checkFlags() error {
 	if cmd.Explain && cmd.Tenant == "" {
 		return usagef("--explain needs --tenant")
 	}
+	if cmd.Lines && (cmd.Windows || cmd.Unresolved || cmd.Explain) {
+		return usagef("--lines is for rows and adjustments, and not for --windows, --unresolved or --explain")
+	}
 	if cmd.To != event.Unset && cmd.To < cmd.From {
 		return usagef("--to is before --from")
 	}
@@ -51,9 +54,11 @@ func (cmd *billsCmd) checkFlags() error {
 // listing is one run of the command.
 type listing struct {
 	*billsCmd
-	db  *billdb.DB
-	out *recordWriter
-	pin billdb.Pin
+	db           *billdb.DB
+	out          *recordWriter
+	pin          billdb.Pin
+	lines        *billdb.LineReader
+	atFirstLevel bool // as billdb.DB.AtFirstLevel, and no open row has further sizes
 	// One reading divides closed from open, so a window that closes meanwhile is printed once.
 	closed billdb.Closed
 	end    event.Time    // of the closed windows to print
@@ -67,7 +72,7 @@ func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	defer func() { _ = db.Close() }()
-	l := &listing{billsCmd: cmd, db: db, out: newRecordWriter(c.Out, cmd.JSON || cmd.Format == "jsonl")}
+	l := &listing{billsCmd: cmd, db: db, lines: db.LineReader(), out: newRecordWriter(c.Out, cmd.JSON || cmd.Format == "jsonl")}
 	if err := l.begin(ctx); err != nil {
 		return err
 	}
@@ -132,6 +137,10 @@ func (l *listing) begin(ctx context.Context) (err error) {
 	if l.pin, err = l.db.Pinned(ctx); err != nil {
 		return err
 	}
+	if l.atFirstLevel, err = l.db.AtFirstLevel(ctx); err != nil {
+		return err
+	}
+	l.atFirstLevel = l.atFirstLevel && !slices.ContainsFunc(l.open, func(r billing.Row) bool { return r.SizesUS != nil })
 	last := l.closedThrough()
 	if l.Tenant == "" && !l.Windows {
 		last = l.closed.Tenants.Through
@@ -193,8 +202,6 @@ func (l *listing) checkRange(ctx context.Context) error {
 
 func count(n uint64) exactInt { return exactInt{new(big.Int).SetUint64(n)} }
 
-func meters(r *billing.Row) encoded { return encoded(export.AppendSums(nil, r.Values)) }
-
 func (l *listing) printWindows(ctx context.Context) error {
 	l.out.header("window_start", "window_end", "events", "moved", "digest", "losses", "closed_at", "adjustments", "unresolved", "lapsed", "ignored", "unsized")
 	for w, err := range l.db.Windows(ctx, l.From, l.end) {
@@ -209,20 +216,24 @@ func (l *listing) printWindows(ctx context.Context) error {
 }
 
 func (l *listing) printBills(ctx context.Context) error {
-	names := []string{"window_start", "window_end", "tenant", "events", "running_us", "vcpu_milli_us", "memory_mib_us", "values"}
+	first := []string{"window_start", "window_end", "tenant"}
+	if !l.Lines {
+		first = append(first, "events")
+	}
+	var names []string
 	if l.Provisional {
 		names = append(names, "provisional")
 	}
 	if l.closed.ByTenant || l.AfterCommit != nil {
 		names = append(names, "commit_number")
 	}
-	l.out.header(names...)
+	l.amountsHeader(first, names)
 	write := func(r *billing.Row) error {
-		fields := []any{r.Start, r.End, r.Tenant, count(r.Events), exactInt{r.RunningUS}, exactInt{r.VCPUMilliUS}, exactInt{r.MemoryMiBUS}, meters(r)}
+		var fields []any
 		if l.Provisional {
 			fields = append(fields, !l.isClosed(r))
 		}
-		return l.out.write(append(fields, r.Commit)[:len(names)]...)
+		return l.writeAmounts(ctx, []any{r.Start, r.End, r.Tenant, count(r.Events)}[:len(first)], r, append(fields, r.Commit)[:len(names)])
 	}
 	var after int64
 	if l.AfterCommit != nil {
@@ -263,10 +274,10 @@ func (l *listing) printBills(ctx context.Context) error {
 func (l *listing) wants(tenant string) bool { return l.Tenant == "" || tenant == l.Tenant }
 
 func (l *listing) printAdjustments(ctx context.Context) error {
-	l.out.header("window_start", "for_window_start", "tenant", "running_us", "vcpu_milli_us", "memory_mib_us", "values")
+	l.amountsHeader([]string{"window_start", "for_window_start", "tenant"}, nil)
 	for a, err := range l.db.Adjustments(ctx, l.Tenant, l.From, l.end) {
 		if err == nil && l.isClosed(&a.Row) {
-			err = l.out.write(a.Start, a.For, a.Tenant, exactInt{a.RunningUS}, exactInt{a.VCPUMilliUS}, exactInt{a.MemoryMiBUS}, meters(&a.Row))
+			err = l.writeAmounts(ctx, []any{a.Start, a.For, a.Tenant}, &a.Row, nil)
 		}
 		if err != nil {
 			return err
@@ -296,10 +307,12 @@ func (l *listing) printStays(ctx context.Context) error {
 	if err := l.checkExplained(ctx, stays); err != nil {
 		return err
 	}
-	l.out.header("tenant", "sandbox", "cell", "host", "from", "to", "began", "ended", "running_us", "vcpu_milli_us", "memory_mib_us")
+	names := []string{"tenant", "sandbox", "cell", "host", "from", "to", "began", "ended", "running_us", "vcpu_milli_us", "memory_mib_us"}
+	l.out.header(append(names, l.ifSized("sizes_us", "sizes", "dimensions")...)...)
 	for _, s := range stays {
 		err := l.out.write(l.Tenant, s.Sandbox, l.pin.Cells[s.Cell].Name, s.Name, s.From, s.To, s.Began.String(), s.Ended,
-			exactInt{s.Running.Big()}, exactInt{s.Sized[rules.VCPU].Big()}, exactInt{s.Sized[rules.Memory].Big()})
+			exactInt{s.Running.Big()}, exactInt{s.Sized[rules.VCPU].Big()}, exactInt{s.Sized[rules.Memory].Big()},
+			sums(s.SizesTimes(s.Running)), sums(s.SizesTimes(billing.Sum{1})), object(s.Dimensions.Map()))
 		if err != nil {
 			return err
 		}

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
@@ -155,7 +153,7 @@ func (s sheetQuery) scan(rows *sql.Rows) (part sheet, err error) {
 	if err := rows.Scan(&part.start, &part.other, &commit, &text); err != nil {
 		return part, err
 	}
-	err = json.Unmarshal(text, &part.lines)
+	part.lines, err = parseSheet(text)
 	part.lines = slices.DeleteFunc(part.lines, func(l line) bool { return s.tenant != "" && l[0] != s.tenant })
 	part.commits = make(map[string]int64, len(part.lines))
 	for i := range part.lines {

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
@@ -89,7 +91,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 				return err
 			}
 		}
-		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.parts, pageTable(w.Pages), runRows)
+		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, pieceTable(bills.pieces), &bills.parts, pageTable(w.Pages), runRows)
 		if err == nil {
 			err = s.db.writeUnresolved(ctx, tx, w.Windows)
 		}
@@ -138,6 +140,7 @@ func sheetTable() table {
 // billTables is the rows of some windows.
 type billTables struct {
 	windows, sheets, adjustments, parts table
+	pieces                              []*piecePlan
 
 	directory    *directory
 	commitNumber int64
@@ -159,9 +162,17 @@ func (t *billTables) addPart(w *core.Window) {
 
 func (t *billTables) addRows(w *core.Window) {
 	start := int64(w.Start)
-	t.directory.deal(len(w.Lines),
-		func(i int) string { return w.Lines[i].Tenant },
-		func(sheet []byte, i int) []byte { return appendLine(sheet, &w.Lines[i]) },
+	plan := &piecePlan{start: w.Start, end: w.End, commitNumber: t.commitNumber}
+	t.pieces = append(t.pieces, plan)
+	rows := t.directory.deal(len(w.Lines), func(i int) string { return w.Lines[i].Tenant })
+	firstPieces := make([]int32, len(w.Lines))
+	for sheet := range rows.ends {
+		for _, i := range rows.onSheet(sheet) {
+			firstPieces[i] = plan.add(&w.Lines[i], w.Start, int32(sheet))
+		}
+	}
+	rows.write(
+		func(sheet []byte, i int) []byte { return appendClosed(sheet, &w.Lines[i], firstPieces[i]) },
 		func(number int32, text string) {
 			t.sheets.add(start, int64(number), t.commitNumber, int64(w.End), text)
 		})
@@ -169,12 +180,18 @@ func (t *billTables) addRows(w *core.Window) {
 	var text []byte
 	for i := range w.Adjustments {
 		a := &w.Adjustments[i]
-		text = appendLine(text, &a.Line)
+		text = appendClosed(text, &a.Line, plan.add(&a.Line, a.For, noSheet))
 		if i+1 == len(w.Adjustments) || w.Adjustments[i+1].For != a.For || len(text) > sheetBytes {
 			t.adjustments.add(start, int64(a.For), int64(i), t.commitNumber, endSheet(text))
 			text = text[:0]
 		}
 	}
+}
+
+// appendClosed is appendLine for a row that is committed.
+func appendClosed(sheet []byte, row *billing.Line, firstPiece int32) []byte {
+	var digits [12]byte
+	return appendLine(sheet, row, strconv.AppendInt(digits[:0], int64(firstPiece), 10))
 }
 
 // recountUnresolved gives each whole window the count of its entries. A part that is billed again after a

@@ -15,7 +15,7 @@ import (
 // The formats of the database. Each is named for what it was the first to have.
 const (
 	followVersion = 4 // release 0.3
-	levelsVersion = 5 // also steps with boots, and edition 2 of the rules
+	levelsVersion = 5 // also lines, steps with boots and sets, and edition 2 of the rules
 	schemaVersion = levelsVersion
 )
 
@@ -45,8 +45,14 @@ ALTER TABLE windows ADD cells TEXT NOT NULL DEFAULT '';`
 CREATE {replace} VIEW bills AS SELECT
 	window_start, CAST(sheets.sheet AS BIGINT) * 65536 + {index} + 1 AS line, window_end, name AS tenant, CAST({field 1 of line} AS BIGINT) AS events,
 	CAST({field 2 of line} AS {number}) AS running_us, CAST({field 3 of line} AS {number}) AS vcpu_milli_us,
-	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters, commit_number
+	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters, commit_number, coalesce({field 6 of line}, '{}') AS sizes_us
 	FROM sheets, {lines}, tenants WHERE {same sheet} AND name = {field 0 of line}`
+	adjustmentsView = `
+CREATE {replace} VIEW adjustments AS SELECT
+	window_start, for_window_start, {field 0 of line} AS tenant,
+	CAST({field 2 of line} AS {number}) AS running_us, CAST({field 3 of line} AS {number}) AS vcpu_milli_us,
+	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters, commit_number, coalesce({field 6 of line}, '{}') AS sizes_us
+	FROM adjustment_sheets, {lines}`
 	newTables = `
 CREATE TABLE tenants (number BIGINT PRIMARY KEY, sheet INTEGER NOT NULL, name TEXT NOT NULL);
 CREATE {by name} (name);
@@ -56,11 +62,7 @@ CREATE TABLE sheets (
 CREATE INDEX sheets_by_sheet ON sheets (sheet, window_start);` + billsView + `;
 CREATE TABLE adjustment_sheets (
 	window_start BIGINT NOT NULL, for_window_start BIGINT NOT NULL, sheet INTEGER NOT NULL, commit_number BIGINT NOT NULL, lines TEXT NOT NULL,
-	PRIMARY KEY (window_start, for_window_start, sheet, commit_number));
-CREATE VIEW adjustments AS SELECT
-	window_start, for_window_start, {field 0 of line} AS tenant,
-	CAST({field 2 of line} AS {number}) AS running_us, CAST({field 3 of line} AS {number}) AS vcpu_milli_us,
-	CAST({field 4 of line} AS {number}) AS memory_mib_us, {field 5 of line} AS meters, commit_number FROM adjustment_sheets, {lines};
+	PRIMARY KEY (window_start, for_window_start, sheet, commit_number));` + adjustmentsView + `;
 CREATE TABLE unresolved (
 	window_start BIGINT NOT NULL, number BIGINT NOT NULL, for_window_start BIGINT NOT NULL, reason TEXT NOT NULL,
 	tenant TEXT NOT NULL, sandbox TEXT NOT NULL, cell TEXT NOT NULL, detail TEXT NOT NULL, PRIMARY KEY (window_start, number));
@@ -87,7 +89,9 @@ type dialect struct {
 	insertInto   string
 	numbered     bool // whether parameters are $1, $2, … rather than ?
 	rowsPerQuery int
-	largestSheet int // in tenants
+	largestSheet int    // in tenants
+	dropViews    string // makes way for new views of rows, unless {replace} does
+	lineSQL      lineSQL
 }
 
 var (
@@ -103,6 +107,8 @@ var (
 		setAside:     "DROP VIEW bills; PRAGMA legacy_alter_table = on; ALTER TABLE sheets RENAME TO released_sheets; PRAGMA legacy_alter_table = off;",
 		insertInto:   "INSERT OR FAIL INTO ", // needs no journal for each statement; a failure ends the transaction anyway
 		rowsPerQuery: 32,
+		dropViews:    "DROP VIEW bills; DROP VIEW adjustments;",
+		lineSQL:      sqliteLines,
 		largestSheet: 256, // it reads a sheet once for each tenant in a list
 		ownSince3:    traceTable + "; DROP VIEW bills;" + billsView,
 	}
@@ -135,14 +141,15 @@ var (
 		insertInto:   "INSERT INTO ",
 		numbered:     true,
 		rowsPerQuery: 4096,
+		lineSQL:      postgresLines,
 		largestSheet: 16 << 10,
 	}
 )
 
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.
 func (db *DB) createSchema(ctx context.Context, tx *transaction) error {
-	tables := strings.Replace(lastingTables+newColumns+newTables, "{replace}", "", 1)
-	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+"; "+levelsTable+
+	tables := strings.ReplaceAll(lastingTables+newColumns+newTables, "{replace}", "")
+	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+"; "+levelsTable+db.linesSchema()+
 		fmt.Sprintf("; INSERT INTO biller (id, version, pin, closed_through) VALUES (1, %d, '', 0)", schemaVersion))
 	return err
 }

@@ -128,7 +128,7 @@ func testRows(t *testing.T, db *DB) {
 	same("no such tenant", nil, db.TenantRows(t.Context(), "nobody", 0, 0))
 	same("view", rows, each(t.Context(), db.sql, "SELECT * FROM bills ORDER BY events", nil, func(rows *sql.Rows) (billing.Row, error) {
 		r := billing.Row{RunningUS: new(big.Int), VCPUMilliUS: new(big.Int), MemoryMiBUS: new(big.Int)}
-		err := rows.Scan(&r.Start, new(int64), &r.End, &r.Tenant, &r.Events, asJSON{r.RunningUS}, asJSON{r.VCPUMilliUS}, asJSON{r.MemoryMiBUS}, asJSON{&r.Values}, new(int64))
+		err := rows.Scan(&r.Start, new(int64), &r.End, &r.Tenant, &r.Events, asJSON{r.RunningUS}, asJSON{r.VCPUMilliUS}, asJSON{r.MemoryMiBUS}, asJSON{&r.Values}, new(int64), new(string))
 		r.Tenant, r.Values = unescaper.Replace(r.Tenant), rename(r.Values, unescaper)
 		return r, err
 	}))
@@ -140,7 +140,7 @@ func testRows(t *testing.T, db *DB) {
 		}
 	}
 	for i, some := range [][]billing.Line{lines[:7], lines[5:], lines[5:]} {
-		written := testkit.Must(s.SetProvisional(t.Context(), []Draft{PackDraft(billing.Draft{Start: window.End, Lines: some})}))
+		written := testkit.Must(s.SetProvisional(t.Context(), []Draft{testkit.Must(PackDraft(billing.Draft{Start: window.End, Lines: some}))}))
 		if open := testkit.Must(db.Provisional(t.Context())); len(open) != len(some) || (written == 0) != (i == 2) {
 			t.Errorf("%d provisional rows took %d bytes, and %d came back", len(some), written, len(open))
 		}

@@ -3,8 +3,9 @@ package billdb
 import (
 	"context"
 	"database/sql"
+	"fmt"
+	"strings"
 
-	"github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 
@@ -30,19 +31,62 @@ type Draft struct {
 	Data  []byte
 }
 
+// maxDraftLines is the most lines by dimension that a draft has. With more it has only its rows.
+const maxDraftLines = 100_000
+
 // PackDraft encodes a draft.
-func PackDraft(draft billing.Draft) Draft {
-	packed, text := Draft{start: draft.Start}, []byte(nil)
+func PackDraft(draft billing.Draft) (packed Draft, err error) {
+	packed.start = draft.Start
+	lines := 0
 	for i := range draft.Lines {
+		lines += draft.Lines[i].Lines.Len()
+	}
+	var encoder pieceEncoder
+	var text, pieces []byte
+	for i := range draft.Lines {
+		if lines <= maxDraftLines {
+			if pieces, err = encoder.appendDraftLines(pieces[:0], &draft.Lines[i]); err != nil {
+				return Draft{}, err
+			}
+		}
 		at := len(text) + 1
-		text = appendLine(text, &draft.Lines[i])
+		text = appendLine(text, &draft.Lines[i], pieces)
 		packed.sum += xxh3.Hash(text[at:])
 	}
 	if len(text) == 0 {
 		text = beginLine(text)
 	}
 	packed.Data = compressor.EncodeAll(append(text, ']'), nil)
-	return packed
+	return packed, nil
+}
+
+// appendDraftLines appends a piece for each part of a row: its words, a tab, its lines and a newline.
+func (e *pieceEncoder) appendDraftLines(dst []byte, row *billing.Line) ([]byte, error) {
+	for part := 0; part*LinesPerPart < row.Lines.Len(); part++ {
+		words, lines, err := e.encode([]*billing.Line{row}, part)
+		if err != nil {
+			return nil, err
+		}
+		dst = fmt.Appendf(dst, "%s\t%s\n", words, lines)
+	}
+	return dst, nil
+}
+
+// parseDraftLines decodes what appendDraftLines wrote.
+func parseDraftLines(pieces, tenant string) (all []billing.RowLine, err error) {
+	for text := range strings.Lines(pieces) {
+		words, lines, _ := strings.Cut(text, "\t")
+		p, err := parsePiece([]byte(words), []byte(lines))
+		if err != nil {
+			return nil, err
+		}
+		part, err := p.linesOf(tenant)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, part...)
+	}
+	return all, nil
 }
 
 // SetProvisional replaces the rows of the open windows. It writes only the windows that have
@@ -113,6 +157,6 @@ func scanDraft(rows *sql.Rows) (s sheet, err error) {
 	if data, err = decompressor.DecodeAll(data, nil); err != nil {
 		return s, err
 	}
-	err = json.Unmarshal(data, &s.lines)
+	s.lines, err = parseSheet(data)
 	return s, err
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // table is rows to insert, each as its values.
@@ -14,23 +15,60 @@ type table struct {
 	onConflict string
 	// columns are given for a table that can be large, so that PostgreSQL gets it as a stream.
 	columns []string
+	// batches make further rows, of which there may be too many to hold at once. None is empty.
+	batches []func() ([][]any, error)
 }
 
 func (t *table) add(values ...any) { t.rows = append(t.rows, values) }
 
-// insert writes tables in few statements, since each costs a round trip.
-func (db *DB) insert(ctx context.Context, tx *transaction, tables ...*table) error {
-	for _, t := range tables {
-		if db.dialect == postgres && t.columns != nil && len(t.rows) > 0 {
-			if err := copyIn(ctx, tx, t); err != nil {
-				return err
-			}
-			continue
+// each yields the table's rows, a batch at a time. It makes the next batch while the caller has one.
+func (t *table) each(yield func([][]any, error) bool) {
+	rows := t.rows
+	for _, batch := range t.batches {
+		var next [][]any
+		var err error
+		var making sync.WaitGroup
+		making.Go(func() { next, err = batch() })
+		more := len(rows) == 0 || yield(rows, nil)
+		making.Wait()
+		if !more {
+			return
 		}
-		var exec execution
-		var values []any
-		for rest, prepared := t.rows, 0; len(rest) > 0; {
-			var err error
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		rows = next
+	}
+	yield(rows, nil)
+}
+
+// insert writes tables in few statements, since each costs a round trip.
+func (db *DB) insert(ctx context.Context, tx *transaction, tables ...*table) (err error) {
+	for _, t := range tables {
+		switch {
+		case len(t.rows)+len(t.batches) == 0:
+		case db.dialect == postgres && t.columns != nil:
+			err = copyIn(ctx, tx, t)
+		default:
+			err = db.insertValues(ctx, tx, t)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (db *DB) insertValues(ctx context.Context, tx *transaction, t *table) error {
+	var exec execution
+	var values []any
+	prepared := 0
+	for rest, err := range t.each {
+		if err != nil {
+			return err
+		}
+		for len(rest) > 0 {
 			rows := db.rowsFor(rest)
 			if rows != prepared {
 				prepared = rows

@@ -43,3 +43,13 @@ func readLevel(ctx context.Context, q querier, slot int) (level int, err error) 
 	err = q.QueryRowContext(ctx, "SELECT coalesce(max(level), 0) FROM cell_levels WHERE slot = $1", int64(slot)).Scan(&level)
 	return max(level, cell.FirstLevel), err
 }
+
+// AtFirstLevel reports whether windows have been closed, and every cell was at the first level at the last of them.
+func (db *DB) AtFirstLevel(ctx context.Context) (first bool, err error) {
+	if db.earlier != 0 {
+		return true, nil
+	}
+	const query = "SELECT (EXISTS (SELECT 1 FROM windows) OR EXISTS (SELECT 1 FROM sheets)) AND NOT EXISTS (SELECT 1 FROM cell_levels)"
+	err = db.reading(ctx)(func(q querier) error { return q.QueryRowContext(ctx, query).Scan(&first) })
+	return first, err
+}

@@ -35,7 +35,7 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 			return err
 		}
 	}
-	return upgradeFrom4(ctx, tx)
+	return db.upgradeFrom4(ctx, tx)
 }
 
 // upgradeTo4 turns format 2 or 3 into format 4.
@@ -52,14 +52,15 @@ func (db *DB) upgradeTo4(ctx context.Context, tx *transaction, version int) (err
 }
 
 // upgradeFrom4 turns format 4 into format 5. No row or page changes, so no follower is told to start again.
-func upgradeFrom4(ctx context.Context, tx *transaction) error {
+func (db *DB) upgradeFrom4(ctx context.Context, tx *transaction) error {
 	if _, _, err := check(ctx, tx); err != nil {
 		return err
 	}
 	if _, err := tx.ExecContext(ctx, "UPDATE biller SET version = $1, writer = $2", schemaVersion, newWriter()); err != nil {
 		return err
 	}
-	_, err := tx.ExecContext(ctx, levelsTable)
+	views := db.dropViews + db.types.Replace(billsView+";"+adjustmentsView+";")
+	_, err := tx.ExecContext(ctx, views+levelsTable+db.linesSchema())
 	return err
 }
 

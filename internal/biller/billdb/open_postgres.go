@@ -5,6 +5,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -61,8 +62,20 @@ func (db *DB) openPostgres(ctx context.Context, dsn string, writer bool) error {
 
 // copyIn adds a table's rows in one round trip. The server stores the first while the last are being sent.
 func copyIn(ctx context.Context, tx *transaction, t *table) error {
+	nextBatch, stop := iter.Pull2(t.each)
+	defer stop()
+	var rest [][]any
+	nextRow := func() (row []any, err error) {
+		if len(rest) == 0 {
+			rest, err, _ = nextBatch()
+		}
+		if len(rest) > 0 {
+			row, rest = rest[0], rest[1:]
+		}
+		return row, err
+	}
 	return tx.conn.Raw(func(conn any) error {
-		_, err := conn.(*stdlib.Conn).Conn().CopyFrom(ctx, pgx.Identifier{t.name}, t.columns, pgx.CopyFromRows(t.rows))
+		_, err := conn.(*stdlib.Conn).Conn().CopyFrom(ctx, pgx.Identifier{t.name}, t.columns, pgx.CopyFromFunc(nextRow))
 		return err
 	})
 }

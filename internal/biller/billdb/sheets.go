@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,7 +22,14 @@ import (
 
 // line has a row's tenant, events, three sums, and meters as JSON. All are strings, which a
 // database hands on without rounding them.
-type line [6]string
+type line []string
+
+// The further fields of a line, which are left out if the row has no use for them.
+const (
+	sizesField  = 6 + iota // sizes_us, as JSON
+	countField             // how many lines the row has by dimension; see lines.go
+	piecesField            // the number of their first piece, or in a draft the pieces themselves
+)
 
 // tenantsPerSheet is higher for short windows, which make many more commits and fewer queries of a month.
 func (d *dialect) tenantsPerSheet(window time.Duration) int {
@@ -35,22 +43,35 @@ var (
 	unescaper = strings.NewReplacer(`\\`, `\`, `\0`, "\x00")
 )
 
-// appendLine adds a line to a sheet that has yet to be ended.
-func appendLine(sheet []byte, l *billing.Line) []byte {
+// appendLine adds a row to a sheet that has yet to be ended. pieces is the line's piecesField.
+func appendLine(sheet []byte, l *billing.Line, pieces []byte) []byte {
 	dst := appendQuoted(append(beginLine(sheet), '['), escaper.Replace(l.Tenant))
 	dst = strconv.AppendUint(append(dst, `,"`...), l.Events, 10)
 	for _, sum := range [...]billing.Sum{l.Running, l.Sized[rules.VCPU], l.Sized[rules.Memory]} {
 		dst = sum.AppendDecimal(append(dst, `","`...))
 	}
-	if len(l.Meters) == 0 {
-		return append(dst, `","{}"]`...)
+	dst = appendSums(append(dst, `",`...), l.Meters)
+	if len(l.Sizes)+l.Lines.Len() > 0 {
+		dst = appendSums(append(dst, ','), l.Sizes)
 	}
-	meters := append(make([]byte, 0, 128), '{')
-	for _, m := range l.Meters {
-		meters = append(m.Sum.AppendDecimal(append(appendQuoted(meters, escaper.Replace(m.Name)), ':')), ',')
+	if l.Lines.Len() > 0 {
+		dst = strconv.AppendInt(append(dst, `,"`...), int64(l.Lines.Len()), 10)
+		dst = appendQuoted(append(dst, `",`...), pieces)
 	}
-	meters[len(meters)-1] = '}'
-	return append(appendQuoted(append(dst, `",`...), meters), ']')
+	return append(dst, ']')
+}
+
+// appendSums appends a string that holds a JSON object.
+func appendSums(dst []byte, sums []billing.Meter) []byte {
+	if len(sums) == 0 {
+		return append(dst, `"{}"`...)
+	}
+	object := append(make([]byte, 0, 128), '{')
+	for _, m := range sums {
+		object = append(m.Sum.AppendDecimal(append(appendQuoted(object, escaper.Replace(m.Name)), ':')), ',')
+	}
+	object[len(object)-1] = '}'
+	return appendQuoted(dst, object)
 }
 
 func beginLine(sheet []byte) []byte {
@@ -79,21 +100,60 @@ func parseDecimal(text string) *big.Int {
 	return n
 }
 
-// parse fills in all of a row but its window. Format 2 did not escape the names of meters.
-func (l *line) parse(r *billing.Row, released bool) (err error) {
-	r.Tenant, r.Values = unescaper.Replace(l[0]), nil
+// parseSheet returns a sheet's lines.
+func parseSheet(text []byte) (lines []line, err error) {
+	if err := json.Unmarshal(text, &lines); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(lines, func(l line) bool { return len(l) < sizesField }) {
+		return nil, errors.New("a stored row of a bill lacks fields")
+	}
+	return lines, nil
+}
+
+// parse fills in all of a row but its window and commit. Format 2 did not escape the names of meters.
+func (l line) parse(r *billing.Row, released bool) (err error) {
+	r.Tenant = unescaper.Replace(l[0])
 	r.RunningUS, r.VCPUMilliUS, r.MemoryMiBUS = parseDecimal(l[2]), parseDecimal(l[3]), parseDecimal(l[4])
 	r.Events, err = strconv.ParseUint(l[1], 10, 64)
-	if err == nil && l[5] != "{}" {
-		err = json.Unmarshal([]byte(l[5]), &r.Values)
+	if err == nil {
+		r.Values, err = parseSums(l[5], !released)
+	}
+	if err == nil && len(l) > sizesField {
+		r.SizesUS, err = parseSums(l[sizesField], true)
+	}
+	if err == nil && len(l) > piecesField {
+		err = l.parseLines(r)
 	}
 	if err != nil || r.RunningUS == nil || r.VCPUMilliUS == nil || r.MemoryMiBUS == nil {
 		return errors.Join(fmt.Errorf("the bill of tenant %q for window %v is malformed", r.Tenant, r.Start), err)
 	}
-	if !released && strings.Contains(l[5], `\\`) {
-		r.Values = rename(r.Values, unescaper)
-	}
 	return nil
+}
+
+// parseLines gives a closed row the place of its lines, and a provisional row the lines themselves.
+func (l line) parseLines(r *billing.Row) (err error) {
+	if r.Commit == 0 && l[piecesField] != "" {
+		r.Lines, err = parseDraftLines(l[piecesField], r.Tenant)
+		return err
+	}
+	r.Stored.Count, err = strconv.Atoi(l[countField])
+	if err == nil && r.Commit != 0 {
+		r.Stored.FirstPiece, err = strconv.Atoi(l[piecesField])
+	}
+	return err
+}
+
+// parseSums returns nil for an empty object.
+func parseSums(text string, escaped bool) (sums map[string]*big.Int, err error) {
+	if text == "{}" {
+		return nil, nil
+	}
+	err = json.Unmarshal([]byte(text), &sums)
+	if escaped && strings.Contains(text, `\\`) {
+		sums = rename(sums, unescaper)
+	}
+	return sums, err
 }
 
 func rename[V any](values map[string]V, replacer *strings.Replacer) map[string]V {

@@ -61,21 +61,35 @@ func (d *directory) sheetOf(tenant string) int32 {
 // linesPerTask is how many lines are worth a core.
 const linesPerTask = 2048
 
-// deal puts a window's lines on their tenants' sheets, and visits those that have any, in order. It
-// calls tenant and appendLine on all cores at once.
-func (d *directory) deal(lines int, tenant func(line int) string, appendLine func(sheet []byte, line int) []byte, visit func(number int32, text string)) {
-	sheets := d.sheetsOf(lines, tenant)
+// dealt is a window's rows, by sheet.
+type dealt struct {
+	order []int32 // their indices
+	ends  []int32 // where each sheet's end in order
+}
+
+// deal finds the sheet of each of so many rows. It calls tenant on all cores at once.
+func (d *directory) deal(rows int, tenant func(row int) string) dealt {
+	sheets := d.sheetsOf(rows, tenant)
 	order, ends := groupBySheet(sheets, int(d.count())/d.perSheet+1)
-	texts := make([]string, len(ends))
-	inParts(len(ends), lines/linesPerTask, func(first, end int) {
+	return dealt{order, ends}
+}
+
+// onSheet returns the indices of one sheet's rows.
+func (d dealt) onSheet(number int) []int32 {
+	if number == 0 {
+		return d.order[:d.ends[0]]
+	}
+	return d.order[d.ends[number-1]:d.ends[number]]
+}
+
+// write visits the sheets that have any row, in order. It calls appendLine on all cores at once.
+func (d dealt) write(appendLine func(sheet []byte, row int) []byte, visit func(number int32, text string)) {
+	texts := make([]string, len(d.ends))
+	inParts(len(d.ends), len(d.order)/linesPerTask, func(first, end int) {
 		var text []byte
 		for number := first; number < end; number++ {
-			from := int32(0)
-			if number > 0 {
-				from = ends[number-1]
-			}
-			for _, line := range order[from:ends[number]] {
-				text = appendLine(text, int(line))
+			for _, row := range d.onSheet(number) {
+				text = appendLine(text, int(row))
 			}
 			if len(text) > 0 {
 				texts[number], text = endSheet(text), text[:0]

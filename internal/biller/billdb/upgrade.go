@@ -116,8 +116,7 @@ func (db *DB) upgradeSheets(ctx context.Context, tx *transaction, pin Pin) error
 			return err
 		}
 		sheets := sheetTable()
-		d.deal(len(old.lines),
-			func(i int) string { return unescaper.Replace(old.lines[i][0]) },
+		d.deal(len(old.lines), func(i int) string { return unescaper.Replace(old.lines[i][0]) }).write(
 			func(sheet []byte, i int) []byte { return old.lines[i].append(beginLine(sheet)) },
 			func(number int32, text string) {
 				sheets.add(int64(old.start), int64(number), int64(old.other), int64(old.other), text)
@@ -130,7 +129,7 @@ func (db *DB) upgradeSheets(ctx context.Context, tx *transaction, pin Pin) error
 	return nil
 }
 
-func (l *line) escapeMeters() error {
+func (l line) escapeMeters() error {
 	if !strings.Contains(l[5], `\`) {
 		return nil
 	}
@@ -143,7 +142,7 @@ func (l *line) escapeMeters() error {
 	return err
 }
 
-func (l *line) append(dst []byte) []byte {
+func (l line) append(dst []byte) []byte {
 	dst = append(dst, '[')
 	for _, field := range l {
 		dst = append(appendQuoted(dst, field), ',')

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
@@ -40,6 +41,8 @@ type worker struct {
 	book *Book
 	*round
 	cache
+	clerk      lines.Clerk
+	setsGiven  uint8 // by its arrivals, as in State
 	late       map[account]*Usage
 	unresolved []Unresolved
 	listed     map[listing]int64
@@ -93,6 +96,7 @@ func (b *Book) Advance(slice *fold.Slice) error {
 	}
 	b.AsOf = slice.End
 	b.reached.Store(int64(b.AsOf))
+	b.store.SweepSets(b.AsOf)
 	return nil
 }
 
@@ -131,13 +135,13 @@ func (b *Book) billRound(r *round) error {
 }
 
 // Close returns the bill of the window that the last slice ended, and begins the next.
-func (b *Book) Close() Bill {
+func (b *Book) Close() (Bill, error) {
 	b.doubtUnjoined()
-	bill := b.totals.finish(&b.Tenants, b.AsOf-b.Length)
+	bill, err := b.finish(b.totals, b.AsOf-b.Length)
 	carry := b.takeCarry()
 	bill.add(carry.Counts)
 	bill.Early = carry.Earlier
-	return bill
+	return bill, err
 }
 
 func (b *Book) newRound(slice *fold.Slice, to *totals, party party) *round {
@@ -173,7 +177,8 @@ func (b *Book) billShards(r *round, first int, some []*state.Shard) error {
 // work has the workers do tasks of a round, and then adds what they gathered to its totals.
 func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) error) error {
 	for _, w := range b.workers {
-		w.round, w.cache.totals = r, r.totals
+		w.round, w.cache.totals, w.clerk.Ledger = r, r.totals, r.totals.ledger
+		w.before.PastSets, w.after.PastSets = b.SetsGiven, b.SetsGiven
 		w.before.Former, w.after.Former = r.former, r.former && !r.revising
 		w.before.Unlabelled, w.after.Unlabelled = b.FormerUntil, b.FormerUntil
 	}
@@ -181,20 +186,22 @@ func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) err
 	cached := 0
 	for _, w := range b.workers {
 		r.totals.take(w)
+		b.SetsGiven |= w.setsGiven
 		cached += len(w.used)
 	}
 	_ = b.pool.Do(len(b.workers), cached*nanosPerSandbox, func(_, i int) error {
 		b.workers[i].rest()
 		return nil
 	})
-	return err
+	return cmp.Or(err, r.totals.ledger.Err())
 }
 
 // rest adds the worker's cache to the totals, and lets go of the round.
 func (w *worker) rest() {
 	w.flush()
+	w.clerk.Flush()
 	w.parts, w.pending, w.arrivals = wiped(w.parts), wiped(w.pending), wiped(w.arrivals)
-	w.round, w.shard = nil, nil
+	w.round, w.shard, w.cache.totals, w.clerk.Ledger = nil, nil, nil, nil
 }
 
 // wiped returns scratch space that points to nothing. It lets go of what one large round has grown, or
@@ -275,6 +282,7 @@ func (w *worker) collect(g *group) {
 	line := w.line(g.tenant)
 	for i := range w.arrivals {
 		line.Events += w.arrivals[i].Events()
+		w.setsGiven |= w.arrivals[i].Given & rules.SetBits
 	}
 }
 

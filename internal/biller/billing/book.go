@@ -16,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
@@ -86,6 +87,7 @@ type Book struct {
 	pool    spread.Pool
 	store   *state.Store
 	workers []*worker
+	room    lines.Room
 	totals  *totals // of the window that AsOf is in, or ends
 
 	// The Folder shares these.
@@ -95,7 +97,9 @@ type Book struct {
 
 // New returns an empty Book, whose files are numbered from firstFile on, which is above 0.
 func New(options Options, firstFile int64) *Book {
-	b := &Book{Options: options, State: State{Edition: edition}, Names: new(ident.Names), totals: newTotals()}
+	b := &Book{Options: options, State: State{Edition: edition}, Names: new(ident.Names)}
+	b.room.MaxBytes, b.room.Scratch = b.MaxBytes/4, b.Scratch
+	b.totals = newTotals(b.room.NewLedger())
 	b.Grid = fold.NewGrid(b.Window, b.LongestSlice, b.ShortestSlice)
 	b.pool = spread.Pool{Run: b.Spread, Workers: max(b.Workers, 1)}
 	budget := &memory.Budget{MaxBytes: b.MaxBytes, Scratch: b.Scratch}
@@ -115,6 +119,12 @@ func (b *Book) Folder() *fold.Folder {
 
 // Store returns the Book's sandboxes. Its methods count as the Book's.
 func (b *Book) Store() *state.Store { return b.store }
+
+// Discard closes the Book's scratch files. Neither the Book nor the lines of its bills can be used afterwards.
+func (b *Book) Discard() {
+	b.store.Discard()
+	b.room.Close()
+}
 
 // Bytes is the memory of the Book's sandboxes.
 func (b *Book) Bytes() int64 { return b.store.Budget.Sandboxes.Load() }

@@ -75,9 +75,11 @@ func (b *Book) CloseEarly(copies []*fold.Slice, next fold.Progress) (Bill, error
 		}
 		return event.Unset
 	})
-	party, to := b.partyOf(moves, func(t event.Time) bool { return t == end }), newTotals()
+	party, to := b.partyOf(moves, func(t event.Time) bool { return t == end }), newTotals(b.room.NewLedger())
 	if window < b.AsOf {
-		to = b.totals.split(&party, b.TenantNumber)
+		if err := b.split(&party, to); err != nil {
+			return Bill{}, err
+		}
 	}
 	for _, slice := range copies {
 		if err := b.billRound(b.newRound(slice, to, party)); err != nil {
@@ -85,7 +87,10 @@ func (b *Book) CloseEarly(copies []*fold.Slice, next fold.Progress) (Bill, error
 		}
 	}
 	b.Ahead = b.Ahead.Max(moves)
-	bill := to.finish(&b.Tenants, window)
+	bill, err := b.finish(to, window)
+	if err != nil {
+		return Bill{}, err
+	}
 	carry := b.Carried[int64(window)]
 	carry.add(bill.Counts)
 	carry.Adjustments += int64(len(bill.Adjustments))
@@ -114,9 +119,9 @@ func (b *Book) takeCarry() Carry {
 	return carry
 }
 
-// split takes some tenants out of the totals, and returns theirs.
-func (t *totals) split(p *party, number func(tenant string) uint32) *totals {
-	theirs := newTotals()
+// split moves some tenants out of the Book's totals, into others.
+func (b *Book) split(p *party, theirs *totals) error {
+	t := b.totals
 	for i := range t.stripes {
 		for j := range t.stripes[i].lines {
 			if line := &t.stripes[i].lines[j]; p.bills(line.tenant) {
@@ -127,10 +132,11 @@ func (t *totals) split(p *party, number func(tenant string) uint32) *totals {
 	}
 	t.dropEmptyLines()
 	moveIf(theirs.late, t.late, func(a account) bool { return p.bills(a.tenant) })
-	moveIf(theirs.meters, t.meters, func(a account) bool { return p.bills(a.tenant) })
 	moveIf(theirs.listed, t.listed, func(l listing) bool { return p.bills(l.tenant) })
-	moveIf(theirs.unresolved, t.unresolved, func(u Unresolved) bool { return p.bills(number(u.Tenant)) })
-	return theirs
+	moveIf(theirs.unresolved, t.unresolved, func(u Unresolved) bool { return p.bills(b.TenantNumber(u.Tenant)) })
+	all := t.ledger
+	t.ledger = b.room.NewLedger()
+	return b.pool.Do(stripes, all.Weight(), func(_, i int) error { return all.Deal(i, p.bills, theirs.ledger, t.ledger) })
 }
 
 func moveIf[K comparable, V any](to, from map[K]V, moves func(K) bool) {

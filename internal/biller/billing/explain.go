@@ -3,13 +3,15 @@ package billing
 import (
 	"cmp"
 	"encoding/hex"
+	"math/big"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 )
 
-// Stay is what one stay is charged within some time.
+// Stay is what one stay is charged within some time, while its further sizes and dimensions are the same.
 type Stay struct {
 	// Sandbox is its name. One that has had no event since an upgrade has only "#" and its old key.
 	Sandbox string
@@ -18,6 +20,8 @@ type Stay struct {
 	Began    event.Type
 	Ended    string // a rules.Ending, or "" if it still ran when the Book was saved
 	Usage
+	Sizes      sets.Sizes
+	Dimensions sets.Dimensions
 }
 
 // Explain returns a tenant's stays that touch [from, to), by sandbox and then time. It reads a
@@ -35,21 +39,56 @@ func Explain(options Options, saved State, tenant string, from, to event.Time) (
 	to, judge.Former = min(to, reached), saved.former(reached)
 	for k, r := range found {
 		verdict := judge.Bill(b.history(r.Steps, judge.Former))
-		usage := make([]Usage, len(verdict.Stays))
-		for _, c := range verdict.Charged {
-			usage[c.Stay].charge(&c.Size, max(min(c.To, to)-max(c.From, from), 0))
-		}
-		for i, s := range verdict.Stays {
-			if s.From >= to || s.From < from && s.To <= from {
+		name := cmp.Or(r.Name, "#"+hex.EncodeToString(k[:]))
+		for _, stay := range slices.Concat(b.staysOf(verdict, from, to)...) {
+			if stay.From >= to || stay.From < from && stay.To <= from {
 				continue
 			}
-			stay := Stay{Sandbox: cmp.Or(r.Name, "#"+hex.EncodeToString(k[:])), Host: b.Hosts.Value(s.Host), From: s.From, To: min(s.To, reached), Began: s.Kind, Usage: usage[i]}
-			if s.To < reached {
-				stay.Ended = s.End.String()
+			if stay.Sandbox = name; stay.To >= reached {
+				stay.To, stay.Ended = reached, ""
 			}
 			stays = append(stays, stay)
 		}
 	}
 	slices.SortStableFunc(stays, func(a, b Stay) int { return cmp.Or(cmp.Compare(a.Sandbox, b.Sandbox), cmp.Compare(a.From, b.From)) })
 	return stays, nil
+}
+
+// staysOf returns each of a verdict's stays, with what it is charged in [from, to). It divides a stay where a renew
+// has given it other further sizes or dimensions.
+func (b *Book) staysOf(verdict *rules.Verdict, from, to event.Time) [][]Stay {
+	divided := make([][]Stay, len(verdict.Stays))
+	for i, s := range verdict.Stays {
+		divided[i] = []Stay{{Host: b.Hosts.Value(s.Host), From: s.From, To: s.To, Began: s.Kind, Ended: s.End.String()}}
+	}
+	for _, c := range verdict.Covers {
+		last := &divided[c.Stay][len(divided[c.Stay])-1]
+		next := *last
+		next.Sizes, next.Dimensions = c.Sets.Sizes(&b.Sets), c.Sets.Dimensions(&b.Sets)
+		if next == *last || c.From == last.From {
+			*last = next
+			continue
+		}
+		last.To, last.Ended = c.From, rules.Renewed.String()
+		next.From, next.Began = c.From, event.Renew
+		divided[c.Stay] = append(divided[c.Stay], next)
+	}
+	at := make([]int, len(divided))
+	for _, c := range verdict.Charged {
+		parts := divided[c.Stay]
+		for at[c.Stay]+1 < len(parts) && parts[at[c.Stay]+1].From <= c.From {
+			at[c.Stay]++
+		}
+		parts[at[c.Stay]].charge(&c.Size, max(min(c.To, to)-max(c.From, from), 0))
+	}
+	return divided
+}
+
+// SizesTimes returns each of the stay's further sizes times a factor. With Running, that is its part of sizes_us.
+func (s *Stay) SizesTimes(factor Sum) map[string]*big.Int {
+	products := map[string]*big.Int{}
+	for name, amount := range s.Sizes.All {
+		products[name] = factor.Times(amount).Big()
+	}
+	return products
 }

@@ -63,7 +63,7 @@ func (p *Preview) begin() {
 	to := p.book.totals.clone()
 	for i, slice := range p.slices {
 		if i > 0 && slice.Start%p.book.Length == 0 {
-			to = newTotals()
+			to = newTotals(p.book.room.NewLedger())
 		}
 		r := p.book.newRound(slice, to, p.book.partyFor(slice))
 		r.rehearsal, r.former = true, p.book.former(p.book.AsOf)
@@ -87,7 +87,11 @@ func (p *Preview) finish() (drafts []Draft, err error) {
 			return nil, err
 		}
 		if i == len(p.rounds)-1 || p.rounds[i+1].totals != r.totals {
-			drafts = append(drafts, Draft{Start: r.window, Lines: r.totals.finish(&b.Tenants, r.window).Lines})
+			bill, err := b.finish(r.totals, r.window)
+			if err != nil {
+				return nil, err
+			}
+			drafts = append(drafts, Draft{Start: r.window, Lines: bill.Lines})
 		}
 	}
 	return drafts, nil

@@ -45,7 +45,7 @@ func (w *worker) noteUnread(v *visitor) {
 		if s.Flags&rules.Summary == 0 || s.Stop != 0 || rules.IsStop(s.Kind) || s.Until+reach <= since || w.Start <= since {
 			continue
 		}
-		leansOnPast := s.Kind == event.Renew || !s.Complete()
+		leansOnPast := s.Kind == event.Renew || !s.Complete(0)
 		for j, other := range v.charged {
 			archived := j != i && other.Flags&rules.Summary != 0 && other.Flags&rules.Archived != 0
 			if archived && (leansOnPast || other.Last()+state.Margin >= s.Place) {

@@ -6,6 +6,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 )
@@ -89,7 +90,9 @@ func (w *worker) chargeRunning(sb *state.Sandbox) {
 	if expiry == w.Start {
 		return
 	}
-	w.line(sb.Tenant).charge(&sb.Terms.Size, min(expiry, w.End)-w.Start)
+	micros := min(expiry, w.End) - w.Start
+	w.line(sb.Tenant).charge(&sb.Terms.Size, micros)
+	w.chargeLine(account{w.window, sb.Tenant}, &sb.Terms.Size, sb.Terms.Sets, micros)
 	if !sb.Terms.Sized() && w.Start == w.window {
 		w.counts.Unsized++
 	}
@@ -262,7 +265,7 @@ func (w *worker) keepSteps(sb *state.Sandbox, verdict *rules.Verdict) {
 	if stay.Kind == event.Renew { // its renews may have confirmed each other, and a stop among them would undo that
 		sb.Horizon = max(sb.Horizon, tail.Until+state.Margin)
 	}
-	if tail.Kind == event.Renew || !tail.Complete() {
+	if tail.Kind == event.Renew || !w.after.Complete(&tail.Terms) {
 		sb.Others = []rules.Step{{
 			Place: tail.Place, Before: tail.Place, Until: tail.Place, Seq: tail.Seq - 1, LastSeq: tail.Seq - 1,
 			Terms: last.Terms, Host: tail.Host, Epoch: tail.Epoch, Kind: event.Adopt, Flags: rules.StandIn,
@@ -320,23 +323,23 @@ func (w *worker) chargeDifference(sb *state.Sandbox, arrivals []fold.Arrival, be
 			order = rules.CompareCovers(before[0], after[0])
 		}
 		switch {
-		case order == 0 && before[0].Size == after[0].Size:
+		case order == 0 && before[0].Size == after[0].Size && before[0].Sets == after[0].Sets:
 			from := after[0].From
-			w.charge(sb, arrivals, &after[0].Size, max(min(before[0].To, w.Start), from), max(min(after[0].To, w.End), from))
+			w.charge(sb, arrivals, &after[0], max(min(before[0].To, w.Start), from), max(min(after[0].To, w.End), from))
 			before, after = before[1:], after[1:]
 		case order <= 0:
-			w.charge(sb, arrivals, &before[0].Size, max(min(before[0].To, w.Start), before[0].From), before[0].From)
+			w.charge(sb, arrivals, &before[0], max(min(before[0].To, w.Start), before[0].From), before[0].From)
 			before = before[1:]
 		default:
-			w.charge(sb, arrivals, &after[0].Size, after[0].From, max(min(after[0].To, w.End), after[0].From))
+			w.charge(sb, arrivals, &after[0], after[0].From, max(min(after[0].To, w.End), after[0].From))
 			after = after[1:]
 		}
 	}
 }
 
-// charge adds the time between two instants to the windows that it is in. If the second is the
-// earlier, it takes that time away.
-func (w *worker) charge(sb *state.Sandbox, arrivals []fold.Arrival, size *[rules.Dimensions]int64, from, to event.Time) {
+// charge adds the time between two instants, at a cover's sizes and dimensions, to the windows that it is in.
+// If the second is the earlier, it takes that time away.
+func (w *worker) charge(sb *state.Sandbox, arrivals []fold.Arrival, c *rules.Cover, from, to event.Time) {
 	sign := event.Time(1)
 	if to < from {
 		from, to, sign = to, from, -1
@@ -347,18 +350,33 @@ func (w *worker) charge(sb *state.Sandbox, arrivals []fold.Arrival, size *[rules
 		}
 		from = w.book.Since
 	}
+	if from < to { // a row's lines include its adjustments
+		w.chargeLine(account{w.window, sb.Tenant}, &c.Size, c.Sets, sign*(to-from))
+	}
 	for from < min(to, w.window) {
 		if w.late == nil {
 			w.late = map[account]*Usage{}
 		}
 		window := from.Window(w.book.Window)
 		end := min(to, window+w.book.Length)
-		lateUsage(w.late, account{window, sb.Tenant}).charge(size, sign*(end-from))
+		lateUsage(w.late, account{window, sb.Tenant}).charge(&c.Size, sign*(end-from))
+		w.chargeLine(account{window, sb.Tenant}, &c.Size, c.Sets, sign*(end-from))
 		from = end
 	}
 	if from < to {
-		w.line(sb.Tenant).charge(size, sign*(to-from))
+		w.line(sb.Tenant).charge(&c.Size, sign*(to-from))
 	}
+}
+
+// chargeLine gives the ledger a stretch of time, if it has further sizes or dimensions.
+func (w *worker) chargeLine(a account, size *[rules.Dimensions]int64, given rules.Sets, micros event.Time) {
+	if given == (rules.Sets{}) {
+		return
+	}
+	var usage Usage
+	usage.charge(size, micros)
+	time := usage.time()
+	w.clerk.AddTime(lines.Account{Window: a.window, Tenant: a.tenant}, given.Dimensions(&w.book.Sets), given.Sizes(&w.book.Sets), &time)
 }
 
 func (w *worker) unresolve(sb *state.Sandbox, arrivals []fold.Arrival, at event.Time, reason Reason) {

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
@@ -21,6 +22,10 @@ type State struct {
 	Runs []history.Run `json:"runs"`
 	// Merging is a file that was being written, or 0.
 	Merging int64 `json:"merging,omitzero"`
+	// Ledger is the file of the open window's further sizes, meters and lines, or 0 if it has none.
+	Ledger int64 `json:"ledger,omitzero"`
+	// SetsGiven has the rules.SetBits that any event so far has given.
+	SetsGiven uint8 `json:"sets_given,omitzero"`
 
 	// Since is the start of the first window that can be adjusted.
 	Since event.Time `json:"since,omitzero"`
@@ -46,6 +51,9 @@ type State struct {
 // Files lists those that the state needs. It will never need another with a lower number than File.
 func (s *State) Files() []int64 {
 	files := []int64{s.File}
+	if s.Ledger != 0 {
+		files = append(files, s.Ledger)
+	}
 	for _, run := range s.Runs {
 		files = append(files, run.File)
 	}
@@ -55,9 +63,21 @@ func (s *State) Files() []int64 {
 // Save writes the Book to its Pages, and returns what Load needs and how many bytes it wrote. The
 // State is good once all that was Put before it is durable.
 func (b *Book) Save() (saved State, written int64, err error) {
+	ledgerBytes, err := b.saveLedger()
+	if err != nil {
+		return State{}, 0, err
+	}
 	b.File, written, err = b.store.Save(b.appendTotals(nil))
 	b.Runs, b.Merging = b.store.Runs, b.store.Merging
-	return b.State, written, err
+	return b.State, written + ledgerBytes, err
+}
+
+func (b *Book) saveLedger() (written int64, err error) {
+	if b.Ledger = 0; b.totals.ledger.IsEmpty() {
+		return 0, b.totals.ledger.Err()
+	}
+	b.Ledger = b.store.NewFile()
+	return b.totals.ledger.Save(b.Pages, b.Ledger, b.Names)
 }
 
 // Load fills a new Book with a saved one.
@@ -71,6 +91,11 @@ func (b *Book) Load(saved State) error {
 	}
 	b.reached.Store(int64(b.AsOf))
 	b.store.Runs = saved.Runs
+	if saved.Ledger != 0 {
+		if err := b.totals.ledger.Load(b.Pages, saved.Ledger, b.Names); err != nil {
+			return err
+		}
+	}
 	return b.store.Load(saved.File, b.readTotals)
 }
 
@@ -97,15 +122,7 @@ func (b *Book) appendTotals(dst []byte) []byte {
 		appendAccount(a)
 		dst = u.append(dst)
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(t.meters)))
-	for a := range t.meters {
-		meters := t.metersOf(a)
-		appendAccount(a)
-		dst = binary.AppendUvarint(dst, uint64(len(meters)))
-		for _, m := range meters {
-			dst = m.Sum.Append(varint.AppendSized(dst, m.Name))
-		}
-	}
+	dst = append(dst, 0) // the count of the meters that release 0.3 kept here, and not in the ledger
 	dst = binary.AppendUvarint(dst, uint64(len(t.unresolved)))
 	for u := range t.unresolved {
 		dst = binary.AppendVarint(dst, int64(u.For))
@@ -126,6 +143,7 @@ func (b *Book) appendTotals(dst []byte) []byte {
 func (b *Book) readTotals(r *varint.Reader) {
 	t := b.totals
 	readAccount := func() account { return account{event.Time(r.Int()), b.TenantNumber(ident.Borrow(r.Sized()))} }
+	clerk := lines.Clerk{Ledger: t.ledger}
 	t.Counts = Counts{Lapsed: r.Int(), Ignored: r.Int(), Unsized: r.Int()}
 	for range r.UpTo(r.Len()) {
 		tenant := b.TenantNumber(ident.Borrow(r.Sized()))
@@ -139,9 +157,11 @@ func (b *Book) readTotals(r *varint.Reader) {
 		a := readAccount()
 		for range r.UpTo(r.Len()) {
 			name := r.Sized()
-			t.addMeter(a, ident.Borrow(name), wide.Read(r))
+			sum := wide.Read(r)
+			addMeter(&clerk, (b.AsOf - 1).Window(b.Window), a, "", ident.Borrow(name), sum)
 		}
 	}
+	clerk.Flush()
 	for range r.UpTo(r.Len()) {
 		text := func() string { return string(r.Sized()) }
 		t.unresolved[Unresolved{For: event.Time(r.Int()), Reason: Reason(text()), Tenant: text(), Sandbox: text(), Cell: text(), Detail: text()}] = true

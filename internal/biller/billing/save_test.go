@@ -44,7 +44,7 @@ func FuzzSavedBook(f *testing.F) {
 		testkit.Check(t, err)
 		again, err := load(pages, saved)
 		testkit.Check(t, err)
-		if got, want := again.Close(), book.Close(); !reflect.DeepEqual(got, want) {
+		if got, want := testkit.Must(again.Close()), testkit.Must(book.Close()); !reflect.DeepEqual(got, want) {
 			t.Fatalf("the bill %+v comes back as %+v", want, got)
 		}
 	})

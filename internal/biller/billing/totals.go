@@ -1,19 +1,15 @@
 package billing
 
 import (
-	"cmp"
-	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 )
 
 // stripes is how many locks the tenants' usage is behind.
-const stripes = 64
+const stripes = lines.Stripes
 
 // account is a tenant's part of the window that starts at a time.
 type account struct {
@@ -25,7 +21,7 @@ type account struct {
 type totals struct {
 	stripes    [stripes]stripe // usage in the window itself
 	late       map[account]*Usage
-	meters     map[account]meters
+	ledger     *lines.Ledger // the further sizes, the meters and the lines
 	unresolved map[Unresolved]bool
 	listed     map[listing]int64 // see listed.go
 	Counts
@@ -43,8 +39,8 @@ type tenantUsage struct {
 	Usage
 }
 
-func newTotals() *totals {
-	return &totals{late: map[account]*Usage{}, meters: map[account]meters{}, unresolved: map[Unresolved]bool{}, listed: map[listing]int64{}}
+func newTotals(ledger *lines.Ledger) *totals {
+	return &totals{late: map[account]*Usage{}, ledger: ledger, unresolved: map[Unresolved]bool{}, listed: map[listing]int64{}}
 }
 
 // add is safe for concurrent use. It gives the tenant a line, even if the usage is zero.
@@ -81,6 +77,14 @@ func (s *stripe) line(tenant uint32) *Usage {
 	return &s.lines[s.index[at]-1].Usage
 }
 
+// empty drops the stripe's tenants, and keeps its memory.
+func (s *stripe) empty() {
+	for i := range s.lines {
+		s.index[s.lines[i].tenant/stripes] = 0
+	}
+	s.lines = s.lines[:0]
+}
+
 func lateUsage(late map[account]*Usage, a account) *Usage {
 	u := late[a]
 	if u == nil {
@@ -88,50 +92,6 @@ func lateUsage(late map[account]*Usage, a account) *Usage {
 		late[a] = u
 	}
 	return u
-}
-
-// meters are an account's sums. Most accounts have a few, and one may have millions.
-type meters struct {
-	list   []Meter
-	sorted int // so many of the list are in order of name, each once; those after are as they came
-}
-
-func (t *totals) addMeter(a account, name string, sum wide.Sum) {
-	m := t.meters[a]
-	if at, found := slices.BinarySearchFunc(m.list[:m.sorted], Meter{Name: name}, compareMeters); found {
-		m.list[at].Sum.Add(sum)
-		return
-	}
-	if m.list = append(m.list, Meter{strings.Clone(name), sum}); len(m.list) > 2*m.sorted {
-		m.sort()
-	}
-	t.meters[a] = m
-}
-
-func compareMeters(a, b Meter) int { return strings.Compare(a.Name, b.Name) }
-
-// sort puts the whole list in order, and adds up the sums of each name.
-func (m *meters) sort() {
-	slices.SortFunc(m.list, compareMeters)
-	joined := m.list[:0]
-	for _, meter := range m.list {
-		if last := len(joined) - 1; last >= 0 && joined[last].Name == meter.Name {
-			joined[last].Sum.Add(meter.Sum)
-		} else {
-			joined = append(joined, meter)
-		}
-	}
-	m.list, m.sorted = joined, len(joined)
-}
-
-// metersOf returns an account's meters by name.
-func (t *totals) metersOf(a account) []Meter {
-	m := t.meters[a]
-	if m.sorted < len(m.list) {
-		m.sort()
-		t.meters[a] = m
-	}
-	return m.list
 }
 
 // take moves what a worker has gathered into the totals, but for its cache.
@@ -150,7 +110,7 @@ func (t *totals) take(w *worker) {
 }
 
 func (t *totals) clone() *totals {
-	twin := newTotals()
+	twin := newTotals(t.ledger.Clone())
 	for i := range t.stripes {
 		twin.stripes[i].index = slices.Clone(t.stripes[i].index)
 		twin.stripes[i].lines = slices.Clone(t.stripes[i].lines)
@@ -158,56 +118,7 @@ func (t *totals) clone() *totals {
 	for a, u := range t.late {
 		twin.late[a] = new(*u)
 	}
-	for a, m := range t.meters {
-		twin.meters[a] = meters{slices.Clone(m.list), m.sorted}
-	}
 	return twin
-}
-
-// finish returns the bill of the window that starts at a time, and empties the totals.
-func (t *totals) finish(tenants *ident.Table[string], window event.Time) Bill {
-	t.finishListed(tenants)
-	bill := Bill{Counts: t.Counts, Unresolved: slices.SortedFunc(maps.Keys(t.unresolved), compareUnresolved)}
-	bill.Adjustments = t.adjust(tenants, window)
-	count := 0
-	for i := range t.stripes {
-		count += len(t.stripes[i].lines)
-	}
-	bill.Lines = make([]Line, 0, count)
-	for i := range t.stripes {
-		s := &t.stripes[i]
-		for j := range s.lines {
-			u := &s.lines[j]
-			s.index[u.tenant/stripes] = 0
-			bill.Lines = append(bill.Lines, Line{Tenant: tenants.Value(u.tenant), Usage: u.Usage, Meters: t.metersOf(account{window, u.tenant})})
-		}
-		s.lines = s.lines[:0]
-	}
-	t.late, t.meters, t.unresolved, t.Counts = map[account]*Usage{}, map[account]meters{}, map[Unresolved]bool{}, Counts{}
-	return bill
-}
-
-// adjust lists the adjustments, and adds them to the window's own usage.
-func (t *totals) adjust(tenants *ident.Table[string], window event.Time) (adjustments []Adjustment) {
-	t.dropEmptyLines()
-	for a := range t.meters {
-		if a.window != window {
-			lateUsage(t.late, a)
-		}
-	}
-	for a, u := range t.late {
-		meters := t.metersOf(a)
-		if *u == (Usage{}) && len(meters) == 0 {
-			continue
-		}
-		adjustments = append(adjustments, Adjustment{a.window, Line{tenants.Value(a.tenant), *u, meters}})
-		t.add(a.tenant, u)
-		for _, m := range meters {
-			t.addMeter(account{window, a.tenant}, m.Name, m.Sum)
-		}
-	}
-	slices.SortFunc(adjustments, func(a, b Adjustment) int { return cmp.Or(cmp.Compare(a.For, b.For), cmp.Compare(a.Tenant, b.Tenant)) })
-	return adjustments
 }
 
 // dropEmptyLines takes out the tenants for whom a later slice took back all that an earlier one charged.
@@ -225,11 +136,6 @@ func (t *totals) dropEmptyLines() {
 			s.lines = s.lines[:last]
 		}
 	}
-}
-
-func compareUnresolved(a, b Unresolved) int {
-	return cmp.Or(cmp.Compare(a.For, b.For), cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Sandbox, b.Sandbox),
-		cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Detail, b.Detail))
 }
 
 // cache gathers a worker's usage by tenant, so that a large tenant's lock is seldom taken.

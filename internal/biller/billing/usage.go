@@ -4,6 +4,7 @@ import (
 	"math/big"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 )
@@ -19,7 +20,8 @@ type Row struct {
 	SizesUS     map[string]*big.Int // microseconds times each further size, without sums of 0; nil if none is left
 	Values      map[string]*big.Int // the sum of each meter; nil if there is none
 	Lines       []RowLine           // nil if no amount has dimensions, or if the lines have not been read
-	Commit      int64               // the number of the commit that wrote it; 0 if it is provisional, or in format 2
+	Stored      StoredLines
+	Commit      int64 // the number of the commit that wrote it; 0 if it is provisional, or in format 2
 }
 
 // Usage is a count of events, and time that is charged.
@@ -44,32 +46,20 @@ func (u *Usage) add(v *Usage) {
 	u.Sized[rules.Memory].Add(v.Sized[rules.Memory])
 }
 
-// Meter is the sum of a value that is no size.
-type Meter struct {
-	Name string
-	Sum  wide.Sum
+func (u *Usage) time() lines.Time {
+	return lines.Time{u.Running, u.Sized[rules.VCPU], u.Sized[rules.Memory]}
 }
+
+// Meter is the sum of a value that is no size.
+type Meter = lines.Named
 
 // Line is one tenant's usage, as it is written.
 type Line struct {
 	Tenant string
 	Usage
-	Meters []Meter // by name
-}
-
-// Row returns the line as a row of the window [start, end).
-func (l *Line) Row(start, end event.Time) Row {
-	row := Row{
-		Start: start, End: end, Tenant: l.Tenant, Events: l.Events,
-		RunningUS: l.Running.Big(), VCPUMilliUS: l.Sized[rules.VCPU].Big(), MemoryMiBUS: l.Sized[rules.Memory].Big(),
-	}
-	if len(l.Meters) > 0 {
-		row.Values = make(map[string]*big.Int, len(l.Meters))
-	}
-	for _, m := range l.Meters {
-		row.Values[m.Name] = m.Sum.Big()
-	}
-	return row
+	Sizes  []lines.Named // microseconds times each further size, by name
+	Meters []Meter       // by name
+	Lines  lines.List
 }
 
 // Bill is what a window closes with.

@@ -103,7 +103,11 @@ func (c *Closer) Close(s *Sealed) (commit Commit, err error) {
 		if err := c.disputeLost(start, c.tallies); err != nil {
 			return commit, err
 		}
-		commit.Window, commit.Repeated = c.closeWindow(s, start)
+		bill, err := c.book.Close()
+		if err != nil {
+			return commit, err
+		}
+		commit.Window, commit.Repeated = c.closeWindow(s, start, bill)
 	}
 	return commit, nil
 }
@@ -163,8 +167,8 @@ func (c *Closer) note(s *Sealed, cursor func(*sealedCell) cell.Cursor) {
 	}
 }
 
-func (c *Closer) closeWindow(s *Sealed, start event.Time) (fresh, repeated *Window) {
-	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, CellLevels: s.levels(), Bill: c.book.Close()}
+func (c *Closer) closeWindow(s *Sealed, start event.Time, bill billing.Bill) (fresh, repeated *Window) {
+	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, CellLevels: s.levels(), Bill: bill}
 	c.tallies, c.seqs = make([]event.Tally, c.Cells), make([]Seqs, c.Cells)
 	if start < c.saved.ClosedThrough {
 		c.carry(w.Unresolved...)

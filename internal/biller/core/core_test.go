@@ -144,7 +144,7 @@ func (x *trial) finish() *memdb.Biller {
 
 func (x *trial) adjustments(w *core.Window) (rows []billing.Row) {
 	for _, a := range w.Adjustments {
-		rows = append(rows, a.Row(a.For, a.For.Add(x.Window)))
+		rows = append(rows, billingtest.RowOf(&a.Line, a.For, a.For.Add(x.Window)))
 	}
 	return rows
 }
@@ -241,6 +241,19 @@ func TestP9BillsAreThoseOfTheNaiveRules(t *testing.T) {
 func TestP9TrackedBillsAreThoseOfTheNaiveRules(t *testing.T) {
 	testkit.Slow(t)
 	compareWithNaive(t, map[string]func(uint64) billingtest.History{"tracked": billingtest.GenerateTracked, "scrambled": billingtest.GenerateScrambled})
+}
+
+// P9 holds for each line, so a late change of size or dimension is adjusted line by line.
+func TestP9LinesAreThoseOfTheNaiveRules(t *testing.T) {
+	testkit.Slow(t)
+	kinds := map[string]func(uint64) billingtest.History{
+		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "moves": billingtest.GenerateMoves, "reuses": billingtest.GenerateReuses,
+		"busy": billingtest.GenerateBusy, "tracked": billingtest.GenerateTracked, "scrambled": billingtest.GenerateScrambled,
+	}
+	for kind, generate := range kinds {
+		kinds[kind] = func(seed uint64) billingtest.History { return generate(seed).WithSets(seed) }
+	}
+	compareWithNaive(t, kinds)
 }
 
 func compareWithNaive(t *testing.T, kinds map[string]func(uint64) billingtest.History) {

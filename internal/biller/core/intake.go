@@ -343,5 +343,5 @@ func (in *Intake) Preview(windows int) *billing.Preview {
 // Discard closes the scratch files. Neither the Intake nor its Closer can be used afterwards.
 func (in *Intake) Discard() {
 	in.Folder.Discard()
-	in.book.Store().Discard()
+	in.book.Discard()
 }

@@ -29,10 +29,19 @@ func (h History) Bill(start event.Time) []billing.Row { return h.Close(start).Ro
 // RowsOf returns lines as the rows of the window [start, end), by tenant.
 func RowsOf(lines []billing.Line, start, end event.Time) (rows []billing.Row) {
 	for i := range lines {
-		rows = append(rows, lines[i].Row(start, end))
+		rows = append(rows, RowOf(&lines[i], start, end))
 	}
 	slices.SortFunc(rows, func(a, b billing.Row) int { return strings.Compare(a.Tenant, b.Tenant) })
 	return rows
+}
+
+// RowOf returns one tenant's usage as a row with its lines.
+func RowOf(usage *billing.Line, start, end event.Time) billing.Row {
+	row, err := usage.RowWithLines(start, end)
+	if err != nil {
+		panic(err)
+	}
+	return row
 }
 
 // Text prints rows so that equal ones give equal text.
@@ -40,6 +49,10 @@ func Text(rows []billing.Row) (text string) {
 	for _, r := range rows {
 		text += fmt.Sprintf("%v..%v %q events=%d running=%v vcpu=%v memory=%v %v\n",
 			r.Start, r.End, r.Tenant, r.Events, r.RunningUS, r.VCPUMilliUS, r.MemoryMiBUS, r.Values)
+		if r.SizesUS != nil {
+			text += fmt.Sprintf("  sizes=%v\n", r.SizesUS)
+		}
+		text += LinesText(r.Lines)
 	}
 	return text
 }

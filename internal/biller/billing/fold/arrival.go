@@ -84,7 +84,7 @@ func (t *track) appendStep(dst []byte) []byte {
 	if !t.base.follows {
 		dst = binary.AppendUvarint(dst, uint64(t.base.seq))
 	}
-	return t.AppendAfter(dst, t.base.last, t.base.seq, t.base.sameTerms)
+	return t.AppendAfter(dst, t.base.last, t.base.seq, t.base.sameTerms, nil)
 }
 
 // ReadArrivals decodes the first of some records of a slice, or only its first step. It keeps
@@ -105,12 +105,12 @@ func ReadArrivals(dst []Arrival, records []byte, slice event.Time, onlyFirst boo
 		if first {
 			step.LastSeq = event.Seq(r.Uint())
 			a.Step, a.After, name = step, step.LastSeq, nil
-			a.Read(&r)
+			a.Read(&r, nil)
 			continue
 		}
 		before := &dst[len(dst)-2].Step
 		a.Step = *before
-		a.Read(&r)
+		a.Read(&r, nil)
 		a.After = seqBefore(before, a.Place)
 	}
 	if r.Bad() {

@@ -22,6 +22,7 @@ const (
 // meter is one of a tenant's summed values, in the window that starts at a time.
 type meter struct {
 	tenant, name string
+	dimensions   string // a sets.Dimensions
 	window       event.Time
 	use          Use
 }
@@ -47,6 +48,7 @@ type draft struct {
 	start, window event.Time
 	tallies       []event.Tally // by cell
 	meters        map[meter]*wide.Sum
+	meterText     int // the bytes of the meters' dimensions
 	memory.Records
 	segments []segment
 }
@@ -54,7 +56,7 @@ type draft struct {
 // segment is some of a slice's arrivals, with a part for each shard and then one for the meters. A
 // part that is not empty ends with room for a CRC-32C, which is filled if it goes to a file.
 //
-//	meter  tenant text | name text | window | use | sum
+//	meter  tenant text | name text | dimensions text | window | use | sum
 type segment struct {
 	data   []byte // nil if it is only in file
 	file   *file
@@ -66,7 +68,7 @@ type segment struct {
 const MeterPart = ident.Shards
 
 func (d *draft) bytes() int64 {
-	n := draftBytes + d.Room + meterBytes*len(d.meters)
+	n := draftBytes + d.Room + meterBytes*len(d.meters) + d.meterText
 	for i := range d.segments {
 		n += indexBytes + len(d.segments[i].data)
 	}
@@ -118,6 +120,7 @@ func newSegment(drafts ...*draft) segment {
 		all = append(all, d.Chunks()...)
 		for m, sum := range d.meters {
 			sums = varint.AppendSized(varint.AppendSized(sums, m.tenant), m.name)
+			sums = varint.AppendSized(sums, m.dimensions)
 			sums = sum.Append(append(binary.AppendVarint(sums, int64(m.window)), byte(m.use)))
 		}
 	}
@@ -159,7 +162,7 @@ func merge(drafts ...*draft) {
 	}
 	for _, d := range drafts {
 		d.Release()
-		d.meters = nil
+		d.meters, d.meterText = nil, 0
 		if d != first {
 			first.segments = append(first.segments, d.segments...)
 			d.segments = nil
@@ -172,7 +175,7 @@ func (w *folder) countGuessed(d *draft, c *event.Columns, moves []event.Move, be
 	for ; len(moves) > 0 && moves[0].Index < before; moves = moves[1:] {
 		if i := moves[0].Index; d != nil && moves[0].Guessed {
 			shape := &c.Shapes[c.Refs[i]]
-			w.meter(d, meter{shape.Tenant, shape.Sandbox, w.config.windowOf(w.places[i]), Guessed}).AddProduct(1, 1)
+			w.meter(d, meter{shape.Tenant, shape.Sandbox, "", w.config.windowOf(w.places[i]), Guessed}).AddProduct(1, 1)
 		}
 	}
 	return moves

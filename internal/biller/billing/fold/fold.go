@@ -134,6 +134,7 @@ type folder struct {
 	strides []stride // by shape; all zero between calls of extend
 	places  []event.Time
 	meters  []*wide.Sum
+	text    []byte // of a set
 	record  []byte
 	links   []uint32 // as in a trail
 
@@ -259,6 +260,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	warm.Slice(c.Times)
 	warm.Slice(c.Refs)
 	warm.Slice(c.Types)
+	w.resolveSets(c)
 	w.meters = w.meters[:0]
 	began := p.latest
 	w.places = PlacesOf(c, w.places)
@@ -321,17 +323,18 @@ func (w *folder) sumMeters(d *draft, p *producer, shapes []event.Shape, refs []u
 		}
 		if places[i] < d.window {
 			if w.crossesRecovery(p.cell, shape.Tenant, places[i], d.window) {
-				w.meter(d, meter{shape.Tenant, shape.Sandbox, w.config.windowOf(places[i]), maybeBilled}).AddProduct(1, 1)
+				w.meter(d, meter{shape.Tenant, shape.Sandbox, "", w.config.windowOf(places[i]), maybeBilled}).AddProduct(1, 1)
 			}
 			for j, amount := range mine {
-				w.meter(d, meter{shape.Tenant, shape.Meters[j], w.config.windowOf(places[i]), Summed}).AddProduct(amount, 1)
+				w.meter(d, meter{shape.Tenant, shape.Meters[j], w.dimensionsOf(shape), w.config.windowOf(places[i]), Summed}).AddProduct(amount, 1)
 			}
 			continue
 		}
 		if s.draft != d {
 			s.draft, s.meters = d, int32(len(w.meters))
+			dimensions := w.dimensionsOf(shape)
 			for _, name := range shape.Meters {
-				w.meters = append(w.meters, w.meter(d, meter{shape.Tenant, name, d.window, Summed}))
+				w.meters = append(w.meters, w.meter(d, meter{shape.Tenant, name, dimensions, d.window, Summed}))
 			}
 		}
 		for j, amount := range mine {
@@ -348,8 +351,9 @@ func (w *folder) meter(d *draft, m meter) *wide.Sum {
 			d.meters = map[meter]*wide.Sum{}
 		}
 		sum = new(wide.Sum)
-		d.meters[meter{strings.Clone(m.tenant), strings.Clone(m.name), m.window, m.use}] = sum
-		w.bytes += meterBytes
+		d.meters[meter{strings.Clone(m.tenant), strings.Clone(m.name), strings.Clone(m.dimensions), m.window, m.use}] = sum
+		d.meterText += len(m.dimensions)
+		w.bytes += int64(meterBytes + len(m.dimensions))
 	}
 	return sum
 }

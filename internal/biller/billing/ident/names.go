@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
@@ -115,10 +116,11 @@ func WarmNumbers(n *Table[string], some []string) {
 	}
 }
 
-// Names numbers the tenants and hosts that a biller has met. The numbers never outlast the process.
+// Names numbers the tenants, hosts and sets that a biller has met. The numbers never outlast the process.
 type Names struct {
 	Tenants Table[string]
 	Hosts   Table[rules.Host]
+	Sets    sets.Table
 }
 
 // TenantNumber returns a tenant's number, and copies the name if it is new.

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
@@ -15,23 +16,27 @@ const (
 	hasStopChange = 1 << 8
 	marksShift    = 9
 	hasBoot       = 1 << 11
+	setsShift     = 9 // moves SetBits to just above hasBoot
 
 	storedNote = 7 // the kind of a note, which must fit in three bits
 )
 
 // Append encodes all of a step but its host, as it differs from a base. Numbers are varints, and
-// brackets are left out if empty. Steps in pages of version 3 have the same form, with no change, boot or marks.
+// brackets are left out if empty. Steps in pages of version 3 have the same form, with no change, boot, marks or sets.
+// A set is its length and its bytes, from a table.
 //
 //	kind + 8 × stop + 64 × same terms + 128 × has change + 256 × stop has change + 512 × marks |
 //	[change (6)] | [stop's change (6)] |
-//	[epoch | terms given + 8 × flags + 2048 × has boot | [boot (8)] | [lease in ms] | 2 × [size]] |
+//	[epoch | terms given + 8 × flags + 2048 × has boot + 4096 × sets given | [boot (8)] | [lease in ms] | 2 × [size] | 2 × [set]] |
 //	place − base's last | seq − base's last | renews | [until − place | until − before | last seq − seq | gap in ms] | [stop − until]
-func (s *Step) Append(dst []byte, base *Step) []byte {
-	return s.AppendAfter(dst, base.Last(), base.LastSeq, s.Epoch == base.Epoch && s.Flags == base.Flags && s.Boot == base.Boot && s.Equal(&base.Terms))
+func (s *Step) Append(dst []byte, base *Step, table *sets.Table) []byte {
+	same := s.Epoch == base.Epoch && s.Flags == base.Flags && s.Boot == base.Boot && s.Equal(&base.Terms)
+	return s.AppendAfter(dst, base.Last(), base.LastSeq, same, table)
 }
 
 // AppendAfter is Append, given the base's Last and LastSeq, and whether it has the same epoch, flags, terms and boot.
-func (s *Step) AppendAfter(dst []byte, last event.Time, lastSeq event.Seq, same bool) []byte {
+// With no table it gives each set by its number, for steps that are read again before their slice has been billed.
+func (s *Step) AppendAfter(dst []byte, last event.Time, lastSeq event.Seq, same bool, table *sets.Table) []byte {
 	kinds := uint64(min(s.Kind, storedNote)) | uint64(s.Stop)<<3 | uint64(s.Marks)<<marksShift
 	if same {
 		kinds |= sameTerms
@@ -42,7 +47,7 @@ func (s *Step) AppendAfter(dst []byte, last event.Time, lastSeq event.Seq, same 
 		dst = s.appendChanges(dst, kinds)
 	}
 	if !same {
-		dst = s.appendTerms(dst)
+		dst = s.appendTerms(dst, table)
 	}
 	dst = binary.AppendVarint(dst, int64(s.Place-last))
 	dst = binary.AppendVarint(dst, int64(s.Seq-lastSeq))
@@ -71,9 +76,9 @@ func (s *Step) appendChanges(dst []byte, kinds uint64) []byte {
 	return append(append(binary.AppendUvarint(dst, kinds), change...), stopChange...)
 }
 
-func (s *Step) appendTerms(dst []byte) []byte {
+func (s *Step) appendTerms(dst []byte, table *sets.Table) []byte {
 	dst = binary.AppendUvarint(dst, uint64(s.Epoch))
-	if bits := uint64(s.Given) | uint64(s.Flags)<<3; s.Boot == Untracked {
+	if bits := uint64(s.Given&allTerms) | uint64(s.Flags)<<3 | uint64(s.Given&SetBits)<<setsShift; s.Boot == Untracked {
 		dst = binary.AppendUvarint(dst, bits)
 	} else {
 		dst = binary.BigEndian.AppendUint64(binary.AppendUvarint(dst, bits|hasBoot), uint64(s.Boot))
@@ -86,11 +91,20 @@ func (s *Step) appendTerms(dst []byte) []byte {
 			dst = binary.AppendVarint(dst, size)
 		}
 	}
+	for i, number := range s.Sets {
+		switch {
+		case s.Given&(firstSetBit<<i) == 0:
+		case table == nil:
+			dst = binary.AppendUvarint(dst, uint64(number))
+		default:
+			dst = varint.AppendSized(dst, table.Text(number))
+		}
+	}
 	return dst
 }
 
 // Read decodes what Append wrote, into the step that was its base. It leaves Host as it is.
-func (s *Step) Read(r *varint.Reader) {
+func (s *Step) Read(r *varint.Reader, table *sets.Table) {
 	last, kinds := s.Last(), r.Uint()
 	s.Kind, s.Stop = event.Type(kinds&7), event.Type(kinds>>3&7)
 	if s.Kind == storedNote {
@@ -104,7 +118,7 @@ func (s *Step) Read(r *varint.Reader) {
 		copy(s.StopChange[:], r.Take(len(s.StopChange)))
 	}
 	if kinds&sameTerms == 0 {
-		s.readTerms(r)
+		s.readTerms(r, table)
 	}
 	s.Place = last + event.Time(r.Int())
 	s.Seq = s.LastSeq + event.Seq(r.Int())
@@ -138,10 +152,10 @@ func (s *Step) isWellMarked() bool {
 	}
 }
 
-func (s *Step) readTerms(r *varint.Reader) {
+func (s *Step) readTerms(r *varint.Reader, table *sets.Table) {
 	s.Epoch = event.Epoch(r.Uint())
 	bits := r.Uint()
-	s.Terms, s.Flags = Terms{Given: uint8(bits & allTerms)}, Flags(bits>>3)
+	s.Terms, s.Flags = Terms{Given: uint8(bits&allTerms | bits>>setsShift&SetBits)}, Flags(bits>>3)
 	s.Boot = Untracked
 	if bits&hasBoot != 0 {
 		var boot [event.BootBytes]byte
@@ -154,6 +168,15 @@ func (s *Step) readTerms(r *varint.Reader) {
 	for d := range s.Size {
 		if s.Given&(1<<d) != 0 {
 			s.Size[d] = r.Int()
+		}
+	}
+	for i := range s.Sets {
+		switch {
+		case s.Given&(firstSetBit<<i) == 0:
+		case table == nil:
+			s.Sets[i] = sets.Number(r.Uint())
+		default:
+			s.Sets[i] = table.Number(r.Sized(), event.Unset)
 		}
 	}
 }

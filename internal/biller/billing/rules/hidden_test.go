@@ -21,7 +21,7 @@ func overtaking(r *rand.Rand) (single, joined []Step, places [][]event.Time) {
 		for seq := range event.Seq(4 + r.IntN(30)) {
 			if seq == 0 || r.IntN(others) == 0 {
 				terms = Terms{}
-				terms.Update(&Terms{pick(r, 3*tenth, Slack, 30*Slack), [Dimensions]int64{1 + r.Int64N(2), 1}, pick[uint8](r, 0, 3, 4, 7, 7, 7)})
+				terms.Update(&Terms{pick(r, 3*tenth, Slack, 30*Slack), [Dimensions]int64{1 + r.Int64N(2), 1}, Sets{}, pick[uint8](r, 0, 3, 4, 7, 7, 7)})
 			}
 			now += pick[event.Time](r, 0, 1, 1, 2, 3, 7) * tenth
 			s := Step{Kind: event.Renew, Place: now, Seq: seq + 1, LastSeq: seq + 1, Terms: terms, Host: host, Epoch: 1}

@@ -51,7 +51,8 @@ func (j *Judge) billPlain(steps []Step) bool {
 			j.Lapses = append(j.Lapses, stay.To)
 		}
 		if stay.To > s.Place {
-			cover.From, cover.To, cover.Size, cover.Given = s.Place, stay.To, terms.Size, terms.Given
+			cover.From, cover.To = s.Place, stay.To
+			cover.Size, cover.Sets, cover.Given = terms.Size, terms.Sets, terms.Given
 			j.Covers = appendCover(j.Covers, cover)
 		}
 	}
@@ -83,7 +84,7 @@ func undoubted(steps []Step) bool {
 
 // plainTerms is rule 3 for the stay that a step begins, given the last terms and whether their stay is open.
 func (j *Judge) plainTerms(s *Step, last Terms, open bool) Terms {
-	if s.Kind == event.Claim && !open || s.Complete() || s.Flags&StandIn != 0 {
+	if s.Kind == event.Claim && !open || j.Complete(&s.Terms) || s.Flags&StandIn != 0 {
 		return Terms{}
 	}
 	j.NeedsPast = j.NeedsPast || len(j.Stays) == 0

@@ -28,7 +28,7 @@ func nearlyPlain(r *rand.Rand) (steps []Step) {
 		s := Step{Kind: event.Type(1 + r.IntN(6)), Place: now, Before: now, Until: now, Seq: seq, LastSeq: seq, Epoch: 1}
 		if !IsStop(s.Kind) {
 			s.Terms = Terms{}
-			s.Update(&Terms{pick(r, 0, Slack, 3*Slack, 2*AssumedLease), [Dimensions]int64{r.Int64N(3), r.Int64N(3)}, pick[uint8](r, 0, 1, 3, 4, 7, 7)})
+			s.Update(&Terms{pick(r, 0, Slack, 3*Slack, 2*AssumedLease), [Dimensions]int64{r.Int64N(3), r.Int64N(3)}, Sets{}, pick[uint8](r, 0, 1, 3, 4, 7, 7)})
 			for range pick(r, 0, 0, 1, 2, 4) {
 				s.Widen(wait())
 				seq++

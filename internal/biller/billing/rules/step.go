@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 )
 
 const (
@@ -20,18 +21,40 @@ const (
 	Dimensions
 )
 
-// Terms are a lease and sizes, each of which may be missing. What is missing is zero.
+// The sets that terms include. An event replaces each of them whole.
+const (
+	MoreSizes    = iota // a sets.Sizes
+	DimensionSet        // a sets.Dimensions
+	setKinds
+)
+
+// Sets has the number of each set in a sets.Table.
+type Sets [setKinds]sets.Number
+
+// Sizes returns the further sizes, given the table that numbered them.
+func (s Sets) Sizes(table *sets.Table) sets.Sizes { return sets.Sizes(table.Text(s[MoreSizes])) }
+
+// Dimensions returns the dimensions, given the table that numbered them.
+func (s Sets) Dimensions(table *sets.Table) sets.Dimensions {
+	return sets.Dimensions(table.Text(s[DimensionSet]))
+}
+
+// Terms are a lease, sizes and dimensions, each of which may be missing. What is missing is zero.
 type Terms struct {
 	Lease event.Time
 	Size  [Dimensions]int64
-	Given uint8 // a bit for each size, and then LeaseBit
+	Sets  Sets
+	Given uint8 // a bit for each size, then LeaseBit, and then a bit for each set
 }
 
 // The bits of Terms.Given.
 const (
 	LeaseBit = 1 << Dimensions
 	SizeBits = LeaseBit - 1
-	allTerms = 2*LeaseBit - 1
+	allTerms = 2*LeaseBit - 1 // but for the sets
+
+	firstSetBit = 2 * LeaseBit
+	SetBits     = (1<<setKinds - 1) * firstSetBit
 )
 
 // TermsOf reads the sizes of a shape.
@@ -57,14 +80,30 @@ func (t *Terms) Set(sizes []event.Value) {
 	}
 }
 
+// SetSets gives the terms the further sizes and dimensions of a shape. It numbers them in a table, which keeps them
+// until a time has been billed. It works in room, and returns that for the next call.
+func (t *Terms) SetSets(shape *event.Shape, table *sets.Table, until event.Time, room []byte) []byte {
+	if shape.MoreSizes != nil {
+		room = sets.AppendSizes(room[:0], shape.MoreSizes)
+		t.Sets[MoreSizes] = table.Number(room, until)
+		t.Given |= firstSetBit << MoreSizes
+	}
+	if shape.Dimensions != nil {
+		room = sets.AppendDimensions(room[:0], shape.Dimensions)
+		t.Sets[DimensionSet] = table.Number(room, until)
+		t.Given |= firstSetBit << DimensionSet
+	}
+	return room
+}
+
 // Leased reports whether the terms have a lease.
 func (t *Terms) Leased() bool { return t.Given&LeaseBit != 0 }
 
 // Sized reports whether the terms have vcpu_milli.
 func (t *Terms) Sized() bool { return t.Given&(1<<VCPU) != 0 }
 
-// Complete reports whether the terms have a lease and every size.
-func (t *Terms) Complete() bool { return t.Given == allTerms }
+// Complete reports whether the terms have a lease, both built-in sizes, and the sets with some bits of Given.
+func (t *Terms) Complete(setBits uint8) bool { return (allTerms|setBits)&^t.Given == 0 }
 
 // Reach is how long an event covers if nothing follows it.
 func (t *Terms) Reach() event.Time {
@@ -76,7 +115,7 @@ func (t *Terms) Reach() event.Time {
 
 // Equal is ==, which the compiler would not inline.
 func (t *Terms) Equal(u *Terms) bool {
-	return int64(t.Lease^u.Lease)|(t.Size[VCPU]^u.Size[VCPU])|(t.Size[Memory]^u.Size[Memory])|int64(t.Given^u.Given) == 0
+	return int64(t.Lease^u.Lease)|(t.Size[VCPU]^u.Size[VCPU])|(t.Size[Memory]^u.Size[Memory])|int64(t.Given^u.Given) == 0 && t.Sets == u.Sets
 }
 
 // Update takes on what an event gives.
@@ -87,6 +126,11 @@ func (t *Terms) Update(given *Terms) {
 	for d := range t.Size {
 		if given.Given&(1<<d) != 0 {
 			t.Size[d] = given.Size[d]
+		}
+	}
+	for i := range t.Sets {
+		if given.Given&(firstSetBit<<i) != 0 {
+			t.Sets[i] = given.Sets[i]
 		}
 	}
 	t.Given |= given.Given

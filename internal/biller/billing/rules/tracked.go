@@ -174,7 +174,7 @@ func (j *Judge) extendHold(change *point, own []*point, from int) int {
 			j.alter(p)
 		case renews && !IsStop(change.kind):
 			p.sizedBy = change.index
-			if p.step.Size != change.step.Size || (p.step.Given^change.step.Given)&SizeBits != 0 {
+			if p.step.Size != change.step.Size || p.step.Sets != change.step.Sets || (p.step.Given^change.step.Given)&^LeaseBit != 0 {
 				j.alter(p)
 			}
 		}

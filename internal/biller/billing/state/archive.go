@@ -56,10 +56,10 @@ func (st *Store) EncodeSteps(dst []byte, steps []rules.Step, skip rules.Flags) [
 		case s.Flags&skip != 0:
 			continue
 		case before != nil && before.Host == s.Host:
-			dst = s.Append(append(dst, 0), before)
+			dst = s.Append(append(dst, 0), before, &st.Sets)
 		default:
 			host := st.Hosts.Value(s.Host)
-			dst = s.Append(varint.AppendSized(binary.AppendUvarint(dst, uint64(host.Cell)+1), host.Name), &rules.Step{})
+			dst = s.Append(varint.AppendSized(binary.AppendUvarint(dst, uint64(host.Cell)+1), host.Name), &rules.Step{}, &st.Sets)
 		}
 		before = &steps[i]
 	}
@@ -75,7 +75,7 @@ func (st *Store) DecodeSteps(dst []rules.Step, list []byte) ([]rules.Step, bool)
 		} else {
 			r.Check(s.Kind != 0)
 		}
-		s.Read(&r)
+		s.Read(&r, &st.Sets)
 	}
 	return dst, r.Done()
 }
@@ -123,14 +123,15 @@ func (st *Store) Archive() error {
 		lists = append(lists, retired.Chunks()...)
 		defer retired.Release()
 	}
-	run, err := history.Write(st.Pages, st.newFile(), lists, func(tasks int, do func(int) error) error {
+	run, err := history.Write(st.Pages, st.NewFile(), lists, func(tasks int, do func(int) error) error {
 		return st.Pool.Do(tasks, 5*int(size), func(_, task int) error { return do(task) })
 	})
 	st.Runs = append(slices.Clip(st.Runs), run)
 	return err
 }
 
-func (st *Store) newFile() int64 {
+// NewFile returns the number for a new file of pages.
+func (st *Store) NewFile() int64 {
 	st.nextFile++
 	return st.nextFile - 1
 }
@@ -150,7 +151,7 @@ func (st *Store) PlanMerge(pages history.Store) *Merge {
 	if runs == nil || st.Merging != 0 {
 		return nil
 	}
-	st.Merging = st.newFile()
+	st.Merging = st.NewFile()
 	return &Merge{pages: pages, file: st.Merging, runs: runs}
 }
 

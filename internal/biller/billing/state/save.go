@@ -34,7 +34,7 @@ func (st *Store) Save(totals []byte) (file, written int64, err error) {
 	if err := st.Archive(); err != nil {
 		return 0, 0, err
 	}
-	file = st.newFile()
+	file = st.NewFile()
 	var bounds []int // the last part of each page
 	bytes := 0
 	for part := range totalsPart {

@@ -23,6 +23,7 @@ type Store struct {
 	nextFile int64
 	Merging  int64        // the file that a Merge is writing, or 0
 	held     atomic.Int64 // the bytes of the sandboxes in memory
+	sweeps   sweeps
 }
 
 // Config is what a Store depends on.
@@ -50,7 +51,7 @@ func (st *Store) Measure() {
 	stowed, _ := st.Stowed()
 	st.Budget.Crowded.Store(stowed > 0)
 	st.held.Store(held)
-	st.Budget.Sandboxes.Store(held + st.RetiredBytes())
+	st.Budget.Sandboxes.Store(held + st.RetiredBytes() + st.Sets.Bytes())
 }
 
 func (st *Store) shardAt(part int) *Shard {

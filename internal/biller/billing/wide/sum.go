@@ -35,6 +35,26 @@ func (s Sum) small() bool {
 	return s[1] == sign && s[2] == sign
 }
 
+// OfInt returns n as a Sum.
+func OfInt(n int64) Sum { return Sum{uint64(n), uint64(n >> 63), uint64(n >> 63)} }
+
+// Int64 returns the sum's value if it fits, and otherwise 0.
+func (s Sum) Int64() (n int64, fits bool) {
+	if !s.small() {
+		return 0, false
+	}
+	return int64(s[0]), true
+}
+
+// Times returns the product of the sum and n.
+func (s Sum) Times(n int64) (product Sum) {
+	if !s.small() {
+		return Of(new(big.Int).Mul(s.Big(), big.NewInt(n)))
+	}
+	product.AddProduct(int64(s[0]), n)
+	return product
+}
+
 // Big returns the sum's value.
 func (s Sum) Big() *big.Int {
 	if s.small() {

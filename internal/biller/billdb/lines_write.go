@@ -1,0 +1,180 @@
+package billdb
+
+import (
+	"cmp"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
+)
+
+// piecePlan says which lines of one window go in which piece. It needs only their numbers, so the
+// pieces can be encoded a few at a time, while the database takes those before them.
+type piecePlan struct {
+	start, end   event.Time
+	commitNumber int64
+	rows         []*billing.Line
+	pieces       []plannedPiece
+	room         int // for more lines in the last piece
+}
+
+type plannedPiece struct {
+	adjusted    event.Time // its for_window_start
+	sheet       int32
+	first, last int // of the plan's rows
+	part        int // of its row, if that has several
+}
+
+// add plans a row's lines, and returns the number of their first piece.
+func (p *piecePlan) add(row *billing.Line, adjusted event.Time, sheet int32) int32 {
+	count, last := row.Lines.Len(), len(p.pieces)-1
+	if count == 0 {
+		return 0
+	}
+	at := len(p.rows)
+	p.rows = append(p.rows, row)
+	if count <= p.room && p.pieces[last].adjusted == adjusted && p.pieces[last].sheet == sheet {
+		p.pieces[last].last = at
+		p.room -= count
+		return int32(last)
+	}
+	for part := 0; part*LinesPerPart < count; part++ {
+		p.pieces = append(p.pieces, plannedPiece{adjusted, sheet, at, at, part})
+	}
+	p.room = LinesPerPart - count
+	return int32(last + 1)
+}
+
+// pieceTable returns the rows of line_pieces for some plans, which are encoded as they are inserted.
+func pieceTable(plans []*piecePlan) *table {
+	const piecesPerBatch = 32
+	t := &table{name: "line_pieces", columns: []string{"window_start", "commit_number", "piece", "window_end", "for_window_start", "sheet", "words", "lines"}}
+	encoders := make([]pieceEncoder, min(runtime.GOMAXPROCS(0), piecesPerBatch))
+	for _, plan := range plans {
+		for first := 0; first < len(plan.pieces); first += piecesPerBatch {
+			end := min(first+piecesPerBatch, len(plan.pieces))
+			t.batches = append(t.batches, func() ([][]any, error) { return plan.encode(first, end, encoders) })
+		}
+	}
+	return t
+}
+
+// encode returns the rows of some pieces. It uses a core for each encoder.
+func (p *piecePlan) encode(first, end int, encoders []pieceEncoder) ([][]any, error) {
+	rows := make([][]any, end-first)
+	err := spread.Tasks(len(encoders), len(rows), func(worker, i int) error {
+		piece := &p.pieces[first+i]
+		words, text, err := encoders[worker].encode(p.rows[piece.first:piece.last+1], piece.part)
+		rows[i] = []any{int64(p.start), p.commitNumber, int64(first + i), int64(p.end), int64(piece.adjusted), int64(piece.sheet), words, text}
+		return err
+	})
+	return rows, err
+}
+
+// pieceEncoder is the scratch space for encoding pieces.
+type pieceEncoder struct {
+	reader            lines.Reader
+	words, text       []byte
+	count             int64            // of the words
+	dimensions, names map[string]int64 // their indices among the words
+}
+
+// jsonEscaper is escaper for the strings within JSON.
+var jsonEscaper = strings.NewReplacer(`\\`, `\\\\`, `\u0000`, `\\0`)
+
+// encode returns the piece that has one part of each of some rows.
+func (e *pieceEncoder) encode(rows []*billing.Line, part int) (words, text string, err error) {
+	if e.names == nil {
+		e.dimensions, e.names = map[string]int64{}, map[string]int64{}
+	}
+	clear(e.dimensions)
+	clear(e.names)
+	e.words, e.text, e.count = e.words[:0], e.text[:0], 0
+	for _, row := range rows {
+		tenant := e.addWord(escaper.Replace(row.Tenant))
+		err := e.reader.Each(row.Lines.Part(part), func(l *lines.Line) error {
+			e.addLine(tenant, l)
+			return nil
+		})
+		if err != nil {
+			return "", "", err
+		}
+	}
+	return endSheet(e.words), endSheet(e.text), nil
+}
+
+func (e *pieceEncoder) addWord(word string) int64 {
+	e.words = appendQuoted(beginLine(e.words), word)
+	e.count++
+	return e.count - 1
+}
+
+func (e *pieceEncoder) addLine(tenant int64, l *lines.Line) {
+	dimensions, known := e.dimensions[string(l.Dimensions)]
+	if !known {
+		dimensions = e.addWord(jsonEscaper.Replace(cmp.Or(string(l.Dimensions), "{}")))
+		e.dimensions[string(l.Dimensions)] = dimensions
+	}
+	factor := factorOf(l)
+	e.text = append(beginLine(e.text), '[')
+	for _, n := range [...]int64{tenant, dimensions, factor} {
+		e.text = append(strconv.AppendInt(e.text, n, 10), ',')
+	}
+	for _, sum := range l.Time {
+		e.text = append(appendAmount(e.text, sum, factor), ',')
+	}
+	e.addNamed(l.Sizes, factor)
+	e.text = append(e.text, ',')
+	e.addNamed(l.Meters, 1)
+	e.text = append(e.text, ']')
+}
+
+func (e *pieceEncoder) addNamed(sums []lines.Named, factor int64) {
+	e.text = append(e.text, '{')
+	for i := range sums {
+		name, known := e.names[sums[i].Name]
+		if !known {
+			name = e.addWord(string(appendQuoted(nil, escaper.Replace(sums[i].Name))))
+			e.names[sums[i].Name] = name
+		}
+		if i > 0 {
+			e.text = append(e.text, ',')
+		}
+		e.text = append(strconv.AppendInt(append(e.text, '"'), name, 10), `":`...)
+		e.text = appendAmount(e.text, sums[i].Sum, factor)
+	}
+	e.text = append(e.text, '}')
+}
+
+func appendAmount(dst []byte, sum billing.Sum, factor int64) []byte {
+	if n, fits := sum.Int64(); fits {
+		return strconv.AppendInt(dst, n/factor, 10)
+	}
+	return append(sum.AppendDecimal(append(dst, '"')), '"')
+}
+
+// factorOf returns the greatest common divisor of a line's amounts of time, or 1 if any is negative or very large.
+func factorOf(l *lines.Line) int64 {
+	var factor int64
+	divide := func(sum billing.Sum) {
+		n, fits := sum.Int64()
+		if !fits || n < 0 {
+			n = 1
+		}
+		for factor != 0 {
+			n, factor = factor, n%factor
+		}
+		factor = n
+	}
+	for _, sum := range l.Time {
+		divide(sum)
+	}
+	for i := range l.Sizes {
+		divide(l.Sizes[i].Sum)
+	}
+	return max(factor, 1)
+}

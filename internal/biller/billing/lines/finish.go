@@ -1,0 +1,138 @@
+package lines
+
+import (
+	"slices"
+	"strings"
+)
+
+// Rows is the rows of one stripe's accounts, which a Closing completes.
+type Rows interface {
+	// Time returns all of an account's time, with that which the Ledger was not given.
+	Time(Account) Time
+	// Complete gives a row what the Ledger has for it, if that is anything. A size whose sum is 0 is
+	// left out, and a meter is not.
+	Complete(a Account, sizes, meters []Named, lines List)
+}
+
+// Closing turns a Ledger's sums into Lists.
+type Closing struct {
+	ledger *Ledger
+	shelf  *shelf // of the Lists
+}
+
+// Close begins to close the window. Once every stripe is finished, the Ledger is empty, and ready for the next.
+func (l *Ledger) Close() Closing {
+	l.shelf = l.room.newShelf(0)
+	return Closing{l, l.room.newShelf(l.room.MaxBytes)}
+}
+
+// Weight is about how many nanoseconds it takes to go through all that the Ledger has.
+func (l *Ledger) Weight() int { return 4 * int(l.bytes.Load()+l.shelf.end.Load()) }
+
+// Finish completes the rows of one stripe. Calls for different stripes may overlap.
+func (c Closing) Finish(number int, rows Rows) error {
+	s := &c.ledger.stripes[number]
+	if cap(s.cells)+len(s.runs) == 0 {
+		return nil
+	}
+	merged, err := merge(append(s.runSources(), s.drain()))
+	if err != nil {
+		return err
+	}
+	f := finisher{rows: rows, run: &run{shelf: c.shelf, parts: map[place][]place{}}, names: map[string]string{}}
+	if err := merged.each(f.take); err != nil {
+		return err
+	}
+	if err := f.endAccount(); err != nil {
+		return err
+	}
+	before := s.bytes()
+	s.empty()
+	s.runs = nil
+	c.ledger.bytes.Add(s.bytes() - before)
+	return f.run.finish()
+}
+
+// finisher goes through one stripe's entries in order.
+type finisher struct {
+	rows  Rows
+	run   *run
+	names map[string]string // copies, so that a row keeps no chunk in memory
+
+	account Account
+	list    List
+	plain   Line // the account's entry with no dimensions
+	sum     Line // of its other entries
+	joined  int  // how many names sum had after it was last joined
+}
+
+func (f *finisher) take(e *entry) error {
+	if e.Account != f.account {
+		if err := f.endAccount(); err != nil {
+			return err
+		}
+		f.account = e.Account
+	}
+	if e.Dimensions == "" {
+		f.plain.add(&e.Line)
+		return nil
+	}
+	f.sum.add(&e.Line)
+	if len(f.sum.Sizes)+len(f.sum.Meters) > 2*f.joined+8 {
+		f.sum.join()
+		f.joined = len(f.sum.Sizes) + len(f.sum.Meters)
+	}
+	return f.write(&e.Line)
+}
+
+// write adds a line to the account's List, unless it has no amount.
+func (f *finisher) write(l *Line) error {
+	if !l.trim() {
+		return nil
+	}
+	if f.list.count == 0 {
+		f.list = List{run: f.run, first: f.run.nextPlace()}
+	} else if f.list.count%PerPart == 0 {
+		f.run.parts[f.list.first] = append(f.run.parts[f.list.first], f.run.nextPlace())
+	}
+	f.list.count++
+	return f.run.add(f.account, l)
+}
+
+func (f *finisher) endAccount() (err error) {
+	withDimensions := f.sum.Time
+	f.sum.add(&f.plain)
+	f.sum.join()
+	sizes, meters := f.keep(withoutZeros(f.sum.Sizes)), f.keep(f.sum.Meters)
+	if f.list.count > 0 {
+		f.plain.Time = f.rows.Time(f.account)
+		for i, sum := range withDimensions {
+			f.plain.Time[i].Add(sum.Times(-1))
+		}
+		err = f.write(&f.plain)
+	}
+	if len(sizes)+len(meters)+f.list.count > 0 {
+		f.rows.Complete(f.account, sizes, meters, f.list)
+	}
+	f.list, f.joined = List{}, 0
+	f.plain.reset("")
+	f.sum.reset("")
+	return err
+}
+
+// keep returns a copy of some sums, or nil if there is none.
+func (f *finisher) keep(sums []Named) []Named {
+	if len(sums) == 0 {
+		return nil
+	}
+	sums = slices.Clone(sums)
+	for i := range sums {
+		name, known := f.names[sums[i].Name]
+		if !known {
+			name = strings.Clone(sums[i].Name)
+			f.names[name] = name
+		}
+		sums[i].Name = name
+	}
+	return sums
+}

@@ -1,0 +1,143 @@
+// Package lines sums a window's usage by tenant and dimensions. It also sums what has a name: the further sizes and the meters.
+//
+// A Ledger gathers sums in hash tables. When those outgrow their memory, it sorts one into a run in a scratch file. At
+// the window's end it merges the tables with the runs, and gives each row a List of its lines. So the number of lines is not
+// limited by memory. Time that has neither dimensions nor further sizes never enters a Ledger: the line with no dimensions is
+// whatever the other lines leave of their row.
+package lines
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+)
+
+// Account is a tenant's part of the window that starts at a time.
+type Account struct {
+	Window event.Time
+	Tenant uint32
+}
+
+func (a Account) compare(b Account) int {
+	if a.Tenant != b.Tenant {
+		return cmp.Compare(a.Tenant, b.Tenant)
+	}
+	return cmp.Compare(a.Window, b.Window)
+}
+
+// Time is microseconds, and then the same times vcpu_milli and times memory_mib.
+type Time [3]wide.Sum
+
+// Named is the sum of a meter, or the microseconds times a further size.
+type Named struct {
+	Name string
+	Sum  wide.Sum
+}
+
+// Line is the part of a row that has one set of dimensions.
+type Line struct {
+	Dimensions    sets.Dimensions
+	Time          Time
+	Sizes, Meters []Named // by name
+}
+
+// add adds another line's amounts. The names are then in no order, until join.
+func (l *Line) add(more *Line) {
+	for i := range l.Time {
+		l.Time[i].Add(more.Time[i])
+	}
+	l.Sizes = append(l.Sizes, more.Sizes...)
+	l.Meters = append(l.Meters, more.Meters...)
+}
+
+// join puts the line's names in order, and adds up the sums of each.
+func (l *Line) join() { l.Sizes, l.Meters = joined(l.Sizes), joined(l.Meters) }
+
+// reset leaves the line with no amounts, and keeps its memory.
+func (l *Line) reset(dimensions sets.Dimensions) {
+	l.Dimensions, l.Time, l.Sizes, l.Meters = dimensions, Time{}, l.Sizes[:0], l.Meters[:0]
+}
+
+// trim drops the named sums that are 0, and reports whether the line has any amount.
+func (l *Line) trim() bool {
+	l.Sizes, l.Meters = withoutZeros(l.Sizes), withoutZeros(l.Meters)
+	return l.Time != Time{} || len(l.Sizes)+len(l.Meters) > 0
+}
+
+func withoutZeros(sums []Named) []Named {
+	return slices.DeleteFunc(sums, func(n Named) bool { return n.Sum == wide.Sum{} })
+}
+
+func joined(sums []Named) []Named {
+	if len(sums) < 2 {
+		return sums
+	}
+	slices.SortFunc(sums, func(a, b Named) int { return strings.Compare(a.Name, b.Name) })
+	kept := sums[:1]
+	for _, n := range sums[1:] {
+		if last := &kept[len(kept)-1]; last.Name == n.Name {
+			last.Sum.Add(n.Sum)
+		} else {
+			kept = append(kept, n)
+		}
+	}
+	return kept
+}
+
+// append encodes the line. Numbers are varints, and a text is a length and bytes.
+//
+//	line   dimensions text | 3 × sum | named, for the sizes | named, for the meters
+//	named  count | count × (name text | sum)
+func (l *Line) append(dst []byte) []byte {
+	dst = varint.AppendSized(dst, l.Dimensions)
+	for _, sum := range l.Time {
+		dst = sum.Append(dst)
+	}
+	return appendNamed(appendNamed(dst, l.Sizes), l.Meters)
+}
+
+func appendNamed(dst []byte, sums []Named) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(sums)))
+	for i := range sums {
+		dst = sums[i].Sum.Append(varint.AppendSized(dst, sums[i].Name))
+	}
+	return dst
+}
+
+// read decodes what append wrote. The line's strings then point into the reader's bytes.
+func (l *Line) read(r *varint.Reader) {
+	l.Dimensions = sets.Dimensions(ident.Borrow(r.Sized()))
+	for i := range l.Time {
+		l.Time[i] = wide.Read(r)
+	}
+	l.Sizes = readNamed(l.Sizes[:0], r)
+	l.Meters = readNamed(l.Meters[:0], r)
+}
+
+func readNamed(dst []Named, r *varint.Reader) []Named {
+	for range r.UpTo(r.Len()) {
+		dst = append(dst, Named{ident.Borrow(r.Sized()), wide.Read(r)})
+	}
+	return dst
+}
+
+// entry is a line, and whose it is.
+type entry struct {
+	Account
+	Line
+}
+
+// compare orders entries by account and then by dimensions. The empty set comes first.
+func (e *entry) compare(f *entry) int {
+	if e.Account != f.Account {
+		return e.Account.compare(f.Account)
+	}
+	return cmp.Compare(e.Dimensions, f.Dimensions)
+}

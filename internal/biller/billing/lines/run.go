@@ -1,0 +1,239 @@
+package lines
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+)
+
+// Room is the memory and the scratch files of one biller's lines. It is safe for concurrent use.
+type Room struct {
+	// MaxBytes is the memory for a Ledger's hash tables. The Lists of one window may take as much again.
+	MaxBytes int64
+	// Scratch makes a file for what does not fit. If it is nil, everything stays in memory.
+	Scratch func() (memory.Scratch, error)
+
+	open sync.Map // the files that have yet to be closed, as keys
+}
+
+// Close closes the scratch files. No Ledger or List of the Room can be used afterwards.
+func (r *Room) Close() {
+	for file := range r.open.Range {
+		r.closeFile(file.(*memory.Scratch))
+	}
+}
+
+func (r *Room) closeFile(file *memory.Scratch) {
+	if _, open := r.open.LoadAndDelete(file); open {
+		_ = (*file).Close() // nothing in it matters any more
+	}
+}
+
+// shelf holds the chunks of some runs: in memory while that lasts, and then in a scratch file. Lists outlive their
+// Ledger, in the queue to the database, so the file is closed when no run refers to the shelf any more.
+type shelf struct {
+	room  *Room
+	spare atomic.Int64 // bytes of memory
+	end   atomic.Int64 // of the file
+
+	opening sync.Once
+	file    memory.Scratch
+	failure error // to open the file
+}
+
+func (r *Room) newShelf(spare int64) *shelf {
+	s := &shelf{room: r}
+	s.spare.Store(spare)
+	return s
+}
+
+func (s *shelf) openFile() {
+	if s.file, s.failure = s.room.Scratch(); s.failure == nil {
+		file := new(s.file)
+		s.room.open.Store(file, nil)
+		runtime.AddCleanup(s, s.room.closeFile, file)
+	}
+}
+
+// chunk is some whole entries, which never change.
+type chunk struct {
+	data     []byte // nil if it is in the file
+	offset   int64
+	length   int
+	checksum uint32
+}
+
+// chunkBytes is the length at which a chunk ends.
+const chunkBytes = 16 << 10
+
+func scratchError(err error) error {
+	return fmt.Errorf("scratch file for the lines that do not fit in memory: %w", err)
+}
+
+func (s *shelf) put(data []byte) (chunk, error) {
+	length := int64(len(data))
+	if s.room.Scratch == nil || s.spare.Add(-length) >= 0 {
+		return chunk{data: slices.Clone(data)}, nil
+	}
+	if s.opening.Do(s.openFile); s.failure != nil {
+		return chunk{}, scratchError(s.failure)
+	}
+	c := chunk{offset: s.end.Add(length) - length, length: len(data), checksum: crc.Of(data)}
+	if _, err := s.file.WriteAt(data, c.offset); err != nil {
+		return chunk{}, scratchError(err)
+	}
+	return c, nil
+}
+
+func (s *shelf) get(c *chunk) ([]byte, error) {
+	if c.data != nil {
+		return c.data, nil
+	}
+	defer runtime.KeepAlive(s)
+	data := make([]byte, c.length)
+	if n, err := s.file.ReadAt(data, c.offset); n < len(data) {
+		return nil, scratchError(err)
+	}
+	if crc.Of(data) != c.checksum {
+		return nil, scratchError(errors.New("its checksum is wrong"))
+	}
+	return data, nil
+}
+
+// run is entries, each as its tenant, its window and its line. It is written once, and then only read.
+type run struct {
+	shelf  *shelf
+	chunks []chunk
+	last   []byte // the chunk that is being written
+	// parts has, by the place of each List with more than one part, where its later parts begin.
+	parts map[place][]place
+}
+
+// place is where an entry begins in a run.
+type place struct{ chunk, offset int32 }
+
+func (r *run) nextPlace() place { return place{int32(len(r.chunks)), int32(len(r.last))} }
+
+func (r *run) add(a Account, l *Line) error {
+	r.last = binary.AppendUvarint(r.last, uint64(a.Tenant))
+	r.last = binary.AppendVarint(r.last, int64(a.Window))
+	if r.last = l.append(r.last); len(r.last) < chunkBytes {
+		return nil
+	}
+	return r.endChunk()
+}
+
+func (r *run) endChunk() error {
+	if len(r.last) == 0 {
+		return nil
+	}
+	c, err := r.shelf.put(r.last)
+	r.chunks, r.last = append(r.chunks, c), r.last[:0]
+	return err
+}
+
+// finish makes the run ready to be read.
+func (r *run) finish() error {
+	err := r.endChunk()
+	r.last = nil
+	return err
+}
+
+// cursor reads a run's entries.
+type cursor struct {
+	run *run
+	place
+	data []byte // of the chunk at that place, or nil if it has yet to be fetched
+}
+
+func (c *cursor) seek(to place) {
+	if to.chunk != c.chunk {
+		c.data = nil
+	}
+	c.place = to
+}
+
+// next reads an entry, or reports false at the end. The entry's strings stay valid.
+func (c *cursor) next(e *entry) (ok bool, err error) {
+	if c.data != nil && int(c.offset) == len(c.data) {
+		c.seek(place{chunk: c.chunk + 1})
+	}
+	if int(c.chunk) == len(c.run.chunks) {
+		return false, nil
+	}
+	if c.data == nil {
+		if c.data, err = c.run.shelf.get(&c.run.chunks[c.chunk]); err != nil {
+			return false, err
+		}
+	}
+	r := varint.NewReader(c.data[c.offset:])
+	e.Tenant = uint32(r.Uint())
+	e.Window = event.Time(r.Int())
+	e.read(&r)
+	c.offset = int32(len(c.data) - r.Len())
+	return true, nil
+}
+
+// List is a row's lines, in order of their dimensions, with the line that has none last. No line is all zeros, and none has
+// a named sum of 0. A row with no dimensions has the zero List, which is empty.
+type List struct {
+	run   *run
+	first place
+	count int
+}
+
+// Len is the number of lines.
+func (l List) Len() int { return l.count }
+
+// PerPart is how many lines make a part of a List.
+const PerPart = 1000
+
+// Part returns the nth part of a whole List, counting from 0.
+func (l List) Part(n int) List {
+	if n > 0 {
+		l.first = l.run.parts[l.first][n-1]
+	}
+	l.count = min(l.count-n*PerPart, PerPart)
+	return l
+}
+
+// Reader reads Lists. Those of neighbouring tenants share chunks, so it keeps the last one of each run.
+// The zero value is ready.
+type Reader struct {
+	cursors map[*run]*cursor
+	entry   entry
+}
+
+// Each visits a List's lines. The Line and its slices are valid only during the call, but its strings stay valid.
+func (r *Reader) Each(list List, visit func(*Line) error) error {
+	if list.count == 0 {
+		return nil
+	}
+	if r.cursors == nil {
+		r.cursors = map[*run]*cursor{}
+	}
+	c := r.cursors[list.run]
+	if c == nil {
+		c = &cursor{run: list.run}
+		r.cursors[list.run] = c
+	}
+	c.seek(list.first)
+	for range list.count {
+		if _, err := c.next(&r.entry); err != nil {
+			return err
+		}
+		if err := visit(&r.entry.Line); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package state
+
+import (
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
+)
+
+// sweeps is what decides when the table of sets is next swept.
+type sweeps struct {
+	kept   int // so many sets were left by the last sweep
+	slices int // billed since then
+}
+
+// SweepSets frees the sets of sizes and dimensions that neither a sandbox in memory nor an open slice has. It is
+// called after each slice, with its end. A sweep visits every sandbox, so it waits until enough sets may be unused.
+func (st *Store) SweepSets(billed event.Time) {
+	const sandboxesPerSet, slicesPerSweep = 64, 16
+	_, held := st.Stowed()
+	mayBeUnused := st.Sets.Len()
+	if st.sweeps.slices++; st.sweeps.slices < slicesPerSweep {
+		mayBeUnused -= st.sweeps.kept + st.sweeps.kept/2
+	}
+	if mayBeUnused <= held/sandboxesPerSet {
+		return
+	}
+	st.Sets.Sweep(billed, st.keepSets)
+	st.sweeps = sweeps{kept: st.Sets.Len()}
+}
+
+// keepSets passes to keep every number of a set that the sandboxes in memory have.
+func (st *Store) keepSets(keep func(sets.Number)) {
+	keepTerms := func(t *rules.Terms) {
+		keep(t.Sets[rules.MoreSizes])
+		keep(t.Sets[rules.DimensionSet])
+	}
+	var steps []rules.Step
+	for i := range st.Shards {
+		for j := range st.Shards[i].Sandboxes {
+			sb := &st.Shards[i].Sandboxes[j]
+			keepTerms(&sb.Terms)
+			steps = sb.AppendSteps(steps[:0])
+			for k := range steps {
+				keepTerms(&steps[k].Terms)
+			}
+		}
+	}
+}
