@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -18,7 +19,8 @@ const patience = time.Minute
 // ask makes a request of the database until it gets an answer, or ctx ends.
 func (b *biller) ask(ctx context.Context, request func(context.Context) error) error {
 	return b.askWhile(ctx, request, func(err error) bool {
-		return !errors.Is(err, billing.ErrBadState) && !errors.Is(err, billdb.ErrReplaced) && !errors.Is(err, billdb.ErrOvertaken)
+		return !errors.Is(err, billing.ErrBadState) && !errors.Is(err, billdb.ErrReplaced) && !errors.Is(err, billdb.ErrOvertaken) &&
+			!errors.Is(err, lines.ErrScratch)
 	})
 }
 

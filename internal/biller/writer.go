@@ -41,7 +41,7 @@ type writer struct {
 	mu         sync.Mutex
 	changed    chan struct{}  // closed and replaced at each change of what follows
 	windows    []*core.Window // until they are committed
-	lines      int            // of those
+	lines      int            // their Weight
 	unnamed    []*core.Window // those, and any that the database has without their names
 	staged     []stagedWrite  // until they are committed
 	bytes      int            // of their pages, but for those in the spool
@@ -106,7 +106,7 @@ func (w *writer) update(ctx context.Context, ready func() bool, change func()) e
 func (w *writer) commit(window *core.Window) error {
 	return w.update(w.ctx, func() bool { return len(w.windows) < 2*windowsPerCommit && w.lines < 2*linesPerCommit }, func() {
 		w.windows, w.unnamed = append(w.windows, window), append(w.unnamed, window)
-		w.lines += len(window.Lines)
+		w.lines += window.Weight()
 	})
 }
 
@@ -219,7 +219,7 @@ func (w *writer) next() (write billdb.Write, unnamed []*core.Window, staged []st
 		if n := len(write.Windows); n > 0 && window.Start <= write.Windows[n-1].Start {
 			break // a commit has at most one part of a window
 		}
-		lines += len(window.Lines)
+		lines += window.Weight()
 		write.Windows = w.windows[:len(write.Windows)+1]
 	}
 	if w.deferring && len(write.Windows) == 0 {
@@ -286,7 +286,11 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 	w.noteBase()
 	w.wrote = true
 	w.leads.Store(true)
-	lines := w.announce(write.Windows)
+	w.announce(write.Windows)
+	lines := 0
+	for _, window := range write.Windows {
+		lines += window.Weight()
+	}
 	defer signal(w.committed)
 	return w.update(w.ctx, nil, func() {
 		w.windows, w.lines = slices.Delete(w.windows, 0, len(write.Windows)), w.lines-lines
@@ -309,9 +313,9 @@ func (w *writer) writeDrafts(drafts []billdb.Draft) error {
 	})
 }
 
-// announce tells of windows that have been committed, and returns how many lines they have.
-func (b *biller) announce(windows []*core.Window) (lines int) {
-	lines = b.announceParts(windows)
+// announce tells of windows that have been committed.
+func (b *biller) announce(windows []*core.Window) {
+	lines := b.announceParts(windows)
 	windows = slices.DeleteFunc(slices.Clone(windows), func(w *core.Window) bool { return w.LeftOut || w.Closed != nil })
 	var events uint64
 	var adjustments int
@@ -337,10 +341,9 @@ func (b *biller) announce(windows []*core.Window) (lines int) {
 	if n := len(windows); n > 0 {
 		b.Log.Info("closed", "from", windows[0].Start, "to", windows[n-1].End, "events", events, "rows", lines, "adjustments", adjustments, "unsized", unsized)
 	}
-	return lines
 }
 
-// announceParts does the same for those that are parts.
+// announceParts tells of the committed windows that are parts, and returns how many rows they have.
 func (b *biller) announceParts(windows []*core.Window) (lines int) {
 	parts := slices.DeleteFunc(slices.Clone(windows), func(w *core.Window) bool { return w.Closed == nil })
 	if len(parts) == 0 {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/big"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"

@@ -65,18 +65,19 @@ func copyIn(ctx context.Context, tx *transaction, t *table) error {
 	nextBatch, stop := iter.Pull2(t.each)
 	defer stop()
 	var rest [][]any
-	nextRow := func() (row []any, err error) {
+	var failure error // pgx would report only the server's answer to it
+	nextRow := func() (row []any, _ error) {
 		if len(rest) == 0 {
-			rest, err, _ = nextBatch()
+			rest, failure, _ = nextBatch()
 		}
 		if len(rest) > 0 {
 			row, rest = rest[0], rest[1:]
 		}
-		return row, err
+		return row, failure
 	}
 	return tx.conn.Raw(func(conn any) error {
 		_, err := conn.(*stdlib.Conn).Conn().CopyFrom(ctx, pgx.Identifier{t.name}, t.columns, pgx.CopyFromFunc(nextRow))
-		return err
+		return cmp.Or(failure, err)
 	})
 }
 

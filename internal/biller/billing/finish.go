@@ -41,6 +41,7 @@ func (b *Book) finish(t *totals, window event.Time) (Bill, error) {
 		parts[i].fill(bill.Lines[starts[i]:starts[i+1]])
 		return closing.Finish(i, &parts[i])
 	})
+	bill.listBytes = closing.Bytes()
 	for i := range parts {
 		parts[i].addOthers(&bill)
 	}

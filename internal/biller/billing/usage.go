@@ -69,6 +69,14 @@ type Bill struct {
 	Unresolved  []Unresolved // in order
 	Counts
 	Early Earlier
+
+	listBytes int64 // of the lines of its rows and adjustments
+}
+
+// Weight is the number of the bill's rows, plus as many again as would take the memory of their lines.
+func (b *Bill) Weight() int {
+	const rowBytes = 100
+	return len(b.Lines) + int(b.listBytes/rowBytes)
 }
 
 // Adjustment is a correction to an earlier window.

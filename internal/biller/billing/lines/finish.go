@@ -26,6 +26,9 @@ func (l *Ledger) Close() Closing {
 	return Closing{l, l.room.newShelf(l.room.MaxBytes)}
 }
 
+// Bytes is the length of the Lists that have been finished, in memory or in a file.
+func (c Closing) Bytes() int64 { return c.ledger.room.MaxBytes - c.shelf.spare.Load() }
+
 // Weight is about how many nanoseconds it takes to go through all that the Ledger has.
 func (l *Ledger) Weight() int { return 4 * int(l.bytes.Load()+l.shelf.end.Load()) }
 

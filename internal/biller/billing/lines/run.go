@@ -75,13 +75,14 @@ type chunk struct {
 // chunkBytes is the length at which a chunk ends.
 const chunkBytes = 16 << 10
 
-func scratchError(err error) error {
-	return fmt.Errorf("scratch file for the lines that do not fit in memory: %w", err)
-}
+// ErrScratch marks a failure to write or read a scratch file.
+var ErrScratch = errors.New("scratch file for the lines that do not fit in memory")
+
+func scratchError(err error) error { return fmt.Errorf("%w: %w", ErrScratch, err) }
 
 func (s *shelf) put(data []byte) (chunk, error) {
 	length := int64(len(data))
-	if s.room.Scratch == nil || s.spare.Add(-length) >= 0 {
+	if s.spare.Add(-length) >= 0 || s.room.Scratch == nil {
 		return chunk{data: slices.Clone(data)}, nil
 	}
 	if s.opening.Do(s.openFile); s.failure != nil {
