@@ -25,7 +25,7 @@ type Page struct {
 	Batches []Batch
 	Notices []cell.Notice
 	// Sealed has the windows that this page seals, in order, but for those with neither events
-	// nor losses. All of their events are on this page or an earlier one.
+	// nor losses nor drops. All of their events are on this page or an earlier one.
 	Sealed []cell.Manifest
 	// Cursor is where to resume after this page.
 	Cursor cell.Cursor

@@ -10,7 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// Windows yields, in order, the manifest of each window that has events or losses and overlaps the
+// Windows yields, in order, the manifest of each window that has events, losses or drops and overlaps the
 // times from from up to to. Those that are not Sealed come last. A Resealed one is yielded like any other.
 //
 // If from is event.Unset, it begins with the oldest window whose seal is retained; if retention has

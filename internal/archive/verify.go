@@ -121,6 +121,7 @@ func (b *Backup) readTheRest(ctx context.Context, problem func(error)) {
 }
 
 func (r *Report) addWindows(versions []*version, window time.Duration) {
+	withDrops := 0
 	for i, v := range versions {
 		if v.manifestKey == "" {
 			if newest := i == len(versions)-1 && v.start >= r.To; !newest { // which may be on its way
@@ -143,12 +144,18 @@ func (r *Report) addWindows(versions []*version, window time.Duration) {
 		}
 		r.Windows++
 		r.Events += v.manifest.Events
+		if len(v.manifest.Drops) > 0 {
+			withDrops++
+		}
 		for _, loss := range v.manifest.Losses {
 			note := fmt.Sprintf("windows from %s to %s may lack events of %s, which was declared lost", loss.From, loss.To, loss.Producer)
 			if !slices.Contains(r.Notes, note) {
 				r.Notes = append(r.Notes, note)
 			}
 		}
+	}
+	if withDrops > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("%d of the windows list dropped hosts, and lack any usage that those had not confirmed", withDrops))
 	}
 }
 

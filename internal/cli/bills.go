@@ -204,10 +204,14 @@ func (l *listing) checkRange(ctx context.Context) error {
 func count(n uint64) exactInt { return exactInt{new(big.Int).SetUint64(n)} }
 
 func (l *listing) printWindows(ctx context.Context) error {
-	l.out.header("window_start", "window_end", "events", "moved", "digest", "losses", "closed_at", "adjustments", "unresolved", "lapsed", "ignored", "unsized")
+	names := []string{"window_start", "window_end", "events", "moved", "digest", "losses", "closed_at", "adjustments", "unresolved", "lapsed", "ignored", "unsized"}
+	if !l.atFirstLevel {
+		names = append(names, "drops")
+	}
+	l.out.header(names...)
 	for w, err := range l.db.Windows(ctx, l.From, l.end) {
 		if err == nil {
-			err = l.out.write(w.Start, w.End, count(w.Events), count(w.Moved), w.Digest, w.Losses, w.ClosedAt, w.Adjustments, w.Unresolved, w.Lapsed, w.Ignored, w.Unsized)
+			err = l.out.write(w.Start, w.End, count(w.Events), count(w.Moved), w.Digest, w.Losses, w.ClosedAt, w.Adjustments, w.Unresolved, w.Lapsed, w.Ignored, w.Unsized, w.Drops)
 		}
 		if err != nil {
 			return err

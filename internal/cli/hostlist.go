@@ -15,7 +15,7 @@ import (
 
 type hostListCmd struct {
 	Prefix       string        `help:"Only hosts whose names start with this." placeholder:"TEXT"`
-	State        []cell.State  `enum:"live,fenced,retired,lost" default:"live,fenced" help:"Only epochs in these states, of live, fenced, retired and lost."`
+	State        []cell.State  `enum:"live,fenced,retired,lost,dropped" default:"live,fenced" help:"Only epochs in these states, of live, fenced, retired, lost and dropped."`
 	Reason       []cell.Reason `enum:"healthy,unreachable,backlog,hold,clock,fenced,forked,damaged" help:"Only epochs with one of these reasons, as status gives them."`
 	Away         bool          `help:"Only epochs that are not connected."`
 	AgentVersion string        `help:"Only connected hosts that run this release." placeholder:"VERSION"`

@@ -228,6 +228,9 @@ func (j *readJob) summarize() {
 	for _, l := range m.Losses {
 		fmt.Fprintf(out, "It may lack events of %s after seq %d, declared lost by %s: %q.\n", l.Producer, l.LandedSeq, l.By, l.Reason)
 	}
+	if len(m.Drops) > 0 {
+		fmt.Fprintf(out, "It lacks any usage that its dropped hosts had not confirmed. They number %d, and the first is %s.\n", len(m.Drops), m.Drops[0].Producer)
+	}
 }
 
 // sequel returns the flags of the next read. The cursor is past the events from --to on that had

@@ -181,6 +181,8 @@ func (t *target) refreshRetired(ctx context.Context) error {
 		return fmt.Errorf("whether %v has retired is not known: %w", t.Producer, err)
 	case inMinimum(h):
 		return errNotLeft(h.Producer)
+	case h.State == cell.StateDropped:
+		return fmt.Errorf("%v was dropped, so it holds nothing up and cannot retire; if its agent runs again, it enrols a new epoch", h.Producer)
 	case h.State == cell.StateLost:
 		return fmt.Errorf("%v was declared lost, so it cannot retire", h.Producer)
 	}

@@ -40,13 +40,13 @@ func (cmd *windowsCmd) Run(ctx context.Context, c *console) error {
 	}
 	defer client.Close()
 	out := newRecordWriter(c.Out, cmd.Format == "jsonl")
-	out.header("start", "end", "sealed", "resealed", "events", "moved", "digest", "losses", "from_cursor", "to_cursor")
+	out.header("start", "end", "sealed", "resealed", "events", "moved", "digest", "losses", "from_cursor", "to_cursor", "drops")
 	err = eachWindow(ctx, client, cmd.From, cmd.To, cmd.Timeout, func(m cell.Manifest) error {
 		losses, err := json.Marshal(m.Losses)
 		if err != nil {
 			return err
 		}
-		return out.write(m.Start, m.End, m.Sealed, m.Resealed, m.Events, m.Moved, m.Digest, encoded(losses), m.FromCursor, m.ToCursor)
+		return out.write(m.Start, m.End, m.Sealed, m.Resealed, m.Events, m.Moved, m.Digest, encoded(losses), m.FromCursor, m.ToCursor, append([]cell.Drop{}, m.Drops...))
 	})
 	if err != nil {
 		return err

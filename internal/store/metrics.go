@@ -28,8 +28,8 @@ var reasons = []cell.Reason{cell.Healthy, cell.Unreachable, cell.Backlog, cell.H
 type metrics struct {
 	registry *prometheus.Registry
 
-	entries, events, moved, sealed, losses prometheus.Counter
-	refusals                               *prometheus.CounterVec
+	entries, events, moved, sealed, losses, drops prometheus.Counter
+	refusals                                      *prometheus.CounterVec
 
 	// Zero except on the leader.
 	sessions, pace, queued, pushingBack, backlog prometheus.Gauge
@@ -75,6 +75,7 @@ func newMetrics(s *server) *metrics {
 		moved:       counter("moved_events_total", "Events landed with a time other than their own."),
 		sealed:      counter("sealed_windows_total", "Windows sealed that have events."),
 		losses:      counter("losses_total", "Producers declared lost."),
+		drops:       counter("drops_total", "Silent producers that were dropped, with no loss."),
 		refusals:    add.NewCounterVec(prometheus.CounterOpts{Name: prefix + "refusals_total", Help: "Hosts' connections refused."}, []string{"kind"}),
 		pace:        gauge("pace_seconds", "The gap that a large cell's leader asks for between each host's messages."),
 		sessions:    gauge("sessions", "Hosts' connections to this leader."),
@@ -105,6 +106,7 @@ func (m *metrics) count(e *entry.Entry) {
 	}
 	for _, n := range e.Notices {
 		m.losses.Add(oneIf(n.Kind == wire.NoticeKind_NOTICE_LOST))
+		m.drops.Add(oneIf(n.Kind == wire.NoticeKind_NOTICE_DROPPED))
 	}
 }
 

@@ -17,7 +17,7 @@ class Agent:
         self._tls = tls
 
     def append(self, events: Sequence[Event], *, ungranted: bool = False) -> list[Saved]:
-        """Saves all of the events or none. After "unavailable" or "internal", they may have been saved.
+        """Saves all of the events or none. After "unavailable", "internal" or "not_landed", they may have been saved.
 
         With ungranted, a claim, wake or adopt does not wait for its tenant's grant.
         """

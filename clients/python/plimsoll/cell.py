@@ -5,7 +5,7 @@ import ssl
 import time
 import urllib.parse
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any
 
@@ -29,12 +29,13 @@ class Page:
 
 @dataclass(frozen=True)
 class Window:
-    """A complete window, whose events match its manifest. See docs/integrating/readers.md on losses and moved events."""
+    """A complete window, whose events match its manifest. See docs/integrating/readers.md on losses, drops and moved events."""
 
     start: datetime
     end: datetime
     events: list[Event]
     losses: list[dict[str, Any]]
+    drops: list[dict[str, Any]] = field(default_factory=list)
 
 
 def _term(event: Event) -> int:
@@ -137,7 +138,7 @@ class Cell:
             yield from page.events
 
     def windows(self, start: datetime | None = None, end: datetime | None = None) -> Iterator[dict[str, Any]]:
-        """Yields the manifest of each window from start up to end that has events or losses. Unsealed ones come last."""
+        """Yields the manifest of each window from start up to end that has events, losses or drops. Unsealed ones come last."""
         query = _times(start, end) | {"limit": "10000"}
         while True:
             reply = self._get("/v1/windows", query)
@@ -159,4 +160,4 @@ class Cell:
         read = (True, len(events), f"{sum(map(_term, events)) % 2**64:016x}")
         if read != (manifest["sealed"], int(manifest["events"]), manifest["digest"]):
             raise Error("conflict", f"read {read[1]} events with the digest {read[2]}, but the manifest is {manifest}")
-        return Window(start, end, events, manifest["losses"])
+        return Window(start, end, events, manifest["losses"], manifest.get("drops", []))

@@ -20,6 +20,7 @@ type Window struct {
 	End   event.Time `json:"window_end"`
 	event.Tally
 	Losses   []Loss     `json:"losses"`
+	Drops    []Drop     `json:"drops"`
 	ClosedAt event.Time `json:"closed_at"`
 	billing.Counts
 	Unresolved  int64 `json:"unresolved"`
@@ -58,13 +59,17 @@ func (db *DB) windowsWhere(ctx context.Context, from, to event.Time, condition s
 	if db.released {
 		added = "0, 0, 0, 0, 0, ''"
 	}
-	query := "SELECT window_start, window_end, events, moved, digest, losses, closed_at, " + added +
+	drops := ", drops"
+	if db.earlier != 0 {
+		drops = ", '[]'"
+	}
+	query := "SELECT window_start, window_end, events, moved, digest, losses, closed_at, " + added + drops +
 		" FROM windows WHERE window_start >= $1 AND window_start < $2" + condition + " ORDER BY window_start LIMIT 4096"
 	return batches(func() ([]Window, error) {
 		return readAll(ctx, db, query, between(from, to), func(rows *sql.Rows) (w Window, err error) {
 			var digest []byte
 			err = rows.Scan(&w.Start, &w.End, &w.Events, &w.Moved, &digest, asJSON{&w.Losses}, &w.ClosedAt,
-				&w.Lapsed, &w.Ignored, &w.Unsized, &w.Unresolved, &w.Adjustments, asJSON{&w.cells})
+				&w.Lapsed, &w.Ignored, &w.Unsized, &w.Unresolved, &w.Adjustments, asJSON{&w.cells}, asJSON{&w.Drops})
 			if err != nil {
 				return w, err
 			}

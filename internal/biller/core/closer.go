@@ -185,6 +185,7 @@ func (c *Closer) closeWindow(s *Sealed, start event.Time, bill billing.Bill) (fr
 		for _, loss := range s.cells[i].manifest.Losses {
 			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: loss})
 		}
+		w.Drops = appendDrops(w.Drops, c.Names[i], s.cells[i].manifest.Drops)
 		if t := c.tenure(i); t.lacks(start) {
 			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: t.loss()})
 		}

@@ -105,6 +105,7 @@ type Window struct {
 	Lives       []uint64
 	CellLevels  []int // the highest level that each cell has shown
 	Losses      []Loss
+	Drops       []Drop
 	billing.Bill
 }
 

@@ -12,10 +12,10 @@ import (
 
 // findings adds up what the committed windows say of their own bills.
 type findings struct {
-	adjustments, losses  int
-	unresolved           map[billing.Reason]int
-	counts               billing.Counts
-	unresolvedAt, lossAt event.Time // when a window last had one
+	adjustments, losses, drops int
+	unresolved                 map[billing.Reason]int
+	counts                     billing.Counts
+	unresolvedAt, lossAt       event.Time // when a window last had one
 }
 
 // Committed takes a window, or some tenants' part of one, that is in the database.
@@ -38,6 +38,7 @@ func (m *Monitor) Committed(w *core.Window) {
 		f.losses += len(w.Losses)
 		f.lossAt = now
 	}
+	f.drops += len(w.Drops)
 	// A counter must not fall.
 	f.counts.Lapsed += max(w.Lapsed, 0)
 	f.counts.Ignored += max(w.Ignored, 0)
@@ -64,6 +65,7 @@ func (f *findings) collect(out metrics) {
 	out.counter("unresolved_total", "Adjustments that could not be worked out.", float64(unresolved))
 	out.counter("adjustments_total", "Adjustments made for earlier windows.", float64(f.adjustments))
 	out.counter("losses_total", "Declared losses, once for each closed window that they touch.", float64(f.losses))
+	out.counter("drops_total", "Drops of silent hosts, once for each closed window that they touch.", float64(f.drops))
 	out.counter("lapsed_total", "Leases that ran out with no renew or stop.", float64(f.counts.Lapsed))
 	out.counter("ignored_total", "Renews that followed a stop, and began no stay.", float64(f.counts.Ignored))
 	out.counter("unsized_total", "Stays that were charged for time with no vcpu_milli, once for each window.", float64(f.counts.Unsized))

@@ -4,14 +4,14 @@
 /** @typedef {{reason?: string, cause?: string, detail?: string, remedy?: string, backlog_events?: number, seconds_left?: number}} Explanation */
 /** @typedef {Producer & Explanation & {reason: string, since?: string, tenants?: {count: number, names: string[]}}} Holder */
 /** @typedef {Producer & Explanation & {state: string, landed_seq: number}} Host */
-/** @typedef {{hosts: Host[], counts: {retired: number, lost: number}, next?: string}} HostPage */
+/** @typedef {{hosts: Host[], counts: {retired: number, lost: number, dropped?: number}, next?: string}} HostPage */
 /** @typedef {{cell_clock: string, held_by: Holder[], frontier?: string}} Holders */
 /** @typedef {Holders & {watermark: string, troubles?: {cause: string, detail: string, remedy: string}[], backlog_events: number, seconds_left?: number}} Watermark */
 /** @typedef {{replica: string, stands_in_for?: string}} Spare */
 /** @typedef {{cell: string, replica: string, role: string, replicas: string[] | null, window_seconds: number, level?: number, too_old?: string[], spares?: Spare[], term: number, bytes: number, detail?: string, room?: string, unconfirmed?: boolean}} Status */
 /** @typedef {{name: string, cursor_time: string, behind_seconds: number, pins_retention: boolean, running?: boolean, closed_through?: string}} Reader */
 /** @typedef {{host: string, epoch: number, from: string, to: string, reason: string, cell?: string}} Loss */
-/** @typedef {{start: string, sealed: boolean, events: number, moved: number, losses: Loss[]}} Manifest */
+/** @typedef {{start: string, sealed: boolean, events: number, moved: number, losses: Loss[], drops?: {host: string, epoch: number}[]}} Manifest */
 
 const POLL_MS = 1000;
 // An answer is stale once the next has been awaited this long. The request itself gets longer, for a slow cell.

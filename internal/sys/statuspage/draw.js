@@ -46,6 +46,14 @@ export function lossLines(losses) {
   return [...groups].map(([why, group]) => `Lost ${group.map(name).join(", ")} ${why}`);
 }
 
+/** Names only a few, since a whole zone can be dropped at once. @type {(drops?: {host: string, epoch: number}[] | null) => string[]} */
+export function dropLines(drops) {
+  const MOST_NAMED = 5;
+  if (!drops?.length) return [];
+  const more = drops.length > MOST_NAMED ? ` and ${count(drops.length - MOST_NAMED)} more` : "";
+  return [`Dropped ${drops.slice(0, MOST_NAMED).map(name).join(", ")}${more}, with no loss`];
+}
+
 /** Text in backquotes is a command. The punctuation around it stays, as it gives the meaning. @type {(cell: Cell) => (HTMLElement | string)[]} */
 function nodesOf(cell) {
   if (typeof cell === "string") {

@@ -8,7 +8,7 @@ import { problemsOfCell, worstFirst } from "./problems.js";
 /** @typedef {{cell: string, cell_id?: string, store: string[], leader: string, replicas: import("./api.js").Status[] | null, spares?: import("./api.js").Spare[], room?: string, error?: string}} CellHead */
 /** @typedef {{hosts?: {live: number, fenced: number, connected: number}, readers?: import("./api.js").Reader[], losses?: import("./api.js").Loss[]}} CellLists */
 /** @typedef {CellHead & CellLists & Partial<import("./api.js").Watermark>} CellReport */
-/** @typedef {{window_start: string, window_end: string, closed_at: string, events: number, losses: import("./api.js").Loss[], adjustments: number, unresolved: number}} Window */
+/** @typedef {{window_start: string, window_end: string, closed_at: string, events: number, losses: import("./api.js").Loss[], drops?: {host: string, epoch: number}[], adjustments: number, unresolved: number}} Window */
 /** @typedef {{window_seconds: number, closed_through?: string, frontier?: string, held_tenants: number, windows: Window[] | null, error?: string}} Bills */
 /** @typedef {{watermark?: string, watermark_at_most?: string, furthest_cell?: string, held_by: (Holder & {cell: string})[]}} Summary */
 /** @typedef {Summary & {cells: CellReport[], dropped_cells: CellReport[], bills: Bills, biller: {read_through?: string, waiting_seconds: number, not_ready?: string}}} Fleet */

@@ -1,7 +1,7 @@
 // Draws the fleet's page from a biller's /v1/fleet. If that goes stale, the page loses its colours and says since when.
 
 import { get, Part } from "./api.js";
-import { advice, byId, clock, count, fill, fillList, lossLines, name, pageOf, plural, put, secondsBetween, sentence, showFailure, showVerdict, span } from "./draw.js";
+import { advice, byId, clock, count, dropLines, fill, fillList, lossLines, name, pageOf, plural, put, secondsBetween, sentence, showFailure, showVerdict, span } from "./draw.js";
 import { cellName, lagOf, ofCell, ofDropped, problemsOfFleet } from "./fleet-problems.js";
 import { serves } from "./problems.js";
 import { showTenants } from "./tenants.js";
@@ -99,7 +99,7 @@ function billedRow(w) {
   const notes = [`Billed ${span(Math.max(0, secondsBetween(w.window_end, w.closed_at)))} after its end`];
   if (w.adjustments) notes.push(plural(w.adjustments, "adjustment"));
   if (w.unresolved) notes.push(`${count(w.unresolved)} unresolved`);
-  return [clock(w.window_start), "billed", count(w.events), { text: [notes.join(", "), ...lossLines(w.losses)].join("\n") }];
+  return [clock(w.window_start), "billed", count(w.events), { text: [notes.join(", "), ...lossLines(w.losses), ...dropLines(w.drops)].join("\n") }];
 }
 
 /** The windows that are not billed share a row for each state, as a stall can leave very many. @type {(f: Fleet) => void} */

@@ -20,12 +20,13 @@ let unexplained = [];
 /** @type {(h: Host) => string} */
 const condition = (h) => (h.cause === "recovery_unconfirmed" ? "unconfirmed" : (h.reason ?? h.state));
 
-/** Hosts that have left are asked for only in a search. Retired ones can be very many, so those are found only by state or by the start of a name. */
+/** Hosts that have left are asked for only in a search. Retired and dropped ones can be very many, so those are found only by state or by the start of a name. */
 export const search = new Part(async () => {
   const text = filter.value.trim();
   if (!text) return { text, departed: [], more: false, explained: [] };
-  const prefix = text.toLowerCase() === "retired" ? "" : text.split("/")[0];
-  const query = new URLSearchParams({ limit: String(MOST_DEPARTED), state: "retired", prefix });
+  const byState = ["retired", "dropped"].includes(text.toLowerCase());
+  const prefix = byState ? "" : text.split("/")[0];
+  const query = new URLSearchParams({ limit: String(MOST_DEPARTED), state: byState ? text.toLowerCase() : "retired,dropped", prefix });
   const paths = ["v1/hosts?state=lost", `v1/hosts?${query}`, ...unexplained.map((h) => `v1/hosts?host=${encodeURIComponent(h.host)}`)];
   const [lost, retired, ...singles] = /** @type {HostPage[]} */ (await Promise.all(paths.map((path) => get(path))));
   return { text, departed: [...lost.hosts, ...retired.hosts], more: Boolean(retired.next), explained: singles.flatMap((page) => page.hosts) };
@@ -35,7 +36,7 @@ export const search = new Part(async () => {
 function showGrid({ hosts, counts }) {
   const totals = [...Map.groupBy(hosts, condition)].map(([state, group]) => ({ state, n: group.length }));
   totals.sort((a, b) => a.state.localeCompare(b.state));
-  totals.push({ state: "lost", n: counts.lost }, { state: "retired", n: counts.retired });
+  totals.push({ state: "lost", n: counts.lost }, { state: "dropped", n: counts.dropped ?? 0 }, { state: "retired", n: counts.retired });
   const legend = totals.filter(({ n }) => n > 0);
   fillList("legend", "span", legend.map(({ state, n }) => ({ content: { text: `■ ${count(n)} ${state}`, finds: state }, tone: state })));
 

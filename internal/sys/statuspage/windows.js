@@ -1,7 +1,7 @@
 // The table of windows: the newest first, a page at a time.
 
 import { get, Refusal } from "./api.js";
-import { byId, clock, count, fill, lossLines, plural, put } from "./draw.js";
+import { byId, clock, count, dropLines, fill, lossLines, plural, put } from "./draw.js";
 
 /** @typedef {import("./api.js").Manifest} Manifest */
 /** @typedef {import("./api.js").Watermark} Watermark */
@@ -44,9 +44,9 @@ export async function askWindows(w, seconds) {
 export function showWindows({ manifests, open, newest }, cell) {
   fill("windows", manifests.map((m) => {
     const losses = lossLines(m.losses.map((loss) => ({ ...loss, cell })));
-    return [clock(m.start), m.sealed ? "sealed" : "open", count(m.events), count(m.moved), { text: losses.join("\n") || "none" }];
+    return [clock(m.start), m.sealed ? "sealed" : "open", count(m.events), count(m.moved), { text: [...losses, ...dropLines(m.drops)].join("\n") || "none" }];
   }));
-  byId("windows-part").classList.toggle("wide", manifests.some((m) => m.losses.length > 0));
+  byId("windows-part").classList.toggle("wide", manifests.some((m) => m.losses.length > 0 || m.drops));
   put(byId("open-count"), `${plural(open, "open window")}.`);
   byId("newer").ariaDisabled = String(newest);
   byId("older").ariaDisabled = String(manifests.length < PAGE_ROWS);
