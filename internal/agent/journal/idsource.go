@@ -43,7 +43,9 @@ func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryi
 				age.Saved = retryid.Unknown
 			}
 			entry := retryid.Entry{Key: retryid.Key(e.ID), Position: at, Time: e.Time, Moved: e.Moved(), Content: w.contentHash(e), Asked: askedIn(r, e)}
-			if err := visit(&entry, age, at.Epoch != s.history.Epoch() || at.Seq <= s.state.Carried); err != nil {
+			// A carried event's id keeps its first entry. If that entry may be a forsaken event's, this event must replace it.
+			carried := (at.Epoch != s.history.Epoch() || at.Seq <= s.state.Carried) && len(s.state.Forsaken) == 0
+			if err := visit(&entry, age, carried); err != nil {
 				return err
 			}
 		}

@@ -322,9 +322,12 @@ func (r *Recall) take(at place, e *event.Event, clues clue.Set, w *scratch) erro
 	switch {
 	case err != nil:
 		return err
-	case !known:
+	case !known || r.j.isForsaken(own.Position):
 		r.remember(&entry, e)
 	case own.Repeats(&entry):
+		if r.j.AcksLanded() { // the retry's caller is told where the first copy is
+			r.remember(&entry, e)
+		}
 		r.noteRepeat(own.Position, e)
 	case !own.Asked.Contradicts(entry.Asked):
 		r.leases.noteLanded(key, e, w)

@@ -27,9 +27,10 @@ func (o Offer) Terms(d *draft.Draft, landed event.Seq) *wire.Droppable {
 	return &wire.Droppable{FenceAfterMs: o.fenceAfterMS, Life: d.Cell.Life}
 }
 
-// offer returns the journal's offer for one of its epochs. Only the present epoch has any. A copy makes none, as it cannot know what its original has confirmed.
+// offer returns the journal's offer for one of its epochs. Only the present epoch has any. In a recovered cell a copy makes
+// none, as it cannot know what its original confirmed in an earlier life.
 func (a *admission) offer(c *claim) Offer {
-	if c != a.present || c.Copy {
+	if c != a.present || c.Copy && a.draft.Cell.Recovered() {
 		return Offer{}
 	}
 	o := Offer{fenceAfterMS: c.FenceAfterMs, mustLand: event.Seq(c.SavedLocally)}
