@@ -72,6 +72,9 @@ func (s *simCmd) Run(ctx context.Context, c *console) error {
 	if s.BillerBinary != "" && w.Impairs(workload.Biller) {
 		return usagef("the network of a --biller-binary cannot be cut or slowed")
 	}
+	if s.BillerBinary != "" && w.Standby {
+		return usagef("a --biller-binary cannot have a standby, since it does not say which of the two is closing")
+	}
 	harmsBillersDisk := func(f workload.Fault) bool {
 		return f.Target == workload.Biller && slices.Contains([]workload.Action{workload.Wipe, workload.Rollback, workload.DiskFull}, f.Do)
 	}

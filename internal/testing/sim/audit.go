@@ -15,10 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/sim/actor"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
-	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
-	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
-	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
 // audit compares an exposed host's receipts, one by one, with what landed for it. That comes from
@@ -42,7 +39,7 @@ func (r *run) auditAll(ctx context.Context) error {
 
 func (a *audit) finish(ctx context.Context) error {
 	if a.layout.checkers[a.host.Cell] != a.Index {
-		if err := retry(ctx, drainPhases*a.patience(), "fetching what landed for "+a.host.Name, a.fetch); err != nil {
+		if err := retry(ctx, drainPhases*a.rereadPatience(), "fetching what landed for "+a.host.Name, a.fetch); err != nil {
 			return err
 		}
 	}
@@ -87,36 +84,4 @@ func (a *audit) fetch(ctx context.Context) error {
 	// The checker may leave before its last reply arrives. If it never hears this, it says so.
 	_ = a.net.Call(ctx, addr, http.MethodDelete, path, nil, nil)
 	return nil
-}
-
-// fillHosts records what this machine's hosts were offered and saved.
-func (r *run) fillHosts(record *report.Record) error {
-	record.Trails, record.Append, record.Landed = map[string]check.Trail{}, report.NewHistogram(), report.NewHistogram()
-	record.Granted = report.NewHistogram()
-	record.Owed = new(truth.Account)
-	var hosts []workload.Host
-	for _, p := range r.groups {
-		hosts = append(hosts, p.spec.Hosts...)
-		for _, load := range p.loads {
-			record.Append.Merge(load.Append)
-			record.Landed.Merge(load.Landed)
-			record.Granted.Merge(load.Granted)
-			record.Owed.Merge(load.Owed)
-			record.Backlog += load.Backlog
-			record.WorstHostLanded = max(record.WorstHostLanded, load.WorstHostLanded)
-			for host, trail := range load.Saved {
-				record.Trails[host], record.Saved = trail, record.Saved+trail.Events
-			}
-		}
-	}
-	for _, a := range r.audits {
-		record.Trails[a.host.Name] = check.Trail{Events: a.landed}
-		record.Saved, record.Destroyed = record.Saved+a.saved, record.Destroyed+a.destroyed
-	}
-	sources, err := traffic.Sources(r.Workload, hosts)
-	record.Offered = record.Backlog
-	for _, s := range sources {
-		record.Offered += s.Skip(r.Workload.Duration)
-	}
-	return err
 }

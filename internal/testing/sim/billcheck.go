@@ -36,6 +36,7 @@ func (b *bills) readWindows(ctx context.Context) (spans []span, err error) {
 		windows = append(windows, span{w.Start, w.End})
 		if w.Start < b.BilledUntil && (w.End > first || w.Events > 0) {
 			b.Windows++
+			b.Listings = append(b.Listings, check.Listing{Start: w.Start, End: w.End, Drops: w.Drops})
 		}
 	}, "--windows")
 	from := event.Unset // the spans leave no gap, so a row that belongs to no window is read too

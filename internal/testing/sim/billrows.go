@@ -12,6 +12,7 @@ import (
 	"math/big"
 	"strconv"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/proc"
 	"github.com/larchpoint/plimsoll/internal/testing/truth"
@@ -29,6 +30,7 @@ type billRow struct {
 	Values      map[string]wrapped
 	SizesUS     map[string]wrapped `json:"sizes_us"`
 	Dimensions  map[string]string  // of a line
+	Drops       []cell.Drop        // of a window
 }
 
 // wrapped is the low 64 bits of a sum, which is a number or a decimal string.

@@ -16,15 +16,14 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
 )
 
-func billerName(i int) string { return fmt.Sprint("biller-", i) }
-
 // BillsPath is the first biller's database in a run's directory.
-func BillsPath(dir string) string { return actor.BillsPath(filepath.Join(dir, billerName(0))) }
+func BillsPath(dir string) string { return actor.BillsPath(filepath.Join(dir, actor.BillerName(0))) }
 
 // bills follows what the biller says it does, and at the end reads what it did.
 type bills struct {
 	*run
 	biller *process
+	rivals []*process // the biller, and its standby if it has one
 	leases []*lease
 
 	directDB string           // the biller's database, by a way that has no faults
@@ -33,11 +32,42 @@ type bills struct {
 
 	mu sync.Mutex
 	report.Biller
-	parts     []actor.Part
-	closed    event.Time // the end of the last window closed on its present disk
-	furthest  event.Time // and on any
-	watermark event.Time
-	movedAt   time.Duration
+	parts      []actor.Part
+	closed     event.Time              // the end of the last window closed on its present disk
+	furthest   event.Time              // and on any earlier disk
+	closedBy   map[*process]event.Time // likewise, by each of the rivals on the present disk
+	closedOnce map[event.Time]bool     // the ends of the windows closed on the present disk
+	closing    *process                // the rival that committed last
+	watermark  event.Time
+	movedAt    time.Duration
+}
+
+func (r *run) newBills(i int) *bills {
+	name := actor.BillerName(i)
+	dir := filepath.Join(r.Dir, name)
+	b := &bills{run: r, directDB: actor.BillsPath(dir), closedBy: map[*process]event.Time{}, closedOnce: map[event.Time]bool{}}
+	b.Biller.Biller = i
+	names := []string{name}
+	if r.Workload.Standby {
+		names = append(names, name+"-standby")
+	}
+	for _, name := range names {
+		p := r.newProcess(name, actor.Spec{Role: actor.Biller, Biller: i, Dir: dir, DB: b.directDB})
+		p.bills = b
+		b.rivals = append(b.rivals, p)
+	}
+	b.biller, b.closing = b.rivals[0], b.rivals[0]
+	return b
+}
+
+// closingBillers returns, for each database on this machine, the biller that last committed to it.
+func (r *run) closingBillers() (closing []*process) {
+	for _, b := range r.billers {
+		b.mu.Lock()
+		closing = append(closing, b.closing)
+		b.mu.Unlock()
+	}
+	return closing
 }
 
 func (b *bills) start(ctx context.Context) {
@@ -56,23 +86,15 @@ func (b *bills) start(ctx context.Context) {
 	}
 }
 
-func (b *bills) take(note actor.Note) {
+func (b *bills) take(from *process, note actor.Note) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	t, w := b.timeline.Load(), b.Workload
-	if c := note.Closed; c != nil {
-		if c.Start < b.closed {
-			b.violations.Addf("P7", "the biller closed window %s after it had closed up to %s", c.Start, b.closed)
-		}
-		if end := c.End.Sub(t.Origin); t.Start != event.Unset && c.End > b.furthest && end > -w.Backlog.Span {
-			b.Closes = append(b.Closes, report.Close{End: end, At: c.At.Sub(t.Origin)})
-			if b.NarrateWindows && end > 0 && end <= w.Duration {
-				b.narrate("billed the window %s, %.1f s after its end%s", c.Start.Std().Format(time.TimeOnly), c.At.Sub(c.End).Seconds(), b.restOf(c.End))
-			}
-		}
-		b.closed, b.furthest = c.End, max(b.furthest, c.End)
+	t := b.timeline.Load()
+	if note.Closed != nil {
+		b.takeClosed(from, *note.Closed)
 	}
 	if note.Part != nil {
+		b.closing = from
 		b.takePart(*note.Part)
 	}
 	if m := note.Watermark; m != nil && m.Watermark > b.watermark {
@@ -88,17 +110,38 @@ func (b *bills) take(note actor.Note) {
 	}
 }
 
+// takeClosed notes a window's commit. The notes of two rivals may arrive out of order. The caller holds b.mu.
+func (b *bills) takeClosed(from *process, c actor.Closed) {
+	if c.Start < b.closedBy[from] || b.closedOnce[c.End] {
+		b.violations.Addf("P7", "the biller closed window %s after it had closed up to %s", c.Start, b.closed)
+	}
+	t, w := b.timeline.Load(), b.Workload
+	if end := c.End.Sub(t.Origin); t.Start != event.Unset && c.End > b.furthest && end > -w.Backlog.Span {
+		b.Closes = append(b.Closes, report.Close{End: end, At: c.At.Sub(t.Origin)})
+		if b.NarrateWindows && end > 0 && end <= w.Duration {
+			b.narrate("billed the window %s, %.1f s after its end%s", c.Start.Std().Format(time.TimeOnly), c.At.Sub(c.End).Seconds(), b.restOf(c.End))
+		}
+	}
+	b.closedBy[from], b.closedOnce[c.End] = c.End, true
+	if c.End > b.closed {
+		b.closed, b.closing = c.End, from
+	}
+}
+
 // forget allows windows to be closed again, since the database that had them is gone.
 func (b *bills) forget() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.closed = event.Unset
+	b.furthest, b.closed = max(b.furthest, b.closed), event.Unset
+	clear(b.closedBy)
+	clear(b.closedOnce)
 }
 
-// finish waits for the last window, stops the biller and reads its database.
-func (b *bills) finish(ctx context.Context, final event.Time) error {
+// awaitFinal waits for the last window.
+func (b *bills) awaitFinal(ctx context.Context, final event.Time) error {
 	until := final.Window(b.Workload.Window)
-	err := retry(ctx, b.patience(), fmt.Sprint("billing up to ", final), func(context.Context) error {
+	b.BilledUntil = until
+	return retry(ctx, b.patience(), fmt.Sprint("billing up to ", final), func(context.Context) error {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		// A run shorter than a window may have none to close.
@@ -108,11 +151,13 @@ func (b *bills) finish(ctx context.Context, final event.Time) error {
 		}
 		return nil
 	})
-	if err != nil {
-		return err
+}
+
+// finish stops the biller and reads its database.
+func (b *bills) finish(ctx context.Context) error {
+	for _, p := range b.rivals {
+		p.stop(stopTimeout)
 	}
-	b.biller.stop(stopTimeout)
-	b.BilledUntil = until
 	spans, err := b.readWindows(ctx)
 	if err != nil {
 		return err

@@ -27,19 +27,35 @@ func alteredBiller(t *testing.T, script string) string {
 func TestP9ABillerThatChargesWronglyFails(t *testing.T) {
 	testkit.Slow(t)
 	// No bill has a value, and every size is even.
-	for name, script := range map[string]string{
+	alterBills(t, "", map[string]string{
 		"nothing":            `s/("(running|vcpu_milli|memory_mib)_us"):[0-9]+/\1:0/g`,
 		"one row's time":     `0,/"running_us":[0-9]+[1-9],/s/("running_us":[0-9]+)[1-9],/\10,/`,
 		"one row's vCPU":     `1s/("vcpu_milli_us":[0-9]*)[02468],/\11,/`,
 		"one row's memory":   `1s/("memory_mib_us":[0-9]*)[02468],/\11,/`,
 		"one row's value":    `1s/"values":\{\}/"values":{"egress":1}/`,
 		"nothing is altered": ``,
-	} {
+	})
+}
+
+func TestP9ABillerThatChargesALineWronglyFails(t *testing.T) {
+	testkit.Slow(t)
+	alterBills(t, ", dimensions: 2, sizes: 1, usage: 0.2", map[string]string{
+		"another dimension":                      `s/"region-1"/"region-2"/`,
+		"another size":                           `s/"disk_gib"/"gpu"/`,
+		"another meter":                          `s/"tokens"/"words"/`,
+		"a row that is not the sum of its lines": `1{/"dimensions"/!s/"running_us":/&1/}`,
+		"nothing is altered":                     ``,
+	})
+}
+
+// alterBills runs a workload, with some more keys, once for each script. Each must break P9, but for the empty one.
+func alterBills(t *testing.T, keys string, scripts map[string]string) {
+	for name, script := range scripts {
 		biller := alteredBiller(t, script) // before any test forks, which would keep the file busy
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
-			workload := write(t, dir, "w.yaml", "{name: test, replicas: 1, hosts: 2, rate: 200, lifetime: 1s, duration: 2s, clock_skew: 200ms}")
+			workload := write(t, dir, "w.yaml", "{name: test, replicas: 1, hosts: 2, rate: 200, lifetime: 1s, duration: 2s, clock_skew: 200ms"+keys+"}")
 			status, out, errs := plimsoll(t, "sim", workload, "--json", "--dir", filepath.Join(dir, "run"), "--biller-binary", biller)
 			var r report.Report
 			if err := json.Unmarshal([]byte(out), &r); err != nil || r.Usage.OwedS == 0 {

@@ -30,6 +30,8 @@ type evidence struct {
 	owed   truth.Account
 	// lateness is how far behind the watermark an event can be placed.
 	lateness time.Duration
+	// selfAccounted is true for the hosts with ack_landed that keep their own accounts, until a drop moves their events.
+	selfAccounted map[string]bool
 
 	mu       sync.Mutex
 	complete bool                     // every event of the run has been taken
@@ -42,6 +44,7 @@ func newEvidence(r *run, cell int) *evidence {
 	return &evidence{
 		run: r, cell: cell, lateness: latestMove + r.Workload.StampFirst.Max + r.Workload.LongestFault(),
 		spools: map[string]*check.Spool{}, ledgers: map[string]*truth.Ledger{}, awaited: map[string]bool{},
+		selfAccounted: map[string]bool{},
 	}
 }
 
@@ -53,6 +56,7 @@ func (e *evidence) expect(h workload.Host) {
 	if e.Workload.Watched(h) {
 		e.ledgers[h.Name] = nil
 	}
+	e.selfAccounted[h.Name] = h.AckLanded && !e.Workload.Watched(h)
 	if !e.Workload.Exposed(h) {
 		return
 	}
@@ -93,6 +97,30 @@ func (e *evidence) account(b reader.Batch, watermark event.Time) {
 	}
 	// Later batches of this page may still lie before the page's watermark.
 	ledger.Advance(min(watermark, b.Times[0]).Add(-e.lateness))
+}
+
+// accountForMoved reads the log again for the hosts that gave up their accounts. Only an unplanned drop causes that.
+func (e *evidence) accountForMoved(ctx context.Context, hosts map[string]check.Landed) error {
+	moved := map[string]bool{}
+	for name, landed := range hosts {
+		if landed.Moved > 0 && e.selfAccounted[name] {
+			moved[name] = true
+		}
+	}
+	if len(moved) == 0 {
+		return nil
+	}
+	stream := e.clients[e.cell].Stream(ctx, reader.StreamOptions{GiveUp: basePatience})
+	return stream.Each(ctx, func(page *reader.Page) error {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		for _, b := range page.Batches {
+			if moved[b.Host] {
+				e.account(b, page.Watermark)
+			}
+		}
+		return nil
+	})
 }
 
 // close is called once the observer has passed the last event.
@@ -159,7 +187,7 @@ func (e *evidence) noteAudited(w http.ResponseWriter, r *http.Request) {
 
 // outlastAudits returns once no other machine needs a spool.
 func (e *evidence) outlastAudits(ctx context.Context) error {
-	return retry(ctx, drainPhases*e.patience(), "the other machines' audits", func(context.Context) error {
+	return retry(ctx, drainPhases*e.rereadPatience(), "the other machines' audits", func(context.Context) error {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		if len(e.awaited) > 0 {

@@ -103,14 +103,19 @@ func (s *strike) candidates() []*process {
 		case workload.Biller:
 			return p.bills == nil
 		case workload.OnHost:
-			return p.spec.Role != actor.Hosts || !slices.Contains(p.spec.Hosts[0].Faults, s.index)
+			return p.spec.Role != actor.Hosts || !slices.Contains(p.spec.Hosts[0].SlotFaults, s.index)
 		}
 		return p.spec.Role != actor.Replica || p.cell != s.Workload.FaultCell()
 	})
 }
 
 // choose narrows replicas down to the leader or to followers. Followers that answer go first.
+// Of a biller and its standby, it keeps the one that is closing.
 func (s *strike) choose(ctx context.Context, candidates []*process) ([]*process, error) {
+	if s.Target == workload.Biller {
+		err := s.sleepUntil(ctx, s.At)
+		return s.closingBillers(), err
+	}
 	if s.Target != workload.Leader && s.Target != workload.Follower {
 		return candidates, nil
 	}
@@ -143,7 +148,7 @@ func (s *strike) findVictims(ctx context.Context) ([]string, error) {
 		}
 		if status.Role == cell.Follower {
 			followers = append(followers, addrs[i])
-		} else {
+		} else if status.Role != cell.Spare {
 			others = append(others, addrs[i])
 		}
 	}
@@ -171,7 +176,7 @@ func (r *run) statuses(ctx context.Context, addrs []string) []cell.Status {
 
 func (s *strike) hit(ctx context.Context, p *process, old diskCopy) error {
 	who := p.name
-	if hosts := p.spec.Hosts; len(hosts) == 1 {
+	if hosts := s.hostsHit(p); len(hosts) == 1 {
 		who = hosts[0].Name
 	} else if len(hosts) > 1 {
 		who = fmt.Sprintf("%s and %d more hosts", hosts[0].Name, len(hosts)-1)
@@ -194,6 +199,9 @@ func (s *strike) hit(ctx context.Context, p *process, old diskCopy) error {
 	if err := p.change(func(faults []workload.Fault) []workload.Fault { return append(faults, s.Fault) }); err != nil {
 		return err
 	}
+	if s.Do == workload.Destroy {
+		return s.destroy(ctx, p)
+	}
 	destroys := s.Do == workload.Wipe || s.Do == workload.Rollback || s.Do == workload.Lose
 	if destroys {
 		if err := s.replaceDisk(p, old); err != nil {
@@ -213,10 +221,23 @@ func (s *strike) hit(ctx context.Context, p *process, old diskCopy) error {
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, h := range p.spec.Hosts {
+	for _, h := range s.hostsHit(p) {
 		group.Go(func() error { return s.remove(ctx, h) })
 	}
 	return group.Wait()
+}
+
+// hostsHit leaves out the hosts of a process that churn has ended before the fault, or starts after it.
+func (s *strike) hostsHit(p *process) []workload.Host {
+	return slices.DeleteFunc(slices.Clone(p.spec.Hosts), func(h workload.Host) bool { return !slices.Contains(h.Faults, s.index) })
+}
+
+// destroy deletes the disk of a process that has halted for good. The cell is left to cope by itself.
+func (s *strike) destroy(ctx context.Context, p *process) error {
+	if err := os.RemoveAll(p.spec.Dir); err != nil || s.Target == workload.OnHost {
+		return err
+	}
+	return s.awaitSwap(ctx, p)
 }
 
 // diskCopy is a process's disk at an earlier time. The zero value is an empty disk.
@@ -249,8 +270,12 @@ func (s *strike) replaceDisk(p *process, old diskCopy) error {
 	return errors.Join(err, eachReceipts(p, func(host string, r *check.Receipts) error { return r.Destroyed(old.receipts[host]) }))
 }
 
+// eachReceipts visits the hosts that may lose saved events with their disks. A host with ack_landed may not.
 func eachReceipts(p *process, visit func(host string, r *check.Receipts) error) error {
 	for _, h := range p.spec.Hosts {
+		if h.AckLanded {
+			continue
+		}
 		r, err := check.OpenReceipts(actor.ReceiptsPath(p.spec.SafeDir, h.Name))
 		if err != nil {
 			return err
@@ -266,6 +291,9 @@ func eachReceipts(p *process, visit func(host string, r *check.Receipts) error) 
 func (s *strike) remove(ctx context.Context, h workload.Host) error {
 	if s.Do == workload.Retire {
 		return s.command(ctx, s.patience(), h.Cell, "host", "retire", "--force", h.Name)
+	}
+	if h.AckLanded {
+		return nil // the leader drops the epoch that the host left behind
 	}
 	var orphans []cell.Host
 	steadySince := s.elapsed()

@@ -13,7 +13,8 @@ import (
 // layout says which machine does what. Every machine works out the same one.
 type layout struct {
 	cells    [][]string // each cell's replicas
-	replicas [][]int    // and their machines
+	voters   [][]string // the first of those, which are no spares; only their addresses are given to hosts and billers
+	replicas [][]int    // the machines of cells
 	billers  []int
 	checkers []int    // one for each cell
 	evidence []string // where each checker serves what landed
@@ -25,15 +26,16 @@ type layout struct {
 // machines that are left, and with none left everything is shared.
 func newLayout(w *workload.Workload, machines []string, port func(replica int) int) layout {
 	var l layout
-	n := len(machines)
+	n, stores := len(machines), w.Replicas+w.Spares
 	for cell := range w.Cells {
 		l.cells, l.replicas = append(l.cells, nil), append(l.replicas, nil)
-		for i := cell * w.Replicas; i < (cell+1)*w.Replicas; i++ {
+		for i := cell * stores; i < (cell+1)*stores; i++ {
 			l.cells[cell] = append(l.cells[cell], net.JoinHostPort(machines[i%n], strconv.Itoa(port(i))))
 			l.replicas[cell] = append(l.replicas[cell], i%n)
 		}
+		l.voters = append(l.voters, l.cells[cell][:w.Replicas])
 	}
-	first := w.Cells * w.Replicas
+	first := w.Cells * stores
 	if first >= n {
 		first = 0
 	}
@@ -45,7 +47,7 @@ func newLayout(w *workload.Workload, machines []string, port func(replica int) i
 	}
 	for cell := range w.Cells {
 		l.checkers = append(l.checkers, l.hosts[(w.Billers+cell)%len(l.hosts)])
-		l.evidence = append(l.evidence, net.JoinHostPort(machines[l.checkers[cell]], strconv.Itoa(port(w.Cells*w.Replicas+cell))))
+		l.evidence = append(l.evidence, net.JoinHostPort(machines[l.checkers[cell]], strconv.Itoa(port(w.Cells*stores+cell))))
 	}
 	if len(l.hosts) > w.Billers+w.Cells {
 		l.hosts = l.hosts[w.Billers+w.Cells:]
@@ -53,7 +55,7 @@ func newLayout(w *workload.Workload, machines []string, port func(replica int) i
 	return l
 }
 
-func (l layout) machineOf(h workload.Host) int { return l.hosts[h.Index%len(l.hosts)] }
+func (l layout) machineOf(h workload.Host) int { return l.hosts[h.Slot%len(l.hosts)] }
 
 // listenAddr is where to listen in order to be reached at addr.
 func listenAddr(addr string) string {

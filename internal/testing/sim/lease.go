@@ -76,7 +76,7 @@ func (r *run) outlastClients(ctx context.Context) error {
 	var group errgroup.Group
 	for _, p := range r.replicas {
 		group.Go(func() error {
-			err := retry(ctx, drainPhases*r.patience(), "the other machines finishing", func(ctx context.Context) error {
+			err := retry(ctx, drainPhases*r.rereadPatience(), "the other machines finishing", func(ctx context.Context) error {
 				for range unusedLooks {
 					if err := fault.Sleep(ctx, lookEvery); err != nil {
 						return err

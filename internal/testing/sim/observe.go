@@ -56,7 +56,7 @@ func newObserver(r *run, cell int) *observer {
 	return &observer{
 		run: r, cell: cell, stream: check.NewStream(&r.violations, r.Workload.Window), evidence: newEvidence(r, cell),
 		tenants:    check.NewTenants(&r.violations, r.Workload.Window),
-		underFault: map[string]bool{}, seen: report.Cell{Cell: cell}, named: map[report.Naming]time.Duration{},
+		underFault: map[string]bool{}, seen: report.Cell{Cell: cell, FaultElections: map[int]uint64{}}, named: map[report.Naming]time.Duration{},
 	}
 }
 
@@ -77,6 +77,11 @@ func (o *observer) start(ctx context.Context) error {
 	o.spawn(func() error { return o.sample(ctx) })
 	for _, addr := range o.layout.cells[o.cell] {
 		o.spawn(func() error { return o.query(ctx, addr) })
+	}
+	for i, f := range o.Workload.Faults {
+		if f.Target.IsReplica() && o.cell == o.Workload.FaultCell() {
+			o.spawn(func() error { return o.countElections(ctx, i) })
+		}
 	}
 	o.lease = o.newLease(ctx, o.cell, "checker", func(context.Context) (cell.Cursor, error) {
 		_, _, cursor := o.stream.Progress()
@@ -167,6 +172,28 @@ func (o *observer) sample(ctx context.Context) error {
 	return err
 }
 
+// countElections records how far the term rises from just before a fault until its aftermath, or the run, is over.
+func (o *observer) countElections(ctx context.Context, index int) error {
+	f := o.Workload.Faults[index]
+	if err := o.awaitLive(ctx); err != nil {
+		return err
+	}
+	if err := o.sleepUntil(ctx, f.At-2*lookAhead); err != nil {
+		return err
+	}
+	before := o.highestTerm(ctx)
+	for before > 0 && o.elapsed() < f.At+f.For+workload.Aftermath { // the term is zero if no replica answered
+		if err := fault.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+		rise := max(o.highestTerm(ctx), before) - before
+		o.mu.Lock()
+		o.seen.FaultElections[index] = max(o.seen.FaultElections[index], rise)
+		o.mu.Unlock()
+	}
+	return nil
+}
+
 func (o *observer) highestTerm(ctx context.Context) (term uint64) {
 	for _, status := range o.statuses(ctx, o.layout.cells[o.cell]) {
 		term = max(term, status.Term)
@@ -216,6 +243,7 @@ func (o *observer) answered(answer cell.Watermark) {
 		o.violations.Addf("P8", "cell %d: the watermark stood at %s for %s with no reason given", o.cell, answer.Watermark, reasonWithin)
 	}
 	switch lag := o.timeline.Load().True().Sub(answer.Watermark); {
+	case o.seen.Final != event.Unset: // the hosts are being stopped
 	case !o.stalled && explained && !moved && lag > time.Second:
 		o.stalled = true
 		o.narrate("cell %d: the watermark is stalled by %s: %s", o.cell, answer.HeldBy[0].Producer, answer.HeldBy[0].Reason)
@@ -247,6 +275,10 @@ func (o *observer) finish(ctx context.Context, final event.Time) error {
 	if err != nil {
 		return err
 	}
+	hosts, _ := o.stream.Result()
+	if err := o.evidence.accountForMoved(ctx, hosts); err != nil {
+		return fmt.Errorf("reading cell %d again: %w", o.cell, err)
+	}
 	if err := o.evidence.close(); err != nil {
 		return err
 	}
@@ -257,6 +289,7 @@ func (o *observer) finish(ctx context.Context, final event.Time) error {
 	}
 	term := o.highestTerm(ctx)
 	o.mu.Lock()
+	o.seen.Final = final
 	o.seen.Elections = max(term, o.firstTerm) - o.firstTerm
 	o.mu.Unlock()
 	return o.lease.release(ctx)

@@ -25,7 +25,7 @@ func (b *bills) startPostgres(ctx context.Context) error {
 		return err
 	}
 	b.directDB = database.URL(b.server.Addr)
-	b.biller.spec.DB = b.directDB
+	b.useDatabase(b.directDB)
 	if b.DBDelay == 0 && b.DBDrop == 0 {
 		return nil
 	}
@@ -33,11 +33,17 @@ func (b *bills) startPostgres(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	b.biller.spec.DB = database.URL(relay.Addr())
+	b.useDatabase(database.URL(relay.Addr()))
 	if b.DBDrop > 0 {
 		b.spawn(func() error { return b.dropConnection(ctx, relay) })
 	}
 	return nil
+}
+
+func (b *bills) useDatabase(url string) {
+	for _, p := range b.rivals {
+		p.spec.DB = url
+	}
 }
 
 // dropConnection fails the biller's first request from DBDrop before the first live window's end.

@@ -16,7 +16,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/larchpoint/plimsoll/internal/sys/proc"
@@ -41,18 +40,20 @@ type process struct {
 	name  string
 	cell  int           // a replica's
 	bills *bills        // a biller's
-	sizes []report.Size // written by meter alone
+	sizes []report.Size // written by sampleSize alone
 
-	mu     sync.Mutex
-	spec   actor.Spec
-	faults []workload.Fault // in force
-	life   *life            // nil while it is down
-	cpu    time.Duration    // of the lives that have ended, less what was used before live load
-	maxRSS int64
+	mu      sync.Mutex
+	spec    actor.Spec
+	faults  []workload.Fault // in force
+	life    *life            // nil while it is down
+	cpu     time.Duration    // of the lives that have ended, less what was used before live load
+	maxRSS  int64
+	metered *metered
 
-	notesMu sync.Mutex
-	ready   bool
-	loads   map[int]*actor.Load // the last of each life
+	notesMu   sync.Mutex
+	ready     bool
+	loads     map[int]*actor.Load // the last of each life
+	farewells map[string]uint64   // by host, the events of its actor.Farewell notes
 }
 
 type life struct {
@@ -62,9 +63,9 @@ type life struct {
 }
 
 func (r *run) newProcess(name string, spec actor.Spec) *process {
-	spec.Workload, spec.Cells, spec.SafeDir = r.Workload, r.layout.cells, filepath.Join(r.Dir, "kept", name)
+	spec.Workload, spec.Cells, spec.SafeDir = r.Workload, r.layout.voters, filepath.Join(r.Dir, "kept", name)
 	spec.Process, spec.Credentials = name, r.credentials
-	p := &process{run: r, name: name, spec: spec, loads: map[int]*actor.Load{}}
+	p := &process{run: r, name: name, spec: spec, loads: map[int]*actor.Load{}, farewells: map[string]uint64{}}
 	r.processes = append(r.processes, p)
 	return p
 }
@@ -89,6 +90,9 @@ func (p *process) change(edit func([]workload.Fault) []workload.Fault) error {
 	if p.under(workload.Kill, workload.Reboot, workload.Wipe, workload.Rollback, workload.Adopt, workload.Lose, workload.Join) {
 		p.end(0)
 		return nil
+	}
+	if p.under(workload.Destroy) {
+		return p.halt() // for good; the kernel would tell the peers of a process that was killed
 	}
 	if p.spec.Role == actor.Biller && p.spec.Order.Full && !p.under(workload.DiskFull) {
 		p.end(0) // it may be on its way out for want of room, so start it as a supervisor would
@@ -192,11 +196,21 @@ func (p *process) start() error {
 func (p *process) cores() int {
 	here := 0
 	for _, group := range p.run.groups {
-		here += len(group.spec.Hosts)
+		here += group.slots()
 	}
 	all := runtime.GOMAXPROCS(0)
-	share := (2*all*len(p.spec.Hosts) + here - 1) / here
+	share := (2*all*p.slots() + here - 1) / here
 	return min(share, all)
+}
+
+// slots is how many hosts a group runs at a time.
+func (p *process) slots() (n int) {
+	for _, h := range p.spec.Hosts {
+		if h.Slot == h.Index {
+			n++
+		}
+	}
+	return n
 }
 
 // watch reads a life's notes, and fails the run if it ends unasked.
@@ -210,12 +224,15 @@ func (p *process) watch(l *life, number int, notes io.Reader) {
 		if p.ready = p.ready || note.Ready; note.Load != nil {
 			p.loads[number] = note.Load
 		}
+		if f := note.Farewell; f != nil {
+			p.farewells[f.Host] += f.Events
+		}
 		p.notesMu.Unlock()
 		if note.Misdated != "" {
 			p.run.violations.Addf("P9", "%s", note.Misdated)
 		}
 		if note.Closed != nil || note.Part != nil || note.Watermark != nil {
-			p.bills.take(note)
+			p.bills.take(p, note)
 		}
 	}
 	_ = l.cmd.Wait() // how it ended is in ProcessState
@@ -234,36 +251,6 @@ func (p *process) watch(l *life, number int, notes io.Reader) {
 		log = log[panicked:min(len(log), panicked+logTailBytes)]
 	}
 	p.run.abort(fmt.Errorf("%s stopped by itself (%s). Its log has:\n%s", p.name, l.cmd.ProcessState, log[max(0, len(log)-logTailBytes):]))
-}
-
-// usage returns the CPU time, the memory and the peak memory of the present life.
-func (p *process) usage() (cpu time.Duration, rss, peak int64) {
-	if p.life == nil {
-		return 0, 0, 0
-	}
-	proc, err := procfs.NewProc(p.life.cmd.Process.Pid)
-	if err != nil {
-		return 0, 0, 0 // it has just died, which fails the run
-	}
-	stat, _ := proc.Stat()
-	status, _ := proc.NewStatus()
-	return time.Duration(stat.CPUTime() * float64(time.Second)), int64(status.VmRSS), int64(status.VmHWM)
-}
-
-// meter leaves the CPU time used so far out of the process's account, and then samples its size
-// until ctx ends.
-func (p *process) meter(ctx context.Context) (err error) {
-	p.mu.Lock()
-	used, _, _ := p.usage()
-	p.cpu = -used
-	p.mu.Unlock()
-	for every := max(time.Second, p.run.Workload.End()/maxSamples); err == nil; err = fault.Sleep(ctx, every) {
-		p.mu.Lock()
-		_, rss, _ := p.usage()
-		p.mu.Unlock()
-		p.sizes = append(p.sizes, report.Size{At: p.run.elapsed(), Disk: dirBytes(p.spec.Dir), RSS: rss})
-	}
-	return err
 }
 
 // end asks the process to stop, and kills it after grace. It is called with p.mu held.
@@ -309,20 +296,30 @@ func (p *process) isDone() bool {
 	p.notesMu.Lock()
 	defer p.notesMu.Unlock()
 	load := p.loads[p.spec.Life-1]
-	return p.under(workload.Adopt, workload.Lose) || load != nil && load.Done
+	return p.under(workload.Adopt, workload.Lose, workload.Destroy) || load != nil && load.Done
 }
 
 // snapshot copies the disk as it is at one instant.
 func (p *process) snapshot(to string, frozen func() error) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.freeze(true); p.life != nil {
-		defer p.freeze(p.under(workload.Pause, workload.Freeze))
-		var info unix.Siginfo
-		err := unix.Waitid(unix.P_PID, p.life.cmd.Process.Pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
-		if err != nil && !errors.Is(err, unix.EINTR) {
-			return err
-		}
+	defer p.freeze(p.under(workload.Pause, workload.Freeze, workload.Destroy))
+	if err := p.halt(); err != nil {
+		return err
 	}
 	return errors.Join(os.MkdirAll(p.spec.Dir, 0o700), os.CopyFS(to, os.DirFS(p.spec.Dir)), frozen())
+}
+
+// halt freezes the process, and returns once it has stopped. It is called with p.mu held.
+func (p *process) halt() error {
+	if p.life == nil {
+		return nil
+	}
+	p.freeze(true)
+	var info unix.Siginfo
+	err := unix.Waitid(unix.P_PID, p.life.cmd.Process.Pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	if errors.Is(err, unix.EINTR) {
+		return p.halt()
+	}
+	return err
 }

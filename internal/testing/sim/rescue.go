@@ -55,7 +55,7 @@ func (s *strike) rescue(ctx context.Context, victims []*process) error {
 	}
 	dead := map[int][]string{} // by cell
 	for _, p := range victims {
-		for _, h := range p.spec.Hosts {
+		for _, h := range s.hostsHit(p) {
 			if dead[h.Cell] == nil {
 				config.Cells = append(config.Cells, s.layout.cells[h.Cell])
 			}
@@ -85,7 +85,7 @@ func (s *strike) writeRescueProgram(dir string, victims []*process) (string, err
 		return "", err
 	}
 	for _, p := range victims {
-		for _, h := range p.spec.Hosts {
+		for _, h := range s.hostsHit(p) {
 			journal, err := filepath.Abs(actor.HostDir(p.spec.Dir, h.Name))
 			if err != nil {
 				return "", err

@@ -11,9 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -24,7 +21,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
-	"github.com/larchpoint/plimsoll/internal/sys/certs"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/proc"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/actor"
@@ -103,6 +99,7 @@ type run struct {
 
 	mu         sync.Mutex // also orders calls of Narrate
 	faultsDone []int
+	swapped    time.Duration // the longest time from a replica's destruction to its swap
 }
 
 // Run carries out this machine's part. Once processes have started, what goes wrong is a
@@ -114,7 +111,9 @@ func Run(ctx context.Context, config Config) (*report.Record, error) {
 	}
 	ctx, r.abort = context.WithCancelCause(ctx)
 	record := &report.Record{Workload: *r.Workload, Machine: r.Index, Machines: len(r.Machines), HostDir: r.HostDir, TLS: r.TLS}
+	began := time.Now()
 	err := r.prepare(ctx)
+	record.Ready = time.Since(began)
 	if err == nil {
 		err = r.live(ctx)
 	}
@@ -128,6 +127,7 @@ func Run(ctx context.Context, config Config) (*report.Record, error) {
 	r.abort(nil)
 	r.background.Wait()
 	for _, p := range r.processes {
+		p.stopMeter()
 		p.stop(0) // a hand-over among replicas that are all stopping would only take time
 	}
 	for _, b := range r.billers {
@@ -136,135 +136,9 @@ func Run(ctx context.Context, config Config) (*report.Record, error) {
 	for _, client := range r.clients {
 		_ = client.Close() // it only read
 	}
+	r.net.Client().CloseIdleConnections()
 	r.fill(record)
 	return record, nil
-}
-
-// plan works out this machine's processes.
-func (r *run) plan() (err error) {
-	w := r.Workload
-	port := func(replica int) int { return r.Port + replica }
-	if len(r.Machines) == 0 {
-		ports, err := freePorts(w.Cells * (w.Replicas + 1))
-		if err != nil {
-			return err
-		}
-		r.Machines, port = []string{"127.0.0.1"}, func(replica int) int { return ports[replica] }
-	}
-	if r.Start != event.Unset && w.Backlog.Hosts == 0 {
-		r.Start = w.FirstStart(r.Start)
-	}
-	r.layout = newLayout(w, r.Machines, port)
-	r.HostDir = cmp.Or(r.HostDir, filepath.Join(r.Dir, "hosts"))
-	for _, dir := range []string{r.Dir, r.HostDir} {
-		if entries, _ := os.ReadDir(dir); len(entries) > 0 && !r.Resume {
-			return fmt.Errorf("%s is not empty", dir)
-		}
-	}
-	if err := errors.Join(os.MkdirAll(filepath.Join(r.Dir, "logs"), 0o700), os.MkdirAll(r.spoolPath(""), 0o700), os.MkdirAll(r.HostDir, 0o700)); err != nil {
-		return err
-	}
-	if err := r.connect(); err != nil {
-		return err
-	}
-	for cell, addrs := range r.layout.cells {
-		if err := r.planCell(cell, addrs); err != nil {
-			return err
-		}
-	}
-	for i, machine := range r.layout.billers {
-		if machine == r.Index {
-			p := r.newProcess(billerName(i), actor.Spec{Role: actor.Biller, Biller: i, Dir: filepath.Join(r.Dir, billerName(i))})
-			p.spec.DB = actor.BillsPath(p.spec.Dir)
-			p.bills = &bills{run: r, biller: p, directDB: p.spec.DB}
-			r.billers = append(r.billers, p.bills)
-		}
-	}
-	r.timeline.Store(r.firstTimeline())
-	if err := r.planHosts(); err != nil {
-		return err
-	}
-	if r.Resume && len(r.processes)+len(r.observers) > len(r.replicas) {
-		return fmt.Errorf("machine %d cannot resume: it has hosts, a checker or the biller, and their records are gone", r.Index)
-	}
-	return nil
-}
-
-// connect gives this machine its own way to the cells.
-func (r *run) connect() (err error) {
-	if r.TLS {
-		dir := filepath.Join(r.Dir, "tls")
-		r.credentials = actor.Credentials{CADir: cmp.Or(r.CADir, filepath.Join(r.Dir, "ca")), Dir: dir}
-		if r.CADir == "" {
-			err = certs.NewCA(r.credentials.CADir, actor.CertificatesValid)
-		}
-	}
-	if err == nil {
-		err = r.credentials.Issue(link.Operator, operator)
-	}
-	if err == nil {
-		r.net, err = link.New(r.credentials.Options(operator))
-	}
-	return err
-}
-
-func (r *run) planCell(cell int, addrs []string) error {
-	options := r.credentials.Options(operator)
-	client, err := reader.Open(reader.Options{Replicas: addrs, TLSDir: options.TLSDir, Insecure: options.Insecure})
-	if err != nil {
-		return err
-	}
-	r.clients = append(r.clients, client)
-	for i, addr := range addrs {
-		if r.layout.replicas[cell][i] != r.Index {
-			continue
-		}
-		name := fmt.Sprintf("cell-%d-replica-%d", cell, i)
-		p := r.newProcess(name, actor.Spec{Role: actor.Replica, Dir: filepath.Join(r.Dir, name), Addr: addr, Listen: listenAddr(addr)})
-		p.cell, r.replicas = cell, append(r.replicas, p)
-	}
-	if r.layout.checkers[cell] == r.Index {
-		r.observers = append(r.observers, newObserver(r, cell))
-	}
-	return nil
-}
-
-// planHosts puts hosts in one process only if the same faults hit them, so that a fault can be a
-// real signal to a real process.
-func (r *run) planHosts() error {
-	hosts, err := r.Workload.Deal()
-	if err != nil {
-		return err
-	}
-	credentials, err := r.credentials.CopyTo(filepath.Join(r.HostDir, "tls"))
-	if err != nil {
-		return err
-	}
-	filling := map[string]*process{}
-	for _, h := range hosts {
-		for _, o := range r.observers {
-			o.expect(h)
-		}
-		if r.layout.machineOf(h) != r.Index {
-			continue
-		}
-		kind := fmt.Sprint(h.Faults, h.Backlogged)
-		p := filling[kind]
-		if p == nil || len(p.spec.Hosts) == hostsPerProcess {
-			name := fmt.Sprint("hosts-", len(r.groups))
-			p = r.newProcess(name, actor.Spec{Role: actor.Hosts, Dir: filepath.Join(r.HostDir, name)})
-			// The hosts' certificates and receipts are kept off the replicas' disk.
-			p.spec.Credentials, p.spec.SafeDir = credentials, filepath.Join(r.HostDir, "kept", name)
-			filling[kind], r.groups = p, append(r.groups, p)
-			if r.Workload.Suffers(h, workload.Join) {
-				p.faults, p.ready = []workload.Fault{r.Workload.Faults[h.Faults[0]]}, true // down until it joins
-			}
-		}
-		if p.spec.Hosts = append(p.spec.Hosts, h); r.Workload.Exposed(h) {
-			r.audits = append(r.audits, &audit{run: r, host: h, dir: p.spec.SafeDir})
-		}
-	}
-	return nil
 }
 
 func (r *run) patience() time.Duration {
@@ -346,7 +220,7 @@ func (r *run) awaitGroups(ctx context.Context, patience time.Duration, what stri
 // command runs one of the product's own commands on a cell until it succeeds.
 func (r *run) command(ctx context.Context, patience time.Duration, cell int, args ...string) error {
 	what := "`" + strings.Join(args, " ") + "`"
-	args = append(args, r.securityFlag(operator), "--store", strings.Join(r.layout.cells[cell], ","))
+	args = append(args, r.securityFlag(operator), "--store", strings.Join(r.layout.voters[cell], ","))
 	return retry(ctx, patience, what, func(ctx context.Context) error {
 		if output, err := proc.Command(ctx, r.Binary, args...).CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, output)
@@ -392,6 +266,9 @@ func (r *run) prepare(ctx context.Context) error {
 		if err := r.command(ctx, patience, o.cell, "cell", "init", "--name", fmt.Sprint("cell-", o.cell), "--window", w.Window.String()); err != nil {
 			return err
 		}
+		if err := r.addSpares(ctx, patience, o.cell); err != nil {
+			return err
+		}
 		if err := o.start(ctx); err != nil {
 			return err
 		}
@@ -435,8 +312,11 @@ func (r *run) live(ctx context.Context) error {
 	if err := r.sleepUntil(ctx, 0); err != nil {
 		return err
 	}
+	for _, p := range r.processes {
+		p.startMeter()
+	}
 	for _, p := range r.replicas {
-		r.spawn(func() error { return p.meter(ctx) })
+		r.spawn(func() error { return p.sampleSize(ctx) })
 	}
 	r.narrate("live load runs until %s", r.Workload.Duration)
 	if err := errors.Join(r.inflictAll(ctx), r.sleepUntil(ctx, r.Workload.End())); err != nil {
@@ -500,12 +380,23 @@ func (r *run) drain(ctx context.Context) error {
 			return err
 		}
 	}
+	for _, b := range r.billers {
+		if err := b.awaitFinal(ctx, final); err != nil {
+			return err
+		}
+	}
+	for _, p := range r.processes {
+		p.stopMeter() // what follows is the checker's work, which may read the whole log again
+	}
 	var errs []error
 	for _, o := range r.observers {
 		errs = append(errs, o.finish(ctx, final))
 	}
+	if len(r.Machines) == 1 {
+		r.stopHosts() // they would only take time and memory from the checks
+	}
 	for _, b := range r.billers {
-		errs = append(errs, b.finish(ctx, final))
+		errs = append(errs, b.finish(ctx))
 	}
 	if err := errors.Join(errs...); err != nil {
 		return err
@@ -518,10 +409,14 @@ func (r *run) drain(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, p := range r.groups {
-		p.stop(0) // their connections keep the cells up
-	}
+	r.stopHosts() // their connections keep the cells up
 	return r.outlastClients(ctx)
+}
+
+func (r *run) stopHosts() {
+	for _, p := range r.groups {
+		p.stop(0)
+	}
 }
 
 // cellsHere returns the cells that this machine has hosts or replicas of.
@@ -541,28 +436,21 @@ func (r *run) cellsHere() (cells []int) {
 // fill completes the record, once the processes have stopped.
 func (r *run) fill(record *report.Record) {
 	record.Origin, record.FaultsDone = r.timeline.Load().Origin, r.faultsDone
+	record.Swapped = r.swapped
 	if err := r.fillHosts(record); err != nil {
 		r.violations.Addf(check.Run, "%v", err)
 	}
 	for _, p := range r.replicas {
-		record.Replicas = append(record.Replicas, report.Replica{Cell: p.cell, Bytes: dirBytes(p.spec.Dir), CPU: p.cpu, MaxRSS: p.maxRSS, Sizes: p.sizes})
+		record.Replicas = append(record.Replicas, report.Replica{Cell: p.cell, Bytes: p.metered.bytes, CPU: p.metered.cpu, MaxRSS: p.maxRSS, Sizes: p.sizes})
 	}
 	for _, o := range r.observers {
 		record.Cells = append(record.Cells, o.result())
 	}
 	for _, b := range r.billers {
-		b.MaxRSS = b.biller.maxRSS
+		for _, p := range b.rivals {
+			b.MaxRSS, b.CPU = max(b.MaxRSS, p.maxRSS), max(b.CPU, p.metered.cpu)
+		}
 		record.Billers = append(record.Billers, b.Biller)
 	}
 	record.Violations = r.violations.List()
-}
-
-func dirBytes(dir string) (total int64) {
-	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() {
-			total += info.Size()
-		}
-		return nil // what cannot be read counts for nothing
-	})
-	return total
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -184,9 +185,13 @@ func TestTraceIsReplayedWithItsGaps(t *testing.T) {
 	}
 }
 
+// portsGiven keeps apart the ports of tests that have yet to listen on them.
+var portsGiven atomic.Int64
+
 // consecutivePorts returns the first of n ports that are free.
 func consecutivePorts(t *testing.T, n int) int {
-	for first, free := 5000+os.Getpid()%400*10, 0; first < 10000; {
+	offset := int(portsGiven.Add(100) % 1000)
+	for first, free := 5000+os.Getpid()%400*10+offset, 0; first < 10000; {
 		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+free)); err != nil || l.Close() != nil {
 			first, free = first+free+1, 0
 		} else if free++; free == n {
@@ -197,30 +202,19 @@ func consecutivePorts(t *testing.T, n int) int {
 	return 0
 }
 
-func TestMachinesWorkOutTheirPartsAndTheirRecordsMerge(t *testing.T) {
-	testkit.Slow(t)
-	t.Parallel()
-	const machines = 9 // so that hosts are audited on other machines than their checkers
+// onMachines runs a workload on that many machines, which are all this one, and returns their records' files.
+func onMachines(t *testing.T, machines, firstPort int, text string) (records []string) {
+	t.Helper()
 	dir := t.TempDir()
-	workload := write(t, dir, "w.yaml", traffic+`
-cells: 2
-billers: 2
-hosts: 6
-duration: 3s
-backlog: {hosts: 2, span: 10s, rate_per_host: 100}
-faults:
-  - {at: 1s, for: 1s, do: kill, target: leader}
-  - {at: 500ms, for: 200ms, do: kill, target: host, count: 3}
-  - {at: 2s, do: adopt, count: 2}`)
+	workload := write(t, dir, "w.yaml", traffic+text)
 	ca := filepath.Join(dir, "ca")
 	if err := certs.NewCA(ca, time.Hour); err != nil {
 		t.Fatal(err)
 	}
 	shared := []string{
-		"sim", workload, "--tls", "--ca-dir", ca, "--machines", strings.Repeat(",127.0.0.1", machines)[1:], "--port", fmt.Sprint(consecutivePorts(t, 8)),
+		"sim", workload, "--tls", "--ca-dir", ca, "--machines", strings.Repeat(",127.0.0.1", machines)[1:], "--port", fmt.Sprint(firstPort),
 		"--start", time.Now().Add(15 * time.Second).Format(time.RFC3339),
 	}
-	var records []string
 	var running sync.WaitGroup
 	for i := range machines {
 		own := filepath.Join(dir, fmt.Sprint(i))
@@ -233,9 +227,26 @@ faults:
 		})
 	}
 	if running.Wait(); t.Failed() {
-		return
+		t.FailNow()
 	}
-	plot := filepath.Join(dir, "plot.svg")
+	return records
+}
+
+func TestMachinesWorkOutTheirPartsAndTheirRecordsMerge(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	const machines = 9 // so that hosts are audited on other machines than their checkers
+	records := onMachines(t, machines, consecutivePorts(t, 8), `
+cells: 2
+billers: 2
+hosts: 6
+duration: 3s
+backlog: {hosts: 2, span: 10s, rate_per_host: 100}
+faults:
+  - {at: 1s, for: 1s, do: kill, target: leader}
+  - {at: 500ms, for: 200ms, do: kill, target: host, count: 3}
+  - {at: 2s, do: adopt, count: 2}`)
+	plot := filepath.Join(t.TempDir(), "plot.svg")
 	r := passes(t, append([]string{"sim-merge", "--plot", plot}, records...)...)
 	if svg, _ := os.ReadFile(plot); r.Machines != machines || !r.TLS || r.Elections == 0 || bytes.Count(svg, []byte("<polyline")) != 2*2+2*6 {
 		t.Errorf("%+v\n%s", r, svg)

@@ -73,7 +73,7 @@ func (b *bills) lookForCloses(ctx context.Context, db *sql.DB) error {
 		if err := rows.Scan(&closed.Start, &closed.End); err != nil {
 			return err
 		}
-		b.take(actor.Note{Closed: &closed})
+		b.take(b.biller, actor.Note{Closed: &closed})
 	}
 	return rows.Err()
 }
@@ -105,7 +105,7 @@ func (b *bills) watchBacklog(ctx context.Context) error {
 		at := b.timeline.Load().True()
 		err := b.eachRow(ctx, func(row *billRow) { read += row.Events }, "--provisional", "--from", open.String())
 		if err == nil && read >= landed {
-			b.take(actor.Note{Watermark: &actor.Watermark{Watermark: origin, At: at}})
+			b.take(b.biller, actor.Note{Watermark: &actor.Watermark{Watermark: origin, At: at}})
 			return nil
 		}
 		if err := fault.Sleep(ctx, 2*time.Second); err != nil {

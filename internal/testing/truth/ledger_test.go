@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,5 +135,56 @@ func BenchmarkLedger(b *testing.B) {
 		if ledger.Add(1, e); ledger.Crowded() {
 			ledger.Settle(now)
 		}
+	}
+}
+
+func TestLedgerHoldsEachLineToItsSizesAndMeters(t *testing.T) {
+	line := func(gpu, region string) []event.Label {
+		return []event.Label{{Name: "gpu", Text: gpu}, {Name: "region", Text: region}}
+	}
+	var owed Account
+	ledger := NewLedger(&owed, event.MaxTime, false)
+	for name, dimensions := range map[string][]event.Label{"s1": line("a", "eu"), "s2": line("b", "us")} {
+		sizes := []event.Value{{Name: "disk", Amount: 3}}
+		ledger.Add(1, &event.Event{Type: event.Claim, Tenant: "t", Sandbox: name, Time: origin, Values: terms(time.Minute), Sizes: sizes, Dimensions: dimensions})
+		ledger.Add(1, &event.Event{Type: event.Usage, Tenant: "t", Sandbox: name, Time: origin + 1, Values: []event.Value{{Name: "tokens", Amount: 7}}})
+		ledger.Add(1, &event.Event{Type: event.Reap, Tenant: "t", Sandbox: name, Time: origin + 10})
+	}
+	testkit.Check(t, ledger.Close())
+	for want, bill := range map[string]struct {
+		first, second, metered []event.Label
+		diskUS                 int64
+	}{
+		"[]":                       {line("a", "eu"), line("b", "us"), nil, 30},
+		"other sizes":              {line("a", "eu"), line("b", "us"), nil, 3},
+		"other dimensions":         {line("a", "us"), line("b", "eu"), nil, 30},
+		"line of other dimensions": {line("a", "eu"), line("b", "us"), line("a", "eu"), 30},
+	} {
+		var billed Account
+		var metered Usage
+		metered.AddValue("tokens", 14)
+		ran := Size{2000, 512}.For(origin, origin+10)
+		ran.AddSize("disk", bill.diskUS)
+		billed.ChargeLine("t", LineOf(bill.first), ran)
+		billed.ChargeLine("t", LineOf(bill.second), ran)
+		billed.ChargeLine("t", LineOf(bill.metered), metered)
+		if found := fmt.Sprint(Differences(&owed, &billed)); !strings.Contains(found, want) {
+			t.Errorf("want %q, got %s", want, found)
+		}
+	}
+}
+
+func TestLedgerKeepsAFewStepsOfASandboxThatOnlyRenews(t *testing.T) {
+	var got Account
+	ledger := NewLedger(&got, origin.Add(1000*time.Second), false)
+	e := event.Event{Type: event.Claim, Tenant: "t", Sandbox: "s", Values: terms(time.Minute)}
+	for second := range 1000 {
+		e.Time = origin.Add(time.Duration(second) * time.Second)
+		ledger.Add(1, &e)
+		ledger.Advance(e.Time)
+		e.Type = event.Renew
+	}
+	if kept, err := ledger.steps, ledger.Close(); kept > 4 || err != nil || got.Running() != 1000 {
+		t.Errorf("%d steps were kept, and %v s charged; %v", kept, got.Running(), err)
 	}
 }

@@ -2,6 +2,7 @@ package actor
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -23,6 +24,11 @@ const (
 func (h *host) account(events []event.Event, saved []producer.Saved) {
 	w := h.Workload
 	if len(saved) == 0 || w.Watched(h.Host) || w.SharesSandboxes() {
+		return
+	}
+	h.lostTrack = h.lostTrack || h.AckLanded && slices.ContainsFunc(saved, func(s producer.Saved) bool { return s.Moved })
+	if h.lostTrack {
+		h.ledger = nil
 		return
 	}
 	if h.ledger == nil {
@@ -71,9 +77,10 @@ func (h *host) noteMisdated(detail string) {
 }
 
 // checkMove excuses a crash for the events that it lifts to the last process's ceiling, and no others.
+// The moves of a host with ack_landed are judged later, by whether it was dropped.
 func (h *host) checkMove(to event.Time) {
 	w := h.Workload
-	if h.Life == 0 || h.clockStepped || w.Scripted() || w.UpsetsClockOf(h.Host) || w.Suffers(h.Host, workload.Wipe, workload.Rollback) {
+	if !h.restarted || h.AckLanded || h.clockStepped || w.Scripted() || w.UpsetsClockOf(h.Host) || w.Suffers(h.Host, workload.Wipe, workload.Rollback) {
 		return
 	}
 	toGrant := w.Grants && to == to.Window(w.Window) // a grant starts at a window's end
@@ -85,7 +92,7 @@ func (h *host) checkMove(to event.Time) {
 // checkHold is checkStamp for a hold. Just after a crash its time is the floor, which is ahead. Its
 // event then lands moved, with the true time beside it.
 func (h *host) checkHold(held, from event.Time) {
-	if lifted := h.Life > 0 && from < held && held <= from.Add(ceilingLead); !lifted {
+	if lifted := h.restarted && from < held && held <= from.Add(ceilingLead); !lifted {
 		h.checkStamp(held, from)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -76,18 +77,26 @@ type Note struct {
 	Closed    *Closed    `json:",omitzero"`
 	Part      *Part      `json:",omitzero"`
 	Watermark *Watermark `json:",omitzero"`
+	Farewell  *Farewell  `json:",omitzero"`
 	Misdated  string     `json:",omitzero"` // a journal gave an event a time that was not true
 }
 
 // Load is what a group of hosts has done since its process started.
 type Load struct {
-	Done            bool // and landed
-	Backlog         uint64
+	Done            bool                   // and landed
+	Backlogs        map[string]uint64      `json:",omitzero"` // the events that each host wrote beforehand
 	Saved           map[string]check.Trail `json:",omitzero"` // once Done, of the hosts that keep no receipts
 	Owed            *truth.Account         `json:",omitzero"` // once Done, by the hosts that are not Watched
 	Append, Landed  *report.Histogram
 	Granted         *report.Histogram // takes that needed a new grant
+	Acked           *report.Histogram // appends of the hosts with ack_landed, from the call
 	WorstHostLanded time.Duration     // p99
+}
+
+// Farewell says that a host reaped so many sandboxes in order to retire. Those events are beyond its rate.
+type Farewell struct {
+	Host   string
+	Events uint64
 }
 
 // Closed says that the biller committed the window [Start, End) at the true time At.
@@ -108,6 +117,8 @@ type actor struct {
 	clocks fault.Clocks
 	disk   fault.Disk
 	live   chan struct{} // closed once the timeline has a start
+	// opening limits how many hosts make their files at once. Each blocks a thread, and Go never ends a thread.
+	opening chan struct{}
 
 	mu    sync.Mutex
 	order Order
@@ -120,6 +131,7 @@ type actor struct {
 // Main runs the process that in describes, until in ends.
 func Main(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger) error {
 	a := &actor{log: log, live: make(chan struct{}), nets: map[*fault.Net]bool{}, out: json.NewEncoder(out)}
+	a.opening = make(chan struct{}, 2*runtime.GOMAXPROCS(0))
 	orders := json.NewDecoder(in)
 	if err := orders.Decode(&a.Spec); err != nil {
 		return fmt.Errorf("this command is started by `plimsoll sim`: %w", err)
@@ -169,11 +181,11 @@ func (a *actor) setAway(n *fault.Net, away bool) {
 }
 
 // network returns options for a network that can be cut, or for the plain one if it never will be.
-// A process gets its certificate in its first life.
-func (a *actor) network(role link.Role, name string, faulty bool) (n *fault.Net, options link.Options, err error) {
-	if options = a.Credentials.Options(name); a.Life == 0 && role == link.Replica {
+// A name that is new gets its certificate.
+func (a *actor) network(role link.Role, name string, isNew, faulty bool) (n *fault.Net, options link.Options, err error) {
+	if options = a.Credentials.Options(name); isNew && role == link.Replica {
 		err = a.Credentials.Issue(role, name, a.Addr)
-	} else if a.Life == 0 {
+	} else if isNew {
 		err = a.Credentials.Issue(role, name)
 	}
 	if faulty {
@@ -192,7 +204,7 @@ func (a *actor) note(n Note) {
 
 func (a *actor) replica(ctx context.Context) error {
 	go store.FitRuntime(ctx)
-	_, options, err := a.network(link.Replica, a.Process, a.Workload.Impairs(workload.Leader, workload.Follower, workload.Replicas))
+	_, options, err := a.network(link.Replica, a.Process, a.Life == 0, a.Workload.Impairs(workload.Leader, workload.Follower, workload.Replicas))
 	if err != nil {
 		return err
 	}
@@ -201,20 +213,20 @@ func (a *actor) replica(ctx context.Context) error {
 		return err
 	}
 	return store.Run(ctx, store.Config{
-		Dir: a.Dir, WitnessDir: a.SafeDir, Listen: a.Listen, Advertise: a.Addr, Retain: a.Workload.Retain,
+		Dir: a.Dir, WitnessDir: a.SafeDir, Listen: a.Listen, Advertise: a.Addr, Retain: a.Workload.Retain, SwapAfter: a.Workload.SwapAfter,
 		Net: network, Clock: a.clocks.New(0), FS: &a.disk, Log: a.log,
 	})
 }
 
 func (a *actor) biller(ctx context.Context) error {
-	_, options, err := a.network(link.Reader, a.Process, a.Workload.Impairs(workload.Biller))
+	_, options, err := a.network(link.Reader, a.Process, a.Life == 0, a.Workload.Impairs(workload.Biller))
 	if err != nil {
 		return err
 	}
 	memory := a.Workload.BillerGiB << 30
 	debug.SetMemoryLimit(biller.HeapLimit(memory))
 	config := biller.Config{
-		DB: a.DB, Name: a.Process, Memory: memory, ByTenant: a.Workload.Grants, Log: a.log,
+		DB: a.DB, Name: BillerName(a.Biller), Memory: memory, ByTenant: a.Workload.Grants, Log: a.log,
 		OnClosed:      func(start, end event.Time) { a.note(Note{Closed: &Closed{start, end, a.clocks.Timeline().True()}}) },
 		OnClosedEarly: func(p billing.Progress) { a.note(Note{Part: &Part{p, a.clocks.Timeline().True()}}) },
 		OnWatermark:   func(w event.Time) { a.note(Note{Watermark: &Watermark{w, a.clocks.Timeline().True()}}) },
@@ -229,6 +241,9 @@ func (a *actor) biller(ctx context.Context) error {
 	}
 	return biller.Run(ctx, config)
 }
+
+// BillerName is a biller's process, and the reader that it and its standby register as.
+func BillerName(biller int) string { return fmt.Sprint("biller-", biller) }
 
 // BillsPath is the database of a biller whose disk is dir.
 func BillsPath(dir string) string { return filepath.Join(dir, "bills.db") }

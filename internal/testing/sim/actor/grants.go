@@ -18,9 +18,12 @@ import (
 // granted some tenants before it left, and starts only those while it writes that. In live load it
 // saves a take whether or not it has the grant, since an ask would wait behind the backlog.
 
-func (h *host) waitsForGrants() bool { return h.Workload.Grants && !h.Backlogged }
+func (h *host) waitsForGrants() bool { return h.Workload.HasGrants(h.Host) && !h.Backlogged }
 
 func (h *host) append(ctx context.Context, events []event.Event) ([]producer.Saved, error) {
+	if h.AckLanded {
+		return h.appendUntilLanded(ctx, events)
+	}
 	ctx = context.WithoutCancel(ctx) // an append that can be given up needs a goroutine for its commit
 	if h.Workload.Grants && h.Backlogged {
 		return h.producer.AppendUngranted(ctx, events)
@@ -52,7 +55,7 @@ func isTake(e *event.Event) bool {
 
 // awaitPromise returns once a new host has given up its grant for all tenants.
 func (h *host) awaitPromise(ctx context.Context) (err error) {
-	for err == nil && h.Workload.Grants && h.producer.Grants().All {
+	for err == nil && h.Workload.HasGrants(h.Host) && h.producer.Grants().All {
 		err = fault.Sleep(ctx, pollEvery)
 	}
 	return err

@@ -28,8 +28,9 @@ const (
 	// backlogBatch is the size of block that an agent makes of its events while it is cut off.
 	backlogBatch = 1 << 15
 	// A group that may be killed reports its latencies this often, so that few are lost with it.
-	loadNoteEvery = 500 * time.Millisecond
-	pollEvery     = 10 * time.Millisecond
+	loadNoteEvery   = 500 * time.Millisecond
+	loadNotePerHost = 10 * time.Millisecond // a large group reports less often, since it merges each host's histogram
+	pollEvery       = 10 * time.Millisecond
 )
 
 func (a *actor) hosts(ctx context.Context) error {
@@ -37,16 +38,22 @@ func (a *actor) hosts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	model, appends, granted := traffic.NewModel(a.Workload), report.NewHistogram(), report.NewHistogram()
+	model := traffic.NewModel(a.Workload)
+	appends, granted, acked := report.NewHistogram(), report.NewHistogram(), report.NewHistogram()
 	hosts := make([]*host, len(a.Hosts))
+	var present []*host
 	for i, spec := range a.Hosts {
 		hosts[i] = &host{
 			Host: spec, actor: a, source: sources[i], lifecycle: model.Host(spec.Index, a.Life),
-			clock: a.clocks.New(spec.Skew), appends: appends, granted: granted, landings: landings{histogram: report.NewHistogram()},
+			clock: a.clocks.New(spec.Skew), appends: appends, granted: granted, acked: acked, landings: landings{histogram: report.NewHistogram()},
 		}
 		defer hosts[i].close()
+		if hosts[i].isPresent() {
+			hosts[i].restarted = a.Life > 0
+			present = append(present, hosts[i])
+		}
 	}
-	if err := each(ctx, hosts, len(hosts), (*host).open); err != nil {
+	if err := each(ctx, present, len(hosts), (*host).open); err != nil {
 		return err
 	}
 	if a.Life == 0 {
@@ -63,11 +70,11 @@ func (a *actor) hosts(ctx context.Context) error {
 		return nil
 	}
 	done := make(chan error, 1)
-	go func() { done <- each(ctx, hosts, len(hosts), (*host).run) }()
+	go func() { done <- each(ctx, hosts, len(hosts), (*host).serve) }()
 	var notes <-chan time.Time
-	if a.Workload.Exposed(a.Hosts[0]) {
+	if len(a.Hosts[0].SlotFaults) > 0 {
 		a.note(Note{Load: load(hosts, false)})
-		notes = time.Tick(loadNoteEvery)
+		notes = time.Tick(max(loadNoteEvery, time.Duration(len(hosts))*loadNotePerHost))
 	}
 	for {
 		select {
@@ -98,18 +105,21 @@ func each(ctx context.Context, hosts []*host, atOnce int, step func(*host, conte
 }
 
 func load(hosts []*host, done bool) *Load {
-	l := &Load{Done: done, Append: hosts[0].appends, Granted: hosts[0].granted, Landed: report.NewHistogram(), Saved: map[string]check.Trail{}}
+	l := &Load{Done: done, Append: hosts[0].appends, Granted: hosts[0].granted, Acked: hosts[0].acked, Landed: report.NewHistogram(), Saved: map[string]check.Trail{}}
+	l.Backlogs = map[string]uint64{}
 	if done {
 		l.Owed = new(truth.Account)
 	}
 	for _, h := range hosts {
-		if done {
+		if done && !h.lostTrack {
 			l.Owed.Merge(&h.owed)
 		}
-		l.Backlog += h.backlog
+		if h.backlog > 0 {
+			l.Backlogs[h.Name] = h.backlog
+		}
 		l.Landed.Merge(h.landings.histogram)
 		l.WorstHostLanded = max(l.WorstHostLanded, h.landings.histogram.Percentile(99))
-		if done && h.receipts == nil {
+		if done && !h.Workload.Exposed(h.Host) {
 			l.Saved[h.Name] = h.trail
 		}
 	}
@@ -119,8 +129,10 @@ func load(hosts []*host, done bool) *Load {
 // HostDir is a host's journal, in a process whose disk is dir.
 func HostDir(dir, host string) string { return filepath.Join(dir, host) }
 
-// open starts the host. In its first life it enrols, and is then cut off if it has a backlog.
-func (h *host) open(ctx context.Context) (err error) {
+// openFiles opens the host's receipts, certificate and journal, and makes those that are new.
+func (h *host) openFiles(ctx context.Context) (err error) {
+	h.opening <- struct{}{}
+	defer func() { <-h.opening }()
 	w := h.Workload
 	if w.Exposed(h.Host) {
 		if h.receipts, err = check.OpenReceipts(ReceiptsPath(h.SafeDir, h.Name)); err != nil {
@@ -128,26 +140,34 @@ func (h *host) open(ctx context.Context) (err error) {
 		}
 	}
 	var options link.Options
-	if h.net, options, err = h.network(link.Host, h.Name, h.Backlogged || w.Suffers(h.Host, workload.Cut, workload.Slow)); err != nil {
+	if h.net, options, err = h.network(link.Host, h.Name, !h.restarted, h.Backlogged || h.Dies || w.Suffers(h.Host, workload.Cut, workload.Slow)); err != nil {
 		return err
 	}
 	network, err := link.New(options)
 	if err != nil {
 		return err
 	}
-	if h.Backlogged && h.Life > 0 {
+	if h.Backlogged && h.restarted {
 		h.setAway(h.net, h.elapsed() < h.ReturnAt)
 	}
 	config := producer.Config{
 		Host: h.Name, Dir: HostDir(h.Dir, h.Name), Replicas: h.Cells[h.Cell], LocalIDs: w.LocalIDs,
-		Net: network, Clock: h.clock, FS: &h.disk, Log: h.log, Grants: w.Grants, GrantIdle: w.GrantIdle,
+		Net: network, Clock: h.clock, FS: &h.disk, Log: h.log, Grants: w.HasGrants(h.Host), GrantIdle: w.GrantIdle,
 		OnLanded: func(epoch event.Epoch, seq event.Seq) { h.landings.landed(epoch, seq, h.elapsed()) },
+	}
+	if h.AckLanded {
+		config.Ack = producer.AckLanded
 	}
 	// A new journal cannot be made on a full disk. A supervisor would keep starting the agent.
 	for h.producer, err = producer.Open(config); errors.Is(err, syscall.ENOSPC) && fault.Sleep(ctx, pollEvery) == nil; {
 		h.producer, err = producer.Open(config)
 	}
-	if err != nil {
+	return err
+}
+
+// open starts the host. In its first life it enrols, and is then cut off if it has a backlog.
+func (h *host) open(ctx context.Context) error {
+	if err := h.openFiles(ctx); err != nil {
 		return err
 	}
 	h.openedAt = h.trueTime()
@@ -155,7 +175,7 @@ func (h *host) open(ctx context.Context) (err error) {
 	for _, hold := range h.producer.Holds() {
 		h.producer.Release(hold.Token)
 	}
-	if h.Life > 0 {
+	if h.restarted {
 		return nil
 	}
 	if err := h.producer.WaitEnrolled(ctx); err != nil {
@@ -202,4 +222,5 @@ func (h *host) close() {
 	if h.receipts != nil {
 		_ = h.receipts.Close() // every write has been checked
 	}
+	h.producer, h.receipts = nil, nil
 }

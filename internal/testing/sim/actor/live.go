@@ -38,6 +38,7 @@ type host struct {
 	clock     *fault.Clock
 	net       *fault.Net
 	producer  *producer.Producer
+	restarted bool // it had run in an earlier life of the process
 
 	trail    check.Trail
 	receipts *check.Receipts // only if the host is exposed
@@ -45,10 +46,12 @@ type host struct {
 	backlog  uint64
 	appends  *report.Histogram
 	granted  *report.Histogram
+	acked    *report.Histogram
 	landings landings
 
 	ledger       *truth.Ledger // nil until it has an event
 	owed         truth.Account
+	lostTrack    bool       // a drop has moved its events from times that it does not know, so the checker keeps its account
 	openedAt     event.Time // by trueTime
 	misdated     int
 	clockStepped bool
@@ -67,9 +70,9 @@ func (h *host) retries() bool {
 	return h.Workload.Scripted() && !h.Workload.Suffers(h.Host, workload.Wipe, workload.Rollback)
 }
 
-// run offers the host's load in open loop: an event's latency counts from when it was due,
-// however long earlier appends took. It returns once all that was saved has landed.
-func (h *host) run(ctx context.Context) error {
+// offer appends the host's load in open loop: an event's latency counts from when it was due,
+// however long earlier appends took.
+func (h *host) offer(ctx context.Context) error {
 	if h.Backlogged {
 		time.AfterFunc(h.ReturnAt-h.elapsed(), func() { h.setAway(h.net, false) })
 	}
@@ -102,7 +105,7 @@ func (h *host) run(ctx context.Context) error {
 	for _, e := range h.held {
 		h.producer.Release(e.Hold)
 	}
-	return errors.Join(h.producer.WaitLanded(ctx), h.closeAccount())
+	return nil
 }
 
 // nextDue returns when the host appends the next event of its traffic, if there is one.
@@ -138,13 +141,14 @@ func (h *host) appendLive(ctx context.Context) error {
 	if len(h.batch) == 0 {
 		return nil
 	}
-	called := h.trueTime()
+	called, began := h.trueTime(), h.elapsed()
 	saved, err := h.saveGranted(ctx)
 	for h.retries() && refused(err) && (len(h.Faults) > 0 || h.Workload.Grants) && h.elapsed() < h.Workload.End() && fault.Sleep(ctx, retryEvery) == nil {
 		saved, err = h.save(ctx, h.batch)
 	}
 	if err != nil {
-		if len(h.Faults) == 0 || h.receipts == nil && !refused(err) || errors.Is(err, errReceipts) {
+		excused := len(h.Faults) > 0 || errors.Is(err, errOutOfTime)
+		if !excused || h.receipts == nil && !refused(err) || errors.Is(err, errReceipts) {
 			return err
 		}
 		for _, e := range h.batch {
@@ -155,7 +159,7 @@ func (h *host) appendLive(ctx context.Context) error {
 		return nil
 	}
 	h.checkTimes(saved, called)
-	h.timeAppend(saved)
+	h.timeAppend(saved, began)
 	return nil
 }
 
@@ -175,8 +179,11 @@ func (h *host) checkTimes(saved []producer.Saved, called event.Time) {
 }
 
 // timeAppend records the latencies of the batch, once for each run of events that were due together.
-func (h *host) timeAppend(saved []producer.Saved) {
+func (h *host) timeAppend(saved []producer.Saved, began time.Duration) {
 	now := h.elapsed()
+	if h.AckLanded && !h.underFault(began) {
+		h.acked.Record(now-began, 1)
+	}
 	var count int64
 	for i, s := range saved {
 		if s.Duplicate {
@@ -194,9 +201,10 @@ func (h *host) timeAppend(saved []producer.Saved) {
 	}
 }
 
-// underFault includes the second before a fault, since those events may be caught by it.
+// underFault includes the second before a fault, since those events may be caught by it, and a new host's first seconds.
 func (h *host) underFault(due time.Duration) bool {
-	return slices.ContainsFunc(h.Faults, func(i int) bool {
+	joining := h.JoinsAt > 0 && due <= h.JoinsAt+workload.Aftermath
+	return joining || slices.ContainsFunc(h.Faults, func(i int) bool {
 		f := h.Workload.Faults[i]
 		return f.Covers(due) || f.Covers(due+time.Second)
 	})
@@ -204,7 +212,7 @@ func (h *host) underFault(due time.Duration) bool {
 
 // refused reports whether err promises that nothing was saved.
 func refused(err error) bool {
-	return slices.Contains([]cell.Code{cell.NotEnrolled, cell.Sealed, cell.JournalFull, cell.IDConflict, cell.NoGrant}, cell.CodeOf(err))
+	return errors.Is(err, errOutOfTime) || slices.Contains([]cell.Code{cell.NotEnrolled, cell.Sealed, cell.JournalFull, cell.IDConflict, cell.NoGrant}, cell.CodeOf(err))
 }
 
 // save appends the events, and records what the append returned.
@@ -227,7 +235,8 @@ func (h *host) save(ctx context.Context, events []event.Event) ([]producer.Saved
 		if s.Duplicate {
 			continue
 		}
-		if h.scratch[i].Time = s.Time; s.Moved {
+		// With ack_landed and no receipts, the trail is of the times at which the events landed.
+		if h.scratch[i].Time = s.Time; s.Moved && (!h.AckLanded || h.receipts != nil) {
 			h.scratch[i].Time = events[i].Time
 		}
 		if stamped := events[i].Time == event.Unset || events[i].Hold != ""; s.Moved && stamped && h.receipts != nil {

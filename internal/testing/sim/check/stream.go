@@ -38,6 +38,7 @@ type batch struct {
 	event.Producer
 	first    event.Seq
 	trail    Trail
+	placed   Trail
 	moved    int
 	earliest event.Time
 }
@@ -53,11 +54,12 @@ func Summarize(page *reader.Page, window time.Duration) *Summary {
 		if b.Len() == 0 {
 			continue
 		}
-		var trail Trail
+		var trail, placed Trail
 		for i, r := range u.unpack(b.Columns) {
 			trail.Add(b.FirstSeq+event.Seq(i), r)
+			placed.Add(b.FirstSeq+event.Seq(i), Receipt{r.Content, b.Times[i]})
 		}
-		s.batches = append(s.batches, batch{b.Producer, b.FirstSeq, trail, len(b.Moves), slices.Min(b.Times)})
+		s.batches = append(s.batches, batch{b.Producer, b.FirstSeq, trail, placed, len(b.Moves), slices.Min(b.Times)})
 		tenants := u.shapes[:0]
 		for i := range b.Shapes {
 			tenants = append(tenants, TenantHash(b.Shapes[i].Tenant))
@@ -77,9 +79,12 @@ func Summarize(page *reader.Page, window time.Duration) *Summary {
 // Landed is what a reader saw of one host.
 type Landed struct {
 	Trail
-	Moved   uint64 `json:"moved,omitzero"`
-	Retired bool   `json:"retired,omitzero"` // one of its epochs was
-	Lost    bool   `json:"lost,omitzero"`
+	// Placed is the trail with the times that the events landed at, where Trail has those before any move.
+	Placed  Trail       `json:"placed"`
+	Drops   []cell.Drop `json:"drops,omitzero"`
+	Moved   uint64      `json:"moved,omitzero"`
+	Retired bool        `json:"retired,omitzero"` // one of its epochs was
+	Lost    bool        `json:"lost,omitzero"`
 }
 
 type producer struct {
@@ -98,6 +103,7 @@ type Stream struct {
 	hosts     map[string]*Landed
 	open      map[event.Time]*Window
 	sealed    []Window // those with events, in order
+	drops     []cell.Drop
 	events    uint64
 	cursor    cell.Cursor
 	watermark event.Time       // of the last page
@@ -143,7 +149,10 @@ func (s *Stream) Page(page *Summary) {
 	for _, n := range page.notices {
 		host := entry(s.hosts, n.Host)
 		host.Retired, host.Lost = host.Retired || n.Kind == cell.NoticeRetired, host.Lost || n.Kind == cell.NoticeLost
-		if n.Kind == cell.NoticeRetired || n.Kind == cell.NoticeLost {
+		if n.Kind == cell.NoticeDropped {
+			s.drop(host, n)
+		}
+		if n.Kind == cell.NoticeRetired || n.Kind == cell.NoticeLost || n.Kind == cell.NoticeDropped {
 			entry(s.producers, n.Producer).left = true
 		}
 	}
@@ -174,8 +183,21 @@ func (s *Stream) batch(b batch) {
 	}
 	p.last = max(p.last, b.first+event.Seq(b.trail.Events)-1)
 	host.merge(b.trail)
+	host.Placed.merge(b.placed)
 	host.Moved += uint64(b.moved)
 	s.events += b.trail.Events
+}
+
+func (s *Stream) drop(host *Landed, n cell.Notice) {
+	if n.Drop == nil {
+		s.violations.Addf("P11", "the notice of %s's drop does not describe the drop", n.Producer)
+		return
+	}
+	if last := entry(s.producers, n.Producer).last; n.Drop.LandedSeq != last {
+		s.violations.Addf("P11", "%s was dropped at seq %d, and a reader saw up to %d", n.Producer, n.Drop.LandedSeq, last)
+	}
+	host.Drops = append(host.Drops, *n.Drop)
+	s.drops = append(s.drops, *n.Drop)
 }
 
 func (s *Stream) seal(manifests []cell.Manifest) {
@@ -186,6 +208,7 @@ func (s *Stream) seal(manifests []cell.Manifest) {
 			s.violations.Addf("P7", "window %s was sealed at the watermark %s", m.Start, s.watermark)
 		}
 		CompareManifest(s.violations, m, seen)
+		CompareDrops(s.violations, "manifest", Listing{m.Start, m.End, m.Drops}, s.drops)
 		if seen.Events > 0 {
 			s.sealed = append(s.sealed, seen)
 		}

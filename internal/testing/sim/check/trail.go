@@ -17,11 +17,11 @@ import (
 
 // Violation is a broken promise, or a part of the run that could not be carried out.
 type Violation struct {
-	Promise string `json:"promise"` // P1 to P8, Moved or Run
+	Promise string `json:"promise"` // P1 to P11, Moved or Run
 	Detail  string `json:"detail"`
 }
 
-// What can be violated besides P1 to P8.
+// What can be violated besides P1 to P11.
 const (
 	Moved = "moved" // a healthy host's event lost its time
 	Run   = "run"   // a process died, a fault could not be done, or the cell never caught up

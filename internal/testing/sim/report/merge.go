@@ -22,22 +22,31 @@ type Report struct {
 	TLS        bool              `json:"tls"`
 	OK         bool              `json:"ok"`
 	Violations []check.Violation `json:"violations"`
+	// Counts says that the figures are worth quoting: the run is OK, and the healthy hosts kept their load and their places.
+	Counts            bool    `json:"counts"`
+	HealthySavedShare float64 `json:"healthy_saved_share"`
 
-	Offered       uint64 `json:"offered"`
-	Saved         uint64 `json:"saved"`
-	Refused       uint64 `json:"refused"`
-	Destroyed     uint64 `json:"destroyed"`
-	Landed        uint64 `json:"landed"`
-	Moved         uint64 `json:"moved"`
-	Billed        uint64 `json:"billed"`
-	WindowsClosed int    `json:"windows_closed"`
-	Elections     uint64 `json:"elections"`
+	Offered        uint64 `json:"offered"`
+	Saved          uint64 `json:"saved"`
+	Refused        uint64 `json:"refused"`
+	Destroyed      uint64 `json:"destroyed"`
+	Landed         uint64 `json:"landed"`
+	Moved          uint64 `json:"moved"`
+	Billed         uint64 `json:"billed"`
+	WindowsClosed  int    `json:"windows_closed"`
+	Elections      uint64 `json:"elections"`
+	Joined         int    `json:"joined"`
+	Retired        int    `json:"retired"`
+	Dropped        int    `json:"dropped"`
+	DroppedHealthy int    `json:"dropped_healthy"`
 
 	Usage Usage `json:"usage"`
 
 	CloseMS       Latency `json:"close_ms"`
 	SteadyCloseMS Latency `json:"steady_close_ms"`
+	DropCloseMS   Latency `json:"drop_close_ms"`
 	AppendMS      Latency `json:"append_ms"`
+	AckMS         Latency `json:"ack_ms"`
 	LandedMS      struct {
 		Latency
 		WorstHostP99 float64 `json:"worst_host_p99"`
@@ -45,6 +54,11 @@ type Report struct {
 	StallMS   float64 `json:"stall_ms"`
 	NamedMS   float64 `json:"named_ms"`
 	AdoptedMS float64 `json:"adopted_ms"`
+	DroppedMS float64 `json:"dropped_ms"`
+	SwappedMS float64 `json:"swapped_ms"`
+	ReadyS    float64 `json:"ready_s"`
+
+	Faults []FaultReport `json:"faults,omitzero"`
 
 	Early *Early `json:"early,omitzero"`
 
@@ -59,8 +73,13 @@ type Report struct {
 		CPUSPerMillion float64 `json:"cpu_s_per_million"`
 		MaxRSSMiB      float64 `json:"max_rss_mib"`
 	} `json:"store"`
-	BillerMaxRSSMiB float64      `json:"biller_max_rss_mib"`
-	Cells           []CellReport `json:"cells"`
+	Hosts struct {
+		CPUSPerMillion float64 `json:"cpu_s_per_million"`
+		RSSMiB         float64 `json:"rss_mib"`
+	} `json:"hosts"`
+	BillerCPUSPerMillion float64      `json:"biller_cpu_s_per_million"`
+	BillerMaxRSSMiB      float64      `json:"biller_max_rss_mib"`
+	Cells                []CellReport `json:"cells"`
 
 	cells    []Cell
 	replicas []Replica
@@ -73,7 +92,11 @@ type CellReport struct {
 	MaxLagMS     float64 `json:"max_lag_ms"` // of the watermark at the checker, from the end of any backlog to that of live load
 }
 
-const mib = 1 << 20
+const (
+	mib = 1 << 20
+	// leastSavedShare of the healthy hosts' load must be saved for a run to count.
+	leastSavedShare = 0.999
+)
 
 // Merge checks the records of one run against each other, and adds them up.
 func Merge(records []*Record) (*Report, error) {
@@ -94,12 +117,16 @@ func Merge(records []*Record) (*Report, error) {
 	}
 	if !all.Aborted {
 		verify(&violations, w, hosts, all)
+		verifyListings(&violations, w, all)
 		r.checkUsage(&violations, w, all)
 	}
 	r.measureCells(w, hosts, all)
 	r.measureStore(all.Replicas)
 	r.measureEarly(all)
-	r.measureBiller(w, together(all.Billers))
+	billers := together(all.Billers)
+	r.measureBiller(w, billers, r.measureDrops(w, hosts, all))
+	r.measureFaults(w, all.Cells, billers.Closes)
+	r.measureCosts(all)
 	if b := w.Backlog; b.LevelBy > 0 && !all.Aborted {
 		if read := slices.IndexFunc(all.Billers, func(b Biller) bool { return b.BacklogRead == 0 }) < 0; !read || r.Return.Seconds > (b.LevelBy-b.ReturnAt).Seconds() {
 			violations.Addf(check.Run, "the biller was not level by %s, so the next close includes catching up", b.LevelBy)
@@ -107,6 +134,8 @@ func Merge(records []*Record) (*Report, error) {
 	}
 	r.Violations = violations.List()
 	r.OK = len(r.Violations) == 0
+	r.HealthySavedShare = 1 - float64(all.HealthyUnsaved)/float64(max(all.HealthyOffered, 1))
+	r.Counts = r.OK && r.HealthySavedShare >= leastSavedShare && r.DroppedHealthy == 0
 	return r, nil
 }
 
@@ -132,7 +161,7 @@ func oneRun(records []*Record) error {
 // add counts the records in r, and returns their lists joined into one record.
 func (r *Report) add(v *check.Violations, records []*Record) *Record {
 	all := &Record{Origin: records[0].Origin, Owed: new(truth.Account), Trails: map[string]check.Trail{}, Append: NewHistogram(), Landed: NewHistogram()}
-	all.Granted = NewHistogram()
+	all.Granted, all.Acked = NewHistogram(), NewHistogram()
 	for _, m := range records {
 		for _, violation := range m.Violations {
 			if m.Machines > 1 {
@@ -150,6 +179,13 @@ func (r *Report) add(v *check.Violations, records []*Record) *Record {
 		all.Append.Merge(m.Append)
 		all.Landed.Merge(m.Landed)
 		all.Granted.Merge(m.Granted)
+		all.Acked.Merge(m.Acked)
+		all.HealthyOffered += m.HealthyOffered
+		all.HealthyUnsaved += m.HealthyUnsaved
+		all.HostsCPU += m.HostsCPU
+		all.HostsRSS += m.HostsRSS
+		r.ReadyS = max(r.ReadyS, m.Ready.Seconds())
+		r.SwappedMS = max(r.SwappedMS, milliseconds(m.Swapped))
 		all.Aborted = all.Aborted || m.Aborted
 		all.FaultsDone = append(all.FaultsDone, m.FaultsDone...)
 		all.Replicas, all.Cells = append(all.Replicas, m.Replicas...), append(all.Cells, m.Cells...)
@@ -157,49 +193,10 @@ func (r *Report) add(v *check.Violations, records []*Record) *Record {
 	}
 	r.Refused = r.Offered - min(r.Saved, r.Offered)
 	r.AppendMS, r.LandedMS.Latency = all.Append.latency(), all.Landed.latency()
+	r.AckMS = all.Acked.latency()
 	slices.SortFunc(all.Cells, func(a, b Cell) int { return a.Cell - b.Cell })
 	r.cells, r.replicas = all.Cells, all.Replicas
 	return all
-}
-
-// verify makes the checks that need more than one machine's record.
-func verify(v *check.Violations, w *workload.Workload, hosts []workload.Host, all *Record) {
-	if len(all.Cells) != w.Cells || len(all.Billers) != w.Billers || len(all.Trails) != len(hosts) {
-		v.Addf(check.Run, "the records do not cover every cell, every host and every biller")
-		return
-	}
-	for i, f := range w.Faults {
-		if !slices.Contains(all.FaultsDone, i) {
-			v.Addf(check.Run, "fault %d (%s) was not carried out", i+1, f)
-		}
-	}
-	for _, h := range hosts {
-		landed := all.Cells[h.Cell].Hosts[h.Name]
-		saved := all.Trails[h.Name]
-		if w.Exposed(h) { // its audit has matched the events themselves
-			saved.Set, saved.Order = landed.Set, landed.Order
-		}
-		check.CompareTrails(v, h.Name, saved, landed.Trail)
-		// Just after a crash the floor is ahead of the clock. The bills show whether that cost anything.
-		upset := w.UpsetsClockOf(h) || w.Suffers(h, workload.Kill, workload.Reboot, workload.Wipe, workload.Rollback)
-		// So may an event that has no grant be, on a host that is away when the frontier passes it.
-		upset = upset || w.Grants && (len(h.Faults) > 0 || h.Backlogged)
-		if landed.Moved > 0 && !w.Scripted() && !upset {
-			v.Addf(check.Moved, "%d events of %s were moved, though its disk and clock were healthy", landed.Moved, h.Name)
-		}
-		if landed.Retired != w.Suffers(h, workload.Retire, workload.Adopt) {
-			v.Addf("P6", "%s: retired=%t, which is not what its faults call for", h.Name, landed.Retired)
-		}
-		if landed.Lost != w.Suffers(h, workload.Lose) && !w.Suffers(h, workload.Wipe, workload.Rollback) {
-			v.Addf("P6", "%s: lost=%t, which is not what its faults call for", h.Name, landed.Lost)
-		}
-	}
-	var sealed []check.Window
-	for _, c := range all.Cells {
-		sealed = append(sealed, c.Windows...)
-	}
-	billers := together(all.Billers)
-	check.CompareBills(v, sealed, billers.Billed, billers.BilledUntil)
 }
 
 // together is the billers as one, which has closed a window once the slowest has.
@@ -272,7 +269,20 @@ func (r *Report) measureStore(replicas []Replica) {
 	r.Store.CPUSPerMillion = cpu.Seconds() / float64(r.Landed) * 1e6
 }
 
-func (r *Report) measureBiller(w *workload.Workload, b *Biller) {
+// measureCosts gives what the hosts and the billers took.
+func (r *Report) measureCosts(all *Record) {
+	r.Hosts.RSSMiB = float64(all.HostsRSS) / mib
+	if r.Landed == 0 {
+		return
+	}
+	millions := float64(r.Landed) / 1e6
+	r.Hosts.CPUSPerMillion = all.HostsCPU.Seconds() / millions
+	for _, b := range all.Billers {
+		r.BillerCPUSPerMillion += b.CPU.Seconds() / millions
+	}
+}
+
+func (r *Report) measureBiller(w *workload.Workload, b *Biller, deaths []silence) {
 	r.WindowsClosed, r.StallMS, r.BillerMaxRSSMiB = b.Windows, milliseconds(b.Stall), float64(b.MaxRSS)/mib
 	for _, window := range b.Billed {
 		r.Billed += window.Events
@@ -298,15 +308,17 @@ func (r *Report) measureBiller(w *workload.Workload, b *Biller) {
 			}
 		}
 	}
-	every, steady := NewHistogram(), NewHistogram()
+	every, steady, dropping := NewHistogram(), NewHistogram(), NewHistogram()
 	for _, c := range b.Closes {
 		if c.End <= 0 || c.End > w.Duration {
 			continue
 		}
 		every.Record(c.At-c.End, 1)
-		if !slices.ContainsFunc(disturbances, func(f workload.Fault) bool { return f.Covers(c.End) }) {
+		if slices.ContainsFunc(deaths, func(s silence) bool { return s.holds(c.End) }) {
+			dropping.Record(c.At-c.End, 1)
+		} else if !slices.ContainsFunc(disturbances, func(f workload.Fault) bool { return f.Covers(c.End) }) {
 			steady.Record(c.At-c.End, 1)
 		}
 	}
-	r.CloseMS, r.SteadyCloseMS = every.latency(), steady.latency()
+	r.CloseMS, r.SteadyCloseMS, r.DropCloseMS = every.latency(), steady.latency(), dropping.latency()
 }

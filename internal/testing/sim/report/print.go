@@ -29,9 +29,14 @@ func (r *Report) Summary() string {
 		line("running time", "%.3f s billed for %.3f s, of which %.2f%% is judged by the rules", u.BilledS, u.OwedS, 100*u.ByRules)
 	}
 	latency("append", r.AppendMS)
+	latency("ack", r.AckMS)
 	latency("landed", r.LandedMS.Latency)
 	latency("close", r.CloseMS)
 	latency("steady close", r.SteadyCloseMS)
+	latency("close in drop", r.DropCloseMS)
+	for _, f := range r.Faults {
+		line("fault", "%s %s: closed in %.0f ms, level %.0f ms after its end; elections: %d", f.Do, f.Target, f.CloseMS, f.LevelMS, f.Elections)
+	}
 	if e := r.Early; e != nil {
 		line("by tenant", "%.2f%% of rows and %.1f%% of running time closed within %s; p99 %.0f ms if no host held them", 100*e.TenantShare, 100*e.UsageShare, onTime, e.FreeP99MS)
 		if r := e.Reboot; r != nil {
@@ -43,6 +48,12 @@ func (r *Report) Summary() string {
 	if r.AdoptedMS > 0 {
 		line("dead hosts", "named in %.0f ms, overdue windows closed %.0f ms after the rescuer's wait", r.NamedMS, r.AdoptedMS)
 	}
+	if r.Joined+r.Retired+r.Dropped > 0 {
+		line("churn", "%d hosts joined, %d retired, %d dropped (%d while healthy); the dead within %.0f ms", r.Joined, r.Retired, r.Dropped, r.DroppedHealthy, r.DroppedMS)
+	}
+	if r.SwappedMS > 0 {
+		line("spare", "swapped in after %.0f ms", r.SwappedMS)
+	}
 	if back := r.Return; back.Events > 0 {
 		read := ""
 		if back.ReadSeconds > 0 {
@@ -51,11 +62,16 @@ func (r *Report) Summary() string {
 		line("return", "%s events %sbilled in %.2f s, first window in %.2f s", Count(back.Events), read, back.Seconds, back.FirstWindowS)
 	}
 	line("store", "%.1f bytes an event, %.2f CPU-s a million, %.0f MiB", r.Store.BytesPerEvent, r.Store.CPUSPerMillion, r.Store.MaxRSSMiB)
+	line("biller", "%.2f CPU-s a million, %.0f MiB", r.BillerCPUSPerMillion, r.BillerMaxRSSMiB)
+	line("hosts", "%.2f CPU-s a million, %.0f MiB in all, ready in %.1f s", r.Hosts.CPUSPerMillion, r.Hosts.RSSMiB, r.ReadyS)
 	for _, v := range r.Violations {
 		line("VIOLATION", "%s: %s", v.Promise, v.Detail)
 	}
 	if r.OK {
 		line("verdict", "every promise was kept")
+	}
+	if r.OK && !r.Counts {
+		line("", "but the figures do not count: healthy hosts saved %.3f%% of their load, and %d were dropped", 100*r.HealthySavedShare, r.DroppedHealthy)
 	}
 	return out.String()
 }

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	recordVersion  = 2
+	recordVersion  = 3
 	maxRecordBytes = 256 << 20
 )
 
@@ -36,15 +36,20 @@ type Record struct {
 	TLS      bool
 
 	Violations []check.Violation
-	Aborted    bool  // the machine did not finish its part, so its counts prove nothing
-	FaultsDone []int // indexes into Workload.Faults
+	Aborted    bool          // the machine did not finish its part, so its counts prove nothing
+	FaultsDone []int         // indexes into Workload.Faults
+	Ready      time.Duration // how long the machine took to start its processes and enrol its hosts
+	Swapped    time.Duration // the longest time from a replica's destruction to its swap
 
 	// Of the machine's hosts.
 	Trails                             map[string]check.Trail // what must have landed; of an exposed host, only the count that its audit matched
 	Owed                               *truth.Account         // by those that are not Watched
 	Offered, Saved, Destroyed, Backlog uint64
 	Append, Landed                     *Histogram
-	Granted                            *Histogram
+	HealthyOffered, HealthyUnsaved     uint64 // of the live load of the hosts that are Healthy
+	Granted, Acked                     *Histogram
+	HostsCPU                           time.Duration
+	HostsRSS                           int64 // the sum of the processes' peaks
 	WorstHostLanded                    time.Duration
 
 	Replicas []Replica
@@ -69,16 +74,18 @@ type Size struct {
 
 // Cell is what a cell's checker saw.
 type Cell struct {
-	Cell        int
-	Hosts       map[string]check.Landed
-	Windows     []check.Window
-	Owed        *truth.Account // by the hosts that are Watched
-	Shared      []truth.Landed // every event, if sandboxes move between hosts
-	Samples     []Sample
-	Named       []Naming
-	BacklogRead time.Duration // when the reader had decoded the whole backlog
-	Elections   uint64
-	Unanswered  time.Duration // the longest that no replica answered a query
+	Cell           int
+	Hosts          map[string]check.Landed
+	Windows        []check.Window
+	Owed           *truth.Account // by the hosts that are Watched
+	Shared         []truth.Landed // every event, if sandboxes move between hosts
+	Samples        []Sample
+	Named          []Naming
+	BacklogRead    time.Duration // when the reader had decoded the whole backlog
+	Elections      uint64
+	FaultElections map[int]uint64 // by index into Workload.Faults
+	Final          event.Time     // the watermark that ended the run; hosts are stopped after it
+	Unanswered     time.Duration  // the longest that no replica answered a query
 }
 
 // Sample is a cell's progress at one moment.
@@ -97,11 +104,14 @@ type Naming struct {
 
 // Biller is what one biller did.
 type Biller struct {
+	Biller      int
 	Closes      []Close        // of the windows that end after the backlog, or live load, starts
 	Billed      []check.Window // from its database, if they have events
 	BilledUntil event.Time
-	Charged     *truth.Account // in the windows before Workload.AccountedUntil
-	Early       *EarlyRows     // if it closed by tenant
+	Charged     *truth.Account  // in the windows before Workload.AccountedUntil
+	Early       *EarlyRows      // if it closed by tenant
+	Listings    []check.Listing // the drops in each window's bill
+	CPU         time.Duration   // of the busier process, if there is a standby
 	Windows     int
 	Stall       time.Duration
 	BacklogRead time.Duration // when its watermark passed the backlog

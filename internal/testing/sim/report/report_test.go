@@ -97,7 +97,7 @@ func TestDamagedOrNewerRecordsAreRefused(t *testing.T) {
 	hosts, _ := clean(t)
 	file, _ := hosts.Encode()
 	file[len(file)-6]++
-	for want, file := range map[string][]byte{"checksum": file, "version 3": zipped([]byte(`{"version":3}`))} {
+	for want, file := range map[string][]byte{"checksum": file, "version 4": zipped([]byte(`{"version":4}`))} {
 		if _, err := DecodeRecord(file); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got %v", want, err)
 		}

@@ -22,6 +22,14 @@ type Host struct {
 	BacklogRate float64
 	ReturnAt    time.Duration
 	Faults      []int // indexes into Workload.Faults
+
+	AckLanded bool // its appends return only once they have landed, and its disk is disposable
+	// A slot is a host and those that replace it, one after another, under churn. They share a process.
+	Slot       int   // the Index of the slot's first host
+	SlotFaults []int // the faults that hit any host of the slot
+	// When churn starts the host and ends it, or else zero. A host that Dies gives no notice; the others retire.
+	JoinsAt, LeavesAt time.Duration
+	Dies              bool
 }
 
 // BatchDue returns when h appends an event that falls due at the given time after the start of live load.
@@ -46,6 +54,9 @@ func (w *Workload) Exposed(h Host) bool {
 	if w.Grants && len(h.Faults) > 0 {
 		return true // a take that waits for its host to return is moved, and its append does not say from where
 	}
+	if h.LeavesAt > 0 || h.AckLanded && len(h.Faults) > 0 {
+		return true
+	}
 	return w.Suffers(h, Kill, Reboot, Wipe, Rollback, DiskFull, Retire, Adopt, Lose, ClockStep, Freeze)
 }
 
@@ -56,7 +67,18 @@ func (w *Workload) UpsetsClockOf(h Host) bool {
 
 // Watched reports whether h cannot know which of its events land, or at what times. What its
 // sandboxes ran is then worked out by its cell's checker.
-func (w *Workload) Watched(h Host) bool { return w.Exposed(h) || w.UpsetsClockOf(h) }
+func (w *Workload) Watched(h Host) bool {
+	// If a healthy host is dropped, the checker reads the log again for that host. A short retention rules that out.
+	return w.Exposed(h) || w.UpsetsClockOf(h) || h.AckLanded && w.Retain < w.Duration+time.Hour
+}
+
+// HasGrants reports whether h runs with grants.
+func (w *Workload) HasGrants(h Host) bool { return w.Grants && !h.AckLanded }
+
+// Healthy reports whether nothing is ever done to h, except that it may join and retire.
+func (w *Workload) Healthy(h Host) bool {
+	return !h.Dies && !slices.ContainsFunc(h.Faults, func(i int) bool { return w.Faults[i].Do != Join })
+}
 
 // SharesSandboxes reports whether several hosts may have events for one sandbox.
 func (w *Workload) SharesSandboxes() bool { return w.Trace != "" || w.Scripted() }
@@ -134,11 +156,20 @@ func (w *Workload) Deal() ([]Host, error) {
 			hosts[cell+i*w.Cells].Rate = share * w.Rate
 		}
 	}
-	return w.dealFaults(random, hosts)
+	disposal := rand.New(rand.NewPCG(w.Seed, 2)) // apart, so that ack_landed and churn change no other draw
+	w.dealAckLanded(disposal, hosts)
+	hosts, err := w.dealFaults(random, hosts)
+	if err != nil {
+		return nil, err
+	}
+	for i := w.Hosts; i < len(hosts); i++ {
+		hosts[i].AckLanded = disposal.Float64() < w.AckLanded
+	}
+	return w.dealChurn(disposal, hosts), nil
 }
 
 func (w *Workload) newHost(i int) Host {
-	h := Host{Index: i, Name: fmt.Sprintf("host-%04d", i), Cell: i % w.Cells}
+	h := Host{Index: i, Slot: i, Name: fmt.Sprintf("host-%04d", i), Cell: i % w.Cells}
 	if i < len(w.TraceHosts) {
 		h.Name = w.TraceHosts[i]
 	}
@@ -175,13 +206,15 @@ func (w *Workload) dealFaults(random *rand.Rand, hosts []Host) ([]Host, error) {
 			}
 		default:
 			var victims []int
-			ring = slices.DeleteFunc(ring, func(v int) bool {
-				if len(victims) == f.Count || f.Backlogged && !hosts[v].Backlogged {
-					return false
-				}
-				victims, hosts[v].Faults = append(victims, v), append(hosts[v].Faults, i)
-				return true
-			})
+			for _, suits := range []func(Host) bool{f.prefers, f.canHit} {
+				ring = slices.DeleteFunc(ring, func(v int) bool {
+					if len(victims) == f.Count || !suits(hosts[v]) {
+						return false
+					}
+					victims, hosts[v].Faults = append(victims, v), append(hosts[v].Faults, i)
+					return true
+				})
+			}
 			if len(victims) < f.Count {
 				return nil, fmt.Errorf("fault %d (%s): it needs %d hosts, and %d are left", i+1, f, f.Count, len(victims))
 			}
@@ -192,6 +225,13 @@ func (w *Workload) dealFaults(random *rand.Rand, hosts []Host) ([]Host, error) {
 	}
 	return hosts, nil
 }
+
+func (f Fault) canHit(h Host) bool {
+	return (h.Backlogged || !f.Backlogged) && (h.AckLanded || f.Do != Destroy)
+}
+
+// prefers has a reboot take hosts with lasting disks first, since only those hold their tenants while they are down.
+func (f Fault) prefers(h Host) bool { return f.canHit(h) && (f.Do != Reboot || !h.AckLanded) }
 
 // zipfShares returns n shares that add up to 1, in random order.
 func zipfShares(random *rand.Rand, n int, exponent float64) []float64 {
@@ -226,7 +266,7 @@ func (w *Workload) RebootsHostsAt(at time.Duration) bool {
 
 // Service is when h has live load: from when it joins until it is removed.
 func (w *Workload) Service(h Host) (from, to time.Duration) {
-	to = w.Duration
+	from, to = h.JoinsAt, cmp.Or(h.LeavesAt, w.Duration)
 	for _, i := range h.Faults {
 		if f := w.Faults[i]; f.Do == Join {
 			from = f.At

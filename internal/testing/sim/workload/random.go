@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -26,6 +27,7 @@ func (w *Workload) drawFaults() {
 	upperHalf := func(d time.Duration) time.Duration {
 		return time.Duration(float64(d) * (1 - random.Float64()/2)).Round(time.Millisecond)
 	}
+	listed := w.Faults
 	var replicasFree time.Duration
 	for at := time.Duration(0); ; {
 		at += time.Duration(float64(r.Every) * random.ExpFloat64())
@@ -34,15 +36,24 @@ func (w *Workload) drawFaults() {
 		}
 		f := r.Of[random.IntN(len(r.Of))]
 		f.At, f.For, f.By = at.Truncate(time.Millisecond), upperHalf(f.For), upperHalf(f.By)
-		if f.Target == Leader || f.Target == Follower || f.Target == Replicas {
-			if at < replicasFree {
+		if f.Target.IsReplica() {
+			if at < replicasFree || slices.ContainsFunc(listed, func(other Fault) bool { return w.crowds(f, other) }) {
 				continue
 			}
 			replicasFree = at + f.For + replicaRest
 		}
 		w.Faults = append(w.Faults, f)
-		if f.Do.Removes() {
+		if f.Do.Removes() && !f.Target.IsReplica() {
 			w.Faults = append(w.Faults, Fault{At: f.At, Do: Join, Count: f.Count})
 		}
 	}
+}
+
+// crowds reports whether a drawn fault on a replica comes too near a listed one. A destroyed replica is missed until its swap.
+func (w *Workload) crowds(drawn, listed Fault) bool {
+	end := listed.At + listed.For
+	if listed.Do == Destroy {
+		end += w.SwapAfter + replicaRest
+	}
+	return listed.Target.IsReplica() && listed.At < drawn.At+drawn.For+replicaRest && drawn.At < end+replicaRest
 }

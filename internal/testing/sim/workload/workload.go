@@ -28,7 +28,12 @@ type Workload struct {
 	BillerGiB        int64         `yaml:"biller_gib"`
 	Cells            int           `yaml:"cells"`
 	Replicas         int           `yaml:"replicas"`
+	Spares           int           `yaml:"spares"`
+	SwapAfter        time.Duration `yaml:"swap_after"`
+	Standby          bool          `yaml:"standby"`
 	Hosts            int           `yaml:"hosts"`
+	AckLanded        float64       `yaml:"ack_landed"`
+	Churn            Churn         `yaml:"churn"`
 	Rate             float64       `yaml:"rate"`
 	HostZipf         float64       `yaml:"host_zipf"`
 	IdleHosts        float64       `yaml:"idle_hosts"`
@@ -102,7 +107,7 @@ func (f Fault) String() string { return fmt.Sprintf("%s %s at %s", f.Do, f.Targe
 // Action is what a fault does.
 type Action string
 
-// The actions. The last four are permanent, and for hosts only.
+// The actions. The last five are permanent, and all of those but Destroy are for hosts only.
 const (
 	Kill      Action = "kill"
 	Reboot    Action = "reboot"
@@ -119,15 +124,16 @@ const (
 	Retire    Action = "retire"
 	Adopt     Action = "adopt"
 	Lose      Action = "lose"
+	Destroy   Action = "destroy"
 )
 
-var actions = []Action{Kill, Reboot, Pause, Freeze, Cut, Slow, SlowDisk, Wipe, Rollback, ClockStep, DiskFull, Join, Retire, Adopt, Lose}
+var actions = []Action{Kill, Reboot, Pause, Freeze, Cut, Slow, SlowDisk, Wipe, Rollback, ClockStep, DiskFull, Join, Retire, Adopt, Lose, Destroy}
 
 // Permanent reports whether the action is never undone.
 func (a Action) Permanent() bool { return a == Join || a.Removes() }
 
-// Removes reports whether the action takes a host out of its cell for good.
-func (a Action) Removes() bool { return a == Retire || a == Adopt || a == Lose }
+// Removes reports whether the action takes its victim out of its cell for good.
+func (a Action) Removes() bool { return a == Retire || a == Adopt || a == Lose || a == Destroy }
 
 // NeedsRescue reports whether the action leaves a dead host for the rescuer.
 func (a Action) NeedsRescue() bool { return a == Adopt || a == Lose }
@@ -145,6 +151,9 @@ const (
 )
 
 var targets = []Target{Leader, Follower, Replicas, OnHost, Biller}
+
+// IsReplica reports whether the target is one or more replicas.
+func (t Target) IsReplica() bool { return t == Leader || t == Follower || t == Replicas }
 
 // Change replaces something that a workload's file gives, before anything is drawn or checked.
 type Change func(*Workload)
@@ -166,7 +175,7 @@ func Load(path string, changes ...Change) (*Workload, error) {
 func Parse(text []byte, dir string, changes ...Change) (*Workload, error) {
 	w := &Workload{
 		Seed: 1, Window: time.Second, Retain: 840 * time.Hour, Billers: 1, BillerGiB: 2, Cells: 1, Replicas: 3, Hosts: 10, Rate: 1000,
-		Tenants: 100, SandboxesPerHost: 20, Lifetime: time.Minute, IDs: "none", Traffic: Plain,
+		Tenants: 100, SandboxesPerHost: 20, Lifetime: time.Minute, IDs: "none", Traffic: Plain, SwapAfter: time.Minute,
 	}
 	if _, err := yamldoc.Only(text); err != nil {
 		return nil, err
@@ -214,6 +223,9 @@ func (w *Workload) Check() error {
 	if err := w.checkTraffic(); err != nil {
 		return err
 	}
+	if err := w.checkDisposable(); err != nil {
+		return err
+	}
 	for i, f := range w.Faults {
 		if err := w.checkFault(f); err != nil {
 			return fmt.Errorf("fault %d (%s): %w", i+1, f, err)
@@ -250,6 +262,7 @@ func (w *Workload) checkKeys() error {
 		rule{w.Window > 0 && w.Window%time.Second == 0 && 24*time.Hour%w.Window == 0, "window must be a whole number of seconds that divides a day"},
 		rule{w.Cells > 0 && w.Cells <= w.Hosts && w.Hosts <= maxHosts, "cells must be at least 1, and hosts from cells to 1000000"},
 		rule{w.Replicas == 1 || w.Replicas == 3 || w.Replicas == 5, "replicas must be 1, 3 or 5"},
+		rule{0 <= w.Spares && w.Spares <= w.Replicas/2 && w.SwapAfter > 0, "spares must be fewer than half of replicas, and swap_after above zero"},
 		rule{rate(w.Rate) && rate(b.RatePerHost), "rate and rate_per_host must be from 0 to 1e9"},
 		rule{w.HostZipf >= 0 && w.TenantZipf >= 0, "host_zipf and tenant_zipf must not be negative"},
 		rule{share(w.IdleHosts) && share(w.StampFirst.Share), "idle_hosts and stamp_first.share must be from 0 to 1"},
@@ -281,7 +294,10 @@ func (w *Workload) checkFault(f Fault) error {
 		rule{slices.Contains(targets, f.Target), fmt.Sprint("target must be one of ", targets)},
 		rule{0 <= f.At && f.At <= w.Duration && f.For >= 0, "at must be within the duration, and for not negative"},
 		rule{0 < f.Count && f.Count <= maxHosts, "count must be from 1 to 1000000"},
-		rule{!f.Do.Permanent() || f.Target == OnHost, "its target must be host"},
+		rule{!f.Do.Permanent() || f.Do == Destroy || f.Target == OnHost, "its target must be host"},
+		rule{f.Do != Destroy || f.Target != Replicas && f.Target != Biller, "its target must be host, leader or follower"},
+		rule{f.Do != Destroy || f.For == 0, "it is never undone, so it takes no for"},
+		rule{!w.Standby || f.Target != Biller || f.Do != Wipe && f.Do != Rollback, "a database cannot be replaced while a standby has it open"},
 		rule{!f.Backlogged || f.Target == OnHost && f.Do != Join, "backlogged is for hosts that are already there"},
 		rule{f.Do != Slow && f.Do != SlowDisk && f.Do != Rollback || f.By > 0, "by must be above zero"},
 		rule{f.Do != ClockStep || f.By != 0, "by is required"},

@@ -1,0 +1,39 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+)
+
+func TestP11PlantedFaultsOfADropAreCaught(t *testing.T) {
+	const start = event.Time(1_800_000_000_000_000)
+	who, end := event.Producer{Host: "h", Epoch: 1}, start.Add(time.Second)
+	for want, plant := range map[string]func(dropping, next *Summary){
+		"[]":                func(_, _ *Summary) {},
+		"does not list":     func(p, _ *Summary) { p.sealed[0].Drops = nil },
+		"no notice gave":    func(p, _ *Summary) { p.notices = nil },
+		"does not describe": func(p, _ *Summary) { p.notices[0].Drop = nil },
+		"dropped at seq 3":  func(p, _ *Summary) { p.notices[0].Drop.LandedSeq = 3 },
+		"after it had left": func(_, p *Summary) {
+			p.batches = []batch{{Producer: who, first: 1, trail: Trail{Events: 1}, earliest: end}}
+		},
+	} {
+		drop := cell.Drop{Producer: who, From: start + 1, To: end + 1}
+		manifest := cell.Manifest{Start: start, End: end, Sealed: true, Drops: []cell.Drop{drop}}
+		dropping := &Summary{notices: []cell.Notice{{Kind: cell.NoticeDropped, Producer: who, Drop: &drop}}, sealed: []cell.Manifest{manifest}, watermark: end}
+		next := &Summary{watermark: end}
+		plant(dropping, next)
+		var v Violations
+		stream := NewStream(&v, time.Second)
+		stream.Page(dropping)
+		stream.Page(next)
+		if got := fmt.Sprint(v.List()); !strings.Contains(got, want) {
+			t.Errorf("want %q, got %s", want, got)
+		}
+	}
+}
