@@ -673,7 +673,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         reported_time: {$ref: "#/components/schemas/Time"}
         clock_fault: {type: boolean}
-        guessed: {type: boolean, description: "An untracked event was moved by an estimate of its clock's error. Only at level 2."}
+        guessed: {type: boolean, description: "The event's time rests on an estimate of its clock's error, or another clock can have given that time. Only at level 2."}
         values: {$ref: "#/components/schemas/Values"}
         labels: {$ref: "#/components/schemas/Labels"}
         sizes: {$ref: "#/components/schemas/Sizes"}

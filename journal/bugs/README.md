@@ -399,7 +399,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [400](bug-400-a-spanning-backup-after-a-later-epoch.md) | A backup that spanned a restart landed again what a later epoch had landed | `TestP1ABackupThatSpansARestartLandsNothingThatALaterEpochHasLanded` |
 | [401](bug-401-a-spanning-backup-leaves-a-fork.md) | The original of a backup that spanned a restart left their epoch forked | `TestP6TheOriginalOfABackupThatSpansARestartClosesTheirEpoch` |
 | [402](bug-402-a-clock-judged-past-the-present.md) | A fast cell left a right clock on record as slow | `TestP9ARightClockThatWasJudgedPastThePresentDatesNoLaterTime` |
-| [403](bug-403-a-copy-never-saw-the-wrong-clock.md) | A copy takes a time for true if only its original saw the clock (fixed for changes with an uptime) | `TestP9AJournalCorrectsATimeFromAClockThatOnlyAnotherSaw` |
+| [403](bug-403-a-copy-never-saw-the-wrong-clock.md) | A copy takes a time for true if only its original saw the clock | `TestP9AJournalCorrectsATimeFromAClockThatOnlyAnotherSaw` |
 | [404](bug-404-a-daemon-dies-after-a-late-change.md) | A daemon that died just after saving a late change billed a lease of the outage | `TestADaemonThatDiesWhileItSavesALateMeterBillsNoOutage` |
 | [406](bug-406-a-cell-that-is-behind-brings-the-gap-back.md) | The archive's gap came back while a recovered cell was behind | `TestANewArchiveBeginsAfterTheLastWindowThatRetentionHasCut` |
 | [407](bug-407-a-slow-boot-hides-a-late-change.md) | After a slow boot, a late resize or wake repaired nothing | `TestATrackerRepairsWhatOvertookALateChangeAfterASlowBoot` |
@@ -543,9 +543,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [742](bug-742-a-time-that-two-clocks-showed.md) | A bare time that two clocks showed was dated after the next change | `TestBug742ABareTimeThatASlowBootShowsAgainIsDatedByTheNextChange` |
 | [743](bug-743-a-late-resize-of-an-abandoned-run.md) | A late resize was refused, with its meters, once a tracker had assumed the end of its run | `TestATrackerTakesOverTheListedSandboxes` |
 | [744](bug-744-a-clock-that-only-python-saw.md) | The Python client let the agent take a wrong clock for true | `test_bug_744_a_change_by_a_clock_that_the_agent_never_saw_is_billed_at_its_true_time` |
-| [745](bug-745-a-clock-that-only-the-tracker-saw.md) | A Go tracker misdates a late change by a clock that its journal never saw (open) | `TestBug745ALateChangeByAClockThatOnlyTheTrackerSawIsBilledFromItsTrueTime` |
-| [746](bug-746-no-renew-after-a-step.md) | A sandbox that starts just before a step forward gets no renew at its end (open) | See the entry |
+| [745](bug-745-a-clock-that-only-the-tracker-saw.md) | A Go tracker misdates a late change by a clock that its journal never saw | `TestBug745ALateChangeByAClockThatOnlyTheTrackerSawIsBilledFromItsTrueTime` |
+| [746](bug-746-no-renew-after-a-step.md) | A sandbox that starts just before a step forward gets no renew at its end | See the entry |
 | [750](bug-750-an-unchecked-sign-of-life-was-a-floor.md) | A new journal's fast clock moved the events of its next boot | `TestP9ASignOfLifeByAnUncheckedClockMovesNoLaterBoot` |
 | [751](bug-751-five-owners-displaced-each-other.md) | Five sealed copies of a journal never landed | `TestMoreOwnersThanMayConnectLeaveTheFirstOneToFinish` |
-| [752](bug-752-a-right-clock-that-only-a-daemon-read.md) | A right clock that only a daemon read is not believed (open) | `TestP9ALostBootGoesByARightClockThatOnlyADaemonRead` |
-| [770](bug-770-a-worked-out-time-goes-by-another-clock.md) | A time that a daemon works out from a wrong clock can go by another clock (open) | `TestP9ATimeWorkedOutFromASlowClockIsNotTakenForAnHourLate` |
+| [752](bug-752-a-right-clock-that-only-a-daemon-read.md) | A right clock that only a daemon read is not believed | `TestP9ALostBootGoesByARightClockThatOnlyADaemonRead` |
+| [770](bug-770-a-worked-out-time-goes-by-another-clock.md) | A time that a daemon works out from a wrong clock can go by another clock | `TestP9ATimeWorkedOutFromASlowClockIsNotSilentlyTakenForAnHourLate` |

@@ -1,4 +1,4 @@
-# Bug 403: a copy takes a time for true if only its original saw the clock (fixed for changes with an uptime)
+# Bug 403: a copy takes a time for true if only its original saw the clock
 
 **How it shows.** In seed 970182 of `TestP1WithADamagedSurvivor`, a journal was copied, and its host's clock then stepped back an hour. The daemon dated an event by that clock. The original corrected it. The copy, cut off, saved a retry with the same time. A recovery and damage took the first try, so the retry landed, and was billed an hour early.
 
@@ -22,3 +22,7 @@
 **Release 0.4.** A tracker's event can carry the kernel's boot id and the boot-time clock. Any copy that knows that boot dates the event by its own offset for the boot, and leaves `boot` empty if it did not watch the moment. `TestP9ACopyCorrectsATimeFromAClockThatOnlyItsOriginalSaw` now gives that reading, for three errors and a copy that is cut off or not. A bare time still cannot name its clock, which is a limit.
 
 **Still open for a bare time** from a clock that a connected original saw. The original could have told the cell, so that case is no limit. `TestP9ACopyCorrectsABareTimeFromAClockThatItsConnectedOriginalSaw` is its expected failure.
+
+## Closed
+
+A journal that finds another's landed events now marks late and future bare times as `guessed`, also those that it saved while cut off or before a restart. `TestP9AJournalMarksABareTimeFromAClockThatOnlyAnotherSaw` replaces the expected failure. The amount can still be wrong, and level 1 has no mark. See [370](../370-one-rule-for-callers-times.md).

@@ -1,4 +1,4 @@
-# Bug 770: a time that a daemon works out from a wrong clock can go by another clock (open)
+# Bug 770: a time that a daemon works out from a wrong clock can go by another clock
 
 **Showed.** The black-box check, with the lanes `clock` and `copy` and seed 91102, found five events placed far from the truth. Its daemons give some events a bare time that is a little before or after their clock's reading.
 
@@ -14,3 +14,7 @@ Release 0.3.0 has the same rule, and both tests give the same errors on its sour
 **Why it is open.** The first case looks exactly like a true event that is sent an hour late, so preferring the present clock would misdate that event. The journal could mark both as uncertain, and does not. In the second case a daemon that dates ahead is likelier than an event that outlived a reboot by 48 minutes, but both are possible. Either change needs a design and many seeds.
 
 **Tests.** The two in `internal/agent/shipper/unshowntimes_test.go` are marked as known bugs. The black-box check has no excuse for either case, so its lane `clock` can fail by them.
+
+## Closed
+
+Both cases are placed as before, and are now marked `guessed` at level 2, so the bill lists them. The two tests require that. See [370](../370-one-rule-for-callers-times.md).
