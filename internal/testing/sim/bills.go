@@ -23,11 +23,13 @@ func BillsPath(dir string) string { return actor.BillsPath(filepath.Join(dir, ac
 type bills struct {
 	*run
 	biller *process
-	rivals []*process // the biller, and its standby if it has one
+	rivals []*process     // the biller, and its standby if that is on this machine
+	remote *remoteStandby // nil unless the standby has a machine of its own
 	leases []*lease
 
 	directDB string           // the biller's database, by a way that has no faults
 	server   *database.Server // nil with SQLite
+	dbAddr   string           // where billers reach that server
 	dropped  atomic.Bool
 
 	mu sync.Mutex
@@ -38,6 +40,7 @@ type bills struct {
 	closedBy   map[*process]event.Time // likewise, by each of the rivals on the present disk
 	closedOnce map[event.Time]bool     // the ends of the windows closed on the present disk
 	closing    *process                // the rival that committed last
+	victims    map[int]*process        // the rival that each fault hit, by index into Workload.Faults
 	watermark  event.Time
 	movedAt    time.Duration
 }
@@ -46,28 +49,18 @@ func (r *run) newBills(i int) *bills {
 	name := actor.BillerName(i)
 	dir := filepath.Join(r.Dir, name)
 	b := &bills{run: r, directDB: actor.BillsPath(dir), closedBy: map[*process]event.Time{}, closedOnce: map[event.Time]bool{}}
-	b.Biller.Biller = i
+	b.Biller.Biller, b.victims = i, map[int]*process{}
 	names := []string{name}
-	if r.Workload.Standby {
-		names = append(names, name+"-standby")
+	if r.Workload.Standby && r.layout.standbys == nil {
+		names = append(names, name+standbySuffix)
 	}
 	for _, name := range names {
 		p := r.newProcess(name, actor.Spec{Role: actor.Biller, Biller: i, Dir: dir, DB: b.directDB})
-		p.bills = b
+		p.takeNote = func(note actor.Note) { b.take(p, note) }
 		b.rivals = append(b.rivals, p)
 	}
 	b.biller, b.closing = b.rivals[0], b.rivals[0]
 	return b
-}
-
-// closingBillers returns, for each database on this machine, the biller that last committed to it.
-func (r *run) closingBillers() (closing []*process) {
-	for _, b := range r.billers {
-		b.mu.Lock()
-		closing = append(closing, b.closing)
-		b.mu.Unlock()
-	}
-	return closing
 }
 
 func (b *bills) start(ctx context.Context) {
@@ -157,6 +150,9 @@ func (b *bills) awaitFinal(ctx context.Context, final event.Time) error {
 func (b *bills) finish(ctx context.Context) error {
 	for _, p := range b.rivals {
 		p.stop(stopTimeout)
+	}
+	if err := b.remote.dismiss(ctx); err != nil {
+		return err
 	}
 	spans, err := b.readWindows(ctx)
 	if err != nil {

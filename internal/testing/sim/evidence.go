@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,23 +144,10 @@ func (e *evidence) serve(ctx context.Context) error {
 	if len(e.awaited) == 0 {
 		return nil
 	}
-	name, addr := fmt.Sprint("checker-", e.cell), e.layout.evidence[e.cell]
-	if err := e.credentials.Issue(link.Replica, name, addr); err != nil {
-		return err
-	}
-	network, err := link.New(e.credentials.Options(name))
-	if err != nil {
-		return err
-	}
-	listener, err := network.Listen(listenAddr(addr))
-	if err != nil {
-		return err
-	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /landed/{host}", link.Require(e.sendSpool, link.Operator))
 	mux.HandleFunc("DELETE /landed/{host}", link.Require(e.noteAudited, link.Operator))
-	e.spawn(func() error { return cmp.Or(network.Serve(ctx, listener, mux), ctx.Err()) })
-	return nil
+	return e.listen(ctx, fmt.Sprint("checker-", e.cell), e.layout.evidence[e.cell], mux)
 }
 
 func (e *evidence) sendSpool(w http.ResponseWriter, r *http.Request) {

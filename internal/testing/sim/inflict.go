@@ -101,7 +101,7 @@ func (s *strike) candidates() []*process {
 	return slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool {
 		switch s.Target {
 		case workload.Biller:
-			return p.bills == nil
+			return p.spec.Role != actor.Biller
 		case workload.OnHost:
 			return p.spec.Role != actor.Hosts || !slices.Contains(p.spec.Hosts[0].SlotFaults, s.index)
 		}
@@ -113,8 +113,7 @@ func (s *strike) candidates() []*process {
 // Of a biller and its standby, it keeps the one that is closing.
 func (s *strike) choose(ctx context.Context, candidates []*process) ([]*process, error) {
 	if s.Target == workload.Biller {
-		err := s.sleepUntil(ctx, s.At)
-		return s.closingBillers(), err
+		return s.closingBillers(ctx)
 	}
 	if s.Target != workload.Leader && s.Target != workload.Follower {
 		return candidates, nil
@@ -264,8 +263,10 @@ func (s *strike) replaceDisk(p *process, old diskCopy) error {
 	if err == nil && old.dir != "" {
 		err = os.Rename(old.dir, p.spec.Dir)
 	}
-	if p.bills != nil {
-		p.bills.forget()
+	for _, b := range s.billers {
+		if b.biller == p {
+			b.forget()
+		}
 	}
 	return errors.Join(err, eachReceipts(p, func(host string, r *check.Receipts) error { return r.Destroyed(old.receipts[host]) }))
 }

@@ -19,6 +19,9 @@ type layout struct {
 	checkers []int    // one for each cell
 	evidence []string // where each checker serves what landed
 	hosts    []int    // hosts are dealt to these in turn
+	// If the standbys have machines of their own: those machines, and where each reaches its biller's machine.
+	standbys  []int
+	primaries []string
 }
 
 // newLayout gives the first machines a replica each, cell by cell; the next a biller each; the next
@@ -55,7 +58,19 @@ func newLayout(w *workload.Workload, machines []string, port func(replica int) i
 	return l
 }
 
-func (l layout) machineOf(h workload.Host) int { return l.hosts[h.Slot%len(l.hosts)] }
+// separateStandbys gives the standbys the first of the hosts' machines, if those have nothing else and some are left.
+func (l *layout) separateStandbys(w *workload.Workload, machines []string, port func(int) int) {
+	if len(l.hosts) <= w.Billers || l.hosts[0] == l.billers[0] {
+		return
+	}
+	l.standbys, l.hosts = l.hosts[:w.Billers], l.hosts[w.Billers:]
+	firstPort := w.Cells * (w.Replicas + w.Spares + 1)
+	for biller, machine := range l.billers {
+		l.primaries = append(l.primaries, net.JoinHostPort(machines[machine], strconv.Itoa(port(firstPort+biller))))
+	}
+}
+
+func (l *layout) machineOf(h workload.Host) int { return l.hosts[h.Slot%len(l.hosts)] }
 
 // listenAddr is where to listen in order to be reached at addr.
 func listenAddr(addr string) string {

@@ -75,6 +75,7 @@ func (o *observer) expect(h workload.Host) {
 func (o *observer) start(ctx context.Context) error {
 	o.spawn(func() error { return fmt.Errorf("reading cell %d: %w", o.cell, o.read(ctx)) })
 	o.spawn(func() error { return o.sample(ctx) })
+	o.spawn(func() error { return o.findFirstTerm(ctx) })
 	for _, addr := range o.layout.cells[o.cell] {
 		o.spawn(func() error { return o.query(ctx, addr) })
 	}
@@ -157,12 +158,6 @@ func (r *run) awaitLive(ctx context.Context) error {
 
 func (o *observer) sample(ctx context.Context) error {
 	err := o.awaitLive(ctx)
-	if err == nil {
-		term := o.highestTerm(ctx)
-		o.mu.Lock()
-		o.firstTerm = term
-		o.mu.Unlock()
-	}
 	for every := max(queryEvery, o.Workload.End()/maxSamples); err == nil; err = fault.Sleep(ctx, every) {
 		events, watermark, _ := o.stream.Progress()
 		o.mu.Lock()
@@ -170,35 +165,6 @@ func (o *observer) sample(ctx context.Context) error {
 		o.mu.Unlock()
 	}
 	return err
-}
-
-// countElections records how far the term rises from just before a fault until its aftermath, or the run, is over.
-func (o *observer) countElections(ctx context.Context, index int) error {
-	f := o.Workload.Faults[index]
-	if err := o.awaitLive(ctx); err != nil {
-		return err
-	}
-	if err := o.sleepUntil(ctx, f.At-2*lookAhead); err != nil {
-		return err
-	}
-	before := o.highestTerm(ctx)
-	for before > 0 && o.elapsed() < f.At+f.For+workload.Aftermath { // the term is zero if no replica answered
-		if err := fault.Sleep(ctx, time.Second); err != nil {
-			return err
-		}
-		rise := max(o.highestTerm(ctx), before) - before
-		o.mu.Lock()
-		o.seen.FaultElections[index] = max(o.seen.FaultElections[index], rise)
-		o.mu.Unlock()
-	}
-	return nil
-}
-
-func (o *observer) highestTerm(ctx context.Context) (term uint64) {
-	for _, status := range o.statuses(ctx, o.layout.cells[o.cell]) {
-		term = max(term, status.Term)
-	}
-	return term
 }
 
 // query keeps asking one replica for the watermark. It may refuse, but must not be stale.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
@@ -30,6 +31,9 @@ func (r *run) plan() (err error) {
 		r.Start = w.FirstStart(r.Start)
 	}
 	r.layout = newLayout(w, r.Machines, port)
+	if w.Standby && r.Postgres && r.TLS { // without TLS, the database would be open to the whole network
+		r.layout.separateStandbys(w, r.Machines, port)
+	}
 	r.HostDir = cmp.Or(r.HostDir, filepath.Join(r.Dir, "hosts"))
 	for _, dir := range []string{r.Dir, r.HostDir} {
 		if entries, _ := os.ReadDir(dir); len(entries) > 0 && !r.Resume {
@@ -51,6 +55,9 @@ func (r *run) plan() (err error) {
 		if machine == r.Index {
 			r.billers = append(r.billers, r.newBills(i))
 		}
+	}
+	if i := slices.Index(r.layout.standbys, r.Index); i >= 0 {
+		r.standby = r.newStandby(i)
 	}
 	r.timeline.Store(r.firstTimeline())
 	if err := r.planHosts(); err != nil {

@@ -25,7 +25,7 @@ func (b *bills) startPostgres(ctx context.Context) error {
 		return err
 	}
 	b.directDB = database.URL(b.server.Addr)
-	b.useDatabase(b.directDB)
+	b.useDatabase(b.server.Addr)
 	if b.DBDelay == 0 && b.DBDrop == 0 {
 		return nil
 	}
@@ -33,16 +33,17 @@ func (b *bills) startPostgres(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	b.useDatabase(database.URL(relay.Addr()))
+	b.useDatabase(relay.Addr())
 	if b.DBDrop > 0 {
 		b.spawn(func() error { return b.dropConnection(ctx, relay) })
 	}
 	return nil
 }
 
-func (b *bills) useDatabase(url string) {
+func (b *bills) useDatabase(addr string) {
+	b.dbAddr = addr
 	for _, p := range b.rivals {
-		p.spec.DB = url
+		p.spec.DB = database.URL(addr)
 	}
 }
 

@@ -36,11 +36,11 @@ const (
 
 // process is a child process through all its lives.
 type process struct {
-	run   *run
-	name  string
-	cell  int           // a replica's
-	bills *bills        // a biller's
-	sizes []report.Size // written by sampleSize alone
+	run      *run
+	name     string
+	cell     int              // a replica's
+	takeNote func(actor.Note) // a biller's
+	sizes    []report.Size    // written by sampleSize alone
 
 	mu      sync.Mutex
 	spec    actor.Spec
@@ -232,7 +232,7 @@ func (p *process) watch(l *life, number int, notes io.Reader) {
 			p.run.violations.Addf("P9", "%s", note.Misdated)
 		}
 		if note.Closed != nil || note.Part != nil || note.Watermark != nil {
-			p.bills.take(p, note)
+			p.takeNote(note)
 		}
 	}
 	_ = l.cmd.Wait() // how it ended is in ProcessState

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -94,6 +95,7 @@ type run struct {
 	replicas  []*process
 	groups    []*process // of hosts
 	billers   []*bills
+	standby   *standby // nil unless this machine has another's standby
 	observers []*observer
 	audits    []*audit
 
@@ -229,6 +231,23 @@ func (r *run) command(ctx context.Context, patience time.Duration, cell int, arg
 	})
 }
 
+// listen answers the simulator's other machines at addr, until ctx ends.
+func (r *run) listen(ctx context.Context, name, addr string, handler http.Handler) error {
+	if err := r.credentials.Issue(link.Replica, name, addr); err != nil {
+		return err
+	}
+	network, err := link.New(r.credentials.Options(name))
+	if err != nil {
+		return err
+	}
+	listener, err := network.Listen(listenAddr(addr))
+	if err != nil {
+		return err
+	}
+	r.spawn(func() error { return cmp.Or(network.Serve(ctx, listener, handler), ctx.Err()) })
+	return nil
+}
+
 // securityFlag lets a command connect under a name that has been issued a certificate.
 func (r *run) securityFlag(name string) string {
 	if r.TLS {
@@ -278,7 +297,13 @@ func (r *run) prepare(ctx context.Context) error {
 			if err := b.startPostgres(ctx); err != nil {
 				return err
 			}
+			if err := b.serveStandby(ctx); err != nil {
+				return err
+			}
 		}
+	}
+	if err := r.standby.connect(ctx, patience); err != nil {
+		return err
 	}
 	if b := w.Backlog; b.Hosts > 0 {
 		r.narrate("%d hosts are cut off, and write %s of backlog each", b.Hosts, b.Span)
@@ -398,6 +423,7 @@ func (r *run) drain(ctx context.Context) error {
 	for _, b := range r.billers {
 		errs = append(errs, b.finish(ctx))
 	}
+	errs = append(errs, r.standby.finish(ctx))
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
@@ -448,7 +474,7 @@ func (r *run) fill(record *report.Record) {
 	}
 	for _, b := range r.billers {
 		for _, p := range b.rivals {
-			b.MaxRSS, b.CPU = max(b.MaxRSS, p.maxRSS), max(b.CPU, p.metered.cpu)
+			b.takeCost(billerCost{p.metered.cpu, p.maxRSS})
 		}
 		record.Billers = append(record.Billers, b.Biller)
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -203,7 +204,7 @@ func consecutivePorts(t *testing.T, n int) int {
 }
 
 // onMachines runs a workload on that many machines, which are all this one, and returns their records' files.
-func onMachines(t *testing.T, machines, firstPort int, text string) (records []string) {
+func onMachines(t *testing.T, machines, firstPort int, text string, flags ...string) (records []string) {
 	t.Helper()
 	dir := t.TempDir()
 	workload := write(t, dir, "w.yaml", traffic+text)
@@ -220,7 +221,7 @@ func onMachines(t *testing.T, machines, firstPort int, text string) (records []s
 		own := filepath.Join(dir, fmt.Sprint(i))
 		records = append(records, own+".record")
 		running.Go(func() {
-			args := append([]string{}, shared...)
+			args := slices.Concat(shared, flags)
 			if status, _, errs := plimsoll(t, append(args, "--index", fmt.Sprint(i), "--dir", own, "--record", own+".record")...); status != 0 {
 				t.Errorf("machine %d: %s", i, errs)
 			}

@@ -23,20 +23,26 @@ type Relay struct {
 }
 
 // NewRelay adds delay to each round trip to server, until ctx ends.
-func NewRelay(ctx context.Context, server string, delay time.Duration) (*Relay, error) {
+func NewRelay(ctx context.Context, server string, delay time.Duration) (r *Relay, err error) {
+	r = &Relay{server: server, net: fault.NewNet()}
+	r.net.Set(false, delay)
+	r.listener, err = listen(ctx, func(client net.Conn) { r.carry(ctx, client) })
+	return r, err
+}
+
+// listen serves each connection to a new loopback port, until ctx ends.
+func listen(ctx context.Context, serve func(net.Conn)) (net.Listener, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	r := &Relay{listener: listener, server: server, net: fault.NewNet()}
-	r.net.Set(false, delay)
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			go r.carry(ctx, client)
+			go serve(client)
 		}
 	}()
-	return r, nil
+	return listener, nil
 }
 
 // Addr is where clients connect.
