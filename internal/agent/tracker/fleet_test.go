@@ -250,8 +250,8 @@ func (f *fleet) vanish(d *daemon, l *life) {
 	f.tell(d.name, l.Sandbox, "dies unreported")
 	l.excuse(afterEvidence, l.evidence, f.now)
 	d.deaths = append(d.deaths, death{life: l, at: f.now, lease: d.leases[l.Name]})
-	if l.unseen != event.Unset && l.imaged != event.Unset { // the image does not list it, so the original's last event has its lease
-		l.excuse(unlistedDeath, l.imaged, l.imaged.Add(maxLease))
+	if l.unseen != event.Unset && d.imaged != event.Unset { // the image does not list it, so the original's last event has its lease
+		l.excuse(unlistedDeath, d.imaged, d.imaged.Add(maxLease))
 	}
 	l.become(nil, tracker.Size{}, f.now)
 	l.changed, l.died, l.paused = f.now, f.now, false
@@ -272,7 +272,6 @@ func (f *fleet) powerOff(d *daemon) {
 	for _, l := range f.lives {
 		if restores { // the image knows nothing of what its original had yet to say, nor of its suspensions
 			l.excused = append(l.excused, span{from: d.stated[l.Name], to: f.now, limit: afterEvidence, host: d})
-			l.imaged = f.now
 			d.excuseDeathOf(l, event.MaxTime) // the image may not list it, or may take its own moment for a power cut
 		} else if l.host == d && cut && f.now.Sub(d.listedNone) < markAge { // a journal that lists nothing writes no signs of life
 			l.excuse(afterEvidence, l.evidence, f.now)
@@ -283,6 +282,7 @@ func (f *fleet) powerOff(d *daemon) {
 	switch {
 	case restores:
 		d.original, d.disk, d.image = d.journal, d.image, nil
+		d.imaged = f.now
 	case cut:
 		d.disk.Crash()
 	default:

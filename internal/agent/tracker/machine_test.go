@@ -41,6 +41,7 @@ type machine struct {
 	imageBoot string           // in which that was made
 	shared    event.Seq        // the events that the image has
 	original  *journal.Journal // the journal that the image has replaced
+	imaged    event.Time       // when the image replaced that journal
 	recalled  bool             // the image has read what the original landed
 }
 

@@ -43,7 +43,6 @@ type life struct {
 
 	evidence event.Time // some event must show that it ran until then
 	restored bool       // its host has rebooted since its last take or resize
-	imaged   event.Time // when an image last replaced its host's journal
 	unseen   event.Time // if it has had no evidence in this boot: when it began to run
 }
 
