@@ -18,6 +18,7 @@ func (j *Journal) List(now clock.Now) Running {
 		s.Former = !s.Tracked && j.byEarlierTracker(s)
 		s.Tracked = s.Tracked || s.Former
 		s.LastChange = j.sandboxes.LastChange(s.Name)
+		s.Began = j.sandboxes.Began(s.Name)
 	}
 	return r
 }

@@ -39,35 +39,58 @@ func (c *Core) resume() {
 	for _, l := range c.listed {
 		l.breaks += len(fresh)
 	}
+	lastQueued := map[*sandbox]*Pending{}
+	for _, p := range c.pending.items {
+		if !p.history {
+			lastQueued[p.sandbox] = p
+		}
+	}
 	c.each(func(s *sandbox) {
 		s.signed, s.proven, s.waiting = 0, false, nil
-		c.goOn(s, len(fresh))
+		c.goOn(s, len(fresh), lastQueued[s])
 	})
 }
 
 // goOn takes a sandbox through the last n breaks, which this tracker has lived through, if the sandbox runs. Its next renew is due at once.
-func (c *Core) goOn(s *sandbox, n int) {
+// A queued change may prove to be an old change that was given again, so whether the sandbox ran is left open until the journal answers.
+func (c *Core) goOn(s *sandbox, n int, queued *Pending) {
 	c.afterChange(s, true)
-	// After a no, a sign counts for nothing. But it could be saved before that no, and a crash could then lose the no.
-	if s.runs && !s.missing && !c.early.endsWithNo(s.name()) {
+	switch {
+	case s.missing || c.early.endsWithNo(s.name()):
+		// After a no, a sign counts for nothing. But it could be saved before that no, and a crash could then lose the no.
+	case queued != nil:
+		queued.waitedThrough = append(queued.waitedThrough, c.lastBreaks(n)...)
+		queued.deniedAtBreak = s.denied
+	case s.runs && !s.denied:
 		c.signBreaks(s, n)
 		c.renewAtResumes(s, c.lastBreaks(n), s.last())
 	}
 }
 
-// crossMissed is for a stop that is about to be taken back. It takes the run that the stop seemed to end through the breaks
-// that came while the stop waited.
-func (c *Core) crossMissed(stop *Pending) {
-	s, missed := stop.sandbox, c.breaksSeen-stop.breaksSeen
-	previous := s.runningBefore(tagOf(stop.id))
-	if missed == 0 || previous == nil || !stop.step.Stops() {
+// crossAfterWait takes a sandbox through the breaks that came while a change waited, now that the journal has answered for that change.
+func (c *Core) crossAfterWait(s *sandbox, p *Pending) {
+	if len(p.waitedThrough) == 0 || p.deniedAtBreak {
 		return
 	}
-	c.signBreaks(s, missed)
-	for _, later := range s.changes[s.find(tagOf(stop.id))+1:] {
-		c.sayHeard(s, later.tag)
+	ranUnder := s.runningBySaved()
+	if ranUnder == nil {
+		return
 	}
-	c.renewAtResumes(s, c.lastBreaks(missed), previous)
+	c.signFor(p, s, p.waitedThrough)
+	for _, later := range s.changes {
+		if later.has(unsaved) { // the change was given after the breaks, but may have happened before them
+			c.sayHeard(s, later.tag)
+		}
+	}
+	c.renewAtResumes(s, p.waitedThrough, ranUnder)
+}
+
+// signFor signs some breaks, and keeps a change unconfirmed until the journal has those signs.
+func (c *Core) signFor(p *Pending, s *sandbox, breaks []*knownBreak) {
+	for _, b := range breaks {
+		c.sign(s, b)
+		p.signsEnd = c.signs.pushed()
+	}
 }
 
 // countBreaks counts the last breaks that came after a change.
@@ -194,17 +217,31 @@ func (c *Core) renewHistory(s *sandbox) {
 	}
 }
 
-// renewAfter renews a sandbox at the end of each suspension that followed a late take or resize. The heard notes
-// of the later changes go first, and overrule the renews of the suspensions that came after those changes.
+// renewAfter renews a sandbox at the end of each suspension that followed a late take or resize. A late take also
+// gives a run to the saved resizes that follow it, which may be of a later boot.
 func (c *Core) renewAfter(p *Pending) {
 	c.renewAtStep(p)
-	breaks := c.breaksFollowing(p.moment())
+	from, ran := p.sandbox.around(tagOf(p.id))
+	c.renewFrom(p.sandbox, from, p.moment())
+	if ran || c.clockWasWrong {
+		return
+	}
+	for i := 1; i < len(from) && from[i].kind == event.Renew; i++ {
+		if !from[i].has(unsaved) {
+			c.renewFrom(p.sandbox, from[i:], Moment{Time: from[i].at})
+		}
+	}
+}
+
+// renewFrom renews a sandbox at the end of each suspension that followed the first of some changes. The heard notes
+// of the later changes go first, and overrule the renews of the suspensions that came after those changes.
+func (c *Core) renewFrom(s *sandbox, from []*known, at Moment) {
+	breaks := c.breaksFollowing(at)
 	if len(breaks) == 0 || breaks[0].Rebooted {
 		return
 	}
-	from, _ := p.sandbox.around(tagOf(p.id))
 	for _, later := range from[1:] {
-		c.sayHeard(p.sandbox, later.tag)
+		c.sayHeard(s, later.tag)
 	}
-	c.renewAtResumes(p.sandbox, breaks, p.known())
+	c.renewAtResumes(s, breaks, from[0])
 }

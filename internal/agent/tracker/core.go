@@ -66,6 +66,7 @@ type Core struct {
 	// steadySince is the latest time that the wall clock may have shown before the tracker began, or before a step back.
 	steadySince   event.Time
 	clockWasWrong bool          // by the journal's account, or it has stepped back since
+	lastRead      Moment        // of the last change from an earlier boot that had an uptime
 	steppedAt     time.Duration // on the steady clock: when the tracker began, or last saw the wall clock step
 	spans         wallspans.Spans
 
@@ -104,6 +105,20 @@ func (c *Core) Observe(now Now) {
 	if step > leastStep {
 		c.resume()
 	}
+}
+
+// compareClocks looks in a change of an earlier boot for a wrong clock, of which a restored journal may not know. A clock was wrong
+// if the change is dated after the present boot began, or if the wall clock stepped between two changes of one boot.
+func (c *Core) compareClocks(read Moment) {
+	if read.Uptime.BootID == "" || read.Uptime.BootID == c.now.Uptime.BootID || read.Time < c.horizon() {
+		return
+	}
+	last := c.lastRead
+	c.lastRead = read
+	drift := read.Time.Sub(last.Time) - (read.Uptime.Elapsed - last.Uptime.Elapsed)
+	stepped := read.Uptime.BootID == last.Uptime.BootID && drift.Abs() > prompt
+	afterItsBoot := c.booted != event.Unset && read.Time > c.booted.Add(prompt)
+	c.clockWasWrong = c.clockWasWrong || stepped || afterItsBoot
 }
 
 // Runs reports whether a sandbox is running, by the changes that the tracker has been given.

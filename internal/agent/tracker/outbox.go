@@ -90,10 +90,9 @@ func (c *Core) say(s *sandbox, kind statementKind, at Moment) *statement {
 	return report
 }
 
-// rebaseReports is for the first queued change, which is about to be taken back. The renews and doubts that rest on
-// it go over to the change that the sandbox ran under until it was given. If there is none, they are dropped.
-func (c *Core) rebaseReports(s *sandbox, change tag) {
-	previous := s.runningBefore(change)
+// moveReports is for the first queued change, which is about to be taken back. The renews and doubts that rest on
+// it go over to the change that the sandbox ran under until it was given. If that is nil, they are dropped.
+func (c *Core) moveReports(s *sandbox, change tag, previous *known) {
 	for _, report := range slices.Backward(c.reports.items) {
 		switch {
 		case c.isFree(report):
@@ -163,18 +162,20 @@ func (c *Core) changeBatch() *Batch {
 			b.Events = append(b.Events, c.doubtEvent(p))
 		}
 		if out.withHeard {
-			b.Events = append(b.Events, c.statementEvent(&statement{sandbox: p.sandbox, kind: heardNote, tag: tagOf(p.id)}))
+			b.Events = append(b.Events, c.heardEvent(p))
 		}
 	}
 	return b
 }
 
-// doubtEvent returns the doubt that follows a take in its append. The journal leaves the doubt out if it has the take
-// already, since a wrong clock can make the take of the listed run look like that of a later run.
-func (c *Core) doubtEvent(take *Pending) event.Event {
-	kind, at := take.doubtBefore()
-	hints := &event.Hints{Uptime: at.Uptime, WithPrevious: true}
-	return c.statementEvent(&statement{sandbox: take.sandbox, kind: kind, at: at.Time, hints: hints})
+// heardEvent returns the heard note that follows a change in its append. For a recorded change, the journal leaves the note
+// out if it has the change already. The note would otherwise overrule the assumed end of an old change's run.
+func (c *Core) heardEvent(p *Pending) event.Event {
+	note := statement{sandbox: p.sandbox, kind: heardNote, tag: tagOf(p.id)}
+	if !p.history {
+		note.hints = &event.Hints{WithPrevious: true}
+	}
+	return c.statementEvent(&note)
 }
 
 func (c *Core) eventOf(p *Pending) event.Event {

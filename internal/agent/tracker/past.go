@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
 
 // past is what a tracker keeps of the journal's list, and its progress through the history.
@@ -16,6 +17,7 @@ type past struct {
 	breaks     []*knownBreak // the reboots and suspensions, oldest first
 	breaksSeen int           // counts those, with any that have been dropped
 	lastEvent  event.Time    // the latest time that the journal had saved
+	booted     event.Time    // when the present boot began, or Unset
 	// formerDropped is set if the list has dropped sandboxes of a tracker of release 0.3. That tracker had renewed them until about this time.
 	formerDropped event.Time
 	incomplete    bool                // the list has dropped some sandboxes
@@ -27,7 +29,6 @@ type past struct {
 	hadHistory    bool // the history had a change
 	droppedPart   int  // the next for NextDropped
 	droppedDone   bool
-	historyEnd    savePlace // the last saved of the history's changes that the journal already had
 	// lastSaves is kept only if the clock had been wrong when the tracker began. It says where the journal has
 	// the last known change of each sandbox, by the hash of the name, unless this tracker saved that change.
 	lastSaves map[uint64]savePlace
@@ -37,26 +38,28 @@ type past struct {
 // listing is what the journal's list says of one sandbox.
 type listing struct {
 	terms    terms
-	time     event.Time    // of its last event
-	changed  event.Time    // of its last take or resize, if the list knows that, or else of its last event
-	lease    time.Duration // of that event
-	breaks   int           // how many of the last breaks came after that time
-	former   bool          // that event has no boot, as when a tracker of release 0.3 saved it
-	foreign  bool          // no tracker is known to have begun it, so it is left alone unless the history has it
-	wentOn   bool          // the history has a change from before its breaks
-	replaced bool          // the history begins with a new start, so the listed run ended at an unknown time
-	stopped  bool          // this tracker has saved a stop of the sandbox
-	assumed  bool          // that stop is only assumed
+	time     event.Time        // of its last event
+	changed  event.Time        // of its last take or resize, if the list knows that, or else of its last event
+	began    running.ChangeSum // of its last take or stop
+	lease    time.Duration     // of that event
+	breaks   int               // how many of the last breaks came after that time
+	former   bool              // that event has no boot, as when a tracker of release 0.3 saved it
+	foreign  bool              // no tracker is known to have begun it, so it is left alone unless the history has it
+	wentOn   bool              // the history has a change from before its breaks
+	replaced bool              // the history begins with a new start, so the listed run ended at an unknown time
+	stopped  bool              // this tracker has saved a stop of the sandbox
+	assumed  bool              // that stop is only assumed
 }
 
 func newListing(s *journal.Sandbox) *listing {
 	own := terms{Size: Size{s.VCPUMilli, s.MemoryMiB}, sizes: s.Sizes.List(), dimensions: s.Dimensions.List()}
-	return &listing{terms: own, time: s.Time, changed: cmp.Or(s.LastChange, s.Time), lease: time.Duration(s.LeaseMS) * time.Millisecond, breaks: s.Breaks, former: s.Former || !s.Tracked, foreign: !s.Tracked}
+	return &listing{terms: own, began: s.Began, time: s.Time, changed: cmp.Or(s.LastChange, s.Time), lease: time.Duration(s.LeaseMS) * time.Millisecond, breaks: s.Breaks, former: s.Former || !s.Tracked, foreign: !s.Tracked}
 }
 
 func (c *Core) readList(list journal.Running) {
 	c.listed, c.lastEvent = map[Name]*listing{}, list.LastEvent
 	c.breaksBefore = map[tag]int32{}
+	c.booted = list.Up
 	c.early = earlyAnswers{}
 	c.strays = map[Name][]*Pending{}
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
@@ -94,18 +97,6 @@ func (c *Core) Vouch(name Name) bool {
 	taken := l != nil && !l.foreign && c.takeListed(name) || c.takeDropped(name)
 	c.vouched = c.vouched || taken
 	return taken
-}
-
-// revive takes back the assumed end of a listed sandbox for a new resize, which shows that the sandbox ran on.
-// Alive says no to a sandbox that has only just stopped, and the daemon may still have changes of it to record.
-func (c *Core) revive(change *Change) {
-	if change.Step == Resize || change.Step.Stops() { // Alive may not have been asked yet
-		c.takeDropped(change.Name)
-	}
-	l, at := c.listed[change.Name], event.TimeOf(change.At)
-	if l != nil && l.assumed && change.Step == Resize && at > max(l.time, c.horizon()) && at <= c.now.Time.Add(leastStep) {
-		c.takeListed(change.Name)
-	}
 }
 
 // takeListed begins a sandbox's known changes with its listed run, if it has no known change.
@@ -171,25 +162,6 @@ func (c *Core) mention(change *Change) {
 	if len(s.changes) == 1 || !s.changes[1].kind.IsStop() || event.TimeOf(change.At) <= s.changes[1].at {
 		c.remove(s, 0)
 	}
-}
-
-// replacesListed reports whether a take shows that the listed run before it has ended at an unknown time.
-// A wake or adopt shows that only if the tracker has assumed the end, since an adopt may follow an aborted move.
-func (c *Core) replacesListed(p *Pending) bool {
-	l := c.listed[p.sandbox.name()]
-	if l == nil || !p.step.Takes() || p.step != Start && !l.assumed {
-		return false
-	}
-	return p.sandbox.before(tagOf(p.id)) == nil && (c.clockWasWrong || p.event.Time > l.changed)
-}
-
-// mayReplaceUnlisted reports whether a start is so late that an earlier tracker may have assumed the end of the run before it
-// only after the start. That run is then off the list, and has no doubt before the start.
-func (c *Core) mayReplaceUnlisted(p *Pending) bool {
-	if p.step != Start || p.prompt || p.sandbox.before(tagOf(p.id)) != nil {
-		return false
-	}
-	return c.clockWasWrong || p.event.Time < c.lastEvent
 }
 
 // withListedSets completes the terms of a sandbox's first known change. A wake or adopt keeps the sets of an earlier

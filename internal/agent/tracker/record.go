@@ -16,45 +16,35 @@ type Pending struct {
 	Err  error // the refusal, if any
 
 	identity
-	event       event.Event // without the terms of a take or resize, which depend on the changes around it
-	step        Step
-	sandbox     *sandbox // nil if the change has no place among the known changes, as for a meter or a repeat
-	own         terms
-	uptime      event.Uptime
-	deduced     bool          // that uptime follows from the order of the history or from the steps of the clock, and the daemon gave none
-	bareTime    bool          // the daemon did not read an uptime together with the time
-	queued      time.Duration // on the steady clock
-	history     bool
-	prompt      bool          // when it was given
-	stepped     bool          // the wall clock stepped, or the tracker began, between the change and when it was given
-	inTime      bool          // when it was given, it was not past the journal's horizon
-	late        bool          // renews may have overtaken it, so it needs a heard note
-	tried       bool          // an append that failed may have saved it
-	savedBefore journal.Saved // if so, the last event that was confirmed before that append
-	breaksSeen  int           // how many breaks the tracker had seen when it was given
-	unsigned    []*knownBreak // the breaks that get a sign once the journal has answered, if the change still counts
-	signsEnd    uint64        // the place of the last of those signs in their queue
-	replacesRun bool          // it is a take of a sandbox whose last run has ended at an unknown time
-	bareStop    bool          // the journal refused this stop for its age, so it is sent again without its meters
+	event         event.Event // without the terms of a take or resize, which depend on the changes around it
+	step          Step
+	sandbox       *sandbox // nil if the change has no place among the known changes, as for a meter or a repeat
+	own           terms
+	uptime        event.Uptime
+	deduced       bool          // that uptime follows from the order of the history or from the steps of the clock, and the daemon gave none
+	bareTime      bool          // the daemon did not read an uptime together with the time
+	queued        time.Duration // on the steady clock
+	history       bool
+	prompt        bool          // when it was given
+	stepped       bool          // the wall clock stepped, or the tracker began, between the change and when it was given
+	inTime        bool          // when it was given, it was not past the journal's horizon
+	late          bool          // renews may have overtaken it, so it needs a heard note
+	tried         bool          // an append that failed may have saved it
+	savedBefore   journal.Saved // if so, the last event that was confirmed before that append
+	waitedThrough []*knownBreak // the breaks that came while it was its sandbox's last queued change
+	deniedAtBreak bool          // at the last of those, only a queued take had followed the daemon's last no
+	followsNo     bool          // it is a take, and the daemon's last answer for the sandbox had been no
+	revived       *listing      // for a resize, the listed run whose assumed end it takes back if it proves to be new
+	unsigned      []*knownBreak // the breaks that get a sign once the journal has answered, if the change still counts
+	signsEnd      uint64        // the place of the last of those signs in their queue
+	replacesRun   bool          // it is a take of a sandbox whose last run may have ended at an unknown time
+	bareStop      bool          // the journal refused this stop for its age, so it is sent again without its meters
 }
 
 // known returns the change's entry in its sandbox. The pointer lasts until the sandbox's changes are altered.
 func (p *Pending) known() *known { return &p.sandbox.changes[p.sandbox.find(tagOf(p.id))] }
 
 func (p *Pending) moment() Moment { return Moment{p.event.Time, p.uptime} }
-
-// doubtBefore returns the doubt that goes just before a take, to end a run whose end has no time. Before a start it is a missing note,
-// which no heard note overrules. Before an adopt a missing note would let the old run cover the time up to that adopt.
-func (p *Pending) doubtBefore() (statementKind, Moment) {
-	at := Moment{p.event.Time - 1, p.uptime}
-	if at.Uptime.Elapsed > 0 {
-		at.Uptime.Elapsed -= time.Microsecond
-	}
-	if p.step == Start {
-		return missingNote, at
-	}
-	return assumedReap, at
-}
 
 // mayPrecedeBreaks reports whether the change is a new take or resize that a reboot or suspension may have followed.
 func (p *Pending) mayPrecedeBreaks() bool {
@@ -63,7 +53,9 @@ func (p *Pending) mayPrecedeBreaks() bool {
 
 // Record queues a change that has passed Check.
 func (c *Core) Record(change *Change) *Pending {
-	c.revive(change)
+	if change.Step == Resize || change.Step.Stops() { // Alive may not have been asked yet
+		c.takeDropped(change.Name)
+	}
 	p := c.admit(change, false)
 	if p.Done || c.byID[p.id] != nil {
 		return p
@@ -173,11 +165,11 @@ func (c *Core) releaseHeld(last bool) {
 func (c *Core) recallStrays(s *sandbox, take *Pending) {
 	strays := c.strays[s.name()]
 	delete(c.strays, s.name())
-	if take.prompt || c.clockWasWrong {
+	if c.clockWasWrong {
 		return
 	}
 	for _, p := range strays {
-		if p.event.Time < take.event.Time {
+		if p.event.Time < take.event.Time || p.event.Time > c.now.Time.Add(leastStep) {
 			c.strays[s.name()] = append(c.strays[s.name()], p)
 		} else if s.find(tagOf(p.id)) < 0 {
 			c.addKnown(s, p)
@@ -208,8 +200,9 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	if queued := c.byID[id.id]; queued != nil {
 		return queued
 	}
-	p := &Pending{identity: id, event: change.event(), step: change.Step, own: change.terms(), uptime: change.Uptime, queued: c.now.Steady, breaksSeen: c.breaksSeen, history: history, late: history}
+	p := &Pending{identity: id, event: change.event(), step: change.Step, own: change.terms(), uptime: change.Uptime, queued: c.now.Steady, history: history, late: history}
 	at, s := p.event.Time, c.get(change.Name)
+	c.compareClocks(p.moment())
 	p.event.ID, p.prompt, p.inTime = id.id, c.isPrompt(p.moment()), at >= c.horizon()
 	p.stepped = c.now.Steady-c.now.Time.Sub(at) < c.steppedAt
 	if p.prompt && !history && p.uptime.BootID == "" { // the journal may be away until that clock has been set
@@ -231,11 +224,12 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 		return &Pending{Done: true, Err: change.refusal(cell.TooLarge, "the tracker has %d running sandboxes, which fill its %d MiB", c.running, c.limit>>20)}
 	}
 	s = c.getOrAdd(change.Name)
-	p.replacesRun = !history && s.runs && (change.Step == Start || change.Step.Takes() && s.wasMissing(at)) && (p.prompt || at > s.last().at)
+	c.revive(s, p)
+	p.replacesRun = !history && s.runs && change.Step.Takes() && s.wasMissing(at) && (p.prompt || c.clockWasWrong || at > s.last().at)
 	p.own = c.withListedSets(change, p.own)
 	c.addKnown(s, p)
 	// A renew of the take's very time has already ended the old run there.
-	p.replacesRun = (p.replacesRun || c.replacesListed(p)) && at != s.lastRenew
+	p.replacesRun = (p.replacesRun || c.replacesListed(p) || c.mayFollowOpenRun(p)) && at != s.lastRenew
 	return p
 }
 
@@ -262,6 +256,8 @@ func (c *Core) addKnown(s *sandbox, p *Pending) {
 	p.sandbox, s.changed, s.waiting = s, c.given, nil
 	if p.step.Takes() {
 		s.missing, s.found, s.proven = false, event.Unset, false
+		s.denied = s.denied && !p.history
+		p.followsNo = s.denied
 	}
 }
 
@@ -292,12 +288,13 @@ func (c *Core) enqueue(p *Pending) {
 func (c *Core) retract(p *Pending) {
 	s, queued := p.sandbox, c.byID[p.id] == p
 	if queued {
-		c.rebaseReports(s, tagOf(p.id))
-		c.crossMissed(p)
+		c.undoRevival(p)
+		c.moveReports(s, tagOf(p.id), s.runningBefore(tagOf(p.id)))
 	}
 	c.remove(s, s.find(tagOf(p.id)))
 	c.follow(s)
 	if queued {
+		c.crossAfterWait(s, p)
 		c.given++
 		s.changed, s.proven, s.waiting = c.given, false, nil
 		c.afterChange(s, true)

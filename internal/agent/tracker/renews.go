@@ -92,16 +92,17 @@ func (c *Core) askAgain(s *sandbox) {
 func (c *Core) Report(at Moment, name Name, alive bool) {
 	s := c.get(name)
 	switch {
-	case s == nil || !s.runs:
+	case s == nil || !s.runs && (alive || !s.mayRunOn()):
 	case !c.started:
 		c.early.add(name, answer{at, alive})
 	case alive:
 		if s.missing {
 			s.missing, s.found = false, at.Time
 		}
+		s.denied = false
 		c.sayRenew(s, at)
 	case !s.missing:
-		s.missing, s.proven, s.waiting = true, false, nil
+		s.missing, s.denied, s.proven, s.waiting = true, true, false, nil
 		c.say(s, missingNote, at)
 		c.doubtResumes(s, at)
 	}

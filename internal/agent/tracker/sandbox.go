@@ -30,6 +30,9 @@ const (
 
 func (k *known) has(flag knownFlags) bool { return k.flags&flag != 0 }
 
+// mayBeOld reports whether the journal may yet show the change to be one that was given again.
+func (k *known) mayBeOld() bool { return k.has(unsaved) && !k.has(justHappened|replayed) }
+
 // isListedRun reports whether the entry is no change, and stands for the run that the journal listed.
 func (k *known) isListedRun() bool { return k.tag == tag{} }
 
@@ -48,7 +51,8 @@ type sandbox struct {
 	signed      uint8  // how many of the last breaks it has a sign for
 	runs        bool   // by its changes
 	proven      bool   // it has had a renew since the last take, no or break
-	missing     bool   // the daemon's last answer was no
+	missing     bool   // the daemon's last answer was no, and it has given no take since
+	denied      bool   // likewise, but a take counts only once the journal has shown it to be new
 	scheduled   bool   // it has a place among the renews to come
 	doubted     bool   // it has a place among the missing sandboxes to ask about again
 	retired     bool   // it has a place among the stopped sandboxes
@@ -59,7 +63,7 @@ func (s *sandbox) name() Name {
 }
 
 // wasMissing reports whether the daemon has said no since the last take, and gave no yes between that no and a time.
-func (s *sandbox) wasMissing(at event.Time) bool { return s.missing || at <= s.found }
+func (s *sandbox) wasMissing(at event.Time) bool { return s.denied || at <= s.found }
 
 // find returns the index in changes of the change with a tag, or -1.
 func (s *sandbox) find(t tag) int {
@@ -88,9 +92,22 @@ func (s *sandbox) before(t tag) *known {
 }
 
 // runningBefore returns the change that the sandbox ran under when the change with a tag was given, or nil if it did not run.
-func (s *sandbox) runningBefore(t tag) (last *known) {
+func (s *sandbox) runningBefore(t tag) *known { return runningAfter(s.changes[:s.find(t)]) }
+
+// runningBySaved is runningBefore for the first change that the journal has yet to answer for.
+func (s *sandbox) runningBySaved() *known {
+	return runningAfter(slices.DeleteFunc(slices.Clone(s.changes), func(k known) bool { return k.has(unsaved) }))
+}
+
+// mayRunOn reports whether a stopped sandbox was running until a change that may prove to be an old one, given again.
+func (s *sandbox) mayRunOn() bool {
+	return slices.ContainsFunc(s.changes, func(k known) bool { return k.mayBeOld() }) && s.runningBySaved() != nil
+}
+
+// runningAfter returns the last of some changes to have happened, or nil if they leave their sandbox stopped.
+func runningAfter(changes []known) (last *known) {
 	runs := false
-	for _, k := range inOrder(s.changes[:s.find(t)]) {
+	for _, k := range inOrder(changes) {
 		last, runs = k, k.runsAfter(runs)
 	}
 	if !runs {

@@ -241,7 +241,13 @@ func TestP9TheBillsOfTrackersAreWhatRan(t *testing.T) {
 
 // Each of these histories was once billed wrongly by a few seconds.
 func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
-	for _, seed := range []uint64{472, 640, 1042, 1806, 1932, 2513, 2797, 12210, 21913, 22821, 30416, 33503, 40175, 57060, 57220, 101642, 202123, 205102, 211168, 300402, 307073, 501782, 502759, 504429, 511901, 811173} {
+	for _, seed := range []uint64{
+		472, 640, 1042, 1806, 1932, 2513, 2797, 12210, 21913, 22821, 30416, 33503, 40175, 57060, 57220, 101642, 202123, 205102, 211168, 300402, 307073, 501782, 502759, 504429, 511901, 811173,
+		301016, 703510, 802930, 805751, 909106, 1019669, 1022585, 1040273, // an old change passed for news
+		707706, 807085, 808253, 909823, 1022710, 1031998, 1043151, // a start had no doubt before it
+		907561, 1011392, 1018730, 1028237, 1035041, 1100634, 1101795, 1102528, 1144506, // a queued or late change hid what ran
+		900061, 908933, 1016380, 1048379, 1105437, 1105899, 1106012, 1106469, 1106610, 1107769, 1113769, 1117218, 1209426, 1215497,
+	} {
 		if _, err := try(seed, bug{}, map[limit]time.Duration{}); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
@@ -251,7 +257,7 @@ func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
 // Each of these histories is still billed wrongly, by some seconds.
 func TestTheRemainingRareHistoriesAreBilledAsTheyRan(t *testing.T) {
 	var wrong []error
-	for _, seed := range []uint64{301016, 703510, 707706, 802930, 805751, 807085, 808253, 900061, 907561, 907814, 908933, 909106, 909823} {
+	for _, seed := range []uint64{907814, 1140328, 1242507} {
 		if _, err := try(seed, bug{}, map[limit]time.Duration{}); err != nil {
 			first, _, _ := strings.Cut(err.Error(), "\n")
 			wrong = append(wrong, fmt.Errorf("seed %d: %s", seed, first))

@@ -1,12 +1,9 @@
 package tracker
 
 import (
-	"hash/maphash"
-	"slices"
 	"sync"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
 
@@ -69,9 +66,6 @@ func (c *Core) keep(b *Batch, refused bool) {
 func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.Running) {
 	p, duplicate := out.Pending, result.Duplicate
 	fresh := !duplicate || c.savedByFailedTry(p, result)
-	if p.history && !fresh && placeOf(result).after(c.historyEnd) {
-		c.historyEnd = placeOf(result)
-	}
 	if p.sandbox != nil && !fresh && !p.history && !c.isNews(p, result, list) {
 		c.retract(p)
 		p.sandbox = nil
@@ -86,7 +80,7 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 	if p.sandbox != nil && fresh && c.replacesListed(p) {
 		l.replaced = true
 	}
-	if p.sandbox != nil && fresh && !out.withDoubt && (p.replacesRun || c.mayReplaceUnlisted(p)) {
+	if p.sandbox != nil && fresh && !out.withDoubt && p.replacesRun {
 		kind, at := p.doubtBefore()
 		c.say(p.sandbox, kind, at)
 	}
@@ -103,7 +97,8 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 	if p.sandbox != nil && p.event.Time < c.horizon() {
 		c.hearPrevious(p)
 	}
-	c.finish(p, p.late && !out.withHeard)
+	heard := out.withHeard && (p.history || !duplicate)
+	c.finish(p, p.late && !heard)
 }
 
 // hearPrevious is for a change that the journal has taken although it looked too old. The change before it got no heard note for that reason.
@@ -111,72 +106,6 @@ func (c *Core) hearPrevious(p *Pending) {
 	if previous := p.sandbox.before(tagOf(p.id)); previous != nil && !previous.isListedRun() {
 		c.say(p.sandbox, heardNote, Moment{}).tag = previous.tag
 	}
-}
-
-// savePlace is an event's place in the order of its host's journals.
-type savePlace struct {
-	epoch event.Epoch
-	seq   event.Seq
-}
-
-func placeOf(result journal.Saved) savePlace { return savePlace{result.Epoch, result.Seq} }
-
-func (p savePlace) after(other savePlace) bool {
-	return p.epoch > other.epoch || p.epoch == other.epoch && p.seq > other.seq
-}
-
-// noteSave keeps lastSaves up to date with a change that counts.
-func (c *Core) noteSave(s *sandbox, result journal.Saved, fresh bool) {
-	if c.lastSaves == nil {
-		return
-	}
-	key := maphash.Comparable(hashSeed, s.name())
-	if fresh {
-		delete(c.lastSaves, key)
-	} else if place := placeOf(result); place.after(c.lastSaves[key]) {
-		c.lastSaves[key] = place
-	}
-}
-
-// followsKnown reports whether an earlier tracker saved a change after all the known changes of its sandbox.
-func (c *Core) followsKnown(s *sandbox, result journal.Saved) bool {
-	last, found := c.lastSaves[maphash.Comparable(hashSeed, s.name())]
-	return found && placeOf(result).after(last)
-}
-
-// savedByFailedTry reports whether a duplicate is the work of one of this tracker's appends, whose answer was lost.
-func (c *Core) savedByFailedTry(p *Pending, result journal.Saved) bool {
-	if p.savedBefore.Epoch == result.Epoch {
-		return p.tried && result.Seq > p.savedBefore.Seq
-	}
-	return p.tried && result.Time > c.lastEvent // the epoch has changed since
-}
-
-// isNews reports whether a recorded change that another tracker has saved still says what runs. It does if the
-// original of a restored journal saved it after the image was made. An old change that is given again does not.
-func (c *Core) isNews(p *Pending, result journal.Saved, list func() journal.Running) bool {
-	s, at := p.sandbox, p.event.Time
-	i := s.find(tagOf(p.id))
-	earlier, later := s.changes[:i], s.changes[i+1:]
-	// The earlier daemon may have saved so recent a change after this one had read its history.
-	inTakeover := c.began.Time.Sub(at).Abs() < c.cfg.Lease && at <= c.now.Time
-	switch {
-	case p.tried && p.prompt:
-		return true
-	case len(earlier) > 0 && (c.clockWasWrong || list().ClockWasWrong): // the times alone do not give the order
-		followsHistory := inTakeover && at > earlier[len(earlier)-1].at && placeOf(result).after(c.historyEnd)
-		return followsHistory || c.followsKnown(s, result) || list().Recalled && result.Time > c.lastEvent
-	case len(earlier) > 0:
-		// A history may skip runs, so an old change can fit best at the end of the life, where it does not belong.
-		misplaced := s.last() == &s.changes[i] && slices.ContainsFunc(earlier, func(k known) bool { return k.at > at })
-		return !misplaced && slices.ContainsFunc(earlier, func(k known) bool { return k.at < at })
-	case !p.step.Takes() || slices.ContainsFunc(later, func(k known) bool { return k.kind.IsTake() }):
-		return false
-	case c.listed[s.name()] != nil && inTakeover: // this tracker has assumed an end, so the list no longer has the sandbox
-		return true
-	}
-	listed := slices.ContainsFunc(list().Sandboxes, func(l journal.Sandbox) bool { return l.Name == s.name() })
-	return listed || p.tried && list().Incomplete
 }
 
 // refused takes the refusal of a change. A change has passed Check, so the code Invalid means that it is too old.
@@ -247,13 +176,17 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 	if s == nil {
 		return
 	}
-	for _, b := range p.unsigned {
-		c.sign(s, b)
-		p.signsEnd = c.signs.pushed()
-	}
+	c.signFor(p, s, p.unsigned)
 	if needsHeard {
 		c.sayHeard(s, tagOf(p.id))
 	}
 	p.known().flags &^= unsaved
+	if p.followsNo {
+		c.liftDenial(p)
+	}
+	if p.revived != nil {
+		c.takeUp(s, p.revived)
+	}
+	c.crossAfterWait(s, p)
 	c.tidy(s)
 }

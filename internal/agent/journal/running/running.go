@@ -61,6 +61,8 @@ type Sandbox struct {
 	Former bool `json:"former,omitzero"`
 	// LastChange is the true time of its last tracked take or resize, or Unset. Only the journal's list gives it.
 	LastChange event.Time `json:"-"`
+	// Began stands for the tracked take that began the run, or for a stop if only renews have followed that. Only the journal's list gives it.
+	Began ChangeSum `json:"-"`
 	// Breaks is how many of the list's last breaks came after Time. Only the journal's list gives it.
 	Breaks int `json:"breaks,omitzero"`
 	// Ended is set if the machine has rebooted since, to the last time at which it was known to be up.
@@ -134,6 +136,7 @@ type entry struct {
 	slow               bool // Time is by a Slow clock, and says nothing of other clocks' times
 	runThisBoot        bool // see Run
 	tracked, zeroLease bool
+	turnSum            ChangeSum  // of the last tracked take or stop
 	more               *sets      // nil if it has none
 	changed            event.Time // of the last tracked take, resize or stop
 	turned             event.Time // see Turn
@@ -468,6 +471,9 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 			}
 		}
 		e := &t.entries[byShape[ref]-1]
+		if shape.Change != "" {
+			t.recall(e)
+		}
 		if e.live || c.Types[i] != event.Renew {
 			latest = max(latest, placed)
 		}
@@ -506,6 +512,11 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	raced := stray && e.Time <= at && at <= e.Time.Add(raceWindow)
 	// A tracker's change from before the last one alters nothing, however old it is.
 	superseded := shape.Change != "" && at < min(e.changed, e.Time) && (reordered || from.Spell == event.Unset && e.spell == event.Unset)
+	if shape.Change != "" && kind != event.Renew && !superseded {
+		e.turnSum = sumOf(shape.Change)
+	} else if kind != event.Renew && !shape.Tracked {
+		e.turnSum = 0
+	}
 	// A stop that was held or retried ends the renews that overtook it.
 	overtaken := Stops(kind) && e.last == event.Renew && !superseded
 	// Renews or an assumed reap have overtaken a take or resize. A later tracker may renew the sandbox in spite of that reap.
@@ -606,7 +617,7 @@ func (t *Table) Correct(right *Table, wrong func(event.Time) bool) {
 			}
 		}
 		if r.changed != event.Unset && (!stands || wrong(e.changed)) {
-			e.changed = r.changed
+			e.changed, e.turnSum = r.changed, cmp.Or(r.turnSum, e.turnSum)
 		}
 		if stands {
 			continue

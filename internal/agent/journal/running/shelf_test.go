@@ -51,6 +51,16 @@ func (c *crowd) note(kind event.Type, name Name, change string) {
 	c.since = append(c.since, e)
 }
 
+// noteOlder saves a change that happened before the sandbox's last change.
+func (c *crowd) noteOlder(kind event.Type, name Name, at event.Time) {
+	e := event.Event{Type: kind, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: at, Tracked: true, Change: "older"}
+	if !Stops(kind) {
+		e.Values = []event.Value{{Name: event.VCPUMilli, Amount: 9999}}
+	}
+	c.apply(&e)
+	c.since = append(c.since, e)
+}
+
 func (c *crowd) step() {
 	name := crowdName(c.random.IntN(crowdNames))
 	switch dice := c.random.IntN(10); {
@@ -195,17 +205,62 @@ func TestAShelfWithNoRoomSaysThatItLacksSandboxes(t *testing.T) {
 	}
 }
 
-func TestBug736AnOlderResizeOfADroppedSandboxLeavesItsSize(t *testing.T) {
-	c, name := newCrowd(1), crowdName(0)
-	before := c.now
-	for i := range crowdNames {
-		c.sizes[crowdName(i)] = 2
-		c.note(event.Renew, crowdName(i), "resize")
+func TestBug736AnOlderChangeOfADroppedSandboxAltersNothing(t *testing.T) {
+	name := crowdName(0)
+	for state, prepare := range map[string]func(*crowd){
+		"dropped":                 func(*crowd) {},
+		"brought back by a renew": func(c *crowd) { c.note(event.Renew, name, "") },
+		"brought back, before a restart": func(c *crowd) {
+			c.note(event.Renew, name, "")
+			c.save()
+			c.restart()
+		},
+		"dropped again with a new record": func(c *crowd) {
+			c.now = c.now.Add(2 * recordAge)
+			for i := range crowdNames {
+				c.note(event.Renew, crowdName(i), "")
+			}
+		},
+	} {
+		for _, kind := range []event.Type{event.Renew, event.Reap, event.Claim} {
+			c := newCrowd(1)
+			before := c.now
+			for i := range crowdNames {
+				c.sizes[crowdName(i)] = 2
+				c.note(event.Renew, crowdName(i), "resize")
+			}
+			prepare(c)
+			c.noteOlder(kind, name, before)
+			if err := c.wrong(false); err != nil {
+				t.Errorf("%s, after an older %v: %v", state, kind, err)
+			}
+		}
 	}
-	testkit.Check(t, c.wrong(false))
-	older := []event.Value{{Name: event.VCPUMilli, Amount: 1}}
-	c.apply(&event.Event{Type: event.Renew, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: before, Tracked: true, Change: "older", Values: older})
-	testkit.KnownBug(t, 736, c.wrong(false))
+}
+
+func TestOlderChangesAlterNothingThroughCrashes(t *testing.T) {
+	testkit.Slow(t)
+	for seed := range uint64(12) {
+		c := newCrowd(seed)
+		before := c.now
+		for range 6000 {
+			c.step()
+			switch name := crowdName(c.random.IntN(crowdNames)); c.random.IntN(1000) {
+			case 0:
+				c.save()
+			case 1:
+				c.files.Crash()
+				c.restart()
+			default:
+				if c.sizes[name] != 0 && c.random.IntN(10) == 0 {
+					c.noteOlder([]event.Type{event.Renew, event.Reap, event.Claim}[c.random.IntN(3)], name, before)
+				}
+			}
+		}
+		if err := c.wrong(false); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }
 
 func FuzzAShelfOfAnyContentOpens(f *testing.F) {

@@ -82,8 +82,36 @@ func (t *Table) shelve(e *entry) shelved {
 	if sum == e.shelved.sum && e.last == event.Renew && e.changed == event.Unset {
 		return e.shelved
 	}
+	t.recall(e)
 	t.packed = varint.AppendSized(appendInts(body, int64(e.Time), int64(e.changed)), e.last.String())
 	return shelved{t.Shelf.add(t.packed), sum}
+}
+
+// recall gives an entry that was once dropped the time of its last change, so that an older change cannot pass for the latest.
+// Renews do without that time, and so read nothing from the disk.
+func (t *Table) recall(e *entry) {
+	if e.shelved.offset == 0 || e.changed != event.Unset || e.last.Valid() && (!e.live || !e.tracked) {
+		return
+	}
+	f, intact := t.readRecord(e.shelved, e.name().hash())
+	if !intact || !f.Tracked {
+		return
+	}
+	e.changed = f.LastChange
+	if e.last.Valid() { // a renew has brought the entry back, with all its terms
+		return
+	}
+	if f.Time <= t.down.Time {
+		f.Ended, f.EndedIn = t.down.Time, t.down.Spell
+	}
+	t.restoreEntry(e, &Stored{Sandbox: f.Sandbox, Spell: f.Spell, Changed: f.LastChange})
+}
+
+// readRecord returns false unless the record is intact and of the sandbox with that hash.
+func (t *Table) readRecord(at shelved, hash uint64) (Found, bool) {
+	body, err := t.Shelf.read(at.offset)
+	f, intact := decodeRecord(body)
+	return f, err == nil && intact && f.hash() == hash
 }
 
 // settleShelf writes the new records, and keeps the file within its limit.
@@ -149,9 +177,11 @@ func (t *Table) SyncShelf() int64 {
 func (t *Table) ResumeShelf(count int64) {
 	found := count > 0 && t.Shelf.open(count, func(offset uint32, body []byte) {
 		r := varint.NewReader(body)
-		hash := readName(&r).hash()
-		if set := t.dropped.setOf(hash); set != nil {
-			set.put(hash, shelved{offset: offset})
+		name := readName(&r)
+		if set := t.dropped.setOf(name.hash()); set != nil {
+			set.put(name.hash(), shelved{offset: offset})
+		} else if e := t.find(name); e != nil {
+			e.shelved.offset = offset
 		}
 	})
 	if !found {
@@ -183,9 +213,8 @@ func (t *Table) unshelve(set *droppedSet, hash uint64) (Found, bool) {
 	if at.offset == 0 {
 		return Found{}, false
 	}
-	body, err := t.Shelf.read(at.offset)
-	f, intact := decodeRecord(body)
-	if err != nil || !intact || f.hash() != hash {
+	f, intact := t.readRecord(at, hash)
+	if !intact {
 		set.put(hash, shelved{})
 		return Found{}, false
 	}

@@ -23,6 +23,7 @@ type Stored struct {
 
 	LeaseAtMost int64      `json:"lease_at_most,omitzero"`
 	Changed     event.Time `json:"changed,omitzero"`
+	TurnSum     ChangeSum  `json:"turn_sum,omitzero"`
 }
 
 // Entries is the number of sandboxes that Store returns.
@@ -32,7 +33,7 @@ func (t *Table) Entries() int { return len(t.entries) }
 func (t *Table) Store() (live, stopped []Stored) {
 	live = make([]Stored, 0, t.running)
 	for e := range t.all {
-		if s := (Stored{e.sandbox(), e.raised, e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot, e.turn().Run, e.leaseAtMost, e.changed}); e.live {
+		if s := (Stored{e.sandbox(), e.raised, e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot, e.turn().Run, e.leaseAtMost, e.changed, e.turnSum}); e.live {
 			live = append(live, s)
 		} else if e.last.Valid() {
 			stopped = append(stopped, s)
@@ -52,20 +53,23 @@ func (t *Table) Restore(list []Stored, incomplete bool, down Moment) {
 			t.down = Moment{s.Ended, s.EndedIn}
 		}
 		number := t.number(s.Name)
-		e := &t.entries[number-1]
-		t.count(e, -1)
-		e.last, _ = event.ParseType(s.LastEvent) // Store gave it
-		e.live = e.last.Valid() && !Stops(e.last)
-		e.Time, e.Ended, e.EndedIn, e.raised = s.Time, s.Ended, s.EndedIn, s.Raised
-		e.turned, e.twice, e.slow, e.stray = s.Turned, s.Twice, s.Slow, s.Stray
-		e.spell, e.boot, e.overtaking, e.thisBoot = s.Spell, event.Time(s.Boot), s.Overtaking, s.ThisBoot
-		e.began, e.runThisBoot = s.Run.Began, s.Run.ThisBoot
-		if e.last != event.Renew && s.Turned == event.Unset && !s.Twice {
-			e.turned, e.twice = s.Time, true // nothing says what came before it
-		}
-		e.VCPUMilli, e.MemoryMiB, e.LeaseMS, e.leaseAtMost = s.VCPUMilli, s.MemoryMiB, s.LeaseMS, s.LeaseAtMost
-		e.zeroLease, e.tracked, e.changed = s.ZeroLease, s.Tracked, s.Changed
-		t.replaceSets(e, sets{s.Sizes, s.Dimensions})
-		t.count(e, 1)
+		t.restoreEntry(&t.entries[number-1], &s)
 	}
+}
+
+func (t *Table) restoreEntry(e *entry, s *Stored) {
+	t.count(e, -1)
+	e.last, _ = event.ParseType(s.LastEvent) // Store gave it
+	e.live = e.last.Valid() && !Stops(e.last)
+	e.Time, e.Ended, e.EndedIn, e.raised = s.Time, s.Ended, s.EndedIn, s.Raised
+	e.turned, e.twice, e.slow, e.stray = s.Turned, s.Twice, s.Slow, s.Stray
+	e.spell, e.boot, e.overtaking, e.thisBoot = s.Spell, event.Time(s.Boot), s.Overtaking, s.ThisBoot
+	e.began, e.runThisBoot = s.Run.Began, s.Run.ThisBoot
+	if e.last != event.Renew && s.Turned == event.Unset && !s.Twice {
+		e.turned, e.twice = s.Time, true // nothing says what came before it
+	}
+	e.VCPUMilli, e.MemoryMiB, e.LeaseMS, e.leaseAtMost = s.VCPUMilli, s.MemoryMiB, s.LeaseMS, s.LeaseAtMost
+	e.zeroLease, e.tracked, e.changed, e.turnSum = s.ZeroLease, s.Tracked, s.Changed, s.TurnSum
+	t.replaceSets(e, sets{s.Sizes, s.Dimensions})
+	t.count(e, 1)
 }

@@ -1,0 +1,78 @@
+package tracker
+
+import (
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// A run that ends at an unknown time has no stop, so its last renew would cover a whole lease, up to the name's next take.
+// A doubt just before that take prevents this.
+
+// doubtBefore returns the doubt that goes just before a take, to end a run whose end has no time. Before a start it is a missing note,
+// which no heard note overrules. Before an adopt a missing note would let the old run cover the time up to that adopt.
+func (p *Pending) doubtBefore() (statementKind, Moment) {
+	at := Moment{p.event.Time - 1, p.uptime}
+	if at.Uptime.Elapsed > 0 {
+		at.Uptime.Elapsed -= time.Microsecond
+	}
+	if p.step == Start {
+		return missingNote, at
+	}
+	return assumedReap, at
+}
+
+// replacesListed reports whether a take shows that the listed run before it has ended at an unknown time.
+// A wake or adopt shows that only if the tracker has assumed the end, since an adopt may follow an aborted move.
+func (c *Core) replacesListed(p *Pending) bool {
+	l := c.listed[p.sandbox.name()]
+	if l == nil || !p.step.Takes() || p.step != Start && !l.assumed {
+		return false
+	}
+	return p.sandbox.before(tagOf(p.id)) == nil && (c.clockWasWrong || p.event.Time > l.changed)
+}
+
+// mayFollowOpenRun reports whether a change is a start whose name may have an earlier run with no stop. A start proves that
+// any such run has ended, and a doubt changes no bill if there is none. So the doubt is spared only where the tracker is sure.
+func (c *Core) mayFollowOpenRun(p *Pending) bool {
+	if p.step != Start {
+		return false
+	}
+	s, at := p.sandbox, p.event.Time
+	unknownRun := c.mayFollowUnknownRun(p)
+	if len(s.changes) == 1 {
+		return unknownRun
+	}
+	switch previous := s.before(tagOf(p.id)); {
+	case previous == nil:
+		return unknownRun || c.clockWasWrong
+	case !previous.kind.IsStop():
+		return true
+	case at <= previous.at && previous.at.Sub(at) < prompt: // a doubt would come before that stop
+		return false
+	case c.clockWasWrong: // the stop may be of an earlier run, but the journal could date a doubt with no uptime by another clock
+		return c.canDate(p)
+	default:
+		return unknownRun || previous.mayBeOld()
+	}
+}
+
+// mayFollowUnknownRun reports whether an earlier tracker may have had a run of which this tracker knows no change,
+// and whose end, if any was assumed, is dated after a start.
+func (c *Core) mayFollowUnknownRun(start *Pending) bool {
+	switch {
+	case c.clockWasWrong && !start.prompt:
+		return true
+	case start.history:
+		return start.event.Time < c.lastEvent || c.incomplete || c.listed[start.sandbox.name()] != nil
+	}
+	return start.stepped && c.lastEvent != event.Unset
+}
+
+// doubtEvent returns the doubt that follows a take in its append. The journal leaves the doubt out if it has the take
+// already, since a wrong clock can make the take of the listed run look like that of a later run.
+func (c *Core) doubtEvent(take *Pending) event.Event {
+	kind, at := take.doubtBefore()
+	hints := &event.Hints{Uptime: at.Uptime, WithPrevious: true}
+	return c.statementEvent(&statement{sandbox: take.sandbox, kind: kind, at: at.Time, hints: hints})
+}
