@@ -107,20 +107,6 @@ func (c *Core) Observe(now Now) {
 	}
 }
 
-// compareClocks looks in a change of an earlier boot for a wrong clock, of which a restored journal may not know. A clock was wrong
-// if the change is dated after the present boot began, or if the wall clock stepped between two changes of one boot.
-func (c *Core) compareClocks(read Moment) {
-	if read.Uptime.BootID == "" || read.Uptime.BootID == c.now.Uptime.BootID || read.Time < c.horizon() {
-		return
-	}
-	last := c.lastRead
-	c.lastRead = read
-	drift := read.Time.Sub(last.Time) - (read.Uptime.Elapsed - last.Uptime.Elapsed)
-	stepped := read.Uptime.BootID == last.Uptime.BootID && drift.Abs() > prompt
-	afterItsBoot := c.booted != event.Unset && read.Time > c.booted.Add(prompt)
-	c.clockWasWrong = c.clockWasWrong || stepped || afterItsBoot
-}
-
 // Runs reports whether a sandbox is running, by the changes that the tracker has been given.
 func (c *Core) Runs(name Name) bool {
 	s := c.get(name)

@@ -34,7 +34,7 @@ type statement struct {
 	after   uint32 // it waits until this many changes have left the queue, since any of them may be taken back
 	tag     tag    // of a heard note's change, or of the change that a renew or doubt rests on
 	kind    statementKind
-	dropped bool // it was made while a change counted that has been taken back
+	dropped bool // it was made while a change counted that has been taken back, or after a stop that has not
 	sending bool
 }
 
@@ -99,7 +99,7 @@ func (c *Core) moveReports(s *sandbox, change tag, previous *known) {
 			return
 		case report.sandbox != s || report.tag != change || report.kind != renewal && report.kind != missingNote:
 		case previous != nil:
-			report.tag, report.terms = previous.tag, previous.terms
+			report.tag, report.terms, report.dropped = previous.tag, previous.terms, false
 		default:
 			report.dropped, s.missing = true, false
 		}

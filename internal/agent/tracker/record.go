@@ -237,7 +237,7 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 func (c *Core) addKnown(s *sandbox, p *Pending) {
 	k := known{at: p.event.Time, tag: tagOf(p.id), kind: p.event.Type, flags: unsaved}
 	switch {
-	case k.at <= c.now.Time.Add(leastStep) && (!c.clockWasWrong || !p.history && k.at > c.steadySince):
+	case k.at <= c.now.Time.Add(leastStep) && (!c.clockWasWrong || !p.history && k.at > c.steadySince && !c.isOfEarlierBoot(p.uptime)):
 		k.flags |= watched
 	case c.clockWasWrong:
 		k.flags |= suspect
@@ -249,6 +249,9 @@ func (c *Core) addKnown(s *sandbox, p *Pending) {
 	}
 	// A clock that was once wrong may have shown a time twice, so then only a change that has just happened is witnessed.
 	if k.has(watched) && !p.history && k.at > c.steadySince && (p.prompt || !c.clockWasWrong) {
+		k.flags |= witnessed
+	}
+	if k.has(watched) && !p.history && c.agreesWithUptime(p.moment()) {
 		k.flags |= witnessed
 	}
 	c.add(s, k, p.own)

@@ -23,7 +23,7 @@ type Question struct {
 
 // afterChange gives a running sandbox its turns. A sandbox that is urgent is also asked about at once.
 func (c *Core) afterChange(s *sandbox, urgent bool) {
-	if !c.cfg.Paced || !s.runs {
+	if !c.cfg.Paced || !s.mayRun() {
 		return
 	}
 	if urgent {
@@ -51,7 +51,7 @@ func (c *Core) Due() Question {
 	}
 	for len(q.Names) < MaxBatch && c.isDue(&c.turns) {
 		s := c.turns.pop().sandbox
-		if s.scheduled = false; s.runs {
+		if s.scheduled = false; s.mayRun() {
 			q.Names = append(q.Names, s.name())
 			c.afterChange(s, false)
 		}
@@ -92,7 +92,7 @@ func (c *Core) askAgain(s *sandbox) {
 func (c *Core) Report(at Moment, name Name, alive bool) {
 	s := c.get(name)
 	switch {
-	case s == nil || !s.runs && (alive || !s.mayRunOn()):
+	case s == nil || !s.mayRun():
 	case !c.started:
 		c.early.add(name, answer{at, alive})
 	case alive:
@@ -103,7 +103,7 @@ func (c *Core) Report(at Moment, name Name, alive bool) {
 		c.sayRenew(s, at)
 	case !s.missing:
 		s.missing, s.denied, s.proven, s.waiting = true, true, false, nil
-		c.say(s, missingNote, at)
+		c.sayAnswer(s, missingNote, at)
 		c.doubtResumes(s, at)
 	}
 }
@@ -116,10 +116,19 @@ func (c *Core) sayRenew(s *sandbox, at Moment) {
 		w.at, w.hints = at.Time, c.hintsOf(at)
 		return
 	}
-	renew := c.say(s, renewal, at)
+	renew := c.sayAnswer(s, renewal, at)
 	renew.terms = s.last().terms
 	if s.proven {
 		s.waiting = renew
 	}
 	s.proven = true
+}
+
+// sayAnswer queues a renew or a missing note. If the sandbox seems to have stopped, the answer is saved only if that stop is taken back.
+func (c *Core) sayAnswer(s *sandbox, kind statementKind, at Moment) *statement {
+	answer := c.say(s, kind, at)
+	if !s.runs {
+		answer.tag, answer.dropped = s.doubtfulStop().tag, true
+	}
+	return answer
 }

@@ -24,7 +24,7 @@ const (
 	justHappened                           // when it was given, so no change that was given earlier can be later
 	replayed                               // it is from the history
 	suspect                                // a wrong clock may have dated the change
-	witnessed                              // watched, and this tracker itself saw the wall clock show that time
+	witnessed                              // watched, and this tracker itself saw the wall clock show that time, or an uptime bears the time out
 	unsaved                                // the journal has yet to answer for the change
 )
 
@@ -99,9 +99,17 @@ func (s *sandbox) runningBySaved() *known {
 	return runningAfter(slices.DeleteFunc(slices.Clone(s.changes), func(k known) bool { return k.has(unsaved) }))
 }
 
-// mayRunOn reports whether a stopped sandbox was running until a change that may prove to be an old one, given again.
-func (s *sandbox) mayRunOn() bool {
-	return slices.ContainsFunc(s.changes, func(k known) bool { return k.mayBeOld() }) && s.runningBySaved() != nil
+// mayRun reports whether the sandbox runs, or has a stop that may prove to be an old one, given again.
+func (s *sandbox) mayRun() bool { return s.runs || s.doubtfulStop() != nil }
+
+// doubtfulStop returns the last such stop that was given, or nil.
+func (s *sandbox) doubtfulStop() *known {
+	for i, k := range slices.Backward(s.changes) {
+		if k.kind.IsStop() && k.mayBeOld() {
+			return &s.changes[i]
+		}
+	}
+	return nil
 }
 
 // runningAfter returns the last of some changes to have happened, or nil if they leave their sandbox stopped.

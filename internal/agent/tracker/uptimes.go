@@ -1,0 +1,38 @@
+package tracker
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// sharesClockWith reports whether two moments are of one boot, with no step of the wall clock between them.
+func (m Moment) sharesClockWith(other Moment) bool {
+	drift := m.Time.Sub(other.Time) - (m.Uptime.Elapsed - other.Uptime.Elapsed)
+	return m.Uptime.BootID != "" && m.Uptime.BootID == other.Uptime.BootID && drift.Abs() <= prompt
+}
+
+func (c *Core) isOfEarlierBoot(read event.Uptime) bool {
+	return read.BootID != "" && read.BootID != c.now.Uptime.BootID
+}
+
+// compareClocks looks in a change of an earlier boot for a wrong clock, of which a restored journal may not know. A clock was wrong
+// if the change is dated after the present boot began, or if the wall clock stepped between two changes of one boot.
+func (c *Core) compareClocks(read Moment) {
+	if !c.isOfEarlierBoot(read.Uptime) || read.Time < c.horizon() {
+		return
+	}
+	last := c.lastRead
+	c.lastRead = read
+	stepped := read.Uptime.BootID == last.Uptime.BootID && !read.sharesClockWith(last)
+	afterItsBoot := c.booted != event.Unset && read.Time > c.booted.Add(prompt)
+	c.clockWasWrong = c.clockWasWrong || stepped || afterItsBoot
+}
+
+// agreesWithUptime reports whether a change's uptime shows that a right clock dated the change.
+func (c *Core) agreesWithUptime(read Moment) bool {
+	if c.clockWasWrong {
+		return false
+	}
+	return read.sharesClockWith(c.now.Moment) || slices.ContainsFunc(c.breaks, func(b *knownBreak) bool { return read.sharesClockWith(Moment{b.Shown, b.At}) })
+}
