@@ -119,6 +119,15 @@ func TestATrackerTakesOverTheListedSandboxes(t *testing.T) {
 			b.wantMetered("egress", 7)
 			return "0-5 x1, 5-20 x2"
 		},
+		"bug 790: the take of such a run, given again, leaves the run ended": func(b *bench) string {
+			b.stopAt(15)
+			b.until(100)
+			b.trackThrough(b.journal)
+			b.until(101)
+			b.give(b.change(host.Start, 0, 1))
+			b.until(200)
+			return "0-10 x1"
+		},
 		"a death long before a reboot is not charged until the reboot": func(b *bench) string {
 			b.stopAt(15)
 			b.until(1000)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -125,6 +126,23 @@ func TestOnlyANewTakeSignsTheRebootsAfterIt(t *testing.T) {
 	}
 	if s.wantSaved("sign", false); s.isUnconfirmed(take) {
 		t.Error("the take is never confirmed")
+	}
+}
+
+func TestAnOldTakeOfAListedSandboxBeginsNoRun(t *testing.T) {
+	var table running.Table
+	var b event.Builder
+	b.Add(&event.Event{Type: event.Claim, Tenant: scripted.Tenant, Sandbox: scripted.Sandbox, Time: atSecond(95), Tracked: true, Change: "a later take"})
+	table.Note(&b.Columns, running.Source{})
+	listed := table.List()
+	listed[0].Began = table.Began(scripted)
+
+	s := newScript(t, journal.Running{Sandboxes: listed})
+	s.Abandon(scripted)
+	s.wantSaved("reap", false)
+	s.give(Start, 90)
+	if s.appendOne(true); s.Runs(scripted) {
+		t.Error("the sandbox runs")
 	}
 }
 

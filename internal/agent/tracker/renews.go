@@ -124,11 +124,12 @@ func (c *Core) sayRenew(s *sandbox, at Moment) {
 	s.proven = true
 }
 
-// sayAnswer queues a renew or a missing note. If the sandbox seems to have stopped, the answer is saved only if that stop is taken back.
+// sayAnswer queues a renew or a missing note. If the sandbox seems to have stopped, the answer is saved only
+// if the last change is taken back, and the sandbox ran without that change.
 func (c *Core) sayAnswer(s *sandbox, kind statementKind, at Moment) *statement {
 	answer := c.say(s, kind, at)
 	if !s.runs {
-		answer.tag, answer.dropped = s.doubtfulStop().tag, true
+		answer.tag, answer.dropped = s.lastGiven().tag, true
 	}
 	return answer
 }

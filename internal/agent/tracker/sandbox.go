@@ -99,18 +99,10 @@ func (s *sandbox) runningBySaved() *known {
 	return runningAfter(slices.DeleteFunc(slices.Clone(s.changes), func(k known) bool { return k.has(unsaved) }))
 }
 
-// mayRun reports whether the sandbox runs, or has a stop that may prove to be an old one, given again.
-func (s *sandbox) mayRun() bool { return s.runs || s.doubtfulStop() != nil }
+// mayRun reports whether the sandbox runs, or may do so if the last change that was given proves to be an old one.
+func (s *sandbox) mayRun() bool { return s.runs || len(s.changes) > 0 && s.lastGiven().mayBeOld() }
 
-// doubtfulStop returns the last such stop that was given, or nil.
-func (s *sandbox) doubtfulStop() *known {
-	for i, k := range slices.Backward(s.changes) {
-		if k.kind.IsStop() && k.mayBeOld() {
-			return &s.changes[i]
-		}
-	}
-	return nil
-}
+func (s *sandbox) lastGiven() *known { return &s.changes[len(s.changes)-1] }
 
 // runningAfter returns the last of some changes to have happened, or nil if they leave their sandbox stopped.
 func runningAfter(changes []known) (last *known) {
