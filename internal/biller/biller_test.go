@@ -65,6 +65,7 @@ func checkBills(t *testing.T, dsn string, h billingtest.History, start event.Tim
 	t.Helper()
 	db := openDB(t, dsn)
 	defer func() { _ = db.Close() }()
+	lines := db.LineReader()
 	var got, want, gotAdjustments, wantAdjustments []billing.Row
 	for w, err := range db.Windows(t.Context(), 0, 0) {
 		if err != nil || w.Start != start {
@@ -78,6 +79,7 @@ func checkBills(t *testing.T, dsn string, h billingtest.History, start event.Tim
 	}
 	for a, err := range db.Adjustments(t.Context(), "", 0, 0) {
 		testkit.Check(t, err)
+		readLines(t, lines, &a.Row)
 		a.Start, a.End = a.For, a.For.Add(h.Window)
 		gotAdjustments = append(gotAdjustments, a.Row)
 	}
@@ -86,6 +88,7 @@ func checkBills(t *testing.T, dsn string, h billingtest.History, start event.Tim
 	}
 	for row, err := range db.Rows(t.Context(), 0, 0) {
 		testkit.Check(t, err)
+		readLines(t, lines, &row)
 		got = append(got, row)
 	}
 	if start != h.End || billingtest.Text(got) != billingtest.Text(want) {

@@ -166,6 +166,20 @@ type Step struct {
 	Boot               Boot
 }
 
+// StepOf returns the step of one event that is no usage event, but for its Host and Epoch. It numbers the event's sets in a table.
+func StepOf(kind event.Type, shape *event.Shape, place event.Time, seq event.Seq, atLevel2 bool, table *sets.Table) Step {
+	s := Step{Place: place, Before: place, Until: place, Seq: seq, LastSeq: seq, Kind: kind, Boot: BootOf(shape), Change: ChangeOf(shape)}
+	switch {
+	case !IsStop(kind):
+		s.Set(shape.Sizes)
+		s.SetSets(shape, table, event.Unset, nil)
+		s.Marks = RereadMarks(kind, shape, atLevel2)
+	case event.IsAssumed(shape.Labels):
+		s.Flags = Assumed
+	}
+	return s
+}
+
 // Flags say where a Step comes from.
 type Flags uint8
 

@@ -67,7 +67,7 @@ func (d Dimensions) Map() (byName map[string]string) {
 	if d == "" {
 		return nil
 	}
-	if err := json.Unmarshal([]byte(d), &byName); err != nil {
+	if err := json.Unmarshal([]byte(d), &byName, jsontext.AllowDuplicateNames(true)); err != nil {
 		panic(fmt.Sprintf("sets: dimensions that AppendDimensions did not make: %v", err))
 	}
 	return byName

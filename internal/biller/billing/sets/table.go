@@ -15,7 +15,7 @@ type Number uint32
 // Table numbers sets. Daemons can make up any number of them, so Sweep frees those that are no longer used,
 // and their numbers are given out again. The zero value is ready, and it is safe for concurrent use.
 type Table struct {
-	recent   [4096]atomic.Pointer[entry] // by hash, so that a common set is found without the lock
+	recent   [1024]atomic.Pointer[entry] // by hash, so that a common set is found without the lock
 	byNumber atomic.Pointer[[]atomic.Pointer[entry]]
 	bytes    atomic.Int64
 
