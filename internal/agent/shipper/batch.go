@@ -33,9 +33,12 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 		if err == nil {
 			backlog, err = s.backlog(now)
 		}
-		if journal.IsDamage(err) || errors.Is(err, journal.ErrUnliftable) {
+		switch unsendable := journal.IsDamage(err) || errors.Is(err, journal.ErrUnliftable); {
+		case unsendable && len(s.inFlight) > 0: // the leader discards the queued batches of a connection that ends
+			s.limit.lower(s.sent.Seq, err)
+		case unsendable:
 			return nil, 0, fmt.Errorf("%w: %w", err, ErrReconnect)
-		} else if err != nil {
+		case err != nil:
 			s.stallFor(err, now)
 		}
 		wait = min(wait, pause)
