@@ -53,6 +53,9 @@ runRules=(
 # For clones.pml.
 cloneRules=("COMPARE KEPT" "NAME_FROM_EVENT ONCE")
 
+# For drops.pml.
+dropRules=("WAIT_TO_LAND P11" "EPOCHS_MODE P11" "SAVED_LOCALLY P11" "CARRY_UNLIMITED P11" "ONE_LIFE P11" "ALL_LANDS_AGAIN OWED")
+
 # And for grants.pml.
 grantSizes=("-DEVENTS=2" "-DEVENTS=1 -DLAST=3")
 grantRules=(
@@ -114,18 +117,19 @@ breaks() {
 case "${1:-all} $#" in
 "size 4") holds "${@:2}" ;;
 "trace 2")
-  for rule in "${rules[@]}" "${runRules[@]}" "${cloneRules[@]}" "${grantRules[@]}"; do
+  for rule in "${rules[@]}" "${runRules[@]}" "${cloneRules[@]}" "${dropRules[@]}" "${grantRules[@]}"; do
     read -r name promise size <<<"$rule"
     [ "$name" = "$2" ] || continue
     order=-DBFS
     [[ " ${rules[*]} " == *" $rule "* ]] || model=runs.pml
     [[ " ${grantRules[*]} " != *" $rule "* ]] || model=grants.pml
     [[ " ${cloneRules[*]} " != *" $rule "* ]] || model=clones.pml
+    [[ " ${dropRules[*]} " != *" $rule "* ]] || model=drops.pml
     breaks $rule
     spin -DNO_"$name" -DONLY="$promise" $size -t -T "$model" | sed '/assertion violated/q'
     exit
   done
-  echo "unknown rule $2; use one of: ${rules[*]%% *} ${runRules[*]%% *} ${cloneRules[*]%% *} ${grantRules[*]%% *}" >&2 && exit 2
+  echo "unknown rule $2; use one of: ${rules[*]%% *} ${runRules[*]%% *} ${cloneRules[*]%% *} ${dropRules[*]%% *} ${grantRules[*]%% *}" >&2 && exit 2
   ;;
 "all 0")
   start() {
@@ -140,6 +144,9 @@ case "${1:-all} $#" in
   model=clones.pml
   start exhaust clones
   for rule in "${cloneRules[@]}"; do start breaks $rule; done
+  model=drops.pml
+  start exhaust drops
+  for rule in "${dropRules[@]}"; do start breaks $rule; done
   model=grants.pml
   for size in "${grantSizes[@]}"; do start exhaust "grants $size" $size; done
   for rule in "${grantRules[@]}"; do start breaks $rule; done
