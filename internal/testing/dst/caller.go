@@ -12,9 +12,11 @@ import (
 
 // pendingAppend is a call that waits for its commit.
 type pendingAppend struct {
-	commit *journal.Commit
-	facts  []*fact
-	saved  []journal.Saved
+	commit       *journal.Commit
+	facts        []*fact
+	saved        []journal.Saved
+	confirmation *journal.Confirmation // nil unless the call must also wait to land
+	calledAt     time.Duration
 }
 
 // use does one thing that a sandbox daemon would.
@@ -158,7 +160,7 @@ func (h *host) appendOnce(call *journal.Call, facts []*fact, stamps []stamp) err
 			}
 		}
 	}
-	h.appends = append(h.appends, pendingAppend{commit, facts, saved})
+	h.appends = append(h.appends, pendingAppend{commit, facts, saved, call.Confirmation, h.now})
 	return nil
 }
 
@@ -166,6 +168,12 @@ func (h *host) answerAppends() {
 	waiting := h.appends[:0]
 	for _, a := range h.appends {
 		done, err := a.commit.Result()
+		if done && err == nil && a.confirmation != nil {
+			if h.process.alive() && !h.answerLanded(a) {
+				waiting = append(waiting, a)
+			}
+			continue
+		}
 		if !done {
 			waiting = append(waiting, a)
 		}

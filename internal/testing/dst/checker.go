@@ -132,7 +132,8 @@ func (c *checker) confirmed(f *fact, saved journal.Saved) {
 		c.reached["append deduplicated"]++
 	}
 	if f.saved.Seq != 0 {
-		if !saved.Duplicate || saved.Seq != f.saved.Seq {
+		// An epoch that confirms at its own disk gives the place of the first save, and the other mode gives the landed place.
+		if !saved.Duplicate || saved.Seq != f.saved.Seq && (c.disposing == nil || saved.Epoch == f.saved.Epoch) {
 			fail("P1", "%v was saved again, as %+v", f, saved)
 		}
 		return
@@ -191,6 +192,7 @@ func (c *checker) sawManifest(by *replica, m cell.Manifest, floor event.Time) {
 	if at := h.entries[m.ToCursor.Index-1]; at.watermark < m.End || m.Tally != h.windows[m.Start].Tally {
 		fail("P7", "%s gives the window at %s as %+v, and %+v landed in it", by.name, show(m.Start), m.Tally, h.windows[m.Start].Tally)
 	}
+	h.checkDrops(m)
 	for _, p := range h.producers {
 		listed := slices.ContainsFunc(m.Losses, func(l cell.Loss) bool { return l.Producer == p.Producer })
 		if overlaps := p.loss != nil && p.lostAt < m.ToCursor.Index && event.Time(p.loss.From) < m.End && event.Time(p.loss.To) >= m.Start; listed != overlaps {

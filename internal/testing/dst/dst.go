@@ -26,7 +26,7 @@ type Result struct {
 
 // Failure is a broken promise.
 type Failure struct {
-	Promise string // P1 to P10, "level", "progress", "stopped" or "panic"
+	Promise string // P1 to P11, "level", "progress", "stopped" or "panic"
 	Detail  string
 }
 

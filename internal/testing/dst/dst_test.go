@@ -43,6 +43,14 @@ func TestP1WithADamagedSurvivor(t *testing.T) { runSeeds(t, RunWithDamagedSurviv
 // TestLevels does the same with a cell that is upgraded from level 1.
 func TestLevels(t *testing.T) { runSeeds(t, RunWithUpgrade, (*seeds+2)/3) }
 
+// TestP11 does the same with hosts that confirm only landed events, and are dropped.
+func TestP11(t *testing.T) { runSeeds(t, RunWithDisposableHosts, (*seeds+2)/3) }
+
+// TestP11SparesHealthyHosts does the same with faults only of the replicas and the network.
+func TestP11SparesHealthyHosts(t *testing.T) {
+	runSeeds(t, RunWithHealthyDisposableHosts, (*seeds+9)/10)
+}
+
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, seeds uint64) {
 	seeds = testkit.Seeds(seeds)
 	defer debug.SetGCPercent(debug.SetGCPercent(800))

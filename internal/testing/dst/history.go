@@ -75,8 +75,8 @@ type producer struct {
 	runs         runs.Table
 	branch       bool
 	closed       bool // no journal speaks for it
-	loss         *wire.Loss
-	lostAt       uint64
+	loss, drop   *wire.Loss
+	lostAt       uint64 // the entry that has either
 }
 
 func newHistory(c *checker, id consensus.Identity) *history {
@@ -281,6 +281,8 @@ func (h *history) notice(index uint64, n *wire.Notice) {
 	case n.Kind == wire.NoticeKind_NOTICE_RETIRED:
 		p.left = true
 		h.check.reached["producer retired"]++
+	case n.Kind == wire.NoticeKind_NOTICE_DROPPED:
+		h.drop(p, index, n)
 	case !h.check.declared[p.Producer]:
 		fail("P6", "%v is lost, though no operator said so", p.Producer)
 	case event.Seq(n.Loss.LandedSeq) != p.seq || event.Time(n.Loss.From) > p.bound:

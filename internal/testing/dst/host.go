@@ -84,6 +84,7 @@ func (h *host) open() error {
 		opt.Host = ""
 	}
 	h.chooseMode(&opt)
+	fenceAfter := h.chooseAck(&opt)
 	opt.LocalIDs = h.oneIn(3) // so it differs between starts, copies and adopters
 	h.localIDs = opt.LocalIDs
 	j, err := journal.Open(opt, h.clock())
@@ -99,7 +100,7 @@ func (h *host) open() error {
 	for _, i := range h.rand.Perm(len(h.replicas)) {
 		addrs = append(addrs, prefix+h.replicas[i].name)
 	}
-	h.agent = &agent{idleConns: map[string]*conn{}, given: addrs, journal: j, shipper: shipper.New(j, shipper.Options{Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, Jitter: h.upTo, IdleTo: h.hasIdle})}
+	h.agent = &agent{idleConns: map[string]*conn{}, given: addrs, journal: j, shipper: shipper.New(j, shipper.Options{Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, FenceAfter: fenceAfter, Jitter: h.upTo, IdleTo: h.hasIdle})}
 	h.openedAt = h.clock().Boot
 	h.checkSandboxes()
 	p.settle = h.work
@@ -325,7 +326,7 @@ func (h *host) disconnect(cause error) {
 	h.ship.close()
 	h.ship = nil
 	before := h.shipper.Status()
-	if before.Connected || errors.Is(cause, shipper.ErrDenied) {
+	if before.Connected || errors.Is(cause, shipper.ErrDenied) || h.disposing != nil {
 		h.tell("%s disconnects: %v", h.name, cause)
 	}
 	if wait := h.shipper.Disconnected(cause, h.clock()); !before.Left {

@@ -137,7 +137,7 @@ func (h *history) takeLevel(index uint64, e *wire.Entry) {
 	switch {
 	case level < h.level:
 		fail("level", "entry %d takes the level from %d to %d", index, h.level, level)
-	case (level > h.level) != (e.Version != 1):
+	case (level > h.level || tellsOfDrop(e)) != (e.Version != 1):
 		fail("level", "entry %d has version %d, and takes the level from %d to %d", index, e.Version, h.level, level)
 	case level > h.level:
 		h.checkRaise(index)

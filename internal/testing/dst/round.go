@@ -245,7 +245,7 @@ func (w *world) repeatLosses() {
 func (w *world) remedy(answer cell.Watermark, goal event.Time) {
 	w.acceptClocks(answer)
 	for _, held := range answer.HeldBy {
-		if (held.Bound > w.trueTime().Add(w.allowedError()) || held.Bound < max(goal, w.trueTime().Add(-remedyAfter))) && w.check.identities[held.Host].irregular && strings.Contains(held.Remedy, "declare-lost") {
+		if (held.Bound > w.trueTime().Add(w.allowedError()) || held.Bound < max(goal, w.trueTime().Add(-remedyAfter))) && w.check.identities[held.Host].irregular && strings.Contains(held.Remedy, "declare-lost") && !w.needsNoOperator(w.check.identities[held.Host]) {
 			w.lose(held.Producer)
 		}
 		w.raiseBudget(held.Remedy)

@@ -40,6 +40,7 @@ type world struct {
 	granting         *granting     // nil unless hosts go by grants
 	upgrading        *upgrading    // nil unless the cell begins at level 1
 	tracking         *tracking     // nil unless daemons save events of level 2
+	disposing        *disposing    // nil unless hosts confirm only landed events
 	stormy           bool
 	readerRegistered bool
 	lateCallers      bool

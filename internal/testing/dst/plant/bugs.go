@@ -145,6 +145,19 @@ var bugs = []bug{
 	{"grants: landed events need one again", "agent/journal/ungranted.go", " || seq <= max(t.Settled(), j.reached)", ""},
 	{"grants: a hold does not keep its own", "agent/journal/granting.go", `if h.Tenant != "" {`, "if false {"},
 	{"grants: the floor passes a waiting claim", "agent/journal/floor.go", ", j.granting.waitingFloor()", ""},
+	{"drops: append returns before it lands", "agent/journal/confirm.go", "j.verified.Seq < c.through ||", ""},
+	{"drops: appends follow the flag", "agent/journal/confirm.go", "if !j.AcksLanded() {", "if !j.AcksLanded() || !j.opt.AckLanded {"},
+	{"drops: carried event keeps its old place", "agent/journal/confirm.go", "epochs[k].renumber(result)", "_ = k"},
+	{"drops: carried event keeps its old time", "agent/journal/confirm.go", "result.Time < floor {", "false && result.Time < floor {"},
+	{"drops: shifted event keeps its wrong time", "agent/journal/confirm.go", "if c.mayBeShifted {", "if false {"},
+	{"drops: unreadable event is owed", "agent/shipper/branch.go", "plan.Forsake = ", "_ = "},
+	{"drops: forsaken id is remembered", "agent/journal/ack.go", "return forsakenIn(j.state.Forsaken, at.Epoch).Has(at.Seq)", "return false"},
+	{"drops: locally saved events need not land", "store/enrol/droppable.go", "mustLand: event.Seq(c.SavedLocally)", "mustLand: 0"},
+	{"drops: terms outlast a recovery", "store/ledger/drops.go", " && p.Droppable.Life == l.life.GetId()", ""},
+	{"drops: a hello is enough after a recovery", "store/enrol/droppable.go", "if !a.hasConfirmed {", "if false {"},
+	{"drops: closed epoch is dropped", "store/ledger/drops.go", " || p.Closed", ""},
+	{"drops: window leaves out its drops", "format/entry/view.go", "*drops = append(*drops, Drop(l))", "_ = drops"},
+	{"drops: woken leader believes the silence", "store/intake/silence.go", "return max(listening+searchTime+limit, t.drops.lastArrival+arrivalGap)", "return now.Boot"},
 }
 
 var byHand = map[string]test{

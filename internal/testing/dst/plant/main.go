@@ -49,6 +49,8 @@ func (b bug) simulate(flags ...string) ([]byte, error) {
 		suite = "TestP10"
 	} else if strings.HasPrefix(b.name, "levels:") {
 		suite = "TestLevels"
+	} else if strings.HasPrefix(b.name, "drops:") {
+		suite = "TestP11"
 	} else if strings.HasPrefix(b.name, "boots:") {
 		suite = "TestBoots"
 	} else if strings.HasPrefix(b.name, "spares:") {
