@@ -3,7 +3,7 @@
 //
 // A request that the database fails is made again, and costs nothing but time. For all else there
 // is one way to recover: drop the core, load the last checkpoint and read again from there. A
-// restart, a second biller and a recovered cell all take it.
+// restart, a biller that is overtaken and a recovered cell all take it.
 package biller
 
 import (
@@ -125,7 +125,7 @@ type biller struct {
 
 	loggedDrops sync.Map // by slot
 
-	rivalry
+	hasRival   bool          // whether another biller has ever overtaken this one
 	watermark  event.Time    // the highest given to OnWatermark
 	quietFrom  time.Time     // when it last rose, or a stall was last logged
 	warnedAt   time.Time     // of memory
@@ -212,13 +212,13 @@ func (b *biller) makePasses(ctx context.Context) error {
 	for rewind := false; ; {
 		const standbyPause = time.Second
 		err := b.pass(ctx, rewind)
-		rewind, b.overtaken = errors.Is(err, core.ErrRewind) || errors.Is(err, errMakeRoom), errors.Is(err, billdb.ErrOvertaken)
+		rewind = errors.Is(err, core.ErrRewind) || errors.Is(err, errMakeRoom)
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case rewind || errors.Is(err, errReread):
 			b.Log.Warn("resuming from a checkpoint", "why", err)
-		case b.overtaken:
+		case errors.Is(err, billdb.ErrOvertaken) || errors.Is(err, core.ErrOutdated) || errors.Is(err, errStoodLong):
 			b.Log.Info("resuming from the last checkpoint", "why", err)
 			b.hasRival = true
 			clock.Sleep(ctx, standbyPause)
@@ -236,6 +236,12 @@ func (b *biller) noteClosed(session *billdb.Session) {
 	b.closed = session.Closed()
 	b.lastCommit = max(b.lastCommit, b.closed.Commit)
 	b.published.Store(int64(b.closed.Whole))
+}
+
+func (b *biller) advertiseBase(base *core.Checkpoint) {
+	for i, cursor := range base.Cursors {
+		b.advertise(i, cursor)
+	}
 }
 
 // advertise has retention keep what a restart would read of a cell.

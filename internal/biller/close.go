@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/vigil"
 )
 
 const (
@@ -32,8 +33,9 @@ func checkpointPeriod(window time.Duration) time.Duration { return min(20*window
 // closing is the stage that bills sealed slices, and gives the writer its work.
 type closing struct {
 	*pass
-	closer *core.Closer
-	writer *writer
+	closer  *core.Closer
+	writer  *writer
+	standby *standby // nil if the biller leads
 
 	tenants      int        // how many of the book's the writer has been given
 	unsaved      bool       // whether a slice has been billed since the last checkpoint
@@ -41,6 +43,7 @@ type closing struct {
 	checkpointAt time.Time  // when the next is due
 	staleAt      event.Time // the same, by how far the book has come, which a restart does not put off
 	saveAt       event.Time // one is made as the book reaches this, whatever else waits
+	savedThrough event.Time // by a biller that this one has taken over from; no earlier checkpoint may replace that
 	wasLevel     bool
 
 	merges sync.WaitGroup
@@ -75,7 +78,7 @@ func (c *closing) noteSaved(bytes int64) {
 func (c *closing) run(ctx, process context.Context) (err error) {
 	defer c.merges.Wait()
 	defer c.writer.endMerges()
-	tick := time.NewTicker(previewInterval / 4)
+	tick := time.NewTicker(vigil.Interval / 2)
 	defer tick.Stop()
 	ready := make(chan struct{})
 	close(ready)
@@ -86,7 +89,7 @@ func (c *closing) run(ctx, process context.Context) (err error) {
 		}
 		select {
 		case j := <-c.jobs:
-			err = c.take(j)
+			err = c.take(ctx, j)
 		case <-previewing:
 			err = c.advancePreview()
 		case result := <-c.merged:
@@ -108,18 +111,16 @@ func (c *closing) run(ctx, process context.Context) (err error) {
 	return err
 }
 
-func (c *closing) take(j job) error {
-	var commit core.Commit
+func (c *closing) take(ctx context.Context, j job) error {
+	var outcome core.Outcome
 	var err error
 	began := time.Now()
-	c.writer.beginBilling()
-	defer c.writer.endBilling()
 	switch {
 	case j.sealed != nil:
-		commit, err = c.closer.Close(j.sealed)
+		outcome, err = c.closer.Close(j.sealed)
 		c.Log.Debug("billed a slice", "from", j.sealed.Start, "to", j.sealed.End, "took", time.Since(began))
 	case j.part != nil:
-		commit, err = c.closer.ClosePart(j.part)
+		outcome, err = c.closer.ClosePart(j.part)
 		c.hasPart.Store(false)
 	default:
 		c.preview, c.previewTook, c.previewAsked = j.preview, 0, false
@@ -132,15 +133,11 @@ func (c *closing) take(j job) error {
 	signal(c.freed)
 	c.unsaved, c.billedAt = true, time.Now()
 	c.checkMemory(c.closer.Book())
-	if commit.First != nil {
-		if err := c.writer.stageAndWait(billdb.Write{Checkpoint: commit.First}); err != nil {
-			return err
-		}
+	if outcome.First != nil {
+		err = c.commitFirst(ctx, outcome.First)
 	}
-	if commit.Repeated != nil {
-		err = c.writer.repeat(commit.Repeated)
-	} else if commit.Window != nil {
-		err = c.writer.commit(commit.Window)
+	if err == nil && outcome.Part != nil {
+		err = c.commitPart(ctx, outcome.Part)
 	}
 	if err == nil && j.sealed != nil && j.sealed.Start < c.saveAt && j.sealed.End == c.saveAt {
 		return c.checkpoint()
@@ -148,8 +145,43 @@ func (c *closing) take(j job) error {
 	return err
 }
 
+// commitFirst commits a checkpoint that must come before any window. A standby goes on from the leader's instead.
+func (c *closing) commitFirst(ctx context.Context, first *core.Checkpoint) error {
+	leaderHasOne := func() bool {
+		last := c.writer.session.Saved().Checkpoint
+		return last != nil && last.Rebuilt == first.Rebuilt
+	}
+	if err := c.awaitLeader(ctx, leaderHasOne); err != nil {
+		return err
+	}
+	if c.standby != nil {
+		return core.ErrOutdated
+	}
+	return c.writer.stageAndWait(billdb.Write{Checkpoint: first})
+}
+
+// commitPart gives the writer what the database lacks of a part.
+func (c *closing) commitPart(ctx context.Context, part *core.Window) error {
+	if err := c.awaitLeader(ctx, func() bool { return c.closer.Has(part) }); err != nil {
+		return err
+	}
+	fresh, repeated := c.closer.Admit(part)
+	if fresh != nil {
+		return c.writer.commit(fresh)
+	}
+	if repeated != nil {
+		if err := c.writer.repeat(repeated); err != nil {
+			return err
+		}
+	}
+	return c.checkStandby()
+}
+
 // keepUp starts whatever is due, beside the slices. None of it may delay a window.
 func (c *closing) keepUp() error {
+	if c.standby != nil {
+		return c.keepWatch()
+	}
 	book, now := c.closer.Book(), time.Now()
 	idle := len(c.jobs) == 0 && !c.writer.hasWindows()
 	if idle && c.needsRoom.Load() && !c.writer.hasStaged() && c.writer.baseLags.Load() {
@@ -174,7 +206,7 @@ func (c *closing) keepUp() error {
 	if err := c.stageTenants(); err != nil {
 		return err
 	}
-	if !c.writer.hasStaged() && c.writer.leads.Load() {
+	if !c.writer.hasStaged() {
 		if merge := book.Store().PlanMerge(c.writer.forMerges()); merge != nil {
 			c.merges.Go(func() { c.merged <- mergeResult{merge, merge.Run()} })
 		}
@@ -210,6 +242,9 @@ func (c *closing) checkpointDue(now time.Time, idle bool) bool {
 }
 
 func (c *closing) checkpoint() error {
+	if c.standby != nil || c.closer.Book().AsOf < c.savedThrough {
+		return nil
+	}
 	began := time.Now()
 	checkpoint, written, err := c.closer.Checkpoint()
 	if err != nil {

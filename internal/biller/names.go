@@ -38,7 +38,7 @@ type unnamed struct {
 
 // repeat takes a window that the database has, perhaps without its names.
 func (w *writer) repeat(window *core.Window) error {
-	return w.update(w.ctx, func() bool { return len(w.unnamed) < 2*windowsPerCommit }, func() {
+	return w.update(w.ctx, func() bool { return len(w.unnamed) < 2*windowsPerCommit || !w.leads }, func() {
 		for slot := range window.Seqs {
 			if w.lacksNames(window, slot) {
 				w.unnamed = append(w.unnamed, &core.Window{

@@ -14,22 +14,41 @@ type pageStore struct {
 	ctx context.Context
 	// Put fills the writer's queue up to so many bytes, then the spool up to so many, and then waits.
 	inMemory, inSpool int
-	onAnswer          func()
 }
 
 // forBook returns the store of the closing stage. A backlog makes history faster than a database
 // takes it, and no bill needs that written, so the spool lets windows close meanwhile.
 func (w *writer) forBook() history.Store {
-	return pageStore{w, w.ctx, w.stagedBytes(), spoolPerMemory * int(w.Memory), w.noteAnswer}
+	return pageStore{w, w.ctx, w.stagedBytes(), spoolPerMemory * int(w.Memory)}
 }
 
-// forMerges returns a store that leaves most of the writer's queue to the closing stage. Its reads
-// do not show that billing goes on.
+// forMerges returns a store that leaves most of the writer's queue to the closing stage.
 func (w *writer) forMerges() history.Store {
-	return pageStore{w, w.merges, bytesPerWrite, 0, func() {}}
+	return pageStore{w, w.merges, bytesPerWrite, 0}
+}
+
+// putOwn is Put for a standby.
+func (s pageStore) putOwn(pages []history.Page) error {
+	for _, page := range pages {
+		at, err := s.own.put(s.scratch, page)
+		if err != nil {
+			return err
+		}
+		page.Data = nil
+		_ = s.update(s.ctx, nil, func() {
+			s.staged = append(s.staged, stagedWrite{Write: billdb.Write{Pages: []history.Page{page}}, spooled: at, own: true})
+		})
+	}
+	return s.ctx.Err()
 }
 
 func (s pageStore) Put(pages []history.Page) error {
+	s.mu.Lock()
+	leads := s.leads
+	s.mu.Unlock()
+	if !leads {
+		return s.putOwn(pages)
+	}
 	for _, page := range pages {
 		var fits bool
 		err := s.update(s.ctx, func() bool {
@@ -45,7 +64,7 @@ func (s pageStore) Put(pages []history.Page) error {
 			return err
 		}
 		_ = s.update(s.ctx, nil, func() {
-			s.staged = append(s.staged, stagedWrite{billdb.Write{Pages: []history.Page{page}}, spooled})
+			s.staged = append(s.staged, stagedWrite{Write: billdb.Write{Pages: []history.Page{page}}, spooled: spooled})
 			s.bytes += len(page.Data)
 		})
 	}
@@ -53,11 +72,29 @@ func (s pageStore) Put(pages []history.Page) error {
 }
 
 func (s pageStore) Scan(file, from int64, limit int) ([]history.Page, error) {
+	if pages, found, err := s.own.pages(file, []int64{from}, limit); found {
+		return pages, err
+	}
 	return s.read([]int64{file}, func(pages history.Store) ([]history.Page, error) { return pages.Scan(file, from, limit) })
 }
 
 func (s pageStore) Find(files, numbers []int64) ([]history.Page, error) {
-	return s.read(files, func(pages history.Store) ([]history.Page, error) { return pages.Find(files, numbers) })
+	var own []history.Page
+	var others []int64
+	for _, file := range files {
+		pages, found, err := s.own.pages(file, numbers, 1)
+		if err != nil {
+			return nil, err
+		}
+		if own = append(own, pages...); !found {
+			others = append(others, file)
+		}
+	}
+	if len(others) == 0 {
+		return own, nil
+	}
+	stored, err := s.read(others, func(pages history.Store) ([]history.Page, error) { return pages.Find(others, numbers) })
+	return append(own, stored...), err
 }
 
 // read makes a request once the database has all of some files.
@@ -66,6 +103,5 @@ func (s pageStore) read(files []int64, request func(history.Store) ([]history.Pa
 	if err := s.update(s.ctx, func() bool { return !slices.ContainsFunc(s.staged, wanted) }, nil); err != nil {
 		return nil, err
 	}
-	defer s.onAnswer()
 	return query(s.ctx, s.biller, func(ctx context.Context) ([]history.Page, error) { return request(s.db.Pages(ctx)) })
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
+	"github.com/larchpoint/plimsoll/internal/biller/vigil"
 )
 
 const (
@@ -27,7 +28,8 @@ const (
 // cell, the folding stage, the closing stage, and the writer.
 type pass struct {
 	*biller
-	jobs chan job // from folding to closing
+	vigil *vigil.Vigil
+	jobs  chan job // from folding to closing
 	// unclosed counts the slices that have been sealed and not billed, and freed tells of a fall.
 	unclosed atomic.Int32
 	freed    chan struct{}
@@ -59,11 +61,23 @@ func signal(c chan<- struct{}) {
 
 // pass runs until an error. If rewind is set, it begins at the base checkpoint.
 func (b *biller) pass(ctx context.Context, rewind bool) error {
-	session, err := b.load(ctx, rewind)
+	session, err := query(ctx, b, b.db.Load)
 	if err != nil {
 		return err
 	}
-	err = b.bill(ctx, session, rewind)
+	if !slices.Equal(session.Pin().Cells, b.pin.Cells) {
+		return errRepinned
+	}
+	p := &pass{biller: b, jobs: make(chan job, queuedSlices+1), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
+	leave, err := p.joinRoster(ctx, session)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	if err := b.resume(ctx, session, rewind); err != nil {
+		return err
+	}
+	err = p.bill(ctx, session, rewind)
 	// Retention follows the biller that commits, and so do the database's pages. So what one that has
 	// been overtaken fails to find is no fault.
 	if ctx.Err() == nil && !errors.Is(err, billdb.ErrOvertaken) && errors.Is(b.ask(ctx, session.Verify), billdb.ErrOvertaken) {
@@ -72,19 +86,35 @@ func (b *biller) pass(ctx context.Context, rewind bool) error {
 	return err
 }
 
-func (b *biller) load(ctx context.Context, rewind bool) (*billdb.Session, error) {
-	session, err := query(ctx, b, b.db.Load)
-	if err == nil && !slices.Equal(session.Pin().Cells, b.pin.Cells) {
-		return nil, errRepinned
+// joinRoster tells other billers of this one, until leave is called.
+func (p *pass) joinRoster(ctx context.Context, session *billdb.Session) (leave func(), err error) {
+	var files []int64
+	if last := session.Saved().Checkpoint; last != nil {
+		files = last.Files()
 	}
-	if err == nil && rewind && session.Base() != nil {
+	p.vigil = vigil.New(p.db, session.Name(), files)
+	if err := p.ask(ctx, p.vigil.Look); err != nil {
+		return nil, err
+	}
+	watching, stop := context.WithCancel(context.WithoutCancel(ctx)) // a biller that is stopping still commits
+	var running sync.WaitGroup
+	running.Go(func() { p.vigil.Run(watching) })
+	return func() {
+		stop()
+		running.Wait()
+	}, nil
+}
+
+// resume readies a session that has just been loaded, and tells how far it has come.
+func (b *biller) resume(ctx context.Context, session *billdb.Session, rewind bool) (err error) {
+	if rewind && session.Base() != nil {
 		err = b.ask(ctx, session.Rewind)
 	}
 	if err == nil && b.ByTenant {
 		err = b.ask(ctx, session.CloseByTenant)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if now := session.Closed(); !now.Includes(b.closed) {
 		b.Log.Error("the database's closed_through has gone back, for all tenants or for some, as after a failover that lost commits; "+
@@ -97,7 +127,7 @@ func (b *biller) load(ctx context.Context, rewind bool) (*billdb.Session, error)
 	if b.OnResumed != nil {
 		b.OnResumed(closed, b.window)
 	}
-	return session, b.recallFindings(ctx)
+	return b.recallFindings(ctx)
 }
 
 // recallFindings tells of what an earlier biller left unresolved or closed with a loss, and may not have lived to report.
@@ -119,14 +149,15 @@ func (b *biller) recallFindings(ctx context.Context) error {
 }
 
 // bill runs the stages. Reading stops first, and the writer last.
-func (b *biller) bill(ctx context.Context, session *billdb.Session, rewound bool) error {
+func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) error {
 	reading, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	writing, abort := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer abort(nil)
-	p := &pass{biller: b, jobs: make(chan job, queuedSlices+1), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
 	base, saved := session.Base(), session.Saved()
-	w := newWriter(writing, b, session)
+	saved.LastFile = firstFile(&saved) - 1
+	w := newWriter(writing, p.biller, session, p.vigil)
+	standby := p.takeRole(ctx, w, &saved)
 	var stages sync.WaitGroup
 	stages.Go(func() {
 		err := w.run()
@@ -141,7 +172,7 @@ func (b *biller) bill(ctx context.Context, session *billdb.Session, rewound bool
 		case <-writing.Done():
 		}
 	})
-	intake, closer, err := core.New(b.coreConfig(reading, w), saved)
+	intake, closer, err := core.New(p.coreConfig(reading, w), saved)
 	if err == nil {
 		defer intake.Discard()
 		folder := p.newFolding(intake, base, closer.Book().AsOf)
@@ -151,7 +182,11 @@ func (b *biller) bill(ctx context.Context, session *billdb.Session, rewound bool
 		stages.Go(func() { stop(folder.run(reading)) })
 		stages.Go(func() { p.watchRoom(reading, w) })
 		closing := newClosing(p, closer, w)
-		if rewound || b.hasRival { // which may have rewound
+		closing.standby = standby
+		if standby != nil {
+			p.vigil.Need(standby.inherited)
+		}
+		if rewound || p.hasRival { // which may have rewound
 			closing.saveAt = saved.ClosedThrough
 		}
 		err = closing.run(reading, ctx)
@@ -169,17 +204,11 @@ func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
 			Window: b.window, MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch,
 			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
 			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
-				if filter.Before != event.Unset {
-					if err := w.awaitSilence(ctx); err != nil {
-						return err
-					}
-				}
-				return b.reread(ctx, cell, since, filter, visit, w.noteAnswer)
+				return b.reread(ctx, cell, since, filter, visit)
 			},
 			Posted: w.posted,
 		},
 		Billed: func(from, to event.Time) ([]core.Billed, error) {
-			defer w.noteAnswer()
 			return query(ctx, b, func(ctx context.Context) ([]core.Billed, error) { return b.db.Billed(ctx, from, to) })
 		},
 		OnDispute: func(u billing.Unresolved) {

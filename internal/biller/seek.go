@@ -53,7 +53,7 @@ func (b *biller) readSince(ctx context.Context, i int, since event.Time, options
 }
 
 // reread is billing.Options.Reread.
-func (b *biller) reread(ctx context.Context, i int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool, onPage func()) error {
+func (b *biller) reread(ctx context.Context, i int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
 	if filter.Before != event.Unset {
 		b.Log.Info("reading a cell again, for what release 0.1 did not keep; the next window waits", "cell", b.pin.Cells[i].Name, "before", filter.Before)
 	} else {
@@ -65,7 +65,6 @@ func (b *biller) reread(ctx context.Context, i int, since event.Time, filter bil
 	}
 	err := b.readSince(ctx, i, since, options, func(page *reader.Page) error {
 		defer page.Release()
-		onPage()
 		for _, batch := range page.Batches {
 			if !visit(core.BatchOf(i, page, batch)) {
 				return io.EOF

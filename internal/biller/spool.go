@@ -31,6 +31,8 @@ func (s *spool) size() int {
 	return s.end
 }
 
+var errSpoolClosed = spoolError(errors.New("the writer has stopped"))
+
 func spoolError(err error) error {
 	return fmt.Errorf("scratch file for the state that waits for the database: %w", err)
 }
@@ -39,7 +41,7 @@ func (s *spool) add(create func() (billing.Scratch, error), data []byte) (at ext
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
-		return at, spoolError(errors.New("the writer has stopped"))
+		return at, errSpoolClosed
 	}
 	if s.file == nil {
 		if s.file, err = create(); err != nil {
@@ -55,9 +57,13 @@ func (s *spool) add(create func() (billing.Scratch, error), data []byte) (at ext
 	return at, nil
 }
 
-func (s *spool) take(at extent) ([]byte, error) {
+// read returns some bytes, and leaves them in the spool.
+func (s *spool) read(at extent) ([]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.closed {
+		return nil, errSpoolClosed
+	}
 	data := make([]byte, at.length)
 	if n, err := s.file.ReadAt(data, int64(at.offset)); n < len(data) {
 		return nil, spoolError(err)
@@ -65,11 +71,21 @@ func (s *spool) take(at extent) ([]byte, error) {
 	if crc.Of(data) != at.sum {
 		return nil, spoolError(errors.New("its checksum is wrong"))
 	}
-	s.waiting--
-	if s.waiting == 0 {
+	return data, nil
+}
+
+// release lets go of so many extents.
+func (s *spool) release(extents int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting -= extents; s.waiting == 0 {
 		s.drop()
 	}
-	return data, nil
+}
+
+func (s *spool) take(at extent) ([]byte, error) {
+	defer s.release(1)
+	return s.read(at)
 }
 
 func (s *spool) drop() {

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/vigil"
 )
 
 const (
@@ -32,11 +33,12 @@ type writer struct {
 	merges     context.Context
 	endMerges  context.CancelFunc
 	sweptAt    time.Time
-	numberedAt time.Time   // see numbers.go
-	leads      atomic.Bool // it has not been overtaken, or has taken over since; see rival.go
-	baseLags   atomic.Bool // the base checkpoint is before the end of the last closed window
-	// silentSince is when the billing of a slice began, or last gave a sign of life. It is nil between slices.
-	silentSince atomic.Pointer[time.Time]
+	numberedAt time.Time // see numbers.go
+	vigil      *vigil.Vigil
+	// inherited is the files that a former standby needs, until a checkpoint of its own names them.
+	inherited []int64
+	own       ownPages
+	baseLags  atomic.Bool // the base checkpoint is before the end of the last closed window
 
 	mu         sync.Mutex
 	changed    chan struct{}  // closed and replaced at each change of what follows
@@ -50,9 +52,8 @@ type writer struct {
 	hasDrafts  bool
 	draftsAt   time.Time // when more are welcome
 	draftsOwed bool      // whether they are before that
-	deferring  bool      // only windows and parts may be committed yet
-	signOwed   bool      // see rival.go
 	hasClosed  bool      // a window or a part
+	leads      bool      // until it does, the session is the closing stage's; see standby.go
 	finishing  bool
 }
 
@@ -60,17 +61,14 @@ type writer struct {
 type stagedWrite struct {
 	billdb.Write
 	spooled extent // if its length is not 0, the page's data is there
+	own     bool   // whether that is in writer.own, and not in writer.spool
 }
 
-func newWriter(ctx context.Context, b *biller, session *billdb.Session) *writer {
+func newWriter(ctx context.Context, b *biller, session *billdb.Session, v *vigil.Vigil) *writer {
 	w := &writer{biller: b, session: session, ctx: ctx, committed: make(chan struct{}, 1), changed: make(chan struct{}), sweptAt: time.Now()}
+	w.vigil = v
 	w.merges, w.endMerges = context.WithCancel(ctx)
 	w.noteBase()
-	wait := b.deferenceFor(session, b.deference)
-	w.deferring = wait > 0
-	w.leads.Store(!w.deferring)
-	timer := time.AfterFunc(wait, func() { _ = w.update(ctx, nil, func() { w.deferring = false }) })
-	context.AfterFunc(ctx, func() { timer.Stop() })
 	return w
 }
 
@@ -116,7 +114,6 @@ func (w *writer) posted(tenant string, from, to event.Time, visit func(billing.R
 		return err
 	}
 	posted, err := query(w.ctx, w.biller, func(ctx context.Context) ([]billdb.Adjustment, error) { return w.db.Posted(ctx, tenant, from, to) })
-	w.noteAnswer()
 	for _, p := range posted {
 		visit(p.Row, p.For)
 	}
@@ -166,20 +163,27 @@ func (w *writer) setProvisional(drafts []billdb.Draft) {
 // finish has run return once the queues are empty.
 func (w *writer) finish() { _ = w.update(w.ctx, nil, func() { w.finishing = true }) }
 
+// lead lets the writer begin to commit.
+func (w *writer) lead() { _ = w.update(w.ctx, nil, func() { w.leads = true }) }
+
 func (w *writer) run() error {
 	defer w.spool.close()
+	defer w.own.close()
+	var leads bool
+	if err := w.update(w.ctx, func() bool { return w.leads || w.finishing }, func() { leads = w.leads }); err != nil || !leads {
+		return err
+	}
 	for {
 		var write billdb.Write
 		var unnamed []*core.Window
 		var staged []stagedWrite
 		var drafts []billdb.Draft
-		var hasDrafts, signOwed, finishing bool
-		sweep := w.sweepDue() && w.leads.Load()
+		var hasDrafts, finishing bool
+		sweep := w.sweepDue()
 		err := w.update(w.ctx, func() bool {
 			write, unnamed, staged = w.next()
 			drafts, hasDrafts, finishing = w.drafts, w.hasDrafts, w.finishing
-			signOwed = w.signOwed
-			return len(unnamed)+len(staged) > 0 || signOwed || hasDrafts || finishing || sweep
+			return len(unnamed)+len(staged) > 0 || hasDrafts || finishing || sweep
 		}, nil)
 		switch {
 		case err != nil:
@@ -187,8 +191,6 @@ func (w *writer) run() error {
 			err = w.write(&write, unnamed, staged)
 		case finishing:
 			return nil
-		case signOwed:
-			err = w.exchangeSign(w.ctx)
 		case hasDrafts:
 			err = w.writeDrafts(drafts)
 		default:
@@ -201,6 +203,7 @@ func (w *writer) run() error {
 }
 
 func (w *writer) sweepDue() bool {
+	w.session.Spare(slices.Concat(w.inherited, w.vigil.View().Needed))
 	files := len(w.session.Garbage())
 	if files == 0 {
 		w.sweptAt = time.Now()
@@ -222,9 +225,6 @@ func (w *writer) next() (write billdb.Write, unnamed []*core.Window, staged []st
 		lines += window.Weight()
 		write.Windows = w.windows[:len(write.Windows)+1]
 	}
-	if w.deferring && len(write.Windows) == 0 {
-		return write, nil, nil
-	}
 	for bytes := 0; len(write.Windows) == 0 && len(staged) < len(w.staged) && bytes < bytesPerWrite; {
 		part := &w.staged[len(staged)]
 		if part.Checkpoint != nil && w.neverSaves && w.hasClosed {
@@ -245,7 +245,9 @@ func (w *writer) gather(write *billdb.Write, staged []stagedWrite) (bytes int, e
 		write.Tenants, write.Checkpoint = part.Tenants, part.Checkpoint
 		for _, page := range part.Pages {
 			bytes += len(page.Data)
-			if part.spooled.length > 0 {
+			if part.own {
+				page.Data, err = w.own.read(part.spooled)
+			} else if part.spooled.length > 0 {
 				page.Data, err = w.spool.take(part.spooled)
 			}
 			if err != nil {
@@ -278,14 +280,15 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 	}
 	w.Log.Debug("committed", "windows", len(write.Windows), "pages", len(write.Pages), "checkpoint", write.Checkpoint != nil, "took", time.Since(began))
 	if now := w.session.Base(); now != base {
-		for i, cursor := range now.Cursors {
-			w.advertise(i, cursor)
-		}
+		w.advertiseBase(now)
 	}
 	w.noteClosed(w.session)
 	w.noteBase()
-	w.wrote = true
-	w.leads.Store(true)
+	w.own.noteCommitted(write.Pages)
+	if write.Checkpoint != nil {
+		w.inherited = nil
+		w.vigil.Need(nil)
+	}
 	w.announce(write.Windows)
 	lines := 0
 	for _, window := range write.Windows {
@@ -294,7 +297,7 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 	defer signal(w.committed)
 	return w.update(w.ctx, nil, func() {
 		w.windows, w.lines = slices.Delete(w.windows, 0, len(write.Windows)), w.lines-lines
-		w.unnamed, w.deferring = slices.Delete(w.unnamed, 0, len(unnamed)), false
+		w.unnamed = slices.Delete(w.unnamed, 0, len(unnamed))
 		w.hasClosed = w.hasClosed || len(write.Windows) > 0
 		clear(w.staged[:len(staged)])
 		w.staged, w.bytes = w.staged[len(staged):], w.bytes-bytes

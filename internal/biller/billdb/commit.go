@@ -239,6 +239,9 @@ func (db *DB) keepCheckpoints(ctx context.Context, tx *transaction, kept []*core
 	return db.insert(ctx, tx, &checkpoints, &resumes)
 }
 
+// Spare keeps some files out of the Garbage, as a standby needs them. It replaces the last list.
+func (s *Session) Spare(files []int64) { s.spared = files }
+
 // Garbage lists the files that no checkpoint needs, or ever will.
 func (s *Session) Garbage() (files []int64) {
 	if len(s.checkpoints) == 0 {
@@ -247,7 +250,7 @@ func (s *Session) Garbage() (files []int64) {
 	last := s.checkpoints[len(s.checkpoints)-1]
 	for _, file := range s.files {
 		needed := slices.ContainsFunc(s.checkpoints, func(c *core.Checkpoint) bool { return slices.Contains(c.Files(), file) })
-		if !needed && file < last.File && file != last.Merging {
+		if !needed && file < last.File && file != last.Merging && !slices.Contains(s.spared, file) {
 			files = append(files, file)
 		}
 	}
@@ -255,12 +258,15 @@ func (s *Session) Garbage() (files []int64) {
 }
 
 // Sweep deletes some of the Garbage, in a transaction that is short enough not to hold up a window.
-func (s *Session) Sweep(ctx context.Context) error {
-	const pagesPerStatement, long = 32, 50 * time.Millisecond
-	const query = "DELETE FROM pages WHERE file = $1 AND last IN (SELECT last FROM pages WHERE file = $1 ORDER BY last LIMIT $2)"
+func (s *Session) Sweep(ctx context.Context) error { return s.sweepFor(ctx, 50*time.Millisecond) }
+
+// sweepFor makes at least one statement, and more until it has taken so long.
+func (s *Session) sweepFor(ctx context.Context, long time.Duration) error {
+	const pagesPerStatement = 32
+	const query = "DELETE FROM pages WHERE file = $1 AND last IN (SELECT last FROM pages WHERE file = $1 ORDER BY last DESC LIMIT $2)"
 	garbage, gone := s.Garbage(), 0
 	err := s.commit(ctx, s.head, func(tx *transaction) error {
-		for began := time.Now(); gone < len(garbage) && time.Since(began) < long; {
+		for began, more := time.Now(), true; gone < len(garbage) && more; more = time.Since(began) < long {
 			result, err := tx.ExecContext(ctx, query, garbage[gone], pagesPerStatement)
 			if err != nil {
 				return err

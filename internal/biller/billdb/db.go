@@ -83,6 +83,7 @@ type dialect struct {
 	numbersIn    string // a query for the numbers in a parameter that is a JSON array
 	setAside     string // renames the sheets of format 2, and makes way for a new bills view unless {replace} does
 	ownSince3    string // what format 4 adds in this database alone
+	ownSince4    string // likewise for format 5
 	writeOptions *sql.TxOptions
 	beginWrite   string
 	breakLock    string // ends the session of a biller that has stopped in the middle of a statement
@@ -138,6 +139,7 @@ var (
 			AND state = 'active'`,
 		setAside:     "ALTER TABLE sheets RENAME TO released_sheets;",
 		ownSince3:    "; ALTER TABLE closed_tenants REPLICA IDENTITY FULL", // to publish it with no key: a B-tree refuses long names
+		ownSince4:    rosterTable,
 		insertInto:   "INSERT INTO ",
 		numbered:     true,
 		rowsPerQuery: 4096,
@@ -149,7 +151,7 @@ var (
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.
 func (db *DB) createSchema(ctx context.Context, tx *transaction) error {
 	tables := strings.ReplaceAll(lastingTables+newColumns+newTables, "{replace}", "")
-	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+"; "+levelsTable+dropsColumn+db.linesSchema()+
+	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+"; "+levelsTable+dropsColumn+db.ownSince4+db.linesSchema()+
 		fmt.Sprintf("; INSERT INTO biller (id, version, pin, closed_through) VALUES (1, %d, '', 0)", schemaVersion))
 	return err
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // connections is the size of the pool. Each SQLite connection has its own cache.
-const connections = 4
+const connections = 6
 
 // DB is a billing database. It is safe for concurrent use, also by several processes.
 type DB struct {

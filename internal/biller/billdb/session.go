@@ -49,6 +49,8 @@ type Session struct {
 	least       int64                // number for a commit
 	byTenant    bool                 // as in Closed
 	drafts      map[event.Time]uint64
+	spared      []int64 // see Spare
+	followed    bool    // whether Follow has found commits, and the Session has made none since
 }
 
 // ErrOvertaken says that the database has changed since the Session last saw it.
@@ -62,48 +64,50 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 		}
 	}
 	s := &Session{db: db, name: newWriter(), lives: map[int]uint64{}, levels: map[int]int{}}
-	err := db.transact(ctx, snapshot, func(tx *transaction) (err error) {
-		if s.head, s.checkpoints, err = check(ctx, tx); err != nil {
-			return err
-		}
-		if err := tx.QueryRowContext(ctx, "SELECT pin FROM biller").Scan(asJSON{&s.pin}); err != nil {
-			return err
-		}
-		const files = `WITH RECURSIVE found (file) AS (
-			SELECT min(file) FROM pages UNION ALL SELECT (SELECT min(file) FROM pages WHERE file > found.file) FROM found WHERE file IS NOT NULL)
-			SELECT file FROM found WHERE file IS NOT NULL`
-		if s.files, err = all(ctx, tx, files, nil, scanOne[int64]); err != nil {
-			return err
-		}
-		if err := s.loadEarly(ctx, tx); err != nil {
-			return err
-		}
-		if err := s.loadNamed(ctx, tx); err != nil {
-			return err
-		}
-		if err := s.loadUnresolved(ctx, tx); err != nil {
-			return err
-		}
-		return s.directory.load(ctx, tx, db.tenantsPerSheet(s.pin.Window()))
-	})
-	if err != nil {
+	if err := db.transact(ctx, snapshot, func(tx *transaction) error { return s.load(ctx, tx, event.MaxTime) }); err != nil {
 		return nil, err
-	}
-	for _, c := range s.checkpoints {
-		s.lastLives = c.Lives
-		if i := slices.IndexFunc(c.Files(), func(file int64) bool { return !slices.Contains(s.files, file) }); i >= 0 {
-			return nil, contradiction("table `pages` lacks file %d, which a checkpoint needs", c.Files()[i])
-		}
 	}
 	return s, nil
 }
 
+// load fills a Session. It reads the unresolved entries from the base checkpoint's window on, or from an earlier time.
+func (s *Session) load(ctx context.Context, tx *transaction, unresolvedFrom event.Time) (err error) {
+	if s.head, s.checkpoints, err = check(ctx, tx); err != nil {
+		return err
+	}
+	if err := tx.QueryRowContext(ctx, "SELECT pin FROM biller").Scan(asJSON{&s.pin}); err != nil {
+		return err
+	}
+	const files = `WITH RECURSIVE found (file) AS (
+			SELECT min(file) FROM pages UNION ALL SELECT (SELECT min(file) FROM pages WHERE file > found.file) FROM found WHERE file IS NOT NULL)
+			SELECT file FROM found WHERE file IS NOT NULL`
+	if s.files, err = all(ctx, tx, files, nil, scanOne[int64]); err != nil {
+		return err
+	}
+	if err := s.loadEarly(ctx, tx); err != nil {
+		return err
+	}
+	if err := s.loadNamed(ctx, tx); err != nil {
+		return err
+	}
+	if err := s.loadUnresolved(ctx, tx, unresolvedFrom); err != nil {
+		return err
+	}
+	for _, c := range s.checkpoints {
+		s.lastLives = c.Lives
+		if i := slices.IndexFunc(c.Files(), func(file int64) bool { return !slices.Contains(s.files, file) }); i >= 0 {
+			return contradiction("table `pages` lacks file %d, which a checkpoint needs", c.Files()[i])
+		}
+	}
+	return s.directory.load(ctx, tx, s.db.tenantsPerSheet(s.pin.Window()))
+}
+
 // loadUnresolved reads the entries of the windows that may be billed again.
-func (s *Session) loadUnresolved(ctx context.Context, q querier) (err error) {
+func (s *Session) loadUnresolved(ctx context.Context, q querier, from event.Time) (err error) {
 	if len(s.checkpoints) == 0 {
 		return nil
 	}
-	from := s.checkpoints[0].AsOf.Window(s.pin.Window())
+	from = min(from, s.checkpoints[0].AsOf.Window(s.pin.Window()))
 	s.unresolved, err = all(ctx, q, selectUnresolved+" WHERE window_start >= $1", []any{int64(from)}, func(rows *sql.Rows) (billing.Unresolved, error) {
 		u, _, err := scanUnresolved(rows)
 		return u.Unresolved, err
@@ -142,7 +146,7 @@ func (s *Session) Rewind(ctx context.Context) error {
 	return err
 }
 
-// Touch commits nothing but a new head, which tells other Sessions that this one is at work.
+// Touch commits nothing but a new head, after which no other Session can commit.
 func (s *Session) Touch(ctx context.Context) error {
 	return s.commit(ctx, s.head, func(*transaction) error { return nil })
 }
@@ -196,14 +200,17 @@ func (s *Session) commit(ctx context.Context, next head, work func(*transaction)
 	if err != nil && !errors.Is(err, errCommitted) {
 		return err
 	}
-	s.head = next
+	s.head, s.followed = next, false
 	return nil
 }
 
-// Verify returns ErrOvertaken if the database has changed since the Session last saw it.
+// Verify returns ErrOvertaken if the database has changed since the Session was loaded, or last committed.
 func (s *Session) Verify(ctx context.Context) error { return s.verify(ctx, s.db.sql) }
 
 func (s *Session) verify(ctx context.Context, q querier) error {
+	if s.followed {
+		return ErrOvertaken
+	}
 	found, err := readHead(ctx, q)
 	if err == nil && found != s.head && (found.writer != s.name || found.commitNumber < s.commitNumber) {
 		return ErrOvertaken

@@ -18,9 +18,12 @@ type directory struct {
 	rows  table
 }
 
+// load reads the tenants that the directory lacks. They come in order, so it can be called again after a failure.
 func (d *directory) load(ctx context.Context, q querier, perSheet int) error {
-	*d = directory{perSheet: perSheet, sheets: map[string]int32{}}
-	_, err := all(ctx, q, "SELECT name, sheet FROM tenants", nil, func(rows *sql.Rows) (struct{}, error) {
+	if d.sheets == nil {
+		*d = directory{perSheet: perSheet, sheets: map[string]int32{}}
+	}
+	_, err := all(ctx, q, "SELECT name, sheet FROM tenants WHERE number >= $1 ORDER BY number", []any{int64(len(d.sheets))}, func(rows *sql.Rows) (struct{}, error) {
 		var name string
 		var sheet int32
 		err := rows.Scan(&name, &sheet)

@@ -28,7 +28,9 @@ type Closer struct {
 	disputes  []billing.Unresolved
 	recovered map[int][]billing.Progress
 
-	recorded map[billing.Unresolved]bool // those of Saved, and those that carry has taken
+	recorded    map[billing.Unresolved]bool // those of Saved, and those that carry has taken
+	followed    bool                        // whether Follow has taken in windows or parts that another biller committed
+	sawRecovery bool                        // whether a slice has come from another life of a cell than the checkpoint
 }
 
 // Book returns the Closer's book, whose slices only the Closer may advance.
@@ -56,37 +58,40 @@ func (c *Closer) load(from *Checkpoint) error {
 	return c.book.Load(from.State)
 }
 
-// Commit is what a slice leads to. Any part may be nil.
-type Commit struct {
+// Outcome is what billing a slice or a part leads to. Either field may be nil.
+type Outcome struct {
 	// First is a checkpoint that must be committed before any window: a new database's first, or one that
 	// has what an upgrade read from the cells.
-	First  *Checkpoint
-	Window *Window
-	// Repeated is a window that the database has, and that was billed from these very events.
-	Repeated *Window
+	First *Checkpoint
+	// Part is the bill of some tenants, or the last part of its window. It must go to Closer.Admit before
+	// the Closer bills or saves anything more.
+	Part *Window
 }
 
-// Close bills a slice. If that ends a window which the database lacks, it returns that too.
-func (c *Closer) Close(s *Sealed) (commit Commit, err error) {
+// Close bills a slice. If that ends a window, it returns the window's last part.
+func (c *Closer) Close(s *Sealed) (outcome Outcome, err error) {
+	if err := c.checkLives(s); err != nil {
+		return outcome, err
+	}
 	if s.Start == s.End {
-		return commit, c.passResealed(s)
+		return outcome, c.passResealed(s)
 	}
 	start := s.Start.Window(c.Window)
-	if commit.First, err = c.rebuild(s.Start); err != nil {
-		return commit, err
+	if outcome.First, err = c.rebuild(s.Start); err != nil {
+		return outcome, err
 	}
 	if err := c.compare(s); err != nil {
-		return commit, err
+		return outcome, err
 	}
 	for i := range s.cells {
 		c.tallies[i].Add(s.Tallies[i])
 		if err := c.check(s, i, start); err != nil {
-			return commit, fmt.Errorf("window %v stays open: %w", start, err)
+			return outcome, fmt.Errorf("window %v stays open: %w", start, err)
 		}
 	}
 	if c.cursors == nil {
-		if commit.First, err = c.begin(s); err != nil {
-			return commit, err
+		if outcome.First, err = c.begin(s); err != nil {
+			return outcome, err
 		}
 	}
 	for i := range s.cells {
@@ -96,20 +101,20 @@ func (c *Closer) Close(s *Sealed) (commit Commit, err error) {
 		c.book.Since = max(c.book.Since, start.Add(c.Window))
 	}
 	if err := c.book.Advance(s.Slice); err != nil {
-		return commit, err
+		return outcome, err
 	}
 	c.note(s, func(c *sealedCell) cell.Cursor { return c.after })
 	if s.End == start.Add(c.Window) {
 		if err := c.disputeLost(start, c.tallies); err != nil {
-			return commit, err
+			return outcome, err
 		}
 		bill, err := c.book.Close()
 		if err != nil {
-			return commit, err
+			return outcome, err
 		}
-		commit.Window, commit.Repeated = c.closeWindow(s, start, bill)
+		outcome.Part = c.lastPart(s, start, bill)
 	}
-	return commit, nil
+	return outcome, nil
 }
 
 // passResealed moves the cursors past the windows that an empty slice has to compare. A checkpoint has them
@@ -149,16 +154,6 @@ func (c *Closer) rebuild(start event.Time) (*Checkpoint, error) {
 	return checkpoint, err
 }
 
-// carry leaves for the next window those entries of a closed one that the database lacks. A restart bills
-// closed windows again, and the cells may by then have dropped what the first run read.
-func (c *Closer) carry(entries ...billing.Unresolved) {
-	for _, u := range entries {
-		if !c.recorded[u] {
-			c.recorded[u], c.disputes = true, append(c.disputes, u)
-		}
-	}
-}
-
 func (c *Closer) note(s *Sealed, cursor func(*sealedCell) cell.Cursor) {
 	c.cursors, c.lives = make([]cell.Cursor, c.Cells), make([]uint64, c.Cells)
 	c.recovered = s.recovered
@@ -167,20 +162,10 @@ func (c *Closer) note(s *Sealed, cursor func(*sealedCell) cell.Cursor) {
 	}
 }
 
-func (c *Closer) closeWindow(s *Sealed, start event.Time, bill billing.Bill) (fresh, repeated *Window) {
-	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, CellLevels: s.levels(), Bill: bill}
+// lastPart closes the window that a slice ends, for the tenants that no earlier part has had.
+func (c *Closer) lastPart(s *Sealed, start event.Time, bill billing.Bill) *Window {
+	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, CellLevels: s.levels(), Bill: bill, source: s}
 	c.tallies, c.seqs = make([]event.Tally, c.Cells), make([]Seqs, c.Cells)
-	if start < c.saved.ClosedThrough {
-		c.carry(w.Unresolved...)
-	}
-	switch {
-	case start < c.saved.ClosedThrough && start >= c.From && slices.Equal(c.lives, c.saved.Checkpoint.Lives) && s.matches(w.Tallies):
-		return nil, w
-	case start < c.saved.ClosedThrough:
-		return nil, nil
-	case start < c.From:
-		return &Window{Start: start, End: s.End, LeftOut: true}, nil
-	}
 	for i := range s.cells {
 		for _, loss := range s.cells[i].manifest.Losses {
 			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: loss})
@@ -190,10 +175,7 @@ func (c *Closer) closeWindow(s *Sealed, start event.Time, bill billing.Bill) (fr
 			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: t.loss()})
 		}
 	}
-	c.finishParts(w)
-	w.Unresolved = append(w.Unresolved, c.disputes...)
-	c.disputes = nil
-	return w, nil
+	return w
 }
 
 // matches reports whether the manifests of the window that a slice ends have these tallies.

@@ -1,5 +1,6 @@
 // Package core is the biller without its goroutines, clocks and SQL. An Intake takes the cells'
-// pages and seals slices of time. A Closer bills those, and returns windows and checkpoints to commit.
+// pages and seals slices of time. A Closer bills those, and returns parts and checkpoints to commit.
+// A window is one part, or several if it is closed by tenant.
 //
 // A window's bill is a function of the cells' events alone, so its commit holds no state. A
 // checkpoint is committed apart, whenever the driver likes, and a restart bills again from the last
@@ -15,7 +16,6 @@ package core
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -107,6 +107,8 @@ type Window struct {
 	Losses      []Loss
 	Drops       []Drop
 	billing.Bill
+
+	source *Sealed // what it was billed from, until Closer.Admit
 }
 
 // Tally is the sum of the cells' manifests.
@@ -142,11 +144,7 @@ func New(config Config, saved Saved) (*Intake, *Closer, error) {
 	}
 	c := &Closer{Config: config, saved: saved, book: billing.New(config.Options, saved.LastFile+1), tallies: make([]event.Tally, config.Cells)}
 	c.seqs, c.recorded = make([]Seqs, config.Cells), map[billing.Unresolved]bool{}
-	for _, u := range saved.Unresolved {
-		c.recorded[u] = true
-	}
-	c.early = SavedEarly{Closed: saved.Early.Closed, Events: map[event.Time]uint64{}}
-	maps.Copy(c.early.Events, saved.Early.Events)
+	c.noteSaved(&saved)
 	if saved.Checkpoint != nil {
 		if err := c.load(saved.Checkpoint); err != nil {
 			return nil, nil, err

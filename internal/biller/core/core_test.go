@@ -96,15 +96,7 @@ func (x *trial) run(kill float64) (*memdb.Biller, error) {
 	if x.started != nil {
 		x.started(b.Book())
 	}
-	var left [][]reader.Page
-	for slot, pages := range x.cells {
-		at := x.position(slot, b.Book().AsOf)
-		opening := reader.Page{Cursor: cell.Cursor{Cell: uint64(1 + slot), Life: x.life, Index: at}, Watermark: x.oldest}
-		if at > 0 {
-			opening.Watermark = max(x.oldest, pages[at-1].Watermark)
-		}
-		left = append(left, append([]reader.Page{opening}, pages[at:]...))
-	}
+	left := x.unread(b)
 	for slices.ContainsFunc(left, func(pages []reader.Page) bool { return len(pages) > 0 }) {
 		slot := x.r.IntN(len(left))
 		if len(left[slot]) == 0 {
@@ -291,4 +283,18 @@ func compareWithNaive(t *testing.T, kinds map[string]func(uint64) billingtest.Hi
 			}
 		})
 	}
+}
+
+// unread returns the pages of each cell that a biller which has just started must read.
+func (x *trial) unread(b *memdb.Biller) [][]reader.Page {
+	var left [][]reader.Page
+	for slot, pages := range x.cells {
+		at := x.position(slot, b.Book().AsOf)
+		opening := reader.Page{Cursor: cell.Cursor{Cell: uint64(1 + slot), Life: x.life, Index: at}, Watermark: x.oldest}
+		if at > 0 {
+			opening.Watermark = max(x.oldest, pages[at-1].Watermark)
+		}
+		left = append(left, append([]reader.Page{opening}, pages[at:]...))
+	}
+	return left
 }

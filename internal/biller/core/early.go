@@ -199,100 +199,37 @@ func (in *Intake) NextPart() *Part {
 	return part
 }
 
-// ClosePart bills a part. The Window that it returns has Closed set, and is Repeated if the database has all of it.
-func (c *Closer) ClosePart(p *Part) (commit Commit, err error) {
+// ClosePart bills a part. The Window that it returns has Closed set.
+func (c *Closer) ClosePart(p *Part) (outcome Outcome, err error) {
+	if err := c.checkLives(p.sealed); err != nil {
+		return outcome, err
+	}
 	open := p.sealed.Start.Window(c.Window)
 	for i := range p.sealed.cells {
 		if err := c.check(p.sealed, i, open); err != nil {
-			return commit, fmt.Errorf("window %v stays open: %w", open, err)
+			return outcome, fmt.Errorf("window %v stays open: %w", open, err)
 		}
 	}
 	if c.cursors == nil {
-		commit.First, err = c.begin(p.sealed)
+		outcome.First, err = c.begin(p.sealed)
 	} else {
-		commit.First, err = c.rebuild(p.copies[0].Start)
+		outcome.First, err = c.rebuild(p.copies[0].Start)
 	}
 	if err != nil {
-		return commit, err
+		return outcome, err
 	}
 	bill, err := c.book.CloseEarly(p.copies, p.next)
 	if err != nil {
-		return commit, err
+		return outcome, err
 	}
 	start := p.copies[0].Start.Window(c.Window)
-	w := &Window{Start: start, End: start.Add(c.Window), Level: p.level, CellLevels: p.sealed.levels(), Bill: bill}
-	c.dropCommitted(w)
-	closed := c.early.Closed.Max(c.book.Ahead).Max(billing.Progress{Through: open})
-	if closed.Equal(c.early.Closed.Max(billing.Progress{Through: open})) {
-		commit.Repeated = w
-	} else {
-		c.early.Closed = closed
-		c.early.Events[start] += w.Events()
-		commit.Window = w
+	outcome.Part = &Window{
+		Start: start, End: start.Add(c.Window), Closed: new(c.book.Ahead), Level: p.level, CellLevels: p.sealed.levels(), Bill: bill, source: p.sealed,
 	}
-	w.Closed = &closed
 	for _, cell := range p.sealed.cells {
-		w.Lives = append(w.Lives, cell.life)
+		outcome.Part.Lives = append(outcome.Part.Lives, cell.life)
 	}
-	c.noteSeqs(w, p, commit.Window != nil)
-	return commit, nil
-}
-
-// noteSeqs gives a part all that has been read of its window. After a restart, the database may have a part
-// that has yet to be read again. Only a new part then has anything to add.
-func (c *Closer) noteSeqs(w *Window, p *Part, isNew bool) {
-	unread := c.early.Closed.Combine(c.book.Ahead, func(closed, read event.Time) event.Time {
-		if read < w.End && w.End <= closed {
-			return w.End
-		}
-		return event.Unset
-	})
-	lacks := !unread.Equal(billing.Progress{})
-	if lacks && !isNew || c.early.Events[w.Start] == 0 {
-		return
-	}
-	if w.PartsEvents = c.early.Events[w.Start]; lacks {
-		w.LacksEvents = w.PartsEvents - w.Events()
-	}
-	for i, cell := range p.sealed.cells {
-		if w.Start == p.sealed.Start.Window(c.Window) {
-			cell.seqs = cell.seqs.with(c.seqs[i])
-		}
-		w.Seqs = append(w.Seqs, cell.seqs)
-	}
-}
-
-// dropCommitted leaves out the tenants whose rows an earlier run has committed.
-func (c *Closer) dropCommitted(w *Window) {
-	closed := c.saved.Early.Closed
-	if closed.Through < w.End {
-		return
-	}
-	w.Lines = slices.DeleteFunc(w.Lines, func(l billing.Line) bool { return closed.Of(l.Tenant) >= w.End })
-	w.Adjustments = slices.DeleteFunc(w.Adjustments, func(a billing.Adjustment) bool { return closed.Of(a.Tenant) >= w.End })
-	w.Unresolved = slices.DeleteFunc(w.Unresolved, func(u billing.Unresolved) bool {
-		committed := closed.Of(u.Tenant) >= w.End
-		if committed {
-			c.carry(u)
-		}
-		return committed
-	})
-}
-
-// finishParts makes a whole window the last of its parts, and checks that the parts have all its events.
-func (c *Closer) finishParts(w *Window) {
-	adjustments, unresolved := len(w.Adjustments), len(w.Unresolved)+len(c.disputes)
-	c.dropCommitted(w)
-	w.Early.Adjustments += int64(adjustments - len(w.Adjustments))
-	w.Early.Unresolved += int64(unresolved - len(w.Unresolved) - len(c.disputes))
-	billed, sealed := c.early.Events[w.Start]+w.Events(), w.Tally().Events
-	delete(c.early.Events, w.Start)
-	if c.early.Closed.Through >= w.End && billed != sealed {
-		c.dispute(billing.Unresolved{
-			For: w.Start, Reason: billing.Resealed,
-			Detail: fmt.Sprintf("billed %d events, some before the window was sealed; the cells now have %d", billed, sealed),
-		})
-	}
+	return outcome, nil
 }
 
 // Events counts those in the window's lines.

@@ -29,6 +29,7 @@ type DB struct {
 
 	resumes []*core.Checkpoint // all that there have been, for their cursors
 	files   map[int64][]history.Page
+	spared  []int64 // the files that a standby needs
 }
 
 // putting lets calls of Put overlap. It is no field, so that a DB can be copied.
@@ -117,17 +118,32 @@ func (db *DB) keep(c *core.Checkpoint) {
 	db.resumes = append(db.resumes, c)
 	db.Checkpoints = core.Retain(append(db.Checkpoints, c), db.ClosedThrough)
 	maps.DeleteFunc(db.files, func(file int64, _ []history.Page) bool {
-		return file < c.File && !slices.ContainsFunc(db.Checkpoints, func(c *core.Checkpoint) bool { return slices.Contains(c.Files(), file) })
+		return file < c.File && !slices.Contains(db.spared, file) && !slices.ContainsFunc(db.Checkpoints, func(c *core.Checkpoint) bool { return slices.Contains(c.Files(), file) })
 	})
 }
 
 // commit stores what a slice or a part led to, unless that failed.
-func (db *DB) commit(commit core.Commit, err error) error {
-	if commit.First != nil && err == nil {
-		db.keep(commit.First)
+func (b *Biller) commit(outcome core.Outcome, err error) error {
+	if err != nil {
+		return err
 	}
-	switch w := commit.Window; {
-	case w == nil || err != nil:
+	if outcome.First != nil {
+		b.db.keep(outcome.First)
+	}
+	if outcome.Part == nil {
+		return nil
+	}
+	if b.standsBy && !b.Has(outcome.Part) {
+		b.awaited = outcome.Part
+		return nil
+	}
+	fresh, _ := b.Admit(outcome.Part)
+	return b.db.add(fresh)
+}
+
+func (db *DB) add(w *core.Window) error {
+	switch {
+	case w == nil:
 	case w.Closed != nil:
 		db.Parts, db.Closed = append(db.Parts, w), *w.Closed
 		db.EarlyRows += len(w.Lines)
@@ -139,7 +155,7 @@ func (db *DB) commit(commit core.Commit, err error) error {
 		db.ClosedThrough = w.End
 		db.Windows = append(db.Windows, db.withParts(w))
 	}
-	return err
+	return nil
 }
 
 // withParts returns a whole window with the rows of its parts, which it takes out of Parts.
@@ -162,13 +178,47 @@ func (db *DB) withParts(w *core.Window) *core.Window {
 type Biller struct {
 	*core.Intake
 	*core.Closer
-	db *DB
+	db       *DB
+	standsBy bool
+	awaited  *core.Window // the part that a standby has billed and the database lacks
 }
 
 // Start loads the last checkpoint. It sets the Pages, Billed and Posted of config. Each cell must then be
 // read from the first of Cursors, for Biller.Book().AsOf, that it accepts.
 func (db *DB) Start(config core.Config) (*Biller, error) {
-	config.Pages, config.Billed, config.Posted = db, db.billed, db.posted
+	return db.start(config, db.saved())
+}
+
+// StandBy is Start for a biller that commits nothing until TakeOver. The database must have a checkpoint.
+func (db *DB) StandBy(config core.Config) (*Biller, error) {
+	saved := db.saved()
+	saved.LastFile += 1 << 20
+	db.spared = saved.Checkpoint.Files()
+	b, err := db.start(config, saved)
+	b.standsBy = true
+	return b, err
+}
+
+// Follow tells a standby what the database has now.
+func (b *Biller) Follow() error {
+	if err := b.Closer.Follow(b.db.saved()); err != nil {
+		return err
+	}
+	awaited := b.awaited
+	b.awaited = nil
+	if err := b.commit(core.Outcome{Part: awaited}, nil); err != nil {
+		return err
+	}
+	return b.billSealed()
+}
+
+// TakeOver has a standby commit from now on. The biller that did so far must have been dropped.
+func (b *Biller) TakeOver() error {
+	b.standsBy = false
+	return b.Follow()
+}
+
+func (db *DB) saved() core.Saved {
 	saved := core.Saved{ClosedThrough: db.ClosedThrough}
 	saved.Early = core.SavedEarly{Closed: db.Closed, Events: map[event.Time]uint64{}}
 	for _, part := range db.Parts {
@@ -180,7 +230,7 @@ func (db *DB) Start(config core.Config) (*Biller, error) {
 	if len(db.Checkpoints) > 0 {
 		saved.Checkpoint = db.Checkpoints[len(db.Checkpoints)-1]
 		for _, w := range slices.Concat(db.Windows, db.Parts) {
-			if w.End > saved.Checkpoint.AsOf {
+			if w.End > saved.Checkpoint.AsOf || db.spared != nil {
 				saved.Unresolved = append(saved.Unresolved, w.Unresolved...)
 			}
 		}
@@ -188,8 +238,13 @@ func (db *DB) Start(config core.Config) (*Biller, error) {
 	for file := range db.files {
 		saved.LastFile = max(saved.LastFile, file)
 	}
+	return saved
+}
+
+func (db *DB) start(config core.Config, saved core.Saved) (*Biller, error) {
+	config.Pages, config.Billed, config.Posted = db, db.billed, db.posted
 	intake, closer, err := core.New(config, saved)
-	return &Biller{intake, closer, db}, err
+	return &Biller{Intake: intake, Closer: closer, db: db}, err
 }
 
 // Read takes a cell's next page, and commits the windows that it closes.
@@ -199,15 +254,8 @@ func (b *Biller) Read(slot int, page *reader.Page) error {
 	if err := b.Take(pages); err != nil {
 		return err
 	}
-	for sealed := b.Next(); sealed != nil; sealed = b.Next() {
-		if err := b.db.commit(b.Close(sealed)); err != nil {
-			return err
-		}
-	}
-	for part := b.NextPart(); part != nil; part = b.NextPart() {
-		if err := b.db.commit(b.ClosePart(part)); err != nil {
-			return err
-		}
+	if err := b.billSealed(); err != nil {
+		return err
 	}
 	if b.Scratch != nil && b.Fullness() >= 1 {
 		b.db.Spills++
@@ -216,9 +264,23 @@ func (b *Biller) Read(slot int, page *reader.Page) error {
 	return nil
 }
 
+// billSealed bills the slices and parts that are ready, until a standby has to wait.
+func (b *Biller) billSealed() (err error) {
+	for err == nil && b.awaited == nil {
+		if sealed := b.Next(); sealed != nil {
+			err = b.commit(b.Close(sealed))
+		} else if part := b.NextPart(); part != nil {
+			err = b.commit(b.ClosePart(part))
+		} else {
+			break
+		}
+	}
+	return err
+}
+
 // Save merges what the archive needs merged, and commits a checkpoint if a slice has ever been closed.
 func (b *Biller) Save() error {
-	if b.Book().AsOf == event.Unset {
+	if b.Book().AsOf == event.Unset || b.Book().AsOf < b.db.Checkpoints[len(b.db.Checkpoints)-1].AsOf {
 		return nil
 	}
 	if merge := b.Book().Store().PlanMerge(b.db); merge != nil {

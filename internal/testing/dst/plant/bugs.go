@@ -10,11 +10,11 @@ var bugs = []bug{
 	{"rules: hidden renews never matter", "biller/billing/rules/tracked.go", "j.doubtInterleaved(own)", ""},
 	{"rules: a boot outlasts another host's take", "biller/billing/rules/tracked.go", "return take.place", "continue"},
 	{"rules: a step joins another boot", "biller/billing/rules/step.go", " || next.Boot != s.Boot", ""},
-	{"rules: a step forgets its stop's change", "biller/billing/track.go", "kind, place, shape.change", "kind, place, rules.Change{}"},
-	{"rules: a step forgets its meters", "biller/billing/track.go", "t.Marks.Add(shape.marks)", ""},
+	{"rules: a step forgets its stop's change", "biller/billing/fold/track.go", "kind, place, shape.change", "kind, place, rules.Change{}"},
+	{"rules: a step forgets its meters", "biller/billing/fold/track.go", "t.Marks.Add(shape.marks)", ""},
 	{"rules: usage is read again as a renew", "biller/billing/reread.go", "batch.Types[i] != event.Usage && ", ""},
 	{"rules: a guessed boot is not listed as it runs", "biller/billing/sandbox.go", " || a.Boot.Doubtful()", ""},
-	{"rules: a guessed event is counted in every slice", "biller/billing/fold.go", "moves = w.countGuessed(", "_ = w.countGuessed("},
+	{"rules: a guessed event is counted in every slice", "biller/billing/fold/fold.go", "moves = w.countGuessed(", "_ = w.countGuessed("},
 	{"rules: a checkpoint forgets listed time", "biller/billing/save.go", "t.listed[l] = r.Int()", "t.listed[l] = 0 * r.Int()"},
 
 	// Hosts.

@@ -1,0 +1,181 @@
+package biller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/vigil"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// Of the billers of one database, the one that has made the last commit leads. Any other stands by: it reads and
+// bills all that the leader does, from a checkpoint on, and writes nothing. It waits at each part until the leader
+// has committed that. So it can take over with one empty commit, after which the old leader's commits fail.
+//
+// A standby's book is its own. The history that it had at its checkpoint stays in the database, where the leader
+// spares it, and the history that it has made since waits in a scratch file until it takes over.
+
+const (
+	// deference is how long a standby waits with a part, for a leader that runs and closes nothing.
+	deference = 10 * time.Second
+	// followInterval is how often a standby reads the leader's commits, while it has no part waiting.
+	followInterval = 2 * time.Second
+	// longestStandby is how long a standby keeps its own book, and so keeps the leader from sweeping old history.
+	longestStandby = 24 * time.Hour
+)
+
+const leaderIsSilent = "the biller that led has stopped or frozen"
+
+// errStoodLong has a standby drop its own book for the leader's.
+var errStoodLong = errors.New("the standby lets go of the history that it has gathered")
+
+// standby is the closing stage's state while another biller leads.
+type standby struct {
+	began     time.Time
+	inherited []int64 // the files of its checkpoint that its book may read
+	firstFile int64   // the lowest that its book may write
+
+	followedAt, heardAt time.Time // when it last read the leader's commits, and last knew it to be running
+}
+
+// firstFile returns a number above those of all files that the database has, or has lost in a failover, and above
+// those that a leader will write. A leader's own numbers began at its start, and rise more slowly than microseconds.
+func firstFile(saved *core.Saved) int64 {
+	const gap = 1 << 10
+	return max(saved.LastFile+gap, time.Now().UnixMicro())
+}
+
+// takeRole returns nil and has the writer lead, unless another biller does.
+func (p *pass) takeRole(ctx context.Context, w *writer, saved *core.Saved) *standby {
+	if view := p.vigil.View(); view.Silent || w.session.Leader() == w.session.Name() {
+		ending, cancel := context.WithTimeout(ctx, p.patience)
+		defer cancel()
+		p.endFrozenCommit(ending, view)
+		p.vigil.Need(nil)
+		w.lead()
+		return nil
+	}
+	p.Log.Info("standing by, as another biller is closing the windows")
+	s := &standby{began: time.Now(), heardAt: time.Now(), firstFile: saved.LastFile + 1}
+	if last := saved.Checkpoint; last != nil {
+		s.inherited = slices.DeleteFunc(last.Files(), func(file int64) bool { return file == last.File })
+	}
+	w.inherited = s.inherited
+	return s
+}
+
+// keepWatch follows the leader now and then, and takes over if it is silent. A standby that is still catching up,
+// such as the old leader after a restart, leaves the first try to any other.
+func (c *closing) keepWatch() error {
+	const headStart = 4 * vigil.Interval
+	if !c.vigil.View().Silent {
+		c.standby.heardAt = time.Now()
+	} else if c.level.Load() || time.Since(c.standby.heardAt) > headStart {
+		return c.takeOver(leaderIsSilent)
+	}
+	if time.Since(c.standby.followedAt) < followInterval {
+		return nil
+	}
+	return c.follow()
+}
+
+// awaitLeader returns once the leader has made done true, or this biller leads.
+func (c *closing) awaitLeader(ctx context.Context, done func() bool) error {
+	for since := time.Now(); c.standby != nil && !done(); {
+		closed := c.closed
+		var err error
+		switch {
+		case c.vigil.View().Silent:
+			err = c.takeOver(leaderIsSilent)
+		case time.Since(since) > c.deference:
+			err = c.takeOver("the biller that led has fallen behind this one")
+		default:
+			err = c.follow()
+		}
+		if err != nil || c.standby == nil || done() {
+			return err
+		}
+		if !closed.Includes(c.closed) {
+			since = time.Now()
+		}
+		if !clock.Sleep(ctx, vigil.Interval/2) {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// follow takes in the leader's commits.
+func (c *closing) follow() error {
+	w, session := c.writer, c.writer.session
+	if err := c.ask(w.ctx, func(ctx context.Context) error { return session.Follow(ctx, c.standby.inherited) }); err != nil {
+		return err
+	}
+	saved := session.Saved()
+	if saved.LastFile >= c.standby.firstFile {
+		return fmt.Errorf("%w: files with this one's numbers", core.ErrOutdated)
+	}
+	if err := c.closer.Follow(saved); err != nil {
+		return err
+	}
+	if saved.Checkpoint != nil {
+		c.savedThrough = saved.Checkpoint.AsOf
+		c.advertiseBase(session.Base())
+	}
+	if !c.closed.Includes(session.Closed()) {
+		_ = w.update(w.ctx, nil, func() { w.unnamed = nil }) // the leader has named those before it went on
+	}
+	c.noteClosed(session)
+	w.noteBase()
+	if c.OnResumed != nil {
+		c.OnResumed(c.closed.Whole, c.window)
+	}
+	c.standby.followedAt = time.Now()
+	return nil
+}
+
+// takeOver makes this biller the leader. It does nothing if another commits meanwhile.
+func (c *closing) takeOver(why string) error {
+	w := c.writer
+	if err := c.follow(); err != nil {
+		return err
+	}
+	err := c.ask(w.ctx, func(ctx context.Context) error {
+		c.endFrozenCommit(ctx, c.vigil.View())
+		return w.session.Touch(ctx)
+	})
+	if errors.Is(err, billdb.ErrOvertaken) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	c.Log.Info("took over the billing", "why", why, "closed_through", c.closed.Whole)
+	c.standby = nil
+	w.lead()
+	return c.recallFindings(w.ctx)
+}
+
+// endFrozenCommit frees the database of a silent leader that has stopped in the middle of a commit.
+func (b *biller) endFrozenCommit(ctx context.Context, view *vigil.View) {
+	if !view.Frozen {
+		return
+	}
+	if err := b.db.EndFrozenCommit(ctx, vigil.Silence-2*vigil.Interval); err != nil {
+		b.Log.Warn("cannot end a commit that the silent biller may have left open; give both billers one role", "error", err)
+	}
+}
+
+// checkStandby returns errStoodLong if the standby's own history has grown large or old, and now is a good time to
+// be without a standby: the leader has just closed a window.
+func (c *closing) checkStandby() error {
+	if c.standby != nil && c.level.Load() && (c.writer.own.size() > int(c.Memory/4) || time.Since(c.standby.began) > longestStandby) {
+		return errStoodLong
+	}
+	return nil
+}

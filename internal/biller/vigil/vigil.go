@@ -1,0 +1,108 @@
+// Package vigil keeps a biller's entry in its database's roster, and watches the entries of the other billers.
+package vigil
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+const (
+	// Interval is how often an entry is renewed.
+	Interval = 250 * time.Millisecond
+	// Silence is how long a biller may leave its entry alone before a standby takes it for dead or frozen.
+	Silence = 6 * Interval
+	// forgotten is how long it may before the entry is removed, and the files that it names may be swept.
+	forgotten = 5 * time.Minute
+	// patience is how long the database has to answer. A connection that has died without closing never does.
+	patience = 5 * time.Second
+)
+
+// View is what one look at the database showed.
+type View struct {
+	Leader string // the session that has made the last commit
+	// Silent says that the leader has left the roster, or has not renewed its entry although it could have.
+	Silent bool
+	// Frozen says that it is Silent and has not left, so it may hold a lock.
+	Frozen bool
+	Needed []int64 // the files that the billers need kept
+}
+
+// Vigil is one biller's. Its methods are safe for concurrent use, except that Look and Run must not overlap.
+type Vigil struct {
+	db    *billdb.DB
+	name  string
+	files atomic.Pointer[[]int64]
+	view  atomic.Pointer[View]
+
+	// The database has answered, with no long gap, from one of these times to the other.
+	answeredFrom, answeredAt time.Time
+}
+
+// New returns the Vigil of the session with a name, which needs some files kept.
+func New(db *billdb.DB, name string, files []int64) *Vigil {
+	v := &Vigil{db: db, name: name}
+	v.Need(files)
+	return v
+}
+
+// Need replaces the files that this biller needs kept.
+func (v *Vigil) Need(files []int64) { v.files.Store(&files) }
+
+// View returns what the last Look showed. One must have succeeded.
+func (v *Vigil) View() *View { return v.view.Load() }
+
+// Look renews the biller's entry, and reads the others.
+func (v *Vigil) Look(ctx context.Context) (err error) {
+	roster, view := v.db.Roster(), &View{Silent: true}
+	if err := roster.Renew(ctx, v.name, *v.files.Load()); err != nil {
+		return err
+	}
+	// The head is read first, since a biller makes its entry before its first commit.
+	if view.Leader, err = v.db.Leader(ctx); err != nil {
+		return err
+	}
+	present, err := roster.List(ctx)
+	if err != nil {
+		return err
+	}
+	steady := v.noteAnswer(time.Now())
+	for _, p := range present {
+		if p.Name == view.Leader {
+			view.Silent = steady && p.Age.Abs() > Silence
+			view.Frozen = view.Silent
+		}
+		if steady && p.Age > forgotten {
+			_ = roster.Remove(ctx, p.Name) // the next look tries again
+		} else {
+			view.Needed = append(view.Needed, p.Files...)
+		}
+	}
+	v.view.Store(view)
+	return nil
+}
+
+// noteAnswer reports whether the database has been answering for so long that any running biller has renewed its
+// entry. After an outage every entry is old, and that is no reason to take over.
+func (v *Vigil) noteAnswer(now time.Time) (steady bool) {
+	if !v.answeredAt.IsZero() && now.Sub(v.answeredAt) > Silence-Interval {
+		v.answeredFrom = now
+	}
+	v.answeredAt = now
+	return now.Sub(v.answeredFrom) > Silence
+}
+
+// Run looks until ctx ends. It then removes the biller's entry, so that a standby takes over at once.
+func (v *Vigil) Run(ctx context.Context) {
+	for clock.Sleep(ctx, Interval) {
+		asking, cancel := context.WithTimeout(ctx, patience)
+		_ = v.Look(asking) // the biller's other requests tell of a database that fails
+		cancel()
+	}
+	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), Interval)
+	defer cancel()
+	_ = v.db.Roster().Remove(leaving, v.name) // otherwise the entry ages
+}
