@@ -63,7 +63,7 @@ func (p *pass) takeRole(ctx context.Context, w *writer, saved *core.Saved) *stan
 	p.Log.Info("standing by, as another biller is closing the windows")
 	s := &standby{began: time.Now(), heardAt: time.Now(), firstFile: saved.LastFile + 1}
 	if last := saved.Checkpoint; last != nil {
-		s.inherited = slices.DeleteFunc(last.Files(), func(file int64) bool { return file == last.File })
+		s.inherited = slices.DeleteFunc(last.Files(), func(file int64) bool { return file == last.File || file == last.Ledger })
 	}
 	w.inherited = s.inherited
 	return s

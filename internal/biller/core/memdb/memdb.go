@@ -27,9 +27,10 @@ type DB struct {
 	ClosedThrough event.Time
 	Checkpoints   []*core.Checkpoint // those that are retained; the base is the first
 
-	resumes []*core.Checkpoint // all that there have been, for their cursors
-	files   map[int64][]history.Page
-	spared  []int64 // the files that a standby needs
+	standbys int64              // that there have been
+	resumes  []*core.Checkpoint // all that there have been, for their cursors
+	files    map[int64][]history.Page
+	spared   []int64 // the files that a standby needs
 }
 
 // putting lets calls of Put overlap. It is no field, so that a DB can be copied.
@@ -192,7 +193,8 @@ func (db *DB) Start(config core.Config) (*Biller, error) {
 // StandBy is Start for a biller that commits nothing until TakeOver. The database must have a checkpoint.
 func (db *DB) StandBy(config core.Config) (*Biller, error) {
 	saved := db.saved()
-	saved.LastFile += 1 << 20
+	db.standbys++
+	saved.LastFile += db.standbys << 20 // above the files that the leader has yet to write
 	db.spared = saved.Checkpoint.Files()
 	b, err := db.start(config, saved)
 	b.standsBy = true
