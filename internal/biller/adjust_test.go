@@ -69,7 +69,7 @@ func TestP9WhatComesLateIsAnAdjustmentForItsOwnWindow(t *testing.T) {
 func TestP9RenewsThatRetentionHasDroppedAreUnresolved(t *testing.T) {
 	h, config, log := script("a 0 claim lease=30"+renews("a", 10, 100)+"; a 45 reap at=400"), tempDB(t), &strings.Builder{}
 	cells := cellsOf(h, 1)
-	cells[0].forgets = true
+	cells[0].forgets, config.noTrails = true, true
 	config.Log = slog.New(slog.NewTextHandler(log, nil))
 	testkit.Check(t, billUntil(t.Context(), config, cells, h.End))
 	want := billdb.Unresolved{Start: minute(6), Unresolved: billing.Unresolved{For: minute(0), Reason: billing.NotRetained, Tenant: "acme", Sandbox: "sb"}}

@@ -73,6 +73,7 @@ type Config struct {
 	OnRecalled func(unresolvedAt, lossAt event.Time)
 
 	patience, deference time.Duration // for tests
+	noTrails            bool          // likewise: every hidden renew comes from its cell, as after a restart
 	neverSaves          bool          // likewise: no checkpoint follows a close, as if the biller were killed first
 }
 

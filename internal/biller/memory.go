@@ -26,6 +26,14 @@ func (b *biller) maxDormant() int {
 // stagedBytes gives a thirty-second to the pages that wait for the database.
 func (b *biller) stagedBytes() int { return int(b.Memory / 32) }
 
+// trailBytes is the scratch space for the places of recent events. Half of 8 GiB holds those of a billion.
+func (b *biller) trailBytes() int64 {
+	if b.noTrails {
+		return 0
+	}
+	return min(b.Memory/2+1, 4<<30)
+}
+
 // spoolPerMemory is the most scratch space for more of those, as a multiple of the memory.
 const spoolPerMemory = 2
 

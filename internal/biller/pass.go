@@ -201,7 +201,7 @@ func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
 	config := core.Config{
 		From: b.From, ByTenant: b.ByTenant,
 		Options: billing.Options{
-			Window: b.window, MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch,
+			Window: b.window, MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch, TrailBytes: b.trailBytes(),
 			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
 			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
 				return b.reread(ctx, cell, since, filter, visit)

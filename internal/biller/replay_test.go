@@ -15,6 +15,7 @@ import (
 func TestP9RenewsThatAreDroppedBeforeAReplayAreUnresolved(t *testing.T) {
 	for _, alreadyDropped := range []bool{false, true} {
 		h, config := script("a 0 claim lease=30"+renews("a", 10, 100)+"; a 45 reap at=400"), tempDB(t)
+		config.noTrails = true
 		cells := cellsOf(upTo(h, minute(7)), 1)
 		config.neverSaves, cells[0].forgets = true, alreadyDropped
 		testkit.Check(t, billUntil(t.Context(), config, cells, minute(7)))

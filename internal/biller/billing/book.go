@@ -20,6 +20,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/trail"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 )
@@ -51,6 +52,9 @@ type Options struct {
 	// MaxBytes is the memory for sandboxes and open slices. See Folder.Fullness.
 	MaxBytes int64
 	Scratch  func() (memory.Scratch, error)
+	// TrailBytes is the scratch space for the places of recent events. With none, each renew that a step hides
+	// and a bill needs must come from Reread.
+	TrailBytes int64
 	// MaxDormant is the most sandboxes to keep in memory that neither run nor have been reaped.
 	MaxDormant int
 
@@ -91,8 +95,8 @@ type Book struct {
 	totals  *totals // of the window that AsOf is in, or ends
 
 	// The Folder shares these.
-	overtakings fold.Overtakings
-	reached     atomic.Int64 // AsOf
+	trails  *trail.Log   // nil if Options.TrailBytes is 0
+	reached atomic.Int64 // AsOf
 }
 
 // New returns an empty Book, whose files are numbered from firstFile on, which is above 0.
@@ -104,6 +108,9 @@ func New(options Options, firstFile int64) *Book {
 	b.pool = spread.Pool{Run: b.Spread, Workers: max(b.Workers, 1)}
 	budget := &memory.Budget{MaxBytes: b.MaxBytes, Scratch: b.Scratch}
 	b.store = state.New(state.Config{Cells: b.Cells, Names: b.Names, Budget: budget, Pool: b.pool, Pages: b.Pages}, firstFile)
+	if b.TrailBytes > 0 {
+		b.trails = trail.NewLog(min(b.MaxBytes/32, 64<<20), b.TrailBytes, b.Scratch)
+	}
 	for range b.pool.Workers {
 		b.workers = append(b.workers, &worker{book: b, before: rules.Judge{Hosts: b.Hosts.Value}, after: rules.Judge{Hosts: b.Hosts.Value}})
 	}
@@ -113,7 +120,7 @@ func New(options Options, firstFile int64) *Book {
 // Folder returns the Folder that fills the Book's slices. It passes over the events before AsOf.
 func (b *Book) Folder() *fold.Folder {
 	return fold.New(fold.Config{
-		Cells: b.Cells, Grid: &b.Grid, Names: b.Names, Budget: b.store.Budget, Pool: b.pool, Billed: &b.reached, Overtakings: &b.overtakings,
+		Cells: b.Cells, Grid: &b.Grid, Names: b.Names, Budget: b.store.Budget, Pool: b.pool, Billed: &b.reached, Trails: b.trails,
 	}, b.AsOf)
 }
 
@@ -124,6 +131,9 @@ func (b *Book) Store() *state.Store { return b.store }
 func (b *Book) Discard() {
 	b.store.Discard()
 	b.room.Close()
+	if b.trails != nil {
+		b.trails.Close()
+	}
 }
 
 // Bytes is the memory of the Book's sandboxes.

@@ -1,11 +1,13 @@
 package billing
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/trail"
 )
 
 // search is a step whose events are being read again: its stop alone, if that lacks its label, or else all but that.
@@ -14,6 +16,8 @@ type search struct {
 	step   rules.Step
 	places []event.Time
 	marks  []rules.Marks // in step with places
+
+	sighted []rules.Sighting // the last of its events, as its trail has them
 
 	forLabel bool
 	stopSeq  event.Seq // once the reading has come to it
@@ -45,18 +49,21 @@ func (s *search) see(seq event.Seq, kind event.Type, place event.Time, shape *ev
 	return true
 }
 
-// reread finds the hidden renews and the labels that visitors need. Those that the Folder has not noted come from the cells.
+// reread finds the hidden renews and the labels that visitors need. Those that the trails lack come from the cells.
 func (b *Book) reread(r *round, visitors []*visitor) error {
 	labelled := !r.former || r.revising // whether the rules look at labels
-	byCell := make([][]*search, b.Cells)
+	var all []*search
 	for _, v := range visitors {
-		if len(v.inexact) == 0 || v.unjoin() || b.uncover(v) {
+		if len(v.inexact) == 0 || v.unjoin() {
 			continue
 		}
 		for _, s := range v.inexact {
-			cell := b.Hosts.Value(s.Host).Cell
-			byCell[cell] = append(byCell[cell], &search{visitor: v, step: s, forLabel: labelled && s.MayBeAssumed(b.FormerUntil)})
+			all = append(all, &search{visitor: v, step: s, forLabel: labelled && s.MayBeAssumed(b.FormerUntil)})
 		}
+	}
+	byCell := make([][]*search, b.Cells)
+	for _, s := range b.searchTrails(all) {
+		byCell[b.CellOf(&s.step)] = append(byCell[b.CellOf(&s.step)], s)
 	}
 	for cell, searches := range byCell {
 		for _, together := range readings(searches) {
@@ -71,6 +78,53 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 		}
 	}
 	return nil
+}
+
+// searchTrails takes apart the steps whose events the trails have, and returns the other searches. A late event is
+// mostly placed near a step's end, so it peels off a few renews at first, and more each time that a visitor comes back.
+func (b *Book) searchTrails(searches []*search) (left []*search) {
+	const perTask, nanosPerSearch, firstPeel = 256, 20_000, 4 * rules.ShownRenews
+	if b.trails == nil {
+		return searches
+	}
+	slices.SortStableFunc(searches, func(s, t *search) int { return cmp.Compare(s.step.Host, t.step.Host) })
+	tasks := slices.Collect(slices.Chunk(searches, perTask))
+	_ = b.pool.Do(len(tasks), len(searches)*nanosPerSearch, func(_, i int) error {
+		reader := trail.Reader{Log: b.trails}
+		for _, s := range tasks[i] {
+			count := int(s.step.Renews) + 1
+			if s.step.Peelable() {
+				count = min(count, firstPeel<<min(2*s.peelings, 32))
+			}
+			s.sighted, s.marks = reader.Last(trail.Journal{Host: s.step.Host, Epoch: s.step.Epoch}, s.step.LastSeq, count)
+		}
+		return nil
+	})
+	return slices.DeleteFunc(searches, (*search).applySighted)
+}
+
+// applySighted takes the step apart as far as its trail allows, and reports whether it did.
+func (s *search) applySighted() bool {
+	for _, seen := range s.sighted {
+		s.places = append(s.places, seen.Place)
+	}
+	if !s.forLabel && s.hasAll() {
+		return s.apply()
+	}
+	s.places, s.marks = nil, nil
+	s.peelings++
+	return !s.forLabel && s.takeApart(func(part *rules.Step) []rules.Step {
+		if *part != s.step {
+			return nil
+		}
+		return part.Peel(s.sighted)
+	})
+}
+
+// hasAll reports whether the search has found just the events that its step was folded from, but for the stop.
+func (s *search) hasAll() bool {
+	n := len(s.places)
+	return n == int(s.step.Renews)+1 && s.places[0] == s.step.Place && s.places[n-1] == s.step.Until && slices.IsSorted(s.places)
 }
 
 // readings divides one cell's searches by host, if they are of few. A cell finds one host's events by
@@ -155,7 +209,7 @@ func (f Filter) widen(other Filter, alone bool) Filter {
 func (s *search) apply() (found bool) {
 	n := len(s.places)
 	if found = n == 1; !s.forLabel {
-		found = n == int(s.step.Renews)+1 && s.places[0] == s.step.Place && s.places[n-1] == s.step.Until && slices.IsSorted(s.places)
+		found = s.hasAll()
 	}
 	s.takeApart(func(part *rules.Step) []rules.Step {
 		if *part != s.step {
@@ -174,19 +228,5 @@ func (s *search) apply() (found bool) {
 		part.Flags |= rules.Vague
 		return []rules.Step{*part}
 	})
-	return found
-}
-
-// uncover takes a visitor's overtaken renews out of the steps that hide them, and reports whether there were any.
-func (b *Book) uncover(v *visitor) (found bool) {
-	for _, o := range b.overtakings.Of(&v.Key) {
-		took := v.takeApart(func(s *rules.Step) []rules.Step {
-			if s.Host != o.Host || s.Epoch != o.Epoch {
-				return nil
-			}
-			return s.Peel(o.Events)
-		})
-		found = found || took
-	}
 	return found
 }

@@ -21,6 +21,7 @@ type visitor struct {
 	arrivals []fold.Arrival
 	need     need
 	inexact  []rules.Step
+	peelings int // how often a trail has given only the end of one of those
 }
 
 func (w *worker) wait(sb *state.Sandbox, need need) {

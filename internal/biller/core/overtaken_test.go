@@ -16,7 +16,7 @@ func TestALateStopCostsTheSameHoweverManySandboxesItsHostHas(t *testing.T) {
 	testkit.Slow(t)
 	const sandboxes = 100_000
 	var took time.Duration
-	folder := billing.New(billing.Options{Cells: 1, Window: time.Hour, MaxBytes: 1 << 30}, 1).Folder()
+	folder := billing.New(billing.Options{Cells: 1, Window: time.Hour, MaxBytes: 1 << 30, TrailBytes: 1}, 1).Folder()
 	seq := event.Seq(1)
 	fold := func(kind event.Type, second, count int) {
 		for first := 0; first < count; first += 1000 {
@@ -31,8 +31,6 @@ func TestALateStopCostsTheSameHoweverManySandboxesItsHostHas(t *testing.T) {
 			took, seq = took+time.Since(began), seq+event.Seq(builder.Len())
 		}
 	}
-	fold(event.Renew, 1, 1)
-	fold(event.Renew, 0, 1) // from here on, the biller keeps the host's latest events
 	for second := range 6 {
 		fold(event.Renew, 2+second, sandboxes)
 	}

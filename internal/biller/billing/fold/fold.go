@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/trail"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
@@ -64,8 +65,8 @@ type Config struct {
 	Pool   spread.Pool
 	// Billed is the event.Time up to which the Book has taken slices.
 	Billed *atomic.Int64
-	// Overtakings is where the Folder leaves the events that a late one is placed among.
-	Overtakings *Overtakings
+	// Trails, if set, gets the places of the events, which their steps mostly hide.
+	Trails *trail.Log
 }
 
 // New returns a Folder that passes over the events before a time.
@@ -107,14 +108,13 @@ type producer struct {
 	counted              int64      // of its bytes, among the workers'
 	oldest               event.Time // no step that has yet to be filed has an earlier slice
 
-	trail trail
+	trail      *trail.Trail // nil until it is needed
+	disorderly bool         // whether one of its events has been placed before an earlier one of the same sandbox
 
 	queue  []*Batch // its part of the present Fold
 	spans  []Span   // of its part of the last
 	weight int
 }
-
-func (p *producer) bytes() int64 { return p.tracking.bytes() + p.trail.bytes() }
 
 // folder is one worker's scratch space, and its share of the open slices.
 type folder struct {
@@ -125,7 +125,6 @@ type folder struct {
 	bytes        int64      // its part of the memory in use; may be negative
 	reaps, lived float64    // for slicer.note
 
-	batch   placed   // the one that it is folding
 	desk    tracking // what it lends to a producer, or holds for one meanwhile
 	kept    []*track
 	keys    []ident.Key
@@ -136,18 +135,9 @@ type folder struct {
 	meters  []*wide.Sum
 	text    []byte // of a set
 	record  []byte
-	links   []uint32 // as in a trail
+	links   []trail.Event
 
 	lastShapes [4096]uint16 // by a hash of its sandbox, the last tracked shape that resolve has met in any batch
-}
-
-// placed is a batch's events, with their places.
-type placed struct {
-	firstSeq event.Seq
-	refs     []uint16
-	kinds    []event.Type
-	places   []event.Time
-	linked   bool // whether folder.links is for these
 }
 
 // shapeSlot is what one shape of a batch resolves to.
@@ -269,7 +259,6 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	if len(moves) > 0 {
 		places = w.places
 	}
-	w.batch = placed{batch.FirstSeq, c.Refs, c.Types, places, false}
 	for grain, tally := range c.TalliesBy(p.digest, batch.FirstSeq, w.config.GrainAt) {
 		to := from + int(tally.Events)
 		p.addSpan(w.config.windowOf(grain), batch.FirstSeq+event.Seq(from)-1, batch.FirstSeq+event.Seq(to)-1)
@@ -288,10 +277,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 		moves = w.countGuessed(d, c, moves, to)
 		from = to
 	}
-	if p.trail.wanted {
-		w.extendTrail(p)
-	}
-	w.batch = placed{}
+	w.extendTrail(p, batch, places)
 	if began != event.Unset {
 		w.lived += float64(p.keptTracks) * p.latest.Sub(began).Seconds()
 	}

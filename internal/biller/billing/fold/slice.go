@@ -105,6 +105,7 @@ func (f *Folder) Seal(start, low event.Time) *Slice {
 	if !ok {
 		return nil
 	}
+	f.forgetProducers(end)
 	var due []*producer
 	nanos := 0
 	for _, p := range f.all {
@@ -137,6 +138,21 @@ func (f *Folder) Seal(start, low event.Time) *Slice {
 	return slice
 }
 
+// forgetProducers drops the producers that have no track, and have been silent for an hour before a time.
+func (f *Folder) forgetProducers(now event.Time) {
+	f.all = slices.DeleteFunc(f.all, func(p *producer) bool {
+		if len(p.tracks) > 0 || !f.silent(p, now) {
+			return false
+		}
+		if p.trail != nil {
+			f.config.Trails.Forget(p.journal())
+		}
+		delete(f.producers, p.producerKey)
+		f.workers[0].bytes -= p.counted
+		return true
+	})
+}
+
 // silent reports whether a producer has had no event for long before a time.
 func (f *Folder) silent(p *producer, now event.Time) bool {
 	return p.latest+f.config.grain+rules.AssumedLease < now
@@ -147,7 +163,6 @@ func (w *folder) flush(p *producer, end event.Time) {
 	p.oldest = event.MaxTime
 	if w.silent(p, end) {
 		w.weed(p, func(*track) bool { return false })
-		p.trail = trail{}
 	}
 	warm.Slice(p.tracks)
 	warm.Slice(p.text)

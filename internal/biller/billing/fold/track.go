@@ -35,6 +35,8 @@ const (
 	noSlice, unknown = event.Time(-1), event.Time(-1)
 	// longestBody is where a record ends, though its slice goes on.
 	longestBody = 512
+	// lately is how far back an event may be placed for its track to expect more disorder.
+	lately = 30 * rules.Slack
 	// nap is how long a track waits for its sandbox to wake.
 	nap = 60 * rules.Slack
 )
@@ -54,7 +56,7 @@ func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []e
 		w.endStride(t, seq)
 		justRenews := kind == event.Renew && t.Equal(&shape.terms) && t.Boot == shape.boot && shape.change == rules.Change{}
 		if t.isAhead(place) {
-			w.overtake(p, t, seq+event.Seq(i), place, justRenews)
+			p.overtake(t, justRenews)
 		}
 		gap := place - t.Until
 		goesOn := t.slice == slice && gap >= 0 && t.running()
@@ -80,20 +82,19 @@ func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []e
 	w.endStrides(seq, refs)
 }
 
-// isAhead reports whether the track has an event after a place, and by no more than a trail reaches.
+// isAhead reports whether the track has an event after a place, and by no more than lately.
 func (t *track) isAhead(place event.Time) bool {
 	by := max(t.reached, t.Last()) - place
-	return by > 0 && by <= trailSpan
+	return by > 0 && by <= lately
 }
 
 // overtake readies a track for an event that is placed before some that it has had. Until the journal
 // is past those, no step hides a renew, as a stop may lie among them. Unless the event is just one more
 // renew, it may also leave the next ones with no stay, until they confirm each other.
-func (w *folder) overtake(p *producer, t *track, seq event.Seq, place event.Time, justRenews bool) {
-	p.trail.wanted = true
+func (p *producer) overtake(t *track, justRenews bool) {
+	p.disorderly = true
 	calm := max(t.reached, t.Last())
 	if !justRenews {
-		w.noteOvertaken(p, t, seq, place)
 		calm += rules.Slack + 1
 		t.mayStray = true
 	}
@@ -158,7 +159,7 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 		t.calm, t.mayStray = place+rules.Slack+1, false
 	}
 	switch {
-	case racesStop || place < t.calm && t.calm-place <= 2*trailSpan:
+	case racesStop || place < t.calm && t.calm-place <= 2*lately:
 		t.limit = 0
 	case t.lease == unknown:
 		t.limit = rules.AssumedLease + 1

@@ -271,12 +271,17 @@ type Sighting struct {
 	Place event.Time
 }
 
+// Peelable reports whether Peel can take renews off the step.
+func (s *Step) Peelable() bool {
+	return s.Renews > ShownRenews && s.Flags&^Archived == 0 && s.Marks&SomeMeters == 0
+}
+
 // Peel is Split for the end of a step, given consecutive events of its sandbox in its journal. The
 // first part may still hide renews. It returns nil unless the events show one that the step hides.
 func (s *Step) Peel(known []Sighting) []Step {
 	end := 1 + slices.IndexFunc(known, func(k Sighting) bool { return k.Seq == s.LastSeq })
 	known = known[max(end-1-int(s.Renews), 0):end]
-	if s.Renews <= ShownRenews || len(known) <= ShownRenews || s.Flags&^Archived != 0 || s.Marks&SomeMeters != 0 {
+	if len(known) <= ShownRenews || !s.Peelable() {
 		return nil
 	}
 	places := make([]event.Time, len(known))
