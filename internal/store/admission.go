@@ -46,7 +46,7 @@ func newAdmission() *admission {
 // timeout limits each pause, and not the whole. While a message is slow to arrive, arriving is
 // called every arrivingEvery.
 func (a *admission) receive(ctx context.Context, conn *link.Conn, limit int, timeout time.Duration, arriving func()) (up *wire.Up, release func(), err error) {
-	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+	if err := conn.ReadWithin(timeout); err != nil {
 		return nil, nil, err
 	}
 	size, err := conn.NextSize()

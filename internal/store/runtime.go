@@ -12,7 +12,15 @@ import (
 
 // heapLimit keeps garbage from doubling what the queues and caches hold.
 // Below it the collector is lax, since a return makes garbage of every byte that passes through.
-const heapLimit, gcPercent = 700 << 20, 300
+const heapLimit, gcPercent = 700 << 20, 400
+
+// Each collection looks at every host's connection, which is a goroutine. So with many hosts the collector gets more room,
+// and runs less often. largestRoom leaves a replica within 2 GiB.
+const roomPerGoroutine, largestRoom = 64 << 10, 1600 << 20
+
+func roomyLimit(goroutines int) int64 {
+	return min(heapLimit+int64(goroutines)*roomPerGoroutine, largestRoom)
+}
 
 // memoryNeeded is the least limit for what is live, since a limit that can barely be met makes the collector
 // run without pause, and the queues then grow. Go counts more than the heap against it: with
@@ -63,7 +71,7 @@ func FitRuntime(ctx context.Context) {
 		time.Sleep(fitEvery)
 		elapsed := time.Since(began)
 		used = usage()
-		if limit := max(heapLimit, memoryNeeded()&^(limitStep-1)); limits && limit != debug.SetMemoryLimit(-1) {
+		if limit := max(roomyLimit(runtime.NumGoroutine()), memoryNeeded()) &^ (limitStep - 1); limits && limit != debug.SetMemoryLimit(-1) {
 			debug.SetMemoryLimit(limit)
 		}
 		fit.wrote(used.written - before.written)

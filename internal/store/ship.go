@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -66,55 +65,71 @@ func (s *server) permits(conn *link.Conn, peer link.Peer, hello *wire.Hello) boo
 	return err == nil
 }
 
-// converse runs a session, and reports whether it has left the connection fit to be an idle connection. This
-// goroutine writes, and another reads.
+// converse runs a session, and reports whether it has left the connection fit to be an idle connection.
+// This goroutine reads, and the outbox's goroutines write.
 func (s *server) converse(ctx context.Context, conn *link.Conn, peer link.Peer, hello *wire.Hello) (idle bool) {
-	box := &mailbox{wake: make(chan struct{}, 1)}
+	writer := &sessionWriter{server: s, conn: conn, peer: peer, answer: make(chan *wire.Down, 1)}
+	answered, box := writer.answer, s.outbox.NewBox(writer.write)
 	var session *intake.Session // only on the loop
-	if !s.replica.Do(func(now clock.Now) { session = s.core.Open(hello, peer.Name, box.put, now) }) {
+	if !s.replica.Do(func(now clock.Now) { session = s.core.Open(hello, peer.Name, box.Put, now) }) {
 		return false
 	}
 	defer s.replica.Do(func(clock.Now) { s.core.Close(session) })
 
-	var reading sync.WaitGroup
-	defer reading.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	welcomed := false
-	defer func() {
-		if !idle {
-			_ = conn.Close() // which ends the reading
-		}
-	}()
-	var members []string // as the host last heard them
-	for down := box.take(ctx); down != nil; down = box.take(ctx) {
-		if down.Refusal != nil {
-			sent := s.refused(peer, conn, down)
-			if sent && welcomed {
-				select {
-				case <-ctx.Done():
-				case <-time.After(refusalTimeout):
-				}
-			}
-			return sent && !welcomed && down.Refusal.Kind == wire.RefusalKind_REFUSAL_NOT_LEADER
-		}
-		if present := s.replica.Status().Replicas; welcomed && !slices.Equal(present, members) {
-			down.Replicas, members = present, present
-		}
-		if send(conn, down) != nil {
-			return false
-		}
-		if w := down.Welcome; w != nil {
-			welcomed, members = true, w.Replicas
-			checker := intake.NewChecker(event.Producer{Host: hello.Host, Epoch: event.Epoch(w.Epoch)}, s.replica.Identity().Window)
-			checker.Reserve, checker.Retain = s.reserve, s.Retain
-			reading.Go(func() {
-				defer cancel()
-				s.readBatches(ctx, conn, checker, session)
-			})
-		}
+	var answer *wire.Down
+	select {
+	case answer = <-answered:
+	case <-ctx.Done():
 	}
+	if answer.GetWelcome() == nil {
+		return answer.GetRefusal().GetKind() == wire.RefusalKind_REFUSAL_NOT_LEADER
+	}
+	checker := intake.NewChecker(event.Producer{Host: hello.Host, Epoch: event.Epoch(answer.Welcome.Epoch)}, s.replica.Identity().Window)
+	checker.Reserve, checker.Retain = s.reserve, s.Retain
+	s.readBatches(ctx, conn, checker, session)
 	return false
+}
+
+// sessionWriter sends one session's messages.
+type sessionWriter struct {
+	server *server
+	conn   *link.Conn
+	peer   link.Peer
+	// answer gets the welcome or refusal once that has been sent, or nil if the connection has failed first. It is nil afterwards.
+	answer chan *wire.Down
+	// members is the replicas as the host last heard them.
+	members []string
+}
+
+func (w *sessionWriter) write(down *wire.Down) {
+	switch {
+	case !w.send(down):
+		_ = w.conn.Close() // which ends the reading
+		w.answered(nil)
+	case down.Refusal != nil && w.answer == nil:
+		time.AfterFunc(refusalTimeout, func() { _ = w.conn.Close() })
+	case down.Refusal != nil, down.Welcome != nil:
+		w.answered(down)
+	}
+}
+
+func (w *sessionWriter) send(down *wire.Down) (sent bool) {
+	if down.Refusal != nil {
+		return w.server.refused(w.peer, w.conn, down)
+	}
+	if down.Welcome != nil {
+		w.members = down.Welcome.Replicas
+	} else if present := w.server.replica.Status().Replicas; w.answer == nil && !slices.Equal(present, w.members) {
+		down.Replicas, w.members = present, present
+	}
+	return send(w.conn, down) == nil
+}
+
+func (w *sessionWriter) answered(down *wire.Down) {
+	if w.answer != nil {
+		w.answer <- down
+		w.answer = nil
+	}
 }
 
 func mayShip(peer link.Peer, hello *wire.Hello) error {
@@ -168,50 +183,8 @@ func (s *server) refused(peer link.Peer, conn *link.Conn, down *wire.Down) bool 
 }
 
 func send(conn *link.Conn, down *wire.Down) error {
-	if err := conn.SetWriteDeadline(time.Now().Add(shipTimeout)); err != nil {
+	if err := conn.WriteWithin(shipTimeout); err != nil {
 		return err
 	}
 	return conn.Send(down)
-}
-
-// mailbox carries messages from the loop to a connection, and never makes the loop wait. It holds
-// three at most: the welcome, the newest standing, and a refusal.
-type mailbox struct {
-	wake chan struct{}
-
-	mu      sync.Mutex
-	waiting []*wire.Down
-}
-
-func (m *mailbox) put(down *wire.Down) {
-	m.mu.Lock()
-	if n := len(m.waiting); n > 0 && m.waiting[n-1].Welcome == nil && down.Refusal == nil {
-		m.waiting = m.waiting[:n-1]
-	}
-	m.waiting = append(m.waiting, down)
-	m.mu.Unlock()
-	select {
-	case m.wake <- struct{}{}:
-	default:
-	}
-}
-
-// take waits for the next message, and returns nil if ctx ends first.
-func (m *mailbox) take(ctx context.Context) (down *wire.Down) {
-	for {
-		m.mu.Lock()
-		if len(m.waiting) > 0 {
-			down = m.waiting[0]
-			m.waiting = slices.Delete(m.waiting, 0, 1)
-		}
-		m.mu.Unlock()
-		if down != nil {
-			return down
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-m.wake:
-		}
-	}
 }

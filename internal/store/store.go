@@ -21,6 +21,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/feed"
 	"github.com/larchpoint/plimsoll/internal/store/herald"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/store/outbox"
 	"github.com/larchpoint/plimsoll/internal/store/replica"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -58,6 +59,7 @@ type server struct {
 	progress  atomic.Pointer[progress]
 	load      atomic.Pointer[intake.Load] // as watch last saw it; nil at first
 	admission *admission
+	outbox    outbox.Outbox
 	herald    herald.Herald
 	canary    canary
 	reserve   int64
@@ -179,7 +181,7 @@ func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	s.replica.Mount(mux)
 	feed.Mount(mux, source{s.replica, s})
-	link.Handle(mux, wire.ShipService, s.ship, link.Host, link.Operator)
+	link.HandleMany(mux, wire.ShipService, s.ship, link.Host, link.Operator)
 	s.replica.Members().Handle(mux, carriedService, s.shipCarried)
 	s.mountAPI(mux)
 	s.mountDropped(mux)

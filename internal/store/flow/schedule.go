@@ -93,3 +93,10 @@ func (s *Schedule) BoundsEvery() time.Duration {
 	}
 	return UsualBoundsEvery
 }
+
+// EventsEvery is the least time between entries that have live events. Every replica pays for each entry, so in a
+// paced cell the stragglers of a burst share one.
+func (s *Schedule) EventsEvery() time.Duration { return min(s.pacer.stride/2, beat) }
+
+// RequestsEvery is the least time before an entry that has only requests. In a paced cell, they mostly go with the next beat's events.
+func (s *Schedule) RequestsEvery() time.Duration { return min(s.pacer.stride, beat) }

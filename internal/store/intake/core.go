@@ -133,10 +133,12 @@ type leaderTerm struct {
 	ready, deferred []*Session
 	queuedBytes     int
 	// urgent is true if something other than a bound is queued.
-	urgent   bool
-	burst    flow.Burst
-	schedule flow.Schedule
-	backlog  flow.Backlog[*Session]
+	urgent bool
+	// overflowed is true if the last entry that took batches had no room for some live ones.
+	overflowed bool
+	burst      flow.Burst
+	schedule   flow.Schedule
+	backlog    flow.Backlog[*Session]
 	space
 
 	salvager *recovery.Salvager

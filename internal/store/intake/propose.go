@@ -62,8 +62,8 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	idle := now.Boot - t.proposedAt
 	newLife := t.head.Life() == nil || t.head.Life().Id != c.id.Life
 	overdue := idle >= clockEvery || idle >= idleEvery && len(t.head.Minimum()) == 0
-	due := !t.burst.Gathering(now) && (t.boundsDue(now) || t.urgent && t.room == ample) ||
-		idle >= requestsEvery && len(t.requests) > 0 ||
+	due := !t.burst.Gathering(now) && (t.boundsDue(now) || t.urgent && t.room == ample && t.entryDue(idle)) ||
+		idle >= max(requestsEvery, t.schedule.RequestsEvery()) && len(t.requests) > 0 ||
 		c.backlogDue(now) || c.nextSilent(now) != nil
 	if !newLife && !overdue && !due && p.Salvage == nil && p.Kept == nil {
 		return nil
@@ -97,6 +97,11 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	f.placeCopies(t.copies, data)
 	t.flights, t.proposedAt = append(t.flights, f.flight), now.Boot
 	return data
+}
+
+// entryDue reports whether queued events may have an entry, this long after the last one. Those that did not fit in that one do not wait.
+func (t *leaderTerm) entryDue(idle time.Duration) bool {
+	return idle >= t.schedule.EventsEvery() || t.overflowed
 }
 
 // boundsDue reports whether what is queued may have an entry, even if it is only bounds.
@@ -138,6 +143,7 @@ func (c *Core) takeBatches(d *filling) {
 	c.takeBacklog(d)
 	c.reviewDeferred()
 	t.urgent = len(t.ready) > 0
+	t.overflowed = t.urgent
 }
 
 func (c *Core) offersLive(s *Session) bool { return c.mayLand(s) && !s.queue[0].Backlog }

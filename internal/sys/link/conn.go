@@ -9,7 +9,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -39,6 +38,8 @@ var (
 type Conn struct {
 	socket net.Conn
 	in     *bufio.Reader
+
+	readBy, writeBy looseDeadline
 }
 
 // Send sends a message.
@@ -150,12 +151,6 @@ func (c *Conn) recvBytes(buf []byte, from io.Reader) ([]byte, error) {
 	}
 	return buf, nil
 }
-
-// SetReadDeadline limits receives.
-func (c *Conn) SetReadDeadline(t time.Time) error { return c.socket.SetReadDeadline(t) }
-
-// SetWriteDeadline limits sends.
-func (c *Conn) SetWriteDeadline(t time.Time) error { return c.socket.SetWriteDeadline(t) }
 
 // Close ends the stream and any send or receive that is waiting.
 func (c *Conn) Close() error {

@@ -26,7 +26,7 @@ func frameOf(parts ...[]byte) []byte {
 }
 
 func receive(data []byte) ([]byte, error) {
-	return (&Conn{&tape{}, bufio.NewReader(bytes.NewReader(data))}).RecvBytes(nil)
+	return (&Conn{socket: &tape{}, in: bufio.NewReader(bytes.NewReader(data))}).RecvBytes(nil)
 }
 
 func TestDamagedAndOversizeFramesAreRefused(t *testing.T) {

@@ -71,7 +71,7 @@ func (n *Net) Listen(addr string) (net.Listener, error) {
 func (n *Net) Serve(ctx context.Context, l net.Listener, handler http.Handler) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := &serving{net: n, handler: handler, limit: n.MaxConnections(), loopback: IsLoopback(l.Addr().String())}
+	s := &serving{ctx: ctx, net: n, handler: handler, limit: n.MaxConnections(), loopback: IsLoopback(l.Addr().String())}
 	if n.keys != nil && l.Addr().Network() != "unix" {
 		defer n.reviewer.listen()()
 	}
@@ -82,7 +82,7 @@ func (n *Net) Serve(ctx context.Context, l net.Listener, handler http.Handler) e
 		},
 		DisableGeneralOptionsHandler: true, // every request must pass the handler
 
-		BaseContext:    func(net.Listener) context.Context { return ctx },
+		BaseContext:    func(net.Listener) context.Context { return context.WithValue(ctx, servingKey{}, s) },
 		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
@@ -100,19 +100,39 @@ func (n *Net) Serve(ctx context.Context, l net.Listener, handler http.Handler) e
 		err = errors.Join(err, server.Close())
 	}
 	s.running.Lock()
+	s.detached.Wait()
 	return err
 }
 
-type connKey struct{}
+type (
+	connKey    struct{}
+	servingKey struct{}
+)
 
 // serving applies one listener's limits and checks around its handler.
 type serving struct {
+	ctx      context.Context // ends when the server stops
 	net      *Net
 	handler  http.Handler
 	loopback bool
 	limit    int64
 	open     atomic.Int64 // connections and streams
 	running  sync.RWMutex // each running handler holds it for reading
+	detached sync.WaitGroup
+}
+
+// detach goes on with a handler's stream on a new goroutine, which counts against the limit, and which Serve waits for.
+func (s *serving) detach(serve func(context.Context), path string) {
+	s.open.Add(1)
+	s.detached.Go(func() {
+		defer s.open.Add(-1)
+		defer func() {
+			if cause := recover(); cause != nil {
+				slog.Error("a stream's handler panicked", "path", path, "panic", cause, "stack", string(debug.Stack()))
+			}
+		}()
+		serve(s.ctx)
+	})
 }
 
 func (s *serving) ServeHTTP(w http.ResponseWriter, r *http.Request) {

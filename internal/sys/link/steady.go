@@ -9,7 +9,7 @@ import (
 // RecvSteadily is Recv for a message that may take any time, as long as no pause in it is as long
 // as idle. It calls arrived after each run of bytes, and replaces the read deadline.
 func (c *Conn) RecvSteadily(m proto.Message, idle time.Duration, arrived func()) error {
-	if err := c.SetReadDeadline(time.Now().Add(idle)); err != nil {
+	if err := c.ReadWithin(idle); err != nil {
 		return err
 	}
 	return c.recv(m, steadyReader{c, idle, arrived})
@@ -27,5 +27,5 @@ func (r steadyReader) Read(p []byte) (int, error) {
 		return n, err
 	}
 	r.arrived()
-	return n, r.conn.SetReadDeadline(time.Now().Add(r.idle))
+	return n, r.conn.ReadWithin(r.idle)
 }

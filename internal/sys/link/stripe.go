@@ -52,7 +52,7 @@ func (n *Net) dialStriped(ctx context.Context, addr, service string) (*Conn, err
 
 func widen(conns []*Conn) *Conn {
 	socket := &striped{Conn: conns[0].socket, conns: conns}
-	return &Conn{socket, bufio.NewReader(socket)}
+	return &Conn{socket: socket, in: bufio.NewReader(socket)}
 }
 
 // striped is several connections as one.

@@ -54,7 +54,7 @@ func (n *Net) dialStream(ctx context.Context, addr, service, stripe string) (*Co
 	if err != nil {
 		return nil, unreachable(addr, err)
 	}
-	conn := &Conn{socket, bufio.NewReader(socket)}
+	conn := &Conn{socket: socket, in: bufio.NewReader(socket)}
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
 	err = conn.upgrade(ctx, n.URL(addr, streamPath+service), stripe)
 	if !keep() {
@@ -96,28 +96,65 @@ func Handle(mux *http.ServeMux, service string, serve func(context.Context, *Con
 	mux.HandleFunc("GET "+streamPath+service, Require(upgradeTo(serve), roles...))
 }
 
+// HandleMany is Handle for a service that has thousands of streams, none of them wide. Each is served on a new goroutine once
+// its request has ended. That frees the HTTP server's buffers, and a stack that the handshake has made deep.
+func HandleMany(mux *http.ServeMux, service string, serve func(context.Context, *Conn, Peer), roles ...Role) {
+	mux.HandleFunc("GET "+streamPath+service, Require(func(w http.ResponseWriter, r *http.Request) {
+		conn, peer := acceptStream(w, r), PeerOf(r)
+		if conn == nil {
+			return
+		}
+		if conn.in.Buffered() == 0 {
+			size := plainBufferBytes
+			if r.TLS != nil {
+				size = headerBytes
+			}
+			conn.in = bufio.NewReaderSize(conn.socket, size)
+		}
+		r.Context().Value(servingKey{}).(*serving).detach(func(ctx context.Context) {
+			defer conn.Close()
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			serve(ctx, conn, peer)
+		}, r.URL.Path)
+	}, roles...))
+}
+
+// plainBufferBytes is how far a stream reads ahead without TLS, which has a buffer of its own.
+const plainBufferBytes = 4 << 10
+
 func upgradeTo(serve func(context.Context, *Conn, Peer)) http.HandlerFunc {
 	wide := &gatherer{waiting: map[wideKey]*gathering{}}
 	return func(w http.ResponseWriter, r *http.Request) {
-		if asked := r.Header.Get("Upgrade"); asked != protocol {
-			httpapi.Fail(w, cell.Errorf(cell.Invalid, "this release speaks the stream protocol %s, not %.40q", protocol, asked))
-			return
-		}
 		stripe, err := parseStripe(r.Header.Get(stripeHeader), PeerOf(r))
 		if err != nil {
 			httpapi.Fail(w, err)
 			return
 		}
-		socket, buffered, err := http.NewResponseController(w).Hijack()
-		if err != nil {
-			httpapi.Fail(w, err)
+		conn := acceptStream(w, r)
+		if conn == nil {
 			return
 		}
-		conn := &Conn{meterOf(socket).Conn, buffered.Reader}
 		defer conn.Close()
 		defer context.AfterFunc(r.Context(), func() { conn.Close() })()
-		if _, err := io.WriteString(socket, switching); errors.Join(err, socket.SetDeadline(time.Time{})) == nil {
-			wide.serve(r.Context(), stripe, conn, func(conn *Conn) { serve(r.Context(), conn, PeerOf(r)) })
-		}
+		wide.serve(r.Context(), stripe, conn, func(conn *Conn) { serve(r.Context(), conn, PeerOf(r)) })
 	}
+}
+
+// acceptStream takes over a request's connection. If it returns nil, it has answered the request or closed the connection.
+func acceptStream(w http.ResponseWriter, r *http.Request) *Conn {
+	if asked := r.Header.Get("Upgrade"); asked != protocol {
+		httpapi.Fail(w, cell.Errorf(cell.Invalid, "this release speaks the stream protocol %s, not %.40q", protocol, asked))
+		return nil
+	}
+	socket, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		httpapi.Fail(w, err)
+		return nil
+	}
+	conn := &Conn{socket: meterOf(socket).Conn, in: buffered.Reader}
+	if _, err := io.WriteString(socket, switching); errors.Join(err, socket.SetDeadline(time.Time{})) != nil {
+		conn.Close()
+		return nil
+	}
+	return conn
 }
