@@ -98,5 +98,5 @@ func (s *Schedule) BoundsEvery() time.Duration {
 // paced cell the stragglers of a burst share one.
 func (s *Schedule) EventsEvery() time.Duration { return min(s.pacer.stride/2, beat) }
 
-// RequestsEvery is the least time before an entry that has only requests. In a paced cell, they mostly go with the next beat's events.
-func (s *Schedule) RequestsEvery() time.Duration { return min(s.pacer.stride, beat) }
+// GrantsEvery is the least time before an entry that only changes grants.
+func (s *Schedule) GrantsEvery() time.Duration { return min(s.pacer.stride, beat) }

@@ -23,8 +23,10 @@ const (
 // request is a change that waits for the next entry. If run fails it has changed nothing.
 // done is called once: with run's error, when the entry has been applied, or when the term ends.
 type request struct {
-	run  func(*draft.Draft) error
-	done func(error, clock.Now)
+	// ofGrants is true for a host's change of its grants.
+	ofGrants bool
+	run      func(*draft.Draft) error
+	done     func(error, clock.Now)
 }
 
 func (c *Core) submit(r request, now clock.Now) {
@@ -58,7 +60,7 @@ func (c *Core) takeRequests(d *filling) {
 // change submits an operator's request. Each is idempotent, so after cell.Unavailable, which
 // leaves open whether it was made, the caller can ask again.
 func (c *Core) change(run func(*draft.Draft) error, done func(error), now clock.Now) {
-	c.submit(request{run, func(err error, _ clock.Now) { done(err) }}, now)
+	c.submit(request{run: run, done: func(err error, _ clock.Now) { done(err) }}, now)
 }
 
 // Fence asks a producer to seal and land its journal. It stays in the minimum until then.

@@ -41,6 +41,7 @@ func (c *Core) changeGrants(s *Session, change *wire.GrantChange, now clock.Now)
 	}
 	answer := &wire.GrantAnswer{Changes: s.grants.received}
 	c.submit(request{
+		ofGrants: true,
 		run: func(d *draft.Draft) error {
 			if err := s.mayChange(); err != nil {
 				return err

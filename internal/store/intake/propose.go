@@ -2,6 +2,7 @@ package intake
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -63,7 +64,7 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	newLife := t.head.Life() == nil || t.head.Life().Id != c.id.Life
 	overdue := idle >= clockEvery || idle >= idleEvery && len(t.head.Minimum()) == 0
 	due := !t.burst.Gathering(now) && (t.boundsDue(now) || t.urgent && t.room == ample && t.entryDue(idle)) ||
-		idle >= max(requestsEvery, t.schedule.RequestsEvery()) && len(t.requests) > 0 ||
+		t.requestsDue(idle) ||
 		c.backlogDue(now) || c.nextSilent(now) != nil
 	if !newLife && !overdue && !due && p.Salvage == nil && p.Kept == nil {
 		return nil
@@ -102,6 +103,16 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 // entryDue reports whether queued events may have an entry, this long after the last one. Those that did not fit in that one do not wait.
 func (t *leaderTerm) entryDue(idle time.Duration) bool {
 	return idle >= t.schedule.EventsEvery() || t.overflowed
+}
+
+// requestsDue reports whether the waiting requests may have an entry of their own, this long after the last one.
+// A large cell changes grants all the time, so a few such changes wait for the next beat's events.
+func (t *leaderTerm) requestsDue(idle time.Duration) bool {
+	const few = 128
+	if idle < requestsEvery || len(t.requests) == 0 {
+		return false
+	}
+	return idle >= t.schedule.GrantsEvery() || len(t.requests) > few || slices.ContainsFunc(t.requests, func(r request) bool { return !r.ofGrants })
 }
 
 // boundsDue reports whether what is queued may have an entry, even if it is only bounds.

@@ -5,7 +5,7 @@
 //
 //  1. Put never waits for a connection.
 //  2. A box's messages are written one at a time and in order. A welcome or a refusal is never dropped.
-//  3. Writes that block delay other boxes by twice helpAfter for each doubling of their number.
+//  3. Writes that block delay other boxes by helpAfter for each doubling of their number.
 package outbox
 
 import (
@@ -25,8 +25,8 @@ type Outbox struct {
 	// waiting has the boxes that have a message and no writer, in order of arrival.
 	waiting []*Box
 	writers int
-	// moved is true if a writer has taken a box since help last looked, and watching is true while help is due.
-	moved, watching bool
+	// watching is true while a call of help is due.
+	watching bool
 }
 
 // Box has the messages for one session. It holds three at most: the welcome, the newest standing, and a refusal.
@@ -75,7 +75,7 @@ func (o *Outbox) start(writers int) {
 	}
 }
 
-// help adds a writer if boxes still wait. If every writer is blocked, it doubles them.
+// help doubles the writers if boxes still wait.
 func (o *Outbox) help() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -83,12 +83,7 @@ func (o *Outbox) help() {
 	if !o.watching {
 		return
 	}
-	if o.moved {
-		o.start(1)
-	} else {
-		o.start(min(o.writers, len(o.waiting)))
-	}
-	o.moved = false
+	o.start(min(o.writers, len(o.waiting)))
 	time.AfterFunc(helpAfter, o.help)
 }
 
@@ -117,6 +112,5 @@ func (o *Outbox) next(written *Box) (*Box, *wire.Down) {
 	o.waiting[0], o.waiting = nil, o.waiting[1:]
 	down := b.messages[0]
 	b.messages = slices.Delete(b.messages, 0, 1)
-	o.moved = true
 	return b, down
 }
