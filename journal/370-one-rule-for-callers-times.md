@@ -32,7 +32,7 @@ So most marks are on events that were placed rightly. After a step back of an ho
 
 ## Evidence
 
-At level 2 the simulation no longer excuses a time that two clocks showed unless the event is listed. `TestBoots` also fails if a host with one journal and a right clock has a mark. Its six suites passed on 6,800 seeds from 7800000.
+At level 2 the simulation no longer excuses a time that two clocks showed unless the event is listed. `TestBoots` also fails if a host with one journal and a right clock has a mark. Its six suites passed on 6,800 seeds from 7800000. It catches a planted append that marks nothing at seed 52. It missed a planted lack of the second judgement in 600 seeds, which a scripted test catches.
 
 The black-box check had misplaced six events with seed 92102. That record is gone, and a seed does not fix the timing. Two more runs misplaced seven and five, and the bills listed them all. Of the eight that the verdicts print, seven were dated 90 s ahead of a right clock, and one 8 s behind a clock that was an hour fast. Each was corrected by two hours, as for a reading of an earlier clock that was that fast, which is bug 770.
 
@@ -40,4 +40,4 @@ The black-box check had misplaced six events with seed 92102. That record is gon
 
 - Level 1, and a host of release 0.3, have no mark.
 - A wrong clock that came and went while no journal looked leaves no trace. Nor does an original that landed nothing after its copy was made. Marking those cases would mark every late event of every healthy host.
-- A clock whose record a full or damaged disk has lost, or that 64 later clocks have displaced, is no rival. The simulation still excuses the first two. A journal could note that it has forgotten something, and that was not built.
+- A wrong clock that a full or failing disk could not record before a restart leaves no trace either. The simulation's excuse for that also covers a damaged record, though the journal now marks late times after such damage.

@@ -93,6 +93,9 @@ func (j *Journal) noteWall(now clock.Now) {
 	if !at.unchecked && !slices.ContainsFunc(s.List, func(p spell) bool { return p.Shift == nil }) {
 		changed = s.checkWalls(clock.OffsetOf(at.time, now.Boot)) || changed
 	}
+	if !at.unchecked && s.LostUntil == event.MaxTime {
+		s.LostUntil, changed = at.time, true
+	}
 	switch s.newWalls = s.newWalls || changed; {
 	case !s.newWalls || len(s.Walls) == 1 && !newBoots || j.lock == nil: // the mark has the first, and a closed journal writes nothing
 	case j.state.Epoch == 0: // there is no floor to name a spell by, so they stay new

@@ -25,6 +25,7 @@ type spellFiles struct {
 	path, spare string
 	spareUsed   bool  // it may have content that the other file lacks
 	copied      bool  // it had a copy when it was read
+	damaged     bool  // the first file had content when it was read, and no copy was intact
 	nextHalf    int64 // the other has the newest content
 }
 
@@ -56,6 +57,7 @@ func (f *spellFiles) read() (newest []byte, err error) {
 			f.copied, f.nextHalf = true, int64(i%2)
 		}
 	}
+	f.damaged = newest == nil && len(files[0]) > 0
 	return newest, nil
 }
 

@@ -82,6 +82,8 @@ type spells struct {
 
 	Boots    boots.Table `json:"boots,omitzero"`
 	Unlisted unlisted    `json:"unlisted,omitzero"`
+	// LostUntil is when damage was found to have taken the earlier walls, or Unset. It is MaxTime until the time is known.
+	LostUntil event.Time `json:"lost_until,omitzero"`
 
 	files       spellFiles
 	bootID      string
@@ -210,6 +212,9 @@ func (s *spells) read() error {
 	}
 	if decodeUpTo(spellsVersion, data, s) != nil {
 		s.List, s.Last, s.Aliases, s.Walls, s.Aside, s.Unlisted, s.Boots = nil, event.Unset, nil, nil, aside{}, unlisted{}, nil
+	}
+	if s.files.damaged {
+		s.LostUntil = event.MaxTime
 	}
 	if s.newNames = s.files.spareUsed; !s.files.spareUsed && !s.files.copied { // what only the spare has may not have been synced
 		s.files.reserve(data)

@@ -27,11 +27,11 @@ type bareTime struct {
 	prompt        bool       // the wall clock showed about the given time at the append
 }
 
-// suspectsAClock reports whether any clock of the host is known to have been wrong, or was watched by another journal.
+// suspectsAClock reports whether any clock of the host is known to have been wrong, or is not on its record.
 // If not, every bare time is true.
 func (j *Journal) suspectsAClock() bool {
 	wrong := func(w wall) bool { return !w.Offset.Within(j.opt.MaxSkew, w.Kept) }
-	return j.recalled.OtherFound != event.Unset || slices.ContainsFunc(j.spells.Walls, wrong)
+	return j.unseenUntil() != event.Unset || slices.ContainsFunc(j.spells.Walls, wrong)
 }
 
 // isUnsure is the rule. A prompt time can have come from any clock that showed it. Any other time can also have been worked
@@ -65,10 +65,17 @@ func (j *Journal) isUnsure(t bareTime) bool {
 	})
 }
 
-// mayBeOfUnseenClock reports whether a time that is not prompt can have been read while another journal watched the host's
-// clock. That clock can have shown anything.
+// unseenUntil is when the journal last found that its record of the host's clocks has a gap, or Unset. Either another
+// journal watched the clock, or the record was damaged.
+func (j *Journal) unseenUntil() event.Time { return max(j.recalled.OtherFound, j.spells.LostUntil) }
+
+// mayBeOfUnseenClock reports whether a time that is not prompt can have been read from a clock of which the journal has
+// no record. That clock can have shown anything.
 func (j *Journal) mayBeOfUnseenClock(t bareTime) bool {
-	found := j.recalled.OtherFound
+	if all := j.spells.Walls; len(all) > 0 && all[0].From > 0 && t.billed < all[0].Kept.At(all[0].From+j.opt.maxLate()) {
+		return true // later clocks have displaced the first of that boot
+	}
+	found := j.unseenUntil()
 	if found == event.Unset || t.billed > found.Add(j.opt.maxLate()) {
 		return false
 	}

@@ -1,0 +1,50 @@
+package journal
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+func TestP9ATimeFromAClockThatTheJournalHasForgottenIsMarked(t *testing.T) {
+	for name, forget := range map[string]func(*away){
+		"damaged": func(a *away) {
+			a.disk.Crash()
+			for _, file := range []string{spellsFile, spareFile} {
+				a.must(disk.Replace(a.disk, filepath.Join(a.options.Dir, file), []byte("damaged")))
+			}
+			a.reopen()
+		},
+		"displaced": func(a *away) {
+			for i := range maxWalls {
+				a.now.Wall = a.truth.Add(time.Duration(1-i%2) * 1000 * time.Hour)
+				a.wait(time.Second)
+				a.NoteAlive(a.now)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newTracked(t, 1)
+			a.now.Wall = a.truth.Add(-time.Hour)
+			a.wait(time.Second)
+			a.NoteAlive(a.now)
+			late := dated(about(event.Claim, "sb"), a.now.Wall)
+			a.now.Wall = a.truth
+			a.NoteAlive(a.now)
+			forget(a)
+			a.must(a.settle())
+			a.save(late)
+			if events, _ := a.shipped(0); !events[0].Guessed {
+				t.Errorf("the event ships as %+v", events[0])
+			}
+			a.wait(time.Hour)
+			a.save(dated(about(event.Renew, "sb"), a.truth.Add(-time.Minute)))
+			if events, _ := a.shipped(1); name == "damaged" && events[0].Guessed {
+				t.Error("a time from long after the damage is marked")
+			}
+		})
+	}
+}
