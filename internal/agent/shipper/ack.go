@@ -42,14 +42,14 @@ func (s *Shipper) beforeDrop(wait time.Duration) time.Duration {
 	return longest - wait%longest
 }
 
-// unconfirmed returns the events of the present epoch, saved or yet to be, of which no caller can have been told that they are saved.
+// neverOwed returns the events of the present epoch, saved or yet to be, that either are in the cell or were never confirmed.
 // A recovered cell can lack events that had landed, so there the answer is none until the store says otherwise.
-func (s *Shipper) unconfirmed() runs.Ranges {
+func (s *Shipper) neverOwed() runs.Ranges {
 	if s.j != s.own || !s.own.AcksLanded() || !s.findings.hasConfirmed {
 		return nil
 	}
 	confirmed := max(s.own.State().Enrolment.Ack.SavedLocally, s.own.Reached())
-	return runs.Between(confirmed, runs.End).Without(s.findings.landed)
+	return runs.Between(confirmed, runs.End)
 }
 
 // A change of mode takes a new epoch, and the old epoch lands whole first. A busy host always has some event on its way,

@@ -71,7 +71,7 @@ func (s *Shipper) plan() (*journal.Enrolment, error) {
 	}
 	plan := journal.Plan{Life: f.life, Least: f.published, Carry: own.Carry, Keep: own.Keep}
 	plan.Branch = &journal.Branch{Epoch: own.Epoch, Seq: own.Carry[0].After}
-	plan.Forsake = unreadable.Within(s.unconfirmed()).Without(j.State().Enrolment.Disputed) // a repeat's id must stay known
+	plan.Forsake = unreadable.Within(s.neverOwed()).Without(f.landed).Without(j.State().Enrolment.Disputed) // a repeat's id must stay known
 	earlier, from, err := s.planEarlier()
 	switch {
 	case errors.Is(err, journal.ErrSurveying), err != nil && len(own.Carry.Through(j.State().Carried)) == 0: // or the carried events can go first

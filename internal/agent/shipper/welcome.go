@@ -244,7 +244,7 @@ func (s *Shipper) finished(w *wire.Welcome, st *wire.Standing) bool {
 // witnessSawMore reports whether the epoch has left or was closed without events that this journal is known to lack.
 func (s *Shipper) witnessSawMore(w *wire.Welcome, st *wire.Standing) bool {
 	lacked := runs.Between(event.Seq(st.Seq), s.j.State().Enrolment.Witnessed)
-	return w.Role == wire.Role_ROLE_GUEST && len(lacked.Without(s.unconfirmed())) > 0
+	return w.Role == wire.Role_ROLE_GUEST && len(lacked.Without(s.neverOwed())) > 0
 }
 
 // findLimit lowers the limit to before the first event that cannot be sent under the welcomed epoch.
