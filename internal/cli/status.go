@@ -77,7 +77,7 @@ func (r *statusReport) printParts(table io.Writer) {
 		}
 	}
 	if h := r.Hosts; h != nil {
-		fmt.Fprintf(table, "Hosts\t%d live and %d fenced, of which %d connected; %d retired, %d lost\n", h.Live, h.Fenced, h.Connected, h.Retired, h.Lost)
+		fmt.Fprintf(table, "Hosts\t%d live and %d fenced, of which %d connected; %d retired, %d lost, %d dropped\n", h.Live, h.Fenced, h.Connected, h.Retired, h.Lost, h.Dropped)
 	}
 	printVersions(table, survey.Cell(*r))
 	if words := shortOfRoom[r.Room]; words != "" {

@@ -141,6 +141,12 @@ groups:
         annotations:
           summary: "{{ $labels.cell }} is refusing a host ({{ $labels.kind }})."
           action: The replicas' logs name the host and the cause.
+      - alert: PlimsollHostsDropped
+        expr: max by (cell) (increase(plimsoll_store_drops_total[10m])) > max by (cell) (plimsoll_store_producers) / 100
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cell }} has dropped over 1% of its hosts, so its bills lack any usage that those had not confirmed."
+          action: Run `plimsoll host list --state dropped`. If those hosts are alive, mend their links or raise --fence-after.
       - alert: PlimsollCertificateExpiring
         expr: plimsoll_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

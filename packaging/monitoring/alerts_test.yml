@@ -334,6 +334,21 @@ tests:
       - {eval_time: 271m, alertname: PlimsollBillUnresolved}
 
   - interval: 1m
+    input_series: # one cell loses a host now and then, and another a rack at once
+      - {series: 'plimsoll_store_drops_total{cell="c1",instance="a"}', values: 0+1x40}
+      - {series: 'plimsoll_store_producers{cell="c1",instance="a"}', values: 5000x40}
+      - {series: 'plimsoll_store_drops_total{cell="c2",instance="b"}', values: 0x19 80x20}
+      - {series: 'plimsoll_store_producers{cell="c2",instance="b"}', values: 5000x40}
+    alert_rule_test:
+      - eval_time: 22m
+        alertname: PlimsollHostsDropped
+        exp_alerts:
+          - exp_labels: {cell: c2, severity: warning}
+            exp_annotations:
+              summary: c2 has dropped over 1% of its hosts, so its bills lack any usage that those had not confirmed.
+              action: Run `plimsoll host list --state dropped`. If those hosts are alive, mend their links or raise --fence-after.
+      - {eval_time: 35m, alertname: PlimsollHostsDropped}
+  - interval: 1m
     input_series: # a window with a loss closes at 150m: under one biller that is watched, and just before another restarts
       - {series: 'plimsoll_biller_losses_total{instance="watched"}', values: 0x149 1x131}
       - {series: 'plimsoll_biller_loss_timestamp_seconds{instance="watched"}', values: 0x149 9000x131}

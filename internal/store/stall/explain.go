@@ -111,6 +111,9 @@ func (v *View) explainAbsence(p *ledger.Producer) cell.Holder {
 	h := cell.Holder{Producer: p.Producer, Bound: p.Bound, Since: p.Bound}
 	blame(&h, cell.CauseAbsent)
 	h.Since = cmp.Or(v.Leader.LastHeard(p.Producer), h.Since)
+	if limit := v.Applied.FenceAfter(p); limit > 0 {
+		h.Detail = fmt.Sprintf("it is dropped after %v of silence, or later if the leader is new or overloaded", limit)
+	}
 	if p.State == wire.State_STATE_FENCED {
 		blame(&h, cell.CauseFenced)
 		h.Detail = "not connected"

@@ -58,6 +58,7 @@ type HostCounts struct {
 	Fenced    int `json:"fenced"`
 	Retired   int `json:"retired"`
 	Lost      int `json:"lost"`
+	Dropped   int `json:"dropped"`
 	Connected int `json:"connected"`
 }
 
@@ -96,7 +97,7 @@ func (r *Cell) ask(ctx context.Context, client *cellclient.Client) error {
 			r.AgentVersions[h.AgentVersion]++
 		}
 	}
-	r.Hosts = &HostCounts{states[cell.StateLive], states[cell.StateFenced], reply.Counts.Retired, reply.Counts.Lost, connected}
+	r.Hosts = &HostCounts{states[cell.StateLive], states[cell.StateFenced], reply.Counts.Retired, reply.Counts.Lost, reply.Counts.Dropped, connected}
 	var registered struct{ Readers []cell.ReaderStatus }
 	if err := client.Call(ctx, http.MethodGet, "/v1/readers", nil, &registered); err != nil {
 		return err
