@@ -103,6 +103,7 @@ type Book struct {
 func New(options Options, firstFile int64) *Book {
 	b := &Book{Options: options, State: State{Edition: edition}, Names: new(ident.Names)}
 	b.room.MaxBytes, b.room.Scratch = b.MaxBytes/4, b.Scratch
+	b.Sets.MaxBytes, b.Sets.Scratch = b.MaxBytes/8, b.Scratch
 	b.totals = newTotals(b.room.NewLedger())
 	b.Grid = fold.NewGrid(b.Window, b.LongestSlice, b.ShortestSlice)
 	b.pool = spread.Pool{Run: b.Spread, Workers: max(b.Workers, 1)}
@@ -134,6 +135,7 @@ func (b *Book) Discard() {
 	if b.trails != nil {
 		b.trails.Close()
 	}
+	b.Sets.Close()
 }
 
 // Bytes is the memory of the Book's sandboxes.

@@ -2,6 +2,7 @@ package billing
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 // finish returns the bill of the window that starts at a time, and empties its totals.
 func (b *Book) finish(t *totals, window event.Time) (Bill, error) {
 	const nanosPerRow = 50
-	if err := t.ledger.Err(); err != nil {
+	if err := errors.Join(t.ledger.Err(), b.Sets.Err()); err != nil {
 		return Bill{}, err
 	}
 	t.finishListed(&b.Tenants)

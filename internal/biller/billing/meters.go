@@ -1,9 +1,10 @@
 package billing
 
 import (
+	"strings"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
@@ -18,29 +19,25 @@ func (r *round) addMeters(b *Book) error {
 			return err
 		}
 		for in := varint.NewReader(data); in.Len() > 0; {
-			w.readMeter(&in)
+			w.takeMeter(fold.ReadMeter(&in))
 		}
 		return nil
 	})
 }
 
-// readMeter reads one meter of a segment, and adds it.
-func (w *worker) readMeter(in *varint.Reader) {
-	tenant := w.book.TenantNumber(ident.Borrow(in.Sized()))
-	name := in.Sized()
-	dimensions := sets.Dimensions(ident.Borrow(in.Sized()))
-	window, what, sum := event.Time(in.Int()), fold.Use(in.Uint()), wide.Read(in)
-	switch {
-	case !w.bills(tenant):
-	case what == fold.Summed:
-		addMeter(&w.clerk, w.window, account{window, tenant}, dimensions, ident.Borrow(name), sum)
-	case what == fold.UsageEvents:
-		w.line(tenant).Events += sum[0]
+// takeMeter adds one meter of a segment.
+func (w *worker) takeMeter(m fold.Meter, sum wide.Sum) {
+	switch a := (account{m.Window, m.Tenant}); {
+	case !w.bills(m.Tenant):
+	case m.Use == fold.Summed:
+		addMeter(&w.clerk, w.window, a, m.Dimensions, m.Name, sum)
+	case m.Use == fold.UsageEvents:
+		w.line(m.Tenant).Events += sum[0]
 	case w.window < w.book.Since:
-	case what == fold.Guessed:
-		w.addListed(listing{account{window, tenant}, guessedEvents, string(name)}, int64(sum[0]))
+	case m.Use == fold.Guessed:
+		w.addListed(listing{a, guessedEvents, strings.Clone(m.Name)}, int64(sum[0]))
 	default:
-		w.addListed(listing{account{window, tenant}, MaybeBilled, string(name)}, int64(sum[0]))
+		w.addListed(listing{a, MaybeBilled, strings.Clone(m.Name)}, int64(sum[0]))
 	}
 }
 

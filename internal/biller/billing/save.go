@@ -2,6 +2,7 @@ package billing
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -69,7 +70,7 @@ func (b *Book) Save() (saved State, written int64, err error) {
 	}
 	b.File, written, err = b.store.Save(b.appendTotals(nil))
 	b.Runs, b.Merging = b.store.Runs, b.store.Merging
-	return b.State, written + ledgerBytes, err
+	return b.State, written + ledgerBytes, errors.Join(err, b.Sets.Err())
 }
 
 func (b *Book) saveLedger() (written int64, err error) {

@@ -1,62 +1,32 @@
 package fold
 
 import (
-	"encoding/binary"
 	"hash/crc32"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
-	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
 const (
 	// segmentBytes is how many bytes of records a draft gathers before it sorts them.
 	segmentBytes = 1 << 20
 	// What counts against MaxBytes, with the slack of maps.
-	draftBytes, meterBytes, indexBytes = 400, 150, 4 * (ident.Shards + 2)
+	draftBytes, indexBytes = 400, 4 * (ident.Shards + 2)
 )
-
-// meter is one of a tenant's summed values, in the window that starts at a time.
-type meter struct {
-	tenant, name string
-	dimensions   string // a sets.Dimensions
-	window       event.Time
-	use          Use
-}
-
-// Use says what a meter of a slice is a sum of.
-type Use uint8
-
-// The uses of a meter.
-const (
-	Summed      Use = iota // the value with its name
-	UsageEvents            // events of the type usage, which are in no step
-	maybeBilled            // events with meters of the sandbox with its name, which may have been billed before a recovery
-	Guessed                // events of the sandbox with its name that have event.Event.Guessed
-)
-
-// countUsage counts one of a tenant's usage events.
-func (w *folder) countUsage(d *draft, tenant string) {
-	w.meter(d, meter{tenant: tenant, window: d.window, use: UsageEvents}).AddProduct(1, 1)
-}
 
 // draft is one worker's share of an open slice.
 type draft struct {
 	start, window event.Time
 	tallies       []event.Tally // by cell
-	meters        map[meter]*wide.Sum
-	meterText     int // the bytes of the meters' dimensions
+	meters        meterTable
 	memory.Records
 	segments []segment
 }
 
 // segment is some of a slice's arrivals, with a part for each shard and then one for the meters. A
 // part that is not empty ends with room for a CRC-32C, which is filled if it goes to a file.
-//
-//	meter  tenant text | name text | dimensions text | window | use | sum
 type segment struct {
 	data   []byte // nil if it is only in file
 	file   *file
@@ -68,7 +38,7 @@ type segment struct {
 const MeterPart = ident.Shards
 
 func (d *draft) bytes() int64 {
-	n := draftBytes + d.Room + meterBytes*len(d.meters) + d.meterText
+	n := draftBytes + d.Room + d.meters.bytes()
 	for i := range d.segments {
 		n += indexBytes + len(d.segments[i].data)
 	}
@@ -118,11 +88,7 @@ func newSegment(drafts ...*draft) segment {
 	var all [][]byte
 	for _, d := range drafts {
 		all = append(all, d.Chunks()...)
-		for m, sum := range d.meters {
-			sums = varint.AppendSized(varint.AppendSized(sums, m.tenant), m.name)
-			sums = varint.AppendSized(sums, m.dimensions)
-			sums = sum.Append(append(binary.AppendVarint(sums, int64(m.window)), byte(m.use)))
-		}
+		sums = d.meters.append(sums)
 	}
 	var at [MeterPart + 1]uint32
 	at[MeterPart] = uint32(len(sums))
@@ -162,21 +128,10 @@ func merge(drafts ...*draft) {
 	}
 	for _, d := range drafts {
 		d.Release()
-		d.meters, d.meterText = nil, 0
+		d.meters = meterTable{}
 		if d != first {
 			first.segments = append(first.segments, d.segments...)
 			d.segments = nil
 		}
 	}
-}
-
-// countGuessed adds to d, unless it is nil, the guessed events among the moves before an index. It returns the later moves.
-func (w *folder) countGuessed(d *draft, c *event.Columns, moves []event.Move, before int) []event.Move {
-	for ; len(moves) > 0 && moves[0].Index < before; moves = moves[1:] {
-		if i := moves[0].Index; d != nil && moves[0].Guessed {
-			shape := &c.Shapes[c.Refs[i]]
-			w.meter(d, meter{shape.Tenant, shape.Sandbox, "", w.config.windowOf(w.places[i]), Guessed}).AddProduct(1, 1)
-		}
-	}
-	return moves
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/trail"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
@@ -132,8 +131,8 @@ type folder struct {
 	shapes  []shapeSlot
 	strides []stride // by shape; all zero between calls of extend
 	places  []event.Time
-	meters  []*wide.Sum
-	text    []byte // of a set
+	meters  []int32 // indices of a draft's sums
+	text    []byte  // of a set
 	record  []byte
 	links   []trail.Event
 
@@ -251,6 +250,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	warm.Slice(c.Refs)
 	warm.Slice(c.Types)
 	w.resolveSets(c)
+	w.limitMeters()
 	w.meters = w.meters[:0]
 	began := p.latest
 	w.places = PlacesOf(c, w.places)
@@ -296,50 +296,4 @@ func PlacesOf(c *event.Columns, room []event.Time) []event.Time {
 		}
 	}
 	return places
-}
-
-// sumMeters adds the events' meters to d, unless it is nil. It returns the later amounts.
-func (w *folder) sumMeters(d *draft, p *producer, shapes []event.Shape, refs []uint16, places []event.Time, amounts []int64) []int64 {
-	for i := 0; i < len(refs) && len(amounts) > 0; i++ {
-		shape, s := &shapes[refs[i]], &w.shapes[refs[i]]
-		mine := amounts[:len(shape.Meters)]
-		amounts = amounts[len(mine):]
-		if d == nil || len(mine) == 0 {
-			continue
-		}
-		if places[i] < d.window {
-			if w.crossesRecovery(p.cell, shape.Tenant, places[i], d.window) {
-				w.meter(d, meter{shape.Tenant, shape.Sandbox, "", w.config.windowOf(places[i]), maybeBilled}).AddProduct(1, 1)
-			}
-			for j, amount := range mine {
-				w.meter(d, meter{shape.Tenant, shape.Meters[j], w.dimensionsOf(shape), w.config.windowOf(places[i]), Summed}).AddProduct(amount, 1)
-			}
-			continue
-		}
-		if s.draft != d {
-			s.draft, s.meters = d, int32(len(w.meters))
-			dimensions := w.dimensionsOf(shape)
-			for _, name := range shape.Meters {
-				w.meters = append(w.meters, w.meter(d, meter{shape.Tenant, name, dimensions, d.window, Summed}))
-			}
-		}
-		for j, amount := range mine {
-			w.meters[int(s.meters)+j].AddProduct(amount, 1)
-		}
-	}
-	return amounts
-}
-
-func (w *folder) meter(d *draft, m meter) *wide.Sum {
-	sum := d.meters[m]
-	if sum == nil {
-		if d.meters == nil {
-			d.meters = map[meter]*wide.Sum{}
-		}
-		sum = new(wide.Sum)
-		d.meters[meter{strings.Clone(m.tenant), strings.Clone(m.name), strings.Clone(m.dimensions), m.window, m.use}] = sum
-		d.meterText += len(m.dimensions)
-		w.bytes += int64(meterBytes + len(m.dimensions))
-	}
-	return sum
 }

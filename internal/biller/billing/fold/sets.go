@@ -34,7 +34,7 @@ func anyHasSets(shapes []event.Shape) bool {
 }
 
 // dimensionsOf returns a shape's dimensions, which are valid until the next call.
-func (w *folder) dimensionsOf(shape *event.Shape) string {
+func (w *folder) dimensionsOf(shape *event.Shape) sets.Dimensions {
 	w.text = sets.AppendDimensions(w.text[:0], shape.Dimensions)
-	return ident.Borrow(w.text)
+	return sets.Dimensions(ident.Borrow(w.text))
 }

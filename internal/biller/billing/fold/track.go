@@ -49,7 +49,7 @@ func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []e
 		}
 		shape, kind, place := &w.shapes[refs[i]], kinds[i], places[i]
 		if kind == event.Usage {
-			w.countUsage(w.draft(slice), shapes[refs[i]].Tenant)
+			w.countUsage(w.draft(slice), shape.track.tenant)
 			continue
 		}
 		t := shape.track

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 )
 
 // Number stands for a set in a Table. The empty set is 0. Numbers are never stored in the database.
@@ -15,18 +16,25 @@ type Number uint32
 // Table numbers sets. Daemons can make up any number of them, so Sweep frees those that are no longer used,
 // and their numbers are given out again. The zero value is ready, and it is safe for concurrent use.
 type Table struct {
+	// Once the table takes MaxBytes, the text of each further set goes to a file that Scratch makes, unless that is nil.
+	MaxBytes int64
+	Scratch  func() (memory.Scratch, error)
+
 	recent   [1024]atomic.Pointer[entry] // by hash, so that a common set is found without the lock
 	byNumber atomic.Pointer[[]atomic.Pointer[entry]]
 	bytes    atomic.Int64
 
-	mu     sync.Mutex
-	byText map[string]*entry
-	last   Number // the highest that has been given out
-	free   []Number
+	mu       sync.Mutex
+	byHash   []Number // open-addressed, and at most half full
+	last     Number   // the highest that has been given out
+	free     []Number
+	overflow overflow
 }
 
 type entry struct {
-	text   string
+	text   string // or "", if the file has it
+	hash   uint64
+	at     extent
 	number Number
 	until  atomic.Int64 // the latest time of an event that has the set, or swept
 }
@@ -34,7 +42,7 @@ type entry struct {
 const (
 	swept = -1
 	// entryBytes is the memory of a set, apart from its text.
-	entryBytes = 96
+	entryBytes = 72
 )
 
 // hold keeps an entry until the events up to a time are billed. It reports false if the entry has been swept.
@@ -55,23 +63,55 @@ func (t *Table) Number(text []byte, until event.Time) Number {
 	if len(text) == 0 {
 		return 0
 	}
-	slot := &t.recent[xxh3.Hash(text)%uint64(len(t.recent))]
-	if e := slot.Load(); e != nil && e.text == string(text) && e.hold(until) {
+	hash := xxh3.Hash(text)
+	recent := &t.recent[hash%uint64(len(t.recent))]
+	if e := recent.Load(); e != nil && e.text == string(text) && e.hold(until) {
 		return e.number
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	e := t.byText[string(text)]
-	if e == nil {
-		e = t.add(string(text))
+	if 2*t.len() >= len(t.byHash) {
+		t.reindex()
 	}
+	slot := t.slot(hash, func(e *entry) bool { return e.hash == hash && t.textOf(e) == string(text) })
+	if *slot == 0 {
+		*slot = t.add(t.newEntry(text, hash))
+	}
+	e := t.entries()[*slot].Load()
 	e.hold(until)
-	slot.Store(e)
+	recent.Store(e)
 	return e.number
 }
 
-func (t *Table) add(text string) *entry {
-	e := &entry{text: text}
+// slot returns the first slot for a hash that is empty, or whose entry matches.
+func (t *Table) slot(hash uint64, matches func(*entry) bool) *Number {
+	for i := hash; ; i++ {
+		if slot := &t.byHash[i%uint64(len(t.byHash))]; *slot == 0 || matches(t.entries()[*slot].Load()) {
+			return slot
+		}
+	}
+}
+
+func (t *Table) reindex() {
+	t.byHash = make([]Number, 4*t.len()+16)
+	for e := range t.all {
+		*t.slot(e.hash, func(*entry) bool { return false }) = e.number
+	}
+}
+
+func (t *Table) newEntry(text []byte, hash uint64) *entry {
+	if t.Scratch != nil && t.Bytes() > t.MaxBytes {
+		at, err := t.overflow.put(text, t.Scratch)
+		if err == nil {
+			return &entry{hash: hash, at: at}
+		}
+		t.overflow.fail(err)
+	}
+	return &entry{hash: hash, text: string(text)}
+}
+
+// add gives an entry its number.
+func (t *Table) add(e *entry) Number {
 	if n := len(t.free); n > 0 {
 		e.number, t.free = t.free[n-1], t.free[:n-1]
 	} else {
@@ -85,13 +125,9 @@ func (t *Table) add(text string) *entry {
 		}
 		t.byNumber.Store(&grown)
 	}
-	if t.byText == nil {
-		t.byText = map[string]*entry{}
-	}
 	t.entries()[e.number].Store(e)
-	t.byText[text] = e
-	t.bytes.Add(int64(entryBytes + len(text)))
-	return e
+	t.bytes.Add(int64(entryBytes + len(e.text)))
+	return e.number
 }
 
 func (t *Table) entries() []atomic.Pointer[entry] {
@@ -101,20 +137,55 @@ func (t *Table) entries() []atomic.Pointer[entry] {
 	return nil
 }
 
-// Text returns the bytes of the set with a number.
+func (t *Table) all(yield func(*entry) bool) {
+	entries := t.entries()
+	for i := range entries {
+		if e := entries[i].Load(); e != nil && !yield(e) {
+			return
+		}
+	}
+}
+
+// Text returns the bytes of the set with a number. Nothing made from them may be committed unless Err is nil afterwards.
 func (t *Table) Text(n Number) string {
 	if n == 0 {
 		return ""
 	}
-	return t.entries()[n].Load().text
+	return t.textOf(t.entries()[n].Load())
+}
+
+func (t *Table) textOf(e *entry) string {
+	if e.text == "" {
+		return t.overflow.get(e.at, e.hash)
+	}
+	return e.text
+}
+
+// Err returns why the scratch file could not be written or read, if that has ever happened.
+func (t *Table) Err() error {
+	if err := t.overflow.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Close closes the scratch file. The table cannot be used afterwards.
+func (t *Table) Close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.overflow.file != nil {
+		_ = t.overflow.file.Close() // nothing in it matters any more
+	}
 }
 
 // Len is how many sets the table has.
 func (t *Table) Len() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.byText)
+	return t.len()
 }
+
+func (t *Table) len() int { return int(t.last) - len(t.free) }
 
 // Bytes is the memory of the table's sets.
 func (t *Table) Bytes() int64 { return t.bytes.Load() }
@@ -126,14 +197,17 @@ func (t *Table) Sweep(billed event.Time, inUse func(keep func(Number))) {
 	inUse(func(n Number) { kept[n] = true })
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for text, e := range t.byText {
+	for e := range t.all {
 		until := e.until.Load()
 		if until >= int64(billed) || int(e.number) >= len(kept) || kept[e.number] || !e.until.CompareAndSwap(until, swept) {
 			continue
 		}
-		delete(t.byText, text)
+		if e.text == "" {
+			t.overflow.release(e.at)
+		}
 		t.entries()[e.number].Store(nil)
 		t.free = append(t.free, e.number)
-		t.bytes.Add(-int64(entryBytes + len(text)))
+		t.bytes.Add(-int64(entryBytes + len(e.text)))
 	}
+	t.reindex()
 }

@@ -2,14 +2,17 @@ package sets
 
 import (
 	"fmt"
+	"os"
 	"sync"
 	"testing"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 )
 
 func TestASweepFreesOnlyTheSetsThatNoSandboxOrOpenSliceHas(t *testing.T) {
-	var table Table
+	table := Table{MaxBytes: 20 * entryBytes, Scratch: func() (memory.Scratch, error) { return os.CreateTemp(t.TempDir(), "") }}
+	defer table.Close()
 	running := table.Number([]byte("running"), 1)
 	for now := event.Time(2); now < 200; now++ {
 		var open [50]Number
