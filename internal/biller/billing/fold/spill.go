@@ -21,7 +21,7 @@ type file struct {
 
 // room is the memory for the open slices. The Book's sandboxes come first, but never take it all.
 func (f *Folder) room() int64 {
-	return max(f.config.Budget.MaxBytes-f.config.Budget.Sandboxes.Load(), f.config.Budget.MaxBytes/2)
+	return max(f.config.Budget.Unpinned()-f.config.Budget.Sandboxes.Load(), f.config.Budget.Unpinned()/2)
 }
 
 func (f *Folder) bytes() (n int64) {

@@ -18,17 +18,27 @@ type Budget struct {
 	MaxBytes int64
 	// Scratch makes a file for what does not fit.
 	Scratch func() (Scratch, error)
+	// Pinned, if set, returns the bytes that cannot leave memory: those of the sets of sizes and dimensions.
+	Pinned func() int64
 	// Sandboxes is the bytes of the sandboxes and their retired records, as of the last slice.
 	Sandboxes atomic.Int64
 	// Crowded says that some sandboxes are stowed in scratch files.
 	Crowded atomic.Bool
 }
 
-// Share returns so many eighths of MaxBytes. Sandboxes and their tracks may together take more than
+// Unpinned is what Pinned leaves of MaxBytes. It is at least a quarter, so that billing goes on.
+func (b *Budget) Unpinned() int64 {
+	if b.Pinned == nil {
+		return b.MaxBytes
+	}
+	return max(b.MaxBytes-b.Pinned(), b.MaxBytes/4)
+}
+
+// Share returns so many eighths of Unpinned. Sandboxes and their tracks may together take more than
 // MaxBytes, if that saves stowing any. Once some are stowed, the collector needs the room more.
 func (b *Budget) Share(roomy, crowded int64) int64 {
 	if b.Crowded.Load() {
-		return b.MaxBytes / 8 * crowded
+		return b.Unpinned() / 8 * crowded
 	}
-	return b.MaxBytes / 8 * roomy
+	return b.Unpinned() / 8 * roomy
 }

@@ -51,7 +51,7 @@ func (st *Store) Measure() {
 	stowed, _ := st.Stowed()
 	st.Budget.Crowded.Store(stowed > 0)
 	st.held.Store(held)
-	st.Budget.Sandboxes.Store(held + st.RetiredBytes() + st.Sets.Bytes())
+	st.Budget.Sandboxes.Store(held + st.RetiredBytes())
 }
 
 func (st *Store) shardAt(part int) *Shard {

@@ -1,6 +1,17 @@
 package main
 
 var bugs = []bug{
+	// Further sizes and lines. Each is caught by comparing the biller with the naive rules.
+	{"lines: a wake needs no archived dimensions", "biller/billing/rules/rules.go", "j.setBits = j.PastSets", "j.setBits = 0"},
+	{"lines: a restart forgets that sets were given", "biller/billing/save.go", "json:\"sets_given,omitzero\"", "json:\"-\""},
+	{"lines: a renew with other dimensions joins its step", "biller/billing/rules/step.go", " && t.Sets == u.Sets", ""},
+	{"lines: a late change leaves renews their dimensions", "biller/billing/rules/stays.go", "given.Sets, given.Given = Sets{}, given.Given&^SetBits", ""},
+	{"lines: a late change of dimensions adjusts nothing", "biller/billing/sandbox.go", " && before[0].Sets == after[0].Sets", ""},
+	{"lines: a checkpoint leaves out the ledger", "biller/billing/save.go", "b.totals.ledger.IsEmpty()", "true"},
+	{"lines: spilled lines are forgotten", "biller/billing/lines/ledger.go", "s.runs = append(s.runs, spilled)", ""},
+	{"lines: a sum past 64 bits is lost", "biller/billing/lines/table.go", "t.addLarge(k, i, sum)", ""},
+	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "sum.Times(-1)", "sum.Times(0)"},
+
 	// The biller, on tracked events. Each is caught by comparing it with the naive rules.
 	{"rules: a late stop leaves renews in", "biller/billing/rules/tracked.go", "case p.isGone(), renews && IsStop(change.kind) && !p.onlyMeters():", "case p.isGone():"},
 	{"rules: a late resize gives no size", "biller/billing/rules/tracked.go", "p.sizedBy = change.index", "p.sizedBy = none"},

@@ -74,6 +74,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "rules:") {
 		t, ok = test{"biller/core", "TestP9TrackedBillsAreThoseOfTheNaiveRules"}, true
 	}
+	if strings.HasPrefix(b.name, "lines:") {
+		t, ok = test{"biller/core", "TestP9LinesAreThoseOfTheNaiveRules"}, true
+	}
 	if ok {
 		if out, _ := t.run("-overlay=" + overlay); !strings.Contains(string(out), "--- FAIL: "+t.name) {
 			return "", fmt.Errorf("%s does not fail\n%s", t.name, out)
