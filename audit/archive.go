@@ -113,8 +113,10 @@ func (c *cellCheck) checkArchive() {
 			c.expect("archive", reflect.DeepEqual(want, w.Events) && m.summary == summarize(m.Start, m.End, want),
 				"%v has %d events under the manifest %v, and the stream has %d", m.Start, len(w.Events), m.summary, len(want))
 			versions := c.sealed[m.Start]
-			sameLosses := func(given *manifest) bool { return slices.Equal(given.Losses, m.Losses) }
-			c.expect("archive", versions == nil || slices.ContainsFunc(versions, sameLosses), "%v has losses that the cell never gave: %+v", m.Start, m.Losses)
+			sameLosses := func(given *manifest) bool {
+				return slices.Equal(given.Losses, m.Losses) && slices.Equal(given.Drops, m.Drops)
+			}
+			c.expect("archive", versions == nil || slices.ContainsFunc(versions, sameLosses), "%v has losses or drops that the cell never gave: %+v", m.Start, m.Losses)
 			archived += len(w.Events)
 		}
 		c.expect("archive", archived == len(c.landed), "it has %d events, and the stream %d", archived, len(c.landed))

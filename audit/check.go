@@ -107,6 +107,7 @@ func check(lines []line) *verdict {
 			c.checkArchive()
 			c.checkAccess()
 			c.checkLeaving()
+			c.checkDrops()
 			c.checkAppends()
 			c.checkQueries()
 			c.checkTenantQueries()
@@ -166,7 +167,7 @@ func (c *cellCheck) replay(name string, pages []*page) *walk {
 			if mark := w.tenants.of(e.Tenant); mark > w.watermark {
 				c.expect("P10 nothing late", e.Time >= mark, "%s: %+v came after its tenant's watermark %v", name, e, mark)
 			}
-			c.expect("P6 gone for good", states[who] != "retired" && states[who] != "lost", "%s: %v seq %d came after it left", name, who, e.Seq)
+			c.expect("P6 gone for good", states[who] != "retired" && states[who] != "lost" && states[who] != "dropped", "%s: %v seq %d came after it left", name, who, e.Seq)
 			seqs[who] = e.Seq
 		}
 		for _, n := range p.Notices {
@@ -370,8 +371,11 @@ func (c *cellCheck) checkLeaving() {
 	for _, l := range c.lines {
 		for _, h := range l.Hosts {
 			was := c.states[h.producer]
-			if was.State != "retired" && was.State != "lost" {
+			if was.State != "retired" && was.State != "lost" && was.State != "dropped" {
 				c.states[h.producer] = h
+			}
+			if h.State == "dropped" {
+				c.expect("P11 dropped if silent", c.had(faultSilenced, h.Host), "%v was dropped, though it is healthy or lacks --ack landed", h.producer)
 			}
 			if h.State == "lost" {
 				c.expect("P6 lost by hand", c.had(faultDeclared, h.Host), "nobody declared %v lost", h.producer)

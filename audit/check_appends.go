@@ -45,6 +45,7 @@ func (c *cellCheck) collectAppends() map[string]*written {
 		began[l.Client] = cmp.Or(began[l.Client], l.Sent)
 		saved := call.Status == http.StatusOK
 		c.expect("append replies", saved && (call.Counts != nil || len(call.Saved) == len(call.Events)) || call.NoGrant && !call.Ungranted && c.had(faultGrants, "") ||
+			call.Status == http.StatusGatewayTimeout && c.had(faultDisposable, call.Host) ||
 			c.pastHorizon(call, began[l.Client]) || slices.Contains([]int{inFlight, 0, 410, 500, 503, 507}, call.Status),
 			"%s got %d and %d receipts for %d good events, the first %s", l.Client, call.Status, len(call.Saved), len(call.Events), call.Events[0].token())
 		for i := range call.Events {
@@ -68,7 +69,7 @@ func (c *cellCheck) collectAppends() map[string]*written {
 				c.expect("replies with counts", fresh && !known || again && (known || w.unsure), "%s: %+v for %d events", e.token(), call.Counts, n)
 				w.counted = true
 			case i >= len(call.Saved):
-				w.unsure = w.unsure || call.Status == 0 || call.Status == http.StatusInternalServerError
+				w.unsure = w.unsure || call.Status == 0 || call.Status == http.StatusInternalServerError || call.Status == http.StatusGatewayTimeout
 			case w.receipt == nil:
 				w.receipt, w.got, w.held, w.writer = &call.Saved[i], l.Got, call.HoldLive && e.Hold != "", l.Client
 				c.expect("retry by id", w.receipt.Duplicate == w.counted || w.unsure && !w.counted, "%s has the wrong first receipt: %+v", e.token(), w.receipt)
@@ -202,9 +203,9 @@ func (c *cellCheck) checkLanded(w *written, e *usage) {
 		c.expect("stamps are true", w.sent-stampError < original && original < w.got+stampError, "%s was sent at %v, and stamped %v", e.token(), w.sent, original)
 	}
 	if w.asked() == 0 || w.held {
-		c.expect("stamps not moved", !r.Moved || lifted || c.movedToGrant(e.Host, r.Time) || w.held && c.forced(w, w.asked()), "%s: %+v", e.token(), r)
+		c.expect("stamps not moved", !r.Moved || lifted || c.movedToGrant(e.Host, r.Time) || w.held && c.forced(w, w.asked()) || c.had(faultDisposable, e.Host) && c.forced(w, original), "%s: %+v", e.token(), r)
 	}
-	if c.forked(e.Host) && e.Epoch != r.Epoch {
+	if c.forked(e.Host) && e.Epoch != r.Epoch && !c.had(faultDisposable, e.Host) {
 		c.expect("moves keep the time", e.Time >= r.Time && (original == cmp.Or(w.asked(), r.Time) || lifted), "saved as %+v, read as %+v", r, e)
 		c.expect("stamps not moved", e.Time == r.Time || c.forced(w, r.Time) || c.movedToGrant(e.Host, e.Time), "saved as %+v, and moved needlessly: %+v", r, e)
 		return

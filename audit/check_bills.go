@@ -158,6 +158,9 @@ func (v *verdict) checkClosing(windows []closedWindow, cells []*cellCheck) {
 					told = !slices.ContainsFunc(c.lossesWhenClosed(w, versions[0]), func(l loss) bool { return !(&manifest{Losses: w.Losses}).tellsOf(l.producer) })
 				}
 				v.expect("losses are told", told, "%v was closed with %+v, and its manifest has %+v", w.Start, w.Losses, versions[0].Losses)
+				for _, d := range versions[0].Drops {
+					v.expect("drops are told", slices.Contains(w.Drops, d), "%v was closed without the drop %+v", w.Start, d)
+				}
 			}
 		}
 	}

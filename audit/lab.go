@@ -27,7 +27,7 @@ const window = 2 * second
 var withLives = []string{"daemons", "clocks", "rescue", "autoscale", "absence", "upgrade", "storm", "return", "replicas", "minority", "rotate", "full", "recover", "recover-absent", "recover-part", "search", "fleet", "revoke"}
 
 type runCommand struct {
-	Scenario string        `arg:"" enum:"return,replicas,forks,recover,recover-fork,recover-loss,recover-return,recover-wait,recover-absent,recover-part,search,fleet,bulk,revoke,retire,twins,tail,full,guards,minority,rot,retention,rotate,daemons,clocks,rescue,autoscale,absence,upgrade,storm" help:"One of ${enum}."`
+	Scenario string        `arg:"" enum:"return,replicas,forks,recover,recover-fork,recover-loss,recover-return,recover-wait,recover-absent,recover-part,search,fleet,bulk,revoke,retire,twins,tail,full,guards,minority,rot,retention,rotate,daemons,clocks,rescue,autoscale,disposable,absence,upgrade,storm" help:"One of ${enum}."`
 	Plimsoll string        `default:"plimsoll" help:"The binary."`
 	Released string        `help:"For upgrade: the binary of the previous release."`
 	Dir      string        `required:"" help:"A new directory for data, logs and record.jsonl. Keep its name short: sockets go in it."`
@@ -41,7 +41,7 @@ type runCommand struct {
 	Archive  bool          `help:"Archive the first cell, and check the files. A recovery then has no survivor, and starts from the archive."`
 	LocalIDs bool          `name:"local-ids" help:"Run each agent with --local-ids at every other start."`
 	Seed     uint64        `default:"1" help:"Seeds the events and the faults."`
-	For      time.Duration `default:"1m" help:"The length of storm, daemons, clocks, search and autoscale."`
+	For      time.Duration `default:"1m" help:"The length of storm, daemons, clocks, search, autoscale and disposable."`
 }
 
 func (c *runCommand) Run() error {

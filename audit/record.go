@@ -122,6 +122,7 @@ type counts struct {
 type notice struct {
 	producer
 	Kind string `json:"kind"`
+	Drop drop   `json:"drop,omitzero"`
 }
 
 type page struct {
@@ -204,6 +205,7 @@ type manifest struct {
 	Sealed     bool   `json:"sealed"`
 	Resealed   bool   `json:"resealed,omitempty"`
 	Losses     []loss `json:"losses"`
+	Drops      []drop `json:"drops,omitempty"`
 	FromCursor string `json:"from_cursor"`
 	ToCursor   string `json:"to_cursor"`
 
@@ -250,6 +252,7 @@ type closedWindow struct {
 	Start    micros `json:"window_start"`
 	End      micros `json:"window_end"`
 	Losses   []loss `json:"losses"`
+	Drops    []drop `json:"drops,omitempty"`
 	ClosedAt micros `json:"closed_at"`
 }
 
@@ -280,7 +283,10 @@ const (
 	faultAway      = "away"      // the host's agent was gone from Sent to Got
 	faultCrashed   = "crashed"   // an agent of the host was killed
 	faultUpgraded  = "upgraded"  // the windows that end by Sent were closed by the previous release
+	faultSilenced  = "silenced"  // a host with --ack landed was cut off or destroyed, so it may be dropped
 	faultBroken    = "broken"    // a command did not do what the docs say
+
+	faultDisposable = "disposable" // the host runs with --ack landed
 )
 
 type fault struct {

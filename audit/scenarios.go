@@ -16,7 +16,7 @@ import (
 var scenarios = map[string]func(*cell, *rand.Rand){
 	"return": massReturn, "replicas": breakReplicas, "forks": forks, "full": full, "guards": guards, "storm": storm,
 	"minority": minority, "rot": rot, "retention": retention, "rotate": rotate, "twins": twins, "tail": tail, "retire": retireHosts,
-	"daemons": daemons, "clocks": wrongClocks, "rescue": rescue, "autoscale": autoscale, "absence": absence, "upgrade": upgrade,
+	"daemons": daemons, "clocks": wrongClocks, "rescue": rescue, "autoscale": autoscale, "disposable": disposable, "absence": absence, "upgrade": upgrade,
 	"search": spoilCatalogs, "fleet": changeFleet, "bulk": leaveAtOnce, "revoke": revoke, "recover-part": recoverPartlyClosed,
 	"recover":        func(c *cell, rng *rand.Rand) { recoverCell(c, rng, missedNothing) },
 	"recover-fork":   func(c *cell, rng *rand.Rand) { recoverCell(c, rng, missedFork) },

@@ -81,12 +81,13 @@ func (l *lab) recordTables(hasAdjustments bool) *billing {
 	listing := line{Client: "sql", Sent: now(), Billing: &billing{}}
 	var w closedWindow
 	var row billRow
-	var text []byte
-	each("SELECT window_start, window_end, events, moved, digest, losses, closed_at FROM windows", func() {
-		w.Losses = nil
+	var text, drops []byte
+	each("SELECT window_start, window_end, events, moved, digest, losses, closed_at, drops FROM windows", func() {
+		w.Losses, w.Drops = nil, nil
+		must(json.Unmarshal(drops, &w.Drops))
 		must(json.Unmarshal(text, &w.Losses))
 		listing.Billing.Windows = append(listing.Billing.Windows, w)
-	}, &w.Start, &w.End, &w.Events, &w.Moved, &w.Digest, &text, &w.ClosedAt)
+	}, &w.Start, &w.End, &w.Events, &w.Moved, &w.Digest, &text, &w.ClosedAt, &drops)
 	each("SELECT window_start, window_end, tenant, events, running_us, vcpu_milli_us, memory_mib_us, meters FROM bills", func() {
 		row.Tenant, row.Values = unescape(row.Tenant), nil
 		must(json.Unmarshal(text, &row.Values))

@@ -142,7 +142,7 @@ groups:
           summary: "{{ $labels.cell }} is refusing a host ({{ $labels.kind }})."
           action: The replicas' logs name the host and the cause.
       - alert: PlimsollHostsDropped
-        expr: max by (cell) (increase(plimsoll_store_drops_total[10m])) > max by (cell) (plimsoll_store_producers) / 100
+        expr: max by (cell) (increase(plimsoll_store_drops_total[10m])) > sum by (cell) (plimsoll_store_producers) / 100
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.cell }} has dropped over 1% of its hosts, so its bills lack any usage that those had not confirmed."
