@@ -1,0 +1,53 @@
+package link
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// TCPCounts is what the kernel has sent on a connection since it was made.
+type TCPCounts struct {
+	Bytes uint64
+	// The kernel's counts of packets wrap round. Packets includes Resent, and Resent includes Needless.
+	Packets, Resent, Needless uint32
+}
+
+// Counts reads the connection's counters.
+func (c *Conn) Counts() (counts TCPCounts, err error) {
+	err = control(c.socket, func(fd int) error {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return err
+		}
+		counts = TCPCounts{Bytes: info.Bytes_sent, Packets: info.Data_segs_out, Resent: info.Total_retrans, Needless: info.Dsack_dups}
+		return nil
+	})
+	return counts, err
+}
+
+// UseBBR asks for the congestion control that keeps its rate when packets are lost at random.
+func (c *Conn) UseBBR() error {
+	return control(c.socket, func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
+}
+
+// control runs do on the descriptor under a socket that this process has dialled.
+func control(socket net.Conn, do func(fd int) error) error {
+	switch s := socket.(type) {
+	case *tls.Conn:
+		return control(s.NetConn(), do)
+	case *reviewedConn:
+		return control(s.Conn, do)
+	case *net.TCPConn:
+		raw, err := s.SyscallConn()
+		if err != nil {
+			return err
+		}
+		var failure error
+		err = raw.Control(func(fd uintptr) { failure = do(int(fd)) })
+		return errors.Join(err, failure)
+	}
+	return errors.ErrUnsupported
+}
