@@ -16,7 +16,7 @@ import (
 // size, and packed again. A replica that lacks whole packed segments takes them as files instead:
 //
 //  1. It asks the leader for a checkpoint, and installs it. That stops Raft.
-//  2. It asks for a parcel after its last entry, appends it, and repeats. A parcel is a packed
+//  2. It asks for the parcels after its last entry, appends them, and repeats. A parcel is a packed
 //     segment, or else entries up to the start of the next one.
 //  3. It starts Raft again, which brings the rest.
 //
@@ -25,7 +25,6 @@ import (
 // so the App and the members need none of them. Stopping at any step leaves an ordinary follower.
 
 const (
-	parcelBytes = 4 * maxMessageBytes // of entries; a packed segment goes whole
 	// Parts are small and a request is repeated late, so that a thin link does not fill with repeats.
 	partBytes, askAgainAfter = 512 << 10, 2 * time.Second
 	// A fetch is given up after fetchPatience without a part. Raft then has fetchRest before another.
@@ -43,26 +42,16 @@ const (
 
 // fetch is the state of one such copy.
 type fetch struct {
-	stage    fetchStage
-	from     string
-	through  uint64           // the last entry to ask for
-	after    datadir.Position // the entry that the next parcel follows
-	arriving *parcel          // so far; once whole, it waits here for the one before it to be stored
-	storing  bool
-	askTimer chore.Timer
-	heardAt  time.Duration
+	stage   fetchStage
+	from    string
+	through uint64 // the last entry to ask for
+	// asked is the entry that the latest request follows. promised is the end of the latest batch that has begun to arrive.
+	asked, promised datadir.Position
+	arrived         arrivals
+	storing         bool
+	askTimer        chore.Timer
+	heardAt         time.Duration
 }
-
-// parcel is committed entries. In a request it has only After, and in Last the most that is wanted.
-type parcel struct {
-	After, Last datadir.Position
-	Packed      *seglog.Packed `json:",omitempty"` // if nil, data is encoded entries
-	// A message has the part of data that starts at Offset, of Bytes in all.
-	Offset, Bytes int
-	data          []byte
-}
-
-func (p *parcel) whole() bool { return p != nil && len(p.data) == p.Bytes }
 
 // shouldFetch also needs all of the log to be known as committed.
 func (c *Core) shouldFetch(leader *peer) bool {
@@ -118,21 +107,20 @@ func (c *Core) fetchAfter(cp *datadir.Checkpoint) fetch {
 
 func (c *Core) tickFetch() {
 	f := &c.fetch
+	c.askAhead()
 	switch {
 	case f.stage == notFetching, f.storing:
 	case c.now.Boot-f.heardAt > fetchPatience || !c.majorityWithout():
 		c.endFetch()
 	case f.stage == fetchingCheckpoint:
 		c.wantCheckpoint(f.from)
-	case f.arriving.whole():
+	case f.arrived.after(c.last).whole():
 		c.storeParcel()
 	case c.last.Index >= f.through:
 		c.endFetch()
-	default:
-		if f.after.Index < c.last.Index || f.askTimer == 0 {
-			f.after = c.last
-		}
-		c.askForParcel()
+	case f.askTimer.Due(c.now, askAgainAfter): // this is the first request, or a message was lost
+		f.arrived = nil
+		c.askForParcels(c.last)
 	}
 }
 
@@ -145,10 +133,17 @@ func (c *Core) endFetch() {
 	}
 }
 
-func (c *Core) askForParcel() {
-	if f := &c.fetch; f.after.Index < f.through && f.askTimer.Due(c.now, askAgainAfter) {
-		c.send(f.from, &Message{kind: record.WantParcel, parcel: &parcel{After: f.after, Last: datadir.Position{Index: f.through}}})
+// askAhead asks for the next batch once all but the latest have been stored, so that at most two are in memory.
+func (c *Core) askAhead() {
+	if f := &c.fetch; f.asked.Index < f.promised.Index && f.promised.Index < f.through && f.asked.Index <= c.last.Index {
+		c.askForParcels(f.promised)
 	}
+}
+
+func (c *Core) askForParcels(after datadir.Position) {
+	f := &c.fetch
+	f.asked, f.promised, f.askTimer = after, after, chore.After(c.now, askAgainAfter)
+	c.send(f.from, &Message{kind: record.WantParcel, parcel: &parcel{After: after, Last: datadir.Position{Index: f.through}, Batch: true}})
 }
 
 // sendParcel answers a request, if this log has the entry that it names and has applied what follows.
@@ -157,39 +152,26 @@ func (c *Core) sendParcel(addr string, want *parcel) {
 	if c.raft == nil || c.jobs >= maxPeerJobs || want.After.Index >= through || c.dir.At(want.After.Index) != want.After {
 		return
 	}
-	p := &parcel{After: want.After}
-	c.start(func() error { return readParcel(c.dir, p, through) }, func(err error) {
-		if c.upkeep.Damage.ReadFailed(err); err != nil || c.raft == nil {
+	var batch []*parcel
+	c.start(func() (err error) {
+		batch, err = readBatch(c.dir, want, through)
+		return err
+	}, func(err error) {
+		if c.upkeep.Damage.ReadFailed(err); c.raft == nil {
 			return
 		}
-		for at := 0; at < p.Bytes; at += partBytes {
-			part := *p
-			part.Offset, part.data = at, p.data[at:min(at+partBytes, p.Bytes)]
-			c.send(addr, &Message{kind: record.Parcel, parcel: &part})
+		for _, p := range batch {
+			p.Until = batch[len(batch)-1].Last
+			for at := 0; at < p.Bytes; at += partBytes {
+				part := *p
+				part.Offset, part.data = at, p.data[at:min(at+partBytes, p.Bytes)]
+				c.send(addr, &Message{kind: record.Parcel, parcel: &part})
+			}
 		}
 	})
 }
 
-// readParcel fills p with what follows p.After, up to the entry through at most.
-func readParcel(f *datadir.Dir, p *parcel, through uint64) error {
-	packed, end, err := f.Log.Export(p.After.Index + 1)
-	if err != nil {
-		return err
-	}
-	if packed != nil && packed.Last <= through {
-		p.Packed, p.data = packed, packed.Data
-		p.Last, p.Bytes = datadir.Position{Term: packed.Terms[len(packed.Terms)-1].Term, Index: packed.Last}, len(p.data)
-		return nil
-	}
-	entries, err := f.Log.Read(p.After.Index+1, min(end, through+1), parcelBytes)
-	for _, e := range entries {
-		p.data = append(appendEntryHead(p.data, e, len(e.Data)), e.Data...)
-		p.Last, p.Bytes = datadir.Position{Term: e.Term, Index: e.Index}, len(p.data)
-	}
-	return err
-}
-
-// receiveParcel joins the parts of a parcel. If one is lost, the whole is asked for again.
+// receiveParcel joins the parts of a parcel. If one is lost, all from that parcel on is asked for again.
 func (c *Core) receiveParcel(part *parcel) {
 	f := &c.fetch
 	if f.stage != fetchingParcels {
@@ -199,34 +181,27 @@ func (c *Core) receiveParcel(part *parcel) {
 	if f.askTimer != 0 {
 		f.askTimer = chore.After(c.now, askAgainAfter)
 	}
-	switch p := f.arriving; {
-	case part.After != f.after || part.Last.Index > f.through || p.whole():
-		return
-	case part.Offset == 0 && len(part.data) <= part.Bytes && part.Bytes <= 4*seglog.MaxEntryBytes:
-		f.arriving = new(*part)
-		f.arriving.data = append(make([]byte, 0, part.Bytes), part.data...)
-	case p != nil && p.Last == part.Last && p.Bytes == part.Bytes && len(p.data) == part.Offset:
-		p.data = append(p.data, part.data...)
-	default:
+	if part.After.Index < c.last.Index || part.Last.Index > f.through {
 		return
 	}
+	f.arrived.add(part)
+	f.promised = datadir.Later(f.promised, datadir.Later(part.Last, part.Until))
 	c.tickFetch()
 }
 
-// storeParcel appends the parcel that has arrived, and asks for the next meanwhile.
+// storeParcel appends the parcel that follows the log, which has arrived whole.
 func (c *Core) storeParcel() {
 	f := &c.fetch
-	p := f.arriving
+	p := f.arrived.after(c.last)
 	entries, err := p.entries()
-	if err != nil || p.After != c.last || c.overBudget(p.Bytes) {
+	if err != nil || c.overBudget(p.Bytes) {
 		c.endFetch()
 		return
 	}
 	if c.noteChanges(toRaft(entries)); c.dirty || c.writing != nil {
 		return // until the state is saved
 	}
-	f.arriving, f.after, f.askTimer, f.storing = nil, p.Last, 0, true
-	c.askForParcel()
+	f.storing = true
 	c.start(func() error { return appendParcel(c.dir, p, entries) }, func(err error) {
 		if errors.Is(err, seglog.ErrFailed) {
 			c.fail(errors.Join(err, c.dir.DropWitness()))
@@ -240,28 +215,9 @@ func (c *Core) storeParcel() {
 			return
 		}
 		c.last, c.durable, c.applied, c.commit = p.Last, p.Last.Index, p.Last, p.Last.Index
+		f.arrived.dropBefore(c.last.Index)
 		c.tickFetch()
 	})
-}
-
-// entries returns those of a parcel that is not packed.
-func (p *parcel) entries() ([]seglog.Entry, error) {
-	if p.Packed != nil {
-		return nil, nil
-	}
-	return decodeEntries(p.data)
-}
-
-func appendParcel(f *datadir.Dir, p *parcel, entries []seglog.Entry) error {
-	if p.Packed != nil {
-		packed := *p.Packed
-		packed.Data = p.data
-		return f.Log.Adopt(&packed)
-	}
-	if err := f.Log.Append(entries); err != nil {
-		return err
-	}
-	return f.Log.Sync()
 }
 
 // overBudget reports whether so many more bytes would take the log past Config.MaxBytes.
