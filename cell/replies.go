@@ -172,6 +172,13 @@ type SpareReplica struct {
 	StandsInFor string `json:"stands_in_for,omitzero"` // the voter in whose place it votes now
 }
 
+// LossyLink is one direction between two replicas that has lost at least 0.5% of its packets in the last few seconds.
+type LossyLink struct {
+	From string  `json:"from"`
+	To   string  `json:"to"`
+	Loss float64 `json:"loss"` // the share of packets that were lost, from 0 to 1
+}
+
 // Room is how much a cell still takes.
 type Room string
 
@@ -209,6 +216,10 @@ type Status struct {
 	TooOld []string `json:"too_old,omitempty"`
 	// Spares lists those of Replicas that are spares.
 	Spares []SpareReplica `json:"spares,omitempty"`
+	// LossyLinks lists this replica's links to other replicas that are losing packets.
+	LossyLinks []LossyLink `json:"lossy_links,omitempty"`
+	// LacksBBR says that the kernel refuses this replica the BBR congestion control, without which a lossy link is far slower.
+	LacksBBR bool `json:"lacks_bbr,omitzero"`
 }
 
 // Window is the length of the cell's windows.

@@ -957,5 +957,16 @@ components:
         replica_level: {type: integer, description: "The highest level that this replica understands. Release 0.3 gives none, which means 1."}
         too_old: {type: array, items: {type: string}, description: "The replicas that are not admitted, as they state a level below the cell's."}
         spares: {$ref: "#/components/schemas/Spares"}
+        lossy_links:
+          type: array
+          description: This replica's links to other replicas that are losing packets.
+          items:
+            type: object
+            required: [from, to, loss]
+            properties:
+              from: {type: string}
+              to: {type: string}
+              loss: {type: number, description: "The share of packets lost in the last 4 s, from 0.005 to 1."}
+        lacks_bbr: {type: boolean, description: The kernel refuses BBR on this replica's connections to other replicas.}
         silent: {type: array, items: {type: string}, description: The replicas that this one does not hear.}
         detail: {type: string, description: Why the replica does not serve.}

@@ -86,6 +86,9 @@ func (r *statusReport) printParts(table io.Writer) {
 	for _, line := range swapLines((*survey.Cell)(r)) {
 		fmt.Fprintf(table, "Swap\t%s\n", line)
 	}
+	for _, line := range linkLines((*survey.Cell)(r)) {
+		fmt.Fprintf(table, "Link\t%s\n", line)
+	}
 	for _, trouble := range billingTroubles((*survey.Cell)(r)) {
 		fmt.Fprintf(table, "Billing\t%s\n", trouble)
 	}

@@ -15,3 +15,16 @@ func swapLines(c *survey.Cell) (lines []string) {
 	}
 	return lines
 }
+
+// linkLines names each link between replicas that loses packets.
+func linkLines(c *survey.Cell) (lines []string) {
+	for _, r := range c.Replicas {
+		for _, l := range r.LossyLinks {
+			lines = append(lines, fmt.Sprintf("the link from %s to %s loses %.1f%% of its packets", l.From, l.To, 100*l.Loss))
+		}
+		if r.LacksBBR && len(r.LossyLinks) > 0 {
+			lines = append(lines, r.Replica+" cannot use BBR, which would keep those links fast: load tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control")
+		}
+	}
+	return lines
+}

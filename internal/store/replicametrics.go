@@ -5,7 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// addReplicaMetrics adds the metrics that describe the cell's other replicas.
+// addReplicaMetrics adds the metrics that describe the cell's spares, and the links to other replicas.
 func addReplicaMetrics(s *server, registry *prometheus.Registry) {
 	reading := func(name, help string, read func() float64) {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
@@ -16,5 +16,18 @@ func addReplicaMetrics(s *server, registry *prometheus.Registry) {
 			voting += oneIf(spare.StandsInFor != "")
 		}
 		return voting
+	})
+	reading("plimsoll_store_lossy_links", "This replica's links to other replicas that are losing packets.", func() float64 { return float64(len(s.replica.Status().LossyLinks)) })
+	reading("plimsoll_store_lacks_bbr", "1 if the kernel refuses BBR on the connections to other replicas.", func() float64 { return oneIf(s.replica.Status().LacksBBR) })
+	counter := func(name, help string, read func() float64) {
+		promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, read)
+	}
+	counter("plimsoll_store_peer_packets_total", "TCP packets sent to other replicas.", func() float64 {
+		sent, _ := s.replica.Packets()
+		return float64(sent)
+	})
+	counter("plimsoll_store_peer_retransmissions_total", "TCP packets sent again to other replicas.", func() float64 {
+		_, resent := s.replica.Packets()
+		return float64(resent)
 	})
 }

@@ -164,7 +164,7 @@ func open(cfg Config) (*server, error) {
 	})
 	s.applied(0, nil)
 	s.replica, err = replica.Open(replica.Config{
-		Dir: cfg.Dir, Addr: cfg.Advertise, WitnessDir: cfg.WitnessDir, MaxBytes: cfg.MaxBytes, SwapAfter: cfg.SwapAfter,
+		Dir: cfg.Dir, Addr: cfg.Advertise, WitnessDir: cfg.WitnessDir, MaxBytes: cfg.MaxBytes, SwapAfter: cfg.SwapAfter, Hosts: s.hostsConnected.Load,
 		Net: cfg.Net, Clock: cfg.Clock, FS: cfg.FS, Log: cfg.Log,
 	}, s.core)
 	if err != nil {

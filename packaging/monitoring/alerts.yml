@@ -74,6 +74,13 @@ groups:
         annotations:
           summary: A spare of {{ $labels.cell }} votes in place of a dead replica.
           action: Run `plimsoll status`, which names that replica. Restart it, or replace it with an empty one.
+      - alert: PlimsollLinkLossy
+        expr: avg_over_time(plimsoll_store_lossy_links[10m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Replica {{ $labels.instance }} keeps losing packets to another replica.
+          action: Run `plimsoll status`, which names the link.
       - alert: PlimsollStoreFull
         expr: max by (cell) (plimsoll_store_pushing_back) == 1
         for: 1m

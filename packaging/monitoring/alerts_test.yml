@@ -384,3 +384,15 @@ tests:
             exp_annotations:
               summary: A spare of c1 votes in place of a dead replica.
               action: Run `plimsoll status`, which names that replica. Restart it, or replace it with an empty one.
+  - interval: 1m
+    input_series: # a link that stays lossy, and links that were for a minute
+      - {series: 'plimsoll_store_lossy_links{cell="c1",instance="a"}', values: 1x20}
+      - {series: 'plimsoll_store_lossy_links{cell="c1",instance="b"}', values: 0x8 2 0x10}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: PlimsollLinkLossy
+        exp_alerts:
+          - exp_labels: {cell: c1, instance: a, severity: warning}
+            exp_annotations:
+              summary: Replica a keeps losing packets to another replica.
+              action: Run `plimsoll status`, which names the link.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -40,6 +42,7 @@ type progress struct {
 type proposal struct {
 	index uint64
 	data  []byte
+	at    time.Duration // when it was proposed
 }
 
 // given is the last entry that the App has had from this run of Raft.
@@ -116,7 +119,7 @@ func (c *Core) propose() {
 		if err := c.raft.Propose(data); err != nil {
 			panic("consensus: a leader's proposal was dropped: " + err.Error())
 		}
-		c.proposed = append(c.proposed, proposal{c.last.Index + 1, data})
+		c.proposed = append(c.proposed, proposal{c.last.Index + 1, data, c.now.Boot})
 		c.proposedBytes += int64(len(data))
 		// Raft makes a copy. Keeping ours too would double the memory of the newest entries.
 		if c.drain(); len(c.proposed) > 0 && len(c.queued.entries) > 0 {

@@ -20,6 +20,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/lossy"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -39,11 +40,13 @@ type cluster struct {
 
 	cut          map[[2]*node]bool
 	loses        func(from *node, m *Message) bool // may be nil
+	alters       func(m *Message)                  // changes each message on its way; may be nil
 	loss         float64
 	jitter       time.Duration
-	delay        time.Duration // of every message
-	idle         bool          // leaders propose nothing
-	retain       uint64        // entries; zero keeps all
+	delay        time.Duration                // of every message
+	packetLoss   func(from, to *node) float64 // as TCP would report it; nil for no reports
+	idle         bool                         // leaders propose nothing
+	retain       uint64                       // entries; zero keeps all
 	history      []uint32
 	leaders      map[uint64]*node
 	earlyBytes   int
@@ -74,6 +77,10 @@ type node struct {
 	skew  time.Duration
 
 	pausedUntil, diskDelay time.Duration
+	sent                   map[string]lossy.Traffic // since the last report
+	reportTimer            chore.Timer
+	stalledUntil           time.Duration // a pause of the loop alone, during which the process gives signs of life
+	connected              int64         // hosts
 	toldWoke               time.Duration // by the last poll
 	hangs                  func() bool   // picks the jobs that never end, as each is handed out; may be nil
 	syncTime               time.Duration // that each sync adds to its job
@@ -227,7 +234,7 @@ func (n *node) start() {
 	core, err := Open(Config{
 		Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: fmt.Sprint(n.boots), Segments: seglog.Options{SegmentBytes: n.c.segmentBytes, Unpack: unpackPlain},
 		FS: machine{n.disk, n.run}, Rand: rand.New(rand.NewPCG(n.c.rand.Uint64(), 0)), Log: log, EarlyBytes: n.c.earlyBytes, MaxBytes: n.maxBytes,
-		SwapAfter: n.c.swapAfter,
+		SwapAfter: n.c.swapAfter, Hosts: func() int64 { return n.connected }, Pulse: n.c.pulse,
 	}, n, n.clock())
 	if datadir.IsFull(err) || errors.Is(err, memdisk.ErrDead) {
 		n.kill()
@@ -238,6 +245,7 @@ func (n *node) start() {
 	var tick func(clock.Now)
 	tick = func(now clock.Now) {
 		core.Tick(now)
+		n.reportTraffic(now)
 		if n.c.packs {
 			n.packOne()
 		}
@@ -289,12 +297,16 @@ func (n *node) work() {
 			c.parcels++
 		}
 		frame, to := slices.Concat(m.Encode()...), c.nodes[m.To[0]-'a']
+		n.countTraffic(to, len(frame))
 		c.trace = crc.Update(c.trace, frame[:len(frame)-crc.Size])
 		if len(frame) > maxFrame || c.cut[[2]*node{n, to}] || c.loses != nil && c.loses(n, m) || c.rand.Float64() < c.loss {
 			continue
 		}
 		m, err := Decode(frame)
 		c.must(err)
+		if c.alters != nil {
+			c.alters(m)
+		}
 		for again := true; again; again = c.rand.Float64() < c.loss {
 			c.after(200*time.Microsecond+c.delay+c.upTo(c.jitter), func() { to.input(0, func(now clock.Now) { to.Step(m, now) }) })
 		}

@@ -49,9 +49,13 @@ type Config struct {
 	Level      int // the highest that the replica states; zero for cell.HighestLevel. A simulation lowers it to stand for an earlier release.
 	// SwapAfter is how long a voter is dead before a spare takes its place. Zero means standin.DefaultAfter.
 	SwapAfter time.Duration
-	FS        disk.FS
-	Rand      *rand.Rand // must not repeat from one start to the next
-	Log       *slog.Logger
+	// Hosts counts the hosts that hold a connection to this replica. It may be nil.
+	Hosts func() int64
+	// Pulse is the boot time at which the process at an address last gave a sign of life that needs no turn of its loop. It may be nil.
+	Pulse func(addr string) time.Duration
+	FS    disk.FS
+	Rand  *rand.Rand // must not repeat from one start to the next
+	Log   *slog.Logger
 }
 
 func (cfg Config) dirOptions() datadir.Options {
@@ -101,6 +105,7 @@ type Core struct {
 	clocks clocks
 	// seats times how long each voter has been dead, in a cell that has spares.
 	seats standin.Watch
+	links links
 	// gate is nil once the disk is known to be current. Until then the replica takes no part in Raft.
 	gate *gate
 
@@ -270,6 +275,7 @@ func (c *Core) Tick(now clock.Now) {
 		c.tendMembers()
 	}
 	c.tendSpares()
+	c.probeLinks()
 	c.drain()
 	c.tickFetch()
 	if c.helloTimer.Due(now, helloEvery) {
@@ -484,7 +490,7 @@ func (c *Core) drain() {
 func (c *Core) deliver(m *pb.Message) {
 	if m.GetTo() == c.state.ID {
 		c.step(m)
-	} else if addr := c.addrOf(m.GetTo()); addr != "" {
+	} else if addr := c.addrOf(m.GetTo()); addr != "" && !ledIn(c.links.leftTerm, m) {
 		c.send(addr, c.abridge(addr, m))
 	}
 }

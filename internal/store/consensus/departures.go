@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
@@ -29,6 +30,14 @@ func acknowledgeBase(self, leader, term, base uint64) *pb.Message {
 // has no call for that, but takes the term of any message, and this one does nothing else.
 func enterTerm(term uint64) *pb.Message {
 	return &pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term)}
+}
+
+// stepDown makes a leader a follower in the same term. The library has no call for that, but a leader
+// steps down when a whole period of its clock passes with no answer from a majority.
+func stepDown(leader *raft.RawNode) {
+	for i := 0; i < 2*quorumTicks && leader.BasicStatus().RaftState == raft.StateLeader; i++ {
+		leader.Tick()
+	}
 }
 
 // waitsForSave reports whether a message that the library would send or take at once must wait for

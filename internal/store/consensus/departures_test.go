@@ -184,3 +184,22 @@ func TestTheLibraryCommitsWithoutTheLeadersDiskAndAppliesLater(t *testing.T) {
 	b.step()
 	b.want("each entry applied once", slices.Equal(b.applied, []uint64{11, 12, 13, 14}))
 }
+
+func TestALeaderThatIsTickedWithNoAnswersStepsDownInItsTerm(t *testing.T) {
+	b := newBare(t)
+	b.lead()
+	b.step(answer(pb.MsgHeartbeatResp, 2, 0))
+	stepDown(b.node)
+	status := b.node.BasicStatus()
+	b.want("a follower in term 2", status.RaftState == raft.StateFollower && status.GetTerm() == 2)
+}
+
+func TestAPromptToSendKeepsALeaderFromSteppingDown(t *testing.T) {
+	b := newBare(t)
+	b.lead()
+	for range 3 * quorumTicks {
+		b.step(promptToSend(2, 2))
+		b.node.Tick()
+	}
+	b.want("a leader", b.node.BasicStatus().RaftState == raft.StateLeader)
+}

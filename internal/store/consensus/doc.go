@@ -5,6 +5,9 @@
 //	record    the framing of those files and of messages
 //	upkeep    checkpoints, retention, repair, and the states to which a recovery can go back
 //	givenup   the committed entries that a recovery cuts off
+//	standin   when a spare replica gets a dead voter's vote, and gives it back
+//	lossy     which links lose packets, and whether the leader should give way
+//	ballot    how long to wait for a silent leader, and who campaigns first
 //
 // A Core holds no goroutine, clock or socket. Its driver feeds it with Step, Tick and Finish from one loop, and after each
 // batch of input carries out its Work. The invariants are:

@@ -6,15 +6,18 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/store/ballot"
 	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 )
 
 const (
-	minElection = 400 * time.Millisecond // a follower campaigns after one to two times this much silence
+	minElection = 400 * time.Millisecond // the first follower campaigns after this much silence
 	// After this much silence a follower grants votes. It is a little less than minElection, so
 	// that the first to campaign is not refused.
 	leaderLease = minElection - 2*TickEvery
+	// Each follower campaigns this long after the one before it.
+	campaignTurn = 150 * time.Millisecond
 	// A gap this long between ticks was our own pause, so silence during it proves nothing.
 	ownPause = 150 * time.Millisecond
 )
@@ -31,10 +34,12 @@ type election struct {
 
 	// lastTick is when the election was last ticked, and heardLeader is when a leader was last heard.
 	lastTick, heardLeader time.Duration
-	// campaignAt is when this replica will campaign, unless it hears a leader first.
+	// campaignAt is when this replica will campaign if it is the first in turn, unless it hears a leader first.
 	campaignAt time.Duration
 	// raftTickAt is when a leader's Raft is next ticked.
 	raftTickAt time.Duration
+	// delays is how late the recent ticks have been.
+	delays ballot.Delays
 	// wokeAt is when the last long pause of this process ended.
 	wokeAt time.Duration
 	// handOverWait is when a leader may next try to hand over.
@@ -54,10 +59,44 @@ func (c *Core) resetElection() {
 
 func (c *Core) putOffCampaign() {
 	least := c.stretch(minElection)
-	c.campaignAt = c.now.Boot + least + time.Duration(c.cfg.Rand.Int64N(int64(least)))
+	spread := least
+	if c.leader != raft.None { // the followers take turns, so only a campaign that has failed needs chance to part them
+		spread = TickEvery
+	}
+	c.campaignAt = c.now.Boot + least + time.Duration(c.cfg.Rand.Int64N(int64(spread)))
 	if c.outpaced() { // it would only hand over again, which is a second election
 		c.campaignAt += least
 	}
+}
+
+// turnHasCome reports whether the voters that should campaign before this one have had their time.
+func (c *Core) turnHasCome() bool {
+	if c.now.Boot < c.campaignAt {
+		return false
+	}
+	var others []ballot.Voter
+	for _, m := range c.roster.Members {
+		if p := c.heard(m); p != nil && !p.Leader && c.roster.Votes(m.ID) {
+			others = append(others, ballot.Voter{ID: m.ID, Last: p.Last, Hosts: p.Hosts, Fit: p.Fit, Reluctant: p.Reluctant})
+		}
+	}
+	self := ballot.Voter{ID: c.state.ID, Last: c.last, Hosts: c.hosts(), Fit: true, Reluctant: c.reluctant()}
+	place := ballot.Place(self, others, len(c.roster.Voters))
+	grace := c.graceForLeader()
+	turn := c.stretch(campaignTurn) + grace/4
+	return c.now.Boot >= c.campaignAt+grace+time.Duration(place)*turn
+}
+
+func (c *Core) hosts() int64 {
+	if c.cfg.Hosts == nil {
+		return 0
+	}
+	return c.cfg.Hosts()
+}
+
+// reluctant reports whether this replica would soon give the lead up.
+func (c *Core) reluctant() bool {
+	return c.outpaced() || c.links.ownLoss || c.links.judge.Resting(c.now.Boot)
 }
 
 func (c *Core) observe(soft *raft.SoftState) {
@@ -86,7 +125,7 @@ func (c *Core) abdicate() {
 
 func (c *Core) onRaft(in *Message) {
 	m := in.raft
-	if c.raft == nil || c.gate != nil || m.GetTo() != c.state.ID || m.GetFrom() != in.id {
+	if c.raft == nil || c.gate != nil || m.GetTo() != c.state.ID || m.GetFrom() != in.id || ledIn(c.peers[in.from].LeftTerm, m) {
 		return
 	}
 	current := m.GetTerm() >= c.state.Term
@@ -167,28 +206,32 @@ func (c *Core) woke() time.Duration {
 }
 
 func (c *Core) tickElection() {
-	paused := c.now.Boot-c.lastTick > ownPause
+	gap := c.now.Boot - c.lastTick
+	if c.lastTick > 0 {
+		c.delays.Note(gap-TickEvery, c.now.Boot)
+	}
 	c.wokeAt, c.lastTick = c.woke(), c.now.Boot
 	// A pause on either side makes peers seem far away for a moment. No timer outlasts that.
 	c.campaignAt = min(c.campaignAt, c.now.Boot+3*c.stretch(minElection))
 	c.raftTickAt = min(c.raftTickAt, c.now.Boot+c.stretch(TickEvery))
-	c.considerResigning(paused)
+	c.considerResigning(gap > ownPause)
 	if c.isLeader {
 		c.tickLeader()
 		c.considerHandOver()
 		return
 	}
-	if paused {
+	grace := c.graceForLeader()
+	if gap > ownPause+grace { // the grace already allows for shorter pauses, which may never stop coming
 		c.heardLeader = max(c.heardLeader, c.now.Boot-leaderLease+ownPause)
 		c.campaignAt = max(c.campaignAt, c.now.Boot+ownPause)
 	}
-	if c.leader != raft.None && c.now.Boot-c.heardLeader >= c.stretch(leaderLease) {
+	if c.leader != raft.None && c.now.Boot-c.heardLeader >= c.stretch(leaderLease)+grace {
 		c.step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
 	}
 	if c.leader == raft.None && c.electionAwaitsDisks() {
 		c.putOffCampaign()
 	}
-	if c.now.Boot >= c.campaignAt && c.mayCampaign() && !c.benched() && !c.givesWay() {
+	if c.turnHasCome() && c.mayCampaign() && !c.benched() && !c.givesWay() {
 		c.resetElection()
 		_ = c.raft.Campaign() // never fails
 	}
@@ -201,6 +244,7 @@ func (c *Core) tickLeader() {
 		return
 	}
 	c.raftTickAt = c.now.Boot + c.stretch(TickEvery) - TickEvery
+	c.excuseFollowers()
 	c.raft.Tick()
 	c.drain()
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -124,5 +125,31 @@ func TestP3RandomFaultsWithPackedSegments(t *testing.T) {
 			c.packs = true
 			c.sufferFaults(seed)
 		})
+	}
+}
+
+// A leader of release 0.3 ignores Batch, and the copy must still work with it, at a round trip for each parcel.
+func TestACopyAt70msWaitsForFarFewerRoundTripsThanItHasParcels(t *testing.T) {
+	const roundTrip = 70 * time.Millisecond
+	for _, oldLeader := range []bool{false, true} {
+		c := packedCluster(t, 5)
+		c.runFor(20 * time.Second)
+		_, emptied, _ := c.roles()
+		c.delay, c.packs = roundTrip/2, false
+		c.alters = func(m *Message) {
+			if oldLeader && m.parcel != nil {
+				m.parcel.Batch, m.parcel.Until = false, datadir.Position{}
+			}
+		}
+		emptied.wipe()
+		emptied.start()
+		c.until("the fetch", func() bool { return emptied.fetch.stage == fetchingParcels })
+		began := c.now
+		c.until("the end of the fetch", func() bool { return emptied.fetch.stage == notFetching })
+		trips := int((c.now - began) / roundTrip)
+		t.Logf("%d packed segments took %d round trips; old leader: %t", c.parcels, trips, oldLeader)
+		if c.converge(); c.parcels < 20 || !emptied.intact() || !oldLeader && trips > c.parcels/4 || trips > 2*c.parcels {
+			t.Errorf("%d packed segments took %d round trips", c.parcels, trips)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -16,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/celltime"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/store/lossy"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
@@ -48,6 +50,8 @@ type Message struct {
 	span       upkeep.Span
 	entries    []seglog.Entry
 	news       fanout.News
+	// padding is the size of a probe, which is an Entries message with no entries. Blanks follow its JSON, so every release ignores it.
+	padding int
 	// omit is what Encode will leave out of the entries, and omitted what Decode found left out.
 	omit, omitted []omission
 }
@@ -91,11 +95,18 @@ type hello struct {
 	Stands      bool              `json:",omitempty"` // its life is a confirmed recovery, and it has yielded to no other
 	Recoverable *datadir.Position `json:",omitempty"` // the last entry that a recovery from it could keep, if that is not Last
 
+	Links     map[string]lossy.Link `json:",omitempty"` // by the recipient's address
+	LeftTerm  uint64                `json:",omitempty"` // the last term in which it gave up the lead because of its links
+	Stalls    time.Duration         `json:",omitempty"` // how long its loop has lately been held up, more than once
+	Hosts     int64                 `json:",omitempty"` // that hold a connection to it
+	Reluctant bool                  `json:",omitempty"` // would soon give the lead up, because of its disk or its links
+
 	// From a leader only.
-	Leader bool
-	Commit uint64
-	Packed upkeep.Span      // its newest packed segment
-	Match  datadir.Position // what it believes the recipient holds
+	WantsProbes bool `json:",omitempty"` // the followers must measure the links between them
+	Leader      bool
+	Commit      uint64
+	Packed      upkeep.Span      // its newest packed segment
+	Match       datadir.Position // what it believes the recipient holds
 }
 
 const (
@@ -112,6 +123,12 @@ func (m *Message) Bulk() bool {
 func (m *Message) Heartbeat() bool {
 	return m.raft.GetType() == pb.MsgHeartbeat || m.raft.GetType() == pb.MsgHeartbeatResp
 }
+
+// Parcel reports whether m is part of a copy of the log's packed segments. Such a copy needs the whole link for hours.
+func (m *Message) Parcel() bool { return m.kind == record.Parcel }
+
+// Probe reports whether m only measures its link, and should be dropped rather than queued.
+func (m *Message) Probe() bool { return m.padding > 0 }
 
 // Abridged reports whether m leaves out blocks when it is encoded.
 func (m *Message) Abridged() bool { return len(m.omit) > 0 }
@@ -146,6 +163,7 @@ func (m *Message) Encode() [][]byte {
 		head = append(head, record.JSON(m.news)...)
 	default:
 		head = append(head, record.JSON(m.span)...)
+		head = append(head, strings.Repeat(" ", m.padding)...)
 	}
 	for _, e := range entries {
 		parts, size := m.sentOf(e)

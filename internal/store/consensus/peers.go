@@ -67,6 +67,7 @@ func (c *Core) greet(addr string, reply bool) {
 		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.upkeep.Base(), Changed: c.state.Changed,
 		Settled: c.settled, Old: c.knownOld(), Stuck: c.stuck(), Fit: c.fit(), Replaying: c.replayingMembers(),
 		Saving: c.saving(), WriteTime: c.writeTime(), Reserve: c.app.Reserve(), Stands: c.stands(), WantsLead: c.wantsLead(),
+		Links: c.links.measured, LeftTerm: c.links.leftTerm, Hosts: c.hosts(), Reluctant: c.reluctant(), Stalls: c.delays.Typical(),
 	}
 	if h.Old {
 		h.Committed = c.state.Fence.Committed
@@ -81,7 +82,7 @@ func (c *Core) greet(addr string, reply bool) {
 		h.WantTerm = c.gate.wantTerm
 	}
 	if c.isLeader {
-		h.Leader = true
+		h.Leader, h.WantsProbes = true, c.links.wantsProbes
 		h.Packed.From, h.Packed.To = c.dir.Log.NewestPacked()
 		if c.leading {
 			h.Commit = c.commit
@@ -182,6 +183,7 @@ func (c *Core) heed(addr string, p *peer) {
 	if c.fetch.stage == fetchingParcels {
 		return
 	}
+	c.hearGivingWay(p)
 	if c.raft == nil {
 		c.wantCheckpoint(addr)
 	} else if c.now.Boot-c.ledAt > leaderlessFor && c.unawareOf(p.Changed) {

@@ -39,7 +39,7 @@ func (c *Core) View() View {
 	}}
 	v.ReadableFrom = c.upkeep.ReadableFrom()
 	v.Status.ReplicaLevel, v.Status.TooOld = c.cfg.Level, c.tooOld()
-	v.Status.Spares = c.spareStatuses()
+	v.Status.Spares, v.Status.LossyLinks = c.spareStatuses(), c.links.named
 	if !c.blank() {
 		v.Status.Level = c.cellLevel()
 	}

@@ -17,8 +17,10 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/store/catalog"
+	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/store/lossy"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -44,6 +46,7 @@ type Config struct {
 	WitnessDir string        // empty for no witness
 	MaxBytes   int64         // zero for the whole disk
 	SwapAfter  time.Duration // as in consensus.Config
+	Hosts      func() int64  // as in consensus.Config
 	Net        *link.Net
 	Clock      clock.Clock
 	FS         disk.FS
@@ -59,6 +62,8 @@ type Replica struct {
 	calls, inbox chan func(clock.Now)
 	stopped      chan struct{}
 	laggards     laggards
+	traffic      *traffic
+	sampleTimer  chore.Timer // on the loop only
 	index        *catalog.Index
 	final        atomic.Uint64 // the segments up to this entry are packed or stay as they are; zero during a backlog
 	current      atomic.Pointer[moment]
@@ -81,9 +86,11 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 	segments.SegmentBytes = seglog.DefaultSegmentBytes*7/8 + rand.Int64N(seglog.DefaultSegmentBytes/4)
 	segments.BacklogSegmentBytes = backlogSegments * segments.SegmentBytes
 	now := cfg.Clock.Now()
+	counts := newTraffic(cfg.Clock)
 	core, err := consensus.Open(consensus.Config{
 		Dir: cfg.Dir, Addr: cfg.Addr, WitnessDir: cfg.WitnessDir, BootID: cfg.Clock.BootID(), MaxBytes: cfg.MaxBytes,
-		Segments: segments, SwapAfter: cfg.SwapAfter, FS: cfg.FS, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
+		Segments: segments, SwapAfter: cfg.SwapAfter, Hosts: cfg.Hosts, Pulse: counts.lastPulse,
+		FS: cfg.FS, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
 	}, app, now)
 	if err != nil {
 		return nil, err
@@ -92,7 +99,7 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 		core.Log().Fit(cfg.MaxBytes)
 	}
 	r := &Replica{
-		cfg: cfg, core: core, index: catalog.New(core.Log()), stopped: make(chan struct{}),
+		cfg: cfg, core: core, index: catalog.New(core.Log()), stopped: make(chan struct{}), traffic: counts,
 		calls: make(chan func(clock.Now), maxCalls), inbox: make(chan func(clock.Now), maxInbox),
 	}
 	r.current.Store(&moment{View: core.View(), boot: now.Boot, next: make(chan struct{})})
@@ -103,7 +110,7 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 // until it returns.
 func (r *Replica) Run(ctx context.Context) error {
 	var jobs sync.WaitGroup
-	peers := newTransport(r.cfg.Net, r.cfg.Log)
+	peers := newTransport(r.cfg.Net, r.cfg.Log, r.traffic)
 	jobs.Go(r.packSegments)
 	jobs.Go(r.indexSegments)
 	err := r.loop(ctx, peers, &jobs)
@@ -152,6 +159,7 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 			r.takeQueued(r.inbox) // a heartbeat that has arrived counts before the time that has passed
 			r.core.Tick(r.cfg.Clock.Now())
 			r.fitSegments()
+			r.sampleTraffic()
 		case <-poll.C:
 			polling = false
 		case <-stop:
@@ -161,6 +169,12 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 		}
 		r.takeQueued(r.inbox)
 		r.takeQueued(r.calls)
+	}
+}
+
+func (r *Replica) sampleTraffic() {
+	if now := r.cfg.Clock.Now(); r.sampleTimer.Due(now, lossy.SampleEvery-consensus.TickEvery/2) {
+		r.core.NoteTraffic(r.traffic.sample(), now)
 	}
 }
 
@@ -186,6 +200,7 @@ func (r *Replica) publish(now clock.Now) {
 	}
 	old := r.current.Load()
 	m := &moment{r.core.View(), r.core.CopyCounts(), now.Boot, old.next}
+	m.Status.LacksBBR = r.traffic.lacksBBR.Load()
 	if m.Status.AppliedIndex != old.Status.AppliedIndex {
 		m.next = make(chan struct{})
 		defer close(old.next)

@@ -15,12 +15,13 @@ import (
 )
 
 // A replica has two lanes to each peer: one for control messages, so that a heartbeat never waits
-// behind an append, and one for bulk. A lane is a bundle of connections that take messages in turn,
+// behind an append, and one for bulk. A copy of the log gets a third.
+// A lane is a bundle of connections that take messages in turn,
 // because one TCP stream cannot fill a fast link. The receiver reads them in the same turn, which
 // keeps the order with no buffer. If any connection fails, the bundle is replaced.
 //
 // A packet that is lost twice holds its connection up for longer than an election timeout. So
-// heartbeats also use spare control lanes in turn, and all would have to stall at once.
+// heartbeats also use further control lanes in turn, and all would have to stall at once.
 //
 // A connection's first frame is
 //
@@ -32,10 +33,11 @@ const (
 	transportVersion = 3
 	greetingBytes    = 11
 
-	controlLanes = 3
-	bulkStripes  = 4
-	maxStripes   = 16
-	maxQueued    = 512 // messages for one connection; more are dropped, and Raft sends them again
+	controlLanes  = 3
+	bulkStripes   = 4
+	parcelStripes = 8 // by default Linux keeps about 3 MiB in flight on a connection, which is 40 MiB/s at 70 ms
+	maxStripes    = 16
+	maxQueued     = 512 // messages for one connection; more are dropped, and Raft sends them again
 
 	dialTimeout = time.Second
 	redialAfter = 50 * time.Millisecond
@@ -47,19 +49,20 @@ const (
 
 // transport is the sending side. It is used from the loop only.
 type transport struct {
-	net    *link.Net
-	log    *slog.Logger
-	ctx    context.Context
-	cancel context.CancelFunc
-	wg     sync.WaitGroup
-	lanes  map[lane]*bundle
-	beats  map[string]int // the lane of the last heartbeat to each peer
+	net     *link.Net
+	log     *slog.Logger
+	traffic *traffic
+	ctx     context.Context
+	cancel  context.CancelFunc
+	wg      sync.WaitGroup
+	lanes   map[lane]*bundle
+	beats   map[string]int // the lane of the last heartbeat to each peer
 }
 
 type lane struct {
-	addr  string
-	bulk  bool
-	spare int
+	addr    string
+	stripes int
+	control int // which of the control lanes
 }
 
 type bundle struct {
@@ -70,9 +73,9 @@ type bundle struct {
 	opened time.Time
 }
 
-func newTransport(net *link.Net, log *slog.Logger) *transport {
+func newTransport(net *link.Net, log *slog.Logger, counts *traffic) *transport {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &transport{net: net, log: log, ctx: ctx, cancel: cancel, lanes: map[lane]*bundle{}, beats: map[string]int{}}
+	return &transport{net: net, log: log, traffic: counts, ctx: ctx, cancel: cancel, lanes: map[lane]*bundle{}, beats: map[string]int{}}
 }
 
 func (t *transport) close() {
@@ -82,10 +85,15 @@ func (t *transport) close() {
 
 // send never blocks.
 func (t *transport) send(m *consensus.Message) {
-	l := lane{addr: m.To, bulk: m.Bulk()}
-	if m.Heartbeat() {
-		l.spare = (t.beats[m.To] + 1) % controlLanes
-		t.beats[m.To] = l.spare
+	l := lane{addr: m.To, stripes: 1}
+	switch {
+	case m.Parcel():
+		l.stripes = parcelStripes
+	case m.Bulk():
+		l.stripes = bulkStripes
+	case m.Heartbeat():
+		l.control = (t.beats[m.To] + 1) % controlLanes
+		t.beats[m.To] = l.control
 	}
 	b := t.lanes[l]
 	if b == nil || b.ctx.Err() != nil {
@@ -95,6 +103,9 @@ func (t *transport) send(m *consensus.Message) {
 		b = t.open(l)
 		t.lanes[l] = b
 	}
+	if m.Probe() && len(b.queues[b.turn]) > 0 {
+		return
+	}
 	select {
 	case b.queues[b.turn] <- m:
 		b.turn = (b.turn + 1) % len(b.queues)
@@ -103,16 +114,12 @@ func (t *transport) send(m *consensus.Message) {
 }
 
 func (t *transport) open(l lane) *bundle {
-	stripes := 1
-	if l.bulk {
-		stripes = bulkStripes
-	}
 	b, id := &bundle{opened: time.Now()}, rand.Uint64()
 	b.ctx, b.cancel = context.WithCancel(t.ctx)
-	for stripe := range stripes {
+	for stripe := range l.stripes {
 		queue := make(chan *consensus.Message, maxQueued)
 		b.queues = append(b.queues, queue)
-		greeting := binary.BigEndian.AppendUint64([]byte{transportVersion, byte(stripes), byte(stripe)}, id)
+		greeting := binary.BigEndian.AppendUint64([]byte{transportVersion, byte(l.stripes), byte(stripe)}, id)
 		t.wg.Go(func() {
 			defer b.cancel()
 			if err := t.carry(b.ctx, l.addr, greeting, queue); b.ctx.Err() == nil {
@@ -139,13 +146,17 @@ func (t *transport) carry(ctx context.Context, addr string, greeting []byte, que
 	if err != nil {
 		return err
 	}
+	defer t.traffic.watch(addr, conn, t.log)()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	dead := make(chan struct{})
 	go func() {
 		defer close(dead)
-		for err := error(nil); err == nil; {
+		for {
 			_ = conn.SetReadDeadline(time.Now().Add(deadAfter))
-			_, err = conn.RecvBytes(nil)
+			if _, err := conn.RecvBytes(nil); err != nil {
+				break
+			}
+			t.traffic.notePulse(addr)
 		}
 		_ = conn.Close()
 	}()

@@ -133,6 +133,11 @@ function* ofTheReplicas(parts) {
     if (!serves(r)) return r.role;
     return r.detail && !r.unconfirmed ? "in trouble" : "";
   };
+  const links = replicas.flatMap((r) => r.lossy_links ?? []).toSorted((a, b) => b.loss - a.loss);
+  if (links.length > 0) {
+    const others = links.length > 1 ? `; ${links.length} links are lossy` : "";
+    yield { text: `The link from ${links[0].from} to ${links[0].to} loses ${(100 * links[0].loss).toFixed(1)}% of its packets${others}`, tone: "warn" };
+  }
   const swapped = (parts.status.fresh?.spares ?? []).filter((s) => s.stands_in_for);
   for (const s of swapped) yield { text: `The spare ${s.replica} votes in place of ${s.stands_in_for}`, tone: "warn" };
   for (const [state, group] of Map.groupBy(replicas.filter(trouble), trouble)) {

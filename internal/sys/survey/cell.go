@@ -42,14 +42,16 @@ type Cell struct {
 
 // Replica is what a replica says of itself. The role of one that does not answer is unreachable.
 type Replica struct {
-	Replica      string    `json:"replica"`
-	Role         cell.Role `json:"role"`
-	Term         uint64    `json:"term"`
-	AppliedIndex uint64    `json:"applied_index"`
-	Bytes        int64     `json:"bytes"`
-	Detail       string    `json:"detail,omitzero"`
-	Version      string    `json:"version,omitzero"`
-	Level        int       `json:"level,omitzero"` // the highest that the replica understands
+	Replica      string           `json:"replica"`
+	Role         cell.Role        `json:"role"`
+	Term         uint64           `json:"term"`
+	AppliedIndex uint64           `json:"applied_index"`
+	Bytes        int64            `json:"bytes"`
+	Detail       string           `json:"detail,omitzero"`
+	Version      string           `json:"version,omitzero"`
+	Level        int              `json:"level,omitzero"` // the highest that the replica understands
+	LossyLinks   []cell.LossyLink `json:"lossy_links,omitempty"`
+	LacksBBR     bool             `json:"lacks_bbr,omitzero"`
 }
 
 // HostCounts counts producers. Connected is of the live and the fenced.
@@ -135,7 +137,7 @@ func (r *Cell) AskReplicas(ctx context.Context, network *link.Net, client *cellc
 		}
 		// One replica may have been reached by two names.
 		if !slices.ContainsFunc(r.Replicas, func(v Replica) bool { return v.Replica == a.Replica }) {
-			r.Replicas = append(r.Replicas, Replica{a.Replica, a.Role, a.Term, a.AppliedIndex, a.Bytes, a.Detail, a.Version, levelOf(a)})
+			r.Replicas = append(r.Replicas, Replica{a.Replica, a.Role, a.Term, a.AppliedIndex, a.Bytes, a.Detail, a.Version, levelOf(a), a.LossyLinks, a.LacksBBR})
 		}
 	}
 	for i, v := range r.Replicas {

@@ -71,6 +71,15 @@ var bugs = []bug{
 	{"spares: spare is promoted as any learner", "store/consensus/members.go", "case c.members.IsSpare(addr) || ", "case "},
 	{"spares: gate trusts a peer that is replaying", "store/consensus/gate.go", " && !p.Replaying", ""},
 
+	// Links, elections and copies.
+	{"lossy leader keeps the lead", "store/consensus/links.go", "stepDown(c.raft)", "c.links.leftTerm = 0"},
+	{"follower's links are taken for clean unmeasured", "store/lossy/judge.go", "float64(out.Packets+in.Packets)*loss >= evidence && isClean(out) && isClean(in)", "(isClean(out) || isClean(in) || true)"},
+	{"replica that gave way takes no rest", "store/lossy/judge.go", "return now < j.restUntil", "return false"},
+	{"saturated replicas get no grace", "store/ballot/patience.go", "stallTimes*stalls-usual", "stalls-usual"},
+	{"stalled leader is waited for without end", "store/ballot/patience.go", "+max(livedOn, 0), LongestGrace)", ", LongestGrace) + max(livedOn, 0)"},
+	{"hosts' connections do not order the campaigns", "store/ballot/order.go", "missing := most - v.Hosts", "missing := int64(0)"},
+	{"parcels are fetched one at a time", "store/consensus/history.go", "Batch: true", "Batch: false"},
+
 	// Levels.
 	{"levels: upgrade does not wait for an old replica", "store/intake/level.go", "for _, addr := range lower {", "for _, addr := range lower[:0] {"},
 	{"levels: upgrade does not wait for an old reader", "store/intake/level.go", "wire.LevelOf(r.Level) < level {", "wire.LevelOf(r.Level) < 0 {"},
@@ -202,4 +211,11 @@ var byHand = map[string]test{
 	"levels: page has an event that its reader does not know":     {"store/feed", "TestAPageThatStatesNoLevelEndsExactlyAtTheFirstEventThatNeedsOne"},
 	"two databases share a position":                              {"store/intake", "TestReadersThatShareANameKeepPositionsOfTheirOwn"},
 	"commit has no receipt":                                       {"agent/journal", "TestP1AKillLeavesAReceiptForEveryConfirmedCommit"},
+	"lossy leader keeps the lead":                                 {"store/consensus", "TestALeaderWhoseLinksLosePacketsGivesWayInOneElection"},
+	"follower's links are taken for clean unmeasured":             {"store/consensus", "TestLinksThatAreAllLossyKeepTheirLeader"},
+	"replica that gave way takes no rest":                         {"store/consensus", "TestLossThatFollowsTheLeadDoesNotSendItRound"},
+	"saturated replicas get no grace":                             {"store/consensus", "TestASaturatedMachineCausesNoElection"},
+	"stalled leader is waited for without end":                    {"store/consensus", "TestALeaderWhoseLoopStallsIsWaitedForButNotForEver"},
+	"hosts' connections do not order the campaigns":               {"store/consensus", "TestTheReplicaWithMostHostsTakesOverInOneQuickElection"},
+	"parcels are fetched one at a time":                           {"store/consensus", "TestACopyAt70msWaitsForFarFewerRoundTripsThanItHasParcels"},
 }
