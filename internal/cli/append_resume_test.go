@@ -30,6 +30,7 @@ const (
 	refused
 	lostBeforeSave
 	lostAfterSave
+	notLanded
 )
 
 // rememberingAgent saves each id once, as an agent does.
@@ -70,6 +71,9 @@ func (a *rememberingAgent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case lostAfterSave:
 		a.save(body)
 		panic(http.ErrAbortHandler)
+	case notLanded:
+		a.save(body)
+		httpapi.Fail(w, cell.Errorf(cell.NotLanded, "they may yet land"))
 	case lostBeforeSave:
 		panic(http.ErrAbortHandler)
 	}
@@ -153,6 +157,12 @@ func TestAnInterruptedAppendThatIsRunAgainSavesEachEventOnce(t *testing.T) {
 		}
 	}
 	t.Error("the planted bug was not caught")
+}
+
+func TestAnAppendThatHasNotLandedIsResumed(t *testing.T) {
+	a := newRememberingAgent(t)
+	a.expect(1, 1, "run it again", renewLine, "", notLanded)
+	a.expect(0, 1, "Saved before: 1", renewLine, "")
 }
 
 func TestAnAppendThatFinishedOrSavedNothingIsNotResumed(t *testing.T) {

@@ -104,7 +104,7 @@ func (l *appendLoad) send(ctx context.Context, body []byte, needsRecord bool) (c
 	switch {
 	case err == nil:
 		a.Confirmed = l.sent.events
-	case errors.Is(err, agent.ErrNoAnswer), cell.CodeOf(err) == cell.Internal:
+	case errors.Is(err, agent.ErrNoAnswer), cell.CodeOf(err) == cell.Internal, cell.CodeOf(err) == cell.NotLanded:
 		return counts, err
 	case before.Sent.Events == 0: // the first request was refused, so there is nothing to resume
 		defer a.Close()
