@@ -37,6 +37,11 @@ func (j *Journal) AcksLanded() bool { return j.state.Enrolment.Ack.Landed }
 // WantsOtherAck reports whether a new epoch would have another mode than the present one.
 func (j *Journal) WantsOtherAck() bool { return j.nextAck().Landed != j.AcksLanded() }
 
+// RequestedOtherAck reports whether the journal has asked for an epoch of another mode, and has yet to begin that epoch.
+func (j *Journal) RequestedOtherAck() bool {
+	return j.state.Next != nil && j.state.Next.Branch != nil && j.state.Next.Ack.Landed != j.AcksLanded()
+}
+
 // nextAck is the mode for an epoch that follows the present one. An adopter knows no flags, and keeps the mode. A host
 // that confirms at the local sync goes on doing so in a cell of level 1, where the other mode could save nothing.
 func (j *Journal) nextAck() Ack {

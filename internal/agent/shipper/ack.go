@@ -55,27 +55,38 @@ func (s *Shipper) neverOwed() runs.Ranges {
 // A change of mode takes a new epoch, and the old epoch lands whole first. A busy host always has some event on its way,
 // so its appends pause for a moment once its backlog has landed.
 const (
-	// LongestAckPause is the longest for which PausesAppends is true at a time.
-	LongestAckPause = 2 * time.Second
+	// landingPause is how long appends wait for the last events to land, and requestPause is how long they then wait for the new epoch.
+	landingPause, requestPause = 2 * time.Second, 5 * time.Second
+	// LongestAckPause is the longest for which an append should wait.
+	LongestAckPause = landingPause + requestPause
 	// ackChangeRetry is the time from a pause that did not bring the new epoch to the next pause.
 	ackChangeRetry = 10 * time.Second
 )
 
 // ackChange is the progress of a change of mode.
 type ackChange struct {
+	// epoch is the journal's epoch at the last welcome.
+	epoch event.Epoch
 	// backlog is how many events the epoch had saved at the last welcome.
 	backlog event.Seq
 	// pausedUntil is the boot time at which the latest pause ends, or zero if there has been none.
 	pausedUntil time.Duration
 	// tried is true once the connection has been ended for the change in that pause.
 	tried bool
+	// requested is true once this process has begun a pause for a request for an epoch of the other mode.
+	requested bool
 }
 
 var errAckChanged = errors.New("the mode of acknowledgement has changed")
 
 // PausesAppends reports whether appends should wait for a change of mode. One that does not wait is still safe, since the new epoch carries it.
 func (s *Shipper) PausesAppends(now clock.Now) bool {
-	return now.Boot < s.ackChange.pausedUntil && s.own.WantsOtherAck()
+	c, requested := &s.ackChange, s.own.RequestedOtherAck() // the request may be from before a restart, whatever the flag says now
+	if requested && !c.requested {
+		c.pausedUntil = now.Boot + requestPause
+	}
+	c.requested = requested
+	return now.Boot < c.pausedUntil && (requested || s.own.WantsOtherAck())
 }
 
 // readyForOtherAck reports whether the journal should ask for an epoch of the other mode now. It begins a pause if one is due.
@@ -85,13 +96,16 @@ func (s *Shipper) readyForOtherAck(now clock.Now) bool {
 		return false
 	}
 	if c.pausedUntil == 0 || now.Boot >= c.pausedUntil+ackChangeRetry {
-		c.pausedUntil, c.tried = now.Boot+LongestAckPause, false
+		c.pausedUntil, c.tried = now.Boot+landingPause, false
 	}
 	return landed == s.own.Assigned()
 }
 
 // changeAck is the last step of a welcome that lets the journal ship.
 func (s *Shipper) changeAck(now clock.Now) error {
+	if epoch := s.own.Producer().Epoch; epoch != s.ackChange.epoch {
+		s.ackChange = ackChange{epoch: epoch}
+	}
 	s.ackChange.backlog = s.own.Saved().Seq
 	if !s.readyForOtherAck(now) || s.findings.unconfirmed {
 		return nil

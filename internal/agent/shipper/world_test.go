@@ -50,6 +50,7 @@ type machine struct {
 	cut       bool
 	grants    bool
 	localIDs  bool
+	ackLanded bool
 	keyless   bool // its local ids land with no hashes, as under release 0.2
 	maxLate   time.Duration
 	retryWait time.Duration
@@ -94,7 +95,7 @@ func (m *machine) options() journal.Options {
 	return journal.Options{
 		FS: cmp.Or[disk.FS](m.files, m.fs), Dir: "/j", Host: "h", Grace: 250 * time.Millisecond, MaxSkew: 5 * time.Second,
 		Keep: time.Hour, BootID: fmt.Sprint(m.boots), Rand: m.entropy, Grants: m.grants, GrantIdle: time.Second,
-		LocalIDs: m.localIDs, MaxLate: m.maxLate, RetryWait: m.retryWait,
+		LocalIDs: m.localIDs, MaxLate: m.maxLate, RetryWait: m.retryWait, AckLanded: m.ackLanded,
 	}
 }
 

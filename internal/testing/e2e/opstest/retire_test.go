@@ -117,3 +117,13 @@ func TestARetiredHostThatIsPutBackCountsItsRefusalsFromZero(t *testing.T) {
 	}
 	l.awaitMetric(metrics, `plimsoll_agent_refusals_total{code="sealed"}`, 1)
 }
+
+func TestAHostThatRetiresByForceReapsItsSandboxes(t *testing.T) {
+	l := newLab(t)
+	m := l.machine("h").boot(l.store, "--retire-on-exit=force", "--ack", "landed")
+	m.save("claim")
+	testkit.Check(t, m.end(syscall.SIGTERM))
+	if state, window := l.state("h"), l.awaitSealed(); state != "retired 3" || len(window.Losses)+len(window.Drops) > 0 {
+		t.Errorf("the host is %s, and the window is %+v", state, window)
+	}
+}
