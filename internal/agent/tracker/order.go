@@ -62,14 +62,18 @@ func sortWitnessed(given []*known) (mended []*known, lag time.Duration) {
 	return mended, lag
 }
 
-// movesJustHappened reports whether the times put a change that had only just happened well before one that was given earlier.
+// movesJustHappened reports whether the times put a change that had only just happened well before one that was given earlier,
+// or at all before one that a wrong clock may have dated.
 func movesJustHappened(given []*known) bool {
-	var latest event.Time
+	var latest, latestSuspect event.Time
 	for _, k := range given {
-		if k.has(justHappened) && latest.Sub(k.at) > prompt {
+		if k.has(justHappened) && (latest.Sub(k.at) > prompt || k.at < latestSuspect) {
 			return true
 		}
 		latest = max(latest, k.sortTime())
+		if k.has(suspect) {
+			latestSuspect = max(latestSuspect, k.at)
+		}
 	}
 	return false
 }

@@ -117,6 +117,15 @@ func (c *Core) revive(s *sandbox, p *Pending) {
 	}
 }
 
+// takeUpRevived is for a resize that has proved to be new. The resize may yet belong to a later run, whose start it overtook.
+// The doubt before that start undoes only what follows the last break, so the run is taken through no more than one break.
+func (c *Core) takeUpRevived(s *sandbox, l *listing) {
+	if l.breaks > 1 {
+		l.breaks = 0
+	}
+	c.takeUp(s, l)
+}
+
 // undoRevival lets the assumed end stand if the resize that took it back does not count. A further queued resize takes over that part.
 func (c *Core) undoRevival(p *Pending) {
 	s := p.sandbox

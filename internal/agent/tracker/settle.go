@@ -185,7 +185,7 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 		c.liftDenial(p)
 	}
 	if p.revived != nil {
-		c.takeUp(s, p.revived)
+		c.takeUpRevived(s, p.revived)
 	}
 	c.crossAfterWait(s, p)
 	c.tidy(s)
