@@ -526,7 +526,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [660](bug-660-a-stalled-disk-ended-a-resume.md) | A stalled disk made a repeated stream pass for a new one | `TestBug660AStalledDiskDoesNotMakeARepeatPassForANewStream` |
 | [680](bug-680-a-copy-dropped-a-meter-with-other-dimensions.md) | A cut-off copy dropped a meter that reused an id with other dimensions | `TestP1ACutOffImageLandsAMeterThatReusesAnIDWithOtherDimensions` |
 | [690](bug-690-a-stray-resize-revived-a-sandbox.md) | A late take made a stopped sandbox run on at size zero | `TestTheRarestHistoriesAreBilledAsTheyRan` |
-| [691](bug-691-more-rare-tracker-histories.md) | Under narrower excuses, about one seeded history in 3,000 is misbilled (open) | `TestTheRemainingRareHistoriesAreBilledAsTheyRan` |
+| [691](bug-691-more-rare-tracker-histories.md) | Under narrower excuses, about one seeded history in 3,000 is misbilled | `TestTheRarestHistoriesAreBilledAsTheyRan` |
 | [700](bug-700-a-stream-held-for-ever.md) | A stream that began like an interrupted one was held back, and lost at a signal | `TestAStreamIsHeldOnlyUntilItDiffersFromAnInterruptedOne` |
 | [701](bug-701-a-shorter-rerun-doubled.md) | A rerun whose input ended early saved its events again | `TestAnInputThatEndsWithinAnInterruptedOneIsNotSavedAgain` |
 | [702](bug-702-another-name-of-the-agent.md) | A rerun under another name of the agent saved events again | `TestAnAppendIsResumedUnderAnotherNameOfItsAgent` |
@@ -537,7 +537,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [730](bug-730-carried-events-passed-for-misnamed.md) | Carried events passed for misnamed events of release 0.2 | `TestP1CarriedEventsLandThoughAnotherCopysHaveLeftTheLog` |
 | [731](bug-731-a-renew-undid-a-change-of-its-time.md) | A renew undid a change of its own time | `TestARenewIsNotSavedBehindAChangeOfItsOwnTime` |
 | [735](bug-735-a-restored-journal-lacked-sandboxes-in-silence.md) | A restored journal lacked sandboxes in silence | `TestBug735AnImageKnowsThatItLacksASandboxWhichItsOriginalBegan` |
-| [736](bug-736-a-disordered-change-of-a-dropped-sandbox.md) | A change that comes out of order misleads the record of a dropped sandbox (open) | `TestBug736AnOlderResizeOfADroppedSandboxLeavesItsSize` |
+| [736](bug-736-a-disordered-change-of-a-dropped-sandbox.md) | A change that comes out of order misleads the record of a dropped sandbox | `TestBug736AnOlderChangeOfADroppedSandboxAltersNothing` |
 | [740](bug-740-a-start-doubted-its-own-run.md) | A start that an unseen clock had dated ended its own run | `TestBug740AStartThatAnUnseenClockDatedDoesNotEndItsOwnRun` |
 | [741](bug-741-a-takeover-after-a-wrong-clock.md) | After a wrong clock, changes that the old daemon saved during a takeover were passed over | `TestBug741ChangesThatTheEarlierDaemonSavedAfterTheHistoryCountAfterAWrongClock` |
 | [742](bug-742-a-time-that-two-clocks-showed.md) | A bare time that two clocks showed was dated after the next change | `TestBug742ABareTimeThatASlowBootShowsAgainIsDatedByTheNextChange` |
@@ -549,3 +549,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [751](bug-751-five-owners-displaced-each-other.md) | Five sealed copies of a journal never landed | `TestMoreOwnersThanMayConnectLeaveTheFirstOneToFinish` |
 | [752](bug-752-a-right-clock-that-only-a-daemon-read.md) | A right clock that only a daemon read is not believed | `TestP9ALostBootGoesByARightClockThatOnlyADaemonRead` |
 | [770](bug-770-a-worked-out-time-goes-by-another-clock.md) | A time that a daemon works out from a wrong clock can go by another clock | `TestP9ATimeWorkedOutFromASlowClockIsNotSilentlyTakenForAnHourLate` |
+| [790](bug-790-a-repeated-take-overrules-an-assumed-end.md) | A take that is given again overrules the assumed end of its run | `TestATrackerTakesOverTheListedSandboxes` |

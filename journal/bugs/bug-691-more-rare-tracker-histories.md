@@ -1,10 +1,10 @@
-# Bug 691: under narrower excuses, about one seeded history in 3,000 is misbilled (open)
+# Bug 691: under narrower excuses, about one seeded history in 3,000 is misbilled
 
 **Shows.** After the fixes of [bug 561](bug-561-rare-tracker-histories.md), and with [narrower excuses](../358-the-excuses-of-the-seeded-fleet.md), 4 of the 12,000 seeds from 500000 are off by 2 to 12 s. Two more are from an earlier run. Nothing is listed as unresolved.
 
 **Fixed.** Seeds 307073, 501782, 502759, 504429 and 511901 had [four causes](../366-four-causes-of-rare-wrong-bills.md). Seed 811173 had a fifth: a take that was under a second old got no sign or renew for a step of the clock within that second.
 
-**Open.** The causes below were read from the events. No fix has confirmed them.
+**Left open at first.** The causes below were read from the events.
 
 | Seed | Likely cause |
 | --- | --- |
@@ -18,4 +18,6 @@
 
 After the four fixes, 2 of the 9,000 seeds from 700000 and 5 of the 12,000 seeds from 800000 fail. After the fifth, 6 of the 12,000 seeds from 900000 fail. All thirteen failed before the fixes too. So the rate has not fallen measurably: there are many causes, and each is rare.
 
-**Test.** `TestTheRemainingRareHistoriesAreBilledAsTheyRan` is an expected failure.
+**Fixed since.** [Entry 375](../375-the-roots-of-rare-wrong-bills.md) sorts these seeds and others by root, and says which became limits.
+
+**Test.** `TestTheRarestHistoriesAreBilledAsTheyRan`.

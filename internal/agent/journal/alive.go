@@ -217,12 +217,22 @@ func (s *sandboxes) lastSignOfLife() moment {
 			alive = moment{Time: read, Spell: p.From}
 		}
 	}
-	if last := s.history.LastRecord(); last != nil && last.BlindFrom == alive.Spell {
+	if last := s.history.LastRecord(); last != nil && s.savedByClockOf(alive, last.BlindFrom, last.SavedAt) {
 		if p := s.spells.named(alive.Spell); p == nil || p.Shift == nil { // or else the record may have been shifted
 			alive.Time = max(alive.Time, last.SavedAt)
 		}
 	}
 	return s.spells.resolve(alive)
+}
+
+// savedByClockOf reports whether the time at which a record was saved compares with a sign of life. A record of callers' times
+// has a name of its own. It counts if that name stands for the same spell, and the clock cannot have stepped since the sign.
+func (s *sandboxes) savedByClockOf(alive moment, name, savedAt event.Time) bool {
+	if name == alive.Spell {
+		return true
+	}
+	p, _ := s.spells.clockOf(name)
+	return p != nil && p.From == alive.Spell && savedAt.Sub(alive.Time) <= s.maxSkew
 }
 
 // redateDeaths shifts every time at which the machine went down, if its spell's shift has been chosen.
