@@ -269,6 +269,15 @@ func TestTheRarestLimitsCostWhatTheManualSays(t *testing.T) {
 	}
 }
 
+func TestBug791AResizeWithoutItsStartProlongsADeadRun(t *testing.T) {
+	_, err := try(2046146, bug{}, map[limit]time.Duration{})
+	if err != nil {
+		first, _, _ := strings.Cut(err.Error(), "\n")
+		err = errors.New(first)
+	}
+	testkit.KnownBug(t, 791, err)
+}
+
 func TestEveryPlantedBugIsCaught(t *testing.T) {
 	testkit.Slow(t)
 	without := func(note event.NoteKind) bug { return bug{keeps: func(e *event.Event) bool { return e.Note != note }} }
