@@ -17,10 +17,11 @@ const (
 )
 
 // A bill waits for only one bound from each host: the first that is past the window's end. Until that end is near, the bounds
-// of idle hosts only show that the hosts are there. So a large cell lets idle hosts rest, and takes fewer bounds from them.
+// of idle hosts only show that the hosts are there. So a cell lets idle hosts rest, which spares both the hosts and the leader.
 const (
-	// An idle host is heard once in restPerHost times the number of producers, and at least once in longestQuiet.
-	restPerHost, longestQuiet = 750 * time.Microsecond, 3 * time.Second
+	// An idle host is heard once in restPerHost times the number of producers, within shortestQuiet and longestQuiet.
+	restPerHost                 = 750 * time.Microsecond
+	shortestQuiet, longestQuiet = time.Second, 3 * time.Second
 	// usualQuiet is about the gap between the heartbeats of a host that is not resting.
 	usualQuiet = 200 * time.Millisecond
 	// WakeLead is how long before a window's end the rest ends. That is long enough for every host to be told, or to
@@ -69,7 +70,7 @@ func (s *Schedule) Tick(c Cell, now clock.Now) {
 	s.pacer.judge(c.Producers, c.RoundTrip, now)
 	s.rest = 0
 	if awaited := c.Clock.Add(WakeLead).Window(c.Window); c.Watermark >= max(awaited, c.Published) {
-		quiet := min(time.Duration(c.Producers)*restPerHost, longestQuiet)
+		quiet := min(max(time.Duration(c.Producers)*restPerHost, shortestQuiet), longestQuiet)
 		s.rest = max(quiet-max(s.pacer.pace, usualQuiet), 0)
 	}
 }
