@@ -69,7 +69,7 @@ func (s *Schedule) Tick(c Cell, now clock.Now) {
 	s.tickedAt = now.Boot
 	s.pacer.judge(c.Producers, c.RoundTrip, now)
 	s.rest = 0
-	if awaited := c.Clock.Add(WakeLead).Window(c.Window); c.Watermark >= max(awaited, c.Published) {
+	if awaited := c.Clock.Add(WakeLead).Window(c.Window); awaited <= c.Clock && c.Watermark >= max(awaited, c.Published) {
 		quiet := min(max(time.Duration(c.Producers)*restPerHost, shortestQuiet), longestQuiet)
 		s.rest = max(quiet-max(s.pacer.pace, usualQuiet), 0)
 	}

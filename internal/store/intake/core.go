@@ -128,8 +128,8 @@ type leaderTerm struct {
 	rivalry   rivalry
 	drops     dropper
 
-	// Each session with queued batches is in ready, in order of arrival, until an entry finds that its next batch is
-	// backlog or is held back. It is then in deferred. queuedBytes is the size of all queued batches.
+	// Each session with queued batches is in ready, in order of arrival, or in deferred if its next batch was
+	// backlog or held back at the last look. queuedBytes is the size of all queued batches.
 	ready, deferred []*Session
 	queuedBytes     int
 	// urgent is true if something other than a bound is queued.

@@ -299,10 +299,5 @@ func (c *Core) backlogDue(now clock.Now) bool {
 	if t.room != ample || !t.backlog.MayPropose(now) {
 		return false
 	}
-	for s := range t.backlog.Sessions {
-		if c.offersBacklog(s, now) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(t.deferred, func(s *Session) bool { return c.offersBacklog(s, now) })
 }

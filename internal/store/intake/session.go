@@ -253,7 +253,7 @@ func (c *Core) enqueue(s *Session, b *checked.Batch, now clock.Now) {
 		s.account.Enqueue(b.Load())
 	}
 	if !s.listed {
-		s.listed, t.ready = true, append(t.ready, s)
+		c.relist(s)
 	}
 }
 
