@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math/big"
+	"slices"
 )
 
 func (n integer) int() *big.Int {
@@ -23,6 +24,9 @@ type amounts struct {
 	VCPU    integer            `json:"vcpu_milli_us"`
 	Memory  integer            `json:"memory_mib_us"`
 	Values  map[string]integer `json:"values"`
+	Sizes   map[string]integer `json:"sizes_us,omitempty"`
+
+	lines map[string]*amounts // by class; see check_lines.go
 }
 
 // add adds other, times over.
@@ -30,12 +34,24 @@ func (a *amounts) add(other amounts, times int64) {
 	a.Running = a.Running.plus(other.Running.int(), times)
 	a.VCPU = a.VCPU.plus(other.VCPU.int(), times)
 	a.Memory = a.Memory.plus(other.Memory.int(), times)
-	for name, amount := range other.Values {
-		if a.Values == nil {
-			a.Values = map[string]integer{}
+	a.Values = plusNamed(a.Values, other.Values, times)
+	a.Sizes = plusNamed(a.Sizes, other.Sizes, times)
+	for class, line := range other.lines {
+		if a.lines == nil {
+			a.lines = map[string]*amounts{}
 		}
-		a.Values[name] = a.Values[name].plus(amount.int(), times)
+		entry(a.lines, class).add(*line, times)
 	}
+}
+
+func plusNamed(sums, other map[string]integer, times int64) map[string]integer {
+	for name, amount := range other {
+		if sums == nil {
+			sums = map[string]integer{}
+		}
+		sums[name] = sums[name].plus(amount.int(), times)
+	}
+	return sums
 }
 
 func (a amounts) hasTime() bool {
@@ -43,7 +59,7 @@ func (a amounts) hasTime() bool {
 }
 
 func (a amounts) isZero() bool {
-	for amount := range maps.Values(a.Values) {
+	for _, amount := range slices.AppendSeq(slices.Collect(maps.Values(a.Sizes)), maps.Values(a.Values)) {
 		if amount.int().Sign() != 0 {
 			return false
 		}

@@ -330,9 +330,16 @@ var forgeries = map[string]func(r *record){
 	"P9 rows":                  func(r *record) { r.bills().Rows[0].add(amounts{VCPU: "1"}, 1) },
 	"P9 rows: one is missing":  func(r *record) { r.bills().Rows = r.bills().Rows[1:] },
 	"P9 rows: one is needless": func(r *record) { r.bills().Rows[0] = billRow{Start: r.bills().Rows[0].Start, Tenant: "x"} },
-	"P9 adjustments":           func(r *record) { r.adjustments()[0].For -= 24 * hour },
-	"P9 adjustments: none":     func(r *record) { r.add(line{Adjustments: &[]adjustment{}}) },
-	"nothing unresolved":       func(r *record) { r.add(line{Unresolved: []unresolved{{Reason: "not_retained"}}}) },
+	"P9 lines": func(r *record) {
+		for _, l := range *r.last(func(l *line) bool { return l.Lines != nil }).Lines {
+			if l.Dimensions[classDimension] == "v500" {
+				l.Dimensions[classDimension] = "v501"
+			}
+		}
+	},
+	"P9 adjustments":                               func(r *record) { r.adjustments()[0].For -= 24 * hour },
+	"P9 adjustments: none":                         func(r *record) { r.add(line{Adjustments: &[]adjustment{}}) },
+	"nothing unresolved":                           func(r *record) { r.add(line{Unresolved: []unresolved{{Reason: "not_retained"}}}) },
 	"nothing unresolved: a retry with no recovery": func(r *record) { r.add(line{Unresolved: []unresolved{{Reason: "maybe_billed"}}}) },
 	"nothing unresolved: a guess with no tracker":  func(r *record) { r.add(line{Unresolved: []unresolved{{Reason: "guessed"}}}) },
 	"explanations": func(r *record) {

@@ -105,6 +105,9 @@ func (v *verdict) checkBills(lines []line, windows []closedWindow, rows map[rowK
 		}
 	}
 	for _, l := range lines {
+		if l.Lines != nil {
+			r.checkLines(l.Client, *l.Lines)
+		}
 		if l.Explanation != nil {
 			r.checkExplanation(l.Explanation, listed)
 		}
@@ -157,7 +160,7 @@ func (r *recount) checkRows() {
 		got, listed := r.rows[key]
 		want := *r.want.rows[key]
 		if !r.timeIsKnown(key) {
-			want.Running, want.VCPU, want.Memory = got.Running, got.VCPU, got.Memory
+			want.Running, want.VCPU, want.Memory, want.Sizes = got.Running, got.VCPU, got.Memory, got.Sizes
 		}
 		needless := listed && want.Events == 0 && want.Running == "" && want.Values == nil
 		r.expect("P9 rows", got.Events == want.Events && got.equals(want.amounts) && !needless,

@@ -406,16 +406,21 @@ func usageByWindow(events []sited, end, length micros) map[micros]*amounts {
 	for _, p := range charged(events) {
 		for from := p.from; from < min(p.to, end); from += length - from%length {
 			start := from - from%length
-			a, ran := entry(windows, start), int64(min(p.to, start+length)-from)
+			a, ran := amounts{}, int64(min(p.to, start+length)-from)
 			a.Running = a.Running.plus(big.NewInt(1), ran)
 			a.VCPU = a.VCPU.plus(big.NewInt(p.terms["vcpu_milli"]), ran)
 			a.Memory = a.Memory.plus(big.NewInt(p.terms["memory_mib"]), ran)
+			if events[0].hasSets() {
+				a.Sizes = map[string]integer{diskSize: a.Memory}
+			}
+			entry(windows, start).add(a.onLine(events[0].classOf(p.terms["vcpu_milli"])), 1)
 		}
 	}
 	for _, e := range events {
 		for name, amount := range e.Values {
 			if !slices.Contains(termNames, name) {
-				entry(windows, e.at-e.at%length).add(amounts{Values: map[string]integer{name: amount}}, 1)
+				class := e.classOf(e.Values["vcpu_milli"].int().Int64())
+				entry(windows, e.at-e.at%length).add(amounts{Values: map[string]integer{name: amount}}.onLine(class), 1)
 			}
 		}
 	}

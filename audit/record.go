@@ -325,6 +325,7 @@ type line struct {
 
 	TenantMark  *tenantMark   `json:"tenant_mark,omitempty"`
 	Adjustments *[]adjustment `json:"adjustments,omitempty"`
+	Lines       *[]billLine   `json:"lines,omitempty"`
 	Unresolved  []unresolved  `json:"unresolved,omitempty"`
 	Explanation *explanation  `json:"explanation,omitempty"`
 }

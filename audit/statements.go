@@ -29,6 +29,9 @@ func (l *lab) recordStatements(rng *rand.Rand) {
 	owed, err := printed[unresolved](l.Plimsoll, "bills", "--json", "--db", l.DB, "--unresolved")
 	must(err)
 	l.rec.add(line{Client: "bills", Sent: now(), Adjustments: new(append([]adjustment{}, adjustments...)), Unresolved: owed})
+	lines, err := printed[billLine](l.Plimsoll, "bills", "--json", "--db", l.DB, "--lines")
+	must(err)
+	l.rec.add(line{Client: "bills", Sent: now(), Lines: &lines})
 	for range explanations {
 		l.recordExplanation(rng, listing)
 	}
@@ -81,6 +84,7 @@ func (l *lab) recordTables(hasAdjustments bool) *billing {
 	listing := line{Client: "sql", Sent: now(), Billing: &billing{}}
 	var w closedWindow
 	var row billRow
+<<<<<<< Updated upstream
 	var text, drops []byte
 	each("SELECT window_start, window_end, events, moved, digest, losses, closed_at, drops FROM windows", func() {
 		w.Losses, w.Drops = nil, nil
@@ -90,18 +94,38 @@ func (l *lab) recordTables(hasAdjustments bool) *billing {
 	}, &w.Start, &w.End, &w.Events, &w.Moved, &w.Digest, &text, &w.ClosedAt, &drops)
 	each("SELECT window_start, window_end, tenant, events, running_us, vcpu_milli_us, memory_mib_us, meters FROM bills", func() {
 		row.Tenant, row.Values = unescape(row.Tenant), nil
+=======
+	var text, sizes, dimensions []byte
+	each("SELECT window_start, window_end, events, moved, digest, losses, closed_at FROM windows", func() {
+		w.Losses = nil
+		must(json.Unmarshal(text, &w.Losses))
+		listing.Billing.Windows = append(listing.Billing.Windows, w)
+	}, &w.Start, &w.End, &w.Events, &w.Moved, &w.Digest, &text, &w.ClosedAt)
+	each("SELECT window_start, window_end, tenant, events, running_us, vcpu_milli_us, memory_mib_us, meters, sizes_us FROM bills", func() {
+		row.Tenant, row.Values, row.Sizes = unescape(row.Tenant), nil, nil
+		must(json.Unmarshal(sizes, &row.Sizes))
+>>>>>>> Stashed changes
 		must(json.Unmarshal(text, &row.Values))
 		listing.Billing.Rows = append(listing.Billing.Rows, row)
-	}, &row.Start, &row.End, &row.Tenant, &row.Events, &row.Running, &row.VCPU, &row.Memory, &text)
+	}, &row.Start, &row.End, &row.Tenant, &row.Events, &row.Running, &row.VCPU, &row.Memory, &text, &sizes)
 	l.rec.add(listing)
+	var part billLine
+	parts := []billLine{}
+	each("SELECT window_start, tenant, dimensions, running_us, vcpu_milli_us, memory_mib_us, meters, sizes_us FROM bill_lines", func() {
+		part.Tenant, part.Dimensions, part.Values, part.Sizes = unescape(part.Tenant), nil, nil, nil
+		must(errors.Join(json.Unmarshal(dimensions, &part.Dimensions), json.Unmarshal(text, &part.Values), json.Unmarshal(sizes, &part.Sizes)))
+		parts = append(parts, part)
+	}, &part.Start, &part.Tenant, &dimensions, &part.Running, &part.VCPU, &part.Memory, &text, &sizes)
+	l.rec.add(line{Client: "sql", Sent: now(), Lines: &parts})
 	if hasAdjustments {
 		var a adjustment
 		all := []adjustment{}
-		each("SELECT window_start, for_window_start, tenant, running_us, vcpu_milli_us, memory_mib_us, meters FROM adjustments", func() {
-			a.Tenant, a.Values = unescape(a.Tenant), nil
+		each("SELECT window_start, for_window_start, tenant, running_us, vcpu_milli_us, memory_mib_us, meters, sizes_us FROM adjustments", func() {
+			a.Tenant, a.Values, a.Sizes = unescape(a.Tenant), nil, nil
+			must(json.Unmarshal(sizes, &a.Sizes))
 			must(json.Unmarshal(text, &a.Values))
 			all = append(all, a)
-		}, &a.Start, &a.For, &a.Tenant, &a.Running, &a.VCPU, &a.Memory, &text)
+		}, &a.Start, &a.For, &a.Tenant, &a.Running, &a.VCPU, &a.Memory, &text, &sizes)
 		l.rec.add(line{Client: "sql", Sent: now(), Adjustments: &all})
 	}
 	return listing.Billing

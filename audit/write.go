@@ -32,7 +32,7 @@ type writer struct {
 	Rate   int    `default:"100" help:"Events a second, at most."`
 	Seed   uint64 `default:"1" help:"Seeds the events."`
 
-	released bool // the agent may be of the previous release, which takes no gzip, and ends its holds when it restarts
+	released bool // the agent may be of the previous release, which takes no gzip or dimensions, and ends its holds when it restarts
 }
 
 func (w writer) record(ctx context.Context, rec *recorder) error {
@@ -172,6 +172,9 @@ func (l *lane) invent(withID bool) usage {
 	}
 	if l.rng.IntN(16) == 0 { // a name that comes back after many windows
 		e.Sandbox = fmt.Sprint("sb-old-", l.rng.IntN(1+l.rng.IntN(300)))
+	}
+	if !l.released {
+		e.Labels[setsLabel] = "true"
 	}
 	if withID {
 		e.ID = idFor(token)
