@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -72,7 +73,16 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	lives, levels := s.newLives(w), s.newLevels(w.Windows)
 	newRuns, runRows := s.newRuns(w.Names)
 	lastLives, rebased := s.rebases(w)
+	if err := s.db.stageLines(ctx, bills.pieces); err != nil {
+		return err
+	}
+	untried := bills.pieces
+	defer func() { s.db.dropStaged(ctx, untried) }()
 	err := s.commit(ctx, next, func(tx *transaction) error {
+		untried = nil
+		if err := s.db.commitLines(ctx, tx, bills.pieces); err != nil {
+			return err
+		}
 		if rebased {
 			if _, err := tx.ExecContext(ctx, "UPDATE biller SET rebased_after = $1", s.commitNumber); err != nil {
 				return err
@@ -91,7 +101,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 				return err
 			}
 		}
-		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, pieceTable(bills.pieces), &bills.parts, pageTable(w.Pages), runRows)
+		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.parts, pageTable(w.Pages), runRows)
 		if err == nil {
 			err = s.db.writeUnresolved(ctx, tx, w.Windows)
 		}
@@ -163,8 +173,7 @@ func (t *billTables) addPart(w *core.Window) {
 
 func (t *billTables) addRows(w *core.Window) {
 	start := int64(w.Start)
-	plan := &piecePlan{start: w.Start, end: w.End, commitNumber: t.commitNumber}
-	t.pieces = append(t.pieces, plan)
+	plan := &piecePlan{start: w.Start, end: w.End, commitNumber: t.commitNumber, batch: rand.Int64()}
 	rows := t.directory.deal(len(w.Lines), func(i int) string { return w.Lines[i].Tenant })
 	firstPieces := make([]int32, len(w.Lines))
 	for sheet := range rows.ends {
@@ -186,6 +195,9 @@ func (t *billTables) addRows(w *core.Window) {
 			t.adjustments.add(start, int64(a.For), int64(i), t.commitNumber, endSheet(text))
 			text = text[:0]
 		}
+	}
+	if plan.lines > 0 {
+		t.pieces = append(t.pieces, plan)
 	}
 }
 

@@ -24,18 +24,20 @@ const LinesPerPart = lines.PerPart
 
 const (
 	// A row's own lines have its window for a for_window_start. Those of adjustments are on no sheet.
+	// Only the pieces of a batch in line_batches count; see lines_stage.go.
 	linesTable = `;
+CREATE TABLE line_batches (window_start BIGINT NOT NULL, commit_number BIGINT NOT NULL, batch BIGINT NOT NULL, PRIMARY KEY (window_start, commit_number));
 CREATE TABLE line_pieces (
-	window_start BIGINT NOT NULL, commit_number BIGINT NOT NULL, piece INTEGER NOT NULL, window_end BIGINT NOT NULL,
+	window_start BIGINT NOT NULL, batch BIGINT NOT NULL, piece INTEGER NOT NULL, window_end BIGINT NOT NULL,
 	for_window_start BIGINT NOT NULL, sheet INTEGER NOT NULL, words TEXT NOT NULL, lines TEXT NOT NULL,
-	PRIMARY KEY (window_start, commit_number, piece));
+	PRIMARY KEY (window_start, batch, piece));
 CREATE INDEX line_pieces_by_sheet ON line_pieces (sheet, window_start)`
 	noSheet = -1
 )
 
 // lineSQL is what differs between the databases in the views of lines. Each string is a format for fmt.
 type lineSQL struct {
-	pieces  string // joins line_pieces to its lines, as `line`
+	pieces  string // a table of the lines in line_pieces, as `line`
 	field   string // of that line, by index
 	members string // a table `member` of the object in such a field
 	word    string // by index
@@ -46,7 +48,7 @@ type lineSQL struct {
 
 var (
 	sqliteLines = lineSQL{
-		pieces:  "line_pieces, json_each(lines) AS line",
+		pieces:  "json_each(lines) AS line",
 		field:   "json_extract(line.value, '$[%d]')",
 		members: "json_each(line.value, '$[%d]') AS member",
 		word:    "json_extract(words, '$[' || %s || ']')",
@@ -55,7 +57,7 @@ var (
 	}
 	postgresLines = lineSQL{
 		// OFFSET keeps the words from being parsed again for each line.
-		pieces:  "line_pieces, LATERAL (SELECT CAST(words AS jsonb) AS list OFFSET 0) AS word, json_array_elements(CAST(lines AS json)) AS line",
+		pieces:  "LATERAL (SELECT CAST(words AS jsonb) AS list OFFSET 0) AS word, json_array_elements(CAST(lines AS json)) AS line",
 		field:   "(line.value ->> %d)",
 		members: "json_each_text(line.value -> %d) AS member",
 		word:    "(word.list ->> CAST(%s AS INTEGER))",
@@ -76,11 +78,11 @@ func (d *dialect) linesSchema() string {
 	tenant := fmt.Sprintf(s.word, s.fieldAt(0))
 	return linesTable + s.tune + d.types.Replace(`;
 CREATE VIEW bill_lines AS SELECT window_start, window_end, name AS tenant, `+s.amounts()+`
-	FROM `+s.pieces+`, tenants WHERE `+strings.ReplaceAll(d.types.Replace("{same sheet}"), "sheets.", "line_pieces.")+` AND name = `+tenant+`
+	FROM line_batches JOIN line_pieces USING (window_start, batch), `+s.pieces+`, tenants WHERE `+strings.ReplaceAll(d.types.Replace("{same sheet}"), "sheets.", "line_pieces.")+` AND name = `+tenant+`
 UNION ALL SELECT window_start, window_end, name, `+rowAmounts+`
 	FROM sheets, {lines}, tenants WHERE {same sheet} AND name = {field 0 of line} AND `+hasNoLines+`;
 CREATE VIEW adjustment_lines AS SELECT window_start, for_window_start, `+tenant+` AS tenant, `+s.amounts()+`
-	FROM `+s.pieces+` WHERE sheet = `+fmt.Sprint(noSheet)+`
+	FROM line_batches JOIN line_pieces USING (window_start, batch), `+s.pieces+` WHERE sheet = `+fmt.Sprint(noSheet)+`
 UNION ALL SELECT window_start, for_window_start, {field 0 of line}, `+rowAmounts+` FROM adjustment_sheets, {lines} WHERE `+hasNoLines)
 }
 

@@ -82,7 +82,8 @@ func (r *LineReader) piece(ctx context.Context, row *billing.Row, key pieceKey) 
 		first = key.number / neighbours * neighbours
 		last = first + neighbours - 1
 	}
-	const query = "SELECT piece, words, lines FROM line_pieces WHERE window_start = $1 AND commit_number = $2 AND piece >= $3 AND piece <= $4"
+	const query = `SELECT piece, words, lines FROM line_pieces WHERE window_start = $1 AND piece >= $3 AND piece <= $4
+		AND batch = (SELECT batch FROM line_batches WHERE window_start = $1 AND commit_number = $2)`
 	wanted := new(piece)
 	_, err := readAll(ctx, r.db, query, []any{int64(row.Start), row.Commit, first, last}, func(rows *sql.Rows) (number int64, err error) {
 		var words, lines []byte

@@ -120,7 +120,9 @@ func FuzzPiece(f *testing.F) {
 			return
 		}
 		found, err := p.linesOf(row.Tenant)
-		if err == nil && slices.ContainsFunc(found, func(l billing.RowLine) bool { return l.RunningUS == nil || l.VCPUMilliUS == nil || l.MemoryMiBUS == nil }) {
+		if err == nil && slices.ContainsFunc(found, func(l billing.RowLine) bool {
+			return l.RunningUS == nil || l.VCPUMilliUS == nil || l.MemoryMiBUS == nil
+		}) {
 			t.Errorf("%+v lacks an amount", found)
 		}
 	})
@@ -178,4 +180,29 @@ func BenchmarkLines(b *testing.B) {
 	b.ReportMetric(float64(count/(1+b.N)), "lines")
 	b.ReportMetric(bytes/float64(count), "B/line")
 	b.ReportMetric(0, "ns/op")
+}
+
+func TestStagedLinesCountOnlyOnceTheirWindowIsCommitted(t *testing.T) {
+	_, url := billingtest.Postgres(t)
+	db, write := openNew(t, url), hour(0, rowsWithLines(stagedLines, 5)...)
+	winner, loser, window := load(t, db), load(t, db), write.Windows[0]
+	count := func(query string) (n int) {
+		testkit.Check(t, db.sql.QueryRow("SELECT "+query).Scan(&n))
+		return n
+	}
+	killed := &piecePlan{start: window.Start, end: window.End, batch: 1}
+	killed.add(&window.Lines[0], window.Start, 0)
+	testkit.Check(t, db.stageLines(t.Context(), []*piecePlan{killed}))
+	testkit.Must(db.sql.Exec("DELETE FROM line_pieces WHERE piece = 7")) // as a failover would
+	err := db.transact(t.Context(), nil, func(tx *transaction) error { return db.commitLines(t.Context(), tx, []*piecePlan{killed}) })
+	if err == nil || count("count(*) FROM line_pieces") == 0 {
+		t.Fatal("a batch that lacks a piece was committed, or none was staged")
+	}
+	testkit.Check(t, winner.Write(t.Context(), write))
+	if err := loser.Write(t.Context(), write); !errors.Is(err, ErrOvertaken) {
+		t.Errorf("the second biller got %v", err)
+	}
+	if lines, batches := count("count(*) FROM bill_lines"), count("count(DISTINCT batch) FROM line_pieces"); lines != stagedLines+5 || batches != 1 {
+		t.Errorf("there are %d lines in %d batches", lines, batches)
+	}
 }

@@ -17,6 +17,9 @@ import (
 type piecePlan struct {
 	start, end   event.Time
 	commitNumber int64
+	batch        int64
+	staged       bool
+	lines        int
 	rows         []*billing.Line
 	pieces       []plannedPiece
 	room         int // for more lines in the last piece
@@ -35,6 +38,7 @@ func (p *piecePlan) add(row *billing.Line, adjusted event.Time, sheet int32) int
 	if count == 0 {
 		return 0
 	}
+	p.lines += count
 	at := len(p.rows)
 	p.rows = append(p.rows, row)
 	if count <= p.room && p.pieces[last].adjusted == adjusted && p.pieces[last].sheet == sheet {
@@ -50,13 +54,14 @@ func (p *piecePlan) add(row *billing.Line, adjusted event.Time, sheet int32) int
 }
 
 // pieceTable returns the rows of line_pieces for some plans, which are encoded as they are inserted.
-func pieceTable(plans []*piecePlan) *table {
-	const piecesPerBatch = 32
-	t := &table{name: "line_pieces", columns: []string{"window_start", "commit_number", "piece", "window_end", "for_window_start", "sheet", "words", "lines"}}
-	encoders := make([]pieceEncoder, min(runtime.GOMAXPROCS(0), piecesPerBatch))
+// It has only the share that falls to one of so many streams.
+func pieceTable(plans []*piecePlan, stream, streams int) *table {
+	atOnce := 32 / streams
+	t := &table{name: "line_pieces", columns: []string{"window_start", "batch", "piece", "window_end", "for_window_start", "sheet", "words", "lines"}}
+	encoders := make([]pieceEncoder, min(runtime.GOMAXPROCS(0), atOnce))
 	for _, plan := range plans {
-		for first := 0; first < len(plan.pieces); first += piecesPerBatch {
-			end := min(first+piecesPerBatch, len(plan.pieces))
+		for first := stream * atOnce; first < len(plan.pieces); first += streams * atOnce {
+			end := min(first+atOnce, len(plan.pieces))
 			t.batches = append(t.batches, func() ([][]any, error) { return plan.encode(first, end, encoders) })
 		}
 	}
@@ -69,7 +74,7 @@ func (p *piecePlan) encode(first, end int, encoders []pieceEncoder) ([][]any, er
 	err := spread.Tasks(len(encoders), len(rows), func(worker, i int) error {
 		piece := &p.pieces[first+i]
 		words, text, err := encoders[worker].encode(p.rows[piece.first:piece.last+1], piece.part)
-		rows[i] = []any{int64(p.start), p.commitNumber, int64(first + i), int64(p.end), int64(piece.adjusted), int64(piece.sheet), words, text}
+		rows[i] = []any{int64(p.start), p.batch, int64(first + i), int64(p.end), int64(piece.adjusted), int64(piece.sheet), words, text}
 		return err
 	})
 	return rows, err
@@ -95,7 +100,7 @@ func (e *pieceEncoder) encode(rows []*billing.Line, part int) (words, text strin
 	clear(e.names)
 	e.words, e.text, e.count = e.words[:0], e.text[:0], 0
 	for _, row := range rows {
-		tenant := e.addWord(escaper.Replace(row.Tenant))
+		tenant := e.addWord(escape(row.Tenant))
 		err := e.reader.Each(row.Lines.Part(part), func(l *lines.Line) error {
 			e.addLine(tenant, l)
 			return nil
@@ -124,8 +129,8 @@ func (e *pieceEncoder) addLine(tenant int64, l *lines.Line) {
 	for _, n := range [...]int64{tenant, dimensions, factor} {
 		e.text = append(strconv.AppendInt(e.text, n, 10), ',')
 	}
-	for _, sum := range l.Time {
-		e.text = append(appendAmount(e.text, sum, factor), ',')
+	for i := range l.Time {
+		e.text = append(appendAmount(e.text, &l.Time[i], factor), ',')
 	}
 	e.addNamed(l.Sizes, factor)
 	e.text = append(e.text, ',')
@@ -145,12 +150,12 @@ func (e *pieceEncoder) addNamed(sums []lines.Named, factor int64) {
 			e.text = append(e.text, ',')
 		}
 		e.text = append(strconv.AppendInt(append(e.text, '"'), name, 10), `":`...)
-		e.text = appendAmount(e.text, sums[i].Sum, factor)
+		e.text = appendAmount(e.text, &sums[i].Sum, factor)
 	}
 	e.text = append(e.text, '}')
 }
 
-func appendAmount(dst []byte, sum billing.Sum, factor int64) []byte {
+func appendAmount(dst []byte, sum *billing.Sum, factor int64) []byte {
 	if n, fits := sum.Int64(); fits {
 		return strconv.AppendInt(dst, n/factor, 10)
 	}
@@ -160,7 +165,7 @@ func appendAmount(dst []byte, sum billing.Sum, factor int64) []byte {
 // factorOf returns the greatest common divisor of a line's amounts of time, or 1 if any is negative or very large.
 func factorOf(l *lines.Line) int64 {
 	var factor int64
-	divide := func(sum billing.Sum) {
+	divide := func(sum *billing.Sum) {
 		n, fits := sum.Int64()
 		if !fits || n < 0 {
 			n = 1
@@ -170,11 +175,11 @@ func factorOf(l *lines.Line) int64 {
 		}
 		factor = n
 	}
-	for _, sum := range l.Time {
-		divide(sum)
+	for i := range l.Time {
+		divide(&l.Time[i])
 	}
 	for i := range l.Sizes {
-		divide(l.Sizes[i].Sum)
+		divide(&l.Sizes[i].Sum)
 	}
 	return max(factor, 1)
 }

@@ -43,9 +43,17 @@ var (
 	unescaper = strings.NewReplacer(`\\`, `\`, `\0`, "\x00")
 )
 
+// escape is escaper.Replace, but quicker on a name that it leaves as it is.
+func escape(name string) string {
+	if strings.IndexByte(name, 0) < 0 && strings.IndexByte(name, '\\') < 0 {
+		return name
+	}
+	return escaper.Replace(name)
+}
+
 // appendLine adds a row to a sheet that has yet to be ended. pieces is the line's piecesField.
 func appendLine(sheet []byte, l *billing.Line, pieces []byte) []byte {
-	dst := appendQuoted(append(beginLine(sheet), '['), escaper.Replace(l.Tenant))
+	dst := appendQuoted(append(beginLine(sheet), '['), escape(l.Tenant))
 	dst = strconv.AppendUint(append(dst, `,"`...), l.Events, 10)
 	for _, sum := range [...]billing.Sum{l.Running, l.Sized[rules.VCPU], l.Sized[rules.Memory]} {
 		dst = sum.AppendDecimal(append(dst, `","`...))
@@ -68,7 +76,7 @@ func appendSums(dst []byte, sums []billing.Meter) []byte {
 	}
 	object := append(make([]byte, 0, 128), '{')
 	for _, m := range sums {
-		object = append(m.Sum.AppendDecimal(append(appendQuoted(object, escaper.Replace(m.Name)), ':')), ',')
+		object = append(m.Sum.AppendDecimal(append(appendQuoted(object, escape(m.Name)), ':')), ',')
 	}
 	object[len(object)-1] = '}'
 	return appendQuoted(dst, object)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
 // Stripes is how many parts a Ledger works in. A tenant is in the stripe that its number leaves as a remainder.
@@ -45,9 +46,7 @@ func (l *Ledger) add(addends []addend) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	before := s.bytes()
-	for i := range addends {
-		s.add(&addends[i])
-	}
+	s.add(addends)
 	total := l.bytes.Add(s.bytes() - before)
 	if total <= l.room.MaxBytes || s.bytes() < l.room.MaxBytes/Stripes || l.room.Scratch == nil {
 		return
@@ -159,9 +158,8 @@ func (c *Clerk) addEntry(e *entry) {
 }
 
 func (c *Clerk) add(a addend) {
-	const enough = 32
 	waiting := &c.waiting[a.Tenant%Stripes]
-	if *waiting = append(*waiting, a); len(*waiting) == enough {
+	if *waiting = append(*waiting, a); len(*waiting) == warm.Together {
 		c.hand(waiting)
 	}
 }

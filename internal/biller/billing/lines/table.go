@@ -1,7 +1,6 @@
 package lines
 
 import (
-	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
 // kind says what a cell's sums are.
@@ -89,22 +89,41 @@ func (t *table) slot(k *key) *int32 {
 	}
 }
 
-func (t *table) add(a *addend) {
-	if 2*len(t.cells) >= len(t.slots) {
+// add adds at most warm.Together amounts. Each loop is short, so that its look-ups wait for memory together.
+func (t *table) add(addends []addend) {
+	for 2*(len(t.cells)+len(addends)) > len(t.slots) {
 		t.grow()
 	}
-	k := key{a.Window, a.Tenant, t.word(string(a.dimensions)), t.word(a.name), a.kind}
-	slot := t.slot(&k)
+	var keys [warm.Together]key
+	var likely [warm.Together]int32
+	for i := range addends {
+		a := &addends[i]
+		keys[i] = key{a.Window, a.Tenant, t.word(string(a.dimensions)), t.word(a.name), a.kind}
+	}
+	for i := range addends {
+		likely[i] = t.slots[keys[i].hash()&uint64(len(t.slots)-1)]
+	}
+	for _, slot := range likely[:len(addends)] {
+		warm.Slice(t.cells[max(slot, 1)-1 : slot])
+	}
+	for i := range addends {
+		t.addToCell(&keys[i], &addends[i].sums)
+	}
+}
+
+func (t *table) addToCell(k *key, sums *Time) {
+	slot := t.slot(k)
 	if *slot == 0 {
-		t.cells = append(t.cells, cell{key: k})
+		t.cells = append(t.cells, cell{key: *k})
 		*slot = int32(len(t.cells))
 	}
 	c := &t.cells[*slot-1]
-	for i, sum := range a.sums {
-		sum.Add(wide.OfInt(c.sums[i]))
-		var fits bool
-		if c.sums[i], fits = sum.Int64(); !fits {
-			t.addLarge(k, i, sum)
+	for i := range sums {
+		amount, fits := sums[i].Int64()
+		if sum := c.sums[i] + amount; fits && (sum < c.sums[i]) == (amount < 0) {
+			c.sums[i] = sum
+		} else {
+			t.addLarge(*k, i, sums[i])
 		}
 	}
 }
@@ -151,30 +170,80 @@ func (t *table) empty() {
 	*t = table{cells: t.cells[:0], slots: t.slots}
 }
 
-// drain returns a source of the table's entries. Nothing can be added to the table until it has been emptied.
+// drain returns a source of the table's entries. Nothing can be added to the table meanwhile.
 func (t *table) drain() source {
-	ranks := t.rankWords()
-	slices.SortFunc(t.cells, func(a, b cell) int {
-		if a.tenant != b.tenant || a.window != b.window {
-			return a.account().compare(b.account())
-		}
-		return cmp.Compare(ranks[a.dimensions], ranks[b.dimensions])
-	})
-	rest := t.cells
+	rest := t.inOrder()
 	return func(e *entry) (bool, error) {
 		if len(rest) == 0 {
 			return false, nil
 		}
-		first := rest[0].key
+		first := &t.cells[rest[0]]
 		e.Account = first.account()
 		e.reset(sets.Dimensions(t.words[first.dimensions]))
-		for ; len(rest) > 0 && rest[0].account() == e.Account && rest[0].dimensions == first.dimensions; rest = rest[1:] {
-			a := t.addendOf(&rest[0])
+		for ; len(rest) > 0; rest = rest[1:] {
+			c := &t.cells[rest[0]]
+			if c.tenant != first.tenant || c.window != first.window || c.dimensions != first.dimensions {
+				break
+			}
+			a := t.addendOf(c)
 			a.addTo(&e.Line)
 		}
 		e.join()
 		return true, nil
 	}
+}
+
+// inOrder returns the indices of the cells, by tenant, window and dimensions.
+func (t *table) inOrder() []int32 {
+	order, ranks, tenants := make([]int32, len(t.cells)), make([]uint32, len(t.cells)), make([]uint32, len(t.cells))
+	wordRanks, hasAdjustments := t.rankWords(), false
+	for i := range t.cells {
+		c := &t.cells[i]
+		order[i], ranks[i], tenants[i] = int32(i), wordRanks[c.dimensions], c.tenant/Stripes
+		hasAdjustments = hasAdjustments || c.window != t.cells[0].window
+	}
+	order = sortedBy(order, ranks)
+	if hasAdjustments {
+		order = sortedBy(order, t.rankWindows())
+	}
+	return sortedBy(order, tenants)
+}
+
+// sortedBy is a stable counting sort of indices, by the small number that each has.
+func sortedBy(order []int32, numbers []uint32) []int32 {
+	if len(order) < 2 {
+		return order
+	}
+	starts, sorted := make([]int32, slices.Max(numbers)+2), make([]int32, len(order))
+	for _, number := range numbers {
+		starts[number+1]++
+	}
+	for i := 1; i < len(starts); i++ {
+		starts[i] += starts[i-1]
+	}
+	for _, index := range order {
+		sorted[starts[numbers[index]]] = index
+		starts[numbers[index]]++
+	}
+	return sorted
+}
+
+// rankWindows returns, for each cell, the place of its window among those of the table.
+func (t *table) rankWindows() []uint32 {
+	var windows []event.Time
+	for i := range t.cells {
+		if i == 0 || t.cells[i].window != t.cells[i-1].window {
+			windows = append(windows, t.cells[i].window)
+		}
+	}
+	slices.Sort(windows)
+	windows = slices.Compact(windows)
+	ranks := make([]uint32, len(t.cells))
+	for i := range ranks {
+		rank, _ := slices.BinarySearch(windows, t.cells[i].window)
+		ranks[i] = uint32(rank)
+	}
+	return ranks
 }
 
 // rankWords returns the place of each word in their order.
@@ -197,7 +266,9 @@ func (a *addend) addTo(l *Line) {
 	case sizeKind:
 		l.Sizes = append(l.Sizes, Named{a.name, a.sums[0]})
 	case timeKind:
-		l.add(&Line{Time: a.sums})
+		for i := range l.Time {
+			l.Time[i].Add(a.sums[i])
+		}
 		for name, amount := range sets.Sizes(a.name).All {
 			l.Sizes = append(l.Sizes, Named{name, a.sums[0].Times(amount)})
 		}

@@ -30,7 +30,7 @@ func (s *Sum) AddProduct(a, b int64) {
 	s.Add(Sum{low, high, uint64(int64(high) >> 63)})
 }
 
-func (s Sum) small() bool {
+func (s *Sum) small() bool {
 	sign := uint64(int64(s[0]) >> 63)
 	return s[1] == sign && s[2] == sign
 }
@@ -39,7 +39,7 @@ func (s Sum) small() bool {
 func OfInt(n int64) Sum { return Sum{uint64(n), uint64(n >> 63), uint64(n >> 63)} }
 
 // Int64 returns the sum's value if it fits, and otherwise 0.
-func (s Sum) Int64() (n int64, fits bool) {
+func (s *Sum) Int64() (n int64, fits bool) {
 	if !s.small() {
 		return 0, false
 	}

@@ -9,7 +9,7 @@ var bugs = []bug{
 	{"lines: a late change of dimensions adjusts nothing", "biller/billing/sandbox.go", " && before[0].Sets == after[0].Sets", ""},
 	{"lines: a checkpoint leaves out the ledger", "biller/billing/save.go", "b.totals.ledger.IsEmpty()", "true"},
 	{"lines: spilled lines are forgotten", "biller/billing/lines/ledger.go", "s.runs = append(s.runs, spilled)", ""},
-	{"lines: a sum past 64 bits is lost", "biller/billing/lines/table.go", "t.addLarge(k, i, sum)", ""},
+	{"lines: a sum past 64 bits is lost", "biller/billing/lines/table.go", "t.addLarge(*k, i, sums[i])", ""},
 	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "sum.Times(-1)", "sum.Times(0)"},
 
 	// The biller, on tracked events. Each is caught by comparing it with the naive rules.
