@@ -84,27 +84,16 @@ func (l *lab) recordTables(hasAdjustments bool) *billing {
 	listing := line{Client: "sql", Sent: now(), Billing: &billing{}}
 	var w closedWindow
 	var row billRow
-<<<<<<< Updated upstream
-	var text, drops []byte
+	var text, drops, sizes, dimensions []byte
 	each("SELECT window_start, window_end, events, moved, digest, losses, closed_at, drops FROM windows", func() {
 		w.Losses, w.Drops = nil, nil
 		must(json.Unmarshal(drops, &w.Drops))
 		must(json.Unmarshal(text, &w.Losses))
 		listing.Billing.Windows = append(listing.Billing.Windows, w)
 	}, &w.Start, &w.End, &w.Events, &w.Moved, &w.Digest, &text, &w.ClosedAt, &drops)
-	each("SELECT window_start, window_end, tenant, events, running_us, vcpu_milli_us, memory_mib_us, meters FROM bills", func() {
-		row.Tenant, row.Values = unescape(row.Tenant), nil
-=======
-	var text, sizes, dimensions []byte
-	each("SELECT window_start, window_end, events, moved, digest, losses, closed_at FROM windows", func() {
-		w.Losses = nil
-		must(json.Unmarshal(text, &w.Losses))
-		listing.Billing.Windows = append(listing.Billing.Windows, w)
-	}, &w.Start, &w.End, &w.Events, &w.Moved, &w.Digest, &text, &w.ClosedAt)
 	each("SELECT window_start, window_end, tenant, events, running_us, vcpu_milli_us, memory_mib_us, meters, sizes_us FROM bills", func() {
 		row.Tenant, row.Values, row.Sizes = unescape(row.Tenant), nil, nil
 		must(json.Unmarshal(sizes, &row.Sizes))
->>>>>>> Stashed changes
 		must(json.Unmarshal(text, &row.Values))
 		listing.Billing.Rows = append(listing.Billing.Rows, row)
 	}, &row.Start, &row.End, &row.Tenant, &row.Events, &row.Running, &row.VCPU, &row.Memory, &text, &sizes)
