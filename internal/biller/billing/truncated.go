@@ -134,12 +134,24 @@ func (w *worker) firstChanged(arrivals []fold.Arrival) event.Time {
 
 // doubtCover is doubtTerms for one cover of a sandbox whose claim is gone.
 func (w *worker) doubtCover(sb *state.Sandbox, arrivals []fold.Arrival, given uint8, charged, lapses bool) {
-	if charged && given&rules.SizeBits != rules.SizeBits {
+	needed := uint8(rules.SizeBits)
+	if !isTracked(sb, arrivals) { // a tracker's renews restate the sets
+		needed |= w.book.SetsGiven
+	}
+	if charged && given&needed != needed {
 		w.unresolve(sb, arrivals, w.window, UnknownSize)
 	}
 	if lapses && given&rules.LeaseBit == 0 {
 		w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
 	}
+}
+
+// isTracked reports whether a sandbox's latest step comes from a tracker.
+func isTracked(sb *state.Sandbox, arrivals []fold.Arrival) bool {
+	if len(arrivals) > 0 {
+		return arrivals[len(arrivals)-1].Boot != rules.Untracked
+	}
+	return sb.Tail.Boot != rules.Untracked
 }
 
 // followsClaim reports whether a stay's terms go back to a claim that the Book has.

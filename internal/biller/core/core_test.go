@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -196,6 +197,35 @@ func (x *trial) checkExplained(name string, b *memdb.Biller) {
 		}
 		if sums[0].Sign() != 0 || sums[1].Sign() != 0 {
 			x.Fatalf("%s: the stays of %q leave %v unexplained", name, tenant, sums)
+		}
+		x.checkLinesExplained(name, b, tenant)
+	}
+}
+
+// checkLinesExplained wants a tenant's stays to add up to the running time and the GPU time of each of its lines.
+func (x *trial) checkLinesExplained(name string, b *memdb.Biller, tenant string) {
+	x.Helper()
+	left := map[string]int64{}
+	add := func(dimensions map[string]string, running, gpu *big.Int, sign int64) {
+		left[fmt.Sprintf("running_us of %q", dimensions)] += sign * running.Int64()
+		left[fmt.Sprintf("gpu of %q", dimensions)] += sign * cmp.Or(gpu, new(big.Int)).Int64()
+	}
+	for _, w := range x.db.Windows {
+		for _, row := range billingtest.RowsOf(slices.DeleteFunc(slices.Clone(w.Lines), func(l billing.Line) bool { return l.Tenant != tenant }), w.Start, w.End) {
+			if row.Lines == nil {
+				row.Lines = []billing.RowLine{row.Whole()}
+			}
+			for _, line := range row.Lines {
+				add(line.Dimensions, line.RunningUS, line.SizesUS["gpu"], 1)
+			}
+		}
+	}
+	for _, stay := range testkit.Must(billing.Explain(b.Options, b.Book().State, tenant, event.Unset, x.End)) {
+		add(stay.Dimensions.Map(), stay.Running.Big(), stay.SizesTimes(stay.Running)["gpu"], -1)
+	}
+	for what, amount := range left {
+		if amount != 0 {
+			x.Fatalf("%s: the stays of %q leave %d %s unexplained", name, tenant, amount, what)
 		}
 	}
 }

@@ -212,3 +212,24 @@ func TestP9ACollectorsCutsAreCountedInTheirWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestP9ASandboxWhoseDimensionsMayHaveBeenDroppedIsUnresolved(t *testing.T) {
+	const terms = " lease=300 size=2 memory_mib=1; "
+	for _, restated := range []bool{false, true} {
+		h := billingtest.Parse("a 20 claim"+terms+"a 30 renew"+terms+"a 90 reap", time.Minute)
+		other, renew := &h.Journals[0].Events[0], &h.Journals[0].Events[1]
+		other.Sandbox, other.Dimensions = "other", []event.Label{{Name: "region", Text: "eu"}}
+		if restated {
+			renew.Dimensions = []event.Label{}
+		}
+		x := newTrial(t, h, 1)
+		x.oldest, x.config.From = billingtest.Start, billingtest.Start.Add(time.Minute)
+		x.finish()
+		listed := slices.ContainsFunc(x.db.Windows, func(w *core.Window) bool {
+			return slices.ContainsFunc(w.Unresolved, func(u billing.Unresolved) bool { return u.Reason == billing.UnknownSize && u.Sandbox == "sb" })
+		})
+		if listed == restated {
+			t.Errorf("its renew gives dimensions: %v; it is listed: %v", restated, listed)
+		}
+	}
+}
