@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -189,28 +188,6 @@ func (p *process) start() error {
 	err = json.NewEncoder(orders).Encode(p.spec)
 	p.spec.Life++
 	return err
-}
-
-// cores is how many threads a group of hosts may run at once: twice its share of the machine. If each of
-// a hundred processes had a thread for every core, they would spend their time looking for work.
-func (p *process) cores() int {
-	here := 0
-	for _, group := range p.run.groups {
-		here += group.slots()
-	}
-	all := runtime.GOMAXPROCS(0)
-	share := (2*all*p.slots() + here - 1) / here
-	return min(share, all)
-}
-
-// slots is how many hosts a group runs at a time.
-func (p *process) slots() (n int) {
-	for _, h := range p.spec.Hosts {
-		if h.Slot == h.Index {
-			n++
-		}
-	}
-	return n
 }
 
 // watch reads a life's notes, and fails the run if it ends unasked.

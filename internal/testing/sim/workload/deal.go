@@ -38,7 +38,9 @@ func (w *Workload) BatchDue(h Host, due time.Duration) time.Duration {
 	if w.Batch == 0 {
 		return due
 	}
-	turn := w.Batch * time.Duration(h.Index%w.Hosts) / time.Duration(w.Hosts)
+	// Hosts with nearby indexes share a process, and would queue for it if their turns were nearby too.
+	const scatter = 2654435761 // a prime, so that every turn is taken
+	turn := w.Batch * time.Duration(int64(h.Index)*scatter%int64(w.Hosts)) / time.Duration(w.Hosts)
 	wait := (turn - due%w.Batch + w.Batch) % w.Batch
 	return due + wait
 }
