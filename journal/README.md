@@ -230,6 +230,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [184](184-where-the-large-changes-met.md): The faults found where release 0.2's changes met.
 - [198](198-seeds-with-a-recovery.md): The faults found by seeds with a recovery.
 - [235](235-two-hundred-thousand-seeds.md): The faults found by a long search.
+- [407](407-a-simulator-for-15000-hosts.md): A simulator for 15,000 hosts, and what a host still costs.
+- [408](408-simulating-disposable-hosts.md): Simulating disposable hosts, lines and a standby.
 
 ## The audit, and reviews of tests
 

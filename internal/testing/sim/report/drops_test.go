@@ -56,3 +56,14 @@ func TestP11PlantedFaultsKeepARunFromCounting(t *testing.T) {
 		}
 	}
 }
+
+func TestP11AHealthyHostsConfirmationsMustMatchWhereItsEventsLanded(t *testing.T) {
+	confirmed := check.Trail{Events: 1, Set: 2, Order: 3}
+	for placed, ok := range map[check.Trail]bool{confirmed: true, {Events: 1, Set: 9, Order: 3}: false, {Events: 1, Set: 2, Order: 9}: false} {
+		var v check.Violations
+		verifyEvents(&v, new(workload.Workload), workload.Host{AckLanded: true}, confirmed, check.Landed{Trail: confirmed, Placed: placed})
+		if (len(v.List()) == 0) != ok {
+			t.Errorf("%+v gave %v", placed, v.List())
+		}
+	}
+}
