@@ -95,7 +95,7 @@ func (s *spread) runLane(ctx context.Context, l *lane) error {
 
 // sendRequests passes each request on to sent.
 func (s *spread) sendRequests(ctx context.Context, conn *link.Conn, requests <-chan span, sent chan<- span) {
-	request := s.wanted.Request()
+	request := s.options.request()
 	request.Piece = true
 	for {
 		select {

@@ -138,7 +138,7 @@ func (r *receiver) follow(ctx context.Context, addr string) (behind *plan, err e
 	}
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	request := r.options.wanted().Request()
+	request := r.options.request()
 	request.Cursor, request.Until, request.Follow = r.at.String(), r.options.Until.String(), r.options.Follow
 	err = conn.Send(request)
 	for done := false; err == nil && !done && behind == nil; {
@@ -180,7 +180,7 @@ func (r *receiver) planAfter(w *work) *plan {
 
 // catchUp carries out a plan on every replica, and reports whether that ended the stream.
 func (r *receiver) catchUp(ctx context.Context, p *plan) (ended bool) {
-	s := spread{client: r.client, wanted: r.options.wanted(), start: r.at, plan: p, limit: math.MaxUint64}
+	s := spread{client: r.client, options: r.options, start: r.at, plan: p, limit: math.MaxUint64}
 	endsAtPlan := r.options.Until.IsZero() && !r.options.Follow
 	if endsAtPlan {
 		s.limit = p.end

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/internal/format/entry"
 )
 
 const (
@@ -21,10 +20,10 @@ const (
 //
 // It judges no error. When it can get no further, the receiver asks one replica from the same cursor.
 type spread struct {
-	client *Client
-	wanted entry.Wanted
-	start  cell.Cursor
-	news   chan news
+	client  *Client
+	options StreamOptions
+	start   cell.Cursor
+	news    chan news
 
 	// Only the spread's goroutine uses these.
 	plan  *plan

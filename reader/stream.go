@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
 // StreamOptions selects a stretch of a cell's commit order.
@@ -43,6 +44,9 @@ type StreamOptions struct {
 	// A backlog then comes at 117 to 166 million events a second on loopback, against 74 to 88. It is off because the
 	// events are incomplete. Turn it on when neither is used. See journal/112-reads-that-stall-or-skip-ids.md.
 	Bare bool
+	// Biller is the name that a biller gives to Register. While that name is registered, replicas serve the stream
+	// before those of other readers, which take turns at reading history. Set it only if bills wait for the stream.
+	Biller string
 	// GiveUp, if set, ends the stream with cell.Unavailable when no replica has served it for so long.
 	GiveUp time.Duration
 	// MaxDecoders, if set, lowers Options.Decoders for this stream, and with it the pages that it
@@ -52,6 +56,13 @@ type StreamOptions struct {
 
 func (o StreamOptions) wanted() entry.Wanted {
 	return entry.Wanted{Host: o.Host, Tenant: o.Tenant, Sandbox: o.Sandbox, From: o.Since, To: o.Before, NoIDs: o.Bare, Joined: o.Joined}
+}
+
+// request returns the stream's request, with no cursors.
+func (o StreamOptions) request() *wire.ReadRequest {
+	request := o.wanted().Request()
+	request.Biller = o.Biller
+	return request
 }
 
 const (

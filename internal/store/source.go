@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -43,6 +44,18 @@ func (s source) Read(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]feed.R
 }
 
 func (s source) History() feed.History { return feed.History{Log: s.Log(), Index: s.Index()} }
+
+func (s source) Registered(owned string) bool {
+	registered, _ := onLoop(context.Background(), s.server, func(clock.Now) (bool, error) { // false once the replica has stopped
+		l, _ := s.server.core.Ledger()
+		name, owner := cell.SplitOwner(owned)
+		if owner != "" {
+			name = l.PositionName(name, owner)
+		}
+		return l.Reader(name) != nil, nil
+	})
+	return registered
+}
 
 func (s source) Unsealed(from, to event.Time, limit int) (feed.Unsealed, error) {
 	return onLoop(context.Background(), s.server, func(clock.Now) (feed.Unsealed, error) {

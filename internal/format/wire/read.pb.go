@@ -48,8 +48,10 @@ type ReadRequest struct {
 	To   int64 `protobuf:"fixed64,22,opt,name=to,proto3" json:"to,omitempty"`
 	// Within a frame, only each producer's events need be in order. Packed history then comes in large
 	// landings, which lack their sums and bounds.
-	Joined        bool   `protobuf:"varint,23,opt,name=joined,proto3" json:"joined,omitempty"`
-	Level         uint32 `protobuf:"varint,24,opt,name=level,proto3" json:"level,omitempty"` // the highest that the reader understands; absent for 1
+	Joined bool   `protobuf:"varint,23,opt,name=joined,proto3" json:"joined,omitempty"`
+	Level  uint32 `protobuf:"varint,24,opt,name=level,proto3" json:"level,omitempty"` // the highest that the reader understands; absent for 1
+	// The name under which a biller registers its position. While that is registered, the stream is served before others.
+	Biller        string `protobuf:"bytes,25,opt,name=biller,proto3" json:"biller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,13 @@ func (x *ReadRequest) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetBiller() string {
+	if x != nil {
+		return x.Biller
+	}
+	return ""
 }
 
 // ReadFrame comes at least every 200 ms, with no entries if there are none. A replica that
@@ -517,7 +526,7 @@ var File_read_proto protoreflect.FileDescriptor
 const file_read_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"read.proto\x12\bplimsoll\x1a\ventry.proto\"\xcc\x02\n" +
+	"read.proto\x12\bplimsoll\x1a\ventry.proto\"\xe4\x02\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -532,7 +541,8 @@ const file_read_proto_rawDesc = "" +
 	"\x04from\x18\x15 \x01(\x10R\x04from\x12\x0e\n" +
 	"\x02to\x18\x16 \x01(\x10R\x02to\x12\x16\n" +
 	"\x06joined\x18\x17 \x01(\bR\x06joined\x12\x14\n" +
-	"\x05level\x18\x18 \x01(\rR\x05level\"\xec\x03\n" +
+	"\x05level\x18\x18 \x01(\rR\x05level\x12\x16\n" +
+	"\x06biller\x18\x19 \x01(\tR\x06biller\"\xec\x03\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +

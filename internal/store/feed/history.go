@@ -105,11 +105,12 @@ func (w *walk) shortCut(hi uint64) (readUntil uint64) {
 // midJoin reports whether the walk is inside a joined run, where no cursor may be given out.
 func (w *walk) midJoin() bool { return w.joined && len(w.ahead) > 0 }
 
-// scanning reports whether the walk's next reads are costly, and for no biller: a search of what lies
-// well behind the log's end, or a read of packed entries.
+// scanning reports whether the walk's next reads are costly, and for no registered biller: a read of packed
+// entries, or one that selects events or cuts out ids well behind the log's end.
 func (w *walk) scanning() bool {
-	if w.wanted.NoIDs {
+	if w.biller {
 		return false
 	}
-	return !w.wanted.All() && w.at.Index+maxSifted < w.src.Applied() || w.src.History().packed(w.at.Index)
+	sifts := !w.wanted.All() || w.wanted.NoIDs
+	return sifts && w.at.Index+maxSifted < w.src.Applied() || w.src.History().packed(w.at.Index)
 }

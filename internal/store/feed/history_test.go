@@ -363,7 +363,7 @@ func TestScansThatStandStillHoldUpNoQueryOrBiller(t *testing.T) {
 	for waiting.Load() == 0 {
 		time.Sleep(time.Millisecond)
 	}
-	if got := h.stream(reader.StreamOptions{Bare: true, Joined: true}, nil); len(got.rows) != len(h.Rows) {
+	if got := h.stream(reader.StreamOptions{Bare: true, Joined: true, Biller: feedtest.Biller}, nil); len(got.rows) != len(h.Rows) {
 		t.Errorf("a biller read %d of %d events", len(got.rows), len(h.Rows))
 	}
 	testkit.Must(h.client.Window(t.Context(), h.Rows[0].Time.Window(feedtest.Window)))

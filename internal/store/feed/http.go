@@ -36,6 +36,7 @@ type server struct {
 	pages, scans slots         // the busy slots of scans are the turns that their streams take too
 	streams      chan struct{} // a slot for each stream that is not a search
 	searches     chan struct{} // for each that selects events or begins in packed entries, unless it is a biller's
+	billers      chan struct{} // for each stream or reader of pieces that is a registered biller's
 	pieceReaders chan struct{}
 	pagers       pagers
 	unsent       atomic.Int64 // bytes of the frames that streams have made and not yet sent
@@ -46,7 +47,7 @@ func Mount(mux *http.ServeMux, src Source) {
 	s := &server{
 		src: src, pages: newSlots(maxBusyPages, slotPatience), scans: newSlots(scanTurns, scanPatience),
 		streams: make(chan struct{}, maxStreams), searches: make(chan struct{}, maxSearches),
-		pieceReaders: make(chan struct{}, maxPieceReaders),
+		pieceReaders: make(chan struct{}, maxPieceReaders), billers: make(chan struct{}, maxBillers),
 	}
 	compress, _ := gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed), gzhttp.EnableZstd(false)) // fails only on bad options
 	mux.HandleFunc("GET /v1/events", compress(link.Require(s.events, link.Reader, link.Operator)))
@@ -108,7 +109,7 @@ func (s *server) servePage(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	if slots.crowded() { // any number may wait, so they hold no entries meanwhile
-		walk.ahead, walk.entry = nil, entry.Entry{}
+		walk.forget()
 	}
 	turn, err := slots.take(ctx)
 	if err != nil {

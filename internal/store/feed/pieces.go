@@ -16,7 +16,11 @@ const maxPieceReaders = 16
 // servePieces answers request, and each that follows it on conn, with one frame. It makes up to
 // maxReaders frames at once, and sends them in order.
 func (s *server) servePieces(ctx context.Context, conn *link.Conn, peer link.Peer, request *wire.ReadRequest) {
-	leave, err := enter(s.pieceReaders)
+	standing, slots := s.standingOf(request, peer), s.pieceReaders
+	if standing.isBiller() {
+		slots = s.billers
+	}
+	leave, err := enter(slots)
 	if err != nil {
 		_ = send(conn, s.refusal(err)) // the connection ends either way
 		return
@@ -28,27 +32,31 @@ func (s *server) servePieces(ctx context.Context, conn *link.Conn, peer link.Pee
 		for request != nil {
 			answer := make(chan *wire.ReadFrame, 1)
 			answers <- answer
-			go s.answerPiece(ctx, request, peer, answer)
+			go s.answerPiece(ctx, request, peer, standing, answer)
 			request, _ = nextRequest(conn, sendTimeout) // none ends the connection
 		}
 	}()
 	for answer := range answers {
-		if send(conn, <-answer) != nil {
+		frame := <-answer
+		bytes := entryBytes(frame)
+		if send(conn, frame) != nil {
 			_ = conn.Close() // which ends the requests
 		}
+		s.unsent.Add(-bytes)
 	}
 }
 
-func (s *server) answerPiece(ctx context.Context, request *wire.ReadRequest, peer link.Peer, answer chan<- *wire.ReadFrame) {
-	frame, err := s.piece(ctx, request, peer)
+func (s *server) answerPiece(ctx context.Context, request *wire.ReadRequest, peer link.Peer, standing *standing, answer chan<- *wire.ReadFrame) {
+	frame, err := s.piece(ctx, request, peer, standing.isBiller())
 	if err != nil {
 		frame = s.refusal(err)
 	}
+	s.unsent.Add(entryBytes(frame))
 	answer <- frame
 }
 
 // piece makes the frame that begins at the request's cursor.
-func (s *server) piece(ctx context.Context, request *wire.ReadRequest, peer link.Peer) (*wire.ReadFrame, error) {
+func (s *server) piece(ctx context.Context, request *wire.ReadRequest, peer link.Peer, biller bool) (*wire.ReadFrame, error) {
 	if err := permit(request, peer); err != nil {
 		return nil, err
 	}
@@ -60,7 +68,7 @@ func (s *server) piece(ctx context.Context, request *wire.ReadRequest, peer link
 		return nil, err
 	}
 	w.wanted, w.stated = entry.WantedBy(request), wire.LevelOf(request.Level)
-	w.readBytes = maxReadBytes
+	w.readBytes, w.biller = maxReadBytes, biller
 	frame, err := s.nextFrame(ctx, &Stream{walk: w}, nil)
 	if err != nil {
 		return nil, err

@@ -10,7 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// scanTurns is how many cores all scans together keep busy. The rest are for live traffic, billers and
+// scanTurns is how many cores all scans together keep busy. The rest are for live traffic, registered billers and
 // queries, none of which waits for a turn. Scans get turns in order, each for about a heartbeat.
 var scanTurns = max(1, min(maxReaders, cores/2))
 
@@ -25,6 +25,7 @@ func (s *server) nextFrame(ctx context.Context, stream *Stream, alive func(*wire
 		if err != nil {
 			return nil, err
 		}
+		w.sparing = s.unsent.Load() > scarceUnsent // other scans have made frames meanwhile
 		usual := w.readers
 		w.readers = turns
 		defer func() {
@@ -34,8 +35,15 @@ func (s *server) nextFrame(ctx context.Context, stream *Stream, alive func(*wire
 			}
 		}()
 	}
+	if err := s.checkRoom(w); err != nil {
+		return nil, err
+	}
 	began := time.Now()
-	return stream.Next(func() bool { return time.Since(began) > heartbeat || ctx.Err() != nil })
+	frame, err := stream.Next(func() bool { return time.Since(began) > heartbeat || ctx.Err() != nil })
+	if !w.biller && s.unsent.Load() > scarceUnsent {
+		w.forget()
+	}
+	return frame, err
 }
 
 // takeTurns waits for one turn, or takes as many as are free and the walk can use.
@@ -51,7 +59,7 @@ func (s *server) takeTurns(ctx context.Context, w *walk, alive func(*wire.ReadFr
 	if turns > 0 {
 		return turns, nil
 	}
-	w.ahead = nil // many may wait, so they hold no entries meanwhile
+	w.forget() // many may wait, so they hold no entries meanwhile
 	beat := func() {}
 	if alive != nil && w.known {
 		standing := new(wire.ReadFrame)

@@ -32,6 +32,8 @@ type Source interface {
 	// Unsealed returns up to limit of the unsealed windows that start in [from, to) and have events.
 	Unsealed(from, to event.Time, limit int) (Unsealed, error)
 	History() History
+	// Registered reports whether a reader has a position under this name, which may be a cell.OwnedName.
+	Registered(name string) bool
 	// Early is ledger.Ledger.Early on the applied entries, which may be more than Applied has said.
 	Early(start event.Time) *wire.Early
 }

@@ -19,15 +19,13 @@ import (
 )
 
 const (
-	// Searches have their own limit, so that they cannot shut out billing.
-	maxStreams, maxSearches = 64, 256
+	// Registered billers and searches each have their own limit, so that no reader can shut out billing.
+	maxStreams, maxBillers, maxSearches = 64, 64, 256
 	// A frame closes at any of these, or when it has taken a heartbeat to make. A decoded batch
 	// takes about 2 KiB however small it is, and a reader holds several frames of each cell.
 	frameBytes, frameEvents, frameBatches = 1 << 20, 1 << 18, 1 << 10
 	// It also closes at this block.Weight, as wide events can decode to thousands of times their size.
 	frameWeight = 16 << 20
-	// While so many bytes of frames wait for their readers, streams get small frames in place of joined segments.
-	maxUnsentBytes = 128 << 20
 	// Frames that wait to be sent, so that reading the disk overlaps writing the socket.
 	framesAhead = 1
 	// An idle stream waits a heartbeat for an entry, then gives a majority idleBarrier to
@@ -63,9 +61,10 @@ func (s *server) stream(ctx context.Context, conn *link.Conn, peer link.Peer) {
 		cancel()
 	}()
 	frames := make(chan *wire.ReadFrame, framesAhead)
+	unsent := &backlog{all: &s.unsent}
 	go func() {
 		defer close(frames)
-		if err := s.produce(ctx, request, peer, frames); err != nil {
+		if err := s.produce(ctx, request, peer, frames, unsent); err != nil {
 			frames <- s.refusal(err)
 		}
 	}()
@@ -74,15 +73,8 @@ func (s *server) stream(ctx context.Context, conn *link.Conn, peer link.Peer) {
 		if ctx.Err() == nil && send(conn, frame) != nil {
 			cancel()
 		}
-		s.unsent.Add(-bytes)
+		unsent.add(-bytes)
 	}
-}
-
-func entryBytes(frame *wire.ReadFrame) (bytes int64) {
-	for _, logged := range frame.Entries {
-		bytes += int64(len(logged.Entry))
-	}
-	return bytes
 }
 
 // nextRequest fails if no request comes in time, and with cell.Invalid if it is too large.
@@ -145,20 +137,24 @@ func enter(slots chan struct{}) (leave func(), err error) {
 	}
 }
 
-func (s *server) slotsFor(request *wire.ReadRequest) chan struct{} {
+func (s *server) slotsFor(request *wire.ReadRequest, biller bool) chan struct{} {
+	if biller {
+		return s.billers
+	}
 	at, _ := cell.ParseCursor(request.Cursor) // Open refuses a bad one
 	wanted := entry.WantedBy(request)
-	if !wanted.NoIDs && (!wanted.All() || s.src.History().packed(max(at.Index, s.src.FirstIndex()))) {
+	if !wanted.All() || s.src.History().packed(max(at.Index, s.src.FirstIndex())) {
 		return s.searches
 	}
 	return s.streams
 }
 
-func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer link.Peer, frames chan<- *wire.ReadFrame) error {
+func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer link.Peer, frames chan<- *wire.ReadFrame, unsent *backlog) error {
 	if err := permit(request, peer); err != nil {
 		return err
 	}
-	leave, err := enter(s.slotsFor(request))
+	standing := s.standingOf(request, peer)
+	leave, err := enter(s.slotsFor(request, standing.isBiller()))
 	if err != nil {
 		return err
 	}
@@ -184,12 +180,15 @@ func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer li
 				return err
 			}
 		}
-		w.sparing = s.unsent.Load() > maxUnsentBytes
+		w.biller = standing.isBiller()
+		if err := unsent.awaitRoom(ctx, w); err != nil {
+			return err
+		}
 		frame, err := s.nextFrame(ctx, stream, func(standing *wire.ReadFrame) { frames <- standing })
 		if err != nil {
 			return err
 		}
-		s.unsent.Add(entryBytes(frame))
+		unsent.add(entryBytes(frame))
 		frames <- frame
 	}
 	return ctx.Err()

@@ -45,6 +45,7 @@ type walk struct {
 	readUntil uint64   // the History has no short cut before this entry
 	joined    bool     // ahead is a joined run
 	sparing   bool     // it takes no new joined run, as memory is short
+	biller    bool     // it serves a registered biller
 	readBytes int
 	wanted    entry.Wanted
 	stated    int    // the highest level that the reader understands
@@ -111,6 +112,9 @@ func barrier(ctx context.Context, src Source, timeout time.Duration) (uint64, er
 	}
 	return index, err
 }
+
+// forget drops the entries that the walk has read ahead, which it will read again.
+func (w *walk) forget() { w.ahead, w.entry = nil, entry.Entry{} }
 
 func (w *walk) done() bool {
 	return !w.until.IsZero() && w.at.Compare(w.until) >= 0 || w.wanted.To != event.Unset && w.watermark >= w.wanted.To

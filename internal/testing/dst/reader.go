@@ -64,6 +64,8 @@ func (s source) Read(lo, hi uint64, maxBytes int, wanted entry.Wanted) ([]feed.R
 	return feed.Records(entries), err
 }
 
+func (s source) Registered(string) bool { return false } // the simulation's readers take no turns
+
 func (s source) History() feed.History { return feed.History{Log: s.core.Log(), Index: s.index} }
 
 func (s source) Unsealed(from, to event.Time, limit int) (feed.Unsealed, error) {

@@ -111,6 +111,8 @@ func (r *replay) Read(lo, hi uint64, _ int, _ entry.Wanted) (records []feed.Reco
 	return records, nil
 }
 
+func (r *replay) Registered(string) bool { return false }
+
 func (r *replay) History() feed.History { return feed.History{} }
 
 func (r *replay) Unsealed(event.Time, event.Time, int) (feed.Unsealed, error) {

@@ -243,3 +243,9 @@ func (l *Log) Manifest(start event.Time) cell.Manifest {
 	}
 	return m
 }
+
+// Biller is the name of the only registered reader.
+const Biller = "tally"
+
+// Registered implements feed.Source.
+func (r *Replica) Registered(name string) bool { return name == Biller }
