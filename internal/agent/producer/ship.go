@@ -18,11 +18,10 @@ import (
 )
 
 const (
-	welcomeTimeout = 2 * time.Second // for each word before the welcome; a slow link gets more
-	frameTimeout   = 5 * time.Second // of a comparison, and for its connection
-	logAfter       = time.Second     // finding the leader takes a few tries
-	logEvery       = 30 * time.Second
-	watchEvery     = 2 * time.Second // for a recovery, once the journal has left
+	frameTimeout = 5 * time.Second // of a comparison, and for its connection
+	logAfter     = time.Second     // finding the leader takes a few tries
+	logEvery     = 30 * time.Second
+	watchEvery   = 2 * time.Second // for a recovery, once the journal has left
 )
 
 // ship runs until the journal is closed. Once that has left, it connects only when there is reason to.
@@ -178,7 +177,9 @@ func (p *Producer) converse(connections, turn context.Context, dialer *dialer, a
 		return err
 	}
 	keep := closeWith(ctx, conn)
-	if err := p.awaitWelcome(ctx, conn, welcomeTimeout+2*took); err != nil {
+	var silence time.Duration
+	p.locked(func() { silence = p.shipper.WelcomeSilence() })
+	if err := p.awaitWelcome(ctx, conn, silence+2*took); err != nil {
 		if _, idle := errors.AsType[leavesIdle](err); idle && keep() {
 			dialer.idleConns.add(connections, attempt.Addr, conn)
 		}

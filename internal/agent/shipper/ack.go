@@ -42,6 +42,16 @@ func (s *Shipper) beforeDrop(wait time.Duration) time.Duration {
 	return longest - wait%longest
 }
 
+// WelcomeSilence is how long the store may say nothing before a welcome, on a quick link. A host that may be dropped
+// cannot afford that on each of several dead replicas, so it waits less unless its cell is crowded.
+func (s *Shipper) WelcomeSilence() time.Duration {
+	const usual, least = 2 * time.Second, time.Second
+	if !s.own.AcksLanded() {
+		return usual
+	}
+	return min(least+s.lastPace, usual)
+}
+
 // neverOwed returns the events of the present epoch, saved or yet to be, that either are in the cell or were never confirmed.
 // A recovered cell can lack events that had landed, so there the answer is none until the store says otherwise.
 func (s *Shipper) neverOwed() runs.Ranges {

@@ -23,7 +23,8 @@ import (
 //
 // An event of any other sealed window stays there if the journal saw it land. The rest are in doubt,
 // and wait for the recovery to be confirmed. Then they stay if the host has never forked or been
-// declared lost, and are otherwise moved.
+// declared lost, and are otherwise moved. An epoch that confirms only landed events counts as forked, because the
+// earlier life may have dropped that epoch, and no operator would know to say so.
 //
 // A biller may keep no record. An event that may have been billed can then still stay in its sealed
 // window. If it cannot, it waits for an operator's word, which stands in for the record.
@@ -84,7 +85,7 @@ func (t trial) judge(seq event.Seq, branching bool) (v verdict, err error) {
 			return v, err
 		}
 	}
-	seen, forked := t.seenToLand(), f.forked || branching
+	seen, forked := t.seenToLand(), f.forked || branching || t.j.AcksLanded()
 	var r record
 	if f.billedBefore == event.Unset || f.unconfirmed {
 		if r, err = t.presumeRecord(seq, inPlace, forked); err != nil {

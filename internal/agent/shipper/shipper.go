@@ -72,12 +72,13 @@ type Shipper struct {
 	ackChange  ackChange
 	unheard    journal.Unheard // for each hello until one is welcomed
 
-	bound   event.Time // the landed one
-	kin     kin
-	life    uint64               // of the cell, at the last welcome
-	givenUp map[event.Epoch]bool // the earlier epochs of which that life can have no more
-	problem string
-	helloAt time.Duration // when the present attempt began
+	bound    event.Time // the landed one
+	kin      kin
+	life     uint64               // of the cell, at the last welcome
+	givenUp  map[event.Epoch]bool // the earlier epochs of which that life can have no more
+	problem  string
+	lastPace time.Duration // as of the last welcome; it tells how crowded the cell is
+	helloAt  time.Duration // when the present attempt began
 }
 
 // session is what is forgotten with the connection.

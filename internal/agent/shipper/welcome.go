@@ -41,7 +41,7 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 		return err
 	}
 	s.roster.Joined(w.CellId, w.Replicas)
-	s.state, s.problem = shipping, ""
+	s.state, s.problem, s.lastPace = shipping, "", s.pace
 	s.owner, s.findings = w.Role == wire.Role_ROLE_OWNER, findingsOf(w.Findings)
 	s.closing.window = time.Duration(w.WindowSeconds) * time.Second
 	s.heartbeatAt, s.reportAt = now.Boot, now.Boot-Heartbeat

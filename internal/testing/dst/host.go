@@ -285,7 +285,7 @@ func (h *host) greet(near *conn, to *replica, attempt shipper.Attempt) {
 		case h.shipper.Status().Connected:
 			return h.shipper.Silence()
 		}
-		return 2 * time.Second
+		return h.shipper.WelcomeSilence()
 	})
 	near.send(attempt.Hello)
 }
