@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -81,7 +82,18 @@ func (h *host) chooseAck(opt *journal.Options) time.Duration {
 
 // needsNoOperator reports whether the cell must get over anything that happens to a host by itself.
 func (w *world) needsNoOperator(id *identity) bool {
-	return w.disposing != nil && !w.disposing.everLocal[id] && w.check.current.earlier == nil
+	return w.disposing != nil && !w.disposing.everLocal[id] && w.check.current.earlier == nil && !slices.ContainsFunc(w.hosts, id.isDisputedOn)
+}
+
+// isDisputedOn reports whether a copy of the host's journal has events of which nothing can show whether they have landed. Those
+// stall by name in either mode: forgetting their ids could land them twice, and keeping the ids could confirm them falsely.
+func (id *identity) isDisputedOn(h *host) bool {
+	if h.id != id || h.agent == nil {
+		return false
+	}
+	return slices.ContainsFunc(h.journal.State().Past, func(p journal.Past) bool {
+		return len(p.Enrolment.Disputed.Without(p.Enrolment.Runs.Of(runs.Repeats))) > 0
+	})
 }
 
 // answerLanded answers an append that has been synced and must also land. It reports whether the caller has stopped waiting.

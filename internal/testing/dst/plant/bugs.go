@@ -181,6 +181,7 @@ var bugs = []bug{
 }
 
 var byHand = map[string]test{
+	"drops: locally saved events need not land":                   {"store/intake", "TestP11AnEpochThatCarriesLocallySavedEventsIsDroppedOnlyOnceTheyHaveLanded"},
 	"boots: a time is not judged again once its clock is checked": {"agent/shipper", "TestP9ATimeIsMarkedOnceARivalClockProvesWrong"},
 	"boots: an estimated shift marks no untracked event":          {"agent/shipper", "TestP9TwoCopiesDateALostBootsUntrackedEventsAlike"},
 	"grants: a hold does not keep its own":                        {"agent/journal", "TestP10AGrantOutlastsItsEventsAndItsHolds"},
