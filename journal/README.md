@@ -96,6 +96,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [170](170-hosts-that-rest.md): Idle hosts rest until a window's end is near.
 - [252](252-a-welcome-that-was-not-sent.md): A session's queue dropped a welcome when its writer lagged.
 - [342](342-the-parts-of-intake.md): The packages that came out of `intake`, and what stayed.
+- [395](395-dropping-silent-hosts.md): A host that confirms only landed events may be dropped.
+- [396](396-telling-silence-from-deafness.md): A leader does not take its own deafness for a host's silence.
 
 ## Grants
 
