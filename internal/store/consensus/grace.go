@@ -38,3 +38,6 @@ func (c *Core) excuseFollowers() {
 		}
 	}
 }
+
+// graceForWrite is how much of a write's time a shortage of cores may explain. A write waits for a core after each of its system calls.
+func (c *Core) graceForWrite() time.Duration { return ballot.Grace(0, c.delays.Typical(), 0) }

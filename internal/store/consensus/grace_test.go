@@ -97,3 +97,19 @@ func TestTheReplicaWithMostHostsTakesOverInOneQuickElection(t *testing.T) {
 		}
 	})
 }
+
+func TestAStarvedLeaderHandsOverOnlyForAWriteThatItsStallsDoNotExplain(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader := c.leader()
+	term := leader.state.Term
+	leader.starve(c.now+time.Hour, c.now+time.Hour)
+	c.runFor(2 * time.Second)
+	leader.diskDelay = 1500 * time.Millisecond
+	if c.runFor(10 * time.Second); leader.state.Term != term {
+		t.Fatal("writes of 1.5 s caused an election on a saturated machine")
+	}
+	leader.diskDelay = time.Minute
+	if took := c.outage(leader); took > 3*ballot.LongestGrace {
+		t.Fatalf("a leader whose disk hangs was replaced after %v", took)
+	}
+}

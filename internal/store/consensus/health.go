@@ -99,7 +99,7 @@ func (c *Core) considerHandOver() {
 	case c.stopping:
 		why = "stopping"
 	case c.writeErr != nil:
-	case c.waited() > slowWrite:
+	case c.waited() > slowWrite+c.graceForWrite():
 		why = "the disk is slow"
 		suits = func(p *peer) bool {
 			return c.slowerThan(p) && (c.progressOf(p.id).Match == c.last.Index || c.commit > c.durable)

@@ -42,6 +42,8 @@ const (
 )
 
 func (s *server) stream(ctx context.Context, conn *link.Conn, peer link.Peer) {
+	// A biller reads the whole log on this connection. The replica reports a refusal of BBR for the connections to its peers.
+	_ = conn.UseBBR()
 	request, err := nextRequest(conn, requestTimeout)
 	if cell.CodeOf(err) == cell.Invalid && send(conn, s.refusal(err)) == nil {
 		clock.Sleep(ctx, time.Second) // closing with the request unread would reset the connection, refusal and all

@@ -33,12 +33,14 @@ func (c *Conn) UseBBR() error {
 	return control(c.socket, func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
 }
 
-// control runs do on the descriptor under a socket that this process has dialled.
+// control runs do on the descriptor under a socket.
 func control(socket net.Conn, do func(fd int) error) error {
 	switch s := socket.(type) {
 	case *tls.Conn:
 		return control(s.NetConn(), do)
 	case *reviewedConn:
+		return control(s.Conn, do)
+	case *gatedConn:
 		return control(s.Conn, do)
 	case *net.TCPConn:
 		raw, err := s.SyscallConn()
