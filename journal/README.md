@@ -116,6 +116,10 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [33](33-leader-disk.md): A commit does not wait for the leader's own disk. **Partly replaced:** [145](145-what-gained-nothing.md) removed what gained nothing.
 - [135](135-slow-is-not-dead.md): A slow replica is not taken for dead.
 - [136](136-a-replaced-disk-leaves-at-once.md): A replaced disk's membership ends at once.
+- [400](400-spare-replicas.md): A spare replica votes in place of a dead one.
+- [401](401-lossy-links.md): A leader with lossy links gives way.
+- [402](402-elections-on-a-saturated-machine.md): A stalled leader gets a grace, and followers campaign in order.
+- [403](403-parcels-in-batches.md): A copy of the log fetches parcels in batches.
 - [139](139-departures-from-raft.md): Where the replica relies on more than Raft's library promises.
 - [200](200-eight-syncs.md): An election takes eight syncs, and not eleven.
 - [222](222-copying-packed-segments.md): A new replica copies packed segments as files.
