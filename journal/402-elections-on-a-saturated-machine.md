@@ -6,11 +6,11 @@
 
 **Design.** Package `ballot` adds a grace of up to 3 s from those two signs. A replica's one longest stall is left out, so a pause does not slow the next failover. A leader likewise excuses stalled followers. The two signs were not measured apart.
 
-| Build | Elections, one run each |
+| Build | Elections in each run |
 | --- | --- |
 | Before | 8 by the simulator's count |
-| With the grace | 0 in the replicas' logs, though the simulator counted 1; and 1, a hand-over for a slow disk |
-| A slow write gets a grace too | Not yet measured |
+| With the grace | 0 in the replicas' logs, though the simulator counted 1; then 1 and 3, all hand-overs for a slow disk |
+| A slow write gets a grace too | Not measured; only a seeded test covers it |
 
 **The order of campaigns.** Followers now agree on an order from their hellos, with the most hosts' connections first among those whose log can win. So the first needs no random wait. In the seeded cluster a dead leader is replaced in 420 ms at the median and 445 at most; the timeout alone was 400 to 800 ms. A replica with few connections still wins if its log is the longest.
 
