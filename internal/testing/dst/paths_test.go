@@ -9,7 +9,7 @@ import (
 func TestSeedsTakeEveryPathToTheLog(t *testing.T) {
 	testkit.Slow(t)
 	wanted := map[string]bool{
-		"hello on an idle connection": true, "host carried by a follower": true,
+		"hello on an idle connection": true, "host carried by a follower": true, "connection left for an announced leader": true,
 		"entry rebuilt from copies": true, "append dropped for want of a copy": true, "credit ran out": true,
 	}
 	for seed := uint64(1); len(wanted) > 0; seed++ {
