@@ -31,6 +31,7 @@ import (
 const (
 	maxCalls      = 4096 // queued by Do; more wait
 	maxInbox      = 64   // messages and finished jobs; more wait
+	maxAsks       = 16   // queued by Call and Barrier; more wait, so that they cannot crowd out the hosts either
 	maxBatch      = 256  // inputs between two turns of work
 	soon          = 2 * time.Millisecond
 	handOverLimit = 2 * time.Second
@@ -58,15 +59,16 @@ type Replica struct {
 	cfg  Config
 	core *consensus.Core // on the loop only
 
-	// The inbox has its own queue, so that Raft's messages never wait behind thousands of hosts.
-	calls, inbox chan func(clock.Now)
-	stopped      chan struct{}
-	laggards     laggards
-	traffic      *traffic
-	sampleTimer  chore.Timer // on the loop only
-	index        *catalog.Index
-	final        atomic.Uint64 // the segments up to this entry are packed or stay as they are; zero during a backlog
-	current      atomic.Pointer[moment]
+	// Hosts' messages wait in calls. Raft's messages wait in inbox, and readers' and operators' requests in asks, so that neither
+	// waits behind thousands of hosts. An overloaded leader can then still say why the watermark is late.
+	calls, inbox, asks chan func(clock.Now)
+	stopped            chan struct{}
+	laggards           laggards
+	traffic            *traffic
+	sampleTimer        chore.Timer // on the loop only
+	index              *catalog.Index
+	final              atomic.Uint64 // the segments up to this entry are packed or stay as they are; zero during a backlog
+	current            atomic.Pointer[moment]
 }
 
 // moment is what the loop last published. next is closed once a later one has another applied index.
@@ -100,7 +102,7 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 	}
 	r := &Replica{
 		cfg: cfg, core: core, index: catalog.New(core.Log()), stopped: make(chan struct{}), traffic: counts,
-		calls: make(chan func(clock.Now), maxCalls), inbox: make(chan func(clock.Now), maxInbox),
+		calls: make(chan func(clock.Now), maxCalls), inbox: make(chan func(clock.Now), maxInbox), asks: make(chan func(clock.Now), maxAsks),
 	}
 	r.current.Store(&moment{View: core.View(), boot: now.Boot, next: make(chan struct{})})
 	return r, nil
@@ -153,6 +155,8 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 		select {
 		case f := <-r.inbox:
 			f(r.cfg.Clock.Now())
+		case f := <-r.asks:
+			f(r.cfg.Clock.Now())
 		case f := <-r.calls:
 			f(r.cfg.Clock.Now())
 		case <-ticker.C:
@@ -169,6 +173,7 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 		}
 		r.takeQueued(r.inbox)
 		r.takeQueued(r.calls)
+		r.takeQueued(r.asks)
 	}
 }
 
@@ -214,6 +219,11 @@ func (r *Replica) put(ctx context.Context, queue chan func(clock.Now), f func(cl
 		return false
 	default:
 	}
+	select { // the usual case, which locks only one channel
+	case queue <- f:
+		return true
+	default:
+	}
 	select {
 	case queue <- f:
 		return true
@@ -244,9 +254,16 @@ func (r *Replica) KeepCopy(block []byte, kept func()) bool {
 func (r *Replica) CopyCounts() consensus.CopyCounts { return r.current.Load().copies }
 
 // Call runs f on the loop and waits for it. After an error f may still run.
-func (r *Replica) Call(ctx context.Context, f func(clock.Now)) error {
+func (r *Replica) Call(ctx context.Context, f func(clock.Now)) error { return r.call(ctx, r.asks, f) }
+
+// CallBehindHosts is Call, but f waits behind all that Do has queued.
+func (r *Replica) CallBehindHosts(ctx context.Context, f func(clock.Now)) error {
+	return r.call(ctx, r.calls, f)
+}
+
+func (r *Replica) call(ctx context.Context, queue chan func(clock.Now), f func(clock.Now)) error {
 	done := make(chan struct{})
-	r.put(ctx, r.calls, func(now clock.Now) {
+	r.put(ctx, queue, func(now clock.Now) {
 		f(now)
 		close(done)
 	})
@@ -272,7 +289,7 @@ func (r *Replica) Barrier(ctx context.Context) (uint64, error) {
 	var applied uint64
 	var failure error
 	done := make(chan struct{})
-	r.put(ctx, r.calls, func(clock.Now) {
+	r.put(ctx, r.asks, func(clock.Now) {
 		r.core.Barrier(func(index uint64, err error) {
 			applied, failure = index, err
 			close(done)

@@ -64,6 +64,7 @@ type keyring struct {
 	mu     sync.Mutex
 	config *tls.Config // of each part, the last that loaded
 	readAt time.Time
+	stamps stamps
 	files  string // a digest of those that config was loaded from, if all loaded
 	fault  string // the last that was logged
 }
@@ -78,6 +79,9 @@ func (k *keyring) loadedWithin(age time.Duration) (*tls.Config, error) {
 		return k.config, nil
 	}
 	k.readAt = time.Now()
+	if k.stamps.unchanged(k.dir, k.readAt) && k.files != "" {
+		return k.config, nil
+	}
 	files := k.digest()
 	if files == k.files {
 		return k.config, nil
@@ -101,7 +105,7 @@ func (k *keyring) loadedWithin(age time.Duration) (*tls.Config, error) {
 // digest spares parsing files that have not changed.
 func (k *keyring) digest() string {
 	sum := sha256.New()
-	for _, name := range []string{CAFile, CertFile, KeyFile, RevokedFile} {
+	for _, name := range followedFiles {
 		text, err := os.ReadFile(filepath.Join(k.dir, name))
 		fmt.Fprintf(sum, "%v %d %s", err, len(text), text)
 	}
