@@ -180,6 +180,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [210](210-sandboxes-that-do-not-fit.md): Running sandboxes can spill to scratch files.
 - [217](217-a-reading-before-every-bill.md): A late renew does not make the biller read the cell again. **Partly replaced:** [247](247-what-a-late-event-overtakes.md) adds the trail that it rejected.
 - [247](247-what-a-late-event-overtakes.md): The biller keeps a trail of the renews that a late event overtakes.
+- [380](380-sets-in-steps.md): Steps hold sizes and dimensions as numbers from a table that is swept.
+- [381](381-summing-and-storing-lines.md): Lines are summed in tables that spill, and stored in pieces of 1,000.
 - [231](231-cells-that-come-and-go.md): Cells can be added to a database, and dropped.
 
 ## Operating
