@@ -222,21 +222,15 @@ func (o *observer) answered(answer cell.Watermark) {
 
 // finish waits for the final watermark, and checks that sealed windows have not changed.
 func (o *observer) finish(ctx context.Context, final event.Time) error {
+	o.mu.Lock()
+	o.seen.Final = final
+	o.mu.Unlock()
 	err := retry(ctx, o.patience(), fmt.Sprintf("reading cell %d up to %s", o.cell, final), func(ctx context.Context) error {
 		if _, watermark, _ := o.stream.Progress(); watermark < final {
 			return fmt.Errorf("the reader is at %s", watermark)
 		}
 		_, windows := o.stream.Result()
-		for i := 0; i < len(windows); i += 1 + len(windows)/windowsRechecked {
-			manifest, err := o.clients[o.cell].Window(ctx, windows[i].Start)
-			if code := cell.CodeOf(err); code == cell.CursorExpired || code == cell.NotFound {
-				continue // retention has taken it
-			} else if err != nil {
-				return err
-			}
-			check.CompareManifest(&o.violations, manifest, windows[i])
-		}
-		return nil
+		return o.recheckWindows(ctx, windows)
 	})
 	if err != nil {
 		return err
@@ -255,10 +249,28 @@ func (o *observer) finish(ctx context.Context, final event.Time) error {
 	}
 	term := o.highestTerm(ctx)
 	o.mu.Lock()
-	o.seen.Final = final
 	o.seen.Elections = max(term, o.firstTerm) - o.firstTerm
 	o.mu.Unlock()
 	return o.lease.release(ctx)
+}
+
+// recheckWindows asks for a sample of the manifests again, side by side. While a replica is dead, a client
+// waits some seconds for that replica before it accepts that a window has expired.
+func (o *observer) recheckWindows(ctx context.Context, windows []check.Window) error {
+	var group errgroup.Group
+	for i := 0; i < len(windows); i += 1 + len(windows)/windowsRechecked {
+		group.Go(func() error {
+			manifest, err := o.clients[o.cell].Window(ctx, windows[i].Start)
+			if code := cell.CodeOf(err); code == cell.CursorExpired || code == cell.NotFound {
+				return nil // retention has taken it
+			}
+			if err == nil {
+				check.CompareManifest(&o.violations, manifest, windows[i])
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 func (o *observer) result() report.Cell {

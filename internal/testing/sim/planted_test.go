@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
 )
 
 // planned returns the first fault of a run that is planned, and an hour old, but has started no process.
@@ -78,5 +81,36 @@ func TestTheFirstTermOutlastsALookThatFails(t *testing.T) {
 	o := s.observers[0]
 	if err := o.findFirstTerm(t.Context()); err != nil || o.firstTerm != 1 {
 		t.Errorf("the first term is %d: %v", o.firstTerm, err)
+	}
+}
+
+func TestManifestsAreAskedForAgainSideBySide(t *testing.T) {
+	const windows = 5
+	s := planned(t, "faults: [{do: kill, target: leader}]")
+	o := s.observers[0]
+	// No manifest is given until all have been asked for.
+	var asked atomic.Int64
+	all := make(chan struct{})
+	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasPrefix(r.URL.Path, "/v1/windows/") {
+			_ = json.NewEncoder(w).Encode(cell.Status{})
+			return
+		}
+		if asked.Add(1) == windows {
+			close(all)
+		}
+		select {
+		case <-all:
+		case <-r.Context().Done():
+		}
+		_ = json.NewEncoder(w).Encode(cell.Manifest{Sealed: true})
+	}))
+	defer replica.Close()
+	s.clients[0] = testkit.Must(reader.Open(reader.Options{Replicas: []string{replica.Listener.Addr().String()}}))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	testkit.Check(t, o.recheckWindows(ctx, make([]check.Window, windows)))
+	if asked.Load() < windows {
+		t.Errorf("%d of %d were asked for", asked.Load(), windows)
 	}
 }
