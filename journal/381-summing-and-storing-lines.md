@@ -30,3 +30,5 @@ A slice's meters used to be one piece of memory. With a million lines of usage e
 Pieces that are written ahead can be lost in a failover, or left behind by a biller that is killed. So each try has a batch number, which only the window's transaction makes visible. That transaction counts the pieces, and deletes abandoned batches.
 
 These figures miss a close within 2.5 s. Each line is encoded twice, in binary at the close and then as JSON, which is the next cost to remove.
+
+`workloads/real-hour.yaml` with two dimensions, one size and a fifth of its events as usage kept every promise over 220 million events. It closed in 2.2 s, in one run at low priority on the same loaded machine, and the biller peaked at 2,320 MiB.

@@ -28,6 +28,7 @@ type Stay struct {
 // saved Book, and charges up to where that has billed the tenant at most.
 func Explain(options Options, saved State, tenant string, from, to event.Time) ([]Stay, error) {
 	b := New(options, saved.File+1)
+	defer b.Discard()
 	b.State, b.store.Runs = saved, saved.Runs
 	found, err := b.store.HistoryOf(b.File, tenant, b.UpgradedCells)
 	if err != nil {
@@ -51,7 +52,7 @@ func Explain(options Options, saved State, tenant string, from, to event.Time) (
 		}
 	}
 	slices.SortStableFunc(stays, func(a, b Stay) int { return cmp.Or(cmp.Compare(a.Sandbox, b.Sandbox), cmp.Compare(a.From, b.From)) })
-	return stays, nil
+	return stays, b.Sets.Err()
 }
 
 // staysOf returns each of a verdict's stays, with what it is charged in [from, to). It divides a stay where a renew

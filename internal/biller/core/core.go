@@ -147,6 +147,7 @@ func New(config Config, saved Saved) (*Intake, *Closer, error) {
 	c.noteSaved(&saved)
 	if saved.Checkpoint != nil {
 		if err := c.load(saved.Checkpoint); err != nil {
+			c.book.Discard()
 			return nil, nil, err
 		}
 	} else if saved.ClosedThrough != event.Unset {
