@@ -15,3 +15,5 @@
 **A standby can have a machine of its own.** Two billers on eight cores would slow each other. The standby reaches PostgreSQL through a stream that admits only operators, so this needs `--tls`. Its notes go to the biller's machine, which decides once for each fault which of the two committed last. With SQLite both stay on one machine.
 
 **What it found.** With 6,000 hosts, closes came 25 to 47 s late while the biller used 0.8 cores. The biller read the cell again for each host that had a late event, one host after another.
+
+**Runs of `disposable`.** The whole hour has not been run. A run of 25 minutes met [bug 841](bugs/bug-841-the-checker-waited-for-a-dead-replica.md). Two runs of 7 minutes, with denser faults and churn, shared four busy cores with a test suite. Both lost no saved event, billed exactly what ran, and swapped the spare in after 61 s. Neither counts: seed 22 dropped 3 healthy hosts, and seed 731 dropped 5, just after both cells had stood still for about 20 s. Seed 731 also failed P6. One of its five hosts had finished retiring without an error, but the cell gave only a notice of its drop. That is unresolved.
