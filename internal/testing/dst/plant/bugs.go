@@ -3,7 +3,7 @@ package main
 var bugs = []bug{
 	// Further sizes and lines. Each is caught by comparing the biller with the naive rules.
 	{"lines: a wake needs no archived dimensions", "biller/billing/rules/rules.go", "j.setBits = j.PastSets", "j.setBits = 0"},
-	{"lines: a restart forgets that sets were given", "biller/billing/save.go", "json:\"sets_given,omitzero\"", "json:\"-\""},
+	{"lines: a restart forgets that sets were given", "biller/billing/save.go", "b.State = saved", "b.State, b.SetsGiven = saved, 0"},
 	{"lines: a renew with other dimensions joins its step", "biller/billing/rules/step.go", " && t.Sets == u.Sets", ""},
 	{"lines: a late change leaves renews their dimensions", "biller/billing/rules/stays.go", "given.Sets, given.Given = Sets{}, given.Given&^SetBits", ""},
 	{"lines: a late change of dimensions adjusts nothing", "biller/billing/sandbox.go", " && before[0].Sets == after[0].Sets", ""},
@@ -185,6 +185,8 @@ var bugs = []bug{
 }
 
 var byHand = map[string]test{
+	"lines: a restart forgets that sets were given": {"biller/core", "TestP9AWakeKeepsArchivedDimensionsAcrossARestart"},
+
 	"drops: locally saved events need not land":                   {"store/intake", "TestP11AnEpochThatCarriesLocallySavedEventsIsDroppedOnlyOnceTheyHaveLanded"},
 	"boots: a time is not judged again once its clock is checked": {"agent/shipper", "TestP9ATimeIsMarkedOnceARivalClockProvesWrong"},
 	"boots: an estimated shift marks no untracked event":          {"agent/shipper", "TestP9TwoCopiesDateALostBootsUntrackedEventsAlike"},
