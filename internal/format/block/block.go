@@ -66,7 +66,7 @@ func Append(dst []byte, c *event.Columns) []byte {
 	w.number(c.Len())
 	if c.Len() > 0 {
 		w.shapes(c.Shapes)
-		w.keys(c)
+		w.keys(c.Types, c.Refs, len(c.Shapes))
 		w.times(c.Times)
 		w.ints(c.Amounts)
 		w.moves(c)
@@ -182,12 +182,12 @@ func decodeParts(data []byte, c *event.Columns, ids idMode) (unread int, err err
 	return unread, nil
 }
 
-func shapeBits(c *event.Columns) int { return bits.Len16(uint16(len(c.Shapes) - 1)) }
+func shapeBits(shapes int) int { return bits.Len16(uint16(shapes - 1)) }
 
-func (w *writer) keys(c *event.Columns) {
-	keys, shift := resize(&w.values, c.Len()), shapeBits(c)
-	for i, ref := range c.Refs {
-		keys[i] = int64(c.Types[i]-event.Claim)<<shift | int64(ref)
+func (w *writer) keys(types []event.Type, refs []uint16, shapes int) {
+	keys, shift := resize(&w.values, len(refs)), shapeBits(shapes)
+	for i, ref := range refs {
+		keys[i] = int64(types[i]-event.Claim)<<shift | int64(ref)
 	}
 	w.ints(keys)
 }
@@ -197,7 +197,7 @@ func (r *reader) keys(c *event.Columns, n int) {
 	if !r.Check(p != nil && len(p) <= narrowPlanes) {
 		return
 	}
-	refs, types, shift := resize(&c.Refs, n), resize(&c.Types, n), uint(shapeBits(c))&63
+	refs, types, shift := resize(&c.Refs, n), resize(&c.Types, n), uint(shapeBits(len(c.Shapes)))&63
 	done, lastType := 0, event.Reap
 	if r.level2 {
 		lastType = event.Note

@@ -29,13 +29,7 @@ func Weight(data []byte) int {
 			amounts += meters[min(int(key&mask), len(meters)-1)]
 		}
 	}
-	r.Uint() // the first time
-	r.Uint() // the unit
-	r.skipInts(n - 1)
-	r.skipInts(amounts)
-	moves := r.UpTo(n)
-	r.skipInts(moves)
-	r.skipInts(moves)
+	moves := r.skipNumbers(n, amounts)
 	return weight + eventWeight*n + amountWeight*amounts + moveWeight*moves + r.UpTo(MaxBytes)
 }
 
@@ -69,6 +63,18 @@ func (r *reader) weighShapes() (weight int, meters []int) {
 		meters = nil
 	}
 	return weight + textGrowth*r.skipSized(), meters
+}
+
+// skipNumbers passes the times, amounts and moves of so many events, and returns the count of the moves.
+func (r *reader) skipNumbers(events, amounts int) (moves int) {
+	r.Uint() // the first time
+	r.Uint() // the unit
+	r.skipInts(events - 1)
+	r.skipInts(amounts)
+	moves = r.UpTo(events)
+	r.skipInts(moves)
+	r.skipInts(moves)
+	return moves
 }
 
 func (r *reader) skipInts(n int) {

@@ -40,6 +40,37 @@ func (l *Landing) Append(dst []byte) []byte {
 	return appendFixed(dst, 7, uint64(l.Bound))
 }
 
+// AppendField appends the landing as a field of an entry.
+func (l *Landing) AppendField(dst []byte) []byte {
+	bare := *l
+	bare.Block = nil
+	size := len(bare.Append(dst)) - len(dst)
+	if len(l.Block) > 0 {
+		size += protowire.SizeTag(blockField) + protowire.SizeBytes(len(l.Block))
+	}
+	return l.Append(appendLength(dst, batchesField, size))
+}
+
+// LargeEvents and LargeBytes each make a block so large that it gains too little from sharing shapes with others.
+const LargeEvents, LargeBytes = 4096, 128 << 10
+
+// IsLarge reports whether a replica stores the landing's block as it came.
+func (l Landing) IsLarge() bool { return l.Count >= LargeEvents || len(l.Block) >= LargeBytes }
+
+// AroundLandings returns the fields of a valid entry that precede its first landing, and those
+// that follow its last.
+func AroundLandings(data []byte) (before, after []byte) {
+	before = data
+	for rest := data; len(rest) > 0; {
+		number, _, size := protowire.ConsumeField(rest)
+		if number == batchesField {
+			before, after = before[:min(len(before), len(data)-len(rest))], rest[size:]
+		}
+		rest = rest[size:]
+	}
+	return before, after
+}
+
 func appendSized(dst []byte, field protowire.Number, v []byte) []byte {
 	if len(v) == 0 {
 		return dst

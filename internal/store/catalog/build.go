@@ -12,12 +12,14 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/numbered"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
 const (
-	readBytes = 1 << 20
+	// One read ends at either of these. Entries of a volume come without their blocks, and so are small.
+	readBytes, readEntries = 1 << 20, 256
 	// Repeated hashes are removed once there are this many, and then each time that they have doubled.
 	fewHashes = 1 << 18
 	// A segment with more names than this gets a filter that passes them all, so searches read it.
@@ -30,6 +32,7 @@ type builder struct {
 	window  time.Duration
 	hashes  []uint64
 	crowded bool // it has had over maxHashes
+	named   bool // the names of the volume's table have been added
 	compact int  // the number of hashes at which to remove repeats
 
 	standIn *wire.Entry // of the open stride; nil until it has a live entry
@@ -45,7 +48,7 @@ func build(log *seglog.Log, s seglog.Segment, window time.Duration, rest func() 
 	for next := s.First; next <= s.Last; {
 		entries, err := pack.Join(log, next, s.Last+1, nil)
 		if entries == nil && err == nil {
-			entries, err = log.Read(next, s.Last+1, readBytes)
+			entries, err = log.Sift(next, min(s.Last+1, next+readEntries), readBytes, b.sieve)
 		}
 		if err != nil {
 			return nil, err
@@ -61,6 +64,38 @@ func build(log *seglog.Log, s seglog.Segment, window time.Duration, rest func() 
 		next += uint64(len(entries))
 	}
 	return b.finish(), nil
+}
+
+// sieve takes the names of a volume from its table, so that its numbered blocks need not be rebuilt.
+func (b *builder) sieve(u seglog.Unpacked, i int) (kind uint8, data []byte, err error) {
+	chunk, ok := u.(*numbered.Chunk)
+	if !ok {
+		return u.Entry(i)
+	}
+	if !b.named {
+		b.addNames(chunk.Table)
+	}
+	return chunk.Unnumbered(i)
+}
+
+func (b *builder) addNames(table *numbered.Table) {
+	b.named = true
+	b.hashes = slices.Grow(b.hashes, 2*table.Subjects())
+	for tenant, sandbox := range table.Names() {
+		b.hashes = append(b.hashes, tenantName.hashBytes(tenant), sandboxName.hashBytes(sandbox))
+	}
+	b.removeRepeats()
+	for host := range table.Hosts() {
+		b.hashes = append(b.hashes, hostName.hashBytes(host))
+	}
+}
+
+// addWindows covers the times of events that have come without their blocks.
+func (b *builder) addWindows(e *entry.Entry) {
+	for _, w := range e.Added {
+		b.earliest = min(b.earliest, event.Time(w.Start))
+		b.latest = max(b.latest, event.Time(w.Start).Add(b.window)-1)
+	}
 }
 
 func (b *builder) finish() []byte {
@@ -91,12 +126,16 @@ func (b *builder) add(logged seglog.Entry) error {
 
 func (b *builder) addEvents(e *entry.Entry) error {
 	for run := range e.Runs(0, e.Events) {
+		if len(run.Block) == 0 && b.named {
+			b.addWindows(e)
+			continue
+		}
 		if err := run.DecodeBare(&b.columns); err != nil {
 			return err
 		}
 		b.earliest = min(b.earliest, slices.Min(b.columns.Times))
 		b.latest = max(b.latest, slices.Max(b.columns.Times))
-		b.hashes = append(b.hashes, hostName.hash(string(run.Host)))
+		b.hashes = append(b.hashes, hostName.hashBytes(run.Host))
 		for i := range b.columns.Shapes {
 			s := &b.columns.Shapes[i]
 			b.hashes = append(b.hashes, tenantName.hash(s.Tenant), sandboxName.hash(s.Sandbox))

@@ -62,6 +62,8 @@ const (
 
 func (k nameKind) hash(name string) uint64 { return xxh3.HashStringSeed(name, uint64(k)) }
 
+func (k nameKind) hashBytes(name []byte) uint64 { return xxh3.HashSeed(name, uint64(k)) }
+
 func blockOf(hash, blocks uint64) uint64 { return (hash >> 32) * blocks >> 32 }
 
 func bitsOf(hash uint64) iter.Seq[uint64] {

@@ -18,11 +18,20 @@ type History struct {
 
 // packed reports whether an entry has to be rebuilt to be read.
 func (h History) packed(index uint64) bool {
-	if h.Log == nil {
-		return false
+	return h.holder(index).Packed
+}
+
+// joinable reports whether an entry can come as part of a joined run.
+func (h History) joinable(index uint64) bool {
+	s := h.holder(index)
+	return s.Packed && !s.Volume
+}
+
+func (h History) holder(index uint64) (s seglog.Segment) {
+	if h.Log != nil {
+		s, _ = h.Log.Holder(index)
 	}
-	s, _ := h.Log.Holder(index)
-	return s.Packed
+	return s
 }
 
 // stride returns the stand-in for the run of entries that has index, if it has a live one.
@@ -56,7 +65,7 @@ func (h History) join(lo, hi uint64, shrink func([]entry.Landing)) (run []Record
 	switch {
 	case !closed:
 		return nil, 0
-	case !s.Packed:
+	case !s.Packed || s.Volume:
 		return nil, s.Last + 1
 	}
 	entries, _ := pack.Join(h.Log, lo, hi, shrink)

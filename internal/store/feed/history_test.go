@@ -37,12 +37,18 @@ type history struct {
 	opened  atomic.Int32 // files of segments
 }
 
-func newHistory(t *testing.T, seed uint64) *history {
+func newHistory(t *testing.T, seed uint64) *history { return newHistoryIn(t, seed, ".pack") }
+
+// newHistoryIn packs segments into files with the given suffix.
+func newHistoryIn(t *testing.T, seed uint64, suffix string) *history {
 	h := &history{T: t, Log: feedtest.NewLog(seed, 0), rand: rand.New(rand.NewPCG(seed, 2)), files: memdisk.New(seed)}
 	h.Drift = 70
+	if suffix == ".vol" {
+		h.VolumeBytes = 24 << 10
+	}
 	h.Grow(1200)
 	stored := h.Store(t, h.files, 12<<10, h.Head()*3/4)
-	if _, last := stored.Log.NewestPacked(); last == 0 || len(h.paths(".pack")) < 8 {
+	if _, last := stored.Log.NewestPacked(); last == 0 || len(h.paths(suffix)) < 8 {
 		t.Fatalf("too little was packed: %v", h.files.Paths())
 	}
 	h.files.SetHook(func(op memdisk.Op, path string) error {
@@ -233,10 +239,10 @@ func (h *history) checkList(s search, sealed []cell.Manifest) {
 
 func TestP3AFilteredReadIsTheWholeReadFilteredWhateverStateTheIndexIsIn(t *testing.T) {
 	testkit.Slow(t)
-	for seed := range uint64(4) {
+	for seed, suffix := range []string{".pack", ".pack", ".pack", ".pack", ".vol", ".vol"} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h := newHistory(t, seed)
+			h := newHistoryIn(t, uint64(seed), suffix)
 			sealed := h.stream(reader.StreamOptions{}, nil).sealed
 			for _, change := range []func(){func() {}, h.indexAll, h.harmCatalogs, h.indexAll} {
 				change()

@@ -308,7 +308,7 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		st.members, frame.Replicas = id.Replicas, id.Replicas
 	}
 	frame.Early = w.takeEarly()
-	frame.Packed = w.wanted.Joined && w.src.History().packed(w.at.Index)
+	frame.Packed = w.wanted.Joined && w.src.History().joinable(w.at.Index)
 	return frame, stamp(frame, w)
 }
 

@@ -18,68 +18,21 @@
 package pack
 
 import (
-	"encoding/binary"
 	"errors"
 
-	"github.com/klauspost/compress/zstd"
-
-	"github.com/larchpoint/plimsoll/internal/format/varint"
+	"github.com/larchpoint/plimsoll/internal/format/column"
 )
 
-const (
-	version = 1
-	// maxStreamBytes limits each stream when decompressed. A segment can overrun by one entry.
-	maxStreamBytes = 256 << 20
-	planes         = 3
-)
+const version = 1
 
 var errMalformed = errors.New("the packed segment is malformed")
 
-var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<17), zstd.WithEncoderCRC(false))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxStreamBytes))
-)
-
-// column holds varints with their first bytes in one stream, their second in another and the rest
-// in a third, because the bytes of one stream are then alike.
-type column [planes][]byte
-
-func (c *column) put(v uint64) {
-	plane := 0
-	for ; v >= 0x80; v, plane = v>>7, min(plane+1, planes-1) {
-		c[plane] = append(c[plane], byte(v)|0x80)
-	}
-	c[plane] = append(c[plane], byte(v))
-}
-
-// take removes the first number. If there is none, it makes the owner bad.
-func (c *column) take(owner *varint.Reader) (v uint64) {
-	for i := range binary.MaxVarintLen64 {
-		plane := &c[min(i, planes-1)]
-		if len(*plane) == 0 {
-			break
-		}
-		b := (*plane)[0]
-		*plane, v = (*plane)[1:], v|uint64(b&0x7F)<<(7*i)
-		if b < 0x80 {
-			return v
-		}
-	}
-	owner.Check(false)
-	return 0
-}
-
 // skeleton is all of a segment but its events.
 type skeleton struct {
-	entries, producers, counts, bounds, restarts column
+	entries, producers, counts, bounds, restarts column.Column
 	literals                                     []byte
 }
 
-func (s *skeleton) streams() (all []*[]byte) {
-	for _, c := range []*column{&s.entries, &s.producers, &s.counts, &s.bounds, &s.restarts} {
-		for i := range c {
-			all = append(all, &c[i])
-		}
-	}
-	return append(all, &s.literals)
+func (s *skeleton) streams() []*[]byte {
+	return append(column.Streams(&s.entries, &s.producers, &s.counts, &s.bounds, &s.restarts), &s.literals)
 }

@@ -6,26 +6,20 @@ import (
 	"errors"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/column"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
 const (
-	// A block this large gains too little from joining others, so its entry is left as it is.
-	largeBlockEvents = 4096
-	largeBlockBytes  = 128 << 10
 	// maxEvents limits the events that are joined, and so the landings of an open packed segment.
 	maxEvents = 1 << 22
 	// A segment whose joined blocks would take more than this to decode stays as it is. The first
 	// read of any of its entries would take seconds.
 	maxWeight = 4 * maxKeptWeight
-
-	batchesField = 6
 )
 
 // errUnfit means that the entries cannot be packed, and so stay as they are.
@@ -55,11 +49,11 @@ func (p *packing) add(e seglog.Entry) {
 	p.source = append(p.source, e)
 	before, after, landings := e.Data, []byte(nil), []entry.Landing(nil)
 	if p.separable(e) && p.events+uint64(p.parsed.Events) <= maxEvents {
-		before, after = aroundLandings(e.Data)
+		before, after = entry.AroundLandings(e.Data)
 		landings, p.events = p.parsed.Landings, p.events+uint64(p.parsed.Events)
 	}
 	for _, n := range []int{int(e.Type), len(before), len(after), len(landings)} {
-		p.entries.put(uint64(n))
+		p.entries.Put(uint64(n))
 	}
 	p.literals = append(append(p.literals, before...), after...)
 	for i := range landings {
@@ -69,31 +63,24 @@ func (p *packing) add(e seglog.Entry) {
 
 // separable parses e, and reports whether it is worth taking apart.
 func (p *packing) separable(e seglog.Entry) bool {
-	return p.parsed.Parse(e.Data) == nil && p.parsed.Term == e.Term && !slices.ContainsFunc(p.parsed.Landings, isLarge)
+	return p.parsed.Parse(e.Data) == nil && p.parsed.Term == e.Term && !slices.ContainsFunc(p.parsed.Landings, entry.Landing.IsLarge)
 }
 
 // Backlog reports whether an entry has a block so large that packing leaves it as it is.
-func Backlog(data []byte) bool {
+func Backlog(data []byte) bool { return largeBytes(data) > 0 }
+
+// largeBytes returns the size of an entry's large blocks.
+func largeBytes(data []byte) (total int) {
 	var e entry.Entry
-	return e.Parse(data) == nil && slices.ContainsFunc(e.Landings, isLarge)
-}
-
-func isLarge(l entry.Landing) bool {
-	return l.Count >= largeBlockEvents || len(l.Block) >= largeBlockBytes
-}
-
-// aroundLandings returns the fields of a valid entry that precede its first landing, and those
-// that follow its last.
-func aroundLandings(data []byte) (before, after []byte) {
-	before = data
-	for rest := data; len(rest) > 0; {
-		number, _, size := protowire.ConsumeField(rest)
-		if number == batchesField {
-			before, after = before[:min(len(before), len(data)-len(rest))], rest[size:]
-		}
-		rest = rest[size:]
+	if e.Parse(data) != nil {
+		return 0
 	}
-	return before, after
+	for _, l := range e.Landings {
+		if l.IsLarge() {
+			total += len(l.Block)
+		}
+	}
+	return total
 }
 
 func (p *packing) addLanding(l *entry.Landing) {
@@ -101,14 +88,14 @@ func (p *packing) addLanding(l *entry.Landing) {
 	if l.Count > 0 {
 		if l.FirstSeq != c.next || c.next == 0 {
 			count |= 1
-			p.restarts.put(uint64(l.FirstSeq))
-			p.restarts.put(uint64(l.Sum))
+			p.restarts.Put(uint64(l.FirstSeq))
+			p.restarts.Put(uint64(l.Sum))
 		}
 		c.next, c.blocks = l.FirstSeq+event.Seq(l.Count), append(c.blocks, l.Block)
 	}
-	p.producers.put(c.number)
-	p.counts.put(count)
-	p.bounds.put(uint64(l.Bound - c.bound))
+	p.producers.Put(c.number)
+	p.counts.Put(count)
+	p.bounds.Put(uint64(l.Bound - c.bound))
 	c.bound = l.Bound
 }
 
@@ -128,10 +115,7 @@ func (p *packing) chainOf(l *entry.Landing) *chain {
 
 // finish returns the packed segment, having checked that every entry comes back byte for byte.
 func (p *packing) finish() ([]byte, error) {
-	out := []byte{version}
-	for _, stream := range p.streams() {
-		out = varint.AppendSized(out, compressor.EncodeAll(*stream, nil))
-	}
+	out := column.Append([]byte{version}, p.streams())
 	out = binary.AppendUvarint(out, uint64(len(p.chains)))
 	var j joiner
 	for _, c := range p.chains {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
@@ -92,7 +93,7 @@ func TestP3EveryEntryComesBackByteForByte(t *testing.T) {
 }
 
 func TestBlocksAreClosedAtTheirLimits(t *testing.T) {
-	many := slices.Repeat([]event.Event{{Type: event.Renew, Tenant: "t", Sandbox: "s", Time: 1}}, largeBlockEvents-1)
+	many := slices.Repeat([]event.Event{{Type: event.Renew, Tenant: "t", Sandbox: "s", Time: 1}}, entry.LargeEvents-1)
 	s := &sender{host: "a", epoch: 1}
 	var entries []seglog.Entry
 	for i := range 200 {

@@ -10,43 +10,138 @@ const (
 	readBytes = 1 << 20
 	// sampleBytes is how much of a segment is read before deciding that it is mostly backlog.
 	sampleBytes = 4 << 20
+	// maxArrears is how many segments before the newest a volume may begin.
+	maxArrears = 512
 )
 
-// Packer packs a log's closed segments, one at a time. The zero value is ready.
+// Packer packs a log's closed segments, one at a time. The zero value is ready, and packs each segment alone.
 type Packer struct {
+	// VolumeBytes, if set, lets the packer gather segments of up to about so many bytes into a volume.
+	// They keep their space until the volume is finished. Volumes need level 2.
+	VolumeBytes int64
+
 	// left has the segments that are damaged or not worth packing. A repair changes one's Bytes,
 	// and so gives it another turn.
-	left map[seglog.Segment]bool
+	left   map[seglog.Segment]bool
+	binder *binder // of the volume that is being written, if any
 }
 
-// Step looks at the newest segment that has not had its turn and whose entries are all at or
-// before committed. It reports whether there was one, and if not shelves old segments.
-// It blocks for up to a second or so, and the log may be used meanwhile. After an error, which
-// can be a *seglog.DamageError, the segment is as it was.
+// Step works on one segment that has not had its turn and whose entries are all at or before committed: the next of
+// the volume that is being written, or else one of the newest. It reports whether there was one, and if not shelves
+// old segments. It blocks for up to a second or so, and the log may be used meanwhile. After an error, which
+// can be a *seglog.DamageError, the segments are as they were.
 func (p *Packer) Step(log *seglog.Log, committed uint64) (bool, error) {
 	segments := log.Segments()
 	left := make(map[seglog.Segment]bool, len(p.left))
-	var turn *seglog.Segment
+	newest := -1
 	for i, s := range segments[:len(segments)-1] {
 		if p.left[s] {
 			left[s] = true
 		} else if !s.Packed && s.Last <= committed {
-			turn = &segments[i]
+			newest = i
 		}
 	}
-	if p.left = left; turn == nil {
+	p.left = left
+	if p.binder != nil && (p.binder.log != log || p.binder.next(segments) < 0) {
+		p.Close()
+	}
+	switch {
+	case p.binder != nil:
+		return p.continueVolume(segments, committed)
+	case newest < 0:
 		return false, log.Shelve(committed)
+	case p.VolumeBytes > 0:
+		return true, p.beginVolume(log, segments[max(0, newest-maxArrears):newest+1])
 	}
-	packed, err := packSegment(log, *turn)
-	switch _, damaged := errors.AsType[*seglog.DamageError](err); {
-	case err == nil:
-		err = log.Pack(*turn, packed)
-	case errors.Is(err, errUnfit), errors.Is(err, seglog.ErrCompacted):
-		left[*turn], err = true, nil
-	case damaged:
-		left[*turn] = true
+	packed, err := packSegment(log, segments[newest])
+	if err == nil {
+		err = log.Pack(segments[newest], packed)
 	}
-	return true, err
+	return true, p.leave(err, segments[newest])
+}
+
+// Settled returns the last entry, up to committed, that is not waiting for its volume to be finished.
+func (p *Packer) Settled(committed uint64) uint64 {
+	if p.binder == nil {
+		return committed
+	}
+	return min(committed, p.binder.segments[0].First-1)
+}
+
+// Close gives up the volume that is being written.
+func (p *Packer) Close() {
+	if p.binder != nil {
+		p.binder.binding.Close()
+		p.binder = nil
+	}
+}
+
+func (p *Packer) due(s seglog.Segment) bool { return !s.Packed && !p.left[s] }
+
+// leave gives segments no further turn if they would meet the same error again. It returns the error if the caller must know of it.
+func (p *Packer) leave(err error, segments ...seglog.Segment) error {
+	_, damaged := errors.AsType[*seglog.DamageError](err)
+	unfit := errors.Is(err, errUnfit) || errors.Is(err, seglog.ErrCompacted)
+	for _, s := range segments {
+		p.left[s] = damaged || unfit
+	}
+	if unfit {
+		return nil
+	}
+	return err
+}
+
+// beginVolume starts at the oldest of the last consecutive segments that are due.
+func (p *Packer) beginVolume(log *seglog.Log, segments []seglog.Segment) (err error) {
+	at := len(segments) - 1
+	for at > 0 && p.due(segments[at-1]) {
+		at--
+	}
+	if err := checkLive(log, segments[at]); err != nil {
+		return p.leave(err, segments[at])
+	}
+	if p.binder, err = newBinder(log, segments[at].First); err != nil {
+		return err
+	}
+	return p.addToVolume(segments[at])
+}
+
+func (p *Packer) continueVolume(segments []seglog.Segment, committed uint64) (bool, error) {
+	b := p.binder
+	at := b.next(segments)
+	switch {
+	case b.full || b.bytes >= p.VolumeBytes || !p.due(segments[at]):
+		defer p.Close()
+		return true, p.leave(b.finish(), b.segments...)
+	case at == len(segments)-1 || segments[at].Last > committed:
+		return false, b.log.Shelve(p.Settled(committed))
+	}
+	if err := checkLive(b.log, segments[at]); err != nil {
+		return true, p.leave(err, segments[at])
+	}
+	return true, p.addToVolume(segments[at])
+}
+
+func (p *Packer) addToVolume(s seglog.Segment) error {
+	err := p.binder.add(s)
+	if err != nil {
+		p.Close()
+	}
+	return p.leave(err, s)
+}
+
+// checkLive returns errUnfit if a segment begins with mostly backlog, so that backlog is written only once.
+func checkLive(log *seglog.Log, s seglog.Segment) error {
+	entries, err := log.Read(s.First, s.Last+1, sampleBytes)
+	read, backlog := 0, 0
+	for _, e := range entries {
+		read += len(e.Data)
+		backlog += largeBytes(e.Data)
+	}
+	if backlog > read*2/3 {
+		return errUnfit
+	}
+	return err
 }
 
 // packSegment returns errUnfit unless packing saves a third, so that backlog is written only once.

@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/numbered"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -20,10 +21,77 @@ const maxSearches = 16
 // landings with nothing but a count, so every event keeps its offset. What they add to each window
 // is in the entry's left_out, so a reader can still check a manifest.
 func Sieve(wanted entry.Wanted, window time.Duration) seglog.Sieve {
-	if wanted.All() {
-		return func(u seglog.Unpacked, i int) (uint8, []byte, error) { return u.(*segment).rebuild(i, !wanted.NoIDs) }
+	return func(u seglog.Unpacked, i int) (uint8, []byte, error) {
+		if chunk, ok := u.(*numbered.Chunk); ok {
+			return siftChunk(chunk, i, wanted, window)
+		}
+		if wanted.All() {
+			return u.(*segment).rebuild(i, !wanted.NoIDs)
+		}
+		return u.(*segment).sift(i, wanted, window)
 	}
-	return func(u seglog.Unpacked, i int) (uint8, []byte, error) { return u.(*segment).sift(i, wanted, window) }
+}
+
+// siftChunk is sift for an entry of a volume.
+func siftChunk(chunk *numbered.Chunk, i int, wanted entry.Wanted, window time.Duration) (kind uint8, data []byte, err error) {
+	if wanted.All() || !chunk.TakenApart(i) {
+		return chunk.Entry(i)
+	}
+	var e entry.Entry
+	if kind, data, err = chunk.Unnumbered(i); err == nil {
+		err = e.Parse(data)
+	}
+	if err == nil && (wanted.AllTimes() || wanted.OverlapsAny(e.Added, window)) {
+		if wanted.Host == "" && wanted.AllShapes() {
+			return chunk.Entry(i)
+		}
+		if kind, data, err = chunk.Sifted(i, wanted); err == nil {
+			err = e.Parse(data)
+		}
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	w := writers.Get().(*writer)
+	defer writers.Put(w)
+	if err := w.keepWanted(&e, wanted, window); err != nil {
+		return 0, nil, err
+	}
+	before, after := entry.AroundLandings(data)
+	return kind, slices.Concat(before, w.landings, after), nil
+}
+
+// keepWanted makes w.landings stand for those of an entry, of which only the wanted ones keep their blocks.
+func (w *writer) keepWanted(e *entry.Entry, wanted entry.Wanted, window time.Duration) error {
+	w.landings = w.landings[:0]
+	var skipped uint32
+	for run := range e.Runs(0, e.Events) {
+		opened := landing{columns: &w.opened, first: run.FirstSeq}
+		if len(run.Block) > 0 && (wanted.Host == "" || wanted.Host == string(run.Host)) {
+			if err := run.DecodeBare(&w.opened); err != nil {
+				return err
+			}
+			opened.count = run.Count
+		}
+		if !opened.has(wanted) {
+			skipped += run.Count
+			continue
+		}
+		w.skip(skipped)
+		skipped = 0
+		w.append(run.Landing)
+		opened.producer = &producer{key: run.Producer().DigestKey()}
+		w.subtract(&opened, e.Added, window)
+	}
+	w.skip(skipped)
+	return w.tellLeftOut(e.Added)
+}
+
+// tellLeftOut appends the field left_out, with what remains of an entry's additions to windows.
+func (w *writer) tellLeftOut(remaining []*wire.Window) (err error) {
+	leftOut := slices.DeleteFunc(remaining, func(w *wire.Window) bool { return w.Events == 0 })
+	w.landings, err = proto.MarshalOptions{}.MarshalAppend(w.landings, &wire.Entry{LeftOut: leftOut})
+	return err
 }
 
 func (s *segment) sift(i int, wanted entry.Wanted, window time.Duration) (kind uint8, data []byte, err error) {
@@ -63,8 +131,7 @@ func (s *segment) sift(i int, wanted entry.Wanted, window time.Duration) (kind u
 		w.subtract(w.open(l), rest.Added, window)
 	}
 	w.skip(skipped)
-	leftOut := slices.DeleteFunc(rest.Added, func(w *wire.Window) bool { return w.Events == 0 })
-	w.landings, err = proto.MarshalOptions{}.MarshalAppend(w.landings, &wire.Entry{LeftOut: leftOut})
+	err = w.tellLeftOut(rest.Added)
 	return e.kind, slices.Concat(e.before, w.landings, e.after), err
 }
 

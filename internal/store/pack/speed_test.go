@@ -23,10 +23,38 @@ import (
 // liveTraffic returns about size bytes of entries like those of workloads/peak.yaml: one every
 // 4 ms, with a batch from each host every 20 ms.
 func liveTraffic(hosts int, rate float64, size int) (entries []seglog.Entry, events int) {
-	const entryEvery, batchEvery = 4 * time.Millisecond, 20 * time.Millisecond
-	w := &workload.Workload{
-		Seed: 1, Tenants: 5000, TenantZipf: 1.1, SandboxesPerHost: 200, Lifetime: 17 * time.Minute, IDs: "uuid", Labels: 3,
-	}
+	f := fleets["peak"]
+	f.Hosts, f.Rate, f.entryEvery, f.batchEvery = hosts, rate, 4*time.Millisecond, 20*time.Millisecond
+	events = f.run(func(e seglog.Entry) bool {
+		entries, size = append(entries, e), size-len(e.Data)
+		return size > 0
+	})
+	return entries, events
+}
+
+// fleet is a workload with the pace of its cell.
+type fleet struct {
+	workload.Workload
+	entryEvery, batchEvery time.Duration
+}
+
+// fleets have the live traffic of the workloads with their names.
+var fleets = map[string]fleet{
+	"peak": {workload.Workload{
+		Seed: 1, Hosts: 300, Rate: 50_000, HostZipf: 0.6, Tenants: 5000, TenantZipf: 1.1, SandboxesPerHost: 200, Lifetime: 17 * time.Minute, IDs: "uuid", Labels: 3,
+	}, 25 * time.Millisecond, 250 * time.Millisecond},
+	"short-lives": {workload.Workload{
+		Seed: 1, Hosts: 333, Rate: 10_000, HostZipf: 0.6, Tenants: 200_000, TenantZipf: 0.9, SandboxesPerHost: 200, Lifetime: 9 * time.Second, IDs: "uuid", Labels: 4,
+	}, 25 * time.Millisecond, 250 * time.Millisecond},
+	"big-cell": {workload.Workload{
+		Seed: 1, Hosts: 15_000, Rate: 1e6, HostZipf: 0.4, Tenants: 200_000, TenantZipf: 1, SandboxesPerHost: 200, Lifetime: 17 * time.Minute, IDs: "uuid", Labels: 3,
+		Dimensions: 2, Sizes: 1, Usage: 0.2,
+	}, 25 * time.Millisecond, time.Second},
+}
+
+// run makes entries until more returns false, and returns the number of their events.
+func (f fleet) run(more func(seglog.Entry) bool) (events int) {
+	w, hosts, rate, entryEvery, batchEvery := &f.Workload, f.Hosts, f.Rate, f.entryEvery, f.batchEvery
 	type host struct {
 		sender
 		*traffic.Host
@@ -36,18 +64,18 @@ func liveTraffic(hosts int, rate float64, size int) (entries []seglog.Entry, eve
 	model, rng, now := traffic.NewModel(w), rand.New(rand.NewPCG(1, 1)), event.Time(1799000000e6)
 	all, weight := make([]host, hosts), 0.0
 	for i := range all {
-		weight += math.Pow(float64(i+1), -0.6)
+		weight += math.Pow(float64(i+1), -f.HostZipf)
 	}
 	for i := range all {
-		all[i] = host{sender{host: fmt.Sprintf("host-%04d", i), epoch: 1}, model.Host(i, 0), 1e6 / rate * weight * math.Pow(float64(i+1), 0.6), now}
+		all[i] = host{sender{host: fmt.Sprintf("host-%04d", i), epoch: 1}, model.Host(i, 0), 1e6 / rate * weight * math.Pow(float64(i+1), f.HostZipf), now}
 	}
 	var b event.Builder
 	var e event.Event
-	for turns := int(batchEvery / entryEvery); size > 0; {
+	for made, turns := 0, int(batchEvery/entryEvery); ; made++ {
 		now = now.Add(entryEvery)
 		m := &wire.Entry{Version: wire.EntryVersion, Term: 1, CellClock: int64(now), WatermarkBefore: int64(now) - 354e3, Watermark: int64(now) - 350e3}
 		var added []ledger.Window
-		for i := len(entries) % turns; i < hosts; i += turns {
+		for i := made % turns; i < hosts; i += turns {
 			h := &all[i]
 			for b.Reset(); h.due < now; h.due += event.Time(rng.ExpFloat64() * h.gap) {
 				h.Next(h.due, &e)
@@ -64,10 +92,10 @@ func liveTraffic(hosts int, rate float64, size int) (entries []seglog.Entry, eve
 		for _, w := range added {
 			m.Added = append(m.Added, w.Wire())
 		}
-		entries = append(entries, seglog.Entry{Index: uint64(len(entries) + 1), Term: 1, Data: testkit.Must(proto.Marshal(m))})
-		size -= len(entries[len(entries)-1].Data)
+		if !more(seglog.Entry{Index: uint64(made + 1), Term: 1, Data: testkit.Must(proto.Marshal(m))}) {
+			return events
+		}
 	}
-	return entries, events
 }
 
 func BenchmarkPack(b *testing.B) {

@@ -6,10 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/column"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
@@ -74,12 +73,7 @@ func Unpack(data []byte) (seglog.Unpacked, error) {
 	}
 	in := varint.NewReader(data[1:])
 	var bones skeleton
-	for _, stream := range bones.streams() {
-		var err error
-		if *stream, err = decompressor.DecodeAll(in.Sized(), nil); err != nil {
-			return nil, errMalformed
-		}
-	}
+	column.Read(&in, bones.streams())
 	var producers []*producer
 	for n := in.Uint(); n > 0 && !in.Bad(); n-- {
 		p := &producer{number: len(producers), host: in.Sized(), epoch: in.Uint()}
@@ -107,18 +101,18 @@ func Unpack(data []byte) (seglog.Unpacked, error) {
 func (s *segment) read(bones *skeleton, producers []*producer) bool {
 	in := varint.NewReader(bones.literals)
 	for len(bones.entries[0]) > 0 && !in.Bad() {
-		e := outline{kind: uint8(bones.entries.take(&in)), from: len(s.landings)}
-		e.before, e.after = in.Take(int(bones.entries.take(&in))), in.Take(int(bones.entries.take(&in)))
-		for n := bones.entries.take(&in); n > 0 && !in.Bad(); n-- {
-			number, count := bones.producers.take(&in), bones.counts.take(&in)
-			if number >= uint64(len(producers)) || count>>1 >= largeBlockEvents || len(s.landings) == math.MaxInt32 {
+		e := outline{kind: uint8(bones.entries.Take(&in)), from: len(s.landings)}
+		e.before, e.after = in.Take(int(bones.entries.Take(&in))), in.Take(int(bones.entries.Take(&in)))
+		for n := bones.entries.Take(&in); n > 0 && !in.Bad(); n-- {
+			number, count := bones.producers.Take(&in), bones.counts.Take(&in)
+			if number >= uint64(len(producers)) || count>>1 >= entry.LargeEvents || len(s.landings) == math.MaxInt32 {
 				return false
 			}
 			p := producers[number]
-			p.bound += event.Time(bones.bounds.take(&in))
+			p.bound += event.Time(bones.bounds.Take(&in))
 			l := landing{producer: p, bound: p.bound, count: uint32(count >> 1), restart: count&1 == 1}
 			if l.restart {
-				l.first, l.sum = event.Seq(bones.restarts.take(&in)), event.Sum(bones.restarts.take(&in))
+				l.first, l.sum = event.Seq(bones.restarts.Take(&in)), event.Sum(bones.restarts.Take(&in))
 			}
 			if l.count > 0 {
 				p.landings = append(p.landings, int32(len(s.landings)))
@@ -237,10 +231,10 @@ func (s *segment) add(w *writer, l *landing, withIDs bool) error {
 
 // writer is the memory for rebuilding landings.
 type writer struct {
-	landings, fields, block []byte
-	small, opened           event.Columns
-	view                    landing                       // of opened
-	refs                    [event.MaxColumnEvents]uint16 // from a large block's shapes to small's, plus 1
+	landings, block []byte
+	small, opened   event.Columns
+	view            landing                       // of opened
+	refs            [event.MaxColumnEvents]uint16 // from a large block's shapes to small's, plus 1
 }
 
 var writers = sync.Pool{New: func() any { return new(writer) }}
@@ -275,8 +269,7 @@ func (w *writer) add(l *landing, withIDs bool) {
 }
 
 func (w *writer) append(l *entry.Landing) {
-	w.fields = l.Append(w.fields[:0])
-	w.landings = varint.AppendSized(protowire.AppendTag(w.landings, batchesField, protowire.BytesType), w.fields)
+	w.landings = l.AppendField(w.landings)
 }
 
 // appendMoves appends a landing's moves, indexed from its first event.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -24,6 +25,8 @@ const (
 	// Reading a packed segment takes many times the work and memory. So the newest ones stay as
 	// they are while a replica or a reader has yet to get them, up to so much of the disk.
 	maxSpared, sparedShare = 4 << 30, 8
+	// The segments that wait for their volume to be finished may take as much again.
+	maxVolumeBytes = maxSpared
 	// A reader that is behind counts for between one and two of these after its last read.
 	laggardsEvery = 5 * time.Second
 	// A reader within so many entries of the end is not behind. They are less than a segment.
@@ -34,6 +37,7 @@ const (
 // and off the loop, since it changes no entry.
 func (r *Replica) packSegments() {
 	var packer pack.Packer
+	defer packer.Close()
 	var burstAt time.Time
 	size, caughtUp := r.Log().Bytes(), time.Now()
 	for pause, looks := packEvery, 1; ; {
@@ -52,6 +56,9 @@ func (r *Replica) packSegments() {
 		v := r.current.Load()
 		had := min(v.Shared, r.laggards.had(time.Now()))
 		through := min(v.Stored, packable(r.Log().Segments(), had, min(maxSpared, v.Space/sparedShare)))
+		if packer.VolumeBytes = 0; v.Status.Level > cell.FirstLevel {
+			packer.VolumeBytes = max(1, min(maxVolumeBytes, v.Space/sparedShare))
+		}
 		more, err := packer.Step(r.Log(), through)
 		if damage, ok := errors.AsType[*seglog.DamageError](err); ok {
 			r.Do(func(clock.Now) { r.core.Damaged(damage) })
@@ -66,7 +73,7 @@ func (r *Replica) packSegments() {
 			caughtUp = time.Now()
 		}
 		if !more && time.Since(burstAt) > indexAfterBurst {
-			r.final.Store(through)
+			r.final.Store(packer.Settled(through))
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/lossy"
+	"github.com/larchpoint/plimsoll/internal/store/numbered"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -83,7 +84,7 @@ type moment struct {
 func Open(cfg Config, app consensus.App) (*Replica, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
-	segments := seglog.Options{Unpack: pack.Unpack, Backlog: pack.Backlog}
+	segments := seglog.Options{Unpack: pack.Unpack, OpenTable: numbered.OpenTable, Backlog: pack.Backlog}
 	// Closing a segment takes several syncs. Replicas do so at different entries, so a majority is never held up.
 	segments.SegmentBytes = seglog.DefaultSegmentBytes*7/8 + rand.Int64N(seglog.DefaultSegmentBytes/4)
 	segments.BacklogSegmentBytes = backlogSegments * segments.SegmentBytes

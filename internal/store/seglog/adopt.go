@@ -22,7 +22,7 @@ func (l *Log) NewestPacked() (first, last uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i, s := range slices.Backward(l.segments) {
-		if s.form == formPacked || s.isShelf() {
+		if s.isPacked() || s.isShelf() {
 			return s.first, l.end(i) - 1
 		}
 	}

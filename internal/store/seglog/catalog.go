@@ -29,7 +29,7 @@ func (l *Log) Holder(index uint64) (found Segment, closed bool) {
 		}
 		s = shelved[at]
 	}
-	return Segment{First: s.first, Last: end - 1, Packed: s.form == formPacked, ID: s.id}, closed
+	return Segment{First: s.first, Last: end - 1, Packed: s.isPacked(), Volume: s.form == formVolume, ID: s.id}, closed
 }
 
 func (l *Log) catalogPath(s Segment) string {
@@ -67,5 +67,5 @@ func (l *Log) WithPacked(index uint64, use func(u Unpacked, first, end uint64) e
 		return err
 	}
 	defer l.unpacker.end(u)
-	return use(u.Unpacked, s.first, end)
+	return use(u.content, s.first, end)
 }

@@ -36,6 +36,13 @@
 //
 //	"PLPK" | version (1) | id (8) | the caller's bytes | crc (4)
 //
+// Form 5 is a volume, FIRST-ID.vol, which stands for many closed segments. The caller defines its chunks of entries, and
+// the pages of a table that all the chunks need. Damage to a chunk loses only that chunk's entries. The parity is the XOR
+// of the pages, so one damaged page loses nothing. The manifest's length is that of the directory.
+//
+//	chunks | pages | parity | directory | 512 zeros | directory again
+//	"PLVO": id, chunks, (bytes, crc, entries) of each chunk, each page and the parity
+//
 // FIRST-ID.idx is a closed segment's sparse index. It is rebuilt if it is damaged or missing.
 //
 //	"PLIX": id, (index, offset)...

@@ -15,6 +15,7 @@ const (
 	indexKind    = "PLIX"
 	markKind     = "PLMK"
 	packKind     = "PLPK"
+	volumeKind   = "PLVO"
 	shelfKind    = "PLSH"
 )
 

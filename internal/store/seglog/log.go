@@ -3,6 +3,7 @@ package seglog
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"sync/atomic"
 
@@ -56,13 +57,16 @@ type Options struct {
 	BacklogSegmentBytes int64
 	// Unpack opens what was given to Pack. A log that has packed segments needs it.
 	Unpack func(packed []byte) (Unpacked, error)
+	// OpenTable reads the pages that were given to Binding.Finish. A log that has volumes needs it.
+	OpenTable func(pages iter.Seq2[[]byte, error]) (Table, error)
 }
 
 // Segment describes the entries First to Last: one segment, or a shelf of many.
 type Segment struct {
 	First, Last uint64
 	Bytes       int64
-	Packed      bool // and not repaired since, or else shelved
+	Packed      bool // and not repaired since, or else shelved or a volume
+	Volume      bool
 	ID          uint64
 }
 
@@ -75,7 +79,12 @@ type Log struct {
 	shelfSegments int
 	backlog       func(data []byte) bool // may be nil
 	backlogBytes  int64
-	unpacker      unpacker
+	openPacked    func([]byte) (Unpacked, error)
+	openTable     func(iter.Seq2[[]byte, error]) (Table, error)
+	unpacker      places[Unpacked]
+	volumes       places[openVolume]
+
+	scrubbedVolume atomic.Pointer[segment] // the last whose table the scrub has checked
 
 	installing sync.RWMutex // read-locked while a file exists that is yet to be put in the log
 	swept      atomic.Bool
@@ -97,6 +106,7 @@ type Log struct {
 	unfreed   bool       // the oldest segment's skipped entries may still take space
 	closed    []*segment // closed since the last sync
 	dropped   []*segment // their files go once no manifest names them
+	binding   []*segment // volumes that are being written
 	cached    []*segment
 	shelves   []openShelf
 	failure   error
@@ -149,7 +159,9 @@ func (l *Log) Segments() []Segment {
 	defer l.mu.Unlock()
 	list := make([]Segment, len(l.segments))
 	for i, s := range l.segments {
-		list[i] = Segment{s.first + s.skipped, l.end(i) - 1, s.totalBytes(), s.form == formPacked && len(s.patches) == 0 || s.isShelf(), s.id}
+		volume := s.form == formVolume
+		packed := volume || s.isShelf() || s.form == formPacked && len(s.patches) == 0
+		list[i] = Segment{s.first + s.skipped, l.end(i) - 1, s.totalBytes(), packed, volume, s.id}
 	}
 	return list
 }

@@ -17,6 +17,7 @@ const (
 	formPatch
 	formShelf
 	formTrimmed // in memory it is formRecords, with skipped entries
+	formVolume
 )
 
 // termRun says that the entries from first to the start of the next run have this term.
@@ -92,8 +93,10 @@ func parseSegments(numbers []uint64) (segments []*segment, err error) {
 	last := &segment{}
 	for n := range slices.Chunk(numbers, 5) {
 		switch s := (&segment{id: n[0], first: n[1], bytes: int64(n[2]), form: form(n[3]), length: n[4]}); {
-		case s.form > formTrimmed:
+		case s.form > formVolume:
 			return nil, fmt.Errorf("%w: a segment has form %d", ErrVersion, s.form)
+		case s.form == formVolume && (s.bytes < directoryGap || s.length > uint64(s.bytes-directoryGap)/2):
+			return nil, errBadFrame
 		case s.form == formPatch && len(segments) > 0 && s.first+s.length > s.first:
 			last.patches = append(last.patches, s)
 		case s.form == formTrimmed && len(segments) == 0 && s.first > 0 && s.first+s.length > s.first:

@@ -21,9 +21,11 @@ const markBytes = 32
 // If a read fails where it could hide a part of the log, Open fails and has cut nothing.
 func Open(files disk.FS, dir string, options Options) (*Log, error) {
 	l := &Log{fs: files, dir: dir, segmentBytes: cmp.Or(options.SegmentBytes, DefaultSegmentBytes)}
-	l.shelfSegments, l.unpacker.unpack = cmp.Or(options.ShelfSegments, defaultShelfSegments), options.Unpack
+	l.shelfSegments, l.openPacked = cmp.Or(options.ShelfSegments, defaultShelfSegments), options.Unpack
 	l.backlog, l.backlogBytes = options.Backlog, options.BacklogSegmentBytes
-	l.unpacker.ended.L = &l.unpacker.mu
+	l.unpacker.most, l.unpacker.ended.L = maxUnpacked, &l.unpacker.mu
+	l.volumes.most, l.volumes.ended.L, l.volumes.spareBusy = maxOpenVolumes, &l.volumes.mu, true
+	l.openTable = options.OpenTable
 	if err := l.open(); err != nil {
 		if len(l.segments) > 0 {
 			_ = l.release()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"sync"
 	"syscall"
 
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -17,27 +16,8 @@ type Unpacked interface {
 	Entry(i int) (kind uint8, data []byte, err error)
 }
 
-// maxUnpacked limits how many packed segments are open, however many readers there are. Each can take
-// over 100 MB, so it is also dropped after maxIdle calls of Uncache with no read.
-const maxUnpacked, maxIdle = 3, 10
-
-// unpacker opens packed segments, one at a time.
-type unpacker struct {
-	unpack func([]byte) (Unpacked, error)
-
-	mu     sync.Mutex
-	recent []*openSegment // the most recently read is last
-	ended  sync.Cond      // a read has
-}
-
-type openSegment struct {
-	id    uint64
-	reads int // under way
-	idle  int // calls of dropIdle since it was read
-	Unpacked
-}
-
-func (o *openSegment) unused() bool { return o.reads == 0 }
+// maxUnpacked limits how many packed segments are open, however many readers there are.
+const maxUnpacked = 3
 
 // Pack durably replaces a closed segment, as Segments listed it, with the bytes that
 // Options.Unpack turns back into its entries. The caller has checked that it does, and that the
@@ -81,54 +61,14 @@ func (l *Log) packedBytes(s *segment, index, end uint64) ([]byte, error) {
 	return b[8:], nil
 }
 
-// begin returns the segment with an id for one read, which the caller must end. If it is not open,
-// it waits for the place of one that nobody is reading.
-func (u *unpacker) begin(id uint64, open func() (Unpacked, error)) (o *openSegment, err error) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for o == nil {
-		if i := slices.IndexFunc(u.recent, func(o *openSegment) bool { return o.id == id }); i >= 0 {
-			o = u.recent[i]
-			u.recent = slices.Delete(u.recent, i, i+1)
-		} else if len(u.recent) < maxUnpacked {
-			o = &openSegment{id: id}
-			if o.Unpacked, err = open(); err != nil {
-				return nil, err
-			}
-		} else if i := slices.IndexFunc(u.recent, (*openSegment).unused); i >= 0 {
-			u.recent = slices.Delete(u.recent, i, i+1)
-		} else {
-			u.ended.Wait()
-		}
-	}
-	o.reads, o.idle, u.recent = o.reads+1, 0, append(u.recent, o)
-	return o, nil
-}
-
-func (u *unpacker) end(o *openSegment) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	o.reads--
-	u.ended.Broadcast()
-}
-
-func (u *unpacker) dropIdle() {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for _, o := range u.recent {
-		o.idle++
-	}
-	u.recent = slices.DeleteFunc(u.recent, func(o *openSegment) bool { return o.idle > maxIdle && o.unused() })
-}
-
 func (l *Log) unpack(s *segment, index, end uint64) (Unpacked, error) {
 	packed, err := l.packedBytes(s, index, end)
 	if err != nil {
 		return nil, err
-	} else if l.unpacker.unpack == nil {
+	} else if l.openPacked == nil {
 		return nil, errors.New("the log was opened without a way to unpack its segments")
 	}
-	open, err := l.unpacker.unpack(packed)
+	open, err := l.openPacked(packed)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", l.path(s, packSuffix), err)
 	}
@@ -141,13 +81,18 @@ func (l *Log) readPacked(s *segment, end uint64, r *reading) error {
 		return err
 	}
 	defer l.unpacker.end(u)
+	return l.readUnpacked(u.content, s.first, end, r)
+}
+
+// readUnpacked reads up to end from entries that begin at the index first.
+func (l *Log) readUnpacked(u Unpacked, first, end uint64, r *reading) (err error) {
 	for ; r.next < min(end, r.hi); r.next++ {
 		e := Entry{Index: r.next}
 		if e.Term, err = l.Term(e.Index); err != nil {
 			return err
 		}
-		if e.Type, e.Data, err = r.sieve(u.Unpacked, int(e.Index-s.first)); err != nil {
-			return fmt.Errorf("%s: %w", l.path(s, packSuffix), err)
+		if e.Type, e.Data, err = r.sieve(u, int(e.Index-first)); err != nil {
+			return fmt.Errorf("unpacking entry %d of the log in %s: %w", e.Index, l.dir, err)
 		}
 		if !r.fits(len(e.Data)) {
 			return nil

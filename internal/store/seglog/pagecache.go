@@ -28,6 +28,7 @@ func (p *pageCache) note(path string, used bool) {
 // a virtual machine, and pushes out what other programs have cached.
 func (l *Log) Uncache() {
 	l.unpacker.dropIdle()
+	l.volumes.dropIdle()
 	l.mu.Lock()
 	for _, s := range l.segments[max(0, len(l.segments)-warmSegments):] {
 		l.pages.note(l.path(s, segmentSuffix), !s.isBacklog())

@@ -26,6 +26,8 @@ func (l *Log) Sift(lo, hi uint64, maxBytes int, sieve Sieve) ([]Entry, error) {
 		s, end, err := l.locate(r.next)
 		if err == nil && s.form == formPacked {
 			err = l.readPacked(s, end, &r)
+		} else if err == nil && s.form == formVolume {
+			err = l.readVolume(s, end, &r)
 		} else if err == nil {
 			err = l.readRecords(s, end, &r)
 		}
@@ -194,8 +196,10 @@ func (l *Log) scrub(from uint64, maxBytes int) (next uint64, err error) {
 	if s == nil {
 		return 0, nil // past the end, or overtaken by retention
 	}
-	if err != nil || s.form == formPacked {
-		if err == nil {
+	if err != nil || s.isPacked() {
+		if err == nil && s.form == formVolume {
+			end, err = l.scrubVolume(s, from, end, maxBytes)
+		} else if err == nil {
 			_, err = l.packedBytes(s, from, end)
 		}
 		if !l.stillHolds(s, from) {

@@ -16,6 +16,7 @@ const (
 	nameFormat    = "%016x-%08x"
 	segmentSuffix = ".seg"
 	packSuffix    = ".pack"
+	volumeSuffix  = ".vol"
 	indexSuffix   = ".idx"
 	// pointStride is the least distance in bytes between two points of an index.
 	pointStride = 16 << 10
@@ -27,10 +28,11 @@ const (
 type segment struct {
 	id, first uint64
 	form      form
-	length    uint64 // of a patch, in entries
+	length    uint64 // of a patch, in entries; of a volume's directory, in bytes
 
 	patches []*segment // oldest first; the newest that has an entry is read
 	skipped uint64     // entries that Trim has dropped; only the oldest segment can have any
+	bound   bool       // a volume has replaced it, and Binding.Finish removes its files so that no Sync waits for that
 	bytes   int64
 	backlog int64        // how many of the bytes, as far as they were written since Open
 	synced  uint64       // the last index known to be durable in this file
@@ -51,6 +53,8 @@ func (s *segment) totalBytes() int64 {
 
 func (s *segment) isBacklog() bool { return s.backlog > s.bytes-s.bytes/8 }
 
+func (s *segment) isPacked() bool { return s.form == formPacked || s.form == formVolume }
+
 func (s *segment) isShelf() bool { return s.form == formShelf }
 
 // nameIndex is the index in the names of its files. A shelf has none, as retention moves its first.
@@ -67,6 +71,8 @@ func (s *segment) suffixes() []string {
 	switch s.form {
 	case formPacked:
 		return []string{packSuffix, catalogSuffix}
+	case formVolume:
+		return []string{volumeSuffix, catalogSuffix}
 	case formShelf:
 		return shelfSuffixes
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/catalog"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/store/numbered"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -62,7 +63,7 @@ func (r *replica) open() (err error) {
 	})
 	cfg := consensus.Config{
 		Dir: storeDir, Addr: r.name, BootID: r.bootID, MaxBytes: r.plan.storeBytes, FS: mounts{r.disk, r.tmpfs},
-		Segments: seglog.Options{SegmentBytes: r.plan.segmentBytes, Unpack: pack.Unpack},
+		Segments: seglog.Options{SegmentBytes: r.plan.segmentBytes, Unpack: pack.Unpack, OpenTable: numbered.OpenTable},
 		Rand:     rand.New(rand.NewPCG(r.rand.Uint64(), 0)), Log: r.logger(r.name),
 		EarlyBytes: int(r.plan.segmentBytes / 64), CopyBytes: r.paths.copyBytes, Level: r.level, SwapAfter: r.plan.swapAfter,
 	}
@@ -78,12 +79,22 @@ func (r *replica) open() (err error) {
 	r.index = catalog.New(r.core.Log())
 	if r.plan.pack {
 		var packer pack.Packer
-		p.every(time.Second, func() {
+		every := time.Second
+		if r.plan.volumes {
+			every = 100 * ms // a volume takes several steps
+		}
+		p.every(every, func() {
+			if r.plan.volumes && r.core.View().Status.Level > 1 {
+				packer.VolumeBytes = 3 * r.plan.segmentBytes
+			}
+			if s, _ := r.core.Log().Holder(r.core.Log().FirstIndex()); s.Volume {
+				r.reached["log begins with a volume"]++
+			}
 			packed, err := packer.Step(r.core.Log(), r.core.View().Stored)
 			if r.noteDamage(err); packed && err == nil {
 				r.reached["segment packed"]++
 			}
-			indexed, err := r.index.Step(r.core.View().Stored, window, func() error { return nil })
+			indexed, err := r.index.Step(packer.Settled(r.core.View().Stored), window, func() error { return nil })
 			if r.noteDamage(err); indexed && err == nil {
 				r.reached["segment indexed"]++
 			}

@@ -38,9 +38,11 @@ type Row struct {
 
 // Log is a committed log. Its exported fields may be read while nothing is being added.
 type Log struct {
-	Rows    []Row
-	Notices []cell.Notice
-	Losses  []*wire.Loss
+	// VolumeBytes, if set, makes Store pack the log into volumes.
+	VolumeBytes int64
+	Rows        []Row
+	Notices     []cell.Notice
+	Losses      []*wire.Loss
 	// Frontier and Held are what the replicas say of tenants. Set them before serving.
 	Frontier event.Time
 	Held     []string

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/store/catalog"
 	"github.com/larchpoint/plimsoll/internal/store/feed"
+	"github.com/larchpoint/plimsoll/internal/store/numbered"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -13,7 +14,7 @@ import (
 // Store writes the log to segments in the directory "log", packs those up to an entry, and shelves
 // some. Replicas read from there from now on, so the log must not grow. No segment has a catalog yet.
 func (l *Log) Store(t testing.TB, files disk.FS, segmentBytes int64, packThrough uint64) feed.History {
-	stored, err := seglog.Open(files, "log", seglog.Options{SegmentBytes: segmentBytes, ShelfSegments: 5, Unpack: pack.Unpack})
+	stored, err := seglog.Open(files, "log", seglog.Options{SegmentBytes: segmentBytes, ShelfSegments: 5, Unpack: pack.Unpack, OpenTable: numbered.OpenTable})
 	for i := 0; i < len(l.records) && err == nil; i++ {
 		r := l.records[i]
 		err = stored.Append([]seglog.Entry{{Index: r.Index, Term: r.Term, Data: r.Data}})
@@ -21,7 +22,8 @@ func (l *Log) Store(t testing.TB, files disk.FS, segmentBytes int64, packThrough
 	if err == nil {
 		err = stored.Sync()
 	}
-	var packer pack.Packer
+	packer := pack.Packer{VolumeBytes: l.VolumeBytes}
+	defer packer.Close()
 	for more := true; more && err == nil; {
 		more, err = packer.Step(stored, packThrough)
 	}

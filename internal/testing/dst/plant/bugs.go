@@ -28,6 +28,11 @@ var bugs = []bug{
 	{"rules: a guessed event is counted in every slice", "biller/billing/fold/fold.go", "moves = w.countGuessed(", "_ = w.countGuessed("},
 	{"rules: a checkpoint forgets listed time", "biller/billing/save.go", "t.listed[l] = r.Int()", "t.listed[l] = 0 * r.Int()"},
 
+	// Volumes.
+	{"volumes: a subject's usual terms change", "store/numbered/writer.go", "usual[0] == 0 && s.Meters == 0", "true"},
+	{"volumes: a damaged chunk is read", "store/seglog/volume.go", "err == nil && crc.Of(data) != x.sum", "false"},
+	{"volumes: a catalog lacks the table's names", "store/catalog/build.go", "b.addNames(chunk.Table)", "b.named = true"},
+
 	// Hosts.
 	{"journal confirms before its sync", "agent/journal/wal/commit.go", "fatal = c.file.Sync()", "fatal = nil"},
 	{"journal goes on after a failed sync", "agent/journal/wal/commit.go", "c.broken = fatal != nil", "fatal = nil"},

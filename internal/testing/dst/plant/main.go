@@ -55,6 +55,8 @@ func (b bug) simulate(flags ...string) ([]byte, error) {
 		suite = "TestBoots"
 	} else if strings.HasPrefix(b.name, "spares:") {
 		suite = "TestSpares"
+	} else if strings.HasPrefix(b.name, "volumes:") {
+		suite = "TestVolumes"
 	}
 	return test{"testing/dst", suite}.run(append(flags, "-failures=1")...)
 }

@@ -1,0 +1,163 @@
+package seglog
+
+import (
+	"crypto/subtle"
+	"errors"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/internal/format/crc"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+)
+
+// directoryGap lies between the two copies of a volume's directory, so that no sector has both.
+const directoryGap = 512
+
+// Binding is a volume that is being written. It is no part of the log until Finish, and after a crash a sweep removes it.
+type Binding struct {
+	log       *Log
+	volume    *segment
+	file      disk.File
+	directory directory
+	next      uint64 // the index of the next entry
+}
+
+// Bind starts a volume whose first entry has the given index. The caller must Close it.
+func (l *Log) Bind(first uint64) (*Binding, error) {
+	l.installing.RLock()
+	defer l.installing.RUnlock()
+	s := &segment{id: l.newID(), first: first, form: formVolume}
+	file, err := l.fs.Create(l.path(s, volumeSuffix))
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.binding = append(l.binding, s)
+	return &Binding{log: l, volume: s, file: file, next: first}, nil
+}
+
+// Bytes returns how much has been written.
+func (b *Binding) Bytes() int64 { return b.volume.bytes }
+
+// Add writes a chunk from which the volume's Table will give so many further entries.
+func (b *Binding) Add(chunk []byte, entries int) error {
+	x, err := b.write(chunk, entries)
+	b.directory.chunks = append(b.directory.chunks, x)
+	return err
+}
+
+func (b *Binding) write(data []byte, entries int) (extent, error) {
+	x := extent{b.volume.bytes, int64(len(data)), crc.Of(data), b.next, b.next + uint64(entries)}
+	b.volume.bytes, b.next = x.offset+x.bytes, x.end
+	_, err := b.file.WriteAt(data, x.offset)
+	if err == nil && x.offset/flushBytes != b.volume.bytes/flushBytes {
+		err = b.flush()
+	}
+	return x, err
+}
+
+// flushBytes is how much is written between two syncs. Syncing a whole volume at once would hold up the log's own syncs.
+const flushBytes = 8 << 20
+
+func (b *Binding) flush() error {
+	err := b.file.Sync()
+	b.log.fs.Uncache(b.log.path(b.volume, volumeSuffix))
+	return err
+}
+
+// Finish writes the pages of the table, and durably puts the volume in the place of some consecutive closed segments,
+// as Segments listed them. The caller has checked that the volume gives their entries back, and that those are committed.
+// If any of the segments has gone or changed meanwhile, all are left alone.
+func (b *Binding) Finish(pages [][]byte, old []Segment) error {
+	if old[0].First != b.volume.first || old[len(old)-1].Last+1 != b.next {
+		return errors.New("the volume does not have the entries of the segments that it would replace")
+	}
+	if err := b.writeTable(pages); err != nil {
+		return err
+	}
+	l := b.log
+	if _, err := l.fs.Identity(l.path(b.volume, volumeSuffix)); err != nil {
+		return err // somebody has deleted the file while it was open
+	}
+	replaced := l.replace(old, b.volume)
+	if replaced == nil {
+		return nil
+	}
+	err := l.Sync()
+	if err == nil {
+		l.removeFiles(replaced)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range replaced {
+		s.bound = false
+	}
+	return err
+}
+
+func (b *Binding) writeTable(pages [][]byte) (err error) {
+	var parity []byte
+	for _, page := range pages {
+		x, err := b.write(page, 0)
+		if err != nil {
+			return err
+		}
+		b.directory.pages = append(b.directory.pages, x)
+		parity = append(parity, make([]byte, max(0, len(page)-len(parity)))...)
+		subtle.XORBytes(parity, parity, page)
+	}
+	if b.directory.parity, err = b.write(parity, 0); err != nil {
+		return err
+	}
+	frame := b.directory.encode(b.volume.id)
+	b.volume.length = uint64(len(frame))
+	if _, err := b.write(slices.Concat(frame, make([]byte, directoryGap), frame), 0); err != nil {
+		return err
+	}
+	return b.flush()
+}
+
+// replace puts a volume in the place of the old segments and returns them, or nil if they are not as they were.
+func (l *Log) replace(old []Segment, volume *segment) []*segment {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at := l.segmentAt(volume.first)
+	if volume.first < l.first() || at+len(old) >= len(l.segments) {
+		return nil
+	}
+	replaced := slices.Clone(l.segments[at : at+len(old)])
+	for i, s := range replaced {
+		if s.id != old[i].ID || l.end(at+i) != old[i].Last+1 {
+			return nil
+		}
+	}
+	for _, s := range replaced {
+		s.bound = true
+	}
+	l.drop(at, at+len(old))
+	l.segments = slices.Insert(l.segments, at, volume)
+	l.bytes, l.newNames = l.bytes+volume.bytes, true
+	l.endBinding(volume)
+	return replaced
+}
+
+// endBinding reports whether the volume was still being written. The caller holds mu.
+func (l *Log) endBinding(volume *segment) bool {
+	at := slices.Index(l.binding, volume)
+	if at >= 0 {
+		l.binding = slices.Delete(l.binding, at, at+1)
+	}
+	return at >= 0
+}
+
+// Close removes the volume, unless Finish has put it in the log.
+func (b *Binding) Close() {
+	_ = b.file.Close() // it is synced, or about to be removed
+	l := b.log
+	l.mu.Lock()
+	unfinished := l.endBinding(b.volume)
+	l.mu.Unlock()
+	if unfinished {
+		_ = l.fs.Remove(l.path(b.volume, volumeSuffix)) // or else a sweep does
+	}
+}

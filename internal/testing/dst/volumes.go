@@ -1,0 +1,13 @@
+package dst
+
+import "io"
+
+// RunWithVolumes is Run for a cell whose replicas pack small segments into volumes, so that volumes meet every fault.
+func RunWithVolumes(seed uint64, story io.Writer) Result {
+	w := newWorld(seed, story)
+	w.plan.pack, w.plan.volumes, w.plan.segmentBytes = true, true, 2<<10
+	if w.oneIn(2) {
+		w.plan.faults = append(w.plan.faults, faultNamed("replica bit flip"))
+	}
+	return w.play()
+}

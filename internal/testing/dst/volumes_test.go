@@ -1,0 +1,19 @@
+package dst
+
+import (
+	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func TestVolumes(t *testing.T) { runSeeds(t, RunWithVolumes, (*seeds+7)/8) }
+
+func TestSeedsFinishVolumes(t *testing.T) {
+	testkit.Slow(t)
+	for seed := range uint64(10) {
+		if RunWithVolumes(seed+1, nil).Reached["log begins with a volume"] > 0 {
+			return
+		}
+	}
+	t.Fatal("no volume was finished")
+}
