@@ -230,3 +230,15 @@ func (p *Pieces) Append(dst []byte) []byte {
 	dst, w.out = w.out, nil
 	return append(append(dst, p.Numbers...), p.IDs...)
 }
+
+// InOrderOfUse reports whether events use all of so many shapes, and first use them in order. A host's blocks do.
+func InOrderOfUse(refs []uint16, shapes int) bool {
+	used := 0
+	for _, ref := range refs {
+		if int(ref) > used {
+			return false
+		}
+		used = max(used, int(ref)+1)
+	}
+	return used == shapes
+}

@@ -171,14 +171,7 @@ func (w *Writer) split(l *entry.Landing) (plain []byte) {
 	if l.IsLarge() || w.Bytes() >= closedBytes || !p.Split(l.Block) || len(p.Refs) != int(l.Count) {
 		return nil
 	}
-	used := 0
-	for _, ref := range p.Refs {
-		if int(ref) > used {
-			return nil // a chunk has a block's shapes in order of first use
-		}
-		used = max(used, int(ref)+1)
-	}
-	if used < len(p.Shapes) {
+	if !block.InOrderOfUse(p.Refs, len(p.Shapes)) {
 		return nil
 	}
 	w.scratch = p.AppendPlain(w.scratch[:0])

@@ -34,7 +34,7 @@ func BenchmarkForms(b *testing.B) {
 				}))
 				testkit.OK(l.Sync())
 				b.ReportMetric(float64(l.Bytes())/events, "raw-B")
-				p, began := Packer{VolumeBytes: volumeBytes}, cpuTime()
+				p, began := Packer{VolumeBytes: volumeBytes, OnlyVolumes: true}, cpuTime()
 				drain(&p, l, l.LastIndex())
 				p.VolumeBytes = min(volumeBytes, 1) // which ends the last volume
 				drain(&p, l, l.LastIndex())

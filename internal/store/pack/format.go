@@ -1,6 +1,7 @@
 // Package pack rewrites a closed segment of live traffic so that it takes a fraction of the space.
 // A live batch holds a few events and repeats each sandbox's description. Joining a producer's
-// batches into large blocks stores that once. Every entry comes back as it was, so cursors hold.
+// batches into large blocks stores that once. Every entry comes back with its events, so cursors hold.
+// Where sandboxes have too few events in one segment for that, the Packer makes a volume of many, in the form of package numbered.
 //
 //	packed    = version (1 byte) | sized(zstd(stream)) for each stream | producers | exceptions
 //	producers = count | for each: sized(host) | epoch | count | sized(block) for each

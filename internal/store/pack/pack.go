@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -113,11 +112,11 @@ func (p *packing) chainOf(l *entry.Landing) *chain {
 	return c
 }
 
-// finish returns the packed segment, having checked that every entry comes back byte for byte.
+// finish returns the packed segment, having checked that every entry comes back.
 func (p *packing) finish() ([]byte, error) {
 	out := column.Append([]byte{version}, p.streams())
 	out = binary.AppendUvarint(out, uint64(len(p.chains)))
-	var j joiner
+	j := joiner{disordered: map[*byte]bool{}}
 	for _, c := range p.chains {
 		blocks, err := j.join(c.blocks)
 		if err != nil {
@@ -134,11 +133,11 @@ func (p *packing) finish() ([]byte, error) {
 		return nil, errUnfit
 	}
 	for i, e := range p.source {
-		kind, data, err := check.Entry(i)
-		if err != nil || kind != e.Type {
-			return nil, errUnfit
+		kept, err := check.(*segment).keeps(i, e, &p.parsed, j.disordered)
+		if err != nil {
+			return nil, err
 		}
-		if !bytes.Equal(data, e.Data) { // such as a block that describes a sandbox it does not use
+		if !kept { // such as a block that describes a sandbox it does not use
 			out = varint.AppendSized(binary.AppendUvarint(out, uint64(i)), e.Data)
 		}
 	}
@@ -147,23 +146,30 @@ func (p *packing) finish() ([]byte, error) {
 
 // joiner is the memory for joining blocks.
 type joiner struct {
-	small  event.Columns
-	large  event.Builder
-	weight int // of all that it has joined
+	small, back event.Columns
+	large       event.Builder
+	weight      int // of all that it has joined
+	// disordered has the first byte of each given block that lacks its shapes in order of first use, and so would come back in another form.
+	disordered map[*byte]bool
 }
 
 // join returns as few blocks as hold the same events. None of the given blocks is split.
 func (j *joiner) join(blocks [][]byte) (joined [][]byte, err error) {
+	sound := true
 	flush := func() {
 		if j.large.Len() > 0 {
-			joined = append(joined, block.Append(nil, &j.large.Columns))
-			j.weight += block.Weight(joined[len(joined)-1])
+			large := block.Append(nil, &j.large.Columns)
+			joined, j.weight = append(joined, large), j.weight+block.Weight(large)
+			sound = sound && block.View(large, &j.back) == nil && sameColumns(&j.back, &j.large.Columns)
 		}
 		j.large.Reset()
 	}
 	for _, b := range blocks {
 		if j.weight > maxWeight || block.Decode(b, &j.small) != nil {
 			return nil, errUnfit
+		}
+		if !block.InOrderOfUse(j.small.Refs, len(j.small.Shapes)) {
+			j.disordered[&b[0]] = true
 		}
 		if j.large.Len()+j.small.Len() > event.MaxColumnEvents || j.large.Bytes() >= block.FullBytes {
 			flush()
@@ -173,5 +179,8 @@ func (j *joiner) join(blocks [][]byte) (joined [][]byte, err error) {
 		}
 	}
 	flush()
+	if !sound {
+		return nil, errUnfit
+	}
 	return joined, nil
 }

@@ -19,6 +19,9 @@ type Packer struct {
 	// VolumeBytes, if set, lets the packer gather segments of up to about so many bytes into a volume.
 	// They keep their space until the volume is finished. Volumes need level 2.
 	VolumeBytes int64
+	// OnlyVolumes makes volumes even of segments that are better packed alone. It lets tests and benchmarks reach volumes
+	// with few hosts. It is off because billers read volumes more slowly. See journal/424-numbered-shapes.md.
+	OnlyVolumes bool
 
 	// left has the segments that are damaged or not worth packing. A repair changes one's Bytes,
 	// and so gives it another turn.
@@ -53,11 +56,15 @@ func (p *Packer) Step(log *seglog.Log, committed uint64) (bool, error) {
 	case p.VolumeBytes > 0:
 		return true, p.beginVolume(log, segments[max(0, newest-maxArrears):newest+1])
 	}
-	packed, err := packSegment(log, segments[newest])
+	return true, p.packAlone(log, segments[newest])
+}
+
+func (p *Packer) packAlone(log *seglog.Log, s seglog.Segment) error {
+	packed, err := packSegment(log, s)
 	if err == nil {
-		err = log.Pack(segments[newest], packed)
+		err = log.Pack(s, packed)
 	}
-	return true, p.leave(err, segments[newest])
+	return p.leave(err, s)
 }
 
 // Settled returns the last entry, up to committed, that is not waiting for its volume to be finished.
@@ -91,7 +98,7 @@ func (p *Packer) leave(err error, segments ...seglog.Segment) error {
 	return err
 }
 
-// beginVolume starts at the oldest of the last consecutive segments that are due.
+// beginVolume starts at the oldest of the last consecutive segments that are due, unless that segment is better packed alone.
 func (p *Packer) beginVolume(log *seglog.Log, segments []seglog.Segment) (err error) {
 	at := len(segments) - 1
 	for at > 0 && p.due(segments[at-1]) {
@@ -99,6 +106,13 @@ func (p *Packer) beginVolume(log *seglog.Log, segments []seglog.Segment) (err er
 	}
 	if err := checkLive(log, segments[at]); err != nil {
 		return p.leave(err, segments[at])
+	}
+	needed, err := needsVolume(log, segments[at])
+	if err != nil {
+		return p.leave(err, segments[at])
+	}
+	if !needed && !p.OnlyVolumes {
+		return p.packAlone(log, segments[at])
 	}
 	if p.binder, err = newBinder(log, segments[at].First); err != nil {
 		return err

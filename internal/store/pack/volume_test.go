@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/store/numbered"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -36,7 +37,7 @@ func newLiveLog(seed uint64, entries []seglog.Entry, segmentBytes int64) *liveLo
 
 func (l *liveLog) open() {
 	l.Log = testkit.Must(seglog.Open(l.files, "log", seglog.Options{SegmentBytes: l.segmentBytes, Unpack: Unpack, OpenTable: numbered.OpenTable}))
-	l.packer = Packer{VolumeBytes: 4 * l.segmentBytes}
+	l.packer = Packer{VolumeBytes: 4 * l.segmentBytes, OnlyVolumes: true}
 }
 
 func (l *liveLog) volumePaths() []string {
@@ -146,6 +147,35 @@ func TestP3NothingThatInterruptsAVolumeLosesAnEntry(t *testing.T) {
 		}
 		if len(l.volumePaths()) == 0 || l.files.Used() > l.Bytes()+2048 {
 			t.Fatalf("seed %d: the log has %d bytes, and its files %d: %v", seed, l.Bytes(), l.files.Used(), l.files.Paths())
+		}
+	}
+}
+
+func TestEachKindOfTrafficGetsItsForm(t *testing.T) {
+	testkit.Slow(t)
+	const part = 100 // of the hosts, the rate and a segment
+	for name, want := range map[string]struct {
+		segments int
+		volume   bool
+		bytes    float64
+	}{"peak": {2, false, 25}, "short-lives": {4, false, 45}, "big-cell": {60, true, 25}} {
+		f := fleets[name]
+		f.Hosts, f.Rate, f.entryEvery = f.Hosts/part, f.Rate/part, f.batchEvery
+		l := newLiveLog(1, nil, seglog.DefaultSegmentBytes/part)
+		f.run(func(e seglog.Entry) bool {
+			testkit.OK(l.Append([]seglog.Entry{e}))
+			return len(l.Segments()) <= want.segments
+		})
+		p := Packer{VolumeBytes: l.Bytes()}
+		drain(&p, l.Log, l.LastIndex())
+		events := 0
+		for _, e := range testkit.Must(l.Read(1, l.Segments()[0].Last+1, math.MaxInt)) {
+			var parsed entry.Entry
+			testkit.OK(parsed.Parse(e.Data))
+			events += int(parsed.Events)
+		}
+		if perEvent := float64(l.Segments()[0].Bytes) / float64(events); l.Segments()[0].Volume != want.volume || perEvent > want.bytes {
+			t.Errorf("%s takes %.1f bytes an event, and begins with %+v", name, perEvent, l.Segments()[0])
 		}
 	}
 }

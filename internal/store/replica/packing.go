@@ -56,7 +56,8 @@ func (r *Replica) packSegments() {
 		v := r.current.Load()
 		had := min(v.Shared, r.laggards.had(time.Now()))
 		through := min(v.Stored, packable(r.Log().Segments(), had, min(maxSpared, v.Space/sparedShare)))
-		if packer.VolumeBytes = 0; v.Status.Level > cell.FirstLevel {
+		packer.VolumeBytes = 0
+		if v.Status.Level > cell.FirstLevel {
 			packer.VolumeBytes = max(1, min(maxVolumeBytes, v.Space/sparedShare))
 		}
 		more, err := packer.Step(r.Log(), through)

@@ -85,7 +85,7 @@ func (r *replica) open() (err error) {
 		}
 		p.every(every, func() {
 			if r.plan.volumes && r.core.View().Status.Level > 1 {
-				packer.VolumeBytes = 3 * r.plan.segmentBytes
+				packer.VolumeBytes, packer.OnlyVolumes = 3*r.plan.segmentBytes, !r.oneIn(4)
 			}
 			if s, _ := r.core.Log().Holder(r.core.Log().FirstIndex()); s.Volume {
 				r.reached["log begins with a volume"]++

@@ -22,7 +22,7 @@ func (l *Log) Store(t testing.TB, files disk.FS, segmentBytes int64, packThrough
 	if err == nil {
 		err = stored.Sync()
 	}
-	packer := pack.Packer{VolumeBytes: l.VolumeBytes}
+	packer := pack.Packer{VolumeBytes: l.VolumeBytes, OnlyVolumes: true}
 	defer packer.Close()
 	for more := true; more && err == nil; {
 		more, err = packer.Step(stored, packThrough)

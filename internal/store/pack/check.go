@@ -1,0 +1,57 @@
+package pack
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+)
+
+// Encoding every block again, only to compare it, took two thirds of the time of packing. So the check has two cheaper steps.
+// Each joined block must decode to the columns that it was made from. Then every entry must come back but for its
+// blocks, and that includes each landing's running checksum, which is computed from the landing's joined events.
+
+// sameColumns reports whether two runs of events are equal, and have their shapes in the same order.
+func sameColumns(a, b *event.Columns) bool {
+	return slices.Equal(a.Times, b.Times) && slices.Equal(a.Types, b.Types) && slices.Equal(a.Refs, b.Refs) &&
+		slices.Equal(a.Amounts, b.Amounts) && slices.Equal(a.Moves, b.Moves) && slices.EqualFunc(a.Shapes, b.Shapes, sameShape) &&
+		bytes.Equal(a.IDs.Packed, b.IDs.Packed) && slices.Equal(a.IDs.Ends, b.IDs.Ends)
+}
+
+func sameShape(a, b event.Shape) bool {
+	if !slices.Equal(a.Sizes, b.Sizes) || !slices.Equal(a.Meters, b.Meters) || !slices.Equal(a.Labels, b.Labels) {
+		return false
+	}
+	a.Sizes, a.Meters, a.Labels = b.Sizes, b.Meters, b.Labels // in these, nil and empty mean the same
+	return reflect.DeepEqual(&a, &b)
+}
+
+// keeps reports whether the entry at position i comes back with the source's events, and otherwise byte for byte.
+func (s *segment) keeps(i int, source seglog.Entry, parsed *entry.Entry, disordered map[*byte]bool) (bool, error) {
+	e, w := &s.entries[i], writers.Get().(*writer)
+	defer writers.Put(w)
+	if e.kind != source.Type || e.from < e.to && (parsed.Parse(source.Data) != nil || len(parsed.Landings) != e.to-e.from) {
+		return false, errUnfit
+	}
+	w.landings = append(w.landings[:0], e.before...)
+	for j := e.from; j < e.to; j++ {
+		l := &s.landings[j]
+		back := entry.Landing{Host: l.producer.host, Epoch: event.Epoch(l.producer.epoch), Bound: l.bound}
+		if l.count > 0 {
+			if s.decodeOnce(l.producer) != nil {
+				return false, errUnfit
+			}
+			l.producer.summed.Do(func() { s.sum(l.producer, w) })
+			back.FirstSeq, back.Count, back.Sum, back.Block = l.first, l.count, l.sum, parsed.Landings[j-e.from].Block
+			if disordered[&back.Block[0]] {
+				return false, nil
+			}
+		}
+		w.append(&back)
+	}
+	w.landings = append(w.landings, e.after...)
+	return bytes.Equal(w.landings, source.Data), nil
+}
