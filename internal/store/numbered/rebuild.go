@@ -1,6 +1,8 @@
 package numbered
 
 import (
+	"bytes"
+	"cmp"
 	"math/bits"
 	"slices"
 	"sync"
@@ -35,25 +37,50 @@ func (c *Chunk) TakenApart(i int) bool {
 func everyProducer(int) bool { return true }
 
 func (c *Chunk) entry(i int, wanted func(producer int) bool) (kind uint8, data []byte, err error) {
+	err = c.build(i, wanted, func(parts [][]byte) { kind, data = c.entries[i].kind, bytes.Join(parts, nil) })
+	return kind, data, err
+}
+
+// build calls use with an entry in consecutive parts, which are valid only during the call.
+func (c *Chunk) build(i int, wanted func(producer int) bool, use func(parts [][]byte)) error {
 	if i < 0 || i >= len(c.entries) {
-		return 0, nil, errMalformed
+		return errMalformed
 	}
-	b := builders.Get().(*builder)
-	defer builders.Put(b)
-	if !b.build(c, i, wanted) {
-		return 0, nil, errMalformed
+	e := &c.entries[i]
+	landings, events := c.landings[e.from:e.to], 0
+	for j := range landings {
+		if wanted(landings[j].producer) {
+			events += len(landings[j].codes)
+		}
 	}
-	return c.entries[i].kind, append([]byte(nil), b.entry...), nil
+	var used [workers]*builder
+	var errs [workers]error
+	share(len(landings), events, func(worker, from, to int) {
+		used[worker] = builders.Get().(*builder)
+		errs[worker] = used[worker].build(c, landings[from:to], wanted)
+	})
+	parts := [][]byte{e.before}
+	for _, b := range used {
+		if b != nil {
+			defer builders.Put(b)
+			parts = append(parts, b.landings)
+		}
+	}
+	if err := cmp.Or(errs[:]...); err != nil {
+		return err
+	}
+	use(append(parts, e.after))
+	return nil
 }
 
 // builder is the memory for rebuilding entries.
 type builder struct {
-	entry, block []byte
-	pieces       block.Pieces
-	shapes       []shape
-	labels       [][]block.Token
-	strings      []uint32 // the table's number of each string of the block
-	slots        []slot
+	landings, block []byte
+	pieces          block.Pieces
+	shapes          []shape
+	labels          [][]block.Token
+	strings         []uint32 // the table's number of each string of the block
+	slots           []slot
 }
 
 // slot maps the table's token for a string to the block's. Zero is empty.
@@ -61,26 +88,24 @@ type slot struct{ inTable, inBlock block.Token }
 
 var builders = sync.Pool{New: func() any { return new(builder) }}
 
-// build puts an entry in b.entry, and reports whether it was within the limits that a Writer keeps to.
-func (b *builder) build(c *Chunk, i int, wanted func(producer int) bool) bool {
-	e := &c.entries[i]
-	b.entry = append(b.entry[:0], e.before...)
-	for j := e.from; j < e.to; j++ {
-		l := &c.landings[j]
+// build puts landings in b.landings. It fails if they pass the limits that a Writer keeps to.
+func (b *builder) build(c *Chunk, landings []landing, wanted func(producer int) bool) error {
+	b.landings = b.landings[:0]
+	for i := range landings {
+		l := &landings[i]
 		whole := l.Landing
 		switch {
 		case l.version == 0:
 		case !wanted(l.producer):
 			whole = entry.Landing{Count: l.Count}
-		case len(b.entry) > maxEntryBytes || !b.buildBlock(c, l):
-			return false
+		case len(b.landings) > maxEntryBytes || !b.buildBlock(c, l):
+			return errMalformed
 		default:
 			whole.Block = b.block
 		}
-		b.entry = whole.AppendField(b.entry)
+		b.landings = whole.AppendField(b.landings)
 	}
-	b.entry = append(b.entry, e.after...)
-	return true
+	return nil
 }
 
 // buildBlock works in passes, each of which looks up many things in the table. The processor then waits for them all at once.

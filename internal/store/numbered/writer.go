@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,7 +17,7 @@ import (
 )
 
 // A block or an entry that would come back larger than this, with its shapes decompressed, is stored as it is.
-const maxBlockBytes, maxEntryBytes = 1 << 20, 16 << 20
+const maxBlockBytes, maxEntryBytes = 256 << 10, 16 << 20
 
 // A volume should end once its table has fullBytes, which is room for 3.5 million sandboxes. From closedBytes
 // on, the table takes nothing more, and blocks are stored as they are.
@@ -39,26 +39,16 @@ type Writer struct {
 	chunk    []byte
 
 	parsed  entry.Entry
-	pieces  block.Pieces
-	hashes  []uint64 // by block.Token
-	wanted  []shapeHashes
+	blocks  [64]splitBlock // as many are split at once as stay in a processor's cache
+	block   *splitBlock    // the one that is being numbered
 	scratch []byte
-}
-
-// shapeHashes identifies the parts of a shape.
-type shapeHashes struct {
-	subject, labels uint64
-	terms           [len(termParts)]uint64
 }
 
 // NewWriter returns a Writer with an empty table.
 func NewWriter() *Writer {
 	w := &Writer{Table: newTable()}
-	for b := range block.FirstString {
-		w.hashes = append(w.hashes, xxh3.HashSeed([]byte{byte(b)}, 1))
-	}
 	w.stringIndex.number(xxh3.Hash(nil))
-	w.phraseIndex.number(w.hashTokens(0, nil))
+	w.phraseIndex.number(emptyPhrase)
 	return w
 }
 
@@ -100,10 +90,7 @@ func (w *Writer) encode(entries []seglog.Entry, numbering bool) {
 		}
 		c.literals = append(append(c.literals, before...), after...)
 		w.expected.items = append(w.expected.items, before...)
-		room := maxEntryBytes/2 - len(e.Data)
-		for _, l := range landings {
-			room -= w.addLanding(l, room)
-		}
+		w.addLandings(landings, maxEntryBytes/2-len(e.Data))
 		w.expected.items = append(w.expected.items, after...)
 		w.expected.close()
 	}
@@ -132,18 +119,48 @@ func (w *Writer) comesBack(entries []seglog.Entry) bool {
 	if err != nil {
 		return false
 	}
-	c, b := opened.(*Chunk), builders.Get().(*builder)
-	defer builders.Put(b)
+	c := opened.(*Chunk)
 	for i, e := range entries {
-		if i >= len(c.entries) || c.entries[i].kind != e.Type || !b.build(c, i, everyProducer) || !bytes.Equal(b.entry, w.expected.at(uint32(i))) {
+		same := false
+		err := c.build(i, everyProducer, func(parts [][]byte) { same = joinInto(parts, w.expected.at(uint32(i))) })
+		if err != nil || !same || c.entries[i].kind != e.Type {
 			return false
 		}
 	}
 	return true
 }
 
+// joinInto reports whether the parts, one after another, are the whole.
+func joinInto(parts [][]byte, whole []byte) bool {
+	for _, part := range parts {
+		var found bool
+		if whole, found = bytes.CutPrefix(whole, part); !found {
+			return false
+		}
+	}
+	return len(whole) == 0
+}
+
+// addLandings lets the landings come back larger by up to room bytes in all.
+func (w *Writer) addLandings(all []entry.Landing, room int) {
+	for landings := range slices.Chunk(all, len(w.blocks)) {
+		events := 0
+		for i := range landings {
+			events += int(landings[i].Count)
+		}
+		share(len(landings), events, func(_, from, to int) {
+			for i := from; i < to; i++ {
+				w.blocks[i].split(&landings[i])
+			}
+		})
+		for i, l := range landings {
+			room -= w.addLanding(l, &w.blocks[i], room)
+		}
+	}
+}
+
 // addLanding returns how many bytes larger the landing will come back, which is at most room.
-func (w *Writer) addLanding(l entry.Landing, room int) (growth int) {
+func (w *Writer) addLanding(l entry.Landing, b *splitBlock, room int) (growth int) {
 	c, number := &w.columns, w.numberProducer(&l)
 	c.landings.Put(uint64(number))
 	c.landings.Put(uint64(l.Count))
@@ -152,9 +169,9 @@ func (w *Writer) addLanding(l entry.Landing, room int) (growth int) {
 	if l.Count > 0 {
 		c.seqs.Put(uint64(l.FirstSeq - w.producers[number].seq))
 		c.raw = binary.LittleEndian.AppendUint64(c.raw, uint64(l.Sum))
-		if plain := w.split(&l); plain != nil && len(plain) <= min(maxBlockBytes, len(l.Block)+room) {
-			w.addPieces(number)
-			growth, l.Block = len(plain)-len(l.Block), plain
+		if len(b.plain) > 0 && len(b.plain) <= min(maxBlockBytes, len(l.Block)+room) && w.Bytes() < closedBytes {
+			w.addBlock(number, b)
+			growth, l.Block = len(b.plain)-len(l.Block), b.plain
 		} else {
 			c.landings.Put(0)
 			c.landings.Put(uint64(len(l.Block)))
@@ -165,27 +182,14 @@ func (w *Writer) addLanding(l entry.Landing, room int) (growth int) {
 	return growth
 }
 
-// split takes a landing's block apart, and returns what the block would come back as, or nil if it cannot be numbered.
-func (w *Writer) split(l *entry.Landing) (plain []byte) {
-	p := &w.pieces
-	if l.IsLarge() || w.Bytes() >= closedBytes || !p.Split(l.Block) || len(p.Refs) != int(l.Count) {
-		return nil
-	}
-	if !block.InOrderOfUse(p.Refs, len(p.Shapes)) {
-		return nil
-	}
-	w.scratch = p.AppendPlain(w.scratch[:0])
-	return w.scratch
-}
-
-func (w *Writer) addPieces(producer uint32) {
-	c, p := &w.columns, &w.pieces
+func (w *Writer) addBlock(producer uint32, p *splitBlock) {
+	c := &w.columns
+	w.block = p
 	for _, n := range []int{int(p.Version), len(p.Numbers), len(p.IDs)} {
 		c.landings.Put(uint64(n))
 	}
 	c.numbers, c.raw = append(c.numbers, p.Numbers...), append(c.raw, p.IDs...)
 	w.Events += len(p.Refs)
-	w.hashShapes()
 	used := 0
 	for i, ref := range p.Refs {
 		code := byte(p.Types[i] - event.Claim)
@@ -193,41 +197,16 @@ func (w *Writer) addPieces(producer uint32) {
 			code |= repeated
 			c.repeats.Put(uint64(ref))
 		} else {
-			code |= w.addShape(producer, &p.Shapes[ref], &w.wanted[ref])
+			code |= w.addShape(producer, &p.Shapes[ref], &p.shapes[ref])
 			used++
 		}
 		c.codes = append(c.codes, code)
 	}
 }
 
-func (w *Writer) hashShapes() {
-	p := &w.pieces
-	w.hashes, w.wanted = w.hashes[:block.FirstString], w.wanted[:0]
-	for _, text := range p.Strings {
-		w.hashes = append(w.hashes, xxh3.Hash(text))
-	}
-	for i := range p.Shapes {
-		s := &p.Shapes[i]
-		h := shapeHashes{labels: w.hashTokens(0, p.Part(s, block.PartLabels))}
-		h.subject = w.hashTokens(h.labels, p.Part(s, block.PartNames))
-		for j, part := range termParts {
-			h.terms[j] = w.hashTokens(0, p.Part(s, part))
-		}
-		w.wanted = append(w.wanted, h)
-	}
-}
-
-func (w *Writer) hashTokens(hash uint64, tokens []block.Token) uint64 {
-	const odd = 0x9E3779B97F4A7C15
-	for _, token := range tokens {
-		hash = (bits.RotateLeft64(hash, 29) ^ w.hashes[token]) * odd
-	}
-	return hash
-}
-
 // addShape writes a shape's numbers, and returns the flags of its event's code.
 func (w *Writer) addShape(producer uint32, s *block.Outline, h *shapeHashes) (flags byte) {
-	p, owner := &w.pieces, &w.producers[producer]
+	p, owner := w.block, &w.producers[producer]
 	number, known := w.subjectIndexes[producer].number(h.subject)
 	if !known {
 		names := p.Part(s, block.PartNames)
@@ -279,9 +258,9 @@ func (w *Writer) numberPhrase(hash uint64, tokens []block.Token) uint32 {
 	return number
 }
 
-// numberToken returns the table's number for a string of the block that was last split.
+// numberToken returns the table's number for a string of the block that is being numbered.
 func (w *Writer) numberToken(token block.Token) uint32 {
-	return w.numberString(w.hashes[token], w.pieces.Strings[token-block.FirstString])
+	return w.numberString(w.block.hashes[token-block.FirstString], w.block.Strings[token-block.FirstString])
 }
 
 func (w *Writer) numberString(hash uint64, text []byte) uint32 {
