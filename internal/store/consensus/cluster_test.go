@@ -51,6 +51,7 @@ type cluster struct {
 	leaders      map[uint64]*node
 	earlyBytes   int
 	packs        bool   // each replica packs what it has applied
+	binds        bool   // and they pack into volumes
 	pinned       uint64 // by every entry, if it is not zero
 	parcels      int    // packed segments that were sent whole
 	segmentBytes int64
@@ -232,7 +233,7 @@ func (n *node) start() {
 		}}))
 	}
 	core, err := Open(Config{
-		Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: fmt.Sprint(n.boots), Segments: seglog.Options{SegmentBytes: n.c.segmentBytes, Unpack: unpackPlain},
+		Dir: "/data", Addr: n.addr, WitnessDir: "/run", BootID: fmt.Sprint(n.boots), Segments: seglog.Options{SegmentBytes: n.c.segmentBytes, Unpack: unpackPlain, OpenTable: openPlainTable},
 		FS: machine{n.disk, n.run}, Rand: rand.New(rand.NewPCG(n.c.rand.Uint64(), 0)), Log: log, EarlyBytes: n.c.earlyBytes, MaxBytes: n.maxBytes,
 		SwapAfter: n.c.swapAfter, Hosts: func() int64 { return n.connected }, Pulse: n.c.pulse,
 	}, n, n.clock())

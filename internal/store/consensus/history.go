@@ -17,7 +17,7 @@ import (
 //
 //  1. It asks the leader for a checkpoint, and installs it. That stops Raft.
 //  2. It asks for the parcels after its last entry, appends them, and repeats. A parcel is a packed
-//     segment, or else entries up to the start of the next one.
+//     segment, a slice of a volume, or else entries up to the start of the next one.
 //  3. It starts Raft again, which brings the rest.
 //
 // Both logs are committed as far as the parcels go, and each parcel names the entry that it follows.
@@ -45,13 +45,18 @@ type fetch struct {
 	stage   fetchStage
 	from    string
 	through uint64 // the last entry to ask for
-	// asked is the entry that the latest request follows. promised is the end of the latest batch that has begun to arrive.
-	asked, promised datadir.Position
+	// asked is the spot that the latest request follows. promised is the end of the latest batch that has begun to arrive.
+	asked, promised spot
+	parts           int // that have been stored of the volume after the log's last entry
+	partBytes       int // of those parts
 	arrived         arrivals
 	storing         bool
 	askTimer        chore.Timer
 	heardAt         time.Duration
 }
+
+// fetched returns how far the copy has been stored.
+func (c *Core) fetched() spot { return spot{c.last, c.fetch.parts} }
 
 // shouldFetch also needs all of the log to be known as committed.
 func (c *Core) shouldFetch(leader *peer) bool {
@@ -114,13 +119,13 @@ func (c *Core) tickFetch() {
 		c.endFetch()
 	case f.stage == fetchingCheckpoint:
 		c.wantCheckpoint(f.from)
-	case f.arrived.after(c.last).whole():
+	case f.arrived.after(c.fetched()).whole():
 		c.storeParcel()
 	case c.last.Index >= f.through:
 		c.endFetch()
 	case f.askTimer.Due(c.now, askAgainAfter): // this is the first request, or a message was lost
 		f.arrived = nil
-		c.askForParcels(c.last)
+		c.askForParcels(c.fetched())
 	}
 }
 
@@ -135,15 +140,15 @@ func (c *Core) endFetch() {
 
 // askAhead asks for the next batch once all but the latest have been stored, so that at most two are in memory.
 func (c *Core) askAhead() {
-	if f := &c.fetch; f.asked.Index < f.promised.Index && f.promised.Index < f.through && f.asked.Index <= c.last.Index {
+	if f := &c.fetch; f.asked.before(f.promised) && f.promised.Index < f.through && !c.fetched().before(f.asked) {
 		c.askForParcels(f.promised)
 	}
 }
 
-func (c *Core) askForParcels(after datadir.Position) {
+func (c *Core) askForParcels(after spot) {
 	f := &c.fetch
 	f.asked, f.promised, f.askTimer = after, after, chore.After(c.now, askAgainAfter)
-	c.send(f.from, &Message{kind: record.WantParcel, parcel: &parcel{After: after, Last: datadir.Position{Index: f.through}, Batch: true}})
+	c.send(f.from, &Message{kind: record.WantParcel, parcel: &parcel{After: after.Position, AfterParts: after.parts, Last: datadir.Position{Index: f.through}, Batch: true}})
 }
 
 // sendParcel answers a request, if this log has the entry that it names and has applied what follows.
@@ -161,7 +166,7 @@ func (c *Core) sendParcel(addr string, want *parcel) {
 			return
 		}
 		for _, p := range batch {
-			p.Until = batch[len(batch)-1].Last
+			p.Until, p.UntilParts = batch[len(batch)-1].Last, batch[len(batch)-1].LastParts
 			for at := 0; at < p.Bytes; at += partBytes {
 				part := *p
 				part.Offset, part.data = at, p.data[at:min(at+partBytes, p.Bytes)]
@@ -181,20 +186,20 @@ func (c *Core) receiveParcel(part *parcel) {
 	if f.askTimer != 0 {
 		f.askTimer = chore.After(c.now, askAgainAfter)
 	}
-	if part.After.Index < c.last.Index || part.Last.Index > f.through {
+	if part.start().before(c.fetched()) || part.Last.Index > f.through {
 		return
 	}
 	f.arrived.add(part)
-	f.promised = datadir.Later(f.promised, datadir.Later(part.Last, part.Until))
+	f.promised = laterSpot(f.promised, laterSpot(part.end(), spot{part.Until, part.UntilParts}))
 	c.tickFetch()
 }
 
 // storeParcel appends the parcel that follows the log, which has arrived whole.
 func (c *Core) storeParcel() {
 	f := &c.fetch
-	p := f.arrived.after(c.last)
+	p := f.arrived.after(c.fetched())
 	entries, err := p.entries()
-	if err != nil || c.overBudget(p.Bytes) {
+	if err != nil || c.overBudget(f.partBytes+p.Bytes) {
 		c.endFetch()
 		return
 	}
@@ -215,7 +220,11 @@ func (c *Core) storeParcel() {
 			return
 		}
 		c.last, c.durable, c.applied, c.commit = p.Last, p.Last.Index, p.Last, p.Last.Index
-		f.arrived.dropBefore(c.last.Index)
+		f.parts, f.partBytes = p.LastParts, f.partBytes+p.Bytes
+		if f.parts == 0 {
+			f.partBytes = 0
+		}
+		f.arrived.dropBefore(c.fetched())
 		c.tickFetch()
 	})
 }

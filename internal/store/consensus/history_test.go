@@ -36,13 +36,17 @@ func (n *node) packOne() {
 		if err != nil || entries[len(entries)-1].Index < s.Last {
 			return
 		}
-		var packed []byte
+		var chunks [][]byte
 		for _, e := range entries {
 			kept := strings.TrimRight(string(e.Data), "\x00")
 			e.Term = uint64(len(e.Data) - len(kept))
-			packed = append(appendEntryHead(packed, e, len(kept)), kept...)
+			chunks = append(chunks, append(appendEntryHead(nil, e, len(kept)), kept...))
 		}
-		_ = n.Log().Pack(s, packed) // the disk may be full or dead
+		if n.c.binds {
+			n.bindOne(s, chunks)
+			return
+		}
+		_ = n.Log().Pack(s, slices.Concat(chunks...)) // the disk may be full or dead
 		return
 	}
 }

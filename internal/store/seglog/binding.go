@@ -18,6 +18,7 @@ type Binding struct {
 	volume    *segment
 	file      disk.File
 	directory directory
+	parity    []byte
 	next      uint64 // the index of the next entry
 }
 
@@ -25,6 +26,10 @@ type Binding struct {
 func (l *Log) Bind(first uint64) (*Binding, error) {
 	l.installing.RLock()
 	defer l.installing.RUnlock()
+	return l.bind(first)
+}
+
+func (l *Log) bind(first uint64) (*Binding, error) {
 	s := &segment{id: l.newID(), first: first, form: formVolume}
 	file, err := l.fs.Create(l.path(s, volumeSuffix))
 	if err != nil {
@@ -72,13 +77,15 @@ func (b *Binding) Finish(pages [][]byte, old []Segment) error {
 	if old[0].First != b.volume.first || old[len(old)-1].Last+1 != b.next {
 		return errors.New("the volume does not have the entries of the segments that it would replace")
 	}
-	if err := b.writeTable(pages); err != nil {
+	for _, page := range pages {
+		if err := b.addPage(page); err != nil {
+			return err
+		}
+	}
+	if err := b.writeEnd(); err != nil {
 		return err
 	}
 	l := b.log
-	if _, err := l.fs.Identity(l.path(b.volume, volumeSuffix)); err != nil {
-		return err // somebody has deleted the file while it was open
-	}
 	replaced := l.replace(old, b.volume)
 	if replaced == nil {
 		return nil
@@ -95,18 +102,17 @@ func (b *Binding) Finish(pages [][]byte, old []Segment) error {
 	return err
 }
 
-func (b *Binding) writeTable(pages [][]byte) (err error) {
-	var parity []byte
-	for _, page := range pages {
-		x, err := b.write(page, 0)
-		if err != nil {
-			return err
-		}
-		b.directory.pages = append(b.directory.pages, x)
-		parity = append(parity, make([]byte, max(0, len(page)-len(parity)))...)
-		subtle.XORBytes(parity, parity, page)
-	}
-	if b.directory.parity, err = b.write(parity, 0); err != nil {
+func (b *Binding) addPage(page []byte) error {
+	x, err := b.write(page, 0)
+	b.directory.pages = append(b.directory.pages, x)
+	b.parity = append(b.parity, make([]byte, max(0, len(page)-len(b.parity)))...)
+	subtle.XORBytes(b.parity, b.parity, page)
+	return err
+}
+
+// writeEnd writes what follows the pages, and syncs the file.
+func (b *Binding) writeEnd() (err error) {
+	if b.directory.parity, err = b.write(b.parity, 0); err != nil {
 		return err
 	}
 	frame := b.directory.encode(b.volume.id)
@@ -114,7 +120,11 @@ func (b *Binding) writeTable(pages [][]byte) (err error) {
 	if _, err := b.write(slices.Concat(frame, make([]byte, directoryGap), frame), 0); err != nil {
 		return err
 	}
-	return b.flush()
+	if err := b.flush(); err != nil {
+		return err
+	}
+	_, err = b.log.fs.Identity(b.log.path(b.volume, volumeSuffix)) // fails if somebody has deleted the open file
+	return err
 }
 
 // replace puts a volume in the place of the old segments and returns them, or nil if they are not as they were.
@@ -136,9 +146,14 @@ func (l *Log) replace(old []Segment, volume *segment) []*segment {
 	}
 	l.drop(at, at+len(old))
 	l.segments = slices.Insert(l.segments, at, volume)
-	l.bytes, l.newNames = l.bytes+volume.bytes, true
-	l.endBinding(volume)
+	l.countBound(volume)
 	return replaced
+}
+
+// countBound accounts for a volume that has just been put among the segments. The caller holds mu.
+func (l *Log) countBound(volume *segment) {
+	l.bytes, l.reshaped, l.newNames = l.bytes+volume.bytes, true, true
+	l.endBinding(volume)
 }
 
 // endBinding reports whether the volume was still being written. The caller holds mu.

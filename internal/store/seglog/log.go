@@ -89,8 +89,9 @@ type Log struct {
 	installing sync.RWMutex // read-locked while a file exists that is yet to be put in the log
 	swept      atomic.Bool
 
-	writing sync.Mutex // held for all of Append and Reset, and to close the last segment
-	buf     []byte
+	writing  sync.Mutex // held for all of Append and Reset, and to close the last segment
+	buf      []byte
+	adoption *adoption
 
 	syncing sync.Mutex
 	mark    *disk.Pinned
@@ -168,6 +169,9 @@ func (l *Log) Segments() []Segment {
 
 // Close releases the files. It syncs only if it has to mend the log.
 func (l *Log) Close() error {
+	l.writing.Lock()
+	l.endAdoption()
+	l.writing.Unlock()
 	err := l.Mend()
 	if errors.Is(err, ErrFailed) {
 		err = nil // whoever was writing has been told

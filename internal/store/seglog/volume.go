@@ -154,14 +154,18 @@ func (f volumeFile) restore(d *directory, lost extent) ([]byte, error) {
 	return data, nil
 }
 
+func (f volumeFile) page(d *directory, x extent) ([]byte, error) {
+	page, err := f.read(x)
+	if errors.Is(err, errBadFrame) {
+		return f.restore(d, x)
+	}
+	return page, err
+}
+
 func (f volumeFile) pages(d *directory) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for _, x := range d.pages {
-			page, err := f.read(x)
-			if errors.Is(err, errBadFrame) {
-				page, err = f.restore(d, x)
-			}
-			if !yield(page, err) {
+			if !yield(f.page(d, x)) {
 				return
 			}
 		}

@@ -6,8 +6,6 @@ import "io"
 func RunWithVolumes(seed uint64, story io.Writer) Result {
 	w := newWorld(seed, story)
 	w.plan.pack, w.plan.volumes, w.plan.segmentBytes = true, true, 2<<10
-	if w.oneIn(2) {
-		w.plan.faults = append(w.plan.faults, faultNamed("replica bit flip"))
-	}
+	w.plan.faults = append(w.plan.faults, faultNamed(pick(w, "replica bit flip", "replica wipe")))
 	return w.play()
 }

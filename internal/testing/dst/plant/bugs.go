@@ -30,6 +30,7 @@ var bugs = []bug{
 
 	// Volumes.
 	{"volumes: a subject's usual terms change", "store/numbered/writer.go", "usual[0] == 0 && s.Meters == 0", "true"},
+	{"volumes: a peer's copy has the wrong entries in each chunk", "store/seglog/slice.go", "a.Add(rest[:part.Bytes], part.Entries)", "a.Add(rest[:part.Bytes], part.Entries+1)"},
 	{"volumes: a damaged chunk is read", "store/seglog/volume.go", "err == nil && crc.Of(data) != x.sum", "false"},
 	{"volumes: a catalog lacks the table's names", "store/catalog/build.go", "b.addNames(chunk.Table)", "b.named = true"},
 
