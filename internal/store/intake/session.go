@@ -188,6 +188,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		return
 	}
 	s.seen, s.heard = max(s.seen, m.seen), c.term.cellClock
+	c.term.heardAfter(s.quietFrom(), now)
 	c.heardFrom(s, s.pulse.Heard, now)
 	s.census.take(m.running)
 	if r := m.report; r != nil {

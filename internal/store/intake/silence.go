@@ -39,6 +39,9 @@ type dropper struct {
 	offers []*Session
 	// lastArrival is when this leader last heard, for the first time, a producer that it could already drop.
 	lastArrival time.Duration
+	// late counts the hosts that have broken a long silence since lateSince.
+	late      int
+	lateSince time.Duration
 }
 
 // newDropper watches every producer that the ledger allows a new leader to drop.
@@ -92,6 +95,8 @@ func (t *leaderTerm) heardHello(hello *wire.Hello, s *Session, now clock.Now) {
 		at := t.presenceOf(p)
 		if at.quietFrom == 0 && len(at.sessions) == 0 {
 			t.drops.lastArrival = now.Boot
+		} else if len(at.sessions) == 0 {
+			t.heardAfter(at.quietFrom, now)
 		}
 		at.quietFrom, at.greeter = max(at.quietFrom, now.Boot), s
 	}
@@ -104,6 +109,22 @@ func speaksFor(hello *wire.Hello, p *ledger.Producer) bool {
 	}
 	present := hello.Epochs[len(hello.Epochs)-1]
 	return !present.Copy && bytes.Equal(present.JournalId, p.Enrolled.JournalId)
+}
+
+// heardAfter takes word from a host whose silence had counted from a time. If many hosts are heard after long silences, the
+// network or the hosts' machines are overloaded, which no queue of the leader shows. Other silences then prove no death either.
+func (t *leaderTerm) heardAfter(quietFrom time.Duration, now clock.Now) {
+	const least, oneIn = 4, 200 // of the cell's hosts
+	if now.Boot-quietFrom < flow.SilentAfter {
+		return
+	}
+	d := &t.drops
+	if now.Boot-d.lateSince > catchUpTime {
+		d.late, d.lateSince = 0, now.Boot
+	}
+	if d.late++; d.late >= max(least, len(t.head.Minimum())/oneIn) {
+		t.overloaded(now)
+	}
 }
 
 // overloaded notes that the leader is behind, or has no room for some host. Any host's silence may then be the leader's fault.

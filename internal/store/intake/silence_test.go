@@ -141,6 +141,20 @@ func TestP11ALeaderThatMayBeDeafDropsNobody(t *testing.T) {
 		r.leader.cfg.Crowded = nil
 		h.wantDropIn(catchUpTime + fenceAfter/5)
 	})
+	t.Run("hearing many others late", func(t *testing.T) {
+		r := newDropRig(t)
+		var others []*host
+		for i := range 12 {
+			others = append(others, r.enrol(fmt.Sprint("h", i)))
+		}
+		turn := 0
+		r.disposable("spot").wantSparedFor(20*time.Second, func() {
+			for range len(others) / 3 {
+				others[turn%len(others)].send(r.now.Wall)
+				turn++
+			}
+		})
+	})
 	t.Run("turning hosts away", func(t *testing.T) {
 		r := newDropRig(t)
 		h := r.disposable("spot")
