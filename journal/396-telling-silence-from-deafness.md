@@ -26,4 +26,4 @@ One run of `plimsoll sim --tls`, on one shared machine of 32 cores with a load a
 | Append from its call, p50 and p99 | 26 ms and 72 ms |
 | Healthy hosts dropped | 0 |
 
-A second run, at a load average near 140, gave 6.13 s, 8.09 s, 114 ms and 688 ms, and dropped no healthy host.
+A second run, at a load average near 140, gave 6.13 s, 8.09 s, 114 ms and 688 ms. A third, with every rule above, gave 5.05 s, 8.03 s, 28 ms and 181 ms. Neither dropped a healthy host.
