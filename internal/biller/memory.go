@@ -63,12 +63,12 @@ func (b *biller) weight(page *reader.Page) (events int64) {
 
 // checkMemory says so when the running sandboxes do not fit, and how much memory would hold them.
 func (b *biller) checkMemory(book *billing.Book) {
-	const interval, bytesPerRunning = 10 * time.Minute, 1500 // with its share of all else
-	const bytesPerNameByte = 4                               // likewise
+	const interval, bytesPerRunning = 10 * time.Minute, 300 // for its track, with the share of all else
+	const bytesPerPackedByte = 3                            // likewise
 	if stowed, held := book.Store().Stowed(); stowed > 0 && time.Since(b.warnedAt) > interval {
 		b.warnedAt = time.Now()
 		b.Log.Warn("the running sandboxes have outgrown --memory, so some wait in scratch files, which slows billing; raise it",
-			"needed_mib", (int64(stowed+held)*bytesPerRunning+book.Store().LongNames()*bytesPerNameByte)>>20)
+			"needed_mib", (int64(stowed+held)*bytesPerRunning+(book.Bytes()+book.Store().StowedBytes())*bytesPerPackedByte)>>20)
 	}
 }
 

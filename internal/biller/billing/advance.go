@@ -56,7 +56,6 @@ type worker struct {
 	links              []link
 	groups             []group
 	index              ident.Index // one more than a key's place in groups
-	added              []state.Sandbox
 	room, list, framed []byte
 
 	// The sandbox that it is billing.
@@ -289,17 +288,14 @@ func (w *worker) collect(g *group) {
 // billShard bills the shard's sandboxes and those that arrive, but for those that must wait.
 func (w *worker) billShard(sh *state.Shard) {
 	w.shard = sh
-	sh.Keep(func(sb *state.Sandbox) bool {
-		if !w.bills(sb.Tenant) {
-			return true
+	dormant := 0 // or more
+	count := func(sb *state.Sandbox, stays bool) bool {
+		if stays && sb.Settled <= w.End {
+			dormant++
 		}
-		w.arrivals = w.arrivals[:0]
-		if g := w.groupOf(&sb.Key, false); g != nil {
-			g.met = true
-			w.collect(g)
-		}
-		return w.bill(sb)
-	})
+		return stays
+	}
+	sh.Keep(func(sb *state.Sandbox) bool { return count(sb, w.billHead(sb)) }, func(sb *state.Sandbox) bool { return count(sb, w.bill(sb)) })
 	whole := !w.book.hasPast() && sh.Retired.Room == 0
 	for i := range w.groups {
 		if i%warm.Together == 0 {
@@ -317,14 +313,32 @@ func (w *worker) billShard(sh *state.Shard) {
 		if len(w.named) > 0 {
 			w.takeUnnamed(&sb)
 		}
-		if w.bill(&sb) {
-			w.added = append(w.added, sb)
+		if count(&sb, w.bill(&sb)) {
+			sh.Add(&sb)
 		}
 	}
-	sh.Add(w.added...)
-	clear(w.added)
-	w.added = w.added[:0]
-	w.retireDormant(w.book.MaxDormant / ident.Shards)
+	if limit := w.book.MaxDormant / ident.Shards; dormant > limit {
+		w.retireDormant(limit)
+	}
+}
+
+// billHead collects a sandbox's arrivals. It reports true if the sandbox has none, and its head was enough to bill it.
+func (w *worker) billHead(sb *state.Sandbox) bool {
+	if !w.bills(sb.Tenant) {
+		return true
+	}
+	w.arrivals = w.arrivals[:0]
+	switch g := w.groupOf(&sb.Key, false); {
+	case g != nil:
+		g.met = true
+		w.collect(g)
+	case sb.Settled <= w.Start:
+		return sb.Phase != state.Reaped
+	case sb.Phase == state.Running && (sb.Claimed || !w.book.Truncated):
+		w.chargeRunning(sb)
+		return true
+	}
+	return false
 }
 
 // warmGroups fetches the first record and the tenant's name for the first few of some groups.
@@ -342,23 +356,18 @@ func (w *worker) warmGroups(groups []group) {
 func (w *worker) retireDormant(limit int) {
 	sh := w.shard
 	var rests []event.Time
-	for i := 0; i < len(sh.Sandboxes) && len(sh.Sandboxes) > limit; i++ {
-		if sb := &sh.Sandboxes[i]; w.bills(sb.Tenant) && sb.Settled <= w.End && sb.Rests() <= w.End {
+	sh.Keep(func(sb *state.Sandbox) bool {
+		if w.bills(sb.Tenant) && sb.Settled <= w.End && sb.Rests() <= w.End {
 			rests = append(rests, sb.Rests())
 		}
-	}
+		return true
+	}, nil)
 	if len(rests) > limit {
 		slices.Sort(rests)
 		cut := rests[len(rests)-limit/4*3-1]
-		sh.Keep(func(sb *state.Sandbox) bool {
-			if !w.bills(sb.Tenant) || sb.Rests() > cut {
-				return true
-			}
+		sh.Keep(func(sb *state.Sandbox) bool { return !w.bills(sb.Tenant) || sb.Rests() > cut }, func(sb *state.Sandbox) bool {
 			w.retire(sb, sb.Name(), sb.AppendSteps(w.old[:0]))
 			return false
 		})
-	}
-	if cap(sh.Sandboxes) > 2*len(sh.Sandboxes)+16 {
-		sh.Resize(0)
 	}
 }

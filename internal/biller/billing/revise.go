@@ -68,10 +68,10 @@ func (b *Book) reviseShard(r *round, sh *state.Shard, revised map[ident.Key]bool
 		return err
 	}
 	w := b.workers[0]
-	sh.Keep(func(sb *state.Sandbox) bool {
+	sh.Keep(state.SkipNone, func(sb *state.Sandbox) bool {
 		if r.bills(sb.Tenant) {
 			revised[sb.Key] = true
-			w.waitForRevision(sh, *sb)
+			w.waitForRevision(sh, sb.Clone())
 		}
 		return !r.bills(sb.Tenant)
 	})

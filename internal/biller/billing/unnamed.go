@@ -48,7 +48,7 @@ func (b *Book) billUnnamed(r *round, unnamed *state.Shard) error {
 	return b.work(r, 1, 0, func(w *worker, _ int) error {
 		w.shard, w.arrivals = unnamed, w.arrivals[:0]
 		i := -1
-		unnamed.Keep(func(sb *state.Sandbox) bool {
+		unnamed.Keep(state.SkipNone, func(sb *state.Sandbox) bool {
 			i++
 			return !r.named[i] && (!r.bills(sb.Tenant) || w.bill(sb))
 		})
@@ -62,7 +62,7 @@ func (b *Book) reviseUnnamed(r *round) error {
 	return b.work(r, 1, 0, func(w *worker, _ int) error {
 		w.shard = &b.store.Unnamed
 		i := -1
-		b.store.Unnamed.Keep(func(sb *state.Sandbox) bool {
+		b.store.Unnamed.Keep(state.SkipNone, func(sb *state.Sandbox) bool {
 			if i++; r.named[i] || !r.bills(sb.Tenant) {
 				return !r.named[i]
 			}

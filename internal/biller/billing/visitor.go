@@ -25,7 +25,7 @@ type visitor struct {
 }
 
 func (w *worker) wait(sb *state.Sandbox, need need) {
-	v := &visitor{Sandbox: *sb, shard: w.shard, steps: slices.Clone(w.old), arrivals: slices.Clone(w.arrivals), need: need}
+	v := &visitor{Sandbox: sb.Clone(), shard: w.shard, steps: slices.Clone(w.old), arrivals: slices.Clone(w.arrivals), need: need}
 	if v.NameBytes == 0 {
 		v.SetText(nameOf(sb, w.arrivals), sb.Older())
 	}
@@ -103,7 +103,7 @@ func (b *Book) serveVisitors(r *round) error {
 				if v.need != nothing {
 					w.enlist(v)
 				} else if w.settle(&v.Sandbox, v.arrivals) {
-					v.shard.Add(v.Sandbox)
+					v.shard.Add(&v.Sandbox)
 				}
 			}
 			return nil

@@ -46,9 +46,14 @@ func (r *Records) Share() Records {
 // Release empties the Records, and lets others reuse the chunks.
 func (r *Records) Release() {
 	for _, chunk := range r.Chunks() {
-		if cap(chunk) == mostChunk {
-			chunks.Put((*[mostChunk]byte)(chunk[:mostChunk]))
-		}
+		ReleaseChunk(chunk)
 	}
 	*r = Records{}
+}
+
+// ReleaseChunk is Release for one chunk of Records that are no longer used.
+func ReleaseChunk(chunk []byte) {
+	if cap(chunk) == mostChunk {
+		chunks.Put((*[mostChunk]byte)(chunk[:mostChunk]))
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
@@ -83,24 +84,26 @@ func (st *Store) DecodeSteps(dst []rules.Step, list []byte) ([]rules.Step, bool)
 // ReadRecord decodes what AppendRecord wrote.
 func (st *Store) ReadRecord(body []byte) (Record, error) {
 	r := varint.NewReader(body)
-	found := st.decodeRecord(&r)
+	var found Record
+	st.decodeRecord(&r, &found)
 	if !r.Done() {
 		return Record{}, ErrMalformed
 	}
+	found.Tenant, found.Name = strings.Clone(found.Tenant), strings.Clone(found.Name)
 	return found, nil
 }
 
-func (st *Store) decodeRecord(r *varint.Reader) (found Record) {
-	found.Tenant, found.Name = string(r.Sized()), string(r.Sized())
+// decodeRecord reuses the memory of found.Steps, and leaves the names in the reader's bytes.
+func (st *Store) decodeRecord(r *varint.Reader, found *Record) {
+	found.Tenant, found.Name = ident.Borrow(r.Sized()), ident.Borrow(r.Sized())
 	if found.Name == "" {
 		copy(found.Key[:], r.Take(ident.KeyBytes))
 	} else {
 		found.Key = ident.KeyOf(found.Tenant, found.Name)
 	}
 	var ok bool
-	found.Steps, ok = st.DecodeSteps(nil, r.Sized())
+	found.Steps, ok = st.DecodeSteps(found.Steps[:0], r.Sized())
 	r.Check(ok)
-	return found
 }
 
 // RetiredBytes is the memory of the records that wait for the next run of the archive.

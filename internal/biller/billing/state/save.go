@@ -30,7 +30,7 @@ const (
 
 // Save writes the sandboxes and the Book's encoded totals as a new file, and returns that and its bytes.
 func (st *Store) Save(totals []byte) (file, written int64, err error) {
-	const bytesPerPage = 8 << 10 * typicalSavedBytes
+	const bytesPerPage = 1 << 20
 	if err := st.Archive(); err != nil {
 		return 0, 0, err
 	}
@@ -69,13 +69,8 @@ func (st *Store) Save(totals []byte) (file, written int64, err error) {
 	return file, written, nil
 }
 
-// typicalSavedBytes is about what a sandbox with a short name takes in a page.
-const typicalSavedBytes = 160
-
-// savedBytes is about what a shard does.
-func (sh *Shard) savedBytes() int {
-	return typicalSavedBytes*(len(sh.Sandboxes)+sh.stowed.count) + int(sh.longNames+sh.stowed.longNames)
-}
+// savedBytes is about what a shard takes in a page.
+func (sh *Shard) savedBytes() int { return int(sh.HeldBytes()) + sh.stowed.packed }
 
 // page encodes some consecutive parts.
 func (st *Store) page(file int64, first, last int, totals []byte) (history.Page, error) {
@@ -89,7 +84,7 @@ func (st *Store) page(file int64, first, last int, totals []byte) (history.Page,
 				return history.Page{}, err
 			}
 			room = st.appendShard(room[:0], twin)
-		} else if len(sh.Sandboxes) > 0 || sh.abandoned != nil {
+		} else if sh.Len() > 0 || sh.abandoned != nil {
 			room = st.appendShard(room[:0], sh)
 		} else {
 			continue
@@ -111,9 +106,8 @@ func (st *Store) appendShard(dst []byte, sh *Shard) []byte {
 	} else {
 		dst = varint.AppendSized(dst, sh.abandoned[:])
 	}
-	dst = binary.AppendUvarint(dst, uint64(len(sh.Sandboxes)))
-	for i := range sh.Sandboxes {
-		sb := &sh.Sandboxes[i]
+	dst = binary.AppendUvarint(dst, uint64(sh.Len()))
+	for sb := range sh.all {
 		dst = append(dst, bit(sb.Whole)|bit(sb.Claimed)<<1)
 		dst = binary.AppendUvarint(dst, uint64(sb.Horizon))
 		dst = binary.AppendUvarint(dst, uint64(sb.Due))
@@ -134,9 +128,9 @@ func bit(set bool) byte {
 
 // fillShard adds the sandboxes of an encoded shard to one in memory, and returns its filter.
 func (st *Store) fillShard(sh *Shard, r *varint.Reader) (abandoned *[abandonedBytes]byte) {
-	return st.readShard(r, sh.Resize, func(sb Sandbox, tenant string) {
+	return st.readShard(r, func(sb *Sandbox, tenant string) {
 		sb.Tenant = st.TenantNumber(tenant)
-		sh.Sandboxes = append(sh.Sandboxes, sb)
+		sh.Add(sb)
 	})
 }
 
@@ -172,28 +166,28 @@ func (st *Store) eachPart(file int64, read func(part int, r *varint.Reader) erro
 	return nil
 }
 
-// readShard gives a shard's count and then its sandboxes to two functions, and returns its filter.
+// readShard gives a shard's sandboxes to a function, which must keep neither argument. It returns the shard's filter.
 // The sandboxes are tangled, so the next slice bills each by the rules.
-func (st *Store) readShard(r *varint.Reader, expect func(count int), add func(sb Sandbox, tenant string)) (abandoned *[abandonedBytes]byte) {
+func (st *Store) readShard(r *varint.Reader, add func(sb *Sandbox, tenant string)) (abandoned *[abandonedBytes]byte) {
 	if filter := r.Sized(); len(filter) > 0 && r.Check(len(filter) == abandonedBytes) {
 		abandoned = (*[abandonedBytes]byte)(slices.Clone(filter))
 	}
-	count := r.UpTo(r.Len())
-	expect(count)
-	for range count {
+	sb := Sandbox{Settled: event.MaxTime}
+	var found Record
+	for range r.UpTo(r.Len()) {
 		flags := r.UpTo(3)
-		sb := Sandbox{Whole: flags&1 != 0, Claimed: flags&2 != 0, Settled: event.MaxTime}
+		sb.Whole, sb.Claimed = flags&1 != 0, flags&2 != 0
 		sb.Horizon = event.Time(r.Uint())
 		sb.Due = event.Time(r.Uint())
 		older := r.Sized()
-		found := st.decodeRecord(r)
+		st.decodeRecord(r, &found)
 		if !r.Check(len(found.Steps) > 0) || r.Bad() {
 			break
 		}
-		sb.Key = found.Key
-		sb.SetText(found.Name, older)
-		sb.SetSteps(found.Steps)
-		add(sb, found.Tenant)
+		last := len(found.Steps) - 1
+		sb.Key, sb.Others, sb.Tail = found.Key, found.Steps[:last], found.Steps[last]
+		sb.NameBytes, sb.Text = int32(len(found.Name)), append(append(sb.Text[:0], found.Name...), older...)
+		add(&sb, found.Tenant)
 	}
 	return abandoned
 }

@@ -36,8 +36,7 @@ func (st *Store) keepSets(keep func(sets.Number)) {
 	}
 	var steps []rules.Step
 	for i := range st.Shards {
-		for j := range st.Shards[i].Sandboxes {
-			sb := &st.Shards[i].Sandboxes[j]
+		for sb := range st.Shards[i].all {
 			keepTerms(&sb.Terms)
 			steps = sb.AppendSteps(steps[:0])
 			for k := range steps {

@@ -13,8 +13,11 @@ import (
 
 // Shard has the sandboxes whose keys start with its number, but for those that have been archived.
 type Shard struct {
+	// Sandboxes are those of the unnamed shard, in order of key. Every other shard keeps its own in packed.
 	Sandboxes []Sandbox
-	longNames int64 // as of the last fit, and of what has been added since
+	packed    memory.Records // see packed.go
+	count     int            // of those
+	borrowed  bool           // whether the chunks of packed are another shard's
 	stowed    stowage
 	Retired   memory.Records // that wait for the next run of the archive
 	// abandoned is a Bloom filter of the sandboxes that were archived with a stay still open. Only
@@ -31,7 +34,7 @@ type Sandbox struct {
 	Key       ident.Key
 	Tenant    uint32
 	NameBytes int32
-	Phase     state
+	Phase     Phase
 	Whole     bool // whether the archive has none of its steps that it lacks
 	Claimed   bool // whether a claim has been seen, so that no size is missing for want of history
 	Open      bool // whether a host has a stay that it has not ended
@@ -43,8 +46,15 @@ type Sandbox struct {
 	Others  []rules.Step
 	Horizon event.Time
 	Due     event.Time // an event up to this time may bear on its steps, with no sign that it needs them
-	// Text is its name, and then the older steps that the archive lacks. Its bytes never change.
+	// Text is its name, and then the older steps that the archive lacks. It is replaced, and never changed.
 	Text []byte
+}
+
+// Clone returns a copy that shares no memory with a shard.
+func (sb *Sandbox) Clone() Sandbox {
+	twin := *sb
+	twin.Text, twin.Others = slices.Clone(sb.Text), slices.Clone(sb.Others)
+	return twin
 }
 
 // Name returns the sandbox's name, which is empty if it is unknown.
@@ -76,11 +86,11 @@ func (sb *Sandbox) SetSteps(steps []rules.Step) {
 }
 
 // Phase is how a sandbox is billed for a slice.
-type state uint8
+type Phase uint8
 
 const (
 	// Tangled is billed by the rules, until it is settled.
-	Tangled state = iota
+	Tangled Phase = iota
 	// Running says that only its last step has cover left, which lasts for the whole of its lease.
 	Running
 	// Reaped is billed as Tangled is, and its last event is a reap, so it goes to the archive once it rests.
@@ -88,9 +98,6 @@ const (
 )
 
 const (
-	sandboxBytes   = int64(unsafe.Sizeof(Sandbox{}))
-	textBytes      = 96 // a typical text
-	shortName      = 64 // the longest that textBytes allows for
 	abandonedBytes = 4 << 10
 	// Margin is how long after an event another can still bear on it, with no lease between them.
 	Margin = 2 * rules.Slack
@@ -101,59 +108,82 @@ func (sb *Sandbox) Rests() event.Time { return max(sb.Settled, sb.Last+Margin, s
 
 // HeldBytes is about the memory of the shard's sandboxes.
 func (sh *Shard) HeldBytes() int64 {
-	return int64(cap(sh.Sandboxes))*sandboxBytes + int64(len(sh.Sandboxes))*textBytes + sh.longNames
+	return int64(cap(sh.Sandboxes))*int64(unsafe.Sizeof(Sandbox{})) + int64(sh.packed.Room)
 }
 
-// longNames is what some sandboxes' names take beyond textBytes.
-func longNames(sandboxes []Sandbox) (bytes int64) {
-	for i := range sandboxes {
-		bytes += int64(max(sandboxes[i].NameBytes-shortName, 0))
-	}
-	return bytes
-}
+// Len is how many sandboxes the shard has in memory.
+func (sh *Shard) Len() int { return sh.count + len(sh.Sandboxes) }
 
-// Add leaves less room to grow than append would.
-func (sh *Shard) Add(sandboxes ...Sandbox) {
-	if len(sh.Sandboxes)+len(sandboxes) > cap(sh.Sandboxes) {
-		sh.Resize(len(sandboxes))
-	}
-	sh.Sandboxes = append(sh.Sandboxes, sandboxes...)
-	sh.longNames += longNames(sandboxes)
-}
-
-// Resize leaves room for so many more sandboxes, and a few besides.
-func (sh *Shard) Resize(more int) {
-	room := len(sh.Sandboxes) + more
-	room += room/8 + 4
-	sh.Sandboxes = append(make([]Sandbox, 0, room), sh.Sandboxes...)
-}
-
-// Keep drops the sandboxes for which a function returns false. Only the unnamed ones keep their order.
-func (sh *Shard) Keep(stays func(sb *Sandbox) bool) {
+// Add keeps a copy of a sandbox.
+func (sh *Shard) Add(sb *Sandbox) {
 	if sh.Unnamed {
-		kept := sh.Sandboxes[:0]
-		for i := range sh.Sandboxes {
-			if stays(&sh.Sandboxes[i]) {
-				kept = append(kept, sh.Sandboxes[i])
-			}
-		}
-		sh.Sandboxes = kept
+		sh.Sandboxes = append(sh.Sandboxes, sb.Clone())
 		return
 	}
-	for i := 0; i < len(sh.Sandboxes); {
-		if stays(&sh.Sandboxes[i]) {
-			i++
-			continue
+	var room [512]byte
+	sh.packed.Add(sb.pack(room[:0]))
+	sh.count++
+}
+
+// Keep has a function change each sandbox, and drops those for which it returns false. The function must not add
+// to the shard, and must Clone a sandbox that it keeps for itself.
+//
+// Unpacking is most of the cost of a sandbox with no new event. So each is first given to skips with only its
+// head: all but its steps, text and horizon. If that returns true, the sandbox stays as it is.
+func (sh *Shard) Keep(skips, stays func(sb *Sandbox) bool) {
+	kept := sh.Sandboxes[:0]
+	for i := range sh.Sandboxes {
+		if sb := &sh.Sandboxes[i]; skips(sb) || stays(sb) {
+			kept = append(kept, *sb)
 		}
-		last := len(sh.Sandboxes) - 1
-		sh.Sandboxes[i], sh.Sandboxes[last] = sh.Sandboxes[last], Sandbox{}
-		sh.Sandboxes = sh.Sandboxes[:last]
+	}
+	old, owned := sh.packed, !sh.borrowed
+	sh.Sandboxes, sh.packed, sh.borrowed = kept, memory.Records{}, false
+	var sb Sandbox
+	var room []byte
+	for _, chunk := range old.Chunks() {
+		for record := range packedIn(chunk) {
+			rest := sb.unpackHead(record)
+			if skips(&sb) {
+				sh.packed.Add(record)
+			} else if sb.unpackRest(&rest); stays(&sb) {
+				room = sb.pack(room[:0])
+				sh.packed.Add(room)
+			} else {
+				sh.count--
+			}
+		}
+		if owned {
+			memory.ReleaseChunk(chunk)
+		}
+	}
+}
+
+// SkipNone is for a Keep that visits every sandbox whole.
+func SkipNone(*Sandbox) bool { return false }
+
+// all yields the sandboxes in memory. Each is valid until the next.
+func (sh *Shard) all(yield func(*Sandbox) bool) {
+	for i := range sh.Sandboxes {
+		if !yield(&sh.Sandboxes[i]) {
+			return
+		}
+	}
+	var sb Sandbox
+	for _, chunk := range sh.packed.Chunks() {
+		for record := range packedIn(chunk) {
+			rest := sb.unpackHead(record)
+			if sb.unpackRest(&rest); !yield(&sb) {
+				return
+			}
+		}
 	}
 }
 
 // Clone returns a shard that can be billed in place of sh.
 func (sh *Shard) Clone() *Shard {
 	twin := &Shard{Sandboxes: slices.Clone(sh.Sandboxes), Retired: sh.Retired.Share(), Unnamed: sh.Unnamed, stowed: sh.stowed}
+	twin.packed, twin.count, twin.borrowed = sh.packed.Share(), sh.count, true
 	if sh.abandoned != nil {
 		twin.abandoned = new(*sh.abandoned)
 	}

@@ -16,7 +16,7 @@ import (
 type stowage struct {
 	file         memory.Scratch // nil until it is first needed
 	bytes, count int
-	longNames    int64
+	packed       int // the bytes that they took in memory
 }
 
 func stowError(err error) error {
@@ -27,15 +27,15 @@ func stowError(err error) error {
 func (st *Store) Stowed() (stowed, held int) {
 	for i := range st.Shards {
 		stowed += st.Shards[i].stowed.count
-		held += len(st.Shards[i].Sandboxes)
+		held += st.Shards[i].count
 	}
 	return stowed, held
 }
 
-// LongNames is what the names of all those take beyond a usual name's bytes.
-func (st *Store) LongNames() (bytes int64) {
+// StowedBytes is about the memory that the sandboxes in scratch files would take.
+func (st *Store) StowedBytes() (bytes int64) {
 	for i := range st.Shards {
-		bytes += st.Shards[i].longNames + st.Shards[i].stowed.longNames
+		bytes += int64(st.Shards[i].stowed.packed)
 	}
 	return bytes
 }
@@ -43,8 +43,7 @@ func (st *Store) LongNames() (bytes int64) {
 // Fit counts what a shard's sandboxes have grown by since they took so many bytes, and stows them if
 // the Book then holds too many. None of them may be stowed already.
 func (st *Store) Fit(sh *Shard, had int64) error {
-	sh.longNames = longNames(sh.Sandboxes)
-	if st.held.Add(sh.HeldBytes()-had) <= st.Budget.Share(7, 4) || len(sh.Sandboxes) == 0 {
+	if st.held.Add(sh.HeldBytes()-had) <= st.Budget.Share(7, 4) || sh.count == 0 {
 		return nil
 	}
 	if sh.stowed.file == nil {
@@ -60,8 +59,9 @@ func (st *Store) Fit(sh *Shard, had int64) error {
 	}
 	st.held.Add(-sh.HeldBytes())
 	st.Budget.Crowded.Store(true)
-	sh.stowed.bytes, sh.stowed.count, sh.stowed.longNames = len(data), len(sh.Sandboxes), sh.longNames
-	sh.Sandboxes, sh.longNames = nil, 0
+	sh.stowed.bytes, sh.stowed.count, sh.stowed.packed = len(data), sh.count, sh.packed.Room
+	sh.packed.Release()
+	sh.count = 0
 	return nil
 }
 
@@ -82,7 +82,6 @@ func (st *Store) Fetch(sh *Shard) error {
 	if st.fillShard(sh, &r); !r.Done() {
 		return stowError(ErrMalformed)
 	}
-	sh.longNames += sh.stowed.longNames
 	sh.stowed = stowage{file: sh.stowed.file}
 	return nil
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
@@ -30,11 +31,11 @@ func (st *Store) HistoryOf(file int64, tenant string, upgradedCells int) (map[id
 			r.Take(r.Len())
 			return nil
 		}
-		st.readShard(r, func(int) {}, func(sb Sandbox, owner string) {
+		st.readShard(r, func(sb *Sandbox, owner string) {
 			if owner == tenant {
 				steps, ok := st.DecodeSteps(sb.AppendSteps(nil), sb.Older())
 				r.Check(ok)
-				add(Record{Key: sb.Key, Name: sb.Name(), Steps: steps}, Unarchivable)
+				add(Record{Key: sb.Key, Name: strings.Clone(sb.Name()), Steps: steps}, Unarchivable)
 			}
 		})
 		return nil
