@@ -59,13 +59,13 @@ func seqBefore(before *rules.Step, place event.Time) event.Seq {
 }
 
 // append adds the track's steps as a record.
-func (t *track) append(dst []byte, p *producer) []byte {
+func (t *track) append(dst []byte, p *producer, body []byte) []byte {
 	at := len(dst)
 	dst = append(append(dst, 0, 0, 0, 0), t.key[:]...)
 	dst = binary.AppendUvarint(dst, uint64(t.tenant))
 	dst = binary.AppendUvarint(dst, uint64(p.host))
 	dst = binary.AppendUvarint(dst, uint64(t.due))
-	dst = t.appendStep(t.openBody(append(dst, p.body(t)...)))
+	dst = t.appendStep(t.openBody(append(dst, body...)))
 	binary.LittleEndian.PutUint32(dst[at:], uint32(len(dst)-at))
 	return dst
 }

@@ -85,11 +85,12 @@ func (f *Folder) Peek(start, now event.Time) (peeked []*Slice) {
 	_ = f.config.Pool.Do(tasks, int(f.bytes()), func(_, task int) error {
 		unfiled := make([]draft, len(starts))
 		var record []byte
+		var t track
 		for i := task; i < len(f.all); i += tasks {
 			for j := range f.all[i].tracks {
-				t := &f.all[i].tracks[j]
+				f.all[i].unpack(j, &t)
 				if at, open := slices.BinarySearch(starts, t.slice); open {
-					record = t.append(record[:0], f.all[i])
+					record = t.append(record[:0], f.all[i], t.body.in(f.all[i].text))
 					unfiled[at].Add(record)
 				}
 			}

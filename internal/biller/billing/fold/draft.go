@@ -67,10 +67,13 @@ func (w *folder) draft(start event.Time) *draft {
 	return d
 }
 
-// file adds a track's steps to its slice.
+// file adds a track's steps to its slice, unless they have been filed.
 func (w *folder) file(p *producer, t *track) {
+	if t.slice == noSlice {
+		return
+	}
 	d := w.draft(t.slice)
-	w.record = t.append(w.record[:0], p)
+	w.record = t.append(w.record[:0], p, w.body(p, t))
 	w.bytes += int64(d.Add(w.record))
 	t.filedIn = t.slice
 	t.slice, t.due, t.body = noSlice, event.Unset, extent{}

@@ -124,7 +124,7 @@ type folder struct {
 	bytes        int64      // its part of the memory in use; may be negative
 	reaps, lived float64    // for slicer.note
 
-	desk    tracking // what it lends to a producer, or holds for one meanwhile
+	desk    desk
 	kept    []*track
 	keys    []ident.Key
 	tenants []string
@@ -239,11 +239,7 @@ func (f *Folder) producer(key producerKey) *producer {
 func (w *folder) fold(p *producer, batch *Batch) error {
 	c := batch.Columns
 	defer w.count(p)
-	if p.needsWeeding(len(c.Shapes)) {
-		w.borrow(p)
-		defer w.giveBack(p, p.goesOn)
-		p.reindex(len(c.Shapes))
-	}
+	defer w.returnTracks(p)
 	warm.Slice(c.SizePool)
 	w.resolve(p, c.Shapes, batch.AtLevel2)
 	warm.Slice(c.Times)

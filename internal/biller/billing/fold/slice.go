@@ -166,12 +166,15 @@ func (w *folder) flush(p *producer, end event.Time) {
 	}
 	warm.Slice(p.tracks)
 	warm.Slice(p.text)
+	var t track
 	for i := range p.tracks {
-		switch t := &p.tracks[i]; {
-		case t.slice == noSlice:
-		case t.slice < end:
-			w.file(p, t)
-		default:
+		if p.tracks[i].bits&isOpen == 0 {
+			continue
+		}
+		if p.unpack(i, &t); t.slice < end {
+			w.file(p, &t)
+			p.pack(i, &t)
+		} else {
 			p.oldest = min(p.oldest, t.slice)
 		}
 	}

@@ -108,12 +108,12 @@ func (f *Folder) trackBytes() (n int64) {
 
 // lighten leaves a producer only the tracks that run, with one step each.
 func (w *folder) lighten(p *producer) {
-	for i := range p.tracks {
-		if t := &p.tracks[i]; t.slice != noSlice && t.base.follows {
+	w.weed(p, func(t *track) bool {
+		if t.base.follows {
 			w.file(p, t)
 		}
-	}
-	w.weed(p, p.runs)
+		return p.runs(t)
+	})
 	w.count(p)
 }
 

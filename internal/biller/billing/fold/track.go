@@ -116,7 +116,7 @@ func (w *folder) interrupt(p *producer, refs []uint16) {
 // keepGap lets the Book take the step apart, should the lease turn out to be shorter than a gap.
 func (w *folder) keepGap(p *producer, t *track, gap event.Time) {
 	w.record = binary.AppendUvarint(t.openBody(w.record[:0]), uint64(gap)+1)
-	p.write(t, w.record)
+	w.write(p, t, w.record)
 }
 
 // begin starts a track's next step.
@@ -130,7 +130,7 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 	racesStop := (t.Stop != 0 || rules.IsStop(t.Kind)) && kind == event.Renew && place <= t.Last()+rules.Slack
 	if t.slice == slice && t.body.length < longestBody {
 		w.record = t.appendStep(t.openBody(w.record[:0]))
-		p.write(t, w.record)
+		w.write(p, t, w.record)
 		t.base.last, t.base.seq = t.Last(), t.LastSeq
 		t.base.follows, t.base.sameTerms = true, t.Equal(terms) && t.Flags == flags && t.Boot == shape.boot
 	} else {
@@ -158,14 +158,17 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 	if t.mayStray && place >= t.calm {
 		t.calm, t.mayStray = place+rules.Slack+1, false
 	}
-	switch {
-	case racesStop || place < t.calm && t.calm-place <= 2*lately:
+	if t.limit = limitFor(t.lease); racesStop || place < t.calm && t.calm-place <= 2*lately {
 		t.limit = 0
-	case t.lease == unknown:
-		t.limit = rules.AssumedLease + 1
-	default:
-		t.limit = min(t.lease, rules.AssumedLease) + 1
 	}
+}
+
+// limitFor returns the limit of a track that takes in renews, given its lease.
+func limitFor(lease event.Time) event.Time {
+	if lease == unknown {
+		return rules.AssumedLease + 1
+	}
+	return min(lease, rules.AssumedLease) + 1
 }
 
 // beginRecord files what a track has, and readies it for a step that begins with the given event.
@@ -178,7 +181,7 @@ func (w *folder) beginRecord(p *producer, t *track, slice event.Time, kind event
 	renewsInTime := t.base.seq != 0 && kind == event.Renew && place-t.Until <= t.lease
 	if !renewsInTime && t.filedIn != slice {
 		w.record = varint.AppendSized(w.record[:0], name)
-		p.write(t, w.record)
+		w.write(p, t, w.record)
 	}
 }
 

@@ -74,6 +74,16 @@ func (x *Index) Find(k *Key, keyAt func(int32) *Key) *keySlot {
 	}
 }
 
+// Guess returns the number that Find will most likely give, without reading any key.
+func (x *Index) Guess(k *Key) int32 {
+	tag := k.tag()
+	for i := tag; ; i++ {
+		if slot := &x.slots[i&uint32(len(x.slots)-1)]; slot.Number == 0 || slot.tag == tag {
+			return slot.Number
+		}
+	}
+}
+
 // Fill gives the next number to a key, in the slot that find has just returned. That is then invalid.
 func (x *Index) Fill(slot *keySlot, k *Key) {
 	x.used++
