@@ -5,6 +5,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -14,8 +16,25 @@ import (
 // HeapLimit is what a process that only bills should give debug.SetMemoryLimit to stay within memory.
 func HeapLimit(memory int64) int64 { return memory / 16 * 13 }
 
-// bookBytes is for running sandboxes and open windows.
-func (b *biller) bookBytes() int64 { return b.Memory / 16 * 5 }
+// bookBytes is for running sandboxes and open windows. They get twice the share of what is beyond DefaultMemory,
+// since the pages that are being read need no more than they have there.
+func (b *biller) bookBytes() int64 { return (b.Memory + max(b.Memory-DefaultMemory, 0)) / 16 * 5 }
+
+// MachineMemory returns a Config.Memory for a biller that has the machine or its cgroup largely to itself.
+func MachineMemory() int64 {
+	machine, _ := memlimit.FromSystem()
+	cgroup, _ := memlimit.FromCgroup() // 0 if there is no limit
+	return memoryWithin(machine, cgroup)
+}
+
+// memoryWithin leaves half of a machine to the database and the page cache, and a fifth of a cgroup to the latter.
+func memoryWithin(machine, cgroup uint64) int64 {
+	memory := cmp.Or(machine/2, DefaultMemory)
+	if cgroup > 0 {
+		memory = min(memory, cgroup/5*4)
+	}
+	return int64(memory)
+}
 
 // maxDormant gives a sixteenth of the whole to sandboxes that are not running.
 func (b *biller) maxDormant() int {
@@ -40,7 +59,7 @@ const spoolPerMemory = 2
 // decoders gives about a sixth to the pages that the streams read ahead.
 func (b *biller) decoders() int {
 	const bytesPerDecoder = 16 << 20
-	return 1 + int(b.Memory/6/bytesPerDecoder)/len(b.sources)
+	return 1 + int(min(b.Memory, DefaultMemory)/6/bytesPerDecoder)/len(b.sources)
 }
 
 // bytesPerEvent is about what an ordinary event takes in a page.
@@ -49,7 +68,7 @@ const bytesPerEvent = 32
 // queuedEvents gives a sixteenth to the pages that wait for a fold, or are in one. It is for each cell.
 func (b *biller) queuedEvents() int64 {
 	const fewest, most = 1 << 12, 4 << 20
-	return min(max(b.Memory/16/bytesPerEvent/int64(len(b.sources)), fewest), most)
+	return min(max(min(b.Memory, 2*DefaultMemory)/16/bytesPerEvent/int64(len(b.sources)), fewest), most)
 }
 
 // weight is about a page's memory, counted in events.

@@ -45,3 +45,11 @@ func TestPagesOfWideEventsWaitWithinTheirShareOfMemory(t *testing.T) {
 		runtime.KeepAlive(queue)
 	}
 }
+
+func TestTheDefaultMemoryFitsBothTheMachineAndTheCgroup(t *testing.T) {
+	for _, c := range []struct{ machine, cgroup, want uint64 }{{32, 0, 16}, {32, 10, 8}, {32, 100, 16}, {0, 0, 2}} {
+		if got := memoryWithin(c.machine<<30, c.cgroup<<30); uint64(got) != c.want<<30 {
+			t.Errorf("%d GiB with a limit of %d give %d bytes", c.machine, c.cgroup, got)
+		}
+	}
+}

@@ -123,7 +123,7 @@ func (b *biller) resume(ctx context.Context, session *billdb.Session, rewind boo
 	}
 	b.noteClosed(session)
 	closed := b.closed.Whole
-	b.Log.Info("billing", "cells", len(b.sources), "window", b.window, "closed_through", closed, "reader", b.Name)
+	b.Log.Info("billing", "cells", len(b.sources), "window", b.window, "closed_through", closed, "reader", b.Name, "memory_mib", b.Memory>>20)
 	if b.OnResumed != nil {
 		b.OnResumed(closed, b.window)
 	}

@@ -79,9 +79,9 @@ type tallyCmd struct {
 	DropCell []string `help:"Stop billing this cell, once its hosts have left and all of it is billed. Keep its --store until then. Repeat it for several." placeholder:"NAME"`
 	// LostCell lets the other cells' bills go on, and has no gain to measure. It names none by default because the
 	// cell's unbilled usage is given up for good. See journal/bugs/bug-125-a-destroyed-cell-cannot-be-dropped.md.
-	LostCell   []string `help:"Give up this cell, which is destroyed and has no archive. The windows that lack its events record the loss. Repeat it for several." placeholder:"NAME"`
-	Memory     byteSize `help:"The memory to stay within. Open windows that do not fit wait in --scratch-dir." default:"2GiB"`
-	ScratchDir string   `help:"A directory on a disk for temporary files. The default is TMPDIR, or else /var/tmp." placeholder:"DIR"`
+	LostCell   []string  `help:"Give up this cell, which is destroyed and has no archive. The windows that lack its events record the loss. Repeat it for several." placeholder:"NAME"`
+	Memory     *byteSize `help:"The memory to stay within. What does not fit waits in --scratch-dir. The default is half of the machine's, and at most 80% of the cgroup's limit." placeholder:"SIZE"`
+	ScratchDir string    `help:"A directory on a disk for temporary files. The default is TMPDIR, or else /var/tmp." placeholder:"DIR"`
 	volatileFlags
 	metricsFlags
 	localUserFlags
@@ -90,7 +90,10 @@ type tallyCmd struct {
 
 func (cmd *tallyCmd) checkFlags() error {
 	const leastMemory = 64 << 20
-	if cmd.Memory < leastMemory {
+	if cmd.Memory == nil {
+		cmd.Memory = new(byteSize(max(biller.MachineMemory(), leastMemory)))
+	}
+	if *cmd.Memory < leastMemory {
 		return usagef("--memory must be at least 64MiB")
 	}
 	for _, name := range cmd.AddCell {
@@ -134,7 +137,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	if err := cmd.checkStart(); err != nil {
 		return err
 	}
-	config := biller.Config{DB: cmd.DB, From: cmd.From, ByTenant: cmd.ByTenant, Memory: int64(cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
+	config := biller.Config{DB: cmd.DB, From: cmd.From, ByTenant: cmd.ByTenant, Memory: int64(*cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
 	config.AddCells, config.DropCells, config.LostCells = cmd.AddCell, cmd.DropCell, cmd.LostCell
 	for _, replicas := range cmd.cells() {
 		client, err := reader.Open(reader.Options{Replicas: replicas, TLSDir: cmd.TLSDir, Insecure: cmd.Insecure})
