@@ -37,14 +37,15 @@ type closing struct {
 	writer  *writer
 	standby *standby // nil if the biller leads
 
-	tenants      int        // how many of the book's the writer has been given
-	unsaved      bool       // whether a slice has been billed since the last checkpoint
-	billedAt     time.Time  // the last slice
-	checkpointAt time.Time  // when the next is due
-	staleAt      event.Time // the same, by how far the book has come, which a restart does not put off
-	saveAt       event.Time // one is made as the book reaches this, whatever else waits
-	savedThrough event.Time // by a biller that this one has taken over from; no earlier checkpoint may replace that
-	wasLevel     bool
+	tenants       int        // how many of the book's the writer has been given
+	unsavedEvents uint64     // in the slices since the last checkpoint
+	unsaved       bool       // whether a slice has been billed since the last checkpoint
+	billedAt      time.Time  // the last slice
+	checkpointAt  time.Time  // when the next is due
+	staleAt       event.Time // the same, by how far the book has come, which a restart does not put off
+	saveAt        event.Time // one is made as the book reaches this, whatever else waits
+	savedThrough  event.Time // by a biller that this one has taken over from; no earlier checkpoint may replace that
+	wasLevel      bool
 
 	merges sync.WaitGroup
 	merged chan mergeResult
@@ -70,7 +71,7 @@ func newClosing(p *pass, closer *core.Closer, w *writer) *closing {
 // noteSaved times the next checkpoint, given the bytes of one that has the book as it is.
 func (c *closing) noteSaved(bytes int64) {
 	interval := min(time.Duration(bytes)*time.Second/checkpointRate, checkpointPeriod(c.window))
-	c.unsaved = false
+	c.unsaved, c.unsavedEvents = false, 0
 	c.checkpointAt, c.staleAt = time.Now().Add(interval), c.closer.Book().AsOf.Add(interval)
 }
 
@@ -118,6 +119,9 @@ func (c *closing) take(ctx context.Context, j job) error {
 	switch {
 	case j.sealed != nil:
 		outcome, err = c.closer.Close(j.sealed)
+		for _, tally := range j.sealed.Tallies {
+			c.unsavedEvents += tally.Events
+		}
 		c.Log.Debug("billed a slice", "from", j.sealed.Start, "to", j.sealed.End, "took", time.Since(began))
 	case j.part != nil:
 		outcome, err = c.closer.ClosePart(j.part)
@@ -238,7 +242,19 @@ func (c *closing) checkpointDue(now time.Time, idle bool) bool {
 	stalled := now.Sub(c.billedAt) > max(leastStall, 2*c.closer.Book().Grain())
 	// Catching up may have passed hours in little time. Two billers restart each other too often to find themselves level.
 	stale := (c.level.Load() || c.hasRival) && c.closer.Book().AsOf >= c.staleAt
-	return stalled || stale || !now.Before(c.checkpointAt)
+	return stalled || stale || !now.Before(c.checkpointAt) || c.guardsClose()
+}
+
+// guardsClose reports whether a checkpoint should be made now, shortly before a window ends. Only a kill near the end
+// delays a bill, and by the time that it takes to load a checkpoint and read again what followed. With a
+// standby, or with little to read beside the load, the writing is not worth it.
+func (c *closing) guardsClose() bool {
+	book := c.closer.Book()
+	if !book.IsEve(book.AsOf) || c.vigil.View().Others > 0 || c.writer.hasStaged() || event.Time(c.low.Load()) >= book.AsOf.Add(longestHush) {
+		return false
+	}
+	stowed, held := book.Store().Stowed()
+	return c.unsavedEvents > uint64(stowed+held)/4
 }
 
 func (c *closing) checkpoint() error {

@@ -129,6 +129,7 @@ type fleetCell struct {
 	fleet        *fleet
 	first, pages int           // its first host, and how many pages a beat takes
 	tallies      []event.Tally // of each page that has been made
+	held         int           // the most pages that the biller holds
 	killAt       event.Time    // if set, the stream fails there once, which ends the biller with no last checkpoint
 }
 
@@ -138,8 +139,7 @@ func (c *fleetCell) each(ctx context.Context, options reader.StreamOptions, visi
 	f, index := c.fleet, int(options.From.Index)
 	timeOf := func(index int) event.Time { return f.from.Add(time.Duration(index/c.pages) * fleetBeat) }
 	err := visit(&reader.Page{Cursor: cell.Cursor{Cell: c.id, Life: 1, Index: uint64(index)}})
-	// The biller holds no more pages than twice its queue, so older ones can be used again.
-	room := make([][hostsPerPage]event.Columns, 2*queuedPages+2)
+	room := make([][hostsPerPage]event.Columns, c.held+2) // older pages are used again
 	for ; err == nil; index++ {
 		if now := timeOf(index); now >= f.liveFrom {
 			<-f.warmed
@@ -175,7 +175,7 @@ func (c *fleetCell) seal(page *reader.Page, index int) {
 }
 
 // BenchmarkFleet gives the biller's share of the slowest close, its CPU and its live heap, with two cells that
-// cost nothing. A case takes about two minutes. With -v the biller logs each stage.
+// cost nothing. A case takes about a minute. With -v the biller logs each stage.
 func BenchmarkFleet(b *testing.B) {
 	for _, c := range []fleetCase{
 		{"short", fleet{window: 30 * time.Second, every: 5 * time.Second, rich: true}, false, 0},
@@ -196,10 +196,10 @@ type fleetCase struct {
 }
 
 func (c fleetCase) run(b *testing.B) {
-	const live, bytesPerSandbox, forPages = time.Minute, 8 << 30 / 10_000_000, 512 << 20
+	const live, bytesPerSandbox, forPages = 30 * time.Second, 7 << 30 / 10_000_000, 256 << 20
 	f, end := &c.fleet, billingtest.Start.Add(time.Hour)
 	f.perHost, f.liveFrom, f.warmed = 5000, end.Add(-live), make(chan struct{})
-	f.from = f.liveFrom.Add(-3 * f.every)
+	f.from = f.liveFrom.Add(-4 * f.every)
 	var sources []source
 	for i := range 2 {
 		pages := max(*fleetSandboxes/f.perHost/hostsPerPage/2, 1)
@@ -208,7 +208,11 @@ func (c fleetCase) run(b *testing.B) {
 	if c.killed > 0 {
 		sources[0].(*fleetCell).killAt = end.Add(-c.killed)
 	}
-	config := Config{DB: filepath.Join(b.TempDir(), "bills.db"), ScratchDir: b.TempDir(), Memory: int64(*fleetSandboxes) * bytesPerSandbox}
+	config := Config{DB: filepath.Join(b.TempDir(), "bills.db"), ScratchDir: b.TempDir(), Memory: 1<<30 + int64(*fleetSandboxes)*bytesPerSandbox}
+	sized, page := &biller{Config: config, sources: sources}, reader.Page{Batches: []reader.Batch{f.batch(new(event.Columns), 0, 0)}}
+	for _, s := range sources {
+		s.(*fleetCell).held = int(sized.queuedEvents() / sized.weight(&page) / hostsPerPage)
+	}
 	if c.distant {
 		config.DB = distantPostgres(b, 7*time.Millisecond)
 	}

@@ -107,6 +107,7 @@ func New(options Options, firstFile int64) *Book {
 	b.totals = newTotals(b.room.NewLedger())
 	b.Grid = fold.NewGrid(b.Window, b.LongestSlice, b.ShortestSlice)
 	b.pool = spread.Pool{Run: b.Spread, Workers: max(b.Workers, 1)}
+	b.room.Pool = b.pool
 	budget := &memory.Budget{MaxBytes: b.MaxBytes, Scratch: b.Scratch, Pinned: b.Sets.Bytes}
 	b.store = state.New(state.Config{Cells: b.Cells, Names: b.Names, Budget: budget, Pool: b.pool, Pages: b.Pages}, firstFile)
 	if b.TrailBytes > 0 {

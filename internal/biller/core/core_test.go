@@ -296,7 +296,7 @@ func compareWithNaive(t *testing.T, kinds map[string]func(uint64) billingtest.Hi
 					x.config.ShortestSlice = x.config.LongestSlice / []time.Duration{1, 12, 300}[seed%3]
 					x.config.MaxDormant *= x.r.IntN(2)
 					if x.r.IntN(8) == 0 {
-						x.config.MaxBytes, x.config.Spread, x.config.Workers = 1<<12, spread.Tasks, 3
+						x.config.MaxBytes, x.config.Spread, x.config.Workers = 1<<10, spread.Tasks, 3
 					}
 					b := x.finish()
 					x.check(t.Name())

@@ -52,7 +52,7 @@ func TestP10RowsClosedEarlyAreThoseOfTheWholeWindow(t *testing.T) {
 					x.config.ShortestSlice = x.config.LongestSlice / []time.Duration{1, 12, 300}[seed%3]
 					x.config.MaxDormant *= x.r.IntN(2)
 					if x.r.IntN(8) == 0 {
-						x.config.MaxBytes, x.config.Spread, x.config.Workers = 1<<12, spread.Tasks, 3
+						x.config.MaxBytes, x.config.Spread, x.config.Workers = 1<<10, spread.Tasks, 3
 					}
 					b := x.finish()
 					x.check(t.Name())

@@ -28,6 +28,7 @@ type View struct {
 	Silent bool
 	// Frozen says that it is Silent and has not left, so it may hold a lock.
 	Frozen bool
+	Others int     // billers that are running
 	Needed []int64 // the files that the billers need kept
 }
 
@@ -71,6 +72,9 @@ func (v *Vigil) Look(ctx context.Context) (err error) {
 	}
 	steady := v.noteAnswer(time.Now())
 	for _, p := range present {
+		if p.Name != v.name && p.Age.Abs() <= Silence {
+			view.Others++
+		}
 		if p.Name == view.Leader {
 			view.Silent = steady && p.Age.Abs() > Silence
 			view.Frozen = view.Silent

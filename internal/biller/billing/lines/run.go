@@ -11,12 +11,14 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
+	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
 // Room is the memory and the scratch files of one biller's lines. It is safe for concurrent use.
 type Room struct {
+	Pool spread.Pool // saves and loads a Ledger
 	// MaxBytes is the memory for a Ledger's hash tables. The Lists of one window may take as much again.
 	MaxBytes int64
 	// Scratch makes a file for what does not fit. If it is nil, everything stays in memory.

@@ -3,6 +3,8 @@ package lines
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
@@ -26,47 +28,45 @@ func (l *Ledger) IsEmpty() bool {
 }
 
 // Save writes the Ledger as a file, and returns how many bytes that took.
-func (l *Ledger) Save(pages history.Store, file int64, names *ident.Names) (written int64, err error) {
+func (l *Ledger) Save(pages history.Store, file int64, names *ident.Names) (int64, error) {
 	const pageBytes = 1 << 20
 	if err := l.Err(); err != nil {
 		return 0, err
 	}
-	var content []byte
-	var number int64
-	put := func(last int64) error {
-		page := history.NewPage(file, number, last, content)
-		content, number, written = content[:0], number+1, written+int64(len(page.Data))
+	var numbers, written atomic.Int64
+	put := func(content []byte, atLeast int64) error {
+		number := numbers.Add(1) - 1
+		page := history.NewPage(file, number, max(number, atLeast), content)
+		written.Add(int64(len(page.Data)))
 		return pages.Put([]history.Page{page})
 	}
-	for i := range l.stripes {
-		err := l.stripes[i].visit(func(e *entry) error {
+	rests := make([][]byte, max(l.room.Pool.Workers, 1)) // what each worker has yet to put
+	err := l.room.Pool.Do(Stripes, l.Weight(), func(worker, i int) error {
+		content := rests[worker]
+		defer func() { rests[worker] = content }()
+		return l.stripes[i].visit(func(e *entry) error {
 			content = binary.AppendVarint(content, int64(e.Window))
 			content = e.append(varint.AppendSized(content, names.Tenants.Value(e.Tenant)))
 			if len(content) < pageBytes {
 				return nil
 			}
-			return put(number)
+			full := content
+			content = content[:0]
+			return put(full, 0)
 		})
-		if err != nil {
-			return 0, err
-		}
+	})
+	if err != nil {
+		return 0, err
 	}
-	err = put(history.End)
-	return written, err
+	err = put(slices.Concat(rests...), history.End)
+	return written.Load(), err
 }
 
 // Load adds to the Ledger what Save wrote.
 func (l *Ledger) Load(pages history.Store, file int64, names *ident.Names) error {
-	scanner, clerk := history.Scanner{Store: pages, File: file, Ahead: 8}, Clerk{Ledger: l}
-	var e entry
-	for {
-		content, ok, err := scanner.Next()
-		if err != nil {
-			return err
-		}
-		if !ok {
-			return l.Err()
-		}
+	return history.EachPage(pages, file, l.room.Pool, func(content []byte) error {
+		clerk := Clerk{Ledger: l}
+		var e entry
 		for r := varint.NewReader(content); r.Len() > 0; {
 			e.Window = event.Time(r.Int())
 			e.Tenant = names.TenantNumber(ident.Borrow(r.Sized()))
@@ -76,5 +76,6 @@ func (l *Ledger) Load(pages history.Store, file int64, names *ident.Names) error
 			clerk.addEntry(&e)
 		}
 		clerk.Flush()
-	}
+		return l.Err()
+	})
 }

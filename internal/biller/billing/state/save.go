@@ -136,34 +136,19 @@ func (st *Store) fillShard(sh *Shard, r *varint.Reader) (abandoned *[abandonedBy
 
 // eachPart has a function read each part of a saved Book, several at once.
 func (st *Store) eachPart(file int64, read func(part int, r *varint.Reader) error) error {
-	scanner := history.Scanner{Store: st.Pages, File: file, Ahead: 16}
-	for more := true; more; {
-		var contents [][]byte
-		for more && len(contents) < scanner.Ahead {
-			content, ok, err := scanner.Next()
-			if err != nil {
+	return history.EachPage(st.Pages, file, st.Pool, func(content []byte) error {
+		for page := varint.NewReader(content); page.Len() > 0; {
+			part := page.UpTo(parts - 1)
+			r := varint.NewReader(page.Sized())
+			if err := read(part, &r); err != nil {
 				return err
 			}
-			contents, more = append(contents, content), ok
-		}
-		err := st.Pool.All(len(contents), func(_, i int) error {
-			for page := varint.NewReader(contents[i]); page.Len() > 0; {
-				part := page.UpTo(parts - 1)
-				r := varint.NewReader(page.Sized())
-				if err := read(part, &r); err != nil {
-					return err
-				}
-				if page.Bad() || !r.Done() {
-					return ErrMalformed
-				}
+			if page.Bad() || !r.Done() {
+				return ErrMalformed
 			}
-			return nil
-		})
-		if err != nil {
-			return err
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // readShard gives a shard's sandboxes to a function, which must keep neither argument. It returns the shard's filter.

@@ -1,0 +1,45 @@
+package history
+
+import "github.com/larchpoint/plimsoll/internal/biller/spread"
+
+// EachPage visits the content of every page of a file, several at once and in no order. It fetches the next pages
+// while it visits, and checks that none is missing.
+func EachPage(store Store, file int64, pool spread.Pool, visit func(content []byte) error) error {
+	const together = 16
+	var pages []Page
+	for from := int64(0); ; {
+		var next []Page
+		end := from - 1
+		if len(pages) > 0 {
+			end = pages[len(pages)-1].Last
+		}
+		err := pool.All(1+len(pages), func(_, task int) (err error) {
+			switch {
+			case task == 1:
+				return visitPage(pages[0], from, visit)
+			case task > 1:
+				return visitPage(pages[task-1], pages[task-2].Last+1, visit)
+			case end != End:
+				next, err = store.Scan(file, end+1, together)
+			}
+			return err
+		})
+		if err != nil || end == End {
+			return err
+		}
+		if from, pages = end+1, next; len(pages) == 0 {
+			return missing(file, from)
+		}
+	}
+}
+
+func visitPage(page Page, from int64, visit func(content []byte) error) error {
+	first, content, err := page.Open()
+	if err != nil {
+		return err
+	}
+	if first > from {
+		return missing(page.File, from)
+	}
+	return visit(content)
+}
