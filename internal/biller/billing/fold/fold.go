@@ -136,7 +136,8 @@ type folder struct {
 	record  []byte
 	links   []trail.Event
 
-	lastShapes [4096]uint16 // by a hash of its sandbox, the last tracked shape that resolve has met in any batch
+	knownSets  [1024]knownSets // by a hash of the sets
+	lastShapes [4096]uint16    // by a hash of its sandbox, the last tracked shape that resolve has met in any batch
 }
 
 // shapeSlot is what one shape of a batch resolves to.
