@@ -37,14 +37,15 @@ type closing struct {
 	writer  *writer
 	standby *standby // nil if the biller leads
 
-	tenants       int        // how many of the book's the writer has been given
-	unsavedEvents uint64     // in the slices since the last checkpoint
-	unsaved       bool       // whether a slice has been billed since the last checkpoint
-	billedAt      time.Time  // the last slice
-	checkpointAt  time.Time  // when the next is due
-	staleAt       event.Time // the same, by how far the book has come, which a restart does not put off
-	saveAt        event.Time // one is made as the book reaches this, whatever else waits
-	savedThrough  event.Time // by a biller that this one has taken over from; no earlier checkpoint may replace that
+	tenants       int           // how many of the book's the writer has been given
+	unsavedEvents uint64        // in the slices since the last checkpoint
+	unsaved       bool          // whether a slice has been billed since the last checkpoint
+	billedAt      time.Time     // the last slice
+	billingTook   time.Duration // the last slice, and so about what a checkpoint takes
+	checkpointAt  time.Time     // when the next is due
+	staleAt       event.Time    // the same, by how far the book has come, which a restart does not put off
+	saveAt        event.Time    // one is made as the book reaches this, whatever else waits
+	savedThrough  event.Time    // by a biller that this one has taken over from; no earlier checkpoint may replace that
 	wasLevel      bool
 
 	merges sync.WaitGroup
@@ -135,7 +136,7 @@ func (c *closing) take(ctx context.Context, j job) error {
 	}
 	c.unclosed.Add(-1)
 	signal(c.freed)
-	c.unsaved, c.billedAt = true, time.Now()
+	c.unsaved, c.billedAt, c.billingTook = true, time.Now(), time.Since(began)
 	c.checkMemory(c.closer.Book())
 	if outcome.First != nil {
 		err = c.commitFirst(ctx, outcome.First)
@@ -195,7 +196,7 @@ func (c *closing) keepUp() error {
 			return c.checkpoint()
 		}
 	}
-	if idle && book.NearsEnd(book.AsOf) && now.Sub(c.billedAt) < longestHush {
+	if c.isHushed(now, idle) {
 		return nil
 	}
 	if c.unsaved && c.checkpointDue(now, idle) {
@@ -221,6 +222,16 @@ func (c *closing) keepUp() error {
 		signal(c.wake)
 	}
 	return nil
+}
+
+// isHushed reports whether a window is so near its end that any other work would delay its close.
+func (c *closing) isHushed(now time.Time, idle bool) bool {
+	const slowSlice = 8 * time.Second // two such, and the last slices, do not fit in the 25 s that are left
+	book, waited := c.closer.Book(), now.Sub(c.billedAt)
+	if book.IsEve(book.AsOf) && book.AsOf != book.AsOf.Window(c.window) {
+		return idle && c.billingTook > slowSlice && waited < 2*longestHush
+	}
+	return book.NearsEnd(book.AsOf) && waited < longestHush
 }
 
 // noteLevel has provisional rows made as soon as the biller has caught up, whatever the last ones cost.

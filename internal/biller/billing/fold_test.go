@@ -47,7 +47,7 @@ func TestSpansGiveTheLastFoldsEventsByWindow(t *testing.T) {
 func TestSlicesShrinkTowardTheEndOfALongWindow(t *testing.T) {
 	for window, want := range map[time.Duration][]time.Duration{
 		time.Hour:        append(slices.Repeat([]time.Duration{5 * time.Minute}, 11), 275*time.Second, 20*time.Second, 4*time.Second, time.Second),
-		time.Minute:      {35 * time.Second, 20 * time.Second, 4 * time.Second, time.Second},
+		time.Minute:      {55 * time.Second, 4 * time.Second, time.Second},
 		10 * time.Second: {10 * time.Second},
 	} {
 		start := billingtest.Start.Window(window)

@@ -28,7 +28,7 @@ func NewGrid(window, longestSlice, shortestSlice time.Duration) Grid {
 	g.grain = g.Length / parts
 	// Each slice has a fifth of its own length to be billed in, and the first a twelfth: 25, 5 and 1 s of an hour.
 	first := g.grain / 12
-	if g.grain >= 50*shortest {
+	if g.grain >= 100*shortest {
 		first = max(first, 25*shortest) // which leaves time to write a checkpoint; see IsEve
 	}
 	for left := first; left >= shortest; left /= 5 {
@@ -72,7 +72,8 @@ func (g *Grid) NearsEnd(t event.Time) bool {
 // windowOf returns the start of the window that has t.
 func (g *Grid) windowOf(t event.Time) event.Time { return t.Window(g.Length.Sub(0)) }
 
-// IsEve reports whether t is the last start of a grain, in a long window, at which other work need not wait for the close.
+// IsEve reports whether t is the last start of a grain at which other work need not wait for the close.
+// That is 25 s before the end of a window of 100 s or more, and the start of a shorter one of 12 s or more.
 func (g *Grid) IsEve(t event.Time) bool {
-	return len(g.tail) > 1 && !g.NearsEnd(t) && g.NearsEnd(g.next(t))
+	return !g.NearsEnd(t) && g.NearsEnd(g.next(t))
 }
