@@ -550,7 +550,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [752](bug-752-a-right-clock-that-only-a-daemon-read.md) | A right clock that only a daemon read is not believed | `TestP9ALostBootGoesByARightClockThatOnlyADaemonRead` |
 | [770](bug-770-a-worked-out-time-goes-by-another-clock.md) | A time that a daemon works out from a wrong clock can go by another clock | `TestP9ATimeWorkedOutFromASlowClockIsNotSilentlyTakenForAnHourLate` |
 | [790](bug-790-a-repeated-take-overrules-an-assumed-end.md) | A take that is given again overrules the assumed end of its run | `TestATrackerTakesOverTheListedSandboxes` |
-| [791](bug-791-a-resize-without-its-start.md) | A resize that is given before its start prolongs a dead run (open) | `TestBug791AResizeWithoutItsStartProlongsADeadRun` |
+| [791](bug-791-a-resize-without-its-start.md) | A resize that is given before its start prolonged a dead run | `TestBug791AResizeWithoutItsStartProlongsADeadRun` |
 | [820](bug-820-hanging-up-discards-the-batch-before-damage.md) | A host that hangs up at damage loses the batch before it, again and again | `TestTheEventsBeforeADamagedOneLandBeforeTheHostReconnects` |
 | [821](bug-821-faults-of-the-first-drop.md) | Faults of the first version of the drop | `TestP11` |
 | [840](bug-840-the-first-election-was-counted.md) | The simulator counted a cell's first election | `TestTheFirstTermOutlastsALookThatFails` |

@@ -202,7 +202,7 @@ func (f *fleet) describe(events []naive.Event) string {
 		if e.Type == event.Note {
 			kind = e.Note.String()
 		}
-		fmt.Fprintf(&text, "%v %v %s %.2s [%.3s] %v %v saved as of %v\n", f.since(e.Place()), e.Producer, kind, e.Change, e.Boot, e.Values, event.IsAssumed(e.Labels), f.since(e.Time))
+		fmt.Fprintf(&text, "%v %v %s %.2s [%.3s] %v %v saved as of %v, seq %d\n", f.since(e.Place()), e.Producer, kind, e.Change, e.Boot, e.Values, event.IsAssumed(e.Labels), f.since(e.Time), e.Seq)
 	}
 	return text.String()
 }
@@ -271,11 +271,7 @@ func TestTheRarestLimitsCostWhatTheManualSays(t *testing.T) {
 
 func TestBug791AResizeWithoutItsStartProlongsADeadRun(t *testing.T) {
 	_, err := try(2046146, bug{}, map[limit]time.Duration{})
-	if err != nil {
-		first, _, _ := strings.Cut(err.Error(), "\n")
-		err = errors.New(first)
-	}
-	testkit.KnownBug(t, 791, err)
+	testkit.Check(t, err)
 }
 
 func TestEveryPlantedBugIsCaught(t *testing.T) {

@@ -19,6 +19,10 @@ var TrackedCases = []Case{
 	{"a 0 claim lease=30 boot=A change=1; a 50 sign boot=A; a 80 sign boot=B; a 100 renew lease=30 boot=C; a 110 reap boot=C change=2", 60, 0},
 	{"a 0 claim lease=30 boot=A change=1; a 5 reap boot=A change=2; a 8 heard boot=A change=2; a#2 20 renew lease=30 boot=B; a#2 25 reap boot=B change=3", 10, 0},
 	{"a 0 missing boot=A; a 5 sign boot=A; a 10 reap assumed boot=B", 0, 0},
+	// A sign past the lease is mistaken if it was saved between a later run's resize and that run's take.
+	{"a 0 claim lease=30 boot=A change=1; a 4000 renew lease=30 boot=B change=3; a 50 sign boot=A; a 100 claim lease=30 boot=B change=2; a 4010 reap boot=B change=4", 3910, 0},
+	{"a 0 claim lease=30 boot=A change=1; a 110 renew lease=30 boot=B change=3; a 20 sign boot=A; a 100 claim lease=30 boot=B change=2; a 120 reap boot=B change=4", 40, 0},
+	{"a 0 claim lease=30 boot=A change=1; a 50 sign boot=A; a 110 renew lease=30 boot=B change=3; a 100 claim lease=30 boot=B change=2; a 120 reap boot=B change=4", 70, 0},
 	// Rule 12: one boot proves the time between its events, and a reboot ends it.
 	{"a 0 claim lease=30 boot=A change=1; a 1000 renew lease=30 boot=A; a 1005 reap boot=A change=2", 1005, 0},
 	{"a 0 claim lease=30 boot=A change=1; a 10 renew lease=30 boot=B; a 15 reap boot=B change=2", 5, 0},

@@ -62,7 +62,7 @@ func (j *judge) restate() {
 	for i, e := range j.events {
 		if !slices.ContainsFunc(j.events[:i], e.sameHost) {
 			own := slices.DeleteFunc(slices.Clone(j.events), func(f *Event) bool { return !f.sameHost(e) })
-			restated = append(restated, j.weigh(applyHolds(own))...)
+			restated = append(restated, j.weigh(withoutMistaken(applyHolds(own)))...)
 		}
 	}
 	slices.SortFunc(restated, byPlace)
@@ -140,6 +140,47 @@ func nextFact(own []*Event, at int) int {
 	for at++; at < len(own) && (own[at].isDoubt() || own[at].Type == event.Note); at++ {
 	}
 	return at
+}
+
+func (e *Event) savedBefore(f *Event) bool {
+	return e.Producer.Epoch < f.Producer.Epoch || e.Producer.Epoch == f.Producer.Epoch && e.Seq < f.Seq
+}
+
+// mistaken reports whether one of a host's events is a sign that a tracker gave because it took a later run's resize for this run's.
+func mistaken(own []*Event, at int) bool {
+	sign, before := own[at], at
+	for before > 0 && own[before].Type == event.Note {
+		before--
+	}
+	inLease := func(v event.Value) bool {
+		return v.Name == event.LeaseMS && v.Amount >= int64(sign.Place()-own[before].Place()+999)/1000
+	}
+	changes := slices.DeleteFunc(slices.Clone(own[at:]), func(e *Event) bool { return !e.Tracked || !e.isChange() })
+	if !own[before].isStop() && slices.ContainsFunc(own[before].Values, inLease) || len(changes) == 0 {
+		return false
+	}
+	if take := changes[0]; !take.isTake() || !sign.savedBefore(take) {
+		return false
+	}
+	for _, resize := range changes[1:] {
+		if resize.Type != event.Renew {
+			break
+		}
+		if resize.Producer == sign.Producer && resize.savedBefore(sign) {
+			return true
+		}
+	}
+	return false
+}
+
+// withoutMistaken is the first part of rule 11, for one host's events.
+func withoutMistaken(own []*Event) (kept []*Event) {
+	for i, e := range own {
+		if !e.isNote(event.Sign) || !mistaken(own, i) {
+			kept = append(kept, e)
+		}
+	}
+	return kept
 }
 
 // reachOf is rule 12.

@@ -81,7 +81,7 @@ func (j *Judge) restate() {
 		if slices.ContainsFunc(own, (*point).tracked) {
 			j.askForPast(own)
 			j.doubtInterleaved(own)
-			j.weigh(j.applyHolds(own))
+			j.weigh(j.dropMistaken(j.applyHolds(own)))
 		}
 	}
 	restated := j.spare[:0]
@@ -107,7 +107,7 @@ func (j *Judge) askForPast(own []*point) {
 	boot := Untracked
 	for _, p := range own {
 		if p.tracked() {
-			j.NeedsPast = j.NeedsPast || p.step.Boot == Unwatched || boot != Untracked && boot != p.step.Boot
+			j.NeedsPast = j.NeedsPast || p.step.Boot == Unwatched || boot != Untracked && boot != p.step.Boot || p.mayShowMistake(own[0])
 			boot = p.step.Boot
 		}
 	}
