@@ -33,7 +33,7 @@ type pacing struct {
 	plannedRest time.Duration // the value of resting when Next last said how long to wait
 }
 
-func (p *pacing) hear(down *wire.Down, now clock.Now) {
+func (p *pacing) hearPace(down *wire.Down, now clock.Now) {
 	p.pace = min(time.Duration(down.PaceMs)*time.Millisecond, maxPace)
 	p.stride = min(time.Duration(down.StrideMs)*time.Millisecond, p.pace).Truncate(LiveEvery)
 	p.resting = min(time.Duration(down.RestMs)*time.Millisecond, maxRest).Truncate(max(p.stride, LiveEvery))

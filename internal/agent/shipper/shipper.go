@@ -186,7 +186,7 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 			return err
 		}
 	}
-	s.pacing.hear(down, now)
+	s.hearPace(down, now)
 	s.seen = max(s.seen, down.Standing.GetIndex())
 	s.credit = max(s.credit, down.Credit)
 	s.census.asked = down.AskRunning
