@@ -70,7 +70,7 @@ type dialed struct {
 // greet sends an attempt's hello, on an idle connection if there is one, and says how long the connection took to make.
 // It gives up when turn ends. A dial that it has begun goes on until ctx ends.
 func (d *dialer) greet(ctx, turn context.Context, attempt shipper.Attempt) (*link.Conn, time.Duration, error) {
-	if conn := d.idleConns.greet(turn, attempt.Addr, attempt.Hello, attempt.Patience); conn != nil {
+	if conn := d.idleConns.greet(turn, attempt.Addr, attempt.Hello, attempt.Patience+2*attempt.Crowding()); conn != nil {
 		return conn, 0, nil
 	}
 	conn, took, err := d.dial(ctx, turn, attempt.Addr, attempt.Patience)

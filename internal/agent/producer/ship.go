@@ -179,8 +179,7 @@ func (p *Producer) converse(connections, turn context.Context, dialer *dialer, a
 	keep := closeWith(ctx, conn)
 	var silence time.Duration
 	p.locked(func() { silence = p.shipper.WelcomeSilence() })
-	crowding := attempt.Patience - shipper.DialPatience // hanging up on a crowded leader would only cost it another handshake
-	if err := p.awaitWelcome(ctx, conn, silence+max(2*took, crowding)); err != nil {
+	if err := p.awaitWelcome(ctx, conn, silence+max(2*took, attempt.Crowding())); err != nil {
 		if _, idle := errors.AsType[leavesIdle](err); idle && keep() {
 			dialer.idleConns.add(connections, attempt.Addr, conn)
 		}

@@ -32,6 +32,10 @@ type Attempt struct {
 	Patience time.Duration
 }
 
+// Crowding is the part of Patience that allows for a crowded replica. A connection that is already open gets more time
+// on that account, since hanging up would only cost such a replica another handshake.
+func (a Attempt) Crowding() time.Duration { return max(a.Patience-DialPatience, 0) }
+
 // Connect begins an attempt.
 func (s *Shipper) Connect(now clock.Now) Attempt {
 	s.own.RetryReads(now)
