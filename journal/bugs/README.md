@@ -553,6 +553,8 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [791](bug-791-a-resize-without-its-start.md) | A resize that is given before its start prolonged a dead run | `TestBug791AResizeWithoutItsStartProlongsADeadRun` |
 | [820](bug-820-hanging-up-discards-the-batch-before-damage.md) | A host that hangs up at damage loses the batch before it, again and again | `TestTheEventsBeforeADamagedOneLandBeforeTheHostReconnects` |
 | [821](bug-821-faults-of-the-first-drop.md) | Faults of the first version of the drop | `TestP11` |
+| [850](bug-850-a-stream-of-joins-froze-the-watermark.md) | A stream of joins froze the watermark | `TestAStreamOfJoinsAndLeavesDoesNotHoldTheWatermark` |
+| [851](bug-851-overload-was-called-healthy.md) | Overload outlasted its cause, and was called healthy | `TestAHostWhoseBatchesDoNotLandTurnsToBacklog` |
 | [840](bug-840-the-first-election-was-counted.md) | The simulator counted a cell's first election | `TestTheFirstTermOutlastsALookThatFails` |
 | [830](bug-830-a-gate-trusted-a-replaying-peer.md) | A restart gate trusted a peer that had yet to replay a change of members | `TestP1AnOldDiskWaitsForAPeerThatHasYetToReplayASwap` |
 | [841](bug-841-the-checker-waited-for-a-dead-replica.md) | The checker ran out of time beside a destroyed replica | `TestManifestsAreAskedForAgainSideBySide` |
