@@ -30,8 +30,9 @@ var lastRelease time.Duration
 // GOMEMLIMIT, if they are set, win.
 func TuneRuntime() {
 	releaseProgramPages()
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxCores {
-		runtime.GOMAXPROCS(maxCores)
+	if most := min(runtime.GOMAXPROCS(0), maxCores); os.Getenv("GOMAXPROCS") == "" && most > 1 {
+		runtime.GOMAXPROCS(most)
+		fitCores(most)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		followLiveHeap(0)
