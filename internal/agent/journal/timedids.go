@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
@@ -20,9 +20,13 @@ import (
 // TimedID is such an id, which any later process works out again. It has the form of a UUID, which is stored
 // in 16 bytes. The Python client makes the same ids. The reason for a change is its step.
 func TimedID(name running.Name, at event.Time, reason string) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%d %s %d %s%s", at, reason, len(name.Tenant), name.Tenant, name.Sandbox))
-	h := hex.EncodeToString(sum[:16])
-	return h[:8] + "-" + h[8:12] + "-" + h[12:16] + "-" + h[16:20] + "-" + h[20:]
+	// This runs for each event that has sizes or dimensions, so it avoids fmt.
+	text := strconv.AppendInt(make([]byte, 0, 128), int64(at), 10)
+	text = append(append(text, ' '), reason...)
+	text = strconv.AppendInt(append(text, ' '), int64(len(name.Tenant)), 10)
+	text = append(append(text, ' '), name.Tenant...)
+	sum := sha256.Sum256(append(text, name.Sandbox...))
+	return string(event.UnpackID(text[:0], sum[:16]))
 }
 
 const timedIDBytes = 36
