@@ -50,6 +50,7 @@ type granting struct {
 	// closeActive asks the next commit to begin a segment, so that Place can rewrite the last.
 	closeActive bool
 	unliftable  place // the last event that met ErrUnliftable
+	awaited     awaitedGrant
 }
 
 // Call is a request that may have to wait for grants. After the refusal cell.NoGrant, it is made again

@@ -3,6 +3,8 @@ package journal
 import (
 	"cmp"
 	"errors"
+	"strings"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
@@ -54,6 +56,9 @@ func (j *Journal) NoteBilled(events runs.Ranges) { j.granting.billed = events }
 // Shippable is Read for the epoch's owner, which has promised bound. The batch ends before the first
 // event that has to wait for a grant, and so may be empty. Any that are needed are asked for.
 func (j *Journal) Shippable(after Position, through event.Seq, bound event.Time, now clock.Now) (Batch, error) {
+	if j.stillUngranted(after.Seq+1, through, now) {
+		return Batch{End: after}, nil
+	}
 	t := j.granting.table
 	b, err := j.Read(after.Seq, through)
 	if err != nil || max(t.AllFrom(), t.StoredFrom(grants.All)) <= bound {
@@ -83,12 +88,40 @@ func (j *Journal) Shippable(after Position, through event.Seq, bound event.Time,
 	case last > after.Seq:
 		return j.Read(after.Seq, last)
 	case !early:
+		tenant := strings.Clone(c.Shapes[c.Refs[0]].Tenant)
+		j.granting.awaited = awaitedGrant{place{Epoch: j.state.Epoch, Seq: after.Seq + 1}, tenant, through, now.Boot}
 		return Batch{End: after}, nil
 	}
 	if moved, err := j.moveUpToGrants(after.Seq, through, now); !moved {
 		return Batch{End: after}, err
 	}
 	return j.Shippable(after, through, bound, now)
+}
+
+// rereadUngranted is how often the events behind one that waits for a grant are read, so that their grants stay asked for.
+const rereadUngranted = time.Second
+
+// awaitedGrant is the event at which Shippable last found nothing to send.
+type awaitedGrant struct {
+	at      place
+	tenant  string
+	through event.Seq     // how far Shippable was asked to read
+	readAt  time.Duration // a boot time
+}
+
+// stillUngranted reports, without reading it, that the event at seq has to go on waiting for its grant. Later events need
+// no reading either if their appends asked for their grants.
+func (j *Journal) stillUngranted(seq, through event.Seq, now clock.Now) bool {
+	a := &j.granting.awaited
+	if a.at != (place{Epoch: j.state.Epoch, Seq: seq}) || now.Boot-a.readAt >= rereadUngranted || through != a.through && !j.opt.Grants {
+		return false
+	}
+	t := j.granting.table
+	if j.grantFloor(seq, a.tenant, t.StoredFrom(a.tenant)) != grants.Never {
+		return false
+	}
+	t.Use(a.tenant, j.assigned, now.Boot)
+	return true
 }
 
 // moveUpToGrants rewrites the segment that holds the next event, and moves none beyond through. It does
