@@ -174,7 +174,7 @@ func (p *Producer) share(ctx context.Context, s *sharedCommit, first bool) error
 	if first && ctx.Done() == nil {
 		p.write(s)
 	} else if first {
-		go p.write(s)
+		p.writeInBackground(s)
 	}
 	select {
 	case <-s.ended:
@@ -197,12 +197,13 @@ func (p *Producer) write(s *sharedCommit) {
 	}()
 	p.writer <- struct{}{}
 	defer p.writer.leave()
-	var done bool
+	var done, paced bool
 	var job *journal.Job
 	// The result is read under the same lock as the finish, so that the callers wait for no other holder of it.
 	advance := func() {
 		if job != nil {
 			_ = p.finish(job) // the commit's own result says more
+			paced = p.shipper.WaitsForPace()
 		}
 		if done, s.err = s.commit.Result(); !done {
 			job = p.journal.NextCommit()
@@ -215,6 +216,8 @@ func (p *Producer) write(s *sharedCommit) {
 		}
 		job.Run()
 		p.locked(advance)
-		p.sendNow.raise()
+		if !paced {
+			p.sendNow.raise()
+		}
 	}
 }

@@ -44,6 +44,9 @@ type Producer struct {
 	compactFrom time.Duration
 	writer      gate // for commits, and for whatever must not overlap one
 
+	mending   mending // behind tender
+	committer committer
+
 	mu      sync.Mutex
 	journal *journal.Journal
 	shipper *shipper.Shipper
@@ -114,6 +117,8 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 		cfg: cfg, adopter: adopter, journal: j, tender: make(gate, 1), writer: make(gate, 1), bulky: make(gate, 1),
 		sendNow: make(signal, 1), tendNow: make(signal, 1), holdsNow: make(signal, 1), holdsSynced: make(chan struct{}),
 		pings: make(chan struct{}), grantsNow: make(signal, 1), askNow: make(signal, 1),
+		mending:   newMending(&cfg),
+		committer: committer{next: make(chan *sharedCommit)},
 	}
 	p.idle = newIdleConns(cfg.Net, p.idleOpened, p.leaderAnnounced)
 	p.shipper = shipper.New(j, shipper.Options{
@@ -319,14 +324,16 @@ func (p *Producer) WaitLanded(ctx context.Context) error {
 
 // tend does the journal's chores.
 func (p *Producer) tend() {
-	ticker := time.NewTicker(tendEvery)
-	defer ticker.Stop()
+	beat := p.cfg.Net.Beat()
+	timer := time.NewTimer(beat.Until(tendEvery))
+	defer timer.Stop()
 	var last string
 	for round := 0; ; round++ {
 		select {
 		case <-p.ctx.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(beat.Until(tendEvery))
 		case <-p.tendNow:
 		case <-p.pings:
 		}
@@ -370,15 +377,6 @@ func (p *Producer) compactOne() (ran bool, err error) {
 	default:
 	}
 	return false, nil
-}
-
-func (p *Producer) mend() (err error) {
-	var mended bool
-	p.locked(func() { mended, err = p.journal.Mend() })
-	if mended && err == nil {
-		p.cfg.Log.Warn("something has deleted or replaced files of the open journal; those that were open have been saved again", "dir", p.cfg.Dir)
-	}
-	return err
 }
 
 // Compact packs the events that wait into large blocks, as a host does by itself while cut off.

@@ -14,6 +14,7 @@ import (
 // Next returns the next message for the store, or else how long to wait if neither the journal
 // nor the store has news. An error ends the connection.
 func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
+	s.plannedLive = false
 	if !s.welcomed() {
 		return nil, Heartbeat, nil
 	}
@@ -97,7 +98,7 @@ func (s *Shipper) batch(beat bool, now clock.Now) (b *wire.Batch, pause time.Dur
 		wait := s.untilLive(beat, now)
 		ready = wait <= 0 && s.live < maxLiveBytes
 		if wait > 0 {
-			pause = wait
+			pause, s.plannedLive = wait, wait <= s.liveAt-now.Boot
 		}
 	}
 	if ready {

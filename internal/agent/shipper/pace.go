@@ -30,6 +30,7 @@ type pacing struct {
 	liveAt      time.Duration // when the waiting live events go; zero if none wait
 	hurriedAt   time.Duration // when they go because they are awaited; zero if none is
 	hurried     event.Seq     // the last event that a caller waits for
+	plannedLive bool          // the last call of Next asked to be called again by liveAt
 	plannedRest time.Duration // the value of resting when Next last said how long to wait
 }
 
@@ -58,6 +59,9 @@ func (p *pacing) quiet() time.Duration { return Heartbeat + p.pace + p.resting }
 
 // Hurry says that a caller waits for the events appended so far to land, so they do not wait for the pace. Call Next afterwards.
 func (s *Shipper) Hurry() { s.hurried = s.own.Assigned() }
+
+// WaitsForPace reports that a commit need not be followed by Next, since its events will go with those that already wait for the pace.
+func (s *Shipper) WaitsForPace() bool { return s.plannedLive && !s.awaited() }
 
 // awaited reports whether somebody waits for the unsent events to land.
 func (s *Shipper) awaited() bool {

@@ -134,6 +134,9 @@ func (OS) Identity(path string) (string, error) {
 	return fmt.Sprintf("%d@%d.%09d", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec), nil
 }
 
+// Stat is os.Stat. It is no part of FS, as callers use it only to skip work.
+func (OS) Stat(path string) (fs.FileInfo, error) { return os.Stat(path) }
+
 // Free implements FS.
 func (OS) Free(dir string) (int64, error) {
 	var stat unix.Statfs_t

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/sys/stamps"
 )
 
 // The files of a TLS directory.
@@ -64,9 +66,19 @@ type keyring struct {
 	mu     sync.Mutex
 	config *tls.Config // of each part, the last that loaded
 	readAt time.Time
-	stamps stamps
-	files  string // a digest of those that config was loaded from, if all loaded
-	fault  string // the last that was logged
+	stamps *stamps.Set // of followedFiles, which are read only after a change
+	files  string      // a digest of those that config was loaded from, if all loaded
+	fault  string      // the last that was logged
+}
+
+var followedFiles = [...]string{CAFile, CertFile, KeyFile, RevokedFile}
+
+func newKeyring(dir string) *keyring {
+	var paths []string
+	for _, name := range followedFiles {
+		paths = append(paths, filepath.Join(dir, name))
+	}
+	return &keyring{dir: dir, stamps: stamps.Follow(os.Stat, paths...)}
 }
 
 func (k *keyring) current() (*tls.Config, error) { return k.loadedWithin(reloadEvery) }
@@ -79,7 +91,7 @@ func (k *keyring) loadedWithin(age time.Duration) (*tls.Config, error) {
 		return k.config, nil
 	}
 	k.readAt = time.Now()
-	if k.stamps.unchanged(k.dir, k.readAt) && k.files != "" {
+	if k.stamps.Unchanged(k.readAt) && k.files != "" {
 		return k.config, nil
 	}
 	files := k.digest()

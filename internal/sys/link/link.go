@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/localuser"
 )
 
@@ -45,13 +46,14 @@ type Net struct {
 	reviewer *reviewer // nil without TLS
 	servers  *serverKeys
 	rank     Rank
+	beat     clock.Beat
 
 	localUsers localuser.Policy
 }
 
 // New loads the certificates, if there are any.
 func New(options Options) (*Net, error) {
-	n := &Net{options: options, lapses: new(lapses), dates: &dates{began: time.Now()}, servers: &serverKeys{byAddr: map[string][2]string{}}}
+	n := &Net{options: options, beat: clock.NewBeat(), lapses: new(lapses), dates: &dates{began: time.Now()}, servers: &serverKeys{byAddr: map[string][2]string{}}}
 	var err error
 	if n.localUsers, err = localuser.NewPolicy(options.LocalGroup); err != nil {
 		return nil, err
@@ -62,8 +64,8 @@ func New(options Options) (*Net, error) {
 		}
 	}
 	if options.TLSDir != "" {
-		n.keys = &keyring{dir: options.TLSDir}
-		n.reviewer = &reviewer{keys: n.keys, lapses: n.lapses, dates: n.dates, open: map[*reviewedConn]*admission{}}
+		n.keys = newKeyring(options.TLSDir)
+		n.reviewer = &reviewer{beat: n.beat, keys: n.keys, lapses: n.lapses, dates: n.dates, open: map[*reviewedConn]*admission{}}
 		if _, err := n.keys.current(); err != nil {
 			return nil, err
 		}
@@ -75,6 +77,9 @@ func New(options Options) (*Net, error) {
 	}}
 	return n, nil
 }
+
+// Beat is when the Net reviews its connections. Other periodic work that keeps to it costs no further wake-up.
+func (n *Net) Beat() clock.Beat { return n.beat }
 
 // Allow refuses an address that would be neither loopback nor secured.
 func (n *Net) Allow(addr string) error {

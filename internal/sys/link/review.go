@@ -11,6 +11,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // reviewer looks again at a Net's connections, of both directions, every reloadEvery. A stream lasts
@@ -19,6 +21,7 @@ type reviewer struct {
 	keys   *keyring
 	lapses *lapses
 	dates  *dates
+	beat   clock.Beat
 
 	mu        sync.Mutex
 	open      map[*reviewedConn]*admission
@@ -91,7 +94,7 @@ func (r *reviewer) change(do func()) {
 	defer r.mu.Unlock()
 	if do(); !r.ticking && len(r.open)+r.listeners > 0 {
 		r.ticking = true
-		time.AfterFunc(reloadEvery, r.review)
+		time.AfterFunc(r.beat.Until(reloadEvery), r.review)
 	}
 }
 

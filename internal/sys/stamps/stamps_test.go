@@ -1,4 +1,4 @@
-package link
+package stamps
 
 import (
 	"os"
@@ -8,10 +8,10 @@ import (
 	"time"
 )
 
-func TestCertificatesAreReadAfterEachChangeAndOtherwiseSeldom(t *testing.T) {
+func TestFilesAreReadAfterEachChangeAndOtherwiseSeldom(t *testing.T) {
 	dir, began := t.TempDir(), time.Now()
-	changes := map[int]string{0: CertFile, 10: RevokedFile, 50: RevokedFile}
-	var s stamps
+	changes := map[int]string{0: "a", 10: "b", 50: "b"}
+	s := Follow(os.Stat, filepath.Join(dir, "a"), filepath.Join(dir, "b"), filepath.Join(dir, "absent"))
 	var read []int
 	for second := range 60 {
 		if name, changed := changes[second]; changed {
@@ -19,7 +19,7 @@ func TestCertificatesAreReadAfterEachChangeAndOtherwiseSeldom(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if !s.unchanged(dir, began.Add(time.Duration(second)*time.Second)) {
+		if !s.Unchanged(began.Add(time.Duration(second) * time.Second)) {
 			read = append(read, second)
 		}
 	}
