@@ -138,7 +138,11 @@ var errKilled = errors.New("killed")
 func (c *fleetCell) each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
 	f, index := c.fleet, int(options.From.Index)
 	timeOf := func(index int) event.Time { return f.from.Add(time.Duration(index/c.pages) * fleetBeat) }
-	err := visit(&reader.Page{Cursor: cell.Cursor{Cell: c.id, Life: 1, Index: uint64(index)}})
+	opening := reader.Page{Cursor: cell.Cursor{Cell: c.id, Life: 1, Index: uint64(index)}}
+	if index > 0 {
+		opening.Watermark = timeOf(index)
+	}
+	err := visit(&opening)
 	room := make([][hostsPerPage]event.Columns, c.held+2) // older pages are used again
 	for ; err == nil; index++ {
 		if now := timeOf(index); now >= f.liveFrom {
@@ -168,7 +172,7 @@ func (c *fleetCell) seal(page *reader.Page, index int) {
 	}
 	if page.Watermark == m.End {
 		for _, tally := range c.tallies[max(int(start.Sub(c.fleet.from)/fleetBeat), 0)*c.pages : index+1] {
-			m.Tally.Add(tally)
+			m.Add(tally)
 		}
 		page.Sealed = []cell.Manifest{m}
 	}

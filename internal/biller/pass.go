@@ -172,9 +172,11 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		case <-writing.Done():
 		}
 	})
+	began := time.Now()
 	intake, closer, err := core.New(p.coreConfig(reading, w), saved)
 	if err == nil {
 		defer intake.Discard()
+		p.Log.Debug("loaded the checkpoint", "as_of", closer.Book().AsOf, "took", time.Since(began))
 		folder := p.newFolding(intake, base, closer.Book().AsOf)
 		for i, f := range folder.feeds {
 			stages.Go(func() { stop(p.read(reading, i, f, folder.since)) })

@@ -125,7 +125,6 @@ type folder struct {
 	reaps, lived float64    // for slicer.note
 
 	desk    desk
-	kept    []*track
 	keys    []ident.Key
 	tenants []string
 	shapes  []shapeSlot
