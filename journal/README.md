@@ -186,6 +186,10 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [380](380-sets-in-steps.md): Steps hold sizes and dimensions as numbers from a table that is swept.
 - [381](381-summing-and-storing-lines.md): Lines are summed in tables that spill, and stored in pieces of 1,000.
 - [231](231-cells-that-come-and-go.md): Cells can be added to a database, and dropped.
+- [385](385-splitting-the-biller.md): Splitting the biller.
+- [386](386-a-warm-standby.md): A warm standby. It replaces the signs of life.
+- [387](387-a-trail-of-recent-events.md): A trail of recent events.
+- [388](388-ten-million-sandboxes.md): Ten million sandboxes on one biller.
 
 ## Operating
 
