@@ -11,7 +11,7 @@ Paced messages keep to a *stride* by the cell clock, so that about 200 hosts sha
 | Before | 30.3 | 116 ms | 0.57 s |
 | Pace and stride, with [414](414-the-leaders-loop-and-sockets.md) | 15.4 | 266 ms | 0.44 s |
 
-The goal of 8 is missed at this step. The three profiles add up to 14.7: packing 7.4, checking 1.0, reading hosts' messages 0.6, acknowledging them 0.5, the leader's loop 0.8, and 4.4 for replication, syncs, readers and the runtime. So the rest is in packing. The pace and the stride were not timed apart.
+The goal of 8 is missed at this step. The three profiles add up to 14.7: packing 7.4, checking 1.0, reading hosts' messages 0.6, acknowledging them 0.5, the leader's loop 0.8, and 4.4 for replication, syncs, readers and the runtime. So the rest is in packing. With cheaper packing, a later run took 10.5, with a landing p99 of 260 ms. The pace and the stride were not timed apart.
 
 **Lazy acknowledgements were not kept.** With a pace, the acknowledgement is also the heartbeat that the host needs anyway. Sending a quarter of them could save 0.4 of the figure above, and in a large cell nothing, since four fifths of its messages have a caller waiting. They would need a second message for each caller who begins to wait.
 

@@ -19,6 +19,6 @@ Dropping ML-KEM would save a fifth of each handshake. It was kept, because a fai
 
 The changes were not timed apart. After the kill and the freeze, all 15,000 had been welcomed within 2 s of the election. Closes with no fault took 1.2 s at the median.
 
-**The 25 s.** Other work had just saturated the machine. The election came 3.4 s after the cut, so hosts timed out first, greeted the followers, and hung up when those were slow. A replica does not read from a connection before its welcome, so it went on counting the abandoned ones. With 20,000 descriptors it takes 16,400 hosts, and it began to refuse them. Hosts in a crowd now wait longer on a connection that is already open. The run was not repeated after that.
+**The 25 s.** Other work had just saturated the machine. The election came 3.4 s after the cut, so hosts timed out first, greeted the followers, and hung up when those were slow. A replica does not read from a connection before its welcome, so it went on counting the abandoned ones. With 20,000 descriptors it takes 16,400 hosts, and it began to refuse them. Hosts in a crowd now wait longer on a connection that is already open. A second cut after that change closed in 13.1 s, so the goal of 3 s is still missed, and no profile explains it yet. One suspect, untested, is the simulator: during a cut, each change to one connection wakes all 15,000 that wait.
 
 **Enrolling.** 15,000 new hosts, with up to three handshakes each, were ready in 10 to 19 s on 32 cores that they shared with the replicas. Twice, at a load average of 200, they were not ready within a minute. In a profile of such a start, the leader's loop got 0.06 of a core and handshakes 1.0.
