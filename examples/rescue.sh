@@ -13,6 +13,10 @@ exec 3>&1 1>&2
 # A host's epochs can be on different disks, so ask about the disk that has this epoch's journal.
 # If your inventory cannot tell that, it must say `destroyed` only once every disk that the host has had is.
 disk=$(machines disk-state "$host" "$epoch")
+# A host that is up again has a new disk, and is at work. Neither a reboot nor a power-off would reach the old disk.
+if [ "${RESCUE_HOST_UP:-}" = true ] && [ "$disk" != destroyed ]; then
+	disk=elsewhere
+fi
 case $disk in
 destroyed)
 	# The rescuer acts on this only with --declare-lost, and it cannot be undone.

@@ -51,10 +51,11 @@ var messages = map[outcome]string{
 }
 
 // attempt runs the program for one target, acts on its answer, and logs and counts the outcome.
-func (r *Rescuer) attempt(ctx context.Context, t target) {
+// hostUp says that the target's host is running, under a later epoch.
+func (r *Rescuer) attempt(ctx context.Context, t target, hostUp bool) {
 	log := r.cfg.Log.With("cell", t.cell.name, "host", t.Host, "epoch", t.Epoch)
 	began := time.Now()
-	result, err := r.try(ctx, t, log)
+	result, err := r.try(ctx, t, hostUp, log)
 	if err != nil && ctx.Err() != nil {
 		return // the rescuer is stopping
 	}
@@ -67,11 +68,11 @@ func (r *Rescuer) attempt(ctx context.Context, t target) {
 	log.Info(messages[result])
 }
 
-func (r *Rescuer) try(ctx context.Context, t target, log *slog.Logger) (outcome, error) {
+func (r *Rescuer) try(ctx context.Context, t target, hostUp bool, log *slog.Logger) (outcome, error) {
 	if r.cfg.DryRun {
 		return dryRun, nil
 	}
-	e := r.steps.within(ctx, t, r.cfg.Timeout, func(ctx context.Context) ending { return r.ask(ctx, t, log) })
+	e := r.steps.within(ctx, t, r.cfg.Timeout, func(ctx context.Context) ending { return r.ask(ctx, t, hostUp, log) })
 	if a := e.answer; e.outcome == "" {
 		e = r.steps.within(ctx, t, r.cfg.Timeout, func(ctx context.Context) ending {
 			result, err := r.act(ctx, t, a)
@@ -81,9 +82,9 @@ func (r *Rescuer) try(ctx context.Context, t target, log *slog.Logger) (outcome,
 	return e.outcome, e.err
 }
 
-func (r *Rescuer) ask(ctx context.Context, t target, log *slog.Logger) ending {
-	log.Info("running the program", "program", r.cfg.Program)
-	printed, said, err := runProgram(ctx, r.cfg.Program, r.cfg.Timeout, t.cell.name, t.Host, fmt.Sprint(t.Epoch))
+func (r *Rescuer) ask(ctx context.Context, t target, hostUp bool, log *slog.Logger) ending {
+	log.Info("running the program", "program", r.cfg.Program, "host_up", hostUp)
+	printed, said, err := runProgram(ctx, r.cfg.Program, r.cfg.Timeout, hostUp, t.cell.name, t.Host, fmt.Sprint(t.Epoch))
 	if said != "" {
 		log.Info("the program wrote to its standard error", "text", said)
 	}

@@ -10,7 +10,6 @@
 //	program.go   runs the program, and reads its answer
 //	attempt.go   acts on that answer
 //	hung.go      leaves behind a step that hangs
-//	toll.go      counts the hosts that were rescued and have not come back
 package rescue
 
 import (
@@ -40,7 +39,7 @@ type Config struct {
 	Program     string        // is given the cell, the host and the epoch
 	Timeout     time.Duration // of the program, and then of the adoption
 	AtOnce      int
-	MaxAway     int  // with more hosts away or lately rescued, in all the cells, no program is started
+	MaxAway     int  // with more hosts away, in all the cells, no program is started
 	DeclareLost bool // believe a program that says a disk is destroyed
 	DryRun      bool // log each run of the program instead
 
@@ -99,21 +98,20 @@ func (r *Rescuer) Run(ctx context.Context) {
 	ended := make(chan target, r.cfg.AtOnce)
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
-	began, rescued := time.Now(), toll{}
+	began := time.Now()
 	for running := 0; ; {
 		view, err := r.survey(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		s := r.judge(view, rescued.see(view, time.Since(began)), err)
+		s := r.judge(view, err)
 		r.report(s, view)
 		if s.cause == unrestrained {
 			away.see(view.absent, time.Since(began))
 			for _, t := range away.take(r.cfg.AtOnce - running) {
 				running++
-				rescued[t.machine()] = time.Since(began)
 				attempts.Go(func() {
-					r.attempt(ctx, t)
+					r.attempt(ctx, t, view.up[t.machine()])
 					ended <- t
 				})
 			}
@@ -134,7 +132,7 @@ func (r *Rescuer) Run(ctx context.Context) {
 }
 
 // judge decides whether what a survey shows is dead hosts, or more likely a fault of the network.
-func (r *Rescuer) judge(v view, gone int, err error) standing {
+func (r *Rescuer) judge(v view, err error) standing {
 	switch {
 	case errors.Is(err, errSameName):
 		return standing{sameName, err}
@@ -142,9 +140,6 @@ func (r *Rescuer) judge(v view, gone int, err error) standing {
 		return standing{noLeader, fmt.Errorf("a cell has no leader, or cannot be asked: %w", err)}
 	case len(v.away) > r.cfg.MaxAway:
 		return standing{tooManyAway, fmt.Errorf("%d hosts are away, which is over --max-away (%d), so the likely cause is the network", len(v.away), r.cfg.MaxAway)}
-	case len(v.away) > 0 && len(v.away)+gone > r.cfg.MaxAway:
-		return standing{tooManyAway, fmt.Errorf("%d hosts are away, and %d more were rescued in the last day and have not come back, which is over --max-away (%d), "+
-			"so an outage may be spreading; if they are all dead, restart the rescuer", len(v.away), gone, r.cfg.MaxAway)}
 	}
 	return standing{}
 }

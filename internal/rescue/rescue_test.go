@@ -55,6 +55,19 @@ func TestAHostWithAConnectedEpochIsNotAway(t *testing.T) {
 	}
 }
 
+func TestTheOldEpochOfARunningHostIsAskedAboutOnlyIfItsJournalIsAnother(t *testing.T) {
+	for cause, want := range map[cell.Cause]int{cell.CauseAbsent: 1, cell.CauseFenced: 1, cell.CauseForked: 0, cell.CauseDamaged: 0} {
+		v := newView()
+		v.add(nil, []cell.Host{
+			{Producer: event.Producer{Host: "h", Epoch: 1}, State: cell.StateLive, HostUp: true, Cause: cause},
+			{Producer: event.Producer{Host: "h", Epoch: 2}, State: cell.StateLive, HostUp: true, Connected: true},
+		})
+		if len(v.absent) != want || len(v.away) != 0 {
+			t.Errorf("with the cause %s, the view is %+v", cause, v)
+		}
+	}
+}
+
 func TestOnlyTimeThatWasWatchedCounts(t *testing.T) {
 	dead := target{Producer: event.Producer{Host: "dead", Epoch: 1}}
 	// Each letter is a survey, a second after the last: the host is (a)way or (c)onnected, its (b)ound

@@ -43,7 +43,7 @@ func (t target) machine() machine { return machine{t.cell, t.Host} }
 
 // view is what one survey of every cell found.
 type view struct {
-	// absent has each producer in the minimum whose host is away, with its bound.
+	// absent has each producer in the minimum whose host is away or has come back without its disk, with its bound.
 	absent map[target]event.Time
 	// A host that is being adopted is neither away nor up.
 	away, up map[machine]bool
@@ -84,7 +84,7 @@ func (r *Rescuer) survey(ctx context.Context) (view, error) {
 }
 
 func (v *view) add(c *watchedCell, producers []cell.Host) {
-	inTouch := map[string]bool{}
+	inTouch, running := map[string]bool{}, map[string]event.Epoch{}
 	for _, p := range producers {
 		if p.HostUp || isThere(p) {
 			inTouch[p.Host] = true
@@ -92,9 +92,16 @@ func (v *view) add(c *watchedCell, producers []cell.Host) {
 		if p.HostUp {
 			v.up[machine{c, p.Host}] = true
 		}
+		if p.HostUp && p.Connected {
+			running[p.Host] = max(running[p.Host], p.Epoch)
+		}
 	}
 	for _, p := range producers {
-		if inMinimum(p) && !inTouch[p.Host] {
+		switch {
+		case !inMinimum(p):
+		case p.Epoch < running[p.Host] && isLeftBehind(p):
+			v.absent[target{c, p.Producer}] = p.Bound
+		case !inTouch[p.Host]:
 			v.absent[target{c, p.Producer}] = p.Bound
 			v.away[machine{c, p.Host}] = true
 		}
@@ -104,6 +111,12 @@ func (v *view) add(c *watchedCell, producers []cell.Host) {
 // isThere includes a producer whose welcome waits for a slow store, and one that is turned away.
 func isThere(p cell.Host) bool {
 	return p.Connected || p.Cause == cell.CauseStoreSlow || p.Cause == cell.CauseRefused || p.Cause == cell.CauseCertificateExpired
+}
+
+// isLeftBehind reports whether p is absent, and no later epoch of its host goes on from p's journal. An epoch that is
+// forked or damaged may be on the very disk that the host runs on, so the program could give no other.
+func isLeftBehind(p cell.Host) bool {
+	return !p.Connected && (p.Cause == cell.CauseAbsent || p.Cause == cell.CauseFenced)
 }
 
 func inMinimum(p cell.Host) bool { return p.State == cell.StateLive || p.State == cell.StateFenced }

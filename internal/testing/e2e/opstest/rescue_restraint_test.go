@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -31,25 +32,36 @@ func TestRescueLeavesAHostThatIsUpAndTurnedAway(t *testing.T) {
 	}
 }
 
-func TestRescueStopsAtMaxAwayThoughHostsGoOneAtATime(t *testing.T) {
+func TestRescuedHostsDoNotCountTowardMaxAway(t *testing.T) {
 	l := newLab(t)
 	var machines []*machine
 	for i := range 3 {
 		machines = append(machines, l.machine(fmt.Sprint("h", i)).boot(l.store))
 		l.awaitState(machines[i].name, "live 1")
 	}
-	r := l.rescuer(l.writeProgram("program", ownDisk), "--max-away", "2", "--after", "3s")
-	for _, m := range machines[:2] {
+	l.rescuer(l.writeProgram("program", ownDisk), "--max-away", "1", "--after", "3s")
+	for _, m := range machines {
 		_ = m.end(syscall.SIGKILL)
 		l.awaitState(m.name, "retired 1")
 	}
-	_ = machines[2].end(syscall.SIGKILL)
-	l.await("2 more were rescued", func() string { return get(r.metrics, "/readyz") })
-	if calls := l.calls(); strings.Contains(calls, "h2") {
+}
+
+func TestP6TheExampleProgramResolvesTheOldEpochOfAReinstalledHostAndLeavesItRunning(t *testing.T) {
+	l := newLab(t)
+	for _, name := range []string{"destroyed", "detachable"} {
+		m := l.deadMachine(name)
+		testkit.Check(t, os.RemoveAll(m.dir))
+		m.boot(l.store)
+		l.await(name+"/2", func() string { return l.run("host", "list", "--store", l.store) })
+	}
+	l.writeProgram("machines", `echo "$2"`)
+	example := testkit.Must(filepath.Abs("../../../../examples/rescue.sh"))
+	r := l.rescuer(l.writeProgram("program", `PATH=$PWD:$PATH exec `+strconv.Quote(example)+` "$@"`), "--declare-lost", "--after", "2s")
+	r.awaitOutcome("declared_lost", 1)
+	r.awaitOutcome("no_answer", 1)
+	if calls := l.calls(); strings.Contains(calls, "power-off") || strings.Contains(calls, "reboot") || strings.Contains(calls, " 2\n") {
 		t.Errorf("the calls were:\n%s", calls)
 	}
-	machines[0].boot(l.store, "--rejoin") // so it no longer counts
-	l.awaitState("h2", "retired 1")
 }
 
 func TestADiskThatHangsCostsTheRescuerOneTimeout(t *testing.T) {
