@@ -24,22 +24,24 @@ const (
 )
 
 type LedgerState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Watermark     int64                  `protobuf:"fixed64,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	CellClock     int64                  `protobuf:"fixed64,2,opt,name=cell_clock,json=cellClock,proto3" json:"cell_clock,omitempty"`
-	Life          *Life                  `protobuf:"bytes,3,opt,name=life,proto3" json:"life,omitempty"` // absent before the cell's first entry
-	Unconfirmed   bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	Producers     []*LedgerProducer      `protobuf:"bytes,5,rep,name=producers,proto3" json:"producers,omitempty"` // by host, then epoch
-	Open          []*Window              `protobuf:"bytes,6,rep,name=open,proto3" json:"open,omitempty"`           // by start
-	Losses        []*Loss                `protobuf:"bytes,7,rep,name=losses,proto3" json:"losses,omitempty"`       // those that overlap an unsealed window
-	Readers       []*ReaderPosition      `protobuf:"bytes,8,rep,name=readers,proto3" json:"readers,omitempty"`     // by name
-	Marks         []*LedgerMark          `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`         // by index
-	Bills         []*Bills               `protobuf:"bytes,10,rep,name=bills,proto3" json:"bills,omitempty"`
-	Kept          *Kept                  `protobuf:"bytes,11,opt,name=kept,proto3" json:"kept,omitempty"`
-	DroppedBy     string                 `protobuf:"bytes,15,opt,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
-	Clocks        []*HostClocks          `protobuf:"bytes,16,rep,name=clocks,proto3" json:"clocks,omitempty"` // by host
-	Frontier      int64                  `protobuf:"fixed64,30,opt,name=frontier,proto3" json:"frontier,omitempty"`
-	Level         uint32                 `protobuf:"varint,40,opt,name=level,proto3" json:"level,omitempty"` // absent at level 1
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Watermark   int64                  `protobuf:"fixed64,1,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	CellClock   int64                  `protobuf:"fixed64,2,opt,name=cell_clock,json=cellClock,proto3" json:"cell_clock,omitempty"`
+	Life        *Life                  `protobuf:"bytes,3,opt,name=life,proto3" json:"life,omitempty"` // absent before the cell's first entry
+	Unconfirmed bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Producers   []*LedgerProducer      `protobuf:"bytes,5,rep,name=producers,proto3" json:"producers,omitempty"` // by host, then epoch
+	Open        []*Window              `protobuf:"bytes,6,rep,name=open,proto3" json:"open,omitempty"`           // by start
+	Losses      []*Loss                `protobuf:"bytes,7,rep,name=losses,proto3" json:"losses,omitempty"`       // those that overlap an unsealed window
+	Readers     []*ReaderPosition      `protobuf:"bytes,8,rep,name=readers,proto3" json:"readers,omitempty"`     // by name
+	Marks       []*LedgerMark          `protobuf:"bytes,9,rep,name=marks,proto3" json:"marks,omitempty"`         // by index
+	Bills       []*Bills               `protobuf:"bytes,10,rep,name=bills,proto3" json:"bills,omitempty"`
+	Kept        *Kept                  `protobuf:"bytes,11,opt,name=kept,proto3" json:"kept,omitempty"`
+	DroppedBy   string                 `protobuf:"bytes,15,opt,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
+	Clocks      []*HostClocks          `protobuf:"bytes,16,rep,name=clocks,proto3" json:"clocks,omitempty"` // by host
+	Frontier    int64                  `protobuf:"fixed64,30,opt,name=frontier,proto3" json:"frontier,omitempty"`
+	Level       uint32                 `protobuf:"varint,40,opt,name=level,proto3" json:"level,omitempty"` // absent at level 1
+	// Above level 1, the producers that have left are here instead, as the rows of package departed.
+	Departed      []byte `protobuf:"bytes,41,opt,name=departed,proto3" json:"departed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *LedgerState) GetLevel() uint32 {
 	return 0
 }
 
+func (x *LedgerState) GetDeparted() []byte {
+	if x != nil {
+		return x.Departed
+	}
+	return nil
+}
+
 // LedgerMark says that no entry before index is newer than time.
 type LedgerMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -236,7 +245,7 @@ type LedgerProducer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Enrolled      *Notice                `protobuf:"bytes,1,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
 	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"`              // without an index
-	Naming        *Naming                `protobuf:"bytes,3,opt,name=naming,proto3" json:"naming,omitempty"`                  // absent from version 1
+	Naming        *Naming                `protobuf:"bytes,3,opt,name=naming,proto3" json:"naming,omitempty"`                  // absent from version 1, and from a departed row if it is as enrolled
 	RunEnds       []*Checksum            `protobuf:"bytes,4,rep,name=run_ends,json=runEnds,proto3" json:"run_ends,omitempty"` // by seq; absent for the runs that ended before release 0.3
 	Inherited     int64                  `protobuf:"fixed64,6,opt,name=inherited,proto3" json:"inherited,omitempty"`          // its bound when a recovery began, until that is confirmed
 	Grants        *Grants                `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`                 // absent for the grant that every epoch begins with
@@ -459,7 +468,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\x1a\n" +
-	"ship.proto\"\xc0\x04\n" +
+	"ship.proto\"\xdc\x04\n" +
 	"\vLedgerState\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x10R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -478,7 +487,8 @@ const file_ledger_proto_rawDesc = "" +
 	"dropped_by\x18\x0f \x01(\tR\tdroppedBy\x12,\n" +
 	"\x06clocks\x18\x10 \x03(\v2\x14.plimsoll.HostClocksR\x06clocks\x12\x1a\n" +
 	"\bfrontier\x18\x1e \x01(\x10R\bfrontier\x12\x14\n" +
-	"\x05level\x18( \x01(\rR\x05level\"6\n" +
+	"\x05level\x18( \x01(\rR\x05level\x12\x1a\n" +
+	"\bdeparted\x18) \x01(\fR\bdeparted\"6\n" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

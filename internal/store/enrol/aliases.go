@@ -74,7 +74,7 @@ func (c *claim) landedAs() runs.Table {
 func continuation(claims []*claim, p *ledger.Producer) (named runs.Table, count event.Seq) {
 	branch := p.Enrolled.Branch
 	parent := slices.IndexFunc(claims, func(c *claim) bool { return branch != nil && c.Epoch == branch.Epoch })
-	if parent < 0 || slices.ContainsFunc(claims, func(c *claim) bool { return c.producer == p }) {
+	if parent < 0 || slices.ContainsFunc(claims, func(c *claim) bool { return p.Is(c.producer) }) {
 		return nil, 0
 	}
 	c, after := claims[parent], event.Seq(branch.Seq)

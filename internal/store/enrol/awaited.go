@@ -13,7 +13,7 @@ import (
 func (a *admission) awaited(ownDebts []uint32) event.Epoch {
 	sealedBefore := a.draft.Cell.Published.Window(a.draft.Cell.Window)
 	for _, p := range a.draft.Head.Members(a.hello.Host) {
-		if !a.draft.Cell.Recovered() || p == a.present.producer || p.Bound >= sealedBefore || slices.Contains(ownDebts, uint32(p.Epoch)) {
+		if !a.draft.Cell.Recovered() || p.Is(a.present.producer) || p.Bound >= sealedBefore || slices.Contains(ownDebts, uint32(p.Epoch)) {
 			continue
 		}
 		bills := a.draft.Head.Bills()
@@ -73,7 +73,7 @@ func (a *admission) billedForgotten() runs.Set {
 		billed = billed.Without(c.table.Names(c.saved()))
 	}
 	for _, p := range head.Epochs(a.hello.Host) {
-		if billed = billed.Without(p.Owes); !slices.ContainsFunc(claims, func(c *claim) bool { return c.producer == p }) {
+		if billed = billed.Without(p.Owes); !slices.ContainsFunc(claims, func(c *claim) bool { return p.Is(c.producer) }) {
 			billed = billed.Without(p.Runs.Names(runs.Between(0, runs.End)))
 		}
 	}

@@ -71,7 +71,7 @@ func (a *admission) earlierFindings() []*wire.EarlierFindings {
 // oldBranch describes p if release 0.1 began it with an event whose name the journal has, and is otherwise nil.
 func (a *admission) oldBranch(c *claim, p *ledger.Producer) *wire.OldBranch {
 	branch := p.Enrolled.Branch
-	if branch == nil || p.Enrolled.Naming != nil || p == c.producer {
+	if branch == nil || p.Enrolled.Naming != nil || p.Is(c.producer) {
 		return nil
 	}
 	parent := a.draft.Head.Producer(event.Producer{Host: p.Host, Epoch: event.Epoch(branch.Epoch)})

@@ -40,9 +40,9 @@ func (a *admission) kin() (k Kin) {
 		if p.IsDebt() {
 			from = p.Enrolled.Branch.GetEpoch()
 		}
-		owing := p != present && a.owesOwn(p, from, lineage[from])
+		owing := !p.Is(present) && a.owesOwn(p, from, lineage[from])
 		switch {
-		case p == present:
+		case p.Is(present):
 		case owing:
 			k.Stranded, k.Owing = append(k.Stranded, epoch), append(k.Owing, epoch)
 		case (lineage[epoch] || lineage[from]) && !a.atWork(p):

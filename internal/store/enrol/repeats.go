@@ -20,7 +20,7 @@ func (a *admission) noteRepeats() {
 		for _, p := range a.draft.Head.Members(a.hello.Host) {
 			var names runs.Set
 			switch {
-			case p == c.producer && p.Closed:
+			case p.Is(c.producer) && p.Closed:
 				names = p.Runs.Names(seqs)
 			case p.IsDebt() && p.Enrolled.Branch.GetEpoch() == c.Epoch:
 				names = p.Owes

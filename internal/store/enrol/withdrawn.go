@@ -41,7 +41,7 @@ func (a *admission) closeWithdrawn(withdrawn map[*claim][]*ledger.Producer) {
 	}
 	for _, c := range claims {
 		for _, p := range withdrawn[c] {
-			if !p.Closed && !p.Left() && p != a.present.producer {
+			if !p.Closed && !p.Left() && !p.Is(a.present.producer) {
 				a.rename(&claim{table: p.Runs, producer: p}, &wire.Naming{Closed: true})
 			}
 		}

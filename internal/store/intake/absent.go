@@ -21,13 +21,19 @@ func allAbsent(l *ledger.Ledger) absentees {
 	return absent
 }
 
-// noteAbsence looks again at whether a producer of the applied ledger is absent.
+// noteAbsence looks again at whether a producer of the applied ledger is absent. It forgets one that has left and has no session.
 func (c *Core) noteAbsence(p *ledger.Producer, now clock.Now) {
 	t := c.term
 	if p.Left() || t.connection(p.Producer, now) != nil {
 		delete(t.absent, p.Producer)
 	} else {
 		t.absent[p.Producer] = p
+	}
+	if !p.Left() {
+		return
+	}
+	if at := t.presence[p.Producer]; at != nil && len(at.sessions) == 0 {
+		delete(t.presence, p.Producer)
 	}
 }
 

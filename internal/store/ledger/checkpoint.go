@@ -5,40 +5,48 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/departed"
 )
 
 // Version 1 has no runs, and reads as one run for each epoch. Version 2 has no conditional fence, drop
 // or checksums of runs, which a release that reads no later one would lose.
-// Version 4 is version 3 for a cell above level 1, which a release that knows no levels must not open.
+// Version 4 is for a cell above level 1, which a release that knows no levels must not open. It keeps the departed producers apart.
 const firstLevelVersion, checkpointVersion = 3, 4
+
+// departedField is the number of wire.LedgerState.Departed.
+const departedField = 41
 
 // Checkpoint encodes the ledger. Equal ledgers give equal bytes.
 func (l *Ledger) Checkpoint() []byte { return l.Snapshot().Checkpoint() }
 
 // Checkpoint encodes the snapshot.
 func (s *Snapshot) Checkpoint() []byte {
-	for p := range s.Producers(event.Producer{}, true) {
-		s.rest.Producers = append(s.rest.Producers, &wire.LedgerProducer{
-			Enrolled: p.Enrolled, Standing: p.Standing(0), Naming: p.wire(), Grants: p.Grants.Wire(), RunEnds: p.runEnds,
-			Inherited: int64(p.inherited),
-		})
+	if s.Level() == cell.FirstLevel {
+		return crc.Seal(s.encode(firstLevelVersion, true))
 	}
-	version := byte(checkpointVersion)
-	if wire.LevelOf(s.rest.Level) == cell.FirstLevel {
-		version = firstLevelVersion
+	// The rows are appended as a field by hand, so that they are copied only once.
+	data := protowire.AppendTag(s.encode(checkpointVersion, false), departedField, protowire.BytesType)
+	data = protowire.AppendVarint(data, uint64(s.departed.Size()))
+	data = slices.Grow(data, s.departed.Size()+crc.Size)
+	return crc.Seal(s.departed.AppendTo(data))
+}
+
+// encode writes one producer at a time, so that the departed are never all decoded. Messages that follow each other read as one.
+func (s *Snapshot) encode(version byte, withDeparted bool) []byte {
+	data := appendMessage([]byte{version}, s.rest)
+	one := &wire.LedgerState{Producers: make([]*wire.LedgerProducer, 1)}
+	for p := range s.Producers(event.Producer{}, withDeparted) {
+		one.Producers[0] = p.stored()
+		data = appendMessage(data, one)
 	}
-	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{version}, s.rest)
-	s.rest.Producers = nil
-	if err != nil {
-		panic("ledger: encoding a checkpoint: " + err.Error())
-	}
-	return crc.Seal(data)
+	return data
 }
 
 // Restore decodes a checkpoint.
@@ -95,23 +103,8 @@ func fromState(s *wire.LedgerState) (*Ledger, error) {
 	l.watermark, l.clock, l.life, l.unconfirmed = event.Time(s.Watermark), event.Time(s.CellClock), s.Life, s.Unconfirmed
 	l.frontier, l.droppedBy, l.kept, l.clocks = event.Time(s.Frontier), s.DroppedBy, s.Kept, s.Clocks
 	l.losses, l.marks = slices.Clone(s.Losses), slices.Clone(s.Marks)
-	for _, p := range s.Producers {
-		names, err := namingOf(p.Naming, p.Enrolled.GetJournalId())
-		if err != nil {
-			return nil, fmt.Errorf("the ledger's checkpoint: %w", err)
-		}
-		err = l.insert(&Producer{
-			Producer: event.Producer{Host: p.Enrolled.GetHost(), Epoch: event.Epoch(p.Enrolled.GetEpoch())},
-			Enrolled: p.Enrolled, State: p.Standing.GetState(), IfIdle: p.Standing.GetIfIdle(), Adopted: p.Standing.GetAdopted(), naming: names, Grants: grantsOf(p.Grants),
-			Seq: event.Seq(p.Standing.GetSeq()), Sum: event.Sum(p.Standing.GetSum()), Bound: event.Time(p.Standing.GetBound()), runEnds: p.RunEnds,
-			inherited: event.Time(p.Inherited),
-		})
-		if err != nil {
-			return nil, fmt.Errorf("the ledger's checkpoint: %w", err)
-		}
-	}
-	for _, p := range l.minimum {
-		l.findLimit(p)
+	if err := l.restoreProducers(s); err != nil {
+		return nil, fmt.Errorf("the ledger's checkpoint: %w", err)
 	}
 	for _, b := range s.Bills {
 		l.takeBills(b)
@@ -123,4 +116,31 @@ func fromState(s *wire.LedgerState) (*Ledger, error) {
 		l.readers[r.Name] = r
 	}
 	return l, nil
+}
+
+func (l *Ledger) restoreProducers(s *wire.LedgerState) (err error) {
+	if l.level == cell.FirstLevel && len(s.Departed) > 0 {
+		return errors.New("it is of level 1, and has departed producers in the form of level 2")
+	}
+	if l.departed, err = departed.Load(s.Departed); err != nil {
+		return err
+	}
+	for _, stored := range s.Producers {
+		p, err := producerOf(stored)
+		if err != nil {
+			return err
+		}
+		if err := l.insert(p); err != nil {
+			return err
+		}
+	}
+	for _, p := range l.minimum {
+		for r := range l.departed.Of(p.Host) { // findLimit needs these rows
+			if _, err := decodeRow(r); err != nil {
+				return err
+			}
+		}
+		l.findLimit(p)
+	}
+	return nil
 }

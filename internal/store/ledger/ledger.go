@@ -31,7 +31,9 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/departed"
 )
 
 const (
@@ -54,7 +56,7 @@ type Ledger struct {
 	life        *wire.Life             // nil before the first entry
 	unconfirmed bool                   // recovered, and the producer table may be missing some
 	hosts       map[string][]*Producer // those in the minimum, by epoch
-	departed    departed
+	departed    *departed.Table
 	minimum     boundHeap
 	open        []Window     // by start
 	losses      []*wire.Loss // and drops
@@ -65,11 +67,13 @@ type Ledger struct {
 	billParts   []*wire.Bills // as they came
 	kept        *wire.Kept
 	clocks      clocks
+	// undeparted is the billed events whose runs no departed producer has. It is nil until BilledStrangers needs it.
+	undeparted runs.Set
 }
 
 // New returns the ledger of a cell with no entries.
 func New() *Ledger {
-	return &Ledger{level: cell.FirstLevel, hosts: map[string][]*Producer{}, departed: newDeparted(), readers: map[string]*wire.ReaderPosition{}}
+	return &Ledger{level: cell.FirstLevel, hosts: map[string][]*Producer{}, departed: departed.New(), readers: map[string]*wire.ReaderPosition{}}
 }
 
 // Watermark is a time before which no event will ever land.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -166,16 +167,30 @@ func (b Bills) Of(run runs.ID) runs.Ranges {
 
 // BilledStrangers returns the billed events whose runs no epoch has.
 func (l *Ledger) BilledStrangers() runs.Set {
-	strangers := l.bills.All()
-	for _, p := range slices.AppendSeq(slices.Clone(l.minimum), l.departed.from(event.Producer{})) {
-		for _, span := range p.Runs {
-			delete(strangers, span.Run)
-		}
-		for run := range p.Owes {
-			delete(strangers, run)
+	if l.undeparted == nil {
+		l.undeparted = l.bills.All()
+		for r := range l.departed.From(event.Producer{}) {
+			if len(l.undeparted) == 0 {
+				break
+			}
+			fromRow(r).deleteRunsFrom(l.undeparted)
 		}
 	}
+	strangers := maps.Clone(l.undeparted)
+	for _, p := range l.minimum {
+		p.deleteRunsFrom(strangers)
+	}
 	return strangers
+}
+
+// deleteRunsFrom removes from names every run that p has or owes. names may be nil.
+func (p *Producer) deleteRunsFrom(names runs.Set) {
+	for _, span := range p.Runs {
+		delete(names, span.Run)
+	}
+	for run := range p.Owes {
+		delete(names, run)
+	}
 }
 
 // Words returns what operators have said in this life and the one before about what an epoch had billed, oldest first.
@@ -192,7 +207,7 @@ func (l *Ledger) Words(host string, epoch uint32) []*wire.Word {
 // forgetBills keeps only the words of the life before this one, which still speak for a gap in the next record.
 func (l *Ledger) forgetBills(newLife bool) {
 	parts := l.billParts
-	l.bills, l.billParts = Bills{}, nil
+	l.bills, l.billParts, l.undeparted = Bills{}, nil, nil
 	for _, part := range parts {
 		if part.Word != nil && part.Word.Earlier != newLife {
 			word := proto.CloneOf(part.Word)
@@ -203,6 +218,7 @@ func (l *Ledger) forgetBills(newLife bool) {
 }
 
 func (l *Ledger) takeBills(b *wire.Bills) {
+	l.undeparted = nil
 	if l.bills.Names == nil {
 		l.bills.Names, l.bills.Partly = runs.Set{}, map[event.Time]runs.Set{}
 		l.bills.Earlier, l.bills.Runs = map[uint32]EarlierBills{}, map[runs.ID]*wire.BilledRun{}

@@ -13,7 +13,7 @@ import (
 )
 
 // Producer is a row of the producer table. Only the ledger changes it, and only until it leaves.
-// It is never removed.
+// It is never removed. Each look-up of a producer that has left gives a new copy, so compare producers with Is.
 type Producer struct {
 	event.Producer
 	Enrolled *wire.Notice // has its journal id, first floor and branch
@@ -31,6 +31,9 @@ type Producer struct {
 	slot      int // its place in the heap, until it leaves
 }
 
+// Is reports whether p and other are the same epoch of the same host. other may be nil.
+func (p *Producer) Is(other *Producer) bool { return other != nil && p.Producer == other.Producer }
+
 // Left reports whether p has left the minimum.
 func (p *Producer) Left() bool { return p.State.Left() }
 
@@ -42,11 +45,8 @@ func (p *Producer) Standing(index uint64) *wire.Standing {
 // Epochs returns a host's producers in order. After a recovery, some may be missing.
 func (l *Ledger) Epochs(host string) []*Producer {
 	epochs := slices.Clone(l.hosts[host])
-	for p := range l.departed.from(event.Producer{Host: host}) {
-		if p.Host != host {
-			break
-		}
-		epochs = append(epochs, p)
+	for r := range l.departed.Of(host) {
+		epochs = append(epochs, fromRow(r))
 	}
 	slices.SortFunc(epochs, compareNames)
 	return epochs
@@ -57,8 +57,10 @@ func (l *Ledger) Producer(id event.Producer) *Producer {
 	if at, ok := l.place(id); ok {
 		return l.hosts[id.Host][at]
 	}
-	p, _ := l.departed.tree.Get(&Producer{Producer: id})
-	return p
+	if r, ok := l.departed.Get(id); ok {
+		return fromRow(r)
+	}
+	return nil
 }
 
 func (l *Ledger) place(id event.Producer) (int, bool) {
@@ -195,7 +197,8 @@ func (l *Ledger) leave(p *Producer) {
 		delete(l.hosts, p.Host)
 	}
 	p.Grants, p.IfIdle, p.Adopted, p.inherited = Grants{}, false, false, event.Unset
-	l.departed.add(p)
+	l.departed.Add(p.row())
+	p.deleteRunsFrom(l.undeparted)
 }
 
 // member returns a producer that is in the minimum.
@@ -212,7 +215,7 @@ func (l *Ledger) insert(p *Producer) error {
 	case l.Producer(p.Producer) != nil || p.Epoch == 0:
 		return fmt.Errorf("the epoch of %v is not free", p.Producer)
 	case p.Left():
-		l.departed.add(p)
+		l.departed.Add(p.row())
 		return nil
 	case p.Bound < l.watermark || p.Bound > event.MaxTime:
 		return fmt.Errorf("%v cannot join at %d when the watermark is %d", p.Producer, p.Bound, l.watermark)

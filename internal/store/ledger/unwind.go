@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 
@@ -156,7 +158,7 @@ func (u *Unwinding) From(later *Ledger) (*Ledger, error) {
 		}
 	}
 	for p := range later.Snapshot().Producers(event.Producer{}, true) {
-		if s := u.of(p.Host, uint32(p.Epoch)); !s.enrolled {
+		if s := cmp.Or(u.producers[p.Producer], new(since)); !s.enrolled {
 			if err := l.insert(s.undo(*p)); err != nil {
 				return nil, err
 			}
@@ -195,10 +197,17 @@ func (s *since) undo(p Producer) *Producer {
 
 // LandedAlike reports whether two ledgers have the same producers, events, bounds, windows and losses.
 func (l *Ledger) LandedAlike(other *Ledger) bool {
-	rows := func(l *Ledger) []*Producer { return slices.Collect(l.Snapshot().Producers(event.Producer{}, true)) }
 	alike := func(p, q *Producer) bool {
 		return p.Producer == q.Producer && p.State == q.State && p.Seq == q.Seq && p.Sum == q.Sum && p.Bound == q.Bound &&
 			p.Closed == q.Closed && p.Runs.Shared(q.Runs) >= p.Seq
 	}
-	return l.watermark == other.watermark && slices.Equal(l.open, other.open) && equal(l.losses, other.losses) && slices.EqualFunc(rows(l), rows(other), alike)
+	next, stop := iter.Pull(other.Snapshot().Producers(event.Producer{}, true))
+	defer stop()
+	for p := range l.Snapshot().Producers(event.Producer{}, true) {
+		if q, ok := next(); !ok || !alike(p, q) {
+			return false
+		}
+	}
+	_, hasMore := next()
+	return !hasMore && l.watermark == other.watermark && slices.Equal(l.open, other.open) && equal(l.losses, other.losses)
 }

@@ -307,7 +307,7 @@ func (r *Salvager) landAgain(d *draft.Draft, e *salvaged, old *wire.Landing, par
 		FirstSeq: uint64(p.Seq + 1), SumBefore: uint64(p.Sum), Count: old.Count, Sum: old.Sum, Block: old.Block, Bound: old.Bound,
 		Clues: clues.Wire(events[0].After+1, count),
 	}}
-	if err == nil && (p == e.branch || count < int(old.Count)) {
+	if err == nil && (p.Is(e.branch) || count < int(old.Count)) {
 		err = b.Narrow(skip, count)
 	}
 	if err != nil || checked.NewChecker(p.Producer, d.Cell.Window).Check(b) != nil || b.Earliest < p.Bound {

@@ -61,8 +61,7 @@ func (l *HostList) Page() cell.HostPage {
 	if first.Compare(q.After) < 0 {
 		first = q.After
 	}
-	withDeparted := q.wantsState(cell.StateRetired) || q.wantsState(cell.StateLost) || q.wantsState(cell.StateDropped)
-	for p := range l.table.Producers(first, withDeparted) {
+	for p := range l.table.ProducersWith(first, func(state wire.State) bool { return q.wantsState(states[state]) }) {
 		if !q.wantsHost(p.Host) { // the wanted names are next to each other
 			break
 		}

@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/departed"
+)
+
+// This file converts a producer to and from its stored forms.
+
+func (p *Producer) stored() *wire.LedgerProducer {
+	return &wire.LedgerProducer{
+		Enrolled: p.Enrolled, Standing: p.Standing(0), Naming: p.wire(), Grants: p.Grants.Wire(), RunEnds: p.runEnds,
+		Inherited: int64(p.inherited),
+	}
+}
+
+func producerOf(p *wire.LedgerProducer) (*Producer, error) {
+	names, err := namingOf(cmp.Or(p.Naming, p.Enrolled.GetNaming()), p.Enrolled.GetJournalId())
+	if err != nil {
+		return nil, err
+	}
+	return &Producer{
+		Producer: event.Producer{Host: p.Enrolled.GetHost(), Epoch: event.Epoch(p.Enrolled.GetEpoch())},
+		Enrolled: p.Enrolled, State: p.Standing.GetState(), IfIdle: p.Standing.GetIfIdle(), Adopted: p.Standing.GetAdopted(), naming: names, Grants: grantsOf(p.Grants),
+		Seq: event.Seq(p.Standing.GetSeq()), Sum: event.Sum(p.Standing.GetSum()), Bound: event.Time(p.Standing.GetBound()), runEnds: p.RunEnds,
+		inherited: event.Time(p.Inherited),
+	}, nil
+}
+
+// row encodes a producer that has left. The row's detail is a wire.LedgerProducer that repeats nothing.
+func (p *Producer) row() departed.Row {
+	stored := p.stored()
+	stored.Enrolled = proto.CloneOf(p.Enrolled)
+	stored.Enrolled.Host, stored.Enrolled.Epoch, stored.Standing.State = "", 0, 0
+	if proto.Equal(stored.Naming, stored.Enrolled.Naming) {
+		stored.Naming = nil
+	}
+	return departed.Row{Host: []byte(p.Host), Epoch: p.Epoch, State: p.State, Detail: appendMessage(nil, stored)}
+}
+
+func decodeRow(r departed.Row) (*Producer, error) {
+	stored := &wire.LedgerProducer{Enrolled: new(wire.Notice), Standing: new(wire.Standing)}
+	if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(r.Detail, stored); err != nil {
+		return nil, err
+	}
+	stored.Enrolled.Host, stored.Enrolled.Epoch, stored.Standing.State = string(r.Host), uint32(r.Epoch), r.State
+	return producerOf(stored)
+}
+
+// fromRow returns a new copy of a producer that has left. Every row was encoded by a ledger, and a checkpoint
+// has a checksum, so only a bug can make a row undecodable.
+func fromRow(r departed.Row) *Producer {
+	p, err := decodeRow(r)
+	if err != nil {
+		panic(fmt.Sprintf("ledger: decoding %s/%d: %v", r.Host, r.Epoch, err))
+	}
+	return p
+}
+
+func appendMessage(data []byte, m proto.Message) []byte {
+	data, err := proto.MarshalOptions{}.MarshalAppend(data, m)
+	if err != nil {
+		panic("ledger: encoding a checkpoint: " + err.Error())
+	}
+	return data
+}
