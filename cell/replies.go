@@ -220,6 +220,16 @@ type Status struct {
 	LossyLinks []LossyLink `json:"lossy_links,omitempty"`
 	// LacksBBR says that the kernel refuses this replica the BBR congestion control, without which a lossy link is far slower.
 	LacksBBR bool `json:"lacks_bbr,omitzero"`
+	// Shortfall is nil unless this replica's --retain is forecast not to fit.
+	Shortfall *Shortfall `json:"shortfall,omitzero"`
+}
+
+// Shortfall is a forecast, from the last day's traffic, that a replica lacks the space for its --retain.
+type Shortfall struct {
+	Bytes            int64 `json:"bytes"`                       // how much more it needs
+	FitsSeconds      int64 `json:"fits_seconds"`                // how much history it has space for
+	FullInSeconds    int64 `json:"full_in_seconds"`             // when it is into its reserve, if nothing expires first
+	RetainMinSeconds int64 `json:"retain_min_seconds,omitzero"` // its --retain-min
 }
 
 // Window is the length of the cell's windows.

@@ -968,5 +968,14 @@ components:
               to: {type: string}
               loss: {type: number, description: "The share of packets lost in the last 4 s, from 0.005 to 1."}
         lacks_bbr: {type: boolean, description: The kernel refuses BBR on this replica's connections to other replicas.}
+        shortfall:
+          type: object
+          description: Present if, at the last day's traffic, this replica's --retain will not fit.
+          required: [bytes, fits_seconds, full_in_seconds]
+          properties:
+            bytes: {type: integer, description: How much more disk it needs.}
+            fits_seconds: {type: integer, description: How much history fits.}
+            full_in_seconds: {type: integer, description: "When it is into its reserve, if nothing expires first."}
+            retain_min_seconds: {type: integer, description: Its --retain-min.}
         silent: {type: array, items: {type: string}, description: The replicas that this one does not hear.}
         detail: {type: string, description: Why the replica does not serve.}

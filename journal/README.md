@@ -123,6 +123,9 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [401](401-lossy-links.md): A leader with lossy links gives way.
 - [402](402-elections-on-a-saturated-machine.md): A stalled leader gets a grace, and followers campaign in order.
 - [403](403-parcels-in-batches.md): A copy of the log fetches parcels in batches.
+- [435](435-rescuer-keeps-going.md): A rescuer that keeps going.
+- [436](436-full-disks.md): A full disk is forecast, and billed history can give way.
+- [437](437-departed-hosts.md): Hosts that have left stay encoded.
 - [139](139-departures-from-raft.md): Where the replica relies on more than Raft's library promises.
 - [200](200-eight-syncs.md): An election takes eight syncs, and not eleven.
 - [222](222-copying-packed-segments.md): A new replica copies packed segments as files.

@@ -83,6 +83,9 @@ func (r *statusReport) printParts(table io.Writer) {
 	if words := shortOfRoom[r.Room]; words != "" {
 		fmt.Fprintf(table, "Store\t%s\n", words)
 	}
+	for _, line := range diskLines((*survey.Cell)(r)) {
+		fmt.Fprintf(table, "Disk\t%s\n", line)
+	}
 	for _, line := range swapLines((*survey.Cell)(r)) {
 		fmt.Fprintf(table, "Swap\t%s\n", line)
 	}

@@ -202,7 +202,7 @@ func troublesOf(r *survey.Cell) (troubles []string) {
 			troubles = append(troubles, fmt.Sprintf("reader %s is %s behind", reader.Name, behind))
 		}
 	}
-	return slices.Concat(troubles, swapLines(r), linkLines(r), billingTroubles(r), lossLines(r))
+	return slices.Concat(troubles, diskLines(r), swapLines(r), linkLines(r), billingTroubles(r), lossLines(r))
 }
 
 func printFleet(table io.Writer, f survey.Fleet) {

@@ -13,6 +13,9 @@ import (
 // leastStoreBytes catches a size given without its unit.
 const leastStoreBytes = 1 << 20
 
+// leastRetainMin covers the agents' default --max-late, since the biller may read that far back to adjust a bill.
+const leastRetainMin = 48 * time.Hour
+
 type storeCmd struct {
 	Dir        string        `required:"" help:"The replica's directory. If it is empty, the replica waits for 'cell init' or for its cell to take it in." placeholder:"DIR"`
 	Listen     string        `required:"" help:"The host:port for hosts, readers, operators and other replicas." placeholder:"ADDR"`
@@ -21,6 +24,9 @@ type storeCmd struct {
 	MaxBytes   byteSize      `help:"The most that the log may take, such as 500GiB. By default, the whole disk." placeholder:"SIZE"`
 	WitnessDir string        `help:"A directory that is not restored with --dir, for telling a restart from an old disk. By default /run/plimsoll, or one under /dev/shm." placeholder:"DIR"`
 	SwapAfter  time.Duration `help:"How long a voter must be dead before this replica, as leader, gives its vote to a spare." default:"1m"`
+	// RetainMin keeps the bills closing when traffic outgrows the disk. It is off because it deletes history that --retain promised.
+	// Turn it on where an archive has the history, or where prompt bills matter more. See journal/436-full-disks.md.
+	RetainMin time.Duration `help:"When the disk is nearly full, drop history older than this that every registered reader has passed. At least 48h. By default, all of --retain is kept and events wait." placeholder:"DURATION"`
 	volatileFlags
 	localUserFlags
 	netFlags
@@ -36,6 +42,9 @@ func (s *storeCmd) checkFlags() error {
 	}
 	if err := checkPositive("--retain", s.Retain); err != nil {
 		return err
+	}
+	if s.RetainMin != 0 && (s.RetainMin < leastRetainMin || s.RetainMin > s.Retain) {
+		return usagef("--retain-min must be at least 48h, and no more than --retain")
 	}
 	if s.SwapAfter < time.Second {
 		return usagef("--swap-after must be at least 1s")
@@ -77,7 +86,7 @@ func (s *storeCmd) Run(ctx context.Context, c *console) error {
 		}
 	}
 	return store.Run(ctx, store.Config{
-		Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Retain: s.Retain, SwapAfter: s.SwapAfter,
+		Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Retain: s.Retain, RetainMin: s.RetainMin, SwapAfter: s.SwapAfter,
 		MaxBytes: int64(s.MaxBytes), WitnessDir: s.WitnessDir, Net: network, Log: c.Log,
 	})
 }

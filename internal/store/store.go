@@ -43,6 +43,7 @@ type Config struct {
 	Listen     string
 	Advertise  string        // how the others reach it; by default, Listen
 	Retain     time.Duration // by default, DefaultRetain
+	RetainMin  time.Duration // what is kept when space is short; zero if all of Retain is
 	MaxBytes   int64         // zero for the whole disk
 	WitnessDir string        // empty for no witness
 	SwapAfter  time.Duration // how long a voter is dead before a spare takes its place; by default, a minute
@@ -159,7 +160,7 @@ func open(cfg Config) (*server, error) {
 	}
 	s := &server{Config: cfg, admission: newAdmission(), maxHosts: cfg.Net.MaxConnections() * 7 / 8}
 	s.core = intake.New(intake.Config{
-		Retain: cfg.Retain, Applied: s.applied, Announce: s.herald.Announce, Lapsed: cfg.Net.Lapsed, Crowded: s.canary.crowded,
+		Retain: cfg.Retain, RetainMin: cfg.RetainMin, Applied: s.applied, Announce: s.herald.Announce, Lapsed: cfg.Net.Lapsed, Crowded: s.canary.crowded,
 		Replicas: func() []string { return s.replica.Status().Replicas },
 	})
 	s.applied(0, nil)

@@ -95,6 +95,13 @@ groups:
         annotations:
           summary: At its present rate, {{ $labels.cell }} will be into its reserve within 6 hours.
           action: Run `plimsoll status`, which names any reader that pins retention. Otherwise add disk or lower --retain.
+      - alert: PlimsollRetainWillNotFit
+        expr: plimsoll_store_shortfall_bytes > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: At the last day's traffic, replica {{ $labels.instance }} needs {{ $value | humanize1024 }}B more for its --retain.
+          action: Run `plimsoll status`, which says when the disk may be full. Add disk, lower --retain, or set --retain-min.
       - alert: PlimsollReaderBehind
         # An archiver takes minutes over a busy hour.
         expr: >-

@@ -128,6 +128,18 @@ tests:
               summary: A window of c1 ended more than 4 hours ago and is sealed, and stopped has not closed it.
               action: Restart it, or see its log.
   - interval: 1m
+    input_series:
+      - {series: 'plimsoll_store_shortfall_bytes{cell="c1",instance="a"}', values: 2147483648x70}
+      - {series: 'plimsoll_store_shortfall_bytes{cell="c1",instance="b"}', values: 0x50 1000x20}
+    alert_rule_test:
+      - eval_time: 65m
+        alertname: PlimsollRetainWillNotFit
+        exp_alerts:
+          - exp_labels: {cell: c1, instance: a, severity: warning}
+            exp_annotations:
+              summary: At the last day's traffic, replica a needs 2GiB more for its --retain.
+              action: Run `plimsoll status`, which says when the disk may be full. Add disk, lower --retain, or set --retain-min.
+  - interval: 1m
     input_series: # room for five hours, and for five days
       - {series: 'plimsoll_store_room_bytes{cell="c1",instance="a"}', values: 300000-1000x60}
       - {series: 'plimsoll_store_room_bytes{cell="c2",instance="b"}', values: 7200000-1000x60}

@@ -72,6 +72,9 @@ type Life = datadir.Life
 // Unwinding is what App.Unwind returns.
 type Unwinding = upkeep.Unwinding
 
+// History is what an App knows of the age of the log.
+type History = upkeep.History
+
 // CutEntry is an entry that App.GiveUp reads.
 type CutEntry = givenup.CutEntry
 

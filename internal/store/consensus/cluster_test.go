@@ -441,6 +441,8 @@ func (n *node) Snapshot() func() []byte {
 
 func (n *node) AppliedWatermark() event.Time { return event.Time(1e15) + event.Time(n.index) }
 
+func (n *node) History(uint64, clock.Now) History { return History{} }
+
 func (n *node) Awaited() uint64 {
 	if n.awaits != nil {
 		return *n.awaits

@@ -38,6 +38,7 @@ func (c *Core) View() View {
 		Term: c.state.Term, AppliedIndex: c.given().Index, Bytes: c.dir.Log.Bytes(), Detail: c.obstacle(),
 	}}
 	v.ReadableFrom = c.upkeep.ReadableFrom()
+	v.Status.Shortfall = c.upkeep.Shortfall()
 	v.Status.ReplicaLevel, v.Status.TooOld = c.cfg.Level, c.tooOld()
 	v.Status.Spares, v.Status.LossyLinks = c.spareStatuses(), c.links.named
 	if !c.blank() {

@@ -24,8 +24,8 @@ func (r Row) compare(other Row) int {
 	return cmp.Or(bytes.Compare(r.Host, other.Host), cmp.Compare(r.Epoch, other.Epoch))
 }
 
-func (r Row) encode() []byte {
-	data := protowire.AppendBytes(nil, r.Host)
+func (r Row) appendTo(data []byte) []byte {
+	data = protowire.AppendBytes(data, r.Host)
 	data = protowire.AppendVarint(data, uint64(r.Epoch))
 	data = protowire.AppendVarint(data, uint64(r.State))
 	return protowire.AppendBytes(data, r.Detail)

@@ -55,6 +55,15 @@ func Load(data []byte) (*Table, error) {
 	return t, nil
 }
 
+// AppendRows sorts rows, and appends them in the form that Load reads.
+func AppendRows(data []byte, rows []Row) []byte {
+	slices.SortFunc(rows, Row.compare)
+	for _, r := range rows {
+		data = r.appendTo(data)
+	}
+	return data
+}
+
 // AppendTo appends the encoded rows. Equal tables give equal bytes.
 func (t *Table) AppendTo(data []byte) []byte {
 	for p := range t.pages.Ascend {
@@ -80,7 +89,7 @@ func (t *Table) Clone() *Table {
 // Add copies a row into the table, which must have no row of that host and epoch.
 func (t *Table) Add(r Row) {
 	p, at := t.seek(r)
-	encoded := r.encode()
+	encoded := r.appendTo(nil)
 	if at == 0 { // the page will have another first row, and so another place
 		t.pages.Delete(p)
 	}

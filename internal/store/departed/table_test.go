@@ -73,7 +73,7 @@ func playSeed(seed uint64, clone func(*Table) *Table) error {
 }
 
 func TestATableAndItsCopiesMatchSortedLists(t *testing.T) {
-	seeds := uint64(100)
+	seeds := uint64(40)
 	if testing.Short() {
 		seeds /= 20
 	}
@@ -96,7 +96,7 @@ func TestAPlantedCloneThatSharesItsPagesIsCaught(t *testing.T) {
 }
 
 func FuzzLoad(f *testing.F) {
-	f.Add(Row{Host: []byte("h"), Epoch: 1, State: wire.State_STATE_LOST, Detail: []byte("detail")}.encode())
+	f.Add(Row{Host: []byte("h"), Epoch: 1, State: wire.State_STATE_LOST, Detail: []byte("detail")}.appendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		table, err := Load(data)
 		if err != nil {

@@ -54,6 +54,8 @@ import (
 // Config sets up a Core.
 type Config struct {
 	Retain time.Duration
+	// RetainMin, unless it is zero, takes the place of Retain when space is short.
+	RetainMin time.Duration
 	// Reserve is the free space below which only the producers that hold the watermark may land.
 	Reserve int64
 	// Credit, if set, replaces the bytes of backlog that may be on their way or queued. AlwaysFanOut

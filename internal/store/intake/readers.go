@@ -31,6 +31,9 @@ func (c *Core) ReadersAt(now event.Time) []cell.ReaderStatus {
 	}
 	l, readers := c.applied, []cell.ReaderStatus{}
 	needed := l.KeepWithoutReaders(c.cfg.Retain)
+	if c.cfg.RetainMin > 0 && c.term != nil && c.term.room != ample {
+		needed = l.KeepWithoutReaders(c.cfg.RetainMin)
+	}
 	for _, at := range l.Readers() {
 		landed := l.LandedBy(at.Index)
 		unclosedEnd := landed.Add(draft.LossLead).Window(c.id.Window).Add(c.id.Window)

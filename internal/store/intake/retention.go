@@ -2,20 +2,35 @@ package intake
 
 import (
 	"math"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/forecast"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// Keep implements consensus.App. The time since the last entry is by the boot clock, which no wrong date can advance.
+// Keep implements consensus.App.
+func (c *Core) Keep(now clock.Now) uint64 { return c.keepFor(c.cfg.Retain, now) }
+
+// keepFor measures the time since the last entry by the boot clock, which no wrong date can advance.
 // A process that has applied none counts from when it is first asked.
-func (c *Core) Keep(now clock.Now) uint64 {
+func (c *Core) keepFor(retain time.Duration, now clock.Now) uint64 {
 	if c.appliedAt == 0 {
 		c.appliedAt = now.Boot
 	}
-	return c.applied.Keep(c.cfg.Retain - max(0, now.Boot-c.appliedAt))
+	return c.applied.Keep(retain - max(0, now.Boot-c.appliedAt))
+}
+
+// History implements consensus.App. With no registered reader nothing shows what has been billed, so no history gives way.
+func (c *Core) History(first uint64, now clock.Now) consensus.History {
+	h := consensus.History{Retain: c.cfg.Retain, RetainMin: c.cfg.RetainMin}
+	h.RecentFrom, h.RecentSpan = c.applied.Recent(first, forecast.Period)
+	if h.RetainMin > 0 && len(c.applied.Readers()) > 0 {
+		h.Essential = c.keepFor(h.RetainMin, now)
+	}
+	return h
 }
 
 // Pins implements consensus.App.

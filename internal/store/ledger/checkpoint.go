@@ -122,14 +122,25 @@ func (l *Ledger) restoreProducers(s *wire.LedgerState) (err error) {
 	if l.level == cell.FirstLevel && len(s.Departed) > 0 {
 		return errors.New("it is of level 1, and has departed producers in the form of level 2")
 	}
-	if l.departed, err = departed.Load(s.Departed); err != nil {
-		return err
-	}
+	var members []*Producer
+	var left []departed.Row // versions 1 to 3 list these among the members
 	for _, stored := range s.Producers {
 		p, err := producerOf(stored)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
+		case p.Epoch == 0:
+			return fmt.Errorf("a producer of host %q has no epoch", p.Host)
+		case p.Left():
+			left = append(left, intoRow(stored))
+		default:
+			members = append(members, p)
 		}
+	}
+	if l.departed, err = departed.Load(departed.AppendRows(s.Departed, left)); err != nil {
+		return err
+	}
+	for _, p := range members {
 		if err := l.insert(p); err != nil {
 			return err
 		}

@@ -39,6 +39,16 @@ func (l *Ledger) KeepWithoutReaders(retain time.Duration) uint64 {
 	return keep
 }
 
+// Recent returns the earliest entry, from first on, that is known to be no older than limit, and its age. The age is zero if there is none.
+func (l *Ledger) Recent(first uint64, limit time.Duration) (index uint64, age time.Duration) {
+	for _, m := range l.marks {
+		if age := l.clock.Sub(event.Time(m.Time)); m.Index >= first && age <= limit {
+			return m.Index, age
+		}
+	}
+	return first, 0
+}
+
 func (l *Ledger) mark(index uint64) {
 	now := int64(l.clock)
 	if len(l.marks) > 0 && now-l.marks[len(l.marks)-1].Time < markEvery.Microseconds() {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -33,15 +34,22 @@ func producerOf(p *wire.LedgerProducer) (*Producer, error) {
 	}, nil
 }
 
-// row encodes a producer that has left. The row's detail is a wire.LedgerProducer that repeats nothing.
+// row encodes a producer that has left.
 func (p *Producer) row() departed.Row {
 	stored := p.stored()
 	stored.Enrolled = proto.CloneOf(p.Enrolled)
+	return intoRow(stored)
+}
+
+// intoRow makes a row's detail out of stored, from which it first removes all that the row would repeat.
+func intoRow(stored *wire.LedgerProducer) departed.Row {
+	r := departed.Row{Host: []byte(stored.Enrolled.Host), Epoch: event.Epoch(stored.Enrolled.Epoch), State: stored.Standing.State}
 	stored.Enrolled.Host, stored.Enrolled.Epoch, stored.Standing.State = "", 0, 0
-	if proto.Equal(stored.Naming, stored.Enrolled.Naming) {
+	if bytes.Equal(appendMessage(nil, stored.Naming), appendMessage(nil, stored.Enrolled.Naming)) {
 		stored.Naming = nil
 	}
-	return departed.Row{Host: []byte(p.Host), Epoch: p.Epoch, State: p.State, Detail: appendMessage(nil, stored)}
+	r.Detail = appendMessage(nil, stored)
+	return r
 }
 
 func decodeRow(r departed.Row) (*Producer, error) {

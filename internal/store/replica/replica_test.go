@@ -42,6 +42,7 @@ func (f *filler) Confirmed() bool                                  { return true
 func (f *filler) Confirms([]byte) bool                             { return false }
 func (f *filler) Proves(uint64, []byte) uint64                     { return 0 }
 func (f *filler) Awaited() uint64                                  { return 0 }
+func (f *filler) History(uint64, clock.Now) consensus.History      { return consensus.History{} }
 func (f *filler) GiveUp([]byte) func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte {
 	return func(iter.Seq[consensus.CutEntry], func([]byte) bool) []byte { return nil }
 }

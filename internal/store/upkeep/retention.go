@@ -18,14 +18,16 @@ const (
 // retain drops the segments that a restart can do without, and that the cell no longer needs.
 func (k *Keeper) retain(v View) {
 	e := k.env
+	history := e.app.History(e.dir.Log.FirstIndex(), k.timeForApp(v))
+	k.shortfall = k.forecast(history)
 	var keep uint64
 	var unapplied Span
 	switch {
 	case v.Settled:
-		keep = k.needed(v)
+		keep = k.needed(v, history)
 	case v.IsLeader && v.Applied.Index >= v.Restored.Index:
 		// This leader was elected with a full disk, and can commit nothing. But its log has every committed entry.
-		keep, unapplied = k.needed(v), Span{v.Applied.Index + 1, v.Durable}
+		keep, unapplied = k.needed(v, history), Span{v.Applied.Index + 1, v.Durable}
 	}
 	// A replica that can store no entries never learns from them that retention has moved on, so it follows its leader.
 	if v.Stuck {
@@ -72,6 +74,7 @@ func (k *Keeper) dropBefore(v View, keep uint64, unapplied Span) {
 		e.chores.Warn("cannot drop old segments", err)
 		e.chores.Warn("cannot keep an earlier checkpoint", lost)
 		o.Advancing = false
+		k.drops++
 		if advanced {
 			o.Anchors[plan.toSlot] = anchor
 		}
@@ -96,17 +99,20 @@ func (s *shared) pinned(keep uint64, unapplied Span) (uint64, error) {
 }
 
 // keptByApp is the first entry that the App needs.
-func (k *Keeper) keptByApp(v View) uint64 {
+func (k *Keeper) keptByApp(v View) uint64 { return k.env.app.Keep(k.timeForApp(v)) }
+
+// timeForApp is zero while the App can tell the time by new entries.
+func (k *Keeper) timeForApp(v View) clock.Now {
 	if v.DiskFull {
-		return k.env.app.Keep(k.env.now())
+		return k.env.now()
 	}
-	return k.env.app.Keep(clock.Now{})
+	return clock.Now{}
 }
 
 // needed is the first entry that the App, or a peer that is up, still needs. Once space is short, no peer
 // holds anything back, since a peer can start from a checkpoint.
-func (k *Keeper) needed(v View) uint64 {
-	keep := k.keptByApp(v)
+func (k *Keeper) needed(v View, history History) uint64 {
+	keep := max(k.keptByApp(v), k.affordable(history))
 	if k.Short(k.Space()) {
 		return keep
 	}

@@ -9,6 +9,7 @@
 //  1. No entry is dropped before a saved checkpoint covers it, so the replica can always restart.
 //  2. A checkpoint is taken only while the log has every entry that the App has been given.
 //  3. No entry is dropped that the App needs, unless the replica can store nothing and its leader has dropped that entry.
+//     When space is short, the App needs only the entries from History.Essential on, if it gives that.
 //  4. A repair writes only entries whose index and term the log already has, so it never changes what the log says.
 //  5. Anchors hold no retention back. Entries are applied to an anchor before they are dropped.
 package upkeep
@@ -16,6 +17,7 @@ package upkeep
 import (
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -42,6 +44,8 @@ type App interface {
 	// Keep returns the first index that retention must keep. It is asked about once a second.
 	// Entries tell the time, so now is zero unless a full disk keeps new entries out.
 	Keep(now clock.Now) uint64
+	// History describes a log that begins at an index. now is as for Keep.
+	History(first uint64, now clock.Now) History
 	// Pins returns the first index that an entry would make retention keep, or math.MaxUint64. It may be called off the loop.
 	Pins(data []byte) uint64
 	// Awaited returns the first index that is yet to be read by whoever must read it, however young the earlier entries are.
@@ -150,9 +154,13 @@ type Keeper struct {
 	Origins     Origins
 
 	env *shared
+	// shortfall is the latest forecast, or nil. It is replaced and never changed.
+	shortfall *cell.Shortfall
 	// measuring and dropping are true while the chores run that measure the free space and drop segments.
 	measuring, dropping        bool
 	spaceTimer, retentionTimer chore.Timer
+	// drops counts the chores that have dropped segments. The free space shows the first measuredDrops of them.
+	drops, measuredDrops int
 }
 
 // New returns a Keeper that knows of no checkpoint, origin or damage.
@@ -183,6 +191,7 @@ func (k *Keeper) TickSpace() {
 		return
 	}
 	var free int64
+	drops := k.drops
 	e.chores.Run(&k.measuring, func() (err error) {
 		free, err = e.dir.Free()
 		return err
@@ -193,7 +202,7 @@ func (k *Keeper) TickSpace() {
 		if limit := e.replica.View().MaxBytes; limit > 0 {
 			free = min(free, limit-e.dir.Log.Bytes())
 		}
-		e.space = max(free, 0)
+		e.space, k.measuredDrops = max(free, 0), drops
 	})
 }
 

@@ -138,6 +138,8 @@ function* ofTheReplicas(parts) {
     const others = links.length > 1 ? `; ${links.length} links are lossy` : "";
     yield { text: `The link from ${links[0].from} to ${links[0].to} loses ${(100 * links[0].loss).toFixed(1)}% of its packets${others}`, tone: "warn" };
   }
+  const small = replicas.filter((r) => r.shortfall).map((r) => r.replica);
+  if (small.length > 0) yield { text: `At the last day's traffic, --retain will not fit on ${small.join(", ")}`, tone: "warn" };
   const swapped = (parts.status.fresh?.spares ?? []).filter((s) => s.stands_in_for);
   for (const s of swapped) yield { text: `The spare ${s.replica} votes in place of ${s.stands_in_for}`, tone: "warn" };
   for (const [state, group] of Map.groupBy(replicas.filter(trouble), trouble)) {

@@ -52,6 +52,7 @@ type Replica struct {
 	Level        int              `json:"level,omitzero"` // the highest that the replica understands
 	LossyLinks   []cell.LossyLink `json:"lossy_links,omitempty"`
 	LacksBBR     bool             `json:"lacks_bbr,omitzero"`
+	Shortfall    *cell.Shortfall  `json:"shortfall,omitzero"`
 }
 
 // HostCounts counts producers. Connected is of the live and the fenced.
@@ -137,7 +138,7 @@ func (r *Cell) AskReplicas(ctx context.Context, network *link.Net, client *cellc
 		}
 		// One replica may have been reached by two names.
 		if !slices.ContainsFunc(r.Replicas, func(v Replica) bool { return v.Replica == a.Replica }) {
-			r.Replicas = append(r.Replicas, Replica{a.Replica, a.Role, a.Term, a.AppliedIndex, a.Bytes, a.Detail, a.Version, levelOf(a), a.LossyLinks, a.LacksBBR})
+			r.Replicas = append(r.Replicas, Replica{a.Replica, a.Role, a.Term, a.AppliedIndex, a.Bytes, a.Detail, a.Version, levelOf(a), a.LossyLinks, a.LacksBBR, a.Shortfall})
 		}
 	}
 	for i, v := range r.Replicas {
