@@ -98,8 +98,9 @@ func Level(data []byte) int {
 	return 1
 }
 
-// version reads a block's first byte, and makes the reader bad if this release does not know that version.
-func (r *reader) version() {
+// begin reads a block's first byte, and makes the reader bad if this release does not know that version.
+func (r *reader) begin(data []byte, mostBytes int) {
+	r.Reader, r.mostBytes = varint.NewReader(data), mostBytes
 	v := r.Uint()
 	r.Check(v == level1Version || v == level2Version)
 	r.level2 = v == level2Version
@@ -126,11 +127,11 @@ func HasIDs(data []byte) bool { return !bytes.HasSuffix(data, []byte(NoIDs)) }
 // BeforeIDs returns the start of a block, which with NoIDs after it is the block without its ids.
 // It returns nil if the block is malformed. scratch is overwritten.
 func BeforeIDs(data []byte, scratch *event.Columns) []byte {
-	unread, err := decodeParts(data, scratch, leftOut)
+	found, err := decodeParts(data, scratch, leftOut, MaxBytes)
 	if err != nil {
 		return nil
 	}
-	return data[:len(data)-unread]
+	return data[:len(data)-found.unread]
 }
 
 // idMode is what decoding does with the ids.
@@ -143,31 +144,37 @@ const (
 )
 
 func decode(data []byte, c *event.Columns, ids idMode) error {
-	_, err := decodeParts(data, c, ids)
+	_, err := decodeParts(data, c, ids, MaxBytes)
 	return err
 }
 
-// decodeParts also returns the size of the ids that it has left out.
-func decodeParts(data []byte, c *event.Columns, ids idMode) (unread int, err error) {
+// sizes is what decoding learns of a block beside its events.
+type sizes struct {
+	text   int // of its shapes, decompressed
+	unread int // of the ids that were left out
+}
+
+// decodeParts refuses a block if any of its streams has over mostBytes when decompressed.
+func decodeParts(data []byte, c *event.Columns, ids idMode, mostBytes int) (found sizes, err error) {
 	c.Reset()
 	if len(data) == 0 || len(data) > MaxBytes {
-		return 0, ErrMalformed
+		return sizes{}, ErrMalformed
 	}
 	if data[0] != level1Version && data[0] != level2Version {
-		return 0, fmt.Errorf("the block has format version %d, and this release reads versions %d and %d", data[0], level1Version, level2Version)
+		return sizes{}, fmt.Errorf("the block has format version %d, and this release reads versions %d and %d", data[0], level1Version, level2Version)
 	}
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
-	r.Reader = varint.NewReader(data)
-	r.version()
+	r.begin(data, mostBytes)
 	if n := r.UpTo(event.MaxColumnEvents); n > 0 {
 		r.shapes(c, ids == leftOut)
+		found.text = r.textBytes
 		r.keys(c, n)
 		r.times(c, n)
 		r.amounts(c)
 		r.moves(c)
 		if ids == leftOut {
-			unread = len(r.Take(r.Len()))
+			found.unread = len(r.Take(r.Len()))
 		} else {
 			r.ids(&c.IDs, n, ids)
 		}
@@ -177,9 +184,9 @@ func decodeParts(data []byte, c *event.Columns, ids idMode) (unread int, err err
 	}
 	if !r.Done() {
 		c.Reset()
-		return 0, ErrMalformed
+		return sizes{}, ErrMalformed
 	}
-	return unread, nil
+	return found, nil
 }
 
 func shapeBits(shapes int) int { return bits.Len16(uint16(shapes - 1)) }

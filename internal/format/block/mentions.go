@@ -19,8 +19,7 @@ func Count(data []byte) int {
 func MayMention(data []byte, strings ...string) bool {
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
-	r.Reader = varint.NewReader(data)
-	r.version()
+	r.begin(data, MaxBytes)
 	r.Uint() // events
 	r.Uint() // shapes
 	r.skipSized()

@@ -53,16 +53,15 @@ func (p *Pieces) Part(shape *Outline, part int) []Token {
 }
 
 // Split replaces p with the pieces of a block, which may point into data. It reports false for a block
-// that has no events, a malformed layout, or shapes whose fields or text have over mostBytes.
+// that has no events, a malformed layout, or a stream of over mostBytes.
 // It checks much less than Decode does.
 func (p *Pieces) Split(data []byte, mostBytes int) bool {
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
-	r.Reader = varint.NewReader(data)
-	r.version()
+	r.begin(data, mostBytes)
 	events, shapes := r.UpTo(event.MaxColumnEvents), r.UpTo(event.MaxColumnEvents)
-	p.fields, _ = r.stream(&p.room[0], r.UpTo(mostBytes))
-	p.text, _ = r.stream(&p.room[1], r.UpTo(mostBytes))
+	p.fields = r.sized(&p.room[0])
+	p.text = r.sized(&p.room[1])
 	if r.Bad() || events == 0 || shapes == 0 || !p.splitText() || !p.splitFields(shapes) {
 		return false
 	}

@@ -134,6 +134,7 @@ func (w *writer) level2Fields(s *event.Shape) {
 func (r *reader) readText() []string {
 	const short = 16
 	packed := varint.NewReader(r.sized(&r.plane))
+	r.textBytes = packed.Len()
 	text, ends := r.text[:0], r.ends[:0]
 	for packed.Len() > 0 && r.Check(len(ends) < maxShapeBytes/16) {
 		s := packed.Take(packed.Limit(packed.Uint(), event.MaxBytes+1))

@@ -60,6 +60,8 @@ type reader struct {
 	strings             []string
 	ends                []int
 	checked             []uint8 // for each shape, a bit for each type that may have it
+	mostBytes           int     // of any stream
+	textBytes           int     // of the text that was last read
 	level2              bool    // the block has version 3
 }
 
@@ -92,7 +94,7 @@ func (w *writer) stream(data []byte) {
 // stream returns n bytes, or none if the reader is bad. Raw ones are in the block itself, and
 // others in scratch.
 func (r *reader) stream(scratch *[]byte, n int) (data []byte, raw bool) {
-	if n == 0 {
+	if n == 0 || !r.Check(n <= r.mostBytes) {
 		return nil, false
 	}
 	switch kind := r.Limit(r.Uint(), MaxBytes); kind {

@@ -16,8 +16,7 @@ const eventWeight, shapeWeight, valueWeight, meterWeight, labelWeight, amountWei
 func Weight(data []byte) int {
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
-	r.Reader = varint.NewReader(data)
-	r.version()
+	r.begin(data, MaxBytes)
 	n := r.UpTo(event.MaxColumnEvents)
 	weight, meters := r.weighShapes()
 	amounts := 0
@@ -30,7 +29,19 @@ func Weight(data []byte) int {
 		}
 	}
 	moves := r.skipNumbers(n, amounts)
-	return weight + eventWeight*n + amountWeight*amounts + moveWeight*moves + r.UpTo(MaxBytes)
+	return weight + weighEvents(n, amounts, moves, r.UpTo(MaxBytes))
+}
+
+// ViewSmall is View, and also returns the block's Weight. It fails if any of the block's streams has over
+// mostBytes when decompressed. So it takes at most about 100 times that much memory, and the caller need not weigh the block first.
+func ViewSmall(data []byte, c *event.Columns, mostBytes int) (weight int, err error) {
+	found, err := decodeParts(data, c, borrowed, mostBytes)
+	weight = shapeWeight*len(c.Shapes) + valueWeight*len(c.SizePool) + meterWeight*len(c.MeterPool) + labelWeight*len(c.LabelPool) + textGrowth*found.text
+	return weight + weighEvents(c.Len(), len(c.Amounts), len(c.Moves), len(c.IDs.Packed)), err
+}
+
+func weighEvents(events, amounts, moves, idBytes int) int {
+	return eventWeight*events + amountWeight*amounts + moveWeight*moves + idBytes
 }
 
 // weighShapes also returns how many meters each shape has, or nil if none has any.

@@ -40,19 +40,29 @@ type Limits struct {
 // Receive checks a batch from a host, and takes it over. If the batch is over the limits, Receive also returns
 // the parts that must land in its place. It may wait while other goroutines decode large blocks.
 func (c Checker) Receive(sent *wire.Batch, limits Limits) (whole *Batch, parts []*Batch, err error) {
-	whole = &Batch{Batch: sent, Earliest: event.MaxTime, Weight: block.Weight(sent.Block)}
-	if whole.Weight > lightWeight {
-		weight := min(int64(whole.Weight), maxDecodingWeight)
+	whole = &Batch{Batch: sent, Earliest: event.MaxTime}
+	if !c.checkSmall(whole) {
+		weight := min(int64(block.Weight(sent.Block)), maxDecodingWeight)
 		_ = decoding.Acquire(context.Background(), weight) // cannot fail
 		defer decoding.Release(weight)
-	}
-	if err := c.Check(whole); err != nil {
-		return whole, nil, fmt.Errorf("the batch at seq %d: %w", sent.FirstSeq, err)
+		if err := c.Check(whole); err != nil {
+			return whole, nil, fmt.Errorf("the batch at seq %d: %w", sent.FirstSeq, err)
+		}
 	}
 	if events, span := limits.forParts(whole); events < int(whole.Count) || span < whole.span() {
 		parts, err = c.split(sent, events, span)
 	}
 	return whole, parts, err
+}
+
+// checkSmall reports whether b is as small as live batches are, and has passed Check.
+func (c Checker) checkSmall(b *Batch) bool {
+	if len(b.Block) > 2*smallStreamBytes {
+		return false
+	}
+	_ = checkingSmall.Acquire(context.Background(), 1) // cannot fail
+	defer checkingSmall.Release(1)
+	return c.check(b, smallStreamBytes) == nil
 }
 
 // forParts returns the most events of b that may land together, and how far apart their windows may start.
@@ -75,16 +85,22 @@ type scratch struct {
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // decoding limits the weight of the blocks that are being checked, since thousands of hosts can each send a
-// few bytes that decode to megabytes. A block of up to lightWeight, as live blocks are, does not wait.
+// few bytes that decode to megabytes.
 var decoding = semaphore.NewWeighted(maxDecodingWeight)
 
-const maxDecodingWeight, lightWeight = 128 << 20, 32 << 10
+// checkingSmall has a slot for each small block that is being checked. Those are not weighed first, which took a fifth
+// of the time of checking, and they do not wait behind large blocks.
+var checkingSmall = semaphore.NewWeighted(64)
+
+const maxDecodingWeight, smallStreamBytes = 128 << 20, 16 << 10
 
 // mostSpans limits the parts that a block is split into for the sake of time.
 const mostSpans = 256
 
 // Check verifies that a batch's block has the events and the checksum that the batch claims, and fills in what follows from the events.
-func (c Checker) Check(b *Batch) error {
+func (c Checker) Check(b *Batch) error { return c.check(b, block.MaxBytes) }
+
+func (c Checker) check(b *Batch, mostStreamBytes int) (err error) {
 	if event.Time(b.Bound) > event.MaxTime {
 		return errors.New("its bound is after the year 9999")
 	}
@@ -97,7 +113,7 @@ func (c Checker) Check(b *Batch) error {
 	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	if err := block.View(b.Block, &s.columns); err != nil {
+	if b.Weight, err = block.ViewSmall(b.Block, &s.columns, mostStreamBytes); err != nil {
 		return err
 	}
 	if s.columns.Len() != int(b.Count) {
@@ -161,7 +177,6 @@ func (c Checker) split(whole *wire.Batch, events int, span time.Duration) (parts
 		if err := c.Check(b); err != nil {
 			return nil, err
 		}
-		b.Weight = block.Weight(b.Block)
 		b.Bound, bound = bound, min(bound, int64(b.Earliest))
 	}
 	last := parts[len(parts)-1]

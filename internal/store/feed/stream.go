@@ -286,10 +286,13 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		if err != nil {
 			return nil, err
 		}
+		newest := s.Index >= w.src.Applied()
 		if logged != nil {
 			frame.Entries = append(frame.Entries, logged)
 			found = found || !w.wanted.All() && slices.ContainsFunc(s.Landings, hasBlock)
-			weight += s.weight(w.wanted.Host)
+			if !newest { // weighing costs as much as the rest of sending, and matters only if another entry follows
+				weight += s.weight(w.wanted.Host)
+			}
 			size := len(logged.Entry)
 			if w.wanted.NoIDs && slices.ContainsFunc(s.Landings, entry.Landing.WorthCutting) {
 				toCut, size = append(toCut, logged), size/cutShrinkage
@@ -297,7 +300,8 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 			bytes, events, batches = bytes+size, events+s.to-s.from, batches+len(s.Landings)
 		}
 		w.pass(s)
-		if len(w.ahead) == 0 && (found || overdue()) {
+		st.caughtUp = newest
+		if len(w.ahead) == 0 && (found || overdue()) || newest {
 			break
 		}
 	}

@@ -194,6 +194,8 @@ var bugs = []bug{
 }
 
 var byHand = map[string]test{
+	"volumes: a subject's usual terms change": {"store/numbered", "TestP3EveryEntryComesBackWithItsEvents"},
+
 	"lines: a restart forgets that sets were given": {"biller/core", "TestP9AWakeKeepsArchivedDimensionsAcrossARestart"},
 
 	"drops: locally saved events need not land":                   {"store/intake", "TestP11AnEpochThatCarriesLocallySavedEventsIsDroppedOnlyOnceTheyHaveLanded"},
