@@ -52,7 +52,10 @@ func (l *Landing) AppendField(dst []byte) []byte {
 }
 
 // LargeEvents and LargeBytes each make a block so large that it gains too little from sharing shapes with others.
-const LargeEvents, LargeBytes = 4096, 128 << 10
+const (
+	LargeEvents = 4096
+	LargeBytes  = 128 << 10
+)
 
 // IsLarge reports whether a replica stores the landing's block as it came.
 func (l Landing) IsLarge() bool { return l.Count >= LargeEvents || len(l.Block) >= LargeBytes }

@@ -21,7 +21,7 @@ func cpuTime() time.Duration {
 }
 
 // BenchmarkForms packs the same traffic a segment at a time and into volumes. It reports the bytes and the CPU time of an event:
-// to pack it, to read it back as a biller asks for it, and for the biller to decode it. Run it with -benchtime 1x. big-cell needs 4 GB of disk.
+// to pack it, to read it back as a biller asks for it, and for the biller to decode it. Run it with -benchtime 1x. big-cell needs 4 GB of disk and several minutes.
 func BenchmarkForms(b *testing.B) {
 	for name, segments := range map[string]int{"peak": 4, "short-lives": 4, "big-cell": 60} {
 		for form, volumeBytes := range map[string]int64{"alone": 0, "volumes": math.MaxInt64} {

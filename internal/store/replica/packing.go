@@ -16,8 +16,8 @@ import (
 const (
 	packEvery      = 100 * time.Millisecond
 	packRetryAfter = 10 * time.Second
-	// A log that grows by this much between two looks is taking a backlog. Packing would gain little
-	// and delay live events, so it waits, though not for longer than packPatience.
+	// While a log takes this much backlog between two looks, packing would gain little and delay live events. So it waits,
+	// though not for longer than packPatience. Live traffic does not count, as a large cell's alone can be as much.
 	burstBytes   = 8 << 20
 	packPatience = time.Minute
 	// Meanwhile its pages are given back this many times as often, so that it needs few fresh ones.
@@ -39,7 +39,7 @@ func (r *Replica) packSegments() {
 	var packer pack.Packer
 	defer packer.Close()
 	var burstAt time.Time
-	size, caughtUp := r.Log().Bytes(), time.Now()
+	size, caughtUp := r.Log().BacklogTaken(), time.Now()
 	for pause, looks := packEvery, 1; ; {
 		for range looks {
 			if r.sleep(pause/time.Duration(looks)) != nil {
@@ -48,7 +48,7 @@ func (r *Replica) packSegments() {
 			r.Log().Uncache()
 		}
 		before := size
-		if size, looks = r.Log().Bytes(), 1; size-before > burstBytes && time.Since(caughtUp) < packPatience {
+		if size, looks = r.Log().BacklogTaken(), 1; size-before > burstBytes && time.Since(caughtUp) < packPatience {
 			pause, looks, burstAt = packEvery, burstUncaches, time.Now()
 			r.final.Store(0)
 			continue

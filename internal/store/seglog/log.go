@@ -111,6 +111,8 @@ type Log struct {
 	cached    []*segment
 	shelves   []openShelf
 	failure   error
+
+	backlogTaken int64
 }
 
 // FirstIndex is the index of the oldest entry, or LastIndex()+1 if there is none.

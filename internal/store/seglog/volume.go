@@ -259,8 +259,9 @@ func (f volumeFile) mend(d *directory) error {
 		}
 	}
 	for _, x := range append(slices.Clone(d.pages), d.parity) {
-		data, err := f.read(x)
+		_, err := f.read(x)
 		if errors.Is(err, errBadFrame) {
+			var data []byte
 			if data, err = f.restore(d, x); err == nil {
 				f.rewrite(data, x.offset)
 			}

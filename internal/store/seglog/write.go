@@ -146,6 +146,7 @@ func (l *Log) publish(s *segment, entries []Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s.backlog += backlog
+	l.backlogTaken += backlog
 	for _, e := range entries {
 		if e.Term != l.runs[len(l.runs)-1].term {
 			l.runs, l.reshaped = append(l.runs, termRun{e.Index, e.Term}), true
@@ -157,6 +158,13 @@ func (l *Log) publish(s *segment, entries []Entry) {
 	if s.bytes >= l.limit(s) {
 		l.roll()
 	}
+}
+
+// BacklogTaken returns the bytes of the entries appended since Open that Options.Backlog has picked out.
+func (l *Log) BacklogTaken() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.backlogTaken
 }
 
 // limit is the size at which s is closed. Closing takes several syncs, for which appends wait.
