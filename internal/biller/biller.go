@@ -46,6 +46,8 @@ type Config struct {
 	From event.Time
 	// ByTenant has a tenant's window closed as soon as it is final in every cell.
 	ByTenant bool
+	// History is how long after its reap a sandbox is forgotten. With 0, none is.
+	History time.Duration
 	// Memory is the bytes to stay within. Open windows that do not fit wait in files in ScratchDir,
 	// which by default is $TMPDIR or /var/tmp.
 	Memory     int64

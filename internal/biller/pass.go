@@ -208,7 +208,7 @@ func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
 			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
 				return b.reread(ctx, cell, since, filter, visit)
 			},
-			Posted: w.posted,
+			Posted: w.posted, History: b.History,
 		},
 		Billed: func(from, to event.Time) ([]core.Billed, error) {
 			return query(ctx, b, func(ctx context.Context) ([]core.Billed, error) { return b.db.Billed(ctx, from, to) })

@@ -82,6 +82,10 @@ type tallyCmd struct {
 	LostCell   []string  `help:"Give up this cell, which is destroyed and has no archive. The windows that lack its events record the loss. Repeat it for several." placeholder:"NAME"`
 	Memory     *byteSize `help:"The memory to stay within. What does not fit waits in --scratch-dir. The default is half of the machine's, and at most 80% of the cgroup's limit." placeholder:"SIZE"`
 	ScratchDir string    `help:"A directory on a disk for temporary files. The default is TMPDIR, or else /var/tmp." placeholder:"DIR"`
+	// History stops the table pages from growing, by about 90 bytes a sandbox. It is off because a forgotten sandbox can be
+	// neither adjusted nor explained. Turn it on when that table's size matters, and make it longer than any event is
+	// late. See journal/442-forgetting-ended-lives.md.
+	History time.Duration `help:"Forget sandboxes that were reaped this long ago, such as 2160h. An event that may need one is listed as unresolved. The default keeps all." placeholder:"DURATION"`
 	volatileFlags
 	metricsFlags
 	localUserFlags
@@ -95,6 +99,9 @@ func (cmd *tallyCmd) checkFlags() error {
 	}
 	if *cmd.Memory < leastMemory {
 		return usagef("--memory must be at least 64MiB")
+	}
+	if cmd.History < 0 {
+		return usagef("--history must not be negative")
 	}
 	for _, name := range cmd.AddCell {
 		if slices.Contains(cmd.DropCell, name) {
@@ -138,6 +145,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	config := biller.Config{DB: cmd.DB, From: cmd.From, ByTenant: cmd.ByTenant, Memory: int64(*cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
+	config.History = cmd.History
 	config.AddCells, config.DropCells, config.LostCells = cmd.AddCell, cmd.DropCell, cmd.LostCell
 	for _, replicas := range cmd.cells() {
 		client, err := reader.Open(reader.Options{Replicas: replicas, TLSDir: cmd.TLSDir, Insecure: cmd.Insecure})

@@ -12,10 +12,12 @@
 
 **Second fix.** The review's case still failed at times, with 52 ms an hour after two years. The name's past was not fetched. But a worker cleared all of its scratch space after every round, and one slice with the whole past had grown that for good. It now lets go of large scratch space. The case then takes 15 to 19 ms for its hour, and the hours after that take 0.4 ms, as at first.
 
-**What remains.** An event that needs the past still fetches and judges all of it: an adopt or wake of a name that is in several cells or that gives no terms, a collector's reap, or a moved event. So does each claim, once the name has been archived with a stay open. And nothing is put away behind a namesake that keeps running in another cell. That cost is linear in the name's history, and `--memory` does not count those steps. To bound it, a stand-in would have to carry each cell's resident and each host's last stay, which was not attempted.
+**Third fix.** A name whose whole history of 24 steps or more has been read stays in memory with its last few lives, also while it is reaped. It puts away only [lives that have ended](../442-forgetting-ended-lives.md), so a move, a wake or a slightly late event asks the archive nothing. That knowledge is not saved: after a restart, the first such event reads the past once more.
+
+**What remains.** A collector's reap still fetches and judges the whole past, since it cuts a stay only if its host never ran the name. So does an event that is later than the kept lives, and a move of a name whose lives have no pause between them. And nothing is put away behind a namesake that keeps running in another cell. That cost is linear in the name's history, and `--memory` does not count those steps.
 
 **What failed for moves.** An adopt from another cell was let off the past if it could only go on with a claim that came after all that is put away, and such an adopt closed the old host's stay to repeats. That matched the whole history on 500,000 generated pasts. But the test's name still asked the archive 4 times an hour. Once the claim is put away, the adopt has only a stand-in before it, which says nothing of its instance, so the next life in another cell asks again. The cost still grew with age, and the change was taken out.
 
 **Cost.** A moved event of such a name now reads the archive, where its steps used to be in memory. No format changes.
 
-**Tests.** `TestAnHourOfAReusedNameCostsTheSameAtAnyAge`, `TestP9BygonesChangeNoLaterCharge`, `TestP9BillsAreThoseOfTheNaiveRules/reuses` and `TestALargeRoundLeavesNoScratchSpaceToClear`. `TestAReusedNameThatMovesCostsMoreWithAge` shows what remains.
+**Tests.** `TestAnHourOfAReusedNameCostsTheSameAtAnyAge`, `TestP9BygonesChangeNoLaterCharge`, `TestP9BillsAreThoseOfTheNaiveRules/reuses` and `TestALargeRoundLeavesNoScratchSpaceToClear`. The third fix has `TestBug67AReusedNameThatMovesOrSleepsCostsTheSameAtAnyAge` and `TestP9BillsOfMuchReusedNamesAreThoseOfTheNaiveRules`. `TestAReusedNameThatIsCollectedCostsMoreWithAge` shows what remains.

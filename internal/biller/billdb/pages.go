@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
 func pageTable(pages []history.Page) *table {
@@ -82,6 +83,9 @@ func (db *DB) Explain(ctx context.Context, options billing.Options, tenant strin
 		}
 		if from < last.Since && last.UpgradedCells > 0 {
 			return fmt.Errorf("%w from before it was upgraded; give --from %v or later", ErrNoHistory, last.Since)
+		}
+		if f := last.Forgetting; f.Forgot && from < f.Done {
+			return fmt.Errorf("%w from the time that `tally --history` has forgotten; give --from %v or later", ErrNoHistory, core.Ceiling(f.Done, options.Window))
 		}
 		options.Pages = pageStore{ctx, db, tx}
 		stays, err = billing.Explain(options, last.State, tenant, max(from, last.Since), to)

@@ -57,6 +57,8 @@ type Options struct {
 	TrailBytes int64
 	// MaxDormant is the most sandboxes to keep in memory that neither run nor have been reaped.
 	MaxDormant int
+	// History is how long after its reap a sandbox is forgotten. With 0, none is.
+	History time.Duration
 
 	// Pages holds the archive and the saved states.
 	Pages history.Store

@@ -61,9 +61,23 @@ func costOfAge(t *testing.T, a *agedBook, days int) error {
 	return nil
 }
 
-func TestAReusedNameThatMovesCostsMoreWithAge(t *testing.T) {
+func TestBug67AReusedNameThatMovesOrSleepsCostsTheSameAtAnyAge(t *testing.T) {
 	testkit.Slow(t)
-	testkit.KnownBug(t, 67, costOfAge(t, newAgedBook(2, func(minute int, emit func(int, int, event.Type)) {
-		emit(min(minute%3, 1), 0, []event.Type{event.Claim, event.Adopt, event.Reap}[minute%3])
+	for name, script := range map[string]minuteScript{
+		"it moves between cells": func(minute int, emit func(int, int, event.Type)) {
+			emit(min(minute%3, 1), 0, []event.Type{event.Claim, event.Adopt, event.Reap}[minute%3])
+		},
+		"it wakes in another cell, with no terms": func(minute int, emit func(int, int, event.Type)) {
+			emit(minute%4/2, minute/4%333, []event.Type{event.Claim, event.Hibernate, event.Wake, event.Reap}[minute%4])
+		},
+	} {
+		t.Run(name, func(t *testing.T) { testkit.Check(t, costOfAge(t, newAgedBook(2, script), 3)) })
+	}
+}
+
+func TestAReusedNameThatIsCollectedCostsMoreWithAge(t *testing.T) {
+	testkit.Slow(t)
+	testkit.KnownBug(t, 67, costOfAge(t, newAgedBook(1, func(minute int, emit func(int, int, event.Type)) {
+		emit(0, minute%3/2, []event.Type{event.Claim, event.Hibernate, event.Reap}[minute%3])
 	}), 3))
 }

@@ -120,8 +120,7 @@ func (w *worker) rebill(sb *state.Sandbox, old []rules.Step, arrivals []fold.Arr
 	}
 	after := w.after.Bill(w.steps)
 	early = early || len(arrivals) > 0 && after.Altered < sb.Horizon
-	hasPast := !sb.Whole || len(sb.Older()) > 0
-	if hasPast && (early || after.NeedsPast || w.lacksBeginning(arrivals, after) || after.MayRepeat && w.shard.MayBeAbandoned(&sb.Key)) {
+	if hasPutAway(sb) && (early || w.needsPast(sb, after) || w.lacksBeginning(arrivals, after)) {
 		return past
 	}
 	for len(after.Inexact) > 0 && w.splitArrivals(arrivals, after.Inexact) {
@@ -176,6 +175,7 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 	if w.lacksBeginning(arrivals, after) {
 		w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
 	}
+	w.doubtForgotten(sb, arrivals)
 	w.doubtTerms(sb, arrivals, after)
 	waits := w.doubtCuts(sb, arrivals, after)
 	w.countCollected(sb, before, -1)
@@ -221,6 +221,9 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 		sb.Phase = state.Tangled
 	}
 	name := nameOf(sb, arrivals)
+	if w.keepLastLives(sb, name) {
+		return true
+	}
 	if sb.Phase == state.Reaped && sb.Rests() <= w.End {
 		w.retire(sb, name, w.steps)
 		return false

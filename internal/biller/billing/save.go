@@ -23,6 +23,10 @@ type State struct {
 	Runs []history.Run `json:"runs"`
 	// Merging is a file that was being written, or 0.
 	Merging int64 `json:"merging,omitzero"`
+	// Sifting is an earlier saved Book that the merge was reading, or 0.
+	Sifting int64 `json:"sifting,omitzero"`
+	// Forgetting says which ended lives the Runs may lack.
+	Forgetting state.Forgetting `json:"forgetting,omitzero"`
 	// Ledger is the file of the open window's further sizes, meters and lines, or 0 if it has none.
 	Ledger int64 `json:"ledger,omitzero"`
 	// SetsGiven has the rules.SetBits that any event so far has given.
@@ -55,6 +59,9 @@ func (s *State) Files() []int64 {
 	if s.Ledger != 0 {
 		files = append(files, s.Ledger)
 	}
+	if s.Sifting != 0 {
+		files = append(files, s.Sifting)
+	}
 	for _, run := range s.Runs {
 		files = append(files, run.File)
 	}
@@ -68,6 +75,8 @@ func (b *Book) Save() (saved State, written int64, err error) {
 	if err != nil {
 		return State{}, 0, err
 	}
+	b.store.RaiseHorizon(b.AsOf, b.History)
+	b.Sifting, b.Forgetting = b.store.Sifting, b.store.Forgetting
 	b.File, written, err = b.store.Save(b.appendTotals(nil))
 	b.Runs, b.Merging = b.store.Runs, b.store.Merging
 	return b.State, written + ledgerBytes, errors.Join(err, b.Sets.Err())
@@ -91,7 +100,7 @@ func (b *Book) Load(saved State) error {
 		b.Edition = edition
 	}
 	b.reached.Store(int64(b.AsOf))
-	b.store.Runs = saved.Runs
+	b.store.Runs, b.store.Forgetting = saved.Runs, saved.Forgetting
 	if saved.Ledger != 0 {
 		if err := b.totals.ledger.Load(b.Pages, saved.Ledger, b.Names); err != nil {
 			return err

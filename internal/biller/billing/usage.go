@@ -120,4 +120,5 @@ const (
 	Guessed       Reason = "guessed"        // the time rests on an estimate of a clock's error
 	MaybeBilled   Reason = "maybe_billed"   // a meter may have been billed before its cell was recovered
 	Collected     Reason = "collected"      // a stop by a host with no retained take has cut a stay
+	Forgotten     Reason = "forgotten"      // it may depend on a sandbox that Options.History has had forgotten
 )

@@ -189,7 +189,7 @@ func (b *Book) recall(r *round, byShard [][]*visitor) error {
 func (v *visitor) takeOlder(b *Book) {
 	recent := slices.DeleteFunc(v.steps, func(s rules.Step) bool { return s.Flags&rules.StandIn != 0 })
 	v.steps, _ = b.store.DecodeSteps(recent, v.Older())
-	v.Text = v.Text[:v.NameBytes]
+	v.Text, v.Ended = v.Text[:v.NameBytes], false
 }
 
 // unjoin keeps the visitor's arrivals from being joined to its steps, and reports whether any may have been.

@@ -13,14 +13,24 @@ import (
 // cells or follow each other with no pause. Now and then one goes wrong, or comes back. It reaches
 // the lives that are put away while others run.
 func GenerateReuses(seed uint64) History {
+	return generateNames(seed, 100*time.Second, (*History).reuse)
+}
+
+// GenerateJourneys makes a history of names whose lives follow each other, and move and sleep in up to three cells.
+// Now and then an event is stray, lost or late. It reaches the ended lives that are left unread, or forgotten.
+func GenerateJourneys(seed uint64) History {
+	return generateNames(seed, 200*time.Second, (*History).journey)
+}
+
+func generateNames(seed uint64, length time.Duration, add func(h *History, r *rand.Rand, name string)) History {
 	r := rand.New(rand.NewPCG(seed, 11))
-	h := History{Cells: 1 + r.IntN(3), Window: pick(r, 2*time.Second, 10*time.Second), End: Start.Add(100 * time.Second)}
+	h := History{Cells: 1 + r.IntN(3), Window: pick(r, 2*time.Second, 10*time.Second), End: Start.Add(length)}
 	h.Journals = make([]Journal, 3*h.Cells)
 	for i := range h.Journals {
 		h.Journals[i] = Journal{Cell: i / 3, Producer: event.Producer{Host: fmt.Sprint("h", i%3), Epoch: 1}}
 	}
 	for n := range 1 + r.IntN(8) {
-		h.reuse(r, fmt.Sprint("sb", n))
+		add(&h, r, fmt.Sprint("sb", n))
 	}
 	for i := range h.Journals {
 		j := &h.Journals[i]
@@ -30,11 +40,10 @@ func GenerateReuses(seed uint64) History {
 	return h
 }
 
-func (h *History) reuse(r *rand.Rand, name string) {
-	trouble := pick(r, 6, 20, 60)
-	wait := func() event.Time { return pick[event.Time](r, 0, 100_000, 700_000, 1e6, 2e6, 3e6, 5e6) }
-	say := func(host int, kind event.Type, at event.Time) {
-		e := event.Event{Type: kind, Tenant: "t", Sandbox: name, Time: at}
+// speaker returns a function that adds an event of a name. The lower trouble is, the more of those are late.
+func (h *History) speaker(r *rand.Rand, tenant, name string, trouble int) func(host int, kind event.Type, at event.Time) {
+	return func(host int, kind event.Type, at event.Time) {
+		e := event.Event{Type: kind, Tenant: tenant, Sandbox: name, Time: at}
 		if kind == event.Claim || r.IntN(2) == 0 {
 			e.Values = []event.Value{
 				{Name: event.LeaseMS, Amount: pick[int64](r, 2000, 6000, 6000, 20_000)}, {Name: event.MemoryMiB, Amount: 8}, {Name: event.VCPUMilli, Amount: 1 + r.Int64N(4)},
@@ -47,6 +56,12 @@ func (h *History) reuse(r *rand.Rand, name string) {
 			h.Journals[host].Events = append(h.Journals[host].Events, e)
 		}
 	}
+}
+
+func (h *History) reuse(r *rand.Rand, name string) {
+	trouble := pick(r, 6, 20, 60)
+	wait := func() event.Time { return pick[event.Time](r, 0, 100_000, 700_000, 1e6, 2e6, 3e6, 5e6) }
+	say := h.speaker(r, "t", name, trouble)
 	free := slices.Repeat([]event.Time{Start}, h.Cells)
 	for slices.Min(free) < h.End {
 		cell := slices.Index(free, slices.Min(free))
@@ -63,5 +78,38 @@ func (h *History) reuse(r *rand.Rand, name string) {
 			other := pick(r, host, 3*cell+r.IntN(3), r.IntN(len(h.Journals)))
 			say(other, pick(r, event.Adopt, event.Adopt, event.Wake, event.Wake, event.Claim, event.Renew, event.Reap), now+wait()*pick[event.Time](r, 1, 4))
 		}
+	}
+}
+
+// journey adds a name that has a tenant to itself.
+func (h *History) journey(r *rand.Rand, name string) {
+	trouble, now := pick(r, 2, 8, 1000), Start
+	speak := h.speaker(r, name, name, trouble)
+	say := func(host int, kind event.Type) {
+		now += pick[event.Time](r, 100_000, 700_000, 2e6, 2e6, 3e6, 5e6)
+		if r.IntN(8*trouble) == 0 {
+			host, kind = r.IntN(len(h.Journals)), pick(r, event.Claim, event.Renew, event.Hibernate, event.Wake, event.Adopt, event.Reap)
+		}
+		speak(host, kind, now)
+	}
+	for now < h.End {
+		host := r.IntN(len(h.Journals))
+		say(host, event.Claim)
+		for range r.IntN(3) {
+			next := (host + 1 + r.IntN(len(h.Journals)-1)) % len(h.Journals)
+			switch r.IntN(3) {
+			case 0:
+				say(host, event.Renew)
+				continue
+			case 1:
+				say(host, event.Hibernate)
+				say(next, event.Wake)
+			default:
+				say(next, event.Adopt)
+				say(host, event.Reap)
+			}
+			host = next
+		}
+		say(host, event.Reap)
 	}
 }

@@ -81,11 +81,15 @@ func inOrder(store Store, runs []Run, first, last int64, visit func(locator int6
 
 // EachLocator visits the bodies of each locator's records together, from one locator to another.
 func EachLocator(store Store, runs []Run, first, last int64, visit func(bodies [][]byte) error) error {
+	return eachGroup(store, runs, first, last, func(_ int64, bodies [][]byte) error { return visit(bodies) })
+}
+
+func eachGroup(store Store, runs []Run, first, last int64, visit func(locator int64, bodies [][]byte) error) error {
 	var bodies [][]byte
 	at := first
 	err := inOrder(store, runs, first, last, func(locator int64, record []byte) (err error) {
 		if locator != at && len(bodies) > 0 {
-			err, bodies = visit(bodies), bodies[:0]
+			err, bodies = visit(at, bodies), bodies[:0]
 		}
 		_, body, _ := cutRecord(record)
 		at, bodies = locator, append(bodies, body)
@@ -94,13 +98,33 @@ func EachLocator(store Store, runs []Run, first, last int64, visit func(bodies [
 	if err != nil || len(bodies) == 0 {
 		return err
 	}
-	return visit(bodies)
+	return visit(at, bodies)
 }
 
 // Merge writes the records of some runs as one.
 func Merge(store Store, file int64, runs []Run) (Run, error) {
+	return writeInOrder(store, file, func(add Visit) error { return inOrder(store, runs, 0, End, add) })
+}
+
+// Sift is Merge, but a function replaces the bodies of each locator's records with those that are to be kept.
+func Sift(store Store, file int64, runs []Run, keep func(bodies [][]byte) ([][]byte, error)) (Run, error) {
+	var record []byte
+	return writeInOrder(store, file, func(add Visit) error {
+		return eachGroup(store, runs, 0, End, func(locator int64, bodies [][]byte) error {
+			kept, err := keep(bodies)
+			for i := 0; i < len(kept) && err == nil; i++ {
+				record = AppendRecord(record[:0], locator, kept[i])
+				err = add(locator, record)
+			}
+			return err
+		})
+	})
+}
+
+// writeInOrder makes a run of the whole records that a function adds, in order of locator.
+func writeInOrder(store Store, file int64, fill func(add Visit) error) (Run, error) {
 	merged, out := Run{File: file}, pager{file: file}
-	err := inOrder(store, runs, 0, End, func(locator int64, record []byte) (err error) {
+	err := fill(func(locator int64, record []byte) (err error) {
 		if out.add(locator, record); len(out.pages) >= pagesAhead {
 			err, out.pages = merged.put(store, out.pages), nil
 		}

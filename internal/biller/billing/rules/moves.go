@@ -81,7 +81,7 @@ func (j *Judge) swapped(stay, from *Stay) bool {
 	case from.Kind != event.Adopt:
 		return false
 	}
-	j.NeedsPast = true // either host may have left a stay open
+	j.needLives() // either host may have left a stay open
 	if stay.follows != none && j.takesNext(from.first, stay, j.Stays[stay.follows].first) {
 		return true // no host takes a sandbox from itself
 	}
@@ -93,7 +93,7 @@ func (j *Judge) aborts(stay *Stay, move int32) bool {
 	if j.Former || stay.Kind != event.Adopt || j.points[move].kind != event.Adopt || move > stay.first {
 		return false
 	}
-	j.NeedsPast = true // its host may have left a stay open
+	j.needLives() // its host may have left a stay open
 	return stay.follows != none && j.takesNext(move, stay, j.Stays[stay.follows].first)
 }
 
@@ -175,7 +175,7 @@ func (j *Judge) hadEarlierLife(adopt *point) bool {
 			return j.leftFor(adopt, earlier)
 		}
 	}
-	j.NeedsPast = true
+	j.needLives()
 	return false
 }
 

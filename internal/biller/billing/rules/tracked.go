@@ -80,6 +80,7 @@ func (j *Judge) restate() {
 		rest = rest[n:]
 		if slices.ContainsFunc(own, (*point).tracked) {
 			j.askForPast(own)
+			j.askForLives(own)
 			j.doubtInterleaved(own)
 			j.weigh(j.dropMistaken(j.applyHolds(own)))
 		}
@@ -146,8 +147,9 @@ func (j *Judge) applyHolds(own []*point) []*point {
 		case p.kind == event.Note:
 			p.leftOut = true
 			h, known := j.changes[name]
-			j.NeedsPast = j.NeedsPast || !known
-			if known {
+			if !known {
+				j.needLives()
+			} else {
 				j.changes[name] = hold{from: h.from, to: j.extendHold(own[h.from], own[:i], h.to+1) - 1}
 			}
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
-// No step is ever forgotten. Those of a sandbox that has ended, and the older ones of a sandbox that
+// Only forget.go drops steps. Those of a sandbox that has ended, and the older ones of a sandbox that
 // has many, become a record in the archive. A name's history is the steps of all its records, and
 // those in memory. The archive is read only for a sandbox whose bill may depend on its past, so most
 // records are written once and never looked at. Numbers are varints, and a text is a length and bytes.
@@ -145,21 +145,32 @@ type Merge struct {
 	file   int64
 	runs   []history.Run
 	merged history.Run
+	sieve  *sieve // nil unless the merge forgets
 }
 
 // PlanMerge returns a merge that is worth doing, or nil. There is one at a time, until FinishMerge.
 // It will reach the Book's Pages through the given store.
 func (st *Store) PlanMerge(pages history.Store) *Merge {
-	runs := history.Mergeable(st.Runs)
-	if runs == nil || st.Merging != 0 {
+	if st.Merging != 0 {
+		return nil
+	}
+	runs, sieve := history.Mergeable(st.Runs), st.planForgetting(pages)
+	if sieve != nil {
+		runs, st.Sifting = st.Runs, sieve.checkpoint
+	}
+	if runs == nil {
 		return nil
 	}
 	st.Merging = st.NewFile()
-	return &Merge{pages: pages, file: st.Merging, runs: runs}
+	return &Merge{pages: pages, file: st.Merging, runs: runs, sieve: sieve}
 }
 
 // Run does the merge. It may overlap with the Book's methods.
 func (m *Merge) Run() (err error) {
+	if m.sieve != nil {
+		m.merged, err = m.sieve.merge(m.file, m.runs)
+		return err
+	}
 	m.merged, err = history.Merge(m.pages, m.file, m.runs)
 	return err
 }
@@ -168,5 +179,9 @@ func (m *Merge) Run() (err error) {
 func (st *Store) FinishMerge(m *Merge) {
 	kept := slices.DeleteFunc(slices.Clone(st.Runs), func(r history.Run) bool { return slices.Contains(m.runs, r) })
 	st.Runs = append(kept, m.merged)
-	st.Merging = 0
+	st.Merging, st.Sifting = 0, 0
+	if m.sieve != nil {
+		st.Forgetting.Done = m.sieve.horizon
+		st.Forgetting.Forgot = st.Forgetting.Forgot || m.sieve.forgot
+	}
 }

@@ -44,7 +44,7 @@ func (sb *Sandbox) pack(dst []byte) []byte {
 	dst = append(append(dst, 0, 0, 0, 0), sb.Key[:]...)
 	dst = binary.LittleEndian.AppendUint32(dst, sb.Tenant)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(sb.Last))
-	dst = append(dst, bit(sb.Whole)|bit(sb.Claimed)<<1|bit(sb.Open)<<2|byte(sb.Phase)<<3, sb.Terms.Given)
+	dst = append(dst, bit(sb.Whole)|bit(sb.Claimed)<<1|bit(sb.Open)<<2|bit(sb.Ended)<<3|byte(sb.Phase)<<4, sb.Terms.Given)
 	terms := &sb.Terms
 	for _, n := range [...]int64{
 		int64(sb.Settled - sb.Last), int64(sb.Due), int64(terms.Lease), terms.Size[rules.VCPU], terms.Size[rules.Memory],
@@ -73,7 +73,8 @@ func (sb *Sandbox) unpackHead(record []byte) varint.Reader {
 	sb.Key = ident.Key(record[keyAt:])
 	sb.Tenant = binary.LittleEndian.Uint32(record[tenantAt:])
 	sb.Last = event.Time(binary.LittleEndian.Uint64(record[lastAt:]))
-	sb.Whole, sb.Claimed, sb.Open, sb.Phase = flags&1 != 0, flags&2 != 0, flags&4 != 0, Phase(flags>>3)
+	sb.Whole, sb.Claimed, sb.Open, sb.Ended = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	sb.Phase = Phase(flags >> 4)
 	sb.Settled = sb.Last + event.Time(r.Int())
 	sb.Due = event.Time(r.Int())
 	terms.Given, terms.Lease = record[givenAt], event.Time(r.Int())

@@ -35,6 +35,7 @@ func (st *Store) Save(totals []byte) (file, written int64, err error) {
 		return 0, 0, err
 	}
 	file = st.NewFile()
+	st.lastSaved = file
 	var bounds []int // the last part of each page
 	bytes := 0
 	for part := range totalsPart {

@@ -38,6 +38,8 @@ type Sandbox struct {
 	Whole     bool // whether the archive has none of its steps that it lacks
 	Claimed   bool // whether a claim has been seen, so that no size is missing for want of history
 	Open      bool // whether a host has a stay that it has not ended
+	// Ended says that all the steps that are put away are rules.Lives. No checkpoint or scratch file keeps it.
+	Ended bool
 
 	Settled event.Time  // nothing of it is charged or counted from here on, without new steps
 	Last    event.Time  // the place of its last event

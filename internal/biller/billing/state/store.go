@@ -20,6 +20,11 @@ type Store struct {
 	// Runs is the archive. The list is replaced and never changed, so a checkpoint may share it.
 	Runs []history.Run
 
+	Forgetting Forgetting
+	Sifting    int64 // the saved Book that a Merge is reading, or 0
+	lastSaved  int64 // the file of this Store's last Save
+	mayForget  bool  // whether this biller's own setting allows the horizon
+
 	nextFile int64
 	Merging  int64        // the file that a Merge is writing, or 0
 	held     atomic.Int64 // the bytes of the sandboxes in memory

@@ -26,19 +26,13 @@ func (st *Store) HistoryOf(file int64, tenant string, upgradedCells int) (map[id
 		all.Name = cmp.Or(all.Name, r.Name)
 		all.Steps = append(all.Steps, slices.DeleteFunc(r.Steps, func(s rules.Step) bool { return s.Flags&skip != 0 })...)
 	}
-	err := st.eachPart(file, func(part int, r *varint.Reader) error {
-		if part == totalsPart {
-			r.Take(r.Len())
-			return nil
+	err := st.eachSaved(file, func(sb *Sandbox, owner string) bool {
+		if owner != tenant {
+			return true
 		}
-		st.readShard(r, func(sb *Sandbox, owner string) {
-			if owner == tenant {
-				steps, ok := st.DecodeSteps(sb.AppendSteps(nil), sb.Older())
-				r.Check(ok)
-				add(Record{Key: sb.Key, Name: strings.Clone(sb.Name()), Steps: steps}, Unarchivable)
-			}
-		})
-		return nil
+		steps, ok := st.DecodeSteps(sb.AppendSteps(nil), sb.Older())
+		add(Record{Key: sb.Key, Name: strings.Clone(sb.Name()), Steps: steps}, Unarchivable)
+		return ok
 	})
 	visit := func(_ int64, body []byte) error {
 		if owner := varint.NewReader(body); ident.Borrow(owner.Sized()) != tenant {
@@ -77,5 +71,18 @@ func (st *Store) addReleased(tenant string, upgradedCells int, found map[ident.K
 			return nil
 		}
 		return visit(locator, body)
+	})
+}
+
+// eachSaved gives each sandbox of a saved Book to a function, which reports whether that sandbox is well formed.
+// Calls overlap if the Pool has several workers.
+func (st *Store) eachSaved(file int64, visit func(sb *Sandbox, tenant string) bool) error {
+	return st.eachPart(file, func(part int, r *varint.Reader) error {
+		if part == totalsPart {
+			r.Take(r.Len())
+			return nil
+		}
+		st.readShard(r, func(sb *Sandbox, tenant string) { r.Check(visit(sb, tenant)) })
+		return nil
 	})
 }
