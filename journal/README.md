@@ -107,6 +107,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [172](172-grants.md): Hosts hold grants, so an absence delays only their tenants.
 - [173](173-grants-after-a-recovery.md): Grants after a recovery.
 - [176](176-a-window-for-each-tenant.md): The biller closes a window in parts, by tenant.
+- [442](442-forgetting-ended-lives.md): `tally --history` forgets lives that have ended, and lists the events that may need them.
 - [177](177-telling-readers-who-is-final.md): Pages say which tenants are final.
 
 ## Consensus and the log

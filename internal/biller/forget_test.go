@@ -1,6 +1,7 @@
 package biller
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -18,10 +19,10 @@ import (
 var churned = flag.Int("churn", 300, "how many sandboxes a minute the tests of --history have")
 
 // churn has sandboxes that each live half a minute, for 20 minutes. One more sandbox sleeps from the first minute to the last.
-func churn(perMinute int) billingtest.History {
-	h := billingtest.Parse("a 1 claim lease=60 size=3; a 5 hibernate; a 1150 wake; a 1160 reap", time.Minute)
-	h.End = minute(20)
-	journal := billingtest.Journal{Producer: event.Producer{Host: "h", Epoch: 1}}
+// One host has them all, and any further events, so that the watermark rises a window at a time.
+func churn(perMinute int, further ...event.Event) billingtest.History {
+	journal := billingtest.Parse("a 1 claim lease=60 size=3; a 5 hibernate; a 1150 wake; a 1160 reap", time.Minute).Journals[0]
+	journal.Events = append(journal.Events, further...)
 	for half := range 40 {
 		e := event.Event{Type: []event.Type{event.Claim, event.Reap}[half%2], Tenant: "t", Time: minute(0).Add(time.Duration(half) * 30 * time.Second)}
 		for i := range perMinute {
@@ -29,8 +30,8 @@ func churn(perMinute int) billingtest.History {
 			journal.Events = append(journal.Events, e)
 		}
 	}
-	h.Journals = append(h.Journals, journal)
-	return h
+	slices.SortStableFunc(journal.Events, func(a, b event.Event) int { return cmp.Compare(a.Time, b.Time) })
+	return billingtest.History{Cells: 1, Window: time.Minute, End: minute(20), Journals: []billingtest.Journal{journal}}
 }
 
 // archivedBytes waits for a checkpoint that has reached a time, and returns the size of its archive.
@@ -84,17 +85,17 @@ func TestHistoryStopsTheArchiveFromGrowing(t *testing.T) {
 
 func TestP9AnEventOfAForgottenSandboxIsUnresolvedByAStandbyWithoutTheFlag(t *testing.T) {
 	testkit.Slow(t)
-	h := churn(10)
-	h.Journals = append(h.Journals, billingtest.Journal{Producer: event.Producer{Host: "late", Epoch: 1}, Events: []event.Event{
-		{Type: event.Claim, Tenant: "t", Sandbox: "0-0", Time: minute(16), ReportedTime: minute(0) + 5e6},
-		{Type: event.Wake, Tenant: "t", Sandbox: "0-1", Time: minute(19)},
-		{Type: event.Claim, Tenant: "t", Sandbox: "0-2", Time: minute(19)}, // a new life needs no earlier one
-	}})
+	h := churn(10,
+		event.Event{Type: event.Claim, Tenant: "t", Sandbox: "0-0", Time: minute(16), ReportedTime: minute(0) + 5e6},
+		event.Event{Type: event.Wake, Tenant: "t", Sandbox: "0-1", Time: minute(19)},
+		event.Event{Type: event.Claim, Tenant: "t", Sandbox: "0-2", Time: minute(19)}, // a new life needs no earlier one
+	)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		dsn := fresh()
 		leader := startMember(t, Config{DB: dsn, History: 2 * time.Minute}, h, minute(0))
 		for n := 1; n <= 12; n++ {
 			leader.allow(minute(n))
+			leader.await(t, minute(n))
 			archivedBytes(t, dsn, minute(n))
 		}
 		standby := startMember(t, Config{DB: dsn, deference: time.Hour}, h, h.End)

@@ -1,0 +1,37 @@
+# 442: Forgetting lives that have ended
+
+## The problem
+
+With 22 million short-lived sandboxes, the table `pages` reached 1,875 MiB, and nothing pruned it. But the rules judge all the events of a name, so dropping any step can change a later bill.
+
+## The decision
+
+`rules.FindLives` finds a name's first steps that make up *ended lives*: every cell's resident is reaped, no claim can repeat a stay, and a claim comes next, at least two seconds later. `Verdict.NeedsLives` says when such steps could still matter. It is much narrower than `NeedsPast`, which is set by every move between cells and every reboot.
+
+`tally --history D` forgets ended lives in two steps.
+
+1. A checkpoint raises a horizon. From then on, an event that is placed before the horizon is listed as `forgotten`.
+2. A background merge of all runs leaves out the lives that ended before the horizon. From then on, a sandbox whose remembered steps set `NeedsLives` is listed too.
+
+The merge reads the unarchived steps from a checkpoint, so it takes no time from the stage that closes windows. The horizon is saved with the list of runs. So a standby, a rewind or a biller without the flag always has the horizon that fits its runs.
+
+The horizon rises by at least D/4. A sandbox is then kept for up to 1.25 D, and its record is rewritten about five times.
+
+## Options that were not built
+
+- **A filter of forgotten names** would spare the entries of names that were never used before. It either grows for ever or fills up.
+- **Dropping records by age** would lose the claim of a sandbox that sleeps or runs for longer than D.
+- **Forgetting in ordinary merges** sees only some of a name's runs, and reaches the oldest run too seldom.
+
+## What failed
+
+`TestP9EndedLivesChangeNoLaterCharge` charges random futures with and without the ended lives. The first definition differed in 314 of 100,000 pasts, and the second in about 75 of 200,000. The present one differs in none of 200,000.
+
+- A reap by a host that once ran the name does not count as reaping a sleeper, so a later wake in that cell still found the sleeper.
+- A very late stop of a stay that was left open changed which instance an earlier adopt took. Such a life is now kept, unless it was in one cell, and the open stay began with no adopt and raced no take.
+
+## Limits
+
+A life is kept if a tracked host left it without a stop, since that host's next boot refunds a lease. The name's later lives are then kept too.
+
+A change of boot lists a sandbox only if its events show a second epoch, an empty boot or a disorder. That assumes that one journal does not go back to an earlier boot in any other way.
