@@ -42,7 +42,7 @@ func forgetful(t *testing.T, seed uint64, planted func(*billing.Book)) *trial {
 	x.faults, x.config.History = 0.3, time.Duration(1+x.r.IntN(20))*time.Second
 	x.config.MaxDormant *= x.r.IntN(2)
 	x.started = func(b *billing.Book) {
-		b.History *= []time.Duration{0, 1, 1, 1, 5}[x.r.IntN(5)]
+		b.History = []time.Duration{0, b.History, b.History, b.History, 5 * b.History}[x.r.IntN(5)]
 		planted(b)
 	}
 	if seed%3 == 0 {

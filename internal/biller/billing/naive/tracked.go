@@ -143,7 +143,7 @@ func nextFact(own []*Event, at int) int {
 }
 
 func (e *Event) savedBefore(f *Event) bool {
-	return e.Producer.Epoch < f.Producer.Epoch || e.Producer.Epoch == f.Producer.Epoch && e.Seq < f.Seq
+	return e.Epoch < f.Epoch || e.Epoch == f.Epoch && e.Seq < f.Seq
 }
 
 // mistaken reports whether one of a host's events is a sign that a tracker gave because it took a later run's resize for this run's.

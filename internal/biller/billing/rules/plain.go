@@ -18,7 +18,7 @@ func (j *Judge) billPlain(steps []Step) bool {
 	var terms Terms
 	open := false
 	j.NeedsPast, j.MayRepeat = !IsTake(steps[0].Kind), steps[0].Kind == event.Claim || tracked
-	j.NeedsLives = steps[0].Kind != event.Claim && steps[0].Flags&StandIn == 0
+	j.NeedsLives = steps[0].Kind != event.Claim
 	for i := range steps {
 		s := &steps[i]
 		switch {
