@@ -186,7 +186,8 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 		end := landed.Epochs[epoch]
 		after := max(j.recalled.Epochs[epoch], min(j.reachedIn(epoch), landed.Alike[epoch]))
 		lacked := runs.Between(min(after, end), end).Without(landed.Known[epoch])
-		if len(lacked) > 0 {
+		own := runs.Between(0, min(j.state.leftAt(epoch), landed.Alike[epoch]))
+		if len(lacked.Without(own)) > 0 {
 			j.recalled.OtherFound = r.began
 		}
 		if epoch == j.state.Epoch {
@@ -241,6 +242,19 @@ func (j *Journal) reachedIn(epoch event.Epoch) event.Seq {
 	}
 	if view := j.ViewOf(epoch); view != nil {
 		return view.reached
+	}
+	return 0
+}
+
+// leftAt is the last event that the journal saved in an earlier epoch and did not carry into the next, or zero.
+// That is further than reachedIn if the journal learnt only from its last welcome there that some events had landed.
+func (s State) leftAt(epoch event.Epoch) event.Seq {
+	next := s.Enrolment
+	for _, p := range slices.Backward(s.Past) {
+		if p.Epoch == epoch && next.Branch != nil && next.Branch.Epoch == epoch {
+			return min(next.Branch.Seq, p.Saved.Seq)
+		}
+		next = p.Enrolment
 	}
 	return 0
 }
