@@ -36,6 +36,8 @@ Beside it, packing a segment alone was made cheaper. It no longer encodes every 
 | `short-lives`, its live load | 102 | 29.5, 3,950, 280 | 29.6, 2,580, 1,530 |
 | `big-cell`, 15,000 hosts and 53 million events | 57.5 | Not run | 23.2, 1,680, 1,640 |
 
+The cheaper check by itself then took packing alone to 1,070 for `peak`, and 2,790 for `short-lives`.
+
 So each is kept where it wins. A segment starts a volume only if its sandboxes have under 8 events in it, and most outlive it. 40c09b61 uses volumes for everything at level 2, and a229aa9c adds the cheaper check and the choice.
 
 The price is history in a large cell: rebuilding costs a replica 1.2 µs an event, where unpacked segments cost almost nothing. The newest 4 GiB stay unpacked while a reader or replica needs them.
@@ -51,7 +53,7 @@ CPU-s of all three replicas for a million events, under TLS, three runs each, al
 
 No run of the tenth counts. Five met a time limit of 95 s and ended with violations that were not examined, before and after the change alike. The verdicts of the sixth and of one `peak` run were not captured.
 
-A fifth of `big-cell` for 110 s, with its leader killed and then frozen, kept every promise. It took 15.9 CPU-s a million and 911 MiB. It reported 40 bytes an event, because the segments of the last 25 s were still waiting for their volume. The full size has not run as a cell.
+A fifth of `big-cell` for 110 s, with its leader killed and then frozen, kept every promise. It took 15.9 CPU-s a million and 911 MiB. It reported 40 bytes an event, because the segments of about the last 25 s were still waiting for their volume. The full size has not run as a cell.
 
 ## Why the goals for CPU are missed
 

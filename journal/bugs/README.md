@@ -560,3 +560,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [841](bug-841-the-checker-waited-for-a-dead-replica.md) | The checker ran out of time beside a destroyed replica | `TestManifestsAreAskedForAgainSideBySide` |
 | [800](bug-800-explain-left-a-scratch-file-open.md) | An explanation left a scratch file open | `TestP9LinesAreThoseOfTheNaiveRules` |
 | [880](bug-880-a-journal-took-its-own-landings-for-anothers.md) | A host that returned from a drop marked its late times as guessed | `TestBug880AJournalThatReturnsUnderANewEpochMarksNoTimeAsGuessed` |
+| [860](bug-860-bare-readers-taken-for-billers.md) | Any stream without ids was taken for a biller's | `TestBug860BareReadersOfHistoryTakeTurnsAndARegisteredBillerDoesNot` |
