@@ -101,6 +101,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [412](412-shipping-lazily.md): Hosts ship lazily, unless somebody waits.
 - [413](413-finding-the-new-leader.md): A new leader announces itself on the hosts' idle connections.
 - [414](414-the-leaders-loop-and-sockets.md): The leader visits only the sessions that are due, and has one goroutine for each.
+- [450](450-the-big-cell-on-separate-machines.md): The big cell on separate machines.
 
 ## Grants
 
