@@ -561,3 +561,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [800](bug-800-explain-left-a-scratch-file-open.md) | An explanation left a scratch file open | `TestP9LinesAreThoseOfTheNaiveRules` |
 | [880](bug-880-a-journal-took-its-own-landings-for-anothers.md) | A host that returned from a drop marked its late times as guessed | `TestBug880AJournalThatReturnsUnderANewEpochMarksNoTimeAsGuessed` |
 | [860](bug-860-bare-readers-taken-for-billers.md) | Any stream without ids was taken for a biller's | `TestBug860BareReadersOfHistoryTakeTurnsAndARegisteredBillerDoesNot` |
+| [895](bug-895-four-unmarked-times-under-wrong-clocks.md) | Four ways in which a wrong clock billed a wrong time with no mark | `TestP9ACorrectionByACellThatWasAheadBillsNothingInTheFuture` |

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -151,5 +152,6 @@ func (j *Journal) View(p Past) *Journal {
 	v.history = history{&v.log, &v.progress}
 	v.fs, v.dir, v.log = j.fs, j.dir, j.log.View(p.Epoch, p.Saved)
 	v.state = State{Host: j.state.Host, CellID: j.state.CellID, Epoch: p.Epoch, Enrolment: p.Enrolment, EnrolFloor: p.EnrolFloor}
+	v.viewed = cmp.Or(j.viewed, j)
 	return v
 }

@@ -105,6 +105,8 @@ type Journal struct {
 	progress
 	// history is the view of log and progress that the ids and the sandboxes are given.
 	history history
+	// viewed is set only in a view of an earlier epoch. It is the journal itself, which has the record of the host's clocks.
+	viewed *Journal
 
 	// opt is what Open was given, except that Rejoin is true only until the rejoin has happened.
 	opt Options

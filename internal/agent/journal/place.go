@@ -154,8 +154,11 @@ func (j *Journal) dateHold(token string, at reading) dating {
 		d.present, d.Doubt, d.bare = at.unchecked, readElsewhere, true
 		return d
 	case p == nil:
+	case p.stray() && p.Done && !at.unchecked && d.given <= at.time.Add(j.opt.MaxSkew):
+		// Only its time ties the token to that spell, and a clock that has proved right can have given the same time since.
+		d.estimated = true
 	case p.Shift != nil:
-		d.Delta, d.estimated = *p.Shift, j.spells.Boots.IsGuessed(p.BootID)
+		d.Delta, d.estimated = *p.Shift, p.stray() || j.spells.Boots.IsGuessed(p.BootID)
 	default:
 		d.Via = p.From
 	}
@@ -171,9 +174,15 @@ func (j *Journal) placeBy(e *event.Event, d *dating, at *reading) {
 	if d.unchecked() || at.unchecked { // the present clock says nothing of another's time
 		latest = max(latest, d.read)
 	}
+	// A clock's error can have been measured against a cell clock that was ahead. The correction then puts a past reading in the future.
+	overcorrected := d.Delta != 0 && d.read > latest.Add(skew)
+	d.estimated = d.estimated || overcorrected
 	e.Time = d.given
 	move(e, max(e.Time+event.Time(d.Delta), 1), true)
 	switch floor := j.granting.floorOf(e.Tenant, j.floor); {
+	case overcorrected: // the same cell clock may have left the floor in the future too
+		move(e, latest, true)
+		liftAnew(e, floor)
 	case e.Time > latest.Add(skew) && e.Time >= floor:
 		move(e, max(latest, floor), wrong || at.fault)
 	case e.Time < floor && wrong && d.Doubt == readThere:

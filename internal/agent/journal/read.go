@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"cmp"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
@@ -31,7 +33,8 @@ func IsDamage(err error) bool { return wal.IsDamage(err) }
 func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 	var b Batch
 	var unjudged []unjudgedRun
-	suspect := j.suspectsAClock()
+	judge := cmp.Or(j.viewed, j)
+	suspect := judge.suspectsAClock()
 	read, err := j.log.Read(seq, through, func(r *wal.Record, first, last event.Seq, c *event.Columns) {
 		b.addClues(r, first, last, c)
 		if suspect && r.Is(wal.FlagPromptTimes|wal.FlagRemoteTimes) {
@@ -42,7 +45,7 @@ func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 		return Batch{}, err
 	}
 	b.End = read.End
-	b.Block, err = j.markUnjudged(read.Block, unjudged)
+	b.Block, err = judge.markUnjudged(read.Block, unjudged)
 	return b, err
 }
 

@@ -1,12 +1,16 @@
 package journal
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
+
+// leastShift changes no event's own time. Unlike a shift of zero, it has the spell's events placed again.
+const leastShift clock.Offset = 1
 
 // shiftChooser works out how wrong each pending spell's clock was, once the time is known. It touches no file.
 type shiftChooser struct {
@@ -127,7 +131,7 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 	farFromCell := s.BootID == c.bootID && errorOf(s.Offset) > skew || clock.Offset(s.End) > known+skew
 	if wrongBy.Within(c.maxSkew, 0) && !farFromCell {
 		if s.BootID != c.bootID && !c.clearsFloor(s, 0) { // its first events were put at the floor as wrong, and only a shift undoes that
-			return shift
+			return cmp.Or(shift, leastShift)
 		}
 		return 0
 	}

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"bytes"
 	"path/filepath"
 	"testing"
 	"time"
@@ -46,5 +47,24 @@ func TestP9ATimeFromAClockThatTheJournalHasForgottenIsMarked(t *testing.T) {
 				t.Error("a time from long after the damage is marked")
 			}
 		})
+	}
+}
+
+// A recovered cell is sent an earlier epoch's events again, from a view of that epoch.
+func TestP9AnEventKeepsItsMarkWhenAnEarlierEpochIsSentAgain(t *testing.T) {
+	a := newTracked(t, 1)
+	a.reboot(-time.Hour)
+	a.save(dated(about(event.Renew, "sb"), a.now.Wall.Add(-time.Minute)))
+	a.must(a.settle())
+	a.wantLastMarked()
+	first, err := a.Read(0, 1)
+	a.must(err)
+
+	a.must(a.Prepare(new(Enrolment)))
+	a.must(a.Begin(7, 2, a.truth, a.now))
+	again, err := a.ViewOf(1).Read(0, 1)
+	a.must(err)
+	if !bytes.Equal(first.Block, again.Block) {
+		t.Error("the event is sent again without its mark")
 	}
 }
