@@ -562,3 +562,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [880](bug-880-a-journal-took-its-own-landings-for-anothers.md) | A host that returned from a drop marked its late times as guessed | `TestBug880AJournalThatReturnsUnderANewEpochMarksNoTimeAsGuessed` |
 | [860](bug-860-bare-readers-taken-for-billers.md) | Any stream without ids was taken for a biller's | `TestBug860BareReadersOfHistoryTakeTurnsAndARegisteredBillerDoesNot` |
 | [895](bug-895-four-unmarked-times-under-wrong-clocks.md) | Four ways in which a wrong clock billed a wrong time with no mark | `TestP9ACorrectionByACellThatWasAheadBillsNothingInTheFuture` |
+| [896](bug-896-a-retirement-that-readers-saw-as-a-drop.md) | A retirement that readers saw only as a drop | `TestP6AHostThatIsDroppedWhileItRetiresIsSeenToRetire` |

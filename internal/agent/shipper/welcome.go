@@ -236,7 +236,13 @@ func (s *Shipper) Compare(frame *wire.ReadFrame, now clock.Now) error {
 }
 
 // finished reports whether the journal is sealed, its epoch has left, and nothing of it is missing.
+//
+// A drop tells readers that usage may be missing. So a host that is to retire does not finish under a dropped epoch:
+// it enrols another epoch, and retires that. An adopter has only to land the events, and a rejoin enrols an epoch anyway.
 func (s *Shipper) finished(w *wire.Welcome, st *wire.Standing) bool {
+	if st.State == wire.State_STATE_DROPPED && !s.opt.Adopt && !s.opt.Rejoin {
+		return false
+	}
 	unlanded := runs.Between(0, s.j.Saved().Seq).Without(s.findings.landed)
 	return s.j == s.own && s.j.State().Seal != nil && hasLeft(st) && len(unlanded) == 0 && !s.witnessSawMore(w, st)
 }

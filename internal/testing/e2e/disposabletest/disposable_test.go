@@ -255,3 +255,18 @@ func TestAForcedRetirementReapsWhatRunsAsAssumed(t *testing.T) {
 		})
 	}
 }
+
+// Nothing is left to land, but only a retired epoch tells readers that the host came back and left no usage unbilled.
+func TestP6AHostThatIsDroppedWhileItRetiresIsSeenToRetire(t *testing.T) {
+	m := newMachine(t, host.AckLanded, 0)
+	m.network.Set(true, 0)
+	retired := make(chan error, 1)
+	go func() { retired <- m.Retire(m.ctx) }()
+	m.wantStates(cell.StateDropped)
+	m.network.Set(false, 0)
+	testkit.Check(t, <-retired)
+	if epoch := m.Status().Epoch; epoch != 2 {
+		t.Fatalf("Retire succeeded under epoch %d, which was dropped", epoch)
+	}
+	m.wantStates(cell.StateDropped, cell.StateRetired)
+}
