@@ -16,6 +16,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 ## The journal and its disk
 
 - [41](41-journal-records.md): A record is a block, and small records are packed later.
+- [431](431-what-a-host-costs.md): A host's cost is mostly waking up.
 - [46](46-a-tear-or-damage.md): A bad last record is judged by its shape and a receipt.
 - [127](127-files-that-lose-their-names.md): A journal notices deleted files, and survives a lack of descriptors.
 - [117](117-running-sandboxes.md): The journal lists the running sandboxes, and dates stops after a reboot.
