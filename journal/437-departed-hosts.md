@@ -17,6 +17,8 @@
 
 A host whose agent restarted keeps each run and its checksum, and so takes more.
 
-**Level 1** must write what 0.3.0 reads. It gains the memory, but converts every row at each checkpoint and restart.
+**Level 1** must write what 0.3.0 reads. It gains the memory, but converts every row at each checkpoint and restart: 7.3 s to encode a million, and 7.6 s to decode them, which is twice as slow as before.
 
 **Not built.** Rows in files of their own would take them out of the checkpoint. But anchors, the fallback, copies to peers and the archive each carry the state as one value, and each would need a second file kept in step. A large checkpoint is already written less often, in proportion, and off the loop.
+
+**Left.** The biller holds nothing for a departed host between closes. But once in 32 windows, `billdb.joinNames` decodes and rewrites the names of every run that was ever billed, so that step grows with the churn. It has not been measured.
