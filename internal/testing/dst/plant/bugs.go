@@ -198,6 +198,7 @@ var byHand = map[string]test{
 
 	"lines: a restart forgets that sets were given": {"biller/core", "TestP9AWakeKeepsArchivedDimensionsAcrossARestart"},
 
+	"drops: woken leader believes the silence":                    {"store/intake", "TestP11ALeaderThatMayBeDeafDropsNobody"},
 	"drops: locally saved events need not land":                   {"store/intake", "TestP11AnEpochThatCarriesLocallySavedEventsIsDroppedOnlyOnceTheyHaveLanded"},
 	"boots: a time is not judged again once its clock is checked": {"agent/shipper", "TestP9ATimeIsMarkedOnceARivalClockProvesWrong"},
 	"boots: an estimated shift marks no untracked event":          {"agent/shipper", "TestP9TwoCopiesDateALostBootsUntrackedEventsAlike"},
