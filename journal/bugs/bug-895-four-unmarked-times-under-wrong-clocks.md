@@ -11,7 +11,7 @@ About one seed in 500 of `TestP11` failed P9. None of the four causes needs `--a
 
 Each has a scripted test that fails without its fix: `TestP9AnEventKeepsItsMarkWhenAnEarlierEpochIsSentAgain`, and the three in `overcorrected_test.go`. All eight seeds pass at their commits with the fixes applied.
 
-In the last case the durations are now right, but the whole boot is still dated by the wrong clock, 7 s early, and stamps that keep their readings have no mark.
+In the last case the durations are now right, but the whole boot is still dated by the wrong clock, 7 s early, so its events are marked.
 
 ## Two failures of P7 that are a documented limit
 

@@ -46,9 +46,10 @@ func (j *Journal) useLevelForMarks() error {
 	return j.setLevel(j.state.Level.Use(level.Tracked))
 }
 
-// markGuessed follows the shift of an event by an estimate.
-func markGuessed(e *event.Event) {
-	if !e.Tracked && trueTime(e) != e.FirstTime() {
+// markGuessed follows the shift of an event by the spell's estimate. A shift that is too small to move any event
+// is chosen only for a clock that began below the floor, so that clock's own readings are a guess too.
+func (s *spell) markGuessed(e *event.Event) {
+	if !e.Tracked && (trueTime(e) != e.FirstTime() || s.Shift.Within(sameClock, 0)) {
 		e.Guessed = true
 	}
 }

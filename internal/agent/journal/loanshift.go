@@ -86,7 +86,7 @@ func (c *carriedShifts) apply(r *wal.Record, e *event.Event) wal.Origin {
 	if p, by := c.spells().shifting(r); p != nil {
 		o.SavedAt, o.BlindFrom = p.shift(r, e, by, event.Unset, c.MaxSkew), shiftedName
 		if slices.Contains(c.Guessed, p.From) {
-			markGuessed(e)
+			p.markGuessed(e)
 		}
 	}
 	return o

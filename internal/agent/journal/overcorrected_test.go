@@ -71,4 +71,5 @@ func TestP9AClockThatIsBelievedInTheEndDatesAllItsEventsAlike(t *testing.T) {
 	if billed := billedAt(&events[2]).Sub(billedAt(&events[0])); billed != 40*time.Second {
 		t.Errorf("40 s are billed as %v", billed)
 	}
+	a.wantLastMarked()
 }

@@ -241,7 +241,7 @@ func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time
 					o.SavedAt = spell.shift(r, e, by, least, j.opt.MaxSkew)
 				}
 				if spell != nil && j.marksGuesses(spell) {
-					markGuessed(e)
+					spell.markGuessed(e)
 				}
 				if by.Undated {
 					g.ends.redate(e, least)
