@@ -563,3 +563,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [860](bug-860-bare-readers-taken-for-billers.md) | Any stream without ids was taken for a biller's | `TestBug860BareReadersOfHistoryTakeTurnsAndARegisteredBillerDoesNot` |
 | [895](bug-895-four-unmarked-times-under-wrong-clocks.md) | Four ways in which a wrong clock billed a wrong time with no mark | `TestP9ACorrectionByACellThatWasAheadBillsNothingInTheFuture` |
 | [896](bug-896-a-retirement-that-readers-saw-as-a-drop.md) | A retirement that readers saw only as a drop | `TestP6AHostThatIsDroppedWhileItRetiresIsSeenToRetire` |
+| [897](bug-897-a-busy-copy-never-took-an-epoch.md) | A busy copy never took an epoch of its own | `TestABusyCopyThatEnrolsItsOriginalsEpochGoesOnUnderItsOwn` |

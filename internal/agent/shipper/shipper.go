@@ -79,6 +79,8 @@ type Shipper struct {
 	problem  string
 	lastPace time.Duration // as of the last welcome; it tells how crowded the cell is
 	helloAt  time.Duration // when the present attempt began
+	// copyReach is what the journal had saved when it was first welcomed as a copy of the present epoch.
+	copyReach copyReach
 }
 
 // session is what is forgotten with the connection.

@@ -143,6 +143,7 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		return s.leave()
 	}
 	s.limit = limit{event.Seq(w.Reach), s.whyNotFurther(st)}
+	s.limitBusyCopy(w, at.Seq)
 	if s.j == s.own {
 		s.limit.lower(s.own.Compared(), errUncompared)
 	}
