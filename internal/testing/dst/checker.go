@@ -70,6 +70,8 @@ type fact struct {
 	promised event.Time
 	// A file copy saved it, and was destroyed before it had enrolled an epoch of its own.
 	unenrolled bool
+	// The first confirmation came from an epoch with --ack landed, so saved is where the event landed.
+	confirmedLanded bool
 	// Its disk was destroyed, and a block-level image that the store could not tell from it kept the epoch going.
 	twinned bool
 }
@@ -133,7 +135,7 @@ func (c *checker) confirmed(f *fact, saved journal.Saved) {
 	}
 	if f.saved.Seq != 0 {
 		// An epoch that confirms at its own disk gives the place of the first save, and the other mode gives the landed place.
-		if !saved.Duplicate || saved.Seq != f.saved.Seq && (c.disposing == nil || saved.Epoch == f.saved.Epoch) {
+		if !saved.Duplicate || saved.Seq != f.saved.Seq && (!f.confirmedLanded || saved.Epoch == f.saved.Epoch) {
 			fail("P1", "%v was saved again, as %+v", f, saved)
 		}
 		return

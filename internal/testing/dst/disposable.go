@@ -126,6 +126,8 @@ func (c *checker) confirmedLanded(f *fact, saved journal.Saved) {
 		return at.Epoch == saved.Epoch && at.seq == saved.Seq && (at.time == saved.Time || timeUnknown)
 	}
 	switch {
+	case f.saved.Seq != 0 && !f.saved.Duplicate && !saved.Duplicate: // a retry may be answered before its first try
+		fail("P1", "%v was saved again, as %+v", f, saved)
 	case len(places) == 0 && !c.current.hasLoss(f.host):
 		fail("P11", "%v is confirmed as %+v, and has not landed", f, saved)
 	case len(places) > 0 && !slices.ContainsFunc(places, there) && !f.host.copied && !f.host.backedUp:
@@ -134,6 +136,7 @@ func (c *checker) confirmedLanded(f *fact, saved journal.Saved) {
 		c.reached["append confirmed, moved, under a later epoch"]++
 	}
 	if f.saved.Seq == 0 {
+		f.confirmedLanded = true
 		c.confirmed(f, saved)
 	}
 }

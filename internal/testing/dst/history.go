@@ -246,6 +246,7 @@ func (h *history) checkPlace(f *fact, at place) {
 	case at.time > s.Time && s.Time >= h.passed(f) && !shifted && h.earlier == nil:
 		fail("P5", "%v is moved to %s, though the watermark had not passed it", f, show(at.time))
 	}
+	h.checkMarkKept(f, at)
 	if h.earlier == nil || f.host.irregular {
 		return
 	}
@@ -253,6 +254,18 @@ func (h *history) checkPlace(f *fact, at place) {
 	was.guessed = was.guessed || at.guessed // the journal may since have learned of level 2 or of a wrong clock, but may not lose a mark
 	if was != at && (had || at.time < h.closedFor(f.event.Tenant)) {
 		fail("P7", "%v lands as %+v after the recovery, and had landed as %+v", f, at, was)
+	}
+}
+
+// checkMarkKept fails an event that one undamaged journal sends to a recovered cell without the mark guessed that it had.
+func (h *history) checkMarkKept(f *fact, at place) {
+	if id := f.host; h.earlier == nil || at.guessed || id.copied || id.adoptedCopy || id.backedUp || id.flipped {
+		return
+	}
+	marked := at
+	marked.guessed = true
+	if h.earlier.landed[f] == marked {
+		fail("P9", "%v lands again as %v seq %d after the recovery, and has lost the mark guessed", f, at.Producer, at.seq)
 	}
 }
 
