@@ -45,7 +45,7 @@ func (c *cellCheck) collectAppends() map[string]*written {
 		began[l.Client] = cmp.Or(began[l.Client], l.Sent)
 		saved := call.Status == http.StatusOK
 		c.expect("append replies", saved && (call.Counts != nil || len(call.Saved) == len(call.Events)) || call.NoGrant && !call.Ungranted && c.had(faultGrants, "") ||
-			call.Status == http.StatusGatewayTimeout && c.had(faultDisposable, call.Host) ||
+			call.Status == http.StatusGatewayTimeout && c.had(faultDisposable, call.Host) && l.Got-l.Sent >= ackTimeoutSeconds*second ||
 			c.pastHorizon(call, began[l.Client]) || slices.Contains([]int{inFlight, 0, 410, 500, 503, 507}, call.Status),
 			"%s got %d and %d receipts for %d good events, the first %s", l.Client, call.Status, len(call.Saved), len(call.Events), call.Events[0].token())
 		for i := range call.Events {

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
 )
+
+// ackTimeoutSeconds is the --ack-timeout of the hosts with --ack landed. No append may get 504 sooner.
+const ackTimeoutSeconds = 1
 
 // drop is the removal of a silent host that has --ack landed.
 type drop struct {
@@ -45,7 +49,7 @@ func disposable(c *cell, rng *rand.Rand) {
 }
 
 func (c *cell) joinDisposable() *host {
-	h := c.enrol("--ack", "landed", "--ack-timeout", "1s", "--grants=false")
+	h := c.enrol("--ack", "landed", "--ack-timeout", fmt.Sprint(ackTimeoutSeconds, "s"), "--grants=false")
 	c.note(faultDisposable, h.host)
 	h.startWriter()
 	return h
