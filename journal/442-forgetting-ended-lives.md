@@ -35,3 +35,11 @@ The horizon rises by at least D/4. A sandbox is then kept for up to 1.25 D, and 
 A life is kept if a tracked host left it without a stop, since that host's next boot refunds a lease. The name's later lives are then kept too.
 
 A change of boot lists a sandbox only if its events show a second epoch, an empty boot or a disorder. That assumes that one journal does not go back to an earlier boot in any other way.
+
+By reasoning, one bill can differ from the rules with no entry; no seed has shown it. A sleeper is reaped by a host that ran the name only in a life that is already forgotten. The rules take that sleeper for unreaped, but it is forgotten too. A later life that is woken in that cell from another cell then keeps its own terms, where the rules would give it the reaped sleeper's.
+
+## Figures
+
+With 300 sandboxes a minute for 20 minutes, `--history 2m` left 15,717 bytes in the archive, against 104,223 without it, on both databases.
+
+`BenchmarkFleet/short` was run once each way, with 400,000 sandboxes and windows of 5 s, on two cores of a busy machine. The slowest close took 543 ms without forgetting, and 511 ms with a history of 4 s. That archive was small, and rewriting one of gigabytes has not been timed.
