@@ -69,6 +69,21 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 		}
 		next = later
 	}
+	c.doubtWholeBoots(spells)
+}
+
+// doubtWholeBoots looks for a lost boot whose clock has been believed, though that clock began below the floor. The boot's
+// other spells that keep their readings are as doubtful, so they get the least shift too, which has their events marked.
+func (c *shiftChooser) doubtWholeBoots(spells []spell) {
+	for i := range spells {
+		s := &spells[i]
+		doubtful := func(other spell) bool {
+			return !other.Done && other.sharesBoot(s) && *other.Shift != 0 && other.Shift.Within(sameClock, 0)
+		}
+		if !s.Done && s.BootID != c.bootID && *s.Shift == 0 && slices.ContainsFunc(spells, doubtful) {
+			s.Shift = new(leastShift)
+		}
+	}
 }
 
 // follow returns the shift by which a copy has landed some of a lost boot, or nil if there is none, or it would
