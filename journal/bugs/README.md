@@ -564,3 +564,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [895](bug-895-four-unmarked-times-under-wrong-clocks.md) | Four ways in which a wrong clock billed a wrong time with no mark | `TestP9ACorrectionByACellThatWasAheadBillsNothingInTheFuture` |
 | [896](bug-896-a-retirement-that-readers-saw-as-a-drop.md) | A retirement that readers saw only as a drop | `TestP6AHostThatIsDroppedWhileItRetiresIsSeenToRetire` |
 | [897](bug-897-a-busy-copy-never-took-an-epoch.md) | A busy copy never took an epoch of its own | `TestABusyCopyThatEnrolsItsOriginalsEpochGoesOnUnderItsOwn` |
+| [915](bug-915-one-sector-lost-a-volume.md) | One bad sector lost a whole volume | `TestBug915OneBadSectorNeverLosesAWholeVolume` |
+| [916](bug-916-a-cut-volume-could-not-be-copied.md) | A volume that a recovery had cut could not be copied | `TestBug916AVolumeThatWasCutAtItsDamageCanBeCopied` |
+| [917](bug-917-the-scrub-skipped-a-table.md) | The scrub stopped checking a repaired volume's table | `TestBug917EachScrubMendsTheTableOfAVolumeWhoseFirstChunkWasRepaired` |
+| [918](bug-918-a-repaired-volume-stayed-unpacked.md) | A repaired volume stayed unpacked | `TestBug918ALostVolumeIsPackedAgainAfterItsRepair` |

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
@@ -48,9 +49,12 @@ func (p *Packer) Step(log *seglog.Log, committed uint64) (bool, error) {
 	if p.binder != nil && (p.binder.log != log || p.binder.next(segments) < 0) {
 		p.Close()
 	}
+	repaired := slices.IndexFunc(segments, p.repairedVolume)
 	switch {
 	case p.binder != nil:
 		return p.continueVolume(segments, committed)
+	case repaired >= 0:
+		return true, p.bind(log, segments[repaired])
 	case newest < 0:
 		return false, log.Shelve(committed)
 	case p.VolumeBytes > 0:
@@ -85,6 +89,10 @@ func (p *Packer) Close() {
 
 func (p *Packer) due(s seglog.Segment) bool { return !s.Packed && !p.left[s] }
 
+// repairedVolume reports whether repairs have replaced a volume with plain entries, which take several times the space.
+// Such a volume is packed again before any newer segment, since a busy log always has a newer one.
+func (p *Packer) repairedVolume(s seglog.Segment) bool { return s.Volume && p.due(s) }
+
 // leave gives segments no further turn if they would meet the same error again. It returns the error if the caller must know of it.
 func (p *Packer) leave(err error, segments ...seglog.Segment) error {
 	_, damaged := errors.AsType[*seglog.DamageError](err)
@@ -99,7 +107,7 @@ func (p *Packer) leave(err error, segments ...seglog.Segment) error {
 }
 
 // beginVolume starts at the oldest of the last consecutive segments that are due, unless that segment is better packed alone.
-func (p *Packer) beginVolume(log *seglog.Log, segments []seglog.Segment) (err error) {
+func (p *Packer) beginVolume(log *seglog.Log, segments []seglog.Segment) error {
 	at := len(segments) - 1
 	for at > 0 && p.due(segments[at-1]) {
 		at--
@@ -114,17 +122,23 @@ func (p *Packer) beginVolume(log *seglog.Log, segments []seglog.Segment) (err er
 	if !needed && !p.OnlyVolumes {
 		return p.packAlone(log, segments[at])
 	}
-	if p.binder, err = newBinder(log, segments[at].First); err != nil {
+	return p.bind(log, segments[at])
+}
+
+func (p *Packer) bind(log *seglog.Log, first seglog.Segment) (err error) {
+	if p.binder, err = newBinder(log, first.First); err != nil {
 		return err
 	}
-	return p.addToVolume(segments[at])
+	return p.addToVolume(first)
 }
 
 func (p *Packer) continueVolume(segments []seglog.Segment, committed uint64) (bool, error) {
 	b := p.binder
 	at := b.next(segments)
 	switch {
-	case b.full || b.bytes >= p.VolumeBytes || !p.due(segments[at]):
+	case b.unread < segments[at].First:
+		return true, p.addToVolume(segments[at-1])
+	case b.full || b.bytes >= p.VolumeBytes || !p.due(segments[at]) || slices.ContainsFunc(segments, p.repairedVolume):
 		defer p.Close()
 		return true, p.leave(b.finish(), b.segments...)
 	case at == len(segments)-1 || segments[at].Last > committed:

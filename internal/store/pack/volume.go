@@ -26,7 +26,8 @@ type binder struct {
 	binding  *seglog.Binding
 	writer   *numbered.Writer
 	segments []seglog.Segment
-	bytes    int64 // of those
+	bytes    int64  // of those
+	unread   uint64 // the first entry that has yet to be written
 	full     bool
 }
 
@@ -35,7 +36,7 @@ func newBinder(log *seglog.Log, first uint64) (*binder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &binder{log: log, binding: binding, writer: numbered.NewWriter()}, nil
+	return &binder{log: log, binding: binding, writer: numbered.NewWriter(), unread: first}, nil
 }
 
 // next returns the position of the segment that follows the volume's, or -1 if the log no longer has those.
@@ -49,12 +50,16 @@ func (b *binder) next(segments []seglog.Segment) int {
 	return to
 }
 
-// add writes a segment's entries. After an error, the volume cannot be finished.
+// add writes a segment's entries. A repaired volume can have gigabytes, so each call writes only its next chunk.
+// After an error, the volume cannot be finished.
 func (b *binder) add(s seglog.Segment) error {
 	w := b.writer
 	eventsBefore, subjectsBefore := w.Events, w.Subjects()
-	for next := s.First; next <= s.Last; {
-		entries, err := b.log.Read(next, s.Last+1, chunkBytes)
+	if b.unread == s.First {
+		b.segments, b.bytes = append(b.segments, s), b.bytes+s.Bytes
+	}
+	for b.unread <= s.Last {
+		entries, err := b.log.Read(b.unread, s.Last+1, chunkBytes)
 		if err != nil {
 			return err
 		}
@@ -65,9 +70,12 @@ func (b *binder) add(s seglog.Segment) error {
 		if err := b.binding.Add(chunk, len(entries)); err != nil {
 			return err
 		}
-		next += uint64(len(entries))
+		b.unread += uint64(len(entries))
+		if s.Volume {
+			b.full = true
+			return nil
+		}
 	}
-	b.segments, b.bytes = append(b.segments, s), b.bytes+s.Bytes
 	// The share of events that brought a new subject: in this segment, and in the whole volume.
 	lately := float64(w.Subjects()-subjectsBefore) / float64(max(w.Events-eventsBefore, 1))
 	overall := float64(w.Subjects()) / float64(max(w.Events, 1))

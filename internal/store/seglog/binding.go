@@ -9,8 +9,17 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
-// directoryGap lies between the two copies of a volume's directory, so that no sector has both.
-const directoryGap = 512
+// A gap of zeros precedes each page, the parity and the directory's second copy, so that one bad sector damages at most one of the
+// parts that stand in for each other. Within a file's first smallVolume bytes the gaps are small, or they would outweigh the rest.
+const sectorGap, smallGap, smallVolume = 4096, 512, 64 << 10
+
+// gapBefore returns the size of the gap that ends at an offset.
+func gapBefore(offset int64) int64 {
+	if offset < smallVolume {
+		return smallGap
+	}
+	return sectorGap
+}
 
 // Binding is a volume that is being written. It is no part of the log until Finish, and after a crash a sweep removes it.
 type Binding struct {
@@ -61,6 +70,15 @@ func (b *Binding) write(data []byte, entries int) (extent, error) {
 	return x, err
 }
 
+// writeApart writes a gap, and then data that has no entries.
+func (b *Binding) writeApart(data []byte) (extent, error) {
+	gap := make([]byte, gapBefore(b.volume.bytes+smallGap))
+	if _, err := b.write(gap, 0); err != nil {
+		return extent{}, err
+	}
+	return b.write(data, 0)
+}
+
 // flushBytes is how much is written between two syncs. Syncing a whole volume at once would hold up the log's own syncs.
 const flushBytes = 8 << 20
 
@@ -103,7 +121,7 @@ func (b *Binding) Finish(pages [][]byte, old []Segment) error {
 }
 
 func (b *Binding) addPage(page []byte) error {
-	x, err := b.write(page, 0)
+	x, err := b.writeApart(page)
 	b.directory.pages = append(b.directory.pages, x)
 	b.parity = append(b.parity, make([]byte, max(0, len(page)-len(b.parity)))...)
 	subtle.XORBytes(b.parity, b.parity, page)
@@ -112,12 +130,15 @@ func (b *Binding) addPage(page []byte) error {
 
 // writeEnd writes what follows the pages, and syncs the file.
 func (b *Binding) writeEnd() (err error) {
-	if b.directory.parity, err = b.write(b.parity, 0); err != nil {
+	if b.directory.parity, err = b.writeApart(b.parity); err != nil {
 		return err
 	}
 	frame := b.directory.encode(b.volume.id)
 	b.volume.length = uint64(len(frame))
-	if _, err := b.write(slices.Concat(frame, make([]byte, directoryGap), frame), 0); err != nil {
+	if _, err := b.write(frame, 0); err != nil {
+		return err
+	}
+	if _, err := b.writeApart(frame); err != nil {
 		return err
 	}
 	if err := b.flush(); err != nil {

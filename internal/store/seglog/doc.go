@@ -39,8 +39,9 @@
 // Form 5 is a volume, FIRST-ID.vol, which stands for many closed segments. The caller defines its chunks of entries, and
 // the pages of a table that all the chunks need. Damage to a chunk loses only that chunk's entries. The parity is the XOR
 // of the pages, so one damaged page loses nothing. The manifest's length is that of the directory.
+// A gap is 512 zeros if it then ends before 64 KiB, and otherwise 4,096.
 //
-//	chunks | pages | parity | directory | 512 zeros | directory again
+//	chunks | (gap | page)... | gap | parity | directory | gap | directory again
 //	"PLVO": id, chunks, (bytes, crc, entries) of each chunk, each page and the parity
 //
 // FIRST-ID.idx is a closed segment's sparse index. It is rebuilt if it is damaged or missing.

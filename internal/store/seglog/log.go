@@ -65,7 +65,7 @@ type Options struct {
 type Segment struct {
 	First, Last uint64
 	Bytes       int64
-	Packed      bool // and not repaired since, or else shelved or a volume
+	Packed      bool // and not repaired since, or else shelved, or a volume that repairs have not wholly replaced
 	Volume      bool
 	ID          uint64
 }
@@ -84,7 +84,7 @@ type Log struct {
 	unpacker      places[Unpacked]
 	volumes       places[openVolume]
 
-	scrubbedVolume atomic.Pointer[segment] // the last whose table the scrub has checked
+	scrubbedVolume atomic.Pointer[segment] // the last whose table this pass of the scrub has checked
 
 	installing sync.RWMutex // read-locked while a file exists that is yet to be put in the log
 	swept      atomic.Bool
@@ -163,7 +163,7 @@ func (l *Log) Segments() []Segment {
 	list := make([]Segment, len(l.segments))
 	for i, s := range l.segments {
 		volume := s.form == formVolume
-		packed := volume || s.isShelf() || s.form == formPacked && len(s.patches) == 0
+		packed := volume && !s.patchedUpTo(l.end(i)) || s.isShelf() || s.form == formPacked && len(s.patches) == 0
 		list[i] = Segment{s.first + s.skipped, l.end(i) - 1, s.totalBytes(), packed, volume, s.id}
 	}
 	return list

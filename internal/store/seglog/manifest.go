@@ -95,7 +95,7 @@ func parseSegments(numbers []uint64) (segments []*segment, err error) {
 		switch s := (&segment{id: n[0], first: n[1], bytes: int64(n[2]), form: form(n[3]), length: n[4]}); {
 		case s.form > formVolume:
 			return nil, fmt.Errorf("%w: a segment has form %d", ErrVersion, s.form)
-		case s.form == formVolume && (s.bytes < directoryGap || s.length > uint64(s.bytes-directoryGap)/2):
+		case s.form == formVolume && (s.bytes < smallGap || s.length > uint64(s.bytes-smallGap)/2):
 			return nil, errBadFrame
 		case s.form == formPatch && len(segments) > 0 && s.first+s.length > s.first:
 			last.patches = append(last.patches, s)

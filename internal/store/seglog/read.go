@@ -178,6 +178,7 @@ func (l *Log) hole(s *segment, c *scanner, index, end uint64) error {
 // The first call, and each from 0, also removes stray files and has the next Sync rewrite a bad manifest.
 func (l *Log) Scrub(from uint64, maxBytes int) (next uint64, err error) {
 	if !l.swept.Swap(true) || from == 0 {
+		l.scrubbedVolume.Store(nil)
 		l.checkManifests()
 		if err := l.sweep(); err != nil {
 			return from, err

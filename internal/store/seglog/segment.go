@@ -51,6 +51,15 @@ func (s *segment) totalBytes() int64 {
 	return total
 }
 
+// patchedUpTo reports whether the patches have as many entries as the segment has before end.
+func (s *segment) patchedUpTo(end uint64) bool {
+	var entries uint64
+	for _, p := range s.patches {
+		entries += p.length
+	}
+	return entries >= end-s.first
+}
+
 func (s *segment) isBacklog() bool { return s.backlog > s.bytes-s.bytes/8 }
 
 func (s *segment) isPacked() bool { return s.form == formPacked || s.form == formVolume }

@@ -40,7 +40,9 @@ func (l *Log) exportSlice(s *segment, from int, p *Packed) error {
 		if err != nil {
 			return err
 		}
-		all := slices.Concat(d.chunks, d.pages)
+		// A recovery may have cut the log inside the volume, and usually at a chunk that is damaged.
+		chunks := slices.DeleteFunc(slices.Clone(d.chunks), func(x extent) bool { return x.first > p.Last })
+		all := slices.Concat(chunks, d.pages)
 		if from < 0 || from >= len(all) {
 			return fmt.Errorf("the volume at entry %d has no part %d: %w", p.First, from, ErrUnavailable)
 		}

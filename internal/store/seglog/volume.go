@@ -57,7 +57,11 @@ func decodeDirectory(s *segment, frame []byte) (*directory, error) {
 	last := extent{end: s.first}
 	for fields := range slices.Chunk(n[2:], 3) {
 		offset := last.offset + last.bytes
-		if fields[0] > uint64(s.bytes-offset) || last.end+fields[2] < last.end {
+		isChunk := uint64(len(all)) < n[1]
+		if !isChunk {
+			offset += gapBefore(offset + smallGap)
+		}
+		if offset > s.bytes || fields[0] > uint64(s.bytes-offset) || isChunk != (fields[2] > 0) || last.end+fields[2] < last.end {
 			return nil, errBadFrame
 		}
 		last = extent{offset, int64(fields[0]), uint32(fields[1]), last.end, last.end + fields[2]}
@@ -114,7 +118,8 @@ func (f volumeFile) read(x extent) ([]byte, error) {
 // directoryOffsets returns where the two copies of the directory are.
 func (f volumeFile) directoryOffsets() []int64 {
 	size := int64(f.segment.length)
-	return []int64{f.segment.bytes - 2*size - directoryGap, f.segment.bytes - size}
+	second := f.segment.bytes - size
+	return []int64{second - gapBefore(second) - size, second}
 }
 
 func (f volumeFile) directoryAt(offset int64) (*directory, error) {

@@ -1,0 +1,124 @@
+package seglog
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/format/crc"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// loneEntry is a chunk that is one entry's data, and also the table of such chunks.
+type loneEntry []byte
+
+func (loneEntry) Open(chunk []byte) (Unpacked, error) { return loneEntry(chunk), nil }
+
+func (e loneEntry) Entry(int) (uint8, []byte, error) { return 0, e, nil }
+
+func openLoneTable(pages iter.Seq2[[]byte, error]) (Table, error) {
+	for _, err := range pages {
+		if err != nil {
+			return nil, err
+		}
+	}
+	return loneEntry{}, nil
+}
+
+// logOfVolumes returns a log whose closed segments have each become a volume.
+func logOfVolumes(files disk.FS, volumes int) *Log {
+	l := testkit.Must(Open(files, "log", Options{SegmentBytes: 1 << 10, OpenTable: openLoneTable}))
+	for len(l.Segments()) <= volumes {
+		testkit.OK(l.Append([]Entry{{Index: l.LastIndex() + 1, Term: 1, Data: []byte("entry")}}))
+	}
+	for _, s := range l.Segments()[:volumes] {
+		b := testkit.Must(l.Bind(s.First))
+		for range s.Last + 1 - s.First {
+			testkit.OK(b.Add([]byte("entry"), 1))
+		}
+		testkit.OK(b.Finish([][]byte{[]byte("two"), []byte("pages")}, []Segment{s}))
+		b.Close()
+	}
+	return l
+}
+
+// FuzzVolumeDirectory gives a volume an arbitrary directory with a right checksum.
+func FuzzVolumeDirectory(f *testing.F) {
+	files := memdisk.New(1)
+	l := logOfVolumes(files, 1)
+	whole := testkit.Must(disk.ReadFile(files, l.path(l.segments[0], volumeSuffix)))
+	f.Add(testkit.Must(frameBody(volumeKind, whole[len(whole)-int(l.segments[0].length):])))
+	f.Add([]byte{byte(l.segments[0].id), 1, 0, 0, 0, 0, 0, 0})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		files := memdisk.New(1)
+		l := logOfVolumes(files, 1)
+		s, last := l.segments[0], l.Segments()[0].Last
+		frame := sealed(append([]byte(volumeKind+"\x01"), body...))
+		content := slices.Concat(whole, frame, make([]byte, gapBefore(int64(len(whole)+len(frame))+smallGap)), frame)
+		s.bytes, s.length = int64(len(content)), uint64(len(frame))
+		testkit.OK(disk.Replace(files, l.path(s, volumeSuffix), content))
+		for at := uint64(1); at <= last; at++ {
+			entries, err := l.Read(at, at+1, 0)
+			if damage, ok := errors.AsType[*DamageError](err); ok && (damage.From != at || damage.To < at || damage.To > last) || !ok && len(entries) != 1 {
+				t.Fatalf("entry %d is read as %v, %v", at, entries, err)
+			}
+			if next, err := l.Scrub(at, 1<<10); next <= at || next > last+1 {
+				t.Fatalf("the scrub goes from %d to %d: %v", at, next, err)
+			}
+		}
+		if p, _, err := l.Export(1, 0); err == nil && len(p.Slice.Parts) > 0 && crc.Of(p.Data[:p.Slice.Parts[0].Bytes]) != p.Slice.Parts[0].Sum {
+			t.Fatal("a damaged part was exported")
+		}
+	})
+}
+
+// countedTable counts the tables that readers are using.
+type countedTable struct {
+	mu      sync.Mutex
+	readers int
+	inUse   *atomic.Int32
+}
+
+func (c *countedTable) add(readers int) int32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	before := min(c.readers, 1)
+	c.readers += readers
+	return c.inUse.Add(int32(min(c.readers, 1) - before))
+}
+
+func (c *countedTable) Open(chunk []byte) (Unpacked, error) {
+	defer c.add(-1)
+	if c.add(1) > maxOpenVolumes {
+		return nil, errors.New("too many tables are in use")
+	}
+	time.Sleep(10 * time.Microsecond)
+	return loneEntry(chunk), nil
+}
+
+func TestFiftyReadersOfDifferentVolumesUseTwoTablesAtOnce(t *testing.T) {
+	l := logOfVolumes(memdisk.New(1), 50)
+	var inUse, opened atomic.Int32
+	l.openTable = func(iter.Seq2[[]byte, error]) (Table, error) {
+		opened.Add(1)
+		return &countedTable{inUse: &inUse}, nil
+	}
+	var readers sync.WaitGroup
+	for _, s := range l.Segments()[:50] {
+		readers.Go(func() {
+			for at := s.First; at <= s.Last; at++ {
+				if _, err := l.Read(at, at+1, 0); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	readers.Wait()
+	t.Logf("%d reads opened %d tables", l.LastIndex(), opened.Load())
+}
