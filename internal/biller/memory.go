@@ -14,7 +14,11 @@ import (
 // This file divides Config.Memory. What is left over is for a close, a commit and the collector.
 
 // HeapLimit is what a process that only bills should give debug.SetMemoryLimit to stay within memory.
-func HeapLimit(memory int64) int64 { return memory / 16 * 13 }
+// That limit does not count the program's code or SQLite's caches, which take the same whatever the memory.
+func HeapLimit(memory int64) int64 {
+	const uncounted = 32 << 20
+	return (memory - min(uncounted, memory/12)) / 16 * 13
+}
 
 // bookBytes is for running sandboxes and open windows. They get twice the share of what is beyond DefaultMemory,
 // since the pages that are being read need no more than they have there.

@@ -15,8 +15,10 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
+// Each connection's cache takes about twice its cache_size, outside Go's heap and so outside its limit.
+// A small cache is enough, since the kernel also caches the file.
 const sqliteSettings = "?_txlock=immediate&_pragma=busy_timeout(10000)&_pragma=page_size(16384)" +
-	"&_pragma=synchronous(full)&_pragma=cache_size(-16384)&_pragma=journal_size_limit(67108864)"
+	"&_pragma=synchronous(full)&_pragma=cache_size(-2048)&_pragma=journal_size_limit(67108864)"
 
 func (db *DB) openSQLite(ctx context.Context, path string, writer bool) error {
 	path, err := filepath.Abs(path)
