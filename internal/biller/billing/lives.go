@@ -29,7 +29,7 @@ func (w *worker) needsPast(sb *state.Sandbox, v *rules.Verdict) bool {
 	return v.NeedsPast || v.MayRepeat && w.shard.MayBeAbandoned(&sb.Key)
 }
 
-func needsEnded(v *rules.Verdict) bool { return v.NeedsLives || v.HasLoneStop }
+func needsEnded(v *rules.Verdict) bool { return v.NeedsLives || v.HasLoneStop || v.ChangesBoot }
 
 // keepLastLives gives a much reused name w.steps, and puts away the lives before its last few. It reports false,
 // and leaves the steps alone, for any other name.

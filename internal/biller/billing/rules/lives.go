@@ -120,7 +120,9 @@ func (j *Judge) askForLives(own []*point) {
 	for i, p := range own[1:] {
 		before := own[i]
 		inOrder := before.step.Boot > Unwatched && before.step.Epoch == p.step.Epoch && !p.savedBefore(own[0])
-		j.NeedsLives = j.NeedsLives || p.tracked() && p.step.Boot != before.step.Boot && !inOrder
+		changes := p.tracked() && p.step.Boot != before.step.Boot
+		j.ChangesBoot = j.ChangesBoot || changes
+		j.NeedsLives = j.NeedsLives || changes && !inOrder
 		j.NeedsLives = j.NeedsLives || p.isResize() && p.savedBefore(own[0]) // it may show that a sign was mistaken
 	}
 }
