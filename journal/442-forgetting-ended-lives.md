@@ -29,12 +29,13 @@ The horizon rises by at least D/4. A sandbox is then kept for up to 1.25 D, and 
 
 - A reap by a host that once ran the name does not count as reaping a sleeper, so a later wake in that cell still found the sleeper.
 - A very late stop of a stay that was left open changed which instance an earlier adopt took. Such a life is now kept, unless it was in one cell, and the open stay began with no adopt and raced no take.
+- That test has no late event, so it missed a third fault, which seed 88 of `GenerateJourneys` showed: a late reap of an ended life overrules events of the next life that were saved before it. Lives now end only where each journal's order parts too.
 
 ## Limits
 
 A life is kept if a tracked host left it without a stop, since that host's next boot refunds a lease. The name's later lives are then kept too.
 
-A change of boot lists a sandbox only if its events show a second epoch, an empty boot or a disorder. That assumes that one journal does not go back to an earlier boot in any other way.
+Once anything is forgotten, each sandbox whose events span a reboot or suspension is listed, since a forgotten life may have had the later boot. Nearly all such entries are needless.
 
 By reasoning, one bill can differ from the rules with no entry; no seed has shown it. A sleeper is reaped by a host that ran the name only in a life that is already forgotten. The rules take that sleeper for unreaped, but it is forgotten too. A later life that is woken in that cell from another cell then keeps its own terms, where the rules would give it the reaped sleeper's.
 

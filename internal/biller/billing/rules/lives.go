@@ -40,12 +40,30 @@ func (j *Judge) FindLives(steps []Step, limit event.Time, fits func(Lives) bool)
 		}
 	}
 	for _, end := range slices.Backward(ends[max(len(ends)-mostTries, 0):]) {
+		if !partInOrder(steps[:end], steps[end:]) {
+			continue
+		}
 		lives, ended := j.endOf(steps[:end])
 		if ended && lives.Horizon <= limit && (end == len(steps) || lives.Horizon <= steps[end].Place) && fits(lives) {
 			return lives
 		}
 	}
 	return Lives{}
+}
+
+// partInOrder reports whether each journal saved all of its earlier steps before any of its later steps.
+// Otherwise an earlier stop can overrule a later event, by rule 5.
+func partInOrder(earlier, later []Step) bool {
+	type journal struct {
+		host  uint32
+		epoch event.Epoch
+	}
+	lastSeq := map[journal]event.Seq{}
+	for i := 0; i < len(earlier) && len(later) > 0; i++ {
+		of := journal{earlier[i].Host, earlier[i].Epoch}
+		lastSeq[of] = max(lastSeq[of], earlier[i].LastSeq)
+	}
+	return !slices.ContainsFunc(later, func(s Step) bool { return s.Seq <= lastSeq[journal{s.Host, s.Epoch}] })
 }
 
 // beginsLife reports whether some steps begin with a claim, or with the missing note that a tracker puts before one.
