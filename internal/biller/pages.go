@@ -30,7 +30,7 @@ func (w *writer) forMerges() history.Store {
 // putOwn is Put for a standby.
 func (s pageStore) putOwn(pages []history.Page) error {
 	for _, page := range pages {
-		at, err := s.own.put(s.scratch, page)
+		at, err := s.own.put(s.newScratch, page)
 		if err != nil {
 			return err
 		}
@@ -57,7 +57,7 @@ func (s pageStore) Put(pages []history.Page) error {
 		}, nil)
 		var spooled extent
 		if err == nil && !fits {
-			spooled, err = s.spool.add(s.scratch, page.Data)
+			spooled, err = s.spool.add(s.newScratch, page.Data)
 			page.Data = nil
 		}
 		if err != nil {

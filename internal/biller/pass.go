@@ -3,6 +3,7 @@ package biller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -79,9 +80,9 @@ func (b *biller) pass(ctx context.Context, rewind bool) error {
 	}
 	err = p.bill(ctx, session, rewind)
 	// Retention follows the biller that commits, and so do the database's pages. So what one that has
-	// been overtaken fails to find is no fault.
+	// been overtaken fails to find is no fault. Every standby counts as overtaken, so the cause is kept for the log.
 	if ctx.Err() == nil && !errors.Is(err, billdb.ErrOvertaken) && errors.Is(b.ask(ctx, session.Verify), billdb.ErrOvertaken) {
-		return billdb.ErrOvertaken
+		return fmt.Errorf("%s; meanwhile %w", err.Error(), billdb.ErrOvertaken)
 	}
 	return err
 }
@@ -176,6 +177,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	intake, closer, err := core.New(p.coreConfig(reading, w), saved)
 	if err == nil {
 		defer intake.Discard()
+		w.newScratch = closer.Book().Scratch
 		p.Log.Debug("loaded the checkpoint", "as_of", closer.Book().AsOf, "took", time.Since(began))
 		folder := p.newFolding(intake, base, closer.Book().AsOf)
 		for i, f := range folder.feeds {

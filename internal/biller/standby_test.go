@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,6 +43,8 @@ type member struct {
 	stop          func()
 	passes, known atomic.Int64 // how often it has loaded a checkpoint, and how far it knows the windows to be closed
 	standsBy      atomic.Bool
+	takeovers     atomic.Int64
+	log           sync.Map // its lines, as keys
 }
 
 // Write takes the biller's log.
@@ -52,7 +55,20 @@ func (m *member) Write(line []byte) (int, error) {
 	if bytes.Contains(line, []byte("standing by")) {
 		m.standsBy.Store(true)
 	}
+	if bytes.Contains(line, []byte("took over")) {
+		m.takeovers.Add(1)
+	}
+	m.log.Store(string(line), nil)
 	return len(line), nil
+}
+
+func (m *member) hasLogged(text string) bool {
+	for line := range m.log.Range {
+		if strings.Contains(line.(string), text) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *member) allow(through event.Time) {
@@ -62,9 +78,13 @@ func (m *member) allow(through event.Time) {
 }
 
 func startMember(t *testing.T, config Config, h billingtest.History, through event.Time) *member {
+	return startOnCells(t, config, cellsOf(h, 1), through)
+}
+
+func startOnCells(t *testing.T, config Config, cells []*fakeCell, through event.Time) *member {
 	m := new(member)
 	var sources []source
-	for _, c := range cellsOf(h, 1) {
+	for _, c := range cells {
 		m.cells = append(m.cells, &gatedCell{fakeCell: c})
 		sources = append(sources, m.cells[len(m.cells)-1])
 	}

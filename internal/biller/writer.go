@@ -38,7 +38,9 @@ type writer struct {
 	// inherited is the files that a former standby needs, until a checkpoint of its own names them.
 	inherited []int64
 	own       ownPages
-	baseLags  atomic.Bool // the base checkpoint is before the end of the last closed window
+	// newScratch makes the files of own and spool. Once the book is loaded it is the book's, whose trails make room on a full disk.
+	newScratch func() (billing.Scratch, error)
+	baseLags   atomic.Bool // the base checkpoint is before the end of the last closed window
 
 	mu         sync.Mutex
 	changed    chan struct{}  // closed and replaced at each change of what follows
@@ -66,7 +68,7 @@ type stagedWrite struct {
 
 func newWriter(ctx context.Context, b *biller, session *billdb.Session, v *vigil.Vigil) *writer {
 	w := &writer{biller: b, session: session, ctx: ctx, committed: make(chan struct{}, 1), changed: make(chan struct{}), sweptAt: time.Now()}
-	w.vigil = v
+	w.vigil, w.newScratch = v, b.scratch
 	w.merges, w.endMerges = context.WithCancel(ctx)
 	w.noteBase()
 	return w

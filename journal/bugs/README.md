@@ -568,4 +568,6 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [916](bug-916-a-cut-volume-could-not-be-copied.md) | A volume that a recovery had cut could not be copied | `TestBug916AVolumeThatWasCutAtItsDamageCanBeCopied` |
 | [917](bug-917-the-scrub-skipped-a-table.md) | The scrub stopped checking a repaired volume's table | `TestBug917EachScrubMendsTheTableOfAVolumeWhoseFirstChunkWasRepaired` |
 | [918](bug-918-a-repaired-volume-stayed-unpacked.md) | A repaired volume stayed unpacked | `TestBug918ALostVolumeIsPackedAgainAfterItsRepair` |
+| [905](bug-905-a-standby-hid-its-failures.md) | A standby hid its own failures | `TestBug905AStandbyNamesAScratchDirectoryThatFails` |
+| [906](bug-906-the-trail-filled-the-scratch-disk.md) | The trail took scratch space that billing needed | `TestBug906TheTrailLeavesAFullScratchDiskToWhatBillingNeeds` |
 | [907](bug-907-a-boot-of-an-ended-life-came-back.md) | A boot of an ended life came back unnoticed | `TestP9TrackedBillsAreThoseOfTheNaiveRules` |

@@ -104,6 +104,10 @@ type Book struct {
 // New returns an empty Book, whose files are numbered from firstFile on, which is above 0.
 func New(options Options, firstFile int64) *Book {
 	b := &Book{Options: options, State: State{Edition: edition}, Names: new(ident.Names)}
+	if b.TrailBytes > 0 {
+		b.trails = trail.NewLog(min(b.MaxBytes/32, 64<<20), b.TrailBytes, b.Scratch)
+		b.Scratch = b.trails.Yielding()
+	}
 	b.room.MaxBytes, b.room.Scratch = b.MaxBytes/4, b.Scratch
 	b.Sets.MaxBytes, b.Sets.Scratch = b.MaxBytes/8, b.Scratch
 	b.totals = newTotals(b.room.NewLedger())
@@ -112,9 +116,6 @@ func New(options Options, firstFile int64) *Book {
 	b.room.Pool = b.pool
 	budget := &memory.Budget{MaxBytes: b.MaxBytes, Scratch: b.Scratch, Pinned: b.Sets.Bytes}
 	b.store = state.New(state.Config{Cells: b.Cells, Names: b.Names, Budget: budget, Pool: b.pool, Pages: b.Pages}, firstFile)
-	if b.TrailBytes > 0 {
-		b.trails = trail.NewLog(min(b.MaxBytes/32, 64<<20), b.TrailBytes, b.Scratch)
-	}
 	for range b.pool.Workers {
 		b.workers = append(b.workers, &worker{book: b, before: rules.Judge{Hosts: b.Hosts.Value}, after: rules.Judge{Hosts: b.Hosts.Value}})
 	}

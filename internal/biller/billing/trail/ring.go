@@ -20,11 +20,12 @@ type ring struct {
 	inFile   int64 // likewise
 	scratch  func() (memory.Scratch, error)
 
-	mu     sync.RWMutex
-	blocks [][]byte // in memory
-	first  int64    // the number of blocks[0]
-	oldest int64    // the number of the first block that can be read
-	file   memory.Scratch
+	mu      sync.RWMutex
+	blocks  [][]byte // in memory
+	first   int64    // the number of blocks[0]
+	oldest  int64    // the number of the first block that can be read
+	file    memory.Scratch
+	written int64 // blocks, since the file was made
 }
 
 // add returns where a chunk now is, and where the oldest is that can still be read.
@@ -70,12 +71,20 @@ func (r *ring) write(block []byte) bool {
 		r.file = file
 	}
 	_, err := r.file.WriteAt(block, r.first%r.inFile*blockBytes)
-	if err != nil { // a full disk has better uses for the room
-		_ = r.file.Close()
-		r.file = nil
-		r.inFile /= 2
+	if r.written++; err != nil {
+		r.dropFile()
 	}
 	return err == nil
+}
+
+// dropFile frees the file's room, for which a full disk has better uses. The next file will take half as much.
+func (r *ring) dropFile() {
+	if r.file == nil {
+		return
+	}
+	_ = r.file.Close()
+	r.file, r.oldest = nil, r.first
+	r.inFile, r.written = min(r.inFile, r.written)/2, 0
 }
 
 // read returns a copy of a chunk, or nil if that is gone or damaged.

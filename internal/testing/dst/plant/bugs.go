@@ -31,6 +31,13 @@ var bugs = []bug{
 	{"rules: a guessed event is counted in every slice", "biller/billing/fold/fold.go", "moves = w.countGuessed(", "_ = w.countGuessed("},
 	{"rules: a checkpoint forgets listed time", "biller/billing/save.go", "t.listed[l] = r.Int()", "t.listed[l] = 0 * r.Int()"},
 
+	// The biller's standby and its trail.
+	{"standby: an overtaken biller commits", "biller/billdb/session.go", "WHERE commit_number = $6 AND writer = $7 AND NOT", "WHERE commit_number = $6 OR writer <> $7 OR NOT"},
+	{"standby: the leader's parts are not followed", "biller/core/admit.go", "now.FirstWindow, now.Early\n", "now.FirstWindow, c.saved.Early\n"},
+	{"standby: a recovered cell is not compared", "biller/core/admit.go", "c.sawRecovery && c.followed", "false"},
+	{"standby: a partly swept file passes", "biller/billdb/standby.go", "whole == len(files)", "true"},
+	{"trail: a full disk stays full", "biller/billing/trail/yield.go", "f.ring.dropFile()", ""},
+
 	// Volumes.
 	{"volumes: a subject's usual terms change", "store/numbered/writer.go", "usual[0] == 0 && s.Meters == 0", "true"},
 	{"volumes: a peer's copy has the wrong entries in each chunk", "store/seglog/slice.go", "a.Add(rest[:part.Bytes], part.Entries)", "a.Add(rest[:part.Bytes], part.Entries+1)"},
@@ -194,6 +201,12 @@ var bugs = []bug{
 }
 
 var byHand = map[string]test{
+	"standby: an overtaken biller commits":         {"biller", "TestAStandbyEndsTheCommitOfAFrozenLeader"},
+	"standby: the leader's parts are not followed": {"biller/core", "TestP7AStandbyGoesOnFromItsOwnState"},
+	"standby: a recovered cell is not compared":    {"biller", "TestP7AStandbyComparesARecoveredCellWithTheLeadersWindows"},
+	"standby: a partly swept file passes":          {"biller/billdb", "TestAStandbyNoticesAFileThatIsPartlySwept"},
+	"trail: a full disk stays full":                {"biller/core", "TestBug906TheTrailLeavesAFullScratchDiskToWhatBillingNeeds"},
+
 	"volumes: a subject's usual terms change": {"store/numbered", "TestP3EveryEntryComesBackWithItsEvents"},
 
 	"lines: a restart forgets that sets were given": {"biller/core", "TestP9AWakeKeepsArchivedDimensionsAcrossARestart"},

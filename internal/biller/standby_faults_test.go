@@ -1,0 +1,107 @@
+package biller
+
+import (
+	"database/sql"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func TestBug905AStandbyNamesAScratchDirectoryThatFails(t *testing.T) {
+	testkit.Slow(t)
+	h, config := shortLives(), tempDB(t)
+	config.deference = time.Hour
+	leader := startMember(t, config, h, minute(3))
+	leader.await(t, minute(3))
+	config.Memory, config.ScratchDir = 1<<16, t.TempDir()
+	standby := startMember(t, config, h, minute(0))
+	testkit.Eventually(t, "a standby", standby.standsBy.Load)
+	leader.allow(minute(12))
+	standby.await(t, minute(12))
+	archivedBytes(t, config.DB, minute(12)) // so that the standby has nothing to bill once it has loaded again
+	testkit.Check(t, os.Remove(config.ScratchDir))
+	standby.allow(minute(12))
+	testkit.Eventually(t, "the standby to start again", func() bool { return standby.hasLogged("resuming") })
+	if standby.stop(); !standby.hasLogged(config.ScratchDir) {
+		t.Error("the standby has not logged why it started again")
+	}
+}
+
+// The standby knows of windows that it has yet to read. By the time that it reads them, the cell has been recovered
+// without its last events.
+func TestP7AStandbyComparesARecoveredCellWithTheLeadersWindows(t *testing.T) {
+	testkit.Slow(t)
+	h, config := shortLives(), tempDB(t)
+	config.deference = time.Hour
+	billUntilSaved(t, config, []*fakeCell{stalledAt(cellsOf(h, 1)[0], minute(3))}, minute(3))
+	unsaved := config
+	unsaved.neverSaves = true
+	leader := startMember(t, unsaved, h, minute(4))
+	leader.await(t, minute(4))
+
+	lacking := shortLives()
+	lacking.Journals[0].Events = slices.DeleteFunc(lacking.Journals[0].Events, func(e event.Event) bool { return e.Time >= minute(7) })
+	standby := startOnCells(t, config, cellsOf(lacking, 2), event.Unset)
+	testkit.Eventually(t, "a standby", standby.standsBy.Load)
+	leader.allow(minute(8))
+	standby.await(t, minute(8))
+	leader.stop()
+	standby.allow(h.End)
+	standby.await(t, h.End)
+	if got := unresolvedIn(t, config.DB); len(got) != 1 || got[0].Reason != billing.Resealed || got[0].For != minute(7) {
+		t.Errorf("unresolved: %+v", got)
+	}
+}
+
+// A failover loses commits that the standby has seen, and the leader dies with it.
+func TestP7AStandbyClosesAgainTheWindowsThatAFailoverHasLost(t *testing.T) {
+	testkit.Slow(t)
+	const eachTable = `DO $$ DECLARE t text; BEGIN LOCK TABLE biller IN EXCLUSIVE MODE; CREATE SCHEMA IF NOT EXISTS lagging;
+		FOR t IN SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND tablename <> 'running_billers' LOOP EXECUTE format(`
+	_, dsn := billingtest.Postgres(t)
+	pool := testkit.Must(sql.Open("pgx", dsn))
+	defer pool.Close()
+	onEachTable := func(statement string) {
+		testkit.Must(pool.Exec(eachTable + "'" + statement + "', t); END LOOP; END $$"))
+	}
+
+	h, config := shortLives(), Config{DB: dsn, deference: time.Hour}
+	leader, standby := leaderAndStandby(t, config, h)
+	onEachTable("CREATE TABLE lagging.%1$I AS TABLE %1$I")
+	leader.allow(minute(15))
+	standby.allow(minute(15))
+	standby.await(t, minute(15))
+	onEachTable("DELETE FROM %1$I; INSERT INTO %1$I TABLE lagging.%1$I")
+	leader.stop()
+	standby.allow(h.End)
+	standby.await(t, h.End)
+	checkBills(t, dsn, h, billingtest.Start)
+}
+
+func TestP7AStandbyTakesOverFromALeaderThatHasForgottenItsHistory(t *testing.T) {
+	testkit.Slow(t)
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		h, config := churn(30), Config{DB: fresh(), History: 2 * time.Minute, deference: time.Hour}
+		leader, standby := leaderAndStandby(t, config, h)
+		db := openDB(t, config.DB)
+		testkit.Eventually(t, "a horizon", func() bool {
+			return testkit.Must(db.Load(t.Context())).Saved().Checkpoint.Forgetting.Horizon >= minute(9)
+		})
+		for n := 13; n <= 15; n++ {
+			leader.allow(minute(n))
+			archivedBytes(t, config.DB, minute(n))
+		}
+		leader.stop()
+		standby.allow(minute(18))
+		archivedBytes(t, config.DB, minute(18))
+		standby.stop()
+		testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End))
+		checkBills(t, config.DB, h, billingtest.Start)
+	})
+}
