@@ -38,6 +38,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [310](310-boots.md): A boot's name ends at any sign of a pause.
 - [365](365-what-fresh-seeds-found.md): What fresh seeds found in lost boots, sessions and the checker.
 - [367](367-three-failures-of-the-black-box-check.md): Three failures of the black-box check, and their causes.
+- [439](439-the-new-features-seen-from-outside.md): Drops, lines, the standby, spares and lazy shipping, seen from outside.
 
 ## Copies, forks and damage
 
