@@ -36,7 +36,7 @@ func relay(t *testing.T, dsn string, h billingtest.History, seed uint64) (takeov
 		takeovers += members[i].takeovers.Load()
 		members[i] = by()
 	}
-	stride := max(h.End.Sub(billingtest.Start)/h.Window/8, 1) * h.Window
+	stride := max((h.End.Sub(billingtest.Start) / 8).Truncate(h.Window), h.Window)
 	for end := billingtest.Start; end < h.End; {
 		if r.IntN(3) == 0 {
 			replace(r.IntN(len(members)), func() *member { return start(end) })

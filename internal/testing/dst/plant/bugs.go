@@ -15,7 +15,7 @@ var bugs = []bug{
 	// The biller, on tracked events. Each is caught by comparing it with the naive rules.
 	{"rules: a late stop leaves renews in", "biller/billing/rules/tracked.go", "case p.isGone(), renews && IsStop(change.kind) && !p.onlyMeters():", "case p.isGone():"},
 	{"rules: a late resize gives no size", "biller/billing/rules/tracked.go", "p.sizedBy = change.index", "p.sizedBy = none"},
-	{"rules: a heard needs no archived change", "biller/billing/rules/tracked.go", "j.NeedsPast = j.NeedsPast || !known", ""},
+	{"rules: a heard needs no archived change", "biller/billing/rules/tracked.go", "j.needLives()", ""},
 	{"rules: a boot needs no archived boots", "biller/billing/rules/tracked.go", "boot = p.step.Boot", "boot = Untracked"},
 	{"rules: a take forgets an abandoned stay", "biller/billing/rules/tracked.go", "j.hosts[last.host].awaitsBoot = true", ""},
 	{"rules: hidden renews never matter", "biller/billing/rules/tracked.go", "j.doubtInterleaved(own)", ""},
