@@ -37,6 +37,9 @@ func TestMain(m *testing.M) {
 	if slices.Contains(os.Args, slowable) {
 		os.Exit(runSlowable(ctx, os.Args))
 	}
+	if slices.Contains(os.Args, cramped) {
+		os.Exit(runCramped(ctx, os.Args))
+	}
 	if slices.Contains(os.Args, lossRules) {
 		os.Exit(runLossy(ctx, os.Args))
 	}

@@ -28,6 +28,7 @@ type load struct {
 	*testCell
 	db        string
 	stopHosts func()
+	eventAt   func(host string, seq event.Seq) event.Event
 
 	mu        sync.Mutex
 	saved     map[event.Producer][]event.Time // by seq
@@ -36,7 +37,13 @@ type load struct {
 }
 
 func (c *testCell) startLoad() *load {
-	l := &load{testCell: c, db: filepath.Join(c.TempDir(), "bills"), saved: map[event.Producer][]event.Time{}}
+	return c.startLoadOf(func(string, event.Seq) event.Event {
+		return event.Event{Type: event.Reap, Tenant: "acme", Sandbox: rand.Text() + rand.Text()}
+	})
+}
+
+func (c *testCell) startLoadOf(eventAt func(host string, seq event.Seq) event.Event) *load {
+	l := &load{testCell: c, eventAt: eventAt, db: filepath.Join(c.TempDir(), "bills"), saved: map[event.Producer][]event.Time{}}
 	hosts, client, addrs := make([]*producer.Producer, 3), c.reader(nil), c.addrs()
 	for i := range hosts {
 		p, err := producer.Open(producer.Config{Host: fmt.Sprint("h", i), Dir: c.TempDir(), Replicas: addrs, Net: c.net})
@@ -80,17 +87,19 @@ func (c *testCell) reader(only *replica) *reader.Client {
 }
 
 func (l *load) save(ctx context.Context, p *producer.Producer) {
+	host, seq := p.Status().Host, event.Seq(0)
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		events := make([]event.Event, 10)
 		for i := range events {
-			events[i] = event.Event{Type: event.Reap, Tenant: "acme", Sandbox: rand.Text() + rand.Text()}
+			seq++
+			events[i] = l.eventAt(host, seq)
 		}
 		saved, err := p.Append(context.WithoutCancel(ctx), events)
 		if err != nil {
 			l.Errorf("an append failed: %v", err)
 			return
 		}
-		l.note(p.Status().Host, saved)
+		l.note(host, saved)
 	}
 }
 

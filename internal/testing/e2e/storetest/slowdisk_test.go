@@ -28,13 +28,17 @@ func delayPath(dir string) string { return filepath.Join(filepath.Dir(dir), "syn
 
 // runSlowable stands in for `plimsoll store`.
 func runSlowable(ctx context.Context, args []string) (status int) {
+	return runStore(ctx, args, func(cfg *store.Config) { cfg.FS = slowDisk{disk.OS{}, delayPath(cfg.Dir)} })
+}
+
+// runStore runs the replica that args name, with the changes that adjust makes.
+func runStore(ctx context.Context, args []string, adjust func(*store.Config)) (status int) {
 	flag := func(name string) string { return args[slices.Index(args, name)+1] }
 	network, err := link.New(link.Options{})
 	if err == nil {
-		err = store.Run(ctx, store.Config{
-			Dir: flag("--dir"), Listen: flag("--listen"), WitnessDir: flag("--witness-dir"),
-			Net: network, Log: slog.Default(), FS: slowDisk{disk.OS{}, delayPath(flag("--dir"))},
-		})
+		cfg := store.Config{Dir: flag("--dir"), Listen: flag("--listen"), WitnessDir: flag("--witness-dir"), Net: network, Log: slog.Default()}
+		adjust(&cfg)
+		err = store.Run(ctx, cfg)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
