@@ -570,4 +570,6 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [918](bug-918-a-repaired-volume-stayed-unpacked.md) | A repaired volume stayed unpacked | `TestBug918ALostVolumeIsPackedAgainAfterItsRepair` |
 | [905](bug-905-a-standby-hid-its-failures.md) | A standby hid its own failures | `TestBug905AStandbyNamesAScratchDirectoryThatFails` |
 | [906](bug-906-the-trail-filled-the-scratch-disk.md) | The trail took scratch space that billing needed | `TestBug906TheTrailLeavesAFullScratchDiskToWhatBillingNeeds` |
+| [919](bug-919-readers-closed-each-others-volumes.md) | Readers of three volumes closed each other's after every read | `TestBug919ReadersOfManyVolumesDoNotOpenATableForEachRead` |
+| [920](bug-920-silence-while-a-volume-opened.md) | A stream fell silent while a volume opened | `TestBug920AStreamHasHeartbeatsWhileAVolumeOpens` |
 | [907](bug-907-a-boot-of-an-ended-life-came-back.md) | A boot of an ended life came back unnoticed | `TestP9TrackedBillsAreThoseOfTheNaiveRules` |

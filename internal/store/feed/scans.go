@@ -17,10 +17,17 @@ var scanTurns = max(1, min(maxReaders, cores/2))
 // scanPatience is how long a page of a scan waits for its turn.
 const scanPatience = 30 * time.Second
 
-// nextFrame makes a stream's next frame, in its turn if it is a scan. While it waits for that it calls alive, if set.
-func (s *server) nextFrame(ctx context.Context, stream *Stream, alive func(*wire.ReadFrame)) (*wire.ReadFrame, error) {
+// volumePatience is how long heartbeats cover a wait for a volume. The disk may have hung, so the reader should then try another replica.
+const volumePatience = 10 * time.Second
+
+// nextFrame makes a stream's next frame, in its turn if it is a scan. Meanwhile it sends heartbeats to beats, unless that is nil.
+func (s *server) nextFrame(ctx context.Context, stream *Stream, beats chan<- *wire.ReadFrame) (*wire.ReadFrame, error) {
 	w := stream.walk
 	if w.scanning() {
+		var alive func(*wire.ReadFrame)
+		if beats != nil {
+			alive = func(standing *wire.ReadFrame) { beats <- standing }
+		}
 		turns, err := s.takeTurns(ctx, w, alive)
 		if err != nil {
 			return nil, err
@@ -38,12 +45,41 @@ func (s *server) nextFrame(ctx context.Context, stream *Stream, alive func(*wire
 	if err := s.checkRoom(w); err != nil {
 		return nil, err
 	}
+	if beats != nil && w.known && w.src.History().holder(w.at.Index).Volume {
+		stop, err := beatDuringRead(w, beats)
+		if err != nil {
+			return nil, err
+		}
+		defer stop()
+	}
 	began := time.Now()
 	frame, err := stream.Next(func() bool { return time.Since(began) > heartbeat || ctx.Err() != nil })
 	if !w.biller && s.unsent.Load() > scarceUnsent {
 		w.forget()
 	}
 	return frame, err
+}
+
+// beatDuringRead sends heartbeats until stop returns, since a volume can take longer to open than a reader waits.
+// It never waits for a reader that has paused.
+func beatDuringRead(w *walk, beats chan<- *wire.ReadFrame) (stop func(), err error) {
+	standing, began := new(wire.ReadFrame), time.Now()
+	if err := stamp(standing, w); err != nil {
+		return nil, err
+	}
+	cancel, stopped := every(heartbeat, func() {
+		if time.Since(began) > volumePatience {
+			return
+		}
+		select {
+		case beats <- proto.CloneOf(standing):
+		default:
+		}
+	})
+	return func() {
+		cancel()
+		<-stopped
+	}, nil
 }
 
 // takeTurns waits for one turn, or takes as many as are free and the walk can use.

@@ -186,7 +186,7 @@ func (s *server) produce(ctx context.Context, request *wire.ReadRequest, peer li
 		if err := unsent.awaitRoom(ctx, w); err != nil {
 			return err
 		}
-		frame, err := s.nextFrame(ctx, stream, func(standing *wire.ReadFrame) { frames <- standing })
+		frame, err := s.nextFrame(ctx, stream, frames)
 		if err != nil {
 			return err
 		}

@@ -85,6 +85,7 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	segments := seglog.Options{Unpack: pack.Unpack, OpenTable: numbered.OpenTable, Backlog: pack.Backlog}
+	segments.Timers = seglog.Timers{Now: time.Now, AfterFunc: time.AfterFunc}
 	// Closing a segment takes several syncs. Replicas do so at different entries, so a majority is never held up.
 	segments.SegmentBytes = seglog.DefaultSegmentBytes*7/8 + rand.Int64N(seglog.DefaultSegmentBytes/4)
 	segments.BacklogSegmentBytes = backlogSegments * segments.SegmentBytes

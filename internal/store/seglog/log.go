@@ -59,6 +59,8 @@ type Options struct {
 	Unpack func(packed []byte) (Unpacked, error)
 	// OpenTable reads the pages that were given to Binding.Finish. A log that has volumes needs it.
 	OpenTable func(pages iter.Seq2[[]byte, error]) (Table, error)
+	// Timers lets readers of more volumes than can be open take turns. Without it, they may open a volume for each read.
+	Timers Timers
 }
 
 // Segment describes the entries First to Last: one segment, or a shelf of many.

@@ -25,7 +25,7 @@ func Open(files disk.FS, dir string, options Options) (*Log, error) {
 	l.backlog, l.backlogBytes = options.Backlog, options.BacklogSegmentBytes
 	l.unpacker.most, l.unpacker.ended.L = maxUnpacked, &l.unpacker.mu
 	l.volumes.most, l.volumes.ended.L, l.volumes.spareBusy = maxOpenVolumes, &l.volumes.mu, true
-	l.openTable = options.OpenTable
+	l.openTable, l.volumes.timers = options.OpenTable, options.Timers
 	if err := l.open(); err != nil {
 		if len(l.segments) > 0 {
 			_ = l.release()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/format/crc"
@@ -33,7 +34,7 @@ func openLoneTable(pages iter.Seq2[[]byte, error]) (Table, error) {
 
 // logOfVolumes returns a log whose closed segments have each become a volume.
 func logOfVolumes(files disk.FS, volumes int) *Log {
-	l := testkit.Must(Open(files, "log", Options{SegmentBytes: 1 << 10, OpenTable: openLoneTable}))
+	l := testkit.Must(Open(files, "log", Options{SegmentBytes: 1 << 10, OpenTable: openLoneTable, Timers: Timers{time.Now, time.AfterFunc}}))
 	for len(l.Segments()) <= volumes {
 		testkit.OK(l.Append([]Entry{{Index: l.LastIndex() + 1, Term: 1, Data: []byte("entry")}}))
 	}
@@ -104,21 +105,42 @@ func (c *countedTable) Open(chunk []byte) (Unpacked, error) {
 
 func TestFiftyReadersOfDifferentVolumesUseTwoTablesAtOnce(t *testing.T) {
 	l := logOfVolumes(memdisk.New(1), 50)
-	var inUse, opened atomic.Int32
+	var inUse atomic.Int32
 	l.openTable = func(iter.Seq2[[]byte, error]) (Table, error) {
-		opened.Add(1)
 		return &countedTable{inUse: &inUse}, nil
 	}
+	readEachVolumeAtOnce(t, l, 0)
+}
+
+// readEachVolumeAtOnce gives each volume a reader, which pauses after each entry.
+func readEachVolumeAtOnce(t *testing.T, l *Log, pause time.Duration) {
 	var readers sync.WaitGroup
-	for _, s := range l.Segments()[:50] {
+	for _, s := range l.Segments() {
 		readers.Go(func() {
 			for at := s.First; at <= s.Last; at++ {
 				if _, err := l.Read(at, at+1, 0); err != nil {
 					t.Error(err)
 				}
+				time.Sleep(pause)
 			}
 		})
 	}
 	readers.Wait()
-	t.Logf("%d reads opened %d tables", l.LastIndex(), opened.Load())
+}
+
+func TestBug919ReadersOfManyVolumesDoNotOpenATableForEachRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const volumes = 6
+		l := logOfVolumes(memdisk.New(1), volumes)
+		var opened atomic.Int32
+		l.openTable = func(iter.Seq2[[]byte, error]) (Table, error) {
+			opened.Add(1)
+			time.Sleep(500 * time.Millisecond)
+			return loneEntry{}, nil
+		}
+		readEachVolumeAtOnce(t, l, 20*time.Millisecond)
+		if opened.Load() != volumes {
+			t.Errorf("%d tables were opened", opened.Load())
+		}
+	})
 }
