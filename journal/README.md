@@ -100,6 +100,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [342](342-the-parts-of-intake.md): The packages that came out of `intake`, and what stayed.
 - [395](395-dropping-silent-hosts.md): A host that confirms only landed events may be dropped.
 - [396](396-telling-silence-from-deafness.md): A leader does not take its own deafness for a host's silence.
+- [445](445-checking-the-drop-again.md): The checkers of `--ack landed` allow no more than its promises, with one exception.
 - [412](412-shipping-lazily.md): Hosts ship lazily, unless somebody waits.
 - [413](413-finding-the-new-leader.md): A new leader announces itself on the hosts' idle connections.
 - [414](414-the-leaders-loop-and-sockets.md): The leader visits only the sessions that are due, and has one goroutine for each.
