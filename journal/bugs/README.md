@@ -573,3 +573,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [919](bug-919-readers-closed-each-others-volumes.md) | Readers of three volumes closed each other's after every read | `TestBug919ReadersOfManyVolumesDoNotOpenATableForEachRead` |
 | [920](bug-920-silence-while-a-volume-opened.md) | A stream fell silent while a volume opened | `TestBug920AStreamHasHeartbeatsWhileAVolumeOpens` |
 | [907](bug-907-a-boot-of-an-ended-life-came-back.md) | A boot of an ended life came back unnoticed | `TestP9TrackedBillsAreThoseOfTheNaiveRules` |
+| [935](bug-935-a-dropped-copy-undid-a-resize.md) | A dropped copy undid a resize | `TestBug935ADroppedCopyUndoesAResizeOnlyAtLevel1` |

@@ -12,4 +12,4 @@
 
 **Left.** A host that cannot reach the leader, or whose certificate is revoked or of another CA, cannot be told from a dead one.
 
-**Tests.** `TestAHostThatIsTurnedAwayIsUpAndSaysWhy`, `TestRescueLeavesAHostThatIsUpAndTurnedAway` and `TestRescueStopsAtMaxAwayThoughHostsGoOneAtATime`.
+**Tests.** `TestAHostThatIsTurnedAwayIsUpAndSaysWhy` and `TestRescueLeavesAHostThatIsUpAndTurnedAway`. The count of rescued hosts [was later given up](../435-rescuer-keeps-going.md), with its test.

@@ -46,6 +46,7 @@ func (w *folder) keyOfTracked(shapes []event.Shape, i int) ident.Key {
 // resolve finds or makes the track of each of a batch's shapes. Each loop is short, so that its
 // look-ups wait for memory together.
 func (w *folder) resolve(p *producer, shapes []event.Shape, atLevel2 bool) {
+	w.atLevel2 = atLevel2
 	w.keys, w.shapes = w.keys[:0], slices.Grow(w.shapes[:0], len(shapes))[:len(shapes)]
 	w.strides = slices.Grow(w.strides[:0], len(shapes))[:len(shapes)]
 	warm.Slice(shapes)

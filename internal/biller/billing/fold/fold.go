@@ -135,6 +135,8 @@ type folder struct {
 	record  []byte
 	links   []trail.Event
 
+	atLevel2 bool // whether the batch that is being folded landed at level 2
+
 	knownSets  [1024]knownSets // by a hash of the sets
 	lastShapes [4096]uint16    // by a hash of its sandbox, the last tracked shape that resolve has met in any batch
 }

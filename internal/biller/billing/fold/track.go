@@ -127,6 +127,9 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 			flags = rules.Assumed
 		}
 	}
+	if kind == event.Adopt && w.atLevel2 {
+		marks |= rules.AdoptAtLevel2
+	}
 	racesStop := (t.Stop != 0 || rules.IsStop(t.Kind)) && kind == event.Renew && place <= t.Last()+rules.Slack
 	if t.slice == slice && t.body.length < longestBody {
 		w.record = t.appendStep(t.openBody(w.record[:0]))

@@ -30,7 +30,7 @@ func (w *folder) extendTrail(p *producer, batch *Batch, places []event.Time) {
 			w.links[i].Link = seq - shape.track.linked
 		}
 		shape.track.linked, w.links[i].Marks = seq, shape.marks
-		if kind == event.Wake {
+		if kind == event.Wake || kind == event.Adopt {
 			w.links[i].Marks = rules.RereadMarks(kind, &batch.Shapes[ref], batch.AtLevel2)
 		}
 	}

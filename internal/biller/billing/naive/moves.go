@@ -1,6 +1,8 @@
 package naive
 
 import (
+	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -198,6 +200,29 @@ func (j *judge) stayOf(e *Event) *stay {
 	return j.stays[slices.IndexFunc(j.stays, func(s *stay) bool { return slices.Contains(s.events, e) })]
 }
 
+// outgrew reports whether the stay s was a copy that was dropped, and the old host resized the sandbox after that copy began.
+func (j *judge) outgrew(old, s *stay) bool {
+	adopt := s.events[0]
+	if adopt.Type != event.Adopt || adopt.AtLevel1 || !s.droppedBy(old.last()) {
+		return false
+	}
+	after := min(adopt.Place()+skew, s.stop.Place())
+	for i, renew := range old.events[1:] {
+		if renew.Place() > after && !reflect.DeepEqual(j.unleased(old.events[i]), j.unleased(renew)) {
+			return true
+		}
+	}
+	return false
+}
+
+// unleased returns the terms in force at an event, without the lease.
+func (j *judge) unleased(e *Event) terms {
+	t := j.terms[e]
+	t.values = maps.Clone(t.values)
+	delete(t.values, event.LeaseMS)
+	return t
+}
+
 // deposes reports whether a take finds the sandbox as one stay left it, though an old one is heard later.
 func (j *judge) deposes(s, old *stay, take *Event) bool {
 	next, first, word := s.events[0], old.events[0], s.final()
@@ -205,6 +230,9 @@ func (j *judge) deposes(s, old *stay, take *Event) bool {
 		return false
 	}
 	if s.endsWith(event.Reap) && j.leftFor(take, first) {
+		if j.outgrew(old, s) {
+			return false
+		}
 		word = s.last()
 	}
 	unbegun := first.Type == event.Renew && j.events[slices.IndexFunc(j.events, first.sameHost)] == first

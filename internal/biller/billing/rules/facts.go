@@ -63,12 +63,14 @@ const (
 	WakeRead Marks = 1 << 4
 	// WakeAssumed marks such a wake that has the label.
 	WakeAssumed Marks = 1 << 5
+	// AdoptAtLevel2 marks a step that begins with an adopt which landed at level 2, so that release 0.3 cannot have billed it.
+	AdoptAtLevel2 Marks = 1 << 6
 
 	meterMarks = OnlyMeters | SomeMeters
-	allMarks   = 2*WakeAssumed - 1
+	allMarks   = 2*AdoptAtLevel2 - 1
 )
 
-// MarksOf returns the marks that folding gives to a shape's events.
+// MarksOf returns the marks that folding gives to a shape's events. An adopt may also get AdoptAtLevel2.
 func MarksOf(shape *event.Shape, atLevel2 bool) Marks {
 	givesTerms := len(shape.Sizes) > 0 || shape.MoreSizes != nil || shape.Dimensions != nil
 	if atLevel2 && len(shape.Meters) > 0 && !givesTerms && !shape.Tracked {
@@ -81,6 +83,8 @@ func MarksOf(shape *event.Shape, atLevel2 bool) Marks {
 func RereadMarks(kind event.Type, shape *event.Shape, atLevel2 bool) Marks {
 	marks := MarksOf(shape, atLevel2)
 	switch {
+	case kind == event.Adopt && atLevel2:
+		return marks | AdoptAtLevel2
 	case kind != event.Wake || shape.Tracked:
 		return marks
 	case event.IsAssumed(shape.Labels):

@@ -253,6 +253,22 @@ func (j *Judge) speakerFor(take, p *point, limit event.Time) *point {
 	return speaker
 }
 
+// outgrew reports whether stay was a copy that was dropped, and the old host resized the sandbox after that copy began.
+// A renew that only raced a move repeats the old sizes, so a resize shows that the old host kept the sandbox.
+func (j *Judge) outgrew(old, stay *Stay) bool {
+	if j.points[stay.first].step.Marks&AdoptAtLevel2 == 0 || stay.Kind != event.Adopt || !j.dropped(stay, old) {
+		return false
+	}
+	after := min(stay.From+skew, j.stopOf(stay).place)
+	for at := old.first; at != old.last; at = j.points[at].next {
+		before, renew := &j.points[at], &j.points[j.points[at].next]
+		if renew.place > after && renew.terms.unleased() != before.terms.unleased() {
+			return true
+		}
+	}
+	return false
+}
+
 // deposes reports whether a take finds the sandbox as a stay left it, though an old one of another host is heard later.
 func (j *Judge) deposes(stay, old *Stay, take *point) bool {
 	next, first := &j.points[stay.first], &j.points[old.first]
@@ -261,6 +277,9 @@ func (j *Judge) deposes(stay, old *Stay, take *point) bool {
 	}
 	word := j.finalOf(next.stay)
 	if word.kind == event.Reap && j.leftFor(take, first) { // it may be the one that clears up, after a move was aborted
+		if j.outgrew(old, stay) {
+			return false
+		}
 		word = &j.points[stay.last]
 	}
 	sleeps := j.unrepeated(stay).Kind == event.Adopt && word.kind == event.Hibernate && !old.unbegun && !j.overBefore(stay, old)

@@ -99,6 +99,11 @@ func (t *Terms) SetSets(shape *event.Shape, table *sets.Table, until event.Time,
 // Leased reports whether the terms have a lease.
 func (t *Terms) Leased() bool { return t.Given&LeaseBit != 0 }
 
+// unleased returns the terms without their lease.
+func (t *Terms) unleased() Terms {
+	return Terms{Size: t.Size, Sets: t.Sets, Given: t.Given &^ LeaseBit}
+}
+
 // Sized reports whether the terms have vcpu_milli.
 func (t *Terms) Sized() bool { return t.Given&(1<<VCPU) != 0 }
 
