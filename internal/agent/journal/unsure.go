@@ -40,7 +40,9 @@ func (j *Journal) isUnsure(t bareTime) bool {
 	skew, oldest := j.opt.MaxSkew, t.billed.Add(-j.opt.maxLate())
 	disagrees := func(correction clock.Offset) bool {
 		happened := t.given + event.Time(correction)
-		return happened >= oldest && min(happened, t.saved).Sub(min(t.billed, t.saved)).Abs() > skew
+		// No event happens after its append. But an event can be billed up to a skew after its append, and that counts.
+		billedEarly, billedLate := min(happened, t.saved).Sub(t.billed), t.billed.Sub(happened)
+		return happened >= oldest && max(billedEarly, billedLate) > skew
 	}
 	reach := skew
 	if !t.prompt {

@@ -68,3 +68,24 @@ func TestP9AnEventKeepsItsMarkWhenAnEarlierEpochIsSentAgain(t *testing.T) {
 		t.Error("the event is sent again without its mark")
 	}
 }
+
+// A slow clock is set right. A time from a right clock elsewhere lies just within the skew of the slow clock's last
+// reading, and of the present. Correcting that time puts the event nearly a skew after its own append.
+func TestP9ATimeThatIsCorrectedToAfterItsAppendIsMarked(t *testing.T) {
+	a := newTracked(t, 1)
+	a.wait(time.Hour)
+	a.now.Wall = a.truth.Add(-9 * time.Second)
+	for range 60 {
+		a.wait(time.Second)
+		a.NoteAlive(a.now)
+	}
+	a.now.Wall = a.truth
+	a.NoteAlive(a.now)
+	a.must(a.settle())
+	happened := a.truth.Add(-4800 * time.Millisecond)
+	a.save(dated(about(event.Claim, "sb"), happened))
+	events, _ := a.shipped(0)
+	if off := billedAt(&events[0]).Sub(happened); off != 0 && !events[0].Guessed {
+		t.Errorf("the event is billed %v after it happened, with no mark", off)
+	}
+}
