@@ -575,3 +575,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [907](bug-907-a-boot-of-an-ended-life-came-back.md) | A boot of an ended life came back unnoticed | `TestP9TrackedBillsAreThoseOfTheNaiveRules` |
 | [935](bug-935-a-dropped-copy-undid-a-resize.md) | A dropped copy undid a resize | `TestBug935ADroppedCopyUndoesAResizeOnlyAtLevel1` |
 | [925](bug-925-a-time-corrected-past-its-append.md) | A time that was corrected to after its append had no mark | `TestP9ATimeThatIsCorrectedToAfterItsAppendIsMarked` |
+| [926](bug-926-one-wrong-clock-got-two-shifts.md) | One wrong clock got two shifts | `TestP9AWrongClockThatReturnsIsShiftedAlikeBothTimes` |

@@ -53,7 +53,7 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 				s.End = max(s.End, int64(s.Offset.At(c.boot))) // for its holds
 			}
 			if s.Shift = c.follow(s, &later, spells[:i], dated); s.Shift == nil {
-				s.Shift = new(c.shiftOf(s, &later, &newest, spells[:i]))
+				s.Shift = new(c.shiftOf(s, cmp.Or(s.sameClockIn(spells[i+1:]), &later), &newest, spells[:i]))
 			}
 		}
 		if lastUse(s.From) != event.Unset {
@@ -70,6 +70,17 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 		next = later
 	}
 	c.doubtWholeBoots(spells)
+}
+
+// sameClockIn returns the first of the later spells in which the spell's clock came back, or nil. A spell goes by that
+// later spell rather than by its neighbour, since a nearly right clock between the two keeps an error of its own.
+func (s *spell) sameClockIn(later []spell) *spell {
+	for i := range later {
+		if other := &later[i]; other.sharesBoot(s) && other.Offset.Within(sameClock, s.Offset) {
+			return other
+		}
+	}
+	return nil
 }
 
 // doubtWholeBoots looks for a lost boot whose clock has been believed, though that clock began below the floor. The boot's
