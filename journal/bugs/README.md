@@ -576,3 +576,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [935](bug-935-a-dropped-copy-undid-a-resize.md) | A dropped copy undid a resize | `TestBug935ADroppedCopyUndoesAResizeOnlyAtLevel1` |
 | [925](bug-925-a-time-corrected-past-its-append.md) | A time that was corrected to after its append had no mark | `TestP9ATimeThatIsCorrectedToAfterItsAppendIsMarked` |
 | [926](bug-926-one-wrong-clock-got-two-shifts.md) | One wrong clock got two shifts | `TestP9AWrongClockThatReturnsIsShiftedAlikeBothTimes` |
+| [927](bug-927-ids-before-a-welcome-were-never-read.md) | Ids that landed just before a welcome were never read | `TestP1AJournalThatGaveUpReadingIsToldToReadTheRest` |

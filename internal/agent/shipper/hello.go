@@ -64,6 +64,9 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 	if next := state.Next; next != nil && next.Branch != nil {
 		hello.Plan = &wire.Plan{Life: next.Life, KeepTimes: next.KeepTimes, KeepFrom: int64(next.KeepFrom)}
 	}
+	if s.recalling.readings >= maxReadings {
+		hello.Recalled = s.recalling.covered
+	}
 	grace, skew := s.own.Tolerances()
 	hello.GraceMs, hello.MaxSkewMs = milliseconds(grace), milliseconds(skew)
 	shown, _ := s.own.Testimony(now)

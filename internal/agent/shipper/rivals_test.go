@@ -73,9 +73,8 @@ func TestP8TwoBusyJournalsOfAHostBothShip(t *testing.T) {
 	}
 }
 
-// The twin's last reading is from before the meter landed, and its welcome from after.
-func TestP1ARetryLandsOnceThoughItsJournalGaveUpReading(t *testing.T) {
-	w, m := newWorld(t, 1)
+// twinThatGaveUpReading returns a copy of m that is cut off, and will not read the host's ids at its next welcome.
+func (w *world) twinThatGaveUpReading(m *machine) *machine {
 	twin := m.successor(m.fs.Copy())
 	w.run(5 * time.Second)
 	twin.goAway()
@@ -91,6 +90,38 @@ func TestP1ARetryLandsOnceThoughItsJournalGaveUpReading(t *testing.T) {
 		}
 	}
 	twin.cut = true
+	return twin
+}
+
+// The meter lands between the twin's last reading and its welcome, and nothing lands after that welcome.
+func TestP1AJournalThatGaveUpReadingIsToldToReadTheRest(t *testing.T) {
+	for _, retires := range []bool{false, true} {
+		t.Run(fmt.Sprint("the other retires: ", retires), func(t *testing.T) {
+			w, m := newWorld(t, 1)
+			twin := w.twinThatGaveUpReading(m)
+			meter := m.meter("meter")
+			m.give(meter)
+			w.run(time.Second)
+			for twin.cut = false; !twin.s.Status().Connected; {
+				w.run(10 * time.Millisecond)
+			}
+			if retires {
+				m.check(m.j.Seal())
+				w.run(900 * time.Millisecond) // before the first reminder
+			} else {
+				w.run(5 * time.Second)
+			}
+			if twin.give(meter) != 1 {
+				t.Errorf("the retry is saved as %+v", w.saved["meter"])
+			}
+		})
+	}
+}
+
+// The twin's last reading is from before the meter landed, and its welcome from after.
+func TestP1ARetryLandsOnceThoughItsJournalGaveUpReading(t *testing.T) {
+	w, m := newWorld(t, 1)
+	twin := w.twinThatGaveUpReading(m)
 	meter := m.meter("meter")
 	m.give(meter)
 	w.run(time.Second)

@@ -454,12 +454,14 @@ type Hello struct {
 	Carry        bool   `protobuf:"varint,21,opt,name=carry,proto3" json:"carry,omitempty"`
 	AgentVersion string `protobuf:"bytes,14,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"` // the release, for operators
 	// As in a report. The welcome calls the cell clock proven only if it may outvote this one.
-	Clock         int64         `protobuf:"fixed64,45,opt,name=clock,proto3" json:"clock,omitempty"`
-	Sealed        bool          `protobuf:"varint,60,opt,name=sealed,proto3" json:"sealed,omitempty"`                          // the journal will save no more events
-	GraceMs       uint32        `protobuf:"varint,70,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`         // how far its bounds stay behind its clock
-	MaxSkewMs     uint32        `protobuf:"varint,71,opt,name=max_skew_ms,json=maxSkewMs,proto3" json:"max_skew_ms,omitempty"` // how far its clock may be from the cell's, and an event ahead of that
-	Guesses       []*WrongClock `protobuf:"bytes,80,rep,name=guesses,proto3" json:"guesses,omitempty"`                         // that the journal is about to shift events by
-	CellLevel     uint32        `protobuf:"varint,90,opt,name=cell_level,json=cellLevel,proto3" json:"cell_level,omitempty"`   // the highest level at which the journal has known its cell; absent for 1
+	Clock     int64         `protobuf:"fixed64,45,opt,name=clock,proto3" json:"clock,omitempty"`
+	Sealed    bool          `protobuf:"varint,60,opt,name=sealed,proto3" json:"sealed,omitempty"`                          // the journal will save no more events
+	GraceMs   uint32        `protobuf:"varint,70,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`         // how far its bounds stay behind its clock
+	MaxSkewMs uint32        `protobuf:"varint,71,opt,name=max_skew_ms,json=maxSkewMs,proto3" json:"max_skew_ms,omitempty"` // how far its clock may be from the cell's, and an event ahead of that
+	Guesses   []*WrongClock `protobuf:"bytes,80,rep,name=guesses,proto3" json:"guesses,omitempty"`                         // that the journal is about to shift events by
+	CellLevel uint32        `protobuf:"varint,90,opt,name=cell_level,json=cellLevel,proto3" json:"cell_level,omitempty"`   // the highest level at which the journal has known its cell; absent for 1
+	// How far the journal has read the ids of its host's epochs, if the journal means to ship without reading the rest.
+	Recalled      []*EpochLanded `protobuf:"bytes,91,rep,name=recalled,proto3" json:"recalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +613,13 @@ func (x *Hello) GetCellLevel() uint32 {
 		return x.CellLevel
 	}
 	return 0
+}
+
+func (x *Hello) GetRecalled() []*EpochLanded {
+	if x != nil {
+		return x.Recalled
+	}
+	return nil
 }
 
 type JournalEpoch struct {
@@ -2376,7 +2385,7 @@ const file_ship_proto_rawDesc = "" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\x8c\x04\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\xbf\x04\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -2395,7 +2404,8 @@ const file_ship_proto_rawDesc = "" +
 	"\vmax_skew_ms\x18G \x01(\rR\tmaxSkewMs\x12.\n" +
 	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguesses\x12\x1d\n" +
 	"\n" +
-	"cell_level\x18Z \x01(\rR\tcellLevelJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x03\n" +
+	"cell_level\x18Z \x01(\rR\tcellLevel\x121\n" +
+	"\brecalled\x18[ \x03(\v2\x15.plimsoll.EpochLandedR\brecalledJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x03\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2655,41 +2665,42 @@ var file_ship_proto_depIdxs = []int32{
 	7,  // 5: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
 	9,  // 6: plimsoll.Hello.plan:type_name -> plimsoll.Plan
 	25, // 7: plimsoll.Hello.guesses:type_name -> plimsoll.WrongClock
-	26, // 8: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
-	27, // 9: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
-	8,  // 10: plimsoll.JournalEpoch.withdrawn:type_name -> plimsoll.Withdrawal
-	28, // 11: plimsoll.Batch.clues:type_name -> plimsoll.Clues
-	15, // 12: plimsoll.Batch.recalled:type_name -> plimsoll.EpochLanded
-	0,  // 13: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
-	14, // 14: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	22, // 15: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	23, // 16: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	29, // 17: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
-	13, // 18: plimsoll.Down.announcement:type_name -> plimsoll.Announcement
-	1,  // 19: plimsoll.Welcome.role:type_name -> plimsoll.Role
-	16, // 20: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	30, // 21: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	15, // 22: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
-	25, // 23: plimsoll.Welcome.guesses:type_name -> plimsoll.WrongClock
-	18, // 24: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
-	20, // 25: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
-	18, // 26: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
-	17, // 27: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
-	31, // 28: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	21, // 29: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	32, // 30: plimsoll.Findings.words:type_name -> plimsoll.Word
-	27, // 31: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
-	16, // 32: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
-	19, // 33: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
-	19, // 34: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
-	2,  // 35: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 36: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	16, // 37: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	15, // 8: plimsoll.Hello.recalled:type_name -> plimsoll.EpochLanded
+	26, // 9: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	27, // 10: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	8,  // 11: plimsoll.JournalEpoch.withdrawn:type_name -> plimsoll.Withdrawal
+	28, // 12: plimsoll.Batch.clues:type_name -> plimsoll.Clues
+	15, // 13: plimsoll.Batch.recalled:type_name -> plimsoll.EpochLanded
+	0,  // 14: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
+	14, // 15: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
+	22, // 16: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	23, // 17: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	29, // 18: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	13, // 19: plimsoll.Down.announcement:type_name -> plimsoll.Announcement
+	1,  // 20: plimsoll.Welcome.role:type_name -> plimsoll.Role
+	16, // 21: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
+	30, // 22: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	15, // 23: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
+	25, // 24: plimsoll.Welcome.guesses:type_name -> plimsoll.WrongClock
+	18, // 25: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
+	20, // 26: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
+	18, // 27: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
+	17, // 28: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
+	31, // 29: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	21, // 30: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	32, // 31: plimsoll.Findings.words:type_name -> plimsoll.Word
+	27, // 32: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
+	16, // 33: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
+	19, // 34: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
+	19, // 35: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
+	2,  // 36: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 37: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	16, // 38: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }

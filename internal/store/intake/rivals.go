@@ -146,6 +146,23 @@ func (r *rivalry) note(p event.Producer, keys []checked.Key) {
 	}
 }
 
+// noteUnreadAtWelcome is for a journal that has given up reading its host's ids. What landed between its last reading and
+// its welcome counts as landed after the welcome, so that a reminder or a departure has the journal read those ids too.
+func (s *Session) noteUnreadAtWelcome(own event.Epoch) {
+	if len(s.recalled) == 0 {
+		return
+	}
+	var read event.Seq
+	for epoch, seq := range extentOf(s.recalled) {
+		if epoch != own {
+			read += seq
+		}
+	}
+	if s.recalled = nil; read < s.elsewhere {
+		s.elsewhere, s.rivalled = read, true
+	}
+}
+
 // remindOfRivals has a journal connect again, and so read what its rivals have landed. It can then answer that a retry
 // is a duplicate. The waits double, so that two busy journals mostly ship.
 func (c *Core) remindOfRivals(s *Session, now clock.Now) {

@@ -66,12 +66,14 @@ type Session struct {
 	grants grantChanges
 
 	// welcomeTime is the boot time of the welcome. welcomedAt is how far each of the host's epochs had landed then,
-	// and elsewhere counts the events of all those epochs but the session's own.
+	// and elsewhere counts the events of all those epochs but the session's own, less any that the journal will not read.
 	welcomeTime time.Duration
 	welcomedAt  []*wire.EpochLanded
 	elsewhere   event.Seq
-	// rivalled is true once another epoch of the host has landed events since the session was admitted.
+	// rivalled is true once another epoch of the host has landed events since the session was admitted,
+	// or since the journal gave up reading. In that case, recalled is how far the hello said that the journal had read.
 	rivalled bool
+	recalled []*wire.EpochLanded
 
 	// queue has the batches that wait for an entry, in order, and queuedBytes is their size.
 	queue       []*checked.Batch
@@ -89,6 +91,7 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 	s := &Session{send: send, slot: -1, pulse: flow.NewPulse(now), report: new(wire.Report), agentVersion: clipVersion(hello.AgentVersion)}
 	s.grace = time.Duration(hello.GraceMs) * time.Millisecond
 	s.agentOf = agentOf(hello)
+	s.recalled = hello.Recalled
 	if hello.Ask {
 		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errors.New("it was only asked for its cell"))
 		return s
@@ -172,6 +175,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	}
 	s.seat.Findings, s.elsewhere = nil, c.landedElsewhere(p)
 	s.welcomedAt, s.welcomeTime = w.Landed, now.Boot
+	s.noteUnreadAtWelcome(p.Epoch)
 	c.tell(s, w, now)
 }
 
