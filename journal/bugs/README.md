@@ -577,3 +577,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [925](bug-925-a-time-corrected-past-its-append.md) | A time that was corrected to after its append had no mark | `TestP9ATimeThatIsCorrectedToAfterItsAppendIsMarked` |
 | [926](bug-926-one-wrong-clock-got-two-shifts.md) | One wrong clock got two shifts | `TestP9AWrongClockThatReturnsIsShiftedAlikeBothTimes` |
 | [927](bug-927-ids-before-a-welcome-were-never-read.md) | Ids that landed just before a welcome were never read | `TestP1AJournalThatGaveUpReadingIsToldToReadTheRest` |
+| [936](bug-936-a-silent-host-sized-the-next-life.md) | A silent host gave its size to the name's next life | `TestP9WorkedExamples` |

@@ -27,7 +27,7 @@ func TestBug935ADroppedCopyUndoesAResizeOnlyAtLevel1(t *testing.T) {
 	}
 }
 
-// aborts makes a history of one sandbox whose aborted moves, resizes and real moves follow each other within a second.
+// aborts makes a history of one sandbox whose aborted moves, resizes, new lives and real moves follow each other within a second.
 func aborts(seed uint64) billingtest.History {
 	r := rand.New(rand.NewPCG(seed, 935))
 	hosts := []string{"a", "b", "1/c"}
@@ -41,7 +41,14 @@ func aborts(seed uint64) billingtest.History {
 	for now < 30 {
 		other := (host + 1 + r.IntN(2)) % len(hosts)
 		say(other, now, []string{"adopt", "adopt size=2"}[r.IntN(2)])
-		say(other, now+gap(), "reap")
+		if r.IntN(4) > 0 {
+			say(other, now+gap(), "reap")
+		} else { // the other host falls silent, and the name begins a new life
+			for _, what := range []string{"adopt", "reap", "claim lease=30 size=4"} {
+				now += gap()
+				say(host, now, what)
+			}
+		}
 		renew := fmt.Sprint("renew size=", 1+r.IntN(3))
 		for range r.IntN(6) {
 			now += gap()

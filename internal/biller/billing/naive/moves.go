@@ -62,6 +62,15 @@ func (j *judge) goneBefore(s *stay, e *Event) bool {
 	return s.events[0].Place() <= e.Place()-skew && j.claimedOn(s).stop != nil && j.claimedOn(s).stop.Place() < e.Place()
 }
 
+// endedElsewhere reports whether another host adopted the sandbox after the last take or renew of s, and was gone before a claim.
+func (j *judge) endedElsewhere(s *stay, claim *Event) bool {
+	return slices.ContainsFunc(j.stays, func(next *stay) bool {
+		adopt := next.events[0]
+		moved := adopt.Type == event.Adopt && !adopt.sameHost(s.last()) && j.related(adopt, s.last()) && byPlace(s.last(), adopt) < 0
+		return moved && !adopt.AtLevel1 && j.goneBefore(next, claim)
+	})
+}
+
 // repeatedOn is claimedOn, as far as the claims are repeats.
 func (j *judge) repeatedOn(s *stay) *stay {
 	for _, next := range j.stays {
@@ -226,7 +235,7 @@ func (j *judge) unleased(e *Event) terms {
 // deposes reports whether a take finds the sandbox as one stay left it, though an old one is heard later.
 func (j *judge) deposes(s, old *stay, take *Event) bool {
 	next, first, word := s.events[0], old.events[0], s.final()
-	if first.Type == event.Claim && j.goneBefore(s, first) {
+	if first.Type == event.Claim && (j.goneBefore(s, first) || j.endedElsewhere(s, first)) {
 		return false
 	}
 	if s.endsWith(event.Reap) && j.leftFor(take, first) {

@@ -53,6 +53,25 @@ func (j *Judge) goneBefore(stay, other *Stay) bool {
 	return stay.From <= other.From-skew && placeOf(j.stopOf(j.claimedOn(stay))) < other.From
 }
 
+// endedElsewhere reports whether another host adopted the sandbox after a stay's last take or renew, and was gone before the stay claimed began.
+func (j *Judge) endedElsewhere(stay, claimed *Stay) bool {
+	last := &j.points[stay.last]
+	for _, at := range j.marksAfter(last.place - 1) {
+		switch adopt := &j.points[at]; {
+		case adopt.place >= claimed.From:
+			return false
+		case at <= stay.last || !adopt.isAdoptAtLevel2() || adopt.host == last.host || !adopt.reaches(last):
+		case j.goneBefore(&j.Stays[adopt.stay], claimed):
+			return true
+		}
+	}
+	return false
+}
+
+func (p *point) isAdoptAtLevel2() bool {
+	return p.kind == event.Adopt && p.step.Marks&AdoptAtLevel2 != 0
+}
+
 // repeatedOn returns the stay that a host went on with by repeating its claim, or else stay. Unlike claimedOn, it is the same life.
 func (j *Judge) repeatedOn(stay *Stay) *Stay {
 	for stay.repeat != none {
@@ -256,7 +275,7 @@ func (j *Judge) speakerFor(take, p *point, limit event.Time) *point {
 // outgrew reports whether stay was a copy that was dropped, and the old host resized the sandbox after that copy began.
 // A renew that only raced a move repeats the old sizes, so a resize shows that the old host kept the sandbox.
 func (j *Judge) outgrew(old, stay *Stay) bool {
-	if j.points[stay.first].step.Marks&AdoptAtLevel2 == 0 || stay.Kind != event.Adopt || !j.dropped(stay, old) {
+	if !j.points[stay.first].isAdoptAtLevel2() || !j.dropped(stay, old) {
 		return false
 	}
 	after := min(stay.From+skew, j.stopOf(stay).place)
@@ -272,7 +291,7 @@ func (j *Judge) outgrew(old, stay *Stay) bool {
 // deposes reports whether a take finds the sandbox as a stay left it, though an old one of another host is heard later.
 func (j *Judge) deposes(stay, old *Stay, take *point) bool {
 	next, first := &j.points[stay.first], &j.points[old.first]
-	if old.Kind == event.Claim && j.goneBefore(stay, old) { // it was of an earlier life
+	if old.Kind == event.Claim && (j.goneBefore(stay, old) || j.endedElsewhere(stay, old)) { // it was of an earlier life
 		return false
 	}
 	word := j.finalOf(next.stay)
