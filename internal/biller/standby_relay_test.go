@@ -54,6 +54,14 @@ func relay(t *testing.T, dsn string, h billingtest.History, seed uint64) (takeov
 	return takeovers
 }
 
+// fitsRelay reports whether a cell can state a history's window, which takes whole seconds, and whether the first
+// window that a new database closes begins at billingtest.Start.
+func fitsRelay(h billingtest.History) bool {
+	return h.Window%time.Second == 0 && slices.ContainsFunc(h.Journals, func(j billingtest.Journal) bool {
+		return len(j.Events) > 0 && j.Events[0].Time.Window(h.Window) == billingtest.Start
+	})
+}
+
 func TestP7ThreeBillersThatTakeOverFromEachOtherWriteEachLineOnce(t *testing.T) {
 	testkit.Slow(t)
 	const lanes = 4 // the billers mostly wait for each other
@@ -64,6 +72,9 @@ func TestP7ThreeBillersThatTakeOverFromEachOtherWriteEachLineOnce(t *testing.T) 
 			var running sync.WaitGroup
 			for seed := round * lanes; seed < (round+1)*lanes; seed++ {
 				h, dsn := kinds[seed%3](seed).AmongTenants(1+seed%5).WithSets(seed), fresh()
+				if !fitsRelay(h) {
+					continue
+				}
 				running.Go(func() {
 					t.Run(fmt.Sprint(seed), func(t *testing.T) {
 						takeovers.Add(relay(t, dsn, h, seed))
