@@ -25,7 +25,7 @@ One run of the whole workload, at commit `66ff6b9c` with seed 5501, under TLS. T
 ## What it shows
 
 - **No machine was full.** The leader took 4.6 cores, each follower 2.5, and the biller 3.0. The hosts' machines were 60% busy. So the steady close is mostly waiting.
-- **The watermark was often 2.3 to 2.8 s behind, with no fault.** It was reported as stalled 51 times by `backlog` and 41 times by `hold`, each time by a single host. The suspect, untested, is that a host which misses a window's end for a hold or a grant then waits a whole pace.
+- **The watermark was often 2.3 to 2.8 s behind, with no fault.** It was reported as stalled 51 times by `backlog` and 41 times by `hold`, each time by a single host. The cause is not known. Appends had a p99 of 2.1 s and new grants of 1.5 s, so one suspect is a host that waits for grants while it has a hold.
 - **The biller's stages run one after another**, as [388](388-ten-million-sandboxes.md) describes. After three hosts rebooted, it needed 20 s more to be level, although it had already closed nearly every tenant.
 - **The slow cut belongs to the product.** The election ended 1.4 s after the cut, but the watermark stood until 14.7 s after it. A replica ran out of descriptors 5 s after the cut. After the freeze, the election alone took 2.5 s, probably through the grace for a busy leader.
 - **CPU**, from a profile of 20 s, in cores. On the leader, reading hosts' messages took 2.1, of which checking blocks was 1.0. Its loop took 0.5, acknowledgements 0.45, packing 0.45 and the collector 0.45. On a follower, packing took about 1.4. Checking, packing and the biller's decoding all parse each event's shape, so shapes that the host numbers are the next thing to try.
