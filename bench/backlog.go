@@ -41,6 +41,8 @@ type backlog struct {
 	hosts   [][]record
 	records uint64
 	bytes   uint64
+
+	shipments [][]shipment // when each host sends its records, if they are live load
 }
 
 // encodeBacklog generates the events that the simulator gives w's returning hosts. With a codec
@@ -61,9 +63,7 @@ func encodeBacklog(ctx context.Context, w *workload.Workload, c *codec, batch, p
 	}
 	hosts = slices.DeleteFunc(hosts, func(h workload.Host) bool { return !h.Backlogged })
 	model := traffic.NewModel(w)
-	var sample event.Event
-	model.Host(0, 0).Next(backlogStart, &sample)
-	b := &backlog{codec: c, schema: schema{sample.Values, sample.Labels}, hosts: make([][]record, len(hosts))}
+	b := newBacklog(model, c, len(hosts))
 	parts := make([]totals, len(hosts))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -72,17 +72,8 @@ func encodeBacklog(ctx context.Context, w *workload.Workload, c *codec, batch, p
 			continue
 		}
 		group.Go(func() error {
-			var d digester
 			for events := range model.Host(h.Index, 0).Backlog(h, backlogStart, batch) {
-				for len(events) > 0 {
-					data, n := c.encode(events)
-					first := event.Seq(parts[i].events + 1)
-					b.hosts[i] = append(b.hosts[i], record{i, first, bytes.Clone(data)})
-					for j := range n {
-						parts[i].digest += d.term(i, first+event.Seq(j), &events[j])
-					}
-					parts[i].events, events = parts[i].events+uint64(n), events[n:]
-				}
+				b.add(i, &parts[i], events)
 				if ctx.Err() != nil {
 					return ctx.Err()
 				}
@@ -93,13 +84,40 @@ func encodeBacklog(ctx context.Context, w *workload.Workload, c *codec, batch, p
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	b.total(parts)
+	return b, nil
+}
+
+func newBacklog(model *traffic.Model, c *codec, hosts int) *backlog {
+	var sample event.Event
+	model.Host(0, 0).Next(backlogStart, &sample)
+	return &backlog{codec: c, schema: schema{sample.Values, sample.Labels}, hosts: make([][]record, hosts)}
+}
+
+// add encodes a host's next events, counts them in that host's part, and returns their records.
+func (b *backlog) add(host int, part *totals, events []event.Event) []record {
+	var d digester
+	before := len(b.hosts[host])
+	for len(events) > 0 {
+		data, n := b.codec.encode(events)
+		first := event.Seq(part.events + 1)
+		b.hosts[host] = append(b.hosts[host], record{host, first, bytes.Clone(data)})
+		for i := range n {
+			part.digest += d.term(host, first+event.Seq(i), &events[i])
+		}
+		part.events, events = part.events+uint64(n), events[n:]
+	}
+	return b.hosts[host][before:]
+}
+
+// total adds up the hosts' parts, once all are encoded.
+func (b *backlog) total(parts []totals) {
 	for i, part := range parts {
 		b.events, b.digest = b.events+part.events, b.digest+part.digest
 		for _, r := range b.hosts[i] {
 			b.records, b.bytes = b.records+1, b.bytes+uint64(len(r.data))
 		}
 	}
-	return b, nil
 }
 
 func everyHost(int) bool { return true }

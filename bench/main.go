@@ -1,5 +1,6 @@
 // Command bench compares Plimsoll with PostgreSQL and NATS JetStream on a mass return: the time
-// until a backlog is on three synced replicas and one reader has decoded it. See README.md.
+// until a backlog is on three synced replicas and one reader has decoded it. On a workload with no
+// backlog, it compares the servers' CPU under live load. See README.md.
 package main
 
 import (
@@ -23,16 +24,16 @@ import (
 )
 
 type options struct {
-	Workload string        `arg:"" optional:"" default:"../workloads/mass-return.yaml" help:"A workload with a backlog."`
+	Workload string        `arg:"" optional:"" default:"../workloads/mass-return.yaml" help:"A workload. With a backlog the return is timed, and without one the steady state is metered."`
 	Span     time.Duration `help:"Replace the length of the backlog."`
 	Seed     uint64        `help:"Replace the seed."`
-	Duration time.Duration `help:"Replace the length of the live load that Plimsoll also carries."`
+	Duration time.Duration `help:"Replace the length of the live load. In a return, only Plimsoll carries it."`
 	Runs     int           `default:"3" help:"Runs of each system, in turn."`
 	Only     []string      `placeholder:"PREFIX" help:"Only the systems whose names start with one of these."`
 	TLS      string        `name:"tls" default:"off" enum:"off,on,both" help:"Mutual TLS on every connection of every system: off, on or both."`
 	Batch    int           `default:"64000" help:"Events in a peer's row batch."`
 	Prefix   int           `default:"3000000" help:"About how many events a record-per-event run carries."`
-	Writers  int           `help:"Replace each peer's number of connections."`
+	Writers  int           `help:"Replace each peer's number of connections in a return."`
 	Decoders int           `default:"${cores}" help:"Decoders behind a peer's reader."`
 	Dir      string        `default:"${tmp}" type:"existingdir" help:"Where the replicas go. It must be a real disk."`
 	HostDir  string        `type:"existingdir" help:"Where Plimsoll's hosts keep their journals, if not under --dir."`
@@ -41,7 +42,8 @@ type options struct {
 	Timeout  time.Duration `default:"30m" help:"The limit for one run."`
 	JSON     bool          `help:"Print every run as JSON in place of the table."`
 
-	Fleet fleet `embed:"" group:"PostgreSQL on several machines"`
+	Pacing pacing `embed:"" group:"The steady state"`
+	Fleet  fleet  `embed:"" group:"PostgreSQL on several machines"`
 }
 
 // A system is one line of the comparison.
@@ -91,7 +93,7 @@ func main() {
 
 // Validate is called by kong.
 func (o *options) Validate() error {
-	if min(o.Runs, o.Batch, o.Prefix, o.Decoders) < 1 || o.Writers < 0 || o.Span < 0 || o.Duration < 0 {
+	if min(o.Runs, o.Batch, o.Prefix, o.Decoders, o.Pacing.Phases) < 1 || o.Pacing.Linger <= 0 || o.Pacing.Poll < 0 || o.Writers < 0 || o.Span < 0 || o.Duration < 0 {
 		return errors.New("counts and lengths must be above zero")
 	}
 	var names []string
@@ -111,13 +113,27 @@ func (o *options) workload() (*workload.Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	if w.Backlog.Hosts == 0 || w.Backlog.ReturnOver != 0 || w.Cells != 1 || w.Replicas != replicas || len(w.Faults) > 0 || w.Trace != "" {
-		return nil, fmt.Errorf("%s: the comparison needs one cell of three replicas, a backlog that returns at once, and no faults or trace", o.Workload)
+	if w.Backlog.ReturnOver != 0 || w.Cells != 1 || w.Replicas != replicas || len(w.Faults) > 0 || w.Trace != "" {
+		return nil, fmt.Errorf("%s: the comparison needs one cell of three replicas, any backlog to return at once, and no faults or trace", o.Workload)
+	}
+	if isSteady(w) && (w.SharesSandboxes() || len(o.Fleet.Machines) > 0 || o.Span != 0 || o.Writers != 0) {
+		return nil, fmt.Errorf("%s has no backlog, and the steady state takes no --machines, --span, --writers or sandboxes that change hosts", o.Workload)
 	}
 	replace(&w.Backlog.Span, o.Span)
 	replace(&w.Seed, o.Seed)
 	replace(&w.Duration, o.Duration)
 	return w, nil
+}
+
+func isSteady(w *workload.Workload) bool { return w.Backlog.Hosts == 0 }
+
+// encode returns the events that the peers carry.
+func (o *options) encode(ctx context.Context, w *workload.Workload, c *codec) (*backlog, error) {
+	log.Printf("encoding the events as %s", c.name)
+	if isSteady(w) {
+		return encodeLive(ctx, w, c, o.Pacing)
+	}
+	return encodeBacklog(ctx, w, c, o.Batch, o.Prefix, everyHost)
 }
 
 // replace sets *v unless with is zero.
@@ -145,6 +161,9 @@ func compare(ctx context.Context, o *options) (*report, error) {
 		return nil, err
 	}
 	r := &report{Workload: w.Name, Seed: w.Seed, Span: w.Backlog.Span.String(), Hosts: w.Backlog.Hosts, Cores: runtime.GOMAXPROCS(0)}
+	if isSteady(w) {
+		r.Steady, r.Span, r.Hosts = true, w.Duration.String(), w.Hosts
+	}
 	runners, err := prepare(ctx, o, w, root, r)
 	if err != nil {
 		return nil, err
@@ -167,7 +186,7 @@ func compare(ctx context.Context, o *options) (*report, error) {
 				line.Failures = append(line.Failures, err.Error())
 				continue
 			}
-			log.Printf("%s: %d events in %.2f s, %.2f M/s", line.System, result.Events, result.Seconds, result.rate())
+			log.Printf("%s: %v", line.System, result)
 			line.Runs = append(line.Runs, result)
 		}
 	}
@@ -198,18 +217,20 @@ func prepare(ctx context.Context, o *options, w *workload.Workload, root string,
 			add(line{System: s.name}, with)
 			continue
 		}
+		if isSteady(w) && s.codec.single {
+			continue
+		}
 		program, version, err := s.server.find(ctx, o.Tools)
 		if err != nil {
 			return nil, err
 		}
 		b := backlogs[s.codec]
 		if b == nil {
-			log.Printf("encoding the backlog as %s", s.codec.name)
-			if b, err = encodeBacklog(ctx, w, s.codec, o.Batch, o.Prefix, everyHost); err != nil {
+			if b, err = o.encode(ctx, w, s.codec); err != nil {
 				return nil, err
 			}
 			if b.events == 0 {
-				return nil, errors.New("the backlog has no events")
+				return nil, errors.New("the workload has no events")
 			}
 			backlogs[s.codec] = b
 		}
@@ -218,6 +239,9 @@ func prepare(ctx context.Context, o *options, w *workload.Workload, root string,
 			t.tuning = s.server.single
 		}
 		replace(&t.writers, o.Writers)
+		if isSteady(w) {
+			t.writers, t.poll = len(b.hosts), o.Pacing.Poll
+		}
 		add(line{System: s.name, Version: version, OwnBlocks: s.codec == blockCodec}, func(tls bool) runner {
 			t.tls = tls
 			return t.run // bound to a copy

@@ -17,15 +17,18 @@ import (
 
 // simReport is the part of the simulator's report that the comparison uses.
 type simReport struct {
-	OK      bool
-	Offered uint64
-	Saved   uint64
-	Return  struct {
+	OK       bool
+	Offered  uint64
+	Saved    uint64
+	Landed   uint64
+	LandedMS struct{ P50, P99 float64 } `json:"landed_ms"`
+	Return   struct {
 		Events      uint64
 		ReadSeconds float64 `json:"read_seconds"`
 	}
 	Store struct {
-		BytesPerEvent float64 `json:"bytes_per_event"`
+		BytesPerEvent  float64 `json:"bytes_per_event"`
+		CPUSPerMillion float64 `json:"cpu_s_per_million"`
 	}
 }
 
@@ -50,7 +53,11 @@ func plimsollRunner(ctx context.Context, o *options, w *workload.Workload, root 
 			return nil, err
 		}
 	}
-	events, err := countBacklog(w)
+	count, read := countBacklog, readSimReport
+	if isSteady(w) {
+		count, read = countLive, readSteadyReport
+	}
+	events, err := count(w)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +81,7 @@ func plimsollRunner(ctx context.Context, o *options, w *workload.Workload, root 
 		if err != nil {
 			return run{}, err
 		}
-		return readSimReport(raw, events)
+		return read(raw, events)
 	}
 	return func(tls bool) runner {
 		return func(ctx context.Context, dir string) (run, error) { return simulate(ctx, dir, tls) }
@@ -94,6 +101,20 @@ func readSimReport(raw []byte, events uint64) (run, error) {
 		return run{}, fmt.Errorf("the simulator saved %d of the %d events offered", r.Saved, r.Offered)
 	}
 	return run{Events: events, Seconds: r.Return.ReadSeconds, BytesPerEvent: r.Store.BytesPerEvent, Report: raw}, nil
+}
+
+func readSteadyReport(raw []byte, events uint64) (run, error) {
+	var r simReport
+	switch err := json.Unmarshal(raw, &r); {
+	case err != nil:
+		return run{}, err
+	case !r.OK || r.Store.CPUSPerMillion <= 0:
+		return run{}, fmt.Errorf("the simulator's report has ok %t and store.cpu_s_per_million %g", r.OK, r.Store.CPUSPerMillion)
+	case r.Landed > events || float64(r.Landed) < 0.999*float64(events):
+		return run{}, fmt.Errorf("the simulator landed %d events, and the peers get %d", r.Landed, events)
+	}
+	cost := steadyCost{1e6 / r.Store.CPUSPerMillion, r.LandedMS.P50, r.LandedMS.P99}
+	return run{Events: r.Landed, BytesPerEvent: r.Store.BytesPerEvent, Steady: cost, Report: raw}, nil
 }
 
 func countBacklog(w *workload.Workload) (events uint64, err error) {

@@ -47,6 +47,7 @@ type postgres struct {
 	processes
 	url  string
 	copy bool
+	poll time.Duration
 }
 
 func startPostgres(ctx context.Context, program, dir string, t tuning) (_ cluster, err error) {
@@ -63,7 +64,7 @@ func startPostgres(ctx context.Context, program, dir string, t tuning) (_ cluste
 		files = &issued
 	}
 	p := newPostgres(net.JoinHostPort("127.0.0.1", fmt.Sprint(ports[0])), files)
-	p.copy = t.commit > 1
+	p.copy, p.poll = t.commit > 1, t.poll
 	defer func() {
 		if err != nil {
 			p.stop()
@@ -176,6 +177,7 @@ func (p *postgres) reader(ctx context.Context) (func(context.Context, func(recor
 			if read.RowsAffected() == 0 {
 				time.Sleep(postgresPoll)
 			}
+			time.Sleep(p.poll)
 		}
 	}, nil
 }

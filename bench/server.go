@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -110,6 +112,29 @@ func (p *processes) stop() {
 		_ = cmd.Process.Signal(p.quit)
 		_ = cmd.Wait()
 	}
+}
+
+// clockTick is the unit of the times in /proc/PID/stat.
+const clockTick = 10 * time.Millisecond
+
+// cpu counts the servers and their children, both running and ended.
+func (p *processes) cpu() (time.Duration, error) {
+	all, err := procfs.AllProcs()
+	if err != nil {
+		return 0, err
+	}
+	servers := map[int]bool{}
+	for _, cmd := range p.cmds {
+		servers[cmd.Process.Pid] = true
+	}
+	var ticks int
+	for _, proc := range all {
+		stat, err := proc.Stat() // fails if the process has ended since it was listed
+		if err == nil && (servers[stat.PID] || servers[stat.PPID]) {
+			ticks += int(stat.UTime+stat.STime) + stat.CUTime + stat.CSTime
+		}
+	}
+	return time.Duration(ticks) * clockTick, nil
 }
 
 // await retries ready until it succeeds. Its error has the ends of the servers' logs.

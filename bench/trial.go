@@ -29,6 +29,8 @@ type cluster interface {
 	reader(ctx context.Context) (func(ctx context.Context, emit func(record) error) error, error)
 	// count is the number of records in the log.
 	count(ctx context.Context) (uint64, error)
+	// cpu is the user and system time that all of the servers' processes have used.
+	cpu() (time.Duration, error)
 	stop()
 }
 
@@ -36,6 +38,7 @@ type tuning struct {
 	writers int // connections, each with one commit in flight
 	commit  int // records in a commit
 	tls     bool
+	poll    time.Duration // a polling reader's rest after each query
 }
 
 // A trial is one peer with one encoding.
@@ -53,6 +56,9 @@ func (t trial) run(ctx context.Context, dir string) (run, error) {
 		return run{}, err
 	}
 	defer c.stop()
+	if t.backlog.shipments != nil {
+		return t.measureSteady(ctx, c)
+	}
 	return t.measure(ctx, c)
 }
 
