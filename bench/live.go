@@ -15,7 +15,7 @@ import (
 // pacing says when a peer's hosts send their live events, and how often PostgreSQL is read.
 type pacing struct {
 	Linger time.Duration `default:"250ms" help:"The time between two sends of a peer's host. Set it so that the peer's p99 is Plimsoll's."`
-	Phases int           `default:"5" help:"The hosts take turns in this many groups. A group sends at one instant, so its commits share syncs."`
+	Phases int           `default:"1" help:"The hosts take turns in this many groups. A group sends at one instant, so its commits share syncs."`
 	Poll   time.Duration `default:"100ms" help:"The rest after each query of a PostgreSQL follower."`
 }
 
