@@ -233,6 +233,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [218](218-what-a-beat-costs.md): What each beat costs the replicas.
 - [219](219-the-agent-against-the-release.md): The agent, timed against 0.1.0.
 - [341](341-the-figures-of-three-releases.md): The figures of releases 0.1 to 0.3.
+- [448](448-the-steady-state-against-peers.md): The steady state and the return with ids, against the peers.
 - [354](354-copies-in-an-append.md): An append stops copying the clock's reading for each event.
 
 ## The model and the simulators
