@@ -25,6 +25,7 @@ type bareTime struct {
 	given, billed event.Time
 	saved         event.Time // the true time of the append, or a later time
 	prompt        bool       // the wall clock showed about the given time at the append
+	unchecked     bool       // the journal did not know the time at the append
 }
 
 // suspectsAClock reports whether any clock of the host is known to have been wrong, or is not on its record.
@@ -58,7 +59,10 @@ func (j *Journal) isUnsure(t bareTime) bool {
 			after = lateWithin
 		}
 		begun := w.Kept.At(w.From) <= t.saved.Add(skew)
-		if begun && w.Offset.At(w.From-reach) <= t.given && t.given <= w.Offset.At(w.To+after) && disagrees(w.Kept-w.Offset) {
+		if !begun || t.given < w.Offset.At(w.From-reach) || t.given > w.Offset.At(w.To+after) {
+			continue
+		}
+		if disagrees(w.Kept-w.Offset) || t.unchecked && disagrees(0) && all.mayHaveBeenPaused(i, skew) {
 			return true
 		}
 	}
@@ -152,6 +156,7 @@ func (j *Journal) bareTimeOf(e *event.Event, o wal.Origin) bareTime {
 	t := bareTime{given: e.FirstTime(), billed: trueTime(e), saved: o.SavedAt, prompt: o.Flags&wal.FlagRemoteTimes == 0}
 	if o.BlindFrom != event.Unset { // SavedAt may be a reading of the caller's clock, and so be too early
 		t.saved = max(t.saved, j.spells.Walls.lastChecked())
+		t.unchecked = true
 	}
 	return t
 }

@@ -89,3 +89,28 @@ func TestP9ATimeThatIsCorrectedToAfterItsAppendIsMarked(t *testing.T) {
 		t.Errorf("the event is billed %v after it happened, with no mark", off)
 	}
 }
+
+// An unchecked clock is right when a caller reads it, and the machine is then paused with both of its clocks. The
+// journal cannot tell that from a clock that was slow all along, unless the clock showed a time that had already passed.
+func TestP9ATimeThatMayBeFromBeforeAPauseIsMarked(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow, pause time.Duration
+		marked      bool
+	}{
+		"paused":       {pause: 9 * time.Second, marked: true},
+		"plainly slow": {slow: 10 * time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newTracked(t, 1)
+			a.wait(time.Hour) // so that the last boot's clock cannot have given the time
+			a.reboot(-c.slow)
+			a.save(dated(about(event.Claim, "sb"), a.now.Wall))
+			a.truth = a.truth.Add(c.pause)
+			a.now.Wall = a.truth
+			a.must(a.settle())
+			if events, _ := a.shipped(0); events[0].Guessed != c.marked {
+				t.Errorf("the event ships as %+v", events[0])
+			}
+		})
+	}
+}
