@@ -160,11 +160,18 @@ func (h *history) fits(f *fact, at place, happened event.Time, s stamp) bool {
 
 // corrected reports whether the event's time came from a clock that was in doubt, and it is billed at when that clock showed it.
 func (h *history) corrected(f *fact, at place) bool {
-	if d := f.dated; d != nil && f.saved.Moved && f.stamp.doubt != nil && at.time == f.event.Time && at.time.Sub(d.happened).Abs() <= h.check.allowedError() {
+	if d := f.dated; d != nil && f.saved.Moved && f.stamp.doubt != nil && f.backAtOwnTime(at) && f.event.Time.Sub(d.happened).Abs() <= h.check.allowedError() {
 		return true // it was moved under an unchecked clock, and its caller's time proved right
 	}
 	return f.dated != nil && (f.dated.mayBeShifted() && h.fits(f, at, f.dated.happened, f.dated.stamp) ||
 		slices.ContainsFunc(f.rivals, func(r stamp) bool { return r.mayBeShifted() && h.fits(f, at, r.at, r) }))
+}
+
+// backAtOwnTime reports whether an event that its append moved lands at its caller's time. If the floor had passed that
+// time, the event must be billed at exactly that time, and land before where it was saved, no later than a floor can have been.
+func (f *fact) backAtOwnTime(at place) bool {
+	atFloor := at.billed() == f.event.Time && at.time < f.saved.Time && at.time <= f.stamp.at.Add(2*time.Second)
+	return at.time == f.event.Time || atFloor
 }
 
 // checkDated holds an event with a hold or a caller's time to when it really happened, unless the bill lists the event.
