@@ -579,4 +579,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [927](bug-927-ids-before-a-welcome-were-never-read.md) | Ids that landed just before a welcome were never read | `TestP1AJournalThatGaveUpReadingIsToldToReadTheRest` |
 | [936](bug-936-a-silent-host-sized-the-next-life.md) | A silent host gave its size to the name's next life | `TestP9WorkedExamples` |
 | [928](bug-928-a-time-from-before-a-pause.md) | A caller's time from before a pause had no mark | `TestP9ATimeThatMayBeFromBeforeAPauseIsMarked` |
-| [929](bug-929-times-from-before-the-first-enrolment.md) | Clocks from before the first enrolment can misplace a caller's time | Open |
+| [929](bug-929-times-from-before-the-first-enrolment.md) | An unchecked clock can misplace a caller's time | Open |
