@@ -18,7 +18,7 @@
 //
 // A block has version 3 if one of its events needs level 2, and otherwise version 2. Version 3 has the
 // same layout. It allows the types usage and note, an empty sandbox, more fields in a shape, and
-// guessed << 17 in the first number of a move.
+// guessed << 17 in the first number of a move. A guessed event whose move gives its own time was not moved.
 package block
 
 import (

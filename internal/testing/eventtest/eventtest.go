@@ -86,6 +86,9 @@ var AnyEvent = rapid.Custom(func(t *rapid.T) event.Event {
 		e.Boot = event.Boot(boot.Draw(t, "boot"))
 	}
 	e.Guessed = maybe("guessed")
+	if e.Guessed && e.ReportedTime == e.Time { // a block stores an unmoved guess like this, so it is no separate event
+		e.ReportedTime, e.ClockFault = event.Unset, false
+	}
 	if e.Note == event.Heard || e.Tracked && e.Type != event.Note && maybe("has change") {
 		e.Change = change.Draw(t, "change")
 	}
