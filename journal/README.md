@@ -106,6 +106,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [414](414-the-leaders-loop-and-sockets.md): The leader visits only the sessions that are due, and has one goroutine for each.
 - [450](450-the-big-cell-on-separate-machines.md): The big cell on separate machines.
 - [451](451-peak-and-failover-against-the-last-release.md): Peak and failover against release 0.3.0.
+- [456](456-the-black-box-check-on-an-overloaded-machine.md): The black-box check on an overloaded machine.
 
 ## Grants
 
