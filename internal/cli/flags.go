@@ -21,7 +21,7 @@ import (
 
 // netFlags say how connections are secured.
 type netFlags struct {
-	TLSDir string `name:"tls-dir" help:"A directory with ca.pem, cert.pem and key.pem, for mutual TLS." placeholder:"DIR"`
+	TLSDir string `name:"tls-dir" help:"A directory with ca.pem, cert.pem and key.pem, or with ca.crt, tls.crt and tls.key, for mutual TLS." placeholder:"DIR"`
 	// Insecure saves issuing certificates, and the cost of TLS, which journal/182-the-figures-of-the-first-release.md
 	// measures. It is off because anyone on the path could then read or forge usage, and act as an operator. Turn it
 	// on only where the network itself is private and authenticated.

@@ -31,12 +31,18 @@ class Error(Exception):
         self.changes = changes
 
 
+def _tls_file(tls_dir: str, usual: str, cert_managers: str) -> str:
+    """Returns the path of a file under whichever of its two names the directory has."""
+    paths = [os.path.join(tls_dir, name) for name in (usual, cert_managers)]
+    return next(filter(os.path.exists, paths), paths[0])
+
+
 def tls_context(tls_dir: str) -> ssl.SSLContext:
-    """Mutual TLS, from a directory that `plimsoll certs issue` wrote. Agent and Cell then follow its crl.pem."""
-    context = ssl.create_default_context(cafile=os.path.join(tls_dir, "ca.pem"))
-    certificate, previous = os.path.join(tls_dir, "cert.pem"), os.path.join(tls_dir, "key-previous.pem")
+    """Mutual TLS, from a directory of `plimsoll certs issue` or cert-manager. Agent and Cell then follow its crl.pem."""
+    context = ssl.create_default_context(cafile=_tls_file(tls_dir, "ca.pem", "ca.crt"))
+    certificate, previous = _tls_file(tls_dir, "cert.pem", "tls.crt"), os.path.join(tls_dir, "key-previous.pem")
     try:
-        context.load_cert_chain(certificate, os.path.join(tls_dir, "key.pem"))
+        context.load_cert_chain(certificate, _tls_file(tls_dir, "key.pem", "tls.key"))
     except ssl.SSLError:
         if not os.path.exists(previous):  # which a renewal leaves if it is cut short
             raise

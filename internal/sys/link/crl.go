@@ -29,7 +29,7 @@ func ReadRevocations(dir string) ([]*x509.RevocationList, error) {
 // Authorities returns the certificates in a directory that may have signed a list.
 func Authorities(dir string) (signers []*x509.Certificate) {
 	for _, name := range []string{CAFile, CertFile} {
-		text, _ := ReadPEM(filepath.Join(dir, name)) // whoever needs that file reports its faults
+		text, _ := ReadPEM(FileIn(dir, name)) // whoever needs that file reports its faults
 		for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 			if cert, err := x509.ParseCertificate(block.Bytes); err == nil && cert.IsCA {
 				signers = append(signers, cert)

@@ -50,8 +50,8 @@ func LoadPair(dir string) (tls.Certificate, error) {
 
 // LoadPairFrom is tls.LoadX509KeyPair through ReadPEM.
 func LoadPairFrom(dir, certFile, keyFile string) (tls.Certificate, error) {
-	cert, certErr := ReadPEM(filepath.Join(dir, certFile))
-	key, keyErr := ReadPEM(filepath.Join(dir, keyFile))
+	cert, certErr := ReadPEM(FileIn(dir, certFile))
+	key, keyErr := ReadPEM(FileIn(dir, keyFile))
 	if err := cmp.Or(certErr, keyErr); err != nil {
 		return tls.Certificate{}, err
 	}
@@ -71,7 +71,7 @@ type keyring struct {
 	fault  string      // the last that was logged
 }
 
-var followedFiles = [...]string{CAFile, CertFile, KeyFile, RevokedFile}
+var followedFiles = [...]string{CAFile, CertFile, KeyFile, RevokedFile, secretCAFile, secretCertFile, secretKeyFile}
 
 func newKeyring(dir string) *keyring {
 	var paths []string
@@ -144,7 +144,7 @@ func (k *keyring) load() (*tls.Config, error) {
 }
 
 func loadRoots(dir string) (*x509.CertPool, error) {
-	ca, err := ReadPEM(filepath.Join(dir, CAFile))
+	ca, err := ReadPEM(FileIn(dir, CAFile))
 	roots := x509.NewCertPool()
 	if err == nil && !roots.AppendCertsFromPEM(ca) {
 		err = errors.New(CAFile + " holds no certificate")

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -30,7 +29,7 @@ func (n *Net) CheckCertificate(use Use) error {
 	chain := ownChain(config)
 	revoked := config.VerifyConnection(tls.ConnectionState{PeerCertificates: chain})
 	if err := cmp.Or(use.check(chain, config.RootCAs, time.Now()), revoked); err != nil {
-		return fmt.Errorf("%s: %w", filepath.Join(n.keys.dir, CertFile), err)
+		return fmt.Errorf("%s: %w", FileIn(n.keys.dir, CertFile), err)
 	}
 	return nil
 }
