@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchpoint/plimsoll/host"
+	"github.com/larchpoint/plimsoll/internal/sys/health"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
@@ -25,6 +26,8 @@ const (
 	maxWatchers = 16
 	// finishTimeout is how long a stopping agent waits for appends that have begun.
 	finishTimeout = time.Second
+	// pingTimeout is how long a probe of /healthz waits for the journal's loops.
+	pingTimeout = 5 * time.Second
 )
 
 // Config describes an agent. Its Log is required.
@@ -33,6 +36,8 @@ type Config struct {
 	Listen        string // a path or host:port; empty for SocketName in Dir
 	SocketGroup   string // a group that may use the socket, beside its owner
 	MetricsListen string // an optional host:port that serves all but appends and holds
+
+	Probes *health.Probes // optional
 
 	// RetireOnExit has Run retire the host when its context ends, taking up to RetireTimeout.
 	RetireOnExit  bool
@@ -89,6 +94,12 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	context.AfterFunc(ctx, func() { time.AfterFunc(finishTimeout, abandon) })
 	s := newServer(appends, cfg, journal, trackers)
 	network.Register(s.metrics.registry)
+	cfg.Probes.SetReady(s.ready)
+	cfg.Probes.SetAlive(func() error {
+		ping, cancel := context.WithTimeout(ctx, pingTimeout)
+		defer cancel()
+		return journal.Ping(ping)
+	})
 	group.Go(func() error { return network.Serve(ctx, listener, s.routes()) })
 	group.Go(func() error { return serveMetrics(ctx, s.watchRoutes()) })
 	group.Go(func() error { return supervise(ctx, journal, cfg.Log) })

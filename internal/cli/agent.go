@@ -54,6 +54,7 @@ type agentCmd struct {
 	RetireTimeout time.Duration `default:"25s" help:"How long --retire-on-exit may take. The agent then exits 1."`
 	witnessFlags
 	volatileFlags
+	healthFlags
 }
 
 func (a *agentCmd) checkFlags() error {
@@ -135,7 +136,7 @@ func (a *agentCmd) Run(ctx context.Context, c *console) error {
 			Grants: a.Grants, GrantIdle: a.GrantIdle, AllowVolatile: a.AllowVolatile,
 			Ack: a.Ack, AckTimeout: a.AckTimeout, FenceAfter: a.FenceAfter,
 		},
-		Listen: a.Listen, SocketGroup: a.SocketGroup, MetricsListen: a.MetricsListen,
+		Listen: a.Listen, SocketGroup: a.SocketGroup, MetricsListen: a.MetricsListen, Probes: a.probes,
 		RetireOnExit: a.RetireOnExit != stay, ForceRetire: a.RetireOnExit == retireByForce, RetireTimeout: a.RetireTimeout,
 	})
 }

@@ -14,7 +14,7 @@ import (
 
 // sameEverywhere lists the flags that mean one thing to every command that has them.
 var sameEverywhere = strings.Fields(`config check-config log-format log-level version store tls-dir insecure json format yes db tenant epoch
-	endpoint s3-timeout cell replica witness-dir metrics-listen allow-group allow-volatile ca-dir out addr report plot`)
+	endpoint s3-timeout cell replica witness-dir metrics-listen health-listen allow-group allow-volatile ca-dir out addr report plot`)
 
 // sameWithin lists, for other flags, the groups of commands that agree on the flag's meaning. A
 // group's first word covers its subcommands. To a command in no group, the flag has a meaning of its own.

@@ -18,6 +18,7 @@ const maxScrapers = 128
 // metricsFlags go with a service that has no other port.
 type metricsFlags struct {
 	MetricsListen string `help:"Serve /metrics, /healthz and /readyz on this host:port." placeholder:"ADDR"`
+	healthFlags
 
 	pagesGroup string // may see the service's pages on loopback with no TLS
 }
@@ -37,6 +38,7 @@ func (f *metricsFlags) checkMetrics(security netFlags) error {
 
 // serveBeside runs a service, and serves its metrics, its health and any pages for as long as it runs.
 func (f *metricsFlags) serveBeside(ctx context.Context, security netFlags, registry *prometheus.Registry, ready func() error, service func(context.Context) error, pages ...func(*http.ServeMux)) error {
+	f.probes.SetReady(ready)
 	if f.MetricsListen == "" {
 		return service(ctx)
 	}

@@ -135,7 +135,7 @@ func run(ctx context.Context, grammar any, args []string, in io.Reader, out, err
 		if ours { // what has no logger of its own gets the same
 			slog.SetDefault(c.Log)
 		}
-		err = parsed.Run(c)
+		err = healthFlagsOf(parsed).whileProbed(c.Log, func() error { return parsed.Run(c) })
 	}
 	if err == nil {
 		return 0
@@ -156,6 +156,9 @@ func isService(command *kong.Node) bool {
 // --check-config alike, so a Run method makes no such check itself.
 func checkFlags(parsed *kong.Context) error {
 	if err := checkPaths(parsed); err != nil {
+		return err
+	}
+	if err := checkHostPort("--health-listen", healthFlagsOf(parsed).HealthListen); err != nil {
 		return err
 	}
 	for _, flag := range parsed.Flags() {

@@ -28,6 +28,7 @@ type storeCmd struct {
 	// Turn it on where an archive has the history, or where prompt bills matter more. See journal/436-full-disks.md.
 	RetainMin time.Duration `help:"When the disk is nearly full, drop history older than this that every registered reader has passed. At least 48h. By default, all of --retain is kept and events wait." placeholder:"DURATION"`
 	volatileFlags
+	healthFlags
 	localUserFlags
 	netFlags
 }
@@ -87,6 +88,6 @@ func (s *storeCmd) Run(ctx context.Context, c *console) error {
 	}
 	return store.Run(ctx, store.Config{
 		Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Retain: s.Retain, RetainMin: s.RetainMin, SwapAfter: s.SwapAfter,
-		MaxBytes: int64(s.MaxBytes), WitnessDir: s.WitnessDir, Net: network, Log: c.Log,
+		MaxBytes: int64(s.MaxBytes), WitnessDir: s.WitnessDir, Net: network, Log: c.Log, Probes: s.probes,
 	})
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/replica"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/sys/health"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/statuspage"
@@ -51,6 +52,7 @@ type Config struct {
 	Clock      clock.Clock
 	FS         disk.FS
 	Log        *slog.Logger
+	Probes     *health.Probes // optional
 }
 
 type server struct {
@@ -99,6 +101,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	cfg.Probes.SetReady(s.ready)
 	cfg.Log.Info("replica started", "listen", listener.Addr().String(), "advertise", cfg.Advertise, "dir", cfg.Dir)
 
 	// The port outlives the loop, which needs it to hand over the lead.
