@@ -67,7 +67,12 @@ func (t Time) Window(length time.Duration) Time { return t - t%Time(length.Micro
 func (t Time) String() string { return t.Std().Format(timeLayout) }
 
 // MarshalText writes the form of String.
-func (t Time) MarshalText() ([]byte, error) { return t.Std().AppendFormat(nil, timeLayout), nil }
+func (t Time) MarshalText() ([]byte, error) { return t.AppendText(nil) }
+
+// AppendText appends what String returns. It never fails.
+func (t Time) AppendText(dst []byte) ([]byte, error) {
+	return t.Std().AppendFormat(dst, timeLayout), nil
+}
 
 // UnmarshalText reads what ParseTime reads, and Unset as MarshalText writes it.
 func (t *Time) UnmarshalText(text []byte) (err error) {

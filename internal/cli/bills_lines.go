@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
-	"github.com/larchpoint/plimsoll/internal/format/export"
+	"github.com/larchpoint/plimsoll/internal/format/exactjson"
 )
 
 // A record of a row or adjustment is its window and tenant, its amounts, any further fields, and then sizes_us.
@@ -51,7 +51,7 @@ func (l *listing) writeAmounts(ctx context.Context, before []any, row *billing.R
 	return nil
 }
 
-func sums(byName map[string]*big.Int) encoded { return export.AppendSums(nil, byName) }
+func sums(byName map[string]*big.Int) encoded { return exactjson.AppendSums(nil, byName) }
 
 // object returns dimensions that print as a JSON object, even if there is none.
 func object(dimensions map[string]string) map[string]string {

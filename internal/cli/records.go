@@ -9,13 +9,14 @@ import (
 	"math/big"
 	"strings"
 
+	"github.com/larchpoint/plimsoll/internal/format/exactjson"
 	"github.com/larchpoint/plimsoll/internal/format/export"
 )
 
 // exactInt is a JSON number if every reader can hold it exactly, and else a decimal string.
 type exactInt struct{ *big.Int }
 
-func (n exactInt) MarshalJSON() ([]byte, error) { return export.AppendSum(nil, n.Int), nil }
+func (n exactInt) MarshalJSON() ([]byte, error) { return exactjson.AppendSum(nil, n.Int), nil }
 
 // encoded is a field that is JSON already.
 type encoded []byte

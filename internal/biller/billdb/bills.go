@@ -1,6 +1,7 @@
 package billdb
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"fmt"
@@ -55,26 +56,12 @@ func (db *DB) WindowsWithLosses(ctx context.Context, from, to event.Time) iter.S
 }
 
 func (db *DB) windowsWhere(ctx context.Context, from, to event.Time, condition string) iter.Seq2[Window, error] {
-	added := "lapsed, ignored, unsized, unresolved, adjustments, cells"
-	if db.released {
-		added = "0, 0, 0, 0, 0, ''"
-	}
-	drops := ", drops"
-	if db.earlier != 0 {
-		drops = ", '[]'"
-	}
-	query := "SELECT window_start, window_end, events, moved, digest, losses, closed_at, " + added + drops +
-		" FROM windows WHERE window_start >= $1 AND window_start < $2" + condition + " ORDER BY window_start LIMIT 4096"
+	query := selectWindows(cmp.Or(db.earlier, schemaVersion)) + condition + " ORDER BY window_start LIMIT 4096"
 	return batches(func() ([]Window, error) {
-		return readAll(ctx, db, query, between(from, to), func(rows *sql.Rows) (w Window, err error) {
-			var digest []byte
-			err = rows.Scan(&w.Start, &w.End, &w.Events, &w.Moved, &digest, asJSON{&w.Losses}, &w.ClosedAt,
-				&w.Lapsed, &w.Ignored, &w.Unsized, &w.Unresolved, &w.Adjustments, asJSON{&w.cells}, asJSON{&w.Drops})
-			if err != nil {
-				return w, err
-			}
+		return readAll(ctx, db, query, between(from, to), func(rows *sql.Rows) (Window, error) {
+			w, err := scanWindow(rows)
 			from = w.Start + 1
-			return w, w.Digest.UnmarshalText(digest)
+			return w, err
 		})
 	})
 }

@@ -53,19 +53,15 @@ func (r *LineReader) Part(ctx context.Context, row *billing.Row, n int) ([]billi
 	if row.Commit == 0 {
 		return nil, fmt.Errorf("open window %v has more than %d lines, which are stored only once it closes", row.Start, maxDraftLines)
 	}
-	want := min(row.Stored.Count-n*LinesPerPart, LinesPerPart)
-	if want <= 0 {
+	if n >= PartsOf(row) {
 		return nil, nil
 	}
-	p, err := r.piece(ctx, row, pieceKey{row.Commit, int64(row.Stored.FirstPiece + n)})
+	part := RowPart{row, n}
+	p, err := r.piece(ctx, row, part.pieceKey())
 	if err != nil {
 		return nil, err
 	}
-	found, err := p.linesOf(row.Tenant)
-	if err == nil && len(found) != want {
-		err = contradiction("table `line_pieces` lacks lines of tenant %q for window %v", row.Tenant, row.Start)
-	}
-	return found, err
+	return p.linesOfPart(part)
 }
 
 // piece returns an empty one if the database has none.
@@ -128,6 +124,15 @@ func parsePiece(words, lines []byte) (*piece, error) {
 	}
 	p.isWholePart = len(each) == LinesPerPart && len(p.byTenant) == 1
 	return p, parser.err
+}
+
+// linesOfPart fails unless the piece has all the lines of the part.
+func (p *piece) linesOfPart(part RowPart) ([]billing.RowLine, error) {
+	found, err := p.linesOf(part.Row.Tenant)
+	if err == nil && len(found) != part.Len() {
+		err = contradiction("table `line_pieces` lacks lines of tenant %q for window %v", part.Row.Tenant, part.Row.Start)
+	}
+	return found, err
 }
 
 func (p *piece) linesOf(tenant string) (lines []billing.RowLine, err error) {

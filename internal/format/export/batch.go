@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/exactjson"
 )
 
 // batch steps through a batch's events for a text format. The format renders each shape once, as
@@ -63,7 +64,7 @@ func (b *batch) cut() { b.cuts = append(b.cuts, len(b.text)) }
 func (b *batch) join(dst []byte, cuts []int, quote string) []byte {
 	dst = append(dst, b.text[cuts[0]:cuts[1]]...)
 	for k := 2; k < len(cuts); k++ {
-		dst = append(appendQuotedInt(dst, b.amounts[k-2], quote), b.text[cuts[k-1]:cuts[k]]...)
+		dst = append(exactjson.AppendInt(dst, b.amounts[k-2], quote), b.text[cuts[k-1]:cuts[k]]...)
 	}
 	return dst
 }

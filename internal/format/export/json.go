@@ -2,12 +2,8 @@
 package export
 
 import (
-	"maps"
-	"math/big"
-	"slices"
-	"strconv"
-
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/exactjson"
 )
 
 // JSON encodes the events of a batch, one at a time. The zero value is ready for Start, and reuses
@@ -91,36 +87,7 @@ func appendKey(dst []byte, comma byte, name string) []byte {
 	return append(appendString(append(dst, comma), name), ':')
 }
 
-// maxExact is the largest integer that every JSON reader keeps exactly.
-const maxExact = 1<<53 - 1
-
-func appendInt(dst []byte, n int64) []byte { return appendQuotedInt(dst, n, `"`) }
-
-// appendQuotedInt puts quote around n if a JSON reader might round it.
-func appendQuotedInt(dst []byte, n int64, quote string) []byte {
-	if -maxExact <= n && n <= maxExact {
-		return strconv.AppendInt(dst, n, 10)
-	}
-	return append(strconv.AppendInt(append(dst, quote...), n, 10), quote...)
-}
-
-// AppendSum appends an integer of any size, as a string if a JSON reader might round it.
-func AppendSum(dst []byte, n *big.Int) []byte {
-	if n.IsInt64() {
-		return appendInt(dst, n.Int64())
-	}
-	return append(n.Append(append(dst, '"'), 10), '"')
-}
-
-// AppendSums appends an object, in order of name.
-func AppendSums(dst []byte, sums map[string]*big.Int) []byte {
-	if len(sums) == 0 {
-		return append(dst, "{}"...)
-	}
-	return appendObject(dst, slices.Sorted(maps.Keys(sums)), func(dst []byte, comma byte, name string) []byte {
-		return AppendSum(appendKey(dst, comma, name), sums[name])
-	})
-}
+func appendInt(dst []byte, n int64) []byte { return exactjson.AppendInt(dst, n, `"`) }
 
 // appendString quotes s, which is valid UTF-8 since the journal accepted it.
 func appendString[S string | []byte](dst []byte, s S) []byte {
@@ -149,10 +116,10 @@ func (n *numbered) start(prefix []byte) { n.text, n.prefix = prefix, len(prefix)
 
 // next returns the text for seq, which lasts until the next call.
 func (n *numbered) next(seq event.Seq, quote string) []byte {
-	if last := len(n.text) - 1; last >= n.prefix && seq == n.seq+1 && seq <= maxExact && n.text[last] != '9' {
+	if last := len(n.text) - 1; last >= n.prefix && seq == n.seq+1 && seq <= exactjson.MaxExact && n.text[last] != '9' {
 		n.text[last]++
 	} else {
-		n.text = appendQuotedInt(n.text[:n.prefix], int64(seq), quote)
+		n.text = exactjson.AppendInt(n.text[:n.prefix], int64(seq), quote)
 	}
 	n.seq = seq
 	return n.text

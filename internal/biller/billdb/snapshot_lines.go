@@ -1,0 +1,106 @@
+package billdb
+
+import (
+	"context"
+	"database/sql"
+	"math"
+	"sync"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+)
+
+// RowPart is up to LinesPerPart of a row's lines. Number counts from 0.
+type RowPart struct {
+	Row    *billing.Row
+	Number int
+}
+
+// PartsOf returns how many parts a row has, which is at least one.
+func PartsOf(row *billing.Row) int { return max((row.Stored.Count+LinesPerPart-1)/LinesPerPart, 1) }
+
+// Len returns how many lines the part has.
+func (p RowPart) Len() int {
+	return max(min(p.Row.Stored.Count-p.Number*LinesPerPart, LinesPerPart), 1)
+}
+
+func (p RowPart) pieceKey() pieceKey {
+	return pieceKey{p.Row.Commit, int64(p.Row.Stored.FirstPiece + p.Number)}
+}
+
+// Pieces holds the stored lines of some parts. It decodes each piece at its first use, and is safe for concurrent use.
+type Pieces struct {
+	decoded map[pieceKey]func() (*piece, error)
+}
+
+// Lines returns the lines of a part. A row with no dimensions has one line, with the row's amounts.
+func (p Pieces) Lines(part RowPart) ([]billing.RowLine, error) {
+	if part.Row.Stored.Count == 0 {
+		return []billing.RowLine{part.Row.Whole()}, nil
+	}
+	stored := new(piece)
+	if decode := p.decoded[part.pieceKey()]; decode != nil {
+		var err error
+		if stored, err = decode(); err != nil {
+			return nil, err
+		}
+	}
+	return stored.linesOfPart(part)
+}
+
+// Pieces reads the lines of parts that are consecutive in the order of commits. Only the first commit and the
+// last can have other rows too, so three queries are enough, however many commits there are.
+func (s *Snapshot) Pieces(ctx context.Context, parts []RowPart) (Pieces, error) {
+	var first, middle, last pieceRange
+	for _, part := range parts {
+		switch {
+		case part.Row.Stored.Count == 0:
+		case part.Row.Commit == parts[0].Row.Commit:
+			first.add(part)
+		case part.Row.Commit == parts[len(parts)-1].Row.Commit:
+			last.add(part)
+		default:
+			middle.add(part)
+		}
+	}
+	pieces := Pieces{decoded: map[pieceKey]func() (*piece, error){}}
+	for _, wanted := range []pieceRange{first, middle, last} {
+		if err := s.readPieces(ctx, wanted, pieces); err != nil {
+			return Pieces{}, err
+		}
+	}
+	return pieces, nil
+}
+
+// pieceRange has the lowest and highest window, commit and number of some pieces. The zero value has no piece.
+type pieceRange struct {
+	firstWindow, lastWindow event.Time
+	low, high               pieceKey
+}
+
+func (r *pieceRange) add(part RowPart) {
+	if *r == (pieceRange{}) {
+		r.firstWindow, r.low = event.MaxTime, pieceKey{math.MaxInt64, math.MaxInt64}
+	}
+	key := part.pieceKey()
+	r.firstWindow, r.lastWindow = min(r.firstWindow, part.Row.Start), max(r.lastWindow, part.Row.Start)
+	r.low = pieceKey{min(r.low.commitNumber, key.commitNumber), min(r.low.number, key.number)}
+	r.high = pieceKey{max(r.high.commitNumber, key.commitNumber), max(r.high.number, key.number)}
+}
+
+func (s *Snapshot) readPieces(ctx context.Context, r pieceRange, into Pieces) error {
+	if r == (pieceRange{}) {
+		return nil
+	}
+	const query = `SELECT commit_number, piece, words, lines FROM line_batches AS b CROSS JOIN line_pieces AS p
+		WHERE b.window_start BETWEEN $1 AND $2 AND commit_number BETWEEN $3 AND $4
+		AND p.window_start = b.window_start AND p.batch = b.batch AND piece BETWEEN $5 AND $6 AND sheet + 0 <> $7`
+	args := []any{int64(r.firstWindow), int64(r.lastWindow), r.low.commitNumber, r.high.commitNumber, r.low.number, r.high.number, int64(noSheet)}
+	_, err := all(ctx, s.q, query, args, func(rows *sql.Rows) (key pieceKey, err error) {
+		var words, lines []byte
+		err = rows.Scan(&key.commitNumber, &key.number, &words, &lines)
+		into.decoded[key] = sync.OnceValues(func() (*piece, error) { return parsePiece(words, lines) })
+		return key, err
+	})
+	return err
+}

@@ -1,0 +1,93 @@
+package billstream
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+)
+
+// A cursor may be brought to a database that has lost commits which the follower has read. The biller then closes
+// the lost windows again, and may group the tenants into other commits, so a place among the lost commits means nothing.
+// Under the same basis each tenant's row is the same, however. So the walk goes back to the first row of the windows
+// that the follower does not have whole, and the follower knows repeated rows by their ids.
+
+var errDiverged = fmt.Errorf("%w: the database has lost commits, and has also been upgraded, been begun afresh, or had a cell recovered, added or dropped; "+
+	"read again with no cursor, and for each id charge the difference from what you have charged", bills.ErrDiverged)
+
+// resume finds the follower's place in this snapshot, and queues the sheets from there on. It reports
+// false if the database is behind the follower.
+func (w *walk) resume(ctx context.Context) (bool, error) {
+	sameBasis := w.db.Continues(w.at.basis)
+	if w.db.ClosedThrough < w.at.through || w.db.Frontier < w.at.reach {
+		// A database with an older basis may be a standby that lags, and then catches up with no change.
+		if !sameBasis && w.db.FirstCommit > w.at.basis.FirstCommit && w.db.FirstCommit > w.at.basis.RebasedAfter {
+			return false, errDiverged
+		}
+		return false, nil
+	}
+	hasSheet, err := w.queueFromSheet(ctx)
+	if err != nil {
+		return false, err
+	}
+	closedAt := event.Unset
+	if w.at.through != event.Unset {
+		if closedAt, err = w.db.ClosedAt(ctx, w.at.through); err != nil {
+			return false, err
+		}
+	}
+	hasWindow := closedAt == w.at.closedAt
+	inDoubt := w.at.doubtThrough != event.Unset
+	if hasSheet && hasWindow && (sameBasis || !inDoubt) {
+		w.at.basis = w.db.Basis
+		return true, nil
+	}
+
+	if err := w.db.Check(ctx); err != nil { // a restore may be half done
+		return false, err
+	}
+	redealt, err := w.db.Redealt(ctx, w.at.sheet, w.at.basis)
+	switch {
+	case err != nil:
+		return false, err
+	case redealt && hasWindow && !inDoubt: // nothing is lost
+	case sameBasis:
+		w.at.doubtThrough = max(w.at.reach, w.at.through)
+	default:
+		return false, errDiverged
+	}
+	w.at.basis, w.at.closedAt = w.db.Basis, closedAt
+	return true, w.goBack(ctx)
+}
+
+// queueFromSheet queues sheets from the follower's on, and reports whether that sheet is as the follower saw it.
+func (w *walk) queueFromSheet(ctx context.Context) (bool, error) {
+	w.at.sheet = w.db.Renumbered(w.at.sheet)
+	if err := w.queue.start(ctx, w.at.sheet, w.room); err != nil {
+		return false, err
+	}
+	if w.at.sheet == (billdb.SheetKey{}) {
+		return true, nil
+	}
+	first := w.queue.first()
+	return first != nil && first.SheetKey == w.at.sheet && first.Hash() == w.at.sheetHash, nil
+}
+
+// goBack moves the follower to before every row of the windows that it has not been given.
+func (w *walk) goBack(ctx context.Context) (err error) {
+	if w.at.sheet, err = w.db.LastSheetBefore(ctx, w.at.through); err != nil {
+		return err
+	}
+	w.at.row, w.at.part = pastRows, 0
+	return w.queue.start(ctx, w.at.sheet, w.room)
+}
+
+// endDoubt is for a follower that has come to the database's last sheet. If the doubted windows are all closed
+// again, that sheet now vouches for every row that the follower has.
+func (w *walk) endDoubt() {
+	if w.at.doubtThrough <= w.at.through {
+		w.at.doubtThrough = event.Unset
+	}
+}

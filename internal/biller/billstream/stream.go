@@ -1,0 +1,137 @@
+// Package billstream reads a billing database as one stream of rows and windows, in pages with an opaque cursor.
+// GET /v1/bills, `plimsoll bills --follow` and `plimsoll deliver` all read through it.
+//
+// Rows come in the order of their commits, and a window comes once all its rows have. Each page is read in one
+// short snapshot, and the cursor holds all the state, so a follower that pauses costs the database nothing.
+package billstream
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// Stream is the bills of one database. It is safe for concurrent use.
+type Stream struct {
+	source  *source
+	workers int // how many cores decode a page
+}
+
+// Open opens a SQLite file or a PostgreSQL database on which a biller has run. It writes nothing.
+func Open(ctx context.Context, dsn string) (*Stream, error) {
+	s := &Stream{source: newSource(dsn, billdb.OpenExisting), workers: runtime.GOMAXPROCS(0)}
+	if _, err := s.source.head(ctx); err != nil {
+		_ = s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Close releases the connections.
+func (s *Stream) Close() error { return s.source.close() }
+
+// Read returns the page after a cursor, which may be empty. A limit of 0 means bills.DefaultLimit.
+// It fails with bills.ErrBadCursor or bills.ErrDiverged, or with the database's error, which may pass.
+func (s *Stream) Read(ctx context.Context, cursor bills.Cursor, limit int) (*bills.Page, error) {
+	return s.Wait(ctx, cursor, limit, 0)
+}
+
+// Wait is Read, but waits up to so long for a page that is not empty.
+func (s *Stream) Wait(ctx context.Context, cursor bills.Cursor, limit int, wait time.Duration) (*bills.Page, error) {
+	at, err := parseCursor(cursor)
+	if err != nil {
+		return nil, err
+	}
+	w, err := s.await(ctx, at, wait, func(at position) (*walk, error) { return s.walk(ctx, at, limit) })
+	if err != nil {
+		return nil, err
+	}
+	return w.page(s.workers)
+}
+
+func (s *Stream) walk(ctx context.Context, at position, limit int) (w *walk, err error) {
+	limit = min(max(cmp.Or(limit, bills.DefaultLimit), 1), bills.MaxLimit)
+	err = s.source.snapshot(ctx, func(ctx context.Context, db *billdb.Snapshot) (err error) {
+		w, err = walkFrom(ctx, db, at, limit, s.workers)
+		return err
+	})
+	return w, err
+}
+
+// await repeats a walk whenever the database has changed, until the walk finds something or the wait is over.
+func (s *Stream) await(ctx context.Context, at position, wait time.Duration, walkOn func(position) (*walk, error)) (*walk, error) {
+	waiting, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	for {
+		w, err := walkOn(at)
+		if err != nil || !w.empty() {
+			return w, err
+		}
+		if !w.more && !s.awaitChange(waiting, w.db.Head) {
+			return w, ctx.Err()
+		}
+		at = w.at
+	}
+}
+
+// awaitChange returns true once the database has another head or fails, and false when ctx ends.
+func (s *Stream) awaitChange(ctx context.Context, seen billdb.Head) bool {
+	for clock.Sleep(ctx, pollEvery) {
+		if head, err := s.source.head(ctx); err != nil || head != seen {
+			return ctx.Err() == nil
+		}
+	}
+	return false
+}
+
+// Follow yields each page after a cursor that is not empty, and waits for more. It reads ahead while the caller
+// works. An error is the last thing that it yields, and the end of ctx is such an error.
+func (s *Stream) Follow(ctx context.Context, cursor bills.Cursor, limit int) iter.Seq2[*bills.Page, error] {
+	return func(yield func(*bills.Page, error) bool) {
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var failure error
+		walks := make(chan *walk)
+		reading.Go(func() {
+			failure = s.walkAhead(ctx, cursor, limit, walks)
+			close(walks)
+		})
+		for w := range walks {
+			if page, err := w.page(s.workers); !yield(page, err) || err != nil {
+				return
+			}
+		}
+		yield(nil, failure)
+	}
+}
+
+// walkAhead sends each walk that is not empty, until it fails.
+func (s *Stream) walkAhead(ctx context.Context, cursor bills.Cursor, limit int, walks chan<- *walk) error {
+	at, err := parseCursor(cursor)
+	if err != nil {
+		return err
+	}
+	for {
+		w, err := s.await(ctx, at, time.Hour, func(at position) (*walk, error) { return s.walk(ctx, at, limit) })
+		if err != nil {
+			return err
+		}
+		if at = w.at; w.empty() {
+			continue
+		}
+		select {
+		case walks <- w:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package billstream
+
+import (
+	"context"
+
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+)
+
+// Whatever its limit of rows, a page ends once it has so many lines, or so many bytes of stored rows.
+const (
+	maxPageLines = bills.MaxLimit
+	maxPageBytes = 8 << 20
+)
+
+// walk reads one page's worth from one snapshot, in the order of commits, and moves a follower's position past it.
+type walk struct {
+	db    *billdb.Snapshot
+	at    position
+	queue sheetQueue
+	room  int // for more parts
+	lines int // in the parts
+	bytes int // in the sheets that have been passed
+
+	parts        []billdb.RowPart
+	pieces       billdb.Pieces
+	windows      []billdb.Window
+	more, behind bool // as in bills.Page
+}
+
+// walkFrom takes up to limit parts of rows, and up to as many windows.
+func walkFrom(ctx context.Context, db *billdb.Snapshot, at position, limit, workers int) (*walk, error) {
+	w := &walk{db: db, at: at, room: limit, queue: sheetQueue{db: db, workers: workers}}
+	resumed, err := w.resume(ctx)
+	if err != nil || !resumed {
+		return &walk{db: db, at: at, behind: true}, err
+	}
+	if err := w.takeRows(ctx); err != nil {
+		return nil, err
+	}
+	if w.pieces, err = db.Pieces(ctx, w.parts); err != nil {
+		return nil, err
+	}
+	if err := w.takeWindows(ctx, limit); err != nil {
+		return nil, err
+	}
+	if !w.more {
+		w.endDoubt()
+	}
+	return w, nil
+}
+
+func (w *walk) full() bool { return w.room == 0 || w.lines >= maxPageLines || w.bytes >= maxPageBytes }
+
+func (w *walk) empty() bool { return len(w.parts)+len(w.windows) == 0 }
+
+// takeRows fills the page. It leaves the sheet with the next row first in the queue, if there is such a row.
+func (w *walk) takeRows(ctx context.Context) error {
+	for {
+		if err := w.queue.fill(ctx, w.room); err != nil {
+			return err
+		}
+		next := w.queue.first()
+		if next == nil || w.full() {
+			w.more = next != nil
+			return nil
+		}
+		if err := w.takeSheet(next); err != nil {
+			return err
+		}
+	}
+}
+
+// takeSheet takes the parts of a sheet that the follower lacks, until the page is full.
+func (w *walk) takeSheet(s *sheet) error {
+	if s.SheetKey != w.at.sheet {
+		w.at.sheet, w.at.row, w.at.part = s.SheetKey, 0, 0
+	}
+	w.at.sheetHash = s.Hash()
+	if w.at.row == pastRows {
+		w.queue.dropFirst()
+		return nil
+	}
+	given := s.Window < w.at.through // so these rows have been closed again, and the follower has them
+	if given && w.at.doubtThrough == event.Unset {
+		return errDiverged
+	}
+	for !given && w.at.row < int64(len(s.rows)) {
+		if w.full() {
+			return nil
+		}
+		row := &s.rows[w.at.row]
+		if w.at.part >= int64(billdb.PartsOf(row)) {
+			return bills.ErrBadCursor
+		}
+		w.takePart(billdb.RowPart{Row: row, Number: int(w.at.part)})
+	}
+	w.at.row = pastRows
+	w.bytes += s.Size()
+	w.queue.dropFirst()
+	return nil
+}
+
+func (w *walk) takePart(part billdb.RowPart) {
+	w.parts = append(w.parts, part)
+	w.room--
+	w.lines += part.Len()
+	w.at.reach = max(w.at.reach, part.Row.End)
+	w.at.part++
+	if w.at.part >= int64(billdb.PartsOf(part.Row)) {
+		w.at.row, w.at.part = w.at.row+1, 0
+	}
+}
+
+// takeWindows takes the closed windows that come before the first window with a row still to be given.
+func (w *walk) takeWindows(ctx context.Context, limit int) (err error) {
+	end := w.db.ClosedThrough
+	if next := w.queue.first(); next != nil {
+		if end = min(end, next.Window); end > w.at.through {
+			end, err = w.db.FirstWindowAfter(ctx, next.Commit, w.at.through, end)
+		}
+	}
+	if err != nil || end <= w.at.through {
+		return err
+	}
+	if w.windows, err = w.db.Windows(ctx, w.at.through, end, limit); err != nil || len(w.windows) == 0 {
+		return err
+	}
+	last := &w.windows[len(w.windows)-1]
+	w.at.through, w.at.closedAt = last.End, last.ClosedAt
+	w.more = w.more || last.End < end
+	return w.db.Check(ctx) // a restore that is half done may have windows without their rows
+}
