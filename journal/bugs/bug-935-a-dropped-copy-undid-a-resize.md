@@ -13,3 +13,5 @@
 **Left.** The fix applies only if the copy's adopt landed at level 2. A biller takes its own verdict on old events for what has been charged, so a new verdict on events that 0.3.0 has billed could refund what was never charged. A change of the lease alone is still not inherited, since a renew that races a move can give another lease.
 
 **Tests.** `TestP9WorkedExamples`, `TestBug935ADroppedCopyUndoesAResizeOnlyAtLevel1` and `TestP9AbortedMovesAreBilledAsTheNaiveRulesSay`.
+
+**At level 1** the bill now lists such a stay as `unknown_size`. Rule 3 runs again as if every adopt had landed at level 2, but only for a name in which the level has decided a clause.

@@ -9,3 +9,5 @@
 **Fix.** The stop of a host that adopted the sandbox from that stay counts too. As with bug 935, that adopt must have landed at level 2. None of the 900,000 stories is now wrong.
 
 **Tests.** Two cases of `TestP9WorkedExamples`, and `TestP9AbortedMovesAreBilledAsTheNaiveRulesSay`.
+
+**At level 1** the bill now lists such a stay as `unknown_size`. Rule 3 runs again as if every adopt had landed at level 2, but only for a name in which the level has decided a clause.

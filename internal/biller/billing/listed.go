@@ -24,17 +24,19 @@ type listing struct {
 // guessedEvents is Guessed for a listing whose amount is a count of events, and not a time.
 const guessedEvents Reason = "guessed events"
 
-// listDifference counts the time that rule 13 lists now, less what it listed before the slice.
+// disputedStays is UnknownSize for a listing whose amount is a count of stays.
+const disputedStays Reason = "disputed stays"
+
+var reasonOfDoubt = [...]Reason{rules.UnwatchedTime: Unwatched, rules.GuessedTime: Guessed, rules.DisputedTerms: disputedStays}
+
+// listDifference counts the time that the rules list now, less what they listed before the slice.
 func (w *worker) listDifference(sb *state.Sandbox, arrivals []fold.Arrival, before, after []rules.Listing) {
 	for len(before) > 0 && len(after) > 0 && before[0] == after[0] {
 		before, after = before[1:], after[1:]
 	}
 	name := strings.Clone(nameOf(sb, arrivals))
 	add := func(l rules.Listing, sign int64) {
-		reason := Unwatched
-		if l.Guessed {
-			reason = Guessed
-		}
+		reason := reasonOfDoubt[l.Why]
 		for from := max(l.From, w.book.Since); from < l.To; {
 			window := from.Window(w.book.Window)
 			end := min(l.To, window+w.book.Length)
@@ -79,8 +81,11 @@ func (t *totals) finishListed(tenants *ident.Table[string]) {
 	}
 	for u, sum := range sums {
 		u.For, u.Detail = sum.first, u.Reason.Describe(sum.amount)
-		if u.Reason == guessedEvents {
+		switch u.Reason {
+		case guessedEvents:
 			u.Reason = Guessed
+		case disputedStays:
+			u.Reason = UnknownSize
 		}
 		t.unresolved[u] = true
 	}
@@ -92,6 +97,8 @@ func (r Reason) Describe(amount int64) string {
 	switch r {
 	case MaybeBilled, guessedEvents:
 		return fmt.Sprint("events: ", amount)
+	case disputedStays, UnknownSize:
+		return fmt.Sprint("stays: ", amount)
 	case Collected:
 		return fmt.Sprint("cuts: ", amount)
 	}

@@ -3,11 +3,13 @@ package core_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -23,6 +25,10 @@ func TestBug935ADroppedCopyUndoesAResizeOnlyAtLevel1(t *testing.T) {
 		x.check(events)
 		if got := x.db.Windows[0].Lines[0].Sized[0].Big().Int64(); got != want {
 			t.Errorf("with level 2 from event %d of host b, %d is charged, want %d", level2From, got, want)
+		}
+		listed := slices.ContainsFunc(x.db.Windows[0].Unresolved, func(u billing.Unresolved) bool { return u.Reason == billing.UnknownSize })
+		if wrongSize := level2From != 1; listed != wrongSize {
+			t.Errorf("with level 2 from event %d of host b, the bill lists %v", level2From, x.db.Windows[0].Unresolved)
 		}
 	}
 }

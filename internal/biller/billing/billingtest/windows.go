@@ -40,7 +40,7 @@ func (h History) Close(start event.Time) (c Closed) {
 	length := event.Time(h.Window.Microseconds())
 	end, sums := start+length, sums{length: length, rows: map[rowKey]*billing.Row{}}
 	for name, events := range h.Names() {
-		unwatched, guessed := listedTime{}, listedTime{}
+		unwatched, guessed, disputed := listedTime{}, listedTime{}, listedTime{}
 		for _, side := range []struct {
 			end  event.Time
 			sign int64
@@ -50,7 +50,9 @@ func (h History) Close(start event.Time) (c Closed) {
 			c.count(verdict, start, side.end, side.sign)
 			unwatched.add(verdict.Unwatched, length, side.sign)
 			guessed.add(verdict.Guessed, length, side.sign)
+			disputed.add(verdict.Disputed, length, side.sign)
 		}
+		c.Listed = append(c.Listed, disputed.entries(name, billing.UnknownSize)...)
 		c.Listed = slices.Concat(c.Listed, unwatched.entries(name, billing.Unwatched), guessed.entries(name, billing.Guessed))
 		c.Listed = InOrder(append(c.Listed, h.guessedEntries(name, events, start)...))
 		for _, e := range events {

@@ -224,6 +224,21 @@ func (j *judge) outgrew(old, s *stay) bool {
 	return false
 }
 
+// disputed applies rule 3 again as if every adopt had landed at level 2. It returns the first microsecond of each stay that then starts with other terms.
+func (j *judge) disputed() (spans []Span) {
+	billed := maps.Clone(j.terms)
+	for _, e := range j.events {
+		e.AtLevel1 = e.AtLevel1 && e.Type != event.Adopt
+	}
+	j.findTerms()
+	for _, s := range j.stays {
+		if first := s.events[0]; !reflect.DeepEqual(billed[first], j.terms[first]) {
+			spans = append(spans, Span{first.Place(), first.Place() + 1})
+		}
+	}
+	return spans
+}
+
 // unleased returns the terms in force at an event, without the lease.
 func (j *judge) unleased(e *Event) terms {
 	t := j.terms[e]

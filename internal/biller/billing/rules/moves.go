@@ -60,16 +60,12 @@ func (j *Judge) endedElsewhere(stay, claimed *Stay) bool {
 		switch adopt := &j.points[at]; {
 		case adopt.place >= claimed.From:
 			return false
-		case at <= stay.last || !adopt.isAdoptAtLevel2() || adopt.host == last.host || !adopt.reaches(last):
-		case j.goneBefore(&j.Stays[adopt.stay], claimed):
+		case at <= stay.last || adopt.kind != event.Adopt || adopt.host == last.host || !adopt.reaches(last):
+		case j.goneBefore(&j.Stays[adopt.stay], claimed) && j.countsAsLevel2(adopt):
 			return true
 		}
 	}
 	return false
-}
-
-func (p *point) isAdoptAtLevel2() bool {
-	return p.kind == event.Adopt && p.step.Marks&AdoptAtLevel2 != 0
 }
 
 // repeatedOn returns the stay that a host went on with by repeating its claim, or else stay. Unlike claimedOn, it is the same life.
@@ -275,14 +271,14 @@ func (j *Judge) speakerFor(take, p *point, limit event.Time) *point {
 // outgrew reports whether stay was a copy that was dropped, and the old host resized the sandbox after that copy began.
 // A renew that only raced a move repeats the old sizes, so a resize shows that the old host kept the sandbox.
 func (j *Judge) outgrew(old, stay *Stay) bool {
-	if !j.points[stay.first].isAdoptAtLevel2() || !j.dropped(stay, old) {
+	if stay.Kind != event.Adopt || !j.dropped(stay, old) {
 		return false
 	}
 	after := min(stay.From+skew, j.stopOf(stay).place)
 	for at := old.first; at != old.last; at = j.points[at].next {
 		before, renew := &j.points[at], &j.points[j.points[at].next]
 		if renew.place > after && renew.terms.unleased() != before.terms.unleased() {
-			return true
+			return j.countsAsLevel2(&j.points[stay.first])
 		}
 	}
 	return false

@@ -10,11 +10,21 @@ import (
 // Rules 10 to 13 turn what a tracker has stated into the takes, renews and stops of a daemon that was
 // never late. They go through each host's points by themselves, before any other rule looks at them.
 
-// Listing is time between two events of one host that rule 13 lists as unresolved, charged or not.
+// Listing is time that the bill lists as unresolved, charged or not.
 type Listing struct {
 	From, To event.Time
-	Guessed  bool // otherwise it is unwatched
+	Why      Doubt
 }
+
+// Doubt is why time is listed.
+type Doubt uint8
+
+// The doubts.
+const (
+	UnwatchedTime Doubt = iota // by rule 13, between two events of one host
+	GuessedTime                // likewise
+	DisputedTerms              // the first microsecond of a stay that would inherit other terms at level 2
+)
 
 // reach is how far rule 12 lets a take or renew cover.
 type reach uint8
@@ -301,10 +311,10 @@ func (j *Judge) weigh(own []*point) {
 func (j *Judge) list(p, next *point, goesOn bool) (unwatched bool) {
 	unwatched = goesOn || !p.watched && (p.step.Boot == Unwatched || next.step.Boot == Unwatched)
 	if unwatched && p.place < next.place {
-		j.Listed = append(j.Listed, Listing{From: p.place, To: next.place})
+		j.Listed = append(j.Listed, Listing{From: p.place, To: next.place, Why: UnwatchedTime})
 	}
 	if (p.step.Boot.Guessed() || next.step.Boot.Guessed()) && p.place < next.place {
-		j.Listed = append(j.Listed, Listing{From: p.place, To: next.place, Guessed: true})
+		j.Listed = append(j.Listed, Listing{From: p.place, To: next.place, Why: GuessedTime})
 	}
 	return unwatched
 }
