@@ -11,6 +11,7 @@ type commands struct {
 	Tally   tallyCmd        `cmd:"" group:"Services" help:"Close windows and bill them: the reference biller."`
 	Rescue  rescueCmd       `cmd:"" group:"Services" help:"Have a program reboot each dead host or attach its disk, and adopt its journal."`
 	Archive archiveCommands `cmd:"" group:"Services" help:"Copy a cell to a directory or to S3, to query and to restore it from."`
+	Deliver deliverCommands `cmd:"" group:"Services" help:"Send each closed window's bills to a webhook, Kafka or Stripe."`
 
 	Append  appendCmd  `cmd:"" group:"Events and bills" help:"Save events from a file or standard input."`
 	Read    readCmd    `cmd:"" group:"Events and bills" help:"Print or export events."`

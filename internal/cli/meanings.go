@@ -22,12 +22,13 @@ var sameWithin = map[string][][]string{
 	"dir":     {{"agent", "journal"}, {"store", "cell recover"}},
 	"from":    {{"read", "windows", "bills"}, {"host retire", "host declare-lost"}},
 	"to":      {{"read", "windows", "bills"}, {"archive"}},
+	"state":   {{"deliver"}},
 	"timeout": {{"read", "windows", "status", "cell", "host"}},
 	"window":  {{"up", "cell init"}},
 }
 
 // services are the commands that config files are written for.
-var services = []string{"agent", "store", "tally", "rescue", "archive"}
+var services = []string{"agent", "store", "tally", "rescue", "archive", "deliver"}
 
 // commandSet has each command's flags, by name.
 type commandSet map[string]map[string]*kong.Flag
@@ -67,12 +68,31 @@ func (c commandSet) under(parent string) []string {
 
 func (c commandSet) has(command, flag string) bool { return c[command][flag] != nil }
 
-// takes is has, for a value that may be the command's. An archive's --to is a URL, and any other --to is a time.
+// takes is has, for a value that may be the command's.
 func (c commandSet) takes(command, flag, value string) bool {
-	if flag == "to" && covers("archive", command) != strings.Contains(value, "://") {
+	if flag == "to" && !fitsTo(command, value) {
 		return false
 	}
 	return c.has(command, flag) && !commandLineOnly(c[command][flag])
+}
+
+// serviceOfTo returns the service that takes a value of --to, or "" for a time, which the other commands take.
+func serviceOfTo(value string) string {
+	switch scheme, _, _ := strings.Cut(strings.ToLower(value), ":"); {
+	case slices.Contains([]string{"http", "https", "kafka", "stripe"}, scheme):
+		return "deliver"
+	case strings.Contains(value, "://"):
+		return "archive"
+	}
+	return ""
+}
+
+// fitsTo reports whether a value has the form of the command's --to.
+func fitsTo(command, value string) bool {
+	if service := serviceOfTo(value); service != "" {
+		return covers(service, command)
+	}
+	return !covers("archive", command) && !covers("deliver", command)
 }
 
 func sameMeaning(flag, a, b string) bool {
@@ -87,8 +107,8 @@ func sameMeaning(flag, a, b string) bool {
 // rivalFor returns a command for which source may set the flag in another meaning, or "" if there is
 // none. With unclear, the source may just as well set it for the running command.
 func (c commandSet) rivalFor(running, flag string, source map[string]string) (rival string, unclear bool) {
-	if flag == "to" && !covers("archive", running) && c.takes("archive", flag, source[flag]) {
-		return "archive", false
+	if service := serviceOfTo(source[flag]); flag == "to" && !covers(service, running) {
+		return service, false
 	}
 	// A tool reads a service's file as that service does: `journal verify` takes the agent's directory.
 	own, candidates := running, slices.Concat(services, c.under(""))

@@ -37,6 +37,7 @@ func TestASettingNeverTakesAnotherCommandsMeaning(t *testing.T) {
 		archiver = "store: a:1, to: s3://b/p, retain: 1h, name: archive2"
 		biller   = "store: a:1, db: /b.db, from: 2027-01-01"
 		rescuer  = "store: a:1, run: /r, timeout: 9m, after: 1m"
+		courier  = "db: /b.db, to: https://a/b, state: /d, dry-run: true"
 		store    = "store --dir /x --listen a:1"
 		unset    = "<1970-01-01T00:00:00.000000Z>"
 	)
@@ -70,6 +71,13 @@ func TestASettingNeverTakesAnotherCommandsMeaning(t *testing.T) {
 		{biller + ", to: 2027-02-01", "bills", "from", "may be meant for `tally`"},
 		{"db: /b.db, from: 2027-01-01, to: 2027-02-01", "bills", "from", "<2027-01-01"},
 		{"store: a:1, from: 2027-01-01", "read", "from", "<2027-01-01"},
+		{courier, "deliver", "to", "<https://a/b>"},
+		{courier, "deliver list", "state", "</d>"},
+		{courier, "bills", "to", unset},
+		{courier, "archive --store a:1", "to", "missing flags"},
+		{courier, "rescue --store a:1 --run /r", "dry-run", "<false>"},
+		{archiver, "deliver --db /b.db", "to", "missing flags"},
+		{rescuer + ", dry-run: true", "deliver --db /b.db --to kafka://a:1/t", "dry-run", "<false>"},
 		{rescuer, "rescue", "timeout", "<9m0s>"},
 		{rescuer, "status", "timeout", "<5s>"},
 		{"store: a:1, timeout: 9m", "status", "timeout", "<9m0s>"},
@@ -122,7 +130,7 @@ func TestEveryFlagTakesTheVariableThatItsHelpNames(t *testing.T) {
 	var global globalFlags
 	for command, flags := range commandsOf(kong.Must(new(commands), kong.Embed(&global), durationMapper, timeMapper).Model) {
 		var help strings.Builder
-		Main(t.Context(), strings.Fields(strings.Replace(command+" --help", "archive --", "archive run --", 1)), nil, &help, &help)
+		Main(t.Context(), strings.Fields(strings.NewReplacer("archive --", "archive run --", "deliver --", "deliver run --").Replace(command+" --help")), nil, &help, &help)
 		for name, flag := range flags {
 			variable := "PLIMSOLL_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
 			if !commandLineOnly(flag) && !flag.Hidden && !strings.Contains(help.String(), "($"+variable+")") {

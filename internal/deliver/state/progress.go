@@ -49,5 +49,25 @@ func (s *Store) KeepIncomplete(ctx context.Context, start event.Time, content []
 func (s *Store) Completed(ctx context.Context) ([][]byte, error) {
 	const query = `SELECT content FROM incomplete WHERE sent
 		AND NOT EXISTS (SELECT 1 FROM refused WHERE refused.window_start = incomplete.window_start) ORDER BY window_start`
-	return queryAll(ctx, s.db, func(content *[]byte) []any { return []any{content} }, query)
+	return QueryAll(ctx, s.db, func(content *[]byte) []any { return []any{content} }, query)
+}
+
+// Offer saves the cursor after a page that is about to be sent. A receiver may then have the page's rows without confirming them.
+func (s *Store) Offer(ctx context.Context, cursor string) error {
+	_, err := s.db.ExecContext(ctx, "UPDATE delivery SET offered = ?", cursor)
+	return err
+}
+
+// Offered returns the cursor of the last Offer.
+func (s *Store) Offered(ctx context.Context) (cursor string, err error) {
+	err = s.db.QueryRowContext(ctx, "SELECT offered FROM delivery").Scan(&cursor)
+	return cursor, err
+}
+
+// Rewind goes back to the beginning of the stream. It forgets the refused rows, which the stream will give again as they now are.
+func (s *Store) Rewind(ctx context.Context) error {
+	return s.Update(ctx, func(tx *sql.Tx) error {
+		_, err := tx.ExecContext(ctx, "UPDATE delivery SET cursor = '', offered = '', through = 0; DELETE FROM refused; DELETE FROM incomplete")
+		return err
+	})
 }

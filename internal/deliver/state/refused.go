@@ -34,7 +34,7 @@ func (s *Store) RefusedAfter(ctx context.Context, number int64, limit int) ([]Re
 	fields := func(r *Refused) []any {
 		return []any{&r.Number, &r.ID, &r.Window, &r.Tenant, &r.Code, &r.Detail, &r.Content}
 	}
-	return queryAll(ctx, s.db, fields, query, number, limit)
+	return QueryAll(ctx, s.db, fields, query, number, limit)
 }
 
 // KeptAmong returns the ID and Window of each kept row that has one of the ids.
@@ -44,7 +44,7 @@ func (s *Store) KeptAmong(ctx context.Context, ids []string) ([]Refused, error) 
 		return nil, err
 	}
 	const query = "SELECT id, window_start FROM refused WHERE id IN (SELECT value FROM json_each(?))"
-	return queryAll(ctx, s.db, func(r *Refused) []any { return []any{&r.ID, &r.Window} }, query, string(list))
+	return QueryAll(ctx, s.db, func(r *Refused) []any { return []any{&r.ID, &r.Window} }, query, string(list))
 }
 
 // CountRefused returns how many rows are kept.

@@ -23,7 +23,8 @@ const (
 	version  = 1
 	settings = "?_txlock=immediate&_pragma=busy_timeout(10000)&_pragma=synchronous(full)"
 	schema   = `
-		CREATE TABLE delivery (version INTEGER NOT NULL, id TEXT NOT NULL, receiver TEXT NOT NULL, cursor TEXT NOT NULL, through INTEGER NOT NULL);
+		CREATE TABLE delivery (version INTEGER NOT NULL, id TEXT NOT NULL, receiver TEXT NOT NULL,
+			cursor TEXT NOT NULL, offered TEXT NOT NULL, through INTEGER NOT NULL);
 		CREATE TABLE refused (number INTEGER PRIMARY KEY AUTOINCREMENT, id TEXT NOT NULL UNIQUE, window_start INTEGER NOT NULL,
 			tenant TEXT NOT NULL, code TEXT NOT NULL, detail TEXT NOT NULL, content BLOB NOT NULL);
 		CREATE INDEX refused_by_window ON refused (window_start);
@@ -164,7 +165,7 @@ func (s *Store) create(ctx context.Context, receiver string) error {
 		if _, err := tx.ExecContext(ctx, schema); err != nil {
 			return err
 		}
-		_, err := tx.ExecContext(ctx, "INSERT INTO delivery VALUES (?, ?, ?, '', 0)", version, rand.Text(), receiver)
+		_, err := tx.ExecContext(ctx, "INSERT INTO delivery VALUES (?, ?, ?, '', '', 0)", version, rand.Text(), receiver)
 		return err
 	})
 }
@@ -221,8 +222,14 @@ func execEach[T any](ctx context.Context, tx *sql.Tx, statement string, items []
 	return nil
 }
 
-// queryAll scans each row of a query into the fields of a new T.
-func queryAll[T any](ctx context.Context, db *sql.DB, fields func(*T) []any, query string, arguments ...any) ([]T, error) {
+// Querier is a Store's DB, or a transaction of its Update.
+type Querier interface {
+	ExecContext(ctx context.Context, query string, arguments ...any) (sql.Result, error)
+	QueryContext(ctx context.Context, query string, arguments ...any) (*sql.Rows, error)
+}
+
+// QueryAll scans each row of a query into the fields of a new T.
+func QueryAll[T any](ctx context.Context, db Querier, fields func(*T) []any, query string, arguments ...any) ([]T, error) {
 	rows, err := db.QueryContext(ctx, query, arguments...)
 	if err != nil {
 		return nil, err

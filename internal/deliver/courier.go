@@ -1,0 +1,168 @@
+package deliver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/deliver/state"
+)
+
+const (
+	pageRows = 10_000
+	longPoll = time.Second // how long a step waits for a page
+)
+
+// Source is the stream of bills, as a billstream.Stream gives it.
+type Source interface {
+	Wait(ctx context.Context, cursor bills.Cursor, limit int, wait time.Duration) (*bills.Page, error)
+}
+
+// Courier moves pages from a Source to a Receiver. Whenever it is killed, these hold:
+//
+//   - Each row before the saved cursor has been taken by the receiver, or is kept in the state as refused.
+//   - A marker that counts no refused row is sent only after the receiver has taken all its window's rows.
+type Courier struct {
+	Source   Source
+	Receiver Receiver
+	State    *state.Store
+	// Volatile says that State will be lost. A refused row cannot be kept then, so it fails the step.
+	Volatile bool
+	// StartOver sends the stream from its beginning, whatever place was saved.
+	StartOver bool
+
+	place       place
+	resumed     bool        // place is known to be the last one committed
+	unconfirmed *bills.Page // a page that failed; it is sent again unchanged, so that requests keep their ids
+	reoffering  bool        // a round of offering the refused rows again is under way
+	reoffered   int64       // the state.Refused.Number that the round has reached
+}
+
+// Outcome is what one step achieved, even if the step then failed.
+type Outcome struct {
+	Rows     int // taken by the receiver
+	Markers  int
+	Refusals []Refusal  // of rows from the source; a kept row that is refused again is left out
+	Through  event.Time // the end of the last window whose marker was delivered
+	CaughtUp bool       // the source had nothing more
+	Behind   bool       // the source has gone back, and has yet to reach what the receiver may have
+}
+
+// Step delivers the next page, waiting briefly for one. If the source has no more, it goes on with any
+// round of refused rows. After an error other than a HaltError, pause and call Step again.
+func (c *Courier) Step(ctx context.Context) (Outcome, error) {
+	var outcome Outcome
+	err := c.step(ctx, &outcome)
+	if err != nil {
+		c.resumed = false
+	}
+	outcome.Through = c.place.Through
+	return outcome, err
+}
+
+func (c *Courier) step(ctx context.Context, outcome *Outcome) error {
+	if !c.resumed {
+		behind, err := c.resume(ctx)
+		outcome.Behind = behind
+		if err != nil || behind {
+			return err
+		}
+		c.resumed = true
+	}
+	page, err := c.nextPage(ctx)
+	if err != nil {
+		return err
+	}
+	if !page.Empty() || page.More {
+		if err := c.sendPage(ctx, page, outcome); err != nil {
+			return err
+		}
+	}
+	outcome.Behind = page.Behind
+	outcome.CaughtUp = !page.More && !page.Behind
+	if page.More || !c.reoffering {
+		return nil
+	}
+	return c.reofferSome(ctx, outcome)
+}
+
+func (c *Courier) nextPage(ctx context.Context) (*bills.Page, error) {
+	switch {
+	case c.unconfirmed != nil:
+		return c.unconfirmed, nil
+	case c.reoffering:
+		return c.read(ctx, c.place.Cursor, pageRows, 0)
+	}
+	return c.read(ctx, c.place.Cursor, pageRows, longPoll)
+}
+
+func (c *Courier) read(ctx context.Context, cursor bills.Cursor, limit int, wait time.Duration) (*bills.Page, error) {
+	page, err := c.Source.Wait(ctx, cursor, limit, wait)
+	switch {
+	case errors.Is(err, bills.ErrDiverged):
+		return nil, Halt(fmt.Errorf("cursor_diverged: %w; compare the receiver's rows with `plimsoll bills`, and then run once with --start-over", err))
+	case errors.Is(err, bills.ErrBadCursor):
+		return nil, Halt(fmt.Errorf("the saved place cannot be used: %w", err))
+	case err != nil:
+		return nil, fmt.Errorf("reading the bills: %w", err)
+	}
+	return page, nil
+}
+
+func (c *Courier) sendPage(ctx context.Context, page *bills.Page, outcome *Outcome) error {
+	if err := c.State.Offer(ctx, string(page.Cursor)); err != nil {
+		return err
+	}
+	next := place{Cursor: page.Cursor, Through: c.place.Through}
+	for _, window := range page.Windows {
+		next.Through = window.End
+	}
+	refusals, err := c.send(ctx, page.Rows, page.Windows, next, outcome)
+	outcome.Refusals = refusals
+	c.unconfirmed = nil
+	if err != nil && !errors.Is(err, ErrRefusesAll) {
+		c.unconfirmed = page
+	}
+	return err
+}
+
+// send gives the receiver the rows and then the windows' markers, and moves to the next place.
+func (c *Courier) send(ctx context.Context, rows []bills.Row, windows []bills.Window, next place, outcome *Outcome) ([]Refusal, error) {
+	refusals, err := c.Receiver.SendRows(ctx, rows)
+	if err != nil {
+		return nil, err
+	}
+	// Refused rows are saved before Commit, since a PlaceKeeper's place passes them there.
+	if err := c.keep(ctx, rows, refusals); err != nil {
+		return nil, err
+	}
+	taken, stillKept, err := c.keptAndTaken(ctx, rows, refusals)
+	if err != nil {
+		return nil, err
+	}
+	markers, err := c.markers(ctx, windows, taken, next.Cursor)
+	if err != nil {
+		return nil, err
+	}
+	next.RefusedIn = ""
+	if stillKept > 0 {
+		next.RefusedIn = c.State.ID()
+	}
+	encoded, err := next.encode()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Receiver.Commit(ctx, markers, encoded); err != nil {
+		return nil, err
+	}
+	if err := c.State.Advance(ctx, next.progress(taken, markers)); err != nil {
+		return nil, err
+	}
+	c.place = next
+	outcome.Rows += len(rows) - len(refusals)
+	outcome.Markers += len(markers)
+	return refusals, nil
+}

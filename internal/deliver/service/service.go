@@ -1,0 +1,143 @@
+// Package service runs a deliver.Courier: it adds the clock, the pauses after failures, the log and the metrics.
+package service
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larchpoint/plimsoll/internal/deliver"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+const (
+	firstPause   = 100 * time.Millisecond // after a failure; it doubles with each further failure
+	longestPause = 15 * time.Second
+	longestAsked = 10 * time.Minute // the most that a receiver's Retry-After can hold up a delivery
+	reofferEvery = time.Minute      // from the end of one round of refused rows to the start of the next
+)
+
+// Service is one running delivery.
+type Service struct {
+	courier *deliver.Courier
+	log     *slog.Logger
+	metrics *metrics
+
+	mu       sync.Mutex
+	failure  error     // of the last step
+	caughtUp time.Time // when the database last had nothing more to send; at first, when the service began
+}
+
+// New registers the metrics of a delivery.
+func New(courier *deliver.Courier, log *slog.Logger, registry prometheus.Registerer) *Service {
+	s := &Service{courier: courier, log: log, failure: errors.New("starting"), caughtUp: time.Now()}
+	s.metrics = newMetrics(registry, s.secondsBehind)
+	return s
+}
+
+// Ready returns the error of the last step.
+func (s *Service) Ready() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.failure
+}
+
+func (s *Service) secondsBehind() float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.caughtUp).Seconds()
+}
+
+// Run delivers until ctx ends, and then returns nil. It tries again after any failure but a deliver.HaltError, which it returns.
+func (s *Service) Run(ctx context.Context) error {
+	var lastRound time.Time
+	pause := firstPause
+	for {
+		if s.courier.Reoffering() {
+			lastRound = time.Now()
+		} else if time.Since(lastRound) >= reofferEvery {
+			lastRound = time.Now()
+			s.courier.Reoffer()
+		}
+		outcome, err := s.step(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if _, halted := errors.AsType[*deliver.HaltError](err); halted {
+			s.metrics.halted.Set(1)
+			return err
+		}
+		if err == nil {
+			pause = firstPause
+			if outcome.Behind {
+				clock.Sleep(ctx, firstPause)
+			}
+			continue
+		}
+		wait := pause/2 + rand.N(pause/2)
+		if busy, ok := errors.AsType[*deliver.BusyError](err); ok {
+			wait = max(wait, min(busy.Pause, longestAsked))
+		}
+		s.metrics.failures.Inc()
+		s.log.Warn("delivery failed, and will be tried again", "error", err, "in", wait.Round(time.Millisecond))
+		clock.Sleep(ctx, wait)
+		pause = min(2*pause, longestPause)
+	}
+}
+
+// RunOnce delivers what is closed and what was refused. It returns at the first error.
+func (s *Service) RunOnce(ctx context.Context) error {
+	s.courier.Reoffer()
+	for s.courier.Reoffering() { // a round ends only after the last page
+		outcome, err := s.step(ctx)
+		if err != nil {
+			return err
+		}
+		if outcome.Behind {
+			return errBehind
+		}
+	}
+	return nil
+}
+
+var errBehind = errors.New("the billing database is behind what has been delivered, as after a failover, and the biller has yet to catch up")
+
+// step lets the courier and then the receiver do some work, and records how that went.
+func (s *Service) step(ctx context.Context) (deliver.Outcome, error) {
+	outcome, err := s.courier.Step(ctx)
+	if tender, ok := s.courier.Receiver.(deliver.Tender); ok {
+		err = errors.Join(err, tender.Tend(ctx))
+	}
+	err = errors.Join(err, s.metrics.record(ctx, outcome, s.courier.State))
+	if len(outcome.Refusals) > 0 {
+		first := outcome.Refusals[0]
+		s.log.Warn("the receiver refused rows, which are kept; `plimsoll deliver list` shows them",
+			"rows", len(outcome.Refusals), "first", first.ID, "code", first.Code, "detail", first.Detail)
+	}
+	s.setHealth(outcome, err)
+	return outcome, err
+}
+
+func (s *Service) setHealth(outcome deliver.Outcome, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if outcome.CaughtUp && err == nil {
+		s.caughtUp = time.Now()
+	}
+	switch {
+	case err != nil:
+	case outcome.Behind:
+		err = errBehind
+		if !errors.Is(s.failure, errBehind) {
+			s.log.Warn(errBehind.Error())
+		}
+	case s.failure != nil:
+		s.log.Info("delivering", "through", outcome.Through)
+	}
+	s.failure = err
+}
