@@ -25,6 +25,7 @@ type Server struct {
 	Addr    string
 	dir     string
 	process *exec.Cmd
+	command func() *exec.Cmd // makes a process that serves the data
 }
 
 // URL names the server's one database, as reached at addr.
@@ -64,12 +65,18 @@ func Start(ctx context.Context, port int, log io.Writer) (_ *Server, err error) 
 	if err := command("initdb", "--no-sync", "-A", "trust", "-U", "plimsoll", "-E", "UTF8", "--no-locale").Run(); err != nil {
 		return nil, fmt.Errorf("initdb: %w", err)
 	}
-	process := command("postgres", "-h", "127.0.0.1", "-p", strconv.Itoa(port), "-k", "")
+	s.command = func() *exec.Cmd { return command("postgres", "-h", "127.0.0.1", "-p", strconv.Itoa(port), "-k", "") }
+	return s, s.Serve(ctx)
+}
+
+// Serve starts a server that has been killed, and returns once it takes connections.
+func (s *Server) Serve(ctx context.Context) error {
+	process := s.command()
 	if err := process.Start(); err != nil {
-		return nil, err
+		return err
 	}
 	s.process = process
-	return s, s.await(ctx)
+	return s.await(ctx)
 }
 
 func (s *Server) await(ctx context.Context) error {
@@ -86,11 +93,20 @@ func (s *Server) await(ctx context.Context) error {
 	}
 }
 
-// Close stops the server and removes its data.
-func (s *Server) Close() error {
+// DataDir has the server's data. It may be copied or replaced between Kill and Serve.
+func (s *Server) DataDir() string { return filepath.Join(s.dir, "data") }
+
+// Kill ends all the server's processes at once, with no checkpoint, so that the next start recovers as from a crash.
+func (s *Server) Kill() {
 	if s.process != nil {
 		_ = s.process.Process.Signal(syscall.SIGQUIT) // fails only if it has stopped
 		_ = s.process.Wait()                          // how it ends does not matter
+		s.process = nil
 	}
+}
+
+// Close stops the server and removes its data.
+func (s *Server) Close() error {
+	s.Kill()
 	return os.RemoveAll(s.dir)
 }

@@ -1,0 +1,118 @@
+package delivertest
+
+import (
+	"flag"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/sim/database"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+var (
+	killSeed   = flag.Uint64("seed", 1, "chooses the load, and whom to kill when")
+	killRounds = flag.Int("rounds", 4, "how often each process is killed")
+)
+
+// victim is something that can be killed, and started again.
+type victim struct{ kill, start func() }
+
+// asVictim fails the test if the process has ended by itself.
+func (p *process) asVictim() victim {
+	kill := func() {
+		if p.kill(); p.cmd.ProcessState.Exited() {
+			p.lab.Fatalf("%v ended by itself", p.args)
+		}
+	}
+	return victim{kill, p.start}
+}
+
+// startPostgres moves the bills to a server of their own. With failovers, every second kill puts back
+// the data that the server had at the kill before, as if a standby that lagged had been promoted.
+func (l *lab) startPostgres(failovers bool) victim {
+	if _, err := exec.LookPath("postgres"); err != nil {
+		l.Skip("postgres is not on PATH")
+	}
+	server := testkit.Must(database.Start(l.Context(), testkit.FreePorts("127.0.0.1", 1), io.Discard))
+	l.Cleanup(func() { testkit.Check(l, server.Close()) })
+	l.db = database.URL(server.Addr)
+	standby, hasStandby := server.DataDir()+".standby", false
+	kill := func() {
+		server.Kill()
+		switch {
+		case !failovers:
+		case hasStandby:
+			testkit.Check(l, os.RemoveAll(server.DataDir()))
+			testkit.Check(l, os.Rename(standby, server.DataDir()))
+		default:
+			testkit.Check(l, exec.Command("cp", "-a", server.DataDir(), standby).Run())
+		}
+		hasStandby = !hasStandby
+	}
+	return victim{kill, func() { testkit.Check(l, server.Serve(l.Context())) }}
+}
+
+// killEach kills every victim once, in a random order, and up to three at a time.
+func killEach(random *rand.Rand, victims []victim) {
+	pause := func(longest time.Duration) { time.Sleep(time.Duration(random.Int64N(int64(longest)))) }
+	random.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
+	for len(victims) > 0 {
+		together := victims[:min(1+random.IntN(3), len(victims))]
+		victims = victims[len(together):]
+		if random.IntN(2) == 0 { // rows are in flight just after a window ends, and just after a start
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+		}
+		pause(300 * time.Millisecond)
+		for _, v := range together {
+			v.kill()
+		}
+		pause(time.Second)
+		for _, v := range together {
+			v.start()
+		}
+	}
+}
+
+func TestReceiversEqualTheBillsThoughEverythingIsKilled(t *testing.T) {
+	t.Run("whole windows", func(t *testing.T) { testKills(t, false) })
+	t.Run("by tenant, with failovers", func(t *testing.T) { testKills(t, true) })
+}
+
+func testKills(t *testing.T, byTenantWithFailovers bool) {
+	l := newLab(t)
+	victims := []victim{l.startPostgres(byTenantWithFailovers)}
+	l.startCell()
+	var billerFlags []string
+	if byTenantWithFailovers {
+		billerFlags = []string{"--by-tenant"}
+	}
+	victims = append(victims, l.startBiller(billerFlags...).asVictim())
+	var deliveries []*delivery
+	for _, name := range slices.Sorted(maps.Keys(receivers)) {
+		d := l.startReceiver(name)
+		deliveries = append(deliveries, d)
+		victims = append(victims, d.server.asVictim(), l.start(binary, d.command()...).asVictim())
+	}
+	stopLoad := l.startLoad(*killSeed, byTenantWithFailovers)
+	random := rand.New(rand.NewPCG(*killSeed, 0))
+	for round := range *killRounds {
+		back := func() {}
+		if byTenantWithFailovers && round%2 == 1 {
+			back = l.holdOneTenant()
+		}
+		killEach(random, victims)
+		back()
+	}
+	stopLoad()
+	want := l.readBills(soon())
+	want.wentBack = byTenantWithFailovers
+	for _, d := range deliveries {
+		l.awaitDelivered(d, want)
+	}
+}
