@@ -93,7 +93,7 @@ func (p *pass) joinRoster(ctx context.Context, session *billdb.Session) (leave f
 	if last := session.Saved().Checkpoint; last != nil {
 		files = last.Files()
 	}
-	p.vigil = vigil.New(p.db, session.Name(), files)
+	p.vigil = vigil.New(p.db, session.Name(), files, p.Log)
 	if err := p.ask(ctx, p.vigil.Look); err != nil {
 		return nil, err
 	}
@@ -158,7 +158,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	base, saved := session.Base(), session.Saved()
 	saved.LastFile = firstFile(&saved) - 1
 	w := newWriter(writing, p.biller, session, p.vigil)
-	standby := p.takeRole(ctx, w, &saved)
+	standby := p.takeRole(w, &saved)
 	var stages sync.WaitGroup
 	stages.Go(func() {
 		err := w.run()

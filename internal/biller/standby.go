@@ -51,11 +51,8 @@ func firstFile(saved *core.Saved) int64 {
 }
 
 // takeRole returns nil and has the writer lead, unless another biller does.
-func (p *pass) takeRole(ctx context.Context, w *writer, saved *core.Saved) *standby {
-	if view := p.vigil.View(); view.Silent || w.session.Leader() == w.session.Name() {
-		ending, cancel := context.WithTimeout(ctx, p.patience)
-		defer cancel()
-		p.endFrozenCommit(ending, view)
+func (p *pass) takeRole(w *writer, saved *core.Saved) *standby {
+	if p.vigil.View().Silent || w.session.Leader() == w.session.Name() {
 		p.vigil.Need(nil)
 		w.lead()
 		return nil
@@ -145,10 +142,7 @@ func (c *closing) takeOver(why string) error {
 	if err := c.follow(); err != nil {
 		return err
 	}
-	err := c.ask(w.ctx, func(ctx context.Context) error {
-		c.endFrozenCommit(ctx, c.vigil.View())
-		return w.session.Touch(ctx)
-	})
+	err := c.ask(w.ctx, w.session.Touch) // the vigil ends a frozen commit that is in the way
 	if errors.Is(err, billdb.ErrOvertaken) {
 		return nil
 	}
@@ -159,16 +153,6 @@ func (c *closing) takeOver(why string) error {
 	c.standby = nil
 	w.lead()
 	return c.recallFindings(w.ctx)
-}
-
-// endFrozenCommit frees the database of a silent leader that has stopped in the middle of a commit.
-func (b *biller) endFrozenCommit(ctx context.Context, view *vigil.View) {
-	if !view.Frozen {
-		return
-	}
-	if err := b.db.EndFrozenCommit(ctx, vigil.Silence-2*vigil.Interval); err != nil {
-		b.Log.Warn("cannot end a commit that the silent biller may have left open; give both billers one role", "error", err)
-	}
 }
 
 // checkStandby returns errStoodLong if the standby's own history has grown large or old, and now is a good time to

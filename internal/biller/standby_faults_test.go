@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -104,4 +105,29 @@ func TestP7AStandbyTakesOverFromALeaderThatHasForgottenItsHistory(t *testing.T) 
 		testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End))
 		checkBills(t, config.DB, h, billingtest.Start)
 	})
+}
+
+// A biller on a busy machine can fail to renew its entry for a while, then begin a commit, and only then freeze.
+func TestBug1020AStandbyEndsAFrozenCommitThatBeganJustBeforeTheTakeover(t *testing.T) {
+	testkit.Slow(t)
+	_, dsn := billingtest.Postgres(t)
+	h, config := shortLives(), Config{DB: dsn, deference: time.Hour, patience: time.Hour}
+	testkit.Check(t, billUntil(t.Context(), config, cut(cellsOf(h, 1), minute(5)), minute(3)))
+	db := testkit.Must(billdb.Open(t.Context(), dsn))
+	defer db.Close()
+	frozen := testkit.Must(db.Load(t.Context()))
+	testkit.Check(t, frozen.Touch(t.Context()))
+	renew := func() { testkit.Check(t, db.Roster().Renew(t.Context(), frozen.Name(), nil)) }
+	renew()
+	standby := startMember(t, config, h, h.End)
+	testkit.Eventually(t, "a standby", func() bool { renew(); return standby.standsBy.Load() })
+
+	pool := testkit.Must(sql.Open("pgx", dsn))
+	defer pool.Close()
+	tx := testkit.Must(pool.Begin())
+	defer tx.Rollback()
+	testkit.Must(tx.Exec("UPDATE biller SET commit_number = commit_number + 1"))
+	testkit.Must(pool.Exec("UPDATE running_billers SET renewed_at = now() - interval '2s' WHERE name = $1", frozen.Name()))
+	standby.await(t, h.End)
+	checkBills(t, dsn, h, billingtest.Start)
 }

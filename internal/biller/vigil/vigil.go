@@ -3,6 +3,7 @@ package vigil
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,7 @@ type View struct {
 	Leader string // the session that has made the last commit
 	// Silent says that the leader has left the roster, or has not renewed its entry although it could have.
 	Silent bool
-	// Frozen says that it is Silent and has not left, so it may hold a lock.
+	// Frozen says that some biller has stopped renewing its entry and has not left, so it may hold a lock.
 	Frozen bool
 	Others int     // billers that are running
 	Needed []int64 // the files that the billers need kept
@@ -36,16 +37,18 @@ type View struct {
 type Vigil struct {
 	db    *billdb.DB
 	name  string
+	log   *slog.Logger
 	files atomic.Pointer[[]int64]
 	view  atomic.Pointer[View]
 
 	// The database has answered, with no long gap, from one of these times to the other.
 	answeredFrom, answeredAt time.Time
+	warnedAt                 time.Time // of a frozen commit that could not be ended
 }
 
 // New returns the Vigil of the session with a name, which needs some files kept.
-func New(db *billdb.DB, name string, files []int64) *Vigil {
-	v := &Vigil{db: db, name: name}
+func New(db *billdb.DB, name string, files []int64, log *slog.Logger) *Vigil {
+	v := &Vigil{db: db, name: name, log: log}
 	v.Need(files)
 	return v
 }
@@ -77,8 +80,8 @@ func (v *Vigil) Look(ctx context.Context) (err error) {
 		}
 		if p.Name == view.Leader {
 			view.Silent = steady && p.Age.Abs() > Silence
-			view.Frozen = view.Silent
 		}
+		view.Frozen = view.Frozen || steady && p.Age.Abs() > Silence
 		if steady && p.Age > forgotten {
 			_ = roster.Remove(ctx, p.Name) // the next look tries again
 		} else {
@@ -103,10 +106,22 @@ func (v *Vigil) noteAnswer(now time.Time) (steady bool) {
 func (v *Vigil) Run(ctx context.Context) {
 	for clock.Sleep(ctx, Interval) {
 		asking, cancel := context.WithTimeout(ctx, patience)
-		_ = v.Look(asking) // the biller's other requests tell of a database that fails
+		if v.Look(asking) == nil && v.View().Frozen { // the biller's other requests tell of a database that fails
+			v.endFrozenCommit(asking)
+		}
 		cancel()
 	}
 	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), Interval)
 	defer cancel()
 	_ = v.db.Roster().Remove(leaving, v.name) // otherwise the entry ages
+}
+
+// endFrozenCommit frees the database of a biller that has stopped in the middle of a commit. It is tried at
+// every look, since the commit may have begun only just before the biller was found to be silent.
+func (v *Vigil) endFrozenCommit(ctx context.Context) {
+	err := v.db.EndFrozenCommit(ctx, Silence-2*Interval)
+	if err != nil && ctx.Err() == nil && time.Since(v.warnedAt) > time.Minute {
+		v.warnedAt = time.Now()
+		v.log.Warn("cannot end a commit that the silent biller may have left open; give both billers one role", "error", err)
+	}
 }
