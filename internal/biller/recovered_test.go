@@ -47,3 +47,26 @@ func TestABillerLetsARecoveredCellDropClosedWindowsThatItHasSealedAgain(t *testi
 		t.Errorf("unresolved: %+v", got)
 	}
 }
+
+// The biller closes windows of a cell's new life, and is killed before any checkpoint knows of that life.
+func TestBug940ARestartAfterARecoveryListsOnlyMetersFromBeforeIt(t *testing.T) {
+	testkit.Slow(t)
+	journal := billingtest.Journal{Producer: event.Producer{Host: "h", Epoch: 1}}
+	for n := range 12 {
+		e := event.Event{Type: event.Usage, Tenant: "t", Sandbox: "s", Time: minute(n), Values: []event.Value{{Name: "tokens", Amount: 1}}}
+		journal.Events = append(journal.Events, e)
+	}
+	journal.Events[9].Sandbox, journal.Events[9].ReportedTime = "before", minute(1)
+	journal.Events[10].Sandbox, journal.Events[10].ReportedTime = "after", minute(5)
+	h := billingtest.History{Cells: 1, Window: time.Minute, End: minute(12), Journals: []billingtest.Journal{journal}}
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		config := Config{DB: fresh()}
+		billUntilSaved(t, config, []*fakeCell{stalledAt(cellsOf(h, 1)[0], minute(3))}, minute(3))
+		config.neverSaves = true
+		testkit.Check(t, billUntil(t.Context(), config, cut(cellsOf(h, 2), minute(9)), minute(6)))
+		testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 2), h.End))
+		if got := unresolvedIn(t, config.DB); len(got) != 1 || got[0].Reason != billing.MaybeBilled || got[0].Sandbox != "before" {
+			t.Errorf("unresolved: %+v", got)
+		}
+	})
+}

@@ -580,4 +580,5 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [936](bug-936-a-silent-host-sized-the-next-life.md) | A silent host gave its size to the name's next life | `TestP9WorkedExamples` |
 | [928](bug-928-a-time-from-before-a-pause.md) | A caller's time from before a pause had no mark | `TestP9ATimeThatMayBeFromBeforeAPauseIsMarked` |
 | [929](bug-929-times-from-before-the-first-enrolment.md) | An unchecked clock can misplace a caller's time | Open |
-| [940](bug-940-maybe-billed-after-the-recovery.md) | `maybe_billed` for events from after the recovery | Open |
+| [940](bug-940-maybe-billed-after-the-recovery.md) | `maybe_billed` for events from after the recovery | `TestBug940ARestartAfterARecoveryListsOnlyMetersFromBeforeIt` |
+| [1020](bug-1020-a-frozen-commit-ended-only-once.md) | A standby waited behind a frozen commit | `TestBug1020AStandbyEndsAFrozenCommitThatBeganJustBeforeTheTakeover` |

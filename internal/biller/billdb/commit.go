@@ -72,6 +72,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	}
 	lives, levels := s.newLives(w), s.newLevels(w.Windows)
 	newRuns, runRows := s.newRuns(w.Names)
+	recoveries, recoveryRows := s.newRecoveries(w.Windows)
 	lastLives, rebased := s.rebases(w)
 	if err := s.db.stageLines(ctx, bills.pieces); err != nil {
 		return err
@@ -101,7 +102,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 				return err
 			}
 		}
-		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.parts, pageTable(w.Pages), runRows)
+		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.parts, pageTable(w.Pages), runRows, recoveryRows)
 		if err == nil {
 			err = s.db.writeUnresolved(ctx, tx, w.Windows)
 		}
@@ -129,6 +130,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	s.checkpoints, s.lastLives = kept, lastLives
 	maps.Copy(s.lives, lives)
 	maps.Copy(s.levels, levels)
+	maps.Copy(s.recoveries, recoveries)
 	s.noteRuns(newRuns)
 	for _, window := range w.Windows {
 		if window.Closed != nil {

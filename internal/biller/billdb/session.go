@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -36,18 +37,19 @@ type Session struct {
 	name        string
 	pin         Pin
 	directory   directory
-	checkpoints []*core.Checkpoint   // oldest first
-	files       []int64              // that may have pages
-	early       core.SavedEarly      // when it was loaded
-	named       map[int]event.Time   // likewise: the end of the last window with names, by slot
-	unresolved  []billing.Unresolved // likewise, as in core.Saved
-	progress    billing.Progress     // table closed_tenants
-	lives       map[int]uint64       // that it has committed from, by slot
-	levels      map[int]int          // that it has written, by slot
-	lastLives   []uint64             // of the last window that it has committed, or else of the checkpoint
-	notedRuns   map[slotRun]bool     // in table run_hosts
-	least       int64                // number for a commit
-	byTenant    bool                 // as in Closed
+	checkpoints []*core.Checkpoint    // oldest first
+	files       []int64               // that may have pages
+	early       core.SavedEarly       // when it was loaded
+	named       map[int]event.Time    // likewise: the end of the last window with names, by slot
+	unresolved  []billing.Unresolved  // likewise, as in core.Saved
+	progress    billing.Progress      // table closed_tenants
+	lives       map[int]uint64        // that it has committed from, by slot
+	levels      map[int]int           // that it has written, by slot
+	recoveries  map[int]core.Recovery // table cell_recoveries, by slot
+	lastLives   []uint64              // of the last window that it has committed, or else of the checkpoint
+	notedRuns   map[slotRun]bool      // in table run_hosts
+	least       int64                 // number for a commit
+	byTenant    bool                  // as in Closed
 	drafts      map[event.Time]uint64
 	spared      []int64 // see Spare
 	followed    bool    // whether Follow has found commits, and the Session has made none since
@@ -87,6 +89,9 @@ func (s *Session) load(ctx context.Context, tx *transaction, unresolvedFrom even
 	if err := s.loadEarly(ctx, tx); err != nil {
 		return err
 	}
+	if err := s.loadRecoveries(ctx, tx); err != nil {
+		return err
+	}
 	if err := s.loadNamed(ctx, tx); err != nil {
 		return err
 	}
@@ -118,6 +123,7 @@ func (s *Session) loadUnresolved(ctx context.Context, q querier, from event.Time
 // Saved returns what core.New needs.
 func (s *Session) Saved() core.Saved {
 	saved := core.Saved{ClosedThrough: s.closedThrough, FirstWindow: s.firstWindow, Early: s.early, Unresolved: s.unresolved}
+	saved.Recoveries = maps.Clone(s.recoveries)
 	saved.LastFile = slices.Max(append(s.files, 0))
 	if n := len(s.checkpoints); n > 0 {
 		saved.Checkpoint = s.checkpoints[n-1]

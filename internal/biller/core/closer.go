@@ -165,6 +165,7 @@ func (c *Closer) note(s *Sealed, cursor func(*sealedCell) cell.Cursor) {
 // lastPart closes the window that a slice ends, for the tenants that no earlier part has had.
 func (c *Closer) lastPart(s *Sealed, start event.Time, bill billing.Bill) *Window {
 	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, CellLevels: s.levels(), Bill: bill, source: s}
+	w.Recoveries = s.recoveries()
 	c.tallies, c.seqs = make([]event.Tally, c.Cells), make([]Seqs, c.Cells)
 	for i := range s.cells {
 		for _, loss := range s.cells[i].manifest.Losses {

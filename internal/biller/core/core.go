@@ -46,7 +46,8 @@ type Saved struct {
 	Early         SavedEarly
 	// Unresolved has the entries of the closed windows and parts, from the checkpoint's window on.
 	Unresolved []billing.Unresolved
-	LastFile   int64 // no page has a higher file
+	Recoveries map[int]Recovery // by slot, as the committed windows and parts had them
+	LastFile   int64            // no page has a higher file
 }
 
 // Checkpoint is a state to resume from.
@@ -103,7 +104,8 @@ type Window struct {
 	LacksEvents uint64
 	Seqs        []Seqs // by cell, in those Lives
 	Lives       []uint64
-	CellLevels  []int // the highest level that each cell has shown
+	CellLevels  []int            // the highest level that each cell has shown
+	Recoveries  map[int]Recovery // by slot
 	Losses      []Loss
 	Drops       []Drop
 	billing.Bill

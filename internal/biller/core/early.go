@@ -225,6 +225,7 @@ func (c *Closer) ClosePart(p *Part) (outcome Outcome, err error) {
 	start := p.copies[0].Start.Window(c.Window)
 	outcome.Part = &Window{
 		Start: start, End: start.Add(c.Window), Closed: new(c.book.Ahead), Level: p.level, CellLevels: p.sealed.levels(), Bill: bill, source: p.sealed,
+		Recoveries: p.sealed.recoveries(),
 	}
 	for _, cell := range p.sealed.cells {
 		outcome.Part.Lives = append(outcome.Part.Lives, cell.life)

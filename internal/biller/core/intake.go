@@ -3,7 +3,6 @@ package core
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -106,28 +105,9 @@ func newIntake(config Config, saved Saved, book *billing.Book) *Intake {
 		in.feeds = append(in.feeds, f)
 	}
 	if c := saved.Checkpoint; c != nil {
-		in.recovered = c.Recovered
-		for slot, f := range in.feeds {
-			f.life = c.Lives[slot]
-			in.Recovered(slot, c.Recovered[slot])
-		}
+		in.loadRecoveries(c)
 	}
 	return in
-}
-
-// noteLife finds that a cell has been recovered, and works out how far its earlier lives may have closed windows.
-func (in *Intake) noteLife(slot int, life uint64) {
-	f := in.feeds[slot]
-	if f.life != life && (f.opening != nil || in.saved.Checkpoint != nil) {
-		whole := billing.Progress{Through: max(in.saved.ClosedThrough, in.next.Window(in.config.Window))}
-		closed := whole.Max(in.saved.Early.Closed).Max(in.early.handed)
-		recovered := map[int][]billing.Progress{}
-		maps.Copy(recovered, in.recovered)
-		recovered[slot] = append(slices.Clip(recovered[slot]), closed)
-		in.recovered = recovered
-		in.Recovered(slot, recovered[slot])
-	}
-	f.life = life
 }
 
 func (in *Intake) take(pages [][]*reader.Page) error {

@@ -27,10 +27,11 @@ type DB struct {
 	ClosedThrough event.Time
 	Checkpoints   []*core.Checkpoint // those that are retained; the base is the first
 
-	standbys int64              // that there have been
-	resumes  []*core.Checkpoint // all that there have been, for their cursors
-	files    map[int64][]history.Page
-	spared   []int64 // the files that a standby needs
+	recoveries map[int]core.Recovery // of the last window or part
+	standbys   int64                 // that there have been
+	resumes    []*core.Checkpoint    // all that there have been, for their cursors
+	files      map[int64][]history.Page
+	spared     []int64 // the files that a standby needs
 }
 
 // putting lets calls of Put overlap. It is no field, so that a DB can be copied.
@@ -143,8 +144,13 @@ func (b *Biller) commit(outcome core.Outcome, err error) error {
 }
 
 func (db *DB) add(w *core.Window) error {
+	if w == nil {
+		return nil
+	}
+	if !w.LeftOut {
+		db.recoveries = w.Recoveries
+	}
 	switch {
-	case w == nil:
 	case w.Closed != nil:
 		db.Parts, db.Closed = append(db.Parts, w), *w.Closed
 		db.EarlyRows += len(w.Lines)
@@ -226,6 +232,7 @@ func (db *DB) saved() core.Saved {
 	for _, part := range db.Parts {
 		saved.Early.Events[part.Start] += part.Events()
 	}
+	saved.Recoveries = db.recoveries
 	if len(db.Windows) > 0 {
 		saved.FirstWindow = db.Windows[0].Start
 	}

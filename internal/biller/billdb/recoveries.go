@@ -1,0 +1,44 @@
+package billdb
+
+import (
+	"context"
+	"database/sql"
+
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+)
+
+// recoveriesTable has a core.Recovery for each cell that has been recovered.
+const recoveriesTable = "; CREATE TABLE cell_recoveries (slot INTEGER PRIMARY KEY, life BIGINT NOT NULL, closed TEXT NOT NULL)"
+
+func (s *Session) loadRecoveries(ctx context.Context, q querier) error {
+	s.recoveries = map[int]core.Recovery{}
+	if s.db.earlier != 0 {
+		return nil
+	}
+	_, err := all(ctx, q, "SELECT slot, life, closed FROM cell_recoveries", nil, func(rows *sql.Rows) (r core.Recovery, err error) {
+		var slot int
+		var life int64
+		err = rows.Scan(&slot, &life, asJSON{&r.Closed})
+		r.Life = uint64(life)
+		s.recoveries[slot] = r
+		return r, err
+	})
+	return err
+}
+
+// newRecoveries returns the recoveries that some windows know of and the database lacks, by slot and as rows.
+func (s *Session) newRecoveries(windows []*core.Window) (map[int]core.Recovery, *table) {
+	fresh := map[int]core.Recovery{}
+	for _, w := range windows {
+		for slot, r := range w.Recoveries {
+			if len(r.Closed) > len(s.recoveries[slot].Closed) {
+				fresh[slot] = r
+			}
+		}
+	}
+	rows := &table{name: "cell_recoveries", onConflict: " ON CONFLICT (slot) DO UPDATE SET life = excluded.life, closed = excluded.closed"}
+	for slot, r := range fresh {
+		rows.add(int64(slot), int64(r.Life), jsonText(r.Closed))
+	}
+	return fresh, rows
+}
