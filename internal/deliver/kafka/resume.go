@@ -19,7 +19,8 @@ func (r *Receiver) Resume(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	reader, err := kgo.NewClient(slices.Concat(connection, []kgo.Opt{kgo.FetchIsolationLevel(kgo.ReadCommitted())})...)
+	// Few retries, so that a mistake in the settings is logged soon. The whole of Resume is tried again.
+	reader, err := kgo.NewClient(slices.Concat(connection, []kgo.Opt{kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.RequestRetries(2)})...)
 	if err != nil {
 		return "", err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -23,6 +24,9 @@ func countPartitions(ctx context.Context, client *kgo.Client, topic string) (int
 	request := kmsg.NewPtrMetadataRequest()
 	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &topic}}
 	reply, err := request.RequestWith(ctx, client)
+	if errors.Is(err, io.EOF) {
+		return 0, fmt.Errorf("the Kafka broker closed the connection, as it may for a wrong password or other tls or sasl options: %w", err)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("reaching Kafka: %w", err)
 	}

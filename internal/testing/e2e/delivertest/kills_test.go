@@ -1,16 +1,21 @@
 package delivertest
 
 import (
+	"context"
+	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/database"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -31,6 +36,36 @@ func (p *process) asVictim() victim {
 		}
 	}
 	return victim{kill, p.start}
+}
+
+// supervisedBiller is the biller as its systemd unit runs it. The biller exits 1 if it reaches no database
+// at its start, as documented, and is then started again. Any other exit fails the test.
+func (l *lab) supervisedBiller(flags ...string) victim {
+	p := l.startBiller(flags...)
+	foundNoDatabase := regexp.MustCompile(`plimsoll: billing database in PostgreSQL: failed to connect.*\n$`)
+	supervise := func(ctx context.Context) error {
+		for {
+			running := p.cmd.Process
+			spare := context.AfterFunc(ctx, func() { _ = running.Kill() }) // it may have ended
+			err := p.wait()
+			spare()
+			switch {
+			case !p.cmd.ProcessState.Exited():
+				return nil
+			case p.cmd.ProcessState.ExitCode() != 1 || !foundNoDatabase.MatchString(p.output()):
+				return errors.Join(errors.New("the biller ended by itself"), err)
+			case !clock.Sleep(ctx, time.Second):
+				return nil
+			}
+			p.start()
+		}
+	}
+	stop := testkit.Background(l, supervise)
+	start := func() {
+		p.start()
+		stop = testkit.Background(l, supervise)
+	}
+	return victim{func() { stop() }, start}
 }
 
 // startPostgres moves the bills to a server of their own. With failovers, every second kill puts back
@@ -92,7 +127,7 @@ func testKills(t *testing.T, byTenantWithFailovers bool) {
 	if byTenantWithFailovers {
 		billerFlags = []string{"--by-tenant"}
 	}
-	victims = append(victims, l.startBiller(billerFlags...).asVictim())
+	victims = append(victims, l.supervisedBiller(billerFlags...))
 	var deliveries []*delivery
 	for _, name := range slices.Sorted(maps.Keys(receivers)) {
 		d := l.startReceiver(name)
@@ -104,7 +139,7 @@ func testKills(t *testing.T, byTenantWithFailovers bool) {
 	for round := range *killRounds {
 		back := func() {}
 		if byTenantWithFailovers && round%2 == 1 {
-			back = l.holdOneTenant()
+			back = l.holdOneTenant(fmt.Sprint("away-", round))
 		}
 		killEach(random, victims)
 		back()

@@ -53,13 +53,13 @@ func (l *lab) startLoad(seed uint64, grants bool) (stop func()) {
 }
 
 // holdOneTenant has a host with a grant go away, so that windows close only tenant by tenant until back is called.
-func (l *lab) holdOneTenant() (back func()) {
-	journal := l.openHost("away", true)
-	step := event.Event{Type: event.Claim, Tenant: tenantName(0), Sandbox: "held"}
+func (l *lab) holdOneTenant(host string) (back func()) {
+	journal := l.openHost(host, true)
+	step := event.Event{Type: event.Claim, Tenant: tenantName(0), Sandbox: "on-" + host}
 	testkit.Must(journal.Append(l.Context(), []event.Event{step}))
 	testkit.Check(l, journal.Close())
 	return func() {
-		journal = l.openHost("away", true)
+		journal = l.openHost(host, true)
 		l.Cleanup(func() { testkit.Check(l, journal.Close()) })
 		step.Type = event.Reap
 		testkit.Must(journal.Append(l.Context(), []event.Event{step}))
