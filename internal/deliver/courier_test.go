@@ -284,3 +284,36 @@ func TestRefusedRowsAreNotForgottenWithTheirState(t *testing.T) {
 	testkit.Check(t, w.settle(again))
 	w.checkAllDelivered(other)
 }
+
+// failingCommits is a receiver that takes rows, and then fails before they take effect.
+type failingCommits struct{ keeper }
+
+func (failingCommits) Commit(context.Context, []deliver.Marker, string) error { return errFault }
+
+// emptyAfterOneRead is a database that fails over, and loses everything, just after the courier has checked it.
+type emptyAfterOneRead struct{ *world }
+
+func (e emptyAfterOneRead) Wait(ctx context.Context, cursor bills.Cursor, limit int, wait time.Duration) (*bills.Page, error) {
+	defer func() { e.closed = 0 }()
+	return e.world.Wait(ctx, cursor, limit, wait)
+}
+
+func TestNoFinalMarkerIsSentForAPageThatWasNeverCommitted(t *testing.T) {
+	w := newWorld(t, 0)
+	w.pageItems, w.refuses["t1"] = len(w.stream), true
+	store := w.newState()
+	courier := w.newCourier(store)
+	courier.Receiver = failingCommits{keeper{w}}
+	if err := w.settle(courier); !errors.Is(err, errFault) {
+		t.Fatal(err)
+	}
+	clear(w.refuses)
+	courier = w.newCourier(store)
+	courier.Source = emptyAfterOneRead{w}
+	for courier.Reoffer(); courier.Reoffering(); {
+		testkit.Must(courier.Step(t.Context()))
+	}
+	if len(w.charged) == 0 || len(w.completed) > 0 {
+		t.Errorf("%d kept rows were sent, and these markers: %v", len(w.charged), w.completed)
+	}
+}

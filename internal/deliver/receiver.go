@@ -79,10 +79,11 @@ func (e *HaltError) Unwrap() error { return e.Err }
 // Halt marks an error that trying again cannot mend.
 func Halt(err error) error { return &HaltError{err} }
 
-// BusyError is a failure after which the receiver has asked for a pause.
+// BusyError is a failure that says how long to pause.
 type BusyError struct {
-	Err   error
-	Pause time.Duration
+	Err        error
+	Pause      time.Duration // the least that the receiver has asked for
+	Progressed bool          // the receiver answered for a part of the page first, so the pause need not grow
 }
 
 func (e *BusyError) Error() string { return e.Err.Error() }

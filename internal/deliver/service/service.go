@@ -79,10 +79,14 @@ func (s *Service) Run(ctx context.Context) error {
 			}
 			continue
 		}
-		wait := pause/2 + rand.N(pause/2)
+		var asked time.Duration
 		if busy, ok := errors.AsType[*deliver.BusyError](err); ok {
-			wait = max(wait, min(busy.Pause, longestAsked))
+			asked = min(busy.Pause, longestAsked)
+			if busy.Progressed {
+				pause = firstPause
+			}
 		}
+		wait := max(pause/2+rand.N(pause/2), asked)
 		s.metrics.failures.Inc()
 		s.log.Warn("delivery failed, and will be tried again", "error", err, "in", wait.Round(time.Millisecond))
 		clock.Sleep(ctx, wait)

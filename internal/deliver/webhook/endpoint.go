@@ -95,15 +95,26 @@ type refusedError struct {
 	status int
 }
 
-// post sends events as one batch, and returns nil if the endpoint has taken them.
-func (e *endpoint) post(ctx context.Context, events [][]byte) error {
-	request, err := e.signed(ctx, events)
+// message is one batch of events. Its id is a hash of its body, so a retry has the same id, and no other batch has.
+type message struct {
+	id   string
+	body []byte
+}
+
+func newMessage(events [][]byte) message {
+	body := fmt.Appendf(nil, "[%s]", bytes.Join(events, []byte(",")))
+	return message{id: fmt.Sprintf("msg_%x", xxh3.Hash128(body).Bytes()), body: body}
+}
+
+// post returns nil if the endpoint has taken the message.
+func (e *endpoint) post(ctx context.Context, m message) error {
+	request, err := e.signed(ctx, m)
 	if err != nil {
 		return err
 	}
 	reply, err := e.client.Do(request)
 	if err != nil {
-		return fmt.Errorf("posting to %s: %w", e.address.Host, errors.Unwrap(err)) // the outer error quotes the URL
+		return &deliver.BusyError{Err: fmt.Errorf("posting to %s: %w", e.address.Host, errors.Unwrap(err))} // the outer error quotes the URL
 	}
 	defer reply.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(reply.Body, replyBytes)) // only the status decides
@@ -120,26 +131,24 @@ func (e *endpoint) post(ctx context.Context, events [][]byte) error {
 	return &deliver.BusyError{Err: failure, Pause: retryAfter(reply.Header.Get("Retry-After"))}
 }
 
-// signed makes the request for a batch. Its id is a hash of its body, so a retry has the same id, and no other batch has.
-func (e *endpoint) signed(ctx context.Context, events [][]byte) (*http.Request, error) {
-	body := fmt.Appendf(nil, "[%s]", bytes.Join(events, []byte(",")))
-	id := fmt.Sprintf("msg_%x", xxh3.Hash128(body).Bytes())
+// signed makes the request for a message.
+func (e *endpoint) signed(ctx context.Context, m message) (*http.Request, error) {
 	now := time.Now()
 	var signatures []string
 	for _, signer := range e.signers {
-		signature, err := signer.Sign(id, now, body)
+		signature, err := signer.Sign(m.id, now, m.body)
 		if err != nil {
 			return nil, err
 		}
 		signatures = append(signatures, signature)
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.address.String(), bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.address.String(), bytes.NewReader(m.body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/cloudevents-batch+json")
 	request.Header.Set("User-Agent", "plimsoll/"+release.Version())
-	request.Header.Set(standardwebhooks.HeaderWebhookID, id)
+	request.Header.Set(standardwebhooks.HeaderWebhookID, m.id)
 	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standardwebhooks.HeaderWebhookSignature, strings.Join(signatures, " "))
 	return request, nil

@@ -2,11 +2,9 @@
 package webhook
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"net/url"
 	"sync"
 
@@ -28,7 +26,12 @@ const (
 )
 
 // Receiver is a deliver.Receiver for one URL.
-type Receiver struct{ endpoint *endpoint }
+type Receiver struct {
+	endpoint *endpoint
+	// answers has, by message id, nil or the *refusedError for each request of the present page that was answered so.
+	// A page that fails goes on from there. Otherwise it would never get through an endpoint that limits its rate.
+	answers sync.Map
+}
 
 // Open returns the receiver for a URL from ParseURL. It connects to nothing. A dry run needs no secret, but checks any that is given.
 func Open(address *url.URL, options deliver.Options) (deliver.Receiver, error) {
@@ -44,12 +47,23 @@ func Open(address *url.URL, options deliver.Options) (deliver.Receiver, error) {
 
 // SendRows implements deliver.Receiver.
 func (r *Receiver) SendRows(ctx context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
-	s := &sending{endpoint: r.endpoint}
+	refusals, err := r.sendRows(ctx, rows)
+	if errors.Is(err, deliver.ErrRefusesAll) { // those refusals say nothing about the rows
+		r.answers.Clear()
+	}
+	return refusals, err
+}
+
+func (r *Receiver) sendRows(ctx context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
+	s := &sending{endpoint: r.endpoint, answers: &r.answers}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, lane := range intoLanes(rows) {
-		group.Go(func() error { return s.sendLane(groupCtx, lane) })
+		group.Go(func() error { return s.noteBusy(s.sendLane(groupCtx, lane)) })
 	}
 	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if err := s.busyError(); err != nil {
 		return nil, err
 	}
 	if !s.anyTaken && len(s.refusals) > 0 {
@@ -68,10 +82,15 @@ func (r *Receiver) Commit(ctx context.Context, markers []deliver.Marker, _ strin
 			return err
 		}
 	}
-	s := &sending{endpoint: r.endpoint}
-	return s.sendEvents(ctx, events, func(i int, refusal *refusedError) error {
+	s := &sending{endpoint: r.endpoint, answers: &r.answers}
+	err = s.noteBusy(s.sendEvents(ctx, events, func(i int, refusal *refusedError) error {
 		return fmt.Errorf("the %s event for %v was refused: %w", envelope.WindowClosed, markers[i].Start, refusal)
-	})
+	}))
+	if busy := s.busyError(); busy != nil {
+		return busy
+	}
+	r.answers.Clear()
+	return err
 }
 
 // Close implements deliver.Receiver.
@@ -89,90 +108,4 @@ func intoLanes(rows []bills.Row) [][]*bills.Row {
 		divided[lane] = append(divided[lane], &rows[i])
 	}
 	return divided
-}
-
-// sending is one call of SendRows or Commit.
-type sending struct {
-	endpoint *endpoint
-
-	mu       sync.Mutex
-	anyTaken bool
-	refusals []deliver.Refusal
-}
-
-func (s *sending) sendLane(ctx context.Context, rows []*bills.Row) error {
-	events := make([][]byte, len(rows))
-	var scratch []byte
-	for i, row := range rows {
-		scratch = envelope.AppendRow(scratch[:0], row)
-		events[i] = bytes.Clone(scratch)
-	}
-	return s.sendEvents(ctx, events, func(i int, refusal *refusedError) error {
-		s.mu.Lock()
-		s.refusals = append(s.refusals, deliver.Refusal{ID: rows[i].ID, Code: fmt.Sprint("http_", refusal.status), Detail: refusal.Error()})
-		doubtful := !s.anyTaken && len(s.refusals) == doubtAfter
-		s.mu.Unlock()
-		if doubtful {
-			return s.testEndpoint(ctx)
-		}
-		return nil
-	})
-}
-
-// sendEvents posts events in order. It halves a batch that is refused, and calls refused with the index of each event that is refused alone.
-func (s *sending) sendEvents(ctx context.Context, events [][]byte, refused func(int, *refusedError) error) error {
-	var send func(from, to int) error
-	send = func(from, to int) error {
-		err := s.endpoint.post(ctx, events[from:to])
-		refusal, isRefusal := errors.AsType[*refusedError](err)
-		switch {
-		case err == nil:
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.anyTaken = true
-			return nil
-		case !isRefusal:
-			return err
-		case to-from == 1:
-			return refused(from, refusal)
-		}
-		middle := (from + to) / 2
-		if err := send(from, middle); err != nil {
-			return err
-		}
-		return send(middle, to)
-	}
-	for from, to := range batches(events) {
-		if err := send(from, to); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// testEndpoint posts an empty batch. Many endpoints answer a wrong signature with 400, which must not set every row aside.
-func (s *sending) testEndpoint(ctx context.Context) error {
-	err := s.endpoint.post(ctx, nil)
-	if _, refused := errors.AsType[*refusedError](err); refused {
-		return fmt.Errorf("%w, even an empty batch, as when it has another secret: %w", deliver.ErrRefusesAll, err)
-	}
-	return err
-}
-
-// batches yields the bounds of consecutive runs of events that fit in a request.
-func batches(events [][]byte) iter.Seq2[int, int] {
-	return func(yield func(from, to int) bool) {
-		from, size := 0, 0
-		for i, event := range events {
-			if size += len(event) + len(","); size > batchBytes && i > from {
-				if !yield(from, i) {
-					return
-				}
-				from, size = i, len(event)+len(",")
-			}
-		}
-		if from < len(events) {
-			yield(from, len(events))
-		}
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -132,4 +133,34 @@ func TestABadURLOrSecretIsRefusedWithoutBeingShown(t *testing.T) {
 			t.Errorf("%q gave %v", secret, err)
 		}
 	}
+}
+
+func TestAPageGetsThroughAnEndpointThatTakesOnlyAFewRequestsAtATime(t *testing.T) {
+	var allowed atomic.Int64
+	taken := 0
+	receiver := serve(t, func(w http.ResponseWriter, _ *http.Request, body []byte) {
+		switch {
+		case allowed.Add(-1) < 0:
+			w.WriteHeader(http.StatusTooManyRequests)
+		case bytes.Contains(body, []byte(`"tenant-7"`)):
+			w.WriteHeader(http.StatusUnprocessableEntity)
+		default:
+			taken += bytes.Count(body, []byte("specversion"))
+		}
+	})
+	rows, markers := sample.Rows(3000, 1), sample.Markers(2000)
+	for range 30 {
+		allowed.Store(3)
+		refusals, err := receiver.SendRows(t.Context(), rows)
+		if err == nil {
+			err = receiver.Commit(t.Context(), markers, "")
+		}
+		if err == nil {
+			if taken != 4999 || len(refusals) != 1 {
+				t.Errorf("%d events were taken, and these were refused: %v", taken, refusals)
+			}
+			return
+		}
+	}
+	t.Errorf("the page never got through, though %d events were taken", taken)
 }

@@ -1,0 +1,142 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/internal/deliver"
+	"github.com/larchpoint/plimsoll/internal/deliver/envelope"
+)
+
+// sending is one call of SendRows or Commit.
+type sending struct {
+	endpoint *endpoint
+	answers  *sync.Map // the Receiver's
+
+	mu         sync.Mutex
+	anyTaken   bool
+	progressed bool               // this call has added to answers
+	busy       *deliver.BusyError // the failure that asks for the longest pause
+	refusals   []deliver.Refusal
+}
+
+// post sends a message, unless the endpoint has taken or refused it already.
+func (s *sending) post(ctx context.Context, m message) error {
+	if answer, answered := s.answers.Load(m.id); answered {
+		err, _ := answer.(error)
+		return err
+	}
+	err := s.endpoint.post(ctx, m)
+	if _, refused := errors.AsType[*refusedError](err); err == nil || refused {
+		s.answers.Store(m.id, err)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.progressed = true
+	}
+	return err
+}
+
+// noteBusy keeps a deliver.BusyError for busyError, so that the other lanes go on. It returns any other error.
+func (s *sending) noteBusy(err error) error {
+	busy, ok := errors.AsType[*deliver.BusyError](err)
+	if !ok {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.busy == nil || busy.Pause > s.busy.Pause {
+		s.busy = busy
+	}
+	return nil
+}
+
+// busyError returns the error that noteBusy has kept, if any. Every lane must have ended.
+func (s *sending) busyError() error {
+	if s.busy == nil {
+		return nil
+	}
+	s.busy.Progressed = s.progressed
+	return s.busy
+}
+
+func (s *sending) sendLane(ctx context.Context, rows []*bills.Row) error {
+	events := make([][]byte, len(rows))
+	var scratch []byte
+	for i, row := range rows {
+		scratch = envelope.AppendRow(scratch[:0], row)
+		events[i] = bytes.Clone(scratch)
+	}
+	return s.sendEvents(ctx, events, func(i int, refusal *refusedError) error {
+		s.mu.Lock()
+		s.refusals = append(s.refusals, deliver.Refusal{ID: rows[i].ID, Code: fmt.Sprint("http_", refusal.status), Detail: refusal.Error()})
+		doubtful := !s.anyTaken && len(s.refusals) == doubtAfter
+		s.mu.Unlock()
+		if doubtful {
+			return s.testEndpoint(ctx)
+		}
+		return nil
+	})
+}
+
+// sendEvents posts events in order. It halves a batch that is refused, and calls refused with the index of each event that is refused alone.
+func (s *sending) sendEvents(ctx context.Context, events [][]byte, refused func(int, *refusedError) error) error {
+	var send func(from, to int) error
+	send = func(from, to int) error {
+		err := s.post(ctx, newMessage(events[from:to]))
+		refusal, isRefusal := errors.AsType[*refusedError](err)
+		switch {
+		case err == nil:
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.anyTaken = true
+			return nil
+		case !isRefusal:
+			return err
+		case to-from == 1:
+			return refused(from, refusal)
+		}
+		middle := (from + to) / 2
+		if err := send(from, middle); err != nil {
+			return err
+		}
+		return send(middle, to)
+	}
+	for from, to := range batches(events) {
+		if err := send(from, to); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// testEndpoint posts an empty batch. Many endpoints answer a wrong signature with 400, which must not set every row aside.
+func (s *sending) testEndpoint(ctx context.Context) error {
+	err := s.post(ctx, newMessage(nil))
+	if _, refused := errors.AsType[*refusedError](err); refused {
+		return fmt.Errorf("%w, even an empty batch, as when it has another secret: %w", deliver.ErrRefusesAll, err)
+	}
+	return err
+}
+
+// batches yields the bounds of consecutive runs of events that fit in a request.
+func batches(events [][]byte) iter.Seq2[int, int] {
+	return func(yield func(from, to int) bool) {
+		from, size := 0, 0
+		for i, event := range events {
+			if size += len(event) + len(","); size > batchBytes && i > from {
+				if !yield(from, i) {
+					return
+				}
+				from, size = i, len(event)+len(",")
+			}
+		}
+		if from < len(events) {
+			yield(from, len(events))
+		}
+	}
+}
