@@ -296,6 +296,40 @@ groups:
         annotations:
           summary: The archiver on {{ $labels.instance }} is not running, or cannot be scraped.
           action: Start plimsoll-archive, and see its log.
+  - name: plimsoll-deliver
+    rules:
+      - alert: PlimsollDeliveryHalted
+        expr: plimsoll_deliver_halted == 1
+        labels: {severity: page}
+        annotations:
+          summary: The delivery on {{ $labels.instance }} has stopped until a person acts.
+          action: Its /readyz says why. After cursor_diverged, compare the receiver with `plimsoll bills` before invoicing.
+      - alert: PlimsollDeliveryBehind
+        expr: plimsoll_deliver_behind_seconds > 900 unless plimsoll_deliver_halted == 1
+        labels: {severity: page}
+        annotations:
+          summary: The delivery on {{ $labels.instance }} has not caught up with the bills for {{ $value | humanizeDuration }}.
+          action: Its /readyz and its log say why. Nothing is lost meanwhile.
+      - alert: PlimsollDeliveryDown
+        expr: max_over_time(plimsoll_deliver_behind_seconds[1d]) unless plimsoll_deliver_behind_seconds
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The delivery on {{ $labels.instance }} is not running, or cannot be scraped.
+          action: Start plimsoll-deliver, and see its log.
+      - alert: PlimsollRowsRefused
+        expr: plimsoll_deliver_refused_rows > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The receiver of {{ $labels.instance }} has refused {{ $value }} rows, which are not invoiced.
+          action: Run `plimsoll deliver list`, and mend the cause. The rows are offered again each minute.
+      - alert: PlimsollDeliveryHasFindings
+        expr: plimsoll_deliver_findings > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The delivery on {{ $labels.instance }} has {{ $value }} findings of the kind {{ $labels.kind }}.
+          action: Run `plimsoll deliver list` before that period is invoiced.
   - name: plimsoll-process
     rules:
       - alert: PlimsollLogLinesDropped

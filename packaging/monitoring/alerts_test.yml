@@ -408,3 +408,52 @@ tests:
             exp_annotations:
               summary: Replica a keeps losing packets to another replica.
               action: Run `plimsoll status`, which names the link.
+  - interval: 1m
+    input_series: # deliveries: a is healthy, b's receiver is down, c has halted, d has set things aside, e has gone
+      - {series: 'plimsoll_deliver_behind_seconds{instance="a"}', values: 1x10 100 1x10}
+      - {series: 'plimsoll_deliver_refused_rows{instance="a"}', values: 0x18 3 0x2}
+      - {series: 'plimsoll_deliver_halted{instance="a"}', values: 0x22}
+      - {series: 'plimsoll_deliver_behind_seconds{instance="b"}', values: 0+60x22}
+      - {series: 'plimsoll_deliver_halted{instance="b"}', values: 0x22}
+      - {series: 'plimsoll_deliver_behind_seconds{instance="c"}', values: 0+60x22}
+      - {series: 'plimsoll_deliver_halted{instance="c"}', values: 1x22}
+      - {series: 'plimsoll_deliver_refused_rows{instance="d"}', values: 2x22}
+      - {series: 'plimsoll_deliver_findings{instance="d",kind="late"}', values: 4x22}
+      - {series: 'plimsoll_deliver_behind_seconds{instance="e"}', values: 1x5 stale}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: PlimsollDeliveryBehind}
+      - eval_time: 20m
+        alertname: PlimsollDeliveryBehind
+        exp_alerts:
+          - exp_labels: {instance: b, severity: page}
+            exp_annotations:
+              summary: The delivery on b has not caught up with the bills for 20m 0s.
+              action: Its /readyz and its log say why. Nothing is lost meanwhile.
+      - eval_time: 20m
+        alertname: PlimsollDeliveryHalted
+        exp_alerts:
+          - exp_labels: {instance: c, severity: page}
+            exp_annotations:
+              summary: The delivery on c has stopped until a person acts.
+              action: Its /readyz says why. After cursor_diverged, compare the receiver with `plimsoll bills` before invoicing.
+      - eval_time: 19m
+        alertname: PlimsollRowsRefused
+        exp_alerts:
+          - exp_labels: {instance: d, severity: warning}
+            exp_annotations:
+              summary: The receiver of d has refused 2 rows, which are not invoiced.
+              action: Run `plimsoll deliver list`, and mend the cause. The rows are offered again each minute.
+      - eval_time: 20m
+        alertname: PlimsollDeliveryHasFindings
+        exp_alerts:
+          - exp_labels: {instance: d, kind: late, severity: warning}
+            exp_annotations:
+              summary: The delivery on d has 4 findings of the kind late.
+              action: Run `plimsoll deliver list` before that period is invoiced.
+      - eval_time: 20m
+        alertname: PlimsollDeliveryDown
+        exp_alerts:
+          - exp_labels: {instance: e, severity: page}
+            exp_annotations:
+              summary: The delivery on e is not running, or cannot be scraped.
+              action: Start plimsoll-deliver, and see its log.

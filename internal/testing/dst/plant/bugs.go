@@ -12,6 +12,15 @@ var bugs = []bug{
 	{"lines: a sum past 64 bits is lost", "biller/billing/lines/table.go", "t.addLarge(*k, i, sums[i])", ""},
 	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "sum.Times(-1)", "sum.Times(0)"},
 
+	// Delivery. Each is caught by the seeded test of the courier, unless byHand names another test.
+	{"deliver: refused rows are not kept", "deliver/refused.go", "c.State.Keep(ctx, kept)", "c.State.Keep(ctx, kept[1:])"},
+	{"deliver: a marker hides refused rows", "deliver/refused.go", "Refused: refused}", "Refused: 0}"},
+	{"deliver: a taken row stays listed", "deliver/courier.go", "next.progress(taken, markers)", "next.progress(nil, markers)"},
+	{"deliver: a failed commit moves the place", "deliver/courier.go", "markers, encoded); err != nil", "markers, encoded); err != nil && false"},
+	{"deliver: an unconfirmed page may change", "deliver/place.go", "bills.Cursor(offered), 1, 0", "c.place.Cursor, 1, 0"},
+	{"deliver: a final marker passes its page", "deliver/state/progress.go", "FROM incomplete WHERE sent", "FROM incomplete WHERE true"},
+	{"deliver: a crash loses a final marker", "deliver/place.go", "c.State.Advance(ctx, saved.progress(nil, nil))", "nil"},
+
 	// The biller, on tracked events. Each is caught by comparing it with the naive rules.
 	{"rules: a late stop leaves renews in", "biller/billing/rules/tracked.go", "case p.isGone(), renews && IsStop(change.kind) && !p.onlyMeters():", "case p.isGone():"},
 	{"rules: a late resize gives no size", "biller/billing/rules/tracked.go", "p.sizedBy = change.index", "p.sizedBy = none"},
@@ -201,6 +210,8 @@ var bugs = []bug{
 }
 
 var byHand = map[string]test{
+	"deliver: a final marker passes its page": {"deliver", "TestNoFinalMarkerIsSentForAPageThatWasNeverCommitted"},
+
 	"standby: an overtaken biller commits":         {"biller", "TestAStandbyEndsTheCommitOfAFrozenLeader"},
 	"standby: the leader's parts are not followed": {"biller/core", "TestP7AStandbyGoesOnFromItsOwnState"},
 	"standby: a recovered cell is not compared":    {"biller", "TestP7AStandbyComparesARecoveredCellWithTheLeadersWindows"},

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"testing"
@@ -149,5 +150,42 @@ func testKills(t *testing.T, byTenantWithFailovers bool) {
 	want.wentBack = byTenantWithFailovers
 	for _, d := range deliveries {
 		l.awaitDelivered(d, want)
+	}
+}
+
+// A delivery that keeps up is mostly idle, so the kills above seldom meet a page in flight. These kills aim at one.
+func TestALargeWindowArrivesWholeThoughItsPagesAreInterrupted(t *testing.T) {
+	for _, name := range []string{"webhook", "kafka"} {
+		t.Run(name, func(t *testing.T) {
+			l := newLab(t)
+			t.Parallel()
+			d := l.startReceiver(name)
+			want := l.closeLargeWindow(80_000)
+			courier := l.start(binary, d.command()...)
+			random := rand.New(rand.NewPCG(*killSeed, 2))
+			for range 6 {
+				d.site.awaitGrowth(int64(20_000 + random.IntN(400_000)))
+				v := []victim{courier.asVictim(), d.server.asVictim()}[random.IntN(2)]
+				v.kill()
+				v.start()
+			}
+			l.awaitDelivered(d, want)
+		})
+	}
+}
+
+// awaitGrowth returns as soon as the site's files have grown by so many bytes, or when they have not for some seconds.
+func (s site) awaitGrowth(bytes int64) {
+	size := func() (total int64) {
+		_ = filepath.Walk(s.dir, func(_ string, info os.FileInfo, err error) error { // a file may vanish meanwhile
+			if err == nil && !info.IsDir() {
+				total += info.Size()
+			}
+			return nil
+		})
+		return total
+	}
+	for began, before := time.Now(), size(); size() < before+bytes && time.Since(began) < 5*time.Second; {
+		time.Sleep(time.Millisecond)
 	}
 }
