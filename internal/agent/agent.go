@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchpoint/plimsoll/host"
@@ -44,6 +45,9 @@ type Config struct {
 	RetireTimeout time.Duration
 	// ForceRetire has that reap the sandboxes which are still running, instead of waiting for them.
 	ForceRetire bool
+
+	// Metrics are served beside the agent's own.
+	Metrics []prometheus.Collector
 }
 
 // Run opens the journal and serves it until ctx ends.
@@ -94,6 +98,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	context.AfterFunc(ctx, func() { time.AfterFunc(finishTimeout, abandon) })
 	s := newServer(appends, cfg, journal, trackers)
 	network.Register(s.metrics.registry)
+	s.metrics.registry.MustRegister(cfg.Metrics...)
 	cfg.Probes.SetReady(s.ready)
 	cfg.Probes.SetAlive(func() error {
 		ping, cancel := context.WithTimeout(ctx, pingTimeout)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
@@ -16,9 +15,10 @@ import (
 )
 
 type agentCmd struct {
-	Host string `required:"" help:"This host's name, unique in its cell."`
+	Host string `help:"This host's name, unique in its cell. Required, unless --join gives it."`
 	Dir  string `required:"" help:"The journal's directory." placeholder:"DIR"`
 	storeFlags
+	joinFlags
 	Listen        string        `help:"A socket's path or a host:port (default: DIR/agent.sock)." placeholder:"ADDR"`
 	SocketGroup   string        `help:"A group that may use the socket or a loopback port, beside its owner." placeholder:"GROUP"`
 	MetricsListen string        `help:"Also serve metrics, health and status on this host:port." placeholder:"ADDR"`
@@ -73,8 +73,8 @@ func (a *agentCmd) checkFlags() error {
 	if a.MaxLate < journal.MinMaxLate {
 		return usagef("--max-late must be at least %v", journal.MinMaxLate)
 	}
-	if err := event.CheckHost(a.Host); err != nil {
-		return usage(err)
+	if err := a.checkNaming(); err != nil {
+		return err
 	}
 	if err := checkPositive("--max-skew", a.MaxSkew); err != nil {
 		return err
@@ -88,12 +88,20 @@ func (a *agentCmd) checkFlags() error {
 	return checkHostPort("--metrics-listen", a.MetricsListen)
 }
 
-func (a *agentCmd) checkConfig() error {
+// checkSecurity checks the certificate, or with --join what the agent needs to get a certificate.
+func (a *agentCmd) checkSecurity() error {
+	if a.Join != "" {
+		return a.joinConfig().Check()
+	}
 	ports := slices.DeleteFunc([]string{a.Listen, a.MetricsListen}, agent.IsPath)
 	if err := a.allow(append(ports, a.Store...)...); err != nil {
 		return err
 	}
-	if err := a.checkCertificate(a.certificateUse()); err != nil {
+	return a.checkCertificate(a.certificateUse())
+}
+
+func (a *agentCmd) checkConfig() error {
+	if err := a.checkSecurity(); err != nil {
 		return err
 	}
 	if err := agent.CheckSocket(a.Listen, a.Dir, a.SocketGroup); err != nil {
@@ -118,9 +126,16 @@ func (a *agentCmd) Run(ctx context.Context, c *console) error {
 	if c.Err == os.Stderr { // the process is ours
 		agent.TuneRuntime()
 	}
+	if a.Join != "" {
+		return a.runJoined(ctx, a.config(c))
+	}
 	if err := a.checkCertificate(a.certificateUse()); err != nil { // events must be saved all the same
 		c.Log.Error("the certificate will be refused until it is replaced", "error", err)
 	}
+	return agent.Run(ctx, a.config(c))
+}
+
+func (a *agentCmd) config(c *console) agent.Config {
 	// To the host package, zero means the default and a negative duration means none.
 	exact := func(d time.Duration) time.Duration {
 		if d == 0 {
@@ -128,7 +143,7 @@ func (a *agentCmd) Run(ctx context.Context, c *console) error {
 		}
 		return d
 	}
-	return agent.Run(ctx, agent.Config{
+	return agent.Config{
 		Options: host.Options{
 			Host: a.Host, Dir: a.Dir, Replicas: a.Store, Grace: exact(a.Grace), MaxSkew: a.MaxSkew, Keep: exact(a.Keep),
 			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, LocalIDs: a.LocalIDs, Rejoin: a.Rejoin || a.RetireOnExit != stay,
@@ -138,5 +153,5 @@ func (a *agentCmd) Run(ctx context.Context, c *console) error {
 		},
 		Listen: a.Listen, SocketGroup: a.SocketGroup, MetricsListen: a.MetricsListen, Probes: a.probes,
 		RetireOnExit: a.RetireOnExit != stay, ForceRetire: a.RetireOnExit == retireByForce, RetireTimeout: a.RetireTimeout,
-	})
+	}
 }

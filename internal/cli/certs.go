@@ -2,7 +2,10 @@ package cli
 
 import (
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io/fs"
+	"math/big"
 	"path/filepath"
 	"time"
 
@@ -19,6 +22,9 @@ func (cmd *certsCACmd) checkFlags() error { return checkPositive("--valid", cmd.
 
 func (cmd *certsCACmd) Run(c *console) error {
 	if err := certs.NewCA(cmd.CADir, cmd.Valid); err != nil {
+		return err
+	}
+	if _, err := certs.AddJoiningCA(cmd.CADir); err != nil {
 		return err
 	}
 	fmt.Fprintf(c.Out, "Made a CA in %s.\n", cmd.CADir)
@@ -96,6 +102,12 @@ func (cmd *certsRevokeCmd) Run(c *console) error {
 	if err := certs.Revoke(cmd.CADir, revoked); err != nil {
 		return err
 	}
+	if serial := cmd.joinedSerial(); serial != nil {
+		if err := certs.RevokeJoined(cmd.CADir, cmd.Name, serial); err != nil {
+			return err
+		}
+		fmt.Fprintf(c.Out, "Revoked every certificate that a signer has given to %s. The signers need the list too.\n", peer)
+	}
 	for _, cert := range revoked {
 		fmt.Fprintf(c.Out, "Revoked the certificate %X of %s, which was valid until %s.\n", cert.SerialNumber, peer, cert.NotAfter.UTC().Format(time.DateOnly))
 	}
@@ -103,10 +115,21 @@ func (cmd *certsRevokeCmd) Run(c *console) error {
 	return nil
 }
 
+// joinedSerial returns nil unless the command revokes a joined host by name.
+func (cmd *certsRevokeCmd) joinedSerial() *big.Int {
+	if cmd.Role != link.Host || cmd.Cert != "" {
+		return nil
+	}
+	if _, err := certs.LoadJoiningCA(cmd.CADir); errors.Is(err, fs.ErrNotExist) { // the name only looks like a joined host's
+		return nil
+	}
+	return certs.JoinedSerial(cmd.Name)
+}
+
 func (cmd *certsRevokeCmd) certificates(peer link.Peer) ([]*x509.Certificate, error) {
 	if cmd.Cert == "" {
 		issued, err := certs.IssuedTo(cmd.CADir, peer)
-		if err == nil && len(issued) == 0 {
+		if err == nil && len(issued) == 0 && cmd.joinedSerial() == nil {
 			err = fmt.Errorf("%s has no record of a certificate for %s; for one that release 0.1 issued, give a copy with --cert", cmd.CADir, peer)
 		}
 		return issued, err

@@ -39,6 +39,11 @@ type certsCommands struct {
 	Request certsRequestCmd `cmd:"" help:"Make a key and a signing request, on the machine that will use them."`
 	Issue   certsIssueCmd   `cmd:"" help:"Make or renew a certificate, in a directory for --tls-dir."`
 	Revoke  certsRevokeCmd  `cmd:"" help:"Add certificates to the CA's revocation list."`
+
+	Signer      certsSignerCmd      `cmd:"" help:"Fill a signer's directory, for 'certs serve'."`
+	Serve       certsServeCmd       `cmd:"" group:"Services" help:"Run the signer, which gives and renews the certificates of hosts that join."`
+	Token       certsTokenCmd       `cmd:"" help:"Make a token with which hosts join."`
+	RevokeToken certsRevokeTokenCmd `cmd:"" help:"Add a join token to the CA's revocation list."`
 }
 
 type cellCommands struct {

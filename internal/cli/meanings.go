@@ -148,7 +148,8 @@ func (c commandSet) configures(source map[string]string, command string) bool {
 	}
 	var required []string
 	for name, flag := range c[command] {
-		if flag.Required {
+		// A source with --join, which frees an agent of --host, has identified the agent above.
+		if flag.Required || command == "agent" && name == "host" {
 			required = append(required, name)
 		}
 	}

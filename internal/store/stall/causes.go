@@ -37,7 +37,7 @@ var explanations = map[cell.Cause]explanation{
 	cell.CauseAbsent: {reason: cell.Unreachable, remedy: bringBack},
 	cell.CauseCertificateExpired: {
 		reason: cell.Unreachable,
-		remedy: "its agent is running: renew its certificate with `plimsoll certs issue`, and replace the files in its --tls-dir",
+		remedy: "its agent is running: renew its certificate with `plimsoll certs issue`, and replace the files in its --tls-dir; if it has --join, start the signer and read the agent's log",
 	},
 	cell.CauseRefused: {
 		reason: cell.Unreachable,

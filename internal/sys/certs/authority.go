@@ -17,7 +17,7 @@ type authority struct {
 	dir     string
 	locked  bool // otherwise its revocations are only read
 	lineage []string
-	signers []tls.Certificate      // its own first, and then the earlier ones whose keys are kept
+	signers []tls.Certificate      // its own first, and then the earlier CAs and the joining CAs whose keys are kept
 	own     []*x509.RevocationList // in its own file
 	lists   []*x509.RevocationList // those, and the earlier CAs'
 	revoked []*x509.Certificate
@@ -32,6 +32,11 @@ func withAuthority(dir string, use func(*authority) error) error {
 	if err != nil {
 		return err
 	}
+	return withAuthorityOf(ca, dir, use)
+}
+
+// withAuthorityOf is withAuthority for a CA that has been loaded.
+func withAuthorityOf(ca tls.Certificate, dir string, use func(*authority) error) error {
 	lock, err := awaitLock(dir)
 	if err != nil {
 		return fmt.Errorf("the CA in %s: %w", dir, err)
@@ -82,6 +87,11 @@ func (a *authority) load() (err error) {
 				return err
 			}
 			a.signers = append(a.signers, earlier)
+		}
+		if joining, err := LoadJoiningCA(dir); err == nil {
+			a.signers = append(a.signers, joining.pair)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
 	if a.revoked, err = records(a.lineage, revokedDir); err != nil {

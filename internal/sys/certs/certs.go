@@ -36,15 +36,7 @@ func NewCA(dir string, valid time.Duration) error {
 	if _, err := os.Stat(filepath.Join(dir, CAKeyFile)); !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s already holds a CA; replacing it would void every certificate", dir)
 	}
-	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: caName + rand.Text()[:8]},
-		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
-	}
-	key, err := newKey()
-	if err != nil {
-		return err
-	}
-	der, err := create(template, valid, key.Public(), tls.Certificate{Leaf: template, PrivateKey: key})
+	der, key, err := selfSign(caTemplate(caName), valid)
 	if err != nil {
 		return err
 	}
@@ -55,6 +47,24 @@ func NewCA(dir string, valid time.Duration) error {
 		return err
 	}
 	return writeKey(filepath.Join(dir, CAKeyFile), key)
+}
+
+// caTemplate returns the fields of a CA whose name begins with kind. The CA can sign no other CA.
+func caTemplate(kind string) *x509.Certificate {
+	return &x509.Certificate{
+		Subject: pkix.Name{CommonName: kind + rand.Text()[:8]},
+		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+	}
+}
+
+// selfSign returns a CA's certificate and its new key.
+func selfSign(template *x509.Certificate, valid time.Duration) ([]byte, crypto.PrivateKey, error) {
+	key, err := newKey()
+	if err != nil {
+		return nil, nil, err
+	}
+	der, err := create(template, valid, key.Public(), tls.Certificate{Leaf: template, PrivateKey: key})
+	return der, key, err
 }
 
 // Request describes a certificate.

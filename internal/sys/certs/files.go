@@ -63,8 +63,8 @@ func readPEM[T any](path string, parse func(der []byte) (T, error)) (parsed T, e
 // copyTrust gives dir the CA's certificate and revocations. Whole files are copied, so that they can
 // list an old and a new CA while one is replaced.
 func copyTrust(caDir, dir string) error {
-	for _, name := range []string{link.CAFile, link.RevokedFile} {
-		text, err := os.ReadFile(filepath.Join(caDir, name))
+	for _, name := range []string{link.CAFile, link.HostCAFile, link.RevokedFile} {
+		text, err := os.ReadFile(link.FileIn(caDir, name))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {

@@ -18,19 +18,21 @@ import (
 
 // Revoke adds certificates to the CA's list. Other CAs' lists in that file stay.
 func Revoke(caDir string, revoked []*x509.Certificate) error {
-	return withAuthority(caDir, func(a *authority) error {
-		for _, cert := range revoked {
-			if err := a.checkIssued(cert); err != nil {
-				return err
-			}
+	return withAuthority(caDir, func(a *authority) error { return a.revoke(revoked) })
+}
+
+func (a *authority) revoke(revoked []*x509.Certificate) error {
+	for _, cert := range revoked {
+		if err := a.checkIssued(cert); err != nil {
+			return err
 		}
-		for _, cert := range revoked {
-			if err := a.noteRevoked(cert); err != nil {
-				return err
-			}
+	}
+	for _, cert := range revoked {
+		if err := a.noteRevoked(cert); err != nil {
+			return err
 		}
-		return a.publish()
-	})
+	}
+	return a.publish()
 }
 
 func (a *authority) checkIssued(cert *x509.Certificate) error {

@@ -28,10 +28,10 @@ func ReadRevocations(dir string) ([]*x509.RevocationList, error) {
 
 // Authorities returns the certificates in a directory that may have signed a list.
 func Authorities(dir string) (signers []*x509.Certificate) {
-	for _, name := range []string{CAFile, CertFile} {
+	for _, name := range []string{CAFile, HostCAFile, CertFile} {
 		text, _ := ReadPEM(FileIn(dir, name)) // whoever needs that file reports its faults
-		for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-			if cert, err := x509.ParseCertificate(block.Bytes); err == nil && cert.IsCA {
+		for _, cert := range ParseCertificates(text) {
+			if cert.IsCA {
 				signers = append(signers, cert)
 			}
 		}

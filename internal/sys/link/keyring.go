@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -71,7 +69,7 @@ type keyring struct {
 	fault  string      // the last that was logged
 }
 
-var followedFiles = [...]string{CAFile, CertFile, KeyFile, RevokedFile, secretCAFile, secretCertFile, secretKeyFile}
+var followedFiles = [...]string{CAFile, HostCAFile, CertFile, KeyFile, RevokedFile, secretCAFile, secretCertFile, secretKeyFile}
 
 func newKeyring(dir string) *keyring {
 	var paths []string
@@ -138,18 +136,17 @@ func (k *keyring) load() (*tls.Config, error) {
 	k.revoked.add(lists)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair},
-		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert, VerifyConnection: k.revoked.refuse,
+		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert, VerifyConnection: k.refuse,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}, cmp.Or(pairErr, rootsErr, listsErr)
 }
 
-func loadRoots(dir string) (*x509.CertPool, error) {
-	ca, err := ReadPEM(FileIn(dir, CAFile))
-	roots := x509.NewCertPool()
-	if err == nil && !roots.AppendCertsFromPEM(ca) {
-		err = errors.New(CAFile + " holds no certificate")
+// refuse fails a peer whose chain is valid, but revoked or for a role that its CA may not give.
+func (k *keyring) refuse(peer tls.ConnectionState) error {
+	if err := refuseJoinedRole(peer.PeerCertificates); err != nil {
+		return err
 	}
-	return roots, err
+	return k.revoked.refuse(peer)
 }
 
 // clientConfig trusts only a server of that name and role, so a host cannot pose as the store.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -32,11 +34,20 @@ type Revoked map[certificateID]bool
 
 type certificateID struct{ issuer, serial string }
 
+// issuerID takes all joining CAs for one issuer. A joined host has the same serial number under each of them, and may hold
+// an earlier joining CA's certificate when it is revoked.
+func issuerID(name pkix.Name, raw []byte) string {
+	if strings.HasPrefix(name.CommonName, JoiningCAName) {
+		return JoiningCAName
+	}
+	return string(raw)
+}
+
 // RevokedBy returns the certificates on the lists.
 func RevokedBy(lists ...*x509.RevocationList) Revoked {
 	set := Revoked{}
 	for _, list := range lists {
-		issuer := string(list.RawIssuer)
+		issuer := issuerID(list.Issuer, list.RawIssuer)
 		for _, entry := range list.RevokedCertificateEntries {
 			set[certificateID{issuer, entry.SerialNumber.String()}] = true
 		}
@@ -46,12 +57,12 @@ func RevokedBy(lists ...*x509.RevocationList) Revoked {
 
 // Has reports whether the certificate is in the set.
 func (set Revoked) Has(cert *x509.Certificate) bool {
-	return len(set) > 0 && set[certificateID{string(cert.RawIssuer), cert.SerialNumber.String()}]
+	return len(set) > 0 && set[certificateID{issuerID(cert.Issuer, cert.RawIssuer), cert.SerialNumber.String()}]
 }
 
 // Remove takes the certificate out of the set.
 func (set Revoked) Remove(cert *x509.Certificate) {
-	delete(set, certificateID{string(cert.RawIssuer), cert.SerialNumber.String()})
+	delete(set, certificateID{issuerID(cert.Issuer, cert.RawIssuer), cert.SerialNumber.String()})
 }
 
 // Covers reports whether all that the list names is in the set.
