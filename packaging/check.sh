@@ -45,7 +45,10 @@ if dpkg-deb --contents plimsoll_*.deb | grep -Ev '^(drwxr-xr-x|-rwxr-xr-x|-rw-r-
 fi
 # Units depend on systemd's own targets.
 cp /lib/systemd/system/*.target root/lib/systemd/system/
-for role in agent store tally rescue archive; do
+root/usr/bin/plimsoll certs ca --ca-dir signer-ca
+root/usr/bin/plimsoll certs signer --ca-dir signer-ca --out root/etc/plimsoll/tls/signer
+sed -i 's|: /etc|: root/etc|' root/etc/plimsoll/signer.yaml
+for role in signer agent store tally rescue archive; do
 	unit=plimsoll-$role.service
 	# An unknown key is only a warning, so any output counts as a failure.
 	if ! said=$(systemd-analyze verify --root=root --man=no --recursive-errors=no "$unit" 2>&1) || [ -n "$said" ]; then

@@ -1,6 +1,9 @@
 # Flags of `plimsoll agent`. Check with: plimsoll agent --config /etc/plimsoll/agent.yaml --check-config
 # The name must be unique in the cell, and the one in the certificate.
 # host: host-0001
+# Or, with neither host nor tls-dir, get a name and a certificate from a signer:
+# join: https://signer.example:7410
+# join-token-file: /etc/plimsoll/join-token
 dir: /var/lib/plimsoll/agent
 store: 127.0.0.1:7401
 # store: store-a.example:7401,store-b.example:7401,store-c.example:7401

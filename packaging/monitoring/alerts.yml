@@ -166,7 +166,35 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
-          action: Renew it with plimsoll certs issue, and replace the files.
+          action: Renew it with plimsoll certs issue, and replace the files. For an agent with --join, see its log and the signer.
+  - name: plimsoll-joining
+    rules:
+      # Hosts outlast an outage of up to 30 days, so this alert must not end before then.
+      - alert: PlimsollSignerDown
+        expr: count(max_over_time(plimsoll_signer_ready[30d])) unless count(plimsoll_signer_ready == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No signer is ready, so no host can join or renew its certificate.
+          action: Start plimsoll-signer, and see its /readyz.
+      - alert: PlimsollJoinTokenExpired
+        expr: sum(increase(plimsoll_signer_requests_total{outcome="expired_token"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: New hosts are refused, because their join token has expired.
+          action: Make another with `plimsoll certs token`, and give it to new hosts.
+      - alert: PlimsollRenewalFailing
+        expr: count by (cell) (plimsoll_certificate_renewal_failing_seconds > 3600)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} agents of {{ $labels.cell }} have been unable to renew their certificates for over an hour."
+          action: See the log of such an agent, which gives the cause.
+      - alert: PlimsollJoiningCAExpiring
+        expr: min(plimsoll_signer_ca_expiry_timestamp_seconds) - time() < 90 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The joining CA, and with it every joined host's certificate, expires in {{ $value | humanizeDuration }}.
+          action: Replace the joining CA, and give every host a new token.
   - name: plimsoll-agent
     rules:
       - alert: PlimsollAgentRefusingAppends

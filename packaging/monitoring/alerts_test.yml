@@ -274,7 +274,49 @@ tests:
           - exp_labels: {instance: biller, severity: warning}
             exp_annotations:
               summary: The certificate of biller expires in 2d 0h 0m 0s.
-              action: Renew it with plimsoll certs issue, and replace the files.
+              action: Renew it with plimsoll certs issue, and replace the files. For an agent with --join, see its log and the signer.
+  - interval: 1m
+    input_series: # signer a stops at 00:10, and b cannot sign from 00:30; one agent then fails to renew, with 30 days left
+      - {series: 'plimsoll_signer_ready{instance="a"}', values: 1x9 stale}
+      - {series: 'plimsoll_signer_ready{instance="b"}', values: 1x29 0x70}
+      - {series: 'plimsoll_certificate_renewal_failing_seconds{cell="c1",instance="h1"}', values: 0x29 0+60x70}
+      - {series: 'plimsoll_certificate_renewal_failing_seconds{cell="c1",instance="h2"}', values: 0x100}
+      - {series: 'plimsoll_signer_requests_total{instance="b",outcome="joined"}', values: 0+5x29}
+      - {series: 'plimsoll_signer_requests_total{instance="b",outcome="expired_token"}', values: 0x19 3x80}
+      - {series: 'plimsoll_signer_ca_expiry_timestamp_seconds{instance="b"}', values: 7776000x100}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: PlimsollSignerDown}
+      - eval_time: 36m
+        alertname: PlimsollSignerDown
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: No signer is ready, so no host can join or renew its certificate.
+              action: Start plimsoll-signer, and see its /readyz.
+      - {eval_time: 19m, alertname: PlimsollJoinTokenExpired}
+      - eval_time: 21m
+        alertname: PlimsollJoinTokenExpired
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: New hosts are refused, because their join token has expired.
+              action: Make another with `plimsoll certs token`, and give it to new hosts.
+      - {eval_time: 89m, alertname: PlimsollRenewalFailing}
+      - eval_time: 92m
+        alertname: PlimsollRenewalFailing
+        exp_alerts:
+          - exp_labels: {cell: c1, severity: warning}
+            exp_annotations:
+              summary: 1 agents of c1 have been unable to renew their certificates for over an hour.
+              action: See the log of such an agent, which gives the cause.
+      - {eval_time: 0m, alertname: PlimsollJoiningCAExpiring}
+      - eval_time: 60m
+        alertname: PlimsollJoiningCAExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The joining CA, and with it every joined host's certificate, expires in 89d 23h 0m 0s.
+              action: Replace the joining CA, and give every host a new token.
   - interval: 1m
     input_series: # a restarts every four minutes from 00:10 and writes nothing; b restarts once
       - {series: 'plimsoll_archive_checkpoints_total{instance="a"}', values: 1+6x9 0 0 0 stale 0 0 0 stale 0 0 0 stale 0 0 0 stale 0 0 0}
