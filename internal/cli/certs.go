@@ -99,8 +99,10 @@ func (cmd *certsRevokeCmd) Run(c *console) error {
 	if err != nil {
 		return err
 	}
-	if err := certs.Revoke(cmd.CADir, revoked); err != nil {
-		return err
+	if len(revoked) > 0 { // a joined host has none on record
+		if err := certs.Revoke(cmd.CADir, revoked); err != nil {
+			return err
+		}
 	}
 	if serial := cmd.joinedSerial(); serial != nil {
 		if err := certs.RevokeJoined(cmd.CADir, cmd.Name, serial); err != nil {

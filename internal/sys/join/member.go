@@ -56,19 +56,25 @@ type Member struct {
 	failingSince atomic.Pointer[time.Time] // the first failed renewal since the last success, or nil
 }
 
-// open takes the host's identity from its directory, if the directory has a certificate and its key.
+// open takes the host's identity from its directory, if the directory has a certificate.
 func open(cfg Config) (*Member, error) {
 	endpoint, err := endpointOf(cfg.Signer)
 	if err != nil {
 		return nil, err
 	}
 	m := &Member{cfg: cfg, endpoint: endpoint}
-	if pair, err := link.LoadPair(cfg.Dir); err == nil {
-		if !link.IsJoined(pair.Leaf) {
-			return nil, fmt.Errorf("%s has a certificate for %v that no signer gave, and joining would replace it: a host with such a certificate needs --host, and not --join", cfg.Dir, link.PeerOfCertificate(pair.Leaf))
-		}
-		m.cert, m.key, m.name = pair.Leaf, pair.PrivateKey.(crypto.Signer), pair.Leaf.Subject.CommonName
+	cert, _ := certs.Read(link.FileIn(cfg.Dir, link.CertFile)) // joining again replaces a damaged certificate
+	if cert == nil {
+		return m, nil
 	}
+	if !link.IsJoined(cert) {
+		return nil, fmt.Errorf("%s has a certificate for %v that no signer gave, and joining would replace it: a host with such a certificate needs --host, and not --join", cfg.Dir, link.PeerOfCertificate(cert))
+	}
+	pair, err := link.LoadPair(cfg.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("%s lacks the key of %v, and a new key would have another name: put the key back, or land the journal with `plimsoll host adopt` and start with empty directories: %w", cfg.Dir, link.PeerOfCertificate(cert), err)
+	}
+	m.cert, m.key, m.name = cert, pair.PrivateKey.(crypto.Signer), cert.Subject.CommonName
 	return m, nil
 }
 
@@ -76,8 +82,14 @@ func open(cfg Config) (*Member, error) {
 // with no signer. Otherwise it tries until the signer grants or refuses a certificate, or ctx ends.
 func Join(ctx context.Context, cfg Config) (*Member, error) {
 	m, err := open(cfg)
-	if err != nil || m.cert != nil {
-		return m, err
+	if err != nil {
+		return nil, err
+	}
+	if m.cert != nil {
+		if _, err := link.ReadRoots(cfg.Dir); err != nil {
+			return nil, fmt.Errorf("TLS directory %s: %w; remove %s there, and a token with the same prefix gives the host its name again", cfg.Dir, err, link.CertFile)
+		}
+		return m, nil
 	}
 	token, err := m.token()
 	if err != nil {

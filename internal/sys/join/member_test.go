@@ -139,3 +139,18 @@ func TestJoiningReplacesNoCertificateThatAnOperatorIssued(t *testing.T) {
 	_, err := Join(t.Context(), r.config("h"))
 	r.wantError(err, "needs --host")
 }
+
+func TestAHostWithDamagedFilesSaysHowToKeepItsName(t *testing.T) {
+	r := newRig(t)
+	name := r.join("h").name
+	r.write("h/ca.pem", "")
+	_, err := Join(t.Context(), r.config("h"))
+	r.wantError(err, "remove cert.pem")
+	r.write("h/cert.pem", "")
+	if m := r.join("h"); m.name != name || m.check() != nil {
+		t.Errorf("%s came back as %s, with %v", name, m.name, m.check())
+	}
+	testkit.Check(t, os.Remove(r.path("h/key.pem")))
+	_, err = Join(t.Context(), r.config("h"))
+	r.wantError(err, "lacks the key of host \""+name)
+}

@@ -65,7 +65,11 @@ func (d *daemon) send(method, path string, body object) {
 		resp, err := d.client.Do(testkit.Must(http.NewRequestWithContext(d.lab.Ctx, method, "http://localhost/v1/trackers/daemon"+path, bytes.NewReader(text))))
 		if err != nil {
 			last = err.Error()
-		} else if last = readAll(resp.Body); resp.StatusCode == http.StatusOK {
+			continue
+		}
+		last = readAll(resp.Body)
+		_ = resp.Body.Close() // it has been read
+		if resp.StatusCode == http.StatusOK {
 			return
 		}
 	}

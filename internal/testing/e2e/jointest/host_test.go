@@ -110,7 +110,11 @@ func (l *lab) awaitMetric(addr, caFile, serverName, pattern string) {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
 	testkit.Retry(l, func() error {
 		resp, err := client.Get("https://" + addr + "/metrics")
-		if err == nil && !regexp.MustCompile("\n"+pattern).MatchString(readAll(resp.Body)) {
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		if !regexp.MustCompile("\n"+pattern).MatchString(readAll(resp.Body)) {
 			err = fmt.Errorf("no series matches %s", pattern)
 		}
 		return err

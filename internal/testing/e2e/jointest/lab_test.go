@@ -111,8 +111,7 @@ func (l *lab) bills(through time.Time) map[string]usage {
 	return sums
 }
 
-func readAll(body io.ReadCloser) string {
-	defer body.Close()
+func readAll(body io.Reader) string {
 	text, _ := io.ReadAll(body) // a part shows in the failure
 	return string(text)
 }
