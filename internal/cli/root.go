@@ -18,6 +18,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/join"
 	"github.com/larchpoint/plimsoll/internal/sys/logqueue"
 	"github.com/larchpoint/plimsoll/internal/sys/release"
 )
@@ -140,7 +141,7 @@ func run(ctx context.Context, grammar any, args []string, in io.Reader, out, err
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(errs, "plimsoll:", err)
+	fmt.Fprintln(errs, "plimsoll:", join.Redact(err.Error()))
 	if _, ok := errors.AsType[usageError](err); ok {
 		return 2
 	}

@@ -29,6 +29,8 @@ const (
 var (
 	tokenEncoding = base64.RawURLEncoding.Strict()
 	tokenID       = regexp.MustCompile(fmt.Sprintf(`^[A-Z2-7]{%d}$`, idChars))
+	// tokenInText matches a token, or its start. The claims begin with "ey", which is JSON's opening in base64.
+	tokenInText = regexp.MustCompile(regexp.QuoteMeta(tokenMark) + `ey[\w.-]*`)
 
 	// errNotAToken says no more, because any detail could show a part of a token.
 	errNotAToken = errors.New("it is not a whole join token, as `plimsoll certs token` prints one")
@@ -119,9 +121,14 @@ func parseToken(text string) (token Token, err error) {
 	return token, nil
 }
 
+// Redact hides the tokens in a message that may quote what a user typed.
+func Redact(message string) string {
+	return tokenInText.ReplaceAllLiteralString(message, "[a join token]")
+}
+
 // CheckTokenPath refuses a token that was given in place of its file's name, which an error would then print.
 func CheckTokenPath(path string) error {
-	if strings.Contains(path, tokenMark+"ey") { // JSON's opening, in base64
+	if tokenInText.MatchString(path) {
 		return errors.New("give the name of a file that holds the join token, and not the token itself")
 	}
 	return nil

@@ -114,7 +114,7 @@ func (l *lab) awaitMetric(addr, caFile, serverName, pattern string) {
 			return err
 		}
 		defer resp.Body.Close()
-		if !regexp.MustCompile("\n"+pattern).MatchString(readAll(resp.Body)) {
+		if !regexp.MustCompile("\n" + pattern).MatchString(readAll(resp.Body)) {
 			err = fmt.Errorf("no series matches %s", pattern)
 		}
 		return err
