@@ -2,10 +2,11 @@ openapi: 3.0.3
 info:
   title: Plimsoll
   version: "1"
-  description: The HTTP API of an agent and of a replica. Each operation is tagged with the servers that have it.
+  description: The HTTP API of an agent, a replica and a biller. Each operation is tagged with the servers that have it.
 tags:
   - {name: agent, description: "One host's journal."}
   - {name: store, description: "Any replica of a cell. Each reply has the cell's id in the header `Plimsoll-Cell`. A request with that header gets 503 from a replica of any other cell, and from its own the members in `Plimsoll-Replicas`."}
+  - {name: biller, description: "A biller or its standby, on `--metrics-listen`, for the roles reader and operator."}
 paths:
   /v1/events:
     post:
@@ -555,6 +556,20 @@ paths:
           content:
             application/json:
               schema: {oneOf: [{$ref: "#/components/schemas/AgentStatus"}, {$ref: "#/components/schemas/ReplicaStatus"}]}
+  /v1/bills:
+    get:
+      tags: [biller]
+      operationId: getBills
+      summary: Read the next page of closed bills. Charge each row's id once.
+      parameters:
+        - {name: cursor, in: query, description: "That of the last page. Without it, the first row.", schema: {type: string}}
+        - {name: limit, in: query, description: "The most rows, and the most windows. More than 50,000 counts as that.", schema: {type: integer, minimum: 1, default: 10000}}
+        - {name: wait, in: query, description: "How long to wait for a row or a window, up to 5m.", schema: {$ref: "#/components/schemas/Duration"}}
+      responses:
+        "200":
+          description: After a database failover, rows may repeat under their ids. 410 `cursor_diverged` says that rows before the cursor may have changed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BillsPage"}}}
+        default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
       tags: [agent, store]
@@ -781,6 +796,64 @@ components:
         landed_seq: {type: integer, format: int64}
         from: {$ref: "#/components/schemas/Time"}
         to: {$ref: "#/components/schemas/Time"}
+    Sum:
+      description: An exact integer. Beyond ±(2^53 − 1) it is a decimal string.
+      oneOf: [{type: integer, format: int64}, {type: string, pattern: "^-?[0-9]+$"}]
+    Amounts:
+      type: object
+      required: [running_us, vcpu_milli_us, memory_mib_us, values, sizes_us]
+      properties:
+        running_us: {$ref: "#/components/schemas/Sum"}
+        vcpu_milli_us: {$ref: "#/components/schemas/Sum"}
+        memory_mib_us: {$ref: "#/components/schemas/Sum"}
+        values: {type: object, additionalProperties: {$ref: "#/components/schemas/Sum"}}
+        sizes_us: {type: object, additionalProperties: {$ref: "#/components/schemas/Sum"}}
+    BillLine:
+      allOf:
+        - {$ref: "#/components/schemas/Amounts"}
+        - {type: object, required: [dimensions], properties: {dimensions: {type: object, additionalProperties: {type: string}}}}
+    BillRow:
+      description: One part of a tenant's row. Its amounts are the sum of its own lines.
+      allOf:
+        - {$ref: "#/components/schemas/Amounts"}
+        - type: object
+          required: [id, window_start, window_end, tenant, part, parts, events, lines]
+          properties:
+            id: {type: string, maxLength: 64, description: "It depends only on the window, the tenant and the part."}
+            window_start: {$ref: "#/components/schemas/Time"}
+            window_end: {$ref: "#/components/schemas/Time"}
+            tenant: {type: string}
+            part: {type: integer, minimum: 0}
+            parts: {type: integer, minimum: 1}
+            events: {type: integer, format: int64, description: Part 0 counts them all.}
+            lines: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/BillLine"}}
+    OfCell: {type: object, required: [cell], properties: {cell: {type: string}}}
+    BillWindow:
+      type: object
+      required: [window_start, window_end, events, moved, digest, losses, drops, unresolved, adjustments, lapsed, ignored, unsized, closed_at]
+      properties:
+        window_start: {$ref: "#/components/schemas/Time"}
+        window_end: {$ref: "#/components/schemas/Time"}
+        events: {type: integer, format: int64}
+        moved: {type: integer, format: int64}
+        digest: {type: string, pattern: "^[0-9a-f]{16}$"}
+        losses: {type: array, items: {allOf: [{$ref: "#/components/schemas/OfCell"}, {$ref: "#/components/schemas/Loss"}]}}
+        drops: {type: array, items: {allOf: [{$ref: "#/components/schemas/OfCell"}, {$ref: "#/components/schemas/Drop"}]}}
+        unresolved: {type: integer, description: "Corrections that may be owed, and could not be worked out."}
+        adjustments: {type: integer}
+        lapsed: {type: integer}
+        ignored: {type: integer}
+        unsized: {type: integer}
+        closed_at: {$ref: "#/components/schemas/Time"}
+    BillsPage:
+      type: object
+      required: [rows, windows, cursor, more, behind]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/BillRow"}}
+        windows: {type: array, items: {$ref: "#/components/schemas/BillWindow"}, description: All their rows are on this page or an earlier one.}
+        cursor: {type: string}
+        more: {type: boolean, description: The next page is ready.}
+        behind: {type: boolean, description: "The page is empty because the database is behind the cursor, as after a failover."}
     Manifest:
       type: object
       required: [start, end, sealed, events, moved, digest, losses, from_cursor, to_cursor]

@@ -21,7 +21,7 @@ import (
 
 type billsCmd struct {
 	dbFlags
-	Format      string     `help:"csv or jsonl." enum:"csv,jsonl" default:"csv"`
+	Format      *string    `help:"csv, which is the default, or jsonl." enum:"csv,jsonl"`
 	JSON        bool       `name:"json" help:"The same as --format jsonl."`
 	Provisional bool       `help:"Also print the open windows so far, marked as provisional." xor:"what"`
 	Windows     bool       `help:"Print the closed windows themselves, with their digests and declared losses." xor:"what"`
@@ -32,7 +32,9 @@ type billsCmd struct {
 	From        event.Time `help:"Only windows that start at or after this time." placeholder:"TIME"`
 	To          event.Time `help:"Only windows before this time, which must be the end of a window that is closed, for --tenant if that is given." placeholder:"TIME"`
 	Tenant      string     `help:"Only this tenant."`
-	AfterCommit *int64     `help:"Only rows with a higher commit_number, which is added to each. Give 0 at first, and then the highest seen." placeholder:"N" xor:"what"`
+	Follow      bool       `help:"Keep printing rows and windows as they close, as JSON Lines, with a cursor to go on from. Charge each row's id once."`
+	Cursor      string     `help:"Print what --follow does, from this cursor on. Give start at first. Without --follow, stop once caught up." placeholder:"C"`
+	AfterCommit *int64     `help:"Only rows with a higher commit_number, which is added to each. --cursor is simpler." placeholder:"N" xor:"what"`
 	// Insecure reaches a PostgreSQL server that has no certificate to verify; no gain in speed was measured. It is off
 	// because the password and the bills could go to an impostor. Turn it on only on a private network. See
 	// journal/110-opening-the-billing-database.md.
@@ -40,6 +42,11 @@ type billsCmd struct {
 }
 
 func (cmd *billsCmd) checkFlags() error {
+	if cmd.streams() {
+		if err := cmd.checkStreamFlags(); err != nil {
+			return err
+		}
+	}
 	if cmd.Explain && cmd.Tenant == "" {
 		return usagef("--explain needs --tenant")
 	}
@@ -68,12 +75,16 @@ type listing struct {
 }
 
 func (cmd *billsCmd) Run(ctx context.Context, c *console) error {
+	if cmd.streams() {
+		return cmd.printStream(ctx, c)
+	}
 	db, err := billdb.OpenExisting(ctx, cmd.DB)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = db.Close() }()
-	l := &listing{billsCmd: cmd, db: db, lines: db.LineReader(), out: newRecordWriter(c.Out, cmd.JSON || cmd.Format == "jsonl")}
+	jsonLines := cmd.JSON || cmd.Format != nil && *cmd.Format == "jsonl"
+	l := &listing{billsCmd: cmd, db: db, lines: db.LineReader(), out: newRecordWriter(c.Out, jsonLines)}
 	if err := l.begin(ctx); err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ type metricsFlags struct {
 	healthFlags
 
 	pagesGroup string // may see the service's pages on loopback with no TLS
+	followers  int64  // connections beyond maxScrapers, for requests that wait
 }
 
 func (f *metricsFlags) checkFlags() error { return checkHostPort("--metrics-listen", f.MetricsListen) }
@@ -42,7 +43,7 @@ func (f *metricsFlags) serveBeside(ctx context.Context, security netFlags, regis
 	if f.MetricsListen == "" {
 		return service(ctx)
 	}
-	network, err := link.New(link.Options{TLSDir: security.TLSDir, Insecure: security.Insecure, LocalGroup: f.pagesGroup, MaxConnections: maxScrapers})
+	network, err := link.New(link.Options{TLSDir: security.TLSDir, Insecure: security.Insecure, LocalGroup: f.pagesGroup, MaxConnections: maxScrapers + f.followers})
 	if err != nil {
 		return err
 	}

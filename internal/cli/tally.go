@@ -16,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billstream"
 	"github.com/larchpoint/plimsoll/internal/biller/fleetpage"
 	"github.com/larchpoint/plimsoll/internal/biller/monitor"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -173,11 +174,16 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, cmd.AddCell, progress)
-	config.OnOpened = page.Opened
+	stream := billstream.NewServer(config.Memory, progress.Waiting)
+	config.OnOpened = func(db *billdb.DB) {
+		page.Opened(db)
+		stream.Opened(db)
+	}
+	cmd.followers = billstream.MaxFollowers
 	cmd.pagesGroup = cmd.AllowGroup
 	return cmd.serveBeside(ctx, cmd.netFlags, registry, progress.Ready, func(ctx context.Context) error {
 		return billThroughRefusals(ctx, config, progress, network.Expiry())
-	}, page.Mount)
+	}, page.Mount, stream.Mount)
 }
 
 // billThroughRefusals takes a refusal at the start for a mistake, and a later one for a certificate that has

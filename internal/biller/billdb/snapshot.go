@@ -40,6 +40,13 @@ func (b Basis) Continues(earlier Basis) bool {
 	return b.Format == earlier.Format && b.RebasedAfter == earlier.RebasedAfter && (shareRows || shareWindow)
 }
 
+// AddConnections enlarges the pool, for readers that must not take connections from the biller.
+func (db *DB) AddConnections(more int) {
+	size := db.sql.Stats().MaxOpenConnections + more
+	db.sql.SetMaxOpenConns(size)
+	db.sql.SetMaxIdleConns(size)
+}
+
 // Snapshot does work in one read-only transaction. If the format changes meanwhile, it does the work again.
 func (db *DB) Snapshot(ctx context.Context, work func(*Snapshot) error) error {
 	format := schemaVersion

@@ -45,6 +45,10 @@ func (q *sheetQueue) first() *sheet {
 	return &q.sheets[0]
 }
 
+func (q *sheetQueue) beginsWith(key billdb.SheetKey) bool {
+	return len(q.sheets) > 0 && q.sheets[0].SheetKey == key
+}
+
 func (q *sheetQueue) dropFirst() { q.sheets = q.sheets[1:] }
 
 // fill reads about so many rows if no sheet is queued. The queue stays empty only at the database's end.

@@ -53,7 +53,7 @@ func (w *walk) resume(ctx context.Context) (bool, error) {
 	case err != nil:
 		return false, err
 	case redealt && hasWindow && !inDoubt: // nothing is lost
-	case sameBasis:
+	case sameBasis && (hasSheet || !w.queue.beginsWith(w.at.sheet)): // another sheet under the same key is of another database
 		w.at.doubtThrough = max(w.at.reach, w.at.through)
 	default:
 		return false, errDiverged
@@ -71,8 +71,7 @@ func (w *walk) queueFromSheet(ctx context.Context) (bool, error) {
 	if w.at.sheet == (billdb.SheetKey{}) {
 		return true, nil
 	}
-	first := w.queue.first()
-	return first != nil && first.SheetKey == w.at.sheet && first.Hash() == w.at.sheetHash, nil
+	return w.queue.beginsWith(w.at.sheet) && w.queue.first().Hash() == w.at.sheetHash, nil
 }
 
 // goBack moves the follower to before every row of the windows that it has not been given.

@@ -2,7 +2,8 @@ package billstream
 
 import (
 	"context"
-	"sync"
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,47 +18,32 @@ const (
 	snapshotTimeout = 30 * time.Second
 )
 
-// source is a Stream's way to its database. It keeps a pool of connections to PostgreSQL. It opens a SQLite
-// file anew for each snapshot, so that it sees a restored file, and keeps no log of the replaced file alive.
+// source is a Stream's way to its database. It has a pool of connections, to PostgreSQL or a biller's own.
+// Otherwise it opens a SQLite file anew for each snapshot, so that it sees a restored file, and keeps no log of the replaced file alive.
 type source struct {
-	dsn  string
-	open func(context.Context, string) (*billdb.DB, error)
-
-	mu   sync.Mutex
-	pool *billdb.DB
+	file string // the path of a SQLite file, or empty if pool is used
+	pool atomic.Pointer[billdb.DB]
 
 	polling  *semaphore.Weighted // guards the fields below
 	lastHead billdb.Head
 	polledAt time.Time
 }
 
-func newSource(dsn string, open func(context.Context, string) (*billdb.DB, error)) *source {
-	return &source{dsn: dsn, open: open, polling: semaphore.NewWeighted(1)}
-}
+func newSource(file string) *source { return &source{file: file, polling: semaphore.NewWeighted(1)} }
 
-func (s *source) snapshot(ctx context.Context, work func(context.Context, *billdb.Snapshot) error) error {
+func (s *source) snapshot(ctx context.Context, work func(context.Context, *billdb.Snapshot) error) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
-	db, err := s.connect(ctx)
-	if err != nil {
-		return err
-	}
-	if billdb.IsFile(s.dsn) {
+	db := s.pool.Load()
+	if s.file != "" {
+		if db, err = billdb.OpenExisting(ctx, s.file); err != nil {
+			return err
+		}
 		defer func() { _ = db.Close() }()
+	} else if db == nil {
+		return errors.New("the biller has yet to open its database")
 	}
 	return db.Snapshot(ctx, func(snapshot *billdb.Snapshot) error { return work(ctx, snapshot) })
-}
-
-func (s *source) connect(ctx context.Context) (db *billdb.DB, err error) {
-	if billdb.IsFile(s.dsn) {
-		return s.open(ctx, s.dsn)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.pool == nil {
-		s.pool, err = s.open(ctx, s.dsn)
-	}
-	return s.pool, err
 }
 
 // head returns a head that is at most pollEvery old.
@@ -77,10 +63,8 @@ func (s *source) head(ctx context.Context) (billdb.Head, error) {
 }
 
 func (s *source) close() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.pool == nil {
-		return nil
+	if db := s.pool.Load(); db != nil {
+		return db.Close()
 	}
-	return s.pool.Close()
+	return nil
 }

@@ -6,7 +6,6 @@
 package billstream
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"runtime"
@@ -26,7 +25,15 @@ type Stream struct {
 
 // Open opens a SQLite file or a PostgreSQL database on which a biller has run. It writes nothing.
 func Open(ctx context.Context, dsn string) (*Stream, error) {
-	s := &Stream{source: newSource(dsn, billdb.OpenExisting), workers: runtime.GOMAXPROCS(0)}
+	s := &Stream{source: newSource(dsn), workers: runtime.GOMAXPROCS(0)}
+	if !billdb.IsFile(dsn) {
+		db, err := billdb.OpenExisting(ctx, dsn)
+		if err != nil {
+			return nil, err
+		}
+		s.source = newSource("")
+		s.source.pool.Store(db)
+	}
 	if _, err := s.source.head(ctx); err != nil {
 		_ = s.Close()
 		return nil, err
@@ -49,17 +56,16 @@ func (s *Stream) Wait(ctx context.Context, cursor bills.Cursor, limit int, wait 
 	if err != nil {
 		return nil, err
 	}
-	w, err := s.await(ctx, at, wait, func(at position) (*walk, error) { return s.walk(ctx, at, limit) })
+	w, err := s.await(ctx, at, wait, func(at position) (*walk, error) { return s.walk(ctx, at, sizeOf(limit, maxPageLines)) })
 	if err != nil {
 		return nil, err
 	}
 	return w.page(s.workers)
 }
 
-func (s *Stream) walk(ctx context.Context, at position, limit int) (w *walk, err error) {
-	limit = min(max(cmp.Or(limit, bills.DefaultLimit), 1), bills.MaxLimit)
+func (s *Stream) walk(ctx context.Context, at position, size pageSize) (w *walk, err error) {
 	err = s.source.snapshot(ctx, func(ctx context.Context, db *billdb.Snapshot) (err error) {
-		w, err = walkFrom(ctx, db, at, limit, s.workers)
+		w, err = walkFrom(ctx, db, at, size, s.workers)
 		return err
 	})
 	return w, err
@@ -121,7 +127,7 @@ func (s *Stream) walkAhead(ctx context.Context, cursor bills.Cursor, limit int, 
 		return err
 	}
 	for {
-		w, err := s.await(ctx, at, time.Hour, func(at position) (*walk, error) { return s.walk(ctx, at, limit) })
+		w, err := s.await(ctx, at, time.Hour, func(at position) (*walk, error) { return s.walk(ctx, at, sizeOf(limit, maxPageLines)) })
 		if err != nil {
 			return err
 		}

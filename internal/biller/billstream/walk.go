@@ -1,6 +1,7 @@
 package billstream
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/larchpoint/plimsoll/bills"
@@ -14,11 +15,20 @@ const (
 	maxPageBytes = 8 << 20
 )
 
+// pageSize says when a page is full. rows also limits its windows.
+type pageSize struct{ rows, lines int }
+
+// sizeOf takes a follower's limit of rows, in which 0 means the default.
+func sizeOf(limit, lines int) pageSize {
+	return pageSize{rows: min(max(cmp.Or(limit, bills.DefaultLimit), 1), lines), lines: lines}
+}
+
 // walk reads one page's worth from one snapshot, in the order of commits, and moves a follower's position past it.
 type walk struct {
 	db    *billdb.Snapshot
 	at    position
 	queue sheetQueue
+	size  pageSize
 	room  int // for more parts
 	lines int // in the parts
 	bytes int // in the sheets that have been passed
@@ -29,9 +39,8 @@ type walk struct {
 	more, behind bool // as in bills.Page
 }
 
-// walkFrom takes up to limit parts of rows, and up to as many windows.
-func walkFrom(ctx context.Context, db *billdb.Snapshot, at position, limit, workers int) (*walk, error) {
-	w := &walk{db: db, at: at, room: limit, queue: sheetQueue{db: db, workers: workers}}
+func walkFrom(ctx context.Context, db *billdb.Snapshot, at position, size pageSize, workers int) (*walk, error) {
+	w := &walk{db: db, at: at, size: size, room: size.rows, queue: sheetQueue{db: db, workers: workers}}
 	resumed, err := w.resume(ctx)
 	if err != nil || !resumed {
 		return &walk{db: db, at: at, behind: true}, err
@@ -42,7 +51,7 @@ func walkFrom(ctx context.Context, db *billdb.Snapshot, at position, limit, work
 	if w.pieces, err = db.Pieces(ctx, w.parts); err != nil {
 		return nil, err
 	}
-	if err := w.takeWindows(ctx, limit); err != nil {
+	if err := w.takeWindows(ctx); err != nil {
 		return nil, err
 	}
 	if !w.more {
@@ -51,7 +60,7 @@ func walkFrom(ctx context.Context, db *billdb.Snapshot, at position, limit, work
 	return w, nil
 }
 
-func (w *walk) full() bool { return w.room == 0 || w.lines >= maxPageLines || w.bytes >= maxPageBytes }
+func (w *walk) full() bool { return w.room == 0 || w.lines >= w.size.lines || w.bytes >= maxPageBytes }
 
 func (w *walk) empty() bool { return len(w.parts)+len(w.windows) == 0 }
 
@@ -114,7 +123,7 @@ func (w *walk) takePart(part billdb.RowPart) {
 }
 
 // takeWindows takes the closed windows that come before the first window with a row still to be given.
-func (w *walk) takeWindows(ctx context.Context, limit int) (err error) {
+func (w *walk) takeWindows(ctx context.Context) (err error) {
 	end := w.db.ClosedThrough
 	if next := w.queue.first(); next != nil {
 		if end = min(end, next.Window); end > w.at.through {
@@ -124,7 +133,7 @@ func (w *walk) takeWindows(ctx context.Context, limit int) (err error) {
 	if err != nil || end <= w.at.through {
 		return err
 	}
-	if w.windows, err = w.db.Windows(ctx, w.at.through, end, limit); err != nil || len(w.windows) == 0 {
+	if w.windows, err = w.db.Windows(ctx, w.at.through, end, w.size.rows); err != nil || len(w.windows) == 0 {
 		return err
 	}
 	last := &w.windows[len(w.windows)-1]

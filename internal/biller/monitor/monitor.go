@@ -112,6 +112,13 @@ func (m *Monitor) waiting() time.Duration {
 	return time.Since(m.dueSince)
 }
 
+// Waiting returns how long the biller has had a sealed window and closed none, or 0 if no window is due.
+func (m *Monitor) Waiting() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.waiting()
+}
+
 // HasRead reports whether every cell has answered at some time.
 func (m *Monitor) HasRead() bool {
 	m.mu.Lock()

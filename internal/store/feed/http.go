@@ -22,7 +22,6 @@ import (
 const (
 	defaultLimit   = 1000
 	maxLimit       = 100_000
-	maxWait        = 5 * time.Minute
 	maxPageBytes   = 16 << 20 // of JSON; one more event may follow
 	maxScanBytes   = 64 << 20 // of log
 	maxPageNotices = 10_000   // one more entry's may follow
@@ -85,8 +84,8 @@ func (s *server) servePage(w http.ResponseWriter, r *http.Request) error {
 	if err := httpapi.CheckParams(query, "cursor", "until", "limit", "wait", "host", "tenant", "sandbox", "from", "to", httpapi.LevelParam); err != nil {
 		return err
 	}
-	limit, badLimit := parseLimit(query)
-	wait, badWait := parseWait(query)
+	limit, badLimit := httpapi.Limit(query, defaultLimit)
+	wait, badWait := httpapi.Wait(query)
 	wanted, badFilter := parseFilter(query)
 	stated, badLevel := httpapi.StatedLevel(query)
 	if err := cmp.Or(badLimit, badWait, badFilter, badLevel); err != nil {

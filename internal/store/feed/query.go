@@ -2,37 +2,11 @@ package feed
 
 import (
 	"net/url"
-	"strconv"
-	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 )
-
-func parseLimit(query url.Values) (int, error) {
-	text := query.Get("limit")
-	if text == "" {
-		return defaultLimit, nil
-	}
-	limit, err := strconv.Atoi(text)
-	if err != nil || limit < 1 {
-		return 0, cell.Errorf(cell.Invalid, "limit %.80q must be a whole number from 1", text)
-	}
-	return limit, nil
-}
-
-func parseWait(query url.Values) (time.Duration, error) {
-	text := query.Get("wait")
-	if text == "" {
-		return 0, nil
-	}
-	wait, err := time.ParseDuration(text)
-	if err != nil || wait < 0 {
-		return 0, cell.Errorf(cell.Invalid, "wait %.80q must be a duration such as 30s", text)
-	}
-	return min(wait, maxWait), nil
-}
 
 // parseFilter refuses a filter that is empty, which would otherwise select more than was meant.
 func parseFilter(query url.Values) (w entry.Wanted, err error) {

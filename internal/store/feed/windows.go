@@ -38,7 +38,7 @@ func (s *server) listWindows(r *http.Request) (cell.Windows, error) {
 	if err != nil {
 		return cell.Windows{}, err
 	}
-	limit, err := parseLimit(query)
+	limit, err := httpapi.Limit(query, defaultLimit)
 	if err != nil {
 		return cell.Windows{}, err
 	}

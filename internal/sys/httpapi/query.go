@@ -4,7 +4,9 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 )
@@ -29,4 +31,31 @@ func CheckParams(query url.Values, known ...string) error {
 		}
 	}
 	return nil
+}
+
+// Limit returns the parameter limit, or usual if the query has none.
+func Limit(query url.Values, usual int) (int, error) {
+	text := query.Get("limit")
+	if text == "" {
+		return usual, nil
+	}
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 1 {
+		return 0, cell.Errorf(cell.Invalid, "limit %.80q must be a whole number from 1", text)
+	}
+	return limit, nil
+}
+
+// Wait returns the parameter wait, which is cut to five minutes, or 0 if the query has none.
+func Wait(query url.Values) (time.Duration, error) {
+	const longest = 5 * time.Minute
+	text := query.Get("wait")
+	if text == "" {
+		return 0, nil
+	}
+	wait, err := time.ParseDuration(text)
+	if err != nil || wait < 0 {
+		return 0, cell.Errorf(cell.Invalid, "wait %.80q must be a duration such as 30s", text)
+	}
+	return min(wait, longest), nil
 }

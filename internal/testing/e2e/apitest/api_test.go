@@ -245,6 +245,10 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(agent, "GET /v1/status", "", 200)
 	c.call(agent, "PUT /v1/trackers/new", `{}`, 200)
 	c.call(agent, "PUT /v1/trackers/old", `{}`, 409)
+
+	c.call(agent, "POST /v1/events", `{"type":"usage","tenant":"acme","values":{"tokens":7},"dimensions":{"region":"eu"}}`, 200)
+	biller, _ := startBiller(t, store, t.TempDir()+"/bills.db")
+	c.followBills(biller)
 	if len(c.unused) > 0 {
 		t.Errorf("never tried: %v", c.unused)
 	}

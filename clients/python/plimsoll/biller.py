@@ -1,0 +1,75 @@
+"""Reads bills from a biller."""
+
+import ssl
+import time
+import urllib.parse
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from .transport import RETRY_PAUSE, Error, call
+
+_POLL_SECONDS = 10
+_ANSWER_SECONDS = 30  # that a biller has, beyond the wait that was asked for
+
+
+@dataclass(frozen=True)
+class BillsPage:
+    """Rows, and then the windows whose rows have all come. Charge each row's "id" once, and save the cursor."""
+
+    rows: list[dict[str, Any]]
+    windows: list[dict[str, Any]]
+    cursor: str
+    more: bool  # the next page is ready
+    behind: bool  # the page is empty, since the database has yet to close again what the caller already has
+
+
+def _make_exact(amounts: dict[str, Any]) -> None:
+    """Turns the sums of a row or a line into int. Large sums come as strings."""
+    for name in "running_us", "vcpu_milli_us", "memory_mib_us":
+        amounts[name] = int(amounts[name])
+    for name in "values", "sizes_us":
+        amounts[name] = {key: int(amount) for key, amount in amounts[name].items()}
+
+
+class Biller:
+    """Tries each address in turn for patience seconds. They are the --metrics-listen of a biller and its standbys."""
+
+    def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None = None, patience: float = 60) -> None:
+        if isinstance(addresses, str) or not addresses:
+            raise ValueError("addresses must be a list of host:port")
+        self._addresses = list(addresses)
+        self._tls = tls
+        self._patience = patience
+
+    def _get(self, path: str, query: dict[str, str], wait: float = 0) -> Any:
+        path += "?" + urllib.parse.urlencode(query)
+        deadline: float | None = None
+        while True:
+            try:
+                return call(self._addresses[0], self._tls, "GET", path, timeout=wait + _ANSWER_SECONDS)[0]
+            except Error as failure:
+                deadline = deadline or time.monotonic() + self._patience
+                if failure.code not in ("unavailable", "internal") or time.monotonic() >= deadline:
+                    raise
+            self._addresses = self._addresses[1:] + self._addresses[:1]
+            time.sleep(RETRY_PAUSE)
+
+    def bills_page(self, cursor: str | None = None, *, limit: int = 10_000, wait: float = 0) -> BillsPage:
+        """Returns the page after a cursor, or the first. It waits up to wait seconds for one that is not empty.
+
+        It fails with cursor_diverged if rows before the cursor may have changed.
+        """
+        reply = self._get("/v1/bills", {"cursor": cursor or "", "limit": str(limit), "wait": f"{wait:.3f}s"}, wait)
+        for row in reply["rows"]:
+            for amounts in row, *row["lines"]:
+                _make_exact(amounts)
+        return BillsPage(reply["rows"], reply["windows"], reply["cursor"], reply["more"], reply["behind"])
+
+    def bills(self, cursor: str | None = None) -> Iterator[BillsPage]:
+        """Follows the bills for ever, and yields each page that is not empty."""
+        while True:
+            page = self.bills_page(cursor, wait=_POLL_SECONDS)
+            cursor = page.cursor
+            if page.rows or page.windows:
+                yield page

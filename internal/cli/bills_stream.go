@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billstream"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// streams reports whether the command prints the stream of bills, and not a listing.
+func (cmd *billsCmd) streams() bool { return cmd.Follow || cmd.Cursor != "" }
+
+func (cmd *billsCmd) checkStreamFlags() error {
+	switch {
+	case cmd.Provisional || cmd.Windows || cmd.Adjustments || cmd.Unresolved || cmd.Explain || cmd.AfterCommit != nil:
+		return usagef("--follow and --cursor print closed rows and their windows, so they cannot go with --provisional, --windows, --adjustments, --unresolved, --explain or --after-commit")
+	case cmd.From != event.Unset || cmd.To != event.Unset:
+		return usagef("--follow and --cursor print everything after the cursor, so they cannot go with --from or --to")
+	case cmd.Format != nil && *cmd.Format == "csv":
+		return usagef("--follow and --cursor print records of three kinds, as JSON Lines: leave out --format csv")
+	}
+	if billstream.CheckCursor(cmd.firstCursor()) != nil {
+		return usagef("--cursor must be a cursor of the bills, unchanged, or the word start")
+	}
+	return nil
+}
+
+func (cmd *billsCmd) firstCursor() bills.Cursor {
+	if cmd.Cursor == "start" {
+		return ""
+	}
+	return bills.Cursor(cmd.Cursor)
+}
+
+// printStream prints pages until it has caught up or, with --follow, until ctx ends.
+func (cmd *billsCmd) printStream(ctx context.Context, c *console) error {
+	stream, err := billstream.Open(ctx, cmd.DB)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	p := &streamPrinter{console: c, stream: stream, out: bufio.NewWriterSize(c.Out, 256<<10), tenant: cmd.Tenant, cursor: cmd.firstCursor()}
+	if cmd.Follow {
+		return p.follow(ctx)
+	}
+	for {
+		page, err := stream.Read(ctx, p.cursor, bills.MaxLimit)
+		if err != nil {
+			return err
+		}
+		if err := p.print(page); err != nil || !page.More {
+			return err
+		}
+	}
+}
+
+// streamPrinter prints pages as JSON Lines. Each record has a type: row, window or cursor.
+type streamPrinter struct {
+	console  *console
+	stream   *billstream.Stream
+	out      *bufio.Writer // keeps its first error
+	tenant   string        // if set, other tenants' rows are left out
+	cursor   bills.Cursor
+	lastNote string
+}
+
+// follow outlasts a database that fails, but not a refusal of the cursor.
+func (p *streamPrinter) follow(ctx context.Context) error {
+	const wait, pause = 10 * time.Second, time.Second
+	for {
+		page, err := p.stream.Wait(ctx, p.cursor, bills.MaxLimit, wait)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case cell.CodeOf(err) != "":
+			return err
+		case err != nil:
+			p.note(fmt.Sprint("cannot read the bills, and will try again: ", err))
+			clock.Sleep(ctx, pause)
+			continue
+		}
+		if err := p.print(page); err != nil {
+			return err
+		}
+	}
+}
+
+// note tells the user why nothing comes, unless it has just said the same.
+func (p *streamPrinter) note(text string) {
+	if text != p.lastNote {
+		fmt.Fprintln(p.console.Err, "plimsoll:", text)
+	}
+	p.lastNote = text
+}
+
+// print prints nothing for an empty page. The cursor comes last, so output that is cut short has no cursor too late.
+func (p *streamPrinter) print(page *bills.Page) error {
+	if page.Behind {
+		p.note("no rows yet: the database is behind the cursor, as after a failover, and has yet to close the lost windows again")
+		return nil
+	}
+	p.cursor, p.lastNote = page.Cursor, ""
+	if page.Empty() {
+		return nil
+	}
+	var text []byte
+	for i := range page.Rows {
+		if row := &page.Rows[i]; p.tenant == "" || row.Tenant == p.tenant {
+			text = row.AppendJSON(text[:0])
+			p.record("row", text)
+		}
+	}
+	for _, window := range page.Windows {
+		text, err := json.Marshal(window)
+		if err != nil {
+			return err
+		}
+		p.record("window", text)
+	}
+	fmt.Fprintf(p.out, `{"type":"cursor","cursor":%q}`+"\n", page.Cursor)
+	return p.out.Flush()
+}
+
+// record prints a JSON object with a type as its first member.
+func (p *streamPrinter) record(kind string, object []byte) {
+	_, _ = p.out.WriteString(`{"type":"` + kind + `",`)
+	_, _ = p.out.Write(object[1:])
+	_ = p.out.WriteByte('\n')
+}

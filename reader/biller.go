@@ -1,0 +1,131 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+// BillerOptions says how to reach the billers of one billing database.
+type BillerOptions struct {
+	// Addresses are the --metrics-listen addresses of a biller and its standbys, as host:port.
+	Addresses []string
+	// TLSDir, Insecure and Dial are as in Options.
+	TLSDir   string
+	Insecure bool
+	Dial     func(ctx context.Context, addr string) (net.Conn, error)
+}
+
+// Biller reads from whichever of some billers answers. It is safe for concurrent use.
+// While no biller can answer, calls keep trying until their context ends.
+type Biller struct {
+	net       *link.Net
+	addresses []string
+	current   atomic.Uint64 // counts the changes of address
+}
+
+// OpenBiller checks the options and loads the certificates. It does not connect.
+func OpenBiller(o BillerOptions) (*Biller, error) {
+	if len(o.Addresses) == 0 {
+		return nil, errors.New("no biller's address was given")
+	}
+	network, err := link.New(link.Options{TLSDir: o.TLSDir, Insecure: o.Insecure, Dial: o.Dial, ServerRole: link.Reader})
+	if err != nil {
+		return nil, err
+	}
+	for _, address := range o.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("a biller's address must be host:port: %w", err)
+		}
+		if err := network.Allow(address); err != nil {
+			return nil, err
+		}
+	}
+	return &Biller{net: network, addresses: o.Addresses}, nil
+}
+
+// Close releases the connections that are idle.
+func (b *Biller) Close() error {
+	b.net.Client().CloseIdleConnections()
+	return nil
+}
+
+// get asks each biller in turn until one answers or refuses. wait is how long the request lets a biller hold its answer.
+func (b *Biller) get(ctx context.Context, path string, wait time.Duration, reply any) error {
+	const patience, pause = 30 * time.Second, 100 * time.Millisecond
+	var lastFailure error
+	for {
+		var body []byte
+		current := b.current.Load()
+		asking, cancel := context.WithTimeout(ctx, wait+patience)
+		err := b.net.Call(asking, b.addresses[current%uint64(len(b.addresses))], http.MethodGet, path, nil, &body)
+		cancel()
+		if err == nil {
+			return json.Unmarshal(body, reply)
+		}
+		if code := cell.CodeOf(err); code != cell.Unavailable && code != cell.Internal {
+			return err
+		}
+		if ctx.Err() == nil {
+			lastFailure = err
+			b.current.CompareAndSwap(current, current+1)
+		}
+		if !clock.Sleep(ctx, pause) {
+			return errors.Join(ctx.Err(), lastFailure)
+		}
+	}
+}
+
+// BillsPage returns the page of bills after a cursor, with at most limit rows. A limit of 0 means bills.DefaultLimit.
+// The biller waits up to wait for a page that is not empty. It may refuse with bills.ErrDiverged or bills.ErrBadCursor.
+func (b *Biller) BillsPage(ctx context.Context, cursor bills.Cursor, limit int, wait time.Duration) (*bills.Page, error) {
+	query := url.Values{"cursor": {string(cursor)}, "wait": {wait.String()}}
+	if limit != 0 {
+		query.Set("limit", strconv.Itoa(limit))
+	}
+	page := new(bills.Page)
+	err := b.get(ctx, "/v1/bills?"+query.Encode(), wait, page)
+	if err == nil {
+		return page, nil
+	}
+	for _, refusal := range []error{bills.ErrDiverged, bills.ErrBadCursor} {
+		if cell.CodeOf(err) == cell.CodeOf(refusal) {
+			return nil, fmt.Errorf("%w%s", refusal, strings.TrimPrefix(err.Error(), refusal.Error()))
+		}
+	}
+	return nil, err
+}
+
+// Bills yields each page after a cursor that is not empty, and waits for more. Charge each row's ID once, and
+// save the page's Cursor. An error is the last thing that it yields, and the end of ctx is such an error.
+func (b *Biller) Bills(ctx context.Context, from bills.Cursor) iter.Seq2[*bills.Page, error] {
+	const wait = 10 * time.Second
+	return func(yield func(*bills.Page, error) bool) {
+		for cursor := from; ; {
+			page, err := b.BillsPage(ctx, cursor, bills.MaxLimit, wait)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			cursor = page.Cursor
+			if !page.Empty() && !yield(page, nil) {
+				return
+			}
+		}
+	}
+}
