@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -27,15 +28,16 @@ type readCmd struct {
 	Window string `help:"Only the sealed window that starts at this RFC 3339 time. It is checked against its manifest." placeholder:"START"`
 	// Resealed lets the hours of a recovery be exported, and has no gain to measure. It is off so that nobody bills
 	// such a window twice or differently. Turn it on to inspect one. See journal/89-what-the-audit-excuses.md.
-	Resealed bool          `help:"Also read a --window that was sealed again after its cell was recovered. It may differ from what was billed."`
-	From     event.Time    `help:"Only events at or after this time." placeholder:"TIME"`
-	To       event.Time    `help:"Only events before this time. With --follow, stop once the watermark has reached it." placeholder:"TIME"`
-	Host     string        `help:"Only this host's events." placeholder:"H"`
-	Tenant   string        `help:"Only this tenant's events." placeholder:"T"`
-	Sandbox  string        `help:"Only this sandbox's events." placeholder:"S"`
-	Format   string        `help:"Write jsonl, csv, cloudevents or parquet." enum:"jsonl,csv,cloudevents,parquet" default:"jsonl"`
-	Output   string        `short:"o" help:"Write to this file, which appears only once it is complete." placeholder:"FILE"`
-	Timeout  time.Duration `help:"Give up when no replica has answered for so long. With --follow it applies only at the start." default:"10s"`
+	Resealed   bool          `help:"Also read a --window that was sealed again after its cell was recovered. It may differ from what was billed."`
+	From       event.Time    `help:"Only events at or after this time." placeholder:"TIME"`
+	To         event.Time    `help:"Only events before this time. With --follow, stop once the watermark has reached it." placeholder:"TIME"`
+	Host       string        `help:"Only this host's events." placeholder:"H"`
+	Tenant     string        `help:"Only this tenant's events." placeholder:"T"`
+	Sandbox    string        `help:"Only this sandbox's events." placeholder:"S"`
+	Format     string        `help:"Write jsonl, csv, cloudevents or parquet." enum:"jsonl,csv,cloudevents,parquet" default:"jsonl"`
+	Watermarks bool          `help:"Among the events, print records with a cursor and a watermark. Every event before a watermark comes before its record."`
+	Output     string        `short:"o" help:"Write to this file, which appears only once it is complete." placeholder:"FILE"`
+	Timeout    time.Duration `help:"Give up when no replica has answered for so long. With --follow it applies only at the start." default:"10s"`
 }
 
 func (r *readCmd) Run(ctx context.Context, c *console) error {
@@ -75,6 +77,9 @@ func (r *readCmd) Run(ctx context.Context, c *console) error {
 		if job.writer, err = export.NewWriter(out, r.Format, status.Cell, filter); err != nil {
 			return err
 		}
+		if r.Watermarks {
+			job.marks = json.NewEncoder(out)
+		}
 		return job.run(ctx)
 	})
 	if err == nil || errors.Is(err, errStoppedEarly) && r.Output == "" {
@@ -101,6 +106,10 @@ func (r *readCmd) selection(c *console) (o reader.StreamOptions, start event.Tim
 		return o, 0, usagef("Parquet is binary: give --output FILE or redirect the output")
 	case r.Resealed && r.Window == "":
 		return o, 0, usagef("--resealed goes with --window")
+	case r.Watermarks && r.Format != "jsonl":
+		return o, 0, usagef("--watermarks adds records of another kind, so it needs --format jsonl")
+	case r.Watermarks && r.Window != "":
+		return o, 0, usagef("--window prints a window that is complete, so it cannot go with --watermarks")
 	case r.Timeout <= 0:
 		return o, 0, usagef("--timeout must be more than zero")
 	case r.Window != "":
@@ -152,6 +161,7 @@ type readJob struct {
 	client   *reader.Client
 	options  reader.StreamOptions
 	writer   *export.Writer
+	marks    *json.Encoder // writes where writer does; nil without --watermarks
 	console  *console
 	progress bool
 	window   *cell.Manifest
@@ -204,11 +214,30 @@ func (j *readJob) take(p *reader.Page) error {
 	if err := j.writer.Write(j.batches...); err != nil {
 		return err
 	}
+	moved := p.Cursor != j.cursor || p.Watermark != j.watermark
 	j.cursor, j.watermark = p.Cursor, p.Watermark
+	if j.marks != nil && moved {
+		return j.mark(p)
+	}
 	if j.options.Follow {
 		return j.writer.Flush()
 	}
 	return nil
+}
+
+// watermarkRecord is what --watermarks prints after a page's events.
+type watermarkRecord struct {
+	Type      string          `json:"type"`
+	Cursor    cell.Cursor     `json:"cursor"`
+	Watermark event.Time      `json:"watermark"`
+	Sealed    []cell.Manifest `json:"sealed,omitempty"` // the windows that the page seals, with their losses
+}
+
+func (j *readJob) mark(p *reader.Page) error {
+	if err := j.writer.Flush(); err != nil {
+		return err
+	}
+	return j.marks.Encode(watermarkRecord{Type: "watermark", Cursor: p.Cursor, Watermark: p.Watermark, Sealed: p.Sealed})
 }
 
 func (j *readJob) summarize() {
