@@ -1,0 +1,66 @@
+package mapping
+
+import (
+	"fmt"
+	"os"
+	"time"
+)
+
+// quiet is how long a changed file must stay the same before it is read. A file that is half
+// written can be valid, with a customer's id cut short.
+const quiet = time.Second
+
+// File is a mapping file that may be edited while it is in use.
+type File struct {
+	*Mapping       // the last contents that had no mistake
+	Err      error // why the file's present contents are not in use, or nil
+
+	path       string
+	read, seen version
+	seenAt     time.Time
+}
+
+// version tells one state of a file from another. It is zero for a missing file.
+type version struct{ size, modified int64 }
+
+func versionOf(path string) version {
+	info, err := os.Stat(path)
+	if err != nil {
+		return version{}
+	}
+	return version{info.Size(), info.ModTime().UnixNano()}
+}
+
+// Open reads the mapping file at path.
+func Open(path string) (*File, error) {
+	f := &File{path: path, seen: versionOf(path)}
+	f.load()
+	return f, f.Err
+}
+
+func (f *File) load() {
+	text, err := os.ReadFile(f.path)
+	if err != nil {
+		f.read, f.Err = version{size: -1}, fmt.Errorf("reading the mapping: %w", err)
+		return
+	}
+	f.read = f.seen
+	m, err := Parse(text)
+	if err != nil {
+		f.Err = fmt.Errorf("%s: %w", f.path, err)
+		return
+	}
+	f.Mapping, f.Err = m, nil
+}
+
+// Refresh reads the file again if it has changed and then stayed the same for a second. It reports whether it tried.
+func (f *File) Refresh(now time.Time) bool {
+	if current := versionOf(f.path); current != f.seen {
+		f.seen, f.seenAt = current, now
+	}
+	if f.seen == f.read || now.Sub(f.seenAt) < quiet {
+		return false
+	}
+	f.load()
+	return true
+}
