@@ -1,0 +1,88 @@
+package stripefake
+
+import (
+	"math/big"
+	"net/http"
+	"time"
+)
+
+// Customer has one monthly subscription to every meter.
+type Customer struct {
+	ID    string
+	Began time.Time // on one of a month's first 28 days; each period starts a whole number of months later
+	Ended time.Time // zero while the subscription runs
+}
+
+// AddCustomer creates a customer.
+func (f *Fake) AddCustomer(c Customer) {
+	c.Began = c.Began.UTC()
+	f.locked(func() {
+		f.customers[c.ID] = &c
+		f.inOrder = append(f.inOrder, &c)
+	})
+}
+
+// period returns the start of the customer's period that has a time in it.
+func (c *Customer) period(at time.Time) time.Time {
+	at = at.UTC()
+	start := c.Began.AddDate(at.Year()-c.Began.Year(), int(at.Month()-c.Began.Month()), 0)
+	if start.After(at) {
+		return start.AddDate(0, -1, 0)
+	}
+	return start
+}
+
+func (f *Fake) listSubscriptions(r *http.Request) reply {
+	customers := f.inOrder
+	if id := r.Form.Get("customer"); id != "" {
+		if f.customers[id] == nil {
+			return noSuchCustomer(id)
+		}
+		customers = []*Customer{f.customers[id]}
+	}
+	return page(r, customers, func(c *Customer) string { return "sub_" + c.ID }, f.describeSubscription)
+}
+
+func (f *Fake) describeSubscription(c *Customer) object {
+	subscription := object{"object": "subscription", "customer": c.ID, "start_date": c.Began.Unix(), "billing_cycle_anchor": c.Began.Unix()}
+	start := c.period(time.Now())
+	if !c.Ended.IsZero() && c.Ended.Before(time.Now()) {
+		subscription["ended_at"], start = c.Ended.Unix(), c.period(c.Ended)
+	}
+	var items []object
+	for _, m := range f.meters {
+		items = append(items, object{
+			"current_period_start": start.Unix(), "current_period_end": start.AddDate(0, 1, 0).Unix(),
+			"price": object{"recurring": object{"interval": "month", "interval_count": 1, "meter": m.id()}},
+		})
+	}
+	subscription["items"] = object{"object": "list", "data": items}
+	return subscription
+}
+
+// Invoiced returns the quantity on all of a customer's invoices for a meter, the open invoice included.
+// No invoice has an event that came after its own was final, and a negative total is billed as 0.
+func (f *Fake) Invoiced(customer, eventName string) *big.Rat {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	c := f.customers[customer]
+	byPeriod := map[time.Time]*big.Rat{}
+	for _, e := range f.events[lane{customer, eventName}] {
+		start := c.period(e.Time)
+		afterEnd := !c.Ended.IsZero() && e.Received.After(c.Ended)
+		if afterEnd || e.Time.Before(c.Began) || e.Received.After(start.AddDate(0, 1, 0).Add(f.Grace)) {
+			continue
+		}
+		if byPeriod[start] == nil {
+			byPeriod[start] = new(big.Rat)
+		}
+		byPeriod[start].Add(byPeriod[start], e.Value)
+	}
+	invoiced := new(big.Rat)
+	for _, total := range byPeriod {
+		if total.Sign() > 0 {
+			invoiced.Add(invoiced, total)
+		}
+	}
+	return invoiced
+}
