@@ -28,6 +28,7 @@ type deliverCmd struct {
 	To         string `required:"" help:"The receiver: https://… for a webhook, kafka://BROKERS/TOPIC, or stripe:." placeholder:"RECEIVER"`
 	State      string `help:"A file, or a directory for one, that keeps the place and any refused rows. Kafka can do without." placeholder:"FILE"`
 	SecretFile string `help:"A file with the webhook's signing secrets, Kafka's password or Stripe's key. Otherwise the variable PLIMSOLL_SECRET has them." placeholder:"FILE"`
+	Mapping    string `help:"For stripe:, a YAML file that maps tenants to customers, and amounts to meters. It is read again when it changes." placeholder:"FILE"`
 	// DryRun shows what a receiver would get, and has no gain to measure. It is off because it delivers nothing.
 	// Turn it on to try a new receiver or mapping. See journal/470-delivering-bills.md.
 	DryRun    bool `help:"Print what would be sent, change nothing, and exit."`
@@ -50,6 +51,9 @@ func (cmd *deliverCmd) checkFlags() error {
 	}
 	if cmd.State == "" && !kind.keepsPlace && !cmd.DryRun {
 		return usagef("give --state, a file in which to keep what %s has been sent", kind.name)
+	}
+	if kind.needsMapping && cmd.Mapping == "" {
+		return usagef("give --mapping, a YAML file with Stripe's customers and meters")
 	}
 	if err := cmd.metricsFlags.checkFlags(); err != nil {
 		return err

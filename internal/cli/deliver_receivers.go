@@ -7,13 +7,15 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/kafka"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe"
 	"github.com/larchpoint/plimsoll/internal/deliver/webhook"
 )
 
 // receiverKind is what --to asks for.
 type receiverKind struct {
-	name       string // saved in the state, so that no other kind of receiver uses the same state
-	keepsPlace bool   // so --state may be left out
+	name         string // saved in the state, so that no other kind of receiver uses the same state
+	keepsPlace   bool   // so --state may be left out
+	needsMapping bool
 	// open checks the secret and any files, and connects to nothing.
 	open func(context.Context, deliver.Options) (deliver.Receiver, error)
 }
@@ -29,6 +31,12 @@ func (cmd *deliverCmd) receiverKind() (receiverKind, error) {
 		target, err := kafka.ParseURL(cmd.To, cmd.Insecure)
 		open := func(_ context.Context, o deliver.Options) (deliver.Receiver, error) { return kafka.Open(target, o) }
 		return receiverKind{name: "Kafka", keepsPlace: true, open: open}, err
+	case "stripe":
+		address, err := stripe.ParseURL(cmd.To)
+		open := func(ctx context.Context, o deliver.Options) (deliver.Receiver, error) {
+			return stripe.Open(ctx, stripe.Config{Address: address, MappingFile: cmd.Mapping}, o)
+		}
+		return receiverKind{name: "Stripe", needsMapping: true, open: open}, err
 	}
 	return receiverKind{}, errors.New("give https://… for a webhook, kafka://BROKERS/TOPIC for Kafka, or stripe: for Stripe")
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/big"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
@@ -50,8 +51,8 @@ func (f *Fake) Total(customer, eventName string) *big.Rat {
 	return total
 }
 
-func unixField(r *http.Request, name string) time.Time {
-	seconds, _ := strconv.ParseInt(r.Form.Get(name), 10, 64)
+func unixField(form url.Values, name string) time.Time {
+	seconds, _ := strconv.ParseInt(form.Get(name), 10, 64)
 	return time.Unix(seconds, 0)
 }
 
@@ -61,14 +62,15 @@ type call struct {
 	Event
 	meter *Meter // nil if none has the event name
 	value string
+	form  url.Values
 }
 
-func (f *Fake) parseCall(r *http.Request) call {
-	c := call{Event: Event{Identifier: r.Form.Get("identifier"), Time: unixField(r, "timestamp"), Dimensions: map[string]string{}}}
-	c.eventName = r.Form.Get("event_name")
-	for field := range r.Form {
+func (f *Fake) parseCall(form url.Values) call {
+	c := call{form: form, Event: Event{Identifier: form.Get("identifier"), Time: unixField(form, "timestamp"), Dimensions: map[string]string{}}}
+	c.eventName = form.Get("event_name")
+	for field := range form {
 		if name, ok := strings.CutPrefix(field, "payload["); ok {
-			c.Dimensions[strings.TrimSuffix(name, "]")] = r.Form.Get(field)
+			c.Dimensions[strings.TrimSuffix(name, "]")] = form.Get(field)
 		}
 	}
 	if i := slices.IndexFunc(f.meters, func(m Meter) bool { return m.EventName == c.eventName }); i >= 0 {
@@ -84,7 +86,7 @@ func (f *Fake) createEvent(r *http.Request) (result reply) {
 	var c call
 	var overlaps bool
 	f.locked(func() {
-		c = f.parseCall(r)
+		c = f.parseCall(r.Form)
 		overlaps = f.busy[c.lane]
 		f.busy[c.lane] = true
 	})
@@ -129,8 +131,7 @@ func (f *Fake) accept(c call, fault Fault) reply {
 		return failure(http.StatusBadRequest, "", "An event already exists with identifier %s.", c.Identifier)
 	}
 	c.Received = time.Now()
-	f.accepted[c.Identifier] = c.Received
-	f.counts.Accepted++
+	f.record(c, fault)
 	f.count(c, fault)
 	if fault == FailAfter {
 		return serverError
@@ -140,6 +141,8 @@ func (f *Fake) accept(c call, fault Fault) reply {
 
 // count does what Stripe does after its reply.
 func (f *Fake) count(c call, fault Fault) {
+	f.accepted[c.Identifier] = c.Received
+	f.counts.Accepted++
 	drop := dropped{Event: c.Event}
 	switch {
 	case c.meter == nil:

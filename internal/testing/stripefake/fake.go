@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -38,6 +39,8 @@ type Fake struct {
 	Grace   time.Duration // from a period's end until its invoice is final
 	// Inject, if set, chooses the fault of each call to create a meter event. It is called concurrently.
 	Inject func(identifier string) Fault
+	// Log, if set, gets each accepted event before the reply, so that the account can outlive its process.
+	Log io.Writer
 
 	mux *http.ServeMux
 

@@ -46,7 +46,7 @@ func noSuchCustomer(id string) reply {
 
 func (f *Fake) summarize(r *http.Request) reply {
 	f.counts.Summaries++
-	customer, from, to := r.Form.Get("customer"), unixField(r, "start_time"), unixField(r, "end_time")
+	customer, from, to := r.Form.Get("customer"), unixField(r.Form, "start_time"), unixField(r.Form, "end_time")
 	if f.customers[customer] == nil {
 		return noSuchCustomer(customer)
 	}

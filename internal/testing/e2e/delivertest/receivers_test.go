@@ -12,6 +12,7 @@ import (
 var receivers = map[string]receiver{
 	"webhook": webhookReceiver{},
 	"kafka":   kafkaReceiver{},
+	"stripe":  stripeReceiver{},
 }
 
 // receiver is a stand-in for one kind of --to.

@@ -1,0 +1,192 @@
+// Package account makes the few calls to Stripe that delivery needs, through Stripe's SDK and
+// within Stripe's rate limits. No error from this package contains the API key.
+package account
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	mathrand "math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/stripe/stripe-go/v85"
+	"golang.org/x/time/rate"
+
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// Stripe's limits, in calls a second.
+const (
+	liveEventRate = 1000
+	sandboxRate   = 25 // for all calls together
+	readRate      = 25 // for each endpoint other than meter events
+)
+
+const (
+	maxCalls     = 512 // enough to reach the live rate with replies that take half a second
+	callTimeout  = 30 * time.Second
+	maxClockSkew = 2 * time.Minute
+	pageSize     = int64(100)
+)
+
+// Account is one Stripe account. Its methods may be called from several goroutines.
+type Account struct {
+	key    string
+	client *stripe.Client
+	pace   pacer
+}
+
+// pacer delays each request until Stripe's rate limits allow it.
+type pacer struct {
+	all, reads *rate.Limiter
+	next       http.RoundTripper
+}
+
+func (p pacer) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodGet {
+		if err := p.reads.Wait(r.Context()); err != nil {
+			return nil, err
+		}
+	}
+	if err := p.all.Wait(r.Context()); err != nil {
+		return nil, err
+	}
+	return p.next.RoundTrip(r)
+}
+
+// limitTo keeps a limiter's burst and rate together within perSecond.
+func limitTo(limiter *rate.Limiter, perSecond int) {
+	burst := max(1, perSecond/100)
+	limiter.SetBurst(burst)
+	limiter.SetLimit(rate.Limit(max(1, perSecond-burst)))
+}
+
+// New returns the account that key opens at the API's address. A nil transport means the network.
+func New(address, key string, transport http.RoundTripper) *Account {
+	if transport == nil {
+		network := http.DefaultTransport.(*http.Transport).Clone()
+		network.MaxIdleConns, network.MaxIdleConnsPerHost = maxCalls, maxCalls
+		network.ResponseHeaderTimeout = callTimeout
+		transport = network
+	}
+	a := &Account{key: key, pace: pacer{rate.NewLimiter(1, 1), rate.NewLimiter(1, 1), transport}}
+	limitTo(a.pace.reads, readRate)
+	a.SetRate(0)
+	paced := &http.Client{
+		Transport:     a.pace,
+		Timeout:       3 * callTimeout, // includes the wait in the pacer
+		CheckRedirect: func(*http.Request, []*http.Request) error { return errors.New("the reply is a redirect") },
+	}
+	a.client = stripe.NewClient(key, stripe.WithBackends(stripe.NewBackendsWithConfig(&stripe.BackendConfig{
+		URL:               &address,
+		HTTPClient:        paced,
+		EnableTelemetry:   new(false),
+		MaxNetworkRetries: new(int64(0)), // the SDK would repeat an Idempotency-Key
+		LeveledLogger:     &stripe.LeveledLogger{Level: stripe.LevelNull},
+	})))
+	return a
+}
+
+// IsSandbox reports whether the key is one for tests, which moves no money.
+func (a *Account) IsSandbox() bool { return strings.Contains(a.key, "_test_") }
+
+// SetRate limits the calls in a second. With 0, the limit is Stripe's for the kind of key.
+func (a *Account) SetRate(perSecond int) {
+	switch {
+	case perSecond > 0:
+	case a.IsSandbox():
+		perSecond = sandboxRate
+	default:
+		perSecond = liveEventRate
+	}
+	limitTo(a.pace.all, perSecond)
+}
+
+// Concurrency returns how many calls are worth having under way at once.
+func (a *Account) Concurrency() int { return min(maxCalls, int(a.pace.all.Limit())) }
+
+// Meter is an active meter.
+type Meter struct {
+	ID, EventName         string
+	CustomerKey, ValueKey string // in an event's payload
+	Sums                  bool   // the meter adds up every event's value
+}
+
+// Meters returns the active meters by event name. It fails if this machine's clock differs from
+// Stripe's, because the deadlines of identifiers and invoices would then be misjudged.
+func (a *Account) Meters(ctx context.Context) (map[string]Meter, error) {
+	params := &stripe.BillingMeterListParams{Status: new("active")}
+	params.Limit = new(pageSize)
+	list := a.client.V1BillingMeters.List(ctx, params)
+	meters := map[string]Meter{}
+	for m, err := range list.All(ctx) {
+		if err != nil {
+			return nil, a.explain("listing meters", err)
+		}
+		if m.CustomerMapping == nil || m.ValueSettings == nil || m.DefaultAggregation == nil {
+			continue
+		}
+		meters[m.EventName] = Meter{
+			ID: m.ID, EventName: m.EventName,
+			CustomerKey: m.CustomerMapping.EventPayloadKey, ValueKey: m.ValueSettings.EventPayloadKey,
+			Sums: m.DefaultAggregation.Formula == stripe.BillingMeterDefaultAggregationFormulaSum && m.EventTimeWindow == "",
+		}
+	}
+	stripeTime, err := http.ParseTime(list.LastResponse().Header.Get("Date"))
+	if skew := time.Since(stripeTime).Abs(); err == nil && skew > maxClockSkew {
+		return nil, fmt.Errorf("this machine's clock differs from Stripe's by %v: nothing is sent until the clock is set", skew.Round(time.Second))
+	}
+	return meters, nil
+}
+
+// Event is a meter event.
+type Event struct {
+	Identifier, Customer, Value string
+	Time                        time.Time
+	Dimensions                  map[string]string
+}
+
+// Send returns no error once Stripe has accepted the event. It reports whether Stripe already had the identifier.
+// While Stripe answers that a limit is exceeded, Send waits and asks again for a few seconds.
+func (a *Account) Send(ctx context.Context, meter Meter, e Event) (duplicate bool, err error) {
+	payload := map[string]string{}
+	maps.Copy(payload, e.Dimensions)
+	payload[meter.CustomerKey], payload[meter.ValueKey] = e.Customer, e.Value
+	params := &stripe.BillingMeterEventCreateParams{
+		EventName: &meter.EventName, Identifier: &e.Identifier, Timestamp: new(e.Time.Unix()), Payload: payload,
+	}
+	for pause := 100 * time.Millisecond; ; pause *= 2 {
+		// Stripe answers a repeated key with the saved reply, even a 500. The identifier alone prevents duplicates.
+		params.SetIdempotencyKey(e.Identifier + "/" + rand.Text())
+		reply, err := a.client.V1BillingMeterEvents.Create(ctx, params)
+		if err == nil && reply.Identifier == "" {
+			err = errors.New("the reply is not a meter event")
+		}
+		if err == nil {
+			return false, nil
+		}
+		failure := a.explain("sending a meter event", err)
+		if failure.isDuplicate() {
+			return true, nil
+		}
+		if failure.Status != http.StatusTooManyRequests || pause > 2*time.Second || !clock.Sleep(ctx, pause+mathrand.N(pause)) {
+			return false, failure
+		}
+	}
+}
+
+// Summary returns Stripe's total for a customer's meter, which may lack recent events. Both times are whole minutes.
+func (a *Account) Summary(ctx context.Context, meterID, customer string, from, to time.Time) (total float64, err error) {
+	params := &stripe.BillingMeterEventSummaryListParams{ID: &meterID, Customer: &customer, StartTime: new(from.Unix()), EndTime: new(to.Unix())}
+	for summary, err := range a.client.V1BillingMeterEventSummaries.List(ctx, params).All(ctx) {
+		if err != nil {
+			return 0, a.explain("reading a meter's summary", err)
+		}
+		total += summary.AggregatedValue
+	}
+	return total, nil
+}

@@ -1,0 +1,68 @@
+package account
+
+import (
+	"context"
+	"time"
+
+	"github.com/stripe/stripe-go/v85"
+)
+
+// Period is the time that one invoice covers. It excludes its end.
+type Period struct{ Start, End time.Time }
+
+// Subscription says when a customer is invoiced for one meter.
+type Subscription struct {
+	Customer, MeterID string
+	Began             time.Time
+	Ended             bool
+	Previous, Current Period
+}
+
+// Subscriptions returns a customer's subscriptions to meters, or every customer's if customer is empty.
+func (a *Account) Subscriptions(ctx context.Context, customer string) (all []Subscription, err error) {
+	params := &stripe.SubscriptionListParams{Status: new("all")}
+	params.Limit = new(pageSize)
+	if customer != "" {
+		params.Customer = &customer
+	}
+	for s, err := range a.client.V1Subscriptions.List(ctx, params).All(ctx) {
+		if err != nil {
+			return nil, a.explain("listing subscriptions", err)
+		}
+		if s.Items == nil || s.Customer == nil {
+			continue
+		}
+		for _, item := range s.Items.Data {
+			if item.Price == nil || item.Price.Recurring == nil || item.Price.Recurring.Meter == "" {
+				continue
+			}
+			start := utc(item.CurrentPeriodStart)
+			all = append(all, Subscription{
+				Customer: s.Customer.ID, MeterID: item.Price.Recurring.Meter,
+				Began: utc(s.StartDate), Ended: s.EndedAt != 0,
+				Previous: Period{periodBefore(start, utc(s.BillingCycleAnchor), item.Price.Recurring), start},
+				Current:  Period{start, utc(item.CurrentPeriodEnd)},
+			})
+		}
+	}
+	return all, nil
+}
+
+func utc(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }
+
+// periodBefore returns the start of the period that ends at end.
+func periodBefore(end, anchor time.Time, every *stripe.PriceRecurring) time.Time {
+	count := int(every.IntervalCount)
+	switch every.Interval {
+	case stripe.PriceRecurringIntervalDay:
+		return end.AddDate(0, 0, -count)
+	case stripe.PriceRecurringIntervalWeek:
+		return end.AddDate(0, 0, -7*count)
+	case stripe.PriceRecurringIntervalYear:
+		count *= 12
+	}
+	// A period starts on the anchor's day of the month, or on the last day of a shorter month.
+	first := end.AddDate(0, 0, 1-end.Day()).AddDate(0, -count, 0)
+	lastDay := first.AddDate(0, 1, -1).Day()
+	return first.AddDate(0, 0, min(anchor.Day(), lastDay)-1)
+}

@@ -1,0 +1,149 @@
+package stripe
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/deliver/state"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/account"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
+)
+
+const (
+	checksAtOnce = 50      // two seconds' worth of summaries, for which a new page may wait
+	reportLife   = 2 * day // by then, the check of each day has named the customers concerned
+)
+
+func decimal(summary float64) string { return strconv.FormatFloat(summary, 'f', -1, 64) }
+
+// checkTime returns when Stripe's summary should have the whole day of an event that was just sent.
+// Stripe allots an account only so many reads, so each lane is checked once a day.
+func checkTime(e *outbox.Event) time.Time {
+	dayEnd := time.Unix(e.Time, 0).Truncate(day).Add(day)
+	return time.Unix(max(dayEnd.Unix(), time.Now().Unix()), 0).Add(summaryLag)
+}
+
+// checkDays compares some days of sent events with Stripe's summaries.
+func (r *Receiver) checkDays(ctx context.Context) error {
+	checks, err := r.outbox.DueChecks(ctx, time.Now(), checksAtOnce)
+	if err != nil {
+		return err
+	}
+	var checkers errgroup.Group
+	checkers.SetLimit(r.account.Concurrency())
+	for _, check := range checks {
+		checkers.Go(func() error { return r.checkDay(ctx, check) })
+	}
+	return checkers.Wait()
+}
+
+func (r *Receiver) checkDay(ctx context.Context, check outbox.Check) error {
+	midnight := time.Unix(check.Day, 0).UTC()
+	date := midnight.Format(time.DateOnly)
+	events, err := r.outbox.Events(ctx, check.Lane, check.MeterID, midnight, midnight.Add(day))
+	if err != nil {
+		return err
+	}
+	events = slices.DeleteFunc(events, func(e outbox.Event) bool { return !e.Sent })
+	summary, err := r.account.Summary(ctx, check.MeterID, check.Customer, midnight, midnight.Add(day))
+	if err != nil && !account.IsRejection(err) && !account.IsForbidden(err) {
+		return err
+	}
+	sent := outbox.SentTotal(events)
+	answer := "Stripe's summary has " + decimal(summary)
+	if err != nil {
+		answer = err.Error()
+	}
+	finding := state.Finding{
+		Kind: mismatch, Key: strings.Join([]string{check.Customer, check.MeterID, date}, "/"),
+		Window: event.TimeOf(midnight), Tenant: check.Tenant,
+		Detail: fmt.Sprintf("%v of %s was sent for %s on %s; %s", sent, check.EventName, check.Customer, date, answer),
+	}
+	settled := r.mapping.Settled[finding.Key] || err == nil && sent.Matches(summary)
+	allDropped := err == nil && summary == 0 || account.IsUnknownCustomer(err)
+	return r.outbox.Update(ctx, func(tx *outbox.Tx) error {
+		switch {
+		case settled:
+		case allDropped && r.allRemapped(events):
+			if err := r.requeue(tx, events); err != nil {
+				return err
+			}
+		default:
+			return tx.RepeatCheck(check, finding, time.Now().Add(6*time.Hour))
+		}
+		return tx.EndCheck(check, finding)
+	})
+}
+
+// allRemapped reports whether the mapping now gives each event another customer, as after a
+// mistyped id is corrected, and Stripe has had a day to count the events.
+func (r *Receiver) allRemapped(events []outbox.Event) bool {
+	return !slices.ContainsFunc(events, func(e outbox.Event) bool {
+		customer := r.mapping.Customers[e.Tenant]
+		return customer == "" || customer == e.Customer || triedWithin(e, identifierLife)
+	})
+}
+
+// requeue replaces events that Stripe dropped. Stripe may remember their identifiers for longer than it promises.
+func (r *Receiver) requeue(tx *outbox.Tx, events []outbox.Event) error {
+	for _, e := range events {
+		if err := tx.Remove(&e); err != nil {
+			return err
+		}
+		e.Identifier = r.identifier(e.Identifier, e.Customer)
+		if err := tx.Add(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readReports lists the errors that Stripe has reported after accepting events. It asks every minute
+// for a while after sending, and otherwise every hour.
+func (r *Receiver) readReports(ctx context.Context) error {
+	interval := time.Hour
+	if time.Since(time.Unix(r.lastSent.Load(), 0)) < 5*time.Minute {
+		interval = time.Minute
+	}
+	if time.Since(r.reportsRead) < interval {
+		return nil
+	}
+	reports, err := r.account.Reports(ctx, time.Now().Add(-reportLife))
+	details := r.describe(reports)
+	switch {
+	case account.IsForbidden(err), account.IsRejection(err): // sending can go on without the reports
+		details["unreadable"] = err.Error()
+	case err != nil:
+		return err
+	}
+	r.reportsRead = time.Now()
+	return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.Relist(errorReport, details) })
+}
+
+// describe sums up, by Stripe's error code, the reports that may concern this delivery.
+func (r *Receiver) describe(reports []account.Report) map[string]string {
+	mapped := map[string]bool{}
+	for name, meter := range r.meters {
+		mapped[meter.ID] = r.mapping.Meter(name) != nil
+	}
+	isOurs := func(s account.Sample) bool { return strings.HasPrefix(s.Request, r.mapping.Prefix+"-") }
+	counts, details := map[string]int64{}, map[string]string{}
+	for _, report := range slices.Backward(reports) {
+		example := ""
+		if i := slices.IndexFunc(report.Samples, isOurs); i >= 0 {
+			example = fmt.Sprintf(", such as %s: %s", report.Samples[i].Request, report.Samples[i].Message)
+		} else if !mapped[report.MeterID] {
+			continue
+		}
+		counts[report.Code] += report.Count
+		details[report.Code] = fmt.Sprintf("in the last two days Stripe has accepted and then dropped %d events%s", counts[report.Code], example)
+	}
+	return details
+}

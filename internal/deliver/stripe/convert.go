@@ -1,0 +1,205 @@
+package stripe
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/internal/deliver"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/mapping"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
+)
+
+// amount is one of a line's amounts.
+type amount struct {
+	key        string // unique in the row
+	name       string // as the mapping gives it
+	dimensions outbox.Dimensions
+	sum        *big.Int
+}
+
+// amountsOf returns a row's amounts other than 0, in a fixed order, and a digest of them.
+func amountsOf(row *bills.Row) (amounts []amount, digest int64) {
+	var content []byte
+	for i, line := range row.Lines {
+		content = append(content, outbox.Dimensions(line.Dimensions).String()...)
+		add := func(name string, sum *big.Int) {
+			if sum != nil && sum.Sign() != 0 {
+				amounts = append(amounts, amount{strconv.Itoa(i) + " " + name, name, line.Dimensions, sum})
+				content = sum.Append(strconv.AppendQuoteToASCII(content, name), 10)
+			}
+		}
+		add(mapping.Running, line.RunningUS)
+		add(mapping.VCPU, line.VCPUMilliUS)
+		add(mapping.Memory, line.MemoryMiBUS)
+		for _, name := range slices.Sorted(maps.Keys(line.SizesUS)) {
+			add(mapping.SizePrefix+name, line.SizesUS[name])
+		}
+		for _, name := range slices.Sorted(maps.Keys(line.Values)) {
+			add(mapping.ValuePrefix+name, line.Values[name])
+		}
+	}
+	return amounts, int64(xxh3.Hash(content))
+}
+
+// convert saves the events of the rows' amounts that have not been converted before.
+func (r *Receiver) convert(ctx context.Context, rows []bills.Row) (refusals []deliver.Refusal, err error) {
+	err = r.outbox.Update(ctx, func(tx *outbox.Tx) error {
+		horizon, err := tx.Horizon()
+		if err != nil {
+			return err
+		}
+		for i := range rows {
+			start, end := rows[i].Start.Std(), rows[i].End.Std()
+			if start.Before(r.mapping.From) || end.Unix() < horizon {
+				continue
+			}
+			refusal, err := r.convertRow(tx, &rows[i])
+			if err != nil {
+				return err
+			}
+			if refusal != nil {
+				refusals = append(refusals, *refusal)
+			}
+		}
+		return nil
+	})
+	return refusals, err
+}
+
+// convertRow converts each amount that has its meters. The row is refused while any amount has none.
+func (r *Receiver) convertRow(tx *outbox.Tx, row *bills.Row) (refusal *deliver.Refusal, err error) {
+	amounts, digest := amountsOf(row)
+	record := outbox.Row{WindowEnd: row.End.Std().Unix(), ID: row.ID, Digest: digest, Waiting: map[string]bool{}}
+	earlier, err := tx.Row(record.WindowEnd, row.ID)
+	if earlier != nil {
+		amounts = slices.DeleteFunc(amounts, func(a amount) bool { return !earlier.Waiting[a.key] })
+	}
+	customer, known := r.mapping.Customers[row.Tenant]
+	switch {
+	case err != nil:
+		return nil, err
+	case r.mapping.Settled[row.ID], known && customer == "":
+		return nil, tx.PutRow(record)
+	case earlier != nil && earlier.Digest != digest:
+		return &deliver.Refusal{ID: row.ID, Code: rowChanged, Detail: "the row has changed since it was sent to Stripe: correct the difference in Stripe"}, nil
+	case !known && len(amounts) > 0:
+		return &deliver.Refusal{ID: row.ID, Code: noCustomer, Detail: "the tenant is not under `customers` in the mapping"}, nil
+	}
+	var charges charges
+	for _, a := range amounts {
+		meters, problem := r.metersFor(a)
+		if problem != "" {
+			record.Waiting[a.key] = true
+			refusal = &deliver.Refusal{ID: row.ID, Code: noMeter, Detail: problem}
+		}
+		for _, meter := range meters {
+			charges.add(meter, a)
+		}
+	}
+	if err := r.addEvents(tx, row, customer, charges.inOrder); err != nil {
+		return nil, err
+	}
+	return refusal, tx.PutRow(record)
+}
+
+// metersFor returns all the meters of an amount, or none and the reason why the amount must wait.
+func (r *Receiver) metersFor(a amount) (meters []*mapping.Meter, problem string) {
+	meters, mapped := r.mapping.MetersFor(a.name, a.dimensions)
+	if !mapped {
+		return nil, fmt.Sprintf("%s with the dimensions %v is under neither `meters` nor `unbilled` in the mapping", a.name, a.dimensions)
+	}
+	for _, meter := range meters {
+		if problem := r.meterProblem(meter.EventName); problem != "" {
+			return nil, fmt.Sprintf("line %d of the mapping: %s", meter.Line, problem)
+		}
+	}
+	return meters, ""
+}
+
+// charge is the sum of a row's amounts that go to one meter with the same payload.
+type charge struct {
+	meter   *mapping.Meter
+	payload outbox.Dimensions
+	first   string // the key of the first amount
+	sum     big.Int
+}
+
+type charges struct {
+	inOrder []*charge
+	byKey   map[[2]string]*charge // by event name and payload
+}
+
+func (c *charges) add(meter *mapping.Meter, a amount) {
+	payload := outbox.Dimensions(meter.Payload(a.dimensions))
+	key := [2]string{meter.EventName, payload.String()}
+	if c.byKey == nil {
+		c.byKey = map[[2]string]*charge{}
+	}
+	if c.byKey[key] == nil {
+		c.byKey[key] = &charge{meter: meter, payload: payload, first: a.key}
+		c.inOrder = append(c.inOrder, c.byKey[key])
+	}
+	sum := &c.byKey[key].sum
+	sum.Add(sum, a.sum)
+}
+
+// addEvents saves an event for each charge that, with the remainder of its series, rounds to more than nothing.
+func (r *Receiver) addEvents(tx *outbox.Tx, row *bills.Row, customer string, charges []*charge) error {
+	// Credits come last, so that the row's own usage can cover them.
+	slices.SortStableFunc(charges, func(a, b *charge) int { return cmp.Compare(b.sum.Sign(), a.sum.Sign()) })
+	end := row.End.Std()
+	for _, c := range charges {
+		series := fmt.Sprintf("%+q", []string{row.Tenant, c.meter.EventName, c.meter.Amount, c.payload.String()})
+		carried, err := tx.Remainder(series)
+		if err != nil {
+			return err
+		}
+		value, remainder := c.meter.Unit.Convert(c.sum.Add(&c.sum, carried))
+		if remainder.Cmp(carried) != 0 {
+			if err := tx.PutRemainder(series, remainder); err != nil {
+				return err
+			}
+		}
+		if value.Sign() == 0 {
+			continue
+		}
+		err = r.addEvent(tx, outbox.Event{
+			Identifier: r.identifier(row.ID, c.meter.EventName, c.first),
+			Tenant:     row.Tenant, WindowStart: row.Start, WindowEnd: end.Unix(),
+			Lane:       outbox.Lane{Customer: customer, EventName: c.meter.EventName},
+			Dimensions: c.payload, Value: value,
+			Time: end.Add(-time.Microsecond).Unix(), // the window's last second leaves the most time to reach its invoice
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// identifier depends on nothing in the state, so a delivery that has lost its state makes the same identifiers.
+func (r *Receiver) identifier(parts ...string) string {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%+q", parts))
+	return fmt.Sprintf("%s-%x", r.mapping.Prefix, hash[:16])
+}
+
+func (r *Receiver) addEvent(tx *outbox.Tx, e outbox.Event) error {
+	if r.options.DryRun == nil {
+		return tx.Add(e)
+	}
+	payload := maps.Clone(e.Dimensions)
+	payload["stripe_customer_id"], payload["value"] = e.Customer, e.Value.String()
+	request := map[string]any{"event_name": e.EventName, "identifier": e.Identifier, "timestamp": e.Time, "payload": payload}
+	return json.NewEncoder(r.options.DryRun).Encode(request)
+}

@@ -1,0 +1,217 @@
+package stripe
+
+import (
+	"flag"
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/stripefake"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 60, "how many stories the seeded test runs")
+	firstSeed = flag.Uint64("first", 1, "the first story's seed")
+)
+
+// TestAKillAtEachStep kills a delivery at its first step, then at its second, and so on to its last.
+func TestAKillAtEachStep(t *testing.T) {
+	testkit.Slow(t)
+	for _, down := range []time.Duration{time.Second, 2 * day, 12 * day} {
+		t.Run(down.String(), func(t *testing.T) {
+			t.Parallel()
+			step := int64(0)
+			for killed := true; killed && !t.Failed(); {
+				step++
+				simulate(t, func(r *rig) {
+					r.bill("acme", gpus("a100", 3*hourUS/2), tokens("small", 3))
+					r.bill("acme", gpus("a100", hourUS/2), tokens("small", -5))
+					r.life.stepsLeft.Store(step)
+					err := r.round()
+					if killed = r.killed(); !killed {
+						testkit.Check(r.t, err)
+					}
+					r.stop()
+					time.Sleep(down)
+					r.writeMapping(usualMapping + "late: next_invoice")
+					r.start()
+					r.bill("acme", tokens("small", 10))
+					r.expect("tokens", "8")
+					time.Sleep(2 * day)
+					r.expect("a100_hours", "2")
+				})
+			}
+			if t.Logf("%d steps", step); step < 20 {
+				t.Error("the steps are not being counted")
+			}
+		})
+	}
+}
+
+// story is a random month or two of usage, corrections, kills, outages and faulty calls. The seed
+// fixes all of those, but not the order in which concurrent calls meet their faults.
+type story struct {
+	*rig
+	random      *rand.Rand
+	nextInvoice bool
+	losesState  bool // the state is sometimes replaced by an empty or old copy
+	losses      int64
+	oldState    []byte           // such a copy
+	used        map[string]int64 // by tenant and event name
+}
+
+var storyCustomers = map[string][]string{"cus_acme": {"acme", "branch"}, "cus_other": {"other"}}
+
+func (s *story) writeMapping(more string) {
+	if s.nextInvoice {
+		more += "late: next_invoice\n"
+	}
+	s.rig.writeMapping(usualMapping + "  other: cus_other\n" + more)
+}
+
+// amount draws usage, or a correction of earlier usage.
+func (s *story) amount(tenant, eventName string, least, unit int64) int64 {
+	amount := least*unit + s.random.Int64N(3*unit)
+	if used := s.used[tenant+eventName]; least == 0 && !s.losesState && s.random.IntN(5) == 0 {
+		amount = -s.random.Int64N(used + 1)
+	}
+	s.used[tenant+eventName] += amount
+	return amount
+}
+
+func (s *story) use(tenant string, least int64) {
+	s.bill(tenant,
+		gpus("a100", s.amount(tenant, "a100_hours", least, hourUS)), gpus("h100", s.amount(tenant, "h100_hours", least, hourUS)),
+		tokens("large", s.amount(tenant, "tokens", least, 1)), tokens("small", s.amount(tenant, "tokens", least, 1)))
+}
+
+func (s *story) passTime() {
+	pauses := []time.Duration{0, 0, time.Minute, time.Hour, time.Hour, 22 * time.Hour, 25 * time.Hour, 4 * day}
+	pause := pauses[s.random.IntN(len(pauses))]
+	if s.random.IntN(15) == 0 { // to about when cus_acme's invoice becomes final
+		soon := time.Now().UTC().AddDate(0, 0, 23)
+		pause = time.Until(time.Date(soon.Year(), soon.Month(), 10, 0, 50+s.random.IntN(12), 0, 0, time.UTC))
+	}
+	time.Sleep(pause)
+}
+
+func (s *story) restart() {
+	s.stop()
+	switch choice := s.random.IntN(4); {
+	case !s.losesState:
+	case choice == 0:
+		s.oldState = testkit.Must(os.ReadFile(s.statePath()))
+	case choice == 1:
+		s.losses++
+		testkit.Check(s.t, os.WriteFile(s.statePath(), s.oldState, 0o600))
+	}
+	s.start()
+}
+
+func (s *story) run() {
+	var mu sync.Mutex
+	faults := rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	s.fake.Inject = func(string) stripefake.Fault {
+		mu.Lock()
+		defer mu.Unlock()
+		if fault := stripefake.Fault(faults.IntN(20)); fault <= stripefake.FailAfter {
+			return fault
+		}
+		return stripefake.NoFault
+	}
+	s.fake.Lag = time.Duration(s.random.Int64N(int64(50 * time.Minute)))
+	s.fake.AddCustomer(stripefake.Customer{ID: "cus_other", Began: time.Now().Add(-100 * time.Hour)})
+	s.writeMapping("")
+	tenants := []string{"acme", "branch", "other"}
+	for turn := range 40 {
+		if turn == 15 {
+			s.writeMapping("  branch: cus_acme\n")
+		}
+		s.use(tenants[s.random.IntN(len(tenants))], 0)
+		if s.random.IntN(8) == 0 { // as after a failover of the database
+			s.rows = append(s.rows, s.rows[max(0, len(s.rows)-2):]...)
+		}
+		s.passTime()
+		if s.random.IntN(2) == 0 {
+			s.life.stepsLeft.Store(1 + s.random.Int64N(60))
+			_ = s.round()
+			s.restart()
+			continue
+		}
+		_ = s.round()
+	}
+	s.fake.Inject = nil
+	s.calmDays()
+	for _, tenant := range tenants {
+		s.use(tenant, 500) // covers every credit
+	}
+	s.calmDays()
+}
+
+func (s *story) calmDays() {
+	for range 4 {
+		s.settle()
+		time.Sleep(13 * time.Hour)
+	}
+}
+
+// check compares a customer's invoices for a meter with the usage, rounded down to the meter's last place.
+func (s *story) check(customer, eventName string, unit, lastPlace int64) {
+	missing := new(big.Rat).Neg(s.fake.Invoiced(customer, eventName))
+	for _, tenant := range storyCustomers[customer] {
+		missing.Add(missing, big.NewRat(s.used[tenant+eventName]/lastPlace*lastPlace, unit))
+	}
+	listed := new(big.Rat)
+	for _, f := range s.listed() {
+		if value, _, ok := strings.Cut(f.Detail, fmt.Sprintf(" of %s for %s:", eventName, customer)); ok {
+			exact, _ := new(big.Rat).SetString(value)
+			listed.Add(listed, exact)
+		}
+	}
+	right := missing.Cmp(listed) == 0
+	if s.losesState { // then an event that Stripe has may be listed, and each loss may cost a remainder
+		rounding := big.NewRat(s.losses*lastPlace*min(unit-1, 1), unit)
+		right = new(big.Rat).Add(missing, rounding).Sign() >= 0 && missing.Cmp(rounding.Add(rounding, listed)) <= 0
+	}
+	if !right {
+		s.t.Errorf("%s lacks %s of %s, and %s is listed", customer, missing.FloatString(6), eventName, listed.FloatString(6))
+	}
+	counted := map[string]bool{}
+	for _, e := range s.fake.Events(customer, eventName) {
+		if counted[e.Identifier] {
+			s.t.Errorf("%+v is counted twice", e)
+		}
+		counted[e.Identifier] = true
+	}
+}
+
+func TestInvoicesEqualTheBillsWhateverFails(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+testkit.Seeds(*seeds); seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			simulate(t, func(r *rig) {
+				s := &story{rig: r, random: rand.New(rand.NewPCG(seed, 0)), nextInvoice: seed%2 == 0, losesState: seed%3 == 0, used: map[string]int64{}}
+				s.run()
+				for customer := range storyCustomers {
+					s.check(customer, "h100_hours", hourUS, hourUS/1_000_000)
+					s.check(customer, "a100_hours", hourUS, hourUS)
+					s.check(customer, "tokens", 1, 1)
+				}
+				for _, f := range s.listed() {
+					if expected := s.losesState || f.Kind == tooLate && !s.nextInvoice; !expected {
+						r.t.Errorf("%+v is listed", f)
+					}
+				}
+				if counts := s.fake.Counts(); counts.Dropped+counts.Replayed+counts.Overlapping+counts.Telemetry > 0 {
+					r.t.Errorf("%+v", counts)
+				}
+			})
+		})
+	}
+}
