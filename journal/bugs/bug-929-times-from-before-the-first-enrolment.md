@@ -1,11 +1,24 @@
-# Bug 929: an unchecked clock can misplace a caller's time
+# Bug 929: an unchecked clock misplaced a caller's time
 
-Open. Only the simulation shows it, and its seeds shift with the code. These fail at commit 6f06b5d1.
+Only the simulation showed it. These seeds fail at commit fa90e907.
 
-| Test and seed | What happens | Cause |
+| Test and seed | What happened | Cause |
 | --- | --- | --- |
-| `TestBoots` 23000396 | A bare time is billed an hour early, and is marked `guessed`. | A boot that ended before the first enrolment saved no spell. Its clock was an hour slow, but with no spell the clock is never shifted, and counts as right. A later boot was as slow, and its caller's time was taken for a reading of the first. |
-| `TestP7AndP9` 23200229 | True times are billed 0.29 s early, with no mark. | The wall clock stepped back 0.29 s before the first enrolment. Late times from a right clock elsewhere were taken for readings from before the step, and corrected by the step. A mark needs a difference of over `--max-skew`. |
-| `TestP7AndP9` 24000030 | A true time is billed 0.25 s late, with no mark. | The wall clock stepped back 0.3 s after a reboot, before it was checked. The exact path has not been traced. |
+| `TestP7AndP9` 23200229 | True times were billed 0.29 s early, with no mark. | An unchecked wall clock stepped back 0.29 s. Late times from before the step were put on the later clock, though both clocks proved right. |
+| `TestBoots` 23000080 | A true time was shifted by 0.17 s. | The same, by way of a lost boot's spell that was an hour slow. |
+| `TestP7AndP9` 24000030 | A true time was billed 0.25 s late, with no mark. | After a step back, the journal moved the event up to its sandbox's previous event. A checked clock did that too. |
+| `TestBoots` 23000396 | A time was billed an hour early. | A boot lost power before it saved a spell, so its slow clock was never shifted, and counted as right. |
 
-Seed 23000080 of `TestBoots` also fails at that commit, and has not been traced to its root. After repeated reboots with wrong clocks, an event whose first time was 4.97 s is saved at the floor, 2.52 s, and then shifted to 5.14 s and marked `guessed`. The checker knows of no clock that explains that shift.
+## The fix
+
+**A clock that proves nearly right keeps its readings.** That already held for checked clocks and for stamps. An append now leaves a correction of up to `--max-skew` to the shift, which happens only if the spell proves wrong. A shift leaves a time alone if another clock gave it and that clock was within the skew. Dropping the small correction at the append would have been simpler, but would misplace the event when both clocks are wrong.
+
+**Any correction of a bare time by up to `--max-skew` is marked.** The rule in `unsure.go` asked only whether some clock disagreed by over the skew. Now the journal's own small moves count too, whichever mechanism made them. The move that keeps a sandbox in order stays, since a wake before its hibernate loses a whole run, and the same two appends can mean either order.
+
+**A boot that nothing dates places no time.** Its clocks were deleted if the host had yet to enrol, and counted as right if it just had. Both now go to a list of undated clocks, and a late time that one of them can have given is marked.
+
+## The checker
+
+`checkSmallMove` is new: every true bare time, on any host, must be billed exactly or be marked, where the other checks allow several seconds. It found two more seeds in 800 of `TestP7AndP9`. That test now accepts a moved time only if it is marked, equals the time of an earlier append of its sandbox, and the host's clock stepped back across both times.
+
+Tests: `TestP9ASmallStepOfAnUncheckedClockMovesNoTrueTime`, `TestP9ABareTimeThatIsKeptInOrderIsMarked` and `TestP9ATimeFromABootThatNothingDatesIsMarked`.

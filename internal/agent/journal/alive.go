@@ -97,7 +97,7 @@ func (j *Journal) noteWall(now clock.Now) {
 		s.LostUntil, changed = at.time, true
 	}
 	switch s.newWalls = s.newWalls || changed; {
-	case !s.newWalls || len(s.Walls) == 1 && !newBoots || j.lock == nil: // the mark has the first, and a closed journal writes nothing
+	case !s.newWalls || len(s.Walls)+len(s.Undated) == 1 && !newBoots || j.lock == nil: // the mark has the first, and a closed journal writes nothing
 	case j.state.Epoch == 0: // there is no floor to name a spell by, so they stay new
 		if changed {
 			_ = s.save()
@@ -114,21 +114,15 @@ func (j *Journal) noteWall(now clock.Now) {
 	}
 }
 
-// resumeUnenrolled takes up what the wall clock has shown in this boot, which is all that a journal with no epoch can have recorded.
+// resumeUnenrolled takes up what the wall clock has shown, which is all that a journal with no epoch can have recorded.
 func (j *Journal) resumeUnenrolled(now clock.Now) error {
 	filed := newSpells(j.opt)
 	if err := filed.load(); err != nil {
 		return err
 	}
 	j.spells.files, j.spells.Number = filed.files, filed.Number
-	all := len(filed.Walls)
-	j.spells.Walls = slices.DeleteFunc(filed.Walls, func(w wall) bool { return w.BootID != j.opt.BootID })
-	if len(j.spells.Walls) < all { // those will never be dated, and a later start would take them for right
-		if err := j.spells.files.remove(); err != nil {
-			return err
-		}
-	}
-	j.spells.Walls.resume(basis{}, j.mark.Vitals, j.opt.BootID)
+	j.spells.Walls, j.spells.Undated = filed.Walls, filed.Undated
+	j.spells.resumeWalls(basis{}, j.mark.Vitals)
 	j.spells.Boots = slices.DeleteFunc(filed.Boots, func(s boots.Stretch) bool { return s.KernelID != j.opt.BootID })
 	j.spells.resumeBoots(j.mark.Vitals, moment{})
 	j.noteWall(now)
@@ -197,7 +191,7 @@ func (s *sandboxes) loadVitals(m mark, bootID string, owner bool) (rebooted bool
 	}
 	s.resumeLeast()
 	s.lastAlive = s.lastSignOfLife()
-	s.spells.Walls.resume(m.Basis, s.vitals, bootID)
+	s.spells.resumeWalls(m.Basis, s.vitals)
 	s.spells.resumeBoots(s.vitals, s.lastAlive)
 	s.spells.resumeAside(m, owner)
 	if !owner || s.vitals.Time == event.Unset || s.vitals.BootID == bootID {

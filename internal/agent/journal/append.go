@@ -285,7 +285,7 @@ func (j *Journal) number(events Events, saved []Saved, confirmation *Confirmatio
 			}
 		}
 		try, q := a.describe(&e, j.place(&e, &at), w)
-		if e.Guessed {
+		if e.Guessed || j.sandboxes.vitals.Step.spans(trueTime(&e)) && j.Level() >= level.Tracked { // keepOrder may yet move the event
 			needed = level.Tracked
 		}
 		saved[i] = Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}

@@ -21,8 +21,10 @@ type dating struct {
 	given       event.Time
 	// read is the given time plus Delta, but no later than the journal has seen that clock go. It is
 	// set only for a clock that is not the present one.
-	read   event.Time
-	uptime *event.Uptime // the reading that the caller gave with the time, or nil
+	read event.Time
+	// deferred is the part of Delta that only a shift applies. If the spell proves right, so does the caller's clock.
+	deferred clock.Offset
+	uptime   *event.Uptime // the reading that the caller gave with the time, or nil
 }
 
 // place gives an event a time that the floor and the clock allow. It returns the time that the
@@ -62,7 +64,7 @@ func (j *Journal) date(e *event.Event, at *reading) dating {
 	own.byWall = at.byWall || e.Hints != nil // a tracker's daemon reads every time from the wall clock
 	d := j.dateOwnTime(e.Time, own)
 	if d.unchecked() && d.Delta != 0 && d.Doubt == readThere && !hasRoomForFirstTime(e) { // it may be shifted and lifted yet
-		d.given, d.Delta = d.given+event.Time(d.Delta), 0
+		d.given, d.Delta = d.given+event.Time(d.Delta-d.deferred), d.deferred
 	}
 	return d
 }
@@ -134,6 +136,9 @@ func (j *Journal) dateByWall(t event.Time, w *wall, at reading) (d dating) {
 	if d.given = t; !by.Within(sameClock, w.Offset) {
 		d.Delta = by - w.Offset
 	}
+	if d.unchecked() && d.Delta.Within(j.opt.MaxSkew, 0) {
+		d.deferred = d.Delta
+	}
 	if w.BootID != j.opt.BootID && !d.Delta.Within(j.opt.MaxSkew, 0) {
 		d.estimated = w.Unchecked || j.spells.Boots.IsGuessed(w.BootID)
 	}
@@ -178,7 +183,7 @@ func (j *Journal) placeBy(e *event.Event, d *dating, at *reading) {
 	overcorrected := d.Delta != 0 && d.read > latest.Add(skew)
 	d.estimated = d.estimated || overcorrected
 	e.Time = d.given
-	move(e, max(e.Time+event.Time(d.Delta), 1), true)
+	move(e, max(e.Time+event.Time(d.Delta-d.deferred), 1), true)
 	switch floor := j.granting.floorOf(e.Tenant, j.floor); {
 	case overcorrected: // the same cell clock may have left the floor in the future too
 		move(e, latest, true)

@@ -283,8 +283,10 @@ func (s *spell) shiftEvent(e *event.Event, by callerClock, least event.Time, ske
 	to := first + event.Time(by.Delta+*s.Shift)
 	// A time that was ahead even of a fast clock is no true time, however long the spell went on.
 	ahead := by.Doubt != readThere && *s.Shift < 0 && e.Time < first
+	// Another clock than the spell's keeps its readings if it was nearly right, as in checkWalls.
+	nearlyRight := by.Doubt == readThere && !by.Delta.Within(skew, 0) && to.Sub(first).Abs() <= skew && first >= by.Least && first <= end.Add(skew)
 	switch {
-	case clock.Offset(to).Within(sameClock, clock.Offset(first)),
+	case clock.Offset(to).Within(sameClock, clock.Offset(first)), nearlyRight,
 		by.Doubt == readElsewhere && !ahead && first <= end.Add(skew),
 		by.Doubt == readNear && !ahead && first <= end.Add(skew) && first >= start.Add(-lateWithin):
 		to, e.ClockFault = first, false

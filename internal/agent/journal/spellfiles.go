@@ -119,11 +119,3 @@ func (f *spellFiles) writeSpare(data []byte) error {
 	f.nextHalf ^= 1
 	return nil
 }
-
-// remove deletes both files, durably.
-func (f *spellFiles) remove() error {
-	f.spareUsed = false
-	err := errors.Join(removeIfThere(f.fs, f.spare), removeIfThere(f.fs, f.path), f.fs.SyncDir(filepath.Dir(f.path)))
-	f.reserve(nil)
-	return err
-}

@@ -77,8 +77,10 @@ type spells struct {
 	// Those of the pending spells.
 	Aliases []alias `json:"aliases,omitzero"`
 	Walls   walls   `json:"walls,omitzero"`
-	Aside   aside   `json:"aside,omitzero"`
-	Number  uint64  `json:"number,omitzero"` // of the write
+	// Undated has the walls of the boots that ended before they had a spell or a checked time. Their errors are unknown for good.
+	Undated walls  `json:"undated,omitzero"`
+	Aside   aside  `json:"aside,omitzero"`
+	Number  uint64 `json:"number,omitzero"` // of the write
 
 	Boots    boots.Table `json:"boots,omitzero"`
 	Unlisted unlisted    `json:"unlisted,omitzero"`
@@ -177,6 +179,25 @@ func (s *spells) checkWalls(present clock.Offset) bool {
 	})
 }
 
+// resumeWalls adds what the mark says of the previous process. It then moves to Undated the walls of each earlier boot
+// that has no spell and never knew the time. Such a wall must not place a caller's time, since it would count as right.
+func (s *spells) resumeWalls(a basis, v vitals) {
+	s.Walls.resume(a, v)
+	dated := map[string]bool{s.bootID: true}
+	for _, w := range s.Walls {
+		dated[w.BootID] = dated[w.BootID] || !w.Unchecked || w.Kept != w.Offset || s.lastOf(w.BootID) != nil
+	}
+	var kept walls
+	for _, w := range s.Walls {
+		if dated[w.BootID] {
+			kept = append(kept, w)
+		} else {
+			s.Undated, s.newWalls = append(s.Undated[max(len(s.Undated)+1-maxWalls, 0):], w), true
+		}
+	}
+	s.Walls = kept
+}
+
 // lastOf returns the newest spell of a boot, or nil.
 func (s *spells) lastOf(bootID string) *spell {
 	for i := len(s.List) - 1; i >= 0 && bootID != ""; i-- {
@@ -211,6 +232,7 @@ func (s *spells) read() error {
 		return err
 	}
 	if decodeUpTo(spellsVersion, data, s) != nil {
+		s.Undated = nil
 		s.List, s.Last, s.Aliases, s.Walls, s.Aside, s.Unlisted, s.Boots = nil, event.Unset, nil, nil, aside{}, unlisted{}, nil
 	}
 	if s.files.damaged {
@@ -277,7 +299,7 @@ func (s *spells) saveWallsAlone(at reading, now clock.Now, floor event.Time) err
 			p.Shift, p.End = known.Shift, max(known.End, int64(p.Offset.At(now.Boot))) // no unseen record is later
 		}
 	}
-	if filed.Walls, filed.Boots = s.Walls, s.Boots; at.blind && filed.lastOf(s.bootID) == nil {
+	if filed.Walls, filed.Undated, filed.Boots = s.Walls, s.Undated, s.Boots; at.blind && filed.lastOf(s.bootID) == nil {
 		filed.of(at, now, floor) // a boot with no spell would never be dated
 	}
 	return filed.save()

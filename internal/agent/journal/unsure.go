@@ -2,6 +2,7 @@ package journal
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
@@ -25,14 +26,21 @@ type bareTime struct {
 	given, billed event.Time
 	saved         event.Time // the true time of the append, or a later time
 	prompt        bool       // the wall clock showed about the given time at the append
+	corrected     bool       // the journal has moved the time for a fault of a clock
 	unchecked     bool       // the journal did not know the time at the append
+}
+
+// isNudged reports whether a correction has moved the time by no more than the skew. Right clocks differ by that much,
+// so nothing can show that the time was wrong. That holds whether or not the journal knows the time.
+func (t *bareTime) isNudged(skew time.Duration) bool {
+	return t.corrected && t.billed != t.given && t.billed.Sub(t.given).Abs() <= skew
 }
 
 // suspectsAClock reports whether any clock of the host is known to have been wrong, or is not on its record.
 // If not, every bare time is true.
 func (j *Journal) suspectsAClock() bool {
 	wrong := func(w wall) bool { return !w.Offset.Within(j.opt.MaxSkew, w.Kept) }
-	return j.unseenUntil() != event.Unset || slices.ContainsFunc(j.spells.Walls, wrong)
+	return j.unseenUntil() != event.Unset || len(j.spells.Undated) > 0 || slices.ContainsFunc(j.spells.Walls, wrong)
 }
 
 // isUnsure is the rule. A prompt time can have come from any clock that showed it. Any other time can also have been worked
@@ -45,9 +53,14 @@ func (j *Journal) isUnsure(t bareTime) bool {
 		billedEarly, billedLate := min(happened, t.saved).Sub(t.billed), t.billed.Sub(happened)
 		return happened >= oldest && max(billedEarly, billedLate) > skew
 	}
+	// Even a prompt time can be true if a right clock showed it while this journal was not watching.
+	mayBeTrue := t.given <= t.saved.Add(skew) && (!t.prompt || t.given.Add(-skew) <= j.unseenUntil())
+	if t.isNudged(skew) || mayBeTrue && disagrees(0) {
+		return true
+	}
 	reach := skew
 	if !t.prompt {
-		if j.mayBeOfUnseenClock(t) || t.given <= t.saved.Add(skew) && disagrees(0) {
+		if j.mayBeOfUnseenClock(t) || j.spells.mayBeOfUndatedClock(t.given, oldest) {
 			return true
 		}
 		reach = lateWithin
@@ -88,6 +101,22 @@ func (j *Journal) mayBeOfUnseenClock(t bareTime) bool {
 	return t.given <= found.Add(lateWithin) || t.given > t.billed.Add(j.opt.MaxSkew)
 }
 
+// mayBeOfUndatedClock reports whether a time can have been read, no earlier than oldest, in a boot that nothing dates.
+// A clock that was right or slow showed only times from before the next boot was seen.
+func (s *spells) mayBeOfUndatedClock(t, oldest event.Time) bool {
+	if len(s.Undated) == 0 || len(s.Walls) == 0 {
+		return false
+	}
+	ended := s.Walls[0].Kept.At(s.Walls[0].Seen)
+	return ended >= oldest && slices.ContainsFunc(s.Undated, func(w wall) bool {
+		until := ended
+		if last := w.Offset.At(w.To); last > ended.Add(s.maxSkew) {
+			until = last.Add(lateWithin)
+		}
+		return w.Offset.At(w.From-lateWithin) <= t && t <= until
+	})
+}
+
 // needsMark applies the rule to an event that an append has placed. A time that rests on an estimate is marked too.
 func (j *Journal) needsMark(placed *event.Event, d *dating, at *reading) bool {
 	switch {
@@ -95,10 +124,14 @@ func (j *Journal) needsMark(placed *event.Event, d *dating, at *reading) bool {
 		return false
 	case d.estimated:
 		return true
-	case !d.bare || at.unchecked || d.unchecked() || d.Delta == 0 && !j.suspectsAClock():
+	case !d.bare || d.Delta == 0 && !j.suspectsAClock():
 		return false
 	}
-	return j.isUnsure(bareTime{given: d.given, billed: trueTime(placed), saved: at.time, prompt: j.isPrompt(d, at)})
+	t := bareTime{given: d.given, billed: trueTime(placed), saved: at.time, corrected: d.Delta != d.deferred, prompt: j.isPrompt(d, at)}
+	if at.unchecked || d.unchecked() { // Read applies the rest of the rule
+		return t.isNudged(j.opt.MaxSkew)
+	}
+	return j.isUnsure(t)
 }
 
 func (j *Journal) isPrompt(d *dating, at *reading) bool {
@@ -154,7 +187,8 @@ func (j *Journal) markUnjudged(stored []byte, runs []unjudgedRun) ([]byte, error
 
 func (j *Journal) bareTimeOf(e *event.Event, o wal.Origin) bareTime {
 	t := bareTime{given: e.FirstTime(), billed: trueTime(e), saved: o.SavedAt, prompt: o.Flags&wal.FlagRemoteTimes == 0}
-	if o.BlindFrom != event.Unset { // SavedAt may be a reading of the caller's clock, and so be too early
+	t.corrected = e.ClockFault || e.Moved() && e.ReportedTime != t.given // an event that was then lifted has three times
+	if o.BlindFrom != event.Unset {                                      // SavedAt may be a reading of the caller's clock, and so be too early
 		t.saved = max(t.saved, j.spells.Walls.lastChecked())
 		t.unchecked = true
 	}

@@ -2,11 +2,13 @@ package journal
 
 import (
 	"bytes"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -112,5 +114,114 @@ func TestP9ATimeThatMayBeFromBeforeAPauseIsMarked(t *testing.T) {
 				t.Errorf("the event ships as %+v", events[0])
 			}
 		})
+	}
+}
+
+// An unchecked clock steps a little. A late time from before the step is corrected only if both clocks prove wrong.
+func TestP9ASmallStepOfAnUncheckedClockMovesNoTrueTime(t *testing.T) {
+	const step = 300 * time.Millisecond
+	for name, c := range map[string]struct{ first, second time.Duration }{
+		"both right":   {step, 0},
+		"both fast":    {time.Hour + step, time.Hour},
+		"right, wrong": {step, time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newTracked(t, 1)
+			a.reboot(-10 * time.Hour) // so that the first of the two clocks stamps nothing, and has no spell
+			a.now.Wall = a.truth.Add(c.first)
+			a.NoteAlive(a.now)
+			a.wait(time.Minute)
+			late, want := dated(about(event.Claim, "sb"), a.now.Wall), a.truth
+			if c.first == step {
+				want = late.Time
+			}
+			a.wait(time.Minute)
+			a.NoteAlive(a.now)
+			a.now.Wall = a.truth.Add(c.second)
+			a.save(late)
+			a.now.Wall = a.truth
+			a.must(a.settle())
+			if events, _ := a.shipped(0); billedAt(&events[0]) != want {
+				t.Errorf("the event ships as %+v, and should be billed at %v", events[0], want)
+			}
+		})
+	}
+}
+
+// After a small step back, a wake goes up to the hibernate that it may have followed. Only an uptime can show that it did.
+func TestP9ABareTimeThatIsKeptInOrderIsMarked(t *testing.T) {
+	for name, c := range map[string]struct{ unchecked, uptime bool }{
+		"checked": {}, "unchecked": {unchecked: true}, "with an uptime": {uptime: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newTracked(t, 1)
+			if c.unchecked {
+				a.reboot(0)
+			}
+			a.save(about(event.Claim, "sb"))
+			a.wait(time.Minute)
+			hibernated := a.now.Wall
+			a.save(about(event.Hibernate, "sb"))
+			a.now.Wall = a.now.Wall.Add(-300 * time.Millisecond)
+			wake := dated(about(event.Wake, "sb"), a.now.Wall)
+			if c.uptime {
+				wake = a.readNow(wake)
+			}
+			a.save(wake, dated(about(event.Claim, "other"), a.now.Wall))
+			a.must(a.settle())
+			events, _ := a.shipped(2)
+			if billedAt(&events[0]) != hibernated || events[0].Guessed == c.uptime || events[1].Guessed {
+				t.Errorf("the events ship as %+v", events)
+			}
+		})
+	}
+}
+
+// A boot ends before it has a spell, so nothing says how wrong its clock was.
+func TestP9ATimeFromABootThatNothingDatesIsMarked(t *testing.T) {
+	for _, enrols := range []bool{false, true} {
+		for _, wrong := range []time.Duration{-time.Hour, time.Hour} {
+			t.Run(fmt.Sprint("enrols ", enrols, ", off by ", wrong), func(t *testing.T) {
+				a := newAway(t, 1)
+				a.options.Dir = "/new"
+				a.reboot(wrong)
+				late := dated(about(event.Claim, "sb"), a.now.Wall)
+				if enrols {
+					a.must(a.Begin(7, 1, a.truth, a.now))
+				}
+				a.reboot(0)
+				if !enrols {
+					a.must(a.Begin(7, 1, a.truth, a.now))
+				}
+				a.must(a.settle())
+				a.must(a.RaiseLevel(level.Tracked))
+				a.must(a.Close())
+				a.reopen()
+				a.wait(2 * time.Minute)
+				a.save(dated(about(event.Claim, "ordinary"), a.truth.Add(-time.Minute)))
+				a.wait(2 * time.Hour)
+				a.save(late)
+				if events, _ := a.shipped(0); events[0].Guessed || !events[1].Guessed {
+					t.Errorf("the events ship as %+v", events)
+				}
+			})
+		}
+	}
+}
+
+// A retry's first try has left the cell's log, and a slow clock shows its time again. It looks like a new event.
+func TestP1APromptTimeThatMayBeARetryFromAnotherJournalIsMarked(t *testing.T) {
+	a := newTracked(t, 1)
+	a.wait(time.Hour)
+	recall, err := a.BeginRecall(HostLandings{Epochs: map[event.Epoch]event.Seq{a.State().Epoch + 1: 1}}, a.now)
+	a.must(err)
+	a.must(recall.Done())
+	a.now.Wall = a.truth.Add(-3 * time.Hour) // earlier than this journal's right clock has shown
+	a.must(a.settle())
+	a.save(withIDs("retry", []event.Event{dated(about(event.Renew, "sb"), a.now.Wall)})...)
+	a.wait(4 * time.Hour)
+	a.save(withIDs("new", []event.Event{dated(about(event.Renew, "sb"), a.now.Wall)})...)
+	if events, _ := a.shipped(0); !events[0].Guessed || events[1].Guessed {
+		t.Errorf("the events ship as %+v", events)
 	}
 }

@@ -343,7 +343,8 @@ func TestTheMarkKeepsThePresentBootWhenTheSpellsAreLost(t *testing.T) {
 	a.wait(10 * time.Second)
 	a.do(a.NextMark(a.now))
 	a.disk.Kill()
-	a.must(a.spells.files.remove())
+	a.must(a.disk.Remove(a.spells.files.path))
+	a.must(a.disk.Remove(a.spells.files.spare))
 	a.reopen()
 	if early, late := a.bootAt(before), a.bootAt(a.truth.Add(-5*time.Second)); early != "" || late != want {
 		t.Errorf("the times before and after the suspension have boots %q and %q, want none and %q", early, late, want)

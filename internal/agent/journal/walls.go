@@ -47,7 +47,7 @@ func (w *wall) continuedBy(next *wall, skew time.Duration) bool {
 type walls []wall
 
 // resume adds what the mark says: how long the last stretch went on, or the first, which is not saved by itself.
-func (ws *walls) resume(a basis, v vitals, bootID string) {
+func (ws *walls) resume(a basis, v vitals) {
 	if n := len(*ws); n > 0 && (*ws)[n-1].BootID == v.BootID {
 		last, offset := &(*ws)[n-1], clock.OffsetOf(v.Time, v.Boot)
 		if last.right() && v.Boot > last.To && last.Kept.Within(time.Second, offset) { // a slight drift is not saved
@@ -56,9 +56,9 @@ func (ws *walls) resume(a basis, v vitals, bootID string) {
 		last.To = max(last.To, v.Boot)
 	} else if n == 0 && a.Time != event.Unset && !a.Borrowed {
 		*ws = walls{{BootID: a.BootID, Offset: *cmp.Or(a.WrongWall, new(a.offset())), Kept: a.offset(), Seen: v.Opened, To: max(a.Boot, v.Boot)}}
-	} else if n == 0 && v.BootID == bootID && v.Boot > 0 {
+	} else if n == 0 && v.Boot > 0 {
 		offset := clock.OffsetOf(v.Time, v.Boot)
-		*ws = walls{{BootID: bootID, Offset: offset, Kept: offset, Unchecked: true, Seen: v.Opened, To: v.Boot}}
+		*ws = walls{{BootID: v.BootID, Offset: offset, Kept: offset, Unchecked: true, Seen: v.Opened, To: v.Boot}}
 	}
 }
 

@@ -179,6 +179,8 @@ var bugs = []bug{
 	{"boots: a late event gets the present one", "agent/journal/append.go", "j.spells.bootOf(d, at)", "j.spells.Boots.Present()"},
 	{"boots: an estimated shift marks no untracked event", "agent/journal/guesses.go", "e.Guessed = true", ""},
 	{"boots: an append marks no time that two clocks showed", "agent/journal/unsure.go", "placed.Guessed = true", ""},
+	{"boots: a small correction leaves no mark", "agent/journal/unsure.go", "return t.corrected && ", "return false && "},
+	{"boots: a clock from before enrolment counts as right", "agent/journal/spells.go", "if dated[w.BootID] {", "if true {"},
 	{"boots: a time is not judged again once its clock is checked", "agent/journal/read.go", "if suspect && ", "if false && suspect && "},
 	{"boots: a carried event loses its dimensions", "agent/journal/carry.go", "o := shifts.apply(r, e)", "o := shifts.apply(r, e)\ne.Dimensions = nil"},
 
@@ -225,6 +227,8 @@ var byHand = map[string]test{
 	"drops: woken leader believes the silence":                    {"store/intake", "TestP11ALeaderThatMayBeDeafDropsNobody"},
 	"drops: locally saved events need not land":                   {"store/intake", "TestP11AnEpochThatCarriesLocallySavedEventsIsDroppedOnlyOnceTheyHaveLanded"},
 	"boots: a time is not judged again once its clock is checked": {"agent/shipper", "TestP9ATimeIsMarkedOnceARivalClockProvesWrong"},
+	"boots: a small correction leaves no mark":                    {"agent/journal", "TestP9ABareTimeThatIsKeptInOrderIsMarked"},
+	"boots: a clock from before enrolment counts as right":        {"agent/journal", "TestP9ATimeFromABootThatNothingDatesIsMarked"},
 	"boots: an estimated shift marks no untracked event":          {"agent/shipper", "TestP9TwoCopiesDateALostBootsUntrackedEventsAlike"},
 	"grants: a hold does not keep its own":                        {"agent/journal", "TestP10AGrantOutlastsItsEventsAndItsHolds"},
 	"earlier epoch is not sent again":                             {"agent/shipper", "TestARecoveredCellGetsARetiredEpochAgain"},
