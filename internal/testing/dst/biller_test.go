@@ -187,7 +187,7 @@ func (b *billerRun) checkWindows() (histories map[string][]truth.Landed, until e
 // Under every fault, the event keeps that time as its first.
 func (b *billerRun) asLanded(f *fact, at place) truth.Landed {
 	e := f.event
-	if strings.HasPrefix(e.Sandbox, "story-") && at.billed() != e.Time && !f.host.badClock && !b.cellClockWrong {
+	if strings.HasPrefix(e.Sandbox, "story-") && at.billed() != e.Time && !f.host.badClock && !b.cellClockWrong && !b.check.keptInOrder(f, at) {
 		b.t.Errorf("P9: %v was dated %s, and is billed at %s", f, show(e.Time), show(at.billed()))
 	}
 	first := at.first

@@ -174,6 +174,40 @@ func (f *fact) backAtOwnTime(at place) bool {
 	return at.time == f.event.Time || atFloor
 }
 
+// keptInOrder reports whether an event is listed as guessed, and is billed with an earlier append of its sandbox, because
+// the wall clock stepped back and showed both times twice. A daemon that had read that clock would have sent the same events.
+func (c *checker) keptInOrder(f *fact, at place) bool {
+	follows := func(other *fact) bool {
+		return other.host == f.host && other.event.Sandbox == f.event.Sandbox && other.order < f.order && other.event.Time == at.billed()
+	}
+	if !at.guessed || at.billed() < f.event.Time || !slices.ContainsFunc(c.facts, follows) {
+		return false
+	}
+	last := map[string]*showing{}
+	for _, s := range f.host.showings {
+		if was := last[s.bootID]; was != nil {
+			step := was.wallError() - s.wallError()
+			if at.billed().Sub(f.event.Time) <= step && s.first <= f.event.Time && at.billed() <= was.last {
+				return true
+			}
+		}
+		last[s.bootID] = s
+	}
+	return false
+}
+
+// checkSmallMove fails a bare time that was true, and that a correction within the skew has moved with no mark.
+// The other checks allow such an error, since they cannot tell it from the difference between two right clocks.
+func (h *history) checkSmallMove(f *fact, at place) {
+	given := f.event.Time
+	bare := given != event.Unset && f.event.Hold == "" && f.event.Hints == nil
+	moved := at.billed().Sub(given).Abs()
+	wasTrue := f.dated.ahead == 0 && given.Sub(f.dated.happened).Abs() <= time.Second
+	if bare && wasTrue && f.stamp.canMark && !at.guessed && moved != 0 && moved <= maxSkew {
+		fail("P9", "%v lands as %+v. It was rightly dated %s, and is billed at %s with no mark", f, at, show(given), show(at.billed()))
+	}
+}
+
 // checkDated holds an event with a hold or a caller's time to when it really happened, unless the bill lists the event.
 func (h *history) checkDated(f *fact, at place) {
 	d, w := f.dated, h.check.world
@@ -181,6 +215,7 @@ func (h *history) checkDated(f *fact, at place) {
 		return
 	}
 	w.reached["hold or caller's time checked by true time"]++
+	h.checkSmallMove(f, at)
 	if h.fits(f, at, d.happened, d.stamp) {
 		return
 	}
