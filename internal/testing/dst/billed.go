@@ -166,6 +166,9 @@ func (h *host) giveWord() {
 	}
 	h.tell("%s: the cell is told that %v was billed through %d", h.name, id, through)
 	h.reached["word given"]++
+	if through > 0 {
+		h.check.billedThrough[id] = through
+	}
 	h.onLeader(func(r *replica) {
 		r.intake.TakeWord(cell.Word{Producer: id, Ticket: uint32(ticket), Through: through}, func(error) {}, r.clock())
 	})

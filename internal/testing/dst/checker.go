@@ -15,14 +15,15 @@ import (
 // checker knows what callers, readers and operators were told. What was committed is in a history.
 type checker struct {
 	*world
-	facts      []*fact
-	appends    int
-	identities map[string]*identity
-	lives      map[uint64]*history
-	current    *history
-	published  event.Time                   // the highest watermark that a reader has seen
-	declared   map[event.Producer]bool      // an operator has asked to declare it lost
-	manifests  map[event.Time]cell.Manifest // each sealed window, as first given
+	facts         []*fact
+	appends       int
+	identities    map[string]*identity
+	lives         map[uint64]*history
+	current       *history
+	published     event.Time                   // the highest watermark that a reader has seen
+	declared      map[event.Producer]bool      // an operator has asked to declare it lost
+	billedThrough map[event.Producer]event.Seq // as an operator has answered with --billed
+	manifests     map[event.Time]cell.Manifest // each sealed window, as first given
 }
 
 // identity is a host name, and which promises its faults have weakened.
@@ -64,7 +65,9 @@ type fact struct {
 	damaged                           bool // a flipped bit has made a copy of it unreadable
 	// The retries that were saved as new events. Any one try may land, and is held to its own place, time and order.
 	savedAgain []*fact
-	retryTime  *dating // the reading of the wall clock that its retries give
+	// How many of those were saved after every trace of the id had gone. Each may land too, if it is marked as guessed.
+	untraceable int
+	retryTime   *dating // the reading of the wall clock that its retries give
 	// The highest bound that its disk had sent, if a flipped bit may have made the journal forget that.
 	// The event could land no earlier.
 	promised event.Time
@@ -86,7 +89,7 @@ func show(t event.Time) string { return fmt.Sprintf("%.6f", float64(t-beginning)
 func newChecker(w *world) *checker {
 	return &checker{
 		world: w, identities: map[string]*identity{}, lives: map[uint64]*history{},
-		declared: map[event.Producer]bool{}, manifests: map[event.Time]cell.Manifest{},
+		declared: map[event.Producer]bool{}, manifests: map[event.Time]cell.Manifest{}, billedThrough: map[event.Producer]event.Seq{},
 	}
 }
 

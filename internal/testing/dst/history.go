@@ -201,7 +201,7 @@ func (h *history) land(index uint64, e *wire.Entry, rows []row) {
 	for _, r := range rows {
 		f, p := r.fact, h.member(r.Host, uint32(r.Epoch))
 		switch first, again := h.landed[f]; {
-		case again:
+		case again && (f.untraceable == 0 || !r.guessed):
 			fail("P1", "%v lands as %v seq %d, and has landed as %v seq %d", f, r.Producer, r.seq, first.Producer, first.seq)
 		case f.order == 0 || f.host.name != r.Host:
 			fail("P1", "%v lands, though %s never took it", f, r.Host)
@@ -211,6 +211,10 @@ func (h *history) land(index uint64, e *wire.Entry, rows []row) {
 			fail("P5", "%v lands at %s, after the watermark was %s", f, show(r.time), show(h.watermark))
 		case r.time > h.check.trueTime().Add(3*maxSkew) && r.time > h.check.trueTime().Add(3*maxSkew+h.check.cellLeeway().late):
 			fail("P5", "%v lands in the future, at %s", f, show(r.time))
+		}
+		if h.has(f) {
+			f.untraceable--
+			h.check.reached["repeat that is listed"]++
 		}
 		h.checkFinal(f, r.place)
 		h.checkBilledOnce(f, r.place)
@@ -278,6 +282,11 @@ func (h *history) notice(index uint64, n *wire.Notice) {
 		}
 		if n.Branch != nil {
 			h.check.reached["fork recovered"]++
+			// A journal leaves out the events that an operator has called billed, by branching just after them.
+			parent := event.Producer{Host: n.Host, Epoch: event.Epoch(n.Branch.Epoch)}
+			if through, told := h.check.billedThrough[parent]; told && through == event.Seq(n.Branch.Seq) {
+				h.check.identities[n.Host].irregular = true
+			}
 			if !h.check.identities[n.Host].irregular {
 				fail("P2", "%v branches, though its journal was never copied, damaged or declared lost", id)
 			}

@@ -125,6 +125,11 @@ func (h *host) retryDated(f *fact, happened event.Time) {
 		h.reached["retry saved again after damage"]++
 		return
 	}
+	if err == nil && !saved[0].Duplicate && h.hasExpired(f) && !slices.Contains(h.saved, f) && h.hasShownAgain(happened) && h.lostID(f) {
+		h.noteSavedAgain(f, happened, saved[0])
+		f.untraceable++
+		return
+	}
 	if cell.CodeOf(err) == cell.IDConflict || err == nil && !saved[0].Duplicate {
 		fail("P1", "a retry of %v with its true time got %+v and %v on %s", f, saved[0], err, h.name)
 	}
@@ -134,6 +139,11 @@ func (h *host) retryDated(f *fact, happened event.Time) {
 // mustTakeForNew reports whether a retry is just like a fresh event: this disk has lost its id, and the wall clock
 // has shown its time again since the journal was opened. It must still land only once.
 func (h *host) mustTakeForNew(f *fact, happened event.Time) bool {
+	return f.damaged && h.hasShownAgain(happened) && h.lostID(f)
+}
+
+// hasShownAgain reports whether the wall clock has shown a time since the journal was opened.
+func (h *host) hasShownAgain(t event.Time) bool {
 	now := h.clock()
-	return f.damaged && now.Wall.Add(h.openedAt-now.Boot) <= happened && happened <= now.Wall.Add(maxSkew) && h.lostID(f)
+	return now.Wall.Add(h.openedAt-now.Boot) <= t && t <= now.Wall.Add(maxSkew)
 }
