@@ -37,7 +37,7 @@ func TestAHostThatLosesAFullTableOfGrantsShipsForOtherTenants(t *testing.T) {
 	w.run(10 * time.Second)
 	w.wantAllLanded()
 	w.wantCurrentWatermark()
-	if grants := w.store.ledger().Producer(producer(1)).Grants; grants.HasAll() || len(grants.Tenants) > 0 {
-		t.Fatalf("the idle host keeps %d grants, and the one for all tenants: %v", len(grants.Tenants), grants.HasAll())
+	if grants := w.store.ledger().Producer(producer(1)).Grants; grants.HasAll() || grants.Len() > 0 {
+		t.Fatalf("the idle host keeps %d grants, and the one for all tenants: %v", grants.Len(), grants.HasAll())
 	}
 }

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -133,7 +134,7 @@ func TestP10AChangeFromAnEarlierConnectionDoesNotUndoAWelcome(t *testing.T) {
 		fresh := r.connect(old.again())
 		old.up(&wire.Up{Grants: late})
 		old.wantRefusal(wire.RefusalKind_REFUSAL_RESYNC)
-		if has := r.follower.applied.Producer(old.id).Grants.Tenants; len(has) != 1 || len(fresh.welcome.Grants.Grants) != 1 {
+		if has := slices.Collect(r.follower.applied.Producer(old.id).Grants.Tenants()); len(has) != 1 || len(fresh.welcome.Grants.Grants) != 1 {
 			t.Errorf("the welcome listed %v, and after %v the ledger has %v", fresh.welcome.Grants, late, has)
 		}
 	}

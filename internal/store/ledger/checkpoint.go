@@ -42,8 +42,9 @@ func (s *Snapshot) Checkpoint() []byte {
 func (s *Snapshot) encode(version byte, withDeparted bool) []byte {
 	data := appendMessage([]byte{version}, s.rest)
 	one := &wire.LedgerState{Producers: make([]*wire.LedgerProducer, 1)}
+	var room grantMessages
 	for p := range s.Producers(event.Producer{}, withDeparted) {
-		one.Producers[0] = p.stored()
+		one.Producers[0] = p.storedIn(&room)
 		data = appendMessage(data, one)
 	}
 	return data

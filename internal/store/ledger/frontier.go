@@ -106,7 +106,7 @@ func (l *Ledger) HoldingsLater(window time.Duration) func() map[string]event.Tim
 	return func() map[string]event.Time {
 		held := map[string]event.Time{}
 		for _, p := range behind {
-			for _, g := range p.Grants.Tenants {
+			for g := range p.Grants.Tenants() {
 				at := max(watermark, max(p.Bound, g.Start).Window(window))
 				if known, ok := held[g.Tenant]; at < frontier && (!ok || at < known) {
 					held[g.Tenant] = at

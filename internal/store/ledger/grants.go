@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -23,8 +22,7 @@ type Grant struct {
 // Grants is what a producer has been granted. The zero value is the grant for all tenants, with which
 // every epoch begins.
 type Grants struct {
-	// Tenants is in order of name. It is replaced and never changed, so copies of the row share it.
-	Tenants []Grant
+	tenants grantList
 	allFrom event.Time // never if the producer lacks the grant for all tenants
 }
 
@@ -34,16 +32,18 @@ func (g Grants) HasAll() bool { return g.allFrom != never }
 // AllFrom is the start of the grant for all tenants, or MaxTime.
 func (g Grants) AllFrom() event.Time { return g.allFrom }
 
+// Tenants yields the grants for particular tenants, in order of name.
+func (g Grants) Tenants() iter.Seq[Grant] { return g.tenants.all() }
+
+// Len counts the grants for particular tenants.
+func (g Grants) Len() int { return len(g.tenants.items) }
+
 // From is the start of the tenant's own grant, or MaxTime.
 func (g Grants) From(tenant string) event.Time {
-	if at, found := g.search(tenant); found {
-		return g.Tenants[at].Start
+	if at, found := g.tenants.search(tenant); found {
+		return g.tenants.at(at).Start
 	}
 	return never
-}
-
-func (g Grants) search(tenant string) (int, bool) {
-	return slices.BinarySearchFunc(g.Tenants, tenant, func(g Grant, name string) int { return strings.Compare(g.Tenant, name) })
 }
 
 // with returns the grants after a change. One that is already held keeps its start.
@@ -55,67 +55,82 @@ func (g Grants) with(c *wire.GrantChange, start event.Time) Grants {
 	if released[wire.AllTenants] {
 		g.allFrom = never
 	}
-	tenants := make([]Grant, 0, len(g.Tenants)+len(c.Asks))
-	rest := g.Tenants
-	keepNext := func() {
-		if !released[rest[0].Tenant] {
-			tenants = append(tenants, rest[0])
-		}
-		rest = rest[1:]
+	nameBytes := len(g.tenants.names)
+	for _, tenant := range c.Asks {
+		nameBytes += len(tenant)
 	}
-	for _, tenant := range slices.Sorted(slices.Values(c.Asks)) {
-		for len(rest) > 0 && rest[0].Tenant <= tenant {
-			keepNext()
-		}
-		switch {
-		case tenant == wire.AllTenants:
+	merged, asks := newGrantLister(g.Len()+len(c.Asks), nameBytes), slices.Sorted(slices.Values(c.Asks))
+	takeAsk := func() {
+		if asks[0] == wire.AllTenants {
 			g.allFrom = min(g.allFrom, start)
-		case len(tenants) == 0 || tenants[len(tenants)-1].Tenant != tenant:
-			tenants = append(tenants, Grant{tenant, start})
+		} else {
+			merged.add(Grant{asks[0], start})
+		}
+		asks = asks[1:]
+	}
+	for held := range g.Tenants() {
+		for len(asks) > 0 && asks[0] < held.Tenant {
+			takeAsk()
+		}
+		if !released[held.Tenant] {
+			merged.add(held)
 		}
 	}
-	for len(rest) > 0 {
-		keepNext()
+	for len(asks) > 0 {
+		takeAsk()
 	}
-	g.Tenants = tenants
+	g.tenants = merged.list()
 	return g
 }
 
-func (g Grants) bytes() (n int) {
-	for _, grant := range g.Tenants {
-		n += wire.GrantBytes(grant.Tenant)
-	}
-	return n
-}
+func (g Grants) bytes() int { return g.Len()*wire.GrantBytes("") + len(g.tenants.names) }
 
 // Wire returns nil for the zero value.
-func (g Grants) Wire() *wire.Grants {
-	if g.allFrom == event.Unset && len(g.Tenants) == 0 {
+func (g Grants) Wire() *wire.Grants { return g.wireIn(new(grantMessages)) }
+
+// grantMessages is the memory of a wire.Grants.
+type grantMessages struct {
+	grants []wire.Grant
+	list   wire.Grants
+}
+
+// wireIn is Wire, with a result that lasts until room is used again.
+func (g Grants) wireIn(room *grantMessages) *wire.Grants {
+	if g.allFrom == event.Unset && g.Len() == 0 {
 		return nil
 	}
-	w := new(wire.Grants)
+	if len(room.grants) <= g.Len() {
+		room.grants = make([]wire.Grant, g.Len()+1)
+	}
+	list := slices.Grow(room.list.Grants[:0], g.Len()+1)
+	add := func(grant Grant) {
+		w := &room.grants[len(list)]
+		w.Tenant, w.Start = grant.Tenant, int64(grant.Start)
+		list = append(list, w)
+	}
 	if g.HasAll() {
-		w.Grants = append(w.Grants, &wire.Grant{Tenant: wire.AllTenants, Start: int64(g.allFrom)})
+		add(Grant{wire.AllTenants, g.allFrom})
 	}
-	for _, grant := range g.Tenants {
-		w.Grants = append(w.Grants, &wire.Grant{Tenant: grant.Tenant, Start: int64(grant.Start)})
+	for grant := range g.Tenants() {
+		add(grant)
 	}
-	return w
+	room.list.Grants = list
+	return &room.list
 }
 
 func grantsOf(w *wire.Grants) Grants {
 	if w == nil {
 		return Grants{}
 	}
-	g := Grants{allFrom: never}
+	allFrom, tenants := never, newGrantLister(len(w.Grants), 0)
 	for _, grant := range w.Grants {
 		if grant.Tenant == wire.AllTenants {
-			g.allFrom = event.Time(grant.Start)
+			allFrom = event.Time(grant.Start)
 		} else {
-			g.Tenants = append(g.Tenants, Grant{grant.Tenant, event.Time(grant.Start)})
+			tenants.add(Grant{grant.Tenant, event.Time(grant.Start)})
 		}
 	}
-	return g
+	return Grants{tenants.list(), allFrom}
 }
 
 // GrantStart is the start of a grant that is asked for now.
@@ -140,7 +155,7 @@ func (l *Ledger) ChangeGrants(c *wire.GrantChange, window time.Duration) error {
 // Holding yields, in order, the tenants whose own grants let p land events before end.
 func (p *Producer) Holding(end event.Time) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for _, g := range p.Grants.Tenants {
+		for g := range p.Grants.Tenants() {
 			if max(g.Start, p.Bound) < end && !yield(g.Tenant) {
 				return
 			}

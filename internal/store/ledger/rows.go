@@ -14,9 +14,12 @@ import (
 
 // This file converts a producer to and from its stored forms.
 
-func (p *Producer) stored() *wire.LedgerProducer {
+func (p *Producer) stored() *wire.LedgerProducer { return p.storedIn(new(grantMessages)) }
+
+// storedIn is stored, with a result that lasts until room is used again.
+func (p *Producer) storedIn(room *grantMessages) *wire.LedgerProducer {
 	return &wire.LedgerProducer{
-		Enrolled: p.Enrolled, Standing: p.Standing(0), Naming: p.wire(), Grants: p.Grants.Wire(), RunEnds: p.runEnds,
+		Enrolled: p.Enrolled, Standing: p.Standing(0), Naming: p.wire(), Grants: p.Grants.wireIn(room), RunEnds: p.runEnds,
 		Inherited: int64(p.inherited),
 	}
 }

@@ -298,7 +298,7 @@ func (w *world) lackOfReleases() string {
 		if p == nil {
 			return h.name + " has not enrolled"
 		}
-		if len(p.Grants.Tenants) > 0 || p.Grants.HasAll() == h.grants || h.journal.GrantTable().Len() > 0 {
+		if p.Grants.Len() > 0 || p.Grants.HasAll() == h.grants || h.journal.GrantTable().Len() > 0 {
 			return fmt.Sprintf("%s has been quiet, and is left with %+v, and with %+v in the store", h.name, h.journal.Grants(), p.Grants)
 		}
 	}
