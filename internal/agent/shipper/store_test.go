@@ -161,6 +161,7 @@ func (s *testStore) commit() {
 	for {
 		pipeline := consensus.Pipeline{NextIndex: s.index + 1, CellClock: s.now(), Clocks: new(celltime.Keeper), Space: math.MaxInt64}
 		data, _ := s.core.Propose(pipeline, s.clock())
+		data = slices.Clone(data)
 		if data == nil {
 			return
 		}

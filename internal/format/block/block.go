@@ -127,7 +127,7 @@ func HasIDs(data []byte) bool { return !bytes.HasSuffix(data, []byte(NoIDs)) }
 // BeforeIDs returns the start of a block, which with NoIDs after it is the block without its ids.
 // It returns nil if the block is malformed. scratch is overwritten.
 func BeforeIDs(data []byte, scratch *event.Columns) []byte {
-	found, err := decodeParts(data, scratch, leftOut, MaxBytes)
+	found, err := decodeParts(data, scratch, leftOut, MaxBytes, nil)
 	if err != nil {
 		return nil
 	}
@@ -144,7 +144,7 @@ const (
 )
 
 func decode(data []byte, c *event.Columns, ids idMode) error {
-	_, err := decodeParts(data, c, ids, MaxBytes)
+	_, err := decodeParts(data, c, ids, MaxBytes, nil)
 	return err
 }
 
@@ -155,7 +155,8 @@ type sizes struct {
 }
 
 // decodeParts refuses a block if any of its streams has over mostBytes when decompressed.
-func decodeParts(data []byte, c *event.Columns, ids idMode, mostBytes int) (found sizes, err error) {
+// Unless text is nil, the shapes' strings point into it.
+func decodeParts(data []byte, c *event.Columns, ids idMode, mostBytes int, text *[]byte) (found sizes, err error) {
 	c.Reset()
 	if len(data) == 0 || len(data) > MaxBytes {
 		return sizes{}, ErrMalformed
@@ -167,7 +168,7 @@ func decodeParts(data []byte, c *event.Columns, ids idMode, mostBytes int) (foun
 	defer readers.Put(r)
 	r.begin(data, mostBytes)
 	if n := r.UpTo(event.MaxColumnEvents); n > 0 {
-		r.shapes(c, ids == leftOut)
+		r.shapes(c, ids == leftOut, text)
 		found.text = r.textBytes
 		r.keys(c, n)
 		r.times(c, n)

@@ -1,10 +1,12 @@
 package block
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
@@ -130,12 +132,13 @@ func (w *writer) level2Fields(s *event.Shape) {
 	}
 }
 
-// readText returns the strings, which share one allocation.
-func (r *reader) readText() []string {
+// readText returns the strings, which point into room, or share one allocation if room is nil.
+func (r *reader) readText(room *[]byte) []string {
 	const short = 16
 	packed := varint.NewReader(r.sized(&r.plane))
 	r.textBytes = packed.Len()
-	text, ends := r.text[:0], r.ends[:0]
+	scratch := cmp.Or(room, &r.text)
+	text, ends := (*scratch)[:0], r.ends[:0]
 	for packed.Len() > 0 && r.Check(len(ends) < maxShapeBytes/16) {
 		s := packed.Take(packed.Limit(packed.Uint(), event.MaxBytes+1))
 		if end := len(text); len(s) < short && cap(s) >= short && cap(text)-end >= short {
@@ -146,8 +149,11 @@ func (r *reader) readText() []string {
 		}
 		ends = append(ends, len(text))
 	}
-	r.text, r.ends = text, ends
-	all, start, strings := string(text), 0, resize(&r.strings, len(ends))
+	*scratch, r.ends = text, ends
+	if room == nil {
+		text = slices.Clone(text)
+	}
+	all, start, strings := unsafe.String(unsafe.SliceData(text), len(text)), 0, resize(&r.strings, len(ends))
 	r.Check(!packed.Bad() && utf8.ValidString(all))
 	for i, end := range ends {
 		r.Check(end == len(all) || utf8.RuneStart(all[end]))
@@ -175,10 +181,10 @@ func (f *fieldReader) string(number uint64) string {
 	return f.strings[number-1]
 }
 
-func (r *reader) shapes(c *event.Columns, bare bool) {
+func (r *reader) shapes(c *event.Columns, bare bool, text *[]byte) {
 	n := r.UpTo(event.MaxColumnEvents)
 	f := fieldReader{Reader: varint.NewReader(r.sized(&r.fields))}
-	f.strings = r.readText()
+	f.strings = r.readText(text)
 	c.Shapes = slices.Grow(c.Shapes, min(n, f.Len()))
 	mostGiven := builtInSizes
 	if r.level2 {

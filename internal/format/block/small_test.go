@@ -14,7 +14,7 @@ import (
 func TestViewSmallFindsTheSameWeightAsWeight(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		data := block.Append(nil, eventtest.Columns(eventtest.Batch(1, 20).Draw(t, "events")))
-		if got, err := block.ViewSmall(data, new(event.Columns), block.MaxBytes); err != nil || got != block.Weight(data) {
+		if got, err := block.ViewSmall(data, new(block.Glimpse), block.MaxBytes); err != nil || got != block.Weight(data) {
 			t.Fatalf("got the weight %d, want %d: %v", got, block.Weight(data), err)
 		}
 	})
@@ -23,7 +23,7 @@ func TestViewSmallFindsTheSameWeightAsWeight(t *testing.T) {
 func TestViewSmallRefusesAFewBytesThatDecompressToMany(t *testing.T) {
 	long := event.Event{Type: event.Renew, Tenant: "t", Sandbox: strings.Repeat("ab", 20_000), Time: 1}
 	data := block.Append(nil, eventtest.Columns([]event.Event{long}))
-	if _, err := block.ViewSmall(data, new(event.Columns), 10*len(data)); err == nil {
+	if _, err := block.ViewSmall(data, new(block.Glimpse), 10*len(data)); err == nil {
 		t.Fatalf("a block of %d bytes was decoded", len(data))
 	}
 }

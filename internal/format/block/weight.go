@@ -32,10 +32,16 @@ func Weight(data []byte) int {
 	return weight + weighEvents(n, amounts, moves, r.UpTo(MaxBytes))
 }
 
+// Glimpse is a block's events, for a caller that keeps nothing of them. Even their strings are overwritten when the Glimpse is used again.
+type Glimpse struct {
+	event.Columns
+	text []byte
+}
+
 // ViewSmall is View, and also returns the block's Weight. It fails if any of the block's streams has over
 // mostBytes when decompressed. So it takes at most about 100 times that much memory, and the caller need not weigh the block first.
-func ViewSmall(data []byte, c *event.Columns, mostBytes int) (weight int, err error) {
-	found, err := decodeParts(data, c, borrowed, mostBytes)
+func ViewSmall(data []byte, c *Glimpse, mostBytes int) (weight int, err error) {
+	found, err := decodeParts(data, &c.Columns, borrowed, mostBytes, &c.text)
 	weight = shapeWeight*len(c.Shapes) + valueWeight*len(c.SizePool) + meterWeight*len(c.MeterPool) + labelWeight*len(c.LabelPool) + textGrowth*found.text
 	return weight + weighEvents(c.Len(), len(c.Amounts), len(c.Moves), len(c.IDs.Packed)), err
 }

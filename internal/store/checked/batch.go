@@ -8,15 +8,16 @@
 package checked
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
@@ -38,8 +39,8 @@ type Batch struct {
 	// QueuedAt is the boot time at which the leader queued the batch.
 	QueuedAt time.Duration
 
-	// tenants has the time of each tenant's earliest event. It is set only if ByGrant is.
-	tenants map[string]event.Time
+	// tenants is the result of earliestByTenant. It is set only if ByGrant is.
+	tenants []byte
 }
 
 // Size is about the memory that b takes, and is at least what b adds to an entry.
@@ -96,19 +97,21 @@ func (b *Batch) Narrow(skip, count int) error {
 	return nil
 }
 
-// earliestByTenant gives the time of each tenant's earliest event.
-func earliestByTenant(c *event.Columns) map[string]event.Time {
-	byShape := slices.Repeat([]event.Time{event.MaxTime}, len(c.Shapes))
+// earliestByTenant encodes the tenant of each of the block's shapes, and the time of that shape's earliest event.
+// Few batches are behind the frontier, so the result is seldom read, and a map would mostly be garbage.
+func (s *scratch) earliestByTenant() []byte {
+	c := &s.view.Columns
+	s.earliest, s.tenants = s.earliest[:0], s.tenants[:0]
+	for range c.Shapes {
+		s.earliest = append(s.earliest, event.MaxTime)
+	}
 	for i, ref := range c.Refs {
-		byShape[ref] = min(byShape[ref], c.Times[i])
+		s.earliest[ref] = min(s.earliest[ref], c.Times[i])
 	}
-	earliest := map[string]event.Time{}
-	for i, t := range byShape {
-		if known, ok := earliest[c.Shapes[i].Tenant]; !ok || t < known {
-			earliest[strings.Clone(c.Shapes[i].Tenant)] = t // or a waiting batch would keep all of its text
-		}
+	for i, t := range s.earliest {
+		s.tenants = binary.AppendUvarint(varint.AppendSized(s.tenants, c.Shapes[i].Tenant), uint64(t))
 	}
-	return earliest
+	return slices.Clone(s.tenants)
 }
 
 // Granted refuses a batch of p if an event is behind the frontier and p has no grant for the event's tenant. That tenant's window may be final.
@@ -117,8 +120,9 @@ func (b *Batch) Granted(l *ledger.Ledger, p *ledger.Producer) error {
 		return nil
 	}
 	covered := b.tenants != nil
-	for tenant, earliest := range b.tenants {
-		covered = covered && earliest >= l.FloorFor(p, tenant)
+	for r := varint.NewReader(b.tenants); covered && r.Len() > 0; {
+		tenant := r.Take(int(r.Uint()))
+		covered = event.Time(r.Uint()) >= l.FloorFor(p, string(tenant))
 	}
 	if !covered {
 		return fmt.Errorf("the batch at seq %d has an event behind the frontier for which %v has no grant", b.FirstSeq, p.Producer)

@@ -78,8 +78,10 @@ func (l Limits) forParts(b *Batch) (events int, span time.Duration) {
 }
 
 type scratch struct {
-	columns event.Columns
-	prints  []event.Fingerprint
+	view     block.Glimpse
+	earliest []event.Time
+	tenants  []byte
+	prints   []event.Fingerprint
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -113,28 +115,28 @@ func (c Checker) check(b *Batch, mostStreamBytes int) (err error) {
 	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	if b.Weight, err = block.ViewSmall(b.Block, &s.columns, mostStreamBytes); err != nil {
+	if b.Weight, err = block.ViewSmall(b.Block, &s.view, mostStreamBytes); err != nil {
 		return err
 	}
-	if s.columns.Len() != int(b.Count) {
-		return fmt.Errorf("it claims %d events and has %d", b.Count, s.columns.Len())
+	if s.view.Len() != int(b.Count) {
+		return fmt.Errorf("it claims %d events and has %d", b.Count, s.view.Len())
 	}
 	first := event.Seq(b.FirstSeq)
 	if _, err := clue.Parse(b.Clues, first, int(b.Count)); err != nil {
 		return err
 	}
-	s.prints = s.columns.Fingerprints(s.prints[:0])
+	s.prints = s.view.Fingerprints(s.prints[:0])
 	if event.Sum(b.SumBefore).After(first, s.prints) != event.Sum(b.Sum) {
 		return errors.New("its events do not match its checksum")
 	}
 	if len(b.CopiedTo) > 0 {
 		b.Digest = fanout.Of(b.Block).Digest
 	}
-	b.Earliest = slices.Min(s.columns.Times)
+	b.Earliest = slices.Min(s.view.Times)
 	if b.ByGrant {
-		b.tenants = earliestByTenant(&s.columns)
+		b.tenants = s.earliestByTenant()
 	}
-	for start, tally := range s.columns.Tallies(c.key, first, c.window) {
+	for start, tally := range s.view.Tallies(c.key, first, c.window) {
 		b.Windows = ledger.Merge(b.Windows, ledger.Window{Start: start, Tally: tally})
 	}
 	return nil

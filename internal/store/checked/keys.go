@@ -26,10 +26,10 @@ func (b *Batch) Keys() (keys []Key) {
 	s, first := scratches.Get().(*scratch), event.Seq(b.FirstSeq)
 	defer scratches.Put(s)
 	clues, err := clue.Parse(b.Clues, first, int(b.Count))
-	if err := errors.Join(err, block.View(b.Block, &s.columns)); err != nil {
+	if err := errors.Join(err, block.View(b.Block, &s.view.Columns)); err != nil {
 		panic("checked: the batch has not been checked: " + err.Error())
 	}
-	for i, e := range s.columns.All() {
+	for i, e := range s.view.All() {
 		k := Key{Seq: first + event.Seq(i)}
 		k.Hash = xxh3.HashStringSeed(e.Sandbox, uint64(e.FirstTime())<<3|uint64(e.Type))
 		keys = append(keys, k)

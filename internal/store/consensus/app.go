@@ -30,6 +30,7 @@ type App interface {
 	// Propose is polled between Lead and Follow, after each batch of input and each Tick, until it
 	// returns no data. Data gets the index p.NextIndex, or else Follow comes. soon asks for
 	// another poll within a few milliseconds. There are no polls during a hand-over.
+	// The App may reuse the data's memory at the next poll.
 	Propose(p Pipeline, now clock.Now) (data []byte, soon bool)
 	// Proves returns an index that had been committed when an entry was proposed, or zero.
 	Proves(index uint64, data []byte) uint64

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -119,13 +120,19 @@ func (c *Core) propose() {
 		if err := c.raft.Propose(data); err != nil {
 			panic("consensus: a leader's proposal was dropped: " + err.Error())
 		}
-		c.proposed = append(c.proposed, proposal{c.last.Index + 1, data, c.now.Boot})
+		index := c.last.Index + 1
+		c.proposed = append(c.proposed, proposal{index, data, c.now.Boot})
 		c.proposedBytes += int64(len(data))
-		// Raft makes a copy. Keeping ours too would double the memory of the newest entries.
-		if c.drain(); len(c.proposed) > 0 && len(c.queued.entries) > 0 {
-			if p, e := &c.proposed[len(c.proposed)-1], c.queued.entries[len(c.queued.entries)-1]; e.GetIndex() == p.index {
-				p.data = e.Data
-			}
+		if c.drain(); len(c.proposed) > 0 {
+			c.proposed[len(c.proposed)-1].data = c.copyOfProposed(index, data)
 		}
 	}
+}
+
+// copyOfProposed returns a lasting copy of the data that has just been proposed. Raft has made one, which is usually still queued.
+func (c *Core) copyOfProposed(index uint64, data []byte) []byte {
+	if n := len(c.queued.entries); n > 0 && c.queued.entries[n-1].GetIndex() == index {
+		return c.queued.entries[n-1].Data
+	}
+	return slices.Clone(data)
 }

@@ -28,6 +28,8 @@ const (
 
 // Series is what a leader carries from each entry of its term to the next. The zero Series is ready for a new term.
 type Series struct {
+	// encoded is the last result of Finish.
+	encoded []byte
 	// afterNaming counts the entries since the last that had a naming, up to mostAfterNaming.
 	afterNaming uint32
 	// built counts the finished entries.
@@ -37,6 +39,7 @@ type Series struct {
 }
 
 // Finish closes a draft, whose clock and frontier must have been set, and returns the encoded entry.
+// The next call overwrites the result.
 func (s *Series) Finish(d *Draft) []byte {
 	for _, w := range d.added {
 		d.Entry.Added = append(d.Entry.Added, w.Wire())
@@ -48,8 +51,9 @@ func (s *Series) Finish(d *Draft) []byte {
 	s.addRecaps(d)
 	Must(d.Head.Close(d.Index, d.Entry, d.Cell.Window))
 	d.Entry.VersionDrops()
-	data, err := proto.Marshal(d.Entry)
+	data, err := proto.MarshalOptions{}.MarshalAppend(s.encoded[:0], d.Entry)
 	Must(err)
+	s.encoded = data
 	return data
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,6 +106,7 @@ func (r *rig) poll() bool {
 		p.InFlightBytes += int64(len(f.data))
 	}
 	data, _ := r.leader.Propose(p, r.now)
+	data = slices.Clone(data)
 	if data != nil {
 		r.flying = append(r.flying, proposal{data, r.now.Boot + r.commitDelay})
 	}

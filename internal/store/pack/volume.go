@@ -58,8 +58,9 @@ func (b *binder) add(s seglog.Segment) error {
 	if b.unread == s.First {
 		b.segments, b.bytes = append(b.segments, s), b.bytes+s.Bytes
 	}
+	buf := make([]byte, 4*chunkBytes)
 	for b.unread <= s.Last {
-		entries, err := b.log.Read(b.unread, s.Last+1, chunkBytes)
+		entries, err := b.log.ReadInto(buf, b.unread, s.Last+1, chunkBytes)
 		if err != nil {
 			return err
 		}

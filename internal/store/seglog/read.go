@@ -21,7 +21,16 @@ type Sieve func(u Unpacked, i int) (kind uint8, data []byte, err error)
 
 // Sift is Read, with the entries of packed segments taken through a sieve.
 func (l *Log) Sift(lo, hi uint64, maxBytes int, sieve Sieve) ([]Entry, error) {
-	r := reading{next: lo, hi: hi, room: maxBytes, sieve: sieve}
+	return l.read(reading{next: lo, hi: hi, room: maxBytes, sieve: sieve})
+}
+
+// ReadInto is Read, except that the entries' data may be in buf.
+func (l *Log) ReadInto(buf []byte, lo, hi uint64, maxBytes int) ([]Entry, error) {
+	return l.read(reading{next: lo, hi: hi, room: maxBytes, spare: buf})
+}
+
+func (l *Log) read(r reading) ([]Entry, error) {
+	lo := r.next
 	for r.next < r.hi {
 		s, end, err := l.locate(r.next)
 		if err == nil && s.form == formPacked {
@@ -50,6 +59,7 @@ type reading struct {
 	room     int
 	sieve    Sieve
 	entries  []Entry
+	spare    []byte // memory for the first scanner
 }
 
 // fits reports whether the next entry may have this much data, and ends the Read if not.
@@ -125,6 +135,7 @@ func (l *Log) readRecords(s *segment, end uint64, r *reading) error {
 	if err != nil {
 		return err
 	}
+	c.spare, r.spare = r.spare, nil
 	for ; r.next < min(end, r.hi); r.next++ {
 		h, ok := c.header()
 		if !ok || h.index != r.next {
