@@ -19,14 +19,16 @@ type Net struct {
 	impaired atomic.Bool
 
 	mu      sync.Mutex
-	changed sync.Cond // broadcast at every change of the Net or of one of its connections
+	changed sync.Cond // wakes the dials that wait
+	// waiting counts each connection's waiters. A connection wakes only its own, since a replica has thousands that wait in a cut.
+	waiting map[*conn]int
 	cut     bool
 	delay   time.Duration
 }
 
 // NewNet returns a healthy network.
 func NewNet() *Net {
-	n := &Net{}
+	n := &Net{waiting: map[*conn]int{}}
 	n.changed.L = &n.mu
 	return n
 }
@@ -36,6 +38,9 @@ func (n *Net) Set(cut bool, delay time.Duration) {
 	n.update(func() {
 		n.cut, n.delay = cut, delay
 		n.impaired.Store(cut || delay > 0)
+		for c := range n.waiting {
+			c.changed.Broadcast()
+		}
 	})
 }
 
@@ -60,7 +65,7 @@ func (n *Net) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: raw, net: n}, nil
+	return n.newConn(raw), nil
 }
 
 // Wrap puts the connections that l accepts on n.
@@ -76,7 +81,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: raw, net: l.net}, nil
+	return l.net.newConn(raw), nil
 }
 
 type packet struct {
@@ -95,6 +100,29 @@ type conn struct {
 	queued          int
 	readBy, writeBy time.Time
 	closed          bool
+	changed         sync.Cond // broadcast at every change of the connection or its Net
+}
+
+func (n *Net) newConn(raw net.Conn) *conn {
+	return &conn{Conn: raw, net: n, changed: sync.Cond{L: &n.mu}}
+}
+
+func (c *conn) update(change func()) {
+	c.net.mu.Lock()
+	defer c.net.mu.Unlock()
+	change()
+	c.changed.Broadcast()
+}
+
+func (c *conn) wake() { c.update(func() {}) }
+
+// wait waits, with net.mu held, for a change.
+func (c *conn) wait() {
+	c.net.waiting[c]++
+	c.changed.Wait()
+	if c.net.waiting[c]--; c.net.waiting[c] == 0 {
+		delete(c.net.waiting, c)
+	}
 }
 
 // await waits, with net.mu held, until ready, the deadline or Close.
@@ -106,12 +134,12 @@ func (c *conn) await(deadline *time.Time, ready func() bool) error {
 		case ready():
 			return nil
 		case deadline.IsZero():
-			c.net.changed.Wait()
+			c.wait()
 		case time.Until(*deadline) <= 0:
 			return os.ErrDeadlineExceeded
 		default:
-			timer := time.AfterFunc(time.Until(*deadline), c.net.wake)
-			c.net.changed.Wait()
+			timer := time.AfterFunc(time.Until(*deadline), c.wake)
+			c.wait()
 			timer.Stop()
 		}
 	}
@@ -161,7 +189,7 @@ func (c *conn) pump() {
 	defer n.mu.Unlock()
 	for {
 		for n.cut {
-			n.changed.Wait()
+			c.wait()
 		}
 		if len(c.queue) == 0 {
 			break
@@ -175,7 +203,7 @@ func (c *conn) pump() {
 		}
 		n.mu.Lock()
 		if c.queued >= maxQueuedBytes {
-			n.changed.Broadcast()
+			c.changed.Broadcast()
 		}
 		c.queue, c.queued = c.queue[1:], c.queued-len(p.data)
 	}
@@ -186,7 +214,7 @@ func (c *conn) pump() {
 }
 
 func (c *conn) Close() (err error) {
-	c.net.update(func() {
+	c.update(func() {
 		if c.closed = true; !c.net.cut && !c.pumping.Load() {
 			err = c.Conn.Close()
 			return
@@ -205,7 +233,7 @@ func (c *conn) SetDeadline(t time.Time) error {
 }
 
 func (c *conn) SetReadDeadline(t time.Time) (err error) {
-	c.net.update(func() {
+	c.update(func() {
 		if c.readBy = t; !c.closed {
 			err = c.Conn.SetReadDeadline(t)
 		}
@@ -214,7 +242,7 @@ func (c *conn) SetReadDeadline(t time.Time) (err error) {
 }
 
 func (c *conn) SetWriteDeadline(t time.Time) (err error) {
-	c.net.update(func() {
+	c.update(func() {
 		if c.writeBy = t; !c.pumping.Load() {
 			err = c.Conn.SetWriteDeadline(t)
 		}
