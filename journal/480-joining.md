@@ -35,9 +35,14 @@ Hourly renewal would let a signer with a wrong clock cut off the whole fleet in 
 
 ## Figures
 
-All are on two cores of a shared Xeon machine whose other 30 cores were busy.
+The machine is a 32-core Xeon, and was busy with other work. Keys and certificates were synced to its disk.
 
-| What | Time |
-| --- | --- |
-| `BenchmarkAThousandHostsJoin`: 1,000 hosts at once, in the signer's process, with real TLS and synced files | 3.6, 3.8 and 4.3 s |
-| 200 agent processes start, join, enrol and save a sandbox, beside three replicas, with the signer killed halfway | 10.3 s |
+| What | Cores | Time in three runs |
+| --- | --- | --- |
+| 1,000 agent processes start and join at one signer, which uses about 3 s of CPU | 32 | 2.9, 3.4 and 3.5 s |
+| `BenchmarkAThousandHostsJoin`: 1,000 hosts at once, in the signer's process, over TLS | 2 | 3.6, 3.8 and 4.3 s |
+| 200 agent processes start, join, enrol and save a sandbox, beside three replicas, with the signer killed halfway | 2 | 7.9, 10.3 and 10.8 s |
+
+## What was left
+
+A replica closes a connection when the certificate that opened it expires, so a joined host reconnects once in 30 days. A signer has no record of tokens, so nothing warns before a token expires.
