@@ -58,18 +58,27 @@ func (c *calendar) readAhead(ctx context.Context, customers map[string]bool) err
 	return nil
 }
 
+// subscriptions returns all of a customer's subscriptions to meters.
+func (c *calendar) subscriptions(ctx context.Context, customer string) ([]account.Subscription, error) {
+	if all, known := c.known(customer); known {
+		return all, nil
+	}
+	all, err := c.account.Subscriptions(ctx, customer)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.byCustomer[customer] = all
+	return all, nil
+}
+
 // subscription returns a customer's subscription to a meter, and prefers one that has not ended.
 // A customer with none is taken to be invoiced by calendar months in UTC.
 func (c *calendar) subscription(ctx context.Context, customer, meterID string) (account.Subscription, error) {
-	all, known := c.known(customer)
-	if !known {
-		var err error
-		if all, err = c.account.Subscriptions(ctx, customer); err != nil {
-			return account.Subscription{}, err
-		}
-		c.mu.Lock()
-		c.byCustomer[customer] = all
-		c.mu.Unlock()
+	all, err := c.subscriptions(ctx, customer)
+	if err != nil {
+		return account.Subscription{}, err
 	}
 	for _, ended := range []bool{false, true} {
 		if i := slices.IndexFunc(all, func(s account.Subscription) bool { return s.MeterID == meterID && s.Ended == ended }); i >= 0 {

@@ -44,6 +44,7 @@ func (r *Receiver) checkDays(ctx context.Context) error {
 	return checkers.Wait()
 }
 
+// checkDay ends a check, or lists what is wrong with its day.
 func (r *Receiver) checkDay(ctx context.Context, check outbox.Check) error {
 	midnight := time.Unix(check.Day, 0).UTC()
 	date := midnight.Format(time.DateOnly)
@@ -52,25 +53,21 @@ func (r *Receiver) checkDay(ctx context.Context, check outbox.Check) error {
 		return err
 	}
 	events = slices.DeleteFunc(events, func(e outbox.Event) bool { return !e.Sent })
-	summary, err := r.account.Summary(ctx, check.MeterID, check.Customer, midnight, midnight.Add(day))
-	if err != nil && !account.IsRejection(err) && !account.IsForbidden(err) {
+	problem, allDropped, err := r.dayProblem(ctx, check, events)
+	switch {
+	case account.IsRejection(err), account.IsForbidden(err):
+		problem, allDropped = err.Error(), account.IsUnknownCustomer(err)
+	case err != nil:
 		return err
-	}
-	sent := outbox.SentTotal(events)
-	answer := "Stripe's summary has " + decimal(summary)
-	if err != nil {
-		answer = err.Error()
 	}
 	finding := state.Finding{
 		Kind: mismatch, Key: strings.Join([]string{check.Customer, check.MeterID, date}, "/"),
 		Window: event.TimeOf(midnight), Tenant: check.Tenant,
-		Detail: fmt.Sprintf("%v of %s was sent for %s on %s; %s", sent, check.EventName, check.Customer, date, answer),
+		Detail: fmt.Sprintf("%v of %s was sent for %s on %s; %s", outbox.SentTotal(events), check.EventName, check.Customer, date, problem),
 	}
-	settled := r.mapping.Settled[finding.Key] || err == nil && sent.Matches(summary)
-	allDropped := err == nil && summary == 0 || account.IsUnknownCustomer(err)
 	return r.outbox.Update(ctx, func(tx *outbox.Tx) error {
 		switch {
-		case settled:
+		case problem == "", r.mapping.Settled[finding.Key]:
 		case allDropped && r.allRemapped(events):
 			if err := r.requeue(tx, events); err != nil {
 				return err
@@ -80,6 +77,35 @@ func (r *Receiver) checkDay(ctx context.Context, check outbox.Check) error {
 		}
 		return tx.EndCheck(check, finding)
 	})
+}
+
+// dayProblem says why Stripe will not invoice exactly a day's sent events, or returns "".
+func (r *Receiver) dayProblem(ctx context.Context, check outbox.Check, sent []outbox.Event) (problem string, allDropped bool, err error) {
+	midnight := time.Unix(check.Day, 0)
+	summary, err := r.account.Summary(ctx, check.MeterID, check.Customer, midnight, midnight.Add(day))
+	if err != nil {
+		return "", false, err
+	}
+	if !outbox.SentTotal(sent).Matches(summary) {
+		return "Stripe's summary has " + decimal(summary), summary == 0, nil
+	}
+	subscriptions, err := r.calendar.subscriptions(ctx, check.Customer)
+	if err != nil {
+		return "", false, err
+	}
+	outside := slices.DeleteFunc(slices.Clone(sent), func(e outbox.Event) bool {
+		return slices.ContainsFunc(subscriptions, func(s account.Subscription) bool { return covers(s, e) })
+	})
+	if len(outside) > 0 {
+		problem = fmt.Sprintf("no subscription covers %v of that", outbox.SentTotal(outside))
+	}
+	return problem, false, nil
+}
+
+// covers reports whether a subscription was running from a sent event's time until the event was sent.
+func covers(s account.Subscription, e outbox.Event) bool {
+	endedFirst := s.Ended && s.EndedAt.Unix() <= max(e.Time, e.Tried)
+	return s.MeterID == e.MeterID && s.Began.Unix() <= e.Time && !endedFirst
 }
 
 // allRemapped reports whether the mapping now gives each event another customer, as after a

@@ -163,6 +163,18 @@ func TestUsageThatNoInvoiceCanHaveIsListed(t *testing.T) {
 	})
 }
 
+func TestUsageAfterACancellationIsListedTheNextDay(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now(), Ended: time.Now().Add(time.Minute)})
+		r.bill("acme", tokens("small", 5))
+		r.settle()
+		r.bill("acme", tokens("small", 2))
+		r.expect("tokens", "5")
+		time.Sleep(day + summaryLag)
+		r.mentions(r.expect("tokens", "5", mismatch), "no subscription covers 2 of that")
+	})
+}
+
 func TestLinesPastStripesLimitsAreListed(t *testing.T) {
 	simulate(t, func(r *rig) {
 		var lines []bills.Line

@@ -42,15 +42,6 @@ func (f *Fake) Events(customer, eventName string) (events []Event) {
 	return events
 }
 
-// Total adds up Events.
-func (f *Fake) Total(customer, eventName string) *big.Rat {
-	total := new(big.Rat)
-	for _, e := range f.Events(customer, eventName) {
-		total.Add(total, e.Value)
-	}
-	return total
-}
-
 func unixField(form url.Values, name string) time.Time {
 	seconds, _ := strconv.ParseInt(form.Get(name), 10, 64)
 	return time.Unix(seconds, 0)

@@ -134,6 +134,7 @@ func (f *Fake) route(pattern string, answer func(*http.Request) reply) {
 			panic(http.ErrAbortHandler)
 		}
 		w.Header().Set("Date", time.Now().UTC().Format(http.TimeFormat))
+		w.Header().Set("Request-Id", "req_standin")
 		w.Header().Set("Content-Type", "application/json")
 		w.WriteHeader(result.status)
 		_ = json.NewEncoder(w).Encode(result.body) // the caller may have died

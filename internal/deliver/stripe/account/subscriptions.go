@@ -15,6 +15,7 @@ type Subscription struct {
 	Customer, MeterID string
 	Began             time.Time
 	Ended             bool
+	EndedAt           time.Time // if Ended
 	Previous, Current Period
 }
 
@@ -39,7 +40,7 @@ func (a *Account) Subscriptions(ctx context.Context, customer string) (all []Sub
 			start := utc(item.CurrentPeriodStart)
 			all = append(all, Subscription{
 				Customer: s.Customer.ID, MeterID: item.Price.Recurring.Meter,
-				Began: utc(s.StartDate), Ended: s.EndedAt != 0,
+				Began: utc(s.StartDate), Ended: s.EndedAt != 0, EndedAt: utc(s.EndedAt),
 				Previous: Period{periodBefore(start, utc(s.BillingCycleAnchor), item.Price.Recurring), start},
 				Current:  Period{start, utc(item.CurrentPeriodEnd)},
 			})

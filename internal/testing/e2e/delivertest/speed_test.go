@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
@@ -20,13 +21,17 @@ var largeRows = flag.Int("rows", 25_000, "the rows of the large window; the goal
 
 // closeLargeWindow writes one closed hour to the database, with a row for each of many tenants.
 func (l *lab) closeLargeWindow(rows int) *billed {
+	return l.closeLargeWindowAt(rows, billingtest.Start)
+}
+
+func (l *lab) closeLargeWindowAt(rows int, start event.Time) *billed {
 	db := testkit.Must(billdb.Open(l.Context(), l.db))
 	defer db.Close()
 	testkit.Must(db.Pin(l.Context(), billdb.Pin{Cells: []billdb.Cell{{ID: 1, Name: "c"}}, WindowSeconds: 3600}))
 	session := testkit.Must(db.Load(l.Context()))
-	first := &core.Checkpoint{State: billing.State{AsOf: billingtest.Start, File: 1}}
+	first := &core.Checkpoint{State: billing.State{AsOf: start, File: 1}}
 	testkit.Check(l, session.Write(l.Context(), &billdb.Write{Pages: []history.Page{history.NewPage(1, 0, history.End, nil)}, Checkpoint: first}))
-	window := &core.Window{Start: billingtest.Start, End: billingtest.Start.Add(time.Hour)}
+	window := &core.Window{Start: start, End: start.Add(time.Hour)}
 	for n := range rows {
 		micros := rand.Uint64N(1e11)
 		used := billing.Usage{Events: micros / 2e7, Running: billing.Sum{micros}, Sized: [2]billing.Sum{{micros * 2000}, {micros * 4096}}}

@@ -27,12 +27,16 @@ customers:
 // stripeReceiver is a fake Stripe with a customer for each tenant, which appends each accepted event to a file.
 type stripeReceiver struct{}
 
+// midPeriodAnchor returns the start of a subscription none of whose periods ends near the present time.
+func midPeriodAnchor() time.Time {
+	began := time.Now().UTC().AddDate(0, 0, -10)
+	return began.AddDate(0, 0, min(0, 28-began.Day()))
+}
+
 func recordedStripe(log []byte) *stripefake.Fake {
 	fake := stripefake.New("gpu_hours", "tokens")
-	began := time.Now().AddDate(0, -1, -10)
-	began = began.AddDate(0, 0, min(0, 28-began.UTC().Day()))
 	for n := range tenants {
-		fake.AddCustomer(stripefake.Customer{ID: "cus_" + tenantName(n), Began: began})
+		fake.AddCustomer(stripefake.Customer{ID: "cus_" + tenantName(n), Began: midPeriodAnchor()})
 	}
 	testkit.OK(fake.Replay(log))
 	return fake
