@@ -34,13 +34,15 @@ func (cmd *cellInitCmd) checkFlags() error {
 	return checkPositive("--timeout", cmd.Timeout)
 }
 
-func (cmd *cellInitCmd) Run(ctx context.Context, c *console) error {
+func (cmd *cellInitCmd) Run(ctx context.Context, c *console) error { return cmd.found(ctx, c, nil) }
+
+func (cmd *cellInitCmd) found(ctx context.Context, c *console, approve replica.Approval) error {
 	network, err := cmd.net()
 	if err != nil {
 		return err
 	}
 	ctx, done := c.patiently(ctx, cmd.Timeout, cmd.Store...)
-	err = replica.Found(ctx, network, cmd.Store, cmd.Name, cmd.Window)
+	err = replica.FoundIf(ctx, network, cmd.Store, cmd.Name, cmd.Window, approve)
 	if done(); err != nil {
 		return err
 	}

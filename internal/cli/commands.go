@@ -23,6 +23,7 @@ type commands struct {
 	Cell    cellCommands    `cmd:"" group:"Operations" help:"Create a cell, change its replicas or recover it."`
 	Host    hostCommands    `cmd:"" group:"Operations" help:"List hosts, or take them out of the watermark."`
 	Journal journalCommands `cmd:"" group:"Operations" help:"Seal, verify or print a journal that no agent has open."`
+	Pod     podCommands     `cmd:"" hidden:"" help:"Steps of the Helm chart's pods."`
 
 	Sim      simCmd      `cmd:"" group:"Simulation" help:"Run a workload on real processes and check every promise."`
 	SimMerge simMergeCmd `cmd:"" group:"Simulation" help:"Merge the records of a run on several machines into a checked report."`

@@ -35,6 +35,14 @@ func Ask(ctx context.Context, net *link.Net, addr, method, path string, in, out 
 // Found creates a cell from the empty replicas at addrs, and returns once they all serve. It can
 // be repeated: replicas that already form a cell of that name and window are left as they are.
 func Found(ctx context.Context, net *link.Net, addrs []string, name string, window time.Duration) error {
+	return FoundIf(ctx, net, addrs, name, window, nil)
+}
+
+// Approval may refuse a founding, once every replica has answered. empty says that none belongs to a cell, so one is about to be made.
+type Approval func(replicas []consensus.Member, empty bool) error
+
+// FoundIf is Found with an Approval, which may be nil.
+func FoundIf(ctx context.Context, net *link.Net, addrs []string, name string, window time.Duration, approve Approval) error {
 	founding := consensus.Founding{Name: name, Window: window, Members: make([]consensus.Member, len(addrs))}
 	if err := founding.Check(); err != nil {
 		return err
@@ -53,6 +61,11 @@ func Found(ctx context.Context, net *link.Net, addrs []string, name string, wind
 			return cell.Errorf(cell.Conflict, "%s and %s belong to different cells named %q", existing.Addr, addr, name)
 		default:
 			existing = *m
+		}
+	}
+	if approve != nil {
+		if err := approve(founding.Members, existing.ID == 0); err != nil {
+			return err
 		}
 	}
 	// Always asking the same replica makes it the judge between two inits that race.
