@@ -1,0 +1,21 @@
+{{- define "plimsoll.init" }}
+{{- $record := printf "%s-cell" (include "plimsoll.prefix" .) }}
+name: init
+certificate: operator
+# The job makes the ConfigMap itself, so no uninstall deletes it.
+args:
+  - pod
+  - init-cell
+  - {{ .Values.cell.name | default .Release.Name | replace "$" "$$" | printf "--name=%s" | quote }}
+  - --window={{ .Values.cell.window }}
+  - --store={{ include "plimsoll.replicas" . }}
+  - --timeout=10m
+  - --config-map={{ $record }}
+rules:
+  - {apiGroups: [""], resources: [configmaps], verbs: [create]}
+  - {apiGroups: [""], resources: [configmaps], verbs: [get], resourceNames: [{{ $record }}]}
+{{- end }}
+
+{{- $init := include "plimsoll.init" . | fromYaml | merge (dict "root" . "values" (omit .Values.console "volumes" "volumeMounts")) }}
+{{- include "plimsoll.withAccount" $init }}
+{{- include "plimsoll.job" $init }}

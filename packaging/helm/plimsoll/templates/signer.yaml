@@ -1,0 +1,15 @@
+{{- define "plimsoll.signer" }}
+name: signer
+args: [certs, serve]
+replicas: {{ .Values.signer.replicas }}
+stateless: true
+config:
+  listen: ":{{ .Values.signer.port }}"
+ports:
+  - {name: join, containerPort: {{ .Values.signer.port }}}
+{{- end }}
+
+{{- if .Values.signer.enabled }}
+{{- $signer := include "plimsoll.signer" . | fromYaml | merge (dict "root" . "values" .Values.signer) }}
+{{- include "plimsoll.deployment" $signer }}
+{{- end }}
