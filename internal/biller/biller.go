@@ -55,6 +55,9 @@ type Config struct {
 	Log        *slog.Logger
 	// OnOpened is called with the database, which may be read until Run returns.
 	OnOpened func(*billdb.DB)
+	// Beside runs in a goroutine of its own each time that the database has been loaded. It may ask for
+	// previews, and must return when its context ends.
+	Beside func(context.Context, core.Previewer)
 	// OnClosed is called after each window's commit, and may overlap with OnWatermark.
 	OnClosed func(start, end event.Time)
 	// OnClosedEarly is called after a commit of some tenants' rows in a window that is not sealed, with

@@ -8,7 +8,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
-	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/vigil"
@@ -21,10 +20,6 @@ const (
 
 	// In the last seconds of a long window nothing else is begun, unless its end is this long in coming.
 	longestHush = 10 * time.Second
-
-	// Provisional bills come at most this often, take at most one part in previewShare of the biller's
-	// time, are written at about previewRate bytes a second, and cover at most so many windows.
-	previewInterval, previewShare, previewRate, previewWindows = time.Second, 20, 12 << 10, billdb.MaxDrafts
 )
 
 // checkpointPeriod is a little less than the most that a restart reads again, beside the open slices.
@@ -46,15 +41,9 @@ type closing struct {
 	staleAt       event.Time    // the same, by how far the book has come, which a restart does not put off
 	saveAt        event.Time    // one is made as the book reaches this, whatever else waits
 	savedThrough  event.Time    // by a biller that this one has taken over from; no earlier checkpoint may replace that
-	wasLevel      bool
 
 	merges sync.WaitGroup
 	merged chan mergeResult
-
-	preview      *billing.Preview // while one is in progress
-	previewAt    time.Time        // when the next is due
-	previewTook  time.Duration
-	previewAsked bool
 }
 
 type mergeResult struct {
@@ -82,18 +71,10 @@ func (c *closing) run(ctx, process context.Context) (err error) {
 	defer c.writer.endMerges()
 	tick := time.NewTicker(vigil.Interval / 2)
 	defer tick.Stop()
-	ready := make(chan struct{})
-	close(ready)
 	for err == nil {
-		var previewing chan struct{}
-		if c.preview != nil && len(c.jobs) == 0 {
-			previewing = ready
-		}
 		select {
 		case j := <-c.jobs:
 			err = c.take(ctx, j)
-		case <-previewing:
-			err = c.advancePreview()
 		case result := <-c.merged:
 			if err = result.err; err == nil {
 				c.closer.Book().Store().FinishMerge(result.Merge)
@@ -127,9 +108,6 @@ func (c *closing) take(ctx context.Context, j job) error {
 	case j.part != nil:
 		outcome, err = c.closer.ClosePart(j.part)
 		c.hasPart.Store(false)
-	default:
-		c.preview, c.previewTook, c.previewAsked = j.preview, 0, false
-		return nil
 	}
 	if err != nil {
 		return err
@@ -196,7 +174,9 @@ func (c *closing) keepUp() error {
 			return c.checkpoint()
 		}
 	}
-	if c.isHushed(now, idle) {
+	hushed := c.isHushed(now, idle)
+	c.atLeisure.Store(idle && !hushed)
+	if hushed {
 		return nil
 	}
 	if c.unsaved && c.checkpointDue(now, idle) {
@@ -207,7 +187,6 @@ func (c *closing) keepUp() error {
 	if !idle {
 		return nil
 	}
-	c.noteLevel(now)
 	if err := c.stageTenants(); err != nil {
 		return err
 	}
@@ -215,11 +194,6 @@ func (c *closing) keepUp() error {
 		if merge := book.Store().PlanMerge(c.writer.forMerges()); merge != nil {
 			c.merges.Go(func() { c.merged <- mergeResult{merge, merge.Run()} })
 		}
-	}
-	if c.preview == nil && !c.previewAsked && now.After(c.previewAt) && c.writer.wantsProvisional(now) {
-		c.previewAsked = true
-		c.previewWanted.Store(true)
-		signal(c.wake)
 	}
 	return nil
 }
@@ -232,16 +206,6 @@ func (c *closing) isHushed(now time.Time, idle bool) bool {
 		return idle && c.billingTook > slowSlice && waited < 2*longestHush
 	}
 	return book.NearsEnd(book.AsOf) && waited < longestHush
-}
-
-// noteLevel has provisional rows made as soon as the biller has caught up, whatever the last ones cost.
-func (c *closing) noteLevel(now time.Time) {
-	level := c.level.Load()
-	if level && !c.wasLevel {
-		c.preview, c.previewAt = nil, now
-		c.writer.welcomeProvisional()
-	}
-	c.wasLevel = level
 }
 
 func (c *closing) checkpointDue(now time.Time, idle bool) bool {
@@ -296,26 +260,4 @@ func (c *closing) stageTenants() error {
 		}
 	}
 	return nil
-}
-
-// advancePreview works on the bills of the open windows, and has them stored once done.
-func (c *closing) advancePreview() error {
-	began := time.Now()
-	drafts, done, ok, err := c.preview.Step()
-	if ok && done {
-		drafts = slices.DeleteFunc(drafts, func(d billing.Draft) bool { return d.Start < c.closer.From })
-		packed := make([]billdb.Draft, len(drafts))
-		for i, draft := range drafts {
-			if packed[i], err = billdb.PackDraft(draft); err != nil {
-				return err
-			}
-		}
-		c.writer.setProvisional(packed)
-	}
-	c.previewTook += time.Since(began)
-	if done {
-		c.preview = nil
-		c.previewAt = time.Now().Add(max(previewInterval, previewShare*c.previewTook))
-	}
-	return err
 }

@@ -76,9 +76,8 @@ func (s *folding) run(ctx context.Context) error {
 		if err := s.makeRoom(ctx); err != nil {
 			return err
 		}
-		if !backlogged && s.Low() != event.Unset && s.unclosed.Load() == 0 && len(s.jobs) == 0 && s.previewWanted.Swap(false) {
-			s.jobs <- job{preview: s.Preview(previewWindows)}
-		}
+		s.backlogged.Store(backlogged)
+		s.openBytes.Store(s.Bytes())
 		if pages == 0 {
 			select {
 			case <-ctx.Done():

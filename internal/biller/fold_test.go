@@ -46,11 +46,11 @@ func TestProvisionalRowsPauseOnlyWhileABacklogLands(t *testing.T) {
 		}
 		expect := func(when string, preview bool) {
 			t.Helper()
-			p.previewWanted.Store(true)
+			p.atLeisure.Store(true)
 			signal(p.wake)
 			synctest.Wait()
-			if got := len(p.jobs) > 0 && (<-p.jobs).preview != nil; got != preview {
-				t.Errorf("%s, a preview was begun: %v", when, got)
+			if got := p.mayDraft(); got != preview {
+				t.Errorf("%s, a preview may begin: %v", when, got)
 			}
 		}
 		land("busy", 5000, minute(30))
@@ -63,8 +63,8 @@ func TestProvisionalRowsPauseOnlyWhileABacklogLands(t *testing.T) {
 			expect("between a backlog's batches", false)
 		}
 		time.Sleep(2 * time.Second)
-		if len(p.jobs) != 1 {
-			t.Error("no preview followed the backlog")
+		if !p.mayDraft() {
+			t.Error("no preview may follow the backlog")
 		}
 	})
 }

@@ -26,7 +26,7 @@ const (
 )
 
 // pass bills from the last checkpoint on, in stages that work at the same time: a reader for each
-// cell, the folding stage, the closing stage, and the writer.
+// cell, the folding stage, the closing stage, the drafting stage and the writer.
 type pass struct {
 	*biller
 	vigil *vigil.Vigil
@@ -41,16 +41,17 @@ type pass struct {
 	// low is the lowest of the cells' watermarks. See room.go for needsRoom.
 	low       atomic.Int64
 	needsRoom atomic.Bool
-	// previewWanted is set by the closing stage, and cleared by the folding stage as it answers.
-	previewWanted atomic.Bool
-	wake          chan struct{} // the folding stage
+	// For the drafting stage: whether the closing stage leads and has time to spare, whether the folding
+	// stage is reading a backlog, and the size of the open slices.
+	atLeisure, backlogged atomic.Bool
+	openBytes             atomic.Int64
+	wake                  chan struct{} // the folding stage
 }
 
-// job is one of a sealed slice, a part of an open window, and a preview of what follows the last slice.
+// job is a sealed slice, or a part of an open window.
 type job struct {
-	sealed  *core.Sealed
-	part    *core.Part
-	preview *billing.Preview
+	sealed *core.Sealed
+	part   *core.Part
 }
 
 func signal(c chan<- struct{}) {
@@ -177,7 +178,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	intake, closer, err := core.New(p.coreConfig(reading, w), saved)
 	if err == nil {
 		defer intake.Discard()
-		w.newScratch = closer.Book().Scratch
+		w.newScratch, w.onClosed = closer.Book().Scratch, closer.Book().Committed
 		p.Log.Debug("loaded the checkpoint", "as_of", closer.Book().AsOf, "took", time.Since(began))
 		folder := p.newFolding(intake, base, closer.Book().AsOf)
 		for i, f := range folder.feeds {
@@ -185,6 +186,10 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		}
 		stages.Go(func() { stop(folder.run(reading)) })
 		stages.Go(func() { p.watchRoom(reading, w) })
+		stages.Go(func() { (&drafting{p, intake, closer.Book(), w}).run(reading) })
+		if p.Beside != nil {
+			stages.Go(func() { p.Beside(reading, intake) })
+		}
 		closing := newClosing(p, closer, w)
 		closing.standby = standby
 		if standby != nil {

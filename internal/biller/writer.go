@@ -40,7 +40,8 @@ type writer struct {
 	own       ownPages
 	// newScratch makes the files of own and spool. Once the book is loaded it is the book's, whose trails make room on a full disk.
 	newScratch func() (billing.Scratch, error)
-	baseLags   atomic.Bool // the base checkpoint is before the end of the last closed window
+	onClosed   func(billing.Progress) // is told how far each commit has closed the tenants
+	baseLags   atomic.Bool            // the base checkpoint is before the end of the last closed window
 
 	mu         sync.Mutex
 	changed    chan struct{}  // closed and replaced at each change of what follows
@@ -285,6 +286,9 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 		w.advertiseBase(now)
 	}
 	w.noteClosed(w.session)
+	if len(write.Windows) > 0 {
+		w.onClosed(w.closed.Tenants)
+	}
 	w.noteBase()
 	w.own.noteCommitted(write.Pages)
 	if write.Checkpoint != nil {

@@ -52,7 +52,7 @@ func TestBillsFormats(t *testing.T) {
 	printBills(t, 1, "--db", path, "--to", start.String())
 	session := testkit.Must(db.Load(t.Context()))
 	testkit.Must(session.SetProvisional(t.Context(), []billdb.Draft{
-		testkit.Must(billdb.PackDraft(billing.Draft{Start: start, Lines: lines})), testkit.Must(billdb.PackDraft(billing.Draft{Start: start + hour, Lines: lines})),
+		draftOf(start, lines), draftOf(start + hour, lines),
 	}))
 	testkit.Check(t, session.Write(t.Context(), &billdb.Write{
 		Checkpoint: &core.Checkpoint{State: billing.State{AsOf: start}},
@@ -138,4 +138,12 @@ func TestTallyBillsWhatAReplicaServes(t *testing.T) {
 	}
 	askReplica(t, r, 1, "named twice", "tally", "--db", path, "--store", r.Addr)
 	askReplica(t, r, 2, "not host:port", "tally", "--db", path, "--store", r.Addr+";junk")
+}
+
+func draftOf(start event.Time, rows []billing.Line) billdb.Draft {
+	var builder billdb.DraftBuilder
+	for i := range rows {
+		testkit.Must(0, builder.Add(&rows[i]))
+	}
+	return builder.Pack(start)
 }

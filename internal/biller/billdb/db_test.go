@@ -140,7 +140,7 @@ func testRows(t *testing.T, db *DB) {
 		}
 	}
 	for i, some := range [][]billing.Line{lines[:7], lines[5:], lines[5:]} {
-		written := testkit.Must(s.SetProvisional(t.Context(), []Draft{testkit.Must(PackDraft(billing.Draft{Start: window.End, Lines: some}))}))
+		written := testkit.Must(s.SetProvisional(t.Context(), []Draft{draftOf(window.End, some)}))
 		if open := testkit.Must(db.Provisional(t.Context())); len(open) != len(some) || (written == 0) != (i == 2) {
 			t.Errorf("%d provisional rows took %d bytes, and %d came back", len(some), written, len(open))
 		}

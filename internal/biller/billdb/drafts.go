@@ -24,40 +24,44 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
 )
 
-// Draft is a billing.Draft that is ready to be stored.
+// Draft is the bill of an open window so far, ready to be stored.
 type Draft struct {
 	start event.Time
 	sum   uint64 // of the lines, in any order
 	Data  []byte
 }
 
-// maxDraftLines is the most lines by dimension that a draft has. With more it has only its rows.
+// maxDraftLines is the most lines by dimension that a draft has. Its further rows have none.
 const maxDraftLines = 100_000
 
-// PackDraft encodes a draft.
-func PackDraft(draft billing.Draft) (packed Draft, err error) {
-	packed.start = draft.Start
-	lines := 0
-	for i := range draft.Lines {
-		lines += draft.Lines[i].Lines.Len()
-	}
-	var encoder pieceEncoder
-	var text, pieces []byte
-	for i := range draft.Lines {
-		if lines <= maxDraftLines {
-			if pieces, err = encoder.appendDraftLines(pieces[:0], &draft.Lines[i]); err != nil {
-				return Draft{}, err
-			}
+// DraftBuilder gathers the rows of a Draft. The zero value is ready.
+type DraftBuilder struct {
+	encoder      pieceEncoder
+	text, pieces []byte
+	sum          uint64
+	lines        int
+}
+
+// Add encodes a tenant's row.
+func (b *DraftBuilder) Add(row *billing.Line) (err error) {
+	b.pieces = b.pieces[:0]
+	if b.lines += row.Lines.Len(); b.lines <= maxDraftLines {
+		if b.pieces, err = b.encoder.appendDraftLines(b.pieces, row); err != nil {
+			return err
 		}
-		at := len(text) + 1
-		text = appendLine(text, &draft.Lines[i], pieces)
-		packed.sum += xxh3.Hash(text[at:])
 	}
-	if len(text) == 0 {
-		text = beginLine(text)
+	at := len(b.text) + 1
+	b.text = appendLine(b.text, row, b.pieces)
+	b.sum += xxh3.Hash(b.text[at:])
+	return nil
+}
+
+// Pack returns the rows as the draft of the window that starts at a time.
+func (b *DraftBuilder) Pack(start event.Time) Draft {
+	if len(b.text) == 0 {
+		b.text = beginLine(b.text)
 	}
-	packed.Data = compressor.EncodeAll(append(text, ']'), nil)
-	return packed, nil
+	return Draft{start: start, sum: b.sum, Data: compressor.EncodeAll(append(b.text, ']'), nil)}
 }
 
 // appendDraftLines appends a piece for each part of a row: its words, a tab, its lines and a newline.

@@ -64,7 +64,7 @@ func TestLinesComeBackInPartsOfAThousand(t *testing.T) {
 		db, write := openNew(t, fresh()), hour(0, rowsWithLines(counts...)...)
 		session := load(t, db)
 		testkit.Check(t, session.Write(t.Context(), write))
-		draft := testkit.Must(PackDraft(billing.Draft{Start: write.Windows[0].End, Lines: rowsWithLines(counts...)}))
+		draft := draftOf(write.Windows[0].End, rowsWithLines(counts...))
 		testkit.Must(session.SetProvisional(t.Context(), []Draft{draft}))
 		rows := testkit.Must(db.Provisional(t.Context()))
 		for row, err := range db.Rows(t.Context(), 0, 0) {
@@ -100,7 +100,7 @@ func countParts(t *testing.T, reader *LineReader, row *billing.Row) (count int) 
 
 func TestADraftWithTooManyLinesSaysSo(t *testing.T) {
 	db := openNew(t, t.TempDir()+"/bills.db")
-	draft := testkit.Must(PackDraft(billing.Draft{Start: billingtest.Start, Lines: rowsWithLines(maxDraftLines + 1)}))
+	draft := draftOf(billingtest.Start, rowsWithLines(maxDraftLines+1))
 	testkit.Must(load(t, db).SetProvisional(t.Context(), []Draft{draft}))
 	row := testkit.Must(db.Provisional(t.Context()))[0]
 	if _, err := db.LineReader().Part(t.Context(), &row, 0); err == nil || !strings.Contains(err.Error(), "only once it closes") || row.Values == nil {
@@ -205,4 +205,12 @@ func TestStagedLinesCountOnlyOnceTheirWindowIsCommitted(t *testing.T) {
 	if lines, batches := count("count(*) FROM bill_lines"), count("count(DISTINCT batch) FROM line_pieces"); lines != stagedLines+5 || batches != 1 {
 		t.Errorf("there are %d lines in %d batches", lines, batches)
 	}
+}
+
+func draftOf(start event.Time, rows []billing.Line) Draft {
+	var builder DraftBuilder
+	for i := range rows {
+		testkit.Must(0, builder.Add(&rows[i]))
+	}
+	return builder.Pack(start)
 }

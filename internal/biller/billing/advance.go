@@ -27,7 +27,7 @@ type round struct {
 	window event.Time // the start of the slice's window
 	totals *totals
 	party
-	// rehearsal says that the round is a preview: it works on copies, and reads no cell again.
+	// rehearsal says that the round is a preview: it writes no history, and reads no cell again.
 	rehearsal bool
 	named     []bool // which of Book.unnamed have been given their names; see upgrade.go
 	// former says that the former rules have charged the time before the round. They also charge
@@ -86,6 +86,7 @@ type pendingRecord struct {
 
 // Advance bills a slice. Slices come in order, none left out.
 func (b *Book) Advance(slice *fold.Slice) error {
+	defer b.Guard.Hold()()
 	defer slice.Release()
 	if b.AsOf != event.Unset && slice.Start != b.AsOf {
 		panic(fmt.Sprintf("billing: a slice begins at %v, after one that ended at %v", slice.Start, b.AsOf))
@@ -100,7 +101,7 @@ func (b *Book) Advance(slice *fold.Slice) error {
 }
 
 func (b *Book) billRound(r *round) error {
-	if b.revisesAt(r.Start) {
+	if b.revisesAt(r.Start) && !r.rehearsal {
 		if err := b.revise(r); err != nil {
 			return err
 		}
@@ -112,7 +113,7 @@ func (b *Book) billRound(r *round) error {
 	// A slice that is too large for memory takes several turns, between which the archive is written.
 	turns := min(int(8*int64(r.Size())/max(b.MaxBytes, 1<<20))+1, ident.Shards/8)
 	for turn := range turns {
-		if b.store.RetiredBytes() > b.MaxBytes/16 { // not after the last turn, when a window may be waiting
+		if b.store.RetiredBytes() > b.MaxBytes/16 && !r.rehearsal { // not after the last turn, when a window may be waiting
 			if err := b.store.Archive(); err != nil {
 				return err
 			}
@@ -135,8 +136,9 @@ func (b *Book) billRound(r *round) error {
 
 // Close returns the bill of the window that the last slice ended, and begins the next.
 func (b *Book) Close() (Bill, error) {
+	defer b.Guard.Hold()()
 	b.doubtUnjoined()
-	bill, err := b.finish(b.totals, b.AsOf-b.Length)
+	bill, err := b.finish(b.totals, b.AsOf-b.Length, b.uncommitted.add(Progress{Through: b.AsOf}))
 	carry := b.takeCarry()
 	bill.add(carry.Counts)
 	bill.Early = carry.Earlier
@@ -144,13 +146,14 @@ func (b *Book) Close() (Bill, error) {
 }
 
 func (b *Book) newRound(slice *fold.Slice, to *totals, party party) *round {
+	to.window = slice.Start.Window(b.Window)
 	return &round{
-		Slice: slice, window: slice.Start.Window(b.Window), totals: to, party: party,
+		Slice: slice, window: to.window, totals: to, party: party,
 		named: make([]bool, len(b.store.Unnamed.Sandboxes)), former: slice.Start < b.FormerUntil,
 	}
 }
 
-// billShards bills consecutive shards, or copies of them, the first of which has the given number.
+// billShards bills consecutive shards, the first of which has the given number.
 func (b *Book) billShards(r *round, first int, some []*state.Shard) error {
 	stowed, held := b.store.Stowed()
 	nanos := (6*r.Size() + held*nanosPerSandbox + stowed*nanosPerStowed) / ident.Shards * len(some)
@@ -162,9 +165,7 @@ func (b *Book) billShards(r *round, first int, some []*state.Shard) error {
 		if err := w.gather(first + i); err != nil {
 			return err
 		}
-		if w.billShard(some[i]); r.rehearsal {
-			return nil
-		}
+		w.billShard(some[i])
 		return b.store.Fit(some[i], had)
 	})
 	if err != nil {

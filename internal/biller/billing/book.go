@@ -22,6 +22,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/trail"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
+	"github.com/larchpoint/plimsoll/internal/biller/guard"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 )
 
@@ -96,6 +97,12 @@ type Book struct {
 	room    lines.Room
 	totals  *totals // of the window that AsOf is in, or ends
 
+	// Guard lets Preview overlap with the other methods. Whoever changes State from outside must hold it.
+	Guard       guard.Guard
+	earlyTotals *totals // of the tenants that CloseEarly is billing, or nil
+	uncommitted uncommitted
+	guessed     atomic.Bool // by an excerpt; see Answer.Guessed
+
 	// The Folder shares these.
 	trails  *trail.Log   // nil if Options.TrailBytes is 0
 	reached atomic.Int64 // AsOf
@@ -103,19 +110,24 @@ type Book struct {
 
 // New returns an empty Book, whose files are numbered from firstFile on, which is above 0.
 func New(options Options, firstFile int64) *Book {
-	b := &Book{Options: options, State: State{Edition: edition}, Names: new(ident.Names)}
+	b := newBook(options, new(ident.Names), firstFile)
+	b.Sets.MaxBytes, b.Sets.Scratch = b.MaxBytes/8, b.Scratch
+	return b
+}
+
+func newBook(options Options, names *ident.Names, firstFile int64) *Book {
+	b := &Book{Options: options, State: State{Edition: edition}, Names: names}
 	if b.TrailBytes > 0 {
 		b.trails = trail.NewLog(min(b.MaxBytes/32, 64<<20), b.TrailBytes, b.Scratch)
 		b.Scratch = b.trails.Yielding()
 	}
 	b.room.MaxBytes, b.room.Scratch = b.MaxBytes/4, b.Scratch
-	b.Sets.MaxBytes, b.Sets.Scratch = b.MaxBytes/8, b.Scratch
 	b.totals = newTotals(b.room.NewLedger())
 	b.Grid = fold.NewGrid(b.Window, b.LongestSlice, b.ShortestSlice)
 	b.pool = spread.Pool{Run: b.Spread, Workers: max(b.Workers, 1)}
 	b.room.Pool = b.pool
 	budget := &memory.Budget{MaxBytes: b.MaxBytes, Scratch: b.Scratch, Pinned: b.Sets.Bytes}
-	b.store = state.New(state.Config{Cells: b.Cells, Names: b.Names, Budget: budget, Pool: b.pool, Pages: b.Pages}, firstFile)
+	b.store = state.New(state.Config{Cells: b.Cells, Names: b.Names, Budget: budget, Pool: b.pool, Pages: b.Pages, Guard: &b.Guard}, firstFile)
 	for range b.pool.Workers {
 		b.workers = append(b.workers, &worker{book: b, before: rules.Judge{Hosts: b.Hosts.Value}, after: rules.Judge{Hosts: b.Hosts.Value}})
 	}
@@ -134,12 +146,17 @@ func (b *Book) Store() *state.Store { return b.store }
 
 // Discard closes the Book's scratch files. Neither the Book nor the lines of its bills can be used afterwards.
 func (b *Book) Discard() {
-	b.store.Discard()
-	b.room.Close()
+	b.discardOwn()
 	if b.trails != nil {
 		b.trails.Close()
 	}
 	b.Sets.Close()
+}
+
+// discardOwn closes the scratch files that a Book shares with no excerpt.
+func (b *Book) discardOwn() {
+	b.store.Discard()
+	b.room.Close()
 }
 
 // Bytes is the memory of the Book's sandboxes.

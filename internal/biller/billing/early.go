@@ -68,6 +68,7 @@ func (s *State) Reached(tenant string) event.Time { return max(s.AsOf, s.Ahead.O
 // than they are. They must have been billed up to the first slice, and all their events must be in.
 // The bill has no Counts: they come with the whole window's.
 func (b *Book) CloseEarly(copies []*fold.Slice, next fold.Progress) (Bill, error) {
+	defer b.Guard.Hold()()
 	window, end := copies[0].Start.Window(b.Window), copies[len(copies)-1].End
 	moves := b.Ahead.Combine(next, func(was, now event.Time) event.Time {
 		if was < end && end <= now {
@@ -76,6 +77,8 @@ func (b *Book) CloseEarly(copies []*fold.Slice, next fold.Progress) (Bill, error
 		return event.Unset
 	})
 	party, to := b.partyOf(moves, func(t event.Time) bool { return t == end }), newTotals(b.room.NewLedger())
+	b.earlyTotals = to
+	defer func() { b.earlyTotals = nil }()
 	if window < b.AsOf {
 		if err := b.split(&party, to); err != nil {
 			return Bill{}, err
@@ -87,7 +90,7 @@ func (b *Book) CloseEarly(copies []*fold.Slice, next fold.Progress) (Bill, error
 		}
 	}
 	b.Ahead = b.Ahead.Max(moves)
-	bill, err := b.finish(to, window)
+	bill, err := b.finish(to, window, b.uncommitted.add(b.Ahead))
 	if err != nil {
 		return Bill{}, err
 	}

@@ -9,10 +9,12 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 )
 
-// finish returns the bill of the window that starts at a time, and empties its totals.
-func (b *Book) finish(t *totals, window event.Time) (Bill, error) {
+// finish returns the bill of the window that starts at a time, and empties its totals. Meanwhile a preview finds
+// each stripe either in the totals or in shown.
+func (b *Book) finish(t *totals, window event.Time, shown *finishedBill) (Bill, error) {
 	const nanosPerRow = 50
 	if err := errors.Join(t.ledger.Err(), b.Sets.Err()); err != nil {
 		return Bill{}, err
@@ -30,6 +32,7 @@ func (b *Book) finish(t *totals, window event.Time) (Bill, error) {
 			parts[a.tenant%stripes].row(lines.Account{Window: a.window, Tenant: a.tenant}).Usage = *u
 		}
 	}
+	t.late = map[account]*Usage{}
 	var starts [stripes + 1]int
 	for i := range t.stripes {
 		starts[i+1] = starts[i] + len(t.stripes[i].lines)
@@ -37,17 +40,23 @@ func (b *Book) finish(t *totals, window event.Time) (Bill, error) {
 	bill.Lines = make([]Line, starts[stripes])
 	nanos := nanosPerRow*len(bill.Lines) + t.ledger.Weight()
 	closing := t.ledger.Close()
-	err := b.pool.Do(stripes, nanos, func(_, i int) error {
-		defer t.stripes[i].empty()
+	finishStripe := func(_, i int) error {
 		parts[i].fill(bill.Lines[starts[i]:starts[i+1]])
-		return closing.Finish(i, &parts[i])
-	})
+		err := closing.Finish(i, &parts[i])
+		b.Guard.Change(func() {
+			t.stripes[i].empty()
+			closing.Empty(i)
+			shown.stripes[i] = &parts[i]
+		})
+		return err
+	}
+	err := b.Guard.Beside(func() error { return b.pool.Do(stripes, nanos, finishStripe) })
 	bill.listBytes = closing.Bytes()
 	for i := range parts {
 		parts[i].addOthers(&bill)
 	}
 	slices.SortFunc(bill.Adjustments, func(a, b Adjustment) int { return cmp.Or(cmp.Compare(a.For, b.For), cmp.Compare(a.Tenant, b.Tenant)) })
-	t.late, t.unresolved, t.Counts = map[account]*Usage{}, map[Unresolved]bool{}, Counts{}
+	t.unresolved, t.Counts = map[Unresolved]bool{}, Counts{}
 	return bill, err
 }
 
@@ -58,6 +67,7 @@ type stripeRows struct {
 	window  event.Time
 
 	own    []Line                  // in step with stripe.lines
+	tags   tags.Column             // likewise
 	others map[lines.Account]*Line // of the accounts that the stripe lacks
 }
 
@@ -67,7 +77,7 @@ func (s *stripeRows) fill(own []Line) {
 		u := &s.stripe.lines[i]
 		own[i].Tenant, own[i].Usage = s.tenants.Value(u.tenant), u.Usage
 	}
-	s.own = own
+	s.own, s.tags = own, s.stripe.tags
 }
 
 // row returns an account's row or adjustment, which it adds if need be.

@@ -1,98 +1,98 @@
 package billing
 
 import (
+	"cmp"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 )
 
-// Preview bills open windows from the events folded so far, and changes nothing. It works a few
-// shards at a time, so that a slice never waits long.
-type Preview struct {
-	book   *Book
-	slices []*fold.Slice
-	rounds []*round      // in step with slices, from the first Step on
-	next   int           // shard
-	ahead  fold.Progress // the Book's, at the first Step
+// Question asks for the rows of the windows that are open for some tenants.
+type Question struct {
+	Wanted *tags.Wanted
+	// Until is the time to charge up to. Only the first so many Windows of those that have yet to be billed are charged.
+	Until   event.Time
+	Windows int
+	// Enough, if set, is an earlier time that will do. If the Book has billed that far, no sandbox is copied.
+	Enough event.Time
+	// Workers is how many cores may bill the copy.
+	Workers int
+	// Visit is given each row, with the start of its window. The row's lines can be read only during the call.
+	Visit func(window event.Time, row *Line) error
 }
 
-// Draft is the bill of an open window so far.
-type Draft struct {
-	Start event.Time
-	Lines []Line
+// Answer says what the rows of a preview cover.
+type Answer struct {
+	// Closed is how far each tenant's windows were committed. A tenant's rows begin exactly there.
+	Closed Progress
+	// From is the start of the first window that was not billed to its end, and To is the time that the rows reach.
+	From, To event.Time
+	// Charged is To, but for the tenants whose windows have been billed early to a later time.
+	Charged Progress
+	// Guessed says that closing would have read a cell again for some sandbox, and may charge it otherwise.
+	Guessed bool
+	// Sandboxes is how many sandboxes were billed, which says what the preview cost.
+	Sandboxes int
 }
 
-// Preview begins to bill the slices that fold.Folder.Peek has copied. It may overlap with the Book's other methods.
-func (b *Book) Preview(peeked []*fold.Slice) *Preview { return &Preview{book: b, slices: peeked} }
-
-// Step does some of the work, and the last step returns the bills. It counts as a method of the
-// Book, which must have taken the slices before the Preview's. If it takes another, or closes one early, between steps,
-// the Preview ends with ok false.
-func (p *Preview) Step() (drafts []Draft, done, ok bool, err error) {
-	const shardsPerStep = 16
-	b := p.book
-	if len(p.slices) == 0 || b.AsOf > p.slices[0].Start {
-		return nil, true, false, nil
-	}
-	if p.rounds == nil {
-		p.begin()
-	}
-	if !p.ahead.Equal(b.Ahead) {
-		return nil, true, false, nil
-	}
-	twins := make([]*state.Shard, shardsPerStep)
-	_ = b.pool.Do(len(twins), int(b.Bytes())/ident.Shards*shardsPerStep, func(_, i int) error {
-		twins[i] = b.store.Shards[p.next+i].Clone()
-		return nil
+// Preview bills open windows from the events that a Folder has been given so far, and changes nothing. It may overlap
+// with any method of the Book or the Folder but Discard. Where closing would read a cell again, it guesses.
+func (b *Book) Preview(folder *fold.Folder, q Question) (answer Answer, err error) {
+	defer b.Sets.Borrow()()
+	x := b.newExcerpt(q.Workers)
+	defer x.discardOwn()
+	var finished []finishedRow
+	b.Guard.Read(func() {
+		answer.Closed, finished = b.uncommitted.rowsOf(q.Wanted)
+		err = x.copyFrom(b, folder, &q)
 	})
-	for _, r := range p.rounds {
-		if err := b.billShards(r, p.next, twins); err != nil {
-			return nil, true, false, err
+	if err != nil {
+		return answer, err
+	}
+	visitOpen := func(window event.Time, row *Line) error {
+		if window < answer.Closed.Of(row.Tenant) { // a restart or a standby bills closed windows again
+			return nil
+		}
+		return q.Visit(window, row)
+	}
+	for i := range finished {
+		if err := visitOpen(finished[i].window, &finished[i].Line); err != nil {
+			return answer, err
 		}
 	}
-	if p.next += shardsPerStep; p.next < ident.Shards {
-		return nil, false, true, nil
-	}
-	drafts, err = p.finish()
-	return drafts, true, err == nil, err
-}
-
-func (p *Preview) begin() {
-	p.ahead = p.book.Ahead
-	to := p.book.totals.clone()
-	for i, slice := range p.slices {
-		if i > 0 && slice.Start%p.book.Length == 0 {
-			to = newTotals(p.book.room.NewLedger())
-		}
-		r := p.book.newRound(slice, to, p.book.partyFor(slice))
-		r.rehearsal, r.former = true, p.book.former(p.book.AsOf)
-		if i > 0 {
-			r.named = p.rounds[0].named
-		}
-		p.rounds = append(p.rounds, r)
-	}
-}
-
-func (p *Preview) finish() (drafts []Draft, err error) {
-	b, unnamed := p.book, p.book.store.Unnamed.Clone()
-	for i, r := range p.rounds {
-		if i > 0 {
-			r.named = make([]bool, len(unnamed.Sandboxes))
-		}
-		if err := b.billUnnamed(r, unnamed); err != nil {
-			return nil, err
-		}
-		if err := r.addMeters(b); err != nil {
-			return nil, err
-		}
-		if i == len(p.rounds)-1 || p.rounds[i+1].totals != r.totals {
-			bill, err := b.finish(r.totals, r.window)
-			if err != nil {
-				return nil, err
+	answer.From, answer.To = x.AsOf.Window(x.Window), x.AsOf
+	if x.unbilled != nil {
+		for _, slice := range folder.Excerpts(x.unbilled, q.Wanted, q.Until, q.Windows) {
+			if err := x.finishBefore(slice.Start.Window(x.Window), visitOpen); err != nil {
+				return answer, err
 			}
-			drafts = append(drafts, Draft{Start: r.window, Lines: bill.Lines})
+			if err := x.bill(slice); err != nil {
+				return answer, err
+			}
+			answer.From, answer.To = cmp.Or(answer.From, slice.Start), slice.End
 		}
 	}
-	return drafts, nil
+	stowed, held := x.store.Stowed()
+	answer.Charged, answer.Sandboxes = x.Ahead.Max(Progress{Through: answer.To}), stowed+held
+	answer.Guessed = x.guessed.Load()
+	return answer, x.finishBefore(event.MaxTime, visitOpen)
+}
+
+// copyFrom fills an empty excerpt. Nothing may change the Book meanwhile.
+func (x *excerpt) copyFrom(b *Book, folder *fold.Folder, q *Question) error {
+	x.State = b.State
+	if err := x.copyTotals(b.totals, q.Wanted); err != nil {
+		return err
+	}
+	if b.earlyTotals != nil {
+		if err := x.copyTotals(b.earlyTotals, q.Wanted); err != nil {
+			return err
+		}
+	}
+	if q.Enough != event.Unset && b.AsOf >= q.Enough && b.earlyTotals == nil {
+		return nil
+	}
+	x.unbilled = folder.Unbilled()
+	return b.store.CopyTo(x.store, q.Wanted)
 }

@@ -22,6 +22,7 @@ func (b *Book) Rebuild(start event.Time) (rebuilt bool, err error) {
 	if b.UpgradedCells == 0 || b.Rebuilt || !b.revisesAt(start) {
 		return false, nil
 	}
+	defer b.Guard.Hold()()
 	for cell := range b.UpgradedCells {
 		err := upgrade.ArchiveLog(b.store, b.Since, func(visit func(fold.Batch) bool) error {
 			return b.Reread(cell, event.Unset, Filter{Before: b.Since}, visit)

@@ -40,7 +40,7 @@ func (w *worker) archiveList(sb *state.Sandbox, name string) {
 	}
 	w.room = state.AppendRecord(w.room[:0], &sb.Key, tenant, name, w.list)
 	w.framed = history.AppendRecord(w.framed[:0], locator, w.room)
-	w.shard.Retired.Add(w.framed)
+	w.shard.Retired.AddFor(sb.Tenant, w.framed)
 }
 
 // hasPast reports whether the archive, or a released biller, may know a name.

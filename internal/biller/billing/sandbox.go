@@ -127,8 +127,11 @@ func (w *worker) rebill(sb *state.Sandbox, old []rules.Step, arrivals []fold.Arr
 		after = w.after.Bill(w.steps)
 	}
 	before := w.before.Bill(old)
-	if len(before.Inexact)+len(after.Inexact) > 0 && !w.rehearsal {
-		return hiddenRenews
+	if len(before.Inexact)+len(after.Inexact) > 0 {
+		if !w.rehearsal {
+			return hiddenRenews
+		}
+		w.book.guessed.Store(true)
 	}
 	return nothing
 }

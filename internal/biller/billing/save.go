@@ -71,23 +71,27 @@ func (s *State) Files() []int64 {
 // Save writes the Book to its Pages, and returns what Load needs and how many bytes it wrote. The
 // State is good once all that was Put before it is durable.
 func (b *Book) Save() (saved State, written int64, err error) {
-	ledgerBytes, err := b.saveLedger()
+	ledger, ledgerBytes, err := b.saveLedger()
 	if err != nil {
 		return State{}, 0, err
 	}
+	totals := b.appendTotals(nil)
+	defer b.Guard.Hold()()
+	b.Ledger = ledger
 	b.store.RaiseHorizon(b.AsOf, b.History)
 	b.Sifting, b.Forgetting = b.store.Sifting, b.store.Forgetting
-	b.File, written, err = b.store.Save(b.appendTotals(nil))
+	b.File, written, err = b.store.Save(totals)
 	b.Runs, b.Merging = b.store.Runs, b.store.Merging
 	return b.State, written + ledgerBytes, errors.Join(err, b.Sets.Err())
 }
 
-func (b *Book) saveLedger() (written int64, err error) {
-	if b.Ledger = 0; b.totals.ledger.IsEmpty() {
-		return 0, b.totals.ledger.Err()
+func (b *Book) saveLedger() (file, written int64, err error) {
+	if b.totals.ledger.IsEmpty() {
+		return 0, 0, b.totals.ledger.Err()
 	}
-	b.Ledger = b.store.NewFile()
-	return b.totals.ledger.Save(b.Pages, b.Ledger, b.Names)
+	file = b.store.NewFile()
+	written, err = b.totals.ledger.Save(b.Pages, file, b.Names)
+	return file, written, err
 }
 
 // Load fills a new Book with a saved one.
@@ -100,6 +104,7 @@ func (b *Book) Load(saved State) error {
 		b.Edition = edition
 	}
 	b.reached.Store(int64(b.AsOf))
+	b.totals.window = (b.AsOf - 1).Window(b.Window)
 	b.store.Runs, b.store.Forgetting = saved.Runs, saved.Forgetting
 	if saved.Ledger != 0 {
 		if err := b.totals.ledger.Load(b.Pages, saved.Ledger, b.Names); err != nil {

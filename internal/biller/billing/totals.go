@@ -1,11 +1,11 @@
 package billing
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 )
 
 // stripes is how many locks the tenants' usage is behind.
@@ -19,6 +19,7 @@ type account struct {
 
 // totals is a Bill in the making.
 type totals struct {
+	window     event.Time      // its start
 	stripes    [stripes]stripe // usage in the window itself
 	late       map[account]*Usage
 	ledger     *lines.Ledger // the further sizes, the meters and the lines
@@ -32,6 +33,7 @@ type stripe struct {
 	mu    sync.Mutex
 	index []int32 // by the quotient: one more than a place in lines, or 0
 	lines []tenantUsage
+	tags  tags.Column // in step with lines
 }
 
 type tenantUsage struct {
@@ -72,6 +74,7 @@ func (s *stripe) line(tenant uint32) *Usage {
 	}
 	if s.index[at] == 0 {
 		s.lines = append(s.lines, tenantUsage{tenant: tenant})
+		s.tags.Add(tenant)
 		s.index[at] = int32(len(s.lines))
 	}
 	return &s.lines[s.index[at]-1].Usage
@@ -82,7 +85,7 @@ func (s *stripe) empty() {
 	for i := range s.lines {
 		s.index[s.lines[i].tenant/stripes] = 0
 	}
-	s.lines = s.lines[:0]
+	s.lines, s.tags = s.lines[:0], nil // the finished rows keep the tags
 }
 
 func lateUsage(late map[account]*Usage, a account) *Usage {
@@ -109,18 +112,6 @@ func (t *totals) take(w *worker) {
 	w.late, w.unresolved, w.listed, w.counts = nil, nil, nil, Counts{}
 }
 
-func (t *totals) clone() *totals {
-	twin := newTotals(t.ledger.Clone())
-	for i := range t.stripes {
-		twin.stripes[i].index = slices.Clone(t.stripes[i].index)
-		twin.stripes[i].lines = slices.Clone(t.stripes[i].lines)
-	}
-	for a, u := range t.late {
-		twin.late[a] = new(*u)
-	}
-	return twin
-}
-
 // dropEmptyLines takes out the tenants for whom a later slice took back all that an earlier one charged.
 func (t *totals) dropEmptyLines() {
 	for i := range t.stripes {
@@ -134,6 +125,7 @@ func (t *totals) dropEmptyLines() {
 			s.index[s.lines[j].tenant/stripes] = 0
 			s.lines[j] = s.lines[last]
 			s.lines = s.lines[:last]
+			s.tags.Remove(j)
 		}
 	}
 }

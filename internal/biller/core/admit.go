@@ -49,6 +49,7 @@ func (c *Closer) Follow(now Saved) error {
 
 // noteSaved takes in the parts and the unresolved entries that the database has.
 func (c *Closer) noteSaved(saved *Saved) {
+	c.book.Committed(saved.closed())
 	for _, u := range saved.Unresolved {
 		c.recorded[u] = true
 	}
@@ -155,7 +156,13 @@ func (c *Closer) dropCommitted(w *Window) {
 	if closed.Through < w.End {
 		return
 	}
-	w.Lines = slices.DeleteFunc(w.Lines, func(l billing.Line) bool { return closed.Of(l.Tenant) >= w.End })
+	var lacking []billing.Line // a copy, since a preview may be reading the Book's
+	for i := range w.Lines {
+		if closed.Of(w.Lines[i].Tenant) < w.End {
+			lacking = append(lacking, w.Lines[i])
+		}
+	}
+	w.Lines = lacking
 	w.Adjustments = slices.DeleteFunc(w.Adjustments, func(a billing.Adjustment) bool { return closed.Of(a.Tenant) >= w.End })
 	w.Unresolved = slices.DeleteFunc(w.Unresolved, func(u billing.Unresolved) bool {
 		committed := closed.Of(u.Tenant) >= w.End

@@ -98,7 +98,9 @@ func (c *Closer) Close(s *Sealed) (outcome Outcome, err error) {
 		c.seqs[i] = c.seqs[i].with(s.cells[i].seqs)
 	}
 	if start < c.From { // a window that is left out cannot be adjusted
+		release := c.book.Guard.Hold()
 		c.book.Since = max(c.book.Since, start.Add(c.Window))
+		release()
 	}
 	if err := c.book.Advance(s.Slice); err != nil {
 		return outcome, err
@@ -131,6 +133,7 @@ func (c *Closer) passResealed(s *Sealed) error {
 
 // begin returns the checkpoint of an empty book, at the start of the first slice.
 func (c *Closer) begin(s *Sealed) (*Checkpoint, error) {
+	defer c.book.Guard.Hold()()
 	c.book.AsOf = s.Start
 	c.book.Since = max(s.Start.Add(-backdating).Window(c.Window), event.Unset)
 	c.book.Truncated = slices.ContainsFunc(s.cells, func(c sealedCell) bool { return c.opening.Watermark != event.Unset })

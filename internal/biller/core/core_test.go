@@ -41,6 +41,7 @@ type trial struct {
 	filing  sync.Mutex          // workers ask for files at once
 	oldest  event.Time          // if set, retention has dropped what is before it
 	started func(*billing.Book) // if set, is given each biller's
+	watch   func(*memdb.Biller) // if set, is given each biller
 }
 
 func newTrial(t *testing.T, h billingtest.History, seed uint64) *trial {
@@ -96,6 +97,9 @@ func (x *trial) run(kill float64) (*memdb.Biller, error) {
 	x.Cleanup(b.Discard)
 	if x.started != nil {
 		x.started(b.Book())
+	}
+	if x.watch != nil {
+		x.watch(b)
 	}
 	left := x.unread(b)
 	for slices.ContainsFunc(left, func(pages []reader.Page) bool { return len(pages) > 0 }) {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -26,6 +26,7 @@ type Intake struct {
 	early     earlyIntake
 	recovered map[int][]billing.Progress // as in Checkpoint; it is replaced, and never changed
 	now       event.Time                 // about the highest time that any cell has shown
+	shown     atomic.Int64               // now, once the events up to it are folded
 }
 
 // feed is the position in one cell.
@@ -137,6 +138,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 		}
 	}
 	latest, err := in.Fold(batches, in.Low())
+	in.shown.Store(int64(in.now))
 	if late, ok := errors.AsType[*fold.LateError](err); ok {
 		return fmt.Errorf("cell %q broke its watermark: %w", in.config.Names[late.Cell], err)
 	}
@@ -309,15 +311,6 @@ func (in *Intake) sealedAgain(f *feed, c *sealedCell) {
 			delete(f.manifests, start)
 		}
 	}
-}
-
-// Preview returns one of at most so many open windows, or nil if no cell has shown a time yet.
-func (in *Intake) Preview(windows int) *billing.Preview {
-	if in.next == event.Unset {
-		return nil
-	}
-	last := in.next.Window(in.config.Window).Add(time.Duration(windows) * in.config.Window)
-	return in.book.Preview(in.Peek(in.next, min(max(in.now, in.next)+1, last)))
 }
 
 // Discard closes the scratch files. Neither the Intake nor its Closer can be used afterwards.

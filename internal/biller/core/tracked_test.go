@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
@@ -158,14 +159,7 @@ func TestProvisionalRowsOfTrackedEventsAreThoseThatClose(t *testing.T) {
 		for i := range x.cells[0] {
 			x.cells[0][i].Watermark = billingtest.Start
 		}
-		preview := x.finish().Preview(1)
-		var drafts []billing.Draft
-		for done := false; !done; {
-			var err error
-			drafts, done, _, err = preview.Step()
-			testkit.Check(t, err)
-		}
-		got := billingtest.RowsOf(drafts[0].Lines, billingtest.Start, billingtest.Start.Add(x.Window))
+		got, _ := previewOf(t, x.finish(), billing.Question{Wanted: tags.Share(0, 1)})
 		if got, want := billingtest.Text(got), billingtest.Text(x.Bill(billingtest.Start)); got != want {
 			t.Errorf("%s: got\n%swant\n%s", c.Events, got, want)
 		}

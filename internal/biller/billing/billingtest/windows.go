@@ -36,9 +36,12 @@ type Closed struct {
 }
 
 // Close gives the window at start as P9 defines it, by billing every name's whole history twice.
-func (h History) Close(start event.Time) (c Closed) {
+func (h History) Close(start event.Time) Closed { return h.CloseAt(start, start.Add(h.Window)) }
+
+// CloseAt is Close for the part of a window that is before end.
+func (h History) CloseAt(start, end event.Time) (c Closed) {
 	length := event.Time(h.Window.Microseconds())
-	end, sums := start+length, sums{length: length, rows: map[rowKey]*billing.Row{}}
+	sums := sums{length: length, rows: map[rowKey]*billing.Row{}}
 	for name, events := range h.Names() {
 		unwatched, guessed, disputed := listedTime{}, listedTime{}, listedTime{}
 		for _, side := range []struct {
@@ -74,7 +77,7 @@ func (h History) Close(start event.Time) (c Closed) {
 			c.Adjustments = append(c.Adjustments, r)
 		}
 		if totals[key.tenant] == nil {
-			totals[key.tenant] = newRow(key.tenant, start, end)
+			totals[key.tenant] = newRow(key.tenant, start, start+length)
 		}
 		addRow(totals[key.tenant], sums.rows[key])
 	}
@@ -133,7 +136,7 @@ func (s sums) addCovers(tenant string, covers []naive.Cover, end event.Time, sig
 		for from := c.From; from < min(c.To, end); {
 			r := s.row(tenant, from)
 			line := newLine(c.Dimensions)
-			line.RunningUS.SetInt64(sign * int64(min(c.To, r.End)-from))
+			line.RunningUS.SetInt64(sign * int64(min(c.To, r.End, end)-from))
 			line.VCPUMilliUS.Mul(line.RunningUS, big.NewInt(c.VCPUMilli))
 			line.MemoryMiBUS.Mul(line.RunningUS, big.NewInt(c.MemoryMiB))
 			for _, size := range c.Sizes {

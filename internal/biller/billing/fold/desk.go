@@ -139,6 +139,7 @@ func (w *folder) returnTracks(p *producer) {
 				p.tracks = append(make([]packedTrack, 0, n+n/8+len(w.tenants)/8+1), p.tracks...)
 			}
 			p.tracks = append(p.tracks, packedTrack{})
+			p.tags.Add(t.tenant)
 			p.index.Fill(p.index.Find(&t.key, p.keyAt), &t.key)
 			home = int32(len(p.tracks))
 		}

@@ -1,11 +1,13 @@
 package fold
 
 import (
+	"encoding/binary"
 	"hash/crc32"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
@@ -13,7 +15,7 @@ const (
 	// segmentBytes is how many bytes of records a draft gathers before it sorts them.
 	segmentBytes = 1 << 20
 	// What counts against MaxBytes, with the slack of maps.
-	draftBytes, indexBytes = 400, 4 * (ident.Shards + 2)
+	draftBytes, indexBytes = 400, 4 * (MeterPart + 2)
 )
 
 // draft is one worker's share of an open slice.
@@ -25,7 +27,7 @@ type draft struct {
 	segments []segment
 }
 
-// segment is some of a slice's arrivals, with a part for each shard and then one for the meters. A
+// segment is some of a slice's arrivals, with a part for each shard, one for its index and one for the meters. A
 // part that is not empty ends with room for a CRC-32C, which is filled if it goes to a file.
 type segment struct {
 	data   []byte // nil if it is only in file
@@ -34,8 +36,20 @@ type segment struct {
 	parts  *[MeterPart + 2]uint32 // where each starts
 }
 
-// MeterPart is the part of a segment that follows the shards.
-const MeterPart = ident.Shards
+const (
+	// indexPart has the tenant's tag for each record and meter of a segment, and then where each begins in the segment.
+	indexPart = ident.Shards
+	// MeterPart is the last part of a segment.
+	MeterPart = indexPart + 1
+
+	placeBytes = 4
+)
+
+// splitIndex returns the two halves of a segment's index.
+func splitIndex(index []byte) (column tags.Column, places []byte) {
+	middle := len(index) / (tags.Bytes + placeBytes) * tags.Bytes
+	return index[:middle], index[middle:]
+}
 
 func (d *draft) bytes() int64 {
 	n := draftBytes + d.Room + d.meters.bytes()
@@ -74,7 +88,7 @@ func (w *folder) file(p *producer, t *track) {
 	}
 	d := w.draft(t.slice)
 	w.record = t.append(w.record[:0], p, w.body(p, t))
-	w.bytes += int64(d.Add(w.record))
+	w.bytes += int64(d.AddFor(t.tenant, w.record))
 	t.filedIn = t.slice
 	t.slice, t.due, t.body = noSlice, event.Unset, extent{}
 	if d.Room > segmentBytes {
@@ -88,13 +102,16 @@ func (w *folder) file(p *producer, t *track) {
 // newSegment sorts the drafts' records by shard, and adds their meters.
 func newSegment(drafts ...*draft) segment {
 	var sums []byte
+	var sumStarts []uint32
 	var all [][]byte
+	indexed := 0
 	for _, d := range drafts {
 		all = append(all, d.Chunks()...)
-		sums = d.meters.append(sums)
+		sums = d.meters.append(sums, &sumStarts)
+		indexed += d.Tags.Len() + d.meters.tags.Len()
 	}
 	var at [MeterPart + 1]uint32
-	at[MeterPart] = uint32(len(sums))
+	at[indexPart], at[MeterPart] = uint32(indexed*(tags.Bytes+placeBytes)), uint32(len(sums))
 	for _, chunk := range all {
 		warm.Slice(chunk)
 		for len(chunk) > 0 {
@@ -113,12 +130,23 @@ func newSegment(drafts ...*draft) segment {
 	}
 	s.data = make([]byte, s.parts[MeterPart+1])
 	copy(s.data[at[MeterPart]:], sums)
+	index := s.data[at[indexPart]:at[indexPart]] // appending fills the part
+	for _, d := range drafts {
+		index = append(index, d.Tags...)
+	}
+	for _, d := range drafts {
+		index = append(index, d.meters.tags...)
+	}
 	for _, chunk := range all {
 		for len(chunk) > 0 {
 			n, shard := RecordLength(chunk), chunk[lengthBytes]
+			index = binary.LittleEndian.AppendUint32(index, at[shard])
 			at[shard] += uint32(copy(s.data[at[shard]:], chunk[:n]))
 			chunk = chunk[n:]
 		}
+	}
+	for _, start := range sumStarts {
+		index = binary.LittleEndian.AppendUint32(index, at[MeterPart]+start)
 	}
 	return s
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/trail"
+	"github.com/larchpoint/plimsoll/internal/biller/guard"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
@@ -53,6 +54,11 @@ type Folder struct {
 	files        []*file
 	stuck        int64        // what the last Spill could not free, and so must not prompt the next
 	handed       atomic.Int64 // the bytes of sealed slices that the Book has yet to take
+
+	// Guard lets Excerpts overlap with the other methods.
+	Guard    guard.Guard
+	unbilled atomic.Pointer[Queue]
+	queueEnd *Queue
 }
 
 // Config is what a Folder shares with the Book that takes its slices.
@@ -72,6 +78,8 @@ type Config struct {
 func New(config Config, from event.Time) *Folder {
 	f := &Folder{config: config, from: from, sealed: from, producers: map[producerKey]*producer{}}
 	f.slicer = slicer{Grid: config.Grid, low: from, owners: map[event.Time]event.Time{}}
+	f.queueEnd = new(Queue)
+	f.unbilled.Store(f.queueEnd)
 	f.closedBefore = make([][]Progress, config.Cells)
 	for range max(config.Pool.Workers, 1) {
 		f.workers = append(f.workers, &folder{Folder: f, drafts: map[event.Time]*draft{}})
@@ -158,6 +166,7 @@ type shapeSlot struct {
 // grain that the batches' producers have reached.
 func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err error) {
 	const nanosPerEvent, nanosPerShape = 5, 200
+	defer f.Guard.Hold()()
 	f.slicer.low = max(f.slicer.low, low)
 	var producers []*producer
 	total := 0
@@ -174,7 +183,7 @@ func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err
 		total += weight
 	}
 	slices.SortFunc(producers, func(p, q *producer) int { return cmp.Compare(q.weight, p.weight) })
-	err = f.config.Pool.Do(len(producers), total, func(worker, i int) error {
+	err = f.Guard.Tasks(f.config.Pool, len(producers), total, func(worker, i int) error {
 		for _, batch := range producers[i].queue {
 			if err := f.workers[worker].fold(producers[i], batch); err != nil {
 				return err

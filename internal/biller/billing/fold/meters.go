@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
@@ -51,10 +52,17 @@ func ReadMeter(r *varint.Reader) (m Meter, sum wide.Sum) {
 	return m, wide.Read(r)
 }
 
+// meterTenant returns the tenant of an encoded meter.
+func meterTenant(encoded []byte) uint32 {
+	tenant, _ := binary.Uvarint(encoded)
+	return uint32(tenant)
+}
+
 // meterTable is the sums of a draft's meters. It has no pointer for each, as there may be millions.
 type meterTable struct {
 	keys   []byte // the meters, encoded
 	sums   []meterSum
+	tags   tags.Column      // in step with sums
 	byHash map[uint64]int32 // of a key: an index of sums
 }
 
@@ -65,7 +73,7 @@ type meterSum struct {
 
 func (t *meterTable) bytes() int {
 	const sumBytes, indexBytes = 32, 32
-	return cap(t.keys) + sumBytes*cap(t.sums) + indexBytes*len(t.byHash)
+	return cap(t.keys) + cap(t.tags) + sumBytes*cap(t.sums) + indexBytes*len(t.byHash)
 }
 
 // find returns the index of an encoded meter's sum, which it adds if need be.
@@ -80,15 +88,17 @@ func (t *meterTable) find(key []byte) int32 {
 	at := int32(len(t.sums))
 	t.sums = append(t.sums, meterSum{from: uint32(len(t.keys)), to: uint32(len(t.keys) + len(key))})
 	t.keys = append(t.keys, key...)
+	t.tags.Add(meterTenant(key))
 	t.byHash[hash] = at
 	return at
 }
 
-// append encodes each meter and its sum, for ReadMeter.
-func (t *meterTable) append(dst []byte) []byte {
+// append encodes each meter and its sum, for ReadMeter. It adds to starts where each begins in dst.
+func (t *meterTable) append(dst []byte, starts *[]uint32) []byte {
 	const typicalSumBytes = 6
 	dst = slices.Grow(dst, len(t.keys)+typicalSumBytes*len(t.sums))
 	for _, sum := range t.sums {
+		*starts = append(*starts, uint32(len(dst)))
 		dst = sum.Append(append(dst, t.keys[sum.from:sum.to]...))
 	}
 	return dst

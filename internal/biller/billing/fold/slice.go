@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
@@ -94,7 +93,9 @@ type Slice struct {
 	drafts   []*draft  // until sort
 	Segments []segment // after it
 	bytes    int64
-	handed   *atomic.Int64 // counts bytes until the Book has taken the slice
+	folder   *Folder    // nil unless the slice is sealed
+	later    *Queue     // the slices that were sealed after it
+	sorting  sync.Mutex // keeps an excerpt from being taken during Sort
 }
 
 // Seal takes out the slice that begins at start, or returns nil if the lowest watermark has not
@@ -105,6 +106,7 @@ func (f *Folder) Seal(start, low event.Time) *Slice {
 	if !ok {
 		return nil
 	}
+	defer f.Guard.Hold()()
 	f.forgetProducers(end)
 	var due []*producer
 	nanos := 0
@@ -114,11 +116,11 @@ func (f *Folder) Seal(start, low event.Time) *Slice {
 			nanos += len(p.tracks) * nanosPerTrack
 		}
 	}
-	_ = f.config.Pool.Do(len(due), nanos, func(worker, i int) error {
+	_ = f.Guard.Tasks(f.config.Pool, len(due), nanos, func(worker, i int) error {
 		f.workers[worker].flush(due[i], end)
 		return nil
 	})
-	slice := &Slice{Start: start, End: end, Tallies: make([]event.Tally, f.config.Cells), handed: &f.handed}
+	slice := &Slice{Start: start, End: end, Tallies: make([]event.Tally, f.config.Cells), folder: f, later: new(Queue)}
 	for _, w := range f.workers {
 		if d := w.drafts[start]; d != nil {
 			for cell, tally := range d.tallies {
@@ -132,6 +134,8 @@ func (f *Folder) Seal(start, low event.Time) *Slice {
 		}
 	}
 	f.sealed = end
+	*f.queueEnd = Queue{slice, slice.later}
+	f.queueEnd = slice.later
 	f.stuck = min(f.stuck, max(f.bytes()-f.room()/4*3, 0))
 	f.handed.Add(slice.bytes)
 	f.dropFiles(event.Time(f.config.Billed.Load()))
@@ -204,6 +208,8 @@ func (f *Folder) open() (starts []event.Time) {
 // Sort turns the slice's drafts into segments. Unless it is large, it also reads those that are
 // in files, which saves a read for each shard.
 func (s *Slice) Sort(pool spread.Pool, maxBytes int64) error {
+	s.sorting.Lock()
+	defer s.sorting.Unlock()
 	nanos := 0
 	for _, d := range s.drafts {
 		nanos += d.Room
@@ -231,4 +237,7 @@ func (s *Slice) Size() (n int) {
 }
 
 // Release tells the Folder that a sealed slice has been billed, so that its memory is free.
-func (s *Slice) Release() { s.handed.Add(-s.bytes) }
+func (s *Slice) Release() {
+	s.folder.handed.Add(-s.bytes)
+	s.folder.unbilled.Store(s.later)
+}

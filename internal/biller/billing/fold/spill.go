@@ -24,6 +24,15 @@ func (f *Folder) room() int64 {
 	return max(f.config.Budget.Unpinned()-f.config.Budget.Sandboxes.Load(), f.config.Budget.Unpinned()/2)
 }
 
+// Bytes is about the size of the open slices, in memory and in scratch files.
+func (f *Folder) Bytes() int64 {
+	n := f.bytes()
+	for _, file := range f.files {
+		n += file.end.Load()
+	}
+	return n
+}
+
 func (f *Folder) bytes() (n int64) {
 	for _, w := range f.workers {
 		n += w.bytes
@@ -40,6 +49,7 @@ func (f *Folder) Fullness() float64 {
 // Spill moves open slices to a new scratch file, the latest first, until a quarter of their memory
 // is free. The tracks of running sandboxes mostly stay, and so does an index of what has moved.
 func (f *Folder) Spill() error {
+	defer f.Guard.Hold()()
 	scratch, err := f.config.Budget.Scratch()
 	if err != nil {
 		return spillError(err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
@@ -13,6 +14,7 @@ import (
 // each, so the collector passes over it.
 type tracking struct {
 	tracks  []packedTrack
+	tags    tags.Column          // in step with tracks
 	index   ident.Index          // one more than a key's place in tracks
 	text    []byte               // the tracks' bodies, and what they have outgrown
 	boots   []rules.Boot         // that the tracks have
@@ -21,7 +23,7 @@ type tracking struct {
 
 func (k *tracking) bytes() int64 {
 	const slotBytes, inMapBytes = 16, 64
-	const usual, unusual = int64(unsafe.Sizeof(packedTrack{})) + slotBytes, int64(unsafe.Sizeof(track{})) + inMapBytes
+	const usual, unusual = int64(unsafe.Sizeof(packedTrack{})) + tags.Bytes + slotBytes, int64(unsafe.Sizeof(track{})) + inMapBytes
 	return int64(cap(k.tracks))*usual + int64(len(k.unusual))*unusual + int64(cap(k.text))
 }
 
@@ -62,7 +64,7 @@ func (p *producer) needsWeeding() bool {
 func (w *folder) weed(p *producer, keep func(*track) bool) {
 	warm.Slice(p.tracks)
 	warm.Slice(p.text)
-	kept := tracking{tracks: p.tracks[:0], index: p.index, text: w.desk.text[:0]}
+	kept := tracking{tracks: p.tracks[:0], tags: p.tags[:0], index: p.index, text: w.desk.text[:0]}
 	var t track
 	for i := range p.tracks {
 		if p.unpack(i, &t); !keep(&t) {
@@ -73,6 +75,7 @@ func (w *folder) weed(p *producer, keep func(*track) bool) {
 			t.body = appendBody(&kept.text, t.body.in(p.text), t.body.length)
 		}
 		kept.tracks = append(kept.tracks, packedTrack{})
+		kept.tags.Add(t.tenant)
 		kept.pack(len(kept.tracks)-1, &t)
 	}
 	w.desk.keepText(kept.text)

@@ -102,6 +102,12 @@ func cutRecord(records []byte) (locator int64, body []byte, n int) {
 	return int64(binary.BigEndian.Uint64(head)), body, len(records) - r.Len()
 }
 
+// FirstRecord returns the first of some well-formed records, as AppendRecord wrote it.
+func FirstRecord(records []byte) []byte {
+	_, _, n := cutRecord(records)
+	return records[:n]
+}
+
 // Visit is called with records. The body is valid only during the call.
 type Visit func(locator int64, body []byte) error
 

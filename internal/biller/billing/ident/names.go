@@ -46,6 +46,9 @@ func (n *Table[T]) number(v T, own func(T) T) uint32 {
 	return uint32(len(values) - 1)
 }
 
+// Find returns v's number, if it has one.
+func (n *Table[T]) Find(v T) (number uint32, ok bool) { return n.find(v, hashOf(v)) }
+
 func (n *Table[T]) find(v T, hash uint32) (number uint32, ok bool) {
 	slots := n.table()
 	for i := hash; len(slots) > 0; i++ {

@@ -20,7 +20,7 @@ type Closing struct {
 	shelf  *shelf // of the Lists
 }
 
-// Close begins to close the window. Once every stripe is finished, the Ledger is empty, and ready for the next.
+// Close begins to close the window. Once every stripe is finished and emptied, the Ledger is ready for the next.
 func (l *Ledger) Close() Closing {
 	l.shelf = l.room.newShelf(0)
 	return Closing{l, l.room.newShelf(l.room.MaxBytes)}
@@ -32,7 +32,7 @@ func (c Closing) Bytes() int64 { return c.ledger.room.MaxBytes - c.shelf.spare.L
 // Weight is about how many nanoseconds it takes to go through all that the Ledger has.
 func (l *Ledger) Weight() int { return 4 * int(l.bytes.Load()+l.shelf.end.Load()) }
 
-// Finish completes the rows of one stripe. Calls for different stripes may overlap.
+// Finish completes the rows of one stripe, and changes nothing of the Ledger. Calls for different stripes may overlap.
 func (c Closing) Finish(number int, rows Rows) error {
 	s := &c.ledger.stripes[number]
 	if cap(s.cells)+len(s.runs) == 0 {
@@ -49,11 +49,16 @@ func (c Closing) Finish(number int, rows Rows) error {
 	if err := f.endAccount(); err != nil {
 		return err
 	}
+	return f.run.finish()
+}
+
+// Empty takes a finished stripe's sums out of the Ledger. Calls for different stripes may overlap.
+func (c Closing) Empty(number int) {
+	s := &c.ledger.stripes[number]
 	before := s.bytes()
 	s.empty()
 	s.runs = nil
 	c.ledger.bytes.Add(s.bytes() - before)
-	return f.run.finish()
 }
 
 // finisher goes through one stripe's entries in order.

@@ -1,7 +1,6 @@
 package lines
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -99,17 +98,6 @@ func (s *stripe) visitRuns(visit func(*entry) error) error {
 		}
 	}
 	return nil
-}
-
-// Clone returns a Ledger that can be added to and finished in place of l.
-func (l *Ledger) Clone() *Ledger {
-	twin := l.room.NewLedger()
-	for i := range l.stripes {
-		twin.stripes[i].table = l.stripes[i].clone()
-		twin.stripes[i].runs = slices.Clone(l.stripes[i].runs)
-		twin.bytes.Add(twin.stripes[i].bytes())
-	}
-	return twin
 }
 
 // Deal moves all that one stripe has to other Ledgers, by tenant. Calls for different stripes may overlap.

@@ -72,7 +72,11 @@ type chunk struct {
 	offset   int64
 	length   int
 	checksum uint32
+	tenants  tenantRange
 }
+
+// tenantRange is the tenants of a chunk's first and last entries.
+type tenantRange struct{ first, last uint32 }
 
 // chunkBytes is the length at which a chunk ends.
 const chunkBytes = 16 << 10
@@ -114,9 +118,10 @@ func (s *shelf) get(c *chunk) ([]byte, error) {
 
 // run is entries, each as its tenant, its window and its line. It is written once, and then only read.
 type run struct {
-	shelf  *shelf
-	chunks []chunk
-	last   []byte // the chunk that is being written
+	shelf   *shelf
+	chunks  []chunk
+	last    []byte      // the chunk that is being written
+	tenants tenantRange // of last
 	// parts has, by the place of each List with more than one part, where its later parts begin.
 	parts map[place][]place
 }
@@ -127,6 +132,9 @@ type place struct{ chunk, offset int32 }
 func (r *run) nextPlace() place { return place{int32(len(r.chunks)), int32(len(r.last))} }
 
 func (r *run) add(a Account, l *Line) error {
+	if r.tenants.last = a.Tenant; len(r.last) == 0 {
+		r.tenants.first = a.Tenant
+	}
 	r.last = binary.AppendUvarint(r.last, uint64(a.Tenant))
 	r.last = binary.AppendVarint(r.last, int64(a.Window))
 	if r.last = l.append(r.last); len(r.last) < chunkBytes {
@@ -140,6 +148,7 @@ func (r *run) endChunk() error {
 		return nil
 	}
 	c, err := r.shelf.put(r.last)
+	c.tenants = r.tenants
 	r.chunks, r.last = append(r.chunks, c), r.last[:0]
 	return err
 }

@@ -1,7 +1,6 @@
 package lines
 
 import (
-	"maps"
 	"math/bits"
 	"slices"
 	"strings"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
@@ -54,6 +54,7 @@ type cell struct {
 // table is a hash table of cells.
 type table struct {
 	cells []cell
+	tags  tags.Column  // in step with cells
 	slots []int32      // open-addressed, and at most half full: one more than an index of cells, or 0
 	large map[key]Time // what has not fitted in a cell
 
@@ -64,7 +65,7 @@ type table struct {
 
 func (t *table) bytes() int64 {
 	const wordOverhead, largeBytes = 64, 160
-	return int64(cap(t.cells)*int(unsafe.Sizeof(cell{})) + 4*len(t.slots) + t.wordBytes + wordOverhead*len(t.words) + largeBytes*len(t.large))
+	return int64(cap(t.cells)*int(unsafe.Sizeof(cell{})) + cap(t.tags) + 4*len(t.slots) + t.wordBytes + wordOverhead*len(t.words) + largeBytes*len(t.large))
 }
 
 func (t *table) word(text string) uint32 {
@@ -115,6 +116,7 @@ func (t *table) addToCell(k *key, sums *Time) {
 	slot := t.slot(k)
 	if *slot == 0 {
 		t.cells = append(t.cells, cell{key: *k})
+		t.tags.Add(k.tenant)
 		*slot = int32(len(t.cells))
 	}
 	c := &t.cells[*slot-1]
@@ -156,10 +158,6 @@ func (t *table) addendOf(c *cell) addend {
 	return a
 }
 
-func (t *table) clone() table {
-	return table{slices.Clone(t.cells), slices.Clone(t.slots), maps.Clone(t.large), slices.Clone(t.words), maps.Clone(t.numbers), t.wordBytes}
-}
-
 // empty drops the cells. It keeps their memory for the next window, unless most of that went unused.
 func (t *table) empty() {
 	if 4*len(t.cells) < cap(t.cells) {
@@ -167,7 +165,7 @@ func (t *table) empty() {
 		return
 	}
 	clear(t.slots)
-	*t = table{cells: t.cells[:0], slots: t.slots}
+	*t = table{cells: t.cells[:0], tags: t.tags[:0], slots: t.slots}
 }
 
 // drain returns a source of the table's entries. Nothing can be added to the table meanwhile.

@@ -3,6 +3,8 @@ package memory
 import (
 	"slices"
 	"sync"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 )
 
 // The chunks of Records double from leastChunk to mostChunk, and chunks of that size are reused.
@@ -12,7 +14,11 @@ const leastChunk, mostChunk = 512, 16 << 10
 type Records struct {
 	full [][]byte
 	last []byte
-	Room int // of all the chunks
+	Room int // of all the chunks, and of the index
+
+	// The index has the records of AddFor. See index.go.
+	Tags   tags.Column
+	places []uint32
 }
 
 var chunks = sync.Pool{New: func() any { return new([mostChunk]byte) }}
@@ -40,7 +46,7 @@ func (r *Records) Chunks() [][]byte { return append(slices.Clip(r.full), r.last)
 
 // Share returns records that can be added to without changing r. They last until r is released.
 func (r *Records) Share() Records {
-	return Records{full: slices.Clip(r.full), last: slices.Clip(r.last), Room: r.Room}
+	return Records{full: slices.Clip(r.full), last: slices.Clip(r.last), Room: r.Room, Tags: slices.Clip(r.Tags), places: slices.Clip(r.places)}
 }
 
 // Release empties the Records, and lets others reuse the chunks.

@@ -29,6 +29,7 @@ type Table struct {
 	last     Number   // the highest that has been given out
 	free     []Number
 	overflow overflow
+	loans    loans
 }
 
 type entry struct {
@@ -140,7 +141,7 @@ func (t *Table) entries() []atomic.Pointer[entry] {
 func (t *Table) all(yield func(*entry) bool) {
 	entries := t.entries()
 	for i := range entries {
-		if e := entries[i].Load(); e != nil && !yield(e) {
+		if e := entries[i].Load(); e != nil && e.until.Load() != swept && !yield(e) {
 			return
 		}
 	}
@@ -185,29 +186,29 @@ func (t *Table) Len() int {
 	return t.len()
 }
 
-func (t *Table) len() int { return int(t.last) - len(t.free) }
+func (t *Table) len() int { return int(t.last) - len(t.free) - len(t.loans.swept) }
 
 // Bytes is the memory of the table's sets.
 func (t *Table) Bytes() int64 { return t.bytes.Load() }
 
-// Sweep frees the sets that no event from billed on has, and that inUse does not pass to keep. Only callers
-// of Number who give a time from billed on may overlap with it.
+// Sweep frees the sets that no event from billed on has, and that inUse does not pass to keep. Only borrowers,
+// and callers of Number who give a time from billed on, may overlap with it.
 func (t *Table) Sweep(billed event.Time, inUse func(keep func(Number))) {
 	kept := make([]bool, max(len(t.entries()), 1))
 	inUse(func(n Number) { kept[n] = true })
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if !t.freeSwept() {
+		return
+	}
 	for e := range t.all {
 		until := e.until.Load()
 		if until >= int64(billed) || int(e.number) >= len(kept) || kept[e.number] || !e.until.CompareAndSwap(until, swept) {
 			continue
 		}
-		if e.text == "" {
-			t.overflow.release(e.at)
-		}
-		t.entries()[e.number].Store(nil)
-		t.free = append(t.free, e.number)
-		t.bytes.Add(-int64(entryBytes + len(e.text)))
+		t.loans.swept = append(t.loans.swept, e)
 	}
+	t.loans.earlier, t.loans.recent = t.loans.recent, nil
+	t.freeSwept()
 	t.reindex()
 }

@@ -115,7 +115,10 @@ func (st *Store) RetiredBytes() (n int64) {
 }
 
 // Archive writes the shards' records as a run.
-func (st *Store) Archive() error {
+func (st *Store) Archive() error { return st.archive(func(work func() error) error { return work() }) }
+
+// archive is Archive. It has a function run the slow part, which changes no shard.
+func (st *Store) archive(write func(work func() error) error) error {
 	size := st.RetiredBytes()
 	if size == 0 {
 		return nil
@@ -126,8 +129,12 @@ func (st *Store) Archive() error {
 		lists = append(lists, retired.Chunks()...)
 		defer retired.Release()
 	}
-	run, err := history.Write(st.Pages, st.NewFile(), lists, func(tasks int, do func(int) error) error {
-		return st.Pool.Do(tasks, 5*int(size), func(_, task int) error { return do(task) })
+	var run history.Run
+	err := write(func() (err error) {
+		run, err = history.Write(st.Pages, st.NewFile(), lists, func(tasks int, do func(int) error) error {
+			return st.Pool.Do(tasks, 5*int(size), func(_, task int) error { return do(task) })
+		})
+		return err
 	})
 	st.Runs = append(slices.Clip(st.Runs), run)
 	return err
@@ -177,6 +184,7 @@ func (m *Merge) Run() (err error) {
 
 // FinishMerge puts the result of a merge that has run in the place of its runs.
 func (st *Store) FinishMerge(m *Merge) {
+	defer st.Guard.Hold()()
 	kept := slices.DeleteFunc(slices.Clone(st.Runs), func(r history.Run) bool { return slices.Contains(m.runs, r) })
 	st.Runs = append(kept, m.merged)
 	st.Merging, st.Sifting = 0, 0

@@ -30,12 +30,21 @@ const (
 
 // Save writes the sandboxes and the Book's encoded totals as a new file, and returns that and its bytes.
 func (st *Store) Save(totals []byte) (file, written int64, err error) {
-	const bytesPerPage = 1 << 20
-	if err := st.Archive(); err != nil {
+	if err := st.archive(st.Guard.Beside); err != nil {
 		return 0, 0, err
 	}
 	file = st.NewFile()
 	st.lastSaved = file
+	err = st.Guard.Beside(func() (err error) {
+		written, err = st.writeParts(file, totals)
+		return err
+	})
+	st.Measure()
+	return file, written, err
+}
+
+func (st *Store) writeParts(file int64, totals []byte) (written int64, err error) {
+	const bytesPerPage = 1 << 20
 	var bounds []int // the last part of each page
 	bytes := 0
 	for part := range totalsPart {
@@ -57,17 +66,16 @@ func (st *Store) Save(totals []byte) (file, written int64, err error) {
 			return err
 		})
 		if err != nil {
-			return 0, 0, err
+			return 0, err
 		}
 		for _, page := range pages {
 			written += int64(len(page.Data))
 		}
 		if err := st.Pages.Put(pages); err != nil {
-			return 0, 0, err
+			return 0, err
 		}
 	}
-	st.Measure()
-	return file, written, nil
+	return written, nil
 }
 
 // savedBytes is about what a shard takes in a page.

@@ -123,7 +123,7 @@ func (sh *Shard) Add(sb *Sandbox) {
 		return
 	}
 	var room [512]byte
-	sh.packed.Add(sb.pack(room[:0]))
+	sh.packed.AddFor(sb.Tenant, sb.pack(room[:0]))
 	sh.count++
 }
 
@@ -141,16 +141,19 @@ func (sh *Shard) Keep(skips, stays func(sb *Sandbox) bool) {
 	}
 	old, owned := sh.packed, !sh.borrowed
 	sh.Sandboxes, sh.packed, sh.borrowed = kept, memory.Records{}, false
+	if owned {
+		sh.packed = old.Successor()
+	}
 	var sb Sandbox
 	var room []byte
 	for _, chunk := range old.Chunks() {
 		for record := range packedIn(chunk) {
 			rest := sb.unpackHead(record)
 			if skips(&sb) {
-				sh.packed.Add(record)
+				sh.packed.AddFor(sb.Tenant, record)
 			} else if sb.unpackRest(&rest); stays(&sb) {
 				room = sb.pack(room[:0])
-				sh.packed.Add(room)
+				sh.packed.AddFor(sb.Tenant, room)
 			} else {
 				sh.count--
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
+	"github.com/larchpoint/plimsoll/internal/biller/guard"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 	Budget *memory.Budget
 	Pool   spread.Pool
 	Pages  history.Store
+	// Guard is the Book's. CopyTo may be called within its Read.
+	Guard *guard.Guard
 }
 
 // New returns an empty Store, whose files are numbered from firstFile on, which is above 0.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
@@ -17,6 +18,7 @@ type stowage struct {
 	file         memory.Scratch // nil until it is first needed
 	bytes, count int
 	packed       int // the bytes that they took in memory
+	tags         tags.Column
 }
 
 func stowError(err error) error {
@@ -60,6 +62,7 @@ func (st *Store) Fit(sh *Shard, had int64) error {
 	st.held.Add(-sh.HeldBytes())
 	st.Budget.Crowded.Store(true)
 	sh.stowed.bytes, sh.stowed.count, sh.stowed.packed = len(data), sh.count, sh.packed.Room
+	sh.stowed.tags = sh.packed.Tags
 	sh.packed.Release()
 	sh.count = 0
 	return nil

@@ -140,7 +140,9 @@ func (b *Biller) commit(outcome core.Outcome, err error) error {
 		return nil
 	}
 	fresh, _ := b.Admit(outcome.Part)
-	return b.db.add(fresh)
+	err = b.db.add(fresh)
+	b.Book().Committed(b.db.Closed.Max(billing.Progress{Through: b.db.ClosedThrough}))
+	return err
 }
 
 func (db *DB) add(w *core.Window) error {
@@ -185,6 +187,9 @@ func (db *DB) withParts(w *core.Window) *core.Window {
 type Biller struct {
 	*core.Intake
 	*core.Closer
+	// OnFolding, if set, is called before each page is folded, and the function that it returns afterwards.
+	OnFolding func(slot int, page *reader.Page) (folded func())
+
 	db       *DB
 	standsBy bool
 	awaited  *core.Window // the part that a standby has billed and the database lacks
@@ -260,9 +265,14 @@ func (db *DB) start(config core.Config, saved core.Saved) (*Biller, error) {
 func (b *Biller) Read(slot int, page *reader.Page) error {
 	pages := make([][]*reader.Page, b.Cells)
 	pages[slot] = []*reader.Page{page}
+	folded := func() {}
+	if b.OnFolding != nil {
+		folded = b.OnFolding(slot, page)
+	}
 	if err := b.Take(pages); err != nil {
 		return err
 	}
+	folded()
 	if err := b.billSealed(); err != nil {
 		return err
 	}

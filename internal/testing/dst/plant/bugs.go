@@ -21,6 +21,14 @@ var bugs = []bug{
 	{"deliver: a final marker passes its page", "deliver/state/progress.go", "FROM incomplete WHERE sent", "FROM incomplete WHERE true"},
 	{"deliver: a crash loses a final marker", "deliver/place.go", "c.State.Advance(ctx, saved.progress(nil, nil))", "nil"},
 
+	// Previews of the open windows. Each is caught by comparing them with the naive rules.
+	{"usage: a finished window is missing until its commit", "biller/billing/finish.go", "shown.stripes[i] = &parts[i]", ""},
+	{"usage: a restart shows closed windows as open", "biller/billing/preview.go", "window < answer.Closed.Of(row.Tenant)", "false"},
+	{"usage: an early close hides its totals", "biller/billing/early.go", "b.earlyTotals = to", ""},
+	{"usage: a billed slice is previewed again", "biller/billing/fold/slice.go", "s.folder.unbilled.Store(s.later)", ""},
+	{"usage: sorted meters are not found", "biller/billing/fold/excerpt.go", "d.copyMeter(found, wanted)", ""},
+	{"usage: the records that wait for the archive are not copied", "biller/billing/state/excerpt.go", "to.Retired.Add(history.FirstRecord(records))", "_ = history.FirstRecord(records)"},
+
 	// The biller, on tracked events. Each is caught by comparing it with the naive rules.
 	{"rules: a late stop leaves renews in", "biller/billing/rules/tracked.go", "case p.isGone(), renews && IsStop(change.kind) && !p.onlyMeters():", "case p.isGone():"},
 	{"rules: a late resize gives no size", "biller/billing/rules/tracked.go", "p.sizedBy = change.index", "p.sizedBy = none"},

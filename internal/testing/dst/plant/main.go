@@ -76,6 +76,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "rules:") {
 		t, ok = test{"biller/core", "TestP9TrackedBillsAreThoseOfTheNaiveRules"}, true
 	}
+	if strings.HasPrefix(b.name, "usage:") && !ok {
+		t, ok = test{"biller/core", "TestUsageIsThatOfTheNaiveRules"}, true
+	}
 	if strings.HasPrefix(b.name, "lines:") && !ok {
 		t, ok = test{"biller/core", "TestP9LinesAreThoseOfTheNaiveRules"}, true
 	}

@@ -1,0 +1,57 @@
+package state
+
+import (
+	"encoding/binary"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
+)
+
+// CopyTo gives an empty Store with the same Names all that it needs to bill some tenants. It changes nothing of st.
+func (st *Store) CopyTo(to *Store, wanted *tags.Wanted) error {
+	const nanosPerSandbox = 1
+	to.Runs, to.Forgetting = st.Runs, st.Forgetting
+	for i := range st.Unnamed.Sandboxes {
+		if sb := &st.Unnamed.Sandboxes[i]; wanted.Has(sb.Tenant) {
+			to.Unnamed.Add(sb)
+		}
+	}
+	_, held := st.Stowed()
+	return st.Pool.Do(ident.Shards, held*nanosPerSandbox+int(st.StowedBytes()), func(_, i int) error {
+		from := &st.Shards[i]
+		if from.stowed.mayHave(wanted) {
+			from = from.Clone()
+			if err := st.Fetch(from); err != nil {
+				return err
+			}
+		}
+		from.copyTo(&to.Shards[i], wanted)
+		return to.Fit(&to.Shards[i], 0)
+	})
+}
+
+func (s *stowage) mayHave(wanted *tags.Wanted) bool {
+	for range wanted.In(s.tags) {
+		return true
+	}
+	return false
+}
+
+func (sh *Shard) copyTo(to *Shard, wanted *tags.Wanted) {
+	for records := range sh.packed.Of(wanted) {
+		if tenant := packedTenant(records); wanted.Has(tenant) {
+			to.packed.AddFor(tenant, records[:binary.LittleEndian.Uint32(records)])
+			to.count++
+		}
+	}
+	for records := range sh.Retired.Of(wanted) {
+		to.Retired.Add(history.FirstRecord(records))
+	}
+	if sh.abandoned != nil {
+		to.abandoned = new(*sh.abandoned)
+	}
+}
+
+// packedTenant returns the tenant of the first of some packed sandboxes.
+func packedTenant(records []byte) uint32 { return binary.LittleEndian.Uint32(records[tenantAt:]) }

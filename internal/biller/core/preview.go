@@ -1,0 +1,57 @@
+package core
+
+import (
+	"errors"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
+)
+
+// ErrUnread says that there is nothing to preview yet.
+var ErrUnread = errors.New("the biller has yet to read from its cells")
+
+// Previewer is those methods of an Intake that any goroutine may call.
+type Previewer interface {
+	Shown() event.Time
+	Wanted(tenants []string) *tags.Wanted
+	Preview(billing.Question) (billing.Answer, error)
+	WindowLength() time.Duration
+}
+
+// Shown returns about the highest time in the pages that have been folded, or Unset. It may overlap with any method.
+func (in *Intake) Shown() event.Time { return event.Time(in.shown.Load()) }
+
+// Wanted returns the set of some tenants, for a preview. It may overlap with any method. The set lacks the tenants
+// that have had no event yet, so call Shown first.
+func (in *Intake) Wanted(tenants []string) *tags.Wanted {
+	var numbers []uint32
+	for _, tenant := range tenants {
+		if number, known := in.book.Tenants.Find(tenant); known {
+			numbers = append(numbers, number)
+		}
+	}
+	return tags.Only(numbers...)
+}
+
+// Preview is that of billing.Book, without the windows that Config.From leaves out. It may overlap with
+// any method of the Intake or the Closer but Discard.
+func (in *Intake) Preview(q billing.Question) (billing.Answer, error) {
+	if in.Shown() == event.Unset {
+		return billing.Answer{}, ErrUnread
+	}
+	visit := q.Visit
+	q.Visit = func(window event.Time, row *billing.Line) error {
+		if window < in.config.From {
+			return nil
+		}
+		return visit(window, row)
+	}
+	answer, err := in.book.Preview(in.Folder, q)
+	answer.From = max(answer.From, in.config.From)
+	return answer, err
+}
+
+// WindowLength returns the length of a window.
+func (in *Intake) WindowLength() time.Duration { return in.config.Window }

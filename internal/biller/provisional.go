@@ -1,0 +1,92 @@
+package biller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// Provisional bills come at most this often, take at most one part in previewShare of the biller's
+// time, and are written at about previewRate bytes a second.
+const previewInterval, previewShare, previewRate = time.Second, 20, 12 << 10
+
+// drafting is the stage that previews the open windows of all tenants, for `bills --provisional`.
+type drafting struct {
+	*pass
+	intake *core.Intake
+	book   *billing.Book // only for its size
+	writer *writer
+}
+
+// mayDraft reports whether a preview would now delay neither a close nor the reading of a backlog.
+func (p *pass) mayDraft() bool { return p.atLeisure.Load() && !p.backlogged.Load() }
+
+func (d *drafting) run(ctx context.Context) {
+	const poll = 100 * time.Millisecond
+	var dueAt time.Time
+	for wasLevel := false; clock.Sleep(ctx, poll); {
+		began, level := time.Now(), d.level.Load()
+		if level && !wasLevel { // the biller has just caught up, so the last rows' cost does not count
+			dueAt = began
+			d.writer.welcomeProvisional()
+		}
+		wasLevel = level
+		if began.Before(dueAt) || !d.mayDraft() || !d.writer.wantsProvisional(began) {
+			continue
+		}
+		drafts, took, err := d.draft(ctx)
+		if err == nil {
+			d.writer.setProvisional(drafts)
+		} else if errors.Is(err, core.ErrUnread) {
+			continue
+		} else if ctx.Err() == nil {
+			d.Log.Warn("cannot make provisional rows, and will try again", "error", err)
+		}
+		dueAt = time.Now().Add(max(previewInterval, previewShare*took))
+	}
+}
+
+// draft previews the tenants in shares, so that it needs little memory and can pause for a close.
+func (d *drafting) draft(ctx context.Context) (drafts []billdb.Draft, took time.Duration, err error) {
+	const bytesPerShare, mostShares, pause = 8 << 20, 64, 20 * time.Millisecond
+	builders := map[event.Time]*billdb.DraftBuilder{}
+	q := billing.Question{Until: d.intake.Shown() + 1, Windows: billdb.MaxDrafts, Workers: (runtime.GOMAXPROCS(0) + 3) / 4}
+	q.Visit = func(window event.Time, row *billing.Line) error {
+		if builders[window] == nil {
+			builders[window] = new(billdb.DraftBuilder)
+		}
+		return builders[window].Add(row)
+	}
+	shares := int(min((d.book.Bytes()+d.openBytes.Load())/bytesPerShare+1, mostShares))
+	var first billing.Answer // the later shares reach at least as far
+	for share := range shares {
+		for !d.mayDraft() && clock.Sleep(ctx, pause) {
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, took, err
+		}
+		began := time.Now()
+		q.Wanted = tags.Share(share, shares)
+		answer, err := d.intake.Preview(q)
+		if err != nil {
+			return nil, took, err
+		}
+		if share == 0 {
+			first = answer
+		}
+		took += time.Since(began)
+	}
+	for window := max(first.From, event.Time(d.published.Load())); window < first.To; window = window.Add(d.window) {
+		drafts = append(drafts, cmp.Or(builders[window], new(billdb.DraftBuilder)).Pack(window))
+	}
+	return drafts, took, nil
+}
