@@ -1,4 +1,5 @@
-// Package bills has the types of the stream of closed bills, which a biller serves at GET /v1/bills.
+// Package bills has the types of the stream of closed bills, which a biller serves at GET /v1/bills,
+// and of the live usage that it serves at GET /v1/usage.
 //
 // A follower keeps the last page's Cursor, and charges each Row.ID once. Its totals then equal those of
 // `plimsoll bills`, even if the billing database fails over, or closes a window tenant by tenant.

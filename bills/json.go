@@ -23,14 +23,18 @@ func (r *Row) AppendJSON(dst []byte) []byte {
 	dst = strconv.AppendInt(append(dst, `,"part":`...), int64(r.Part), 10)
 	dst = strconv.AppendInt(append(dst, `,"parts":`...), int64(r.Parts), 10)
 	dst = strconv.AppendUint(append(dst, `,"events":`...), r.Events, 10)
-	dst = append(r.appendMembers(dst), `,"lines":[`...)
-	for i := range r.Lines {
+	return append(appendLines(r.appendMembers(dst), r.Lines), '}')
+}
+
+func appendLines(dst []byte, lines []Line) []byte {
+	dst = append(dst, `,"lines":[`...)
+	for i := range lines {
 		if i > 0 {
 			dst = append(dst, ',')
 		}
-		dst = r.Lines[i].AppendJSON(dst)
+		dst = lines[i].AppendJSON(dst)
 	}
-	return append(dst, "]}"...)
+	return append(dst, ']')
 }
 
 // AppendJSON appends the line as a JSON object.

@@ -570,6 +570,23 @@ paths:
           description: After a database failover, rows may repeat under their ids. 410 `cursor_diverged` says that rows before the cursor may have changed.
           content: {application/json: {schema: {$ref: "#/components/schemas/BillsPage"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/usage:
+    get:
+      tags: [biller]
+      operationId: getUsage
+      summary: Read what a tenant has used, up to about the present.
+      parameters:
+        - {name: tenant, in: query, required: true, schema: {type: string}}
+        - {name: from, in: query, description: "The end of a window. Without it, the range begins at `closed_through`.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: to, in: query, description: "The end of a window. Without it, the range ends at `as_of`.", schema: {$ref: "#/components/schemas/Time"}}
+        - {name: by, in: query, description: "Adds `windows`, or a page of `sandboxes`.", schema: {type: string, enum: [window, sandbox]}}
+        - {name: cursor, in: query, description: That of the last page of sandboxes., schema: {type: string}}
+        - {name: limit, in: query, description: "The most sandboxes. More than 10,000 counts as that.", schema: {type: integer, minimum: 1}}
+      responses:
+        "200":
+          description: "`closed` is final and `open` is an estimate. They meet exactly at `closed_through`."
+          content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
+        default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
       tags: [agent, store]
@@ -827,6 +844,58 @@ components:
             parts: {type: integer, minimum: 1}
             events: {type: integer, format: int64, description: Part 0 counts them all.}
             lines: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/BillLine"}}
+    UsageTotal:
+      allOf:
+        - {$ref: "#/components/schemas/Amounts"}
+        - type: object
+          required: [events, lines]
+          properties:
+            events: {type: integer, format: int64}
+            lines: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/BillLine"}}
+            lines_omitted: {type: boolean, description: "There are too many lines, so `lines` is empty."}
+    Usage:
+      type: object
+      required: [tenant, as_of, closed, open, held_by]
+      properties:
+        tenant: {type: string}
+        as_of: {$ref: "#/components/schemas/Time"}
+        closed_through: {$ref: "#/components/schemas/Time"}
+        closed: {$ref: "#/components/schemas/UsageTotal"}
+        open: {$ref: "#/components/schemas/UsageTotal"}
+        held_by:
+          type: array
+          maxItems: 100
+          description: The hosts that are not keeping up, and may have more of the tenant's events.
+          items:
+            type: object
+            required: [cell, host, epoch, bound, reason]
+            properties:
+              cell: {type: string}
+              host: {type: string}
+              epoch: {type: integer}
+              bound: {$ref: "#/components/schemas/Time"}
+              reason: {$ref: "#/components/schemas/Reason"}
+        silent_cells: {type: array, items: {type: string}, description: The cells that do not answer.}
+        windows:
+          type: array
+          items:
+            allOf:
+              - {$ref: "#/components/schemas/Amounts"}
+              - type: object
+                required: [window_start, window_end, closed, events]
+                properties:
+                  window_start: {$ref: "#/components/schemas/Time"}
+                  window_end: {$ref: "#/components/schemas/Time"}
+                  closed: {type: boolean}
+                  events: {type: integer, format: int64}
+        sandboxes:
+          type: array
+          items:
+            allOf:
+              - {$ref: "#/components/schemas/Amounts"}
+              - {type: object, required: [sandbox], properties: {sandbox: {type: string}}}
+        sandboxes_as_of: {$ref: "#/components/schemas/Time"}
+        cursor: {type: string, description: Asks for the next page of sandboxes. The last page has none.}
     OfCell: {type: object, required: [cell], properties: {cell: {type: string}}}
     BillWindow:
       type: object

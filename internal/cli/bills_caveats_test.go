@@ -99,7 +99,7 @@ func TestAListingOfOpenWindowsIsWholeOrAnError(t *testing.T) {
 		}))
 		var drafts []billdb.Draft
 		for n := range c.drafts {
-			drafts = append(drafts, draftOf(hour(c.firstOpen + n), hourWith(0, "a").Lines))
+			drafts = append(drafts, draftOf(hour(c.firstOpen+n), hourWith(0, "a").Lines))
 		}
 		testkit.Must(session.SetProvisional(t.Context(), drafts))
 		testkit.Check(t, db.Close())

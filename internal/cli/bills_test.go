@@ -52,7 +52,7 @@ func TestBillsFormats(t *testing.T) {
 	printBills(t, 1, "--db", path, "--to", start.String())
 	session := testkit.Must(db.Load(t.Context()))
 	testkit.Must(session.SetProvisional(t.Context(), []billdb.Draft{
-		draftOf(start, lines), draftOf(start + hour, lines),
+		draftOf(start, lines), draftOf(start+hour, lines),
 	}))
 	testkit.Check(t, session.Write(t.Context(), &billdb.Write{
 		Checkpoint: &core.Checkpoint{State: billing.State{AsOf: start}},

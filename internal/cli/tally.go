@@ -19,6 +19,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billstream"
 	"github.com/larchpoint/plimsoll/internal/biller/fleetpage"
 	"github.com/larchpoint/plimsoll/internal/biller/monitor"
+	liveusage "github.com/larchpoint/plimsoll/internal/biller/usage"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/localuser"
@@ -175,15 +176,18 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	}
 	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, cmd.AddCell, progress)
 	stream := billstream.NewServer(config.Memory, progress.Waiting)
+	live := liveusage.NewServer(page.Fleet)
+	config.Beside = live.Run
 	config.OnOpened = func(db *billdb.DB) {
 		page.Opened(db)
 		stream.Opened(db)
+		live.Opened(db)
 	}
 	cmd.followers = billstream.MaxFollowers
 	cmd.pagesGroup = cmd.AllowGroup
 	return cmd.serveBeside(ctx, cmd.netFlags, registry, progress.Ready, func(ctx context.Context) error {
 		return billThroughRefusals(ctx, config, progress, network.Expiry())
-	}, page.Mount, stream.Mount)
+	}, page.Mount, stream.Mount, live.Mount)
 }
 
 // billThroughRefusals takes a refusal at the start for a mistake, and a later one for a certificate that has

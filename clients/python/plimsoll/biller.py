@@ -1,4 +1,4 @@
-"""Reads bills from a biller."""
+"""Reads bills and live usage from a biller."""
 
 import ssl
 import time
@@ -73,3 +73,17 @@ class Biller:
             cursor = page.cursor
             if page.rows or page.windows:
                 yield page
+
+    def usage(self, tenant: str, *, start: str = "", end: str = "", by: str = "", cursor: str = "", limit: int | None = None) -> dict[str, Any]:
+        """Returns the reply of GET /v1/usage, with every sum as an int. Its "open" part is an estimate.
+
+        start and end are ends of windows, in RFC 3339. By default it gives the open windows. by is "window" or "sandbox".
+        """
+        query = {"tenant": tenant, "from": start, "to": end, "by": by, "cursor": cursor, "limit": "" if limit is None else str(limit)}
+        reply: dict[str, Any] = self._get("/v1/usage", query)
+        for total in reply["closed"], reply["open"]:
+            for amounts in total, *total["lines"]:
+                _make_exact(amounts)
+        for amounts in *reply.get("windows", ()), *reply.get("sandboxes", ()):
+            _make_exact(amounts)
+        return reply

@@ -5,10 +5,12 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
@@ -81,11 +83,8 @@ func (db *DB) Explain(ctx context.Context, options billing.Options, tenant strin
 		if reached = last.Reached(tenant); reached < to {
 			return &LagError{reached}
 		}
-		if from < last.Since && last.UpgradedCells > 0 {
-			return fmt.Errorf("%w from before it was upgraded; give --from %v or later", ErrNoHistory, last.Since)
-		}
-		if f := last.Forgetting; f.Forgot && from < f.Done {
-			return fmt.Errorf("%w from the time that `tally --history` has forgotten; give --from %v or later", ErrNoHistory, core.Ceiling(f.Done, options.Window))
+		if err := checkHistory(last, from, options.Window); err != nil {
+			return err
 		}
 		options.Pages = pageStore{ctx, db, tx}
 		stays, err = billing.Explain(options, last.State, tenant, max(from, last.Since), to)
@@ -103,4 +102,40 @@ func (db *DB) Explain(ctx context.Context, options billing.Options, tenant strin
 		}
 	}
 	return stays, nil
+}
+
+// checkHistory returns ErrNoHistory unless a checkpoint has all the stays from a time on.
+func checkHistory(last *core.Checkpoint, from event.Time, window time.Duration) error {
+	if from < last.Since && last.UpgradedCells > 0 {
+		return fmt.Errorf("%w from before it was upgraded; give --from %v or later", ErrNoHistory, last.Since)
+	}
+	if f := last.Forgetting; f.Forgot && from < f.Done {
+		return fmt.Errorf("%w from the time that `tally --history` has forgotten; give --from %v or later", ErrNoHistory, core.Ceiling(f.Done, window))
+	}
+	return nil
+}
+
+// SavedStays is billing.ExplainShards on the last checkpoint, however old. It also returns how far that has billed the tenant.
+func (db *DB) SavedStays(ctx context.Context, tenant string, shards ident.ShardRange, from, to event.Time) (stays []billing.Stay, reached event.Time, err error) {
+	pin, err := db.Pinned(ctx)
+	if err != nil {
+		return nil, event.Unset, err
+	}
+	err = db.transact(ctx, snapshot, func(tx *transaction) error {
+		_, checkpoints, err := check(ctx, tx)
+		if err != nil || len(checkpoints) == 0 {
+			return err
+		}
+		last := checkpoints[len(checkpoints)-1]
+		if reached = last.Reached(tenant); reached <= from {
+			return nil
+		}
+		if err := checkHistory(last, from, pin.Window()); err != nil {
+			return err
+		}
+		options := billing.Options{Cells: len(pin.Cells), Window: pin.Window(), Pages: pageStore{ctx, db, tx}}
+		stays, err = billing.ExplainShards(options, last.State, tenant, shards, max(from, last.Since), to)
+		return err
+	})
+	return stays, reached, err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 )
@@ -15,6 +16,7 @@ import (
 type Stay struct {
 	// Sandbox is its name. One that has had no event since an upgrade has only "#" and its old key.
 	Sandbox string
+	Key     ident.Key
 	rules.Host
 	From, To event.Time // of the whole stay, up to when the Book was saved
 	Began    event.Type
@@ -27,10 +29,15 @@ type Stay struct {
 // Explain returns a tenant's stays that touch [from, to), by sandbox and then time. It reads a
 // saved Book, and charges up to where that has billed the tenant at most.
 func Explain(options Options, saved State, tenant string, from, to event.Time) ([]Stay, error) {
+	return ExplainShards(options, saved, tenant, ident.AllShards, from, to)
+}
+
+// ExplainShards is Explain for the tenant's sandboxes in some shards.
+func ExplainShards(options Options, saved State, tenant string, shards ident.ShardRange, from, to event.Time) ([]Stay, error) {
 	b := New(options, saved.File+1)
 	defer b.Discard()
 	b.State, b.store.Runs = saved, saved.Runs
-	found, err := b.store.HistoryOf(b.File, tenant, b.UpgradedCells)
+	found, err := b.store.HistoryOf(b.File, tenant, shards, b.UpgradedCells)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +52,7 @@ func Explain(options Options, saved State, tenant string, from, to event.Time) (
 			if stay.From >= to || stay.From < from && stay.To <= from {
 				continue
 			}
-			if stay.Sandbox = name; stay.To >= reached {
+			if stay.Sandbox, stay.Key = name, k; stay.To >= reached {
 				stay.To, stay.Ended = reached, ""
 			}
 			stays = append(stays, stay)

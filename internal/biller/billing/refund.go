@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
@@ -110,7 +111,7 @@ func (b *Book) refundTenant(r *round, all []strays, owed map[account]*Usage) {
 
 // owed returns, for a tenant's windows from one on, what the rules give up to the round less what has been charged.
 func (b *Book) owed(r *round, tenant uint32, from event.Time) (map[account]*Usage, error) {
-	names, err := b.store.HistoryOf(b.File, b.Tenants.Value(tenant), b.UpgradedCells)
+	names, err := b.store.HistoryOf(b.File, b.Tenants.Value(tenant), ident.AllShards, b.UpgradedCells)
 	if err != nil {
 		return nil, err
 	}

@@ -32,8 +32,9 @@ type Intake struct {
 // feed is the position in one cell.
 type feed struct {
 	cursor    cell.Cursor
-	opening   *Opening // nil until the first page
-	ended     bool     // the cell was dropped, and gives no page
+	folded    atomic.Pointer[cell.Cursor] // cursor, once the events before it are folded
+	opening   *Opening                    // nil until the first page
+	ended     bool                        // the cell was dropped, and gives no page
 	watermark event.Time
 	level     int    // the highest that it has shown
 	life      uint64 // of its last page, or else of the checkpoint
@@ -149,6 +150,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 	}
 	for i, f := range in.feeds {
 		if f.opening != nil && !f.ended {
+			f.folded.Store(new(f.cursor))
 			in.markPages(f, pages[i], mark{max(latest[i], in.grainOf(f.watermark)), before[i]})
 		}
 	}

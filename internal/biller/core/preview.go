@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
@@ -18,6 +19,8 @@ type Previewer interface {
 	Wanted(tenants []string) *tags.Wanted
 	Preview(billing.Question) (billing.Answer, error)
 	WindowLength() time.Duration
+	BookBytes() int64
+	HasRead(cell.Cursor) bool
 }
 
 // Shown returns about the highest time in the pages that have been folded, or Unset. It may overlap with any method.
@@ -52,6 +55,19 @@ func (in *Intake) Preview(q billing.Question) (billing.Answer, error) {
 	answer.From = max(answer.From, in.config.From)
 	return answer, err
 }
+
+// HasRead reports whether all of a cell's pages before a cursor have been folded. It may overlap with any method.
+func (in *Intake) HasRead(cursor cell.Cursor) bool {
+	for _, f := range in.feeds {
+		if folded := f.folded.Load(); folded != nil && folded.Cell == cursor.Cell {
+			return folded.Life == cursor.Life && folded.Compare(cursor) >= 0
+		}
+	}
+	return false
+}
+
+// BookBytes returns the memory of the sandboxes. It may overlap with any method.
+func (in *Intake) BookBytes() int64 { return in.book.Bytes() }
 
 // WindowLength returns the length of a window.
 func (in *Intake) WindowLength() time.Duration { return in.config.Window }

@@ -39,6 +39,7 @@ type Page struct {
 	added   []string
 	cells   []*latest[survey.Cell]
 	bills   latest[Bills]
+	fleet   latest[survey.Fleet]
 	db      atomic.Pointer[billdb.DB]
 }
 
@@ -75,8 +76,12 @@ func New(ctx context.Context, network *link.Net, stores [][]string, reader strin
 		p.cells = append(p.cells, watchCell(ctx, network, store))
 	}
 	p.bills.ask = func(answer func(Bills)) { answer(p.askBills(ctx)) }
+	p.fleet.ask = func(answer func(survey.Fleet)) { answer(p.reply(ctx).Fleet) }
 	return p
 }
+
+// Fleet returns what the billed cells have said in about the last second. It seldom waits, and the result must not be changed.
+func (p *Page) Fleet(ctx context.Context) *survey.Fleet { return new(p.fleet.peek(ctx)) }
 
 // Opened takes the database, each time that the biller has opened it.
 func (p *Page) Opened(db *billdb.DB) { p.db.Store(db) }

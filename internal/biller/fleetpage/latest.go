@@ -37,6 +37,21 @@ func (l *latest[T]) get(ctx context.Context) (value T, recent bool) {
 	return l.last()
 }
 
+// peek is get for a caller that asks often. It waits only if there is no recent answer, or if the last answer is
+// old because nobody has asked since.
+func (l *latest[T]) peek(ctx context.Context) T {
+	l.mu.Lock()
+	age, isIdle := time.Since(l.at), l.pending == nil
+	l.mu.Unlock()
+	if age >= usableFor || isIdle && age > 2*askEvery {
+		l.get(ctx)
+	} else {
+		l.refresh()
+	}
+	value, _ := l.last()
+	return value
+}
+
 func await(ctx context.Context, done <-chan struct{}, longest time.Duration) {
 	select {
 	case <-done:

@@ -5,6 +5,7 @@ import { advice, byId, clock, count, dropLines, fill, fillList, lossLines, name,
 import { cellName, lagOf, ofCell, ofDropped, problemsOfFleet } from "./fleet-problems.js";
 import { serves } from "./problems.js";
 import { showTenants } from "./tenants.js";
+import { showUsage, watchUsage } from "./usage.js";
 
 /** @typedef {import("./draw.js").Cell} Cell */
 /** @typedef {import("./fleet-problems.js").CellReport} CellReport */
@@ -130,6 +131,7 @@ function showWindows({ bills, cells, watermark }) {
 /** @type {() => void} */
 function render() {
   showHeadline();
+  showUsage();
   for (const show of [showWatermark, showBilling, showCells, showHolders, showWindows]) if (fleet.answer) show(fleet.answer);
   for (const id of ["watermark-part", "cells-part", "holders-part", "tenants-part"]) showFailure(id, fleet.failure, fleet.answeredAt);
   const unread = fleet.answer?.bills.error && `the database cannot be read: ${fleet.answer.bills.error}`;
@@ -143,4 +145,5 @@ for (const [id, direction] of /** @type {const} */ ([["previous", -1], ["next", 
   });
 }
 void fleet.poll(render);
+watchUsage(() => fleet.answer?.bills);
 setInterval(render, 1000); // with no answer, the page becomes stale by itself

@@ -33,6 +33,20 @@ func EachPage(store Store, file int64, pool spread.Pool, visit func(content []by
 	}
 }
 
+// SomePages visits, in order, the content of those pages of a file that have the numbers from first to last.
+func SomePages(store Store, file, first, last int64, visit func(content []byte) error) error {
+	for s := (Scanner{Store: store, File: file, From: first, Ahead: 1}); !s.done && s.From <= last; {
+		content, _, err := s.Next()
+		if err != nil {
+			return err
+		}
+		if err := visit(content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func visitPage(page Page, from int64, visit func(content []byte) error) error {
 	first, content, err := page.Open()
 	if err != nil {

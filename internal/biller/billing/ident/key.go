@@ -110,3 +110,19 @@ func ReleasedKey(cell int, tenant, sandbox string) Key {
 
 // Shards is the number of parts that sandboxes are divided into, by the first byte of their keys.
 const Shards = 256
+
+// ShardRange is the shards from First up to End.
+type ShardRange struct{ First, End int }
+
+// AllShards is the range of every shard.
+var AllShards = ShardRange{0, Shards}
+
+// Has reports whether a sandbox is in one of the shards.
+func (r ShardRange) Has(k *Key) bool { return r.First <= int(k[0]) && int(k[0]) < r.End }
+
+// Locators returns the range of the archive that holds a tenant's sandboxes in the shards.
+func (r ShardRange) Locators(tenant string) (first, last int64) {
+	const perShard = 1 << 32 / Shards
+	base, _ := TenantLocators(tenant)
+	return base + int64(r.First)*perShard, base + int64(r.End)*perShard - 1
+}

@@ -62,7 +62,7 @@ type sieve struct {
 
 // merge writes what is not forgotten of some runs, as one.
 func (s *sieve) merge(file int64, runs []history.Run) (history.Run, error) {
-	err := s.codec.eachSaved(s.checkpoint, func(sb *Sandbox, _ string) bool {
+	err := s.codec.eachSaved(s.checkpoint, ident.AllShards, func(sb *Sandbox, _ string) bool {
 		steps, ok := s.codec.DecodeSteps(sb.AppendSteps(nil), sb.Older())
 		for i := range steps {
 			if steps[i].Flags&Unarchivable == 0 && steps[i].Place < s.limitOf(sb.Key) {

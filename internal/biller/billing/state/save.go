@@ -145,7 +145,12 @@ func (st *Store) fillShard(sh *Shard, r *varint.Reader) (abandoned *[abandonedBy
 
 // eachPart has a function read each part of a saved Book, several at once.
 func (st *Store) eachPart(file int64, read func(part int, r *varint.Reader) error) error {
-	return history.EachPage(st.Pages, file, st.Pool, func(content []byte) error {
+	return history.EachPage(st.Pages, file, st.Pool, pageReader(read))
+}
+
+// pageReader returns a function that has each part of a page read.
+func pageReader(read func(part int, r *varint.Reader) error) func(content []byte) error {
+	return func(content []byte) error {
 		for page := varint.NewReader(content); page.Len() > 0; {
 			part := page.UpTo(parts - 1)
 			r := varint.NewReader(page.Sized())
@@ -157,7 +162,7 @@ func (st *Store) eachPart(file int64, read func(part int, r *varint.Reader) erro
 			}
 		}
 		return nil
-	})
+	}
 }
 
 // readShard gives a shard's sandboxes to a function, which must keep neither argument. It returns the shard's filter.

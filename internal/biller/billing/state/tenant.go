@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -12,8 +13,13 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
-// HistoryOf gathers all the steps of each of a tenant's names.
-func (st *Store) HistoryOf(file int64, tenant string, upgradedCells int) (map[ident.Key]*Record, error) {
+// HistoryOf gathers all the steps of each of a tenant's names in some shards.
+func (st *Store) HistoryOf(file int64, tenant string, shards ident.ShardRange, upgradedCells int) (map[ident.Key]*Record, error) {
+	if upgradedCells > 0 && shards != ident.AllShards { // a name's old keys are in other shards
+		found, err := st.HistoryOf(file, tenant, ident.AllShards, upgradedCells)
+		maps.DeleteFunc(found, func(k ident.Key, _ *Record) bool { return !shards.Has(&k) })
+		return found, err
+	}
 	var mu sync.Mutex
 	found := map[ident.Key]*Record{}
 	add := func(r Record, skip rules.Flags) {
@@ -26,8 +32,8 @@ func (st *Store) HistoryOf(file int64, tenant string, upgradedCells int) (map[id
 		all.Name = cmp.Or(all.Name, r.Name)
 		all.Steps = append(all.Steps, slices.DeleteFunc(r.Steps, func(s rules.Step) bool { return s.Flags&skip != 0 })...)
 	}
-	err := st.eachSaved(file, func(sb *Sandbox, owner string) bool {
-		if owner != tenant {
+	err := st.eachSaved(file, shards, func(sb *Sandbox, owner string) bool {
+		if owner != tenant || !shards.Has(&sb.Key) {
 			return true
 		}
 		steps, ok := st.DecodeSteps(sb.AppendSteps(nil), sb.Older())
@@ -43,7 +49,7 @@ func (st *Store) HistoryOf(file int64, tenant string, upgradedCells int) (map[id
 		return err
 	}
 	if err == nil {
-		first, last := ident.TenantLocators(tenant)
+		first, last := shards.Locators(tenant)
 		err = history.Range(st.Pages, st.Runs, first, last, visit)
 	}
 	if err != nil || upgradedCells == 0 {
@@ -74,15 +80,19 @@ func (st *Store) addReleased(tenant string, upgradedCells int, found map[ident.K
 	})
 }
 
-// eachSaved gives each sandbox of a saved Book to a function, which reports whether that sandbox is well formed.
-// Calls overlap if the Pool has several workers.
-func (st *Store) eachSaved(file int64, visit func(sb *Sandbox, tenant string) bool) error {
-	return st.eachPart(file, func(part int, r *varint.Reader) error {
+// eachSaved gives each sandbox in some shards of a saved Book, and perhaps others, to a function, which reports
+// whether that sandbox is well formed. Calls overlap if the Pool has several workers.
+func (st *Store) eachSaved(file int64, shards ident.ShardRange, visit func(sb *Sandbox, tenant string) bool) error {
+	read := func(part int, r *varint.Reader) error {
 		if part == totalsPart {
 			r.Take(r.Len())
 			return nil
 		}
 		st.readShard(r, func(sb *Sandbox, tenant string) { r.Check(visit(sb, tenant)) })
 		return nil
-	})
+	}
+	if shards == ident.AllShards {
+		return st.eachPart(file, read)
+	}
+	return history.SomePages(st.Pages, file, int64(shards.First), int64(shards.End-1), pageReader(read))
 }

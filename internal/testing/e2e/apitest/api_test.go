@@ -249,6 +249,7 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(agent, "POST /v1/events", `{"type":"usage","tenant":"acme","values":{"tokens":7},"dimensions":{"region":"eu"}}`, 200)
 	biller, _ := startBiller(t, store, t.TempDir()+"/bills.db")
 	c.followBills(biller)
+	c.askUsage(biller)
 	if len(c.unused) > 0 {
 		t.Errorf("never tried: %v", c.unused)
 	}

@@ -162,6 +162,9 @@ func TestOnlyReadersAndOperatorsGetTheBills(t *testing.T) {
 		if _, err := biller.BillsPage(testkit.Context(t), "", 0, 0); cell.CodeOf(err) != want || want == "" && err != nil {
 			t.Errorf("the role %s gets %v", role, err)
 		}
+		if _, err := biller.Usage(testkit.Context(t), bills.UsageQuery{Tenant: "acme"}); cell.CodeOf(err) != want || want == "" && err != nil {
+			t.Errorf("for usage, the role %s gets %v", role, err)
+		}
 		testkit.Check(t, biller.Close())
 	}
 }

@@ -1,0 +1,177 @@
+// Package usage serves GET /v1/usage: what a tenant has used, up to about the present.
+//
+// The open windows come from a preview in the biller's memory, which also says where the tenant's closed windows
+// end. The closed windows come from the database, whose rows before that end never change. So the two parts meet
+// exactly, whatever is committed between the two readings.
+package usage
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/survey"
+)
+
+const (
+	// patience is how long a request may take.
+	patience = 20 * time.Second
+	// So many requests read closed windows at once, and so many list sandboxes. Each has a connection that is added for it.
+	closedReaders, sandboxReaders = 2, 1
+)
+
+var errLoading = cell.Errorf(cell.Unavailable, "the biller is loading its state; try again, or ask its standby")
+
+// Server is safe for concurrent use.
+type Server struct {
+	fleet func(context.Context) *survey.Fleet
+	db    atomic.Pointer[billdb.DB]
+	desk  atomic.Pointer[desk] // nil while the biller has no state
+
+	closedTurns, sandboxTurns *semaphore.Weighted
+}
+
+// NewServer returns a server with no biller yet. fleet gives what the cells have lately said of themselves.
+func NewServer(fleet func(context.Context) *survey.Fleet) *Server {
+	return &Server{fleet: fleet, closedTurns: semaphore.NewWeighted(closedReaders), sandboxTurns: semaphore.NewWeighted(sandboxReaders)}
+}
+
+// Opened takes the database, each time that the biller has opened it.
+func (s *Server) Opened(db *billdb.DB) {
+	db.AddConnections(closedReaders + sandboxReaders)
+	s.db.Store(db)
+}
+
+// Run answers from a biller's state until ctx ends. It is biller.Config.Beside.
+func (s *Server) Run(ctx context.Context, biller core.Previewer) {
+	d := newDesk(biller, ctx.Done())
+	s.desk.Store(d)
+	defer s.desk.Store(nil)
+	d.run(ctx)
+}
+
+// Mount adds the route.
+func (s *Server) Mount(mux *http.ServeMux) {
+	mux.HandleFunc("GET /v1/usage", link.Require(func(w http.ResponseWriter, r *http.Request) {
+		if err := s.serve(w, r); err != nil {
+			httpapi.Fail(w, err)
+		}
+	}, link.Reader, link.Operator))
+}
+
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
+	q, err := parseQuery(r)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	reply, err := s.answer(ctx, &q)
+	switch {
+	case err == nil:
+		httpapi.Reply(w, reply)
+	case errors.Is(err, context.DeadlineExceeded):
+		return cell.Errorf(cell.Unavailable, "the biller or its database was too busy to answer in %v", patience)
+	case cell.CodeOf(err) == "":
+		return cell.Errorf(cell.Unavailable, "%v", err)
+	}
+	return err
+}
+
+func (s *Server) answer(ctx context.Context, q *query) (*bills.Usage, error) {
+	d := s.desk.Load()
+	if d == nil {
+		return nil, errLoading
+	}
+	if err := q.checkEnds(d.biller.WindowLength()); err != nil {
+		return nil, err
+	}
+	fleet := s.fleet(ctx)
+	d.noteClocks(fleet)
+	open, err := d.viewOf(ctx, q.tenant)
+	if err != nil {
+		return nil, err
+	}
+	from := open.closedThrough
+	if q.hasFrom {
+		from = q.from
+	}
+	reply := &bills.Usage{Tenant: q.tenant, AsOf: open.asOf, ClosedThrough: open.closedThrough}
+	reply.HeldBy, reply.SilentCells = holdersOf(fleet, q.tenant), silentCells(fleet)
+	closedSum, openSum := newSum(), newSum()
+	if to := min(q.to, open.closedThrough); from < to {
+		if err := s.addClosed(ctx, closedSum, q.tenant, from, to); err != nil {
+			return nil, err
+		}
+	}
+	for i := range open.rows {
+		if row := &open.rows[i]; from <= row.Start && row.End <= q.to {
+			openSum.addRow(&row.Row, false)
+			openSum.addLines(row.Lines, row.lacksLines)
+		}
+	}
+	reply.Closed, reply.Open = closedSum.total(), openSum.total()
+	switch q.by {
+	case bills.ByWindow:
+		reply.Windows = append(closedSum.windows, openSum.windows...)
+	case bills.BySandbox:
+		err = s.listSandboxes(ctx, reply, q, from)
+	}
+	return reply, err
+}
+
+// addClosed adds a tenant's bills for the windows from one end to another, which the biller has seen closed.
+func (s *Server) addClosed(ctx context.Context, to *sum, tenant string, start, end event.Time) error {
+	const mostRows = 10_000
+	if err := s.closedTurns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.closedTurns.Release(1)
+	db := s.db.Load()
+	var rows []billing.Row
+	for row, err := range db.TenantRows(ctx, tenant, start, end) {
+		if err != nil {
+			return err
+		}
+		if rows = append(rows, row); len(rows) > mostRows {
+			return cell.Errorf(cell.TooLarge, "the tenant has more than %d closed windows in the range; ask for those up to %v, and then for the rest", mostRows, row.Start)
+		}
+	}
+	reader := db.LineReader()
+	for i := range rows {
+		to.addRow(&rows[i], true)
+		to.addLines(nil, rows[i].Stored.Count > bills.MaxUsageLines)
+		for part := 0; !to.linesOmitted && part*billdb.LinesPerPart < max(rows[i].Stored.Count, 1); part++ {
+			lines, err := reader.Part(ctx, &rows[i], part)
+			if err != nil {
+				return err
+			}
+			to.addLines(lines, false)
+		}
+	}
+	return checkClosed(ctx, db, tenant, end)
+}
+
+// checkClosed refuses a database that has lost some of a tenant's closed windows, as in a failover.
+func checkClosed(ctx context.Context, db *billdb.DB, tenant string, through event.Time) error {
+	if whole, err := db.ClosedThrough(ctx); err != nil || whole >= through {
+		return err
+	}
+	closed, err := db.Closed(ctx)
+	if err == nil && closed.Tenants.Of(tenant) < through {
+		return cell.Errorf(cell.Unavailable, "the billing database has gone back, and the biller has yet to close the windows before %v again", through)
+	}
+	return err
+}
