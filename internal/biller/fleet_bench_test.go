@@ -45,6 +45,9 @@ type fleet struct {
 	liveFrom event.Time    // from which on events come at their true pace
 	warmed   chan struct{} // closed once the biller has billed the events before those
 	liveAt   time.Time     // when that was
+	stall    time.Duration // for which the watermark then stands still
+	// beside, if set, adds other load to the biller.
+	beside func(context.Context, *fleet, *Config) (report func(*testing.B))
 }
 
 const (
@@ -158,6 +161,9 @@ func (c *fleetCell) each(ctx context.Context, options reader.StreamOptions, visi
 			page.Batches = append(page.Batches, f.batch(&room[index%len(room)][i], c.first+index%c.pages*hostsPerPage+i, index/c.pages))
 		}
 		c.seal(page, index)
+		if page.Watermark < f.liveFrom.Add(f.stall) {
+			page.Watermark = min(page.Watermark, f.liveFrom)
+		}
 		err = visit(page)
 	}
 	return err
@@ -226,6 +232,10 @@ func (c fleetCase) run(b *testing.B) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(HeapLimit(config.Memory) + forPages))
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
+	if f.beside != nil {
+		defer f.beside(ctx, f, &config)(b)
+		defer stop()
+	}
 	var slowest, cpu time.Duration
 	goLive := sync.OnceFunc(func() {
 		time.AfterFunc(time.Duration(*fleetSandboxes)*time.Microsecond, func() {
