@@ -1,12 +1,10 @@
 package bills
 
 import (
-	"bytes"
-	"fmt"
-	"math/big"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/exactjson"
@@ -58,7 +56,10 @@ func (r Row) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil), nil }
 func (l Line) MarshalJSON() ([]byte, error) { return l.AppendJSON(nil), nil }
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (r *Row) UnmarshalJSON(text []byte) error {
+func (r *Row) UnmarshalJSON(text []byte) error { return json.Unmarshal(text, r) }
+
+// UnmarshalJSONFrom is UnmarshalJSON for version 2 of package json, which then scans the text only once.
+func (r *Row) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	var read struct {
 		ID     string     `json:"id"`
 		Start  event.Time `json:"window_start"`
@@ -70,7 +71,7 @@ func (r *Row) UnmarshalJSON(text []byte) error {
 		jsonAmounts
 		Lines []jsonLine `json:"lines"`
 	}
-	if err := json.Unmarshal(text, &read); err != nil {
+	if err := json.UnmarshalDecode(in, &read); err != nil {
 		return err
 	}
 	*r = Row{ID: read.ID, Start: read.Start, End: read.End, Tenant: read.Tenant, Part: read.Part, Parts: read.Parts, Events: read.Events, Amounts: read.amounts()}
@@ -103,40 +104,13 @@ func (l *jsonLine) line() Line {
 }
 
 type jsonAmounts struct {
-	RunningUS   jsonSum            `json:"running_us"`
-	VCPUMilliUS jsonSum            `json:"vcpu_milli_us"`
-	MemoryMiBUS jsonSum            `json:"memory_mib_us"`
-	Values      map[string]jsonSum `json:"values"`
-	SizesUS     map[string]jsonSum `json:"sizes_us"`
+	RunningUS   exactjson.Sum  `json:"running_us"`
+	VCPUMilliUS exactjson.Sum  `json:"vcpu_milli_us"`
+	MemoryMiBUS exactjson.Sum  `json:"memory_mib_us"`
+	Values      exactjson.Sums `json:"values"`
+	SizesUS     exactjson.Sums `json:"sizes_us"`
 }
 
 func (a *jsonAmounts) amounts() Amounts {
-	return Amounts{
-		RunningUS: &a.RunningUS.n, VCPUMilliUS: &a.VCPUMilliUS.n, MemoryMiBUS: &a.MemoryMiBUS.n,
-		Values: sumsOf(a.Values), SizesUS: sumsOf(a.SizesUS),
-	}
-}
-
-func sumsOf(read map[string]jsonSum) map[string]*big.Int {
-	if len(read) == 0 {
-		return nil
-	}
-	sums := make(map[string]*big.Int, len(read))
-	for name, sum := range read {
-		sums[name] = &sum.n
-	}
-	return sums
-}
-
-// jsonSum reads an integer from a JSON number or string.
-type jsonSum struct{ n big.Int }
-
-func (s *jsonSum) UnmarshalJSON(text []byte) error {
-	digits := string(bytes.Trim(text, `"`))
-	if small, err := strconv.ParseInt(digits, 10, 64); err == nil { // several times quicker than SetString
-		s.n.SetInt64(small)
-	} else if _, ok := s.n.SetString(digits, 10); !ok {
-		return fmt.Errorf("the amount %.80s is not a whole number", text)
-	}
-	return nil
+	return Amounts{RunningUS: a.RunningUS.Int, VCPUMilliUS: a.VCPUMilliUS.Int, MemoryMiBUS: a.MemoryMiBUS.Int, Values: a.Values, SizesUS: a.SizesUS}
 }

@@ -4,18 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"net"
 	"net/http"
-	"net/url"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -44,7 +39,7 @@ func OpenBiller(o BillerOptions) (*Biller, error) {
 	if len(o.Addresses) == 0 {
 		return nil, errors.New("no biller's address was given")
 	}
-	network, err := link.New(link.Options{TLSDir: o.TLSDir, Insecure: o.Insecure, Dial: o.Dial, ServerRole: link.Reader})
+	network, err := link.New(link.Options{TLSDir: o.TLSDir, Insecure: o.Insecure, Dial: o.Dial, ServerRole: link.Reader, OtherServerRole: link.Operator})
 	if err != nil {
 		return nil, err
 	}
@@ -87,45 +82,6 @@ func (b *Biller) get(ctx context.Context, path string, wait time.Duration, reply
 		}
 		if !clock.Sleep(ctx, pause) {
 			return errors.Join(ctx.Err(), lastFailure)
-		}
-	}
-}
-
-// BillsPage returns the page of bills after a cursor, with at most limit rows. A limit of 0 means bills.DefaultLimit.
-// The biller waits up to wait for a page that is not empty. It may refuse with bills.ErrDiverged or bills.ErrBadCursor.
-func (b *Biller) BillsPage(ctx context.Context, cursor bills.Cursor, limit int, wait time.Duration) (*bills.Page, error) {
-	query := url.Values{"cursor": {string(cursor)}, "wait": {wait.String()}}
-	if limit != 0 {
-		query.Set("limit", strconv.Itoa(limit))
-	}
-	page := new(bills.Page)
-	err := b.get(ctx, "/v1/bills?"+query.Encode(), wait, page)
-	if err == nil {
-		return page, nil
-	}
-	for _, refusal := range []error{bills.ErrDiverged, bills.ErrBadCursor} {
-		if cell.CodeOf(err) == cell.CodeOf(refusal) {
-			return nil, fmt.Errorf("%w%s", refusal, strings.TrimPrefix(err.Error(), refusal.Error()))
-		}
-	}
-	return nil, err
-}
-
-// Bills yields each page after a cursor that is not empty, and waits for more. Charge each row's ID once, and
-// save the page's Cursor. An error is the last thing that it yields, and the end of ctx is such an error.
-func (b *Biller) Bills(ctx context.Context, from bills.Cursor) iter.Seq2[*bills.Page, error] {
-	const wait = 10 * time.Second
-	return func(yield func(*bills.Page, error) bool) {
-		for cursor := from; ; {
-			page, err := b.BillsPage(ctx, cursor, bills.MaxLimit, wait)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			cursor = page.Cursor
-			if !page.Empty() && !yield(page, nil) {
-				return
-			}
 		}
 	}
 }

@@ -1,18 +1,10 @@
 package billdb
 
 import (
-	"bytes"
 	"context"
 	"database/sql"
-	"errors"
 	"fmt"
 	"iter"
-	"math/big"
-	"strconv"
-	"strings"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
@@ -61,7 +53,7 @@ func (r *LineReader) Part(ctx context.Context, row *billing.Row, n int) ([]billi
 	if err != nil {
 		return nil, err
 	}
-	return p.linesOfPart(part)
+	return p.linesOfPart(part, new(lineParser))
 }
 
 // piece returns an empty one if the database has none.
@@ -99,120 +91,4 @@ func (r *LineReader) piece(ctx context.Context, row *billing.Row, key pieceKey) 
 		return number, nil
 	})
 	return wanted, err
-}
-
-// piece is a row of line_pieces, whose lines have been told apart.
-type piece struct {
-	words       []string
-	byTenant    map[string][]jsontext.Value // by the name as it is stored
-	isWholePart bool                        // whether one row fills it
-}
-
-var errMalformedLine = errors.New("a stored line of a bill is malformed")
-
-func parsePiece(words, lines []byte) (*piece, error) {
-	p := &piece{byTenant: map[string][]jsontext.Value{}}
-	var each []jsontext.Value
-	if err := errors.Join(json.Unmarshal(words, &p.words), json.Unmarshal(lines, &each)); err != nil {
-		return nil, errors.Join(errMalformedLine, err)
-	}
-	parser := lineParser{words: p.words}
-	for _, line := range each {
-		first, _, _ := bytes.Cut(line[1:], []byte(","))
-		tenant := parser.word(string(first))
-		p.byTenant[tenant] = append(p.byTenant[tenant], line)
-	}
-	p.isWholePart = len(each) == LinesPerPart && len(p.byTenant) == 1
-	return p, parser.err
-}
-
-// linesOfPart fails unless the piece has all the lines of the part.
-func (p *piece) linesOfPart(part RowPart) ([]billing.RowLine, error) {
-	found, err := p.linesOf(part.Row.Tenant)
-	if err == nil && len(found) != part.Len() {
-		err = contradiction("table `line_pieces` lacks lines of tenant %q for window %v", part.Row.Tenant, part.Row.Start)
-	}
-	return found, err
-}
-
-func (p *piece) linesOf(tenant string) (lines []billing.RowLine, err error) {
-	parser := lineParser{words: p.words}
-	for _, text := range p.byTenant[escaper.Replace(tenant)] {
-		lines = append(lines, parser.line(text))
-	}
-	return lines, parser.err
-}
-
-// lineParser decodes a piece's lines. After an error it goes on with made-up values.
-type lineParser struct {
-	words []string
-	err   error
-}
-
-func (p *lineParser) check(ok bool) bool {
-	if !ok {
-		p.err = errMalformedLine
-	}
-	return ok
-}
-
-func (p *lineParser) line(text []byte) (l billing.RowLine) {
-	var fields [8]jsontext.Value
-	p.check(json.Unmarshal(text, &fields) == nil)
-	l.Dimensions = p.dimensions(p.word(string(fields[1])))
-	one := big.NewInt(1)
-	factor := p.amount(fields[2], one)
-	l.RunningUS = p.amount(fields[3], factor)
-	l.VCPUMilliUS = p.amount(fields[4], factor)
-	l.MemoryMiBUS = p.amount(fields[5], factor)
-	l.SizesUS = p.named(fields[6], factor)
-	l.Values = p.named(fields[7], one)
-	return l
-}
-
-func (p *lineParser) word(index string) string {
-	at, err := strconv.Atoi(index)
-	if !p.check(err == nil && 0 <= at && at < len(p.words)) {
-		return ""
-	}
-	return p.words[at]
-}
-
-func (p *lineParser) dimensions(text string) map[string]string {
-	if text == "{}" {
-		return nil
-	}
-	var stored map[string]string
-	p.check(json.Unmarshal([]byte(text), &stored) == nil)
-	if !strings.Contains(text, `\\`) {
-		return stored
-	}
-	dimensions := map[string]string{}
-	for name, value := range stored {
-		dimensions[unescaper.Replace(name)] = unescaper.Replace(value)
-	}
-	return dimensions
-}
-
-func (p *lineParser) amount(text []byte, factor *big.Int) *big.Int {
-	n := parseDecimal(strings.Trim(string(text), `"`))
-	if !p.check(n != nil) {
-		return new(big.Int)
-	}
-	return n.Mul(n, factor)
-}
-
-func (p *lineParser) named(text []byte, factor *big.Int) map[string]*big.Int {
-	if string(text) == "{}" {
-		return nil
-	}
-	var stored map[string]jsontext.Value
-	p.check(json.Unmarshal(text, &stored) == nil)
-	amounts := map[string]*big.Int{}
-	for index, amount := range stored {
-		name, err := jsontext.AppendUnquote(nil, p.word(index))
-		p.check(err == nil)
-		amounts[unescaper.Replace(string(name))] = p.amount(amount, factor)
-	}
-	return amounts
 }

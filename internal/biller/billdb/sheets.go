@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/format/exactjson"
 )
 
 // A sheet is some rows of one window, as a JSON array of lines. A database takes it many times
@@ -49,6 +50,14 @@ func escape(name string) string {
 		return name
 	}
 	return escaper.Replace(name)
+}
+
+// unescape is unescaper.Replace, but quicker on a name that it leaves as it is.
+func unescape(name string) string {
+	if strings.IndexByte(name, '\\') < 0 {
+		return name
+	}
+	return unescaper.Replace(name)
 }
 
 // appendLine adds a row to a sheet that has yet to be ended. pieces is the line's piecesField.
@@ -99,15 +108,6 @@ func appendQuoted[T string | []byte](dst []byte, text T) []byte {
 	return dst
 }
 
-// parseDecimal returns nil if the text is not a number.
-func parseDecimal(text string) *big.Int {
-	if n, err := strconv.ParseInt(text, 10, 64); err == nil {
-		return big.NewInt(n)
-	}
-	n, _ := new(big.Int).SetString(text, 10)
-	return n
-}
-
 // parseSheet returns a sheet's lines.
 func parseSheet(text []byte) (lines []line, err error) {
 	if err := json.Unmarshal(text, &lines); err != nil {
@@ -121,8 +121,8 @@ func parseSheet(text []byte) (lines []line, err error) {
 
 // parse fills in all of a row but its window and commit. Format 2 did not escape the names of meters.
 func (l line) parse(r *billing.Row, released bool) (err error) {
-	r.Tenant = unescaper.Replace(l[0])
-	r.RunningUS, r.VCPUMilliUS, r.MemoryMiBUS = parseDecimal(l[2]), parseDecimal(l[3]), parseDecimal(l[4])
+	r.Tenant = unescape(l[0])
+	r.RunningUS, r.VCPUMilliUS, r.MemoryMiBUS = exactjson.ParseSum(l[2]), exactjson.ParseSum(l[3]), exactjson.ParseSum(l[4])
 	r.Events, err = strconv.ParseUint(l[1], 10, 64)
 	if err == nil {
 		r.Values, err = parseSums(l[5], !released)
@@ -157,7 +157,7 @@ func parseSums(text string, escaped bool) (sums map[string]*big.Int, err error) 
 	if text == "{}" {
 		return nil, nil
 	}
-	err = json.Unmarshal([]byte(text), &sums)
+	err = json.Unmarshal([]byte(text), (*exactjson.Sums)(&sums))
 	if escaped && strings.Contains(text, `\\`) {
 		sums = rename(sums, unescaper)
 	}

@@ -33,8 +33,15 @@ type Pieces struct {
 	decoded map[pieceKey]func() (*piece, error)
 }
 
+// PartReader decodes lines from Pieces, for one goroutine.
+type PartReader struct {
+	Pieces
+	parser lineParser
+}
+
 // Lines returns the lines of a part. A row with no dimensions has one line, with the row's amounts.
-func (p Pieces) Lines(part RowPart) ([]billing.RowLine, error) {
+// Lines with equal dimensions may share one map.
+func (p *PartReader) Lines(part RowPart) ([]billing.RowLine, error) {
 	if part.Row.Stored.Count == 0 {
 		return []billing.RowLine{part.Row.Whole()}, nil
 	}
@@ -45,7 +52,7 @@ func (p Pieces) Lines(part RowPart) ([]billing.RowLine, error) {
 			return nil, err
 		}
 	}
-	return stored.linesOfPart(part)
+	return stored.linesOfPart(part, &p.parser)
 }
 
 // Pieces reads the lines of parts that are consecutive in the order of commits. Only the first commit and the

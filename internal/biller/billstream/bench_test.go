@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -61,9 +62,11 @@ func BenchmarkMillion(b *testing.B) {
 	for _, shape := range shapes {
 		b.Run(strings.Trim(fmt.Sprintf("%+v", shape), "{}"), func(b *testing.B) {
 			eachDatabase(b, func(b *testing.B, w writer, dsn string) {
+				var windows []*core.Window
 				for n := range shape.windows {
-					w.commit(b, hour(n+1), windowWith(n, 1, manyTenants(shape.tenants, shape.lines)...))
+					windows = append(windows, windowWith(n, 1, manyTenants(shape.tenants, shape.lines)...))
 				}
+				w.commit(b, hour(shape.windows), windows...)
 				stream := openStream(b, dsn)
 				server := serve(b, openWriter(b, dsn).db, 4<<30)
 				b.Run("direct", func(b *testing.B) { readMillion(b, stream.Follow(b.Context(), "", 0)) })

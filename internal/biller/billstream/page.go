@@ -20,9 +20,10 @@ func (w *walk) page(workers int) (*bills.Page, error) {
 	}
 	tasks := w.lines/billdb.LinesPerPart + 1
 	err := spread.Tasks(workers, tasks, func(_, task int) (err error) {
+		pieces := &billdb.PartReader{Pieces: w.pieces}
 		end := len(w.parts) * (task + 1) / tasks
 		for i := len(w.parts) * task / tasks; i < end && err == nil; i++ {
-			page.Rows[i], err = rowOf(w.parts[i], w.pieces)
+			page.Rows[i], err = rowOf(w.parts[i], pieces)
 		}
 		return err
 	})
@@ -32,7 +33,7 @@ func (w *walk) page(workers int) (*bills.Page, error) {
 	return page, nil
 }
 
-func rowOf(part billdb.RowPart, pieces billdb.Pieces) (bills.Row, error) {
+func rowOf(part billdb.RowPart, pieces *billdb.PartReader) (bills.Row, error) {
 	lines, err := pieces.Lines(part)
 	if err != nil {
 		return bills.Row{}, err

@@ -9,11 +9,11 @@ import (
 	"context"
 	"iter"
 	"runtime"
-	"sync"
 	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/sys/ahead"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -56,11 +56,15 @@ func (s *Stream) Wait(ctx context.Context, cursor bills.Cursor, limit int, wait 
 	if err != nil {
 		return nil, err
 	}
-	w, err := s.await(ctx, at, wait, func(at position) (*walk, error) { return s.walk(ctx, at, sizeOf(limit, maxPageLines)) })
+	w, err := s.awaitWalk(ctx, at, limit, wait)
 	if err != nil {
 		return nil, err
 	}
 	return w.page(s.workers)
+}
+
+func (s *Stream) awaitWalk(ctx context.Context, at position, limit int, wait time.Duration) (*walk, error) {
+	return s.await(ctx, at, wait, func(at position) (*walk, error) { return s.walk(ctx, at, sizeOf(limit, maxPageLines)) })
 }
 
 func (s *Stream) walk(ctx context.Context, at position, size pageSize) (w *walk, err error) {
@@ -101,43 +105,30 @@ func (s *Stream) awaitChange(ctx context.Context, seen billdb.Head) bool {
 // works. An error is the last thing that it yields, and the end of ctx is such an error.
 func (s *Stream) Follow(ctx context.Context, cursor bills.Cursor, limit int) iter.Seq2[*bills.Page, error] {
 	return func(yield func(*bills.Page, error) bool) {
-		var reading sync.WaitGroup
-		defer reading.Wait()
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		var failure error
-		walks := make(chan *walk)
-		reading.Go(func() {
-			failure = s.walkAhead(ctx, cursor, limit, walks)
-			close(walks)
-		})
-		for w := range walks {
-			if page, err := w.page(s.workers); !yield(page, err) || err != nil {
+		at, err := parseCursor(cursor)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		next := func(ctx context.Context) (*walk, error) {
+			w, err := s.awaitWalk(ctx, at, limit, time.Hour)
+			if err == nil {
+				at = w.at
+			}
+			return w, err
+		}
+		for w, err := range ahead.Read(ctx, next) {
+			var page *bills.Page
+			if err == nil {
+				page, err = w.page(s.workers)
+			}
+			if err != nil {
+				yield(nil, err)
 				return
 			}
-		}
-		yield(nil, failure)
-	}
-}
-
-// walkAhead sends each walk that is not empty, until it fails.
-func (s *Stream) walkAhead(ctx context.Context, cursor bills.Cursor, limit int, walks chan<- *walk) error {
-	at, err := parseCursor(cursor)
-	if err != nil {
-		return err
-	}
-	for {
-		w, err := s.await(ctx, at, time.Hour, func(at position) (*walk, error) { return s.walk(ctx, at, sizeOf(limit, maxPageLines)) })
-		if err != nil {
-			return err
-		}
-		if at = w.at; w.empty() {
-			continue
-		}
-		select {
-		case walks <- w:
-		case <-ctx.Done():
-			return ctx.Err()
+			if !page.Empty() && !yield(page, nil) {
+				return
+			}
 		}
 	}
 }

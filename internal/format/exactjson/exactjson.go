@@ -1,4 +1,4 @@
-// Package exactjson writes integers of any size in a form that no JSON reader rounds: a number up to
+// Package exactjson writes and reads integers of any size in a form that no JSON reader rounds: a number up to
 // ±(2^53 − 1), and a decimal string beyond that.
 package exactjson
 

@@ -150,7 +150,7 @@ func (k *keyring) refuse(peer tls.ConnectionState) error {
 }
 
 // clientConfig trusts only a server of that name and role, so a host cannot pose as the store.
-func (k *keyring) clientConfig(server string, role Role) (*tls.Config, error) {
+func (k *keyring) clientConfig(server string, role, otherRole Role) (*tls.Config, error) {
 	config, err := k.current()
 	if err != nil {
 		return nil, err
@@ -159,7 +159,7 @@ func (k *keyring) clientConfig(server string, role Role) (*tls.Config, error) {
 	config.ServerName = server
 	refuseRevoked := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if peer := PeerOfCertificate(state.PeerCertificates[0]); peer.Role != role {
+		if peer := PeerOfCertificate(state.PeerCertificates[0]); peer.Role != role && peer.Role != cmp.Or(otherRole, role) {
 			return &tls.CertificateVerificationError{Err: fmt.Errorf("the server is %s, not a %s", peer, role)}
 		}
 		return refuseRevoked(state)

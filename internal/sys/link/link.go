@@ -28,8 +28,9 @@ type Options struct {
 	LocalGroup   string // a further group to admit
 	AnyLocalUser bool   // admit every user, to a port that serves only monitoring
 
-	MaxConnections int64 // on each listener; more are closed at once. Zero means 32,768.
-	ServerRole     Role  // what a server's certificate must be for. Empty means Replica.
+	MaxConnections  int64 // on each listener; more are closed at once. Zero means 32,768.
+	ServerRole      Role  // what a server's certificate must be for. Empty means Replica.
+	OtherServerRole Role  // a second role that a server may have, as a biller may be a reader or an operator
 
 	// Dial and WrapListener replace the network under TLS. Both may be nil.
 	Dial         func(ctx context.Context, addr string) (net.Conn, error)
@@ -110,7 +111,7 @@ func (n *Net) connect(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil || n.keys == nil {
 		return conn, err
 	}
-	config, err := n.keys.clientConfig(hostOf(addr), cmp.Or(n.options.ServerRole, Replica))
+	config, err := n.keys.clientConfig(hostOf(addr), cmp.Or(n.options.ServerRole, Replica), n.options.OtherServerRole)
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}

@@ -153,18 +153,22 @@ func TestOnlyReadersAndOperatorsGetTheBills(t *testing.T) {
 	for role, name := range map[string]string{"replica": "127.0.0.1", "host": "h1", "reader": "invoices", "operator": "ops"} {
 		run(t, "certs", "issue", role, name, "--ca-dir", dir, "--out", filepath.Join(dir, role))
 	}
-	run(t, "certs", "issue", "reader", "billing", "--ca-dir", dir, "--out", filepath.Join(dir, "biller"), "--addr", "127.0.0.1")
 	background(t, "store", "--listen", store, "--dir", t.TempDir(), "--witness-dir", t.TempDir(), "--tls-dir", filepath.Join(dir, "replica"))
 	run(t, "cell", "init", "--store", store, "--name", "tls", "--window", "1s", "--tls-dir", filepath.Join(dir, "operator"))
-	addr, _ := startBiller(t, store, filepath.Join(dir, "bills.db"), "--tls-dir", filepath.Join(dir, "biller"))
-	for role, want := range map[string]cell.Code{"reader": "", "operator": "", "host": cell.Forbidden, "replica": cell.Forbidden} {
-		biller := testkit.Must(reader.OpenBiller(reader.BillerOptions{Addresses: []string{addr}, TLSDir: filepath.Join(dir, role)}))
-		if _, err := biller.BillsPage(testkit.Context(t), "", 0, 0); cell.CodeOf(err) != want || want == "" && err != nil {
-			t.Errorf("the role %s gets %v", role, err)
+	for _, billersRole := range []string{"reader", "operator"} {
+		own := filepath.Join(dir, "biller-"+billersRole)
+		run(t, "certs", "issue", billersRole, "billing-"+billersRole, "--ca-dir", dir, "--out", own, "--addr", "127.0.0.1")
+		addr, stop := startBiller(t, store, own+".db", "--tls-dir", own)
+		for role, want := range map[string]cell.Code{"reader": "", "operator": "", "host": cell.Forbidden, "replica": cell.Forbidden} {
+			biller := testkit.Must(reader.OpenBiller(reader.BillerOptions{Addresses: []string{addr}, TLSDir: filepath.Join(dir, role)}))
+			if _, err := biller.BillsPage(testkit.Context(t), "", 0, 0); cell.CodeOf(err) != want || want == "" && err != nil {
+				t.Errorf("from a biller with the role %s, the role %s gets %v", billersRole, role, err)
+			}
+			if _, err := biller.Usage(testkit.Context(t), bills.UsageQuery{Tenant: "acme"}); cell.CodeOf(err) != want || want == "" && err != nil {
+				t.Errorf("for usage, the role %s gets %v", role, err)
+			}
+			testkit.Check(t, biller.Close())
 		}
-		if _, err := biller.Usage(testkit.Context(t), bills.UsageQuery{Tenant: "acme"}); cell.CodeOf(err) != want || want == "" && err != nil {
-			t.Errorf("for usage, the role %s gets %v", role, err)
-		}
-		testkit.Check(t, biller.Close())
+		stop()
 	}
 }
