@@ -38,6 +38,7 @@ type deliverCmd struct {
 	Insecure bool   `help:"Allow PostgreSQL, Kafka and --metrics-listen other than on loopback without TLS."`
 	TLSDir   string `name:"tls-dir" help:"A directory with ca.pem, cert.pem and key.pem, for mutual TLS on --metrics-listen." placeholder:"DIR"`
 	metricsFlags
+	volatileFlags
 }
 
 func (cmd *deliverCmd) security() netFlags {
@@ -126,6 +127,9 @@ func (cmd *deliverCmd) openState(ctx context.Context, receiver string) (*state.S
 		return state.OpenCopy(ctx, cmd.State, receiver)
 	case cmd.State == "":
 		return state.InMemory(ctx, receiver)
+	}
+	if err := cmd.checkDurable(cmd.State); err != nil {
+		return nil, err
 	}
 	return state.Open(ctx, cmd.State, receiver)
 }

@@ -34,11 +34,12 @@ type Courier struct {
 	// StartOver sends the stream from its beginning, whatever place was saved.
 	StartOver bool
 
-	place       place
-	resumed     bool        // place is known to be the last one committed
-	unconfirmed *bills.Page // a page that failed; it is sent again unchanged, so that requests keep their ids
-	reoffering  bool        // a round of offering the refused rows again is under way
-	reoffered   int64       // the state.Refused.Number that the round has reached
+	place            place
+	resumed          bool        // place is known to be the last one committed
+	unconfirmed      *bills.Page // a page that failed; it is sent again unchanged, so that requests keep their ids
+	sourceHadOffered bool        // at the last forgetOffered since a failure
+	reoffering       bool        // a round of offering the refused rows again is under way
+	reoffered        int64       // the state.Refused.Number that the round has reached
 }
 
 // Outcome is what one step achieved, even if the step then failed.
@@ -58,6 +59,7 @@ func (c *Courier) Step(ctx context.Context) (Outcome, error) {
 	err := c.step(ctx, &outcome)
 	if err != nil {
 		c.resumed = false
+		c.sourceHadOffered = false
 	}
 	outcome.Through = c.place.Through
 	return outcome, err
@@ -83,6 +85,11 @@ func (c *Courier) step(ctx context.Context, outcome *Outcome) error {
 	}
 	outcome.Behind = page.Behind
 	outcome.CaughtUp = !page.More && !page.Behind
+	if outcome.CaughtUp {
+		if err := c.forgetOffered(ctx); err != nil {
+			return err
+		}
+	}
 	if page.More || !c.reoffering {
 		return nil
 	}

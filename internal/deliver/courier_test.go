@@ -317,3 +317,21 @@ func TestNoFinalMarkerIsSentForAPageThatWasNeverCommitted(t *testing.T) {
 		t.Errorf("%d kept rows were sent, and these markers: %v", len(w.charged), w.completed)
 	}
 }
+
+func TestRowsThatWereNeverConfirmedAreWatchedUntilTheDeliveryHasPassedThem(t *testing.T) {
+	w := newWorld(t, 1)
+	w.pageItems = len(w.stream)
+	store := w.newState()
+	courier := w.newCourier(store)
+	courier.Receiver = struct{ deliver.Receiver }{failingCommits{keeper{w}}} // which hides Resume
+	if err := w.settle(courier); !errors.Is(err, errFault) {
+		t.Fatal(err)
+	}
+	w.pageItems = 1 // as when a failover has regrouped the rows
+	courier = w.newCourier(store)
+	testkit.Must(courier.Step(t.Context()))
+	w.life, w.changedFrom = 1, 2
+	if err := w.settle(courier); !errors.Is(err, bills.ErrDiverged) {
+		t.Errorf("rows that the receiver has have changed, and the courier gives %v", err)
+	}
+}

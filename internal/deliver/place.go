@@ -46,17 +46,46 @@ func (c *Courier) resume(ctx context.Context) (behind bool, err error) {
 	if err := c.loadPlace(ctx); err != nil {
 		return false, err
 	}
-	offered, err := c.State.Offered(ctx)
-	if err != nil || offered == "" || offered == string(c.place.Cursor) || c.unconfirmed != nil {
-		return false, err
+	if c.unconfirmed != nil { // sending that page again moves the place past its rows
+		return false, nil
 	}
-	// The receiver may have rows of a page that it never confirmed. If those rows have changed since,
-	// it would drop the new ones as repeats. Only the cursor after that page can show such a change.
-	page, err := c.read(ctx, bills.Cursor(offered), 1, 0)
+	offered, err := c.State.Offered(ctx)
 	if err != nil {
 		return false, err
 	}
-	return page.Behind, nil
+	return c.checkOffered(ctx, offered)
+}
+
+// checkOffered reads from the cursors after the pages that were sent and never confirmed. If the receiver has
+// rows of those pages, and the rows have changed since, it would drop the new rows as repeats. Only these
+// cursors can show such a change, as the place is still before the rows.
+func (c *Courier) checkOffered(ctx context.Context, offered []string) (behind bool, err error) {
+	for _, cursor := range offered {
+		page, err := c.read(ctx, bills.Cursor(cursor), 1, 0)
+		if err != nil {
+			return false, err
+		}
+		behind = behind || page.Behind
+	}
+	return behind, nil
+}
+
+// forgetOffered is called whenever the delivery has caught up. It forgets the unconfirmed pages once the
+// place has passed their rows, which is so if the source had those rows at the call before, and still has them.
+func (c *Courier) forgetOffered(ctx context.Context) error {
+	offered, err := c.State.Offered(ctx)
+	if err != nil || len(offered) == 0 {
+		return err
+	}
+	behind, err := c.checkOffered(ctx, offered)
+	if err != nil {
+		return err
+	}
+	if !behind && c.sourceHadOffered {
+		return c.State.ForgetOffered(ctx)
+	}
+	c.sourceHadOffered = !behind
+	return nil
 }
 
 func (c *Courier) loadPlace(ctx context.Context) error {

@@ -227,3 +227,23 @@ func FuzzParseURL(f *testing.F) {
 		}
 	})
 }
+
+func TestTheRightsThatTheDocsListAreEnough(t *testing.T) {
+	var rights []kfake.ACL
+	allow := func(resource kmsg.ACLResourceType, name string, operations ...kmsg.ACLOperation) {
+		for _, operation := range operations {
+			rights = append(rights, kfake.ACL{Resource: resource, Name: name, Pattern: kmsg.ACLResourcePatternTypeLiteral, Operation: operation, Allow: true})
+		}
+	}
+	allow(kmsg.ACLResourceTypeTransactionalId, "ours", kmsg.ACLOperationWrite)
+	allow(kmsg.ACLResourceTypeTopic, "bills", kmsg.ACLOperationWrite, kmsg.ACLOperationDescribeConfigs)
+	allow(kmsg.ACLResourceTypeTopic, "bills.plimsoll-place", kmsg.ACLOperationWrite, kmsg.ACLOperationDescribeConfigs, kmsg.ACLOperationRead, kmsg.ACLOperationCreate)
+	c := newCluster(t, kfake.EnableSASL(), kfake.EnableACLs(), kfake.User("PLAIN", "u", "p", rights...))
+	receiver := c.open("kafka://u@BROKERS/bills?sasl=plain&transactional-id=ours", "p")
+	testkit.Must(receiver.Resume(t.Context()))
+	testkit.Must(receiver.SendRows(t.Context(), sample.Rows(5, 1)))
+	testkit.Check(t, receiver.Commit(t.Context(), sample.Markers(1), "place"))
+	if place := testkit.Must(receiver.Resume(t.Context())); place != "place" {
+		t.Errorf("the place is %q", place)
+	}
+}

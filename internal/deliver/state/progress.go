@@ -27,6 +27,9 @@ func (s *Store) Advance(ctx context.Context, p Progress) error {
 		if _, err := tx.ExecContext(ctx, "UPDATE delivery SET cursor = ?, through = ?", p.Cursor, int64(p.Through)); err != nil {
 			return err
 		}
+		if _, err := tx.ExecContext(ctx, "DELETE FROM offered WHERE cursor = ?", p.Cursor); err != nil {
+			return err
+		}
 		if _, err := tx.ExecContext(ctx, "UPDATE incomplete SET sent = 1 WHERE cursor = ?", p.Cursor); err != nil {
 			return err
 		}
@@ -54,20 +57,25 @@ func (s *Store) Completed(ctx context.Context) ([][]byte, error) {
 
 // Offer saves the cursor after a page that is about to be sent. A receiver may then have the page's rows without confirming them.
 func (s *Store) Offer(ctx context.Context, cursor string) error {
-	_, err := s.db.ExecContext(ctx, "UPDATE delivery SET offered = ?", cursor)
+	_, err := s.db.ExecContext(ctx, "INSERT OR IGNORE INTO offered VALUES (?)", cursor)
 	return err
 }
 
-// Offered returns the cursor of the last Offer.
-func (s *Store) Offered(ctx context.Context) (cursor string, err error) {
-	err = s.db.QueryRowContext(ctx, "SELECT offered FROM delivery").Scan(&cursor)
-	return cursor, err
+// Offered returns the cursors that were given to Offer, and not to Advance afterwards.
+func (s *Store) Offered(ctx context.Context) ([]string, error) {
+	return QueryAll(ctx, s.db, func(cursor *string) []any { return []any{cursor} }, "SELECT cursor FROM offered")
+}
+
+// ForgetOffered empties the list that Offered returns.
+func (s *Store) ForgetOffered(ctx context.Context) error {
+	_, err := s.db.ExecContext(ctx, "DELETE FROM offered")
+	return err
 }
 
 // Rewind goes back to the beginning of the stream. It forgets the refused rows, which the stream will give again as they now are.
 func (s *Store) Rewind(ctx context.Context) error {
 	return s.Update(ctx, func(tx *sql.Tx) error {
-		_, err := tx.ExecContext(ctx, "UPDATE delivery SET cursor = '', offered = '', through = 0; DELETE FROM refused; DELETE FROM incomplete")
+		_, err := tx.ExecContext(ctx, "UPDATE delivery SET cursor = '', through = 0; DELETE FROM offered; DELETE FROM refused; DELETE FROM incomplete")
 		return err
 	})
 }

@@ -23,8 +23,8 @@ const (
 	version  = 1
 	settings = "?_txlock=immediate&_pragma=busy_timeout(10000)&_pragma=synchronous(full)"
 	schema   = `
-		CREATE TABLE delivery (version INTEGER NOT NULL, id TEXT NOT NULL, receiver TEXT NOT NULL,
-			cursor TEXT NOT NULL, offered TEXT NOT NULL, through INTEGER NOT NULL);
+		CREATE TABLE delivery (version INTEGER NOT NULL, id TEXT NOT NULL, receiver TEXT NOT NULL, cursor TEXT NOT NULL, through INTEGER NOT NULL);
+		CREATE TABLE offered (cursor TEXT PRIMARY KEY);
 		CREATE TABLE refused (number INTEGER PRIMARY KEY AUTOINCREMENT, id TEXT NOT NULL UNIQUE, window_start INTEGER NOT NULL,
 			tenant TEXT NOT NULL, code TEXT NOT NULL, detail TEXT NOT NULL, content BLOB NOT NULL);
 		CREATE INDEX refused_by_window ON refused (window_start);
@@ -165,7 +165,7 @@ func (s *Store) create(ctx context.Context, receiver string) error {
 		if _, err := tx.ExecContext(ctx, schema); err != nil {
 			return err
 		}
-		_, err := tx.ExecContext(ctx, "INSERT INTO delivery VALUES (?, ?, ?, '', '', 0)", version, rand.Text(), receiver)
+		_, err := tx.ExecContext(ctx, "INSERT INTO delivery VALUES (?, ?, ?, '', 0)", version, rand.Text(), receiver)
 		return err
 	})
 }

@@ -17,7 +17,7 @@ var bugs = []bug{
 	{"deliver: a marker hides refused rows", "deliver/refused.go", "Refused: refused}", "Refused: 0}"},
 	{"deliver: a taken row stays listed", "deliver/courier.go", "next.progress(taken, markers)", "next.progress(nil, markers)"},
 	{"deliver: a failed commit moves the place", "deliver/courier.go", "markers, encoded); err != nil", "markers, encoded); err != nil && false"},
-	{"deliver: an unconfirmed page may change", "deliver/place.go", "bills.Cursor(offered), 1, 0", "c.place.Cursor, 1, 0"},
+	{"deliver: an unconfirmed page may change", "deliver/place.go", "bills.Cursor(cursor), 1, 0", "bills.Cursor(cursor[:0]), 1, 0"},
 	{"deliver: a final marker passes its page", "deliver/state/progress.go", "FROM incomplete WHERE sent", "FROM incomplete WHERE true"},
 	{"deliver: a crash loses a final marker", "deliver/place.go", "c.State.Advance(ctx, saved.progress(nil, nil))", "nil"},
 
