@@ -202,6 +202,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [387](387-a-trail-of-recent-events.md): A trail of recent events.
 - [388](388-ten-million-sandboxes.md): Ten million sandboxes on one biller.
 - [452](452-memory-outside-the-heap.md): The biller leaves room for memory outside its heap.
+- [470](470-delivering-bills.md): Delivering bills to webhooks and Kafka, from one binary.
 
 ## Operating
 

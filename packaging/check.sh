@@ -33,6 +33,7 @@ bill_an_event() {
 	await out "Plimsoll is up" cat "$data/guide"
 	echo '{"type":"claim","tenant":"acme","sandbox":"sb-1","values":{"vcpu_milli":2000}}' | "$plimsoll" append --agent "127.0.0.1:$port"
 	await out "acme,0,1000000,2000000000," "$plimsoll" bills --db "$data/bills.db" --format csv
+	await out '"plimsoll.bill"' "$plimsoll" deliver --db "$data/bills.db" --to "http://127.0.0.1:$port/" --dry-run
 	kill "$up" && wait "$up"
 	up=
 }
@@ -48,7 +49,7 @@ cp /lib/systemd/system/*.target root/lib/systemd/system/
 root/usr/bin/plimsoll certs ca --ca-dir signer-ca
 root/usr/bin/plimsoll certs signer --ca-dir signer-ca --out root/etc/plimsoll/tls/signer
 sed -i 's|: /etc|: root/etc|' root/etc/plimsoll/signer.yaml
-for role in signer agent store tally rescue archive; do
+for role in signer agent store tally rescue archive deliver; do
 	unit=plimsoll-$role.service
 	# An unknown key is only a warning, so any output counts as a failure.
 	if ! said=$(systemd-analyze verify --root=root --man=no --recursive-errors=no "$unit" 2>&1) || [ -n "$said" ]; then
@@ -58,7 +59,9 @@ for role in signer agent store tally rescue archive; do
 		systemd-analyze security --root=root --offline=true --threshold=20 "$unit" | tail -n 1
 	fi
 	read -ra words < <(sed -n 's|^ExecStart=||; T; s|/[ue]|root&|; s| /| root/|; p' "root/lib/systemd/system/$unit")
-	PLIMSOLL_HOST=host-0001 PLIMSOLL_TO=file:///var/lib/plimsoll/archive PLIMSOLL_RUN=root/usr/share/plimsoll/rescue.sh "${words[@]}" --check-config
+	to=file:///var/lib/plimsoll/archive
+	if [ "$role" = deliver ]; then to=kafka://127.0.0.1:9092/bills; fi # the check connects to nothing
+	PLIMSOLL_HOST=host-0001 PLIMSOLL_TO=$to PLIMSOLL_RUN=root/usr/share/plimsoll/rescue.sh "${words[@]}" --check-config
 done
 agent_unit=root/lib/systemd/system/plimsoll-agent.service
 grep -q '^After=.*time-sync.target' "$agent_unit" || fail "the agent would start before the clock is set"
