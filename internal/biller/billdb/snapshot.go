@@ -78,7 +78,11 @@ func (db *DB) snapshotOfFormat(ctx context.Context, format int, work func(*Snaps
 	}
 	return db.transact(ctx, snapshot, func(tx *transaction) error {
 		s := &Snapshot{q: tx}
-		row := tx.QueryRowContext(ctx, headQuery(format))
+		query := headQuery(format)
+		if db.dialect == postgres {
+			query += walkIndexes
+		}
+		row := tx.QueryRowContext(ctx, query)
 		if err := row.Scan(&s.Format, &s.ClosedThrough, &s.FirstClosedAt, &s.Frontier, &s.LastCommit, &s.RebasedAfter, &s.FirstCommit); err != nil {
 			return err
 		}
@@ -89,6 +93,11 @@ func (db *DB) snapshotOfFormat(ctx context.Context, format int, work func(*Snaps
 		return work(s)
 	})
 }
+
+// walkIndexes keeps the rest of a transaction to plain walks of indexes. PostgreSQL has no statistics of a window
+// that has just closed, and would read and sort all its sheets for each page. As a condition, this costs no round trip.
+const walkIndexes = ` WHERE set_config('enable_bitmapscan', 'off', true) || set_config('enable_seqscan', 'off', true)
+	|| set_config('enable_hashjoin', 'off', true) || set_config('enable_mergejoin', 'off', true) || set_config('jit', 'off', true) <> ''`
 
 func headQuery(format int) string {
 	const (

@@ -3,7 +3,9 @@ package billdb
 import (
 	"context"
 	"database/sql"
+	"fmt"
 	"math"
+	"strings"
 	"sync"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -56,7 +58,7 @@ func (p *PartReader) Lines(part RowPart) ([]billing.RowLine, error) {
 }
 
 // Pieces reads the lines of parts that are consecutive in the order of commits. Only the first commit and the
-// last can have other rows too, so three queries are enough, however many commits there are.
+// last can have other rows too, so three ranges of pieces are enough, however many commits there are.
 func (s *Snapshot) Pieces(ctx context.Context, parts []RowPart) (Pieces, error) {
 	var first, middle, last pieceRange
 	for _, part := range parts {
@@ -70,13 +72,7 @@ func (s *Snapshot) Pieces(ctx context.Context, parts []RowPart) (Pieces, error) 
 			middle.add(part)
 		}
 	}
-	pieces := Pieces{decoded: map[pieceKey]func() (*piece, error){}}
-	for _, wanted := range []pieceRange{first, middle, last} {
-		if err := s.readPieces(ctx, wanted, pieces); err != nil {
-			return Pieces{}, err
-		}
-	}
-	return pieces, nil
+	return s.readPieces(ctx, first, middle, last)
 }
 
 // pieceRange has the lowest and highest window, commit and number of some pieces. The zero value has no piece.
@@ -95,19 +91,28 @@ func (r *pieceRange) add(part RowPart) {
 	r.high = pieceKey{max(r.high.commitNumber, key.commitNumber), max(r.high.number, key.number)}
 }
 
-func (s *Snapshot) readPieces(ctx context.Context, r pieceRange, into Pieces) error {
-	if r == (pieceRange{}) {
-		return nil
+// readPieces makes one query, or none if every range is empty.
+func (s *Snapshot) readPieces(ctx context.Context, ranges ...pieceRange) (Pieces, error) {
+	const inRange = `SELECT commit_number, piece, words, lines FROM line_batches AS b CROSS JOIN line_pieces AS p
+		WHERE b.window_start BETWEEN $%d AND $%d AND commit_number BETWEEN $%d AND $%d
+		AND p.window_start = b.window_start AND p.batch = b.batch AND piece BETWEEN $%d AND $%d AND sheet + 0 <> %d`
+	var queries []string
+	var args []any
+	for _, r := range ranges {
+		if n := len(args); r != (pieceRange{}) {
+			queries = append(queries, fmt.Sprintf(inRange, n+1, n+2, n+3, n+4, n+5, n+6, noSheet))
+			args = append(args, int64(r.firstWindow), int64(r.lastWindow), r.low.commitNumber, r.high.commitNumber, r.low.number, r.high.number)
+		}
 	}
-	const query = `SELECT commit_number, piece, words, lines FROM line_batches AS b CROSS JOIN line_pieces AS p
-		WHERE b.window_start BETWEEN $1 AND $2 AND commit_number BETWEEN $3 AND $4
-		AND p.window_start = b.window_start AND p.batch = b.batch AND piece BETWEEN $5 AND $6 AND sheet + 0 <> $7`
-	args := []any{int64(r.firstWindow), int64(r.lastWindow), r.low.commitNumber, r.high.commitNumber, r.low.number, r.high.number, int64(noSheet)}
-	_, err := all(ctx, s.q, query, args, func(rows *sql.Rows) (key pieceKey, err error) {
+	pieces := Pieces{decoded: map[pieceKey]func() (*piece, error){}}
+	if len(queries) == 0 {
+		return pieces, nil
+	}
+	_, err := all(ctx, s.q, strings.Join(queries, " UNION ALL "), args, func(rows *sql.Rows) (key pieceKey, err error) {
 		var words, lines []byte
 		err = rows.Scan(&key.commitNumber, &key.number, &words, &lines)
-		into.decoded[key] = sync.OnceValues(func() (*piece, error) { return parsePiece(words, lines) })
+		pieces.decoded[key] = sync.OnceValues(func() (*piece, error) { return parsePiece(words, lines) })
 		return key, err
 	})
-	return err
+	return pieces, err
 }

@@ -1,7 +1,9 @@
 package billstream
 
 import (
+	"cmp"
 	"context"
+	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
@@ -16,7 +18,31 @@ type sheetQueue struct {
 	last    billdb.SheetKey // of the sheets that have been read
 	// commitEnded says that the commit of last has no further sheet, and allEnded that the database has none.
 	commitEnded, allEnded bool
-	rowsPerSheet          int // as in the last read
+	shape                 *sheetShape
+}
+
+// sheetShape remembers the sizes in a Stream's last read of sheets, so that the next read asks for about the right amount.
+type sheetShape struct{ rowsPerSheet, bytesPerRow atomic.Int64 }
+
+func (s *sheetShape) portionFor(rows int) billdb.Portion {
+	const usualRowsPerSheet, usualBytesPerRow, spareSheets, spareBytes = 32, 110, 3, 16 << 10
+	rows += rows / 16
+	return billdb.Portion{
+		Sheets: rows/int(cmp.Or(s.rowsPerSheet.Load(), usualRowsPerSheet)) + spareSheets,
+		Bytes:  min(rows*int(cmp.Or(s.bytesPerRow.Load(), usualBytesPerRow)), maxPageBytes) + spareBytes,
+	}
+}
+
+func (s *sheetShape) note(sheets []sheet) {
+	rows, bytes := 0, 0
+	for i := range sheets {
+		rows += len(sheets[i].rows)
+		bytes += sheets[i].Size()
+	}
+	if rows > 0 {
+		s.rowsPerSheet.Store(int64(rows / len(sheets)))
+		s.bytesPerRow.Store(int64(bytes / rows))
+	}
 }
 
 // sheet is a stored sheet with its rows.
@@ -27,8 +53,7 @@ type sheet struct {
 
 // start begins with a sheet, if the database has that sheet. The zero key begins with the database's first.
 func (q *sheetQueue) start(ctx context.Context, key billdb.SheetKey, rows int) error {
-	const usualRowsPerSheet = 32
-	*q = sheetQueue{db: q.db, workers: q.workers, last: key, rowsPerSheet: usualRowsPerSheet}
+	*q = sheetQueue{db: q.db, workers: q.workers, last: key, shape: q.shape}
 	if key == (billdb.SheetKey{}) {
 		q.last.Commit, q.commitEnded = -1, true
 		return nil
@@ -63,8 +88,7 @@ func (q *sheetQueue) fill(ctx context.Context, rows int) error {
 
 // read makes one query, for the rest of a commit or else for later commits.
 func (q *sheetQueue) read(ctx context.Context, rows int) (err error) {
-	const usualRowBytes, spareBytes = 110, 16 << 10
-	most := billdb.Portion{Sheets: rows/q.rowsPerSheet + 3, Bytes: rows*usualRowBytes + spareBytes}
+	most := q.shape.portionFor(rows)
 	var stored []billdb.Sheet
 	if q.commitEnded {
 		stored, err = q.db.SheetsAfter(ctx, q.last.Commit, most)
@@ -94,12 +118,6 @@ func (q *sheetQueue) decode(stored []billdb.Sheet) error {
 		q.sheets[i].rows, err = stored[i].Rows()
 		return err
 	})
-	rows := 0
-	for i := range q.sheets {
-		rows += len(q.sheets[i].rows)
-	}
-	if rows > 0 {
-		q.rowsPerSheet = max(rows/len(stored), 1)
-	}
+	q.shape.note(q.sheets)
 	return err
 }

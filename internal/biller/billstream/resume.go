@@ -45,7 +45,7 @@ func (w *walk) resume(ctx context.Context) (bool, error) {
 		return true, nil
 	}
 
-	if err := w.db.Check(ctx); err != nil { // a restore may be half done
+	if err := w.checkWhole(ctx); err != nil {
 		return false, err
 	}
 	redealt, err := w.db.Redealt(ctx, w.at.sheet, w.at.basis)

@@ -9,6 +9,7 @@ import (
 	"context"
 	"iter"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
@@ -21,6 +22,8 @@ import (
 type Stream struct {
 	source  *source
 	workers int // how many cores decode a page
+	shape   sheetShape
+	checked atomic.Pointer[billdb.Head] // at which the tables were last found to agree
 }
 
 // Open opens a SQLite file or a PostgreSQL database on which a biller has run. It writes nothing.
@@ -69,7 +72,7 @@ func (s *Stream) awaitWalk(ctx context.Context, at position, limit int, wait tim
 
 func (s *Stream) walk(ctx context.Context, at position, size pageSize) (w *walk, err error) {
 	err = s.source.snapshot(ctx, func(ctx context.Context, db *billdb.Snapshot) (err error) {
-		w, err = walkFrom(ctx, db, at, size, s.workers)
+		w, err = s.walkFrom(ctx, db, at, size)
 		return err
 	})
 	return w, err

@@ -3,6 +3,7 @@ package billstream
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
@@ -25,13 +26,14 @@ func sizeOf(limit, lines int) pageSize {
 
 // walk reads one page's worth from one snapshot, in the order of commits, and moves a follower's position past it.
 type walk struct {
-	db    *billdb.Snapshot
-	at    position
-	queue sheetQueue
-	size  pageSize
-	room  int // for more parts
-	lines int // in the parts
-	bytes int // in the sheets that have been passed
+	db      *billdb.Snapshot
+	at      position
+	queue   sheetQueue
+	checked *atomic.Pointer[billdb.Head] // as in Stream
+	size    pageSize
+	room    int // for more parts
+	lines   int // in the parts
+	bytes   int // in the sheets that have been passed
 
 	parts        []billdb.RowPart
 	pieces       billdb.Pieces
@@ -39,8 +41,9 @@ type walk struct {
 	more, behind bool // as in bills.Page
 }
 
-func walkFrom(ctx context.Context, db *billdb.Snapshot, at position, size pageSize, workers int) (*walk, error) {
-	w := &walk{db: db, at: at, size: size, room: size.rows, queue: sheetQueue{db: db, workers: workers}}
+func (s *Stream) walkFrom(ctx context.Context, db *billdb.Snapshot, at position, size pageSize) (*walk, error) {
+	w := &walk{db: db, at: at, size: size, room: size.rows, checked: &s.checked}
+	w.queue = sheetQueue{db: db, workers: s.workers, shape: &s.shape}
 	resumed, err := w.resume(ctx)
 	if err != nil || !resumed {
 		return &walk{db: db, at: at, behind: true}, err
@@ -139,5 +142,17 @@ func (w *walk) takeWindows(ctx context.Context) (err error) {
 	last := &w.windows[len(w.windows)-1]
 	w.at.through, w.at.closedAt = last.End, last.ClosedAt
 	w.more = w.more || last.End < end
-	return w.db.Check(ctx) // a restore that is half done may have windows without their rows
+	return w.checkWhole(ctx)
+}
+
+// checkWhole refuses a database whose restore is half done, which may have windows without their rows.
+func (w *walk) checkWhole(ctx context.Context) error {
+	if checked := w.checked.Load(); checked != nil && *checked == w.db.Head {
+		return nil
+	}
+	err := w.db.Check(ctx)
+	if err == nil {
+		w.checked.Store(new(w.db.Head))
+	}
+	return err
 }
