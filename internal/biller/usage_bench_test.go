@@ -55,7 +55,7 @@ func (l *usageLoad) start(ctx context.Context, f *fleet, config *Config) (report
 	asking.Go(func() {
 		<-f.warmed
 		for due := f.liveAt; clock.Sleep(ctx, time.Until(due)); due = due.Add(time.Second / time.Duration(*usageRate)) {
-			asking.Go(func() { l.ask(mux, f, due) })
+			asking.Go(func() { l.ask(ctx, mux, f, due) })
 		}
 	})
 	return func(b *testing.B) {
@@ -70,7 +70,7 @@ func (l *usageLoad) start(ctx context.Context, f *fleet, config *Config) (report
 	}
 }
 
-func (l *usageLoad) ask(handler http.Handler, f *fleet, due time.Time) {
+func (l *usageLoad) ask(ctx context.Context, handler http.Handler, f *fleet, due time.Time) {
 	tenants := *fleetSandboxes / 10
 	tenant := 1 + rand.IntN(tenants)
 	if l.bySize {
@@ -85,9 +85,10 @@ func (l *usageLoad) ask(handler http.Handler, f *fleet, due time.Time) {
 	err := json.Unmarshal(reply.Body.Bytes(), &read)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err != nil || reply.Code != http.StatusOK {
+	l.waits = append(l.waits, answeredAt.Sub(due))
+	if err == nil && reply.Code == http.StatusOK {
+		l.ages = append(l.ages, answeredAt.Sub(f.due(read.AsOf)))
+	} else if ctx.Err() == nil {
 		l.refused++
-		return
 	}
-	l.waits, l.ages = append(l.waits, answeredAt.Sub(due)), append(l.ages, answeredAt.Sub(f.due(read.AsOf)))
 }

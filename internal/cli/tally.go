@@ -183,7 +183,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		stream.Opened(db)
 		live.Opened(db)
 	}
-	cmd.followers = billstream.MaxFollowers
+	cmd.followers = billstream.MaxFollowers + liveusage.MaxRequests
 	cmd.pagesGroup = cmd.AllowGroup
 	return cmd.serveBeside(ctx, cmd.netFlags, registry, progress.Ready, func(ctx context.Context) error {
 		return billThroughRefusals(ctx, config, progress, network.Expiry())

@@ -32,9 +32,10 @@ type Intake struct {
 // feed is the position in one cell.
 type feed struct {
 	cursor    cell.Cursor
-	folded    atomic.Pointer[cell.Cursor] // cursor, once the events before it are folded
-	opening   *Opening                    // nil until the first page
-	ended     bool                        // the cell was dropped, and gives no page
+	folded    atomic.Pointer[Position]
+	shown     event.Time // as in Position, with the pages that are being folded
+	opening   *Opening   // nil until the first page
+	ended     bool       // the cell was dropped, and gives no page
 	watermark event.Time
 	level     int    // the highest that it has shown
 	life      uint64 // of its last page, or else of the checkpoint
@@ -132,7 +133,8 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 			for _, batch := range page.Batches {
 				if batch.Len() > 0 {
 					batches = append(batches, BatchOf(i, page, batch))
-					in.now = max(in.now, batch.Times[batch.Len()-1])
+					f.shown = max(f.shown, batch.Times[batch.Len()-1])
+					in.now = max(in.now, f.shown)
 				}
 			}
 			in.note(f, page)
@@ -150,7 +152,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 	}
 	for i, f := range in.feeds {
 		if f.opening != nil && !f.ended {
-			f.folded.Store(new(f.cursor))
+			f.folded.Store(&Position{f.cursor, max(f.shown, f.watermark)})
 			in.markPages(f, pages[i], mark{max(latest[i], in.grainOf(f.watermark)), before[i]})
 		}
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -15,19 +16,18 @@ var ErrUnread = errors.New("the biller has yet to read from its cells")
 
 // Previewer is those methods of an Intake that any goroutine may call.
 type Previewer interface {
-	Shown() event.Time
 	Wanted(tenants []string) *tags.Wanted
 	Preview(billing.Question) (billing.Answer, error)
 	WindowLength() time.Duration
 	BookBytes() int64
-	HasRead(cell.Cursor) bool
+	Positions() []Position
 }
 
 // Shown returns about the highest time in the pages that have been folded, or Unset. It may overlap with any method.
 func (in *Intake) Shown() event.Time { return event.Time(in.shown.Load()) }
 
 // Wanted returns the set of some tenants, for a preview. It may overlap with any method. The set lacks the tenants
-// that have had no event yet, so call Shown first.
+// that have had no event yet, so choose the preview's time first.
 func (in *Intake) Wanted(tenants []string) *tags.Wanted {
 	var numbers []uint32
 	for _, tenant := range tenants {
@@ -56,14 +56,20 @@ func (in *Intake) Preview(q billing.Question) (billing.Answer, error) {
 	return answer, err
 }
 
-// HasRead reports whether all of a cell's pages before a cursor have been folded. It may overlap with any method.
-func (in *Intake) HasRead(cursor cell.Cursor) bool {
+// Position is how far a cell's pages have been folded. It is zero before the first page.
+type Position struct {
+	Cursor cell.Cursor
+	Shown  event.Time // about the highest time in those pages
+}
+
+// Positions returns that of each cell that is still read. It may overlap with any method.
+func (in *Intake) Positions() (all []Position) {
 	for _, f := range in.feeds {
-		if folded := f.folded.Load(); folded != nil && folded.Cell == cursor.Cell {
-			return folded.Life == cursor.Life && folded.Compare(cursor) >= 0
+		if !f.ended {
+			all = append(all, *cmp.Or(f.folded.Load(), new(Position)))
 		}
 	}
-	return false
+	return all
 }
 
 // BookBytes returns the memory of the sandboxes. It may overlap with any method.

@@ -2,25 +2,24 @@ package usage
 
 import (
 	"context"
-	"maps"
-	"runtime"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
-	"github.com/larchpoint/plimsoll/internal/sys/survey"
 )
 
 const (
 	// A large tenant's view is made again once it is refreshAfter old, and is given out until it is reuseFor old.
 	refreshAfter, reuseFor = time.Second, 1800 * time.Millisecond
+	// constantly is how soon after a view is made its tenant must be asked about again, for the view to be used while it is older.
+	constantly = 250 * time.Millisecond
+	// largeTenant is the number of sandboxes that take milliseconds to preview.
+	largeTenant = 2000
 	// forgetAfter is how long a tenant that nobody asks about is known to be large.
 	forgetAfter = 10 * time.Minute
 	// longestPause is the most that requests wait for others to join them.
-	longestPause = 25 * time.Millisecond
+	longestPause = 35 * time.Millisecond
 )
 
 // desk turns requests into previews. Finding a tenant's sandboxes takes one pass over the tags of all sandboxes, so
@@ -29,17 +28,19 @@ const (
 type desk struct {
 	biller  core.Previewer
 	stopped <-chan struct{}
+	present present
 
 	mu           sync.Mutex
 	small, large lane
 	kept         map[string]*view // the last view of each large tenant
-	readThrough  event.Time       // every cell had landed nothing by this time that the biller lacks
 }
 
 // lane is a queue of requests with a goroutine that serves it.
 type lane struct {
 	waiting map[string]*request // by tenant
+	queue   []string            // the same tenants, in the order that they came
 	wake    chan struct{}
+	rest    func(took time.Duration) time.Duration // after a preview
 }
 
 // request is shared by all who ask about a tenant at once.
@@ -50,8 +51,15 @@ type request struct {
 }
 
 func newDesk(biller core.Previewer, stopped <-chan struct{}) *desk {
-	newLane := func() lane { return lane{waiting: map[string]*request{}, wake: make(chan struct{}, 1)} }
-	return &desk{biller: biller, stopped: stopped, small: newLane(), large: newLane(), kept: map[string]*view{}}
+	return &desk{
+		biller: biller, stopped: stopped, kept: map[string]*view{},
+		small: newLane(func(took time.Duration) time.Duration { return min(8*took, longestPause) }),
+		large: newLane(func(took time.Duration) time.Duration { return max(took, longestPause) }),
+	}
+}
+
+func newLane(rest func(took time.Duration) time.Duration) lane {
+	return lane{waiting: map[string]*request{}, wake: make(chan struct{}, 1), rest: rest}
 }
 
 func (d *desk) run(ctx context.Context) {
@@ -59,24 +67,6 @@ func (d *desk) run(ctx context.Context) {
 	lanes.Go(func() { d.serve(ctx, &d.large) })
 	d.serve(ctx, &d.small)
 	lanes.Wait()
-}
-
-// noteClocks lets running sandboxes be charged up to the cells' clocks, if the biller has read all that the cells had
-// by then. Otherwise usage would stand still whenever the watermark is stalled and no host has an event.
-func (d *desk) noteClocks(fleet *survey.Fleet) {
-	through := event.MaxTime
-	for i := range fleet.Cells {
-		c := &fleet.Cells[i]
-		if !c.Serves() || !d.biller.HasRead(c.Cursor) {
-			return
-		}
-		through = min(through, c.CellClock)
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if len(fleet.Cells) > 0 {
-		d.readThrough = max(d.readThrough, through)
-	}
 }
 
 // viewOf returns a tenant's open windows.
@@ -103,20 +93,26 @@ func (d *desk) ask(tenant string) (*view, *request) {
 	if last == nil {
 		return nil, d.small.join(tenant)
 	}
-	age := time.Since(last.freshAt)
-	if age >= reuseFor {
+	if !last.isUsable() {
 		return nil, d.large.join(tenant)
 	}
-	if age >= refreshAfter && !last.isRefreshing {
+	if time.Since(last.freshAt) >= refreshAfter && !last.isRefreshing {
 		last.isRefreshing = true
 		d.large.join(tenant)
 	}
 	return last, nil
 }
 
+// isUsable reports whether a large tenant's view may be given out. A tenant that is asked about constantly gets its
+// last view while the next is being made, however long that takes.
+func (v *view) isUsable() bool {
+	return v.isRefreshing || time.Since(v.freshAt) < reuseFor || time.Since(v.madeAt) < constantly
+}
+
 func (l *lane) join(tenant string) *request {
 	if l.waiting[tenant] == nil {
 		l.waiting[tenant] = &request{done: make(chan struct{})}
+		l.queue = append(l.queue, tenant)
 	}
 	select {
 	case l.wake <- struct{}{}:
@@ -127,43 +123,60 @@ func (l *lane) join(tenant string) *request {
 
 // serve answers a lane's requests, and rests between previews so that the biller's own work goes on.
 func (d *desk) serve(ctx context.Context, l *lane) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-l.wake:
-		}
-		d.mu.Lock()
-		requests, readThrough := l.waiting, d.readThrough
-		l.waiting = map[string]*request{}
-		d.mu.Unlock()
+	for ctx.Err() == nil {
+		requests, b := d.take(l)
 		if len(requests) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-l.wake:
+			}
 			continue
 		}
 		began := time.Now()
-		views, err := previewWithRetries(d.biller, slices.Collect(maps.Keys(requests)), readThrough, (runtime.GOMAXPROCS(0)+3)/4)
-		d.keep(views)
+		views, err := b.previewWithRetries(d.biller)
+		d.keep(b.tenants, views)
 		for tenant, r := range requests {
 			r.view, r.err = views[tenant], err
 			close(r.done)
 		}
-		clock.Sleep(ctx, min(4*time.Since(began), longestPause))
+		clock.Sleep(ctx, l.rest(time.Since(began)))
 	}
 }
 
-// keep notes which tenants are large.
-func (d *desk) keep(views map[string]*view) {
+// take removes the next requests from a lane. A preview holds the biller up while it copies
+// sandboxes, so a batch has a limited number of them, unless one tenant has more.
+func (d *desk) take(l *lane) (requests map[string]*request, b batch) {
+	const mostSandboxes = 100_000
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	requests, b.present = map[string]*request{}, d.present.time(d.biller.Positions())
+	for _, tenant := range l.queue {
+		if last := d.kept[tenant]; last != nil {
+			b.queuedSandboxes += last.sandboxes
+		}
+		if len(requests) == 0 || b.queuedSandboxes <= mostSandboxes {
+			requests[tenant], b.tenants = l.waiting[tenant], append(b.tenants, tenant)
+			delete(l.waiting, tenant)
+		}
+	}
+	l.queue = l.queue[len(requests):]
+	return requests, b
+}
+
+// keep notes which of some tenants are large. views is nil if their preview has failed.
+func (d *desk) keep(tenants []string, views map[string]*view) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for tenant, v := range d.kept {
 		if age := time.Since(v.freshAt); age > forgetAfter {
 			delete(d.kept, tenant)
-		} else if age > reuseFor && v.rows != nil {
-			d.kept[tenant] = &view{freshAt: v.freshAt}
+		} else if v.rows != nil && !v.isUsable() {
+			d.kept[tenant] = &view{freshAt: v.freshAt, sandboxes: v.sandboxes}
 		}
 	}
-	for tenant, v := range views {
-		if delete(d.kept, tenant); v.isLarge {
+	for _, tenant := range tenants {
+		delete(d.kept, tenant)
+		if v := views[tenant]; v != nil && v.sandboxes > largeTenant {
 			d.kept[tenant] = v
 		}
 	}

@@ -26,6 +26,8 @@ import (
 )
 
 const (
+	// MaxRequests is how many requests a Server has open at once. A further request gets 503.
+	MaxRequests = 4096
 	// patience is how long a request may take.
 	patience = 20 * time.Second
 	// So many requests read closed windows at once, and so many list sandboxes. Each has a connection that is added for it.
@@ -40,12 +42,15 @@ type Server struct {
 	db    atomic.Pointer[billdb.DB]
 	desk  atomic.Pointer[desk] // nil while the biller has no state
 
-	closedTurns, sandboxTurns *semaphore.Weighted
+	requests, closedTurns, sandboxTurns *semaphore.Weighted
 }
 
 // NewServer returns a server with no biller yet. fleet gives what the cells have lately said of themselves.
 func NewServer(fleet func(context.Context) *survey.Fleet) *Server {
-	return &Server{fleet: fleet, closedTurns: semaphore.NewWeighted(closedReaders), sandboxTurns: semaphore.NewWeighted(sandboxReaders)}
+	return &Server{
+		fleet: fleet, requests: semaphore.NewWeighted(MaxRequests),
+		closedTurns: semaphore.NewWeighted(closedReaders), sandboxTurns: semaphore.NewWeighted(sandboxReaders),
+	}
 }
 
 // Opened takes the database, each time that the biller has opened it.
@@ -76,6 +81,11 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if !s.requests.TryAcquire(1) {
+		w.Header().Set("Connection", "close") // to leave the listener room for health checks
+		return cell.Errorf(cell.Unavailable, "the biller already has %d requests for usage waiting", MaxRequests)
+	}
+	defer s.requests.Release(1)
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
 	reply, err := s.answer(ctx, &q)
@@ -99,7 +109,7 @@ func (s *Server) answer(ctx context.Context, q *query) (*bills.Usage, error) {
 		return nil, err
 	}
 	fleet := s.fleet(ctx)
-	d.noteClocks(fleet)
+	d.present.note(fleet, d.biller.Positions())
 	open, err := d.viewOf(ctx, q.tenant)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,8 @@ package usage
 
 import (
 	"errors"
-	"math/big"
+	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -18,8 +19,9 @@ type view struct {
 	rows                []openRow // in order
 
 	freshAt      time.Time // when asOf was the present
-	isLarge      bool      // whether the tenant is costly to preview
-	isRefreshing bool      // whether a later view has been asked for; the desk's lock covers it
+	madeAt       time.Time
+	sandboxes    int  // about how many the tenant has, which says what a preview costs
+	isRefreshing bool // whether a later view has been asked for; the desk's lock covers it
 }
 
 type openRow struct {
@@ -27,11 +29,21 @@ type openRow struct {
 	lacksLines bool // because the view would have too many
 }
 
+// batch is the tenants of one preview.
+type batch struct {
+	tenants         []string
+	present         event.Time
+	queuedSandboxes int // of the large tenants in the batch, and of those that wait behind it
+}
+
 // previewWithRetries is preview. That can fail when the biller drops a scratch file or merges its archive meanwhile.
-func previewWithRetries(biller core.Previewer, tenants []string, readThrough event.Time, workers int) (views map[string]*view, err error) {
+func (b *batch) previewWithRetries(biller core.Previewer) (views map[string]*view, err error) {
 	const tries = 3
+	if b.present == event.Unset {
+		return nil, core.ErrUnread
+	}
 	for range tries {
-		if views, err = preview(biller, tenants, readThrough, workers); err == nil || errors.Is(err, core.ErrUnread) {
+		if views, err = b.preview(biller); err == nil || errors.Is(err, core.ErrUnread) {
 			break
 		}
 	}
@@ -39,17 +51,16 @@ func previewWithRetries(biller core.Previewer, tenants []string, readThrough eve
 }
 
 // preview returns a view of each of some tenants.
-func preview(biller core.Previewer, tenants []string, readThrough event.Time, workers int) (map[string]*view, error) {
-	// A large biller answers from its totals alone if those are this recent, which costs far less.
-	const largeBillerBytes, recent = 16 << 20, 1200 * time.Millisecond
+func (b *batch) preview(biller core.Previewer) (map[string]*view, error) {
 	const mostLines = 10 * bills.MaxUsageLines // of a view, in all its windows
 	views, lines, window := map[string]*view{}, map[string]int{}, biller.WindowLength()
-	for _, tenant := range tenants {
+	for _, tenant := range b.tenants {
 		views[tenant] = new(view)
 	}
-	began, now := time.Now(), max(biller.Shown()+1, readThrough)
-	q := billing.Question{Wanted: biller.Wanted(tenants), Until: now, Windows: mostOpenWindows, Workers: workers}
-	if biller.BookBytes() > largeBillerBytes {
+	began, now := time.Now(), b.present+1
+	q := billing.Question{Wanted: biller.Wanted(b.tenants), Until: now, Windows: mostOpenWindows, Workers: (runtime.GOMAXPROCS(0) + 3) / 4}
+	recent := b.allowedAge(biller.BookBytes())
+	if recent > 0 {
 		q.Enough = now.Add(-recent)
 	}
 	q.Visit = func(start event.Time, line *billing.Line) (err error) {
@@ -71,9 +82,9 @@ func preview(biller core.Previewer, tenants []string, readThrough event.Time, wo
 	for tenant, v := range views {
 		v.closedThrough = answer.Closed.Of(tenant)
 		v.asOf = max(answer.Charged.Of(tenant), v.closedThrough)
-		v.freshAt = began.Add(-min(max(now.Sub(v.asOf), 0), recent))
+		v.madeAt, v.freshAt = time.Now(), began.Add(-min(max(now.Sub(v.asOf), 0), recent))
 		slices.SortFunc(v.rows, func(a, b openRow) int { return int(a.Start - b.Start) })
-		v.isLarge = slices.ContainsFunc(v.rows, func(row openRow) bool { return row.isLarge(v.asOf) })
+		v.sandboxes = max(v.meanRunning(), lines[tenant])
 	}
 	return views, nil
 }
@@ -81,9 +92,23 @@ func preview(biller core.Previewer, tenants []string, readThrough event.Time, wo
 // mostOpenWindows is how many windows a view reaches beyond the watermark.
 const mostOpenWindows = 2048
 
-// isLarge reports whether a row has so many lines, or has had so many sandboxes running, that it takes milliseconds to preview.
-func (r *openRow) isLarge(asOf event.Time) bool {
-	const many = 2000
-	elapsed := int64(min(r.End, asOf) - r.Start)
-	return r.lacksLines || len(r.Lines) > many || r.RunningUS.Cmp(big.NewInt(many*elapsed)) > 0
+// allowedAge returns how old the biller's totals may be to serve as they are, or 0 if they never do. That saves copying and
+// billing the sandboxes. So it grows with their number: previews must not take the cores from a biller that is falling behind.
+func (b *batch) allowedAge(bookBytes int64) time.Duration {
+	const smallBook, usual, perSandbox = 16 << 20, 1800 * time.Millisecond, 2 * time.Microsecond
+	if bookBytes < smallBook {
+		return 0
+	}
+	return usual + time.Duration(b.queuedSandboxes)*perSandbox
+}
+
+// meanRunning returns how many sandboxes have run at once on average, in the view's busiest window.
+func (v *view) meanRunning() int {
+	most := 0.0
+	for i := range v.rows {
+		row := &v.rows[i]
+		micros, _ := row.RunningUS.Float64()
+		most = max(most, micros/float64(max(min(row.End, v.asOf)-row.Start, 1)))
+	}
+	return int(min(most, math.MaxInt32))
 }

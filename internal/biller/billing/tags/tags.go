@@ -9,6 +9,7 @@ package tags
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 )
 
 // Bytes is the length of a tag.
@@ -32,16 +33,16 @@ func (c *Column) Len() int { return len(*c) / Bytes }
 
 // Wanted is a set of tenants, by number. It is safe for concurrent use.
 type Wanted struct {
-	byTag   [1 << 16]byte   // 1 if a wanted tenant has the tag
-	tenants map[uint32]bool // nil if every tenant with such a tag is wanted
+	byTag   [1 << 16]byte // 1 if a wanted tenant has the tag
+	tenants []uint64      // a bit for each tenant; nil if every tenant with such a tag is wanted
 }
 
 // Only returns the set of the given tenants.
 func Only(tenants ...uint32) *Wanted {
-	w := &Wanted{tenants: map[uint32]bool{}}
+	w := &Wanted{tenants: make([]uint64, slices.Max(append(slices.Clip(tenants), 0))/64+1)}
 	for _, tenant := range tenants {
 		w.byTag[uint16(tenant)] = 1
-		w.tenants[tenant] = true
+		w.tenants[tenant/64] |= 1 << (tenant % 64)
 	}
 	return w
 }
@@ -57,7 +58,10 @@ func Share(n, shares int) *Wanted {
 
 // Has reports whether a tenant is in the set.
 func (w *Wanted) Has(tenant uint32) bool {
-	return w.byTag[uint16(tenant)] != 0 && (w.tenants == nil || w.tenants[tenant])
+	if w.tenants == nil {
+		return w.byTag[uint16(tenant)] != 0
+	}
+	return int(tenant/64) < len(w.tenants) && w.tenants[tenant/64]&(1<<(tenant%64)) != 0
 }
 
 // In yields the index of each record that may be a wanted tenant's. The caller must check the record's tenant with Has.
