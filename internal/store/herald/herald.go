@@ -11,9 +11,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
+
+// perMillisecond limits the announcements, since thousands at once overflow the network device's queue. A lost one comes 200 ms late.
+const perMillisecond = 64
 
 // Herald is safe for concurrent use. The zero Herald has nothing to announce.
 type Herald struct {
@@ -41,8 +45,10 @@ func (h *Herald) tellAll() {
 	h.mu.Lock()
 	a, listeners := h.present, slices.Collect(maps.Keys(h.listeners))
 	h.mu.Unlock()
-	for _, l := range listeners {
-		l.start(a)
+	for i, l := range listeners {
+		if l.start(a); (i+1)%perMillisecond == 0 {
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 

@@ -1,7 +1,8 @@
 // Package outbox carries the leader's messages from the replica's loop to the hosts' connections.
 //
 // One commit acknowledges hundreds of hosts, and a write nearly always returns at once. So a few shared goroutines do the
-// writing, where one for each connection would cost a stack and a wake-up each. The invariants are:
+// writing, where one for each connection would cost a stack and a wake-up each. While no write blocks there is only one writer,
+// since several would overflow the network device's queue, and each lost packet delays a host by 200 ms. The invariants are:
 //
 //  1. Put never waits for a connection.
 //  2. A box's messages are written one at a time and in order. A welcome or a refusal is never dropped.
@@ -16,8 +17,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
-// helpAfter is how long boxes may wait before more writers start.
-const helpAfter = 2 * time.Millisecond
+// More writers start if boxes are waiting, and fewer than steadyWrites have ended in helpAfter.
+const helpAfter, steadyWrites = 2 * time.Millisecond, 16
 
 // Outbox is safe for concurrent use. The zero Outbox is ready, and has no goroutine while it has nothing to write.
 type Outbox struct {
@@ -25,6 +26,8 @@ type Outbox struct {
 	// waiting has the boxes that have a message and no writer, in order of arrival.
 	waiting []*Box
 	writers int
+	// written counts the writes that have ended since help was last scheduled.
+	written int
 	// watching is true while a call of help is due.
 	watching bool
 }
@@ -63,7 +66,7 @@ func (o *Outbox) enqueue(b *Box) {
 	case o.writers == 0:
 		o.start(1)
 	case !o.watching:
-		o.watching = true
+		o.watching, o.written = true, 0
 		time.AfterFunc(helpAfter, o.help)
 	}
 }
@@ -75,7 +78,7 @@ func (o *Outbox) start(writers int) {
 	}
 }
 
-// help doubles the writers if boxes still wait.
+// help doubles the writers if boxes still wait and the writers are held up.
 func (o *Outbox) help() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -83,7 +86,10 @@ func (o *Outbox) help() {
 	if !o.watching {
 		return
 	}
-	o.start(min(o.writers, len(o.waiting)))
+	if o.written < steadyWrites {
+		o.start(min(o.writers, len(o.waiting)))
+	}
+	o.written = 0
 	time.AfterFunc(helpAfter, o.help)
 }
 
@@ -99,6 +105,7 @@ func (o *Outbox) next(written *Box) (*Box, *wire.Down) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if written != nil {
+		o.written++
 		written.busy = len(written.messages) > 0
 		if written.busy {
 			o.enqueue(written)

@@ -47,3 +47,23 @@ func TestThousandsOfBlockedConnectionsBarelyDelayAnother(t *testing.T) {
 		close(open)
 	})
 }
+
+func TestOneWriterSendsABurstThatDoesNotBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const boxes, each = 1000, 15 * time.Microsecond
+		var o Outbox
+		written, began := make(chan struct{}, boxes), time.Now()
+		for range boxes {
+			o.NewBox(func(*wire.Down) {
+				time.Sleep(each)
+				written <- struct{}{}
+			}).Put(new(wire.Down))
+		}
+		for range boxes {
+			<-written
+		}
+		if took := time.Since(began); took != boxes*each {
+			t.Errorf("the writes took %v, so they did not go one at a time", took)
+		}
+	})
+}
