@@ -45,6 +45,8 @@ const (
 	// TCP backs off during a cut, so a new connection resumes sooner than a silent one.
 	deadAfter = 2 * time.Second
 	idleAfter = time.Minute
+	// A lane that has lasted this long shows that its peer is up.
+	prepareAfter = dialTimeout + deadAfter
 )
 
 // transport is the sending side. It is used from the loop only.
@@ -95,13 +97,12 @@ func (t *transport) send(m *consensus.Message) {
 		l.control = (t.beats[m.To] + 1) % controlLanes
 		t.beats[m.To] = l.control
 	}
-	b := t.lanes[l]
-	if b == nil || b.ctx.Err() != nil {
-		if b != nil && time.Since(b.opened) < redialAfter {
-			return
-		}
-		b = t.open(l)
-		t.lanes[l] = b
+	b := t.bundleOf(l, redialAfter)
+	if b == nil {
+		return
+	}
+	if l.stripes == 1 && time.Since(b.opened) > prepareAfter {
+		t.prepareToLead(m.To)
 	}
 	if m.Probe() && len(b.queues[b.turn]) > 0 {
 		return
@@ -110,6 +111,27 @@ func (t *transport) send(m *consensus.Message) {
 	case b.queues[b.turn] <- m:
 		b.turn = (b.turn + 1) % len(b.queues)
 	default:
+	}
+}
+
+// bundleOf opens the lane if need be. It returns nil if the lane has failed, and was opened less than pause ago.
+func (t *transport) bundleOf(l lane, pause time.Duration) *bundle {
+	b := t.lanes[l]
+	if b == nil || b.ctx.Err() != nil {
+		if b != nil && time.Since(b.opened) < pause {
+			return nil
+		}
+		b = t.open(l)
+		t.lanes[l] = b
+	}
+	return b
+}
+
+// prepareToLead keeps open the lanes that a leader needs to a peer. After an election, their handshakes would compete with thousands of hosts'.
+func (t *transport) prepareToLead(addr string) {
+	t.bundleOf(lane{addr: addr, stripes: bulkStripes}, prepareAfter)
+	for control := range controlLanes {
+		t.bundleOf(lane{addr: addr, stripes: 1, control: control}, prepareAfter)
 	}
 }
 
