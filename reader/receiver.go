@@ -26,6 +26,8 @@ const (
 	minSilence, maxSilence = 500 * time.Millisecond, 30 * time.Second
 	// How long a replica is passed over. One that was silent costs a whole allowance to try again.
 	restAfterRefusal, restAfterSilence = 100 * time.Millisecond, 2 * time.Second
+	// A stream leaves a busy leader at most this often, since the other replicas may be unable to serve.
+	leaveLeaderEvery = 15 * time.Second
 )
 
 // receiver is the goroutine that takes a stream's frames from one replica after another.
@@ -42,6 +44,7 @@ type receiver struct {
 	served    time.Time // when a replica last sent a frame
 	// A spread that could get no further is not tried again until then.
 	spreadAfter time.Time
+	leftLeader  time.Time // when the stream last left a busy leader
 }
 
 // run returns io.EOF at the end of the stream.
@@ -74,6 +77,10 @@ func (r *receiver) run(ctx context.Context) error {
 		}
 		if r.at != from {
 			expiry = cellclient.Expiry{}
+		}
+		if errors.Is(err, errBusyLeader) {
+			turns[addr], r.leftLeader = time.Since(started), time.Now()
+			continue
 		}
 		if expiry.Settled(addrs, addr, err) {
 			return expiry.Err
@@ -117,7 +124,8 @@ func (r *receiver) findNeeded(ctx context.Context) (err error) {
 }
 
 var (
-	errSilent = errors.New("the replica is silent")
+	errSilent     = errors.New("the replica is silent")
+	errBusyLeader = errors.New("the replica is a busy leader")
 	// Replicas end their segments at different entries, so pieces would cut the blocks that a joined stream takes whole.
 	errPacked = errors.New("the stream has reached packed segments")
 )
@@ -159,9 +167,17 @@ func (r *receiver) follow(ctx context.Context, addr string) (behind *plan, err e
 		}
 		done = w.frame.Done
 		behind = r.planAfter(w)
-		err = r.deliver(ctx, w)
+		leave := !done && behind == nil && r.shouldLeave(&w.frame)
+		if err = r.deliver(ctx, w); err == nil && leave {
+			err = errBusyLeader
+		}
 	}
 	return behind, err
+}
+
+// shouldLeave reports whether the stream should go on from a follower. A leader sends the log to each follower, so its link fills first.
+func (r *receiver) shouldLeave(frame *wire.ReadFrame) bool {
+	return frame.BusyLeader && r.options.Follow && time.Since(r.leftLeader) > leaveLeaderEvery && len(r.client.cell.Replicas()) > 1
 }
 
 // planAfter returns nil unless the frame, which is next in the stream, leaves it far behind.

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/feed"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
 	"github.com/larchpoint/plimsoll/internal/store/replica"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -29,6 +30,7 @@ func (s source) Identity() (feed.Identity, error) {
 func (s *server) identity() feed.Identity {
 	id, status := s.replica.Identity(), s.replica.Status()
 	out := feed.Identity{Cell: id.Cell, Life: id.Life, Window: id.Window, Replicas: status.Replicas}
+	out.BusyLeader = status.Role == cell.Leader && s.hostsConnected.Load() > flow.LargeCell
 	if len(id.Earlier) > 0 {
 		out.EarlierLives = map[uint64]uint64{}
 		for _, life := range id.Earlier {

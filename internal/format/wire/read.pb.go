@@ -218,7 +218,9 @@ type ReadFrame struct {
 	// In the first frame for compare: the cell clock of this replica's oldest entry, or zero if it has none.
 	LogBegan int64 `protobuf:"fixed64,23,opt,name=log_began,json=logBegan,proto3" json:"log_began,omitempty"`
 	// The cell's level at (next_index, next_offset), at which all of the frame's events landed. Absent at level 1.
-	Level         uint32 `protobuf:"varint,24,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,24,opt,name=level,proto3" json:"level,omitempty"`
+	// The replica leads a large cell, whose hosts need its link. A reader that follows the log should try another replica.
+	BusyLeader    bool `protobuf:"varint,25,opt,name=busy_leader,json=busyLeader,proto3" json:"busy_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *ReadFrame) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *ReadFrame) GetBusyLeader() bool {
+	if x != nil {
+		return x.BusyLeader
+	}
+	return false
 }
 
 // Early says which tenants are final in windows that are not sealed, after the entry at index.
@@ -542,7 +551,7 @@ const file_read_proto_rawDesc = "" +
 	"\x02to\x18\x16 \x01(\x10R\x02to\x12\x16\n" +
 	"\x06joined\x18\x17 \x01(\bR\x06joined\x12\x14\n" +
 	"\x05level\x18\x18 \x01(\rR\x05level\x12\x16\n" +
-	"\x06biller\x18\x19 \x01(\tR\x06biller\"\xec\x03\n" +
+	"\x06biller\x18\x19 \x01(\tR\x06biller\"\x8d\x04\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +
@@ -563,7 +572,9 @@ const file_read_proto_rawDesc = "" +
 	"\x05early\x18\x15 \x01(\v2\x0f.plimsoll.EarlyR\x05early\x12\x16\n" +
 	"\x06packed\x18\x16 \x01(\bR\x06packed\x12\x1b\n" +
 	"\tlog_began\x18\x17 \x01(\x10R\blogBegan\x12\x14\n" +
-	"\x05level\x18\x18 \x01(\rR\x05level\"\x90\x02\n" +
+	"\x05level\x18\x18 \x01(\rR\x05level\x12\x1f\n" +
+	"\vbusy_leader\x18\x19 \x01(\bR\n" +
+	"busyLeader\"\x90\x02\n" +
 	"\x05Early\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x10R\bfrontier\x12C\n" +

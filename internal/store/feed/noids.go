@@ -17,6 +17,18 @@ const cutShrinkage = 4
 
 var scratchColumns = sync.Pool{New: func() any { return new(event.Columns) }}
 
+// worthCutting reports whether the blocks that would lose their ids are most of the entry. Cutting copies all of the entry,
+// and in a large cell nearly every live entry has a few such blocks.
+func (s span) worthCutting() bool {
+	bytes := 0
+	for _, l := range s.Landings {
+		if l.WorthCutting() {
+			bytes += len(l.Block)
+		}
+	}
+	return 2*bytes > len(s.Data)
+}
+
 // cutJoinedIDs is cutIDs for landings that are in no entry yet, if the walk wants no ids.
 func (w *walk) cutJoinedIDs(landings []entry.Landing) {
 	var group errgroup.Group

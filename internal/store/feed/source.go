@@ -63,6 +63,8 @@ type Identity struct {
 	LogCurrent bool
 	// Confirmed says, even beside an error, that the log is current and of a life that will not be given up.
 	Confirmed bool
+	// BusyLeader says that the replica leads a large cell.
+	BusyLeader bool
 }
 
 // followed is a Source as a reader sees it who takes no answer for the cell's present state: one that

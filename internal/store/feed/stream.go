@@ -294,7 +294,7 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 				weight += s.weight(w.wanted.Host)
 			}
 			size := len(logged.Entry)
-			if w.wanted.NoIDs && slices.ContainsFunc(s.Landings, entry.Landing.WorthCutting) {
+			if w.wanted.NoIDs && s.worthCutting() {
 				toCut, size = append(toCut, logged), size/cutShrinkage
 			}
 			bytes, events, batches = bytes+size, events+s.to-s.from, batches+len(s.Landings)
@@ -308,9 +308,11 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	if err := cutIDs(toCut, w.readers); err != nil {
 		return nil, err
 	}
-	if id, err := w.src.Identity(); err == nil && !slices.Equal(id.Replicas, st.members) {
+	id, err := w.src.Identity()
+	if err == nil && !slices.Equal(id.Replicas, st.members) {
 		st.members, frame.Replicas = id.Replicas, id.Replicas
 	}
+	frame.BusyLeader = id.BusyLeader
 	frame.Early = w.takeEarly()
 	frame.Packed = w.wanted.Joined && w.src.History().joinable(w.at.Index)
 	return frame, stamp(frame, w)

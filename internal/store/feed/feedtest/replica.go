@@ -47,6 +47,8 @@ type Replica struct {
 	Unpublished atomic.Uint64
 	// Stray makes the replica answer for another cell.
 	Stray atomic.Bool
+	// BusyLeader makes the replica say that it leads a large cell.
+	BusyLeader atomic.Bool
 	// Frozen is locked to make the replica stand still.
 	Frozen sync.RWMutex
 	// OnlyTenant, if set before any request, makes each Read leave out the others, as a faulty index might.
@@ -90,7 +92,7 @@ func (r *Replica) Identity() (feed.Identity, error) {
 	if r.Stray.Load() {
 		return feed.Identity{Cell: CellID + 1, Life: Life, Window: Window, Replicas: []string{r.Addr}}, nil
 	}
-	return feed.Identity{Cell: CellID, Life: Life, Window: Window, Replicas: r.peers, EarlierLives: map[uint64]uint64{EarlierLife: SharedIndex}}, nil
+	return feed.Identity{Cell: CellID, Life: Life, Window: Window, Replicas: r.peers, BusyLeader: r.BusyLeader.Load(), EarlierLives: map[uint64]uint64{EarlierLife: SharedIndex}}, nil
 }
 
 // Barrier implements feed.Source.
