@@ -16,9 +16,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/usage"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
-	"github.com/larchpoint/plimsoll/internal/sys/survey"
 )
 
 var usageRate = flag.Int("usagerate", 1000, "requests a second in BenchmarkUsage")
@@ -48,14 +46,12 @@ type usageLoad struct {
 
 // start sends requests from the fleet's live part on, until ctx ends. The function that it returns reports on them.
 func (l *usageLoad) start(ctx context.Context, f *fleet, config *Config) (report func(*testing.B)) {
-	server, mux := usage.NewServer(func(context.Context) *survey.Fleet { return new(survey.Fleet) }), http.NewServeMux()
-	server.Mount(mux)
-	config.Beside, config.OnOpened = server.Run, server.Opened
+	send := serveUsage(config)
 	var asking sync.WaitGroup
 	asking.Go(func() {
 		<-f.warmed
 		for due := f.liveAt; clock.Sleep(ctx, time.Until(due)); due = due.Add(time.Second / time.Duration(*usageRate)) {
-			asking.Go(func() { l.ask(ctx, mux, f, due) })
+			asking.Go(func() { l.ask(ctx, send, f, due) })
 		}
 	})
 	return func(b *testing.B) {
@@ -70,14 +66,13 @@ func (l *usageLoad) start(ctx context.Context, f *fleet, config *Config) (report
 	}
 }
 
-func (l *usageLoad) ask(ctx context.Context, handler http.Handler, f *fleet, due time.Time) {
+func (l *usageLoad) ask(ctx context.Context, send func(string) *httptest.ResponseRecorder, f *fleet, due time.Time) {
 	tenants := *fleetSandboxes / 10
 	tenant := 1 + rand.IntN(tenants)
 	if l.bySize {
 		tenant = int(math.Pow(float64(tenants), rand.Float64()))
 	}
-	reply := httptest.NewRecorder()
-	handler.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, fmt.Sprint("http://127.0.0.1/v1/usage?tenant=tenant-", tenant), nil))
+	reply := send(fmt.Sprint("tenant=tenant-", tenant))
 	answeredAt := time.Now()
 	var read struct {
 		AsOf event.Time `json:"as_of"`
