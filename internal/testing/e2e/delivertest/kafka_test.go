@@ -2,10 +2,14 @@ package delivertest
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
+	"os/signal"
+	"syscall"
 
 	"github.com/twmb/franz-go/pkg/kfake"
 
@@ -17,13 +21,39 @@ const partitions = 4
 // kafkaReceiver is franz-go's fake broker, with its log on disk. It is read back by kcat, which shares no code with the producer.
 type kafkaReceiver struct{}
 
-func (kafkaReceiver) serve(s site) error {
-	listen := func(network, _ string) (net.Listener, error) { return net.Listen(network, s.addr) }
-	_, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.ListenFn(listen), kfake.SeedTopics(partitions, "bills"), kfake.DataDir(s.dir), kfake.SyncWrites())
+// killSignal is not SIGKILL, since kfake does not recover an open transaction from its log as Kafka does. It writes
+// no abort marker, so consumers miss all that the producer commits later, and a second crash commits the aborted records.
+func (kafkaReceiver) killSignal() os.Signal { return syscall.SIGTERM }
+
+// serve dies as a broker does for its clients: connections are cut with their replies unsent, and open transactions stay open.
+func (k kafkaReceiver) serve(s site) error {
+	killed, stop := signal.NotifyContext(context.Background(), k.killSignal())
+	defer stop()
+	listen := func(network, _ string) (net.Listener, error) {
+		listener, err := net.Listen(network, s.addr)
+		return cutListener{listener, killed}, err
+	}
+	broker, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.ListenFn(listen), kfake.SeedTopics(partitions, "bills"), kfake.DataDir(s.dir), kfake.SyncWrites())
 	if err != nil {
 		return err
 	}
-	select {}
+	<-killed.Done()
+	broker.Close()
+	return syscall.Kill(os.Getpid(), syscall.SIGKILL)
+}
+
+// cutListener closes all its connections when a context ends.
+type cutListener struct {
+	net.Listener
+	until context.Context
+}
+
+func (l cutListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil {
+		context.AfterFunc(l.until, func() { _ = conn.Close() })
+	}
+	return conn, err
 }
 
 func (kafkaReceiver) flags(l *lab, s site) []string {

@@ -81,10 +81,12 @@ type process struct {
 	log  *os.File
 	cmd  *exec.Cmd
 	wait func() error
+
+	killSignal os.Signal
 }
 
 func (l *lab) start(program string, args ...string) *process {
-	p := &process{lab: l, args: append([]string{program}, args...), log: testkit.Must(os.CreateTemp(l.dir, "log"))}
+	p := &process{lab: l, killSignal: os.Kill, args: append([]string{program}, args...), log: testkit.Must(os.CreateTemp(l.dir, "log"))}
 	p.start()
 	l.Cleanup(func() {
 		p.kill()
@@ -105,7 +107,7 @@ func (p *process) start() {
 }
 
 func (p *process) kill() {
-	_ = p.cmd.Process.Kill() // it may have ended
+	_ = p.cmd.Process.Signal(p.killSignal) // it may have ended
 	_ = p.wait()
 }
 

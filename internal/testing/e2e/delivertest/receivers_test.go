@@ -48,6 +48,9 @@ func (l *lab) startReceiver(name string) *delivery {
 	d := &delivery{receiver: receivers[name], site: site{addr: testkit.FreeAddr(l.ip), dir: l.TempDir()}, state: l.path(name + ".state")}
 	d.args = slices.Concat([]string{"deliver", "--db", l.db, "--state", d.state}, d.flags(l, d.site))
 	d.server = l.start(os.Args[0], "serve", name, d.site.addr, d.site.dir)
+	if choosy, ok := d.receiver.(interface{ killSignal() os.Signal }); ok {
+		d.server.killSignal = choosy.killSignal()
+	}
 	return d
 }
 
