@@ -51,12 +51,13 @@ func (db *DB) upgradeTo4(ctx context.Context, tx *transaction, version int) (err
 	return db.upgradeFrom3(ctx, tx)
 }
 
-// upgradeFrom4 turns format 4 into format 5. No row or page changes, so no follower is told to start again.
+// upgradeFrom4 turns format 4 into format 5. No row or page changes, so a follower that has lost nothing goes on.
+// The database is rebased all the same, since this release may close a lost window with other rows than release 0.3 did.
 func (db *DB) upgradeFrom4(ctx context.Context, tx *transaction) error {
 	if _, _, err := check(ctx, tx); err != nil {
 		return err
 	}
-	if _, err := tx.ExecContext(ctx, "UPDATE biller SET version = $1, writer = $2", schemaVersion, newWriter()); err != nil {
+	if _, err := tx.ExecContext(ctx, rebase+", version = $1, writer = $2", schemaVersion, newWriter()); err != nil {
 		return err
 	}
 	views := db.dropViews + db.types.Replace(billsView+";"+adjustmentsView+";")
