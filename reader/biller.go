@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -60,6 +61,9 @@ func (b *Biller) Close() error {
 	return nil
 }
 
+// trustNames skips the search for repeated names in JSON, which is slow. A biller writes none.
+var trustNames = jsontext.AllowDuplicateNames(true)
+
 // get asks each biller in turn until one answers or refuses. wait is how long the request lets a biller hold its answer.
 func (b *Biller) get(ctx context.Context, path string, wait time.Duration, reply any) error {
 	const patience, pause = 30 * time.Second, 100 * time.Millisecond
@@ -71,7 +75,7 @@ func (b *Biller) get(ctx context.Context, path string, wait time.Duration, reply
 		err := b.net.Call(asking, b.addresses[current%uint64(len(b.addresses))], http.MethodGet, path, nil, &body)
 		cancel()
 		if err == nil {
-			return json.Unmarshal(body, reply)
+			return json.Unmarshal(body, reply, trustNames)
 		}
 		if code := cell.CodeOf(err); code != cell.Unavailable && code != cell.Internal {
 			return err

@@ -88,7 +88,7 @@ func (f *fetchedBills) decode() (*bills.Page, error) {
 	for share := range shares {
 		decoding.Go(func() (err error) {
 			for i := share; i < len(f.Texts) && err == nil; i += shares {
-				err = json.Unmarshal(f.Texts[i], &page.Rows[i])
+				err = json.Unmarshal(f.Texts[i], &page.Rows[i], trustNames)
 			}
 			return err
 		})

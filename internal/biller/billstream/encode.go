@@ -19,8 +19,9 @@ func encode(page *bills.Page, workers int) (net.Buffers, error) {
 		return nil, err
 	}
 	texts := make(net.Buffers, min(len(page.Rows), 16*workers))
-	_ = spread.Tasks(workers, len(texts), func(_, task int) error {
-		var text []byte
+	scratch := make([][]byte, workers)
+	_ = spread.Tasks(workers, len(texts), func(worker, task int) error {
+		text := scratch[worker][:0]
 		end := len(page.Rows) * (task + 1) / len(texts)
 		for i := len(page.Rows) * task / len(texts); i < end; i++ {
 			if i > 0 {
@@ -28,7 +29,7 @@ func encode(page *bills.Page, workers int) (net.Buffers, error) {
 			}
 			text = page.Rows[i].AppendJSON(text)
 		}
-		texts[task] = text
+		texts[task], scratch[worker] = bytes.Clone(text), text
 		return nil
 	})
 	rowsAt := bytes.IndexByte(frame, '[') + 1 // the rows are the first member

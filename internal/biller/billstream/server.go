@@ -26,7 +26,7 @@ const MaxFollowers = 1024
 // Server serves GET /v1/bills from inside a biller, whose closes come first:
 //
 //   - Followers take turns to build a page, on at most half the cores and on connections that are added for them.
-//   - No page is begun while a window is being closed.
+//   - No stage of a page is begun while a window is being closed.
 //   - A page is sent after its turn, so a slow follower holds only the page's text. While such texts
 //     fill their share of the memory, new pages are small.
 type Server struct {
@@ -112,10 +112,12 @@ func (s *Server) build(ctx context.Context, at position, limit int) (*walk, net.
 	if err != nil {
 		return nil, nil, err
 	}
+	s.awaitClose(ctx)
 	page, err := walked.page(s.stream.workers)
 	if err != nil {
 		return nil, nil, err
 	}
+	s.awaitClose(ctx)
 	body, err := encode(page, s.stream.workers)
 	return walked, body, err
 }

@@ -12,6 +12,18 @@ var bugs = []bug{
 	{"lines: a sum past 64 bits is lost", "biller/billing/lines/table.go", "t.addLarge(*k, i, sums[i])", ""},
 	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "sum.Times(-1)", "sum.Times(0)"},
 
+	// The stream of bills. Each is caught by the seeded test of failovers.
+	{"stream: a lost commit is taken for present", "biller/billstream/resume.go", "if hasSheet && hasWindow && (", "if hasWindow && ("},
+	{"stream: a window that was closed again is not noticed", "biller/billstream/resume.go", "hasWindow := closedAt == w.at.closedAt", "hasWindow := true"},
+	{"stream: a database that is behind gives pages", "biller/billstream/resume.go", "w.db.ClosedThrough < w.at.through || ", ""},
+	{"stream: the walk does not go back after a loss", "biller/billstream/resume.go", "LastSheetBefore(ctx, w.at.through)", "LastSheetBefore(ctx, event.MaxTime)"},
+	{"stream: a recovery during the doubt is ignored", "biller/billstream/resume.go", " && (sameBasis || !inDoubt)", ""},
+	{"stream: doubt ends before the lost windows close", "biller/billstream/resume.go", "w.at.doubtThrough <= w.at.through", "true"},
+	{"stream: doubt ends before the last sheet", "biller/billstream/walk.go", "if !w.more {", "if true {"},
+	{"stream: two recoveries after one commit are alike", "biller/billdb/snapshot.go", "(shareRows || shareWindow)", "(shareRows || shareWindow || b.RebasedAfter > 0)"},
+	{"stream: a window passes its later parts", "biller/billstream/walk.go", "FirstWindowAfter(ctx, next.Commit,", "FirstWindowAfter(ctx, w.db.LastCommit,"},
+	{"stream: parts of a row share an id", "biller/billstream/page.go", "whole.Tenant, part.Number)", "whole.Tenant, 0)"},
+
 	// Delivery. Each is caught by the seeded test of the courier, unless byHand names another test.
 	{"deliver: refused rows are not kept", "deliver/refused.go", "c.State.Keep(ctx, kept)", "c.State.Keep(ctx, kept[1:])"},
 	{"deliver: a marker hides refused rows", "deliver/refused.go", "Refused: refused}", "Refused: 0}"},

@@ -85,6 +85,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "deliver:") && !ok {
 		t, ok = test{"deliver", "TestEveryRowIsDeliveredBeforeItsFinalMarkerOrTheCourierHalts"}, true
 	}
+	if strings.HasPrefix(b.name, "stream:") && !ok {
+		t, ok = test{"biller/billstream", "TestP7AFollowerEndsWithTheBillsWhateverFailsOver"}, true
+	}
 	if ok {
 		if out, _ := t.run("-overlay=" + overlay); !strings.Contains(string(out), "--- FAIL: "+t.name) {
 			return "", fmt.Errorf("%s does not fail\n%s", t.name, out)
