@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	oldestEvent = 35*day - time.Hour // Stripe drops an event that is dated more than 35 days ago
+	manyCustomers = 25                 // about a second's worth of calls for one customer each
+	oldestEvent   = 35*day - time.Hour // Stripe drops an event that is dated more than 35 days ago
 	// An event is sent within decisionLife of being found safe to send, or not at all. With the
 	// clock's allowed error, that is within margin, by which the event must precede its invoice.
 	decisionLife = 3 * time.Minute
@@ -18,30 +19,34 @@ const (
 
 func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 
-// surelyInTime reports whether an invoice would still be open if its period had ended just after the event.
+// surelyInTime reports whether an event's invoice is still open even if its period ended as early as it can have.
 func (r *Receiver) surelyInTime(e *outbox.Event) bool {
-	return time.Since(time.Unix(e.Time, 0)) < r.mapping.Grace-margin
+	ended := r.calendar.renewals.earliestEnd(customerMeter{e.Customer, e.MeterID}, time.Unix(e.Time, 0))
+	return time.Since(ended) < r.mapping.Grace-margin
 }
 
-// readCalendarAhead prepares the calendar for the customers whose events need it.
+// readCalendarAhead lists the renewed subscriptions, if many customers have events that may be late.
 func (r *Receiver) readCalendarAhead(ctx context.Context, events []outbox.Event) error {
-	customers := map[string]bool{}
+	customers, oldest := map[string]bool{}, time.Now().Unix()
 	for i := range events {
-		if e := &events[i]; !r.surelyInTime(e) || e.Value.Sign() < 0 {
-			customers[e.Customer] = true
+		if e := &events[i]; !r.surelyInTime(e) && !r.calendar.knows(e.Customer, e.MeterID) {
+			customers[e.Customer], oldest = true, min(oldest, e.Time)
 		}
 	}
-	return r.calendar.readAhead(ctx, customers)
+	if len(customers) < manyCustomers {
+		return nil
+	}
+	return r.calendar.readRenewals(ctx, time.Unix(oldest, 0), len(customers))
 }
 
 // lateness says why no invoice would have an event if it were sent now, or returns "".
 func (r *Receiver) lateness(ctx context.Context, e *outbox.Event) (string, error) {
 	at := time.Unix(e.Time, 0)
-	if r.surelyInTime(e) {
-		return "", nil
-	}
 	if time.Since(at) > oldestEvent {
 		return "Stripe takes no event that is over 35 days old", nil
+	}
+	if r.surelyInTime(e) {
+		return "", nil
 	}
 	subscription, err := r.calendar.subscription(ctx, e.Customer, e.MeterID)
 	if err != nil {

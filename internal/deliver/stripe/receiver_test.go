@@ -142,6 +142,27 @@ func TestAnEventThatMissesItsInvoiceIsListed(t *testing.T) {
 	})
 }
 
+func TestABacklogOfManyCustomersNeedsFewReads(t *testing.T) {
+	simulate(t, func(r *rig) {
+		text, began := usualMapping, time.Now().AddDate(0, -1, 0)
+		for c := range 300 { // periods that end 1, 3 and 5 hours from now
+			name := fmt.Sprint("cus_", c)
+			text += fmt.Sprintf("  %s: %[1]s\n", name)
+			r.fake.AddCustomer(stripefake.Customer{ID: name, Began: began.Add(time.Duration(1+c%3*2) * time.Hour)})
+			r.bill(name, tokens("small", 1))
+		}
+		r.stop()
+		r.writeMapping(text)
+		time.Sleep(3 * time.Hour)
+		r.start()
+		testkit.Check(r.t, r.round())
+		counts, listed := r.fake.Counts(), r.listed()
+		if counts.SubscriptionLists != 2 || counts.Accepted != 200 || strings.Count(fmt.Sprint(listed), "final from 2000-01-01T02") != 100 {
+			r.t.Errorf("%d are listed, with %+v", len(listed), counts)
+		}
+	})
+}
+
 func TestUsageThatNoInvoiceCanHaveIsListed(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.fake.AddCustomer(stripefake.Customer{ID: "cus_new", Began: time.Now().Add(day)})
@@ -206,7 +227,7 @@ func TestCombinationsPastTheHourlyLimitGoInTheNextHour(t *testing.T) {
 		r.writeMapping(text)
 		for _, listed := range []int{100, 0} {
 			r.settle()
-			if counts := r.fake.Counts(); len(r.listed()) != listed || counts != (stripefake.Counts{Accepted: 10_100 - listed}) {
+			if counts := r.fake.Counts(); len(r.listed()) != listed || counts.Accepted != 10_100-listed || counts.Dropped+counts.Duplicates+counts.RateLimited+counts.Overlapping+counts.Summaries > 0 {
 				r.t.Fatalf("%d are listed, with %+v", len(r.listed()), counts)
 			}
 			time.Sleep(time.Hour)

@@ -65,6 +65,7 @@ type Counts struct {
 	Replayed             int // answered with a saved reply
 	RateLimited          int
 	Overlapping          int // refused because another call for the customer's meter was under way
+	SubscriptionLists    int
 	Summaries            int
 	Telemetry            int // calls with the SDK's telemetry header
 }

@@ -3,6 +3,7 @@ package stripefake
 import (
 	"math/big"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -32,7 +33,17 @@ func (c *Customer) period(at time.Time) time.Time {
 	return start
 }
 
+func (c *Customer) hasEnded() bool { return !c.Ended.IsZero() && c.Ended.Before(time.Now()) }
+
+func (c *Customer) currentPeriod() time.Time {
+	if c.hasEnded() {
+		return c.period(c.Ended)
+	}
+	return c.period(time.Now())
+}
+
 func (f *Fake) listSubscriptions(r *http.Request) reply {
+	f.counts.SubscriptionLists++
 	customers := f.inOrder
 	if id := r.Form.Get("customer"); id != "" {
 		if f.customers[id] == nil {
@@ -40,14 +51,17 @@ func (f *Fake) listSubscriptions(r *http.Request) reply {
 		}
 		customers = []*Customer{f.customers[id]}
 	}
+	if renewedAfter := unixField(r.Form, "current_period_start[gt]"); renewedAfter.Unix() != 0 {
+		customers = slices.DeleteFunc(slices.Clone(customers), func(c *Customer) bool { return !c.currentPeriod().After(renewedAfter) })
+	}
 	return page(r, customers, func(c *Customer) string { return "sub_" + c.ID }, f.describeSubscription)
 }
 
 func (f *Fake) describeSubscription(c *Customer) object {
 	subscription := object{"object": "subscription", "customer": c.ID, "start_date": c.Began.Unix(), "billing_cycle_anchor": c.Began.Unix()}
-	start := c.period(time.Now())
-	if !c.Ended.IsZero() && c.Ended.Before(time.Now()) {
-		subscription["ended_at"], start = c.Ended.Unix(), c.period(c.Ended)
+	start := c.currentPeriod()
+	if c.hasEnded() {
+		subscription["ended_at"] = c.Ended.Unix()
 	}
 	var items []object
 	for _, m := range f.meters {

@@ -8,22 +8,19 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	mathrand "math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/stripe/stripe-go/v85"
 	"golang.org/x/time/rate"
-
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // Stripe's limits, in calls a second.
 const (
 	liveEventRate = 1000
 	sandboxRate   = 25 // for all calls together
-	readRate      = 25 // for each endpoint other than meter events
+	readRate      = 20 // Stripe allows 25 for each other endpoint, which the account's other programs use too
 )
 
 const (
@@ -38,31 +35,6 @@ type Account struct {
 	key    string
 	client *stripe.Client
 	pace   pacer
-}
-
-// pacer delays each request until Stripe's rate limits allow it.
-type pacer struct {
-	all, reads *rate.Limiter
-	next       http.RoundTripper
-}
-
-func (p pacer) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.Method == http.MethodGet {
-		if err := p.reads.Wait(r.Context()); err != nil {
-			return nil, err
-		}
-	}
-	if err := p.all.Wait(r.Context()); err != nil {
-		return nil, err
-	}
-	return p.next.RoundTrip(r)
-}
-
-// limitTo keeps a limiter's burst and rate together within perSecond.
-func limitTo(limiter *rate.Limiter, perSecond int) {
-	burst := max(1, perSecond/100)
-	limiter.SetBurst(burst)
-	limiter.SetLimit(rate.Limit(max(1, perSecond-burst)))
 }
 
 // New returns the account that key opens at the API's address. A nil transport means the network.
@@ -151,7 +123,6 @@ type Event struct {
 }
 
 // Send returns no error once Stripe has accepted the event. It reports whether Stripe already had the identifier.
-// While Stripe answers that a limit is exceeded, Send waits and asks again for a few seconds.
 func (a *Account) Send(ctx context.Context, meter Meter, e Event) (duplicate bool, err error) {
 	payload := map[string]string{}
 	maps.Copy(payload, e.Dimensions)
@@ -159,24 +130,20 @@ func (a *Account) Send(ctx context.Context, meter Meter, e Event) (duplicate boo
 	params := &stripe.BillingMeterEventCreateParams{
 		EventName: &meter.EventName, Identifier: &e.Identifier, Timestamp: new(e.Time.Unix()), Payload: payload,
 	}
-	for pause := 100 * time.Millisecond; ; pause *= 2 {
-		// Stripe answers a repeated key with the saved reply, even a 500. The identifier alone prevents duplicates.
-		params.SetIdempotencyKey(e.Identifier + "/" + rand.Text())
-		reply, err := a.client.V1BillingMeterEvents.Create(ctx, params)
-		if err == nil && reply.Identifier == "" {
-			err = errors.New("the reply is not a meter event")
-		}
-		if err == nil {
-			return false, nil
-		}
-		failure := a.explain("sending a meter event", err)
-		if failure.isDuplicate() {
-			return true, nil
-		}
-		if failure.Status != http.StatusTooManyRequests || pause > 2*time.Second || !clock.Sleep(ctx, pause+mathrand.N(pause)) {
-			return false, failure
-		}
+	// Stripe answers a repeated key with the saved reply, even a 500. The identifier alone prevents duplicates.
+	params.SetIdempotencyKey(e.Identifier + "/" + rand.Text())
+	reply, err := a.client.V1BillingMeterEvents.Create(ctx, params)
+	if err == nil && reply.Identifier == "" {
+		err = errors.New("the reply is not a meter event")
 	}
+	if err == nil {
+		return false, nil
+	}
+	failure := a.explain("sending a meter event", err)
+	if failure.isDuplicate() {
+		return true, nil
+	}
+	return false, failure
 }
 
 // Summary returns Stripe's total for a customer's meter, which may lack recent events. Both times are whole minutes.

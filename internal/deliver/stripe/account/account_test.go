@@ -42,7 +42,8 @@ func TestStripeMockAcceptsEachRequest(t *testing.T) {
 	testkit.Must(a.Send(ctx, meter, anEvent))
 	testkit.Must(a.Summary(ctx, meter.ID, "cus_1", minute, minute.Add(time.Minute)))
 	testkit.Must(a.Subscriptions(ctx, "cus_1"))
-	testkit.Must(a.Subscriptions(ctx, ""))
+	_, _, err := a.Renewed(ctx, minute, 1)
+	testkit.Check(t, err)
 	if _, err := a.client.V1BillingMeterEvents.Create(ctx, nil); !strings.Contains(fmt.Sprint(err), "is required") {
 		t.Errorf("stripe-mock does not check requests: an empty event gives %v", err)
 	}
@@ -83,6 +84,9 @@ func TestALimitedCallIsRepeatedWithoutTelemetry(t *testing.T) {
 	requests := make(chan http.Header, 10)
 	a := answering(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Request-Id", "req_1")
+		if r.FormValue("payload[value]") != anEvent.Value {
+			t.Errorf("a request has %v", r.Form)
+		}
 		if requests <- r.Header; len(requests) == 2 {
 			w.WriteHeader(http.StatusTooManyRequests)
 		}

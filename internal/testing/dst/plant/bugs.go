@@ -67,6 +67,18 @@ var bugs = []bug{
 	{"standby: a partly swept file passes", "biller/billdb/standby.go", "whole == len(files)", "true"},
 	{"trail: a full disk stays full", "biller/billing/trail/yield.go", "f.ring.dropFile()", ""},
 
+	// The Stripe receiver. Each is caught by comparing a fake Stripe's invoices with the usage.
+	{"stripe: a remainder is dropped", "deliver/stripe/convert.go", "remainder.Cmp(carried) != 0", "false"},
+	{"stripe: a repeated row is converted again", "deliver/stripe/convert.go", "return !earlier.Waiting[a.key]", "return false"},
+	{"stripe: an identifier is trusted for good", "deliver/stripe/send.go", "!identifierProtects(e) || ", ""},
+	{"stripe: a call is not saved before it is made", "deliver/stripe/send.go", "tx.MarkTried(e, time.Now())", "nil"},
+	{"stripe: a server error is taken to have no effect", "deliver/stripe/account/error.go", "statusOf(err)/100 == 4", "statusOf(err)/100 >= 4"},
+	{"stripe: an idempotency key is repeated", "deliver/stripe/account/account.go", "rand.Text()", "rand.Text()[:0]"},
+	{"stripe: a late event is sent", "deliver/stripe/invoice.go", "time.Until(final) < margin", "time.Until(final) < -day"},
+	{"stripe: a credit is sent past its cover", "deliver/stripe/credit.go", "left.Sign() < 0", "false"},
+	{"stripe: a lost state is trusted", "deliver/stripe/compare.go", "outbox.SentTotal(events).Matches(summary)", "summary >= 0"},
+	{"stripe: a held event's neighbours are forgotten", "deliver/stripe/outbox/forget.go", "stripe_events WHERE NOT sent", "stripe_events WHERE false"},
+
 	// Volumes.
 	{"volumes: a subject's usual terms change", "store/numbered/writer.go", "usual[0] == 0 && s.Meters == 0", "true"},
 	{"volumes: a peer's copy has the wrong entries in each chunk", "store/seglog/slice.go", "a.Add(rest[:part.Bytes], part.Entries)", "a.Add(rest[:part.Bytes], part.Entries+1)"},
