@@ -47,6 +47,7 @@ type Config struct {
 	RetainMin  time.Duration // what is kept when space is short; zero if all of Retain is
 	MaxBytes   int64         // zero for the whole disk
 	WitnessDir string        // empty for no witness
+	PackAlone  bool          // as in replica.Config
 	SwapAfter  time.Duration // how long a voter is dead before a spare takes its place; by default, a minute
 	Net        *link.Net
 	Clock      clock.Clock
@@ -169,7 +170,7 @@ func open(cfg Config) (*server, error) {
 	s.applied(0, nil)
 	s.replica, err = replica.Open(replica.Config{
 		Dir: cfg.Dir, Addr: cfg.Advertise, WitnessDir: cfg.WitnessDir, MaxBytes: cfg.MaxBytes, SwapAfter: cfg.SwapAfter, Hosts: s.hostsConnected.Load,
-		Net: cfg.Net, Clock: cfg.Clock, FS: cfg.FS, Log: cfg.Log,
+		PackAlone: cfg.PackAlone, Net: cfg.Net, Clock: cfg.Clock, FS: cfg.FS, Log: cfg.Log,
 	}, s.core)
 	if err != nil {
 		return nil, err

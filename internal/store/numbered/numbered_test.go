@@ -221,3 +221,21 @@ func FuzzBlock(f *testing.F) {
 		}
 	})
 }
+
+func TestATableThatChangesInMemoryIsNotWritten(t *testing.T) {
+	events := eventtest.Columns([]event.Event{{Type: event.Renew, Tenant: "t", Sandbox: "s", Time: 1}})
+	for name, change := range map[string]func(*Table){
+		"string":   func(t *Table) { t.strings.items[0] ^= 1 },
+		"phrase":   func(t *Table) { t.phrases.items[0] ^= 1 },
+		"producer": func(t *Table) { t.producers[0].seq ^= 2 },
+		"subject":  func(t *Table) { t.producers[0].subjects[0].tenant ^= 1 },
+		"terms":    func(t *Table) { t.producers[0].subjects[0].terms[1] ^= 1 },
+	} {
+		w := NewWriter()
+		testkit.Must(w.Chunk([]seglog.Entry{entryOf(landingOf("h", events))}))
+		change(w.Table)
+		if _, err := w.Pages(); err == nil {
+			t.Errorf("a changed %s was written", name)
+		}
+	}
+}

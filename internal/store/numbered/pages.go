@@ -170,9 +170,11 @@ func (t *Table) readSubjects(p *page, in *varint.Reader) {
 }
 
 // checkedPages returns the pages, having checked that they give the table back.
-func (t *Table) checkedPages() ([][]byte, error) {
+func (w *Writer) checkedPages() ([][]byte, error) {
+	t := w.Table
 	pages, back := t.pages(), newTable()
 	for _, data := range pages {
+		w.File = w.File.WithPart(data, 0)
 		if err := back.readPage(data); err != nil {
 			return nil, err
 		}
@@ -182,6 +184,9 @@ func (t *Table) checkedPages() ([][]byte, error) {
 	}
 	if !sameLists(&t.strings, &back.strings) || !sameLists(&t.phrases, &back.phrases) || !slices.EqualFunc(t.producers, back.producers, sameProducer) {
 		return nil, errors.New("the table of shapes did not come back from its pages")
+	}
+	if back.sum() != w.tableSum {
+		return nil, errors.New("the table of shapes changed in memory after chunks were checked against it")
 	}
 	return pages, nil
 }

@@ -28,6 +28,10 @@ type Writer struct {
 	*Table
 	// Events is how many events have been numbered.
 	Events int
+	// File is the digest of the chunks and pages that have been returned, as they were before their checks.
+	File seglog.Digest
+
+	tableSum uint64 // what Table.sum must give, added up as the table grows
 
 	stringIndex, phraseIndex, producerIndex index
 	subjectIndexes                          []index // by producer
@@ -57,7 +61,9 @@ func NewWriter() *Writer {
 func (w *Writer) Chunk(entries []seglog.Entry) ([]byte, error) {
 	for _, numbering := range []bool{true, false} {
 		w.encode(entries, numbering)
+		file := w.File.WithPart(w.chunk, len(entries))
 		if w.comesBack(entries) {
+			w.File = file
 			return w.chunk, nil
 		}
 	}
@@ -69,7 +75,7 @@ func (w *Writer) Full() bool { return w.Bytes() >= fullBytes }
 
 // Pages returns the encoding of the table. No chunk may follow.
 func (w *Writer) Pages() ([][]byte, error) {
-	*w = Writer{Table: w.Table, Events: w.Events} // the check needs the indexes' memory
+	*w = Writer{Table: w.Table, Events: w.Events, File: w.File, tableSum: w.tableSum} // the check needs the indexes' memory
 	return w.checkedPages()
 }
 
@@ -213,6 +219,7 @@ func (w *Writer) addShape(producer uint32, s *block.Outline, h *shapeHashes) (fl
 		labels := w.numberPhrase(h.labels, p.Part(s, block.PartLabels))
 		owner.subjects = append(owner.subjects, shape{tenant: w.numberToken(names[0]), sandbox: w.numberToken(names[1]), labels: labels})
 		w.subjects++
+		w.tableSum += owner.subjects[number].sum()
 	}
 	w.columns.subjects.Put(uint64(number))
 	var own terms
@@ -223,6 +230,7 @@ func (w *Writer) addShape(producer uint32, s *block.Outline, h *shapeHashes) (fl
 	// relies on them, so setting them changes no earlier chunk. They are unset while the first is the empty phrase.
 	usual := &owner.subjects[number].terms
 	if usual[0] == 0 && s.Meters == 0 {
+		w.tableSum += own.sum() - usual.sum()
 		*usual = own
 	}
 	for i, phrase := range own {
@@ -239,6 +247,7 @@ func (w *Writer) numberProducer(l *entry.Landing) uint32 {
 	if !known {
 		w.producers = append(w.producers, producer{host: w.numberString(xxh3.Hash(l.Host), l.Host), epoch: l.Epoch, seq: l.FirstSeq})
 		w.subjectIndexes = append(w.subjectIndexes, index{})
+		w.tableSum += w.producers[number].sum()
 	}
 	return number
 }
@@ -255,6 +264,7 @@ func (w *Writer) numberPhrase(hash uint64, tokens []block.Token) uint32 {
 		w.phrases.items = append(w.phrases.items, token)
 	}
 	w.phrases.close()
+	w.tableSum += sumOf(w.phrases.at(number)...)
 	return number
 }
 
@@ -268,6 +278,7 @@ func (w *Writer) numberString(hash uint64, text []byte) uint32 {
 	if !known {
 		w.strings.items = append(w.strings.items, text...)
 		w.strings.close()
+		w.tableSum += xxh3.Hash(text)
 	}
 	return number
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
@@ -46,7 +47,7 @@ func (s *segment) keeps(i int, source seglog.Entry, parsed *entry.Entry, disorde
 			}
 			l.producer.summed.Do(func() { s.sum(l.producer, w) })
 			back.FirstSeq, back.Count, back.Sum, back.Block = l.first, l.count, l.sum, parsed.Landings[j-e.from].Block
-			if disordered[&back.Block[0]] {
+			if len(back.Block) == 0 || disordered[&back.Block[0]] {
 				return false, nil
 			}
 		}
@@ -54,4 +55,47 @@ func (s *segment) keeps(i int, source seglog.Entry, parsed *entry.Entry, disorde
 	}
 	w.landings = append(w.landings, e.after...)
 	return bytes.Equal(w.landings, source.Data), nil
+}
+
+// Verify checks a peer's packed segment against the log's own entries from first to last, and relies on nothing that the peer says.
+// It decodes every event, and computes the checksum that each landing must have. It fails with seglog.ErrMismatch if anything differs.
+func Verify(log *seglog.Log, first, last uint64, packed []byte) error {
+	opened, err := Unpack(packed)
+	s, _ := opened.(*segment)
+	if err != nil || uint64(len(s.entries)) != last+1-first {
+		return seglog.ErrMismatch
+	}
+	var parsed entry.Entry
+	buf := make([]byte, min(4*readBytes, 4*len(packed)))
+	for next := first; next <= last; {
+		entries, err := log.ReadInto(buf, next, last+1, readBytes)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			i := int(e.Index - first)
+			if kept, _ := s.keeps(i, e, &parsed, nil); !kept || !s.keepsRestarts(i, &parsed) {
+				return seglog.ErrMismatch
+			}
+		}
+		next += uint64(len(entries))
+	}
+	return nil
+}
+
+// keepsRestarts follows keeps. A restart's checksum is stored and not computed, so its events are compared with the source's.
+func (s *segment) keepsRestarts(i int, source *entry.Entry) bool {
+	e, w := &s.entries[i], writers.Get().(*writer)
+	defer writers.Put(w)
+	var own event.Columns
+	for j := e.from; j < e.to; j++ {
+		l := &s.landings[j]
+		if !l.restart || l.count == 0 {
+			continue
+		}
+		if block.View(source.Landings[j-e.from].Block, &own) != nil || !sameColumns(w.cut(w.open(l), true), &own) {
+			return false
+		}
+	}
+	return true
 }

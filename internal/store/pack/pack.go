@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/column"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
@@ -41,6 +42,7 @@ type packing struct {
 	chains []*chain
 	byHost map[string][]*chain
 	parsed entry.Entry
+	file   seglog.Digest // of what finish returned
 }
 
 // add keeps e's data until finish.
@@ -128,6 +130,7 @@ func (p *packing) finish() ([]byte, error) {
 			out = varint.AppendSized(out, b)
 		}
 	}
+	checked, sum := len(out), crc.Of(out)
 	check, err := Unpack(out)
 	if err != nil {
 		return nil, errUnfit
@@ -140,6 +143,10 @@ func (p *packing) finish() ([]byte, error) {
 		if !kept { // such as a block that describes a sandbox it does not use
 			out = varint.AppendSized(binary.AppendUvarint(out, uint64(i)), e.Data)
 		}
+	}
+	p.file = p.file.WithPart(out, 0)
+	if crc.Of(out[:checked]) != sum {
+		return nil, errors.New("the packed segment changed in memory during its check")
 	}
 	return out, nil
 }

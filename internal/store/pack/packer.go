@@ -23,6 +23,8 @@ type Packer struct {
 	// OnlyVolumes makes volumes even of segments that are better packed alone. It lets tests and benchmarks reach volumes
 	// with few hosts. It is off because billers read volumes more slowly. See journal/424-numbered-shapes.md.
 	OnlyVolumes bool
+	// Made, if set, is told of each packed segment or volume that has been finished.
+	Made func(seglog.Receipt)
 
 	// left has the segments that are damaged or not worth packing. A repair changes one's Bytes,
 	// and so gives it another turn.
@@ -64,11 +66,33 @@ func (p *Packer) Step(log *seglog.Log, committed uint64) (bool, error) {
 }
 
 func (p *Packer) packAlone(log *seglog.Log, s seglog.Segment) error {
-	packed, err := packSegment(log, s)
+	var work packing
+	packed, err := work.segment(log, s)
 	if err == nil {
 		err = log.Pack(s, packed)
 	}
+	if err == nil && p.Made != nil {
+		p.Made(seglog.Receipt{First: s.First, Last: s.Last, Entries: seglog.Digest(0).WithEntries(work.source), File: work.file})
+	}
 	return p.leave(err, s)
+}
+
+func (p *Packer) finishVolume() error {
+	defer p.Close()
+	b := p.binder
+	err := b.finish()
+	if err == nil && p.Made != nil {
+		p.Made(seglog.Receipt{First: b.segments[0].First, Last: b.unread - 1, Entries: b.entries, File: b.writer.File})
+	}
+	return p.leave(err, b.segments...)
+}
+
+// WritingVolume reports whether a volume has been begun and is not yet finished.
+func (p *Packer) WritingVolume() bool { return p.binder != nil }
+
+// Waiting returns the closed segments that have yet to have their turn, or whose volume is not finished, and then the open segment.
+func (p *Packer) Waiting(log *seglog.Log) []seglog.Segment {
+	return slices.DeleteFunc(log.Segments(), func(s seglog.Segment) bool { return !p.due(s) })
 }
 
 // Settled returns the last entry, up to committed, that is not waiting for its volume to be finished.
@@ -139,8 +163,7 @@ func (p *Packer) continueVolume(segments []seglog.Segment, committed uint64) (bo
 	case b.unread < segments[at].First:
 		return true, p.addToVolume(segments[at-1])
 	case b.full || b.bytes >= p.VolumeBytes || !p.due(segments[at]) || slices.ContainsFunc(segments, p.repairedVolume):
-		defer p.Close()
-		return true, p.leave(b.finish(), b.segments...)
+		return true, p.finishVolume()
 	case at == len(segments)-1 || segments[at].Last > committed:
 		return false, b.log.Shelve(p.Settled(committed))
 	}
@@ -172,9 +195,8 @@ func checkLive(log *seglog.Log, s seglog.Segment) error {
 	return err
 }
 
-// packSegment returns errUnfit unless packing saves a third, so that backlog is written only once.
-func packSegment(log *seglog.Log, s seglog.Segment) ([]byte, error) {
-	var p packing
+// segment returns a segment packed, or errUnfit unless packing saves a third, so that backlog is written only once.
+func (p *packing) segment(log *seglog.Log, s seglog.Segment) ([]byte, error) {
 	var all []seglog.Entry
 	read, whole := 0, 0
 	for next := s.First; next <= s.Last; {

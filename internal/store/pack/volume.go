@@ -26,8 +26,9 @@ type binder struct {
 	binding  *seglog.Binding
 	writer   *numbered.Writer
 	segments []seglog.Segment
-	bytes    int64  // of those
-	unread   uint64 // the first entry that has yet to be written
+	bytes    int64         // of those
+	unread   uint64        // the first entry that has yet to be written
+	entries  seglog.Digest // of those that have been written
 	full     bool
 }
 
@@ -72,6 +73,7 @@ func (b *binder) add(s seglog.Segment) error {
 			return err
 		}
 		b.unread += uint64(len(entries))
+		b.entries = b.entries.WithEntries(entries)
 		if s.Volume {
 			b.full = true
 			return nil

@@ -1,12 +1,9 @@
 package replica
 
 import (
-	"errors"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/catalog"
-	"github.com/larchpoint/plimsoll/internal/store/seglog"
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -33,9 +30,7 @@ func (r *Replica) indexSegments() {
 			return err
 		}
 		more, err := r.index.Step(r.final.Load(), r.Identity().Window, rest)
-		if damage, ok := errors.AsType[*seglog.DamageError](err); ok {
-			r.Do(func(clock.Now) { r.core.Damaged(damage) })
-		} else if err != nil && !disk.IsFull(err) && r.sleep(0) == nil {
+		if err != nil && !r.noteDamage(err) && !disk.IsFull(err) && r.sleep(0) == nil {
 			r.cfg.Log.Warn("a segment could not be indexed, so searches will read it", "error", err)
 		}
 		if pause = indexEvery; more && err == nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -8,8 +9,8 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/supply"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -33,11 +34,17 @@ const (
 	liveLag = 32
 )
 
-// packSegments shrinks applied segments until the replica stops. Each replica does so by itself,
-// and off the loop, since it changes no entry.
-func (r *Replica) packSegments() {
-	var packer pack.Packer
-	defer packer.Close()
+// packSegments shrinks applied segments until the replica stops. It runs off the loop, since it changes no entry.
+func (r *Replica) packSegments(ctx context.Context) {
+	worker, packer := &r.packing, &r.packing.Packer
+	defer worker.Close()
+	client := supplyClient{net: r.cfg.Net}
+	defer client.close()
+	worker.Addr, worker.Patience, worker.Ended = r.cfg.Addr, supply.DefaultPatience, r.noteTaking
+	worker.Fetch = func(addr string, first uint64, parts int) (*seglog.Packed, error) {
+		reply, err := client.ask(ctx, addr, supplyRequest{First: first, Parts: parts})
+		return reply.Packed, err
+	}
 	var burstAt time.Time
 	size, caughtUp := r.Log().BacklogTaken(), time.Now()
 	for pause, looks := packEvery, 1; ; {
@@ -55,15 +62,20 @@ func (r *Replica) packSegments() {
 		}
 		v := r.current.Load()
 		had := min(v.Shared, r.laggards.had(time.Now()))
-		through := min(v.Stored, packable(r.Log().Segments(), had, min(maxSpared, v.Space/sparedShare)))
+		through := min(v.Stored, max(had, packable(r.Log().Segments(), had, min(maxSpared, v.Space/sparedShare))))
+		s := supply.Situation{Now: r.cfg.Clock.Now().Boot, Through: through, Shared: r.sharesPacking(v.Status), Follower: v.Status.Role == cell.Follower}
+		if peers := r.suppliers.Load(); peers != nil {
+			s.Peers = *peers
+		} else if s.Shared {
+			pause = packEvery
+			continue
+		}
 		packer.VolumeBytes = 0
 		if v.Status.Level > cell.FirstLevel {
 			packer.VolumeBytes = max(1, min(maxVolumeBytes, v.Space/sparedShare))
 		}
-		more, err := packer.Step(r.Log(), through)
-		if damage, ok := errors.AsType[*seglog.DamageError](err); ok {
-			r.Do(func(clock.Now) { r.core.Damaged(damage) })
-		} else if err != nil {
+		more, err := worker.Step(r.Log(), s)
+		if err != nil && !r.noteDamage(err) {
 			r.cfg.Log.Warn("a segment could not be packed, and stays as it is", "error", err)
 			pause = packRetryAfter
 			continue
@@ -74,10 +86,35 @@ func (r *Replica) packSegments() {
 			caughtUp = time.Now()
 		}
 		if !more && time.Since(burstAt) > indexAfterBurst {
-			r.final.Store(packer.Settled(through))
+			r.final.Store(worker.Final())
 		}
 	}
 }
+
+// sharesPacking reports whether the replica exchanges packed files with its peers. At level 1 some of them may be of release 0.3.
+func (r *Replica) sharesPacking(s cell.Status) bool {
+	return !r.cfg.PackAlone && s.Level > cell.FirstLevel && len(s.Replicas) > 1
+}
+
+// noteDamage starts a repair if err says that the log is damaged, and reports whether it does.
+func (r *Replica) noteDamage(err error) bool {
+	damage, damaged := errors.AsType[*seglog.DamageError](err)
+	if damaged {
+		r.Do(func(clock.Now) { r.core.Damaged(damage) })
+	}
+	return damaged
+}
+
+func (r *Replica) noteTaking(addr string, file seglog.Receipt, err error) {
+	if err == nil {
+		r.filesTaken.Add(1)
+	} else if r.sleep(0) == nil {
+		r.cfg.Log.Info("a packed file was not taken from another replica", "replica", addr, "first", file.First, "last", file.Last, "reason", err)
+	}
+}
+
+// FilesTaken counts the packed segments and volumes that the replica has taken from peers, in place of packing.
+func (r *Replica) FilesTaken() uint64 { return r.filesTaken.Load() }
 
 // packable returns the last entry that may be packed, if everyone has those up to had.
 func packable(segments []seglog.Segment, had uint64, spare int64) uint64 {

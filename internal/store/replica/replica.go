@@ -24,6 +24,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/numbered"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/supply"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -49,6 +50,7 @@ type Config struct {
 	MaxBytes   int64         // zero for the whole disk
 	SwapAfter  time.Duration // as in consensus.Config
 	Hosts      func() int64  // as in consensus.Config
+	PackAlone  bool          // the replica neither takes packed files from its peers nor packs for them
 	Net        *link.Net
 	Clock      clock.Clock
 	FS         disk.FS
@@ -69,6 +71,9 @@ type Replica struct {
 	sampleTimer        chore.Timer // on the loop only
 	index              *catalog.Index
 	final              atomic.Uint64 // the segments up to this entry are packed or stay as they are; zero during a backlog
+	packing            supply.Worker
+	suppliers          atomic.Pointer[[]supply.Peer] // nil until the peers have been asked
+	filesTaken         atomic.Uint64
 	current            atomic.Pointer[moment]
 }
 
@@ -115,10 +120,13 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 func (r *Replica) Run(ctx context.Context) error {
 	var jobs sync.WaitGroup
 	peers := newTransport(r.cfg.Net, r.cfg.Log, r.traffic)
-	jobs.Go(r.packSegments)
+	packing, stopPacking := context.WithCancel(context.Background())
+	jobs.Go(func() { r.packSegments(packing) })
+	jobs.Go(func() { r.watchSuppliers(packing) })
 	jobs.Go(r.indexSegments)
 	err := r.loop(ctx, peers, &jobs)
 	close(r.stopped)
+	stopPacking()
 	peers.close()
 	jobs.Wait()
 	return errors.Join(err, r.core.Close())

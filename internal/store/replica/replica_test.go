@@ -29,6 +29,7 @@ import (
 type filler struct {
 	left, size int
 	done       chan error
+	wrap       func(data []byte) []byte // may be nil
 }
 
 func (f *filler) Restore(consensus.Identity, uint64, []byte) error { return nil }
@@ -71,7 +72,11 @@ func (f *filler) Propose(p consensus.Pipeline, _ clock.Now) ([]byte, bool) {
 		return nil, false
 	}
 	f.left--
-	return bytes.Repeat([]byte{byte(p.NextIndex)}, f.size), false
+	data := bytes.Repeat([]byte{byte(p.NextIndex)}, f.size)
+	if f.wrap != nil {
+		data = f.wrap(data)
+	}
+	return data, false
 }
 
 type node struct {
@@ -135,7 +140,7 @@ func fill(t testing.TB, nodes []*node, entries, size int) (leader *node) {
 		leader = nodes[i]
 		done := make(chan error, 1)
 		leader.Do(func(clock.Now) {
-			*leader.app = filler{entries, size, done}
+			*leader.app = filler{entries, size, done, leader.app.wrap}
 			if leader.core.View().Status.Role != cell.Leader {
 				leader.app.Follow("", clock.Now{})
 			}

@@ -152,16 +152,11 @@ func (b *Binding) writeEnd() (err error) {
 func (l *Log) replace(old []Segment, volume *segment) []*segment {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at := l.segmentAt(volume.first)
-	if volume.first < l.first() || at+len(old) >= len(l.segments) {
+	at := l.positionOf(old)
+	if at < 0 {
 		return nil
 	}
 	replaced := slices.Clone(l.segments[at : at+len(old)])
-	for i, s := range replaced {
-		if s.id != old[i].ID || l.end(at+i) != old[i].Last+1 {
-			return nil
-		}
-	}
 	for _, s := range replaced {
 		s.bound = true
 	}

@@ -26,7 +26,7 @@ func (l *Log) Sift(lo, hi uint64, maxBytes int, sieve Sieve) ([]Entry, error) {
 
 // ReadInto is Read, except that the entries' data may be in buf.
 func (l *Log) ReadInto(buf []byte, lo, hi uint64, maxBytes int) ([]Entry, error) {
-	return l.read(reading{next: lo, hi: hi, room: maxBytes, spare: buf})
+	return l.read(reading{next: lo, hi: hi, room: maxBytes, sieve: Unpacked.Entry, spare: buf})
 }
 
 func (l *Log) read(r reading) ([]Entry, error) {
@@ -38,7 +38,7 @@ func (l *Log) read(r reading) ([]Entry, error) {
 		} else if err == nil && s.form == formVolume {
 			err = l.readVolume(s, end, &r)
 		} else if err == nil {
-			err = l.readRecords(s, end, &r)
+			err = l.withRecords(s, r.next, end, func(c *scanner) error { return l.readRecords(s, c, end, &r) })
 		}
 		switch {
 		case err != nil && len(r.entries) > 0:
@@ -122,19 +122,24 @@ func (l *Log) stillHolds(s *segment, index uint64) bool {
 	return now != nil && now.id == s.id
 }
 
-func (l *Log) readRecords(s *segment, end uint64, r *reading) error {
+// withRecords calls use with a scanner at the record of index. If the file is missing, the entries up to end are damaged.
+func (l *Log) withRecords(s *segment, index, end uint64, use func(*scanner) error) error {
 	f, err := l.fs.Open(l.path(s, segmentSuffix))
 	if errors.Is(err, fs.ErrNotExist) {
-		return &DamageError{From: r.next, To: end - 1, Path: l.path(s, segmentSuffix)}
+		return &DamageError{From: index, To: end - 1, Path: l.path(s, segmentSuffix)}
 	} else if err != nil {
 		return err
 	}
 	defer func() { _ = f.Close() }()
 	l.pages.touch(l.path(s, segmentSuffix))
-	c, err := l.seek(s, f, r.next, end)
+	c, err := l.seek(s, f, index, end)
 	if err != nil {
 		return err
 	}
+	return use(c)
+}
+
+func (l *Log) readRecords(s *segment, c *scanner, end uint64, r *reading) error {
 	c.spare, r.spare = r.spare, nil
 	for ; r.next < min(end, r.hi); r.next++ {
 		h, ok := c.header()

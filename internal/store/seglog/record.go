@@ -43,6 +43,14 @@ func appendHeader(dst []byte, id uint64, offset int64, e *Entry, synced uint64) 
 	return dst
 }
 
+// appendRecords appends the records of a file that is never the log's last. The first byte of dst belongs at the given offset.
+func appendRecords(dst []byte, id uint64, offset int64, entries []Entry) []byte {
+	for i := range entries {
+		dst = append(appendHeader(dst, id, offset+int64(len(dst)), &entries[i], 0), entries[i].Data...)
+	}
+	return dst
+}
+
 // scanner walks the records of one segment. It passes over bytes that cannot be read. Buffers
 // are never reused, so the data it returns belongs to the caller.
 type scanner struct {

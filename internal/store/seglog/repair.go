@@ -53,11 +53,7 @@ func (l *Log) patchable(entries []Entry) (s *segment, n int, err error) {
 // patch writes the entries to a new file, away from what may be a bad sector, and adds it to s.
 func (l *Log) patch(s *segment, entries []Entry) error {
 	p := &segment{id: l.newID(), first: entries[0].Index, form: formPatch, length: uint64(len(entries))}
-	var records []byte
-	for i := range entries {
-		records = append(appendHeader(records, p.id, int64(len(records)), &entries[i], 0), entries[i].Data...)
-	}
-	return l.install(p, segmentSuffix, records, func() bool {
+	return l.install(p, segmentSuffix, appendRecords(nil, p.id, 0, entries), func() bool {
 		if at := l.segmentAt(s.first); at < 0 || l.segments[at] != s {
 			return false
 		}

@@ -1,7 +1,6 @@
 package seglog
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -106,7 +105,7 @@ func (a *adoption) add(p *Packed) (err error) {
 	rest := p.Data
 	for _, part := range p.Slice.Parts {
 		if part.Bytes < 0 || part.Bytes > len(rest) || crc.Of(rest[:part.Bytes]) != part.Sum {
-			return errors.New("a slice of a volume was damaged on its way")
+			return ErrBadCopy
 		}
 		if part.Entries > 0 {
 			err = a.Add(rest[:part.Bytes], part.Entries)

@@ -17,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/numbered"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/supply"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -33,6 +34,7 @@ type replica struct {
 	core         *consensus.Core
 	intake       *intake.Core
 	index        *catalog.Index
+	packing      *supply.Worker
 	level        int // that its process states
 	polling      bool
 	announcement *wire.Announcement // nil unless it leads
@@ -78,27 +80,7 @@ func (r *replica) open() (err error) {
 	p.after(ms, r.checkWitness)
 	r.index = catalog.New(r.core.Log())
 	if r.plan.pack {
-		var packer pack.Packer
-		every := time.Second
-		if r.plan.volumes {
-			every = 100 * ms // a volume takes several steps
-		}
-		p.every(every, func() {
-			if r.plan.volumes && r.core.View().Status.Level > 1 {
-				packer.VolumeBytes, packer.OnlyVolumes = 3*r.plan.segmentBytes, !r.oneIn(4)
-			}
-			if s, _ := r.core.Log().Holder(r.core.Log().FirstIndex()); s.Volume {
-				r.reached["log begins with a volume"]++
-			}
-			packed, err := packer.Step(r.core.Log(), r.core.View().Stored)
-			if r.noteDamage(err); packed && err == nil {
-				r.reached["segment packed"]++
-			}
-			indexed, err := r.index.Step(packer.Settled(r.core.View().Stored), window, func() error { return nil })
-			if r.noteDamage(err); indexed && err == nil {
-				r.reached["segment indexed"]++
-			}
-		})
+		r.startPacking()
 	}
 	return nil
 }

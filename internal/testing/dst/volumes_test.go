@@ -17,3 +17,13 @@ func TestSeedsFinishVolumes(t *testing.T) {
 	}
 	t.Fatal("no volume was finished")
 }
+
+func TestSeedsTakeVolumesFromPeers(t *testing.T) {
+	testkit.Slow(t)
+	for seed := range uint64(10) {
+		if RunWithVolumes(seed+1, nil).Reached["volume taken from a peer"] > 0 {
+			return
+		}
+	}
+	t.Fatal("no replica took a volume from another")
+}

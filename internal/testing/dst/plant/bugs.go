@@ -82,6 +82,12 @@ var bugs = []bug{
 	// Volumes.
 	{"volumes: a subject's usual terms change", "store/numbered/writer.go", "usual[0] == 0 && s.Meters == 0", "true"},
 	{"volumes: a peer's copy has the wrong entries in each chunk", "store/seglog/slice.go", "a.Add(rest[:part.Bytes], part.Entries)", "a.Add(rest[:part.Bytes], part.Entries+1)"},
+	{"volumes: a peer's file need not match its receipt", "store/seglog/substitute.go", "s.received != s.File", "false"},
+	{"volumes: a peer's file may be of other entries", "store/seglog/substitute.go", "own != s.Entries", "own == 0"},
+	{"volumes: a split segment's rest is not synced", "store/seglog/split.go", "next == end || ", ""},
+	{"volumes: a split segment loses its last entry", "store/seglog/split.go", "l.copyRecords(rest, end)", "l.copyRecords(rest, end-1)"},
+	{"volumes: a peer's packed segment is not decoded", "store/supply/take.go", "part.Slice == nil", "false"},
+	{"volumes: a stuck supplier is awaited for ever", "store/supply/supply.go", "w.overdue = s.Through", ""},
 	{"volumes: a damaged chunk is read", "store/seglog/volume.go", "err == nil && crc.Of(data) != x.sum", "false"},
 	{"volumes: a catalog lacks the table's names", "store/catalog/build.go", "b.addNames(chunk.Table)", "b.named = true"},
 
@@ -252,7 +258,10 @@ var byHand = map[string]test{
 	"standby: a partly swept file passes":          {"biller/billdb", "TestAStandbyNoticesAFileThatIsPartlySwept"},
 	"trail: a full disk stays full":                {"biller/core", "TestBug906TheTrailLeavesAFullScratchDiskToWhatBillingNeeds"},
 
-	"volumes: a subject's usual terms change": {"store/numbered", "TestP3EveryEntryComesBackWithItsEvents"},
+	"volumes: a peer's file may be of other entries":  {"store/supply", "TestAFileOfOtherEntriesIsRefused"},
+	"volumes: a peer's packed segment is not decoded": {"store/supply", "TestAPackedSegmentIsCheckedWhateverItsReceiptSays"},
+	"volumes: a stuck supplier is awaited for ever":   {"store/supply", "TestReplicasDoNotWaitForEverForAStuckSupplier"},
+	"volumes: a subject's usual terms change":         {"store/numbered", "TestP3EveryEntryComesBackWithItsEvents"},
 
 	"lines: a restart forgets that sets were given": {"biller/core", "TestP9AWakeKeepsArchivedDimensionsAcrossARestart"},
 

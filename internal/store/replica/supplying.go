@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
+	"github.com/larchpoint/plimsoll/internal/store/supply"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+// Replicas ask each other about packed files on a stream of their own, which only cells of level 2 use.
+// Each supplyRequest gets a supplyReply. Both are JSON, and the bytes of a file follow the reply in pieces.
+const (
+	supplyService = "packed"
+	askEvery      = time.Second
+	// The sender rests after each piece, so that a file takes at most 100 MiB/s from the links that commits use.
+	pieceBytes, pieceRest = 1 << 20, 10 * time.Millisecond
+	// A link that takes longer than this for a piece has nothing to spare, so the replica packs for itself.
+	pieceTimeout = 2 * time.Second
+	// maxPartBytes is above any packed segment, and any slice of a volume.
+	maxPartBytes = 4 * seglog.MaxEntryBytes
+)
+
+// supplyRequest asks for a part of the file that begins at First. If that is zero, it asks for the standing, with the receipts after an entry.
+type supplyRequest struct {
+	After, First uint64
+	Parts        int
+}
+
+type supplyReply struct {
+	Standing supply.Standing
+	Packed   *seglog.Packed // nil if the replica cannot give that part
+	Bytes    int
+}
+
+// serveSupply answers one peer's requests.
+func (r *Replica) serveSupply(_ context.Context, conn *link.Conn, _ link.Peer) {
+	for {
+		var request supplyRequest
+		if recvJSON(conn, &request, idleAfter) != nil {
+			return
+		}
+		var reply supplyReply
+		var data []byte
+		if request.First == 0 {
+			reply.Standing = r.packing.Standing(request.After)
+		} else if packed, _, err := r.Log().Export(request.First, request.Parts); err != nil {
+			r.noteDamage(err)
+		} else if packed != nil {
+			reply.Packed, reply.Bytes, data = packed, len(packed.Data), packed.Data
+		}
+		if sendJSON(conn, reply) != nil || r.sendPieces(conn, data) != nil {
+			return
+		}
+	}
+}
+
+func (r *Replica) sendPieces(conn *link.Conn, data []byte) error {
+	for piece := range slices.Chunk(data, pieceBytes) {
+		_ = conn.WriteWithin(pieceTimeout)
+		if err := conn.SendBytes(piece); err != nil {
+			return err
+		}
+		if err := r.sleep(pieceRest * time.Duration(len(piece)) / pieceBytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func sendJSON(conn *link.Conn, message any) error {
+	data, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	_ = conn.WriteWithin(pieceTimeout)
+	return conn.SendBytes(data)
+}
+
+func recvJSON(conn *link.Conn, message any, within time.Duration) error {
+	_ = conn.ReadWithin(within)
+	data, err := conn.RecvBytes(nil)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, message)
+}
+
+// supplyClient asks one peer at a time, and keeps its connection between requests.
+type supplyClient struct {
+	net    *link.Net
+	addr   string
+	conn   *link.Conn
+	usedAt time.Time
+}
+
+func (c *supplyClient) close() {
+	if c.conn != nil {
+		_ = c.conn.Close()
+		c.conn = nil
+	}
+}
+
+func (c *supplyClient) ask(ctx context.Context, addr string, request supplyRequest) (reply supplyReply, err error) {
+	if c.conn == nil || c.addr != addr || time.Since(c.usedAt) > idleAfter/2 {
+		c.close()
+		dialing, cancel := context.WithTimeout(ctx, pieceTimeout)
+		defer cancel()
+		if c.conn, err = c.net.Dial(dialing, addr, supplyService); err != nil {
+			return reply, err
+		}
+	}
+	conn := c.conn
+	c.addr, c.usedAt = addr, time.Now()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if err = sendJSON(conn, request); err == nil {
+		reply, err = recvReply(conn)
+	}
+	if err != nil {
+		c.close()
+	}
+	return reply, err
+}
+
+func recvReply(conn *link.Conn) (reply supplyReply, err error) {
+	if err := recvJSON(conn, &reply, pieceTimeout); err != nil || reply.Packed == nil {
+		return reply, err
+	}
+	if reply.Bytes < 0 || reply.Bytes > maxPartBytes {
+		return reply, errors.New("the part of a packed file is too large")
+	}
+	data := make([]byte, 0, reply.Bytes)
+	for len(data) < reply.Bytes {
+		_ = conn.ReadWithin(pieceTimeout)
+		piece, err := conn.RecvBytes(data[len(data):])
+		if err != nil {
+			return reply, err
+		}
+		data = append(data, piece...)
+	}
+	reply.Packed.Data = data
+	return reply, nil
+}
+
+// watchSuppliers keeps r.suppliers up to date until ctx ends. It runs apart from packing, so that a dead peer delays none.
+func (r *Replica) watchSuppliers(ctx context.Context) {
+	clients := map[string]*supplyClient{}
+	for r.sleep(askEvery) == nil {
+		if status := r.Status(); r.sharesPacking(status) {
+			others := slices.DeleteFunc(slices.Clone(status.Replicas), func(addr string) bool { return addr == status.Replica })
+			r.suppliers.Store(new(r.askStandings(ctx, clients, others)))
+		}
+	}
+	for _, c := range clients {
+		c.close()
+	}
+}
+
+// askStandings asks all the peers at once, and returns those that have answered.
+func (r *Replica) askStandings(ctx context.Context, clients map[string]*supplyClient, addrs []string) []supply.Peer {
+	request := supplyRequest{After: r.packing.Standing(0).Settled}
+	peers := make([]supply.Peer, len(addrs))
+	var asking sync.WaitGroup
+	for i, addr := range addrs {
+		if clients[addr] == nil {
+			clients[addr] = &supplyClient{net: r.cfg.Net}
+		}
+		client := clients[addr]
+		asking.Go(func() {
+			if reply, err := client.ask(ctx, addr, request); err == nil {
+				peers[i] = supply.Peer{Addr: addr, Standing: reply.Standing}
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(peers, func(p supply.Peer) bool { return p.Addr == "" })
+}
