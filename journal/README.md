@@ -163,6 +163,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [168](168-reading-from-every-replica.md): A reader that is behind draws on every replica.
 - [223](223-a-catalog-for-each-segment.md): Each segment has a catalog for searches.
 - [424](424-numbered-shapes.md): A large cell stores each shape once for many segments.
+- [510](510-one-replica-packs.md): One follower packs, and the other replicas copy its files.
 - [224](224-joined-pages.md): A biller reads packed blocks as they are stored.
 
 ## The billing rules
