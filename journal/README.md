@@ -216,6 +216,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [232](232-the-fleet-at-a-glance.md): One status and one page for a whole fleet.
 - [239](239-revoking-one-certificate.md): One certificate can be revoked.
 - [480](480-joining.md): Hosts join with a token, and the signer keeps no state.
+- [485](485-the-helm-chart.md): The Helm chart makes its cell once, and agents join with either source of certificates.
 - [330](330-loopback-and-other-users.md): A loopback port with no TLS refuses other users.
 
 ## Performance

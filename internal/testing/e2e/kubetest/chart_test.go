@@ -23,7 +23,8 @@ func TestTheImageAndTheChart(t *testing.T) {
 	var stories sync.WaitGroup
 	defer stories.Wait()
 	for name, story := range map[string]func(*release){
-		"cert-manager": rollOutUnderLoad, "own-ca": crashAndReinstallUnderLoad, "lost-volumes": loseEveryVolume, "values": tryValues,
+		"cert-manager": rollOutUnderLoad, "own-ca": crashAndReinstallUnderLoad, "lost-volumes": loseEveryVolume,
+		"autoscaled": replaceNodes, "values": tryValues,
 	} {
 		stories.Go(func() {
 			t.Run(name, func(t *testing.T) { story(newRelease(t, c, img, name)) })
@@ -85,7 +86,8 @@ func rollOutUnderLoad(r *release) {
 		r.Errorf("the rollout has ended a sandbox: %s", sandboxes)
 	}
 
-	load.finish()
+	load.stop()
+	load.checkBills()
 	testkit.Eventually(r, "every row to be delivered", func() bool { return delivered.Load() == load.confirmed.Load() })
 	r.checkNoCrashes()
 }
@@ -123,7 +125,8 @@ func crashAndReinstallUnderLoad(r *release) {
 	if after := r.hostsInWatermark(); !slices.Equal(after, hosts) {
 		r.Errorf("the reinstall has changed the hosts from %v to %v", hosts, after)
 	}
-	load.finish()
+	load.stop()
+	load.checkBills()
 	testkit.Retry(r, func() error {
 		report, err := r.readyPods("archiver")[0].exec("archive", "verify")
 		if err == nil && !strings.Contains(report, fmt.Sprintf(" with %d events", load.confirmed.Load()+1)) {
@@ -131,6 +134,26 @@ func crashAndReinstallUnderLoad(r *release) {
 		}
 		return err
 	})
+	r.checkNoCrashes()
+}
+
+// replaceNodes adds a node after the token has changed, and destroys the others with no command to the cell.
+func replaceNodes(r *release) {
+	r.kubectl("label", "nodes", "b1", "b2", "pool=spot")
+	r.values = `{cell: {window: 1s}, store: {replicas: 3}, agent: {nodeSelector: {pool: spot}, volume: {ephemeral: true}, fenceAfter: 5s}}`
+	r.install()
+	doomed := r.awaitReady("agent", 2)
+	load := r.startLoad()
+	r.rotateToken()
+	r.kubectl("label", "nodes", "c1", "pool=spot")
+	r.awaitReady("agent", 3)
+
+	load.stop()
+	for _, p := range doomed {
+		p.crash()
+	}
+	r.kubectl("label", "nodes", "b1", "b2", "pool-")
+	load.checkBills()
 	r.checkNoCrashes()
 }
 

@@ -76,6 +76,11 @@ func (r *release) addPod(object podObject, stop func()) *pod {
 	return p
 }
 
+func (p *pod) crash() {
+	p.killed.Store(true)
+	p.stop()
+}
+
 func (p *pod) terminate() {
 	p.stop()
 	if p.ended.Load() {

@@ -65,12 +65,16 @@ func (l *load) send(node string, batch int) {
 	l.confirmed.Add(eventsPerAppend)
 }
 
-// finish stops the load, and checks that the bills come to exactly what was confirmed.
-func (l *load) finish() {
-	r := l.release
+// stop returns once every event that was sent has been confirmed.
+func (l *load) stop() {
 	for _, stop := range l.stops {
 		stop()
 	}
+}
+
+// checkBills checks that the bills come to exactly what was confirmed.
+func (l *load) checkBills() {
+	r := l.release
 	billed := r.billedSoFar("acme")
 	if billed != l.confirmed.Load() || billed == 0 {
 		r.Errorf("%d tokens are billed, and %d were confirmed", billed, l.confirmed.Load())

@@ -116,8 +116,7 @@ func (r *release) awaitReady(component string, count int) (pods []*pod) {
 // kill ends pods as a crash of their nodes would, and lets their controllers replace them.
 func (r *release) kill(pods ...*pod) {
 	for _, p := range pods {
-		p.killed.Store(true)
-		p.stop()
+		p.crash()
 	}
 	for _, p := range pods {
 		testkit.Eventually(r, "a killed pod to end", p.ended.Load)
