@@ -71,6 +71,14 @@ class RevokedTest(unittest.TestCase):
                 self.assert_refused(tls)
         self.assertEqual(self.requests, 1)
 
+    def test_a_directory_may_have_cert_managers_names(self) -> None:
+        for usual, other in ("ca.pem", "ca.crt"), ("cert.pem", "tls.crt"), ("key.pem", "tls.key"):
+            (self.dir / "r" / usual).rename(self.dir / "r" / other)
+        tls = self.context()
+        call(self.address, tls, "GET", "/")
+        self.file.write_bytes(self.list)
+        self.assert_refused(tls)
+
     def test_a_reply_is_dropped_if_its_server_was_revoked_meanwhile(self) -> None:
         self.meanwhile = lambda: self.file.write_bytes(self.list)
         self.assert_refused(self.context())
