@@ -12,7 +12,7 @@ var bugs = []bug{
 	{"lines: a sum past 64 bits is lost", "biller/billing/lines/table.go", "t.addLarge(*k, i, sums[i])", ""},
 	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "sum.Times(-1)", "sum.Times(0)"},
 
-	// The stream of bills. Each is caught by the seeded test of failovers.
+	// The stream of bills. Each is caught by the seeded test of failovers, unless byHand names another test.
 	{"stream: a lost commit is taken for present", "biller/billstream/resume.go", "if hasSheet && hasWindow && (", "if hasWindow && ("},
 	{"stream: a window that was closed again is not noticed", "biller/billstream/resume.go", "hasWindow := closedAt == w.at.closedAt", "hasWindow := true"},
 	{"stream: a database that is behind gives pages", "biller/billstream/resume.go", "w.db.ClosedThrough < w.at.through || ", ""},
@@ -250,6 +250,9 @@ var bugs = []bug{
 }
 
 var byHand = map[string]test{
+	"stream: a window that was closed again is not noticed": {"biller/billstream", "TestAFollowerIsToldOfAnEmptyWindowThatIsClosedAgainWithALoss"},
+	"stream: doubt ends before the last sheet":              {"biller/billstream", "TestP10AFollowerGoesOnThroughASecondFailoverBeforeItHasCaughtUp"},
+
 	"deliver: a final marker passes its page": {"deliver", "TestNoFinalMarkerIsSentForAPageThatWasNeverCommitted"},
 
 	"standby: an overtaken biller commits":         {"biller", "TestAStandbyEndsTheCommitOfAFrozenLeader"},
