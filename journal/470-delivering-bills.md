@@ -65,3 +65,5 @@ Reading the next page while one is sent was not built, as the goal is met withou
 The test that kills every process at first failed the biller for exiting when it found no database at its start. That exit is documented, so the test now restarts the biller after that one message, as its unit does. Those kills seldom met a page in flight: with no failover, the webhook saw no repeat in 9,799 rows. A second test therefore kills while a large window is arriving, and there the webhook saw 5,180 repeats.
 
 One run then found no marker for the first window in Kafka. `kfake` does not recover an open transaction as Kafka does, which a program with none of our code showed. It left a record uncommitted, started a broker on a copy of the files, and committed a second record. `kcat` read nothing, and after another such crash it read both records. After an orderly stop it read only the committed record. So the fake broker now dies by cutting every connection at once and then saving its state, open transactions included. The seed, load, pauses and checks are unchanged. A broker's own recovery from SIGKILL is therefore not tested.
+
+Seed 5501 copied the standby before the first window had closed. Promoting that copy began the database afresh, and all three deliveries stopped with `cursor_diverged`, as they must. The test now waits for the first row before it takes its first copy.

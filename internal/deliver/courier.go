@@ -110,7 +110,7 @@ func (c *Courier) read(ctx context.Context, cursor bills.Cursor, limit int, wait
 	page, err := c.Source.Wait(ctx, cursor, limit, wait)
 	switch {
 	case errors.Is(err, bills.ErrDiverged):
-		return nil, Halt(fmt.Errorf("cursor_diverged: %w; compare the receiver's rows with `plimsoll bills`, and then run once with --start-over", err))
+		return nil, Halt(fmt.Errorf("cursor_diverged: %w (to send every row again, run once with --start-over)", err))
 	case errors.Is(err, bills.ErrBadCursor):
 		return nil, Halt(fmt.Errorf("the saved place cannot be used: %w", err))
 	case err != nil:

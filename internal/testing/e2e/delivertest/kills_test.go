@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -79,7 +80,16 @@ func (l *lab) startPostgres(failovers bool) victim {
 	l.Cleanup(func() { testkit.Check(l, server.Close()) })
 	l.db = database.URL(server.Addr)
 	standby, hasStandby := server.DataDir()+".standby", false
+	awaitFirstRow := sync.OnceFunc(func() {
+		l.await("tenant-", func() string {
+			rows, _ := l.try("bills", "--db", l.db) // it fails until the biller has begun
+			return rows
+		})
+	})
 	kill := func() {
+		if failovers && !hasStandby { // a database that goes back to before its first row is begun afresh, and delivery then rightly stops
+			awaitFirstRow()
+		}
 		server.Kill()
 		switch {
 		case !failovers:
