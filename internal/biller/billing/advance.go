@@ -29,6 +29,7 @@ type round struct {
 	party
 	// rehearsal says that the round is a preview: it writes no history, and reads no cell again.
 	rehearsal bool
+	prepays   bool   // whether sandboxes may be prepaid, as they are while all of them fit in memory
 	named     []bool // which of Book.unnamed have been given their names; see upgrade.go
 	// former says that the former rules have charged the time before the round. They also charge
 	// the round's own, unless it is revising. See revise.go.
@@ -107,6 +108,9 @@ func (b *Book) billRound(r *round) error {
 		}
 		r.named = r.named[:len(b.store.Unnamed.Sandboxes)]
 	}
+	if err := b.payThrough(r.totals, r.party, r.Start, r.window+b.Length); err != nil {
+		return err
+	}
 	if err := r.Sort(b.pool, b.MaxBytes); err != nil {
 		return err
 	}
@@ -131,6 +135,11 @@ func (b *Book) billRound(r *round) error {
 		return err
 	}
 	b.store.Measure()
+	if b.store.HasStowed.Swap(false) && b.rates.Bytes() > 0 {
+		if err := b.endAllPrepayments(r); err != nil {
+			return err
+		}
+	}
 	return r.addMeters(b)
 }
 
@@ -148,7 +157,7 @@ func (b *Book) Close() (Bill, error) {
 func (b *Book) newRound(slice *fold.Slice, to *totals, party party) *round {
 	to.window = slice.Start.Window(b.Window)
 	return &round{
-		Slice: slice, window: to.window, totals: to, party: party,
+		Slice: slice, window: to.window, totals: to, party: party, prepays: !b.store.Budget.Crowded.Load(),
 		named: make([]bool, len(b.store.Unnamed.Sandboxes)), former: slice.Start < b.FormerUntil,
 	}
 }
@@ -335,8 +344,8 @@ func (w *worker) billHead(sb *state.Sandbox) bool {
 		w.collect(g)
 	case sb.Settled <= w.Start:
 		return sb.Phase != state.Reaped
-	case sb.Phase == state.Running && (sb.Claimed || !w.book.Truncated):
-		w.chargeRunning(sb)
+	case sb.Prepaid && sb.Settled > w.End:
+		w.countUnsized(sb)
 		return true
 	}
 	return false

@@ -18,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rates"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/trail"
@@ -49,6 +50,8 @@ type Options struct {
 	LongestSlice time.Duration
 	// ShortestSlice is the least that slices shrink to, at the end of a window. The default is a second.
 	ShortestSlice time.Duration
+	// CutEvents is the fewest events for which a slice is ended sooner than that. The default is 100,000.
+	CutEvents int
 
 	// MaxBytes is the memory for sandboxes and open slices. See Folder.Fullness.
 	MaxBytes int64
@@ -95,7 +98,8 @@ type Book struct {
 	store   *state.Store
 	workers []*worker
 	room    lines.Room
-	totals  *totals // of the window that AsOf is in, or ends
+	rates   rates.Table // of the prepaid sandboxes
+	totals  *totals     // of the window that AsOf is in, or ends
 
 	// Guard lets Preview overlap with the other methods. Whoever changes State from outside must hold it.
 	Guard       guard.Guard
@@ -126,7 +130,7 @@ func newBook(options Options, names *ident.Names, firstFile int64) *Book {
 	b.Grid = fold.NewGrid(b.Window, b.LongestSlice, b.ShortestSlice)
 	b.pool = spread.Pool{Run: b.Spread, Workers: max(b.Workers, 1)}
 	b.room.Pool = b.pool
-	budget := &memory.Budget{MaxBytes: b.MaxBytes, Scratch: b.Scratch, Pinned: b.Sets.Bytes}
+	budget := &memory.Budget{MaxBytes: b.MaxBytes, Scratch: b.Scratch, Pinned: func() int64 { return b.Sets.Bytes() + b.rates.Bytes() }}
 	b.store = state.New(state.Config{Cells: b.Cells, Names: b.Names, Budget: budget, Pool: b.pool, Pages: b.Pages, Guard: &b.Guard}, firstFile)
 	for range b.pool.Workers {
 		b.workers = append(b.workers, &worker{book: b, before: rules.Judge{Hosts: b.Hosts.Value}, after: rules.Judge{Hosts: b.Hosts.Value}})
@@ -138,6 +142,7 @@ func newBook(options Options, names *ident.Names, firstFile int64) *Book {
 func (b *Book) Folder() *fold.Folder {
 	return fold.New(fold.Config{
 		Cells: b.Cells, Grid: &b.Grid, Names: b.Names, Budget: b.store.Budget, Pool: b.pool, Billed: &b.reached, Trails: b.trails,
+		CutEvents: b.CutEvents,
 	}, b.AsOf)
 }
 

@@ -31,8 +31,17 @@ type party struct {
 	listed     []bool // by tenant number
 }
 
-func (p *party) bills(tenant uint32) bool {
-	return p.onlyListed == (int(tenant) < len(p.listed) && p.listed[tenant])
+func (p *party) bills(tenant uint32) bool { return p.onlyListed == p.lists(tenant) }
+
+func (p *party) lists(tenant uint32) bool { return int(tenant) < len(p.listed) && p.listed[tenant] }
+
+// without returns the tenants that are in p and not in another party.
+func (p party) without(other party) party {
+	rest := party{onlyListed: p.onlyListed || !other.onlyListed, listed: make([]bool, max(len(p.listed), len(other.listed)))}
+	for tenant := range uint32(len(rest.listed)) {
+		rest.listed[tenant] = rest.onlyListed == (p.bills(tenant) && !other.bills(tenant))
+	}
+	return rest
 }
 
 func (p *party) billsRecord(records []byte) bool {
@@ -125,21 +134,19 @@ func (b *Book) takeCarry() Carry {
 // split moves some tenants out of the Book's totals, into others.
 func (b *Book) split(p *party, theirs *totals) error {
 	t := b.totals
-	for i := range t.stripes {
-		for j := range t.stripes[i].lines {
-			if line := &t.stripes[i].lines[j]; p.bills(line.tenant) {
-				theirs.add(line.tenant, &line.Usage)
-				line.Usage = Usage{}
-			}
-		}
-	}
-	t.dropEmptyLines()
+	theirs.paidThrough = t.paidThrough
 	moveIf(theirs.late, t.late, func(a account) bool { return p.bills(a.tenant) })
 	moveIf(theirs.listed, t.listed, func(l listing) bool { return p.bills(l.tenant) })
 	moveIf(theirs.unresolved, t.unresolved, func(u Unresolved) bool { return p.bills(b.TenantNumber(u.Tenant)) })
-	all := t.ledger
-	t.ledger = b.room.NewLedger()
-	return b.pool.Do(stripes, all.Weight(), func(_, i int) error { return all.Deal(i, p.bills, theirs.ledger, t.ledger) })
+	from, to := t, theirs
+	if !p.onlyListed { // the listed tenants are few, so only they are moved
+		t.swapUsage(theirs)
+		from, to = theirs, t
+	}
+	return b.pool.Do(stripes, from.ledger.Weight()+len(p.listed), func(_, i int) error {
+		from.stripes[i].moveTo(&to.stripes[i], p.lists)
+		return from.ledger.MoveTo(to.ledger, i, p.lists)
+	})
 }
 
 func moveIf[K comparable, V any](to, from map[K]V, moves func(K) bool) {

@@ -24,8 +24,8 @@ func (b *Book) finish(t *totals, window event.Time, shown *finishedBill) (Bill, 
 	parts := make([]stripeRows, stripes)
 	for i := range parts {
 		parts[i] = stripeRows{stripe: &t.stripes[i], tenants: &b.Tenants, window: window}
+		t.stripes[i].dropEmptyLines()
 	}
-	t.dropEmptyLines()
 	for a, u := range t.late {
 		if *u != (Usage{}) {
 			t.add(a.tenant, u)

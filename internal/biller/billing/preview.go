@@ -85,6 +85,9 @@ func (x *excerpt) copyFrom(b *Book, folder *fold.Folder, q *Question) error {
 	if err := x.copyTotals(b.totals, q.Wanted); err != nil {
 		return err
 	}
+	if err := x.unpayCopy(b, q.Wanted); err != nil {
+		return err
+	}
 	if b.earlyTotals != nil {
 		if err := x.copyTotals(b.earlyTotals, q.Wanted); err != nil {
 			return err

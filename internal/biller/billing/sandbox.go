@@ -34,6 +34,7 @@ func (w *worker) bill(sb *state.Sandbox) bool {
 		w.chargeRunning(sb)
 		return true
 	}
+	w.endPrepayment(sb)
 	w.old = sb.AppendSteps(w.old[:0])
 	need := w.rebill(sb, w.old, w.arrivals)
 	if need != nothing {
@@ -81,6 +82,11 @@ func mayHideRenews(sb *state.Sandbox) bool {
 // chargeRunning charges a sandbox whose cover runs on from before the slice, until its lease ends.
 func (w *worker) chargeRunning(sb *state.Sandbox) {
 	expiry := sb.Settled - 1
+	if sb.Prepaid && expiry >= w.End {
+		w.countUnsized(sb)
+		return
+	}
+	w.endPrepayment(sb)
 	if expiry < w.End {
 		w.counts.Lapsed++
 	}
@@ -90,9 +96,21 @@ func (w *worker) chargeRunning(sb *state.Sandbox) {
 	if expiry == w.Start {
 		return
 	}
-	micros := min(expiry, w.End) - w.Start
-	w.line(sb.Tenant).charge(&sb.Terms.Size, micros)
-	w.chargeLine(account{w.window, sb.Tenant}, &sb.Terms.Size, sb.Terms.Sets, micros)
+	w.chargeTerms(sb, min(expiry, w.End)-w.Start)
+	w.countUnsized(sb)
+	w.prepay(sb)
+}
+
+// chargeTerms charges a stretch of the open window at the terms that a sandbox runs on.
+func (w *worker) chargeTerms(sb *state.Sandbox, micros event.Time) {
+	if micros != 0 {
+		w.line(sb.Tenant).charge(&sb.Terms.Size, micros)
+		w.chargeLine(account{w.window, sb.Tenant}, &sb.Terms.Size, sb.Terms.Sets, micros)
+	}
+}
+
+// countUnsized counts, once in each window, a sandbox that runs into it with no size.
+func (w *worker) countUnsized(sb *state.Sandbox) {
 	if !sb.Terms.Sized() && w.Start == w.window {
 		w.counts.Unsized++
 	}
@@ -218,6 +236,7 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 	switch {
 	case last.Runs && last.Others < w.End && last.Place < w.End && last.Place+last.Terms.Reach() >= w.End:
 		sb.Phase = state.Running
+		w.prepay(sb)
 	case last.Kind == event.Reap:
 		sb.Phase = state.Reaped
 	default:
@@ -381,6 +400,14 @@ func (w *worker) chargeLine(a account, size *[rules.Dimensions]int64, given rule
 	}
 	var usage Usage
 	usage.charge(size, micros)
+	w.addToLine(a, given, &usage)
+}
+
+// addToLine gives the ledger some charged time, if it has further sizes or dimensions.
+func (w *worker) addToLine(a account, given rules.Sets, usage *Usage) {
+	if given == (rules.Sets{}) {
+		return
+	}
 	time := usage.time()
 	w.clerk.AddTime(lines.Account{Window: a.window, Tenant: a.tenant}, given.Dimensions(&w.book.Sets), given.Sizes(&w.book.Sets), &time)
 }

@@ -71,6 +71,12 @@ func (s *State) Files() []int64 {
 // Save writes the Book to its Pages, and returns what Load needs and how many bytes it wrote. The
 // State is good once all that was Put before it is durable.
 func (b *Book) Save() (saved State, written int64, err error) {
+	release := b.Guard.Hold()
+	err = b.payThrough(b.totals, b.unfinished(), b.AsOf, b.AsOf)
+	release()
+	if err != nil {
+		return State{}, 0, err
+	}
 	ledger, ledgerBytes, err := b.saveLedger()
 	if err != nil {
 		return State{}, 0, err

@@ -19,12 +19,13 @@ type account struct {
 
 // totals is a Bill in the making.
 type totals struct {
-	window     event.Time      // its start
-	stripes    [stripes]stripe // usage in the window itself
-	late       map[account]*Usage
-	ledger     *lines.Ledger // the further sizes, the meters and the lines
-	unresolved map[Unresolved]bool
-	listed     map[listing]int64 // see listed.go
+	window      event.Time      // its start
+	paidThrough event.Time      // how far its tenants' rates have been charged; see prepay.go
+	stripes     [stripes]stripe // usage in the window itself
+	late        map[account]*Usage
+	ledger      *lines.Ledger // the further sizes, the meters and the lines
+	unresolved  map[Unresolved]bool
+	listed      map[listing]int64 // see listed.go
 	Counts
 }
 
@@ -112,21 +113,40 @@ func (t *totals) take(w *worker) {
 	w.late, w.unresolved, w.listed, w.counts = nil, nil, nil, Counts{}
 }
 
-// dropEmptyLines takes out the tenants for whom a later slice took back all that an earlier one charged.
-func (t *totals) dropEmptyLines() {
+// swapUsage exchanges the stripes and the ledgers of two totals.
+func (t *totals) swapUsage(other *totals) {
+	t.ledger, other.ledger = other.ledger, t.ledger
 	for i := range t.stripes {
-		s := &t.stripes[i]
-		for j := len(s.lines) - 1; j >= 0; j-- {
-			if s.lines[j].Usage != (Usage{}) {
-				continue
-			}
-			last := len(s.lines) - 1
-			s.index[s.lines[last].tenant/stripes] = int32(j + 1)
-			s.index[s.lines[j].tenant/stripes] = 0
-			s.lines[j] = s.lines[last]
-			s.lines = s.lines[:last]
-			s.tags.Remove(j)
+		a, b := &t.stripes[i], &other.stripes[i]
+		a.index, b.index = b.index, a.index
+		a.lines, b.lines = b.lines, a.lines
+		a.tags, b.tags = b.tags, a.tags
+	}
+}
+
+// moveTo moves some tenants to the same stripe of other totals.
+func (s *stripe) moveTo(to *stripe, moves func(tenant uint32) bool) {
+	for i := range s.lines {
+		if line := &s.lines[i]; moves(line.tenant) {
+			to.line(line.tenant).add(&line.Usage)
+			line.Usage = Usage{}
 		}
+	}
+	s.dropEmptyLines()
+}
+
+// dropEmptyLines takes out the tenants for whom a later slice took back all that an earlier one charged.
+func (s *stripe) dropEmptyLines() {
+	for j := len(s.lines) - 1; j >= 0; j-- {
+		if s.lines[j].Events > 0 || s.lines[j].Usage != (Usage{}) {
+			continue
+		}
+		last := len(s.lines) - 1
+		s.index[s.lines[last].tenant/stripes] = int32(j + 1)
+		s.index[s.lines[j].tenant/stripes] = 0
+		s.lines[j] = s.lines[last]
+		s.lines = s.lines[:last]
+		s.tags.Remove(j)
 	}
 }
 

@@ -48,7 +48,7 @@ func newTrial(t *testing.T, h billingtest.History, seed uint64) *trial {
 	x := &trial{T: t, History: h, r: rand.New(rand.NewPCG(seed, 7))}
 	x.config = core.Config{Names: []string{"a", "b", "c"}[:h.Cells], Options: billing.Options{
 		Window: h.Window, MaxBytes: 1 << 30, MaxDormant: 1 << 20, Reread: x.reread,
-		Scratch: x.scratch, TrailBytes: int64(seed / 3 % 2),
+		Scratch: x.scratch, TrailBytes: int64(seed / 3 % 2), CutEvents: []int{0, 1, 0, 3, 1}[seed%5],
 	}}
 	x.land()
 	return x

@@ -156,6 +156,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 			in.markPages(f, pages[i], mark{max(latest[i], in.grainOf(f.watermark)), before[i]})
 		}
 	}
+	in.CutIfDue(in.now)
 	return err
 }
 
@@ -175,7 +176,7 @@ func (in *Intake) markPages(f *feed, pages []*reader.Page, all mark) {
 }
 
 func (in *Intake) grainOf(t event.Time) event.Time {
-	start, _ := in.book.GrainAt(t)
+	start, _ := in.GrainAt(t)
 	return start
 }
 

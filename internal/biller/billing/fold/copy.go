@@ -21,7 +21,7 @@ func (f *Folder) Copy(start event.Time) (copies []*Slice) {
 		f.workers[worker].flush(due[i], end)
 		return nil
 	})
-	for grain := start; grain < end; grain = f.config.next(grain) {
+	for grain := start; grain < end; grain = f.slicer.next(grain) {
 		segments := f.segmentsOf(grain)
 		if len(segments) == 0 && grain > start {
 			continue

@@ -51,6 +51,9 @@ type Folder struct {
 	folded       []*producer // those of the last Fold
 	workers      []*folder
 	closedBefore [][]Progress // by cell; see Recovered
+	highest      event.Time   // of the events that have been folded
+	uncutFrom    event.Time   // the start of the latest grain
+	uncut        int          // about how many events that grain has
 	files        []*file
 	stuck        int64        // what the last Spill could not free, and so must not prompt the next
 	handed       atomic.Int64 // the bytes of sealed slices that the Book has yet to take
@@ -72,12 +75,14 @@ type Config struct {
 	Billed *atomic.Int64
 	// Trails, if set, gets the places of the events, which their steps mostly hide.
 	Trails *trail.Log
+	// CutEvents is the fewest events for which a grain is cut. See cuts.go.
+	CutEvents int
 }
 
 // New returns a Folder that passes over the events before a time.
 func New(config Config, from event.Time) *Folder {
 	f := &Folder{config: config, from: from, sealed: from, producers: map[producerKey]*producer{}}
-	f.slicer = slicer{Grid: config.Grid, low: from, owners: map[event.Time]event.Time{}}
+	f.slicer = slicer{Grid: config.Grid, low: from, cuts: []event.Time{from}, owners: map[event.Time]event.Time{}}
 	f.queueEnd = new(Queue)
 	f.unbilled.Store(f.queueEnd)
 	f.closedBefore = make([][]Progress, config.Cells)
@@ -130,6 +135,7 @@ type folder struct {
 	last         *draft     // the one last used
 	lastGrain    event.Time // a grain of that
 	bytes        int64      // its part of the memory in use; may be negative
+	reached      event.Time // the highest time that it has folded
 	reaps, lived float64    // for slicer.note
 
 	desk    desk
@@ -181,6 +187,7 @@ func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err
 		p.queue = append(p.queue, batch)
 		p.weight += weight
 		total += weight
+		f.uncut += batch.Len()
 	}
 	slices.SortFunc(producers, func(p, q *producer) int { return cmp.Compare(q.weight, p.weight) })
 	err = f.Guard.Tasks(f.config.Pool, len(producers), total, func(worker, i int) error {
@@ -200,6 +207,7 @@ func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err
 	for _, w := range f.workers {
 		f.slicer.note(w.reaps, w.lived)
 		w.reaps, w.lived = 0, 0
+		f.highest = max(f.highest, w.reached)
 	}
 	f.folded = producers
 	return latest, err
@@ -253,10 +261,11 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	defer w.returnTracks(p)
 	warm.Slice(c.SizePool)
 	w.resolve(p, c.Shapes, batch.AtLevel2)
-	warm.Slice(c.Times)
 	warm.Slice(c.Refs)
 	warm.Slice(c.Types)
-	w.resolveSets(c)
+	highest := slices.Max(c.Times)
+	w.reached = max(w.reached, highest)
+	w.resolveSets(c, highest)
 	w.limitMeters()
 	w.meters = w.meters[:0]
 	began := p.latest
@@ -266,7 +275,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	if len(moves) > 0 {
 		places = w.places
 	}
-	for grain, tally := range c.TalliesBy(p.digest, batch.FirstSeq, w.config.GrainAt) {
+	for grain, tally := range c.TalliesBy(p.digest, batch.FirstSeq, w.slicer.GrainAt) {
 		to := from + int(tally.Events)
 		p.addSpan(w.config.windowOf(grain), batch.FirstSeq+event.Seq(from)-1, batch.FirstSeq+event.Seq(to)-1)
 		var d *draft

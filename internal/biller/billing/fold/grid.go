@@ -37,7 +37,7 @@ func NewGrid(window, longestSlice, shortestSlice time.Duration) Grid {
 	return g
 }
 
-// GrainAt returns the grain that has t. Every slice begins and ends where a grain does.
+// GrainAt returns the grain that has t.
 func (g *Grid) GrainAt(t event.Time) (start, end event.Time) {
 	start = t.Window(g.grain.Sub(0))
 	end = start + g.grain
@@ -51,12 +51,6 @@ func (g *Grid) GrainAt(t event.Time) (start, end event.Time) {
 		start = end - left
 	}
 	return start, end
-}
-
-// next returns the start of the grain after the one that has t.
-func (g *Grid) next(t event.Time) event.Time {
-	_, end := g.GrainAt(t)
-	return end
 }
 
 // Grain is the length of the longest grain.
@@ -75,5 +69,6 @@ func (g *Grid) windowOf(t event.Time) event.Time { return t.Window(g.Length.Sub(
 // IsEve reports whether t is the last start of a grain at which other work need not wait for the close.
 // That is 25 s before the end of a window of 100 s or more, and the start of a shorter one of 12 s or more.
 func (g *Grid) IsEve(t event.Time) bool {
-	return !g.NearsEnd(t) && g.NearsEnd(g.next(t))
+	start, end := g.GrainAt(t)
+	return t == start && !g.NearsEnd(t) && g.NearsEnd(end)
 }

@@ -3,7 +3,6 @@ package fold
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,11 +15,11 @@ import (
 
 // resolveSets adds the further sizes and dimensions to the terms of a batch's takes and renews. Those
 // of other events get no number, so that they can leave memory with their slice.
-func (w *folder) resolveSets(c *event.Columns) {
+func (w *folder) resolveSets(c *event.Columns, highest event.Time) {
 	if !anyHasSets(c.Shapes) {
 		return
 	}
-	_, end := w.config.GrainAt(slices.Max(c.Times))
+	_, end := w.GrainAt(highest)
 	for i, ref := range c.Refs {
 		terms := &w.shapes[ref].terms
 		if terms.Given&rules.SetBits == 0 && (c.Types[i] == event.Renew || c.Types[i].IsTake()) {

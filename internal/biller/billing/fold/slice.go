@@ -17,7 +17,8 @@ import (
 // backlog of short ones is billed as it is read. It is safe for concurrent use.
 type slicer struct {
 	*Grid
-	low event.Time // the lowest watermark; it changes only between folds
+	low  event.Time   // the lowest watermark; it changes only between folds
+	cuts []event.Time // where grains are divided, rising; likewise
 	// So many sandboxes have lately been reaped, while all ran for so many seconds. These too change only between folds.
 	reaps, lived float64
 
@@ -134,6 +135,7 @@ func (f *Folder) Seal(start, low event.Time) *Slice {
 		}
 	}
 	f.sealed = end
+	f.forgetCuts()
 	*f.queueEnd = Queue{slice, slice.later}
 	f.queueEnd = slice.later
 	f.stuck = min(f.stuck, max(f.bytes()-f.room()/4*3, 0))

@@ -100,19 +100,24 @@ func (s *stripe) visitRuns(visit func(*entry) error) error {
 	return nil
 }
 
-// Deal moves all that one stripe has to other Ledgers, by tenant. Calls for different stripes may overlap.
-func (l *Ledger) Deal(number int, goes func(tenant uint32) bool, ifSo, otherwise *Ledger) error {
-	s, clerks := &l.stripes[number], map[bool]*Clerk{true: {Ledger: ifSo}, false: {Ledger: otherwise}}
-	for i := range s.cells {
-		clerks[goes(s.cells[i].tenant)].add(s.addendOf(&s.cells[i]))
-	}
-	err := s.visitRuns(func(e *entry) error {
-		clerks[goes(e.Tenant)].addEntry(e)
+// MoveTo moves what one stripe has of some tenants to another Ledger. Calls for different stripes may overlap.
+func (l *Ledger) MoveTo(to *Ledger, number int, moves func(tenant uint32) bool) error {
+	s, mover, keeper := &l.stripes[number], Clerk{Ledger: to}, Clerk{Ledger: l}
+	before := s.bytes()
+	s.remove(moves, mover.add)
+	l.bytes.Add(s.bytes() - before)
+	spilled := stripe{runs: s.runs}
+	s.runs = nil
+	err := spilled.visitRuns(func(e *entry) error {
+		if moves(e.Tenant) {
+			mover.addEntry(e)
+		} else {
+			keeper.addEntry(e)
+		}
 		return nil
 	})
-	clerks[true].Flush()
-	clerks[false].Flush()
-	s.table, s.runs = table{}, nil
+	mover.Flush()
+	keeper.Flush()
 	return err
 }
 

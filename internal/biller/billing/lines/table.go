@@ -141,6 +141,28 @@ func (t *table) addLarge(k key, i int, sum wide.Sum) {
 
 func (t *table) grow() {
 	t.slots = make([]int32, max(2*len(t.slots), 16))
+	t.fillSlots()
+}
+
+// remove takes out some tenants' cells, and gives what they had to a function.
+func (t *table) remove(goes func(tenant uint32) bool, take func(addend)) {
+	count := len(t.cells)
+	for i := count - 1; i >= 0; i-- {
+		if c := &t.cells[i]; goes(c.tenant) {
+			take(t.addendOf(c))
+			delete(t.large, c.key)
+			*c = t.cells[len(t.cells)-1]
+			t.cells = t.cells[:len(t.cells)-1]
+			t.tags.Remove(i)
+		}
+	}
+	if len(t.cells) < count {
+		clear(t.slots)
+		t.fillSlots()
+	}
+}
+
+func (t *table) fillSlots() {
 	for i := range t.cells {
 		*t.slot(&t.cells[i].key) = int32(i + 1)
 	}

@@ -45,6 +45,7 @@ func (sh *Shard) copyTo(to *Shard, wanted *tags.Wanted) {
 			to.count++
 		}
 	}
+	to.clearPrepaid() // the copy has no rates
 	for records := range sh.Retired.Of(wanted) {
 		to.Retired.Add(history.FirstRecord(records))
 	}

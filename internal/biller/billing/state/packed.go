@@ -15,15 +15,17 @@ import (
 // under half the memory of a Sandbox, and has no pointer for the collector to follow. The form never outlasts the
 // process, so it has numbers for tenants, hosts and sets. Numbers are varints, and fixed ones are little-endian.
 //
-//	sandbox  head | horizon − last | name's length | text | [epoch | boot | host | tail | any number of: host | step]
-//	head     length of all (4) | key (16) | tenant (4) | last (8) | flags (1) | terms given (1) | settled − last | due |
-//	         lease | 2 × size | 2 × set
+//	sandbox  head | lease | 2 × size | 2 × set | horizon − last | name's length | text |
+//	         [epoch | boot | host | tail | any number of: host | step]
+//	head     length of all (4) | key (16) | tenant (4) | last (8) | flags (1) | terms given (1) | settled − last | due
 const (
 	keyAt    = 4
 	tenantAt = keyAt + ident.KeyBytes
 	lastAt   = tenantAt + 4
 	flagsAt  = lastAt + 8
 	givenAt  = flagsAt + 1
+
+	prepaidFlag = 16
 )
 
 // packedIn yields the sandboxes of a chunk.
@@ -44,7 +46,7 @@ func (sb *Sandbox) pack(dst []byte) []byte {
 	dst = append(append(dst, 0, 0, 0, 0), sb.Key[:]...)
 	dst = binary.LittleEndian.AppendUint32(dst, sb.Tenant)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(sb.Last))
-	dst = append(dst, bit(sb.Whole)|bit(sb.Claimed)<<1|bit(sb.Open)<<2|bit(sb.Ended)<<3|byte(sb.Phase)<<4, sb.Terms.Given)
+	dst = append(dst, bit(sb.Whole)|bit(sb.Claimed)<<1|bit(sb.Open)<<2|bit(sb.Ended)<<3|bit(sb.Prepaid)<<4|byte(sb.Phase)<<5, sb.Terms.Given)
 	terms := &sb.Terms
 	for _, n := range [...]int64{
 		int64(sb.Settled - sb.Last), int64(sb.Due), int64(terms.Lease), terms.Size[rules.VCPU], terms.Size[rules.Memory],
@@ -69,22 +71,23 @@ func (sb *Sandbox) pack(dst []byte) []byte {
 
 // unpackHead decodes the head of a packed sandbox, and returns the rest.
 func (sb *Sandbox) unpackHead(record []byte) varint.Reader {
-	r, flags, terms := varint.NewReader(record[givenAt+1:]), record[flagsAt], &sb.Terms
+	r, flags := varint.NewReader(record[givenAt+1:]), record[flagsAt]
 	sb.Key = ident.Key(record[keyAt:])
 	sb.Tenant = binary.LittleEndian.Uint32(record[tenantAt:])
 	sb.Last = event.Time(binary.LittleEndian.Uint64(record[lastAt:]))
 	sb.Whole, sb.Claimed, sb.Open, sb.Ended = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
-	sb.Phase = Phase(flags >> 4)
+	sb.Prepaid, sb.Phase = flags&prepaidFlag != 0, Phase(flags>>5)
 	sb.Settled = sb.Last + event.Time(r.Int())
 	sb.Due = event.Time(r.Int())
-	terms.Given, terms.Lease = record[givenAt], event.Time(r.Int())
-	terms.Size = [...]int64{r.Int(), r.Int()}
-	terms.Sets = rules.Sets{sets.Number(r.Int()), sets.Number(r.Int())}
+	sb.Terms.Given = record[givenAt]
 	return r
 }
 
 // unpackRest decodes what follows the head. The text stays where it is, and Others reuses its memory.
 func (sb *Sandbox) unpackRest(r *varint.Reader) {
+	sb.Terms.Lease = event.Time(r.Int())
+	sb.Terms.Size = [...]int64{r.Int(), r.Int()}
+	sb.Terms.Sets = rules.Sets{sets.Number(r.Int()), sets.Number(r.Int())}
 	sb.Horizon = sb.Last + event.Time(r.Int())
 	sb.NameBytes = int32(r.Int())
 	sb.Text, sb.Others = r.Sized(), sb.Others[:0]
@@ -106,5 +109,13 @@ func (sb *Sandbox) unpackRest(r *varint.Reader) {
 	}
 	if r.Bad() {
 		panic("state: a packed sandbox is malformed")
+	}
+}
+
+func (sh *Shard) clearPrepaid() {
+	for _, chunk := range sh.packed.Chunks() {
+		for record := range packedIn(chunk) {
+			record[flagsAt] &^= prepaidFlag
+		}
 	}
 }

@@ -40,6 +40,8 @@ type Sandbox struct {
 	Open      bool // whether a host has a stay that it has not ended
 	// Ended says that all the steps that are put away are rules.Lives. No checkpoint or scratch file keeps it.
 	Ended bool
+	// Prepaid says that it has been charged to its window's end, and counts in its tenant's rates. No checkpoint or scratch file keeps it.
+	Prepaid bool
 
 	Settled event.Time  // nothing of it is charged or counted from here on, without new steps
 	Last    event.Time  // the place of its last event
@@ -131,7 +133,7 @@ func (sh *Shard) Add(sb *Sandbox) {
 // to the shard, and must Clone a sandbox that it keeps for itself.
 //
 // Unpacking is most of the cost of a sandbox with no new event. So each is first given to skips with only its
-// head: all but its steps, text and horizon. If that returns true, the sandbox stays as it is.
+// head: all but its steps, text, horizon and the amounts of its terms. If that returns true, the sandbox stays as it is.
 func (sh *Shard) Keep(skips, stays func(sb *Sandbox) bool) {
 	kept := sh.Sandboxes[:0]
 	for i := range sh.Sandboxes {

@@ -26,6 +26,9 @@ type Store struct {
 	lastSaved  int64 // the file of this Store's last Save
 	mayForget  bool  // whether this biller's own setting allows the horizon
 
+	// HasStowed is set whenever sandboxes go to a scratch file. They come back from there with Prepaid false.
+	HasStowed atomic.Bool
+
 	nextFile int64
 	Merging  int64        // the file that a Merge is writing, or 0
 	held     atomic.Int64 // the bytes of the sandboxes in memory
@@ -67,4 +70,11 @@ func (st *Store) shardAt(part int) *Shard {
 		return &st.Unnamed
 	}
 	return &st.Shards[part]
+}
+
+// ClearPrepaid makes Prepaid false for every sandbox.
+func (st *Store) ClearPrepaid() {
+	for i := range st.Shards {
+		st.Shards[i].clearPrepaid()
+	}
 }

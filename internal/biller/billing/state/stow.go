@@ -61,6 +61,7 @@ func (st *Store) Fit(sh *Shard, had int64) error {
 	}
 	st.held.Add(-sh.HeldBytes())
 	st.Budget.Crowded.Store(true)
+	st.HasStowed.Store(true)
 	sh.stowed.bytes, sh.stowed.count, sh.stowed.packed = len(data), sh.count, sh.packed.Room
 	sh.stowed.tags = sh.packed.Tags
 	sh.packed.Release()

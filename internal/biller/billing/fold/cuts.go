@@ -1,0 +1,75 @@
+package fold
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+)
+
+// The Grid's grains suit a small fleet. A large one has too many events in a grain to keep them in memory, or to bill them
+// after the window has ended. So the Folder cuts a grain wherever enough events have gathered, and more and more often
+// toward the window's end. A cut always lies beyond every time that has been folded, so no step has to be divided.
+
+const (
+	// defaultCutEvents is Config.CutEvents when that is 0. So many take a core about 0.1 s to bill.
+	defaultCutEvents = 100_000
+	// furthestCut is how far ahead of the lowest watermark a cut is of use. Beyond it, slices wait anyway, and fewer cost less.
+	furthestCut = 8 * rules.Slack
+)
+
+// GrainAt returns the grain that has t, as the cuts have divided it.
+func (s *slicer) GrainAt(t event.Time) (start, end event.Time) {
+	start, end = s.Grid.GrainAt(t)
+	later, _ := slices.BinarySearch(s.cuts, t+1)
+	if later > 0 {
+		start = max(start, s.cuts[later-1])
+	}
+	if later < len(s.cuts) {
+		end = min(end, s.cuts[later])
+	}
+	return start, end
+}
+
+// next returns the start of the grain after the one that has t.
+func (s *slicer) next(t event.Time) event.Time {
+	_, end := s.GrainAt(t)
+	return end
+}
+
+// GrainAt returns the grain that has t. Every slice begins and ends where a grain does.
+func (f *Folder) GrainAt(t event.Time) (start, end event.Time) { return f.slicer.GrainAt(t) }
+
+// CutIfDue ends the latest grain now, if it has enough events. No cell has shown a watermark beyond shown.
+func (f *Folder) CutIfDue(shown event.Time) {
+	at := max(shown, f.highest, f.sealed) + 1
+	start, end := f.GrainAt(at)
+	if start > f.uncutFrom {
+		f.uncutFrom, f.uncut = start, 0
+	}
+	if at == start || at > f.slicer.low+furthestCut || !f.isWorthCutting(at-start, end-at, f.config.windowOf(at)+f.config.Length-at) {
+		return
+	}
+	f.slicer.cuts = append(f.slicer.cuts, at)
+	f.uncutFrom, f.uncut = at, 0
+}
+
+// isWorthCutting decides on a grain that has lasted so long, given what is left of the grain and of its window.
+func (f *Folder) isWorthCutting(lasted, ofGrain, ofWindow event.Time) bool {
+	// Each slice visits every sandbox, which costs about as much as an event does for every 32nd.
+	const bytesPerSandbox, sandboxesPerEvent = 128, 32
+	// Far from the end, a slice should have two events for each sandbox, since a run of renews costs no more than one renew.
+	const longerFarFromTheEnd = 2 * sandboxesPerEvent
+	enough := max(cmp.Or(f.config.CutEvents, defaultCutEvents), int(f.config.Budget.Sandboxes.Load()/bytesPerSandbox/sandboxesPerEvent))
+	if f.uncut < enough || 4*ofGrain < min(lasted, rules.Slack) || 4*ofGrain < lasted && ofGrain < ofWindow {
+		return false
+	}
+	// A cut halfway to the end leaves each slice as long to be billed in as it has lasted.
+	return f.uncut >= longerFarFromTheEnd*enough || lasted >= ofWindow
+}
+
+// forgetCuts drops the cuts within the sealed slices. The Folder's own start stays, as it tells old events from late ones.
+func (f *Folder) forgetCuts() {
+	f.slicer.cuts = slices.DeleteFunc(f.slicer.cuts, func(cut event.Time) bool { return f.from < cut && cut < f.sealed })
+}

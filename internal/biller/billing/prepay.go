@@ -1,0 +1,100 @@
+package billing
+
+import (
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rates"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
+)
+
+// Most sandboxes only run on. Charging each of them in each slice would make a window's last slice as costly as
+// its longest. So a running sandbox is prepaid: it is charged up to the window's end at once, and its sizes are added
+// to its tenant's rates. Each later window is paid from the rates, in its first slice. When anything but a renew
+// happens to the sandbox, or its lease runs out, the rest of the window is taken back and the rules bill it as usual.
+//
+// Checkpoints and previews take the unelapsed time back first, so prepayment shows nowhere outside the Book.
+
+// prepay charges a running sandbox, which has been billed for the slice, for the rest of the window.
+func (w *worker) prepay(sb *state.Sandbox) {
+	if !w.prepays || w.former || w.rehearsal || w.shard.Unnamed || sb.Settled <= w.End || w.book.Truncated && !sb.Claimed {
+		return
+	}
+	if sb.Prepaid = w.book.rates.Add(sb.Tenant, &sb.Terms); sb.Prepaid {
+		w.chargeTerms(sb, w.window+w.book.Length-w.End)
+	}
+}
+
+// endPrepayment takes back what a sandbox has been charged from the slice's start on, if it is prepaid.
+func (w *worker) endPrepayment(sb *state.Sandbox) {
+	if sb.Prepaid {
+		sb.Prepaid = false
+		w.book.rates.Remove(sb.Tenant, &sb.Terms)
+		w.chargeTerms(sb, w.Start-(w.window+w.book.Length))
+	}
+}
+
+// payThrough brings to a time what some totals have charged for a party's rates. The party has been billed up to billed.
+func (b *Book) payThrough(t *totals, p party, billed, through event.Time) error {
+	const nanosPerByte = 4
+	micros := through - max(t.paidThrough, billed)
+	t.paidThrough = through
+	if micros == 0 || b.rates.Bytes() == 0 {
+		return nil
+	}
+	return b.work(&round{window: t.window, totals: t, party: p}, stripes, nanosPerByte*int(b.rates.Bytes()), func(w *worker, stripe int) error {
+		w.chargeRates(&b.rates, stripe, nil, micros)
+		return nil
+	})
+}
+
+// chargeRates charges a stretch of time to those of a stripe's tenants that are wanted and in the round's party.
+func (w *worker) chargeRates(table *rates.Table, stripe int, wanted *tags.Wanted, micros event.Time) {
+	for tenant, own := range table.InStripe(stripe, wanted) {
+		if !w.bills(tenant) {
+			continue
+		}
+		var sum Usage
+		for i := range own {
+			var usage Usage
+			usage.Running.AddProduct(own[i].Sandboxes, int64(micros))
+			for d, size := range own[i].Size {
+				usage.Sized[d].AddProduct(size, int64(micros))
+			}
+			sum.add(&usage)
+			w.addToLine(account{w.window, tenant}, own[i].Sets, &usage)
+		}
+		w.round.totals.add(tenant, &sum)
+	}
+}
+
+// unfinished returns the tenants whose window is the one in the Book's own totals.
+func (b *Book) unfinished() party {
+	return b.partyOf(b.Ahead, func(through event.Time) bool { return through <= b.AsOf })
+}
+
+// unpayCopy takes out of an excerpt what some tenants have prepaid in the real Book.
+func (x *excerpt) unpayCopy(b *Book, wanted *tags.Wanted) error {
+	if b.totals.paidThrough <= b.AsOf {
+		return nil
+	}
+	r := &round{window: b.totals.window, totals: x.totalsOf(b.totals.window), party: b.unfinished()}
+	return x.work(r, stripes, 0, func(w *worker, stripe int) error {
+		w.chargeRates(&b.rates, stripe, wanted, b.AsOf-b.totals.paidThrough)
+		return nil
+	})
+}
+
+// endAllPrepayments follows a round in which sandboxes went to scratch files, which do not record who is prepaid.
+func (b *Book) endAllPrepayments(r *round) error {
+	if err := b.payThrough(r.totals, r.party, r.End, r.End); err != nil {
+		return err
+	}
+	if r.totals != b.totals {
+		if err := b.payThrough(b.totals, b.unfinished().without(r.party), b.AsOf, b.AsOf); err != nil {
+			return err
+		}
+	}
+	b.rates.Clear()
+	b.store.ClearPrepaid()
+	return nil
+}
