@@ -42,14 +42,15 @@ type worker struct {
 	book *Book
 	*round
 	cache
-	clerk      lines.Clerk
-	setsGiven  uint8 // by its arrivals, as in State
-	late       map[account]*Usage
-	unresolved []Unresolved
-	listed     map[listing]int64
-	counts     Counts
-	waiting    []*visitor
-	strays     []strays
+	eventCounts eventCounts
+	clerk       lines.Clerk
+	setsGiven   uint8 // by its arrivals, as in State
+	late        map[account]*Usage
+	unresolved  []Unresolved
+	listed      map[listing]int64
+	counts      Counts
+	waiting     []*visitor
+	strays      []strays
 
 	// The shard that it is billing.
 	shard              *state.Shard
@@ -62,6 +63,8 @@ type worker struct {
 	// The sandbox that it is billing.
 	pending       []pendingRecord
 	arrivals      []fold.Arrival
+	renewal       fold.Arrival // of a packed sandbox, which has only its places and seqs read
+	tail          rules.Step   // likewise
 	old, steps    []rules.Step // without and with the arrivals
 	before, after rules.Judge
 }
@@ -208,6 +211,7 @@ func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) err
 // rest adds the worker's cache to the totals, and lets go of the round.
 func (w *worker) rest() {
 	w.flush()
+	w.eventCounts.flush(w.cache.totals)
 	w.clerk.Flush()
 	w.parts, w.pending, w.arrivals = wiped(w.parts), wiped(w.pending), wiped(w.arrivals)
 	w.round, w.shard, w.cache.totals, w.clerk.Ledger = nil, nil, nil, nil
@@ -299,13 +303,20 @@ func (w *worker) collect(g *group) {
 func (w *worker) billShard(sh *state.Shard) {
 	w.shard = sh
 	dormant := 0 // or more
-	count := func(sb *state.Sandbox, stays bool) bool {
-		if stays && sb.Settled <= w.End {
+	count := func(settled event.Time, stays bool) bool {
+		if stays && settled <= w.End {
 			dormant++
 		}
 		return stays
 	}
-	sh.Keep(func(sb *state.Sandbox) bool { return count(sb, w.billHead(sb)) }, func(sb *state.Sandbox) bool { return count(sb, w.bill(sb)) })
+	bill := func(sb *state.Sandbox) bool {
+		stays := w.bill(sb)
+		return count(sb.Settled, stays)
+	}
+	sh.Keep(func(p state.Packed) bool {
+		billed := w.billPacked(p)
+		return count(p.Settled(), billed)
+	}, bill)
 	whole := !w.book.hasPast() && sh.Retired.Room == 0
 	for i := range w.groups {
 		if i%warm.Together == 0 {
@@ -323,7 +334,7 @@ func (w *worker) billShard(sh *state.Shard) {
 		if len(w.named) > 0 {
 			w.takeUnnamed(&sb)
 		}
-		if count(&sb, w.bill(&sb)) {
+		if bill(&sb) {
 			sh.Add(&sb)
 		}
 	}
@@ -332,23 +343,25 @@ func (w *worker) billShard(sh *state.Shard) {
 	}
 }
 
-// billHead collects a sandbox's arrivals. It reports true if the sandbox has none, and its head was enough to bill it.
-func (w *worker) billHead(sb *state.Sandbox) bool {
-	if !w.bills(sb.Tenant) {
+// billPacked reports true if it could bill a sandbox without unpacking it. Otherwise it collects the sandbox's arrivals.
+func (w *worker) billPacked(p state.Packed) bool {
+	if !w.bills(p.Tenant()) {
 		return true
 	}
 	w.arrivals = w.arrivals[:0]
-	switch g := w.groupOf(&sb.Key, false); {
+	switch g := w.groupOf(p.Key(), false); {
 	case g != nil:
-		g.met = true
-		w.collect(g)
-	case sb.Settled <= w.Start:
-		return sb.Phase != state.Reaped
-	case sb.Prepaid && sb.Settled > w.End:
-		w.countUnsized(sb)
-		return true
+		if g.met = true; !w.renewPacked(p, g) {
+			w.collect(g)
+			return false
+		}
+	case p.Settled() <= w.Start:
+		return p.Phase() != state.Reaped
+	case !p.Prepaid() || p.Settled() <= w.End:
+		return false
 	}
-	return false
+	w.countUnsized(p.Sized())
+	return true
 }
 
 // warmGroups fetches the first record and the tenant's name for the first few of some groups.
@@ -366,18 +379,25 @@ func (w *worker) warmGroups(groups []group) {
 func (w *worker) retireDormant(limit int) {
 	sh := w.shard
 	var rests []event.Time
-	sh.Keep(func(sb *state.Sandbox) bool {
-		if w.bills(sb.Tenant) && sb.Settled <= w.End && sb.Rests() <= w.End {
-			rests = append(rests, sb.Rests())
+	note := func(tenant uint32, rested event.Time) bool {
+		if w.bills(tenant) && rested <= w.End {
+			rests = append(rests, rested)
 		}
 		return true
-	}, nil)
-	if len(rests) > limit {
-		slices.Sort(rests)
-		cut := rests[len(rests)-limit/4*3-1]
-		sh.Keep(func(sb *state.Sandbox) bool { return !w.bills(sb.Tenant) || sb.Rests() > cut }, func(sb *state.Sandbox) bool {
-			w.retire(sb, sb.Name(), sb.AppendSteps(w.old[:0]))
-			return false
-		})
 	}
+	sh.Keep(
+		func(p state.Packed) bool { return p.Settled() > w.End || note(p.Tenant(), p.Rests()) },
+		func(sb *state.Sandbox) bool { return note(sb.Tenant, sb.Rests()) })
+	if len(rests) <= limit {
+		return
+	}
+	slices.Sort(rests)
+	cut := rests[len(rests)-limit/4*3-1]
+	sh.Keep(func(p state.Packed) bool { return p.Settled() > cut || !w.bills(p.Tenant()) }, func(sb *state.Sandbox) bool {
+		if !w.bills(sb.Tenant) || sb.Rests() > cut {
+			return true
+		}
+		w.retire(sb, sb.Name(), sb.AppendSteps(w.old[:0]))
+		return false
+	})
 }

@@ -32,6 +32,7 @@ func (w *worker) bill(sb *state.Sandbox) bool {
 		return true
 	case sb.Phase == state.Running && (len(w.arrivals) == 0 || len(w.arrivals) == 1 && w.renew(sb, &w.arrivals[0])):
 		w.chargeRunning(sb)
+		sb.Renewable = isRenewable(sb)
 		return true
 	}
 	w.endPrepayment(sb)
@@ -44,46 +45,11 @@ func (w *worker) bill(sb *state.Sandbox) bool {
 	return w.settle(sb, w.arrivals)
 }
 
-// renew takes the common arrival, if this is it: the running host renews in time, on the same terms.
-func (w *worker) renew(sb *state.Sandbox, a *fold.Arrival) bool {
-	tail, terms, reach := &sb.Tail, sb.Terms, sb.Terms.Reach()
-	terms.Update(&a.Terms)
-	switch {
-	case a.Kind != event.Renew || a.Stop != 0 || a.Host != tail.Host || a.Epoch != tail.Epoch || a.Seq <= tail.LastSeq || a.Boot.Doubtful():
-		return false
-	case a.Place < w.Start || a.Place > sb.Last+reach || a.Gap() > reach || !terms.Equal(&sb.Terms):
-		return false
-	}
-	if a.After != tail.LastSeq || !mayHideRenews(sb) || !tail.Join(&a.Step) {
-		return false
-	}
-	sb.Last = a.Until
-	sb.Settled = a.Until + reach + 1
-	return true
-}
-
-// mayHideRenews reports whether nothing depends on the renews of a running sandbox's tail: all
-// were in time, and no other event is near enough to need them.
-func mayHideRenews(sb *state.Sandbox) bool {
-	tail := &sb.Tail
-	for i := range sb.Others {
-		s := &sb.Others[i]
-		last := s.Last()
-		if s.Host != tail.Host || tail.Kind == event.Renew && (s.Stop != 0 || rules.IsStop(s.Kind)) {
-			last += state.Margin
-		}
-		if last > tail.Place {
-			return false
-		}
-	}
-	return tail.Gap() <= sb.Terms.Reach()
-}
-
 // chargeRunning charges a sandbox whose cover runs on from before the slice, until its lease ends.
 func (w *worker) chargeRunning(sb *state.Sandbox) {
 	expiry := sb.Settled - 1
 	if sb.Prepaid && expiry >= w.End {
-		w.countUnsized(sb)
+		w.countUnsized(sb.Terms.Sized())
 		return
 	}
 	w.endPrepayment(sb)
@@ -97,7 +63,7 @@ func (w *worker) chargeRunning(sb *state.Sandbox) {
 		return
 	}
 	w.chargeTerms(sb, min(expiry, w.End)-w.Start)
-	w.countUnsized(sb)
+	w.countUnsized(sb.Terms.Sized())
 	w.prepay(sb)
 }
 
@@ -110,8 +76,8 @@ func (w *worker) chargeTerms(sb *state.Sandbox, micros event.Time) {
 }
 
 // countUnsized counts, once in each window, a sandbox that runs into it with no size.
-func (w *worker) countUnsized(sb *state.Sandbox) {
-	if !sb.Terms.Sized() && w.Start == w.window {
+func (w *worker) countUnsized(sized bool) {
+	if !sized && w.Start == w.window {
 		w.counts.Unsized++
 	}
 }
@@ -187,6 +153,7 @@ func replace(steps []rules.Step, i int, parts []rules.Step) []rules.Step {
 // whether the sandbox stays in memory.
 func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 	before, after := &w.before.Verdict, &w.after.Verdict
+	sb.Renewable = false
 	for i := range arrivals {
 		sb.Due = max(sb.Due, arrivals[i].Due)
 		if arrivals[i].Place < w.book.Since {
@@ -254,6 +221,7 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 		sb.SetText(name, sb.Older())
 	}
 	w.keepSteps(sb, after)
+	sb.Renewable = isRenewable(sb)
 	return true
 }
 

@@ -199,3 +199,37 @@ func (c *cache) flush() {
 		}
 	}
 }
+
+// eventCounts gathers a worker's counts of events, until their stripe has enough to be worth the lock.
+type eventCounts [stripes][]eventCount
+
+type eventCount struct {
+	tenant uint32
+	events uint64
+}
+
+func (c *eventCounts) add(to *totals, tenant uint32, events uint64) {
+	const enough = 256
+	stripe := tenant % stripes
+	if c[stripe] = append(c[stripe], eventCount{tenant, events}); len(c[stripe]) == enough {
+		c.hand(to, int(stripe))
+	}
+}
+
+func (c *eventCounts) hand(to *totals, stripe int) {
+	s := &to.stripes[stripe]
+	s.mu.Lock()
+	for _, count := range c[stripe] {
+		s.line(count.tenant).Events += count.events
+	}
+	s.mu.Unlock()
+	c[stripe] = c[stripe][:0]
+}
+
+func (c *eventCounts) flush(to *totals) {
+	for stripe := range c {
+		if len(c[stripe]) > 0 {
+			c.hand(to, stripe)
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 // Arrival is a step on its way from the Folder to the Book. A record has one or more that came one
 // After another for a sandbox in its journal, and never outlasts the process.
 //
-//	record  length of all of it (4) | key (16) | tenant | host | due | body
+//	record  length of all of it (4) | key (16) | tenant (4) | form (1) | either a renewal, or: host | due | body
 //	body    name text | gaps | after | step | any number of: gaps | step
 //	gaps    any number of: gap + 1; and then 0
 type Arrival struct {
@@ -36,7 +36,13 @@ type base struct {
 	sameTerms bool       // as that step's
 }
 
-const lengthBytes = 4
+const (
+	lengthBytes = 4
+	tenantAt    = lengthBytes + ident.KeyBytes
+	formAt      = tenantAt + 4
+
+	stepsForm, renewalForm = 0, 1 // see renewal.go for the latter
+)
 
 // RecordLength returns the bytes of the first of some records.
 func RecordLength(records []byte) int { return int(binary.LittleEndian.Uint32(records)) }
@@ -45,10 +51,7 @@ func RecordLength(records []byte) int { return int(binary.LittleEndian.Uint32(re
 func RecordKey(records []byte) *ident.Key { return (*ident.Key)(records[lengthBytes:]) }
 
 // RecordTenant returns the tenant of the first of some records.
-func RecordTenant(records []byte) uint32 {
-	tenant, _ := binary.Uvarint(records[lengthBytes+ident.KeyBytes:])
-	return uint32(tenant)
-}
+func RecordTenant(records []byte) uint32 { return binary.LittleEndian.Uint32(records[tenantAt:]) }
 
 // seqBefore gives arrival.after for a step that begins at a place, and follows another in its journal.
 func seqBefore(before *rules.Step, place event.Time) event.Seq {
@@ -62,10 +65,14 @@ func seqBefore(before *rules.Step, place event.Time) event.Seq {
 func (t *track) append(dst []byte, p *producer, body []byte) []byte {
 	at := len(dst)
 	dst = append(append(dst, 0, 0, 0, 0), t.key[:]...)
-	dst = binary.AppendUvarint(dst, uint64(t.tenant))
-	dst = binary.AppendUvarint(dst, uint64(p.host))
-	dst = binary.AppendUvarint(dst, uint64(t.due))
-	dst = t.appendStep(t.openBody(append(dst, body...)))
+	dst = binary.LittleEndian.AppendUint32(dst, t.tenant)
+	if t.Host = p.host; t.isRenewal() {
+		dst = t.appendRenewal(append(dst, renewalForm))
+	} else {
+		dst = binary.AppendUvarint(append(dst, stepsForm), uint64(p.host))
+		dst = binary.AppendUvarint(dst, uint64(t.due))
+		dst = t.appendStep(t.openBody(append(dst, body...)))
+	}
 	binary.LittleEndian.PutUint32(dst[at:], uint32(len(dst)-at))
 	return dst
 }
@@ -90,9 +97,15 @@ func (t *track) appendStep(dst []byte) []byte {
 // ReadArrivals decodes the first of some records of a slice, or only its first step. It keeps
 // pointers into them.
 func ReadArrivals(dst []Arrival, records []byte, slice event.Time, onlyFirst bool) []Arrival {
-	record := records[lengthBytes+ident.KeyBytes : RecordLength(records)]
+	if records[formAt] == renewalForm {
+		dst = append(dst, Arrival{})
+		a := &dst[len(dst)-1]
+		source := varint.NewReader(a.ReadRenewal(records, slice))
+		a.ReadSource(&source)
+		return dst
+	}
+	record := records[formAt+1 : RecordLength(records)]
 	r := varint.NewReader(record)
-	r.Uint()
 	step := rules.Step{Host: uint32(r.Uint()), Until: slice}
 	due, name := event.Time(r.Uint()), r.Sized()
 	for first := true; first || r.Len() > 0 && !onlyFirst; first = false {

@@ -110,6 +110,17 @@ func (k *tracking) pack(at int, t *track) {
 	k.unusual[t.key] = new(*t)
 }
 
+// packFiled is pack for an open track that has only been filed since it was unpacked.
+func (k *tracking) packFiled(at int, t *track) {
+	to := &k.tracks[at]
+	if to.bits&isUnusual != 0 {
+		k.pack(at, t)
+		return
+	}
+	to.bits = to.bits&^(isOpen|followsStep|followsSeq|sameTerms) | wasFiled
+	to.bodyAt, to.bodyLength, to.bodyRoom = 0, 0, 0
+}
+
 // bootNumber returns a packedTrack's boot, or a number that is too large for that.
 func (k *tracking) bootNumber(boot rules.Boot) int {
 	if boot == rules.Untracked {

@@ -179,7 +179,7 @@ func (w *folder) flush(p *producer, end event.Time) {
 		}
 		if p.unpack(i, &t); t.slice < end {
 			w.file(p, &t)
-			p.pack(i, &t)
+			p.packFiled(i, &t)
 		} else {
 			p.oldest = min(p.oldest, t.slice)
 		}

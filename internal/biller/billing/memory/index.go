@@ -13,8 +13,7 @@ const indexedBytes = tags.Bytes + 4
 func (r *Records) AddFor(tenant uint32, record []byte) (grown int) {
 	grown = r.Add(record)
 	r.Tags.Add(tenant)
-	// A chunk that is longer than mostChunk has only one record.
-	r.places = append(r.places, uint32(len(r.full)*mostChunk+len(r.last)-len(record)))
+	r.places = append(r.places, r.placeOfLast(record))
 	r.Room += indexedBytes
 	return grown + indexedBytes
 }
@@ -23,16 +22,22 @@ func (r *Records) AddFor(tenant uint32, record []byte) (grown int) {
 func (r *Records) Of(wanted *tags.Wanted) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for i := range wanted.In(r.Tags) {
-			chunk := r.last
-			if number := int(r.places[i] / mostChunk); number < len(r.full) {
-				chunk = r.full[number]
-			}
-			if !yield(chunk[r.places[i]%mostChunk:]) {
+			if !yield(r.from(r.places[i])) {
 				return
 			}
 		}
 	}
 }
 
-// Successor returns empty Records that reuse the memory of r's index. Of cannot be called on r afterwards.
-func (r *Records) Successor() Records { return Records{Tags: r.Tags[:0], places: r.places[:0]} }
+// placeOfLast returns the place of the record that has just been added. A chunk that is longer than mostChunk has only one record.
+func (r *Records) placeOfLast(record []byte) uint32 {
+	return uint32(len(r.full)*mostChunk + len(r.last) - len(record))
+}
+
+// from returns the record at a place, followed by the rest of its chunk.
+func (r *Records) from(place uint32) []byte {
+	if number := int(place / mostChunk); number < len(r.full) {
+		return r.full[number][place%mostChunk:]
+	}
+	return r.last[place%mostChunk:]
+}

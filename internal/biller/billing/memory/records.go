@@ -19,6 +19,7 @@ type Records struct {
 	// The index has the records of AddFor. See index.go.
 	Tags   tags.Column
 	places []uint32
+	gaps   int // the bytes that Edit has left unused
 }
 
 var chunks = sync.Pool{New: func() any { return new([mostChunk]byte) }}
@@ -52,14 +53,9 @@ func (r *Records) Share() Records {
 // Release empties the Records, and lets others reuse the chunks.
 func (r *Records) Release() {
 	for _, chunk := range r.Chunks() {
-		ReleaseChunk(chunk)
+		if cap(chunk) == mostChunk {
+			chunks.Put((*[mostChunk]byte)(chunk[:mostChunk]))
+		}
 	}
 	*r = Records{}
-}
-
-// ReleaseChunk is Release for one chunk of Records that are no longer used.
-func ReleaseChunk(chunk []byte) {
-	if cap(chunk) == mostChunk {
-		chunks.Put((*[mostChunk]byte)(chunk[:mostChunk]))
-	}
 }

@@ -180,3 +180,15 @@ func (s *Step) readTerms(r *varint.Reader, table *sets.Table) {
 		}
 	}
 }
+
+// AppendSource encodes the step's host, epoch, flags, boot and terms, with sets by their numbers. Two steps
+// agree in all of those if, and only if, the bytes are the same.
+func (s *Step) AppendSource(dst []byte) []byte {
+	return s.appendTerms(binary.AppendUvarint(dst, uint64(s.Host)), nil)
+}
+
+// ReadSource decodes what AppendSource wrote.
+func (s *Step) ReadSource(r *varint.Reader) {
+	s.Host = uint32(r.Uint())
+	s.readTerms(r, nil)
+}

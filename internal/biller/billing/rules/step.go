@@ -225,15 +225,23 @@ func (s *Step) Gap() event.Time { return event.Time(s.GapMS) * 1000 }
 // Widen makes GapMS allow for a gap of at most AssumedLease.
 func (s *Step) Widen(gap event.Time) { s.GapMS = max(s.GapMS, uint32(uint64(gap+999)/1000)) }
 
+// TakesRenews reports whether any renews can be joined to the step.
+func (s *Step) TakesRenews() bool {
+	return s.Flags == 0 && s.Stop == 0 && !IsStop(s.Kind) && s.Kind != event.Note && s.Marks&WakeRead == 0
+}
+
 // Join adds a step of renews that came next in the journal, and reports whether it could.
 func (s *Step) Join(next *Step) bool {
+	if !s.TakesRenews() || next.Kind != event.Renew || !s.Equal(&next.Terms) || next.Boot != s.Boot || next.Change != (Change{}) {
+		return false
+	}
+	return s.Lengthen(next, s.Reach())
+}
+
+// Lengthen is Join for steps that are known to fit but for their places, given how long each renew covers.
+func (s *Step) Lengthen(next *Step, reach event.Time) bool {
 	const longest = AssumedLease // so that finding hidden renews never reads much more of a cell
-	switch {
-	case s.Flags != 0 || s.Stop != 0 || IsStop(s.Kind) || next.Kind != event.Renew || !s.Equal(&next.Terms):
-		return false
-	case s.Kind == event.Note || s.Marks&WakeRead != 0 || next.Boot != s.Boot || next.Change != Change{}:
-		return false
-	case next.Place < s.Until || next.Place-s.Until > s.Reach() || next.Place-s.Place > longest:
+	if next.Place < s.Until || next.Place-s.Until > reach || next.Place-s.Place > longest {
 		return false
 	}
 	s.Widen(max(next.Place-s.Until, next.Gap()))

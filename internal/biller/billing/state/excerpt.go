@@ -40,7 +40,7 @@ func (s *stowage) mayHave(wanted *tags.Wanted) bool {
 
 func (sh *Shard) copyTo(to *Shard, wanted *tags.Wanted) {
 	for records := range sh.packed.Of(wanted) {
-		if tenant := packedTenant(records); wanted.Has(tenant) {
+		if tenant := Packed(records).Tenant(); wanted.Has(tenant) {
 			to.packed.AddFor(tenant, records[:binary.LittleEndian.Uint32(records)])
 			to.count++
 		}
@@ -53,6 +53,3 @@ func (sh *Shard) copyTo(to *Shard, wanted *tags.Wanted) {
 		to.abandoned = new(*sh.abandoned)
 	}
 }
-
-// packedTenant returns the tenant of the first of some packed sandboxes.
-func packedTenant(records []byte) uint32 { return binary.LittleEndian.Uint32(records[tenantAt:]) }

@@ -2,7 +2,7 @@ package state
 
 import (
 	"encoding/binary"
-	"iter"
+	"math"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
@@ -11,101 +11,214 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
-// A shard keeps its sandboxes packed, one after another, and each slice copies them all as it bills them. That takes
-// under half the memory of a Sandbox, and has no pointer for the collector to follow. The form never outlasts the
-// process, so it has numbers for tenants, hosts and sets. Numbers are varints, and fixed ones are little-endian.
+// Packed is a sandbox as its shard keeps it. That takes under half the memory of a Sandbox, and has no pointer for the
+// collector to follow. The form never outlasts the process, so it has numbers for tenants, hosts and sets. Numbers are
+// varints, and fixed ones are little-endian. The fixed fields are all that a slice needs of a sandbox that only runs on or renews.
 //
-//	sandbox  head | lease | 2 × size | 2 × set | horizon − last | name's length | text |
-//	         [epoch | boot | host | tail | any number of: host | step]
-//	head     length of all (4) | key (16) | tenant (4) | last (8) | flags (1) | terms given (1) | settled − last | due
-const (
-	keyAt    = 4
-	tenantAt = keyAt + ident.KeyBytes
-	lastAt   = tenantAt + 4
-	flagsAt  = lastAt + 8
-	givenAt  = flagsAt + 1
+//	sandbox  head | [renews] | source text | due | horizon | name's length | text | [terms] | [tail | any number of: host | step]
+//	head     length of all (4) | key (16) | tenant (4) | settled (8) | flags (1) | terms given (1) | last (8)
+//	renews   last − the tail's place (4) | last − before (4) | last seq (8) | gap in ms (4) | renews (4) | marks (1)
+//	terms    lease | 2 × size | 2 × set
+//
+// The source is the tail's. Terms are left out if they are the tail's too. If the sandbox is Renewable, it has
+// the part called renews, and its tail is stored as if that had only its first event.
+type Packed []byte
 
-	prepaidFlag = 16
+const (
+	keyAt     = 4
+	tenantAt  = keyAt + ident.KeyBytes
+	settledAt = tenantAt + 4
+	flagsAt   = settledAt + 8
+	givenAt   = flagsAt + 1
+	lastAt    = givenAt + 1
+	headBytes = lastAt + 8
+
+	ageAt     = headBytes
+	beforeAt  = ageAt + 4
+	lastSeqAt = beforeAt + 4
+	gapAt     = lastSeqAt + 8
+	renewsAt  = gapAt + 4
+	marksAt   = renewsAt + 4
+	sourceAt  = marksAt + 1
 )
 
-// packedIn yields the sandboxes of a chunk.
-func packedIn(chunk []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for len(chunk) > 0 {
-			length := binary.LittleEndian.Uint32(chunk)
-			if !yield(chunk[:length]) {
-				return
-			}
-			chunk = chunk[length:]
-		}
-	}
+// The flags of a Packed.
+const (
+	wholeFlag = 1 << iota
+	claimedFlag
+	openFlag
+	endedFlag
+	prepaidFlag
+	renewableFlag
+	phaseShift = iota
+
+	ownTermsBit = 0x80 // among the terms given
+)
+
+// Key is Sandbox.Key.
+func (p Packed) Key() *ident.Key { return (*ident.Key)(p[keyAt:]) }
+
+// Tenant is Sandbox.Tenant.
+func (p Packed) Tenant() uint32 { return binary.LittleEndian.Uint32(p[tenantAt:]) }
+
+// Settled is Sandbox.Settled.
+func (p Packed) Settled() event.Time { return event.Time(binary.LittleEndian.Uint64(p[settledAt:])) }
+
+// Last is Sandbox.Last.
+func (p Packed) Last() event.Time { return event.Time(binary.LittleEndian.Uint64(p[lastAt:])) }
+
+// Phase is Sandbox.Phase.
+func (p Packed) Phase() Phase { return Phase(p[flagsAt] >> phaseShift) }
+
+// Prepaid is Sandbox.Prepaid.
+func (p Packed) Prepaid() bool { return p[flagsAt]&prepaidFlag != 0 }
+
+// Sized reports whether the sandbox's terms have vcpu_milli.
+func (p Packed) Sized() bool { return (&rules.Terms{Given: p[givenAt]}).Sized() }
+
+func (p Packed) renewable() bool { return p[flagsAt]&renewableFlag != 0 }
+
+// Rests is Sandbox.Rests.
+func (p Packed) Rests() event.Time {
+	r := p.varying()
+	r.Sized()
+	return restsAt(p.Settled(), p.Last(), event.Time(r.Int()))
 }
+
+// varying returns what follows the fixed fields.
+func (p Packed) varying() varint.Reader {
+	if p.renewable() {
+		return varint.NewReader(p[sourceAt:])
+	}
+	return varint.NewReader(p[headBytes:])
+}
+
+// ReadRenews decodes the places, last seq and marks of a Renewable sandbox's tail, and returns the tail's
+// source, as rules.Step.AppendSource wrote it. It returns nil for any other sandbox.
+func (p Packed) ReadRenews(tail *rules.Step) (source []byte) {
+	if !p.renewable() {
+		return nil
+	}
+	le := binary.LittleEndian
+	tail.Until = p.Last()
+	tail.Place = tail.Until - event.Time(le.Uint32(p[ageAt:]))
+	tail.Before = tail.Until - event.Time(le.Uint32(p[beforeAt:]))
+	tail.LastSeq = event.Seq(le.Uint64(p[lastSeqAt:]))
+	tail.GapMS, tail.Renews, tail.Marks = le.Uint32(p[gapAt:]), le.Uint32(p[renewsAt:]), rules.Marks(p[marksAt])
+	return p[sourceAt+1:][:p[sourceAt]] // a source is shorter than 128 bytes
+}
+
+// WriteRenews gives a Renewable sandbox a tail that has more renews, and a new time to be settled at. It reports
+// false, and changes nothing, if the tail is too long for that.
+func (p Packed) WriteRenews(tail *rules.Step, settled event.Time) bool {
+	if !fitsRenews(tail) {
+		return false
+	}
+	le := binary.LittleEndian
+	le.PutUint64(p[settledAt:], uint64(settled))
+	le.PutUint64(p[lastAt:], uint64(tail.Until))
+	le.PutUint32(p[ageAt:], uint32(tail.Until-tail.Place))
+	le.PutUint32(p[beforeAt:], uint32(tail.Until-tail.Before))
+	le.PutUint64(p[lastSeqAt:], uint64(tail.LastSeq))
+	le.PutUint32(p[gapAt:], tail.GapMS)
+	le.PutUint32(p[renewsAt:], tail.Renews)
+	p[marksAt] = byte(tail.Marks)
+	return true
+}
+
+func fitsRenews(tail *rules.Step) bool { return tail.Until-tail.Place <= math.MaxUint32 }
 
 // pack encodes a sandbox into dst, which is empty.
 func (sb *Sandbox) pack(dst []byte) []byte {
+	tail, terms := &sb.Tail, &sb.Terms
+	renewable, ownTerms := sb.Renewable && fitsRenews(tail), !terms.Equal(&tail.Terms)
 	dst = append(append(dst, 0, 0, 0, 0), sb.Key[:]...)
 	dst = binary.LittleEndian.AppendUint32(dst, sb.Tenant)
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(sb.Settled))
+	flags := bit(sb.Whole)*wholeFlag | bit(sb.Claimed)*claimedFlag | bit(sb.Open)*openFlag | bit(sb.Ended)*endedFlag
+	flags |= bit(sb.Prepaid)*prepaidFlag | bit(renewable)*renewableFlag | byte(sb.Phase)<<phaseShift
+	dst = append(dst, flags, terms.Given|bit(ownTerms)*ownTermsBit)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(sb.Last))
-	dst = append(dst, bit(sb.Whole)|bit(sb.Claimed)<<1|bit(sb.Open)<<2|bit(sb.Ended)<<3|bit(sb.Prepaid)<<4|byte(sb.Phase)<<5, sb.Terms.Given)
-	terms := &sb.Terms
-	for _, n := range [...]int64{
-		int64(sb.Settled - sb.Last), int64(sb.Due), int64(terms.Lease), terms.Size[rules.VCPU], terms.Size[rules.Memory],
-		int64(terms.Sets[rules.MoreSizes]), int64(terms.Sets[rules.DimensionSet]), int64(sb.Horizon - sb.Last), int64(sb.NameBytes),
-	} {
-		dst = binary.AppendVarint(dst, n)
+	if renewable {
+		dst = append(dst, make([]byte, sourceAt-headBytes)...)
+		Packed(dst).WriteRenews(tail, sb.Settled)
 	}
+	lengthAt := len(dst)
+	dst = tail.AppendSource(append(dst, 0))
+	dst[lengthAt] = byte(len(dst) - lengthAt - 1)
+	dst = appendVarints(dst, int64(sb.Due), int64(sb.Horizon-sb.origin(renewable)), int64(sb.NameBytes))
 	dst = varint.AppendSized(dst, sb.Text)
-	if tail := &sb.Tail; tail.Kind != 0 {
-		dst = binary.AppendUvarint(dst, uint64(tail.Epoch))
-		dst = binary.AppendUvarint(dst, uint64(tail.Boot))
-		dst = binary.AppendUvarint(dst, uint64(tail.Host))
-		dst = tail.AppendAfter(dst, sb.Last, 0, tail.Flags == 0 && tail.Equal(terms), nil)
+	if ownTerms {
+		dst = appendVarints(dst, int64(terms.Lease), terms.Size[rules.VCPU], terms.Size[rules.Memory], int64(terms.Sets[rules.MoreSizes]), int64(terms.Sets[rules.DimensionSet]))
 	}
+	if tail.Kind != 0 {
+		first := *tail
+		if renewable {
+			first.Renews = 0
+		}
+		dst = first.AppendAfter(dst, sb.origin(renewable), 0, true, nil)
+	}
+	base := sb.baseOfOthers()
 	for i := range sb.Others {
 		dst = binary.AppendUvarint(dst, uint64(sb.Others[i].Host))
-		dst = sb.Others[i].Append(dst, &sb.Tail, nil)
+		dst = sb.Others[i].Append(dst, &base, nil)
 	}
 	binary.LittleEndian.PutUint32(dst, uint32(len(dst)))
 	return dst
 }
 
-// unpackHead decodes the head of a packed sandbox, and returns the rest.
-func (sb *Sandbox) unpackHead(record []byte) varint.Reader {
-	r, flags := varint.NewReader(record[givenAt+1:]), record[flagsAt]
-	sb.Key = ident.Key(record[keyAt:])
-	sb.Tenant = binary.LittleEndian.Uint32(record[tenantAt:])
-	sb.Last = event.Time(binary.LittleEndian.Uint64(record[lastAt:]))
-	sb.Whole, sb.Claimed, sb.Open, sb.Ended = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
-	sb.Prepaid, sb.Phase = flags&prepaidFlag != 0, Phase(flags>>5)
-	sb.Settled = sb.Last + event.Time(r.Int())
-	sb.Due = event.Time(r.Int())
-	sb.Terms.Given = record[givenAt]
-	return r
+func appendVarints(dst []byte, numbers ...int64) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendVarint(dst, n)
+	}
+	return dst
 }
 
-// unpackRest decodes what follows the head. The text stays where it is, and Others reuses its memory.
-func (sb *Sandbox) unpackRest(r *varint.Reader) {
-	sb.Terms.Lease = event.Time(r.Int())
-	sb.Terms.Size = [...]int64{r.Int(), r.Int()}
-	sb.Terms.Sets = rules.Sets{sets.Number(r.Int()), sets.Number(r.Int())}
-	sb.Horizon = sb.Last + event.Time(r.Int())
-	sb.NameBytes = int32(r.Int())
-	sb.Text, sb.Others = r.Sized(), sb.Others[:0]
-	tail := &sb.Tail
-	*tail = rules.Step{}
-	if r.Len() == 0 {
-		return
+// origin is what the varying fields' times count from. WriteRenews does not move it.
+func (sb *Sandbox) origin(renewable bool) event.Time {
+	if renewable {
+		return sb.Tail.Place
 	}
-	tail.Until, tail.Terms = sb.Last, sb.Terms
-	tail.Epoch = event.Epoch(r.Uint())
-	tail.Boot = rules.Boot(r.Uint())
-	tail.Host = uint32(r.Uint())
-	tail.Read(r, nil)
+	return sb.Last
+}
+
+// baseOfOthers is what the steps other than the tail are encoded against. WriteRenews does not change it.
+func (sb *Sandbox) baseOfOthers() rules.Step {
+	base := sb.Tail
+	base.Until, base.LastSeq, base.Stop = base.Place, base.Seq, 0
+	return base
+}
+
+// unpack decodes a sandbox. The text stays where it is, and Others reuses its memory.
+func (sb *Sandbox) unpack(p Packed) {
+	r, flags, tail := p.varying(), p[flagsAt], &sb.Tail
+	sb.Key, sb.Tenant, sb.Settled, sb.Last, sb.Phase = *p.Key(), p.Tenant(), p.Settled(), p.Last(), p.Phase()
+	sb.Whole, sb.Claimed, sb.Open, sb.Ended = flags&wholeFlag != 0, flags&claimedFlag != 0, flags&openFlag != 0, flags&endedFlag != 0
+	sb.Prepaid, sb.Renewable = p.Prepaid(), p.renewable()
+	*tail = rules.Step{}
+	p.ReadRenews(tail)
+	origin := sb.origin(sb.Renewable)
+	r.Uint()
+	tail.ReadSource(&r)
+	sb.Due = event.Time(r.Int())
+	sb.Horizon = origin + event.Time(r.Int())
+	sb.NameBytes = int32(r.Int())
+	sb.Text, sb.Others, sb.Terms = r.Sized(), sb.Others[:0], tail.Terms
+	if p[givenAt]&ownTermsBit != 0 {
+		sb.Terms.Given, sb.Terms.Lease = p[givenAt]&^ownTermsBit, event.Time(r.Int())
+		sb.Terms.Size = [...]int64{r.Int(), r.Int()}
+		sb.Terms.Sets = rules.Sets{sets.Number(r.Int()), sets.Number(r.Int())}
+	}
+	if r.Len() > 0 {
+		tail.Until, tail.LastSeq = origin, 0
+		tail.Read(&r, nil)
+		p.ReadRenews(tail)
+	}
 	for r.Len() > 0 {
-		sb.Others = append(sb.Others, *tail)
+		sb.Others = append(sb.Others, sb.baseOfOthers())
 		other := &sb.Others[len(sb.Others)-1]
 		other.Host = uint32(r.Uint())
-		other.Read(r, nil)
+		other.Read(&r, nil)
 	}
 	if r.Bad() {
 		panic("state: a packed sandbox is malformed")
@@ -113,9 +226,7 @@ func (sb *Sandbox) unpackRest(r *varint.Reader) {
 }
 
 func (sh *Shard) clearPrepaid() {
-	for _, chunk := range sh.packed.Chunks() {
-		for record := range packedIn(chunk) {
-			record[flagsAt] &^= prepaidFlag
-		}
+	for record := range sh.packed.All {
+		record[flagsAt] &^= prepaidFlag
 	}
 }

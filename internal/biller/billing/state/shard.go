@@ -17,7 +17,6 @@ type Shard struct {
 	Sandboxes []Sandbox
 	packed    memory.Records // see packed.go
 	count     int            // of those
-	borrowed  bool           // whether the chunks of packed are another shard's
 	stowed    stowage
 	Retired   memory.Records // that wait for the next run of the archive
 	// abandoned is a Bloom filter of the sandboxes that were archived with a stay still open. Only
@@ -42,6 +41,8 @@ type Sandbox struct {
 	Ended bool
 	// Prepaid says that it has been charged to its window's end, and counts in its tenant's rates. No checkpoint or scratch file keeps it.
 	Prepaid bool
+	// Renewable says that it runs, and that timely renews from the source of its tail would only lengthen that tail. Likewise.
+	Renewable bool
 
 	Settled event.Time  // nothing of it is charged or counted from here on, without new steps
 	Last    event.Time  // the place of its last event
@@ -108,7 +109,9 @@ const (
 )
 
 // Rests returns the time from which on the sandbox can be archived.
-func (sb *Sandbox) Rests() event.Time { return max(sb.Settled, sb.Last+Margin, sb.Due+1) }
+func (sb *Sandbox) Rests() event.Time { return restsAt(sb.Settled, sb.Last, sb.Due) }
+
+func restsAt(settled, last, due event.Time) event.Time { return max(settled, last+Margin, due+1) }
 
 // HeldBytes is about the memory of the shard's sandboxes.
 func (sh *Shard) HeldBytes() int64 {
@@ -132,42 +135,33 @@ func (sh *Shard) Add(sb *Sandbox) {
 // Keep has a function change each sandbox, and drops those for which it returns false. The function must not add
 // to the shard, and must Clone a sandbox that it keeps for itself.
 //
-// Unpacking is most of the cost of a sandbox with no new event. So each is first given to skips with only its
-// head: all but its steps, text, horizon and the amounts of its terms. If that returns true, the sandbox stays as it is.
-func (sh *Shard) Keep(skips, stays func(sb *Sandbox) bool) {
+// Unpacking is most of the cost of a sandbox. So each packed one is first given to skips, and stays if that returns true.
+// A clone of a shard cannot be changed.
+func (sh *Shard) Keep(skips func(Packed) bool, stays func(sb *Sandbox) bool) {
 	kept := sh.Sandboxes[:0]
 	for i := range sh.Sandboxes {
-		if sb := &sh.Sandboxes[i]; skips(sb) || stays(sb) {
+		if sb := &sh.Sandboxes[i]; stays(sb) {
 			kept = append(kept, *sb)
 		}
 	}
-	old, owned := sh.packed, !sh.borrowed
-	sh.Sandboxes, sh.packed, sh.borrowed = kept, memory.Records{}, false
-	if owned {
-		sh.packed = old.Successor()
-	}
+	sh.Sandboxes = kept
 	var sb Sandbox
 	var room []byte
-	for _, chunk := range old.Chunks() {
-		for record := range packedIn(chunk) {
-			rest := sb.unpackHead(record)
-			if skips(&sb) {
-				sh.packed.AddFor(sb.Tenant, record)
-			} else if sb.unpackRest(&rest); stays(&sb) {
-				room = sb.pack(room[:0])
-				sh.packed.AddFor(sb.Tenant, room)
-			} else {
-				sh.count--
-			}
+	sh.packed.Edit(func(record []byte) []byte {
+		if skips(record) {
+			return record
 		}
-		if owned {
-			memory.ReleaseChunk(chunk)
+		if sb.unpack(record); !stays(&sb) {
+			sh.count--
+			return nil
 		}
-	}
+		room = sb.pack(room[:0])
+		return room
+	})
 }
 
 // SkipNone is for a Keep that visits every sandbox whole.
-func SkipNone(*Sandbox) bool { return false }
+func SkipNone(Packed) bool { return false }
 
 // all yields the sandboxes in memory. Each is valid until the next.
 func (sh *Shard) all(yield func(*Sandbox) bool) {
@@ -177,20 +171,17 @@ func (sh *Shard) all(yield func(*Sandbox) bool) {
 		}
 	}
 	var sb Sandbox
-	for _, chunk := range sh.packed.Chunks() {
-		for record := range packedIn(chunk) {
-			rest := sb.unpackHead(record)
-			if sb.unpackRest(&rest); !yield(&sb) {
-				return
-			}
+	for record := range sh.packed.All {
+		if sb.unpack(record); !yield(&sb) {
+			return
 		}
 	}
 }
 
-// Clone returns a shard that can be billed in place of sh.
+// Clone returns a shard that can be added to and read in place of sh.
 func (sh *Shard) Clone() *Shard {
 	twin := &Shard{Sandboxes: slices.Clone(sh.Sandboxes), Retired: sh.Retired.Share(), Unnamed: sh.Unnamed, stowed: sh.stowed}
-	twin.packed, twin.count, twin.borrowed = sh.packed.Share(), sh.count, true
+	twin.packed, twin.count = sh.packed.Share(), sh.count
 	if sh.abandoned != nil {
 		twin.abandoned = new(*sh.abandoned)
 	}

@@ -1,0 +1,60 @@
+package fold
+
+import (
+	"encoding/binary"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+)
+
+// Nearly every record of a large fleet is a renewal: one step of renews that follow on from the sandbox's last step.
+// A renewal has fixed fields, so that the Book can join it to its sandbox without decoding either. Places count from the
+// start of the slice, and seqs from the seq of the event before. The part in brackets is left out for a single renew.
+//
+//	renewal  after (8) | place (4) | seq (4) | renews (4) | marks (1) | [before (4) | until (4) | last seq (4) | gap in ms (4)] | source
+const renewalBytes, moreRenewsBytes = 21, 16
+
+// isRenewal reports whether a track's record can be a renewal.
+func (t *track) isRenewal() bool {
+	alone := t.body.length == 0 && !t.base.follows && t.base.seq != 0 && t.due == event.Unset
+	fits := (uint64(t.Place-t.slice)|uint64(t.Until-t.slice)|uint64(t.LastSeq-t.base.seq))>>32 == 0
+	return alone && fits && t.Kind == event.Renew && t.Stop == 0 && t.Change == rules.Change{}
+}
+
+func (t *track) appendRenewal(dst []byte) []byte {
+	le := binary.LittleEndian
+	dst = le.AppendUint64(dst, uint64(t.base.seq))
+	dst = le.AppendUint32(dst, uint32(t.Place-t.slice))
+	dst = le.AppendUint32(dst, uint32(t.Seq-t.base.seq))
+	dst = append(le.AppendUint32(dst, t.Renews), byte(t.Marks))
+	if t.Renews > 0 {
+		dst = le.AppendUint32(dst, uint32(t.Before-t.slice))
+		dst = le.AppendUint32(dst, uint32(t.Until-t.slice))
+		dst = le.AppendUint32(dst, uint32(t.LastSeq-t.base.seq))
+		dst = le.AppendUint32(dst, t.GapMS)
+	}
+	return t.AppendSource(dst)
+}
+
+// ReadRenewal decodes the places, seqs and marks of the first of some records, and returns the rest, which is
+// what rules.Step.AppendSource wrote. It returns nil if the record is no renewal.
+func (a *Arrival) ReadRenewal(records []byte, slice event.Time) (source []byte) {
+	if records[formAt] != renewalForm {
+		return nil
+	}
+	le, fields := binary.LittleEndian, records[formAt+1:RecordLength(records)]
+	a.After = event.Seq(le.Uint64(fields))
+	a.Place = slice + event.Time(le.Uint32(fields[8:]))
+	a.Seq = a.After + event.Seq(le.Uint32(fields[12:]))
+	a.Kind, a.Renews, a.Marks = event.Renew, le.Uint32(fields[16:]), rules.Marks(fields[20])
+	fields = fields[renewalBytes:]
+	if a.Renews == 0 {
+		a.Before, a.Until, a.LastSeq, a.GapMS = a.Place, a.Place, a.Seq, 0
+		return fields
+	}
+	a.Before = slice + event.Time(le.Uint32(fields))
+	a.Until = slice + event.Time(le.Uint32(fields[4:]))
+	a.LastSeq = a.After + event.Seq(le.Uint32(fields[8:]))
+	a.GapMS = le.Uint32(fields[12:])
+	return fields[moreRenewsBytes:]
+}

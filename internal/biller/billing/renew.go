@@ -1,0 +1,77 @@
+package billing
+
+import (
+	"bytes"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
+)
+
+// renew takes the common arrival, if this is it: the running host renews in time, on the same terms.
+func (w *worker) renew(sb *state.Sandbox, a *fold.Arrival) bool {
+	tail, terms, reach := &sb.Tail, sb.Terms, sb.Terms.Reach()
+	terms.Update(&a.Terms)
+	switch {
+	case a.Kind != event.Renew || a.Stop != 0 || a.Host != tail.Host || a.Epoch != tail.Epoch || a.Seq <= tail.LastSeq || a.Boot.Doubtful():
+		return false
+	case a.Place < w.Start || a.Place > sb.Last+reach || a.Gap() > reach || !terms.Equal(&sb.Terms):
+		return false
+	}
+	if a.After != tail.LastSeq || !mayHideRenews(sb) || !tail.Join(&a.Step) {
+		return false
+	}
+	sb.Last = a.Until
+	sb.Settled = a.Until + reach + 1
+	return true
+}
+
+// mayHideRenews reports whether nothing depends on the renews of a running sandbox's tail: all
+// were in time, and no other event is near enough to need them.
+func mayHideRenews(sb *state.Sandbox) bool {
+	tail := &sb.Tail
+	for i := range sb.Others {
+		s := &sb.Others[i]
+		last := s.Last()
+		if s.Host != tail.Host || tail.Kind == event.Renew && (s.Stop != 0 || rules.IsStop(s.Kind)) {
+			last += state.Margin
+		}
+		if last > tail.Place {
+			return false
+		}
+	}
+	return tail.Gap() <= sb.Terms.Reach()
+}
+
+// isRenewable reports whether renew would take any timely renews that have the source of a sandbox's tail.
+func isRenewable(sb *state.Sandbox) bool {
+	tail, terms := &sb.Tail, sb.Terms
+	if sb.Phase != state.Running || tail.Until != sb.Last || sb.Settled != sb.Last+terms.Reach()+1 {
+		return false
+	}
+	terms.Update(&tail.Terms)
+	return terms.Equal(&sb.Terms) && tail.TakesRenews() && !tail.Boot.Doubtful() && mayHideRenews(sb)
+}
+
+// renewPacked is renew for a prepaid sandbox that stays packed. It reports false, and changes nothing, unless
+// the sandbox's only arrival is a renewal that keeps it running past the slice.
+func (w *worker) renewPacked(p state.Packed, g *group) bool {
+	if g.first != g.last || !p.Prepaid() {
+		return false
+	}
+	a, tail, l := &w.renewal, &w.tail, &w.links[g.first]
+	source := a.ReadRenewal(w.parts[l.part][l.at:], w.Start)
+	if source == nil || !bytes.Equal(source, p.ReadRenews(tail)) {
+		return false
+	}
+	reach := p.Settled() - 1 - tail.Until
+	if a.After != tail.LastSeq || a.Gap() > reach || a.Until+reach < w.End {
+		return false
+	}
+	if !tail.Lengthen(&a.Step, reach) || !p.WriteRenews(tail, a.Until+reach+1) {
+		return false
+	}
+	w.eventCounts.add(w.round.totals, g.tenant, a.Events())
+	return true
+}
