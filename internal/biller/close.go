@@ -17,9 +17,6 @@ const (
 	// Checkpoints are written at about this many bytes a second, so a small state is saved with every
 	// slice. A large one is saved at least as often as checkpointPeriod says.
 	checkpointRate = 100 << 10
-
-	// In the last seconds of a long window nothing else is begun, unless its end is this long in coming.
-	longestHush = 10 * time.Second
 )
 
 // checkpointPeriod is a little less than the most that a restart reads again, beside the open slices.
@@ -108,6 +105,7 @@ func (c *closing) take(ctx context.Context, j job) error {
 	case j.part != nil:
 		outcome, err = c.closer.ClosePart(j.part)
 		c.hasPart.Store(false)
+		c.Log.Debug("billed a part", "took", time.Since(began))
 	}
 	if err != nil {
 		return err
@@ -196,16 +194,6 @@ func (c *closing) keepUp() error {
 		}
 	}
 	return nil
-}
-
-// isHushed reports whether a window is so near its end that any other work would delay its close.
-func (c *closing) isHushed(now time.Time, idle bool) bool {
-	const slowSlice = 8 * time.Second // two such, and the last slices, do not fit in the 25 s that are left
-	book, waited := c.closer.Book(), now.Sub(c.billedAt)
-	if book.IsEve(book.AsOf) && book.AsOf != book.AsOf.Window(c.window) {
-		return idle && c.billingTook > slowSlice && waited < 2*longestHush
-	}
-	return book.NearsEnd(book.AsOf) && waited < longestHush
 }
 
 func (c *closing) checkpointDue(now time.Time, idle bool) bool {

@@ -23,6 +23,8 @@ type folding struct {
 	since event.Time       // where the checkpoint that it began from ends
 	feeds []*feed
 	pacer pacer
+	// committing reports whether any window waits for the database.
+	committing func() bool
 
 	announced bool // the first window
 
@@ -72,7 +74,9 @@ func (s *folding) run(ctx context.Context) error {
 		}
 		s.report()
 		s.judgeLevel()
-		s.handOver()
+		if s.handOver() {
+			s.yieldToClose(ctx)
+		}
 		if err := s.makeRoom(ctx); err != nil {
 			return err
 		}
@@ -156,6 +160,7 @@ func (s *folding) report() {
 	const stallLogInterval = time.Minute
 	low, now := s.Low(), time.Now()
 	s.low.Store(int64(low))
+	s.frontier.Store(int64(s.Frontier()))
 	if low > s.watermark {
 		s.watermark, s.quietFrom = low, now
 		if s.OnWatermark != nil {
@@ -184,8 +189,8 @@ func (s *folding) judgeLevel() {
 }
 
 // handOver passes on the slices that all cells have sealed, and a part. It does not wait for the closing stage:
-// live traffic left unread meanwhile may be packed by the cell, and is then slow to read.
-func (s *folding) handOver() {
+// live traffic left unread meanwhile may be packed by the cell, and is then slow to read. It reports whether any rows will follow.
+func (s *folding) handOver() (closes bool) {
 	for len(s.jobs) < queuedSlices {
 		sealed := s.Next()
 		if sealed == nil {
@@ -194,15 +199,18 @@ func (s *folding) handOver() {
 		s.announceFirst(sealed)
 		s.unclosed.Add(1)
 		s.jobs <- job{sealed: sealed}
+		closes = closes || sealed.End == sealed.End.Window(s.window)
 	}
 	if s.hasPart.Load() {
-		return
+		return closes
 	}
 	if part := s.NextPart(); part != nil {
 		s.hasPart.Store(true)
 		s.unclosed.Add(1)
 		s.jobs <- job{part: part}
+		return true
 	}
+	return closes
 }
 
 // announceFirst tells which window a new database is to close first, so that a wait for it shows.

@@ -41,6 +41,8 @@ type pass struct {
 	// low is the lowest of the cells' watermarks. See room.go for needsRoom.
 	low       atomic.Int64
 	needsRoom atomic.Bool
+	// frontier is core.Intake.Frontier, which goes on while some tenants are held.
+	frontier atomic.Int64
 	// For the drafting stage: whether the closing stage leads and has time to spare, whether the folding
 	// stage is reading a backlog, and the size of the open slices.
 	atLeisure, backlogged atomic.Bool
@@ -181,6 +183,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		w.newScratch, w.onClosed = closer.Book().Scratch, closer.Book().Committed
 		p.Log.Debug("loaded the checkpoint", "as_of", closer.Book().AsOf, "took", time.Since(began))
 		folder := p.newFolding(intake, base, closer.Book().AsOf)
+		folder.committing = w.hasWindows
 		for i, f := range folder.feeds {
 			stages.Go(func() { stop(p.read(reading, i, f, folder.since)) })
 		}

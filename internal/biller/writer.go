@@ -263,6 +263,7 @@ func (w *writer) gather(write *billdb.Write, staged []stagedWrite) (bytes int, e
 }
 
 func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []stagedWrite) error {
+	asked := time.Now()
 	bytes, err := w.gather(write, staged)
 	if err == nil {
 		unnamed, err = w.addNames(write, unnamed)
@@ -281,7 +282,7 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 	if err != nil {
 		return err
 	}
-	w.Log.Debug("committed", "windows", len(write.Windows), "pages", len(write.Pages), "checkpoint", write.Checkpoint != nil, "took", time.Since(began))
+	w.Log.Debug("committed", "windows", len(write.Windows), "pages", len(write.Pages), "checkpoint", write.Checkpoint != nil, "naming", began.Sub(asked), "took", time.Since(began))
 	if now := w.session.Base(); now != base {
 		w.advertiseBase(now)
 	}
@@ -300,6 +301,7 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 	for _, window := range write.Windows {
 		lines += window.Weight()
 	}
+	defer w.session.Tidy(w.ctx)
 	defer signal(w.committed)
 	return w.update(w.ctx, nil, func() {
 		w.windows, w.lines = slices.Delete(w.windows, 0, len(write.Windows)), w.lines-lines

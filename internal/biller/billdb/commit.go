@@ -74,15 +74,19 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	newRuns, runRows := s.newRuns(w.Names)
 	recoveries, recoveryRows := s.newRecoveries(w.Windows)
 	lastLives, rebased := s.rebases(w)
-	if err := s.db.stageLines(ctx, bills.pieces); err != nil {
-		return err
-	}
-	untried := bills.pieces
-	defer func() { s.db.dropStaged(ctx, untried) }()
-	err := s.commit(ctx, next, func(tx *transaction) error {
-		untried = nil
-		if err := s.db.commitLines(ctx, tx, bills.pieces); err != nil {
+	staging := s.db.beginStaging(ctx, bills.pieces)
+	defer staging.end()
+	if s.retrying { // a transaction that waits for the staging may have timed out, or taken a pooler's last session
+		if err := staging.wait(); err != nil {
 			return err
+		}
+	}
+	s.retrying, s.untidy = true, bills.rows >= manyRows
+	err := s.commit(ctx, next, func(tx *transaction) error {
+		if s.untidy {
+			if err := s.db.putOffTidying(ctx, tx); err != nil {
+				return err
+			}
 		}
 		if rebased {
 			if _, err := tx.ExecContext(ctx, "UPDATE biller SET rebased_after = $1", s.commitNumber); err != nil {
@@ -115,6 +119,9 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		if err == nil {
 			err = s.writeParts(ctx, tx, w.Windows, next.closedThrough)
 		}
+		if err == nil {
+			err = staging.commit(tx)
+		}
 		if err != nil || w.Checkpoint == nil {
 			return err
 		}
@@ -126,6 +133,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	if err != nil {
 		return err
 	}
+	s.retrying = false
 	s.directory.finish()
 	s.checkpoints, s.lastLives = kept, lastLives
 	maps.Copy(s.lives, lives)
@@ -154,6 +162,8 @@ type billTables struct {
 	windows, sheets, adjustments, parts table
 	pieces                              []*piecePlan
 
+	rows int // by their windows' Weight
+
 	directory    *directory
 	commitNumber int64
 }
@@ -174,6 +184,7 @@ func (t *billTables) addPart(w *core.Window) {
 }
 
 func (t *billTables) addRows(w *core.Window) {
+	t.rows += w.Weight()
 	start := int64(w.Start)
 	plan := &piecePlan{start: w.Start, end: w.End, commitNumber: t.commitNumber, batch: rand.Int64()}
 	rows := t.directory.deal(len(w.Lines), func(i int) string { return w.Lines[i].Tenant })
@@ -183,11 +194,11 @@ func (t *billTables) addRows(w *core.Window) {
 			firstPieces[i] = plan.add(&w.Lines[i], w.Start, int32(sheet))
 		}
 	}
-	rows.write(
+	t.sheets.batches = append(t.sheets.batches, rows.batches(
 		func(sheet []byte, i int) []byte { return appendClosed(sheet, &w.Lines[i], firstPieces[i]) },
-		func(number int32, text string) {
-			t.sheets.add(start, int64(number), t.commitNumber, int64(w.End), text)
-		})
+		func(number int, text string) []any {
+			return []any{start, int64(number), plan.commitNumber, int64(w.End), text}
+		})...)
 	const sheetBytes = 256 << 10
 	var text []byte
 	for i := range w.Adjustments {

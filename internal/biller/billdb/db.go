@@ -106,7 +106,8 @@ var (
 		numbersIn: "SELECT value FROM json_each(%s)",
 		// Otherwise a rename checks every view, and a user's own on bills is broken for the moment.
 		setAside:     "DROP VIEW bills; PRAGMA legacy_alter_table = on; ALTER TABLE sheets RENAME TO released_sheets; PRAGMA legacy_alter_table = off;",
-		insertInto:   "INSERT OR FAIL INTO ", // needs no journal for each statement; a failure ends the transaction anyway
+		beginWrite:   "PRAGMA wal_autocheckpoint = 1000", // the default; see bulk.go
+		insertInto:   "INSERT OR FAIL INTO ",             // needs no journal for each statement; a failure ends the transaction anyway
 		rowsPerQuery: 32,
 		dropViews:    "DROP VIEW bills; DROP VIEW adjustments;",
 		lineSQL:      sqliteLines,

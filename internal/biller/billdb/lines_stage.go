@@ -3,17 +3,51 @@ package billdb
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 )
 
 // One PostgreSQL session takes data on one core. So the pieces of a window with many lines are staged: several sessions
-// write and commit them, before the window's own transaction. Each try has a random batch number, and nobody sees a batch
+// write and commit them, while the window's own transaction writes the rows. Each try has a random batch number, and nobody sees a batch
 // until that transaction adds it to line_batches. The transaction also deletes the window's batches that failed tries have left.
 const (
 	stagedLines  = 1 << 16
 	stageStreams = 4
 )
+
+// staging is one try at writing some plans' pieces.
+type staging struct {
+	db    *DB
+	ctx   context.Context
+	plans []*piecePlan
+	wait  func() error // returns once stageLines has
+	tried bool         // whether a transaction may have committed the pieces
+}
+
+// beginStaging runs stageLines in the background. The caller must call end.
+func (db *DB) beginStaging(ctx context.Context, plans []*piecePlan) *staging {
+	s := &staging{db: db, ctx: ctx, plans: plans, wait: sync.OnceValue(func() error { return db.stageLines(ctx, plans) })}
+	if len(plans) > 0 {
+		go func() { _ = s.wait() }() // later calls return the error too
+	}
+	return s
+}
+
+// commit is commitLines, once the pieces are staged.
+func (s *staging) commit(tx *transaction) error {
+	if err := s.wait(); err != nil {
+		return err
+	}
+	s.tried = true
+	return s.db.commitLines(s.ctx, tx, s.plans)
+}
+
+func (s *staging) end() {
+	if _ = s.wait(); !s.tried {
+		s.db.dropStaged(s.ctx, s.plans)
+	}
+}
 
 // stageLines writes the pieces of those plans that have many lines.
 func (db *DB) stageLines(ctx context.Context, plans []*piecePlan) error {

@@ -84,8 +84,16 @@ func (p *piecePlan) encode(first, end int, encoders []pieceEncoder) ([][]any, er
 type pieceEncoder struct {
 	reader            lines.Reader
 	words, text       []byte
-	count             int64            // of the words
-	dimensions, names map[string]int64 // their indices among the words
+	count             int64 // of the words
+	piece             int   // counts the pieces that have been begun
+	dimensions, names map[string]*word
+}
+
+// word is a set of dimensions or a name that an encoder has met. Most pieces have the same few, and quoting them is slow.
+type word struct {
+	quoted []byte
+	piece  int   // the last that has had it
+	index  int64 // among that piece's words
 }
 
 // jsonEscaper is escaper for the strings within JSON.
@@ -93,11 +101,10 @@ var jsonEscaper = strings.NewReplacer(`\\`, `\\\\`, `\u0000`, `\\0`)
 
 // encode returns the piece that has one part of each of some rows.
 func (e *pieceEncoder) encode(rows []*billing.Line, part int) (words, text string, err error) {
-	if e.names == nil {
-		e.dimensions, e.names = map[string]int64{}, map[string]int64{}
+	if e.names == nil || len(e.dimensions)+len(e.names) > LinesPerPart/2 {
+		e.dimensions, e.names = map[string]*word{}, map[string]*word{}
 	}
-	clear(e.dimensions)
-	clear(e.names)
+	e.piece++
 	e.words, e.text, e.count = e.words[:0], e.text[:0], 0
 	for _, row := range rows {
 		tenant := e.addWord(escape(row.Tenant))
@@ -118,12 +125,27 @@ func (e *pieceEncoder) addWord(word string) int64 {
 	return e.count - 1
 }
 
-func (e *pieceEncoder) addLine(tenant int64, l *lines.Line) {
-	dimensions, known := e.dimensions[string(l.Dimensions)]
-	if !known {
-		dimensions = e.addWord(jsonEscaper.Replace(cmp.Or(string(l.Dimensions), "{}")))
-		e.dimensions[string(l.Dimensions)] = dimensions
+// indexOf returns the index of a text among the piece's words, to which it adds the text's stored form if need be.
+func (e *pieceEncoder) indexOf(known map[string]*word, text string, stored func(string) string) int64 {
+	w := known[text]
+	if w == nil {
+		w = &word{quoted: appendQuoted(nil, stored(text))}
+		known[strings.Clone(text)] = w
 	}
+	if w.piece != e.piece {
+		w.piece, w.index = e.piece, e.count
+		e.words = append(beginLine(e.words), w.quoted...)
+		e.count++
+	}
+	return w.index
+}
+
+func storedDimensions(dimensions string) string { return jsonEscaper.Replace(cmp.Or(dimensions, "{}")) }
+
+func storedName(name string) string { return string(appendQuoted(nil, escape(name))) }
+
+func (e *pieceEncoder) addLine(tenant int64, l *lines.Line) {
+	dimensions := e.indexOf(e.dimensions, string(l.Dimensions), storedDimensions)
 	factor := factorOf(l)
 	e.text = append(beginLine(e.text), '[')
 	for _, n := range [...]int64{tenant, dimensions, factor} {
@@ -141,11 +163,7 @@ func (e *pieceEncoder) addLine(tenant int64, l *lines.Line) {
 func (e *pieceEncoder) addNamed(sums []lines.Named, factor int64) {
 	e.text = append(e.text, '{')
 	for i := range sums {
-		name, known := e.names[sums[i].Name]
-		if !known {
-			name = e.addWord(string(appendQuoted(nil, escaper.Replace(sums[i].Name))))
-			e.names[sums[i].Name] = name
-		}
+		name := e.indexOf(e.names, sums[i].Name, storedName)
 		if i > 0 {
 			e.text = append(e.text, ',')
 		}

@@ -106,11 +106,11 @@ func (s *Session) loadNamed(ctx context.Context, q querier) error {
 // may overlap with the other methods.
 func (s *Session) NamedAtLoad(slot int) event.Time { return s.named[slot] }
 
-// readNames joins a cell's rows. From is where the last unbroken stretch of them begins.
-func readNames(ctx context.Context, q querier, slot int) (Named, error) {
+// readNames joins a cell's rows from a time on. From is where the last unbroken stretch of them begins.
+func readNames(ctx context.Context, q querier, slot int, from event.Time) (Named, error) {
 	joined := Named{Slot: slot, Names: runs.Set{}}
-	const query = "SELECT window_start, window_end, names FROM names WHERE slot = $1 ORDER BY window_start"
-	for row, err := range each(ctx, q, query, []any{int64(slot)}, scanNamed) {
+	const query = "SELECT window_start, window_end, names FROM names WHERE slot = $1 AND window_start >= $2 ORDER BY window_start"
+	for row, err := range each(ctx, q, query, []any{int64(slot), int64(from)}, scanNamed) {
 		if err != nil {
 			return joined, err
 		}
@@ -132,20 +132,47 @@ func scanNamed(rows *sql.Rows) (n Named, err error) {
 	return n, err
 }
 
-// joinNames makes one row of a cell's many. A run's ranges join up, so that row grows only with the runs.
+// joinNames makes one row of a cell's latest rows, if the cell has many. A run's ranges join up, so that row grows only with the runs.
 func (db *DB) joinNames(ctx context.Context, tx *transaction) error {
 	slots, err := all(ctx, tx, "SELECT slot FROM names GROUP BY slot HAVING count(*) > $1", []any{int64(mostNamedRows)}, scanOne[int])
 	if err != nil || len(slots) == 0 {
 		return err
 	}
-	joined, err := readNames(ctx, tx, slots[0]) // one at a time, as a window may be waiting
+	slot := slots[0] // one at a time, as a window may be waiting
+	from, err := firstToJoin(ctx, tx, slot)
 	if err != nil {
 		return err
 	}
-	if _, err := tx.ExecContext(ctx, "DELETE FROM names WHERE slot = $1", int64(joined.Slot)); err != nil {
+	joined, err := readNames(ctx, tx, slot, from)
+	if err != nil {
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, "DELETE FROM names WHERE slot = $1 AND window_start >= $2", int64(slot), int64(from)); err != nil {
 		return err
 	}
 	return db.insert(ctx, tx, namesTable([]Named{joined}))
+}
+
+// firstToJoin returns the start of the first row to join. It leaves out a row that is larger than all the later ones together,
+// and every row before that. So a host that left long ago is seldom read and written again.
+func firstToJoin(ctx context.Context, q querier, slot int) (from event.Time, err error) {
+	type sized struct {
+		start event.Time
+		bytes int
+	}
+	const query = "SELECT window_start, length(names) FROM names WHERE slot = $1 ORDER BY window_start DESC"
+	latestFirst, err := all(ctx, q, query, []any{int64(slot)}, func(rows *sql.Rows) (row sized, err error) {
+		err = rows.Scan(&row.start, &row.bytes)
+		return row, err
+	})
+	laterBytes := 0
+	for i, row := range latestFirst {
+		if i >= mostNamedRows/2 && row.bytes > laterBytes {
+			break
+		}
+		from, laterBytes = row.start, laterBytes+row.bytes
+	}
+	return from, err
 }
 
 // Record is what a biller has billed of one cell's events.
@@ -188,7 +215,7 @@ func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 	if db.released {
 		return Record{Closed: closed.Tenants, Level: level}, errors.New("the database is from before billers kept the names of their events")
 	}
-	named, err := readNames(ctx, db.sql, slot)
+	named, err := readNames(ctx, db.sql, slot, event.Unset)
 	if err != nil {
 		return Record{Closed: closed.Tenants, Level: level}, err
 	}

@@ -1,6 +1,7 @@
 package billdb
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -40,6 +41,35 @@ func TestP7AnEarlierLifesNamesAreKeptWithTheTenantsThatWereHeld(t *testing.T) {
 		if record.Names.Count() != 4 || len(record.Earlier) != 1 ||
 			record.Earlier[0].Names.Count() != 10 || !slices.Equal(record.Earlier[0].Held, []string{"held\x00"}) {
 			t.Errorf("%+v", record)
+		}
+	})
+}
+
+// Each window has hosts that no other window has, so the joined names only grow.
+func TestTheNamesOfHostsThatLeftLongAgoAreSeldomWrittenAgain(t *testing.T) {
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		const joins, perJoin = 150, 20
+		db, start := openNew(t, fresh()), billingtest.Start
+		var added, written, rows int
+		for join := range joins {
+			var named []Named
+			for i := range perJoin {
+				named = append(named, Named{From: start, To: start.Add(time.Hour), Names: runs.Set{runs.Derived([]byte{byte(join), byte(i)}, ""): runs.Between(0, 10)}})
+				start, added = start.Add(time.Hour), added+len(named[i].Names.Encode())
+			}
+			testkit.Check(t, db.transact(t.Context(), nil, func(tx *transaction) error {
+				return errors.Join(db.insert(t.Context(), tx, namesTable(named)), db.joinNames(t.Context(), tx))
+			}))
+			var last int
+			testkit.Check(t, db.sql.QueryRow("SELECT length(names), count(*) OVER () FROM names ORDER BY window_start DESC LIMIT 1").Scan(&last, &rows))
+			written += last
+		}
+		all := testkit.Must(readNames(t.Context(), db.sql, 0, event.Unset))
+		if all.From != billingtest.Start || all.To != start || all.Names.Count() != 10*joins*perJoin {
+			t.Errorf("%d names from %v to %v", all.Names.Count(), all.From, all.To)
+		}
+		if written > 10*added || rows > mostNamedRows {
+			t.Errorf("%d bytes of names took %d bytes of writing, and %d rows", added, written, rows)
 		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 )
 
-// connections is the size of the pool. Each SQLite connection has its own cache.
+// connections is the size of the pool, apart from PostgreSQL's sessions for staging lines. Each SQLite connection has its own cache.
 const connections = 6
 
 // DB is a billing database. It is safe for concurrent use, also by several processes.
@@ -61,8 +61,12 @@ func (db *DB) connect(ctx context.Context, dsn string) (*DB, error) {
 
 // use gives db its pool.
 func (db *DB) use(pool *sql.DB, d *dialect) {
-	pool.SetMaxOpenConns(connections)
-	pool.SetMaxIdleConns(connections)
+	size := connections
+	if d == postgres && db.writes {
+		size += stageStreams
+	}
+	pool.SetMaxOpenConns(size)
+	pool.SetMaxIdleConns(size)
 	db.sql, db.dialect = pool, d
 }
 

@@ -52,6 +52,8 @@ type Session struct {
 	byTenant    bool                  // as in Closed
 	drafts      map[event.Time]uint64
 	spared      []int64 // see Spare
+	untidy      bool    // whether the last Write has left work for Tidy
+	retrying    bool    // whether the last Write has failed
 	followed    bool    // whether Follow has found commits, and the Session has made none since
 }
 

@@ -85,25 +85,35 @@ func (d dealt) onSheet(number int) []int32 {
 	return d.order[d.ends[number-1]:d.ends[number]]
 }
 
-// write visits the sheets that have any row, in order. It calls appendLine on all cores at once.
-func (d dealt) write(appendLine func(sheet []byte, row int) []byte, visit func(number int32, text string)) {
-	texts := make([]string, len(d.ends))
-	inParts(len(d.ends), len(d.order)/linesPerTask, func(first, end int) {
-		var text []byte
-		for number := first; number < end; number++ {
-			for _, row := range d.onSheet(number) {
-				text = appendLine(text, int(row))
-			}
-			if len(text) > 0 {
-				texts[number], text = endSheet(text), text[:0]
+// batches returns the makers of a table's rows, one row for each sheet that is not empty. They call appendLine on all cores at once.
+func (d dealt) batches(appendLine func(sheet []byte, row int) []byte, rowOf func(number int, text string) []any) (batches []func() ([][]any, error)) {
+	const linesPerBatch = 16 * linesPerTask
+	for next := 0; next < len(d.ends); {
+		var numbers []int
+		lines := 0
+		for ; next < len(d.ends) && lines < linesPerBatch; next++ {
+			if count := len(d.onSheet(next)); count > 0 {
+				numbers, lines = append(numbers, next), lines+count
 			}
 		}
-	})
-	for number, text := range texts {
-		if text != "" {
-			visit(int32(number), text)
+		if lines == 0 {
+			break
 		}
+		batches = append(batches, func() ([][]any, error) {
+			rows := make([][]any, len(numbers))
+			inParts(len(numbers), lines/linesPerTask, func(first, end int) {
+				var text []byte
+				for i := first; i < end; i++ {
+					for _, row := range d.onSheet(numbers[i]) {
+						text = appendLine(text, int(row))
+					}
+					rows[i], text = rowOf(numbers[i], endSheet(text)), text[:0]
+				}
+			})
+			return rows, nil
+		})
 	}
+	return batches
 }
 
 // sheetsOf returns the sheet of each line, and adds the tenants that are new.

@@ -116,10 +116,10 @@ func (db *DB) upgradeSheets(ctx context.Context, tx *transaction, pin Pin) error
 			return err
 		}
 		sheets := sheetTable()
-		d.deal(len(old.lines), func(i int) string { return unescaper.Replace(old.lines[i][0]) }).write(
+		sheets.batches = d.deal(len(old.lines), func(i int) string { return unescaper.Replace(old.lines[i][0]) }).batches(
 			func(sheet []byte, i int) []byte { return old.lines[i].append(beginLine(sheet)) },
-			func(number int32, text string) {
-				sheets.add(int64(old.start), int64(number), int64(old.other), int64(old.other), text)
+			func(number int, text string) []any {
+				return []any{int64(old.start), int64(number), int64(old.other), int64(old.other), text}
 			})
 		if err := db.insert(ctx, tx, &d.rows, &sheets); err != nil {
 			return err

@@ -17,6 +17,8 @@ const (
 	defaultCutEvents = 100_000
 	// furthestCut is how far ahead of the lowest watermark a cut is of use. Beyond it, slices wait anyway, and fewer cost less.
 	furthestCut = 8 * rules.Slack
+	// shortestRest is the least of a grain that is worth a slice of its own.
+	shortestRest = rules.Slack / 2
 )
 
 // GrainAt returns the grain that has t, as the cuts have divided it.
@@ -62,7 +64,7 @@ func (f *Folder) isWorthCutting(lasted, ofGrain, ofWindow event.Time) bool {
 	// Far from the end, a slice should have two events for each sandbox, since a run of renews costs no more than one renew.
 	const longerFarFromTheEnd = 2 * sandboxesPerEvent
 	enough := max(cmp.Or(f.config.CutEvents, defaultCutEvents), int(f.config.Budget.Sandboxes.Load()/bytesPerSandbox/sandboxesPerEvent))
-	if f.uncut < enough || 4*ofGrain < min(lasted, rules.Slack) || 4*ofGrain < lasted && ofGrain < ofWindow {
+	if f.uncut < enough || ofGrain < shortestRest || 4*ofGrain < lasted && ofGrain < ofWindow {
 		return false
 	}
 	// A cut halfway to the end leaves each slice as long to be billed in as it has lasted.

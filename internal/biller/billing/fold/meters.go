@@ -60,10 +60,15 @@ func meterTenant(encoded []byte) uint32 {
 
 // meterTable is the sums of a draft's meters. It has no pointer for each, as there may be millions.
 type meterTable struct {
-	keys   []byte // the meters, encoded
-	sums   []meterSum
-	tags   tags.Column      // in step with sums
-	byHash map[uint64]int32 // of a key: an index of sums
+	keys  []byte // the meters, encoded
+	sums  []meterSum
+	tags  tags.Column // in step with sums
+	slots []meterSlot // open-addressed, and at most half full
+}
+
+type meterSlot struct {
+	hash   uint32 // of a key
+	number int32  // one more than an index of sums, or 0
 }
 
 type meterSum struct {
@@ -72,24 +77,50 @@ type meterSum struct {
 }
 
 func (t *meterTable) bytes() int {
-	const sumBytes, indexBytes = 32, 32
-	return cap(t.keys) + cap(t.tags) + sumBytes*cap(t.sums) + indexBytes*len(t.byHash)
+	const sumBytes, slotBytes = 32, 8
+	return cap(t.keys) + cap(t.tags) + sumBytes*cap(t.sums) + slotBytes*len(t.slots)
+}
+
+// slot returns the slot that has a key, or else the empty one where it belongs.
+func (t *meterTable) slot(hash uint32, key []byte) *meterSlot {
+	for i := hash; ; i++ {
+		slot := &t.slots[i&uint32(len(t.slots)-1)]
+		if slot.number == 0 {
+			return slot
+		}
+		if sum := &t.sums[slot.number-1]; slot.hash == hash && bytes.Equal(t.keys[sum.from:sum.to], key) {
+			return slot
+		}
+	}
+}
+
+func (t *meterTable) grow() {
+	old := t.slots
+	t.slots = make([]meterSlot, max(2*len(old), 4))
+	t.sums = slices.Grow(t.sums, len(t.slots)/2-len(t.sums))
+	t.keys = slices.Grow(t.keys, len(t.keys))
+	for _, slot := range old {
+		if slot.number != 0 {
+			*t.slot(slot.hash, nil) = slot
+		}
+	}
 }
 
 // find returns the index of an encoded meter's sum, which it adds if need be.
 func (t *meterTable) find(key []byte) int32 {
-	hash := xxh3.Hash(key)
-	if at, found := t.byHash[hash]; found && bytes.Equal(t.keys[t.sums[at].from:t.sums[at].to], key) {
-		return at
+	if 2*len(t.sums) >= len(t.slots) {
+		t.grow()
 	}
-	if t.byHash == nil {
-		t.byHash = map[uint64]int32{}
+	hash := uint32(xxh3.Hash(key))
+	slot := t.slot(hash, key)
+	if slot.number != 0 {
+		return slot.number - 1
 	}
 	at := int32(len(t.sums))
 	t.sums = append(t.sums, meterSum{from: uint32(len(t.keys)), to: uint32(len(t.keys) + len(key))})
 	t.keys = append(t.keys, key...)
 	t.tags.Add(meterTenant(key))
-	t.byHash[hash] = at
+	*slot = meterSlot{hash, at + 1}
 	return at
 }
 

@@ -81,10 +81,11 @@ func (s Sum) AppendDecimal(dst []byte) []byte {
 
 // Append encodes a sum as three signed varints.
 func (s Sum) Append(dst []byte) []byte {
-	for _, word := range s {
-		dst = binary.AppendVarint(dst, int64(word))
+	dst = binary.AppendVarint(dst, int64(s[0]))
+	if s[1]|s[2] == 0 {
+		return append(dst, 0, 0)
 	}
-	return dst
+	return binary.AppendVarint(binary.AppendVarint(dst, int64(s[1])), int64(s[2]))
 }
 
 // Read decodes what Append wrote.

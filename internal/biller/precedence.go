@@ -1,0 +1,51 @@
+package biller
+
+import (
+	"context"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// This file keeps other work out of a close's way.
+
+const (
+	// In the last seconds of a window nothing else is begun, unless its end is this long in coming.
+	longestHush = 10 * time.Second
+	// largeBook is the bytes of sandboxes from which on a checkpoint or a close keeps every core busy for a noticeable time.
+	largeBook = 64 << 20
+	// longestYield is the most that folding waits for a close. Open usage is that much older meanwhile.
+	longestYield = 1200 * time.Millisecond
+)
+
+// isHushed reports whether a window is so near its end that any other work would delay its close.
+func (c *closing) isHushed(now time.Time, idle bool) bool {
+	const slowSlice = 8 * time.Second // two such, and the last slices, do not fit in the 25 s that are left
+	book, waited := c.closer.Book(), now.Sub(c.billedAt)
+	if book.IsEve(book.AsOf) && book.AsOf != book.AsOf.Window(c.window) {
+		return idle && c.billingTook > slowSlice && waited < 2*longestHush
+	}
+	return (book.NearsEnd(book.AsOf) || leavesNoTime(book.Bytes(), event.Time(c.frontier.Load()), c.window)) && waited < longestHush
+}
+
+// leavesNoTime reports whether a checkpoint of so many bytes of sandboxes, begun at a time, and the slices that it would
+// hold up, would last until the window ends. The first third of a window is the best time that there is, so it always has time.
+func leavesNoTime(bytes int64, now event.Time, window time.Duration) bool {
+	const nanosPerByte, lastSlices = 6, 3 * time.Second
+	elapsed := now.Sub(now.Window(window))
+	return bytes >= largeBook && elapsed > window/3 && window-elapsed < time.Duration(bytes)*nanosPerByte+lastSlices
+}
+
+// yieldToClose leaves the cores to a large close that has just been handed on. Folding catches up afterwards.
+func (s *folding) yieldToClose(ctx context.Context) {
+	const poll = 5 * time.Millisecond
+	if !s.level.Load() || s.Bytes() < largeBook {
+		return
+	}
+	for began := time.Now(); time.Since(began) < longestYield && (s.unclosed.Load() > 0 || s.committing()); {
+		if !clock.Sleep(ctx, poll) {
+			return
+		}
+	}
+}
