@@ -189,6 +189,7 @@ func (c *fleetCell) seal(page *reader.Page, index int) {
 func BenchmarkFleet(b *testing.B) {
 	for _, c := range []fleetCase{
 		{"short", fleet{window: 30 * time.Second, every: 5 * time.Second, rich: true}, false, 0},
+		{"shortest", fleet{window: 10 * time.Second, every: 3 * time.Second, rich: true}, false, 0},
 		{"short-plain", fleet{window: 30 * time.Second, every: 5 * time.Second}, false, 0},
 		{"hour-distant", fleet{window: time.Hour, every: 5 * time.Second, rich: true}, true, 0},
 		{"hour-distant-plain", fleet{window: time.Hour, every: 5 * time.Second}, true, 0},
