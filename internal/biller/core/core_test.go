@@ -24,7 +24,10 @@ import (
 	"github.com/larchpoint/plimsoll/reader"
 )
 
-var seeds = flag.Int("seeds", 150, "how many histories of each kind to generate")
+var (
+	seeds     = flag.Int("seeds", 150, "how many histories of each kind to generate")
+	firstSeed = flag.Uint64("first", 0, "the first seed of the histories that are compared with the naive rules")
+)
 
 // trial bills a history, with restarts at random.
 type trial struct {
@@ -291,7 +294,7 @@ func compareWithNaive(t *testing.T, kinds map[string]func(uint64) billingtest.Hi
 				count /= 15
 			}
 			var spills, stows, runs, adjustments int
-			for seed := range uint64(count) {
+			for seed := *firstSeed; seed < *firstSeed+uint64(count); seed++ {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					x := newTrial(t, generate(seed), seed)
 					t.Cleanup(x.checkFilesClosed)

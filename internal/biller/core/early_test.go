@@ -41,7 +41,7 @@ func TestP10RowsClosedEarlyAreThoseOfTheWholeWindow(t *testing.T) {
 			if kind != "dense" {
 				chosen = nil
 			}
-			for seed := range uint64(count) {
+			for seed := *firstSeed; seed < *firstSeed+uint64(count); seed++ {
 				chosen = append(chosen, seed)
 			}
 			for _, seed := range chosen {

@@ -68,7 +68,7 @@ func (x *trial) relay() (last *memdb.Biller, takeovers int) {
 func TestP7AStandbyGoesOnFromItsOwnState(t *testing.T) {
 	kinds := []func(uint64) billingtest.History{billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateTracked}
 	count, takeovers := testkit.Seeds(2**seeds), 0
-	for seed := range uint64(count) {
+	for seed := *firstSeed; seed < *firstSeed+uint64(count); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			x := newTrial(t, kinds[seed%3](seed).AmongTenants(1+seed%7), seed)
 			x.config.ByTenant = seed%2 == 0

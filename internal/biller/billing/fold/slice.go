@@ -27,9 +27,6 @@ type slicer struct {
 }
 
 func (s *slicer) sliceOf(grain event.Time) event.Time {
-	if s.grain == s.Length && len(s.tail) == 0 {
-		return grain
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.decide(grain)
