@@ -50,6 +50,7 @@ func adjusted(t *testing.T, dsn string) (all []string) {
 }
 
 func TestP9WhatComesLateIsAnAdjustmentForItsOwnWindow(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	for name, c := range map[string]struct{ events, want string }{
 		"a reap just after its window": {"a 50 claim; a 59.9 reap egress=1000 at=60.5", "[1>0: -0.1 map[egress:1000]]"},
@@ -67,6 +68,7 @@ func TestP9WhatComesLateIsAnAdjustmentForItsOwnWindow(t *testing.T) {
 }
 
 func TestP9RenewsThatRetentionHasDroppedAreUnresolved(t *testing.T) {
+	t.Parallel()
 	h, config, log := script("a 0 claim lease=30"+renews("a", 10, 100)+"; a 45 reap at=400"), tempDB(t), &strings.Builder{}
 	cells := cellsOf(h, 1)
 	cells[0].forgets, config.noTrails = true, true
@@ -79,6 +81,7 @@ func TestP9RenewsThatRetentionHasDroppedAreUnresolved(t *testing.T) {
 }
 
 func TestWhatFromHasLeftOutIsUnresolved(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	for events, want := range map[string]billdb.Unresolved{
 		"a 100 renew; a 130 reap":             {Start: minute(2), Unresolved: billing.Unresolved{For: minute(2), Reason: billing.UnknownSize}},
@@ -96,6 +99,7 @@ func TestWhatFromHasLeftOutIsUnresolved(t *testing.T) {
 
 // The lease is known only to the book, and not from the events that the renews follow.
 func TestALateRenewAfterAWakeNeedsNoSecondReading(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := script("a 0 claim lease=15; a 5 hibernate; b 120 wake; b 125 renew; b 130 renew; b 155 renew; b 160 renew; b 165 renew; b 170 reap"), tempDB(t)
 	cells := cellsOf(h, 1)
@@ -106,6 +110,7 @@ func TestALateRenewAfterAWakeNeedsNoSecondReading(t *testing.T) {
 }
 
 func TestStaysExplainARow(t *testing.T) {
+	t.Parallel()
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, config := script("a 30 claim lease=60 size=2; a 70 hibernate; 1/b 100 wake; 1/b 150 renew"), Config{DB: fresh()}
 		testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End))
@@ -120,6 +125,7 @@ func TestStaysExplainARow(t *testing.T) {
 }
 
 func TestNoRowIsExplainedByACheckpointFromBeforeItsAdjustment(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	before, earlier := billingtest.Parse("a 10 claim lease=70", time.Minute), tempDB(t)
 	before.End = minute(2)

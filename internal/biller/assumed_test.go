@@ -24,6 +24,7 @@ func billAcrossAnAssumedStop(t *testing.T, frozen string, from event.Time) (seco
 }
 
 func TestP9AnAssumedStopThatRelease02ReadIsPassedOver(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	if billed := billAcrossAnAssumedStop(t, "", event.Unset); billed != 320 {
 		t.Fatalf("a new database charges %d s of 320", billed)
@@ -34,6 +35,7 @@ func TestP9AnAssumedStopThatRelease02ReadIsPassedOver(t *testing.T) {
 }
 
 func TestP9AnAssumedStopThatRelease01ReadIsPassedOver(t *testing.T) {
+	t.Parallel()
 	if billed := billAcrossAnAssumedStop(t, "testdata/bills-v2-assumed.db.gz", minute(5)); billed != 20 {
 		t.Errorf("charged %d s of the 20 since the upgrade", billed)
 	}

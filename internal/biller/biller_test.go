@@ -108,6 +108,7 @@ func cut(cells []*fakeCell, end event.Time) []*fakeCell {
 
 // A biller with one byte of memory spills whenever it can, and archives every dormant sandbox.
 func TestP7BillsAreTheSameAcrossRestartsAndLittleMemory(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for seed := range uint64(12) {
@@ -127,6 +128,7 @@ func TestP7BillsAreTheSameAcrossRestartsAndLittleMemory(t *testing.T) {
 }
 
 func TestP9TrackedBillsAreTheSameAcrossRestartsAndRivals(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		billed := 0
@@ -167,6 +169,7 @@ func TestP9TrackedBillsAreTheSameAcrossRestartsAndRivals(t *testing.T) {
 }
 
 func TestP7BusyHostsAreBilledAlikeByRivalsThatRestart(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	for seed := range uint64(2) {
 		h, config := billingtest.GenerateBusy(seed), tempDB(t)
@@ -187,6 +190,7 @@ func TestP7BusyHostsAreBilledAlikeByRivalsThatRestart(t *testing.T) {
 }
 
 func TestP7RivalBillersCloseEachWindowOnce(t *testing.T) {
+	t.Parallel()
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, closed := billingtest.Generate(3), sync.Map{}
 		config := Config{DB: fresh(), OnClosed: func(start, _ event.Time) {
@@ -236,6 +240,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestP7BillerKilledDuringACloseLosesAndDoublesNothing(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		dsn, r, kills := fresh(), rand.New(rand.NewPCG(1, 1)), 0
@@ -306,6 +311,7 @@ func steady() billingtest.History {
 }
 
 func TestP7RecoveredCellIsBilledOnce(t *testing.T) {
+	t.Parallel()
 	h, config := twoCells(), tempDB(t)
 	halfway(t, h, config)
 	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 2), h.End))
@@ -314,6 +320,7 @@ func TestP7RecoveredCellIsBilledOnce(t *testing.T) {
 
 // The oldest event may be weeks of reading away.
 func TestRecoveredCellIsNotReadFromItsOldestEvent(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := steady(), tempDB(t)
 	billEachWindow(t, h, config, billingtest.Start.Add(9*h.Window))
@@ -329,6 +336,7 @@ func TestRecoveredCellIsNotReadFromItsOldestEvent(t *testing.T) {
 
 // A window that retention has dropped whole has no manifest in the stream, just like an empty one.
 func TestP7WindowThatOneCellNoLongerRetainsIsNotBilledAsEmpty(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h := steady()
 	for _, billed := range []time.Duration{0, 2 * h.Window} {
@@ -347,6 +355,7 @@ func minute(n int) event.Time { return billingtest.Start.Add(time.Duration(n) * 
 
 // The wake gives no terms, so it is billed by those of the claim.
 func TestReapedSandboxIsRememberedForYears(t *testing.T) {
+	t.Parallel()
 	const day = 24 * 60
 	h := billingtest.History{Cells: 1, Window: 24 * time.Hour, End: minute(800 * day), Journals: []billingtest.Journal{{
 		Producer: event.Producer{Host: "a", Epoch: 1}, Events: []event.Event{
@@ -368,6 +377,7 @@ func TestReapedSandboxIsRememberedForYears(t *testing.T) {
 
 // The retained windows may be whole, and still lack the claims that gave their sandboxes' sizes.
 func TestNewDatabaseNeedsFromIfACellHasDroppedEvents(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h := steady()
 	h.Cells, h.Journals = 1, h.Journals[:1]
@@ -388,6 +398,7 @@ func TestNewDatabaseNeedsFromIfACellHasDroppedEvents(t *testing.T) {
 }
 
 func TestRestartResumesFromTheCursorThatItRegisters(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := steady(), tempDB(t)
 	billEachWindow(t, h, config, billingtest.Start.Add(3*h.Window))
@@ -404,6 +415,7 @@ func TestRestartResumesFromTheCursorThatItRegisters(t *testing.T) {
 // A full store frees nothing behind the registered cursor, and closes nothing until it has. The
 // state here is so large that the next checkpoint would not otherwise be due for 20 windows.
 func TestStalledBillerLetsRetentionPassEveryClosedWindow(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h := billingtest.History{Cells: 1, Window: time.Second, End: billingtest.Start.Add(5 * time.Second), Journals: make([]billingtest.Journal, 1)}
 	h.Journals[0].Producer = event.Producer{Host: "h", Epoch: 1}
@@ -419,6 +431,7 @@ func TestStalledBillerLetsRetentionPassEveryClosedWindow(t *testing.T) {
 }
 
 func TestOtherCellsOrWindowsAreRefused(t *testing.T) {
+	t.Parallel()
 	h, config := twoCells(), tempDB(t)
 	halfway(t, h, config)
 	cells := cellsOf(h, 1)
@@ -436,6 +449,7 @@ func TestOtherCellsOrWindowsAreRefused(t *testing.T) {
 }
 
 func TestWindowThatDiffersFromItsManifestStaysOpen(t *testing.T) {
+	t.Parallel()
 	h := twoCells()
 	for name, spoil := range map[string]func(c *fakeCell){
 		"lost":     func(c *fakeCell) { c.pages[0].Batches = nil },
@@ -452,6 +466,7 @@ func TestWindowThatDiffersFromItsManifestStaysOpen(t *testing.T) {
 }
 
 func TestWindowsBeforeOneThatStaysOpenAreCommitted(t *testing.T) {
+	t.Parallel()
 	h, config := steady(), tempDB(t)
 	cells := cellsOf(h, 1)
 	spoiled := &cells[0].pages[cells[0].sealing(minute(9*60))-1].Sealed[0]
@@ -463,6 +478,7 @@ func TestWindowsBeforeOneThatStaysOpenAreCommitted(t *testing.T) {
 }
 
 func TestClosedWindowThatARecoveredCellResealsDifferentlyIsReported(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	for name, spoil := range map[string]func([]event.Event) []event.Event{
 		"another time": func(events []event.Event) []event.Event { events[3].Time++; return events },
@@ -503,6 +519,7 @@ func unresolvedIn(t *testing.T, dsn string) (all []billdb.Unresolved) {
 }
 
 func TestReadingGoesOnWhileManyWindowsWaitForACommit(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config, read := steady(), tempDB(t), make(chan struct{})
 	h.Window, h.End = time.Second, minute(40)
@@ -538,6 +555,7 @@ func TestReadingGoesOnWhileManyWindowsWaitForACommit(t *testing.T) {
 }
 
 func TestFromLeavesOutEarlierWindows(t *testing.T) {
+	t.Parallel()
 	h, config := twoCells(), tempDB(t)
 	config.From, config.Memory = billingtest.Start.Add(h.Window+time.Millisecond), 1
 	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1), h.End))
@@ -545,6 +563,7 @@ func TestFromLeavesOutEarlierWindows(t *testing.T) {
 }
 
 func TestLossesAreRecordedWithTheirWindow(t *testing.T) {
+	t.Parallel()
 	h, config := twoCells(), tempDB(t)
 	cells, loss := cellsOf(h, 1), cell.Loss{Producer: event.Producer{Host: "gone", Epoch: 1}, Reason: "fire"}
 	page := &cells[0].pages[slices.IndexFunc(cells[0].pages, func(p reader.Page) bool { return len(p.Sealed) > 0 })]
@@ -558,6 +577,7 @@ func TestLossesAreRecordedWithTheirWindow(t *testing.T) {
 }
 
 func TestStalledWindowsHaveProvisionalBills(t *testing.T) {
+	t.Parallel()
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, config := twoCells(), Config{DB: fresh()}
 		cells := cellsOf(h, 1)

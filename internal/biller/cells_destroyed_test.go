@@ -27,6 +27,7 @@ func wantLossFrom(t *testing.T, db *billdb.DB, from event.Time) {
 }
 
 func TestDroppingACellThatWasDestroyed(t *testing.T) {
+	t.Parallel()
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, config := withTenure(steady(), 0, minute(60)), Config{DB: fresh()}
 		cells := cellsOf(h, 1)
@@ -44,6 +45,7 @@ func TestDroppingACellThatWasDestroyed(t *testing.T) {
 
 // Closed windows are billed again from the checkpoint, now without the cell. Their bills stand, and each is reported once.
 func TestP7ALostCellChangesNoClosedWindowAndNoOtherCellsBills(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	for _, byTenant := range []bool{false, true} {
 		h, config := upgradedHistory(), tempDB(t)
@@ -103,6 +105,7 @@ func (destroyed) Status(ctx context.Context) (cell.Status, error) {
 }
 
 func TestACellIsLostBeforeTheFirstCheckpointWithItsStoreStillNamed(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := steady(), tempDB(t)
 	cells := cellsOf(h, 1)
@@ -124,6 +127,7 @@ func TestACellIsLostBeforeTheFirstCheckpointWithItsStoreStillNamed(t *testing.T)
 }
 
 func TestOnlyASilentCellOfTheDatabaseCanBeLost(t *testing.T) {
+	t.Parallel()
 	h, config := steady(), tempDB(t)
 	testkit.Check(t, billUntil(t.Context(), config, cut(cellsOf(h, 1), minute(200)), minute(60)))
 	for name, want := range map[string]string{second: "that cell answers", "other": "0 cells of that name"} {

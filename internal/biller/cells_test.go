@@ -101,6 +101,7 @@ func hasDropped(db *billdb.DB) bool {
 }
 
 func TestP7ACellThatIsAddedIsBilledAsIfItHadAlwaysBeenThere(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for i, h := range twoCellHistories(8) {
@@ -129,6 +130,7 @@ func TestP7ACellThatIsAddedIsBilledAsIfItHadAlwaysBeenThere(t *testing.T) {
 
 // The last checkpoint has part of an open hour, in which the new cell has earlier events.
 func TestP7ACellIsAddedBehindTheLastCheckpoint(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h := upgradedHistory()
@@ -148,6 +150,7 @@ func TestP7ACellIsAddedBehindTheLastCheckpoint(t *testing.T) {
 }
 
 func TestP7ACellIsAddedToADatabaseOfFormat2AsItIsUpgraded(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := upgradedHistory(), tempDB(t)
 	thaw(t, "testdata/bills-v2-two-cells.db.gz", config.DB)
@@ -163,6 +166,7 @@ func TestP7ACellIsAddedToADatabaseOfFormat2AsItIsUpgraded(t *testing.T) {
 }
 
 func TestP7ChangesOfCellsThatWouldLoseEventsAreRefused(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h := twoCellHistories(1)[0]
 	middle := middleOf(h)
@@ -203,6 +207,7 @@ func TestP7ChangesOfCellsThatWouldLoseEventsAreRefused(t *testing.T) {
 }
 
 func TestP7ACellThatIsDroppedKeepsItsHistory(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for i, h := range twoCellHistories(4) {
@@ -232,6 +237,7 @@ func TestP7ACellThatIsDroppedKeepsItsHistory(t *testing.T) {
 }
 
 func TestP7ACellIsNotDroppedWhileItHasAHostOrAnythingToBill(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h := twoCellHistories(1)[0]
 	middle := middleOf(h)
@@ -260,6 +266,7 @@ func TestP7ACellIsNotDroppedWhileItHasAHostOrAnythingToBill(t *testing.T) {
 }
 
 func TestHostsInACellThatWasDroppedAreReported(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h := twoCellHistories(1)[0]
 	middle := middleOf(h)
@@ -280,6 +287,7 @@ func TestHostsInACellThatWasDroppedAreReported(t *testing.T) {
 
 // The standby has no flag, and makes no commit that could tell it: it is waiting for the cell.
 func TestP7AStandbyStopsWaitingForACellThatAnotherHasDropped(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h := twoCellHistories(1)[0]
 	middle := middleOf(h)

@@ -35,6 +35,7 @@ func billUntilSaved(t *testing.T, config Config, cells []*fakeCell, asOf event.T
 }
 
 func TestADatabaseThatLosesCommitsIsReported(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	_, dsn := billingtest.Postgres(t)
 	conn := testkit.Must(pgx.Connect(t.Context(), dsn))
@@ -58,6 +59,7 @@ func TestADatabaseThatLosesCommitsIsReported(t *testing.T) {
 }
 
 func TestARestartDoesNotReadAWholeWindowAgain(t *testing.T) {
+	t.Parallel()
 	h, config := steady(), tempDB(t)
 	h.Cells, h.Journals = 1, h.Journals[:1]
 	stopped := cut(cellsOf(h, 1), minute(115))
@@ -74,6 +76,7 @@ func TestARestartDoesNotReadAWholeWindowAgain(t *testing.T) {
 
 // What the checkpoint holds of the open window may be lost, or land at another time.
 func TestP7AnOpenWindowIsBilledAfreshWhenItsCellIsRecovered(t *testing.T) {
+	t.Parallel()
 	h, config := steady(), tempDB(t)
 	h.Cells, h.Journals = 1, h.Journals[:1]
 	stopped := cut(cellsOf(h, 1), minute(115))

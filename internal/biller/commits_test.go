@@ -51,6 +51,7 @@ func (f *follower) catchUp(t *testing.T, dsn string) {
 
 // Before the restore each window has a commit of its own, and after it they share few. One cell's clock is far ahead at first.
 func TestP7AFollowerOfCommitsMissesNoRowAfterARestore(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config, f := steady(), tempDB(t), follower{}
 	billTo := func(end, now event.Time, ahead time.Duration) {
@@ -76,6 +77,7 @@ func TestP7AFollowerOfCommitsMissesNoRowAfterARestore(t *testing.T) {
 // One biller is frozen while its standby takes over, and a failover then loses all that the standby did.
 // The first finds the database as it left it.
 func TestP7AFollowerOfCommitsMissesNoRowOfABillerThatNeverSawItsRival(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	conn, dsn := billingtest.Postgres(t)
 	h, f := steady(), follower{}
@@ -127,6 +129,7 @@ func awayFrom(h billingtest.History, from event.Time) *fakeCell {
 
 // A host is away, so all that the failover loses is parts.
 func TestP10ADatabaseThatLosesOnlyPartsIsReportedAndFollowed(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	conn, dsn := billingtest.Postgres(t)
 	h, log, f := steady(), &strings.Builder{}, follower{}
@@ -169,6 +172,7 @@ func forEachTable(t *testing.T, conn *pgx.Conn, statement string) {
 }
 
 func TestP7AFollowerOfCommitsIsGivenTheRowsOfFormat2(t *testing.T) {
+	t.Parallel()
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		upgraded := fresh()
 		billingtest.Thaw(t, "testdata/bills-v3-from-v2", upgraded)

@@ -26,6 +26,7 @@ func slowCells(h billingtest.History) []*fakeCell {
 }
 
 func TestBillingThroughATransactionPooler(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, dsn := steady(), billingtest.PgBouncer(t)
 	for _, end := range []event.Time{billingtest.Start.Add(3 * h.Window), billingtest.Start.Add(7 * h.Window), h.End} {
@@ -44,6 +45,7 @@ func TestBillingThroughATransactionPooler(t *testing.T) {
 }
 
 func TestABillerWhoseFilesAreReplacedStops(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, path, backup := steady(), filepath.Join(t.TempDir(), "bills.db"), filepath.Join(t.TempDir(), "backup.db")
 	testkit.Check(t, billUntil(t.Context(), Config{DB: backup}, slowCells(h), billingtest.Start.Add(h.Window)))

@@ -17,6 +17,7 @@ import (
 // Each run stops after a few parts, and sees the cells in another life. The last does not close by
 // tenant, and must keep to the rows that the others wrote.
 func TestP10RivalsThatRestartWriteEachEarlyRowOnce(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, dsn := billingtest.GenerateBusy(1).AmongTenants(12), fresh()

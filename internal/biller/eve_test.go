@@ -13,6 +13,7 @@ import (
 
 // The state is so large that no checkpoint is due by the clock, and no window is left to close.
 func TestACheckpointIsMadeShortlyBeforeAWindowEnds(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	eve, config := minute(4).Add(-25*time.Second), tempDB(t)
 	journal := billingtest.Journal{Producer: event.Producer{Host: "h", Epoch: 1}}

@@ -17,6 +17,7 @@ import (
 )
 
 func TestProvisionalRowsPauseOnlyWhileABacklogLands(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := &biller{Config: Config{Memory: DefaultMemory, Log: slog.New(slog.DiscardHandler)}, window: time.Hour, pin: billdb.Pin{Cells: make([]billdb.Cell, 1)}, sources: make([]source, 1)}
 		b.positions = []chan cell.Cursor{make(chan cell.Cursor, 1)}

@@ -83,6 +83,7 @@ func twoLives() (first, second billingtest.History) {
 }
 
 func TestP7AFollowerIsToldOfRowsThatARestoreAcrossARecoveryChanges(t *testing.T) {
+	t.Parallel()
 	first, second := twoLives()
 	config, c := tempDB(t), charger{}
 	restore := func(backup []byte) { testkit.Check(t, os.WriteFile(config.DB, backup, 0o600)) }
@@ -111,6 +112,7 @@ func TestP7AFollowerIsToldOfRowsThatARestoreAcrossARecoveryChanges(t *testing.T)
 }
 
 func TestP7AFollowerIsToldOfARecoveryThatComesWhileARestoredDatabaseCatchesUp(t *testing.T) {
+	t.Parallel()
 	first, second := twoLives()
 	config, c := tempDB(t), charger{}
 	billAt(t, config, first, 1, minute(60), minute(61))
@@ -146,17 +148,20 @@ func followTwoRestores(t *testing.T, through event.Time) error {
 }
 
 func TestP7AFollowerMissesNoRowIfANewerBackupIsRestoredAfterAnOlder(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	testkit.Check(t, followTwoRestores(t, minute(120)))
 }
 
 func TestP7AFollowerThatLostNothingMissesNoRowOfANewerBackup(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	testkit.Check(t, followTwoRestores(t, minute(60)))
 }
 
 // A host is away throughout, so no whole window shows that the database has caught up.
 func TestP10AFollowerGoesOnAfterARestoreWhileAHostIsAway(t *testing.T) {
+	t.Parallel()
 	h, config, c := steady(), tempDB(t), charger{}
 	h.Cells, h.Journals, config.ByTenant = 1, h.Journals[:1], true
 	billAt(t, config, h, 1, minute(60), minute(61))
@@ -188,6 +193,7 @@ func TestP10AFollowerGoesOnAfterARestoreWhileAHostIsAway(t *testing.T) {
 
 // Release 0.2 numbered its commits one by one, and closed more windows after the backup.
 func TestP9AFollowerIsToldOfARestoreFromBeforeAnUpgrade(t *testing.T) {
+	t.Parallel()
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, config, kept := upgradedHistory(), Config{DB: fresh()}, charger{}
 		billingtest.Thaw(t, "testdata/bills-v3-parts", config.DB)
@@ -207,6 +213,7 @@ func TestP9AFollowerIsToldOfARestoreFromBeforeAnUpgrade(t *testing.T) {
 }
 
 func TestP7AFollowerGetsEachRowOfFormat2Once(t *testing.T) {
+	t.Parallel()
 	h, config := frozenHistory(), tempDB(t)
 	thaw(t, frozenDB, config.DB)
 	given := map[rowKey]int{}
@@ -232,6 +239,7 @@ func TestP7AFollowerGetsEachRowOfFormat2Once(t *testing.T) {
 }
 
 func TestP9AFollowerIsToldOfANewDatabase(t *testing.T) {
+	t.Parallel()
 	h, lost, fresh, c := steady(), tempDB(t), tempDB(t), charger{}
 	billAt(t, lost, h, 1, minute(360), minute(361))
 	c.follow(t, lost.DB)
@@ -243,6 +251,7 @@ func TestP9AFollowerIsToldOfANewDatabase(t *testing.T) {
 }
 
 func TestP9AFollowerIsToldOfABackupThatHasYetToBeUpgraded(t *testing.T) {
+	t.Parallel()
 	for _, frozen := range []string{"testdata/bills-v2", "testdata/bills-v3-parts"} {
 		dsn := tempDB(t).DB
 		billingtest.Thaw(t, frozen, dsn)
@@ -268,6 +277,7 @@ func TestP9AFollowerIsToldOfABackupThatHasYetToBeUpgraded(t *testing.T) {
 
 // The follower's commit is lost. It came later than all of this database's rows, but had closed only the first window.
 func TestP7ARowThatAFollowerMayLackHoldsBackItsNumber(t *testing.T) {
+	t.Parallel()
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, lost, config, c := steady(), tempDB(t), Config{DB: fresh()}, charger{}
 		billAt(t, lost, h, 1, minute(60), minute(250))

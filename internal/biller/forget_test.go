@@ -52,6 +52,7 @@ func archivedBytes(t *testing.T, dsn string, asOf event.Time) (bytes int64) {
 
 // With -v and a large -churn, this also shows what forgetting costs a close.
 func TestHistoryStopsTheArchiveFromGrowing(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h := churn(*churned)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
@@ -84,6 +85,7 @@ func TestHistoryStopsTheArchiveFromGrowing(t *testing.T) {
 }
 
 func TestP9AnEventOfAForgottenSandboxIsUnresolvedByAStandbyWithoutTheFlag(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h := churn(10,
 		event.Event{Type: event.Claim, Tenant: "t", Sandbox: "0-0", Time: minute(16), ReportedTime: minute(0) + 5e6},

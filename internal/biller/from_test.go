@@ -25,6 +25,7 @@ func truncated(h billingtest.History) []*fakeCell {
 // Otherwise a biller that waits for a later day would keep every reaped sandbox in memory, and
 // hold back retention until the store was full and could seal no more.
 func TestWindowsThatFromLeavesOutAreCommittedAsState(t *testing.T) {
+	t.Parallel()
 	h := steady()
 	h.Window, h.End = time.Second, billingtest.Start.Add(12*time.Second)
 	for _, j := range h.Journals {

@@ -44,6 +44,7 @@ func thaw(t *testing.T, frozen, path string) {
 }
 
 func TestP7FrozenDatabaseResumes(t *testing.T) {
+	t.Parallel()
 	h, config := frozenHistory(), tempDB(t)
 	config.Memory = 1 // so that it has archived sandboxes
 	thaw(t, frozenDB, config.DB)
@@ -58,6 +59,7 @@ var freeze = flag.Bool("freeze", false, "write the frozen database; only for a n
 
 // The frozen database ends with sandboxes running, asleep and archived.
 func TestP7FrozenDatabaseOfFormat3Resumes(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	const frozen = "testdata/bills-v3.db.gz"
 	h, config := upgradedHistory(), tempDB(t)
@@ -85,6 +87,7 @@ func TestP7FrozenDatabaseOfFormat3Resumes(t *testing.T) {
 
 // Release 0.2 closed three windows of this one for every tenant but one.
 func TestP10FrozenDatabaseOfFormat3WithPartsResumes(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for _, byTenant := range []bool{true, false} {
@@ -102,6 +105,7 @@ func TestP10FrozenDatabaseOfFormat3WithPartsResumes(t *testing.T) {
 
 // Release 0.2 upgraded this one from bills-v2-two-cells, and closed four more windows.
 func TestP7FrozenDatabaseThatWasUpgradedToFormat3Resumes(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, config := upgradedHistory(), Config{DB: fresh()}

@@ -8,6 +8,7 @@ import (
 )
 
 func TestCellsAreReadFarAheadOnlyWithRoomOrDuringAStall(t *testing.T) {
+	t.Parallel()
 	const low = event.Time(1e15)
 	p, fast := &pacer{window: time.Second}, low.Add(time.Hour)
 	if h := p.horizon(low, 0.9); h < low || h >= fast {

@@ -20,7 +20,16 @@ import (
 	"github.com/larchpoint/plimsoll/reader"
 )
 
-const manyLines = 1_000_000
+// The race detector makes a line ten times as slow, and its own memory hides the biller's. So it gets a sixteenth
+// of the lines and of the memory, with which the same structures still spill.
+var manyLines, manyLinesMemory = 1_000_000 / raceScale(), int64(256<<20) / int64(raceScale())
+
+func raceScale() int {
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 16
+	}
+	return 1
+}
 
 // manyLinesCell has one window, in which one tenant has manyLines sets of dimensions. It makes its pages as they are read.
 type manyLinesCell struct {
@@ -29,7 +38,7 @@ type manyLinesCell struct {
 }
 
 func (c *manyLinesCell) each(ctx context.Context, _ reader.StreamOptions, visit func(*reader.Page) error) error {
-	const perPage = 1000
+	perPage := manyLines / 1000
 	var index uint64
 	send := func(page reader.Page) {
 		index++
@@ -40,7 +49,7 @@ func (c *manyLinesCell) each(ctx context.Context, _ reader.StreamOptions, visit 
 	manifest := cell.Manifest{Start: minute(0), End: minute(1), Sealed: true}
 	for first := 0; first < manyLines; first += perPage {
 		var builder event.Builder
-		for n := first; n < first+perPage; n++ {
+		for n := first; n < min(first+perPage, manyLines); n++ {
 			builder.Add(c.event(n))
 		}
 		batch := reader.Batch{Producer: event.Producer{Host: fmt.Sprint("host-", first), Epoch: 1}, FirstSeq: 1, Columns: new(builder.Columns)}
@@ -68,12 +77,13 @@ func (c *manyLinesCell) event(n int) *event.Event {
 
 // The biller runs in a process of its own, so that its peak resident memory can be read.
 func TestAMillionLinesOfOneTenantStayWithinTheMemory(t *testing.T) {
-	const memory, dbVariable = 256 << 20, "PLIMSOLL_TEST_LINES_DB"
+	t.Parallel()
+	const dbVariable = "PLIMSOLL_TEST_LINES_DB"
 	testkit.Slow(t)
 	for _, kind := range []string{"usage", "sandboxes"} {
 		t.Run(kind, func(t *testing.T) {
 			if dsn := os.Getenv(dbVariable); dsn != "" {
-				billManyLines(t, Config{DB: dsn, Memory: memory, ScratchDir: t.TempDir()}, kind == "sandboxes")
+				billManyLines(t, Config{DB: dsn, Memory: manyLinesMemory, ScratchDir: t.TempDir()}, kind == "sandboxes")
 				return
 			}
 			dsn := filepath.Join(t.TempDir(), "bills.db")
@@ -99,9 +109,7 @@ func billManyLines(t *testing.T, config Config, ofSandboxes bool) {
 	_, peak, _ := strings.Cut(string(testkit.Must(os.ReadFile("/proc/self/status"))), "VmHWM:")
 	testkit.Must(fmt.Sscan(peak, &peakKiB))
 	t.Logf("the peak was %d MiB of %d", peakKiB>>10, config.Memory>>20)
-	build, _ := debug.ReadBuildInfo()
-	detectsRaces := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) // which takes memory of its own
-	if peakKiB<<10 > config.Memory && !detectsRaces {
+	if peakKiB<<10 > config.Memory && raceScale() == 1 {
 		t.Fail()
 	}
 }
@@ -118,7 +126,7 @@ func checkManyLines(t *testing.T, dsn string) {
 			n++
 		}
 	}
-	if n != manyLines {
+	if n != int64(manyLines) {
 		t.Errorf("there are %d lines", n)
 	}
 }

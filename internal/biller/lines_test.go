@@ -31,6 +31,7 @@ func readLines(t *testing.T, lines *billdb.LineReader, row *billing.Row) {
 }
 
 func TestP9LinesAreTheSameAcrossRestartsAndRivalsAndInSQL(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		for seed := range uint64(8) {

@@ -14,6 +14,7 @@ import (
 )
 
 func TestPagesOfWideEventsWaitWithinTheirShareOfMemory(t *testing.T) {
+	t.Parallel()
 	meters := make([]event.Value, 250)
 	for i := range meters {
 		meters[i] = event.Value{Name: fmt.Sprintf("k%03d", i), Amount: 1}
@@ -47,6 +48,7 @@ func TestPagesOfWideEventsWaitWithinTheirShareOfMemory(t *testing.T) {
 }
 
 func TestTheDefaultMemoryFitsBothTheMachineAndTheCgroup(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ machine, cgroup, want uint64 }{{32, 0, 16}, {32, 10, 8}, {32, 100, 16}, {0, 0, 2}} {
 		if got := memoryWithin(c.machine<<30, c.cgroup<<30); uint64(got) != c.want<<30 {
 			t.Errorf("%d GiB with a limit of %d give %d bytes", c.machine, c.cgroup, got)

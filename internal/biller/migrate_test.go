@@ -12,6 +12,7 @@ import (
 )
 
 func TestAUsersViewOnBillsOutlivesTheUpgradeOfAFile(t *testing.T) {
+	t.Parallel()
 	path := tempDB(t).DB
 	thaw(t, "testdata/bills-v2-two-cells.db.gz", path)
 	file := testkit.Must(sql.Open("sqlite", path))
@@ -28,6 +29,7 @@ func TestAUsersViewOnBillsOutlivesTheUpgradeOfAFile(t *testing.T) {
 }
 
 func TestTenantsAreClosedUnderAPublicationOfAllTables(t *testing.T) {
+	t.Parallel()
 	admin, url := billingtest.Postgres(t)
 	testkit.Must(admin.Exec(t.Context(), "CREATE SCHEMA new; CREATE SCHEMA upgraded; CREATE PUBLICATION everything FOR ALL TABLES"))
 	billingtest.Thaw(t, "testdata/bills-v3-from-v2", url+"&search_path=upgraded")
@@ -40,6 +42,7 @@ func TestTenantsAreClosedUnderAPublicationOfAllTables(t *testing.T) {
 
 // Release 0.2 checks the format only when it starts, and then commits under a name of letters and digits.
 func TestABillerOfTheLastReleaseCannotCommitAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		dsn := fresh()
 		billingtest.Thaw(t, "testdata/bills-v3-parts", dsn)

@@ -50,6 +50,7 @@ func holding(c *fakeCell, tenant string) *fakeCell {
 
 // The first run closes a's part, and is killed. The second closes b's before it has read a's event again.
 func TestP7APartThatClosesAfterARestartAddsItsNamesToTheEarlierParts(t *testing.T) {
+	t.Parallel()
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, config := twoTenants(1, []int{0}, []int{0}), Config{DB: fresh(), ByTenant: true, neverSaves: true}
 		for turn, tenant := range []string{"a", "b"} {
@@ -87,6 +88,7 @@ func (c *leavingCell) Names(ctx context.Context, request cell.NamesRequest) (cel
 }
 
 func TestP7ACellThatIsAwayHoldsNoWindowBeforeItsFirstEvent(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := twoTenants(8, []int{0, 1, 2, 3, 4, 5, 6, 7}, []int{5}), tempDB(t)
 	cells := cellsOf(h, 1)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestARestartAsksForTheNamesThatClosedWindowsLack(t *testing.T) {
+	t.Parallel()
 	h, config := billingtest.Generate(5), tempDB(t)
 	half := billingtest.Start.Add(h.End.Sub(billingtest.Start) / 2).Window(h.Window)
 	cells := cut(cellsOf(h, 1), half.Add(h.Window))
@@ -64,6 +65,7 @@ func (c *awayCell) Names(ctx context.Context, request cell.NamesRequest) (cell.N
 }
 
 func TestACellThatWasAwayAfterACloseIsAskedForTheNamesAgain(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := steady(), tempDB(t)
 	c := &awayCell{fakeCell: cellsOf(h, 1)[0]}
@@ -96,6 +98,7 @@ func (c *endingCell) Names(context.Context, cell.NamesRequest) (cell.Names, erro
 
 // The cell's last pages have been read when it is destroyed, or recovered, and then the biller is stopped.
 func TestP7EveryClosedWindowHasItsNamesThoughItsCellEnds(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	for _, code := range []cell.Code{cell.Unavailable, cell.CursorDiverged} {
 		t.Run(string(code), func(t *testing.T) {

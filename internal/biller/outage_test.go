@@ -80,6 +80,7 @@ func (p *flakyProxy) relay(client net.Conn, socket string) {
 
 // A lost COMMIT leaves the biller unsure whether the window is closed.
 func TestP7DatabaseOutagesLoseAndDoubleNothing(t *testing.T) {
+	t.Parallel()
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		dsn := fresh()
 		if !strings.HasPrefix(dsn, "postgres:") {
@@ -109,6 +110,7 @@ func TestP7DatabaseOutagesLoseAndDoubleNothing(t *testing.T) {
 
 // Each window has a new tenant, a sheet and a page, so its transaction has three streams of rows.
 func TestP7AWindowIsStoredOnceWhicheverReplyIsLost(t *testing.T) {
+	t.Parallel()
 	admin, dsn := billingtest.Postgres(t)
 	ctx, proxy := t.Context(), &flakyProxy{}
 	db := testkit.Must(billdb.Open(ctx, proxy.start(t, dsn)))

@@ -8,6 +8,7 @@ import (
 )
 
 func TestP9ALateEventNeedsNoSecondReading(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	const run = "a 0 claim lease=30; a 1 renew; a 0.5 renew; a 20 renew; a 40 renew; a 55 renew; a 56 renew; a 57 renew; a 58 renew; a 59 renew; "
 	for name, events := range map[string]string{

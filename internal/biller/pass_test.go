@@ -25,6 +25,7 @@ func (c cutOff) each(ctx context.Context, options reader.StreamOptions, visit fu
 
 // Retention follows the biller that commits, and not its standby.
 func TestStandbyThatRetentionHasPassedGoesOnFromItsRivalsCommit(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := steady(), tempDB(t)
 	h.Cells, h.Journals = 1, h.Journals[:1]

@@ -15,6 +15,7 @@ import (
 // A cell that has no room for all the windows which it must seal again needs the biller to move on meanwhile.
 // One of those has other events than were billed, and is dropped before the biller restarts.
 func TestABillerLetsARecoveredCellDropClosedWindowsThatItHasSealedAgain(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := steady(), tempDB(t)
 	hour := func(n int) event.Time { return billingtest.Start.Add(time.Duration(n) * h.Window) }
@@ -50,6 +51,7 @@ func TestABillerLetsARecoveredCellDropClosedWindowsThatItHasSealedAgain(t *testi
 
 // The biller closes windows of a cell's new life, and is killed before any checkpoint knows of that life.
 func TestBug940ARestartAfterARecoveryListsOnlyMetersFromBeforeIt(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	journal := billingtest.Journal{Producer: event.Producer{Host: "h", Epoch: 1}}
 	for n := range 12 {

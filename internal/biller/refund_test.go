@@ -30,6 +30,7 @@ func straysHistory() billingtest.History {
 }
 
 func TestP9StraysThatRelease02ChargedAreTakenBack(t *testing.T) {
+	t.Parallel()
 	h, config := straysHistory(), tempDB(t)
 	thaw(t, "testdata/bills-v3-strays.db.gz", config.DB)
 	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 2), h.End))

@@ -24,6 +24,7 @@ func (r *registry) RegisterClosed(_ context.Context, _ string, _ cell.Cursor, cl
 }
 
 func TestACellIsToldOfEachCloseAtOnce(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r := new(registry)
 		b, positions := &biller{sources: []source{r}}, make(chan cell.Cursor, 1)

@@ -93,6 +93,7 @@ func billCrossed(t *testing.T, retained bool) (billed map[string]int64, unresolv
 }
 
 func TestP9NameThatWasInTwoCellsBeforeAnUpgradeIsBilledForWhatRan(t *testing.T) {
+	t.Parallel()
 	ran := map[string]int64{
 		"failed over": 60 * 2, "failed over and ended": 0, "failed over and silent": 90 * 2, "failed over and back": 20 * 2,
 		"failed over, no size": 20 * 2, "migrating": 20 * 4,

@@ -13,6 +13,7 @@ import (
 // No checkpoint follows the first run's windows, so the second run bills the late reap again.
 // One entry is wanted, whichever run is the first to miss the renews.
 func TestP9RenewsThatAreDroppedBeforeAReplayAreUnresolved(t *testing.T) {
+	t.Parallel()
 	for _, alreadyDropped := range []bool{false, true} {
 		h, config := script("a 0 claim lease=30"+renews("a", 10, 100)+"; a 45 reap at=400"), tempDB(t)
 		config.noTrails = true

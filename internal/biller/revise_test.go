@@ -72,6 +72,7 @@ func billRevised(t *testing.T, frozen string, retained bool, from event.Time) (b
 }
 
 func TestP9WhatRelease02OverchargedIsTakenBack(t *testing.T) {
+	t.Parallel()
 	billed, unresolved := billRevised(t, "testdata/bills-v3-stories.db.gz", true, event.Unset)
 	for tenant, story := range revisedStories {
 		if billed[tenant] != story.all*1e6 || len(unresolved) > 0 {
@@ -81,6 +82,7 @@ func TestP9WhatRelease02OverchargedIsTakenBack(t *testing.T) {
 }
 
 func TestP9WhatRunsAcrossAnUpgradeFromRelease01IsBilledFromTheLog(t *testing.T) {
+	t.Parallel()
 	for _, frozen := range []string{"testdata/bills-v2-stories.db.gz", "testdata/bills-v3-from-v2-stories.db.gz"} {
 		for _, retained := range []bool{true, false} {
 			billed, unresolved := billRevised(t, frozen, retained, revisedAt)
@@ -98,6 +100,7 @@ func TestP9WhatRunsAcrossAnUpgradeFromRelease01IsBilledFromTheLog(t *testing.T) 
 
 // No checkpoint follows the first new window, as after a kill.
 func TestP9WhatAnUpgradeHasReadOutlastsAKillAndRetention(t *testing.T) {
+	t.Parallel()
 	h, config := revisedHistory(), tempDB(t)
 	h.Journals = append(h.Journals, billingtest.Parse("x 81 reap", h.Window).Journals...)
 	thaw(t, "testdata/bills-v2-stories.db.gz", config.DB)

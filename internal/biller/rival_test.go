@@ -20,6 +20,7 @@ import (
 // Each biller that loads the last checkpoint finds its archive due a merge, and then needs three seconds
 // of reading before the next window. The first wait for a rival is far shorter than that.
 func TestTwoBillersCloseAWindowBehindABacklog(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	const windows, dueAMerge, backlog = 40, 8, 300
 	h := billingtest.History{Cells: 1, Window: time.Minute, End: minute(windows), Journals: []billingtest.Journal{{Producer: event.Producer{Host: "h", Epoch: 1}}}}
@@ -62,6 +63,7 @@ func TestTwoBillersCloseAWindowBehindABacklog(t *testing.T) {
 // The state is so large that no checkpoint is due while the biller catches up, which takes it past the end
 // of an hour and into the next.
 func TestABillerThatCatchesUpLetsAFullCellFreeTheClosedWindows(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := steady(), tempDB(t)
 	h.Cells, h.Journals = 1, append(h.Journals[:1], billingtest.Journal{Producer: event.Producer{Host: "wide", Epoch: 1}})

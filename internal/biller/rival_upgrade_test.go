@@ -44,6 +44,7 @@ func upgradeByRivals(t *testing.T, first, second rereadHook, join <-chan struct{
 }
 
 func TestTwoBillersDoNotDropEachOthersSecondReading(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	var finished atomic.Int32
 	underWay := make(chan struct{})
@@ -70,6 +71,7 @@ func TestTwoBillersDoNotDropEachOthersSecondReading(t *testing.T) {
 }
 
 func TestABillerTakesOverFromOneWhoseSecondReadingHangs(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	hung := make(chan struct{})
 	hang := sync.OnceFunc(func() { close(hung) })

@@ -9,6 +9,7 @@ import (
 
 // A cell refuses a range that retention has cut into. The biller must take what is left of it.
 func TestP9RenewsThatBeginBeforeTheOldestEventAreUnresolved(t *testing.T) {
+	t.Parallel()
 	h, config := script("a 0 claim lease=30"+renews("a", 10, 100)+"; a 45 reap at=400"), tempDB(t)
 	config.noTrails = true
 	cells := cellsOf(h, 1)

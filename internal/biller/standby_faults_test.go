@@ -15,6 +15,7 @@ import (
 )
 
 func TestBug905AStandbyNamesAScratchDirectoryThatFails(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := shortLives(), tempDB(t)
 	config.deference = time.Hour
@@ -37,6 +38,7 @@ func TestBug905AStandbyNamesAScratchDirectoryThatFails(t *testing.T) {
 // The standby knows of windows that it has yet to read. By the time that it reads them, the cell has been recovered
 // without its last events.
 func TestP7AStandbyComparesARecoveredCellWithTheLeadersWindows(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := shortLives(), tempDB(t)
 	config.deference = time.Hour
@@ -62,6 +64,7 @@ func TestP7AStandbyComparesARecoveredCellWithTheLeadersWindows(t *testing.T) {
 
 // A failover loses commits that the standby has seen, and the leader dies with it.
 func TestP7AStandbyClosesAgainTheWindowsThatAFailoverHasLost(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	const eachTable = `DO $$ DECLARE t text; BEGIN LOCK TABLE biller IN EXCLUSIVE MODE; CREATE SCHEMA IF NOT EXISTS lagging;
 		FOR t IN SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND tablename <> 'running_billers' LOOP EXECUTE format(`
@@ -86,6 +89,7 @@ func TestP7AStandbyClosesAgainTheWindowsThatAFailoverHasLost(t *testing.T) {
 }
 
 func TestP7AStandbyTakesOverFromALeaderThatHasForgottenItsHistory(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, config := churn(30), Config{DB: fresh(), History: 2 * time.Minute, deference: time.Hour}
@@ -109,6 +113,7 @@ func TestP7AStandbyTakesOverFromALeaderThatHasForgottenItsHistory(t *testing.T) 
 
 // A biller on a busy machine can fail to renew its entry for a while, then begin a commit, and only then freeze.
 func TestBug1020AStandbyEndsAFrozenCommitThatBeganJustBeforeTheTakeover(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	_, dsn := billingtest.Postgres(t)
 	h, config := shortLives(), Config{DB: dsn, deference: time.Hour, patience: time.Hour}

@@ -63,6 +63,7 @@ func fitsRelay(h billingtest.History) bool {
 }
 
 func TestP7ThreeBillersThatTakeOverFromEachOtherWriteEachLineOnce(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	const lanes = 4 // the billers mostly wait for each other
 	kinds := []func(uint64) billingtest.History{billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateTracked}

@@ -143,6 +143,7 @@ func leaderAndStandby(t *testing.T, config Config, h billingtest.History) (leade
 }
 
 func TestAStandbyTakesOverWithoutLoadingAgain(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, config := shortLives(), Config{DB: fresh(), deference: time.Hour}
@@ -159,6 +160,7 @@ func TestAStandbyTakesOverWithoutLoadingAgain(t *testing.T) {
 }
 
 func TestAStandbyTakesOverFromALeaderThatCannotReadAndThatOneThenWritesNothing(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, config := shortLives(), Config{DB: fresh(), deference: time.Second}
@@ -174,6 +176,7 @@ func TestAStandbyTakesOverFromALeaderThatCannotReadAndThatOneThenWritesNothing(t
 }
 
 func TestAStandbyEndsTheCommitOfAFrozenLeader(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, config := shortLives(), Config{DB: fresh(), deference: time.Hour}

@@ -19,6 +19,7 @@ import (
 )
 
 func TestABillerStartsWhicheverReplyIsLost(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	_, dsn := billingtest.Postgres(t)
 	proxy := &flakyProxy{}
@@ -44,6 +45,7 @@ func TestABillerStartsWhicheverReplyIsLost(t *testing.T) {
 }
 
 func TestTimeoutsThatHavePassedDoNotLengthenTheNext(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	b := &biller{Config: Config{Log: slog.New(slog.DiscardHandler), patience: time.Millisecond}}
 	tries := 0
@@ -66,6 +68,7 @@ func TestTimeoutsThatHavePassedDoNotLengthenTheNext(t *testing.T) {
 
 // The standby was given the cell with --add-cell, and keeps that.
 func TestADroppedCellIsToldSoAndEndsNoBillerThatOnceAddedIt(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	h, config := withTenure(steady(), 0, minute(60)), tempDB(t)
 	cells := cellsOf(h, 1)
@@ -82,6 +85,7 @@ func TestADroppedCellIsToldSoAndEndsNoBillerThatOnceAddedIt(t *testing.T) {
 
 // The reply to the commit that drops the cell is lost. A biller that is started later cannot know whether that was logged.
 func TestADropIsLoggedEvenIfItsCommitIsNotHeardOf(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	_, dsn := billingtest.Postgres(t)
 	h, proxy := withTenure(steady(), 0, minute(60)), &flakyProxy{}
@@ -116,6 +120,7 @@ func (l listener) Write(line []byte) (int, error) {
 
 // An upgrade is one request, and takes as long as the database is large.
 func TestARequestThatIsSlowGetsAsLongAsItNeeds(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := &biller{Config: Config{Log: slog.New(slog.DiscardHandler), patience: patience}}
 		ctx, stop := context.WithTimeout(t.Context(), 24*time.Hour)
@@ -128,6 +133,7 @@ func TestARequestThatIsSlowGetsAsLongAsItNeeds(t *testing.T) {
 }
 
 func TestABillerTellsOfWhatAnEarlierOneLeftUnresolved(t *testing.T) {
+	t.Parallel()
 	h, config, began := steady(), tempDB(t), event.TimeOf(time.Now())
 	testkit.Check(t, billUntil(t.Context(), config, cut(cellsOf(h, 1), minute(120)), minute(60)))
 	file := testkit.Must(sql.Open("sqlite", config.DB))

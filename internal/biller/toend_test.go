@@ -41,6 +41,7 @@ func (c recoveringCell) stream(ctx context.Context, options reader.StreamOptions
 }
 
 func TestASecondReadingGoesOnWhileARecoveredCellIsBehind(t *testing.T) {
+	t.Parallel()
 	const last = 5
 	for sought, want := range map[uint64]uint64{3: 3, last + 1: last} {
 		var seen uint64

@@ -50,6 +50,7 @@ func unreadHistory() billingtest.History {
 
 // Bug 239: release 0.1 archived each name at its reap, and 0.2 charged it by the later summary alone.
 func TestP9ASummaryThatRelease02NeverReadChangesNoBill(t *testing.T) {
+	t.Parallel()
 	h, config := unreadHistory(), tempDB(t)
 	thaw(t, "testdata/bills-v3-from-v2-unread.db.gz", config.DB)
 	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 3), h.End))

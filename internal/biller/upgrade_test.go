@@ -79,6 +79,7 @@ func copyToPostgres(t *testing.T, path string, to *pgx.Conn) {
 }
 
 func TestP7DatabaseOfFormat2IsUpgradedAndGoesOn(t *testing.T) {
+	t.Parallel()
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, dsn := upgradedHistory(), tempDB(t).DB
