@@ -2,6 +2,7 @@ package biller
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -97,15 +98,19 @@ func (c *closing) take(ctx context.Context, j job) error {
 	began := time.Now()
 	switch {
 	case j.sealed != nil:
+		last := j.sealed.Start < j.sealed.End && j.sealed.End == j.sealed.End.Window(c.window)
+		if last && c.standby == nil && !c.writer.hasWindows() && j.sealed.End > event.Time(c.published.Load()) {
+			c.writer.askAhead(c.closer.Outline(j.sealed))
+		}
 		outcome, err = c.closer.Close(j.sealed)
 		for _, tally := range j.sealed.Tallies {
 			c.unsavedEvents += tally.Events
 		}
-		c.Log.Debug("billed a slice", "from", j.sealed.Start, "to", j.sealed.End, "took", time.Since(began))
+		c.Log.Log(ctx, levelOfStage(last, began), "billed a slice", "from", j.sealed.Start, "to", j.sealed.End, "took", time.Since(began))
 	case j.part != nil:
 		outcome, err = c.closer.ClosePart(j.part)
 		c.hasPart.Store(false)
-		c.Log.Debug("billed a part", "took", time.Since(began))
+		c.Log.Log(ctx, levelOfStage(true, began), "billed a part", "took", time.Since(began))
 	}
 	if err != nil {
 		return err
@@ -124,6 +129,15 @@ func (c *closing) take(ctx context.Context, j job) error {
 		return c.checkpoint()
 	}
 	return err
+}
+
+// levelOfStage returns the level to log a stage at. An operator sees the stages that have held up a close.
+func levelOfStage(ofClose bool, began time.Time) slog.Level {
+	const noticeable = 150 * time.Millisecond
+	if ofClose && time.Since(began) >= noticeable {
+		return slog.LevelInfo
+	}
+	return slog.LevelDebug
 }
 
 // commitFirst commits a checkpoint that must come before any window. A standby goes on from the leader's instead.

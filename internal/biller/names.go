@@ -80,10 +80,10 @@ func (w *writer) addNames(write *billdb.Write, windows []*core.Window) (_ []*cor
 	}
 }
 
-// name asks all the cells at once for the names of some windows' events, for a commit that closes some of them.
-func (w *writer) name(windows, closing []*core.Window) ([]billdb.Named, error) {
+// askCells asks all the cells at once for the names of some windows' events, for a commit that closes some of them.
+func (w *writer) askCells(ctx context.Context, windows, closing []*core.Window) ([]billdb.Named, error) {
 	names := make([][]billdb.Named, len(w.sources))
-	group, ctx := errgroup.WithContext(w.ctx)
+	group, ctx := errgroup.WithContext(ctx)
 	for slot := range names {
 		var queue []unnamed
 		for _, window := range windows {

@@ -206,6 +206,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	stop(err)
 	w.finish()
 	stages.Wait()
+	w.ahead.Load().end()
 	return context.Cause(reading)
 }
 

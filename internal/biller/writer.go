@@ -41,7 +41,8 @@ type writer struct {
 	// newScratch makes the files of own and spool. Once the book is loaded it is the book's, whose trails make room on a full disk.
 	newScratch func() (billing.Scratch, error)
 	onClosed   func(billing.Progress) // is told how far each commit has closed the tenants
-	baseLags   atomic.Bool            // the base checkpoint is before the end of the last closed window
+	ahead      atomic.Pointer[namesAhead]
+	baseLags   atomic.Bool // the base checkpoint is before the end of the last closed window
 
 	mu         sync.Mutex
 	changed    chan struct{}  // closed and replaced at each change of what follows
@@ -282,7 +283,7 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 	if err != nil {
 		return err
 	}
-	w.Log.Debug("committed", "windows", len(write.Windows), "pages", len(write.Pages), "checkpoint", write.Checkpoint != nil, "naming", began.Sub(asked), "took", time.Since(began))
+	w.Log.Log(w.ctx, levelOfStage(len(write.Windows) > 0, asked), "committed", "windows", len(write.Windows), "pages", len(write.Pages), "checkpoint", write.Checkpoint != nil, "naming", began.Sub(asked), "took", time.Since(began))
 	if now := w.session.Base(); now != base {
 		w.advertiseBase(now)
 	}

@@ -57,7 +57,8 @@ type worker struct {
 	parts              [][]byte // its arrivals
 	links              []link
 	groups             []group
-	index              ident.Index // one more than a key's place in groups
+	index              ident.Index  // one more than a key's place in groups
+	filter             ident.Filter // of those keys
 	room, list, framed []byte
 
 	// The sandbox that it is billing.
@@ -67,25 +68,6 @@ type worker struct {
 	tail          rules.Step   // likewise
 	old, steps    []rules.Step // without and with the arrivals
 	before, after rules.Judge
-}
-
-// group is the chain of links to one sandbox's arrivals.
-type group struct {
-	key         ident.Key
-	tenant      uint32
-	first, last int32
-	met         bool // in the shard
-}
-
-type link struct {
-	part, at int32
-	next     int32 // or 0
-}
-
-// pendingRecord is a record of arrivals, and where the first is placed.
-type pendingRecord struct {
-	record []byte
-	place  event.Time
 }
 
 // Advance bills a slice. Slices come in order, none left out.
@@ -228,77 +210,6 @@ func wiped[T any](scratch []T) []T {
 	return scratch[:0]
 }
 
-// gather reads a shard's arrivals, and links those of each sandbox.
-func (w *worker) gather(number int) error {
-	w.index.Reset(len(w.groups))
-	w.parts, w.links, w.groups = w.parts[:0], w.links[:0], w.groups[:0]
-	for i := range w.Segments {
-		part, err := w.Segments[i].Part(number)
-		if err != nil {
-			return err
-		}
-		warm.Slice(part)
-		for at := 0; at < len(part); at += fold.RecordLength(part[at:]) {
-			if !w.billsRecord(part[at:]) {
-				continue
-			}
-			next := int32(len(w.links))
-			if g := w.groupOf(fold.RecordKey(part[at:]), true); g.first == none {
-				g.first, g.last, g.tenant = next, next, fold.RecordTenant(part[at:])
-			} else {
-				w.links[g.last].next = next
-				g.last = next
-			}
-			w.links = append(w.links, link{part: int32(len(w.parts)), at: int32(at)})
-		}
-		if len(part) > 0 {
-			w.parts = append(w.parts, part)
-		}
-	}
-	return nil
-}
-
-// groupOf returns a key's group. If there is none, it adds one or returns nil.
-func (w *worker) groupOf(k *ident.Key, add bool) *group {
-	slot := w.index.Find(k, func(i int32) *ident.Key { return &w.groups[i].key })
-	if slot.Number == 0 {
-		if !add {
-			return nil
-		}
-		w.groups = append(w.groups, group{key: *k, first: none})
-		w.index.Fill(slot, k)
-		return &w.groups[len(w.groups)-1]
-	}
-	return &w.groups[slot.Number-1]
-}
-
-// collect decodes a group's arrivals, and counts their events.
-func (w *worker) collect(g *group) {
-	w.pending = w.pending[:0]
-	for l := &w.links[g.first]; ; l = &w.links[l.next] {
-		w.pending = append(w.pending, pendingRecord{record: w.parts[l.part][l.at:]})
-		if l.next == 0 {
-			break
-		}
-	}
-	if len(w.pending) > 1 { // workers filed them, and the rules are quicker on steps that are in order
-		for i := range w.pending {
-			w.arrivals = fold.ReadArrivals(w.arrivals[:0], w.pending[i].record, w.Start, true)
-			w.pending[i].place = w.arrivals[0].Place
-		}
-		slices.SortFunc(w.pending, func(a, b pendingRecord) int { return cmp.Compare(a.place, b.place) })
-	}
-	w.arrivals = w.arrivals[:0]
-	for _, p := range w.pending {
-		w.arrivals = fold.ReadArrivals(w.arrivals, p.record, w.Start, false)
-	}
-	line := w.line(g.tenant)
-	for i := range w.arrivals {
-		line.Events += w.arrivals[i].Events()
-		w.setsGiven |= w.arrivals[i].Given & rules.SetBits
-	}
-}
-
 // billShard bills the shard's sandboxes and those that arrive, but for those that must wait.
 func (w *worker) billShard(sh *state.Shard) {
 	w.shard = sh
@@ -362,17 +273,6 @@ func (w *worker) billPacked(p state.Packed) bool {
 	}
 	w.countUnsized(p.Sized())
 	return true
-}
-
-// warmGroups fetches the first record and the tenant's name for the first few of some groups.
-func (w *worker) warmGroups(groups []group) {
-	for i := range min(len(groups), warm.Together) {
-		if g := &groups[i]; !g.met {
-			l := &w.links[g.first]
-			warm.Start(w.parts[l.part][l.at:])
-			warm.Name(w.book.Tenants.Value(g.tenant))
-		}
-	}
 }
 
 // retireDormant archives the sandboxes that have rested longest, if the shard has too many.

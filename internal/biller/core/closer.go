@@ -165,6 +165,20 @@ func (c *Closer) note(s *Sealed, cursor func(*sealedCell) cell.Cursor) {
 	}
 }
 
+// Outline returns the times, lives and seqs of the window that a slice ends, before that slice is closed.
+func (c *Closer) Outline(s *Sealed) *Window {
+	w := &Window{Start: s.Start.Window(c.Window), End: s.End}
+	if w.Start < c.From {
+		return w
+	}
+	w.Seqs = cloneSeqs(c.seqs, c.Cells)
+	for i := range s.cells {
+		w.Seqs[i] = w.Seqs[i].with(s.cells[i].seqs)
+		w.Lives = append(w.Lives, s.cells[i].life)
+	}
+	return w
+}
+
 // lastPart closes the window that a slice ends, for the tenants that no earlier part has had.
 func (c *Closer) lastPart(s *Sealed, start event.Time, bill billing.Bill) *Window {
 	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, CellLevels: s.levels(), Bill: bill, source: s}
