@@ -82,6 +82,7 @@ func (b *Book) Advance(slice *fold.Slice) error {
 	}
 	b.AsOf = slice.End
 	b.reached.Store(int64(b.AsOf))
+	b.ledgerBytes.Store(b.totals.ledger.Bytes())
 	b.store.SweepSets(b.AsOf)
 	return nil
 }

@@ -108,8 +108,9 @@ type Book struct {
 	guessed     atomic.Bool // by an excerpt; see Answer.Guessed
 
 	// The Folder shares these.
-	trails  *trail.Log   // nil if Options.TrailBytes is 0
-	reached atomic.Int64 // AsOf
+	trails      *trail.Log   // nil if Options.TrailBytes is 0
+	reached     atomic.Int64 // AsOf
+	ledgerBytes atomic.Int64 // of the totals' lines in memory, as of the last slice
 }
 
 // New returns an empty Book, whose files are numbered from firstFile on, which is above 0.
@@ -130,7 +131,7 @@ func newBook(options Options, names *ident.Names, firstFile int64) *Book {
 	b.Grid = fold.NewGrid(b.Window, b.LongestSlice, b.ShortestSlice)
 	b.pool = spread.Pool{Run: b.Spread, Workers: max(b.Workers, 1)}
 	b.room.Pool = b.pool
-	budget := &memory.Budget{MaxBytes: b.MaxBytes, Scratch: b.Scratch, Pinned: func() int64 { return b.Sets.Bytes() + b.rates.Bytes() }}
+	budget := &memory.Budget{MaxBytes: b.MaxBytes, Scratch: b.Scratch, Pinned: func() int64 { return b.Sets.Bytes() + b.rates.Bytes() + b.ledgerBytes.Load() }}
 	b.store = state.New(state.Config{Cells: b.Cells, Names: b.Names, Budget: budget, Pool: b.pool, Pages: b.Pages, Guard: &b.Guard}, firstFile)
 	for range b.pool.Workers {
 		b.workers = append(b.workers, &worker{book: b, before: rules.Judge{Hosts: b.Hosts.Value}, after: rules.Judge{Hosts: b.Hosts.Value}})

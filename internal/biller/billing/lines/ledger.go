@@ -31,6 +31,9 @@ type stripe struct {
 // NewLedger returns an empty Ledger.
 func (r *Room) NewLedger() *Ledger { return &Ledger{room: r, shelf: r.newShelf(0)} }
 
+// Bytes is the memory of the Ledger's tables.
+func (l *Ledger) Bytes() int64 { return l.bytes.Load() }
+
 // Err returns why a scratch file could not be written, if one could not. The Ledger is then of no use.
 func (l *Ledger) Err() error {
 	if err := l.failure.Load(); err != nil {

@@ -18,7 +18,7 @@ type Budget struct {
 	MaxBytes int64
 	// Scratch makes a file for what does not fit.
 	Scratch func() (Scratch, error)
-	// Pinned, if set, returns the bytes that cannot leave memory: those of the sets of sizes and dimensions, and of the rates.
+	// Pinned, if set, returns the bytes that come first: those of the sets of sizes and dimensions, the rates and the open lines.
 	Pinned func() int64
 	// Sandboxes is the bytes of the sandboxes and their retired records, as of the last slice.
 	Sandboxes atomic.Int64
