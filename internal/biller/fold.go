@@ -160,7 +160,7 @@ func (s *folding) report() {
 	const stallLogInterval = time.Minute
 	low, now := s.Low(), time.Now()
 	s.low.Store(int64(low))
-	s.frontier.Store(int64(s.Frontier()))
+	s.latest.Store(int64(s.Latest()))
 	if low > s.watermark {
 		s.watermark, s.quietFrom = low, now
 		if s.OnWatermark != nil {

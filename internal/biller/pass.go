@@ -41,8 +41,8 @@ type pass struct {
 	// low is the lowest of the cells' watermarks. See room.go for needsRoom.
 	low       atomic.Int64
 	needsRoom atomic.Bool
-	// frontier is core.Intake.Frontier, which goes on while some tenants are held.
-	frontier atomic.Int64
+	// latest is about the highest time that any cell has shown.
+	latest atomic.Int64
 	// For the drafting stage: whether the closing stage leads and has time to spare, whether the folding
 	// stage is reading a backlog, and the size of the open slices.
 	atLeisure, backlogged atomic.Bool

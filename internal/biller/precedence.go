@@ -26,7 +26,10 @@ func (c *closing) isHushed(now time.Time, idle bool) bool {
 	if book.IsEve(book.AsOf) && book.AsOf != book.AsOf.Window(c.window) {
 		return idle && c.billingTook > slowSlice && waited < 2*longestHush
 	}
-	return (book.NearsEnd(book.AsOf) || leavesNoTime(book.Bytes(), event.Time(c.frontier.Load()), c.window)) && waited < longestHush
+	if book.Ahead.Through > book.AsOf && waited < c.window+longestHush { // the next close is by tenant, and no slice comes before it
+		return leavesNoTime(book.Bytes(), min(event.Time(c.latest.Load()), book.Ahead.Through.Add(c.window)-1), c.window)
+	}
+	return (book.NearsEnd(book.AsOf) || leavesNoTime(book.Bytes(), event.Time(c.low.Load()), c.window)) && waited < longestHush
 }
 
 // leavesNoTime reports whether a checkpoint of so many bytes of sandboxes, begun at a time, and the slices that it would

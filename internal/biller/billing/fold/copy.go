@@ -47,6 +47,10 @@ func (f *Folder) segmentsOf(start event.Time) []segment {
 	if len(drafts) == 0 {
 		return nil
 	}
+	_ = f.config.Pool.Do(len(drafts), int(before), func(_, i int) error {
+		merge(drafts[i]) // a segment for each, since one worker of the Book reads all of a segment's meters
+		return nil
+	})
 	merge(drafts...)
 	for _, d := range drafts {
 		after += d.bytes()
