@@ -14,7 +14,6 @@ import (
 )
 
 func TestPagesOfWideEventsWaitWithinTheirShareOfMemory(t *testing.T) {
-	t.Parallel()
 	meters := make([]event.Value, 250)
 	for i := range meters {
 		meters[i] = event.Value{Name: fmt.Sprintf("k%03d", i), Amount: 1}

@@ -60,10 +60,10 @@ var bugs = []bug{
 	{"rules: a step forgets its stop's change", "biller/billing/fold/track.go", "kind, place, shape.change", "kind, place, rules.Change{}"},
 	{"rules: a trail links usage events", "biller/billing/fold/trail.go", "kind == event.Usage", "kind == 0"},
 	{"rules: a packed track forgets its marks", "biller/billing/fold/packed.go", "from.stop, from.marks", "from.stop, 0"},
-	{"rules: a packed sandbox forgets its horizon", "biller/billing/state/packed.go", "int64(sb.Horizon - sb.Last)", "int64(-sb.Last)"},
+	{"rules: a packed sandbox forgets its horizon", "biller/billing/state/packed.go", "int64(sb.Horizon-sb.origin(renewable))", "int64(-sb.origin(renewable))"},
 	{"rules: a step forgets its meters", "biller/billing/fold/track.go", "t.Marks.Add(shape.marks)", ""},
 	{"rules: usage is read again as a renew", "biller/billing/reread.go", "batch.Types[i] != event.Usage && ", ""},
-	{"rules: a guessed boot is not listed as it runs", "biller/billing/sandbox.go", " || a.Boot.Doubtful()", ""},
+	{"rules: a guessed boot is not listed as it runs", "biller/billing/renew.go", " || a.Boot.Doubtful()", ""},
 	{"rules: a guessed event is counted in every slice", "biller/billing/fold/fold.go", "moves = w.countGuessed(", "_ = w.countGuessed("},
 	{"rules: a checkpoint forgets listed time", "biller/billing/save.go", "t.listed[l] = r.Int()", "t.listed[l] = 0 * r.Int()"},
 
