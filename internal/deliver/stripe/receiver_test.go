@@ -2,7 +2,6 @@ package stripe
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -323,7 +322,7 @@ func TestALostStateChargesNothingTwice(t *testing.T) {
 			time.Sleep(20 * time.Hour)
 		}
 		r.stop()
-		testkit.Check(r.t, os.Remove(r.statePath()))
+		r.replaceState(nil)
 		r.start()
 		r.expect("tokens", "24", unconfirmed)
 		r.mentions(r.expect("h100_hours", "1", unconfirmed), "a later invoice may have this event already")

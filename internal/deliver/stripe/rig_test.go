@@ -97,6 +97,14 @@ func (r *rig) writeMapping(text string) {
 
 func (r *rig) statePath() string { return filepath.Join(r.dir, "state.db") }
 
+// replaceState leaves a state file with the content, and none of SQLite's other files.
+func (r *rig) replaceState(content []byte) {
+	for _, path := range testkit.Must(filepath.Glob(r.statePath() + "*")) {
+		testkit.Check(r.t, os.Remove(path))
+	}
+	testkit.Check(r.t, os.WriteFile(r.statePath(), content, 0o600))
+}
+
 func (r *rig) tryStart() (err error) {
 	store := testkit.Must(state.Open(context.Background(), r.statePath(), "Stripe"))
 	testkit.Must(store.DB().Exec("PRAGMA synchronous = off"))

@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -102,14 +103,16 @@ func (s *story) passTime() {
 }
 
 func (s *story) restart() {
+	choice := s.random.IntN(4)
+	if s.losesState && choice == 0 {
+		backup := filepath.Join(s.t.TempDir(), "backup.db")
+		testkit.Must(s.courier.State.DB().Exec("VACUUM INTO ?", backup))
+		s.oldState = testkit.Must(os.ReadFile(backup))
+	}
 	s.stop()
-	switch choice := s.random.IntN(4); {
-	case !s.losesState:
-	case choice == 0:
-		s.oldState = testkit.Must(os.ReadFile(s.statePath()))
-	case choice == 1:
+	if s.losesState && choice == 1 {
 		s.losses++
-		testkit.Check(s.t, os.WriteFile(s.statePath(), s.oldState, 0o600))
+		s.replaceState(s.oldState)
 	}
 	s.start()
 }
