@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/quantity"
 )
 
 // An event that Stripe accepted in the last day is refused as a duplicate, and an event that Stripe
@@ -73,27 +74,35 @@ func (r *Receiver) lookInMinute(ctx context.Context, e *outbox.Event) (found boo
 	if err != nil {
 		return false, err
 	}
-	sent := outbox.SentTotal(events)
+	var sent, tried, all quantity.Quantity // each includes the one before
+	inferred := false                      // an event counts as sent only because a summary matched
+	for _, other := range events {
+		all = all.Plus(other.Value)
+		if other.Sent || other.Tried != 0 {
+			tried = tried.Plus(other.Value)
+		}
+		if other.Sent {
+			sent = sent.Plus(other.Value)
+			inferred = inferred || other.Tried == 0
+		}
+	}
+	// Only a lost state can have sent untried events, and in any order. If Stripe has only some of
+	// those, a total cannot say which, so untried events are found all together or not at all.
+	untried := e.Tried == 0
+	mayBeMissing := !untried || !inferred
 	switch {
-	case e.Tried == 0 && sent.Matches(summary):
+	case untried && mayBeMissing && sent.Matches(summary):
 		return false, nil
 	case mayLag(events):
 		return false, holdf(unconfirmed, time.Minute, "Stripe's summary may not have caught up yet")
-	case sent.Matches(summary):
+	case mayBeMissing && sent.Matches(summary):
 		return false, nil
-	case e.Tried != 0 && sent.Plus(e.Value).Matches(summary):
+	case !untried && sent.Plus(e.Value).Matches(summary):
 		return true, nil
-	}
-	// A lane's events are sent in order, so Stripe has some number of the first unsent events.
-	unsent := slices.DeleteFunc(events, func(other outbox.Event) bool { return other.Sent })
-	slices.SortFunc(unsent, inSendingOrder)
-	total := sent
-	for _, other := range unsent {
-		total = total.Plus(other.Value)
-		found = found || other.Number == e.Number
-		if total.Matches(summary) {
-			return found, nil
-		}
+	case mayBeMissing && tried.Matches(summary):
+		return !untried, nil
+	case all.Matches(summary):
+		return true, nil
 	}
 	return false, holdf(unconfirmed, time.Hour, "Stripe has %s for the minute from %s, and %v is known to be sent, so Stripe may have this event already",
 		decimal(summary), stamp(minute), sent)
