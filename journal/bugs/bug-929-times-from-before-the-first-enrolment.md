@@ -19,6 +19,6 @@ Only the simulation showed it. These seeds fail at commit fa90e907.
 
 ## The checker
 
-`checkSmallMove` is new: every true bare time, on any host, must be billed exactly or be marked, where the other checks allow several seconds. It found two more seeds in 800 of `TestP7AndP9`. That test now accepts a moved time only if it is marked, equals the time of an earlier append of its sandbox, and the host's clock stepped back across both times.
+`checkSmallMove` is new: every true bare time, on any host, must be billed exactly or be marked, where the other checks allow several seconds. In 1,500 seeds it found three in which a wall clock was almost a skew slow, so that a nearly right time counted as a future one and was moved back. Those are marked now. `TestP7AndP9` now accepts a moved time only if it is marked, equals the time of an earlier append of its sandbox, and the host's clock stepped back across both times.
 
 Tests: `TestP9ASmallStepOfAnUncheckedClockMovesNoTrueTime`, `TestP9ABareTimeThatIsKeptInOrderIsMarked` and `TestP9ATimeFromABootThatNothingDatesIsMarked`.

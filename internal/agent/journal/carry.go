@@ -2,9 +2,11 @@ package journal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -112,6 +114,7 @@ func (c *carrying) step(present *Journal, sources []source, least event.Time) er
 
 // carryTo gives a packer the events of a record that are the source's, and returns how many had to move.
 func (s source) carryTo(p *wal.Packer, r *wal.Record, events *event.Columns, shifts *carriedShifts, floor, least event.Time) (moved uint64) {
+	unshifted := s.from.isUnshifted(r) && cmp.Or(s.from.viewed, s.from).state.Level.Used >= level.Tracked
 	for i, e := range events.All() {
 		seq := r.First + event.Seq(i)
 		if !s.events.Has(seq) {
@@ -119,6 +122,7 @@ func (s source) carryTo(p *wal.Packer, r *wal.Record, events *event.Columns, shi
 		}
 		to := carriedFloor(floor, least, s.keep.Has(seq))
 		o := shifts.apply(r, e).Carried()
+		e.Guessed = e.Guessed || unshifted
 		if e.Time < to {
 			liftAnew(e, to)
 			moved++

@@ -37,8 +37,9 @@ func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 	suspect := judge.suspectsAClock()
 	read, err := j.log.Read(seq, through, func(r *wal.Record, first, last event.Seq, c *event.Columns) {
 		b.addClues(r, first, last, c)
-		if suspect && r.Is(wal.FlagPromptTimes|wal.FlagRemoteTimes) {
-			unjudged = append(unjudged, unjudgedRun{r.Origin, int(first - seq - 1), int(last - seq - 1)})
+		unshifted := j.isUnshifted(r)
+		if suspect && r.Is(wal.FlagPromptTimes|wal.FlagRemoteTimes) || unshifted {
+			unjudged = append(unjudged, unjudgedRun{r.Origin, int(first - seq - 1), int(last - seq - 1), unshifted})
 		}
 	})
 	if err != nil {

@@ -116,7 +116,15 @@ func (j *Journal) noteUnshifted(landed runs.Ranges) error {
 		return nil
 	}
 	state.Enrolment.Unshifted = state.Enrolment.Unshifted.With(landed)
+	if j.Level() >= level.Tracked { // a new epoch marks those events as it carries them
+		state.Level = state.Level.Use(level.Tracked)
+	}
 	return j.setState(state)
+}
+
+// isUnshifted reports whether a shift has passed over a record that an unchecked clock dated.
+func (j *Journal) isUnshifted(r *wal.Record) bool {
+	return r.Blind() && j.state.Enrolment.Unshifted.Has(r.First)
 }
 
 // Shifted is the last event that has its true time, after Settle has found the disk too full for the rest.

@@ -27,7 +27,6 @@ type bareTime struct {
 	saved         event.Time // the true time of the append, or a later time
 	prompt        bool       // the wall clock showed about the given time at the append
 	corrected     bool       // the journal has moved the time for a fault of a clock
-	unchecked     bool       // the journal did not know the time at the append
 }
 
 // isNudged reports whether a correction has moved the time by no more than the skew. Right clocks differ by that much,
@@ -43,8 +42,8 @@ func (j *Journal) suspectsAClock() bool {
 	return j.unseenUntil() != event.Unset || len(j.spells.Undated) > 0 || slices.ContainsFunc(j.spells.Walls, wrong)
 }
 
-// isUnsure is the rule. A prompt time can have come from any clock that showed it. Any other time can also have been worked
-// out from a reading, or have come from another machine's right clock, or from a clock that only another journal watched.
+// isUnsure is the rule. Any time can have come from another machine's right clock, or from a clock of the host that showed it.
+// A time that is not prompt can also have been worked out from a reading, or come from a clock that this journal did not watch.
 func (j *Journal) isUnsure(t bareTime) bool {
 	skew, oldest := j.opt.MaxSkew, t.billed.Add(-j.opt.maxLate())
 	disagrees := func(correction clock.Offset) bool {
@@ -53,8 +52,7 @@ func (j *Journal) isUnsure(t bareTime) bool {
 		billedEarly, billedLate := min(happened, t.saved).Sub(t.billed), t.billed.Sub(happened)
 		return happened >= oldest && max(billedEarly, billedLate) > skew
 	}
-	// Even a prompt time can be true if a right clock showed it while this journal was not watching.
-	mayBeTrue := t.given <= t.saved.Add(skew) && (!t.prompt || t.given.Add(-skew) <= j.unseenUntil())
+	mayBeTrue := t.given <= t.saved.Add(skew)
 	if t.isNudged(skew) || mayBeTrue && disagrees(0) {
 		return true
 	}
@@ -75,7 +73,7 @@ func (j *Journal) isUnsure(t bareTime) bool {
 		if !begun || t.given < w.Offset.At(w.From-reach) || t.given > w.Offset.At(w.To+after) {
 			continue
 		}
-		if disagrees(w.Kept-w.Offset) || t.unchecked && disagrees(0) && all.mayHaveBeenPaused(i, skew) {
+		if disagrees(w.Kept - w.Offset) {
 			return true
 		}
 	}
@@ -122,7 +120,7 @@ func (j *Journal) needsMark(placed *event.Event, d *dating, at *reading) bool {
 	switch {
 	case j.Level() < level.Tracked:
 		return false
-	case d.estimated:
+	case d.estimated, d.bare && j.isAheadOnlyOfWall(d.given, at):
 		return true
 	case !d.bare || d.Delta == 0 && !j.suspectsAClock():
 		return false
@@ -132,6 +130,12 @@ func (j *Journal) needsMark(placed *event.Event, d *dating, at *reading) bool {
 		return t.isNudged(j.opt.MaxSkew)
 	}
 	return j.isUnsure(t)
+}
+
+// isAheadOnlyOfWall reports whether a time that is about right counts as a future one, because the wall clock is nearly
+// a skew behind the checked time. The append moves such a time back.
+func (j *Journal) isAheadOnlyOfWall(t event.Time, at *reading) bool {
+	return !at.unchecked && t > at.time.Add(j.opt.MaxSkew) && t <= j.basis.offset().At(at.boot).Add(j.opt.MaxSkew/2)
 }
 
 func (j *Journal) isPrompt(d *dating, at *reading) bool {
@@ -159,6 +163,9 @@ func (j *Journal) markIfUnsure(placed *event.Event, d *dating, at *reading) wal.
 type unjudgedRun struct {
 	wal.Origin
 	first, last int // indexes in the batch
+	// unshifted says that the events kept a wrong clock's times, because a copy had landed them. A recovered cell
+	// has lost that copy's corrections.
+	unshifted bool
 }
 
 // markUnjudged returns a batch's block with the marks that the journal now knows its events to need.
@@ -177,7 +184,7 @@ func (j *Journal) markUnjudged(stored []byte, runs []unjudgedRun) ([]byte, error
 			runs = runs[1:]
 		}
 		if len(runs) > 0 && i >= runs[0].first && !e.Guessed {
-			e.Guessed = j.isUnsure(j.bareTimeOf(e, runs[0].Origin))
+			e.Guessed = runs[0].unshifted || j.isUnsure(j.bareTimeOf(e, runs[0].Origin))
 		}
 		moves = e.AppendMove(moves, i)
 	}
@@ -190,7 +197,6 @@ func (j *Journal) bareTimeOf(e *event.Event, o wal.Origin) bareTime {
 	t.corrected = e.ClockFault || e.Moved() && e.ReportedTime != t.given // an event that was then lifted has three times
 	if o.BlindFrom != event.Unset {                                      // SavedAt may be a reading of the caller's clock, and so be too early
 		t.saved = max(t.saved, j.spells.Walls.lastChecked())
-		t.unchecked = true
 	}
 	return t
 }

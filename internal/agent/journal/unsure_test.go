@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -93,14 +94,15 @@ func TestP9ATimeThatIsCorrectedToAfterItsAppendIsMarked(t *testing.T) {
 }
 
 // An unchecked clock is right when a caller reads it, and the machine is then paused with both of its clocks. The
-// journal cannot tell that from a clock that was slow all along, unless the clock showed a time that had already passed.
+// journal cannot tell that from a clock that was slow all along, or from a late time of a right clock elsewhere.
 func TestP9ATimeThatMayBeFromBeforeAPauseIsMarked(t *testing.T) {
 	for name, c := range map[string]struct {
 		slow, pause time.Duration
 		marked      bool
 	}{
-		"paused":       {pause: 9 * time.Second, marked: true},
-		"plainly slow": {slow: 10 * time.Hour},
+		"paused":                        {pause: 9 * time.Second, marked: true},
+		"slow":                          {slow: 10 * time.Hour, marked: true},
+		"slower than any event is late": {slow: 2 * DefaultMaxLate},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := newTracked(t, 1)
@@ -220,8 +222,44 @@ func TestP1APromptTimeThatMayBeARetryFromAnotherJournalIsMarked(t *testing.T) {
 	a.must(a.settle())
 	a.save(withIDs("retry", []event.Event{dated(about(event.Renew, "sb"), a.now.Wall)})...)
 	a.wait(4 * time.Hour)
-	a.save(withIDs("new", []event.Event{dated(about(event.Renew, "sb"), a.now.Wall)})...)
+	a.save(withIDs("new", []event.Event{a.readNow(about(event.Renew, "sb"))})...)
 	if events, _ := a.shipped(0); !events[0].Guessed || events[1].Guessed {
 		t.Errorf("the events ship as %+v", events)
 	}
+}
+
+// A daemon has the true time from elsewhere, and the wall clock has long been slow.
+func TestP9ATrueTimeThatASlowClockMovesIsMarked(t *testing.T) {
+	for name, c := range map[string]struct{ slow, late time.Duration }{
+		"taken for a reading":  {8 * time.Second, 4 * time.Second},
+		"taken for the future": {4900 * time.Millisecond, -200 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newTracked(t, 1)
+			a.now.Wall = a.truth.Add(-c.slow)
+			a.must(a.settle())
+			a.wait(time.Hour)
+			a.save(dated(about(event.Claim, "sb"), a.truth.Add(-c.late)))
+			a.wantLastMarked()
+		})
+	}
+}
+
+// A copy corrects a slow clock's stamp and lands it. A recovery forgets that, so this journal sends its own.
+func TestP9AStampThatWasLeftToACopyIsMarkedIfItIsSentAfterAll(t *testing.T) {
+	a := newTracked(t, 1)
+	a.reboot(-time.Hour)
+	a.save(about(event.Claim, "sb"))
+	landed := a.Saved()
+	a.save(about(event.Renew, "sb"))
+	a.must(a.Settle(CellTime{Time: a.truth}, ShiftLimits{Landed: landed}, a.now))
+	check := func(how string) {
+		if events, _ := a.shipped(0); !events[0].Guessed || events[1].Guessed {
+			t.Errorf("the events are %s as %+v", how, events)
+		}
+	}
+	check("sent")
+	a.must(a.Prepare(&Enrolment{Plan: Plan{Branch: &Branch{Epoch: 1}, Carry: runs.Between(0, 2)}}))
+	a.must(a.Begin(7, 2, a.truth, a.now))
+	check("carried")
 }

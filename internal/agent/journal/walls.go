@@ -134,17 +134,6 @@ func (ws walls) misjudged(i int, present event.Time, skew time.Duration) bool {
 	return (early || judged > present.Add(skew)) && last <= present.Add(skew)
 }
 
-// mayHaveBeenPaused reports whether a stretch that was found slow can have been right at first. A pause of the machine
-// stops both clocks, and so leaves no other trace. A stretch that began at a time that had already passed was never right.
-func (ws walls) mayHaveBeenPaused(i int, skew time.Duration) bool {
-	w := &ws[i]
-	began := w.Offset.At(w.Seen).Add(skew)
-	passedIt := func(earlier wall) bool {
-		return earlier.Floor > began.Add(ceilingLead) || earlier.right() && earlier.Kept.At(earlier.To) > began
-	}
-	return w.Kept.At(w.Seen) > began && !slices.ContainsFunc(ws[:i], passedIt)
-}
-
 // showed returns the stretch in which the wall clock last showed t, give or take the skew, or nil. It also
 // returns how long ago that was, leaving out the time while the machine was down. A clock that is long gone
 // counts only if it was right, or if no right one can have shown t by the present.
