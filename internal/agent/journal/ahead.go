@@ -42,7 +42,7 @@ func (a *ahead) load(files disk.FS, dir string, forgotten, floor event.Time) err
 	path := filepath.Join(dir, aheadFile)
 	data, err := disk.ReadFile(files, path)
 	if err == nil {
-		err = decodeMeta(data, a)
+		err = frames.Decode(data, a)
 	}
 	switch {
 	case err == nil:
@@ -112,7 +112,7 @@ func (a *ahead) nextWrite(files disk.FS, dir string) aheadWrite {
 	if !a.used || a.filed == a.changes {
 		return aheadWrite{}
 	}
-	return aheadWrite{files, filepath.Join(dir, aheadFile), encodeMeta(a), a.changes}
+	return aheadWrite{files, filepath.Join(dir, aheadFile), frames.Encode(a), a.changes}
 }
 
 // run writes in place, which a full disk allows. A torn file only makes more times refused.
@@ -120,7 +120,7 @@ func (w aheadWrite) run() error {
 	if w.data == nil {
 		return nil
 	}
-	return overwrite(w.files, w.path, w.data)
+	return frames.Overwrite(w.files, w.path, w.data)
 }
 
 func (a *ahead) wrote(w aheadWrite) { a.filed = max(a.filed, w.changes) }

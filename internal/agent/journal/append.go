@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -285,7 +286,7 @@ func (j *Journal) number(events Events, saved []Saved, confirmation *Confirmatio
 			}
 		}
 		try, q := a.describe(&e, j.place(&e, &at), w)
-		if e.Guessed || j.sandboxes.vitals.Step.spans(trueTime(&e)) && j.Level() >= level.Tracked { // keepOrder may yet move the event
+		if e.Guessed || j.sandboxes.vitals.Step.spans(retime.Billed(&e)) && j.Level() >= level.Tracked { // keepOrder may yet move the event
 			needed = level.Tracked
 		}
 		saved[i] = Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -124,7 +125,7 @@ func (s source) carryTo(p *wal.Packer, r *wal.Record, events *event.Columns, shi
 		o := shifts.apply(r, e).Carried()
 		e.Guessed = e.Guessed || unshifted
 		if e.Time < to {
-			liftAnew(e, to)
+			retime.LiftAnew(e, to)
 			moved++
 		}
 		p.AddEvent(o, e)

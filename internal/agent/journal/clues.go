@@ -2,6 +2,7 @@ package journal
 
 import (
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
@@ -41,7 +42,7 @@ func askedIn(r *wal.Record, e *event.Event) retryid.Asked {
 
 // askedIf gives nothing for an event that may have lost its first time for want of room.
 func askedIf(ownTime bool, e *event.Event) retryid.Asked {
-	if !ownTime || !hasRoomForFirstTime(e) {
+	if !ownTime || !retime.HasRoomForFirstTime(e) {
 		return 0
 	}
 	return retryid.AskedFor(e.FirstTime())

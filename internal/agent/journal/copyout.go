@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -68,7 +69,7 @@ func copyOut(files disk.FS, from Options, to disk.FS, parent string) (dirs []str
 func (j *Journal) readsMoreThan(files disk.FS, dir string) bool {
 	var unread map[string]int
 	data, err := disk.ReadFile(files, filepath.Join(dir, unreadFile))
-	if err != nil || decodeMeta(data, &unread) != nil {
+	if err != nil || frames.Decode(data, &unread) != nil {
 		return !errors.Is(err, fs.ErrNotExist)
 	}
 	return slices.ContainsFunc(j.log.Segments(), func(s *wal.Segment) bool {
@@ -156,5 +157,5 @@ func (j *Journal) copyFiles(files disk.FS, dir string) error {
 			return err
 		}
 	}
-	return disk.CreateSynced(files, filepath.Join(dir, unreadFile), encodeMeta(unread))
+	return disk.CreateSynced(files, filepath.Join(dir, unreadFile), frames.Encode(unread))
 }

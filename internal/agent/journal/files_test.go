@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -91,7 +92,7 @@ func TestP1AStateFromAnotherTimeOpensNothingAndDeletesNothing(t *testing.T) {
 	later := r.State()
 	later.Epoch, later.Past = 3, nil
 	r.disk.Kill()
-	for i, state := range append(states, encodeMeta(later)) {
+	for i, state := range append(states, frames.Encode(later)) {
 		r.must(disk.Replace(r.disk, "/j/state", state))
 		before := r.disk.Paths()
 		_, err := Open(r.options, r.now)

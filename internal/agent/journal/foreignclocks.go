@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -39,12 +40,12 @@ func (cs *foreignClocks) note(e *event.Event, ownTime bool, now event.Time, skew
 	if e.Type == event.Note { // the journal stamps one beside each late change, whatever clock dated the change
 		return
 	}
-	*cs = slices.DeleteFunc(*cs, func(c foreignClock) bool { return c.Until < now || c.truly(c.Last).Add(lateWithin) < trueTime(e) })
-	read, shift := e.FirstTime(), clock.Offset(trueTime(e)-e.FirstTime())
+	*cs = slices.DeleteFunc(*cs, func(c foreignClock) bool { return c.Until < now || c.truly(c.Last).Add(lateWithin) < retime.Billed(e) })
+	read, shift := e.FirstTime(), clock.Offset(retime.Billed(e)-e.FirstTime())
 	// Only an event that shows a clock says that it has gone on.
 	for i := range *cs {
-		if c := &(*cs)[i]; c.Ended == event.Unset && !c.Shift.Within(sameClock, shift) && trueTime(e) > c.truly(c.Last) {
-			c.Ended = trueTime(e) - event.Time(c.Shift)
+		if c := &(*cs)[i]; c.Ended == event.Unset && !c.Shift.Within(sameClock, shift) && retime.Billed(e) > c.truly(c.Last) {
+			c.Ended = retime.Billed(e) - event.Time(c.Shift)
 		}
 	}
 	// A stop can have been moved for other reasons. So can a time that was ahead, unless it is marked.
@@ -94,8 +95,8 @@ func (r *Recall) correctForeignTimes() error {
 		err := j.history.replay(j.history.at(max(after, s.Start().Seq)), j.history.at(s.End().Seq), ownTimes, func(first place, saved *wal.Record, c *event.Columns) error {
 			for i, e := range c.All() {
 				seq, t := first.Seq+event.Seq(i), e.FirstTime()
-				shift := j.foreignShift(t, trueTime(e) < t, r.began)
-				corrected := trueTime(e) > t || shift < 0 && trueTime(e) <= t+shift
+				shift := j.foreignShift(t, retime.Billed(e) < t, r.began)
+				corrected := retime.Billed(e) > t || shift < 0 && retime.Billed(e) <= t+shift
 				readLater := !saved.Blind() && saved.SavedAt.Add(j.opt.MaxSkew) < t+shift
 				if shift == 0 || corrected || readLater || e.ID == "" || !unsent.Has(seq) {
 					continue

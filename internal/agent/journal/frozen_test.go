@@ -76,7 +76,7 @@ func TestAJournalOfVersion1OpensWhole(t *testing.T) {
 func TestAFileOfANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
 	var state State
 	data, err := os.ReadFile(filepath.Join(frozenDir, "state"))
-	if err != nil || decodeMeta(data, &state) != nil {
+	if err != nil || frames.Decode(data, &state) != nil {
 		t.Fatal("the frozen state cannot be read", err)
 	}
 	for _, victim := range []string{"state", "mark", "kept-", "0000000002-00000000000000000004"} {

@@ -108,10 +108,10 @@ func FuzzSideFiles(f *testing.F) {
 }
 
 func FuzzMark(f *testing.F) {
-	f.Add(encodeMeta(mark{Number: 1}))
+	f.Add(frames.Encode(mark{Number: 1}))
 	f.Add(append(make([]byte, receiptOffset), receipt.Receipt{Epoch: 1, At: Position{Seq: 2, Sum: 3}}.Encode()...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = decodeMeta(data, new(mark))
+		_ = frames.Decode(data, new(mark))
 		if at := receiptIn(data).Position(1); at != (Position{}) && !bytes.HasPrefix(data[receiptOffset:], receipt.Receipt{Epoch: 1, At: at}.Encode()) {
 			t.Fatalf("the receipt for %v is not in the file", at)
 		}

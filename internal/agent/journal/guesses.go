@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -49,7 +50,7 @@ func (j *Journal) useLevelForMarks() error {
 // markGuessed follows the shift of an event by the spell's estimate. A shift that is too small to move any event
 // is chosen only for a clock that began below the floor, so that clock's own readings are a guess too.
 func (s *spell) markGuessed(e *event.Event) {
-	if !e.Tracked && (trueTime(e) != e.FirstTime() || s.Shift.Within(sameClock, 0)) {
+	if !e.Tracked && (retime.Billed(e) != e.FirstTime() || s.Shift.Within(sameClock, 0)) {
 		e.Guessed = true
 	}
 }

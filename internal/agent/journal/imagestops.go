@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -35,14 +36,14 @@ func (r *Recall) FindOutageStops() error {
 			return nil
 		}
 		for i, e := range c.All() {
-			at, seq := trueTime(e), saved.First+event.Seq(i)
+			at, seq := retime.Billed(e), saved.First+event.Seq(i)
 			if seq <= after || !e.Type.IsLifecycle() {
 				continue
 			}
 			if r.noteLate(saved, e); len(j.sandboxes.downs) == 0 {
 				continue
 			}
-			for _, stop := range stops[nameOf(e)] {
+			for _, stop := range stops[running.NameOf(e)] {
 				if at > stop.at || at == stop.at && takes(e.Type) { // a tracker has woken it there again
 					stop.until = min(stop.until, at)
 				}
@@ -50,12 +51,12 @@ func (r *Recall) FindOutageStops() error {
 			switch {
 			case !running.Stops(e.Type):
 				if saved.Blind() && at < r.rebooted {
-					outlived[ownName(e)] = at
+					outlived[running.OwnName(e)] = at
 				}
 			case len(e.Values) > 0 || !correctable(e) || r.landed.Own.Has(seq):
-			case at == outlived[nameOf(e)] && changeOf(e, at, 0) == nil,
+			case at == outlived[running.NameOf(e)] && changeOf(e, at, 0) == nil,
 				slices.ContainsFunc(j.sandboxes.downs, func(m moment) bool { return j.spells.resolve(m).Time == at }):
-				stops[ownName(e)] = append(stops[nameOf(e)], &outageStop{seq: seq, at: at, until: r.rebooted})
+				stops[running.OwnName(e)] = append(stops[running.NameOf(e)], &outageStop{seq: seq, at: at, until: r.rebooted})
 			}
 		}
 		return nil
@@ -67,13 +68,13 @@ func (all outageStops) note(e *event.Event) {
 	if !e.Type.IsLifecycle() {
 		return
 	}
-	for _, s := range all[nameOf(e)] {
+	for _, s := range all[running.NameOf(e)] {
 		s.note(e)
 	}
 }
 
 func (s *outageStop) note(e *event.Event) {
-	switch at := trueTime(e); {
+	switch at := retime.Billed(e); {
 	case at < s.at || at >= s.until:
 	case at == s.at:
 		if running.Stops(e.Type) { // that journal has ended the run there too
@@ -130,12 +131,12 @@ func (j *Journal) redate(s *wal.Segment, to map[event.Seq]event.Time, now clock.
 		for i, e := range c.All() {
 			if at, moves := to[r.First+event.Seq(i)]; moves {
 				least := e.Time
-				unlift(e)
-				move(e, at, true)
+				retime.Unlift(e)
+				retime.Move(e, at, true)
 				e.ClockFault = e.Moved() // even if the floor had already put it there
 				e.Boot = ""              // only another journal watched that time
 				j.sandboxes.noteForeign(e, running.Source{})
-				tryLift(e, least)
+				retime.TryLift(e, least)
 			}
 			p.AddEvent(r.Origin, e)
 		}

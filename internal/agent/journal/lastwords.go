@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
@@ -42,7 +43,7 @@ func (l *lastWords) note(ids *retryid.Store, at place, e *event.Event) error {
 	if !e.Type.IsLifecycle() {
 		return nil
 	}
-	said := l.said[nameOf(e)]
+	said := l.said[running.NameOf(e)]
 	if said == nil {
 		if len(l.names) >= maxLastWords {
 			if err := l.store(ids); err != nil {
@@ -68,10 +69,10 @@ func (l *lastWords) note(ids *retryid.Store, at place, e *event.Event) error {
 		say(stopTopic, e.Time, 0)
 		return nil
 	}
-	say(eventTopic, trueTime(e), 0)
+	say(eventTopic, retime.Billed(e), 0)
 	for _, v := range e.Values {
 		if i := slices.Index(topics[firstSizeTopic:], v.Name); i >= 0 {
-			say(firstSizeTopic+i, trueTime(e), v.Amount)
+			say(firstSizeTopic+i, retime.Billed(e), v.Amount)
 		}
 	}
 	return nil
@@ -109,9 +110,9 @@ func (l *lastWords) on(ids *retryid.Store, name running.Name, topic int) retryid
 
 // renewSince returns a renew that stands for a sandbox's events after one of them, if it has had any.
 func (l *lastWords) renewSince(ids *retryid.Store, e *event.Event) (renew event.Event, ok bool) {
-	renew = event.Event{Type: event.Renew, Tenant: e.Tenant, Sandbox: e.Sandbox, Time: l.on(ids, nameOf(e), eventTopic).Time}
+	renew = event.Event{Type: event.Renew, Tenant: e.Tenant, Sandbox: e.Sandbox, Time: l.on(ids, running.NameOf(e), eventTopic).Time}
 	for topic := firstSizeTopic; topic < len(topics); topic++ {
-		if word := l.on(ids, nameOf(e), topic); word.Time > e.Time {
+		if word := l.on(ids, running.NameOf(e), topic); word.Time > e.Time {
 			renew.Values = append(renew.Values, event.Value{Name: topics[topic], Amount: int64(word.Content)})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
@@ -92,9 +93,9 @@ func (l *lateEnds) note(e *event.Event) {
 	if len(l.outages) == 0 || !e.Type.IsLifecycle() {
 		return
 	}
-	last, at, stops := l.lastOf(nameOf(e)), trueTime(e), running.Stops(e.Type)
+	last, at, stops := l.lastOf(running.NameOf(e)), retime.Billed(e), running.Stops(e.Type)
 	if stops || at >= last.at {
-		l.fresh[ownName(e)] = lastEvent{max(at, last.at), stops}
+		l.fresh[running.OwnName(e)] = lastEvent{max(at, last.at), stops}
 	}
 }
 
@@ -121,11 +122,11 @@ func (l *lateEnds) end(name running.Name, taken event.Time) event.Time {
 
 // redate takes a stop that gave no time, once it has been shifted.
 func (l *lateEnds) redate(e *event.Event, least event.Time) {
-	if ended := l.end(nameOf(e), trueTime(e)); ended != trueTime(e) {
-		unlift(e)
-		move(e, ended, true)
+	if ended := l.end(running.NameOf(e), retime.Billed(e)); ended != retime.Billed(e) {
+		retime.Unlift(e)
+		retime.Move(e, ended, true)
 		e.ClockFault = e.Moved() // even if the floor had already put it there
-		tryLift(e, least)
+		retime.TryLift(e, least)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
@@ -66,7 +67,7 @@ func (j *Journal) findLater(events Events, found []Found, at reading) {
 		if !e.Type.IsLifecycle() {
 			continue
 		}
-		f, name := &found[i], nameOf(e)
+		f, name := &found[i], running.NameOf(e)
 		if o := asked[name]; o != nil && !f.Known {
 			o.isNew = o.isNew || !f.TooOld
 		} else if o != nil && (e.Type != event.Renew || !o.isNew && !termsOf(e).sameSize(o.terms)) { // a meter can overtake a change
@@ -75,7 +76,7 @@ func (j *Journal) findLater(events Events, found []Found, at reading) {
 		if f.TooOld || asked[name] != nil || f.Known && !j.sandboxes.MayNeedRepairs(name, e) || !at.blind && !j.mayHaveLater(name, f.Time) {
 			continue
 		}
-		asked[ownName(e)] = &overtakers{found: f, isNew: !f.Known, terms: termsOf(e), after: foundTime{f.Time, f.BeforeBoot}}
+		asked[running.OwnName(e)] = &overtakers{found: f, isNew: !f.Known, terms: termsOf(e), after: foundTime{f.Time, f.BeforeBoot}}
 	}
 	for _, o := range asked {
 		if o.after.compare(earliest) < 0 {
@@ -157,7 +158,7 @@ func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *wal.Record,
 	}
 	unchecked, _ := j.spells.clockOf(r.BlindFrom)
 	for _, e := range c.All() {
-		o, t := asked[nameOf(e)], trueTime(e)
+		o, t := asked[running.NameOf(e)], retime.Billed(e)
 		if o == nil || !e.Type.IsLifecycle() {
 			continue
 		} else if unchecked != nil {

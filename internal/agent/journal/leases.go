@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
 
@@ -65,7 +66,7 @@ func (l *leaseRetries) noteLanded(key uint64, e *event.Event, w *scratch) {
 	if l.landed == nil {
 		l.landed, l.open = map[uint64]otherLease{}, map[running.Name]leaseRetry{}
 	}
-	l.landed[key] = otherLease{w.retryKey(e, key), trueTime(e), lease, meter}
+	l.landed[key] = otherLease{w.retryKey(e, key), retime.Billed(e), lease, meter}
 }
 
 // repeats reports whether a saved event is such a retry, and can be left out whatever follows it.
@@ -80,19 +81,19 @@ func (l *leaseRetries) repeats(at place, key uint64, e *event.Event, w *scratch)
 	}
 	if given {
 		name := running.Name{Tenant: strings.Clone(e.Tenant), Sandbox: strings.Clone(e.Sandbox)}
-		l.open[name] = leaseRetry{at, trueTime(e), first.at.Add(first.lease), isWeighty(e)}
+		l.open[name] = leaseRetry{at, retime.Billed(e), first.at.Add(first.lease), isWeighty(e)}
 	}
 	return false
 }
 
 // followLease takes each event of the walk in turn, and leaves out the retry before it if the landed lease reaches that far.
 func (r *Recall) followLease(epoch event.Epoch, e *event.Event) {
-	retry, open := r.leases.open[nameOf(e)]
-	if !open || !e.Type.IsLifecycle() || retry.Epoch != epoch || trueTime(e) < retry.from {
+	retry, open := r.leases.open[running.NameOf(e)]
+	if !open || !e.Type.IsLifecycle() || retry.Epoch != epoch || retime.Billed(e) < retry.from {
 		return
 	}
-	delete(r.leases.open, nameOf(e))
-	if _, ownLease := leaseOf(e); (ownLease || running.Stops(e.Type)) && trueTime(e) <= retry.until {
+	delete(r.leases.open, running.NameOf(e))
+	if _, ownLease := leaseOf(e); (ownLease || running.Stops(e.Type)) && retime.Billed(e) <= retry.until {
 		r.addRepeat(retry.place, retry.weighty)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -29,7 +30,7 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d *datin
 		last = j.sandboxes.LastTurn(name)
 	}
 	t := given.Time
-	takenForTrue := t != event.Unset && given.Hold == "" && !at.byJournal && d.uptime == nil && trueTime(placed) == t && (!at.blind || !d.unchecked())
+	takenForTrue := t != event.Unset && given.Hold == "" && !at.byJournal && d.uptime == nil && retime.Billed(placed) == t && (!at.blind || !d.unchecked())
 	nearWall := t.Sub(at.wall).Abs() <= min(lateWithin, present.Sub(t))
 	// A true time is from before a boot that has no time yet, and so before a take or stop of that boot.
 	kind := orderedAs(given.Type)
@@ -51,7 +52,7 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d *datin
 		j.amend(given, placed, result)
 	}
 	if given.Type.IsLifecycle() {
-		turns[name] = last.Then(given.Type, trueTime(placed), j.byThisBoot(*d))
+		turns[name] = last.Then(given.Type, retime.Billed(placed), j.byThisBoot(*d))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -16,7 +17,7 @@ func TestTheListIsEncodedAsAnyOtherFileIs(t *testing.T) {
 		full.Sandboxes = append(full.Sandboxes, stored)
 	}
 	for _, list := range []sandboxList{{}, full} {
-		if got, want := encodeList(&list), encodeMeta(list); !bytes.Equal(got, want) {
+		if got, want := encodeList(&list), frames.Encode(list); !bytes.Equal(got, want) {
 			t.Errorf("it is\n%.300q, and not\n%.300q", got, want)
 		}
 	}

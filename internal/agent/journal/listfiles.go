@@ -33,7 +33,7 @@ func newListFiles(opt Options) listFiles {
 	return listFiles{fs: opt.FS, path: filepath.Join(opt.Dir, runningFile), copyPath: filepath.Join(opt.Dir, runningCopy)}
 }
 
-// encodeList is encodeMeta in a third of the memory. The list can take megabytes, and so decides the agent's peak.
+// encodeList is Encode in a third of the memory. The list can take megabytes, and so decides the agent's peak.
 // It is encoded twice: first to learn its size, and then into an array of that size.
 func encodeList(list *sandboxList) []byte {
 	encode := func(w writerFunc) {
@@ -79,7 +79,7 @@ func (f *listFiles) read() (list sandboxList, err error) {
 
 func (f *listFiles) readOne(path string, list *sandboxList) (data []byte, intact bool, err error) {
 	if data, err = disk.ReadFile(f.fs, path); err == nil {
-		err = decodeMeta(data, list)
+		err = frames.Decode(data, list)
 	}
 	if err != nil && !badsector.IsLoss(err) && !errors.Is(err, frames.ErrUnreadable) {
 		return nil, false, fmt.Errorf("%s: %w", path, err)
@@ -101,7 +101,7 @@ func (f *listFiles) write(data []byte) error {
 
 func (f *listFiles) replace(data []byte) error {
 	if err := disk.Replace(f.fs, f.path, data); err != nil {
-		return errors.Join(err, removeIfThere(f.fs, f.path+".tmp"))
+		return errors.Join(err, frames.RemoveIfThere(f.fs, f.path+".tmp"))
 	}
 	f.bytes = int64(len(data))
 	return nil
@@ -109,9 +109,9 @@ func (f *listFiles) replace(data []byte) error {
 
 // overwrite is for a disk that has no room for write. The copy gives up its room if the list has grown.
 func (f *listFiles) overwrite(data []byte) error {
-	err := overwrite(f.fs, f.path, data)
+	err := frames.Overwrite(f.fs, f.path, data)
 	if disk.IsFull(err) && f.dropCopy() {
-		err = overwrite(f.fs, f.path, data)
+		err = frames.Overwrite(f.fs, f.path, data)
 	}
 	if err == nil {
 		f.bytes = int64(len(data))
@@ -121,7 +121,7 @@ func (f *listFiles) overwrite(data []byte) error {
 }
 
 func (f *listFiles) writeCopy(data []byte) {
-	if overwrite(f.fs, f.copyPath, data) == nil {
+	if frames.Overwrite(f.fs, f.copyPath, data) == nil {
 		f.copyBytes = max(f.copyBytes, int64(len(data)))
 	} else {
 		f.dropCopy()

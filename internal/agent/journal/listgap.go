@@ -56,7 +56,7 @@ func (r *Recall) listUnlisted(epoch event.Epoch, first event.Seq, c *event.Colum
 		return
 	}
 	for i, e := range c.All() {
-		if some.Has(first+event.Seq(i)) && r.j.sandboxes.HasLater(nameOf(e), event.Unset) {
+		if some.Has(first+event.Seq(i)) && r.j.sandboxes.HasLater(running.NameOf(e), event.Unset) {
 			r.j.sandboxes.noteForeign(e, running.Source{Until: r.rebooted})
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
@@ -53,7 +54,7 @@ func (c *carriedShifts) note(present *Journal, r *wal.Record, events *event.Colu
 		return nil
 	}
 	for _, e := range events.All() {
-		if hasRoomForFirstTime(e) {
+		if retime.HasRoomForFirstTime(e) {
 			continue
 		}
 		if p.Shift == nil {
@@ -80,7 +81,7 @@ func (c *carriedShifts) spells() *spells {
 // apply shifts an event of a record if it is such a one, and returns what its new record says of it.
 func (c *carriedShifts) apply(r *wal.Record, e *event.Event) wal.Origin {
 	o := r.Origin
-	if len(c.Spells) == 0 || hasRoomForFirstTime(e) {
+	if len(c.Spells) == 0 || retime.HasRoomForFirstTime(e) {
 		return o
 	}
 	if p, by := c.spells().shifting(r); p != nil {

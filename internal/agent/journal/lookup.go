@@ -60,7 +60,7 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		if j.isJustBeforeBoot(given.Time, found[i].Time, at) {
 			found[i].Time, found[i].BeforeBoot = j.byClockOfDown(given.Time, at), true
 		}
-		found[i].State, found[i].Ended = j.sandboxes.State(nameOf(given)), j.sandboxes.Ended(nameOf(given)).Time
+		found[i].State, found[i].Ended = j.sandboxes.State(running.NameOf(given)), j.sandboxes.Ended(running.NameOf(given)).Time
 		if found[i].Now = at.time; at.blind {
 			found[i].Clock = Clock{j.opt.BootID, clock.OffsetOf(at.time, at.boot)}
 		}

@@ -46,7 +46,7 @@ func TestALookupSaysWhatBecameOfASandboxThatTheListHasDropped(t *testing.T) {
 	a.must(a.sandboxes.save(a.history.end()))
 	a.must(a.Close())
 	a.reopen()
-	if a.sandboxes.HasLater(nameOf(new(about(event.Wake, "woken"))), event.Unset) {
+	if a.sandboxes.HasLater(running.NameOf(new(about(event.Wake, "woken"))), event.Unset) {
 		t.Fatal("the list has dropped none")
 	}
 	want("ended", running.Live, true)

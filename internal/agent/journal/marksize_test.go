@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -30,7 +31,7 @@ func TestTheFullestMarkFitsItsSlot(t *testing.T) {
 			Reboots: slices.Repeat([]reboot{{after, moment{Time: at, Spell: at}, boot{id, uptime, offset}}}, maxReboots),
 		},
 	}
-	if size := len(encodeMeta(m)); size > markSlot {
+	if size := len(frames.Encode(m)); size > markSlot {
 		t.Errorf("it takes %d bytes", size)
 	}
 }

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -165,35 +164,14 @@ type mark struct {
 	HasGrants bool        `json:"has_grants,omitzero"` // so a missing file of grants has been lost
 }
 
-func encodeMeta(v any) []byte { return encodeAs(frames.FirstVersion, v) }
-
 func encodeState(s State) []byte {
 	if s.Level.Used > level.First || s.usesAckLanded() {
-		return encodeAs(stateVersion, s)
+		return frames.EncodeAs(stateVersion, s)
 	}
 	if s.Enrolment.Borrowed > 0 || slices.ContainsFunc(s.Past, func(p Past) bool { return p.Enrolment.Borrowed > 0 }) {
-		return encodeAs(loanVersion, s)
+		return frames.EncodeAs(loanVersion, s)
 	}
-	return encodeAs(runsVersion, s)
-}
-
-func encodeAs(version byte, v any) []byte {
-	text, err := json.Marshal(v)
-	if err != nil {
-		panic("journal: " + err.Error())
-	}
-	data := frames.WrapAs(version, text)
-	return append(data, make([]byte, -len(data)&(badsector.PageBytes-1))...)
-}
-
-func decodeMeta(data []byte, v any) error { return decodeUpTo(frames.FirstVersion, data, v) }
-
-func decodeUpTo(newest byte, data []byte, v any) error {
-	text, err := frames.UnwrapUpTo(newest, data)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(text, v)
+	return frames.EncodeAs(runsVersion, s)
 }
 
 // readState returns the state, and whether both copies hold it.
@@ -206,7 +184,7 @@ func readState(files disk.FS, dir string) (state State, whole bool, err error) {
 			return state.named(), problem == nil && string(data) == string(first), nil
 		}
 		if problem == nil {
-			problem = decodeUpTo(stateVersion, data, &state)
+			problem = frames.DecodeUpTo(stateVersion, data, &state)
 		}
 		switch {
 		case problem == nil:
@@ -233,7 +211,7 @@ func (j *Journal) writeState(s State, mayUseSpare bool) error {
 		err := disk.Replace(j.opt.FS, path, slices.Concat(data, make([]byte, badsector.PageBytes)))
 		if disk.IsFull(err) && mayOverwrite {
 			// A full disk must still be sealed. The other copy covers a crash during this write.
-			err = j.withRoom(func() error { return overwrite(j.opt.FS, path, data) })
+			err = j.withRoom(func() error { return frames.Overwrite(j.opt.FS, path, data) })
 		}
 		if j.unsettled = err; err != nil {
 			return err
@@ -241,26 +219,6 @@ func (j *Journal) writeState(s State, mayUseSpare bool) error {
 	}
 	j.state = s
 	return nil
-}
-
-func overwrite(files disk.FS, path string, data []byte) error {
-	f, err := files.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return disk.Replace(files, path, data)
-	} else if err != nil {
-		return err
-	}
-	// It grows first, so that a disk with no room for that leaves the content as it was.
-	size, err := f.Size()
-	if err == nil && size < int64(len(data)) {
-		if _, err = f.WriteAt(data[size:], size); err != nil {
-			err = errors.Join(err, f.Truncate(size)) // or the part that was written keeps the last room for good
-		}
-	}
-	if err != nil {
-		return errors.Join(err, f.Close())
-	}
-	return disk.WriteSynced(f, data, 0)
 }
 
 // readMark returns the newer intact mark, or the zero mark, and the epoch's receipt with its run.
@@ -271,7 +229,7 @@ func readMark(files disk.FS, dir string, epoch event.Epoch) (newest mark, synced
 	}
 	for slot := range slices.Chunk(data[:min(receiptOffset, len(data))], markSlot) {
 		var m mark
-		if err := decodeMeta(slot, &m); errors.Is(err, frames.ErrVersion) {
+		if err := frames.Decode(slot, &m); errors.Is(err, frames.ErrVersion) {
 			return newest, synced, run, fmt.Errorf("%s: %w", filepath.Join(dir, markFile), err)
 		} else if err == nil && m.Number > newest.Number {
 			newest = m
@@ -300,7 +258,7 @@ func openMark(files disk.FS, dir string) (disk.File, error) {
 }
 
 func writeMark(f disk.File, m mark) error {
-	if _, err := f.WriteAt(encodeMeta(m), int64(m.Number%2)*markSlot); err != nil {
+	if _, err := f.WriteAt(frames.Encode(m), int64(m.Number%2)*markSlot); err != nil {
 		return err
 	}
 	return f.Sync()

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 )
 
@@ -39,12 +40,12 @@ func TestP9LiftingAnEventKeepsWhereItIsBilledAndItsFingerprint(t *testing.T) {
 		for range 5 {
 			to := instant.Draw(t, "to")
 			if rapid.Bool().Draw(t, "correct") {
-				unlift(&e)
-				move(&e, to, rapid.Bool().Draw(t, "fault"))
+				retime.Unlift(&e)
+				retime.Move(&e, to, rapid.Bool().Draw(t, "fault"))
 				continue
 			}
 			before := e
-			lift(&e, to)
+			retime.Lift(&e, to)
 			if e.Time != max(before.Time, to) || billedAt(&e) != billedAt(&before) {
 				t.Fatalf("lifted to %v, %+v became %+v", to, before, e)
 			}
@@ -58,7 +59,7 @@ func TestP9LiftingAnEventKeepsWhereItIsBilledAndItsFingerprint(t *testing.T) {
 func TestAnEventWithNoRoomForALabelIsStillLifted(t *testing.T) {
 	full := event.Event{Type: event.Claim, Tenant: "t", Time: 2, ReportedTime: 9, ClockFault: true}
 	full.Sandbox = string(make([]byte, event.MaxBytes-1))
-	if lift(&full, 5); full.Time != 5 || full.ReportedTime != 9 || !full.ClockFault || full.Size() != event.MaxBytes {
+	if retime.Lift(&full, 5); full.Time != 5 || full.ReportedTime != 9 || !full.ClockFault || full.Size() != event.MaxBytes {
 		t.Errorf("it lands at %v from %v, with %d bytes", full.Time, full.ReportedTime, full.Size())
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -63,7 +64,7 @@ func (j *Journal) date(e *event.Event, at *reading) dating {
 	own := *at
 	own.byWall = at.byWall || e.Hints != nil // a tracker's daemon reads every time from the wall clock
 	d := j.dateOwnTime(e.Time, own)
-	if d.unchecked() && d.Delta != 0 && d.Doubt == readThere && !hasRoomForFirstTime(e) { // it may be shifted and lifted yet
+	if d.unchecked() && d.Delta != 0 && d.Doubt == readThere && !retime.HasRoomForFirstTime(e) { // it may be shifted and lifted yet
 		d.given, d.Delta = d.given+event.Time(d.Delta-d.deferred), d.deferred
 	}
 	return d
@@ -183,17 +184,17 @@ func (j *Journal) placeBy(e *event.Event, d *dating, at *reading) {
 	overcorrected := d.Delta != 0 && d.read > latest.Add(skew)
 	d.estimated = d.estimated || overcorrected
 	e.Time = d.given
-	move(e, max(e.Time+event.Time(d.Delta-d.deferred), 1), true)
+	retime.Move(e, max(e.Time+event.Time(d.Delta-d.deferred), 1), true)
 	switch floor := j.granting.floorOf(e.Tenant, j.floor); {
 	case overcorrected: // the same cell clock may have left the floor in the future too
-		move(e, latest, true)
-		liftAnew(e, floor)
+		retime.Move(e, latest, true)
+		retime.LiftAnew(e, floor)
 	case e.Time > latest.Add(skew) && e.Time >= floor:
-		move(e, max(latest, floor), wrong || at.fault)
+		retime.Move(e, max(latest, floor), wrong || at.fault)
 	case e.Time < floor && wrong && d.Doubt == readThere:
-		move(e, floor, true)
+		retime.Move(e, floor, true)
 	case e.Time < floor:
-		liftAnew(e, floor)
+		retime.LiftAnew(e, floor)
 	}
 }
 

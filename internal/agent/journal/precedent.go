@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -75,7 +76,7 @@ func lastDatedBy(l *wal.Log, spell event.Time, after, through event.Seq) (seq ev
 				}
 				for k, e := range c.All() {
 					if at := max(r.First, after+1) + event.Seq(k); at <= through && e.FirstTime() <= r.SavedAt {
-						seq, own = at, precedent{spell, e.FirstTime(), trueTime(e)}
+						seq, own = at, precedent{spell, e.FirstTime(), retime.Billed(e)}
 					}
 				}
 				return nil
@@ -112,8 +113,8 @@ func (p *Precedents) Take(epoch event.Epoch, first event.Seq, c *event.Columns, 
 			// If it is billed where its append put it, there was no shift. But the append of a clock that is too slow
 			// to be right puts it at the floor, and a shift often does the same.
 			tooSlow := own.first < own.billed.Add(-p.spells.maxSkew-ceilingLead)
-			if s.followed = new(clock.Offset); tooSlow || trueTime(e) != own.billed {
-				*s.followed = clock.Offset(trueTime(e) - own.first)
+			if s.followed = new(clock.Offset); tooSlow || retime.Billed(e) != own.billed {
+				*s.followed = clock.Offset(retime.Billed(e) - own.first)
 			}
 		}
 	}

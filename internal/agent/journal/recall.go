@@ -60,7 +60,7 @@ func (r *recalled) load(files disk.FS, dir string) error {
 	path := filepath.Join(dir, recalledFile)
 	data, err := disk.ReadFile(files, path)
 	if err == nil {
-		err = decodeMeta(data, r)
+		err = frames.Decode(data, r)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, frames.ErrUnreadable) {
 		return fmt.Errorf("%s: %w", path, err)
@@ -98,7 +98,7 @@ func (j *Journal) noteRecalled(epochs map[event.Epoch]event.Seq, landed *HostLan
 
 // save may fail, as the next start then only recalls some again.
 func (r *recalled) save(files disk.FS, dir string) {
-	_ = disk.Replace(files, filepath.Join(dir, recalledFile), encodeMeta(r))
+	_ = disk.Replace(files, filepath.Join(dir, recalledFile), frames.Encode(r))
 }
 
 // noteLostIDs implements retryid.Source.
@@ -471,7 +471,7 @@ func isMeter(v event.Value) bool {
 func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 	j := r.j
 	// Any sandbox that the list neither has nor has dropped may be on another machine.
-	listed := j.sandboxes.HasLater(nameOf(e), event.Unset) || e.Tracked && j.sandboxes.State(nameOf(e)) == running.Live
+	listed := j.sandboxes.HasLater(running.NameOf(e), event.Unset) || e.Tracked && j.sandboxes.State(running.NameOf(e)) == running.Live
 	if j.opt.Host != "" && (r.lost || !listed) {
 		j.sandboxes.noteStranger(e)
 	}
@@ -490,12 +490,10 @@ func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 	}
 }
 
-func nameOf(e *event.Event) running.Name { return running.Name{Tenant: e.Tenant, Sandbox: e.Sandbox} }
-
 // noteForeign takes an event that this journal will not save, as its retry is a duplicate. The list would
 // otherwise be behind for good.
 func (s *sandboxes) noteForeign(e *event.Event, from running.Source) {
-	if !e.Type.IsLifecycle() || s.HasLater(nameOf(e), e.Time) {
+	if !e.Type.IsLifecycle() || s.HasLater(running.NameOf(e), e.Time) {
 		return
 	}
 	w := wal.GetBuffer()
@@ -513,7 +511,7 @@ func (j *Journal) noteDuplicate(given *event.Event, first Saved, recalledUpTo ev
 	}
 	e := *given
 	e.Time = min(cmp.Or(given.Time, first.Time), first.Time)
-	name, words := nameOf(&e), &j.recalled.words
+	name, words := running.NameOf(&e), &j.recalled.words
 	landed := retryid.Entry{Time: first.Time, Position: place{Epoch: first.Epoch, Seq: first.Seq}}
 	if !running.Stops(e.Type) && isLater(words.on(j.ids, name, stopTopic), landed) {
 		return

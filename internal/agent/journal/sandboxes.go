@@ -2,8 +2,6 @@ package journal
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -12,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -173,7 +172,7 @@ func (s *sandboxes) noteCommit(c *Commit) {
 // endOf returns when a reboot ended the sandbox of an event that has been placed, or the zero value.
 // It notes what the event makes of that, for those that follow it before its sync.
 func (s *sandboxes) endOf(placed *event.Event, seq event.Seq, from running.Source) running.End {
-	at := trueTime(placed)
+	at := retime.Billed(placed)
 	if from.Slow && placed.Moved() { // as the list will take it
 		at = min(at, placed.ReportedTime)
 	}
@@ -228,7 +227,7 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at *readin
 	// The time was read before the reboot, so the present clock casts no doubt on it.
 	floor := j.granting.floorOf(given.Tenant, j.floor)
 	placed.Time, placed.ReportedTime, placed.ClockFault = ended.Time, event.Unset, false
-	move(placed, max(ended.Time, floor), unsure && floor > ended.Time.Add(j.opt.MaxSkew+ceilingLead))
+	retime.Move(placed, max(ended.Time, floor), unsure && floor > ended.Time.Add(j.opt.MaxSkew+ceilingLead))
 	j.amend(given, placed, result)
 	return by
 }
@@ -243,12 +242,12 @@ func (s *sandboxes) checkUndated(events Events, saved []Saved) error {
 	seen := map[running.Name]bool{}
 	for i, e := range events.All() {
 		undated := e.Type.IsStop() && e.Time == event.Unset && e.Hold == "" && !e.Tracked && !saved[i].Duplicate
-		if undated && !seen[nameOf(e)] && s.MayHaveLost(nameOf(e)) {
+		if undated && !seen[running.NameOf(e)] && s.MayHaveLost(running.NameOf(e)) {
 			return cell.Errorf(cell.Invalid, `event %d: this stop needs a "time". The machine has rebooted, and the list of sandboxes has lost trace of `+
 				`%.80q. If it was running then, give the list's "down", %v; otherwise give the time at which it stopped`, i+1, e.Sandbox, s.Down().Time)
 		}
 		if e.Type.IsLifecycle() {
-			seen[nameOf(e)] = true
+			seen[running.NameOf(e)] = true
 		}
 	}
 	return nil
@@ -303,13 +302,6 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 	}
 	s.filed = list.Through
 	s.vitals.Reboots, s.spells.Unlisted.Reboots, s.spells.Unlisted.Lowered = nil, nil, nil
-	return nil
-}
-
-func removeIfThere(files disk.FS, path string) error {
-	if err := files.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -243,7 +244,7 @@ func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time
 				p.Flush() // what keeps a wrong stamp keeps its time of saving, by which it can be found
 			}
 			if seq > after {
-				billed := trueTime(e)
+				billed := retime.Billed(e)
 				least := max(least, min(j.floor, e.Time)) // no bound has passed the event
 				if spell != nil {
 					o.SavedAt = spell.shift(r, e, by, least, j.opt.MaxSkew)
@@ -286,7 +287,7 @@ func (s *spell) shift(r *wal.Record, e *event.Event, by callerClock, least event
 // shiftEvent places an event by the time that it first had, and the clock that gave that. It returns
 // the true time of the spell that is nearest to it.
 func (s *spell) shiftEvent(e *event.Event, by callerClock, least event.Time, skew time.Duration) event.Time {
-	unlift(e)
+	retime.Unlift(e)
 	first, start, end := e.FirstTime(), event.Time(s.Start)+event.Time(*s.Shift), event.Time(s.End)+event.Time(*s.Shift)
 	to := first + event.Time(by.Delta+*s.Shift)
 	// A time that was ahead even of a fast clock is no true time, however long the spell went on.
@@ -298,7 +299,7 @@ func (s *spell) shiftEvent(e *event.Event, by callerClock, least event.Time, ske
 		by.Doubt == readElsewhere && !ahead && first <= end.Add(skew),
 		by.Doubt == readNear && !ahead && first <= end.Add(skew) && first >= start.Add(-lateWithin):
 		to, e.ClockFault = first, false
-		move(e, max(first, least), false)
+		retime.Move(e, max(first, least), false)
 	default:
 		if by.Doubt == readElsewhere || to > end { // a caller's time was too far ahead
 			if to = end; *s.Shift < 0 && e.Time >= start { // where its append put it is already too late
@@ -311,9 +312,9 @@ func (s *spell) shiftEvent(e *event.Event, by callerClock, least event.Time, ske
 			to = min(to, e.Time+event.Time(*s.Shift))
 		}
 		to = max(to, by.Least, 1)
-		move(e, to, true)
+		retime.Move(e, to, true)
 		e.ClockFault = e.Moved() // even if the floor had already put it there
-		tryLift(e, least)
+		retime.TryLift(e, least)
 	}
 	return max(min(to, end), start, 1)
 }
@@ -321,24 +322,24 @@ func (s *spell) shiftEvent(e *event.Event, by callerClock, least event.Time, ske
 // shiftByGuess is shiftEvent for a record that does not say which clock gave its times: one of an
 // earlier release, or whose spell is lost.
 func (s *spell) shiftByGuess(e *event.Event, least event.Time, skew time.Duration) {
-	unlift(e)
+	retime.Unlift(e)
 	first, shift := e.FirstTime(), event.Time(*s.Shift)
 	switch {
 	case s.gave(first, skew):
 		first = min(first, event.Time(s.End)) // a caller's time may have been too far ahead
-		move(e, first+shift, true)
+		retime.Move(e, first+shift, true)
 		e.ClockFault = e.Moved() // even if the floor had already put it there
 	case s.stray() && e.ClockFault: // an earlier shift, to a time that proved wrong, put it in the future
 		if s.gave(e.Time, skew) {
-			move(e, min(e.Time, event.Time(s.End))+shift, true)
+			retime.Move(e, min(e.Time, event.Time(s.End))+shift, true)
 		}
 	case s.gave(first-shift, skew): // its caller had the right time from elsewhere
 		e.ClockFault = false
-		move(e, max(first, least), false)
+		retime.Move(e, max(first, least), false)
 	default:
-		move(e, min(e.Time, max(event.Time(s.End)+shift, least)), true)
+		retime.Move(e, min(e.Time, max(event.Time(s.End)+shift, least)), true)
 	}
-	tryLift(e, least)
+	retime.TryLift(e, least)
 }
 
 // shiftSaving shifts a record's time of saving, unless an earlier try has.

@@ -45,7 +45,7 @@ func (f *spellFiles) read() (newest []byte, err error) {
 	f.spareUsed, f.copied = false, false
 	for i, data := range [][]byte{files[0], files[1], files[1][len(files[1])/2:]} {
 		var content struct{ Number uint64 }
-		if err := decodeUpTo(spellsVersion, data, &content); errors.Is(err, frames.ErrVersion) {
+		if err := frames.DecodeUpTo(spellsVersion, data, &content); errors.Is(err, frames.ErrVersion) {
 			return nil, fmt.Errorf("%s: %w", f.path, err)
 		} else if err != nil {
 			continue

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -125,7 +126,7 @@ func (s *spells) clockOf(name event.Time) (*spell, callerClock) {
 	return nil, by
 }
 
-// nameOf returns the name for the records of a clock. Like a spell, one that cannot be written is tried again.
+// NameOf returns the name for the records of a clock. Like a spell, one that cannot be written is tried again.
 func (s *spells) nameOf(by callerClock, floor event.Time) event.Time {
 	if by == (callerClock{Via: by.Via}) {
 		return by.Via
@@ -231,7 +232,7 @@ func (s *spells) read() error {
 	if err != nil {
 		return err
 	}
-	if decodeUpTo(spellsVersion, data, s) != nil {
+	if frames.DecodeUpTo(spellsVersion, data, s) != nil {
 		s.Undated = nil
 		s.List, s.Last, s.Aliases, s.Walls, s.Aside, s.Unlisted, s.Boots = nil, event.Unset, nil, nil, aside{}, unlisted{}, nil
 	}

@@ -3,11 +3,11 @@ package journal
 import (
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -183,7 +183,7 @@ func (j *Journal) resumeStepBack(s *step, at reading) {
 		for i, e := range c.All() {
 			by := j.clockAt(place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}, at)
 			if said := by.bootAt(e.FirstTime()); s.spans(e.FirstTime()) && e.Type.IsLifecycle() {
-				b.noteRead(ownName(e), e.Type, readAt{said, min(said, appended)})
+				b.noteRead(running.OwnName(e), e.Type, readAt{said, min(said, appended)})
 			}
 		}
 		return nil
@@ -193,15 +193,10 @@ func (j *Journal) resumeStepBack(s *step, at reading) {
 	}
 }
 
-// ownName is the name of an event's sandbox, in memory of its own.
-func ownName(e *event.Event) running.Name {
-	return running.Name{Tenant: strings.Clone(e.Tenant), Sandbox: strings.Clone(e.Sandbox)}
-}
-
 // keepOrder places an event again if a step back has put it before the one that it follows.
 // Its record does not say so, and a shift goes by its first time.
 func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *dating, at *reading) {
-	s, b, t := &j.sandboxes.vitals.Step, &j.stepBack, trueTime(placed)
+	s, b, t := &j.sandboxes.vitals.Step, &j.stepBack, retime.Billed(placed)
 	lifecycle, kind := given.Type.IsLifecycle(), orderedAs(given.Type)
 	if given.Note == event.Sign || !lifecycle && (!s.spans(t) || !b.resumed) { // a sign's time is the journal's own, of an earlier moment
 		return
@@ -210,11 +205,11 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *dating
 		delete(b.placed, running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox})
 		if s.By > 0 && b.resumed && t > s.To && j.holds.Len() > 0 { // a further step may bring it within reach of a hold that it overtook
 			read, _ := j.whenRead(given, t, *at)
-			b.noteRead(ownName(given), given.Type, readAt{read, min(read, at.boot)})
+			b.noteRead(running.OwnName(given), given.Type, readAt{read, min(read, at.boot)})
 		}
 		return
 	}
-	name := ownName(given)
+	name := running.OwnName(given)
 	last, known := b.placed[name]
 	if !known {
 		list := &j.sandboxes
@@ -238,7 +233,7 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *dating
 			*placed, d.Delta = *given, d.Delta+clock.Offset(to-t)
 			j.placeBy(placed, d, at)
 			if placed.Time < to { // it is too far ahead, and has been moved down to the present again
-				move(placed, to, true)
+				retime.Move(placed, to, true)
 			}
 			j.amend(given, placed, result)
 		}
@@ -247,7 +242,7 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *dating
 		}
 	}
 	if lifecycle {
-		b.placed[name] = last.then(kind, trueTime(placed), j.assigned)
+		b.placed[name] = last.then(kind, retime.Billed(placed), j.assigned)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -71,7 +72,7 @@ func (t terms) renew(name running.Name, at event.Time) event.Event {
 
 // note takes that journal's next event, and the key of its id.
 func (t *tail) note(e *event.Event, key uint64) {
-	at, given, assumed := trueTime(e), termsOf(e), event.IsAssumed(e.Labels)
+	at, given, assumed := retime.Billed(e), termsOf(e), event.IsAssumed(e.Labels)
 	t.Last, t.grown = max(t.Last, at), true
 	switch {
 	case running.Stops(e.Type):
@@ -135,7 +136,7 @@ func (all *lateChanges) note(e *event.Event, at, savedAt event.Time) {
 		if !c.metered {
 			all.turns[c.name] = append(all.turns[c.name], c)
 		}
-	} else if c := all.last[nameOf(e)]; c != nil && c.at == at && e.Type == event.Renew && termsOf(e).LeaseMS == 0 {
+	} else if c := all.last[running.NameOf(e)]; c != nil && c.at == at && e.Type == event.Renew && termsOf(e).LeaseMS == 0 {
 		c.cut = true
 	}
 }
@@ -200,10 +201,10 @@ func (all tails) of(name running.Name) *tail {
 
 // noteIfLate takes an event that is being saved, as it was given and as it has been placed.
 func (j *Journal) noteIfLate(late *lateChanges, given, placed *event.Event) {
-	if t := j.recalled.Tails.of(nameOf(given)); t != nil && correctable(given) && trueTime(placed) < t.Until {
-		late.note(given, trueTime(placed), event.MaxTime)
+	if t := j.recalled.Tails.of(running.NameOf(given)); t != nil && correctable(given) && retime.Billed(placed) < t.Until {
+		late.note(given, retime.Billed(placed), event.MaxTime)
 		if given.Type == event.Wake && event.IsAssumed(given.Labels) {
-			late.list = append(late.list, &lateChange{name: t.Name, at: trueTime(placed), savedAt: event.MaxTime, terms: termsOf(given), resumes: true})
+			late.list = append(late.list, &lateChange{name: t.Name, at: retime.Billed(placed), savedAt: event.MaxTime, terms: termsOf(given), resumes: true})
 		}
 	}
 }
@@ -232,7 +233,7 @@ func (j *Journal) saveCorrections(events []event.Event, now clock.Now) *Commit {
 
 // noteLate takes an event that has never been seen to land.
 func (r *Recall) noteLate(saved *wal.Record, e *event.Event) {
-	at, savedAt := trueTime(e), saved.SavedAt
+	at, savedAt := retime.Billed(e), saved.SavedAt
 	if saved.Blind() {
 		savedAt = event.MaxTime
 	}
@@ -271,14 +272,14 @@ func (r *Recall) noteTail(epoch event.Epoch, e *event.Event, key uint64) {
 	if !correctable(e) {
 		return
 	}
-	t := r.tails[nameOf(e)]
+	t := r.tails[running.NameOf(e)]
 	// A later epoch that goes on past Until is no clone. It is what became of this journal, which has been restored again.
-	if at := trueTime(e); t == nil || !t.bounded && epoch > t.Epoch && at >= t.Until {
+	if at := retime.Billed(e); t == nil || !t.bounded && epoch > t.Epoch && at >= t.Until {
 		until := r.startAfter(at)
 		if until == event.MaxTime {
 			return
 		} else if t == nil {
-			t = &tail{Name: ownName(e)}
+			t = &tail{Name: running.OwnName(e)}
 			r.tails[t.Name] = t
 		}
 		t.Until, t.bounded = until, true

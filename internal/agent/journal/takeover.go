@@ -55,7 +55,7 @@ func (j *Journal) MayLackTracked() bool {
 
 // noteStranger takes an event that another journal has landed, of a sandbox that the list lacks.
 func (s *sandboxes) noteStranger(e *event.Event) {
-	if e.Tracked && e.Type.IsLifecycle() && s.NoteStranger(nameOf(e), e.Type) {
+	if e.Tracked && e.Type.IsLifecycle() && s.NoteStranger(running.NameOf(e), e.Type) {
 		s.filed, s.overdue = place{}, true
 	}
 }

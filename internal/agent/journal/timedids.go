@@ -57,10 +57,10 @@ func changeOf(e *event.Event, at, savedAt event.Time) *lateChange {
 	if e.ID == "" || event.IsAssumed(e.Labels) {
 		return nil
 	}
-	has := func(reason string) bool { return e.ID == TimedID(nameOf(e), e.FirstTime(), reason) }
+	has := func(reason string) bool { return e.ID == TimedID(running.NameOf(e), e.FirstTime(), reason) }
 	for _, step := range stepsOf[e.Type] {
 		if metered := step == "meter"; has(step) || e.Type == event.Renew && has(step+" "+Amounts(e, !metered)) {
-			return &lateChange{name: ownName(e), at: at, savedAt: savedAt, terms: termsOf(e), stops: running.Stops(e.Type), metered: metered}
+			return &lateChange{name: running.OwnName(e), at: at, savedAt: savedAt, terms: termsOf(e), stops: running.Stops(e.Type), metered: metered}
 		}
 	}
 	return nil
@@ -90,7 +90,7 @@ func (j *Journal) byEarlierTracker(s *Sandbox) bool {
 // isTrackersMeter tells that by the key of an event's id, which is all that lands of a local id.
 // Release 0.3 saved a tracker's meter as a renew.
 func isTrackersMeter(e *event.Event, key uint64) bool {
-	has := func(reason string) bool { return key == retryid.Key(TimedID(nameOf(e), e.FirstTime(), reason)) }
+	has := func(reason string) bool { return key == retryid.Key(TimedID(running.NameOf(e), e.FirstTime(), reason)) }
 	return (e.Type == event.Usage || e.Type == event.Renew) && (has("meter") || has("meter "+Amounts(e, false)))
 }
 
@@ -107,9 +107,9 @@ func idOfTrackersSets(e *event.Event) string {
 	case e.Sizes == nil && e.Dimensions == nil || e.Sandbox == "":
 		return ""
 	case e.Type == event.Usage:
-		return TimedID(nameOf(e), e.FirstTime(), "meter")
+		return TimedID(running.NameOf(e), e.FirstTime(), "meter")
 	case e.Tracked && len(steps) > 0:
-		return TimedID(nameOf(e), e.FirstTime(), steps[0])
+		return TimedID(running.NameOf(e), e.FirstTime(), steps[0])
 	}
 	return ""
 }

@@ -184,7 +184,7 @@ func TestTheListKnowsTheSandboxesOfAnEarlierTracker(t *testing.T) {
 	for _, sandbox := range []string{"a tracker's", "by hand"} {
 		e := dated(about(event.Renew, sandbox, event.Value{Name: event.LeaseMS, Amount: 9000}), a.truth)
 		if e.ID = sandbox; sandbox == "a tracker's" {
-			e.ID = TimedID(nameOf(&e), e.Time, "renew")
+			e.ID = TimedID(running.NameOf(&e), e.Time, "renew")
 		}
 		a.save(e)
 	}
@@ -202,7 +202,7 @@ func TestBug642TheListKnowsAnEarlierTrackersSandboxByItsTake(t *testing.T) {
 		reason string
 	}{{event.Claim, "start"}, {event.Renew, "renew -3"}} {
 		e := dated(about(given.kind, "sb", lease), a.truth)
-		e.ID = TimedID(nameOf(&e), e.Time, given.reason)
+		e.ID = TimedID(running.NameOf(&e), e.Time, given.reason)
 		a.save(e)
 		a.wait(3 * time.Second)
 	}
@@ -216,7 +216,7 @@ func TestBug637AMeterWithALocalIDHasItsContentAgainOnceItHasLanded(t *testing.T)
 	saved := usage("")
 	saved.Time, saved.Dimensions = 1e15, []event.Label{{Name: "region", Text: "eu"}}
 	landed := saved.Clone()
-	saved.ID = TimedID(nameOf(&saved), saved.Time, "meter")
+	saved.ID = TimedID(running.NameOf(&saved), saved.Time, "meter")
 	var w scratch
 	if w.landedContent(&landed, retryid.Key(saved.ID)) != w.contentHash(&saved) {
 		t.Error("a retry of the meter would conflict with the landed event")
@@ -334,7 +334,7 @@ func TestAnOpenThatFailsBeforeEnrolmentLeavesTheStateAlone(t *testing.T) {
 	a.reopen()
 	a.must(a.Close())
 	before := a.contents("/unenrolled/state")
-	a.must(disk.Replace(a.disk, "/unenrolled/"+recalledFile, encodeAs(frames.FirstVersion+1, recalled{})))
+	a.must(disk.Replace(a.disk, "/unenrolled/"+recalledFile, frames.EncodeAs(frames.FirstVersion+1, recalled{})))
 	a.options.Rand = rand.NewChaCha8([32]byte{1})
 	if _, err := Open(a.options, a.now); err == nil || !reflect.DeepEqual(a.contents("/unenrolled/state"), before) {
 		t.Errorf("the open gave %v, or changed the state", err)

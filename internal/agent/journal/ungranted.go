@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -156,14 +157,14 @@ func (j *Journal) moveUpToGrants(after, through event.Seq, now clock.Now) (moved
 			case floor == grants.Never:
 				granted = false
 				t.Use(e.Tenant, j.assigned, now.Boot)
-			case !liftable(e):
+			case !retime.Liftable(e):
 				j.granting.unliftable = place{Epoch: s.Epoch(), Seq: seq}
 				return ErrUnliftable
 			default:
 				if !e.Moved() {
 					count++
 				}
-				lift(e, floor)
+				retime.Lift(e, floor)
 				moved = true
 			}
 			p.AddEvent(r.Origin, e)

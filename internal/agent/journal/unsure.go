@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -125,7 +126,7 @@ func (j *Journal) needsMark(placed *event.Event, d *dating, at *reading) bool {
 	case !d.bare || d.Delta == 0 && !j.suspectsAClock():
 		return false
 	}
-	t := bareTime{given: d.given, billed: trueTime(placed), saved: at.time, corrected: d.Delta != d.deferred, prompt: j.isPrompt(d, at)}
+	t := bareTime{given: d.given, billed: retime.Billed(placed), saved: at.time, corrected: d.Delta != d.deferred, prompt: j.isPrompt(d, at)}
 	if at.unchecked || d.unchecked() { // Read applies the rest of the rule
 		return t.isNudged(j.opt.MaxSkew)
 	}
@@ -193,7 +194,7 @@ func (j *Journal) markUnjudged(stored []byte, runs []unjudgedRun) ([]byte, error
 }
 
 func (j *Journal) bareTimeOf(e *event.Event, o wal.Origin) bareTime {
-	t := bareTime{given: e.FirstTime(), billed: trueTime(e), saved: o.SavedAt, prompt: o.Flags&wal.FlagRemoteTimes == 0}
+	t := bareTime{given: e.FirstTime(), billed: retime.Billed(e), saved: o.SavedAt, prompt: o.Flags&wal.FlagRemoteTimes == 0}
 	t.corrected = e.ClockFault || e.Moved() && e.ReportedTime != t.given // an event that was then lifted has three times
 	if o.BlindFrom != event.Unset {                                      // SavedAt may be a reading of the caller's clock, and so be too early
 		t.saved = max(t.saved, j.spells.Walls.lastChecked())

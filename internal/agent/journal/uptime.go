@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -252,7 +253,7 @@ func (s *spells) renameBoot(e *event.Event, was event.Time, p *spell, by callerC
 	case e.Boot == "":
 	case p != nil && p.stray():
 		e.Boot = boots.Guessed(e.Boot, *p.Shift)
-	case p != nil && by.Doubt != readThere && trueTime(e) != was: // it had its boot as a true time, and has proved not to be one
+	case p != nil && by.Doubt != readThere && retime.Billed(e) != was: // it had its boot as a true time, and has proved not to be one
 		e.Boot = ""
 	default:
 		e.Boot = s.Boots.Rename(e.Boot)

@@ -1,4 +1,4 @@
-package journal
+package retime
 
 import (
 	"cmp"
@@ -13,8 +13,8 @@ import (
 // firstTimeBytes is the size of the label that holds the third.
 var firstTimeBytes = len(event.FirstTimeLabel) + len(event.MaxTime.String())
 
-// move gives an event another time, and keeps the first that it had.
-func move(e *event.Event, to event.Time, clockFault bool) {
+// Move gives an event another time, and keeps the first that it had.
+func Move(e *event.Event, to event.Time, clockFault bool) {
 	if to == e.Time {
 		return
 	}
@@ -27,37 +27,37 @@ func move(e *event.Event, to event.Time, clockFault bool) {
 	}
 }
 
-// lift moves an event up to a floor, if it is below, and keeps its fingerprint. If it is liftable, it is
+// Lift moves an event up to a floor, if it is below, and keeps its fingerprint. If it is liftable, it is
 // still billed where it was.
-func lift(e *event.Event, floor event.Time) {
+func Lift(e *event.Event, floor event.Time) {
 	if e.Time >= floor {
 		return
 	}
 	if billedAtTime(e) && labelFirstTime(e) {
 		e.ReportedTime, e.ClockFault = event.Unset, false
 	}
-	move(e, floor, false)
+	Move(e, floor, false)
 }
 
-// liftAnew is lift for an event that no sum covers yet. With no room for its first time, it does without that.
-func liftAnew(e *event.Event, floor event.Time) {
-	if e.Time < floor && !liftable(e) {
+// LiftAnew is lift for an event that no sum covers yet. With no room for its first time, it does without that.
+func LiftAnew(e *event.Event, floor event.Time) {
+	if e.Time < floor && !Liftable(e) {
 		e.ReportedTime, e.ClockFault = event.Unset, false
 	}
-	lift(e, floor)
+	Lift(e, floor)
 }
 
-// tryLift leaves an event that is not liftable below the floor. If the store has passed it, a new epoch carries it.
-func tryLift(e *event.Event, floor event.Time) {
-	if liftable(e) {
-		lift(e, floor)
+// TryLift leaves an event that is not liftable below the floor. If the store has passed it, a new epoch carries it.
+func TryLift(e *event.Event, floor event.Time) {
+	if Liftable(e) {
+		Lift(e, floor)
 	}
 }
 
-func liftable(e *event.Event) bool { return !billedAtTime(e) || hasRoomForFirstTime(e) }
+func Liftable(e *event.Event) bool { return !billedAtTime(e) || HasRoomForFirstTime(e) }
 
-// trueTime is where an event is billed.
-func trueTime(e *event.Event) event.Time {
+// Billed is where an event is billed.
+func Billed(e *event.Event) event.Time {
 	if e.Moved() && !billedAtTime(e) {
 		return e.ReportedTime
 	}
@@ -71,19 +71,19 @@ func billedAtTime(e *event.Event) bool { return e.ClockFault || e.ReportedTime >
 func labelFirstTime(e *event.Event) bool {
 	label := event.Label{Name: event.FirstTimeLabel, Text: e.ReportedTime.String()}
 	at, taken := slices.BinarySearchFunc(e.Labels, label, func(a, b event.Label) int { return cmp.Compare(a.Name, b.Name) })
-	if taken || !hasRoomForFirstTime(e) {
+	if taken || !HasRoomForFirstTime(e) {
 		return false
 	}
 	e.Labels = slices.Insert(slices.Clone(e.Labels), at, label)
 	return true
 }
 
-func hasRoomForFirstTime(e *event.Event) bool {
+func HasRoomForFirstTime(e *event.Event) bool {
 	return len(e.Labels) < event.MaxLabels && e.Size()+firstTimeBytes <= event.MaxBytes
 }
 
-// unlift takes back what lift did to an event that it labelled.
-func unlift(e *event.Event) {
+// Unlift takes back what lift did to an event that it labelled.
+func Unlift(e *event.Event) {
 	if given, first := event.CutFirstTime(e.Labels); first != event.Unset && e.Moved() {
 		e.Labels, e.Time, e.ReportedTime, e.ClockFault = given, e.ReportedTime, first, true
 	}
