@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -72,7 +73,7 @@ func (a *ahead) mayBeOfLostID(t, since event.Time) bool {
 func (a *ahead) note(dated, wall, past event.Time) {
 	a.used = true
 	if wall > past && !covers(a.Spans, wall) {
-		a.add(aheadSpan{wall.Add(-justShown), wall.Add(ceilingLead)}, past)
+		a.add(aheadSpan{wall.Add(-justShown), wall.Add(stamp.CeilingLead)}, past)
 	}
 	if dated > past && !covers(a.Spans, dated) {
 		a.add(aheadSpan{dated, dated}, past)

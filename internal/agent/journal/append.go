@@ -16,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -181,10 +182,10 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	if n := len(j.queue); n > 0 && !j.queue[n-1].closed && j.queue[n-1].bytes() >= MaxQueuedBytes {
 		return nil, cell.Errorf(cell.Unavailable, "the disk is behind: %d MiB of events are waiting for it", MaxQueuedBytes>>20)
 	}
-	at := j.read(now)
-	at.called = call.began(now)
-	if at.stamp = call.stamp(at, now, j.opt.MaxSkew); call != nil {
-		at.byJournal, at.byClock, at.timedIDs = call.ByJournal, call.ByClock, call.timedIDs
+	at := j.ReadClocks(now)
+	at.Called = call.began(now)
+	if at.Stamp = call.stamp(at, now, j.opt.MaxSkew); call != nil {
+		at.ByJournal, at.ByClock, at.TimedIDs = call.ByJournal, call.ByClock, call.timedIDs
 	}
 	confirmation := j.newConfirmation(saved)
 	fresh, needed, err := j.number(events, saved, confirmation, at, now)
@@ -192,7 +193,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		err = j.checkConnected(call, events, saved)
 	}
 	if err == nil {
-		err = j.granting.check(call, events, saved, instant{now.Boot, at.time, j.floor})
+		err = j.granting.check(call, events, saved, instant{now.Boot, at.Time, j.floor})
 	}
 	if err == nil {
 		err = j.sandboxes.checkUndated(events, saved)
@@ -211,9 +212,9 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	if call != nil {
 		call.Confirmation = confirmation
 	}
-	spell := j.spells.of(at, now, j.floor)
+	spell := j.spells.SpellOf(at, now, j.floor)
 	if n := len(j.queue); fresh > 0 && (n == 0 || j.queue[n-1].closed || j.queue[n-1].origin.BlindFrom != spell) {
-		o := wal.Origin{SavedAt: at.time, BlindFrom: spell}
+		o := wal.Origin{SavedAt: at.Time, BlindFrom: spell}
 		j.queue = append(j.queue, &Commit{run: wal.GetBuffer(), first: j.assigned + 1, earliest: event.MaxTime, origin: o})
 	}
 	// A duplicate waits for the last commit too, as its first copy may be in it.
@@ -236,14 +237,14 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		}
 		if !saved[i].Duplicate {
 			placed = *e
-			d := j.date(e, &at)
+			d := j.spells.Date(e, &at)
 			j.placeBy(&placed, &d, &at)
 			j.keepInLife(e, &placed, &saved[i], &d, &at, turns)
 			j.keepOrder(e, &placed, &saved[i], &d, &at)
 			if e.Tracked {
-				placed.Boot = j.spells.bootOf(d, at)
+				placed.Boot = j.spells.BootOf(d, at)
 			}
-			by, from := j.recordOf(d, spell, &at), source
+			by, from := j.spells.RecordOf(d, spell, &at, j.floor), source
 			if by.Spell != event.Unset {
 				from = j.sandboxes.source(by.Spell)
 			}
@@ -259,8 +260,8 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 			j.noteDuplicate(e, saved[i], recalledUpTo)
 		}
 	}
-	if fresh > 0 && at.unchecked {
-		c.origin.SavedAt = at.time // the end of its spell
+	if fresh > 0 && at.Unchecked {
+		c.origin.SavedAt = at.Time // the end of its spell
 	}
 	j.assigned += event.Seq(fresh)
 	j.counts.Duplicates += uint64(count - fresh)
@@ -268,7 +269,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 }
 
 // number works out each event's result, and the level that the events need. It changes nothing but the ids.
-func (j *Journal) number(events Events, saved []Saved, confirmation *Confirmation, at reading, now clock.Now) (fresh, needed int, err error) {
+func (j *Journal) number(events Events, saved []Saved, confirmation *Confirmation, at stamp.Reading, now clock.Now) (fresh, needed int, err error) {
 	a, w := j.newAdmission(at, now), getScratch()
 	defer w.release()
 	var e event.Event
@@ -286,7 +287,7 @@ func (j *Journal) number(events Events, saved []Saved, confirmation *Confirmatio
 			}
 		}
 		try, q := a.describe(&e, j.place(&e, &at), w)
-		if e.Guessed || j.sandboxes.vitals.Step.spans(retime.Billed(&e)) && j.Level() >= level.Tracked { // keepOrder may yet move the event
+		if e.Guessed || j.sandboxes.vitals.Step.Spans(retime.Billed(&e)) && j.Level() >= level.Tracked { // keepOrder may yet move the event
 			needed = level.Tracked
 		}
 		saved[i] = Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}

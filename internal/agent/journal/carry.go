@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -31,7 +32,7 @@ type carrying struct {
 	journalID []byte
 	draft     *wal.Draft
 	moved     uint64
-	shifts    carriedShifts
+	shifts    stamp.CarriedShifts
 	loan      *loan     // set if the disk has no room for the copy
 	doublings int       // of its segments
 	source    int       // how many of the plan's sources are done
@@ -47,7 +48,7 @@ func (j *Journal) carry(next State) error {
 		return err
 	}
 	if j.log.UndoUnwritten() { // what is borrowed must outlast the process, and the new epoch moves its events again
-		j.spells.progress = nil
+		j.shifting = nil
 	}
 	return j.carryOn(next, &loan{j, next.Enrolment.Plan, next.Enrolment.Parent, next.EnrolFloor, nil})
 }
@@ -92,7 +93,7 @@ func (c *carrying) step(present *Journal, sources []source, least event.Time) er
 			if events == nil {
 				return ErrStalePlan
 			}
-			if err := c.shifts.note(present, r, events); err != nil {
+			if err := c.shifts.Note(&present.spells, min(present.Level(), present.state.Level.Used) >= level.Tracked, r, events); err != nil {
 				return err
 			}
 			c.through = r.Last()
@@ -114,7 +115,7 @@ func (c *carrying) step(present *Journal, sources []source, least event.Time) er
 }
 
 // carryTo gives a packer the events of a record that are the source's, and returns how many had to move.
-func (s source) carryTo(p *wal.Packer, r *wal.Record, events *event.Columns, shifts *carriedShifts, floor, least event.Time) (moved uint64) {
+func (s source) carryTo(p *wal.Packer, r *wal.Record, events *event.Columns, shifts *stamp.CarriedShifts, floor, least event.Time) (moved uint64) {
 	unshifted := s.from.isUnshifted(r) && cmp.Or(s.from.viewed, s.from).state.Level.Used >= level.Tracked
 	for i, e := range events.All() {
 		seq := r.First + event.Seq(i)
@@ -122,7 +123,7 @@ func (s source) carryTo(p *wal.Packer, r *wal.Record, events *event.Columns, shi
 			continue
 		}
 		to := carriedFloor(floor, least, s.keep.Has(seq))
-		o := shifts.apply(r, e).Carried()
+		o := shifts.Apply(r, e).Carried()
 		e.Guessed = e.Guessed || unshifted
 		if e.Time < to {
 			retime.LiftAnew(e, to)

@@ -1,252 +1,52 @@
 package journal
 
 import (
-	"errors"
-	"fmt"
-	"slices"
-	"time"
-
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
-
-// borrowWithin is the longest that a reading of the cell clock may have been on its way, if it is to
-// replace the wall clock.
-const borrowWithin = 2 * time.Second
-
-// ErrTimeUnknown means that the clocks disagree, and nothing says which is right.
-var ErrTimeUnknown = errors.New("the time is not known")
-
-// timekeeper decides what time it is, from the host's clocks and the cell's. It touches no file.
-type timekeeper struct {
-	bootID       string
-	maxSkew      time.Duration
-	basis        basis
-	cellClock    event.Time // Unset while cut off
-	contradicted bool       // the cell clock disagrees, and nothing shows which is right
-	cellAhead    bool       // while contradicted: its last reading was further ahead of the journal's time than the skew
-	cellBehind   bool       // its last reading was over a second behind the host's clocks
-}
-
-func newTimekeeper(opt Options) timekeeper {
-	return timekeeper{bootID: opt.BootID, maxSkew: opt.MaxSkew}
-}
-
-// basis is the time when the clocks last agreed, tied to the boot-time clock.
-type basis struct {
-	BootID string        `json:"boot_id"`
-	Boot   time.Duration `json:"boot"`
-	Time   event.Time    `json:"time"` // Unset if they have not since the boot
-	// WrongWall is the offset of a wall clock that is known to be wrong.
-	WrongWall *clock.Offset `json:"wrong_wall,omitzero"`
-	// Proven says that the cell had proven the time. Only then does it outweigh another machine's clock.
-	Proven bool `json:"proven,omitzero"`
-	// Borrowed marks a time that release 0.1 took from the cell clock with no evidence.
-	Borrowed bool `json:"borrowed,omitzero"`
-}
-
-func (a *basis) offset() clock.Offset { return clock.OffsetOf(a.Time, a.Boot) }
-
-// usable reports whether a stored basis holds for this boot.
-func (a *basis) usable(bootID string, now clock.Now) bool {
-	return a.BootID == bootID && a.Boot <= now.Boot && !a.Borrowed
-}
-
-// wallState is how the wall clock stands to the basis.
-type wallState int
-
-const (
-	wallFresh   wallState = iota // there is no basis
-	wallSteady                   // it agrees
-	wallWrong                    // it differs, and the cell has sided with the basis
-	wallStepped                  // it differs: either it is wrong, or the machine was paused
-)
-
-func (k *timekeeper) agree(a, b clock.Offset) bool { return a.Within(k.maxSkew, b) }
-
-func (k *timekeeper) wallState(now clock.Now) wallState {
-	switch a := &k.basis; {
-	case a.Time == event.Unset:
-		return wallFresh
-	case k.agree(now.WallOffset(), a.offset()):
-		return wallSteady
-	case a.WrongWall != nil && k.agree(now.WallOffset(), *a.WrongWall):
-		return wallWrong
-	}
-	return wallStepped
-}
-
-// reading is the journal's time.
-type reading struct {
-	time      event.Time
-	wall      event.Time
-	boot      time.Duration
-	fault     bool          // the wall clock is not believed, and time comes from the basis
-	blind     bool          // there is no basis
-	unchecked bool          // time may have to be shifted, so nothing may be promised by it
-	stamp     event.Time    // only in an append: when it was called, which is before any wait for a grant
-	called    time.Duration // the same, on the boot-time clock
-	byWall    bool          // in a lookup, and for a tracker's event: a time that the wall clock has shown is its reading, though it be near the journal's
-	byJournal bool          // only in an append: its events' times are by the journal's clock
-	byClock   Clock         // and by this one, if it is set
-	timedIDs  bool          // only in an append: a retry may give another time, since its id stands for that
-}
-
-// read decides what time it is. The basis moves only with the cell clock, so a series of small
-// steps cannot walk a host that is cut off away from true time.
-func (k *timekeeper) read(now clock.Now) reading {
-	r := reading{time: min(max(now.Wall, 1), event.MaxTime), wall: min(max(now.Wall, 1), event.MaxTime), boot: now.Boot, unchecked: k.contradicted}
-	switch state := k.wallState(now); state {
-	case wallFresh:
-		r.blind, r.unchecked = true, true
-	case wallWrong, wallStepped:
-		r.time, r.fault = k.basis.offset().At(now.Boot), true
-		r.unchecked = r.unchecked || state == wallStepped
-	case wallSteady:
-	}
-	return r
-}
-
-// isAhead reports whether another clock's time is further ahead of the journal's than the skew.
-func (k *timekeeper) isAhead(t event.Time, now clock.Now) bool { return t > k.Time(now).Add(k.maxSkew) }
-
-// behind reports whether the machine may have been paused, so that the times from now on may have to be shifted forward.
-func (k *timekeeper) behind(now clock.Now) bool {
-	at := k.read(now)
-	return at.unchecked && !at.blind && (k.contradicted && k.cellAhead || k.isAhead(at.wall, now))
-}
-
-// CellTime is a reading of the cell clock.
-type CellTime struct {
-	Time  event.Time
-	Doubt clock.Doubt
-	Delay time.Duration // the longest that it can have been on its way, if that is known
-}
-
-// judge returns the basis that a reading of the cell clock justifies, if any. Only a host with no
-// basis takes the cell's word alone. Any other needs one of its own two clocks to agree.
-func (k *timekeeper) judge(c CellTime, now clock.Now) (basis, bool) {
-	earliest, wall := clock.OffsetOf(c.Time, now.Boot), now.WallOffset()
-	latest := clock.OffsetOf(c.Time.Add(c.Delay), now.Boot)
-	nearest := func(o clock.Offset) clock.Offset { return min(max(o, earliest), latest) }
-	fits := func(o clock.Offset) bool { return c.Doubt != clock.Unknown && k.agree(o, nearest(o)) }
-	basisAt := func(o clock.Offset) basis {
-		a := basis{BootID: k.bootID, Boot: now.Boot, Time: o.At(now.Boot)}
-		a.Proven = c.Doubt == clock.Proven && fits(o) || k.basis.Proven && o == k.basis.offset()
-		if !k.agree(wall, o) {
-			a.WrongWall = new(wall)
-		}
-		return a
-	}
-	state, kept := k.wallState(now), k.basis.offset()
-	switch {
-	case state == wallFresh && fits(wall):
-		return basisAt(nearest(wall)), true
-	case state == wallFresh:
-		return basisAt(earliest), c.Doubt == clock.Proven && c.Delay <= borrowWithin
-	case fits(kept):
-		return basisAt(kept), state == wallSteady || c.Doubt <= clock.Agreed
-	case fits(wall) && (state == wallSteady || c.Doubt == clock.Proven):
-		return basisAt(nearest(wall)), true
-	}
-	// A carried time is never too high, so a cell clock that is behind it proves nothing. One that is
-	// ahead may show a pause of this machine, even if the cell doubts it.
-	unopposed := kept > latest || c.Doubt == clock.Unknown && k.agree(kept, nearest(kept))
-	return basisAt(kept), k.basis.Proven && state != wallStepped && unopposed
-}
-
-// Observe takes a reading of the cell clock that came after the welcome, and so after an unknown
-// delay. It may put the time in doubt, and only Settle ends that.
-func (k *timekeeper) Observe(c CellTime, now clock.Now) {
-	if k.cellClock = c.Time; k.basis.Time == event.Unset {
-		return
-	}
-	cell, a := clock.OffsetOf(c.Time, now.Boot), &k.basis
-	switch next, known := k.judge(c, now); {
-	case !known || next.offset() != a.offset():
-		k.contradicted, k.cellAhead = true, k.isAhead(c.Time, now)
-	case c.Doubt <= clock.Agreed && k.agree(cell, a.offset()):
-		a.Proven = next.Proven
-		k.follow(cell, now)
-	}
-}
-
-// follow makes up for the drift of the boot-time clock. The cell's reading is low by its delay, so
-// within a second above it the host's own clocks decide.
-func (k *timekeeper) follow(cell clock.Offset, now clock.Now) {
-	a := &k.basis
-	own := a.offset()
-	if k.wallState(now) == wallSteady {
-		own, a.WrongWall = now.WallOffset(), nil
-	}
-	most := cell + clock.Offset(time.Second.Microseconds())
-	target := min(max(own, cell), most)
-	if own > most && !k.cellBehind { // one such reading may only have been held up
-		target = min(own, a.offset())
-	}
-	k.cellBehind = own > most
-	a.Time, a.Boot = a.offset().Follow(target, min(now.Boot-a.Boot, time.Second)).At(now.Boot), now.Boot
-}
-
-// CanSettle reports whether a reading like this one would let Settle decide the time.
-func (k *timekeeper) CanSettle(c CellTime, now clock.Now) bool {
-	_, known := k.judge(c, now)
-	return known
-}
 
 // Settle decides the time by a reading of the cell clock, and shifts the events that were saved while
 // it was not known, as far as the limits allow. It must come before they are first sent or carried.
 // No commit job may be under way. After ErrShifting or Unheard it must be called again.
-func (j *Journal) Settle(c CellTime, limits ShiftLimits, now clock.Now) error {
+func (j *Journal) Settle(c stamp.CellTime, limits stamp.ShiftLimits, now clock.Now) error {
 	j.noteWall(now)
 	defer j.noteWall(now)
-	before, spells := j.timekeeper, slices.Clone(j.spells.List)
-	next, known := j.judge(c, now)
-	j.cellAhead = !known && j.isAhead(c.Time, now)
-	if j.contradicted = !known; !known {
-		if j.basis.Time != event.Unset {
-			j.spells.of(j.read(now), now, j.floor) // so that the doubt outlives the process
-		}
-		ahead := now.Wall.Sub(c.Time).Round(time.Second)
-		return fmt.Errorf("%w: the wall clock is %v from the cell clock, and nothing shows which is right", ErrTimeUnknown, ahead)
-	}
-	j.basis, j.cellClock = next, c.Time
-	err := j.shiftSpells(limits, now)
-	if _, unheard := errors.AsType[Unheard](err); unheard { // appends go on meanwhile, and a spell with no shift takes an unchecked clock
-		j.timekeeper, j.spells.List = before, spells
-	}
-	return err
+	return j.spells.Settle(c, now, j.floor, func() error { return j.shiftSpells(limits, now) })
 }
 
 // Unsettled reports whether Settle must come before anything more is sent.
-func (j *Journal) Unsettled(now clock.Now) bool { return j.spells.pending() || j.read(now).unchecked }
-
-// Testimony is the time by a clock that has not stepped, or Unset, and whether it is a proven time that
-// both of the host's clocks have kept.
-func (k *timekeeper) Testimony(now clock.Now) (t event.Time, proven bool) {
-	switch state := k.wallState(now); state {
-	case wallFresh:
-		return now.Wall, false
-	case wallSteady, wallWrong:
-		return k.basis.offset().At(now.Boot), k.basis.Proven && state == wallSteady
-	default:
-		return event.Unset, false
-	}
+func (j *Journal) Unsettled(now clock.Now) bool {
+	return j.spells.Pending() || j.ReadClocks(now).Unchecked
 }
-
-// Disconnected stops the floor and the ceiling until the next reading of the cell clock.
-func (k *timekeeper) Disconnected() { k.cellClock = event.Unset }
-
-// Time is the journal's time.
-func (k *timekeeper) Time(now clock.Now) event.Time { return k.read(now).time }
 
 // Horizon is the latest time that an event may ship with.
 func (j *Journal) Horizon(now clock.Now) event.Time {
 	return max(j.Time(now).Add(j.opt.MaxSkew), j.floor)
 }
 
-// ClockFault reports whether the wall clock is not believed.
-func (k *timekeeper) ClockFault(now clock.Now) bool { return k.contradicted || k.read(now).fault }
-
 // Present is the journal's best guess at the time, which is not before its floor.
 func (j *Journal) Present(now clock.Now) event.Time { return max(j.Time(now), j.floor) }
+
+// KeepInOrder takes readings in the order in which they were made. A time that two clocks showed goes by the later
+// clock, and that can put the time after the next reading. KeepInOrder gives such a time the uptime of the last clock
+// that showed it before the next reading. It leaves every other reading as it is.
+func (j *Journal) KeepInOrder(readings []stamp.Shown, now clock.Now) {
+	j.NoteAlive(now)
+	j.spells.KeepInOrder(readings, j.ReadClocks(now))
+}
+
+// Boot names the stretch in which the host is running now.
+func (j *Journal) Boot(now clock.Now) event.Boot {
+	j.NoteAlive(now)
+	return j.spells.Boots.Present()
+}
+
+// BreaksSince returns the breaks that followed a caller's time, oldest first. It dates the time as an append would.
+// The uptime may be the zero value.
+func (j *Journal) BreaksSince(t event.Time, read event.Uptime, now clock.Now) []stamp.Break {
+	j.NoteAlive(now)
+	at, e := j.ReadClocks(now), event.Event{Time: t, Hints: &event.Hints{Uptime: read}}
+	all := j.spells.Breaks()
+	return all[len(all)-j.spells.CountBreaks(all, j.spells.Date(&e, &at), at):]
+}

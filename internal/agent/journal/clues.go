@@ -4,6 +4,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -14,14 +15,14 @@ import (
 // events can be alike in all else.
 
 // idFlags returns what the record of a new event says of it.
-func (j *Journal) idFlags(given, placed *event.Event, at *reading) (f wal.Flags) {
+func (j *Journal) idFlags(given, placed *event.Event, at *stamp.Reading) (f wal.Flags) {
 	if j.opt.LocalIDs {
 		f = wal.FlagLocalIDs
 	}
 	switch {
 	case given.ID == "":
 		return f
-	case given.Hold == "" && given.Time == placed.FirstTime() && !at.timedIDs:
+	case given.Hold == "" && given.Time == placed.FirstTime() && !at.TimedIDs:
 		return f | wal.FlagOwnTimes
 	}
 	return f | wal.FlagOtherTimes

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -17,7 +18,7 @@ import (
 func TestP5ACeilingWhoseSyncFailedSurvivesOnceItIsUsed(t *testing.T) {
 	r := newRig(t, 1)
 	r.now.Wall = r.now.Wall.Add(3 * time.Second)
-	r.Observe(CellTime{Time: r.now.Wall}, r.now)
+	r.Observe(stamp.CellTime{Time: r.now.Wall}, r.now)
 	r.disk.FailSyncs()
 	job := r.NextMark(r.now)
 	if job.Run(); job.Finish() == nil {
@@ -82,7 +83,7 @@ func TestACorrectionMakesRoomOnAFullDisk(t *testing.T) {
 	r.Landed(landed)
 	r.disk.SetCapacity(r.disk.Used() - 2*r.log.Segments()[0].Bytes())
 	r.now.Wall = start
-	r.must(r.Settle(CellTime{Time: start}, ShiftLimits{}, r.now))
+	r.must(r.Settle(stamp.CellTime{Time: start}, stamp.ShiftLimits{}, r.now))
 	events, _ := r.shipped(landed.Seq)
 	for _, e := range events {
 		if e.Time > start.Add(time.Minute) || e.ReportedTime == event.Unset {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
@@ -85,10 +86,9 @@ func (j *Journal) Confirmed(c *Confirmation, noneOwed bool) (bool, error) {
 }
 
 // noteClock records whether the results of an append may have times that a wrong clock gave. c may be nil.
-func (j *Journal) noteClock(c *Confirmation, at reading, duplicates int) {
+func (j *Journal) noteClock(c *Confirmation, at stamp.Reading, duplicates int) {
 	if c != nil {
-		wasWrong := func(s spell) bool { return s.Shift != nil && *s.Shift != 0 }
-		c.mayBeShifted = at.unchecked || j.spells.pending() || duplicates > 0 && slices.ContainsFunc(j.spells.List, wasWrong)
+		c.mayBeShifted = at.Unchecked || j.spells.Pending() || duplicates > 0 && j.spells.AnyShifted()
 	}
 }
 

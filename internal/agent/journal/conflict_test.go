@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 )
 
@@ -33,7 +34,7 @@ func TestP9ACopyDoesNotFollowAGuessThatItKnowsToBeWrong(t *testing.T) {
 		first.must(first.settle())
 		a.wait(first.truth.Sub(a.truth))
 		epoch := a.State().Epoch
-		p, err := a.SeekPrecedents([]Stretch{{Epoch: epoch, Through: 1}})
+		p, err := a.SeekPrecedents([]stamp.Stretch{{Epoch: epoch, Through: 1}})
 		if a.must(err); p != nil {
 			a.must(first.Walk(0, func(seq event.Seq, _ int, c *event.Columns) error { return p.Take(epoch, seq, c, clue.Set{}) }))
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -139,7 +140,7 @@ func (j *Journal) copyTo(twin *Journal, state State) (err error) {
 }
 
 func (j *Journal) copyFiles(files disk.FS, dir string) error {
-	names, unread := []string{markFile, spellsFile, spareFile, grantfile.Name}, map[string]int{}
+	names, unread := []string{markFile, stamp.SpellsFile, stamp.SpareFile, grantfile.Name}, map[string]int{}
 	_, spent := j.fs.(badsector.FS)
 	mayLack := map[string]bool{} // landing the events around a gap cannot be undone, so that waits as well
 	for _, s := range j.log.Segments() {

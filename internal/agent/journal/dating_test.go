@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -123,7 +123,7 @@ func TestP9AnEventWithNoRoomForItsFirstTimeIsBilledAtItsTrueTime(t *testing.T) {
 			a.save(e)
 			happened := a.truth
 			a.wait(20 * time.Minute)
-			a.must(a.Settle(CellTime{Time: a.truth}, ShiftLimits{Least: a.truth.Add(-time.Minute)}, a.now))
+			a.must(a.Settle(stamp.CellTime{Time: a.truth}, stamp.ShiftLimits{Least: a.truth.Add(-time.Minute)}, a.now))
 			a.wantLastBilledAt(happened)
 		})
 	}
@@ -360,7 +360,7 @@ func TestP9ARightTimeIsNotShiftedWithThoseOfAMisledCell(t *testing.T) {
 	happened := a.truth
 	a.reboot(time.Hour)
 	a.save(dated(about(event.Reap, "right"), happened))
-	a.must(a.Settle(CellTime{Time: a.now.Wall}, ShiftLimits{}, a.now))
+	a.must(a.Settle(stamp.CellTime{Time: a.now.Wall}, stamp.ShiftLimits{}, a.now))
 	a.wait(10 * time.Second)
 	a.NoteAlive(a.now)
 	read := a.now.Wall
@@ -415,12 +415,12 @@ func TestP9TwoCopiesThatSettleAtOnceDateALostBootAlike(t *testing.T) {
 	copied.disk = a.disk.Clone()
 	copied.options.FS = copied.disk
 	b := &away{rig: &copied, truth: a.truth}
-	var heard []Guess
+	var heard []stamp.Guess
 	settle := func(c *away) {
-		err := c.Settle(CellTime{Time: c.truth}, ShiftLimits{Guesses: heard, MustBeHeard: true}, c.now)
-		if unheard, ok := errors.AsType[Unheard](err); ok {
+		err := c.Settle(stamp.CellTime{Time: c.truth}, stamp.ShiftLimits{Guesses: heard, MustBeHeard: true}, c.now)
+		if unheard, ok := errors.AsType[stamp.Unheard](err); ok {
 			heard = append(heard, unheard...)
-			err = c.Settle(CellTime{Time: c.truth}, ShiftLimits{Guesses: heard, MustBeHeard: true}, c.now)
+			err = c.Settle(stamp.CellTime{Time: c.truth}, stamp.ShiftLimits{Guesses: heard, MustBeHeard: true}, c.now)
 		}
 		c.must(err)
 	}
@@ -463,22 +463,8 @@ func TestP9ACheckedTimeIsNotShiftedForASlowCell(t *testing.T) {
 	happened, hold := a.truth, a.hold(MaxHoldTTL)
 	a.reboot(-time.Hour)
 	a.save(held(about(event.Reap, "sb"), hold))
-	a.must(a.Settle(CellTime{Time: a.now.Wall}, ShiftLimits{}, a.now))
+	a.must(a.Settle(stamp.CellTime{Time: a.now.Wall}, stamp.ShiftLimits{}, a.now))
 	a.wantLastBilledAt(happened)
-}
-
-func TestP9AStraySpellMovesNoSpellOfThisBoot(t *testing.T) {
-	const hour = clock.Offset(time.Hour / time.Microsecond)
-	right := clock.OffsetOf(start, time.Hour)
-	c := shiftChooser{bootID: "b", maxSkew: 5 * time.Second, boot: time.Hour, present: start, basis: right}
-	spells := []spell{
-		{From: start.Add(-2 * time.Hour), BootID: "b", Offset: right + hour, Start: int64(start.Add(59 * time.Minute)), Exact: true},
-		{From: start.Add(-time.Hour), Start: int64(start.Add(time.Minute))},
-	}
-	c.choose(spells, func(event.Time) event.Time { return start.Add(59 * time.Minute) })
-	if got := *spells[0].Shift; got != -hour {
-		t.Errorf("a clock that was an hour fast is shifted by %v", got.At(0).Sub(0))
-	}
 }
 
 // A new host's clock is slow from the middle of its first boot. It enrols in its second, and its agent restarts.
@@ -530,14 +516,14 @@ func TestP9ALateReadingOfTheCellClockMovesNoKeptTime(t *testing.T) {
 	a.must(a.settle())
 	a.wait(2 * time.Second)
 	for late := 2 * time.Second; late >= 0; late -= 200 * time.Millisecond {
-		a.Observe(CellTime{Time: a.truth.Add(-late)}, a.now)
+		a.Observe(stamp.CellTime{Time: a.truth.Add(-late)}, a.now)
 		if off := a.Time(a.now).Sub(a.truth); off != 0 {
 			t.Fatalf("a reading that is %v late leaves it %v off", late, off)
 		}
 	}
 	for range 200 {
 		a.wait(time.Second)
-		a.Observe(CellTime{Time: a.truth.Add(-2 * time.Second)}, a.now)
+		a.Observe(stamp.CellTime{Time: a.truth.Add(-2 * time.Second)}, a.now)
 	}
 	if off := a.Time(a.now).Sub(a.truth); off != -time.Second {
 		t.Errorf("it has followed a cell clock that is 2 s behind by %v", off)
@@ -547,7 +533,7 @@ func TestP9ALateReadingOfTheCellClockMovesNoKeptTime(t *testing.T) {
 // Two boots are nearly 7 s slow. Only the first stamp is further below the floor than a sound clock can be.
 func TestP9ALostBootThatRisesIntoTheFloorsReachKeepsItsDurations(t *testing.T) {
 	a := newAway(t, 1)
-	a.now.Wall = a.mark.Ceiling.Add(-a.options.MaxSkew - ceilingLead - 3*time.Second/2)
+	a.now.Wall = a.mark.Ceiling.Add(-a.options.MaxSkew - stamp.CeilingLead - 3*time.Second/2)
 	for _, boot := range []string{"first", "second"} {
 		a.disk.Crash()
 		a.options.BootID = boot

@@ -148,7 +148,7 @@ func (j *Journal) rememberedPast() []Past {
 // View returns an earlier epoch as a journal that can only be read. Its floor is Unset, so it
 // promises nothing.
 func (j *Journal) View(p Past) *Journal {
-	v := &Journal{opt: j.opt, timekeeper: j.timekeeper, progress: progress{reached: p.Landed.Seq}}
+	v := &Journal{opt: j.opt, Timekeeper: j.Timekeeper, progress: progress{reached: p.Landed.Seq}}
 	v.history = history{&v.log, &v.progress}
 	v.fs, v.dir, v.log = j.fs, j.dir, j.log.View(p.Epoch, p.Saved)
 	v.state = State{Host: j.state.Host, CellID: j.state.CellID, Epoch: p.Epoch, Enrolment: p.Enrolment, EnrolFloor: p.EnrolFloor}

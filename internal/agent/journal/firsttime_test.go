@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 func TestP9AnEventThatIsCorrectedAndThenMovedKeepsTheTimeThatWasSent(t *testing.T) {
@@ -113,21 +112,6 @@ func TestP9LateEventsJustAheadOfASlowClockKeepTheirTimes(t *testing.T) {
 		happened := a.now.Wall.Add(time.Duration(10+i) * time.Second)
 		a.save(dated(about(kind, "sb"), happened))
 		a.wantLastBilledAt(happened)
-	}
-}
-
-// A copy has landed the stamps of a lost boot's first clock half a second late. Its second clock was right.
-func TestP9ACopysGuessMovesNoStampOfARightClock(t *testing.T) {
-	const hour = clock.Offset(time.Hour / time.Microsecond)
-	right, began := clock.OffsetOf(start, time.Hour), start.Add(-time.Minute)
-	c := shiftChooser{bootID: "now", maxSkew: 5 * time.Second, boot: time.Hour, present: start, basis: right}
-	spells := []spell{
-		{From: began, BootID: "lost", Offset: right + hour, Start: int64(began.Add(time.Hour)), Exact: true, followed: new(500_000 - hour)},
-		{From: began + 1, BootID: "lost", Offset: right, Start: int64(began.Add(time.Second)), Exact: true},
-	}
-	c.choose(spells, func(event.Time) event.Time { return began })
-	if *spells[0].Shift != *spells[0].followed || *spells[1].Shift != 0 {
-		t.Errorf("they are shifted by %d and %d", *spells[0].Shift, *spells[1].Shift)
 	}
 }
 

@@ -4,25 +4,24 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
 const (
-	// The ceiling is put this far above the floor, and again once less than ceilingLow is left.
-	// After a crash the floor is the ceiling, so this is also how far ahead stamps can then be.
-	ceilingLead = 1500 * time.Millisecond
-	ceilingLow  = 750 * time.Millisecond
+	// The ceiling is raised again once it is less than this far above the floor.
+	ceilingLow = 750 * time.Millisecond
 	// How long the mark may leave out saved events.
 	markEvery = time.Second
 )
 
 // limit is the highest that floor and ceiling may be raised. While cut off or unsure of the time, they stay.
 func (j *Journal) limit(now clock.Now) event.Time {
-	if j.cellClock == event.Unset || j.Unsettled(now) {
+	if j.CellClock == event.Unset || j.Unsettled(now) {
 		return event.Unset
 	}
-	return j.cellClock.Add(j.opt.MaxSkew)
+	return j.CellClock.Add(j.opt.MaxSkew)
 }
 
 // target is where the floor would be if no ceiling were needed.
@@ -72,7 +71,7 @@ func (j *Journal) NextMark(now clock.Now) *Job {
 	target := j.target(now)
 	m := j.newMark()
 	if target.Add(ceilingLow) > m.Ceiling {
-		m.Ceiling = max(m.Ceiling, min(target.Add(ceilingLead), j.limit(now)))
+		m.Ceiling = max(m.Ceiling, min(target.Add(stamp.CeilingLead), j.limit(now)))
 	}
 	behind := m.Epoch != j.mark.Epoch || m.Saved != j.mark.Saved || m.Verified.Position != j.mark.Verified.Position
 	behind = behind || j.sandboxes.Len() > 0 && m.Vitals.Time != j.mark.Vitals.Time || m.Looked != j.mark.Looked
@@ -98,9 +97,9 @@ func (j *Journal) NextMark(now clock.Now) *Job {
 
 func (j *Journal) newMark() mark {
 	return mark{
-		Number: j.mark.Number + 1, Ceiling: max(j.mark.Ceiling, j.floor), Basis: j.basis,
+		Number: j.mark.Number + 1, Ceiling: max(j.mark.Ceiling, j.floor), Basis: j.Basis,
 		Epoch: j.state.Epoch, Saved: j.Saved(), Verified: j.verified, Reached: j.reached, Landings: j.landings,
-		Vitals: j.sandboxes.vitals, Looked: j.spells.Aside.looked(), RetryWait: j.retries.began, HasGrants: j.granting.file.Exists(),
+		Vitals: j.sandboxes.vitals, Looked: j.spells.Aside.Looked(), RetryWait: j.retries.began, HasGrants: j.granting.file.Exists(),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
@@ -85,7 +86,7 @@ func TestP9AFullDiskSavesNoStampThatItCannotShift(t *testing.T) {
 			a.now.Wall = a.truth.Add(-time.Duration(step) * 10 * time.Second)
 			if _, err := a.try(renews(1)...); cell.CodeOf(err) == cell.JournalFull && step > 10 {
 				break
-			} else if err != nil || step > maxWalls {
+			} else if err != nil || step > stamp.MaxWalls {
 				t.Fatalf("step %d gives %v", step, err)
 			}
 			a.happened = append(a.happened, a.truth)
@@ -106,7 +107,7 @@ func TestP9AStampOfASpellThatAFullDiskCouldNotRecordIsShifted(t *testing.T) {
 	a.wait(time.Hour)
 	a.reboot(0)
 	a.disk.SetHook(func(op memdisk.Op, path string) error {
-		if op == memdisk.OpWrite && strings.Contains(path, spellsFile) {
+		if op == memdisk.OpWrite && strings.Contains(path, stamp.SpellsFile) {
 			return syscall.ENOSPC
 		}
 		return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -57,7 +58,7 @@ func FuzzGrantsFile(f *testing.F) {
 }
 
 // dispensable are those that a journal can do without.
-var dispensable = []string{aheadFile, recalledFile, spellsFile, spareFile, runningFile, holds.FileName}
+var dispensable = []string{aheadFile, recalledFile, stamp.SpellsFile, stamp.SpareFile, runningFile, holds.FileName}
 
 // newSideRig is a closed journal with ids, a time in the future, a hold, and events of an unchecked clock.
 func newSideRig(t testing.TB) (r *rig, saved []event.Event) {

@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -65,7 +66,7 @@ type Call struct {
 	// ByJournal says that the events' times are by the journal's clock, and are no readings of the wall clock.
 	ByJournal bool
 	// ByClock says which of its clocks that is, if the list named one.
-	ByClock Clock
+	ByClock stamp.Clock
 	// CutOff says that the host cannot land events at present. An epoch that confirms only landed events then refuses a new take.
 	CutOff bool
 	// Confirmation is set by an append that must land before it returns.
@@ -92,11 +93,11 @@ func (c *Call) began(now clock.Now) time.Duration {
 
 // stamp is the time at which a call was first made. If the clock has since been found wrong, it is
 // counted back from the new reading.
-func (c *Call) stamp(at reading, now clock.Now, maxSkew time.Duration) event.Time {
+func (c *Call) stamp(at stamp.Reading, now clock.Now, maxSkew time.Duration) event.Time {
 	if c == nil || c.tenants == nil {
-		return at.time
+		return at.Time
 	}
-	then := at.time.Add(c.since.boot - now.Boot)
+	then := at.Time.Add(c.since.boot - now.Boot)
 	if then.Sub(c.since.read).Abs() > maxSkew {
 		return then
 	}

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"cmp"
-	"hash/crc32"
 	"slices"
 	"time"
 
@@ -12,19 +11,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
-
-// soundTag names a checked clock.
-var soundTag holds.Tag
-
-// tagOf takes nil for a checked clock. The name alone would not do: a spell that a full disk kept
-// from being saved leaves its name to another.
-func tagOf(s *spell) holds.Tag {
-	if s == nil {
-		return soundTag
-	}
-	sum := crc32.ChecksumIEEE(le.AppendUint64(le.AppendUint64(nil, uint64(s.From)), uint64(s.Offset)))
-	return holds.Tag(le.AppendUint32(nil, sum%(1<<24-1)+1))
-}
 
 // Hold takes a time, and keeps the floor at or below it for ttl. The caller may be given it once
 // HoldSynced says so.
@@ -50,18 +36,18 @@ func (j *Journal) HoldFor(call *Call, tenant string, ttl time.Duration, now cloc
 	}
 	ttl = cmp.Or(ttl, DefaultHoldTTL)
 	j.NoteAlive(now)
-	at := j.read(now)
-	tag := tagOf(j.spells.named(j.spells.of(at, now, j.floor)))
-	if err := j.spells.secure(); disk.IsFull(err) {
+	at := j.ReadClocks(now)
+	tag := j.spells.HoldTag(at, now, j.floor)
+	if err := j.spells.Secure(); disk.IsFull(err) {
 		return Hold{}, errFull(err)
 	} else if err != nil {
 		return Hold{}, cell.Errorf(cell.Unavailable, "the unchecked clock cannot be recorded: %v", err)
 	}
 	h := &holds.Hold{
-		Time: max(at.time, j.granting.floorOf(tenant, j.floor)), End: at.time.Add(ttl), Expiry: now.Boot + ttl,
-		Tenant: tenant, Offset: clock.OffsetOf(at.time, at.boot),
+		Time: max(at.Time, j.granting.floorOf(tenant, j.floor)), End: at.Time.Add(ttl), Expiry: now.Boot + ttl,
+		Tenant: tenant, Offset: clock.OffsetOf(at.Time, at.Boot),
 	}
-	token, err := holds.NewToken(at.time, tag, j.opt.Rand)
+	token, err := holds.NewToken(at.Time, tag, j.opt.Rand)
 	if err != nil {
 		return Hold{}, err
 	}
@@ -80,20 +66,8 @@ func holdRefusal(cause error) error {
 
 // holdsNow reads the clocks for the table of holds.
 func (j *Journal) holdsNow(now clock.Now) holds.Now {
-	at := j.read(now)
-	return holds.Now{Time: at.time, Boot: now.Boot, Blind: at.blind}
-}
-
-// shiftHolds makes the floor wait for the holds that were taken by a clock that was ahead. None is
-// raised, as a restart lets the floor begin at the time in its slot.
-func (j *Journal) shiftHolds(present event.Time) {
-	for token, h := range j.holds.All() {
-		if p := j.spells.ofHold(token, present); p != nil && !h.Shifted {
-			read, _ := holds.TimeOf(token) // the journal made it
-			h.End, h.Shifted = h.End+event.Time(*p.Shift), true
-			h.Time = min(h.Time, max(read+event.Time(*p.Shift), j.floor))
-		}
-	}
+	at := j.ReadClocks(now)
+	return holds.Now{Time: at.Time, Boot: now.Boot, Blind: at.Blind}
 }
 
 // HoldSynced reports whether a hold may be given to its caller: it is durable, or has already lapsed.

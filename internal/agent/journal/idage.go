@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -45,17 +46,23 @@ type ageCheck struct {
 	from, to  event.Time // what the wall clock has just shown
 	fastAfter event.Time // any later time is from a wall clock that is fast by fastBy
 	fastBy    time.Duration
-	j         *Journal
-	at        reading
+	spells    *stamp.Clocks
+	ahead     *ahead
+	floor     event.Time
+	maxSkew   time.Duration
+	at        stamp.Reading
 }
 
-func (j *Journal) newAgeCheck(at reading, now clock.Now) ageCheck {
+func (j *Journal) newAgeCheck(at stamp.Reading, now clock.Now) ageCheck {
 	j.wall.look(now)
-	c := ageCheck{j: j, at: at, now: min(at.time, now.Wall), maxLate: j.opt.maxLate(), upTo: j.ids.Forgotten(), to: now.Wall, fastAfter: event.MaxTime}
-	if at.blind { // the wall clock may be years ahead, and the floor is the last time that was checked
+	c := ageCheck{
+		spells: &j.spells, ahead: &j.ahead, floor: j.floor, maxSkew: j.opt.MaxSkew, at: at,
+		now: min(at.Time, now.Wall), maxLate: j.opt.maxLate(), upTo: j.ids.Forgotten(), to: now.Wall, fastAfter: event.MaxTime,
+	}
+	if at.Blind { // the wall clock may be years ahead, and the floor is the last time that was checked
 		c.now = min(c.now, j.floor)
-	} else if now.Wall > at.time {
-		c.fastAfter, c.fastBy = at.time.Add(j.opt.MaxSkew), now.Wall.Sub(at.time)
+	} else if now.Wall > at.Time {
+		c.fastAfter, c.fastBy = at.Time.Add(j.opt.MaxSkew), now.Wall.Sub(at.Time)
 	}
 	since := max(j.wall.since, now.Boot-justShown)
 	c.recent = c.upTo != event.Unset && c.upTo >= j.floor.Add(-justShown)
@@ -68,19 +75,6 @@ func (j *Journal) newAgeCheck(at reading, now clock.Now) ageCheck {
 	}
 	c.from = now.Wall.Add(since - now.Boot)
 	return c
-}
-
-// bySlowClock reports whether a time was read no longer ago than that, from a slow clock that may since have been set.
-func (c *ageCheck) bySlowClock(t event.Time, within time.Duration) bool {
-	skew := c.j.opt.MaxSkew
-	w, ago := c.j.spells.Walls.showed(t, c.at, skew)
-	switch {
-	case w == nil:
-		return false
-	case w.Unchecked && w.Offset == w.Kept: // it was read after the last time that was known
-		return ago <= within && w.Offset.At(w.To) < c.j.floor.Add(-skew-ceilingLead)
-	}
-	return w.Offset < w.Kept && t+event.Time(w.Kept-w.Offset) >= max(c.at.time, c.j.floor).Add(-within)
 }
 
 // tooLate is an own time from before the ids that are remembered.
@@ -103,7 +97,7 @@ func (c *ageCheck) check(try *attempt) error {
 
 // late refuses a time that is further back than MaxLate.
 func (c *ageCheck) late(asked event.Time) error {
-	if asked == event.Unset || asked >= c.now.Add(-c.maxLate) || c.bySlowClock(asked, c.maxLate) {
+	if asked == event.Unset || asked >= c.now.Add(-c.maxLate) || c.spells.BySlowClock(asked, c.maxLate, c.at, c.floor) {
 		return nil
 	}
 	return &tooLate{asked, fmt.Sprintf("more than %v ago (--max-late)", c.maxLate.Round(time.Second))}
@@ -115,12 +109,12 @@ func (c *ageCheck) forgotten(asked, truly event.Time) error {
 	if asked > c.fastAfter {
 		right = min(right, asked.Add(-c.fastBy))
 	}
-	unplaced := c.recent && !c.at.unchecked && right > c.at.time.Add(c.j.opt.MaxSkew) && c.j.ahead.mayBeOfLostID(asked, c.j.floor.Add(-justShown))
+	unplaced := c.recent && !c.at.Unchecked && right > c.at.Time.Add(c.maxSkew) && c.ahead.mayBeOfLostID(asked, c.floor.Add(-justShown))
 	if asked == event.Unset || right > c.upTo && !unplaced || c.from <= asked && asked <= c.to {
 		return nil
 	}
-	mayBeLater := truly > c.upTo || c.at.unchecked && !c.recent
-	if mayBeLater && c.upTo != retryid.Unknown && asked.Add(retryid.MaxAhead) < c.upTo && c.bySlowClock(asked, justShown) {
+	mayBeLater := truly > c.upTo || c.at.Unchecked && !c.recent
+	if mayBeLater && c.upTo != retryid.Unknown && asked.Add(retryid.MaxAhead) < c.upTo && c.spells.BySlowClock(asked, justShown, c.at, c.floor) {
 		return nil
 	}
 	if unplaced && right > c.upTo {

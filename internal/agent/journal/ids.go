@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -149,19 +150,19 @@ type admission struct {
 	refusal      error      // why no further id can be remembered
 }
 
-func (j *Journal) newAdmission(at reading, now clock.Now) admission {
-	a := admission{j: j, boot: now.Boot, savedAt: at.time, byJournal: at.byJournal, timedIDs: at.timedIDs, wall: now.Wall, past: at.time.Add(j.opt.MaxSkew)}
-	if at.unchecked {
+func (j *Journal) newAdmission(at stamp.Reading, now clock.Now) admission {
+	a := admission{j: j, boot: now.Boot, savedAt: at.Time, byJournal: at.ByJournal, timedIDs: at.TimedIDs, wall: now.Wall, past: at.Time.Add(j.opt.MaxSkew)}
+	if at.Unchecked {
 		a.past = min(a.past, j.floor.Add(j.opt.MaxSkew))
 	}
-	if at.blind {
+	if at.Blind {
 		a.savedAt = retryid.Unknown
 	} else {
-		fitIDs(j.ids, at.time)
+		fitIDs(j.ids, at.Time)
 	}
 	a.age, a.recalledUpTo = j.newAgeCheck(at, now), j.ids.RecalledUpTo()
 	if j.LacksIDs() {
-		a.lackedUpTo = max(at.time, now.Wall).Add(j.wall.opened - now.Boot)
+		a.lackedUpTo = max(at.Time, now.Wall).Add(j.wall.opened - now.Boot)
 	}
 	return a
 }
@@ -285,8 +286,8 @@ func (o Options) maxLate() time.Duration { return cmp.Or(o.MaxLate, DefaultMaxLa
 // IDHorizon is how far back every id is remembered. It is below MaxLate if their budget ran out, or
 // their files were damaged.
 func (j *Journal) IDHorizon(now clock.Now) time.Duration {
-	if at := j.read(now); !at.blind {
-		return j.ids.Horizon(at.time)
+	if at := j.ReadClocks(now); !at.Blind {
+		return j.ids.Horizon(at.Time)
 	}
 	return j.ids.Horizon(j.floor)
 }
@@ -361,8 +362,8 @@ func (j *Journal) loadIDs(now clock.Now) (err error) {
 // savedBy is a time by which the journal's earlier processes had saved all their events, or Unknown.
 func (j *Journal) savedBy(now clock.Now) event.Time {
 	by := retryid.Unknown
-	if at := j.read(now); !at.unchecked {
-		by = at.time
+	if at := j.ReadClocks(now); !at.Unchecked {
+		by = at.Time
 	}
 	if m := j.mark; m.Basis.Time != event.Unset && m.Vitals.Time != event.Unset {
 		by = min(by, m.Vitals.Time.Add(retryid.MaxAhead))

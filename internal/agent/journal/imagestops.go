@@ -55,7 +55,7 @@ func (r *Recall) FindOutageStops() error {
 				}
 			case len(e.Values) > 0 || !correctable(e) || r.landed.Own.Has(seq):
 			case at == outlived[running.NameOf(e)] && changeOf(e, at, 0) == nil,
-				slices.ContainsFunc(j.sandboxes.downs, func(m moment) bool { return j.spells.resolve(m).Time == at }):
+				slices.ContainsFunc(j.sandboxes.downs, func(m moment) bool { return j.spells.Resolve(m).Time == at }):
 				stops[running.OwnName(e)] = append(stops[running.NameOf(e)], &outageStop{seq: seq, at: at, until: r.rebooted})
 			}
 		}

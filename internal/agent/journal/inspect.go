@@ -13,8 +13,7 @@ func Inspect(files disk.FS, dir string) (*Journal, error) {
 }
 
 func inspect(files disk.FS, dir string) (*Journal, error) {
-	j := &Journal{opt: Options{FS: files, Dir: dir}}
-	j.history = history{&j.log, &j.progress}
+	j := newJournal(Options{FS: files, Dir: dir})
 	var err error
 	if j.state, _, err = readState(files, dir); err != nil {
 		return nil, describeMissing(dir, err)

@@ -60,6 +60,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -100,7 +101,7 @@ type Journal struct {
 	// log is the saved events. Every event that it lists is durable.
 	log wal.Log
 	// timekeeper decides what time it is.
-	timekeeper
+	stamp.Timekeeper
 	// progress is how far the saved events are known to have landed.
 	progress
 	// history is the view of log and progress that the ids and the sandboxes are given.
@@ -181,7 +182,9 @@ type Journal struct {
 	// trimmedAt is the last time that Trim read from a clock that it could believe, or Unset.
 	trimmedAt event.Time
 	// spells lists the unchecked clocks that have stamped events, until those events are shifted.
-	spells spells
+	spells stamp.Clocks
+	// shifting is the correction of those events that is under way, or nil.
+	shifting *shifting
 	// stepBack keeps each sandbox's events in order after the wall clock has stepped back.
 	stepBack stepBack
 	// syncs follows the age of the disk work that is under way.
@@ -220,9 +223,19 @@ func Open(opt Options, now clock.Now) (j *Journal, err error) {
 	return j, err
 }
 
-func openOnce(opt Options, now clock.Now) (*Journal, error) {
-	j := &Journal{opt: opt, timekeeper: newTimekeeper(opt), spells: newSpells(opt), doubtful: event.MaxTime}
+// newJournal joins the parts that reading needs. It touches no file.
+func newJournal(opt Options) *Journal {
+	j := &Journal{opt: opt, Timekeeper: stamp.NewTimekeeper(opt.BootID, opt.MaxSkew)}
 	j.history = history{&j.log, &j.progress}
+	j.spells = stamp.New(stamp.Options{
+		FS: opt.FS, Dir: opt.Dir, MaxLate: opt.maxLate(), Keeper: &j.Timekeeper, Holds: &j.holds, Foreign: &j.recalled.Foreign,
+	})
+	return j
+}
+
+func openOnce(opt Options, now clock.Now) (*Journal, error) {
+	j := newJournal(opt)
+	j.doubtful = event.MaxTime
 	j.holds = holds.New(opt.FS, opt.Dir, holds.Health{Failed: j.Failed, Stop: j.stop})
 	j.sandboxes = newSandboxes(opt, j.history, &j.spells)
 	j.granting = newGranting(opt)
@@ -284,9 +297,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 		}
 	}
 	j.assigned, j.floor = j.Saved().Seq, max(j.mark.Ceiling, j.state.EnrolFloor)
-	if j.mark.Basis.usable(j.opt.BootID, now) {
-		j.basis = j.mark.Basis
-	}
+	j.ResumeBasis(j.mark.Basis, now)
 	if err := j.resume(now); err != nil {
 		return err
 	}
@@ -295,10 +306,10 @@ func (j *Journal) open(now clock.Now) (err error) {
 	}
 	j.dropIndexes(j.log.Segments())
 	// This also indexes the backlog before the store is waiting for it.
-	if err := j.spells.reserveNames(&j.log, j.verified.Seq); err != nil {
+	if err := j.spells.ReserveNames(&j.log, j.verified.Seq); err != nil {
 		return err
 	}
-	j.spells.down = j.sandboxes.blindSince()
+	j.spells.NoteDown(j.sandboxes.blindSince())
 	j.noteWall(now)
 	return nil
 }
@@ -332,13 +343,13 @@ func (j *Journal) resume(now clock.Now) error {
 	j.floor = max(min(j.floor, j.holds.Oldest(j.holdsNow(now))), j.state.EnrolFloor)
 	j.retries = retryWait{began: j.mark.RetryWait, wanted: j.opt.Host != ""}
 	j.awaitingRetries(now)
-	if err := j.spells.load(); err != nil {
+	if err := j.spells.Load(); err != nil {
 		return err
 	}
-	// The host's two clocks agree with each other after a pause, so only the spell recalls that the cell did not.
-	j.contradicted = j.basis.Time != event.Unset && j.spells.pendingThisBoot()
+	j.spells.ResumeDoubt()
 	firstRelease := j.mark.Vitals.Time == event.Unset
-	if j.sandboxes.loadVitals(j.mark, j.opt.BootID, j.opt.Host != "") {
+	last := stamp.Marked{Number: j.mark.Number, Basis: j.mark.Basis, Vitals: j.mark.Vitals, Looked: j.mark.Looked}
+	if j.sandboxes.loadVitals(last, j.opt.BootID, j.opt.Host != "") {
 		if err := j.markReboot(now); err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -74,7 +75,7 @@ func (r *rig) do(job *Job) {
 // pass lets time go by while connected.
 func (r *rig) pass(d time.Duration) {
 	r.now = clock.Now{Wall: r.now.Wall.Add(d), Boot: r.now.Boot + d}
-	r.must(r.Settle(CellTime{Time: r.now.Wall}, ShiftLimits{}, r.now))
+	r.must(r.Settle(stamp.CellTime{Time: r.now.Wall}, stamp.ShiftLimits{}, r.now))
 	r.Holds(r.now)
 	r.do(r.NextHoldSync())
 	r.do(r.NextMark(r.now))
@@ -259,7 +260,7 @@ func TestP5TheFloorSurvivesACrashAndAClockSetBack(t *testing.T) {
 	r := newRig(t, 1)
 	r.pass(time.Minute)
 	r.now = clock.Now{Wall: r.now.Wall.Add(3 * time.Second), Boot: r.now.Boot + 3*time.Second}
-	r.must(r.Settle(CellTime{Time: r.now.Wall}, ShiftLimits{}, r.now))
+	r.must(r.Settle(stamp.CellTime{Time: r.now.Wall}, stamp.ShiftLimits{}, r.now))
 	r.NextMark(r.now) // the disk is slow, and the power goes before the new ceiling is written
 	r.Advance(r.now)
 	promised, _ := r.Bound(0)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -233,7 +234,7 @@ func TestP9ALateRenewThatHasLandedDatesAStop(t *testing.T) {
 	landed := a.Saved()
 	a.must(a.CloseSegment())
 	a.save(about(event.Reap, "sb"))
-	a.must(a.Settle(CellTime{Time: a.truth}, ShiftLimits{Landed: landed}, a.now))
+	a.must(a.Settle(stamp.CellTime{Time: a.truth}, stamp.ShiftLimits{Landed: landed}, a.now))
 	a.wantLastBilledAt(renewed)
 }
 

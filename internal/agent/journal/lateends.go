@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
@@ -17,44 +18,29 @@ import (
 
 // blindSince is the last sign of life before this boot, for as long as none of the boot's times has been checked.
 func (s *sandboxes) blindSince() moment {
-	if s.vitals.Least != 0 || s.vitals.BootID != s.spells.bootID {
+	if s.vitals.Least != 0 || s.vitals.BootID != s.bootID {
 		return moment{}
 	}
 	return s.Down()
 }
 
 // markUndated takes what dateStop made of an event, and returns what takes the place of that.
-func (j *Journal) markUndated(given *event.Event, at *reading, by moment, from running.Source) moment {
-	if !running.Stops(given.Type) || given.Hold != "" || given.Tracked || !slices.ContainsFunc(j.spells.List, spell.followsReboot) {
+func (j *Journal) markUndated(given *event.Event, at *stamp.Reading, by moment, from running.Source) moment {
+	if !running.Stops(given.Type) || given.Hold != "" || given.Tracked || !j.spells.PendingAfterReboot() {
 		return by
 	}
-	if given.Time != event.Unset && (by.Spell != soundName || given.Time != j.sandboxes.Down().Time) {
+	if given.Time != event.Unset && (by.Spell != stamp.SoundName || given.Time != j.sandboxes.Down().Time) {
 		return by
 	}
-	p, clock := j.spells.clockOf(cmp.Or(by.Spell, from.Name))
-	// One that is dated by the list's true end is always in doubt. Any other is only if some caller's time is.
-	byTrueEnd := by.Spell == soundName || clock.Least != event.Unset
-	if !byTrueEnd && !slices.ContainsFunc(j.spells.Aliases, func(a alias) bool { return a.Doubt != readThere }) {
-		return by
-	}
-	by.Time, by.Spell = cmp.Or(by.Time, at.time), undatedName
-	if clock.Undated = true; p != nil {
-		by.Spell = j.spells.nameOf(clock, j.floor)
-	}
-	return by
+	return j.spells.NameUndated(by, from.Name, at.Time, j.floor)
 }
-
-func (s spell) followsReboot() bool { return !s.Done && s.Down != moment{} }
 
 // lateEnds is what the shift has learned of the sandboxes that it has come by.
 type lateEnds struct {
-	outages []outage // oldest first
+	outages []stamp.Outage // oldest first, in true times; an event before Up is not of the boot that followed
 	last    map[running.Name]lastEvent
 	fresh   map[running.Name]lastEvent // of the segment at hand, whose shift may fail and be tried again
 }
-
-// outage has true times. An event before up is not of the boot that followed it.
-type outage struct{ down, up event.Time }
 
 type lastEvent struct {
 	at      event.Time
@@ -64,23 +50,17 @@ type lastEvent struct {
 // newLateEnds is for when every spell has its shift. It begins with the events up to after, which the shift leaves out.
 func (j *Journal) newLateEnds(after event.Seq) (lateEnds, error) {
 	l := lateEnds{last: map[running.Name]lastEvent{}, fresh: map[running.Name]lastEvent{}}
-	var bootID string
-	for _, p := range j.spells.List {
-		if p.followsReboot() && p.BootID != bootID {
-			l.outages = append(l.outages, outage{j.spells.resolve(p.Down).Time, (p.Offset + *p.Shift).At(-j.opt.MaxSkew)})
-			bootID = p.BootID
-		}
-	}
+	l.outages = j.spells.PendingOutages()
 	pending := func(r wal.Record) bool {
-		p, _ := j.spells.clockOf(r.BlindFrom)
+		p, _ := j.spells.ClockOf(r.BlindFrom)
 		return p != nil && len(l.outages) > 0
 	}
 	defer l.keep()
 	return l, j.history.replay(j.history.at(0), j.history.at(after), pending, func(_ place, r *wal.Record, c *event.Columns) error {
-		p, by := j.spells.shifting(r)
+		p, by := j.spells.Shifting(r)
 		for _, e := range c.All() {
 			if p != nil && !by.Undated {
-				p.shift(r, e, by, event.Unset, j.opt.MaxSkew)
+				p.Apply(r, e, by, event.Unset, j.opt.MaxSkew)
 			}
 			l.note(e)
 		}
@@ -110,12 +90,12 @@ func (l *lateEnds) keep() {
 // end corrects the time at which a sandbox was taken to have ended, if it has not stopped and its events are all from before some boot.
 func (l *lateEnds) end(name running.Name, taken event.Time) event.Time {
 	last := l.lastOf(name)
-	i := slices.IndexFunc(l.outages, func(o outage) bool { return last.at < o.up })
+	i := slices.IndexFunc(l.outages, func(o stamp.Outage) bool { return last.at < o.Up })
 	if last.at == event.Unset || last.stopped || i < 0 {
 		return taken
 	}
-	if taken >= l.outages[i].up {
-		taken = l.outages[i].down
+	if taken >= l.outages[i].Up {
+		taken = l.outages[i].Down
 	}
 	return max(taken, last.at)
 }

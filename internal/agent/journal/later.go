@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
@@ -61,7 +62,7 @@ type overtakers struct {
 
 // findLater fills in Found.Later if the segments show all that is later. It is for each sandbox's last event that is
 // saved, if its repairs may not be, and otherwise for its first that is new. Saved meters are passed over.
-func (j *Journal) findLater(events Events, found []Found, at reading) {
+func (j *Journal) findLater(events Events, found []Found, at stamp.Reading) {
 	asked, earliest := map[running.Name]*overtakers{}, foundTime{time: event.MaxTime}
 	for i, e := range events.All() {
 		if !e.Type.IsLifecycle() {
@@ -73,7 +74,7 @@ func (j *Journal) findLater(events Events, found []Found, at reading) {
 		} else if o != nil && (e.Type != event.Renew || !o.isNew && !termsOf(e).sameSize(o.terms)) { // a meter can overtake a change
 			delete(asked, name)
 		}
-		if f.TooOld || asked[name] != nil || f.Known && !j.sandboxes.MayNeedRepairs(name, e) || !at.blind && !j.mayHaveLater(name, f.Time) {
+		if f.TooOld || asked[name] != nil || f.Known && !j.sandboxes.MayNeedRepairs(name, e) || !at.Blind && !j.mayHaveLater(name, f.Time) {
 			continue
 		}
 		asked[running.OwnName(e)] = &overtakers{found: f, isNew: !f.Known, terms: termsOf(e), after: foundTime{f.Time, f.BeforeBoot}}
@@ -101,13 +102,13 @@ func (j *Journal) findLater(events Events, found []Found, at reading) {
 
 func (j *Journal) mayHaveLater(name running.Name, t event.Time) bool {
 	if latest := j.sandboxes.Latest(name); latest != event.Unset {
-		return latest > t || j.spells.pending()
+		return latest > t || j.spells.Pending()
 	}
 	return j.sandboxes.Incomplete() && j.sandboxes.lastEvent > t
 }
 
 // walkBack visits the records of the newest segments, until one has nothing after a time. It reports whether it got that far.
-func (j *Journal) walkBack(to foundTime, at reading, visit func(*wal.Record, *event.Columns)) (whole bool) {
+func (j *Journal) walkBack(to foundTime, at stamp.Reading, visit func(*wal.Record, *event.Columns)) (whole bool) {
 	read := 0
 	for _, s := range slices.Backward(j.log.Segments()) {
 		if s.Events() == 0 {
@@ -137,26 +138,26 @@ func (j *Journal) walkBack(to foundTime, at reading, visit func(*wal.Record, *ev
 }
 
 // foundTimeOf takes a time by the clock of a record.
-func (j *Journal) foundTimeOf(r *wal.Record, t event.Time, at reading) foundTime {
-	rebooted := at.blind && j.sandboxes.Down().Time != event.Unset
-	p, by := j.spells.clockOf(r.BlindFrom)
+func (j *Journal) foundTimeOf(r *wal.Record, t event.Time, at stamp.Reading) foundTime {
+	rebooted := at.Blind && j.sandboxes.Down().Time != event.Unset
+	p, by := j.spells.ClockOf(r.BlindFrom)
 	if p == nil {
 		return foundTime{t, rebooted}
 	}
-	d := dating{callerClock: by, given: t}
-	present := j.byPresentClock(d, at)
-	if rebooted && (by.Doubt == readElsewhere || by.Doubt == readNear && present < at.time.Add(-at.boot)) || j.isJustBeforeBoot(t, present, at) { // no clock of this boot gave it
+	d := stamp.Dating{CallerClock: by, Given: t}
+	present := j.spells.ByPresentClock(d, at)
+	if rebooted && (by.Doubt == stamp.ReadElsewhere || by.Doubt == stamp.ReadNear && present < at.Time.Add(-at.Boot)) || j.isJustBeforeBoot(t, present, at) { // no clock of this boot gave it
 		return foundTime{t, true}
 	}
-	return foundTime{present, rebooted && !j.spells.ofThisBoot(d, at)}
+	return foundTime{present, rebooted && !j.spells.OfThisBoot(d, at)}
 }
 
 // gatherLater returns how many times it has added.
-func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *wal.Record, c *event.Columns, at reading) (added int) {
+func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *wal.Record, c *event.Columns, at stamp.Reading) (added int) {
 	if !slices.ContainsFunc(c.Shapes, func(s event.Shape) bool { return asked[running.Name{Tenant: s.Tenant, Sandbox: s.Sandbox}] != nil }) {
 		return 0
 	}
-	unchecked, _ := j.spells.clockOf(r.BlindFrom)
+	unchecked, _ := j.spells.ClockOf(r.BlindFrom)
 	for _, e := range c.All() {
 		o, t := asked[running.NameOf(e)], retime.Billed(e)
 		if o == nil || !e.Type.IsLifecycle() {

@@ -6,6 +6,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -16,12 +17,12 @@ import (
 type appendTurns map[running.Name]running.Turn
 
 // keepInLife places such an event again, by the wall clock, and updates d to say how it is now dated.
-func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d *dating, at *reading, turns appendTurns) {
-	present := at.time
-	if at.blind { // it is no earlier than this
+func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d *stamp.Dating, at *stamp.Reading, turns appendTurns) {
+	present := at.Time
+	if at.Blind { // it is no earlier than this
 		present = j.floor
 	}
-	if !at.fault && !at.blind || at.wall.Add(j.opt.MaxSkew) >= present {
+	if !at.Fault && !at.Blind || at.Wall.Add(j.opt.MaxSkew) >= present {
 		return
 	}
 	name := running.Name{Tenant: strings.Clone(given.Tenant), Sandbox: strings.Clone(given.Sandbox)}
@@ -30,12 +31,12 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d *datin
 		last = j.sandboxes.LastTurn(name)
 	}
 	t := given.Time
-	takenForTrue := t != event.Unset && given.Hold == "" && !at.byJournal && d.uptime == nil && retime.Billed(placed) == t && (!at.blind || !d.unchecked())
-	nearWall := t.Sub(at.wall).Abs() <= min(lateWithin, present.Sub(t))
+	takenForTrue := t != event.Unset && given.Hold == "" && !at.ByJournal && d.Uptime == nil && retime.Billed(placed) == t && (!at.Blind || !d.Unchecked())
+	nearWall := t.Sub(at.Wall).Abs() <= min(stamp.LateWithin, present.Sub(t))
 	// A true time is from before a boot that has no time yet, and so before a take or stop of that boot.
 	kind := orderedAs(given.Type)
 	before := last.Before(kind)
-	turnedSince := at.blind && t > at.wall && before.ThisBoot
+	turnedSince := at.Blind && t > at.Wall && before.ThisBoot
 	since := before.At
 	// A sandbox that is known only by its renews began with them, unless this is its take or the list has forgotten that.
 	if since == event.Unset && (kind == event.Renew || running.Stops(kind)) && !j.sandboxes.Incomplete() {
@@ -43,23 +44,17 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d *datin
 	}
 	// A tracker dates a missing note just before a late start, so that note can precede saved takes and stops.
 	if takenForTrue && nearWall && given.Note != event.Missing && (t.Add(j.opt.MaxSkew) < since || turnedSince) {
-		*d = dating{present: at.unchecked, bare: true, given: t, callerClock: callerClock{Doubt: readNear, Delta: clock.Offset(at.time - at.wall)}}
-		if at.blind {
-			d.Doubt, d.Delta = readThere, clock.Offset(min(at.wall-t, 0))
+		*d = stamp.Dating{Present: at.Unchecked, Bare: true, Given: t, CallerClock: stamp.CallerClock{Doubt: stamp.ReadNear, Delta: clock.Offset(at.Time - at.Wall)}}
+		if at.Blind {
+			d.Doubt, d.Delta = stamp.ReadThere, clock.Offset(min(at.Wall-t, 0))
 		}
 		*placed = *given
 		j.placeBy(placed, d, at)
 		j.amend(given, placed, result)
 	}
 	if given.Type.IsLifecycle() {
-		turns[name] = last.Then(given.Type, retime.Billed(placed), j.byThisBoot(*d))
+		turns[name] = last.Then(given.Type, retime.Billed(placed), j.spells.ByThisBoot(*d))
 	}
-}
-
-// byThisBoot reports whether an unchecked clock of this boot is taken to have given an event its time.
-func (j *Journal) byThisBoot(d dating) bool {
-	p := j.spells.named(d.Via)
-	return d.Doubt != readElsewhere && (d.present || p != nil && p.BootID == j.opt.BootID)
 }
 
 // orderedAs is the type by which an event is kept in order when the clock is wrong. Usage and notes follow their sandbox's

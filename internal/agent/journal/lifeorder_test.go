@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 )
 
 // The host boots slow and is cut off. The last event of each life is dated 8 s ahead of its clock.
@@ -96,13 +97,13 @@ func TestP9AShiftForgetsNoTakeOrStop(t *testing.T) {
 			a.save(about(event.Claim, "sb"))
 			a.must(a.settle())
 			a.land()
-			landed := ShiftLimits{Landed: a.Saved()}
+			landed := stamp.ShiftLimits{Landed: a.Saved()}
 			a.reboot(-10 * time.Minute)
 			for _, kind := range life[:len(life)-1] {
 				a.save(dated(about(kind, "sb"), a.now.Wall))
 				a.wait(2 * time.Second)
 			}
-			a.must(a.Settle(CellTime{Time: a.truth}, landed, a.now))
+			a.must(a.Settle(stamp.CellTime{Time: a.truth}, landed, a.now))
 			a.save(dated(about(life[len(life)-1], "sb"), a.now.Wall.Add(8*time.Second)))
 			a.wantLastBilledAt(a.truth)
 		})
@@ -116,16 +117,16 @@ func TestP9ATakeByASlowBootsClockHidesNoEarlierTake(t *testing.T) {
 		a.keepUp(time.Hour)
 		a.save(about(event.Adopt, "sb"))
 		a.land()
-		landed := ShiftLimits{Landed: a.Saved()}
+		landed := stamp.ShiftLimits{Landed: a.Saved()}
 		a.reboot(-10 * time.Minute)
 		a.save(dated(about(event.Adopt, "sb"), a.now.Wall))
 		if a.wait(2 * time.Second); settled {
-			a.must(a.Settle(CellTime{Time: a.truth}, landed, a.now))
+			a.must(a.Settle(stamp.CellTime{Time: a.truth}, landed, a.now))
 		}
 		a.save(dated(about(event.Renew, "sb"), a.now.Wall.Add(8*time.Second)))
 		happened := a.truth
 		a.wait(time.Minute)
-		a.must(a.Settle(CellTime{Time: a.truth}, landed, a.now))
+		a.must(a.Settle(stamp.CellTime{Time: a.truth}, landed, a.now))
 		a.wantLastBilledAt(happened)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
@@ -17,7 +18,7 @@ type loan struct {
 	plan   Plan
 	from   event.Epoch // the one that plan.Carry is of
 	floor  event.Time
-	shifts *carriedShifts
+	shifts *stamp.CarriedShifts
 }
 
 // Borrowing reports whether Begin is part of the way through borrowing. A shift would make it begin again.

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -22,13 +23,13 @@ func TestTheFullestMarkFitsItsSlot(t *testing.T) {
 	m := mark{
 		Number: seq, Ceiling: at, Epoch: epoch, Saved: position, Reached: seq, RetryWait: at, HasGrants: true,
 		Looked:   uptime.Milliseconds(),
-		Basis:    basis{BootID: id, Boot: uptime, Time: at, WrongWall: &offset, Proven: true},
+		Basis:    stamp.Basis{BootID: id, Boot: uptime, Time: at, WrongWall: &offset, Proven: true},
 		Verified: Verified{Position: position, Life: math.MaxUint64, Index: seq},
 		Landings: slices.Repeat(landings{{epoch, seq, at}}, maxLandings),
-		Vitals: vitals{
+		Vitals: stamp.Vitals{
 			Running: running.Census{Count: math.MaxInt32, LeaseMS: math.MaxInt64},
-			BootID:  id, Time: at, Boot: uptime, Stretch: boots.Place{Name: "12345678", From: uptime}, Opened: uptime, Least: offset, Step: step{time.Minute, at, at, offset, after},
-			Reboots: slices.Repeat([]reboot{{after, moment{Time: at, Spell: at}, boot{id, uptime, offset}}}, maxReboots),
+			BootID:  id, Time: at, Boot: uptime, Stretch: boots.Place{Name: "12345678", From: uptime}, Opened: uptime, Least: offset, Step: stamp.Step{By: time.Minute, From: at, To: at, Before: offset, After: after},
+			Reboots: slices.Repeat([]stamp.Reboot{{After: after, LastAlive: moment{Time: at, Spell: at}, Ended: stamp.BootSpan{ID: id, Opened: uptime, Least: offset}}}, maxReboots),
 		},
 	}
 	if size := len(frames.Encode(m)); size > markSlot {

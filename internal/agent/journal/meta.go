@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -90,7 +91,7 @@ type Enrolment struct {
 	// Borrowed is how many of the events that it began with are in an older epoch's files; see loan.go.
 	Borrowed event.Seq `json:"borrowed,omitzero"`
 	// Shifts is what some of those get as they are made; see loanshift.go.
-	Shifts carriedShifts `json:"shifts,omitzero"`
+	Shifts stamp.CarriedShifts `json:"shifts,omitzero"`
 	// Withdrawn is the requests for an epoch to follow this one that came to nothing, oldest first.
 	Withdrawn []Withdrawal `json:"withdrawn,omitzero"`
 	// Ack is how the epoch confirms appends.
@@ -150,18 +151,18 @@ type Verified struct {
 // mark is what changes about once a second. An older mark is always safe to fall back on, except
 // that a lower ceiling can cost a fork recovery.
 type mark struct {
-	Number    uint64      `json:"number"`
-	Ceiling   event.Time  `json:"ceiling"`
-	Basis     basis       `json:"anchor"` // the stored name is older than the type's
-	Epoch     event.Epoch `json:"epoch"`  // of the positions
-	Saved     Position    `json:"saved"`
-	Verified  Verified    `json:"verified"`
-	Reached   event.Seq   `json:"reached,omitzero"` // the highest that Verified has been
-	Landings  landings    `json:"landings,omitzero"`
-	Vitals    vitals      `json:"vitals,omitzero"`
-	Looked    int64       `json:"looked,omitzero"`     // see aside
-	RetryWait event.Time  `json:"retry_wait,omitzero"` // when the floor last began to wait for retries
-	HasGrants bool        `json:"has_grants,omitzero"` // so a missing file of grants has been lost
+	Number    uint64       `json:"number"`
+	Ceiling   event.Time   `json:"ceiling"`
+	Basis     stamp.Basis  `json:"anchor"` // the stored name is older than the type's
+	Epoch     event.Epoch  `json:"epoch"`  // of the positions
+	Saved     Position     `json:"saved"`
+	Verified  Verified     `json:"verified"`
+	Reached   event.Seq    `json:"reached,omitzero"` // the highest that Verified has been
+	Landings  landings     `json:"landings,omitzero"`
+	Vitals    stamp.Vitals `json:"vitals,omitzero"`
+	Looked    int64        `json:"looked,omitzero"`     // see aside
+	RetryWait event.Time   `json:"retry_wait,omitzero"` // when the floor last began to wait for retries
+	HasGrants bool         `json:"has_grants,omitzero"` // so a missing file of grants has been lost
 }
 
 func encodeState(s State) []byte {

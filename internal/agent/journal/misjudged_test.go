@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -15,9 +16,9 @@ func TestP9ARightClockThatWasJudgedBelowItsFloorDatesNoLaterTime(t *testing.T) {
 	a.reboot(0)
 	a.spells.Walls = nil
 	a.save(about(event.Claim, "sb"))
-	a.must(a.spells.save())
+	a.must(a.spells.Save())
 	a.reboot(-time.Hour)
-	a.must(a.Settle(CellTime{Time: a.now.Wall}, ShiftLimits{}, a.now))
+	a.must(a.Settle(stamp.CellTime{Time: a.now.Wall}, stamp.ShiftLimits{}, a.now))
 	a.NoteAlive(a.now)
 	a.reboot(0)
 	a.must(a.settle())
@@ -29,10 +30,10 @@ func TestP9ARightClockThatWasJudgedBelowItsFloorDatesNoLaterTime(t *testing.T) {
 func TestP9ARightClockThatWasJudgedPastThePresentDatesNoLaterTime(t *testing.T) {
 	a := newAway(t, 1)
 	a.reboot(time.Hour)
-	a.must(a.Settle(CellTime{Time: a.now.Wall}, ShiftLimits{}, a.now))
+	a.must(a.Settle(stamp.CellTime{Time: a.now.Wall}, stamp.ShiftLimits{}, a.now))
 	a.now.Wall = a.truth
 	a.save(about(event.Claim, "sb"))
-	a.must(a.Settle(CellTime{Time: a.truth.Add(time.Hour)}, ShiftLimits{}, a.now))
+	a.must(a.Settle(stamp.CellTime{Time: a.truth.Add(time.Hour)}, stamp.ShiftLimits{}, a.now))
 	a.NoteAlive(a.now)
 	a.land()
 	bound := a.truth.Add(time.Hour)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 )
 
 // A boot with a right clock is lost. In the next, the host and the cell are both an hour slow. Both are then
@@ -14,7 +15,7 @@ func TestP9ARightClockThatAMisledCellFoundWrongDatesNoLaterEvent(t *testing.T) {
 	a.reboot(0)
 	a.work()
 	a.reboot(-time.Hour)
-	a.must(a.Settle(CellTime{Time: a.now.Wall}, ShiftLimits{}, a.now))
+	a.must(a.Settle(stamp.CellTime{Time: a.now.Wall}, stamp.ShiftLimits{}, a.now))
 	a.reboot(0)
 	a.must(a.settle())
 	a.save(dated(about(event.Reap, "sb"), a.truth.Add(a.options.MaxSkew+time.Second)))

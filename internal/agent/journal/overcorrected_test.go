@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -27,7 +28,7 @@ func TestP9ACorrectionByACellThatWasAheadBillsNothingInTheFuture(t *testing.T) {
 	a.pass(0)
 	a.land()
 	a.reboot(0)
-	a.must(a.Settle(CellTime{Time: a.truth}, ShiftLimits{Landed: a.Saved()}, a.now))
+	a.must(a.Settle(stamp.CellTime{Time: a.truth}, stamp.ShiftLimits{Landed: a.Saved()}, a.now))
 	a.save(late)
 	a.wantLastBilledAt(a.truth)
 	a.wantLastMarked()
@@ -40,7 +41,7 @@ func TestP9AHoldByARightClockIsNotShiftedWithALostRecordsEvents(t *testing.T) {
 	a.reboot(2*time.Minute + 2*time.Second)
 	a.work()
 	a.disk.Crash()
-	for _, file := range []string{spellsFile, spareFile} {
+	for _, file := range []string{stamp.SpellsFile, stamp.SpareFile} {
 		a.must(disk.Replace(a.disk, filepath.Join(a.options.Dir, file), []byte("damaged")))
 	}
 	a.reboot(0)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 )
 
@@ -30,7 +31,7 @@ func TestP9ASlowStampThatACopyShiftedToTheFloorIsNotTakenForRight(t *testing.T) 
 	first.must(first.settle())
 	a.reboot(0)
 	epoch := a.State().Epoch
-	p, err := a.SeekPrecedents([]Stretch{{Epoch: epoch, Through: 2}})
+	p, err := a.SeekPrecedents([]stamp.Stretch{{Epoch: epoch, Through: 2}})
 	if a.must(err); p == nil {
 		t.Fatal("it seeks no precedent")
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -32,21 +34,23 @@ func IsDamage(err error) bool { return wal.IsDamage(err) }
 // If the event after seq cannot be read, the error is a *Damage.
 func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 	var b Batch
-	var unjudged []unjudgedRun
+	var unjudged []stamp.UnjudgedRun
 	judge := cmp.Or(j.viewed, j)
-	suspect := judge.suspectsAClock()
+	suspect := judge.spells.SuspectsAClock()
 	read, err := j.log.Read(seq, through, func(r *wal.Record, first, last event.Seq, c *event.Columns) {
 		b.addClues(r, first, last, c)
 		unshifted := j.isUnshifted(r)
 		if suspect && r.Is(wal.FlagPromptTimes|wal.FlagRemoteTimes) || unshifted {
-			unjudged = append(unjudged, unjudgedRun{r.Origin, int(first - seq - 1), int(last - seq - 1), unshifted})
+			unjudged = append(unjudged, stamp.UnjudgedRun{Origin: r.Origin, First: int(first - seq - 1), Last: int(last - seq - 1), Unshifted: unshifted})
 		}
 	})
 	if err != nil {
 		return Batch{}, err
 	}
-	b.End = read.End
-	b.Block, err = judge.markUnjudged(read.Block, unjudged)
+	b.End, b.Block = read.End, read.Block
+	if len(unjudged) > 0 && judge.Level() >= level.Tracked {
+		b.Block, err = judge.spells.MarkUnjudged(read.Block, unjudged)
+	}
 	return b, err
 }
 

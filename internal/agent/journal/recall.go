@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -41,10 +42,7 @@ type recalled struct {
 	LostAfter   place `json:"lost_after,omitzero"`
 	LostThrough place `json:"lost_through,omitzero"`
 	Tails       tails `json:"tails,omitzero"`
-	// The wrong clocks that those events show.
-	Clocks foreignClocks `json:"clocks,omitzero"`
-	// OtherFound is when the journal last found that another journal of the host had landed events, or Unset.
-	OtherFound event.Time `json:"other_found,omitzero"`
+	stamp.Foreign
 
 	started   place // the end of the journal at the start
 	inherited place // the events up to here were there at the start, and have yet to be compared
@@ -312,7 +310,7 @@ func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clue
 		if at := (place{Epoch: epoch, Seq: first + event.Seq(i)}); r.wanted[epoch].Has(at.Seq) {
 			r.unseen--
 			r.stops.note(e)
-			r.j.recalled.Clocks.note(e, clues.OwnTimes.Has(at.Seq), r.began, r.j.opt.MaxSkew)
+			r.j.recalled.Clocks.Note(e, clues.OwnTimes.Has(at.Seq), r.began, r.j.opt.MaxSkew)
 			key, _ := clues.KeyOf(at.Seq, e)
 			r.noteTail(epoch, e, key)
 			if err := r.take(at, e, clues, w); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -61,7 +62,7 @@ func withEveryFile(t *testing.T) (*grantRig, event.Event) {
 	return r, claim
 }
 
-var sideFiles = []string{markFile, holds.FileName, grantfile.Name, runningFile, spellsFile, ".log"}
+var sideFiles = []string{markFile, holds.FileName, grantfile.Name, runningFile, stamp.SpellsFile, ".log"}
 
 func TestP1AStartWhoseReadsFailChangesNothingThatItCouldNotRead(t *testing.T) {
 	for _, name := range sideFiles {

@@ -168,7 +168,7 @@ func TestP9AHoldThatTheFloorLiftedKeepsItsTrueTime(t *testing.T) {
 			t.Errorf("%s: the floor went back to %v", name, r.floor)
 		}
 		e := held(about(event.Reap, "a"), hold)
-		r.place(&e, new(r.read(r.now)))
+		r.place(&e, new(r.ReadClocks(r.now)))
 		if e.Time < hold.Time || e.ReportedTime != taken {
 			t.Errorf("%s: placed at %v from %v, and the hold was taken at %v", name, e.Time, e.ReportedTime, taken)
 		}

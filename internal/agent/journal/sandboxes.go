@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -45,18 +46,18 @@ type Running struct {
 	Down event.Time `json:"down,omitzero"`
 	Up   event.Time `json:"up,omitzero"`
 	// Earlier has the reboots before that, oldest first, as far as the journal can date them.
-	Earlier []Outage `json:"earlier,omitzero"`
+	Earlier []stamp.Outage `json:"earlier,omitzero"`
 	// Boot names the stretch in which the host is running now. Breaks has the reboots, suspensions and steps forward of the
 	// clock that ended earlier ones, oldest first.
-	Boot   event.Boot `json:"boot,omitzero"`
-	Breaks []Break    `json:"breaks,omitzero"`
+	Boot   event.Boot    `json:"boot,omitzero"`
+	Breaks []stamp.Break `json:"breaks,omitzero"`
 	// Level is the cell's, as far as the journal has learned it.
 	Level int `json:"level,omitzero"`
 	// Unchecked says that the clock has not been checked since the boot. Time is then the wall clock's, and does not
 	// compare with Down, or with the times of a sandbox that has Ended.
 	Unchecked bool `json:"unchecked,omitzero"`
 	// Clock names that clock, for a backfill.
-	Clock Clock `json:"clock,omitzero"`
+	Clock stamp.Clock `json:"clock,omitzero"`
 	// Behind says that the journal is a copy, and has yet to learn from the cell what its original went on to save.
 	Behind bool `json:"behind,omitzero"`
 	// LastEvent is the latest true time of any event that this journal has saved, or Unset. A renew of a sandbox that
@@ -81,11 +82,12 @@ type Running struct {
 type sandboxes struct {
 	running.Table
 	history history
-	spells  *spells
+	spells  *stamp.Clocks
 	files   listFiles
 	maxSkew time.Duration
+	bootID  string
 
-	vitals    vitals
+	vitals    stamp.Vitals
 	lastAlive moment
 	lastEvent event.Time
 	downs     []moment // the last few outages, oldest first
@@ -102,14 +104,14 @@ type newEnd struct {
 	ended running.End
 }
 
-func newSandboxes(opt Options, h history, s *spells) sandboxes {
+func newSandboxes(opt Options, h history, s *stamp.Clocks) sandboxes {
 	limit := int64(maxSpillBytes)
 	if opt.MaxBytes > 0 {
 		limit = min(limit, max(opt.MaxBytes, retryid.MinBudget)/8)
 	}
 	table := running.Table{Spill: running.NewSpill(opt.FS, filepath.Join(opt.Dir, spillFile), limit)}
 	table.Shelf = running.NewShelf(opt.FS, filepath.Join(opt.Dir, shelfFile), limit)
-	return sandboxes{Table: table, history: h, spells: s, files: newListFiles(opt), maxSkew: opt.MaxSkew, waiting: map[running.Name]newEnd{}}
+	return sandboxes{Table: table, history: h, spells: s, files: newListFiles(opt), maxSkew: opt.MaxSkew, bootID: opt.BootID, waiting: map[running.Name]newEnd{}}
 }
 
 // sandboxList is the content of the file.
@@ -151,7 +153,7 @@ func (j *Journal) Covered(now clock.Now) []Sandbox {
 // noteOwn takes events that this journal has saved.
 func (s *sandboxes) noteOwn(c *event.Columns, from running.Source) {
 	if from.Spell != event.Unset && from.Until != event.MaxTime { // the spell is of the boot that saved them
-		from.Boot = s.spells.named(from.Spell).Offset.At(0)
+		from.Boot = s.spells.Named(from.Spell).Offset.At(0)
 	}
 	s.lastEvent = max(s.lastEvent, s.Note(c, from))
 }
@@ -196,9 +198,9 @@ func (s *sandboxes) endOf(placed *event.Event, seq event.Seq, from running.Sourc
 
 // dateStop keeps a sandbox from outliving its machine. A stop with no time, for a sandbox that was
 // running when the machine went down, is dated then, and so is one that gives that very time. It takes
-// an event as it was given and as it has been placed, its result, and what recordOf made of it.
+// an event as it was given and as it has been placed, its result, and what RecordOf made of it.
 // It returns what takes the place of that.
-func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at *reading, by moment, from running.Source) moment {
+func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at *stamp.Reading, by moment, from running.Source) moment {
 	if !given.Type.IsLifecycle() {
 		return by
 	}
@@ -207,7 +209,7 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at *readin
 		return by
 	}
 	unsure := ended.Spell != event.Unset
-	raisedIn, raisedBy := j.spells.clockOf(ended.By)
+	raisedIn, raisedBy := j.spells.ClockOf(ended.By)
 	undated := given.Time == event.Unset || given.Time == ended.Time || unsure && j.sandboxes.lastAlive == moment{Time: given.Time, Spell: ended.Spell}
 	switch {
 	case !running.Stops(given.Type) || !undated || given.Hold != "":
@@ -216,9 +218,9 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at *readin
 		by = ended.Moment
 	case raisedIn != nil: // it is shifted as the event that raised it is, but to no earlier than it was
 		raisedBy.Delta, raisedBy.Least = 0, ended.Sound
-		by = moment{Time: ended.Time, Spell: j.spells.nameOf(raisedBy, j.floor)}
-	case at.unchecked:
-		by = moment{Time: ended.Time, Spell: soundName}
+		by = moment{Time: ended.Time, Spell: j.spells.NameOf(raisedBy, j.floor)}
+	case at.Unchecked:
+		by = moment{Time: ended.Time, Spell: stamp.SoundName}
 	case ended.Time >= placed.Time && given.Time == event.Unset:
 		return by
 	default:
@@ -227,7 +229,7 @@ func (j *Journal) dateStop(given, placed *event.Event, result *Saved, at *readin
 	// The time was read before the reboot, so the present clock casts no doubt on it.
 	floor := j.granting.floorOf(given.Tenant, j.floor)
 	placed.Time, placed.ReportedTime, placed.ClockFault = ended.Time, event.Unset, false
-	retime.Move(placed, max(ended.Time, floor), unsure && floor > ended.Time.Add(j.opt.MaxSkew+ceilingLead))
+	retime.Move(placed, max(ended.Time, floor), unsure && floor > ended.Time.Add(j.opt.MaxSkew+stamp.CeilingLead))
 	j.amend(given, placed, result)
 	return by
 }
@@ -265,7 +267,7 @@ func (j *Journal) amend(given, placed *event.Event, result *Saved) {
 // their first times, a stop could look older than the event before it.
 func (s *sandboxes) noteShifted(shifted *running.Table, horizon event.Time) {
 	s.redateDeaths()
-	s.Correct(shifted, func(t event.Time) bool { return t > horizon || s.spells.byShiftedClock(t) })
+	s.Correct(shifted, func(t event.Time) bool { return t > horizon || s.spells.ByShiftedClock(t) })
 	s.filed, s.lastEvent = place{}, min(s.lastEvent, horizon)
 	_ = s.save(s.history.at(0)) // Trim tries again, and the events must land whether or not there is room
 }
@@ -355,7 +357,7 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 	} else {
 		s.filed = at
 	}
-	replay := func(through place, in boot) error {
+	replay := func(through place, in stamp.BootSpan) error {
 		if at.Before(deleted) { // a segment that is owed can be left from before those
 			return s.replay(deleted, through, carried, in)
 		}
@@ -373,13 +375,13 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 		at = r.After
 	}
 	s.redateDeaths()
-	if err = replay(saved, s.vitals.boot()); lost {
+	if err = replay(saved, s.vitals.BootSpan()); lost {
 		s.Replace(s.vitals.Running)
 	}
 	return err
 }
 
-func (s *sandboxes) replay(after, through place, carried event.Seq, in boot) error {
+func (s *sandboxes) replay(after, through place, carried event.Seq, in stamp.BootSpan) error {
 	return s.history.replayWithGaps(after, through, func(wal.Record) bool { return true }, func(first place, r *wal.Record, c *event.Columns) error {
 		// What this epoch carried over was noted in the one before.
 		if c == nil {
@@ -392,7 +394,7 @@ func (s *sandboxes) replay(after, through place, carried event.Seq, in boot) err
 		if first.Epoch == s.history.Epoch() && first.Seq <= carried {
 			c.Drop(int(min(carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))
 		}
-		from := s.sourceIn(s.spells.Unlisted.bootAt(in, first), r.BlindFrom, r.Blind() && !takenBack(c))
+		from := s.sourceIn(s.spells.Unlisted.BootAt(in, first), r.BlindFrom, r.Blind() && !takenBack(c))
 		if !r.Blind() && r.SavedAt <= from.Until { // the clock had stepped back, and the record of that is lost
 			from.Until = r.SavedAt - 1
 		}

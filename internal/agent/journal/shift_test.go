@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -55,7 +56,9 @@ func (a *away) work() {
 	a.must(a.CloseSegment())
 }
 
-func (a *away) settle() error { return a.Settle(CellTime{Time: a.truth}, ShiftLimits{}, a.now) }
+func (a *away) settle() error {
+	return a.Settle(stamp.CellTime{Time: a.truth}, stamp.ShiftLimits{}, a.now)
+}
 
 func (a *away) wantTrueTimes() {
 	a.t.Helper()
@@ -146,7 +149,7 @@ func TestP9StampsThatWereShiftedToAWrongTimeAreShiftedBack(t *testing.T) {
 		a.reboot(-25 * time.Second)
 		a.work()
 		a.now.Wall = a.truth.Add(time.Hour)
-		a.must(a.Settle(CellTime{Time: a.now.Wall, Doubt: clock.Agreed}, ShiftLimits{}, a.now))
+		a.must(a.Settle(stamp.CellTime{Time: a.now.Wall, Doubt: clock.Agreed}, stamp.ShiftLimits{}, a.now))
 		a.Disconnected()
 		a.now.Wall = a.truth
 		a.disk.DieAfter(n)
@@ -193,7 +196,7 @@ func TestP1AnEventThatWasShiftedAndLiftedIsKnownAtItsRetry(t *testing.T) {
 		return []event.Event{{ID: "once", Type: event.Renew, Tenant: "acme", Sandbox: "sb"}}
 	}
 	a.save(try()...)
-	a.must(a.Settle(CellTime{Time: a.truth}, ShiftLimits{Least: a.truth.Add(time.Minute)}, a.now))
+	a.must(a.Settle(stamp.CellTime{Time: a.truth}, stamp.ShiftLimits{Least: a.truth.Add(time.Minute)}, a.now))
 	a.disk.Kill()
 	for _, path := range a.disk.Paths() {
 		if strings.HasPrefix(path, "/j/ids-") { // their log is not synced
@@ -214,7 +217,7 @@ func TestP9StampsThatWereLeftInTheFutureTakeNoShiftedOnesWithThem(t *testing.T) 
 	a.work()
 	landed, left := a.Saved(), len(a.happened)
 	a.work()
-	a.must(a.Settle(CellTime{Time: a.truth}, ShiftLimits{Landed: landed}, a.now))
+	a.must(a.Settle(stamp.CellTime{Time: a.truth}, stamp.ShiftLimits{Landed: landed}, a.now))
 	for range 2 {
 		a.wait(time.Minute)
 		a.must(a.settle())
@@ -286,9 +289,9 @@ func TestP5AShiftLeavesAnEventWithAnEarlierHoldWhereItIs(t *testing.T) {
 func TestP9ACellThatDoubtsItsClockDoesNotExcuseAPause(t *testing.T) {
 	a := newAway(t, 1)
 	a.must(a.settle())
-	a.must(a.Settle(CellTime{Time: a.truth.Add(-time.Hour), Doubt: clock.Unknown}, ShiftLimits{}, a.now)) // no pause looks like that
+	a.must(a.Settle(stamp.CellTime{Time: a.truth.Add(-time.Hour), Doubt: clock.Unknown}, stamp.ShiftLimits{}, a.now)) // no pause looks like that
 	a.truth = a.truth.Add(9 * time.Second)
-	if err := a.Settle(CellTime{Time: a.truth, Doubt: clock.Unknown}, ShiftLimits{}, a.now); !errors.Is(err, ErrTimeUnknown) {
+	if err := a.Settle(stamp.CellTime{Time: a.truth, Doubt: clock.Unknown}, stamp.ShiftLimits{}, a.now); !errors.Is(err, stamp.ErrTimeUnknown) {
 		t.Fatal(err)
 	}
 	a.work()
@@ -299,7 +302,7 @@ func TestP9ACellThatDoubtsItsClockDoesNotExcuseAPause(t *testing.T) {
 func TestP9APauseThatTheCellHasShownIsRememberedAcrossARestart(t *testing.T) {
 	a := newAway(t, 1)
 	a.truth = a.truth.Add(10 * time.Minute) // which neither of its clocks counts
-	if err := a.settle(); !errors.Is(err, ErrTimeUnknown) {
+	if err := a.settle(); !errors.Is(err, stamp.ErrTimeUnknown) {
 		t.Fatal(err)
 	}
 	a.disk.Kill()
@@ -375,11 +378,11 @@ func TestP5ADisputedClockNeverRaisesTheFloor(t *testing.T) {
 	for _, doubt := range []clock.Doubt{clock.Agreed, clock.Contested, clock.Unknown} {
 		a := newAway(t, 1)
 		a.reboot(0)
-		floor, cell := a.floor, CellTime{Time: a.truth.Add(time.Hour), Doubt: doubt}
-		err := a.Settle(cell, ShiftLimits{}, a.now)
+		floor, cell := a.floor, stamp.CellTime{Time: a.truth.Add(time.Hour), Doubt: doubt}
+		err := a.Settle(cell, stamp.ShiftLimits{}, a.now)
 		a.Observe(cell, a.now)
 		a.do(a.NextMark(a.now))
-		if a.Advance(a.now); !errors.Is(err, ErrTimeUnknown) || a.Ceiling() != floor {
+		if a.Advance(a.now); !errors.Is(err, stamp.ErrTimeUnknown) || a.Ceiling() != floor {
 			t.Errorf("doubt %d: the ceiling went from %v to %v: %v", doubt, floor, a.Ceiling(), err)
 		}
 	}
@@ -393,7 +396,7 @@ func TestSpellsOfVersion1AreRead(t *testing.T) {
 	a.work()
 	a.disk.Kill()
 	a.loseSpells()
-	a.must(disk.Replace(a.disk, "/j/"+spellsFile, frames.Wrap([]byte(frozen))))
+	a.must(disk.Replace(a.disk, "/j/"+stamp.SpellsFile, frames.Wrap([]byte(frozen))))
 	a.reopen()
 	a.wantTrueTimes()
 }

@@ -58,7 +58,7 @@ func (j *Journal) makeRoom(size int64) error {
 	if err := j.sandboxes.secureReplay(); err != nil {
 		return err
 	}
-	if err := j.spells.secure(); err != nil {
+	if err := j.spells.Secure(); err != nil {
 		return err
 	}
 	s := j.log.Active()
@@ -123,14 +123,14 @@ func (j *Journal) Trim(now clock.Now) error {
 		}
 	}
 	j.wall.look(now)
-	at := j.read(now)
-	if j.state.Epoch == 0 || at.blind {
+	at := j.ReadClocks(now)
+	if j.state.Epoch == 0 || at.Blind {
 		return nil
 	}
-	j.trimmedAt = at.time
-	fitIDs(j.ids, at.time)
-	j.landings = j.landings.with(j.state.Epoch, j.verified.Seq, at.time, j.opt.Keep)
-	return errors.Join(j.ids.Expire(at.time), j.sandboxes.tend(at.time, j.failed == nil), j.dropOld(at.time), j.dropKept(), j.writeUnwritten())
+	j.trimmedAt = at.Time
+	fitIDs(j.ids, at.Time)
+	j.landings = j.landings.with(j.state.Epoch, j.verified.Seq, at.Time, j.opt.Keep)
+	return errors.Join(j.ids.Expire(at.Time), j.sandboxes.tend(at.Time, j.failed == nil), j.dropOld(at.Time), j.dropKept(), j.writeUnwritten())
 }
 
 func (j *Journal) dropOld(now event.Time) error {

@@ -6,18 +6,19 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 )
 
 // loseSpells deletes every copy of them.
 func (a *away) loseSpells() {
-	a.must(a.disk.Remove("/j/" + spellsFile))
-	a.must(a.disk.Remove("/j/" + spareFile))
+	a.must(a.disk.Remove("/j/" + stamp.SpellsFile))
+	a.must(a.disk.Remove("/j/" + stamp.SpareFile))
 }
 
 // The files are struck in turn, with a start between that must make good the first.
 func TestP9ADamagedFileOfSpellsLeavesNoEventUncorrected(t *testing.T) {
 	for _, off := range []time.Duration{-time.Hour, time.Hour} {
-		for _, files := range [][]string{{spellsFile}, {spareFile, spellsFile}, {spellsFile, spareFile}} {
+		for _, files := range [][]string{{stamp.SpellsFile}, {stamp.SpareFile, stamp.SpellsFile}, {stamp.SpellsFile, stamp.SpareFile}} {
 			t.Run(fmt.Sprint(off, files), func(t *testing.T) {
 				a := newAway(t, 1)
 				a.reboot(off)

@@ -9,35 +9,10 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
-
-// A step back that is within the skew is believed, so the clock shows some times twice. A wake could then be
-// placed before the hibernate that it followed, and its whole run go unbilled. Such an event goes up to
-// its sandbox's last take or stop, if it would follow from that. It also goes up to the last renew, whose size
-// would otherwise outlast its own. That costs no more than the step.
-//
-// Which of two events came first is told on the boot-time clock, by when their times were read.
-
-// step is the last small step back of the journal's time in this boot. The zero value is none.
-type step struct {
-	By time.Duration `json:"by"`
-	// The times that can have been shown both before and after it.
-	From event.Time `json:"from"`
-	To   event.Time `json:"to"`
-
-	Before clock.Offset `json:"before,string"` // of the clock that it ended
-	After  place        `json:"after"`         // the events up to here were appended before it
-}
-
-func (s *step) spans(t event.Time) bool { return s.By > 0 && s.From <= t && t <= s.To }
-
-// gave reports whether a clock of that offset is one that followed the step.
-func (s *step) gave(o clock.Offset) bool {
-	behind := s.Before.At(0).Sub(o.At(0))
-	return behind > min(s.By/2, sameClock) && behind <= s.By+sameClock
-}
 
 // stepBack is what has happened since the step. A start works it out again.
 type stepBack struct {
@@ -84,63 +59,54 @@ func (b *stepBack) rival(name running.Name, kind event.Type) readAt {
 	return b.read[name].turn.max(b.unread)
 }
 
-// bootAt is when the journal's present clock showed a time.
-func (r *reading) bootAt(t event.Time) time.Duration { return r.boot - r.time.Sub(t) }
-
 // noteStepBack takes a reading, before the vitals do. They have the previous one of this boot.
-func (j *Journal) noteStepBack(at reading) {
+func (j *Journal) noteStepBack(at stamp.Reading) {
 	was, b := &j.sandboxes.vitals, &j.stepBack
-	before, after := clock.OffsetOf(was.Time, was.Boot), clock.OffsetOf(at.time, at.boot)
+	before, after := clock.OffsetOf(was.Time, was.Boot), clock.OffsetOf(at.Time, at.Boot)
 	s, by := &was.Step, before.At(0).Sub(after.At(0))
 	largest := 2 * j.opt.MaxSkew // between two clocks that are each within the skew
-	if at.unchecked {
+	if at.Unchecked {
 		largest = j.opt.MaxSkew / 2 // a larger one likely ends a wrong clock, which a shift will put in order exactly
 	}
 	switch from := after.At(was.Boot); {
-	case by > largest || by <= sameClock && at.time >= was.Time || at.boot < was.Boot:
-		if s.By > 0 && at.time > s.To.Add(lateWithin) {
-			*s, *b = step{}, stepBack{}
+	case by > largest || by <= stamp.SameClock && at.Time >= was.Time || at.Boot < was.Boot:
+		if s.By > 0 && at.Time > s.To.Add(stamp.LateWithin) {
+			*s, *b = stamp.Step{}, stepBack{}
 		}
 	case s.By > 0 && (from <= s.To || s.By+by <= largest && j.heldSince(s)):
 		j.noteJoin(s, before)
-		s.By, s.From, s.To = s.By+by, min(s.From, from), max(s.To, before.At(at.boot))
+		s.By, s.From, s.To = s.By+by, min(s.From, from), max(s.To, before.At(at.Boot))
 	case b.resumed:
-		*s = step{by, from, before.At(at.boot), before, place{Epoch: j.state.Epoch, Seq: j.assigned}}
+		*s = stamp.Step{By: by, From: from, To: before.At(at.Boot), Before: before, After: place{Epoch: j.state.Epoch, Seq: j.assigned}}
 		j.beginStepBack()
 	default: // the last process may have seen it too, after its last mark
-		*s = step{by, from, before.At(at.boot), before, place{Epoch: j.mark.Epoch, Seq: j.mark.Saved.Seq}}
+		*s = stamp.Step{By: by, From: from, To: before.At(at.Boot), Before: before, After: place{Epoch: j.mark.Epoch, Seq: j.mark.Saved.Seq}}
 	}
 	if !b.resumed && s.By > 0 {
 		j.resumeStepBack(s, at)
 	}
 }
 
-// joined is a clock between two steps that count as one, and the last event that was appended by it.
-type joined struct {
-	BootID  string       `json:"boot_id"`
-	Offset  clock.Offset `json:"offset,string"`
-	Through place        `json:"through"`
-}
-
 // noteJoin takes the clock that a further step has ended. A start needs it to tell when its events were read.
-func (j *Journal) noteJoin(s *step, ended clock.Offset) {
+func (j *Journal) noteJoin(s *stamp.Step, ended clock.Offset) {
 	u := &j.spells.Unlisted
-	u.Joined = slices.DeleteFunc(u.Joined, func(c joined) bool { return c.BootID != j.opt.BootID || !s.After.Before(c.Through) })
+	u.Joined = slices.DeleteFunc(u.Joined, func(c stamp.Joined) bool { return c.BootID != j.opt.BootID || !s.After.Before(c.Through) })
 	// The last process may have seen the step too, after its last mark.
-	known := !j.stepBack.resumed && slices.ContainsFunc(u.Joined, func(c joined) bool { return c.Offset.Within(sameClock, ended) })
+	known := !j.stepBack.resumed && slices.ContainsFunc(u.Joined, func(c stamp.Joined) bool { return c.Offset.Within(stamp.SameClock, ended) })
 	if n, through := len(u.Joined), (place{Epoch: j.state.Epoch, Seq: j.assigned}); !known && (n == 0 || u.Joined[n-1].Through.Before(through)) {
-		u.Joined, j.spells.newUnlisted = append(u.Joined, joined{j.opt.BootID, ended, through}), true
+		u.Joined = append(u.Joined, stamp.Joined{BootID: j.opt.BootID, Offset: ended, Through: through})
+		j.spells.UnlistedChanged()
 		if j.failed == nil && j.state.Epoch != 0 { // before a mark joins the steps
-			_ = j.spells.save() // the next commit tries again
+			_ = j.spells.Save() // the next commit tries again
 		}
 	}
 }
 
 // clockAt returns a reading of the clock by which an event since the step was appended.
-func (j *Journal) clockAt(p place, present reading) reading {
+func (j *Journal) clockAt(p place, present stamp.Reading) stamp.Reading {
 	for _, c := range j.spells.Unlisted.Joined {
 		if c.BootID == j.opt.BootID && !c.Through.Before(p) {
-			return reading{time: c.Offset.At(present.boot), boot: present.boot}
+			return stamp.Reading{Time: c.Offset.At(present.Boot), Boot: present.Boot}
 		}
 	}
 	return present
@@ -148,9 +114,9 @@ func (j *Journal) clockAt(p place, present reading) reading {
 
 // heldSince reports whether a hold that is still open was taken after a step, at a time that had been shown before it.
 // The step must then outlast the next, so the two count as one.
-func (j *Journal) heldSince(s *step) bool {
+func (j *Journal) heldSince(s *stamp.Step) bool {
 	for token, h := range j.holds.All() {
-		if taken, _ := holds.TimeOf(token); s.spans(taken) && s.gave(h.Offset) { // the journal made it
+		if taken, _ := holds.TimeOf(token); s.Spans(taken) && s.Gave(h.Offset) { // the journal made it
 			return true
 		}
 	}
@@ -162,50 +128,51 @@ func (j *Journal) beginStepBack() {
 }
 
 // resumeStepBack goes through the holds and the events that earlier processes have saved since a step.
-func (j *Journal) resumeStepBack(s *step, at reading) {
+func (j *Journal) resumeStepBack(s *stamp.Step, at stamp.Reading) {
 	j.beginStepBack()
 	b := &j.stepBack
-	maps.DeleteFunc(b.holds, func(_ string, h *holds.Hold) bool { return s.gave(h.Offset) })
+	maps.DeleteFunc(b.holds, func(_ string, h *holds.Hold) bool { return s.Gave(h.Offset) })
 	if j.state.Epoch == 0 {
 		return
 	}
 	for i, c := range j.spells.Unlisted.Joined {
 		if end := j.history.end(); end.Before(c.Through) { // a crash took events that were waiting for their sync
-			j.spells.Unlisted.Joined[i].Through, j.spells.newUnlisted = end, true
+			j.spells.Unlisted.Joined[i].Through = end
+			j.spells.UnlistedChanged()
 		}
 	}
 	err := j.history.replay(s.After, j.history.end(), func(wal.Record) bool { return true }, func(first place, r *wal.Record, c *event.Columns) error {
 		began := j.clockAt(first, at)
-		if r.SavedAt > began.time { // it is from before the step, as the clock has yet to show that time again
+		if r.SavedAt > began.Time { // it is from before the step, as the clock has yet to show that time again
 			return nil
 		}
-		appended := min(began.bootAt(r.SavedAt)+sameClock, at.boot) // a commit takes appends for a moment
+		appended := min(began.BootAt(r.SavedAt)+stamp.SameClock, at.Boot) // a commit takes appends for a moment
 		for i, e := range c.All() {
 			by := j.clockAt(place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}, at)
-			if said := by.bootAt(e.FirstTime()); s.spans(e.FirstTime()) && e.Type.IsLifecycle() {
+			if said := by.BootAt(e.FirstTime()); s.Spans(e.FirstTime()) && e.Type.IsLifecycle() {
 				b.noteRead(running.OwnName(e), e.Type, readAt{said, min(said, appended)})
 			}
 		}
 		return nil
 	})
 	if err != nil || s.After.Before(j.history.deleted(j.state.Past)) {
-		b.unread = readAt{at.boot, at.boot}
+		b.unread = readAt{at.Boot, at.Boot}
 	}
 }
 
 // keepOrder places an event again if a step back has put it before the one that it follows.
 // Its record does not say so, and a shift goes by its first time.
-func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *dating, at *reading) {
+func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *stamp.Dating, at *stamp.Reading) {
 	s, b, t := &j.sandboxes.vitals.Step, &j.stepBack, retime.Billed(placed)
 	lifecycle, kind := given.Type.IsLifecycle(), orderedAs(given.Type)
-	if given.Note == event.Sign || !lifecycle && (!s.spans(t) || !b.resumed) { // a sign's time is the journal's own, of an earlier moment
+	if given.Note == event.Sign || !lifecycle && (!s.Spans(t) || !b.resumed) { // a sign's time is the journal's own, of an earlier moment
 		return
 	}
-	if !s.spans(t) || !b.resumed {
+	if !s.Spans(t) || !b.resumed {
 		delete(b.placed, running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox})
 		if s.By > 0 && b.resumed && t > s.To && j.holds.Len() > 0 { // a further step may bring it within reach of a hold that it overtook
 			read, _ := j.whenRead(given, t, *at)
-			b.noteRead(running.OwnName(given), given.Type, readAt{read, min(read, at.boot)})
+			b.noteRead(running.OwnName(given), given.Type, readAt{read, min(read, at.Boot)})
 		}
 		return
 	}
@@ -225,11 +192,11 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *dating
 		rival, inAppend := b.rival(name, kind), known && last.after == j.assigned
 		// An append is in order, and a caller's time that the clock has only just shown is as good as a stamp.
 		// But a wake after a reap can only be a late one.
-		justRead := t <= at.time && at.time.Sub(t) <= sameClock && read >= rival.latest
+		justRead := t <= at.Time && at.Time.Sub(t) <= stamp.SameClock && read >= rival.latest
 		sure := exact && read >= rival.latest || !exact && (inAppend || justRead) && (given.Type != event.Wake || last.last != event.Reap)
 		// A caller's time that is not fresh may be a retry's, and really earlier.
-		fresh := given.Time == event.Unset || at.time.Sub(t) <= freshWithin
-		if to := last.upTo(t, min(s.To, t.Add(s.By)), at.time, sure); to > t && (heard || last.Precedes(kind)) && (sure || inAppend || fresh && read >= rival.said) {
+		fresh := given.Time == event.Unset || at.Time.Sub(t) <= stamp.FreshWithin
+		if to := last.upTo(t, min(s.To, t.Add(s.By)), at.Time, sure); to > t && (heard || last.Precedes(kind)) && (sure || inAppend || fresh && read >= rival.said) {
 			*placed, d.Delta = *given, d.Delta+clock.Offset(to-t)
 			j.placeBy(placed, d, at)
 			if placed.Time < to { // it is too far ahead, and has been moved down to the present again
@@ -238,7 +205,7 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *dating
 			j.amend(given, placed, result)
 		}
 		if lifecycle {
-			b.noteRead(name, kind, readAt{read, min(read, at.boot)})
+			b.noteRead(name, kind, readAt{read, min(read, at.Boot)})
 		}
 	}
 	if lifecycle {
@@ -247,18 +214,18 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *dating
 }
 
 // whenRead returns when an event's time was read, on the boot-time clock, and whether the journal read it.
-func (j *Journal) whenRead(given *event.Event, t event.Time, at reading) (read time.Duration, exact bool) {
+func (j *Journal) whenRead(given *event.Event, t event.Time, at stamp.Reading) (read time.Duration, exact bool) {
 	if h := j.holds.Get(given.Hold); h != nil {
 		taken, _ := holds.TimeOf(given.Hold) // the journal made it
 		return taken.Sub(h.Offset.At(0)), true
 	}
 	if given.Hold == "" && given.Time == event.Unset {
-		return at.boot, true
+		return at.Boot, true
 	}
-	if read := j.uptimeOf(given, &at); read.BootID == j.opt.BootID {
+	if read := j.spells.UptimeOf(given, &at); read.BootID == j.opt.BootID {
 		return read.Elapsed, true
 	}
-	return at.bootAt(t), false
+	return at.BootAt(t), false
 }
 
 // upTo returns the time, no later than limit, that an event at t goes up to if it follows the last turn.

@@ -302,7 +302,7 @@ func (r *Recall) CorrectLate(now clock.Now) {
 	var events []event.Event
 	for i, c := range r.late.list {
 		// A time from a slow clock that only the other journal saw is not as late as it looks.
-		if t := r.tails[c.name]; t != nil && t.grown && r.j.foreignShift(c.at, false, r.began) == 0 {
+		if t := r.tails[c.name]; t != nil && t.grown && r.j.spells.ForeignShift(c.at, false, r.began) == 0 {
 			events = append(events, t.corrections(&r.late, c, oldest)...)
 		}
 		if len(events) >= correctionsPerSync || i == len(r.late.list)-1 {

@@ -3,6 +3,7 @@ package journal
 import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -23,7 +24,7 @@ func (j *Journal) Tracked(part int, now clock.Now) TrackedPart {
 		return reply
 	}
 	reply.Next = (part + 1) % running.Parts
-	breaks, at := j.spells.breaks(), j.read(now)
+	breaks, at := j.spells.Breaks(), j.ReadClocks(now)
 	for _, found := range j.sandboxes.Tracked(part) {
 		reply.Sandboxes = append(reply.Sandboxes, j.dateFound(found, breaks, at))
 	}
@@ -36,13 +37,13 @@ func (j *Journal) FindTracked(name running.Name, now clock.Now) (Sandbox, bool) 
 	if !tracked {
 		return Sandbox{}, false
 	}
-	return j.dateFound(found, j.spells.breaks(), j.read(now)), true
+	return j.dateFound(found, j.spells.Breaks(), j.ReadClocks(now)), true
 }
 
-func (j *Journal) dateFound(found running.Found, breaks []Break, at reading) Sandbox {
+func (j *Journal) dateFound(found running.Found, breaks []stamp.Break, at stamp.Reading) Sandbox {
 	s := found.Sandbox
-	s.Breaks = j.spells.countBreaks(breaks, dating{callerClock: callerClock{Via: found.Spell}, given: s.Time}, at)
-	s.Time, s.EndedIn = min(s.Time, at.time), event.Unset // a record is not corrected with a wrong clock
+	s.Breaks = j.spells.CountBreaks(breaks, stamp.Dating{CallerClock: stamp.CallerClock{Via: found.Spell}, Given: s.Time}, at)
+	s.Time, s.EndedIn = min(s.Time, at.Time), event.Unset // a record is not corrected with a wrong clock
 	return s
 }
 

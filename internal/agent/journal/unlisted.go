@@ -3,6 +3,7 @@ package journal
 import (
 	"slices"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -17,35 +18,12 @@ const (
 	keptReboots = maxReboots - 2
 )
 
-// unlisted is what the mark may lack.
-type unlisted struct {
-	Reboots []reboot   `json:"reboots,omitzero"` // before the mark's, oldest first
-	Boot    boot       `json:"boot,omitzero"`    // as its Least was last changed
-	Lowered []lowering `json:"lowered,omitzero"` // oldest first
-	Joined  []joined   `json:"joined,omitzero"`  // of the mark's Step, oldest first
-}
-
-// lowering is a step back that lowered a boot's Least, with that boot as it was for the events up to a place.
-type lowering struct {
-	Through place `json:"through"`
-	Was     boot  `json:"was"`
-}
-
-// bootAt returns a boot as it was when one of its events was saved.
-func (u *unlisted) bootAt(b boot, at place) boot {
-	for _, l := range u.Lowered {
-		if l.Was.ID == b.ID && !l.Through.Before(at) {
-			return l.Was
-		}
-	}
-	return b
-}
-
 // noteOffset takes that of a time of this boot which is known to be right.
 func (s *sandboxes) noteOffset(o clock.Offset) {
 	if v := &s.vitals; v.Least == 0 || o < v.Least {
 		if v.Least = o; s.Down() != (moment{}) {
-			s.spells.Unlisted.Boot, s.spells.newUnlisted = v.boot(), true
+			s.spells.Unlisted.Boot = v.BootSpan()
+			s.spells.UnlistedChanged()
 		}
 	}
 }
@@ -53,19 +31,20 @@ func (s *sandboxes) noteOffset(o clock.Offset) {
 // noteStepBelow precedes noteOffset for a clock that has stepped back. The events so far keep the Least that they had.
 func (s *sandboxes) noteStepBelow() {
 	if s.overdue = true; s.Down() != (moment{}) {
-		s.spells.Unlisted.Lowered = append(s.spells.Unlisted.Lowered, lowering{s.history.end(), s.vitals.boot()})
+		s.spells.Unlisted.Lowered = append(s.spells.Unlisted.Lowered, stamp.Lowering{Through: s.history.end(), Was: s.vitals.BootSpan()})
 	}
 }
 
 // resumeLeast takes a change that no mark has.
 func (s *sandboxes) resumeLeast() {
 	if b, v := s.spells.Unlisted.Boot, &s.vitals; b.ID == v.BootID && b.Least != 0 && (v.Least == 0 || b.Least < v.Least) {
-		v.Least, s.spells.newUnlisted = b.Least, true // it may not have been synced
+		v.Least = b.Least
+		s.spells.UnlistedChanged() // it may not have been synced
 	}
 }
 
 // addReboot keeps only the first and the last of those that no event parts. One ends the sandboxes, and the other began this boot.
-func (s *sandboxes) addReboot(r reboot) {
+func (s *sandboxes) addReboot(r stamp.Reboot) {
 	all := slices.Clone(s.vitals.Reboots) // a mark shares them
 	if n := len(all); n >= 2 && all[n-2].After == r.After {
 		all = all[:n-1]
@@ -76,9 +55,9 @@ func (s *sandboxes) addReboot(r reboot) {
 }
 
 // unlistedReboots returns all that the list may not show, oldest first. A crash can leave one in both files.
-func (s *sandboxes) unlistedReboots() []reboot {
-	older := slices.DeleteFunc(slices.Clone(s.spells.Unlisted.Reboots), func(r reboot) bool {
-		return slices.ContainsFunc(s.vitals.Reboots, func(m reboot) bool { return m.After == r.After && m.Ended == r.Ended })
+func (s *sandboxes) unlistedReboots() []stamp.Reboot {
+	older := slices.DeleteFunc(slices.Clone(s.spells.Unlisted.Reboots), func(r stamp.Reboot) bool {
+		return slices.ContainsFunc(s.vitals.Reboots, func(m stamp.Reboot) bool { return m.After == r.After && m.Ended == r.Ended })
 	})
 	return append(older, s.vitals.Reboots...)
 }
@@ -91,7 +70,7 @@ func (s *sandboxes) makeRoomForReboots() error {
 	all, u := s.unlistedReboots(), &s.spells.Unlisted
 	was, older := u.Reboots, len(all)-keptReboots
 	u.Reboots = all[:older:older]
-	if err := s.spells.save(); err != nil {
+	if err := s.spells.Save(); err != nil {
 		u.Reboots = was
 		return err
 	}
@@ -101,8 +80,8 @@ func (s *sandboxes) makeRoomForReboots() error {
 
 // secureReplay must succeed before an event is saved.
 func (s *sandboxes) secureReplay() error {
-	if err := s.makeRoomForReboots(); err != nil || !s.spells.newUnlisted {
+	if err := s.makeRoomForReboots(); err != nil {
 		return err
 	}
-	return s.spells.save()
+	return s.spells.SecureUnlisted()
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
@@ -62,7 +63,7 @@ func TestP9AnEventIsRefusedIfTheRebootAfterItWouldHaveNoRoom(t *testing.T) {
 	a := newAway(t, 1)
 	died := map[string]event.Time{}
 	for i := range 3 * maxReboots {
-		a.denyRoom(runningFile, spellsFile, spareFile)
+		a.denyRoom(runningFile, stamp.SpellsFile, stamp.SpareFile)
 		a.must(a.settle())
 		name := fmt.Sprint("sb-", i)
 		if _, err := a.try(about(event.Claim, name)); err == nil {

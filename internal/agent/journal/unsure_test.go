@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -17,13 +18,13 @@ func TestP9ATimeFromAClockThatTheJournalHasForgottenIsMarked(t *testing.T) {
 	for name, forget := range map[string]func(*away){
 		"damaged": func(a *away) {
 			a.disk.Crash()
-			for _, file := range []string{spellsFile, spareFile} {
+			for _, file := range []string{stamp.SpellsFile, stamp.SpareFile} {
 				a.must(disk.Replace(a.disk, filepath.Join(a.options.Dir, file), []byte("damaged")))
 			}
 			a.reopen()
 		},
 		"displaced": func(a *away) {
-			for i := range maxWalls {
+			for i := range stamp.MaxWalls {
 				a.now.Wall = a.truth.Add(time.Duration(1-i%2) * 1000 * time.Hour)
 				a.wait(time.Second)
 				a.NoteAlive(a.now)
@@ -252,7 +253,7 @@ func TestP9AStampThatWasLeftToACopyIsMarkedIfItIsSentAfterAll(t *testing.T) {
 	a.save(about(event.Claim, "sb"))
 	landed := a.Saved()
 	a.save(about(event.Renew, "sb"))
-	a.must(a.Settle(CellTime{Time: a.truth}, ShiftLimits{Landed: landed}, a.now))
+	a.must(a.Settle(stamp.CellTime{Time: a.truth}, stamp.ShiftLimits{Landed: landed}, a.now))
 	check := func(how string) {
 		if events, _ := a.shipped(0); !events[0].Guessed || events[1].Guessed {
 			t.Errorf("the events are %s as %+v", how, events)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -43,7 +45,7 @@ func (a *away) readNow(e event.Event) event.Event {
 	return e
 }
 
-func signOf(b Break) event.Event {
+func signOf(b stamp.Break) event.Event {
 	e := dated(noted(event.Sign, "sb"), b.Shown)
 	e.Hints = &event.Hints{Uptime: b.At}
 	return e
@@ -343,8 +345,8 @@ func TestTheMarkKeepsThePresentBootWhenTheSpellsAreLost(t *testing.T) {
 	a.wait(10 * time.Second)
 	a.do(a.NextMark(a.now))
 	a.disk.Kill()
-	a.must(a.disk.Remove(a.spells.files.path))
-	a.must(a.disk.Remove(a.spells.files.spare))
+	a.must(a.disk.Remove(filepath.Join(a.options.Dir, stamp.SpellsFile)))
+	a.must(a.disk.Remove(filepath.Join(a.options.Dir, stamp.SpareFile)))
 	a.reopen()
 	if early, late := a.bootAt(before), a.bootAt(a.truth.Add(-5*time.Second)); early != "" || late != want {
 		t.Errorf("the times before and after the suspension have boots %q and %q, want none and %q", early, late, want)

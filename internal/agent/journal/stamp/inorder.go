@@ -1,29 +1,25 @@
-package journal
+package stamp
 
 import (
 	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// Reading is a time that the wall clock showed. The Uptime is optional, and was read together with the Time.
-type Reading struct {
+// Shown is a time that the wall clock showed. The Uptime is optional, and was read together with the Time.
+type Shown struct {
 	Time   event.Time
 	Uptime event.Uptime
 }
 
-// KeepInOrder takes readings in the order in which they were made. A time that two clocks showed goes by the later
-// clock, and that can put the time after the next reading. KeepInOrder gives such a time the uptime of the last clock
-// that showed it before the next reading. It leaves every other reading as it is.
-func (j *Journal) KeepInOrder(readings []Reading, now clock.Now) {
-	j.NoteAlive(now)
-	ws, at := j.spells.Walls, j.read(now)
+// KeepInOrder gives an uptime to each reading that would otherwise be dated after the next reading.
+func (s *Clocks) KeepInOrder(readings []Shown, at Reading) {
+	ws := s.Walls
 	var next showing
 	for i := range slices.Backward(readings) {
 		r := &readings[i]
-		shown := ws.showingOf(*r, at, j.opt.MaxSkew)
+		shown := ws.showingOf(*r, at, s.maxSkew)
 		if r.Uptime.BootID == "" && shown.isAfter(next) {
 			if shown = ws.showingBefore(r.Time, next); shown.found() {
 				r.Uptime = shown.Uptime
@@ -47,13 +43,13 @@ func (s showing) isAfter(other showing) bool {
 	case !s.found() || !other.found():
 		return false
 	case s.BootID == other.BootID:
-		return s.Elapsed > other.Elapsed+sameClock
+		return s.Elapsed > other.Elapsed+SameClock
 	}
 	return s.wall > other.wall
 }
 
 // showingOf dates a reading as an append would.
-func (ws walls) showingOf(r Reading, at reading, skew time.Duration) showing {
+func (ws walls) showingOf(r Shown, at Reading, skew time.Duration) showing {
 	w := ws.at(r.Uptime, r.Time)
 	if r.Uptime.BootID == "" {
 		w, _ = ws.showed(r.Time, at, skew)

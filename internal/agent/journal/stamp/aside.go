@@ -1,4 +1,4 @@
-package journal
+package stamp
 
 import (
 	"time"
@@ -16,31 +16,28 @@ type aside struct {
 	Mark uint64 `json:"mark"`
 }
 
-// looked is that, in milliseconds of the boot-time clock, as a mark has little room.
-func (a *aside) looked() int64 {
+// Looked is that, in milliseconds of the boot-time clock, as a mark has little room.
+func (a *aside) Looked() int64 {
 	if n := len(a.Walls); n > 0 {
 		return a.Walls[n-1].To.Milliseconds()
 	}
 	return 0
 }
 
-// lookAside is noteWall for an adopter.
-func (j *Journal) lookAside(now clock.Now) {
-	a := &j.spells.Aside
-	if j.state.Epoch == 0 || j.failed != nil || j.lock == nil {
-		return
+// LookAside is NoteWall for an adopter. nextMark is the number of the journal's next mark.
+func (s *Clocks) LookAside(now clock.Now, nextMark uint64) {
+	a := &s.Aside
+	if len(a.Walls) == 0 || a.Walls[0].BootID != s.bootID {
+		*a = aside{Mark: nextMark}
 	}
-	if len(a.Walls) == 0 || a.Walls[0].BootID != j.opt.BootID {
-		*a = aside{Mark: j.mark.Number + 1}
-	}
-	if a.Walls.note(j.opt.BootID, j.read(now), j.opt.MaxSkew) {
-		_ = j.spells.save() // the events matter more
+	if a.Walls.note(s.bootID, s.keeper.ReadClocks(now), s.maxSkew) {
+		_ = s.Save() // the events matter more
 	}
 }
 
 // resumeAside adds what the mark says. For the host's own process, it then takes the looks of this boot or of
 // the last that an agent ran in as the journal's, and drops any other's.
-func (s *spells) resumeAside(m mark, owner bool) {
+func (s *Clocks) resumeAside(m Marked, owner bool) {
 	seen := s.Aside.Walls
 	n := len(seen)
 	if n > 0 && m.Number >= s.Aside.Mark {
@@ -53,7 +50,7 @@ func (s *spells) resumeAside(m mark, owner bool) {
 		for _, boot := range []time.Duration{w.Seen, w.To} {
 			// An agent that has run since may have taken them, and not saved that.
 			if w.BootID == m.Vitals.BootID && boot > m.Vitals.Boot || w.BootID != m.Vitals.BootID && w.BootID == s.bootID {
-				s.Walls.note(w.BootID, reading{time: w.Kept.At(boot), wall: w.Offset.At(boot), boot: boot, unchecked: w.Unchecked}, s.maxSkew)
+				s.Walls.note(w.BootID, Reading{Time: w.Kept.At(boot), Wall: w.Offset.At(boot), Boot: boot, Unchecked: w.Unchecked}, s.maxSkew)
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package journal
+package stamp
 
 import (
 	"cmp"
@@ -29,24 +29,9 @@ type Break struct {
 	ResumedAt event.Uptime `json:"resumed_at"`
 }
 
-// Boot names the stretch in which the host is running now.
-func (j *Journal) Boot(now clock.Now) event.Boot {
-	j.NoteAlive(now)
-	return j.spells.Boots.Present()
-}
-
-// BreaksSince returns the breaks that followed a caller's time, oldest first. It dates the time as an append would.
-// The uptime may be the zero value.
-func (j *Journal) BreaksSince(t event.Time, read event.Uptime, now clock.Now) []Break {
-	j.NoteAlive(now)
-	at, e := j.read(now), event.Event{Time: t, Hints: &event.Hints{Uptime: read}}
-	all := j.spells.breaks()
-	return all[len(all)-j.spells.countBreaks(all, j.date(&e, &at), at):]
-}
-
-// look shows the boots a reading of the clocks. A new stretch is synced before any event that carries its name.
-func (s *spells) look(now clock.Now, behind bool) {
-	look := boots.Look{KernelID: s.bootID, Uptime: now.Boot, Suspended: now.Suspended, Wall: now.WallOffset(), Behind: behind}
+// NoteBoot shows the boots a reading of the clocks. A new stretch is synced before any event that carries its name.
+func (s *Clocks) NoteBoot(now clock.Now) {
+	look := boots.Look{KernelID: s.bootID, Uptime: now.Boot, Suspended: now.Suspended, Wall: now.WallOffset(), Behind: s.keeper.behind(now)}
 	if s.Boots.Observe(look, s.maxSkew) {
 		s.newBoots, s.newUnlisted = true, true
 	}
@@ -54,7 +39,7 @@ func (s *spells) look(now clock.Now, behind bool) {
 
 // resumeBoots adds what the mark and the last record say of the previous process. If no stretches were saved,
 // as by release 0.3.0, the walls show the reboots and the steps.
-func (s *spells) resumeBoots(v vitals, lastAlive moment) {
+func (s *Clocks) resumeBoots(v Vitals, lastAlive moment) {
 	if len(s.Boots) == 0 {
 		for _, w := range s.Walls {
 			s.Boots.Observe(boots.Look{KernelID: w.BootID, Uptime: w.Seen, Wall: w.Offset}, s.maxSkew)
@@ -69,7 +54,7 @@ func (s *spells) resumeBoots(v vitals, lastAlive moment) {
 	}
 	// The last record is newer than the mark. It is in the last stretch, as a stretch is saved before its first event.
 	offset := s.Walls[n-1].Kept
-	if p := s.named(lastAlive.Spell); p != nil {
+	if p := s.Named(lastAlive.Spell); p != nil {
 		offset = p.Offset
 	}
 	if recorded := lastAlive.Time.Sub(offset.At(0)); recorded > v.Boot+time.Millisecond {
@@ -86,7 +71,7 @@ func (ws walls) at(read event.Uptime, shown event.Time) *wall {
 		if w.BootID != read.BootID {
 			continue
 		}
-		if w.From <= read.Elapsed && read.Elapsed <= w.To && w.Offset.Within(sameClock, clock.OffsetOf(shown, read.Elapsed)) {
+		if w.From <= read.Elapsed && read.Elapsed <= w.To && w.Offset.Within(SameClock, clock.OffsetOf(shown, read.Elapsed)) {
 			return w
 		}
 		if seen == nil || w.Seen <= read.Elapsed {
@@ -96,12 +81,12 @@ func (ws walls) at(read event.Uptime, shown event.Time) *wall {
 	return seen
 }
 
-// uptimeOf returns the reading that came with an event's own time, or the zero value. A reading from the future counts as none.
-func (j *Journal) uptimeOf(e *event.Event, at *reading) event.Uptime {
+// UptimeOf returns the reading that came with an event's own time, or the zero value. A reading from the future counts as none.
+func (s *Clocks) UptimeOf(e *event.Event, at *Reading) event.Uptime {
 	if e.Hints == nil || e.Time == event.Unset || e.Hold != "" {
 		return event.Uptime{}
 	}
-	if read := e.Hints.Uptime; read.Elapsed >= 0 && (read.BootID != j.opt.BootID || read.Elapsed <= at.boot) {
+	if read := e.Hints.Uptime; read.Elapsed >= 0 && (read.BootID != s.bootID || read.Elapsed <= at.Boot) {
 		return read
 	}
 	return event.Uptime{}
@@ -109,25 +94,25 @@ func (j *Journal) uptimeOf(e *event.Event, at *reading) event.Uptime {
 
 // dateByUptime takes a time that was read together with the boot-time clock. The journal knows the true time of any such
 // reading in a boot that it has seen, even if another copy watched the wall clock at that moment.
-func (j *Journal) dateByUptime(t event.Time, read *event.Uptime, at reading) dating {
-	seen := j.spells.Walls.at(*read, t)
+func (s *Clocks) dateByUptime(t event.Time, read *event.Uptime, at Reading) Dating {
+	seen := s.Walls.at(*read, t)
 	if seen == nil {
-		d := j.dateByForeignClocks(dating{present: at.unchecked, given: t, callerClock: callerClock{Doubt: readElsewhere}}, at)
-		d.uptime = read
+		d := s.dateByForeignClocks(Dating{Present: at.Unchecked, Given: t, CallerClock: CallerClock{Doubt: ReadElsewhere}}, at)
+		d.Uptime = read
 		return d
 	}
 	w := *seen
-	w.Offset, w.To = clock.OffsetOf(t, read.Elapsed), max(w.To, min(read.Elapsed, w.To+lateWithin))
-	if !w.Unchecked && w.Offset.Within(j.opt.MaxSkew, w.Kept) && seen.right() { // a clock that was believed keeps its readings
+	w.Offset, w.To = clock.OffsetOf(t, read.Elapsed), max(w.To, min(read.Elapsed, w.To+LateWithin))
+	if !w.Unchecked && w.Offset.Within(s.maxSkew, w.Kept) && seen.right() { // a clock that was believed keeps its readings
 		w.Kept = w.Offset
 	}
-	d := j.dateByWall(t, &w, at)
-	d.uptime = read
+	d := s.dateByWall(t, &w, at)
+	d.Uptime = read
 	return d
 }
 
-// bootOf returns the boot in which the journal saw a dated time, or the empty boot.
-func (s *spells) bootOf(d dating, at reading) event.Boot {
+// BootOf returns the boot in which the journal saw a dated time, or the empty boot.
+func (s *Clocks) BootOf(d Dating, at Reading) event.Boot {
 	if i := s.stretchOf(d, at); i >= 0 {
 		return s.Boots[i].Boot()
 	}
@@ -135,28 +120,28 @@ func (s *spells) bootOf(d dating, at reading) event.Boot {
 }
 
 // stretchOf returns the index of the stretch that has a dated time, or -1.
-func (s *spells) stretchOf(d dating, at reading) int {
+func (s *Clocks) stretchOf(d Dating, at Reading) int {
 	if d.stamped {
-		return s.Boots.Seen(at.called)
+		return s.Boots.Seen(at.Called)
 	}
-	if d.uptime != nil {
-		return s.Boots.Find(*d.uptime, d.given, s.maxSkew)
+	if d.Uptime != nil {
+		return s.Boots.Find(*d.Uptime, d.Given, s.maxSkew)
 	}
-	t := d.given + event.Time(d.Delta)
-	if d.unchecked() && d.Doubt == readThere {
-		read := event.Uptime{BootID: s.bootID, Elapsed: at.bootAt(t)}
-		if p := s.named(d.Via); p != nil && !d.present {
+	t := d.Given + event.Time(d.Delta)
+	if d.Unchecked() && d.Doubt == ReadThere {
+		read := event.Uptime{BootID: s.bootID, Elapsed: at.BootAt(t)}
+		if p := s.Named(d.Via); p != nil && !d.Present {
 			read = event.Uptime{BootID: p.BootID, Elapsed: t.Sub(p.Offset.At(0))}
 		}
 		// A time well before the last sign of life is by a slow clock, or an earlier wall would have shown it.
-		if i := s.Boots.Find(read, d.given, s.maxSkew); i >= 0 && (!s.predates(i, read, t) || t < s.downOf(i-1).Add(-s.maxSkew)) {
+		if i := s.Boots.Find(read, d.Given, s.maxSkew); i >= 0 && (!s.predates(i, read, t) || t < s.downOf(i-1).Add(-s.maxSkew)) {
 			return i
 		}
 	}
 	for i, w := range slices.Backward(s.Walls) {
 		read := event.Uptime{BootID: w.BootID, Elapsed: t.Sub(w.Kept.At(0))}
 		lastOfBoot := i == len(s.Walls)-1 || s.Walls[i+1].BootID != w.BootID
-		if w.Unchecked || read.Elapsed < w.From-sameClock || read.Elapsed > w.To && !lastOfBoot {
+		if w.Unchecked || read.Elapsed < w.From-SameClock || read.Elapsed > w.To && !lastOfBoot {
 			continue
 		}
 		if i := s.Boots.Find(read, w.Offset.At(read.Elapsed), s.maxSkew); i >= 0 && !s.predates(i, read, t) {
@@ -169,13 +154,13 @@ func (s *spells) stretchOf(d dating, at reading) int {
 // predates reports whether a time is from before the journal came to the machine of a stretch. A kernel can have been up
 // for longer than the journal has been on it, as in a container or after a disk has been moved. Its boot then seems to
 // begin before the last sign of life, and says nothing of the host until the first look.
-func (s *spells) predates(stretch int, read event.Uptime, t event.Time) bool {
+func (s *Clocks) predates(stretch int, read event.Uptime, t event.Time) bool {
 	in := &s.Boots[stretch]
 	return stretch > 0 && in.From == 0 && read.Elapsed < in.Seen-time.Millisecond && t.Add(-read.Elapsed) <= s.downOf(stretch-1)
 }
 
 // downOf is the time of the last look at a stretch, or Unset if the walls no longer reach that far back.
-func (s *spells) downOf(stretch int) event.Time {
+func (s *Clocks) downOf(stretch int) event.Time {
 	last := s.Boots[stretch].Last()
 	if w := s.Walls.at(last, s.Boots[stretch].Wall.At(last.Elapsed)); w != nil {
 		return max(w.Kept.At(last.Elapsed), 1)
@@ -183,8 +168,8 @@ func (s *spells) downOf(stretch int) event.Time {
 	return event.Unset
 }
 
-// breaks lists those between the latest stretches, as far back as the walls can date them.
-func (s *spells) breaks() []Break {
+// Breaks lists those between the latest stretches, as far back as the walls can date them.
+func (s *Clocks) Breaks() []Break {
 	var all []Break
 	for i := len(s.Boots) - 1; i > 0; i-- {
 		before, after := &s.Boots[i-1], &s.Boots[i]
@@ -205,13 +190,13 @@ func (s *spells) breaks() []Break {
 	return all
 }
 
-// countBreaks returns how many of the last breaks followed a dated time. A time that the journal did not watch is taken
+// CountBreaks returns how many of the last breaks followed a dated time. A time that the journal did not watch is taken
 // for true, and any break that an unchecked clock has dated may have followed it.
-func (s *spells) countBreaks(all []Break, d dating, at reading) int {
+func (s *Clocks) CountBreaks(all []Break, d Dating, at Reading) int {
 	if i := s.stretchOf(d, at); i >= 0 {
 		return min(len(s.Boots)-1-i, len(all))
 	}
-	t := d.given + event.Time(d.Delta)
+	t := d.Given + event.Time(d.Delta)
 	first := slices.IndexFunc(all, func(b Break) bool { return b.Down >= t || s.Walls.at(b.At, event.Unset).Unchecked })
 	if first < 0 {
 		return 0
@@ -221,10 +206,10 @@ func (s *spells) countBreaks(all []Break, d dating, at reading) int {
 
 // noteGuesses renames each lost boot in which some of the given spells are about to be shifted by an estimate.
 // The spells had no shift before.
-func (s *spells) noteGuesses(chosen []event.Time) {
+func (s *Clocks) noteGuesses(chosen []event.Time) {
 	for _, name := range chosen {
-		p := s.named(name)
-		if p.BootID == s.bootID || p.stray() || *p.Shift == 0 {
+		p := s.Named(name)
+		if p.BootID == s.bootID || p.Stray() || *p.Shift == 0 {
 			continue
 		}
 		began := time.Duration(math.MaxInt64)
@@ -238,7 +223,7 @@ func (s *spells) noteGuesses(chosen []event.Time) {
 }
 
 // unshifted names the spells that have no shift yet.
-func (s *spells) unshifted() (names []event.Time) {
+func (s *Clocks) unshifted() (names []event.Time) {
 	for _, p := range s.List {
 		if p.Shift == nil {
 			names = append(names, p.From)
@@ -247,13 +232,13 @@ func (s *spells) unshifted() (names []event.Time) {
 	return names
 }
 
-// renameBoot follows the shift of an event, which had been billed at the given time. The spell is nil if it has no shift.
-func (s *spells) renameBoot(e *event.Event, was event.Time, p *spell, by callerClock) {
+// RenameBoot follows the shift of an event, which had been billed at the given time. The spell is nil if it has no shift.
+func (s *Clocks) RenameBoot(e *event.Event, was event.Time, p *Spell, by CallerClock) {
 	switch {
 	case e.Boot == "":
-	case p != nil && p.stray():
+	case p != nil && p.Stray():
 		e.Boot = boots.Guessed(e.Boot, *p.Shift)
-	case p != nil && by.Doubt != readThere && retime.Billed(e) != was: // it had its boot as a true time, and has proved not to be one
+	case p != nil && by.Doubt != ReadThere && retime.Billed(e) != was: // it had its boot as a true time, and has proved not to be one
 		e.Boot = ""
 	default:
 		e.Boot = s.Boots.Rename(e.Boot)

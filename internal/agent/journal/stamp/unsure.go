@@ -1,11 +1,10 @@
-package journal
+package stamp
 
 import (
 	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -36,17 +35,17 @@ func (t *bareTime) isNudged(skew time.Duration) bool {
 	return t.corrected && t.billed != t.given && t.billed.Sub(t.given).Abs() <= skew
 }
 
-// suspectsAClock reports whether any clock of the host is known to have been wrong, or is not on its record.
+// SuspectsAClock reports whether any clock of the host is known to have been wrong, or is not on its record.
 // If not, every bare time is true.
-func (j *Journal) suspectsAClock() bool {
-	wrong := func(w wall) bool { return !w.Offset.Within(j.opt.MaxSkew, w.Kept) }
-	return j.unseenUntil() != event.Unset || len(j.spells.Undated) > 0 || slices.ContainsFunc(j.spells.Walls, wrong)
+func (s *Clocks) SuspectsAClock() bool {
+	wrong := func(w wall) bool { return !w.Offset.Within(s.maxSkew, w.Kept) }
+	return s.unseenUntil() != event.Unset || len(s.Undated) > 0 || slices.ContainsFunc(s.Walls, wrong)
 }
 
 // isUnsure is the rule. Any time can have come from another machine's right clock, or from a clock of the host that showed it.
 // A time that is not prompt can also have been worked out from a reading, or come from a clock that this journal did not watch.
-func (j *Journal) isUnsure(t bareTime) bool {
-	skew, oldest := j.opt.MaxSkew, t.billed.Add(-j.opt.maxLate())
+func (s *Clocks) isUnsure(t bareTime) bool {
+	skew, oldest := s.maxSkew, t.billed.Add(-s.maxLate)
 	disagrees := func(correction clock.Offset) bool {
 		happened := t.given + event.Time(correction)
 		// No event happens after its append. But an event can be billed up to a skew after its append, and that counts.
@@ -59,16 +58,16 @@ func (j *Journal) isUnsure(t bareTime) bool {
 	}
 	reach := skew
 	if !t.prompt {
-		if j.mayBeOfUnseenClock(t) || j.spells.mayBeOfUndatedClock(t.given, oldest) {
+		if s.mayBeOfUnseenClock(t) || s.mayBeOfUndatedClock(t.given, oldest) {
 			return true
 		}
-		reach = lateWithin
+		reach = LateWithin
 	}
-	all := j.spells.Walls
+	all := s.Walls
 	for i := range all {
 		w, after := &all[i], reach
 		if i+1 < len(all) && all[i+1].BootID != w.BootID { // the machine can have outlived the journal's process
-			after = lateWithin
+			after = LateWithin
 		}
 		begun := w.Kept.At(w.From) <= t.saved.Add(skew)
 		if !begun || t.given < w.Offset.At(w.From-reach) || t.given > w.Offset.At(w.To+after) {
@@ -78,31 +77,31 @@ func (j *Journal) isUnsure(t bareTime) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(j.recalled.Clocks, func(c foreignClock) bool {
-		return c.First.Add(-lateWithin) <= t.given && t.given <= c.Last.Add(lateWithin) && disagrees(c.Shift)
+	return slices.ContainsFunc(s.foreign.Clocks, func(c foreignClock) bool {
+		return c.First.Add(-LateWithin) <= t.given && t.given <= c.Last.Add(LateWithin) && disagrees(c.Shift)
 	})
 }
 
 // unseenUntil is when the journal last found that its record of the host's clocks has a gap, or Unset. Either another
 // journal watched the clock, or the record was damaged.
-func (j *Journal) unseenUntil() event.Time { return max(j.recalled.OtherFound, j.spells.LostUntil) }
+func (s *Clocks) unseenUntil() event.Time { return max(s.foreign.OtherFound, s.LostUntil) }
 
 // mayBeOfUnseenClock reports whether a time that is not prompt can have been read from a clock of which the journal has
 // no record. That clock can have shown anything.
-func (j *Journal) mayBeOfUnseenClock(t bareTime) bool {
-	if all := j.spells.Walls; len(all) > 0 && all[0].From > 0 && t.billed < all[0].Kept.At(all[0].From+j.opt.maxLate()) {
+func (s *Clocks) mayBeOfUnseenClock(t bareTime) bool {
+	if all := s.Walls; len(all) > 0 && all[0].From > 0 && t.billed < all[0].Kept.At(all[0].From+s.maxLate) {
 		return true // later clocks have displaced the first of that boot
 	}
-	found := j.unseenUntil()
-	if found == event.Unset || t.billed > found.Add(j.opt.maxLate()) {
+	found := s.unseenUntil()
+	if found == event.Unset || t.billed > found.Add(s.maxLate) {
 		return false
 	}
-	return t.given <= found.Add(lateWithin) || t.given > t.billed.Add(j.opt.MaxSkew)
+	return t.given <= found.Add(LateWithin) || t.given > t.billed.Add(s.maxSkew)
 }
 
 // mayBeOfUndatedClock reports whether a time can have been read, no earlier than oldest, in a boot that nothing dates.
 // A clock that was right or slow showed only times from before the next boot was seen.
-func (s *spells) mayBeOfUndatedClock(t, oldest event.Time) bool {
+func (s *Clocks) mayBeOfUndatedClock(t, oldest event.Time) bool {
 	if len(s.Undated) == 0 || len(s.Walls) == 0 {
 		return false
 	}
@@ -110,70 +109,48 @@ func (s *spells) mayBeOfUndatedClock(t, oldest event.Time) bool {
 	return ended >= oldest && slices.ContainsFunc(s.Undated, func(w wall) bool {
 		until := ended
 		if last := w.Offset.At(w.To); last > ended.Add(s.maxSkew) {
-			until = last.Add(lateWithin)
+			until = last.Add(LateWithin)
 		}
-		return w.Offset.At(w.From-lateWithin) <= t && t <= until
+		return w.Offset.At(w.From-LateWithin) <= t && t <= until
 	})
 }
 
-// needsMark applies the rule to an event that an append has placed. A time that rests on an estimate is marked too.
-func (j *Journal) needsMark(placed *event.Event, d *dating, at *reading) bool {
+// NeedsMark applies the rule to an event that an append has placed. A time that rests on an estimate is marked too.
+func (s *Clocks) NeedsMark(placed *event.Event, d *Dating, at *Reading) bool {
 	switch {
-	case j.Level() < level.Tracked:
-		return false
-	case d.estimated, d.bare && j.isAheadOnlyOfWall(d.given, at):
+	case d.Estimated, d.Bare && s.isAheadOnlyOfWall(d.Given, at):
 		return true
-	case !d.bare || d.Delta == 0 && !j.suspectsAClock():
+	case !d.Bare || d.Delta == 0 && !s.SuspectsAClock():
 		return false
 	}
-	t := bareTime{given: d.given, billed: retime.Billed(placed), saved: at.time, corrected: d.Delta != d.deferred, prompt: j.isPrompt(d, at)}
-	if at.unchecked || d.unchecked() { // Read applies the rest of the rule
-		return t.isNudged(j.opt.MaxSkew)
+	t := bareTime{given: d.Given, billed: retime.Billed(placed), saved: at.Time, corrected: d.Delta != d.deferred, prompt: s.IsPrompt(d, at)}
+	if at.Unchecked || d.Unchecked() { // Read applies the rest of the rule
+		return t.isNudged(s.maxSkew)
 	}
-	return j.isUnsure(t)
+	return s.isUnsure(t)
 }
 
 // isAheadOnlyOfWall reports whether a time that is about right counts as a future one, because the wall clock is nearly
 // a skew behind the checked time. The append moves such a time back.
-func (j *Journal) isAheadOnlyOfWall(t event.Time, at *reading) bool {
-	return !at.unchecked && t > at.time.Add(j.opt.MaxSkew) && t <= j.basis.offset().At(at.boot).Add(j.opt.MaxSkew/2)
+func (s *Clocks) isAheadOnlyOfWall(t event.Time, at *Reading) bool {
+	return !at.Unchecked && t > at.Time.Add(s.maxSkew) && t <= s.keeper.Basis.offset().At(at.Boot).Add(s.maxSkew/2)
 }
 
-func (j *Journal) isPrompt(d *dating, at *reading) bool {
-	return d.given.Sub(at.wall).Abs() <= j.opt.MaxSkew
+func (s *Clocks) IsPrompt(d *Dating, at *Reading) bool {
+	return d.Given.Sub(at.Wall).Abs() <= s.maxSkew
 }
 
-// markIfUnsure marks an event that is about to be saved. It returns the flag that the event's record needs if Read may have
-// to judge the event again.
-func (j *Journal) markIfUnsure(placed *event.Event, d *dating, at *reading) wal.Flags {
-	if !d.bare && !d.estimated {
-		return 0
-	}
-	switch needed := j.needsMark(placed, d, at); {
-	case needed && j.state.Level.Used >= level.Tracked:
-		placed.Guessed = true
-	case !j.isPrompt(d, at):
-		return wal.FlagRemoteTimes
-	case needed || at.unchecked || d.unchecked():
-		return wal.FlagPromptTimes
-	}
-	return 0
-}
-
-// unjudgedRun is the events that one record with such a flag gives to a batch.
-type unjudgedRun struct {
+// UnjudgedRun is the events that one record with such a flag gives to a batch.
+type UnjudgedRun struct {
 	wal.Origin
-	first, last int // indexes in the batch
-	// unshifted says that the events kept a wrong clock's times, because a copy had landed them. A recovered cell
+	First, Last int // indexes in the batch
+	// Unshifted says that the events kept a wrong clock's times, because a copy had landed them. A recovered cell
 	// has lost that copy's corrections.
-	unshifted bool
+	Unshifted bool
 }
 
-// markUnjudged returns a batch's block with the marks that the journal now knows its events to need.
-func (j *Journal) markUnjudged(stored []byte, runs []unjudgedRun) ([]byte, error) {
-	if len(runs) == 0 || j.Level() < level.Tracked {
-		return stored, nil
-	}
+// MarkUnjudged returns a batch's block with the marks that the journal now knows its events to need.
+func (s *Clocks) MarkUnjudged(stored []byte, runs []UnjudgedRun) ([]byte, error) {
 	w := wal.GetBuffer()
 	defer w.Release()
 	if err := block.Decode(stored, &w.Decoded); err != nil {
@@ -181,11 +158,11 @@ func (j *Journal) markUnjudged(stored []byte, runs []unjudgedRun) ([]byte, error
 	}
 	var moves []event.Move
 	for i, e := range w.Decoded.All() {
-		if len(runs) > 0 && i > runs[0].last {
+		if len(runs) > 0 && i > runs[0].Last {
 			runs = runs[1:]
 		}
-		if len(runs) > 0 && i >= runs[0].first && !e.Guessed {
-			e.Guessed = runs[0].unshifted || j.isUnsure(j.bareTimeOf(e, runs[0].Origin))
+		if len(runs) > 0 && i >= runs[0].First && !e.Guessed {
+			e.Guessed = runs[0].Unshifted || s.isUnsure(s.bareTimeOf(e, runs[0].Origin))
 		}
 		moves = e.AppendMove(moves, i)
 	}
@@ -193,11 +170,11 @@ func (j *Journal) markUnjudged(stored []byte, runs []unjudgedRun) ([]byte, error
 	return block.Append(nil, &w.Decoded), nil
 }
 
-func (j *Journal) bareTimeOf(e *event.Event, o wal.Origin) bareTime {
+func (s *Clocks) bareTimeOf(e *event.Event, o wal.Origin) bareTime {
 	t := bareTime{given: e.FirstTime(), billed: retime.Billed(e), saved: o.SavedAt, prompt: o.Flags&wal.FlagRemoteTimes == 0}
 	t.corrected = e.ClockFault || e.Moved() && e.ReportedTime != t.given // an event that was then lifted has three times
 	if o.BlindFrom != event.Unset {                                      // SavedAt may be a reading of the caller's clock, and so be too early
-		t.saved = max(t.saved, j.spells.Walls.lastChecked())
+		t.saved = max(t.saved, s.Walls.lastChecked())
 	}
 	return t
 }

@@ -1,4 +1,4 @@
-package journal
+package stamp
 
 import (
 	"cmp"
@@ -28,9 +28,9 @@ type shiftChooser struct {
 
 // choose works from the newest spell back.
 // lastUse is the latest reading of a spell's clock that has been saved.
-func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) event.Time) {
+func (c *shiftChooser) choose(spells []Spell, lastUse func(from event.Time) event.Time) {
 	// The present is a spell with no error.
-	later := spell{BootID: c.bootID, Offset: clock.OffsetOf(c.present, c.boot), Start: int64(c.present), Shift: new(clock.Offset)}
+	later := Spell{BootID: c.bootID, Offset: clock.OffsetOf(c.present, c.boot), Start: int64(c.present), Shift: new(clock.Offset)}
 	newest := later                  // of the boot that later belongs to
 	used, next := later, later       // of the later ones: the first that dated anything, and the first of any kind
 	dated := clock.Offset(c.present) // when the first of them began that dated anything, in any boot
@@ -41,7 +41,7 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 	}
 	for i := len(spells) - 1; i >= 0 && !spells[i].Done; i-- {
 		s := &spells[i]
-		if s.stray() { // its shift is a guess, and no evidence against a spell that is known
+		if s.Stray() { // its shift is a guess, and no evidence against a spell that is known
 			if s.Shift == nil {
 				s.Shift = new(c.shiftOf(s, &next, &next, spells[:i]))
 			}
@@ -74,9 +74,9 @@ func (c *shiftChooser) choose(spells []spell, lastUse func(from event.Time) even
 
 // sameClockIn returns the first of the later spells in which the spell's clock came back, or nil. A spell goes by that
 // later spell rather than by its neighbour, since a nearly right clock between the two keeps an error of its own.
-func (s *spell) sameClockIn(later []spell) *spell {
+func (s *Spell) sameClockIn(later []Spell) *Spell {
 	for i := range later {
-		if other := &later[i]; other.sharesBoot(s) && other.Offset.Within(sameClock, s.Offset) {
+		if other := &later[i]; other.sharesBoot(s) && other.Offset.Within(SameClock, s.Offset) {
 			return other
 		}
 	}
@@ -85,11 +85,11 @@ func (s *spell) sameClockIn(later []spell) *spell {
 
 // doubtWholeBoots looks for a lost boot whose clock has been believed, though that clock began below the floor. The boot's
 // other spells that keep their readings are as doubtful, so they get the least shift too, which has their events marked.
-func (c *shiftChooser) doubtWholeBoots(spells []spell) {
+func (c *shiftChooser) doubtWholeBoots(spells []Spell) {
 	for i := range spells {
 		s := &spells[i]
-		doubtful := func(other spell) bool {
-			return !other.Done && other.sharesBoot(s) && *other.Shift != 0 && other.Shift.Within(sameClock, 0)
+		doubtful := func(other Spell) bool {
+			return !other.Done && other.sharesBoot(s) && *other.Shift != 0 && other.Shift.Within(SameClock, 0)
 		}
 		if !s.Done && s.BootID != c.bootID && *s.Shift == 0 && slices.ContainsFunc(spells, doubtful) {
 			s.Shift = new(leastShift)
@@ -99,7 +99,7 @@ func (c *shiftChooser) doubtWholeBoots(spells []spell) {
 
 // follow returns the shift by which a copy has landed some of a lost boot, or nil if there is none, or it would
 // put the spell's end after limit. The boot's other spells go by that one.
-func (c *shiftChooser) follow(s, later *spell, earlier []spell, limit clock.Offset) *clock.Offset {
+func (c *shiftChooser) follow(s, later *Spell, earlier []Spell, limit clock.Offset) *clock.Offset {
 	shift, end := s.followed, min(event.Time(limit), c.basis.At(c.boot)).Add(c.maxSkew)
 	if shift == nil && c.clearsFloor(s, 0) && event.Time(s.End) <= end {
 		return nil // a clock that may have been right is better evidence than a copy's guess about another
@@ -118,7 +118,7 @@ func (c *shiftChooser) follow(s, later *spell, earlier []spell, limit clock.Offs
 // shiftOf is exact for a spell of the same boot as the one after it. Of an earlier boot, it is known
 // only that it lies between its floor and the later spell. A clock that was nearly right is left
 // alone. That is judged by the newest time of its boot, or else each small error would add to the next.
-func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.Offset {
+func (c *shiftChooser) shiftOf(s, later, newest *Spell, earlier []Spell) clock.Offset {
 	skew := clock.Offset(c.maxSkew.Microseconds())
 	known := clock.Offset(c.basis.At(c.boot)) // the wall clock may be a skew ahead of it
 	toLater := min(clock.Offset(later.Start)+*later.Shift, known) - clock.Offset(s.End)
@@ -172,18 +172,18 @@ func (c *shiftChooser) shiftOf(s, later, newest *spell, earlier []spell) clock.O
 // clearsFloor reports whether a spell, so shifted, begins no further below its floor than a sound clock can.
 // The last sign of life before its boot counts as a floor, if a checked clock gave that. Only the walls can
 // say so: a boot that ends before its first spell is saved leaves a sign of life by an unchecked clock, with no spell.
-func (c *shiftChooser) clearsFloor(s *spell, shift clock.Offset) bool {
+func (c *shiftChooser) clearsFloor(s *Spell, shift clock.Offset) bool {
 	floor := s.From
 	if s.Down.Spell == event.Unset && s.BootID != c.bootID {
 		floor = max(floor, min(s.Down.Time, c.walls.before(s.BootID).lastChecked()))
 	}
-	return event.Time(s.Start+int64(shift)) >= floor.Add(-c.maxSkew-ceilingLead)
+	return event.Time(s.Start+int64(shift)) >= floor.Add(-c.maxSkew-CeilingLead)
 }
 
 // shiftToWall looks for the newest wall clock of a lost boot that stamped nothing and could have been right, which
 // takes an end by limit. It returns the shift that puts the spell on that clock. One that followed the spell and gave
 // a caller's time counts as if it had stamped. Any other is better only than a guess.
-func (c *shiftChooser) shiftToWall(s *spell, limit event.Time, orGuess bool) (clock.Offset, bool) {
+func (c *shiftChooser) shiftToWall(s *Spell, limit event.Time, orGuess bool) (clock.Offset, bool) {
 	followed := true
 	for _, w := range slices.Backward(c.walls) {
 		if w.BootID != s.BootID || !w.Unchecked || w.Offset != w.Kept {
@@ -194,7 +194,7 @@ func (c *shiftChooser) shiftToWall(s *spell, limit event.Time, orGuess bool) (cl
 			continue
 		}
 		shift := w.Offset - s.Offset
-		gave := followed && slices.ContainsFunc(c.callers[w.BootID], func(o clock.Offset) bool { return o.Within(2*sameClock, w.Offset) })
+		gave := followed && slices.ContainsFunc(c.callers[w.BootID], func(o clock.Offset) bool { return o.Within(2*SameClock, w.Offset) })
 		if (gave || orGuess) && c.clearsFloor(s, shift) && max(w.Offset.At(w.To), event.Time(s.End)+event.Time(shift)) <= limit {
 			return shift, true
 		}
@@ -204,7 +204,7 @@ func (c *shiftChooser) shiftToWall(s *spell, limit event.Time, orGuess bool) (cl
 
 // shiftToCallersClock looks for a wall clock of a lost boot that could have been right, and that only a caller read, together
 // with the uptime. It returns the shift that puts the spell on that clock.
-func (c *shiftChooser) shiftToCallersClock(s *spell, fits func(clock.Offset) bool) (clock.Offset, bool) {
+func (c *shiftChooser) shiftToCallersClock(s *Spell, fits func(clock.Offset) bool) (clock.Offset, bool) {
 	for _, read := range slices.Backward(c.callers[s.BootID]) {
 		seen := slices.ContainsFunc(c.walls, func(w wall) bool { return w.BootID == s.BootID && w.Offset.Within(c.maxSkew, read) })
 		if !seen && fits(read-s.Offset) {
@@ -216,7 +216,7 @@ func (c *shiftChooser) shiftToCallersClock(s *spell, fits func(clock.Offset) boo
 
 // shiftToEarlierClock looks for the newest clock of the spell's boot that could have been right, and
 // returns the shift that puts the spell on that clock.
-func (c *shiftChooser) shiftToEarlierClock(s *spell, earlier []spell, fits func(clock.Offset) bool) (clock.Offset, bool) {
+func (c *shiftChooser) shiftToEarlierClock(s *Spell, earlier []Spell, fits func(clock.Offset) bool) (clock.Offset, bool) {
 	for _, e := range slices.Backward(earlier) {
 		if e.Done || !e.sharesBoot(s) {
 			break

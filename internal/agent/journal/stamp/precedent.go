@@ -1,4 +1,4 @@
-package journal
+package stamp
 
 import (
 	"slices"
@@ -24,28 +24,28 @@ type Stretch struct {
 type Precedents struct {
 	From event.Time // the events are no earlier
 
-	spells *spells
+	spells *Clocks
 	wanted map[place]precedent // by where they have landed
 }
 
 // precedent is an event that a spell's clock dated.
 type precedent struct{ spell, first, billed event.Time }
 
-// SeekPrecedents returns the reading that should come before Settle, or nil.
-func (j *Journal) SeekPrecedents(landed []Stretch) (*Precedents, error) {
-	p := &Precedents{From: event.MaxTime, spells: &j.spells, wanted: map[place]precedent{}}
-	for _, s := range j.spells.List {
-		if !s.awaitsGuess(j.opt.BootID) {
+// SeekPrecedents returns the reading for the log's events after verified that a copy has landed, or nil if no spell needs one.
+func (s *Clocks) SeekPrecedents(log *wal.Log, verified event.Seq, landed []Stretch) (*Precedents, error) {
+	p := &Precedents{From: event.MaxTime, spells: s, wanted: map[place]precedent{}}
+	for _, lost := range s.List {
+		if !lost.awaitsGuess(s.bootID) {
 			continue
 		}
 		for _, stretch := range slices.Backward(landed) {
-			seq, own, err := lastDatedBy(&j.log, s.From, max(stretch.After, j.verified.Seq), stretch.Through)
+			seq, own, err := lastDatedBy(log, lost.From, max(stretch.After, verified), stretch.Through)
 			if err != nil {
 				return nil, err
 			}
 			if seq != 0 {
 				p.wanted[place{Epoch: stretch.Epoch, Seq: seq - stretch.After + stretch.LandedAfter}] = own
-				p.From = min(p.From, max(s.From.Add(-time.Minute), 0))
+				p.From = min(p.From, max(lost.From.Add(-time.Minute), 0))
 				break
 			}
 		}
@@ -109,10 +109,10 @@ func (p *Precedents) Take(epoch event.Epoch, first event.Seq, c *event.Columns, 
 		own, wanted := p.wanted[at]
 		delete(p.wanted, at)
 		// A clone can have given the name to another event.
-		if s := p.spells.named(own.spell); wanted && s != nil && e.FirstTime() == own.first {
+		if s := p.spells.Named(own.spell); wanted && s != nil && e.FirstTime() == own.first {
 			// If it is billed where its append put it, there was no shift. But the append of a clock that is too slow
 			// to be right puts it at the floor, and a shift often does the same.
-			tooSlow := own.first < own.billed.Add(-p.spells.maxSkew-ceilingLead)
+			tooSlow := own.first < own.billed.Add(-p.spells.maxSkew-CeilingLead)
 			if s.followed = new(clock.Offset); tooSlow || retime.Billed(e) != own.billed {
 				*s.followed = clock.Offset(retime.Billed(e) - own.first)
 			}

@@ -1,4 +1,4 @@
-package journal
+package stamp
 
 import (
 	"fmt"
@@ -42,11 +42,16 @@ func (c *Clock) UnmarshalText(text []byte) error {
 
 // dateByClock takes a time that was counted by a named clock, whatever the wall clock showed then or has done since.
 // That clock says nothing of a time from before its boot.
-func (j *Journal) dateByClock(t event.Time, by Clock, at reading) dating {
-	for _, last := range slices.Backward(j.spells.Walls) {
+func (s *Clocks) dateByClock(t event.Time, by Clock, at Reading) Dating {
+	for _, last := range slices.Backward(s.Walls) {
 		if last.BootID == by.bootID && t >= by.offset.At(0) {
-			return j.dateByWall(t, &wall{BootID: by.bootID, Offset: by.offset, Kept: by.offset, Unchecked: true, To: last.To}, at)
+			return s.dateByWall(t, &wall{BootID: by.bootID, Offset: by.offset, Kept: by.offset, Unchecked: true, To: last.To}, at)
 		}
 	}
-	return j.dateOwnTime(t, at)
+	return s.DateOwnTime(t, at)
+}
+
+// NameClock returns the name of the clock that gave a reading.
+func (s *Clocks) NameClock(at Reading) Clock {
+	return Clock{s.bootID, clock.OffsetOf(at.Time, at.Boot)}
 }

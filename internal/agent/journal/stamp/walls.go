@@ -1,4 +1,4 @@
-package journal
+package stamp
 
 import (
 	"cmp"
@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 const (
-	// maxWalls bounds the file under a clock that steps all the time. The oldest are forgotten.
-	maxWalls = 64
-	// lateWithin is how long after a wrong clock has been corrected its times are still expected.
-	lateWithin = MaxHoldTTL
+	// MaxWalls bounds the file under a clock that steps all the time. The oldest are forgotten.
+	MaxWalls = 64
+	// LateWithin is how long after a wrong clock has been corrected its times are still expected.
+	LateWithin = holds.MaxTTL
 )
 
 // wall is a stretch of one boot in which the wall clock did not step, and the journal's view of it did not change.
@@ -40,14 +41,14 @@ func (w *wall) continuedBy(next *wall, skew time.Duration) bool {
 	if w.right() && next.right() {
 		return w.BootID == next.BootID && w.Offset.Within(skew, next.Offset)
 	}
-	return w.BootID == next.BootID && w.Unchecked == next.Unchecked && w.Offset.Within(sameClock, next.Offset) && w.Kept.Within(sameClock, next.Kept)
+	return w.BootID == next.BootID && w.Unchecked == next.Unchecked && w.Offset.Within(SameClock, next.Offset) && w.Kept.Within(SameClock, next.Kept)
 }
 
 // walls is what the host's wall clock has shown, oldest first. It is what callers date their events by.
 type walls []wall
 
 // resume adds what the mark says: how long the last stretch went on, or the first, which is not saved by itself.
-func (ws *walls) resume(a basis, v vitals) {
+func (ws *walls) resume(a Basis, v Vitals) {
 	if n := len(*ws); n > 0 && (*ws)[n-1].BootID == v.BootID {
 		last, offset := &(*ws)[n-1], clock.OffsetOf(v.Time, v.Boot)
 		if last.right() && v.Boot > last.To && last.Kept.Within(time.Second, offset) { // a slight drift is not saved
@@ -63,24 +64,24 @@ func (ws *walls) resume(a basis, v vitals) {
 }
 
 // note takes a reading, and reports whether it begins a new stretch.
-func (ws *walls) note(bootID string, at reading, skew time.Duration) bool {
+func (ws *walls) note(bootID string, at Reading, skew time.Duration) bool {
 	next := wall{
-		BootID: bootID, Offset: clock.OffsetOf(at.wall, at.boot), Kept: clock.OffsetOf(at.time, at.boot), Unchecked: at.unchecked,
-		Seen: at.boot, To: at.boot,
+		BootID: bootID, Offset: clock.OffsetOf(at.Wall, at.Boot), Kept: clock.OffsetOf(at.Time, at.Boot), Unchecked: at.Unchecked,
+		Seen: at.Boot, To: at.Boot,
 	}
 	if n := len(*ws); n > 0 && (*ws)[n-1].BootID == bootID {
 		last := &(*ws)[n-1]
-		if next.From = at.boot; !last.Offset.Within(sameClock, next.Offset) { // nothing says when it stepped
-			next.From = min(last.To, at.boot)
+		if next.From = at.Boot; !last.Offset.Within(SameClock, next.Offset) { // nothing says when it stepped
+			next.From = min(last.To, at.Boot)
 		}
-		if last.To = at.boot; last.continuedBy(&next, skew) {
+		if last.To = at.Boot; last.continuedBy(&next, skew) {
 			if last.right() {
 				last.Offset, last.Kept = next.Offset, next.Kept
 			}
 			return false
 		}
 	}
-	*ws = append((*ws)[max(len(*ws)+1-maxWalls, 0):], next)
+	*ws = append((*ws)[max(len(*ws)+1-MaxWalls, 0):], next)
 	return true
 }
 
@@ -93,7 +94,7 @@ func (ws *walls) check(skew time.Duration, trueOffset func(*wall) clock.Offset) 
 	for _, w := range *ws {
 		n := len(checked)
 		if w.Unchecked {
-			if w.Kept, w.Unchecked = trueOffset(&w), false; w.Kept.Within(sameClock, w.Offset) {
+			if w.Kept, w.Unchecked = trueOffset(&w), false; w.Kept.Within(SameClock, w.Offset) {
 				w.Kept = w.Offset
 			}
 		}
@@ -130,14 +131,14 @@ func (ws walls) misjudged(i int, present event.Time, skew time.Duration) bool {
 	w, passed := &ws[i], ws[:i].lastChecked()
 	judged, last := w.Kept.At(w.To), w.Offset.At(w.To)
 	refutes := func(earliest event.Time) bool { return judged < earliest && earliest <= last }
-	early := refutes(passed.Add(-skew)) || refutes(w.Floor.Add(-skew-ceilingLead))
+	early := refutes(passed.Add(-skew)) || refutes(w.Floor.Add(-skew-CeilingLead))
 	return (early || judged > present.Add(skew)) && last <= present.Add(skew)
 }
 
 // showed returns the stretch in which the wall clock last showed t, give or take the skew, or nil. It also
 // returns how long ago that was, leaving out the time while the machine was down. A clock that is long gone
 // counts only if it was right, or if no right one can have shown t by the present.
-func (ws walls) showed(t event.Time, at reading, skew time.Duration) (found *wall, ago time.Duration) {
+func (ws walls) showed(t event.Time, at Reading, skew time.Duration) (found *wall, ago time.Duration) {
 	var now time.Duration // on the boot-time clock of the stretch at hand
 	for i := len(ws) - 1; i >= 0; i-- {
 		w, to := &ws[i], ws[i].To
@@ -145,15 +146,15 @@ func (ws walls) showed(t event.Time, at reading, skew time.Duration) (found *wal
 		case i == len(ws)-1:
 			now = w.To
 		case w.BootID != ws[i+1].BootID:
-			if now += w.To - ws[i+1].Seen; !w.right() && !at.unchecked && !ws.misjudged(i, at.time, skew) { // the machine can have outlived the journal's process
-				to += lateWithin
+			if now += w.To - ws[i+1].Seen; !w.right() && !at.Unchecked && !ws.misjudged(i, at.Time, skew) { // the machine can have outlived the journal's process
+				to += LateWithin
 			}
 		}
 		first, last := w.Offset.At(w.From), w.Offset.At(to)
 		if i == len(ws)-1 { // its offset may have drifted since it was noted
-			last = max(last, at.wall)
+			last = max(last, at.Wall)
 		}
-		gone := now-w.To > lateWithin && !w.right() && !w.Unchecked && t <= at.time.Add(skew)
+		gone := now-w.To > LateWithin && !w.right() && !w.Unchecked && t <= at.Time.Add(skew)
 		if gone || t < first.Add(-skew) || t > last.Add(skew) {
 			continue
 		}

@@ -1,4 +1,4 @@
-package journal
+package stamp
 
 import (
 	"encoding/json"
@@ -17,7 +17,7 @@ import (
 // halves are used in turn, and each is a page larger than the last content that had room. The highest number counts.
 // Otherwise the first half has a copy, since no event could be corrected if the only record of its clock were damaged.
 
-const spareFile = "spare"
+const SpareFile = "spare"
 
 // spellFiles is where the spells are kept.
 type spellFiles struct {
@@ -29,8 +29,8 @@ type spellFiles struct {
 	nextHalf    int64 // the other has the newest content
 }
 
-func newSpellFiles(opt Options) spellFiles {
-	return spellFiles{fs: opt.FS, path: filepath.Join(opt.Dir, spellsFile), spare: filepath.Join(opt.Dir, spareFile)}
+func newSpellFiles(files disk.FS, dir string) spellFiles {
+	return spellFiles{fs: files, path: filepath.Join(dir, SpellsFile), spare: filepath.Join(dir, SpareFile)}
 }
 
 // read returns the newest content that is intact, or nil.

@@ -1,0 +1,28 @@
+package journal
+
+import "github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
+
+// The journal's methods take and return these types of its parts, so that a caller needs only this package.
+type (
+	// Break is a reboot, a suspension or a step forward of the clock.
+	Break = stamp.Break
+	// CellTime is a reading of the cell clock.
+	CellTime = stamp.CellTime
+	// Clock names an unchecked clock.
+	Clock = stamp.Clock
+	// Guess is the shift that some journal of the host has chosen for a clock.
+	Guess = stamp.Guess
+	// Precedents is a reading of the cell's log for the shifts that a copy has made.
+	Precedents = stamp.Precedents
+	// Reading is a time that the wall clock showed.
+	Reading = stamp.Shown
+	// ShiftLimits are what the store has made final.
+	ShiftLimits = stamp.ShiftLimits
+	// Stretch says where some events have landed.
+	Stretch = stamp.Stretch
+	// Unheard is the error of a Settle that must wait until the cell has heard some guesses.
+	Unheard = stamp.Unheard
+)
+
+// ErrTimeUnknown means that the clocks disagree, and nothing says which is right.
+var ErrTimeUnknown = stamp.ErrTimeUnknown
