@@ -1,6 +1,9 @@
 package journal
 
-import "github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
+import (
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
+)
 
 // The journal's methods take and return these types of its parts, so that a caller needs only this package.
 type (
@@ -22,6 +25,25 @@ type (
 	Stretch = stamp.Stretch
 	// Unheard is the error of a Settle that must wait until the cell has heard some guesses.
 	Unheard = stamp.Unheard
+
+	// Ack is how an epoch confirms appends.
+	Ack = lineage.Ack
+	// Branch is the event that a new epoch's first event followed.
+	Branch = lineage.Branch
+	// Enrolment is an epoch as the journal asks for it.
+	Enrolment = lineage.Enrolment
+	// Passed is the highest bound that the journal can have promised before it met a recovered cell.
+	Passed = lineage.Passed
+	// Past is an earlier epoch.
+	Past = lineage.Past
+	// Plan is how a branch begins.
+	Plan = lineage.Plan
+	// Rescue is events of an earlier epoch that a recovered cell lacks.
+	Rescue = lineage.Rescue
+	// State is who the journal is.
+	State = lineage.State
+	// Verified is a position that the store has acknowledged and the journal has checked.
+	Verified = lineage.Verified
 )
 
 // ErrTimeUnknown means that the clocks disagree, and nothing says which is right.

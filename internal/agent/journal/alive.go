@@ -46,7 +46,7 @@ func (j *Journal) noteVitals(now clock.Now) {
 	}
 }
 
-// NoteWall records what the wall clock shows. An adopter's looks are kept aside.
+// noteWall records what the wall clock shows. An adopter's looks are kept aside.
 func (j *Journal) noteWall(now clock.Now) {
 	if j.opt.Host == "" {
 		if j.state.Epoch != 0 && j.failed == nil && j.lock != nil {
@@ -132,7 +132,7 @@ func (s *sandboxes) loadVitals(m stamp.Marked, bootID string, owner bool) (reboo
 	if !owner || s.vitals.Time == event.Unset || s.vitals.BootID == bootID {
 		return false
 	}
-	s.addReboot(stamp.Reboot{After: s.history.end(), LastAlive: s.lastAlive, Ended: s.vitals.BootSpan()})
+	s.addReboot(stamp.Reboot{After: s.history.End(), LastAlive: s.lastAlive, Ended: s.vitals.BootSpan()})
 	return true
 }
 

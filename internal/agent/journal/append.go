@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
@@ -202,7 +203,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		err = j.useLevel(needed)
 	}
 	if err != nil {
-		j.ids.Undo(j.history.at(j.assigned))
+		j.ids.Undo(j.history.At(j.assigned))
 		if cell.CodeOf(err) == cell.JournalFull {
 			j.refuseAsFull(err)
 		}
@@ -328,8 +329,8 @@ func (j *Journal) NextCommit() *Job {
 	c.closed, j.committing = true, true
 	err := j.makeRoom(int64(c.bytes()))
 	w := write{commit: c, records: j.log.BeginCommit(), marks: j.marks, witness: j.witness, epoch: j.state.Epoch, room: j.room()}
-	w.ahead, w.savedBy = j.ahead.nextWrite(j.fs, j.dir), lastRun(j.state.Enrolment.Runs)
-	w.ids = j.ids.BeginLog(j.history.at(c.first + event.Seq(c.run.Len()) - 1))
+	w.ahead, w.savedBy = j.ahead.nextWrite(j.fs, j.dir), lineage.LastRun(j.state.Enrolment.Runs)
+	w.ids = j.ids.BeginLog(j.history.At(c.first + event.Seq(c.run.Len()) - 1))
 	return &Job{
 		run: func() error {
 			if err != nil {
@@ -397,7 +398,7 @@ func (j *Journal) finishCommit(w *write, err error) error {
 		j.queue = j.queue[1:]
 		c.end(nil)
 		if w.records.AnyMixed() {
-			j.secureDating(j.history.end())
+			j.secureDating(j.history.End())
 		}
 		if j.failed != nil {
 			j.abandon(j.failed)
@@ -423,7 +424,7 @@ func (j *Journal) abandon(err error) {
 	j.queue, j.assigned = nil, j.Saved().Seq
 	clear(j.sandboxes.waiting)
 	if j.ids != nil { // Open can fail before they are loaded
-		j.ids.Undo(j.history.at(j.assigned))
+		j.ids.Undo(j.history.At(j.assigned))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -41,7 +42,7 @@ type carrying struct {
 }
 
 // carry writes a new epoch's first segments, or borrows them if they do not fit.
-func (j *Journal) carry(next State) error {
+func (j *Journal) carry(next lineage.State) error {
 	borrowing := j.Borrowing()
 	err := j.withRoom(func() error { return j.carryOn(next, nil) })
 	if !disk.IsFull(err) || borrowing {
@@ -54,7 +55,7 @@ func (j *Journal) carry(next State) error {
 }
 
 // carryOn takes a step of the copy that is under way, or begins one.
-func (j *Journal) carryOn(next State, borrow *loan) error {
+func (j *Journal) carryOn(next lineage.State, borrow *loan) error {
 	c := j.carrying
 	if c == nil || c.epoch != next.Epoch || c.floor != next.EnrolFloor || !bytes.Equal(c.journalID, next.Enrolment.JournalID) {
 		// An attempt that failed may have left files, and this one may cut its segments elsewhere.

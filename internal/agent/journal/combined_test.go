@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -59,7 +60,7 @@ func TestP1APlannedBranchKeepsADamagedTailsNumbers(t *testing.T) {
 	r := newRig(t, 1)
 	r.save(renews(1)...)
 	r.disk.FlipBit(r.log.Path(r.log.Active()))
-	r.must(r.Prepare(&Enrolment{Plan: Plan{Branch: &Branch{Epoch: 1, Seq: 1}, Carry: runs.Between(1, runs.End)}}))
+	r.must(r.Prepare(&lineage.Enrolment{Plan: lineage.Plan{Branch: &lineage.Branch{Epoch: 1, Seq: 1}, Carry: runs.Between(1, runs.End)}}))
 	r.disk.Crash()
 	r.reopen()
 	r.save(renews(1)...)
@@ -77,7 +78,7 @@ func TestACorrectionMakesRoomOnAFullDisk(t *testing.T) {
 		}
 	}
 	fill(4, 100)
-	landed := Verified{Position: r.Saved()}
+	landed := lineage.Verified{Position: r.Saved()}
 	r.rebootBlind(time.Hour)
 	fill(3, 1)
 	r.Landed(landed)

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 )
 
 // NextCompaction returns the job that merges the small records of one closed segment, none of
@@ -15,11 +16,11 @@ func (j *Journal) NextCompaction(seq event.Seq) *Job {
 		return nil
 	}
 	if mixed {
-		j.secureDating(placeAt(s, s.End().Seq))
+		j.secureDating(history.PlaceAt(s, s.End().Seq))
 	}
 	c := j.log.BeginCompaction(s)
 	return &Job{run: c.Run, finish: func(err error) error {
-		shipping := j.history.landed(s) || j.verified.Seq > s.Start().Seq
+		shipping := j.history.Landed(s) || j.verified.Seq > s.Start().Seq
 		return c.Finish(err, shipping)
 	}}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -21,7 +22,7 @@ type Confirmation struct {
 	epoch event.Epoch
 	// through is the last seq of that epoch which must land.
 	through event.Seq
-	// leftBehind is true if an earlier epoch has an event that was neither carried nor seen to land. Only the store knows whether it did.
+	// LeftBehind is true if an earlier epoch has an event that was neither carried nor seen to land. Only the store knows whether it did.
 	leftBehind bool
 	// mayBeShifted is true if a correction of the clock may have changed some event's time since the event was saved.
 	mayBeShifted bool
@@ -69,7 +70,7 @@ func (j *Journal) ConfirmAll() *Confirmation {
 func (j *Journal) Confirmed(c *Confirmation, noneOwed bool) (bool, error) {
 	if c.epoch != j.state.Epoch {
 		c.epoch, c.through = j.state.Epoch, 0
-		epochs := append(slices.Clip(j.state.Past), Past{Epoch: j.state.Epoch, Enrolment: j.state.Enrolment, EnrolFloor: j.state.EnrolFloor})
+		epochs := append(slices.Clip(j.state.Past), lineage.Past{Epoch: j.state.Epoch, Enrolment: j.state.Enrolment, EnrolFloor: j.state.EnrolFloor})
 		for i := range c.saved {
 			if !c.ids[i].recalled {
 				j.locate(c, i, epochs)
@@ -126,18 +127,18 @@ func (j *Journal) readTimes(c *Confirmation) {
 }
 
 // locate corrects the i-th result, and notes what must happen before that event counts as landed.
-func (j *Journal) locate(c *Confirmation, i int, epochs []Past) {
+func (j *Journal) locate(c *Confirmation, i int, epochs []lineage.Past) {
 	result := &c.saved[i]
 	if result.Epoch != j.state.Epoch {
 		for k := range epochs {
-			epochs[k].renumber(result)
+			renumber(&epochs[k], result)
 		}
 	}
 	if result.Epoch == j.state.Epoch {
 		c.through = max(c.through, result.Seq)
 		return
 	}
-	k := slices.IndexFunc(epochs, func(p Past) bool { return p.Epoch == result.Epoch })
+	k := slices.IndexFunc(epochs, func(p lineage.Past) bool { return p.Epoch == result.Epoch })
 	switch {
 	case j.isForsaken(place{Epoch: result.Epoch, Seq: result.Seq}):
 		c.err = errForsaken
@@ -164,7 +165,7 @@ func (j *Journal) findFirstCopy(key uint64, result *Saved) bool {
 }
 
 // renumber gives a result the place and time that its event has in this epoch, if the epoch began with that event.
-func (p *Past) renumber(result *Saved) {
+func renumber(p *lineage.Past, result *Saved) {
 	plan := &p.Enrolment.Plan
 	var seq event.Seq
 	var keep runs.Ranges

@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -55,11 +56,11 @@ func copyOut(files disk.FS, from Options, to disk.FS, parent string) (dirs []str
 	first := filepath.Join(parent, fmt.Sprintf("adopted-%x", sum[:8]))
 	for dir := first; ; dir = fmt.Sprint(first, "-", len(dirs)+1) {
 		dirs = append(dirs, dir)
-		_, _, missing := readState(to, dir)
+		_, _, missing := lineage.Read(to, dir)
 		if err := j.copyTo(&Journal{opt: Options{FS: to, Dir: dir}}, state); err != nil || missing != nil {
 			return dirs, err
 		}
-		_, _, missing = readState(to, fmt.Sprint(first, "-", len(dirs)+1))
+		_, _, missing = lineage.Read(to, fmt.Sprint(first, "-", len(dirs)+1))
 		if missing != nil && !j.readsMoreThan(to, dir) {
 			return dirs, nil
 		}
@@ -83,20 +84,20 @@ func (j *Journal) readsMoreThan(files disk.FS, dir string) bool {
 }
 
 // stateToHandOver refuses what Open would refuse to an adopter, and heeds the witness.
-func (j *Journal) stateToHandOver() (State, error) {
+func (j *Journal) stateToHandOver() (lineage.State, error) {
 	identity, err := j.fs.Identity(filepath.Join(j.dir, lockFile))
 	if err != nil {
-		return State{}, err
+		return lineage.State{}, err
 	}
 	if j.state.Seal == nil && j.state.Identity != identity {
-		return State{}, errUnsealedCopy(j.dir, j.state.Host)
+		return lineage.State{}, errUnsealedCopy(j.dir, j.state.Host)
 	}
 	if err := j.refuseStrays(j.state); err != nil {
-		return State{}, err
+		return lineage.State{}, err
 	}
-	state, _, err := j.withMarkedRuns(j.state)
+	state, _, err := j.traces().WithMarkedRuns(j.state)
 	if err != nil {
-		return State{}, err
+		return lineage.State{}, err
 	}
 	witnessed, err := j.stateByWitness(state)
 	if witnessed != nil {
@@ -106,7 +107,7 @@ func (j *Journal) stateToHandOver() (State, error) {
 }
 
 // copyTo writes the state last, so that a copy which has one is whole.
-func (j *Journal) copyTo(twin *Journal, state State) (err error) {
+func (j *Journal) copyTo(twin *Journal, state lineage.State) (err error) {
 	files, dir := twin.opt.FS, twin.opt.Dir
 	if err := files.MkdirAll(dir); err != nil {
 		return err
@@ -116,7 +117,7 @@ func (j *Journal) copyTo(twin *Journal, state State) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	if _, _, err := readState(files, dir); !errors.Is(err, fs.ErrNotExist) {
+	if _, _, err := lineage.Read(files, dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := j.copyFiles(files, dir); err != nil {
@@ -144,7 +145,7 @@ func (j *Journal) copyFiles(files disk.FS, dir string) error {
 	_, spent := j.fs.(badsector.FS)
 	mayLack := map[string]bool{} // landing the events around a gap cannot be undone, so that waits as well
 	for _, s := range j.log.Segments() {
-		names, mayLack[s.Name()] = append(names, s.Name()), spent || j.history.landed(s)
+		names, mayLack[s.Name()] = append(names, s.Name()), spent || j.history.Landed(s)
 	}
 	for _, name := range names {
 		data, read, err := badsector.ReadFile(j.fs, filepath.Join(j.dir, name))

@@ -36,7 +36,7 @@ func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheListHasDroppedItsSandbox(t 
 		a.save(about(event.Hibernate, "moved"))
 		a.claimMany("more-", 5000)
 		if filed {
-			a.must(a.sandboxes.save(a.history.end()))
+			a.must(a.sandboxes.save(a.history.End()))
 		}
 		died := a.truth
 		a.reboot(0)
@@ -62,7 +62,7 @@ func TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped(t *testing.T)
 		a.save(about(event.Hibernate, "next-1"))
 		a.claimMany("last-", 20_000)
 		if filed {
-			a.must(a.sandboxes.save(a.history.end()))
+			a.must(a.sandboxes.save(a.history.End()))
 		}
 		died := a.truth
 		a.reboot(0)
@@ -120,7 +120,7 @@ func rebootWithout(t *testing.T, names ...string) (_ *away, died event.Time) {
 	a.claimMany("sb-", running.MaxDropped)
 	a.claimMany("next-", 1)
 	a.claimMany("more-", 20_000)
-	a.must(a.sandboxes.save(a.history.end()))
+	a.must(a.sandboxes.save(a.history.End()))
 	for _, name := range names {
 		a.must(a.disk.Remove("/j/" + name))
 	}

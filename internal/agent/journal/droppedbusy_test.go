@@ -47,7 +47,7 @@ func TestP9AHostIsBusyWhileASandboxThatItsListHasDroppedMayRun(t *testing.T) {
 			r.pass(time.Second)
 			r.save(manyOf(event.Claim, overflowing, time.Second)...)
 			if c.restart {
-				r.must(r.sandboxes.save(r.history.end()))
+				r.must(r.sandboxes.save(r.history.End()))
 				r.disk.Kill()
 				r.reopen()
 			}
@@ -99,7 +99,7 @@ func TestP8ADroppedSandboxThatRenewsWithNoValuesKeepsItsLease(t *testing.T) {
 				r.save(some...)
 				r.pass(time.Second)
 			}
-			r.must(r.sandboxes.save(r.history.end()))
+			r.must(r.sandboxes.save(r.history.End()))
 			r.powerCut()
 		}
 		r.welcome()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
@@ -67,24 +68,15 @@ func (r *Recall) dropEarlierRepeats() error {
 		}); err != nil {
 			return err
 		}
-		repeats, state := j.state.seqsOf(r.repeats)[epoch].Within(events), j.state
+		repeats, state := j.state.SeqsOf(r.repeats)[epoch].Within(events), j.state
 		if len(repeats) == 0 {
 			return nil
 		}
 		state.Past = slices.Clone(state.Past)
-		e := &state.Past[slices.IndexFunc(state.Past, func(p Past) bool { return p.Epoch == epoch })].Enrolment
-		if room := state.roomForRepeats(); len(repeats) > room {
+		e := &state.Past[slices.IndexFunc(state.Past, func(p lineage.Past) bool { return p.Epoch == epoch })].Enrolment
+		if room := state.RoomForRepeats(); len(repeats) > room {
 			e.Disputed, repeats = e.Disputed.With(runs.Between(repeats[room].After, repeats[len(repeats)-1].Through)), repeats[:room]
 		}
-		return j.rename(state, e.leaveOut(repeats))
+		return j.rename(state, e.LeaveOut(repeats))
 	})
-}
-
-// leaveOut has some repeats never sent, and returns the renamings that keep the store from waiting for them.
-func (e *Enrolment) leaveOut(repeats runs.Ranges) (renamings []runs.Renaming) {
-	e.Disputed = e.Disputed.With(repeats)
-	for _, r := range repeats {
-		renamings = append(renamings, e.Runs.Renamings(r, runs.Repeats, r.After)...)
-	}
-	return renamings
 }

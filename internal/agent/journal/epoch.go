@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -36,7 +37,7 @@ func (j *Journal) Seal() error {
 // Prepare syncs a request for a new epoch under a fresh journal id, so that asking again after a
 // crash gets the same epoch. With no branch, the new epoch is a rejoin: empty and unsealed.
 // Appends go on meanwhile. No commit job may be under way.
-func (j *Journal) Prepare(next *Enrolment) (err error) {
+func (j *Journal) Prepare(next *lineage.Enrolment) (err error) {
 	if j.failed != nil {
 		return j.failed
 	}
@@ -57,7 +58,7 @@ func (j *Journal) Prepare(next *Enrolment) (err error) {
 }
 
 // nameNext returns the table of the epoch to come. A branch goes on in the present run.
-func (j *Journal) nameNext(plan Plan) (runs.Table, error) {
+func (j *Journal) nameNext(plan lineage.Plan) (runs.Table, error) {
 	if plan.Branch != nil {
 		return j.nameCarried(plan)
 	}
@@ -83,20 +84,8 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	if j.Flush(); j.failed != nil {
 		return j.failed
 	}
-	state := j.state
-	state.CellID, state.Epoch, state.EnrolFloor, state.Enrolment, state.Next = cellID, epoch, floor, *state.Next, nil
-	if met := j.state.Enrolment.Met; met.Life != 0 {
-		state.Enrolment.Met = Verified{Position: Position{Seq: state.Enrolment.Count(met.Seq)}, Life: met.Life}
-	}
-	state.Enrolment.Ack.SavedLocally = j.state.carriedLocally(state.Enrolment, j.Saved().Seq)
-	state.Forsaken = j.state.forsakenAfter()
+	state := j.state.Begun(cellID, epoch, floor, &j.log, j.reached)
 	rejoin := state.Enrolment.Branch == nil && j.state.Epoch != 0
-	state.Past = j.rememberedPast()
-	if old := j.state; old.Epoch != 0 {
-		state.Past = append(state.Past, Past{
-			Epoch: old.Epoch, Enrolment: old.Enrolment, EnrolFloor: old.EnrolFloor, Saved: j.Saved(), Landed: Position{Seq: j.reached},
-		})
-	}
 	if err := j.carry(state); err != nil {
 		return err
 	}
@@ -117,8 +106,8 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 		return errors.Join(err, draft.Close())
 	}
 	j.log.Adopt(draft)
-	j.log.KeepOwed(j.state.leftBehind())
-	j.verified, j.reached, j.assigned = Verified{}, 0, draft.End().Seq
+	j.log.KeepOwed(j.state.LeftBehind())
+	j.verified, j.reached, j.assigned = lineage.Verified{}, 0, draft.End().Seq
 	j.granting.reset(j.Saved().Seq)
 	floor = max(floor, state.Enrolment.Least)
 	j.floor = max(j.floor, floor)
@@ -128,30 +117,26 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	return nil
 }
 
-// keptEpochs is how many epochs are remembered after their segments are gone, so that a recovered cell which lacks
-// their events can be told. Together they have at most keptSpans, which a hello has room for.
-const keptEpochs, keptSpans = 64, maxRuns
-
-func (j *Journal) rememberedPast() []Past {
-	past, epochs, spans := j.state.Past, 0, 0
-	for i, p := range slices.Backward(past) {
-		if p.Epoch >= j.log.Segments()[0].Epoch() {
-			continue
-		}
-		if epochs, spans = epochs+1, spans+len(p.Enrolment.Runs); epochs > keptEpochs || spans > keptSpans {
-			return slices.Clone(past[i+1:])
-		}
-	}
-	return slices.Clone(past)
-}
-
 // View returns an earlier epoch as a journal that can only be read. Its floor is Unset, so it
 // promises nothing.
-func (j *Journal) View(p Past) *Journal {
+func (j *Journal) View(p lineage.Past) *Journal {
 	v := &Journal{opt: j.opt, Timekeeper: j.Timekeeper, progress: progress{reached: p.Landed.Seq}}
-	v.history = history{&v.log, &v.progress}
+	v.history = history.New(&v.log, &v.verified.Seq)
 	v.fs, v.dir, v.log = j.fs, j.dir, j.log.View(p.Epoch, p.Saved)
-	v.state = State{Host: j.state.Host, CellID: j.state.CellID, Epoch: p.Epoch, Enrolment: p.Enrolment, EnrolFloor: p.EnrolFloor}
+	v.state = lineage.State{Host: j.state.Host, CellID: j.state.CellID, Epoch: p.Epoch, Enrolment: p.Enrolment, EnrolFloor: p.EnrolFloor}
 	v.viewed = cmp.Or(j.viewed, j)
 	return v
+}
+
+// Withdraw gives up the request for a new epoch, and keeps a record of it for the store. A copy keeps none, as
+// its original may have begun the epoch. welcomed says that the store has given it, and so has retired those
+// that were withdrawn before. No commit job may be under way.
+func (j *Journal) Withdraw(welcomed bool) error {
+	if j.failed != nil {
+		return j.failed
+	}
+	if err := j.abandonCarry(); err != nil { // only a request accounts for the files of a later epoch
+		return err
+	}
+	return j.setState(j.state.Withdrawn(j.Saved().Seq, welcomed))
 }

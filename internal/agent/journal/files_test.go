@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -39,7 +40,7 @@ func TestKeepCountsAgainFromALandingInARecoveredCell(t *testing.T) {
 	r.save(renews(10)...)
 	r.must(r.CloseSegment())
 	for _, landed := range []Position{r.Saved(), {}, r.Saved(), r.Saved()} {
-		r.Landed(Verified{Position: landed})
+		r.Landed(lineage.Verified{Position: landed})
 		r.must(r.Trim(r.now))
 		r.pass(40 * time.Minute)
 	}
@@ -85,7 +86,7 @@ func TestP1AStateFromAnotherTimeOpensNothingAndDeletesNothing(t *testing.T) {
 	r := newRig(t, 1)
 	r.save(renews(5)...)
 	states := [][]byte{testkit.Must(disk.ReadFile(r.disk, "/j/state"))}
-	r.must(r.Prepare(&Enrolment{Plan: Plan{Branch: &Branch{Epoch: 1}, Carry: runs.Between(0, runs.End)}}))
+	r.must(r.Prepare(&lineage.Enrolment{Plan: lineage.Plan{Branch: &lineage.Branch{Epoch: 1}, Carry: runs.Between(0, runs.End)}}))
 	states = append(states, testkit.Must(disk.ReadFile(r.disk, "/j/state")))
 	r.must(r.Begin(7, 2, start, r.now))
 	r.save(renews(1)...)

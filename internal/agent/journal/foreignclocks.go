@@ -25,7 +25,7 @@ func (r *Recall) correctForeignTimes() error {
 	for _, s := range slices.Clone(j.log.From(after)) {
 		to, unsent := map[event.Seq]event.Time{}, runs.Between(after, runs.End).Without(r.landed.Own)
 		ownTimes := func(r wal.Record) bool { return r.Is(wal.FlagOwnTimes) }
-		err := j.history.replay(j.history.at(max(after, s.Start().Seq)), j.history.at(s.End().Seq), ownTimes, func(first place, saved *wal.Record, c *event.Columns) error {
+		err := j.history.Replay(j.history.At(max(after, s.Start().Seq)), j.history.At(s.End().Seq), ownTimes, func(first place, saved *wal.Record, c *event.Columns) error {
 			for i, e := range c.All() {
 				seq, t := first.Seq+event.Seq(i), e.FirstTime()
 				shift := j.spells.ForeignShift(t, retime.Billed(e) < t, r.began)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -74,7 +75,7 @@ func TestAJournalOfVersion1OpensWhole(t *testing.T) {
 }
 
 func TestAFileOfANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
-	var state State
+	var state lineage.State
 	data, err := os.ReadFile(filepath.Join(frozenDir, "state"))
 	if err != nil || frames.Decode(data, &state) != nil {
 		t.Fatal("the frozen state cannot be read", err)

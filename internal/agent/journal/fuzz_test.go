@@ -3,6 +3,7 @@ package journal
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -68,7 +69,7 @@ func newSideRig(t testing.TB) (r *rig, saved []event.Event) {
 	r.save(events...)
 	r.hold(time.Minute)
 	r.noteRecalled(map[event.Epoch]event.Seq{1: 2}, new(HostLandings))
-	r.must(r.sandboxes.save(r.history.end()))
+	r.must(r.sandboxes.save(r.history.End()))
 	r.must(r.Close())
 	r.options.BootID, r.now.Boot, r.now.Wall = "next", time.Second, r.now.Wall.Add(time.Minute)
 	r.reopen()
@@ -83,12 +84,12 @@ func FuzzSideFiles(f *testing.F) {
 	r, _ := newSideRig(f)
 	for i, name := range dispensable {
 		data := testkit.Must(disk.ReadFile(r.disk, "/j/"+name))
-		f.Add(uint8(i), bytes.TrimRight(data, "\x00"), runMark{epoch: 1, after: 2, run: 9, parent: r.state.Enrolment.Runs.Tip()}.name())
+		f.Add(uint8(i), bytes.TrimRight(data, "\x00"), fmt.Sprintf("run-%010d-%020d-%016x-%016x", 1, 2, 9, r.state.Enrolment.Runs.Tip()))
 	}
 	f.Fuzz(func(t *testing.T, which uint8, data []byte, mark string) {
 		r, want := newSideRig(t)
 		r.must(disk.CreateSynced(r.disk, "/j/"+dispensable[int(which)%len(dispensable)], data))
-		if strings.HasPrefix(mark, runMarkPrefix) && !strings.Contains(mark, "/") {
+		if strings.HasPrefix(mark, "run-") && !strings.Contains(mark, "/") {
 			r.must(disk.CreateSynced(r.disk, "/j/"+mark, nil))
 		}
 		var err error

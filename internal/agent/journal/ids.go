@@ -32,17 +32,6 @@ const (
 // place is a position in the journal's whole history.
 type place = retryid.Position
 
-// placeAt is the place after an event of a segment's epoch.
-func placeAt(s *wal.Segment, seq event.Seq) place { return place{Epoch: s.Epoch(), Seq: seq} }
-
-// seqAt is the seq after which the segment's events follow a place that is before its end.
-func seqAt(s *wal.Segment, p place) event.Seq {
-	if p.Epoch == s.Epoch() {
-		return max(s.Start().Seq, p.Seq)
-	}
-	return s.Start().Seq
-}
-
 // attempt is what an event says that decides whether it is a retry, or too late.
 type attempt struct {
 	asked    event.Time // the caller's own time, if any
@@ -199,7 +188,7 @@ func (a *admission) admit(try *attempt, q retryid.Query, result *Saved) error {
 	}
 	a.j.ahead.note(try.dated, a.wall, a.past)
 	a.j.ids.Add(&retryid.Entry{
-		Key: q.Key, Position: a.j.history.at(result.Seq), Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
+		Key: q.Key, Position: a.j.history.At(result.Seq), Time: result.Time, Moved: result.Moved, Content: try.content, Asked: asked,
 	}, retryid.Age{Saved: a.savedAt, Dated: try.age})
 	return nil
 }
@@ -347,14 +336,14 @@ func (j *Journal) loadIDs(now clock.Now) (err error) {
 		return err
 	}
 	j.ids, err = retryid.Open(opt, retryid.Source{
-		Saved: j.history.end(), Replay: source.replay, Lacks: source.lacks, SavedBy: source.savedBy, Losing: j.noteLostIDs,
+		Saved: j.history.End(), Replay: source.replay, Lacks: source.lacks, SavedBy: source.savedBy, Losing: j.noteLostIDs,
 	})
 	if err == nil {
 		err = j.ahead.load(j.opt.FS, j.opt.Dir, j.ids.Forgotten(), j.floor)
 	}
 	if err == nil {
 		// Their log may be all that is left of a damaged record. If this fails, deleting a segment tries again.
-		_ = j.secureIDs(j.history.end())
+		_ = j.secureIDs(j.history.End())
 	}
 	return err
 }

@@ -4,15 +4,17 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 // idSource is where a start finds the ids that their own files lack.
 type idSource struct {
-	history history
+	history history.View
 	kept    *keptFiles
-	state   *State
+	state   *lineage.State
 	ended   event.Time // every event had been saved by then
 }
 
@@ -32,7 +34,7 @@ func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryi
 	w := getScratch()
 	defer w.release()
 	hasIDs := func(r wal.Record) bool { return r.Is(wal.FlagIDs) }
-	return s.history.replay(after, through, hasIDs, func(first place, r *wal.Record, c *event.Columns) error {
+	return s.history.Replay(after, through, hasIDs, func(first place, r *wal.Record, c *event.Columns) error {
 		for i, e := range c.All() {
 			at := place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}
 			if e.ID == "" {
@@ -57,7 +59,7 @@ func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryi
 func (s idSource) lacks(after, through place) (gap retryid.Gap, err error) {
 	reached := after
 	for _, seg := range s.history.Segments() {
-		start, end := placeAt(seg, seg.Start().Seq), placeAt(seg, seg.End().Seq)
+		start, end := history.PlaceAt(seg, seg.Start().Seq), history.PlaceAt(seg, seg.End().Seq)
 		if !after.Before(end) || !reached.Before(through) {
 			continue
 		}
@@ -70,13 +72,13 @@ func (s idSource) lacks(after, through place) (gap retryid.Gap, err error) {
 			}
 			continue
 		}
-		records, err := s.history.Records(seg, seqAt(seg, after))
+		records, err := s.history.Records(seg, history.SeqAt(seg, after))
 		if err != nil {
 			return gap, err
 		}
 		for _, r := range records {
-			if r.IsHole() && !through.Before(placeAt(seg, r.First)) {
-				gap = retryid.Gap{Last: placeAt(seg, r.Last()), Damaged: true}
+			if r.IsHole() && !through.Before(history.PlaceAt(seg, r.First)) {
+				gap = retryid.Gap{Last: history.PlaceAt(seg, r.Last()), Damaged: true}
 			}
 		}
 	}
@@ -95,7 +97,7 @@ func (s idSource) joins(end, start place) bool {
 		}
 	}
 	if end.Epoch != 0 {
-		i := slices.IndexFunc(s.state.Past, func(p Past) bool { return p.Epoch == end.Epoch })
+		i := slices.IndexFunc(s.state.Past, func(p lineage.Past) bool { return p.Epoch == end.Epoch })
 		if i < 0 {
 			return false
 		}
@@ -107,10 +109,10 @@ func (s idSource) joins(end, start place) bool {
 // savedBy implements retryid.Source, by the next record that a checked clock has dated.
 func (s idSource) savedBy(through place) (event.Time, error) {
 	for _, seg := range s.history.Segments() {
-		if seg.Bytes() == 0 || !through.Before(placeAt(seg, seg.End().Seq)) {
+		if seg.Bytes() == 0 || !through.Before(history.PlaceAt(seg, seg.End().Seq)) {
 			continue
 		}
-		records, err := s.history.Records(seg, seqAt(seg, through))
+		records, err := s.history.Records(seg, history.SeqAt(seg, through))
 		if err != nil {
 			return 0, err
 		}

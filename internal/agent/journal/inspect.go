@@ -3,6 +3,7 @@ package journal
 import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -15,7 +16,7 @@ func Inspect(files disk.FS, dir string) (*Journal, error) {
 func inspect(files disk.FS, dir string) (*Journal, error) {
 	j := newJournal(Options{FS: files, Dir: dir})
 	var err error
-	if j.state, _, err = readState(files, dir); err != nil {
+	if j.state, _, err = lineage.Read(files, dir); err != nil {
 		return nil, describeMissing(dir, err)
 	}
 	if _, err := j.load(); err != nil {

@@ -57,7 +57,9 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
@@ -105,7 +107,7 @@ type Journal struct {
 	// progress is how far the saved events are known to have landed.
 	progress
 	// history is the view of log and progress that the ids and the sandboxes are given.
-	history history
+	history history.View
 	// viewed is set only in a view of an earlier epoch. It is the journal itself, which has the record of the host's clocks.
 	viewed *Journal
 
@@ -122,7 +124,7 @@ type Journal struct {
 	witness receipt.Witness
 
 	// state is what the state files hold, unless unsettled is set.
-	state State
+	state lineage.State
 	// mark is the newest mark that is synced. The floor is raised no further than its ceiling.
 	mark mark
 	// receiptRun is the run of the receipt that the start found, or zero.
@@ -226,7 +228,7 @@ func Open(opt Options, now clock.Now) (j *Journal, err error) {
 // newJournal joins the parts that reading needs. It touches no file.
 func newJournal(opt Options) *Journal {
 	j := &Journal{opt: opt, Timekeeper: stamp.NewTimekeeper(opt.BootID, opt.MaxSkew)}
-	j.history = history{&j.log, &j.progress}
+	j.history = history.New(&j.log, &j.verified.Seq)
 	j.spells = stamp.New(stamp.Options{
 		FS: opt.FS, Dir: opt.Dir, MaxLate: opt.maxLate(), Keeper: &j.Timekeeper, Holds: &j.holds, Foreign: &j.recalled.Foreign,
 	})
@@ -281,14 +283,14 @@ func (j *Journal) open(now clock.Now) (err error) {
 	if j.state.Epoch == 0 {
 		return j.openUnenrolled(now)
 	}
-	if err := j.log.OpenActive(!j.history.landed(j.log.Active())); err != nil {
+	if err := j.log.OpenActive(!j.history.Landed(j.log.Active())); err != nil {
 		return err
 	}
 	if err := j.consultWitness(); err != nil {
 		return err
 	}
 	j.landings = j.mark.Landings
-	j.log.KeepOwed(j.state.leftBehind())
+	j.log.KeepOwed(j.state.LeftBehind())
 	j.opt.Rejoin = j.opt.Rejoin && j.state.Seal != nil
 	if state := j.state; state.Enrolment.Shared != nil && *state.Enrolment.Shared > j.Saved().Seq {
 		state.Enrolment.Shared = new(j.Saved().Seq)
@@ -330,7 +332,7 @@ func (j *Journal) openUnenrolled(now clock.Now) error {
 
 // resume takes up what the previous process had in memory.
 func (j *Journal) resume(now clock.Now) error {
-	if err := j.granting.load(j.history.end(), j.mark, now); err != nil {
+	if err := j.granting.load(j.history.End(), j.mark, now); err != nil {
 		return err
 	}
 	leastHold := j.state.EnrolFloor
@@ -362,7 +364,7 @@ func (j *Journal) resume(now clock.Now) error {
 
 func (j *Journal) takeLock() (err error) {
 	if j.opt.Host == "" {
-		_, _, err = readState(j.opt.FS, j.opt.Dir)
+		_, _, err = lineage.Read(j.opt.FS, j.opt.Dir)
 		err = describeMissing(j.opt.Dir, err)
 	} else if err = event.CheckHost(j.opt.Host); err == nil {
 		err = j.opt.FS.MkdirAll(j.opt.Dir)
@@ -393,7 +395,7 @@ func (j *Journal) claim() error {
 	if err != nil {
 		return err
 	}
-	state, whole, err := readState(j.opt.FS, dir)
+	state, whole, err := lineage.Read(j.opt.FS, dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		state, err = j.newState()
 	}
@@ -413,7 +415,7 @@ func (j *Journal) claim() error {
 		return nil
 	}
 	if state.Identity != identity && state.Identity != "" { // an agent may run on a copy
-		state = state.asCopy(runs.End) // until the segments have been read
+		state = state.AsCopy(runs.End) // until the segments have been read
 	}
 	// The lock must outlast a power cut if the state does, or the journal would look like a copy.
 	if err := j.opt.FS.SyncDir(dir); err != nil {
@@ -428,19 +430,19 @@ func errUnsealedCopy(dir, host string) error {
 		"run `plimsoll journal seal` on the original, and copy it again", dir, host)
 }
 
-func (j *Journal) newState() (State, error) {
+func (j *Journal) newState() (lineage.State, error) {
 	names, err := j.opt.FS.List(j.opt.Dir)
 	if err != nil {
-		return State{}, err
+		return lineage.State{}, err
 	}
 	if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".seg") }) {
-		return State{}, fmt.Errorf("%s has segments and no state file: restore it, or move the directory away", j.opt.Dir)
+		return lineage.State{}, fmt.Errorf("%s has segments and no state file: restore it, or move the directory away", j.opt.Dir)
 	}
 	id, err := j.newID()
 	if err != nil {
-		return State{}, err
+		return lineage.State{}, err
 	}
-	return State{Host: j.opt.Host, Salt: le.Uint32(id), Next: &Enrolment{JournalID: id, Runs: runs.Table{}, Ack: Ack{Landed: j.opt.AckLanded}}}, nil
+	return lineage.State{Host: j.opt.Host, Salt: le.Uint32(id), Next: &lineage.Enrolment{JournalID: id, Runs: runs.Table{}, Ack: lineage.Ack{Landed: j.opt.AckLanded}}}, nil
 }
 
 func (j *Journal) newID() ([]byte, error) {
@@ -479,7 +481,7 @@ func (j *Journal) closeFiles() (err error) {
 }
 
 // State is who the journal is.
-func (j *Journal) State() State { return j.state }
+func (j *Journal) State() lineage.State { return j.state }
 
 // Producer names the present epoch.
 func (j *Journal) Producer() event.Producer {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -82,7 +83,7 @@ func (r *rig) pass(d time.Duration) {
 	r.Advance(r.now)
 }
 
-func (r *rig) land() { r.Landed(Verified{Position: r.Saved()}) }
+func (r *rig) land() { r.Landed(lineage.Verified{Position: r.Saved()}) }
 
 func (r *rig) try(events ...event.Event) ([]Saved, error) {
 	if err := Check(events); err != nil {

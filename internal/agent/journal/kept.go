@@ -89,7 +89,7 @@ func (j *Journal) dropKept() error {
 	if len(j.kept.paths) == 0 || j.committing {
 		return nil
 	}
-	if err := j.secureIDs(j.history.end()); err != nil {
+	if err := j.secureIDs(j.history.End()); err != nil {
 		return err
 	}
 	return j.kept.remove()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
@@ -16,13 +17,13 @@ const (
 
 // progress is how far the journal is known to have landed, and since when.
 type progress struct {
-	verified Verified
+	verified lineage.Verified
 	reached  event.Seq // the highest that verified has been, in any life of the cell
 	landings landings
 }
 
 // Verified is how far the journal is known to have landed.
-func (p *progress) Verified() Verified { return p.verified }
+func (p *progress) Verified() lineage.Verified { return p.verified }
 
 // Reached is how far the journal is known to have landed in any life of the cell.
 func (p *progress) Reached() event.Seq { return p.reached }

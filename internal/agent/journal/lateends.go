@@ -56,7 +56,7 @@ func (j *Journal) newLateEnds(after event.Seq) (lateEnds, error) {
 		return p != nil && len(l.outages) > 0
 	}
 	defer l.keep()
-	return l, j.history.replay(j.history.at(0), j.history.at(after), pending, func(_ place, r *wal.Record, c *event.Columns) error {
+	return l, j.history.Replay(j.history.At(0), j.history.At(after), pending, func(_ place, r *wal.Record, c *event.Columns) error {
 		p, by := j.spells.Shifting(r)
 		for _, e := range c.All() {
 			if p != nil && !by.Undated {

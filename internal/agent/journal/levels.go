@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 )
 
@@ -14,7 +15,7 @@ func (j *Journal) RaiseLevel(stated int) error {
 	if j.failed != nil {
 		return nil
 	}
-	return unlessFull(j.setLevel(j.state.Level.Raise(stated)))
+	return frames.UnlessFull(j.setLevel(j.state.Level.Raise(stated)))
 }
 
 // useLevel must succeed before an event of that level is saved. The state then has a version that

@@ -1,49 +1,16 @@
 package journal
 
 import (
-	"slices"
-
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
-// A listed sandbox may have run on or stopped in events that a start could not read. Its daemon would end it at
-// the listed time, and so take back what those have billed. So a recall reads them from the cell, if they have landed.
-
-// gap is the journal's own events after one place and up to another. The zero value has none.
-type gap struct {
-	After   place `json:"after"`
-	Through place `json:"through"`
-}
-
-// with widens it to take in some more.
-func (g gap) with(after, through place) gap {
-	if g.Through == (place{}) {
-		return gap{after, through}
-	}
-	return gap{slices.MinFunc([]place{g.After, after}, place.Compare), slices.MaxFunc([]place{g.Through, through}, place.Compare)}
-}
-
-// in is those of one epoch.
-func (g gap) in(epoch event.Epoch) runs.Ranges {
-	if epoch < g.After.Epoch || epoch > g.Through.Epoch {
-		return nil
-	}
-	after, through := event.Seq(0), runs.End
-	if epoch == g.After.Epoch {
-		after = g.After.Seq
-	}
-	if epoch == g.Through.Epoch {
-		through = g.Through.Seq
-	}
-	return runs.Between(after, through)
-}
-
 func (r *Recall) findUnlisted() {
 	r.unlisted = map[event.Epoch]runs.Ranges{}
 	for epoch, end := range r.landed.Epochs {
-		if some := r.j.sandboxes.unread.in(epoch).Through(end); len(some) > 0 && r.j.opt.Host != "" {
+		if some := r.j.sandboxes.unread.In(epoch).Through(end); len(some) > 0 && r.j.opt.Host != "" {
 			r.unlisted[epoch] = some
 		}
 	}
@@ -67,7 +34,7 @@ func (r *Recall) listUnlisted(epoch event.Epoch, first event.Seq, c *event.Colum
 
 // endGap takes it that the cell has nothing more of it. The list is saved, or the next start would find it again.
 func (s *sandboxes) endGap() {
-	if s.unread != (gap{}) {
-		s.unread, s.filed, s.overdue = gap{}, place{}, true
+	if s.unread != (history.Gap{}) {
+		s.unread, s.filed, s.overdue = history.Gap{}, place{}, true
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -54,7 +55,7 @@ type evidence struct {
 // LoanOf implements wal.Evidence.
 func (e evidence) LoanOf(s *wal.Segment) wal.Loan {
 	state := &e.j.state
-	present := Past{Epoch: state.Epoch, Enrolment: state.Enrolment, EnrolFloor: state.EnrolFloor}
+	present := lineage.Past{Epoch: state.Epoch, Enrolment: state.Enrolment, EnrolFloor: state.EnrolFloor}
 	for _, p := range append(slices.Clip(state.Past), present) {
 		if p.Epoch == s.Epoch() && s.Bytes() == 0 && s.Start().Seq < p.Enrolment.Borrowed {
 			return &loan{e.j, p.Enrolment.Plan, p.Enrolment.Parent, p.EnrolFloor, &p.Enrolment.Shifts}

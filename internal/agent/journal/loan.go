@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -15,7 +16,7 @@ var errLending = errors.New("a new epoch is borrowing the journal's events")
 // loan is a wal.Loan. It makes the events that an epoch has borrowed from the plan that began the epoch.
 type loan struct {
 	j      *Journal
-	plan   Plan
+	plan   lineage.Plan
 	from   event.Epoch // the one that plan.Carry is of
 	floor  event.Time
 	shifts *stamp.CarriedShifts
@@ -25,8 +26,8 @@ type loan struct {
 func (j *Journal) Borrowing() bool { return j.carrying != nil && j.carrying.loan != nil }
 
 // parts lists the events that a segment is made of, in order.
-func (l *loan) parts(s *wal.Segment) []Rescue {
-	parts := []Rescue{l.plan.Earlier, {Epoch: l.from, Carry: l.plan.Carry, Keep: l.plan.Keep}}
+func (l *loan) parts(s *wal.Segment) []lineage.Rescue {
+	parts := []lineage.Rescue{l.plan.Earlier, {Epoch: l.from, Carry: l.plan.Carry, Keep: l.plan.Keep}}
 	wanted, before := runs.Between(s.Start().Seq, s.End().Seq), event.Seq(0)
 	for i := range parts {
 		var events runs.Ranges
@@ -39,7 +40,7 @@ func (l *loan) parts(s *wal.Segment) []Rescue {
 		}
 		parts[i].Carry = events
 	}
-	return slices.DeleteFunc(parts, func(p Rescue) bool { return len(p.Carry) == 0 })
+	return slices.DeleteFunc(parts, func(p lineage.Rescue) bool { return len(p.Carry) == 0 })
 }
 
 // Lent implements wal.Loan.

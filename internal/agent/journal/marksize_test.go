@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -24,7 +25,7 @@ func TestTheFullestMarkFitsItsSlot(t *testing.T) {
 		Number: seq, Ceiling: at, Epoch: epoch, Saved: position, Reached: seq, RetryWait: at, HasGrants: true,
 		Looked:   uptime.Milliseconds(),
 		Basis:    stamp.Basis{BootID: id, Boot: uptime, Time: at, WrongWall: &offset, Proven: true},
-		Verified: Verified{Position: position, Life: math.MaxUint64, Index: seq},
+		Verified: lineage.Verified{Position: position, Life: math.MaxUint64, Index: seq},
 		Landings: slices.Repeat(landings{{epoch, seq, at}}, maxLandings),
 		Vitals: stamp.Vitals{
 			Running: running.Census{Count: math.MaxInt32, LeaseMS: math.MaxInt64},

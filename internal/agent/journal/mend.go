@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -44,7 +45,7 @@ func (j *Journal) mendState() (lost bool, err error) {
 	}
 	relocked := identity != j.state.Identity
 	lost = relocked
-	for _, name := range stateFiles {
+	for _, name := range lineage.Files {
 		_, err := j.fs.Identity(filepath.Join(j.dir, name))
 		lost = lost || errors.Is(err, fs.ErrNotExist)
 	}
@@ -53,9 +54,9 @@ func (j *Journal) mendState() (lost bool, err error) {
 	}
 	state := j.state
 	state.Identity = identity
-	for _, name := range stateFiles {
+	for _, name := range lineage.Files {
 		// Unlike setState this makes no room, so a commit may be under way.
-		if err := disk.Replace(j.fs, filepath.Join(j.dir, name), encodeState(state)); err != nil {
+		if err := disk.Replace(j.fs, filepath.Join(j.dir, name), lineage.Encode(state)); err != nil {
 			return true, err
 		}
 	}

@@ -11,11 +11,10 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
-	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -27,187 +26,34 @@ const (
 	// receiptOffset is where the last commit's receipt is in the mark file.
 	receiptOffset = 2 * markSlot
 	markSlot      = badsector.PageBytes // a page each, so that a torn write spoils only one
-	// runsVersion of the state added runs. A release that does not know them would give their names to other events.
-	runsVersion = 2
-	// loanVersion is only for a state with borrowed events. A release that does not know them would delete them.
-	loanVersion = 3
-	// stateVersion is only for a journal that has saved an event of level 2. A release that cannot decode such an
-	// event would take its record for damage. It is also for a journal that confirms only landed events, where such a release
-	// would confirm at the local sync under an epoch that the cell may drop.
-	stateVersion = 4
 )
-
-// The state is kept twice, since without it no event could land. The first is never the older.
-var stateFiles = [...]string{"state", "state.copy"}
-
-// State is what rarely changes: who the journal is.
-type State struct {
-	Host       string      `json:"host"`
-	Identity   string      `json:"identity"` // of the lock file, which a copy does not share
-	Salt       uint32      `json:"salt"`     // seeds header checksums, so that no event can pose as a header
-	CellID     uint64      `json:"cell_id,string"`
-	Epoch      event.Epoch `json:"epoch"` // zero until enrolled
-	Enrolment  Enrolment   `json:"enrolment"`
-	EnrolFloor event.Time  `json:"enrol_floor"`
-	Carried    event.Seq   `json:"carried,omitzero"` // how many events the epoch began with
-	Seal       *Position   `json:"seal,omitzero"`    // the last event there will ever be
-	Next       *Enrolment  `json:"next,omitzero"`    // an epoch that has been asked for and not yet begun
-	Past       []Past      `json:"past,omitzero"`
-	Level      level.Gate  `json:"level,omitzero"`
-	Forsaken   []Forsaken  `json:"forsaken,omitzero"` // oldest first
-}
-
-// Past is an earlier epoch, for a recovered cell that has lost its events. It outlasts its segments.
-type Past struct {
-	Epoch      event.Epoch `json:"epoch"`
-	Enrolment  Enrolment   `json:"enrolment"`
-	EnrolFloor event.Time  `json:"enrol_floor"`
-	Saved      Position    `json:"saved"`            // its last event
-	Landed     Position    `json:"landed"`           // as far as the journal had seen it land
-	Retired    bool        `json:"retired,omitzero"` // only in version 1
-}
-
-// Enrolment is an epoch as the journal asks for it, and what the journal has since learnt of it.
-type Enrolment struct {
-	JournalID []byte      `json:"journal_id"`
-	Parent    event.Epoch `json:"parent,omitzero"` // the journal's epoch before this one
-	Runs      runs.Table  `json:"runs"`            // the names of its events
-	// OwesLoss says that saved events are gone whose names are not known, and that no epoch stalls for them.
-	OwesLoss bool `json:"owes_loss,omitzero"`
-	// Disputed is the events that may have landed under other names.
-	Disputed runs.Ranges `json:"disputed,omitzero"`
-	// Shared is set in a copy: another run may have saved other events after this one. A copy never owns its epoch.
-	Shared *event.Seq `json:"shared,omitzero"`
-	// Witnessed is set in a restored backup: the last event that its witness saw the original save.
-	Witnessed event.Seq `json:"witnessed,omitzero"`
-	// Met is how far it had saved when it first reached a recovered cell. No earlier life has had the rest.
-	Met Verified `json:"met,omitzero"`
-	// Passed is set if a recovery's watermark was past all that this journal had promised.
-	Passed Passed `json:"passed,omitzero"`
-	// Outrun says that the bills were past that too, or have a forgotten journal's events. A copy may have landed other events under its seqs.
-	Outrun bool `json:"outrun,omitzero"`
-	// Unshifted is the events that a copy had landed when their clock was found wrong. They have other times here.
-	Unshifted runs.Ranges `json:"unshifted,omitzero"`
-	// Borrowed is how many of the events that it began with are in an older epoch's files; see loan.go.
-	Borrowed event.Seq `json:"borrowed,omitzero"`
-	// Shifts is what some of those get as they are made; see loanshift.go.
-	Shifts stamp.CarriedShifts `json:"shifts,omitzero"`
-	// Withdrawn is the requests for an epoch to follow this one that came to nothing, oldest first.
-	Withdrawn []Withdrawal `json:"withdrawn,omitzero"`
-	// Ack is how the epoch confirms appends.
-	Ack Ack `json:"ack,omitzero"`
-	Plan
-}
-
-// Passed is the highest bound that a journal can have promised before it met a life of a recovered cell.
-type Passed struct {
-	Life     uint64     `json:"life,string"`
-	Promised event.Time `json:"promised"`
-	// ByGrants says that it lacked the grant for all tenants, so windows could close without it.
-	ByGrants bool `json:"by_grants,omitzero"`
-}
-
-// Plan is how a branch begins. It is zero in a first epoch and in a rejoin.
-type Plan struct {
-	Branch  *Branch     `json:"branch,omitzero"`
-	Life    uint64      `json:"life,string,omitzero"` // of the cell that it was made for
-	Saved   Position    `json:"saved,omitzero"`       // the old epoch's end at the time, so no recovery may cut it
-	Carry   runs.Ranges `json:"carry,omitzero"`       // the old epoch's events that the new one begins with
-	Earlier Rescue      `json:"earlier,omitzero"`     // and before those
-	Forsake runs.Ranges `json:"forsake,omitzero"`     // the old epoch's events that will be Forsaken
-
-	// In a recovered cell, the carried events that were billed Keep their times, and the rest move up to Least.
-	Keep      runs.Ranges `json:"keep,omitzero"`
-	Least     event.Time  `json:"least,omitzero"`
-	KeepFrom  event.Time  `json:"keep_from,omitzero"`  // the earliest time in Keep
-	KeepTimes bool        `json:"keep_times,omitzero"` // the epoch starts at the watermark, however low
-}
-
-// Rescue is events of an earlier epoch that a recovered cell lacks, and cannot take under that epoch.
-type Rescue struct {
-	Epoch event.Epoch `json:"epoch"`
-	Carry runs.Ranges `json:"carry"`
-	Keep  runs.Ranges `json:"keep,omitzero"` // as in Plan
-}
-
-// Count is how many events the new epoch has, once the old one has saved so many.
-func (p Plan) Count(saved event.Seq) event.Seq {
-	return p.Earlier.Carry.Count() + p.Carry.Through(saved).Count()
-}
-
-// Branch is the event that a new epoch's first one followed.
-type Branch struct {
-	Epoch event.Epoch `json:"epoch"`
-	Seq   event.Seq   `json:"seq"`
-}
-
-// Verified is a position that the store has acknowledged and the journal has checked.
-type Verified struct {
-	Position
-	Life  uint64 `json:"life,string"`    // of the cell that did
-	Index uint64 `json:"index,omitzero"` // the epoch's later events are in later entries of its log
-}
 
 // mark is what changes about once a second. An older mark is always safe to fall back on, except
 // that a lower ceiling can cost a fork recovery.
 type mark struct {
-	Number    uint64       `json:"number"`
-	Ceiling   event.Time   `json:"ceiling"`
-	Basis     stamp.Basis  `json:"anchor"` // the stored name is older than the type's
-	Epoch     event.Epoch  `json:"epoch"`  // of the positions
-	Saved     Position     `json:"saved"`
-	Verified  Verified     `json:"verified"`
-	Reached   event.Seq    `json:"reached,omitzero"` // the highest that Verified has been
-	Landings  landings     `json:"landings,omitzero"`
-	Vitals    stamp.Vitals `json:"vitals,omitzero"`
-	Looked    int64        `json:"looked,omitzero"`     // see aside
-	RetryWait event.Time   `json:"retry_wait,omitzero"` // when the floor last began to wait for retries
-	HasGrants bool         `json:"has_grants,omitzero"` // so a missing file of grants has been lost
-}
-
-func encodeState(s State) []byte {
-	if s.Level.Used > level.First || s.usesAckLanded() {
-		return frames.EncodeAs(stateVersion, s)
-	}
-	if s.Enrolment.Borrowed > 0 || slices.ContainsFunc(s.Past, func(p Past) bool { return p.Enrolment.Borrowed > 0 }) {
-		return frames.EncodeAs(loanVersion, s)
-	}
-	return frames.EncodeAs(runsVersion, s)
-}
-
-// readState returns the state, and whether both copies hold it.
-func readState(files disk.FS, dir string) (state State, whole bool, err error) {
-	var first []byte
-	err = fs.ErrNotExist
-	for i, name := range stateFiles {
-		data, problem := disk.ReadFile(files, filepath.Join(dir, name))
-		if err == nil {
-			return state.named(), problem == nil && string(data) == string(first), nil
-		}
-		if problem == nil {
-			problem = frames.DecodeUpTo(stateVersion, data, &state)
-		}
-		switch {
-		case problem == nil:
-			first, err = data, nil
-		case errors.Is(problem, frames.ErrVersion):
-			return state, false, fmt.Errorf("%s: %w", filepath.Join(dir, name), problem)
-		case i == 0 || !errors.Is(problem, fs.ErrNotExist):
-			err = fmt.Errorf("%s: %w", filepath.Join(dir, name), problem)
-		}
-	}
-	return state.named(), false, err
+	Number    uint64           `json:"number"`
+	Ceiling   event.Time       `json:"ceiling"`
+	Basis     stamp.Basis      `json:"anchor"` // the stored name is older than the type's
+	Epoch     event.Epoch      `json:"epoch"`  // of the positions
+	Saved     Position         `json:"saved"`
+	Verified  lineage.Verified `json:"verified"`
+	Reached   event.Seq        `json:"reached,omitzero"` // the highest that Verified has been
+	Landings  landings         `json:"landings,omitzero"`
+	Vitals    stamp.Vitals     `json:"vitals,omitzero"`
+	Looked    int64            `json:"looked,omitzero"`     // see aside
+	RetryWait event.Time       `json:"retry_wait,omitzero"` // when the floor last began to wait for retries
+	HasGrants bool             `json:"has_grants,omitzero"` // so a missing file of grants has been lost
 }
 
 // setState makes s the state, durably. A failure may leave either state on the disk, so the
 // journal takes no appends until a later call succeeds.
-func (j *Journal) setState(s State) error { return j.writeState(s, true) }
+func (j *Journal) setState(s lineage.State) error { return j.writeState(s, true) }
 
 // writeState gives each file a spare page, for a state that has to grow on a full disk.
-func (j *Journal) writeState(s State, mayUseSpare bool) error {
-	data := encodeState(s)
-	mayOverwrite := mayUseSpare || len(data) <= len(encodeState(j.state))
-	for _, name := range stateFiles {
+func (j *Journal) writeState(s lineage.State, mayUseSpare bool) error {
+	data := lineage.Encode(s)
+	mayOverwrite := mayUseSpare || len(data) <= len(lineage.Encode(j.state))
+	for _, name := range lineage.Files {
 		path := filepath.Join(j.opt.Dir, name)
 		err := disk.Replace(j.opt.FS, path, slices.Concat(data, make([]byte, badsector.PageBytes)))
 		if disk.IsFull(err) && mayOverwrite {

@@ -2,25 +2,11 @@ package journal
 
 import (
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
 // KeepOwed takes the store's word on which events of earlier epochs it waits for.
 func (j *Journal) KeepOwed(events map[event.Epoch]runs.Ranges) { j.log.KeepOwed(events) }
-
-// leftBehind stands in for that until the store has spoken: the events that were neither seen to land nor carried.
-func (s State) leftBehind() wal.ByEpoch {
-	left := wal.ByEpoch{}
-	for i, p := range s.Past {
-		next := s.Enrolment
-		if i+1 < len(s.Past) {
-			next = s.Past[i+1].Enrolment
-		}
-		left[p.Epoch] = runs.Between(min(p.Landed.Seq, p.Saved.Seq), p.Saved.Seq).Without(next.Carry).Without(p.Enrolment.Disputed)
-	}
-	return left
-}
 
 // FirstRefused is the first of some events that the device refuses to give, or zero. Unlike other damage, that can pass.
 func (j *Journal) FirstRefused(events runs.Ranges) (event.Seq, error) {

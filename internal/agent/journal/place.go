@@ -30,7 +30,7 @@ func (j *Journal) placeBy(e *event.Event, d *stamp.Dating, at *stamp.Reading) {
 	j.spells.Place(e, d, at, j.floor, j.granting.floorOf(e.Tenant, j.floor))
 }
 
-// NeedsMark reports whether an event that has been placed must be marked as guessed. Level 1 has no such mark.
+// needsMark reports whether an event that has been placed must be marked as guessed. Level 1 has no such mark.
 func (j *Journal) needsMark(placed *event.Event, d *stamp.Dating, at *stamp.Reading) bool {
 	return j.Level() >= level.Tracked && j.spells.NeedsMark(placed, d, at)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
@@ -27,9 +28,6 @@ import (
 // repeat, and is never sent. Ids of its own that damage has taken are recalled in the same way.
 
 const recalledFile = "recalled"
-
-// maxSpans bounds what repeats may make of a journal's tables of runs, so that they fit in a hello.
-const maxSpans = 400_000
 
 // recalled is how much of the host's landed events the journal's ids cover. Its file has the exported fields.
 type recalled struct {
@@ -105,7 +103,7 @@ func (j *Journal) noteLostIDs(after, through place) {
 	if r.Index = 0; through == (place{}) {
 		r.Epochs = nil
 	} else {
-		lost := r.lost().with(after, through)
+		lost := r.lost().With(after, through)
 		r.LostAfter, r.LostThrough = lost.After, lost.Through
 	}
 	if j.failed != nil { // see noteRecalled
@@ -114,7 +112,7 @@ func (j *Journal) noteLostIDs(after, through place) {
 	r.save(j.fs, j.dir)
 }
 
-func (r *recalled) lost() gap { return gap{r.LostAfter, r.LostThrough} }
+func (r *recalled) lost() history.Gap { return history.Gap{After: r.LostAfter, Through: r.LostThrough} }
 
 // HostLandings is what a welcome says of the host's events in the cell.
 type HostLandings struct {
@@ -184,14 +182,14 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 		end := landed.Epochs[epoch]
 		after := max(j.recalled.Epochs[epoch], min(j.reachedIn(epoch), landed.Alike[epoch]))
 		lacked := runs.Between(min(after, end), end).Without(landed.Known[epoch])
-		own := runs.Between(0, min(j.state.leftAt(epoch), landed.Alike[epoch]))
+		own := runs.Between(0, min(j.state.LeftAt(epoch), landed.Alike[epoch]))
 		if len(lacked.Without(own)) > 0 {
 			j.recalled.OtherFound = r.began
 		}
 		if epoch == j.state.Epoch {
 			lacked = lacked.With(r.doubts)
 		}
-		if lacked = lacked.With(j.recalled.lost().in(epoch).Through(end)); len(lacked) > 0 {
+		if lacked = lacked.With(j.recalled.lost().In(epoch).Through(end)); len(lacked) > 0 {
 			r.wanted[epoch], r.unseen = lacked, r.unseen+lacked.Count()
 		} else if epoch != j.state.Epoch {
 			covered[epoch] = end // the journal will forget that the epoch was its own
@@ -244,19 +242,6 @@ func (j *Journal) reachedIn(epoch event.Epoch) event.Seq {
 	return 0
 }
 
-// leftAt is the last event that the journal saved in an earlier epoch and did not carry into the next, or zero.
-// That is further than reachedIn if the journal learnt only from its last welcome there that some events had landed.
-func (s State) leftAt(epoch event.Epoch) event.Seq {
-	next := s.Enrolment
-	for _, p := range slices.Backward(s.Past) {
-		if p.Epoch == epoch && next.Branch != nil && next.Branch.Epoch == epoch {
-			return min(next.Branch.Seq, p.Saved.Seq)
-		}
-		next = p.Enrolment
-	}
-	return 0
-}
-
 // cover records that the ids reach so far in some epochs, if that is news.
 func (j *Journal) cover(reached map[event.Epoch]event.Seq, landed *HostLandings) {
 	epochs := map[event.Epoch]event.Seq{}
@@ -287,7 +272,7 @@ func (j *Journal) Compared() event.Seq {
 
 // mayBeBehind reports whether events may have landed that the list does not show yet: damaged ones, or those of this copy's original.
 func (j *Journal) mayBeBehind() bool {
-	return j.recalled.active || !j.recalled.heard && j.state.Enrolment.Shared != nil || j.sandboxes.unread != gap{}
+	return j.recalled.active || !j.recalled.heard && j.state.Enrolment.Shared != nil || j.sandboxes.unread != history.Gap{}
 }
 
 // Wants reports whether any of a landing's events are needed.
@@ -369,19 +354,6 @@ func (r *Recall) takeTwin(entry *retryid.Entry, twin uint64, e *event.Event) err
 	return nil
 }
 
-// seqsOf is the seqs that each epoch has for some events, which it may have carried.
-func (s State) seqsOf(events map[event.Epoch][]runs.Range) map[event.Epoch]runs.Ranges {
-	in := map[event.Epoch]runs.Ranges{}
-	for epoch, some := range events {
-		in[epoch] = runs.Union(some)
-	}
-	for _, p := range append(slices.Clone(s.Past), Past{Epoch: s.Epoch, Enrolment: s.Enrolment}) {
-		e := &p.Enrolment
-		in[p.Epoch] = in[p.Epoch].With(e.Earlier.Carry.Renumber(in[e.Earlier.Epoch], 0)).With(e.Carry.Renumber(in[e.Parent], e.Earlier.Carry.Count()))
-	}
-	return in
-}
-
 func (r *Recall) noteRepeat(at place, e *event.Event) {
 	r.addRepeat(at, isWeighty(e))
 }
@@ -425,12 +397,12 @@ func (r *Recall) findUnindexed() error {
 			if r.followLease(j.state.Epoch, e); e.ID == "" {
 				repeat, err = misnamed.landed(seq, e, w)
 			} else {
-				repeat, err = r.repeatsByID(from, j.history.at(seq), e, upTo, w)
+				repeat, err = r.repeatsByID(from, j.history.At(seq), e, upTo, w)
 			}
 			if err != nil {
 				return j.idReadFailed(err, r.boot)
 			} else if repeat {
-				r.noteRepeat(j.history.at(seq), e)
+				r.noteRepeat(j.history.At(seq), e)
 			}
 		}
 		return nil
@@ -564,7 +536,7 @@ func (r *Recall) Done() (err error) {
 		return nil
 	}
 	if j.recalled.compared = (place{}); r.lost {
-		j.recalled.compared = j.history.end()
+		j.recalled.compared = j.history.End()
 	}
 	forgotten := event.Unset
 	if r.unseen > 0 { // the rest were too old to be sent, or have expired
@@ -578,7 +550,7 @@ func (r *Recall) Done() (err error) {
 		j.lackIDsUpTo(forgotten, r.boot)
 	}
 	j.sandboxes.endGap()
-	_ = j.sandboxes.save(j.history.at(0)) // Trim tries again
+	_ = j.sandboxes.save(j.history.At(0)) // Trim tries again
 	if j.ids.Forget(forgotten) != nil || unstored {
 		return nil // it holds in this process, and the next welcome reads them again
 	}
@@ -601,20 +573,11 @@ func (j *Journal) lackIDsUpTo(t event.Time, boot time.Duration) {
 func (r *Recall) ranges() (repeats runs.Ranges) {
 	state := r.j.state
 	for _, events := range []map[event.Epoch][]runs.Range{r.repeats, r.weighty} {
-		if repeats = state.seqsOf(events)[state.Epoch].Without(r.landed.Own).Without(state.Enrolment.Disputed); len(repeats) <= state.roomForRepeats() {
+		if repeats = state.SeqsOf(events)[state.Epoch].Without(r.landed.Own).Without(state.Enrolment.Disputed); len(repeats) <= state.RoomForRepeats() {
 			break
 		}
 	}
 	return repeats
-}
-
-// roomForRepeats is how many more stretches of them can be left out. Each takes two spans, and one in the next epoch.
-func (s State) roomForRepeats() int {
-	spans := len(s.Enrolment.Runs)
-	for _, p := range s.Past {
-		spans += len(p.Enrolment.Runs)
-	}
-	return max((maxSpans-spans)/3, keptRuns)
 }
 
 // dropRepeats has some events never sent, under names that the store does not wait for. Those for which
@@ -623,13 +586,13 @@ func (j *Journal) dropRepeats(repeats runs.Ranges) error {
 	if len(repeats) == 0 {
 		return nil
 	}
-	if n, room := len(repeats), j.state.roomForRepeats(); n > room {
+	if n, room := len(repeats), j.state.RoomForRepeats(); n > room {
 		if err := j.Dispute(runs.Range{After: repeats[room].After, Through: repeats[n-1].Through}); err != nil {
 			return err
 		}
 		repeats = repeats[:room]
 	}
 	state := j.state
-	renamings := state.Enrolment.leaveOut(repeats)
+	renamings := state.Enrolment.LeaveOut(repeats)
 	return j.rename(state, renamings)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -230,7 +231,7 @@ func TestAJournalThatWillRejoinAsksForARetry(t *testing.T) {
 	r.options.Rejoin = true
 	r.beDown(0)
 	r.refuses(cell.NotEnrolled, renews(1)...)
-	r.must(r.Prepare(&Enrolment{}))
+	r.must(r.Prepare(&lineage.Enrolment{}))
 	r.must(r.Begin(7, 2, start, r.now))
 	r.save(renews(1)...)
 	r.must(r.Seal())

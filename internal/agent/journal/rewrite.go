@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -24,7 +25,7 @@ func (j *Journal) replaceSegment(s *wal.Segment, p *wal.Packer) error {
 func (j *Journal) writeSegment(rewrite *wal.Rewrite) error {
 	// A start would take a retry's result from the new times. Landing matters more, if the ids cannot be synced.
 	if s := rewrite.Segment(); j.failed == nil {
-		_ = j.secureIDs(placeAt(s, s.End().Seq))
+		_ = j.secureIDs(history.PlaceAt(s, s.End().Seq))
 	}
 	if err := j.withRoom(rewrite.Stage); err != nil {
 		return err
@@ -53,7 +54,7 @@ func (j *Journal) writeUnwritten() error {
 
 // CloseSegment lets compaction reach the newest events. No commit job may be under way.
 func (j *Journal) CloseSegment() error {
-	if j.state.Epoch == 0 || j.history.landed(j.log.Active()) {
+	if j.state.Epoch == 0 || j.history.Landed(j.log.Active()) {
 		return nil
 	}
 	return j.rotate()

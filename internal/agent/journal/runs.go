@@ -4,21 +4,10 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
-
-// keptRuns is how many of an epoch's runs are remembered even when their events are long gone, for
-// the survivor of a recovery that has heard of no later one.
-const keptRuns = 64
-
-// keptEmptyRuns is how many of the runs that saved nothing are kept at each end of a table. The store
-// knows one of them as the owner: a late one, or an early one if the journal has been cut off since.
-const keptEmptyRuns = 4 * keptRuns
-
-// maxRuns bounds a table's runs, so that several fit in a hello. Beyond it a start goes on in the last run, and
-// its images are told apart only as clones of a running process are.
-const maxRuns = 16 << 10
 
 func (j *Journal) newRun() (runs.ID, error) {
 	id, err := j.newID()
@@ -32,8 +21,8 @@ func (j *Journal) newRun() (runs.ID, error) {
 // A sealed epoch gets none, so that all of its copies can land it. Nor does a disk that has no room
 // for one, as only landing can make any.
 func (j *Journal) beginRun() error {
-	j.recalled.inherited, j.recalled.started = j.history.end(), j.history.end()
-	state, found, err := j.withMarkedRuns(j.state)
+	j.recalled.inherited, j.recalled.started = j.history.End(), j.history.End()
+	state, found, err := j.traces().WithMarkedRuns(j.state)
 	if err == nil && found {
 		err = j.withRoom(func() error { return j.setState(state) })
 	}
@@ -46,29 +35,25 @@ func (j *Journal) beginRun() error {
 	return j.markRun()
 }
 
+func (j *Journal) traces() lineage.Traces {
+	return lineage.Traces{FS: j.fs, Dir: j.dir, Log: &j.log, Receipt: j.receiptRun}
+}
+
+// markRun gives the last run its file.
+func (j *Journal) markRun() error {
+	if j.opt.Host == "" { // an adopter saves nothing
+		return nil
+	}
+	return j.traces().MarkRun(j.state, j.FirstSeq())
+}
+
 func (j *Journal) addRun() error {
 	run, err := j.newRun()
 	if err != nil {
 		return err
 	}
-	state, saved := j.state, j.Saved().Seq
-	open := state.Epoch != 0 && state.Seal == nil
-	mayGoOn := true // in the last run
-	if open {
-		table := j.prune(state.Enrolment.Runs).Thin(keptEmptyRuns, keptEmptyRuns)
-		if mayGoOn = table[len(table)-1].After <= saved; mayGoOn && table.Runs() >= maxRuns {
-			return nil
-		}
-		state.Enrolment.Runs = table.Begin(run, saved)
-	}
-	nextOpen := state.Next != nil && (open || state.Next.Branch == nil)
-	if nextOpen {
-		next := *state.Next
-		mayGoOn = mayGoOn && len(next.Runs) > 0 && next.Runs[len(next.Runs)-1].After <= next.Count(saved)
-		next.Runs = next.Runs.Thin(keptEmptyRuns, keptEmptyRuns).Begin(run, next.Count(saved))
-		state.Next = &next
-	}
-	if !open && !nextOpen {
+	state, added, mayGoOn := j.state.AddRun(run, lineage.Extent{First: j.FirstSeq(), Landed: j.verified.Seq, Saved: j.Saved().Seq})
+	if !added {
 		return nil
 	}
 	err = j.withRoom(func() error { return j.writeState(state, !mayGoOn) })
@@ -82,27 +67,12 @@ func (j *Journal) addRun() error {
 // empty runs, which makes this one an early one. No commit job may be under way.
 func (j *Journal) Own() error {
 	state := j.state
-	thinned := state.Enrolment.Runs.Thin(0, keptRuns)
-	if len(state.Enrolment.Runs)-len(thinned) < 2*keptRuns {
+	thinned := state.Enrolment.Runs.Thin(0, lineage.KeptRuns)
+	if len(state.Enrolment.Runs)-len(thinned) < 2*lineage.KeptRuns {
 		return nil
 	}
 	state.Enrolment.Runs = thinned
 	return j.withRoom(func() error { return j.setState(state) })
-}
-
-// prune forgets old runs. It keeps those whose events are still here, and every run since the last
-// event that is known to have landed.
-func (j *Journal) prune(table runs.Table) runs.Table {
-	spare := max(len(table)-keptRuns, 0)
-	var kept runs.Table
-	for i, span := range table[:spare] {
-		seqs := table.Seqs(i)
-		gone := seqs.After == seqs.Through || seqs.Through < j.FirstSeq()
-		if !gone || seqs.Through >= j.verified.Seq {
-			kept = append(kept, span)
-		}
-	}
-	return append(kept, table[spare:]...)
 }
 
 // Disown records that another run speaks for the epoch, or for the one that is being asked for. The
@@ -130,16 +100,16 @@ func (j *Journal) Meet(life uint64) error {
 	if state.Enrolment.Met.Life == life {
 		return nil
 	}
-	state.Enrolment.Met = Verified{Position: j.Saved(), Life: life}
+	state.Enrolment.Met = lineage.Verified{Position: j.Saved(), Life: life}
 	state.Past = slices.Clone(state.Past)
 	for i := range state.Past {
-		state.Past[i].Enrolment.Met = Verified{}
+		state.Past[i].Enrolment.Met = lineage.Verified{}
 	}
 	return j.setState(state)
 }
 
 // NoteOutrun records those fields of the enrolment, before the ceiling rises and hides them. No commit job may be under way.
-func (j *Journal) NoteOutrun(passed Passed, outrun bool) error {
+func (j *Journal) NoteOutrun(passed lineage.Passed, outrun bool) error {
 	state := j.state
 	if state.Enrolment.Passed == passed && state.Enrolment.Outrun == outrun {
 		return nil
@@ -154,20 +124,12 @@ func (j *Journal) Rename(renamings []runs.Renaming) error {
 	return j.rename(j.state, slices.Collect(slices.Chunk(renamings, 1))...) // in turn, as they may overlap
 }
 
-func (j *Journal) rename(state State, steps ...[]runs.Renaming) error {
+func (j *Journal) rename(state lineage.State, steps ...[]runs.Renaming) error {
 	run, err := j.newRun()
 	if err != nil {
 		return err
 	}
-	state.Enrolment.Runs = state.Enrolment.Runs.Begin(run, j.Saved().Seq)
-	state.Past = slices.Clone(state.Past)
-	for _, renamings := range steps {
-		state.Enrolment.Runs = state.Enrolment.Runs.Rename(renamings)
-		for i := range state.Past {
-			past := &state.Past[i].Enrolment
-			past.Runs = past.Runs.Rename(renamings)
-		}
-	}
+	state = state.Renamed(run, j.Saved().Seq, steps)
 	if err := j.setState(state); err != nil {
 		return err
 	}
@@ -188,33 +150,4 @@ func (j *Journal) Dispute(doubt runs.Range) error {
 	e.Disputed = e.Disputed.With(runs.Between(doubt.After, doubt.Through))
 	e.Shared = new(doubt.After)
 	return j.rename(state, e.Runs.Renamings(doubt, owed, 0))
-}
-
-// named returns the state with a table for each epoch from before there were runs.
-func (s State) named() State {
-	s.Past = slices.Clone(s.Past)
-	for i := range s.Past {
-		if p := &s.Past[i]; p.Enrolment.Runs == nil {
-			p.Enrolment.Runs, p.Saved = runs.Unnamed(p.Enrolment.JournalID), p.Landed
-			p.Enrolment.OwesLoss = false // the epoch itself has stalled for that
-			if !p.Retired {              // it may have left events behind that it did not list
-				p.Enrolment.Shared = new(p.Landed.Seq)
-			}
-		}
-	}
-	if e := &s.Enrolment; s.Epoch != 0 && e.Runs == nil {
-		e.Runs = runs.Unnamed(e.JournalID)
-		if e.Shared != nil && *e.Shared < runs.End { // what a copy has saved since is its own
-			e.Runs = e.Runs.Begin(runs.Derived(e.JournalID, s.Identity), *e.Shared)
-		}
-	}
-	if s.Next != nil && s.Next.Runs == nil {
-		next := *s.Next
-		next.Runs = runs.Unnamed(next.JournalID)
-		if next.Branch != nil {
-			next.Runs = s.Enrolment.Runs.Select(next.Carry, 0)
-		}
-		s.Next = &next
-	}
-	return s
 }

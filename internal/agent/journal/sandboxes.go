@@ -10,6 +10,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
@@ -81,7 +83,7 @@ type Running struct {
 // sandboxes is the running sandboxes, the reboots that ended some, and how much of them is on the disk.
 type sandboxes struct {
 	running.Table
-	history history
+	history history.View
 	spells  *stamp.Clocks
 	files   listFiles
 	maxSkew time.Duration
@@ -90,8 +92,8 @@ type sandboxes struct {
 	vitals    stamp.Vitals
 	lastAlive moment
 	lastEvent event.Time
-	downs     []moment // the last few outages, oldest first
-	unread    gap      // events that a start could not read, and that the cell has yet to be asked for
+	downs     []moment    // the last few outages, oldest first
+	unread    history.Gap // events that a start could not read, and that the cell has yet to be asked for
 	filed     place
 	overdue   bool // the last try to save them failed, or the file was of no use
 	// Those whose end at a reboot is changed by an event that is waiting for its sync.
@@ -104,7 +106,7 @@ type newEnd struct {
 	ended running.End
 }
 
-func newSandboxes(opt Options, h history, s *stamp.Clocks) sandboxes {
+func newSandboxes(opt Options, h history.View, s *stamp.Clocks) sandboxes {
 	limit := int64(maxSpillBytes)
 	if opt.MaxBytes > 0 {
 		limit = min(limit, max(opt.MaxBytes, retryid.MinBudget)/8)
@@ -126,10 +128,10 @@ type sandboxList struct {
 	Spilled running.Spilled   `json:"spilled,omitzero"`
 	Lost    running.Census    `json:"lost,omitzero"`
 
-	Traced    bool       `json:"traced,omitzero"`
-	LastEvent event.Time `json:"last_event_time,omitzero"`
-	Downs     []moment   `json:"downs,omitzero"`
-	Unread    gap        `json:"unread,omitzero"`
+	Traced    bool        `json:"traced,omitzero"`
+	LastEvent event.Time  `json:"last_event_time,omitzero"`
+	Downs     []moment    `json:"downs,omitzero"`
+	Unread    history.Gap `json:"unread,omitzero"`
 
 	Shelved   int64    `json:"shelved,omitzero"`
 	Strangers []uint64 `json:"strangers,omitzero"`
@@ -269,7 +271,7 @@ func (s *sandboxes) noteShifted(shifted *running.Table, horizon event.Time) {
 	s.redateDeaths()
 	s.Correct(shifted, func(t event.Time) bool { return t > horizon || s.spells.ByShiftedClock(t) })
 	s.filed, s.lastEvent = place{}, min(s.lastEvent, horizon)
-	_ = s.save(s.history.at(0)) // Trim tries again, and the events must land whether or not there is room
+	_ = s.save(s.history.At(0)) // Trim tries again, and the events must land whether or not there is room
 }
 
 // save brings the file up to date, unless it already reaches the given place.
@@ -283,7 +285,7 @@ func (s *sandboxes) catchUp() error {
 	if !s.overdue {
 		return nil
 	}
-	return s.save(s.history.at(0))
+	return s.save(s.history.At(0))
 }
 
 func (s *sandboxes) write(needed place, lastChance bool) error {
@@ -293,7 +295,7 @@ func (s *sandboxes) write(needed place, lastChance bool) error {
 	s.Spill.Sync()
 	s.vitals.Running = s.Census()
 	live, stopped := s.Store()
-	list := sandboxList{s.history.end(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Lost(), s.Traced(), s.lastEvent, s.downs, s.unread, s.SyncShelf(), s.Strangers()}
+	list := sandboxList{s.history.End(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Lost(), s.Traced(), s.lastEvent, s.downs, s.unread, s.SyncShelf(), s.Strangers()}
 	err := s.files.write(encodeList(&list))
 	if disk.IsFull(err) && lastChance {
 		list.Stopped = nil // the running ones matter more, and may fit in the old file
@@ -325,18 +327,18 @@ func (s *sandboxes) tend(now event.Time, mayWrite bool) error {
 	if start == 0 || recent {
 		return nil
 	}
-	return s.save(s.history.at(start))
+	return s.save(s.history.At(start))
 }
 
 // load reads the file, and then the events and reboots that follow it. Without the file and its copy, or if some of those
 // events have been deleted, the segments that are left must do: any sandbox in the file may have stopped.
 // Release 0.1 kept no list, so its journals have lost none.
-func (s *sandboxes) load(state *State, firstRelease bool) error {
+func (s *sandboxes) load(state *lineage.State, firstRelease bool) error {
 	list, err := s.files.read()
 	if err != nil {
 		return err
 	}
-	saved, carried, deleted := s.history.end(), state.Carried, s.history.deleted(state.Past)
+	saved, carried, deleted := s.history.End(), state.Carried, s.history.Deleted(state.Past)
 	lost := list.Through.Before(deleted)
 	if s.overdue = lost; lost {
 		list.Sandboxes, list.Stopped, list.Incomplete, list.Traced = nil, nil, s.files.size() > 0 || !firstRelease, false
@@ -382,12 +384,12 @@ func (s *sandboxes) load(state *State, firstRelease bool) error {
 }
 
 func (s *sandboxes) replay(after, through place, carried event.Seq, in stamp.BootSpan) error {
-	return s.history.replayWithGaps(after, through, func(wal.Record) bool { return true }, func(first place, r *wal.Record, c *event.Columns) error {
+	return s.history.ReplayWithGaps(after, through, func(wal.Record) bool { return true }, func(first place, r *wal.Record, c *event.Columns) error {
 		// What this epoch carried over was noted in the one before.
 		if c == nil {
 			if first.Epoch != s.history.Epoch() || r.Last() > carried {
 				s.NoteGap()
-				s.unread = s.unread.with(place{Epoch: first.Epoch, Seq: first.Seq - 1}, place{Epoch: first.Epoch, Seq: r.Last()})
+				s.unread = s.unread.With(place{Epoch: first.Epoch, Seq: first.Seq - 1}, place{Epoch: first.Epoch, Seq: r.Last()})
 			}
 			return nil
 		}

@@ -144,7 +144,7 @@ func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now
 		if err := j.shiftSegment(s, after, least, now); err != nil {
 			return err
 		}
-		if err := j.history.replay(j.history.at(max(after, g.through)), j.history.at(s.End().Seq), func(wal.Record) bool { return true }, note); err != nil {
+		if err := j.history.Replay(j.history.At(max(after, g.through)), j.history.At(s.End().Seq), func(wal.Record) bool { return true }, note); err != nil {
 			return err
 		}
 		g.through = s.End().Seq
@@ -226,7 +226,7 @@ func (j *Journal) finishSpells(shifts bool, now clock.Now) error {
 		}
 	}
 	if j.sandboxes.Down() != (moment{}) { // without the spells, a start could not tell all that is from before the reboot
-		_ = j.sandboxes.save(j.history.end()) // Trim tries again
+		_ = j.sandboxes.save(j.history.End()) // Trim tries again
 	}
 	listed := j.sandboxes.filed != place{} // or else the next start has to shift the ends in the file
 	undo := j.spells.Finish(j.Time(now), listed, j.failed != nil)

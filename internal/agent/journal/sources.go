@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
 // ViewOf is View for an epoch's number. It is nil unless that is one of the earlier epochs.
 func (j *Journal) ViewOf(epoch event.Epoch) *Journal {
-	i := slices.IndexFunc(j.state.Past, func(p Past) bool { return p.Epoch == epoch })
+	i := slices.IndexFunc(j.state.Past, func(p lineage.Past) bool { return p.Epoch == epoch })
 	if i < 0 {
 		return nil
 	}
@@ -23,7 +24,7 @@ type source struct {
 }
 
 // sources lists all that a plan carries, in order.
-func (j *Journal) sources(plan Plan) ([]source, error) {
+func (j *Journal) sources(plan lineage.Plan) ([]source, error) {
 	var all []source
 	if len(plan.Earlier.Carry) > 0 {
 		earlier := j.ViewOf(plan.Earlier.Epoch)
@@ -36,7 +37,7 @@ func (j *Journal) sources(plan Plan) ([]source, error) {
 }
 
 // nameCarried returns the table of a branch.
-func (j *Journal) nameCarried(plan Plan) (runs.Table, error) {
+func (j *Journal) nameCarried(plan lineage.Plan) (runs.Table, error) {
 	sources, err := j.sources(plan)
 	var table runs.Table
 	var count event.Seq

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -18,7 +19,7 @@ const (
 
 // Landed records a position that has been checked against the store's. After a recovery of the
 // cell, it can be lower than the last.
-func (j *Journal) Landed(v Verified) {
+func (j *Journal) Landed(v lineage.Verified) {
 	before := j.verified.Seq
 	j.verified, j.reached = v, max(j.reached, v.Seq)
 	if v.Seq > before {
@@ -30,7 +31,7 @@ func (j *Journal) Landed(v Verified) {
 // dropIndexes frees the memory of the landed records of some consecutive segments.
 func (j *Journal) dropIndexes(segments []*wal.Segment) {
 	for _, s := range segments {
-		if !j.history.landed(s) {
+		if !j.history.Landed(s) {
 			s.DropIndexThrough(j.verified.Seq)
 			return
 		}
@@ -76,7 +77,7 @@ func (j *Journal) rotate() error {
 	if j.failed != nil || j.log.Active().Events() == 0 {
 		return j.failed
 	}
-	if err := j.log.Rotate(!j.history.landed(j.log.Active())); err != nil {
+	if err := j.log.Rotate(!j.history.Landed(j.log.Active())); err != nil {
 		return err
 	}
 	j.granting.closeActive = false
@@ -89,7 +90,7 @@ func (j *Journal) dropLanded(size int64) bool {
 	before := j.log.Bytes()
 	for j.state.Epoch != 0 && before-j.log.Bytes() < size {
 		s := j.log.Oldest()
-		if !j.history.landed(s) || s == j.log.Active() && (s.Events() == 0 || j.rotate() != nil) || j.release(s) != nil {
+		if !j.history.Landed(s) || s == j.log.Active() && (s.Events() == 0 || j.rotate() != nil) || j.release(s) != nil {
 			break
 		}
 	}
@@ -136,7 +137,7 @@ func (j *Journal) Trim(now clock.Now) error {
 func (j *Journal) dropOld(now event.Time) error {
 	for {
 		s := j.log.Oldest()
-		if s == j.log.Active() || !j.history.landed(s) || !j.landings.before(s, now.Add(-j.opt.Keep)) {
+		if s == j.log.Active() || !j.history.Landed(s) || !j.landings.before(s, now.Add(-j.opt.Keep)) {
 			return nil
 		}
 		if err := j.release(s); err != nil {

@@ -136,12 +136,12 @@ func (j *Journal) resumeStepBack(s *stamp.Step, at stamp.Reading) {
 		return
 	}
 	for i, c := range j.spells.Unlisted.Joined {
-		if end := j.history.end(); end.Before(c.Through) { // a crash took events that were waiting for their sync
+		if end := j.history.End(); end.Before(c.Through) { // a crash took events that were waiting for their sync
 			j.spells.Unlisted.Joined[i].Through = end
 			j.spells.UnlistedChanged()
 		}
 	}
-	err := j.history.replay(s.After, j.history.end(), func(wal.Record) bool { return true }, func(first place, r *wal.Record, c *event.Columns) error {
+	err := j.history.Replay(s.After, j.history.End(), func(wal.Record) bool { return true }, func(first place, r *wal.Record, c *event.Columns) error {
 		began := j.clockAt(first, at)
 		if r.SavedAt > began.Time { // it is from before the step, as the clock has yet to show that time again
 			return nil
@@ -155,7 +155,7 @@ func (j *Journal) resumeStepBack(s *stamp.Step, at stamp.Reading) {
 		}
 		return nil
 	})
-	if err != nil || s.After.Before(j.history.deleted(j.state.Past)) {
+	if err != nil || s.After.Before(j.history.Deleted(j.state.Past)) {
 		b.unread = readAt{at.Boot, at.Boot}
 	}
 }

@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
 // refuseStrays fails if the directory has events of an epoch that the state cannot account for, as
 // when a state file has been restored from another time. Opening would delete those of a later
 // epoch as unfinished work, and trimming those of an earlier one as landed. It writes nothing.
-func (j *Journal) refuseStrays(state State) error {
+func (j *Journal) refuseStrays(state lineage.State) error {
 	names, err := j.opt.FS.List(j.opt.Dir)
 	if err != nil {
 		return err
@@ -19,7 +20,7 @@ func (j *Journal) refuseStrays(state State) error {
 	found := &Journal{opt: j.opt, state: state, fs: j.opt.FS, log: wal.New(wal.Options{FS: j.opt.FS, Dir: j.opt.Dir, Salt: state.Salt})}
 	for _, name := range names {
 		s, ok := wal.ParseSegmentName(name)
-		if !ok || s.Epoch() == state.Epoch || slices.ContainsFunc(state.Past, func(p Past) bool { return p.Epoch == s.Epoch() }) {
+		if !ok || s.Epoch() == state.Epoch || slices.ContainsFunc(state.Past, func(p lineage.Past) bool { return p.Epoch == s.Epoch() }) {
 			continue
 		}
 		if spare, err := found.isSpare(s); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -43,10 +44,10 @@ func TestAnEventOfLevel2WaitsForTheLevel(t *testing.T) {
 		a.must(a.RaiseLevel(level.Tracked))
 		a.must(a.RaiseLevel(level.First))
 		a.reboot(0)
-		if a.save(plain)[0].Duplicate || a.Level() != level.Tracked || a.stateVersion() != runsVersion {
+		if a.save(plain)[0].Duplicate || a.Level() != level.Tracked || a.stateVersion() != lineage.RunsVersion {
 			t.Fatalf("the level is %d and the state has version %d, or the refusal spent an id", a.Level(), a.stateVersion())
 		}
-		if a.save(e); a.stateVersion() != stateVersion {
+		if a.save(e); a.stateVersion() != lineage.NewestVersion {
 			t.Errorf("the state has version %d beside %+v", a.stateVersion(), e)
 		}
 	}
@@ -125,7 +126,7 @@ func TestTheListHasTheTermsOfTheLastChange(t *testing.T) {
 				t.Fatalf("the list is %+v, want %d GPUs and a lease of %d", list, gpus, leaseMS)
 			}
 			if filed {
-				a.must(a.sandboxes.save(a.history.end()))
+				a.must(a.sandboxes.save(a.history.End()))
 			}
 			a.restart()
 		}
@@ -319,7 +320,7 @@ func TestALeaseOfZeroCoversNothing(t *testing.T) {
 		if err := a.Busy(a.now); err != nil || len(a.Covered(a.now)) > 0 || a.sandboxes.Census() != (running.Census{Count: 1, LeaseMS: 1}) {
 			t.Fatalf("it is busy with %v, and covers %+v", err, a.Covered(a.now))
 		}
-		a.must(a.sandboxes.save(a.history.end()))
+		a.must(a.sandboxes.save(a.history.End()))
 		a.restart()
 	}
 	a.save(about(event.Renew, "zero", event.Value{Name: event.LeaseMS, Amount: 1000}))

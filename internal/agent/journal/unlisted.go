@@ -31,7 +31,7 @@ func (s *sandboxes) noteOffset(o clock.Offset) {
 // noteStepBelow precedes noteOffset for a clock that has stepped back. The events so far keep the Least that they had.
 func (s *sandboxes) noteStepBelow() {
 	if s.overdue = true; s.Down() != (moment{}) {
-		s.spells.Unlisted.Lowered = append(s.spells.Unlisted.Lowered, stamp.Lowering{Through: s.history.end(), Was: s.vitals.BootSpan()})
+		s.spells.Unlisted.Lowered = append(s.spells.Unlisted.Lowered, stamp.Lowering{Through: s.history.End(), Was: s.vitals.BootSpan()})
 	}
 }
 

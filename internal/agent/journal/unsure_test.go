@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -64,7 +65,7 @@ func TestP9AnEventKeepsItsMarkWhenAnEarlierEpochIsSentAgain(t *testing.T) {
 	first, err := a.Read(0, 1)
 	a.must(err)
 
-	a.must(a.Prepare(new(Enrolment)))
+	a.must(a.Prepare(new(lineage.Enrolment)))
 	a.must(a.Begin(7, 2, a.truth, a.now))
 	again, err := a.ViewOf(1).Read(0, 1)
 	a.must(err)
@@ -260,7 +261,7 @@ func TestP9AStampThatWasLeftToACopyIsMarkedIfItIsSentAfterAll(t *testing.T) {
 		}
 	}
 	check("sent")
-	a.must(a.Prepare(&Enrolment{Plan: Plan{Branch: &Branch{Epoch: 1}, Carry: runs.Between(0, 2)}}))
+	a.must(a.Prepare(&lineage.Enrolment{Plan: lineage.Plan{Branch: &lineage.Branch{Epoch: 1}, Carry: runs.Between(0, 2)}}))
 	a.must(a.Begin(7, 2, a.truth, a.now))
 	check("carried")
 }

@@ -1,7 +1,7 @@
 package journal
 
 import (
-	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 )
 
@@ -18,17 +18,17 @@ func (j *Journal) consultWitness() error {
 	return j.openWitness()
 }
 
-func (j *Journal) witnessPaths(state State) []string {
+func (j *Journal) witnessPaths(state lineage.State) []string {
 	return receipt.Paths(j.opt.WitnessDirs, state.Host, state.Salt, state.Identity)
 }
 
 // stateByWitness returns the state as a copy's if the witness saw more than the journal has, or else nil.
-func (j *Journal) stateByWitness(state State) (*State, error) {
+func (j *Journal) stateByWitness(state lineage.State) (*lineage.State, error) {
 	lacked, err := receipt.Lacked(j.opt.FS, j.witnessPaths(state), state.Epoch, &j.log)
 	if err != nil || len(lacked) == 0 {
 		return nil, err
 	}
-	state = state.asCopy(j.Saved().Seq)
+	state = state.AsCopy(j.Saved().Seq)
 	for _, r := range lacked {
 		if r.Epoch == state.Epoch {
 			state.Enrolment.Witnessed = max(state.Enrolment.Witnessed, r.At.Seq)
@@ -46,17 +46,4 @@ func (j *Journal) openWitness() error {
 	_ = j.witness.Close() // it was never synced, so closing tells nothing
 	j.witness = opened
 	return nil
-}
-
-// asCopy is the state of a journal whose original may have gone on saving after the event at
-// shared: under this epoch, or under the one that it had asked for.
-func (s State) asCopy(shared event.Seq) State {
-	if s.Seal == nil && s.Enrolment.Shared == nil {
-		s.Enrolment.Shared = &shared
-	}
-	if s.Next != nil && (s.Seal == nil || s.Next.Branch == nil && s.Epoch != 0) {
-		s.Next = new(*s.Next)
-		s.Next.Shared = new(event.Seq)
-	}
-	return s
 }

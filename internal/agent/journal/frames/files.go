@@ -33,3 +33,11 @@ func RemoveIfThere(files disk.FS, path string) error {
 	}
 	return nil
 }
+
+// UnlessFull is for a write that the journal can do without while its disk is full.
+func UnlessFull(err error) error {
+	if disk.IsFull(err) {
+		return nil
+	}
+	return err
+}

@@ -120,7 +120,7 @@ var bugs = []bug{
 	{"unsealed copy can be adopted", "agent/journal/journal.go", `host == "" && state.Seal == nil &&`, "false &&"},
 
 	// Runs.
-	{"restart goes on in the last run", "agent/journal/runs.go", ".Begin(run, saved)", ""},
+	{"restart goes on in the last run", "agent/journal/lineage/runs.go", "table.Begin(run, saved)", "table"},
 	{"branch carries what has landed", "agent/shipper/branch.go", "runs.End).Without(f.landed)", "runs.End)"},
 	{"branch carries what was billed", "agent/shipper/branch.go", "carry.Without(v.never)", "carry"},
 	{"grants: held tenant counts as billed", "agent/shipper/recovery.go", "before, isHeld := held[tenant]; isHeld", "before, isHeld := held[tenant]; isHeld && false"},
@@ -214,7 +214,7 @@ var bugs = []bug{
 	{"unconfirmed cell takes unbilled events", "agent/shipper/recovery.go", "case f.unconfirmed:\n\t\tv.wait = doubt\n", ""},
 	{"stamp that a copy may have corrected is trusted", "agent/journal/select.go", "r.Blind() && r.BlindFrom < t", "false"},
 	{"backup restored in place passes for the journal", "agent/journal/receipt/witness.go", "if missing {", "if missing && false {"},
-	{"file copy takes over an epoch", "agent/journal/witness.go", "if s.Seal == nil && s.Enrolment.Shared == nil {", "if false {"},
+	{"file copy takes over an epoch", "agent/journal/lineage/state.go", "if s.Seal == nil && s.Enrolment.Shared == nil {", "if false {"},
 	{"old events are looked for only at the welcome", "agent/shipper/recovery.go", "if floor < s.findings.sealedBefore {", "if floor < 0 {"},
 	{"commit has no receipt", "agent/journal/load.go", "raise(e.receipt)", ""},
 
@@ -243,11 +243,11 @@ var bugs = []bug{
 	{"grants: the floor passes a waiting claim", "agent/journal/floor.go", ", j.granting.waitingFloor()", ""},
 	{"drops: append returns before it lands", "agent/journal/confirm.go", "j.verified.Seq < c.through ||", ""},
 	{"drops: appends follow the flag", "agent/journal/confirm.go", "if !j.AcksLanded() {", "if !j.AcksLanded() || !j.opt.AckLanded {"},
-	{"drops: carried event keeps its old place", "agent/journal/confirm.go", "epochs[k].renumber(result)", "_ = k"},
+	{"drops: carried event keeps its old place", "agent/journal/confirm.go", "renumber(&epochs[k], result)", "_ = k"},
 	{"drops: carried event keeps its old time", "agent/journal/confirm.go", "result.Time < floor {", "false && result.Time < floor {"},
 	{"drops: shifted event keeps its wrong time", "agent/journal/confirm.go", "if c.mayBeShifted {", "if false {"},
 	{"drops: unreadable event is owed", "agent/shipper/branch.go", "plan.Forsake = ", "_ = "},
-	{"drops: forsaken id is remembered", "agent/journal/ack.go", "return forsakenIn(j.state.Forsaken, at.Epoch).Has(at.Seq)", "return false"},
+	{"drops: forsaken id is remembered", "agent/journal/ack.go", "return lineage.ForsakenIn(j.state.Forsaken, at.Epoch).Has(at.Seq)", "return false"},
 	{"drops: locally saved events need not land", "store/enrol/droppable.go", "mustLand: event.Seq(c.SavedLocally)", "mustLand: 0"},
 	{"drops: terms outlast a recovery", "store/ledger/drops.go", " && p.Droppable.Life == l.life.GetId()", ""},
 	{"drops: a hello is enough after a recovery", "store/enrol/droppable.go", "if !a.hasConfirmed {", "if false {"},

@@ -1,4 +1,4 @@
-package journal
+package lineage
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -34,8 +35,16 @@ type runMark struct {
 
 func (m runMark) name() string { return fmt.Sprintf(runMarkName, m.epoch, m.after, m.run, m.parent) }
 
-func (j *Journal) runMarks() (marks []runMark, err error) {
-	names, err := j.fs.List(j.dir)
+// Traces is what a journal's directory shows of its runs, besides the state.
+type Traces struct {
+	FS      disk.FS
+	Dir     string
+	Log     *wal.Log
+	Receipt wal.RunStart // the run of the receipt that the start found, or zero
+}
+
+func (t Traces) runMarks() (marks []runMark, err error) {
+	names, err := t.FS.List(t.Dir)
 	for _, name := range names {
 		var m runMark
 		if !strings.HasPrefix(name, runMarkPrefix) {
@@ -48,22 +57,22 @@ func (j *Journal) runMarks() (marks []runMark, err error) {
 	return marks, err
 }
 
-// withMarkedRuns returns a state with the runs that have saved some of the events since it was written, and reports whether there were any.
-func (j *Journal) withMarkedRuns(state State) (_ State, found bool, err error) {
+// WithMarkedRuns returns a state with the runs that have saved some of the events since it was written, and reports whether there were any.
+func (t Traces) WithMarkedRuns(state State) (_ State, found bool, err error) {
 	if state.Epoch == 0 || state.Seal != nil {
 		return state, false, nil
 	}
-	marks, err := j.runMarks()
+	marks, err := t.runMarks()
 	if err != nil {
 		return state, false, err
 	}
 	for _, m := range marks { // in order of seq
 		table := state.Enrolment.Runs
-		if m.epoch != state.Epoch || m.after >= j.Saved().Seq || m.after < table[len(table)-1].After || table.Has(m.run) {
+		if m.epoch != state.Epoch || m.after >= t.Log.Saved().Seq || m.after < table[len(table)-1].After || table.Has(m.run) {
 			continue
 		}
 		// The file may be left from an earlier restore, so it counts only where the records do not say.
-		named, err := j.runAfter(m.after)
+		named, err := t.runAfter(m.after)
 		if err != nil {
 			return state, false, err
 		}
@@ -73,7 +82,7 @@ func (j *Journal) withMarkedRuns(state State) (_ State, found bool, err error) {
 	}
 	lastBegan := state.Enrolment.Runs[len(state.Enrolment.Runs)-1].After
 	intactTo := lastBegan
-	for _, s := range j.log.From(lastBegan) { // the start has indexed the one that was open
+	for _, s := range t.Log.From(lastBegan) { // the start has indexed the one that was open
 		for _, r := range s.Indexed(lastBegan) {
 			if table := state.Enrolment.Runs; r.Run.ID != 0 && r.Run.ID != table.Tip() && r.First > lastBegan && !table.Has(r.Run.ID) {
 				state, found = state.withRun(r.Run.ID, min(max(r.Run.After, intactTo), r.First-1)), true
@@ -84,16 +93,16 @@ func (j *Journal) withMarkedRuns(state State) (_ State, found bool, err error) {
 		}
 	}
 	table := state.Enrolment.Runs
-	if r := j.receiptRun; r.ID != 0 && !table.Has(r.ID) && r.After >= max(intactTo, lastRun(table).After) && r.After < j.Saved().Seq {
+	if r := t.Receipt; r.ID != 0 && !table.Has(r.ID) && r.After >= max(intactTo, LastRun(table).After) && r.After < t.Log.Saved().Seq {
 		state, found = state.withRun(r.ID, r.After), true
 	}
 	return state, found, nil
 }
 
 // runAfter is the run that saved the next event, or zero if the next intact record does not say.
-func (j *Journal) runAfter(seq event.Seq) (runs.ID, error) {
-	for _, s := range j.log.From(seq) {
-		records, err := j.log.Records(s, seq)
+func (t Traces) runAfter(seq event.Seq) (runs.ID, error) {
+	for _, s := range t.Log.From(seq) {
+		records, err := t.Log.Records(s, seq)
 		if err != nil {
 			return 0, err
 		}
@@ -110,8 +119,8 @@ func (j *Journal) runAfter(seq event.Seq) (runs.ID, error) {
 	return 0, nil
 }
 
-// lastRun is the run that saves events now.
-func lastRun(table runs.Table) wal.RunStart {
+// LastRun is the run that saves events now.
+func LastRun(table runs.Table) wal.RunStart {
 	last := table[len(table)-1]
 	return wal.RunStart{ID: last.Run, After: last.After}
 }
@@ -126,44 +135,36 @@ func (s State) withRun(run runs.ID, after event.Seq) State {
 	return s
 }
 
-// markRun gives the last run its file, and deletes those of runs that have no events here. A disk with no room for it goes without.
-func (j *Journal) markRun() error {
-	table := j.state.Enrolment.Runs
-	if j.state.Epoch == 0 || j.state.Seal != nil || len(table) < 2 || j.opt.Host == "" { // an adopter saves nothing
+// MarkRun gives the last run its file, and deletes those of runs that have no events from first on. A disk with no room for it goes without.
+func (t Traces) MarkRun(state State, first event.Seq) error {
+	table := state.Enrolment.Runs
+	if state.Epoch == 0 || state.Seal != nil || len(table) < 2 {
 		return nil
 	}
-	marks, err := j.runMarks()
+	marks, err := t.runMarks()
 	if err != nil {
 		return err
 	}
 	needed := map[runs.ID]bool{}
 	for i, span := range table {
-		if seqs := table.Seqs(i); seqs.After < seqs.Through && seqs.Through >= j.FirstSeq() {
+		if seqs := table.Seqs(i); seqs.After < seqs.Through && seqs.Through >= first {
 			needed[span.Run] = true
 		}
 	}
 	for _, m := range marks {
-		if m.epoch == j.state.Epoch && needed[m.run] {
+		if m.epoch == state.Epoch && needed[m.run] {
 			continue
 		}
-		if err := j.fs.Remove(filepath.Join(j.dir, m.name())); err != nil {
-			return unlessFull(err)
+		if err := t.FS.Remove(filepath.Join(t.Dir, m.name())); err != nil {
+			return frames.UnlessFull(err)
 		}
 	}
 	last := table[len(table)-1]
 	if !slices.ContainsFunc(marks, func(m runMark) bool { return m.run == last.Run }) {
-		name := runMark{j.state.Epoch, last.After, last.Run, table[len(table)-2].Run}.name()
-		if err := disk.CreateSynced(j.fs, filepath.Join(j.dir, name), nil); unlessFull(err) != nil {
+		name := runMark{state.Epoch, last.After, last.Run, table[len(table)-2].Run}.name()
+		if err := disk.CreateSynced(t.FS, filepath.Join(t.Dir, name), nil); frames.UnlessFull(err) != nil {
 			return err
 		}
 	}
-	return unlessFull(j.fs.SyncDir(j.dir))
-}
-
-// unlessFull is for a write that the journal can do without while its disk is full.
-func unlessFull(err error) error {
-	if disk.IsFull(err) {
-		return nil
-	}
-	return err
+	return frames.UnlessFull(t.FS.SyncDir(t.Dir))
 }
