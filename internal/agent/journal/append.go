@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/placing"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
@@ -197,7 +198,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 		err = j.granting.check(call, events, saved, instant{now.Boot, at.Time, j.floor})
 	}
 	if err == nil {
-		err = j.sandboxes.checkUndated(events, saved)
+		err = j.checkUndated(events, saved)
 	}
 	if err == nil {
 		err = j.useLevel(needed)
@@ -229,7 +230,8 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 	}
 	var placed event.Event
 	var late lateChanges
-	source, recalledUpTo, turns := j.sandboxes.source(spell), j.ids.RecalledUpTo(), appendTurns{}
+	common := placing.Append{At: at, Floor: j.floor, After: j.assigned, Spell: spell, Source: j.sandboxes.Source(spell)}
+	recalledUpTo := j.ids.RecalledUpTo()
 	for i, e := range events.Take() {
 		if e.Hold != "" && c != nil {
 			c.holds = append(c.holds, strings.Clone(e.Hold))
@@ -237,22 +239,12 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 			j.Release(e.Hold)
 		}
 		if !saved[i].Duplicate {
-			placed = *e
-			d := j.spells.Date(e, &at)
-			j.placeBy(&placed, &d, &at)
-			j.keepInLife(e, &placed, &saved[i], &d, &at, turns)
-			j.keepOrder(e, &placed, &saved[i], &d, &at)
-			if e.Tracked {
-				placed.Boot = j.spells.BootOf(d, at)
+			how := j.placer.Place(e, &placed, saved[i].Seq, j.granting.floorOf(e.Tenant, j.floor), &common)
+			if how.Amended {
+				j.amend(e, &placed, &saved[i])
 			}
-			by, from := j.spells.RecordOf(d, spell, &at, j.floor), source
-			if by.Spell != event.Unset {
-				from = j.sandboxes.source(by.Spell)
-			}
-			by = j.dateStop(e, &placed, &saved[i], &at, by, from)
-			by = j.markUndated(e, &at, by, from)
-			unjudged := j.markIfUnsure(&placed, &d, &at)
-			c.add(&placed, by, j.idFlags(e, &placed, &at)|unjudged, limit)
+			unjudged := j.markIfUnsure(&placed, &how.Dating, &at)
+			c.add(&placed, how.Record, j.idFlags(e, &placed, &at)|unjudged, limit)
 			j.noteIfLate(&late, e, &placed)
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
@@ -288,7 +280,7 @@ func (j *Journal) number(events Events, saved []Saved, confirmation *Confirmatio
 			}
 		}
 		try, q := a.describe(&e, j.place(&e, &at), w)
-		if e.Guessed || j.sandboxes.vitals.Step.Spans(retime.Billed(&e)) && j.Level() >= level.Tracked { // keepOrder may yet move the event
+		if e.Guessed || j.sandboxes.Vitals.Step.Spans(retime.Billed(&e)) && j.Level() >= level.Tracked { // keepOrder may yet move the event
 			needed = level.Tracked
 		}
 		saved[i] = Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}
@@ -388,7 +380,7 @@ func (j *Journal) finishCommit(w *write, err error) error {
 	case err == nil:
 		j.counts.Events += j.log.EndCommit(w.records)
 		j.ahead.wrote(w.ahead)
-		j.sandboxes.noteCommit(c)
+		j.listCommit(c)
 		for _, token := range c.holds {
 			j.Release(token)
 		}
@@ -416,13 +408,25 @@ func (j *Journal) finishCommit(w *write, err error) error {
 	return err
 }
 
+// listCommit gives the list of sandboxes the events of a commit that has been synced.
+func (j *Journal) listCommit(c *Commit) {
+	for i := range c.full {
+		if err := block.DecodeBare(c.full[i].Block(), &c.run.Decoded); err != nil {
+			panic("journal: a block that was just encoded cannot be read: " + err.Error())
+		}
+		j.sandboxes.NoteSynced(&c.run.Decoded, cmp.Or(c.full[i].BlindFrom, c.origin.BlindFrom))
+	}
+	j.sandboxes.NoteSynced(&c.run.Columns, cmp.Or(c.runBy.Spell, c.origin.BlindFrom))
+	j.sandboxes.EndCommit()
+}
+
 // abandon fails every commit that waits, and takes back their numbers.
 func (j *Journal) abandon(err error) {
 	for _, c := range j.queue {
 		c.end(err)
 	}
 	j.queue, j.assigned = nil, j.Saved().Seq
-	clear(j.sandboxes.waiting)
+	j.sandboxes.Abandon()
 	if j.ids != nil { // Open can fail before they are loaded
 		j.ids.Undo(j.history.At(j.assigned))
 	}

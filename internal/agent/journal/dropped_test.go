@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -36,7 +37,7 @@ func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheListHasDroppedItsSandbox(t 
 		a.save(about(event.Hibernate, "moved"))
 		a.claimMany("more-", 5000)
 		if filed {
-			a.must(a.sandboxes.save(a.history.End()))
+			a.must(a.sandboxes.Save(a.history.End()))
 		}
 		died := a.truth
 		a.reboot(0)
@@ -62,7 +63,7 @@ func TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped(t *testing.T)
 		a.save(about(event.Hibernate, "next-1"))
 		a.claimMany("last-", 20_000)
 		if filed {
-			a.must(a.sandboxes.save(a.history.End()))
+			a.must(a.sandboxes.Save(a.history.End()))
 		}
 		died := a.truth
 		a.reboot(0)
@@ -84,14 +85,14 @@ func TestP9AStopWithNoTimeIsDatedAtTheRebootHoweverManyWereDropped(t *testing.T)
 
 func TestP9AStopWithNoTimeIsDatedAtTheRebootThoughTheFileOfTheDroppedIsLost(t *testing.T) {
 	testkit.Slow(t)
-	testkit.Check(t, reapWithout(t, spillFile))
-	testkit.Check(t, reapWithout(t, spillFile+".copy"))
+	testkit.Check(t, reapWithout(t, inventory.SpillFile))
+	testkit.Check(t, reapWithout(t, inventory.SpillFile+".copy"))
 }
 
 // Nothing then says whether the sandbox ran here until the reboot, or on another host until now.
 func TestP9AStopWithNoTimeIsRefusedOnceBothFilesOfTheDroppedAreLost(t *testing.T) {
 	testkit.Slow(t)
-	a, died := rebootWithout(t, spillFile, spillFile+".copy")
+	a, died := rebootWithout(t, inventory.SpillFile, inventory.SpillFile+".copy")
 	a.refuses(cell.Invalid, about(event.Reap, "next-0"))
 	a.refuses(cell.Invalid, about(event.Claim, "other"), about(event.Hibernate, "next-0"))
 	a.save(about(event.Claim, "new"), about(event.Reap, "new"))
@@ -120,7 +121,7 @@ func rebootWithout(t *testing.T, names ...string) (_ *away, died event.Time) {
 	a.claimMany("sb-", running.MaxDropped)
 	a.claimMany("next-", 1)
 	a.claimMany("more-", 20_000)
-	a.must(a.sandboxes.save(a.history.End()))
+	a.must(a.sandboxes.Save(a.history.End()))
 	for _, name := range names {
 		a.must(a.disk.Remove("/j/" + name))
 	}

@@ -3,12 +3,14 @@ package journal
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -47,7 +49,7 @@ func TestP9AHostIsBusyWhileASandboxThatItsListHasDroppedMayRun(t *testing.T) {
 			r.pass(time.Second)
 			r.save(manyOf(event.Claim, overflowing, time.Second)...)
 			if c.restart {
-				r.must(r.sandboxes.save(r.history.End()))
+				r.must(r.sandboxes.Save(r.history.End()))
 				r.disk.Kill()
 				r.reopen()
 			}
@@ -99,7 +101,7 @@ func TestP8ADroppedSandboxThatRenewsWithNoValuesKeepsItsLease(t *testing.T) {
 				r.save(some...)
 				r.pass(time.Second)
 			}
-			r.must(r.sandboxes.save(r.history.End()))
+			r.must(r.sandboxes.Save(r.history.End()))
 			r.powerCut()
 		}
 		r.welcome()
@@ -119,7 +121,7 @@ func TestP9AHostIsBusyThoughItsListWasLost(t *testing.T) {
 	r.save(manyOf(event.Claim, 1, time.Hour)...)
 	r.land()
 	r.dropLanded(wal.SegmentBytes)
-	r.must(r.disk.Remove(r.sandboxes.files.path))
+	r.must(r.disk.Remove(filepath.Join(r.options.Dir, inventory.File)))
 	r.disk.Kill()
 	r.reopen()
 	if r.attended(time.Minute); r.Busy(r.now) == nil {
@@ -139,7 +141,7 @@ func TestP9AHostIsBusyThoughItsListHadNoRoomOrLostBothFiles(t *testing.T) {
 						r.dropWithNoRoomFor("running.tmp", "running")
 					} else {
 						r.dropLanded(wal.SegmentBytes)
-						r.must(errors.Join(r.disk.Remove("/j/"+runningFile), r.disk.Remove("/j/"+runningCopy)))
+						r.must(errors.Join(r.disk.Remove("/j/"+inventory.File), r.disk.Remove("/j/"+inventory.CopyFile)))
 					}
 					r.pass(2 * time.Second)
 					for range 2 {

@@ -17,6 +17,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -59,7 +60,7 @@ func FuzzGrantsFile(f *testing.F) {
 }
 
 // dispensable are those that a journal can do without.
-var dispensable = []string{aheadFile, recalledFile, stamp.SpellsFile, stamp.SpareFile, runningFile, holds.FileName}
+var dispensable = []string{aheadFile, recalledFile, stamp.SpellsFile, stamp.SpareFile, inventory.File, holds.FileName}
 
 // newSideRig is a closed journal with ids, a time in the future, a hold, and events of an unchecked clock.
 func newSideRig(t testing.TB) (r *rig, saved []event.Event) {
@@ -69,7 +70,7 @@ func newSideRig(t testing.TB) (r *rig, saved []event.Event) {
 	r.save(events...)
 	r.hold(time.Minute)
 	r.noteRecalled(map[event.Epoch]event.Seq{1: 2}, new(HostLandings))
-	r.must(r.sandboxes.save(r.history.End()))
+	r.must(r.sandboxes.Save(r.history.End()))
 	r.must(r.Close())
 	r.options.BootID, r.now.Boot, r.now.Wall = "next", time.Second, r.now.Wall.Add(time.Minute)
 	r.reopen()

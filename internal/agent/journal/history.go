@@ -23,7 +23,7 @@ func (j *Journal) release(s *wal.Segment) error {
 		return err
 	}
 	// Appends matter more than the list of sandboxes, which can use the room that this makes.
-	err := j.sandboxes.secure(end)
+	err := j.sandboxes.Secure(end)
 	if err != nil && !disk.IsFull(err) {
 		return err
 	}
@@ -31,7 +31,7 @@ func (j *Journal) release(s *wal.Segment) error {
 		return err
 	}
 	if err != nil {
-		_ = j.sandboxes.secure(end) // Trim tries again
+		_ = j.sandboxes.Secure(end) // Trim tries again
 	}
 	return nil
 }

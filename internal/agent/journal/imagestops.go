@@ -40,7 +40,7 @@ func (r *Recall) FindOutageStops() error {
 			if seq <= after || !e.Type.IsLifecycle() {
 				continue
 			}
-			if r.noteLate(saved, e); len(j.sandboxes.downs) == 0 {
+			if r.noteLate(saved, e); len(j.sandboxes.Downs) == 0 {
 				continue
 			}
 			for _, stop := range stops[running.NameOf(e)] {
@@ -55,7 +55,7 @@ func (r *Recall) FindOutageStops() error {
 				}
 			case len(e.Values) > 0 || !correctable(e) || r.landed.Own.Has(seq):
 			case at == outlived[running.NameOf(e)] && changeOf(e, at, 0) == nil,
-				slices.ContainsFunc(j.sandboxes.downs, func(m moment) bool { return j.spells.Resolve(m).Time == at }):
+				slices.ContainsFunc(j.sandboxes.Downs, func(m moment) bool { return j.spells.Resolve(m).Time == at }):
 				stops[running.OwnName(e)] = append(stops[running.NameOf(e)], &outageStop{seq: seq, at: at, until: r.rebooted})
 			}
 		}
@@ -135,7 +135,7 @@ func (j *Journal) redate(s *wal.Segment, to map[event.Seq]event.Time, now clock.
 				retime.Move(e, at, true)
 				e.ClockFault = e.Moved() // even if the floor had already put it there
 				e.Boot = ""              // only another journal watched that time
-				j.sandboxes.noteForeign(e, running.Source{})
+				j.sandboxes.NoteForeign(e, running.Source{})
 				retime.TryLift(e, least)
 			}
 			p.AddEvent(r.Origin, e)

@@ -59,7 +59,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/placing"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
@@ -165,7 +167,7 @@ type Journal struct {
 	// kept lists the files of ids that release 0.1 wrote, until ids has taken them over.
 	kept keptFiles
 	// sandboxes lists the sandboxes that are running, as of the saved events.
-	sandboxes sandboxes
+	sandboxes inventory.List
 	// counts has the totals since Open.
 	counts Counts
 	// committing and marking are true while a job writes a commit or a mark. There is at most one job of each kind.
@@ -187,8 +189,8 @@ type Journal struct {
 	spells stamp.Clocks
 	// shifting is the correction of those events that is under way, or nil.
 	shifting *shifting
-	// stepBack keeps each sandbox's events in order after the wall clock has stepped back.
-	stepBack stepBack
+	// placer gives each new event its final time, in order with its sandbox's other events.
+	placer placing.Placer
 	// syncs follows the age of the disk work that is under way.
 	syncs syncWatch
 }
@@ -239,7 +241,8 @@ func openOnce(opt Options, now clock.Now) (*Journal, error) {
 	j := newJournal(opt)
 	j.doubtful = event.MaxTime
 	j.holds = holds.New(opt.FS, opt.Dir, holds.Health{Failed: j.Failed, Stop: j.stop})
-	j.sandboxes = newSandboxes(opt, j.history, &j.spells)
+	j.sandboxes = inventory.New(inventory.Options{FS: opt.FS, Dir: opt.Dir, BootID: opt.BootID, MaxSkew: opt.MaxSkew, MaxBytes: opt.MaxBytes}, j.history, &j.spells)
+	j.placer = placing.New(&j.spells, &j.sandboxes, &j.holds, j.history, opt.BootID, opt.MaxSkew)
 	j.granting = newGranting(opt)
 	if err := j.open(now); err != nil {
 		return nil, errors.Join(err, j.closeFiles())
@@ -311,7 +314,7 @@ func (j *Journal) open(now clock.Now) (err error) {
 	if err := j.spells.ReserveNames(&j.log, j.verified.Seq); err != nil {
 		return err
 	}
-	j.spells.NoteDown(j.sandboxes.blindSince())
+	j.spells.NoteDown(j.sandboxes.BlindSince())
 	j.noteWall(now)
 	return nil
 }
@@ -351,7 +354,7 @@ func (j *Journal) resume(now clock.Now) error {
 	j.spells.ResumeDoubt()
 	firstRelease := j.mark.Vitals.Time == event.Unset
 	last := stamp.Marked{Number: j.mark.Number, Basis: j.mark.Basis, Vitals: j.mark.Vitals, Looked: j.mark.Looked}
-	if j.sandboxes.loadVitals(last, j.opt.BootID, j.opt.Host != "") {
+	if j.sandboxes.LoadVitals(last, j.opt.BootID, j.opt.Host != "") {
 		if err := j.markReboot(now); err != nil {
 			return err
 		}
@@ -359,7 +362,7 @@ func (j *Journal) resume(now clock.Now) error {
 	if err := j.loadIDs(now); err != nil {
 		return err
 	}
-	return j.sandboxes.load(&j.state, firstRelease)
+	return j.sandboxes.Load(&j.state, firstRelease)
 }
 
 func (j *Journal) takeLock() (err error) {
@@ -458,7 +461,7 @@ func (j *Journal) Close() error {
 	j.NextHoldSync().do()
 	_, err := j.Mend()
 	if j.failed == nil && j.state.Epoch != 0 {
-		_ = j.sandboxes.catchUp() // the next start finds out what it lacks
+		_ = j.sandboxes.CatchUp() // the next start finds out what it lacks
 		m := j.newMark()
 		m.Ceiling = j.floor
 		err = errors.Join(err, writeMark(j.marks, m))

@@ -33,7 +33,7 @@ func stopsAfterALateRenew(t *testing.T, fast, afterMark time.Duration) (wrong er
 			}
 			switch how {
 			case "restart":
-				a.must(a.sandboxes.save(a.history.End()))
+				a.must(a.sandboxes.Save(a.history.End()))
 				a.must(a.Close())
 				a.reopen()
 			case "settled":

@@ -104,7 +104,7 @@ func (j *Journal) mayHaveLater(name running.Name, t event.Time) bool {
 	if latest := j.sandboxes.Latest(name); latest != event.Unset {
 		return latest > t || j.spells.Pending()
 	}
-	return j.sandboxes.Incomplete() && j.sandboxes.lastEvent > t
+	return j.sandboxes.Incomplete() && j.sandboxes.LastEvent > t
 }
 
 // walkBack visits the records of the newest segments, until one has nothing after a time. It reports whether it got that far.

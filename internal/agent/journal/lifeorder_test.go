@@ -33,7 +33,7 @@ func TestP9AnEventJustAheadOfASlowBootsClockFollowsThoseOfItsBoot(t *testing.T) 
 					a.wait(2 * time.Second)
 				}
 				if how == "from the file" {
-					a.must(a.sandboxes.save(a.history.End()))
+					a.must(a.sandboxes.Save(a.history.End()))
 				}
 				if how == "after a restart" || how == "from the file" {
 					a.disk.Kill()
@@ -163,7 +163,7 @@ func TestP9RenewsThatOvertakeATakeDoNotHideIt(t *testing.T) {
 					a.wait(2*time.Second + s.pause)
 				}
 				if how == "restarted" {
-					a.must(a.sandboxes.save(a.history.End()))
+					a.must(a.sandboxes.Save(a.history.End()))
 					a.must(a.Close())
 					a.reopen()
 				}

@@ -42,7 +42,7 @@ func TestP9AListThatLacksADamagedTakeOrStopSaysSo(t *testing.T) {
 					if !listed("before") || !listed("after") || !got.Incomplete {
 						t.Fatalf("the list is %+v", got)
 					}
-					r.must(r.sandboxes.save(r.history.End()))
+					r.must(r.sandboxes.Save(r.history.End()))
 				}
 			})
 		}
@@ -68,7 +68,7 @@ func TestP9AListThatLacksADamagedTakeSaysSo(t *testing.T) {
 func TestDamageToEventsThatTheListHasLeavesItComplete(t *testing.T) {
 	r := newRig(t, 1)
 	r.save(about(event.Adopt, "damaged"))
-	r.must(r.sandboxes.save(r.history.End()))
+	r.must(r.sandboxes.Save(r.history.End()))
 	r.save(about(event.Claim, "intact"))
 	r.disk.FlipBitAt(r.log.Path(r.log.Active()), wal.HeaderBytes+5)
 	if r.beDown(time.Second); len(r.Running().Sandboxes) != 2 || r.Running().Incomplete {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -88,7 +89,7 @@ func TestP9TheListOutlastsTheLossOfEitherOfItsFiles(t *testing.T) {
 	} {
 		r := stoppedUnfiled(t)
 		want := r.Running().Sandboxes
-		for _, name := range []string{runningFile, runningCopy, runningFile} {
+		for _, name := range []string{inventory.File, inventory.CopyFile, inventory.File} {
 			r.disk.Kill()
 			lose(r, "/j/"+name)
 			r.reopen()
@@ -101,8 +102,8 @@ func TestP9TheListOutlastsTheLossOfEitherOfItsFiles(t *testing.T) {
 
 func TestP9ACopyOfTheListThatCannotKeepUpIsRemoved(t *testing.T) {
 	r := stoppedUnfiled(t)
-	r.dropWithNoRoomFor(runningCopy)
-	if left := r.contents(runningCopy); len(left) > 0 {
+	r.dropWithNoRoomFor(inventory.CopyFile)
+	if left := r.contents(inventory.CopyFile); len(left) > 0 {
 		t.Errorf("%d are left", len(left))
 	}
 }

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
@@ -10,7 +9,7 @@ import (
 func (r *Recall) findUnlisted() {
 	r.unlisted = map[event.Epoch]runs.Ranges{}
 	for epoch, end := range r.landed.Epochs {
-		if some := r.j.sandboxes.unread.In(epoch).Through(end); len(some) > 0 && r.j.opt.Host != "" {
+		if some := r.j.sandboxes.Unread.In(epoch).Through(end); len(some) > 0 && r.j.opt.Host != "" {
 			r.unlisted[epoch] = some
 		}
 	}
@@ -24,17 +23,10 @@ func (r *Recall) listUnlisted(epoch event.Epoch, first event.Seq, c *event.Colum
 	}
 	for i, e := range c.All() {
 		if some.Has(first+event.Seq(i)) && r.j.sandboxes.HasLater(running.NameOf(e), event.Unset) {
-			r.j.sandboxes.noteForeign(e, running.Source{Until: r.rebooted})
+			r.j.sandboxes.NoteForeign(e, running.Source{Until: r.rebooted})
 		}
 	}
 	if some[len(some)-1].Through < first+event.Seq(c.Len()) {
 		delete(r.unlisted, epoch)
-	}
-}
-
-// endGap takes it that the cell has nothing more of it. The list is saved, or the next start would find it again.
-func (s *sandboxes) endGap() {
-	if s.unread != (history.Gap{}) {
-		s.unread, s.filed, s.overdue = history.Gap{}, place{}, true
 	}
 }

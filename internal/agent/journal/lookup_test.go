@@ -43,7 +43,7 @@ func TestALookupSaysWhatBecameOfASandboxThatTheListHasDropped(t *testing.T) {
 	a.must(a.settle())
 	a.save(about(event.Reap, "reaped"), about(event.Reap, "woken"), about(event.Wake, "woken"))
 	a.claimMany("new-", 20_000)
-	a.must(a.sandboxes.save(a.history.End()))
+	a.must(a.sandboxes.Save(a.history.End()))
 	a.must(a.Close())
 	a.reopen()
 	if a.sandboxes.HasLater(running.NameOf(new(about(event.Wake, "woken"))), event.Unset) {

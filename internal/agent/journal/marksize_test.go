@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/boots"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
@@ -30,7 +31,7 @@ func TestTheFullestMarkFitsItsSlot(t *testing.T) {
 		Vitals: stamp.Vitals{
 			Running: running.Census{Count: math.MaxInt32, LeaseMS: math.MaxInt64},
 			BootID:  id, Time: at, Boot: uptime, Stretch: boots.Place{Name: "12345678", From: uptime}, Opened: uptime, Least: offset, Step: stamp.Step{By: time.Minute, From: at, To: at, Before: offset, After: after},
-			Reboots: slices.Repeat([]stamp.Reboot{{After: after, LastAlive: moment{Time: at, Spell: at}, Ended: stamp.BootSpan{ID: id, Opened: uptime, Least: offset}}}, maxReboots),
+			Reboots: slices.Repeat([]stamp.Reboot{{After: after, LastAlive: moment{Time: at, Spell: at}, Ended: stamp.BootSpan{ID: id, Opened: uptime, Least: offset}}}, inventory.MaxReboots),
 		},
 	}
 	if size := len(frames.Encode(m)); size > markSlot {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
 
@@ -46,7 +47,7 @@ func TestP9ASandboxEndsAtTheFirstOfManyQuickReboots(t *testing.T) {
 	a := newAway(t, 1)
 	a.save(about(event.Claim, "sb"))
 	died := a.truth
-	for range 3 * maxReboots {
+	for range 3 * inventory.MaxReboots {
 		a.reboot(0)
 	}
 	if off := a.reapUndated("sb", died); off > a.options.MaxSkew {
@@ -138,7 +139,7 @@ func TestP9ASandboxEndsAtTheFirstOfManyRebootsThatHadNoRoomForTheList(t *testing
 		}
 		return nil
 	})
-	for range 3 * maxReboots {
+	for range 3 * inventory.MaxReboots {
 		a.reboot(0)
 	}
 	a.disk.SetHook(nil)

@@ -26,28 +26,28 @@ func (j *Journal) List(now clock.Now) Running {
 // RunningAt is Running, with what a daemon needs to count the time since: the journal's own time, and
 // the bounds of the last reboot.
 func (j *Journal) RunningAt(now clock.Now) Running {
-	r, v := j.Running(), &j.sandboxes.vitals
+	r, v := j.Running(), &j.sandboxes.Vitals
 	at := j.ReadClocks(now)
 	r.Time, r.Down, r.Unchecked, r.MaxLateMS = at.Time, j.sandboxes.Down().Time, at.Blind, j.opt.maxLate().Milliseconds()
 	r.ClockWasWrong = j.spells.Walls.WrongSince(at.Time.Add(-j.opt.maxLate()))
 	r.Recalled = j.ids.RecalledUpTo() != event.Unset
 	r.LastSaved = Saved{Epoch: j.state.Epoch, Seq: j.Saved().Seq}
-	r.Behind, r.LastEvent = j.mayBeBehind(), j.sandboxes.lastEvent
+	r.Behind, r.LastEvent = j.mayBeBehind(), j.sandboxes.LastEvent
 	if at.Blind {
 		r.Clock = j.spells.NameClock(at)
 	}
 	r.Boot, r.Breaks, r.Level = j.spells.Boots.Present(), j.spells.Breaks(), j.Level()
 	for i, s := range r.Sandboxes {
-		r.Sandboxes[i].Breaks = j.spells.CountBreaks(r.Breaks, j.sandboxes.datingOf(&s), at)
+		r.Sandboxes[i].Breaks = j.spells.CountBreaks(r.Breaks, j.sandboxes.DatingOf(&s), at)
 		if at.Blind && s.Ended == event.Unset { // the clock may have stepped since
-			d := j.sandboxes.datingOf(&s)
+			d := j.sandboxes.DatingOf(&s)
 			if d.Via == event.Unset {
 				d = j.spells.DateOwnTime(s.Time, at)
 			}
 			r.Sandboxes[i].Time = min(j.spells.ByPresentClock(d, at), at.Time)
 		}
 	}
-	r.Overtaken, r.Earlier = j.overtaken(at), j.spells.EarlierOutages(j.sandboxes.downs, r.Down)
+	r.Overtaken, r.Earlier = j.overtaken(at), j.spells.EarlierOutages(j.sandboxes.Downs, r.Down)
 	offset := cmp.Or(v.Least, clock.OffsetOf(r.Time, now.Boot))
 	if r.Up = max(offset.At(0), 1); r.Down != event.Unset && r.Up <= r.Down { // as in a container, whose boot-time clock is its host's
 		if r.Up = offset.At(v.Opened); !at.Blind {
@@ -69,9 +69,4 @@ func (j *Journal) overtaken(at stamp.Reading) []running.Overtaken {
 		}
 	}
 	return list
-}
-
-// datingOf says which clock gave a listed time.
-func (s *sandboxes) datingOf(listed *Sandbox) stamp.Dating {
-	return stamp.Dating{CallerClock: stamp.CallerClock{Via: s.SpellOf(listed.Name)}, Given: listed.Time}
 }

@@ -199,7 +199,7 @@ func (j *Journal) BeginRecall(landed HostLandings, now clock.Now) (*Recall, erro
 		return nil, nil
 	}
 	if j.recalled.heard = j.recalled.heard || !landed.Earlier; len(r.wanted)+len(r.unlisted) == 0 {
-		j.sandboxes.endGap()
+		j.sandboxes.EndGap()
 		j.recalled.compared = place{}
 		j.cover(covered, &landed)
 		return nil, nil
@@ -272,7 +272,7 @@ func (j *Journal) Compared() event.Seq {
 
 // mayBeBehind reports whether events may have landed that the list does not show yet: damaged ones, or those of this copy's original.
 func (j *Journal) mayBeBehind() bool {
-	return j.recalled.active || !j.recalled.heard && j.state.Enrolment.Shared != nil || j.sandboxes.unread != history.Gap{}
+	return j.recalled.active || !j.recalled.heard && j.state.Enrolment.Shared != nil || j.sandboxes.Unread != history.Gap{}
 }
 
 // Wants reports whether any of a landing's events are needed.
@@ -443,7 +443,7 @@ func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 	// Any sandbox that the list neither has nor has dropped may be on another machine.
 	listed := j.sandboxes.HasLater(running.NameOf(e), event.Unset) || e.Tracked && j.sandboxes.State(running.NameOf(e)) == running.Live
 	if j.opt.Host != "" && (r.lost || !listed) {
-		j.sandboxes.noteStranger(e)
+		j.sandboxes.NoteStranger(e)
 	}
 	forAppends := j.opt.Host != "" && !r.lost // an adopter takes none
 	switch {
@@ -456,21 +456,8 @@ func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 	r.lost = j.ids.Recall(entry, e.FirstTime()) != nil
 	r.lost = r.lost || j.opt.Host != "" && j.recalled.words.note(j.ids, entry.Position, e) != nil
 	if listed {
-		j.sandboxes.noteForeign(e, running.Source{Until: r.rebooted})
+		j.sandboxes.NoteForeign(e, running.Source{Until: r.rebooted})
 	}
-}
-
-// noteForeign takes an event that this journal will not save, as its retry is a duplicate. The list would
-// otherwise be behind for good.
-func (s *sandboxes) noteForeign(e *event.Event, from running.Source) {
-	if !e.Type.IsLifecycle() || s.HasLater(running.NameOf(e), e.Time) {
-		return
-	}
-	w := wal.GetBuffer()
-	defer w.Release()
-	w.Add(e)
-	s.Note(&w.Columns, from)
-	s.filed, s.overdue = place{}, true
 }
 
 // noteDuplicate lists a sandbox whose daemon has sent an event again that another journal has landed. That
@@ -489,9 +476,9 @@ func (j *Journal) noteDuplicate(given *event.Event, first Saved, recalledUpTo ev
 	_, own, err := j.ids.FindOwn(retryid.Key(e.ID))
 	behind := j.sandboxes.LastTurn(name).Live && !j.sandboxes.HasLater(name, min(recalledUpTo, e.Time-1))
 	if err == nil && !own || behind && running.Stops(e.Type) {
-		j.sandboxes.noteForeign(&e, j.sandboxes.source(event.Unset))
+		j.sandboxes.NoteForeign(&e, j.sandboxes.Source(event.Unset))
 		if renew, later := words.renewSince(j.ids, &e); later && !running.Stops(e.Type) {
-			j.sandboxes.noteForeign(&renew, j.sandboxes.source(event.Unset))
+			j.sandboxes.NoteForeign(&renew, j.sandboxes.Source(event.Unset))
 		}
 	}
 }
@@ -549,8 +536,8 @@ func (r *Recall) Done() (err error) {
 	if forgotten != event.Unset {
 		j.lackIDsUpTo(forgotten, r.boot)
 	}
-	j.sandboxes.endGap()
-	_ = j.sandboxes.save(j.history.At(0)) // Trim tries again
+	j.sandboxes.EndGap()
+	_ = j.sandboxes.Save(j.history.At(0)) // Trim tries again
 	if j.ids.Forget(forgotten) != nil || unstored {
 		return nil // it holds in this process, and the next welcome reads them again
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -62,7 +63,7 @@ func withEveryFile(t *testing.T) (*grantRig, event.Event) {
 	return r, claim
 }
 
-var sideFiles = []string{markFile, holds.FileName, grantfile.Name, runningFile, stamp.SpellsFile, ".log"}
+var sideFiles = []string{markFile, holds.FileName, grantfile.Name, inventory.File, stamp.SpellsFile, ".log"}
 
 func TestP1AStartWhoseReadsFailChangesNothingThatItCouldNotRead(t *testing.T) {
 	for _, name := range sideFiles {
@@ -77,7 +78,7 @@ func TestP1AStartWhoseReadsFailChangesNothingThatItCouldNotRead(t *testing.T) {
 				r.elapse(20 * time.Second)
 			}
 			files := 1
-			if name == runningFile {
+			if name == inventory.File {
 				files = 2 // with its copy
 			}
 			if r.disk.SetHook(nil); len(before) != files || !maps.Equal(r.contents(name), before) {

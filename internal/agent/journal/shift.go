@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
@@ -27,7 +28,7 @@ type shifting struct {
 	after, through event.Seq // the events between these have their true times
 	saved          event.Seq // at the last step
 	sandboxes      running.Table
-	ends           lateEnds
+	ends           inventory.LateEnds
 }
 
 // shiftSpells gives the events of every pending spell their true times. A shift changes no checksum,
@@ -74,8 +75,8 @@ func (j *Journal) shiftSpells(limits stamp.ShiftLimits, now clock.Now) error {
 		if err := j.writeUnwritten(); err != nil {
 			return err
 		}
-		j.sandboxes.noteShifted(&j.shifting.sandboxes, j.Horizon(now))
-		j.sandboxes.endOutlived(&j.shifting.ends)
+		j.sandboxes.NoteShifted(&j.shifting.sandboxes, j.Horizon(now))
+		j.sandboxes.EndOutlived(&j.shifting.ends)
 	}
 	return j.finishSpells(needed, now)
 }
@@ -120,7 +121,7 @@ func (j *Journal) landedThrough(landed Position) event.Seq {
 func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now) error {
 	g := j.shifting
 	if g == nil || g.epoch != j.state.Epoch || after < g.after {
-		ends, err := j.newLateEnds(after)
+		ends, err := j.sandboxes.NewLateEnds(after)
 		if err != nil {
 			return err
 		}
@@ -132,7 +133,7 @@ func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now
 	note := func(_ place, _ *wal.Record, c *event.Columns) error {
 		g.sandboxes.Note(c, running.Source{})
 		for _, e := range c.All() {
-			g.ends.note(e)
+			g.ends.Note(e)
 		}
 		return nil
 	}
@@ -148,7 +149,7 @@ func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now
 			return err
 		}
 		g.through = s.End().Seq
-		g.ends.keep()
+		g.ends.Keep()
 	}
 	return nil
 }
@@ -156,7 +157,7 @@ func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now
 func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time, now clock.Now) error {
 	records, err := j.log.RecordsToRewrite(s, now.Boot)
 	g := j.shifting
-	clear(g.ends.fresh)
+	g.ends.Begin()
 	changes := func(r wal.Record) bool {
 		p, by := j.spells.Shifting(&r)
 		own, _ := j.spells.ClockOf(r.BlindFrom)
@@ -195,10 +196,10 @@ func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time
 					spell.MarkGuessed(e)
 				}
 				if by.Undated {
-					g.ends.redate(e, least)
+					g.ends.Redate(e, least)
 				}
 				j.spells.RenameBoot(e, billed, spell, by)
-				g.ends.note(e)
+				g.ends.Note(e)
 			}
 			if e.Moved() && !was {
 				moved++
@@ -219,16 +220,7 @@ func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time
 
 // finishSpells lets the events ship. It keeps the spells that a hold's token may yet name.
 func (j *Journal) finishSpells(shifts bool, now clock.Now) error {
-	j.sandboxes.redateDeaths()
-	for _, s := range j.spells.List {
-		if s.BootID == j.opt.BootID {
-			j.sandboxes.noteOffset(s.Offset + *s.Shift)
-		}
-	}
-	if j.sandboxes.Down() != (moment{}) { // without the spells, a start could not tell all that is from before the reboot
-		_ = j.sandboxes.save(j.history.End()) // Trim tries again
-	}
-	listed := j.sandboxes.filed != place{} // or else the next start has to shift the ends in the file
+	listed := j.sandboxes.FinishShift() // or else the next start has to shift the ends in the file
 	undo := j.spells.Finish(j.Time(now), listed, j.failed != nil)
 	if j.failed == nil {
 		// With no shift made, a full disk must not keep the events from landing, which is what frees it.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -22,7 +23,7 @@ func TestHoldsAndSandboxesOfVersion1OpenWhole(t *testing.T) {
 	r.save(about(event.Claim, "pÿ", event.Value{Name: event.LeaseMS, Amount: 30_000}))
 	r.land()
 	r.dropLanded(1)
-	names := []string{holds.FileName, runningFile}
+	names := []string{holds.FileName, inventory.File}
 	if *freeze && os.Mkdir(frozenSideDir, 0o750) == nil {
 		r.hold(time.Minute)
 		for _, name := range names {

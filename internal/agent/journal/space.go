@@ -47,7 +47,7 @@ func (j *Journal) room() int64 {
 	if j.opt.MaxBytes == 0 {
 		return math.MaxInt64
 	}
-	others := j.ids.Charge() + j.sandboxes.files.size() + j.sandboxes.Spill.Bytes() + j.sandboxes.Shelf.Bytes() + j.holds.Bytes()
+	others := j.ids.Charge() + j.sandboxes.DiskBytes() + j.holds.Bytes()
 	return min(j.opt.MaxBytes, max(j.opt.MaxBytes, retryid.MinBudget)-others) - j.log.Bytes()
 }
 
@@ -56,7 +56,7 @@ func (j *Journal) makeRoom(size int64) error {
 	if short := size - j.room(); short > 0 {
 		j.dropLanded(short)
 	}
-	if err := j.sandboxes.secureReplay(); err != nil {
+	if err := j.sandboxes.SecureReplay(); err != nil {
 		return err
 	}
 	if err := j.spells.Secure(); err != nil {
@@ -131,7 +131,7 @@ func (j *Journal) Trim(now clock.Now) error {
 	j.trimmedAt = at.Time
 	fitIDs(j.ids, at.Time)
 	j.landings = j.landings.with(j.state.Epoch, j.verified.Seq, at.Time, j.opt.Keep)
-	return errors.Join(j.ids.Expire(at.Time), j.sandboxes.tend(at.Time, j.failed == nil), j.dropOld(at.Time), j.dropKept(), j.writeUnwritten())
+	return errors.Join(j.ids.Expire(at.Time), j.sandboxes.Tend(at.Time, j.failed == nil), j.dropOld(at.Time), j.dropKept(), j.writeUnwritten())
 }
 
 func (j *Journal) dropOld(now event.Time) error {

@@ -32,7 +32,7 @@ func TestP9ATimeJustAheadOfASlowClockDoesNotPrecedeARunThatHasStopped(t *testing
 				case "crossed":
 					a.save(dated(about(event.Wake, "sb"), a.now.Wall.Add(-70*time.Millisecond)))
 				case "restart":
-					a.must(a.sandboxes.save(a.history.End()))
+					a.must(a.sandboxes.Save(a.history.End()))
 					a.must(a.Close())
 					a.reopen()
 				case "shifted":

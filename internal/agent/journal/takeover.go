@@ -7,9 +7,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// shelfFile has the names and terms of the sandboxes that the list has dropped; see running/shelved.go.
-const shelfFile = "running.shelf"
-
 // TrackedPart is some of the running sandboxes that a tracker began, with those that the list has dropped.
 // The Time of a dropped sandbox may be that of a renew up to an hour before its last.
 type TrackedPart struct {
@@ -52,11 +49,4 @@ func (j *Journal) dateFound(found running.Found, breaks []stamp.Break, at stamp.
 func (j *Journal) MayLackTracked() bool {
 	unheardCopy := !j.recalled.heard && j.state.Enrolment.Shared != nil
 	return unheardCopy || j.sandboxes.MayLackTracked()
-}
-
-// noteStranger takes an event that another journal has landed, of a sandbox that the list lacks.
-func (s *sandboxes) noteStranger(e *event.Event) {
-	if e.Tracked && e.Type.IsLifecycle() && s.NoteStranger(running.NameOf(e), e.Type) {
-		s.filed, s.overdue = place{}, true
-	}
 }

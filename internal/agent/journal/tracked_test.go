@@ -126,7 +126,7 @@ func TestTheListHasTheTermsOfTheLastChange(t *testing.T) {
 				t.Fatalf("the list is %+v, want %d GPUs and a lease of %d", list, gpus, leaseMS)
 			}
 			if filed {
-				a.must(a.sandboxes.save(a.history.End()))
+				a.must(a.sandboxes.Save(a.history.End()))
 			}
 			a.restart()
 		}
@@ -320,7 +320,7 @@ func TestALeaseOfZeroCoversNothing(t *testing.T) {
 		if err := a.Busy(a.now); err != nil || len(a.Covered(a.now)) > 0 || a.sandboxes.Census() != (running.Census{Count: 1, LeaseMS: 1}) {
 			t.Fatalf("it is busy with %v, and covers %+v", err, a.Covered(a.now))
 		}
-		a.must(a.sandboxes.save(a.history.End()))
+		a.must(a.sandboxes.Save(a.history.End()))
 		a.restart()
 	}
 	a.save(about(event.Renew, "zero", event.Value{Name: event.LeaseMS, Amount: 1000}))

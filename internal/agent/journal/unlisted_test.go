@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
@@ -31,8 +32,8 @@ func TestP9EachOfManyRebootsEndsItsOwnSandboxes(t *testing.T) {
 		t.Run(fmt.Sprint("settles=", settles), func(t *testing.T) {
 			a := newAway(t, 1)
 			var died []event.Time
-			for i := range 3 * maxReboots {
-				if a.denyRoom(runningFile); settles {
+			for i := range 3 * inventory.MaxReboots {
+				if a.denyRoom(inventory.File); settles {
 					a.must(a.settle())
 				}
 				a.save(about(event.Claim, fmt.Sprint("sb-", i)))
@@ -62,8 +63,8 @@ func TestP9EachOfManyRebootsEndsItsOwnSandboxes(t *testing.T) {
 func TestP9AnEventIsRefusedIfTheRebootAfterItWouldHaveNoRoom(t *testing.T) {
 	a := newAway(t, 1)
 	died := map[string]event.Time{}
-	for i := range 3 * maxReboots {
-		a.denyRoom(runningFile, stamp.SpellsFile, stamp.SpareFile)
+	for i := range 3 * inventory.MaxReboots {
+		a.denyRoom(inventory.File, stamp.SpellsFile, stamp.SpareFile)
 		a.must(a.settle())
 		name := fmt.Sprint("sb-", i)
 		if _, err := a.try(about(event.Claim, name)); err == nil {

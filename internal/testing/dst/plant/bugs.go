@@ -111,7 +111,7 @@ var bugs = []bug{
 	{"late event keeps its time", "agent/journal/stamp/place.go", "case e.Time < least:", "case false:"},
 	{"stamps of a wrong clock are not corrected", "agent/journal/stamp/shiftchooser.go", "if wrongBy.Within(c.maxSkew, 0) && !farFromCell {", "if true || farFromCell {"},
 	{"floor starts above a restored hold", "agent/journal/journal.go", "min(j.floor, j.holds.Oldest(j.holdsNow(now)))", "j.floor"},
-	{"reboot ends no sandbox", "agent/journal/sandboxes.go", "s.Reboot(r.LastAlive, s.maxSkew)", "_ = r"},
+	{"reboot ends no sandbox", "agent/journal/inventory/list.go", "s.Reboot(r.LastAlive, s.maxSkew)", "_ = r"},
 	{"segment goes before its ids are synced", "agent/journal/retryid/log.go", "if !l.unsynced {", "if true {"},
 	{"sealed journal takes appends", "agent/journal/append.go", "case j.state.Seal != nil || j.sealing:", "case false:"},
 	{"cell clock follows the wall clocks", "store/celltime/celltime.go", "case s.backing(s.best.Offset) != byWallClock:", "case false:"},
@@ -221,7 +221,7 @@ var bugs = []bug{
 	// Events of level 2.
 	{"boots: one outlasts a reboot", "agent/journal/boots/boots.go", "key := look.KernelID\n", "key := \"\"\n"},
 	{"boots: one outlasts a suspension", "agent/journal/boots/boots.go", "case suspended > leastSuspension:", "case false:"},
-	{"boots: a late event gets the present one", "agent/journal/append.go", "j.spells.BootOf(d, at)", "j.spells.Boots.Present()"},
+	{"boots: a late event gets the present one", "agent/journal/placing/placer.go", "pl.spells.BootOf(result.Dating, a.At)", "pl.spells.Boots.Present()"},
 	{"boots: an estimated shift marks no untracked event", "agent/journal/stamp/guesses.go", "e.Guessed = true", ""},
 	{"boots: an append marks no time that two clocks showed", "agent/journal/place.go", "placed.Guessed = true", ""},
 	{"boots: a small correction leaves no mark", "agent/journal/stamp/unsure.go", "return t.corrected && ", "return false && "},

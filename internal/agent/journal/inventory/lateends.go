@@ -1,4 +1,4 @@
-package journal
+package inventory
 
 import (
 	"cmp"
@@ -16,27 +16,16 @@ import (
 // such an event makes of a stop with no time is decided again by the shift, which has true times: a sandbox ended with
 // the first reboot after its last event. The spells keep the reboots for that, and a stop's record says that it gave no time.
 
-// blindSince is the last sign of life before this boot, for as long as none of the boot's times has been checked.
-func (s *sandboxes) blindSince() moment {
-	if s.vitals.Least != 0 || s.vitals.BootID != s.bootID {
+// BlindSince is the last sign of life before this boot, for as long as none of the boot's times has been checked.
+func (s *List) BlindSince() moment {
+	if s.Vitals.Least != 0 || s.Vitals.BootID != s.bootID {
 		return moment{}
 	}
 	return s.Down()
 }
 
-// markUndated takes what dateStop made of an event, and returns what takes the place of that.
-func (j *Journal) markUndated(given *event.Event, at *stamp.Reading, by moment, from running.Source) moment {
-	if !running.Stops(given.Type) || given.Hold != "" || given.Tracked || !j.spells.PendingAfterReboot() {
-		return by
-	}
-	if given.Time != event.Unset && (by.Spell != stamp.SoundName || given.Time != j.sandboxes.Down().Time) {
-		return by
-	}
-	return j.spells.NameUndated(by, from.Name, at.Time, j.floor)
-}
-
-// lateEnds is what the shift has learned of the sandboxes that it has come by.
-type lateEnds struct {
+// LateEnds is what the shift has learned of the sandboxes that it has come by.
+type LateEnds struct {
 	outages []stamp.Outage // oldest first, in true times; an event before Up is not of the boot that followed
 	last    map[running.Name]lastEvent
 	fresh   map[running.Name]lastEvent // of the segment at hand, whose shift may fail and be tried again
@@ -47,29 +36,29 @@ type lastEvent struct {
 	stopped bool
 }
 
-// newLateEnds is for when every spell has its shift. It begins with the events up to after, which the shift leaves out.
-func (j *Journal) newLateEnds(after event.Seq) (lateEnds, error) {
-	l := lateEnds{last: map[running.Name]lastEvent{}, fresh: map[running.Name]lastEvent{}}
-	l.outages = j.spells.PendingOutages()
+// NewLateEnds is for when every spell has its shift. It begins with the events up to after, which the shift leaves out.
+func (s *List) NewLateEnds(after event.Seq) (LateEnds, error) {
+	l := LateEnds{last: map[running.Name]lastEvent{}, fresh: map[running.Name]lastEvent{}}
+	l.outages = s.spells.PendingOutages()
 	pending := func(r wal.Record) bool {
-		p, _ := j.spells.ClockOf(r.BlindFrom)
+		p, _ := s.spells.ClockOf(r.BlindFrom)
 		return p != nil && len(l.outages) > 0
 	}
-	defer l.keep()
-	return l, j.history.Replay(j.history.At(0), j.history.At(after), pending, func(_ place, r *wal.Record, c *event.Columns) error {
-		p, by := j.spells.Shifting(r)
+	defer l.Keep()
+	return l, s.history.Replay(s.history.At(0), s.history.At(after), pending, func(_ place, r *wal.Record, c *event.Columns) error {
+		p, by := s.spells.Shifting(r)
 		for _, e := range c.All() {
 			if p != nil && !by.Undated {
-				p.Apply(r, e, by, event.Unset, j.opt.MaxSkew)
+				p.Apply(r, e, by, event.Unset, s.maxSkew)
 			}
-			l.note(e)
+			l.Note(e)
 		}
 		return nil
 	})
 }
 
-// note takes an event at its true time. It may take one twice.
-func (l *lateEnds) note(e *event.Event) {
+// Note takes an event at its true time. It may take one twice.
+func (l *LateEnds) Note(e *event.Event) {
 	if len(l.outages) == 0 || !e.Type.IsLifecycle() {
 		return
 	}
@@ -79,16 +68,19 @@ func (l *lateEnds) note(e *event.Event) {
 	}
 }
 
-func (l *lateEnds) lastOf(name running.Name) lastEvent { return cmp.Or(l.fresh[name], l.last[name]) }
+func (l *LateEnds) lastOf(name running.Name) lastEvent { return cmp.Or(l.fresh[name], l.last[name]) }
 
-// keep follows the last event of a segment.
-func (l *lateEnds) keep() {
+// Begin precedes the first event of a segment, and forgets any failed try of that segment.
+func (l *LateEnds) Begin() { clear(l.fresh) }
+
+// Keep follows the last event of a segment.
+func (l *LateEnds) Keep() {
 	maps.Copy(l.last, l.fresh)
 	clear(l.fresh)
 }
 
 // end corrects the time at which a sandbox was taken to have ended, if it has not stopped and its events are all from before some boot.
-func (l *lateEnds) end(name running.Name, taken event.Time) event.Time {
+func (l *LateEnds) end(name running.Name, taken event.Time) event.Time {
 	last := l.lastOf(name)
 	i := slices.IndexFunc(l.outages, func(o stamp.Outage) bool { return last.at < o.Up })
 	if last.at == event.Unset || last.stopped || i < 0 {
@@ -100,8 +92,8 @@ func (l *lateEnds) end(name running.Name, taken event.Time) event.Time {
 	return max(taken, last.at)
 }
 
-// redate takes a stop that gave no time, once it has been shifted.
-func (l *lateEnds) redate(e *event.Event, least event.Time) {
+// Redate takes a stop that gave no time, once it has been shifted.
+func (l *LateEnds) Redate(e *event.Event, least event.Time) {
 	if ended := l.end(running.NameOf(e), retime.Billed(e)); ended != retime.Billed(e) {
 		retime.Unlift(e)
 		retime.Move(e, ended, true)
@@ -110,8 +102,8 @@ func (l *lateEnds) redate(e *event.Event, least event.Time) {
 	}
 }
 
-// endOutlived does the same for the sandboxes that have had no stop, once the list has true times.
-func (s *sandboxes) endOutlived(l *lateEnds) {
+// EndOutlived does the same for the sandboxes that have had no stop, once the list has true times.
+func (s *List) EndOutlived(l *LateEnds) {
 	for name, last := range l.last {
 		if last.stopped {
 			continue
@@ -122,4 +114,18 @@ func (s *sandboxes) endOutlived(l *lateEnds) {
 			s.filed = place{}
 		}
 	}
+}
+
+// FinishShift must come before the spells are marked as done. It reports whether the file has the corrected times.
+func (s *List) FinishShift() (filed bool) {
+	s.redateDeaths()
+	for _, p := range s.spells.List {
+		if p.BootID == s.bootID {
+			s.noteOffset(p.Offset + *p.Shift)
+		}
+	}
+	if s.Down() != (moment{}) { // without the spells, a start could not tell all that is from before the reboot
+		_ = s.Save(s.history.End()) // Tend tries again
+	}
+	return s.filed != place{}
 }

@@ -1,4 +1,4 @@
-package journal
+package placing
 
 import (
 	"maps"
@@ -60,52 +60,52 @@ func (b *stepBack) rival(name running.Name, kind event.Type) readAt {
 }
 
 // noteStepBack takes a reading, before the vitals do. They have the previous one of this boot.
-func (j *Journal) noteStepBack(at stamp.Reading) {
-	was, b := &j.sandboxes.vitals, &j.stepBack
+func (pl *Placer) noteStepBack(at stamp.Reading, journal Progress) {
+	was, b := &pl.list.Vitals, &pl.stepBack
 	before, after := clock.OffsetOf(was.Time, was.Boot), clock.OffsetOf(at.Time, at.Boot)
 	s, by := &was.Step, before.At(0).Sub(after.At(0))
-	largest := 2 * j.opt.MaxSkew // between two clocks that are each within the skew
+	largest := 2 * pl.maxSkew // between two clocks that are each within the skew
 	if at.Unchecked {
-		largest = j.opt.MaxSkew / 2 // a larger one likely ends a wrong clock, which a shift will put in order exactly
+		largest = pl.maxSkew / 2 // a larger one likely ends a wrong clock, which a shift will put in order exactly
 	}
 	switch from := after.At(was.Boot); {
 	case by > largest || by <= stamp.SameClock && at.Time >= was.Time || at.Boot < was.Boot:
 		if s.By > 0 && at.Time > s.To.Add(stamp.LateWithin) {
 			*s, *b = stamp.Step{}, stepBack{}
 		}
-	case s.By > 0 && (from <= s.To || s.By+by <= largest && j.heldSince(s)):
-		j.noteJoin(s, before)
+	case s.By > 0 && (from <= s.To || s.By+by <= largest && pl.heldSince(s)):
+		pl.noteJoin(s, before, journal)
 		s.By, s.From, s.To = s.By+by, min(s.From, from), max(s.To, before.At(at.Boot))
 	case b.resumed:
-		*s = stamp.Step{By: by, From: from, To: before.At(at.Boot), Before: before, After: place{Epoch: j.state.Epoch, Seq: j.assigned}}
-		j.beginStepBack()
+		*s = stamp.Step{By: by, From: from, To: before.At(at.Boot), Before: before, After: journal.Assigned}
+		pl.beginStepBack()
 	default: // the last process may have seen it too, after its last mark
-		*s = stamp.Step{By: by, From: from, To: before.At(at.Boot), Before: before, After: place{Epoch: j.mark.Epoch, Seq: j.mark.Saved.Seq}}
+		*s = stamp.Step{By: by, From: from, To: before.At(at.Boot), Before: before, After: journal.Marked}
 	}
 	if !b.resumed && s.By > 0 {
-		j.resumeStepBack(s, at)
+		pl.resumeStepBack(s, at, journal)
 	}
 }
 
 // noteJoin takes the clock that a further step has ended. A start needs it to tell when its events were read.
-func (j *Journal) noteJoin(s *stamp.Step, ended clock.Offset) {
-	u := &j.spells.Unlisted
-	u.Joined = slices.DeleteFunc(u.Joined, func(c stamp.Joined) bool { return c.BootID != j.opt.BootID || !s.After.Before(c.Through) })
+func (pl *Placer) noteJoin(s *stamp.Step, ended clock.Offset, journal Progress) {
+	u := &pl.spells.Unlisted
+	u.Joined = slices.DeleteFunc(u.Joined, func(c stamp.Joined) bool { return c.BootID != pl.bootID || !s.After.Before(c.Through) })
 	// The last process may have seen the step too, after its last mark.
-	known := !j.stepBack.resumed && slices.ContainsFunc(u.Joined, func(c stamp.Joined) bool { return c.Offset.Within(stamp.SameClock, ended) })
-	if n, through := len(u.Joined), (place{Epoch: j.state.Epoch, Seq: j.assigned}); !known && (n == 0 || u.Joined[n-1].Through.Before(through)) {
-		u.Joined = append(u.Joined, stamp.Joined{BootID: j.opt.BootID, Offset: ended, Through: through})
-		j.spells.UnlistedChanged()
-		if j.failed == nil && j.state.Epoch != 0 { // before a mark joins the steps
-			_ = j.spells.Save() // the next commit tries again
+	known := !pl.stepBack.resumed && slices.ContainsFunc(u.Joined, func(c stamp.Joined) bool { return c.Offset.Within(stamp.SameClock, ended) })
+	if n, through := len(u.Joined), journal.Assigned; !known && (n == 0 || u.Joined[n-1].Through.Before(through)) {
+		u.Joined = append(u.Joined, stamp.Joined{BootID: pl.bootID, Offset: ended, Through: through})
+		pl.spells.UnlistedChanged()
+		if !journal.Stopped && journal.Assigned.Epoch != 0 { // before a mark joins the steps
+			_ = pl.spells.Save() // the next commit tries again
 		}
 	}
 }
 
 // clockAt returns a reading of the clock by which an event since the step was appended.
-func (j *Journal) clockAt(p place, present stamp.Reading) stamp.Reading {
-	for _, c := range j.spells.Unlisted.Joined {
-		if c.BootID == j.opt.BootID && !c.Through.Before(p) {
+func (pl *Placer) clockAt(p place, present stamp.Reading) stamp.Reading {
+	for _, c := range pl.spells.Unlisted.Joined {
+		if c.BootID == pl.bootID && !c.Through.Before(p) {
 			return stamp.Reading{Time: c.Offset.At(present.Boot), Boot: present.Boot}
 		}
 	}
@@ -114,8 +114,8 @@ func (j *Journal) clockAt(p place, present stamp.Reading) stamp.Reading {
 
 // heldSince reports whether a hold that is still open was taken after a step, at a time that had been shown before it.
 // The step must then outlast the next, so the two count as one.
-func (j *Journal) heldSince(s *stamp.Step) bool {
-	for token, h := range j.holds.All() {
+func (pl *Placer) heldSince(s *stamp.Step) bool {
+	for token, h := range pl.holds.All() {
 		if taken, _ := holds.TimeOf(token); s.Spans(taken) && s.Gave(h.Offset) { // the journal made it
 			return true
 		}
@@ -123,55 +123,56 @@ func (j *Journal) heldSince(s *stamp.Step) bool {
 	return false
 }
 
-func (j *Journal) beginStepBack() {
-	j.stepBack = stepBack{holds: maps.Collect(j.holds.All()), placed: map[running.Name]placedTurn{}, read: map[running.Name]lastRead{}}
+func (pl *Placer) beginStepBack() {
+	pl.stepBack = stepBack{holds: maps.Collect(pl.holds.All()), placed: map[running.Name]placedTurn{}, read: map[running.Name]lastRead{}}
 }
 
 // resumeStepBack goes through the holds and the events that earlier processes have saved since a step.
-func (j *Journal) resumeStepBack(s *stamp.Step, at stamp.Reading) {
-	j.beginStepBack()
-	b := &j.stepBack
+func (pl *Placer) resumeStepBack(s *stamp.Step, at stamp.Reading, journal Progress) {
+	pl.beginStepBack()
+	b := &pl.stepBack
 	maps.DeleteFunc(b.holds, func(_ string, h *holds.Hold) bool { return s.Gave(h.Offset) })
-	if j.state.Epoch == 0 {
+	if journal.Assigned.Epoch == 0 {
 		return
 	}
-	for i, c := range j.spells.Unlisted.Joined {
-		if end := j.history.End(); end.Before(c.Through) { // a crash took events that were waiting for their sync
-			j.spells.Unlisted.Joined[i].Through = end
-			j.spells.UnlistedChanged()
+	for i, c := range pl.spells.Unlisted.Joined {
+		if end := pl.history.End(); end.Before(c.Through) { // a crash took events that were waiting for their sync
+			pl.spells.Unlisted.Joined[i].Through = end
+			pl.spells.UnlistedChanged()
 		}
 	}
-	err := j.history.Replay(s.After, j.history.End(), func(wal.Record) bool { return true }, func(first place, r *wal.Record, c *event.Columns) error {
-		began := j.clockAt(first, at)
+	err := pl.history.Replay(s.After, pl.history.End(), func(wal.Record) bool { return true }, func(first place, r *wal.Record, c *event.Columns) error {
+		began := pl.clockAt(first, at)
 		if r.SavedAt > began.Time { // it is from before the step, as the clock has yet to show that time again
 			return nil
 		}
 		appended := min(began.BootAt(r.SavedAt)+stamp.SameClock, at.Boot) // a commit takes appends for a moment
 		for i, e := range c.All() {
-			by := j.clockAt(place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}, at)
+			by := pl.clockAt(place{Epoch: first.Epoch, Seq: first.Seq + event.Seq(i)}, at)
 			if said := by.BootAt(e.FirstTime()); s.Spans(e.FirstTime()) && e.Type.IsLifecycle() {
 				b.noteRead(running.OwnName(e), e.Type, readAt{said, min(said, appended)})
 			}
 		}
 		return nil
 	})
-	if err != nil || s.After.Before(j.history.Deleted(j.state.Past)) {
+	if err != nil || s.After.Before(pl.history.Deleted(journal.Past)) {
 		b.unread = readAt{at.Boot, at.Boot}
 	}
 }
 
 // keepOrder places an event again if a step back has put it before the one that it follows.
 // Its record does not say so, and a shift goes by its first time.
-func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *stamp.Dating, at *stamp.Reading) {
-	s, b, t := &j.sandboxes.vitals.Step, &j.stepBack, retime.Billed(placed)
+func (pl *Placer) keepOrder(given, placed *event.Event, result *placement, a *Append) {
+	d, at := &result.Dating, &a.At
+	s, b, t := &pl.list.Vitals.Step, &pl.stepBack, retime.Billed(placed)
 	lifecycle, kind := given.Type.IsLifecycle(), orderedAs(given.Type)
 	if given.Note == event.Sign || !lifecycle && (!s.Spans(t) || !b.resumed) { // a sign's time is the journal's own, of an earlier moment
 		return
 	}
 	if !s.Spans(t) || !b.resumed {
 		delete(b.placed, running.Name{Tenant: given.Tenant, Sandbox: given.Sandbox})
-		if s.By > 0 && b.resumed && t > s.To && j.holds.Len() > 0 { // a further step may bring it within reach of a hold that it overtook
-			read, _ := j.whenRead(given, t, *at)
+		if s.By > 0 && b.resumed && t > s.To && pl.holds.Len() > 0 { // a further step may bring it within reach of a hold that it overtook
+			read, _ := pl.whenRead(given, t, *at)
 			b.noteRead(running.OwnName(given), given.Type, readAt{read, min(read, at.Boot)})
 		}
 		return
@@ -179,17 +180,17 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *stamp.
 	name := running.OwnName(given)
 	last, known := b.placed[name]
 	if !known {
-		list := &j.sandboxes
+		list := pl.list
 		last = placedTurn{Turn: list.LastTurn(name), last: list.LastType(name), renewed: list.LastRenew(name), latest: list.LastTime(name)}
 	}
 	// A heard follows a stop too, and every renew that overtook the stop.
 	heard := given.Note == event.Heard
 	if heard {
-		last.latest = max(last.latest, j.sandboxes.Latest(name))
+		last.latest = max(last.latest, pl.list.Latest(name))
 	}
 	if b.holds[given.Hold] == nil {
-		read, exact := j.whenRead(given, t, *at)
-		rival, inAppend := b.rival(name, kind), known && last.after == j.assigned
+		read, exact := pl.whenRead(given, t, *at)
+		rival, inAppend := b.rival(name, kind), known && last.after == a.After
 		// An append is in order, and a caller's time that the clock has only just shown is as good as a stamp.
 		// But a wake after a reap can only be a late one.
 		justRead := t <= at.Time && at.Time.Sub(t) <= stamp.SameClock && read >= rival.latest
@@ -198,31 +199,31 @@ func (j *Journal) keepOrder(given, placed *event.Event, result *Saved, d *stamp.
 		fresh := given.Time == event.Unset || at.Time.Sub(t) <= stamp.FreshWithin
 		if to := last.upTo(t, min(s.To, t.Add(s.By)), at.Time, sure); to > t && (heard || last.Precedes(kind)) && (sure || inAppend || fresh && read >= rival.said) {
 			*placed, d.Delta = *given, d.Delta+clock.Offset(to-t)
-			j.placeBy(placed, d, at)
+			pl.spells.Place(placed, d, at, a.Floor, result.least)
 			if placed.Time < to { // it is too far ahead, and has been moved down to the present again
 				retime.Move(placed, to, true)
 			}
-			j.amend(given, placed, result)
+			result.Amended = true
 		}
 		if lifecycle {
 			b.noteRead(name, kind, readAt{read, min(read, at.Boot)})
 		}
 	}
 	if lifecycle {
-		b.placed[name] = last.then(kind, retime.Billed(placed), j.assigned)
+		b.placed[name] = last.then(kind, retime.Billed(placed), a.After)
 	}
 }
 
 // whenRead returns when an event's time was read, on the boot-time clock, and whether the journal read it.
-func (j *Journal) whenRead(given *event.Event, t event.Time, at stamp.Reading) (read time.Duration, exact bool) {
-	if h := j.holds.Get(given.Hold); h != nil {
+func (pl *Placer) whenRead(given *event.Event, t event.Time, at stamp.Reading) (read time.Duration, exact bool) {
+	if h := pl.holds.Get(given.Hold); h != nil {
 		taken, _ := holds.TimeOf(given.Hold) // the journal made it
 		return taken.Sub(h.Offset.At(0)), true
 	}
 	if given.Hold == "" && given.Time == event.Unset {
 		return at.Boot, true
 	}
-	if read := j.spells.UptimeOf(given, &at); read.BootID == j.opt.BootID {
+	if read := pl.spells.UptimeOf(given, &at); read.BootID == pl.bootID {
 		return read.Elapsed, true
 	}
 	return at.BootAt(t), false

@@ -1,4 +1,4 @@
-package journal
+package inventory
 
 import (
 	"bytes"
@@ -18,8 +18,8 @@ import (
 // in place. It is removed if it cannot keep up, since the reboots that a list shows are then forgotten elsewhere.
 
 const (
-	runningFile = "running"
-	runningCopy = "running.copy"
+	File     = "running"
+	CopyFile = "running.copy"
 )
 
 // listFiles is where the list is kept.
@@ -30,7 +30,7 @@ type listFiles struct {
 }
 
 func newListFiles(opt Options) listFiles {
-	return listFiles{fs: opt.FS, path: filepath.Join(opt.Dir, runningFile), copyPath: filepath.Join(opt.Dir, runningCopy)}
+	return listFiles{fs: opt.FS, path: filepath.Join(opt.Dir, File), copyPath: filepath.Join(opt.Dir, CopyFile)}
 }
 
 // encodeList is Encode in a third of the memory. The list can take megabytes, and so decides the agent's peak.
@@ -137,3 +137,6 @@ func (f *listFiles) dropCopy() bool {
 	_ = f.fs.SyncDir(filepath.Dir(f.copyPath)) // or the next start finds that it differs
 	return true
 }
+
+// shelfFile has the names and terms of the sandboxes that the list has dropped; see running/shelved.go.
+const shelfFile = "running.shelf"

@@ -1,4 +1,4 @@
-package journal
+package inventory
 
 import (
 	"slices"
@@ -12,15 +12,15 @@ import (
 // kept with the spells, whose file can be written on a full disk, and is synced before any event that depends on it.
 
 const (
-	// maxReboots limits those in the mark.
-	maxReboots = 4
+	// MaxReboots limits those in the mark.
+	MaxReboots = 4
 	// An event is saved only while the mark has no more than this, which leaves room for those that follow it.
-	keptReboots = maxReboots - 2
+	keptReboots = MaxReboots - 2
 )
 
 // noteOffset takes that of a time of this boot which is known to be right.
-func (s *sandboxes) noteOffset(o clock.Offset) {
-	if v := &s.vitals; v.Least == 0 || o < v.Least {
+func (s *List) noteOffset(o clock.Offset) {
+	if v := &s.Vitals; v.Least == 0 || o < v.Least {
 		if v.Least = o; s.Down() != (moment{}) {
 			s.spells.Unlisted.Boot = v.BootSpan()
 			s.spells.UnlistedChanged()
@@ -29,42 +29,42 @@ func (s *sandboxes) noteOffset(o clock.Offset) {
 }
 
 // noteStepBelow precedes noteOffset for a clock that has stepped back. The events so far keep the Least that they had.
-func (s *sandboxes) noteStepBelow() {
+func (s *List) noteStepBelow() {
 	if s.overdue = true; s.Down() != (moment{}) {
-		s.spells.Unlisted.Lowered = append(s.spells.Unlisted.Lowered, stamp.Lowering{Through: s.history.End(), Was: s.vitals.BootSpan()})
+		s.spells.Unlisted.Lowered = append(s.spells.Unlisted.Lowered, stamp.Lowering{Through: s.history.End(), Was: s.Vitals.BootSpan()})
 	}
 }
 
 // resumeLeast takes a change that no mark has.
-func (s *sandboxes) resumeLeast() {
-	if b, v := s.spells.Unlisted.Boot, &s.vitals; b.ID == v.BootID && b.Least != 0 && (v.Least == 0 || b.Least < v.Least) {
+func (s *List) resumeLeast() {
+	if b, v := s.spells.Unlisted.Boot, &s.Vitals; b.ID == v.BootID && b.Least != 0 && (v.Least == 0 || b.Least < v.Least) {
 		v.Least = b.Least
 		s.spells.UnlistedChanged() // it may not have been synced
 	}
 }
 
 // addReboot keeps only the first and the last of those that no event parts. One ends the sandboxes, and the other began this boot.
-func (s *sandboxes) addReboot(r stamp.Reboot) {
-	all := slices.Clone(s.vitals.Reboots) // a mark shares them
+func (s *List) addReboot(r stamp.Reboot) {
+	all := slices.Clone(s.Vitals.Reboots) // a mark shares them
 	if n := len(all); n >= 2 && all[n-2].After == r.After {
 		all = all[:n-1]
 	}
-	if s.vitals.Reboots = append(all, r); len(s.vitals.Reboots) > maxReboots && s.makeRoomForReboots() != nil {
-		s.vitals.Reboots = s.vitals.Reboots[1:] // only an earlier release leaves so many
+	if s.Vitals.Reboots = append(all, r); len(s.Vitals.Reboots) > MaxReboots && s.makeRoomForReboots() != nil {
+		s.Vitals.Reboots = s.Vitals.Reboots[1:] // only an earlier release leaves so many
 	}
 }
 
 // unlistedReboots returns all that the list may not show, oldest first. A crash can leave one in both files.
-func (s *sandboxes) unlistedReboots() []stamp.Reboot {
+func (s *List) unlistedReboots() []stamp.Reboot {
 	older := slices.DeleteFunc(slices.Clone(s.spells.Unlisted.Reboots), func(r stamp.Reboot) bool {
-		return slices.ContainsFunc(s.vitals.Reboots, func(m stamp.Reboot) bool { return m.After == r.After && m.Ended == r.Ended })
+		return slices.ContainsFunc(s.Vitals.Reboots, func(m stamp.Reboot) bool { return m.After == r.After && m.Ended == r.Ended })
 	})
-	return append(older, s.vitals.Reboots...)
+	return append(older, s.Vitals.Reboots...)
 }
 
 // makeRoomForReboots moves the mark's older ones to the spells.
-func (s *sandboxes) makeRoomForReboots() error {
-	if len(s.vitals.Reboots) <= keptReboots {
+func (s *List) makeRoomForReboots() error {
+	if len(s.Vitals.Reboots) <= keptReboots {
 		return nil
 	}
 	all, u := s.unlistedReboots(), &s.spells.Unlisted
@@ -74,12 +74,12 @@ func (s *sandboxes) makeRoomForReboots() error {
 		u.Reboots = was
 		return err
 	}
-	s.vitals.Reboots = all[older:]
+	s.Vitals.Reboots = all[older:]
 	return nil
 }
 
-// secureReplay must succeed before an event is saved.
-func (s *sandboxes) secureReplay() error {
+// SecureReplay must succeed before an event is saved.
+func (s *List) SecureReplay() error {
 	if err := s.makeRoomForReboots(); err != nil {
 		return err
 	}

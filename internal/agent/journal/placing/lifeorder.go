@@ -1,4 +1,4 @@
-package journal
+package placing
 
 import (
 	"strings"
@@ -17,18 +17,22 @@ import (
 type appendTurns map[running.Name]running.Turn
 
 // keepInLife places such an event again, by the wall clock, and updates d to say how it is now dated.
-func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d *stamp.Dating, at *stamp.Reading, turns appendTurns) {
+func (pl *Placer) keepInLife(given, placed *event.Event, result *placement, a *Append) {
+	d, at := &result.Dating, &a.At
 	present := at.Time
 	if at.Blind { // it is no earlier than this
-		present = j.floor
+		present = a.Floor
 	}
-	if !at.Fault && !at.Blind || at.Wall.Add(j.opt.MaxSkew) >= present {
+	if !at.Fault && !at.Blind || at.Wall.Add(pl.maxSkew) >= present {
 		return
 	}
 	name := running.Name{Tenant: strings.Clone(given.Tenant), Sandbox: strings.Clone(given.Sandbox)}
-	last, known := turns[name]
+	if a.turns == nil {
+		a.turns = appendTurns{}
+	}
+	last, known := a.turns[name]
 	if !known {
-		last = j.sandboxes.LastTurn(name)
+		last = pl.list.LastTurn(name)
 	}
 	t := given.Time
 	takenForTrue := t != event.Unset && given.Hold == "" && !at.ByJournal && d.Uptime == nil && retime.Billed(placed) == t && (!at.Blind || !d.Unchecked())
@@ -39,21 +43,21 @@ func (j *Journal) keepInLife(given, placed *event.Event, result *Saved, d *stamp
 	turnedSince := at.Blind && t > at.Wall && before.ThisBoot
 	since := before.At
 	// A sandbox that is known only by its renews began with them, unless this is its take or the list has forgotten that.
-	if since == event.Unset && (kind == event.Renew || running.Stops(kind)) && !j.sandboxes.Incomplete() {
+	if since == event.Unset && (kind == event.Renew || running.Stops(kind)) && !pl.list.Incomplete() {
 		since = before.Stray
 	}
 	// A tracker dates a missing note just before a late start, so that note can precede saved takes and stops.
-	if takenForTrue && nearWall && given.Note != event.Missing && (t.Add(j.opt.MaxSkew) < since || turnedSince) {
+	if takenForTrue && nearWall && given.Note != event.Missing && (t.Add(pl.maxSkew) < since || turnedSince) {
 		*d = stamp.Dating{Present: at.Unchecked, Bare: true, Given: t, CallerClock: stamp.CallerClock{Doubt: stamp.ReadNear, Delta: clock.Offset(at.Time - at.Wall)}}
 		if at.Blind {
 			d.Doubt, d.Delta = stamp.ReadThere, clock.Offset(min(at.Wall-t, 0))
 		}
 		*placed = *given
-		j.placeBy(placed, d, at)
-		j.amend(given, placed, result)
+		pl.spells.Place(placed, d, at, a.Floor, result.least)
+		result.Amended = true
 	}
 	if given.Type.IsLifecycle() {
-		turns[name] = last.Then(given.Type, retime.Billed(placed), j.spells.ByThisBoot(*d))
+		a.turns[name] = last.Then(given.Type, retime.Billed(placed), pl.spells.ByThisBoot(*d))
 	}
 }
 

@@ -1,0 +1,141 @@
+package inventory
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// NoteAlive records in the vitals that the machine is up.
+func (s *List) NoteAlive(at stamp.Reading, now clock.Now) {
+	v := &s.Vitals
+	if v.BootID != s.bootID {
+		v.Opened, v.Least, v.Step = now.Boot, 0, stamp.Step{}
+	}
+	s.spells.NoteBoot(now)
+	v.BootID, v.Time, v.Boot, v.Stretch = s.bootID, at.Time, now.Boot, s.spells.Boots.Place()
+	// A change of Least costs a sync, so a step back lowers it only if it must.
+	if !at.Unchecked && (v.Least == 0 || at.Time < max(v.Least.At(v.Opened), v.Least.At(now.Boot-s.maxSkew))) {
+		if v.Least != 0 {
+			s.noteStepBelow()
+		}
+		s.noteOffset(clock.OffsetOf(at.Time, now.Boot))
+	}
+}
+
+// Source says which of the times in a record of that spell, if any, are from before the last reboot:
+// those before the boot began, and those up to the last sign of life that this boot cannot have stamped.
+func (s *List) Source(name event.Time) running.Source {
+	return s.sourceIn(s.Vitals.BootSpan(), name, false)
+}
+
+// sourceIn is source for a record that was saved in the given boot, if that is known. With unshifted, no shift has taken its events back.
+func (s *List) sourceIn(b stamp.BootSpan, name event.Time, unshifted bool) running.Source {
+	var from running.Source
+	down, offset := s.Down().Time, b.Least
+	if down == event.Unset || b.ID == "" {
+		return from
+	}
+	p, by := s.spells.ClockOf(name)
+	from.Name, from.Elsewhere = name, by.Doubt == stamp.ReadElsewhere
+	switch last := s.spells.LastOf(b.ID); {
+	case name == event.Unset && offset == 0 && last != nil && last.Shift != nil: // the mark is from before the boot's first checked time
+		offset = last.Offset + *last.Shift
+	case p == nil || p.Stray():
+	case p.Shift == nil || *p.Shift > 0 && s.slow(p): // a slow clock's events go by their first times, shifted or not
+		from.Spell, from.Slow, offset = p.From, s.slow(p), p.Offset
+		from.Shown = from.Slow && by.Doubt == stamp.ReadThere && p.BootID == b.ID
+	case !p.Done && *p.Shift < 0 && unshifted: // they are judged as they first were
+		from.Spell, offset, down = p.From, p.Offset, cmp.Or(p.Down.Time, down)
+	default: // the record may have been shifted
+		offset = min(p.Offset, p.Offset+*p.Shift)
+	}
+	switch {
+	case p != nil && !p.Stray() && p.BootID != b.ID, offset == 0 && name != event.Unset:
+		from.Until = event.MaxTime
+	case offset == 0:
+		from.Until = down
+	default:
+		from.Until = max(offset.At(-s.maxSkew), min(down, offset.At(b.Opened)-1))
+	}
+	return from
+}
+
+// takenBack reports whether some of the events are earlier than they first were, as after a fast clock's shift.
+func takenBack(c *event.Columns) bool {
+	for _, e := range c.All() {
+		if e.Time < e.FirstTime() {
+			return true
+		}
+	}
+	return false
+}
+
+// slow reports whether a spell's clock began behind the times before it.
+func (s *List) slow(p *stamp.Spell) bool {
+	return event.Time(p.Start) < max(p.From.Add(-s.maxSkew), s.Down().Time)
+}
+
+// LoadVitals reads what the previous process left, and reports whether the machine has rebooted since.
+// A process that is not the host's own finds no reboot.
+func (s *List) LoadVitals(m stamp.Marked, bootID string, owner bool) (rebooted bool) {
+	s.Vitals = m.Vitals
+	if s.Vitals.Time == event.Unset { // the first release kept only the basis
+		s.Vitals.BootID, s.Vitals.Time = m.Basis.BootID, m.Basis.Time
+	}
+	s.resumeLeast()
+	s.LastAlive = s.lastSignOfLife()
+	s.spells.Resume(m, s.Vitals, s.LastAlive, owner)
+	if !owner || s.Vitals.Time == event.Unset || s.Vitals.BootID == bootID {
+		return false
+	}
+	s.addReboot(stamp.Reboot{After: s.history.End(), LastAlive: s.LastAlive, Ended: s.Vitals.BootSpan()})
+	return true
+}
+
+// lastSignOfLife is the later of the mark and the last record. If their boot ended in a spell, it is
+// by that spell's clock, whatever the wall clock did after the spell's last event.
+func (s *List) lastSignOfLife() moment {
+	alive := moment{Time: s.Vitals.Time}
+	if p := s.spells.LastOf(s.Vitals.BootID); p != nil {
+		read := max(p.Offset.At(s.Vitals.Boot), event.Time(p.Start))
+		if !p.Done || read <= event.Time(p.End) {
+			alive = moment{Time: read, Spell: p.From}
+		}
+	}
+	if last := s.history.LastRecord(); last != nil && s.savedByClockOf(alive, last.BlindFrom, last.SavedAt) {
+		if p := s.spells.Named(alive.Spell); p == nil || p.Shift == nil { // or else the record may have been shifted
+			alive.Time = max(alive.Time, last.SavedAt)
+		}
+	}
+	return s.spells.Resolve(alive)
+}
+
+// savedByClockOf reports whether the time at which a record was saved compares with a sign of life. A record of callers' times
+// has a name of its own. It counts if that name stands for the same spell, and the clock cannot have stepped since the sign.
+func (s *List) savedByClockOf(alive moment, name, savedAt event.Time) bool {
+	if name == alive.Spell {
+		return true
+	}
+	p, _ := s.spells.ClockOf(name)
+	return p != nil && p.From == alive.Spell && savedAt.Sub(alive.Time) <= s.maxSkew
+}
+
+// redateDeaths shifts every time at which the machine went down, if its spell's shift has been chosen.
+func (s *List) redateDeaths() {
+	s.LastAlive = s.spells.Resolve(s.LastAlive)
+	s.Vitals.Reboots = slices.Clone(s.Vitals.Reboots) // a mark that is being written shares them
+	for _, reboots := range [][]stamp.Reboot{s.spells.Unlisted.Reboots, s.Vitals.Reboots} {
+		for i := range reboots {
+			reboots[i].LastAlive = s.spells.Resolve(reboots[i].LastAlive)
+		}
+	}
+	for i := range s.Downs {
+		s.Downs[i] = s.spells.Resolve(s.Downs[i])
+	}
+	s.Redate(s.spells.Resolve)
+}
