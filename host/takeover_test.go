@@ -14,7 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/host/memjournal"
-	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -22,7 +22,7 @@ import (
 func (b *bench) saveAsFormer(kind event.Type, reason string, second int, vcpu int64, meters ...event.Value) {
 	b.until(second)
 	at := event.TimeOf(time.Now())
-	e := event.Event{ID: journal.TimedID(sandbox, at, reason), Type: kind, Tenant: sandbox.Tenant, Sandbox: sandbox.Sandbox, Time: at, Values: meters}
+	e := event.Event{ID: trackerid.TimedID(sandbox, at, reason), Type: kind, Tenant: sandbox.Tenant, Sandbox: sandbox.Sandbox, Time: at, Values: meters}
 	if !kind.IsStop() {
 		e.Values = append(e.Values, event.Value{Name: event.LeaseMS, Amount: 30_000}, event.Value{Name: event.MemoryMiB}, event.Value{Name: event.VCPUMilli, Amount: vcpu})
 	}

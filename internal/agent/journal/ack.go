@@ -2,6 +2,7 @@ package journal
 
 import (
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 )
@@ -35,7 +36,7 @@ func (j *Journal) errAckNeedsLevel() error {
 }
 
 // checkConnected refuses an append with a new take if the caller could get no answer to it.
-func (j *Journal) checkConnected(call *Call, events Events, saved []Saved) error {
+func (j *Journal) checkConnected(call *Call, events Events, saved []dedupe.Saved) error {
 	if !j.AcksLanded() || call == nil || !call.CutOff {
 		return nil
 	}

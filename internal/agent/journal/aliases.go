@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 )
@@ -26,6 +27,9 @@ type (
 	// Unheard is the error of a Settle that must wait until the cell has heard some guesses.
 	Unheard = stamp.Unheard
 
+	// Saved is where an append put one event.
+	Saved = dedupe.Saved
+
 	// Ack is how an epoch confirms appends.
 	Ack = lineage.Ack
 	// Branch is the event that a new epoch's first event followed.
@@ -48,3 +52,6 @@ type (
 
 // ErrTimeUnknown means that the clocks disagree, and nothing says which is right.
 var ErrTimeUnknown = stamp.ErrTimeUnknown
+
+// ErrIDsLacking refuses an append for as long as LacksIDs.
+var ErrIDsLacking = dedupe.ErrIDsLacking

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
@@ -164,18 +165,18 @@ func errFull(cause error) error {
 }
 
 // Append is AppendAll for a slice that has passed Check.
-func (j *Journal) Append(events []event.Event, saved []Saved, now clock.Now) (*Commit, error) {
+func (j *Journal) Append(events []event.Event, saved []dedupe.Saved, now clock.Now) (*Commit, error) {
 	return j.AppendAll(Slice(events), saved, now)
 }
 
 // AppendAll gives normalized events their seq and time, and fills in saved. They are saved once the
 // Commit has succeeded.
-func (j *Journal) AppendAll(events Events, saved []Saved, now clock.Now) (*Commit, error) {
+func (j *Journal) AppendAll(events Events, saved []dedupe.Saved, now clock.Now) (*Commit, error) {
 	return j.AppendCall(nil, events, saved, now)
 }
 
 // AppendCall is AppendAll for a caller that will wait for grants.
-func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock.Now) (*Commit, error) {
+func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, now clock.Now) (*Commit, error) {
 	count := events.Len()
 	j.NoteAlive(now) // even for a refusal, since its retry may give the time that the wall clock shows now
 	if err := j.Refusal(); err != nil || count == 0 {
@@ -262,11 +263,11 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []Saved, now clock
 }
 
 // number works out each event's result, and the level that the events need. It changes nothing but the ids.
-func (j *Journal) number(events Events, saved []Saved, confirmation *Confirmation, at stamp.Reading, now clock.Now) (fresh, needed int, err error) {
-	a, w := j.newAdmission(at, now), getScratch()
-	defer w.release()
+func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Confirmation, at stamp.Reading, now clock.Now) (fresh, needed int, err error) {
+	a, w := j.newAdmission(at, now), dedupe.GetScratch()
+	defer w.Release()
 	var e event.Event
-	w.queries, w.attempts = w.queries[:0], w.attempts[:0]
+	w.Queries, w.Attempts = w.Queries[:0], w.Attempts[:0]
 	for i, given := range events.All() {
 		if e = *given; e.Hold != "" {
 			if _, ok := holds.TimeOf(e.Hold); !ok {
@@ -279,34 +280,33 @@ func (j *Journal) number(events Events, saved []Saved, confirmation *Confirmatio
 				return 0, 0, err
 			}
 		}
-		try, q := a.describe(&e, j.place(&e, &at), w)
+		try, q := a.Describe(&e, j.place(&e, &at), w)
 		if e.Guessed || j.sandboxes.Vitals.Step.Spans(retime.Billed(&e)) && j.Level() >= level.Tracked { // keepOrder may yet move the event
 			needed = level.Tracked
 		}
-		saved[i] = Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}
-		w.queries, w.attempts = append(w.queries, q), append(w.attempts, try)
-		if len(w.queries) < retryid.Group && i+1 < len(saved) {
+		saved[i] = dedupe.Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}
+		w.Queries, w.Attempts = append(w.Queries, q), append(w.Attempts, try)
+		if len(w.Queries) < retryid.Group && i+1 < len(saved) {
 			continue
 		}
-		j.ids.Screen(w.queries)
-		a.refusal = idRefusal(j.ids)
-		for k, q := range w.queries {
-			n := i + 1 - len(w.queries) + k
-			if w.attempts[k].follows && n > 0 && saved[n-1].Duplicate {
+		a.Screen(w.Queries)
+		for k, q := range w.Queries {
+			n := i + 1 - len(w.Queries) + k
+			if w.Attempts[k].Follows && n > 0 && saved[n-1].Duplicate {
 				saved[n] = saved[n-1]
 				confirmation.noteFollower(n)
 				continue
 			}
 			saved[n].Seq = j.assigned + event.Seq(fresh) + 1
-			if err := a.admit(&w.attempts[k], q, &saved[n]); err != nil {
-				return 0, 0, a.explain(err, events, n)
+			if err := a.Admit(&w.Attempts[k], q, &saved[n]); err != nil {
+				return 0, 0, explain(err, events, n)
 			}
-			confirmation.note(n, confirmedID{q.Key, w.attempts[k].recalled})
+			confirmation.note(n, confirmedID{q.Key, w.Attempts[k].Recalled})
 			if !saved[n].Duplicate {
 				fresh++
 			}
 		}
-		w.queries, w.attempts = w.queries[:0], w.attempts[:0]
+		w.Queries, w.Attempts = w.Queries[:0], w.Attempts[:0]
 	}
 	return fresh, needed, nil
 }
@@ -321,7 +321,7 @@ func (j *Journal) NextCommit() *Job {
 	c.closed, j.committing = true, true
 	err := j.makeRoom(int64(c.bytes()))
 	w := write{commit: c, records: j.log.BeginCommit(), marks: j.marks, witness: j.witness, epoch: j.state.Epoch, room: j.room()}
-	w.ahead, w.savedBy = j.ahead.nextWrite(j.fs, j.dir), lineage.LastRun(j.state.Enrolment.Runs)
+	w.ahead, w.savedBy = j.guard.BeginWrite(), lineage.LastRun(j.state.Enrolment.Runs)
 	w.ids = j.ids.BeginLog(j.history.At(c.first + event.Seq(c.run.Len()) - 1))
 	return &Job{
 		run: func() error {
@@ -341,7 +341,7 @@ type write struct {
 	marks   disk.File
 	witness receipt.Witness
 	ids     *retryid.LogWrite
-	ahead   aheadWrite
+	ahead   dedupe.AheadWrite
 	epoch   event.Epoch
 	savedBy wal.RunStart
 	room    int64
@@ -354,7 +354,7 @@ func (w *write) run() error {
 	if w.records.Frame(append(slices.Clip(c.full), c.encode()), c.origin, w.savedBy) > w.room {
 		return errBudget
 	}
-	if err := w.ahead.run(); err != nil {
+	if err := w.ahead.Run(); err != nil {
 		return err
 	}
 	if err := w.ids.Reserve(); err != nil {
@@ -379,7 +379,7 @@ func (j *Journal) finishCommit(w *write, err error) error {
 	switch {
 	case err == nil:
 		j.counts.Events += j.log.EndCommit(w.records)
-		j.ahead.wrote(w.ahead)
+		j.guard.EndWrite(w.ahead)
 		j.listCommit(c)
 		for _, token := range c.holds {
 			j.Release(token)

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -34,19 +33,6 @@ func (j *Journal) secureDating(through place) {
 	if j.failed == nil {
 		_ = j.secureIDs(through)
 	}
-}
-
-// askedIn is the time that the caller gave an event of a record, if the record shows that.
-func askedIn(r *wal.Record, e *event.Event) retryid.Asked {
-	return askedIf(r.Dating() == wal.FlagOwnTimes, e)
-}
-
-// askedIf gives nothing for an event that may have lost its first time for want of room.
-func askedIf(ownTime bool, e *event.Event) retryid.Asked {
-	if !ownTime || !retime.HasRoomForFirstTime(e) {
-		return 0
-	}
-	return retryid.AskedFor(e.FirstTime())
 }
 
 // addClues is a wal.Note.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -48,7 +49,7 @@ func TestP1IDsSurviveAClockJumpDuringACommit(t *testing.T) {
 	events := renews(2)
 	events[0].ID, events[1].ID = "saved", "waiting"
 	r.save(events[0])
-	_, err := r.Append(events[1:], make([]Saved, 1), r.now)
+	_, err := r.Append(events[1:], make([]dedupe.Saved, 1), r.now)
 	r.must(err)
 	r.now.Wall = r.now.Wall.Add(2 * DefaultMaxLate)
 	if !r.save(events[0])[0].Duplicate {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -15,7 +16,7 @@ import (
 // Confirmation follows the events of one append until they have landed. A new epoch may carry them meanwhile, or may have
 // carried a duplicate's first copy, and so give them other places and times. The Confirmation corrects the append's results for that.
 type Confirmation struct {
-	saved []Saved
+	saved []dedupe.Saved
 	// ids has an entry for each result.
 	ids []confirmedID
 	// epoch is the journal's epoch when the results were last corrected, or zero.
@@ -39,7 +40,7 @@ type confirmedID struct {
 var errForsaken = cell.Errorf(cell.NotLanded, "some of the events cannot be read back from the disk, and will not land: send them again")
 
 // newConfirmation returns nil if an append to the present epoch is confirmed by its sync.
-func (j *Journal) newConfirmation(saved []Saved) *Confirmation {
+func (j *Journal) newConfirmation(saved []dedupe.Saved) *Confirmation {
 	if !j.AcksLanded() {
 		return nil
 	}
@@ -62,7 +63,7 @@ func (c *Confirmation) noteFollower(n int) {
 
 // ConfirmAll returns a Confirmation of every event that has been given a seq, or nil if their syncs confirm them.
 func (j *Journal) ConfirmAll() *Confirmation {
-	return j.newConfirmation([]Saved{{Epoch: j.state.Epoch, Seq: j.assigned}})
+	return j.newConfirmation([]dedupe.Saved{{Epoch: j.state.Epoch, Seq: j.assigned}})
 }
 
 // Confirmed reports whether all of an append's events have landed, and if so the append's results say where. An error says that
@@ -95,7 +96,7 @@ func (j *Journal) noteClock(c *Confirmation, at stamp.Reading, duplicates int) {
 
 // readTimes takes the results' times from the events themselves. An event whose segment is gone or damaged keeps the time that it was saved with.
 func (j *Journal) readTimes(c *Confirmation) {
-	results, wanted := map[place][]*Saved{}, map[event.Epoch][]runs.Range{}
+	results, wanted := map[place][]*dedupe.Saved{}, map[event.Epoch][]runs.Range{}
 	for i := range c.saved {
 		if result := &c.saved[i]; !c.ids[i].recalled {
 			at := place{Epoch: result.Epoch, Seq: result.Seq}
@@ -152,7 +153,7 @@ func (j *Journal) locate(c *Confirmation, i int, epochs []lineage.Past) {
 }
 
 // findFirstCopy replaces the result of an event that has proved to be a retry by that of the copy which another journal landed.
-func (j *Journal) findFirstCopy(key uint64, result *Saved) bool {
+func (j *Journal) findFirstCopy(key uint64, result *dedupe.Saved) bool {
 	if key == 0 {
 		return false
 	}
@@ -160,12 +161,12 @@ func (j *Journal) findFirstCopy(key uint64, result *Saved) bool {
 	if !known || err != nil {
 		return false
 	}
-	*result = duplicateOf(first)
+	*result = dedupe.DuplicateOf(first)
 	return true
 }
 
 // renumber gives a result the place and time that its event has in this epoch, if the epoch began with that event.
-func renumber(p *lineage.Past, result *Saved) {
+func renumber(p *lineage.Past, result *dedupe.Saved) {
 	plan := &p.Enrolment.Plan
 	var seq event.Seq
 	var keep runs.Ranges

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -42,8 +43,8 @@ func (r *Recall) reachUnsent() error {
 
 // dropEarlierRepeats is findUnindexed and dropRepeats for them. Any for which the tables have no room stay owed.
 func (r *Recall) dropEarlierRepeats() error {
-	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), getScratch()
-	defer w.release()
+	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), dedupe.GetScratch()
+	defer w.Release()
 	return r.eachUnsent(func(view *Journal, events runs.Ranges) error {
 		epoch := view.state.Epoch
 		if err := r.walkForRepeats(view, events, func(from *wal.Record, c *event.Columns) error {
@@ -55,7 +56,7 @@ func (r *Recall) dropEarlierRepeats() error {
 				if !events.Has(at.Seq) {
 					continue
 				}
-				if r.followLease(epoch, e); e.ID == "" {
+				if r.leases.Follow(epoch, e, r.addRepeat); e.ID == "" {
 					continue
 				}
 				if repeat, err := r.repeatsByID(from, at, e, upTo, w); err != nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -34,7 +35,7 @@ func (j *Journal) reap(sandboxes []Sandbox, list Running, now clock.Now) (reaped
 		for i, s := range some {
 			reaps[i] = event.Event{Type: event.Reap, Tenant: s.Tenant, Sandbox: s.Sandbox, Time: s.Ended, Labels: assumed}
 		}
-		commit, err := j.AppendCall(&Call{SaveUngranted: true, ByJournal: true, ByClock: list.Clock}, reaps, make([]Saved, len(reaps)), now)
+		commit, err := j.AppendCall(&Call{SaveUngranted: true, ByJournal: true, ByClock: list.Clock}, reaps, make([]dedupe.Saved, len(reaps)), now)
 		if err != nil {
 			return reaped, err
 		}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
@@ -60,7 +61,7 @@ func FuzzGrantsFile(f *testing.F) {
 }
 
 // dispensable are those that a journal can do without.
-var dispensable = []string{aheadFile, recalledFile, stamp.SpellsFile, stamp.SpareFile, inventory.File, holds.FileName}
+var dispensable = []string{dedupe.AheadFile, recalledFile, stamp.SpellsFile, stamp.SpareFile, inventory.File, holds.FileName}
 
 // newSideRig is a closed journal with ids, a time in the future, a hold, and events of an unchecked clock.
 func newSideRig(t testing.TB) (r *rig, saved []event.Event) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
@@ -176,7 +177,7 @@ func (g *granting) floorOf(tenant string, floor event.Time) event.Time {
 func takes(t event.Type) bool { return t == event.Claim || t == event.Wake || t == event.Adopt }
 
 // check refuses an append that has a new take with no grant.
-func (g *granting) check(call *Call, events Events, saved []Saved, now instant) error {
+func (g *granting) check(call *Call, events Events, saved []dedupe.Saved, now instant) error {
 	t := g.table
 	if t.AllFrom() != grants.Never || call != nil && call.SaveUngranted {
 		return nil

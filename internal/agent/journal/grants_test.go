@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grantfile"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
@@ -100,7 +101,7 @@ func of(tenant string, kind event.Type) event.Event {
 func TestATakeWithNoGrantSavesNothingAndSpendsNoID(t *testing.T) {
 	r := newGrantRig(t, "a")
 	r.save(of("gone", event.Reap))
-	testkit.Must(r.AppendCall(&Call{SaveUngranted: true}, Slice{of("known", event.Claim)}, make([]Saved, 1), r.now))
+	testkit.Must(r.AppendCall(&Call{SaveUngranted: true}, Slice{of("known", event.Claim)}, make([]dedupe.Saved, 1), r.now))
 	r.Flush()
 	events := []event.Event{of("a", event.Claim), of("b", event.Wake), of("known", event.Claim), of("c", event.Renew), of("b", event.Adopt)}
 	_, err := r.try(events...)
@@ -120,7 +121,7 @@ func TestP10AClaimThatWaitsKeepsItsTimeAndCostsOneSync(t *testing.T) {
 	r := newGrantRig(t)
 	dated := of("a", event.Wake)
 	dated.Time = r.now.Wall.Add(-100 * time.Millisecond)
-	call, events, saved, began := new(Call), Slice{of("a", event.Claim), dated}, make([]Saved, 2), r.now.Wall
+	call, events, saved, began := new(Call), Slice{of("a", event.Claim), dated}, make([]dedupe.Saved, 2), r.now.Wall
 	if _, err := r.AppendCall(call, events, saved, r.now); cell.CodeOf(err) != cell.NoGrant {
 		t.Fatal(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -265,7 +266,7 @@ func TestATimeAheadIsMovedAfterDamageTookAnID(t *testing.T) {
 }
 
 func TestP1OnlyTheFutureTimesThatLostIDsHadAreRefused(t *testing.T) {
-	for _, others := range []int{0, 3 * maxAheadSpans} {
+	for _, others := range []int{0, 3 * dedupe.MaxAheadSpans} {
 		a := newAway(t, 1)
 		a.save(identified("first", a.now.Wall))
 		var lost []event.Event

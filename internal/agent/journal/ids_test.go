@@ -10,7 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -123,7 +123,7 @@ func TestAnOwnTimeFromBeforeTheHorizonIsRefusedByPosition(t *testing.T) {
 }
 
 // flood saves batches of events with ids, and does the chores that they cause.
-func (r *rig) flood(name string, batches int) (firsts []event.Event, results []Saved) {
+func (r *rig) flood(name string, batches int) (firsts []event.Event, results []dedupe.Saved) {
 	for i := range batches {
 		events := withIDs(fmt.Sprint(name, i, "-"), renews(25_000))
 		events[0].Time = r.now.Wall - 9e6 // so that it is moved
@@ -174,7 +174,7 @@ func idsOverADay(t *testing.T, perCrash int, crash func(*memdisk.FS)) {
 		if !slices.Equal(r.save(events...), want) {
 			t.Fatalf("after %v: a retry did not get its first result", wait)
 		}
-		if slices.ContainsFunc(r.save(withIDs(wait.String(), renews(1000))...), func(s Saved) bool { return s.Duplicate }) {
+		if slices.ContainsFunc(r.save(withIDs(wait.String(), renews(1000))...), func(s dedupe.Saved) bool { return s.Duplicate }) {
 			t.Fatalf("after %v: a new id passed as a retry", wait)
 		}
 		other := events[1]
@@ -345,18 +345,6 @@ func TestP1IDsOutliveTheSegmentsOfAFullDisk(t *testing.T) {
 	if r.reopen(); !r.save(events...)[1].Duplicate {
 		t.Fatal("a retry was saved again")
 	}
-}
-
-func FuzzKeptFrames(f *testing.F) {
-	f.Add(frames.Wrap(make([]byte, 8+keptEntryBytes)))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		frames, _ := keptFrames(data)
-		for _, content := range frames {
-			if parseKeptEntry(content[8:]); len(content)%keptEntryBytes != 8 {
-				t.Fatalf("a frame of %d bytes", len(content))
-			}
-		}
-	})
 }
 
 func TestP1IDsOutliveACrashWhileAFullDiskMakesWay(t *testing.T) {

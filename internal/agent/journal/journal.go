@@ -57,6 +57,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
@@ -154,18 +155,16 @@ type Journal struct {
 	assigned event.Seq
 	// ids recognises retries. It covers the events up to assigned, and is nil until Open has loaded it.
 	ids *retryid.Store
-	// wall knows for how long the wall clock may have run without a step.
-	wall wallWatch
+	// guard decides by ids whether an event is a retry, or too old to tell from one.
+	guard dedupe.Guard
 	// attendance is since when a caller could always have saved a renew.
 	attendance attendance
 	// recalled is how much of what the host's other journals have landed is covered by ids.
 	recalled recalled
-	// ahead lists the future times that retries can have.
-	ahead ahead
 	// idReads is for how long the device has refused reads of the files of ids.
 	idReads badsector.Patience
 	// kept lists the files of ids that release 0.1 wrote, until ids has taken them over.
-	kept keptFiles
+	kept dedupe.KeptFiles
 	// sandboxes lists the sandboxes that are running, as of the saved events.
 	sandboxes inventory.List
 	// counts has the totals since Open.

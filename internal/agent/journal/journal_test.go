@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -85,11 +86,11 @@ func (r *rig) pass(d time.Duration) {
 
 func (r *rig) land() { r.Landed(lineage.Verified{Position: r.Saved()}) }
 
-func (r *rig) try(events ...event.Event) ([]Saved, error) {
+func (r *rig) try(events ...event.Event) ([]dedupe.Saved, error) {
 	if err := Check(events); err != nil {
 		return nil, err
 	}
-	saved := make([]Saved, len(events))
+	saved := make([]dedupe.Saved, len(events))
 	commit, err := r.Append(events, saved, r.now)
 	if r.Flush(); err == nil {
 		_, err = commit.Result()
@@ -97,7 +98,7 @@ func (r *rig) try(events ...event.Event) ([]Saved, error) {
 	return saved, err
 }
 
-func (r *rig) save(events ...event.Event) []Saved {
+func (r *rig) save(events ...event.Event) []dedupe.Saved {
 	r.t.Helper()
 	saved, err := r.try(events...)
 	r.must(err)

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
@@ -55,7 +56,7 @@ type overtakers struct {
 	found      *Found
 	after      foundTime
 	times      []foundTime
-	terms      terms
+	terms      trackerid.Terms
 	isNew      bool // the event is new, or a later one of the request is
 	outOfOrder bool // a real take or stop follows the event
 }
@@ -71,13 +72,13 @@ func (j *Journal) findLater(events Events, found []Found, at stamp.Reading) {
 		f, name := &found[i], running.NameOf(e)
 		if o := asked[name]; o != nil && !f.Known {
 			o.isNew = o.isNew || !f.TooOld
-		} else if o != nil && (e.Type != event.Renew || !o.isNew && !termsOf(e).sameSize(o.terms)) { // a meter can overtake a change
+		} else if o != nil && (e.Type != event.Renew || !o.isNew && !trackerid.TermsOf(e).SameSize(o.terms)) { // a meter can overtake a change
 			delete(asked, name)
 		}
 		if f.TooOld || asked[name] != nil || f.Known && !j.sandboxes.MayNeedRepairs(name, e) || !at.Blind && !j.mayHaveLater(name, f.Time) {
 			continue
 		}
-		asked[running.OwnName(e)] = &overtakers{found: f, isNew: !f.Known, terms: termsOf(e), after: foundTime{f.Time, f.BeforeBoot}}
+		asked[running.OwnName(e)] = &overtakers{found: f, isNew: !f.Known, terms: trackerid.TermsOf(e), after: foundTime{f.Time, f.BeforeBoot}}
 	}
 	for _, o := range asked {
 		if o.after.compare(earliest) < 0 {

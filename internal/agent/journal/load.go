@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -31,8 +32,8 @@ func (j *Journal) load() (leftovers []string, err error) {
 		s, ok := wal.ParseSegmentName(name)
 		if strings.HasSuffix(name, ".tmp") || ok && s.Epoch() > j.state.Epoch {
 			leftovers = append(leftovers, name)
-		} else if isKeptName(name) {
-			j.kept = keptFiles{j.fs, append(j.kept.paths, filepath.Join(j.dir, name))}
+		} else if dedupe.IsKeptName(name) {
+			j.kept.Add(j.fs, filepath.Join(j.dir, name))
 		} else if ok {
 			found = append(found, s)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
@@ -38,8 +39,8 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		return nil, err
 	}
 	j.NoteAlive(now)
-	at, w, found := j.ReadClocks(now), getScratch(), make([]Found, events.Len())
-	defer w.release()
+	at, w, found := j.ReadClocks(now), dedupe.GetScratch(), make([]Found, events.Len())
+	defer w.Release()
 	at.ByWall = true
 	a := j.newAdmission(at, now)
 	for i, given := range events.All() {
@@ -47,11 +48,11 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 			return nil, cell.Errorf(cell.Invalid, `event %d: a lookup needs an "id" and a "time", and takes no "hold"`, i+1)
 		}
 		e, d := *given, j.spells.DateOwnTime(given.Time, at)
-		try, q := a.describe(&e, j.place(&e, &at), w)
+		try, q := a.Describe(&e, j.place(&e, &at), w)
 		queries := []retryid.Query{q}
 		j.ids.Screen(queries)
-		first, known, err := a.judge(&try, queries[0])
-		_, old := errors.AsType[*tooLate](err)
+		first, known, err := a.Judge(&try, queries[0])
+		_, old := errors.AsType[*dedupe.TooLate](err)
 		if err != nil && !old {
 			return nil, err
 		}

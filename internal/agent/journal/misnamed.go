@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -131,7 +132,7 @@ func (r *Recall) oweUnvouched() error {
 }
 
 // landed reports whether an event with no id is in doubt, and one just like it has been recalled from its place.
-func (m *misnamed) landed(seq event.Seq, e *event.Event, w *scratch) (found bool, err error) {
+func (m *misnamed) landed(seq event.Seq, e *event.Event, w *dedupe.Scratch) (found bool, err error) {
 	if m.doubts.Has(seq) {
 		found, err = m.landedAt(place{Epoch: m.epoch, Seq: seq}, e, w)
 	}
@@ -143,8 +144,8 @@ func (m *misnamed) landed(seq event.Seq, e *event.Event, w *scratch) (found bool
 	return found, err
 }
 
-func (m *misnamed) landedAt(at place, e *event.Event, w *scratch) (bool, error) {
-	twins := twinsIn{w.twinKey(e, e.FirstTime()), at.Epoch}
+func (m *misnamed) landedAt(at place, e *event.Event, w *dedupe.Scratch) (bool, error) {
+	twins := twinsIn{w.TwinKey(e, e.FirstTime()), at.Epoch}
 	last := m.passed[twins]
 	if last.seq > at.Seq {
 		last = twinSearch{}
@@ -155,11 +156,11 @@ func (m *misnamed) landedAt(at place, e *event.Event, w *scratch) (bool, error) 
 			continue
 		}
 		if n > 0 {
-			if m.passed == nil || len(m.passed) >= maxTwinClaims {
+			if m.passed == nil || len(m.passed) >= dedupe.MaxTwinClaims {
 				m.passed = map[twinsIn]twinSearch{}
 			}
 			m.passed[twins] = twinSearch{at.Seq, n}
 		}
-		return known && other.Seq == at.Seq && other.Content == w.contentHash(e), err
+		return known && other.Seq == at.Seq && other.Content == w.ContentHash(e), err
 	}
 }

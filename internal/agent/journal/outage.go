@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -31,7 +32,7 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 	r.Time, r.Down, r.Unchecked, r.MaxLateMS = at.Time, j.sandboxes.Down().Time, at.Blind, j.opt.maxLate().Milliseconds()
 	r.ClockWasWrong = j.spells.Walls.WrongSince(at.Time.Add(-j.opt.maxLate()))
 	r.Recalled = j.ids.RecalledUpTo() != event.Unset
-	r.LastSaved = Saved{Epoch: j.state.Epoch, Seq: j.Saved().Seq}
+	r.LastSaved = dedupe.Saved{Epoch: j.state.Epoch, Seq: j.Saved().Seq}
 	r.Behind, r.LastEvent = j.mayBeBehind(), j.sandboxes.LastEvent
 	if at.Blind {
 		r.Clock = j.spells.NameClock(at)

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -9,21 +10,18 @@ import (
 
 // place gives an event a time that the floor and the clock allow. It returns the time that the
 // caller gave, unless a hold overrides it.
-func (j *Journal) place(e *event.Event, at *stamp.Reading) (asked ownTime) {
+func (j *Journal) place(e *event.Event, at *stamp.Reading) (asked dedupe.OwnTime) {
 	d := j.spells.Date(e, at)
 	if e.Hold == "" {
-		asked = ownTime{e.Time, e.Time}
+		asked = dedupe.OwnTime{Given: e.Time, Age: e.Time}
 	}
-	if asked.given != event.Unset && d.Uptime != nil && !d.Unchecked() {
-		asked.age += event.Time(d.Delta)
+	if asked.Given != event.Unset && d.Uptime != nil && !d.Unchecked() {
+		asked.Age += event.Time(d.Delta)
 	}
 	j.placeBy(e, &d, at)
 	e.Guessed = j.needsMark(e, &d, at)
 	return asked
 }
-
-// ownTime is the time that a caller gave, and the one that its age is judged by. They differ if an uptime has shown the clock's error.
-type ownTime struct{ given, age event.Time }
 
 // placeBy gives an event the time of its dating, as far as the floor, the tenant's grant and the clock allow.
 func (j *Journal) placeBy(e *event.Event, d *stamp.Dating, at *stamp.Reading) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
@@ -47,7 +48,6 @@ type recalled struct {
 	compared  place // set if the last reading could not store its ids, and so covers only the events up to here
 	heard     bool  // the store has said what has landed
 	active    bool  // a Recall is under way
-	twins     twinClaims
 	words     lastWords
 }
 
@@ -151,7 +151,7 @@ type Recall struct {
 	lost      bool                        // some ids could not be stored
 	twins     bool                        // some events had none
 	alike     map[uint64]uint64           // by the key of such events: how many of the keys from it on are taken, if several are
-	leases    leaseRetries
+	leases    dedupe.LeaseRetries
 	base      event.Seq // the present epoch has landed up to here
 	// By the epoch that saved them, and in no order. Weighty repeats would change a bill.
 	repeats, weighty map[event.Epoch][]runs.Range
@@ -285,8 +285,8 @@ func (r *Recall) Complete() bool { return r.unseen == 0 && len(r.unlisted) == 0 
 
 // Take takes landed events. No commit job may be under way.
 func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clues clue.Set) error {
-	w := getScratch()
-	defer w.release()
+	w := dedupe.GetScratch()
+	defer w.Release()
 	r.listUnlisted(epoch, first, c)
 	taken := r.taken[epoch]
 	taken.Add(first-1, first-1+event.Seq(c.Len()))
@@ -306,15 +306,15 @@ func (r *Recall) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clue
 	return nil
 }
 
-func (r *Recall) take(at place, e *event.Event, clues clue.Set, w *scratch) error {
+func (r *Recall) take(at place, e *event.Event, clues clue.Set, w *dedupe.Scratch) error {
 	ids := r.j.ids
 	key, keyed := clues.KeyOf(at.Seq, e)
-	entry := retryid.Entry{Position: at, Time: e.Time, Moved: e.Moved(), Content: w.landedContent(e, key)}
+	entry := retryid.Entry{Position: at, Time: e.Time, Moved: e.Moved(), Content: w.LandedContent(e, key)}
 	if !keyed {
 		r.twins = true
-		return r.takeTwin(&entry, w.twinKey(e, e.FirstTime()), e)
+		return r.takeTwin(&entry, w.TwinKey(e, e.FirstTime()), e)
 	}
-	entry.Key, entry.Asked = key, askedIf(clues.OwnTimes.Has(at.Seq), e)
+	entry.Key, entry.Asked = key, dedupe.AskedIf(clues.OwnTimes.Has(at.Seq), e)
 	own, known, err := ids.FindOwn(entry.Key)
 	switch {
 	case err != nil:
@@ -327,7 +327,7 @@ func (r *Recall) take(at place, e *event.Event, clues clue.Set, w *scratch) erro
 		}
 		r.noteRepeat(own.Position, e)
 	case !own.Asked.Contradicts(entry.Asked):
-		r.leases.noteLanded(key, e, w)
+		r.leases.NoteLanded(key, e, w)
 	}
 	return nil
 }
@@ -346,7 +346,7 @@ func (r *Recall) takeTwin(entry *retryid.Entry, twin uint64, e *event.Event) err
 		}
 	}
 	if entry.Key != twin {
-		if r.alike == nil || len(r.alike) >= maxTwinClaims {
+		if r.alike == nil || len(r.alike) >= dedupe.MaxTwinClaims {
 			r.alike = map[uint64]uint64{}
 		}
 		r.alike[twin] = entry.Key - twin + 1
@@ -355,11 +355,7 @@ func (r *Recall) takeTwin(entry *retryid.Entry, twin uint64, e *event.Event) err
 }
 
 func (r *Recall) noteRepeat(at place, e *event.Event) {
-	r.addRepeat(at, isWeighty(e))
-}
-
-func isWeighty(e *event.Event) bool {
-	return e.Type != event.Renew || slices.ContainsFunc(e.Values, isMeter)
+	r.addRepeat(at, dedupe.IsWeighty(e))
 }
 
 func (r *Recall) addRepeat(at place, weighty bool) {
@@ -379,8 +375,8 @@ func (r *Recall) findUnindexed() error {
 	if err != nil {
 		return err
 	}
-	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), getScratch()
-	defer w.release()
+	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), dedupe.GetScratch()
+	defer w.Release()
 	return r.walkForRepeats(j, runs.Between(r.base, runs.End), func(from *wal.Record, c *event.Columns) error {
 		landed := misnamed.landedOf(from)
 		r.repeats[j.state.Epoch], r.weighty[j.state.Epoch] = append(r.repeats[j.state.Epoch], landed...), append(r.weighty[j.state.Epoch], landed...)
@@ -394,7 +390,7 @@ func (r *Recall) findUnindexed() error {
 				continue
 			}
 			var repeat bool
-			if r.followLease(j.state.Epoch, e); e.ID == "" {
+			if r.leases.Follow(j.state.Epoch, e, r.addRepeat); e.ID == "" {
 				repeat, err = misnamed.landed(seq, e, w)
 			} else {
 				repeat, err = r.repeatsByID(from, j.history.At(seq), e, upTo, w)
@@ -417,25 +413,21 @@ func (r *Recall) walkForRepeats(in *Journal, events runs.Ranges, visit func(*wal
 	return err
 }
 
-func (r *Recall) repeatsByID(from *wal.Record, at place, e *event.Event, upTo event.Time, w *scratch) (bool, error) {
+func (r *Recall) repeatsByID(from *wal.Record, at place, e *event.Event, upTo event.Time, w *dedupe.Scratch) (bool, error) {
 	j, key := r.j, retryid.Key(e.ID)
 	other, repeat, err := j.ids.FindRecalled(key)
 	repeat = repeat && r.wanted[other.Epoch].Has(other.Seq) && // a recovery may have undone an earlier reading's
-		other.Repeats(&retryid.Entry{Content: w.contentHash(e), Asked: askedIn(from, e)})
-	repeat = repeat || r.leases.repeats(at, key, e, w)
+		other.Repeats(&retryid.Entry{Content: w.ContentHash(e), Asked: dedupe.AskedIn(from, e)})
+	repeat = repeat || r.leases.Repeats(at, key, e, w)
 	if err == nil && !repeat && r.twins && e.FirstTime() <= upTo {
-		_, repeat, err = j.recalled.twins.claim(j.ids, w.twinKey(e, e.FirstTime()), key)
+		_, repeat, err = j.guard.ClaimTwin(w.TwinKey(e, e.FirstTime()), key)
 	}
 	return repeat, err
 }
 
-func (r *Recall) hasUnindexed() bool { return r.twins || r.forgetful() || len(r.leases.landed) > 0 }
+func (r *Recall) hasUnindexed() bool { return r.twins || r.forgetful() || len(r.leases.Landed) > 0 }
 
 func (r *Recall) forgetful() bool { return r.j.ids.Forgotten() != event.Unset }
-
-func isMeter(v event.Value) bool {
-	return v.Name != event.LeaseMS && v.Name != event.VCPUMilli && v.Name != event.MemoryMiB
-}
 
 // remember stores an id. If the disk has no room for it, shipping matters more, and it is held only for findUnindexed.
 func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
@@ -462,7 +454,7 @@ func (r *Recall) remember(entry *retryid.Entry, e *event.Event) {
 
 // noteDuplicate lists a sandbox whose daemon has sent an event again that another journal has landed. That
 // journal's events may be followed by this one's, whose stop must then end the sandbox again.
-func (j *Journal) noteDuplicate(given *event.Event, first Saved, recalledUpTo event.Time) {
+func (j *Journal) noteDuplicate(given *event.Event, first dedupe.Saved, recalledUpTo event.Time) {
 	if !given.Type.IsLifecycle() {
 		return
 	}
@@ -534,7 +526,7 @@ func (r *Recall) Done() (err error) {
 		forgotten = r.began.Add(j.opt.MaxSkew)
 	}
 	if forgotten != event.Unset {
-		j.lackIDsUpTo(forgotten, r.boot)
+		j.guard.LackIDsUpTo(forgotten, j.floor, r.boot)
 	}
 	j.sandboxes.EndGap()
 	_ = j.sandboxes.Save(j.history.At(0)) // Trim tries again
@@ -545,15 +537,6 @@ func (r *Recall) Done() (err error) {
 	j.recalled.LostAfter, j.recalled.LostThrough = place{}, place{}
 	j.noteRecalled(r.landed.Epochs, &r.landed)
 	return nil
-}
-
-// lackIDsUpTo takes it that a reading which began at boot has missed the ids of another journal, up to a time.
-func (j *Journal) lackIDsUpTo(t event.Time, boot time.Duration) {
-	if t >= j.floor.Add(-justShown) {
-		j.wall.bereft, j.ahead.used = boot, true
-		j.ahead.loseUpTo(t)
-		_ = j.ahead.nextWrite(j.fs, j.dir).run() // the next commit writes it too
-	}
 }
 
 // ranges lists the repeats. If they are too scattered, it leaves in the renews, whose repeats bill nothing.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
@@ -102,7 +103,7 @@ func TestABackfillTakesAnOldStopThatHasNoID(t *testing.T) {
 	r := newRig(t, 1)
 	stop := dated(about(event.Reap, "sb"), start.Add(-2*DefaultMaxLate))
 	stop.Values = nil
-	_, err := r.AppendCall(&Call{ByJournal: true}, Slice{stop}, make([]Saved, 1), r.now)
+	_, err := r.AppendCall(&Call{ByJournal: true}, Slice{stop}, make([]dedupe.Saved, 1), r.now)
 	r.must(err)
 	r.Flush()
 	r.refuses(cell.Invalid, stop)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
@@ -56,7 +57,7 @@ type Running struct {
 	// Recalled says that the journal has learned from the cell of ids that another journal of its host saved.
 	Recalled bool `json:"-"`
 	// LastSaved has the Epoch and Seq of the journal's last event, so a caller can tell its own later appends from older ones.
-	LastSaved Saved `json:"-"`
+	LastSaved dedupe.Saved `json:"-"`
 	// Source identifies the open journal within its process, so that a tracker can tell when it takes over from another.
 	Source any `json:"-"`
 }
@@ -79,7 +80,7 @@ func (j *Journal) Covered(now clock.Now) []Sandbox {
 // checkUndated refuses a new stop with no time if its sandbox may have been running at the last reboot, and the list has lost
 // all trace of it. Stamping that stop would bill the outage. Dating it at the reboot would cut short a sandbox of another host.
 // The doubt never ends, because a stop with no time can be of any age.
-func (j *Journal) checkUndated(events Events, saved []Saved) error {
+func (j *Journal) checkUndated(events Events, saved []dedupe.Saved) error {
 	s := &j.sandboxes
 	if !s.Untraced() || s.Down() == (moment{}) {
 		return nil
@@ -99,7 +100,7 @@ func (j *Journal) checkUndated(events Events, saved []Saved) error {
 }
 
 // amend follows a change of place after an event has been numbered.
-func (j *Journal) amend(given, placed *event.Event, result *Saved) {
+func (j *Journal) amend(given, placed *event.Event, result *dedupe.Saved) {
 	result.Time, result.Moved = placed.Time, placed.Moved()
 	if given.ID != "" {
 		j.ids.Amend(retryid.Key(given.ID), result.Time, result.Moved)

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -123,13 +124,13 @@ func (j *Journal) Trim(now clock.Now) error {
 			j.full = nil
 		}
 	}
-	j.wall.look(now)
+	j.guard.Look(now)
 	at := j.ReadClocks(now)
 	if j.state.Epoch == 0 || at.Blind {
 		return nil
 	}
 	j.trimmedAt = at.Time
-	fitIDs(j.ids, at.Time)
+	dedupe.FitIDs(j.ids, at.Time)
 	j.landings = j.landings.with(j.state.Epoch, j.verified.Seq, at.Time, j.opt.Keep)
 	return errors.Join(j.ids.Expire(at.Time), j.sandboxes.Tend(at.Time, j.failed == nil), j.dropOld(at.Time), j.dropKept(), j.writeUnwritten())
 }

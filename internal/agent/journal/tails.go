@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -30,57 +32,27 @@ const (
 // A daemon gives other changes in order, so they are all that can have overtaken one which that journal never had.
 type tail struct {
 	running.Name
-	Since   event.Time  `json:"since,omitzero"` // that change
-	Last    event.Time  `json:"last"`           // its latest event
-	Until   event.Time  `json:"until"`          // this journal had started again by then, so later ones are a clone's
-	Strides []Stride    `json:"strides,omitzero"`
-	Terms   terms       `json:"terms"`
-	Epoch   event.Epoch `json:"epoch"` // the last that landed some, in the reading which set Until
+	Since   event.Time      `json:"since,omitzero"` // that change
+	Last    event.Time      `json:"last"`           // its latest event
+	Until   event.Time      `json:"until"`          // this journal had started again by then, so later ones are a clone's
+	Strides []Stride        `json:"strides,omitzero"`
+	Terms   trackerid.Terms `json:"terms"`
+	Epoch   event.Epoch     `json:"epoch"` // the last that landed some, in the reading which set Until
 
 	grown, bounded bool // by the present reading, which has also set Until
 }
 
-type terms struct {
-	LeaseMS   int64 `json:"lease_ms,omitzero"`
-	MemoryMiB int64 `json:"memory_mib,omitzero"`
-	VCPUMilli int64 `json:"vcpu_milli,omitzero"`
-}
-
-func termsOf(e *event.Event) (t terms) {
-	for _, v := range e.Values {
-		switch v.Name {
-		case event.LeaseMS:
-			t.LeaseMS = v.Amount
-		case event.MemoryMiB:
-			t.MemoryMiB = v.Amount
-		case event.VCPUMilli:
-			t.VCPUMilli = v.Amount
-		}
-	}
-	return t
-}
-
-func (t terms) sameSize(u terms) bool {
-	return t.MemoryMiB == u.MemoryMiB && t.VCPUMilli == u.VCPUMilli
-}
-
-func (t terms) renew(name running.Name, at event.Time) event.Event {
-	return event.Event{Type: event.Renew, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: at, Values: []event.Value{
-		{Name: event.LeaseMS, Amount: t.LeaseMS}, {Name: event.MemoryMiB, Amount: t.MemoryMiB}, {Name: event.VCPUMilli, Amount: t.VCPUMilli},
-	}}
-}
-
 // note takes that journal's next event, and the key of its id.
 func (t *tail) note(e *event.Event, key uint64) {
-	at, given, assumed := retime.Billed(e), termsOf(e), event.IsAssumed(e.Labels)
+	at, given, assumed := retime.Billed(e), trackerid.TermsOf(e), event.IsAssumed(e.Labels)
 	t.Last, t.grown = max(t.Last, at), true
 	switch {
 	case running.Stops(e.Type):
 		if !assumed {
 			t.beginAt(at)
 		}
-	case e.Type != event.Renew && !assumed, slices.ContainsFunc(e.Values, isMeter) && !isTrackersMeter(e, key),
-		given.LeaseMS > 0 && t.Terms.LeaseMS > 0 && !given.sameSize(t.Terms):
+	case e.Type != event.Renew && !assumed, slices.ContainsFunc(e.Values, trackerid.IsMeter) && !trackerid.IsTrackersMeter(e, key),
+		given.LeaseMS > 0 && t.Terms.LeaseMS > 0 && !given.SameSize(t.Terms):
 		t.beginAt(at)
 		t.Terms = given
 	case given.LeaseMS > 0 && at < t.Until:
@@ -112,7 +84,7 @@ func (s Stride) after(t event.Time) event.Time {
 type lateChange struct {
 	name        running.Name
 	at, savedAt event.Time
-	terms       terms
+	terms       trackerid.Terms
 	stops       bool
 	metered     bool // it is no more than that, and so its size is only what its tracker took it to be
 	cut         bool // its tracker has taken back its lease, knowing of nothing after it
@@ -136,7 +108,7 @@ func (all *lateChanges) note(e *event.Event, at, savedAt event.Time) {
 		if !c.metered {
 			all.turns[c.name] = append(all.turns[c.name], c)
 		}
-	} else if c := all.last[running.NameOf(e)]; c != nil && c.at == at && e.Type == event.Renew && termsOf(e).LeaseMS == 0 {
+	} else if c := all.last[running.NameOf(e)]; c != nil && c.at == at && e.Type == event.Renew && trackerid.TermsOf(e).LeaseMS == 0 {
 		c.cut = true
 	}
 }
@@ -164,7 +136,7 @@ func (t *tail) corrections(all *lateChanges, c *lateChange, oldest event.Time) (
 		if !slices.ContainsFunc(t.Strides, func(s Stride) bool { return s.Last == t.Last }) {
 			return nil
 		}
-		wake := again.renew(c.name, t.Last)
+		wake := again.Renew(c.name, t.Last)
 		wake.Type, wake.Labels = event.Wake, []event.Label{{Name: event.AssumedLabel, Text: "true"}}
 		return []event.Event{wake}
 	}
@@ -172,14 +144,14 @@ func (t *tail) corrections(all *lateChanges, c *lateChange, oldest event.Time) (
 		again = t.Terms
 		again.LeaseMS = 0
 	} else if said.LeaseMS = max(said.LeaseMS, t.Terms.LeaseMS); c.cut || c.terms != said {
-		events = append(events, said.renew(c.name, c.at))
+		events = append(events, said.Renew(c.name, c.at))
 	}
 	if c.metered || c.at <= t.Since {
 		return events
 	}
 	for _, s := range t.Strides {
 		for at := s.after(c.at); at <= s.Last; at = s.after(at) {
-			events = append(events, again.renew(c.name, at))
+			events = append(events, again.Renew(c.name, at))
 		}
 	}
 	return events
@@ -204,7 +176,7 @@ func (j *Journal) noteIfLate(late *lateChanges, given, placed *event.Event) {
 	if t := j.recalled.Tails.of(running.NameOf(given)); t != nil && correctable(given) && retime.Billed(placed) < t.Until {
 		late.note(given, retime.Billed(placed), event.MaxTime)
 		if given.Type == event.Wake && event.IsAssumed(given.Labels) {
-			late.list = append(late.list, &lateChange{name: t.Name, at: retime.Billed(placed), savedAt: event.MaxTime, terms: termsOf(given), resumes: true})
+			late.list = append(late.list, &lateChange{name: t.Name, at: retime.Billed(placed), savedAt: event.MaxTime, terms: trackerid.TermsOf(given), resumes: true})
 		}
 	}
 }
@@ -227,7 +199,7 @@ func (j *Journal) oldestCorrection(now clock.Now) event.Time {
 
 // saveCorrections returns their commit, or nil if they are refused. They have no ids, as a repeat changes no bill.
 func (j *Journal) saveCorrections(events []event.Event, now clock.Now) *Commit {
-	c, _ := j.AppendCall(&Call{SaveUngranted: true, ByJournal: true}, Slice(events), make([]Saved, len(events)), now)
+	c, _ := j.AppendCall(&Call{SaveUngranted: true, ByJournal: true}, Slice(events), make([]dedupe.Saved, len(events)), now)
 	return c
 }
 
@@ -258,7 +230,7 @@ func (r *Recall) beginTails(list *Running) {
 	if list.Down != event.Unset {
 		r.starts = append(r.starts, list.Up)
 	}
-	r.starts = append(r.starts, r.began.Add(r.j.wall.opened-r.boot))
+	r.starts = append(r.starts, r.began.Add(r.j.guard.OpenedAt()-r.boot))
 	r.tails = map[running.Name]*tail{}
 	for _, t := range r.j.recalled.Tails {
 		own := *t // the reading may be abandoned

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 )
 
 // Stored ids and the Python client depend on this form.
@@ -18,7 +19,7 @@ func FuzzTimedIDKeepsItsForm(f *testing.F) {
 	f.Fuzz(func(t *testing.T, tenant, sandbox string, at int64, reason string) {
 		sum := sha256.Sum256(fmt.Appendf(nil, "%d %s %d %s%s", at, reason, len(tenant), tenant, sandbox))
 		want := fmt.Sprintf("%x-%x-%x-%x-%x", sum[:4], sum[4:6], sum[6:8], sum[8:10], sum[10:16])
-		if got := TimedID(running.Name{Tenant: tenant, Sandbox: sandbox}, event.Time(at), reason); got != want {
+		if got := trackerid.TimedID(running.Name{Tenant: tenant, Sandbox: sandbox}, event.Time(at), reason); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	})

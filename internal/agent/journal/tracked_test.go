@@ -10,11 +10,13 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -185,7 +187,7 @@ func TestTheListKnowsTheSandboxesOfAnEarlierTracker(t *testing.T) {
 	for _, sandbox := range []string{"a tracker's", "by hand"} {
 		e := dated(about(event.Renew, sandbox, event.Value{Name: event.LeaseMS, Amount: 9000}), a.truth)
 		if e.ID = sandbox; sandbox == "a tracker's" {
-			e.ID = TimedID(running.NameOf(&e), e.Time, "renew")
+			e.ID = trackerid.TimedID(running.NameOf(&e), e.Time, "renew")
 		}
 		a.save(e)
 	}
@@ -203,7 +205,7 @@ func TestBug642TheListKnowsAnEarlierTrackersSandboxByItsTake(t *testing.T) {
 		reason string
 	}{{event.Claim, "start"}, {event.Renew, "renew -3"}} {
 		e := dated(about(given.kind, "sb", lease), a.truth)
-		e.ID = TimedID(running.NameOf(&e), e.Time, given.reason)
+		e.ID = trackerid.TimedID(running.NameOf(&e), e.Time, given.reason)
 		a.save(e)
 		a.wait(3 * time.Second)
 	}
@@ -217,9 +219,9 @@ func TestBug637AMeterWithALocalIDHasItsContentAgainOnceItHasLanded(t *testing.T)
 	saved := usage("")
 	saved.Time, saved.Dimensions = 1e15, []event.Label{{Name: "region", Text: "eu"}}
 	landed := saved.Clone()
-	saved.ID = TimedID(running.NameOf(&saved), saved.Time, "meter")
-	var w scratch
-	if w.landedContent(&landed, retryid.Key(saved.ID)) != w.contentHash(&saved) {
+	saved.ID = trackerid.TimedID(running.NameOf(&saved), saved.Time, "meter")
+	var w dedupe.Scratch
+	if w.LandedContent(&landed, retryid.Key(saved.ID)) != w.ContentHash(&saved) {
 		t.Error("a retry of the meter would conflict with the landed event")
 	}
 }
@@ -308,7 +310,7 @@ func TestP1WhatARetryMustRepeat(t *testing.T) {
 func TestTheContentOfAnEventOfLevel1IsHashedAsEver(t *testing.T) {
 	e := about(event.Claim, "sb", event.Value{Name: event.LeaseMS, Amount: 30_000}, event.Value{Name: "tokens", Amount: 7})
 	e.Labels = []event.Label{{Name: "template", Text: "py"}}
-	if got := new(scratch).contentHash(&e); got != 0x179396e2 {
+	if got := new(dedupe.Scratch).ContentHash(&e); got != 0x179396e2 {
 		t.Errorf("the hash is %#x", got)
 	}
 }

@@ -15,15 +15,6 @@ const (
 	MaxHolds       = 1 << 16
 )
 
-// Saved is where an append put one event.
-type Saved struct {
-	Seq       event.Seq   `json:"seq"`
-	Time      event.Time  `json:"time"`
-	Epoch     event.Epoch `json:"epoch"`
-	Moved     bool        `json:"moved"`     // it could not keep its own time
-	Duplicate bool        `json:"duplicate"` // its id was saved before, and this is that result
-}
-
 // Hold keeps the floor at or below Time until an event with the token is saved. It outlives a restart.
 type Hold struct {
 	Token   string     `json:"hold"`

@@ -7,8 +7,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 )
@@ -65,7 +65,7 @@ func TestP1ACutOffImageLeavesOutWhatItsOriginalLandedWithOtherTerms(t *testing.T
 				for i := range tries {
 					e := &tries[i]
 					e.Tenant, e.Sandbox, e.Time, e.Hints = "t", "sb", at, &event.Hints{DerivedID: true}
-					e.ID = journal.TimedID(running.Name{Tenant: "t", Sandbox: "sb"}, at, reason)
+					e.ID = trackerid.TimedID(running.Name{Tenant: "t", Sandbox: "sb"}, at, reason)
 				}
 				m.give(tries[0])
 				w.run(2 * time.Second)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 )
 
 // maxRemembered is the fewest recent changes that a tracker recognizes by itself. The journal recognizes the rest.
@@ -19,7 +19,7 @@ type tag [event.ChangeBytes / 2]byte
 
 // tagOf takes an id in the form of a UUID.
 func tagOf(id string) (t tag) {
-	_, _ = hex.Decode(t[:], []byte(id[:8]+id[9:13])) // journal.TimedID gives only hex digits there
+	_, _ = hex.Decode(t[:], []byte(id[:8]+id[9:13])) // trackerid.TimedID gives only hex digits there
 	return t
 }
 
@@ -45,7 +45,7 @@ func (r *recentChanges) identify(c *Change) (identity, error) {
 	if c.Step == Meter && c.Dimensions != nil {
 		return r.identifyExactly(c, amounts), nil
 	}
-	id := journal.TimedID(c.Name, at, string(c.Step))
+	id := trackerid.TimedID(c.Name, at, string(c.Step))
 	same, seen := r.note(id, amounts)
 	switch {
 	case !seen:
@@ -60,7 +60,7 @@ func (r *recentChanges) identify(c *Change) (identity, error) {
 
 // identifyExactly gives a change the id that covers its amounts.
 func (r *recentChanges) identifyExactly(c *Change, amounts string) identity {
-	id := journal.TimedID(c.Name, event.TimeOf(c.At), string(c.Step)+" "+amounts)
+	id := trackerid.TimedID(c.Name, event.TimeOf(c.At), string(c.Step)+" "+amounts)
 	_, seen := r.note(id, amounts)
 	return identity{id: id, exact: true, repeat: seen}
 }
@@ -70,7 +70,7 @@ func (c *Change) amounts() string {
 	own, e := c.terms(), event.Event{Values: valuesOf(c.Meters)}
 	own.fill(&e, 0)
 	own.dimensions = labelsOf(c.Dimensions)
-	return journal.Amounts(&e, c.Step.Sizes()) + own.setsKey()
+	return trackerid.Amounts(&e, c.Step.Sizes()) + own.setsKey()
 }
 
 func errOtherAmounts(sandbox string, step Step) error {

@@ -14,7 +14,7 @@ import (
 
 // The deterministic simulation replays a seed only while these packages take all input from their caller.
 var (
-	cores = []string{"agent/journal", "agent/journal/wal", "agent/journal/badsector", "agent/journal/receipt", "agent/journal/grantfile", "agent/journal/holds", "agent/journal/frames", "agent/journal/inventory", "agent/journal/placing", "agent/journal/lineage", "agent/journal/history", "agent/journal/stamp", "agent/journal/retime", "agent/shipper", "agent/compare", "store/intake", "store/stall", "store/draft", "store/enrol", "store/flow", "store/checked", "store/recovery", "store/datadir", "store/record", "store/upkeep", "store/chore", "store/givenup", "store/ledger", "store/consensus", "store/celltime", "store/fanout", "store/seglog",
+	cores = []string{"agent/journal", "agent/journal/wal", "agent/journal/badsector", "agent/journal/receipt", "agent/journal/grantfile", "agent/journal/holds", "agent/journal/frames", "agent/journal/dedupe", "agent/journal/trackerid", "agent/journal/inventory", "agent/journal/placing", "agent/journal/lineage", "agent/journal/history", "agent/journal/stamp", "agent/journal/retime", "agent/shipper", "agent/compare", "store/intake", "store/stall", "store/draft", "store/enrol", "store/flow", "store/checked", "store/recovery", "store/datadir", "store/record", "store/upkeep", "store/chore", "store/givenup", "store/ledger", "store/consensus", "store/celltime", "store/fanout", "store/seglog",
 		"biller/core", "biller/billing", "biller/billing/rules", "biller/billing/history",
 		"biller/billing/fold", "biller/billing/tags", "biller/guard", "biller/billing/state", "biller/billing/upgrade", "sys/roster", "deliver"}
 	impurePackages  = []string{`"net"`, `"net/http"`, `"os"`, `"crypto/rand"`}

@@ -1,10 +1,11 @@
-package journal
+package dedupe
 
 import (
 	"fmt"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -15,7 +16,7 @@ import (
 // exception is a time that the wall clock has just shown, or a slow clock would have every event refused.
 
 // justShown is how long a caller may take to append a time that it has read.
-const justShown = MaxHoldTTL
+const justShown = holds.MaxTTL
 
 // wallWatch knows for how long the wall clock may have run without a step.
 type wallWatch struct {
@@ -53,37 +54,38 @@ type ageCheck struct {
 	at        stamp.Reading
 }
 
-func (j *Journal) newAgeCheck(at stamp.Reading, now clock.Now) ageCheck {
-	j.wall.look(now)
+func (g *Guard) newAgeCheck(req Request, now clock.Now) ageCheck {
+	at := req.At
+	g.wall.look(now)
 	c := ageCheck{
-		spells: &j.spells, ahead: &j.ahead, floor: j.floor, maxSkew: j.opt.MaxSkew, at: at,
-		now: min(at.Time, now.Wall), maxLate: j.opt.maxLate(), upTo: j.ids.Forgotten(), to: now.Wall, fastAfter: event.MaxTime,
+		spells: g.opt.Clocks, ahead: &g.ahead, floor: req.Floor, maxSkew: g.opt.MaxSkew, at: at,
+		now: min(at.Time, now.Wall), maxLate: g.opt.MaxLate, upTo: g.IDs.Forgotten(), to: now.Wall, fastAfter: event.MaxTime,
 	}
 	if at.Blind { // the wall clock may be years ahead, and the floor is the last time that was checked
-		c.now = min(c.now, j.floor)
+		c.now = min(c.now, req.Floor)
 	} else if now.Wall > at.Time {
-		c.fastAfter, c.fastBy = at.Time.Add(j.opt.MaxSkew), now.Wall.Sub(at.Time)
+		c.fastAfter, c.fastBy = at.Time.Add(g.opt.MaxSkew), now.Wall.Sub(at.Time)
 	}
-	since := max(j.wall.since, now.Boot-justShown)
-	c.recent = c.upTo != event.Unset && c.upTo >= j.floor.Add(-justShown)
+	since := max(g.wall.since, now.Boot-justShown)
+	c.recent = c.upTo != event.Unset && c.upTo >= req.Floor.Add(-justShown)
 	slow := c.upTo != retryid.Unknown && now.Wall.Add(retryid.MaxAhead) < c.upTo
 	if slow {
-		c.to = now.Wall.Add(j.opt.MaxSkew)
+		c.to = now.Wall.Add(g.opt.MaxSkew)
 	}
 	if !slow || c.recent { // it may have shown the times of the ids that are gone
-		since = max(since, j.wall.bereft)
+		since = max(since, g.wall.bereft)
 	}
 	c.from = now.Wall.Add(since - now.Boot)
 	return c
 }
 
-// tooLate is an own time from before the ids that are remembered.
-type tooLate struct {
+// TooLate is an own time from before the ids that are remembered.
+type TooLate struct {
 	time   event.Time
 	reason string
 }
 
-func (e *tooLate) Error() string {
+func (e *TooLate) Error() string {
 	return fmt.Sprintf(`"time" %v is %s, so it is wrong, or too old to tell from a retry`, e.time, e.reason)
 }
 
@@ -100,7 +102,7 @@ func (c *ageCheck) late(asked event.Time) error {
 	if asked == event.Unset || asked >= c.now.Add(-c.maxLate) || c.spells.BySlowClock(asked, c.maxLate, c.at, c.floor) {
 		return nil
 	}
-	return &tooLate{asked, fmt.Sprintf("more than %v ago (--max-late)", c.maxLate.Round(time.Second))}
+	return &TooLate{asked, fmt.Sprintf("more than %v ago (--max-late)", c.maxLate.Round(time.Second))}
 }
 
 // forgotten refuses a time whose id may have been remembered once, by what it says or by what it truly is.
@@ -118,7 +120,7 @@ func (c *ageCheck) forgotten(asked, truly event.Time) error {
 		return nil
 	}
 	if unplaced && right > c.upTo {
-		return &tooLate{asked, "more than --max-skew ahead, and an id that has just been lost may have had it"}
+		return &TooLate{asked, "more than --max-skew ahead, and an id that has just been lost may have had it"}
 	}
-	return &tooLate{asked, "from before the ids that are remembered (older ones have expired, made way on the disk, or been lost)"}
+	return &TooLate{asked, "from before the ids that are remembered (older ones have expired, made way on the disk, or been lost)"}
 }

@@ -1,4 +1,4 @@
-package journal
+package dedupe
 
 import (
 	"cmp"
@@ -20,9 +20,9 @@ import (
 // those times need be refused.
 
 const (
-	aheadFile = "ahead"
-	// maxAheadSpans keeps the file within a page. Beyond it, the nearest are joined.
-	maxAheadSpans = 32
+	AheadFile = "ahead"
+	// MaxAheadSpans keeps the file within a page. Beyond it, the nearest are joined.
+	MaxAheadSpans = 32
 )
 
 // aheadSpan is the times from the first to the second, both included.
@@ -40,7 +40,7 @@ type ahead struct {
 
 // load takes a file that is lost or damaged, or that release 0.2 did not write, to say nothing of the ids that are gone.
 func (a *ahead) load(files disk.FS, dir string, forgotten, floor event.Time) error {
-	path := filepath.Join(dir, aheadFile)
+	path := filepath.Join(dir, AheadFile)
 	data, err := disk.ReadFile(files, path)
 	if err == nil {
 		err = frames.Decode(data, a)
@@ -91,7 +91,7 @@ func (a *ahead) add(span aheadSpan, past event.Time) {
 				i = k
 			}
 		}
-		if gap(i) > 0 && len(spans) <= maxAheadSpans {
+		if gap(i) > 0 && len(spans) <= MaxAheadSpans {
 			break
 		}
 		spans[i-1][1] = max(spans[i-1][1], spans[i][1])
@@ -100,8 +100,8 @@ func (a *ahead) add(span aheadSpan, past event.Time) {
 	a.Spans, a.changes = spans, a.changes+1
 }
 
-// aheadWrite is a version of the file. The zero value writes nothing.
-type aheadWrite struct {
+// AheadWrite is a version of the file. The zero value writes nothing.
+type AheadWrite struct {
 	files   disk.FS
 	path    string
 	data    []byte
@@ -109,19 +109,19 @@ type aheadWrite struct {
 }
 
 // nextWrite returns what must be synced before the ids that have been noted.
-func (a *ahead) nextWrite(files disk.FS, dir string) aheadWrite {
+func (a *ahead) nextWrite(files disk.FS, dir string) AheadWrite {
 	if !a.used || a.filed == a.changes {
-		return aheadWrite{}
+		return AheadWrite{}
 	}
-	return aheadWrite{files, filepath.Join(dir, aheadFile), frames.Encode(a), a.changes}
+	return AheadWrite{files, filepath.Join(dir, AheadFile), frames.Encode(a), a.changes}
 }
 
-// run writes in place, which a full disk allows. A torn file only makes more times refused.
-func (w aheadWrite) run() error {
+// Run writes in place, which a full disk allows. A torn file only makes more times refused.
+func (w AheadWrite) Run() error {
 	if w.data == nil {
 		return nil
 	}
 	return frames.Overwrite(w.files, w.path, w.data)
 }
 
-func (a *ahead) wrote(w aheadWrite) { a.filed = max(a.filed, w.changes) }
+func (a *ahead) wrote(w AheadWrite) { a.filed = max(a.filed, w.changes) }

@@ -1,4 +1,4 @@
-package journal
+package dedupe
 
 import (
 	"github.com/zeebo/xxh3"
@@ -11,14 +11,14 @@ import (
 // the first id that comes with the same is taken for its own. Events that are alike in both have
 // consecutive keys.
 
-// maxTwinClaims bounds memory. Events that are alike have one time, and so are retried together.
-const maxTwinClaims = 1 << 14
+// MaxTwinClaims bounds memory. Events that are alike have one time, and so are retried together.
+const MaxTwinClaims = 1 << 14
 
-// twinKey leaves out the lease, which a daemon may have changed before its retry.
-func (w *scratch) twinKey(e *event.Event, t event.Time) uint64 {
+// TwinKey leaves out the lease, which a daemon may have changed before its retry.
+func (w *Scratch) TwinKey(e *event.Event, t event.Time) uint64 {
 	bare := *e
 	bare.ID, bare.Values = "", withoutLease(nil, e.Values)
-	w.contentHash(&bare)
+	w.ContentHash(&bare)
 	return xxh3.HashSeed(w.data, uint64(t))
 }
 
@@ -38,7 +38,7 @@ func (c *twinClaims) claim(ids *retryid.Store, twin, id uint64) (retryid.Entry, 
 	if err != nil || !known {
 		return e, false, err
 	}
-	if c.keys == nil || len(c.keys) >= maxTwinClaims {
+	if c.keys == nil || len(c.keys) >= MaxTwinClaims {
 		*c = twinClaims{map[[2]uint64]uint64{}, map[uint64]uint64{}}
 	}
 	c.keys[[2]uint64{twin, id}], c.taken[twin] = twin+taken, taken+1

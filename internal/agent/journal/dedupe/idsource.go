@@ -1,4 +1,4 @@
-package journal
+package dedupe
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
@@ -13,7 +14,7 @@ import (
 // idSource is where a start finds the ids that their own files lack.
 type idSource struct {
 	history history.View
-	kept    *keptFiles
+	kept    *KeptFiles
 	state   *lineage.State
 	ended   event.Time // every event had been saved by then
 }
@@ -31,8 +32,8 @@ func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryi
 	if err != nil {
 		return err
 	}
-	w := getScratch()
-	defer w.release()
+	w := GetScratch()
+	defer w.Release()
 	hasIDs := func(r wal.Record) bool { return r.Is(wal.FlagIDs) }
 	return s.history.Replay(after, through, hasIDs, func(first place, r *wal.Record, c *event.Columns) error {
 		for i, e := range c.All() {
@@ -44,7 +45,7 @@ func (s idSource) replay(after, through place, visit func(*retryid.Entry, retryi
 			if r.Blind() {
 				age.Saved = retryid.Unknown
 			}
-			entry := retryid.Entry{Key: retryid.Key(e.ID), Position: at, Time: e.Time, Moved: e.Moved(), Content: w.contentHash(e), Asked: askedIn(r, e)}
+			entry := retryid.Entry{Key: retryid.Key(e.ID), Position: at, Time: e.Time, Moved: e.Moved(), Content: w.ContentHash(e), Asked: AskedIn(r, e)}
 			// A carried event's id keeps its first entry. If that entry may be a forsaken event's, this event must replace it.
 			carried := (at.Epoch != s.history.Epoch() || at.Seq <= s.state.Carried) && len(s.state.Forsaken) == 0
 			if err := visit(&entry, age, carried); err != nil {
@@ -121,4 +122,17 @@ func (s idSource) savedBy(through place) (event.Time, error) {
 		}
 	}
 	return s.ended, nil
+}
+
+// AskedIn is the time that the caller gave an event of a record, if the record shows that.
+func AskedIn(r *wal.Record, e *event.Event) retryid.Asked {
+	return AskedIf(r.Dating() == wal.FlagOwnTimes, e)
+}
+
+// AskedIf gives nothing for an event that may have lost its first time for want of room.
+func AskedIf(ownTime bool, e *event.Event) retryid.Asked {
+	if !ownTime || !retime.HasRoomForFirstTime(e) {
+		return 0
+	}
+	return retryid.AskedFor(e.FirstTime())
 }

@@ -1,4 +1,4 @@
-package journal
+package dedupe
 
 import (
 	"slices"
@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 )
 
 // A daemon may change its lease between two tries of one event. The retry is a repeat all the same. But the
@@ -30,9 +31,9 @@ func leaseOf(e *event.Event) (lease time.Duration, given bool) {
 	return time.Duration(e.Values[i].Amount) * time.Millisecond, true
 }
 
-// leaseRetries finds such retries in a walk of the journal.
-type leaseRetries struct {
-	landed map[uint64]otherLease       // by the key of the id
+// LeaseRetries finds such retries in a walk of the journal.
+type LeaseRetries struct {
+	Landed map[uint64]otherLease       // by the key of the id
 	open   map[running.Name]leaseRetry // those that the sandbox's next event decides
 }
 
@@ -45,33 +46,33 @@ type leaseRetry struct {
 // retryKey stands for an event's content, but for its lease. It also leaves out the size of a tracker's meter,
 // which is only what that tracker took it to be: one of the two may have heard of a resize late. For the same reason it leaves
 // out the sizes and dimensions that a tracker may have added. Any other daemon means the dimensions that it gives.
-func (w *scratch) retryKey(e *event.Event, key uint64) uint64 {
+func (w *Scratch) retryKey(e *event.Event, key uint64) uint64 {
 	bare := *e
-	if isTrackersMeter(e, key) {
-		bare.Values = slices.DeleteFunc(slices.Clone(e.Values), func(v event.Value) bool { return !isMeter(v) })
+	if trackerid.IsTrackersMeter(e, key) {
+		bare.Values = slices.DeleteFunc(slices.Clone(e.Values), func(v event.Value) bool { return !trackerid.IsMeter(v) })
 		bare.Type = event.Usage
 	}
-	if e.Tracked || isTrackersMeter(e, key) {
+	if e.Tracked || trackerid.IsTrackersMeter(e, key) {
 		bare.Sizes, bare.Dimensions = nil, nil
 	}
-	return w.twinKey(&bare, event.Unset)
+	return w.TwinKey(&bare, event.Unset)
 }
 
-func (l *leaseRetries) noteLanded(key uint64, e *event.Event, w *scratch) {
+func (l *LeaseRetries) NoteLanded(key uint64, e *event.Event, w *Scratch) {
 	lease, given := leaseOf(e)
-	meter := slices.ContainsFunc(e.Values, isMeter)
+	meter := slices.ContainsFunc(e.Values, trackerid.IsMeter)
 	if !given && !meter && !e.Tracked {
 		return
 	}
-	if l.landed == nil {
-		l.landed, l.open = map[uint64]otherLease{}, map[running.Name]leaseRetry{}
+	if l.Landed == nil {
+		l.Landed, l.open = map[uint64]otherLease{}, map[running.Name]leaseRetry{}
 	}
-	l.landed[key] = otherLease{w.retryKey(e, key), retime.Billed(e), lease, meter}
+	l.Landed[key] = otherLease{w.retryKey(e, key), retime.Billed(e), lease, meter}
 }
 
-// repeats reports whether a saved event is such a retry, and can be left out whatever follows it.
-func (l *leaseRetries) repeats(at place, key uint64, e *event.Event, w *scratch) bool {
-	first, unlike := l.landed[key]
+// Repeats reports whether a saved event is such a retry, and can be left out whatever follows it.
+func (l *LeaseRetries) Repeats(at place, key uint64, e *event.Event, w *Scratch) bool {
+	first, unlike := l.Landed[key]
 	if !unlike || first.twin != w.retryKey(e, key) {
 		return false
 	}
@@ -81,19 +82,23 @@ func (l *leaseRetries) repeats(at place, key uint64, e *event.Event, w *scratch)
 	}
 	if given {
 		name := running.Name{Tenant: strings.Clone(e.Tenant), Sandbox: strings.Clone(e.Sandbox)}
-		l.open[name] = leaseRetry{at, retime.Billed(e), first.at.Add(first.lease), isWeighty(e)}
+		l.open[name] = leaseRetry{at, retime.Billed(e), first.at.Add(first.lease), IsWeighty(e)}
 	}
 	return false
 }
 
-// followLease takes each event of the walk in turn, and leaves out the retry before it if the landed lease reaches that far.
-func (r *Recall) followLease(epoch event.Epoch, e *event.Event) {
-	retry, open := r.leases.open[running.NameOf(e)]
+// Follow takes each event of the walk in turn, and leaves out the retry before it if the landed lease reaches that far.
+func (l *LeaseRetries) Follow(epoch event.Epoch, e *event.Event, leaveOut func(at place, weighty bool)) {
+	retry, open := l.open[running.NameOf(e)]
 	if !open || !e.Type.IsLifecycle() || retry.Epoch != epoch || retime.Billed(e) < retry.from {
 		return
 	}
-	delete(r.leases.open, running.NameOf(e))
+	delete(l.open, running.NameOf(e))
 	if _, ownLease := leaseOf(e); (ownLease || running.Stops(e.Type)) && retime.Billed(e) <= retry.until {
-		r.addRepeat(retry.place, retry.weighty)
+		leaveOut(retry.place, retry.weighty)
 	}
+}
+
+func IsWeighty(e *event.Event) bool {
+	return e.Type != event.Renew || slices.ContainsFunc(e.Values, trackerid.IsMeter)
 }

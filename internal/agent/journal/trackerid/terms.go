@@ -1,0 +1,40 @@
+package trackerid
+
+import (
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+)
+
+func IsMeter(v event.Value) bool {
+	return v.Name != event.LeaseMS && v.Name != event.VCPUMilli && v.Name != event.MemoryMiB
+}
+
+type Terms struct {
+	LeaseMS   int64 `json:"lease_ms,omitzero"`
+	MemoryMiB int64 `json:"memory_mib,omitzero"`
+	VCPUMilli int64 `json:"vcpu_milli,omitzero"`
+}
+
+func TermsOf(e *event.Event) (t Terms) {
+	for _, v := range e.Values {
+		switch v.Name {
+		case event.LeaseMS:
+			t.LeaseMS = v.Amount
+		case event.MemoryMiB:
+			t.MemoryMiB = v.Amount
+		case event.VCPUMilli:
+			t.VCPUMilli = v.Amount
+		}
+	}
+	return t
+}
+
+func (t Terms) SameSize(u Terms) bool {
+	return t.MemoryMiB == u.MemoryMiB && t.VCPUMilli == u.VCPUMilli
+}
+
+func (t Terms) Renew(name running.Name, at event.Time) event.Event {
+	return event.Event{Type: event.Renew, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: at, Values: []event.Value{
+		{Name: event.LeaseMS, Amount: t.LeaseMS}, {Name: event.MemoryMiB, Amount: t.MemoryMiB}, {Name: event.VCPUMilli, Amount: t.VCPUMilli},
+	}}
+}
