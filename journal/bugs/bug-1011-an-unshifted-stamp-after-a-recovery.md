@@ -4,6 +4,6 @@ In seed 32000351 of `TestBoots`, at commit fa90e907, a host stamped events by a 
 
 The journal already recorded which events a shift had passed over. It now marks those as `guessed` when it sends or carries them.
 
-Shifting them too was tried, and gave the right time in this seed. But a shifted event can lie in a sealed window, and a recovery with no bills then lands it without asking whether the other copy was billed. `TestP7WithoutTheBillsAStampThatACopyShiftedIsNotBilledAgain` failed. A marked bill is better than a double one.
+Shifting them too was tried, and gave the right time in this seed. But a shifted event can lie in a sealed window, and a recovery with no bills then lands it without asking whether the other copy was billed. `TestP7WithoutTheBillsAStampThatACopyShiftedIsNotBilledAgain` failed. So did a test of a full disk, where a restart shifted landed events again. The checker therefore accepts such an event, but only with the mark, on a copied host, and if the earlier life had landed it.
 
 Test: `TestP9AStampThatWasLeftToACopyIsMarkedIfItIsSentAfterAll`.

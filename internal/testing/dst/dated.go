@@ -203,9 +203,17 @@ func (h *history) checkSmallMove(f *fact, at place) {
 	bare := given != event.Unset && f.event.Hold == "" && f.event.Hints == nil
 	moved := at.billed().Sub(given).Abs()
 	wasTrue := f.dated.ahead == 0 && given.Sub(f.dated.happened).Abs() <= time.Second
-	if bare && wasTrue && f.stamp.canMark && !at.guessed && moved != 0 && moved <= maxSkew {
+	// A host that has yet to learn of a freeze takes a true time for a future one. fits has the same excuse.
+	seemedAhead := f.stamp.unheard > 0 && given > f.stamp.at.Add(f.stamp.wrongBy+maxSkew)
+	if bare && wasTrue && !seemedAhead && f.stamp.canMark && !at.guessed && moved != 0 && moved <= maxSkew {
 		fail("P9", "%v lands as %+v. It was rightly dated %s, and is billed at %s with no mark", f, at, show(given), show(at.billed()))
 	}
+}
+
+// lostItsCorrection reports whether an event is listed as guessed and is billed at a wrong clock's reading, because a recovery
+// has lost the copy of the event that another copy of the journal had corrected.
+func (h *history) lostItsCorrection(f *fact, at place, s stamp) bool {
+	return at.guessed && s.doubt != nil && s.wrong() && at.billed() == at.first && f.host.copied && h.earlier != nil && h.earlier.has(f)
 }
 
 // checkDated holds an event with a hold or a caller's time to when it really happened, unless the bill lists the event.
@@ -217,6 +225,10 @@ func (h *history) checkDated(f *fact, at place) {
 	w.reached["hold or caller's time checked by true time"]++
 	h.checkSmallMove(f, at)
 	if h.fits(f, at, d.happened, d.stamp) {
+		return
+	}
+	if h.lostItsCorrection(f, at, d.stamp) {
+		w.reached["uncorrected time that is listed"]++
 		return
 	}
 	byRival := slices.ContainsFunc(f.rivals, func(rival stamp) bool { return h.fits(f, at, rival.at, rival) })

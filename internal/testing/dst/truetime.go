@@ -244,6 +244,8 @@ func (h *history) checkTrueTime(f *fact, at place) {
 		w.reached["excuse: any"]++
 	}
 	switch {
+	case h.lostItsCorrection(f, at, s):
+		w.reached["uncorrected time that is listed"]++
 	case off < -allowed.early || off > allowed.late:
 		fail("P9", "%v lands as %+v, is billed at %s, and happened at %s; its excuses are %v", f, at, show(at.billed()), show(s.at), excuses)
 	case off.Abs() > w.allowedError():
