@@ -27,6 +27,7 @@ type storeCmd struct {
 	// PackAlone saves about a quarter of the bytes between replicas. It is off because every replica then spends the CPU and
 	// memory of packing, the leader too. Turn it on where traffic between zones is charged for. See journal/510-one-replica-packs.md.
 	PackAlone bool `help:"Pack this replica's log here, and copy no packed files from another. It takes more CPU and less network."`
+	RelayFrom int  `help:"How many hosts must be connected before this replica, as a follower, passes on a share of their messages to spare the leader." default:"4000" placeholder:"HOSTS"`
 	// RetainMin keeps the bills closing when traffic outgrows the disk. It is off because it deletes history that --retain promised.
 	// Turn it on where an archive has the history, or where prompt bills matter more. See journal/436-full-disks.md.
 	RetainMin time.Duration `help:"When the disk is nearly full, drop history older than this that every registered reader has passed. At least 48h. By default, all of --retain is kept and events wait." placeholder:"DURATION"`
@@ -49,6 +50,9 @@ func (s *storeCmd) checkFlags() error {
 	}
 	if s.RetainMin != 0 && (s.RetainMin < leastRetainMin || s.RetainMin > s.Retain) {
 		return usagef("--retain-min must be at least 48h, and no more than --retain")
+	}
+	if s.RelayFrom < 1 {
+		return usagef("--relay-from must be at least 1")
 	}
 	if s.SwapAfter < time.Second {
 		return usagef("--swap-after must be at least 1s")
@@ -91,6 +95,6 @@ func (s *storeCmd) Run(ctx context.Context, c *console) error {
 	}
 	return store.Run(ctx, store.Config{
 		Dir: s.Dir, Listen: s.Listen, Advertise: s.Advertise, Retain: s.Retain, RetainMin: s.RetainMin, SwapAfter: s.SwapAfter, PackAlone: s.PackAlone,
-		MaxBytes: int64(s.MaxBytes), WitnessDir: s.WitnessDir, Net: network, Log: c.Log, Probes: s.probes,
+		RelayFrom: s.RelayFrom, MaxBytes: int64(s.MaxBytes), WitnessDir: s.WitnessDir, Net: network, Log: c.Log, Probes: s.probes,
 	})
 }

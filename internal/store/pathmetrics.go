@@ -18,6 +18,7 @@ func newPathMetrics(s *server, add promauto.Factory) pathMetrics {
 	counter("copied_bytes_total", "Backlog that hosts have copied to this replica.", func() int64 { return s.replica.CopyCounts().KeptBytes })
 	counter("copied_bytes_used_total", "Copied backlog that the leader did not have to send.", func() int64 { return s.replica.CopyCounts().UsedBytes })
 	counter("copy_misses_total", "Appends dropped for want of a copy.", func() int64 { return s.replica.CopyCounts().Misses })
+	counter("relayed_messages_total", "Hosts' messages that this replica has passed to the leader.", s.relay.Passed.Load)
 	add.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "host_connections", Help: "Hosts' connections, idle ones included."},
 		func() float64 { return float64(s.hostsConnected.Load()) })
 	return pathMetrics{

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
+	"github.com/larchpoint/plimsoll/internal/store/trunk"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -68,9 +70,18 @@ func (s *server) permits(conn *link.Conn, peer link.Peer, hello *wire.Hello) boo
 // converse runs a session, and reports whether it has left the connection fit to be an idle connection.
 // This goroutine reads, and the outbox's goroutines write.
 func (s *server) converse(ctx context.Context, conn *link.Conn, peer link.Peer, hello *wire.Hello) (idle bool) {
-	writer := &sessionWriter{server: s, conn: conn, peer: peer, answer: make(chan *wire.Down, 1)}
-	answered, box := writer.answer, s.outbox.NewBox(writer.write)
 	var session *intake.Session // only on the loop
+	writer := &sessionWriter{server: s, conn: conn, peer: peer, host: hello.Host, answer: make(chan *wire.Down, 1)}
+	take := func(up *wire.Up, release func()) {
+		m := s.admission.check(*writer.checker.Load(), up)
+		s.replica.Do(func(now clock.Now) {
+			s.core.Receive(session, m, now)
+			release()
+		})
+	}
+	writer.paths = s.hub.Open(take, func() { s.replica.Do(func(now clock.Now) { s.core.Remind(session, now) }) })
+	defer writer.paths.Close()
+	answered, box := writer.answer, s.outbox.NewBox(writer.write)
 	if !s.replica.Do(func(now clock.Now) { session = s.core.Open(hello, peer.Name, box.Put, now) }) {
 		return false
 	}
@@ -84,9 +95,7 @@ func (s *server) converse(ctx context.Context, conn *link.Conn, peer link.Peer, 
 	if answer.GetWelcome() == nil {
 		return answer.GetRefusal().GetKind() == wire.RefusalKind_REFUSAL_NOT_LEADER
 	}
-	checker := intake.NewChecker(event.Producer{Host: hello.Host, Epoch: event.Epoch(answer.Welcome.Epoch)}, s.replica.Identity().Window)
-	checker.Reserve, checker.Retain = s.reserve, s.Retain
-	s.readBatches(ctx, conn, checker, session)
+	s.readBatches(ctx, conn, writer.paths, session)
 	return false
 }
 
@@ -95,6 +104,10 @@ type sessionWriter struct {
 	server *server
 	conn   *link.Conn
 	peer   link.Peer
+	host   string
+	paths  *trunk.Session
+	// checker is set before the welcome is sent, and so before the host can send a batch by either path.
+	checker atomic.Pointer[intake.Checker]
 	// answer gets the welcome or refusal once that has been sent, or nil if the connection has failed first. It is nil afterwards.
 	answer chan *wire.Down
 	// members is the replicas as the host last heard them.
@@ -119,10 +132,13 @@ func (w *sessionWriter) send(down *wire.Down) (sent bool) {
 	}
 	if down.Welcome != nil {
 		w.members = down.Welcome.Replicas
+		checker := intake.NewChecker(event.Producer{Host: w.host, Epoch: event.Epoch(down.Welcome.Epoch)}, w.server.replica.Identity().Window)
+		checker.Reserve, checker.Retain = w.server.reserve, w.server.Retain
+		w.checker.Store(&checker)
 	} else if present := w.server.replica.Status().Replicas; w.answer == nil && !slices.Equal(present, w.members) {
 		down.Replicas, w.members = present, present
 	}
-	return send(w.conn, down) == nil
+	return w.paths.Send(down) || send(w.conn, down) == nil
 }
 
 func (w *sessionWriter) answered(down *wire.Down) {
@@ -146,20 +162,14 @@ func mayShip(peer link.Peer, hello *wire.Hello) error {
 	return nil
 }
 
-func (s *server) readBatches(ctx context.Context, conn *link.Conn, checker intake.Checker, session *intake.Session) {
+func (s *server) readBatches(ctx context.Context, conn *link.Conn, paths *trunk.Session, session *intake.Session) {
 	arriving := func() { s.replica.Do(func(now clock.Now) { s.core.Arriving(session, now) }) }
 	for {
 		up, release, err := s.admission.receive(ctx, conn, largeFrame, shipTimeout, arriving)
 		if err != nil {
 			return
 		}
-		m := s.admission.check(checker, up)
-		if !s.replica.Do(func(now clock.Now) {
-			s.core.Receive(session, m, now)
-			release()
-		}) {
-			return
-		}
+		paths.Receive(up, release)
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/intake"
 	"github.com/larchpoint/plimsoll/internal/store/outbox"
 	"github.com/larchpoint/plimsoll/internal/store/replica"
+	"github.com/larchpoint/plimsoll/internal/store/trunk"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/health"
@@ -34,6 +35,8 @@ import (
 const (
 	// DefaultRetain is five weeks, so that a month can still be read after it has been invoiced.
 	DefaultRetain = 840 * time.Hour
+	// DefaultRelayFrom is about where the packets of busy hosts begin to delay a leader's commits.
+	DefaultRelayFrom = 4000
 	// A store keeps a quarter of its budget, up to this much, for the producers that hold the watermark.
 	maxReserve = 1 << 30
 )
@@ -49,6 +52,7 @@ type Config struct {
 	WitnessDir string        // empty for no witness
 	PackAlone  bool          // as in replica.Config
 	SwapAfter  time.Duration // how long a voter is dead before a spare takes its place; by default, a minute
+	RelayFrom  int           // how many hosts must be connected for this replica to relay; by default, DefaultRelayFrom
 	Net        *link.Net
 	Clock      clock.Clock
 	FS         disk.FS
@@ -65,6 +69,8 @@ type server struct {
 	admission *admission
 	outbox    outbox.Outbox
 	herald    herald.Herald
+	hub       trunk.Hub
+	relay     trunk.Relay
 	canary    canary
 	reserve   int64
 	metrics   *metrics
@@ -118,6 +124,7 @@ func Run(ctx context.Context, cfg Config) error {
 	running.Go(func() { s.watch(ctx) })
 	running.Go(func() { s.flyCanary(ctx) })
 	running.Go(func() { s.mendLog(ctx) })
+	running.Go(func() { s.relay.Run(ctx, cfg.Net, cfg.Advertise, s.trunkPeers) })
 	err = s.replica.Run(ctx)
 	stopServing()
 	running.Wait()
@@ -188,6 +195,7 @@ func (s *server) routes() http.Handler {
 	feed.Mount(mux, source{s.replica, s})
 	link.HandleMany(mux, wire.ShipService, s.ship, link.Host, link.Operator)
 	s.replica.Members().Handle(mux, carriedService, s.shipCarried)
+	s.replica.Members().Handle(mux, trunk.Service, s.hub.Serve)
 	s.mountAPI(mux)
 	s.mountDropped(mux)
 	statuspage.Mount(mux)

@@ -7,22 +7,25 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 const (
-	// Beyond these an idle connection takes no copies, so that a slow follower holds up nothing.
-	maxCopyBytes, maxCopies = 8 << 20, 256
-	copyTimeout             = 10 * time.Second
+	// Beyond these an idle connection takes no messages, so that a slow follower holds up nothing.
+	maxQueuedBytes, maxQueued = 8 << 20, 256
+	idleSendTimeout           = 10 * time.Second
 )
 
 // idle connections holds the connections that have no session, one at most to each replica.
 type idleConns struct {
 	net *link.Net
-	// opened and announced pass news to the shipper. They are called from any goroutine, without mu.
+	// opened, announced and relayed pass news to the shipper. They are called from any goroutine, without mu.
 	opened    func(addr string)
 	announced func(addr string, a *wire.Announcement)
+	relayed   func(*wire.Relayed)
 
 	mu      sync.Mutex
 	to      map[string]*idleConn
@@ -32,8 +35,8 @@ type idleConns struct {
 
 type idleConn struct {
 	conn        *link.Conn
-	copies      chan []byte // closed when the idle connection leaves idleConns.to
-	copyBytes   atomic.Int64
+	queued      chan *wire.Up // closed when the idle connection leaves idleConns.to
+	queuedBytes atomic.Int64
 	sent, heard chan struct{} // closed when the goroutines that send and listen have ended
 	err         error         // why the listening ended; nil if a message has come
 }
@@ -43,8 +46,8 @@ type leavesIdle struct{ error }
 
 func (l leavesIdle) Unwrap() error { return l.error }
 
-func newIdleConns(net *link.Net, opened func(string), announced func(string, *wire.Announcement)) *idleConns {
-	return &idleConns{net: net, opened: opened, announced: announced, to: map[string]*idleConn{}, dialing: map[string]bool{}}
+func newIdleConns(net *link.Net, opened func(string), announced func(string, *wire.Announcement), relayed func(*wire.Relayed)) *idleConns {
+	return &idleConns{net: net, opened: opened, announced: announced, relayed: relayed, to: map[string]*idleConn{}, dialing: map[string]bool{}}
 }
 
 // keep dials those of the addresses that have no idle connection, and closes the idle connections to any others.
@@ -89,9 +92,9 @@ func (s *idleConns) add(ctx context.Context, addr string, conn *link.Conn) {
 		_ = conn.Close() // it has no session
 		return
 	}
-	idle := &idleConn{conn: conn, copies: make(chan []byte, maxCopies), sent: make(chan struct{}), heard: make(chan struct{})}
+	idle := &idleConn{conn: conn, queued: make(chan *wire.Up, maxQueued), sent: make(chan struct{}), heard: make(chan struct{})}
 	s.to[addr] = idle
-	s.running.Go(idle.sendCopies)
+	s.running.Go(idle.sendQueued)
 	s.running.Go(func() {
 		defer close(idle.heard)
 		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
@@ -104,7 +107,7 @@ func (s *idleConns) add(ctx context.Context, addr string, conn *link.Conn) {
 	})
 }
 
-// listen passes on a replica's announcements. It returns nil, and leaves the message unread, at the empty message that
+// listen passes on a replica's announcements and the messages that it relays. It returns nil, and leaves the message unread, at the empty message that
 // acknowledges a hello.
 func (s *idleConns) listen(addr string, conn *link.Conn) error {
 	for {
@@ -117,6 +120,9 @@ func (s *idleConns) listen(addr string, conn *link.Conn) error {
 		}
 		if down.Announcement != nil {
 			s.announced(addr, down.Announcement)
+		}
+		if down.Relayed != nil {
+			s.relayed(down.Relayed)
 		}
 	}
 }
@@ -133,33 +139,42 @@ func (s *idleConns) remove(addr string) *idleConn {
 	idle := s.to[addr]
 	if idle != nil {
 		delete(s.to, addr)
-		close(idle.copies)
+		close(idle.queued)
 	}
 	return idle
 }
 
-func (idle *idleConn) sendCopies() {
+func (idle *idleConn) sendQueued() {
 	defer close(idle.sent)
-	for block := range idle.copies {
-		if idle.conn.SetWriteDeadline(time.Now().Add(copyTimeout)) != nil || idle.conn.Send(&wire.Up{Copy: block}) != nil {
+	for up := range idle.queued {
+		if idle.conn.SetWriteDeadline(time.Now().Add(idleSendTimeout)) != nil || idle.conn.Send(up) != nil {
 			_ = idle.conn.Close() // which ends the listening
 			return
 		}
-		idle.copyBytes.Add(-int64(len(block)))
+		idle.queuedBytes.Add(-int64(proto.Size(up)))
 	}
 	_ = idle.conn.SetWriteDeadline(time.Time{}) // a closed connection fails at its next use
 }
 
 // offer queues a copy of a block if it can do so at once.
 func (s *idleConns) offer(addr string, block []byte) bool {
+	return s.queue(addr, &wire.Up{Copy: block})
+}
+
+// pass does the same for a message that the replica is to relay.
+func (s *idleConns) pass(addr string, envelope *wire.Relayed) bool {
+	return s.queue(addr, &wire.Up{Relayed: envelope})
+}
+
+func (s *idleConns) queue(addr string, up *wire.Up) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	idle := s.to[addr]
-	if idle == nil || len(idle.copies) == maxCopies || idle.copyBytes.Load() > maxCopyBytes {
+	if idle == nil || len(idle.queued) == maxQueued || idle.queuedBytes.Load() > maxQueuedBytes {
 		return false
 	}
-	idle.copyBytes.Add(int64(len(block)))
-	idle.copies <- block
+	idle.queuedBytes.Add(int64(proto.Size(up)))
+	idle.queued <- up
 	return true
 }
 
@@ -175,7 +190,7 @@ func (s *idleConns) greet(turn context.Context, addr string, hello *wire.Up, pat
 	turn, cancel := context.WithTimeout(turn, patience)
 	defer cancel()
 	keep := closeWith(turn, idle.conn)
-	for range idle.copies { // they were for a session that has ended
+	for range idle.queued { // they were for a session that has ended
 	}
 	<-idle.sent
 	if idle.conn.Send(hello) != nil {

@@ -29,6 +29,10 @@ var errClosed = cell.Errorf(cell.Unavailable, "the journal is closed")
 
 // Producer is a running host. Its methods may be called concurrently.
 type Producer struct {
+	// hearing is held, before mu, while a message from the store is handled. It guards session, which is nil between sessions.
+	hearing sync.Mutex
+	session *session
+
 	cfg     Config
 	adopter bool
 	ctx     context.Context // ends at Close
@@ -120,7 +124,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 		mending:   newMending(&cfg),
 		committer: committer{next: make(chan *sharedCommit)},
 	}
-	p.idle = newIdleConns(cfg.Net, p.idleOpened, p.leaderAnnounced)
+	p.idle = newIdleConns(cfg.Net, p.idleOpened, p.leaderAnnounced, p.relayed)
 	p.shipper = shipper.New(j, shipper.Options{
 		Replicas: cfg.Replicas, Adopt: adopter, FenceReason: cfg.fenceReason, Rejoin: cfg.Rejoin, Jitter: rand.N[time.Duration], IdleTo: p.idle.has,
 		FenceAfter: cfg.FenceAfter,

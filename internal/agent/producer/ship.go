@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
-	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 const (
@@ -177,9 +177,11 @@ func (p *Producer) converse(connections, turn context.Context, dialer *dialer, a
 		return err
 	}
 	keep := closeWith(ctx, conn)
+	s, endSession := p.beginSession(conn)
+	defer endSession()
 	var silence time.Duration
 	p.locked(func() { silence = p.shipper.WelcomeSilence() })
-	if err := p.awaitWelcome(ctx, conn, silence+max(2*took, attempt.Crowding())); err != nil {
+	if err := p.awaitWelcome(ctx, s, silence+max(2*took, attempt.Crowding())); err != nil {
 		if _, idle := errors.AsType[leavesIdle](err); idle && keep() {
 			dialer.idleConns.add(connections, attempt.Addr, conn)
 		}
@@ -193,10 +195,10 @@ func (p *Producer) converse(connections, turn context.Context, dialer *dialer, a
 			p.cfg.Log.Warn("shipping is held up", "reason", problem)
 		}
 	})
-	group.Go(func() error { return p.transmit(ctx, connections, conn, dialer) })
+	group.Go(func() error { return p.transmit(ctx, connections, s, dialer) })
 	group.Go(func() (err error) {
 		for err == nil {
-			err = p.receive(ctx, conn, p.silence())
+			err = p.receive(ctx, s, p.silence())
 		}
 		return err
 	})
@@ -209,9 +211,9 @@ func (p *Producer) silence() (limit time.Duration) {
 }
 
 // awaitWelcome waits for as long as the leader keeps saying that the welcome is to come.
-func (p *Producer) awaitWelcome(ctx context.Context, conn *link.Conn, silence time.Duration) error {
+func (p *Producer) awaitWelcome(ctx context.Context, s *session, silence time.Duration) error {
 	for welcomed := false; !welcomed; {
-		if err := p.receive(ctx, conn, silence); err != nil {
+		if err := p.receive(ctx, s, silence); err != nil {
 			return err
 		}
 		p.locked(func() { welcomed = p.shipper.Status().Connected })
@@ -221,11 +223,13 @@ func (p *Producer) awaitWelcome(ctx context.Context, conn *link.Conn, silence ti
 
 // transmit sends whatever the shipper has to say. A send may take any time: it is the store's
 // silence that ends a connection.
-func (p *Producer) transmit(ctx, connections context.Context, conn *link.Conn, dialer *dialer) error {
+func (p *Producer) transmit(ctx, connections context.Context, s *session, dialer *dialer) error {
 	timer := time.NewTimer(shipper.Heartbeat)
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		var up *wire.Up
+		var again [][]byte
+		var direct bool
 		var wait time.Duration
 		var err error
 		p.locked(func() {
@@ -233,19 +237,29 @@ func (p *Producer) transmit(ctx, connections context.Context, conn *link.Conn, d
 			if addrs, due := p.shipper.IdleWanted(now); due {
 				dialer.idleConns.keep(connections, addrs)
 			}
+			if again = s.paths.Overdue(now.Boot); again != nil {
+				return
+			}
 			up, wait, err = p.shipper.Next(now)
 			p.shipper.Copy(up, dialer.idleConns.offer)
+			if up != nil {
+				again, direct = s.paths.Send(up, now.Boot, dialer.idleConns.pass)
+			}
+			wait = s.paths.Due(now.Boot, wait)
 			p.wakeGrants()
 		})
 		if err != nil {
 			return err
 		}
-		if up != nil {
-			if err := conn.Send(up); err != nil {
-				// The store may have closed after a refusal, which says more. Let that be read first.
-				clock.Sleep(ctx, p.silence())
-				return err
-			}
+		if err = s.sendAgain(again); err == nil && direct {
+			err = s.conn.Send(up)
+		}
+		if err != nil {
+			// The store may have closed after a refusal, which says more. Let that be read first.
+			clock.Sleep(ctx, p.silence())
+			return err
+		}
+		if up != nil || again != nil {
 			continue
 		}
 		timer.Reset(wait)
@@ -258,24 +272,36 @@ func (p *Producer) transmit(ctx, connections context.Context, conn *link.Conn, d
 	return ctx.Err()
 }
 
-// receive hands one message to the shipper.
-func (p *Producer) receive(ctx context.Context, conn *link.Conn, timeout time.Duration) error {
+// receive hands the shipper one message from the session's own connection.
+func (p *Producer) receive(ctx context.Context, s *session, timeout time.Duration) error {
 	var down wire.Down
-	if err := errors.Join(conn.SetReadDeadline(time.Now().Add(timeout)), conn.Recv(&down)); err != nil {
-		return fmt.Errorf("no word from the store: %w", err)
+	if err := errors.Join(s.conn.SetReadDeadline(time.Now().Add(timeout)), s.conn.Recv(&down)); err != nil {
+		p.locked(func() { err = cmp.Or(s.failure, fmt.Errorf("no word from the store: %w", err)) })
+		return err
 	}
+	p.hearing.Lock()
+	defer p.hearing.Unlock()
+	return p.hear(ctx, s, &down)
+}
+
+// hear hands the shipper a message from either path. The caller holds p.hearing.
+func (p *Producer) hear(ctx context.Context, s *session, down *wire.Down) error {
 	var epoch event.Epoch
 	var before, landed event.Seq
 	take := func() error {
+		if s.failure != nil || !s.paths.Receive(down) {
+			return s.failure
+		}
+		arrived := p.cfg.Clock.Now()
 		epoch, before = p.journal.State().Epoch, p.journal.Verified().Seq
-		err := p.shipper.Receive(&down, p.cfg.Clock.Now())
-		if err != nil && p.shipper.LeavesIdle(&down) {
+		err := p.shipper.Receive(down, arrived)
+		if err != nil && p.shipper.LeavesIdle(down) {
 			err = leavesIdle{err}
 		}
 		if now := p.journal.State().Epoch; now != epoch {
 			epoch, before = now, 0
 		}
-		if landed = p.journal.Verified().Seq; p.shipper.Waiting() {
+		if landed = p.journal.Verified().Seq; p.shipper.Waiting() || s.paths.Due(arrived.Boot, time.Second) == 0 {
 			p.sendNow.raise()
 		}
 		if landed > before && p.journal.State().Seal != nil {
@@ -283,6 +309,7 @@ func (p *Producer) receive(ctx context.Context, conn *link.Conn, timeout time.Du
 		}
 		p.wakeGrants()
 		p.announce()
+		s.failure = err
 		return err
 	}
 	var err error

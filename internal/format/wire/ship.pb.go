@@ -274,9 +274,11 @@ type Up struct {
 	// A block that the host has also sent to the leader. It comes alone, on an idle connection: one that
 	// began with idle, or whose hello was answered with REFUSAL_NOT_LEADER. An idle connection may
 	// stay silent, and takes a hello at any time, which an empty message then acknowledges.
-	Copy          []byte `protobuf:"bytes,20,opt,name=copy,proto3" json:"copy,omitempty"`
-	Idle          bool   `protobuf:"varint,21,opt,name=idle,proto3" json:"idle,omitempty"`       // in place of the first hello
-	Listens       bool   `protobuf:"varint,22,opt,name=listens,proto3" json:"listens,omitempty"` // with idle or a hello: the host takes announcements while this connection is idle
+	Copy          []byte   `protobuf:"bytes,20,opt,name=copy,proto3" json:"copy,omitempty"`
+	Idle          bool     `protobuf:"varint,21,opt,name=idle,proto3" json:"idle,omitempty"`       // in place of the first hello
+	Listens       bool     `protobuf:"varint,22,opt,name=listens,proto3" json:"listens,omitempty"` // with idle or a hello: the host takes announcements while this connection is idle
+	Number        uint64   `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`   // from 1, for each message after the hello
+	Relayed       *Relayed `protobuf:"bytes,12,opt,name=relayed,proto3" json:"relayed,omitempty"`  // alone, on an idle connection
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,20 @@ func (x *Up) GetListens() bool {
 		return x.Listens
 	}
 	return false
+}
+
+func (x *Up) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Up) GetRelayed() *Relayed {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
 }
 
 // Running answers Down.ask_running.
@@ -1161,6 +1177,8 @@ type Down struct {
 	StrideMs      uint32        `protobuf:"varint,24,opt,name=stride_ms,json=strideMs,proto3" json:"stride_ms,omitempty"`
 	Term          uint64        `protobuf:"varint,25,opt,name=term,proto3" json:"term,omitempty"`                // with each standing: the leader's Raft term
 	Announcement  *Announcement `protobuf:"bytes,26,opt,name=announcement,proto3" json:"announcement,omitempty"` // alone, on an idle connection whose host listens
+	Relaying      *Relaying     `protobuf:"bytes,11,opt,name=relaying,proto3" json:"relaying,omitempty"`
+	Relayed       *Relayed      `protobuf:"bytes,12,opt,name=relayed,proto3" json:"relayed,omitempty"` // alone, on an idle connection on which the host has sent one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,6 +1342,20 @@ func (x *Down) GetTerm() uint64 {
 func (x *Down) GetAnnouncement() *Announcement {
 	if x != nil {
 		return x.Announcement
+	}
+	return nil
+}
+
+func (x *Down) GetRelaying() *Relaying {
+	if x != nil {
+		return x.Relaying
+	}
+	return nil
+}
+
+func (x *Down) GetRelayed() *Relayed {
+	if x != nil {
+		return x.Relayed
 	}
 	return nil
 }
@@ -2370,7 +2402,7 @@ var File_ship_proto protoreflect.FileDescriptor
 const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"ship.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\"\xae\x02\n" +
+	"ship.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\x1a\vrelay.proto\"\xf3\x02\n" +
 	"\x02Up\x12%\n" +
 	"\x05hello\x18\x01 \x01(\v2\x0f.plimsoll.HelloR\x05hello\x12%\n" +
 	"\x05batch\x18\x02 \x01(\v2\x0f.plimsoll.BatchR\x05batch\x12(\n" +
@@ -2381,7 +2413,9 @@ const file_ship_proto_rawDesc = "" +
 	"\x06grants\x18\x1e \x01(\v2\x15.plimsoll.GrantChangeR\x06grants\x12\x12\n" +
 	"\x04copy\x18\x14 \x01(\fR\x04copy\x12\x12\n" +
 	"\x04idle\x18\x15 \x01(\bR\x04idle\x12\x18\n" +
-	"\alistens\x18\x16 \x01(\bR\alistens\"Q\n" +
+	"\alistens\x18\x16 \x01(\bR\alistens\x12\x16\n" +
+	"\x06number\x18\v \x01(\x04R\x06number\x12+\n" +
+	"\arelayed\x18\f \x01(\v2\x11.plimsoll.RelayedR\arelayed\"Q\n" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
@@ -2455,7 +2489,7 @@ const file_ship_proto_rawDesc = "" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
-	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xed\x04\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xca\x05\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -2480,7 +2514,9 @@ const file_ship_proto_rawDesc = "" +
 	"\x05hosts\x18\x17 \x01(\rR\x05hosts\x12\x1b\n" +
 	"\tstride_ms\x18\x18 \x01(\rR\bstrideMs\x12\x12\n" +
 	"\x04term\x18\x19 \x01(\x04R\x04term\x12:\n" +
-	"\fannouncement\x18\x1a \x01(\v2\x16.plimsoll.AnnouncementR\fannouncement\";\n" +
+	"\fannouncement\x18\x1a \x01(\v2\x16.plimsoll.AnnouncementR\fannouncement\x12.\n" +
+	"\brelaying\x18\v \x01(\v2\x12.plimsoll.RelayingR\brelaying\x12+\n" +
+	"\arelayed\x18\f \x01(\v2\x11.plimsoll.RelayedR\arelayed\";\n" +
 	"\fAnnouncement\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa5\x04\n" +
@@ -2647,14 +2683,16 @@ var file_ship_proto_goTypes = []any{
 	(*Standing)(nil),        // 22: plimsoll.Standing
 	(*Refusal)(nil),         // 23: plimsoll.Refusal
 	(*GrantChange)(nil),     // 24: plimsoll.GrantChange
-	(*WrongClock)(nil),      // 25: plimsoll.WrongClock
-	(*Branch)(nil),          // 26: plimsoll.Branch
-	(*Span)(nil),            // 27: plimsoll.Span
-	(*Clues)(nil),           // 28: plimsoll.Clues
-	(*GrantAnswer)(nil),     // 29: plimsoll.GrantAnswer
-	(*Grants)(nil),          // 30: plimsoll.Grants
-	(*HeldTenant)(nil),      // 31: plimsoll.HeldTenant
-	(*Word)(nil),            // 32: plimsoll.Word
+	(*Relayed)(nil),         // 25: plimsoll.Relayed
+	(*WrongClock)(nil),      // 26: plimsoll.WrongClock
+	(*Branch)(nil),          // 27: plimsoll.Branch
+	(*Span)(nil),            // 28: plimsoll.Span
+	(*Clues)(nil),           // 29: plimsoll.Clues
+	(*GrantAnswer)(nil),     // 30: plimsoll.GrantAnswer
+	(*Relaying)(nil),        // 31: plimsoll.Relaying
+	(*Grants)(nil),          // 32: plimsoll.Grants
+	(*HeldTenant)(nil),      // 33: plimsoll.HeldTenant
+	(*Word)(nil),            // 34: plimsoll.Word
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
@@ -2662,45 +2700,48 @@ var file_ship_proto_depIdxs = []int32{
 	11, // 2: plimsoll.Up.report:type_name -> plimsoll.Report
 	5,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
 	24, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
-	7,  // 5: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
-	9,  // 6: plimsoll.Hello.plan:type_name -> plimsoll.Plan
-	25, // 7: plimsoll.Hello.guesses:type_name -> plimsoll.WrongClock
-	15, // 8: plimsoll.Hello.recalled:type_name -> plimsoll.EpochLanded
-	26, // 9: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
-	27, // 10: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
-	8,  // 11: plimsoll.JournalEpoch.withdrawn:type_name -> plimsoll.Withdrawal
-	28, // 12: plimsoll.Batch.clues:type_name -> plimsoll.Clues
-	15, // 13: plimsoll.Batch.recalled:type_name -> plimsoll.EpochLanded
-	0,  // 14: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
-	14, // 15: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	22, // 16: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	23, // 17: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	29, // 18: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
-	13, // 19: plimsoll.Down.announcement:type_name -> plimsoll.Announcement
-	1,  // 20: plimsoll.Welcome.role:type_name -> plimsoll.Role
-	16, // 21: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	30, // 22: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	15, // 23: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
-	25, // 24: plimsoll.Welcome.guesses:type_name -> plimsoll.WrongClock
-	18, // 25: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
-	20, // 26: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
-	18, // 27: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
-	17, // 28: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
-	31, // 29: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	21, // 30: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	32, // 31: plimsoll.Findings.words:type_name -> plimsoll.Word
-	27, // 32: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
-	16, // 33: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
-	19, // 34: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
-	19, // 35: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
-	2,  // 36: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 37: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	16, // 38: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	25, // 5: plimsoll.Up.relayed:type_name -> plimsoll.Relayed
+	7,  // 6: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
+	9,  // 7: plimsoll.Hello.plan:type_name -> plimsoll.Plan
+	26, // 8: plimsoll.Hello.guesses:type_name -> plimsoll.WrongClock
+	15, // 9: plimsoll.Hello.recalled:type_name -> plimsoll.EpochLanded
+	27, // 10: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	28, // 11: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	8,  // 12: plimsoll.JournalEpoch.withdrawn:type_name -> plimsoll.Withdrawal
+	29, // 13: plimsoll.Batch.clues:type_name -> plimsoll.Clues
+	15, // 14: plimsoll.Batch.recalled:type_name -> plimsoll.EpochLanded
+	0,  // 15: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
+	14, // 16: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
+	22, // 17: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	23, // 18: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	30, // 19: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	13, // 20: plimsoll.Down.announcement:type_name -> plimsoll.Announcement
+	31, // 21: plimsoll.Down.relaying:type_name -> plimsoll.Relaying
+	25, // 22: plimsoll.Down.relayed:type_name -> plimsoll.Relayed
+	1,  // 23: plimsoll.Welcome.role:type_name -> plimsoll.Role
+	16, // 24: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
+	32, // 25: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	15, // 26: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
+	26, // 27: plimsoll.Welcome.guesses:type_name -> plimsoll.WrongClock
+	18, // 28: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
+	20, // 29: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
+	18, // 30: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
+	17, // 31: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
+	33, // 32: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	21, // 33: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	34, // 34: plimsoll.Findings.words:type_name -> plimsoll.Word
+	28, // 35: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
+	16, // 36: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
+	19, // 37: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
+	19, // 38: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
+	2,  // 39: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 40: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	16, // 41: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }
@@ -2710,6 +2751,7 @@ func file_ship_proto_init() {
 	}
 	file_entry_proto_init()
 	file_grants_proto_init()
+	file_relay_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -307,6 +307,13 @@ func (c *Core) refuse(s *Session, kind wire.RefusalKind, why error) {
 	}
 }
 
+// Remind sends a welcomed session its standing, since the last may have been lost on its way through a follower.
+func (c *Core) Remind(s *Session, now clock.Now) {
+	if s != nil && s.applied != nil {
+		c.tell(s, nil, now)
+	}
+}
+
 // tell sends a session all that it needs to know, so any later message can stand in for this one.
 func (c *Core) tell(s *Session, w *wire.Welcome, now clock.Now) { c.tellToRest(s, w, 0, now) }
 

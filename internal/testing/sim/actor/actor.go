@@ -214,7 +214,8 @@ func (a *actor) replica(ctx context.Context) error {
 	}
 	return store.Run(ctx, store.Config{
 		Dir: a.Dir, WitnessDir: a.SafeDir, Listen: a.Listen, Advertise: a.Addr, Retain: a.Workload.Retain, SwapAfter: a.Workload.SwapAfter,
-		Net: network, Clock: a.clocks.New(0), FS: &a.disk, Log: a.log,
+		RelayFrom: a.Workload.RelayFrom,
+		Net:       network, Clock: a.clocks.New(0), FS: &a.disk, Log: a.log,
 	})
 }
 

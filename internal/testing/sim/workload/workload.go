@@ -30,6 +30,7 @@ type Workload struct {
 	Replicas         int           `yaml:"replicas"`
 	Spares           int           `yaml:"spares"`
 	SwapAfter        time.Duration `yaml:"swap_after"`
+	RelayFrom        int           `yaml:"relay_from"`
 	Standby          bool          `yaml:"standby"`
 	Hosts            int           `yaml:"hosts"`
 	AckLanded        float64       `yaml:"ack_landed"`

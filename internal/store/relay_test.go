@@ -1,0 +1,108 @@
+package store_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/store"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// path is the way from every host to one replica.
+type path struct {
+	dials, batches atomic.Int64
+	swallows       atomic.Bool
+}
+
+type pathConn struct {
+	net.Conn
+	*path
+}
+
+// batchBytes is more than any write of a handshake.
+const batchBytes = 3000
+
+func (c pathConn) Write(p []byte) (int, error) {
+	if len(p) > batchBytes {
+		c.batches.Add(1)
+	}
+	if c.swallows.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"it stops", "hosts cannot reach it"} {
+		t.Run(fault, func(t *testing.T) {
+			c := newCell(t, 3, store.Config{RelayFrom: 1})
+			paths := map[string]*path{c.addrs[0]: {}, c.addrs[1]: {}, c.addrs[2]: {}}
+			dial := func(ctx context.Context, addr string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+				if err != nil {
+					return nil, err
+				}
+				paths[addr].dials.Add(1)
+				return pathConn{conn, paths[addr]}, nil
+			}
+			var hosts []*producer.Producer
+			for i := range 40 {
+				name := fmt.Sprint("h", i)
+				network := testkit.Must(link.New(link.Options{TLSDir: c.tlsDir(link.Host, name), Dial: dial}))
+				p := testkit.Must(producer.Open(producer.Config{Host: name, Dir: t.TempDir(), Replicas: c.addrs, Net: network}))
+				t.Cleanup(func() { _ = p.Close() })
+				hosts = append(hosts, p)
+			}
+			rounds := 0
+			landRound := func() {
+				var all sync.WaitGroup
+				for _, p := range hosts {
+					c.check(p.WaitEnrolled(testkit.Context(t)))
+					c.save(p, 10, batchBytes/3)
+					all.Go(func() {
+						if err := p.WaitLanded(testkit.Context(t)); err != nil {
+							t.Error(err)
+						}
+					})
+				}
+				all.Wait()
+				rounds++
+			}
+			var before, after cell.Status
+			var follower int
+			testkit.Eventually(t, "batches through a follower", func() bool {
+				landRound()
+				c.get("/v1/status", &before)
+				follower = (slices.Index(c.addrs, before.Leader) + 1) % len(c.addrs)
+				return paths[c.addrs[follower]].batches.Load() > 20
+			})
+			dials := paths[before.Leader].dials.Load()
+			if fault == "it stops" {
+				c.stops[follower]()
+			} else {
+				paths[c.addrs[follower]].swallows.Store(true)
+			}
+			for range 5 {
+				landRound()
+			}
+			for _, p := range hosts {
+				if s := p.Status(); s.Epoch != 1 || int(s.LandedSeq) != 10*rounds {
+					t.Errorf("after %d rounds of 10 events, a host has %+v", rounds, s)
+				}
+			}
+			c.get("/v1/status", &after)
+			if more := paths[before.Leader].dials.Load() - dials; more > 0 && after.Term == before.Term {
+				t.Errorf("hosts connected to the leader again %d times", more)
+			}
+		})
+	}
+}
