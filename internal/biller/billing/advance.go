@@ -27,6 +27,7 @@ type round struct {
 	window event.Time // the start of the slice's window
 	totals *totals
 	party
+	headway
 	// rehearsal says that the round is a preview: it writes no history, and reads no cell again.
 	rehearsal bool
 	prepays   bool   // whether sandboxes may be prepaid, as they are while all of them fit in memory
@@ -94,10 +95,11 @@ func (b *Book) billRound(r *round) error {
 		}
 		r.named = r.named[:len(b.store.Unnamed.Sandboxes)]
 	}
+	defer b.beginRound(r)()
 	if err := b.payThrough(r.totals, r.party, r.Start, r.window+b.Length); err != nil {
 		return err
 	}
-	if err := r.Sort(b.pool, b.MaxBytes); err != nil {
+	if err := b.sortSlice(r); err != nil {
 		return err
 	}
 	// A slice that is too large for memory takes several turns, between which the archive is written.
@@ -152,7 +154,11 @@ func (b *Book) newRound(slice *fold.Slice, to *totals, party party) *round {
 func (b *Book) billShards(r *round, first int, some []*state.Shard) error {
 	stowed, held := b.store.Stowed()
 	nanos := (6*r.Size() + held*nanosPerSandbox + stowed*nanosPerStowed) / ident.Shards * len(some)
-	err := b.work(r, len(some), nanos, func(w *worker, i int) error {
+	err := b.workOpenly(r, len(some), nanos, func(w *worker, i int) error {
+		if r.Shards[first+i] { // an excerpt is finishing the round
+			return nil
+		}
+		r.Shards[first+i] = true
 		had := some[i].HeldBytes()
 		if err := b.store.Fetch(some[i]); err != nil {
 			return err
@@ -171,13 +177,19 @@ func (b *Book) billShards(r *round, first int, some []*state.Shard) error {
 
 // work has the workers do tasks of a round, and then adds what they gathered to its totals.
 func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) error) error {
+	return b.withWorkers(r, func() error {
+		return b.pool.Do(tasks, nanos, func(worker, task int) error { return do(b.workers[worker], task) })
+	})
+}
+
+func (b *Book) withWorkers(r *round, run func() error) error {
 	for _, w := range b.workers {
 		w.round, w.cache.totals, w.clerk.Ledger = r, r.totals, r.totals.ledger
 		w.before.PastSets, w.after.PastSets = b.SetsGiven, b.SetsGiven
 		w.before.Former, w.after.Former = r.former, r.former && !r.revising
 		w.before.Unlabelled, w.after.Unlabelled = b.FormerUntil, b.FormerUntil
 	}
-	err := b.pool.Do(tasks, nanos, func(worker, task int) error { return do(b.workers[worker], task) })
+	err := run()
 	cached := 0
 	for _, w := range b.workers {
 		r.totals.take(w)
@@ -191,11 +203,16 @@ func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) err
 	return cmp.Or(err, r.totals.ledger.Err())
 }
 
-// rest adds the worker's cache to the totals, and lets go of the round.
-func (w *worker) rest() {
+// handIn adds the worker's cache to the totals.
+func (w *worker) handIn() {
 	w.flush()
 	w.eventCounts.flush(w.cache.totals)
 	w.clerk.Flush()
+}
+
+// rest is handIn, and lets go of the round.
+func (w *worker) rest() {
+	w.handIn()
 	w.parts, w.pending, w.arrivals = wiped(w.parts), wiped(w.pending), wiped(w.arrivals)
 	w.round, w.shard, w.cache.totals, w.clerk.Ledger = nil, nil, nil, nil
 }

@@ -103,7 +103,9 @@ type Book struct {
 
 	// Guard lets Preview overlap with the other methods. Whoever changes State from outside must hold it.
 	Guard       guard.Guard
-	earlyTotals *totals // of the tenants that CloseEarly is billing, or nil
+	earlyTotals *totals  // of the tenants that CloseEarly is billing, or nil
+	earlyMoves  Progress // where CloseEarly is taking those tenants
+	underway    *round   // the one that is letting previews in, or nil
 	uncommitted uncommitted
 	guessed     atomic.Bool // by an excerpt; see Answer.Guessed
 

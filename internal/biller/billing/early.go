@@ -87,6 +87,7 @@ func (b *Book) CloseEarly(copies []*fold.Slice, next fold.Progress) (Bill, error
 	})
 	party, to := b.partyOf(moves, func(t event.Time) bool { return t == end }), newTotals(b.room.NewLedger())
 	b.earlyTotals = to
+	b.earlyMoves = moves
 	defer func() { b.earlyTotals = nil }()
 	if window < b.AsOf {
 		if err := b.split(&party, to); err != nil {

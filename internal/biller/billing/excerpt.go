@@ -18,6 +18,7 @@ type excerpt struct {
 	*Book
 	open     map[event.Time]*totals // by the start of their window
 	unbilled *fold.Queue            // when the copy was made
+	rest     *underway              // nil if that was between rounds
 }
 
 // newExcerpt returns an empty excerpt, which takes at most a quarter of the Book's memory.
@@ -60,9 +61,13 @@ func (x *excerpt) bill(of *fold.Excerpt) error {
 	if err != nil {
 		return err
 	}
-	r := x.newRound(slice, x.totalsOf(slice.Start.Window(x.Window)), x.partyFor(slice))
+	return x.billRound(x.newRehearsal(slice, x.partyFor(slice)))
+}
+
+func (x *excerpt) newRehearsal(slice *fold.Slice, p party) *round {
+	r := x.newRound(slice, x.totalsOf(slice.Start.Window(x.Window)), p)
 	r.rehearsal, r.former = true, x.former(x.AsOf)
-	return x.billRound(r)
+	return r
 }
 
 // finishBefore gives the rows of the windows that start before a time.

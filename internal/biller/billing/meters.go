@@ -13,13 +13,20 @@ import (
 
 // addMeters adds the slice's meters to the round's totals.
 func (r *round) addMeters(b *Book) error {
-	return b.work(r, len(r.Segments), r.Size(), func(w *worker, i int) error {
+	const metersPerPause = 1024
+	r.MeterBytes = make([]int, len(r.Segments))
+	return b.workOpenly(r, len(r.Segments), r.Size(), func(w *worker, i int) error {
 		data, err := r.Segments[i].Part(fold.MeterPart)
 		if err != nil {
 			return err
 		}
 		for in := varint.NewReader(data); in.Len() > 0; {
-			w.takeMeter(fold.ReadMeter(&in))
+			for n := 0; n < metersPerPause && in.Len() > 0; n++ {
+				w.takeMeter(fold.ReadMeter(&in))
+			}
+			if r.MeterBytes[i] = len(data) - in.Len(); b.underway != nil {
+				b.Guard.Pause()
+			}
 		}
 		return nil
 	})

@@ -1,6 +1,8 @@
 package billing
 
 import (
+	"cmp"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rates"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
@@ -41,8 +43,13 @@ func (b *Book) payThrough(t *totals, p party, billed, through event.Time) error 
 	if micros == 0 || b.rates.Bytes() == 0 {
 		return nil
 	}
-	return b.work(&round{window: t.window, totals: t, party: p}, stripes, nanosPerByte*int(b.rates.Bytes()), func(w *worker, stripe int) error {
+	unpaid := &cmp.Or(b.underway, new(round)).unpaid
+	for stripe := range unpaid {
+		unpaid[stripe] = true
+	}
+	return b.workOpenly(&round{window: t.window, totals: t, party: p}, stripes, nanosPerByte*int(b.rates.Bytes()), func(w *worker, stripe int) error {
 		w.chargeRates(&b.rates, stripe, nil, micros)
+		unpaid[stripe] = false
 		return nil
 	})
 }
@@ -74,18 +81,32 @@ func (b *Book) unfinished() party {
 
 // unpayCopy takes out of an excerpt what some tenants have prepaid in the real Book.
 func (x *excerpt) unpayCopy(b *Book, wanted *tags.Wanted) error {
-	if b.totals.paidThrough <= b.AsOf {
-		return nil
+	unpay := func(t *totals, p party, billed event.Time, unpaid [stripes]bool) error {
+		if t.paidThrough <= billed {
+			return nil
+		}
+		return x.work(&round{window: t.window, totals: x.totalsOf(t.window), party: p}, stripes, 0, func(w *worker, stripe int) error {
+			if !unpaid[stripe] {
+				w.chargeRates(&b.rates, stripe, wanted, billed-t.paidThrough)
+			}
+			return nil
+		})
 	}
-	r := &round{window: b.totals.window, totals: x.totalsOf(b.totals.window), party: b.unfinished()}
-	return x.work(r, stripes, 0, func(w *worker, stripe int) error {
-		w.chargeRates(&b.rates, stripe, wanted, b.AsOf-b.totals.paidThrough)
-		return nil
-	})
+	others := b.unfinished()
+	if r := b.underway; r != nil {
+		if err := unpay(r.totals, r.party, r.Start, r.unpaid); err != nil || r.totals == b.totals {
+			return err
+		}
+		others = others.without(r.party)
+	}
+	return unpay(b.totals, others, b.AsOf, [stripes]bool{})
 }
 
 // endAllPrepayments follows a round in which sandboxes went to scratch files, which do not record who is prepaid.
 func (b *Book) endAllPrepayments(r *round) error {
+	underway := b.underway
+	b.underway = nil // which keeps previews out
+	defer func() { b.underway = underway }()
 	if err := b.payThrough(r.totals, r.party, r.End, r.End); err != nil {
 		return err
 	}

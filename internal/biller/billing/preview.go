@@ -32,8 +32,6 @@ type Answer struct {
 	Charged Progress
 	// Guessed says that closing would have read a cell again for some sandbox, and may charge it otherwise.
 	Guessed bool
-	// Sandboxes is how many sandboxes were billed, which says what the preview cost.
-	Sandboxes int
 }
 
 // Preview bills open windows from the events that a Folder has been given so far, and changes nothing. It may overlap
@@ -61,9 +59,18 @@ func (b *Book) Preview(folder *fold.Folder, q Question) (answer Answer, err erro
 			return answer, err
 		}
 	}
-	answer.From, answer.To = x.AsOf.Window(x.Window), x.AsOf
+	answer.From = x.AsOf.Window(x.Window)
+	if x.rest != nil {
+		if err := x.finishRound(q.Wanted); err != nil {
+			return answer, err
+		}
+	}
+	answer.To = x.AsOf
 	if x.unbilled != nil {
 		for _, slice := range folder.Excerpts(x.unbilled, q.Wanted, q.Until, q.Windows) {
+			if slice.End <= x.AsOf {
+				continue
+			}
 			if err := x.finishBefore(slice.Start.Window(x.Window), visitOpen); err != nil {
 				return answer, err
 			}
@@ -73,8 +80,7 @@ func (b *Book) Preview(folder *fold.Folder, q Question) (answer Answer, err erro
 			answer.From, answer.To = cmp.Or(answer.From, slice.Start), slice.End
 		}
 	}
-	stowed, held := x.store.Stowed()
-	answer.Charged, answer.Sandboxes = x.Ahead.Max(Progress{Through: answer.To}), stowed+held
+	answer.Charged = x.Ahead.Max(Progress{Through: answer.To})
 	answer.Guessed = x.guessed.Load()
 	return answer, x.finishBefore(event.MaxTime, visitOpen)
 }
@@ -82,6 +88,13 @@ func (b *Book) Preview(folder *fold.Folder, q Question) (answer Answer, err erro
 // copyFrom fills an empty excerpt. Nothing may change the Book meanwhile.
 func (x *excerpt) copyFrom(b *Book, folder *fold.Folder, q *Question) error {
 	x.State = b.State
+	if b.underway != nil {
+		if b.store.HasStowed.Load() && b.rates.Bytes() > 0 { // scratch files do not record who is prepaid
+			return ErrBusy
+		}
+		b.settleWorkers(b.underway)
+		x.copyRound(b, q.Wanted)
+	}
 	if err := x.copyTotals(b.totals, q.Wanted); err != nil {
 		return err
 	}
@@ -93,9 +106,9 @@ func (x *excerpt) copyFrom(b *Book, folder *fold.Folder, q *Question) error {
 			return err
 		}
 	}
-	if q.Enough != event.Unset && b.AsOf >= q.Enough && b.earlyTotals == nil {
+	if q.Enough != event.Unset && b.AsOf >= q.Enough && b.earlyTotals == nil && b.underway == nil {
 		return nil
 	}
 	x.unbilled = folder.Unbilled()
-	return b.store.CopyTo(x.store, q.Wanted)
+	return b.store.CopyTo(x.store, q.Wanted, x.notePrepaid)
 }

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,7 +26,9 @@ func previewOf(t *testing.T, b *memdb.Biller, q billing.Question) (rows []billin
 		return nil
 	}
 	answer, err := b.Preview(q)
-	testkit.Check(t, err)
+	if !errors.Is(err, billing.ErrBusy) {
+		testkit.Check(t, err)
+	}
 	slices.SortFunc(rows, func(a, b billing.Row) int {
 		return strings.Compare(fmt.Sprint(int64(a.Start), a.Tenant), fmt.Sprint(int64(b.Start), b.Tenant))
 	})
@@ -48,20 +51,28 @@ type journalKey struct {
 }
 
 // sights counts the previews that were checked, by what made them hard.
-type sights struct{ all, guessed, uncommitted, ahead, replayed, stalled int }
+type sights struct{ all, guessed, inRound, uncommitted, ahead, replayed, stalled int }
 
 // watch has a new biller's previews checked.
 func (o *onlooker) watch(b *memdb.Biller) {
 	o.landed, o.latest = map[journalKey]int{}, event.Unset
 	var reading *reader.Page
-	look := func() {
-		if reading == nil && !o.asking && b.Shown() != event.Unset && o.r.IntN(len(o.cells[0])*o.Cells/2+int(o.End.Sub(billingtest.Start)/o.Window)) == 0 {
+	lookSeldom := func(rarity int) {
+		if reading == nil && !o.asking && b.Shown() != event.Unset && o.r.IntN(rarity*(len(o.cells[0])*o.Cells/2+int(o.End.Sub(billingtest.Start)/o.Window))) == 0 {
 			o.asking = true
 			o.look(b)
 			o.asking = false
 		}
 	}
-	b.Book().Guard.OnOpen, b.Guard.OnOpen = look, look
+	look := func() { lookSeldom(1) }
+	b.Guard.OnOpen = look
+	b.Book().Guard.OnOpen = func() {
+		if b.Book().InRound() { // which opens the guard hundreds of times
+			lookSeldom(60)
+		} else {
+			lookSeldom(2)
+		}
+	}
 	b.OnFolding = func(slot int, page *reader.Page) func() {
 		reading = page
 		for _, batch := range page.Batches {
@@ -103,6 +114,9 @@ func (o *onlooker) look(b *memdb.Biller) {
 		q.Enough = b.Shown().Add(-o.Window)
 	}
 	rows, answer := previewOf(o.T, b, q)
+	if answer.To == event.Unset && b.Book().Store().HasStowed.Load() {
+		return
+	}
 	for _, tenant := range tenants {
 		closed, charged := answer.Closed.Of(tenant), answer.Charged.Of(tenant)
 		if want := max(o.db.ClosedThrough, o.db.Closed.Of(tenant)); closed != want {
@@ -134,6 +148,8 @@ func (o *onlooker) look(b *memdb.Biller) {
 
 func (o *onlooker) count(book *billing.Book, tenant string, closed, charged event.Time) {
 	switch {
+	case book.InRound():
+		o.seen.inRound++
 	case book.Reached(tenant).Window(o.Window) > closed:
 		o.seen.uncommitted++
 	case closed > o.db.ClosedThrough:
@@ -146,7 +162,7 @@ func (o *onlooker) count(book *billing.Book, tenant string, closed, charged even
 }
 
 // At every moment, a tenant's open rows begin where its committed ones end, and are what the naive rules give for
-// the events read so far. That holds in the middle of a seal, a close, an early close and a checkpoint, and after a restart.
+// the events read so far. That holds in the middle of a seal, a slice, a close, an early close and a checkpoint, and after a restart.
 func TestUsageIsThatOfTheNaiveRules(t *testing.T) {
 	testkit.Slow(t)
 	for kind, generate := range map[string]func(uint64) billingtest.History{
@@ -159,7 +175,7 @@ func TestUsageIsThatOfTheNaiveRules(t *testing.T) {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) { lookOn(t, generate(seed).WithSets(seed).AmongTenants(3), seed, &seen) })
 			}
 			t.Logf("%+v", seen)
-			if !testing.Short() && (2*seen.guessed > seen.all || min(seen.uncommitted, seen.ahead, seen.stalled) == 0 || kind == "dense" && seen.replayed == 0) {
+			if !testing.Short() && (2*seen.guessed > seen.all || min(seen.inRound, seen.uncommitted, seen.ahead, seen.stalled) == 0 || kind == "dense" && seen.replayed == 0) {
 				t.Errorf("the histories are too easy: %+v", seen)
 			}
 		})

@@ -62,6 +62,12 @@ func (g *Guard) Change(change func()) {
 	change()
 }
 
+// Pause lets readers in for a moment, within a Change or one of some Tasks. The structure must be consistent.
+func (g *Guard) Pause() {
+	g.open()
+	g.mu.RLock()
+}
+
 // Tasks is spread.Pool.Do for tasks that each leave the structure consistent. Readers get in between the tasks.
 func (g *Guard) Tasks(pool spread.Pool, tasks, nanos int, do func(worker, task int) error) error {
 	return g.Beside(func() error {

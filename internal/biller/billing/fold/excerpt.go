@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
@@ -25,6 +26,28 @@ type Excerpt struct {
 	wanted   *tags.Wanted
 	drafts   []draft   // copies of what had yet to be sorted, one for each worker
 	segments []segment // the slice's own, with every tenant
+	billed   Billed    // what to leave out of those
+}
+
+// Billed says how much of a sorted slice has been billed.
+type Billed struct {
+	Shards     [ident.Shards]bool
+	MeterBytes []int // of each segment's MeterPart; nil if no meter has been billed
+}
+
+// has reports whether what begins at an offset, in a part of the segment with a number, has been billed.
+func (b *Billed) has(segment, part, offset int) bool {
+	if part == MeterPart {
+		return b.MeterBytes != nil && offset < b.MeterBytes[segment]
+	}
+	return b.Shards[part]
+}
+
+// Rest returns some tenants' share of what has yet to be billed of a slice. It may overlap with any method.
+func (s *Slice) Rest(wanted *tags.Wanted, billed Billed) (*Slice, error) {
+	x := s.excerpt(wanted)
+	x.billed = billed
+	return x.Slice()
 }
 
 // Excerpts returns some tenants' share of a Queue's slices, and then of the open slices up to now. It leaves out
@@ -161,7 +184,7 @@ func (d *draft) copyMeter(meters []byte, wanted *tags.Wanted) {
 // that has been closed since, as happens soon after the Book has billed the slice itself.
 func (x *Excerpt) Slice() (*Slice, error) {
 	for i := range x.segments {
-		if err := x.drafts[0].copySegment(&x.segments[i], x.wanted); err != nil {
+		if err := x.copySegment(i); err != nil {
 			return nil, err
 		}
 	}
@@ -175,7 +198,8 @@ func (x *Excerpt) Slice() (*Slice, error) {
 	return slice, nil
 }
 
-func (d *draft) copySegment(s *segment, wanted *tags.Wanted) error {
+func (x *Excerpt) copySegment(segment int) error {
+	s, d, wanted := &x.segments[segment], &x.drafts[0], x.wanted
 	index, err := s.Part(indexPart)
 	if err != nil {
 		return err
@@ -186,6 +210,9 @@ func (d *draft) copySegment(s *segment, wanted *tags.Wanted) error {
 		place := binary.LittleEndian.Uint32(places[placeBytes*i:])
 		next, _ := slices.BinarySearch(s.parts[:], place+1)
 		number := next - 1
+		if x.billed.has(segment, number, int(place-s.parts[number])) {
+			continue
+		}
 		if parts[number] == nil {
 			if parts[number], err = s.Part(number); err != nil {
 				return err

@@ -5,11 +5,13 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 )
 
 // CopyTo gives an empty Store with the same Names all that it needs to bill some tenants. It changes nothing of st.
-func (st *Store) CopyTo(to *Store, wanted *tags.Wanted) error {
+// The copies are not prepaid, so it shows a function each sandbox that is. Those calls may overlap.
+func (st *Store) CopyTo(to *Store, wanted *tags.Wanted, prepaid func(Packed)) error {
 	const nanosPerSandbox = 1
 	to.Runs, to.Forgetting = st.Runs, st.Forgetting
 	for i := range st.Unnamed.Sandboxes {
@@ -26,7 +28,7 @@ func (st *Store) CopyTo(to *Store, wanted *tags.Wanted) error {
 				return err
 			}
 		}
-		from.copyTo(&to.Shards[i], wanted)
+		from.copyTo(&to.Shards[i], wanted, prepaid)
 		return to.Fit(&to.Shards[i], 0)
 	})
 }
@@ -38,10 +40,14 @@ func (s *stowage) mayHave(wanted *tags.Wanted) bool {
 	return false
 }
 
-func (sh *Shard) copyTo(to *Shard, wanted *tags.Wanted) {
+func (sh *Shard) copyTo(to *Shard, wanted *tags.Wanted, prepaid func(Packed)) {
 	for records := range sh.packed.Of(wanted) {
 		if tenant := Packed(records).Tenant(); wanted.Has(tenant) {
-			to.packed.AddFor(tenant, records[:binary.LittleEndian.Uint32(records)])
+			sb := Packed(records[:binary.LittleEndian.Uint32(records)])
+			to.packed.AddFor(tenant, sb)
+			if sb.Prepaid() {
+				prepaid(sb)
+			}
 			to.count++
 		}
 	}
@@ -52,4 +58,11 @@ func (sh *Shard) copyTo(to *Shard, wanted *tags.Wanted) {
 	if sh.abandoned != nil {
 		to.abandoned = new(*sh.abandoned)
 	}
+}
+
+// Terms returns those that are in force at the sandbox's last event.
+func (p Packed) Terms() rules.Terms {
+	var sb Sandbox
+	sb.unpack(p)
+	return sb.Terms
 }

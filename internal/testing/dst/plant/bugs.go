@@ -44,7 +44,10 @@ var bugs = []bug{
 	{"usage: a finished window is missing until its commit", "biller/billing/finish.go", "shown.stripes[i] = &parts[i]", ""},
 	{"usage: a restart shows closed windows as open", "biller/billing/preview.go", "window < answer.Closed.Of(row.Tenant)", "false"},
 	{"usage: an early close hides its totals", "biller/billing/early.go", "b.earlyTotals = to", ""},
-	{"usage: a billed slice is previewed again", "biller/billing/fold/slice.go", "s.folder.unbilled.Store(s.later)", ""},
+	{"usage: sealed slices are missing until they are billed", "biller/billing/fold/excerpt.go", "all = append(all, s.excerpt(wanted))", "_ = s"},
+	{"usage: a half billed slice's meters count twice", "biller/billing/fold/excerpt.go", "offset < b.MeterBytes[segment]", "false"},
+	{"usage: a half billed slice loses its visitors", "biller/billing/underway.go", "wanted.Has(v.Tenant)", "false"},
+	{"usage: a half billed slice loses its prepaid time", "biller/billing/underway.go", "wanted, r.End-r.Start)", "wanted, 0)"},
 	{"usage: sorted meters are not found", "biller/billing/fold/excerpt.go", "d.copyMeter(found, wanted)", ""},
 	{"usage: the records that wait for the archive are not copied", "biller/billing/state/excerpt.go", "to.Retired.Add(history.FirstRecord(records))", "_ = history.FirstRecord(records)"},
 
