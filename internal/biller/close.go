@@ -93,6 +93,7 @@ func (c *closing) run(ctx, process context.Context) (err error) {
 }
 
 func (c *closing) take(ctx context.Context, j job) error {
+	c.atLeisure.Store(false)
 	var outcome core.Outcome
 	var err error
 	began := time.Now()
@@ -239,6 +240,7 @@ func (c *closing) checkpoint() error {
 		return nil
 	}
 	began := time.Now()
+	c.atLeisure.Store(false)
 	checkpoint, written, err := c.closer.Checkpoint()
 	if err != nil {
 		return err

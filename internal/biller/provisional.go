@@ -57,7 +57,7 @@ func (d *drafting) run(ctx context.Context) {
 
 // draft previews the tenants in shares, so that it needs little memory and can pause for a close.
 func (d *drafting) draft(ctx context.Context) (drafts []billdb.Draft, took time.Duration, err error) {
-	const bytesPerShare, mostShares, pause = 8 << 20, 64, 20 * time.Millisecond
+	const bytesPerShare, mostShares, pause = 8 << 20, 256, 20 * time.Millisecond
 	builders := map[event.Time]*billdb.DraftBuilder{}
 	q := billing.Question{Until: d.intake.Shown() + 1, Windows: billdb.MaxDrafts, Workers: (runtime.GOMAXPROCS(0) + 3) / 4}
 	q.Visit = func(window event.Time, row *billing.Line) error {
