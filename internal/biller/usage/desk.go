@@ -14,8 +14,8 @@ const (
 	refreshAfter, reuseFor = time.Second, 1800 * time.Millisecond
 	// constantly is how soon after a view is made its tenant must be asked about again, for the view to be used while it is older.
 	constantly = 250 * time.Millisecond
-	// largeTenant is the number of sandboxes that take milliseconds to preview.
-	largeTenant = 2000
+	// largeTenant is the number of sandboxes that take milliseconds to preview. A request waits in the large lane only from hugeTenant on.
+	largeTenant, hugeTenant = 2000, 25_000
 	// forgetAfter is how long a tenant that nobody asks about is known to be large.
 	forgetAfter = 10 * time.Minute
 	// longestPause is the most that requests wait for others to join them.
@@ -90,7 +90,7 @@ func (d *desk) ask(tenant string) (*view, *request) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	last := d.kept[tenant]
-	if last == nil {
+	if last == nil || !last.isUsable() && last.sandboxes < hugeTenant {
 		return nil, d.small.join(tenant)
 	}
 	if !last.isUsable() {
@@ -139,8 +139,18 @@ func (d *desk) serve(ctx context.Context, l *lane) {
 			r.view, r.err = views[tenant], err
 			close(r.done)
 		}
-		clock.Sleep(ctx, l.rest(time.Since(began)))
+		clock.Sleep(ctx, max(l.rest(time.Since(began)), d.pauseForClose(b.queuedSandboxes)))
 	}
+}
+
+// pauseForClose returns how long to leave the cores to a close that is near, if previews of so many sandboxes would delay it.
+func (d *desk) pauseForClose(sandboxes int) time.Duration {
+	const many, before, after = 1_000_000, 4 * time.Second, time.Second
+	now, window := d.present.time(d.biller.Positions()), d.biller.WindowLength()
+	if left := now.Window(window).Add(window).Sub(now); sandboxes > many && left < before {
+		return left + after
+	}
+	return 0
 }
 
 // take removes the next requests from a lane. A preview holds the biller up while it copies

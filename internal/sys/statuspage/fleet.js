@@ -145,5 +145,5 @@ for (const [id, direction] of /** @type {const} */ ([["previous", -1], ["next", 
   });
 }
 void fleet.poll(render);
-watchUsage(() => fleet.answer?.bills);
+watchUsage(fleet);
 setInterval(render, 1000); // with no answer, the page becomes stale by itself

@@ -19,12 +19,14 @@ const MOST_HOLDERS = 5;
 
 let tenant = "";
 let chosenLabel = "";
-/** @type {() => Bills | undefined} */
-let latestBills = () => undefined;
+/** @type {Part<{bills: Bills}> | undefined} */
+let fleet;
+/** @type {Bills | undefined} The last that the database gave. */
+let bills;
 
 /** @type {Part<Usage>} */
 const usage = new Part(async () => {
-  const bills = latestBills();
+  if (fleet?.answer?.bills.window_seconds) bills = fleet.answer.bills;
   if (!tenant || !bills?.window_seconds) return undefined;
   const windowMS = bills.window_seconds * 1000;
   const query = new URLSearchParams({ tenant, by: "window" });
@@ -117,7 +119,8 @@ function notesOn({ as_of, closed_through, closed, open, held_by, silent_cells },
 /** @type {() => void} */
 export function showUsage() {
   const answer = usage.answer?.tenant === tenant ? usage.answer : undefined;
-  showFailure("usage-part", tenant ? usage.failure : undefined, answer ? usage.answeredAt : 0);
+  if (tenant) showFailure("usage-part", usage.failure, answer ? usage.answeredAt : 0);
+  else showFailure("usage-part", fleet?.failure, fleet?.answeredAt ?? 0);
   byId("usage").hidden = !answer?.windows.length;
   const state = !answer ? "Looking up" : answer.windows.length > 0 ? "Tenant" : `No usage since ${clock(answer.from)} by`;
   put(byId("usage-tenant"), { text: tenant ? `${state} ${tenant}` : "Enter a tenant's exact name to see its recent windows." });
@@ -132,9 +135,9 @@ export function showUsage() {
 
 const menu = /** @type {HTMLSelectElement} */ (byId("usage-measure"));
 
-/** Starts the lookup. @type {(bills: () => Bills | undefined) => void} */
-export function watchUsage(bills) {
-  latestBills = bills;
+/** Starts the lookup. @type {(ofFleet: Part<{bills: Bills}>) => void} */
+export function watchUsage(ofFleet) {
+  fleet = ofFleet;
   byId("usage-form").addEventListener("submit", (event) => {
     event.preventDefault();
     tenant = /** @type {HTMLInputElement} */ (byId("usage-name")).value;
