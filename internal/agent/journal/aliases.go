@@ -3,6 +3,7 @@ package journal
 import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/recall"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 )
 
@@ -26,6 +27,13 @@ type (
 	Stretch = stamp.Stretch
 	// Unheard is the error of a Settle that must wait until the cell has heard some guesses.
 	Unheard = stamp.Unheard
+
+	// Alias says that some events may have landed under other names.
+	Alias = recall.Alias
+	// HostLandings is what a welcome says of the host's events in the cell.
+	HostLandings = recall.HostLandings
+	// Recall is one reading of the host's part of the cell's log.
+	Recall = recall.Reading
 
 	// Saved is where an append put one event.
 	Saved = dedupe.Saved

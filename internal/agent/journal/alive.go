@@ -38,16 +38,16 @@ func (j *Journal) noteVitals(now clock.Now) {
 func (j *Journal) noteWall(now clock.Now) {
 	if j.opt.Host == "" {
 		if j.state.Epoch != 0 && j.failed == nil && j.lock != nil {
-			j.spells.LookAside(now, j.mark.Number+1)
+			j.clocks.LookAside(now, j.mark.Number+1)
 		}
 		return
 	}
-	j.spells.NoteWall(now, stamp.Standing{Floor: j.floor, Enrolled: j.state.Epoch != 0, Stopped: j.failed != nil, Closed: j.lock == nil})
+	j.clocks.NoteWall(now, stamp.Standing{Floor: j.floor, Enrolled: j.state.Epoch != 0, Stopped: j.failed != nil, Closed: j.lock == nil})
 }
 
 // resumeUnenrolled takes up what the wall clock has shown, which is all that a journal with no epoch can have recorded.
 func (j *Journal) resumeUnenrolled(now clock.Now) error {
-	if err := j.spells.LoadUnenrolled(j.mark.Vitals); err != nil {
+	if err := j.clocks.LoadUnenrolled(j.mark.Vitals); err != nil {
 		return err
 	}
 	j.noteWall(now)

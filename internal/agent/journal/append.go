@@ -20,6 +20,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/tails"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -215,7 +216,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	if call != nil {
 		call.Confirmation = confirmation
 	}
-	spell := j.spells.SpellOf(at, now, j.floor)
+	spell := j.clocks.SpellOf(at, now, j.floor)
 	if n := len(j.queue); fresh > 0 && (n == 0 || j.queue[n-1].closed || j.queue[n-1].origin.BlindFrom != spell) {
 		o := wal.Origin{SavedAt: at.Time, BlindFrom: spell}
 		j.queue = append(j.queue, &Commit{run: wal.GetBuffer(), first: j.assigned + 1, earliest: event.MaxTime, origin: o})
@@ -230,7 +231,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 		limit = BatchBytes
 	}
 	var placed event.Event
-	var late lateChanges
+	var late tails.LateChanges
 	common := placing.Append{At: at, Floor: j.floor, After: j.assigned, Spell: spell, Source: j.sandboxes.Source(spell)}
 	recalledUpTo := j.ids.RecalledUpTo()
 	for i, e := range events.Take() {
@@ -246,12 +247,12 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 			}
 			unjudged := j.markIfUnsure(&placed, &how.Dating, &at)
 			c.add(&placed, how.Record, j.idFlags(e, &placed, &at)|unjudged, limit)
-			j.noteIfLate(&late, e, &placed)
+			j.recaller.Tails().NoteIfLate(&late, e, &placed)
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
 			}
 		} else if recalledUpTo != event.Unset && e.ID != "" {
-			j.noteDuplicate(e, saved[i], recalledUpTo)
+			j.recaller.NoteDuplicate(e, saved[i], recalledUpTo)
 		}
 	}
 	if fresh > 0 && at.Unchecked {

@@ -94,7 +94,7 @@ func (c *carrying) step(present *Journal, sources []source, least event.Time) er
 			if events == nil {
 				return ErrStalePlan
 			}
-			if err := c.shifts.Note(&present.spells, min(present.Level(), present.state.Level.Used) >= level.Tracked, r, events); err != nil {
+			if err := c.shifts.Note(&present.clocks, min(present.Level(), present.state.Level.Used) >= level.Tracked, r, events); err != nil {
 				return err
 			}
 			c.through = r.Last()

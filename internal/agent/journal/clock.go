@@ -12,12 +12,12 @@ import (
 func (j *Journal) Settle(c stamp.CellTime, limits stamp.ShiftLimits, now clock.Now) error {
 	j.noteWall(now)
 	defer j.noteWall(now)
-	return j.spells.Settle(c, now, j.floor, func() error { return j.shiftSpells(limits, now) })
+	return j.clocks.Settle(c, now, j.floor, func() error { return j.shiftSpells(limits, now) })
 }
 
 // Unsettled reports whether Settle must come before anything more is sent.
 func (j *Journal) Unsettled(now clock.Now) bool {
-	return j.spells.Pending() || j.ReadClocks(now).Unchecked
+	return j.clocks.Pending() || j.ReadClocks(now).Unchecked
 }
 
 // Horizon is the latest time that an event may ship with.
@@ -33,13 +33,13 @@ func (j *Journal) Present(now clock.Now) event.Time { return max(j.Time(now), j.
 // that showed it before the next reading. It leaves every other reading as it is.
 func (j *Journal) KeepInOrder(readings []stamp.Shown, now clock.Now) {
 	j.NoteAlive(now)
-	j.spells.KeepInOrder(readings, j.ReadClocks(now))
+	j.clocks.KeepInOrder(readings, j.ReadClocks(now))
 }
 
 // Boot names the stretch in which the host is running now.
 func (j *Journal) Boot(now clock.Now) event.Boot {
 	j.NoteAlive(now)
-	return j.spells.Boots.Present()
+	return j.clocks.Boots.Present()
 }
 
 // BreaksSince returns the breaks that followed a caller's time, oldest first. It dates the time as an append would.
@@ -47,6 +47,6 @@ func (j *Journal) Boot(now clock.Now) event.Boot {
 func (j *Journal) BreaksSince(t event.Time, read event.Uptime, now clock.Now) []stamp.Break {
 	j.NoteAlive(now)
 	at, e := j.ReadClocks(now), event.Event{Time: t, Hints: &event.Hints{Uptime: read}}
-	all := j.spells.Breaks()
-	return all[len(all)-j.spells.CountBreaks(all, j.spells.Date(&e, &at), at):]
+	all := j.clocks.Breaks()
+	return all[len(all)-j.clocks.CountBreaks(all, j.clocks.Date(&e, &at), at):]
 }

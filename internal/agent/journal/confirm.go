@@ -90,7 +90,7 @@ func (j *Journal) Confirmed(c *Confirmation, noneOwed bool) (bool, error) {
 // noteClock records whether the results of an append may have times that a wrong clock gave. c may be nil.
 func (j *Journal) noteClock(c *Confirmation, at stamp.Reading, duplicates int) {
 	if c != nil {
-		c.mayBeShifted = at.Unchecked || j.spells.Pending() || duplicates > 0 && j.spells.AnyShifted()
+		c.mayBeShifted = at.Unchecked || j.clocks.Pending() || duplicates > 0 && j.clocks.AnyShifted()
 	}
 }
 

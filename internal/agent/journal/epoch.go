@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -120,8 +119,8 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 // View returns an earlier epoch as a journal that can only be read. Its floor is Unset, so it
 // promises nothing.
 func (j *Journal) View(p lineage.Past) *Journal {
-	v := &Journal{opt: j.opt, Timekeeper: j.Timekeeper, progress: progress{reached: p.Landed.Seq}}
-	v.history = history.New(&v.log, &v.verified.Seq)
+	v := newJournal(j.opt)
+	v.Timekeeper, v.reached = j.Timekeeper, p.Landed.Seq
 	v.fs, v.dir, v.log = j.fs, j.dir, j.log.View(p.Epoch, p.Saved)
 	v.state = lineage.State{Host: j.state.Host, CellID: j.state.CellID, Epoch: p.Epoch, Enrolment: p.Enrolment, EnrolFloor: p.EnrolFloor}
 	v.viewed = cmp.Or(j.viewed, j)

@@ -19,6 +19,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/holds"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/recall"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -61,7 +62,7 @@ func FuzzGrantsFile(f *testing.F) {
 }
 
 // dispensable are those that a journal can do without.
-var dispensable = []string{dedupe.AheadFile, recalledFile, stamp.SpellsFile, stamp.SpareFile, inventory.File, holds.FileName}
+var dispensable = []string{dedupe.AheadFile, recall.FileName, stamp.SpellsFile, stamp.SpareFile, inventory.File, holds.FileName}
 
 // newSideRig is a closed journal with ids, a time in the future, a hold, and events of an unchecked clock.
 func newSideRig(t testing.TB) (r *rig, saved []event.Event) {
@@ -70,7 +71,8 @@ func newSideRig(t testing.TB) (r *rig, saved []event.Event) {
 	events[1].Time = start.Add(time.Second)
 	r.save(events...)
 	r.hold(time.Minute)
-	r.noteRecalled(map[event.Epoch]event.Seq{1: 2}, new(HostLandings))
+	known := recall.HostLandings{Epochs: map[event.Epoch]event.Seq{2: 2}, Known: map[event.Epoch]runs.Ranges{2: runs.Between(0, 2)}}
+	testkit.Must(r.BeginRecall(known, r.now)) // which finds nothing to read, and writes its file
 	r.must(r.sandboxes.Save(r.history.End()))
 	r.must(r.Close())
 	r.options.BootID, r.now.Boot, r.now.Wall = "next", time.Second, r.now.Wall.Add(time.Minute)

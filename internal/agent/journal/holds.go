@@ -37,8 +37,8 @@ func (j *Journal) HoldFor(call *Call, tenant string, ttl time.Duration, now cloc
 	ttl = cmp.Or(ttl, DefaultHoldTTL)
 	j.NoteAlive(now)
 	at := j.ReadClocks(now)
-	tag := j.spells.HoldTag(at, now, j.floor)
-	if err := j.spells.Secure(); disk.IsFull(err) {
+	tag := j.clocks.HoldTag(at, now, j.floor)
+	if err := j.clocks.Secure(); disk.IsFull(err) {
 		return Hold{}, errFull(err)
 	} else if err != nil {
 		return Hold{}, cell.Errorf(cell.Unavailable, "the unchecked clock cannot be recorded: %v", err)

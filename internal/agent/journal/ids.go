@@ -118,14 +118,14 @@ func (j *Journal) secureIDs(through place) error {
 }
 
 func (j *Journal) loadIDs(now clock.Now) (err error) {
-	if err := j.recalled.load(j.opt.FS, j.opt.Dir); err != nil {
+	if err := j.recaller.Load(); err != nil {
 		return err
 	}
 	opt := dedupe.Options{
 		FS: j.opt.FS, Dir: j.opt.Dir, MaxSkew: j.opt.MaxSkew, MaxLate: j.opt.maxLate(), MaxBytes: j.opt.MaxBytes,
-		Clocks: &j.spells, ReadFailed: j.idReadFailed,
+		Clocks: &j.clocks, ReadFailed: j.idReadFailed,
 	}
-	from := dedupe.Startup{History: j.history, Kept: &j.kept, State: &j.state, SavedBy: j.savedBy(now), Floor: j.floor, Losing: j.noteLostIDs}
+	from := dedupe.Startup{History: j.history, Kept: &j.kept, State: &j.state, SavedBy: j.savedBy(now), Floor: j.floor, Losing: j.recaller.NoteLostIDs}
 	j.guard, err = dedupe.Open(opt, from, now)
 	if j.ids = j.guard.IDs; err != nil {
 		return err
@@ -145,4 +145,15 @@ func (j *Journal) savedBy(now clock.Now) event.Time {
 		by = min(by, m.Vitals.Time.Add(retryid.MaxAhead))
 	}
 	return by
+}
+
+// dropKept deletes the kept files, once their ids are safe in the store.
+func (j *Journal) dropKept() error {
+	if len(j.kept.Paths) == 0 || j.committing {
+		return nil
+	}
+	if err := j.secureIDs(j.history.End()); err != nil {
+		return err
+	}
+	return j.kept.Remove()
 }

@@ -14,26 +14,27 @@
 //
 // # Parts
 //
-// Package wal has the saved events, and receipt vouches for the last commit. Packages retryid, running, holds, grants
-// and boots each keep one table, and grantfile stores the grants. This package orders their steps, decides the
-// time of each event, and keeps the state.
+// This package orders the steps of its parts, and keeps the floor. Package wal has the saved events, and lineage says
+// who the journal is. An append goes through dedupe, which recognises retries, and then stamp and placing, which give
+// each event its time. Package inventory lists the running sandboxes, and recall reads what the host's other journals
+// have landed. docs/internals/journal.md lists the smaller parts.
 //
 // # Files
 //
 //	lock                    empty; its file identity tells the journal from a copy
 //	state, state.copy       host, cell, epoch, runs and seal; replaced whole, or on a full disk overwritten
 //	mark                    two 4 KiB slots, written in turn: ceiling, clock basis, progress; then a receipt
-//	spells                  the unchecked clocks that events were stamped by, until they are shifted; see also unlisted.go
-//	spare                   room for that, when its file cannot be replaced; see spellfiles.go
+//	spells                  the unchecked clocks that events were stamped by, until they are shifted; see package stamp
+//	spare                   room for that, when its file cannot be replaced; see stamp/spellfiles.go
 //	EPOCH-SEQ-SUM.seg       the records that follow that position; empty if they are borrowed, see wal.Loan
 //	holds                   the live holds; see package holds
 //	grants                  the grants in use, if the epoch has had any; see package grantfile
 //	running, running.copy   the sandboxes that were running at some position
 //	running.dropped         those that neither that nor memory has room for, with a copy; see running/spill.go
 //	running.shelf           the names and terms of dropped sandboxes, for a tracker; see running/shelved.go
-//	recalled                how much of what other journals of the host have landed is among them; see recall.go
-//	ahead                   the future times that retries can have; see ahead.go
-//	run-*                   empty; where each run began, in case an older state is restored; see runmarks.go
+//	recalled                how much of what other journals of the host have landed is among the ids; see package recall
+//	ahead                   the future times that retries can have; see dedupe/ahead.go
+//	run-*                   empty; where each run began, in case an older state is restored; see lineage/runmarks.go
 //	unreadable-*            empty; since when starts have failed for a read; see package badsector
 //	ids-*                   the ids that are remembered; see package retryid
 //
@@ -63,6 +64,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/placing"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/recall"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
@@ -105,7 +107,7 @@ type Options struct {
 type Journal struct {
 	// log is the saved events. Every event that it lists is durable.
 	log wal.Log
-	// timekeeper decides what time it is.
+	// Timekeeper decides what time it is.
 	stamp.Timekeeper
 	// progress is how far the saved events are known to have landed.
 	progress
@@ -159,8 +161,8 @@ type Journal struct {
 	guard dedupe.Guard
 	// attendance is since when a caller could always have saved a renew.
 	attendance attendance
-	// recalled is how much of what the host's other journals have landed is covered by ids.
-	recalled recalled
+	// recaller reads what the host's other journals have landed, and knows how much of that ids covers.
+	recaller recall.Recaller
 	// idReads is for how long the device has refused reads of the files of ids.
 	idReads badsector.Patience
 	// kept lists the files of ids that release 0.1 wrote, until ids has taken them over.
@@ -184,8 +186,8 @@ type Journal struct {
 	retries retryWait
 	// trimmedAt is the last time that Trim read from a clock that it could believe, or Unset.
 	trimmedAt event.Time
-	// spells lists the unchecked clocks that have stamped events, until those events are shifted.
-	spells stamp.Clocks
+	// clocks records what the wall clock has shown, and which unchecked clocks have stamped events.
+	clocks stamp.Clocks
 	// shifting is the correction of those events that is under way, or nil.
 	shifting *shifting
 	// placer gives each new event its final time, in order with its sandbox's other events.
@@ -230,8 +232,12 @@ func Open(opt Options, now clock.Now) (j *Journal, err error) {
 func newJournal(opt Options) *Journal {
 	j := &Journal{opt: opt, Timekeeper: stamp.NewTimekeeper(opt.BootID, opt.MaxSkew)}
 	j.history = history.New(&j.log, &j.verified.Seq)
-	j.spells = stamp.New(stamp.Options{
-		FS: opt.FS, Dir: opt.Dir, MaxLate: opt.maxLate(), Keeper: &j.Timekeeper, Holds: &j.holds, Foreign: &j.recalled.Foreign,
+	j.recaller = recall.New(recall.Options{
+		FS: opt.FS, Dir: opt.Dir, MaxSkew: opt.MaxSkew, MaxLate: opt.maxLate(), Adopter: opt.Host == "",
+		Journal: recalling{j}, History: j.history, Guard: &j.guard, Clocks: &j.clocks, Sandboxes: &j.sandboxes,
+	})
+	j.clocks = stamp.New(stamp.Options{
+		FS: opt.FS, Dir: opt.Dir, MaxLate: opt.maxLate(), Keeper: &j.Timekeeper, Holds: &j.holds, Foreign: j.recaller.Foreign(),
 	})
 	return j
 }
@@ -240,8 +246,8 @@ func openOnce(opt Options, now clock.Now) (*Journal, error) {
 	j := newJournal(opt)
 	j.doubtful = event.MaxTime
 	j.holds = holds.New(opt.FS, opt.Dir, holds.Health{Failed: j.Failed, Stop: j.stop})
-	j.sandboxes = inventory.New(inventory.Options{FS: opt.FS, Dir: opt.Dir, BootID: opt.BootID, MaxSkew: opt.MaxSkew, MaxBytes: opt.MaxBytes}, j.history, &j.spells)
-	j.placer = placing.New(&j.spells, &j.sandboxes, &j.holds, j.history, opt.BootID, opt.MaxSkew)
+	j.sandboxes = inventory.New(inventory.Options{FS: opt.FS, Dir: opt.Dir, BootID: opt.BootID, MaxSkew: opt.MaxSkew, MaxBytes: opt.MaxBytes}, j.history, &j.clocks)
+	j.placer = placing.New(&j.clocks, &j.sandboxes, &j.holds, j.history, opt.BootID, opt.MaxSkew)
 	j.granting = newGranting(opt)
 	if err := j.open(now); err != nil {
 		return nil, errors.Join(err, j.closeFiles())
@@ -310,10 +316,10 @@ func (j *Journal) open(now clock.Now) (err error) {
 	}
 	j.dropIndexes(j.log.Segments())
 	// This also indexes the backlog before the store is waiting for it.
-	if err := j.spells.ReserveNames(&j.log, j.verified.Seq); err != nil {
+	if err := j.clocks.ReserveNames(&j.log, j.verified.Seq); err != nil {
 		return err
 	}
-	j.spells.NoteDown(j.sandboxes.BlindSince())
+	j.clocks.NoteDown(j.sandboxes.BlindSince())
 	j.noteWall(now)
 	return nil
 }
@@ -347,10 +353,10 @@ func (j *Journal) resume(now clock.Now) error {
 	j.floor = max(min(j.floor, j.holds.Oldest(j.holdsNow(now))), j.state.EnrolFloor)
 	j.retries = retryWait{began: j.mark.RetryWait, wanted: j.opt.Host != ""}
 	j.awaitingRetries(now)
-	if err := j.spells.Load(); err != nil {
+	if err := j.clocks.Load(); err != nil {
 		return err
 	}
-	j.spells.ResumeDoubt()
+	j.clocks.ResumeDoubt()
 	firstRelease := j.mark.Vitals.Time == event.Unset
 	last := stamp.Marked{Number: j.mark.Number, Basis: j.mark.Basis, Vitals: j.mark.Vitals, Looked: j.mark.Looked}
 	if j.sandboxes.LoadVitals(last, j.opt.BootID, j.opt.Host != "") {

@@ -1,13 +1,13 @@
 package journal
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/tails"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
@@ -21,41 +21,17 @@ const (
 
 // Later is what has overtaken an event: its sandbox's renews and assumed takes with later times.
 type Later struct {
-	Strides []Stride `json:"strides"`           // in order
-	LeaseMS int64    `json:"lease_ms,omitzero"` // the longest that they give
-	Taken   bool     `json:"taken,omitzero"`    // some is a take
-}
-
-// Stride is times at equal steps.
-type Stride struct {
-	First      event.Time `json:"first"`
-	Last       event.Time `json:"last"`
-	StepUS     int64      `json:"step_us,omitzero"`
-	BeforeBoot bool       `json:"before_boot,omitzero"` // as in Found
-}
-
-// foundTime is a time as a lookup gives it.
-type foundTime struct {
-	time       event.Time
-	beforeBoot bool
-}
-
-func (a foundTime) compare(b foundTime) int {
-	switch {
-	case a.beforeBoot == b.beforeBoot:
-		return cmp.Compare(a.time, b.time)
-	case a.beforeBoot:
-		return -1
-	}
-	return 1
+	Strides []tails.Stride `json:"strides"`           // in order
+	LeaseMS int64          `json:"lease_ms,omitzero"` // the longest that they give
+	Taken   bool           `json:"taken,omitzero"`    // some is a take
 }
 
 // overtakers gathers a Later.
 type overtakers struct {
 	Later
 	found      *Found
-	after      foundTime
-	times      []foundTime
+	after      tails.FoundTime
+	times      []tails.FoundTime
 	terms      trackerid.Terms
 	isNew      bool // the event is new, or a later one of the request is
 	outOfOrder bool // a real take or stop follows the event
@@ -64,7 +40,7 @@ type overtakers struct {
 // findLater fills in Found.Later if the segments show all that is later. It is for each sandbox's last event that is
 // saved, if its repairs may not be, and otherwise for its first that is new. Saved meters are passed over.
 func (j *Journal) findLater(events Events, found []Found, at stamp.Reading) {
-	asked, earliest := map[running.Name]*overtakers{}, foundTime{time: event.MaxTime}
+	asked, earliest := map[running.Name]*overtakers{}, tails.FoundTime{Time: event.MaxTime}
 	for i, e := range events.All() {
 		if !e.Type.IsLifecycle() {
 			continue
@@ -78,10 +54,10 @@ func (j *Journal) findLater(events Events, found []Found, at stamp.Reading) {
 		if f.TooOld || asked[name] != nil || f.Known && !j.sandboxes.MayNeedRepairs(name, e) || !at.Blind && !j.mayHaveLater(name, f.Time) {
 			continue
 		}
-		asked[running.OwnName(e)] = &overtakers{found: f, isNew: !f.Known, terms: trackerid.TermsOf(e), after: foundTime{f.Time, f.BeforeBoot}}
+		asked[running.OwnName(e)] = &overtakers{found: f, isNew: !f.Known, terms: trackerid.TermsOf(e), after: tails.FoundTime{Time: f.Time, BeforeBoot: f.BeforeBoot}}
 	}
 	for _, o := range asked {
-		if o.after.compare(earliest) < 0 {
+		if o.after.Compare(earliest) < 0 {
 			earliest = o.after
 		}
 	}
@@ -95,7 +71,7 @@ func (j *Journal) findLater(events Events, found []Found, at stamp.Reading) {
 		return
 	}
 	for _, o := range asked {
-		if o.Strides = stridesOf(o.times); !o.outOfOrder && len(o.Strides) > 0 && len(o.Strides) <= maxLaterStrides {
+		if o.Strides = tails.StridesOf(o.times); !o.outOfOrder && len(o.Strides) > 0 && len(o.Strides) <= maxLaterStrides {
 			o.found.Later = &o.Later
 		}
 	}
@@ -103,13 +79,13 @@ func (j *Journal) findLater(events Events, found []Found, at stamp.Reading) {
 
 func (j *Journal) mayHaveLater(name running.Name, t event.Time) bool {
 	if latest := j.sandboxes.Latest(name); latest != event.Unset {
-		return latest > t || j.spells.Pending()
+		return latest > t || j.clocks.Pending()
 	}
 	return j.sandboxes.Incomplete() && j.sandboxes.LastEvent > t
 }
 
 // walkBack visits the records of the newest segments, until one has nothing after a time. It reports whether it got that far.
-func (j *Journal) walkBack(to foundTime, at stamp.Reading, visit func(*wal.Record, *event.Columns)) (whole bool) {
+func (j *Journal) walkBack(to tails.FoundTime, at stamp.Reading, visit func(*wal.Record, *event.Columns)) (whole bool) {
 	read := 0
 	for _, s := range slices.Backward(j.log.Segments()) {
 		if s.Events() == 0 {
@@ -125,8 +101,8 @@ func (j *Journal) walkBack(to foundTime, at stamp.Reading, visit func(*wal.Recor
 		whole = false
 		err = j.log.Walk(s, records, 0, func(r *wal.Record, c *event.Columns) error {
 			if damaged = damaged || c == nil; c != nil {
-				later = later || j.foundTimeOf(r, slices.Max(c.Times), at).compare(to) > 0
-				whole = whole || j.foundTimeOf(r, c.Times[0], at).compare(to) <= 0
+				later = later || j.foundTimeOf(r, slices.Max(c.Times), at).Compare(to) > 0
+				whole = whole || j.foundTimeOf(r, c.Times[0], at).Compare(to) <= 0
 				visit(r, c)
 			}
 			return nil
@@ -139,18 +115,18 @@ func (j *Journal) walkBack(to foundTime, at stamp.Reading, visit func(*wal.Recor
 }
 
 // foundTimeOf takes a time by the clock of a record.
-func (j *Journal) foundTimeOf(r *wal.Record, t event.Time, at stamp.Reading) foundTime {
+func (j *Journal) foundTimeOf(r *wal.Record, t event.Time, at stamp.Reading) tails.FoundTime {
 	rebooted := at.Blind && j.sandboxes.Down().Time != event.Unset
-	p, by := j.spells.ClockOf(r.BlindFrom)
+	p, by := j.clocks.ClockOf(r.BlindFrom)
 	if p == nil {
-		return foundTime{t, rebooted}
+		return tails.FoundTime{Time: t, BeforeBoot: rebooted}
 	}
 	d := stamp.Dating{CallerClock: by, Given: t}
-	present := j.spells.ByPresentClock(d, at)
+	present := j.clocks.ByPresentClock(d, at)
 	if rebooted && (by.Doubt == stamp.ReadElsewhere || by.Doubt == stamp.ReadNear && present < at.Time.Add(-at.Boot)) || j.isJustBeforeBoot(t, present, at) { // no clock of this boot gave it
-		return foundTime{t, true}
+		return tails.FoundTime{Time: t, BeforeBoot: true}
 	}
-	return foundTime{present, rebooted && !j.spells.OfThisBoot(d, at)}
+	return tails.FoundTime{Time: present, BeforeBoot: rebooted && !j.clocks.OfThisBoot(d, at)}
 }
 
 // gatherLater returns how many times it has added.
@@ -158,7 +134,7 @@ func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *wal.Record,
 	if !slices.ContainsFunc(c.Shapes, func(s event.Shape) bool { return asked[running.Name{Tenant: s.Tenant, Sandbox: s.Sandbox}] != nil }) {
 		return 0
 	}
-	unchecked, _ := j.spells.ClockOf(r.BlindFrom)
+	unchecked, _ := j.clocks.ClockOf(r.BlindFrom)
 	for _, e := range c.All() {
 		o, t := asked[running.NameOf(e)], retime.Billed(e)
 		if o == nil || !e.Type.IsLifecycle() {
@@ -167,7 +143,7 @@ func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *wal.Record,
 			t = e.FirstTime()
 		}
 		switch when := j.foundTimeOf(r, t, at); {
-		case when.compare(o.after) <= 0:
+		case when.Compare(o.after) <= 0:
 		case e.Type != event.Renew && !event.IsAssumed(e.Labels):
 			o.outOfOrder = true
 		case !running.Stops(e.Type):
@@ -179,22 +155,4 @@ func (j *Journal) gatherLater(asked map[running.Name]*overtakers, r *wal.Record,
 		}
 	}
 	return added
-}
-
-func stridesOf(times []foundTime) (all []Stride) {
-	slices.SortFunc(times, foundTime.compare)
-	for _, at := range slices.Compact(times) {
-		all = withTime(all, at)
-	}
-	return all
-}
-
-func withTime(all []Stride, at foundTime) []Stride {
-	if n := len(all); n > 0 {
-		if s, step := &all[n-1], int64(at.time-all[n-1].Last); step > 0 && s.BeforeBoot == at.beforeBoot && (s.StepUS == 0 || s.StepUS == step) {
-			s.Last, s.StepUS = at.time, step
-			return all
-		}
-	}
-	return append(all, Stride{First: at.time, Last: at.time, BeforeBoot: at.beforeBoot})
 }

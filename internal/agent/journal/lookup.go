@@ -47,7 +47,7 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		if given.ID == "" || given.Time == event.Unset || given.Hold != "" {
 			return nil, cell.Errorf(cell.Invalid, `event %d: a lookup needs an "id" and a "time", and takes no "hold"`, i+1)
 		}
-		e, d := *given, j.spells.DateOwnTime(given.Time, at)
+		e, d := *given, j.clocks.DateOwnTime(given.Time, at)
 		try, q := a.Describe(&e, j.place(&e, &at), w)
 		queries := []retryid.Query{q}
 		j.ids.Screen(queries)
@@ -56,14 +56,14 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 		if err != nil && !old {
 			return nil, err
 		}
-		found[i] = Found{Known: known, TooOld: old, Time: j.spells.ByPresentClock(d, at)}
-		found[i].BeforeBoot = at.Blind && j.sandboxes.Down().Time != event.Unset && !j.spells.OfThisBoot(d, at)
+		found[i] = Found{Known: known, TooOld: old, Time: j.clocks.ByPresentClock(d, at)}
+		found[i].BeforeBoot = at.Blind && j.sandboxes.Down().Time != event.Unset && !j.clocks.OfThisBoot(d, at)
 		if j.isJustBeforeBoot(given.Time, found[i].Time, at) {
-			found[i].Time, found[i].BeforeBoot = j.spells.ByClockOfDown(given.Time, j.sandboxes.Down().Time, at), true
+			found[i].Time, found[i].BeforeBoot = j.clocks.ByClockOfDown(given.Time, j.sandboxes.Down().Time, at), true
 		}
 		found[i].State, found[i].Ended = j.sandboxes.State(running.NameOf(given)), j.sandboxes.Ended(running.NameOf(given)).Time
 		if found[i].Now = at.Time; at.Blind {
-			found[i].Clock = j.spells.NameClock(at)
+			found[i].Clock = j.clocks.NameClock(at)
 		}
 		if first.Moved {
 			found[i].MovedTo = first.Time

@@ -14,9 +14,9 @@ func TestP9ARightClockThatWasJudgedBelowItsFloorDatesNoLaterTime(t *testing.T) {
 	a := newAway(t, 1)
 	a.keepUp(time.Minute)
 	a.reboot(0)
-	a.spells.Walls = nil
+	a.clocks.Walls = nil
 	a.save(about(event.Claim, "sb"))
-	a.must(a.spells.Save())
+	a.must(a.clocks.Save())
 	a.reboot(-time.Hour)
 	a.must(a.Settle(stamp.CellTime{Time: a.now.Wall}, stamp.ShiftLimits{}, a.now))
 	a.NoteAlive(a.now)

@@ -30,25 +30,25 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 	r, v := j.Running(), &j.sandboxes.Vitals
 	at := j.ReadClocks(now)
 	r.Time, r.Down, r.Unchecked, r.MaxLateMS = at.Time, j.sandboxes.Down().Time, at.Blind, j.opt.maxLate().Milliseconds()
-	r.ClockWasWrong = j.spells.Walls.WrongSince(at.Time.Add(-j.opt.maxLate()))
+	r.ClockWasWrong = j.clocks.Walls.WrongSince(at.Time.Add(-j.opt.maxLate()))
 	r.Recalled = j.ids.RecalledUpTo() != event.Unset
 	r.LastSaved = dedupe.Saved{Epoch: j.state.Epoch, Seq: j.Saved().Seq}
 	r.Behind, r.LastEvent = j.mayBeBehind(), j.sandboxes.LastEvent
 	if at.Blind {
-		r.Clock = j.spells.NameClock(at)
+		r.Clock = j.clocks.NameClock(at)
 	}
-	r.Boot, r.Breaks, r.Level = j.spells.Boots.Present(), j.spells.Breaks(), j.Level()
+	r.Boot, r.Breaks, r.Level = j.clocks.Boots.Present(), j.clocks.Breaks(), j.Level()
 	for i, s := range r.Sandboxes {
-		r.Sandboxes[i].Breaks = j.spells.CountBreaks(r.Breaks, j.sandboxes.DatingOf(&s), at)
+		r.Sandboxes[i].Breaks = j.clocks.CountBreaks(r.Breaks, j.sandboxes.DatingOf(&s), at)
 		if at.Blind && s.Ended == event.Unset { // the clock may have stepped since
 			d := j.sandboxes.DatingOf(&s)
 			if d.Via == event.Unset {
-				d = j.spells.DateOwnTime(s.Time, at)
+				d = j.clocks.DateOwnTime(s.Time, at)
 			}
-			r.Sandboxes[i].Time = min(j.spells.ByPresentClock(d, at), at.Time)
+			r.Sandboxes[i].Time = min(j.clocks.ByPresentClock(d, at), at.Time)
 		}
 	}
-	r.Overtaken, r.Earlier = j.overtaken(at), j.spells.EarlierOutages(j.sandboxes.Downs, r.Down)
+	r.Overtaken, r.Earlier = j.overtaken(at), j.clocks.EarlierOutages(j.sandboxes.Downs, r.Down)
 	offset := cmp.Or(v.Least, clock.OffsetOf(r.Time, now.Boot))
 	if r.Up = max(offset.At(0), 1); r.Down != event.Unset && r.Up <= r.Down { // as in a container, whose boot-time clock is its host's
 		if r.Up = offset.At(v.Opened); !at.Blind {
@@ -64,8 +64,8 @@ func (j *Journal) overtaken(at stamp.Reading) []running.Overtaken {
 	for i := 0; at.Blind && i < len(list); i++ {
 		o := &list[i]
 		d := stamp.Dating{CallerClock: stamp.CallerClock{Via: j.sandboxes.SpellOf(o.Name)}, Given: o.Time}
-		if o.BeforeBoot = !j.spells.OfThisBoot(d, at); !o.BeforeBoot {
-			by := j.spells.ByPresentClock(d, at) - o.Time
+		if o.BeforeBoot = !j.clocks.OfThisBoot(d, at); !o.BeforeBoot {
+			by := j.clocks.ByPresentClock(d, at) - o.Time
 			o.Since, o.Time = max(o.Since+by, 1), o.Time+by
 		}
 	}

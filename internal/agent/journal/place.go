@@ -11,7 +11,7 @@ import (
 // place gives an event a time that the floor and the clock allow. It returns the time that the
 // caller gave, unless a hold overrides it.
 func (j *Journal) place(e *event.Event, at *stamp.Reading) (asked dedupe.OwnTime) {
-	d := j.spells.Date(e, at)
+	d := j.clocks.Date(e, at)
 	if e.Hold == "" {
 		asked = dedupe.OwnTime{Given: e.Time, Age: e.Time}
 	}
@@ -25,12 +25,12 @@ func (j *Journal) place(e *event.Event, at *stamp.Reading) (asked dedupe.OwnTime
 
 // placeBy gives an event the time of its dating, as far as the floor, the tenant's grant and the clock allow.
 func (j *Journal) placeBy(e *event.Event, d *stamp.Dating, at *stamp.Reading) {
-	j.spells.Place(e, d, at, j.floor, j.granting.floorOf(e.Tenant, j.floor))
+	j.clocks.Place(e, d, at, j.floor, j.granting.floorOf(e.Tenant, j.floor))
 }
 
 // needsMark reports whether an event that has been placed must be marked as guessed. Level 1 has no such mark.
 func (j *Journal) needsMark(placed *event.Event, d *stamp.Dating, at *stamp.Reading) bool {
-	return j.Level() >= level.Tracked && j.spells.NeedsMark(placed, d, at)
+	return j.Level() >= level.Tracked && j.clocks.NeedsMark(placed, d, at)
 }
 
 // markIfUnsure marks an event that is about to be saved. It returns the flag that the event's record needs if Read may have
@@ -42,7 +42,7 @@ func (j *Journal) markIfUnsure(placed *event.Event, d *stamp.Dating, at *stamp.R
 	switch needed := j.needsMark(placed, d, at); {
 	case needed && j.state.Level.Used >= level.Tracked:
 		placed.Guessed = true
-	case !j.spells.IsPrompt(d, at):
+	case !j.clocks.IsPrompt(d, at):
 		return wal.FlagRemoteTimes
 	case needed || at.Unchecked || d.Unchecked():
 		return wal.FlagPromptTimes

@@ -36,7 +36,7 @@ func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 	var b Batch
 	var unjudged []stamp.UnjudgedRun
 	judge := cmp.Or(j.viewed, j)
-	suspect := judge.spells.SuspectsAClock()
+	suspect := judge.clocks.SuspectsAClock()
 	read, err := j.log.Read(seq, through, func(r *wal.Record, first, last event.Seq, c *event.Columns) {
 		b.addClues(r, first, last, c)
 		unshifted := j.isUnshifted(r)
@@ -49,7 +49,7 @@ func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 	}
 	b.End, b.Block = read.End, read.Block
 	if len(unjudged) > 0 && judge.Level() >= level.Tracked {
-		b.Block, err = judge.spells.MarkUnjudged(read.Block, unjudged)
+		b.Block, err = judge.clocks.MarkUnjudged(read.Block, unjudged)
 	}
 	return b, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/recall"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
@@ -26,7 +27,7 @@ func TestP9ADuplicateListsNoSandboxThatARecalledStopHasEnded(t *testing.T) {
 	for i, listed := range []int{0, 0, 0, 0, 0, 1} {
 		r := newRig(t, 1)
 		other := r.State().Epoch + 1
-		recall := testkit.Must(r.BeginRecall(HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(landed))}}, r.now))
+		recall := testkit.Must(r.BeginRecall(recall.HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(landed))}}, r.now))
 		r.must(recall.Take(other, 1, eventtest.Columns(landed), clue.Set{}))
 		r.must(recall.Done())
 		r.disk.Crash()
@@ -40,7 +41,7 @@ func TestP9ADuplicateListsNoSandboxThatARecalledStopHasEnded(t *testing.T) {
 // recallAll has the journal read another epoch's events, one landing for each.
 func (r *rig) recallAll(landings ...[]event.Event) {
 	other, first := r.State().Epoch+1, event.Seq(1)
-	recall := testkit.Must(r.BeginRecall(HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(slices.Concat(landings...)))}}, r.now))
+	recall := testkit.Must(r.BeginRecall(recall.HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(slices.Concat(landings...)))}}, r.now))
 	for _, events := range landings {
 		r.must(recall.Take(other, first, eventtest.Columns(events), clue.Set{}))
 		first += event.Seq(len(events))
@@ -49,7 +50,7 @@ func (r *rig) recallAll(landings ...[]event.Event) {
 }
 
 func TestP9ADuplicateListsItsSandboxAsTheLastRecalledEventLeftIt(t *testing.T) {
-	for _, others := range []int{0, maxLastWords + 1} {
+	for _, others := range []int{0, recall.MaxLastWords + 1} {
 		claim := dated(about(event.Claim, "sb"), start.Add(-30*time.Second))
 		claim.ID, claim.Values = "claim", []event.Value{{Name: event.LeaseMS, Amount: 9000}, {Name: event.VCPUMilli, Amount: 1000}}
 		resize, renew := dated(about(event.Renew, "sb"), start.Add(-20*time.Second)), dated(about(event.Renew, "sb"), start.Add(-10*time.Second))

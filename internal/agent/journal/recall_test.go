@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/recall"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -37,7 +38,7 @@ func TestP1ARepeatIsFoundThoughItsOwnIDHasExpired(t *testing.T) {
 			}
 
 			other := r.State().Epoch + 1
-			recall := testkit.Must(r.BeginRecall(HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(landed))}}, r.now))
+			recall := testkit.Must(r.BeginRecall(recall.HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(landed))}}, r.now))
 			r.must(recall.Take(other, 1, eventtest.Columns(landed), clue.Set{}))
 			r.must(r.Trim(r.now))
 			r.must(recall.Done())
@@ -75,7 +76,7 @@ func TestP1ARepeatIsFoundAfterTheDiskHasRefusedOtherIDs(t *testing.T) {
 			})
 
 			other := r.State().Epoch + 1
-			recall := testkit.Must(r.BeginRecall(HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(landed))}}, r.now))
+			recall := testkit.Must(r.BeginRecall(recall.HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(landed))}}, r.now))
 			r.must(recall.Take(other, 1, eventtest.Columns(landed), clue.Set{}))
 			r.must(recall.Done())
 			if got := r.State().Enrolment.Runs.Of(runs.Repeats); !slices.Equal(got, runs.Between(1, 3)) {
@@ -107,7 +108,7 @@ func TestP1IDsThatARecallCouldNotStoreAreReadAgain(t *testing.T) {
 	r := newRig(t, 1)
 	other, landed := r.State().Epoch+1, withIDs("landed", renews(1))
 	landed[0].Time = start
-	landings := HostLandings{Epochs: map[event.Epoch]event.Seq{other: 1}}
+	landings := recall.HostLandings{Epochs: map[event.Epoch]event.Seq{other: 1}}
 	recall := testkit.Must(r.BeginRecall(landings, r.now))
 	r.must(recall.Take(other, 1, eventtest.Columns(landed), clue.Set{}))
 	r.disk.SetHook(func(_ memdisk.Op, path string) error {

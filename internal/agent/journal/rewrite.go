@@ -1,8 +1,12 @@
 package journal
 
 import (
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -58,4 +62,42 @@ func (j *Journal) CloseSegment() error {
 		return nil
 	}
 	return j.rotate()
+}
+
+// redate rewrites a segment so that some of its events are billed at later times.
+func (j *Journal) redate(s *wal.Segment, to map[event.Seq]event.Time, now clock.Now) error {
+	if s == j.log.Active() {
+		if err := j.rotate(); err != nil {
+			return err
+		}
+	}
+	records, err := j.log.RecordsToRewrite(s, now.Boot)
+	if err != nil {
+		return err
+	}
+	p := j.log.NewPacker(s.Epoch(), s.Start())
+	defer p.Release()
+	err = j.log.Walk(s, records, 0, func(r *wal.Record, c *event.Columns) error {
+		if c == nil {
+			p.Skip(r)
+			return nil
+		}
+		for i, e := range c.All() {
+			if at, moves := to[r.First+event.Seq(i)]; moves {
+				least := e.Time
+				retime.Unlift(e)
+				retime.Move(e, at, true)
+				e.ClockFault = e.Moved() // even if the floor had already put it there
+				e.Boot = ""              // only another journal watched that time
+				j.sandboxes.NoteForeign(e, running.Source{})
+				retime.TryLift(e, least)
+			}
+			p.AddEvent(r.Origin, e)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return j.replaceSegment(s, p)
 }

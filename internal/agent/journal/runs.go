@@ -21,7 +21,7 @@ func (j *Journal) newRun() (runs.ID, error) {
 // A sealed epoch gets none, so that all of its copies can land it. Nor does a disk that has no room
 // for one, as only landing can make any.
 func (j *Journal) beginRun() error {
-	j.recalled.inherited, j.recalled.started = j.history.End(), j.history.End()
+	j.recaller.NoteStart()
 	state, found, err := j.traces().WithMarkedRuns(j.state)
 	if err == nil && found {
 		err = j.withRoom(func() error { return j.setState(state) })

@@ -43,20 +43,20 @@ func (j *Journal) shiftSpells(limits stamp.ShiftLimits, now clock.Now) error {
 	if err != nil {
 		return err
 	}
-	if j.spells.AdoptStrays(seen, j.Horizon(now)) {
+	if j.clocks.AdoptStrays(seen, j.Horizon(now)) {
 		j.shifting = nil
 	}
-	if !j.spells.Pending() {
+	if !j.clocks.Pending() {
 		return nil
 	}
 	unread := slices.ContainsFunc(j.log.From(after), func(s *wal.Segment) bool { return s.Refusal() != nil }) // it may hide any spell's events
-	needed, err := j.spells.ChooseShifts(stamp.Uses{Records: seen, LastEnd: j.sandboxes.LastEnd, Unread: unread}, limits, j.floor, now)
+	needed, err := j.clocks.ChooseShifts(stamp.Uses{Records: seen, LastEnd: j.sandboxes.LastEnd, Unread: unread}, limits, j.floor, now)
 	if err != nil {
 		return err
 	}
 	if needed {
 		if j.failed != nil {
-			j.spells.KeepShifts()
+			j.clocks.KeepShifts()
 			return j.failed // the next start may find records that this one cannot see, and needs their spell
 		}
 		if err := j.noteUnshifted(runs.Between(min(j.verified.Seq, after), after)); err != nil {
@@ -66,7 +66,7 @@ func (j *Journal) shiftSpells(limits stamp.ShiftLimits, now clock.Now) error {
 			return err
 		}
 		// With no room, a restart chooses the shifts again for what has not landed.
-		if err := j.withRoom(j.spells.Save); err != nil && !disk.IsFull(err) {
+		if err := j.withRoom(j.clocks.Save); err != nil && !disk.IsFull(err) {
 			return err
 		}
 		if err := j.shiftSegments(after, limits.Least, now); err != nil {
@@ -159,9 +159,9 @@ func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time
 	g := j.shifting
 	g.ends.Begin()
 	changes := func(r wal.Record) bool {
-		p, by := j.spells.Shifting(&r)
-		own, _ := j.spells.ClockOf(r.BlindFrom)
-		renamed := own != nil && j.state.Level.Used >= level.Tracked && j.spells.Boots.IsGuessed(own.BootID)
+		p, by := j.clocks.Shifting(&r)
+		own, _ := j.clocks.ClockOf(r.BlindFrom)
+		renamed := own != nil && j.state.Level.Used >= level.Tracked && j.clocks.Boots.IsGuessed(own.BootID)
 		return p != nil || by.Undated || renamed
 	}
 	if err != nil || !slices.ContainsFunc(records, changes) {
@@ -180,7 +180,7 @@ func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time
 			p.Skip(r)
 			return nil
 		}
-		spell, by := j.spells.Shifting(r)
+		spell, by := j.clocks.Shifting(r)
 		for i, e := range c.All() {
 			seq, was, o := r.First+event.Seq(i), e.Moved(), r.Origin
 			if seq == after+1 {
@@ -198,7 +198,7 @@ func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time
 				if by.Undated {
 					g.ends.Redate(e, least)
 				}
-				j.spells.RenameBoot(e, billed, spell, by)
+				j.clocks.RenameBoot(e, billed, spell, by)
 				g.ends.Note(e)
 			}
 			if e.Moved() && !was {
@@ -221,10 +221,10 @@ func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time
 // finishSpells lets the events ship. It keeps the spells that a hold's token may yet name.
 func (j *Journal) finishSpells(shifts bool, now clock.Now) error {
 	listed := j.sandboxes.FinishShift() // or else the next start has to shift the ends in the file
-	undo := j.spells.Finish(j.Time(now), listed, j.failed != nil)
+	undo := j.clocks.Finish(j.Time(now), listed, j.failed != nil)
 	if j.failed == nil {
 		// With no shift made, a full disk must not keep the events from landing, which is what frees it.
-		if err := j.withRoom(j.spells.Save); err != nil && (shifts || !disk.IsFull(err)) {
+		if err := j.withRoom(j.clocks.Save); err != nil && (shifts || !disk.IsFull(err)) {
 			undo()
 			return err
 		}
@@ -238,12 +238,12 @@ func (j *Journal) finishSpells(shifts bool, now clock.Now) error {
 
 // marksGuesses reports whether the events that a spell moves are marked.
 func (j *Journal) marksGuesses(s *stamp.Spell) bool {
-	return j.Level() >= level.Tracked && j.spells.IsEstimate(s)
+	return j.Level() >= level.Tracked && j.clocks.IsEstimate(s)
 }
 
 // useLevelForMarks must succeed before a shift marks an event, since releases without level 2 cannot read the mark.
 func (j *Journal) useLevelForMarks() error {
-	if !slices.ContainsFunc(j.spells.List, func(s stamp.Spell) bool { return *s.Shift != 0 && j.marksGuesses(&s) }) {
+	if !slices.ContainsFunc(j.clocks.List, func(s stamp.Spell) bool { return *s.Shift != 0 && j.marksGuesses(&s) }) {
 		return nil
 	}
 	return j.setLevel(j.state.Level.Use(level.Tracked))
@@ -260,7 +260,7 @@ func (j *Journal) settledAfter(seq event.Seq) (runs.Ranges, error) {
 				return nil, err
 			}
 			for i := range records {
-				if p, _ := j.spells.ClockOf(records[i].BlindFrom); p != nil && p.Shift != nil && *p.Shift != 0 {
+				if p, _ := j.clocks.ClockOf(records[i].BlindFrom); p != nil && p.Shift != nil && *p.Shift != 0 {
 					unshifted.Add(max(records[i].First-1, g.through), records[i].Last())
 				}
 			}
@@ -271,5 +271,5 @@ func (j *Journal) settledAfter(seq event.Seq) (runs.Ranges, error) {
 
 // SeekPrecedents returns the reading that should come before Settle, or nil.
 func (j *Journal) SeekPrecedents(landed []stamp.Stretch) (*stamp.Precedents, error) {
-	return j.spells.SeekPrecedents(&j.log, j.verified.Seq, landed)
+	return j.clocks.SeekPrecedents(&j.log, j.verified.Seq, landed)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -60,7 +61,7 @@ func (j *Journal) makeRoom(size int64) error {
 	if err := j.sandboxes.SecureReplay(); err != nil {
 		return err
 	}
-	if err := j.spells.Secure(); err != nil {
+	if err := j.clocks.Secure(); err != nil {
 		return err
 	}
 	s := j.log.Active()
@@ -145,4 +146,32 @@ func (j *Journal) dropOld(now event.Time) error {
 			return err
 		}
 	}
+}
+
+var errOpening = errors.New("the journal is still being opened")
+
+// release deletes the oldest segment, once what a start needs of it is in other files.
+func (j *Journal) release(s *wal.Segment) error {
+	if j.ids == nil {
+		return errOpening
+	}
+	if j.Borrowing() {
+		return errLending
+	}
+	end := history.PlaceAt(s, s.End().Seq)
+	if err := j.secureIDs(end); err != nil {
+		return err
+	}
+	// Appends matter more than the list of sandboxes, which can use the room that this makes.
+	err := j.sandboxes.Secure(end)
+	if err != nil && !disk.IsFull(err) {
+		return err
+	}
+	if err := j.log.Trim(s); err != nil {
+		return err
+	}
+	if err != nil {
+		_ = j.sandboxes.Secure(end) // Trim tries again
+	}
+	return nil
 }

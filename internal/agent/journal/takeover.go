@@ -21,7 +21,7 @@ func (j *Journal) Tracked(part int, now clock.Now) TrackedPart {
 		return reply
 	}
 	reply.Next = (part + 1) % running.Parts
-	breaks, at := j.spells.Breaks(), j.ReadClocks(now)
+	breaks, at := j.clocks.Breaks(), j.ReadClocks(now)
 	for _, found := range j.sandboxes.Tracked(part) {
 		reply.Sandboxes = append(reply.Sandboxes, j.dateFound(found, breaks, at))
 	}
@@ -34,12 +34,12 @@ func (j *Journal) FindTracked(name running.Name, now clock.Now) (Sandbox, bool) 
 	if !tracked {
 		return Sandbox{}, false
 	}
-	return j.dateFound(found, j.spells.Breaks(), j.ReadClocks(now)), true
+	return j.dateFound(found, j.clocks.Breaks(), j.ReadClocks(now)), true
 }
 
 func (j *Journal) dateFound(found running.Found, breaks []stamp.Break, at stamp.Reading) Sandbox {
 	s := found.Sandbox
-	s.Breaks = j.spells.CountBreaks(breaks, stamp.Dating{CallerClock: stamp.CallerClock{Via: found.Spell}, Given: s.Time}, at)
+	s.Breaks = j.clocks.CountBreaks(breaks, stamp.Dating{CallerClock: stamp.CallerClock{Via: found.Spell}, Given: s.Time}, at)
 	s.Time, s.EndedIn = min(s.Time, at.Time), event.Unset // a record is not corrected with a wrong clock
 	return s
 }
@@ -47,6 +47,6 @@ func (j *Journal) dateFound(found running.Found, breaks []stamp.Break, at stamp.
 // MayLackTracked reports whether a tracker's running sandbox may be in no part of Tracked. That is so if the journal
 // has lost names, or is a copy whose original may have begun sandboxes since.
 func (j *Journal) MayLackTracked() bool {
-	unheardCopy := !j.recalled.heard && j.state.Enrolment.Shared != nil
+	unheardCopy := !j.recaller.Heard() && j.state.Enrolment.Shared != nil
 	return unheardCopy || j.sandboxes.MayLackTracked()
 }

@@ -7,23 +7,8 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 )
-
-// changeOf tells by its id whether an event is a change that a daemon gave its tracker, which has really happened. If not, it returns nil.
-func changeOf(e *event.Event, at, savedAt event.Time) *lateChange {
-	if e.ID == "" || event.IsAssumed(e.Labels) {
-		return nil
-	}
-	has := func(reason string) bool { return e.ID == trackerid.TimedID(running.NameOf(e), e.FirstTime(), reason) }
-	for _, step := range trackerid.StepsOf[e.Type] {
-		if metered := step == "meter"; has(step) || e.Type == event.Renew && has(step+" "+trackerid.Amounts(e, !metered)) {
-			return &lateChange{name: running.OwnName(e), at: at, savedAt: savedAt, terms: trackerid.TermsOf(e), stops: running.Stops(e.Type), metered: metered}
-		}
-	}
-	return nil
-}
 
 // byEarlierTracker reports whether a tracker of release 0.3 saved a listed sandbox's last event, or the take of its run.
 // Such an event is not marked, but its id follows from its time. The id of most renews also covers an offset between

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/recall"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
@@ -337,7 +338,7 @@ func TestAnOpenThatFailsBeforeEnrolmentLeavesTheStateAlone(t *testing.T) {
 	a.reopen()
 	a.must(a.Close())
 	before := a.contents("/unenrolled/state")
-	a.must(disk.Replace(a.disk, "/unenrolled/"+recalledFile, frames.EncodeAs(frames.FirstVersion+1, recalled{})))
+	a.must(disk.Replace(a.disk, "/unenrolled/"+recall.FileName, frames.EncodeAs(frames.FirstVersion+1, struct{}{})))
 	a.options.Rand = rand.NewChaCha8([32]byte{1})
 	if _, err := Open(a.options, a.now); err == nil || !reflect.DeepEqual(a.contents("/unenrolled/state"), before) {
 		t.Errorf("the open gave %v, or changed the state", err)

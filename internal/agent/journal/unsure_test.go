@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/recall"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -217,7 +218,7 @@ func TestP9ATimeFromABootThatNothingDatesIsMarked(t *testing.T) {
 func TestP1APromptTimeThatMayBeARetryFromAnotherJournalIsMarked(t *testing.T) {
 	a := newTracked(t, 1)
 	a.wait(time.Hour)
-	recall, err := a.BeginRecall(HostLandings{Epochs: map[event.Epoch]event.Seq{a.State().Epoch + 1: 1}}, a.now)
+	recall, err := a.BeginRecall(recall.HostLandings{Epochs: map[event.Epoch]event.Seq{a.State().Epoch + 1: 1}}, a.now)
 	a.must(err)
 	a.must(recall.Done())
 	a.now.Wall = a.truth.Add(-3 * time.Hour) // earlier than this journal's right clock has shown

@@ -157,6 +157,7 @@ func (g *Guard) NewAdmission(req Request, now clock.Now) Admission {
 }
 
 var (
+	// ErrIDConflict refuses an event whose id is remembered with other content.
 	ErrIDConflict = errors.New("already used for an event with other content")
 	// ErrIDsLacking refuses an append for as long as LacksIDs.
 	ErrIDsLacking = cell.Errorf(cell.Unavailable, "nothing was saved: this journal has been replaced, restored or copied, so its ids are incomplete "+
@@ -204,6 +205,7 @@ func (a *Admission) Admit(try *attempt, q retryid.Query, result *Saved) error {
 	return nil
 }
 
+// DuplicateOf returns the result for a retry of a remembered event.
 func DuplicateOf(first retryid.Entry) Saved {
 	return Saved{Epoch: first.Epoch, Seq: first.Seq, Time: first.Time, Moved: first.Moved, Duplicate: true}
 }

@@ -20,6 +20,7 @@ import (
 // those times need be refused.
 
 const (
+	// AheadFile has the future times that retries can have.
 	AheadFile = "ahead"
 	// MaxAheadSpans keeps the file within a page. Beyond it, the nearest are joined.
 	MaxAheadSpans = 32

@@ -92,3 +92,6 @@ func (g *Guard) LackIDsUpTo(t, floor event.Time, boot time.Duration) {
 
 // Look takes a reading of the clocks between appends, so that a step of the wall clock is dated closely.
 func (g *Guard) Look(now clock.Now) { g.wall.look(now) }
+
+// ReadFailed returns the refusal for a file of ids that cannot be read.
+func (g *Guard) ReadFailed(err error, boot time.Duration) error { return g.opt.ReadFailed(err, boot) }

@@ -28,6 +28,7 @@ type KeptFiles struct {
 	Paths []string
 }
 
+// IsKeptName reports whether a file has the name of a kept file.
 func IsKeptName(name string) bool {
 	var number int
 	_, err := fmt.Sscanf(name, keptName, &number)

@@ -58,6 +58,7 @@ func (w *Scratch) retryKey(e *event.Event, key uint64) uint64 {
 	return w.TwinKey(&bare, event.Unset)
 }
 
+// NoteLanded takes a landed event whose id the journal has with other content.
 func (l *LeaseRetries) NoteLanded(key uint64, e *event.Event, w *Scratch) {
 	lease, given := leaseOf(e)
 	meter := slices.ContainsFunc(e.Values, trackerid.IsMeter)
@@ -99,6 +100,7 @@ func (l *LeaseRetries) Follow(epoch event.Epoch, e *event.Event, leaveOut func(a
 	}
 }
 
+// IsWeighty reports whether a repeat of the event would change a bill.
 func IsWeighty(e *event.Event) bool {
 	return e.Type != event.Renew || slices.ContainsFunc(e.Values, trackerid.IsMeter)
 }

@@ -16,6 +16,8 @@ type Scratch struct {
 
 var scratches reuse.Pool[Scratch]
 
+// GetScratch takes working memory from the pool.
 func GetScratch() *Scratch { return scratches.Get() }
 
+// Release returns the memory to the pool.
 func (s *Scratch) Release() { scratches.Put(s) }

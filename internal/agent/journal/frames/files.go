@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
+// Overwrite writes a file in place and syncs it, which a full disk allows. A crash can leave the file torn.
 func Overwrite(files disk.FS, path string, data []byte) error {
 	f, err := files.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -27,6 +28,7 @@ func Overwrite(files disk.FS, path string, data []byte) error {
 	return disk.WriteSynced(f, data, 0)
 }
 
+// RemoveIfThere deletes a file that may not exist.
 func RemoveIfThere(files disk.FS, path string) error {
 	if err := files.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -6,8 +6,10 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 )
 
+// Encode is EncodeAs for the first version.
 func Encode(v any) []byte { return EncodeAs(FirstVersion, v) }
 
+// EncodeAs returns a frame of a value's JSON, with zeros up to a whole number of pages.
 func EncodeAs(version byte, v any) []byte {
 	text, err := json.Marshal(v)
 	if err != nil {
@@ -17,8 +19,10 @@ func EncodeAs(version byte, v any) []byte {
 	return append(data, make([]byte, -len(data)&(badsector.PageBytes-1))...)
 }
 
+// Decode is DecodeUpTo for the first version.
 func Decode(data []byte, v any) error { return DecodeUpTo(FirstVersion, data, v) }
 
+// DecodeUpTo reads a frame of JSON. A version after newest gives ErrVersion.
 func DecodeUpTo(newest byte, data []byte, v any) error {
 	text, err := UnwrapUpTo(newest, data)
 	if err != nil {

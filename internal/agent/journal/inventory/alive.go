@@ -16,8 +16,8 @@ func (s *List) NoteAlive(at stamp.Reading, now clock.Now) {
 	if v.BootID != s.bootID {
 		v.Opened, v.Least, v.Step = now.Boot, 0, stamp.Step{}
 	}
-	s.spells.NoteBoot(now)
-	v.BootID, v.Time, v.Boot, v.Stretch = s.bootID, at.Time, now.Boot, s.spells.Boots.Place()
+	s.clocks.NoteBoot(now)
+	v.BootID, v.Time, v.Boot, v.Stretch = s.bootID, at.Time, now.Boot, s.clocks.Boots.Place()
 	// A change of Least costs a sync, so a step back lowers it only if it must.
 	if !at.Unchecked && (v.Least == 0 || at.Time < max(v.Least.At(v.Opened), v.Least.At(now.Boot-s.maxSkew))) {
 		if v.Least != 0 {
@@ -40,9 +40,9 @@ func (s *List) sourceIn(b stamp.BootSpan, name event.Time, unshifted bool) runni
 	if down == event.Unset || b.ID == "" {
 		return from
 	}
-	p, by := s.spells.ClockOf(name)
+	p, by := s.clocks.ClockOf(name)
 	from.Name, from.Elsewhere = name, by.Doubt == stamp.ReadElsewhere
-	switch last := s.spells.LastOf(b.ID); {
+	switch last := s.clocks.LastOf(b.ID); {
 	case name == event.Unset && offset == 0 && last != nil && last.Shift != nil: // the mark is from before the boot's first checked time
 		offset = last.Offset + *last.Shift
 	case p == nil || p.Stray():
@@ -89,7 +89,7 @@ func (s *List) LoadVitals(m stamp.Marked, bootID string, owner bool) (rebooted b
 	}
 	s.resumeLeast()
 	s.LastAlive = s.lastSignOfLife()
-	s.spells.Resume(m, s.Vitals, s.LastAlive, owner)
+	s.clocks.Resume(m, s.Vitals, s.LastAlive, owner)
 	if !owner || s.Vitals.Time == event.Unset || s.Vitals.BootID == bootID {
 		return false
 	}
@@ -101,18 +101,18 @@ func (s *List) LoadVitals(m stamp.Marked, bootID string, owner bool) (rebooted b
 // by that spell's clock, whatever the wall clock did after the spell's last event.
 func (s *List) lastSignOfLife() moment {
 	alive := moment{Time: s.Vitals.Time}
-	if p := s.spells.LastOf(s.Vitals.BootID); p != nil {
+	if p := s.clocks.LastOf(s.Vitals.BootID); p != nil {
 		read := max(p.Offset.At(s.Vitals.Boot), event.Time(p.Start))
 		if !p.Done || read <= event.Time(p.End) {
 			alive = moment{Time: read, Spell: p.From}
 		}
 	}
 	if last := s.history.LastRecord(); last != nil && s.savedByClockOf(alive, last.BlindFrom, last.SavedAt) {
-		if p := s.spells.Named(alive.Spell); p == nil || p.Shift == nil { // or else the record may have been shifted
+		if p := s.clocks.Named(alive.Spell); p == nil || p.Shift == nil { // or else the record may have been shifted
 			alive.Time = max(alive.Time, last.SavedAt)
 		}
 	}
-	return s.spells.Resolve(alive)
+	return s.clocks.Resolve(alive)
 }
 
 // savedByClockOf reports whether the time at which a record was saved compares with a sign of life. A record of callers' times
@@ -121,21 +121,21 @@ func (s *List) savedByClockOf(alive moment, name, savedAt event.Time) bool {
 	if name == alive.Spell {
 		return true
 	}
-	p, _ := s.spells.ClockOf(name)
+	p, _ := s.clocks.ClockOf(name)
 	return p != nil && p.From == alive.Spell && savedAt.Sub(alive.Time) <= s.maxSkew
 }
 
 // redateDeaths shifts every time at which the machine went down, if its spell's shift has been chosen.
 func (s *List) redateDeaths() {
-	s.LastAlive = s.spells.Resolve(s.LastAlive)
+	s.LastAlive = s.clocks.Resolve(s.LastAlive)
 	s.Vitals.Reboots = slices.Clone(s.Vitals.Reboots) // a mark that is being written shares them
-	for _, reboots := range [][]stamp.Reboot{s.spells.Unlisted.Reboots, s.Vitals.Reboots} {
+	for _, reboots := range [][]stamp.Reboot{s.clocks.Unlisted.Reboots, s.Vitals.Reboots} {
 		for i := range reboots {
-			reboots[i].LastAlive = s.spells.Resolve(reboots[i].LastAlive)
+			reboots[i].LastAlive = s.clocks.Resolve(reboots[i].LastAlive)
 		}
 	}
 	for i := range s.Downs {
-		s.Downs[i] = s.spells.Resolve(s.Downs[i])
+		s.Downs[i] = s.clocks.Resolve(s.Downs[i])
 	}
-	s.Redate(s.spells.Resolve)
+	s.Redate(s.clocks.Resolve)
 }

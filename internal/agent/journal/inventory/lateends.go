@@ -39,14 +39,14 @@ type lastEvent struct {
 // NewLateEnds is for when every spell has its shift. It begins with the events up to after, which the shift leaves out.
 func (s *List) NewLateEnds(after event.Seq) (LateEnds, error) {
 	l := LateEnds{last: map[running.Name]lastEvent{}, fresh: map[running.Name]lastEvent{}}
-	l.outages = s.spells.PendingOutages()
+	l.outages = s.clocks.PendingOutages()
 	pending := func(r wal.Record) bool {
-		p, _ := s.spells.ClockOf(r.BlindFrom)
+		p, _ := s.clocks.ClockOf(r.BlindFrom)
 		return p != nil && len(l.outages) > 0
 	}
 	defer l.Keep()
 	return l, s.history.Replay(s.history.At(0), s.history.At(after), pending, func(_ place, r *wal.Record, c *event.Columns) error {
-		p, by := s.spells.Shifting(r)
+		p, by := s.clocks.Shifting(r)
 		for _, e := range c.All() {
 			if p != nil && !by.Undated {
 				p.Apply(r, e, by, event.Unset, s.maxSkew)
@@ -119,7 +119,7 @@ func (s *List) EndOutlived(l *LateEnds) {
 // FinishShift must come before the spells are marked as done. It reports whether the file has the corrected times.
 func (s *List) FinishShift() (filed bool) {
 	s.redateDeaths()
-	for _, p := range s.spells.List {
+	for _, p := range s.clocks.List {
 		if p.BootID == s.bootID {
 			s.noteOffset(p.Offset + *p.Shift)
 		}

@@ -26,6 +26,7 @@ func (s *List) DatingOf(listed *Sandbox) stamp.Dating {
 const (
 	maxDowns = 32
 
+	// SpillFile has the sandboxes for which memory has no room.
 	SpillFile = "running.dropped"
 	// maxSpillBytes is for a journal with no budget. It holds about 60 million sandboxes.
 	maxSpillBytes = 1 << 30
@@ -35,7 +36,7 @@ const (
 type List struct {
 	running.Table
 	history history.View
-	spells  *stamp.Clocks
+	clocks  *stamp.Clocks
 	files   listFiles
 	maxSkew time.Duration
 	bootID  string
@@ -74,7 +75,7 @@ func New(opt Options, h history.View, s *stamp.Clocks) List {
 	}
 	table := running.Table{Spill: running.NewSpill(opt.FS, filepath.Join(opt.Dir, SpillFile), limit)}
 	table.Shelf = running.NewShelf(opt.FS, filepath.Join(opt.Dir, shelfFile), limit)
-	return List{Table: table, history: h, spells: s, files: newListFiles(opt), maxSkew: opt.MaxSkew, bootID: opt.BootID, waiting: map[running.Name]newEnd{}}
+	return List{Table: table, history: h, clocks: s, files: newListFiles(opt), maxSkew: opt.MaxSkew, bootID: opt.BootID, waiting: map[running.Name]newEnd{}}
 }
 
 // sandboxList is the content of the file.
@@ -101,7 +102,7 @@ type sandboxList struct {
 // noteOwn takes events that this journal has saved.
 func (s *List) noteOwn(c *event.Columns, from running.Source) {
 	if from.Spell != event.Unset && from.Until != event.MaxTime { // the spell is of the boot that saved them
-		from.Boot = s.spells.Named(from.Spell).Offset.At(0)
+		from.Boot = s.clocks.Named(from.Spell).Offset.At(0)
 	}
 	s.LastEvent = max(s.LastEvent, s.Note(c, from))
 }
@@ -150,7 +151,7 @@ func (s *List) EndOf(placed *event.Event, seq event.Seq, from running.Source) ru
 // their first times, a stop could look older than the event before it.
 func (s *List) NoteShifted(shifted *running.Table, horizon event.Time) {
 	s.redateDeaths()
-	s.Correct(shifted, func(t event.Time) bool { return t > horizon || s.spells.ByShiftedClock(t) })
+	s.Correct(shifted, func(t event.Time) bool { return t > horizon || s.clocks.ByShiftedClock(t) })
 	s.filed, s.LastEvent = place{}, min(s.LastEvent, horizon)
 	_ = s.Save(s.history.At(0)) // Trim tries again, and the events must land whether or not there is room
 }
@@ -186,7 +187,7 @@ func (s *List) write(needed place, lastChance bool) error {
 		return err
 	}
 	s.filed = list.Through
-	s.Vitals.Reboots, s.spells.Unlisted.Reboots, s.spells.Unlisted.Lowered = nil, nil, nil
+	s.Vitals.Reboots, s.clocks.Unlisted.Reboots, s.clocks.Unlisted.Lowered = nil, nil, nil
 	return nil
 }
 
@@ -277,7 +278,7 @@ func (s *List) replay(after, through place, carried event.Seq, in stamp.BootSpan
 		if first.Epoch == s.history.Epoch() && first.Seq <= carried {
 			c.Drop(int(min(carried, first.Seq+event.Seq(c.Len())-1) - first.Seq + 1))
 		}
-		from := s.sourceIn(s.spells.Unlisted.BootAt(in, first), r.BlindFrom, r.Blind() && !takenBack(c))
+		from := s.sourceIn(s.clocks.Unlisted.BootAt(in, first), r.BlindFrom, r.Blind() && !takenBack(c))
 		if !r.Blind() && r.SavedAt <= from.Until { // the clock had stepped back, and the record of that is lost
 			from.Until = r.SavedAt - 1
 		}

@@ -17,6 +17,7 @@ import (
 // The list of sandboxes outlives the events that it is drawn from, so it has a copy. That is written second, and
 // in place. It is removed if it cannot keep up, since the reboots that a list shows are then forgotten elsewhere.
 
+// The names of the list's two files.
 const (
 	File     = "running"
 	CopyFile = "running.copy"

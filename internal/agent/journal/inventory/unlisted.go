@@ -22,8 +22,8 @@ const (
 func (s *List) noteOffset(o clock.Offset) {
 	if v := &s.Vitals; v.Least == 0 || o < v.Least {
 		if v.Least = o; s.Down() != (moment{}) {
-			s.spells.Unlisted.Boot = v.BootSpan()
-			s.spells.UnlistedChanged()
+			s.clocks.Unlisted.Boot = v.BootSpan()
+			s.clocks.UnlistedChanged()
 		}
 	}
 }
@@ -31,15 +31,15 @@ func (s *List) noteOffset(o clock.Offset) {
 // noteStepBelow precedes noteOffset for a clock that has stepped back. The events so far keep the Least that they had.
 func (s *List) noteStepBelow() {
 	if s.overdue = true; s.Down() != (moment{}) {
-		s.spells.Unlisted.Lowered = append(s.spells.Unlisted.Lowered, stamp.Lowering{Through: s.history.End(), Was: s.Vitals.BootSpan()})
+		s.clocks.Unlisted.Lowered = append(s.clocks.Unlisted.Lowered, stamp.Lowering{Through: s.history.End(), Was: s.Vitals.BootSpan()})
 	}
 }
 
 // resumeLeast takes a change that no mark has.
 func (s *List) resumeLeast() {
-	if b, v := s.spells.Unlisted.Boot, &s.Vitals; b.ID == v.BootID && b.Least != 0 && (v.Least == 0 || b.Least < v.Least) {
+	if b, v := s.clocks.Unlisted.Boot, &s.Vitals; b.ID == v.BootID && b.Least != 0 && (v.Least == 0 || b.Least < v.Least) {
 		v.Least = b.Least
-		s.spells.UnlistedChanged() // it may not have been synced
+		s.clocks.UnlistedChanged() // it may not have been synced
 	}
 }
 
@@ -56,7 +56,7 @@ func (s *List) addReboot(r stamp.Reboot) {
 
 // unlistedReboots returns all that the list may not show, oldest first. A crash can leave one in both files.
 func (s *List) unlistedReboots() []stamp.Reboot {
-	older := slices.DeleteFunc(slices.Clone(s.spells.Unlisted.Reboots), func(r stamp.Reboot) bool {
+	older := slices.DeleteFunc(slices.Clone(s.clocks.Unlisted.Reboots), func(r stamp.Reboot) bool {
 		return slices.ContainsFunc(s.Vitals.Reboots, func(m stamp.Reboot) bool { return m.After == r.After && m.Ended == r.Ended })
 	})
 	return append(older, s.Vitals.Reboots...)
@@ -67,10 +67,10 @@ func (s *List) makeRoomForReboots() error {
 	if len(s.Vitals.Reboots) <= keptReboots {
 		return nil
 	}
-	all, u := s.unlistedReboots(), &s.spells.Unlisted
+	all, u := s.unlistedReboots(), &s.clocks.Unlisted
 	was, older := u.Reboots, len(all)-keptReboots
 	u.Reboots = all[:older:older]
-	if err := s.spells.Save(); err != nil {
+	if err := s.clocks.Save(); err != nil {
 		u.Reboots = was
 		return err
 	}
@@ -83,5 +83,5 @@ func (s *List) SecureReplay() error {
 	if err := s.makeRoomForReboots(); err != nil {
 		return err
 	}
-	return s.spells.SecureUnlisted()
+	return s.clocks.SecureUnlisted()
 }

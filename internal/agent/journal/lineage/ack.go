@@ -59,6 +59,7 @@ func (s State) ForsakenIn(epoch event.Epoch) runs.Ranges {
 	return ForsakenIn(s.Forsaken, epoch)
 }
 
+// ForsakenIn returns the forsaken events of one epoch.
 func ForsakenIn(all []Forsaken, epoch event.Epoch) runs.Ranges {
 	for _, f := range all {
 		if f.Epoch == epoch {

@@ -26,7 +26,7 @@ const (
 	NewestVersion = 4
 )
 
-// The state is kept twice, since without it no event could land. The first is never the older.
+// Files names the two copies of the state, since without a state no event could land. The first is never the older.
 var Files = [...]string{"state", "state.copy"}
 
 // State is what rarely changes: who the journal is.
@@ -77,9 +77,9 @@ type Enrolment struct {
 	Outrun bool `json:"outrun,omitzero"`
 	// Unshifted is the events that a copy had landed when their clock was found wrong. They have other times here.
 	Unshifted runs.Ranges `json:"unshifted,omitzero"`
-	// Borrowed is how many of the events that it began with are in an older epoch's files; see loan.go.
+	// Borrowed is how many of the events that it began with are in an older epoch's files; see wal.Loan.
 	Borrowed event.Seq `json:"borrowed,omitzero"`
-	// Shifts is what some of those get as they are made; see loanshift.go.
+	// Shifts is what some of those get as they are made.
 	Shifts stamp.CarriedShifts `json:"shifts,omitzero"`
 	// Withdrawn is the requests for an epoch to follow this one that came to nothing, oldest first.
 	Withdrawn []Withdrawal `json:"withdrawn,omitzero"`
@@ -137,6 +137,7 @@ type Verified struct {
 	Index uint64 `json:"index,omitzero"` // the epoch's later events are in later entries of its log
 }
 
+// Encode returns the content of a state file.
 func Encode(s State) []byte {
 	if s.Level.Used > level.First || s.usesAckLanded() {
 		return frames.EncodeAs(NewestVersion, s)

@@ -53,11 +53,11 @@ func (pl *Placer) keepInLife(given, placed *event.Event, result *placement, a *A
 			d.Doubt, d.Delta = stamp.ReadThere, clock.Offset(min(at.Wall-t, 0))
 		}
 		*placed = *given
-		pl.spells.Place(placed, d, at, a.Floor, result.least)
+		pl.clocks.Place(placed, d, at, a.Floor, result.least)
 		result.Amended = true
 	}
 	if given.Type.IsLifecycle() {
-		a.turns[name] = last.Then(given.Type, retime.Billed(placed), pl.spells.ByThisBoot(*d))
+		a.turns[name] = last.Then(given.Type, retime.Billed(placed), pl.clocks.ByThisBoot(*d))
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 
 // Placer gives each new event its final time.
 type Placer struct {
-	spells  *stamp.Clocks
+	clocks  *stamp.Clocks
 	list    *inventory.List
 	holds   *holds.Table
 	history history.View
@@ -26,7 +26,7 @@ type Placer struct {
 
 // New returns a Placer that reads the journal's other parts as they change.
 func New(clocks *stamp.Clocks, list *inventory.List, live *holds.Table, saved history.View, bootID string, maxSkew time.Duration) Placer {
-	return Placer{spells: clocks, list: list, holds: live, history: saved, bootID: bootID, maxSkew: maxSkew}
+	return Placer{clocks: clocks, list: list, holds: live, history: saved, bootID: bootID, maxSkew: maxSkew}
 }
 
 // Progress is how far the journal has got when it looks at the clocks.
@@ -70,15 +70,15 @@ type placement struct {
 
 // Place sets placed to the given event with its final time. The event has that seq, and must not land before least.
 func (pl *Placer) Place(given, placed *event.Event, seq event.Seq, least event.Time, a *Append) placement {
-	result := placement{Dating: pl.spells.Date(given, &a.At), seq: seq, least: least}
+	result := placement{Dating: pl.clocks.Date(given, &a.At), seq: seq, least: least}
 	*placed = *given
-	pl.spells.Place(placed, &result.Dating, &a.At, a.Floor, least)
+	pl.clocks.Place(placed, &result.Dating, &a.At, a.Floor, least)
 	pl.keepInLife(given, placed, &result, a)
 	pl.keepOrder(given, placed, &result, a)
 	if given.Tracked {
-		placed.Boot = pl.spells.BootOf(result.Dating, a.At)
+		placed.Boot = pl.clocks.BootOf(result.Dating, a.At)
 	}
-	result.Record = pl.spells.RecordOf(result.Dating, a.Spell, &a.At, a.Floor)
+	result.Record = pl.clocks.RecordOf(result.Dating, a.Spell, &a.At, a.Floor)
 	from := a.Source
 	if result.Record.Spell != event.Unset {
 		from = pl.list.Source(result.Record.Spell)

@@ -89,22 +89,22 @@ func (pl *Placer) noteStepBack(at stamp.Reading, journal Progress) {
 
 // noteJoin takes the clock that a further step has ended. A start needs it to tell when its events were read.
 func (pl *Placer) noteJoin(s *stamp.Step, ended clock.Offset, journal Progress) {
-	u := &pl.spells.Unlisted
+	u := &pl.clocks.Unlisted
 	u.Joined = slices.DeleteFunc(u.Joined, func(c stamp.Joined) bool { return c.BootID != pl.bootID || !s.After.Before(c.Through) })
 	// The last process may have seen the step too, after its last mark.
 	known := !pl.stepBack.resumed && slices.ContainsFunc(u.Joined, func(c stamp.Joined) bool { return c.Offset.Within(stamp.SameClock, ended) })
 	if n, through := len(u.Joined), journal.Assigned; !known && (n == 0 || u.Joined[n-1].Through.Before(through)) {
 		u.Joined = append(u.Joined, stamp.Joined{BootID: pl.bootID, Offset: ended, Through: through})
-		pl.spells.UnlistedChanged()
+		pl.clocks.UnlistedChanged()
 		if !journal.Stopped && journal.Assigned.Epoch != 0 { // before a mark joins the steps
-			_ = pl.spells.Save() // the next commit tries again
+			_ = pl.clocks.Save() // the next commit tries again
 		}
 	}
 }
 
 // clockAt returns a reading of the clock by which an event since the step was appended.
 func (pl *Placer) clockAt(p place, present stamp.Reading) stamp.Reading {
-	for _, c := range pl.spells.Unlisted.Joined {
+	for _, c := range pl.clocks.Unlisted.Joined {
 		if c.BootID == pl.bootID && !c.Through.Before(p) {
 			return stamp.Reading{Time: c.Offset.At(present.Boot), Boot: present.Boot}
 		}
@@ -135,10 +135,10 @@ func (pl *Placer) resumeStepBack(s *stamp.Step, at stamp.Reading, journal Progre
 	if journal.Assigned.Epoch == 0 {
 		return
 	}
-	for i, c := range pl.spells.Unlisted.Joined {
+	for i, c := range pl.clocks.Unlisted.Joined {
 		if end := pl.history.End(); end.Before(c.Through) { // a crash took events that were waiting for their sync
-			pl.spells.Unlisted.Joined[i].Through = end
-			pl.spells.UnlistedChanged()
+			pl.clocks.Unlisted.Joined[i].Through = end
+			pl.clocks.UnlistedChanged()
 		}
 	}
 	err := pl.history.Replay(s.After, pl.history.End(), func(wal.Record) bool { return true }, func(first place, r *wal.Record, c *event.Columns) error {
@@ -199,7 +199,7 @@ func (pl *Placer) keepOrder(given, placed *event.Event, result *placement, a *Ap
 		fresh := given.Time == event.Unset || at.Time.Sub(t) <= stamp.FreshWithin
 		if to := last.upTo(t, min(s.To, t.Add(s.By)), at.Time, sure); to > t && (heard || last.Precedes(kind)) && (sure || inAppend || fresh && read >= rival.said) {
 			*placed, d.Delta = *given, d.Delta+clock.Offset(to-t)
-			pl.spells.Place(placed, d, at, a.Floor, result.least)
+			pl.clocks.Place(placed, d, at, a.Floor, result.least)
 			if placed.Time < to { // it is too far ahead, and has been moved down to the present again
 				retime.Move(placed, to, true)
 			}
@@ -223,7 +223,7 @@ func (pl *Placer) whenRead(given *event.Event, t event.Time, at stamp.Reading) (
 	if given.Hold == "" && given.Time == event.Unset {
 		return at.Boot, true
 	}
-	if read := pl.spells.UptimeOf(given, &at); read.BootID == pl.bootID {
+	if read := pl.clocks.UptimeOf(given, &at); read.BootID == pl.bootID {
 		return read.Elapsed, true
 	}
 	return at.BootAt(t), false

@@ -9,13 +9,13 @@ import (
 
 // markUndated takes what dateStop made of an event, and returns what takes the place of that.
 func (pl *Placer) markUndated(given *event.Event, a *Append, by moment, from running.Source) moment {
-	if !running.Stops(given.Type) || given.Hold != "" || given.Tracked || !pl.spells.PendingAfterReboot() {
+	if !running.Stops(given.Type) || given.Hold != "" || given.Tracked || !pl.clocks.PendingAfterReboot() {
 		return by
 	}
 	if given.Time != event.Unset && (by.Spell != stamp.SoundName || given.Time != pl.list.Down().Time) {
 		return by
 	}
-	return pl.spells.NameUndated(by, from.Name, a.At.Time, a.Floor)
+	return pl.clocks.NameUndated(by, from.Name, a.At.Time, a.Floor)
 }
 
 // dateStop keeps a sandbox from outliving its machine. A stop with no time, for a sandbox that was
@@ -32,7 +32,7 @@ func (pl *Placer) dateStop(given, placed *event.Event, result *placement, a *App
 		return by
 	}
 	unsure := ended.Spell != event.Unset
-	raisedIn, raisedBy := pl.spells.ClockOf(ended.By)
+	raisedIn, raisedBy := pl.clocks.ClockOf(ended.By)
 	undated := given.Time == event.Unset || given.Time == ended.Time || unsure && pl.list.LastAlive == moment{Time: given.Time, Spell: ended.Spell}
 	switch {
 	case !running.Stops(given.Type) || !undated || given.Hold != "":
@@ -41,7 +41,7 @@ func (pl *Placer) dateStop(given, placed *event.Event, result *placement, a *App
 		by = ended.Moment
 	case raisedIn != nil: // it is shifted as the event that raised it is, but to no earlier than it was
 		raisedBy.Delta, raisedBy.Least = 0, ended.Sound
-		by = moment{Time: ended.Time, Spell: pl.spells.NameOf(raisedBy, a.Floor)}
+		by = moment{Time: ended.Time, Spell: pl.clocks.NameOf(raisedBy, a.Floor)}
 	case a.At.Unchecked:
 		by = moment{Time: ended.Time, Spell: stamp.SoundName}
 	case ended.Time >= placed.Time && given.Time == event.Unset:

@@ -54,6 +54,7 @@ func TryLift(e *event.Event, floor event.Time) {
 	}
 }
 
+// Liftable reports whether Lift would leave the event billed where it is.
 func Liftable(e *event.Event) bool { return !billedAtTime(e) || HasRoomForFirstTime(e) }
 
 // Billed is where an event is billed.
@@ -78,6 +79,7 @@ func labelFirstTime(e *event.Event) bool {
 	return true
 }
 
+// HasRoomForFirstTime reports whether the event can take the label that holds a third time.
 func HasRoomForFirstTime(e *event.Event) bool {
 	return len(e.Labels) < event.MaxLabels && e.Size()+firstTimeBytes <= event.MaxBytes
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
+// NameOf is the name of an event's sandbox. It shares the event's memory.
 func NameOf(e *event.Event) Name { return Name{Tenant: e.Tenant, Sandbox: e.Sandbox} }
 
 // OwnName is the name of an event's sandbox, in memory of its own.

@@ -28,6 +28,7 @@ type Dating struct {
 	Uptime   *event.Uptime // the reading that the caller gave with the time, or nil
 }
 
+// Date decides which clock gave an event's time. It changes nothing.
 func (s *Clocks) Date(e *event.Event, at *Reading) Dating {
 	switch {
 	case e.Hold != "":
@@ -52,6 +53,7 @@ func (s *Clocks) Date(e *event.Event, at *Reading) Dating {
 	return d
 }
 
+// Unchecked reports whether the time is by a clock whose error is not known yet.
 func (d *Dating) Unchecked() bool { return d.Present || d.Via != event.Unset }
 
 // DateOwnTime takes a caller's time for the latest reading of the wall clock that it can be, and else for a true time.

@@ -17,6 +17,7 @@ import (
 // halves are used in turn, and each is a page larger than the last content that had room. The highest number counts.
 // Otherwise the first half has a copy, since no event could be corrected if the only record of its clock were damaged.
 
+// SpareFile takes the record of clocks when SpellsFile cannot be replaced.
 const SpareFile = "spare"
 
 // spellFiles is where the spells are kept.

@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	// SpellsFile has the record of clocks.
 	SpellsFile = "spells"
 	// spellsVersion 1 had no walls, no aliases and no exact spell.
 	spellsVersion = 2
@@ -60,6 +61,7 @@ type CallerClock struct {
 // origination is how sure it is that a clock of the host gave a caller's time.
 type origination int
 
+// These are stored, so their values never change.
 const (
 	ReadThere     origination = iota
 	ReadNear                  // none had shown it, and the wall clock was near it, so it is true only if it proves to be recent
@@ -122,6 +124,7 @@ func New(opt Options) Clocks {
 	}
 }
 
+// Pending reports whether some spell's events have yet to be shifted.
 func (s *Clocks) Pending() bool { return len(s.List) > 0 && !s.List[len(s.List)-1].Done }
 
 // Named returns the spell that has that From, or nil.
@@ -287,6 +290,7 @@ func (s *Clocks) ReserveNames(log *wal.Log, landed event.Seq) error {
 	return err
 }
 
+// Save makes the record durable.
 func (s *Clocks) Save() error {
 	s.Number++
 	err := s.files.write(s)

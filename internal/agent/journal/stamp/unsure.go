@@ -136,6 +136,7 @@ func (s *Clocks) isAheadOnlyOfWall(t event.Time, at *Reading) bool {
 	return !at.Unchecked && t > at.Time.Add(s.maxSkew) && t <= s.keeper.Basis.offset().At(at.Boot).Add(s.maxSkew/2)
 }
 
+// IsPrompt reports whether the wall clock shows about the given time at the append.
 func (s *Clocks) IsPrompt(d *Dating, at *Reading) bool {
 	return d.Given.Sub(at.Wall).Abs() <= s.maxSkew
 }

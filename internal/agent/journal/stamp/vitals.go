@@ -38,6 +38,7 @@ type BootSpan struct {
 	Least  clock.Offset  `json:"least,omitzero,string"`
 }
 
+// BootSpan returns what tells this boot's times from earlier ones.
 func (v *Vitals) BootSpan() BootSpan { return BootSpan{v.BootID, v.Opened, v.Least} }
 
 // A step back that is within the skew is believed, so the clock shows some times twice. A wake could then be
@@ -58,6 +59,7 @@ type Step struct {
 	After  place        `json:"after"`         // the events up to here were appended before it
 }
 
+// Spans reports whether the clock can have shown a time both before and after the step.
 func (s *Step) Spans(t event.Time) bool { return s.By > 0 && s.From <= t && t <= s.To }
 
 // Gave reports whether a clock of that offset is one that followed the step.

@@ -5,16 +5,19 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
 
+// IsMeter reports whether a value is an amount used, and not a lease or a size.
 func IsMeter(v event.Value) bool {
 	return v.Name != event.LeaseMS && v.Name != event.VCPUMilli && v.Name != event.MemoryMiB
 }
 
+// Terms is the lease and the size that a take or renew gives.
 type Terms struct {
 	LeaseMS   int64 `json:"lease_ms,omitzero"`
 	MemoryMiB int64 `json:"memory_mib,omitzero"`
 	VCPUMilli int64 `json:"vcpu_milli,omitzero"`
 }
 
+// TermsOf returns an event's terms, with zero for any that it does not give.
 func TermsOf(e *event.Event) (t Terms) {
 	for _, v := range e.Values {
 		switch v.Name {
@@ -29,10 +32,12 @@ func TermsOf(e *event.Event) (t Terms) {
 	return t
 }
 
+// SameSize reports whether two terms differ at most in their leases.
 func (t Terms) SameSize(u Terms) bool {
 	return t.MemoryMiB == u.MemoryMiB && t.VCPUMilli == u.VCPUMilli
 }
 
+// Renew returns a renew with these terms.
 func (t Terms) Renew(name running.Name, at event.Time) event.Event {
 	return event.Event{Type: event.Renew, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: at, Values: []event.Value{
 		{Name: event.LeaseMS, Amount: t.LeaseMS}, {Name: event.MemoryMiB, Amount: t.MemoryMiB}, {Name: event.VCPUMilli, Amount: t.VCPUMilli},

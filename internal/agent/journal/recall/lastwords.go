@@ -1,4 +1,4 @@
-package journal
+package recall
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
@@ -16,8 +17,8 @@ import (
 // A duplicate of a recalled event lists its sandbox, which later recalled events may have renewed, resized or
 // stopped. So the last word on each topic is kept among the recalled ids, under a key made from the sandbox's name.
 
-// maxLastWords is how many sandboxes' are gathered before they are stored.
-const maxLastWords = 1 << 14
+// MaxLastWords is how many sandboxes' are gathered before they are stored.
+const MaxLastWords = 1 << 14
 
 // topics begin with the two that have no amount. The rest are the values of those names, in order.
 var topics = [...]string{"stop", "event", event.LeaseMS, event.MemoryMiB, event.VCPUMilli}
@@ -45,7 +46,7 @@ func (l *lastWords) note(ids *retryid.Store, at place, e *event.Event) error {
 	}
 	said := l.said[running.NameOf(e)]
 	if said == nil {
-		if len(l.names) >= maxLastWords {
+		if len(l.names) >= MaxLastWords {
 			if err := l.store(ids); err != nil {
 				return err
 			}
@@ -117,4 +118,27 @@ func (l *lastWords) renewSince(ids *retryid.Store, e *event.Event) (renew event.
 		}
 	}
 	return renew, renew.Time > e.Time
+}
+
+// NoteDuplicate lists a sandbox whose daemon has sent an event again that another journal has landed. That
+// journal's events may be followed by this one's, whose stop must then end the sandbox again.
+func (rc *Recaller) NoteDuplicate(given *event.Event, first dedupe.Saved, recalledUpTo event.Time) {
+	if !given.Type.IsLifecycle() {
+		return
+	}
+	e := *given
+	e.Time = min(cmp.Or(given.Time, first.Time), first.Time)
+	name, words := running.NameOf(&e), &rc.recalled.words
+	landed := retryid.Entry{Time: first.Time, Position: place{Epoch: first.Epoch, Seq: first.Seq}}
+	if !running.Stops(e.Type) && isLater(words.on(rc.Guard.IDs, name, stopTopic), landed) {
+		return
+	}
+	_, own, err := rc.Guard.IDs.FindOwn(retryid.Key(e.ID))
+	behind := rc.Sandboxes.LastTurn(name).Live && !rc.Sandboxes.HasLater(name, min(recalledUpTo, e.Time-1))
+	if err == nil && !own || behind && running.Stops(e.Type) {
+		rc.Sandboxes.NoteForeign(&e, rc.Sandboxes.Source(event.Unset))
+		if renew, later := words.renewSince(rc.Guard.IDs, &e); later && !running.Stops(e.Type) {
+			rc.Sandboxes.NoteForeign(&renew, rc.Sandboxes.Source(event.Unset))
+		}
+	}
 }

@@ -1,4 +1,4 @@
-package journal
+package recall
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/tails"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -28,10 +29,10 @@ type outageStop struct {
 type outageStops map[running.Name][]*outageStop
 
 // FindOutageStops walks the events that have never been seen to land, in steps, for those and for late changes. It comes before the first Take.
-func (r *Recall) FindOutageStops() error {
-	j, stops, outlived := r.j, r.stops, r.outlived
-	after := max(r.base, j.reached, r.stopsFound)
-	return j.log.WalkOn(&r.stopsFound, runs.Between(after, runs.End), func(saved *wal.Record, c *event.Columns) error {
+func (r *Reading) FindOutageStops() error {
+	rc, stops, outlived := r.rc, r.stops, r.outlived
+	after := max(r.base, rc.Journal.Present().Reached, r.stopsFound)
+	return rc.History.WalkOn(&r.stopsFound, runs.Between(after, runs.End), func(saved *wal.Record, c *event.Columns) error {
 		if c == nil {
 			return nil
 		}
@@ -40,11 +41,11 @@ func (r *Recall) FindOutageStops() error {
 			if seq <= after || !e.Type.IsLifecycle() {
 				continue
 			}
-			if r.noteLate(saved, e); len(j.sandboxes.Downs) == 0 {
+			if r.tails.NoteLate(saved, e); len(rc.Sandboxes.Downs) == 0 {
 				continue
 			}
 			for _, stop := range stops[running.NameOf(e)] {
-				if at > stop.at || at == stop.at && takes(e.Type) { // a tracker has woken it there again
+				if at > stop.at || at == stop.at && e.Type.IsTake() { // a tracker has woken it there again
 					stop.until = min(stop.until, at)
 				}
 			}
@@ -53,9 +54,9 @@ func (r *Recall) FindOutageStops() error {
 				if saved.Blind() && at < r.rebooted {
 					outlived[running.OwnName(e)] = at
 				}
-			case len(e.Values) > 0 || !correctable(e) || r.landed.Own.Has(seq):
-			case at == outlived[running.NameOf(e)] && changeOf(e, at, 0) == nil,
-				slices.ContainsFunc(j.sandboxes.Downs, func(m moment) bool { return j.spells.Resolve(m).Time == at }):
+			case len(e.Values) > 0 || !tails.Correctable(e) || r.landed.Own.Has(seq):
+			case at == outlived[running.NameOf(e)] && tails.ChangeOf(e, at, 0) == nil,
+				slices.ContainsFunc(rc.Sandboxes.Downs, func(m moment) bool { return rc.Clocks.Resolve(m).Time == at }):
 				stops[running.OwnName(e)] = append(stops[running.NameOf(e)], &outageStop{seq: seq, at: at, until: r.rebooted})
 			}
 		}
@@ -82,15 +83,15 @@ func (s *outageStop) note(e *event.Event) {
 		}
 	default:
 		if s.first == event.Unset || at < s.first {
-			s.first, s.taken = at, takes(e.Type)
+			s.first, s.taken = at, e.Type.IsTake()
 		}
 		s.last = max(s.last, at)
 	}
 }
 
 // moveOutageStops puts each stop after the run that it would have cut. That changes no checksum.
-func (r *Recall) moveOutageStops() error {
-	j, to := r.j, map[event.Seq]event.Time{}
+func (r *Reading) moveOutageStops() error {
+	rc, to := r.rc, map[event.Seq]event.Time{}
 	var seqs []event.Seq
 	for _, stops := range r.stops {
 		for _, stop := range stops {
@@ -99,51 +100,13 @@ func (r *Recall) moveOutageStops() error {
 			}
 		}
 	}
-	for _, s := range slices.Clone(j.log.From(r.base)) {
+	for _, s := range slices.Clone(rc.History.From(r.base)) {
 		if !slices.ContainsFunc(seqs, func(seq event.Seq) bool { return s.Start().Seq < seq && seq <= s.End().Seq }) {
 			continue
 		}
-		if err := j.redate(s, to, clock.Now{Boot: r.boot}); err != nil {
+		if err := rc.Journal.Redate(s, to, clock.Now{Boot: r.boot}); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// redate rewrites a segment so that some of its events are billed at later times.
-func (j *Journal) redate(s *wal.Segment, to map[event.Seq]event.Time, now clock.Now) error {
-	if s == j.log.Active() {
-		if err := j.rotate(); err != nil {
-			return err
-		}
-	}
-	records, err := j.log.RecordsToRewrite(s, now.Boot)
-	if err != nil {
-		return err
-	}
-	p := j.log.NewPacker(s.Epoch(), s.Start())
-	defer p.Release()
-	err = j.log.Walk(s, records, 0, func(r *wal.Record, c *event.Columns) error {
-		if c == nil {
-			p.Skip(r)
-			return nil
-		}
-		for i, e := range c.All() {
-			if at, moves := to[r.First+event.Seq(i)]; moves {
-				least := e.Time
-				retime.Unlift(e)
-				retime.Move(e, at, true)
-				e.ClockFault = e.Moved() // even if the floor had already put it there
-				e.Boot = ""              // only another journal watched that time
-				j.sandboxes.NoteForeign(e, running.Source{})
-				retime.TryLift(e, least)
-			}
-			p.AddEvent(r.Origin, e)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return j.replaceSegment(s, p)
 }

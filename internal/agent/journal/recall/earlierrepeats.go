@@ -1,4 +1,4 @@
-package journal
+package recall
 
 import (
 	"maps"
@@ -15,13 +15,13 @@ import (
 // those that a recovered cell lacks. A recall leaves out their repeats as it does the present epoch's.
 
 // eachUnsent visits the epochs that have such events, oldest first.
-func (r *Recall) eachUnsent(visit func(view *Journal, events runs.Ranges) error) error {
+func (r *Reading) eachUnsent(visit func(view *Epoch, events runs.Ranges) error) error {
 	for _, epoch := range slices.Sorted(maps.Keys(r.landed.Unsent)) {
-		view := r.j.ViewOf(epoch)
+		view := r.rc.Journal.Earlier(epoch)
 		if view == nil {
 			continue
 		}
-		if events := r.landed.Unsent[epoch].Through(view.Saved().Seq).Without(view.state.Enrolment.Disputed); len(events) > 0 {
+		if events := r.landed.Unsent[epoch].Through(view.Log.Saved().Seq).Without(view.State.Enrolment.Disputed); len(events) > 0 {
 			if err := visit(view, events); err != nil {
 				return err
 			}
@@ -31,9 +31,9 @@ func (r *Recall) eachUnsent(visit func(view *Journal, events runs.Ranges) error)
 }
 
 // reachUnsent has the reading begin early enough for them.
-func (r *Recall) reachUnsent() error {
-	return r.eachUnsent(func(view *Journal, events runs.Ranges) error {
-		earliest, err := view.log.Earliest(events.Before(0))
+func (r *Reading) reachUnsent() error {
+	return r.eachUnsent(func(view *Epoch, events runs.Ranges) error {
+		earliest, err := view.Log.Earliest(events.Before(0))
 		if r.From = min(r.From, earliest); earliest == event.Unset { // some cannot be read
 			r.From = 0
 		}
@@ -42,11 +42,11 @@ func (r *Recall) reachUnsent() error {
 }
 
 // dropEarlierRepeats is findUnindexed and dropRepeats for them. Any for which the tables have no room stay owed.
-func (r *Recall) dropEarlierRepeats() error {
-	j, upTo, w := r.j, r.j.ids.RecalledUpTo(), dedupe.GetScratch()
+func (r *Reading) dropEarlierRepeats() error {
+	rc, upTo, w := r.rc, r.rc.Guard.IDs.RecalledUpTo(), dedupe.GetScratch()
 	defer w.Release()
-	return r.eachUnsent(func(view *Journal, events runs.Ranges) error {
-		epoch := view.state.Epoch
+	return r.eachUnsent(func(view *Epoch, events runs.Ranges) error {
+		epoch := view.State.Epoch
 		if err := r.walkForRepeats(view, events, func(from *wal.Record, c *event.Columns) error {
 			if c == nil || !r.hasUnindexed() {
 				return nil
@@ -60,7 +60,7 @@ func (r *Recall) dropEarlierRepeats() error {
 					continue
 				}
 				if repeat, err := r.repeatsByID(from, at, e, upTo, w); err != nil {
-					return j.idReadFailed(err, r.boot)
+					return rc.Guard.ReadFailed(err, r.boot)
 				} else if repeat {
 					r.noteRepeat(at, e)
 				}
@@ -69,7 +69,7 @@ func (r *Recall) dropEarlierRepeats() error {
 		}); err != nil {
 			return err
 		}
-		repeats, state := j.state.SeqsOf(r.repeats)[epoch].Within(events), j.state
+		repeats, state := rc.state().SeqsOf(r.repeats)[epoch].Within(events), *rc.state()
 		if len(repeats) == 0 {
 			return nil
 		}
@@ -78,6 +78,6 @@ func (r *Recall) dropEarlierRepeats() error {
 		if room := state.RoomForRepeats(); len(repeats) > room {
 			e.Disputed, repeats = e.Disputed.With(runs.Between(repeats[room].After, repeats[len(repeats)-1].Through)), repeats[:room]
 		}
-		return j.rename(state, e.LeaveOut(repeats))
+		return rc.Journal.Rename(state, e.LeaveOut(repeats))
 	})
 }
