@@ -19,6 +19,6 @@ Only the simulation showed it. These seeds fail at commit fa90e907.
 
 ## The checker
 
-`checkSmallMove` is new: every true bare time, on any host, must be billed exactly or be marked, where the other checks allow several seconds. It also found a wall clock that was slow by less than the skew, so that a nearly right time counted as a future one and was moved back. That is marked now. The same happens on a paused host that has yet to learn of its pause. That is a stated limit, and the check excuses it as the other checks do. `TestP7AndP9` now accepts a moved time only if it is marked, equals the time of an earlier append of its sandbox, and the host's clock stepped back across both times.
+`checkSmallMove` is new: every true bare time, on any host, must be billed exactly or be marked, where the other checks allow several seconds. It also found a wall clock that was slow by less than the skew, so that a nearly right time counted as a future one and was moved back. That is marked now. The same happens on a paused host that has yet to learn of its pause, and in a lost boot whose slow clock seems right. Nothing tells those from a caller whose time is really ahead. That is a stated limit, and the check excuses it as the other checks do. `TestP7AndP9` now accepts a moved time only if it is marked, equals the time of an earlier append of its sandbox, and the host's clock stepped back across both times.
 
 Tests: `TestP9ASmallStepOfAnUncheckedClockMovesNoTrueTime`, `TestP9ABareTimeThatIsKeptInOrderIsMarked` and `TestP9ATimeFromABootThatNothingDatesIsMarked`.
