@@ -34,7 +34,8 @@ func raceScale() int {
 // manyLinesCell has one window, in which one tenant has manyLines sets of dimensions. It makes its pages as they are read.
 type manyLinesCell struct {
 	fakeCell
-	ofSandboxes bool // whether the lines are of sandboxes that go on running, or else of usage events
+	ofSandboxes bool   // whether the lines are of sandboxes that go on running, or else of usage events
+	beforeSeal  func() // if set, is called once every event has been sent
 }
 
 func (c *manyLinesCell) each(ctx context.Context, _ reader.StreamOptions, visit func(*reader.Page) error) error {
@@ -58,6 +59,9 @@ func (c *manyLinesCell) each(ctx context.Context, _ reader.StreamOptions, visit 
 		}
 		send(reader.Page{Batches: []reader.Batch{batch}, Watermark: minute(0)})
 	}
+	if c.beforeSeal != nil {
+		c.beforeSeal()
+	}
 	send(reader.Page{Sealed: []cell.Manifest{manifest}, Watermark: minute(1)})
 	<-ctx.Done()
 	return ctx.Err()
@@ -80,10 +84,10 @@ func TestAMillionLinesOfOneTenantStayWithinTheMemory(t *testing.T) {
 	t.Parallel()
 	const dbVariable = "PLIMSOLL_TEST_LINES_DB"
 	testkit.Slow(t)
-	for _, kind := range []string{"usage", "sandboxes"} {
+	for _, kind := range []string{"usage", "sandboxes", "previewed-meters", "previewed-claims"} {
 		t.Run(kind, func(t *testing.T) {
 			if dsn := os.Getenv(dbVariable); dsn != "" {
-				billManyLines(t, Config{DB: dsn, Memory: manyLinesMemory, ScratchDir: t.TempDir()}, kind == "sandboxes")
+				billManyLines(t, Config{DB: dsn, Memory: manyLinesMemory, ScratchDir: t.TempDir()}, kind)
 				return
 			}
 			dsn := filepath.Join(t.TempDir(), "bills.db")
@@ -97,12 +101,24 @@ func TestAMillionLinesOfOneTenantStayWithinTheMemory(t *testing.T) {
 	}
 }
 
-func billManyLines(t *testing.T, config Config, ofSandboxes bool) {
+func billManyLines(t *testing.T, config Config, kind string) {
 	debug.SetMemoryLimit(HeapLimit(config.Memory))
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	config.OnClosed = func(_, _ event.Time) { stop() }
-	if err := run(ctx, config, []source{&manyLinesCell{fakeCell{id: 1, window: time.Minute}, ofSandboxes}}); ctx.Err() == nil {
+	c := &manyLinesCell{fakeCell: fakeCell{id: 1, window: time.Minute}, ofSandboxes: kind == "sandboxes" || kind == "previewed-claims"}
+	if strings.HasPrefix(kind, "previewed") {
+		ask, whole := serveUsage(&config), fmt.Sprintf(`"open":{"events":%d,"lines_omitted":true`, manyLines)
+		c.beforeSeal = func() {
+			for began := time.Now(); !strings.Contains(ask("tenant=acme").Body.String(), whole); time.Sleep(10 * time.Millisecond) {
+				if time.Since(began) > 3*time.Minute {
+					t.Error("usage never had every event")
+					return
+				}
+			}
+		}
+	}
+	if err := run(ctx, config, []source{c}); ctx.Err() == nil {
 		t.Fatal(err)
 	}
 	var peakKiB int64

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 )
 
 // No rule looks beyond one tenant, so each tenant can be at a window of its own. Book.AsOf is where
@@ -27,11 +28,17 @@ type Earlier struct {
 
 // party is the tenants that a round bills. The zero value is all of them.
 type party struct {
-	onlyListed bool   // otherwise, all but those
-	listed     []bool // by tenant number
+	onlyListed bool         // otherwise, all but those
+	listed     []bool       // by tenant number
+	within     *tags.Wanted // in a preview, no other tenant is billed
 }
 
-func (p *party) bills(tenant uint32) bool { return p.onlyListed == p.lists(tenant) }
+func (p *party) bills(tenant uint32) bool {
+	if p.within != nil && !p.within.Has(tenant) {
+		return false
+	}
+	return p.onlyListed == p.lists(tenant)
+}
 
 func (p *party) lists(tenant uint32) bool { return int(tenant) < len(p.listed) && p.listed[tenant] }
 
@@ -45,7 +52,7 @@ func (p party) without(other party) party {
 }
 
 func (p *party) billsRecord(records []byte) bool {
-	if !p.onlyListed && p.listed == nil {
+	if !p.onlyListed && p.listed == nil && p.within == nil {
 		return true
 	}
 	return p.bills(fold.RecordTenant(records))

@@ -16,17 +16,19 @@ import (
 // excerpt is a Book with a copy of some tenants.
 type excerpt struct {
 	*Book
-	open     map[event.Time]*totals // by the start of their window
-	unbilled *fold.Queue            // when the copy was made
-	rest     *underway              // nil if that was between rounds
+	open       map[event.Time]*totals // by the start of their window
+	unbilled   *fold.Queue            // when the copy was made
+	wanted     *tags.Wanted
+	sliceBytes int64     // the most that it copies of a slice's segments
+	rest       *underway // nil if that was between rounds
 }
 
 // newExcerpt returns an empty excerpt, which takes at most a quarter of the Book's memory.
-func (b *Book) newExcerpt(workers int) *excerpt {
+func (b *Book) newExcerpt(wanted *tags.Wanted, workers int) *excerpt {
 	const leastBytes = 4 << 20 // with less, a few sandboxes would need a scratch file for each shard
 	options := b.Options
 	options.MaxBytes, options.TrailBytes, options.Workers = max(b.MaxBytes/4, leastBytes), 0, workers
-	return &excerpt{Book: newBook(options, b.Names, 1), open: map[event.Time]*totals{}}
+	return &excerpt{Book: newBook(options, b.Names, 1), wanted: wanted, sliceBytes: b.MaxBytes / 32, open: map[event.Time]*totals{}}
 }
 
 // copyTotals copies what some tenants have been charged in a window that has yet to be finished.
@@ -57,7 +59,7 @@ func (x *excerpt) totalsOf(window event.Time) *totals {
 
 // bill bills one slice, and changes nothing that the real Book has.
 func (x *excerpt) bill(of *fold.Excerpt) error {
-	slice, err := of.Slice()
+	slice, err := of.Slice(x.sliceBytes)
 	if err != nil {
 		return err
 	}
@@ -65,6 +67,7 @@ func (x *excerpt) bill(of *fold.Excerpt) error {
 }
 
 func (x *excerpt) newRehearsal(slice *fold.Slice, p party) *round {
+	p.within = x.wanted
 	r := x.newRound(slice, x.totalsOf(slice.Start.Window(x.Window)), p)
 	r.rehearsal, r.former = true, x.former(x.AsOf)
 	return r

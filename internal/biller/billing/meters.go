@@ -16,7 +16,7 @@ func (r *round) addMeters(b *Book) error {
 	const metersPerPause = 1024
 	r.MeterBytes = make([]int, len(r.Segments))
 	return b.workOpenly(r, len(r.Segments), r.Size(), func(w *worker, i int) error {
-		data, err := r.Segments[i].Part(fold.MeterPart)
+		data, err := r.Segments[i].Meters()
 		if err != nil {
 			return err
 		}

@@ -38,7 +38,7 @@ type Answer struct {
 // with any method of the Book or the Folder but Discard. Where closing would read a cell again, it guesses.
 func (b *Book) Preview(folder *fold.Folder, q Question) (answer Answer, err error) {
 	defer b.Sets.Borrow()()
-	x := b.newExcerpt(q.Workers)
+	x := b.newExcerpt(q.Wanted, q.Workers)
 	defer x.discardOwn()
 	var finished []finishedRow
 	b.Guard.Read(func() {

@@ -104,7 +104,7 @@ func (x *excerpt) notePrepaid(sb state.Packed) {
 // finishRound does what was left of the real Book's round.
 func (x *excerpt) finishRound(wanted *tags.Wanted) error {
 	rest := x.rest
-	slice, err := rest.slice.Rest(wanted, rest.billed)
+	slice, err := rest.slice.Rest(wanted, rest.billed, x.sliceBytes)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,8 @@ type segment struct {
 	file   *file
 	offset int64
 	parts  *[MeterPart + 2]uint32 // where each starts
+
+	billedMeters int // in an excerpt, the bytes of MeterPart that the real Book has billed
 }
 
 const (

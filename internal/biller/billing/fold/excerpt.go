@@ -44,10 +44,10 @@ func (b *Billed) has(segment, part, offset int) bool {
 }
 
 // Rest returns some tenants' share of what has yet to be billed of a slice. It may overlap with any method.
-func (s *Slice) Rest(wanted *tags.Wanted, billed Billed) (*Slice, error) {
+func (s *Slice) Rest(wanted *tags.Wanted, billed Billed, maxBytes int64) (*Slice, error) {
 	x := s.excerpt(wanted)
 	x.billed = billed
-	return x.Slice()
+	return x.Slice(maxBytes)
 }
 
 // Excerpts returns some tenants' share of a Queue's slices, and then of the open slices up to now. It leaves out
@@ -182,13 +182,23 @@ func (d *draft) copyMeter(meters []byte, wanted *tags.Wanted) {
 
 // Slice returns the excerpt as a slice to bill. It can be called once. It fails if the excerpt is in a scratch file
 // that has been closed since, as happens soon after the Book has billed the slice itself.
-func (x *Excerpt) Slice() (*Slice, error) {
-	for i := range x.segments {
-		if err := x.copySegment(i); err != nil {
+//
+// It copies from segments only while the copy stays within about maxBytes, and shares the other segments
+// whole. So whoever bills the slice must pass over the tenants that are not wanted.
+func (x *Excerpt) Slice(maxBytes int64) (*Slice, error) {
+	slice := &Slice{Start: x.Start, End: x.End}
+	for i, s := range x.segments {
+		copied, err := x.copySegment(i, maxBytes-x.drafts[0].bytes())
+		if err != nil {
 			return nil, err
 		}
+		if x.billed.MeterBytes != nil {
+			s.billedMeters = x.billed.MeterBytes[i]
+		}
+		if !copied {
+			slice.Segments = append(slice.Segments, s)
+		}
 	}
-	slice := &Slice{Start: x.Start, End: x.End}
 	for i := range x.drafts {
 		if d := &x.drafts[i]; d.Room+len(d.meters.sums) > 0 {
 			slice.drafts = append(slice.drafts, d)
@@ -198,15 +208,20 @@ func (x *Excerpt) Slice() (*Slice, error) {
 	return slice, nil
 }
 
-func (x *Excerpt) copySegment(segment int) error {
+// copySegment copies the wanted records and meters of a segment, unless they would take more than so many bytes.
+func (x *Excerpt) copySegment(segment int, room int64) (copied bool, err error) {
 	s, d, wanted := &x.segments[segment], &x.drafts[0], x.wanted
 	index, err := s.Part(indexPart)
 	if err != nil {
-		return err
+		return false, err
 	}
 	column, places := splitIndex(index)
+	tagged := slices.Collect(wanted.In(column))
+	if len(tagged) > 0 && int64(s.parts[MeterPart+1])*int64(len(tagged))/int64(column.Len()) > room {
+		return false, nil
+	}
 	var parts [MeterPart + 1][]byte // those that have been read
-	for i := range wanted.In(column) {
+	for _, i := range tagged {
 		place := binary.LittleEndian.Uint32(places[placeBytes*i:])
 		next, _ := slices.BinarySearch(s.parts[:], place+1)
 		number := next - 1
@@ -215,7 +230,7 @@ func (x *Excerpt) copySegment(segment int) error {
 		}
 		if parts[number] == nil {
 			if parts[number], err = s.Part(number); err != nil {
-				return err
+				return false, err
 			}
 		}
 		if found := parts[number][place-s.parts[number]:]; number == MeterPart {
@@ -224,5 +239,14 @@ func (x *Excerpt) copySegment(segment int) error {
 			d.copyRecord(found, wanted)
 		}
 	}
-	return nil
+	return true, nil
+}
+
+// Meters returns those of a segment's encoded meters that have yet to be billed.
+func (s *segment) Meters() ([]byte, error) {
+	meters, err := s.Part(MeterPart)
+	if err != nil {
+		return nil, err
+	}
+	return meters[s.billedMeters:], nil
 }
