@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"slices"
 	"sort"
 	"strings"
 
@@ -47,6 +48,42 @@ func (l grantList) search(tenant string) (int, bool) {
 	return sort.Find(len(l.items), func(i int) int { return strings.Compare(tenant, l.at(i).Tenant) })
 }
 
+func (l grantList) without(tenants []string) grantList {
+	if len(tenants) == 0 {
+		return l
+	}
+	b, next := newGrantLister(len(l.items), len(l.names)), 0
+	for _, tenant := range slices.Sorted(slices.Values(tenants)) {
+		if at, found := l.search(tenant); found && at >= next {
+			b.copy(l, next, at)
+			next = at + 1
+		}
+	}
+	b.copy(l, next, len(l.items))
+	return b.list()
+}
+
+// with adds those of the tenants that the list lacks. They must be distinct and in order.
+func (l grantList) with(tenants []string, start event.Time) grantList {
+	if len(tenants) == 0 {
+		return l
+	}
+	nameBytes := len(l.names)
+	for _, tenant := range tenants {
+		nameBytes += len(tenant)
+	}
+	b, next := newGrantLister(len(l.items)+len(tenants), nameBytes), 0
+	for _, tenant := range tenants {
+		if at, found := l.search(tenant); !found {
+			b.copy(l, next, at)
+			b.add(Grant{tenant, start})
+			next = at
+		}
+	}
+	b.copy(l, next, len(l.items))
+	return b.list()
+}
+
 // grantLister builds a grantList from grants that come in order of name.
 type grantLister struct {
 	names strings.Builder
@@ -59,11 +96,16 @@ func newGrantLister(grants, nameBytes int) *grantLister {
 	return b
 }
 
-// add ignores a grant for the same tenant as the last.
-func (b *grantLister) add(g Grant) {
-	if n := len(b.items); n > 0 && b.list().at(n-1).Tenant == g.Tenant {
-		return
+// copy adds the grants of l from one index up to another.
+func (b *grantLister) copy(l grantList, from, to int) {
+	shift := b.names.Len() - l.nameStart(from)
+	b.names.WriteString(l.names[l.nameStart(from):l.nameStart(to)])
+	for _, item := range l.items[from:to] {
+		b.items = append(b.items, grantItem{item.nameEnd + shift, item.start})
 	}
+}
+
+func (b *grantLister) add(g Grant) {
 	b.names.WriteString(g.Tenant)
 	b.items = append(b.items, grantItem{b.names.Len(), g.Start})
 }

@@ -48,38 +48,14 @@ func (g Grants) From(tenant string) event.Time {
 
 // with returns the grants after a change. One that is already held keeps its start.
 func (g Grants) with(c *wire.GrantChange, start event.Time) Grants {
-	released := map[string]bool{}
-	for _, tenant := range c.Releases {
-		released[tenant] = true
-	}
-	if released[wire.AllTenants] {
+	if slices.Contains(c.Releases, wire.AllTenants) {
 		g.allFrom = never
 	}
-	nameBytes := len(g.tenants.names)
-	for _, tenant := range c.Asks {
-		nameBytes += len(tenant)
+	asks := slices.Compact(slices.Sorted(slices.Values(c.Asks)))
+	if len(asks) > 0 && asks[0] == wire.AllTenants {
+		g.allFrom, asks = min(g.allFrom, start), asks[1:]
 	}
-	merged, asks := newGrantLister(g.Len()+len(c.Asks), nameBytes), slices.Sorted(slices.Values(c.Asks))
-	takeAsk := func() {
-		if asks[0] == wire.AllTenants {
-			g.allFrom = min(g.allFrom, start)
-		} else {
-			merged.add(Grant{asks[0], start})
-		}
-		asks = asks[1:]
-	}
-	for held := range g.Tenants() {
-		for len(asks) > 0 && asks[0] < held.Tenant {
-			takeAsk()
-		}
-		if !released[held.Tenant] {
-			merged.add(held)
-		}
-	}
-	for len(asks) > 0 {
-		takeAsk()
-	}
-	g.tenants = merged.list()
+	g.tenants = g.tenants.without(c.Releases).with(asks, start)
 	return g
 }
 
