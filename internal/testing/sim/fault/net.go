@@ -19,7 +19,7 @@ type Net struct {
 	impaired atomic.Bool
 
 	mu      sync.Mutex
-	changed sync.Cond // wakes the dials that wait
+	changed sync.Cond // wakes the dials and accepts that wait
 	// waiting counts each connection's waiters. A connection wakes only its own, since a replica has thousands that wait in a cut.
 	waiting map[*conn]int
 	cut     bool
@@ -69,19 +69,31 @@ func (n *Net) Dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 // Wrap puts the connections that l accepts on n.
-func (n *Net) Wrap(l net.Listener) net.Listener { return listener{l, n} }
+func (n *Net) Wrap(l net.Listener) net.Listener { return &listener{Listener: l, net: n} }
 
 type listener struct {
 	net.Listener
-	net *Net
+	net    *Net
+	closed bool // guarded by net.mu
 }
 
-func (l listener) Accept() (net.Conn, error) {
+// Accept waits out a cut. A connection that is closed in a cut keeps its descriptor, so taking more would exhaust them.
+func (l *listener) Accept() (net.Conn, error) {
 	raw, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
+	l.net.mu.Lock()
+	defer l.net.mu.Unlock()
+	for l.net.cut && !l.closed {
+		l.net.changed.Wait()
+	}
 	return l.net.newConn(raw), nil
+}
+
+func (l *listener) Close() error {
+	l.net.update(func() { l.closed = true })
+	return l.Listener.Close()
 }
 
 type packet struct {
