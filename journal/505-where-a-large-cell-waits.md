@@ -5,3 +5,5 @@
 **The next question.** Those runs showed the leader dropping 7% of the packets that it sent. Do steady acknowledgements, readers on followers and lanes that are already open cure that, and the slow failovers? Loopback has no such queue, so this needs the same machines.
 
 **The third question.** The leader's network was still full, by packets and not by bytes. Do followers that relay two thirds of the hosts' messages shorten the close? On one machine they cannot, since loopback has no such limit.
+
+**The fourth question.** With relays, one replica that packs and the quicker biller, how soon does the whole cell close? And how soon does `big-bill`, which has passed on one machine only at a twentieth of its size? That needs 16 machines: six replicas, two billers, two checkers and six for hosts.
