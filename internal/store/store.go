@@ -178,6 +178,7 @@ func open(cfg Config) (*server, error) {
 	s.replica, err = replica.Open(replica.Config{
 		Dir: cfg.Dir, Addr: cfg.Advertise, WitnessDir: cfg.WitnessDir, MaxBytes: cfg.MaxBytes, SwapAfter: cfg.SwapAfter, Hosts: s.hostsConnected.Load,
 		PackAlone: cfg.PackAlone, Net: cfg.Net, Clock: cfg.Clock, FS: cfg.FS, Log: cfg.Log,
+		CPU: func() time.Duration { return usage().cpu },
 	}, s.core)
 	if err != nil {
 		return nil, err

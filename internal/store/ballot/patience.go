@@ -24,6 +24,16 @@ type Delays struct {
 
 type delay struct{ at, by time.Duration }
 
+// Weigh returns how much a tick's delay counts, given the processor time that the process used meanwhile. A process that kept
+// several cores busy was held up by its own work, usually a garbage collection. The next such delay will be about as long.
+func Weigh(delay, cpu time.Duration) time.Duration {
+	const busyCores, ownStallTimes = 3, 2
+	if cpu >= busyCores*delay {
+		return delay * ownStallTimes / stallTimes
+	}
+	return delay
+}
+
 // Note takes the delay of the tick at a boot time.
 func (d *Delays) Note(by, now time.Duration) {
 	before := len(d.recent)

@@ -53,9 +53,11 @@ type Config struct {
 	Hosts func() int64
 	// Pulse is the boot time at which the process at an address last gave a sign of life that needs no turn of its loop. It may be nil.
 	Pulse func(addr string) time.Duration
-	FS    disk.FS
-	Rand  *rand.Rand // must not repeat from one start to the next
-	Log   *slog.Logger
+	// CPU is the processor time that this process has used. It may be nil.
+	CPU  func() time.Duration
+	FS   disk.FS
+	Rand *rand.Rand // must not repeat from one start to the next
+	Log  *slog.Logger
 }
 
 func (cfg Config) dirOptions() datadir.Options {

@@ -40,6 +40,8 @@ type election struct {
 	raftTickAt time.Duration
 	// delays is how late the recent ticks have been.
 	delays ballot.Delays
+	// cpuAtTick is what Config.CPU gave at the last tick.
+	cpuAtTick time.Duration
 	// wokeAt is when the last long pause of this process ended.
 	wokeAt time.Duration
 	// handOverWait is when a leader may next try to hand over.
@@ -208,7 +210,7 @@ func (c *Core) woke() time.Duration {
 func (c *Core) tickElection() {
 	gap := c.now.Boot - c.lastTick
 	if c.lastTick > 0 {
-		c.delays.Note(gap-TickEvery, c.now.Boot)
+		c.delays.Note(ballot.Weigh(gap-TickEvery, c.cpuSinceTick()), c.now.Boot)
 	}
 	c.wokeAt, c.lastTick = c.woke(), c.now.Boot
 	// A pause on either side makes peers seem far away for a moment. No timer outlasts that.

@@ -41,3 +41,12 @@ func (c *Core) excuseFollowers() {
 
 // graceForWrite is how much of a write's time a shortage of cores may explain. A write waits for a core after each of its system calls.
 func (c *Core) graceForWrite() time.Duration { return ballot.Grace(0, c.delays.Typical(), 0) }
+
+func (c *Core) cpuSinceTick() time.Duration {
+	if c.cfg.CPU == nil {
+		return 0
+	}
+	before := c.cpuAtTick
+	c.cpuAtTick = c.cfg.CPU()
+	return c.cpuAtTick - before
+}

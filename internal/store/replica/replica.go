@@ -45,12 +45,13 @@ const (
 // Config describes one replica.
 type Config struct {
 	Dir        string
-	Addr       string        // as advertised
-	WitnessDir string        // empty for no witness
-	MaxBytes   int64         // zero for the whole disk
-	SwapAfter  time.Duration // as in consensus.Config
-	Hosts      func() int64  // as in consensus.Config
-	PackAlone  bool          // the replica neither takes packed files from its peers nor packs for them
+	Addr       string               // as advertised
+	WitnessDir string               // empty for no witness
+	MaxBytes   int64                // zero for the whole disk
+	SwapAfter  time.Duration        // as in consensus.Config
+	Hosts      func() int64         // as in consensus.Config
+	PackAlone  bool                 // the replica neither takes packed files from its peers nor packs for them
+	CPU        func() time.Duration // as in consensus.Config
 	Net        *link.Net
 	Clock      clock.Clock
 	FS         disk.FS
@@ -98,7 +99,7 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 	counts := newTraffic(cfg.Clock)
 	core, err := consensus.Open(consensus.Config{
 		Dir: cfg.Dir, Addr: cfg.Addr, WitnessDir: cfg.WitnessDir, BootID: cfg.Clock.BootID(), MaxBytes: cfg.MaxBytes,
-		Segments: segments, SwapAfter: cfg.SwapAfter, Hosts: cfg.Hosts, Pulse: counts.lastPulse,
+		Segments: segments, SwapAfter: cfg.SwapAfter, Hosts: cfg.Hosts, Pulse: counts.lastPulse, CPU: cfg.CPU,
 		FS: cfg.FS, Rand: rand.New(rand.NewChaCha8(seed)), Log: cfg.Log,
 	}, app, now)
 	if err != nil {
@@ -136,7 +137,7 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 	ticker, poll := time.NewTicker(consensus.TickEvery), time.NewTimer(0)
 	defer ticker.Stop()
 	defer poll.Stop()
-	polling := true
+	polling, onlyHosts := true, false
 	stop := ctx.Done()
 	var giveUp <-chan time.Time
 	for {
@@ -154,7 +155,10 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 		for _, m := range work.Messages {
 			peers.send(m)
 		}
-		r.publish(now)
+		if !onlyHosts || len(work.Jobs)+len(work.Messages) > 0 { // most turns only queue a few batches
+			r.publish(now)
+		}
+		onlyHosts = false
 		if giveUp != nil && r.core.Stop() {
 			return nil
 		}
@@ -169,6 +173,7 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 			f(r.cfg.Clock.Now())
 		case f := <-r.calls:
 			f(r.cfg.Clock.Now())
+			onlyHosts = true
 		case <-ticker.C:
 			r.takeQueued(r.inbox) // a heartbeat that has arrived counts before the time that has passed
 			r.core.Tick(r.cfg.Clock.Now())
@@ -181,9 +186,10 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 		case <-giveUp:
 			return nil
 		}
-		r.takeQueued(r.inbox)
+		others := r.takeQueued(r.inbox)
 		r.takeQueued(r.calls)
-		r.takeQueued(r.asks)
+		others += r.takeQueued(r.asks)
+		onlyHosts = onlyHosts && others == 0
 	}
 }
 
@@ -200,13 +206,14 @@ func (r *Replica) fitSegments() {
 	}
 }
 
-func (r *Replica) takeQueued(queue chan func(clock.Now)) {
-	if n := min(len(queue), maxBatch); n > 0 {
+func (r *Replica) takeQueued(queue chan func(clock.Now)) (taken int) {
+	if taken = min(len(queue), maxBatch); taken > 0 {
 		now := r.cfg.Clock.Now()
-		for range n {
+		for range taken {
 			(<-queue)(now)
 		}
 	}
+	return taken
 }
 
 func (r *Replica) publish(now clock.Now) {
