@@ -21,6 +21,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [127](127-files-that-lose-their-names.md): A journal notices deleted files, and survives a lack of descriptors.
 - [117](117-running-sandboxes.md): The journal lists the running sandboxes, and dates stops after a reboot.
 - [245](245-the-parts-of-a-journal.md): The first split of `Journal` into parts.
+- [490](490-splitting-the-journal-again.md): Moving the clocks, retries, sandboxes and recall out of `Journal`.
 - [353](353-the-journal-in-packages.md): The log, receipts, holds and the grants file become packages; what blocks the rest.
 - [311](311-level-and-retries.md): What level 2 changes in the state, in retries and in the list.
 
