@@ -587,3 +587,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [1011](bug-1011-an-unshifted-stamp-after-a-recovery.md) | A wrong stamp landed uncorrected after a recovery | `TestP9AStampThatWasLeftToACopyIsMarkedIfItIsSentAfterAll` |
 | [940](bug-940-maybe-billed-after-the-recovery.md) | `maybe_billed` for events from after the recovery | Open |
 | [970](bug-970-a-page-never-passes-a-rate-limit.md) | A page never passed a webhook's rate limit | `TestAPageGetsThroughAnEndpointThatTakesOnlyAFewRequestsAtATime` |
+| [960](bug-960-a-preview-outgrew-the-memory.md) | A preview of one huge tenant outgrew the memory | `TestAMillionLinesOfOneTenantStayWithinTheMemory` |
