@@ -185,6 +185,9 @@ func (w *walk) fill() (err error) {
 	if w.at.Index >= hi {
 		return nil
 	}
+	if log := w.src.History().Log; w.biller && log != nil {
+		log.Favour(w.at.Index)
+	}
 	w.joined = false
 	if hi = w.shortCut(hi); len(w.ahead) == 0 {
 		if w.ahead, err = w.readAhead(hi); err != nil {

@@ -179,3 +179,35 @@ func TestEachKindOfTrafficGetsItsForm(t *testing.T) {
 		}
 	}
 }
+
+func TestBug1030ATrimFreesAFullDiskOfAVolumeWhereverItIsInterrupted(t *testing.T) {
+	testkit.Slow(t)
+	entries, _ := liveTraffic(20, 2000, 5*chunkBytes)
+	keep := uint64(len(entries) * 3 / 4)
+	trim := func(l *liveLog) error {
+		first, err := l.FirstAfterTrim(keep)
+		return errors.Join(err, l.DropBefore(keep), l.Trim(first))
+	}
+	for ops, interrupted := 0, true; interrupted; ops++ {
+		l := newLiveLog(uint64(ops), entries, chunkBytes*9/2)
+		l.packer.VolumeBytes = 1
+		drain(&l.packer, l.Log, l.LastIndex())
+		size, volume := l.files.Used(), l.Segments()[0]
+		l.files.SetCapacity(size)
+		l.files.DieAfter(ops)
+		err := trim(l)
+		if interrupted = l.files.Dead(); !interrupted {
+			testkit.OK(err)
+		}
+		l.files.Crash()
+		l.open()
+		testkit.OK(trim(l))
+		first := l.FirstIndex()
+		if !volume.Volume || first > keep || l.files.Used() > size-volume.Bytes/3 || l.Bytes() > l.files.Used() {
+			t.Fatalf("after %d operations the log begins at %d and counts %d bytes; the disk has %d of %d", ops, first, l.Bytes(), l.files.Used(), size)
+		}
+		if found := l.scrub(); len(found) > 0 || !reflect.DeepEqual(readAll(l.Log), entries[first-1:]) {
+			t.Fatalf("after %d operations the log differs, or has the damage %v", ops, found)
+		}
+	}
+}

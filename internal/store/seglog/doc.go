@@ -39,6 +39,7 @@
 // Form 5 is a volume, FIRST-ID.vol, which stands for many closed segments. The caller defines its chunks of entries, and
 // the pages of a table that all the chunks need. Damage to a chunk loses only that chunk's entries. The parity is the XOR
 // of the pages, so one damaged page loses nothing. The manifest's length is that of the directory.
+// If its first chunks have been dropped, five numbers of form 4 follow a volume's own, with the bytes and the count of those entries.
 // A gap is 512 zeros if it then ends before 64 KiB, and otherwise 4,096.
 //
 //	chunks | (gap | page)... | gap | parity | directory | gap | directory again

@@ -16,7 +16,7 @@ const (
 	formPacked
 	formPatch
 	formShelf
-	formTrimmed // in memory it is formRecords, with skipped entries
+	formTrimmed // in memory it is formRecords or formVolume, with skipped entries
 	formVolume
 )
 
@@ -71,16 +71,23 @@ func (m *manifest) encode() []byte {
 	return encodeFrame(manifestKind, listSegments(n, m.segments)...)
 }
 
-// listSegments appends five numbers for each segment and patch.
+// listSegments appends five numbers for each segment and patch, and five more for a trimmed volume.
 func listSegments(n []uint64, segments []*segment) []uint64 {
 	for _, s := range segments {
 		for _, f := range s.withPatches() {
-			form, length := f.form, f.length
-			if f.skipped > 0 {
-				form, length = formTrimmed, f.skipped
-			}
-			n = append(n, f.id, f.first, uint64(f.bytes), uint64(form), length)
+			n = f.list(n)
 		}
+	}
+	return n
+}
+
+func (s *segment) list(n []uint64) []uint64 {
+	if s.skipped > 0 && s.form == formRecords {
+		return append(n, s.id, s.first, uint64(s.bytes), uint64(formTrimmed), s.skipped)
+	}
+	n = append(n, s.id, s.first, uint64(s.bytes), uint64(s.form), s.length)
+	if s.skipped > 0 {
+		n = append(n, s.id, s.first, uint64(s.freed), uint64(formTrimmed), s.skipped)
 	}
 	return n
 }
@@ -102,6 +109,8 @@ func parseSegments(numbers []uint64) (segments []*segment, err error) {
 		case s.form == formTrimmed && len(segments) == 0 && s.first > 0 && s.first+s.length > s.first:
 			s.form, s.skipped, s.length = formRecords, s.length, 0
 			segments, last = append(segments, s), s
+		case s.form == formTrimmed && len(segments) == 1 && last.form == formVolume && s.bytes <= last.bytes && last.first+s.length > last.first:
+			last.skipped, last.freed = s.length, s.bytes
 		case s.form != formPatch && s.form != formTrimmed && last.first+last.skipped < s.first:
 			segments, last = append(segments, s), s
 		default:

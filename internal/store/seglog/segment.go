@@ -32,6 +32,7 @@ type segment struct {
 
 	patches []*segment // oldest first; the newest that has an entry is read
 	skipped uint64     // entries that Trim has dropped; only the oldest segment can have any
+	freed   int64      // of a volume's bytes, those that held the skipped entries
 	bound   bool       // a volume has replaced it, and Binding.Finish removes its files so that no Sync waits for that
 	bytes   int64
 	backlog int64        // how many of the bytes, as far as they were written since Open
@@ -44,7 +45,7 @@ func (s *segment) withPatches() []*segment { return append([]*segment{s}, s.patc
 
 // totalBytes includes the patches.
 func (s *segment) totalBytes() int64 {
-	total := s.bytes
+	total := s.bytes - s.freed
 	for _, p := range s.patches {
 		total += p.bytes
 	}
@@ -57,12 +58,14 @@ func (s *segment) patchedUpTo(end uint64) bool {
 	for _, p := range s.patches {
 		entries += p.length
 	}
-	return entries >= end-s.first
+	return entries >= end-s.first-s.skipped
 }
 
 func (s *segment) isBacklog() bool { return s.backlog > s.bytes-s.bytes/8 }
 
 func (s *segment) isPacked() bool { return s.form == formPacked || s.form == formVolume }
+
+func (s *segment) isTrimmable() bool { return s.form == formRecords || s.form == formVolume }
 
 func (s *segment) isShelf() bool { return s.form == formShelf }
 

@@ -144,3 +144,38 @@ func TestBug919ReadersOfManyVolumesDoNotOpenATableForEachRead(t *testing.T) {
 		}
 	})
 }
+
+func TestBug1031ABillerWaitsForNoOtherReadersVolumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const volumes, opening = 20, 500 * time.Millisecond
+		l := logOfVolumes(memdisk.New(1), volumes)
+		l.openTable = func(iter.Seq2[[]byte, error]) (Table, error) {
+			time.Sleep(opening)
+			return loneEntry{}, nil
+		}
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for _, s := range l.Segments()[4:volumes] {
+			readers.Go(func() {
+				for range 200 {
+					testkit.Must(l.Read(s.First, s.First+1, 0))
+					time.Sleep(20 * time.Millisecond)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		for _, s := range l.Segments()[:4] {
+			var waited time.Duration
+			for at := s.First; at <= s.Last; at++ {
+				began := time.Now()
+				l.Favour(at)
+				testkit.Must(l.Read(at, at+1, 0))
+				waited += time.Since(began)
+				time.Sleep(300 * time.Millisecond)
+			}
+			if waited > 2*opening {
+				t.Errorf("the biller waited %v for the volume at entry %d", waited, s.First)
+			}
+		}
+	})
+}

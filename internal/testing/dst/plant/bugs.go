@@ -273,6 +273,8 @@ var byHand = map[string]test{
 
 	"volumes: a peer's file may be of other entries":  {"store/supply", "TestAFileOfOtherEntriesIsRefused"},
 	"volumes: a peer's packed segment is not decoded": {"store/supply", "TestAPackedSegmentIsCheckedWhateverItsReceiptSays"},
+	"volumes: a split segment's rest is not synced":   {"store/supply", "TestP3NoFaultChangesAnEntryAndOnePackerRemains"},
+	"volumes: a split segment loses its last entry":   {"store/supply", "TestP3NoFaultChangesAnEntryAndOnePackerRemains"},
 	"volumes: a stuck supplier is awaited for ever":   {"store/supply", "TestReplicasDoNotWaitForEverForAStuckSupplier"},
 	"volumes: a subject's usual terms change":         {"store/numbered", "TestP3EveryEntryComesBackWithItsEvents"},
 
