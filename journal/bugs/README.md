@@ -588,3 +588,5 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [940](bug-940-maybe-billed-after-the-recovery.md) | `maybe_billed` for events from after the recovery | Open |
 | [970](bug-970-a-page-never-passes-a-rate-limit.md) | A page never passed a webhook's rate limit | `TestAPageGetsThroughAnEndpointThatTakesOnlyAFewRequestsAtATime` |
 | [960](bug-960-a-preview-outgrew-the-memory.md) | A preview of one huge tenant outgrew the memory | `TestAMillionLinesOfOneTenantStayWithinTheMemory` |
+| [1030](bug-1030-a-volume-could-not-be-trimmed.md) | A full disk could not trim a volume | `TestBug1030ATrimFreesAFullDiskOfAVolumeWhereverItIsInterrupted` |
+| [1031](bug-1031-a-biller-waited-for-other-readers-volumes.md) | A biller waited for other readers' volumes | `TestBug1031ABillerWaitsForNoOtherReadersVolumes` |

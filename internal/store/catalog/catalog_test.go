@@ -107,9 +107,31 @@ func TestFewSegmentsAreOpenedForANameThatTheyLack(t *testing.T) {
 	}
 }
 
+// borrow returns what a log makes of a peer's catalog, for its own segment 9.
+func borrow(data []byte) []byte {
+	x := Index{Borrow: func(seglog.Segment) []byte { return bytes.Clone(data) }}
+	return x.borrowed(seglog.Segment{First: 1, Last: 3, ID: 9})
+}
+
+func TestAPeersCatalogIsTakenOnlyIfItIsWhole(t *testing.T) {
+	data := sample()
+	file := bytes.NewReader(borrow(data))
+	if h := testkit.Must(readHead(file)); h.id != 9 || h.check(file, true) != nil || !testkit.Must(h.mayHave(file, sandboxName, "sb-7")) {
+		t.Fatalf("the catalog has become %+v", h)
+	}
+	for at := range data {
+		data[at] ^= 1
+		if borrow(data) != nil || borrow(data[:at]) != nil {
+			t.Fatalf("damage at byte %d was not noticed", at)
+		}
+		data[at] ^= 1
+	}
+}
+
 func FuzzReadHead(f *testing.F) {
 	f.Add(testkit.Must(os.ReadFile(frozen)))
 	f.Fuzz(func(_ *testing.T, data []byte) {
+		borrow(data)
 		if h, err := readHead(bytes.NewReader(data)); err == nil {
 			_, _ = h.mayMatch(bytes.NewReader(data), entry.Wanted{Sandbox: "s"})
 			h.from(h.last)

@@ -15,6 +15,9 @@ const maxFlawed = 1024
 
 // Index is the catalogs of one log. It keeps none in memory. Only calls of Step must not overlap.
 type Index struct {
+	// Borrow, if set, returns what Export gives on a peer that has the same packed file, or else nil.
+	Borrow func(seglog.Segment) []byte
+
 	log    *seglog.Log
 	flawed chan uint64 // an entry of each segment
 
@@ -125,7 +128,11 @@ func (x *Index) Step(final uint64, window time.Duration, rest func() error) (boo
 	if x.consult(s.Segment, func(h *head, file io.ReaderAt) error { return h.check(file, s.suspect) }) {
 		return true, nil
 	}
-	data, err := build(x.log, s.Segment, window, rest)
+	var err error
+	data := x.borrowed(s.Segment)
+	if data == nil {
+		data, err = build(x.log, s.Segment, window, rest)
+	}
 	if err == nil {
 		err = x.log.SaveCatalog(s.Segment, data)
 	}

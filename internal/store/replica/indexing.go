@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"context"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/catalog"
+	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -18,7 +20,10 @@ func (r *Replica) Index() *catalog.Index { return r.index }
 
 // indexSegments gives each segment that is in its final form a catalog, until the replica stops.
 // It rests for as long as it has worked, so it takes at most half a core.
-func (r *Replica) indexSegments() {
+func (r *Replica) indexSegments(ctx context.Context) {
+	client := supplyClient{net: r.cfg.Net}
+	defer client.close()
+	r.index.Borrow = func(s seglog.Segment) []byte { return r.borrowCatalog(ctx, &client, s) }
 	for pause := indexEvery; r.sleep(pause) == nil; {
 		began := time.Now()
 		rest := func() error {
@@ -33,7 +38,7 @@ func (r *Replica) indexSegments() {
 		if err != nil && !r.noteDamage(err) && !disk.IsFull(err) && r.sleep(0) == nil {
 			r.cfg.Log.Warn("a segment could not be indexed, so searches will read it", "error", err)
 		}
-		if pause = indexEvery; more && err == nil {
+		if pause = r.cfg.Net.Beat().Until(indexEvery); more && err == nil {
 			pause = time.Since(began)
 		}
 	}

@@ -124,7 +124,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	packing, stopPacking := context.WithCancel(context.Background())
 	jobs.Go(func() { r.packSegments(packing) })
 	jobs.Go(func() { r.watchSuppliers(packing) })
-	jobs.Go(r.indexSegments)
+	jobs.Go(func() { r.indexSegments(packing) })
 	err := r.loop(ctx, peers, &jobs)
 	close(r.stopped)
 	stopPacking()

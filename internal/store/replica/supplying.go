@@ -16,8 +16,9 @@ import (
 // Replicas ask each other about packed files on a stream of their own, which only cells of level 2 use.
 // Each supplyRequest gets a supplyReply. Both are JSON, and the bytes of a file follow the reply in pieces.
 const (
-	supplyService = "packed"
-	askEvery      = time.Second
+	supplyService   = "packed"
+	askEvery        = time.Second
+	catalogPatience = 3 * time.Second
 	// The sender rests after each piece, so that a file takes at most 100 MiB/s from the links that commits use.
 	pieceBytes, pieceRest = 1 << 20, 10 * time.Millisecond
 	// A link that takes longer than this for a piece has nothing to spare, so the replica packs for itself.
@@ -30,12 +31,14 @@ const (
 type supplyRequest struct {
 	After, First uint64
 	Parts        int
+	CatalogOf    *seglog.Receipt `json:",omitempty"` // asks for this file's catalog instead
 }
 
 type supplyReply struct {
 	Standing supply.Standing
 	Packed   *seglog.Packed // nil if the replica cannot give that part
-	Bytes    int
+	Bytes    int            // of that part, or of the catalog
+	data     []byte
 }
 
 // serveSupply answers one peer's requests.
@@ -45,19 +48,37 @@ func (r *Replica) serveSupply(_ context.Context, conn *link.Conn, _ link.Peer) {
 		if recvJSON(conn, &request, idleAfter) != nil {
 			return
 		}
-		var reply supplyReply
-		var data []byte
-		if request.First == 0 {
-			reply.Standing = r.packing.Standing(request.After)
-		} else if packed, _, err := r.Log().Export(request.First, request.Parts); err != nil {
-			r.noteDamage(err)
-		} else if packed != nil {
-			reply.Packed, reply.Bytes, data = packed, len(packed.Data), packed.Data
-		}
-		if sendJSON(conn, reply) != nil || r.sendPieces(conn, data) != nil {
+		reply := r.answerSupply(request)
+		reply.Bytes = len(reply.data)
+		if sendJSON(conn, reply) != nil || r.sendPieces(conn, reply.data) != nil {
 			return
 		}
 	}
+}
+
+func (r *Replica) answerSupply(request supplyRequest) supplyReply {
+	if file := request.CatalogOf; file != nil && r.packing.Offers(*file) {
+		return supplyReply{data: r.index.Export(file.First, file.Last)}
+	}
+	if request.First == 0 {
+		return supplyReply{Standing: r.packing.Standing(request.After)}
+	}
+	packed, _, err := r.Log().Export(request.First, request.Parts)
+	if r.noteDamage(err); err != nil || packed == nil {
+		return supplyReply{}
+	}
+	return supplyReply{Packed: packed, data: packed.Data}
+}
+
+// borrowCatalog is the catalog.Index.Borrow of the replica. It gives the supplier a little time to build the catalog.
+func (r *Replica) borrowCatalog(ctx context.Context, client *supplyClient, s seglog.Segment) []byte {
+	addr, file, ok := r.packing.Origin(s)
+	for began := time.Now(); ok && time.Since(began) < catalogPatience; ok = r.sleep(indexEvery) == nil {
+		if reply, err := client.ask(ctx, addr, supplyRequest{CatalogOf: &file}); err != nil || len(reply.data) > 0 {
+			return reply.data
+		}
+	}
+	return nil
 }
 
 func (r *Replica) sendPieces(conn *link.Conn, data []byte) error {
@@ -128,7 +149,7 @@ func (c *supplyClient) ask(ctx context.Context, addr string, request supplyReque
 }
 
 func recvReply(conn *link.Conn) (reply supplyReply, err error) {
-	if err := recvJSON(conn, &reply, pieceTimeout); err != nil || reply.Packed == nil {
+	if err := recvJSON(conn, &reply, pieceTimeout); err != nil {
 		return reply, err
 	}
 	if reply.Bytes < 0 || reply.Bytes > maxPartBytes {
@@ -143,14 +164,17 @@ func recvReply(conn *link.Conn) (reply supplyReply, err error) {
 		}
 		data = append(data, piece...)
 	}
-	reply.Packed.Data = data
+	reply.data = data
+	if reply.Packed != nil {
+		reply.Packed.Data = data
+	}
 	return reply, nil
 }
 
 // watchSuppliers keeps r.suppliers up to date until ctx ends. It runs apart from packing, so that a dead peer delays none.
 func (r *Replica) watchSuppliers(ctx context.Context) {
 	clients := map[string]*supplyClient{}
-	for r.sleep(askEvery) == nil {
+	for r.sleep(r.cfg.Net.Beat().Until(askEvery)) == nil {
 		if status := r.Status(); r.sharesPacking(status) {
 			others := slices.DeleteFunc(slices.Clone(status.Replicas), func(addr string) bool { return addr == status.Replica })
 			r.suppliers.Store(new(r.askStandings(ctx, clients, others)))

@@ -66,7 +66,7 @@ type Situation struct {
 	Peers    []Peer
 }
 
-// Worker shrinks one replica's log, by packing it or by taking files from peers. Only Standing may overlap other calls.
+// Worker shrinks one replica's log, by packing it or by taking files from peers. Only Standing, Offers and Origin may overlap other calls.
 type Worker struct {
 	Addr   string
 	Packer pack.Packer
@@ -78,7 +78,8 @@ type Worker struct {
 	Ended func(addr string, file seglog.Receipt, err error)
 
 	progress
-	standing atomic.Pointer[Standing]
+	standing  atomic.Pointer[Standing]
+	lastTaken atomic.Pointer[origin]
 }
 
 // progress is what a Worker knows about one log.
@@ -102,6 +103,7 @@ func (w *Worker) Step(log *seglog.Log, s Situation) (more bool, err error) {
 		w.Close()
 		w.progress = progress{log: log, ignored: map[string]time.Duration{}, waitUntil: s.Now + w.Patience}
 		w.Packer.Made = w.offer
+		w.lastTaken.Store(nil)
 	}
 	s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(p Peer) bool { return !s.Shared || s.Now < w.ignored[p.Addr] })
 	w.overdue = min(w.overdue, log.LastIndex()) // a recovery may have cut the log
@@ -176,6 +178,11 @@ func (w *Worker) Standing(after uint64) (s Standing) {
 	}
 	s.Receipts = slices.DeleteFunc(slices.Clone(s.Receipts), func(r seglog.Receipt) bool { return r.First <= after })
 	return s
+}
+
+// Offers reports whether the replica has made or taken a file.
+func (w *Worker) Offers(file seglog.Receipt) bool {
+	return slices.Contains(w.Standing(0).Receipts, file)
 }
 
 // Final returns the last entry up to which the closed segments stay as they are. It holds after a Step that found no work.

@@ -22,6 +22,22 @@ type taking struct {
 	from string
 }
 
+// origin says where a segment of the log came from.
+type origin struct {
+	segment seglog.Segment
+	from    string
+	file    seglog.Receipt
+}
+
+// Origin returns the peer and the receipt of a segment from seglog.Log.Holder, if that is the file that was taken last.
+func (w *Worker) Origin(s seglog.Segment) (addr string, file seglog.Receipt, ok bool) {
+	o := w.lastTaken.Load()
+	if o == nil || o.segment != s || !s.Packed {
+		return "", file, false
+	}
+	return o.from, o.file, true
+}
+
 // chooseFile begins to take the oldest file that fits the log, and keeps the Packer from that file's entries.
 func (w *Worker) chooseFile(s Situation) {
 	if t := w.taking; t != nil && t.First <= w.overdue {
@@ -79,6 +95,8 @@ func (w *Worker) take(now time.Duration) error {
 	switch {
 	case err == nil:
 		w.offer(t.Receipt)
+		s, _ := w.log.Holder(t.First)
+		w.lastTaken.Store(&origin{s, t.from, t.Receipt})
 	case is(errUnsent), is(seglog.ErrBadCopy):
 		w.ignored[t.from] = now + restFactor*w.Patience
 		delete(w.tried, t.Receipt) // another peer may have taken the same file

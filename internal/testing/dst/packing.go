@@ -14,7 +14,7 @@ import (
 // startPacking packs and indexes the log for as long as the process runs. With volumes, replicas also take each other's files.
 func (r *replica) startPacking() {
 	w := &supply.Worker{Addr: r.name, Patience: 500 * ms, Fetch: r.fetchPacked, Ended: r.noteTaking}
-	r.packing = w
+	r.packing, r.index.Borrow = w, r.borrowCatalog
 	every := time.Second
 	var peers []supply.Peer
 	if r.plan.volumes {
@@ -86,6 +86,20 @@ func (r *replica) fetchPacked(addr string, first uint64, parts int) (*seglog.Pac
 		packed.Slice.Parts[0].Sum = crc.Of(part)
 	}
 	return packed, nil
+}
+
+func (r *replica) borrowCatalog(s seglog.Segment) (data []byte) {
+	addr, file, ok := r.packing.Origin(s)
+	if !ok {
+		return nil
+	}
+	if peer := r.replicaAt(addr); r.answers(peer) && peer.packing.Offers(file) {
+		peer.process.run(func() { data = peer.index.Export(file.First, file.Last) })
+	}
+	if len(data) > 0 {
+		r.reached["catalog taken from a peer"]++
+	}
+	return data
 }
 
 func (r *replica) noteTaking(_ string, file seglog.Receipt, err error) {
