@@ -28,8 +28,9 @@ type census struct {
 // Any other segment is as small when packed alone, and a biller then reads it ten times faster.
 func needsVolume(log *seglog.Log, s seglog.Segment) (bool, error) {
 	c := census{oneIn: uint64(s.Bytes/censusBytes + 1), sandboxes: map[uint64]bool{}}
+	buf := make([]byte, min(4*readBytes, s.Bytes))
 	for next := s.First; next <= s.Last; {
-		entries, err := log.Read(next, s.Last+1, readBytes)
+		entries, err := log.ReadInto(buf, next, s.Last+1, readBytes)
 		if err != nil {
 			return false, err
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -70,9 +71,13 @@ func (p *packing) separable(e seglog.Entry) bool {
 // Backlog reports whether an entry has a block so large that packing leaves it as it is.
 func Backlog(data []byte) bool { return largeBytes(data) > 0 }
 
+// parsedEntries spares largeBytes, which sees every entry that a replica appends, from making a list of landings each time.
+var parsedEntries = sync.Pool{New: func() any { return new(entry.Entry) }}
+
 // largeBytes returns the size of an entry's large blocks.
 func largeBytes(data []byte) (total int) {
-	var e entry.Entry
+	e := parsedEntries.Get().(*entry.Entry)
+	defer parsedEntries.Put(e)
 	if e.Parse(data) != nil {
 		return 0
 	}
@@ -131,12 +136,12 @@ func (p *packing) finish() ([]byte, error) {
 		}
 	}
 	checked, sum := len(out), crc.Of(out)
-	check, err := Unpack(out)
+	check, err := openSummed(out, nil)
 	if err != nil {
 		return nil, errUnfit
 	}
 	for i, e := range p.source {
-		kept, err := check.(*segment).keeps(i, e, &p.parsed, j.disordered)
+		kept, err := check.keeps(i, e, &p.parsed, j.disordered)
 		if err != nil {
 			return nil, err
 		}
@@ -153,9 +158,10 @@ func (p *packing) finish() ([]byte, error) {
 
 // joiner is the memory for joining blocks.
 type joiner struct {
-	small, back event.Columns
-	large       event.Builder
-	weight      int // of all that it has joined
+	small  event.Columns
+	back   block.Glimpse
+	large  event.Builder
+	weight int // of all that it has joined
 	// disordered has the first byte of each given block that lacks its shapes in order of first use, and so would come back in another form.
 	disordered map[*byte]bool
 }
@@ -166,13 +172,14 @@ func (j *joiner) join(blocks [][]byte) (joined [][]byte, err error) {
 	flush := func() {
 		if j.large.Len() > 0 {
 			large := block.Append(nil, &j.large.Columns)
-			joined, j.weight = append(joined, large), j.weight+block.Weight(large)
-			sound = sound && block.View(large, &j.back) == nil && sameColumns(&j.back, &j.large.Columns)
+			weight, err := block.ViewSmall(large, &j.back, block.MaxBytes)
+			joined, j.weight = append(joined, large), j.weight+weight
+			sound = sound && err == nil && sameColumns(&j.back.Columns, &j.large.Columns)
 		}
 		j.large.Reset()
 	}
 	for _, b := range blocks {
-		if j.weight > maxWeight || block.Decode(b, &j.small) != nil {
+		if j.weight > maxWeight || block.View(b, &j.small) != nil {
 			return nil, errUnfit
 		}
 		if !block.InOrderOfUse(j.small.Refs, len(j.small.Shapes)) {

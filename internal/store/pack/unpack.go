@@ -137,12 +137,25 @@ func (s *segment) weight() (total int) {
 // decode finds the events and the seq of each of a producer's landings.
 func (s *segment) decode(p *producer) error {
 	p.key = event.Producer{Host: string(p.host), Epoch: event.Epoch(p.epoch)}.DigestKey()
-	landings, next := p.landings, event.Seq(0)
+	if !s.heavy() {
+		return s.scan(p, nil, func(*landing) {})
+	}
 	w := writers.Get().(*writer)
 	defer writers.Put(w)
+	return s.scan(p, &w.opened, func(l *landing) {
+		w.block = block.Append(w.block[:0], w.cut(l, true))
+		l.columns, l.row, l.amounts = nil, int32(len(p.cuts)), 0
+		p.cuts = append(p.cuts, slices.Clone(w.block))
+	})
+}
+
+// scan decodes a producer's blocks, and visits each landing once it has its events and its seq.
+// Unless scratch is nil, every block is decoded there, so a landing's events last only for its visit.
+func (s *segment) scan(p *producer, scratch *event.Columns, visit func(*landing)) error {
+	landings, next := p.landings, event.Seq(0)
 	for _, b := range p.blocks {
-		c := &w.opened
-		if !s.heavy() {
+		c := scratch
+		if c == nil {
 			c = new(event.Columns)
 		}
 		if err := block.Decode(b, c); err != nil {
@@ -162,11 +175,7 @@ func (s *segment) decode(p *producer) error {
 			for ; row < end; row++ {
 				amounts += len(c.Shapes[c.Refs[row]].Meters)
 			}
-			if s.heavy() {
-				w.block = block.Append(w.block[:0], w.cut(l, true))
-				l.columns, l.row, l.amounts = nil, int32(len(p.cuts)), 0
-				p.cuts = append(p.cuts, slices.Clone(w.block))
-			}
+			visit(l)
 		}
 	}
 	if len(landings) > 0 {
@@ -177,19 +186,27 @@ func (s *segment) decode(p *producer) error {
 
 // sum finds the checksum of each landing of a decoded producer.
 func (s *segment) sum(p *producer, w *writer) {
-	var sum event.Sum
-	var prints []event.Fingerprint
+	var running runningSum
 	for _, i := range p.landings {
-		l := &s.landings[i]
-		in := w.open(l)
-		if in.row == 0 {
-			prints = in.columns.Fingerprints(prints[:0])
-		}
-		if !l.restart {
-			l.sum = sum.After(l.first, prints[in.row:][:l.count])
-		}
-		sum = l.sum
+		running.add(&s.landings[i], w.open(&s.landings[i]))
 	}
+}
+
+// runningSum takes one producer's landings in order.
+type runningSum struct {
+	sum    event.Sum
+	prints []event.Fingerprint // of the events of the last landing's block
+}
+
+// add sets the checksum of a landing, whose events are those of opened.
+func (r *runningSum) add(l, opened *landing) {
+	if opened.row == 0 {
+		r.prints = opened.columns.Fingerprints(r.prints[:0])
+	}
+	if !l.restart {
+		l.sum = r.sum.After(l.first, r.prints[opened.row:][:l.count])
+	}
+	r.sum = l.sum
 }
 
 func (s *segment) decodeOnce(p *producer) error {

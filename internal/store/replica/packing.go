@@ -80,7 +80,7 @@ func (r *Replica) packSegments(ctx context.Context) {
 			pause = packRetryAfter
 			continue
 		}
-		if pause = packEvery; more {
+		if pause = r.cfg.Net.Beat().Until(packEvery); more {
 			pause = 0
 		} else {
 			caughtUp = time.Now()

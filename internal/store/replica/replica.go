@@ -134,7 +134,8 @@ func (r *Replica) Run(ctx context.Context) error {
 }
 
 func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGroup) error {
-	ticker, poll := time.NewTicker(consensus.TickEvery), time.NewTimer(0)
+	beat := r.cfg.Net.Beat() // the replica's other timers keep to it too
+	ticker, poll := time.NewTimer(beat.Until(consensus.TickEvery)), time.NewTimer(0)
 	defer ticker.Stop()
 	defer poll.Stop()
 	polling, onlyHosts := true, false
@@ -175,6 +176,7 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 			f(r.cfg.Clock.Now())
 			onlyHosts = true
 		case <-ticker.C:
+			ticker.Reset(beat.Until(consensus.TickEvery))
 			r.takeQueued(r.inbox) // a heartbeat that has arrived counts before the time that has passed
 			r.core.Tick(r.cfg.Clock.Now())
 			r.fitSegments()
