@@ -74,6 +74,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [356](356-what-is-still-silent.md): Which wrong bills still have no mark, and why.
 - [361](361-marking-guessed-events.md): Marking untracked events whose times are estimates.
 - [180](180-a-tracker-for-daemons.md): A tracker in Go and another in Python, which repair their own events. **Replaced** by [315](315-a-tracker-that-only-states-facts.md) and [320](320-the-tracker-over-http.md). The history of changes remains.
+- [515](515-the-typescript-client.md): The TypeScript client, and the clients' packages.
 - [315](315-a-tracker-that-only-states-facts.md): The tracker only states facts, and the biller works out the bill.
 - [358](358-the-excuses-of-the-seeded-fleet.md): What the seeded fleet of trackers may excuse, and what narrower excuses found.
 - [366](366-four-causes-of-rare-wrong-bills.md): Four causes of rare wrong bills in the tracker, and the orders of changes that failed.

@@ -26,7 +26,7 @@ var (
 func files(t *testing.T, suffix string) map[string]string {
 	found := map[string]string{}
 	testkit.Check(t, fs.WalkDir(repo, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() && entry.Name() == ".git" {
+		if err == nil && entry.IsDir() && (entry.Name() == ".git" || entry.Name() == "node_modules") {
 			return fs.SkipDir
 		}
 		if err == nil && strings.HasSuffix(name, suffix) {

@@ -32,9 +32,7 @@ func TestExampleDaemons(t *testing.T) {
 	daemon := goDaemon(t, module)
 	newCell := func(t *testing.T) *uptest.Cell {
 		t.Parallel()
-		cell := testkit.Must(uptest.Start(binary, t.TempDir(), uptest.FreePorts()))
-		t.Cleanup(func() { testkit.Check(t, cell.Stop()) })
-		return cell
+		return startCell(t, binary)
 	}
 
 	t.Run("Go, killed at random, is billed what ran", func(t *testing.T) {
@@ -49,18 +47,7 @@ func TestExampleDaemons(t *testing.T) {
 
 	t.Run("Python, killed at random with its agent, is billed what ran", func(t *testing.T) {
 		needPython(t)
-		cell, journal, addr := newCell(t), t.TempDir(), filepath.Join(dir, "agent.sock")
-		startAgent := func() *process {
-			return start(t, exec.Command(binary, "agent", "--host", "py", "--dir", journal, "--store", cell.Store, "--listen", addr))
-		}
-		agent := startAgent()
-		w := newWorld(t, 2, func(runtime string) *exec.Cmd { return pythonDaemon(module, addr, runtime) })
-		w.torment(func() {
-			agent.kill()
-			w.pause(2 * lease)
-			agent = startAgent()
-		})
-		wantBilled(t, binary, cell.DB, w)
+		tormentWithAgent(t, binary, newCell(t), func(socket, runtime string) *exec.Cmd { return pythonDaemon(module, socket, runtime) })
 	})
 
 	t.Run("the Python client passes its own tests", func(t *testing.T) {
@@ -85,6 +72,30 @@ func TestExampleDaemons(t *testing.T) {
 		tests.Env = append(tests.Env, "PLIMSOLL="+binary)
 		output(t, tests)
 	})
+}
+
+func startCell(t *testing.T, binary string) *uptest.Cell {
+	cell := testkit.Must(uptest.Start(binary, t.TempDir(), uptest.FreePorts()))
+	t.Cleanup(func() { testkit.Check(t, cell.Stop()) })
+	return cell
+}
+
+// tormentWithAgent kills a daemon and its agent at random, and compares the bills with what ran.
+func tormentWithAgent(t *testing.T, binary string, cell *uptest.Cell, daemon func(socket, runtime string) *exec.Cmd) {
+	short := testkit.Must(os.MkdirTemp("", "kit")) // the path of t.TempDir is too long for a socket
+	t.Cleanup(func() { testkit.Check(t, os.RemoveAll(short)) })
+	journal, addr := t.TempDir(), filepath.Join(short, "agent.sock")
+	startAgent := func() *process {
+		return start(t, exec.Command(binary, "agent", "--host", "tormented", "--dir", journal, "--store", cell.Store, "--listen", addr))
+	}
+	agent := startAgent()
+	w := newWorld(t, 2, func(runtime string) *exec.Cmd { return daemon(addr, runtime) })
+	w.torment(func() {
+		agent.kill()
+		w.pause(2 * lease)
+		agent = startAgent()
+	})
+	wantBilled(t, binary, cell.DB, w)
 }
 
 func needPython(t *testing.T) {

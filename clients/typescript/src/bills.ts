@@ -1,0 +1,75 @@
+/** The objects of a biller's API, under the field names of docs/openapi.yaml. */
+
+import type { Drop, Holder, Loss, Totals } from "./events.js";
+import type { Time } from "./time.js";
+
+/** Sums, which can exceed 64 bits. */
+export interface Amounts {
+  running_us: bigint;
+  vcpu_milli_us: bigint;
+  memory_mib_us: bigint;
+  values: Record<string, bigint>;
+  sizes_us: Record<string, bigint>;
+}
+
+export interface BillLine extends Amounts {
+  dimensions: Record<string, string>;
+}
+
+/** One part of a tenant's row. Its amounts are the sum of its own lines. */
+export interface BillRow extends Amounts {
+  id: string;
+  window_start: Time;
+  window_end: Time;
+  tenant: string;
+  part: number;
+  parts: number;
+  events: bigint;
+  lines: BillLine[];
+}
+
+export interface BillWindow extends Totals {
+  window_start: Time;
+  window_end: Time;
+  losses: (Loss & { cell: string })[];
+  drops: (Drop & { cell: string })[];
+  unresolved: number;
+  adjustments: number;
+  lapsed: number;
+  ignored: number;
+  unsized: number;
+  closed_at: Time;
+}
+
+/** Rows, and then the windows whose rows have all come. Charge each row's id once, and save the cursor. */
+export interface BillsPage {
+  rows: BillRow[];
+  windows: BillWindow[];
+  cursor: string;
+  /** The next page is ready. */
+  more: boolean;
+  /** The page is empty, since the database has yet to close again what the caller already has. */
+  behind: boolean;
+}
+
+export interface UsageTotal extends Amounts {
+  events: bigint;
+  lines: BillLine[];
+  lines_omitted?: boolean;
+}
+
+/** closed is final, and open is an estimate. They meet at closed_through. */
+export interface Usage {
+  tenant: string;
+  as_of: Time;
+  closed_through?: Time;
+  closed: UsageTotal;
+  open: UsageTotal;
+  held_by: (Holder & { cell: string })[];
+  silent_cells?: string[];
+  windows?: (Amounts & { window_start: Time; window_end: Time; closed: boolean; events: bigint })[];
+  sandboxes?: (Amounts & { sandbox: string })[];
+  sandboxes_as_of?: Time;
+  /** Asks for the next page of sandboxes. The last page has none. */
+  cursor?: string;
+}

@@ -1,0 +1,110 @@
+import type { Uptime } from "./clocks.js";
+import { PlimsollError } from "./errors.js";
+import type { Name } from "./events.js";
+import { type Integer, int64, int64s, members } from "./json.js";
+import { fromMicros, micros, type Time } from "./time.js";
+
+const STEPS = ["start", "adopt", "wake", "resize", "meter", "hibernate", "end"] as const;
+const FIELDS = "tenant sandbox step at vcpu_milli memory_mib sizes dimensions meters labels uptime uptime_deduced".split(" ");
+const TERMS = ["lease_ms", "vcpu_milli", "memory_mib"];
+const FIRST_TIME_LABEL = "plimsoll.first_time";
+const TRACKER_BYTES = 36 + 8 + 12; // an event's id, boot and change, which the agent adds
+
+export type Step = (typeof STEPS)[number];
+
+/** Something that has happened to a sandbox. Its name, step, time and amounts identify it, so it is saved once. */
+export interface Change extends Name {
+  step: Step;
+  /** Take at and uptime from now(). With a Date's precision, two equal meters in one millisecond would count as one. */
+  at: Time;
+  uptime?: Uptime;
+  /** A start, adopt, wake or resize needs the sandbox's whole size. */
+  vcpu_milli?: Integer;
+  memory_mib?: Integer;
+  /** Further sizes, such as { gpu: 8 }. They replace the earlier set whole: {} clears the set, and no field keeps it. */
+  sizes?: Readonly<Record<string, Integer>>;
+  /** Strings to bill by, such as { region: "eu" }. They are replaced as sizes are. */
+  dimensions?: Readonly<Record<string, string>>;
+  /** Amounts used since they were last reported. */
+  meters?: Readonly<Record<string, Integer>>;
+  labels?: Readonly<Record<string, string>>;
+  /** Set by the Tracker, when it has worked the uptime out from at. */
+  uptime_deduced?: boolean;
+}
+
+export const takes = ({ step }: Change): boolean => step === "start" || step === "adopt" || step === "wake";
+export const stops = ({ step }: Change): boolean => step === "hibernate" || step === "end";
+const hasSize = (change: Change): boolean => takes(change) || change.step === "resize";
+
+/** Throws a PlimsollError if no journal would take the change. Call it before you keep a change for the history. */
+export function checkChange(change: Change): void {
+  checkFields(change);
+  checkedCopy(change);
+}
+
+/** Refuses a misspelt field, whose amount would otherwise go unbilled. */
+export function checkFields(change: Change): void {
+  const unknown = Object.keys(change).find((field) => !FIELDS.includes(field));
+  if (unknown !== undefined) refuse(`a change has no field "${unknown}"`);
+}
+
+/** Returns a valid change in the form that the agent takes. The copy shares nothing with the original. */
+export function checkedCopy(change: Change): Change {
+  if (!STEPS.includes(change.step)) refuse(`"${change.step}" is not a step`);
+  if (!change.tenant || !change.sandbox) refuse("a change needs a tenant and a sandbox");
+  const at = micros(change.at);
+  if (at <= 0n) refuse("a change must be dated after 1970");
+  const copy: Change = { tenant: text(change.tenant), sandbox: text(change.sandbox), step: change.step, at: fromMicros(at) };
+  if (change.meters) copy.meters = int64s(change.meters);
+  if (change.sizes) copy.sizes = int64s(change.sizes);
+  if (change.labels) copy.labels = texts(change.labels);
+  if (change.dimensions) copy.dimensions = texts(change.dimensions);
+  if (change.uptime) copy.uptime = { boot_id: text(change.uptime.boot_id), elapsed_ns: int64("elapsed_ns", change.uptime.elapsed_ns) };
+  if (change.uptime_deduced) copy.uptime_deduced = true;
+  if (hasSize(change)) {
+    copy.vcpu_milli = int64("vcpu_milli", change.vcpu_milli ?? 0);
+    copy.memory_mib = int64("memory_mib", change.memory_mib ?? 0);
+  }
+  checkContent(copy);
+  checkLimits(copy);
+  return copy;
+}
+
+function checkContent(change: Change): void {
+  const { vcpu_milli = 0n, memory_mib = 0n, meters = {}, sizes = {}, labels = {}, dimensions = {} } = change;
+  if (hasSize(change) && !vcpu_milli && !memory_mib && Object.keys(sizes).length === 0) refuse(`a ${change.step} needs the sandbox's size`);
+  if ([vcpu_milli, memory_mib, ...Object.values(sizes)].some((size) => BigInt(size) < 0n)) refuse("a size must not be negative");
+  if (TERMS.some((term) => term in meters || term in sizes)) refuse(`meters and sizes must not have the names ${TERMS.join(", ")}`);
+  if ([meters, sizes, labels, dimensions].some((set) => "" in set)) refuse("a meter, label, size or dimension needs a name");
+  if (FIRST_TIME_LABEL in labels) refuse(`only the journal sets the label ${FIRST_TIME_LABEL}`);
+}
+
+function checkLimits(change: Change): void {
+  const sizes = Object.keys(change.sizes ?? {});
+  const dimensions = Object.entries(change.dimensions ?? {});
+  const labels = Object.entries(change.labels ?? {});
+  const values = [...Object.keys(change.meters ?? {}), ...(hasSize(change) ? TERMS : [])];
+  const shortTexts = [...sizes, ...dimensions.flat()];
+  if (sizes.length > 8 || dimensions.length > 8 || shortTexts.some((short) => Buffer.byteLength(short) > 64)) {
+    throw new PlimsollError("too_large", "a change can have 8 sizes and 8 dimensions, with names and texts of 64 bytes");
+  }
+  let bytes = TRACKER_BYTES + 8 * (values.length + sizes.length);
+  for (const each of [change.tenant, change.sandbox, ...values, ...labels.flat(), ...shortTexts]) bytes += Buffer.byteLength(text(each));
+  if (values.length > 256 || labels.length > 256 || bytes > 64 << 10) {
+    throw new PlimsollError("too_large", "an event can have 64 KiB, 256 values and 256 labels");
+  }
+}
+
+function text(given: string): string {
+  if (typeof given !== "string") refuse(`${given} must be text, as names, labels and dimensions are`);
+  if (!given.isWellFormed()) refuse(`${JSON.stringify(given)} is not valid Unicode`);
+  return given;
+}
+
+function texts(given: Readonly<Record<string, string>>): Record<string, string> {
+  return Object.fromEntries(members(given).map(([name, value]) => [name, text(value)]));
+}
+
+function refuse(message: string): never {
+  throw new PlimsollError("invalid", message);
+}

@@ -1,0 +1,240 @@
+/**
+ * What a Tracker has yet to tell the agent, and what it must tell again after the agent's restart. There is no I/O here.
+ * A parameter called now is in milliseconds of the monotonic clock, and one called time in microseconds of the wall clock.
+ */
+
+import { type Change, stops, takes } from "./change.js";
+import type { PlimsollError } from "./errors.js";
+import type { Name } from "./events.js";
+import { Schedule } from "./schedule.js";
+import { micros } from "./time.js";
+
+const MAX_STOPS = 1 << 15; // how many stopped sandboxes keep their stop
+
+/** A Name as the key of a Map. */
+export type Key = string;
+
+export function keyOf({ tenant, sandbox }: Name): Key {
+  return JSON.stringify({ tenant, sandbox });
+}
+
+export function nameOf(key: Key): Name {
+  return JSON.parse(key);
+}
+
+/** A change on its way to the agent. */
+export class Entry {
+  readonly change: Change;
+  readonly key: Key;
+  readonly at: bigint;
+  queued = false; // the agent has yet to answer for the change
+  inHistory = true;
+  recorded = 0; // by the monotonic clock
+  outdated = false; // the agent has said that this is an old change, given again
+  refusal: PlimsollError | undefined;
+
+  constructor(change: Change) {
+    this.change = change;
+    this.key = keyOf(change);
+    this.at = micros(change.at);
+  }
+
+  get onlyMeters(): boolean {
+    return this.change.step === "meter";
+  }
+}
+
+/** The answers of alive for the sandboxes that were due together. */
+export interface Round {
+  readonly number: number;
+  readonly time: bigint; // before alive was asked, so that no renew is dated after a death
+  readonly answers: Map<Key, boolean>;
+}
+
+/** A sandbox that the agent may take to be running. */
+class Sandbox {
+  kept: Entry[] = []; // its confirmed takes, resizes and stops
+  queued = 0; // how many more of those are in the queue
+  changedAfter = 0; // the last round that began before its last change
+  last: Round | undefined; // the round of its last answer
+  alive = false; // that answer
+  vouched = false; // the journal listed it, the history left it out, and the first answer of alive was not no
+  latest: bigint | undefined; // the time of its last change that was in order
+}
+
+/** The agent decides which sandboxes run. Each reply names the sandboxes that do not, and only then are they forgotten here. */
+export class Outbox {
+  readonly queue = new Set<Entry>(); // oldest first
+  readonly rounds = new Set<Round>(); // with answers to send, oldest first
+  readonly #periodMs: number;
+  readonly #began: bigint; // the history had every change before this time that was not saved
+  readonly #sandboxes = new Map<Key, Sandbox>();
+  readonly #due: Schedule;
+  readonly #stops = new Map<Key, Entry[]>(); // see remains
+  #firstHistory: Entry[]; // until the agent has saved it
+  #roundNumber = 0;
+
+  constructor(periodMs: number, history: readonly Change[], began: bigint) {
+    this.#periodMs = periodMs;
+    this.#began = began;
+    this.#due = new Schedule(periodMs);
+    this.#firstHistory = history.map((change) => new Entry(change));
+    for (const entry of this.#firstHistory) {
+      if (!entry.onlyMeters) this.#sandbox(entry.key).latest = entry.at;
+    }
+  }
+
+  record(change: Change, now: number, time: bigint): Entry {
+    const entry = new Entry(change);
+    entry.queued = true;
+    entry.recorded = now;
+    this.queue.add(entry);
+    if (entry.onlyMeters) return entry;
+    const sandbox = this.#sandbox(entry.key);
+    // In a history, an old change that is given again would pass for the latest. So such a change waits to be posted.
+    const latest = sandbox.latest ?? this.#began;
+    const clockSteppedBack = time < latest;
+    entry.inHistory = entry.at >= latest || clockSteppedBack;
+    if (entry.inHistory) sandbox.latest = entry.at;
+    sandbox.queued++;
+    sandbox.changedAfter = this.#roundNumber;
+    if (stops(change)) this.#due.delete(entry.key);
+    else if (Number(time - entry.at) > 1000 * this.#periodMs) this.#due.hurry(entry.key);
+    else this.#due.add(entry.key, now);
+    return entry;
+  }
+
+  /** Takes changes off the queue once the agent has saved them, or has refused them. */
+  settle(entries: readonly Entry[], stopped: Iterable<Key>, now: number): void {
+    for (const entry of entries) {
+      this.queue.delete(entry);
+      entry.queued = false;
+      entry.inHistory = true;
+      if (entry.onlyMeters) continue;
+      const sandbox = this.#sandbox(entry.key);
+      sandbox.queued--;
+      if (!entry.refusal && !entry.outdated) {
+        sandbox.kept.push(entry);
+        sandbox.latest ??= entry.at;
+      }
+      if (!sandbox.queued) this.#due.add(entry.key, now);
+    }
+    this.forget(stopped);
+  }
+
+  forget(stopped: Iterable<Key>): void {
+    for (const key of stopped) {
+      const sandbox = this.#sandboxes.get(key);
+      if (!sandbox || sandbox.queued) continue;
+      this.#sandboxes.delete(key);
+      this.#due.delete(key);
+      const needed = remains(sandbox.kept);
+      if (needed.length) this.#stops.set(key, needed);
+    }
+    for (const oldest of this.#stops.keys()) {
+      if (this.#stops.size <= MAX_STOPS) break;
+      this.#stops.delete(oldest);
+    }
+  }
+
+  #sandbox(key: Key): Sandbox {
+    const known = this.#sandboxes.get(key);
+    if (known) return known;
+    const sandbox = new Sandbox();
+    sandbox.kept = this.#stops.get(key) ?? [];
+    for (const { at } of sandbox.kept) {
+      if (at > (sandbox.latest ?? 0n)) sandbox.latest = at;
+    }
+    this.#stops.delete(key);
+    this.#sandboxes.set(key, sandbox);
+    return sandbox;
+  }
+
+  /**
+   * Returns what starts the agent's tracker: each running sandbox's confirmed changes, and then all unconfirmed changes.
+   * A stop with no take before it is left out. If a fast clock dated that stop, the agent would put it after the next take.
+   */
+  history(): Entry[] {
+    const confirmed = [...this.#sandboxes.values()].flatMap(({ kept }) => {
+      const first = kept.findIndex((entry) => !stops(entry.change));
+      return first < 0 ? [] : kept.slice(first);
+    });
+    return [...this.#firstHistory, ...confirmed, ...this.queue].filter((entry) => entry.inHistory);
+  }
+
+  /** Returns the sandboxes that run on only because alive did not deny them at first. A later no is only a doubt. */
+  vouched(): Key[] {
+    return [...this.#sandboxes].filter(([, sandbox]) => sandbox.vouched && !sandbox.kept.length).map(([key]) => key);
+  }
+
+  /** Takes the agent's reply to the history. Every sandbox that runs is then due. */
+  started(stopped: Iterable<Key>): void {
+    for (const entry of this.#firstHistory) {
+      if (!entry.inHistory) continue;
+      const sandbox = this.#sandbox(entry.key);
+      if (!entry.onlyMeters) sandbox.kept.push(entry);
+      this.#due.hurry(entry.key);
+    }
+    this.#firstHistory = [];
+    this.forget(stopped);
+    this.askAll();
+  }
+
+  /** Makes the sandboxes due that the journal lists and the history does not explain. */
+  adopt(listed: Iterable<Key>): void {
+    const explained = new Set(this.#firstHistory.map((entry) => entry.key));
+    for (const key of listed) {
+      if (explained.has(key)) continue;
+      this.#sandbox(key).vouched = true;
+      this.#due.hurry(key);
+    }
+  }
+
+  askAll(): void {
+    this.#due.hurryAll();
+  }
+
+  /** Returns the sandboxes that alive should be asked about now. */
+  beginRound(now: number, time: bigint, limit: number): { round: Round; keys: Key[] } {
+    this.#roundNumber++;
+    return { round: { number: this.#roundNumber, time, answers: new Map() }, keys: this.#due.take(now, limit) };
+  }
+
+  /** Of a row of equal answers, only the last yes or the first no waits, so nothing grows while the agent is away. */
+  endRound(round: Round, answers: Iterable<[Key, boolean]>): void {
+    for (const [key, alive] of answers) {
+      const sandbox = this.#sandboxes.get(key);
+      if (!sandbox || sandbox.changedAfter >= round.number) continue;
+      const { last } = sandbox;
+      if (!last && !alive) sandbox.vouched = false;
+      if (last && this.rounds.has(last) && last.number > sandbox.changedAfter && sandbox.alive === alive) {
+        if (!alive) continue;
+        last.answers.delete(key);
+        if (!last.answers.size) this.rounds.delete(last);
+      }
+      sandbox.last = round;
+      sandbox.alive = alive;
+      round.answers.set(key, alive);
+    }
+    if (round.answers.size) this.rounds.add(round);
+  }
+
+  /** Leaves out the sandboxes that have changed since the round began. */
+  answers(round: Round): [Key, boolean][] {
+    return [...round.answers].filter(([key]) => (this.#sandboxes.get(key)?.changedAfter ?? Infinity) < round.number);
+  }
+}
+
+/**
+ * Returns what a later history needs of a stopped sandbox. That is its last stop, whose time shows a take that is given
+ * again. After a hibernate, it is also the changes that gave its sizes and dimensions, which a wake may keep.
+ */
+function remains(kept: readonly Entry[]): Entry[] {
+  const stop = kept.findLast((entry) => stops(entry.change));
+  if (!stop) return [];
+  if (stop.change.step === "end") return [stop];
+  const sized = kept.findLast(({ change }) => change.sizes && !stops(change));
+  const described = kept.findLast(({ change }) => change.dimensions && !stops(change));
+  const firstTake = sized || described ? kept.find((entry) => takes(entry.change)) : undefined;
+  return kept.filter((entry) => [firstTake, sized, described, stop].includes(entry));
+}

@@ -1,0 +1,190 @@
+import { randomUUID } from "node:crypto";
+import type { Agent, TrackerReply } from "./agent.js";
+import { takes } from "./change.js";
+import { failureOf, type Logger, PlimsollError } from "./errors.js";
+import { toJSON } from "./json.js";
+import { type Entry, type Key, keyOf, nameOf, type Outbox, type Round } from "./outbox.js";
+import { fromMicros } from "./time.js";
+
+export const MAX_ITEMS = 1000; // of one request
+const MAX_BYTES = 1 << 19; // likewise
+
+/** The codes of a journal that takes no events at present. */
+export const NOT_READY = ["level", "not_enrolled", "sealed", "journal_full"];
+
+interface SenderOptions {
+  agent: Agent;
+  outbox: Outbox;
+  leaseMs: number;
+  logger: Logger;
+  /** Is aborted when the tracker stops. */
+  signal: AbortSignal;
+  /** Is told of each change that has left the queue. */
+  onSettled(entry: Entry): void;
+}
+
+/** Makes a Tracker's requests from its Outbox, and gives the Outbox the replies. Its calls must not overlap. */
+export class Sender {
+  agentBootId = ""; // that of the agent's kernel, once the agent has answered
+  mayLackSandboxes = false; // by the agent's last reply
+  watchesJournal = false; // the daemon relies on the journal's list, and has not been warned that the list may lack some
+  readonly #options: SenderOptions;
+  readonly #outbox: Outbox;
+  readonly #token = randomUUID();
+  #seq = 0;
+
+  constructor(options: SenderOptions) {
+    this.#options = options;
+    this.#outbox = options.outbox;
+  }
+
+  /** Fences before it reads the list, or an earlier daemon could start a sandbox that alive is never asked about. */
+  async adoptListed(): Promise<void> {
+    try {
+      await this.#put([], [], 1, true);
+    } catch (caught) {
+      if (!NOT_READY.includes(failureOf(caught).code)) throw caught; // otherwise no daemon can start anything
+    }
+    const { sandboxes, incomplete } = await this.#options.agent.listing();
+    if (incomplete) {
+      for await (const sandbox of this.#options.agent.tracked()) sandboxes.push(sandbox);
+    }
+    this.#outbox.adopt(sandboxes.map(keyOf));
+  }
+
+  /** Gives the history in parts. It asks for no renews, as those follow with the times of their answers. */
+  async putHistory(): Promise<void> {
+    const vouched = this.#outbox.vouched();
+    const parts: { entries: Entry[]; keys: Key[] }[] = [
+      ...batches(vouched, (key) => key).map((keys) => ({ entries: [], keys })),
+      ...batches(this.#outbox.history(), (entry) => toJSON(entry.change)).map((entries) => ({ entries, keys: [] })),
+    ];
+    if (!parts.length) parts.push({ entries: [], keys: [] });
+    const stopped = new Set<Key>();
+    for (const [index, { entries, keys }] of parts.entries()) {
+      const reply = await this.#put(entries, keys, index + 1, index + 1 < parts.length);
+      for (const entry of entries) stopped.delete(entry.key);
+      for (const key of stoppedIn(reply)) stopped.add(key);
+    }
+    for (const key of vouched) stopped.delete(key);
+    this.#outbox.started(stopped);
+  }
+
+  async #put(entries: Entry[], vouched: Key[], part: number, more: boolean): Promise<TrackerReply> {
+    const history = entries.map((entry) => entry.change);
+    try {
+      const body = { history, alive: vouched.map(nameOf), lease_ms: this.#options.leaseMs, part, more, renew: false };
+      const reply = await this.#call("PUT", "", body);
+      this.agentBootId = reply.boot_id ?? "";
+      return reply;
+    } catch (caught) {
+      const failure = failureOf(caught);
+      if (failure.code === "not_found" && part === 1) {
+        throw new PlimsollError("not_found", "the agent is of a release before 0.4, and runs no tracker: upgrade the agent first");
+      }
+      // The next try leaves out a refused change, or the takes that may not fit. Changes in the queue are posted later.
+      const leftOut = failure.changes.length
+        ? [this.#refused(entries, failure)]
+        : entries.filter((entry) => failure.code === "too_large" && takes(entry.change) && entry.queued);
+      for (const entry of leftOut) entry.inHistory = false;
+      if (!leftOut.length && failure.code !== "not_found") throw failure;
+      throw new PlimsollError("unavailable", `the history must be given again: ${failure.message}`, { cause: failure });
+    }
+  }
+
+  async postChanges(waiting: readonly Entry[]): Promise<void> {
+    for (let batch of batches(waiting, (entry) => toJSON(entry.change))) {
+      // After a refusal the other changes are sent again, which is harmless if the agent has saved them.
+      while (batch.length) {
+        await this.#postBatch(batch);
+        batch = batch.filter((entry) => entry.queued);
+      }
+    }
+  }
+
+  async #postBatch(batch: Entry[]): Promise<void> {
+    let finished = batch;
+    let reply: TrackerReply = {};
+    try {
+      reply = await this.#post("/changes", { changes: batch.map((entry) => entry.change) });
+    } catch (caught) {
+      const failure = failureOf(caught);
+      const refused = this.#refused(batch, failure);
+      refused.refusal = failure;
+      finished = [refused];
+    }
+    const outdated = new Set(reply.outdated);
+    for (const [index, entry] of batch.entries()) entry.outdated = outdated.has(index + 1);
+    this.#outbox.settle(finished, stoppedIn(reply), performance.now());
+    for (const entry of finished) this.#options.onSettled(entry);
+  }
+
+  async postAnswers(round: Round): Promise<void> {
+    const stopped: Key[] = [];
+    for (const answers of batches(this.#outbox.answers(round), ([key]) => key)) {
+      try {
+        stopped.push(...stoppedIn(await this.postAlive(round.time, answers)));
+      } catch (caught) {
+        const { code, message } = failureOf(caught);
+        if (code !== "invalid" && code !== "too_large") throw caught;
+        this.#options.logger.warn(`plimsoll: the agent refused the renews of ${fromMicros(round.time)}: ${message}`);
+      }
+    }
+    this.#outbox.rounds.delete(round);
+    this.#outbox.forget(stopped);
+  }
+
+  postAlive(time: bigint, answers: readonly [Key, boolean][]): Promise<TrackerReply> {
+    const names = (wanted: boolean) => answers.filter(([, answer]) => answer === wanted).map(([key]) => nameOf(key));
+    return this.#post("/alive", { time: fromMicros(time), alive: names(true), missing: names(false) });
+  }
+
+  #post(path: string, body: Record<string, unknown>): Promise<TrackerReply> {
+    this.#seq++;
+    return this.#call("POST", path, { ...body, seq: this.#seq });
+  }
+
+  async #call(method: string, path: string, body: Record<string, unknown>): Promise<TrackerReply> {
+    const reply = await this.#options.agent.trackerCall(method, this.#token + path, body, this.#options.signal);
+    this.mayLackSandboxes = reply.may_lack_sandboxes ?? false;
+    // A later part of the history may have what the journal lacks.
+    if (this.mayLackSandboxes && this.watchesJournal && !body.more) {
+      this.watchesJournal = false;
+      this.#options.logger.error(
+        "plimsoll: the journal may not know of some running sandboxes, as it is a copy or has lost their names. " +
+          "Those are not renewed: start a tracker whose history has every running sandbox",
+      );
+    }
+    return reply;
+  }
+
+  /** Returns the first change that a failure names, which its code and message are about. It throws any other failure. */
+  #refused(entries: readonly Entry[], failure: PlimsollError): Entry {
+    const entry = entries[(failure.changes[0] ?? 0) - 1];
+    if (!entry) throw failure;
+    this.#options.logger.warn(`plimsoll: a change of ${entry.key} is refused: ${failure.message}`);
+    return entry;
+  }
+}
+
+/** Returns the sandboxes of a request that do not run. */
+function stoppedIn(reply: TrackerReply): Key[] {
+  return reply.stopped?.map(keyOf) ?? [];
+}
+
+/** Splits items into lists that each fit in one request. */
+function batches<Item>(items: readonly Item[], json: (item: Item) => string): Item[][] {
+  const all: Item[][] = [];
+  let batch: Item[] = [];
+  let bytes = 0;
+  for (const item of items) {
+    if (!batch.length) all.push(batch);
+    batch.push(item);
+    bytes += Buffer.byteLength(json(item));
+    if (batch.length === MAX_ITEMS || bytes >= MAX_BYTES) {
+      batch = [];
+      bytes = 0;
+    }
+  }
+  return all;
+}

@@ -1,0 +1,149 @@
+/** The Tracker against real agents, which the tests kill. */
+
+import assert from "node:assert/strict";
+import { after, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Agent, type Change, fromMicros, micros, now, type Step, Tracker, type TrackerOptions } from "../src/index.js";
+import { address, collect, eventually, Lab, type Service, sum } from "./lab.js";
+
+const LEASE_MS = 600;
+const lab = new Lab();
+after(() => lab.close());
+
+/** One host, whose name is also its tenant's. */
+class Host {
+  readonly logged: string[] = [];
+  readonly trackers: Tracker[] = [];
+
+  constructor(
+    readonly tenant: string,
+    readonly agent: Agent,
+    readonly service: Service,
+  ) {}
+
+  async track(options: TrackerOptions = {}): Promise<Tracker> {
+    const log = (message: string) => this.logged.push(message);
+    const tracker = await Tracker.start(this.agent, { leaseMs: LEASE_MS, logger: { warn: log, error: log }, ...options });
+    this.trackers.push(tracker);
+    return tracker;
+  }
+
+  change(step: Step, more: Partial<Change> = {}): Change {
+    return { tenant: this.tenant, sandbox: "sb", step, vcpu_milli: 1000, ...now(), ...more };
+  }
+
+  async awaitRenew(): Promise<void> {
+    const { at } = now();
+    const listed = () => this.agent.listing().catch(() => undefined);
+    await eventually(async () => (await listed())?.sandboxes.some(({ time }) => time > at) ?? false);
+  }
+
+  async billedMicros(): Promise<bigint> {
+    return sum((await lab.bills(this.tenant)).map((row) => row.running_us));
+  }
+}
+
+function hostTest(title: string, tenant: string, flags: string[], run: (host: Host, t: TestContext) => Promise<void>): void {
+  test(title, (t) =>
+    lab.withAgent(tenant, flags, async (agent, service) => {
+      const host = new Host(tenant, agent, service);
+      await run(host, t).finally(() => Promise.allSettled(host.trackers.map((tracker) => tracker.close())));
+    }),
+  );
+}
+
+hostTest(
+  "under TLS, a new tracker fences the old, and alive keeps a sandbox with no history running",
+  "fence",
+  ["--listen", address(4)],
+  async (host) => {
+    const old = await host.track();
+    const start = host.change("start");
+    await old.record(start);
+    const next = await host.track({ alive: async () => true });
+    await assert.rejects(old.record(host.change("end")), { code: "fenced" });
+    await host.awaitRenew();
+    await host.service.kill();
+    await sleep(2 * LEASE_MS);
+    host.service.start();
+    await host.awaitRenew();
+    const end = host.change("end");
+    await next.record(end);
+    assert.equal(await host.billedMicros(), micros(end.at) - micros(start.at));
+  },
+);
+
+hostTest("a long history goes in parts, and sandboxes that the list dropped run on until alive denies them", "parts", [], async (host) => {
+  const history = Array.from({ length: 100 }, (_, i) => host.change("start", { sandbox: `${i}${"x".repeat(50_000)}` }));
+  await (await host.track({ history, leaseMs: 30_000 })).close();
+  assert((await host.agent.listing()).incomplete);
+  await (await host.track({ alive: () => true, leaseMs: 30_000 })).close();
+  assert.equal((await collect(host.agent.tracked())).length, history.length);
+  await host.track({ alive: () => false });
+  assert.deepEqual(await collect(host.agent.tracked()), []);
+});
+
+hostTest("refusals and old changes that are given again during an outage change nothing", "again", [], async (host) => {
+  const tracker = await host.track();
+  const [start, pause, wake] = [host.change("start", { sizes: { gpu: 2 } }), host.change("hibernate"), host.change("wake")];
+  for (const change of [start, pause, wake]) await tracker.record(change);
+  await host.service.kill();
+  const ancient = host.change("start", { sandbox: "old", at: fromMicros(micros(start.at) - 200_000_000_000n), uptime: undefined });
+  const refused = assert.rejects(tracker.record(ancient), { code: "invalid" });
+  await assert.rejects(tracker.record(pause, { timeoutMs: LEASE_MS }), { code: "timeout" });
+  host.service.start();
+  await refused;
+  await host.awaitRenew();
+  const end = host.change("end");
+  await tracker.record(end);
+  const ran = micros(pause.at) - micros(start.at) + micros(end.at) - micros(wake.at);
+  const rows = await lab.bills(host.tenant);
+  assert.deepEqual([sum(rows.map((row) => row.running_us)), sum(rows.map((row) => row.sizes_us.gpu))], [ran, 2n * ran]);
+});
+
+hostTest("changes by a clock that the agent never saw are billed at their true times", "clock", [], async (host, t) => {
+  const tracker = await host.track();
+  await host.service.kill();
+  const trueNow = Date.now;
+  const slow = t.mock.method(Date, "now", () => trueNow() - 30_000);
+  await sleep(200);
+  const withUptime = host.change("start");
+  await sleep(1500);
+  slow.mock.restore();
+  const starts = [withUptime, { ...withUptime, sandbox: "deduced", uptime: undefined }];
+  const recorded = Promise.all(starts.map((start) => tracker.record(start)));
+  host.service.start();
+  await recorded;
+  const end = host.change("end");
+  await Promise.all(starts.map(({ sandbox }) => tracker.record({ ...end, sandbox })));
+  const error = (await host.billedMicros()) - 2n * (micros(end.at) - micros(withUptime.at) - 30_000_000n);
+  assert(Math.abs(Number(error)) < 100_000, `the bill is off by ${error} microseconds`);
+});
+
+hostTest("a journal that may lack sandboxes is logged", "lack", [], async (host, t) => {
+  const tracker = await host.track({ alive: () => true });
+  t.mock.method(host.agent, "trackerCall", async () => ({ may_lack_sandboxes: true }));
+  await eventually(() => tracker.mayLackSandboxes);
+  assert.match(host.logged.join(), /are not renewed/);
+});
+
+hostTest("20,000 sandboxes are billed exactly although the agent is killed in each wave of changes", "load", [], async (host, t) => {
+  const tracker = await host.track({ leaseMs: 6000, alive: () => true });
+  const count = 20_000;
+  let ran = 0n;
+  for (const step of ["start", "meter", "end"] as const) {
+    const began = performance.now();
+    // The meters are all one sandbox's and all equal, so only their times tell them apart.
+    const fields = (i: number) => (step === "meter" ? { sandbox: "0", meters: { calls: 1 } } : { sandbox: `${i}` });
+    const changes = Array.from({ length: count }, (_, i) => host.change(step, fields(i)));
+    const recorded = changes.map((change) => tracker.record(change));
+    await recorded[count / 4];
+    await host.service.kill();
+    host.service.start();
+    await Promise.all(recorded);
+    ran += { start: -1n, meter: 0n, end: 1n }[step] * sum(changes.map(({ at }) => micros(at)));
+    t.diagnostic(`${count} changes of the step ${step} took ${Math.round(performance.now() - began)} ms`);
+  }
+  const rows = await lab.bills(host.tenant);
+  assert.deepEqual([sum(rows.map((row) => row.running_us)), sum(rows.map((row) => row.values.calls))], [ran, BigInt(count)]);
+});
