@@ -21,15 +21,17 @@ const (
 
 // Mapping is a checked mapping file.
 type Mapping struct {
-	Customers   map[string]string // Stripe's customer id, by tenant; empty for a tenant that is not billed
-	Meters      []Meter
-	Unbilled    []Selector      // usage that needs no meter
-	From        time.Time       // windows that start earlier are not sent
-	Grace       time.Duration   // how long after its period's end Stripe finalizes an invoice
-	NextInvoice bool            // usage that missed its invoice goes on the open invoice
-	Rate        int             // meter events a second, or 0 for Stripe's limit
-	Prefix      string          // begins each identifier
-	Settled     map[string]bool // the ids of listed entries that a person has dealt with
+	Customers map[string]string // Stripe's customer id, by tenant; empty for a tenant that is not billed
+	Meters    []Meter
+	Unbilled  []Selector      // usage that needs no meter
+	From      time.Time       // windows that start earlier are not sent
+	Grace     time.Duration   // how long after its period's end Stripe finalizes an invoice
+	Rate      int             // meter events a second, or 0 for Stripe's limit
+	Prefix    string          // begins each identifier
+	Settled   map[string]bool // the ids of listed entries that a person has dealt with
+	// NextInvoice puts usage that missed its invoice on the open invoice, so that no person has to bill it. It is off because
+	// a first run would bill history that was invoiced some other way. Turn it on once From is right. See journal/475-delivering-to-stripe.md.
+	NextInvoice bool
 }
 
 // Selector picks one amount from the lines that have certain dimensions.
