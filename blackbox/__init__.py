@@ -1,0 +1,1 @@
+"""The black-box check of every promise. See README.md."""

@@ -1,0 +1,1 @@
+"""The clients, which record what they send and get back."""

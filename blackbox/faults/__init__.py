@@ -1,0 +1,1 @@
+"""The lanes of random faults, which run side by side."""

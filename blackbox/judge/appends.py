@@ -1,0 +1,161 @@
+"""P1 and retries: each append against what landed."""
+
+from __future__ import annotations
+
+import collections
+
+from blackbox.connection import NO_REPLY, NOT_SENT
+from blackbox.judge.cell import Cell, Story
+from blackbox.judge.events import (
+    content,
+    place,
+)
+from blackbox.judge.landing import may_land
+from blackbox.judge.times import judge_saved
+from blackbox.records import (
+    Record,
+    clock,
+    key,
+)
+
+
+def judge_appends(cell: Cell) -> None:
+    bad = cell.bad
+    count = cell.count
+    landed: dict[str, Record] = {}
+    for i, e in enumerate(cell.stream):
+        if key(e) in landed:
+            bad["P1 duplicate"].append((e, landed[key(e)]))
+        landed[key(e)], e["at"] = e, i
+    cell.last_saved, cell.last_time, cell.copied = {}, 0, set()
+    cell.owed.update(landed)
+    for name, records in cell.named("writer-"):
+        host, requests, spans = name[7:], {}, collections.defaultdict(list)
+        story = Story(cell, host)
+        saved_usage: list[float] = []
+        cell.copied |= {host} if story.copies else set()
+        for r in records:
+            if r["k"] == "req":
+                requests[r["r"]] = dict(r, tries=[], replies=[])
+            elif r["k"] == "conflict":
+                count["ids reused with other content"] += r["s"] == 409
+                if r["s"] == 200:
+                    bad["ids: one was accepted with other content"].append((host, clock(r["t"]), r["reply"]))
+            elif r["k"] == "listed" and story.near(story.gross, r["t"], r["t"], 10):
+                pass  # the events' order is then in doubt, which the line time reports
+            elif r["k"] == "listed":
+                count["running sandboxes compared"] += len(r["want"])
+                if r["got"] != {k: v for k, v in r["want"].items() if v not in ("reap", "hibernate")}:
+                    bad["running: the list differs from the saved events"].append(
+                        (
+                            host,
+                            clock(r["t"]),
+                            {
+                                k: (v, r["got"].get(k))
+                                for k, v in r["want"].items()
+                                if r["got"].get(k) != (None if v in ("reap", "hibernate") else v)
+                            },
+                        )
+                    )
+            else:
+                requests[r["r"]]["tries" if r["k"] == "try" else "replies"].append(r)
+        for q in requests.values():
+            if q.get("invalid"):
+                count["P1 invalid requests"] += 1
+                if any(r["s"] == 200 for r in q["replies"]):
+                    bad["P1 an invalid request was accepted"].append(q)
+                continue
+            oks = [r for r in q["replies"] if r["s"] == 200]
+            refused = [r for r in q["replies"] if r["s"] not in (200, NO_REPLY, 500) and not may_land(cell, story, r)]
+            doubt = len(q["tries"]) - len(oks) - len(refused)
+            count["P1 requests"] += 1
+            count["P1 attempts with no answer"] += doubt
+            for r in refused:
+                if r["s"] != NOT_SENT:
+                    count[f"P1 appends refused {r['s']} {r['err']['code']}"] += 1
+                    if r["err"]["code"] == "no_grant":
+                        if (
+                            oks
+                            and oks[0]["t1"] < r["t0"]
+                            or q.get("granted")
+                            and r["t1"] - q["hold_t"] < q["ttl"]
+                            and not story.near(story.breaks, q["hold_t"], r["t1"], 0)
+                        ):
+                            bad["P10 no_grant for a known id, or under a tenant's hold"].append(
+                                (host, clock(r["t0"]), q)
+                            )
+                    elif r["err"]["code"] == "level" and q["ev"][0]["type"] == "usage":
+                        count["level appends refused"] += 1
+                        if not cell.upgrades or any(t < r["t0"] for t in saved_usage):
+                            bad["level: an append was refused at level 2"].append((host, clock(r["t0"]), r["err"]))
+                    elif r["s"] < 500 and r["s"] != 410:
+                        cell.notes["a valid append was refused"].append((host, clock(r["t0"]), r["err"]))
+            got = [landed.get(e["id"], {}) for e in q["ev"]]
+            cell.sent.update((e["id"], q["tries"][0]["t"] if q["tries"] else 0) for e in q["ev"])
+            for e, g in zip(q["ev"], got):
+                if g and (content(e) != content(g) or g["host"] != host or g.get("id", e["id"]) != e["id"]):
+                    bad["P1 content changed"].append((e, g))
+                if (
+                    g
+                    and q["tries"]
+                    and story.near(story.gross, min(q["tries"][0]["t"], place(g) / 1e6), q["tries"][-1]["t"], 1)
+                ):
+                    cell.inexact.add(e["id"])
+            if not oks:
+                if any(got) and not doubt:
+                    bad["P1 a refused append landed"].append(q)
+                elif any(got) and not all(got):
+                    bad["P1 an append landed in part"].append(q)
+                elif doubt:
+                    count["P1 unanswered appends that landed " + ("whole" if any(got) else "not at all")] += 1
+                continue
+            first = oks[0]
+            if q["ev"][0]["type"] == "usage":
+                count["level usage events saved"] += 1
+                saved_usage += [first["t1"]] * (not saved_usage and not story.copies)
+                if cell.upgrades and first["t1"] < cell.upgrades[0]["t0"]:
+                    bad["level: usage was saved at level 1"].append((host, clock(first["t1"])))
+            if len(first["saved"]) != len(q["ev"]) or len({s[4] for s in first["saved"]}) != 1:
+                bad["P1 an append landed in part"].append(q)
+            if first["saved"][0][4]:
+                count["ids retries that found an unanswered append saved"] += 1
+                if not doubt:
+                    bad["P1 a refused append landed"].append(q)
+            for r in oks[1:]:
+                count["ids repeats of answered appends"] += 1
+                if not all(s[4] for s in r["saved"]):
+                    bad["ids: a repeat was saved again"].append((host, clock(r["t0"]), q))
+                elif [s[:4] for s in r["saved"]] != [s[:4] for s in first["saved"]]:
+                    bad["ids: a repeat gave another result"].append(
+                        (host, clock(r["t0"]), first["saved"][:2], r["saved"][:2], got[0])
+                    )
+            t0, t1 = q["tries"][0]["t"], first["t1"]
+            if all(got):
+                cell.confirmed.append((story, t0, t1, first["saved"][-1], got[-1]))
+                spans[q["r"].split(".")[0] if story.copies else ""].append((t0, t1, got[0]["at"], got[-1]["at"]))
+            if (
+                any(b[:2] != [a[0], a[1] + 1] for a, b in zip(first["saved"], first["saved"][1:]))
+                or all(got)
+                and any(a["at"] > b["at"] for a, b in zip(got, got[1:]))
+            ):
+                bad["P2 a request's events are not consecutive"].append(q)
+            for i, (e, g, saved) in enumerate(zip(q["ev"], got, first["saved"])):
+                judge_saved(cell, story, q, e, g, saved, t0, t1, q.get("wrong", [0] * len(got))[i])
+            cell.last_time = max(cell.last_time, t1)
+        for of_one_journal in spans.values():
+            done, high = sorted(((s[1], s[3]) for s in of_one_journal), reverse=True), -1
+            for t0, _, first, _ in sorted(of_one_journal):
+                while done and done[-1][0] < t0:
+                    high = max(high, done.pop()[1])
+                if first <= high:
+                    bad["P2 a later append appeared earlier"].append(
+                        (host, clock(t0), cell.stream[first], cell.stream[high])
+                    )
+    for page in cell.pages:
+        for e in (e for e in page["ev"] if e.get("guessed")):
+            count["time events marked guessed"] += 1
+            story = cell.stories[e["host"]]
+            if not story.near(story.gross + story.copies + story.wipes, 0, page["t1"], 1):
+                bad["time: an event is guessed on a host with one journal and a right clock"].append(e)
+    for unsent in landed.keys() - cell.sent.keys():
+        bad["P1 never sent"].append(landed[unsent])

@@ -1,0 +1,157 @@
+"""One cell's records, and what the rules learn from them."""
+
+from __future__ import annotations
+
+import collections
+from collections.abc import Callable, Iterable
+from operator import itemgetter
+
+from blackbox.judge.events import (
+    M,
+)
+from blackbox.records import (
+    Files,
+    Findings,
+    Record,
+    Span,
+    fingerprint,
+    micros,
+)
+
+
+def absences(cell: Cell, host: str) -> list[Span]:
+    """From each bound at which the host was dropped, until a reader saw its next epoch. Only then may its stamps be moved."""
+    seen = [(x, p["t1"]) for p in cell.pages for x in p["notices"] if x["host"] == host]
+    return [
+        (
+            micros(x["drop"]["from"]) / 1e6,
+            min((t for y, t in seen if y["kind"] == "enrolled" and y["epoch"] > x["epoch"]), default=float("inf")),
+        )
+        for x, _ in seen
+        if x["kind"] == "dropped"
+    ]
+
+
+class Story:
+    """What was done to one host, as spans of true time."""
+
+    def __init__(self, cell: Cell, host: str) -> None:
+        def moments(*kinds: str) -> list[Span]:
+            return [(r["t"], r["t"]) for r in cell.ops(host, *kinds)]
+
+        self.host = host
+        self.moved: list[tuple[float, Record]] = []
+        self.boots = moments("new_boot")
+        self.runs: list[Record] = [r for r in cell.ops(host, "started") if r["name"] == "agent-" + host]
+        self.starts, self.copies = [(r["t"], r["t"]) for r in self.runs], moments("copy_journal", "damage")
+        self.destroyed = [
+            r["t"]
+            for r in cell.ops(host, "wipe", "damage", "restore_journal")
+            if r["k"] != "restore_journal" or not r["args"][2]
+        ]
+        # When its floor may have jumped: at a start, and until it has a new epoch after a copy or a loss
+        self.breaks = (
+            [(t, t + 0.5) for t, _ in self.starts]
+            + [(t, t + 40) for t, _ in self.copies]
+            + [(r["t0"], r["t"] + 20) for r in cell.ops(host, "operator")]
+        )
+        self.wipes = moments("wipe")
+        self.disposable = all("--ack=landed" in r["flags"] for r in self.runs)
+        self.absences = absences(cell, host)
+        self.breaks += self.absences
+        steps = cell.ops(host, "offset")
+        self.clocks = [(0, 0)] + [(r["t"], r["args"][0]) for r in steps]
+        spans = [(a["t"], b["t"], abs(a["args"][0])) for a, b in zip(steps, steps[1:] + [{"t": M}])]
+        self.gross, self.slight = [s[:2] for s in spans if s[2] > 5], [s[:2] for s in spans if 0 < s[2] <= 5]
+        # A faked reboot keeps the machine's uptime, so a clock that was fast at one seems to have shown all the times before it
+        self.fast_boots = [
+            (r["t"], r["args"][0]) for r in steps if r["args"][0] > 5 and self.near(self.boots, r["t"], r["t"], 1)
+        ]
+        self.steps_back = [
+            (b["t"], a["args"][0] - b["args"][0])
+            for a, b in zip([{"args": [0]}] + steps, steps)
+            if 0 < a["args"][0] - b["args"][0] <= 5
+        ]
+        cell.stories[host] = self
+
+    def near(self, spans: Iterable[Span], t0: float, t1: float, slack: float) -> bool:
+        return any(a - slack <= t1 and t0 <= b + slack for a, b in spans)
+
+    def fresh_starts(self, t: float) -> int:
+        """How often it has been started with another --ack or a new disk. Each time, it may retire one epoch by itself."""
+        modes = ["--ack=landed" in r["flags"] for r in self.runs if r["t"] - 1 < t]
+        return sum(a != b for a, b in zip(modes, modes[1:])) + sum(at < t for at, _ in self.wipes) * self.disposable
+
+    def flags(self, t0: float, t1: float) -> list[list[str]]:
+        """Those of each agent that may have served a request. With a clone, that is any."""
+        return [
+            r["flags"]
+            for r, end in zip(self.runs, self.starts[1:] + [(M,)])
+            if r["t"] - 1 <= t1 and (t0 <= end[0] or self.copies)
+        ]
+
+
+class Cell:
+    """What can be judged from one cell's records."""
+
+    def __init__(self, files: Files, number: int, shared: list[Record]) -> None:
+        """`shared` is the first cell's operations, which include every cell's faults."""
+        self.number = number
+        self.faults = [r for r in shared if r["k"] == "fault"]
+        self.starved: list[Span] = [(r["t0"], r["t1"]) for r in shared if r["k"] == "starved"]
+        self.files = files
+        self.count: collections.Counter[str] = collections.Counter()
+        self.bad: Findings = collections.defaultdict(list)
+        self.notes: Findings = collections.defaultdict(list)
+        self.pages = [r for r in files["reader-0"] if r["k"] == "page"]
+        self.stream = [dict(e) for p in self.pages for e in p["ev"]]
+        self.prints = [fingerprint(e) for e in self.stream]
+        for e in self.stream:
+            e["t"] = micros(e["time"])
+            if "reported_time" in e:
+                e["rt"] = micros(e["reported_time"])
+        self.notices = [x for p in self.pages for x in p["notices"]]
+        self.losses = {(x["host"], x["epoch"]): x["loss"] for x in self.notices if x["kind"] == "lost"}
+        self.drops = [x["drop"] for x in self.notices if x["kind"] == "dropped"]
+        self.queries = [r for r in files["poller"] if r["k"] == "wm"]
+        self.offsets: dict[str, int] = {}  # cursor: how many events lie before it
+        self.sent: dict[str, float] = {}  # id: when it was first sent
+        self.owed: set[str] = set()  # the ids that must be billed: landed, or saved and not destroyed
+        self.stories: dict[str, Story] = {}
+        self.confirmed: list[
+            tuple[Story, float, float, list[int], Record]
+        ] = []  # (host's story, first try, reply's time, the reply's last result, how that event landed)
+        self.upgrades = sorted(
+            (r for r in files["ops"] if r["k"] == "operator" and r["args"][:2] == ["cell", "upgrade"]),
+            key=itemgetter("t0"),
+        )
+        self.levels: dict[int, int] = {}  # offset in the stream: the level at which that event landed
+        self.inexact: set[str] = set()  # the ids of events whose host had a grossly wrong clock
+        self.at: dict[tuple[object, ...], int] = {
+            (e["host"], e["epoch"], e["seq"]): i for i, e in enumerate(self.stream)
+        }
+        self.count.update(
+            {
+                "P1 events landed": len(self.stream),
+                "time events moved": sum("rt" in e for e in self.stream),
+                "time events with clock_fault": sum(bool(e.get("clock_fault")) for e in self.stream),
+            }
+        )
+        self.last_saved: dict[tuple[str, int], int] = {}  # each producer's last confirmed seq
+        self.top: dict[tuple[str, int], int] = {}  # each producer's last landed seq
+        self.keys: dict[tuple[str, int], int] = {}  # each producer's key in a digest
+        self.last_time = 0.0  # when the last append returned
+        self.copied: set[str] = set()  # the hosts whose journals were copied or damaged
+        self.marks: list[tuple[int, int, str]] = []  # (offset, watermark, source)
+        self.width = 0  # of a window, in microseconds
+        self.sums: dict[int, list[int]] = collections.defaultdict(
+            lambda: [0, 0, 0]
+        )  # each window's events, moves and digest
+        self.manifests: dict[int, Record] = {}  # each sealed window's first manifest
+        self.published: Callable[[float], int]  # the highest watermark that any client had by a time
+
+    def named(self, prefix: str) -> list[tuple[str, list[Record]]]:
+        return sorted((k, v) for k, v in self.files.items() if k.startswith(prefix))
+
+    def ops(self, host: str, *kinds: str) -> list[Record]:
+        return [r for r in self.files["ops"] if r["k"] in kinds and host in r["hosts"]]

@@ -1,0 +1,57 @@
+"""The records of every cell and biller of a run."""
+
+from __future__ import annotations
+
+import collections
+from collections.abc import Collection
+from typing import Any
+
+from blackbox.judge.cell import Cell
+from blackbox.records import (
+    Findings,
+    Record,
+    clock,
+)
+
+
+class Check:
+    """Every cell, and then the bills, which sum them."""
+
+    def __init__(self, cells: list[Cell], without: Collection[str]) -> None:
+        self.cells, self.without = cells, without
+        self.upgraded = next((r["t"] * 1e6 for r in cells[0].files["ops"] if r["k"] == "upgraded"), 0)
+        self.from_0_1 = any(r["k"] == "upgraded" and r.get("from_0_1", True) for r in cells[0].files["ops"])
+        self.count: collections.Counter[str] = sum((c.count for c in self.cells), collections.Counter())
+        self.bad: Findings = collections.defaultdict(list)
+        self.notes: Findings = collections.defaultdict(list)
+        for i, c in enumerate(self.cells):
+            for ours, theirs in ((self.bad, c.bad), (self.notes, c.notes)):
+                for k, found in theirs.items():
+                    ours[k] += [(f"cell {i}", x) for x in found]
+        self.width, self.last_time = self.cells[0].width, max(c.last_time for c in self.cells)
+        self.billers = {name[6:]: records for c in self.cells for name, records in c.named("bills-")}
+        # For each biller, by a window's start and a tenant: [events, the amounts, {value: sum}]
+        self.rows: dict[str, dict[tuple[int, str], list[Any]]] = {}
+        self.ends: dict[str, int] = {}  # the end of each biller's last window
+        self.doubted: set[str] = set()  # the tenants on whom billers may differ
+        for t0, t1 in cells[0].starved:
+            self.notes["the checker's own proxy stood still"].append((clock(t0), round(t1 - t0, 1)))
+        self.exact: dict[str, set[str]] = collections.defaultdict(
+            set
+        )  # for each biller, the tenants whose totals must be exactly right
+
+    def printed(self, name: str, k: str) -> list[Record]:
+        """What is only listed as maybe_billed or guessed excuses no total, so it is kept apart from what is unresolved."""
+        return [
+            r["r"]
+            for r in self.billers[name]
+            if (
+                r["r"]["reason"]
+                if r["k"] == "unresolved" and r["r"]["reason"] in ("maybe_billed", "guessed")
+                else r["k"]
+            )
+            == k
+        ]
+
+    def gathered(self, name: str) -> list[Record]:
+        return [r for c in self.cells for r in c.files[name]]

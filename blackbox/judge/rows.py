@@ -1,0 +1,113 @@
+"""Bills' rows equal the log, and all billers agree."""
+
+from __future__ import annotations
+
+import collections
+from collections.abc import Iterator
+from typing import Any
+
+from blackbox.judge.cell import Cell
+from blackbox.judge.check import Check
+from blackbox.judge.events import (
+    TAKES,
+    place,
+)
+from blackbox.records import (
+    Record,
+    key,
+    micros,
+    rfc3339,
+)
+
+
+def relevelled(cell: Cell) -> Iterator[Record]:
+    """The events that the two lives of a cell, recovered across its upgrade, may bill by different rules."""
+    if not cell.upgrades or not any(r["k"] == "recovered" for r in cell.files["ops"]):
+        return
+    stopped = {}
+    for e in sorted(cell.stream, key=place):
+        name, values, sent = (e["tenant"], e["sandbox"], e["host"]), e.get("values", {}), cell.sent.get(key(e), 0)
+        if e["type"] not in ("renew", "usage"):
+            stopped[name] = e["type"] not in TAKES
+        elif (
+            e["type"] == "renew"
+            and stopped.get(name)
+            and values
+            and not values.keys() & {"vcpu_milli", "memory_mib", "lease_ms"}
+        ):
+            if sent < cell.upgrades[-1]["t"] if cell.levels[e["at"]] == 2 else sent > cell.upgrades[0]["t0"] - 1:
+                yield e
+
+
+def may_be_billed(check: Check, r: Record) -> bool:
+    """Whether a recovered cell has an event of that sandbox that was moved out of that window, which ended before the recovery."""
+    start, later = micros(r["for_window_start"]), micros(r["window_start"])
+    return any(
+        start + check.width < op["t"] * 1e6
+        and start <= e["rt"] < start + check.width
+        and later <= e["t"] < later + check.width
+        for c in check.cells
+        for op in c.files["ops"]
+        if op["k"] == "recovered"
+        for e in c.stream
+        if "rt" in e and (e["tenant"], e["sandbox"]) == (r["tenant"], r["sandbox"])
+    )
+
+
+def judge_rules(check: Check) -> None:
+    """A row's events and values come straight from the log. Its time must not depend on the biller, its flags or its faults."""
+
+    def entry_for(e: Record) -> tuple[int, str, str]:
+        return e["t"] // check.width * check.width, e["tenant"], e.get("sandbox", "")
+
+    expected: dict[tuple[int, str], list[Any]] = collections.defaultdict(lambda: [0, collections.Counter()])
+    for e in (e for c in check.cells for e in c.stream):
+        row = expected[e["t"] // check.width * check.width, e["tenant"]]
+        row[0] += 1
+        row[1].update(
+            {k: int(v) for k, v in e.get("values", {}).items() if k not in ("vcpu_milli", "memory_mib", "lease_ms")}
+        )
+    for name, got in check.rows.items():
+        for at in sorted(got.keys() | {k for k in expected if k[0] < check.ends[name]}):
+            check.count["rows recomputed"] += 1
+            row, (events, values) = got.get(at, [0, {}]), expected.get(at, [0, {}])
+            if row[0] != events or {k: v for k, v in row[-1].items() if v} != {k: v for k, v in values.items() if v}:
+                check.bad["rows: events or values differ from the log"].append(
+                    (name, rfc3339(at[0]), at[1], row, events, dict(values))
+                )
+        for r in check.printed(name, "maybe_billed"):
+            check.count["rows listed as maybe_billed"] += 1
+            if not may_be_billed(check, r):
+                check.bad["rows: maybe_billed with no such event"].append((name, r))
+        listed = {(micros(r["window_start"]), r["tenant"], r["sandbox"]) for r in check.printed(name, "guessed")}
+        for entry in listed - {entry_for(e) for c in check.cells for e in c.stream if e.get("guessed")}:
+            check.bad["rows: guessed with no such event"].append((name, entry))
+        for e in (
+            e
+            for c in check.cells
+            for e in c.stream
+            if e.get("guessed") and e["t"] < check.ends[name] and entry_for(e) not in listed
+        ):
+            check.bad["rows: a guessed event is not listed on the bill"].append((name, e))
+        for r in check.printed(name, "unresolved"):
+            (
+                check.notes
+                if check.upgraded or check.cells[0].files["laggard"] or any(c.inexact for c in check.cells)
+                else check.bad
+            )["rows: unresolved, " + r["reason"]].append((name, r))
+    names = sorted(name for name in check.rows if not (check.upgraded and name == "afterwards"))
+    doubted = {r["tenant"] for name in names for r in check.printed(name, "unresolved")}
+    for e in (e for c in check.cells for e in relevelled(c)):
+        check.notes[
+            "a documented limit: a renew with only meters, after a stop, may have landed again at another level"
+        ].append(e)
+        doubted.add(e["tenant"])
+    check.doubted = doubted
+    for a, b in zip(names, names[1:]):
+        for at in sorted(check.rows[a].keys() | check.rows[b].keys()):
+            if at[0] < min(check.ends[a], check.ends[b]) and at[1] not in doubted and not check.upgraded:
+                check.count["rows compared between billers"] += 1
+                if check.rows[a].get(at) != check.rows[b].get(at):
+                    check.bad["rows: two billers differ"].append(
+                        (rfc3339(at[0]), at[1], a, check.rows[a].get(at), b, check.rows[b].get(at))
+                    )

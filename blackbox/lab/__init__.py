@@ -1,0 +1,1 @@
+"""The machines, processes and network of a run."""

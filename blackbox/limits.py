@@ -1,0 +1,9 @@
+"""The times that the manual allows, in seconds."""
+
+from __future__ import annotations
+
+FENCE_AFTER, ACK_TIMEOUT = 5, 5  # the agent's defaults, in seconds
+SWAP_AFTER = 4  # what the lane spare gives the replicas
+TAKEOVER = 4  # the slowest close that a standby allows
+COMMIT = 1.5  # allowed for a host's rest and one commit
+ELECTION, GRACE = 3, 3  # allowed for a new leader, and its grace
