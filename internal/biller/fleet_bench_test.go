@@ -22,6 +22,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -40,6 +41,7 @@ type fleet struct {
 	window   time.Duration
 	perHost  int           // sandboxes
 	every    time.Duration // each has an event
+	absence  bool          // whether a host is away for all of the last window, which is closed by tenant
 	rich     bool          // whether events have two dimensions and a size, and every fifth is of the type usage
 	from     event.Time    // of the first event
 	liveFrom event.Time    // from which on events come at their true pace
@@ -130,10 +132,11 @@ func (f *fleet) batch(c *event.Columns, host, beat int) reader.Batch {
 type fleetCell struct {
 	fakeCell
 	fleet        *fleet
-	first, pages int           // its first host, and how many pages a beat takes
-	tallies      []event.Tally // of each page that has been made
-	held         int           // the most pages that the biller holds
-	killAt       event.Time    // if set, the stream fails there once, which ends the biller with no last checkpoint
+	first, pages int                   // its first host, and how many pages a beat takes
+	tallies      []event.Tally         // of each page that has been made
+	held         int                   // the most pages that the biller holds
+	heldTenants  map[string]event.Time // if set, a host that has these tenants is absent from liveFrom on
+	killAt       event.Time            // if set, the stream fails there once, which ends the biller with no last checkpoint
 }
 
 var errKilled = errors.New("killed")
@@ -161,6 +164,7 @@ func (c *fleetCell) each(ctx context.Context, options reader.StreamOptions, visi
 			page.Batches = append(page.Batches, f.batch(&room[index%len(room)][i], c.first+index%c.pages*hostsPerPage+i, index/c.pages))
 		}
 		c.seal(page, index)
+		c.hold(page)
 		if page.Watermark < f.liveFrom.Add(f.stall) {
 			page.Watermark = min(page.Watermark, f.liveFrom)
 		}
@@ -184,6 +188,17 @@ func (c *fleetCell) seal(page *reader.Page, index int) {
 	}
 }
 
+// hold makes a page one of a cell whose watermark an absent host holds, if this is such a cell.
+func (c *fleetCell) hold(page *reader.Page) {
+	if c.heldTenants == nil || page.Watermark <= c.fleet.liveFrom {
+		return
+	}
+	for _, m := range page.Sealed {
+		page.Early = &cell.Early{Frontier: m.End, HeldTenants: c.heldTenants, Tally: m.Tally}
+	}
+	page.Watermark, page.Sealed = c.fleet.liveFrom, nil
+}
+
 // BenchmarkFleet gives the biller's share of the slowest close, its CPU and its live heap, with two cells that
 // cost nothing. A case takes about a minute. With -v the biller logs each stage.
 func BenchmarkFleet(b *testing.B) {
@@ -193,6 +208,8 @@ func BenchmarkFleet(b *testing.B) {
 		{"short-plain", fleet{window: 30 * time.Second, every: 5 * time.Second}, false, 0},
 		{"hour-distant", fleet{window: time.Hour, every: 5 * time.Second, rich: true}, true, 0},
 		{"hour-distant-plain", fleet{window: time.Hour, every: 5 * time.Second}, true, 0},
+		{"held", fleet{window: 30 * time.Second, every: 5 * time.Second, rich: true, absence: true}, false, 0},
+		{"short-killed", fleet{window: 30 * time.Second, every: 5 * time.Second, rich: true}, false, fleetBeat},
 		{"killed", fleet{window: 2 * time.Minute, every: 25 * time.Second}, false, fleetBeat},
 	} {
 		b.Run(c.name, c.run)
@@ -258,6 +275,14 @@ func (c fleetCase) run(b *testing.B) {
 			reportFleet(b, slowest, (cpuTime()-cpu).Seconds()/time.Since(f.liveAt).Seconds())
 			stop()
 		}
+	}
+	if c.absence {
+		held := map[string]event.Time{}
+		for _, shape := range f.batch(new(event.Columns), 0, 0).Shapes {
+			held[shape.Tenant] = f.liveFrom
+		}
+		sources[0].(*fleetCell).heldTenants, config.ByTenant = held, true
+		config.OnClosedEarly = func(closed billing.Progress) { config.OnClosed(event.Unset, closed.Through) }
 	}
 	for ctx.Err() == nil {
 		if err := run(ctx, config, sources); ctx.Err() == nil && !errors.Is(err, errKilled) {

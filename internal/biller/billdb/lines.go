@@ -33,6 +33,14 @@ CREATE TABLE line_pieces (
 	PRIMARY KEY (window_start, batch, piece));
 CREATE INDEX line_pieces_by_sheet ON line_pieces (sheet, window_start)`
 	noSheet = -1
+
+	// useLZ4 more than halves what PostgreSQL writes for a window, which shortens a large commit. A server that lacks
+	// LZ4 leaves the text as it is, since its other method takes longer than the writing that it would save.
+	useLZ4 = `; DO $$ BEGIN
+	EXECUTE 'ALTER TABLE sheets ALTER lines SET COMPRESSION lz4, ALTER lines SET STORAGE MAIN, RESET (toast_tuple_target)';
+	EXECUTE 'ALTER TABLE line_pieces ALTER words SET COMPRESSION lz4, ALTER words SET STORAGE MAIN,
+		ALTER lines SET COMPRESSION lz4, ALTER lines SET STORAGE MAIN, RESET (toast_tuple_target)';
+EXCEPTION WHEN feature_not_supported OR syntax_error THEN NULL; END $$`
 )
 
 // lineSQL is what differs between the databases in the views of lines. Each string is a format for fmt.
@@ -63,7 +71,7 @@ var (
 		word:    "(word.list ->> CAST(%s AS INTEGER))",
 		product: "(CAST(%s AS NUMERIC) * CAST(%s AS NUMERIC))",
 		joined:  "string_agg(%s, ',')",
-		tune:    "; ALTER TABLE line_pieces ALTER words SET STORAGE EXTERNAL, ALTER lines SET STORAGE EXTERNAL, SET (toast_tuple_target = 8160)",
+		tune:    "; ALTER TABLE line_pieces ALTER words SET STORAGE EXTERNAL, ALTER lines SET STORAGE EXTERNAL, SET (toast_tuple_target = 8160)" + useLZ4,
 	}
 )
 
