@@ -175,11 +175,17 @@ func (c *closing) commitPart(ctx context.Context, part *core.Window) error {
 
 // keepUp starts whatever is due, beside the slices. None of it may delay a window.
 func (c *closing) keepUp() error {
+	book, now := c.closer.Book(), time.Now()
+	idle := len(c.jobs) == 0 && !c.writer.hasWindows()
+	hushed := c.isHushed(now, idle)
+	if idle && !hushed && book.Bytes() >= largeBook {
+		if err := book.ArchiveAhead(); err != nil {
+			return err
+		}
+	}
 	if c.standby != nil {
 		return c.keepWatch()
 	}
-	book, now := c.closer.Book(), time.Now()
-	idle := len(c.jobs) == 0 && !c.writer.hasWindows()
 	if idle && c.needsRoom.Load() && !c.writer.hasStaged() && c.writer.baseLags.Load() {
 		if closed := event.Time(c.published.Load()); book.AsOf > closed {
 			return errMakeRoom
@@ -187,7 +193,6 @@ func (c *closing) keepUp() error {
 			return c.checkpoint()
 		}
 	}
-	hushed := c.isHushed(now, idle)
 	c.atLeisure.Store(idle && !hushed)
 	if hushed {
 		return nil
@@ -227,12 +232,16 @@ func (c *closing) checkpointDue(now time.Time, idle bool) bool {
 // delays a bill, and by the time that it takes to load a checkpoint and read again what followed. With a
 // standby, or with little to read beside the load, the writing is not worth it.
 func (c *closing) guardsClose() bool {
+	const perSandboxInShortWindows = 8 // events; a checkpoint before each such window would take much of the window
 	book := c.closer.Book()
-	if !book.IsEve(book.AsOf) || c.vigil.View().Others > 0 || c.writer.hasStaged() || event.Time(c.low.Load()) >= book.AsOf.Add(longestHush) {
+	if c.vigil.View().Others > 0 || c.writer.hasStaged() || event.Time(c.low.Load()) >= book.AsOf.Add(longestHush) {
 		return false
 	}
 	stowed, held := book.Store().Stowed()
-	return c.unsavedEvents > uint64(stowed+held)/4
+	if !book.NearsEnd(book.Length - 1) { // the window is too short to have an eve
+		return book.Bytes() >= largeBook && c.unsavedEvents > perSandboxInShortWindows*uint64(stowed+held)
+	}
+	return book.IsEve(book.AsOf) && c.unsavedEvents > uint64(stowed+held)/4
 }
 
 func (c *closing) checkpoint() error {

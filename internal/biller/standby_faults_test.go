@@ -130,7 +130,7 @@ func TestBug1020AStandbyEndsAFrozenCommitThatBeganJustBeforeTheTakeover(t *testi
 	pool := testkit.Must(sql.Open("pgx", dsn))
 	defer pool.Close()
 	tx := testkit.Must(pool.Begin())
-	defer tx.Rollback()
+	defer func() { _ = tx.Rollback() }()
 	testkit.Must(tx.Exec("UPDATE biller SET commit_number = commit_number + 1"))
 	testkit.Must(pool.Exec("UPDATE running_billers SET renewed_at = now() - interval '2s' WHERE name = $1", frozen.Name()))
 	standby.await(t, h.End)

@@ -45,3 +45,14 @@ func (w *worker) archiveList(sb *state.Sandbox, name string) {
 
 // hasPast reports whether the archive, or a released biller, may know a name.
 func (b *Book) hasPast() bool { return len(b.store.Runs) > 0 || b.UpgradedCells > 0 }
+
+// ArchiveAhead archives the retired sandboxes if they take half of what would make a slice do so. A driver
+// calls it when no close is near.
+func (b *Book) ArchiveAhead() error {
+	if b.store.RetiredBytes() <= b.MaxBytes/32 {
+		return nil
+	}
+	defer b.Guard.Hold()()
+	defer b.store.Measure()
+	return b.store.Archive()
+}
