@@ -23,8 +23,6 @@ type folding struct {
 	since event.Time       // where the checkpoint that it began from ends
 	feeds []*feed
 	pacer pacer
-	// committing reports whether any window waits for the database.
-	committing func() bool
 
 	announced bool // the first window
 
@@ -74,9 +72,7 @@ func (s *folding) run(ctx context.Context) error {
 		}
 		s.report()
 		s.judgeLevel()
-		if s.handOver() {
-			s.yieldToClose(ctx)
-		}
+		s.handOver()
 		if err := s.makeRoom(ctx); err != nil {
 			return err
 		}
@@ -189,8 +185,8 @@ func (s *folding) judgeLevel() {
 }
 
 // handOver passes on the slices that all cells have sealed, and a part. It does not wait for the closing stage:
-// live traffic left unread meanwhile may be packed by the cell, and is then slow to read. It reports whether any rows will follow.
-func (s *folding) handOver() (closes bool) {
+// live traffic left unread meanwhile may be packed by the cell, and is then slow to read.
+func (s *folding) handOver() {
 	for len(s.jobs) < queuedSlices {
 		sealed := s.Next()
 		if sealed == nil {
@@ -199,18 +195,15 @@ func (s *folding) handOver() (closes bool) {
 		s.announceFirst(sealed)
 		s.unclosed.Add(1)
 		s.jobs <- job{sealed: sealed}
-		closes = closes || sealed.End == sealed.End.Window(s.window)
 	}
 	if s.hasPart.Load() {
-		return closes
+		return
 	}
 	if part := s.NextPart(); part != nil {
 		s.hasPart.Store(true)
 		s.unclosed.Add(1)
 		s.jobs <- job{part: part}
-		return true
 	}
-	return closes
 }
 
 // announceFirst tells which window a new database is to close first, so that a wait for it shows.

@@ -183,7 +183,6 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		w.newScratch, w.onClosed = closer.Book().Scratch, closer.Book().Committed
 		p.Log.Debug("loaded the checkpoint", "as_of", closer.Book().AsOf, "took", time.Since(began))
 		folder := p.newFolding(intake, base, closer.Book().AsOf)
-		folder.committing = w.hasWindows
 		for i, f := range folder.feeds {
 			stages.Go(func() { stop(p.read(reading, i, f, folder.since)) })
 		}

@@ -1,11 +1,9 @@
 package biller
 
 import (
-	"context"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // This file keeps other work out of a close's way.
@@ -15,8 +13,6 @@ const (
 	longestHush = 10 * time.Second
 	// largeBook is the bytes of sandboxes from which on a checkpoint or a close keeps every core busy for a noticeable time.
 	largeBook = 64 << 20
-	// longestYield is the most that folding waits for a close. Open usage is that much older meanwhile.
-	longestYield = 1200 * time.Millisecond
 )
 
 // isHushed reports whether a window is so near its end that any other work would delay its close.
@@ -38,17 +34,4 @@ func leavesNoTime(bytes int64, now event.Time, window time.Duration) bool {
 	const nanosPerByte, lastSlices = 6, 3 * time.Second
 	elapsed := now.Sub(now.Window(window))
 	return bytes >= largeBook && elapsed > window/3 && window-elapsed < time.Duration(bytes)*nanosPerByte+lastSlices
-}
-
-// yieldToClose leaves the cores to a large close that has just been handed on. Folding catches up afterwards.
-func (s *folding) yieldToClose(ctx context.Context) {
-	const poll = 5 * time.Millisecond
-	if !s.level.Load() || s.Bytes() < largeBook {
-		return
-	}
-	for began := time.Now(); time.Since(began) < longestYield && (s.unclosed.Load() > 0 || s.committing()); {
-		if !clock.Sleep(ctx, poll) {
-			return
-		}
-	}
 }
