@@ -31,9 +31,10 @@ A preview copies the wanted tenants into a small Book, which bills up to the pre
 | | 34, 80, 144 | 788, 1,671 | 1,130 | 2.1 |
 | | 45, 133, 402 | 1,363, 2,542 | 1,123 | 2.3 |
 | Any tenant, in a stall of 25 s | 36, 72, 143 | 1,527, 3,083 | 3,119, with the catching up | 2.2 |
+| | 42, 103, 185 | 2,332, 3,898 | 3,902, likewise | 2.3 |
 | In proportion to each tenant's sandboxes | 95, 1,155, 2,357 | 3,508, 6,736 | 1,025 | 3.2 |
 
-The median age was under 0.4 s in every run, and requests added at most 60 MiB of live heap outside the stall. So closes are not delayed, and the p99 misses its goal. Asking constantly about all the large tenants bills most of the fleet twice, so their answers get older instead.
+The median age was under 0.4 s in every run, and requests added at most 60 MiB of live heap outside the stall. So steady closes are not delayed, and the p99 misses its goal. The stall was not run without requests. Asking constantly about all the large tenants bills most of the fleet twice, so their answers get older instead.
 
 ## What each change gained
 
@@ -43,3 +44,5 @@ The median age was under 0.4 s in every run, and requests added at most 60 MiB o
 - **Sharing segments past a limit** took a million lines of one tenant from 643 MiB to 216 MiB ([bug 960](bugs/bug-960-a-preview-outgrew-the-memory.md)).
 
 Scanning tags is about 40% of a preview's CPU. A request still waits while a round reads or writes the archive, or reads a cell again.
+
+Single requests at the same size, with one closed window in the range: a small tenant took 12 to 46 ms, and the largest, with about 260,000 sandboxes, took 313 ms. That tenant's first page of sandboxes took 69 ms. A small tenant's first page took 1 s and covered a quarter of the shards, since listing its sandboxes reads the whole checkpoint.

@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -66,11 +67,16 @@ func (o *onlooker) watch(b *memdb.Biller) {
 	}
 	look := func() { lookSeldom(1) }
 	b.Guard.OnOpen = look
+	inRound := 0 // how often the present round has opened the guard
 	b.Book().Guard.OnOpen = func() {
-		if b.Book().InRound() { // which opens the guard hundreds of times
-			lookSeldom(60)
-		} else {
+		switch inRound++; {
+		case !b.Book().InRound():
+			inRound = 0
 			lookSeldom(2)
+		case inRound <= ident.Shards:
+			lookSeldom(60)
+		default: // the few openings among the meters come after those between the shards
+			lookSeldom(6)
 		}
 	}
 	b.OnFolding = func(slot int, page *reader.Page) func() {
