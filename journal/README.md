@@ -107,6 +107,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [413](413-finding-the-new-leader.md): A new leader announces itself on the hosts' idle connections.
 - [414](414-the-leaders-loop-and-sockets.md): The leader visits only the sessions that are due, and has one goroutine for each.
 - [450](450-the-big-cell-on-separate-machines.md): The big cell on separate machines.
+- [505](505-where-a-large-cell-waits.md): A large cell waits for its leader's network and collector.
+- [506](506-relays.md): Followers relay hosts' live messages on the idle connections.
 - [451](451-peak-and-failover-against-the-last-release.md): Peak and failover against release 0.3.0.
 - [456](456-the-black-box-check-on-an-overloaded-machine.md): The black-box check on an overloaded machine.
 
