@@ -53,11 +53,11 @@ def assess(name: str, seed: int, out: pathlib.Path, recorded: bool) -> bool:
     if not recorded:
         print(f"{name:24} FAILED  seed {seed}, did not finish: see {out}/{name}.log", flush=True)
         return False
-    passed = step("judge", records, output=verdict, nice=19)
+    passed = step("judge", records, output=verdict, nice=10)
     said = verdict.read_text()
     facts = [f"seed {seed}", *re.findall(r"[\d,]+ events landed", said)]
     if planted := sum(plant[0] == name for plant in PLANTS):
-        passed &= step("selftest", records, name, output=selftest, nice=19)
+        passed &= step("selftest", records, name, output=selftest, nice=10)
         said += selftest.read_text()
         facts.append(f"{len(re.findall('^caught ', said, re.M))} of {planted} planted faults caught")
     complaints = re.findall(r"^ *((?:VIOLATION|MISSED|\w*Error).*)", said, re.M)

@@ -8,49 +8,50 @@ import os
 import random
 import ssl
 import time
+from collections.abc import Mapping
 from typing import Any
 
 from blackbox.connection import Client, UnixConnection
-from blackbox.records import (
-    Log,
-    Record,
-)
+from blackbox.records import Log, Record
 
 
 class Node:
     """One machine's settings. now() is true time: it ignores steps of the wall clock."""
 
-    # lab/setup.py explains these.
-    data: str
-    bin: str
-    tls: str
-    cells: list[list[str]]
-    cell: int
-    fleet: list[str]
-    proxied: int
-    retain: int | None
-    lag: int
-    store_bytes: str | None
-    replica: str
-    archiver: bool
-    clocks: bool
-    tagged: bool
-    agents: dict[str, float]
-    roaming: float
-    pace: float
+    data: str  # the folder under test, which is apart from the records
+    bin: str  # the program under test
+    tls: str  # the folder of every certificate
+    cells: list[list[str]]  # the addresses of each cell's replicas
+    fleet: list[str]  # the names of the hosts, which every cell shares
+    proxied: int  # replicas listen this many ports above their addresses
     seed: str
-    origin: float
-    truth: float
-    punctual: bool
-    lines: bool
-    late: bool
-    biller: str
-    db: str
-    rival: bool
-    postgres: int | None
-    observer: bool
-    window: int
-    anchor: float
+    window: int  # in seconds
+    anchor: float  # true time less the monotonic clock
+    retain: int  # the replicas' --retain in seconds, or 0. With it, the observer runs a slow registered reader.
+    lag: int  # how many seconds that reader stays behind
+    store_bytes: str  # the replicas' --max-bytes, if any
+    clocks: bool  # whether wall clocks may be offset
+    tagged: bool  # each id is sent as a label too, so that agents may use --local-ids
+    punctual: bool  # no event has an old or future time
+    lines: bool  # events have sizes and dimensions
+    late: bool  # the daemon sometimes holds its changes back for up to 7 s
+
+    # What the machine runs
+    cell: int = 0
+    replica: str = ""  # a replica's address
+    agents: Mapping[str, float] = {}  # each host's events a second
+    observer: bool = False
+    archiver: bool = False
+    postgres: int = 0  # a server's port
+    biller: str = ""  # the name of a biller's certificate
+    db: str  # that biller's database
+    rival: bool = False  # a second biller on that database, with the cells in the other order
+
+    # The load
+    origin: float = 0  # when it starts, in Unix seconds
+    truth: float = 0  # for how many seconds the sandboxes of truth.py run
+    roaming: float = 0  # events a second, in the whole fleet, of sandboxes that change hosts
+    pace: float = 0.15  # seconds between a thread's requests
 
     def __init__(self, rec: str) -> None:
         self.rec = rec

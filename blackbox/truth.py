@@ -11,9 +11,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from blackbox.machine import Node
-from blackbox.records import (
-    Record,
-)
+from blackbox.records import Record
 
 Place = tuple[int, str]  # a cell and a host
 Step = tuple[float, Place, str | None, Record | None, Record]  # see life()

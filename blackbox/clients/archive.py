@@ -11,9 +11,7 @@ import time
 
 from blackbox.clients.searches import parquet
 from blackbox.machine import Node
-from blackbox.records import (
-    Record,
-)
+from blackbox.records import Record
 
 
 def verify(n: Node) -> Record:

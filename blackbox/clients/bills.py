@@ -15,14 +15,7 @@ from collections.abc import Iterable, Iterator
 from blackbox import truth
 from blackbox.lab.services import PG
 from blackbox.machine import Node
-from blackbox.records import (
-    Record,
-    lines,
-    micros,
-    page_hash,
-    rfc3339,
-    row_print,
-)
+from blackbox.records import Record, lines, micros, page_hash, rfc3339, row_print
 
 
 def bills(n: Node, *args: str, db: str | None = None) -> list[Record]:
@@ -97,9 +90,8 @@ def view(db: str, name: str, before: str) -> Iterator[Record]:
         rows = (dict(zip((c[0] for c in cursor.description), row)) for row in cursor)
     for r in rows:
         sets = {k: json.loads(r[k]) if isinstance(r[k], str) else r[k] for k in ("dimensions", "sizes_us", "meters")}
-        sets["dimensions"] = {
-            k: v.replace("\\\\", "\\") for k, v in sets["dimensions"].items()
-        }  # tables double each backslash
+        # Tables double each backslash
+        sets["dimensions"] = {k: v.replace("\\\\", "\\") for k, v in sets["dimensions"].items()}
         yield (
             r | sets | {"values": sets["meters"]} | {k: rfc3339(v) for k, v in r.items() if k.endswith("window_start")}
         )
@@ -166,7 +158,6 @@ def final_bills(n: Node) -> None:
         finally:
             p.terminate()
             p.wait()
-        if (
-            "no longer retains" not in open(n.path("afterwards.log")).read()
-        ):  # as in a cell that was restored from its archive
+        # As in a cell that was restored from its archive
+        if "no longer retains" not in open(n.path("afterwards.log")).read():
             take_bills(n, "afterwards", db)

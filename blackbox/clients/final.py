@@ -8,17 +8,9 @@ from typing import Any
 
 from blackbox.clients.archive import final_archive
 from blackbox.clients.bills import final_bills
-from blackbox.clients.readers import (
-    events_at,
-    record_page,
-)
+from blackbox.clients.readers import events_at, record_page
 from blackbox.machine import Node
-from blackbox.records import (
-    Record,
-    lines,
-    micros,
-    rfc3339,
-)
+from blackbox.records import Record, lines, micros, rfc3339
 
 
 def final_read(n: Node, addr: str, queries: list[Record]) -> None:

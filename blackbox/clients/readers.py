@@ -9,15 +9,7 @@ from typing import Any
 
 from blackbox.connection import NO_REPLY, NOT_SENT
 from blackbox.machine import Node, Replicas
-from blackbox.records import (
-    Log,
-    Record,
-    fingerprint,
-    micros,
-    page_hash,
-    rfc3339,
-    slim,
-)
+from blackbox.records import Log, Record, fingerprint, micros, page_hash, rfc3339, slim
 
 
 def digest(page: Record) -> Record:

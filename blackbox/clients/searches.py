@@ -17,12 +17,7 @@ from collections.abc import Callable
 
 from blackbox.connection import NO_REPLY, NOT_SENT
 from blackbox.machine import Node, Replicas
-from blackbox.records import (
-    Record,
-    micros,
-    plain,
-    rfc3339,
-)
+from blackbox.records import Record, micros, plain, rfc3339
 
 FILTERS: list[list[str]] = [
     ["tenant"],

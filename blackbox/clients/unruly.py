@@ -7,9 +7,7 @@ import random
 import zlib
 from collections.abc import Iterator
 
-from blackbox.records import (
-    Record,
-)
+from blackbox.records import Record
 from blackbox.truth import Place
 
 SLOT = 0.1  # sandboxes are born in slots, from seeds, so hosts agree on a migration without talking

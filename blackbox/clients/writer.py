@@ -19,14 +19,7 @@ from blackbox import truth
 from blackbox.clients.unruly import LONGEST, SLOT, births
 from blackbox.connection import NO_REPLY, NOT_SENT, Client
 from blackbox.machine import Node
-from blackbox.records import (
-    Log,
-    Record,
-    lines,
-    micros,
-    rfc3339,
-    slim,
-)
+from blackbox.records import Log, Record, lines, micros, rfc3339, slim
 
 
 def sender(n: Node, log: Log, stop: threading.Event) -> Callable[..., list[Record] | None]:
@@ -231,9 +224,8 @@ def writer(n: Node, host: str) -> None:
                 if disk != (disk := n.setting("disk")):  # a new disk does not know the earlier sandboxes
                     last.clear()
                     continue
-                last.update(
-                    (e["sandbox"], e["type"]) for e in events if e["type"] != "renew" or e["sandbox"] in last
-                )  # a restore may have lost the take
+                # A restore may have lost the take
+                last.update((e["sandbox"], e["type"]) for e in events if e["type"] != "renew" or e["sandbox"] in last)
                 if random.random() < 0.03:
                     s, reply = client.call("GET", "/v1/sandboxes")
                     if s == 200 and not reply.get("incomplete") and disk == n.setting("disk"):

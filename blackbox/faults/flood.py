@@ -43,9 +43,8 @@ class Flood(Lane):
             ]:
                 p.wait()
             time.sleep(3.5)
-            before = (
-                self.copied()
-            )  # the links between replicas are the narrowest, so that the return lasts and copies help
+            # The links between replicas are the narrowest, so that the return lasts and copies help
+            before = self.copied()
             self.fleet.net.rate = lambda link: (
                 link.name != "db" and (6 if any(map(link.dialled_by, self.replicas())) else 12) << 20
             )

@@ -12,10 +12,7 @@ from collections.abc import Iterator, Sequence
 from blackbox.lab.fleet import HOSTS, Fleet
 from blackbox.lab.processes import op
 from blackbox.machine import Node, note
-from blackbox.records import (
-    Record,
-    Span,
-)
+from blackbox.records import Record, Span
 
 
 class Lane:

@@ -10,9 +10,7 @@ from blackbox.faults.lane import Lane
 from blackbox.lab.processes import op, pids
 from blackbox.limits import SWAP_AFTER
 from blackbox.machine import note
-from blackbox.records import (
-    micros,
-)
+from blackbox.records import micros
 
 
 class Spare(Disk):

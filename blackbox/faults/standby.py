@@ -7,9 +7,7 @@ import time
 from blackbox.faults.biller import Biller
 from blackbox.faults.lane import Lane
 from blackbox.machine import note
-from blackbox.records import (
-    lines,
-)
+from blackbox.records import lines
 
 
 class Standby(Biller):

@@ -6,17 +6,10 @@ import collections
 
 from blackbox.connection import NO_REPLY, NOT_SENT
 from blackbox.judge.cell import Cell, Story
-from blackbox.judge.events import (
-    content,
-    place,
-)
+from blackbox.judge.events import content, place
 from blackbox.judge.landing import may_land
 from blackbox.judge.times import judge_saved
-from blackbox.records import (
-    Record,
-    clock,
-    key,
-)
+from blackbox.records import Record, clock, key
 
 
 def judge_appends(cell: Cell) -> None:

@@ -6,17 +6,8 @@ import collections
 from collections.abc import Callable, Iterable
 from operator import itemgetter
 
-from blackbox.judge.events import (
-    M,
-)
-from blackbox.records import (
-    Files,
-    Findings,
-    Record,
-    Span,
-    fingerprint,
-    micros,
-)
+from blackbox.judge.events import M
+from blackbox.records import Files, Findings, Record, Span, fingerprint, micros
 
 
 def absences(cell: Cell, host: str) -> list[Span]:
@@ -144,9 +135,8 @@ class Cell:
         self.copied: set[str] = set()  # the hosts whose journals were copied or damaged
         self.marks: list[tuple[int, int, str]] = []  # (offset, watermark, source)
         self.width = 0  # of a window, in microseconds
-        self.sums: dict[int, list[int]] = collections.defaultdict(
-            lambda: [0, 0, 0]
-        )  # each window's events, moves and digest
+        # Each window's events, moves and digest
+        self.sums: dict[int, list[int]] = collections.defaultdict(lambda: [0, 0, 0])
         self.manifests: dict[int, Record] = {}  # each sealed window's first manifest
         self.published: Callable[[float], int]  # the highest watermark that any client had by a time
 

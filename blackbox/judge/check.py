@@ -7,11 +7,7 @@ from collections.abc import Collection
 from typing import Any
 
 from blackbox.judge.cell import Cell
-from blackbox.records import (
-    Findings,
-    Record,
-    clock,
-)
+from blackbox.records import Findings, Record, clock
 
 
 class Check:
@@ -36,9 +32,8 @@ class Check:
         self.doubted: set[str] = set()  # the tenants on whom billers may differ
         for t0, t1 in cells[0].starved:
             self.notes["the checker's own proxy stood still"].append((clock(t0), round(t1 - t0, 1)))
-        self.exact: dict[str, set[str]] = collections.defaultdict(
-            set
-        )  # for each biller, the tenants whose totals must be exactly right
+        # For each biller, the tenants whose totals must be exactly right
+        self.exact: dict[str, set[str]] = collections.defaultdict(set)
 
     def printed(self, name: str, k: str) -> list[Record]:
         """What is only listed as maybe_billed or guessed excuses no total, so it is kept apart from what is unresolved."""

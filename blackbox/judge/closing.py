@@ -5,20 +5,9 @@ from __future__ import annotations
 import collections
 
 from blackbox.judge.check import Check
-from blackbox.judge.events import (
-    AMOUNTS,
-)
-from blackbox.judge.log import (
-    compare_window,
-)
-from blackbox.records import (
-    Record,
-    clock,
-    micros,
-    page_hash,
-    rfc3339,
-    row_print,
-)
+from blackbox.judge.events import AMOUNTS
+from blackbox.judge.log import compare_window
+from blackbox.records import Record, clock, micros, page_hash, rfc3339, row_print
 
 
 def judge_closing(check: Check, name: str, windows: list[Record], rows: list[Record]) -> None:

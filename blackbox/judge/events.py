@@ -2,10 +2,7 @@
 
 from __future__ import annotations
 
-from blackbox.records import (
-    Record,
-    plain,
-)
+from blackbox.records import Record, plain
 
 M = 2**64  # the modulus of digests, which also stands for a time after all others
 FIRST, TAKES, SKEW = "plimsoll.first_time", ("claim", "wake", "adopt"), 5.5

@@ -5,17 +5,8 @@ from __future__ import annotations
 import bisect
 
 from blackbox.judge.cell import Cell, Story
-from blackbox.limits import (
-    COMMIT,
-    ELECTION,
-    FENCE_AFTER,
-    GRACE,
-)
-from blackbox.records import (
-    Record,
-    clock,
-    micros,
-)
+from blackbox.limits import COMMIT, ELECTION, FENCE_AFTER, GRACE
+from blackbox.records import Record, clock, micros
 
 
 def faults_of(cell: Cell, *lanes: str) -> list[Record]:

@@ -8,13 +8,7 @@ from typing import Any
 
 from blackbox import truth
 from blackbox.judge.check import Check
-from blackbox.records import (
-    Record,
-    micros,
-    page_hash,
-    rfc3339,
-    row_print,
-)
+from blackbox.records import Record, micros, page_hash, rfc3339, row_print
 from blackbox.truth import Line
 
 Amount = tuple[str, int, int | None, Line, str]  # see amounts()

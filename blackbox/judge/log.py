@@ -9,18 +9,8 @@ from operator import itemgetter
 
 from blackbox.connection import NO_REPLY, NOT_SENT
 from blackbox.judge.cell import Cell
-from blackbox.judge.events import (
-    M,
-    term,
-)
-from blackbox.records import (
-    Findings,
-    Record,
-    clock,
-    micros,
-    page_hash,
-    rfc3339,
-)
+from blackbox.judge.events import M, term
+from blackbox.records import Findings, Record, clock, micros, page_hash, rfc3339
 
 
 def compare_window(bad: Findings, what: str, m: Record, start: int, cells: list[Cell]) -> None:

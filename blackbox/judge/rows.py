@@ -8,16 +8,8 @@ from typing import Any
 
 from blackbox.judge.cell import Cell
 from blackbox.judge.check import Check
-from blackbox.judge.events import (
-    TAKES,
-    place,
-)
-from blackbox.records import (
-    Record,
-    key,
-    micros,
-    rfc3339,
-)
+from blackbox.judge.events import TAKES, place
+from blackbox.records import Record, key, micros, rfc3339
 
 
 def relevelled(cell: Cell) -> Iterator[Record]:

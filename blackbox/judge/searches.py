@@ -6,20 +6,9 @@ import collections
 from operator import itemgetter
 
 from blackbox.judge.cell import Cell
-from blackbox.judge.events import (
-    M,
-    matches,
-    plain_prints,
-)
-from blackbox.judge.log import (
-    compare_window,
-)
-from blackbox.records import (
-    Record,
-    clock,
-    micros,
-    rfc3339,
-)
+from blackbox.judge.events import M, matches, plain_prints
+from blackbox.judge.log import compare_window
+from blackbox.records import Record, clock, micros, rfc3339
 
 
 def judge_searches(cell: Cell) -> None:

@@ -5,16 +5,8 @@ from __future__ import annotations
 from blackbox.judge.cell import Cell
 from blackbox.judge.check import Check
 from blackbox.judge.landing import starved
-from blackbox.limits import (
-    COMMIT,
-    ELECTION,
-    SWAP_AFTER,
-    TAKEOVER,
-)
-from blackbox.records import (
-    clock,
-    micros,
-)
+from blackbox.limits import COMMIT, ELECTION, SWAP_AFTER, TAKEOVER
+from blackbox.records import clock, micros
 
 
 def spares(cell: Cell) -> None:

@@ -7,16 +7,8 @@ import collections
 from operator import itemgetter
 
 from blackbox.judge.cell import Cell
-from blackbox.judge.events import (
-    M,
-    term,
-)
-from blackbox.records import (
-    Record,
-    clock,
-    micros,
-    rfc3339,
-)
+from blackbox.judge.events import M, term
+from blackbox.records import Record, clock, micros, rfc3339
 
 
 def judge_tenants(cell: Cell) -> None:

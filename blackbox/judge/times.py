@@ -5,18 +5,8 @@ from __future__ import annotations
 from collections.abc import Sequence
 
 from blackbox.judge.cell import Cell, Story
-from blackbox.judge.events import (
-    FIRST,
-    SKEW,
-    TAKES,
-    place,
-)
-from blackbox.records import (
-    Record,
-    clock,
-    micros,
-    rfc3339,
-)
+from blackbox.judge.events import FIRST, SKEW, TAKES, place
+from blackbox.records import Record, clock, micros, rfc3339
 
 
 def judge_saved(
@@ -48,9 +38,8 @@ def judge_saved(
     else:
         cell.last_saved[host, epoch] = max(seq, cell.last_saved.get((host, epoch), 0))
     own = micros(e["time"]) if "time" in e else q.get("hold", 0)
-    rebooted = (
-        e["type"] in ("reap", "hibernate") and not own and story.near(story.boots, t0 - 120, t1, 0)
-    )  # it is dated at the reboot
+    # It is dated at the reboot
+    rebooted = e["type"] in ("reap", "hibernate") and not own and story.near(story.boots, t0 - 120, t1, 0)
     if wrong or story.near(story.gross, q.get("hold_t", t0), t1, 1):
         count["time events of hosts with grossly wrong clocks"] += 1
         cell.inexact.add(e["id"])
@@ -65,11 +54,12 @@ def judge_saved(
         ):
             # A guess is what one of the host's clocks would mean by that time, but no later than the append
             readings = [min(own / 1e6 - off, t1) for since, off in story.clocks if own and since <= t1]
+            # Judge_rules() requires every biller to list it
             if (
                 "time" in e
                 and g.get("guessed")
                 and any(min(x, t0) - SKEW <= place(g) / 1e6 <= x + SKEW for x in readings)
-            ):  # judge_rules() requires every biller to list it
+            ):
                 count["time events placed far from the truth, and marked guessed"] += 1
                 cell.notes["a guessed event is placed far from the truth"].append(
                     (clock(t0), f"clock {wrong:+}", f"dated {lo - t0:+.1f}", f"placed {place(g) / 1e6 - lo:+.1f}", g)

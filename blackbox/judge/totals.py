@@ -6,12 +6,8 @@ import collections
 
 from blackbox import truth
 from blackbox.judge.check import Check
-from blackbox.judge.events import (
-    AMOUNTS,
-)
-from blackbox.records import (
-    micros,
-)
+from blackbox.judge.events import AMOUNTS
+from blackbox.records import micros
 
 
 def billed_by_old_rules(check: Check, name: str) -> set[str]:

@@ -6,11 +6,7 @@ import itertools
 from operator import itemgetter
 
 from blackbox.judge.cell import Cell
-from blackbox.records import (
-    clock,
-    key,
-    page_hash,
-)
+from blackbox.records import clock, key, page_hash
 
 
 def judge_retention(cell: Cell) -> None:
@@ -65,9 +61,8 @@ def judge_membership(cell: Cell) -> None:
     statuses = [r for r in cell.files["poller"] if r["k"] == "status"]
     members = set()
     for i, r in enumerate(ops):
-        following = min(
-            ops[i + 1 :] + [{"t0": float("inf")}], key=itemgetter("t0")
-        )  # `cell upgrade` can overlap another command
+        # `cell upgrade` can overlap another command
+        following = min(ops[i + 1 :] + [{"t0": float("inf")}], key=itemgetter("t0"))
         flags, verb = dict(zip(r["args"][2::2], r["args"][3::2])), r["args"][1]
         if r["rc"]:
             cell.count["membership commands that failed, and were repeated"] += 1

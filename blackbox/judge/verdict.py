@@ -13,25 +13,14 @@ from blackbox.judge.check import Check
 from blackbox.judge.closing import judge_closing
 from blackbox.judge.landing import drops, landing
 from blackbox.judge.lines import bill_lines
-from blackbox.judge.log import (
-    judge_leaving,
-    judge_order,
-    judge_paging,
-    judge_stalls,
-    judge_watermarks,
-    judge_windows,
-)
+from blackbox.judge.log import judge_leaving, judge_order, judge_paging, judge_stalls, judge_watermarks, judge_windows
 from blackbox.judge.rows import judge_rules
 from blackbox.judge.searches import judge_archive, judge_searches
 from blackbox.judge.takeovers import spares, standby
 from blackbox.judge.tenants import judge_tenants
 from blackbox.judge.totals import judge_totals
 from blackbox.judge.upkeep import judge_membership, judge_processes, judge_retention
-from blackbox.records import (
-    Files,
-    Run,
-    lines,
-)
+from blackbox.records import Files, Run, lines
 
 # The verdict has one line for each of these. Every count and complaint begins with its line's name.
 LINES = {

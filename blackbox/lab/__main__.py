@@ -5,14 +5,7 @@ import signal
 import sys
 
 from blackbox.lab.fleet import Fleet
-from blackbox.lab.scenarios import (
-    calm,
-    losses,
-    random_faults,
-    recover,
-    rolling,
-    upgrade,
-)
+from blackbox.lab.scenarios import calm, losses, random_faults, recover, rolling, upgrade
 
 
 def main() -> None:

@@ -12,11 +12,7 @@ import subprocess
 import time
 import uuid
 
-from blackbox.lab.processes import (
-    remove,
-    sig,
-    up,
-)
+from blackbox.lab.processes import remove, sig, up
 from blackbox.machine import Node
 
 

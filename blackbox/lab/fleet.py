@@ -25,10 +25,7 @@ from blackbox.lab.services import chosen
 from blackbox.lab.setup import certs, setup
 from blackbox.limits import SWAP_AFTER
 from blackbox.machine import Node, note
-from blackbox.records import (
-    Record,
-    rfc3339,
-)
+from blackbox.records import Record, rfc3339
 
 HOSTS = {"h1": 200, "h2": 40, "h3": 20, "h4": 5}  # events a second; every cell has the same names
 BEHIND = 50  # a server listens this many ports above its proxy
@@ -52,150 +49,84 @@ class Fleet:
         )
         self.crowd: list[subprocess.Popen[bytes]] = []
         self.crowd_dir = ""
+        self.origin = 0.0  # when the load starts
+        self.end = 0.0  # when the faults end
         self.busy: set[str] = set()  # machines that a fault is using
         self.lock, self.net = threading.Lock(), Network(self.pid_of)
 
+    def add(self, name: str, **settings: object) -> Node:
+        """Makes a machine. The settings are fields of Node."""
+        a = self.args
+        shared: Record = {
+            "data": f"{self.root}/data/{name}",
+            "bin": os.path.abspath(a.binary),
+            "tls": self.root + "/tls",
+            "cells": self.addrs,
+            "fleet": list(HOSTS),
+            "proxied": BEHIND,
+            "punctual": a.scenario == "calm",
+            "clocks": "clock" in a.lanes,
+            "tagged": a.local_ids,
+        }
+        shared |= {k: getattr(a, k) for k in ("seed", "window", "retain", "lag", "store_bytes", "lines", "late")}
+        n = self.nodes[name] = setup(f"{self.root}/rec/{name}", shared | settings)
+        n.change("level2", a.level2 and not a.released)
+        if a.released:
+            n.change("bin", os.path.abspath(a.released))
+            n.change("from_0_1", self.from_0_1)
+        return n
+
     def start(self) -> None:
-        a, stores, database = self.args, ";".join(map(",".join, self.addrs)), self.args.port + BEHIND - 1
+        a, database = self.args, self.args.port + BEHIND - 1
         os.makedirs(self.root + "/rec")
         self.faults = open(self.root + "/faults.txt", "w", buffering=1)
-        certs(a.released or a.binary, self.root + "/tls", stores, ",".join(HOSTS))
-
-        def add(name: str, *flags: object) -> None:
-            setup(
-                [
-                    str(x)
-                    for x in (
-                        f"{self.root}/rec/{name}",
-                        "--data",
-                        f"{self.root}/data/{name}",
-                        "--bin",
-                        os.path.abspath(a.binary),
-                        "--tls",
-                        self.root + "/tls",
-                        "--stores",
-                        stores,
-                        "--fleet",
-                        ",".join(HOSTS),
-                        "--proxied",
-                        BEHIND,
-                        "--seed",
-                        a.seed,
-                        "--window",
-                        a.window,
-                        *flags,
-                        *(["--retain", a.retain, "--lag", a.lag] if a.retain else []),
-                        *(["--store-bytes", a.store_bytes] if a.store_bytes else []),
-                        *(["--punctual"] if a.scenario == "calm" else []),
-                        *(["--clocks"] if "clock" in a.lanes else []),
-                        *(["--tagged"] if a.local_ids else []),
-                        *["--lines"] * a.lines,
-                        *["--late"] * a.late,
-                    )
-                ]
-            )
-            self.nodes[name] = Node(f"{self.root}/rec/{name}")
-            self.nodes[name].change("level2", a.level2 and not a.released)
-            if a.released:
-                self.nodes[name].change("bin", os.path.abspath(a.released))
-                self.nodes[name].change("from_0_1", self.from_0_1)
-
-        add("db", "--postgres", database + BEHIND)
+        certs(a.released or a.binary, self.root + "/tls", self.addrs, list(HOSTS))
+        self.add("db", postgres=database + BEHIND)
         self.net.forward("db", database, database + BEHIND)
         self.on("db", "up")
-        for c, addrs in enumerate(self.addrs):
-            for i, addr in enumerate(addrs):
-                add(f"c{c}s{i}", "--cell", c, "--replica", addr)
-                self.nodes[f"c{c}s{i}"].change("flags", ["--swap-after", f"{SWAP_AFTER}s"] * ("spare" in a.lanes))
-                self.net.forward(f"c{c}s{i}", int(addr.split(":")[1]), int(addr.split(":")[1]) + BEHIND)
-            self.on(self.members[c], "up")
-            assert op(
-                self.nodes[f"c{c}s0"],
-                "cell",
-                "init",
-                "--name",
-                f"cell-{c}",
-                "--window",
-                f"{a.window}s",
-                "--store",
-                ",".join(addrs[:3]),
-            )
-            if "spare" in a.lanes:
-                self.on(f"c{c}s3", "up")
-                assert self.until(
-                    f"c{c}s3",
-                    "cell add --spare",
-                    lambda: op(
-                        self.nodes[f"c{c}s3"],
-                        "cell",
-                        "add",
-                        "--replica",
-                        addrs[3],
-                        "--store",
-                        ",".join(addrs[:3]),
-                        "--spare",
-                    ),
-                )
-                self.members[c].append(f"c{c}s3")
+        cells = range(a.cells)
+        for c in cells:
+            self.start_cell(c)
         self.start_crowd()
-        add(
-            "pg",
-            "--biller",
-            "biller-a",
-            "--rival",
-            "--db",
-            f"postgres://postgres@127.0.0.1:{database}/postgres?sslmode=disable",
-        )
-        add("lite", "--biller", "biller-b")
-        self.nodes["pg"].change("flags", ["--by-tenant"] * a.grants)
+        url = f"postgres://postgres@127.0.0.1:{database}/postgres?sslmode=disable"
+        self.add("pg", biller="biller-a", rival=True, db=url).change("flags", ["--by-tenant"] * a.grants)
+        self.add("lite", biller="biller-b")
         self.origin, self.rng = time.time() + 4 * a.cells, random.Random(a.seed)
-        for c in range(a.cells):
-            add(f"c{c}obs", "--cell", c, "--observer", "--origin", self.origin)
-            for h, rate in HOSTS.items():
-                add(
-                    f"c{c}{h}",
-                    "--cell",
-                    c,
-                    "--agents",
-                    f"{h}:{rate}",
-                    "--roaming",
-                    80 * a.cells,
-                    "--origin",
-                    self.origin,
-                    "--truth",
-                    a.seconds,
-                    "--pace",
-                    0.15,
-                )
-                add(
-                    f"c{c}{h}x",
-                    "--cell",
-                    c,
-                    "--agents",
-                    f"{h}:20",
-                    "--roaming",
-                    0,
-                    "--origin",
-                    self.origin,
-                    "--pace",
-                    0.15,
-                    "--seed",
-                    "clone",
-                )
-                self.draw_flags(f"c{c}{h}", first=True)
-            add(f"c{c}arc", "--cell", c, "--archiver")
-            if (
-                a.released and a.from_archive
-            ):  # the upgrade delays the recovery, and the checker needs the whole log after it
-                self.nodes[f"c{c}arc"].change("retain", 600)
-        self.hosts, self.observers = (
-            [f"c{c}{h}" for c in range(a.cells) for h in HOSTS],
-            [f"c{c}obs" for c in range(a.cells)],
-        )
-        self.archivers = [f"c{c}arc" for c in range(a.cells)]
-        self.on(self.observers + ["pg", "lite"] + self.archivers * (not self.from_0_1) + self.hosts, "up")
         self.end = self.origin + a.seconds
+        for c in cells:
+            self.add_clients(c)
+        self.hosts = [f"c{c}{h}" for c in cells for h in HOSTS]
+        self.observers = [f"c{c}obs" for c in cells]
+        self.archivers = [f"c{c}arc" for c in cells]
+        self.on(self.observers + ["pg", "lite"] + self.archivers * (not self.from_0_1) + self.hosts, "up")
         time.sleep(max(0, self.origin - time.time()))
+
+    def start_cell(self, c: int) -> None:
+        addrs, has_spare = self.addrs[c], "spare" in self.args.lanes
+        for i, addr in enumerate(addrs):
+            self.add(f"c{c}s{i}", cell=c, replica=addr).change("flags", [f"--swap-after={SWAP_AFTER}s"] * has_spare)
+            port = int(addr.split(":")[1])
+            self.net.forward(f"c{c}s{i}", port, port + BEHIND)
+        self.on(self.members[c], "up")
+        store, window = ["--store", ",".join(addrs[:3])], f"{self.args.window}s"
+        assert op(self.nodes[f"c{c}s0"], "cell", "init", "--name", f"cell-{c}", "--window", window, *store)
+        if has_spare:
+            spare, command = f"c{c}s3", ["cell", "add", "--replica", addrs[3], *store, "--spare"]
+            self.on(spare, "up")
+            assert self.until(spare, "cell add --spare", lambda: op(self.nodes[spare], *command))
+            self.members[c].append(spare)
+
+    def add_clients(self, c: int) -> None:
+        """Makes a cell's observer, its archiver, its hosts, and a machine for a clone of each host."""
+        a = self.args
+        self.add(f"c{c}obs", cell=c, observer=True, origin=self.origin)
+        for h, rate in HOSTS.items():
+            self.add(f"c{c}{h}", cell=c, agents={h: rate}, origin=self.origin, roaming=80 * a.cells, truth=a.seconds)
+            self.add(f"c{c}{h}x", cell=c, agents={h: 20}, origin=self.origin, seed="clone")
+            self.draw_flags(f"c{c}{h}", first=True)
+        archiver = self.add(f"c{c}arc", cell=c, archiver=True)
+        if a.released and a.from_archive:
+            archiver.change("retain", 600)  # the upgrade delays the recovery, and the judge needs the whole log
 
     def start_crowd(self) -> None:
         """Idle hosts, which make the first cell large enough to ship lazily. Every other one may be dropped."""
@@ -204,47 +135,13 @@ class Fleet:
         self.crowd_dir = tempfile.mkdtemp(prefix="history-crowd-", dir="/dev/shm")
         for i in range(self.args.crowd):
             name, d = f"idle{i}", f"{self.crowd_dir}/{i}"
-            subprocess.run(
-                [
-                    self.args.binary,
-                    "certs",
-                    "issue",
-                    "host",
-                    name,
-                    "--out",
-                    d + ".tls",
-                    "--ca-dir",
-                    self.root + "/tls/ca",
-                ],
-                check=True,
-                stdout=subprocess.DEVNULL,
-            )
+            issue = ["certs", "issue", "host", name, f"--out={d}.tls", f"--ca-dir={self.root}/tls/ca"]
+            subprocess.run([self.args.binary, *issue], check=True, stdout=subprocess.DEVNULL)
+            agent = [self.args.binary, "agent", "--host=" + name, "--dir=" + d, f"--listen={d}.sock"]
+            agent += [f"--witness-dir={d}.witness", f"--tls-dir={d}.tls", "--store=" + ",".join(self.addrs[0][:3])]
+            agent += ["--allow-volatile", *["--ack=landed"] * (i % 2)]
             with open(self.root + "/crowd.log", "ab") as out:
-                self.crowd.append(
-                    subprocess.Popen(
-                        [
-                            self.args.binary,
-                            "agent",
-                            "--host",
-                            name,
-                            "--dir",
-                            d,
-                            "--listen",
-                            d + ".sock",
-                            "--witness-dir",
-                            d + ".witness",
-                            "--tls-dir",
-                            d + ".tls",
-                            "--store",
-                            ",".join(self.addrs[0][:3]),
-                            "--allow-volatile",
-                            *["--ack=landed"] * (i % 2),
-                        ],
-                        stdout=out,
-                        stderr=out,
-                        env=os.environ | {"GOMAXPROCS": "1"},
-                    )
-                )
+                self.crowd.append(subprocess.Popen(agent, stdout=out, stderr=out, env=os.environ | {"GOMAXPROCS": "1"}))
 
     def disposable(self, name: str) -> bool:
         """Whether a host always has --ack landed. c1h1 never has, and each h4 draws its mode at every start."""

@@ -14,9 +14,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 
-from blackbox.records import (
-    Span,
-)
+from blackbox.records import Span
 
 COMMIT = b"Q\0\0\0\x0bcommit\0"
 DIGEST = re.compile(rb"\0\0\0\x10[0-9a-f]{16}")  # as a statement's parameter: the transaction closes a window

@@ -25,10 +25,7 @@ from blackbox.lab.fleet import HOSTS, Fleet
 from blackbox.lab.processes import op, pids
 from blackbox.lab.services import chosen
 from blackbox.machine import note
-from blackbox.records import (
-    lines,
-    rfc3339,
-)
+from blackbox.records import lines, rfc3339
 
 
 def calm(fleet: Fleet) -> None:
@@ -179,9 +176,8 @@ def recover(fleet: Fleet) -> None:
     The survivor is seconds behind, or with --from-archive there is none. The observer's record begins again with the new life."""
     lane, (survivor, *others), n = Replica(fleet), fleet.members[0], fleet.nodes["c0s0"]
     time.sleep(20)
-    if (
-        fleet.args.released
-    ):  # from 0.3: neither the survivor nor the archive hears of `cell upgrade`, and h2 stays on 0.3
+    # From 0.3: neither the survivor nor the archive hears of `cell upgrade`, and h2 stays on 0.3
+    if fleet.args.released:
         start = time.time()
         upgrade_replicas_and_readers(fleet, range(fleet.args.cells))
         for name in (name for name in fleet.hosts if name[-2:] != "h2"):

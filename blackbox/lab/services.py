@@ -15,116 +15,79 @@ PG = os.path.dirname(POSTGRES)  # where the programs of PostgreSQL are
 AS_POSTGRES = ["setpriv", "--reuid", "postgres", "--regid", "postgres", "--clear-groups"] if os.getuid() == 0 else []
 
 
+Services = dict[str, list[str]]  # command lines, by the names of their services
+
+
 def client_command(n: Node, *args: str) -> list[str]:
     return [sys.executable, "-B", "-m", "blackbox.clients", n.rec, *args]
 
 
-def services(n: Node) -> dict[str, list[str]]:
-    store = ["--store", ",".join(n.stores)]
-    client = client_command(n)
-    s, binary = {}, n.setting("bin", n.bin)
+def replica_services(n: Node, binary: str) -> Services:
+    store = [binary, "store", f"--dir={n.data}/store", "--witness-dir=" + n.path("witness")]
+    store += ["--advertise=" + n.replica, "--listen=" + n.direct(n.replica)]
+    store += [f"--tls-dir={n.tls}/replica-{n.cell}-{n.stores.index(n.replica)}", *n.setting("flags", [])]
+    if n.retain:
+        store.append(f"--retain={n.retain}s")
+    # A segment is a sixteenth of --max-bytes, and only finished segments are dropped, packed or indexed.
+    if n.store_bytes:
+        store.append("--max-bytes=" + n.store_bytes)
+    return {"store": store}
+
+
+def host_services(n: Node, binary: str, host: str) -> Services:
+    agent = [binary, "agent", "--listen=" + n.path(host + ".sock"), "--store=" + ",".join(n.stores)]
+    agent += ["--host=" + host, f"--dir={n.data}/{host}", f"--tls-dir={n.tls}/{host}"]
+    if n.modern():
+        agent += [f"--witness-dir={n.data}/witness", *n.setting("flags", [])]
+    if os.path.exists(n.path(host + ".rejoin")):
+        agent.append("--rejoin")
+    if n.punctual:
+        agent.append("--grace=1s")
+    return {"agent-" + host: agent, "writer-" + host: client_command(n, "writer", host)}
+
+
+def database_services(n: Node) -> Services:
+    """Commits are lazy by default, so that a crash loses any that the biller did not insist on."""
+    server = [PG + "/postgres", "-D", n.data + "/pg", "-h", "127.0.0.1", "-p", str(n.postgres), "-k", ""]
+    return {"postgres": AS_POSTGRES + server + ["--synchronous_commit=off", "--wal_writer_delay=10s"]}
+
+
+def biller_services(n: Node, binary: str) -> Services:
+    tally = [binary, "tally", "--db=" + n.db, "--scratch-dir=" + n.data, f"--tls-dir={n.tls}/{n.biller}"]
+    tally += ["--log-format=json", *(n.setting("flags", []) if n.modern() else [])]
+    cells = ["--store=" + ",".join(c) for c in n.cells]
+    s = {"tally": tally + cells}
+    if n.rival:
+        s["rival"] = tally + cells[::-1]
+    return s | {"billwatch": client_command(n, "billwatch")}
+
+
+def observer_services(n: Node) -> Services:
+    readers = {f"reader-{i}": client_command(n, "reader", str(i)) for i in range(3)}
+    return readers | {name: client_command(n, name) for name in ["poller", "searcher"] + ["laggard"] * bool(n.retain)}
+
+
+def archiver_services(n: Node, binary: str) -> Services:
+    archive = [binary, "archive", "--store=" + ",".join(n.stores), f"--to=file://{n.data}/archive", "--every=2s"]
+    archive += [f"--retain={n.setting('retain', 30)}s", f"--tls-dir={n.tls}/archive"]
+    return {"archive-a": archive, "archive-b": archive, "verifier": client_command(n, "verifier")}
+
+
+def services(n: Node) -> Services:
+    s: Services = {}
+    binary = n.setting("bin", n.bin)
     if n.replica:
-        s["store"] = [
-            binary,
-            "store",
-            "--dir",
-            n.data + "/store",
-            "--witness-dir",
-            n.path("witness"),
-            "--advertise",
-            n.replica,
-            "--listen",
-            n.direct(n.replica),
-            "--tls-dir",
-            f"{n.tls}/replica-{n.cell}-{n.stores.index(n.replica)}",
-        ]
-        if n.retain:
-            s["store"] += ["--retain", f"{n.retain}s"]
-        s["store"] += n.setting("flags", [])
-        if (
-            n.store_bytes
-        ):  # a segment is a sixteenth of --max-bytes, and only finished ones are dropped, packed or indexed
-            s["store"] += ["--max-bytes", n.store_bytes]
-    for h in n.agents:
-        s["agent-" + h] = [
-            binary,
-            "agent",
-            "--host",
-            h,
-            "--dir",
-            f"{n.data}/{h}",
-            "--listen",
-            n.path(h + ".sock"),
-            *store,
-            "--tls-dir",
-            f"{n.tls}/{h}",
-        ]
-        if n.modern():
-            s["agent-" + h] += ["--witness-dir", n.data + "/witness", *n.setting("flags", [])]
-        if os.path.exists(n.path(h + ".rejoin")):
-            s["agent-" + h].append("--rejoin")
-        if n.punctual:
-            s["agent-" + h] += ["--grace", "1s"]
-        s["writer-" + h] = client + ["writer", h]
-    if n.postgres:  # lazy commits by default, so that a crash loses any that the biller did not insist on
-        s["postgres"] = AS_POSTGRES + [
-            PG + "/postgres",
-            "-D",
-            n.data + "/pg",
-            "-h",
-            "127.0.0.1",
-            "-p",
-            str(n.postgres),
-            "-k",
-            "",
-            "-c",
-            "synchronous_commit=off",
-            "-c",
-            "wal_writer_delay=10s",
-        ]
+        s |= replica_services(n, binary)
+    for host in n.agents:
+        s |= host_services(n, binary, host)
+    if n.postgres:
+        s |= database_services(n)
     if n.biller:
-        tally = [
-            binary,
-            "tally",
-            "--db",
-            n.db,
-            "--scratch-dir",
-            n.data,
-            "--tls-dir",
-            f"{n.tls}/{n.biller}",
-            "--log-format",
-            "json",
-        ]
-        tally += n.setting("flags", []) if n.modern() else []
-        cells = ["--store=" + ",".join(c) for c in n.cells]
-        s["tally"] = tally + cells
-        if n.rival:
-            s["rival"] = tally + cells[::-1]
-        s["billwatch"] = client + ["billwatch"]
+        s |= biller_services(n, binary)
     if n.observer:
-        s.update(
-            {f"reader-{i}": client + ["reader", str(i)] for i in range(3)},
-            poller=client + ["poller"],
-            searcher=client + ["searcher"],
-        )
-        if n.retain:
-            s["laggard"] = client + ["laggard"]
+        s |= observer_services(n)
     if n.archiver:
-        for name in "archive-a", "archive-b":
-            s[name] = [
-                binary,
-                "archive",
-                *store,
-                "--to",
-                f"file://{n.data}/archive",
-                "--every",
-                "2s",
-                "--retain",
-                "%ds" % n.setting("retain", 30),
-                "--tls-dir",
-                n.tls + "/archive",
-            ]
-        s["verifier"] = client + ["verifier"]
+        s |= archiver_services(n, binary)
     return s
 
 

@@ -4,10 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 
-from blackbox.records import (
-    Run,
-    rfc3339,
-)
+from blackbox.records import Run, rfc3339
 from blackbox.selftest.spoil import (
     adjusted,
     bump,

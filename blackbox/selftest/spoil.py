@@ -6,14 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from blackbox import truth
-from blackbox.records import (
-    Files,
-    Record,
-    Run,
-    key,
-    micros,
-    rfc3339,
-)
+from blackbox.records import Files, Record, Run, key, micros, rfc3339
 
 
 def middle(records: list[Record], want: Callable[[Any], object]) -> Record:
