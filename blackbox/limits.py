@@ -7,3 +7,7 @@ SWAP_AFTER = 4  # what the lane spare gives the replicas
 TAKEOVER = 4  # the slowest close that a standby allows
 COMMIT = 1.5  # allowed for a host's rest and one commit
 ELECTION, GRACE = 3, 3  # allowed for a new leader, and its grace
+
+
+MAX_SKEW = 5  # how far ahead of its clock an agent accepts a time
+CRASH_CEILING = 1.5  # how far ahead a crash can put the floor

@@ -8,7 +8,7 @@ from blackbox.connection import NO_REPLY, NOT_SENT
 from blackbox.judge.cell import Cell, Story
 from blackbox.judge.events import content, place
 from blackbox.judge.landing import may_land
-from blackbox.judge.times import judge_saved
+from blackbox.judge.times import judge_saved, judge_unconfirmed
 from blackbox.records import Record, clock, key
 
 
@@ -95,6 +95,9 @@ def judge_appends(cell: Cell) -> None:
                 ):
                     cell.inexact.add(e["id"])
             if not oks:
+                for e, g in zip(q["ev"], got):
+                    if g:
+                        judge_unconfirmed(cell, story, q, e, g)
                 if any(got) and not doubt:
                     bad["P1 a refused append landed"].append(q)
                 elif any(got) and not all(got):

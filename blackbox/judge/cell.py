@@ -48,6 +48,8 @@ class Story:
         )
         self.wipes = moments("wipe")
         self.disposable = all("--ack=landed" in r["flags"] for r in self.runs)
+        modes = [(r["t"], "--ack=landed" in r["flags"]) for r in self.runs]
+        self.switches: list[float] = [b[0] for a, b in zip(modes, modes[1:]) if a[1] != b[1]]  # changes of --ack
         self.absences = absences(cell, host)
         self.breaks += self.absences
         steps = cell.ops(host, "offset")
@@ -70,8 +72,7 @@ class Story:
 
     def fresh_starts(self, t: float) -> int:
         """How often it has been started with another --ack or a new disk. Each time, it may retire one epoch by itself."""
-        modes = ["--ack=landed" in r["flags"] for r in self.runs if r["t"] - 1 < t]
-        return sum(a != b for a, b in zip(modes, modes[1:])) + sum(at < t for at, _ in self.wipes) * self.disposable
+        return sum(at - 1 < t for at in self.switches) + sum(at < t for at, _ in self.wipes) * self.disposable
 
     def flags(self, t0: float, t1: float) -> list[list[str]]:
         """Those of each agent that may have served a request. With a clone, that is any."""

@@ -25,6 +25,8 @@ def judge_closing(check: Check, name: str, windows: list[Record], rows: list[Rec
     got, prints = check.rows.setdefault(name, {}), collections.defaultdict(list)
     for r in rows:
         at = micros(r["window_start"]), r["tenant"]
+        if "sizes_us" not in r and any(2 in c.levels.values() for c in check.cells):
+            check.bad["level: a row has no sizes_us at level 2"].append(r)
         if at in got:
             check.bad["P7 a row was billed twice"].append(r)
         got[at] = [int(r[k]) for k in ("events", *AMOUNTS)] + [{k: int(v) for k, v in (r.get("values") or {}).items()}]
@@ -76,5 +78,8 @@ def judge_following(check: Check, name: str, end: int, final: dict[tuple[int, st
             check.count["P7 tenants' bills taken with --to"] += 1
             if r["prints"] != sorted(h for start, h in by_tenant[r["tenant"]] if start < r["to"]):
                 check.bad["P7 a tenant's bill changed"].append((name, r["tenant"], rfc3339(r["to"])))
-    if seen and (missed := [k for k in final.keys() - seen if k[0] < check.last_time * 1e6]):
+    # A reading by commit follows a list of windows, so it must have reached the last window of that list.
+    watched = check.gathered("billwatch-" + name)
+    due_before = max([check.last_time * 1e6] + [micros(r["whole"]) for r in watched if r.get("whole")])
+    if watched and (missed := [k for k in final.keys() - seen if k[0] < due_before]):
         check.bad["P7 following by commit missed rows"].append((name, len(missed), sorted(missed)[:3]))

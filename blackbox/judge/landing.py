@@ -46,11 +46,10 @@ def drops(cell: Cell) -> None:
             bad["P11 a local host was dropped"].append(x)
         if seen - heard.get((x["host"], x["epoch"]), 0) < FENCE_AFTER:
             bad["P11 a host was dropped too soon"].append((clock(seen), x))
-        destroyed = (
-            any(r.get("destroyed") and r["epoch"] == x["epoch"] for r in cell.ops(x["host"], "silent"))
-            or story
-            and story.near(story.wipes, since, since + 3, 0)
-        )
+        destroyed = any(r.get("destroyed") and r["epoch"] == x["epoch"] for r in cell.ops(x["host"], "silent"))
+        # An epoch that confirmed an append after a disk was destroyed belongs to the next disk.
+        alive_at = max(since, heard.get((x["host"], x["epoch"]), 0))
+        destroyed |= any(alive_at <= r["t"] <= since + 3 for r in cell.ops(x["host"], "wipe"))
         if not destroyed and not any(
             f"c{number}{x['host']}" in r["target"] and r["t0"] < at and at - FENCE_AFTER - COMMIT < r["t"]
             for r in cell.faults
@@ -73,7 +72,7 @@ def drops(cell: Cell) -> None:
             )
             if q["t0"] > calm_since + FENCE_AFTER + COMMIT and not starved(cell, r["t0"], q["t1"]):
                 cell.count["P11 queries after a drop was due"] += 1
-                if any(h[:2] == [r["hosts"][0], r["epoch"]] for h in q["by"]):
+                if any(h[0] == r["hosts"][0] and (h[1] == r["epoch"] or q["t1"] < r["t"]) for h in q["by"]):
                     bad["P11 a silent host held the watermark too long"].append(
                         (clock(r["t0"]), round(q["t0"] - r["t0"], 1), q["by"][:2])
                     )

@@ -119,6 +119,17 @@ def judge_watermarks(cell: Cell) -> None:
         )
 
 
+def is_superseded(cell: Cell, host: str, epoch: int, by: float) -> bool:
+    """Whether the epoch can be older than a change of --ack or a new disk, as the appends that followed those show."""
+    story = cell.stories[host]
+
+    def oldest_epoch_after(t: float) -> int:
+        return min((int(saved[0]) for s, t0, _, saved, _ in cell.confirmed if s is story and t0 > t), default=M)
+
+    switched = any(t - 1 < by and epoch <= oldest_epoch_after(t) for t in story.switches)
+    return switched or story.disposable and any(t < by and epoch < oldest_epoch_after(t) for t, _ in story.wipes)
+
+
 def judge_leaving(cell: Cell) -> None:
     asked = [r for r in cell.files["ops"] if r["k"] == "operator" and r["args"][0] == "host"]
     top = {}
@@ -148,6 +159,7 @@ def judge_leaving(cell: Cell) -> None:
                 x["kind"] == "fenced"
                 and x.get("by") == x["host"]
                 and cell.stories[x["host"]].fresh_starts(page["t1"]) > sum(q[0] == p[0] for q in switched)
+                and is_superseded(cell, x["host"], x["epoch"], page["t1"])
             ):
                 switched.add(p)
             verbs = {

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from blackbox.judge.cell import Cell, Story
 from blackbox.judge.events import FIRST, SKEW, TAKES, place
+from blackbox.limits import CRASH_CEILING, MAX_SKEW
 from blackbox.records import Record, clock, micros, rfc3339
 
 
@@ -132,6 +133,9 @@ def judge_saved(
     ):
         # After a drop, the append's result shows only the second move
         count["time events that were moved down and then up"] += 1
+        slack = SKEW if story.near(story.slight, t0, t1, 4) else 0.3
+        if own / 1e6 < t0 + MAX_SKEW - slack or not t0 - slack <= g["rt"] / 1e6 <= t1 + CRASH_CEILING + slack:
+            bad["time: a time was moved down needlessly, or not to its append"].append((clock(t0), e, g))
         if g.get("labels", {}).get(FIRST) != rfc3339(own):
             bad["time: the first time is not kept"].append((e, g))
     elif g.get("rt", g["t"]) != (own or t) and (own or not moved):
@@ -170,3 +174,12 @@ def keeps_to_grants(cell: Cell, story: Story, t: float) -> bool:
         if off < p["t1"] < t - 1
         for e in p["ev"]
     )
+
+
+def judge_unconfirmed(cell: Cell, story: Story, q: Record, e: Record, g: Record) -> None:
+    """An event whose append never succeeded may land as g. It must then keep the time that its daemon gave."""
+    if "time" not in e or story.gross:
+        return
+    cell.count["time unconfirmed events that landed with a daemon's time"] += 1
+    if e["time"] not in (g.get("reported_time", g["time"]), g.get("labels", {}).get(FIRST)):
+        cell.bad["time: an unconfirmed event lost its time"].append((q["r"], e, g))

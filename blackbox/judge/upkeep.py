@@ -61,8 +61,8 @@ def judge_membership(cell: Cell) -> None:
     statuses = [r for r in cell.files["poller"] if r["k"] == "status"]
     members = set()
     for i, r in enumerate(ops):
-        # `cell upgrade` can overlap another command
-        following = min(ops[i + 1 :] + [{"t0": float("inf")}], key=itemgetter("t0"))
+        changes = [later for later in ops[i + 1 :] if later["args"][1] in ("add", "remove", "recover")]
+        following = min(changes + [{"t0": float("inf")}], key=itemgetter("t0"))
         flags, verb = dict(zip(r["args"][2::2], r["args"][3::2])), r["args"][1]
         if r["rc"]:
             cell.count["membership commands that failed, and were repeated"] += 1

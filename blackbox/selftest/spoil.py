@@ -10,7 +10,9 @@ from blackbox.records import Files, Record, Run, key, micros, rfc3339
 
 
 def middle(records: list[Record], want: Callable[[Any], object]) -> Record:
-    return next(r for r in records[len(records) // 3 :] if want(r))
+    """A wanted record, by preference one from when the run was well under way."""
+    third = len(records) // 3
+    return next(r for r in records[third:] + records[:third][::-1] if want(r))
 
 
 def of_kind(records: list[Record], k: str, **fields: object) -> Record:
@@ -266,21 +268,46 @@ def lost_with_the_disk(f: Run) -> None:
             p["ev"] = [e for e in p["ev"] if [e["host"], e["epoch"], e["seq"]] != [host, *reply["saved"][-1][:2]]]
 
 
-def future_time_forgotten(f: Run) -> None:
-    """An event that a drop moved was in fact dated 90 s ahead, and has no label that says so."""
+def requests(c: Files, host: str, confirmed: bool) -> list[Record]:
+    """A host's valid requests with no hold, which did or did not ever succeed."""
+    records = c["writer-" + host]
+    succeeded = {r["r"] for r in records if r["k"] == "rep" and r["s"] == 200}
+    valid = (r for r in records if r["k"] == "req" and "hold" not in r and not r.get("invalid"))
+    return [r for r in valid if (r["r"] in succeeded) == confirmed]
+
+
+def future_time_forgotten(f: Run, confirmed: bool) -> None:
+    """An event was in fact dated 90 s ahead, and has no label that says so. If it was confirmed, a drop moved it."""
     for c in f:
-        moved = {
-            key(e): e
-            for e in events([c])
-            if e["epoch"] > 1 and "reported_time" in e and micros(e["time"]) - micros(e["reported_time"]) > 5 * 10**6
-        }
-        for sent in (
-            e for h in ("h2", "h3") for r in c["writer-" + h] if r["k"] == "req" and "hold" not in r for e in r["ev"]
-        ):
-            if sent["id"] in moved and "time" not in sent:
-                sent.update(time=rfc3339(micros(moved[sent["id"]]["time"]) + 90 * 10**6))
-                return
+        landed = {key(e): e for e in events([c])}
+        for sent in (e for h in ("h2", "h3") for r in requests(c, h, confirmed) for e in r["ev"] if "time" not in e):
+            if e := landed.get(sent["id"]):
+                if not confirmed or micros(e["time"]) - micros(e.get("reported_time", e["time"])) > 2 * 10**6:
+                    sent.update(time=rfc3339(micros(e["time"]) + 90 * 10**6))
+                    return
     raise StopIteration
+
+
+def skipped_by_commit(f: Run, newest: bool) -> None:
+    """The follower misses its first row, or the newest row of a window that it knew to be closed."""
+    readings = [r for r in f[0]["billwatch-biller-a"] if r["k"] == "followed"]
+    billed_to = max(micros(r["r"]["window_end"]) for r in f[0]["bills-biller-a"] if r["k"] == "window")
+    end = min(billed_to, max(micros(r["whole"]) for r in readings if r["whole"]))
+    reading, skipped = [(r, x) for r in readings for x in r["rows"] if x[0] < end][-1 if newest else 0]
+    reading["rows"].remove(skipped)
+
+
+def fences_its_newest_epoch(f: Run) -> None:
+    """A host that once got a new disk fences the epoch that it has been using since."""
+    c, host = next((c, r["hosts"][0]) for c in f for r in c["ops"] if r["k"] == "wipe")
+    epoch = max(e["epoch"] for e in events([c]) if e["host"] == host)
+    last_page = [r for r in c["reader-0"] if r["k"] == "page"][-1]
+    last_page["notices"].append({"kind": "fenced", "host": host, "epoch": epoch, "by": host})
+
+
+def keeps_its_locks(f: Run) -> None:
+    """The lane freezes a biller only if time allows, so this adds the whole record."""
+    f[0]["ops"].append({"k": "frozen", "hosts": [], "biller": "biller-a", "t0": 0, "t": 40, "session_ended": None})
 
 
 def local_host_dropped(f: Run) -> None:
