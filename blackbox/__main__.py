@@ -101,6 +101,10 @@ def main() -> int:
         shutil.copy(args.binary, out / "plimsoll")
     else:
         build("./cmd/plimsoll", out / "plimsoll")
+    if any("--consumers" in s.options for s in seeds):
+        if not shutil.which("kcat"):
+            sys.exit("kcat is not on PATH")
+        build("./blackbox/standin", out / "standin")
     if any(s.from_release for s in seeds):
         build_released(out / "released")
 

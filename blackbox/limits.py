@@ -11,3 +11,7 @@ ELECTION, GRACE = 3, 3  # allowed for a new leader, and its grace
 
 MAX_SKEW = 5  # how far ahead of its clock an agent accepts a time
 CRASH_CEILING = 1.5  # how far ahead a crash can put the floor
+
+
+JOINED_VALID = 30  # how long the certificates of joined hosts last here
+RENEWAL = 45  # allowed for a host with an expired certificate to connect, once it and its signer are up

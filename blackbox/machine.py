@@ -14,6 +14,9 @@ from typing import Any
 from blackbox.connection import Client, UnixConnection
 from blackbox.records import Log, Record
 
+# How far above a run's first port each of these services listens
+PORTS = {"tally": 20, "rival": 21, "webhook": 22, "kafka": 23, "stripe": 24, "signer": 25}
+
 
 class Node:
     """One machine's settings. now() is true time: it ignores steps of the wall clock."""
@@ -26,10 +29,12 @@ class Node:
     proxied: int  # replicas listen this many ports above their addresses
     seed: str
     window: int  # in seconds
+    port: int  # the first of the run's ports
     anchor: float  # true time less the monotonic clock
     retain: int  # the replicas' --retain in seconds, or 0. With it, the observer runs a slow registered reader.
     lag: int  # how many seconds that reader stays behind
     store_bytes: str  # the replicas' --max-bytes, if any
+    relay: bool  # followers relay hosts' messages, however few hosts there are
     clocks: bool  # whether wall clocks may be offset
     tagged: bool  # each id is sent as a label too, so that agents may use --local-ids
     punctual: bool  # no event has an old or future time
@@ -46,6 +51,11 @@ class Node:
     biller: str = ""  # the name of a biller's certificate
     db: str  # that biller's database
     rival: bool = False  # a second biller on that database, with the cells in the other order
+    serves_bills: bool = False  # those billers listen for requests
+    consumer: bool = False  # followers and deliveries of the bills in that database, and their receivers
+    signer: bool = False
+    joins: bool = False  # its agent gets a name and a certificate from the signer
+    tracker: bool = False  # a second daemon, which uses the agent's tracker
 
     # The load
     origin: float = 0  # when it starts, in Unix seconds
@@ -100,11 +110,17 @@ class Node:
         host, port = addr.split(":")
         return f"{host}:{int(port) + self.proxied}"
 
+    def address(self, service: str) -> str:
+        return f"127.0.0.1:{self.port + PORTS[service]}"
+
     def replica_client(self, addr: str, timeout: float, name: str = "watcher") -> Client:
+        return self.tls_client(self.direct(addr), timeout, name)
+
+    def tls_client(self, addr: str, timeout: float, name: str = "watcher") -> Client:
         d = os.path.join(self.tls, name)
         ctx = ssl.create_default_context(cafile=d + "/ca.pem")
         ctx.load_cert_chain(d + "/cert.pem", d + "/key.pem")
-        return Client(lambda: http.client.HTTPSConnection(self.direct(addr), timeout=timeout, context=ctx))
+        return Client(lambda: http.client.HTTPSConnection(addr, timeout=timeout, context=ctx))
 
     def agent_client(self, host: str, timeout: float) -> Client:
         return Client(lambda: UnixConnection(self.path(host + ".sock"), timeout))

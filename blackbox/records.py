@@ -45,6 +45,8 @@ def slim(event: Record) -> Record:
 
 def key(event: Record) -> str:
     """What the writer called it. A host that may keep its ids local sends each as a label too."""
+    if event.get("tenant", "").startswith("tracked-"):  # a tracker names its own events
+        return f"tracker {event['host']}/{event['epoch']}/{event['seq']}"
     return str(event.get("labels", {}).get("k") or event.get("id"))
 
 

@@ -27,12 +27,13 @@ KINDS = {
     "stray": "is adopted in another cell, and the old host says nothing",
     "twins": "is two sandboxes of one name, claimed in two cells at about the same time",
 }
+TRACKED = "tracked"  # the kind of the tenants of clients/tracker.py
 BIRTHS, LONGEST = 16, 30  # a second, in the fleet; seconds
 APART = 1.1  # within a second the rules cannot tell which host came last, so hosts take turns more slowly
 
 
 def kind(tenant: str) -> str | None:
-    return tenant.split("-")[0] if tenant.split("-")[0] in KINDS else None
+    return tenant.split("-")[0] if tenant.split("-")[0] in (*KINDS, TRACKED) else None
 
 
 def life(rng: random.Random, sort: str, places: list[Place], longest: float = LONGEST - 15) -> Iterator[Step]:

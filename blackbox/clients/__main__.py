@@ -5,7 +5,7 @@ import threading
 import traceback
 from collections.abc import Callable
 
-from blackbox.clients import archive, bills, final, readers, searches, writer
+from blackbox.clients import archive, bills, final, readers, searches, stream, tracker, webhook, writer
 from blackbox.machine import Node, note
 
 CLIENTS: dict[str, Callable[..., None]] = {
@@ -18,6 +18,11 @@ CLIENTS: dict[str, Callable[..., None]] = {
     "verifier": archive.verifier,
     "billwatch": bills.billwatch,
     "final": final.final,
+    "stream": stream.stream,
+    "follow": stream.follow,
+    "usage": stream.usage,
+    "webhook": webhook.webhook,
+    "tracker": tracker.tracker,
 }
 
 
@@ -30,7 +35,11 @@ def main(records: str, client: str, *args: str) -> None:
         traceback.print_exception(thread.exc_value)
 
     threading.excepthook = died
-    CLIENTS[client](n, *args)
+    try:
+        CLIENTS[client](n, *args)
+    except Exception as error:
+        note(n, "stuck", name="client " + client, goal=repr(error))
+        raise
 
 
 if __name__ == "__main__":

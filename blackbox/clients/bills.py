@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import collections
 import contextlib
+import datetime
 import json
 import os
 import random
@@ -128,7 +129,17 @@ def final_bills(n: Node) -> None:
         for name in ("tally", "rival") if n.rival else ("tally",):
             for r in lines(n.path(name + ".log")):
                 if r["msg"] == "closed":
-                    f.write(json.dumps({"by": name, "from": r["from"], "to": r["to"]}) + "\n")
+                    f.write(
+                        json.dumps(
+                            {
+                                "by": name,
+                                "t": datetime.datetime.fromisoformat(r["time"]).timestamp(),
+                                "from": r["from"],
+                                "to": r["to"],
+                            }
+                        )
+                        + "\n"
+                    )
     if not n.rival and not n.retain:  # a new biller, with little memory, reads everything in one go
         db = n.data + "/afterwards.db"
         with open(n.path("afterwards.log"), "w") as out:

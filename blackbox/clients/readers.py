@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import random
+import re
 import threading
 import time
 from typing import Any
@@ -98,7 +99,7 @@ def laggard(n: Node) -> None:
 
 
 def poller(n: Node) -> None:
-    """For each replica: the watermark ten times a second, the status, and new and old manifests."""
+    """For each replica: the watermark ten times a second, the status, two counters, and new and old manifests."""
     log = n.log("poller")
     state = {}
 
@@ -159,6 +160,15 @@ def poller(n: Node) -> None:
                 if s == 200:
                     log(k="manifest", t0=t0, t1=n.now(), a=addr, m=r)
 
+    def counters(addr: str) -> None:
+        client = n.replica_client(addr, 2)
+        while True:
+            time.sleep(2)
+            s, text = client.call("GET", "/metrics")
+            if s == 200:
+                found = re.findall(r"^plimsoll_store_(relayed_messages|packed_files_taken)_total (\S+)", text, re.M)
+                log(k="counters", t=n.now(), a=addr, **{name: int(float(value)) for name, value in found})
+
     for addr in n.stores:
-        for f in (watermarks, statuses, manifests):
+        for f in (watermarks, statuses, manifests, counters):
             threading.Thread(target=f, args=(addr,)).start()

@@ -154,4 +154,5 @@ def judge_appends(cell: Cell) -> None:
             if not story.near(story.gross + story.copies + story.wipes, 0, page["t1"], 1):
                 bad["time: an event is guessed on a host with one journal and a right clock"].append(e)
     for unsent in landed.keys() - cell.sent.keys():
-        bad["P1 never sent"].append(landed[unsent])
+        if not unsent.startswith("tracker "):  # P9 judges those
+            bad["P1 never sent"].append(landed[unsent])

@@ -7,7 +7,7 @@ from collections.abc import Collection
 from typing import Any
 
 from blackbox.judge.cell import Cell
-from blackbox.records import Findings, Record, clock
+from blackbox.records import Findings, Record, clock, micros
 
 
 class Check:
@@ -29,6 +29,12 @@ class Check:
         # For each biller, by a window's start and a tenant: [events, the amounts, {value: sum}]
         self.rows: dict[str, dict[tuple[int, str], list[Any]]] = {}
         self.ends: dict[str, int] = {}  # the end of each biller's last window
+        self.options: Record = next(r["options"] for r in self.gathered("ops") if r["k"] == "options")
+        self.failovers: list[float] = [r["t"] for r in self.gathered("ops") if r["k"] == "commits lost"]
+        # When each window closed in PostgreSQL, by the commit that lasted
+        self.closed_at = {
+            micros(w["window_start"]): micros(w["closed_at"]) / 1e6 for w in self.printed("biller-a", "window")
+        }
         self.doubted: set[str] = set()  # the tenants on whom billers may differ
         for t0, t1 in cells[0].starved:
             self.notes["the checker's own proxy stood still"].append((clock(t0), round(t1 - t0, 1)))
@@ -47,6 +53,13 @@ class Check:
             )
             == k
         ]
+
+    def may_close_again(self, name: str, start: int, seen: float = float("-inf")) -> bool:
+        """Whether a failover of the biller's database, after the time `seen`, can have lost a commit of that window."""
+        return name == "biller-a" and any(
+            (start + self.width) / 1e6 < t < self.closed_at.get(start, float("inf")) and seen < t
+            for t in self.failovers
+        )
 
     def gathered(self, name: str) -> list[Record]:
         return [r for c in self.cells for r in c.files[name]]

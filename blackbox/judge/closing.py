@@ -3,11 +3,17 @@
 from __future__ import annotations
 
 import collections
+from operator import itemgetter
 
 from blackbox.judge.check import Check
 from blackbox.judge.events import AMOUNTS
 from blackbox.judge.log import compare_window
 from blackbox.records import Record, clock, micros, page_hash, rfc3339, row_print
+
+
+def lasting(printed: Record) -> Record:
+    """The fields of a row or window that stay the same if it is closed again."""
+    return {k: v for k, v in printed.items() if k not in ("closed_at", "commit_number")}
 
 
 def judge_closing(check: Check, name: str, windows: list[Record], rows: list[Record]) -> None:
@@ -37,18 +43,21 @@ def judge_closing(check: Check, name: str, windows: list[Record], rows: list[Rec
         s = r["w"]["window_start"]
         if micros(s) < end:
             check.count["P7 closed windows seen early and compared with the end"] += 1
-            if not r["w"].items() <= final.get(s, {}).items() or r["h"] != page_hash(sorted(prints[s])):
+            said = r["w"]
+            if check.may_close_again(name, micros(s), micros(said["closed_at"]) / 1e6):
+                said = lasting(said)
+            if not said.items() <= final.get(s, {}).items() or r["h"] != page_hash(sorted(prints[s])):
                 check.bad["P7 a closed bill changed"].append((name, r, final.get(s)))
         for i, c in enumerate(check.cells):
             if any(q["t0"] > r["t"] and q["w"] < micros(s) + check.width for q in c.queries):
                 check.bad["P7 closed before every cell had sealed it"].append((name, f"cell {i}", s, clock(r["t"])))
-    closed = set()
-    for r in check.gathered("closers-" + name):
+    closed: dict[int, float] = {}  # when each window was last logged as closed
+    for r in sorted(check.gathered("closers-" + name), key=itemgetter("t")):
         for start in range(micros(r["from"]), micros(r["to"]), check.width):
             check.count[f"P7 windows that {name}'s {r['by']} logged as closed"] += 1
-            if start in closed:
+            if start in closed and not check.may_close_again(name, start, closed[start]):
                 check.bad["P7 a window was logged as closed twice"].append((name, r))
-            closed.add(start)
+            closed[start] = r["t"]
     for r in check.gathered("ops"):
         if r["k"] == "frozen" and r["biller"] == name:
             check.count["progress billers frozen in a commit"] += 1
@@ -71,7 +80,8 @@ def judge_following(check: Check, name: str, end: int, final: dict[tuple[int, st
                 check.count["P10 rows closed while their window was unsealed"] += any(
                     c.published(r["t"] + 0.5) < start + check.width for c in check.cells
                 )
-                if (start, tenant) in seen or start < end and final.get((start, tenant)) != h:
+                repeated = (start, tenant) in seen and not check.may_close_again(name, start)
+                if repeated or start < end and final.get((start, tenant)) != h:
                     check.bad["P7 a followed row changed, or came twice"].append((name, rfc3339(start), tenant))
                 seen.add((start, tenant))
         elif r["k"] == "tenant" and r["to"] <= end:

@@ -96,7 +96,11 @@ def judge_tenants(cell: Cell) -> None:
             bad["P10 the sums of unsealed windows differ from the log"].append(
                 (events, moved, {k: v for k, v in said.items() if k != "held_tenants"})
             )
-    faults = [(r["t0"] - 1, r["t"] + 8) for r in cell.faults if not r["label"].startswith(("biller", "archive"))]
+    faults = [
+        (r["t0"] - 1, r["t"] + 8)
+        for r in cell.faults
+        if not r["label"].startswith(("biller", "archive", "failover", "delivery"))
+    ]
     faults += [(r["w"] / 1e6, r["t"] + 8) for r in cell.files["ops"] if r["k"] == "recovered"]
     faults += [(r["t0"], r["t"]) for r in cell.files["ops"] if r["k"] == "cell upgraded"]
     for story in cell.stories.values():

@@ -95,7 +95,7 @@ def judge_processes(cell: Cell) -> None:
         if (
             r["k"] == "exited"
             and r["rc"] == 2
-            and r["name"].startswith(("store", "agent", "tally", "rival", "archive"))
+            and r["name"].startswith(("store", "agent", "tally", "rival", "archive", "deliver", "signer"))
         ):
             cell.bad["progress: a process panicked"].append((clock(r["t"]), r["name"], r["said"]))
         elif r["k"] == "exited":

@@ -11,15 +11,18 @@ from blackbox.judge.appends import judge_appends
 from blackbox.judge.cell import Cell
 from blackbox.judge.check import Check
 from blackbox.judge.closing import judge_closing
+from blackbox.judge.consumers import judge_consumers
 from blackbox.judge.landing import drops, landing
 from blackbox.judge.lines import bill_lines
 from blackbox.judge.log import judge_leaving, judge_order, judge_paging, judge_stalls, judge_watermarks, judge_windows
+from blackbox.judge.paths import judge_counters, judge_joined, judge_trackers
 from blackbox.judge.rows import judge_rules
 from blackbox.judge.searches import judge_archive, judge_searches
 from blackbox.judge.takeovers import spares, standby
 from blackbox.judge.tenants import judge_tenants
 from blackbox.judge.totals import judge_totals
 from blackbox.judge.upkeep import judge_membership, judge_processes, judge_retention
+from blackbox.judge.usage import judge_usage
 from blackbox.records import Files, Run, lines
 
 # The verdict has one line for each of these. Every count and complaint begins with its line's name.
@@ -51,6 +54,16 @@ LINES = {
     "standby": "a standby closes within 4 s",
     "spares": "a spare stands in and steps back",
     "pace": "a connected host's events land within its pace",
+    "stream": "GET /v1/bills gives every row, and then its window",
+    "follow": "so does bills --follow",
+    "usage": "GET /v1/usage equals the bills, and what has run since",
+    "webhook": "a webhook gets every row, signed",
+    "kafka": "a topic gets every row",
+    "stripe": "Stripe's meters equal the bills",
+    "joined": "joined hosts keep their names, and renew",
+    "trackers": "the agent's tracker takes every change",
+    "relay": "followers relayed hosts' messages",
+    "copies": "replicas copied packed files",
 }
 
 
@@ -96,6 +109,12 @@ def judge(run: Run, without: Collection[str] = ()) -> Check:
     if not {"rows", "P9", "lines"} & set(without):
         bill_lines(check)
     standby(check)
+    judge_counters(check)
+    judge_joined(check)
+    judge_trackers(check)
+    if check.options["consumers"]:
+        judge_consumers(check)
+        judge_usage(check)
     return check
 
 

@@ -24,14 +24,14 @@ def main() -> None:
     p.add_argument("scenario", choices=scenarios)
     p.add_argument("--seed", default="1")
     p.add_argument("--seconds", type=int, default=60)
-    p.add_argument("--cells", type=int, default=2, choices=range(1, 10))
+    p.add_argument("--cells", type=int, default=2, choices=range(1, 5))
     p.add_argument("--retain", type=int, default=0, help="the replicas' --retain in seconds; give the run at least 120")
     p.add_argument("--window", type=int, default=2, help="in seconds; from about 10 the biller works in slices")
     p.add_argument("--lag", type=int, default=45, help="how many seconds the slow registered reader stays behind")
     p.add_argument(
         "--lanes",
         default="replica,disk,host,biller,archive",
-        help="which kinds of random fault; there are also copy, damage, clock, flood, spot, standby and spare",
+        help="which kinds of random fault; there are also copy, damage, clock, flood, spot, standby, spare, join, failover and delivery",
     )
     p.add_argument("--only", default="", help="keeps to these faults, in each lane that has any of them")
     p.add_argument(
@@ -54,7 +54,17 @@ def main() -> None:
     p.add_argument("--crowd", type=int, default=0, help="idle hosts in the first cell; over 64 make it ship lazily")
     p.add_argument("--released", help="for upgrade: the binary to begin with")
     p.add_argument("--from-archive", action="store_true", help="for recover: no disk is left")
+    p.add_argument("--relay", action="store_true", help="replicas run with --relay-from 1")
+    p.add_argument("--copies", action="store_true", help="require that replicas copied packed files from one another")
+    p.add_argument("--trackers", action="store_true", help="each host also has a daemon that uses the agent's tracker")
+    p.add_argument(
+        "--consumers",
+        action="store_true",
+        help="follow and deliver the bills; it needs kcat, and the program standin beside the binary",
+    )
     args = p.parse_args()
+    if "join" in args.lanes and args.cells > 1:
+        p.error("the lane join needs --cells 1")
     args.store_bytes = args.store_bytes or args.retain and "16MiB"
     fleet = Fleet(args)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))

@@ -19,6 +19,7 @@ from typing import Any
 
 from blackbox.clients.bills import bills
 from blackbox.lab import disks, processes
+from blackbox.lab.consumers import has_reached, write_settings
 from blackbox.lab.processes import op, pids
 from blackbox.lab.proxy import Network
 from blackbox.lab.services import chosen
@@ -49,6 +50,7 @@ class Fleet:
         )
         self.crowd: list[subprocess.Popen[bytes]] = []
         self.crowd_dir = ""
+        self.joined: dict[str, str] = {}  # the name that the signer gave to each joined machine's host
         self.origin = 0.0  # when the load starts
         self.end = 0.0  # when the faults end
         self.busy: set[str] = set()  # machines that a fault is using
@@ -62,13 +64,16 @@ class Fleet:
             "bin": os.path.abspath(a.binary),
             "tls": self.root + "/tls",
             "cells": self.addrs,
-            "fleet": list(HOSTS),
+            "fleet": [*HOSTS, *self.joined.values()],
             "proxied": BEHIND,
             "punctual": a.scenario == "calm",
             "clocks": "clock" in a.lanes,
             "tagged": a.local_ids,
         }
-        shared |= {k: getattr(a, k) for k in ("seed", "window", "retain", "lag", "store_bytes", "lines", "late")}
+        shared |= {
+            k: getattr(a, k)
+            for k in ("seed", "window", "retain", "lag", "store_bytes", "lines", "late", "port", "relay")
+        }
         n = self.nodes[name] = setup(f"{self.root}/rec/{name}", shared | settings)
         n.change("level2", a.level2 and not a.released)
         if a.released:
@@ -84,22 +89,57 @@ class Fleet:
         self.add("db", postgres=database + BEHIND)
         self.net.forward("db", database, database + BEHIND)
         self.on("db", "up")
+        note(self.nodes["db"], "options", options=vars(a))
         cells = range(a.cells)
         for c in cells:
             self.start_cell(c)
         self.start_crowd()
+        if "join" in a.lanes:
+            self.join_hosts()
         url = f"postgres://postgres@127.0.0.1:{database}/postgres?sslmode=disable"
-        self.add("pg", biller="biller-a", rival=True, db=url).change("flags", ["--by-tenant"] * a.grants)
+        billers = self.add("pg", biller="biller-a", rival=True, db=url, serves_bills=a.consumers)
+        billers.change("flags", ["--by-tenant"] * a.grants)
         self.add("lite", biller="biller-b")
         self.origin, self.rng = time.time() + 4 * a.cells, random.Random(a.seed)
         self.end = self.origin + a.seconds
         for c in cells:
             self.add_clients(c)
-        self.hosts = [f"c{c}{h}" for c in cells for h in HOSTS]
+        self.hosts = [f"c{c}{h}" for c in cells for h in HOSTS] + list(self.joined)
         self.observers = [f"c{c}obs" for c in cells]
         self.archivers = [f"c{c}arc" for c in cells]
         self.on(self.observers + ["pg", "lite"] + self.archivers * (not self.from_0_1) + self.hosts, "up")
+        if a.consumers:
+            write_settings(self.add("consumer", consumer=True, db=url, origin=self.origin, truth=a.seconds))
+            self.until("pg", "make its database", lambda: self.ask_biller("/readyz") == 200)
+            self.on("consumer", "up")
         time.sleep(max(0, self.origin - time.time()))
+
+    def ask_biller(self, path: str) -> int:
+        n = self.nodes["pg"]
+        return n.tls_client(n.address("tally"), 2).call("GET", path)[0]
+
+    def join_hosts(self) -> None:
+        """Three hosts start before their signer, and one is killed while it joins. Their agents then stop until the load begins."""
+        tls, names = self.root + "/tls", ["c0j1", "c0j2", "c0j3"]
+        for command in (
+            ["signer", f"--out={tls}/signer", "--addr=127.0.0.1"],
+            ["token", "--prefix=web", f"--out={tls}/token"],
+        ):
+            subprocess.run([self.args.binary, "certs", *command, f"--ca-dir={tls}/ca"], check=True)
+        for replica in glob.glob(tls + "/replica-*"):
+            if not os.path.exists(replica + "/host-ca.pem"):
+                shutil.copy(tls + "/ca/host-ca.pem", replica)
+        self.add("signer", signer=True)
+        for name in names:
+            self.add(name, agents={"unnamed": 0}, joins=True)
+        self.on([*names, "signer"], "up", "agent", "signer")
+        time.sleep(random.Random(self.args.seed).random())
+        self.on(names[0], "kill", "agent")
+        self.on(names[0], "up", "agent")
+        for name in names:
+            assert self.until(name, "join", lambda: self.agent(name).get("connected"))
+            self.joined[name] = self.agent(name)["host"]
+        self.on(names, "down", "agent")
 
     def start_cell(self, c: int) -> None:
         addrs, has_spare = self.addrs[c], "spare" in self.args.lanes
@@ -121,9 +161,20 @@ class Fleet:
         a = self.args
         self.add(f"c{c}obs", cell=c, observer=True, origin=self.origin)
         for h, rate in HOSTS.items():
-            self.add(f"c{c}{h}", cell=c, agents={h: rate}, origin=self.origin, roaming=80 * a.cells, truth=a.seconds)
+            self.add(
+                f"c{c}{h}",
+                cell=c,
+                agents={h: rate},
+                origin=self.origin,
+                roaming=80 * a.cells,
+                truth=a.seconds,
+                tracker=a.trackers,
+            )
             self.add(f"c{c}{h}x", cell=c, agents={h: 20}, origin=self.origin, seed="clone")
             self.draw_flags(f"c{c}{h}", first=True)
+        for name, host in self.joined.items():
+            self.add(name, agents={host: 20}, joins=True, origin=self.origin, roaming=80 * a.cells, truth=a.seconds)
+            self.draw_flags(name, first=True)
         archiver = self.add(f"c{c}arc", cell=c, archiver=True)
         if a.released and a.from_archive:
             archiver.change("retain", 600)  # the upgrade delays the recovery, and the judge needs the whole log
@@ -182,6 +233,8 @@ class Fleet:
             "close the last windows",
             lambda: all(bills(self.nodes[b], "--windows", "--from", last) for b in ("pg", "lite")),
         )
+        if self.args.consumers:
+            self.finish_consumers(last)
         self.on(self.observers, "down", "searcher")
         for name in self.archivers:
             self.until(
@@ -196,6 +249,15 @@ class Fleet:
             )
         with concurrent.futures.ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda name: self.on(name, "final"), self.observers + ["pg", "lite"] + self.archivers))
+
+    def finish_consumers(self, last: str) -> None:
+        self.on("consumer", "down", "usage", "deliver-webhook")
+        self.on("consumer", "up", "deliver-webhook")  # a start offers the refused rows again
+        for name in "stream", "follow", "webhook", "kafka", "stripe":
+            self.until(
+                "consumer", "deliver to " + name, lambda: has_reached(self.nodes["consumer"], name, last), every=2
+            )
+        self.on("consumer", "down", "deliver", "stream", "follow")
 
     def stop(self) -> None:
         for p in self.crowd:

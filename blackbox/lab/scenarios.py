@@ -14,9 +14,12 @@ from blackbox.faults.biller import Biller
 from blackbox.faults.clocks import Clock
 from blackbox.faults.copies import Copy
 from blackbox.faults.damage import Damage
+from blackbox.faults.delivery import Delivery
 from blackbox.faults.disk import Disk
+from blackbox.faults.failover import Failover
 from blackbox.faults.flood import Flood
 from blackbox.faults.host import Host
+from blackbox.faults.join import Join
 from blackbox.faults.replica import Replica
 from blackbox.faults.spare import Spare
 from blackbox.faults.spot import Spot
@@ -33,7 +36,7 @@ def calm(fleet: Fleet) -> None:
 
 
 def random_faults(fleet: Fleet) -> None:
-    lanes = [Biller(fleet), Flood(fleet), Standby(fleet)] + [
+    lanes = [Biller(fleet), Flood(fleet), Standby(fleet), Failover(fleet), Delivery(fleet), Join(fleet)] + [
         kind(fleet, c)
         for c in range(fleet.args.cells)
         for kind in (Replica, Disk, Host, Copy, Damage, Clock, Archive, Spot, Spare)

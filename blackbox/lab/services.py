@@ -8,7 +8,10 @@ import shutil
 import sys
 from collections.abc import Sequence
 
+from blackbox.account import CUSTOMERS, METERS
+from blackbox.limits import JOINED_VALID
 from blackbox.machine import Node
+from blackbox.records import rfc3339
 
 POSTGRES: str = shutil.which("postgres") or max(["", *glob.glob("/usr/lib/postgresql/*/bin/postgres")])
 PG = os.path.dirname(POSTGRES)  # where the programs of PostgreSQL are
@@ -26,6 +29,8 @@ def replica_services(n: Node, binary: str) -> Services:
     store = [binary, "store", f"--dir={n.data}/store", "--witness-dir=" + n.path("witness")]
     store += ["--advertise=" + n.replica, "--listen=" + n.direct(n.replica)]
     store += [f"--tls-dir={n.tls}/replica-{n.cell}-{n.stores.index(n.replica)}", *n.setting("flags", [])]
+    if n.relay and binary == n.bin:  # release 0.3 has no such flag
+        store.append("--relay-from=1")
     if n.retain:
         store.append(f"--retain={n.retain}s")
     # A segment is a sixteenth of --max-bytes, and only finished segments are dropped, packed or indexed.
@@ -36,14 +41,18 @@ def replica_services(n: Node, binary: str) -> Services:
 
 def host_services(n: Node, binary: str, host: str) -> Services:
     agent = [binary, "agent", "--listen=" + n.path(host + ".sock"), "--store=" + ",".join(n.stores)]
-    agent += ["--host=" + host, f"--dir={n.data}/{host}", f"--tls-dir={n.tls}/{host}"]
+    if n.joins:
+        agent += ["--join=https://" + n.address("signer"), f"--join-token-file={n.tls}/token", f"--dir={n.data}/joined"]
+    else:
+        agent += ["--host=" + host, f"--dir={n.data}/{host}", f"--tls-dir={n.tls}/{host}"]
     if n.modern():
         agent += [f"--witness-dir={n.data}/witness", *n.setting("flags", [])]
     if os.path.exists(n.path(host + ".rejoin")):
         agent.append("--rejoin")
     if n.punctual:
         agent.append("--grace=1s")
-    return {"agent-" + host: agent, "writer-" + host: client_command(n, "writer", host)}
+    daemons = ["writer"] + ["tracker"] * n.tracker
+    return {"agent-" + host: agent} | {f"{name}-{host}": client_command(n, name, host) for name in daemons}
 
 
 def database_services(n: Node) -> Services:
@@ -59,7 +68,34 @@ def biller_services(n: Node, binary: str) -> Services:
     s = {"tally": tally + cells}
     if n.rival:
         s["rival"] = tally + cells[::-1]
+    if n.serves_bills:
+        s = {name: command + ["--metrics-listen=" + n.address(name)] for name, command in s.items()}
     return s | {"billwatch": client_command(n, "billwatch")}
+
+
+def consumer_services(n: Node) -> Services:
+    standin = os.path.dirname(n.bin) + "/standin"
+    account = [",".join(m["event_name"] for m in METERS), ",".join(CUSTOMERS), rfc3339(int(n.origin + n.truth) * 10**6)]
+    s = {name: client_command(n, name) for name in ("webhook", "stream", "follow", "usage")}
+    s["kafka"] = [standin, "kafka", n.address("kafka"), n.data + "/kafka"]
+    s["stripe"] = [standin, "stripe", n.address("stripe"), n.records("stripe"), *account]
+    receivers = {
+        "webhook": [f"--to=http://{n.address('webhook')}/bills", f"--secret-file={n.data}/webhook.key"],
+        "kafka": [f"--to=kafka://{n.address('kafka')}/bills"],
+        "stripe": [
+            "--to=stripe:http://" + n.address("stripe"),
+            f"--secret-file={n.data}/stripe.key",
+            f"--mapping={n.data}/stripe.yaml",
+        ],
+    }
+    for name, flags in receivers.items():
+        s["deliver-" + name] = [n.bin, "deliver", "--db=" + n.db, f"--state={n.data}/{name}.db", *flags]
+    return s
+
+
+def signer_services(n: Node) -> Services:
+    flags = [f"--tls-dir={n.tls}/signer", "--listen=" + n.address("signer"), f"--valid={JOINED_VALID}s"]
+    return {"signer": [n.bin, "certs", "serve", *flags]}
 
 
 def observer_services(n: Node) -> Services:
@@ -84,6 +120,10 @@ def services(n: Node) -> Services:
         s |= database_services(n)
     if n.biller:
         s |= biller_services(n, binary)
+    if n.consumer:
+        s |= consumer_services(n)
+    if n.signer:
+        s |= signer_services(n)
     if n.observer:
         s |= observer_services(n)
     if n.archiver:

@@ -51,4 +51,4 @@ def certs(binary: str, tls: str, cells: list[list[str]], hosts: list[str]) -> No
         + [("reader", r) for r in ("watcher", "laggard", "biller-a", "biller-b", "biller-c", "archive")]
         + [("operator", "ops")]
     ):
-        run("issue", role, name, "--out", f"{tls}/{name}")
+        run("issue", role, name, "--out", f"{tls}/{name}", *["--addr=127.0.0.1"] * (name == "biller-a"))

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from blackbox.records import Run, rfc3339
+from blackbox.selftest import spoil_consumers as consumers
 from blackbox.selftest.spoil import (
     adjusted,
     bump,
@@ -58,6 +59,7 @@ from blackbox.selftest.spoil import (
 CALM, RANDOM, CLOCK, LINES, SPOT = "calm", "random", "clock-copy", "lines", "disposable"
 STILL_PASSING = {"a sandbox ran 1 us longer": {"rows"}}  # the lines that a fault must not fail
 # (scenario, fault, the complaint that it must bring, how to plant it)
+CONSUMERS = "consumers"
 Spoil = Callable[[Run], object]
 PLANTS: list[tuple[str, str, str, Spoil]] = [
     (CALM, "a lost event", "P1 lost", lambda f: page(f)["ev"].pop()),
@@ -426,6 +428,148 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
     (
         "packed",
         "a packed segment reads otherwise",
+        "P3 readers differ",
+        lambda f: bump(next(r for r in last_read(f) if r.get("n")), "h"),
+    ),
+    (CONSUMERS, "the stream skips a row", "stream: the rows are not", lambda f: consumers.never_streamed(f, "stream")),
+    (
+        CONSUMERS,
+        "a row follows its window",
+        "stream: a row came after",
+        lambda f: consumers.streamed_late(f, "stream", again=False),
+    ),
+    (
+        CONSUMERS,
+        "an invoiced row is repeated",
+        "stream: a row came again",
+        lambda f: consumers.streamed_late(f, "stream", again=True),
+    ),
+    (
+        CONSUMERS,
+        "a failover changes a row",
+        "stream: an id came again",
+        lambda f: consumers.streamed_twice(f, running_us=-1),
+    ),
+    (CONSUMERS, "a failover changes an id", "stream: an amount", lambda f: consumers.streamed_twice(f, id="another")),
+    (
+        CONSUMERS,
+        "a streamed row lacks its lines",
+        "stream: an amount",
+        lambda f: consumers.bill_page(f, "stream")["rows"][0]["lines"].clear(),
+    ),
+    (
+        CONSUMERS,
+        "the stream skips a window",
+        "stream: a window never",
+        lambda f: consumers.bill_page(f, "stream", "windows")["windows"].pop(),
+    ),
+    (
+        CONSUMERS,
+        "a failover spoils the cursor",
+        "stream: a good cursor",
+        lambda f: f[0]["stream"].append({"k": "err", "t0": 0, "s": 410}),
+    ),
+    (CONSUMERS, "--follow skips a row", "follow: the rows are not", lambda f: consumers.never_streamed(f, "follow")),
+    (
+        CONSUMERS,
+        "--follow misstates a window",
+        "follow: a window differs",
+        lambda f: bump(consumers.bill_page(f, "follow", "windows")["windows"][0], "events"),
+    ),
+    (
+        CONSUMERS,
+        "--follow gives up",
+        "follow: the command ended",
+        lambda f: f[0]["follow"].append({"k": "ended", "t1": 0, "printed": True, "said": "failed to connect"}),
+    ),
+    (
+        CONSUMERS,
+        "a window closes again with no failover",
+        "P7 a closed bill changed",
+        consumers.closed_again_with_no_failover,
+    ),
+    (CONSUMERS, "a window closes again with other rows", "P7 a closed bill changed", consumers.closed_again_otherwise),
+    (
+        CONSUMERS,
+        "closed usage is off by 1",
+        "usage: closed differs",
+        lambda f: bump(consumers.busy_usage(f)["closed"], "running_us"),
+    ),
+    (CONSUMERS, "closed_through is a window early", "usage: closed differs", consumers.usage_misplaces_the_join),
+    (
+        CONSUMERS,
+        "open usage lacks a line",
+        "usage: windows or lines",
+        lambda f: consumers.busy_usage(f)["open"]["lines"].pop(),
+    ),
+    (CONSUMERS, "open usage is 1 ms stale", "usage: the sum", consumers.usage_is_stale),
+    (
+        CONSUMERS,
+        "a webhook misses a row",
+        "webhook: the rows are not",
+        lambda f: consumers.webhook_loses(f, lambda r: r["events"][0]["type"] == "plimsoll.bill"),
+    ),
+    (
+        CONSUMERS,
+        "a refused row is forgotten",
+        "webhook: the rows are not",
+        lambda f: consumers.webhook_loses(f, lambda r: r["s"] == 422 and len(r["events"]) == 1),
+    ),
+    (CONSUMERS, "a marker hides a refused row", "webhook: a row came after", consumers.markers_hide_refusals),
+    (
+        CONSUMERS,
+        "a signature is wrong",
+        "webhook: a request is not signed",
+        lambda f: f[0]["webhook"][0].update(signed=False),
+    ),
+    (CONSUMERS, "a topic misses a row", "kafka: the rows are not", lambda f: consumers.kafka_loses(f, row=True)),
+    (CONSUMERS, "a partition misses a marker", "kafka: a window never", lambda f: consumers.kafka_loses(f, row=False)),
+    (
+        CONSUMERS,
+        "a transaction is repeated",
+        "kafka: a row came again",
+        lambda f: f[0]["kafka"].append(next(r for r in f[0]["kafka"] if r["key"])),
+    ),
+    (CONSUMERS, "Stripe misses an event", "stripe:", lambda f: f[0]["stripe"].remove(consumers.meter_event(f))),
+    (CONSUMERS, "Stripe counts an event twice", "stripe:", lambda f: f[0]["stripe"].append(consumers.meter_event(f))),
+    (
+        CONSUMERS,
+        "a meter event is a second late",
+        "stripe:",
+        lambda f: bump(consumers.meter_event(f)["Form"]["timestamp"], 0),
+    ),
+    ("joined", "a joined host loses an event", "P1 lost", lambda f: consumers.joined_events(f).clear()),
+    (
+        "joined",
+        "a renewal changes a name",
+        "joined: a host has the wrong",
+        lambda f: of_kind(f[0]["ops"], "reconnected").update(host="web-x"),
+    ),
+    (
+        "joined",
+        "a renewal takes a minute more",
+        "joined: a host took",
+        lambda f: bump(of_kind(f[0]["ops"], "reconnected"), "t", 60),
+    ),
+    ("joined", "an expired host saves nothing", "joined: an append failed", consumers.refuses_with_no_signer),
+    (
+        "trackers",
+        "a tracked sandbox is billed 1 us short",
+        "P9 wrong total",
+        lambda f: bump(row(f, "tracked"), "running_us", -1),
+    ),
+    (
+        "trackers",
+        "a restart fences the tracker",
+        "trackers:",
+        lambda f: of_kind(f[0]["tracker-h1"], "call").update(s=409, reply={"error": {"code": "fenced"}}),
+    ),
+    ("copies", "nothing is relayed", "relay:", lambda f: consumers.never_counted(f, "relayed_messages")),
+    ("copies", "a relayed message lands twice", "P1 duplicate", lambda f: page(f)["ev"].append(page(f)["ev"][0])),
+    ("copies", "no packed file is copied", "copies:", lambda f: consumers.never_counted(f, "packed_files_taken")),
+    (
+        "copies",
+        "a copied file reads otherwise",
         "P3 readers differ",
         lambda f: bump(next(r for r in last_read(f) if r.get("n")), "h"),
     ),
