@@ -6,10 +6,10 @@ import collections
 
 from blackbox.connection import NO_REPLY, NOT_SENT
 from blackbox.judge.cell import Cell, Story
-from blackbox.judge.events import content, place
+from blackbox.judge.events import FIRST, content, place
 from blackbox.judge.landing import may_land
 from blackbox.judge.times import judge_saved, judge_unconfirmed
-from blackbox.records import Record, clock, key
+from blackbox.records import Record, clock, key, micros
 
 
 def judge_appends(cell: Cell) -> None:
@@ -151,7 +151,10 @@ def judge_appends(cell: Cell) -> None:
         for e in (e for e in page["ev"] if e.get("guessed")):
             count["time events marked guessed"] += 1
             story = cell.stories[e["host"]]
-            if not story.near(story.gross + story.copies + story.wipes, 0, page["t1"], 1):
+            given = micros(e.get("labels", {}).get(FIRST) or e.get("reported_time", e["time"])) / 1e6
+            if any(at - 0.1 <= given <= at + by + 0.1 for at, by in story.steps_back):
+                count["time of them with a time that a small step back showed twice"] += 1
+            elif not story.near(story.gross + story.copies + story.wipes, 0, page["t1"], 1):
                 bad["time: an event is guessed on a host with one journal and a right clock"].append(e)
     for unsent in landed.keys() - cell.sent.keys():
         if not unsent.startswith("tracker "):  # P9 judges those

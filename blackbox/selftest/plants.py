@@ -21,6 +21,7 @@ from blackbox.selftest.spoil import (
     future_time_forgotten,
     granted_take,
     guess_is_billed,
+    guessed_after_a_step_back,
     healthy_renew,
     hold_misreported,
     keeps_its_locks,
@@ -538,6 +539,7 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
         "stripe:",
         lambda f: bump(consumers.meter_event(f)["Form"]["timestamp"], 0),
     ),
+    (CALM, "a time that a clock showed once is marked", "time: an event is guessed", guessed_after_a_step_back),
     ("joined", "a joined host loses an event", "P1 lost", lambda f: consumers.joined_events(f).clear()),
     (
         "joined",

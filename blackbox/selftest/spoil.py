@@ -305,6 +305,13 @@ def fences_its_newest_epoch(f: Run) -> None:
     last_page["notices"].append({"kind": "fenced", "host": host, "epoch": epoch, "by": host})
 
 
+def guessed_after_a_step_back(f: Run) -> None:
+    """A clock stepped back by 1 s, and an event of 2 s later is marked."""
+    e = page(f)["ev"][0]
+    e["guessed"], t = True, micros(e.get("reported_time", e["time"])) / 1e6
+    f[-1]["ops"] += [{"k": "offset", "hosts": [e["host"]], "t": t - ago, "args": [by]} for ago, by in ((4, 1), (2, 0))]
+
+
 def keeps_its_locks(f: Run) -> None:
     """The lane freezes a biller only if time allows, so this adds the whole record."""
     f[0]["ops"].append({"k": "frozen", "hosts": [], "biller": "biller-a", "t0": 0, "t": 40, "session_ended": None})
