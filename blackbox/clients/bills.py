@@ -58,6 +58,7 @@ def billwatch(n: Node) -> None:
             if n.modern() and (rows := bills(n, "--after-commit", str(after))):
                 log(
                     k="followed",
+                    t0=t,
                     t=n.now(),
                     whole=windows[-1]["window_end"] if windows else None,
                     rows=[[micros(r["window_start"]), r["tenant"], row_print(r)] for r in rows],

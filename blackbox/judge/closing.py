@@ -71,16 +71,19 @@ def judge_closing(check: Check, name: str, windows: list[Record], rows: list[Rec
 def judge_following(check: Check, name: str, end: int, final: dict[tuple[int, str], int]) -> None:
     """What was read of a database during the run, by commit and by tenant, against its rows at the end."""
     seen, by_tenant = set(), collections.defaultdict(list)
+    previous = 0.0  # when the last reading by commit began
     for (start, tenant), h in final.items():
         by_tenant[tenant].append((start, h))
     for r in check.gathered("billwatch-" + name):
         if r["k"] == "followed":
+            lost_its_number = name == "biller-a" and any(previous < t < r["t"] for t in check.failovers)
+            previous = r["t0"]
             for start, tenant, h in r["rows"]:
                 check.count["P7 rows followed by commit"] += 1
                 check.count["P10 rows closed while their window was unsealed"] += any(
                     c.published(r["t"] + 0.5) < start + check.width for c in check.cells
                 )
-                repeated = (start, tenant) in seen and not check.may_close_again(name, start)
+                repeated = (start, tenant) in seen and not lost_its_number
                 if repeated or start < end and final.get((start, tenant)) != h:
                     check.bad["P7 a followed row changed, or came twice"].append((name, rfc3339(start), tenant))
                 seen.add((start, tenant))

@@ -540,6 +540,7 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
         lambda f: bump(consumers.meter_event(f)["Form"]["timestamp"], 0),
     ),
     (CALM, "a time that a clock showed once is marked", "time: an event is guessed", guessed_after_a_step_back),
+    (CONSUMERS, "--after-commit repeats a row with no failover", "P7 a followed row", consumers.followed_twice),
     ("joined", "a joined host loses an event", "P1 lost", lambda f: consumers.joined_events(f).clear()),
     (
         "joined",

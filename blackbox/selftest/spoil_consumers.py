@@ -39,6 +39,11 @@ def closed_again_with_no_failover(f: Run) -> None:
     window["closed_at"] = rfc3339(micros(window["closed_at"]) + 1)
 
 
+def followed_twice(f: Run) -> None:
+    readings = [r for r in f[0]["billwatch-biller-a"] if r["k"] == "followed"]
+    readings[-1]["rows"].append(readings[0]["rows"][0])
+
+
 def closed_again_otherwise(f: Run) -> None:
     final = {r["r"]["window_start"]: r["r"] for r in f[0]["bills-biller-a"] if r["k"] == "window"}
     seen = (r for r in f[0]["billwatch-biller-a"] if r["k"] == "closed")
