@@ -590,3 +590,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [960](bug-960-a-preview-outgrew-the-memory.md) | A preview of one huge tenant outgrew the memory | `TestAMillionLinesOfOneTenantStayWithinTheMemory` |
 | [1030](bug-1030-a-volume-could-not-be-trimmed.md) | A full disk could not trim a volume | `TestBug1030ATrimFreesAFullDiskOfAVolumeWhereverItIsInterrupted` |
 | [1031](bug-1031-a-biller-waited-for-other-readers-volumes.md) | A biller waited for other readers' volumes | `TestBug1031ABillerWaitsForNoOtherReadersVolumes` |
+| [1050](bug-1050-usage-was-charged-into-the-future.md) | Live usage was charged into the future | `TestBug1050AnEventDatedAheadDoesNotChargeTheFuture` |

@@ -2,6 +2,7 @@ package usage
 
 import (
 	"sync"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
@@ -50,9 +51,11 @@ func (p *present) time(read []core.Position) event.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	slowest, furthest := event.MaxTime, event.Unset
+	now := event.TimeOf(time.Now())
 	for _, at := range read {
-		slowest = min(slowest, max(at.Shown, p.clocks[at.Cursor.Cell]))
-		furthest = max(furthest, at.Shown)
+		shown := min(at.Shown, now) // an event may be dated up to --max-skew ahead
+		slowest = min(slowest, max(shown, p.clocks[at.Cursor.Cell]))
+		furthest = max(furthest, shown)
 	}
 	if slowest == event.MaxTime {
 		return furthest
