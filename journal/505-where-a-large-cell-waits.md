@@ -36,6 +36,6 @@ Loss fell to none, and a host's round trip from 150 to 240 ms to between 50 and 
 ## 4. What is left
 
 - **Bytes.** A path between two of these machines carries 100 to 135 MB/s, and the log is 75. Each second of outage therefore takes about two more to make up. Shapes that hosts number would cut the log to a third.
-- **The first windows close after 17 to 27 s.** Live load begins with 3 million claims, which ask for 2 million grants, and the leader's loop is full for 20 s.
+- **The first windows closed after 17 to 27 s.** Live load begins with 3 million claims, which ask for 2 million grants. That fills the leader's loop, and met [a bug](bugs/bug-1115-waits-for-grants-held-the-watermark.md).
 - **The floor** is about 0.9 s and four round trips: the grace of 250 ms, skew of 200, and a hold of up to 450.
 - **Collections still stop the leader for 130 ms or more.** The likely cause is that Go makes each goroutine that allocates scan at least 64 KiB, and thousands of connections each allocate a little. Reading them from a few goroutines would avoid that.

@@ -109,6 +109,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [450](450-the-big-cell-on-separate-machines.md): The big cell on separate machines.
 - [505](505-where-a-large-cell-waits.md): A large cell waits for its leader's network and collector.
 - [506](506-relays.md): Followers relay hosts' live messages on the idle connections.
+- [507](507-the-large-runs.md): Whole runs of the large workloads on separate machines.
 - [451](451-peak-and-failover-against-the-last-release.md): Peak and failover against release 0.3.0.
 - [456](456-the-black-box-check-on-an-overloaded-machine.md): The black-box check on an overloaded machine.
 

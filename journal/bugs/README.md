@@ -591,3 +591,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [1030](bug-1030-a-volume-could-not-be-trimmed.md) | A full disk could not trim a volume | `TestBug1030ATrimFreesAFullDiskOfAVolumeWhereverItIsInterrupted` |
 | [1031](bug-1031-a-biller-waited-for-other-readers-volumes.md) | A biller waited for other readers' volumes | `TestBug1031ABillerWaitsForNoOtherReadersVolumes` |
 | [1050](bug-1050-usage-was-charged-into-the-future.md) | Live usage was charged into the future | `TestBug1050AnEventDatedAheadDoesNotChargeTheFuture` |
+| [1115](bug-1115-waits-for-grants-held-the-watermark.md) | Waits for grants held the watermark | `TestCallsThatWaitForGrantsInTurnDoNotHoldTheBoundForEver` |

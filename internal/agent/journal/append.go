@@ -197,7 +197,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 		err = j.checkConnected(call, events, saved)
 	}
 	if err == nil {
-		err = j.granting.check(call, events, saved, instant{now.Boot, at.Time, j.floor})
+		err = j.granting.check(call, events, saved, j.instantOf(now, at.Time))
 	}
 	if err == nil {
 		err = j.checkUndated(events, saved)

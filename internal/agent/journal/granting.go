@@ -78,10 +78,16 @@ type Call struct {
 	since    instant
 }
 
-// instant is the two clocks and the floor when a call is made.
+// instant is the two clocks when a call is made, and the highest floor under which the call's events keep their times.
 type instant struct {
 	boot        time.Duration
 	read, floor event.Time
+}
+
+// instantOf is for a call that is made now. Its floor is not simply the journal's, which other waiting calls may be holding
+// down. Calls that overlap would then hand one floor on for ever.
+func (j *Journal) instantOf(now clock.Now, read event.Time) instant {
+	return instant{now.Boot, read, max(j.floor, read.Add(-j.opt.Grace))}
 }
 
 // began is when a call was first made, on the boot-time clock.
@@ -192,6 +198,11 @@ func (g *granting) check(call *Call, events Events, saved []dedupe.Saved, now in
 	if len(positions) == 0 {
 		return nil
 	}
+	for _, s := range saved {
+		if !s.Duplicate && !s.Moved {
+			now.floor = min(now.floor, s.Time)
+		}
+	}
 	refusal := g.await(call, tenants, now)
 	refusal.Events = positions[:min(len(positions), maxListed)]
 	refusal.Message = fmt.Sprintf("event %d: this host has no grant for tenant %.80q, and the store has not given one; nothing was saved. "+
@@ -240,7 +251,7 @@ func (c *Call) awaits(tenant string) bool {
 	return found
 }
 
-// waitingFloor is the lowest floor that a waiting call found.
+// waitingFloor is the lowest floor that a waiting call needs.
 func (g *granting) waitingFloor() event.Time {
 	floor := event.MaxTime
 	for _, call := range g.waiting {
@@ -262,7 +273,7 @@ func (j *Journal) Grant(call *Call, tenant string, now clock.Now) (Grant, error)
 		t.Use(tenant, 0, now.Boot)
 		return Grant{Tenant: tenant, Start: from}, nil
 	}
-	refusal := j.granting.await(call, []string{tenant}, instant{now.Boot, j.Time(now), j.floor})
+	refusal := j.granting.await(call, []string{tenant}, j.instantOf(now, j.Time(now)))
 	refusal.Message = fmt.Sprintf("this host has no grant for tenant %.80q, and the store has not given one", tenant)
 	return Grant{}, refusal
 }

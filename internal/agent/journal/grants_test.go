@@ -302,3 +302,31 @@ func TestGrantsOfVersion1OpenWhole(t *testing.T) {
 		t.Fatalf("got %+v", got)
 	}
 }
+
+func TestCallsThatWaitForGrantsInTurnDoNotHoldTheBoundForEver(t *testing.T) {
+	asks := map[string]func(r *grantRig, call *Call, tenant string) error{
+		"appends": func(r *grantRig, call *Call, tenant string) error {
+			_, err := r.AppendCall(call, Slice{of(tenant, event.Claim)}, make([]dedupe.Saved, 1), r.now)
+			return err
+		},
+		"requests for grants": func(r *grantRig, call *Call, tenant string) error {
+			_, err := r.Grant(call, tenant, r.now)
+			return err
+		},
+	}
+	for name, ask := range asks {
+		r, earlier := newGrantRig(t), new(Call)
+		for i := range 100 {
+			call := new(Call)
+			if err := ask(r, call, fmt.Sprint("tenant-", i)); cell.CodeOf(err) != cell.NoGrant {
+				t.Fatal(err)
+			}
+			r.EndCall(earlier)
+			earlier = call
+			r.pass(100 * time.Millisecond)
+		}
+		if behind := r.now.Wall.Sub(testkit.Must(r.Bound(r.Assigned()))); behind > time.Second {
+			t.Errorf("after %s that each waited 100 ms, the bound is %v behind", name, behind)
+		}
+	}
+}
