@@ -28,6 +28,7 @@ type folding struct {
 
 	sampled    event.Time // the lowest watermark, about a second ago
 	sampledAt  time.Time
+	gaining    bool      // whether it has since risen much faster than the clock, as after a restart
 	returnedAt time.Time // when a host's backlog was last seen
 }
 
@@ -76,7 +77,7 @@ func (s *folding) run(ctx context.Context) error {
 		if err := s.makeRoom(ctx); err != nil {
 			return err
 		}
-		s.backlogged.Store(backlogged)
+		s.backlogged.Store(backlogged || s.gaining && s.Bytes() >= largeBook)
 		s.openBytes.Store(s.Bytes())
 		if pages == 0 {
 			select {
@@ -181,6 +182,7 @@ func (s *folding) judgeLevel() {
 		return
 	}
 	s.level.Store(s.Latest() < low.Add(near) && s.sampled != event.Unset && low.Sub(s.sampled) < racing*elapsed)
+	s.gaining = low.Sub(s.sampled) > 2*elapsed
 	s.sampled, s.sampledAt = low, time.Now()
 }
 
