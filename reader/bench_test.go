@@ -107,7 +107,7 @@ func BenchmarkExport(b *testing.B) {
 					err = client.Stream(b.Context(), reader.StreamOptions{}).Each(b.Context(), func(p *reader.Page) error {
 						var batches []export.Batch
 						for _, batch := range p.Batches {
-							batches = append(batches, export.Batch(batch))
+							batches = append(batches, export.Batch{Producer: batch.Producer, FirstSeq: batch.FirstSeq, Columns: batch.Columns})
 						}
 						return w.Write(batches...)
 					})

@@ -17,6 +17,16 @@ type Batch struct {
 	event.Producer
 	FirstSeq event.Seq
 	*event.Columns
+	// Encoded has the events in place of Columns, if StreamOptions.Deferred has left them as they came.
+	Encoded Encoded
+}
+
+// Len is the number of events.
+func (b Batch) Len() int {
+	if b.Columns == nil {
+		return b.Encoded.Events
+	}
+	return b.Columns.Len()
 }
 
 // Page is the next stretch of a cell's commit order. It may hold only a newer cursor.
@@ -45,8 +55,13 @@ type Page struct {
 
 // Tally counts the page's events in the window of a manifest, including those that the replica left
 // out for Tenant, Sandbox or a time. Over the pages from m.FromCursor to m.ToCursor, it adds up to m.Tally.
+// It leaves out an encoded batch that is malformed.
 func (p *Page) Tally(m *cell.Manifest) (total event.Tally) {
+	var decoder Decoder
 	for _, b := range p.Batches {
+		if b.Columns == nil {
+			b.Columns, _ = decoder.Decode(b.Encoded) // the tally then fails its manifest
+		}
 		for start, tally := range b.Tallies(b.DigestKey(), b.FirstSeq, m.End.Sub(m.Start)) {
 			if start == m.Start {
 				total.Add(tally)
@@ -87,7 +102,7 @@ const maxHosts = 1 << 13
 var workPool = sync.Pool{New: func() any { return &work{hosts: map[string]string{}} }}
 
 // decode fills the page from its frame, which may lack the blocks that are not wanted.
-func (p *Page) decode(wanted entry.Wanted) error {
+func (p *Page) decode(wanted entry.Wanted, deferred bool) error {
 	decode, sifted := entry.Run.Decode, !wanted.All()
 	if wanted.NoIDs {
 		decode = entry.Run.DecodeBare
@@ -103,11 +118,16 @@ func (p *Page) decode(wanted entry.Wanted) error {
 			if sifted && len(run.Block) == 0 {
 				continue
 			}
-			columns := w.loans.take(int(run.Count))
-			if err := decode(run, columns); err != nil {
-				return fmt.Errorf("log entry %d: %w", logged.Index, err)
+			batch := Batch{Producer: event.Producer{Host: w.host(run.Host), Epoch: run.Epoch}, FirstSeq: run.Seq()}
+			if events := int(run.Count); deferred && events < mostDeferred && run.To-run.From == events {
+				batch.Encoded = Encoded{run.Block, events}
+			} else {
+				batch.Columns = w.loans.take(events)
+				if err := decode(run, batch.Columns); err != nil {
+					return fmt.Errorf("log entry %d: %w", logged.Index, err)
+				}
 			}
-			w.batches = append(w.batches, Batch{event.Producer{Host: w.host(run.Host), Epoch: run.Epoch}, run.Seq(), columns})
+			w.batches = append(w.batches, batch)
 		}
 		if !logged.Partial {
 			for _, left := range e.LeftOut {
@@ -131,8 +151,12 @@ func (p *Page) Bytes() (total int64) {
 	if p.bytes > 0 {
 		return p.bytes
 	}
-	const perBatch, perEvent, perShape = 512, 11, 248
+	const perBatch, perEvent, perShape, perEncoded = 512, 11, 248, 80
 	for _, b := range p.Batches {
+		if b.Columns == nil {
+			total += perEncoded // its block is part of the frame
+			continue
+		}
 		total += int64(perBatch + perEvent*b.Len() + perShape*len(b.Shapes) + len(b.IDs.Packed) + 4*len(b.IDs.Ends) + 8*len(b.Amounts) +
 			24*(len(b.SizePool)+len(b.Moves)) + 16*len(b.MeterPool) + 48*len(b.LabelPool))
 		for i := range b.Shapes {

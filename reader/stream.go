@@ -44,6 +44,10 @@ type StreamOptions struct {
 	// A backlog then comes at 117 to 166 million events a second on loopback, against 74 to 88. It is off because the
 	// events are incomplete. Turn it on when neither is used. See journal/112-reads-that-stall-or-skip-ids.md.
 	Bare bool
+	// Deferred, with Bare, leaves batches of under 4,096 events for the caller to decode, with a Decoder. Such a batch takes a tenth
+	// of the memory meanwhile, and gives the collector nothing to scan. It is off because the batch's Columns are nil. Turn
+	// it on to read millions of live events a second on several cores. See journal/496-decoding-while-folding.md.
+	Deferred bool
 	// Biller is the name that a biller gives to Register. While that name is registered, replicas serve the stream
 	// before those of other readers, which take turns at reading history. Set it only if bills wait for the stream.
 	Biller string
@@ -119,7 +123,7 @@ func (c *Client) Stream(ctx context.Context, o StreamOptions) *Stream {
 	for range decoders {
 		go func() {
 			for p := range s.decode {
-				if p.err = p.page.decode(o.wanted()); len(p.page.work.raw) >= telling || p.page.bytes >= firstGrowth*telling {
+				if p.err = p.page.decode(o.wanted(), o.Deferred && o.Bare); len(p.page.work.raw) >= telling || p.page.bytes >= firstGrowth*telling {
 					s.growth.Store(p.page.bytes/int64(len(p.page.work.raw)) + 1)
 				}
 				close(p.ready)

@@ -325,7 +325,7 @@ func (t *windowTask) export(ctx context.Context, m cell.Manifest, out io.Writer)
 		tally.Add(page.Tally(&m))
 		batches = batches[:0]
 		for _, b := range page.Batches {
-			batches = append(batches, export.Batch(b))
+			batches = append(batches, export.Batch{Producer: b.Producer, FirstSeq: b.FirstSeq, Columns: b.Columns})
 		}
 		return writer.Write(batches...)
 	})

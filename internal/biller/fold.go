@@ -26,10 +26,10 @@ type folding struct {
 
 	announced bool // the first window
 
-	sampled    event.Time // the lowest watermark, about a second ago
-	sampledAt  time.Time
-	gaining    bool      // whether it has since risen much faster than the clock, as after a restart
-	returnedAt time.Time // when a host's backlog was last seen
+	sampled       event.Time // the lowest watermark, about a second ago
+	sampledAt     time.Time
+	sampledLatest event.Time // the highest time that had been shown by then
+	returnedAt    time.Time  // when a host's backlog was last seen
 }
 
 // feed is the pages that a cell's reader has queued.
@@ -49,7 +49,7 @@ func (p *pass) newFolding(intake *core.Intake, base *core.Checkpoint, since even
 
 // read queues a cell's pages until it fails.
 func (p *pass) read(ctx context.Context, i int, f *feed, since event.Time) error {
-	return p.readSince(ctx, i, since, reader.StreamOptions{Follow: true}, func(page *reader.Page) error {
+	return p.readSince(ctx, i, since, reader.StreamOptions{Follow: true, Deferred: true}, func(page *reader.Page) error {
 		if err := f.room.Acquire(ctx, p.weight(page)); err != nil {
 			return err
 		}
@@ -77,7 +77,7 @@ func (s *folding) run(ctx context.Context) error {
 		if err := s.makeRoom(ctx); err != nil {
 			return err
 		}
-		s.backlogged.Store(backlogged || s.gaining && s.Bytes() >= largeBook)
+		s.backlogged.Store(backlogged || s.Behind)
 		s.openBytes.Store(s.Bytes())
 		if pages == 0 {
 			select {
@@ -134,7 +134,7 @@ func (s *folding) returning(pages [][]*reader.Page) bool {
 	const largeBatch, old, lull = 4096, time.Minute, time.Second
 	for _, page := range slices.Concat(pages...) {
 		for _, batch := range page.Batches {
-			if batch.Len() >= largeBatch && batch.Times[batch.Len()-1].Add(old) < s.Latest() {
+			if batch.Columns != nil && batch.Len() >= largeBatch && batch.Times[batch.Len()-1].Add(old) < s.Latest() {
 				s.returnedAt = time.Now()
 				return true
 			}
@@ -176,13 +176,15 @@ func (s *folding) report() {
 
 // judgeLevel takes the biller to be level if the watermark is near the latest events, and does not race.
 func (s *folding) judgeLevel() {
+	const gaining = 125 // percent of the clock's speed
 	const interval, near, racing = time.Second, time.Minute, 5
 	elapsed, low := time.Since(s.sampledAt), s.Low()
 	if elapsed < interval {
 		return
 	}
 	s.level.Store(s.Latest() < low.Add(near) && s.sampled != event.Unset && low.Sub(s.sampled) < racing*elapsed)
-	s.gaining = low.Sub(s.sampled) > 2*elapsed
+	s.Behind = s.Bytes() >= largeBook && s.Latest().Sub(s.sampledLatest) > elapsed*gaining/100
+	s.sampledLatest = s.Latest()
 	s.sampled, s.sampledAt = low, time.Now()
 }
 

@@ -15,9 +15,10 @@ import (
 
 // HeapLimit is what a process that only bills should give debug.SetMemoryLimit to stay within memory.
 // That limit does not count the program's code or SQLite's caches, which take the same whatever the memory.
+// The collector overshoots a large limit by a smaller share.
 func HeapLimit(memory int64) int64 {
 	const uncounted = 32 << 20
-	return (memory - min(uncounted, memory/12)) / 16 * 13
+	return (memory-min(uncounted, memory/12))/16*13 + max(memory-DefaultMemory, 0)/8
 }
 
 // bookBytes is for running sandboxes and open windows. They get twice the share of what is beyond DefaultMemory,
@@ -78,7 +79,12 @@ func (b *biller) queuedEvents() int64 {
 // weight is about a page's memory, counted in events.
 func (b *biller) weight(page *reader.Page) (events int64) {
 	const eventsPerBatch, eventsPerShape = 64, 16
+	const eventsPerEncoded = 4 // more than its memory, so that one fold stays short
 	for _, batch := range page.Batches {
+		if batch.Columns == nil {
+			events += int64(eventsPerEncoded * batch.Len())
+			continue
+		}
 		events += int64(batch.Len() + eventsPerBatch + eventsPerShape*len(batch.Shapes))
 	}
 	return min(max(events, page.Bytes()/bytesPerEvent), b.queuedEvents())

@@ -23,6 +23,8 @@ import (
 const (
 	// deference is how long a standby waits with a part, for a leader that runs and closes nothing.
 	deference = 10 * time.Second
+	// deferencePerByte, of sandboxes, adds about the time that the leader would need to load its state again and catch up.
+	deferencePerByte = 16 * time.Nanosecond
 	// followInterval is how often a standby reads the leader's commits, while it has no part waiting.
 	followInterval = 2 * time.Second
 	// longestStandby is how long a standby keeps its own book, and so keeps the leader from sweeping old history.
@@ -89,7 +91,7 @@ func (c *closing) awaitLeader(ctx context.Context, done func() bool) error {
 		switch {
 		case c.vigil.View().Silent:
 			err = c.takeOver(leaderIsSilent)
-		case time.Since(since) > c.deference:
+		case time.Since(since) > c.deference+time.Duration(c.closer.Book().Bytes())*deferencePerByte:
 			err = c.takeOver("the biller that led has fallen behind this one")
 		default:
 			err = c.follow()

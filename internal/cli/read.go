@@ -208,7 +208,7 @@ func (j *readJob) take(p *reader.Page) error {
 	}
 	j.batches = j.batches[:0]
 	for _, b := range p.Batches {
-		j.batches = append(j.batches, export.Batch(b))
+		j.batches = append(j.batches, export.Batch{Producer: b.Producer, FirstSeq: b.FirstSeq, Columns: b.Columns})
 	}
 	j.writer.SetLevel(p.Level)
 	if err := j.writer.Write(j.batches...); err != nil {

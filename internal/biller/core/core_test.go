@@ -20,6 +20,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
+	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -110,7 +111,7 @@ func (x *trial) run(kill float64) (*memdb.Biller, error) {
 		if len(left[slot]) == 0 {
 			continue
 		}
-		if err := b.Read(slot, &left[slot][0]); err != nil {
+		if err := b.Read(slot, someEncoded(left[slot][0])); err != nil {
 			return nil, err
 		}
 		left[slot] = left[slot][1:]
@@ -122,6 +123,21 @@ func (x *trial) run(kill float64) (*memdb.Biller, error) {
 		}
 	}
 	return b, nil
+}
+
+// someEncoded returns a page as it is, or, for one in four, with its batches as reader.StreamOptions.Deferred leaves them.
+func someEncoded(page reader.Page) *reader.Page {
+	if page.Cursor.Index%4 != 1 {
+		return &page
+	}
+	page.Batches = slices.Clone(page.Batches)
+	for i, batch := range page.Batches {
+		encoded := reader.Encoded{Block: block.Append(nil, batch.Columns), Events: batch.Len()}
+		if _, err := new(reader.Decoder).Decode(encoded); err == nil { // some histories have events that no journal would take
+			page.Batches[i].Columns, page.Batches[i].Encoded = nil, encoded
+		}
+	}
+	return &page
 }
 
 func (x *trial) finish() *memdb.Biller {

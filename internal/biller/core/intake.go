@@ -17,6 +17,9 @@ import (
 // methods must not overlap. After an error it can only be discarded.
 type Intake struct {
 	*fold.Folder
+	// Behind may be set by the driver, while it catches up with the cells. It changes no bill.
+	Behind bool
+
 	config    Config
 	saved     Saved
 	book      *billing.Book // only for what may overlap with the Closer
@@ -115,7 +118,7 @@ func newIntake(config Config, saved Saved, book *billing.Book) *Intake {
 
 func (in *Intake) take(pages [][]*reader.Page) error {
 	var batches []billing.Batch
-	before := make([]cell.Cursor, len(in.feeds))
+	before, folded := make([]cell.Cursor, len(in.feeds)), make([][]foldedPage, len(in.feeds))
 	for i, f := range in.feeds {
 		if n := len(pages[i]); n > 0 {
 			in.noteLife(i, pages[i][n-1].Cursor.Life)
@@ -130,17 +133,22 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 			if in.mustRewind(i, page.Cursor) {
 				return ErrRewind
 			}
+			from := len(batches)
 			for _, batch := range page.Batches {
 				if batch.Len() > 0 {
 					batches = append(batches, BatchOf(i, page, batch))
-					f.shown = max(f.shown, batch.Times[batch.Len()-1])
-					in.now = max(in.now, f.shown)
 				}
 			}
+			folded[i] = append(folded[i], foldedPage{page, from, len(batches)})
 			in.note(f, page)
 		}
 	}
 	latest, err := in.Fold(batches, in.Low())
+	for i := range batches {
+		f := in.feeds[batches[i].Cell]
+		f.shown = max(f.shown, batches[i].Highest)
+		in.now = max(in.now, f.shown)
+	}
 	in.shown.Store(int64(in.now))
 	if late, ok := errors.AsType[*fold.LateError](err); ok {
 		return fmt.Errorf("cell %q broke its watermark: %w", in.config.Names[late.Cell], err)
@@ -153,22 +161,22 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 	for i, f := range in.feeds {
 		if f.opening != nil && !f.ended {
 			f.folded.Store(&Position{f.cursor, max(f.shown, f.watermark)})
-			in.markPages(f, pages[i], mark{max(latest[i], in.grainOf(f.watermark)), before[i]})
+			in.markPages(f, folded[i], batches, mark{max(latest[i], in.grainOf(f.watermark)), before[i]})
 		}
 	}
-	in.CutIfDue(in.now)
+	in.CutIfDue(in.now, in.Behind)
 	return err
 }
 
 // markPages notes how far some pages reached, given one mark for them all. If they begin a new
 // window, it finds the page that does. The cell retains all that follows a mark, and a small store
 // may be unable to seal another window until it has dropped the pages before that one.
-func (in *Intake) markPages(f *feed, pages []*reader.Page, all mark) {
+func (in *Intake) markPages(f *feed, pages []foldedPage, batches []billing.Batch, all mark) {
 	window := in.config.Window
 	if len(f.marks) == 0 || all.reach.Window(window) > f.marks[len(f.marks)-1].reach.Window(window) {
 		before := all.cursor
 		for _, page := range pages {
-			f.addMark(mark{in.grainOf(latestIn(page)), before})
+			f.addMark(mark{in.grainOf(page.latest(batches)), before})
 			before = page.Cursor
 		}
 	}
@@ -186,20 +194,24 @@ func (f *feed) addMark(m mark) {
 	}
 }
 
-// latestIn is the highest time that a page shows.
-func latestIn(page *reader.Page) event.Time {
-	latest := page.Watermark
-	for _, batch := range page.Batches {
-		if batch.Len() > 0 {
-			latest = max(latest, slices.Max(batch.Times))
-		}
+// foldedPage is a page, and where its batches are among those of a fold.
+type foldedPage struct {
+	*reader.Page
+	from, to int
+}
+
+// latest is the highest time that the page shows.
+func (p foldedPage) latest(batches []billing.Batch) event.Time {
+	latest := p.Watermark
+	for i := p.from; i < p.to; i++ {
+		latest = max(latest, batches[i].Highest)
 	}
 	return latest
 }
 
 // BatchOf returns a batch of a page, from the cell with the given slot.
 func BatchOf(cell int, page *reader.Page, b reader.Batch) billing.Batch {
-	return billing.Batch{Cell: cell, Producer: b.Producer, FirstSeq: b.FirstSeq, Columns: b.Columns, AtLevel2: page.Level >= 2}
+	return billing.Batch{Cell: cell, Producer: b.Producer, FirstSeq: b.FirstSeq, Columns: b.Columns, Encoded: b.Encoded, AtLevel2: page.Level >= 2}
 }
 
 // mustRewind reports whether a cursor shows that the checkpoint may hold events which its cell has lost.

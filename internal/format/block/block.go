@@ -118,6 +118,12 @@ func View(data []byte, c *event.Columns) error { return decode(data, c, borrowed
 // event.AssumedLabel, which bills depend on. It keeps sizes, dimensions and the fields of a tracker.
 func DecodeBare(data []byte, c *event.Columns) error { return decode(data, c, leftOut) }
 
+// ViewBare is DecodeBare, except that c's strings point into text, which it reuses. So it allocates nothing once c and text have grown.
+func ViewBare(data []byte, c *event.Columns, text *[]byte) error {
+	_, err := decodeParts(data, c, leftOut, MaxBytes, text)
+	return err
+}
+
 // NoIDs ends a block whose events have no ids.
 const NoIDs = "\x00"
 

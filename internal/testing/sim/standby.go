@@ -17,7 +17,7 @@ import (
 // This file runs a standby on another machine than its biller. The biller's machine has the database and
 // keeps the record of both, so the standby's machine sends its notes there, and asks whom each fault hits.
 
-const standbySuffix = "-standby"
+const standbySuffix = actor.StandbySuffix
 
 // billerCost is what one biller's process took.
 type billerCost struct {

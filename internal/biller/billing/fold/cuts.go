@@ -44,13 +44,15 @@ func (s *slicer) next(t event.Time) event.Time {
 func (f *Folder) GrainAt(t event.Time) (start, end event.Time) { return f.slicer.GrainAt(t) }
 
 // CutIfDue ends the latest grain now, if it has enough events. No cell has shown a watermark beyond shown.
-func (f *Folder) CutIfDue(shown event.Time) {
+// A biller that is behind cuts only long grains, since short ones would slow its catching up.
+func (f *Folder) CutIfDue(shown event.Time, behind bool) {
 	at := max(shown, f.highest, f.sealed) + 1
 	start, end := f.GrainAt(at)
 	if start > f.uncutFrom {
 		f.uncutFrom, f.uncut = start, 0
 	}
-	if at == start || at > f.slicer.low+furthestCut || !f.isWorthCutting(at-start, end-at, f.config.windowOf(at)+f.config.Length-at) {
+	ofWindow := f.config.windowOf(at) + f.config.Length - at
+	if at == start || at > f.slicer.low+furthestCut || !f.isWorthCutting(at-start, end-at, ofWindow, behind) {
 		return
 	}
 	f.slicer.cuts = append(f.slicer.cuts, at)
@@ -58,7 +60,7 @@ func (f *Folder) CutIfDue(shown event.Time) {
 }
 
 // isWorthCutting decides on a grain that has lasted so long, given what is left of the grain and of its window.
-func (f *Folder) isWorthCutting(lasted, ofGrain, ofWindow event.Time) bool {
+func (f *Folder) isWorthCutting(lasted, ofGrain, ofWindow event.Time, behind bool) bool {
 	// Each slice visits every sandbox, which costs about as much as an event does for every 32nd.
 	const bytesPerSandbox, sandboxesPerEvent = 128, 32
 	// Far from the end, a slice should have two events for each sandbox, since a run of renews costs no more than one renew.
@@ -68,7 +70,7 @@ func (f *Folder) isWorthCutting(lasted, ofGrain, ofWindow event.Time) bool {
 		return false
 	}
 	// A cut halfway to the end leaves each slice as long to be billed in as it has lasted.
-	return f.uncut >= longerFarFromTheEnd*enough || lasted >= ofWindow
+	return f.uncut >= longerFarFromTheEnd*enough || lasted >= ofWindow && !behind
 }
 
 // forgetCuts drops the cuts within the sealed slices. The Folder's own start stays, as it tells old events from late ones.

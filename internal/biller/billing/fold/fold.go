@@ -18,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/guard"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
+	"github.com/larchpoint/plimsoll/reader"
 )
 
 // Batch is a run of one producer's events, from the cell with the given slot.
@@ -26,7 +27,18 @@ type Batch struct {
 	event.Producer
 	FirstSeq event.Seq
 	*event.Columns
-	AtLevel2 bool // whether the cell had reached level 2 when the events landed
+	Encoded  reader.Encoded // the events, if Columns is nil
+	AtLevel2 bool           // whether the cell had reached level 2 when the events landed
+	// Highest is the highest of the events' times. Fold sets it.
+	Highest event.Time
+}
+
+// size returns how many events and shapes the batch has, or may have.
+func (b *Batch) size() (events, shapes int) {
+	if b.Columns == nil {
+		return b.Encoded.Events, b.Encoded.Events
+	}
+	return b.Len(), len(b.Shapes)
 }
 
 // LateError says that a cell gave an event behind its watermark.
@@ -55,6 +67,7 @@ type Folder struct {
 	uncutFrom    event.Time   // the start of the latest grain
 	uncut        int          // about how many events that grain has
 	files        []*file
+	lightTracks  int64        // the bytes of the tracks when they were last lightened
 	stuck        int64        // what the last Spill could not free, and so must not prompt the next
 	handed       atomic.Int64 // the bytes of sealed slices that the Book has yet to take
 
@@ -138,6 +151,7 @@ type folder struct {
 	reached      event.Time // the highest time that it has folded
 	reaps, lived float64    // for slicer.note
 
+	decoder reader.Decoder
 	desk    desk
 	keys    []ident.Key
 	tenants []string
@@ -183,11 +197,12 @@ func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err
 			producers = append(producers, p)
 			p.weight, p.spans = 0, p.spans[:0]
 		}
-		weight := nanosPerEvent*batch.Len() + nanosPerShape*len(batch.Shapes)
+		events, shapes := batch.size()
+		weight := nanosPerEvent*events + nanosPerShape*shapes
 		p.queue = append(p.queue, batch)
 		p.weight += weight
 		total += weight
-		f.uncut += batch.Len()
+		f.uncut += events
 	}
 	slices.SortFunc(producers, func(p, q *producer) int { return cmp.Compare(q.weight, p.weight) })
 	err = f.Guard.Tasks(f.config.Pool, len(producers), total, func(worker, i int) error {
@@ -256,6 +271,14 @@ func (f *Folder) producer(key producerKey) *producer {
 }
 
 func (w *folder) fold(p *producer, batch *Batch) error {
+	if batch.Columns == nil { // decoded only now, the events never leave this core's cache
+		decoded, err := w.decoder.Decode(batch.Encoded)
+		if err != nil {
+			return fmt.Errorf("batch of %s at seq %d: %w", batch.Producer, batch.FirstSeq, err)
+		}
+		batch.Columns = decoded
+		defer func() { batch.Columns = nil }()
+	}
 	c := batch.Columns
 	defer w.count(p)
 	defer w.returnTracks(p)
@@ -264,7 +287,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	warm.Slice(c.Refs)
 	warm.Slice(c.Types)
 	highest := slices.Max(c.Times)
-	w.reached = max(w.reached, highest)
+	batch.Highest, w.reached = highest, max(w.reached, highest)
 	w.resolveSets(c, highest)
 	w.limitMeters()
 	w.meters = w.meters[:0]

@@ -201,7 +201,7 @@ func (w *folder) countGuessed(d *draft, c *event.Columns, moves []event.Move, be
 // limitMeters makes a segment of the meters of the draft that was last used, if they are many. Each of the Book's
 // workers reads a segment's meters whole, so together those must fit in memory. It is called between batches.
 func (w *folder) limitMeters() {
-	const leastBytes, mostBytes = 1 << 10, 1 << 30
+	const leastBytes, mostBytes = 1 << 10, 8 << 20 // a larger table joins few more meters, and leaves the cache
 	d, limit := w.last, w.config.Budget.MaxBytes/8/int64(len(w.workers))
 	if d == nil || int64(d.meters.bytes()) <= min(max(limit, leastBytes), mostBytes) {
 		return

@@ -94,10 +94,13 @@ func (f *Folder) shedTracks(bytes int64) {
 	if f.trackBytes() <= bytes {
 		return
 	}
-	_ = f.config.Pool.Do(len(f.all), int(f.trackBytes()), func(worker, i int) error {
-		f.workers[worker].lighten(f.all[i])
-		return nil
-	})
+	if f.trackBytes() > f.lightTracks+f.lightTracks/8 { // otherwise it would take seconds, and free little
+		_ = f.config.Pool.Do(len(f.all), int(f.trackBytes()), func(worker, i int) error {
+			f.workers[worker].lighten(f.all[i])
+			return nil
+		})
+		defer func() { f.lightTracks = f.trackBytes() }()
+	}
 	excess, n := f.trackBytes()-f.config.Budget.Share(4, 2), 0
 	for ; excess > 0 && n < len(f.all); n++ {
 		excess -= f.all[n].counted

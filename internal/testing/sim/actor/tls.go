@@ -3,6 +3,7 @@ package actor
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
@@ -23,12 +24,15 @@ func (c Credentials) Options(name string) link.Options {
 	return link.Options{TLSDir: filepath.Join(c.Dir, name)}
 }
 
+// StandbySuffix ends the name of a standby's process. Its certificate has the name of its biller, under which both register.
+const StandbySuffix = "-standby"
+
 // Issue makes the certificate that Options uses. addrs are where a replica is reached.
 func (c Credentials) Issue(role link.Role, name string, addrs ...string) error {
 	if c.CADir == "" {
 		return nil
 	}
-	return certs.Issue(c.CADir, c.Options(name).TLSDir, certs.Request{Role: role, Name: name, Addrs: addrs, Valid: CertificatesValid})
+	return certs.Issue(c.CADir, c.Options(name).TLSDir, certs.Request{Role: role, Name: strings.TrimSuffix(name, StandbySuffix), Addrs: addrs, Valid: CertificatesValid})
 }
 
 // CopyTo returns credentials of the same CA that keep everything under dir. A CA syncs a record of

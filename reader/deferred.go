@@ -1,0 +1,33 @@
+package reader
+
+import (
+	"fmt"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+)
+
+// mostDeferred is the length from which on a batch is a backlog's. Its events share their shapes, so they take little memory.
+const mostDeferred = 4096
+
+// Encoded is a batch's events as the cell stores them. It is valid until its page is released.
+type Encoded struct {
+	Block  []byte
+	Events int
+}
+
+// Decoder decodes the batches that StreamOptions.Deferred has left, one after another. The zero value is ready.
+type Decoder struct {
+	columns event.Columns
+	text    []byte
+}
+
+// Decode returns the events as StreamOptions.Bare has them, or with an error none. They and their strings are valid only until the next call.
+func (d *Decoder) Decode(e Encoded) (*event.Columns, error) {
+	err := block.ViewBare(e.Block, &d.columns, &d.text)
+	if found := d.columns.Len(); err == nil && found != e.Events {
+		d.columns.Reset()
+		err = fmt.Errorf("it has %d events, not %d", found, e.Events)
+	}
+	return &d.columns, err
+}
