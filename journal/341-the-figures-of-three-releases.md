@@ -235,7 +235,7 @@ plimsoll sim workloads/mass-return-local.yaml --seed 77131 --tls --ca-dir ca --m
 `bench/paths.sh` runs a return in network namespaces on one machine, with 20 MB/s between each pair and 60 into each. These are 25 million events with ids, 507 MB, for which the caps allow 8.7 s.
 The first row is of `d4861ce`, in turn with release 0.1.0. The others are single runs on a busy machine, of `a63bf4c` and of `2f299f2`.
 
-| Scenario | Billed, with [fan-out](../docs/internals/intake.md#fan-out) | Before it |
+| Scenario | Billed, with [fan-out](../docs/internals/intake.md#flow-control) | Before it |
 | --- | --- | --- |
 | No fault | 10.8 s (10.8) | 26.5 s (27.4) |
 | A follower is dead; is slow | 10.8; 17.5 s | 26.8; 27.5 s |
