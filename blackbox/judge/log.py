@@ -73,7 +73,7 @@ def judge_paging(cell: Cell) -> None:
 
 def judge_gate(cell: Cell, name: str, page: Record, at: int, n: int) -> None:
     """A read with no level is refused at, and only at, an event of level 2. Every reader is told the same level for an event."""
-    usage = [e["type"] == "usage" or bool(e.keys() & {"sizes", "dimensions"}) for e in cell.stream[at : at + n]]
+    usage = [e["type"] == "usage" or bool(e.keys() & {"sizes", "dimensions", "boot"}) for e in cell.stream[at : at + n]]
     cell.count["level pages " + page["gate"]] += 1
     if page["gate"] == "unstated" and any(usage) or page["gate"] == "refused" and usage[:1] == [False]:
         cell.bad["level: the gate is misplaced"].append((name, at, page["gate"], page["a"]))
