@@ -99,6 +99,10 @@ def judge(run: Run, without: Collection[str] = ()) -> Check:
             spares,
         ):
             rule(cell)
+    return judge_across_cells(cells, without)
+
+
+def judge_across_cells(cells: list[Cell], without: Collection[str]) -> Check:
     check = Check(cells, without)
     for name in check.billers:
         judge_closing(check, name, check.printed(name, "window"), check.printed(name, "row"))

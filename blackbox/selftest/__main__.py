@@ -6,11 +6,13 @@ import multiprocessing
 import sys
 
 from blackbox.judge.check import Check
-from blackbox.judge.verdict import failed, judge, line_of, load
+from blackbox.judge.verdict import failed, judge, judge_across_cells, line_of, load
 from blackbox.records import Run
 from blackbox.selftest.plants import PLANTS, STILL_PASSING
 
 SLOW_LINES = {"rows", "P9", "lines"}  # left out, unless a plant needs them
+# The plants of these lines change no event, so the cells need not be judged again.
+ACROSS_CELLS = {"P9", "cleanup", "lines", "stream", "follow", "usage", "webhook", "kafka", "stripe"}
 NEEDS = {"cleanup": {"P9"}, "lines": SLOW_LINES}
 
 # The forked processes inherit these, which are too large to send.
@@ -30,7 +32,8 @@ def try_plant(i: int) -> tuple[bool, str]:
     except StopIteration:  # which would otherwise end the caller's loop, as if all had passed
         return False, name + ": the record has no place for it"
     line, passing = line_of(complaint), STILL_PASSING.get(name, set())
-    result = judge(records, SLOW_LINES - NEEDS.get(line, {line}) - passing)
+    without = SLOW_LINES - NEEDS.get(line, {line}) - passing
+    result = judge_across_cells(unspoiled.cells, without) if line in ACROSS_CELLS else judge(records, without)
     return complaints(result, complaint) > complaints(unspoiled, complaint) and not failed(result) & passing, name
 
 
