@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
@@ -19,7 +20,8 @@ import (
 // path is the way from every host to one replica.
 type path struct {
 	dials, batches atomic.Int64
-	swallows       atomic.Bool
+	// swallows loses what hosts send, and mute what the replica sends.
+	swallows, mute atomic.Bool
 }
 
 type pathConn struct {
@@ -40,9 +42,17 @@ func (c pathConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
+func (c pathConn) Read(p []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(p); err != nil || !c.mute.Load() {
+			return n, err
+		}
+	}
+}
+
 func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
 	t.Parallel()
-	for _, fault := range []string{"it stops", "hosts cannot reach it"} {
+	for _, fault := range []string{"it stops", "hosts cannot reach it", "hosts cannot hear it"} {
 		t.Run(fault, func(t *testing.T) {
 			c := newCell(t, 3, store.Config{RelayFrom: 1})
 			paths := map[string]*path{c.addrs[0]: {}, c.addrs[1]: {}, c.addrs[2]: {}}
@@ -77,6 +87,21 @@ func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
 				all.Wait()
 				rounds++
 			}
+			// Hosts that never pause send no heartbeat directly, so all of the leader's answers are relayed.
+			saveBusily := func() {
+				const busyRounds = 60
+				var all sync.WaitGroup
+				for _, p := range hosts {
+					all.Go(func() {
+						for range busyRounds {
+							c.save(p, 10, 1)
+							time.Sleep(30 * time.Millisecond)
+						}
+					})
+				}
+				all.Wait()
+				rounds += busyRounds
+			}
 			var before, after cell.Status
 			var follower int
 			testkit.Eventually(t, "batches through a follower", func() bool {
@@ -86,10 +111,14 @@ func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
 				return paths[c.addrs[follower]].batches.Load() > 20
 			})
 			dials := paths[before.Leader].dials.Load()
-			if fault == "it stops" {
+			switch fault {
+			case "it stops":
 				c.stops[follower]()
-			} else {
+			case "hosts cannot reach it":
 				paths[c.addrs[follower]].swallows.Store(true)
+			default:
+				paths[c.addrs[follower]].mute.Store(true)
+				saveBusily()
 			}
 			for range 5 {
 				landRound()

@@ -44,7 +44,7 @@ func (p *Producer) relayed(envelope *wire.Relayed) {
 		_ = s.conn.Close() // the goroutine that reads it then finds the failure
 		return
 	}
-	_ = s.conn.SetReadDeadline(time.Now().Add(p.silence())) // a closed connection has ended the session
+	_ = s.conn.SetReadDeadline(time.Now().Add(p.silence(s))) // a closed connection has ended the session
 }
 
 // sendAgain sends on the session's own connection some messages that a relay may have lost.

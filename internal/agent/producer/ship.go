@@ -198,15 +198,15 @@ func (p *Producer) converse(connections, turn context.Context, dialer *dialer, a
 	group.Go(func() error { return p.transmit(ctx, connections, s, dialer) })
 	group.Go(func() (err error) {
 		for err == nil {
-			err = p.receive(ctx, s, p.silence())
+			err = p.receive(ctx, s, p.silence(s))
 		}
 		return err
 	})
 	return group.Wait()
 }
 
-func (p *Producer) silence() (limit time.Duration) {
-	p.locked(func() { limit = p.shipper.Silence() })
+func (p *Producer) silence(s *session) (limit time.Duration) {
+	p.locked(func() { limit = p.shipper.Silence() + s.paths.Grace() })
 	return limit
 }
 
@@ -256,7 +256,7 @@ func (p *Producer) transmit(ctx, connections context.Context, s *session, dialer
 		}
 		if err != nil {
 			// The store may have closed after a refusal, which says more. Let that be read first.
-			clock.Sleep(ctx, p.silence())
+			clock.Sleep(ctx, p.silence(s))
 			return err
 		}
 		if up != nil || again != nil {

@@ -15,12 +15,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/relay"
 )
 
-const (
-	// relaySilence is how long a frozen follower can hold up its hosts' messages.
-	relaySilence = 500 * time.Millisecond
-	// A trunk is offered once a round trip on it has been this short. A longer one would delay the callers who wait for a landing.
-	shortTrip = 2*gatherFor + 8*time.Millisecond
-)
+// relaySilence is how long a frozen follower can hold up its hosts' messages.
+const relaySilence = 500 * time.Millisecond
 
 var started = time.Now()
 
@@ -47,16 +43,18 @@ func (h *Hub) Serve(ctx context.Context, conn *link.Conn, _ link.Peer) {
 	}
 	a := &arrival{relay.Offer{Via: first.Replica, Trunk: first.Trunk}, newPipe(conn)}
 	defer h.withdraw(a)
-	isOffered := false
+	var trips gauge
 	a.run(ctx, relaySilence, func(frame *wire.TrunkFrame) {
-		switch {
-		case isOffered:
-			h.deliver(a, frame.Messages)
-		case frame.Ping == 0:
-			a.ping(int64(now()))
-		case now()-time.Duration(frame.Ping) <= shortTrip:
-			isOffered = true
+		at := now()
+		if trips.echoed(time.Duration(frame.Ping), at) {
 			h.offer(a)
+		}
+		if trips.pingDue(at) {
+			a.ping(int64(at))
+		}
+		h.deliver(a, frame.Messages)
+		if trips.isSlow(at) {
+			_ = conn.Close() // the relay dials again
 		}
 	})
 }

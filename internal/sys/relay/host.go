@@ -117,6 +117,15 @@ func (h *Host) Overdue(now time.Duration) (again [][]byte) {
 	return h.takeUnconfirmed()
 }
 
+// Grace returns how much longer than usual the leader may be silent. The leader counts a relayed answer as a heartbeat,
+// and learns that the relay has lost the answer only when the host's Patience has run out.
+func (h *Host) Grace() time.Duration {
+	if h.latest.GetVia() == "" {
+		return 0
+	}
+	return Patience
+}
+
 // Owns reports whether an envelope that a relay has delivered is for this session.
 func (h *Host) Owns(envelope *wire.Relayed) bool {
 	return h.latest != nil && envelope.Token == h.latest.Token

@@ -40,7 +40,7 @@ func (l *Leader) Receive(up *wire.Up, trunk uint64, now time.Duration) bool {
 }
 
 // Send adds the offer to a message, and returns the trunk that the message should take.
-// Only the answer to a relayed message is relayed, so a relay that fails costs a host no heartbeat.
+// Only the answer to a relayed message is relayed. Host.Grace allows for a relay that loses such answers.
 func (l *Leader) Send(down *wire.Down, offer Offer, now time.Duration) (trunk uint64) {
 	if down.Standing == nil || l.told == 0 && offer.Via == "" {
 		return Direct
