@@ -29,7 +29,7 @@ func BenchmarkUsage(b *testing.B) {
 		{name: "by-size", bySize: true},
 		{name: "stalled", stall: 25 * time.Second},
 	} {
-		c := fleetCase{fleet: fleet{window: 30 * time.Second, every: 5 * time.Second, rich: true, stall: load.stall, beside: load.start}}
+		c := fleetCase{window: 30 * time.Second, every: 5 * time.Second, absence: load.stall, beside: load.start}
 		b.Run(load.name, c.run)
 	}
 }
@@ -45,7 +45,7 @@ type usageLoad struct {
 }
 
 // start sends requests from the fleet's live part on, until ctx ends. The function that it returns reports on them.
-func (l *usageLoad) start(ctx context.Context, f *fleet, config *Config) (report func(*testing.B)) {
+func (l *usageLoad) start(ctx context.Context, f *fleetClock, config *Config) (report func(*testing.B)) {
 	send := serveUsage(config)
 	var asking sync.WaitGroup
 	asking.Go(func() {
@@ -66,13 +66,13 @@ func (l *usageLoad) start(ctx context.Context, f *fleet, config *Config) (report
 	}
 }
 
-func (l *usageLoad) ask(ctx context.Context, send func(string) *httptest.ResponseRecorder, f *fleet, due time.Time) {
+func (l *usageLoad) ask(ctx context.Context, send func(string) *httptest.ResponseRecorder, f *fleetClock, due time.Time) {
 	tenants := *fleetSandboxes / 10
 	tenant := 1 + rand.IntN(tenants)
 	if l.bySize {
 		tenant = int(math.Pow(float64(tenants), rand.Float64()))
 	}
-	reply := send(fmt.Sprint("tenant=tenant-", tenant))
+	reply := send(fmt.Sprintf("tenant=tenant-%04d", tenant))
 	answeredAt := time.Now()
 	var read struct {
 		AsOf event.Time `json:"as_of"`
