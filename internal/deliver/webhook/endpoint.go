@@ -122,13 +122,18 @@ func (e *endpoint) post(ctx context.Context, m message) error {
 		return nil
 	}
 	failure := fmt.Errorf("%s answered %d %s%s", e.address.Host, reply.StatusCode, http.StatusText(reply.StatusCode), e.quote(string(text)))
+	pause := retryAfter(reply.Header.Get("Retry-After"))
 	switch reply.StatusCode {
+	case http.StatusInternalServerError:
+		if pause == 0 {
+			failure = &crashError{failure}
+		}
 	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
 		return &refusedError{error: failure, status: reply.StatusCode}
 	case http.StatusGone:
 		return deliver.Halt(fmt.Errorf("the webhook asks for no more requests: %w", failure))
 	}
-	return &deliver.BusyError{Err: failure, Pause: retryAfter(reply.Header.Get("Retry-After"))}
+	return &deliver.BusyError{Err: failure, Pause: pause}
 }
 
 // signed makes the request for a message.

@@ -15,8 +15,7 @@ import (
 
 // sending is one call of SendRows or Commit.
 type sending struct {
-	endpoint *endpoint
-	answers  *sync.Map // the Receiver's
+	*Receiver
 
 	mu         sync.Mutex
 	anyTaken   bool
@@ -33,12 +32,16 @@ func (s *sending) post(ctx context.Context, m message) error {
 	}
 	err := s.endpoint.post(ctx, m)
 	if _, refused := errors.AsType[*refusedError](err); err == nil || refused {
-		s.answers.Store(m.id, err)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.progressed = true
+		s.noteAnswer(m, err)
 	}
 	return err
+}
+
+func (s *sending) noteAnswer(m message, answer error) {
+	s.answers.Store(m.id, answer)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.progressed = true
 }
 
 // noteBusy keeps a deliver.BusyError for busyError, so that the other lanes go on. It returns any other error.
@@ -71,7 +74,8 @@ func (s *sending) sendLane(ctx context.Context, rows []*bills.Row) error {
 		scratch = envelope.AppendRow(scratch[:0], row)
 		events[i] = bytes.Clone(scratch)
 	}
-	return s.sendEvents(ctx, events, func(i int, refusal *refusedError) error {
+	post := func(from, to int) error { return s.postRows(ctx, rows[from:to], events[from:to]) }
+	return s.sendEvents(events, post, func(i int, refusal *refusedError) error {
 		s.mu.Lock()
 		s.refusals = append(s.refusals, deliver.Refusal{ID: rows[i].ID, Code: fmt.Sprint("http_", refusal.status), Detail: refusal.Error()})
 		doubtful := !s.anyTaken && len(s.refusals) == doubtAfter
@@ -84,10 +88,10 @@ func (s *sending) sendLane(ctx context.Context, rows []*bills.Row) error {
 }
 
 // sendEvents posts events in order. It halves a batch that is refused, and calls refused with the index of each event that is refused alone.
-func (s *sending) sendEvents(ctx context.Context, events [][]byte, refused func(int, *refusedError) error) error {
+func (s *sending) sendEvents(events [][]byte, post func(from, to int) error, refused func(int, *refusedError) error) error {
 	var send func(from, to int) error
 	send = func(from, to int) error {
-		err := s.post(ctx, newMessage(events[from:to]))
+		err := post(from, to)
 		refusal, isRefusal := errors.AsType[*refusedError](err)
 		switch {
 		case err == nil:

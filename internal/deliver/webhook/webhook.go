@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,8 @@ type Receiver struct {
 	// answers has, by message id, nil or the *refusedError for each request of the present page that was answered so.
 	// A page that fails goes on from there. Otherwise it would never get through an endpoint that limits its rate.
 	answers sync.Map
+	// lastTaken is the event of a row that the endpoint has taken lately; see testWithRow.
+	lastTaken atomic.Pointer[[]byte]
 }
 
 // Open returns the receiver for a URL from ParseURL. It connects to nothing. A dry run needs no secret, but checks any that is given.
@@ -49,13 +52,21 @@ func Open(address *url.URL, options deliver.Options) (deliver.Receiver, error) {
 func (r *Receiver) SendRows(ctx context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
 	refusals, err := r.sendRows(ctx, rows)
 	if errors.Is(err, deliver.ErrRefusesAll) { // those refusals say nothing about the rows
-		r.answers.Clear()
+		r.forgetRefusals()
 	}
 	return refusals, err
 }
 
+func (r *Receiver) forgetRefusals() {
+	for id, answer := range r.answers.Range {
+		if answer != nil {
+			r.answers.Delete(id)
+		}
+	}
+}
+
 func (r *Receiver) sendRows(ctx context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
-	s := &sending{endpoint: r.endpoint, answers: &r.answers}
+	s := &sending{Receiver: r}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, lane := range intoLanes(rows) {
 		group.Go(func() error { return s.noteBusy(s.sendLane(groupCtx, lane)) })
@@ -82,8 +93,9 @@ func (r *Receiver) Commit(ctx context.Context, markers []deliver.Marker, _ strin
 			return err
 		}
 	}
-	s := &sending{endpoint: r.endpoint, answers: &r.answers}
-	err = s.noteBusy(s.sendEvents(ctx, events, func(i int, refusal *refusedError) error {
+	s := &sending{Receiver: r}
+	post := func(from, to int) error { return s.post(ctx, newMessage(events[from:to])) }
+	err = s.noteBusy(s.sendEvents(events, post, func(i int, refusal *refusedError) error {
 		return fmt.Errorf("the %s event for %v was refused: %w", envelope.WindowClosed, markers[i].Start, refusal)
 	}))
 	if busy := s.busyError(); busy != nil {

@@ -164,3 +164,41 @@ func TestAPageGetsThroughAnEndpointThatTakesOnlyAFewRequestsAtATime(t *testing.T
 	}
 	t.Errorf("the page never got through, though %d events were taken", taken)
 }
+
+func TestARowThatAlwaysDrawsA500HoldsUpNoOtherTenant(t *testing.T) {
+	taken := map[string]bool{}
+	receiver := serve(t, func(w http.ResponseWriter, r *http.Request, body []byte) {
+		if bytes.Contains(body, []byte(`"tenant-0"`)) {
+			http.Error(w, "KeyError", http.StatusInternalServerError)
+			return
+		}
+		for _, e := range testkit.Must(cehttp.NewEventsFromHTTPRequest(r)) {
+			taken[e.ID()] = true
+		}
+	})
+	rows := sample.Rows(300, 2)
+	if _, err := receiver.SendRows(t.Context(), rows[:1]); !errors.Is(err, deliver.ErrRefusesAll) {
+		t.Fatalf("a lone row gave %v, so the courier would never add other rows to its page", err)
+	}
+	refusals, err := receiver.SendRows(t.Context(), rows)
+	for try := 0; err != nil && try < 10; try++ { // the row that tests the endpoint may be the bad one
+		refusals, err = receiver.SendRows(t.Context(), rows)
+	}
+	if len(taken) != 598 || len(refusals) != 2 || refusals[0].ID != rows[0].ID || refusals[1].Code != "http_500" {
+		t.Errorf("%d rows were taken, and these were refused: %v, %v", len(taken), refusals, err)
+	}
+}
+
+func TestAnEndpointWhoseDatabaseFailsWithinAPageSetsNoRowAside(t *testing.T) {
+	requests := 0
+	receiver := serve(t, func(w http.ResponseWriter, _ *http.Request, body []byte) {
+		if requests++; requests > 5 && string(body) != "[]" {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+	})
+	for range 3 {
+		if refusals, err := receiver.SendRows(t.Context(), sample.Rows(5000, 1)); err == nil {
+			t.Fatalf("%d rows were set aside", len(refusals))
+		}
+	}
+}
