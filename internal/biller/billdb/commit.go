@@ -37,7 +37,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	}
 	bills := billTables{
 		windows: table{name: "windows"}, adjustments: table{name: "adjustment_sheets"},
-		sheets: sheetTable(), directory: &s.directory, parts: table{name: "parts"},
+		sheets: sheetTable(), directory: &s.directory, parts: table{name: "parts"}, rowHashes: map[event.Time]int64{},
 	}
 	// Each window has a number of its own, so that a follower can stop after any.
 	for _, window := range w.Windows {
@@ -106,6 +106,9 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 				return err
 			}
 		}
+		if err := bills.setFingerprints(ctx, tx); err != nil {
+			return err
+		}
 		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.parts, pageTable(w.Pages), runRows, recoveryRows)
 		if err == nil {
 			err = s.db.writeUnresolved(ctx, tx, w.Windows)
@@ -162,6 +165,9 @@ type billTables struct {
 	windows, sheets, adjustments, parts table
 	pieces                              []*piecePlan
 
+	whole     []*core.Window       // one for each row of windows
+	rowHashes map[event.Time]int64 // the hashRows of the new rows, by window
+
 	rows int // by their windows' Weight
 
 	directory    *directory
@@ -172,13 +178,17 @@ func (t *billTables) add(w *core.Window, closedAt event.Time) {
 	start, sum := int64(w.Start), w.Tally()
 	t.windows.add(start, int64(w.End), int64(sum.Events), int64(sum.Moved), sum.Digest.String(), jsonText(append([]Loss{}, w.Losses...)), int64(closedAt),
 		w.Lapsed, w.Ignored, w.Unsized, int64(len(w.Unresolved))+w.Early.Unresolved, int64(len(w.Adjustments))+w.Early.Adjustments, jsonText(w.Tallies),
-		jsonText(append([]Drop{}, w.Drops...)))
+		jsonText(append([]Drop{}, w.Drops...)), nil) // setFingerprints replaces the nil
+	t.whole = append(t.whole, w)
+	t.rowHashes[w.Start] += hashRows(w.Lines)
 	t.addRows(w)
 }
 
 func (t *billTables) addPart(w *core.Window) {
 	if len(w.Lines) > 0 {
-		t.parts.add(int64(w.Start), t.commitNumber, int64(w.Events()))
+		hash := hashRows(w.Lines)
+		t.rowHashes[w.Start] += hash
+		t.parts.add(int64(w.Start), t.commitNumber, int64(w.Events()), hash)
 	}
 	t.addRows(w)
 }

@@ -14,7 +14,8 @@ import (
 )
 
 // A database that has lost commits closes their windows again. The rows are the same unless it is rebased
-// on the way: upgraded, given other cells, or shown a cell in a new life. Only a follower then has the lost
+// on the way: upgraded, given other cells, shown a cell in a new life, or made to bill without a forgotten
+// sandbox, since two billers forget at different moments. Only a follower then has the lost
 // rows, and it shows that by a number that no row has. Column rebased_after is the last commit before the
 // latest such change, or 0: a new database may have replaced another.
 //
@@ -31,14 +32,14 @@ const (
 type LostRowsError struct{ Commit int64 }
 
 func (e *LostRowsError) Error() string {
-	return fmt.Sprintf("no row has commit_number %d, as when the database has lost commits, and an upgrade, a recovery, a change of cells or a new database has followed it, "+
+	return fmt.Sprintf("no row has commit_number %d, as when the database has lost commits, and an upgrade, a recovery, a change of cells, a forgotten sandbox or a new database has followed it, "+
 		"so the windows that are closed again may have other rows; ask from --after-commit 0, and charge the difference from what you have charged", e.Commit)
 }
 
 // ErrBehind tells a follower to ask again later, with the same number.
 var ErrBehind = errors.New("no row has the commit_number given, as when the database has lost commits, and it has yet to close again all the windows that they may have had")
 
-// rebases returns the cells' lives after a write, and reports whether it has one in another life than before.
+// rebases returns the cells' lives after a write, and reports whether the write rebases the database.
 func (s *Session) rebases(w *Write) (lives []uint64, changed bool) {
 	lives = s.lastLives
 	note := func(next []uint64) {
@@ -51,6 +52,7 @@ func (s *Session) rebases(w *Write) (lives []uint64, changed bool) {
 	}
 	for _, window := range w.Windows {
 		note(window.Lives)
+		changed = changed || slices.ContainsFunc(window.Unresolved, func(u billing.Unresolved) bool { return u.Reason == billing.Forgotten })
 	}
 	return lives, changed
 }

@@ -43,7 +43,7 @@ func TestFormat4IsUpgradedAndItsBillerCanThenCommitNothing(t *testing.T) {
 		old := testkit.Must(Open(t.Context(), dsn))
 		defer func() { _ = old.Close() }()
 		const commit = "UPDATE biller SET writer = '4 ABCDEFGH'"
-		testkit.Must(old.sql.ExecContext(t.Context(), "DROP VIEW bill_lines; DROP VIEW adjustment_lines; DROP TABLE line_pieces; DROP TABLE line_batches; DROP TABLE IF EXISTS running_billers; DROP TABLE cell_levels; DROP TABLE cell_recoveries; ALTER TABLE windows DROP COLUMN drops; UPDATE biller SET version = 4, writer = ''; "+commit))
+		testkit.Must(old.sql.ExecContext(t.Context(), "DROP VIEW bill_lines; DROP VIEW adjustment_lines; DROP TABLE line_pieces; DROP TABLE line_batches; DROP TABLE IF EXISTS running_billers; DROP TABLE cell_levels; DROP TABLE cell_recoveries; ALTER TABLE windows DROP COLUMN drops; ALTER TABLE windows DROP COLUMN fingerprint; ALTER TABLE parts DROP COLUMN rows_hash; UPDATE biller SET version = 4, writer = ''; "+commit))
 		testkit.Check(t, testkit.Must(Open(t.Context(), dsn)).Close())
 		version, err := readVersion(t.Context(), old.sql)
 		_, levelErr := readLevel(t.Context(), old.sql, 0)

@@ -61,7 +61,7 @@ func (db *DB) upgradeFrom4(ctx context.Context, tx *transaction) error {
 		return err
 	}
 	views := db.dropViews + db.types.Replace(billsView+";"+adjustmentsView+";")
-	_, err := tx.ExecContext(ctx, views+levelsTable+recoveriesTable+dropsColumn+db.ownSince4+db.linesSchema())
+	_, err := tx.ExecContext(ctx, views+levelsTable+recoveriesTable+dropsColumn+fingerprintColumns+db.ownSince4+db.linesSchema())
 	return err
 }
 

@@ -131,13 +131,6 @@ func (s *Snapshot) Windows(ctx context.Context, from, to event.Time, limit int) 
 	return all(ctx, s.q, query, []any{int64(from), int64(to), int64(limit)}, scanWindow)
 }
 
-// ClosedAt returns when the last window before a time was closed, or Unset if there is none.
-func (s *Snapshot) ClosedAt(ctx context.Context, end event.Time) (at event.Time, err error) {
-	const query = "SELECT coalesce((SELECT closed_at FROM windows WHERE window_start < $1 ORDER BY window_start DESC LIMIT 1), 0)"
-	err = s.q.QueryRowContext(ctx, query, int64(end)).Scan(&at)
-	return at, err
-}
-
 // selectWindows is a query for scanWindow, of the windows that start in [$1, $2).
 func selectWindows(format int) string {
 	added := "lapsed, ignored, unsized, unresolved, adjustments, cells"

@@ -134,13 +134,3 @@ func (s *Snapshot) Renumbered(key SheetKey) SheetKey {
 	}
 	return key
 }
-
-// Redealt reports whether a sheet was read in format 2, and an upgrade has since dealt its rows to other sheets.
-func (s *Snapshot) Redealt(ctx context.Context, key SheetKey, readUnder Basis) (redealt bool, err error) {
-	if readUnder.Format != releasedVersion || s.released() || readUnder.FirstClosedAt != s.FirstClosedAt {
-		return false, nil
-	}
-	const query = "SELECT EXISTS (SELECT 1 FROM sheets WHERE window_start = $1 AND commit_number + 0 = $2)"
-	err = s.q.QueryRowContext(ctx, query, int64(key.Window), key.Commit).Scan(&redealt)
-	return redealt, err
-}

@@ -1,12 +1,14 @@
 package billing
 
 import (
+	"encoding/binary"
 	"math/big"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
 // Row is one tenant's usage in the window [Start, End), as it is read back.
@@ -60,6 +62,19 @@ type Line struct {
 	Sizes  []lines.Named // microseconds times each further size, by name
 	Meters []Meter       // by name
 	Lines  lines.List
+}
+
+// AppendContent appends bytes that differ for any two different rows, so that the rows can be hashed.
+func (l *Line) AppendContent(dst []byte) []byte {
+	dst = varint.AppendSized(dst, l.Tenant)
+	dst = binary.AppendUvarint(dst, l.Events)
+	dst = l.Running.Append(dst)
+	for _, sum := range l.Sized {
+		dst = sum.Append(dst)
+	}
+	dst = lines.AppendNamed(dst, l.Sizes)
+	dst = lines.AppendNamed(dst, l.Meters)
+	return binary.LittleEndian.AppendUint64(dst, l.Lines.Hash())
 }
 
 // Bill is what a window closes with.

@@ -19,11 +19,15 @@ type position struct {
 	sheetHash int64
 	row, part int64 // the next on that sheet; row is pastRows if the follower has the whole sheet
 
-	through  event.Time // the end of the last window that the follower has been given
-	closedAt event.Time // when that window was closed, which differs if it has been closed again
-	reach    event.Time // the end of the last window in which the follower has a row
+	through event.Time // the end of the last window that the follower has been given
+	reach   event.Time // the end of the last window in which the follower has a row
 
-	basis billdb.Basis // by which the follower's rows are closed again if they are lost
+	// vouched is the end of the last window that the follower has come to, among those closed for every tenant.
+	// A database that has this fingerprint for that time has the follower's rows of all the windows before it.
+	vouched     event.Time
+	fingerprint int64
+
+	basis billdb.Basis // by which the follower's rows after vouched are closed again if they are lost
 	// doubtThrough is set once the database has lost commits that the follower has read. The follower may then have
 	// rows before that time which come after sheet, or which the database has yet to close again.
 	doubtThrough event.Time
@@ -38,7 +42,7 @@ const (
 func (p *position) fields() []*int64 {
 	return []*int64{
 		&p.sheet.Commit, (*int64)(&p.sheet.Window), &p.sheet.Number, &p.sheetHash, &p.row, &p.part,
-		(*int64)(&p.through), (*int64)(&p.closedAt), (*int64)(&p.reach), (*int64)(&p.doubtThrough),
+		(*int64)(&p.through), (*int64)(&p.vouched), &p.fingerprint, (*int64)(&p.reach), (*int64)(&p.doubtThrough),
 		&p.basis.Format, &p.basis.RebasedAfter, &p.basis.FirstCommit, (*int64)(&p.basis.FirstClosedAt),
 	}
 }
@@ -66,7 +70,7 @@ func parseCursor(cursor bills.Cursor) (position, error) {
 	data = data[1:]
 	for _, field := range p.fields() {
 		value, size := binary.Varint(data)
-		if size <= 0 || value < 0 && field != &p.sheetHash {
+		if size <= 0 || value < 0 && field != &p.sheetHash && field != &p.fingerprint {
 			return position{}, bills.ErrBadCursor
 		}
 		*field, data = value, data[size:]

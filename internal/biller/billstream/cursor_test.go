@@ -11,13 +11,13 @@ import (
 
 var somePosition = position{
 	sheet: billdb.SheetKey{Commit: 1799415560281825, Window: hour(2), Number: 3}, sheetHash: -4, row: 5, part: 6,
-	through: hour(1), closedAt: hour(7), reach: hour(3), doubtThrough: hour(4),
+	through: hour(1), vouched: hour(7), fingerprint: -11, reach: hour(3), doubtThrough: hour(4),
 	basis: billdb.Basis{Format: 5, RebasedAfter: 8, FirstCommit: 9, FirstClosedAt: hour(10)},
 }
 
 // Followers store cursors and ids for good, so neither may change its form.
 func TestCursorsAndIDsKeepTheirForm(t *testing.T) {
-	const stored = "AcL7sNTio7IGgKCMjpuNsgYGBwoMgJDvpICNsgaA8J2coY6yBoCwqfe1jbIGgMDG4NCNsgYKEBKAoPXX8Y6yBjcls0s"
+	const stored = "AcL7sNTio7IGgKCMjpuNsgYGBwoMgJDvpICNsgaA8J2coY6yBhWAsKn3tY2yBoDAxuDQjbIGChASgKD11_GOsgYE1jzS"
 	if got, err := parseCursor(stored); got != somePosition {
 		t.Errorf("got %+v, %v; the position is now written as %s", got, err, somePosition.cursor())
 	}

@@ -25,7 +25,7 @@ var (
 const worldTenants = 40 // more than fill one sheet
 
 // world is a real SQLite database, whose made-up biller closes windows in random parts, and which is put back to
-// random backups. A tenant's row depends only on its window and on the cell's life.
+// random backups. A tenant's row depends only on its window, the cell's life and forgot.
 type world struct {
 	t         *testing.T
 	rand      *rand.Rand
@@ -34,10 +34,11 @@ type world struct {
 	stream    *Stream
 	now       event.Time
 	life      uint64
-	reach     int // how many windows any copy of the database has closed for some tenant
+	forgot    bool // the biller has forgotten a sandbox of tenant 1, and lists that tenant's rows as unresolved
+	reach     int  // how many windows any copy of the database has closed for some tenant
 	backups   [][]byte
 	followers [3]follower
-	// mayDiverge says that the cell has had another life, or that the database has been begun afresh.
+	// mayDiverge says that the cell has had another life, or that the biller has forgotten a sandbox.
 	mayDiverge bool
 	seen       *coverage
 }
@@ -74,6 +75,9 @@ func (w *world) run(disasters bool) {
 	if disasters {
 		steps = append(steps, w.recoverCell)
 	}
+	if disasters && w.rand.IntN(2) == 0 {
+		steps = append(steps, func() { w.forgot, w.mayDiverge = !w.forgot, true })
+	}
 	for range 80 {
 		steps[w.rand.IntN(len(steps))]()
 	}
@@ -95,6 +99,9 @@ func tenantName(n int) string { return fmt.Sprint("tenant-", n) }
 func (w *world) usageOf(window, tenant int) []usage {
 	r := rand.New(rand.NewPCG(w.life, uint64(window*worldTenants+tenant)))
 	u := usage{tenantName(tenant), r.IntN(3), 1 + r.Uint64N(1000)}
+	if w.forgot && tenant == 1 {
+		u.amount++
+	}
 	if window == 1 && tenant == 0 {
 		u.lines = 1001
 	} else if window%3 == 2 && w.life == 1 || r.IntN(5) == 0 {
@@ -132,6 +139,9 @@ func (w *world) close(n int, early bool) {
 		progress.Held[tenantName(tenant)] = hour(next)
 	}
 	window := windowWith(n, w.life, usages...)
+	if w.forgot && slices.ContainsFunc(usages, func(u usage) bool { return u.tenant == tenantName(1) }) {
+		window.Unresolved = []billing.Unresolved{{For: hour(n), Reason: billing.Forgotten}}
+	}
 	if early {
 		window.Closed = &progress
 	}

@@ -11,19 +11,23 @@ import (
 
 // A cursor may be brought to a database that has lost commits which the follower has read. The biller then closes
 // the lost windows again, and may group the tenants into other commits, so a place among the lost commits means nothing.
-// Under the same basis each tenant's row is the same, however. So the walk goes back to the first row of the windows
-// that the follower does not have whole, and the follower knows repeated rows by their ids.
+// If the follower's rows are unchanged, the walk goes back to the first row of the windows that the follower does not
+// have whole, and the follower knows repeated rows by their ids.
+//
+// The fingerprint shows whether the rows of closed windows are unchanged. Rows that closed early by tenant have no
+// fingerprint, since another copy of the database cannot tell which tenants they were. They are unchanged if the basis is.
 
-var errDiverged = fmt.Errorf("%w: the database has lost commits, and has also been upgraded, been begun afresh, or had a cell recovered, added or dropped; "+
+var errDiverged = fmt.Errorf("%w: the database has lost commits or been replaced, and may not close their windows with the same rows; "+
 	"read again with no cursor, and for each id charge the difference from what you have charged", bills.ErrDiverged)
 
 // resume finds the follower's place in this snapshot, and queues the sheets from there on. It reports
 // false if the database is behind the follower.
 func (w *walk) resume(ctx context.Context) (bool, error) {
 	sameBasis := w.db.Continues(w.at.basis)
-	if w.db.ClosedThrough < w.at.through || w.db.Frontier < w.at.reach {
+	earlyRowsHold := sameBasis || w.at.reach <= w.at.vouched
+	if w.db.ClosedThrough < w.at.vouched || w.db.Frontier < w.at.reach {
 		// A database with an older basis may be a standby that lags, and then catches up with no change.
-		if !sameBasis && w.db.FirstCommit > w.at.basis.FirstCommit && w.db.FirstCommit > w.at.basis.RebasedAfter {
+		if !earlyRowsHold && w.db.FirstCommit > w.at.basis.FirstCommit && w.db.FirstCommit > w.at.basis.RebasedAfter {
 			return false, errDiverged
 		}
 		return false, nil
@@ -32,15 +36,13 @@ func (w *walk) resume(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	closedAt := event.Unset
-	if w.at.through != event.Unset {
-		if closedAt, err = w.db.ClosedAt(ctx, w.at.through); err != nil {
-			return false, err
-		}
+	fingerprint, err := w.db.Fingerprint(ctx, w.at.vouched)
+	if err != nil {
+		return false, err
 	}
-	hasWindow := closedAt == w.at.closedAt
+	sameWindows := fingerprint == w.at.fingerprint
 	inDoubt := w.at.doubtThrough != event.Unset
-	if hasSheet && hasWindow && (sameBasis || !inDoubt) {
+	if hasSheet && sameWindows && (earlyRowsHold || !inDoubt) {
 		w.at.basis = w.db.Basis
 		return true, nil
 	}
@@ -48,18 +50,24 @@ func (w *walk) resume(ctx context.Context) (bool, error) {
 	if err := w.checkWhole(ctx); err != nil {
 		return false, err
 	}
-	redealt, err := w.db.Redealt(ctx, w.at.sheet, w.at.basis)
-	switch {
-	case err != nil:
-		return false, err
-	case redealt && hasWindow && !inDoubt: // nothing is lost
-	case sameBasis && (hasSheet || !w.queue.beginsWith(w.at.sheet)): // another sheet under the same key is of another database
-		w.at.doubtThrough = max(w.at.reach, w.at.through)
-	default:
+	sheetChanged := !hasSheet && w.queue.beginsWith(w.at.sheet)
+	windowsHold := sameWindows || !w.db.HashesRows() && sameBasis && !sheetChanged
+	if !windowsHold || !earlyRowsHold {
 		return false, errDiverged
 	}
-	w.at.basis, w.at.closedAt = w.db.Basis, closedAt
+	w.at.doubtThrough = max(w.at.reach, w.at.through)
+	w.at.basis, w.at.fingerprint = w.db.Basis, fingerprint
 	return true, w.goBack(ctx)
+}
+
+// vouch brings the fingerprint up to the last closed window that the follower has come to.
+func (w *walk) vouch(ctx context.Context) (err error) {
+	end := min(max(w.at.through, w.at.reach), w.db.ClosedThrough)
+	if end > w.at.vouched {
+		w.at.vouched = end
+		w.at.fingerprint, err = w.db.Fingerprint(ctx, end)
+	}
+	return err
 }
 
 // queueFromSheet queues sheets from the follower's on, and reports whether that sheet is as the follower saw it.

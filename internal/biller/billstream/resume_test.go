@@ -71,3 +71,76 @@ func TestP10AFollowerGoesOnThroughASecondFailoverBeforeItHasCaughtUp(t *testing.
 	testkit.Check(t, f.catchUp(t, w.stream, 0))
 	testkit.Check(t, f.compare(t, w.writer.db))
 }
+
+// No recovery or upgrade explains these rows, as when the biller has forgotten other sandboxes.
+func TestAFollowerIsToldOfAWindowThatIsClosedAgainWithOtherRows(t *testing.T) {
+	a, b, z := usage{"a", 2, 1}, usage{"b", 0, 1}, usage{"z", 0, 1}
+	otherLines := windowWith(1, 1, a, b, z)
+	otherLines.Lines[0].Lines = windowWith(1, 1, usage{"a", 2, 5}).Lines[0].Lines
+	for name, again := range map[string]*core.Window{
+		"an amount": windowWith(1, 1, a, usage{"b", 0, 2}, z),
+		"a tenant":  windowWith(1, 1, a, usage{"c", 0, 1}, z),
+		"one fewer": windowWith(1, 1, a, z),
+		"one more":  windowWith(1, 1, a, b, z, usage{"c", 0, 1}),
+		"the lines": otherLines,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := afterFirstWindow(t)
+			w.backUp()
+			w.writer.commit(t, hour(11), windowWith(1, 1, a, b, z), windowWith(2, 1, z))
+			var beyond, within follower
+			testkit.Check(t, beyond.catchUp(t, w.stream, 0))
+			testkit.Check(t, within.take(testkit.Must(w.stream.Read(t.Context(), "", 3))))
+
+			w.restoreLastBackup()
+			w.writer.commit(t, hour(12), again, windowWith(2, 1, z))
+			for _, f := range []*follower{&beyond, &within} {
+				if err := f.catchUp(t, w.stream, 0); !errors.Is(err, bills.ErrDiverged) {
+					t.Errorf("a follower with windows through %v got %v", f.through, err)
+				}
+			}
+		})
+	}
+}
+
+func TestAFollowerIsToldOfAnEarlyRowThatIsClosedAgainWithoutAForgottenSandbox(t *testing.T) {
+	w, f := afterFirstWindow(t), follower{}
+	testkit.Check(t, w.writer.CloseByTenant(t.Context()))
+	w.backUp()
+	part := windowWith(1, 1, usage{"a", 0, 1})
+	part.Closed = &billing.Progress{Through: part.End, Held: map[string]event.Time{"held": hour(1)}}
+	w.writer.commit(t, hour(11), part)
+	testkit.Check(t, f.catchUp(t, w.stream, 0))
+
+	w.restoreLastBackup()
+	again := windowWith(1, 1, usage{"a", 0, 2})
+	again.Unresolved = []billing.Unresolved{{For: hour(1), Reason: billing.Forgotten}}
+	w.writer.commit(t, hour(12), again)
+	if err := f.catchUp(t, w.stream, 0); !errors.Is(err, bills.ErrDiverged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAFollowerGoesOnIfItsWindowsAreClosedAgainUnchanged(t *testing.T) {
+	rows := []usage{{"a", 2, 1}, {"b", 0, 1}}
+	for name, lose := range map[string]func(*world){
+		"a recovery": (*world).restoreLastBackup,
+		"a new database": func(w *world) {
+			w.restart(func() { testkit.Check(w.t, os.Remove(w.dsn)) })
+			w.writer.commit(w.t, hour(12), windowWith(0, 1, usage{"acme", 0, 1}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, f := afterFirstWindow(t), follower{}
+			w.backUp()
+			w.writer.commit(t, hour(11), windowWith(1, 1, rows...))
+			testkit.Check(t, f.take(testkit.Must(w.stream.Read(t.Context(), "", 2))))
+
+			lose(w)
+			testkit.Check(t, f.catchUp(t, w.stream, 0))
+			w.writer.commit(t, hour(13), windowWith(1, 2, rows[1], rows[0]), windowWith(2, 2, rows...))
+			testkit.Check(t, f.catchUp(t, w.stream, 0))
+			testkit.Check(t, f.compare(t, w.writer.db))
+		})
+	}
+}

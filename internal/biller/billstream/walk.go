@@ -57,6 +57,9 @@ func (s *Stream) walkFrom(ctx context.Context, db *billdb.Snapshot, at position,
 	if err := w.takeWindows(ctx); err != nil {
 		return nil, err
 	}
+	if err := w.vouch(ctx); err != nil {
+		return nil, err
+	}
 	if !w.more {
 		w.endDoubt()
 	}
@@ -140,7 +143,7 @@ func (w *walk) takeWindows(ctx context.Context) (err error) {
 		return err
 	}
 	last := &w.windows[len(w.windows)-1]
-	w.at.through, w.at.closedAt = last.End, last.ClosedAt
+	w.at.through = last.End
 	w.more = w.more || last.End < end
 	return w.checkWhole(ctx)
 }

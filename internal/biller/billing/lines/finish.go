@@ -104,7 +104,9 @@ func (f *finisher) write(l *Line) error {
 		f.run.parts[f.list.first] = append(f.run.parts[f.list.first], f.run.nextPlace())
 	}
 	f.list.count++
-	return f.run.add(f.account, l)
+	err := f.run.add(f.account, l)
+	f.list.hash += f.run.lineHash
+	return err
 }
 
 func (f *finisher) endAccount() (err error) {

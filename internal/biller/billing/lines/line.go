@@ -100,10 +100,11 @@ func (l *Line) append(dst []byte) []byte {
 	for _, sum := range l.Time {
 		dst = sum.Append(dst)
 	}
-	return appendNamed(appendNamed(dst, l.Sizes), l.Meters)
+	return AppendNamed(AppendNamed(dst, l.Sizes), l.Meters)
 }
 
-func appendNamed(dst []byte, sums []Named) []byte {
+// AppendNamed encodes some sums, with their count and their names.
+func AppendNamed(dst []byte, sums []Named) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(sums)))
 	for i := range sums {
 		dst = sums[i].Sum.Append(varint.AppendSized(dst, sums[i].Name))

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
@@ -122,6 +124,8 @@ type run struct {
 	chunks  []chunk
 	last    []byte      // the chunk that is being written
 	tenants tenantRange // of last
+	// lineHash is the hash of the line that was added last.
+	lineHash uint64
 	// parts has, by the place of each List with more than one part, where its later parts begin.
 	parts map[place][]place
 }
@@ -137,7 +141,10 @@ func (r *run) add(a Account, l *Line) error {
 	}
 	r.last = binary.AppendUvarint(r.last, uint64(a.Tenant))
 	r.last = binary.AppendVarint(r.last, int64(a.Window))
-	if r.last = l.append(r.last); len(r.last) < chunkBytes {
+	start := len(r.last)
+	r.last = l.append(r.last)
+	r.lineHash = xxh3.Hash(r.last[start:])
+	if len(r.last) < chunkBytes {
 		return nil
 	}
 	return r.endChunk()
@@ -201,7 +208,11 @@ type List struct {
 	run   *run
 	first place
 	count int
+	hash  uint64
 }
+
+// Hash is the sum of the hashes of a whole List's lines.
+func (l List) Hash() uint64 { return l.hash }
 
 // Len is the number of lines.
 func (l List) Len() int { return l.count }

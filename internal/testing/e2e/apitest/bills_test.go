@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
@@ -113,8 +114,13 @@ func TestP7TheGoReaderFollowsTheBillsThroughAStandbyAndARestore(t *testing.T) {
 	}
 
 	afresh, _ := startBiller(t, shop.store, filepath.Join(t.TempDir(), "new.db"))
-	if err := shop.charge(afresh); !errors.Is(err, bills.ErrDiverged) || cell.CodeOf(err) != cell.CursorDiverged {
-		t.Errorf("a new database gives %v", err)
+	shop.sell()
+	testkit.Check(t, shop.charge(afresh))
+
+	from := time.Now().UTC().Add(time.Second).Format(time.RFC3339)
+	shorter, _ := startBiller(t, shop.store, filepath.Join(t.TempDir(), "shorter.db"), "--from", from, "--name", "shorter")
+	if err := shop.charge(shorter); !errors.Is(err, bills.ErrDiverged) || cell.CodeOf(err) != cell.CursorDiverged {
+		t.Errorf("a database that leaves the sales out gives %v", err)
 	}
 }
 
