@@ -154,9 +154,12 @@ func (c *Courier) send(ctx context.Context, rows []bills.Row, windows []bills.Wi
 	if err != nil {
 		return nil, err
 	}
-	next.RefusedIn = ""
+	next.RefusedIn, next.RefusedThrough = "", 0
 	if stillKept > 0 {
 		next.RefusedIn = c.State.ID()
+		if next.RefusedThrough, _, err = c.State.LastRefused(ctx); err != nil {
+			return nil, err
+		}
 	}
 	encoded, err := next.encode()
 	if err != nil {

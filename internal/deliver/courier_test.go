@@ -285,6 +285,24 @@ func TestRefusedRowsAreNotForgottenWithTheirState(t *testing.T) {
 	w.checkAllDelivered(other)
 }
 
+func TestRefusedRowsAreNotForgottenWhenTheirStateIsRestored(t *testing.T) {
+	w := newWorld(t, 0)
+	w.refuses["t1"] = true
+	dir := t.TempDir()
+	store := testkit.Must(state.Open(t.Context(), dir, "test"))
+	backup := testkit.Must(state.OpenCopy(t.Context(), dir, "test"))
+	defer func() { testkit.Check(t, errors.Join(store.Close(), backup.Close())) }()
+	testkit.Check(t, w.settle(w.newCourier(store)))
+	if err := w.settle(w.newCourier(backup)); !strings.Contains(fmt.Sprint(err), "--start-over") {
+		t.Fatalf("with a backup from before the refusals: %v", err)
+	}
+	clear(w.refuses)
+	again := w.newCourier(backup)
+	again.StartOver = true
+	testkit.Check(t, w.settle(again))
+	w.checkAllDelivered(backup)
+}
+
 // failingCommits is a receiver that takes rows, and then fails before they take effect.
 type failingCommits struct{ keeper }
 

@@ -17,6 +17,8 @@ type place struct {
 	Through event.Time   `json:"through"` // the end of the last window whose marker was delivered
 	// RefusedIn is the id of the state that keeps refused rows from before the cursor, if there are any.
 	RefusedIn string `json:"refused_in,omitempty"`
+	// RefusedThrough is the state.Refused.Number of the last such row, which an older copy of that state has not reached.
+	RefusedThrough int64 `json:"refused_through,omitempty"`
 }
 
 func (p place) encode() (string, error) {
@@ -111,8 +113,12 @@ func (c *Courier) loadPlaceFrom(ctx context.Context, keeper PlaceKeeper) error {
 			return Halt(fmt.Errorf("the place that the receiver keeps cannot be read: %w", err))
 		}
 	}
-	if saved.RefusedIn != "" && saved.RefusedIn != c.State.ID() {
-		return Halt(errors.New("rows that the receiver refused are kept in another --state: give that state, or run once with --start-over"))
+	_, reached, err := c.State.LastRefused(ctx)
+	if err != nil {
+		return err
+	}
+	if saved.RefusedIn != "" && (saved.RefusedIn != c.State.ID() || saved.RefusedThrough > reached) {
+		return Halt(errors.New("rows that the receiver refused are kept in another --state, or in a later copy of this one: give that state, or run once with --start-over"))
 	}
 	c.moveTo(saved)
 	return c.State.Advance(ctx, saved.progress(nil, nil))

@@ -47,6 +47,13 @@ func (s *Store) KeptAmong(ctx context.Context, ids []string) ([]Refused, error) 
 	return QueryAll(ctx, s.db, func(r *Refused) []any { return []any{&r.ID, &r.Window} }, query, string(list))
 }
 
+// LastRefused returns the highest Number of the rows that are kept now, and of all that have ever been kept.
+func (s *Store) LastRefused(ctx context.Context) (kept, ever int64, err error) {
+	const query = "SELECT coalesce((SELECT max(number) FROM refused), 0), coalesce((SELECT seq FROM sqlite_sequence WHERE name = 'refused'), 0)"
+	err = s.db.QueryRowContext(ctx, query).Scan(&kept, &ever)
+	return kept, ever, err
+}
+
 // CountRefused returns how many rows are kept.
 func (s *Store) CountRefused(ctx context.Context) (n int, err error) {
 	err = s.db.QueryRowContext(ctx, "SELECT count(*) FROM refused").Scan(&n)
