@@ -86,6 +86,10 @@ func (t *billTables) setFingerprints(ctx context.Context, tx *transaction) error
 }
 
 // nextFingerprint leaves out the unresolved entries, which can vary with the moments at which rows closed early.
+// An empty window changes nothing, since a new database can begin with more or fewer of those.
 func nextFingerprint(previous int64, w *core.Window, rowsHash int64) int64 {
+	if rowsHash == 0 && len(w.Losses)+len(w.Drops) == 0 {
+		return previous
+	}
 	return int64(xxh3.HashString(fmt.Sprint(previous, int64(w.Start), int64(w.End), rowsHash, len(w.Losses), len(w.Drops))))
 }

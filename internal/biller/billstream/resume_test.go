@@ -127,7 +127,7 @@ func TestAFollowerGoesOnIfItsWindowsAreClosedAgainUnchanged(t *testing.T) {
 		"a recovery": (*world).restoreLastBackup,
 		"a new database": func(w *world) {
 			w.restart(func() { testkit.Check(w.t, os.Remove(w.dsn)) })
-			w.writer.commit(w.t, hour(12), windowWith(0, 1, usage{"acme", 0, 1}))
+			w.writer.commit(w.t, hour(12), windowWith(-1, 1), windowWith(0, 1, usage{"acme", 0, 1}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -20,15 +20,16 @@ var bugs = []bug{
 	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "sum.Times(-1)", "sum.Times(0)"},
 
 	// The stream of bills. Each is caught by the seeded test of failovers, unless byHand names another test.
-	{"stream: a lost commit is taken for present", "biller/billstream/resume.go", "if hasSheet && hasWindow && (", "if hasWindow && ("},
-	{"stream: a window that was closed again is not noticed", "biller/billstream/resume.go", "hasWindow := closedAt == w.at.closedAt", "hasWindow := true"},
-	{"stream: a database that is behind gives pages", "biller/billstream/resume.go", "w.db.ClosedThrough < w.at.through || ", ""},
+	{"stream: a lost commit is taken for present", "biller/billstream/resume.go", "if hasSheet && sameWindows && (", "if sameWindows && ("},
+	{"stream: a window that was closed again is not noticed", "biller/billstream/resume.go", "sameWindows := fingerprint == w.at.fingerprint", "sameWindows := true"},
+	{"stream: a database that is behind gives pages", "biller/billstream/resume.go", "w.db.ClosedThrough < w.at.vouched || ", ""},
 	{"stream: the walk does not go back after a loss", "biller/billstream/resume.go", "LastSheetBefore(ctx, w.at.through)", "LastSheetBefore(ctx, event.MaxTime)"},
-	{"stream: a recovery during the doubt is ignored", "biller/billstream/resume.go", " && (sameBasis || !inDoubt)", ""},
+	{"stream: a recovery during the doubt is ignored", "biller/billstream/resume.go", " && (earlyRowsHold || !inDoubt)", ""},
 	{"stream: doubt ends before the lost windows close", "biller/billstream/resume.go", "w.at.doubtThrough <= w.at.through", "true"},
 	{"stream: doubt ends before the last sheet", "biller/billstream/walk.go", "if !w.more {", "if true {"},
 	{"stream: two recoveries after one commit are alike", "biller/billdb/snapshot.go", "(shareRows || shareWindow)", "(shareRows || shareWindow || b.RebasedAfter > 0)"},
 	{"stream: a window passes its later parts", "biller/billstream/walk.go", "FirstWindowAfter(ctx, next.Commit,", "FirstWindowAfter(ctx, w.db.LastCommit,"},
+	{"stream: a fingerprint lacks the early rows", "biller/billdb/fingerprint.go", "sums[start] += sum", ""},
 	{"stream: parts of a row share an id", "biller/billstream/page.go", "whole.Tenant, part.Number)", "whole.Tenant, 0)"},
 
 	// Delivery. Each is caught by the seeded test of the courier, unless byHand names another test.

@@ -118,7 +118,7 @@ func TestP7TheGoReaderFollowsTheBillsThroughAStandbyAndARestore(t *testing.T) {
 	testkit.Check(t, shop.charge(afresh))
 
 	from := time.Now().UTC().Add(time.Second).Format(time.RFC3339)
-	shorter, _ := startBiller(t, shop.store, filepath.Join(t.TempDir(), "shorter.db"), "--from", from, "--name", "shorter")
+	shorter, _ := startBiller(t, shop.store, filepath.Join(t.TempDir(), "shorter.db"), "--from", from)
 	if err := shop.charge(shorter); !errors.Is(err, bills.ErrDiverged) || cell.CodeOf(err) != cell.CursorDiverged {
 		t.Errorf("a database that leaves the sales out gives %v", err)
 	}

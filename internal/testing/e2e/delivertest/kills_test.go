@@ -87,7 +87,7 @@ func (l *lab) startPostgres(failovers bool) victim {
 		})
 	})
 	kill := func() {
-		if failovers && !hasStandby { // a database that goes back to before its first row is begun afresh, and delivery then rightly stops
+		if failovers && !hasStandby { // rows that closed early by tenant cannot be compared with a database that is begun afresh
 			awaitFirstRow()
 		}
 		server.Kill()
@@ -158,6 +158,36 @@ func testKills(t *testing.T, byTenantWithFailovers bool) {
 	stopLoad()
 	want := l.readBills(soon())
 	want.wentBack = byTenantWithFailovers
+	for _, d := range deliveries {
+		l.awaitDelivered(d, want)
+	}
+}
+
+// The failovers above never go back to before the first row. This one does.
+func TestReceiversEqualTheBillsAfterTheDatabaseLosesEveryWindow(t *testing.T) {
+	l := newLab(t)
+	t.Parallel()
+	l.startCell()
+	biller := l.startBiller()
+	var deliveries []*delivery
+	for name := range receivers {
+		d := l.startReceiver(name)
+		deliveries = append(deliveries, d)
+		l.start(binary, d.command()...)
+	}
+	stopLoad := l.startLoad(*killSeed, false)
+	time.Sleep(2 * time.Second)
+	stopLoad()
+	lost := l.readBills(soon())
+	for _, d := range deliveries {
+		l.awaitDelivered(d, lost)
+	}
+	biller.kill()
+	for _, file := range testkit.Must(filepath.Glob(l.db + "*")) {
+		testkit.Check(t, os.RemoveAll(file))
+	}
+	biller.start()
+	want := l.readBills(soon())
 	for _, d := range deliveries {
 		l.awaitDelivered(d, want)
 	}
