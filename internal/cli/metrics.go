@@ -17,7 +17,7 @@ const maxScrapers = 128
 
 // metricsFlags go with a service that has no other port.
 type metricsFlags struct {
-	MetricsListen string `help:"Serve /metrics, /healthz and /readyz on this host:port." placeholder:"ADDR"`
+	MetricsListen string `help:"Serve /metrics, /healthz and /readyz on this host:port. A biller also serves /v1/bills, /v1/usage and the fleet page there." placeholder:"ADDR"`
 	healthFlags
 
 	pagesGroup string // may see the service's pages on loopback with no TLS
