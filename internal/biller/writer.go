@@ -231,9 +231,6 @@ func (w *writer) next() (write billdb.Write, unnamed []*core.Window, staged []st
 	}
 	for bytes := 0; len(write.Windows) == 0 && len(staged) < len(w.staged) && bytes < bytesPerWrite; {
 		part := &w.staged[len(staged)]
-		if part.Checkpoint != nil && w.neverSaves && w.hasClosed {
-			break
-		}
 		staged = w.staged[:len(staged)+1]
 		if len(part.Pages) == 0 {
 			break
@@ -247,6 +244,9 @@ func (w *writer) next() (write billdb.Write, unnamed []*core.Window, staged []st
 func (w *writer) gather(write *billdb.Write, staged []stagedWrite) (bytes int, err error) {
 	for _, part := range staged {
 		write.Tenants, write.Checkpoint = part.Tenants, part.Checkpoint
+		if w.neverSaves && w.hasClosed {
+			write.Checkpoint = nil
+		}
 		for _, page := range part.Pages {
 			bytes += len(page.Data)
 			if part.own {
