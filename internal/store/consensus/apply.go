@@ -82,7 +82,7 @@ func (c *Core) give(at datadir.Position, data []byte) {
 		c.proposed[0], c.proposed = proposal{}, c.proposed[1:]
 	}
 	c.upkeep.Checkpoints.Applied(len(data))
-	c.newest.add(seglog.Entry{Index: at.Index, Term: at.Term, Data: data})
+	c.newest.Add(seglog.Entry{Index: at.Index, Term: at.Term, Data: data})
 	c.app.Apply(at.Index, at.Term, data, c.now)
 }
 

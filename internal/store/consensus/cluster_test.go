@@ -21,6 +21,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/lossy"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -39,8 +40,8 @@ type cluster struct {
 	nodes  []*node
 
 	cut          map[[2]*node]bool
-	loses        func(from *node, m *Message) bool // may be nil
-	alters       func(m *Message)                  // changes each message on its way; may be nil
+	loses        func(from *node, m *peermsg.Message) bool // may be nil
+	alters       func(m *peermsg.Message)                  // changes each message on its way; may be nil
 	loss         float64
 	jitter       time.Duration
 	delay        time.Duration                // of every message
@@ -291,10 +292,10 @@ func (n *node) work() {
 		})
 	}
 	for _, m := range work.Messages {
-		if r := m.raft; r.GetType() == pb.MsgAppResp && !r.GetReject() && r.GetTerm() == n.state.Term && r.GetIndex() > n.durable {
+		if r := m.Raft; r.GetType() == pb.MsgAppResp && !r.GetReject() && r.GetTerm() == n.state.Term && r.GetIndex() > n.durable {
 			c.broken("%s acknowledged entry %d, and has synced %d", n.addr, r.GetIndex(), n.durable)
 		}
-		if m.kind == record.Parcel && m.parcel.Packed != nil {
+		if m.Kind == record.Parcel && m.Part.Packed != nil {
 			c.parcels++
 		}
 		frame, to := slices.Concat(m.Encode()...), c.nodes[m.To[0]-'a']
@@ -303,7 +304,7 @@ func (n *node) work() {
 		if len(frame) > maxFrame || c.cut[[2]*node{n, to}] || c.loses != nil && c.loses(n, m) || c.rand.Float64() < c.loss {
 			continue
 		}
-		m, err := Decode(frame)
+		m, err := peermsg.Decode(frame)
 		c.must(err)
 		if c.alters != nil {
 			c.alters(m)

@@ -16,6 +16,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
 	"github.com/larchpoint/plimsoll/internal/store/givenup"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
+	"github.com/larchpoint/plimsoll/internal/store/raftlog"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/store/standin"
@@ -77,7 +79,7 @@ func (j *Job) Run() { j.err = j.run() }
 
 // Work is what the driver must do next.
 type Work struct {
-	Messages []*Message
+	Messages []*peermsg.Message
 	Jobs     []*Job
 	Soon     bool  // call Work again within a few milliseconds
 	Err      error // the replica must stop
@@ -132,7 +134,7 @@ type Core struct {
 	upkeep   *upkeep.Keeper
 	givenUp  *givenup.Store
 	barriers barriers
-	newest   recent
+	newest   raftlog.Recent
 	copying  copying
 
 	// fetch is the copying of packed segments from a leader. No new fetch begins before fetchTimer.
@@ -217,20 +219,20 @@ func newID(random *rand.Rand) uint64 { return random.Uint64()>>1 | 1 }
 func (c *Core) blank() bool { return c.state.Charter.Cell == 0 }
 
 // Step takes a message from a peer.
-func (c *Core) Step(m *Message, now clock.Now) {
+func (c *Core) Step(m *peermsg.Message, now clock.Now) {
 	c.now = now
 	if c.change != nil {
 		return
 	}
-	if m.kind == record.Hello {
+	if m.Kind == record.Hello {
 		c.onHello(m)
 		return
 	}
-	p := c.peers[m.from]
-	if c.blank() || c.superseded() != "" || !c.sameLife(m) || p == nil || m.run != p.run || m.id != p.id || m.echo != c.run {
+	p := c.peers[m.From]
+	if c.blank() || c.superseded() != "" || !c.sameLife(m) || p == nil || m.Run != p.run || m.ID != p.id || m.Echo != c.run {
 		return
 	}
-	switch m.kind {
+	switch m.Kind {
 	case record.Raft:
 		if c.restore(m) {
 			c.onRaft(m)
@@ -238,21 +240,21 @@ func (c *Core) Step(m *Message, now clock.Now) {
 	case record.Copies:
 		c.onCopies(m)
 	case record.WantCheckpoint:
-		c.sendCheckpoint(m.from)
+		c.sendCheckpoint(m.From)
 	case record.Checkpoint:
-		c.receiveCheckpoint(m.checkpoint)
+		c.receiveCheckpoint(m.Checkpoint)
 	case record.WantAnchor:
-		c.sendAnchor(m.from, m.span)
+		c.sendAnchor(m.From, m.Span)
 	case record.Anchor:
-		c.receiveAnchor(m.checkpoint)
+		c.receiveAnchor(m.Checkpoint)
 	case record.WantEntries:
-		c.sendEntries(m.from, m.span)
+		c.sendEntries(m.From, m.Span)
 	case record.Entries:
-		c.upkeep.Damage.Repair(m.entries)
+		c.upkeep.Damage.Repair(m.Entries)
 	case record.WantParcel:
-		c.sendParcel(m.from, m.parcel)
+		c.sendParcel(m.From, m.Part)
 	case record.Parcel:
-		c.receiveParcel(m.parcel)
+		c.receiveParcel(m.Part)
 	}
 }
 
@@ -370,7 +372,7 @@ func (c *Core) startRaft() error {
 	c.progress, c.election, c.transfers = progress{}, election{stopping: c.stopping}, transfers{}
 	c.upkeep.Restart()
 	c.members, c.helloTimer, c.listeningSince = founders, 0, c.now.Boot
-	c.newest.clear()
+	c.newest.Clear()
 	c.learnRoster(founders)
 	if c.blank() {
 		return nil
@@ -497,11 +499,11 @@ func (c *Core) deliver(m *pb.Message) {
 	}
 }
 
-func (c *Core) send(addr string, m *Message) {
-	m.To, m.from, m.id, m.run = addr, c.cfg.Addr, c.state.ID, c.run
-	m.cell, m.life = c.state.Charter.Cell, c.state.Charter.Life
+func (c *Core) send(addr string, m *peermsg.Message) {
+	m.To, m.From, m.ID, m.Run = addr, c.cfg.Addr, c.state.ID, c.run
+	m.Cell, m.Life = c.state.Charter.Cell, c.state.Charter.Life
 	if p := c.peers[addr]; p != nil {
-		m.echo = p.run
+		m.Echo = p.run
 	}
 	c.work.Messages = append(c.work.Messages, m)
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/store/raftlog"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -109,7 +110,7 @@ func (b *bare) want(what string, holds bool) {
 
 // carries reports whether one of the messages takes an entry to a follower.
 func carries(sent []*pb.Message, follower, index uint64) bool {
-	return slices.ContainsFunc(sent, func(m *pb.Message) bool { return m.GetTo() == follower && covers(m.Entries, index) })
+	return slices.ContainsFunc(sent, func(m *pb.Message) bool { return m.GetTo() == follower && raftlog.Covers(m.Entries, index) })
 }
 
 // behind is a follower's refusal of entry 13, with the last index that it has.

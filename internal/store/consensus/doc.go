@@ -1,13 +1,17 @@
 // Package consensus is one replica's part in its cell's Raft group: writing the log, elections, membership, the restart gate,
 // copying from peers, and beginning a new life. It hands the rest to packages beside it:
 //
-//	datadir   the replica's files, and the types that are stored in them
-//	record    the framing of those files and of messages
-//	upkeep    checkpoints, retention, repair, and the states to which a recovery can go back
-//	givenup   the committed entries that a recovery cuts off
-//	standin   when a spare replica gets a dead voter's vote, and gives it back
-//	lossy     which links lose packets, and whether the leader should give way
-//	ballot    how long to wait for a silent leader, and who campaigns first
+//	datadir      the replica's files, and the types that are stored in them
+//	record       the framing of those files and of messages
+//	peermsg      the messages between replicas
+//	raftlog      runs of entries in memory, and their encoding
+//	parcels      the pieces in which a replica copies a peer's log
+//	restartgate  the rule of the restart gate
+//	upkeep       checkpoints, retention, repair, and the states to which a recovery can go back
+//	givenup      the committed entries that a recovery cuts off
+//	standin      when a spare replica gets a dead voter's vote, and gives it back
+//	lossy        which links lose packets, and whether the leader should give way
+//	ballot       how long to wait for a silent leader, and who campaigns first
 //
 // A Core holds no goroutine, clock or socket. Its driver feeds it with Step, Tick and Finish from one loop, and after each
 // batch of input carries out its Work. The invariants are:

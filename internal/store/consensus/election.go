@@ -9,6 +9,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/ballot"
 	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
+	"github.com/larchpoint/plimsoll/internal/store/raftlog"
 )
 
 const (
@@ -125,9 +127,9 @@ func (c *Core) abdicate() {
 	}
 }
 
-func (c *Core) onRaft(in *Message) {
-	m := in.raft
-	if c.raft == nil || c.gate != nil || m.GetTo() != c.state.ID || m.GetFrom() != in.id || ledIn(c.peers[in.from].LeftTerm, m) {
+func (c *Core) onRaft(in *peermsg.Message) {
+	m := in.Raft
+	if c.raft == nil || c.gate != nil || m.GetTo() != c.state.ID || m.GetFrom() != in.ID || ledIn(c.peers[in.From].LeftTerm, m) {
 		return
 	}
 	current := m.GetTerm() >= c.state.Term
@@ -153,8 +155,8 @@ func (c *Core) onRaft(in *Message) {
 			return
 		}
 	case pb.MsgApp:
-		c.trimForFetch(m, in.from)
-		if c.congested() || len(m.Entries) > 0 && (c.awaitsFetch(in.from) || c.refusesForBudget(dataBytes(m.Entries))) {
+		c.trimForFetch(m, in.From)
+		if c.congested() || len(m.Entries) > 0 && (c.awaitsFetch(in.From) || c.refusesForBudget(raftlog.DataBytes(m.Entries))) {
 			return
 		}
 	case pb.MsgReadIndex:

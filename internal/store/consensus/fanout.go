@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -27,13 +28,6 @@ type copying struct {
 	board  *fanout.Board // while leading
 }
 
-// omission is what an append leaves out of one entry.
-type omission struct {
-	Index  uint64
-	Pieces []fanout.Piece
-	Sum    uint32 // CRC-32C of the whole entry
-}
-
 // KeepCopy takes a block that a host has also sent to the leader.
 func (c *Core) KeepCopy(b fanout.Block, now clock.Now) {
 	c.now = now
@@ -50,13 +44,13 @@ func (c *Core) reportCopies() {
 		return
 	}
 	if leader := c.addrOf(c.leader); leader != "" {
-		c.send(leader, &Message{kind: record.Copies, news: news})
+		c.send(leader, &peermsg.Message{Kind: record.Copies, News: news})
 	}
 }
 
-func (c *Core) onCopies(m *Message) {
+func (c *Core) onCopies(m *peermsg.Message) {
 	if c.leading {
-		c.copying.board.Reported(m.from, m.news, c.now.Boot)
+		c.copying.board.Reported(m.From, m.News, c.now.Boot)
 	}
 }
 
@@ -75,27 +69,27 @@ func (c *Core) tickCopies() {
 }
 
 // abridge wraps one of Raft's messages. Encode leaves out the blocks that the recipient holds.
-func (c *Core) abridge(addr string, m *pb.Message) *Message {
-	out := &Message{kind: record.Raft, raft: m}
+func (c *Core) abridge(addr string, m *pb.Message) *peermsg.Message {
+	out := &peermsg.Message{Kind: record.Raft, Raft: m}
 	for _, e := range m.Entries {
 		if !c.leading || e.GetTerm() != c.state.Term {
 			continue
 		}
 		if pieces := c.copying.board.Omit(addr, e.GetIndex()); len(pieces) > 0 {
-			out.omit = append(out.omit, omission{Index: e.GetIndex(), Pieces: pieces})
+			out.Omit = append(out.Omit, peermsg.Omission{Index: e.GetIndex(), Pieces: pieces})
 		}
 	}
 	return out
 }
 
 // restore makes a decoded append whole. If it cannot, the append must be dropped.
-func (c *Core) restore(m *Message) bool {
-	for _, o := range m.omitted {
-		at := slices.IndexFunc(m.raft.Entries, func(e *pb.Entry) bool { return e.GetIndex() == o.Index })
+func (c *Core) restore(m *peermsg.Message) bool {
+	for _, o := range m.Omitted {
+		at := slices.IndexFunc(m.Raft.Entries, func(e *pb.Entry) bool { return e.GetIndex() == o.Index })
 		if at < 0 {
 			return false
 		}
-		e := m.raft.Entries[at]
+		e := m.Raft.Entries[at]
 		parts, ok := c.copying.cache.Rebuild(e.Data, o.Pieces)
 		whole := bytes.Join(parts, nil)
 		if !ok || crc.Of(whole) != o.Sum {
@@ -105,6 +99,6 @@ func (c *Core) restore(m *Message) bool {
 		c.copying.counts.UsedBytes += int64(len(whole) - len(e.Data))
 		e.Data = whole
 	}
-	m.omitted = nil
+	m.Omitted = nil
 	return true
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/restartgate"
 )
 
 // gate keeps a replica out of Raft until it is safe to take part with a disk that may be old.
@@ -80,19 +81,19 @@ func (c *Core) replayingMembers() bool {
 	return c.roster.Index < c.state.Changed.Index && len(c.upkeep.Damage.Spans()) == 0 && c.applied.Index < c.commit
 }
 
-func (c *Core) gatherEvidence() evidence {
+func (c *Core) gatherEvidence() restartgate.Evidence {
 	g := c.gate
-	e := evidence{
-		self: c.state.ID, roster: c.roster, reports: map[uint64]report{}, newcomers: len(c.newcomers()),
-		wantTerm: g.wantTerm, waited: c.now.Boot - g.since, vouched: g.vouched,
+	e := restartgate.Evidence{
+		Self: c.state.ID, Roster: c.roster, Reports: map[uint64]restartgate.Report{}, Newcomers: len(c.newcomers()),
+		WantTerm: g.wantTerm, Waited: c.now.Boot - g.since, Vouched: g.vouched,
 	}
-	e.known = c.state.Fence
-	e.known.Term, e.known.Reported = max(c.state.Term, g.term), datadir.Position{}
+	e.Known = c.state.Fence
+	e.Known.Term, e.Known.Reported = max(c.state.Term, g.term), datadir.Position{}
 	for _, id := range c.roster.OtherVoters(c.state.ID) {
 		if p := c.reporter(id); p != nil {
-			e.reports[id] = report{
-				term: p.Term, savedTerm: p.SavedTerm, last: p.Last,
-				up: c.now.Boot-p.at < peerSilence && !p.Stuck, miscounts: p.Leader && !c.holds(p.Match),
+			e.Reports[id] = restartgate.Report{
+				Term: p.Term, SavedTerm: p.SavedTerm, Last: p.Last,
+				Up: c.now.Boot-p.at < peerSilence && !p.Stuck, Miscounts: p.Leader && !c.holds(p.Match),
 			}
 		}
 	}
@@ -108,15 +109,15 @@ func (c *Core) tickGate() {
 		return
 	}
 	e := c.gatherEvidence()
-	switch v := decide(e); v.kind {
-	case keepWaiting:
-	case askForTerm:
-		c.gate.wantTerm, c.helloTimer = v.term, 0
-	case pass:
-		c.cfg.Log.Info("passed the restart gate", "reports", len(e.reports), "vouched", e.vouched, "term", v.fence.Term, "must_reach", v.fence.Reported.Index)
-		c.raiseTerm(v.fence.Term)
+	switch v := restartgate.Decide(e); v.Kind {
+	case restartgate.KeepWaiting:
+	case restartgate.AskForTerm:
+		c.gate.wantTerm, c.helloTimer = v.Term, 0
+	case restartgate.Pass:
+		c.cfg.Log.Info("passed the restart gate", "reports", len(e.Reports), "vouched", e.Vouched, "term", v.Fence.Term, "must_reach", v.Fence.Reported.Index)
+		c.raiseTerm(v.Fence.Term)
 		c.gate = nil
-		c.state.Fence, c.state.Line, c.dirty = v.fence, c.newID(), true
+		c.state.Fence, c.state.Line, c.dirty = v.Fence, c.newID(), true
 		c.resetElection()
 	}
 }

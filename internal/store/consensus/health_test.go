@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -161,8 +162,8 @@ func (c *cluster) peersHear(n *node, holds func(*peer) bool) bool {
 	return !slices.ContainsFunc(c.nodes, func(other *node) bool { return other != n && !holds(other.peers[n.addr]) })
 }
 
-func appendsTo(n *node) func(*node, *Message) bool {
-	return func(_ *node, m *Message) bool { return m.To == n.addr && m.Bulk() }
+func appendsTo(n *node) func(*node, *peermsg.Message) bool {
+	return func(_ *node, m *peermsg.Message) bool { return m.To == n.addr && m.Bulk() }
 }
 
 func TestAFollowerThatStaysBehindHoldsRetentionOnlyWhileThereIsRoom(t *testing.T) {
@@ -188,7 +189,7 @@ func TestALeaderThatCannotSendEntriesStepsDown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, size, func(c *cluster) {
 				leader := c.leader()
-				c.loses = func(from *node, m *Message) bool { return from == leader && m.raft.GetType() == pb.MsgApp }
+				c.loses = func(from *node, m *peermsg.Message) bool { return from == leader && m.Raft.GetType() == pb.MsgApp }
 				c.goesOnWithout(leader, leastPatience+2*time.Second)
 			})
 		})
@@ -199,11 +200,11 @@ func TestALeaderThatCannotSendEntriesStepsDown(t *testing.T) {
 func TestACellWhoseEntriesAllTravelSlowlySettlesOnALeader(t *testing.T) {
 	testkit.Slow(t)
 	c := newCluster(t, 1, 3)
-	c.loses = func(_ *node, m *Message) bool {
-		if m.raft.GetType() != pb.MsgApp {
+	c.loses = func(_ *node, m *peermsg.Message) bool {
+		if m.Raft.GetType() != pb.MsgApp {
 			return false
 		}
-		late, err := Decode(slices.Concat(m.Encode()...))
+		late, err := peermsg.Decode(slices.Concat(m.Encode()...))
 		c.must(err)
 		to := c.nodes[m.To[0]-'a']
 		to.input(3*leastPatience, func(now clock.Now) { to.Step(late, now) })

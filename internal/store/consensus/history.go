@@ -8,6 +8,9 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/parcels"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
+	"github.com/larchpoint/plimsoll/internal/store/raftlog"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
@@ -46,17 +49,17 @@ type fetch struct {
 	from    string
 	through uint64 // the last entry to ask for
 	// asked is the spot that the latest request follows. promised is the end of the latest batch that has begun to arrive.
-	asked, promised spot
+	asked, promised parcels.Spot
 	parts           int // that have been stored of the volume after the log's last entry
 	partBytes       int // of those parts
-	arrived         arrivals
+	arrived         parcels.Arrivals
 	storing         bool
 	askTimer        chore.Timer
 	heardAt         time.Duration
 }
 
 // fetched returns how far the copy has been stored.
-func (c *Core) fetched() spot { return spot{c.last, c.fetch.parts} }
+func (c *Core) fetched() parcels.Spot { return parcels.Spot{Position: c.last, Parts: c.fetch.parts} }
 
 // shouldFetch also needs all of the log to be known as committed.
 func (c *Core) shouldFetch(leader *peer) bool {
@@ -119,7 +122,7 @@ func (c *Core) tickFetch() {
 		c.endFetch()
 	case f.stage == fetchingCheckpoint:
 		c.wantCheckpoint(f.from)
-	case f.arrived.after(c.fetched()).whole():
+	case f.arrived.After(c.fetched()).Whole():
 		c.storeParcel()
 	case c.last.Index >= f.through:
 		c.endFetch()
@@ -140,26 +143,26 @@ func (c *Core) endFetch() {
 
 // askAhead asks for the next batch once all but the latest have been stored, so that at most two are in memory.
 func (c *Core) askAhead() {
-	if f := &c.fetch; f.asked.before(f.promised) && f.promised.Index < f.through && !c.fetched().before(f.asked) {
+	if f := &c.fetch; f.asked.Before(f.promised) && f.promised.Index < f.through && !c.fetched().Before(f.asked) {
 		c.askForParcels(f.promised)
 	}
 }
 
-func (c *Core) askForParcels(after spot) {
+func (c *Core) askForParcels(after parcels.Spot) {
 	f := &c.fetch
 	f.asked, f.promised, f.askTimer = after, after, chore.After(c.now, askAgainAfter)
-	c.send(f.from, &Message{kind: record.WantParcel, parcel: &parcel{After: after.Position, AfterParts: after.parts, Last: datadir.Position{Index: f.through}, Batch: true}})
+	c.send(f.from, &peermsg.Message{Kind: record.WantParcel, Part: &parcels.Parcel{After: after.Position, AfterParts: after.Parts, Last: datadir.Position{Index: f.through}, Batch: true}})
 }
 
 // sendParcel answers a request, if this log has the entry that it names and has applied what follows.
-func (c *Core) sendParcel(addr string, want *parcel) {
+func (c *Core) sendParcel(addr string, want *parcels.Parcel) {
 	through := min(want.Last.Index, c.applied.Index)
 	if c.raft == nil || c.jobs >= maxPeerJobs || want.After.Index >= through || c.dir.At(want.After.Index) != want.After {
 		return
 	}
-	var batch []*parcel
+	var batch []*parcels.Parcel
 	c.start(func() (err error) {
-		batch, err = readBatch(c.dir, want, through)
+		batch, err = parcels.ReadBatch(c.dir, want, through)
 		return err
 	}, func(err error) {
 		if c.upkeep.Damage.ReadFailed(err); c.raft == nil {
@@ -169,15 +172,15 @@ func (c *Core) sendParcel(addr string, want *parcel) {
 			p.Until, p.UntilParts = batch[len(batch)-1].Last, batch[len(batch)-1].LastParts
 			for at := 0; at < p.Bytes; at += partBytes {
 				part := *p
-				part.Offset, part.data = at, p.data[at:min(at+partBytes, p.Bytes)]
-				c.send(addr, &Message{kind: record.Parcel, parcel: &part})
+				part.Offset, part.Data = at, p.Data[at:min(at+partBytes, p.Bytes)]
+				c.send(addr, &peermsg.Message{Kind: record.Parcel, Part: &part})
 			}
 		}
 	})
 }
 
 // receiveParcel joins the parts of a parcel. If one is lost, all from that parcel on is asked for again.
-func (c *Core) receiveParcel(part *parcel) {
+func (c *Core) receiveParcel(part *parcels.Parcel) {
 	f := &c.fetch
 	if f.stage != fetchingParcels {
 		return
@@ -186,28 +189,28 @@ func (c *Core) receiveParcel(part *parcel) {
 	if f.askTimer != 0 {
 		f.askTimer = chore.After(c.now, askAgainAfter)
 	}
-	if part.start().before(c.fetched()) || part.Last.Index > f.through {
+	if part.Start().Before(c.fetched()) || part.Last.Index > f.through {
 		return
 	}
-	f.arrived.add(part)
-	f.promised = laterSpot(f.promised, laterSpot(part.end(), spot{part.Until, part.UntilParts}))
+	f.arrived.Add(part)
+	f.promised = parcels.Later(f.promised, parcels.Later(part.End(), parcels.Spot{Position: part.Until, Parts: part.UntilParts}))
 	c.tickFetch()
 }
 
 // storeParcel appends the parcel that follows the log, which has arrived whole.
 func (c *Core) storeParcel() {
 	f := &c.fetch
-	p := f.arrived.after(c.fetched())
-	entries, err := p.entries()
+	p := f.arrived.After(c.fetched())
+	entries, err := p.Entries()
 	if err != nil || c.overBudget(f.partBytes+p.Bytes) {
 		c.endFetch()
 		return
 	}
-	if c.noteChanges(toRaft(entries)); c.dirty || c.writing != nil {
+	if c.noteChanges(raftlog.ToRaft(entries)); c.dirty || c.writing != nil {
 		return // until the state is saved
 	}
 	f.storing = true
-	c.start(func() error { return appendParcel(c.dir, p, entries) }, func(err error) {
+	c.start(func() error { return parcels.Store(c.dir, p, entries) }, func(err error) {
 		if errors.Is(err, seglog.ErrFailed) {
 			c.fail(errors.Join(err, c.dir.DropWitness()))
 		}
@@ -224,7 +227,7 @@ func (c *Core) storeParcel() {
 		if f.parts == 0 {
 			f.partBytes = 0
 		}
-		f.arrived.dropBefore(c.fetched())
+		f.arrived.DropBefore(c.fetched())
 		c.tickFetch()
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
+	"github.com/larchpoint/plimsoll/internal/store/raftlog"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -17,7 +19,7 @@ import (
 type plain []seglog.Entry
 
 func unpackPlain(data []byte) (seglog.Unpacked, error) {
-	entries, err := decodeEntries(data)
+	entries, err := raftlog.Decode(data)
 	return plain(entries), err
 }
 
@@ -40,7 +42,7 @@ func (n *node) packOne() {
 		for _, e := range entries {
 			kept := strings.TrimRight(string(e.Data), "\x00")
 			e.Term = uint64(len(e.Data) - len(kept))
-			chunks = append(chunks, append(appendEntryHead(nil, e, len(kept)), kept...))
+			chunks = append(chunks, append(raftlog.AppendHead(nil, e, len(kept)), kept...))
 		}
 		if n.c.binds {
 			n.bindOne(s, chunks)
@@ -140,9 +142,9 @@ func TestACopyAt70msWaitsForFarFewerRoundTripsThanItHasParcels(t *testing.T) {
 		c.runFor(20 * time.Second)
 		_, emptied, _ := c.roles()
 		c.delay, c.packs = roundTrip/2, false
-		c.alters = func(m *Message) {
-			if oldLeader && m.parcel != nil {
-				m.parcel.Batch, m.parcel.Until = false, datadir.Position{}
+		c.alters = func(m *peermsg.Message) {
+			if oldLeader && m.Part != nil {
+				m.Part.Batch, m.Part.Until = false, datadir.Position{}
 			}
 		}
 		emptied.wipe()

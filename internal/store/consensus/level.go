@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 )
 
 // Each replica states in its hello the highest level that it understands. The App raises the cell's level only
@@ -54,17 +55,17 @@ func (c *Core) cellLevel() int {
 
 // admitsLevel reports whether the sender of a hello understands the cell's level. If not, the sender is
 // forgotten, and with that its other messages are dropped too.
-func (c *Core) admitsLevel(m *Message) bool {
-	stated := max(m.hello.Level, cell.FirstLevel)
+func (c *Core) admitsLevel(m *peermsg.Message) bool {
+	stated := max(m.Hello.Level, cell.FirstLevel)
 	if stated >= c.cellLevel() {
-		delete(c.refusedLevels, m.from)
+		delete(c.refusedLevels, m.From)
 		return true
 	}
-	delete(c.peers, m.from)
-	if c.refusedLevels[m.from] == 0 && slices.Contains(c.roster.Addrs(), m.from) {
+	delete(c.peers, m.From)
+	if c.refusedLevels[m.From] == 0 && slices.Contains(c.roster.Addrs(), m.From) {
 		c.cfg.Log.Error("a replica runs a release that is too old for the cell's level, and is not admitted; upgrade it",
-			"replica", m.from, "replica_level", stated, "cell_level", c.cellLevel())
-		c.refusedLevels[m.from] = stated
+			"replica", m.From, "replica_level", stated, "cell_level", c.cellLevel())
+		c.refusedLevels[m.From] = stated
 	}
 	return false
 }

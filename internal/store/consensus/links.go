@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/lossy"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -132,7 +133,7 @@ func (c *Core) probeLinks() {
 	}
 	for _, id := range c.roster.OtherVoters(c.state.ID) {
 		if addr := c.addrOf(id); id != c.leader && c.lately(addr) != nil && c.links.measured[addr].Loss() == 0 {
-			c.send(addr, &Message{kind: record.Entries, padding: probeBytes})
+			c.send(addr, &peermsg.Message{Kind: record.Entries, Padding: probeBytes})
 		}
 	}
 }

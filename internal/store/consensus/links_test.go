@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/lossy"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -65,7 +66,7 @@ func TestALeaderWhoseLinksLosePacketsGivesWayInOneElection(t *testing.T) {
 		c.packetLoss = lossAround(old, 0)
 		c.runFor(4 * time.Second)
 		c.packetLoss = lossAround(old, 0.05)
-		c.loses = func(from *node, m *Message) bool { return from == old && m.Bulk() && c.rand.IntN(10) > 0 } // a trickle gets through
+		c.loses = func(from *node, m *peermsg.Message) bool { return from == old && m.Bulk() && c.rand.IntN(10) > 0 } // a trickle gets through
 		c.runFor(1500 * time.Millisecond)
 		if named := old.View().Status.LossyLinks; len(named) == 0 || named[0].From != old.addr {
 			c.broken("the leader names the links %v", named)

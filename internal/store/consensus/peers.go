@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
 )
@@ -19,7 +20,7 @@ const (
 
 // peer is the last hello from an address.
 type peer struct {
-	hello
+	peermsg.Hello
 	id, run uint64
 	blank   bool
 	current bool // made after this replica started
@@ -27,8 +28,8 @@ type peer struct {
 	trips   roundTrips
 }
 
-func (c *Core) sameLife(m *Message) bool {
-	return m.cell == c.state.Charter.Cell && m.life == c.state.Charter.Life
+func (c *Core) sameLife(m *peermsg.Message) bool {
+	return m.Cell == c.state.Charter.Cell && m.Life == c.state.Charter.Life
 }
 
 // heard returns the report of a member that is up.
@@ -61,7 +62,7 @@ func (c *Core) greetAll() {
 }
 
 func (c *Core) greet(addr string, reply bool) {
-	h := &hello{
+	h := &peermsg.Hello{
 		To: addr, Level: c.cfg.Level, Kept: c.clocks.keeper.Kept(),
 		Charter: c.state.Charter, Roster: c.roster, Reply: reply, Wall: c.now.Wall, Space: c.upkeep.Space(),
 		Term: c.state.Term, SavedTerm: c.savedTerm, Last: c.last, Base: c.upkeep.Base(), Changed: c.state.Changed,
@@ -91,40 +92,40 @@ func (c *Core) greet(addr string, reply bool) {
 			h.Match = c.dir.At(c.progressOf(p.id).Match)
 		}
 	}
-	c.send(addr, &Message{kind: record.Hello, hello: h})
+	c.send(addr, &peermsg.Message{Kind: record.Hello, Hello: h})
 }
 
-func (c *Core) onHello(m *Message) {
-	h, old := m.hello, c.peers[m.from]
+func (c *Core) onHello(m *peermsg.Message) {
+	h, old := m.Hello, c.peers[m.From]
 	if h.To != c.cfg.Addr {
 		c.hearMisnamed(h.To)
 		return
 	}
-	known := slices.Contains(c.roster.Addrs(), m.from)
-	if m.cell != 0 && !c.blank() && !c.sameLife(m) {
+	known := slices.Contains(c.roster.Addrs(), m.From)
+	if m.Cell != 0 && !c.blank() && !c.sameLife(m) {
 		c.hearOtherLife(m)
 		return
 	}
-	if m.from == c.cfg.Addr || old == nil && !known && len(c.peers) >= maxStrangers || !c.admitsLevel(m) {
+	if m.From == c.cfg.Addr || old == nil && !known && len(c.peers) >= maxStrangers || !c.admitsLevel(m) {
 		return
 	}
-	p := &peer{hello: *h, id: m.id, run: m.run, blank: m.cell == 0, current: m.echo == c.run, at: c.now.Boot}
-	if !p.current && old != nil && old.id != p.id && c.heard(datadir.Member{ID: old.id, Addr: m.from}) != nil {
+	p := &peer{Hello: *h, id: m.ID, run: m.Run, blank: m.Cell == 0, current: m.Echo == c.run, at: c.now.Boot}
+	if !p.current && old != nil && old.id != p.id && c.heard(datadir.Member{ID: old.id, Addr: m.From}) != nil {
 		return // another disk claims the address of one that is up, and has heard nothing that was sent there
 	}
 	c.hearClocks(p)
-	fresh := old == nil || old.run != m.run
+	fresh := old == nil || old.run != m.Run
 	if !fresh && p.current {
 		p.trips = old.trips.with(p.at - p.Echo)
 	}
 	if p.current || fresh || !old.current {
-		c.peers[m.from] = p
+		c.peers[m.From] = p
 	}
 	if !p.blank && p.current {
-		c.heed(m.from, p)
+		c.heed(m.From, p)
 	}
 	if c.change == nil && (fresh || !h.Reply && (!known || !p.current || c.removed())) {
-		c.greet(m.from, true)
+		c.greet(m.From, true)
 	}
 }
 

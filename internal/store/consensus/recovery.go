@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/givenup"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
@@ -89,29 +90,29 @@ func (c *Core) stands() bool {
 // hearOtherLife takes a hello from another life or cell. A recovery may be a mistake until it is
 // confirmed. So a life yields to it before that only if it had stalled, with the survivor in reach.
 // A recovery that was done again, and is not confirmed, loses to the first if that is.
-func (c *Core) hearOtherLife(m *Message) {
-	h, before := m.hello, c.peers[m.from]
+func (c *Core) hearOtherLife(m *peermsg.Message) {
+	h, before := m.Hello, c.peers[m.From]
 	earlier := c.state.Charter.Follows(h.Charter.Identity)
-	if earlier && h.Leader && (!h.Unconfirmed || c.state.Charter.ComesFrom(m.life)) {
-		c.earlierLed = Outlived{m.from, max(h.Wall, c.earlierLed.At)}
+	if earlier && h.Leader && (!h.Unconfirmed || c.state.Charter.ComesFrom(m.Life)) {
+		c.earlierLed = Outlived{m.From, max(h.Wall, c.earlierLed.At)}
 	}
 	wins := c.stands() && h.Unconfirmed && h.Charter.Redoes(c.state.Charter.Identity)
 	loses := h.Stands && c.state.Charter.Redoes(h.Charter.Identity) && (c.state.YieldedToEarlier || c.neverConfirmed())
 	if (earlier || wins) && !h.Reply { // its address may have left the roster
-		c.greet(m.from, true)
+		c.greet(m.From, true)
 	}
 	if wins || !loses && !h.Charter.Follows(c.state.Charter.Identity) {
 		return
 	}
 	if s := &c.state; !h.Unconfirmed && (s.SupersededBy == "" || s.YieldedToEarlier && !loses) {
-		s.SupersededBy, s.YieldedToEarlier, c.dirty = m.from, loses, true
+		s.SupersededBy, s.YieldedToEarlier, c.dirty = m.From, loses, true
 	}
 	stalled := c.leader == 0 && c.now.Boot-max(c.ledAt, c.listeningSince) > leaderlessFor
-	inReach := before != nil && before.run == m.run && before.current && c.now.Boot-before.at < 2*listenFor
+	inReach := before != nil && before.run == m.Run && before.current && c.now.Boot-before.at < 2*listenFor
 	if !h.Unconfirmed || stalled && inReach {
-		c.supersededBy = m.from
+		c.supersededBy = m.From
 	} else {
-		c.recoveringAt, c.recoveryAt = m.from, c.now.Boot
+		c.recoveringAt, c.recoveryAt = m.From, c.now.Boot
 	}
 	if c.isLeader && c.yields() { // a lone voter would never miss its followers
 		c.raiseTerm(c.state.Term + 1)
@@ -227,8 +228,8 @@ func (c *Core) checkSurvivor() error {
 	up, heard, best, most := 0, 0, c.cfg.Addr, c.upkeep.Origins.Recoverable()
 	for _, m := range c.roster.Members {
 		p, self := c.heard(m), m.ID == c.state.ID
-		if p != nil && most.Before(p.recoverable()) {
-			best, most = m.Addr, p.recoverable()
+		if p != nil && most.Before(p.LastRecoverable()) {
+			best, most = m.Addr, p.LastRecoverable()
 		}
 		if c.roster.Votes(m.ID) && (p != nil && !p.Old || self && !c.knownOld()) {
 			up++
@@ -249,13 +250,6 @@ func (c *Core) checkSurvivor() error {
 		return cell.Errorf(cell.Unavailable, "%s has just started, and has yet to hear which replicas are up", c.cfg.Addr)
 	}
 	return nil
-}
-
-func (h *hello) recoverable() datadir.Position {
-	if h.Recoverable != nil {
-		return *h.Recoverable
-	}
-	return h.Last
 }
 
 func (c *Core) beginLife(id Identity, shared uint64) {

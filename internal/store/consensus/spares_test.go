@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 )
 
@@ -107,7 +108,7 @@ func TestASpareVotesInPlaceOfAVoterThatStoresNothing(t *testing.T) {
 	for _, replaced := range []bool{false, true} {
 		c := newClusterWithSpares(t, 4, 1, quickSwap)
 		leader, a, useless := c.roles()
-		c.loses = func(_ *node, m *Message) bool { return m.To == useless.addr && m.Bulk() }
+		c.loses = func(_ *node, m *peermsg.Message) bool { return m.To == useless.addr && m.Bulk() }
 		if replaced {
 			useless.wipe()
 			useless.start()
@@ -127,7 +128,7 @@ func TestNoSwapFollowsAPauseOfTheWholeCellOrTakesASpareThatLags(t *testing.T) {
 	}
 	b.pausedUntil += time.Second
 	c.runFor(12 * quickSwap)
-	c.loses = func(_ *node, m *Message) bool { return m.To == c.nodes[3].addr && m.Bulk() }
+	c.loses = func(_ *node, m *peermsg.Message) bool { return m.To == c.nodes[3].addr && m.Bulk() }
 	b.kill()
 	if c.runFor(3 * quickSwap); a.members.Index != index {
 		t.Errorf("the members changed to %+v", a.members)
@@ -168,7 +169,7 @@ func TestP1AnOldDiskWaitsForAPeerThatHasYetToReplayASwap(t *testing.T) {
 	// This is the laggard's state between a start from a checkpoint before the swap, and the end of a slow replay.
 	after, commit := laggard.roster, laggard.commit
 	laggard.roster, laggard.commit = before, laggard.applied.Index+1
-	c.loses = func(_ *node, m *Message) bool { return m.kind != record.Hello }
+	c.loses = func(_ *node, m *peermsg.Message) bool { return m.Kind != record.Hello }
 	old.start()
 	dead.start()
 	if c.runFor(5 * time.Second); old.gate == nil {

@@ -10,14 +10,11 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/larchpoint/plimsoll/internal/store/raftlog"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 )
 
-const (
-	maxTailBytes   = 48 << 20
-	maxTailEntries = 4096
-	maxFetched     = 6 // runs of up to maxMessageBytes, held or being read
-)
+const maxFetched = 6 // runs of up to maxMessageBytes, held or being read
 
 // storage is the log as Raft reads it, which must neither block nor fail. So Entries answers from
 // memory only. On a miss, a job fetches them.
@@ -56,34 +53,30 @@ func (s *storage) Term(index uint64) (uint64, error) {
 
 func (s *storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	run := s.tail
-	for i := 0; !covers(run, lo) && i < len(s.fetched); i++ {
+	for i := 0; !raftlog.Covers(run, lo) && i < len(s.fetched); i++ {
 		run = s.fetched[i]
 	}
-	if !covers(run, lo) {
+	if !raftlog.Covers(run, lo) {
 		s.fetch(lo, hi)
 		return notInMemory()
 	}
 	run = run[lo-run[0].GetIndex():]
 	n, size := 1, uint64(len(run[0].Data))
 	for ; n < len(run) && lo+uint64(n) < hi; n++ {
-		if size += entryHead + uint64(len(run[n].Data)); size > maxBytes {
+		if size += raftlog.HeadBytes + uint64(len(run[n].Data)); size > maxBytes {
 			break
 		}
 	}
 	return slices.Clone(run[:n]), nil
 }
 
-func covers(run []*pb.Entry, index uint64) bool {
-	return len(run) > 0 && run[0].GetIndex() <= index && index <= run[len(run)-1].GetIndex()
-}
-
 func (s *storage) remember(entries []*pb.Entry) {
 	want := len(s.tail) + len(entries)
-	s.tail, s.tailBytes = extend(s.tail, entries), s.tailBytes+dataBytes(entries)
+	s.tail, s.tailBytes = raftlog.Extend(s.tail, entries), s.tailBytes+raftlog.DataBytes(entries)
 	if len(s.tail) != want {
-		s.tailBytes = dataBytes(s.tail)
+		s.tailBytes = raftlog.DataBytes(s.tail)
 	}
-	for len(s.tail) > maxTailEntries || s.tailBytes > maxTailBytes {
+	for len(s.tail) > raftlog.MaxTailEntries || s.tailBytes > raftlog.MaxTailBytes {
 		s.tailBytes -= len(s.tail[0].Data)
 		s.tail[0], s.tail = nil, s.tail[1:]
 	}
@@ -102,8 +95,8 @@ func (s *storage) fetch(lo, hi uint64) {
 	s.fetching = append(s.fetching, lo)
 	var run []*pb.Entry
 	c.start(func() error {
-		entries, err := c.dir.Log.Read(lo, min(hi, lo+maxTailEntries), maxMessageBytes)
-		run = toRaft(entries)
+		entries, err := c.dir.Log.Read(lo, min(hi, lo+raftlog.MaxTailEntries), maxMessageBytes)
+		run = raftlog.ToRaft(entries)
 		return err
 	}, func(err error) {
 		s.fetching = slices.DeleteFunc(s.fetching, func(index uint64) bool { return index == lo })
@@ -161,3 +154,12 @@ func (l raftLogger) Fatal(v ...any)                 { l.Panic(v...) }
 func (l raftLogger) Fatalf(format string, v ...any) { l.Panicf(format, v...) }
 func (raftLogger) Panic(v ...any)                   { panic("raft: " + fmt.Sprint(v...)) }
 func (raftLogger) Panicf(format string, v ...any)   { panic("raft: " + fmt.Sprintf(format, v...)) }
+
+// Read returns entries as seglog.Log.Sift does, from memory if it can. The caller must know that
+// those before hi have been applied, and must not change their data. It is safe off the loop.
+func (c *Core) Read(lo, hi uint64, maxBytes int, sieve seglog.Sieve) ([]seglog.Entry, error) {
+	if entries := c.newest.Read(lo, hi, maxBytes); entries != nil && lo >= c.dir.Log.FirstIndex() {
+		return entries, nil
+	}
+	return c.dir.Log.Sift(lo, hi, maxBytes, sieve)
+}

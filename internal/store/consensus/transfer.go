@@ -5,6 +5,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
+	"github.com/larchpoint/plimsoll/internal/store/raftlog"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
@@ -29,7 +31,7 @@ type transfers struct {
 
 func (c *Core) wantCheckpoint(addr string) {
 	if c.wantTimer.Due(c.now, wantEvery) {
-		c.send(addr, &Message{kind: record.WantCheckpoint})
+		c.send(addr, &peermsg.Message{Kind: record.WantCheckpoint})
 	}
 }
 
@@ -65,7 +67,7 @@ func (c *Core) sendInParts(addr string, k record.Kind, cp *datadir.Checkpoint) {
 	for at := 0; at == 0 || at < cp.Bytes; at += maxMessageBytes {
 		part := *cp
 		part.Offset, part.Data = at, cp.Data[at:min(at+maxMessageBytes, cp.Bytes)]
-		c.send(addr, &Message{kind: k, checkpoint: &part})
+		c.send(addr, &peermsg.Message{Kind: k, Checkpoint: &part})
 	}
 }
 
@@ -161,11 +163,11 @@ func (c *Core) sendEntries(addr string, want upkeep.Span) {
 	}
 	var entries []seglog.Entry
 	c.start(func() (err error) {
-		entries, err = c.dir.Log.Read(want.From, min(want.To+1, want.From+maxTailEntries), maxMessageBytes)
+		entries, err = c.dir.Log.Read(want.From, min(want.To+1, want.From+raftlog.MaxTailEntries), maxMessageBytes)
 		return err
 	}, func(err error) {
 		if c.upkeep.Damage.ReadFailed(err); len(entries) > 0 {
-			c.send(addr, &Message{kind: record.Entries, entries: entries})
+			c.send(addr, &peermsg.Message{Kind: record.Entries, Entries: entries})
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
@@ -72,11 +73,11 @@ func (t tended) Peers() (up []upkeep.Peer) {
 func (t tended) TakeCheckpoint() func() *datadir.Checkpoint { return t.core.takeCheckpoint() }
 
 func (t tended) AskForEntries(addr string, want upkeep.Span) {
-	t.core.send(addr, &Message{kind: record.WantEntries, span: want})
+	t.core.send(addr, &peermsg.Message{Kind: record.WantEntries, Span: want})
 }
 
 func (t tended) AskForAnchor(addr string, want upkeep.Span) {
-	t.core.send(addr, &Message{kind: record.WantAnchor, span: want})
+	t.core.send(addr, &peermsg.Message{Kind: record.WantAnchor, Span: want})
 }
 
 func (t tended) RewriteState() { t.core.dirty = true }

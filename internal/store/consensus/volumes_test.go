@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/store/parcels"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -52,8 +54,8 @@ func TestAnEmptiedReplicaTakesVolumesInSlices(t *testing.T) {
 	leader, emptied, _ := c.roles()
 	laterSlices := 0
 	c.packs = false
-	c.alters = func(m *Message) {
-		if m.Parcel() && m.parcel.AfterParts > 0 {
+	c.alters = func(m *peermsg.Message) {
+		if m.Parcel() && m.Part.AfterParts > 0 {
 			laterSlices++
 		}
 	}
@@ -61,7 +63,7 @@ func TestAnEmptiedReplicaTakesVolumesInSlices(t *testing.T) {
 	emptied.start()
 	c.converge()
 	hasVolume := slices.ContainsFunc(emptied.Log().Segments(), func(s seglog.Segment) bool { return s.Volume })
-	if got, peer := emptied.Log().Bytes(), leader.Log().Bytes(); got > peer+peer/20 || laterSlices < batchParcels || !hasVolume || !emptied.intact() {
+	if got, peer := emptied.Log().Bytes(), leader.Log().Bytes(); got > peer+peer/20 || laterSlices < parcels.BatchParcels || !hasVolume || !emptied.intact() {
 		t.Fatalf("the copy takes %d bytes and its source %d, after %d slices that continued a volume", got, peer, laterSlices)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/store/chore"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/raftlog"
 )
 
 // maxQueuedBytes limits the entries that wait for a follower's disk. Beyond it appends are dropped.
@@ -71,9 +72,9 @@ func (c *Core) enqueue(m *pb.Message) {
 	}
 	c.noteChanges(m.Entries)
 	c.last = datadir.Position{Term: last.GetTerm(), Index: last.GetIndex()}
-	c.queued.entries = extend(c.queued.entries, m.Entries)
+	c.queued.entries = raftlog.Extend(c.queued.entries, m.Entries)
 	c.queued.logged = min(c.queued.logged, len(c.queued.entries)-len(m.Entries))
-	c.queued.bytes += dataBytes(m.Entries)
+	c.queued.bytes += raftlog.DataBytes(m.Entries)
 }
 
 // noteChanges has the next write save where entries that are about to be written change the members.
@@ -83,22 +84,6 @@ func (c *Core) noteChanges(entries []*pb.Entry) {
 			c.state.Changing, c.dirty = append(slices.Clip(c.state.Changing), at), true
 		}
 	}
-}
-
-// extend adds entries to a run, replacing those from their first index on.
-func extend(run, entries []*pb.Entry) []*pb.Entry {
-	keep := len(run)
-	for keep > 0 && run[keep-1].GetIndex() >= entries[0].GetIndex() {
-		keep--
-	}
-	return append(run[:keep], entries...)
-}
-
-func dataBytes(entries []*pb.Entry) (n int) {
-	for _, e := range entries {
-		n += len(e.Data)
-	}
-	return n
 }
 
 func (c *Core) takeWrite() *write {
@@ -167,7 +152,7 @@ func (c *Core) appendEarly() {
 	if q.bytes < c.cfg.EarlyBytes || q.logged == len(q.entries) || c.dirty || !c.writing.appended.Load() {
 		return
 	}
-	entries, cuts := fromRaft(q.entries[q.logged:]), c.storage.cuts
+	entries, cuts := raftlog.FromRaft(q.entries[q.logged:]), c.storage.cuts
 	if entries[0].Index != c.dir.Log.LastIndex()+1 { // to replace entries, the witness must be told first
 		return
 	}
@@ -216,7 +201,7 @@ func (w *write) save(f *datadir.Dir) error {
 				return err
 			}
 		}
-		if err := f.Log.Append(fromRaft(fresh)); err != nil {
+		if err := f.Log.Append(raftlog.FromRaft(fresh)); err != nil {
 			return err
 		}
 		w.logged = len(w.entries) // appending them again would cut off what is appended early behind them

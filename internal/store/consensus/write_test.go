@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/raftlog"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -18,7 +19,7 @@ func TestP1AWriteThatIsRepeatedAfterAFullDiskKeepsWhatWasAppendedEarly(t *testin
 	f, entries := testkit.Must(datadir.Open(config.dirOptions())), []seglog.Entry{{Index: 1, Term: 1}, {Index: 2, Term: 1}, {Index: 3, Term: 1}}
 	begin := func(from, to, logged int) *write {
 		c := new(Core)
-		c.queued = write{entries: toRaft(entries[from:to]), logged: logged}
+		c.queued = write{entries: raftlog.ToRaft(entries[from:to]), logged: logged}
 		return c.takeWrite()
 	}
 	fs.SetHook(func(_ memdisk.Op, path string) error {

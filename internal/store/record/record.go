@@ -4,7 +4,7 @@
 //
 //	version (1) | kind (1) | length of head (4) | length of body (4) | head | body | CRC-32C (4)
 //
-// A file's head is JSON. consensus.Message describes the head of a message.
+// A file's head is JSON. peermsg.Message describes the head of a message.
 package record
 
 import (

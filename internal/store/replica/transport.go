@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -27,7 +27,7 @@ import (
 //
 //	version (1) | stripes (1) | this stripe (1) | bundle id (8)
 //
-// and each later one is a consensus.Message. The receiver sends only empty frames, as a sign of life.
+// and each later one is a peermsg.Message. The receiver sends only empty frames, as a sign of life.
 const (
 	peerService      = "raft"
 	transportVersion = 3
@@ -70,7 +70,7 @@ type lane struct {
 type bundle struct {
 	ctx    context.Context // ends when any connection does
 	cancel context.CancelFunc
-	queues []chan *consensus.Message
+	queues []chan *peermsg.Message
 	turn   int
 	opened time.Time
 }
@@ -86,7 +86,7 @@ func (t *transport) close() {
 }
 
 // send never blocks.
-func (t *transport) send(m *consensus.Message) {
+func (t *transport) send(m *peermsg.Message) {
 	l := lane{addr: m.To, stripes: 1}
 	switch {
 	case m.Parcel():
@@ -139,7 +139,7 @@ func (t *transport) open(l lane) *bundle {
 	b, id := &bundle{opened: time.Now()}, rand.Uint64()
 	b.ctx, b.cancel = context.WithCancel(t.ctx)
 	for stripe := range l.stripes {
-		queue := make(chan *consensus.Message, maxQueued)
+		queue := make(chan *peermsg.Message, maxQueued)
 		b.queues = append(b.queues, queue)
 		greeting := binary.BigEndian.AppendUint64([]byte{transportVersion, byte(l.stripes), byte(stripe)}, id)
 		t.wg.Go(func() {
@@ -163,7 +163,7 @@ func (t *transport) dial(ctx context.Context, addr string) (*link.Conn, error) {
 }
 
 // carry sends a queue over one connection, until it fails or falls idle.
-func (t *transport) carry(ctx context.Context, addr string, greeting []byte, queue <-chan *consensus.Message) error {
+func (t *transport) carry(ctx context.Context, addr string, greeting []byte, queue <-chan *peermsg.Message) error {
 	conn, err := t.dial(ctx, addr)
 	if err != nil {
 		return err
@@ -260,12 +260,12 @@ func (r *Replica) receive(ctx context.Context, a *arrivals, conn *link.Conn, pee
 		if err != nil {
 			return
 		}
-		m, err := consensus.Decode(frame)
+		m, err := peermsg.Decode(frame)
 		if err != nil {
 			r.cfg.Log.Warn("bad message from a replica", "peer", peer, "error", err)
 			return
 		}
-		if from := m.From(); sender == nil || *sender != from {
+		if from := m.From; sender == nil || *sender != from {
 			if !conn.MayBeFrom(from) {
 				r.cfg.Log.Warn("a replica's certificate is not for the address that it gives as its own", "peer", peer, "address", from)
 				return

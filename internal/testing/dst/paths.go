@@ -7,8 +7,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/agent/shipper"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/fanout"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 )
 
 // pathPlan shrinks the limits of a mass return, so that a few events meet them. Zero is the default.
@@ -138,7 +138,7 @@ func (r *replica) keepCopy(block []byte) {
 }
 
 // step takes a message from another replica.
-func (r *replica) step(m *consensus.Message) {
+func (r *replica) step(m *peermsg.Message) {
 	before := r.core.CopyCounts()
 	r.core.Step(m, r.clock())
 	after := r.core.CopyCounts()

@@ -16,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/intake"
 	"github.com/larchpoint/plimsoll/internal/store/numbered"
 	"github.com/larchpoint/plimsoll/internal/store/pack"
+	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/store/supply"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -107,7 +108,7 @@ func (r *replica) work() {
 		to := r.replicaAt(m.To)
 		if r.plan.encode || m.Abridged() {
 			var err error
-			m, err = consensus.Decode(slices.Concat(m.Encode()...))
+			m, err = peermsg.Decode(slices.Concat(m.Encode()...))
 			must(err)
 		}
 		r.post(r.machine, to.machine, func() { to.step(m) })

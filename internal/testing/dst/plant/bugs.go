@@ -200,7 +200,7 @@ var bugs = []bug{
 	{"follower answers before it has applied", "store/consensus/barrier.go", "c.settled && c.given().Index >= w.index", "c.settled"},
 	{"leader applies ahead what is not committed", "store/consensus/departures.go", "p.index > c.commit ||", "p.index > c.commit+1 ||"},
 	{"entry applied ahead is applied again", "store/consensus/apply.go", "max(c.restored.Index, c.ahead.Index)", "c.restored.Index"},
-	{"memory outlives a recovery", "store/consensus/core.go", "c.newest.clear()", ""},
+	{"memory outlives a recovery", "store/consensus/core.go", "c.newest.Clear()", ""},
 	{"entry proves itself committed", "store/intake/propose.go", "uint32(index-c.index)", "uint32(1)"},
 	{"sync of copied entries is skipped", "store/consensus/write.go", "if err := f.Log.Sync(); err != nil {", "if len(fresh) == 0 {\n} else if err := f.Log.Sync(); err != nil {"},
 	{"damage is not repaired", "store/upkeep/damage.go", "return d.dir.Log.Repair(entries)", "return nil"},
@@ -214,7 +214,7 @@ var bugs = []bug{
 	// Seeds seldom or never reach these, so each has a test in byHand.
 	{"branch moves what was billed", "store/enrol/epochs.go", "plan.KeepFrom != 0 &&", "false &&"},
 	{"restored image takes over an idle epoch", "store/enrol/admit.go", "return !outrun &&", "return (true || !outrun) &&"},
-	{"leader reads only its disk", "store/consensus/recent.go", "entries != nil &&", "false &&"},
+	{"leader reads only its disk", "store/consensus/storage.go", "entries != nil &&", "false &&"},
 	{"unconfirmed cell takes unbilled events", "agent/shipper/recovery.go", "case f.unconfirmed:\n\t\tv.wait = doubt\n", ""},
 	{"stamp that a copy may have corrected is trusted", "agent/journal/select.go", "r.Blind() && r.BlindFrom < t", "false"},
 	{"backup restored in place passes for the journal", "agent/journal/receipt/witness.go", "if missing {", "if missing && false {"},

@@ -1,4 +1,4 @@
-package consensus
+package peermsg
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/format/crc"
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
+	"github.com/larchpoint/plimsoll/internal/store/raftlog"
 	"github.com/larchpoint/plimsoll/internal/store/record"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/store/upkeep"
@@ -18,13 +19,13 @@ import (
 func samples() (frames [][]byte) {
 	entries := []seglog.Entry{{Index: 7, Term: 2, Data: []byte("seven")}, {Index: 8, Term: 3, Type: 2}}
 	for _, m := range []*Message{
-		{kind: record.Raft, raft: &pb.Message{Type: pb.MsgApp.Enum(), Term: new(uint64(3)), Entries: toRaft(entries)}},
-		{kind: record.Hello, hello: &hello{Term: 3, Roster: datadir.Membership{Members: []datadir.Member{{ID: 1, Addr: "a:1"}}}}},
-		{kind: record.Checkpoint, checkpoint: &datadir.Checkpoint{At: datadir.Position{Term: 2, Index: 7}, Data: []byte("state")}},
-		{kind: record.WantEntries, span: upkeep.Span{From: 7, To: 8}},
-		{kind: record.Entries, entries: entries},
+		{Kind: record.Raft, Raft: &pb.Message{Type: pb.MsgApp.Enum(), Term: new(uint64(3)), Entries: raftlog.ToRaft(entries)}},
+		{Kind: record.Hello, Hello: &Hello{Term: 3, Roster: datadir.Membership{Members: []datadir.Member{{ID: 1, Addr: "a:1"}}}}},
+		{Kind: record.Checkpoint, Checkpoint: &datadir.Checkpoint{At: datadir.Position{Term: 2, Index: 7}, Data: []byte("state")}},
+		{Kind: record.WantEntries, Span: upkeep.Span{From: 7, To: 8}},
+		{Kind: record.Entries, Entries: entries},
 	} {
-		m.from, m.cell, m.life, m.id, m.run, m.echo = "a:1", 1, 2, 3, 4, 5
+		m.From, m.Cell, m.Life, m.ID, m.Run, m.Echo = "a:1", 1, 2, 3, 4, 5
 		frames = append(frames, slices.Concat(m.Encode()...))
 	}
 	return frames
