@@ -8,6 +8,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/sqlitefile"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -19,7 +21,7 @@ const patience = time.Minute
 // ask makes a request of the database until it gets an answer, or ctx ends.
 func (b *biller) ask(ctx context.Context, request func(context.Context) error) error {
 	return b.askWhile(ctx, request, func(err error) bool {
-		return !errors.Is(err, billing.ErrBadState) && !errors.Is(err, billdb.ErrReplaced) && !errors.Is(err, billdb.ErrOvertaken) &&
+		return !errors.Is(err, billing.ErrBadState) && !errors.Is(err, sqlitefile.ErrReplaced) && !errors.Is(err, billdb.ErrOvertaken) &&
 			!errors.Is(err, lines.ErrScratch)
 	})
 }
@@ -66,7 +68,7 @@ func (b *biller) open(ctx context.Context) error {
 			b.Log.Info("made a new billing database, which bills from the start of each cell's log", "database", place)
 		}
 		return nil
-	}, billdb.Interrupted)
+	}, dbconn.Interrupted)
 }
 
 // watermarks returns those of the cells that answer soon.

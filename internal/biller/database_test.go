@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/sqlitefile"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -55,7 +55,7 @@ func TestABillerWhoseFilesAreReplacedStops(t *testing.T) {
 			testkit.OK(errors.Join(os.Remove(path+"-wal"), os.Remove(path+"-shm"), os.Rename(backup, path)))
 		})
 	}}
-	if err := billUntil(t.Context(), config, slowCells(h), h.End); !errors.Is(err, billdb.ErrReplaced) {
+	if err := billUntil(t.Context(), config, slowCells(h), h.End); !errors.Is(err, sqlitefile.ErrReplaced) {
 		t.Fatalf("the biller ended with %v", err)
 	}
 	testkit.Check(t, billUntil(t.Context(), Config{DB: path}, cellsOf(h, 1), h.End))

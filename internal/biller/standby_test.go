@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -189,7 +190,7 @@ func TestAStandbyEndsTheCommitOfAFrozenLeader(t *testing.T) {
 		renew()
 		standby := startMember(t, config, h, h.End)
 		testkit.Eventually(t, "a standby", func() bool { renew(); return standby.standsBy.Load() })
-		if !billdb.IsFile(config.DB) { // nothing can take SQLite's lock from a process
+		if !dbconn.IsFile(config.DB) { // nothing can take SQLite's lock from a process
 			pool := testkit.Must(sql.Open("pgx", config.DB))
 			defer pool.Close()
 			tx := testkit.Must(pool.Begin()) // no timeout of the server ends this one

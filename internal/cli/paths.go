@@ -11,7 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/larchpoint/plimsoll/internal/archive/bucket"
-	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 )
 
 // No shell reads a config file, a variable's value or a word in quotes. A path such as ~/bills.db
@@ -79,7 +79,7 @@ func pathIn(value *kong.Value) string {
 		return strings.TrimPrefix(text, "s3://")
 	case placeholder == "ADDR" && !strings.Contains(text, ":"): // a socket
 		return text
-	case placeholder == "PATH|URL" && billdb.IsFile(text) && billdb.CheckDSN(text) == nil: // anything else may hold a password
+	case placeholder == "PATH|URL" && dbconn.IsFile(text) && dbconn.CheckDSN(text) == nil: // anything else may hold a password
 		return text
 	}
 	return ""

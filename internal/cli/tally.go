@@ -16,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 	"github.com/larchpoint/plimsoll/internal/biller/billstream"
 	"github.com/larchpoint/plimsoll/internal/biller/fleetpage"
 	"github.com/larchpoint/plimsoll/internal/biller/monitor"
@@ -34,9 +35,9 @@ type dbFlags struct {
 // checkDB refuses a --db that cannot be used. Unless insecure, it has remote servers verified.
 func (f *dbFlags) checkDB(insecure bool) (err error) {
 	if insecure {
-		return usage(billdb.CheckDSN(f.DB))
+		return usage(dbconn.CheckDSN(f.DB))
 	}
-	f.DB, err = billdb.Secured(f.DB)
+	f.DB, err = dbconn.Secured(f.DB)
 	return usage(err)
 }
 
@@ -118,7 +119,7 @@ func (cmd *tallyCmd) checkFlags() error {
 
 // checkStart makes the checks of this machine that both a start and --check-config need.
 func (cmd *tallyCmd) checkStart() error {
-	if billdb.IsFile(cmd.DB) {
+	if dbconn.IsFile(cmd.DB) {
 		if err := cmd.checkDurable(cmd.DB); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/sqlitefile"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
@@ -112,7 +113,7 @@ var (
 		dropViews:    "DROP VIEW bills; DROP VIEW adjustments;",
 		lineSQL:      sqliteLines,
 		largestSheet: 256, // it reads a sheet once for each tenant in a list
-		ownSince3:    traceTable + "; DROP VIEW bills;" + billsView,
+		ownSince3:    sqlitefile.TraceTable + "; DROP VIEW bills;" + billsView,
 	}
 	postgres = &dialect{
 		types: strings.NewReplacer("{number}", "NUMERIC", "{bytes}", "BYTEA",

@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/sqlitefile"
 )
 
 // connections is the size of the pool, apart from PostgreSQL's sessions for staging lines. Each SQLite connection has its own cache.
@@ -16,8 +19,7 @@ const connections = 6
 type DB struct {
 	sql *sql.DB
 	*dialect
-	files  *heldFiles // nil unless it writes to SQLite
-	header header     // of the SQLite file
+	file *sqlitefile.File // nil for PostgreSQL
 	// released says that it has format 2, which can only be read.
 	released bool
 	earlier  int    // the format that a reader found, if it is not the present one
@@ -45,11 +47,11 @@ func open(ctx context.Context, dsn string, writer bool) (*DB, error) {
 }
 
 func (db *DB) connect(ctx context.Context, dsn string) (*DB, error) {
-	if err := CheckDSN(dsn); err != nil {
+	if err := dbconn.CheckDSN(dsn); err != nil {
 		return nil, err
 	}
 	connect, name := db.openSQLite, dsn
-	if isPostgres(dsn) {
+	if !dbconn.IsFile(dsn) {
 		connect, name = db.openPostgres, "in PostgreSQL" // dsn may hold a password
 	}
 	if err := connect(ctx, dsn, db.writes); err != nil {
@@ -107,10 +109,13 @@ func (db *DB) Created() (place string, created bool) { return db.place, db.creat
 
 // Close releases the connections.
 func (db *DB) Close() error {
-	if db.sql == nil {
-		return nil
+	switch {
+	case db.file != nil:
+		return db.file.Close()
+	case db.sql != nil:
+		return db.sql.Close()
 	}
-	return errors.Join(db.files.release(), db.sql.Close(), db.header.close())
+	return nil
 }
 
 // snapshot makes a transaction's reads see one state of the database.
@@ -125,7 +130,7 @@ type transaction struct {
 // transact does work in one transaction. When it returns nil, the writes are durable in the
 // database that was named to Open.
 func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*transaction) error) error {
-	if err := db.files.check(); err != nil {
+	if err := db.file.Check(); err != nil {
 		return err
 	}
 	conn, err := db.sql.Conn(ctx)
@@ -144,7 +149,7 @@ func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*t
 		err = work(tx)
 	}
 	if err == nil && options != snapshot {
-		err = db.files.countCommit(ctx, tx)
+		err = db.file.CountCommit(ctx, tx.Tx)
 	}
 	if err != nil {
 		_ = tx.Rollback()
@@ -153,7 +158,7 @@ func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*t
 	if err := tx.Commit(); err != nil {
 		return err
 	}
-	return db.files.check()
+	return db.file.Check()
 }
 
 // execution runs one statement with some arguments.

@@ -6,45 +6,20 @@ import (
 	"database/sql"
 	"fmt"
 	"iter"
-	"slices"
-	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 )
 
-// readOnlySession is the SQLSTATE of a write to a standby, or to a primary that is stepping down.
-const readOnlySession = "25006"
-
-// connectTimeout is for each server, so that one which is silent does not hide the next.
-const connectTimeout = 15 * time.Second
-
 func (db *DB) openPostgres(ctx context.Context, dsn string, writer bool) error {
-	config, err := parsePostgres(dsn)
+	server, err := dbconn.OpenPostgres(dsn, dbconn.Use{Writes: writer, Current: db.current})
 	if err != nil {
 		return err
 	}
-	db.place = fmt.Sprintf("%s:%d/%s", config.Host, config.Port, cmp.Or(config.Database, config.User))
-	// The driver sends UTF-8, whatever the role, the database or the server says that clients send.
-	config.RuntimeParams["client_encoding"] = "UTF8"
-	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
-	// Named statements stay in the server's session, which a pooler shares among its clients.
-	if config.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
-		config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
-	}
-	// A read-only session may stay so for good, while a new one would reach the new primary.
-	survives := config.OnPgError
-	config.OnPgError = func(conn *pgconn.PgConn, failure *pgconn.PgError) bool {
-		return failure.Code != readOnlySession && survives(conn, failure)
-	}
-	if writer && config.ValidateConnect == nil && namesSeveralServers(config) {
-		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
-	}
-	if db.current {
-		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
-	}
-	db.use(stdlib.OpenDB(*config), postgres)
+	db.place = server.Place
+	db.use(server.Pool, postgres)
 
 	var encoding string
 	if err := db.sql.QueryRowContext(ctx, "SHOW server_encoding").Scan(&encoding); err != nil {
@@ -53,8 +28,7 @@ func (db *DB) openPostgres(ctx context.Context, dsn string, writer bool) error {
 	if encoding != "UTF8" {
 		return fmt.Errorf("its encoding is %s, and tenants' names need UTF8", encoding)
 	}
-	_, chosen := config.RuntimeParams["search_path"]
-	if err := db.checkSearchPath(ctx, chosen); err != nil {
+	if err := db.checkSearchPath(ctx, server.HasSearchPath); err != nil {
 		return err
 	}
 	return db.findTables(ctx, writer)
@@ -78,12 +52,6 @@ func copyIn(ctx context.Context, tx *transaction, t *table) error {
 	return tx.conn.Raw(func(conn any) error {
 		_, err := conn.(*stdlib.Conn).Conn().CopyFrom(ctx, pgx.Identifier{t.name}, t.columns, pgx.CopyFromFunc(nextRow))
 		return cmp.Or(failure, err)
-	})
-}
-
-func namesSeveralServers(config *pgx.ConnConfig) bool {
-	return slices.ContainsFunc(config.Fallbacks, func(other *pgconn.FallbackConfig) bool {
-		return other.Host != config.Host || other.Port != config.Port
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/sqlitefile"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -30,12 +31,12 @@ func TestABackupThatIsCopiedOverTheOpenFileIsRefusedUntilItIsRestoredWhole(t *te
 	testkit.Check(t, write("UPDATE biller SET commit_number = commit_number + 1"))
 
 	testkit.Check(t, exec.Command("cp", backup, path).Run())
-	if err := write("UPDATE biller SET commit_number = commit_number + 1"); !errors.Is(err, ErrReplaced) {
+	if err := write("UPDATE biller SET commit_number = commit_number + 1"); !errors.Is(err, sqlitefile.ErrReplaced) {
 		t.Fatalf("a commit gave %v", err)
 	}
 	testkit.Check(t, db.Close())
 	for _, writer := range []bool{true, false} {
-		if _, err := open(t.Context(), path, writer); !errors.Is(err, errSpoiled) {
+		if _, err := open(t.Context(), path, writer); !errors.Is(err, sqlitefile.ErrSpoiled) {
 			t.Fatalf("opening it again gave %v", err)
 		}
 	}
@@ -71,7 +72,7 @@ func TestABackupThatIsCopiedOverTheFileOfAKilledBillerIsRefused(t *testing.T) {
 	emptyLog()
 	keep(path, "newer")
 
-	for file, want := range map[string]error{"its own": nil, "older": errSpoiled, "vacuumed": errSpoiled, "newer": errSpoiled} {
+	for file, want := range map[string]error{"its own": nil, "older": sqlitefile.ErrSpoiled, "vacuumed": sqlitefile.ErrSpoiled, "newer": sqlitefile.ErrSpoiled} {
 		for _, writerFirst := range []bool{true, false} {
 			restored := filepath.Join(t.TempDir(), "bills.db")
 			testkit.Check(t, exec.Command("cp", filepath.Join(dir, file), restored).Run())
@@ -97,7 +98,7 @@ func TestAMixtureIsRefusedAfterAnotherClientHasEmptiedItsLog(t *testing.T) {
 	db := openNew(t, path)
 	s, windows := load(t, db), 0
 	var backups []string
-	for round := range 2 * traceRows {
+	for round := range 2 * sqlitefile.TraceRows {
 		testkit.Must(db.sql.ExecContext(t.Context(), "PRAGMA wal_checkpoint(RESTART)"))
 		backups = append(backups, filepath.Join(dir, fmt.Sprint(round)))
 		testkit.Check(t, exec.Command("cp", path, backups[round]).Run())
@@ -120,7 +121,7 @@ func TestAMixtureIsRefusedAfterAnotherClientHasEmptiedItsLog(t *testing.T) {
 			if err == nil {
 				testkit.Check(t, opened.Close())
 			}
-			if errors.Is(err, errSpoiled) == (file == path) {
+			if errors.Is(err, sqlitefile.ErrSpoiled) == (file == path) {
 				t.Errorf("the log on the file %q gave %v", filepath.Base(file), err)
 			}
 		}

@@ -34,7 +34,7 @@ func (db *DB) Roster() Roster {
 	if db.dialect == postgres {
 		return tableRoster{db.sql}
 	}
-	return fileRoster(strings.TrimSuffix(db.files.log, "wal") + "biller-")
+	return fileRoster(db.file.Beside("biller-"))
 }
 
 const rosterTable = "; CREATE TABLE running_billers (name TEXT PRIMARY KEY, renewed_at TIMESTAMPTZ NOT NULL, files TEXT NOT NULL)"

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 	"github.com/larchpoint/plimsoll/internal/sys/ahead"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -29,7 +30,7 @@ type Stream struct {
 // Open opens a SQLite file or a PostgreSQL database on which a biller has run. It writes nothing.
 func Open(ctx context.Context, dsn string) (*Stream, error) {
 	s := &Stream{source: newSource(dsn), workers: runtime.GOMAXPROCS(0)}
-	if !billdb.IsFile(dsn) {
+	if !dbconn.IsFile(dsn) {
 		db, err := billdb.OpenExisting(ctx, dsn)
 		if err != nil {
 			return nil, err

@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
@@ -112,7 +113,7 @@ func TestDatabasesOfEarlierReleasesStreamWhole(t *testing.T) {
 	testkit.Slow(t)
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		suffix := ".sql.gz"
-		if billdb.IsFile(fresh()) {
+		if dbconn.IsFile(fresh()) {
 			suffix = ".db.gz"
 		}
 		frozen := testkit.Must(filepath.Glob("../testdata/bills-*" + suffix))

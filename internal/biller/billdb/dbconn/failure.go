@@ -1,4 +1,4 @@
-package billdb
+package dbconn
 
 import (
 	"database/sql/driver"
@@ -13,7 +13,7 @@ import (
 	sqlitecodes "modernc.org/sqlite/lib"
 )
 
-// Interrupted reports whether Open reached a database that then failed it, as one that is restarting or
+// Interrupted reports whether an attempt to open reached a database that then failed it, as one that is restarting or
 // busy does. Any other error may be a mistake in the settings.
 func Interrupted(err error) bool {
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {

@@ -1,7 +1,8 @@
-package billdb
+package sqlitefile
 
 import (
 	"context"
+	"database/sql"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ const (
 	spoiled = -1
 )
 
-var errSpoiled = errors.New("a backup was copied over it while its log was there, which mixed the two: " +
+var ErrSpoiled = errors.New("a backup was copied over it while its log was there, which mixed the two: " +
 	"stop the biller, delete the -wal and -shm files, and copy the backup again")
 
 // header reads the SQLite file past its log.
@@ -74,7 +75,7 @@ func (h *header) floor() (int32, error) {
 
 // fits reports whether the log was written for this file. The file may lag behind the log, as far
 // as the log's floor, and is never ahead of it. VACUUM INTO moves pages, and raises the schema's version.
-func (h *header) fits(ctx context.Context, q querier) (bool, error) {
+func (h *header) fits(ctx context.Context, q *sql.DB) (bool, error) {
 	// Others may be writing, so of two things that are compared, the lesser is read first.
 	var floor, logCount, logSchema int32
 	if err := q.QueryRowContext(ctx, "PRAGMA application_id").Scan(&floor); err != nil {
@@ -90,31 +91,31 @@ func (h *header) fits(ctx context.Context, q querier) (bool, error) {
 
 // refuseMixture returns errSpoiled if the database is not whole. Closing it then empties the log
 // into the file, so even a reader leaves the mark.
-func (db *DB) refuseMixture(ctx context.Context) error {
-	whole, err := db.header.fits(ctx, db.sql)
+func (f *File) refuseMixture(ctx context.Context) error {
+	whole, err := f.header.fits(ctx, f.Pool)
 	if whole && err == nil {
-		whole, err = traceIsWhole(ctx, db.sql)
+		whole, err = traceIsWhole(ctx, f.Pool)
 	}
 	if whole || err != nil {
 		return err
 	}
-	_, err = db.sql.ExecContext(ctx, fmt.Sprint("PRAGMA user_version = ", spoiled))
-	return errors.Join(errSpoiled, err)
+	_, err = f.Pool.ExecContext(ctx, fmt.Sprint("PRAGMA user_version = ", spoiled))
+	return errors.Join(ErrSpoiled, err)
 }
 
 // checkContent returns ErrReplaced, and spoils the database, if an older one has been copied over it.
-func (h *heldFiles) checkContent() error {
-	fell, err := h.header.fell()
+func (f *File) checkContent() error {
+	fell, err := f.header.fell()
 	if !fell {
 		return err
 	}
-	_, err = h.keeper.ExecContext(context.Background(), fmt.Sprint("PRAGMA user_version = ", spoiled))
-	return errors.Join(fmt.Errorf("%s %w: %w", h.header.file.Name(), ErrReplaced, errSpoiled), err)
+	_, err = f.keeper.ExecContext(context.Background(), fmt.Sprint("PRAGMA user_version = ", spoiled))
+	return errors.Join(fmt.Errorf("%s %w: %w", f.header.file.Name(), ErrReplaced, ErrSpoiled), err)
 }
 
-// countCommit adds tx to the count. It would take 68 years at a commit a second to run out.
-func (h *heldFiles) countCommit(ctx context.Context, tx *transaction) error {
-	if h == nil {
+// CountCommit adds tx to the count. It would take 68 years at a commit a second to run out.
+func (f *File) CountCommit(ctx context.Context, tx *sql.Tx) error {
+	if !f.writing() {
 		return nil
 	}
 	var count int64
@@ -122,9 +123,9 @@ func (h *heldFiles) countCommit(ctx context.Context, tx *transaction) error {
 		return err
 	}
 	if count == spoiled {
-		return errSpoiled
+		return ErrSpoiled
 	}
-	floor, err := h.header.floor()
+	floor, err := f.header.floor()
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package billdb
+package dbconn
 
 import (
 	"crypto/tls"

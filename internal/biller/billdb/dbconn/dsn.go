@@ -1,4 +1,6 @@
-package billdb
+// Package dbconn reads the setting that names a billing database, and connects to PostgreSQL as libpq would.
+// It knows nothing of the biller's tables.
+package dbconn
 
 import (
 	"crypto/tls"
@@ -45,7 +47,7 @@ func isPostgres(dsn string) bool {
 // IsFile reports whether dsn names a SQLite file.
 func IsFile(dsn string) bool { return !isPostgres(dsn) }
 
-// CheckDSN refuses what names no database that Open knows.
+// CheckDSN refuses what names no database that the biller can use.
 func CheckDSN(dsn string) error {
 	if isPostgres(dsn) {
 		_, err := parsePostgres(dsn)

@@ -1,0 +1,67 @@
+package dbconn
+
+import (
+	"cmp"
+	"database/sql"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/stdlib"
+)
+
+// readOnlySession is the SQLSTATE of a write to a standby, or to a primary that is stepping down.
+const readOnlySession = "25006"
+
+// connectTimeout is for each server, so that one which is silent does not hide the next.
+const connectTimeout = 15 * time.Second
+
+// Use says which of PostgreSQL's servers will do for a client.
+type Use struct {
+	Writes  bool // the server must take writes
+	Current bool // the server must not be a standby, which may lag
+}
+
+// Postgres is a pool of connections, and what its settings say.
+type Postgres struct {
+	Pool          *sql.DB
+	Place         string // the server and the database, with no password
+	HasSearchPath bool   // whether the settings give a search_path
+}
+
+// OpenPostgres returns a pool that has yet to connect.
+func OpenPostgres(dsn string, use Use) (Postgres, error) {
+	config, err := parsePostgres(dsn)
+	if err != nil {
+		return Postgres{}, err
+	}
+	place := fmt.Sprintf("%s:%d/%s", config.Host, config.Port, cmp.Or(config.Database, config.User))
+	// The driver sends UTF-8, whatever the role, the database or the server says that clients send.
+	config.RuntimeParams["client_encoding"] = "UTF8"
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
+	// Named statements stay in the server's session, which a pooler shares among its clients.
+	if config.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
+		config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+	}
+	// A read-only session may stay so for good, while a new one would reach the new primary.
+	survives := config.OnPgError
+	config.OnPgError = func(conn *pgconn.PgConn, failure *pgconn.PgError) bool {
+		return failure.Code != readOnlySession && survives(conn, failure)
+	}
+	if use.Writes && config.ValidateConnect == nil && namesSeveralServers(config) {
+		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	}
+	if use.Current {
+		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	}
+	_, hasSearchPath := config.RuntimeParams["search_path"]
+	return Postgres{Pool: stdlib.OpenDB(*config), Place: place, HasSearchPath: hasSearchPath}, nil
+}
+
+func namesSeveralServers(config *pgx.ConnConfig) bool {
+	return slices.ContainsFunc(config.Fallbacks, func(other *pgconn.FallbackConfig) bool {
+		return other.Host != config.Host || other.Port != config.Port
+	})
+}
