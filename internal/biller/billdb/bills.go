@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
@@ -98,7 +99,7 @@ func (db *DB) Billed(ctx context.Context, from, to event.Time) (billed []core.Bi
 // sheet is lines of one window, or of its adjustments for one other.
 type sheet struct {
 	start, other event.Time // other is the window's end, or the start of the one that is adjusted
-	lines        []line
+	lines        []billtext.Line
 	commits      map[string]int64 // by tenant, as it is stored
 }
 
@@ -145,8 +146,8 @@ func (s sheetQuery) scan(rows *sql.Rows) (part sheet, err error) {
 	if err := rows.Scan(&part.start, &part.other, &commit, &text); err != nil {
 		return part, err
 	}
-	part.lines, err = parseSheet(text)
-	part.lines = slices.DeleteFunc(part.lines, func(l line) bool { return s.tenant != "" && l[0] != s.tenant })
+	part.lines, err = billtext.ParseSheet(text)
+	part.lines = slices.DeleteFunc(part.lines, func(l billtext.Line) bool { return s.tenant != "" && l[0] != s.tenant })
 	part.commits = make(map[string]int64, len(part.lines))
 	for i := range part.lines {
 		part.commits[part.lines[i][0]] = commit
@@ -158,10 +159,10 @@ func (s sheetQuery) scan(rows *sql.Rows) (part sheet, err error) {
 func (db *DB) rows(sheets iter.Seq2[sheet, error]) iter.Seq2[billing.Row, error] {
 	return func(yield func(billing.Row, error) bool) {
 		for s, err := range sheets {
-			slices.SortFunc(s.lines, func(a, b line) int { return strings.Compare(unescaper.Replace(a[0]), unescaper.Replace(b[0])) })
+			slices.SortFunc(s.lines, func(a, b billtext.Line) int { return strings.Compare(billtext.Unescape(a[0]), billtext.Unescape(b[0])) })
 			for i := 0; i < len(s.lines) && err == nil; i++ {
 				r := billing.Row{Start: s.start, End: s.other, Commit: s.commits[s.lines[i][0]]}
-				if err = s.lines[i].parse(&r, db.released); err == nil && !yield(r, nil) {
+				if err = s.lines[i].Parse(&r, db.released); err == nil && !yield(r, nil) {
 					return
 				}
 			}
@@ -180,7 +181,7 @@ func (db *DB) Rows(ctx context.Context, from, to event.Time) iter.Seq2[billing.R
 
 // TenantRows is Rows for one tenant, or for all if that is empty.
 func (db *DB) TenantRows(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[billing.Row, error] {
-	query := sheetQuery{table: "sheets", other: "window_end", numbered: !db.released, tenant: escaper.Replace(tenant)}
+	query := sheetQuery{table: "sheets", other: "window_end", numbered: !db.released, tenant: billtext.Escape(tenant)}
 	if tenant != "" && !db.released {
 		numbers, err := readAll(ctx, db, "SELECT sheet FROM tenants WHERE name = $1", []any{query.tenant}, scanOne[string])
 		if len(numbers) == 0 {
@@ -199,7 +200,7 @@ type Adjustment struct {
 
 // Adjustments yields those of the same rows as TenantRows, by window, then by For and then by tenant.
 func (db *DB) Adjustments(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[Adjustment, error] {
-	query := sheetQuery{table: "adjustment_sheets", other: "for_window_start", numbered: true, tenant: escaper.Replace(tenant)}
+	query := sheetQuery{table: "adjustment_sheets", other: "for_window_start", numbered: true, tenant: billtext.Escape(tenant)}
 	return func(yield func(Adjustment, error) bool) {
 		if db.released {
 			return
@@ -241,7 +242,7 @@ const selectUnresolved = "SELECT window_start, number, for_window_start, reason,
 
 func scanUnresolved(rows *sql.Rows) (u Unresolved, number int64, err error) {
 	err = rows.Scan(&u.Start, &number, &u.For, &u.Reason, &u.Tenant, &u.Sandbox, &u.Cell, &u.Detail)
-	u.Tenant, u.Sandbox = unescaper.Replace(u.Tenant), unescaper.Replace(u.Sandbox)
+	u.Tenant, u.Sandbox = billtext.Unescape(u.Tenant), billtext.Unescape(u.Sandbox)
 	return u, number, err
 }
 

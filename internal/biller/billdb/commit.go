@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
@@ -215,7 +216,7 @@ func (t *billTables) addRows(w *core.Window) {
 		a := &w.Adjustments[i]
 		text = appendClosed(text, &a.Line, plan.add(&a.Line, a.For, noSheet))
 		if i+1 == len(w.Adjustments) || w.Adjustments[i+1].For != a.For || len(text) > sheetBytes {
-			t.adjustments.add(start, int64(a.For), int64(i), t.commitNumber, endSheet(text))
+			t.adjustments.add(start, int64(a.For), int64(i), t.commitNumber, billtext.EndSheet(text))
 			text = text[:0]
 		}
 	}
@@ -227,7 +228,7 @@ func (t *billTables) addRows(w *core.Window) {
 // appendClosed is appendLine for a row that is committed.
 func appendClosed(sheet []byte, row *billing.Line, firstPiece int32) []byte {
 	var digits [12]byte
-	return appendLine(sheet, row, strconv.AppendInt(digits[:0], int64(firstPiece), 10))
+	return billtext.AppendLine(sheet, row, strconv.AppendInt(digits[:0], int64(firstPiece), 10))
 }
 
 // recountUnresolved gives each whole window the count of its entries. A part that is billed again after a
@@ -255,7 +256,7 @@ func (db *DB) writeUnresolved(ctx context.Context, tx *transaction, windows []*c
 			return err
 		}
 		for i, u := range w.Unresolved {
-			rows.add(int64(w.Start), next+int64(i), int64(u.For), string(u.Reason), escaper.Replace(u.Tenant), escaper.Replace(u.Sandbox), u.Cell, u.Detail)
+			rows.add(int64(w.Start), next+int64(i), int64(u.For), string(u.Reason), billtext.Escape(u.Tenant), billtext.Escape(u.Sandbox), u.Cell, u.Detail)
 		}
 	}
 	return db.insert(ctx, tx, &rows)

@@ -20,7 +20,7 @@ const (
 	schemaVersion = levelsVersion
 )
 
-// Times are microseconds since 1970. See sheets.go for the lines.
+// Times are microseconds since 1970. See package billtext for the lines.
 const (
 	// lastingTables are as in format 2, and newColumns what they have gained since.
 	lastingTables = `

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
@@ -129,7 +130,7 @@ func testRows(t *testing.T, db *DB) {
 	same("view", rows, each(t.Context(), db.sql, "SELECT * FROM bills ORDER BY events", nil, func(rows *sql.Rows) (billing.Row, error) {
 		r := billing.Row{RunningUS: new(big.Int), VCPUMilliUS: new(big.Int), MemoryMiBUS: new(big.Int)}
 		err := rows.Scan(&r.Start, new(int64), &r.End, &r.Tenant, &r.Events, asJSON{r.RunningUS}, asJSON{r.VCPUMilliUS}, asJSON{r.MemoryMiBUS}, asJSON{&r.Values}, new(int64), new(string))
-		r.Tenant, r.Values = unescaper.Replace(r.Tenant), rename(r.Values, unescaper)
+		r.Tenant, r.Values = billtext.Unescape(r.Tenant), billtext.Rename(r.Values, billtext.Unescape)
 		return r, err
 	}))
 	if db.dialect == postgres { // jsonb refuses a NUL

@@ -3,13 +3,12 @@ package billdb
 import (
 	"context"
 	"database/sql"
-	"fmt"
-	"strings"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
@@ -36,7 +35,7 @@ const maxDraftLines = 100_000
 
 // DraftBuilder gathers the rows of a Draft. The zero value is ready.
 type DraftBuilder struct {
-	encoder      pieceEncoder
+	encoder      billtext.PieceEncoder
 	text, pieces []byte
 	sum          uint64
 	lines        int
@@ -46,12 +45,12 @@ type DraftBuilder struct {
 func (b *DraftBuilder) Add(row *billing.Line) (err error) {
 	b.pieces = b.pieces[:0]
 	if b.lines += row.Lines.Len(); b.lines <= maxDraftLines {
-		if b.pieces, err = b.encoder.appendDraftLines(b.pieces, row); err != nil {
+		if b.pieces, err = b.encoder.AppendDraftLines(b.pieces, row); err != nil {
 			return err
 		}
 	}
 	at := len(b.text) + 1
-	b.text = appendLine(b.text, row, b.pieces)
+	b.text = billtext.AppendLine(b.text, row, b.pieces)
 	b.sum += xxh3.Hash(b.text[at:])
 	return nil
 }
@@ -59,38 +58,9 @@ func (b *DraftBuilder) Add(row *billing.Line) (err error) {
 // Pack returns the rows as the draft of the window that starts at a time.
 func (b *DraftBuilder) Pack(start event.Time) Draft {
 	if len(b.text) == 0 {
-		b.text = beginLine(b.text)
+		b.text = billtext.BeginLine(b.text)
 	}
 	return Draft{start: start, sum: b.sum, Data: compressor.EncodeAll(append(b.text, ']'), nil)}
-}
-
-// appendDraftLines appends a piece for each part of a row: its words, a tab, its lines and a newline.
-func (e *pieceEncoder) appendDraftLines(dst []byte, row *billing.Line) ([]byte, error) {
-	for part := 0; part*LinesPerPart < row.Lines.Len(); part++ {
-		words, lines, err := e.encode([]*billing.Line{row}, part)
-		if err != nil {
-			return nil, err
-		}
-		dst = fmt.Appendf(dst, "%s\t%s\n", words, lines)
-	}
-	return dst, nil
-}
-
-// parseDraftLines decodes what appendDraftLines wrote.
-func parseDraftLines(pieces, tenant string) (all []billing.RowLine, err error) {
-	for text := range strings.Lines(pieces) {
-		words, lines, _ := strings.Cut(text, "\t")
-		p, err := parsePiece([]byte(words), []byte(lines))
-		if err != nil {
-			return nil, err
-		}
-		part, err := p.linesOf(tenant)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, part...)
-	}
-	return all, nil
 }
 
 // SetProvisional replaces the rows of the open windows. It writes only the windows that have
@@ -161,6 +131,6 @@ func scanDraft(rows *sql.Rows) (s sheet, err error) {
 	if data, err = decompressor.DecodeAll(data, nil); err != nil {
 		return s, err
 	}
-	s.lines, err = parseSheet(data)
+	s.lines, err = billtext.ParseSheet(data)
 	return s, err
 }

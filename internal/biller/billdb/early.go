@@ -5,6 +5,7 @@ import (
 	"database/sql"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
@@ -74,7 +75,7 @@ func readProgress(ctx context.Context, q querier) (p billing.Progress, found boo
 	_, err = all(ctx, q, "SELECT tenant, closed_through FROM closed_tenants", nil, func(rows *sql.Rows) (through event.Time, err error) {
 		var tenant string
 		err = rows.Scan(&tenant, &through)
-		p.Held[unescaper.Replace(tenant)] = through
+		p.Held[billtext.Unescape(tenant)] = through
 		return through, err
 	})
 	p.Through, found = p.Held[""]
@@ -141,7 +142,7 @@ func (db *DB) writeProgress(ctx context.Context, tx *transaction, p billing.Prog
 	rows := table{name: "closed_tenants"}
 	rows.add("", int64(p.Through))
 	for tenant, through := range p.Held {
-		rows.add(escaper.Replace(tenant), int64(through))
+		rows.add(billtext.Escape(tenant), int64(through))
 	}
 	return db.insert(ctx, tx, &rows)
 }

@@ -11,13 +11,7 @@ import (
 // LinesPerPart lines. Rows that have no more than that share pieces with others of their sheet, and are never divided. A row
 // with more has consecutive pieces to itself. A row's entry on its sheet has its first piece and its
 // number of lines, so part n of a row is one read by the primary key. A row with no dimensions has no stored line.
-//
-// A piece has two JSON arrays. `words` has each tenant, set of dimensions and quoted name once, and `lines` refers to them by index:
-//
-//	[tenant, dimensions, factor, running_us, vcpu_milli_us, memory_mib_us, {"name": size_us, …}, {"name": meter, …}]
-//
-// Every amount but a meter is to be multiplied by the factor, which about halves a line's length. An amount that
-// does not fit in 64 bits is a string, and the line's factor is then 1, so that SQLite rounds nothing.
+// Package billtext gives the text of a piece.
 
 // LinesPerPart is the most lines in a piece, and so in a part of a row.
 const LinesPerPart = lines.PerPart

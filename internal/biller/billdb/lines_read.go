@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
@@ -15,7 +16,7 @@ import (
 type LineReader struct {
 	db     *DB
 	window event.Time
-	pieces map[pieceKey]*piece
+	pieces map[pieceKey]*billtext.Piece
 }
 
 type pieceKey struct{ commitNumber, number int64 }
@@ -53,14 +54,14 @@ func (r *LineReader) Part(ctx context.Context, row *billing.Row, n int) ([]billi
 	if err != nil {
 		return nil, err
 	}
-	return p.linesOfPart(part, new(lineParser))
+	return part.linesIn(p, new(billtext.LineParser))
 }
 
 // piece returns an empty one if the database has none.
-func (r *LineReader) piece(ctx context.Context, row *billing.Row, key pieceKey) (*piece, error) {
+func (r *LineReader) piece(ctx context.Context, row *billing.Row, key pieceKey) (*billtext.Piece, error) {
 	const neighbours = 64
 	if r.pieces == nil || r.window != row.Start {
-		r.window, r.pieces = row.Start, map[pieceKey]*piece{}
+		r.window, r.pieces = row.Start, map[pieceKey]*billtext.Piece{}
 	}
 	if p := r.pieces[key]; p != nil {
 		return p, nil
@@ -72,20 +73,20 @@ func (r *LineReader) piece(ctx context.Context, row *billing.Row, key pieceKey) 
 	}
 	const query = `SELECT piece, words, lines FROM line_pieces WHERE window_start = $1 AND piece >= $3 AND piece <= $4
 		AND batch = (SELECT batch FROM line_batches WHERE window_start = $1 AND commit_number = $2)`
-	wanted := new(piece)
+	wanted := new(billtext.Piece)
 	_, err := readAll(ctx, r.db, query, []any{int64(row.Start), row.Commit, first, last}, func(rows *sql.Rows) (number int64, err error) {
 		var words, lines []byte
 		if err := rows.Scan(&number, &words, &lines); err != nil {
 			return 0, err
 		}
-		p, err := parsePiece(words, lines)
+		p, err := billtext.ParsePiece(words, lines)
 		if err != nil {
 			return 0, err
 		}
 		if number == key.number {
 			wanted = p
 		}
-		if !p.isWholePart {
+		if !p.IsWholePart {
 			r.pieces[pieceKey{row.Commit, number}] = p
 		}
 		return number, nil

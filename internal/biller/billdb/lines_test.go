@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
@@ -111,15 +112,15 @@ func TestADraftWithTooManyLinesSaysSo(t *testing.T) {
 // Any piece is refused, or else has lines with every amount.
 func FuzzPiece(f *testing.F) {
 	row := &rowsWithLines(2)[0]
-	words, text, err := new(pieceEncoder).encode([]*billing.Line{row}, 0)
+	words, text, err := new(billtext.PieceEncoder).Encode([]*billing.Line{row}, 0)
 	testkit.Check(f, err)
 	f.Add([]byte(words), []byte(text))
 	f.Fuzz(func(t *testing.T, words, text []byte) {
-		p, err := parsePiece(words, text)
+		p, err := billtext.ParsePiece(words, text)
 		if err != nil {
 			return
 		}
-		found, err := p.linesOf(row.Tenant)
+		found, err := p.LinesOf(row.Tenant)
 		if err == nil && slices.ContainsFunc(found, func(l billing.RowLine) bool {
 			return l.RunningUS == nil || l.VCPUMilliUS == nil || l.MemoryMiBUS == nil
 		}) {

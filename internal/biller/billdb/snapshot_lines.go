@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
@@ -32,13 +33,13 @@ func (p RowPart) pieceKey() pieceKey {
 
 // Pieces holds the stored lines of some parts. It decodes each piece at its first use, and is safe for concurrent use.
 type Pieces struct {
-	decoded map[pieceKey]func() (*piece, error)
+	decoded map[pieceKey]func() (*billtext.Piece, error)
 }
 
 // PartReader decodes lines from Pieces, for one goroutine.
 type PartReader struct {
 	Pieces
-	parser lineParser
+	parser billtext.LineParser
 }
 
 // Lines returns the lines of a part. A row with no dimensions has one line, with the row's amounts.
@@ -47,14 +48,14 @@ func (p *PartReader) Lines(part RowPart) ([]billing.RowLine, error) {
 	if part.Row.Stored.Count == 0 {
 		return []billing.RowLine{part.Row.Whole()}, nil
 	}
-	stored := new(piece)
+	stored := new(billtext.Piece)
 	if decode := p.decoded[part.pieceKey()]; decode != nil {
 		var err error
 		if stored, err = decode(); err != nil {
 			return nil, err
 		}
 	}
-	return stored.linesOfPart(part, &p.parser)
+	return part.linesIn(stored, &p.parser)
 }
 
 // Pieces reads the lines of parts that are consecutive in the order of commits. Only the first commit and the
@@ -104,15 +105,24 @@ func (s *Snapshot) readPieces(ctx context.Context, ranges ...pieceRange) (Pieces
 			args = append(args, int64(r.firstWindow), int64(r.lastWindow), r.low.commitNumber, r.high.commitNumber, r.low.number, r.high.number)
 		}
 	}
-	pieces := Pieces{decoded: map[pieceKey]func() (*piece, error){}}
+	pieces := Pieces{decoded: map[pieceKey]func() (*billtext.Piece, error){}}
 	if len(queries) == 0 {
 		return pieces, nil
 	}
 	_, err := all(ctx, s.q, strings.Join(queries, " UNION ALL "), args, func(rows *sql.Rows) (key pieceKey, err error) {
 		var words, lines []byte
 		err = rows.Scan(&key.commitNumber, &key.number, &words, &lines)
-		pieces.decoded[key] = sync.OnceValues(func() (*piece, error) { return parsePiece(words, lines) })
+		pieces.decoded[key] = sync.OnceValues(func() (*billtext.Piece, error) { return billtext.ParsePiece(words, lines) })
 		return key, err
 	})
 	return pieces, err
+}
+
+// linesIn fails unless the piece has all the lines of the part.
+func (part RowPart) linesIn(p *billtext.Piece, parser *billtext.LineParser) ([]billing.RowLine, error) {
+	found, err := parser.LinesOf(p, part.Row.Tenant)
+	if err == nil && len(found) != part.Len() {
+		err = contradiction("table `line_pieces` lacks lines of tenant %q for window %v", part.Row.Tenant, part.Row.Start)
+	}
+	return found, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
@@ -39,12 +40,12 @@ func (s *Sheet) Hash() int64 { return int64(xxh3.Hash(s.text)) }
 
 // Rows decodes the sheet. The rows are in the order in which they are stored, and have no Lines.
 func (s *Sheet) Rows() ([]billing.Row, error) {
-	stored, err := parseSheet(s.text)
+	stored, err := billtext.ParseSheet(s.text)
 	rows := make([]billing.Row, len(stored))
 	for i := 0; i < len(rows) && err == nil; i++ {
 		// Format 3 has rows of commit 0, which would pass for provisional rows.
 		rows[i] = billing.Row{Start: s.Window, End: s.End, Commit: max(s.Commit, releasedCommit)}
-		err = stored[i].parse(&rows[i], s.released)
+		err = stored[i].Parse(&rows[i], s.released)
 	}
 	return rows, err
 }

@@ -5,7 +5,9 @@ import (
 	"database/sql"
 	"maps"
 	"runtime"
+	"time"
 
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 )
 
@@ -27,7 +29,7 @@ func (d *directory) load(ctx context.Context, q querier, perSheet int) error {
 		var name string
 		var sheet int32
 		err := rows.Scan(&name, &sheet)
-		d.sheets[unescaper.Replace(name)] = sheet
+		d.sheets[billtext.Unescape(name)] = sheet
 		return struct{}{}, err
 	})
 	return err
@@ -56,7 +58,7 @@ func (d *directory) sheetOf(tenant string) int32 {
 		number := d.count()
 		sheet = int32(number / int64(d.perSheet))
 		d.added[tenant] = sheet
-		d.rows.add(number, int64(sheet), escaper.Replace(tenant))
+		d.rows.add(number, int64(sheet), billtext.Escape(tenant))
 	}
 	return sheet
 }
@@ -107,7 +109,7 @@ func (d dealt) batches(appendLine func(sheet []byte, row int) []byte, rowOf func
 					for _, row := range d.onSheet(numbers[i]) {
 						text = appendLine(text, int(row))
 					}
-					rows[i], text = rowOf(numbers[i], endSheet(text)), text[:0]
+					rows[i], text = rowOf(numbers[i], billtext.EndSheet(text)), text[:0]
 				}
 			})
 			return rows, nil
@@ -161,4 +163,10 @@ func inParts(count, parts int, do func(first, end int)) {
 		do(count*part/parts, count*(part+1)/parts)
 		return nil
 	})
+}
+
+// tenantsPerSheet is higher for short windows, which make many more commits and fewer queries of a month.
+func (d *dialect) tenantsPerSheet(window time.Duration) int {
+	const inAnHour = 32
+	return min(int(max(inAnHour*time.Hour/max(window, time.Second), inAnHour)), d.largestSheet)
 }

@@ -5,12 +5,9 @@ import (
 	"database/sql"
 	"iter"
 	"math"
-	"strings"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
@@ -110,14 +107,14 @@ func (db *DB) upgradeSheets(ctx context.Context, tx *transaction, pin Pin) error
 	read := func(work func(querier) error) error { return work(tx) }
 	for old, err := range (sheetQuery{table: "released_sheets", other: "window_end"}).sheets(ctx, read, event.Unset, event.Unset) {
 		for i := 0; i < len(old.lines) && err == nil; i++ {
-			err = old.lines[i].escapeMeters()
+			err = old.lines[i].EscapeMeters()
 		}
 		if err != nil {
 			return err
 		}
 		sheets := sheetTable()
-		sheets.batches = d.deal(len(old.lines), func(i int) string { return unescaper.Replace(old.lines[i][0]) }).batches(
-			func(sheet []byte, i int) []byte { return old.lines[i].append(beginLine(sheet)) },
+		sheets.batches = d.deal(len(old.lines), func(i int) string { return billtext.Unescape(old.lines[i][0]) }).batches(
+			func(sheet []byte, i int) []byte { return old.lines[i].Append(billtext.BeginLine(sheet)) },
 			func(number int, text string) []any {
 				return []any{int64(old.start), int64(number), int64(old.other), int64(old.other), text}
 			})
@@ -127,26 +124,4 @@ func (db *DB) upgradeSheets(ctx context.Context, tx *transaction, pin Pin) error
 		d.finish()
 	}
 	return nil
-}
-
-func (l line) escapeMeters() error {
-	if !strings.Contains(l[5], `\`) {
-		return nil
-	}
-	var meters map[string]jsontext.Value
-	if err := json.Unmarshal([]byte(l[5]), &meters); err != nil {
-		return err
-	}
-	text, err := json.Marshal(rename(meters, escaper), json.Deterministic(true))
-	l[5] = string(text)
-	return err
-}
-
-func (l line) append(dst []byte) []byte {
-	dst = append(dst, '[')
-	for _, field := range l {
-		dst = append(appendQuoted(dst, field), ',')
-	}
-	dst[len(dst)-1] = ']'
-	return dst
 }

@@ -37,7 +37,7 @@ type Message struct {
 	Kind           record.Kind
 	From           string // the address that the sender gives as its own
 	Cell, Life, ID uint64
-	// Run is drawn at each start of the sender. echo is the recipient's run as the sender knows
+	// Run is drawn at each start of the sender. Echo is the recipient's run as the sender knows
 	// it, which proves that the message was made after the recipient started.
 	Run, Echo uint64
 
@@ -50,7 +50,7 @@ type Message struct {
 	News       fanout.News
 	// Padding is the size of a probe, which is an Entries message with no entries. Blanks follow its JSON, so every release ignores it.
 	Padding int
-	// Omit is what Encode will leave out of the entries, and omitted what Decode found left out.
+	// Omit is what Encode will leave out of the entries, and Omitted what Decode found left out.
 	Omit, Omitted []Omission
 }
 

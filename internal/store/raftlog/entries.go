@@ -71,7 +71,7 @@ func DataBytes(entries []*pb.Entry) (n int) {
 	return n
 }
 
-// HeadBytes is the size of what appendEntryHead appends.
+// HeadBytes is the size of what AppendHead appends.
 const HeadBytes = 21
 
 // Covers reports whether a run has the entry with an index.

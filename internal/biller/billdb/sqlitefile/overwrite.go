@@ -26,6 +26,7 @@ const (
 	spoiled = -1
 )
 
+// ErrSpoiled says that the database is a mixture of a backup and a later log.
 var ErrSpoiled = errors.New("a backup was copied over it while its log was there, which mixed the two: " +
 	"stop the biller, delete the -wal and -shm files, and copy the backup again")
 
@@ -89,7 +90,7 @@ func (h *header) fits(ctx context.Context, q *sql.DB) (bool, error) {
 	return logCount != spoiled && floor <= count && count <= logCount && schema <= logSchema, err
 }
 
-// refuseMixture returns errSpoiled if the database is not whole. Closing it then empties the log
+// refuseMixture returns ErrSpoiled if the database is not whole. Closing it then empties the log
 // into the file, so even a reader leaves the mark.
 func (f *File) refuseMixture(ctx context.Context) error {
 	whole, err := f.header.fits(ctx, f.Pool)

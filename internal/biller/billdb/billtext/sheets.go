@@ -1,4 +1,6 @@
-package billdb
+// Package billtext encodes and decodes the text in which a billing database keeps bills: sheets of rows, and pieces of
+// the rows' lines by dimension. It uses no database.
+package billtext
 
 import (
 	"errors"
@@ -7,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -21,22 +22,16 @@ import (
 // faster than it would take the rows, and the view named bills shows them one by one. Each tenant is
 // on one sheet for good, with few others, so that its rows are found without reading the rest.
 
-// line has a row's tenant, events, three sums, and meters as JSON. All are strings, which a
+// Line has a row's tenant, events, three sums, and meters as JSON. All are strings, which a
 // database hands on without rounding them.
-type line []string
+type Line []string
 
 // The further fields of a line, which are left out if the row has no use for them.
 const (
 	sizesField  = 6 + iota // sizes_us, as JSON
-	countField             // how many lines the row has by dimension; see lines.go
+	countField             // how many lines the row has by dimension
 	piecesField            // the number of their first piece, or in a draft the pieces themselves
 )
-
-// tenantsPerSheet is higher for short windows, which make many more commits and fewer queries of a month.
-func (d *dialect) tenantsPerSheet(window time.Duration) int {
-	const inAnHour = 32
-	return min(int(max(inAnHour*time.Hour/max(window, time.Second), inAnHour)), d.largestSheet)
-}
 
 // PostgreSQL's text and jsonb cannot hold a NUL, and a name can.
 var (
@@ -44,25 +39,25 @@ var (
 	unescaper = strings.NewReplacer(`\\`, `\`, `\0`, "\x00")
 )
 
-// escape is escaper.Replace, but quicker on a name that it leaves as it is.
-func escape(name string) string {
+// Escape returns a name in its stored form, which has no NUL.
+func Escape(name string) string {
 	if strings.IndexByte(name, 0) < 0 && strings.IndexByte(name, '\\') < 0 {
 		return name
 	}
 	return escaper.Replace(name)
 }
 
-// unescape is unescaper.Replace, but quicker on a name that it leaves as it is.
-func unescape(name string) string {
+// Unescape undoes Escape.
+func Unescape(name string) string {
 	if strings.IndexByte(name, '\\') < 0 {
 		return name
 	}
 	return unescaper.Replace(name)
 }
 
-// appendLine adds a row to a sheet that has yet to be ended. pieces is the line's piecesField.
-func appendLine(sheet []byte, l *billing.Line, pieces []byte) []byte {
-	dst := appendQuoted(append(beginLine(sheet), '['), escape(l.Tenant))
+// AppendLine adds a row to a sheet that has yet to be ended. pieces is the line's piecesField.
+func AppendLine(sheet []byte, l *billing.Line, pieces []byte) []byte {
+	dst := appendQuoted(append(BeginLine(sheet), '['), Escape(l.Tenant))
 	dst = strconv.AppendUint(append(dst, `,"`...), l.Events, 10)
 	for _, sum := range [...]billing.Sum{l.Running, l.Sized[rules.VCPU], l.Sized[rules.Memory]} {
 		dst = sum.AppendDecimal(append(dst, `","`...))
@@ -85,20 +80,22 @@ func appendSums(dst []byte, sums []billing.Meter) []byte {
 	}
 	object := append(make([]byte, 0, 128), '{')
 	for _, m := range sums {
-		object = append(m.Sum.AppendDecimal(append(appendQuoted(object, escape(m.Name)), ':')), ',')
+		object = append(m.Sum.AppendDecimal(append(appendQuoted(object, Escape(m.Name)), ':')), ',')
 	}
 	object[len(object)-1] = '}'
 	return appendQuoted(dst, object)
 }
 
-func beginLine(sheet []byte) []byte {
+// BeginLine appends what must come before the next element of a JSON array, which may be empty so far.
+func BeginLine(sheet []byte) []byte {
 	if len(sheet) == 0 {
 		return append(sheet, '[')
 	}
 	return append(sheet, ',')
 }
 
-func endSheet(sheet []byte) string { return string(append(sheet, ']')) }
+// EndSheet closes a JSON array that has at least one element.
+func EndSheet(sheet []byte) string { return string(append(sheet, ']')) }
 
 func appendQuoted[T string | []byte](dst []byte, text T) []byte {
 	dst, err := jsontext.AppendQuote(dst, text)
@@ -108,20 +105,20 @@ func appendQuoted[T string | []byte](dst []byte, text T) []byte {
 	return dst
 }
 
-// parseSheet returns a sheet's lines.
-func parseSheet(text []byte) (lines []line, err error) {
+// ParseSheet returns a sheet's lines.
+func ParseSheet(text []byte) (lines []Line, err error) {
 	if err := json.Unmarshal(text, &lines); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(lines, func(l line) bool { return len(l) < sizesField }) {
+	if slices.ContainsFunc(lines, func(l Line) bool { return len(l) < sizesField }) {
 		return nil, errors.New("a stored row of a bill lacks fields")
 	}
 	return lines, nil
 }
 
-// parse fills in all of a row but its window and commit. Format 2 did not escape the names of meters.
-func (l line) parse(r *billing.Row, released bool) (err error) {
-	r.Tenant = unescape(l[0])
+// Parse fills in all of a row but its window and commit. Format 2 did not escape the names of meters.
+func (l Line) Parse(r *billing.Row, released bool) (err error) {
+	r.Tenant = Unescape(l[0])
 	r.RunningUS, r.VCPUMilliUS, r.MemoryMiBUS = exactjson.ParseSum(l[2]), exactjson.ParseSum(l[3]), exactjson.ParseSum(l[4])
 	r.Events, err = strconv.ParseUint(l[1], 10, 64)
 	if err == nil {
@@ -140,7 +137,7 @@ func (l line) parse(r *billing.Row, released bool) (err error) {
 }
 
 // parseLines gives a closed row the place of its lines, and a provisional row the lines themselves.
-func (l line) parseLines(r *billing.Row) (err error) {
+func (l Line) parseLines(r *billing.Row) (err error) {
 	if r.Commit == 0 && l[piecesField] != "" {
 		r.Lines, err = parseDraftLines(l[piecesField], r.Tenant)
 		return err
@@ -159,15 +156,40 @@ func parseSums(text string, escaped bool) (sums map[string]*big.Int, err error) 
 	}
 	err = json.Unmarshal([]byte(text), (*exactjson.Sums)(&sums))
 	if escaped && strings.Contains(text, `\\`) {
-		sums = rename(sums, unescaper)
+		sums = Rename(sums, Unescape)
 	}
 	return sums, err
 }
 
-func rename[V any](values map[string]V, replacer *strings.Replacer) map[string]V {
+// Rename returns a map with each name changed by a function, such as Unescape.
+func Rename[V any](values map[string]V, change func(string) string) map[string]V {
 	renamed := make(map[string]V, len(values))
 	for name, value := range values {
-		renamed[replacer.Replace(name)] = value
+		renamed[change(name)] = value
 	}
 	return renamed
+}
+
+// EscapeMeters escapes the names of the meters in a line of format 2.
+func (l Line) EscapeMeters() error {
+	if !strings.Contains(l[5], `\`) {
+		return nil
+	}
+	var meters map[string]jsontext.Value
+	if err := json.Unmarshal([]byte(l[5]), &meters); err != nil {
+		return err
+	}
+	text, err := json.Marshal(Rename(meters, Escape), json.Deterministic(true))
+	l[5] = string(text)
+	return err
+}
+
+// Append appends the line as it is stored.
+func (l Line) Append(dst []byte) []byte {
+	dst = append(dst, '[')
+	for _, field := range l {
+		dst = append(appendQuoted(dst, field), ',')
+	}
+	dst[len(dst)-1] = ']'
+	return dst
 }

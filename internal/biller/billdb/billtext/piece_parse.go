@@ -1,4 +1,4 @@
-package billdb
+package billtext
 
 import (
 	"errors"
@@ -15,47 +15,39 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/exactjson"
 )
 
-// piece is a row of line_pieces, whose lines have been told apart.
-type piece struct {
+// Piece is a row of line_pieces, whose lines have been told apart.
+type Piece struct {
 	words       []string
 	byTenant    map[string][]string // the text of each line, by the name as it is stored
-	isWholePart bool                // whether one row fills it
+	IsWholePart bool                // whether one row fills it
 }
 
 var errMalformedLine = errors.New("a stored line of a bill is malformed")
 
-// parsePiece cuts the lines apart at their brackets. That is safe, since a line holds only numbers.
-func parsePiece(words, lines []byte) (*piece, error) {
-	p := &piece{byTenant: map[string][]string{}}
+// ParsePiece cuts the lines apart at their brackets. That is safe, since a line holds only numbers.
+func ParsePiece(words, lines []byte) (*Piece, error) {
+	p := &Piece{byTenant: map[string][]string{}}
 	if err := json.Unmarshal(words, &p.words); err != nil {
 		return nil, errors.Join(errMalformedLine, err)
 	}
-	parser, count := lineParser{words: p.words}, 0
+	parser, count := LineParser{words: p.words}, 0
 	for line := range strings.SplitSeq(parser.inside(strings.TrimSpace(string(lines)), "[[", "]]"), "],[") {
 		first, _, _ := strings.Cut(line, ",")
 		tenant := parser.word(first)
 		p.byTenant[tenant] = append(p.byTenant[tenant], line)
 		count++
 	}
-	p.isWholePart = count == LinesPerPart && len(p.byTenant) == 1
+	p.IsWholePart = count == linesPerPiece && len(p.byTenant) == 1
 	return p, parser.err
 }
 
-// linesOfPart fails unless the piece has all the lines of the part.
-func (p *piece) linesOfPart(part RowPart, parser *lineParser) ([]billing.RowLine, error) {
-	found, err := parser.linesOf(p, part.Row.Tenant)
-	if err == nil && len(found) != part.Len() {
-		err = contradiction("table `line_pieces` lacks lines of tenant %q for window %v", part.Row.Tenant, part.Row.Start)
-	}
-	return found, err
+// LinesOf decodes the lines that a tenant has in the piece.
+func (p *Piece) LinesOf(tenant string) ([]billing.RowLine, error) {
+	return new(LineParser).LinesOf(p, tenant)
 }
 
-func (p *piece) linesOf(tenant string) ([]billing.RowLine, error) {
-	return new(lineParser).linesOf(p, tenant)
-}
-
-// lineParser decodes lines. Lines with equal dimensions share one map. After an error it goes on with made-up values.
-type lineParser struct {
+// LineParser decodes lines. Lines with equal dimensions share one map. After an error it goes on with made-up values.
+type LineParser struct {
 	words []string // of the present piece
 	// These have what has been decoded already, by its word.
 	knownDimensions map[string]map[string]string
@@ -63,12 +55,13 @@ type lineParser struct {
 	err             error
 }
 
-func (p *lineParser) linesOf(from *piece, tenant string) (lines []billing.RowLine, err error) {
+// LinesOf decodes the lines that a tenant has in a piece.
+func (p *LineParser) LinesOf(from *Piece, tenant string) (lines []billing.RowLine, err error) {
 	if p.knownNames == nil {
 		p.knownDimensions, p.knownNames = map[string]map[string]string{}, map[string]string{}
 	}
 	p.words = from.words
-	texts := from.byTenant[escape(tenant)]
+	texts := from.byTenant[Escape(tenant)]
 	lines = slices.Grow(lines, len(texts))
 	for _, text := range texts {
 		lines = append(lines, p.line(text))
@@ -76,7 +69,7 @@ func (p *lineParser) linesOf(from *piece, tenant string) (lines []billing.RowLin
 	return lines, p.err
 }
 
-func (p *lineParser) check(ok bool) bool {
+func (p *LineParser) check(ok bool) bool {
 	if !ok {
 		p.err = errMalformedLine
 	}
@@ -84,15 +77,15 @@ func (p *lineParser) check(ok bool) bool {
 }
 
 // inside returns a text without the brackets that it must have.
-func (p *lineParser) inside(text, opening, closing string) string {
+func (p *LineParser) inside(text, opening, closing string) string {
 	text, opens := strings.CutPrefix(text, opening)
 	text, closes := strings.CutSuffix(text, closing)
 	p.check(opens && closes)
 	return text
 }
 
-// line takes six numbers and two objects, with commas between them.
-func (p *lineParser) line(text string) (l billing.RowLine) {
+// Line takes six numbers and two objects, with commas between them.
+func (p *LineParser) line(text string) (l billing.RowLine) {
 	var numbers [6]string
 	for i := range numbers {
 		numbers[i], text, _ = strings.Cut(text, ",")
@@ -109,7 +102,7 @@ func (p *lineParser) line(text string) (l billing.RowLine) {
 	return l
 }
 
-func (p *lineParser) word(index string) string {
+func (p *LineParser) word(index string) string {
 	at, err := strconv.Atoi(index)
 	if !p.check(err == nil && 0 <= at && at < len(p.words)) {
 		return ""
@@ -117,7 +110,7 @@ func (p *lineParser) word(index string) string {
 	return p.words[at]
 }
 
-func (p *lineParser) dimensions(word string) map[string]string {
+func (p *LineParser) dimensions(word string) map[string]string {
 	dimensions, known := p.knownDimensions[word]
 	if known || word == "{}" {
 		return dimensions
@@ -135,7 +128,7 @@ func (p *lineParser) dimensions(word string) map[string]string {
 	return dimensions
 }
 
-func (p *lineParser) amount(text string, factor uint64) *big.Int {
+func (p *LineParser) amount(text string, factor uint64) *big.Int {
 	n := exactjson.ParseSum(strings.Trim(text, `"`))
 	if !p.check(n != nil) {
 		return new(big.Int)
@@ -147,7 +140,7 @@ func (p *lineParser) amount(text string, factor uint64) *big.Int {
 }
 
 // named takes the members of an object, without its braces.
-func (p *lineParser) named(members string, factor uint64) map[string]*big.Int {
+func (p *LineParser) named(members string, factor uint64) map[string]*big.Int {
 	if members == "" {
 		return nil
 	}
@@ -159,7 +152,7 @@ func (p *lineParser) named(members string, factor uint64) map[string]*big.Int {
 	return amounts
 }
 
-func (p *lineParser) name(word string) string {
+func (p *LineParser) name(word string) string {
 	name, known := p.knownNames[word]
 	if !known {
 		stored, err := jsontext.AppendUnquote(nil, word)
@@ -168,4 +161,21 @@ func (p *lineParser) name(word string) string {
 		p.knownNames[word] = name
 	}
 	return name
+}
+
+// parseDraftLines decodes what AppendDraftLines wrote.
+func parseDraftLines(pieces, tenant string) (all []billing.RowLine, err error) {
+	for text := range strings.Lines(pieces) {
+		words, lines, _ := strings.Cut(text, "\t")
+		p, err := ParsePiece([]byte(words), []byte(lines))
+		if err != nil {
+			return nil, err
+		}
+		part, err := p.LinesOf(tenant)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, part...)
+	}
+	return all, nil
 }
