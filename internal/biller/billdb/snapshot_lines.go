@@ -119,10 +119,10 @@ func (s *Snapshot) readPieces(ctx context.Context, ranges ...pieceRange) (Pieces
 }
 
 // linesIn fails unless the piece has all the lines of the part.
-func (part RowPart) linesIn(p *billtext.Piece, parser *billtext.LineParser) ([]billing.RowLine, error) {
-	found, err := parser.LinesOf(p, part.Row.Tenant)
-	if err == nil && len(found) != part.Len() {
-		err = contradiction("table `line_pieces` lacks lines of tenant %q for window %v", part.Row.Tenant, part.Row.Start)
+func (p RowPart) linesIn(stored *billtext.Piece, parser *billtext.LineParser) ([]billing.RowLine, error) {
+	found, err := parser.LinesOf(stored, p.Row.Tenant)
+	if err == nil && len(found) != p.Len() {
+		err = contradiction("table `line_pieces` lacks lines of tenant %q for window %v", p.Row.Tenant, p.Row.Start)
 	}
 	return found, err
 }

@@ -14,8 +14,10 @@ import (
 
 const (
 	parcelBytes = 16 << 20 // of entries; a packed segment goes whole
-	// A batch ends with the parcel that takes it to batchBytes, or to batchParcels.
-	batchBytes, BatchParcels = 32 << 20, 64
+	// A batch ends with the parcel that takes it to batchBytes, or to BatchParcels.
+	batchBytes = 32 << 20
+	// BatchParcels is the most parcels in a batch.
+	BatchParcels = 64
 )
 
 // Parcel is committed entries. In a request it has only After, Batch, and in Last the most that is wanted.

@@ -8,7 +8,10 @@ import (
 )
 
 // The most of the log's end that a replica keeps in memory.
-const MaxTailBytes, MaxTailEntries = 48 << 20, 4096
+const (
+	MaxTailBytes   = 48 << 20
+	MaxTailEntries = 4096
+)
 
 // Recent is the newest entries that a replica has applied. Readers that follow the log take them from
 // here, and a leader's may not be on its disk yet. It is safe for concurrent use.
