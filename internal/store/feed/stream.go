@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -21,11 +20,6 @@ import (
 const (
 	// Registered billers and searches each have their own limit, so that no reader can shut out billing.
 	maxStreams, maxBillers, maxSearches = 64, 64, 256
-	// A frame closes at any of these, or when it has taken a heartbeat to make. A decoded batch
-	// takes about 2 KiB however small it is, and a reader holds several frames of each cell.
-	frameBytes, frameEvents, frameBatches = 1 << 20, 1 << 18, 1 << 10
-	// It also closes at this block.Weight, as wide events can decode to thousands of times their size.
-	frameWeight = 16 << 20
 	// Frames that wait to be sent, so that reading the disk overlaps writing the socket.
 	framesAhead = 1
 	// An idle stream waits a heartbeat for an entry, then gives a majority idleBarrier to
@@ -269,7 +263,8 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	var toCut []*wire.Logged
 	start := w.at
 	found := false // by a search, whose reader may want no more than that
-	for bytes, events, batches, weight := 0, uint32(0), 0, 0; w.midJoin() || bytes < frameBytes && events < frameEvents && batches < frameBatches && weight < frameWeight; {
+	var size frameSize
+	for w.midJoin() || !size.full() {
 		s, ok, err := w.peek()
 		if err != nil {
 			return nil, err
@@ -286,18 +281,16 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		if err != nil {
 			return nil, err
 		}
-		newest := s.Index >= w.src.Applied()
+		following := max(w.src.Applied(), s.Index) - s.Index
+		newest := following == 0
 		if logged != nil {
 			frame.Entries = append(frame.Entries, logged)
 			found = found || !w.wanted.All() && slices.ContainsFunc(s.Landings, hasBlock)
-			if !newest { // weighing costs as much as the rest of sending, and matters only if another entry follows
-				weight += s.weight(w.wanted.Host)
-			}
-			size := len(logged.Entry)
+			bytes := len(logged.Entry)
 			if w.wanted.NoIDs && s.worthCutting() {
-				toCut, size = append(toCut, logged), size/cutShrinkage
+				toCut, bytes = append(toCut, logged), bytes/cutShrinkage
 			}
-			bytes, events, batches = bytes+size, events+s.to-s.from, batches+len(s.Landings)
+			size.add(s, bytes, w.wanted.Host, following)
 		}
 		w.pass(s)
 		st.caughtUp = newest
@@ -316,16 +309,6 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 	frame.Early = w.takeEarly()
 	frame.Packed = w.wanted.Joined && w.src.History().joinable(w.at.Index)
 	return frame, stamp(frame, w)
-}
-
-// weight is about the memory of the span's batches when decoded: of one host's, or of all if that is empty.
-func (s span) weight(host string) (total int) {
-	for run := range s.Runs(s.from, s.to) {
-		if host == "" || host == string(run.Host) {
-			total += block.Weight(run.Block)
-		}
-	}
-	return total
 }
 
 func hasBlock(l entry.Landing) bool { return len(l.Block) > 0 }

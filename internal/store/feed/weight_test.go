@@ -1,6 +1,8 @@
 package feed_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/feed"
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
@@ -47,5 +50,49 @@ func TestAStreamTakesTheLongestNamesAndRefusesLongerOnes(t *testing.T) {
 		if cell.CodeOf(err) != want || want == "" && err != nil {
 			t.Errorf("names of %d bytes gave %.200v", length, err)
 		}
+	}
+}
+
+// busyLog has entries with one batch from each of 200 hosts.
+func busyLog(entries uint64, events []event.Event) *feedtest.Log {
+	log, data := feedtest.NewLog(1, 0), block.Append(nil, eventtest.Columns(events))
+	for i := range entries {
+		e := new(wire.Entry)
+		for host := range 200 {
+			e.Batches = append(e.Batches, &wire.Landing{Host: fmt.Sprint("h", host), Epoch: 1, FirstSeq: 1 + i*uint64(len(events)), Count: uint32(len(events)), Block: data})
+		}
+		log.Add(e)
+	}
+	return log
+}
+
+// entriesPerFrame reads a replica's log to its end.
+func entriesPerFrame(t testing.TB, replica *feedtest.Replica) (counts []int) {
+	stream, frame, err := feed.Open(t.Context(), replica, &wire.ReadRequest{})
+	testkit.Check(t, err)
+	for !frame.Done {
+		frame = testkit.Must(stream.Next(func() bool { return false }))
+		counts = append(counts, len(frame.Entries))
+	}
+	return counts
+}
+
+func TestEntriesOfManyBatchesKeepToTheLimitNearTheEndOfTheLogToo(t *testing.T) {
+	events := eventtest.Wide(0, 2, 1)
+	entryWeight := 200 * block.Weight(block.Append(nil, eventtest.Columns(events)))
+	counts := entriesPerFrame(t, busyLog(60, events).Serve(t, 1, link.Options{})[0])
+	if counts[0] < 2 || (slices.Max(counts)-1)*entryWeight >= 16<<20 {
+		t.Errorf("the frames have %v entries of %d bytes each", counts, entryWeight)
+	}
+}
+
+func BenchmarkFramesForAReaderThatIsSlightlyBehind(b *testing.B) {
+	var events []event.Event
+	for i := range 100 {
+		events = append(events, event.Event{Time: event.Time(1 + i), Tenant: fmt.Sprint("t", i%7), Sandbox: fmt.Sprint("s", i%40), Type: event.Renew})
+	}
+	replica := busyLog(16, events).Serve(b, 1, link.Options{})[0]
+	for b.Loop() {
+		entriesPerFrame(b, replica)
 	}
 }
