@@ -69,6 +69,7 @@ type Ledger struct {
 	clocks      clocks
 	// undeparted is the billed events whose runs no departed producer has. It is nil until BilledStrangers needs it.
 	undeparted runs.Set
+	decoded    decodedHost
 }
 
 // New returns the ledger of a cell with no entries.

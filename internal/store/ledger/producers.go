@@ -13,7 +13,7 @@ import (
 )
 
 // Producer is a row of the producer table. Only the ledger changes it, and only until it leaves.
-// It is never removed. Each look-up of a producer that has left gives a new copy, so compare producers with Is.
+// It is never removed. Each look-up of a producer that has left may give a new copy, so compare producers with Is.
 type Producer struct {
 	event.Producer
 	Enrolled *wire.Notice // has its journal id, first floor and branch
@@ -44,11 +44,8 @@ func (p *Producer) Standing(index uint64) *wire.Standing {
 
 // Epochs returns a host's producers in order. After a recovery, some may be missing.
 func (l *Ledger) Epochs(host string) []*Producer {
-	epochs := slices.Clone(l.hosts[host])
-	for r := range l.departed.Of(host) {
-		epochs = append(epochs, fromRow(r))
-	}
-	slices.SortFunc(epochs, compareNames)
+	epochs := slices.Concat(l.departedOf(host), l.hosts[host])
+	slices.SortFunc(epochs, func(a, b *Producer) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	return epochs
 }
 

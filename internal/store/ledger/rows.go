@@ -81,3 +81,25 @@ func appendMessage(data []byte, m proto.Message) []byte {
 	}
 	return data
 }
+
+// decodedHost is the departed producers of the last host that had any and was looked up. Admitting
+// one journal reads its host's epochs about ten times, and a host may have hundreds.
+type decodedHost struct {
+	host      string
+	tableSize int // of Ledger.departed when the producers were decoded; every departure raises the size
+	producers []*Producer
+}
+
+// departedOf returns a host's producers that have left, in order. The caller must not change the slice.
+func (l *Ledger) departedOf(host string) (producers []*Producer) {
+	if l.decoded.host == host && l.decoded.tableSize == l.departed.Size() {
+		return l.decoded.producers
+	}
+	for r := range l.departed.Of(host) {
+		producers = append(producers, fromRow(r))
+	}
+	if len(producers) > 0 {
+		l.decoded = decodedHost{host, l.departed.Size(), producers}
+	}
+	return producers
+}
