@@ -154,9 +154,14 @@ func TestABacklogOfManyCustomersNeedsFewReads(t *testing.T) {
 		r.writeMapping(text)
 		time.Sleep(3 * time.Hour)
 		r.start()
+		started := time.Now()
 		testkit.Check(r.t, r.round())
+		// Each late event is looked for in a summary, in case a lost state had sent it. That takes 5 s at 20 reads a second.
+		if took := time.Since(started); took > 6*time.Second {
+			r.t.Errorf("the backlog took %v", took)
+		}
 		counts, listed := r.fake.Counts(), r.listed()
-		if counts.SubscriptionLists != 2 || counts.Accepted != 200 || strings.Count(fmt.Sprint(listed), "final from 2000-01-01T02") != 100 {
+		if counts != (stripefake.Counts{Accepted: 200, SubscriptionLists: 2, Summaries: 100}) || strings.Count(fmt.Sprint(listed), "final from 2000-01-01T02") != 100 {
 			r.t.Errorf("%d are listed, with %+v", len(listed), counts)
 		}
 	})
@@ -224,9 +229,10 @@ func TestCombinationsPastTheHourlyLimitGoInTheNextHour(t *testing.T) {
 			r.bill(name, lines...)
 		}
 		r.writeMapping(text)
-		for _, listed := range []int{100, 0} {
+		for hours, listed := range []int{100, 0} {
 			r.settle()
-			if counts := r.fake.Counts(); len(r.listed()) != listed || counts.Accepted != 10_100-listed || counts.Dropped+counts.Duplicates+counts.RateLimited+counts.Overlapping+counts.Summaries > 0 {
+			want := stripefake.Counts{Accepted: 10_100 - listed, SubscriptionLists: hours} // an event that is an hour old may be late
+			if counts := r.fake.Counts(); len(r.listed()) != listed || counts != want {
 				r.t.Fatalf("%d are listed, with %+v", len(r.listed()), counts)
 			}
 			time.Sleep(time.Hour)
