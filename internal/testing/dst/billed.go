@@ -190,3 +190,16 @@ func (h *history) checkBilledOnce(f *fact, at place) {
 		fail("P7", "%v lands as %v at %s, in a window that closed without it", f, at.Producer, show(at.time))
 	}
 }
+
+// followsBilled reports whether an event was saved after the last seq of its epoch that an operator has called billed.
+// The journal branches at that seq, so the event lands under another epoch.
+func (c *checker) followsBilled(f *fact) bool {
+	through, told := c.billedThrough[event.Producer{Host: f.host.name, Epoch: f.saved.Epoch}]
+	return told && f.saved.Seq > through
+}
+
+// calledBilled reports whether an operator has said that an event was billed, so that its journal leaves the event out.
+func (c *checker) calledBilled(f *fact) bool {
+	through, told := c.billedThrough[event.Producer{Host: f.host.name, Epoch: f.saved.Epoch}]
+	return told && f.saved.Seq <= through
+}

@@ -243,7 +243,7 @@ func (h *history) checkPlace(f *fact, at place) {
 	s, shifted := f.saved, f.stamp.mayBeShifted() || h.corrected(f, at)
 	switch {
 	case s.Seq == 0:
-	case at.Epoch == s.Epoch && at.seq != s.Seq, at.Epoch != s.Epoch && !f.host.irregular:
+	case at.Epoch == s.Epoch && at.seq != s.Seq, at.Epoch != s.Epoch && !f.host.irregular && !h.check.followsBilled(f):
 		fail("P2", "%v lands as %v seq %d", f, at.Producer, at.seq)
 	case at.time != s.Time && (at.reported == event.Unset && !s.Moved || at.Epoch == s.Epoch && !at.clockFault && !s.Duplicate && !shifted && !h.mayLackGrant(f, at)):
 		fail("P1", "%v lands at %s, and is not marked as moved for a reason", f, show(at.time))
@@ -251,7 +251,7 @@ func (h *history) checkPlace(f *fact, at place) {
 		fail("P5", "%v is moved to %s, though the watermark had not passed it", f, show(at.time))
 	}
 	h.checkMarkKept(f, at)
-	if h.earlier == nil || f.host.irregular {
+	if h.earlier == nil || f.host.irregular || h.check.followsBilled(f) {
 		return
 	}
 	was, had := h.earlier.landed[f]
@@ -284,10 +284,9 @@ func (h *history) notice(index uint64, n *wire.Notice) {
 			h.check.reached["fork recovered"]++
 			// A journal leaves out the events that an operator has called billed, by branching just after them.
 			parent := event.Producer{Host: n.Host, Epoch: event.Epoch(n.Branch.Epoch)}
-			if through, told := h.check.billedThrough[parent]; told && through == event.Seq(n.Branch.Seq) {
-				h.check.identities[n.Host].irregular = true
-			}
-			if !h.check.identities[n.Host].irregular {
+			through, told := h.check.billedThrough[parent]
+			asTold := told && through == event.Seq(n.Branch.Seq)
+			if !asTold && !h.check.identities[n.Host].irregular {
 				fail("P2", "%v branches, though its journal was never copied, damaged or declared lost", id)
 			}
 		}

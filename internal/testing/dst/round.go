@@ -245,7 +245,9 @@ func (w *world) repeatLosses() {
 func (w *world) remedy(answer cell.Watermark, goal event.Time) {
 	w.acceptClocks(answer)
 	for _, held := range answer.HeldBy {
-		if (held.Bound > w.trueTime().Add(w.allowedError()) || held.Bound < max(goal, w.trueTime().Add(-remedyAfter))) && w.check.identities[held.Host].irregular && strings.Contains(held.Remedy, "declare-lost") && !w.needsNoOperator(w.check.identities[held.Host]) {
+		_, calledBilled := w.check.billedThrough[held.Producer] // the runbook says to declare such an epoch lost if it stalls
+		harmed := calledBilled || w.check.identities[held.Host].irregular
+		if (held.Bound > w.trueTime().Add(w.allowedError()) || held.Bound < max(goal, w.trueTime().Add(-remedyAfter))) && harmed && strings.Contains(held.Remedy, "declare-lost") && !w.needsNoOperator(w.check.identities[held.Host]) {
 			w.lose(held.Producer)
 		}
 		w.raiseBudget(held.Remedy)
@@ -267,7 +269,7 @@ func (w *world) lackOfEvents(owed *[]*fact, goal event.Time) string {
 	h := w.check.current
 	*owed = slices.DeleteFunc(*owed, func(f *fact) bool {
 		// What a recovery has lost may have been trimmed, or left to another copy. It then needs a loss.
-		return h.has(f) || f.damaged || f.host.irregular && h.earlier != nil && h.earlier.has(f) && h.tellsOf(f)
+		return h.has(f) || f.damaged || (f.host.irregular || w.check.calledBilled(f)) && h.earlier != nil && h.earlier.has(f) && h.tellsOf(f)
 	})
 	if len(*owed) > 0 {
 		return fmt.Sprintf("saved events do not land: %v and %d more", (*owed)[0], len(*owed)-1)
