@@ -36,6 +36,7 @@ func crowdedJournal(t *testing.T) (*memjournal.Journal, []host.Change) {
 }
 
 func TestBug643ATrackerWithNoHistoryTakesOverTheSandboxesThatTheListDropped(t *testing.T) {
+	testkit.Slow(t)
 	for _, reboots := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			journal, history := crowdedJournal(t)

@@ -59,6 +59,7 @@ func TestADatabaseThatLosesCommitsIsReported(t *testing.T) {
 }
 
 func TestARestartDoesNotReadAWholeWindowAgain(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	h, config := steady(), tempDB(t)
 	h.Cells, h.Journals = 1, h.Journals[:1]

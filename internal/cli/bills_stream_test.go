@@ -53,6 +53,7 @@ func TestAFollowedRowHasItsIDAndLines(t *testing.T) {
 }
 
 func TestBillsFollowOutlastsAMissingDatabaseButNotAnotherOne(t *testing.T) {
+	testkit.Slow(t)
 	path, commit := hourlyDB(t)
 	other, commitOther := hourlyDB(t)
 	commit(hourWith(0, "a"))

@@ -12,6 +12,7 @@ import (
 )
 
 func TestDataInMemoryIsRefusedUnlessAllowed(t *testing.T) {
+	testkit.Slow(t)
 	var stat unix.Statfs_t
 	if unix.Statfs("/dev/shm", &stat) != nil || stat.Type != unix.TMPFS_MAGIC {
 		t.Skip("/dev/shm is no tmpfs")

@@ -126,6 +126,7 @@ func (d daysLater) Now() clock.Now {
 }
 
 func TestAnAdopterKeepsWhatTheAgentWasToldToKeep(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	c, fs := startCell(t), memdisk.New(1)
 	c.check(c.open(c.config(fs, false)).Close())

@@ -241,6 +241,7 @@ func TestP9TheBillsOfTrackersAreWhatRan(t *testing.T) {
 
 // Each of these histories was once billed wrongly by a few seconds.
 func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
+	testkit.Slow(t)
 	for _, seed := range []uint64{
 		472, 640, 1042, 1806, 1932, 2513, 2797, 12210, 21913, 22821, 30416, 33503, 40175, 57060, 57220, 101642, 202123, 205102, 211168, 300402, 307073, 501782, 502759, 504429, 511901, 811173,
 		301016, 703510, 802930, 805751, 909106, 1019669, 1022585, 1040273, // an old change passed for news

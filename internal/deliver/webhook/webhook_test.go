@@ -85,6 +85,7 @@ func TestOnlyTheRowsThatAreRefusedAloneAreSetAside(t *testing.T) {
 }
 
 func TestAnEndpointThatRefusesEverythingSetsNoRowAside(t *testing.T) {
+	testkit.Slow(t)
 	receiver := serve(t, func(w http.ResponseWriter, _ *http.Request, _ []byte) {
 		http.Error(w, "bad signature", http.StatusBadRequest)
 	})
@@ -136,6 +137,7 @@ func TestABadURLOrSecretIsRefusedWithoutBeingShown(t *testing.T) {
 }
 
 func TestAPageGetsThroughAnEndpointThatTakesOnlyAFewRequestsAtATime(t *testing.T) {
+	testkit.Slow(t)
 	var allowed atomic.Int64
 	taken := 0
 	receiver := serve(t, func(w http.ResponseWriter, _ *http.Request, body []byte) {

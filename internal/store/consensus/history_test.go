@@ -136,6 +136,7 @@ func TestP3RandomFaultsWithPackedSegments(t *testing.T) {
 
 // A leader of release 0.3 ignores Batch, and the copy must still work with it, at a round trip for each parcel.
 func TestACopyAt70msWaitsForFarFewerRoundTripsThanItHasParcels(t *testing.T) {
+	testkit.Slow(t)
 	const roundTrip = 70 * time.Millisecond
 	for _, oldLeader := range []bool{false, true} {
 		c := packedCluster(t, 5)

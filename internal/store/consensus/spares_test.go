@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/datadir"
 	"github.com/larchpoint/plimsoll/internal/store/peermsg"
 	"github.com/larchpoint/plimsoll/internal/store/record"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // quickSwap keeps the tests short. The first test has the default.
@@ -45,6 +46,7 @@ func (c *cluster) awaitVoters(want ...*node) {
 }
 
 func TestASpareVotesWhileAVoterIsDeadSoThatAnotherCanReboot(t *testing.T) {
+	testkit.Slow(t)
 	c := newClusterWithSpares(t, 1, 1, 0)
 	dead, a, b := c.roles()
 	spare := c.nodes[3]

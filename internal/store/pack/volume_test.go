@@ -58,6 +58,7 @@ func (l *liveLog) scrub() (found []*seglog.DamageError) {
 }
 
 func TestDamageToAVolumeLosesOneChunkAtMost(t *testing.T) {
+	testkit.Slow(t)
 	entries, _ := liveTraffic(20, 2000, 100<<10)
 	lost, mended := 0, 0
 	for seed := range uint64(150) {
@@ -113,7 +114,7 @@ func TestALostVolumeIsRepairedFromAPeersEntries(t *testing.T) {
 // Sweeps, retention, a full disk and power cuts all meet a volume that is being written.
 func TestP3NothingThatInterruptsAVolumeLosesAnEntry(t *testing.T) {
 	entries, _ := liveTraffic(20, 2000, 200<<10)
-	for seed := range uint64(100) {
+	for seed := range testkit.Seeds(uint64(100)) {
 		l, rng := newLiveLog(seed, entries, 10<<10), rand.New(rand.NewPCG(seed, 2))
 		for range 25 {
 			operations := rng.IntN(60)

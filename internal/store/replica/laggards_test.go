@@ -8,6 +8,7 @@ import (
 )
 
 func TestOnlyAReaderThatIsFarBehindPutsOffPacking(t *testing.T) {
+	testkit.Slow(t)
 	n := fill(t, found(t, blank(t)), 4*liveLag, 100)
 	last := n.Applied()
 	readOne := func(index uint64) uint64 {

@@ -96,6 +96,7 @@ func spoil(p *seglog.Packed) error {
 }
 
 func TestAFileThatDoesNotArriveIntactIsPackedAgain(t *testing.T) {
+	testkit.Slow(t)
 	for _, fault := range []func(*seglog.Packed) error{spoil, func(*seglog.Packed) error { return errors.New("too slow") }} {
 		inBothForms(t, func(t *testing.T, c *testCell) {
 			c.onFetch = fault
@@ -151,11 +152,7 @@ func TestAPackedSegmentIsCheckedWhateverItsReceiptSays(t *testing.T) {
 }
 
 func TestP3NoFaultChangesAnEntryAndOnePackerRemains(t *testing.T) {
-	seeds := uint64(20)
-	if testing.Short() {
-		seeds = 2
-	}
-	for seed := range seeds {
+	for seed := range testkit.Seeds(uint64(20)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := newCell(seed, seed%2 == 0)
 			for range 30 {

@@ -70,6 +70,7 @@ func (r *rig) connect(clientDir, serverDir string, serverRole link.Role, skew ti
 }
 
 func TestPeersAcceptOnlyHostsFromAJoiningCA(t *testing.T) {
+	testkit.Slow(t)
 	for _, setUp := range []string{"as usual", "in ca.pem", "from another tool"} {
 		r := newRig(t)
 		if setUp == "from another tool" {

@@ -206,6 +206,7 @@ func TestAShelfWithNoRoomSaysThatItLacksSandboxes(t *testing.T) {
 }
 
 func TestBug736AnOlderChangeOfADroppedSandboxAltersNothing(t *testing.T) {
+	testkit.Slow(t)
 	name := crowdName(0)
 	for state, prepare := range map[string]func(*crowd){
 		"dropped":                 func(*crowd) {},
