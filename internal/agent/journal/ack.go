@@ -49,5 +49,5 @@ func (j *Journal) checkConnected(call *Call, events Events, saved []dedupe.Saved
 }
 
 func (j *Journal) isForsaken(at place) bool {
-	return lineage.ForsakenIn(j.state.Forsaken, at.Epoch).Has(at.Seq)
+	return lineage.IsForsaken(j.state.Forsaken, at)
 }

@@ -229,7 +229,7 @@ func (a *Admission) Judge(try *attempt, q retryid.Query) (first retryid.Entry, k
 func (a *Admission) find(try *attempt, q retryid.Query) (first retryid.Entry, known bool, err error) {
 	ids := a.g.IDs
 	first, known, err = ids.Find(q)
-	if known && lineage.ForsakenIn(a.forsaken, first.Epoch).Has(first.Seq) {
+	if known && lineage.IsForsaken(a.forsaken, first.Position) {
 		first, known = retryid.Entry{}, false
 	}
 	if known || err != nil || a.recalledUpTo == event.Unset {

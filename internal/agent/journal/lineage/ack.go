@@ -56,11 +56,13 @@ func (s State) ForsakenIn(epoch event.Epoch) runs.Ranges {
 	if s.Next != nil && epoch == s.Epoch {
 		return s.Next.Forsake
 	}
-	return ForsakenIn(s.Forsaken, epoch)
+	return forsakenIn(s.Forsaken, epoch)
 }
 
-// ForsakenIn returns the forsaken events of one epoch.
-func ForsakenIn(all []Forsaken, epoch event.Epoch) runs.Ranges {
+// IsForsaken reports whether the event at a place is among the forsaken.
+func IsForsaken(all []Forsaken, at place) bool { return forsakenIn(all, at.Epoch).Has(at.Seq) }
+
+func forsakenIn(all []Forsaken, epoch event.Epoch) runs.Ranges {
 	for _, f := range all {
 		if f.Epoch == epoch {
 			return f.Events

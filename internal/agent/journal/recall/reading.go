@@ -177,7 +177,7 @@ func (r *Reading) take(at place, e *event.Event, clues clue.Set, w *dedupe.Scrat
 	switch {
 	case err != nil:
 		return err
-	case !known || lineage.ForsakenIn(r.rc.state().Forsaken, own.Epoch).Has(own.Seq):
+	case !known || lineage.IsForsaken(r.rc.state().Forsaken, own.Position):
 		r.remember(&entry, e)
 	case own.Repeats(&entry):
 		if r.rc.state().Enrolment.Ack.Landed { // the retry's caller is told where the first copy is

@@ -251,7 +251,7 @@ var bugs = []bug{
 	{"drops: carried event keeps its old time", "agent/journal/confirm.go", "result.Time < floor {", "false && result.Time < floor {"},
 	{"drops: shifted event keeps its wrong time", "agent/journal/confirm.go", "if c.mayBeShifted {", "if false {"},
 	{"drops: unreadable event is owed", "agent/shipper/branch.go", "plan.Forsake = ", "_ = "},
-	{"drops: forsaken id is remembered", "agent/journal/dedupe/admission.go", "lineage.ForsakenIn(a.forsaken, first.Epoch).Has(first.Seq)", "false"},
+	{"drops: forsaken id is remembered", "agent/journal/lineage/ack.go", "forsakenIn(all, at.Epoch).Has(at.Seq)", "false"},
 	{"drops: locally saved events need not land", "store/enrol/droppable.go", "mustLand: event.Seq(c.SavedLocally)", "mustLand: 0"},
 	{"drops: terms outlast a recovery", "store/ledger/drops.go", " && p.Droppable.Life == l.life.GetId()", ""},
 	{"drops: a hello is enough after a recovery", "store/enrol/droppable.go", "if !a.hasConfirmed {", "if false {"},
