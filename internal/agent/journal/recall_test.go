@@ -128,3 +128,44 @@ func TestP1IDsThatARecallCouldNotStoreAreReadAgain(t *testing.T) {
 		t.Fatal("the journal takes itself to have the id")
 	}
 }
+
+// Damage takes an event and its id. A copy lands the event under an epoch of its own, before or after the damage is found.
+func TestP1ALostIDIsReadFromTheEpochThatACopyLandedItIn(t *testing.T) {
+	for _, landedFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("landed first ", landedFirst), func(t *testing.T) {
+			r := newRig(t, 1)
+			events := withIDs("id", renews(1))
+			events[0].Time = start
+			r.save(events...)
+			byCopy := HostLandings{
+				Epochs: map[event.Epoch]event.Seq{2: 1, 3: 1}, Own: runs.Between(0, 1), Known: map[event.Epoch]runs.Ranges{2: runs.Between(0, 1)},
+			}
+			read := func(landed HostLandings) {
+				reading := testkit.Must(r.BeginRecall(landed, r.now))
+				if reading == nil {
+					return
+				}
+				if reading.Wants(2, 1, 1) {
+					r.must(reading.Take(2, 1, eventtest.Columns(events), clue.Set{}))
+				}
+				r.must(reading.Done())
+			}
+			if landedFirst {
+				read(byCopy)
+			}
+			r.recaller.NoteLostIDs(r.history.At(0), r.history.At(1))
+			if !landedFirst {
+				read(HostLandings{Epochs: map[event.Epoch]event.Seq{3: 1}})
+			}
+			reading := testkit.Must(r.BeginRecall(byCopy, r.now))
+			if reading == nil || !reading.Wants(2, 1, 1) {
+				t.Fatal("the lost id is not read")
+			}
+			reading.Abandon()
+			read(byCopy)
+			if testkit.Must(r.BeginRecall(byCopy, r.now)) != nil {
+				t.Error("the log is read again")
+			}
+		})
+	}
+}

@@ -91,6 +91,8 @@ func (rc *Recaller) BeginRecall(landed HostLandings, now clock.Now) (*Reading, e
 		}
 		if epoch == rc.state().Epoch {
 			lacked = lacked.With(r.doubts)
+		} else if lostIn := rc.recalled.LostIn; lostIn != 0 && lostIn == rc.state().Epoch { // having an event's name no longer means having its id
+			lacked = runs.Between(min(after, end), end)
 		}
 		if lacked = lacked.With(rc.recalled.lost().In(epoch).Through(end)); len(lacked) > 0 {
 			r.wanted[epoch], r.unseen = lacked, r.unseen+lacked.Count()

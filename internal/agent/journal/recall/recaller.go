@@ -33,9 +33,12 @@ type recalled struct {
 	Life  uint64 `json:"life,string"`
 	Index uint64 `json:"index"`
 	// The journal's own ids after one place and up to another have been lost since.
-	LostAfter   place       `json:"lost_after,omitzero"`
-	LostThrough place       `json:"lost_through,omitzero"`
-	Tails       tails.Tails `json:"tails,omitzero"`
+	LostAfter   place `json:"lost_after,omitzero"`
+	LostThrough place `json:"lost_through,omitzero"`
+	// LostIn is the last epoch in which the journal has lost ids of its own. It outlasts the reading for them, since
+	// a copy can land their events later.
+	LostIn event.Epoch `json:"lost_in,omitzero"`
+	Tails  tails.Tails `json:"tails,omitzero"`
 	stamp.Foreign
 
 	started   place // the end of the journal at the start
@@ -179,9 +182,16 @@ func (rc *Recaller) NoteLostIDs(after, through place) {
 	} else {
 		lost := r.lost().With(after, through)
 		r.LostAfter, r.LostThrough = lost.After, lost.Through
+		// A copy may have landed those events under any later epoch.
+		r.LostIn, r.Epochs = max(r.LostIn, through.Epoch), maps.Clone(r.Epochs)
+		for epoch := range r.Epochs {
+			if epoch > after.Epoch {
+				r.Epochs[epoch] = 0
+			}
+		}
 	}
 	if rc.Journal.Failed() != nil { // see noteRecalled
-		r = &recalled{LostAfter: r.LostAfter, LostThrough: r.LostThrough}
+		r = &recalled{LostAfter: r.LostAfter, LostThrough: r.LostThrough, LostIn: r.LostIn}
 	}
 	r.save(rc.FS, rc.Dir)
 }
