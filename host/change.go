@@ -1,6 +1,7 @@
 package host
 
 import (
+	"sync"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -45,9 +46,24 @@ const (
 	End       = tracker.End       // it was destroyed, died, or left for another host
 )
 
+// lastNow is the last result of Now.
+var lastNow struct {
+	sync.Mutex
+	time event.Time
+}
+
 // Now returns the present time for a change's At, and the machine's uptime for its Uptime. With both, any copy of
 // the journal dates the change rightly, even if the wall clock was wrong and that copy never saw the wrong clock.
+//
+// Now waits until the clock has left the microsecond of the last call, since equal meters with equal times count as one.
 func Now() (time.Time, event.Uptime) {
+	const maxReadings = 1000 // a test's clock may stand still
+	lastNow.Lock()
+	defer lastNow.Unlock()
 	now := tracker.ReadClocks()
+	for readings := 1; now.Time == lastNow.time && readings < maxReadings; readings++ {
+		now = tracker.ReadClocks()
+	}
+	lastNow.time = now.Time
 	return now.Time.Std(), now.Uptime
 }

@@ -42,7 +42,10 @@ type TrackOptions struct {
 // Tracker owns the events of a journal's sandboxes. It renews those that run, gives every change
 // an id, the lease and the size, and saves the changes in order through any outage.
 // Its methods may be called concurrently.
-type Tracker struct{ driver *tracker.Tracker }
+type Tracker struct {
+	driver *tracker.Tracker
+	recent recentMeters
+}
 
 // Track gives the journal the history, and returns once that is saved. It ends any sandbox that an earlier tracker
 // left running, unless the history or Alive says that the sandbox still runs. A journal has one Tracker at a time:
@@ -68,7 +71,7 @@ func Track(ctx context.Context, journal Recorder, o TrackOptions) (*Tracker, err
 		driver.Fence()
 		return nil, err
 	}
-	return &Tracker{driver}, nil
+	return &Tracker{driver, recentMeters{byKey: map[meterKey]*recordedMeter{}}}, nil
 }
 
 // bySandbox puts each sandbox's changes together, so that a tracker still remembers one when it meets the next.
@@ -83,8 +86,16 @@ func bySandbox(history []Change) []Change {
 // An error with the code Invalid, TooLarge or IDConflict is a refusal, and changes nothing. If ctx ends
 // first, the change stays in the queue and is saved when the journal can, so there is no need to give it again.
 // One that grows too old for the journal in the queue still takes effect, and is an error only if it has meters, which are lost.
+//
+// Date meters with Now. A second, equal meter is refused as IDConflict if its time is too coarse to tell the two apart.
 func (t *Tracker) Record(ctx context.Context, c Change) error {
-	err := t.driver.Record(ctx, c)
+	forget, err := t.recent.admit(&c)
+	if err != nil {
+		return err
+	}
+	if err = t.driver.Record(ctx, c); err != nil {
+		forget() // the daemon may make the change again, to retry
+	}
 	if refusals, refused := errors.AsType[tracker.Refusals](err); refused {
 		return refusals[0].Err
 	}

@@ -17,6 +17,7 @@ from .clocks import Clocks
 from .events import Name, micros
 from .outbox import Entry, Outbox, Round, name_json
 from .transport import RETRY_PAUSE, Error
+from .twins import RecentMeters
 
 _log = logging.getLogger("plimsoll")
 
@@ -66,6 +67,7 @@ class Tracker:
 
         self._changed = threading.Condition()  # guards all below
         self._outbox = Outbox(lease.total_seconds() / 3, _checked(history), datetime.now(UTC))
+        self._recent_meters = RecentMeters()
         self._clocks = Clocks()
         self._clocks.look()
         self._started = False  # the agent's present process has the history
@@ -113,9 +115,14 @@ class Tracker:
         with self._changed:
             if self._closed.is_set():
                 raise Error(self._ending.code, str(self._ending))
+            self._recent_meters.admit(change, time.monotonic())
             entry = self._outbox.record(self._with_uptime(change), time.monotonic(), datetime.now(UTC))
             self._changed.notify_all()
-            self._await(lambda: not entry.queued, timeout)
+            try:
+                self._await(lambda: not entry.queued, timeout)
+            finally:
+                if entry.queued or entry.refusal:
+                    self._recent_meters.forget(change)
         if entry.refusal:
             raise entry.refusal
 

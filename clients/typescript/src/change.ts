@@ -15,7 +15,7 @@ export type Step = (typeof STEPS)[number];
 /** Something that has happened to a sandbox. Its name, step, time and amounts identify it, so it is saved once. */
 export interface Change extends Name {
   step: Step;
-  /** Take at and uptime from now(). With a Date's precision, two equal meters in one millisecond would count as one. */
+  /** Take at and uptime from now(). With a Date's precision, a second equal meter in one millisecond is refused. */
   at: Time;
   uptime?: Uptime;
   /** A start, adopt, wake or resize needs the sandbox's whole size. */

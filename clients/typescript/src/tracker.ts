@@ -9,6 +9,7 @@ import { type Entry, type Key, keyOf, nameOf, Outbox } from "./outbox.js";
 import { MAX_ITEMS, NOT_READY, Sender } from "./sender.js";
 import { micros } from "./time.js";
 import { RETRY_PAUSE_MS } from "./transport.js";
+import { RecentMeters } from "./twins.js";
 
 const MIN_LEASE_MS = 300;
 const TICK_MS = 50; // between looks for sandboxes that are due
@@ -48,6 +49,7 @@ export class Tracker {
   readonly #sender: Sender;
   readonly #hadHistory: boolean;
   readonly #clockSteps = new ClockSteps();
+  readonly #recentMeters = new RecentMeters();
   readonly #changed = new Condition();
   readonly #recording = new Map<Entry, Condition>(); // one for each call of record, so that a reply wakes only its own callers
   readonly #ending = new AbortController(); // its reason is what calls throw once the tracker has stopped
@@ -97,9 +99,10 @@ export class Tracker {
    */
   async record(change: Change, { timeoutMs = Infinity }: { timeoutMs?: number } = {}): Promise<void> {
     checkFields(change);
-    const copy = this.#withUptime(checkedCopy(change));
+    const copy = checkedCopy(change);
     this.#ending.signal.throwIfAborted();
-    const entry = this.#outbox.record(copy, performance.now(), wallMicros());
+    this.#recentMeters.admit(change, copy, performance.now());
+    const entry = this.#outbox.record(this.#withUptime(copy), performance.now(), wallMicros());
     const settled = new Condition();
     this.#recording.set(entry, settled);
     this.#changed.notify();
@@ -107,6 +110,7 @@ export class Tracker {
       await this.#await(settled, () => !entry.queued, timeoutMs);
     } finally {
       this.#recording.delete(entry);
+      if (entry.queued || entry.refusal) this.#recentMeters.forget(copy);
     }
     if (entry.refusal) throw entry.refusal;
   }

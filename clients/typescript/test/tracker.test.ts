@@ -147,3 +147,16 @@ hostTest("20,000 sandboxes are billed exactly although the agent is killed in ea
   const rows = await lab.bills(host.tenant);
   assert.deepEqual([sum(rows.map((row) => row.running_us)), sum(rows.map((row) => row.values.calls))], [ran, BigInt(count)]);
 });
+
+hostTest("bug 1085: each equal meter that a Date has dated is billed or refused", "dated", [], async (host) => {
+  const tracker = await host.track();
+  const meter = (): Change => ({ tenant: host.tenant, sandbox: "sb", step: "meter", at: new Date().toISOString(), meters: { calls: 1 } });
+  const results = await Promise.allSettled(Array.from({ length: 2000 }, () => tracker.record(meter())));
+  const codes = results.flatMap((result) => (result.status === "rejected" ? [result.reason.code] : []));
+  await sleep(2);
+  const repeated = meter();
+  await Promise.all([tracker.record(repeated), tracker.record(repeated)]);
+  const billed = sum((await lab.bills(host.tenant)).map((row) => row.values.calls));
+  assert.equal(billed, BigInt(results.length - codes.length + 1));
+  assert.deepEqual(new Set(codes), new Set(["id_conflict"]));
+});
