@@ -52,5 +52,6 @@ func (a *agentCmd) runJoined(ctx context.Context, cfg agent.Config) error {
 	cfg.Metrics = append(cfg.Metrics, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "plimsoll_certificate_renewal_failing_seconds", Help: "How long the agent has been unable to renew its certificate, or 0.",
 	}, func() float64 { return membership.FailingFor().Seconds() }))
+	cfg.Metrics = append(cfg.Metrics, join.TokenExpiry{File: a.JoinTokenFile})
 	return agent.Run(ctx, cfg)
 }

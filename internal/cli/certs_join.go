@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -38,9 +40,10 @@ func (cmd *certsSignerCmd) Run(c *console) error {
 }
 
 type certsServeCmd struct {
-	TLSDir string        `name:"tls-dir" required:"" help:"The directory that 'certs signer' filled. It is only read." placeholder:"DIR"`
-	Listen string        `required:"" help:"The host:port at which hosts join, such as 0.0.0.0:7410." placeholder:"ADDR"`
-	Valid  time.Duration `default:"720h" help:"How long each certificate is valid, and so how long an outage of the signer a host outlasts."`
+	TLSDir   string        `name:"tls-dir" required:"" help:"The directory that 'certs signer' filled." placeholder:"DIR"`
+	StateDir string        `help:"Where to keep a copy of the revocations, so that an old crl.pem undoes none (default: --tls-dir)." placeholder:"DIR"`
+	Listen   string        `required:"" help:"The host:port at which hosts join, such as 0.0.0.0:7410." placeholder:"ADDR"`
+	Valid    time.Duration `default:"720h" help:"How long each certificate is valid, and so how long an outage of the signer a host outlasts."`
 	metricsFlags
 }
 
@@ -56,14 +59,19 @@ func (cmd *certsServeCmd) checkFlags() error {
 }
 
 func (cmd *certsServeCmd) checkConfig() error {
-	if _, err := join.NewSigner(cmd.TLSDir, cmd.Valid, slog.Default()); err != nil {
+	if _, err := join.NewSigner(cmd.TLSDir, "", cmd.Valid, slog.Default()); err != nil {
 		return err
 	}
 	return cmd.checkMetrics(netFlags{TLSDir: cmd.TLSDir})
 }
 
 func (cmd *certsServeCmd) Run(ctx context.Context, c *console) error {
-	signer, err := join.NewSigner(cmd.TLSDir, cmd.Valid, c.Log)
+	if cmd.StateDir != "" {
+		if err := os.MkdirAll(cmd.StateDir, 0o700); err != nil {
+			return err
+		}
+	}
+	signer, err := join.NewSigner(cmd.TLSDir, cmp.Or(cmd.StateDir, cmd.TLSDir), cmd.Valid, c.Log)
 	if err != nil {
 		return err
 	}

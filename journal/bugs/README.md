@@ -592,4 +592,8 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [1030](bug-1030-a-volume-could-not-be-trimmed.md) | A full disk could not trim a volume | `TestBug1030ATrimFreesAFullDiskOfAVolumeWhereverItIsInterrupted` |
 | [1031](bug-1031-a-biller-waited-for-other-readers-volumes.md) | A biller waited for other readers' volumes | `TestBug1031ABillerWaitsForNoOtherReadersVolumes` |
 | [1050](bug-1050-usage-was-charged-into-the-future.md) | Live usage was charged into the future | `TestBug1050AnEventDatedAheadDoesNotChargeTheFuture` |
+| [1085](bug-1085-equal-meters-with-one-time-were-billed-once.md) | Equal meters with one time were billed once | `TestBug1085AMeterThatACoarseTimeWouldHideIsRefused` |
+| [1086](bug-1086-a-failed-relay-ended-its-hosts-sessions.md) | A failed relay ended its hosts' sessions | `TestP2RelayedEventsLandOnceWhenTheRelayFails` |
+| [1087](bug-1087-a-slow-relay-stayed-in-use.md) | A slow relay stayed in use | `TestBug1087ATrunkIsOfferedOnlyWhileItIsQuick` |
+| [1088](bug-1088-a-restarted-signer-forgot-revocations.md) | A restarted signer forgot revocations | `TestBug1088ARestartedSignerRemembersWhatItsListHasLost` |
 | [1115](bug-1115-waits-for-grants-held-the-watermark.md) | Waits for grants held the watermark | `TestCallsThatWaitForGrantsInTurnDoNotHoldTheBoundForEver` |

@@ -177,6 +177,16 @@ groups:
         annotations:
           summary: No signer is ready, so no host can join or renew its certificate.
           action: Start plimsoll-signer, and see its /readyz.
+      - alert: PlimsollJoinTokenExpiring
+        # A token that lasts only a day, or is replaced daily, sets off no alert.
+        expr: >-
+          max by (prefix) (plimsoll_join_token_expiry_timestamp_seconds) - time() > 0 < 7 * 86400
+          and max by (prefix) (plimsoll_join_token_expiry_timestamp_seconds)
+          == max by (prefix) (plimsoll_join_token_expiry_timestamp_seconds offset 25h)
+        labels: {severity: warning}
+        annotations:
+          summary: The newest join token for {{ $labels.prefix }} expires in {{ $value | humanizeDuration }}.
+          action: Make another with `plimsoll certs token`, and give it to new hosts.
       - alert: PlimsollJoinTokenExpired
         expr: sum(increase(plimsoll_signer_requests_total{outcome="expired_token"}[15m])) > 0
         labels: {severity: warning}

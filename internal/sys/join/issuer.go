@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -54,10 +53,9 @@ type issuer struct {
 	revoked map[string]bool
 }
 
-// loadIssuer reads a signer's directory. The serial numbers in stillRevoked stay revoked, whatever the directory lists.
-func loadIssuer(dir string, stillRevoked map[string]bool) (_ *issuer, err error) {
+// loadIssuer reads a signer's directory. Whatever the keeper has seen revoked stays revoked.
+func loadIssuer(dir string, keeper *link.RevocationKeeper) (_ *issuer, err error) {
 	i := &issuer{revoked: map[string]bool{}}
-	maps.Copy(i.revoked, stillRevoked)
 	if i.ca, err = certs.LoadJoiningCA(dir); err != nil {
 		return nil, err
 	}
@@ -78,6 +76,8 @@ func loadIssuer(dir string, stillRevoked map[string]bool) (_ *issuer, err error)
 	}
 	for _, list := range lists {
 		i.trust.Revocations = append(i.trust.Revocations, list.Raw)
+	}
+	for _, list := range keeper.Keep(lists) {
 		for _, entry := range list.RevokedCertificateEntries {
 			i.revoked[entry.SerialNumber.String()] = true
 		}

@@ -69,7 +69,7 @@ func (r *rig) serve(valid time.Duration) {
 	if r.stop != nil {
 		r.stop()
 	}
-	signer := testkit.Must(NewSigner(r.path("signer"), valid, r.log))
+	signer := testkit.Must(NewSigner(r.path("signer"), r.dir, valid, r.log))
 	listener := testkit.Must(net.Listen("tcp", r.addr))
 	r.signer = signer
 	r.stop = testkit.Background(r, func(ctx context.Context) error { return signer.Serve(ctx, listener) })

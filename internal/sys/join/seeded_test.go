@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -23,7 +24,7 @@ type given struct {
 // decision with its own record of who is entitled to what. A planted bug signs the requests that should get that refusal.
 func runHistory(r *rig, tokens []Token, seed uint64, planted outcome) error {
 	random := rand.New(rand.NewPCG(seed, 0))
-	i := testkit.Must(loadIssuer(r.path("signer"), nil))
+	i := testkit.Must(loadIssuer(r.path("signer"), link.NewRevocationKeeper("")))
 	keys := []crypto.Signer{newKey(), newKey(), newKey(), newKey()}
 	now := time.Now()
 	issued, owners, revoked := []given{{}}, map[string]crypto.Signer{}, map[any]bool{}

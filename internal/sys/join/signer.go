@@ -15,7 +15,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
 const (
@@ -25,9 +27,10 @@ const (
 	exchangeTimeout = 10 * time.Second
 )
 
-// Signer signs hosts' requests. It writes nothing, so any number of signers can serve copies of one directory.
+// Signer signs hosts' requests. It keeps no record of hosts, so any number of signers can serve copies of one directory.
 type Signer struct {
 	dir      string
+	keeper   *link.RevocationKeeper
 	valid    time.Duration
 	log      *slog.Logger
 	requests *prometheus.CounterVec
@@ -40,8 +43,9 @@ type Signer struct {
 }
 
 // NewSigner reads a directory that certs.IssueSigner has filled. Each certificate will last for valid.
-func NewSigner(dir string, valid time.Duration, log *slog.Logger) (*Signer, error) {
-	s := &Signer{dir: dir, valid: valid, log: log, issuer: &issuer{}, warnings: rate.NewLimiter(1, 100)}
+// The signer keeps a copy of the revocations in stateDir, unless that is empty.
+func NewSigner(dir, stateDir string, valid time.Duration, log *slog.Logger) (*Signer, error) {
+	s := &Signer{dir: dir, keeper: link.NewRevocationKeeper(stateDir), valid: valid, log: log, issuer: &issuer{}, warnings: rate.NewLimiter(1, 100)}
 	s.requests = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "plimsoll_signer_requests_total", Help: "Requests for a certificate, by what became of them.",
 	}, []string{"outcome"})
@@ -84,8 +88,15 @@ func (s *Signer) current() (*issuer, error) {
 	return s.issuer, s.fault
 }
 
+// follow reads the directory until ctx ends, so that the signer keeps a new revocation although no host is asking.
+func (s *Signer) follow(ctx context.Context) {
+	for clock.Sleep(ctx, reloadEvery) {
+		_, _ = s.current() // Ready and each reply give a fault
+	}
+}
+
 func (s *Signer) reload() error {
-	next, err := loadIssuer(s.dir, s.issuer.revoked)
+	next, err := loadIssuer(s.dir, s.keeper)
 	if err != nil {
 		return fmt.Errorf("the signer's directory %s: %w", s.dir, err)
 	}
@@ -98,6 +109,11 @@ func (s *Signer) reload() error {
 
 // Serve answers on a TCP listener until ctx ends. It uses TLS, and asks callers for no certificate.
 func (s *Signer) Serve(ctx context.Context, listener net.Listener) error {
+	var following sync.WaitGroup
+	defer following.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	following.Go(func() { s.follow(ctx) })
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+signPath, func(w http.ResponseWriter, r *http.Request) {
 		granted, outcome, err := s.answer(w, r)

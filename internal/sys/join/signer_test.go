@@ -126,3 +126,16 @@ func BenchmarkAThousandHostsJoin(b *testing.B) {
 		joining.Wait()
 	}
 }
+
+func TestBug1088ARestartedSignerRemembersWhatItsListHasLost(t *testing.T) {
+	r := newRig(t)
+	m := r.join("h")
+	r.revokeHost(m.name)
+	r.revokeToken(r.token)
+	r.restart(time.Hour)
+	testkit.Check(t, os.Remove(r.path("signer/crl.pem")))
+	r.serve(time.Hour)
+	r.wantError(m.obtain(t.Context()), "is revoked")
+	_, err := Join(testkit.Context(t), r.config("thief"))
+	r.wantError(err, r.token.ID+" is revoked")
+}

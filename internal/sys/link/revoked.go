@@ -29,6 +29,27 @@ func (n *Net) KeepRevocations(dir string) {
 	}
 }
 
+// RevocationKeeper does what Net.KeepRevocations does, for a program that reads the lists itself.
+type RevocationKeeper struct{ seen revocations }
+
+// NewRevocationKeeper keeps its copy in dir, or only in memory if dir is empty.
+func NewRevocationKeeper(dir string) *RevocationKeeper {
+	k := new(RevocationKeeper)
+	if dir != "" {
+		k.seen.keepIn(filepath.Join(dir, disk.KeptRevocations))
+	}
+	return k
+}
+
+// Keep takes the present lists, and returns lists that name every certificate which has ever been on one.
+func (k *RevocationKeeper) Keep(lists []*x509.RevocationList) []*x509.RevocationList {
+	k.seen.add(lists)
+	k.seen.save()
+	k.seen.mu.Lock()
+	defer k.seen.mu.Unlock()
+	return k.seen.lists
+}
+
 // Revoked is a set of certificates.
 type Revoked map[certificateID]bool
 
