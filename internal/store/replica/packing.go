@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/seglog"
 	"github.com/larchpoint/plimsoll/internal/store/supply"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -28,6 +29,8 @@ const (
 	maxSpared, sparedShare = 4 << 30, 8
 	// The segments that wait for their volume to be finished may take as much again.
 	maxVolumeBytes = maxSpared
+	// While the supplier makes progress, the segments that wait for its files may take this part of the free space.
+	waitingShare = 4
 	// A reader that is behind counts for between one and two of these after its last read.
 	laggardsEvery = 5 * time.Second
 	// A reader within so many entries of the end is not behind. They are less than a segment.
@@ -45,7 +48,7 @@ func (r *Replica) packSegments(ctx context.Context) {
 		reply, err := client.ask(ctx, addr, supplyRequest{First: first, Parts: parts})
 		return reply.Packed, err
 	}
-	var burstAt time.Time
+	var burstAt, levelAt time.Time
 	size, caughtUp := r.Log().BacklogTaken(), time.Now()
 	for pause, looks := packEvery, 1; ; {
 		for range looks {
@@ -64,6 +67,13 @@ func (r *Replica) packSegments(ctx context.Context) {
 		had := min(v.Shared, r.laggards.had(time.Now()))
 		through := min(v.Stored, max(had, packable(r.Log().Segments(), had, min(maxSpared, v.Space/sparedShare))))
 		s := supply.Situation{Now: r.cfg.Clock.Now().Boot, Through: through, Shared: r.sharesPacking(v.Status), Follower: v.Status.Role == cell.Follower}
+		s.Room = v.Space / waitingShare
+		if !catchingUp(v.View) {
+			levelAt = time.Now()
+		} else if worker.Taking() && time.Since(levelAt) < packPatience {
+			pause = packEvery
+			continue
+		}
 		if peers := r.suppliers.Load(); peers != nil {
 			s.Peers = *peers
 		} else if s.Shared {
@@ -89,6 +99,11 @@ func (r *Replica) packSegments(ctx context.Context) {
 			r.final.Store(worker.Final())
 		}
 	}
+}
+
+// catchingUp reports whether a replica that is up is far behind. It then needs the links more than a packed file does.
+func catchingUp(v consensus.View) bool {
+	return len(v.Status.Silent) == 0 && v.Shared+2*liveLag < v.Status.AppliedIndex || v.Status.Role == cell.Recovering
 }
 
 // sharesPacking reports whether the replica exchanges packed files with its peers. At level 1 some of them may be of release 0.3.

@@ -19,8 +19,9 @@ const (
 	supplyService   = "packed"
 	askEvery        = time.Second
 	catalogPatience = 3 * time.Second
-	// The sender rests after each piece, so that a file takes at most 100 MiB/s from the links that commits use.
-	pieceBytes, pieceRest = 1 << 20, 10 * time.Millisecond
+	// Each piece takes at least pieceTime, so that a file takes at most 45 MiB/s from the links that commits use.
+	// That is twice the rate at which the largest cell makes packed bytes.
+	pieceBytes, pieceTime = 1 << 20, 22 * time.Millisecond
 	// A link that takes longer than this for a piece has nothing to spare, so the replica packs for itself.
 	pieceTimeout = 2 * time.Second
 	// maxPartBytes is above any packed segment, and any slice of a volume.
@@ -83,11 +84,12 @@ func (r *Replica) borrowCatalog(ctx context.Context, client *supplyClient, s seg
 
 func (r *Replica) sendPieces(conn *link.Conn, data []byte) error {
 	for piece := range slices.Chunk(data, pieceBytes) {
+		next := time.Now().Add(pieceTime * time.Duration(len(piece)) / pieceBytes)
 		_ = conn.WriteWithin(pieceTimeout)
 		if err := conn.SendBytes(piece); err != nil {
 			return err
 		}
-		if err := r.sleep(pieceRest * time.Duration(len(piece)) / pieceBytes); err != nil {
+		if err := r.sleep(time.Until(next)); err != nil {
 			return err
 		}
 	}

@@ -33,6 +33,7 @@ type testCell struct {
 	rand     *rand.Rand
 	now      time.Duration
 	volumes  bool
+	room     int64
 	onFetch  func(*seglog.Packed) error
 }
 
@@ -111,7 +112,7 @@ func (c *testCell) run(seconds int) {
 }
 
 func (c *testCell) work(r *testReplica) {
-	s := Situation{Now: c.now, Through: r.log.LastIndex(), Shared: true, Follower: r != c.leader}
+	s := Situation{Now: c.now, Through: r.log.LastIndex(), Room: c.room, Shared: true, Follower: r != c.leader}
 	for _, peer := range c.replicas {
 		if peer != r && !peer.silent && !r.silent {
 			s.Peers = append(s.Peers, Peer{peer.addr, peer.Standing(r.Standing(0).Settled)})

@@ -22,6 +22,8 @@ const (
 	DefaultPatience = 10 * time.Second
 	// After a failure of its own, a replica is unwilling for this many times Worker.Patience. A peer that fails to send a file is ignored as long.
 	restFactor = 6
+	// A supplier is stuck once it has done no work for this many times Worker.Patience.
+	stuckFactor = 12
 	// maxReceipts is how many of its newest files a replica offers.
 	maxReceipts = 256
 	// So few closed segments may always wait for the supplier, as the replicas' segments end at different entries.
@@ -34,6 +36,8 @@ type Standing struct {
 	Willing, Busy bool
 	// Settled is the last entry before any that the replica may still pack.
 	Settled uint64
+	// Steps counts the Steps that found work, so that peers can tell a slow supplier from a stuck one.
+	Steps uint64
 	// Receipts are for the files that the replica has made or taken since it started, oldest first.
 	Receipts []seglog.Receipt
 }
@@ -60,6 +64,8 @@ type Situation struct {
 	Now time.Duration // on a clock that never steps
 	// Through is the last entry that may be packed. It is committed.
 	Through uint64
+	// Room is how many bytes of segments may wait for a supplier that is making progress. Two volumes' worth always may.
+	Room int64
 	// Shared is false if the replica must pack for itself and for nobody else.
 	Shared   bool
 	Follower bool
@@ -93,6 +99,9 @@ type progress struct {
 	waitUntil time.Duration            // for a supplier to appear
 	alone     bool                     // the replica waits for no supplier, and may be the supplier itself
 	overdue   uint64                   // the entries up to this one have waited too long for a supplier
+	steps     uint64                   // see Standing
+	watched   Peer                     // the supplier, as it was when it last made progress
+	stuckAt   time.Duration            // when that supplier will count as stuck
 	limit     uint64                   // the last entry that the Packer was allowed
 }
 
@@ -117,6 +126,9 @@ func (w *Worker) Step(log *seglog.Log, s Situation) (more bool, err error) {
 	if _, damaged := errors.AsType[*seglog.DamageError](err); err != nil && !damaged {
 		w.restUntil = s.Now + restFactor*w.Patience
 	}
+	if more && err == nil {
+		w.steps++
+	}
 	standing := w.role(s)
 	standing.Settled, standing.Receipts = w.Packer.Waiting(log)[0].First-1, w.receipts
 	w.standing.Store(&standing)
@@ -125,7 +137,7 @@ func (w *Worker) Step(log *seglog.Log, s Situation) (more bool, err error) {
 
 func (w *Worker) role(s Situation) Standing {
 	willing := s.Shared && s.Follower && s.Now >= w.restUntil
-	return Standing{Willing: willing, Busy: willing && w.alone && w.Packer.WritingVolume()}
+	return Standing{Willing: willing, Busy: willing && w.alone && w.Packer.WritingVolume(), Steps: w.steps}
 }
 
 // ownShare returns the last entry that the replica should not expect any new file for.
@@ -139,8 +151,11 @@ func (w *Worker) ownShare(s Situation) uint64 {
 	if supplier.Willing {
 		w.waitUntil = s.Now + w.Patience
 	}
+	if supplier.Addr != w.watched.Addr || supplier.Steps != w.watched.Steps {
+		w.watched, w.stuckAt = supplier, s.Now+stuckFactor*w.Patience
+	}
 	waiting := w.Packer.Waiting(w.log)
-	if s.Shared && w.tooMany(waiting[:len(waiting)-1], s.Through) {
+	if s.Shared && w.tooMany(waiting[:len(waiting)-1], s) {
 		w.overdue = s.Through
 	}
 	wasAlone := w.alone
@@ -154,16 +169,21 @@ func (w *Worker) ownShare(s Situation) uint64 {
 	return min(s.Through, max(supplier.Settled, w.overdue, waiting[0].First-1))
 }
 
-// tooMany reports whether the closed segments that could be packed take more space than a volume and the time to copy it explain.
-func (w *Worker) tooMany(waiting []seglog.Segment, through uint64) bool {
+// tooMany reports whether the closed segments that could be packed should wait for the supplier no longer.
+// A supplier that is only slow is awaited while there is room, since a leader that packed would be no quicker, and would delay the close.
+func (w *Worker) tooMany(waiting []seglog.Segment, now Situation) bool {
+	allowed := 2 * w.Packer.VolumeBytes
+	if now.Now < w.stuckAt {
+		allowed = max(allowed, now.Room)
+	}
 	count, bytes := 0, int64(0)
 	for _, s := range waiting {
-		if s.Last <= through {
+		if s.Last <= now.Through {
 			count++
 			bytes += s.Bytes
 		}
 	}
-	return count > fewSegments && bytes > 2*w.Packer.VolumeBytes
+	return count > fewSegments && bytes > allowed
 }
 
 func (w *Worker) offer(file seglog.Receipt) {
@@ -184,6 +204,9 @@ func (w *Worker) Standing(after uint64) (s Standing) {
 func (w *Worker) Offers(file seglog.Receipt) bool {
 	return slices.Contains(w.Standing(0).Receipts, file)
 }
+
+// Taking reports whether a file is partly copied.
+func (w *Worker) Taking() bool { return w.taking != nil }
 
 // Final returns the last entry up to which the closed segments stay as they are. It holds after a Step that found no work.
 func (w *Worker) Final() uint64 { return w.Packer.Settled(w.limit) }

@@ -65,6 +65,23 @@ func TestReplicasDoNotWaitForEverForAStuckSupplier(t *testing.T) {
 	})
 }
 
+func TestALeaderWithRoomWaitsForASlowSupplierButNotForAStuckOne(t *testing.T) {
+	c := newCell(2, true)
+	c.room = 1 << 30
+	supplier := c.replicas[1]
+	for range 5 {
+		supplier.frozen = false
+		c.run(1)
+		supplier.frozen = true
+		c.run(50)
+	}
+	if waiting := len(c.leader.Packer.Waiting(c.leader.log)); c.leader.made() > 0 || c.leader.failed > 0 || waiting < 20 {
+		t.Fatalf("with %d segments waiting, the leader has made %d files and refused %d", waiting, c.leader.made(), c.leader.failed)
+	}
+	c.run(100)
+	c.check(t)
+}
+
 func TestASupplierWithAFullDiskGivesWay(t *testing.T) {
 	inBothForms(t, func(t *testing.T, c *testCell) {
 		full := c.replicas[1]

@@ -30,7 +30,7 @@ func (r *replica) startPacking() {
 		if s, _ := log.Holder(log.FirstIndex()); s.Volume {
 			r.reached["log begins with a volume"]++
 		}
-		now := supply.Situation{Now: r.now, Through: v.Stored, Shared: shared, Follower: v.Status.Role == cell.Follower, Peers: peers}
+		now := supply.Situation{Now: r.now, Through: v.Stored, Room: 12 * r.plan.segmentBytes, Shared: shared, Follower: v.Status.Role == cell.Follower, Peers: peers}
 		packed, err := w.Step(log, now)
 		for shared && packed && err == nil && !r.oneIn(8) {
 			packed, err = w.Step(log, now)
