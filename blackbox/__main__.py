@@ -47,7 +47,7 @@ def record(scenario: Scenario, seed: int, out: pathlib.Path, ports: queue.Queue[
         ports.put(port)
 
 
-def assess(name: str, seed: int, out: pathlib.Path, recorded: bool) -> bool:
+def assess(name: str, seed: int, out: pathlib.Path, recorded: bool, jobs: int) -> bool:
     """Prints one scenario's verdict. It yields the cores to the scenarios that are still running, since those are timed."""
     records, verdict, selftest = out / name / "rec", out / f"{name}.verdict", out / f"{name}.selftest"
     if not recorded:
@@ -57,7 +57,7 @@ def assess(name: str, seed: int, out: pathlib.Path, recorded: bool) -> bool:
     said = verdict.read_text()
     facts = [f"seed {seed}", *re.findall(r"[\d,]+ events landed", said)]
     if planted := sum(plant[0] == name for plant in PLANTS):
-        passed &= step("selftest", records, name, output=selftest, nice=10)
+        passed &= step("selftest", records, name, f"--jobs={jobs}", output=selftest, nice=10)
         said += selftest.read_text()
         facts.append(f"{len(re.findall('^caught ', said, re.M))} of {planted} planted faults caught")
     complaints = re.findall(r"^ *((?:VIOLATION|MISSED|\w*Error).*)", said, re.M)
@@ -118,7 +118,7 @@ def main() -> int:
         runs = {labs.submit(record, s, seeds[s], out, ports): s for s in sorted(seeds, key=lambda s: -s.seconds)}
         try:
             verdicts = [
-                judges.submit(assess, runs[run].name, seeds[runs[run]], out, run.result())
+                judges.submit(assess, runs[run].name, seeds[runs[run]], out, run.result(), args.jobs + 2)
                 for run in concurrent.futures.as_completed(runs)
             ]
         finally:
