@@ -50,6 +50,7 @@ class Story:
         self.disposable = all("--ack=landed" in r["flags"] for r in self.runs)
         modes = [(r["t"], "--ack=landed" in r["flags"]) for r in self.runs]
         self.switches: list[float] = [b[0] for a, b in zip(modes, modes[1:]) if a[1] != b[1]]  # changes of --ack
+        self.launches = [t for t, _ in moments("up", "rejoin")]
         self.absences = absences(cell, host)
         self.breaks += self.absences
         steps = cell.ops(host, "offset")
@@ -74,12 +75,17 @@ class Story:
         """How often it has been started with another --ack or a new disk. Each time, it may retire one epoch by itself."""
         return sum(at - 1 < t for at in self.switches) + sum(at < t for at, _ in self.wipes) * self.disposable
 
+    def launched(self, run: Record) -> float:
+        """The earliest that a run of the agent can have answered. A start is recorded a moment after it happens."""
+        recorded: float = run["t"]
+        return max([recorded - 1] + [t for t in self.launches if t <= recorded])
+
     def flags(self, t0: float, t1: float) -> list[list[str]]:
         """Those of each agent that may have served a request. With a clone, that is any."""
         return [
             r["flags"]
             for r, end in zip(self.runs, self.starts[1:] + [(M,)])
-            if r["t"] - 1 <= t1 and (t0 <= end[0] or self.copies)
+            if self.launched(r) <= t1 and (t0 <= end[0] or self.copies)
         ]
 
 

@@ -46,6 +46,22 @@ def may_be_billed(check: Check, r: Record) -> bool:
     )
 
 
+def may_inherit_at_level_1(check: Check, r: Record) -> bool:
+    """Whether an entry is the known limit: its window has an adopt of level 1 that lacks a size, just after another host's event."""
+    if r["reason"] != "unknown_size" or not r["detail"].startswith("stays"):
+        return False
+    events = [
+        (c, e) for c in check.cells for e in c.stream if (e["tenant"], e["sandbox"]) == (r["tenant"], r["sandbox"])
+    ]
+    for cell, e in events:
+        lacks_size = not {"vcpu_milli", "memory_mib"} <= e.get("values", {}).keys()
+        in_window = 0 <= place(e) - micros(r["for_window_start"]) < check.width
+        if e["type"] == "adopt" and lacks_size and in_window and cell.levels[e["at"]] == 1:
+            if any((c, x["host"]) != (cell, e["host"]) and abs(place(e) - place(x)) < 2 * 10**6 for c, x in events):
+                return True
+    return False
+
+
 def judge_rules(check: Check) -> None:
     """A row's events and values come straight from the log. Its time must not depend on the biller, its flags or its faults."""
 
@@ -82,6 +98,9 @@ def judge_rules(check: Check) -> None:
         ):
             check.bad["rows: a guessed event is not listed on the bill"].append((name, e))
         for r in check.printed(name, "unresolved"):
+            if may_inherit_at_level_1(check, r):
+                check.count["rows listed for an adopt with no size at level 1"] += 1
+                continue
             (
                 check.notes
                 if check.upgraded or check.cells[0].files["laggard"] or any(c.inexact for c in check.cells)

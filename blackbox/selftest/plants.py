@@ -50,6 +50,7 @@ from blackbox.selftest.spoil import (
     reply_of,
     row,
     silent,
+    size_unknown,
     skipped_by_commit,
     swap,
     true_line,
@@ -541,6 +542,7 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
     ),
     (CALM, "a time that a clock showed once is marked", "time: an event is guessed", guessed_after_a_step_back),
     (CONSUMERS, "--after-commit repeats a row with no failover", "P7 a followed row", consumers.followed_twice),
+    (CALM, "a size is unknown at level 2", "rows: unresolved", size_unknown),
     ("joined", "a joined host loses an event", "P1 lost", lambda f: consumers.joined_events(f).clear()),
     (
         "joined",

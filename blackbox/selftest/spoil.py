@@ -312,6 +312,14 @@ def guessed_after_a_step_back(f: Run) -> None:
     f[-1]["ops"] += [{"k": "offset", "hosts": [e["host"]], "t": t - ago, "args": [by]} for ago, by in ((4, 1), (2, 0))]
 
 
+def size_unknown(f: Run) -> None:
+    """The bill lists an adopt with no size, as it may only at level 1."""
+    e = middle(events(f), lambda e: e["type"] == "adopt" and "vcpu_milli" not in e.get("values", {}))
+    start = rfc3339(micros(e["time"]) // (2 * 10**6) * (2 * 10**6))
+    entry = e | {"reason": "unknown_size", "detail": "stays: 1", "window_start": start, "for_window_start": start}
+    f[0]["bills-biller-a"].append({"k": "unresolved", "r": entry})
+
+
 def keeps_its_locks(f: Run) -> None:
     """The lane freezes a biller only if time allows, so this adds the whole record."""
     f[0]["ops"].append({"k": "frozen", "hosts": [], "biller": "biller-a", "t0": 0, "t": 40, "session_ended": None})
