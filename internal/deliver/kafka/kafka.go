@@ -6,9 +6,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/larchpoint/plimsoll/bills"
@@ -143,9 +145,16 @@ func (r *Receiver) begin() error {
 
 func (r *Receiver) produce(ctx context.Context, records []*kgo.Record) error {
 	if err := r.producer.ProduceSync(ctx, records...).FirstErr(); err != nil {
-		return fmt.Errorf("writing to Kafka: %w", cmp.Or(ctx.Err(), err))
+		return fmt.Errorf("writing to Kafka: %w", cmp.Or(ctx.Err(), explainFencing(err)))
 	}
 	return nil
+}
+
+func explainFencing(err error) error {
+	if errors.Is(err, kerr.InvalidProducerEpoch) || errors.Is(err, kerr.ProducerFenced) || errors.Is(err, kerr.InvalidTxnState) {
+		return fmt.Errorf("another `plimsoll deliver` has the same transactional-id, or the transaction timed out: %w", err)
+	}
+	return err
 }
 
 // commit writes the transaction's last records, and ends it.
@@ -154,7 +163,7 @@ func (r *Receiver) commit(ctx context.Context, records []*kgo.Record) error {
 		return err
 	}
 	if err := r.producer.EndTransaction(ctx, kgo.TryCommit); err != nil {
-		return fmt.Errorf("committing to Kafka: %w", cmp.Or(ctx.Err(), err))
+		return fmt.Errorf("committing to Kafka: %w", cmp.Or(ctx.Err(), explainFencing(err)))
 	}
 	return nil
 }

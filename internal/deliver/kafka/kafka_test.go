@@ -87,8 +87,8 @@ func TestASecondProducerFencesTheFirstAndSeesOnlyWhatItCommitted(t *testing.T) {
 		testkit.Check(t, first.Commit(t.Context(), nil, "half"))
 		testkit.Must(first.SendRows(t.Context(), rows[10:]))
 		second := c.resume("half")
-		if first.Commit(t.Context(), sample.Markers(1), "stale") == nil {
-			t.Fatal("a producer that was fenced in a transaction committed")
+		if err := first.Commit(t.Context(), sample.Markers(1), "stale"); err == nil || !strings.Contains(err.Error(), "another `plimsoll deliver`") {
+			t.Fatalf("a producer that was fenced in a transaction got %v", err)
 		}
 		third := c.resume("half")
 		if _, err := second.SendRows(t.Context(), rows[10:]); err == nil && second.Commit(t.Context(), sample.Markers(1), "stale") == nil {
