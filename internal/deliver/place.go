@@ -141,6 +141,11 @@ func (c *Courier) startOver(ctx context.Context) error {
 	if err := c.State.Rewind(ctx); err != nil {
 		return err
 	}
+	if rewinder, ok := c.Receiver.(Rewinder); ok {
+		if err := rewinder.Rewind(ctx); err != nil {
+			return err
+		}
+	}
 	c.moveTo(place{})
 	c.StartOver = false
 	return nil

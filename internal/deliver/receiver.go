@@ -36,6 +36,12 @@ type PlaceKeeper interface {
 	Resume(ctx context.Context) (place string, err error)
 }
 
+// Rewinder is a Receiver that remembers the rows it was given.
+type Rewinder interface {
+	// Rewind says that the stream begins again, and that some of those rows may no longer be in it.
+	Rewind(ctx context.Context) error
+}
+
 // Tender is a Receiver with work of its own, such as checking what it has sent.
 type Tender interface {
 	// Tend is called after each page, and about once a second while there is none.

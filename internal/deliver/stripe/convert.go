@@ -110,6 +110,7 @@ func (r *Receiver) convertRow(tx *outbox.Tx, row *bills.Row) (refusal *deliver.R
 	if err := r.addEvents(tx, row, customer, charges.inOrder); err != nil {
 		return nil, err
 	}
+	record.Tenant = row.Tenant
 	return refusal, tx.PutRow(record)
 }
 

@@ -34,6 +34,7 @@ const (
 	noCustomer  = "no_customer"
 	noMeter     = "no_meter"
 	rowChanged  = "row_changed"
+	rowGone     = "row_gone"
 	tooLate     = "too_late"
 	heldCredit  = "credit"
 	pastLimit   = "past_limit"
@@ -141,6 +142,9 @@ func (r *Receiver) Commit(ctx context.Context, markers []deliver.Marker, _ strin
 	if len(markers) == 0 {
 		return nil
 	}
+	if err := r.outbox.Update(ctx, func(tx *outbox.Tx) error { return r.listGone(tx, markers) }); err != nil {
+		return err
+	}
 	lastWindow := markers[len(markers)-1].End.Std()
 	if lastWindow.Sub(r.forgotAt) < day {
 		return nil
@@ -178,6 +182,9 @@ func (r *Receiver) refreshMapping(ctx context.Context) error {
 	}
 	err := r.outbox.Update(ctx, func(tx *outbox.Tx) error {
 		if err := tx.Relist(badMapping, mistakes); err != nil {
+			return err
+		}
+		if err := r.unlistSettledRows(tx); err != nil {
 			return err
 		}
 		return tx.Wake()

@@ -15,7 +15,7 @@ import (
 const schema = `
 	CREATE TABLE IF NOT EXISTS stripe_facts (name TEXT PRIMARY KEY, value INTEGER NOT NULL) WITHOUT ROWID;
 	CREATE TABLE IF NOT EXISTS stripe_rows (window_end INTEGER, id TEXT, digest INTEGER NOT NULL, waiting TEXT NOT NULL,
-		PRIMARY KEY (window_end, id)) WITHOUT ROWID;
+		tenant TEXT NOT NULL, awaited INTEGER NOT NULL, PRIMARY KEY (window_end, id)) WITHOUT ROWID;
 	CREATE TABLE IF NOT EXISTS stripe_remainders (series TEXT PRIMARY KEY, amount TEXT NOT NULL) WITHOUT ROWID;
 	CREATE TABLE IF NOT EXISTS stripe_events (number INTEGER PRIMARY KEY, identifier TEXT NOT NULL, tenant TEXT NOT NULL,
 		window_start INTEGER NOT NULL, window_end INTEGER NOT NULL, customer TEXT NOT NULL, event_name TEXT NOT NULL,

@@ -10,6 +10,7 @@ import (
 type Row struct {
 	WindowEnd int64
 	ID        string
+	Tenant    string          // for PutRow; empty if the row is not billed
 	Digest    int64           // of the row's lines
 	Waiting   map[string]bool // the amounts that are not converted yet, because they had no meter
 }
@@ -34,7 +35,7 @@ func (t *Tx) PutRow(row Row) error {
 	if len(row.Waiting) > 0 {
 		waiting, _ = json.Marshal(row.Waiting) // a map of booleans always encodes
 	}
-	return t.exec("INSERT OR REPLACE INTO stripe_rows VALUES (?, ?, ?, ?)", row.WindowEnd, row.ID, row.Digest, string(waiting))
+	return t.exec("INSERT OR REPLACE INTO stripe_rows VALUES (?, ?, ?, ?, ?, 0)", row.WindowEnd, row.ID, row.Digest, string(waiting), row.Tenant)
 }
 
 // Remainder returns what the conversions of a series of amounts have left over.

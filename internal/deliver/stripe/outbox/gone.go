@@ -1,0 +1,25 @@
+package outbox
+
+import (
+	"encoding/json"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// AwaitRows marks each billed row as one that the stream must give again. PutRow takes the mark off.
+func (t *Tx) AwaitRows() error {
+	return t.exec("UPDATE stripe_rows SET awaited = 1 WHERE tenant <> ''")
+}
+
+// ListAwaited makes a finding of each row of a window that is still awaited, and is not kept as refused.
+func (t *Tx) ListAwaited(start, end event.Time, kind, detail string) error {
+	const list = `INSERT OR IGNORE INTO findings (kind, key, window_start, tenant, detail) SELECT ?, id, ?, tenant, ? FROM stripe_rows
+		WHERE awaited AND window_end = ? AND id NOT IN (SELECT id FROM refused)`
+	return t.exec(list, kind, int64(start), detail, end.Std().Unix())
+}
+
+// UnlistAll drops the findings of one kind that have any of the keys.
+func (t *Tx) UnlistAll(kind string, keys []string) error {
+	list, _ := json.Marshal(keys) // strings always encode
+	return t.exec("DELETE FROM findings WHERE kind = ? AND key IN (SELECT value FROM json_each(?))", kind, string(list))
+}
