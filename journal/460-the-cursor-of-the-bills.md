@@ -21,7 +21,7 @@ The basis is the format, the last commit before an upgrade, recovery or change o
 
 After a loss the cursor stays in doubt until the lost windows are closed again and read. The follower has rows that the database does not have yet, so a recovery in that time may change them, although the cursor's sheet is present.
 
-The refusal is cautious. A recovery after a failover gives `cursor_diverged` even if no row changed. In the other direction, the stream trusts the biller to close a window the same way under the same basis, so it does not notice a change of `tally --history` between the loss and the new close. The upgrade from format 4 now counts as a change of basis, since this release bills some histories differently.
+The refusal is cautious. A recovery after a failover gives `cursor_diverged` even if no row changed. In the other direction, the stream trusts the biller to close a window the same way under the same basis, so it does not notice a change of `tally --history` between the loss and the new close. [A stored fingerprint](525-the-fingerprint-of-the-bills.md) later mended both. The upgrade from format 4 now counts as a change of basis, since this release bills some histories differently.
 
 ## Wrong guesses
 

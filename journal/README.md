@@ -213,6 +213,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [470](470-delivering-bills.md): Delivering bills to webhooks and Kafka, from one binary.
 - [475](475-delivering-to-stripe.md): Delivering to Stripe, which accepts events that it never bills.
 - [460](460-the-cursor-of-the-bills.md): The cursor of the bills hides failovers and closing by tenant.
+- [525](525-the-fingerprint-of-the-bills.md): A stored fingerprint shows whether lost windows closed again unchanged.
 - [461](461-reading-a-million-rows.md): Reading a million rows of bills, beside a close.
 - [465](465-live-usage.md): Live usage bills a copy of the tenant.
 

@@ -596,4 +596,8 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [1086](bug-1086-a-failed-relay-ended-its-hosts-sessions.md) | A failed relay ended its hosts' sessions | `TestP2RelayedEventsLandOnceWhenTheRelayFails` |
 | [1087](bug-1087-a-slow-relay-stayed-in-use.md) | A slow relay stayed in use | `TestBug1087ATrunkIsOfferedOnlyWhileItIsQuick` |
 | [1088](bug-1088-a-restarted-signer-forgot-revocations.md) | A restarted signer forgot revocations | `TestBug1088ARestartedSignerRemembersWhatItsListHasLost` |
+| [1065](bug-1065-a-window-closed-again-differently-gave-no-410.md) | A window that closed again with other rows gave no 410 | `TestAFollowerIsToldOfAWindowThatIsClosedAgainWithOtherRows` |
+| [1066](bug-1066-one-rows-500-stalled-every-tenant.md) | One row's 500 stalled every tenant | `TestARowThatAlwaysDrawsA500HoldsUpNoOtherTenant` |
+| [1067](bug-1067-a-restored-state-forgot-kafkas-refused-rows.md) | A restored state forgot rows that Kafka had refused | `TestRefusedRowsAreNotForgottenWhenTheirStateIsRestored` |
+| [1068](bug-1068-stripe-kept-a-row-that-had-gone.md) | Stripe kept a row that the bills no longer had | `TestASentRowThatStartingOverNoLongerGivesIsListed` |
 | [1115](bug-1115-waits-for-grants-held-the-watermark.md) | Waits for grants held the watermark | `TestCallsThatWaitForGrantsInTurnDoNotHoldTheBoundForEver` |

@@ -24,7 +24,7 @@ var bugs = []bug{
 	{"stream: a window that was closed again is not noticed", "biller/billstream/resume.go", "sameWindows := fingerprint == w.at.fingerprint", "sameWindows := true"},
 	{"stream: a database that is behind gives pages", "biller/billstream/resume.go", "w.db.ClosedThrough < w.at.vouched || ", ""},
 	{"stream: the walk does not go back after a loss", "biller/billstream/resume.go", "LastSheetBefore(ctx, w.at.through)", "LastSheetBefore(ctx, event.MaxTime)"},
-	{"stream: a recovery during the doubt is ignored", "biller/billstream/resume.go", " && (earlyRowsHold || !inDoubt)", ""},
+	{"stream: a recovery during the doubt is ignored", "biller/billstream/resume.go", "(earlyRowsHold || !inDoubt)", "(inDoubt || !inDoubt)"},
 	{"stream: doubt ends before the lost windows close", "biller/billstream/resume.go", "w.at.doubtThrough <= w.at.through", "true"},
 	{"stream: doubt ends before the last sheet", "biller/billstream/walk.go", "if !w.more {", "if true {"},
 	{"stream: two recoveries after one commit are alike", "biller/billdb/snapshot.go", "(shareRows || shareWindow)", "(shareRows || shareWindow || b.RebasedAfter > 0)"},
