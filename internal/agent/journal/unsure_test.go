@@ -266,3 +266,16 @@ func TestP9AStampThatWasLeftToACopyIsMarkedIfItIsSentAfterAll(t *testing.T) {
 	a.must(a.Begin(7, 2, a.truth, a.now))
 	check("carried")
 }
+
+// A fast clock steps back to almost a skew slow. A true time is then taken for one of the fast clock's readings.
+func TestP9ASlightlySlowClockDoesNotHideAWrongCorrection(t *testing.T) {
+	a := newTracked(t, 1)
+	a.now.Wall = a.truth.Add(6400 * time.Millisecond)
+	a.must(a.settle())
+	a.wait(time.Minute)
+	a.NoteAlive(a.now)
+	a.now.Wall = a.truth.Add(-4800 * time.Millisecond)
+	a.must(a.settle())
+	a.save(dated(about(event.Claim, "sb"), a.truth))
+	a.wantLastMarked()
+}
