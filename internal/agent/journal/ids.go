@@ -139,7 +139,7 @@ func (j *Journal) loadIDs(now clock.Now) (err error) {
 func (j *Journal) savedBy(now clock.Now) event.Time {
 	by := retryid.Unknown
 	if at := j.ReadClocks(now); !at.Unchecked {
-		by = at.Time
+		by = j.clocks.Latest(at)
 	}
 	if m := j.mark; m.Basis.Time != event.Unset && m.Vitals.Time != event.Unset {
 		by = min(by, m.Vitals.Time.Add(retryid.MaxAhead))

@@ -130,10 +130,10 @@ func (j *Journal) Trim(now clock.Now) error {
 	if j.state.Epoch == 0 || at.Blind {
 		return nil
 	}
-	j.trimmedAt = at.Time
+	j.trimmedAt = j.clocks.Latest(at)
 	dedupe.FitIDs(j.ids, at.Time)
 	j.landings = j.landings.with(j.state.Epoch, j.verified.Seq, at.Time, j.opt.Keep)
-	return errors.Join(j.ids.Expire(at.Time), j.sandboxes.Tend(at.Time, j.failed == nil), j.dropOld(at.Time), j.dropKept(), j.writeUnwritten())
+	return errors.Join(j.ids.Expire(j.clocks.Latest(at)), j.sandboxes.Tend(at.Time, j.failed == nil), j.dropOld(at.Time), j.dropKept(), j.writeUnwritten())
 }
 
 func (j *Journal) dropOld(now event.Time) error {

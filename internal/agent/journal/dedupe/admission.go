@@ -147,7 +147,7 @@ func (g *Guard) NewAdmission(req Request, now clock.Now) Admission {
 	if at.Blind {
 		a.savedAt = retryid.Unknown
 	} else {
-		FitIDs(g.IDs, at.Time)
+		FitIDs(g.IDs, g.opt.Clocks.Latest(at))
 	}
 	a.age, a.recalledUpTo = g.newAgeCheck(req, now), g.IDs.RecalledUpTo()
 	if req.LacksIDs {

@@ -257,3 +257,12 @@ func (s *Clocks) ResumeDoubt() {
 
 // BootAt is when the journal's present clock showed a time.
 func (r *Reading) BootAt(t event.Time) time.Duration { return r.Boot - r.Time.Sub(t) }
+
+// Latest is the later of a reading's time and the time that the cell last checked, carried to that reading. The two differ
+// because a wall clock that is believed can be a skew slow.
+func (s *Clocks) Latest(at Reading) event.Time {
+	if at.Blind {
+		return at.Time
+	}
+	return max(at.Time, s.keeper.Basis.offset().At(at.Boot))
+}

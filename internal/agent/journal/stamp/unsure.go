@@ -127,7 +127,7 @@ func (s *Clocks) NeedsMark(placed *event.Event, d *Dating, at *Reading) bool {
 	if at.Unchecked || d.Unchecked() { // Read applies the rest of the rule
 		return t.isNudged(s.maxSkew)
 	}
-	t.saved = max(t.saved, s.keeper.Basis.offset().At(at.Boot)) // a wall clock that is believed can be a skew slow
+	t.saved = s.Latest(*at)
 	return s.isUnsure(t)
 }
 
