@@ -88,12 +88,14 @@ func (w *world) retryOnEveryDisk(f *fact, happened event.Time, earlier map[*agen
 	})
 }
 
-// sleptThroughSessionEnd reports whether the leader ended the host's session while the host was frozen or paused.
+// sleptThroughSessionEnd reports whether the leader ended the host's session while the host was frozen, paused or suspended.
 // The shipper still says that it is connected, but the host has been cut off since it last heard from the leader.
 func (h *host) sleptThroughSessionEnd() bool {
 	frozen := h.lostTime != h.lostTimeShown
 	paused := h.now-h.ship.heardAt > h.shipper.Silence() // a process that was running would have disconnected by now
-	return h.ship.peer.closed && (frozen || paused)
+	// A message from before a suspension can arrive just after it.
+	justWoke := h.asleep.until > 0 && h.now-h.asleep.until <= h.shipper.Silence()
+	return h.ship.peer.closed && (frozen || paused || justWoke)
 }
 
 func (w *world) cellKeepsAll() bool { return w.plan.retain == forever }
