@@ -131,9 +131,9 @@ func (j *Journal) Trim(now clock.Now) error {
 		return nil
 	}
 	j.trimmedAt = j.clocks.Latest(at)
-	dedupe.FitIDs(j.ids, at.Time)
+	dedupe.FitIDs(j.ids, j.trimmedAt)
 	j.landings = j.landings.with(j.state.Epoch, j.verified.Seq, at.Time, j.opt.Keep)
-	return errors.Join(j.ids.Expire(j.clocks.Latest(at)), j.sandboxes.Tend(at.Time, j.failed == nil), j.dropOld(at.Time), j.dropKept(), j.writeUnwritten())
+	return errors.Join(j.ids.Expire(j.trimmedAt), j.sandboxes.Tend(at.Time, j.failed == nil), j.dropOld(at.Time), j.dropKept(), j.writeUnwritten())
 }
 
 func (j *Journal) dropOld(now event.Time) error {
