@@ -143,3 +143,23 @@ func BenchmarkAMillionHostsHaveLeft(b *testing.B) {
 		run("restore", func() { testkit.Must(Restore(data)) })
 	}
 }
+
+func TestAHostsDepartedEpochsAreDecodedOnceAndStayCurrent(t *testing.T) {
+	l := New()
+	for epoch := range uint32(50) {
+		for _, kind := range []wire.NoticeKind{wire.NoticeKind_NOTICE_ENROLLED, wire.NoticeKind_NOTICE_FENCED, wire.NoticeKind_NOTICE_RETIRED} {
+			n := notice(kind, "h")
+			n.Epoch = epoch + 1
+			testkit.Check(t, l.Note(n))
+			if epochs := l.Epochs("h"); len(epochs) != int(n.Epoch) || epochs[epoch].Left() != (kind == wire.NoticeKind_NOTICE_RETIRED) {
+				t.Fatalf("after %v the epochs are %v", n, epochs)
+			}
+		}
+	}
+	if others := l.Epochs("other"); len(others) > 0 {
+		t.Errorf("another host has %v", others)
+	}
+	if allocations := testing.AllocsPerRun(1, func() { l.Epochs("h") }); allocations > 5 {
+		t.Errorf("a second look makes %v allocations", allocations)
+	}
+}
