@@ -42,19 +42,7 @@ func (b *Biller) Bills(ctx context.Context, from bills.Cursor) iter.Seq2[*bills.
 			}
 			return fetched, err
 		}
-		for fetched, err := range ahead.Read(ctx, next) {
-			var page *bills.Page
-			if err == nil {
-				page, err = fetched.decode()
-			}
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if !page.Empty() && !yield(page, nil) {
-				return
-			}
-		}
+		ahead.Pages(ctx, next, (*fetchedBills).decode)(yield)
 	}
 }
 

@@ -121,18 +121,7 @@ func (s *Stream) Follow(ctx context.Context, cursor bills.Cursor, limit int) ite
 			}
 			return w, err
 		}
-		for w, err := range ahead.Read(ctx, next) {
-			var page *bills.Page
-			if err == nil {
-				page, err = w.page(s.workers)
-			}
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if !page.Empty() && !yield(page, nil) {
-				return
-			}
-		}
+		decode := func(w *walk) (*bills.Page, error) { return w.page(s.workers) }
+		ahead.Pages(ctx, next, decode)(yield)
 	}
 }

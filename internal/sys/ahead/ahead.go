@@ -43,3 +43,22 @@ func send[T any](ctx context.Context, next func(context.Context) (T, error), ite
 		}
 	}
 }
+
+// Pages is Read for items that decode into pages, which it does on the caller's goroutine. It skips the empty pages.
+func Pages[T any, P interface{ Empty() bool }](ctx context.Context, next func(context.Context) (T, error), decode func(T) (P, error)) iter.Seq2[P, error] {
+	return func(yield func(P, error) bool) {
+		for item, err := range Read(ctx, next) {
+			var page, none P
+			if err == nil {
+				page, err = decode(item)
+			}
+			if err != nil {
+				yield(none, err)
+				return
+			}
+			if !page.Empty() && !yield(page, nil) {
+				return
+			}
+		}
+	}
+}
