@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // lateReports has a daemon that hears of every change late, has no Alive, and is killed at any point. Its next tracker
@@ -71,8 +73,12 @@ func (w *world) lateReportsWithOnlyAList() {
 	w.lateReports()
 }
 
-func TestATrackerBillsChangesThatItHearsOfLate(t *testing.T) { runSeeds(t, (*world).lateReports) }
+func TestATrackerBillsChangesThatItHearsOfLate(t *testing.T) {
+	testkit.Slow(t)
+	runSeeds(t, (*world).lateReports)
+}
 
 func TestATrackerWithOnlyAListBillsChangesThatItHearsOfLate(t *testing.T) {
+	testkit.Slow(t)
 	runSeeds(t, (*world).lateReportsWithOnlyAList)
 }

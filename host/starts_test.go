@@ -126,7 +126,10 @@ func (w *world) hardStarts() {
 	}
 }
 
-func TestATrackerBillsWhatRanThroughHardStarts(t *testing.T) { runSeeds(t, (*world).hardStarts) }
+func TestATrackerBillsWhatRanThroughHardStarts(t *testing.T) {
+	testkit.Slow(t)
+	runSeeds(t, (*world).hardStarts)
+}
 
 // slowBoots has a boot's clock show again some of the time in which changes were left unsaved.
 func (w *world) slowBoots() {
@@ -151,6 +154,7 @@ func (w *world) slowBoots() {
 }
 
 func TestATrackerKeepsItsHistoryInOrderThroughASlowBoot(t *testing.T) {
+	testkit.Slow(t)
 	runSeeds(t, func(w *world) {
 		w.stamps = true
 		w.slowBoots()
@@ -158,6 +162,7 @@ func TestATrackerKeepsItsHistoryInOrderThroughASlowBoot(t *testing.T) {
 }
 
 func TestBug742ABareTimeThatASlowBootShowsAgainIsDatedByTheNextChange(t *testing.T) {
+	testkit.Slow(t)
 	runSeeds(t, (*world).slowBoots)
 }
 
@@ -234,6 +239,7 @@ func (w *world) uncheckedSteps() {
 }
 
 func TestATrackerBillsItsAbsencesThoughAnUncheckedClockSteps(t *testing.T) {
+	testkit.Slow(t)
 	runSeeds(t, (*world).uncheckedSteps)
 }
 

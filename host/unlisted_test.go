@@ -77,7 +77,10 @@ func (w *world) crowdedReboots() {
 	}
 }
 
-func TestATrackerBillsACrowdThroughReboots(t *testing.T) { runSeeds(t, (*world).crowdedReboots) }
+func TestATrackerBillsACrowdThroughReboots(t *testing.T) {
+	testkit.Slow(t)
+	runSeeds(t, (*world).crowdedReboots)
+}
 
 // Nothing says when in the daemon's absence the sandbox started, so it is charged from the daemon's return.
 func TestAStartByAVerySlowClockThatTheJournalNeverSawIsNotBilledBeforeItRan(t *testing.T) {

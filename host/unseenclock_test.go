@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // The tracker sees the wrong clock, and the journal does not. The start has no uptime, and is recorded 3 s late.
@@ -72,6 +73,7 @@ func TestBug746ASandboxThatStartsJustBeforeAStepForwardIsBilledAfterIt(t *testin
 }
 
 func TestBug746AChangeByAClockThatSteppedWhileTheDaemonWasDownIsBilledRightlyOrListed(t *testing.T) {
+	testkit.Slow(t)
 	runSeeds(t, func(w *world) {
 		w.mayList = true
 		w.stepsWhileDown()

@@ -145,6 +145,7 @@ func appendUntilDone(t *testing.T, seed uint64, forgetful bool) bool {
 }
 
 func TestAnInterruptedAppendThatIsRunAgainSavesEachEventOnce(t *testing.T) {
+	testkit.Slow(t)
 	seeds := testkit.Seeds(uint64(20))
 	for seed := range seeds {
 		if !appendUntilDone(t, seed, false) {

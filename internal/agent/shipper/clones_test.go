@@ -124,6 +124,7 @@ func TestP1ACloneThatTheLogCanNoLongerBeComparedWithOwesALoss(t *testing.T) {
 }
 
 func TestP1ClonesOfRunningProcessesLandEachEventOnce(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for seed := range testkit.Seeds(*seedsFlag) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

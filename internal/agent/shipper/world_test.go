@@ -331,6 +331,7 @@ func (m *machine) rot() {
 
 // With bits flipping, events can be lost. None may land twice or late, and shipping must go on.
 func TestP5RotNeverDoublesOrDelaysPastTheWatermark(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for seed := range testkit.Seeds(*seedsFlag) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -47,6 +47,7 @@ type world struct {
 type coverage struct{ repeats, behind, diverged atomic.Int64 }
 
 func TestP7AFollowerEndsWithTheBillsWhateverFailsOver(t *testing.T) {
+	testkit.Slow(t)
 	var seen coverage
 	t.Cleanup(func() {
 		t.Logf("%d rows repeated, %d pages were behind, %d cursors diverged", seen.repeats.Load(), seen.behind.Load(), seen.diverged.Load())

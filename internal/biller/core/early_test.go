@@ -26,6 +26,7 @@ func newEarlyTrial(t *testing.T, h billingtest.History, seed uint64) *trial {
 
 // A row is written once, whichever part has it, so the windows are right only if every part was.
 func TestP10RowsClosedEarlyAreThoseOfTheWholeWindow(t *testing.T) {
+	testkit.Slow(t)
 	for kind, generate := range map[string]func(uint64) billingtest.History{
 		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "busy": billingtest.GenerateBusy,
 		"tracked": billingtest.GenerateTracked,

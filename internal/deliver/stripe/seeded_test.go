@@ -195,6 +195,7 @@ func (s *story) check(customer, eventName string, unit, lastPlace int64) {
 }
 
 func TestInvoicesEqualTheBillsWhateverFails(t *testing.T) {
+	testkit.Slow(t)
 	for seed := *firstSeed; seed < *firstSeed+testkit.Seeds(*seeds); seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -124,6 +124,7 @@ func TestP3ACopySurvivesACrashAtEveryStep(t *testing.T) {
 }
 
 func TestP3RandomFaultsWithPackedSegments(t *testing.T) {
+	testkit.Slow(t)
 	for seed := range testkit.Seeds(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

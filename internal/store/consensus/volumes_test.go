@@ -69,6 +69,7 @@ func TestAnEmptiedReplicaTakesVolumesInSlices(t *testing.T) {
 }
 
 func TestP3RandomFaultsWithVolumes(t *testing.T) {
+	testkit.Slow(t)
 	for seed := range testkit.Seeds(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

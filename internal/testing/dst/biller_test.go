@@ -31,6 +31,7 @@ var billedSeeds = flag.Uint64("billed-seeds", 40, "how many seeds to run with a 
 // seed's reader was given, at the pace it was given, with restarts. A recovered cell shows the
 // biller first the entries that it will lose.
 func TestP7AndP9(t *testing.T) {
+	testkit.Slow(t)
 	for seed := *first; seed < *first+testkit.Seeds(*billedSeeds); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -29,22 +29,37 @@ var (
 func TestP1ToP8(t *testing.T) { runSeeds(t, Run, *seeds) }
 
 // TestP10 does the same with grants. Its runs are longer, so it takes half as many.
-func TestP10(t *testing.T) { runSeeds(t, RunWithGrants, (*seeds+1)/2) }
+func TestP10(t *testing.T) {
+	testkit.Slow(t)
+	runSeeds(t, RunWithGrants, (*seeds+1)/2)
+}
 
 // TestP9 does the same with late callers on wrong clocks.
-func TestP9(t *testing.T) { runSeeds(t, RunWithLateCallers, (*seeds+1)/2) }
+func TestP9(t *testing.T) {
+	testkit.Slow(t)
+	runSeeds(t, RunWithLateCallers, (*seeds+1)/2)
+}
 
 // TestBoots does the same with events of level 2, and hosts that are suspended.
-func TestBoots(t *testing.T) { runSeeds(t, RunWithTrackers, (*seeds+3)/4) }
+func TestBoots(t *testing.T) {
+	testkit.Slow(t)
+	runSeeds(t, RunWithTrackers, (*seeds+3)/4)
+}
 
 // TestP1WithADamagedSurvivor does the same with a recovery that must go back before damage.
 func TestP1WithADamagedSurvivor(t *testing.T) { runSeeds(t, RunWithDamagedSurvivor, (*seeds+3)/4) }
 
 // TestLevels does the same with a cell that is upgraded from level 1.
-func TestLevels(t *testing.T) { runSeeds(t, RunWithUpgrade, (*seeds+2)/3) }
+func TestLevels(t *testing.T) {
+	testkit.Slow(t)
+	runSeeds(t, RunWithUpgrade, (*seeds+2)/3)
+}
 
 // TestP11 does the same with hosts that confirm only landed events, and are dropped.
-func TestP11(t *testing.T) { runSeeds(t, RunWithDisposableHosts, (*seeds+2)/3) }
+func TestP11(t *testing.T) {
+	testkit.Slow(t)
+	runSeeds(t, RunWithDisposableHosts, (*seeds+2)/3)
+}
 
 // TestP11SparesHealthyHosts does the same with faults only of the replicas and the network.
 func TestP11SparesHealthyHosts(t *testing.T) {

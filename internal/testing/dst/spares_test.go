@@ -1,6 +1,13 @@
 package dst
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
 
 // TestSpares is TestP1ToP8 for a cell with spare replicas.
-func TestSpares(t *testing.T) { runSeeds(t, RunWithSpares, (*seeds+3)/4) }
+func TestSpares(t *testing.T) {
+	testkit.Slow(t)
+	runSeeds(t, RunWithSpares, (*seeds+3)/4)
+}
