@@ -12,3 +12,5 @@ Times on a shared machine misled: a test of 0.6 s of CPU took 18 s. Running each
 On two cores of a shared machine the short suite took 84 s, with its packages compiled and `-count=1`. That is one run. Linking and vetting 86 test programs is a large part of it.
 
 The audit and `billingtest` call `testing.Short` themselves, since neither may import `testkit`.
+
+By release 0.4 there were over 120 test programs, and the suite took 187 CPU-seconds on a busy machine. About 80 of those went to linking. So 38 more tests call `Slow`.

@@ -142,6 +142,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [139](139-departures-from-raft.md): Where the replica relies on more than Raft's library promises.
 - [200](200-eight-syncs.md): An election takes eight syncs, and not eleven.
 - [222](222-copying-packed-segments.md): A new replica copies packed segments as files.
+- [531](531-more-parts-of-consensus-and-billdb.md): Seven more packages out of `consensus` and `billdb`.
+- [532](532-two-slow-look-ups.md): Keeping a host's epochs decoded, and weighing fewer entries.
 - [343](343-the-parts-of-consensus.md): The packages that came out of `consensus`, and what stayed.
 
 ## Recovering a cell

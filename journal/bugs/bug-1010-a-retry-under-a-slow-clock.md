@@ -8,6 +8,6 @@ The first fix let a right clock count for times up to the finding of the other j
 
 The retry still lands, and the bill lists its sandbox as `guessed`. The checker accepts a second landing only in this case, and only with the mark.
 
-Seed 5201670 was a gap in the checker. A journal leaves out the events that `cell recover --billed` names by branching just after them. The checker now expects a branch at exactly that seq.
+Seed 5201670 was a gap in the checker. A journal leaves out the events that `cell recover --billed` names by branching just after them. The checker now expects a branch at exactly that seq. It lets only the later events change their epoch, and only that epoch be declared lost, as the runbook says.
 
 Test: `TestP1APromptTimeThatMayBeARetryFromAnotherJournalIsMarked`.
