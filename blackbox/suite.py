@@ -38,4 +38,5 @@ SCENARIOS = [
     Scenario("joined", "random", 140, "--relay --lines --cells 1 --lanes join,replica"),
     Scenario("trackers", "random", 110, "--lines --trackers --lanes host,replica --only kill,restart,pause,cut_off"),
     Scenario("copies", "random", 150, "--relay --lines --copies --store-bytes 32MiB --lanes replica,disk"),
+    Scenario("flood", "random", 110, "--relay --cells 1 --lanes flood"),
 ]
