@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 	"github.com/larchpoint/plimsoll/internal/biller/billstream"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -41,12 +42,22 @@ func (cmd *billsCmd) firstCursor() bills.Cursor {
 
 // printStream prints pages until it has caught up or, with --follow, until ctx ends.
 func (cmd *billsCmd) printStream(ctx context.Context, c *console) error {
+	p := &streamPrinter{console: c, out: bufio.NewWriterSize(c.Out, 256<<10), tenant: cmd.Tenant, cursor: cmd.firstCursor()}
 	stream, err := billstream.Open(ctx, cmd.DB)
+	// Once a database has been reached, the settings are right, so a follower waits for it.
+	waits := cmd.Follow && dbconn.Interrupted(err)
+	for waits && err != nil {
+		p.pauseAfter(ctx, err)
+		if ctx.Err() != nil {
+			return nil
+		}
+		stream, err = billstream.Open(ctx, cmd.DB)
+	}
 	if err != nil {
 		return err
 	}
 	defer func() { _ = stream.Close() }()
-	p := &streamPrinter{console: c, stream: stream, out: bufio.NewWriterSize(c.Out, 256<<10), tenant: cmd.Tenant, cursor: cmd.firstCursor()}
+	p.stream = stream
 	if cmd.Follow {
 		return p.follow(ctx)
 	}
@@ -73,7 +84,7 @@ type streamPrinter struct {
 
 // follow outlasts a database that fails, but not a refusal of the cursor.
 func (p *streamPrinter) follow(ctx context.Context) error {
-	const wait, pause = 10 * time.Second, time.Second
+	const wait = 10 * time.Second
 	for {
 		page, err := p.stream.Wait(ctx, p.cursor, bills.MaxLimit, wait)
 		switch {
@@ -82,14 +93,19 @@ func (p *streamPrinter) follow(ctx context.Context) error {
 		case cell.CodeOf(err) != "":
 			return err
 		case err != nil:
-			p.note(fmt.Sprint("cannot read the bills, and will try again: ", err))
-			clock.Sleep(ctx, pause)
+			p.pauseAfter(ctx, err)
 			continue
 		}
 		if err := p.print(page); err != nil {
 			return err
 		}
 	}
+}
+
+// pauseAfter tells the user of a failure, and waits before the next try.
+func (p *streamPrinter) pauseAfter(ctx context.Context, err error) {
+	p.note(fmt.Sprint("cannot read the bills, and will try again: ", err))
+	clock.Sleep(ctx, time.Second)
 }
 
 // note tells the user why nothing comes, unless it has just said the same.

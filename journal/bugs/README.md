@@ -603,3 +603,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [1067](bug-1067-a-restored-state-forgot-kafkas-refused-rows.md) | A restored state forgot rows that Kafka had refused | `TestRefusedRowsAreNotForgottenWhenTheirStateIsRestored` |
 | [1068](bug-1068-stripe-kept-a-row-that-had-gone.md) | Stripe kept a row that the bills no longer had | `TestASentRowThatStartingOverNoLongerGivesIsListed` |
 | [1115](bug-1115-waits-for-grants-held-the-watermark.md) | Waits for grants held the watermark | `TestCallsThatWaitForGrantsInTurnDoNotHoldTheBoundForEver` |
+| [1051](bug-1051-bills-follow-gave-up-at-its-start.md) | `bills --follow` gave up at its start | `TestBug1051BillsFollowWaitsOutADatabaseThatFailsAtItsStart` |
