@@ -41,3 +41,9 @@ The same records were judged again. These replacements have had no second readin
 | 409 `level` at a tracker's event (52321) | An event with `boot` needs level 2. |
 | A move by an agent with grants, in the second before a restart without them (52301) | An agent's flags count only from its launch. |
 | `unknown_size` with a full log (52307) | The window has that sandbox's adopt of level 1 with no size, within 2 s of another host's event. |
+
+## The runs
+
+All 24 scenarios ran in batches, with seeds from 52300 and 52400, while the load was 35 to 140 on 32 cores. No run lost, doubled or misbilled an event. They found [bug 1050](bugs/bug-1050-usage-was-charged-into-the-future.md) and [bug 1051](bugs/bug-1051-bills-follow-gave-up-at-its-start.md).
+
+Each of the 144 plants has been caught. With seed 52418, two were not, because no row was kept as refused in the 12 s for which the webhook refused a tenant. The webhook now refuses until a marker has counted such a row.

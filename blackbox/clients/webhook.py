@@ -35,12 +35,16 @@ def webhook(n: Node) -> None:
                 return
             events, progress = json.loads(body), (n.now() - n.origin) / n.truth
             luck, status = random.random() if progress < 0.9 else 1, 200
-            if 0.2 < progress < 0.3 and any(e["subject"] == REFUSED_TENANT for e in events):
+            # Faults can keep the delivery away, so the refusals go on until a marker has counted a refused row.
+            refusals_end = 0.3 if n.setting("refusal_counted") else 0.9
+            if 0.2 < progress < refusals_end and any(e["subject"] == REFUSED_TENANT for e in events):
                 status = 422
             elif luck < 0.005:
                 status = random.choice([429, 500, 503])
             with lock:
                 log(k="request", t=n.now(), s=status, bytes=size, signed=self.is_signed(body), events=events)
+                if status == 200 and any(e["data"].get("refused") for e in events):
+                    n.change("refusal_counted", True)
             if not 0.005 <= luck < 0.01:  # otherwise the reply is lost
                 self.send_response(status)
                 self.end_headers()

@@ -80,7 +80,7 @@ def judge_stream(check: Check, name: str) -> None:
     for r in check.gathered(name):
         if r["k"] == "err" and r["s"] not in (NOT_SENT, NO_REPLY, 503):
             consumer.complain("a good cursor was refused", clock(r["t0"]), r)
-        elif r["k"] == "ended" and (r["printed"] or "connect" not in r["said"]):
+        elif r["k"] == "ended" and (r["printed"] or "dial error" not in r["said"]):
             consumer.complain("the command ended by itself", clock(r["t1"]), r["said"])
         elif r["k"] == "page":
             check.count[name + " pages that said behind"] += bool(r.get("behind"))

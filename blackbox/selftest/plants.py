@@ -482,7 +482,7 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
         CONSUMERS,
         "--follow gives up",
         "follow: the command ended",
-        lambda f: f[0]["follow"].append({"k": "ended", "t1": 0, "printed": True, "said": "failed to connect"}),
+        lambda f: f[0]["follow"].append({"k": "ended", "t1": 0, "printed": True, "said": "dial error"}),
     ),
     (
         CONSUMERS,
