@@ -145,7 +145,7 @@ func (r *Receiver) begin() error {
 
 func (r *Receiver) produce(ctx context.Context, records []*kgo.Record) error {
 	if err := r.producer.ProduceSync(ctx, records...).FirstErr(); err != nil {
-		return fmt.Errorf("writing to Kafka: %w", cmp.Or(ctx.Err(), explainFencing(err)))
+		return fmt.Errorf("writing to Kafka: %w", explainFencing(cmp.Or(ctx.Err(), err)))
 	}
 	return nil
 }
@@ -163,7 +163,7 @@ func (r *Receiver) commit(ctx context.Context, records []*kgo.Record) error {
 		return err
 	}
 	if err := r.producer.EndTransaction(ctx, kgo.TryCommit); err != nil {
-		return fmt.Errorf("committing to Kafka: %w", cmp.Or(ctx.Err(), explainFencing(err)))
+		return fmt.Errorf("committing to Kafka: %w", explainFencing(cmp.Or(ctx.Err(), err)))
 	}
 	return nil
 }
