@@ -25,7 +25,11 @@ func (c *closing) isHushed(now time.Time, idle bool) bool {
 	if book.Ahead.Through > book.AsOf && waited < c.window+longestHush { // the next close is by tenant, and no slice comes before it
 		return leavesNoTime(book.Bytes(), min(event.Time(c.latest.Load()), book.Ahead.Through.Add(c.window)-1), c.window)
 	}
-	return (book.NearsEnd(book.AsOf) || leavesNoTime(book.Bytes(), event.Time(c.low.Load()), c.window)) && waited < longestHush
+	low, end := event.Time(c.low.Load()), book.AsOf.Window(c.window).Add(c.window)
+	if low < end.Add(c.window/3) { // the last slice may be being sealed
+		low = min(low, end-1)
+	}
+	return (book.NearsEnd(book.AsOf) || leavesNoTime(book.Bytes(), low, c.window)) && waited < longestHush
 }
 
 // leavesNoTime reports whether a checkpoint of so many bytes of sandboxes, begun at a time, and the slices that it would

@@ -2,7 +2,9 @@ package biller
 
 import (
 	"fmt"
+	"log/slog"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"testing"
 
@@ -52,5 +54,20 @@ func TestTheDefaultMemoryFitsBothTheMachineAndTheCgroup(t *testing.T) {
 		if got := memoryWithin(c.machine<<30, c.cgroup<<30); uint64(got) != c.want<<30 {
 			t.Errorf("%d GiB with a limit of %d give %d bytes", c.machine, c.cgroup, got)
 		}
+	}
+}
+
+func TestAHeapLimitThatCannotBeMetGivesWay(t *testing.T) {
+	const memory = 16 << 20
+	held, log, before := make([]byte, 4*memory), new(member), debug.SetMemoryLimit(-1)
+	runtime.GC()
+	undo := LimitHeap(memory, slog.New(slog.NewTextHandler(log, nil)))
+	testkit.Eventually(t, "a warning", func() bool { return log.hasLogged("cannot stay within --memory") })
+	if limit := debug.SetMemoryLimit(-1); limit <= int64(len(held)) {
+		t.Errorf("the limit is %d", limit)
+	}
+	runtime.KeepAlive(held)
+	if undo(); debug.SetMemoryLimit(-1) != before {
+		t.Error("the limit was not undone")
 	}
 }

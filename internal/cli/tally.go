@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -163,7 +162,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	config.Name = cmp.Or(certified, config.Name)
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(biller.HeapLimit(config.Memory)))
+	defer biller.LimitHeap(config.Memory, c.Log)()
 
 	progress, registry := new(monitor.Monitor), prometheus.NewRegistry()
 	registry.MustRegister(progress)

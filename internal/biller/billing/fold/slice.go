@@ -219,6 +219,7 @@ func (s *Slice) Sort(pool spread.Pool, maxBytes int64) error {
 	})
 	for _, d := range s.drafts {
 		s.Segments = append(s.Segments, d.segments...)
+		d.segments = nil // a worker's scratch space may point to the draft for a long time yet
 	}
 	s.drafts = nil
 	if int64(s.Size()) > maxBytes/16 || !slices.ContainsFunc(s.Segments, func(s segment) bool { return s.file != nil }) {

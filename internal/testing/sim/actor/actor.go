@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -225,7 +224,7 @@ func (a *actor) biller(ctx context.Context) error {
 		return err
 	}
 	memory := a.Workload.BillerGiB << 30
-	debug.SetMemoryLimit(biller.HeapLimit(memory))
+	defer biller.LimitHeap(memory, a.log)()
 	config := biller.Config{
 		DB: a.DB, Name: BillerName(a.Biller), Memory: memory, ByTenant: a.Workload.Grants, Log: a.log,
 		OnClosed:      func(start, end event.Time) { a.note(Note{Closed: &Closed{start, end, a.clocks.Timeline().True()}}) },

@@ -1,0 +1,45 @@
+package biller
+
+import (
+	"context"
+	"log/slog"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// LimitHeap keeps a process that only bills within some memory, until the function that it returns is called.
+// A limit that the live heap has all but reached gives way, with a warning. Otherwise the collector would take
+// half of the cores, and the biller would fall behind and need still more memory.
+func LimitHeap(memory int64, log *slog.Logger) (undo func()) {
+	const interval, warnInterval = 250 * time.Millisecond, 10 * time.Minute
+	before := debug.SetMemoryLimit(HeapLimit(memory))
+	ctx, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		var warnedAt time.Time
+		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		for limit := HeapLimit(memory); clock.Sleep(ctx, interval); {
+			metrics.Read(sample)
+			if needed := heapLimitAt(memory, int64(sample[0].Value.Uint64())); needed != limit {
+				limit = needed
+				debug.SetMemoryLimit(limit)
+			}
+			if limit > memory && time.Since(warnedAt) > warnInterval {
+				warnedAt = time.Now()
+				log.Warn("the biller cannot stay within --memory, and is using more; raise it", "needed_mib", limit>>20)
+			}
+		}
+	})
+	return func() {
+		stop()
+		running.Wait()
+		debug.SetMemoryLimit(before)
+	}
+}
+
+// heapLimitAt is HeapLimit, unless that leaves a live heap less than an eighth to grow by between collections.
+func heapLimitAt(memory, live int64) int64 { return max(HeapLimit(memory), live+live/8) }
