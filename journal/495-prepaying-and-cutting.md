@@ -9,6 +9,8 @@
 
 ## Results
 
+These figures are from a benchmark that decoded nothing and never fell behind. [496](496-decoding-while-folding.md) replaced it, and has the present ones.
+
 `go test ./internal/biller -run XXX -bench 'Fleet/^CASE$' -benchtime 1x -sandboxes N` ran on 8 cores of an AMD EPYC, beside two or three other cases on other cores. PostgreSQL had its default settings and cores of its own. The figures are the median and range of three runs, and leave out the cells and their watermarks' delay.
 
 | Case | Goal | Before | After |

@@ -212,6 +212,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [388](388-ten-million-sandboxes.md): Ten million sandboxes on one biller.
 - [452](452-memory-outside-the-heap.md): The biller leaves room for memory outside its heap.
 - [495](495-prepaying-and-cutting.md): Running sandboxes are prepaid, and a busy biller cuts its slices toward a window's end.
+- [496](496-decoding-while-folding.md): The biller decodes live batches as it folds them, and survives falling behind.
 - [470](470-delivering-bills.md): Delivering bills to webhooks and Kafka, from one binary.
 - [475](475-delivering-to-stripe.md): Delivering to Stripe, which accepts events that it never bills.
 - [460](460-the-cursor-of-the-bills.md): The cursor of the bills hides failovers and closing by tenant.

@@ -14,17 +14,18 @@ type pageStore struct {
 	ctx context.Context
 	// Put fills the writer's queue up to so many bytes, then the spool up to so many, and then waits.
 	inMemory, inSpool int
+	urgent            bool // whether a close may be waiting for its reads
 }
 
 // forBook returns the store of the closing stage. A backlog makes history faster than a database
 // takes it, and no bill needs that written, so the spool lets windows close meanwhile.
 func (w *writer) forBook() history.Store {
-	return pageStore{w, w.ctx, w.stagedBytes(), spoolPerMemory * int(w.Memory)}
+	return pageStore{w, w.ctx, w.stagedBytes(), spoolPerMemory * int(w.Memory), true}
 }
 
 // forMerges returns a store that leaves most of the writer's queue to the closing stage.
 func (w *writer) forMerges() history.Store {
-	return pageStore{w, w.merges, bytesPerWrite, 0}
+	return pageStore{w, w.merges, bytesPerWrite, 0, false}
 }
 
 // putOwn is Put for a standby.
@@ -99,9 +100,35 @@ func (s pageStore) Find(files, numbers []int64) ([]history.Page, error) {
 
 // read makes a request once the database has all of some files.
 func (s pageStore) read(files []int64, request func(history.Store) ([]history.Page, error)) ([]history.Page, error) {
-	wanted := func(w stagedWrite) bool { return len(w.Pages) > 0 && slices.Contains(files, w.Pages[0].File) }
+	wanted := func(w stagedWrite) bool { return w.isPageOf(files) }
+	if s.urgent {
+		s.mu.Lock()
+		s.awaited = slices.Clone(files)
+		s.mu.Unlock()
+	}
 	if err := s.update(s.ctx, func() bool { return !slices.ContainsFunc(s.staged, wanted) }, nil); err != nil {
 		return nil, err
 	}
 	return query(s.ctx, s.biller, func(ctx context.Context) ([]history.Page, error) { return request(s.db.Pages(ctx)) })
+}
+
+func (w *stagedWrite) isPageOf(files []int64) bool {
+	return len(w.Pages) > 0 && slices.Contains(files, w.Pages[0].File)
+}
+
+// hastenAwaited moves the pages that a slice waits for to the front of the queue, where a checkpoint may be a minute ahead of them.
+// A page may always be written sooner. It is called under the lock, between transactions.
+func (w *writer) hastenAwaited() {
+	if w.awaited == nil {
+		return
+	}
+	var first, rest []stagedWrite
+	for _, write := range w.staged {
+		if write.isPageOf(w.awaited) {
+			first = append(first, write)
+		} else {
+			rest = append(rest, write)
+		}
+	}
+	w.staged, w.awaited = slices.Concat(first, rest), nil
 }

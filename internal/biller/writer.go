@@ -23,8 +23,8 @@ const (
 	sweepFiles, sweepAfter = 16, 10 * time.Second
 )
 
-// writer makes all of a pass's writes, one transaction at a time. Windows go first. Everything else
-// keeps its order, and so a checkpoint follows its pages, and the windows before it.
+// writer makes all of a pass's writes, one transaction at a time. Windows go first, and then the pages that a slice
+// waits for. Everything else keeps its order, and so a checkpoint follows its pages, and the windows before it.
 type writer struct {
 	*biller
 	session    *billdb.Session
@@ -51,6 +51,7 @@ type writer struct {
 	unnamed    []*core.Window // those, and any that the database has without their names
 	staged     []stagedWrite  // until they are committed
 	bytes      int            // of their pages, but for those in the spool
+	awaited    []int64        // the files that the closing stage has lately asked to read
 	spool      spool
 	drafts     []billdb.Draft
 	hasDrafts  bool
@@ -229,6 +230,7 @@ func (w *writer) next() (write billdb.Write, unnamed []*core.Window, staged []st
 		lines += window.Weight()
 		write.Windows = w.windows[:len(write.Windows)+1]
 	}
+	w.hastenAwaited()
 	for bytes := 0; len(write.Windows) == 0 && len(staged) < len(w.staged) && bytes < bytesPerWrite; {
 		part := &w.staged[len(staged)]
 		staged = w.staged[:len(staged)+1]
