@@ -237,14 +237,16 @@ func (m *machine) save(name string) {
 // eventually polls the watermark, and fails at once if it is ever ahead of the true time.
 func (l *lab) eventually(what string, holds func(cell.Watermark) bool) {
 	l.Helper()
-	for deadline := time.Now().Add(45 * time.Second); ; time.Sleep(20 * time.Millisecond) {
-		w, err := l.client.Watermark(l.ctx)
+	ctx, cancel := context.WithTimeout(l.ctx, 45*time.Second)
+	defer cancel()
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		w, err := l.client.Watermark(ctx)
 		switch {
 		case w.Watermark > now().Add(2*time.Second):
 			l.Fatalf("windows have closed %v early", w.Watermark.Sub(now()))
 		case err == nil && holds(w):
 			return
-		case time.Now().After(deadline):
+		case ctx.Err() != nil:
 			l.Fatalf("never saw %s: %+v, %v", what, w, err)
 		}
 	}
