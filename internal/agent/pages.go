@@ -17,6 +17,7 @@ func releaseProgramPages() {
 	}
 	for _, m := range cleanMappings(string(smaps)) {
 		// A failure costs only memory.
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, m.start, m.end-m.start, unix.MADV_NOHUGEPAGE) // or pages may come back 2 MiB at a time
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, m.start, m.end-m.start, unix.MADV_DONTNEED)
 	}
 }

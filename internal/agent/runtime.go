@@ -18,9 +18,9 @@ const (
 	// A day of ids keeps so much live that the soft limit would leave no room for garbage. Up to
 	// raisedLimitBytes, the limit rises to leave this much.
 	garbageBytes, raisedLimitBytes = 8 << 20, 41 << 20
-	// The program's mapped pages grow to about 22 MiB, though steady work needs a few MiB less. While more than
+	// The program's mapped pages grow to about 30 MiB, though steady work needs about 20. While more than
 	// crowdedBytes are live, as with a large tracker, those pages are given back at this interval.
-	crowdedBytes, releaseEvery = 24 << 20, time.Second / 4
+	crowdedBytes, releaseEvery = 12 << 20, time.Second / 4
 )
 
 // lastRelease is on the clock of sinceStart. Only followLiveHeap uses it, whose calls follow one another.
