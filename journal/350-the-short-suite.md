@@ -13,4 +13,4 @@ On two cores of a shared machine the short suite took 84 s, with its packages co
 
 The audit and `billingtest` call `testing.Short` themselves, since neither may import `testkit`.
 
-By release 0.4 there were over 120 test programs, and the suite took 187 CPU-seconds on a busy machine. About 80 of those went to linking. So 38 more tests call `Slow`.
+By release 0.4 there were over 120 test programs, and the suite took 187 CPU-seconds on a busy machine. About 80 of those went to linking. So 38 more tests call `Slow`, and it took 157.
