@@ -12,6 +12,7 @@ import (
 // crawl makes disks or links slow and keeps them so. The leader dies and a host restarts, and the
 // cell must go on all the same, with no operator.
 func (w *world) crawl() {
+	w.awaitStops()
 	name := pick(w, "slow disks", "distant replicas", "thin links")
 	w.tell("CRAWL %s", name)
 	w.reached["progress with "+name]++
@@ -45,6 +46,22 @@ func (w *world) crawl() {
 	if dead != nil {
 		dead.off = false
 	}
+}
+
+// awaitStops waits until every replica that has been signalled to stop has restarted and serves. A signal that
+// reaches a paused process is handled at the pause's planned end, even if a calm has cut the pause short.
+func (w *world) awaitStops() {
+	stopping := func(r *replica) bool { return r.process.alive() && r.process.stopping }
+	if !slices.ContainsFunc(w.replicas, stopping) {
+		return
+	}
+	w.reached["stop that outlasts a calm"]++
+	w.await(func() string {
+		if slices.ContainsFunc(w.replicas, stopping) {
+			return "a replica does not stop"
+		}
+		return w.lackOfReplicas()
+	})
 }
 
 // awaitProgress waits for a new commit, and for the watermark to pass the present unless something

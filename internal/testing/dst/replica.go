@@ -136,6 +136,9 @@ func (r *replica) call(f func()) {
 
 // stop ends the process as a signal would.
 func (r *replica) stop() {
+	if r.process != nil {
+		r.process.stopping = true
+	}
 	r.call(func() {
 		giveUp := r.now + 2*time.Second
 		r.core.Stop()

@@ -262,6 +262,8 @@ type process struct {
 	conns  []*conn
 	jobs   int    // under way
 	settle func() // follows each step
+	// stopping says that a replica's process has been signalled to end.
+	stopping bool
 }
 
 func (p *process) alive() bool { return p != nil && p.process == p && !p.disk.Dead() }
