@@ -588,7 +588,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [1011](bug-1011-an-unshifted-stamp-after-a-recovery.md) | A wrong stamp landed uncorrected after a recovery | `TestP9AStampThatWasLeftToACopyIsMarkedIfItIsSentAfterAll` |
 | [1012](bug-1012-a-lost-id-under-a-copys-epoch.md) | A lost id was not read from a copy's epoch | `TestP1ALostIDIsReadFromTheEpochThatACopyLandedItIn` |
 | [1013](bug-1013-a-believed-clock-taken-for-the-latest-time.md) | A slightly slow clock was taken for the latest time | `TestP9ASlightlySlowClockDoesNotHideAWrongCorrection` |
-| [1014](bug-1014-a-repeat-that-a-recovery-lets-through.md) | A copy's retry is billed again after a recovery | Open |
+| [1014](bug-1014-a-repeat-that-a-recovery-lets-through.md) | A copy's retry is billed again after a recovery | A limit; `TestP7ACopysRetryOfALostEventIsListedAndBillsNoTimeTwice` |
 | [1120](bug-1120-a-stop-that-outlasts-the-calm.md) | A simulated stop outlasts the calm | `TestACrawlWaitsForAStopThatOutlastsTheCalm` |
 | [940](bug-940-maybe-billed-after-the-recovery.md) | `maybe_billed` for events from after the recovery | Open |
 | [970](bug-970-a-page-never-passes-a-rate-limit.md) | A page never passed a webhook's rate limit | `TestAPageGetsThroughAnEndpointThatTakesOnlyAFewRequestsAtATime` |

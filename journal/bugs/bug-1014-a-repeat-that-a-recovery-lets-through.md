@@ -1,7 +1,17 @@
 # Bug 1014: a copy's retry is billed again after a recovery
 
-Open. Seed 34000170 of `TestP11` fails at commits fa90e907 and 39b2a659.
+A case of the limit in [bug 324](bug-324-retry-of-a-billed-event-that-a-recovery-lacks.md). Seed 34000170 of `TestP11` failed at commits fa90e907 and 39b2a659.
 
-One journal of a host landed a renew, which was billed. A copy saved a retry of that renew as a new event. A recovery then lost the first try, whose journal never sent it again, and the copy landed its retry in a later window.
+**Trace.** Epoch 4 of a host landed a renew dated 5.40 s, and windows were billed up to 7 s. A copy of the journal saved a retry as a new event. A recovery then lost the first try, and its journal could no longer read that record. The copy held its retry back until an operator declared epoch 4 lost, as bug 324's fix requires. The retry then landed in a later window, with 5.40 s as its reported time.
 
-This looks like the stated limit for a billed event that the survivor lacks, for which the checker has no excuse. It has not been traced further, and nothing has checked that the bill lists such a retry as `maybe_billed`.
+**The bill.** The renew has no meter, so nothing is listed. It is placed at its first try's time, and charges no time twice. With a meter, the meter is billed twice and listed as `maybe_billed`.
+
+**The checker** now accepts a billed event in a later window only if all of these hold:
+
+- A journal saved a retry as a new event, and the record that lands is not the billed record.
+- The recovered cell lacks the event, and the first try is part of a declared loss.
+- The retry is moved out of a closed window, which is the biller's condition for `maybe_billed`.
+
+The other cases in bug 324, such as a first journal that the survivor never knew and that nobody declared lost, still fail the checker.
+
+**Test.** `TestP7ACopysRetryOfALostEventIsListedAndBillsNoTimeTwice` gives the renew a meter, and runs the shipped biller on both of the seed's lives.

@@ -51,7 +51,7 @@ func (h *history) billedNames() runs.Set {
 	names := runs.Set{}
 	for f, at := range h.earlier.landed {
 		if h.wasBilled(f) {
-			names.AddAll(h.earlier.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq)))
+			names.AddAll(h.earlier.nameAt(at))
 		}
 	}
 	return names
@@ -80,7 +80,7 @@ func (h *history) record() []*wire.Bills {
 		if end > event.Time(last.Before) {
 			continue
 		}
-		names := h.earlier.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq))
+		names := h.earlier.nameAt(at)
 		for run := range names {
 			if r := described[run]; r == nil || int64(end) < r.Since {
 				described[run] = &wire.BilledRun{Run: uint64(run), Host: at.Host, Epoch: uint32(at.Epoch), Since: int64(end)}
@@ -175,7 +175,7 @@ func (h *host) giveWord() {
 }
 
 // checkBilledOnce fails an event that an earlier life had billed and that lands in a later window, and
-// one that lands in a window which closed without it.
+// one that lands in a window which closed without it. The only exception is a retry that the bill lists.
 func (h *history) checkBilledOnce(f *fact, at place) {
 	// Where the biller's record does not reach, a block-level image that the survivor never heard of
 	// leaves the cell as it would be after a recovery whose watermark was too high.
@@ -183,12 +183,43 @@ func (h *history) checkBilledOnce(f *fact, at place) {
 	closed, sealed := at.time < h.billedFor(f.event.Tenant), at.time < h.closedFor(f.event.Tenant).Window(window)
 	traceless := (h.check.bills.withheld || !closed) && f.host.cloned && !forked
 	switch {
+	case h.wasBilled(f) && !closed && h.mayBeListedRetry(f, at):
+		h.repeats = append(h.repeats, row{f, at})
 	case h.wasBilled(f) && !closed:
-		fail("P7", "%v was billed as %+v, and lands again as %+v", f, h.earlier.landed[f], at)
+		was := h.earlier.landed[f]
+		fail("P7", "%v was billed as %v seq %d for %s, and lands again as %v seq %d for %s, with bills closed up to %s",
+			f, was.Producer, was.seq, show(was.billed()), at.Producer, at.seq, show(at.billed()), show(h.billedFor(f.event.Tenant)))
 	case h.earlier == nil || traceless:
 	case closed && !h.wasBilled(f), sealed && !h.earlier.has(f):
 		fail("P7", "%v lands as %v at %s, in a window that closed without it", f, at.Producer, show(at.time))
 	}
+}
+
+// mayBeListedRetry reports whether a billed event that lands again is within the stated limit of a recovered cell. A journal
+// must have saved a retry as a new event, and the first try must be part of a declared loss. The retry must also be
+// moved out of a closed window, since that is what makes the biller list its meters as maybe_billed.
+func (h *history) mayBeListedRetry(f *fact, at place) bool {
+	was := h.earlier.landed[f]
+	first := h.find(was.Producer)
+	declaredLost := first != nil && first.loss != nil && first.seq < was.seq
+	return len(f.savedAgain) > 0 && !h.has(f) && declaredLost && at.billed() < h.billedFor(f.event.Tenant)
+}
+
+// checkRepeats fails a supposed retry that is really the billed record, which the biller's record names.
+// It runs after an entry's namings, because those can name the entry's own events.
+func (h *history) checkRepeats(repeats []row) {
+	for _, r := range repeats {
+		billed := h.earlier.nameAt(h.earlier.landed[r.fact])
+		if len(h.nameAt(r.place).Without(billed)) == 0 {
+			fail("P7", "%v was billed, and the same record lands again as %v seq %d", r.fact, r.Producer, r.seq)
+		}
+		h.check.reached["retry of a billed event that was lost"]++
+	}
+}
+
+// nameAt returns the run that saved a landed event, and the event's number in that run.
+func (h *history) nameAt(at place) runs.Set {
+	return h.find(at.Producer).runs.Names(runs.Between(at.seq-1, at.seq))
 }
 
 // followsBilled reports whether an event was saved after the last seq of its epoch that an operator has called billed.

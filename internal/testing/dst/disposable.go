@@ -31,6 +31,10 @@ const (
 
 // RunWithDisposableHosts is Run with hosts that have --ack landed.
 func RunWithDisposableHosts(seed uint64, story io.Writer) Result {
+	return worldWithDisposableHosts(seed, story).play()
+}
+
+func worldWithDisposableHosts(seed uint64, story io.Writer) *world {
 	w := newWorld(seed, story)
 	w.disposing = &disposing{fenceAfter: pick(w, time.Second, time.Second, 2*time.Second), fickle: w.oneIn(2), everLocal: map[*identity]bool{}}
 	w.plan.stormLength += leadersGrace
@@ -40,7 +44,7 @@ func RunWithDisposableHosts(seed uint64, story io.Writer) Result {
 		w.plan.faults = append(w.plan.faults, faultNamed("majority destroyed"))
 		w.plan.stormLength += leadersGrace
 	}
-	return w.play()
+	return w
 }
 
 // RunWithHealthyDisposableHosts is Run with such hosts, and with faults only of the replicas and the network.

@@ -33,6 +33,7 @@ type history struct {
 	producers   []*producer
 	landed      map[*fact]place
 	awaited     []*fact // confirmed, and not landed
+	repeats     []row   // retries of billed events that the recovery lost
 	windows     map[event.Time]tally
 	columns     event.Columns
 	lastStamped map[*host]*fact
@@ -124,12 +125,14 @@ func (h *history) applied(by string, index, term uint64, data []byte) {
 	if e := parse(data); len(data) > 0 && e.Term == term {
 		h.takeLevel(index, e)
 		c.rows = h.rows(e)
+		checked := len(h.repeats)
 		h.land(index, e, c.rows)
 		for _, n := range e.Namings {
 			p := h.member(n.Host, n.Epoch)
 			p.runs, p.closed = p.runs.Splice(tableOf(n)), n.Closed
 			h.check.tell("entry %d: %v goes on as %v, closed %t, owing %v", index, p.Producer, tableOf(n), n.Closed, n.Owes)
 		}
+		h.checkRepeats(h.repeats[checked:])
 		for _, n := range e.Notices {
 			h.notice(index, n)
 		}
