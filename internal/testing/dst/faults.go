@@ -34,7 +34,7 @@ type plan struct {
 	journalBytes, storeBytes int64
 	segmentBytes             int64
 	witness, pack, encode    bool
-	volumes                  bool
+	volumes, shareFiles      bool
 	registered               bool
 	spares                   int
 	swapAfter                time.Duration

@@ -11,20 +11,24 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/supply"
 )
 
-// startPacking packs and indexes the log for as long as the process runs. With volumes, replicas also take each other's files.
+// startPacking packs and indexes the log for as long as the process runs. With shareFiles, replicas also take each other's files.
 func (r *replica) startPacking() {
 	w := &supply.Worker{Addr: r.name, Patience: 500 * ms, Fetch: r.fetchPacked, Ended: r.noteTaking}
 	r.packing, r.index.Borrow = w, r.borrowCatalog
 	every := time.Second
 	var peers []supply.Peer
 	if r.plan.volumes {
-		every = 50 * ms // a volume takes several steps
+		every = 100 * ms // a volume takes several steps
+	}
+	if r.plan.shareFiles {
+		every = 50 * ms // a peer's copy takes more steps
 		r.process.every(200*ms, func() { peers = r.askStandings() })
 	}
 	r.process.every(every, func() {
 		log, v := r.core.Log(), r.core.View()
-		shared := r.plan.volumes && v.Status.Level > cell.FirstLevel
-		if shared {
+		volumes := r.plan.volumes && v.Status.Level > cell.FirstLevel
+		shared := volumes && r.plan.shareFiles
+		if volumes {
 			w.Packer.VolumeBytes, w.Packer.OnlyVolumes = 3*r.plan.segmentBytes, !r.oneIn(4)
 		}
 		if s, _ := log.Holder(log.FirstIndex()); s.Volume {

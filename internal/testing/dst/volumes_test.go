@@ -8,6 +8,11 @@ import (
 
 func TestVolumes(t *testing.T) { runSeeds(t, RunWithVolumes, (*seeds+7)/8) }
 
+func TestUnsharedVolumes(t *testing.T) {
+	testkit.Slow(t)
+	runSeeds(t, RunWithUnsharedVolumes, (*seeds+7)/8)
+}
+
 func TestSeedsFinishVolumes(t *testing.T) {
 	testkit.Slow(t)
 	for seed := range uint64(10) {
