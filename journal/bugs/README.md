@@ -606,4 +606,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [1068](bug-1068-stripe-kept-a-row-that-had-gone.md) | Stripe kept a row that the bills no longer had | `TestASentRowThatStartingOverNoLongerGivesIsListed` |
 | [1115](bug-1115-waits-for-grants-held-the-watermark.md) | Waits for grants held the watermark | `TestCallsThatWaitForGrantsInTurnDoNotHoldTheBoundForEver` |
 | [1051](bug-1051-bills-follow-gave-up-at-its-start.md) | `bills --follow` gave up at its start | `TestBug1051BillsFollowWaitsOutADatabaseThatFailsAtItsStart` |
-- [1105](bug-1105-a-larger-binary-and-the-agents-memory.md): A larger binary took a tracker's agent past 64 MiB.
+| [1105](bug-1105-a-larger-binary-and-the-agents-memory.md) | A larger binary took a tracker's agent past 64 MiB | `TestATrackerOf100000SandboxesFitsInTheAgent` |
