@@ -4,7 +4,7 @@
 
 **Cause.** The leader counts a relayed answer as a heartbeat. A host gives up a leader after 550 ms of silence, but gives up a relay only after a second.
 
-**Fix.** While a host is offered a relay, it allows the leader that second too. The same workload then lost no session during the follower's faults. Such a host takes a second longer to notice that it is cut off from the leader. A new leader still announces itself at once.
+**Fix.** While a host is offered a relay, it allows the leader that second too. With this and the fixes of bugs 1087 and 1115, the same workload lost no session until its leader was killed. Such a host takes a second longer to notice that it is cut off from the leader. A new leader still announces itself at once.
 
 Direct heartbeats beside the relayed answers were rejected, since they are the packets that relays save.
 
