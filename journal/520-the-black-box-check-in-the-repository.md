@@ -41,6 +41,7 @@ The same records were judged again. These replacements have had no second readin
 | 409 `level` at a tracker's event (52321) | An event with `boot` needs level 2. |
 | A move by an agent with grants, in the second before a restart without them (52301) | An agent's flags count only from its launch. |
 | `unknown_size` with a full log (52307) | The window has that sandbox's adopt of level 1 with no size, within 2 s of another host's event. |
+| A new disk that retires its first epoch (52513), which the tightening above refused | A retry of an event that the old disk had landed was answered after that epoch's last append began. |
 
 ## The runs
 

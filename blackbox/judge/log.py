@@ -120,14 +120,24 @@ def judge_watermarks(cell: Cell) -> None:
 
 
 def is_superseded(cell: Cell, host: str, epoch: int, by: float) -> bool:
-    """Whether the epoch can be older than a change of --ack or a new disk, as the appends that followed those show."""
+    """Whether the epoch can have been ended by a change of --ack or by a new disk, as later appends show."""
     story = cell.stories[host]
 
     def oldest_epoch_after(t: float) -> int:
         return min((int(saved[0]) for s, t0, _, saved, _ in cell.confirmed if s is story and t0 > t), default=M)
 
+    def left_out_a_retry(wiped: float) -> bool:
+        """A new disk ends its epoch to leave out a retry that the destroyed disk had landed, and only then answers that retry."""
+        own = [(t0, t1, saved[0]) for s, t0, t1, saved, _ in cell.confirmed if s is story]
+        last_used = max((t0 for t0, _, landed_in in own if landed_in == epoch), default=wiped)
+        return any(t0 < wiped <= last_used < t1 and landed_in < epoch for t0, t1, landed_in in own)
+
     switched = any(t - 1 < by and epoch <= oldest_epoch_after(t) for t in story.switches)
-    return switched or story.disposable and any(t < by and epoch < oldest_epoch_after(t) for t, _ in story.wipes)
+    return (
+        switched
+        or story.disposable
+        and any(t < by and (epoch < oldest_epoch_after(t) or left_out_a_retry(t)) for t, _ in story.wipes)
+    )
 
 
 def judge_leaving(cell: Cell) -> None:
