@@ -34,6 +34,5 @@ The 1.6 s was a checkpoint that began while the last slice was being sealed, whi
 
 - **Headroom.** Two million events a second take 5.4 of 8 cores, so the biller catches up at only 1.8 times real time. The profile is flat: decoding 23%, the rest of folding 35%, billing 20%. Shapes that hosts number ([424](424-numbered-shapes.md)), or a sharded biller, would be next.
 - **Separate machines are slower.** With 16 GiB, before the fix of bug 1021, steady closes took 3.4 to 5.2 s, of which the last slice took 1 s and the commit 2 s.
-- **A stream that lags.** In that run both billers once saw a watermark 12 s old, and were idle, while the cells' own was 1 s old. The replica that they read may have been behind. It was not traced.
 - **A checkpoint reaches a distant PostgreSQL at 18 MB a second**, so one of ten million sandboxes takes about a minute. Several sessions should write it.
 - **The overshoot of [452](452-memory-outside-the-heap.md).** The tables of lines now count against the share of the sandboxes and slices. That hour was not run again.

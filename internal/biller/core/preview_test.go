@@ -82,6 +82,9 @@ func (o *onlooker) watch(b *memdb.Biller) {
 	b.OnFolding = func(slot int, page *reader.Page) func() {
 		reading = page
 		for _, batch := range page.Batches {
+			if batch.Columns == nil {
+				batch.Columns = testkit.Must(new(reader.Decoder).Decode(batch.Encoded))
+			}
 			o.latest = max(o.latest, slices.Max(append(slices.Clip(batch.Times), event.Unset)))
 			key := journalKey{slot, batch.Producer}
 			o.landed[key] = max(o.landed[key], int(batch.FirstSeq)+batch.Len()-1)

@@ -43,10 +43,10 @@ func (s *slicer) next(t event.Time) event.Time {
 // GrainAt returns the grain that has t. Every slice begins and ends where a grain does.
 func (f *Folder) GrainAt(t event.Time) (start, end event.Time) { return f.slicer.GrainAt(t) }
 
-// CutIfDue ends the latest grain now, if it has enough events. No cell has shown a watermark beyond shown.
+// CutIfDue ends the latest grain now, if it has enough events. No cell has shown an event or a watermark beyond shown.
 // A biller that is behind cuts only long grains, since short ones would slow its catching up.
 func (f *Folder) CutIfDue(shown event.Time, behind bool) {
-	at := max(shown, f.highest, f.sealed) + 1
+	at := max(shown, f.sealed) + 1
 	start, end := f.GrainAt(at)
 	if start > f.uncutFrom {
 		f.uncutFrom, f.uncut = start, 0

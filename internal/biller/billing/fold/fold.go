@@ -63,7 +63,6 @@ type Folder struct {
 	folded       []*producer // those of the last Fold
 	workers      []*folder
 	closedBefore [][]Progress // by cell; see Recovered
-	highest      event.Time   // of the events that have been folded
 	uncutFrom    event.Time   // the start of the latest grain
 	uncut        int          // about how many events that grain has
 	files        []*file
@@ -148,7 +147,6 @@ type folder struct {
 	last         *draft     // the one last used
 	lastGrain    event.Time // a grain of that
 	bytes        int64      // its part of the memory in use; may be negative
-	reached      event.Time // the highest time that it has folded
 	reaps, lived float64    // for slicer.note
 
 	decoder reader.Decoder
@@ -222,7 +220,6 @@ func (f *Folder) Fold(batches []Batch, low event.Time) (latest []event.Time, err
 	for _, w := range f.workers {
 		f.slicer.note(w.reaps, w.lived)
 		w.reaps, w.lived = 0, 0
-		f.highest = max(f.highest, w.reached)
 	}
 	f.folded = producers
 	return latest, err
@@ -286,9 +283,8 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	w.resolve(p, c.Shapes, batch.AtLevel2)
 	warm.Slice(c.Refs)
 	warm.Slice(c.Types)
-	highest := slices.Max(c.Times)
-	batch.Highest, w.reached = highest, max(w.reached, highest)
-	w.resolveSets(c, highest)
+	batch.Highest = slices.Max(c.Times)
+	w.resolveSets(c, batch.Highest)
 	w.limitMeters()
 	w.meters = w.meters[:0]
 	began := p.latest

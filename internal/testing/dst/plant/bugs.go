@@ -14,7 +14,7 @@ var bugs = []bug{
 	{"lines: a prepaid lease never runs out", "biller/billing/advance.go", "!p.Prepaid() || p.Settled() <= w.End", "!p.Prepaid()"},
 	{"lines: a packed sandbox takes renews on other terms", "biller/billing/renew.go", "!bytes.Equal(source, p.ReadRenews(tail))", "bytes.Equal(nil, p.ReadRenews(tail))"},
 	{"lines: a restart forgets the cut that it begins at", "biller/billing/fold/fold.go", "cuts: []event.Time{from}, ", ""},
-	{"lines: a cut divides folded events", "biller/billing/fold/cuts.go", "max(shown, f.highest, f.sealed)", "max(shown, f.sealed)"},
+	{"lines: a cut divides folded events", "biller/core/intake.go", "in.CutIfDue(in.now,", "in.CutIfDue(in.Low(),"},
 	{"lines: spilled lines are forgotten", "biller/billing/lines/ledger.go", "s.runs = append(s.runs, spilled)", ""},
 	{"lines: a sum past 64 bits is lost", "biller/billing/lines/table.go", "t.addLarge(*k, i, sums[i])", ""},
 	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "sum.Times(-1)", "sum.Times(0)"},
