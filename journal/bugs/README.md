@@ -608,3 +608,5 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [1115](bug-1115-waits-for-grants-held-the-watermark.md) | Waits for grants held the watermark | `TestCallsThatWaitForGrantsInTurnDoNotHoldTheBoundForEver` |
 | [1051](bug-1051-bills-follow-gave-up-at-its-start.md) | `bills --follow` gave up at its start | `TestBug1051BillsFollowWaitsOutADatabaseThatFailsAtItsStart` |
 | [1105](bug-1105-a-larger-binary-and-the-agents-memory.md) | A larger binary took a tracker's agent past 64 MiB | `TestATrackerOf100000SandboxesFitsInTheAgent` |
+| [1130](bug-1130-a-stopped-biller-rewrote-a-rivals-log.md) | A biller that was stopped as it started could corrupt a SQLite database | `TestAWriterThatIsStoppedAsItStartsLeavesARivalsLogAlone` |
+| [1131](bug-1131-closing-one-database-ended-anothers-locks.md) | Closing a SQLite database ended the locks of its other users in the process | `TestClosingAFileLeavesTheLocksOfAnother` |

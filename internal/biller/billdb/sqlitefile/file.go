@@ -54,7 +54,7 @@ func Open(ctx context.Context, path string, writer bool) (*File, error) {
 		return nil, err
 	}
 	f := &File{Pool: pool, Path: path}
-	if f.header.file, err = os.Open(path); err == nil {
+	if f.header.file, err = descriptors.open(path); err == nil {
 		err = f.refuseMixture(ctx)
 	}
 	if err != nil {
@@ -93,7 +93,8 @@ func (f *File) writing() bool { return f != nil && f.keeper != nil }
 // kernel serves and will never write. A power cut would then take every later commit too. Emptying the
 // log would do as well, but must wait for everyone who is reading.
 func (f *File) settleLog(ctx context.Context) error {
-	tx, err := f.Pool.BeginTx(ctx, nil) // keeps other writers out
+	// The transaction keeps other writers out. If ctx could end the transaction, the rewrite would go on over their commits.
+	tx, err := f.Pool.BeginTx(context.WithoutCancel(ctx), nil)
 	if err != nil {
 		return err
 	}

@@ -33,10 +33,11 @@ var ErrSpoiled = errors.New("a backup was copied over it while its log was there
 // header reads the SQLite file past its log.
 type header struct {
 	mu      sync.Mutex
-	file    *os.File // closing it ends this process's locks on the file, so it outlives the pool
-	highest int32    // count that has been seen there
-	synced  int32    // count that is known to be on the disk
-	failed  int32    // count whose sync failed, and that no later sync writes
+	file    *os.File // from descriptors; it outlives the pool
+	closing sync.Once
+	highest int32 // count that has been seen there
+	synced  int32 // count that is known to be on the disk
+	failed  int32 // count whose sync failed, and that no later sync writes
 }
 
 // field gives zero while a copy has emptied the file.
@@ -137,9 +138,9 @@ func (f *File) CountCommit(ctx context.Context, tx *sql.Tx) error {
 	return err
 }
 
-func (h *header) close() error {
-	if h.file == nil {
-		return nil
+func (h *header) close() (err error) {
+	if h.file != nil {
+		h.closing.Do(func() { err = descriptors.release(h.file) })
 	}
-	return h.file.Close()
+	return err
 }
