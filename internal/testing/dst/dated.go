@@ -203,10 +203,11 @@ func (h *history) checkSmallMove(f *fact, at place) {
 	bare := given != event.Unset && f.event.Hold == "" && f.event.Hints == nil
 	moved := at.billed().Sub(given).Abs()
 	wasTrue := f.dated.ahead == 0 && given.Sub(f.dated.happened).Abs() <= time.Second
-	// A clock that is slow beyond detection takes a true time for a future one. fits has the same excuse.
+	// A clock that is slow beyond detection takes a true time for a future one, and moves it back. fits has the same excuse.
 	mayBeSlow := slices.ContainsFunc(f.stamp.excuses(), func(e excuse) bool { return e.early > 0 })
 	seemedAhead := mayBeSlow && given > f.stamp.at.Add(f.stamp.wrongBy+maxSkew)
-	if bare && wasTrue && !seemedAhead && f.stamp.canMark && !at.guessed && moved != 0 && moved <= maxSkew {
+	clamped := seemedAhead && at.billed() < given
+	if bare && wasTrue && !clamped && f.stamp.canMark && !at.guessed && moved != 0 && moved <= maxSkew {
 		fail("P9", "%v lands as %+v. It was rightly dated %s, and is billed at %s with no mark", f, at, show(given), show(at.billed()))
 	}
 }

@@ -50,6 +50,7 @@ type conn struct {
 	term          uint64 // of the last standing, at a host's end
 	listening     bool   // for announcements, at a replica's end
 	closed        bool
+	closedAt      time.Duration
 }
 
 // dial returns nil if nothing listens there.
@@ -80,7 +81,9 @@ func (c *conn) send(message any) {
 func (c *conn) close() {
 	if c != nil {
 		c.send(nil)
-		c.closed = true
+		if !c.closed {
+			c.closed, c.closedAt = true, c.owner.now
+		}
 	}
 }
 

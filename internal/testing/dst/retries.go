@@ -95,7 +95,8 @@ func (h *host) sleptThroughSessionEnd() bool {
 	paused := h.now-h.ship.heardAt > h.shipper.Silence() // a process that was running would have disconnected by now
 	// A message from before a suspension can arrive just after it.
 	justWoke := h.asleep.until > 0 && h.now-h.asleep.until <= h.shipper.Silence()
-	return h.ship.peer.closed && (frozen || paused || justWoke)
+	endedInSleep := h.asleep.from <= h.ship.peer.closedAt && h.ship.peer.closedAt <= h.asleep.until
+	return h.ship.peer.closed && (frozen || paused || justWoke && endedInSleep)
 }
 
 func (w *world) cellKeepsAll() bool { return w.plan.retain == forever }

@@ -46,6 +46,7 @@ type tokenShop struct {
 	journal *host.Journal
 	sold    big.Int
 	cursor  bills.Cursor
+	through event.Time          // the end of the last window that has come
 	charged map[string]*big.Int // by id
 }
 
@@ -77,7 +78,13 @@ func (s *tokenShop) charge(addresses ...string) error {
 		}
 		s.cursor = page.Cursor
 		for _, row := range page.Rows {
+			if row.Start < s.through {
+				return fmt.Errorf("row %s came after its window", row.ID)
+			}
 			s.charged[row.ID] = row.Lines[0].Values["tokens"]
+		}
+		for _, window := range page.Windows {
+			s.through = window.End
 		}
 		var total big.Int
 		for _, tokens := range s.charged {
