@@ -113,6 +113,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [451](451-peak-and-failover-against-the-last-release.md): Peak and failover against release 0.3.0.
 - [456](456-the-black-box-check-on-an-overloaded-machine.md): The black-box check on an overloaded machine.
 - [520](520-the-black-box-check-in-the-repository.md): The black-box check in the repository, and a second reading of its rules.
+- [538](538-a-second-reading-of-changed-tests.md): A second reading of tests that were changed after they failed, and of two breaks.
 
 ## Grants
 
