@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,30 @@ func (c pathConn) Read(p []byte) (int, error) {
 		if n, err := c.Conn.Read(p); err != nil || !c.mute.Load() {
 			return n, err
 		}
+	}
+}
+
+// A host gives up a leader that is silent for 550 ms, and hears from it every 200 ms. So on a busy machine, a stall this long
+// can end a session whatever the relays do.
+const stallThatEndsSessions = 350 * time.Millisecond
+
+// timeAnswers keeps asking the leader's loop a question. The function that it returns stops that, and gives the longest gap between answers.
+func (c *testCell) timeAnswers(leader string) (longestSilence func() time.Duration) {
+	ctx, stop := context.WithCancel(c.Context())
+	network, result := c.net(link.Operator, "probe"), make(chan time.Duration, 1)
+	ask := func() error { return network.Call(ctx, leader, http.MethodGet, "/v1/hosts", nil, nil) }
+	_ = ask() // the handshake is not timed
+	go func() {
+		var longest time.Duration
+		for last := time.Now(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			_ = ask() // a refusal is an answer too
+			longest, last = max(longest, time.Since(last)), time.Now()
+		}
+		result <- longest
+	}()
+	return func() time.Duration {
+		stop()
+		return <-result
 	}
 }
 
@@ -110,7 +135,7 @@ func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
 				follower = (slices.Index(c.addrs, before.Leader) + 1) % len(c.addrs)
 				return paths[c.addrs[follower]].batches.Load() > 20
 			})
-			dials := paths[before.Leader].dials.Load()
+			dials, longestSilence := paths[before.Leader].dials.Load(), c.timeAnswers(before.Leader)
 			switch fault {
 			case "it stops":
 				c.stops[follower]()
@@ -129,7 +154,10 @@ func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
 				}
 			}
 			c.get("/v1/status", &after)
-			if more := paths[before.Leader].dials.Load() - dials; more > 0 && after.Term == before.Term {
+			more := paths[before.Leader].dials.Load() - dials
+			silence := longestSilence()
+			t.Logf("%d new connections; the leader was silent for up to %v", more, silence)
+			if leaderStalled := silence > stallThatEndsSessions; more > 0 && after.Term == before.Term && !leaderStalled {
 				t.Errorf("hosts connected to the leader again %d times", more)
 			}
 		})
