@@ -583,7 +583,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [940](bug-940-maybe-billed-after-the-recovery.md) | `maybe_billed` for events from after the recovery | `TestBug940ARestartAfterARecoveryListsOnlyMetersFromBeforeIt` |
 | [1020](bug-1020-a-frozen-commit-ended-only-once.md) | A standby waited behind a frozen commit | `TestBug1020AStandbyEndsAFrozenCommitThatBeganJustBeforeTheTakeover` |
 | [1021](bug-1021-billed-slices-stayed-in-memory.md) | Billed slices stayed in memory | `TestBug1021ALargeBatchKeepsNoBilledSliceInMemory` |
-| [1022](bug-1022-an-ignored-renew-is-not-counted.md) | A window's count `ignored` is one too low | Open |
+| [1022](bug-1022-an-ignored-renew-is-not-counted.md) | A window's count `ignored` was one too low | `TestP10RowsClosedEarlyAreThoseOfTheWholeWindow` |
 | [929](bug-929-times-from-before-the-first-enrolment.md) | An unchecked clock misplaced a caller's time | `TestP9ASmallStepOfAnUncheckedClockMovesNoTrueTime` |
 | [1010](bug-1010-a-retry-under-a-slow-clock.md) | A retry under a slow clock landed twice with no mark | `TestP1APromptTimeThatMayBeARetryFromAnotherJournalIsMarked` |
 | [1011](bug-1011-an-unshifted-stamp-after-a-recovery.md) | A wrong stamp landed uncorrected after a recovery | `TestP9AStampThatWasLeftToACopyIsMarkedIfItIsSentAfterAll` |

@@ -1,5 +1,7 @@
-# Bug 1022: a window's count `ignored` is one too low (open)
+# Bug 1022: a window's count `ignored` was one too low
 
-**Shows.** `go test ./internal/biller/core -run 'TestP10RowsClosedEarly/lines/900068' -first 900068 -seeds 1` counts 8 ignored renews in one window, where the naive rules count 9. Every row, line, adjustment and other count of that history is right. It also fails at `c9b41503`, before sandboxes were prepaid or slices cut.
+**Showed.** Seed 900068 of `TestP10RowsClosedEarlyAreThoseOfTheWholeWindow/lines` counted 8 ignored renews in one window, where the naive rules count 9. Every row, line, adjustment and other count of that history was right.
 
-**Cause.** Not known.
+**Cause.** Renews after a stop begin a stay once a later renew confirms them. If that later renew is hidden in a step, the rules begin the stay at the step's first renew. A renew that only carried meters, and lay between those two, then joined the stay. In truth it came before the confirmation, and is in no stay.
+
+**Fix.** Such a renew makes the biller fetch the places of the hidden renews. The test now always runs that seed.

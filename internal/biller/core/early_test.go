@@ -38,10 +38,10 @@ func TestP10RowsClosedEarlyAreThoseOfTheWholeWindow(t *testing.T) {
 			if kind == "busy" {
 				count /= 15
 			}
-			chosen := []uint64{1886} // its parts' counts cancel, which was once taken for no change
-			if kind != "dense" {
-				chosen = nil
-			}
+			chosen := map[string][]uint64{
+				"dense": {1886},   // its parts' counts cancel, which was once taken for no change
+				"lines": {900068}, // a renew with only meters comes before the hidden renew that confirms a stay
+			}[kind]
 			for seed := *firstSeed; seed < *firstSeed+uint64(count); seed++ {
 				chosen = append(chosen, seed)
 			}
