@@ -610,3 +610,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [1105](bug-1105-a-larger-binary-and-the-agents-memory.md) | A larger binary took a tracker's agent past 64 MiB | `TestATrackerOf100000SandboxesFitsInTheAgent` |
 | [1130](bug-1130-a-stopped-biller-rewrote-a-rivals-log.md) | A biller that was stopped as it started could corrupt a SQLite database | `TestAWriterThatIsStoppedAsItStartsLeavesARivalsLogAlone` |
 | [1131](bug-1131-closing-one-database-ended-anothers-locks.md) | Closing a SQLite database ended the locks of its other users in the process | `TestClosingAFileLeavesTheLocksOfAnother` |
+| [1132](bug-1132-a-recovery-overlooked-the-space-that-it-frees.md) | A recovery overlooked the space that it frees | `TestTheBytesThatACutFreesCountAsRoom` |

@@ -313,7 +313,13 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 // cutAt describes a recovery that keeps the entries up to shared.
 func (c *Core) cutAt(shared uint64) givenup.Cut {
 	committed, _ := c.knownCommitted()
-	return givenup.Cut{Kept: shared, Committed: committed, Space: c.upkeep.Space()}
+	cut := givenup.Cut{Kept: shared, Committed: committed, Space: c.upkeep.Space(), Reserve: c.app.Reserve()}
+	for _, s := range c.dir.Log.Segments() {
+		if s.First > shared {
+			cut.Freed += s.Bytes
+		}
+	}
+	return cut
 }
 
 // keptEntries returns the last entry that a recovery keeps.

@@ -18,10 +18,23 @@ type Cut struct {
 	Committed uint64
 	// Space is how many bytes the replica can still store.
 	Space int64
+	// Freed is how many bytes the cut gives back, and Reserve is how many the App wants to stay free.
+	Freed, Reserve int64
 }
 
-// room is how much the parts may take. They need as much again in the log.
-func (c Cut) room() int64 { return c.Space / 2 }
+// room is how much the parts may take. They are saved before the log is cut, and need as much again in the log after that.
+// They may always take half of the space. They may take more if the reserve stays free before the cut, and a part of the reserve after it.
+func (c Cut) room() int64 {
+	return max(c.Space/2, min(c.Space-c.Reserve, (c.Space+c.gained())/2))
+}
+
+// needed is the least Space that has room for parts of a size.
+func (c Cut) needed(parts int64) int64 {
+	return min(2*parts, max(parts+c.Reserve, 2*parts-c.gained()))
+}
+
+// gained is how many of the freed bytes the parts may use.
+func (c Cut) gained() int64 { return c.Freed - c.Reserve/upkeep.ReserveParts }
 
 // entries returns what a cut removes, followed by any parts that the recovery inherits. The sequence may be read
 // off the loop. It is nil if nothing is to be copied aside.
@@ -136,7 +149,7 @@ func (s *Store) CheckRoom(cut Cut, addr string) error {
 	const mebibyte = 1 << 20
 	return cell.Errorf(cell.Conflict, "%s needs %d MiB free to keep the readable events that follow its damage, and has %d MiB: free some space or raise its --max-bytes, "+
 		"or recover from the archive with --from. With --force it keeps what fits, and the rest is lost unless hosts still have it",
-		addr, 2*size.bytes/mebibyte+1, cut.Space/mebibyte)
+		addr, cut.needed(size.bytes)/mebibyte+1, cut.Space/mebibyte)
 }
 
 func (s *Store) measure(kept uint64, entries iter.Seq[CutEntry]) {
