@@ -242,10 +242,12 @@ func (c *testCell) end() uint64 {
 }
 
 // awaitVolumePast waits until a volume has been begun after an entry, so that the volumes before are finished.
+// The later volume may be finished too, since a volume that is copied from a peer is unfinished for only a moment.
 func (r *replica) awaitVolumePast(index uint64) {
 	r.Helper()
 	testkit.Eventually(r, "a later volume", func() bool {
-		return slices.ContainsFunc(r.volumes(false), func(path string) bool { return firstEntry(path) > index })
+		begun := slices.Concat(r.volumes(false), r.volumes(true))
+		return slices.ContainsFunc(begun, func(path string) bool { return firstEntry(path) > index })
 	})
 }
 
