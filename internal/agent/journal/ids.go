@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -86,13 +87,22 @@ func (j *Journal) yieldIDs(commitBytes int64) bool {
 }
 
 // IDPressure says whether NextIDJob has ids to write out, and whether appends should wait for that.
-func (j *Journal) IDPressure() (due, overdue bool) { return j.ids.Pressure() }
+func (j *Journal) IDPressure() (due, overdue bool) {
+	j.fitIDsToSandboxes()
+	return j.ids.Pressure()
+}
+
+// fitIDsToSandboxes gives the ids less memory on a host with so many sandboxes that those need it.
+func (j *Journal) fitIDsToSandboxes() {
+	j.ids.SetCrowded(j.sandboxes.Unlisted(0) > running.MaxDropped/2)
+}
 
 // NextIDJob returns the job that writes out ids or merges their files, or nil if none is due.
 func (j *Journal) NextIDJob() *Job {
 	if j.failed != nil {
 		return nil
 	}
+	j.fitIDsToSandboxes()
 	job := j.ids.NextJob(j.room())
 	if job == nil {
 		return nil

@@ -22,10 +22,21 @@ type Job struct {
 	Finish func(error) error
 }
 
+// SetCrowded says whether the process needs its memory for other things. The store then keeps half as many ids in memory.
+func (s *Store) SetCrowded(crowded bool) { s.crowded = crowded }
+
+// spillAt is the number of ids at which they are written out now.
+func (s *Store) spillAt() int {
+	if s.crowded {
+		return InMemory / 2
+	}
+	return InMemory
+}
+
 // Pressure says whether NextJob has ids to write out, and whether appends should wait for that.
 func (s *Store) Pressure() (due, overdue bool) {
 	ok := s.problem == nil
-	return ok && s.table.count >= InMemory, ok && s.table.count >= InMemory*5/4
+	return ok && s.table.count >= s.spillAt(), ok && s.table.count >= s.spillAt()*5/4
 }
 
 // NextJob returns the job that writes out ids or merges their files, or nil if none is due. A merge
@@ -55,13 +66,13 @@ func (s *Store) nextSpill() *Job {
 	chunks, n, count := s.table.chunks, 0, 0
 	// Small commits take far more of the logs than their ids will take of a file.
 	wasteful := s.logBytes() > max(s.opt.Budget/logBudgetShare, 2*logBytes+int64(s.table.count)*entryBytes)
-	if s.table.count < InMemory && !wasteful {
+	if s.table.count < s.spillAt() && !wasteful {
 		return nil
 	}
 	for ; n < len(chunks)-1 && !s.saved.Before(chunks[n].last()) && count < 2*InMemory; n++ {
 		count += len(chunks[n].entries)
 	}
-	if count < InMemory/2 && (count == 0 || !wasteful) {
+	if count < s.spillAt()/2 && (count == 0 || !wasteful) {
 		return nil
 	}
 	return s.spill(n, chunks[n-1].last())

@@ -73,11 +73,12 @@ type Store struct {
 	// WithRoom, if set, runs each write of recalled ids, and again if it can make room for one that fails.
 	WithRoom func(write func() error) error
 
-	opt    Options
-	table  table
-	files  []*file // oldest first
-	page   []byte
-	unread *file // the last that Find could not read
+	opt     Options
+	table   table
+	crowded bool    // see SetCrowded
+	files   []*file // oldest first
+	page    []byte
+	unread  *file // the last that Find could not read
 
 	refused int // times in a row that the logs could not be secured for lack of room
 

@@ -31,6 +31,8 @@ type buckets struct {
 	size  int64 // of the longer
 	dirty bool
 	lossy bool // a name may have been lost to damage or a full disk
+	// scratch is the buffer of each read and write. A caller's own bucket would move to the heap if a disk.File saw it.
+	scratch bucket
 }
 
 func (b *buckets) paths() []string { return []string{b.path, b.path + ".copy"} }
@@ -74,15 +76,16 @@ func (b *buckets) read(into *bucket, offset int64, salt uint32) error {
 	var problem error
 	intact, damaged := 0, false
 	for _, f := range b.files {
-		var next bucket
+		next := &b.scratch
+		clear(next[:])
 		switch n, err := f.ReadAt(next[:], offset); {
 		case err != nil && !errors.Is(err, io.EOF):
 			problem = err
 		case n < bucketBytes || le.Uint32(next[sumAt:]) != next.sum(salt):
-			damaged = damaged || next != bucket{}
+			damaged = damaged || *next != bucket{}
 		case intact == 0:
-			*into, intact = next, 1
-		case next == *into:
+			*into, intact = *next, 1
+		case *next == *into:
 			intact++
 		}
 	}
@@ -99,8 +102,9 @@ func (b *buckets) read(into *bucket, offset int64, salt uint32) error {
 
 // write changes a bucket. The last file is kept on a full disk if the bucket only adds a name, which is then forgotten.
 func (b *buckets) write(content *bucket, offset int64, adds bool) {
+	b.scratch = *content
 	b.each(func(f bucketFile) error {
-		_, err := f.WriteAt(content[:], offset)
+		_, err := f.WriteAt(b.scratch[:], offset)
 		if err == nil {
 			b.size, b.dirty = max(b.size, offset+bucketBytes), true
 		} else if adds && disk.IsFull(err) && len(b.files) == 1 {
