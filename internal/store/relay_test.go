@@ -55,21 +55,33 @@ func (c pathConn) Read(p []byte) (int, error) {
 // can end a session whatever the relays do.
 const stallThatEndsSessions = 350 * time.Millisecond
 
-// timeAnswers keeps asking the leader's loop a question. The function that it returns stops that, and gives the longest gap between answers.
-func (c *testCell) timeAnswers(leader string) (longestSilence func() time.Duration) {
+// watchStalls keeps asking the leader's loop a question. The function that it returns stops that, and counts the new
+// connections to the leader that came neither during a stall nor just after one.
+func (c *testCell) watchStalls(leader string, dials *atomic.Int64) (unexplained func() int64) {
+	const redialWithin = 2 * time.Second
 	ctx, stop := context.WithCancel(c.Context())
-	network, result := c.net(link.Operator, "probe"), make(chan time.Duration, 1)
-	ask := func() error { return network.Call(ctx, leader, http.MethodGet, "/v1/hosts", nil, nil) }
-	_ = ask() // the handshake is not timed
+	network, result := c.net(link.Operator, "probe"), make(chan int64, 1)
+	ask := func() { _ = network.Call(ctx, leader, http.MethodGet, "/v1/hosts", nil, nil) } // a quick failure excuses nothing
+	ask()                                                                                  // the handshake is not timed
+	seen := dials.Load()
 	go func() {
-		var longest time.Duration
+		var count int64
+		// A stall may have ended just before the watch began.
+		stalledAt := time.Now().Add(stallThatEndsSessions - redialWithin)
 		for last := time.Now(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			_ = ask() // a refusal is an answer too
-			longest, last = max(longest, time.Since(last)), time.Now()
+			ask()
+			total := dials.Load()
+			if time.Since(last) > stallThatEndsSessions {
+				stalledAt = time.Now()
+			}
+			if time.Since(stalledAt) > redialWithin {
+				count += total - seen
+			}
+			seen, last = total, time.Now()
 		}
-		result <- longest
+		result <- count
 	}()
-	return func() time.Duration {
+	return func() int64 {
 		stop()
 		return <-result
 	}
@@ -135,7 +147,7 @@ func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
 				follower = (slices.Index(c.addrs, before.Leader) + 1) % len(c.addrs)
 				return paths[c.addrs[follower]].batches.Load() > 20
 			})
-			dials, longestSilence := paths[before.Leader].dials.Load(), c.timeAnswers(before.Leader)
+			unexplainedDials := c.watchStalls(before.Leader, &paths[before.Leader].dials)
 			switch fault {
 			case "it stops":
 				c.stops[follower]()
@@ -154,10 +166,7 @@ func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
 				}
 			}
 			c.get("/v1/status", &after)
-			more := paths[before.Leader].dials.Load() - dials
-			silence := longestSilence()
-			t.Logf("%d new connections; the leader was silent for up to %v", more, silence)
-			if leaderStalled := silence > stallThatEndsSessions; more > 0 && after.Term == before.Term && !leaderStalled {
+			if more := unexplainedDials(); more > 0 && after.Term == before.Term {
 				t.Errorf("hosts connected to the leader again %d times", more)
 			}
 		})
