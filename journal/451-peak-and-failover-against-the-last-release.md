@@ -11,3 +11,15 @@ Release 0.3.0 and commit `e69c231e` ran alternately on one quiet AMD EPYC machin
 | `peak`: bytes an event | 38.3, 38.4, 40.0 | 31.2, 33.3, 31.8 | 25 |
 
 Runs this short overstate the bytes, and understate the CPU, since the last segment is not yet packed.
+
+## With one replica that packs
+
+Commit `0569df88` ran in the same way, with `failover` for 48 s and `peak` for 40 s. Every run kept every promise. In the runs with a star, the machine waited 440 to 1,150 CPU-s for its host.
+
+| Figure | 0.3.0: seeds 17558, 1627, 2991* | 0.4.0: seeds 24517, 9552*, 16446* |
+| --- | --- | --- |
+| `failover`: slowest close, ms | 1,012, 1,024, 3,277 | 827, 1,499, 1,303 |
+| `peak`: slowest close, ms | 432, 430, 1,045 | 432, 5,866, 2,474 |
+| `peak`: replicas' CPU-s for a million events | 29.7, 30.2, 43.1 | 11.1, 15.7, 14.6 |
+| `peak`: landing p99, ms | 43, 42, 395 | 272, 2,966, 1,704 |
+| `peak`: bytes an event | 43.6, 44.9, 34.4 | 26.8, 26.5, 24.8 |

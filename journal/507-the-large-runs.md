@@ -1,9 +1,47 @@
 # 507: the large runs
 
-**The question for `big-cell`.** With relays, one replica that packs, the quicker biller and bug 1115 mended, does the whole workload still count, and how soon does it close? One machine cannot hold it.
+One machine holds a fifth of `big-cell` and a twentieth of `big-bill`. These runs asked how soon each closes at full size, and whether the biller of `big-bill` fits its memory. Each question was written down before its run.
 
-**`big-bill` failed** in its first run, on 16 machines at `5b546af7` with seed 6201, and was stopped after 150 s. The watermark stood for the first 33 s, through bug 1115. The biller's live heap then reached 7.6 GiB of 8, it collected three times a second, and it was 87 s behind. Its standby took over from it, and did no better. **The next question** is whether it keeps up with that bug mended and its pages left encoded.
+All ran under TLS on virtual machines of 8 cores, 2 ms apart: 11 for `big-cell` and 16 for `big-bill`. Replicas synced to disk, and journals were in memory. Some machines lost up to a quarter of their time to their hosts. `big-cell` used SQLite, and `big-bill` PostgreSQL with 7 ms added to each round trip.
 
-It did not. With seed 6202 the watermark no longer stalled, but the first three windows closed after 22.6, 15.1 and 18.6 s. From 90 s on, the live heap was above the collector's limit, and it collected six times a second. That run was stopped too. **The next question** is whether memory is all that it lacks: the same workload with `biller_gib: 16`.
+## big-cell
 
-With 16 GiB it kept every promise. Part of the memory was then found to be [a leak](bugs/README.md). **The last question** is whether 8 GiB is enough without that.
+One run at `e2e541fb` with seed 6106. It counts: all 351,600,354 saved events were billed once, 99.93% of the healthy hosts' load was saved, and none of the 2,507 dropped hosts was healthy.
+
+| Figure | [Before](450-the-big-cell-on-separate-machines.md) | Now | Goal |
+| --- | --- | --- | --- |
+| Steady close: the median; the slowest | 4.6; 18.9 s | 2.0; 6.1 s | 1.5 s |
+| The leader killed; frozen; cut off | 6.2; 9.3; 16.3 s | 10.4; 6.0; 5.7 s | 3 s |
+| 2,500 disposable hosts destroyed | 8.4 s | 5.7 s | 7 s |
+| Free tenants closed within 5 s in a reboot | 33% | 100% | 99% |
+| Replicas' CPU for a million events | 10.0 s | 9.0 s | 3 s |
+| Bytes an event | 44.6 | 54.4 | 25 |
+| Memory of a replica; of the biller | 2,142; 6,769 MiB | 1,983; 5,676 MiB | 2,048; 8,192 |
+| p99 of landing; a waiting append; a new grant | 3.2; 0.93; 1.5 s | 3.3; 1.2; 2.0 s | 1.2; 0.1; 0.1 s |
+
+The slowest steady closes were the first two. The window of the kill also waited for a dead host. Each election took about half a second. After it, commits took 270 ms for several seconds, while the path to the one remaining follower was full.
+
+Sharing the packing did not work here. After 72 s both other replicas refused the supplier's first volume, because too many segments were waiting, and the leader's heap shows that it then packed too. These disks had 24 GB free.
+
+## big-bill
+
+| Commit, seed | Biller's memory | Result |
+| --- | --- | --- |
+| `5b546af7`, 6201 | 8 GiB | **Failed**, and was stopped after 150 s. The watermark stood for 33 s, through bug 1115. The biller then collected three times a second, and was 87 s behind. |
+| `3402ccd4`, 6202 | 8 GiB | **Failed**, and was stopped after 140 s. Closes took 15 to 23 s, and the live heap stayed above the collector's limit, through bug 1021. |
+| `3402ccd4`, 6203 | 16 GiB | Every promise was kept, but it does not count: one hosts' machine was starved, and 99.6% of the load was saved. Steady closes took 10.3 s at the median and 25.6 at worst. |
+| `f540f5a2`, 6204 | 8 GiB | It counts, and every promise was kept for 719,956,122 events. |
+
+In the last run, steady closes took 8.7 s at the median and 20.3 at worst, against a goal of 2.5. From the third window to the first fault they took 5.7 to 6.9 s. With the biller killed, its standby closed in 9.2 s, against 4. No tenant closed within 5 s of a window's end. The biller peaked at 7,808 MiB, and a replica at 2,451. One election happened after the load, while the checker was billing the whole log again.
+
+`big-fleet` has not run.
+
+## The unattended hour
+
+`disposable` first ran with seed 6301 on a machine whose load average then reached 380. After four minutes no replica answered the rescuer for a minute, and the run failed.
+
+## What to try next
+
+- **Compress live entries between replicas.** On entries of a tenth of `big-cell`, S2 saved 30% at 460 MB/s on one core. That would about double a path's spare capacity, which is what limits a failover.
+- **Make the supplier keep up**, with smaller volumes on small disks.
+- **Time the biller's last slice and commit on these machines**, where they are two to three times as slow as in [its benchmark](496-decoding-while-folding.md).

@@ -48,3 +48,7 @@ The same records were judged again. These replacements have had no second readin
 All 24 scenarios ran in batches, with seeds from 52300 and 52400, while the load was 35 to 140 on 32 cores. No run lost, doubled or misbilled an event. They found [bug 1050](bugs/bug-1050-usage-was-charged-into-the-future.md) and [bug 1051](bugs/bug-1051-bills-follow-gave-up-at-its-start.md).
 
 Each of the 144 plants has been caught. With seed 52418, two were not, because no row was kept as refused in the 12 s for which the webhook refused a tenant. The webhook now refuses until a marker has counted such a row.
+
+## The whole suite
+
+At `0569df88`, after the last change to the product, all 24 scenarios passed in one run of 771 s with `--seed 646500`. All 144 planted faults were caught.
