@@ -23,3 +23,5 @@ Commit `0569df88` ran in the same way, with `failover` for 48 s and `peak` for 4
 | `peak`: replicas' CPU-s for a million events | 29.7, 30.2, 43.1 | 11.1, 15.7, 14.6 |
 | `peak`: landing p99, ms | 43, 42, 395 | 272, 2,966, 1,704 |
 | `peak`: bytes an event | 43.6, 44.9, 34.4 | 26.8, 26.5, 24.8 |
+
+The same code then ran on a quiet machine. In `peak`, 0.3.0 took 34.1, 30.0 and 30.5 CPU-s. With seeds 8820, 24380 and 19924, 0.4.0 took 11.5, 11.4 and 11.2, its slowest closes were 442, 434 and 426 ms, and landing's p99 was 272, 272 and 270 ms. The whole of `real-hour` closed in 414, 420 and 430 ms.

@@ -40,6 +40,8 @@ In the last run, steady closes took 8.7 s at the median and 20.3 at worst, again
 
 `disposable` first ran with seed 6301 on a machine whose load average then reached 380. After four minutes no replica answered the rescuer for a minute, and the run failed.
 
+It ran again at `e2e541fb`, with the same seed and a higher priority than the machine's other work. All 7,069,916 saved events were billed, and every promise was kept with no operator. 159 hosts were dropped, none of them healthy. The spare was swapped in after 60 s, and the slowest close took 22 s.
+
 ## What to try next
 
 - **Compress live entries between replicas.** On entries of a tenth of `big-cell`, S2 saved 30% at 460 MB/s on one core. That would about double a path's spare capacity, which is what limits a failover.
