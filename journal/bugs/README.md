@@ -611,3 +611,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [1130](bug-1130-a-stopped-biller-rewrote-a-rivals-log.md) | A biller that was stopped as it started could corrupt a SQLite database | `TestAWriterThatIsStoppedAsItStartsLeavesARivalsLogAlone` |
 | [1131](bug-1131-closing-one-database-ended-anothers-locks.md) | Closing a SQLite database ended the locks of its other users in the process | `TestClosingAFileLeavesTheLocksOfAnother` |
 | [1132](bug-1132-a-recovery-overlooked-the-space-that-it-frees.md) | A recovery overlooked the space that it frees | `TestTheBytesThatACutFreesCountAsRoom` |
+| [1133](bug-1133-a-standby-once-did-not-take-over.md) | A standby once did not take over | Open |
