@@ -39,8 +39,11 @@ func (j *Journal) KeepInOrder(readings []stamp.Shown, now clock.Now) {
 // Boot names the stretch in which the host is running now.
 func (j *Journal) Boot(now clock.Now) event.Boot {
 	j.NoteAlive(now)
-	return j.clocks.Boots.Present()
+	return j.LastBoot()
 }
+
+// LastBoot is Boot as of the last look at the clocks.
+func (j *Journal) LastBoot() event.Boot { return j.clocks.Boots.Present() }
 
 // BreaksSince returns the breaks that followed a caller's time, oldest first. It dates the time as an append would.
 // The uptime may be the zero value.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -60,6 +61,8 @@ type Producer struct {
 	// endTurn ends the present attempt at a connection, or the wait for the next one if betweenAttempts is true.
 	endTurn         context.CancelCauseFunc
 	betweenAttempts bool
+
+	lastBoot atomic.Value // an event.Boot, which is stored under mu
 
 	idle *idleConns // its lock is taken after mu
 
@@ -158,6 +161,16 @@ func (p *Producer) locked(f func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	f()
+	if boot := p.journal.LastBoot(); boot != p.LastBoot() {
+		p.lastBoot.Store(boot)
+	}
+}
+
+// LastBoot names the stretch in which the journal last saw the host running. It waits for no lock, and is never
+// behind the boot of an event whose append has returned.
+func (p *Producer) LastBoot() event.Boot {
+	boot, _ := p.lastBoot.Load().(event.Boot)
+	return boot
 }
 
 // exclusively runs f under the lock, while no commit is under way.

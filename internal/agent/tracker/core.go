@@ -51,6 +51,9 @@ type Config struct {
 	// BreaksSince returns how many of the journal's last breaks came after a change happened. If it is nil, the
 	// change's time is compared with the times of the breaks, which is right unless the wall clock was wrong.
 	BreaksSince func(Moment) int
+	// LastBoot returns the boot of the journal's last look at the clocks, and must not wait. If it is nil, the Core
+	// learns only of the breaks at which it sees the wall clock jump.
+	LastBoot func() event.Boot
 	// Register has the sandboxes that the list has dropped. If it is nil, only the history can name those.
 	Register Register
 	// KeepInOrder is the journal's method of that name. It may be nil.
@@ -69,6 +72,7 @@ type Core struct {
 	lastRead      Moment        // of the last change from an earlier boot that had an uptime
 	steppedAt     time.Duration // on the steady clock: when the tracker began, or last saw the wall clock step
 	spans         wallspans.Spans
+	boot          event.Boot // the journal's, when the Core last read its breaks
 
 	table
 	recent recentChanges
@@ -81,7 +85,7 @@ type Core struct {
 // NewCore returns a Core that is ready for the history, which must be true as of now.
 func NewCore(cfg Config, now Now) *Core {
 	list := cfg.List()
-	c := &Core{cfg: cfg, began: now, now: now, steadySince: now.Time, steppedAt: now.Steady, table: newTable(cfg.MaxBytes)}
+	c := &Core{cfg: cfg, began: now, now: now, steadySince: now.Time, steppedAt: now.Steady, boot: list.Boot, table: newTable(cfg.MaxBytes)}
 	c.maxLate = cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, journal.DefaultMaxLate)
 	c.outbox = outbox{byID: map[string]*Pending{}, batchLimit: MaxBatch, lastSaved: list.LastSaved}
 	c.spans.Note(now.Time, now.Uptime.Elapsed)
@@ -102,7 +106,11 @@ func (c *Core) Observe(now Now) {
 	c.now = now
 	c.spans.Note(now.Time, now.Uptime.Elapsed)
 	c.packIdle()
-	if step > leastStep {
+	was := c.boot
+	if c.cfg.LastBoot != nil {
+		c.boot = c.cfg.LastBoot()
+	}
+	if step > leastStep || c.boot != was { // the journal looks more often, and also hears the cell's clock
 		c.resume()
 	}
 }

@@ -26,6 +26,9 @@ type (
 	breakFinder interface {
 		BreaksSince(at event.Time, uptime event.Uptime) []journal.Break
 	}
+	bootWatcher interface {
+		LastBoot() event.Boot
+	}
 	orderKeeper interface {
 		KeepInOrder(readings []journal.Reading)
 	}
@@ -38,6 +41,9 @@ func (cfg Config) Connect(r Recorder) Config {
 	cfg.Register, _ = source.(Register)
 	if finder, can := methodsOf[breakFinder](r, source); can {
 		cfg.BreaksSince = func(at Moment) int { return len(finder.BreaksSince(at.Time, at.Uptime)) }
+	}
+	if watcher, can := methodsOf[bootWatcher](r, source); can {
+		cfg.LastBoot = watcher.LastBoot
 	}
 	if keeper, can := methodsOf[orderKeeper](r, source); can {
 		cfg.KeepInOrder = keeper.KeepInOrder
