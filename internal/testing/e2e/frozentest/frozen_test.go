@@ -1,5 +1,5 @@
-// Package frozentest opens the files that a whole fleet of release 0.3.0 left, and compares what this
-// release makes of them with what that release printed. testdata/v0.3.0/make.sh tells the fleet's story.
+// Package frozentest opens the files that a whole fleet of each release since 0.3.0 left, and compares what this
+// release makes of them with what that release printed. Each make.sh in testdata tells its fleet's story.
 package frozentest
 
 import (
@@ -26,18 +26,34 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-const (
-	frozen     = "testdata/v0.3.0/"
-	frozenAddr = "127.0.0.1:14930" // only the replica's name: it listens on a port of the test's own
+const frozenAddr = "127.0.0.1:14930" // only the replica's name: it listens on a port of the test's own
+
+// fleet is the files of one release.
+type fleet struct {
+	release string
+	// apart is a journal that is only read, since it needs another cell or other settings.
+	apart string
+}
+
+var (
+	third, fourth = fleet{"v0.3.0", "borrowed"}, fleet{"v0.4.0", "spot"}
+
+	hosts = []string{"plain", "local", "granted", "tracked", "replaced"}
 )
 
-var hosts = []string{"plain", "local", "granted", "tracked", "replaced"}
+func eachFleet(t *testing.T, test func(fleet, *testing.T)) {
+	for _, f := range []fleet{third, fourth} {
+		t.Run(f.release, func(t *testing.T) { test(f, t) })
+	}
+}
+
+func (f fleet) path(name string) string { return filepath.Join("testdata", f.release, name) }
 
 // thaw copies a frozen directory.
-func thaw(t *testing.T, name string) string {
+func (f fleet) thaw(t *testing.T, name string) string {
 	testkit.Slow(t)
 	dir := t.TempDir()
-	testkit.Check(t, os.CopyFS(dir, os.DirFS(frozen+name)))
+	testkit.Check(t, os.CopyFS(dir, os.DirFS(f.path(name))))
 	return dir
 }
 
@@ -66,8 +82,8 @@ func parse(text string) (records []record) {
 	return records
 }
 
-func answer(name string) []record {
-	return parse(string(testkit.Must(os.ReadFile(frozen + "answers/" + name))))
+func (f fleet) answer(name string) []record {
+	return parse(string(testkit.Must(os.ReadFile(f.path("answers/" + name)))))
 }
 
 func command(ctx context.Context, args ...string) ([]record, error) {
@@ -78,7 +94,7 @@ func command(ctx context.Context, args ...string) ([]record, error) {
 	return parse(out.String()), nil
 }
 
-// differ compares the fields that release 0.3.0 printed, since later releases may add others.
+// differ compares the fields that the frozen release printed, since later releases may add others.
 func differ(got, want []record, ignored ...string) error {
 	if len(got) != len(want) {
 		return fmt.Errorf("%d records, want %d", len(got), len(want))
@@ -99,27 +115,37 @@ func without(records []record, unwanted func(record) bool) []record {
 
 func TestTheFrozenReplicaServesItsEventsAndManifests(t *testing.T) {
 	t.Parallel()
+	eachFleet(t, fleet.testReplica)
+}
+
+func (f fleet) testReplica(t *testing.T) {
+	t.Parallel()
 	for _, replay := range []bool{false, true} {
-		dir := thaw(t, "replica")
+		dir := f.thaw(t, "replica")
 		if replay { // every entry must still apply
 			testkit.Check(t, os.Remove(dir+"/checkpoint.a"))
 			testkit.Check(t, os.Remove(dir+"/checkpoint.b"))
 		}
 		addr, _ := startReplica(t, dir)
 		events := testkit.Must(command(t.Context(), "read", "--store", addr, "--timeout", "1m"))
-		testkit.Check(t, differ(events, answer("events.jsonl")))
+		testkit.Check(t, differ(events, f.answer("events.jsonl")))
 		found := testkit.Must(command(t.Context(), "read", "--store", addr, "--tenant", "core"))
-		testkit.Check(t, differ(found, without(answer("events.jsonl"), func(e record) bool { return e["tenant"] != "core" })))
+		testkit.Check(t, differ(found, without(f.answer("events.jsonl"), func(e record) bool { return e["tenant"] != "core" })))
 		windows := testkit.Must(command(t.Context(), "windows", "--store", addr, "--format", "jsonl"))
-		testkit.Check(t, differ(without(windows, func(w record) bool { return w["sealed"] != true }), answer("windows.jsonl")))
+		testkit.Check(t, differ(without(windows, func(w record) bool { return w["sealed"] != true }), f.answer("windows.jsonl")))
 	}
 }
 
 func TestTheFrozenJournalsGiveTheirEvents(t *testing.T) {
 	t.Parallel()
-	for _, host := range append([]string{"borrowed"}, hosts...) {
-		events := testkit.Must(command(t.Context(), "journal", "dump", "--dir", thaw(t, "hosts/"+host)))
-		if err := differ(events, answer(host+".jsonl")); err != nil {
+	eachFleet(t, fleet.testDumps)
+}
+
+func (f fleet) testDumps(t *testing.T) {
+	t.Parallel()
+	for _, host := range append([]string{f.apart}, hosts...) {
+		events := testkit.Must(command(t.Context(), "journal", "dump", "--dir", f.thaw(t, "hosts/"+host)))
+		if err := differ(events, f.answer(host+".jsonl")); err != nil {
 			t.Errorf("%s: %v", host, err)
 		}
 	}
@@ -138,9 +164,9 @@ func (o original) Identity(path string) (string, error) {
 	return o.OS.Identity(path)
 }
 
-func openJournal(t *testing.T, host string, network *link.Net) *producer.Producer {
+func (f fleet) openJournal(t *testing.T, host string, network *link.Net) *producer.Producer {
 	const frameHead = 12
-	dir := thaw(t, "hosts/"+host)
+	dir := f.thaw(t, "hosts/"+host)
 	var state struct{ Identity string }
 	text := string(testkit.Must(os.ReadFile(filepath.Join(dir, "state")))[frameHead:])
 	testkit.Check(t, json.NewDecoder(strings.NewReader(text)).Decode(&state))
@@ -154,11 +180,16 @@ func openJournal(t *testing.T, host string, network *link.Net) *producer.Produce
 
 func TestP1TheFrozenJournalsLandEachEventOnce(t *testing.T) {
 	t.Parallel()
-	addr, network := startReplica(t, thaw(t, "replica"))
+	eachFleet(t, fleet.testLanding)
+}
+
+func (f fleet) testLanding(t *testing.T) {
+	t.Parallel()
+	addr, network := startReplica(t, f.thaw(t, "replica"))
 	for _, host := range hosts {
-		p := openJournal(t, host, network)
+		p := f.openJournal(t, host, network)
 		testkit.Check(t, p.WaitLanded(testkit.Context(t)))
-		saved := answer(host + ".jsonl")
+		saved := f.answer(host + ".jsonl")
 		testkit.Retry(t, func() error { // a reader hears of a commit a moment after the host
 			landed := testkit.Must(command(t.Context(), "read", "--store", addr, "--host", host))
 			landed = without(landed, func(e record) bool { return e["epoch"] != saved[0]["epoch"] })
@@ -179,10 +210,14 @@ func TestP1TheFrozenJournalsLandEachEventOnce(t *testing.T) {
 }
 
 func TestP7TheFrozenDatabasesResumeWithTheSameBills(t *testing.T) {
+	eachFleet(t, fleet.testDatabases)
+}
+
+func (f fleet) testDatabases(t *testing.T) {
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
-		addr, _ := startReplica(t, thaw(t, "replica"))
+		addr, _ := startReplica(t, f.thaw(t, "replica"))
 		dsn := fresh()
-		want := answer(filepath.Base(billingtest.Thaw(t, frozen+"bills", dsn)) + ".jsonl")
+		want := f.answer(filepath.Base(billingtest.Thaw(t, f.path("bills"), dsn)) + ".jsonl")
 		testkit.Background(t, func(ctx context.Context) error {
 			cli.Main(ctx, []string{"tally", "--store", addr, "--db", dsn, "--by-tenant"}, nil, io.Discard, t.Output())
 			return nil
@@ -203,7 +238,19 @@ func TestP7TheFrozenDatabasesResumeWithTheSameBills(t *testing.T) {
 
 func TestTheFrozenArchiveVerifies(t *testing.T) {
 	t.Parallel()
-	report := testkit.Must(command(t.Context(), "archive", "verify", "--to", "file://"+thaw(t, "archive"), "--json"))
+	eachFleet(t, fleet.testArchive)
+}
+
+func (f fleet) testArchive(t *testing.T) {
+	t.Parallel()
+	report := testkit.Must(command(t.Context(), "archive", "verify", "--to", "file://"+f.thaw(t, "archive"), "--json"))
 	cells := func(report []record) []record { return []record{report[0]["cells"].([]any)[0].(record)} }
-	testkit.Check(t, differ(cells(report), cells(answer("archive.json"))))
+	testkit.Check(t, differ(cells(report), cells(f.answer("archive.json"))))
+}
+
+func TestTheFrozenVolumeGivesItsEvents(t *testing.T) {
+	t.Parallel()
+	addr, _ := startReplica(t, fourth.thaw(t, "volumes"))
+	events := testkit.Must(command(t.Context(), "read", "--store", addr, "--timeout", "1m"))
+	testkit.Check(t, differ(events, fourth.answer("volumes.jsonl")))
 }
