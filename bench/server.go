@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/ports"
 )
 
 const startLimit = 2 * time.Minute
@@ -174,16 +174,12 @@ func issueFrom(caDir, dir string) (tlsFiles, error) {
 	return tlsFiles{filepath.Join(dir, link.CAFile), filepath.Join(dir, link.CertFile), filepath.Join(dir, link.KeyFile)}, err
 }
 
-// freePorts returns n different loopback ports that were free a moment ago.
+// freePorts returns n loopback ports that nothing else will take.
 func freePorts(n int) ([]int, error) {
-	var ports []int
-	for range n {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		defer l.Close()
-		ports = append(ports, l.Addr().(*net.TCPAddr).Port)
+	first, err := ports.Reserve("127.0.0.1", n)
+	all := make([]int, n)
+	for i := range all {
+		all[i] = first + i
 	}
-	return ports, nil
+	return all, err
 }

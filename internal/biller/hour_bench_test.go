@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -105,9 +104,7 @@ func (c *liveCell) batches(from event.Time, length time.Duration) (batches []rea
 
 // distantPostgres starts a server that syncs its commits, behind a delay.
 func distantPostgres(b *testing.B, delay time.Duration) string {
-	free := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	testkit.Check(b, free.Close())
-	server, err := database.Start(b.Context(), free.Addr().(*net.TCPAddr).Port, io.Discard)
+	server, err := database.Start(b.Context(), testkit.FreePorts("127.0.0.1", 1), io.Discard)
 	if err != nil {
 		b.Skip(err)
 	}

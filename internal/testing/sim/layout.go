@@ -1,10 +1,7 @@
 package sim
 
 import (
-	"errors"
-	"math/rand/v2"
 	"net"
-	"slices"
 	"strconv"
 
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
@@ -79,21 +76,4 @@ func listenAddr(addr string) string {
 		return addr
 	}
 	return net.JoinHostPort("", port) // a machine's own name often resolves to loopback
-}
-
-// freePorts returns n unused loopback ports. They are below the range that the kernel gives to
-// outgoing connections, so that none is taken while its replica is down.
-func freePorts(n int) ([]int, error) {
-	const lowest, count, maxTries = 10000, 22000, 1000
-	var ports []int
-	for tries := 0; len(ports) < n; tries++ {
-		if tries == n+maxTries {
-			return nil, errors.New("there are too few free ports on 127.0.0.1")
-		}
-		port := lowest + rand.IntN(count)
-		if l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil && l.Close() == nil && !slices.Contains(ports, port) {
-			ports = append(ports, port)
-		}
-	}
-	return ports, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/ports"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/actor"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 	"github.com/larchpoint/plimsoll/reader"
@@ -21,11 +22,11 @@ func (r *run) plan() (err error) {
 	w := r.Workload
 	port := func(replica int) int { return r.Port + replica }
 	if len(r.Machines) == 0 {
-		ports, err := freePorts(w.Cells * (w.Replicas + w.Spares + 1))
+		first, err := ports.Reserve("127.0.0.1", w.Cells*(w.Replicas+w.Spares+1))
 		if err != nil {
 			return err
 		}
-		r.Machines, port = []string{"127.0.0.1"}, func(replica int) int { return ports[replica] }
+		r.Machines, port = []string{"127.0.0.1"}, func(replica int) int { return first + replica }
 	}
 	if r.Start != event.Unset && w.Backlog.Hosts == 0 {
 		r.Start = w.FirstStart(r.Start)

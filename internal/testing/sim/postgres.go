@@ -6,13 +6,14 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/larchpoint/plimsoll/internal/testing/ports"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/database"
 )
 
 // startPostgres gives the biller a server of its own, in place of its SQLite file.
 func (b *bills) startPostgres(ctx context.Context) error {
-	ports, err := freePorts(1)
+	port, err := ports.Reserve("127.0.0.1", 1)
 	if err != nil {
 		return err
 	}
@@ -21,7 +22,7 @@ func (b *bills) startPostgres(ctx context.Context) error {
 		return err
 	}
 	defer log.Close()
-	if b.server, err = database.Start(ctx, ports[0], log); err != nil {
+	if b.server, err = database.Start(ctx, port, log); err != nil {
 		return err
 	}
 	b.directDB = database.URL(b.server.Addr)

@@ -6,12 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/ports"
 )
 
 // Patience is how long a test waits for anything. It allows for a busy machine.
@@ -82,32 +81,8 @@ func Background(t testing.TB, run func(context.Context) error) (stop func()) {
 	return stop
 }
 
-// Ports are below those that the kernel gives to clients, so none is taken while its server is
-// down. A process walks them from a random start, and so gives out none twice.
-const lowestPort, portCount = 10000, 22000
-
-var (
-	portStart  = rand.N(portCount)
-	portsTried atomic.Int64
-)
-
-// FreePorts returns the first of n consecutive ports that are free on ip.
-func FreePorts(ip string, n int) int {
-	// A child that another test started meanwhile would keep a trial listener open until its exec.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-search:
-	for range portCount / n {
-		first := lowestPort + (portStart+int(portsTried.Add(int64(n))))%(portCount-n)
-		for port := first; port < first+n; port++ {
-			if l, err := net.Listen("tcp", fmt.Sprint(ip, ":", port)); err != nil || l.Close() != nil {
-				continue search
-			}
-		}
-		return first
-	}
-	panic("there are no free ports on " + ip)
-}
+// FreePorts returns the first of n consecutive ports that are free on ip, and that no other test will be given.
+func FreePorts(ip string, n int) int { return Must(ports.Reserve(ip, n)) }
 
 // FreeAddr returns ip with a free port.
 func FreeAddr(ip string) string { return fmt.Sprint(ip, ":", FreePorts(ip, 1)) }
