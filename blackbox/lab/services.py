@@ -14,7 +14,7 @@ from blackbox.machine import Node
 from blackbox.records import rfc3339
 
 POSTGRES: str = shutil.which("postgres") or max(["", *glob.glob("/usr/lib/postgresql/*/bin/postgres")])
-PG = os.path.dirname(POSTGRES)  # where the programs of PostgreSQL are
+PG = os.path.dirname(os.path.realpath(POSTGRES))  # where the programs of PostgreSQL are
 AS_POSTGRES = ["setpriv", "--reuid", "postgres", "--regid", "postgres", "--clear-groups"] if os.getuid() == 0 else []
 
 
