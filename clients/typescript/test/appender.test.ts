@@ -118,6 +118,7 @@ for (const ack of ["local", "landed"]) {
       const appender = new Appender(agent);
       let sent = 0;
       let killing = true;
+      let latest = ""; // a restarted agent can move events past the wall clock
       let end: string | undefined;
       const read: Event[] = [];
       const follow = async () => {
@@ -133,7 +134,10 @@ for (const ack of ["local", "landed"]) {
         }
       };
       const write = async () => {
-        while (killing) await appender.append([{ type: "usage", tenant, values: { n: 1, serial: sent++ } }]);
+        while (killing) {
+          const saved = await appender.append([{ type: "usage", tenant, values: { n: 1, serial: sent++ } }]);
+          for (const { time } of saved) if (time > latest) latest = time;
+        }
       };
       const killEach = async () => {
         for (const victim of [service, ...lab.replicas, lab.tally, service]) {
@@ -145,7 +149,7 @@ for (const ack of ["local", "landed"]) {
         killing = false;
       };
       const written = Promise.all([killEach(), ...Array.from({ length: 200 }, write)]).then(() => {
-        end = now().at;
+        end = latest;
       });
       await Promise.all([follow(), written]);
       assert.deepEqual([read.length, new Set(read.map((event) => event.values.serial)).size], [sent, sent]);
