@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -55,12 +56,18 @@ func (s stamps) Entry(i int) (uint8, []byte, error) {
 }
 
 // packOne packs a random closed segment.
-func packOne(l *Log, rng *rand.Rand) error {
+func packOne(l *Log, rng *rand.Rand) error { return packCommitted(l, rng, math.MaxUint64) }
+
+// packCommitted packs a random closed segment, unless it has entries after committed, which may yet be replaced.
+func packCommitted(l *Log, rng *rand.Rand, committed uint64) error {
 	segments := l.Segments()
 	if len(segments) == 1 {
 		return nil
 	}
 	s, packed := segments[rng.IntN(len(segments)-1)], []byte(nil)
+	if s.Last > committed {
+		return nil
+	}
 	for index := s.First; index <= s.Last; index++ {
 		term, err := l.Term(index)
 		if err != nil {
@@ -391,7 +398,8 @@ func TestReadsSyncsAndRetentionOverlapAppends(t *testing.T) {
 	}
 	background(l.Sync)
 	rng := rand.New(rand.NewPCG(1, 1))
-	background(func() error { return packOne(l, rng) })
+	var committed atomic.Uint64
+	background(func() error { return packCommitted(l, rng, committed.Load()) })
 	background(func() error { return l.DropBefore(l.LastIndex() / 2) })
 	background(func() error { _, err := l.Scrub(0, 1<<20); return err })
 	background(func() error {
@@ -403,6 +411,7 @@ func TestReadsSyncsAndRetentionOverlapAppends(t *testing.T) {
 	})
 	for index := uint64(1); index <= last; index += 10 {
 		testkit.OK(l.Append(entriesAt(index, 12, index))) // replaces the last two
+		committed.Store(index + 9)
 	}
 	wg.Wait()
 	termsOf(t, l)
