@@ -74,7 +74,8 @@ func (s *server) window(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) events(w http.ResponseWriter, r *http.Request) {
-	if err := s.servePage(w, r); err != nil {
+	fromOldest := r.URL.Query().Get("cursor") == ""
+	if err := outlastRetention(r.Context(), s.src, fromOldest, func() error { return s.servePage(w, r) }); err != nil {
 		httpapi.Fail(w, err)
 	}
 }

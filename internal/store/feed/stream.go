@@ -226,7 +226,15 @@ type Stream struct {
 }
 
 // Open returns a stream and its first frame, which has no entries.
-func Open(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, *wire.ReadFrame, error) {
+func Open(ctx context.Context, src Source, request *wire.ReadRequest) (stream *Stream, opening *wire.ReadFrame, err error) {
+	err = outlastRetention(ctx, src, request.Cursor == "", func() (err error) {
+		stream, opening, err = openOnce(ctx, src, request)
+		return err
+	})
+	return stream, opening, err
+}
+
+func openOnce(ctx context.Context, src Source, request *wire.ReadRequest) (*Stream, *wire.ReadFrame, error) {
 	if request.Compare && request.Host != "" {
 		src = compared{src}
 	} else if request.Follow || request.Until != "" {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -86,6 +87,17 @@ func newWalk(ctx context.Context, src Source, from, until string) (*walk, error)
 
 var errExpired = cell.Errorf(cell.CursorExpired,
 	"the events at this cursor are no longer retained; register a reader to have retention wait for it")
+
+// outlastRetention calls try, which must give its reader nothing if it fails. A request that is fromOldest
+// names no position that could expire, so it is tried again whenever retention has overtaken it.
+func outlastRetention(ctx context.Context, src Source, fromOldest bool, try func() error) error {
+	for {
+		first := src.FirstIndex()
+		if err := try(); !fromOldest || !errors.Is(err, errExpired) || src.FirstIndex() == first || ctx.Err() != nil {
+			return err
+		}
+	}
+}
 
 // accept parses a cursor, and returns once this replica has applied everything before it.
 func (w *walk) accept(ctx context.Context, text string) (cell.Cursor, error) {

@@ -64,7 +64,11 @@ func Windows(ctx context.Context, src Source, from, to event.Time, limit int) (c
 	}
 	list := cell.Windows{Windows: []cell.Manifest{}, Watermark: open.Watermark}
 	if sealedTo := min(to, open.Watermark.Window(id.Window)); from < sealedTo {
-		if err := listSealed(ctx, src, id, &list, from, sealedTo, limit); err != nil {
+		err := outlastRetention(ctx, src, from == event.Unset, func() error {
+			list.Windows = list.Windows[:0]
+			return listSealed(ctx, src, id, &list, from, sealedTo, limit)
+		})
+		if err != nil {
 			return cell.Windows{}, err
 		}
 	}
