@@ -90,7 +90,7 @@ func (c *Core) allLinks() lossy.Cell {
 }
 
 func (c *Core) reviewLinks(all lossy.Cell) {
-	lead := lossy.Lead{Addr: c.cfg.Addr, Slow: len(c.proposed) > 0 && c.now.Boot-c.proposed[0].at > slowCommit+c.commitTime()}
+	lead := lossy.Lead{Addr: c.cfg.Addr, Hosts: c.hosts(), Slow: len(c.proposed) > 0 && c.now.Boot-c.proposed[0].at > slowCommit+c.commitTime()}
 	for _, addr := range all.Voters {
 		if p := c.lately(addr); p.able() && p.Settled && !p.Reluctant {
 			lead.Successors = append(lead.Successors, addr)

@@ -107,6 +107,25 @@ func TestLossThatFollowsTheLeadDoesNotSendItRound(t *testing.T) {
 	}
 }
 
+func TestBug1140ACrowdedLeaderGivesWayOnlyIfLossDelaysItsCommits(t *testing.T) {
+	testkit.Slow(t)
+	withSeeds(t, func(c *cluster, _ uint64) {
+		old := c.leader()
+		term := old.state.Term
+		old.connected = 12_500
+		c.packetLoss = lossAround(old, 0.1)
+		if c.runFor(15 * time.Second); c.leader() != old || old.state.Term != term {
+			c.broken("there was an election, though commits kept up")
+		}
+		c.loses = func(from *node, m *peermsg.Message) bool { // so entries wait up to 900 ms
+			return from == old && m.Bulk() && old.now.Boot%time.Second > 100*time.Millisecond
+		}
+		if !c.reaches(10*time.Second, func() bool { return c.leader() != nil && c.leader() != old && old.links.leftTerm == term }) {
+			c.broken("the leader has not given way")
+		}
+	})
+}
+
 func TestP3RandomFaultsWhileLeadersGiveWay(t *testing.T) {
 	withSeeds(t, func(c *cluster, seed uint64) {
 		var strike func()

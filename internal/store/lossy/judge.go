@@ -8,6 +8,8 @@ import (
 const (
 	// A leader with severeLoss gives way even while its commits keep up, since its hosts' connections suffer too.
 	severeLoss = 0.02
+	// That does not hold for a leader with a crowd of hosts. Their packets can cause the loss, and a change of leader costs them seconds.
+	crowd = 4000
 	// A link is shown to be clean once it would have lost evidence packets at the leader's rate, and has lost under 1/cleanerTimes of those.
 	evidence, cleanerTimes = 10, 4
 	// A follower must be the better for longer than a link stays lossy after its last loss. Otherwise the end of a loss on all links could pass for a fault of the leader's.
@@ -66,6 +68,7 @@ func (c Cell) floods(addr string) bool {
 // Lead describes a leader.
 type Lead struct {
 	Addr       string
+	Hosts      int64    // that hold a connection to it
 	Slow       bool     // its entries wait far longer for their commit than disks and distance explain
 	Successors []string // the followers that could lead, and are not resting
 }
@@ -84,6 +87,7 @@ const (
 type Judge struct {
 	doubtAt   time.Duration // when a review last found no better follower
 	reviewAt  time.Duration
+	slowUntil time.Duration // until when the last slow commit counts
 	rest      time.Duration
 	restUntil time.Duration
 }
@@ -91,7 +95,11 @@ type Judge struct {
 // Review judges a leader's links. Call it at least every SampleEvery while the replica leads.
 func (j *Judge) Review(c Cell, l Lead, now time.Duration) Verdict {
 	loss := c.LossOf(l.Addr)
-	harmed := (loss >= severeLoss || loss > 0 && l.Slow) && !c.floods(l.Addr)
+	if l.Slow {
+		j.slowUntil = now + proofLasts/2
+	}
+	severe := loss >= severeLoss && (l.Hosts < crowd || now < j.slowUntil)
+	harmed := (severe || loss > 0 && l.Slow) && !c.floods(l.Addr)
 	bettered := harmed && slices.ContainsFunc(l.Successors, func(addr string) bool { return c.cleaner(addr, l.Addr, loss) })
 	if !bettered || now-j.reviewAt > proofLasts/2 {
 		j.doubtAt = now
