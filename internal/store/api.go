@@ -79,7 +79,7 @@ func (s *server) watermark(_ http.ResponseWriter, r *http.Request) (any, error) 
 	} else if query.Has("tenant") {
 		return nil, cell.Errorf(cell.Invalid, `"tenant" is empty: leave it out for the cell's watermark`)
 	}
-	return onLoop(r.Context(), s, func(now clock.Now) (cell.Watermark, error) {
+	return onLoopRationed(r.Context(), s, func(now clock.Now) (cell.Watermark, error) {
 		w, err := watermark(now)
 		if err != nil {
 			return w, err
@@ -94,7 +94,7 @@ func (s *server) watermark(_ http.ResponseWriter, r *http.Request) (any, error) 
 
 // holders leaves out the watermark, so it can answer while a recovered cell may not show that.
 func (s *server) holders(_ http.ResponseWriter, r *http.Request) (any, error) {
-	return onLoop(r.Context(), s, func(now clock.Now) (cell.Holders, error) {
+	return onLoopRationed(r.Context(), s, func(now clock.Now) (cell.Holders, error) {
 		w, err := s.core.Watermark(now)
 		holders := cell.Holders{HeldBy: w.HeldBy, CellClock: w.CellClock}
 		if err == nil {

@@ -67,6 +67,7 @@ type server struct {
 	progress  atomic.Pointer[progress]
 	load      atomic.Pointer[intake.Load] // as watch last saw it; nil at first
 	admission *admission
+	ration    ration
 	outbox    outbox.Outbox
 	herald    herald.Herald
 	hub       trunk.Hub
@@ -169,7 +170,7 @@ func open(cfg Config) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &server{Config: cfg, admission: newAdmission(), maxHosts: cfg.Net.MaxConnections() * 7 / 8}
+	s := &server{Config: cfg, admission: newAdmission(), ration: newRation(), maxHosts: cfg.Net.MaxConnections() * 7 / 8}
 	s.core = intake.New(intake.Config{
 		Retain: cfg.Retain, RetainMin: cfg.RetainMin, Applied: s.applied, Announce: s.herald.Announce, Lapsed: cfg.Net.Lapsed, Crowded: s.canary.crowded,
 		Replicas: func() []string { return s.replica.Status().Replicas },
