@@ -35,12 +35,13 @@ type bills struct {
 	mu sync.Mutex
 	report.Biller
 	parts      []actor.Part
-	closed     event.Time              // the end of the last window closed on its present disk
-	furthest   event.Time              // and on any earlier disk
-	closedBy   map[*process]event.Time // likewise, by each of the rivals on the present disk
-	closedOnce map[event.Time]bool     // the ends of the windows closed on the present disk
-	closing    *process                // the rival that committed last
-	victims    map[int]*process        // the rival that each fault hit, by index into Workload.Faults
+	closed     event.Time                // the end of the last window closed on its present disk
+	furthest   event.Time                // and on any earlier disk
+	closedBy   map[*process]event.Time   // likewise, by each of the rivals on the present disk
+	closedOnce map[event.Time]bool       // the ends of the windows closed on the present disk
+	seenAt     map[event.Time]event.Time // with a standby: when a query first saw each window there, by its end
+	closing    *process                  // the rival that committed last
+	victims    map[int]*process          // the rival that each fault hit, by index into Workload.Faults
 	watermark  event.Time
 	movedAt    time.Duration
 }
@@ -49,7 +50,7 @@ func (r *run) newBills(i int) *bills {
 	name := actor.BillerName(i)
 	dir := filepath.Join(r.Dir, name)
 	b := &bills{run: r, directDB: actor.BillsPath(dir), closedBy: map[*process]event.Time{}, closedOnce: map[event.Time]bool{}}
-	b.Biller.Biller, b.victims = i, map[int]*process{}
+	b.Biller.Biller, b.victims, b.seenAt = i, map[int]*process{}, map[event.Time]event.Time{}
 	names := []string{name}
 	if r.Workload.Standby && r.layout.standbys == nil {
 		names = append(names, name+standbySuffix)
@@ -70,11 +71,10 @@ func (b *bills) start(ctx context.Context) {
 			return head.Cursor, err
 		}))
 	}
-	if !b.biller.isTally() {
-		return
+	if b.biller.isTally() || b.Workload.Standby && b.Postgres {
+		b.spawn(func() error { return b.watchCloses(ctx) })
 	}
-	b.spawn(func() error { return b.watchCloses(ctx) })
-	if b.Workload.Backlog.LevelBy > 0 {
+	if b.biller.isTally() && b.Workload.Backlog.LevelBy > 0 {
 		b.spawn(func() error { return b.watchBacklog(ctx) })
 	}
 }
@@ -103,10 +103,27 @@ func (b *bills) take(from *process, note actor.Note) {
 	}
 }
 
+// see takes a window that a query has found. An actor reports its own commits, but one that is frozen with its
+// COMMIT under way does so only when it wakes, although readers have had the window all along.
+func (b *bills) see(c actor.Closed) {
+	if b.biller.isTally() {
+		b.take(b.biller, actor.Note{Closed: &c})
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if _, seen := b.seenAt[c.End]; !seen {
+		b.seenAt[c.End] = c.At
+	}
+}
+
 // takeClosed notes a window's commit. The notes of two rivals may arrive out of order. The caller holds b.mu.
 func (b *bills) takeClosed(from *process, c actor.Closed) {
 	if c.Start < b.closedBy[from] || b.closedOnce[c.End] {
 		b.violations.Addf("P7", "the biller closed window %s after it had closed up to %s", c.Start, b.closed)
+	}
+	if at, seen := b.seenAt[c.End]; seen {
+		c.At = min(c.At, at)
 	}
 	t, w := b.timeline.Load(), b.Workload
 	if end := c.End.Sub(t.Origin); t.Start != event.Unset && c.End > b.furthest && end > -w.Backlog.Span {
@@ -128,6 +145,7 @@ func (b *bills) forget() {
 	b.furthest, b.closed = max(b.furthest, b.closed), event.Unset
 	clear(b.closedBy)
 	clear(b.closedOnce)
+	clear(b.seenAt)
 }
 
 // awaitFinal waits for the last window.

@@ -73,7 +73,7 @@ func (b *bills) lookForCloses(ctx context.Context, db *sql.DB) error {
 		if err := rows.Scan(&closed.Start, &closed.End); err != nil {
 			return err
 		}
-		b.take(b.biller, actor.Note{Closed: &closed})
+		b.see(closed)
 	}
 	return rows.Err()
 }
