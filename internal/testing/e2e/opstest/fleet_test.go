@@ -82,11 +82,12 @@ func TestTheFleetPageShowsTwelveCellsWithFiftyHostsDown(t *testing.T) {
 	cells, store := startFleet(t, 12)
 	l, addr := cells[0], cells[0].freeAddr()
 	down := [][]*host.Journal{cells[6].embed("rack7", 30), cells[1].embed("rack2", 15), cells[10].embed("rack11", 5)}
-	testkit.Must(down[0][0].Append(l.ctx, []event.Event{{Type: event.Claim, Tenant: "acme", Sandbox: "s"}}))
 	biller := l.start("tally", "--store", store, "--db", l.path("bills.db"), "--metrics-listen", addr)
 	l.await("200", func() string { return get(addr, "/healthz") })
 	p := l.open(addr)
 	p.expectHeadline("Keeping up")
+	// Not earlier, since the page shows only ten windows, and the browser can take longer than those to start.
+	testkit.Must(down[0][0].Append(l.ctx, []event.Event{{Type: event.Claim, Tenant: "acme", Sandbox: "s"}}))
 	p.expect("#windows", "billed 1 ")
 	p.expect("#cells", "c07 healthy")
 	p.shoot("fleet-healthy")
