@@ -20,7 +20,9 @@ import (
 // The editions of the rules. A state of format 3 has none.
 const (
 	movesEdition = 1 // of release 0.3; the former rules are those before it
-	edition      = 2 // adds rules 10 to 13, which bear only on events that an earlier release cannot have read
+	// Edition 2 adds rules 10 to 13, which bear only on events that an earlier release cannot have read.
+	// In edition 3, meters begin no stay on any host. What edition 2 charged for such a stay is not refunded.
+	edition = 3
 )
 
 // ChangeRules marks the state as an earlier release's. Its database has closed every tenant's windows

@@ -106,7 +106,7 @@ func (b *Book) Load(saved State) error {
 		return fmt.Errorf("%w: it was billed by edition %d of the rules, and this release has edition %d", state.ErrBadState, saved.Edition, edition)
 	}
 	b.State = saved
-	if saved.Edition == movesEdition { // it has no tracked event, so no bill changes
+	if saved.Edition >= movesEdition { // it needs no revision
 		b.Edition = edition
 	}
 	b.reached.Store(int64(b.AsOf))

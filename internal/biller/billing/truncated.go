@@ -30,7 +30,8 @@ func (w *worker) lacksBeginning(arrivals []fold.Arrival, verdict *rules.Verdict)
 // accountsForItsHost reports whether one step says what a later one's host was doing. That tells nothing
 // of where an adopt took its sandbox from.
 func accountsForItsHost(s, later *rules.Step) bool {
-	return s.Host == later.Host && s.Kind != event.Note && later.Kind != event.Adopt && (s.Place < later.Place || s.Place == later.Place && s.Seq < later.Seq)
+	return s.Host == later.Host && s.Kind != event.Note && !s.OnlyCarriesMeters() && later.Kind != event.Adopt &&
+		(s.Place < later.Place || s.Place == later.Place && s.Seq < later.Seq)
 }
 
 // accountsFor reports whether a stay may be of the sandbox that a later step is about. One that begins with

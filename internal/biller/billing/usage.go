@@ -103,7 +103,7 @@ type Adjustment struct {
 // Counts tell of what a daemon may be doing wrong. A late event can take back what an earlier window counted.
 type Counts struct {
 	Lapsed  int64 `json:"lapsed"`  // leases that ran out with no renew or stop
-	Ignored int64 `json:"ignored"` // renews that followed a stop, and began no stay
+	Ignored int64 `json:"ignored"` // renews that are in no stay
 	Unsized int64 `json:"unsized"` // stays that were charged for time with no vcpu_milli
 }
 

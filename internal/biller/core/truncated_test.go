@@ -33,6 +33,8 @@ func TestP9ASandboxWhoseBeginningWasDroppedIsUnresolved(t *testing.T) {
 		"a 90 reap":      true,
 		"a 90 hibernate": true,
 		"a 30 heard boot=A change=1; a 90 reap boot=A change=2":                       true,
+		"a 30 renew bytes=1; a 90 renew bytes=1":                                      true,
+		"a 70 claim size=1; b 80 renew bytes=1; a 90 reap; b 95 renew bytes=1":        false,
 		"a 90 heard boot=A change=1":                                                  false,
 		"a 200 renew lease=30 size=1; a 210 reap":                                     true,
 		"a 90 hibernate; a 100 wake size=1; a 110 reap":                               true,

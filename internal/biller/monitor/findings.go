@@ -67,7 +67,7 @@ func (f *findings) collect(out metrics) {
 	out.counter("losses_total", "Declared losses, once for each closed window that they touch.", float64(f.losses))
 	out.counter("drops_total", "Drops of silent hosts, once for each closed window that they touch.", float64(f.drops))
 	out.counter("lapsed_total", "Leases that ran out with no renew or stop.", float64(f.counts.Lapsed))
-	out.counter("ignored_total", "Renews that followed a stop, and began no stay.", float64(f.counts.Ignored))
+	out.counter("ignored_total", "Renews that began no stay, because they followed a stop or only carried meters.", float64(f.counts.Ignored))
 	out.counter("unsized_total", "Stays that were charged for time with no vcpu_milli, once for each window.", float64(f.counts.Unsized))
 	out.gauge("unresolved_timestamp_seconds", "When a window last closed with an unresolved adjustment, also before this start, or 0.", float64(f.unresolvedAt)/1e6)
 	out.gauge("loss_timestamp_seconds", "When a window last closed with a declared loss, also shortly before this start, or 0.", float64(f.lossAt)/1e6)

@@ -45,4 +45,8 @@ var TrackedCases = []Case{
 	{"a 0 claim lease=30; a 1 hibernate; a 3 renew bytes=1; a 5 renew bytes=1; a 7 renew bytes=1", 1, 0},
 	{"a 0 claim lease=30; a 1 hibernate; a 3 renew bytes=1; a 5 renew; a 7 renew; a 9 renew bytes=1; a 10 reap", 6, 0},
 	{"a 0 claim lease=30; a 20 renew bytes=1; a 40 renew bytes=1; a 45 reap", 45, 0},
+	{"a 0 claim lease=5 size=2; b 1 renew bytes=1; a 2 reap; b 4.5 renew bytes=1; b 7 renew bytes=1", 2, 4},
+	{"b 0 renew bytes=1; a 10 claim lease=30 size=2; a 15 hibernate; 1/c 20 renew bytes=1", 5, 10},
+	{"a 0 claim lease=30 size=8; b 1 renew bytes=1; a 5 renew size=1; b 9 renew bytes=1; a 10 reap", 10, 45},
+	{"b 0 renew bytes=1; b 5 renew bytes=1; b 10 renew lease=30; b 15 renew bytes=1; b 20 reap", 10, 0},
 }

@@ -259,9 +259,8 @@ func (j *judge) deposes(s, old *stay, take *Event) bool {
 		}
 		word = s.last()
 	}
-	unbegun := first.Type == event.Renew && j.events[slices.IndexFunc(j.events, first.sameHost)] == first
-	followed := tookOver(next, first) && !j.swapped(old, s) || j.swapped(s, old) || unbegun && next.Type == event.Adopt
-	sleeps := s.adopted() && s.endsWith(event.Hibernate) && !unbegun && !s.overBefore(first)
+	followed := tookOver(next, first) && !j.swapped(old, s) || j.swapped(s, old) || old.unbegun && next.Type == event.Adopt
+	sleeps := s.adopted() && s.endsWith(event.Hibernate) && !old.unbegun && !s.overBefore(first)
 	return followed && !next.sameHost(first) && j.related(next, first) &&
 		!old.endsWith(event.Hibernate) && j.leftFor(take, j.claimedOn(s).events[0]) && (sleeps || old.last().Place() < word.Place()+second)
 }

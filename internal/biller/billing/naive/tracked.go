@@ -233,7 +233,7 @@ func (j *judge) weigh(own []*Event) (kept []*Event) {
 			plain.Type, plain.Values = event.Renew, nil
 		case e.Type == event.Renew && stopped && e.Tracked:
 			plain.Type = event.Wake
-		case e.onlyMeters() && stopped:
+		case e.onlyMeters() && last == nil:
 			kept = append(kept, plain)
 			continue
 		}

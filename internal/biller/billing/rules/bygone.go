@@ -113,7 +113,7 @@ func (j *Judge) stepsBefore(steps []Step, kept int, from event.Time) []bool {
 	return before
 }
 
-// FindIdleMeters marks, among the steps that were last billed, the earlier ones that only carried meters after a stop.
+// FindIdleMeters marks, among the steps that were last billed, the earlier ones that only carried meters outside a stay.
 // They bear on no event that is placed after them. It reports false if there is none.
 func (j *Judge) FindIdleMeters(steps []Step) (b Bygones, found bool) {
 	if j.Ignored == 0 || slices.ContainsFunc(steps, func(s Step) bool { return s.Flags&Assumed != 0 || s.MayBeAssumed(j.Unlabelled) }) {

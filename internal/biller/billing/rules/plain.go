@@ -24,6 +24,8 @@ func (j *Judge) billPlain(steps []Step) bool {
 		switch {
 		case s.Flags&Summary != 0: // its GapMS says nothing
 			return false
+		case i == 0 && s.Kind == event.Renew && s.Marks&meterMarks != 0: // it may begin no stay
+			return false
 		case IsStop(s.Kind):
 			open = false
 			continue

@@ -208,6 +208,11 @@ const (
 	Labelled
 )
 
+// OnlyCarriesMeters reports whether every event of the step is a renew that only carries meters.
+func (s *Step) OnlyCarriesMeters() bool {
+	return s.Kind == event.Renew && s.Stop == 0 && s.Marks&OnlyMeters != 0
+}
+
 // Events counts the step's events.
 func (s *Step) Events() uint64 { return 1 + uint64(s.Renews) + uint64(min(s.Stop, 1)) }
 

@@ -261,7 +261,7 @@ func (j *Judge) weigh(own []*point) {
 	stopped, doubted, unwatched := false, false, false
 	for i, p := range own {
 		from := own[i:]
-		if stopped && p.step.Marks&SomeMeters != 0 && p.kind == event.Renew {
+		if last == nil && p.step.Marks&SomeMeters != 0 && p.kind == event.Renew {
 			j.doubtStep(p)
 		}
 		switch {
@@ -286,7 +286,7 @@ func (j *Judge) weigh(own []*point) {
 			p.leftOut = true
 		case p.kind == event.Note:
 			p.kind = event.Renew
-		case stopped && p.onlyMeters():
+		case last == nil && p.onlyMeters():
 			continue
 		case stopped && p.kind == event.Renew && p.tracked():
 			p.kind = event.Wake
