@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -136,10 +138,19 @@ type Host struct {
 	HostUp bool `json:"host_up,omitzero"`
 	// AgentVersion is the release that a connected host runs.
 	AgentVersion string `json:"agent_version,omitzero"`
+	// Journal tells the epoch from those of namesakes in other cells; see JournalDigest. It is given when one host is asked for,
+	// while the producer is in the minimum.
+	Journal string `json:"journal,omitzero"`
 	// BranchOf is the epoch from which this one's journal went on, if any.
 	BranchOf event.Epoch `json:"branch_of,omitzero"`
 	// Closed says that its journal has left it with no seal, so its branches may have more of that journal's events.
 	Closed bool `json:"closed,omitzero"`
+}
+
+// JournalDigest returns Host.Journal for the random id under which a journal has asked for an epoch.
+func JournalDigest(id []byte) string {
+	sum := sha256.Sum256(id)
+	return hex.EncodeToString(sum[:8])
 }
 
 // Reader is a registered reader. Retention keeps everything after its cursor.

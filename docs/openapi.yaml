@@ -969,6 +969,7 @@ components:
         cause: {$ref: "#/components/schemas/Cause"}
         host_up: {type: boolean, description: "An agent of the host is in touch, under any epoch, even if it is turned away."}
         agent_version: {type: string, description: The release that a connected host runs.}
+        journal: {type: string, description: "A digest of the id under which its journal enrolled. Only when one host is asked for, and until it has left."}
         branch_of: {type: integer, description: The epoch from which its journal went on.}
         closed: {type: boolean, description: Its journal has left it with no seal.}
         detail: {type: string, description: Only when one host is asked for.}

@@ -24,3 +24,45 @@ func TestAnAdoptionWaitsForTheHostsAgentToReconnect(t *testing.T) {
 	admin := hostAdmin{&storeFlags{Store: addrs{r.Addr}}, &console{Err: io.Discard}, "h"}
 	testkit.Check(t, admin.checkOthers(t.Context(), event.Producer{Host: "h", Epoch: 1}, true))
 }
+
+// cellOfHosts answers every question about hosts with the same list.
+func cellOfHosts(t *testing.T, hosts ...cell.Host) *feedtest.Replica {
+	r := feedtest.NewLog(1, 0).Serve(t, 1, link.Options{})[0]
+	r.Mux.HandleFunc("GET /v1/hosts", func(w http.ResponseWriter, _ *http.Request) { httpapi.Reply(w, cell.HostPage{Hosts: hosts}) })
+	return r
+}
+
+func TestBug2089ACellThatIgnoresTheChoiceOfHostsIsRefused(t *testing.T) {
+	r := cellOfHosts(t,
+		cell.Host{Producer: event.Producer{Host: "rack7-a", Epoch: 1}, State: cell.StateLive},
+		cell.Host{Producer: event.Producer{Host: "rack8-a", Epoch: 1}, State: cell.StateLive})
+	askReplica(t, r, 1, "release 0.1", "host", "list", "--names", "--prefix", "rack7-")
+	askReplica(t, r, 1, "release 0.1", "host", "list", "--names", "--state", "fenced")
+}
+
+func TestBug2070ADiskIsKeptWhileAnotherEpochMayBeOnIt(t *testing.T) {
+	const live, retired, lost, dropped = cell.StateLive, cell.StateRetired, cell.StateLost, cell.StateDropped
+	for name, c := range map[string]struct {
+		later  []cell.Host // the epochs from 2 on
+		newest event.Epoch
+		keep   bool
+	}{
+		"a rejoin":                   {[]cell.Host{{State: live}}, 1, true},
+		"two rejoins":                {[]cell.Host{{State: retired}, {State: cell.StateFenced}}, 1, true},
+		"a rejoin that has retired":  {[]cell.Host{{State: retired}}, 1, false},
+		"a rejoin that was lost":     {[]cell.Host{{State: lost}}, 1, true},
+		"a return after a drop":      {[]cell.Host{{State: dropped}, {State: live, BranchOf: 2}}, 1, true},
+		"a return that has retired":  {[]cell.Host{{State: dropped}, {State: retired, BranchOf: 2}}, 1, false},
+		"a copy":                     {[]cell.Host{{State: live, BranchOf: 1}}, 1, false},
+		"a namesake that ran beside": {[]cell.Host{{State: live}}, 2, false},
+		"unreadable events":          {[]cell.Host{{State: live, Reason: cell.Damaged}}, 2, true},
+	} {
+		epochs := append([]cell.Host{{State: retired}}, c.later...)
+		for i := range epochs {
+			epochs[i].Producer = event.Producer{Host: "h", Epoch: event.Epoch(i + 1)}
+		}
+		if err := checkSameDisk(epochs, epochs[0].Producer, c.newest); (err != nil) != c.keep {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -105,7 +105,9 @@ type target struct {
 	admin hostAdmin
 	whole bool        // it was named with no epoch
 	left  event.Epoch // the one that was named, if its journal has since gone on to this one
-	err   error
+	// newest is the last epoch that the host had while this one was still open. None up to there can follow this one.
+	newest event.Epoch
+	err    error
 }
 
 // chooser picks the wanted one of a host's epochs.
@@ -133,7 +135,11 @@ func (s *hostSet) targets(ctx context.Context, c *console, choose chooser) ([]*t
 			failures = append(failures, err)
 		} else if !seen[h.Producer] {
 			seen[h.Producer] = true
-			targets = append(targets, &target{Host: h, admin: hostAdmin{&s.storeFlags, c, p.Host}, whole: p.Epoch == 0})
+			t := &target{Host: h, admin: hostAdmin{&s.storeFlags, c, p.Host}, whole: p.Epoch == 0, newest: h.Epoch}
+			if all := epochs[p.Host]; inMinimum(h) && !h.Closed {
+				t.newest = all[len(all)-1].Epoch
+			}
+			targets = append(targets, t)
 		}
 	}
 	return targets, errors.Join(failures...)

@@ -195,5 +195,29 @@ func (t *target) refreshRetired(ctx context.Context) error {
 		}
 	}
 	t.Host = h
+	if t.whole {
+		return nil
+	}
+	return checkSameDisk(epochs, named, t.newest)
+}
+
+// checkSameDisk fails if the disk of a retired epoch may hold unlanded events of another of its host's epochs, which are in order.
+// The cell cannot tell a journal that has rejoined from a new one, so every epoch after newest counts, unless it began in a copy.
+func checkSameDisk(epochs []cell.Host, retired event.Producer, newest event.Epoch) error {
+	var suspects []cell.Host
+	goesOn := map[event.Epoch]bool{} // a branch of such an epoch is no copy
+	for _, h := range epochs {
+		follows := h.Epoch > newest && (h.BranchOf == 0 || goesOn[h.BranchOf])
+		if follows || h.Reason == cell.Damaged {
+			suspects = append(suspects, h)
+		}
+		goesOn[h.Epoch] = follows || h.Producer == retired && h.Closed
+	}
+	for i, h := range suspects {
+		// What a lost or dropped epoch still held has gone to the next, if there is one.
+		if inMinimum(h) || h.State != cell.StateRetired && i == len(suspects)-1 {
+			return fmt.Errorf("do not wipe the disk of %v: that epoch has retired, but the disk may also hold %v, which is %s; see `plimsoll host retire %[2]v`", retired, h.Producer, h.State)
+		}
+	}
 	return nil
 }

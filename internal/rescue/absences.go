@@ -11,7 +11,8 @@ import (
 // The wait before the program is asked again starts at Config.After, and doubles within these limits.
 const leastBackOff, longestBackOff = time.Second, 30 * time.Minute
 
-// absences counts how long each producer has been seen away.
+// absences counts how long each producer has been seen away, and each host. The two differ for a reinstalled
+// host, whose old epoch is away while the host works.
 //
 // Only the time between two surveys that both allowed a rescue is counted. So the hosts that are last
 // to reconnect after a partition still get the whole wait, and an election does not begin a dead
@@ -20,6 +21,7 @@ type absences struct {
 	after      time.Duration
 	longestGap time.Duration // surveys further apart, as when the rescuer was paused, show nothing between them
 	of         map[target]*absence
+	silent     map[machine]silence
 	taken      map[target]bool // an attempt is under way, whether or not the target is still away
 	watching   bool            // the last survey allowed a rescue
 	seenAt     time.Duration   // and was made then
@@ -32,20 +34,36 @@ type absence struct {
 	attempts int // that have ended
 }
 
+// silence is how long a host has been seen away, under all of its epochs.
+type silence struct {
+	trace
+	lasted time.Duration
+}
+
 func newAbsences(after, longestGap time.Duration) *absences {
 	return &absences{after: after, longestGap: longestGap, taken: map[target]bool{}}
 }
 
 // see takes a survey that allows a rescue.
-func (a *absences) see(absent map[target]event.Time, now time.Duration) {
+func (a *absences) see(v view, now time.Duration) {
 	watched := now - a.seenAt
 	if !a.watching || watched > a.longestGap {
 		watched = 0
 	}
 	a.watching, a.seenAt = true, now
 
-	still := make(map[target]*absence, len(absent))
-	for t, bound := range absent {
+	silent := make(map[machine]silence, len(v.away))
+	for m := range v.away {
+		s := silence{trace: v.traces[m]}
+		if known, was := a.silent[m]; was && s.epoch <= known.epoch && s.bound <= known.bound {
+			s.lasted = known.lasted + watched
+		}
+		silent[m] = s
+	}
+	a.silent = silent
+
+	still := make(map[target]*absence, len(v.absent))
+	for t, bound := range v.absent {
 		known := a.of[t]
 		if known == nil || known.bound != bound {
 			still[t] = &absence{bound: bound, left: a.after, backOff: max(a.after, leastBackOff)}
@@ -58,14 +76,20 @@ func (a *absences) see(absent map[target]event.Time, now time.Duration) {
 }
 
 // lookAway takes a survey that does not allow a rescue.
-func (a *absences) lookAway() { a.watching = false }
+func (a *absences) lookAway(v view) {
+	a.watching = false
+	for m := range v.up {
+		delete(a.silent, m)
+	}
+}
 
 // take returns up to limit targets that are due, those that have waited longest first. Each is not
 // due again until it is put back.
 func (a *absences) take(limit int) []target {
 	var due []target
 	for t, absence := range a.of {
-		if absence.left <= 0 && !a.taken[t] {
+		host, away := a.silent[t.machine()]
+		if absence.left <= 0 && !a.taken[t] && (!away || host.lasted >= a.after) {
 			due = append(due, t)
 		}
 	}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/store"
@@ -73,13 +75,40 @@ func (r *Rescuer) try(ctx context.Context, t target, hostUp bool, log *slog.Logg
 		return dryRun, nil
 	}
 	e := r.steps.within(ctx, t, r.cfg.Timeout, func(ctx context.Context) ending { return r.ask(ctx, t, hostUp, log) })
-	if a := e.answer; e.outcome == "" {
-		e = r.steps.within(ctx, t, r.cfg.Timeout, func(ctx context.Context) ending {
-			result, err := r.act(ctx, t, a)
-			return ending{outcome: result, err: err}
-		})
+	if e.outcome != "" {
+		return e.outcome, e.err
 	}
-	return e.outcome, e.err
+	a := e.answer
+	var begun atomic.Bool
+	e = r.steps.within(ctx, t, r.cfg.Timeout, func(ctx context.Context) ending {
+		result, err := r.act(ctx, t, a, &begun)
+		return ending{outcome: result, err: err}
+	})
+	if !begun.Load() || e.outcome == declaredLost {
+		return e.outcome, e.err
+	}
+	return r.confirm(ctx, t, a, e)
+}
+
+// confirm asks the cell what came of an action. It has its own time, because an action can take effect just as its time
+// runs out, and no later attempt would report a producer that has left.
+func (r *Rescuer) confirm(ctx context.Context, t target, a answer, action ending) (outcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.cfg.Timeout)
+	defer cancel()
+	now, err := t.look(ctx)
+	switch {
+	case a.Dir != "" && now.State == cell.StateRetired:
+		return adopted, nil
+	case a.Dir == "" && now.State == cell.StateLost:
+		return declaredLost, nil
+	case action.err != nil:
+		return action.outcome, action.err
+	case err != nil:
+		return actionFailed, err
+	case inMinimum(now):
+		return wrongDisk, fmt.Errorf("the journal in %s has landed, and %v is still in the watermark", a.Dir, t.Producer)
+	}
+	return adopted, nil
 }
 
 func (r *Rescuer) ask(ctx context.Context, t target, hostUp bool, log *slog.Logger) ending {
@@ -104,7 +133,8 @@ func (r *Rescuer) ask(ctx context.Context, t target, hostUp bool, log *slog.Logg
 	return ending{answer: a}
 }
 
-func (r *Rescuer) act(ctx context.Context, t target, a answer) (outcome, error) {
+// act sets begun before it does anything that could change the cell.
+func (r *Rescuer) act(ctx context.Context, t target, a answer, begun *atomic.Bool) (outcome, error) {
 	now, err := t.look(ctx)
 	switch {
 	case err != nil:
@@ -112,10 +142,11 @@ func (r *Rescuer) act(ctx context.Context, t target, a answer) (outcome, error) 
 	case isThere(now) || !inMinimum(now):
 		return notNeeded, nil
 	case a.Dir != "":
-		return r.adopt(ctx, t, a.Dir)
+		return r.adopt(ctx, t, now, a.Dir, begun)
 	case !r.cfg.DeclareLost:
 		return lossNotAllowed, errors.New(a.Destroyed)
 	}
+	begun.Store(true)
 	change := store.HostChange{By: declarer, Reason: a.Destroyed}
 	if err := t.cell.client.Call(ctx, http.MethodPost, store.HostPath(t.Producer, "lost"), change, nil); err != nil {
 		return actionFailed, err
@@ -123,13 +154,14 @@ func (r *Rescuer) act(ctx context.Context, t target, a answer) (outcome, error) 
 	return declaredLost, nil
 }
 
-func (r *Rescuer) adopt(ctx context.Context, t target, dir string) (outcome, error) {
-	if err := t.checkJournal(dir); err != nil {
+func (r *Rescuer) adopt(ctx context.Context, t target, listed cell.Host, dir string, begun *atomic.Bool) (outcome, error) {
+	if err := t.checkJournal(listed, dir); err != nil {
 		return wrongDisk, err
 	}
 	if err := ctx.Err(); err != nil { // a disk that hung has answered, and the program's word is old
 		return timedOut, err
 	}
+	begun.Store(true)
 	cfg := producer.Config{Dir: dir, Replicas: t.cell.client.Replicas(), Net: r.cfg.Net, Clock: r.cfg.Clock}
 	_, err := producer.Adopt(ctx, cfg)
 	if disk.CannotWrite(err) { // the program has said that the machine is stopped
@@ -138,25 +170,19 @@ func (r *Rescuer) adopt(ctx context.Context, t target, dir string) (outcome, err
 	if err != nil {
 		return actionFailed, err
 	}
-	now, err := t.look(ctx)
-	if err != nil {
-		return actionFailed, err
-	}
-	if inMinimum(now) {
-		return wrongDisk, fmt.Errorf("the journal in %s has landed, and %v is still in the watermark", dir, t.Producer)
-	}
 	return adopted, nil
 }
 
 // checkJournal changes nothing in dir, since adopting would seal the journal of some other host.
-func (t target) checkJournal(dir string) error {
+func (t target) checkJournal(listed cell.Host, dir string) error {
 	j, err := journal.Inspect(disk.ReadOnly{}, dir)
 	if err != nil {
 		return err
 	}
 	state := j.State()
 	// A machine can die after the cell has given it an epoch, and before it has heard the number.
-	enrolling := state.Next != nil && state.Epoch < t.Epoch
+	// If that was its first, the journal does not yet say which cell it belongs to.
+	enrolling := state.Next != nil && state.Epoch < t.Epoch && (state.Epoch != 0 || cell.JournalDigest(state.Next.JournalID) == listed.Journal)
 	switch {
 	case state.Host != t.Host || state.Epoch != t.Epoch && !enrolling:
 		return fmt.Errorf("%s holds the journal of %v, not of %v", dir, j.Producer(), t.Producer)

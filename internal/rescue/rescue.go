@@ -37,7 +37,7 @@ type Config struct {
 	Cells       [][]string    // each cell's replicas
 	After       time.Duration // how long a producer must be seen away
 	Program     string        // is given the cell, the host and the epoch
-	Timeout     time.Duration // of the program, and then of the adoption
+	Timeout     time.Duration // of the program, then of the adoption, and then of the check on that
 	AtOnce      int
 	MaxAway     int  // with more hosts away, in all the cells, no program is started
 	DeclareLost bool // believe a program that says a disk is destroyed
@@ -107,7 +107,7 @@ func (r *Rescuer) Run(ctx context.Context) {
 		s := r.judge(view, err)
 		r.report(s, view)
 		if s.cause == unrestrained {
-			away.see(view.absent, time.Since(began))
+			away.see(view, time.Since(began))
 			for _, t := range away.take(r.cfg.AtOnce - running) {
 				running++
 				attempts.Go(func() {
@@ -116,7 +116,7 @@ func (r *Rescuer) Run(ctx context.Context) {
 				})
 			}
 		} else {
-			away.lookAway()
+			away.lookAway(view)
 		}
 		r.metrics.running.Set(float64(running))
 		r.metrics.unresolved.Set(float64(away.unresolved()))

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -88,15 +89,15 @@ func TestOnlyTimeThatWasWatchedCounts(t *testing.T) {
 			case '.':
 				continue
 			case 'r':
-				away.lookAway()
+				away.lookAway(view{})
 				continue
 			case 'c':
-				away.see(nil, now)
+				away.see(view{}, now)
 			case 'b':
 				bound++
 				fallthrough
 			default:
-				away.see(map[target]event.Time{dead: bound}, now)
+				away.see(view{absent: map[target]event.Time{dead: bound}}, now)
 			}
 			for _, taken := range away.take(1) {
 				attempts = append(attempts, second)
@@ -115,13 +116,50 @@ func TestATargetHasOneAttemptAtATimeWithinTheLimit(t *testing.T) {
 		absent[target{Producer: event.Producer{Host: "h", Epoch: epoch}}] = 1
 	}
 	away := newAbsences(time.Second, time.Second)
-	away.see(absent, 0)
-	away.see(absent, time.Second)
+	away.see(view{absent: absent}, 0)
+	away.see(view{absent: absent}, time.Second)
 	first := len(away.take(3))
-	away.see(nil, 2*time.Second) // they come back and go again while their programs run
-	away.see(absent, 3*time.Second)
-	away.see(absent, 4*time.Second)
+	away.see(view{}, 2*time.Second) // they come back and go again while their programs run
+	away.see(view{absent: absent}, 3*time.Second)
+	away.see(view{absent: absent}, 4*time.Second)
 	if second := len(away.take(5)); first != 3 || second != 2 {
 		t.Errorf("took %d, and then %d", first, second)
+	}
+}
+
+func TestBug2071AReinstalledHostIsCalledDownOnlyAfterItsOwnWait(t *testing.T) {
+	// Each letter is a survey, a second after the last. The host works under its (n)ew epoch, is (a)way, or is away
+	// with a higher (b)ound. A capital is a survey that allows no rescue.
+	for surveys, want := range map[string]string{
+		"nnnn":      "up at 3",
+		"nnnaan":    "up at 5",
+		"nnnaaaa":   "down at 6",
+		"nnaabaaa":  "down at 7",
+		"nnAAAaaaa": "down at 8",
+		"aaaNaaaa":  "down at 7",
+	} {
+		away, bound, got := newAbsences(3*time.Second, 2*time.Second), event.Time(2), "no attempt"
+		for second, survey := range surveys {
+			up := survey == 'n' || survey == 'N'
+			if survey == 'b' {
+				bound++
+			}
+			v := newView()
+			v.add(nil, []cell.Host{
+				{Producer: event.Producer{Host: "h", Epoch: 1}, State: cell.StateLive, Bound: 1, HostUp: up, Cause: cell.CauseAbsent},
+				{Producer: event.Producer{Host: "h", Epoch: 2}, State: cell.StateLive, Bound: bound, HostUp: up, Connected: up},
+			})
+			if survey < 'a' {
+				away.lookAway(v)
+				continue
+			}
+			if away.see(v, time.Duration(second)*time.Second); len(away.take(1)) > 0 {
+				got = fmt.Sprint(map[bool]string{true: "up", false: "down"}[up], " at ", second)
+				break
+			}
+		}
+		if got != want {
+			t.Errorf("%s: %s, want %s", surveys, got, want)
+		}
 	}
 }

@@ -47,10 +47,18 @@ type view struct {
 	absent map[target]event.Time
 	// A host that is being adopted is neither away nor up.
 	away, up map[machine]bool
+	// traces has what each host has left in its cell.
+	traces map[machine]trace
+}
+
+// trace rises only if its host has been in touch, under whichever epoch.
+type trace struct {
+	epoch event.Epoch
+	bound event.Time
 }
 
 func newView() view {
-	return view{absent: map[target]event.Time{}, away: map[machine]bool{}, up: map[machine]bool{}}
+	return view{absent: map[target]event.Time{}, away: map[machine]bool{}, up: map[machine]bool{}, traces: map[machine]trace{}}
 }
 
 // survey asks all the cells at once, and fails if any does not answer.
@@ -86,6 +94,8 @@ func (r *Rescuer) survey(ctx context.Context) (view, error) {
 func (v *view) add(c *watchedCell, producers []cell.Host) {
 	inTouch, running := map[string]bool{}, map[string]event.Epoch{}
 	for _, p := range producers {
+		last := v.traces[machine{c, p.Host}]
+		v.traces[machine{c, p.Host}] = trace{max(last.epoch, p.Epoch), max(last.bound, p.Bound)}
 		if p.HostUp || isThere(p) {
 			inTouch[p.Host] = true
 		}

@@ -97,7 +97,7 @@ func (v *View) describe(p *ledger.Producer, withWords bool) cell.Host {
 		h.Connected, h.AgentVersion = true, c.AgentVersion
 	}
 	if withWords {
-		h.Detail, h.Remedy = why.Detail, v.remedy(why)
+		h.Detail, h.Remedy, h.Journal = why.Detail, v.remedy(why), cell.JournalDigest(p.Enrolled.GetJournalId())
 	}
 	return h
 }

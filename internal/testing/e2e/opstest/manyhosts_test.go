@@ -74,3 +74,17 @@ func TestP7ManyHostsAreDeclaredLostTogether(t *testing.T) {
 	l.wantHosts("burnt0/1 burnt1/1 burnt2/1", "--state", "lost")
 	l.awaitSealed()
 }
+
+func TestBug2070AListedHostThatHasRestartedSinceIsNotDone(t *testing.T) {
+	l := newLab(t)
+	m := l.machine("h").boot(l.store, "--retire-on-exit")
+	list := l.path("rack.txt")
+	testkit.Check(t, os.WriteFile(list, []byte(strings.Join(l.hostNames(), "\n")), 0o600))
+	testkit.Check(t, m.end(syscall.SIGTERM))
+	m.boot(l.store, "--retire-on-exit")
+
+	retire := []string{"host", "retire", "--store", l.store}
+	l.refused("the disk may also hold h/2, which is live", append(retire, "--from", list, "--yes")...)
+	l.run(append(retire, "h/2")...)
+	l.run(append(retire, "--from", list, "--yes")...)
+}

@@ -1,0 +1,13 @@
+# Bug 2070: `host retire` said that a disk could be wiped, with saved events only there
+
+**Found by.** A model that tested release 0.4.0 from outside.
+
+**Showed.** An agent with `--retire-on-exit` restarted between `host list --names` and `host retire --from`, and went on as epoch 2. The command exited 0 for epoch 1, while 100 events were only on that disk.
+
+**Cause.** For `HOST/EPOCH`, the command followed only branches. A journal that rejoins after its seal has no branch, and looks to the cell like a new one.
+
+**Fix.** Every later epoch counts as being on the same disk, unless there is proof that it is not: it enrolled while the named epoch was still open, or it began in a copy. A `damaged` epoch counts too. Recording each epoch's parent in the log was rejected, since a machine whose directory was emptied has no parent and would be wiped all the same.
+
+**Cost.** Asking again about an epoch that has already retired exits 1 while a newer namesake runs.
+
+**Test.** `TestBug2070AListedHostThatHasRestartedSinceIsNotDone` and `TestBug2070ADiskIsKeptWhileAnotherEpochMayBeOnIt`.
