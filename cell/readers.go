@@ -19,3 +19,6 @@ type ReaderStatus struct {
 	// PinsRetention says that the reader is behind, and that entries are kept only for such readers.
 	PinsRetention bool `json:"pins_retention"`
 }
+
+// ArchiveOwner owns an archiver's position, and so keeps it apart from that of a biller with the same certificate.
+const ArchiveOwner = "archive"

@@ -97,6 +97,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	defer abandon()
 	context.AfterFunc(ctx, func() { time.AfterFunc(finishTimeout, abandon) })
 	s := newServer(appends, cfg, journal, trackers)
+	s.tlsFault = network.TLSFault
 	network.Register(s.metrics.registry)
 	s.metrics.registry.MustRegister(cfg.Metrics...)
 	cfg.Probes.SetReady(s.ready)

@@ -42,6 +42,7 @@ type server struct {
 	metrics  *metrics
 	scratch  sync.Pool
 	bulk     bulk
+	tlsFault func() error
 }
 
 // bulk is the memory that makes a long request quicker. One has it at a time, since several keep the
@@ -104,7 +105,7 @@ func (s *server) ready() error {
 	if refusal := s.journal.Status().Refusal; refusal != "" {
 		return errors.New(refusal)
 	}
-	return nil
+	return s.tlsFault()
 }
 
 // writer admits only this host and operators, and sends the handler's error.

@@ -155,16 +155,12 @@ func (a *Archiver) begin(ctx context.Context) error {
 func (a *Archiver) isRegistered(ctx context.Context) (bool, error) {
 	readers, err := ask(ctx, a.Reader.Readers)
 	return slices.ContainsFunc(readers, func(r cell.Reader) bool {
-		return r.Name == a.position() || r.Name == a.Name && (r.Owner == "" || r.Owner == positionOwner)
+		return r.Name == a.position() || r.Name == a.Name && (r.Owner == "" || r.Owner == cell.ArchiveOwner)
 	}), err
 }
 
-// positionOwner keeps an archive's position apart from that of a biller with the same certificate.
-// Two archives cannot share a name, since begin refuses the second.
-const positionOwner = "archive"
-
-// position is the name under which the archiver registers.
-func (a *Archiver) position() string { return cell.OwnedName(a.Name, positionOwner) }
+// position is the name under which the archiver registers. Two archives cannot share one, since begin refuses the second.
+func (a *Archiver) position() string { return cell.OwnedName(a.Name, cell.ArchiveOwner) }
 
 // register holds retention at the oldest entry, unless the name has a position.
 func (a *Archiver) register(ctx context.Context) error {

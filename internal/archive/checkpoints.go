@@ -57,7 +57,7 @@ func (t *checkpointTask) step(ctx context.Context) (err error) {
 // save archives a checkpoint, and the log that all readers but one need.
 func (t *checkpointTask) save(ctx context.Context, ignored string) (_ *backup.Checkpoint, err error) {
 	takenAt := time.Now()
-	query := url.Values{"reader": {ignored}, "owner": {positionOwner}, "retain": {t.Retain.String()}}
+	query := url.Values{"reader": {ignored}, "owner": {cell.ArchiveOwner}, "retain": {t.Retain.String()}}
 	cp, data, err := fetch(ctx, t.Archiver, "/v1/backup/checkpoint?"+query.Encode(), backup.DecodeCheckpoint)
 	if err != nil {
 		return nil, err

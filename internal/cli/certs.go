@@ -2,9 +2,7 @@ package cli
 
 import (
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math/big"
 	"path/filepath"
 	"time"
@@ -113,7 +111,7 @@ func (cmd *certsRevokeCmd) Run(c *console) error {
 	for _, cert := range revoked {
 		fmt.Fprintf(c.Out, "Revoked the certificate %X of %s, which was valid until %s.\n", cert.SerialNumber, peer, cert.NotAfter.UTC().Format(time.DateOnly))
 	}
-	fmt.Fprintf(c.Out, "A process refuses that once %s is in its --tls-dir. Copy it to every replica now.\n", filepath.Join(cmd.CADir, link.RevokedFile))
+	fmt.Fprintf(c.Out, "A process refuses that once %s is in its --tls-dir. Copy it now to everything that listens on a port.\n", filepath.Join(cmd.CADir, link.RevokedFile))
 	return nil
 }
 
@@ -122,7 +120,7 @@ func (cmd *certsRevokeCmd) joinedSerial() *big.Int {
 	if cmd.Role != link.Host || cmd.Cert != "" {
 		return nil
 	}
-	if _, err := certs.LoadJoiningCA(cmd.CADir); errors.Is(err, fs.ErrNotExist) { // the name only looks like a joined host's
+	if joining, err := link.ReadJoiningCAs(cmd.CADir); err == nil && len(joining) == 0 { // the name only looks like a joined host's
 		return nil
 	}
 	return certs.JoinedSerial(cmd.Name)

@@ -69,6 +69,10 @@ func (s *settings) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (an
 		return nil, nil
 	}
 	running := commandName(ctx.Selected())
+	other := otherService(running, flag.Name)
+	if value := os.Getenv(variableOf(running + "-" + flag.Name)); other != "" && value != "" {
+		return value, nil
+	}
 	if applies, err := s.applies(running, flag.Name, s.variables, variableOf(flag.Name)); err != nil || applies {
 		return s.variables[flag.Name], err
 	}
@@ -76,6 +80,11 @@ func (s *settings) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (an
 		if value, ok := s.sections[commandName(node)][flag.Name]; ok {
 			return flagValue(flag, value)
 		}
+	}
+	// The top of the file is not for the other service if that has a value of its own.
+	_, othersOwn := s.sections[other][flag.Name]
+	if value, ok := s.keys[flag.Name]; ok && othersOwn {
+		return flagValue(flag, value)
 	}
 	texts := map[string]string{}
 	for name, value := range s.keys {
@@ -97,8 +106,12 @@ func (s *settings) applies(running, flag string, source map[string]string, where
 	case rival == "":
 		return true, nil
 	case unclear:
-		return false, fmt.Errorf("%s may be meant for `%s`, to which it means something else: give it on the command line, "+
-			"or in the config file under a line `%s:` or `%[2]s:`", where, rival, running)
+		how := "on the command line"
+		if otherService(running, flag) == rival {
+			how += fmt.Sprintf(", as %s or %s", variableOf(running+"-"+flag), variableOf(rival+"-"+flag))
+		}
+		return false, fmt.Errorf("%s may be meant for `%s`, to which it means something else: give it %s, "+
+			"or in the config file under a line `%s:` or `%[2]s:`", where, rival, how, running)
 	default:
 		s.leftOut = append(s.leftOut, fmt.Sprintf("%s sets --%s for `%s`, so `%s` leaves it out", where, flag, rival, running))
 		return false, nil

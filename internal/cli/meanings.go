@@ -27,6 +27,19 @@ var sameWithin = map[string][][]string{
 	"window":  {{"up", "cell init"}},
 }
 
+// twoMeanings lists the flags that two services take in different meanings, and whose wrong value nothing would show until
+// data was deleted or work left undone. Such a setting is taken only where its source shows which service it is for.
+var twoMeanings = map[string][2]string{"retain": {"store", "archive"}, "max-bytes": {"agent", "store"}, "dry-run": {"rescue", "deliver"}}
+
+// otherService returns the service with which a command shares a flag of twoMeanings, or "".
+func otherService(command, flag string) string {
+	pair := twoMeanings[flag]
+	if i := slices.Index(pair[:], command); i >= 0 {
+		return pair[1-i]
+	}
+	return ""
+}
+
 // services are the commands that config files are written for.
 var services = []string{"agent", "store", "tally", "rescue", "archive", "deliver"}
 
@@ -121,6 +134,9 @@ func (c commandSet) rivalFor(running, flag string, source map[string]string) (ri
 		if c.takes(other, flag, source[flag]) && !sameMeaning(flag, running, other) && c.speaksFor(source, flag, other, own) {
 			return other, c.speaksFor(source, flag, own, other)
 		}
+	}
+	if other := otherService(running, flag); other != "" && !c.speaksFor(source, flag, running, other) {
+		return other, true
 	}
 	// A host's name with nothing beside it is most likely the agent's, and as a filter it would hide other hosts' events.
 	if flag == "host" && own == "read" && !c.speaksFor(source, flag, own, "agent") {

@@ -87,6 +87,12 @@ func TestASettingNeverTakesAnotherCommandsMeaning(t *testing.T) {
 		{"store: a:1, name: c, window: 1m", "read", "window", "<>"},
 		{"store: a:1, host: h1", "read", "host", "may be meant for `agent`"},
 		{"store: a:1, host: h1, tenant: t", "read", "host", "<h1>"},
+		{"retain: 48h", store, "retain", "as PLIMSOLL_STORE_RETAIN or PLIMSOLL_ARCHIVE_RETAIN"},
+		{"store: a:1, retain: 48h", store, "retain", "may be meant for `archive`"},
+		{"store: a:1, retain: 48h", "archive --to s3://b", "retain", "may be meant for `store`"},
+		{"retain: 48h, max-bytes: 2MiB", store + " --retain 9h", "max-bytes", "may be meant for `agent`"},
+		{"max-bytes: 2MiB", "agent --host h --dir /j --store a:1", "max-bytes", "may be meant for `store`"},
+		{"dry-run: true", "rescue --store a:1 --run /r", "dry-run", "may be meant for `deliver`"},
 		{"store: a:1, to: s3://b, s3-timeout: 7s", "archive", "s3-timeout", "<7s>"},
 	} {
 		keys, line, flag, want := strings.Split(c[0], ", "), c[1], c[2], c[3]
@@ -106,6 +112,19 @@ func TestASettingNeverTakesAnotherCommandsMeaning(t *testing.T) {
 				t.Errorf("with %s, --%s is %s, want %s", c[0], flag, got, want)
 			}
 		})
+	}
+}
+
+func TestBug2401EachServiceHasItsOwnVariableForAFlagWithTwoMeanings(t *testing.T) {
+	const store, archive = "store --dir /x --listen a:1", "archive --store a:1 --to s3://b"
+	t.Setenv("PLIMSOLL_ARCHIVE_RETAIN", "1h")
+	if got := resolve(t, store, "retain") + resolve(t, archive, "retain"); got != "<840h0m0s><1h0m0s>" {
+		t.Errorf("with the archiver's variable, they keep %s", got)
+	}
+	t.Setenv("PLIMSOLL_RETAIN", "2h")
+	t.Setenv("PLIMSOLL_STORE_RETAIN", "3h")
+	if got := resolve(t, store, "retain") + resolve(t, archive, "retain"); got != "<3h0m0s><1h0m0s>" {
+		t.Errorf("with all three variables, they keep %s", got)
 	}
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,7 +56,9 @@ func (f *metricsFlags) serveBeside(ctx context.Context, security netFlags, regis
 	network.Register(registry)
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
-	httpapi.Health(mux, ready, registry)
+	readyToServe := func() error { return errors.Join(ready(), network.TLSFault()) }
+	f.probes.SetReady(readyToServe)
+	httpapi.Health(mux, readyToServe, registry)
 	for _, mount := range pages {
 		mount(mux)
 	}

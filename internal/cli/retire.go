@@ -198,20 +198,19 @@ func (t *target) refreshRetired(ctx context.Context) error {
 	if t.whole {
 		return nil
 	}
-	return checkSameDisk(epochs, named, t.newest)
+	return checkSameDisk(epochs, named, max(t.newest, h.Epoch))
 }
 
 // checkSameDisk fails if the disk of a retired epoch may hold unlanded events of another of its host's epochs, which are in order.
 // The cell cannot tell a journal that has rejoined from a new one, so every epoch after newest counts, unless it began in a copy.
 func checkSameDisk(epochs []cell.Host, retired event.Producer, newest event.Epoch) error {
 	var suspects []cell.Host
-	goesOn := map[event.Epoch]bool{} // a branch of such an epoch is no copy
+	follows := map[event.Epoch]bool{}
 	for _, h := range epochs {
-		follows := h.Epoch > newest && (h.BranchOf == 0 || goesOn[h.BranchOf])
-		if follows || h.Reason == cell.Damaged {
+		follows[h.Epoch] = h.Epoch > newest && (h.BranchOf == 0 || follows[h.BranchOf])
+		if follows[h.Epoch] || h.Reason == cell.Damaged {
 			suspects = append(suspects, h)
 		}
-		goesOn[h.Epoch] = follows || h.Producer == retired && h.Closed
 	}
 	for i, h := range suspects {
 		// What a lost or dropped epoch still held has gone to the next, if there is one.

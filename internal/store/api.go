@@ -56,6 +56,9 @@ func (s *server) status(w http.ResponseWriter, _ *http.Request) {
 	case p.unconfirmed:
 		status.Detail = "the cell was recovered, and its watermark stands still; " + stall.ConfirmAdvice(status.Replicas)
 	}
+	if fault := s.Net.TLSFault(); fault != nil {
+		status.Detail = strings.TrimPrefix(status.Detail+"; "+fault.Error(), "; ")
+	}
 	status.Unconfirmed = p.unconfirmed
 	if load := s.load.Load(); load != nil {
 		status.Room = load.Room

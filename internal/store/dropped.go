@@ -19,9 +19,11 @@ func (s *server) markDropped(_ http.ResponseWriter, r *http.Request) (any, error
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) { s.core.SetDropped(name, turn, done, now) })
+	return nil, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) {
+		s.core.SetDropped(name, link.PeerOf(r).Is(link.Operator), turn, done, now)
+	})
 }
 
 func (s *server) reopen(_ http.ResponseWriter, r *http.Request) (any, error) {
-	return nil, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) { s.core.SetDropped("", turn, done, now) })
+	return nil, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) { s.core.SetDropped("", true, turn, done, now) })
 }

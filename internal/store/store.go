@@ -261,9 +261,12 @@ func (s *server) serving() error {
 	return s.progress.Load().serving
 }
 
-// ready returns nil if a read of the cell's latest events would succeed here, or else why not.
+// ready returns nil if a read of the cell's latest events would succeed here and its TLS directory is in force, or else why not.
 func (s *server) ready() error {
 	const patience = 5 * time.Second // for a loop that is stuck; less than a scrape may take
+	if err := s.Net.TLSFault(); err != nil {
+		return err
+	}
 	if err := s.serving(); err != nil {
 		return err
 	}

@@ -167,6 +167,12 @@ groups:
         annotations:
           summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
           action: Renew it with plimsoll certs issue, and replace the files. For an agent with --join, see its log and the signer.
+      - alert: PlimsollTLSDirectoryNotLoaded
+        expr: plimsoll_tls_directory_loaded == 0
+        labels: {severity: warning}
+        annotations:
+          summary: The TLS directory of {{ $labels.instance }} does not load, so a revocation or renewal is not in force.
+          action: Its /readyz names the file. Copy that again, and let the service's user read it.
   - name: plimsoll-joining
     rules:
       # Hosts outlast an outage of up to 30 days, so this alert must not end before then.

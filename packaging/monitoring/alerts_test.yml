@@ -499,3 +499,15 @@ tests:
             exp_annotations:
               summary: The delivery on e is not running, or cannot be scraped.
               action: Start plimsoll-deliver, and see its log.
+  - interval: 1m
+    input_series:
+      - {series: 'plimsoll_tls_directory_loaded{instance="a"}', values: "1"}
+      - {series: 'plimsoll_tls_directory_loaded{instance="b"}', values: "0"}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: PlimsollTLSDirectoryNotLoaded
+        exp_alerts:
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations:
+              summary: The TLS directory of b does not load, so a revocation or renewal is not in force.
+              action: Its /readyz names the file. Copy that again, and let the service's user read it.

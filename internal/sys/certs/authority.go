@@ -71,6 +71,9 @@ func issuer(dir string, check func(*authority) error) (*authority, error) {
 }
 
 func (a *authority) load() (err error) {
+	for _, name := range trustFiles { // release 0.4.0 closed them to other users
+		makePublic(filepath.Join(a.dir, name))
+	}
 	if a.lineage, err = lineage(a.dir); err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -25,7 +27,7 @@ func writeKey(path string, key crypto.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	return writePEM(path, "PRIVATE KEY", der)
+	return disk.Replace(disk.OS{}, path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}))
 }
 
 func loadCA(dir string) (tls.Certificate, error) {
@@ -36,12 +38,38 @@ func loadCA(dir string) (tls.Certificate, error) {
 	return ca, nil
 }
 
+// publicMode is that of the files which hold no secret. A copy keeps it, so a service can read what root has copied.
+const publicMode = 0o644
+
+// trustFiles say whom a process trusts.
+var trustFiles = []string{link.CAFile, link.HostCAFile, link.RevokedFile}
+
+// publicFS creates files that every user can read.
+type publicFS struct{ disk.OS }
+
+func (p publicFS) Create(path string) (disk.File, error) {
+	file, err := p.OS.Create(path)
+	if err == nil {
+		makePublic(path)
+	}
+	return file, err
+}
+
+// makePublic follows no link. It may fail for another user's file, or where there are no modes: a service that
+// then cannot read its copy says so.
+func makePublic(path string) {
+	if file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW, 0); err == nil {
+		_ = errors.Join(file.Chmod(publicMode), file.Close())
+	}
+}
+
+// writePEM writes a file that holds no secret.
 func writePEM(path, kind string, blocks ...[]byte) error {
 	var text []byte
 	for _, der := range blocks {
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})...)
 	}
-	return disk.Replace(disk.OS{}, path, text)
+	return disk.Replace(publicFS{}, path, text)
 }
 
 // readPEM parses a file's first block.
@@ -63,14 +91,14 @@ func readPEM[T any](path string, parse func(der []byte) (T, error)) (parsed T, e
 // copyTrust gives dir the CA's certificate and revocations. Whole files are copied, so that they can
 // list an old and a new CA while one is replaced.
 func copyTrust(caDir, dir string) error {
-	for _, name := range []string{link.CAFile, link.HostCAFile, link.RevokedFile} {
+	for _, name := range trustFiles {
 		text, err := os.ReadFile(link.FileIn(caDir, name))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
 			return err
 		}
-		if err := disk.Replace(disk.OS{}, filepath.Join(dir, name), text); err != nil {
+		if err := disk.Replace(publicFS{}, filepath.Join(dir, name), text); err != nil {
 			return err
 		}
 	}

@@ -98,7 +98,12 @@ func IssueSigner(caDir, dir string, addrs []string) error {
 		return err
 	}
 	if _, err = loadCA(caDir); errors.Is(err, fs.ErrNotExist) {
-		err = withOutput(dir, func() error { return copyTrust(caDir, dir) })
+		err = withAuthorityOf(ca.pair, caDir, func(a *authority) error {
+			if err := a.publish(); err != nil {
+				return err
+			}
+			return withOutput(dir, func() error { return copyTrust(caDir, dir) })
+		})
 	} else {
 		err = Issue(caDir, dir, Request{Role: link.Host, Name: "plimsoll-signer", Addrs: addrs, Valid: joiningCALife})
 	}

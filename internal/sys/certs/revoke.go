@@ -107,7 +107,7 @@ func (a *authority) publish() error {
 	listed := link.RevokedBy(lists...)
 	unlisted := slices.DeleteFunc(slices.Clone(a.revoked), listed.Has)
 	for _, ca := range a.signers {
-		its := func(cert *x509.Certificate) bool { return bytes.Equal(cert.RawIssuer, ca.Leaf.RawSubject) }
+		its := func(cert *x509.Certificate) bool { return link.CanRevoke(ca.Leaf, cert) }
 		if !slices.ContainsFunc(unlisted, its) {
 			continue
 		}
@@ -137,6 +137,10 @@ func (a *authority) publish() error {
 func (a *authority) refuseTrusted(unlisted []*x509.Certificate) error {
 	trusted := link.Authorities(a.dir)
 	for _, cert := range unlisted {
+		if link.IsJoined(cert) { // neither its dates nor its CA matter, since the key can join again
+			return fmt.Errorf("the CA in %s: %s lacks the revoked %q, which only a joining CA can list: make one with `plimsoll certs signer`",
+				a.dir, link.RevokedFile, cert.Subject.CommonName)
+		}
 		if time.Now().Before(cert.NotAfter) && slices.ContainsFunc(trusted, func(ca *x509.Certificate) bool { return cert.CheckSignatureFrom(ca) == nil }) {
 			return fmt.Errorf("the CA in %s: %s lacks the revoked certificate %X of %s, which only %q can list: move that CA's directory to %s, or take it out of %s",
 				a.dir, link.RevokedFile, cert.SerialNumber, link.PeerOfCertificate(cert), cert.Issuer.CommonName, filepath.Join(a.dir, previousDir), link.CAFile)
@@ -145,7 +149,7 @@ func (a *authority) refuseTrusted(unlisted []*x509.Certificate) error {
 	return nil
 }
 
-// relist signs one list of all that ca issued among the lists and the certificates.
+// relist signs one list of all that is on ca's own lists, and of those certificates that it can revoke.
 func relist(ca tls.Certificate, lists []*x509.RevocationList, certs []*x509.Certificate) (*x509.RevocationList, error) {
 	now := time.Now()
 	next := &x509.RevocationList{Number: big.NewInt(now.UnixNano()), ThisUpdate: now, NextUpdate: ca.Leaf.NotAfter}
@@ -153,18 +157,18 @@ func relist(ca tls.Certificate, lists []*x509.RevocationList, certs []*x509.Cert
 		next.NextUpdate = now
 	}
 	seen := map[string]bool{}
-	add := func(issuer []byte, entry x509.RevocationListEntry) {
-		if serial := entry.SerialNumber.String(); bytes.Equal(issuer, ca.Leaf.RawSubject) && !seen[serial] {
+	add := func(its bool, entry x509.RevocationListEntry) {
+		if serial := entry.SerialNumber.String(); its && !seen[serial] {
 			seen[serial], next.RevokedCertificateEntries = true, append(next.RevokedCertificateEntries, entry)
 		}
 	}
 	for _, list := range lists {
 		for _, entry := range list.RevokedCertificateEntries {
-			add(list.RawIssuer, entry)
+			add(bytes.Equal(list.RawIssuer, ca.Leaf.RawSubject), entry)
 		}
 	}
 	for _, cert := range certs {
-		add(cert.RawIssuer, x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: now})
+		add(link.CanRevoke(ca.Leaf, cert), x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: now})
 	}
 	ca.Leaf.KeyUsage |= x509.KeyUsageCRLSign // which a CA of release 0.1 lacks
 	der, err := x509.CreateRevocationList(rand.Reader, next, ca.Leaf, ca.PrivateKey.(crypto.Signer))

@@ -139,3 +139,50 @@ func TestCommandsOnOneCARunSideBySide(t *testing.T) {
 	running.Wait()
 	wantIssuedWith(t, ca, func() {}, revoked...)
 }
+
+func TestBug2090OnlyKeysAreClosedToOtherUsers(t *testing.T) {
+	ca, dir := newCA(t), t.TempDir()
+	testkit.Must(AddJoiningCA(ca))
+	testkit.Check(t, os.Chmod(filepath.Join(ca, link.HostCAFile), 0o600)) // as release 0.4.0 left it
+	signed := revokeNew(t, ca)
+	testkit.Check(t, IssueSigner(ca, dir, nil))
+	for _, dir := range []string{ca, signed, dir} {
+		for _, path := range testkit.Must(filepath.Glob(dir + "/*.pem")) {
+			want := os.FileMode(0o644)
+			if strings.HasSuffix(path, "key.pem") {
+				want = 0o600
+			}
+			if mode := testkit.Must(os.Stat(path)).Mode(); mode != want {
+				t.Errorf("%s has the mode %v", path, mode)
+			}
+		}
+	}
+}
+
+func TestBug2092ARebuiltListHasWhatEarlierJoiningCAsRevoked(t *testing.T) {
+	for _, outside := range []bool{false, true} {
+		ca := newCA(t)
+		remove := func(name string) { testkit.Check(t, os.Remove(filepath.Join(ca, name))) }
+		if outside {
+			remove(CAKeyFile)
+		}
+		ids := []string{"first", "second"}
+		for _, id := range ids {
+			testkit.Must(AddJoiningCA(ca))
+			testkit.Check(t, RevokeJoined(ca, id, TokenSerial(id)))
+			remove(HostCAKeyFile)
+		}
+		remove(link.RevokedFile)
+		if !outside {
+			wantRefusal(t, Issue(ca, t.TempDir(), host), "only a joining CA can list")
+		}
+		signer := t.TempDir()
+		testkit.Must(AddJoiningCA(ca))
+		testkit.Check(t, IssueSigner(ca, signer, nil))
+		for _, id := range ids {
+			if !link.RevokedBy(testkit.Must(link.ReadRevocations(signer))...).HasJoined(TokenSerial(id)) {
+				t.Errorf("with an outside CA: %v; the signer's list lacks the %s revocation", outside, id)
+			}
+		}
+	}
+}

@@ -49,13 +49,12 @@ type issuer struct {
 	tokenKey []byte
 	serving  *tls.Certificate
 	trust    grant // without a certificate
-	// revoked has serial numbers, whichever CA listed them. So a host stays revoked when the joining CA is replaced.
-	revoked map[string]bool
+	revoked  link.Revoked
 }
 
 // loadIssuer reads a signer's directory. Whatever the keeper has seen revoked stays revoked.
 func loadIssuer(dir string, keeper *link.RevocationKeeper) (_ *issuer, err error) {
-	i := &issuer{revoked: map[string]bool{}}
+	i := new(issuer)
 	if i.ca, err = certs.LoadJoiningCA(dir); err != nil {
 		return nil, err
 	}
@@ -77,11 +76,7 @@ func loadIssuer(dir string, keeper *link.RevocationKeeper) (_ *issuer, err error
 	for _, list := range lists {
 		i.trust.Revocations = append(i.trust.Revocations, list.Raw)
 	}
-	for _, list := range keeper.Keep(lists) {
-		for _, entry := range list.RevokedCertificateEntries {
-			i.revoked[entry.SerialNumber.String()] = true
-		}
-	}
+	i.revoked = keeper.Keep(lists)
 	return i, nil
 }
 
@@ -100,7 +95,7 @@ func (i *issuer) decide(req request, now time.Time) verdict {
 	} else {
 		v = i.decideRenewal(asked, req.Certificate)
 	}
-	if name := asked.Subject.CommonName; v.refusal == nil && i.revoked[certs.JoinedSerial(name).String()] {
+	if name := asked.Subject.CommonName; v.refusal == nil && i.revoked.HasJoined(certs.JoinedSerial(name)) {
 		return refuse(revokedHost, "the key of host %q is revoked", name)
 	}
 	return v
@@ -111,7 +106,7 @@ func (i *issuer) decideJoin(asked *x509.CertificateRequest, secret string, now t
 	switch {
 	case err != nil || !hmac.Equal(token.mac, macOf(i.tokenKey, token.signed)):
 		return refuse(unknown, "the join token was not made with this signer's CA, or has been changed")
-	case i.revoked[certs.TokenSerial(token.ID).String()]:
+	case i.revoked.HasJoined(certs.TokenSerial(token.ID)):
 		return refuse(revokedToken, "the join %v is revoked: make another with `plimsoll certs token`", token)
 	case !now.Before(token.Expires):
 		return refuse(expiredToken, "the join %v expired at %s: make another with `plimsoll certs token`", token, token.Expires.Format(time.RFC3339))

@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/x509"
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -28,16 +29,21 @@ func runHistory(r *rig, tokens []Token, seed uint64, planted outcome) error {
 	keys := []crypto.Signer{newKey(), newKey(), newKey(), newKey()}
 	now := time.Now()
 	issued, owners, revoked := []given{{}}, map[string]crypto.Signer{}, map[any]bool{}
+	list := &x509.RevocationList{Issuer: i.ca.Certificate().Subject}
+	revoke := func(serial *big.Int) {
+		list.RevokedCertificateEntries = append(list.RevokedCertificateEntries, x509.RevocationListEntry{SerialNumber: serial})
+		i.revoked = link.RevokedBy(list)
+	}
 	for step := range 100 {
 		now = now.Add(time.Minute)
 		key, token, earlier := pick(random, keys), pick(random, tokens), pick(random, issued)
 		switch random.IntN(50) {
 		case 0:
 			revoked[key] = true
-			i.revoked[certs.JoinedSerial(nameOf(token.Prefix, key)).String()] = true
+			revoke(certs.JoinedSerial(nameOf(token.Prefix, key)))
 		case 1:
 			revoked[token.ID] = true
-			i.revoked[certs.TokenSerial(token.ID).String()] = true
+			revoke(certs.TokenSerial(token.ID))
 		}
 		own := nameOf(token.Prefix, key)
 		name := pick(random, []string{own, own, earlier.name, earlier.name, nameOf(pick(random, tokens).Prefix, pick(random, keys))})

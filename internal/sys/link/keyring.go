@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/stamps"
 )
 
@@ -66,7 +67,9 @@ type keyring struct {
 	readAt time.Time
 	stamps *stamps.Set // of followedFiles, which are read only after a change
 	files  string      // a digest of those that config was loaded from, if all loaded
-	fault  string      // the last that was logged
+	fault  string      // why the last reading failed, or empty
+
+	faultSince time.Time // when the readings began to fail
 }
 
 var followedFiles = [...]string{CAFile, HostCAFile, CertFile, KeyFile, RevokedFile, secretCAFile, secretCertFile, secretKeyFile}
@@ -105,11 +108,31 @@ func (k *keyring) loadedWithin(age time.Duration) (*tls.Config, error) {
 	case k.config == nil:
 		return nil, fmt.Errorf("TLS directory %s: %w", k.dir, err)
 	case err.Error() != k.fault: // perhaps the certificate has been replaced and the key not yet
+		if k.fault == "" {
+			k.faultSince = k.readAt
+		}
 		k.fault = err.Error()
 		slog.Warn("keeping the previous certificates", "dir", k.dir, "error", err)
 	}
 	k.config = config
 	return config, nil
+}
+
+// TLSFault returns why the TLS directory is not in force as it stands, and would stop the next start. Readiness
+// depends on it, since the process may be admitting a peer whom the directory shuts out. A fault counts
+// once it has outlasted the copying of a few files.
+func (n *Net) TLSFault() error {
+	k := n.keys
+	if k == nil {
+		return nil
+	}
+	_, _ = k.current() // it has loaded before
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.fault == "" || k.readAt.Sub(k.faultSince) < reloadEvery {
+		return nil
+	}
+	return cell.Errorf(cell.Unavailable, "the TLS directory %s does not load, so its newest certificates or revocations are not in force: %s", k.dir, k.fault)
 }
 
 // digest spares parsing files that have not changed.

@@ -2,6 +2,8 @@ package link_test
 
 import (
 	"context"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -43,5 +45,12 @@ func TestASecretOfCertManagerIsFollowedThroughAKubeletsSwap(t *testing.T) {
 	testkit.Retry(t, call)
 	if took := time.Since(began); took > stamps.Longest/2 {
 		t.Errorf("the swap was noticed only after %v", took)
+	}
+}
+
+func TestBug2402AHostWithNoNameHasNoRole(t *testing.T) {
+	cert := &x509.Certificate{Subject: pkix.Name{OrganizationalUnit: []string{"host"}}}
+	if peer := link.PeerOfCertificate(cert); peer.Is(link.Roles...) {
+		t.Errorf("it is %v, and could read every host's events", peer)
 	}
 }

@@ -115,7 +115,7 @@ func (n *Net) Expiry() time.Time {
 	return end
 }
 
-// Register adds the time at which this process's certificate stops being valid, if it has one.
+// Register adds the metrics of this process's TLS directory, if it has one.
 func (n *Net) Register(metrics prometheus.Registerer) {
 	if n.keys == nil {
 		return
@@ -123,4 +123,12 @@ func (n *Net) Register(metrics prometheus.Registerer) {
 	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "plimsoll_certificate_expiry_timestamp_seconds", Help: "When the certificate in --tls-dir, or one that signed it, expires.",
 	}, func() float64 { return float64(n.Expiry().Unix()) }))
+	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "plimsoll_tls_directory_loaded", Help: "1 unless a file in --tls-dir cannot be read or is damaged.",
+	}, func() float64 {
+		if n.TLSFault() != nil {
+			return 0
+		}
+		return 1
+	}))
 }

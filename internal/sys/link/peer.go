@@ -41,7 +41,10 @@ func (p Peer) Is(roles ...Role) bool { return p.Role == Anyone || slices.Contain
 func PeerOfCertificate(cert *x509.Certificate) Peer {
 	peer := Peer{Role: "unknown role", Name: cert.Subject.CommonName}
 	if units := cert.Subject.OrganizationalUnit; len(units) == 1 && slices.Contains(Roles, Role(units[0])) {
-		peer.Role = Role(units[0])
+		// In a request, an empty name stands for every host.
+		if role := Role(units[0]); role != Host || peer.Name != "" {
+			peer.Role = role
+		}
 	}
 	return peer
 }

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,13 +42,13 @@ func NewRevocationKeeper(dir string) *RevocationKeeper {
 	return k
 }
 
-// Keep takes the present lists, and returns lists that name every certificate which has ever been on one.
-func (k *RevocationKeeper) Keep(lists []*x509.RevocationList) []*x509.RevocationList {
+// Keep takes the present lists, and returns every certificate which has ever been on one.
+func (k *RevocationKeeper) Keep(lists []*x509.RevocationList) Revoked {
 	k.seen.add(lists)
 	k.seen.save()
 	k.seen.mu.Lock()
 	defer k.seen.mu.Unlock()
-	return k.seen.lists
+	return k.seen.set
 }
 
 // Revoked is a set of certificates.
@@ -62,6 +63,11 @@ func issuerID(name pkix.Name, raw []byte) string {
 		return JoiningCAName
 	}
 	return string(raw)
+}
+
+// CanRevoke reports whether a list that ca signs counts for the certificate.
+func CanRevoke(ca, cert *x509.Certificate) bool {
+	return issuerID(ca.Subject, ca.RawSubject) == issuerID(cert.Issuer, cert.RawIssuer)
 }
 
 // RevokedBy returns the certificates on the lists.
@@ -79,6 +85,11 @@ func RevokedBy(lists ...*x509.RevocationList) Revoked {
 // Has reports whether the certificate is in the set.
 func (set Revoked) Has(cert *x509.Certificate) bool {
 	return len(set) > 0 && set[certificateID{issuerID(cert.Issuer, cert.RawIssuer), cert.SerialNumber.String()}]
+}
+
+// HasJoined reports whether any joining CA has listed the serial number.
+func (set Revoked) HasJoined(serial *big.Int) bool {
+	return set[certificateID{JoiningCAName, serial.String()}]
 }
 
 // Remove takes the certificate out of the set.

@@ -59,6 +59,7 @@ func rollOutUnderLoad(r *release) {
 	r.checkSpread()
 	r.checkBudget()
 	r.checkAck("landed")
+	r.checkRoles("ca.crt", "tls.crt", "tls.key")
 	hosts := r.hostsInWatermark()
 	const claim = `{"type": "claim", "tenant": "long", "sandbox": "runs-on", "values": {"vcpu_milli": 1000}}`
 	testkit.Check(r, r.askAgent("b1", http.MethodPost, "/v1/events", claim, nil))
@@ -105,6 +106,7 @@ func crashAndReinstallUnderLoad(r *release) {
 	r.values = commonValues + "certificates: {source: plimsoll}"
 	r.install()
 	r.checkAck("local")
+	r.checkRoles("ca.pem", "cert.pem", "key.pem")
 	id, hosts := r.cellID(), r.hostsInWatermark()
 	load := r.startLoad()
 	r.appendFromAPod()

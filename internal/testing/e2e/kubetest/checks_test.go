@@ -113,6 +113,31 @@ func (r *release) awaitRenewal(caFile, certFile, keyFile string) {
 	}
 }
 
+// checkRoles asks a replica with the certificate of each component, whose Secret has its files under these names.
+func (r *release) checkRoles(caFile, certFile, keyFile string) {
+	replica := r.awaitReady("store", 5)[0]
+	name := fmt.Sprintf("%s.plimsoll-store.%s.svc.cluster.local", replica.Metadata.Name, r.namespace)
+	for path, allowed := range map[string][]string{"/v1/events": {"operator", "biller", "archiver", "deliver"}, "/v1/cell/member": {"operator"}} {
+		for _, holder := range []string{"store", "operator", "biller", "archiver", "deliver", "signer"} {
+			files, roots := testkit.Must(r.secret("plimsoll-"+holder+"-tls")), x509.NewCertPool()
+			roots.AppendCertsFromPEM(files[caFile])
+			pair := testkit.Must(tls.X509KeyPair(files[certFile], files[keyFile]))
+			config := &tls.Config{ServerName: name, RootCAs: roots, Certificates: []tls.Certificate{pair}}
+			client := http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
+			testkit.Retry(r, func() error {
+				reply, err := client.Get("https://" + replica.addr("store") + path)
+				if err != nil {
+					return err
+				}
+				if (reply.StatusCode == http.StatusForbidden) == slices.Contains(allowed, holder) {
+					r.Errorf("the certificate of the %s gets %s from %s", holder, reply.Status, path)
+				}
+				return reply.Body.Close()
+			})
+		}
+	}
+}
+
 // rotateToken runs the CronJob's job now.
 func (r *release) rotateToken() {
 	token := func() string { return string(testkit.Must(r.secret("plimsoll-token"))["token"]) }

@@ -64,12 +64,15 @@ spec: {{ toJson .spec }}
 {{- end }}
 {{- if .Values.signer.enabled }}
 {{- include "plimsoll.authority" (dict "root" . "name" "host-ca") }}
+{{- /* The role and the name that `certs signer` gives. A signer can make hosts anyway, and must be able to do no more. */}}
+{{- $domain := include "plimsoll.domain" (dict "root" . "name" "signer") }}
+{{- include "plimsoll.certificate" (dict "root" . "name" "signer" "role" "host" "commonName" "plimsoll-signer" "dnsNames" (list $domain)) }}
 {{- end }}
 
 {{- $replicas := printf "*.%s" (include "plimsoll.domain" (dict "root" . "name" "store")) }}
 {{- include "plimsoll.certificate" (dict "root" . "name" "store" "role" "replica" "commonName" "store" "dnsNames" (list $replicas)) }}
 {{- include "plimsoll.certificate" (dict "root" . "name" "operator" "role" "operator" "commonName" "operator") }}
-{{- range $name := list "biller" "archiver" "deliver" "signer" }}
+{{- range $name := list "biller" "archiver" "deliver" }}
 {{- if (index $.Values $name).enabled }}
 {{- $domain := include "plimsoll.domain" (dict "root" $ "name" $name) }}
 {{- include "plimsoll.certificate" (dict "root" $ "name" $name "role" "reader" "commonName" $name "dnsNames" (list $domain)) }}

@@ -1,0 +1,71 @@
+package store_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+func TestBug2093OnlyAnOperatorOrItsOnlyBillerClosesACellToHosts(t *testing.T) {
+	c := newCell(t, 1, store.Config{})
+	ctx, as := testkit.Context(c), map[string]*reader.Client{}
+	for name, role := range map[string]link.Role{"billing": link.Reader, "exporter": link.Reader, "archiver": link.Reader, "ops": link.Operator} {
+		as[name] = testkit.Must(reader.Open(reader.Options{Replicas: c.addrs, TLSDir: c.tlsDir(role, name)}))
+		defer as[name].Close()
+	}
+	refused := func(name, why string) {
+		t.Helper()
+		if err := as[name].MarkDropped(ctx, name); cell.CodeOf(err) != cell.Forbidden || !strings.Contains(err.Error(), why) {
+			t.Fatalf("%s gets %v, want a refusal with %q", name, err, why)
+		}
+	}
+	const closed = event.Time(1_000_000)
+	refused("exporter", "no closed window")
+	c.check(as["archiver"].RegisterClosed(ctx, cell.OwnedName("archiver", cell.ArchiveOwner), cell.Cursor{}, closed))
+	refused("archiver", "no closed window")
+	c.check(as["billing"].Register(ctx, "billing", cell.Cursor{}))
+	refused("billing", "no closed window")
+	c.check(as["exporter"].RegisterClosed(ctx, "exporter", cell.Cursor{}, closed))
+	refused("exporter", "billing may still bill")
+
+	c.check(as["billing"].RegisterClosed(ctx, "billing", cell.Cursor{}, closed))
+	refused("billing", "exporter may still bill")
+	c.check(as["ops"].MarkDropped(ctx, "billing"))
+	c.check(as["billing"].MarkDropped(ctx, "billing"))
+
+	c.check(c.operator.Call(ctx, http.MethodDelete, "/v1/cell/dropped", nil, nil))
+	c.check(as["exporter"].Unregister(ctx, "exporter"))
+	c.check(as["billing"].MarkDropped(ctx, "billing"))
+}
+
+func TestBug2090AReplicaWhoseRevocationsDoNotLoadSaysSo(t *testing.T) {
+	c := newCell(t, 1, store.Config{})
+	dir := c.tlsDir(link.Replica, "replica")
+	c.stops[0]()
+	c.configs[0].Net = testkit.Must(link.New(link.Options{TLSDir: dir}))
+	c.start(0)
+	operator, list := c.net(link.Operator, "ops"), filepath.Join(dir, link.RevokedFile)
+	ready := func() error { return operator.Call(t.Context(), c.addrs[0], http.MethodGet, "/readyz", nil, nil) }
+	testkit.Retry(t, ready)
+
+	c.check(os.WriteFile(list, []byte("-----BEGIN X509 CRL-----\nMIH"), 0o600))
+	testkit.Eventually(t, "/readyz to name the list", func() bool {
+		err := ready()
+		return err != nil && strings.Contains(err.Error(), "crl.pem is cut short")
+	})
+	var status cell.Status
+	if c.get("/v1/status", &status); !strings.Contains(status.Detail, "crl.pem is cut short") {
+		t.Errorf("the status says %q", status.Detail)
+	}
+	c.check(os.Remove(list))
+	testkit.Retry(t, ready)
+}
