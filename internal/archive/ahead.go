@@ -41,6 +41,7 @@ func (t *windowTask) saveSealed(ctx context.Context, cp *backup.Checkpoint) erro
 	waiting := map[event.Time]chan prepared{}
 	for ahead := t.next; sealed(t.next); t.next = t.next.Add(cp.Window) {
 		if t.archived[t.next] {
+			t.extent = t.extent.with(extent{t.next, t.next.Add(cp.Window)})
 			continue
 		}
 		for ahead = max(ahead, t.next); sealed(ahead) && len(waiting) < windowsAhead; ahead = ahead.Add(cp.Window) {

@@ -52,6 +52,8 @@ type Archiver struct {
 	saved   chan *backup.Checkpoint // the newest that the windows' task has not taken
 	// Why each task last failed, or nil.
 	checkpointsErr, windowsErr atomic.Pointer[error]
+	// windowNeedsRoom asks the checkpoints' task, which owns the log, to delete some.
+	windowNeedsRoom atomic.Bool
 }
 
 // New returns an archiver, and registers its metrics.
@@ -122,19 +124,15 @@ func (a *Archiver) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	registered, err := a.isRegistered(ctx)
+	_, registered, err := a.registration(ctx)
 	if err != nil {
 		return err
 	}
 	plain, own := Archive{a.Bucket, status.Cell}, guard(a.Bucket, identity{status.Cell, status.CellID, status.WindowSeconds})
 	_, err = a.Bucket.Get(ctx, plain.identityKey())
-	switch missing := errors.Is(err, fs.ErrNotExist); {
-	case missing && registered:
-		return fmt.Errorf("cell %q has a reader named %q, which has not written here: if the archive is on a volume, mount that; to keep a second archive, "+
-			"give another name; to move the archive, copy it here or first DELETE /v1/readers/%[2]s", status.Cell, a.Name)
-	case missing:
-		err = plain.putJSON(ctx, plain.identityKey(), own.cell)
-	case err == nil:
+	if errors.Is(err, fs.ErrNotExist) {
+		err = a.claim(ctx, plain, own.cell, registered)
+	} else if err == nil {
 		err = own.check(ctx)
 	}
 	if err != nil {
@@ -152,11 +150,29 @@ func (a *Archiver) begin(ctx context.Context) error {
 	return a.register(ctx)
 }
 
-func (a *Archiver) isRegistered(ctx context.Context) (bool, error) {
+// claim writes the identity of a new archive, or of one whose other files show that it is this cell's.
+func (a *Archiver) claim(ctx context.Context, archive Archive, id identity, registered bool) error {
+	switch found, err := archive.findCellID(ctx); {
+	case err != nil:
+		return err
+	case found != 0 && found != id.CellID:
+		return errOtherCell(id.Cell)
+	case found == 0 && registered:
+		return fmt.Errorf("cell %q has a reader named %q, which has not written here: if the archive is on a volume, mount that; to keep a second archive, "+
+			"give another name; to move the archive, copy it here or first DELETE /v1/readers/%[2]s", id.Cell, a.Name)
+	}
+	return archive.putJSON(ctx, archive.identityKey(), id)
+}
+
+// registration returns the archiver's position in the cell, if it has one.
+func (a *Archiver) registration(ctx context.Context) (_ cell.Reader, registered bool, _ error) {
 	readers, err := ask(ctx, a.Reader.Readers)
-	return slices.ContainsFunc(readers, func(r cell.Reader) bool {
-		return r.Name == a.position() || r.Name == a.Name && (r.Owner == "" || r.Owner == cell.ArchiveOwner)
-	}), err
+	for _, r := range readers {
+		if r.Name == a.position() || r.Name == a.Name && (r.Owner == "" || r.Owner == cell.ArchiveOwner) {
+			return r, true, nil
+		}
+	}
+	return cell.Reader{}, false, err
 }
 
 // position is the name under which the archiver registers. Two archives cannot share one, since begin refuses the second.
@@ -164,7 +180,7 @@ func (a *Archiver) position() string { return cell.OwnedName(a.Name, cell.Archiv
 
 // register holds retention at the oldest entry, unless the name has a position.
 func (a *Archiver) register(ctx context.Context) error {
-	if registered, err := a.isRegistered(ctx); registered || err != nil {
+	if _, registered, err := a.registration(ctx); registered || err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, cellPatience)

@@ -24,11 +24,36 @@ type Backup struct {
 	// What else was listed.
 	older     []checkpointName
 	stretches []stretchName
+	contents  contents
 }
+
+// errOvertaken says that a running archiver has replaced what was listed.
+var errOvertaken = errors.New("a running archiver replaces the checkpoints faster than they can be read")
 
 // Backup returns the newest checkpoint that is whole and has the log that it needs. warn hears of
 // each object that is passed over for being damaged or missing.
 func (a Archive) Backup(ctx context.Context, warn func(error)) (*Backup, error) {
+	const tries = 3
+	for range tries {
+		var warnings []error
+		b, err := a.findBackup(ctx, func(err error) { warnings = append(warnings, err) })
+		if !errors.Is(err, errOvertaken) {
+			for _, warning := range warnings {
+				warn(warning)
+			}
+			if err == nil {
+				b.warn = warn
+			}
+			return b, err
+		}
+	}
+	return nil, errOvertaken
+}
+
+// findBackup goes by one listing. An archiver writes the contents after it adds anything, and before it deletes
+// anything. So an object is missed only if the contents call for it both before and after the listing.
+func (a Archive) findBackup(ctx context.Context, warn func(error)) (*Backup, error) {
+	before, _ := a.readContents(ctx) // the second reading reports any fault
 	names, err := a.listCheckpoints(ctx)
 	if err != nil {
 		return nil, err
@@ -38,11 +63,19 @@ func (a Archive) Backup(ctx context.Context, warn func(error)) (*Backup, error) 
 	if err != nil {
 		return nil, err
 	}
-	should, err := a.readContents(ctx) // after the listing, as it is written before anything is deleted
+	should, err := a.readContents(ctx)
 	if errors.Is(err, backup.ErrDamaged) {
 		warn(err)
 	} else if err != nil {
 		return nil, err
+	}
+	noContents, changed := err == nil && should.Life == 0, !should.equal(before)
+	hasNewest := slices.ContainsFunc(names, func(n checkpointName) bool { return n.life == before.Life && n.index >= before.Index })
+	switch {
+	case changed && (!hasNewest || should.Life != before.Life):
+		return nil, errOvertaken
+	case !hasNewest && before.Index != 0:
+		warn(fmt.Errorf("%s lacks the newest checkpoint, of entry %d", a.checkpointsDir(), before.Index))
 	}
 	c.abandon(should.Abandoned)
 	for i, name := range slices.Backward(c.checkpoints) {
@@ -51,6 +84,9 @@ func (a Archive) Backup(ctx context.Context, warn func(error)) (*Backup, error) 
 		if err = nil; !loaded {
 			cp, err = load(ctx, a, key, backup.DecodeCheckpoint)
 		}
+		if errors.Is(err, fs.ErrNotExist) && changed {
+			return nil, errOvertaken
+		}
 		if isLost(err) {
 			warn(err)
 			continue
@@ -58,23 +94,37 @@ func (a Archive) Backup(ctx context.Context, warn func(error)) (*Backup, error) 
 		if err != nil {
 			return nil, err
 		}
-		if first, last, found := c.firstGap(cp, cp.Needed); found {
+		if first, last, found := c.firstGap(cp, cp.Essential()); found {
+			if changed && last < should.LogFrom {
+				return nil, errOvertaken
+			}
 			warn(fmt.Errorf("%s: the archive lacks entries %d to %d of its log", key, first, last))
 			continue
 		}
 		if slices.Contains(should.Abandoned, cp.Life) {
 			warn(fmt.Errorf("%s is of a life that the cell has abandoned, and none of a later one is usable", key))
 		}
+		if noContents && cp.Recent != 0 && len(names) > 1 { // they follow the first checkpoint, and release 0.2 wrote none
+			warn(fmt.Errorf("%s is missing", a.contentsKey()))
+		}
 		from := c.pieces(cp, cp.Retained)[0].first
 		if should.Life == cp.Life {
-			from = max(should.LogFrom, cp.Retained)
+			from = max(before.LogFrom, should.LogFrom, cp.Retained)
 		}
 		if first, last, found := c.firstGap(cp, from); found {
 			warn(fmt.Errorf("the archive lacks entries %d to %d of the log, so a restored cell has none before them", first, last))
 		}
-		return &Backup{cp, a, c.unbroken(cp, cp.Retained), warn, c.checkpoints[:i], c.stretches}, nil
+		return &Backup{Checkpoint: cp, archive: a, pieces: c.unbroken(cp, cp.Retained), older: c.checkpoints[:i], stretches: c.stretches, contents: should}, nil
 	}
 	return nil, fmt.Errorf("the archive has no usable checkpoint of cell %q", a.Cell)
+}
+
+// Shortfall says which entries a registered reader would miss in a restored cell. It is empty if there are none.
+func (b *Backup) Shortfall() string {
+	if first := b.pieces[0].first; first > b.Needed {
+		return fmt.Sprintf("a registered reader is at entry %d, and the archive's log begins at entry %d, so that reader could not go on in a restored cell", b.Needed, first)
+	}
+	return ""
 }
 
 // loadLatest reads those checkpoints that a running archiver can delete while a long log is listed. It
@@ -116,11 +166,16 @@ func (b *Backup) Log(ctx context.Context) iter.Seq2[*backup.Stretch, error] {
 			}
 			s, err := coming[0]()
 			coming = slices.Delete(coming, 0, 1)
-			if isLost(err) && p.last < b.Needed {
+			if isLost(err) && p.last < b.Essential() {
 				if errors.Is(err, backup.ErrDamaged) { // one that has gone since it was listed has only expired
 					b.warn(err)
 				}
 				continue
+			}
+			if errors.Is(err, fs.ErrNotExist) {
+				if now, _ := b.archive.readContents(ctx); now.LogFrom > p.last { // otherwise err stands
+					err = errOvertaken
+				}
 			}
 			if errors.Is(err, backup.ErrDamaged) {
 				err = fmt.Errorf("%w; move it away, and an earlier checkpoint is used", err)

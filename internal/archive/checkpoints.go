@@ -54,7 +54,7 @@ func (t *checkpointTask) step(ctx context.Context) (err error) {
 	return t.prune(ctx)
 }
 
-// save archives a checkpoint, and the log that all readers but one need.
+// save archives a checkpoint, and its log. The position of the ignored reader does not count.
 func (t *checkpointTask) save(ctx context.Context, ignored string) (_ *backup.Checkpoint, err error) {
 	takenAt := time.Now()
 	query := url.Values{"reader": {ignored}, "owner": {cell.ArchiveOwner}, "retain": {t.Retain.String()}}
@@ -67,19 +67,31 @@ func (t *checkpointTask) save(ctx context.Context, ignored string) (_ *backup.Ch
 			err = errors.Join(err, t.makeRoom(ctx, cp))
 		}
 	}()
+	if t.windowNeedsRoom.Swap(false) {
+		if err := t.makeRoom(ctx, cp); err != nil {
+			return nil, err
+		}
+	}
+	had, err := t.archive.readContents(ctx)
+	if err != nil && !errors.Is(err, backup.ErrDamaged) {
+		return nil, err
+	}
+	needed, err := t.firstNeeded(ctx, cp, had)
+	if err != nil {
+		return nil, err
+	}
 	// Another archiver may have deleted what was not needed before.
-	if t.catalog == nil || cp.Life != t.life || cp.Needed < t.needed || time.Since(t.listedAt) > listEvery {
+	if t.catalog == nil || cp.Life != t.life || needed < t.needed || time.Since(t.listedAt) > listEvery {
 		if t.catalog, err = t.archive.readCatalog(ctx); err != nil {
 			return nil, err
 		}
 		t.listedAt = time.Now()
 	}
-	t.life, t.needed = cp.Life, cp.Needed
-	had, err := t.archive.readContents(ctx)
-	if err != nil && !errors.Is(err, backup.ErrDamaged) {
-		return nil, err
+	t.life, t.needed = cp.Life, needed
+	next := contents{
+		Life: cp.Life, LogFrom: min(t.logFrom(cp, needed, had), needed), Index: cp.Index, GivenUp: min(had.GivenUp, needed),
+		Abandoned: had.abandonedBy(cp, t.catalog.checkpoints),
 	}
-	next := contents{Life: cp.Life, LogFrom: min(t.logFrom(cp, had), cp.Needed), Abandoned: had.abandonedBy(cp, t.catalog.checkpoints)}
 	if next.Confirmed, err = had.Confirmed.after(cp); err == nil {
 		err = t.checkNothingIsGivenUp(ctx, cp, had)
 	}
@@ -87,7 +99,7 @@ func (t *checkpointTask) save(ctx context.Context, ignored string) (_ *backup.Ch
 		t.Cell.PassOver()
 		return nil, err
 	}
-	if err := t.saveLog(ctx, cp, min(cp.Needed, max(next.LogFrom, cp.Oldest, cp.Retained))); err != nil {
+	if err := t.saveLog(ctx, cp, min(needed, max(next.LogFrom, cp.Oldest, cp.Retained))); err != nil {
 		return nil, err
 	}
 	if err := bucket.PutBytes(ctx, t.archive.bucket, t.archive.checkpointsDir()+nameOf(cp).String(), data); err != nil {
@@ -103,6 +115,23 @@ func (t *checkpointTask) save(ctx context.Context, ignored string) (_ *backup.Ch
 	t.metrics.takenAt.Store(&takenAt)
 	t.metrics.checkpoints.Inc()
 	return cp, nil
+}
+
+// firstNeeded returns the entry from which the log is copied before cp is saved. The archive keeps what it has for every
+// reader, but goes further back only for its own windows.
+func (t *checkpointTask) firstNeeded(ctx context.Context, cp *backup.Checkpoint, had contents) (uint64, error) {
+	if t.empty {
+		return cp.Essential(), nil
+	}
+	from := cp.Needed
+	if from < had.LogFrom {
+		own, _, err := t.registration(ctx)
+		if err != nil {
+			return 0, err
+		}
+		from = max(from, min(had.LogFrom, own.Cursor.Index))
+	}
+	return min(max(from, had.GivenUp), cp.Essential()), nil
 }
 
 // checkNothingIsGivenUp refuses a recovery that lacks archived events, while the archive can still be restored instead.
@@ -136,13 +165,13 @@ func hasEvents(e backup.Entry) bool {
 }
 
 // logFrom is the entry from which the archive's log should have no gap, once cp is in it.
-func (t *checkpointTask) logFrom(cp *backup.Checkpoint, had contents) uint64 {
+func (t *checkpointTask) logFrom(cp *backup.Checkpoint, needed uint64, had contents) uint64 {
 	unbroken := t.catalog.unbroken(cp, 1)
 	if len(unbroken) == 0 {
-		return cp.Needed
+		return needed
 	}
 	// What lies between the archive's end and the cell's oldest entry cannot be had, or has expired.
-	if from := min(cp.Needed, max(cp.Oldest, cp.Retained)); unbroken[len(unbroken)-1].last+1 < from {
+	if from := min(needed, max(cp.Oldest, cp.Retained, had.GivenUp)); unbroken[len(unbroken)-1].last+1 < from {
 		return from
 	}
 	if had.Life == cp.Life {
@@ -157,6 +186,9 @@ func (t *checkpointTask) saveLog(ctx context.Context, cp *backup.Checkpoint, fro
 		first, last, found := t.catalog.firstGap(cp, from)
 		if !found {
 			return nil
+		}
+		if first < cp.Recent { // so that makeRoom can give up this part alone
+			last = min(last, cp.Recent-1)
 		}
 		s, data, err := fetch(ctx, t.Archiver, fmt.Sprintf("/v1/backup/log?first=%d&last=%d&level=%d", first, last, cell.HighestLevel), backup.DecodeStretch)
 		if err != nil {
@@ -184,24 +216,6 @@ func (t *checkpointTask) prune(ctx context.Context) error {
 		}
 	}
 	for _, name := range expired.stretches {
-		if err := t.Bucket.Delete(ctx, t.archive.logDir()+name.String()); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// makeRoom deletes the log that has expired by a checkpoint for which there was no room, since prune goes only by
-// those that are saved. The newest of those keeps what it needs.
-func (t *checkpointTask) makeRoom(ctx context.Context, unsaved *backup.Checkpoint) error {
-	b, err := t.archive.Backup(ctx, func(error) {})
-	if err != nil || b.Life != unsaved.Life {
-		return err
-	}
-	for _, name := range b.stretches {
-		if name.last >= min(unsaved.Retained, b.Needed) {
-			continue
-		}
 		if err := t.Bucket.Delete(ctx, t.archive.logDir()+name.String()); err != nil {
 			return err
 		}

@@ -17,6 +17,10 @@ type contents struct {
 	// The log of Life, which was the last to be archived, has no gap from the entry LogFrom on.
 	Life    uint64 `json:"life,string"`
 	LogFrom uint64 `json:"log_from"`
+	// Index is that of the newest checkpoint. Releases up to 0.4.0 do not give it.
+	Index uint64 `json:"index,omitzero"`
+	// GivenUp is the entry before which the log was deleted for room, and is not copied again.
+	GivenUp uint64 `json:"given_up,omitzero"`
 	// Abandoned is the other lives that have had checkpoints here, but for those that Life came from.
 	Abandoned []uint64 `json:"abandoned,omitempty"`
 	// Confirmed is the last life to be archived that was the cell's first, or a confirmed recovery.
@@ -53,7 +57,8 @@ func (a Archive) readContents(ctx context.Context) (c contents, err error) {
 }
 
 func (c contents) equal(other contents) bool {
-	return c.Life == other.Life && c.LogFrom == other.LogFrom && c.Confirmed == other.Confirmed && slices.Equal(c.Abandoned, other.Abandoned)
+	return c.Life == other.Life && c.LogFrom == other.LogFrom && c.Index == other.Index && c.GivenUp == other.GivenUp &&
+		c.Confirmed == other.Confirmed && slices.Equal(c.Abandoned, other.Abandoned)
 }
 
 // abandonedBy returns the lives that are abandoned, given that the cell now has cp.

@@ -36,9 +36,13 @@ func (g guarded) check(ctx context.Context) error {
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("the archive is gone, as %s is missing: if it is on a volume, mount that again", a.identityKey())
 	case err == nil && found != g.cell:
-		return fmt.Errorf("the archive is of another cell named %q: give another place, or bring that cell back with `plimsoll cell recover --from`", found.Cell)
+		return errOtherCell(found.Cell)
 	}
 	return err
+}
+
+func errOtherCell(name string) error {
+	return fmt.Errorf("the archive is of another cell named %q: give another place, or bring that cell back with `plimsoll cell recover --from`", name)
 }
 
 // Put also looks afterwards, since a write can take minutes.

@@ -5,11 +5,12 @@
 //	manifests/cell=C/date=.../START-DIGEST.json   its manifest, which is written last
 //	resealed/cell=C/...                           both, side by side, for a window that a recovery changed
 //	recovery/cells/C.json                         which cell of that name this is
+//	recovery/cell=C/windows.json                  which windows have been archived; see extent
 //	recovery/cell=C/contents.json                 what the next two should have; see contents
 //	recovery/cell=C/checkpoint/...                checkpoints; see checkpointName
 //	recovery/cell=C/log/FIRST-LAST-LIFE           stretches of the log, written before their checkpoint
 //
-// But for contents.json, a name says what its object holds, so archivers that race write the same thing, and need no lock.
+// But for windows.json and contents.json, a name says what its object holds, so archivers that race write the same thing, and need no lock.
 // A JSON object is {"version": 1, "crc32c": N, "content": ...}, where N covers the bytes of the
 // content. Package backup has the other formats.
 package archive
@@ -45,22 +46,6 @@ type Archive struct {
 	Cell   string
 }
 
-// Find returns the archive of the named cell or, with no name, that of each cell in the bucket.
-func Find(ctx context.Context, b bucket.Bucket, name string) ([]Archive, error) {
-	objects, err := b.List(ctx, cellsDir)
-	if err != nil {
-		return nil, err
-	}
-	var all []Archive
-	for _, o := range objects {
-		found, err := url.PathUnescape(strings.TrimSuffix(path.Base(o.Key), manifestExt))
-		if err == nil && strings.HasSuffix(o.Key, manifestExt) && (name == "" || name == found) {
-			all = append(all, Archive{b, found})
-		}
-	}
-	return all, nil
-}
-
 const cellsDir = recoveryDir + "cells/"
 
 // escaped is the cell's name as DuckDB and Hive read it in a path.
@@ -69,6 +54,7 @@ func (a Archive) escaped() string { return strings.ReplaceAll(url.QueryEscape(a.
 func (a Archive) identityKey() string    { return cellsDir + a.escaped() + manifestExt }
 func (a Archive) windowsDir() string     { return "cell=" + a.escaped() + "/" }
 func (a Archive) contentsKey() string    { return recoveryDir + a.windowsDir() + "contents.json" }
+func (a Archive) extentKey() string      { return recoveryDir + a.windowsDir() + "windows.json" }
 func (a Archive) checkpointsDir() string { return recoveryDir + a.windowsDir() + "checkpoint/" }
 func (a Archive) logDir() string         { return recoveryDir + a.windowsDir() + "log/" }
 

@@ -96,23 +96,19 @@ func (a Archive) placeManifest(ctx context.Context, key string) error {
 	return a.bucket.Delete(ctx, key)
 }
 
-// listToVerify lists the windows under dir while archivers write. It leaves out manifests that came
-// after the events were listed, whose events would seem to be missing.
+// listToVerify lists the windows under dir while archivers write. A listing may show any part of what is written
+// meanwhile. But windows are written in order, so a second one has all those before the last that the first has shown.
 func (a Archive) listToVerify(ctx context.Context, dir string) ([]bucket.Object, error) {
-	earlier, err := a.bucket.List(ctx, manifestsDir+dir)
-	if err != nil {
-		return nil, err
-	}
-	objects, err := a.listVersions(ctx, dir)
+	earlier, err := a.listVersions(ctx, dir)
 	if err != nil {
 		return nil, err
 	}
 	last := "" // stems sort by their windows' starts
-	for i, o := range slices.Concat(earlier, objects) {
-		_, err := startOf(o.Key)
-		if err == nil && (i < len(earlier) || !strings.HasPrefix(o.Key, manifestsDir)) {
+	for _, o := range earlier {
+		if _, err := startOf(o.Key); err == nil {
 			last = max(last, stemOf(o.Key))
 		}
 	}
-	return slices.DeleteFunc(objects, func(o bucket.Object) bool { return stemOf(o.Key) > last }), nil
+	objects, err := a.listVersions(ctx, dir)
+	return slices.DeleteFunc(objects, func(o bucket.Object) bool { return stemOf(o.Key) > last }), err
 }

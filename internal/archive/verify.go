@@ -1,31 +1,17 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"maps"
-	"path"
 	"slices"
-	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/archive/bucket"
 	"github.com/larchpoint/plimsoll/internal/format/backup"
-	"github.com/larchpoint/plimsoll/internal/format/export"
-)
-
-const (
-	// So many windows are checked at once, while they are small. A large one uses all cores by itself.
-	smallAtOnce = 16
-	smallBytes  = 4 << 20
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // Report is what Verify found in one cell's archive.
@@ -43,58 +29,119 @@ type Report struct {
 
 func (r *Report) problem(err error) { r.Problems = append(r.Problems, err.Error()) }
 
-// version is one version of a window, as it is listed and then as it is found to be.
-type version struct {
-	stem        string
-	start       event.Time
-	manifestKey string // empty if it has no manifest
-	events      *bucket.Object
-
-	manifest storedManifest
-	err      error
-}
-
 // Verify reads all the checkpoints and the log, and every window that starts at since or later.
 func (a Archive) Verify(ctx context.Context, since event.Time) (*Report, error) {
 	r := &Report{Cell: a.Cell, Notes: []string{}, Problems: []string{}}
 	var id identity
-	if err := a.getJSON(ctx, a.identityKey(), &id); err != nil {
-		return nil, err
+	if err := a.getJSON(ctx, a.identityKey(), &id); errors.Is(err, fs.ErrNotExist) {
+		r.problem(fmt.Errorf("%s is missing", a.identityKey()))
+	} else if err != nil {
+		r.problem(err)
 	}
-	r.Checkpoint = a.verifyBackup(ctx, r.problem)
-	first, err := a.checkVersions(ctx, a.windowsDir(), since)
-	if err != nil {
-		return nil, err
-	}
-	second, err := a.checkVersions(ctx, resealedDir+a.windowsDir(), since)
-	if err != nil {
-		return nil, err
-	}
-	r.addWindows(first, time.Duration(id.WindowSeconds)*time.Second)
-	for _, v := range second {
-		if v.err != nil {
-			r.problem(v.err)
-		} else if v.manifestKey != "" {
-			r.Notes = append(r.Notes, fmt.Sprintf("the window at %s was sealed again with other events after a recovery: see %s", v.start, v.manifestKey))
+	if err := a.verifyBackup(ctx, r); errors.Is(err, errOvertaken) {
+		r.Notes = append(r.Notes, err.Error()+", so the checkpoints and the log were checked only file by file")
+		if c, err := a.readCatalog(ctx); err != nil {
+			r.problem(err)
+		} else {
+			(&Backup{archive: a, older: c.checkpoints, stretches: c.stretches}).readTheRest(ctx, r.problem)
 		}
+	} else if err != nil {
+		r.problem(err)
+	}
+	archived, err := a.readExtent(ctx) // before the listing, as it is written after its windows
+	if err != nil {
+		r.problem(err)
+	}
+	first, err := a.listToCheck(ctx, a.windowsDir())
+	if err != nil {
+		return nil, err
+	}
+	if len(first) > 0 {
+		archived = archived.with(extent{From: first[0].start})
+	}
+	first = a.checkVersions(ctx, first, since)
+	window := time.Duration(id.WindowSeconds) * time.Second
+	for _, v := range first {
+		window = cmp.Or(window, v.manifest.End.Sub(v.manifest.Start))
+	}
+	r.addWindows(first, window)
+	if window > 0 {
+		r.checkEnds(archived, since, window)
+	}
+	if err := a.verifyResealed(ctx, r, first, since); err != nil {
+		return nil, err
 	}
 	return r, ctx.Err()
 }
 
-func (a Archive) verifyBackup(ctx context.Context, problem func(error)) event.Time {
-	b, err := a.Backup(ctx, problem)
+// checkEnds looks for archived windows before the first and after the last that were found.
+func (r *Report) checkEnds(archived extent, since event.Time, window time.Duration) {
+	from := max(archived.From, (since.Add(window) - 1).Window(window))
+	switch {
+	case r.To == event.Unset || from >= r.From:
+	case since == event.Unset:
+		r.Notes = append(r.Notes, fmt.Sprintf("the windows from %s to %s have been deleted, as by a lifecycle rule", from, r.From))
+	default:
+		r.missing(from, r.From)
+	}
+	if end := max(r.To, from); end < archived.To {
+		r.missing(end, archived.To)
+	}
+}
+
+func (r *Report) missing(from, to event.Time) {
+	r.problem(fmt.Errorf("the windows from %s to %s are missing", from, to))
+}
+
+// verifyResealed checks the versions that queries do not see, given those that they do.
+func (a Archive) verifyResealed(ctx context.Context, r *Report, seen []*version, since event.Time) error {
+	versions, err := a.listToCheck(ctx, resealedDir+a.windowsDir())
 	if err != nil {
-		problem(err)
-		return event.Unset
+		return err
+	}
+	for _, v := range a.checkVersions(ctx, versions, since) {
+		// Events that are on their way to or from resealedDir are whole in the other place.
+		moving := func(other *version) bool { return resealedDir+other.stem == v.stem && other.manifestKey != "" }
+		switch {
+		case v.err != nil:
+			r.problem(v.err)
+		case v.manifestKey != "":
+			r.Notes = append(r.Notes, fmt.Sprintf("the window at %s was sealed again with other events after a recovery: see %s", v.start, v.manifestKey))
+		case !slices.ContainsFunc(seen, moving) && !a.appearsSoon(ctx, manifestKey(v.stem)):
+			r.problem(fmt.Errorf("%s has no manifest", v.events.Key))
+		}
+	}
+	return nil
+}
+
+// appearsSoon gives a running archiver time to write a manifest after its events.
+func (a Archive) appearsSoon(ctx context.Context, key string) bool {
+	const looks, pause = 30, 100 * time.Millisecond
+	for range looks {
+		if _, err := a.bucket.Get(ctx, key); err == nil || !clock.Sleep(ctx, pause) {
+			return err == nil
+		}
+	}
+	return false
+}
+
+// verifyBackup returns why the cell cannot be restored, and reports any lesser fault.
+func (a Archive) verifyBackup(ctx context.Context, r *Report) error {
+	b, err := a.Backup(ctx, r.problem)
+	if err != nil {
+		return err
 	}
 	for _, err := range b.Log(ctx) {
 		if err != nil {
-			problem(err)
-			return event.Unset
+			return err
 		}
 	}
-	b.readTheRest(ctx, problem)
-	return b.Clock
+	b.readTheRest(ctx, r.problem)
+	if shortfall := b.Shortfall(); shortfall != "" {
+		r.Notes = append(r.Notes, shortfall)
+	}
+	r.Checkpoint = b.Clock
+	return nil
 }
 
 // readTheRest reads what a restore falls back on. An object that has gone since it was listed has only expired.
@@ -135,7 +182,7 @@ func (r *Report) addWindows(versions []*version, window time.Duration) {
 		case v.start < r.To:
 			r.problem(fmt.Errorf("the window at %s is there twice, so queries count it twice: move one version to %s", v.start, resealedDir))
 		case v.start > r.To:
-			r.problem(fmt.Errorf("the windows from %s to %s are missing", r.To, v.start))
+			r.missing(r.To, v.start)
 		}
 		r.To = v.start.Add(window)
 		if v.err != nil {
@@ -157,109 +204,4 @@ func (r *Report) addWindows(versions []*version, window time.Duration) {
 	if withDrops > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("%d of the windows list dropped hosts, and lack any usage that those had not confirmed", withDrops))
 	}
-}
-
-// checkVersions lists the windows under dir in order, and checks each that has a manifest.
-func (a Archive) checkVersions(ctx context.Context, dir string, since event.Time) ([]*version, error) {
-	objects, err := a.listToVerify(ctx, dir)
-	if err != nil {
-		return nil, err
-	}
-	byStem := map[string]*version{}
-	for _, o := range objects {
-		ext := path.Ext(o.Key)
-		start, err := startOf(o.Key)
-		if err != nil || start < since || ext != manifestExt && ext != eventsExt {
-			continue
-		}
-		stem := stemOf(o.Key)
-		if byStem[stem] == nil {
-			byStem[stem] = &version{stem: stem, start: start}
-		}
-		if ext == manifestExt {
-			byStem[stem].manifestKey = cmp.Or(byStem[stem].manifestKey, o.Key) // a misplaced one is listed later
-		} else {
-			byStem[stem].events = &o
-		}
-	}
-	versions := slices.SortedFunc(maps.Values(byStem), func(a, b *version) int { return strings.Compare(a.stem, b.stem) })
-	var small errgroup.Group
-	small.SetLimit(smallAtOnce)
-	for _, v := range versions {
-		switch {
-		case v.manifestKey == "":
-		case v.events != nil && v.events.Size > smallBytes:
-			v.err = a.check(ctx, v)
-		default:
-			small.Go(func() error {
-				v.err = a.check(ctx, v)
-				return nil
-			})
-		}
-	}
-	return versions, small.Wait()
-}
-
-func (a Archive) check(ctx context.Context, v *version) error {
-	m := &v.manifest
-	err := a.getJSON(ctx, v.manifestKey, m)
-	if errors.Is(err, fs.ErrNotExist) { // an archiver may have moved a misplaced manifest since it was listed
-		err = a.getJSON(ctx, manifestKey(v.stem), m)
-	}
-	if err != nil {
-		return err
-	}
-	switch {
-	case strings.TrimPrefix(v.stem, resealedDir) != a.windowStem(m.Manifest):
-		return fmt.Errorf("%s is the manifest of another window", v.manifestKey)
-	case v.events == nil && m.Events > 0:
-		return fmt.Errorf("%s is missing, with %d events", v.stem+eventsExt, m.Events)
-	case v.events == nil:
-		return nil
-	}
-	file, err := a.openToCheck(ctx, *v.events)
-	if err != nil {
-		return naming(v.events.Key, err)
-	}
-	if m.Summed {
-		if err := export.CheckParquet(file, v.events.Size); err != nil {
-			return naming(v.events.Key, err)
-		}
-	}
-	tally, err := export.TallyParquet(file, v.events.Size)
-	if err == nil && tally != m.Tally {
-		err = fmt.Errorf("it has %+v, and its manifest %+v", tally, m.Tally)
-	}
-	return naming(v.events.Key, err)
-}
-
-// openToCheck reads a small file in one request. A check reads its file twice, and in many pieces.
-func (a Archive) openToCheck(ctx context.Context, o bucket.Object) (io.ReaderAt, error) {
-	file := objectReader{ctx, a.bucket, o}
-	if o.Size > smallBytes {
-		return file, nil
-	}
-	data := make([]byte, o.Size)
-	_, err := file.ReadAt(data, 0)
-	return bytes.NewReader(data), err
-}
-
-// objectReader is an object as an io.ReaderAt.
-type objectReader struct {
-	ctx    context.Context
-	bucket bucket.Bucket
-	bucket.Object
-}
-
-func (r objectReader) ReadAt(p []byte, offset int64) (int, error) {
-	n := int(max(min(int64(len(p)), r.Size-offset), 0))
-	if n > 0 {
-		if err := r.bucket.ReadAt(r.ctx, r.Key, p[:n], offset); err != nil {
-			return 0, err
-		}
-	}
-	if n < len(p) {
-		return n, io.EOF
-	}
-	return n, nil
 }

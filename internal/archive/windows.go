@@ -15,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/backup"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/export"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -26,6 +27,8 @@ type windowTask struct {
 	next event.Time // the first window that is not known to be archived; Unset until it is found
 	// archived has the windows from next on that were found whole at the start of this life.
 	archived map[event.Time]bool
+	// extent covers the windows that the task has written, or found whole.
+	extent extent
 	// sweepAt is when to look for misplaced manifests again.
 	sweepAt time.Time
 }
@@ -89,9 +92,13 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 		t.life = cp.Life
 	}
 	if err := t.saveSealed(ctx, cp); err != nil {
+		t.windowNeedsRoom.Store(disk.IsFull(err))
 		return err
 	}
 	t.archived = nil
+	if err := t.saveExtent(ctx); err != nil {
+		return err
+	}
 	t.sweep(ctx)
 	ctx, cancel := context.WithTimeout(ctx, cellPatience)
 	defer cancel()
@@ -180,6 +187,9 @@ func (t *windowTask) save(ctx context.Context, start event.Time, cp *backup.Chec
 	}
 	if err == nil {
 		err = t.saveVersion(ctx, m, billed, found, p.file)
+	}
+	if err == nil {
+		t.extent = t.extent.with(extent{m.Start, m.End})
 	}
 	if cell.CodeOf(err) != cell.CursorExpired {
 		return err

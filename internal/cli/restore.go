@@ -50,6 +50,9 @@ func (f *restoreFlags) restore(ctx context.Context, c *console, insecure bool) e
 	if err != nil {
 		return err
 	}
+	if shortfall := b.Shortfall(); shortfall != "" {
+		c.Log.Warn(shortfall)
+	}
 	c.Log.Info("restoring", "cell", b.Name, "as_of", b.Clock)
 	if err := replica.Restore(f.Dir, b.Checkpoint, b.Log(ctx), c.Log); err != nil {
 		return err

@@ -66,7 +66,7 @@ func (s *server) backupCheckpoint(r *http.Request) ([]byte, error) {
 		l, index := s.core.Ledger()
 		b.Clock, b.Watermark, b.Billed, b.BilledDigests = l.Clock(), l.Watermark(), l.Bills().Before, l.BilledDigests()
 		b.Retained, b.Unsealed = min(l.Keep(retain), index), min(l.KeepWithoutReaders(0), index)
-		b.Needed = b.Unsealed
+		b.Needed, b.Recent = b.Unsealed, min(l.KeepWithoutReaders(retain), index)
 		if owner != "" {
 			caller = l.PositionName(caller, owner)
 		}
@@ -82,7 +82,7 @@ func (s *server) backupCheckpoint(r *http.Request) ([]byte, error) {
 	}
 	addState(b)
 	b.Oldest = min(s.replica.FirstIndex(), b.Index)
-	b.Needed = max(b.Needed, b.Oldest)
+	b.Needed, b.Recent = max(b.Needed, b.Oldest), max(b.Recent, b.Oldest)
 	return b.Encode()
 }
 

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"syscall"
 	"time"
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -53,7 +54,11 @@ func (r *refusal) Error() string {
 	return strings.TrimSpace(fmt.Sprintf("the server answered %d %s %s", r.status, r.Code, r.Message))
 }
 
-func (r *refusal) Is(target error) bool { return target == fs.ErrNotExist && r.Code == "NoSuchKey" }
+// Is gives a missing object and a full bucket the errors that a directory has. S3 has no code for a quota, so each server words its own.
+func (r *refusal) Is(target error) bool {
+	full := r.status == http.StatusInsufficientStorage || strings.Contains(strings.ToLower(r.Code+r.Message), "quota")
+	return target == fs.ErrNotExist && r.Code == "NoSuchKey" || target == syscall.EDQUOT && full
+}
 
 func (r *refusal) isFinal() bool {
 	passing := r.status == http.StatusOK || r.status == http.StatusRequestTimeout || r.status == http.StatusTooManyRequests || r.Code == "RequestTimeout"

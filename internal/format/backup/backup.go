@@ -55,11 +55,17 @@ type Checkpoint struct {
 	Retained uint64 `json:"retained"` // the first that the archive should keep
 	Needed   uint64 `json:"needed"`   // the first that an unsealed window or a reader needs
 	Unsealed uint64 `json:"unsealed"` // no earlier entry has an event of an unsealed window
+	// Recent is the first that the archive should keep if there were no readers. Releases up to 0.4.0 do not give it.
+	Recent uint64 `json:"recent,omitzero"`
 
 	// Charter and State are in the formats of package consensus.
 	Charter json.RawMessage `json:"charter"`
 	State   []byte          `json:"state"`
 }
+
+// Essential returns the first entry without which the checkpoint is not restored. What a reader needs
+// from further back is kept only while the archive has room.
+func (c *Checkpoint) Essential() uint64 { return max(c.Needed, c.Recent) }
 
 // Bills reports whether the version of a window that this life has is known to be the one that was billed, or will be.
 func (c *Checkpoint) Bills(start event.Time, digest event.Digest) bool {
