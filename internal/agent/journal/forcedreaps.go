@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -13,29 +14,35 @@ import (
 const reapsPerCommit = 4096
 
 // ReapAll saves an assumed reap for each sandbox that is still being billed, for a host that is about to seal its journal.
-// Without a reap, each would be billed to the end of its lease. No commit job may be under way.
+// Without a reap, each would be billed to the end of its lease, so the reaps may pass the byte budget.
+// It fails if any may be left. No commit job may be under way.
 func (j *Journal) ReapAll(now clock.Now) (reaped int, err error) {
 	j.Flush() // a claim may be waiting for its sync
-	list := j.List(now)
-	reaped, err = j.reap(list.Sandboxes, list, now)
-	for part := 0; part < running.Parts && err == nil; part++ { // what is left there is what the list had no room for
+	j.reaping = true
+	defer func() { j.reaping = false }()
+	list, nameless := j.List(now), j.sandboxes.Nameless(j.silenceMS(now))
+	reaped, err = j.reap(list.Sandboxes, list.Time, list, now)
+	for part := 0; part < running.Parts && err == nil; part++ {
 		var more int
-		more, err = j.reap(j.Tracked(part, now).Sandboxes, list, now)
-		reaped += more
+		shelved, unread := j.sandboxes.Shelved(part)
+		more, err = j.reap(shelved, list.Time.Add(-running.RecordAge), list, now)
+		reaped, nameless = reaped+more, nameless+unread
+	}
+	if err == nil && nameless > 0 {
+		err = fmt.Errorf("the journal's list lacks the names of %d or more", nameless)
 	}
 	return reaped, err
 }
 
-// reap dates each reap now, or when the machine went down if it has rebooted since the sandbox's last event.
-func (j *Journal) reap(sandboxes []Sandbox, list Running, now clock.Now) (reaped int, err error) {
-	sandboxes = slices.DeleteFunc(sandboxes, func(s Sandbox) bool { return s.Ended == event.Unset && !s.Covered(list.Time) })
-	assumed := []event.Label{{Name: event.AssumedLabel, Text: "true"}}
+// reap ends those of some sandboxes that a reboot has ended, or that were still being billed at a time.
+func (j *Journal) reap(sandboxes []Sandbox, billedAt event.Time, list Running, now clock.Now) (reaped int, err error) {
+	sandboxes = slices.DeleteFunc(sandboxes, func(s Sandbox) bool { return s.Ended == event.Unset && !s.Covered(billedAt) })
 	for some := range slices.Chunk(sandboxes, reapsPerCommit) {
-		reaps := make(Slice, len(some))
-		for i, s := range some {
-			reaps[i] = event.Event{Type: event.Reap, Tenant: s.Tenant, Sandbox: s.Sandbox, Time: s.Ended, Labels: assumed}
+		var events Slice
+		for i := range some {
+			events = append(events, forcedEnd(&some[i], list.Time)...)
 		}
-		commit, err := j.AppendCall(&Call{SaveUngranted: true, ByJournal: true, ByClock: list.Clock}, reaps, make([]dedupe.Saved, len(reaps)), now)
+		commit, err := j.AppendCall(&Call{SaveUngranted: true, ByJournal: true, ByClock: list.Clock}, events, make([]dedupe.Saved, len(events)), now)
 		if err != nil {
 			return reaped, err
 		}
@@ -43,7 +50,34 @@ func (j *Journal) reap(sandboxes []Sandbox, list Running, now clock.Now) (reaped
 		if _, err := commit.Result(); err != nil {
 			return reaped, err
 		}
-		reaped += len(reaps)
+		reaped += len(some)
 	}
 	return reaped, nil
+}
+
+// forcedEnd returns the events that stop a sandbox's charge now, or when its machine went down. The sandbox may outlive
+// the agent, so a renew goes with the reap. That lets the host's later events overrule the reap.
+func forcedEnd(s *Sandbox, now event.Time) []event.Event {
+	reap := event.Event{Type: event.Reap, Tenant: s.Tenant, Sandbox: s.Sandbox, Time: s.Ended, Labels: []event.Label{{Name: event.AssumedLabel, Text: "true"}}}
+	if s.Ended != event.Unset {
+		return []event.Event{reap}
+	}
+	if s.Time > now { // its caller's clock is ahead
+		reap.Time = s.Time
+	}
+	reap.Tracked = s.Tracked && !s.Former
+	renew := reap
+	renew.Type = event.Renew
+	switch {
+	case reap.Tracked:
+		// With a lease of 0 the renew covers nothing, unless a later event of this boot proves the time. It also keeps
+		// the sandbox on the list, for the next tracker to ask about.
+		renew.Values = []event.Value{{Name: event.LeaseMS}, {Name: event.MemoryMiB, Amount: s.MemoryMiB}, {Name: event.VCPUMilli, Amount: s.VCPUMilli}}
+		renew.Sizes, renew.Dimensions = s.Sizes.List(), s.Dimensions.List()
+		return []event.Event{reap, renew}
+	case s.LeaseMS > 0 && s.Covered(now): // billing rule 9 needs a lease on the event before the reap
+		renew.Values = []event.Value{{Name: event.LeaseMS, Amount: s.LeaseMS}}
+		return []event.Event{renew, reap}
+	}
+	return []event.Event{reap}
 }

@@ -34,13 +34,16 @@ func (j *Journal) attend(now clock.Now) {
 	a.unbroken, a.seen, a.time = j.Refusal() == nil, now.Boot, t
 }
 
-// unlisted is about how many sandboxes that the list has dropped or lost may still be running. Their times are
-// gone, so their leases count from the last drop.
-func (j *Journal) unlisted(now clock.Now) int {
+// silenceMS is for how long the sandboxes that the list has dropped or lost are known to have gone without a renew.
+// Their times are gone, so that counts from the last drop.
+func (j *Journal) silenceMS(now clock.Now) int64 {
 	j.attend(now)
 	j.sandboxes.Lapse((now.Boot - j.attendance.since).Milliseconds())
-	return j.sandboxes.Unlisted((now.Boot - max(j.attendance.since, j.attendance.droppedBy)).Milliseconds())
+	return (now.Boot - max(j.attendance.since, j.attendance.droppedBy)).Milliseconds()
 }
+
+// unlisted is about how many of those may still be running.
+func (j *Journal) unlisted(now clock.Now) int { return j.sandboxes.Unlisted(j.silenceMS(now)) }
 
 // Unfinished counts the sandboxes that may still be running, and names a few, with so many characters of a sandbox and of
 // a tenant. A lease that has run out shows nothing unless the journal could have taken a renew all that time.

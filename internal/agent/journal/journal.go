@@ -150,6 +150,8 @@ type Journal struct {
 	doublings int
 	// sealing is true from the call of Seal until the seal is in the state. Appends are refused meanwhile.
 	sealing bool
+	// reaping is true during ReapAll, whose events may pass the byte budget.
+	reaping bool
 
 	// queue lists the commits that have not ended, oldest first. Only the first can be being written.
 	queue []*Commit

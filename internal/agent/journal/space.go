@@ -46,7 +46,7 @@ func (j *Journal) Full() error { return j.full }
 
 // room is what is left of the budget.
 func (j *Journal) room() int64 {
-	if j.opt.MaxBytes == 0 {
+	if j.opt.MaxBytes == 0 || j.reaping {
 		return math.MaxInt64
 	}
 	others := j.ids.Charge() + j.sandboxes.DiskBytes() + j.holds.Bytes()

@@ -3,6 +3,7 @@ package producer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -20,8 +21,18 @@ const idlePoll = 100 * time.Millisecond
 func (p *Producer) Retire(ctx context.Context) error { return p.retire(ctx, p.sealOnceIdle) }
 
 // ForceRetire is Retire with no wait for sandboxes or holds. It saves an assumed reap for each sandbox that is running.
+// If it cannot, it retires the host all the same, since the machine is going away, and then fails.
 func (p *Producer) ForceRetire(ctx context.Context) error {
-	return p.retire(ctx, func(ctx context.Context) error { return p.exclusively(ctx, p.reapAndSeal) })
+	var unreaped error
+	reapAndSeal := func() error { // under the lock throughout, so that no caller's renew can follow a reap
+		if p.ctx.Err() != nil {
+			return errClosed
+		}
+		unreaped = p.reapAll()
+		return p.journal.Seal()
+	}
+	err := p.retire(ctx, func(ctx context.Context) error { return p.exclusively(ctx, reapAndSeal) })
+	return errors.Join(err, unreaped)
 }
 
 func (p *Producer) retire(ctx context.Context, seal func(context.Context) error) error {
@@ -80,22 +91,18 @@ func (p *Producer) sealIfIdle() error {
 	return j.Seal()
 }
 
-// reapAndSeal holds the lock throughout, so that no renew can follow a reap.
-func (p *Producer) reapAndSeal() error {
-	if p.ctx.Err() != nil {
-		return errClosed
-	}
+func (p *Producer) reapAll() error {
 	if p.journal.State().Seal != nil {
 		return nil
 	}
 	reaped, err := p.journal.ReapAll(p.cfg.Clock.Now())
-	if err != nil { // the machine is going away, and a journal with no seal would hold the bills
-		p.cfg.Log.Error("some running sandboxes could not be reaped, and will be billed to the end of their leases", "error", err)
-	}
 	if reaped > 0 {
 		p.cfg.Log.Warn("sandboxes were still running, and are taken to have ended", "count", reaped)
 	}
-	return p.journal.Seal()
+	if err != nil {
+		return fmt.Errorf("some running sandboxes could not be reaped, and will be billed to the end of their leases unless another host reaps them: %w", err)
+	}
+	return nil
 }
 
 // askAgain renews what a journal that has left knows of its host's other epochs, if any were in the minimum.

@@ -217,7 +217,7 @@ func TestBug736AnOlderChangeOfADroppedSandboxAltersNothing(t *testing.T) {
 			c.restart()
 		},
 		"dropped again with a new record": func(c *crowd) {
-			c.now = c.now.Add(2 * recordAge)
+			c.now = c.now.Add(2 * RecordAge)
 			for i := range crowdNames {
 				c.note(event.Renew, crowdName(i), "")
 			}

@@ -12,14 +12,14 @@ import (
 )
 
 // A tracker with no history takes its sandboxes over from the journal, so it needs the names and terms of those that
-// the table has dropped. A dropped sandbox has a record on the Shelf, and its hash in Table.dropped says where that is.
-// The shelf is used once a tracker's sandbox has been dropped, and from then on for every sandbox, so that a name's
-// last record is always its present one.
+// the table has dropped. So does a forced exit, to reap them. A dropped sandbox has a record on the Shelf, and its hash
+// in Table.dropped says where that is. A name's last record is always its present one.
 //
 // On a crowded host each renew brings a sandbox back and another makes way. So a sandbox that has only been renewed
-// keeps its record, whose time is then that of an earlier renew, of the same boot and at most recordAge before the last.
+// keeps its record, whose time is then that of an earlier renew, of the same boot and at most RecordAge before the last.
 const (
-	recordAge = time.Hour
+	// RecordAge is how much older than its sandbox's last renew a record can be.
+	RecordAge = time.Hour
 
 	// Parts is how many parts Tracked divides the sandboxes into.
 	Parts = 128
@@ -67,17 +67,17 @@ func decodeRecord(body []byte) (f Found, intact bool) {
 	f.Sizes.packed, f.Dimensions.packed = string(r.Sized()), string(r.Sized())
 	f.VCPUMilli, f.MemoryMiB, f.LeaseMS, f.Tracked = r.Int(), r.Int(), r.Int(), r.Int() == 1
 	f.Spell, f.Time, f.LastChange = event.Time(r.Int()), event.Time(r.Int()), event.Time(r.Int())
-	f.LastEvent = string(r.Sized())
+	f.LastEvent, f.ZeroLease = string(r.Sized()), f.Tracked && f.LeaseMS == 0 // a tracker always gives a lease
 	return f, r.Done()
 }
 
 // shelve returns the place of an up-to-date record of an entry that is being dropped, or the zero value.
 func (t *Table) shelve(e *entry) shelved {
-	if t.Shelf.limit == 0 || t.Shelf.resting || !e.tracked && !t.Shelf.inUse() {
+	if t.Shelf.limit == 0 || t.Shelf.resting {
 		return shelved{}
 	}
 	body := appendNameAndTerms(t.packed[:0], e)
-	t.packed = appendInts(body, int64(e.Time)/recordAge.Microseconds(), int64(t.down.Time))
+	t.packed = appendInts(body, int64(e.Time)/RecordAge.Microseconds(), int64(t.down.Time))
 	sum := crc.Of(t.packed) | 1
 	if sum == e.shelved.sum && e.last == event.Renew && e.changed == event.Unset {
 		return e.shelved
@@ -241,6 +241,35 @@ func (t *Table) Tracked(part int) (all []Found) {
 	}
 	slices.SortFunc(all, func(a, b Found) int { return a.compare(b.Name) })
 	return all
+}
+
+// Shelved returns one of the Parts of the dropped sandboxes that have records, by name, and how many more could not be read.
+func (t *Table) Shelved(part int) (all []Sandbox, unread int) {
+	for i := range t.dropped {
+		for hash, at := range t.dropped[i].hashes {
+			if int(hash%Parts) != part || at.offset == 0 {
+				continue
+			}
+			if f, _ := t.unshelve(&t.dropped[i], hash); f.Name == (Name{}) {
+				unread++
+			} else {
+				all = append(all, f.Sandbox)
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b Sandbox) int { return a.compare(b.Name) })
+	return all, unread
+}
+
+// Nameless is Unlisted, without those that have records.
+func (t *Table) Nameless(overMS int64) int {
+	count := t.Unlisted(overMS)
+	for _, set := range t.dropped {
+		if set.leaseMS > overMS {
+			count -= set.shelved
+		}
+	}
+	return count
 }
 
 // MayLackTracked reports whether a running sandbox of a tracker may be in none of the Parts.

@@ -1,0 +1,137 @@
+package journal
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+)
+
+func claimFor(sandbox string, lease time.Duration, tracked bool) event.Event {
+	values := []event.Value{{Name: event.LeaseMS, Amount: lease.Milliseconds()}, {Name: event.VCPUMilli, Amount: 1000}}
+	return event.Event{Type: event.Claim, Tenant: "acme", Sandbox: sandbox, Values: values, Tracked: tracked}
+}
+
+// chargedTimes bills each sandbox of the journal. The events after one seq count as those of a second epoch.
+func (r *rig) chargedTimes(firstEpochEnds event.Seq) map[string]time.Duration {
+	events, _ := r.shipped(0)
+	histories := map[string][]naive.Event{}
+	for i, e := range events {
+		landed := naive.Event{Producer: event.Producer{Host: "h", Epoch: 1}, Seq: event.Seq(i + 1), Event: e}
+		if landed.Seq > firstEpochEnds {
+			landed.Epoch = 2
+		}
+		histories[e.Sandbox] = append(histories[e.Sandbox], landed)
+	}
+	charged := map[string]time.Duration{}
+	for name, history := range histories {
+		for _, c := range naive.Rules(history).Covers {
+			charged[name] += c.To.Sub(c.From)
+		}
+	}
+	return charged
+}
+
+func TestAForcedExitStopsTheChargeOfSandboxesThatTheListHasDropped(t *testing.T) {
+	for _, tracked := range []bool{false, true} {
+		r := newRig(t, 1)
+		r.must(r.RaiseLevel(cell.HighestLevel))
+		claims := make([]event.Event, 12_000)
+		for i := range claims {
+			claims[i] = claimFor(fmt.Sprint(strings.Repeat("x", 120), i), time.Minute, tracked)
+		}
+		r.save(claims...)
+		for range 2 { // so that a dropped sandbox's record is older than its lease
+			r.pass(40 * time.Second)
+			for i := range claims {
+				claims[i].Type = event.Renew
+			}
+			r.save(claims...)
+		}
+		r.pass(time.Second)
+		if listed := len(r.Running().Sandboxes); listed == len(claims) {
+			t.Fatal("the list has dropped no sandbox")
+		}
+		if reaped, err := r.ReapAll(r.now); reaped != len(claims) || err != nil {
+			t.Fatalf("tracked=%v: %d of %d were reaped, with the error %v", tracked, reaped, len(claims), err)
+		}
+		charged := r.chargedTimes(r.Saved().Seq)
+		for _, e := range claims {
+			if got := charged[e.Sandbox]; got != 81*time.Second {
+				t.Fatalf("tracked=%v: a sandbox that ran for 81 s is charged %v", tracked, got)
+			}
+		}
+	}
+}
+
+func TestAForcedExitFailsIfItHasNoNameForARunningSandbox(t *testing.T) {
+	r := newRig(t, 1)
+	claims := make([]event.Event, running.MaxDropped+30_000)
+	for i := range claims {
+		claims[i] = claimFor(fmt.Sprint(i), time.Minute, false)
+	}
+	r.save(claims...)
+	if reaped, err := r.ReapAll(r.now); reaped < running.MaxDropped || err == nil {
+		t.Fatalf("%d of %d were reaped, with the error %v", reaped, len(claims), err)
+	}
+}
+
+func TestAForcedExitReapsThoughTheBudgetIsSpent(t *testing.T) {
+	r := newRig(t, 1, func(o *Options) { o.MaxBytes = 4000 })
+	claimed := 0
+	for ; r.Full() == nil; claimed++ {
+		_, _ = r.try(claimFor(fmt.Sprint(claimed), time.Minute, false))
+	}
+	if reaped, err := r.ReapAll(r.now); reaped != claimed-1 || reaped == 0 || err != nil {
+		t.Fatalf("%d of %d were reaped, with the error %v", reaped, claimed-1, err)
+	}
+}
+
+func TestAForcedReapFollowsAClaimThatIsDatedAhead(t *testing.T) {
+	r := newRig(t, 1)
+	r.must(r.RaiseLevel(cell.HighestLevel))
+	for _, tracked := range []bool{false, true} {
+		claim := claimFor(fmt.Sprint(tracked), time.Minute, tracked)
+		claim.Time = r.now.Wall.Add(4 * time.Second)
+		r.save(claim)
+	}
+	_, err := r.ReapAll(r.now)
+	r.must(err)
+	if charged, covered := r.chargedTimes(r.Saved().Seq), r.Covered(r.now); len(charged)+len(covered) > 0 {
+		t.Errorf("after the exit, %v is charged, and %+v still run", charged, covered)
+	}
+}
+
+func TestP9ASandboxThatOutlivesAForcedExitIsChargedThroughout(t *testing.T) {
+	// Only a tracker proves time beyond the lease. Any other daemon sends the renews that it could not save.
+	for tracked, away := range map[bool]time.Duration{true: time.Hour, false: 5 * time.Second} {
+		r := newRig(t, 1)
+		r.must(r.RaiseLevel(cell.HighestLevel))
+		e := claimFor("sb", 30*time.Second, tracked)
+		r.save(e)
+		r.pass(10 * time.Second)
+		e.Type, e.Values = event.Renew, nil
+		r.save(e)
+		r.pass(5 * time.Second)
+		_, err := r.ReapAll(r.now)
+		r.must(err)
+		exit := r.Saved().Seq
+		if got := r.chargedTimes(exit)["sb"]; got != 15*time.Second {
+			t.Errorf("tracked=%v: at the exit, 15 s are charged as %v", tracked, got)
+		}
+		if _, found := r.FindTracked(running.NameOf(&e), r.now); found != tracked {
+			t.Errorf("tracked=%v: the next tracker finds it: %v", tracked, found)
+		}
+		r.pass(away)
+		e.Type = event.Reap
+		r.save(e)
+		if got, want := r.chargedTimes(exit)["sb"], 15*time.Second+away; got != want {
+			t.Errorf("tracked=%v: %v are charged as %v", tracked, want, got)
+		}
+	}
+}
