@@ -144,6 +144,51 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Saved"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/events/check:
+    post:
+      tags: [agent]
+      operationId: checkEvents
+      summary: Give the refusal that an append would get for the events' ids, times, holds or level. Nothing is saved.
+      requestBody: *someEvents
+      responses:
+        "204": {description: There is none.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/appends/{first}:
+    parameters:
+      - &firstEvent {name: first, in: path, required: true, schema: {type: string}, description: A hash of the first event of the input.}
+    get:
+      tags: [agent]
+      operationId: listAppends
+      summary: "For `plimsoll append`: list the unfinished runs that began with one event."
+      responses:
+        "200":
+          description: Each run's record, by the run's name.
+          content:
+            application/json:
+              schema: {type: object, required: [runs], properties: {runs: {type: object, additionalProperties: {type: string, format: byte}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/appends/{first}/{run}:
+    parameters:
+      - *firstEvent
+      - {name: run, in: path, required: true, schema: {type: string}}
+    put:
+      tags: [agent]
+      operationId: keepAppend
+      summary: "For `plimsoll append`: keep a copy of a run's record, of up to 4 KiB."
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: object, required: [record], properties: {record: {type: string, format: byte}}}}
+      responses:
+        "204": {description: It is kept.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      tags: [agent]
+      operationId: forgetAppend
+      summary: "For `plimsoll append`: forget a run that has finished."
+      responses:
+        "204": {description: It is forgotten.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/events/lookup:
     post:
       tags: [agent]

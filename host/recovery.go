@@ -24,6 +24,11 @@ func (j *Journal) LookupPacked(ctx context.Context, events *event.Packed) ([]Fou
 	return j.p.Lookup(ctx, events)
 }
 
+// CheckPacked returns the refusal that AppendPacked would give for the events' ids, times, holds or level. It saves nothing.
+func (j *Journal) CheckPacked(ctx context.Context, events *event.Packed) error {
+	return j.p.Rehearse(ctx, events)
+}
+
 // Backfill is AppendUngranted for events whose times are by the journal's clock, as those of Running and Lookup
 // are. Append could take such a time for a reading of a wrong wall clock, and correct it. For times that are counted back
 // from the Time of an Unchecked list, give its Clock.

@@ -98,6 +98,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	context.AfterFunc(ctx, func() { time.AfterFunc(finishTimeout, abandon) })
 	s := newServer(appends, cfg, journal, trackers)
 	s.tlsFault = network.TLSFault
+	if s.runs, err = loadAppendRuns(cfg.Dir); err != nil {
+		return err
+	}
 	network.Register(s.metrics.registry)
 	s.metrics.registry.MustRegister(cfg.Metrics...)
 	cfg.Probes.SetReady(s.ready)

@@ -25,7 +25,10 @@ import (
 // ErrNoAnswer is in the error of a request that may or may not have been saved.
 var ErrNoAnswer = errors.New("gave no answer, so the events may or may not be saved")
 
-const retryPause = 100 * time.Millisecond
+const (
+	retryPause = 100 * time.Millisecond
+	eventsPath = "/v1/events"
+)
 
 // Client appends through an agent.
 type Client struct {
@@ -36,9 +39,8 @@ type Client struct {
 // NewClient takes a host:port, a socket's path, or the directory that holds the socket. For a port
 // under TLS, the network's ServerRole must be link.Host.
 func NewClient(network *link.Net, addr string) *Client {
-	const path = "/v1/events"
 	if addr = strings.TrimPrefix(strings.TrimPrefix(addr, "http://"), "https://"); !IsPath(addr) {
-		return &Client{addr, network.URL(addr, path), network.Client()}
+		return &Client{addr, network.URL(addr, eventsPath), network.Client()}
 	}
 	if info, err := os.Stat(addr); err == nil && info.IsDir() {
 		addr = filepath.Join(addr, SocketName)
@@ -46,7 +48,7 @@ func NewClient(network *link.Net, addr string) *Client {
 	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return (&net.Dialer{}).DialContext(ctx, "unix", addr)
 	}
-	return &Client{addr, "http://localhost" + path, &http.Client{Transport: &http.Transport{DialContext: dial}}}
+	return &Client{addr, "http://localhost" + eventsPath, &http.Client{Transport: &http.Transport{DialContext: dial}}}
 }
 
 // Append saves the events in a JSON body. For up to patience, it tries again after a refusal that
@@ -55,31 +57,26 @@ func (c *Client) Append(ctx context.Context, body []byte, patience time.Duration
 	var reply struct {
 		Saved []host.Saved `json:"saved"`
 	}
-	err := c.persist(ctx, patience, func() error { return c.post(ctx, body, nil, &reply) })
+	err := c.persist(ctx, patience, func() error { return c.call(ctx, http.MethodPost, eventsPath, body, nil, &reply) })
 	return reply.Saved, err
 }
 
 // Load is Append for a caller that needs only the counts.
 func (c *Client) Load(ctx context.Context, body []byte, patience time.Duration) (counts Counts, err error) {
-	err = c.persist(ctx, patience, func() error { return c.post(ctx, body, http.Header{"Prefer": {preferCounts}}, &counts) })
+	err = c.persist(ctx, patience, func() error {
+		return c.call(ctx, http.MethodPost, eventsPath, body, http.Header{"Prefer": {preferCounts}}, &counts)
+	})
 	return counts, err
+}
+
+// Check returns the refusal that Append would get for the events themselves, and saves nothing.
+func (c *Client) Check(ctx context.Context, body []byte, patience time.Duration) error {
+	return c.persist(ctx, patience, func() error { return c.callIfKnown(ctx, http.MethodPost, eventsPath+"/check", body, nil) })
 }
 
 // Status asks the agent for its status.
 func (c *Client) Status(ctx context.Context) (status host.Status, err error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(c.url, "events")+"status", nil)
-	if err != nil {
-		return status, err
-	}
-	resp, err := c.http.Do(req)
-	if err != nil {
-		return status, err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return status, httpapi.Refusal(resp)
-	}
-	err = json.UnmarshalRead(resp.Body, &status)
+	err = c.call(ctx, http.MethodGet, "/v1/status", nil, nil, &status)
 	return status, err
 }
 
@@ -92,8 +89,17 @@ func (*Client) persist(ctx context.Context, patience time.Duration, try func() e
 	}
 }
 
-func (c *Client) post(ctx context.Context, body []byte, header http.Header, reply any) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url, bytes.NewReader(body))
+// callIfKnown is call for a request that an agent of release 0.4.0 or before does not have. With such an agent it does nothing.
+func (c *Client) callIfKnown(ctx context.Context, method, path string, body []byte, reply any) error {
+	if err := c.call(ctx, method, path, body, nil, reply); cell.CodeOf(err) != cell.NotFound {
+		return err
+	}
+	return nil
+}
+
+// call makes one request. The reply may be nil.
+func (c *Client) call(ctx context.Context, method, path string, body []byte, header http.Header, reply any) error {
+	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.url, eventsPath)+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -106,13 +112,18 @@ func (c *Client) post(ctx context.Context, body []byte, header http.Header, repl
 	}
 	if err == nil {
 		defer resp.Body.Close()
-		if resp.StatusCode != http.StatusOK {
+		if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusNoContent {
 			return httpapi.Refusal(resp)
 		}
-		err = json.UnmarshalRead(resp.Body, reply)
+		if reply != nil {
+			err = json.UnmarshalRead(resp.Body, reply)
+		}
 	}
-	if err != nil {
+	switch {
+	case err == nil:
+		return nil
+	case path == eventsPath:
 		return fmt.Errorf("the agent at %s %w: %w", c.addr, ErrNoAnswer, err)
 	}
-	return nil
+	return fmt.Errorf("the agent at %s gave no answer: %w", c.addr, err)
 }

@@ -38,6 +38,7 @@ type server struct {
 	dir      string // the journal's
 	journal  *host.Journal
 	trackers *hosted.Service
+	runs     *appendRuns
 	budget   *budget
 	metrics  *metrics
 	scratch  sync.Pool
@@ -88,6 +89,10 @@ func (s *server) routes() *http.ServeMux {
 	mux.HandleFunc("POST /v1/events", s.writer(s.appendEvents))
 	mux.HandleFunc("POST /v1/events/lookup", s.writer(s.lookUpEvents))
 	mux.HandleFunc("POST /v1/events/backfill", s.writer(s.backfillEvents))
+	mux.HandleFunc("POST /v1/events/check", s.writer(s.checkEvents))
+	mux.HandleFunc("GET /v1/appends/{first}", s.writer(s.runs.list))
+	mux.HandleFunc("PUT /v1/appends/{first}/{run}", s.writer(s.runs.change))
+	mux.HandleFunc("DELETE /v1/appends/{first}/{run}", s.writer(s.runs.change))
 	mux.HandleFunc("POST /v1/holds", s.writer(s.hold))
 	mux.HandleFunc("GET /v1/holds", s.writer(s.listHolds))
 	mux.HandleFunc("POST /v1/grants", s.writer(s.grant))
@@ -204,22 +209,46 @@ func (s *server) saveEvents(w http.ResponseWriter, r *http.Request, save func(co
 const maxLookup = 1000
 
 func (s *server) lookUpEvents(w http.ResponseWriter, r *http.Request) error {
+	return s.askAbout(w, r, func(events *event.Packed) error {
+		if events.Len() > maxLookup {
+			return cell.Errorf(cell.TooLarge, "a lookup can have %d events, not %d", maxLookup, events.Len())
+		}
+		found, err := s.journal.LookupPacked(s.appends, events)
+		if err == nil {
+			httpapi.Reply(w, map[string][]host.Found{"found": found})
+		}
+		return err
+	})
+}
+
+func (s *server) checkEvents(w http.ResponseWriter, r *http.Request) error {
+	return s.askAbout(w, r, func(events *event.Packed) error {
+		err := s.journal.CheckPacked(s.appends, events)
+		if err == nil {
+			w.WriteHeader(http.StatusNoContent)
+		}
+		return err
+	})
+}
+
+// askAbout reads a request's events, for a question to the journal that saves nothing.
+func (s *server) askAbout(w http.ResponseWriter, r *http.Request, ask func(*event.Packed) error) error {
 	body, err := openBody(w, r, s.budget)
 	defer body.release()
 	if err != nil {
 		return err
 	}
-	var events event.Packed
-	if err := new(decode.Decoder).Request(&events, r.Header, body.buffered(), nil); err != nil {
-		return err
-	} else if events.Len() > maxLookup {
-		return cell.Errorf(cell.TooLarge, "a lookup can have %d events, not %d", maxLookup, events.Len())
+	var splitter *decode.Splitter
+	if r.ContentLength >= bulkBodyBytes && s.bulk.TryLock() {
+		defer s.bulk.Unlock()
+		splitter = &s.bulk.splitter
 	}
-	found, err := s.journal.LookupPacked(s.appends, &events)
-	if err != nil && cell.CodeOf(err) == "" {
+	var events event.Packed
+	if err := new(decode.Decoder).Request(&events, r.Header, body.buffered(), splitter); err != nil {
+		return err
+	}
+	if err = ask(&events); err != nil && cell.CodeOf(err) == "" {
 		return cell.Errorf(cell.Internal, "the agent is stopping: %v", err)
-	} else if err == nil {
-		httpapi.Reply(w, map[string][]host.Found{"found": found})
 	}
 	return err
 }

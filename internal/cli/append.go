@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -67,7 +68,7 @@ func (a *appendCmd) Run(ctx context.Context, c *console) error {
 	if err := a.print(c, load.report); err != nil {
 		return err
 	}
-	return load.finish() // last, since a run that has not reported success may be repeated
+	return load.finish(ctx) // last, since a run that has not reported success may be repeated
 }
 
 func (a *appendCmd) print(c *console, r agent.Counts) error {
@@ -90,32 +91,49 @@ type appendLoad struct {
 	resumption
 }
 
-// appendPart is events as JSON Lines, and the line of the input on which the last one ends.
+// appendPart is events as JSON Lines.
 type appendPart struct {
-	Body []byte
-	IDs  []idKind // for each event
-	Line int
+	Body   []byte
+	Events []eventFacts
 	// Timed says that the first event has a time or an id of its own.
 	Timed bool
 }
 
-func (p *appendPart) add(e *event.Event) {
-	if len(p.IDs) == 0 {
+func (p *appendPart) add(e *event.Event, line int) {
+	if len(p.Events) == 0 {
 		p.Timed = e.Time != event.Unset || e.ID != ""
 	}
-	p.Body, p.IDs = decode.AppendJSON(p.Body, e), append(p.IDs, idKindOf(e))
+	p.Body, p.Events = decode.AppendJSON(p.Body, e), append(p.Events, factsOf(e))
+	p.last().Line = line
 }
 
-// appendPiece is the events that one core has checked.
-type appendPiece struct{ appendPart }
+func (p *appendPart) last() *eventFacts { return &p.Events[len(p.Events)-1] }
+
+// first returns the part's first n events.
+func (p *appendPart) first(n int) appendPart {
+	rest := bytes.SplitAfterN(p.Body, []byte("\n"), n+1)[n]
+	return appendPart{Body: p.Body[:len(p.Body)-len(rest)], Events: p.Events[:n]}
+}
+
+// appendPiece is the events that one core has checked. Their lines count from the piece's beginning.
+type appendPiece struct {
+	appendPart
+	lines int
+}
 
 // Add implements decode.Sink.
 func (p *appendPiece) Add(e *event.Event) error {
 	if err := e.Normalize(); err != nil {
 		return err
 	}
-	p.add(e)
+	p.add(e, 0)
 	return nil
+}
+
+// NoteLines follows each Add.
+func (p *appendPiece) NoteLines(since int) {
+	p.lines += since
+	p.last().Line = p.lines
 }
 
 func (l *appendLoad) run(ctx context.Context, in io.Reader) error {
@@ -134,7 +152,11 @@ func (l *appendLoad) explain(err error) error {
 		err = fmt.Errorf("%w; the first %d events, through line %d, were saved before this", err, sent, l.sentLine)
 	}
 	if l.attempt != nil && l.attempt.Stored() {
-		err = fmt.Errorf("%w; run it again on the same input to save each event once", err)
+		input := "the same input"
+		if _, mistake := errors.AsType[*refusedEvent](err); mistake {
+			input = "the corrected input"
+		}
+		err = fmt.Errorf("%w; run it again on %s to save each event once", err, input)
 	}
 	return err
 }
@@ -142,7 +164,7 @@ func (l *appendLoad) explain(err error) error {
 // checkThenSend keeps the requests in a file until the input has ended, so that a mistake on its
 // last line saves nothing.
 func (l *appendLoad) checkThenSend(ctx context.Context, in io.Reader) error {
-	if err := l.check(in); err != nil {
+	if err := l.check(ctx, in); err != nil {
 		return fmt.Errorf("%w; nothing was saved", err)
 	}
 	if err := l.checkNotCutShort(); err != nil {
@@ -152,29 +174,32 @@ func (l *appendLoad) checkThenSend(ctx context.Context, in io.Reader) error {
 }
 
 // check turns all of the input into requests, and holds them.
-func (l *appendLoad) check(in io.Reader) error {
+func (l *appendLoad) check(ctx context.Context, in io.Reader) error {
 	var part appendPart
-	added := func(events, line int) (err error) {
-		if l.total, part.Line = l.total+events, line; len(part.Body) >= appendRequestBytes {
-			err = l.hold(part)
-			part.Body, part.IDs = part.Body[:0], part.IDs[:0]
+	added := func(events int) (err error) {
+		if l.total += events; len(part.Body) >= appendRequestBytes {
+			err = l.hold(ctx, part)
+			part.Body, part.Events = part.Body[:0], part.Events[:0]
 			l.progress.show("Checked", l.total, 0)
 		}
 		return err
 	}
 	var rest decode.Decoder
 	err := decode.Split(new(decode.Splitter), &rest, in, l.form(), func(piece *appendPiece, line int) error {
-		part.Body, part.IDs = append(part.Body, piece.Body...), append(part.IDs, piece.IDs...)
-		return added(len(piece.IDs), line)
+		for i := range piece.Events {
+			piece.Events[i].Line += line - piece.lines
+		}
+		part.Body, part.Events = append(part.Body, piece.Body...), append(part.Events, piece.Events...)
+		return added(len(piece.Events))
 	})
 	if err == nil {
 		err = eachEvent(&rest, func(e *event.Event, line int) error {
-			part.add(e)
-			return added(1, line)
+			part.add(e, line)
+			return added(1)
 		})
 	}
 	if err == nil && len(part.Body) > 0 {
-		err = l.hold(part)
+		err = l.hold(ctx, part)
 	}
 	return err
 }
@@ -195,8 +220,7 @@ func (l *appendLoad) stream(ctx context.Context, in io.Reader) error {
 			case part = <-waiting:
 			default:
 			}
-			part.add(e)
-			part.Line = line
+			part.add(e, line)
 			if waiting <- part; len(part.Body) >= appendRequestBytes {
 				select {
 				case <-room:
@@ -221,7 +245,7 @@ func (l *appendLoad) stream(ctx context.Context, in io.Reader) error {
 		}
 		return part, ok
 	}
-	ended, err := l.holdPossibleRepeat(next)
+	ended, err := l.holdPossibleRepeat(ctx, next)
 	if err != nil {
 		return err
 	}

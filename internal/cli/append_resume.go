@@ -34,6 +34,8 @@ type resumption struct {
 	held, sent  runningPrefix
 	heldFile    *os.File
 	heldParts   *gob.Encoder
+	heldCount   int    // of parts
+	first       string // the input's attempt.First
 	agentHash   uint64 // of this run's agentIdentity
 	timed       bool   // whether the first event has an id or a time, which a running program would not repeat
 	request     []byte // reused for each request's body
@@ -55,7 +57,7 @@ func (p *runningPrefix) prefix() attempt.Prefix {
 }
 
 // begin finds the interrupted runs that an input with this first part may repeat.
-func (l *appendLoad) begin(first appendPart) (err error) {
+func (l *appendLoad) begin(ctx context.Context, first appendPart) (err error) {
 	dir := l.cmd.ResumeDir
 	if dir != "" {
 		err = disk.OS{}.MkdirAll(dir)
@@ -69,6 +71,7 @@ func (l *appendLoad) begin(first appendPart) (err error) {
 	address := agentIdentity(l.cmd.Agent)
 	key := attempt.Key(socketOrPort(address), line)
 	l.attempt, l.timed, l.agentHash = attempt.New(dir, key), first.Timed, xxh3.HashString(address)
+	l.first = attempt.First(line)
 	if err := l.makeHeldFile(dir); err != nil {
 		return err
 	}
@@ -78,23 +81,13 @@ func (l *appendLoad) begin(first appendPart) (err error) {
 	if l.interrupted, err = attempt.Interrupted(dir, key); err != nil {
 		return err
 	}
+	foreign, err := l.findForeign(ctx, dir, key)
+	l.interrupted = append(l.interrupted, foreign...)
 	l.ahead = slices.Clone(l.interrupted)
-	if l.cmd.ResumeDir != "" || len(l.interrupted) > 0 {
-		return nil
+	if err != nil || l.cmd.ResumeDir != "" || len(l.interrupted) > 0 {
+		return err
 	}
 	return checkOtherUsers(dir, key)
-}
-
-// checkOtherUsers keeps a run under sudo from repeating the interrupted run of the user who typed it.
-// Another user's record could say anything, so it is followed only when --resume-dir names it.
-func checkOtherUsers(ownDir, key string) error {
-	for _, dir := range disk.AllLastingDirs() {
-		if dir != ownDir && attempt.Unfinished(dir, key) {
-			return fmt.Errorf("another user's append began with the same event, and has not finished; "+
-				"give --resume-dir %s to go on from it, or --no-resume to save every event anew", dir)
-		}
-	}
-	return nil
 }
 
 // agentIdentity is the same for the usual ways of writing one agent's address.
@@ -126,9 +119,9 @@ func socketOrPort(addr string) string {
 }
 
 // hold keeps a part back, and compares it with what the interrupted runs sent.
-func (l *appendLoad) hold(part appendPart) error {
+func (l *appendLoad) hold(ctx context.Context, part appendPart) error {
 	if l.attempt == nil {
-		if err := l.begin(part); err != nil {
+		if err := l.begin(ctx, part); err != nil {
 			return err
 		}
 	}
@@ -141,6 +134,7 @@ func (l *appendLoad) hold(part appendPart) error {
 			return earlier.Sent.Events <= l.held.events || earlier.Differs(l.held.events, line)
 		})
 	}
+	l.heldCount++
 	return l.heldParts.Encode(&part)
 }
 
@@ -160,13 +154,14 @@ func (l *appendLoad) makeHeldFile(recordDir string) (err error) {
 // holdPossibleRepeat holds a stream's parts until it has repeated each interrupted run, or differs from it.
 // A running program may well begin with the same event each time, and its events must not wait long.
 // So a stream whose first event has no time counts as a repeat only while it comes as fast as a file would.
+// A slower one can be either, and needs a choice.
 // At a timeout, next returns an empty part.
-func (l *appendLoad) holdPossibleRepeat(next func(timeout <-chan time.Time) (appendPart, bool)) (ended bool, err error) {
+func (l *appendLoad) holdPossibleRepeat(ctx context.Context, next func(timeout <-chan time.Time) (appendPart, bool)) (ended bool, err error) {
 	const patience, patienceForEachEvent = 2 * time.Second, 100 * time.Microsecond
 	part, ok := next(nil)
 	var waited time.Duration // for the input alone: a stall of this machine's disk says nothing about the stream
 	for len(part.Body) > 0 {
-		if err := l.hold(part); err != nil {
+		if err := l.hold(ctx, part); err != nil {
 			return false, err
 		}
 		if len(l.ahead) == 0 {
@@ -180,8 +175,14 @@ func (l *appendLoad) holdPossibleRepeat(next func(timeout <-chan time.Time) (app
 		part, ok = next(timeout)
 		waited += time.Since(began)
 	}
-	return !ok, nil
+	if ok {
+		return false, errSlowRepeat
+	}
+	return true, nil
 }
+
+var errSlowRepeat = errors.New("this stream begins as an interrupted append did, and comes too slowly to tell a replay from a running program; " +
+	"give --resume if it is the same usage, or --no-resume if it is new; nothing was saved")
 
 // checkNotCutShort refuses an input that has ended among the events that an interrupted run sent, as
 // it does when the program that writes it fails.
@@ -201,17 +202,31 @@ func (l *appendLoad) sendHeld(ctx context.Context, whole bool) error {
 	if err := l.chooseAttempt(ctx, whole); err != nil {
 		return err
 	}
+	if whole && l.heldCount > 1 {
+		if err := l.checkWithAgent(ctx); err != nil {
+			return fmt.Errorf("%w; nothing was saved", err)
+		}
+	}
+	if err := l.eachHeld(func(part appendPart) error { return l.post(ctx, part) }); err != nil {
+		return err
+	}
+	return l.heldFile.Truncate(0) // a stream may go on for days
+}
+
+// eachHeld visits the parts that were held. Each lasts until the next.
+func (l *appendLoad) eachHeld(visit func(appendPart) error) error {
 	if _, err := l.heldFile.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
 	var part appendPart
 	for parts := gob.NewDecoder(l.heldFile); ; {
+		clear(part.Events) // gob leaves a field alone if its value was zero
 		if err := parts.Decode(&part); errors.Is(err, io.EOF) {
-			return l.heldFile.Truncate(0) // a stream may go on for days
+			return nil
 		} else if err != nil {
 			return err
 		}
-		if err := l.post(ctx, part); err != nil {
+		if err := visit(part); err != nil {
 			return err
 		}
 	}
@@ -223,7 +238,7 @@ func (l *appendLoad) chooseAttempt(ctx context.Context, whole bool) error {
 	if whole {
 		input = l.held.prefix()
 	}
-	earlier, err := l.runToResume(input)
+	earlier, err := l.runToResume(ctx, input)
 	if err != nil {
 		return err
 	}
@@ -246,12 +261,15 @@ func (l *appendLoad) chooseAttempt(ctx context.Context, whole bool) error {
 
 // runToResume prefers a run to the same address, then a run of the same input, and then the run that
 // got furthest. A stream's input is zero.
-func (l *appendLoad) runToResume(input attempt.Prefix) (*attempt.Attempt, error) {
+func (l *appendLoad) runToResume(ctx context.Context, input attempt.Prefix) (*attempt.Attempt, error) {
 	if len(l.repeated) == 0 {
 		return nil, nil
 	}
-	candidates := slices.DeleteFunc(slices.Clone(l.repeated), func(earlier *attempt.Attempt) bool { return earlier.Agent != l.agentHash })
+	candidates := slices.DeleteFunc(slices.Clone(l.repeated), func(earlier *attempt.Attempt) bool { return earlier.Foreign || earlier.Agent != l.agentHash })
 	if len(candidates) == 0 {
+		if l.cmd.Resume == nil && l.repeated[0].Foreign {
+			return nil, cmp.Or(l.checkIDsRemembered(ctx, l.repeated[0]), errForeignRun)
+		}
 		if l.cmd.Resume == nil {
 			return nil, errors.New("an interrupted append sent the same events to this port under another address; " +
 				"give --resume if it is the same agent, or --no-resume to save them here anew; nothing was saved")
@@ -281,12 +299,4 @@ func (l *appendLoad) closeAttempts() {
 	if l.heldFile != nil {
 		_ = l.heldFile.Close() // it has no name, so nothing is kept
 	}
-}
-
-// finish forgets a run that has saved all of its input.
-func (l *appendLoad) finish() error {
-	if l.attempt == nil {
-		return nil
-	}
-	return l.attempt.Finish()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent"
 	"github.com/larchpoint/plimsoll/internal/cli/attempt"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -60,6 +61,9 @@ func (a *rememberingAgent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	body, fate := testkit.Must(io.ReadAll(r.Body)), answered
+	if refuseUnlessAppend(w, r) {
+		return
+	}
 	if len(a.fates) > 0 {
 		fate, a.fates = a.fates[0], a.fates[1:]
 	}
@@ -213,9 +217,27 @@ func TestARunningProgramThatBeginsAsBeforeLosesNoEvent(t *testing.T) {
 		}
 		_, _ = io.WriteString(program, strings.Repeat(renewLine, 3))
 	}()
-	if status, output := a.run(in, "--stream"); status != 0 || a.count() != 7 || !strings.Contains(output, "saved as new events") {
+	if status, output := a.run(in, "--stream --no-resume"); status != 0 || a.count() != 7 {
 		t.Fatalf("status %d, %d saved and %q", status, a.count(), output)
 	}
+}
+
+func TestASlowStreamThatBeginsAsAnInterruptedOneNeedsAChoice(t *testing.T) {
+	testkit.Slow(t)
+	a := newRememberingAgent(t)
+	a.expect(1, 3, "", strings.Repeat(renewLine, 3)+"oops", "--stream")
+	in, program := io.Pipe()
+	defer program.Close()
+	go func() {
+		_, _ = io.WriteString(program, renewLine)
+		for a.count() == 3 && clock.Sleep(t.Context(), 10*time.Millisecond) {
+		}
+		_ = program.Close()
+	}()
+	if status, output := a.run(in, "--stream"); status != 1 || a.count() != 3 || !strings.Contains(output, "--no-resume if it is new") {
+		t.Fatalf("status %d, %d saved and %q", status, a.count(), output)
+	}
+	a.expect(0, 4, "Saved before: 3", strings.Repeat(renewLine, 4), "--stream --resume")
 }
 
 // An agent refuses a note that has an id.

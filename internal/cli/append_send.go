@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,45 +35,51 @@ func idKindOf(e *event.Event) idKind {
 	return attemptsID
 }
 
-// post saves the events of a part that no earlier run is known to have saved.
+// post saves the events of a part that no earlier run is known to have saved. A stream saves those before a mistake too.
 func (l *appendLoad) post(ctx context.Context, part appendPart) error {
+	before := l.sent
 	body, skipped, err := l.requestFor(part)
 	if err != nil {
 		return err
 	}
 	var counts agent.Counts
 	if len(body) > 0 {
-		needsRecord := l.attempt.Stored() || slices.ContainsFunc(part.IDs, func(kind idKind) bool { return kind != ownID })
-		if counts, err = l.send(ctx, body, needsRecord); err != nil {
-			return err
-		}
+		needsRecord := l.attempt.Stored() || l.attempt.Foreign || slices.ContainsFunc(part.Events, func(f eventFacts) bool { return f.IDKind != ownID })
+		counts, err = l.send(ctx, body, needsRecord)
+		err = locate(err, part.Events[skipped:])
+	}
+	if refused, ok := errors.AsType[*refusedEvent](err); ok && l.cmd.Stream && refused.index > 0 {
+		l.sent = before
+		return cmp.Or(l.post(ctx, part.first(skipped+refused.index)), err)
+	} else if err != nil {
+		return err
 	}
 	l.report.Saved += counts.Saved
 	l.report.Moved += counts.Moved
 	l.report.Duplicates += counts.Duplicates + skipped
-	l.sentLine = part.Line
+	l.sentLine = part.last().Line
 	l.progress.show("Saved", l.report.Saved+l.report.Duplicates, l.total)
 	return nil
 }
 
 // requestFor leaves out the confirmed events of a part, and gives ids to the others.
 func (l *appendLoad) requestFor(part appendPart) (body []byte, skipped int, err error) {
-	body, kinds := l.request[:0], part.IDs
+	body, facts := l.request[:0], part.Events
 	for line := range bytes.Lines(part.Body) {
 		l.sent.add(line)
 		l.attempt.Mark(l.sent.events, line)
 		switch place := l.sent.events; {
 		case place <= l.attempt.Confirmed:
 			skipped++
-		case kinds[0] == attemptsID:
+		case facts[0].IDKind == attemptsID:
 			body = l.attempt.AppendID(append(body, `{"id":"`...), place)
 			body = append(append(body, `",`...), line[len("{"):]...)
-		case kinds[0] == noRoomForID && place <= l.attempt.Sent.Events && l.cmd.Resume == nil:
+		case facts[0].IDKind == noRoomForID && place <= l.attempt.Sent.Events && l.cmd.Resume == nil:
 			return nil, 0, inDoubt(l.attempt, fmt.Sprintf("event %d is a note, or is too large to be given an id", place))
 		default:
 			body = append(body, line...)
 		}
-		kinds = kinds[1:]
+		facts = facts[1:]
 	}
 	l.request = body
 	return body, skipped, nil
@@ -85,17 +92,17 @@ func (l *appendLoad) send(ctx context.Context, body []byte, needsRecord bool) (c
 		return counts, errInterrupted
 	}
 	a, before := l.attempt, l.attempt.Record
-	save := func() error {
-		if !needsRecord {
-			return nil
-		}
-		return a.Save()
-	}
 	if a.Confirmed == a.Sent.Events {
 		a.SentAt = time.Now().Unix()
 	}
 	if l.sent.events > a.Sent.Events {
 		a.Sent = l.sent.prefix()
+	}
+	save := func() error {
+		if !needsRecord {
+			return nil
+		}
+		return l.saveRecord(ctx)
 	}
 	if err := save(); err != nil {
 		return counts, err
@@ -106,11 +113,12 @@ func (l *appendLoad) send(ctx context.Context, body []byte, needsRecord bool) (c
 		a.Confirmed = l.sent.events
 	case errors.Is(err, agent.ErrNoAnswer), cell.CodeOf(err) == cell.Internal, cell.CodeOf(err) == cell.NotLanded:
 		return counts, err
-	case before.Sent.Events == 0: // the first request was refused, so there is nothing to resume
-		defer a.Close()
-		return counts, errors.Join(err, a.Finish())
 	default: // a refusal saves nothing
 		a.Record = before
+		if a.Unmark(); before.Sent.Events == 0 { // so there is nothing to resume
+			defer a.Close()
+			return counts, errors.Join(err, l.finish(ctx))
+		}
 	}
 	return counts, errors.Join(err, save())
 }

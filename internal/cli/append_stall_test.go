@@ -24,7 +24,7 @@ func TestBug660AStalledDiskDoesNotMakeARepeatPassForANewStream(t *testing.T) {
 		l := &appendLoad{cmd: new(appendCmd)}
 		l.attempt, l.ahead, l.heldParts = new(attempt.Attempt), []*attempt.Attempt{earlier}, gob.NewEncoder(stalledDisk{})
 		parts := 0
-		_, err := l.holdPossibleRepeat(func(timeout <-chan time.Time) (appendPart, bool) {
+		_, err := l.holdPossibleRepeat(t.Context(), func(timeout <-chan time.Time) (appendPart, bool) {
 			select {
 			case <-time.After(time.Millisecond):
 				parts++

@@ -18,6 +18,14 @@ import (
 
 const renewLine = `{"type":"renew","tenant":"t","sandbox":"s"}` + "\r\n"
 
+// refuseUnlessAppend answers as an agent of release 0.4.0 does, which checks no input and keeps no copy of a run's record.
+func refuseUnlessAppend(w http.ResponseWriter, r *http.Request) bool {
+	if r.URL.Path != "/v1/events" {
+		httpapi.Fail(w, cell.Errorf(cell.NotFound, "no such request"))
+	}
+	return r.URL.Path != "/v1/events"
+}
+
 // scriptedAgent answers each request with what answer returns for its number, from 1, or else
 // counts its lines as saved.
 func scriptedAgent(t *testing.T, answer func(request int64) error) (addr string, saved *atomic.Int64) {
@@ -25,6 +33,9 @@ func scriptedAgent(t *testing.T, answer func(request int64) error) (addr string,
 	saved = new(atomic.Int64)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
+		if refuseUnlessAppend(w, r) {
+			return
+		}
 		if err := answer(requests.Add(1)); cell.CodeOf(err) != "" {
 			httpapi.Fail(w, err)
 			return

@@ -41,6 +41,9 @@ type Sink[S any] interface {
 	Add(*event.Event) error
 }
 
+// lineSink is a Sink that is told, after each Add, how many lines later than the event before that event ends.
+type lineSink interface{ NoteLines(since int) }
+
 // piece is the text of some events, and whether it starts and ends inside an array.
 type piece struct {
 	text          []byte
@@ -73,7 +76,8 @@ func Split[S any, P Sink[S]](s *Splitter, d *Decoder, r io.Reader, form Form, ta
 		for i := range cuts {
 			decoding.Go(func() {
 				sinks[i] = new(S) // here, so that it shares no cache line with another
-				cuts[i].decode(&s.decoders[i].Decoder, form, sinks[i].Add)
+				lines, _ := any(sinks[i]).(lineSink)
+				cuts[i].decode(&s.decoders[i].Decoder, form, sinks[i].Add, lines)
 			})
 		}
 		decoding.Wait()
@@ -129,12 +133,21 @@ func bracket(text string, wanted bool) io.Reader {
 }
 
 // decode counts a piece with no event as not valid, so that an empty input is left to be refused.
-func (p *piece) decode(d *Decoder, form Form, add func(*event.Event) error) {
+func (p *piece) decode(d *Decoder, form Form, add func(*event.Event) error, lines lineSink) {
 	d.Reset(io.MultiReader(bracket("[", p.opens), bytes.NewReader(p.text), bracket("]", p.closes)), form)
+	counted, added := 0, 0 // the text whose lines have been told, and the bytes that the decoder has before the text
+	if p.opens {
+		added = len("[")
+	}
 	for e, events := new(event.Event), 0; ; events++ {
 		if err := d.next(e); err != nil || add(e) != nil {
 			p.events, p.valid = events, errors.Is(err, io.EOF) && events > 0
 			return
+		}
+		if lines != nil {
+			end := int(d.Offset()) - added
+			lines.NoteLines(bytes.Count(p.text[counted:end], newline))
+			counted = end
 		}
 	}
 }

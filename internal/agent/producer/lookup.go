@@ -8,6 +8,15 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 )
 
+// Rehearse is the journal's.
+func (p *Producer) Rehearse(ctx context.Context, events journal.Events) error {
+	if err := p.lockBy(ctx); err != nil {
+		return err
+	}
+	defer p.mu.Unlock()
+	return p.journal.Rehearse(events, p.cfg.Clock.Now())
+}
+
 // Lookup says what the journal makes of normalized events, and saves none. Those that it knows are synced, and with AckLanded have landed.
 func (p *Producer) Lookup(ctx context.Context, events journal.Events) (found []journal.Found, err error) {
 	if err := p.lockBy(ctx); err != nil {

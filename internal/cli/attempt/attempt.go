@@ -23,6 +23,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/larchpoint/plimsoll/internal/agent"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -31,8 +32,6 @@ const (
 	nameLength = 13 // 65 random bits
 	// MaxIDBytes is the length of the longest id that an Attempt gives.
 	MaxIDBytes = len(filePrefix) + nameLength + len("-9223372036854775807")
-	// Life is how long the record of an interrupted run is kept.
-	Life = 90 * 24 * time.Hour
 )
 
 // Prefix identifies the first events of an input.
@@ -53,6 +52,7 @@ type Record struct {
 // Attempt is one run, together with the interrupted runs that it resumes. Its file is locked while it is open.
 type Attempt struct {
 	Record
+	Foreign        bool // it comes from the agent's copy
 	dir, key, name string
 	file           *os.File // nil until the first Save
 	marks          marks
@@ -60,7 +60,7 @@ type Attempt struct {
 
 // Key names the runs that could be repeats of each other: those to one socket path or port, with the same first event.
 func Key(socketOrPort string, firstEvent []byte) string {
-	return fmt.Sprintf("%s%016x%016x-", filePrefix, xxh3.HashString(socketOrPort), xxh3.Hash(firstEvent))
+	return fmt.Sprintf("%s%016x%s-", filePrefix, xxh3.HashString(socketOrPort), First(firstEvent))
 }
 
 // New returns an attempt that has no file yet.
@@ -68,7 +68,7 @@ func New(dir, key string) *Attempt {
 	return &Attempt{dir: dir, key: key, name: rand.Text()[:nameLength]}
 }
 
-// Interrupted opens the attempts with a key that no running process has. It deletes every record that has outlasted Life.
+// Interrupted opens the attempts with a key that no running process has. It deletes every record that has outlasted agent.RunLife.
 func Interrupted(dir, key string) (found []*Attempt, err error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
@@ -109,7 +109,7 @@ func expired(entry fs.DirEntry) bool {
 		return false
 	}
 	info, err := entry.Info()
-	return err == nil && time.Since(info.ModTime()) > Life
+	return err == nil && time.Since(info.ModTime()) > agent.RunLife
 }
 
 func (a *Attempt) path() string { return filepath.Join(a.dir, a.key+a.name) }
@@ -149,7 +149,7 @@ func (a *Attempt) Save() error {
 	if err != nil {
 		return err
 	}
-	a.file = file
+	a.file, a.marks.written = file, 0
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
 		return err
 	}

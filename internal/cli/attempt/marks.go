@@ -48,6 +48,12 @@ func (a *Attempt) Mark(place int64, line []byte) {
 	}
 }
 
+// Unmark takes back the marks of the events that were not sent after all.
+func (a *Attempt) Unmark() {
+	a.marks.bytes = a.marks.bytes[:min(a.marks.count(), a.Sent.Events)*markBytes]
+	a.marks.written = min(a.marks.written, len(a.marks.bytes))
+}
+
 // Differs reports whether the attempt is known to have sent another event at a place in the input.
 func (a *Attempt) Differs(place int64, line []byte) bool {
 	if place > a.marks.count() {

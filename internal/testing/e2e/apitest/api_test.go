@@ -192,6 +192,11 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 		t.Errorf("a stop of 2020 is found as %v", found)
 	}
 	c.call(agent, "POST /v1/events/backfill", `[{"id":"/d 7","type":"renew","tenant":"acme","sandbox":"sb-1"}]`, 200) // a duplicate
+	c.call(agent, "POST /v1/events/check", `[{`+renew+`}]`, 204)
+	c.call(agent, "POST /v1/events/check", oldStop, 400)
+	c.call(agent, "PUT /v1/appends/0123456789abcdef/RUN", `{"record":"AQID"}`, 204)
+	c.call(agent, "GET /v1/appends/0123456789abcdef", "", 200)
+	c.call(agent, "DELETE /v1/appends/0123456789abcdef/RUN", "", 204)
 	c.call(agent, "POST /v1/events/backfill?clock=noon", oldStop, 400)
 	c.call(replica, "POST /v1/hosts/h1/1/fence", `{"if_idle":true}`, 409)
 
