@@ -36,8 +36,10 @@ type outage struct {
 	silent bool
 }
 
-// start returns the URL that leads to dsn through the proxy.
-func (p *flakyProxy) start(t *testing.T, dsn string) string {
+func (p *flakyProxy) start(t *testing.T, dsn string) string { return startProxy(t, dsn, p.relay) }
+
+// startProxy returns a URL that leads to dsn through a relay, which is given each client and the server's socket.
+func startProxy(t *testing.T, dsn string, relay func(client net.Conn, socket string)) string {
 	u, err := url.Parse(dsn)
 	testkit.Check(t, err)
 	query := u.Query()
@@ -47,7 +49,7 @@ func (p *flakyProxy) start(t *testing.T, dsn string) string {
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			go p.relay(client, socket)
+			go relay(client, socket)
 		}
 	}()
 	query.Del("host")

@@ -158,7 +158,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	defer stop(nil)
 	writing, abort := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer abort(nil)
-	base, saved := session.Base(), session.Saved()
+	base, saved, drafter := session.Base(), session.Saved(), session.Drafter()
 	saved.LastFile = firstFile(&saved) - 1
 	w := newWriter(writing, p.biller, session, p.vigil)
 	standby := p.takeRole(w, &saved)
@@ -188,7 +188,8 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		}
 		stages.Go(func() { stop(folder.run(reading)) })
 		stages.Go(func() { p.watchRoom(reading, w) })
-		stages.Go(func() { (&drafting{p, intake, closer.Book(), w}).run(reading) })
+		stages.Go(func() { stop(w.watchLead(reading)) })
+		stages.Go(func() { stop((&drafting{p, intake, closer.Book(), drafter}).run(reading)) })
 		if p.Beside != nil {
 			stages.Go(func() { p.Beside(reading, intake) })
 		}

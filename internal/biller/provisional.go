@@ -22,37 +22,51 @@ const previewInterval, previewShare, previewRate = time.Second, 20, 12 << 10
 // drafting is the stage that previews the open windows of all tenants, for `bills --provisional`.
 type drafting struct {
 	*pass
-	intake *core.Intake
-	book   *billing.Book // only for its size
-	writer *writer
+	intake  *core.Intake
+	book    *billing.Book // only for its size
+	drafter *billdb.Drafter
 }
 
 // mayDraft reports whether a preview would now delay neither a close nor the reading of a backlog.
 func (p *pass) mayDraft() bool { return p.atLeisure.Load() && !p.backlogged.Load() }
 
-func (d *drafting) run(ctx context.Context) {
+// run stores the rows itself, so that no window waits for them in the writer.
+func (d *drafting) run(ctx context.Context) error {
 	const poll = 100 * time.Millisecond
 	var dueAt time.Time
+	rest := previewInterval
 	for wasLevel := false; clock.Sleep(ctx, poll); {
-		began, level := time.Now(), d.level.Load()
+		level := d.level.Load()
 		if level && !wasLevel { // the biller has just caught up, so the last rows' cost does not count
-			dueAt = began
-			d.writer.welcomeProvisional()
+			dueAt = time.Time{}
 		}
 		wasLevel = level
-		if began.Before(dueAt) || !d.mayDraft() || !d.writer.wantsProvisional(began) {
+		if time.Now().Before(dueAt) || !d.mayDraft() {
 			continue
 		}
 		drafts, took, err := d.draft(ctx)
+		var written int64
 		if err == nil {
-			d.writer.setProvisional(drafts)
+			written, err = query(ctx, d.biller, func(ctx context.Context) (int64, error) { return d.drafter.Set(ctx, drafts) })
+			if err != nil {
+				return err
+			}
+			d.Log.Debug("stored provisional rows", "bytes", written)
 		} else if errors.Is(err, core.ErrUnread) {
 			continue
 		} else if ctx.Err() == nil {
 			d.Log.Warn("cannot make provisional rows, and will try again", "error", err)
 		}
-		dueAt = time.Now().Add(max(previewInterval, previewShare*took))
+		rest = restAfter(took, rest)
+		dueAt = time.Now().Add(max(rest, time.Duration(written)*time.Second/previewRate))
 	}
+	return ctx.Err()
+}
+
+// restAfter returns how long to rest after a preview. That is at most twice the last rest, since a preview which is
+// suddenly slow has more likely waited than worked, as through an outage of the database or a pause of the process.
+func restAfter(took, last time.Duration) time.Duration {
+	return min(max(previewInterval, previewShare*took), 2*last)
 }
 
 // draft previews the tenants in shares, so that it needs little memory and can pause for a close.

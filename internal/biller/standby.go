@@ -68,6 +68,19 @@ func (p *pass) takeRole(w *writer, saved *core.Saved) *standby {
 	return s
 }
 
+// watchLead returns ErrOvertaken once the database has lost the leader's commits, or has another leader.
+// In a stall there is no commit to show that.
+func (w *writer) watchLead(ctx context.Context) error {
+	for clock.Sleep(ctx, time.Second) {
+		if lead := w.lastLead.Load(); lead != nil {
+			if err := w.ask(ctx, lead.Verify); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
 // keepWatch follows the leader now and then, and takes over if it is silent. A standby that is still catching up,
 // such as the old leader after a restart, leaves the first try to any other.
 func (c *closing) keepWatch() error {

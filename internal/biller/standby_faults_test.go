@@ -62,26 +62,31 @@ func TestP7AStandbyComparesARecoveredCellWithTheLeadersWindows(t *testing.T) {
 	}
 }
 
+// laggingCopy copies a PostgreSQL database's tables, and returns a function that puts the copy in their place.
+func laggingCopy(t *testing.T, dsn string) (failOver func()) {
+	const eachTable = `DO $$ DECLARE t text; BEGIN LOCK TABLE biller, drafts IN EXCLUSIVE MODE; CREATE SCHEMA IF NOT EXISTS lagging;
+		FOR t IN SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND tablename <> 'running_billers' LOOP EXECUTE format(`
+	pool := testkit.Must(sql.Open("pgx", dsn))
+	t.Cleanup(func() { _ = pool.Close() })
+	onEachTable := func(statement string) {
+		testkit.Must(pool.Exec(eachTable + "'" + statement + "', t); END LOOP; END $$"))
+	}
+	onEachTable("CREATE TABLE lagging.%1$I AS TABLE %1$I")
+	return func() { onEachTable("DELETE FROM %1$I; INSERT INTO %1$I TABLE lagging.%1$I") }
+}
+
 // A failover loses commits that the standby has seen, and the leader dies with it.
 func TestP7AStandbyClosesAgainTheWindowsThatAFailoverHasLost(t *testing.T) {
 	t.Parallel()
 	testkit.Slow(t)
-	const eachTable = `DO $$ DECLARE t text; BEGIN LOCK TABLE biller IN EXCLUSIVE MODE; CREATE SCHEMA IF NOT EXISTS lagging;
-		FOR t IN SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND tablename <> 'running_billers' LOOP EXECUTE format(`
 	_, dsn := billingtest.Postgres(t)
-	pool := testkit.Must(sql.Open("pgx", dsn))
-	defer pool.Close()
-	onEachTable := func(statement string) {
-		testkit.Must(pool.Exec(eachTable + "'" + statement + "', t); END LOOP; END $$"))
-	}
-
 	h, config := shortLives(), Config{DB: dsn, deference: time.Hour}
 	leader, standby := leaderAndStandby(t, config, h)
-	onEachTable("CREATE TABLE lagging.%1$I AS TABLE %1$I")
+	failOver := laggingCopy(t, dsn)
 	leader.allow(minute(15))
 	standby.allow(minute(15))
 	standby.await(t, minute(15))
-	onEachTable("DELETE FROM %1$I; INSERT INTO %1$I TABLE lagging.%1$I")
+	failOver()
 	leader.stop()
 	standby.allow(h.End)
 	standby.await(t, h.End)

@@ -112,8 +112,10 @@ func (m *member) await(t *testing.T, closed event.Time) {
 
 // shortLives has so much history that a biller with little memory archives it in most slices. Each sandbox's
 // stop is corrected five minutes later, for which the biller must read that history.
-func shortLives() billingtest.History {
-	const windows, perWindow = 20, 40
+func shortLives() billingtest.History { return shortLivesFor(20) }
+
+func shortLivesFor(windows int) billingtest.History {
+	const perWindow = 40
 	journal := billingtest.Journal{Producer: event.Producer{Host: "h", Epoch: 1}}
 	add := func(kind event.Type, n int, at, reported event.Time) {
 		for i := range perWindow {

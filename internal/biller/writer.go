@@ -42,24 +42,21 @@ type writer struct {
 	newScratch func() (billing.Scratch, error)
 	onClosed   func(billing.Progress) // is told how far each commit has closed the tenants
 	ahead      atomic.Pointer[namesAhead]
-	baseLags   atomic.Bool // the base checkpoint is before the end of the last closed window
+	lastLead   atomic.Pointer[billdb.Lead] // set once the writer leads
+	baseLags   atomic.Bool                 // the base checkpoint is before the end of the last closed window
 
-	mu         sync.Mutex
-	changed    chan struct{}  // closed and replaced at each change of what follows
-	windows    []*core.Window // until they are committed
-	lines      int            // their Weight
-	unnamed    []*core.Window // those, and any that the database has without their names
-	staged     []stagedWrite  // until they are committed
-	bytes      int            // of their pages, but for those in the spool
-	awaited    []int64        // the files that the closing stage has lately asked to read
-	spool      spool
-	drafts     []billdb.Draft
-	hasDrafts  bool
-	draftsAt   time.Time // when more are welcome
-	draftsOwed bool      // whether they are before that
-	hasClosed  bool      // a window or a part
-	leads      bool      // until it does, the session is the closing stage's; see standby.go
-	finishing  bool
+	mu        sync.Mutex
+	changed   chan struct{}  // closed and replaced at each change of what follows
+	windows   []*core.Window // until they are committed
+	lines     int            // their Weight
+	unnamed   []*core.Window // those, and any that the database has without their names
+	staged    []stagedWrite  // until they are committed
+	bytes     int            // of their pages, but for those in the spool
+	awaited   []int64        // the files that the closing stage has lately asked to read
+	spool     spool
+	hasClosed bool // a window or a part
+	leads     bool // until it does, the session is the closing stage's; see standby.go
+	finishing bool
 }
 
 // stagedWrite has one page, or else tenants or a checkpoint.
@@ -150,26 +147,14 @@ func (w *writer) stageAndWait(write billdb.Write) error {
 	return w.update(w.ctx, func() bool { return len(w.staged) == 0 }, nil)
 }
 
-func (w *writer) wantsProvisional(now time.Time) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return !w.hasDrafts && (w.draftsOwed || now.After(w.draftsAt))
-}
-
-// welcomeProvisional lets the next provisional rows come as soon as any that are waiting have been written.
-func (w *writer) welcomeProvisional() {
-	_ = w.update(w.ctx, nil, func() { w.draftsOwed = true })
-}
-
-func (w *writer) setProvisional(drafts []billdb.Draft) {
-	_ = w.update(w.ctx, nil, func() { w.drafts, w.hasDrafts, w.draftsOwed = drafts, true, false })
-}
-
 // finish has run return once the queues are empty.
 func (w *writer) finish() { _ = w.update(w.ctx, nil, func() { w.finishing = true }) }
 
 // lead lets the writer begin to commit.
-func (w *writer) lead() { _ = w.update(w.ctx, nil, func() { w.leads = true }) }
+func (w *writer) lead() {
+	w.lastLead.Store(w.session.Lead())
+	_ = w.update(w.ctx, nil, func() { w.leads = true })
+}
 
 func (w *writer) run() error {
 	defer w.spool.close()
@@ -182,22 +167,23 @@ func (w *writer) run() error {
 		var write billdb.Write
 		var unnamed []*core.Window
 		var staged []stagedWrite
-		var drafts []billdb.Draft
-		var hasDrafts, finishing bool
+		var finishing bool
+		w.lastLead.Store(w.session.Lead())
 		sweep := w.sweepDue()
-		err := w.update(w.ctx, func() bool {
+		resting, wake := context.WithTimeout(w.ctx, time.Second) // to see whether a sweep has become due
+		err := w.update(resting, func() bool {
 			write, unnamed, staged = w.next()
-			drafts, hasDrafts, finishing = w.drafts, w.hasDrafts, w.finishing
-			return len(unnamed)+len(staged) > 0 || hasDrafts || finishing || sweep
+			finishing = w.finishing
+			return len(unnamed)+len(staged) > 0 || finishing || sweep
 		}, nil)
+		wake()
 		switch {
 		case err != nil:
+			err = context.Cause(w.ctx)
 		case len(unnamed)+len(staged) > 0:
 			err = w.write(&write, unnamed, staged)
 		case finishing:
 			return nil
-		case hasDrafts:
-			err = w.writeDrafts(drafts)
 		default:
 			err = w.ask(w.ctx, w.session.Sweep)
 		}
@@ -312,18 +298,6 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 		w.hasClosed = w.hasClosed || len(write.Windows) > 0
 		clear(w.staged[:len(staged)])
 		w.staged, w.bytes = w.staged[len(staged):], w.bytes-bytes
-	})
-}
-
-func (w *writer) writeDrafts(drafts []billdb.Draft) error {
-	written, err := query(w.ctx, w.biller, func(ctx context.Context) (int64, error) { return w.session.SetProvisional(ctx, drafts) })
-	if err != nil {
-		return err
-	}
-	w.Log.Debug("stored provisional rows", "bytes", written)
-	return w.update(w.ctx, nil, func() {
-		w.drafts, w.hasDrafts = nil, false
-		w.draftsAt = time.Now().Add(time.Duration(written) * time.Second / previewRate)
 	})
 }
 

@@ -101,7 +101,7 @@ func TestAListingOfOpenWindowsIsWholeOrAnError(t *testing.T) {
 		for n := range c.drafts {
 			drafts = append(drafts, draftOf(hour(c.firstOpen+n), hourWith(0, "a").Lines))
 		}
-		testkit.Must(session.SetProvisional(t.Context(), drafts))
+		testkit.Must(session.Drafter().Set(t.Context(), drafts))
 		testkit.Check(t, db.Close())
 		if status, said := billsSays(t, path, c.flags); status != c.status || !strings.Contains(said, c.says) || c.says == "" && said != "" {
 			t.Errorf("%s: status %d and %q", name, status, said)

@@ -51,7 +51,7 @@ func TestBillsFormats(t *testing.T) {
 	testkit.Must(db.Pin(t.Context(), billdb.Pin{WindowSeconds: 3600}))
 	printBills(t, 1, "--db", path, "--to", start.String())
 	session := testkit.Must(db.Load(t.Context()))
-	testkit.Must(session.SetProvisional(t.Context(), []billdb.Draft{
+	testkit.Must(session.Drafter().Set(t.Context(), []billdb.Draft{
 		draftOf(start, lines), draftOf(start+hour, lines),
 	}))
 	testkit.Check(t, session.Write(t.Context(), &billdb.Write{

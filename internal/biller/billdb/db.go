@@ -137,7 +137,7 @@ var (
 		// None of the server's timeouts covers a statement that has been sent in part.
 		breakLock: `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 			WHERE datname = current_database() AND wait_event = 'ClientRead' AND query_start < now() - interval '30s'
-			AND pid IN (SELECT pid FROM pg_locks WHERE relation = to_regclass('biller') AND mode = 'RowExclusiveLock' AND granted)
+			AND pid IN (` + writingSessions + `)
 			AND state = 'active'`,
 		setAside:     "ALTER TABLE sheets RENAME TO released_sheets;",
 		ownSince3:    "; ALTER TABLE closed_tenants REPLICA IDENTITY FULL", // to publish it with no key: a B-tree refuses long names

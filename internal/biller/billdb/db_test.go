@@ -140,8 +140,9 @@ func testRows(t *testing.T, db *DB) {
 			t.Errorf("the meters add up to %d", sum)
 		}
 	}
+	drafter := s.Drafter()
 	for i, some := range [][]billing.Line{lines[:7], lines[5:], lines[5:]} {
-		written := testkit.Must(s.SetProvisional(t.Context(), []Draft{draftOf(window.End, some)}))
+		written := testkit.Must(drafter.Set(t.Context(), []Draft{draftOf(window.End, some)}))
 		if open := testkit.Must(db.Provisional(t.Context())); len(open) != len(some) || (written == 0) != (i == 2) {
 			t.Errorf("%d provisional rows took %d bytes, and %d came back", len(some), written, len(open))
 		}

@@ -3,6 +3,7 @@ package billdb
 import (
 	"context"
 	"database/sql"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
@@ -63,40 +64,50 @@ func (b *DraftBuilder) Pack(start event.Time) Draft {
 	return Draft{start: start, sum: b.sum, Data: compressor.EncodeAll(append(b.text, ']'), nil)}
 }
 
-// SetProvisional replaces the rows of the open windows. It writes only the windows that have
+// Drafter stores provisional rows. It takes no lock that a Session needs in PostgreSQL, so it delays no commit.
+type Drafter struct {
+	lead   *Lead
+	window time.Duration
+	stored map[event.Time]uint64 // the sums of the drafts that the database has; nil if that is not known
+}
+
+// Drafter returns one whose method may overlap with the Session's.
+func (s *Session) Drafter() *Drafter { return &Drafter{lead: s.Lead(), window: s.pin.Window()} }
+
+// Set replaces the rows of the open windows, unless another Session leads. It writes only the windows that have
 // changed, and returns how many bytes those took.
-func (s *Session) SetProvisional(ctx context.Context, drafts []Draft) (written int64, err error) {
+func (d *Drafter) Set(ctx context.Context, drafts []Draft) (written int64, err error) {
 	changed := table{name: "drafts", onConflict: " ON CONFLICT (window_start) DO UPDATE SET lines = excluded.lines"}
 	sums := map[event.Time]uint64{}
 	first, last := event.MaxTime, event.Unset
-	for _, d := range drafts {
-		sums[d.start] = d.sum
-		first, last = min(first, d.start), max(last, d.start)
-		if sum, stored := s.drafts[d.start]; !stored || sum != d.sum {
-			changed.add(int64(d.start), int64(d.start.Add(s.pin.Window())), d.Data)
-			written += int64(len(d.Data))
+	for _, draft := range drafts {
+		sums[draft.start] = draft.sum
+		first, last = min(first, draft.start), max(last, draft.start)
+		if sum, stored := d.stored[draft.start]; !stored || sum != draft.sum {
+			changed.add(int64(draft.start), int64(draft.start.Add(d.window)), draft.Data)
+			written += int64(len(draft.Data))
 		}
 	}
-	if len(changed.rows) == 0 && len(sums) == len(s.drafts) {
-		return 0, s.Verify(ctx)
+	if len(changed.rows) == 0 && len(sums) == len(d.stored) {
+		return 0, nil
 	}
-	// This is no commit of the Session's, so that it does not make a standby load everything again.
-	err = s.db.transact(ctx, nil, func(tx *transaction) error {
-		if err := s.verify(ctx, tx); err != nil {
-			return err
-		}
+	d.stored = nil
+	err = d.lead.db.contend(ctx, func(tx *transaction) error {
 		if _, err := tx.ExecContext(ctx, "DELETE FROM drafts WHERE window_start < $1 OR window_start > $2", int64(first), int64(last)); err != nil {
 			return err
 		}
-		return s.db.insert(ctx, tx, &changed)
+		if err := d.lead.db.insert(ctx, tx, &changed); err != nil {
+			return err
+		}
+		return d.lead.verify(ctx, tx) // last, so that a later leader's rows must wait for these, and then replace them
 	})
 	if err == nil {
-		s.drafts = sums
+		d.stored = sums
 	}
 	return written, err
 }
 
-// Provisional returns the rows that SetProvisional last got. Some windows may have closed since.
+// Provisional returns the rows that a Drafter last stored. Some windows may have closed since.
 func (db *DB) Provisional(ctx context.Context) (rows []billing.Row, err error) {
 	sheets := sheetQuery{table: "provisional", other: "window_end"}.sheets(ctx, db.reading(ctx), event.Unset, event.Unset)
 	if !db.released {

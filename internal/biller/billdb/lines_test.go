@@ -66,7 +66,7 @@ func TestLinesComeBackInPartsOfAThousand(t *testing.T) {
 		session := load(t, db)
 		testkit.Check(t, session.Write(t.Context(), write))
 		draft := draftOf(write.Windows[0].End, rowsWithLines(counts...))
-		testkit.Must(session.SetProvisional(t.Context(), []Draft{draft}))
+		testkit.Must(session.Drafter().Set(t.Context(), []Draft{draft}))
 		rows := testkit.Must(db.Provisional(t.Context()))
 		for row, err := range db.Rows(t.Context(), 0, 0) {
 			rows = append(rows, testkit.Must(row, err))
@@ -102,7 +102,7 @@ func countParts(t *testing.T, reader *LineReader, row *billing.Row) (count int) 
 func TestADraftWithTooManyLinesSaysSo(t *testing.T) {
 	db := openNew(t, t.TempDir()+"/bills.db")
 	draft := draftOf(billingtest.Start, rowsWithLines(maxDraftLines+1))
-	testkit.Must(load(t, db).SetProvisional(t.Context(), []Draft{draft}))
+	testkit.Must(load(t, db).Drafter().Set(t.Context(), []Draft{draft}))
 	row := testkit.Must(db.Provisional(t.Context()))[0]
 	if _, err := db.LineReader().Part(t.Context(), &row, 0); err == nil || !strings.Contains(err.Error(), "only once it closes") || row.Values == nil {
 		t.Errorf("%+v: %v", row, err)

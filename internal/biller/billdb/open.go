@@ -28,7 +28,7 @@ type DB struct {
 	writes   bool
 	current  bool        // it must not be a standby, which may lag
 	listed   *Closed     // see BeginListing
-	timedOut atomic.Bool // whether moveHead last did
+	timedOut atomic.Bool // whether contend last did
 }
 
 // Open opens a SQLite file or a PostgreSQL database, and creates the tables if they are missing.

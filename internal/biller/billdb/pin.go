@@ -93,7 +93,7 @@ var errMoved = errors.New("the database has moved on")
 // repin changes the pin, if its cells are still those of was, and reports whether it did. It overtakes
 // every Session, and so needs none: a biller that commits all the time cannot keep it out.
 func (db *DB) repin(ctx context.Context, was Pin, change func(*transaction, *Pin, Reach, []*core.Checkpoint) error) (bool, error) {
-	err := db.moveHead(ctx, func(tx *transaction) error {
+	err := db.contend(ctx, func(tx *transaction) error {
 		if _, err := tx.ExecContext(ctx, rebase+", commit_number = commit_number + 1, writer = $1", newWriter()); err != nil {
 			return err
 		}

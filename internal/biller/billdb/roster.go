@@ -17,9 +17,10 @@ import (
 
 // Presence is a biller's entry in the roster.
 type Presence struct {
-	Name  string        // of its Session
-	Age   time.Duration // since it was renewed, by the database's clock
-	Files []int64       // that it needs kept
+	Name      string        // of its Session
+	RenewedAt time.Time     // by the database's clock
+	Age       time.Duration // since then, by the same clock
+	Files     []int64       // that it needs kept
 }
 
 // Roster lists the billers of a database. No method waits for a biller that has frozen.
@@ -39,7 +40,7 @@ func (db *DB) Roster() Roster {
 
 const rosterTable = "; CREATE TABLE running_billers (name TEXT PRIMARY KEY, renewed_at TIMESTAMPTZ NOT NULL, files TEXT NOT NULL)"
 
-// tableRoster is PostgreSQL's. Each request is one statement, so a biller cannot freeze with a lock on it.
+// tableRoster is PostgreSQL's. A biller that freezes in a request can hold a lock only on one entry, and nobody waits for that.
 type tableRoster struct{ pool *sql.DB }
 
 // Renew does not wait for the server's disk, which a checkpoint may keep busy.
@@ -51,14 +52,15 @@ func (r tableRoster) Renew(ctx context.Context, name string, files []int64) erro
 }
 
 func (r tableRoster) Remove(ctx context.Context, name string) error {
-	_, err := r.pool.ExecContext(ctx, "DELETE FROM running_billers WHERE name = $1", name)
+	const remove = "DELETE FROM running_billers WHERE name IN (SELECT name FROM running_billers WHERE name = $1 FOR UPDATE SKIP LOCKED)"
+	_, err := r.pool.ExecContext(ctx, remove, name)
 	return err
 }
 
 func (r tableRoster) List(ctx context.Context) ([]Presence, error) {
-	const list = "SELECT name, CAST(extract(epoch FROM clock_timestamp() - renewed_at) * 1e9 AS BIGINT), files FROM running_billers"
+	const list = "SELECT name, renewed_at, CAST(extract(epoch FROM clock_timestamp() - renewed_at) * 1e9 AS BIGINT), files FROM running_billers"
 	return all(ctx, r.pool, list, nil, func(rows *sql.Rows) (p Presence, err error) {
-		err = rows.Scan(&p.Name, &p.Age, asJSON{&p.Files})
+		err = rows.Scan(&p.Name, &p.RenewedAt, &p.Age, asJSON{&p.Files})
 		return p, err
 	})
 }
@@ -94,7 +96,7 @@ func (r fileRoster) List(context.Context) (present []Presence, err error) {
 		if err != nil {
 			continue // its biller has just left
 		}
-		p := Presence{Name: strings.ReplaceAll(name, "-", " "), Age: time.Since(info.ModTime())}
+		p := Presence{Name: strings.ReplaceAll(name, "-", " "), RenewedAt: info.ModTime(), Age: time.Since(info.ModTime())}
 		text, _ := os.ReadFile(dir + entry.Name())
 		_ = json.Unmarshal(text, &p.Files) // it may be being rewritten, and Session.Follow notices a file that is swept for that
 		present = append(present, p)

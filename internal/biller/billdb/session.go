@@ -50,11 +50,10 @@ type Session struct {
 	notedRuns   map[slotRun]bool      // in table run_hosts
 	least       int64                 // number for a commit
 	byTenant    bool                  // as in Closed
-	drafts      map[event.Time]uint64
-	spared      []int64 // see Spare
-	untidy      bool    // whether the last Write has left work for Tidy
-	retrying    bool    // whether the last Write has failed
-	followed    bool    // whether Follow has found commits, and the Session has made none since
+	spared      []int64               // see Spare
+	untidy      bool                  // whether the last Write has left work for Tidy
+	retrying    bool                  // whether the last Write has failed
+	followed    bool                  // whether Follow has found commits, and the Session has made none since
 }
 
 // ErrOvertaken says that the database has changed since the Session last saw it.
@@ -167,8 +166,8 @@ func (s *Session) nextCommit() int64 { return max(s.commitNumber+1, s.least) }
 
 var errCommitted = errors.New("an earlier try was committed")
 
-// moveHead is transact for work that changes the row of table biller, which a frozen biller may have locked.
-func (db *DB) moveHead(ctx context.Context, work func(*transaction) error) error {
+// contend is transact for work that changes the head or the drafts, which a frozen biller may have locked.
+func (db *DB) contend(ctx context.Context, work func(*transaction) error) error {
 	if db.timedOut.Swap(false) && db.breakLock != "" {
 		_, _ = db.sql.ExecContext(ctx, db.breakLock) // if it is not allowed, the work can only wait
 	}
@@ -184,7 +183,7 @@ func (s *Session) commit(ctx context.Context, next head, work func(*transaction)
 	const swap = `UPDATE biller SET closed_through = $1, first_window = $2, tenants = $3, commit_number = $4, writer = $5
 		WHERE commit_number = $6 AND writer = $7 AND NOT EXISTS (SELECT 1 FROM windows WHERE window_start >= $8)`
 	next.commitNumber, next.writer = max(next.commitNumber, s.nextCommit()), s.name
-	err := s.db.moveHead(ctx, func(tx *transaction) error {
+	err := s.db.contend(ctx, func(tx *transaction) error {
 		result, err := tx.ExecContext(ctx, swap, int64(next.closedThrough), int64(next.firstWindow), next.tenants, next.commitNumber, next.writer,
 			s.commitNumber, s.writer, int64(s.closedThrough))
 		if err != nil {
@@ -213,14 +212,29 @@ func (s *Session) commit(ctx context.Context, next head, work func(*transaction)
 }
 
 // Verify returns ErrOvertaken if the database has changed since the Session was loaded, or last committed.
-func (s *Session) Verify(ctx context.Context) error { return s.verify(ctx, s.db.sql) }
-
-func (s *Session) verify(ctx context.Context, q querier) error {
+func (s *Session) Verify(ctx context.Context) error {
 	if s.followed {
 		return ErrOvertaken
 	}
+	return s.Lead().Verify(ctx)
+}
+
+// Lead is a Session's last commit, for other goroutines. It holds until another Session commits, or the database loses that commit.
+type Lead struct {
+	db   *DB
+	name string
+	head
+}
+
+// Lead returns the Session's.
+func (s *Session) Lead() *Lead { return &Lead{s.db, s.name, s.head} }
+
+// Verify returns ErrOvertaken unless the Lead holds.
+func (l *Lead) Verify(ctx context.Context) error { return l.verify(ctx, l.db.sql) }
+
+func (l *Lead) verify(ctx context.Context, q querier) error {
 	found, err := readHead(ctx, q)
-	if err == nil && found != s.head && (found.writer != s.name || found.commitNumber < s.commitNumber) {
+	if err == nil && found != l.head && (found.writer != l.name || found.commitNumber < l.commitNumber) {
 		return ErrOvertaken
 	}
 	return err

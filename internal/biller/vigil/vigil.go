@@ -4,6 +4,7 @@ package vigil
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,9 +42,8 @@ type Vigil struct {
 	files atomic.Pointer[[]int64]
 	view  atomic.Pointer[View]
 
-	// The database has answered, with no long gap, from one of these times to the other.
-	answeredFrom, answeredAt time.Time
-	warnedAt                 time.Time // of a frozen commit that could not be ended
+	quiet    quiet
+	warnedAt time.Time // of a frozen commit that could not be ended
 }
 
 // New returns the Vigil of the session with a name, which needs some files kept.
@@ -73,16 +73,17 @@ func (v *Vigil) Look(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	steady := v.noteAnswer(time.Now())
+	v.quiet.note(time.Now(), present)
 	for _, p := range present {
+		silent := v.quiet.isSilent(p)
 		if p.Name != v.name && p.Age.Abs() <= Silence {
 			view.Others++
 		}
 		if p.Name == view.Leader {
-			view.Silent = steady && p.Age.Abs() > Silence
+			view.Silent = silent
 		}
-		view.Frozen = view.Frozen || steady && p.Age.Abs() > Silence
-		if steady && p.Age > forgotten {
+		view.Frozen = view.Frozen || silent
+		if silent && p.Age > forgotten && p.Name != view.Leader { // the leader may hold a lock until someone has taken over
 			_ = roster.Remove(ctx, p.Name) // the next look tries again
 		} else {
 			view.Needed = append(view.Needed, p.Files...)
@@ -92,33 +93,32 @@ func (v *Vigil) Look(ctx context.Context) (err error) {
 	return nil
 }
 
-// noteAnswer reports whether the database has been answering for so long that any running biller has renewed its
-// entry. After an outage every entry is old, and that is no reason to take over.
-func (v *Vigil) noteAnswer(now time.Time) (steady bool) {
-	if !v.answeredAt.IsZero() && now.Sub(v.answeredAt) > Silence-Interval {
-		v.answeredFrom = now
-	}
-	v.answeredAt = now
-	return now.Sub(v.answeredFrom) > Silence
-}
-
 // Run looks until ctx ends. It then removes the biller's entry, so that a standby takes over at once.
 func (v *Vigil) Run(ctx context.Context) {
-	for clock.Sleep(ctx, Interval) {
-		asking, cancel := context.WithTimeout(ctx, patience)
-		if v.Look(asking) == nil && v.View().Frozen { // the biller's other requests tell of a database that fails
-			v.endFrozenCommit(asking)
-		}
-		cancel()
-	}
+	var freeing sync.WaitGroup
+	freeing.Go(func() { repeat(ctx, v.endFrozenCommit) })
+	repeat(ctx, func(ctx context.Context) { _ = v.Look(ctx) }) // the biller's other requests tell of a database that fails
+	freeing.Wait()
 	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), Interval)
 	defer cancel()
 	_ = v.db.Roster().Remove(leaving, v.name) // otherwise the entry ages
 }
 
-// endFrozenCommit frees the database of a biller that has stopped in the middle of a commit. It is tried at
-// every look, since the commit may have begun only just before the biller was found to be silent.
+// repeat makes a request after each Interval, until ctx ends.
+func repeat(ctx context.Context, request func(context.Context)) {
+	for clock.Sleep(ctx, Interval) {
+		asking, cancel := context.WithTimeout(ctx, patience)
+		request(asking)
+		cancel()
+	}
+}
+
+// endFrozenCommit frees the database of a biller that has stopped in the middle of a commit. It is tried again
+// and again, since the commit may have begun only just before the biller was found to be silent.
 func (v *Vigil) endFrozenCommit(ctx context.Context) {
+	if !v.View().Frozen {
+		return
+	}
 	err := v.db.EndFrozenCommit(ctx, Silence-2*Interval)
 	if err != nil && ctx.Err() == nil && time.Since(v.warnedAt) > time.Minute {
 		v.warnedAt = time.Now()

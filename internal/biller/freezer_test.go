@@ -1,0 +1,57 @@
+package biller
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+)
+
+// sender passes one of a connection's requests on to the server, when and as far as it likes.
+type sender func(request []byte, server io.Writer)
+
+// sendingBy returns a URL that leads to dsn, with a new sender for each connection.
+func sendingBy(t *testing.T, dsn string, newSender func() sender) string {
+	return startProxy(t, dsn, func(client net.Conn, socket string) {
+		defer func() { _ = client.Close() }()
+		server, err := net.Dial("unix", socket)
+		if err != nil {
+			return
+		}
+		defer func() { _ = server.Close() }()
+		go func() { _, _ = io.Copy(client, server); _ = client.Close() }()
+		for send, buffer := newSender(), make([]byte, 1<<16); ; {
+			n, err := client.Read(buffer)
+			if err != nil {
+				return
+			}
+			send(buffer[:n], server)
+		}
+	})
+}
+
+// freezer makes a biller look frozen to PostgreSQL: from some moment on, none of its connections sends anything.
+// That moment is in the middle of a statement, or else just before that statement's transaction commits.
+type freezer struct {
+	statement     string
+	midway        bool
+	armed, frozen atomic.Bool
+	thaw          chan struct{}
+}
+
+func (f *freezer) newSender() sender {
+	found := false
+	return func(request []byte, server io.Writer) {
+		found = found || f.armed.Load() && bytes.Contains(request, []byte(f.statement))
+		if found && (f.midway || bytes.HasSuffix(request, []byte("commit\x00"))) && !f.frozen.Swap(true) {
+			last := len(request) - 1
+			_, _ = server.Write(request[:last])
+			request = request[last:]
+		}
+		if f.frozen.Load() {
+			<-f.thaw
+		}
+		_, _ = server.Write(request)
+	}
+}
