@@ -79,7 +79,7 @@ type Config struct {
 
 	patience, deference time.Duration // for tests
 	noTrails            bool          // likewise: every hidden renew comes from its cell, as after a restart
-	neverSaves          bool          // likewise: no checkpoint follows a close, as if the biller were killed first
+	neverSaves          bool          // likewise: no checkpoint comes with a close or follows it, as when release 0.4 was killed
 }
 
 // source is a cell, as the biller uses it.
@@ -131,13 +131,14 @@ type biller struct {
 
 	loggedDrops sync.Map // by slot
 
-	hasRival   bool          // whether another biller has ever overtaken this one
-	watermark  event.Time    // the highest given to OnWatermark
-	quietFrom  time.Time     // when it last rose, or a stall was last logged
-	warnedAt   time.Time     // of memory
-	closed     billdb.Closed // as the database was last seen
-	lastCommit int64         // the highest number that it has been seen with
-	published  atomic.Int64  // closed.Whole, for the registrars and the closing stage
+	failedAfter event.Time    // see closing.retryForUnkept
+	hasRival    bool          // whether another biller has ever overtaken this one
+	watermark   event.Time    // the highest given to OnWatermark
+	quietFrom   time.Time     // when it last rose, or a stall was last logged
+	warnedAt    time.Time     // of memory
+	closed      billdb.Closed // as the database was last seen
+	lastCommit  int64         // the highest number that it has been seen with
+	published   atomic.Int64  // closed.Whole, for the registrars and the closing stage
 }
 
 // Run bills until ctx ends, and then returns nil. It outlasts outages of the cells and of the

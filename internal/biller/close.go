@@ -38,7 +38,9 @@ type closing struct {
 	checkpointAt  time.Time     // when the next is due
 	staleAt       event.Time    // the same, by how far the book has come, which a restart does not put off
 	saveAt        event.Time    // one is made as the book reaches this, whatever else waits
-	savedThrough  event.Time    // by a biller that this one has taken over from; no earlier checkpoint may replace that
+	// last is the latest checkpoint that the writer has been given, or that the database has. No earlier one may replace it.
+	last   *core.Checkpoint
+	unkept unkept
 
 	merges sync.WaitGroup
 	merged chan mergeResult
@@ -49,10 +51,14 @@ type mergeResult struct {
 	err error
 }
 
-func newClosing(p *pass, closer *core.Closer, w *writer) *closing {
+func newClosing(p *pass, closer *core.Closer, w *writer, last *core.Checkpoint) *closing {
 	const loadedPerSaved = 4 // about
-	c := &closing{pass: p, closer: closer, writer: w, merged: make(chan mergeResult, 1)}
+	c := &closing{pass: p, closer: closer, writer: w, last: last, merged: make(chan mergeResult, 1)}
 	c.noteSaved(closer.Book().Bytes() / loadedPerSaved) // so that a restart catches up before it saves a large state again
+	if last != nil && last.Transcript != nil {
+		c.unsaved, c.billedAt, c.staleAt = true, time.Now(), c.staleAt-(last.Through()-last.AsOf)
+	}
+	c.tendTranscript()
 	return c
 }
 
@@ -72,7 +78,7 @@ func (c *closing) run(ctx, process context.Context) (err error) {
 	for err == nil {
 		select {
 		case j := <-c.jobs:
-			err = c.take(ctx, j)
+			err = c.retryForUnkept(c.take(ctx, j))
 		case result := <-c.merged:
 			if err = result.err; err == nil {
 				c.closer.Book().Store().FinishMerge(result.Merge)
@@ -126,7 +132,7 @@ func (c *closing) take(ctx context.Context, j job) error {
 	if err == nil && outcome.Part != nil {
 		err = c.commitPart(ctx, outcome.Part)
 	}
-	if err == nil && j.sealed != nil && j.sealed.Start < c.saveAt && j.sealed.End == c.saveAt {
+	if err == nil && j.sealed != nil && j.sealed.Start < j.sealed.End && c.unsaved && (j.sealed.End == c.saveAt || j.sealed.End == c.failedAfter) {
 		return c.checkpoint()
 	}
 	return err
@@ -153,6 +159,7 @@ func (c *closing) commitFirst(ctx context.Context, first *core.Checkpoint) error
 	if c.standby != nil {
 		return core.ErrOutdated
 	}
+	c.last = first
 	return c.writer.stageAndWait(billdb.Write{Checkpoint: first})
 }
 
@@ -162,8 +169,11 @@ func (c *closing) commitPart(ctx context.Context, part *core.Window) error {
 		return err
 	}
 	fresh, repeated := c.closer.Admit(part)
+	if fresh != nil && fresh.Closed == nil {
+		return c.commitWindow(fresh)
+	}
 	if fresh != nil {
-		return c.writer.commit(fresh)
+		return c.writer.commit(fresh, nil)
 	}
 	if repeated != nil {
 		if err := c.writer.repeat(repeated); err != nil {
@@ -178,6 +188,7 @@ func (c *closing) keepUp() error {
 	book, now := c.closer.Book(), time.Now()
 	idle := len(c.jobs) == 0 && !c.writer.hasWindows()
 	hushed := c.isHushed(now, idle)
+	c.tendTranscript()
 	if idle && !hushed && book.Bytes() >= largeBook {
 		if err := book.ArchiveAhead(); err != nil {
 			return err
@@ -228,13 +239,19 @@ func (c *closing) checkpointDue(now time.Time, idle bool) bool {
 	return stalled || stale || !now.Before(c.checkpointAt) || c.guardsClose()
 }
 
-// guardsClose reports whether a checkpoint should be made now, shortly before a window ends. Only a kill near the end
-// delays a bill, and by the time that it takes to load a checkpoint and read again what followed. With a
-// standby, or with little to read beside the load, the writing is not worth it.
+// guardsClose reports whether the book should be saved now, before a window ends. A long window's transcript begins at
+// its eve, so that needs it. For a shorter one it only speeds a restart near the end, which is not worth
+// the writing with a standby, or with few events to bill again.
 func (c *closing) guardsClose() bool {
 	const perSandboxInShortWindows = 8 // events; a checkpoint before each such window would take much of the window
 	book := c.closer.Book()
-	if c.vigil.View().Others > 0 || c.writer.hasStaged() || event.Time(c.low.Load()) >= book.AsOf.Add(longestHush) {
+	if c.writer.hasStaged() || event.Time(c.low.Load()) >= book.AsOf.Add(longestHush) {
+		return false
+	}
+	if eve := book.Eve(book.AsOf); eve > eve.Window(c.window) {
+		return c.last.Through() < eve && eve <= book.AsOf
+	}
+	if c.vigil.View().Others > 0 {
 		return false
 	}
 	stowed, held := book.Store().Stowed()
@@ -245,7 +262,8 @@ func (c *closing) guardsClose() bool {
 }
 
 func (c *closing) checkpoint() error {
-	if c.standby != nil || c.closer.Book().AsOf < c.savedThrough {
+	asOf := c.closer.Book().AsOf
+	if c.standby != nil || asOf < c.last.Through() || c.unkept.windows > 0 && asOf != c.unkept.through {
 		return nil
 	}
 	began := time.Now()
@@ -256,6 +274,8 @@ func (c *closing) checkpoint() error {
 	}
 	c.Log.Debug("made a checkpoint", "as_of", checkpoint.AsOf, "bytes", written, "took", time.Since(began))
 	c.noteSaved(written)
+	c.last, c.unkept = checkpoint, unkept{}
+	c.recorder.EndFile()
 	return c.writer.stage(billdb.Write{Checkpoint: checkpoint})
 }
 

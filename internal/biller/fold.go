@@ -146,7 +146,7 @@ func (s *folding) returning(pages [][]*reader.Page) bool {
 // advertiseOpening has a cell retain what the pass reads, and all that follows the base.
 func (s *folding) advertiseOpening(i int, first *reader.Page) {
 	cursor := first.Cursor
-	if s.base != nil && s.base.Cursors[i].Life == cursor.Life && s.base.Cursors[i].Compare(cursor) < 0 && s.base.AsOf < s.since {
+	if s.base != nil && s.base.Cursors[i].Life == cursor.Life && s.base.Cursors[i].Compare(cursor) < 0 && s.base.Through() < s.since {
 		cursor = s.base.Cursors[i]
 	}
 	s.advertise(i, cursor)
@@ -196,9 +196,11 @@ func (s *folding) handOver() {
 		if sealed == nil {
 			break
 		}
+		end := sealed.End
 		s.announceFirst(sealed)
 		s.unclosed.Add(1)
 		s.jobs <- job{sealed: sealed}
+		s.queuedThrough.Store(int64(end.Window(s.window)))
 	}
 	if s.hasPart.Load() {
 		return

@@ -71,7 +71,11 @@ func (heldWindow) Error() string { return "a window waits for the names of its e
 // transaction any later windows that wait for a cell.
 func (w *writer) addNames(write *billdb.Write, windows []*core.Window) (_ []*core.Window, err error) {
 	for {
-		write.Names, err = w.name(windows, write.Windows)
+		divisible := write.Windows
+		if write.Checkpoint != nil { // the saved book has passed them all
+			divisible = nil
+		}
+		write.Names, err = w.name(windows, divisible)
 		held, isHeld := errors.AsType[heldWindow](err)
 		if !isHeld {
 			return windows, err

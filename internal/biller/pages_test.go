@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -14,7 +15,7 @@ func TestHistoryThatASliceWaitsForIsWrittenBeforeACheckpointsPages(t *testing.T)
 		const checkpoint, archive = 1, 2
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		w := &writer{biller: &biller{Config: Config{Memory: DefaultMemory}}, ctx: ctx, changed: make(chan struct{}), leads: true}
+		w := &writer{session: new(billdb.Session), biller: &biller{Config: Config{Memory: DefaultMemory}}, ctx: ctx, changed: make(chan struct{}), leads: true}
 		data := make([]byte, bytesPerWrite)
 		testkit.Check(t, w.forBook().Put([]history.Page{{File: checkpoint, Data: data}, {File: checkpoint, Last: 1, Data: data}, {File: archive, Data: data}}))
 		go func() { _, _ = w.forBook().Find([]int64{archive}, []int64{0}) }()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
+	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 	"github.com/larchpoint/plimsoll/internal/biller/vigil"
 )
 
@@ -29,11 +31,14 @@ const (
 // cell, the folding stage, the closing stage, the drafting stage and the writer.
 type pass struct {
 	*biller
-	vigil *vigil.Vigil
-	jobs  chan job // from folding to closing
+	vigil    *vigil.Vigil
+	recorder *transcript.Recorder // see keep.go
+	jobs     chan job             // from folding to closing
 	// unclosed counts the slices that have been sealed and not billed, and freed tells of a fall.
 	unclosed atomic.Int32
 	freed    chan struct{}
+	// queuedThrough is the end of the last window whose slices have all been queued.
+	queuedThrough atomic.Int64
 	// hasPart says that a part is queued or being billed. There is one at a time, so that the most urgent goes next.
 	hasPart atomic.Bool
 	// level says that the biller has caught up with the cells, and they with their hosts.
@@ -160,7 +165,12 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	defer abort(nil)
 	base, saved, drafter := session.Base(), session.Saved(), session.Drafter()
 	saved.LastFile = firstFile(&saved) - 1
-	w := newWriter(writing, p.biller, session, p.vigil)
+	since := saved.ClosedThrough
+	if saved.Checkpoint != nil {
+		since = max(since, saved.Checkpoint.Through())
+	}
+	p.recorder = transcript.NewRecorder(rand.Int64(), since, p.stagedBytes())
+	w := newWriter(writing, p, session)
 	standby := p.takeRole(w, &saved)
 	var stages sync.WaitGroup
 	stages.Go(func() {
@@ -193,7 +203,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		if p.Beside != nil {
 			stages.Go(func() { p.Beside(reading, intake) })
 		}
-		closing := newClosing(p, closer, w)
+		closing := newClosing(p, closer, w, saved.Checkpoint)
 		closing.standby = standby
 		if standby != nil {
 			p.vigil.Need(standby.inherited)
@@ -212,7 +222,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 
 func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
 	config := core.Config{
-		From: b.From, ByTenant: b.ByTenant,
+		From: b.From, ByTenant: b.ByTenant, OnFolded: w.recorder.Add,
 		Options: billing.Options{
 			Window: b.window, MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch, TrailBytes: b.trailBytes(),
 			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),

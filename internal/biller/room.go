@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // The cells retain all that follows the base checkpoint, and a full one seals nothing until it has freed
 // the closed windows. If the book has by then gone on into the open window, no checkpoint of it can be a
-// base. The biller then goes back, and saves the book as it passes the end of the last closed window.
+// base. That happens only to windows that release 0.4 or earlier closed, with no checkpoint at their end.
+// The biller then goes back, and saves the book as it passes the end of the last closed window.
 
 // errMakeRoom asks for that.
 var errMakeRoom = errors.New("a cell may be waiting to free the closed windows, so their end needs a checkpoint")
@@ -28,12 +30,22 @@ func (p *pass) watchRoom(ctx context.Context, w *writer) {
 		} else {
 			stood += interval
 		}
-		p.needsRoom.Store(w.baseLags.Load() && stood >= leastStall && (stood >= longStall || p.anyCellIsFull(ctx)))
+		p.needsRoom.Store(w.baseLags.Load() && stood >= leastStall && p.mayNeedRoom(ctx, stood >= longStall))
 	}
 }
 
-func (b *biller) anyCellIsFull(ctx context.Context) bool {
-	return slices.ContainsFunc(b.watermarks(ctx), func(w cell.Watermark) bool {
+// mayNeedRoom is false while a cell is down, since going back would drop the only copy of what that cell gave of the open window.
+func (b *biller) mayNeedRoom(ctx context.Context, stoodLong bool) bool {
+	answers, gone := b.watermarks(ctx), 0
+	for _, c := range b.pin.Cells {
+		if c.Dropped() && c.Until <= event.Time(b.published.Load()) {
+			gone++
+		}
+	}
+	if len(answers)+gone < len(b.pin.Cells) {
+		return false
+	}
+	return stoodLong || slices.ContainsFunc(answers, func(w cell.Watermark) bool {
 		return slices.ContainsFunc(w.HeldBy, func(h cell.Holder) bool { return h.Cause == cell.CauseStoreFull })
 	})
 }

@@ -21,8 +21,10 @@ import (
 // spares it, and the history that it has made since waits in a scratch file until it takes over.
 
 const (
-	// deference is how long a standby waits with a part, for a leader that runs and closes nothing.
+	// deference is how long a standby waits with a part, for a leader that runs and writes nothing.
 	deference = 10 * time.Second
+	// It waits so many times as long for one that writes, since after a backlog a close waits for the book to be saved.
+	deferencesForWriting = 10
 	// deferencePerByte, of sandboxes, adds about the time that the leader would need to load its state again and catch up.
 	deferencePerByte = 16 * time.Nanosecond
 	// followInterval is how often a standby reads the leader's commits, while it has no part waiting.
@@ -62,7 +64,7 @@ func (p *pass) takeRole(w *writer, saved *core.Saved) *standby {
 	p.Log.Info("standing by, as another biller is closing the windows")
 	s := &standby{began: time.Now(), heardAt: time.Now(), firstFile: saved.LastFile + 1}
 	if last := saved.Checkpoint; last != nil {
-		s.inherited = slices.DeleteFunc(last.Files(), func(file int64) bool { return file == last.File || file == last.Ledger })
+		s.inherited = slices.DeleteFunc(last.State.Files(), func(file int64) bool { return file == last.File || file == last.Ledger })
 	}
 	w.inherited = s.inherited
 	return s
@@ -98,13 +100,14 @@ func (c *closing) keepWatch() error {
 
 // awaitLeader returns once the leader has made done true, or this biller leads.
 func (c *closing) awaitLeader(ctx context.Context, done func() bool) error {
-	for since := time.Now(); c.standby != nil && !done(); {
-		closed := c.closed
+	closedAt, wroteAt := time.Now(), time.Now()
+	for c.standby != nil && !done() {
+		closed, deference := c.closed, c.deference+time.Duration(c.closer.Book().Bytes())*deferencePerByte
 		var err error
 		switch {
 		case c.vigil.View().Silent:
 			err = c.takeOver(leaderIsSilent)
-		case time.Since(since) > c.deference+time.Duration(c.closer.Book().Bytes())*deferencePerByte:
+		case time.Since(wroteAt) > deference || time.Since(closedAt) > deferencesForWriting*deference:
 			err = c.takeOver("the biller that led has fallen behind this one")
 		default:
 			err = c.follow()
@@ -113,7 +116,10 @@ func (c *closing) awaitLeader(ctx context.Context, done func() bool) error {
 			return err
 		}
 		if !closed.Includes(c.closed) {
-			since = time.Now()
+			closedAt = time.Now()
+		}
+		if closed.Commit != c.closed.Commit {
+			wroteAt = time.Now()
 		}
 		if !clock.Sleep(ctx, vigil.Interval/2) {
 			return context.Cause(ctx)
@@ -136,7 +142,7 @@ func (c *closing) follow() error {
 		return err
 	}
 	if saved.Checkpoint != nil {
-		c.savedThrough = saved.Checkpoint.AsOf
+		c.last = saved.Checkpoint
 		c.advertiseBase(session.Base())
 	}
 	if !c.closed.Includes(session.Closed()) {

@@ -1,6 +1,7 @@
 package biller
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -10,7 +11,9 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 	"github.com/larchpoint/plimsoll/internal/biller/vigil"
 )
 
@@ -23,8 +26,9 @@ const (
 	sweepFiles, sweepAfter = 16, 10 * time.Second
 )
 
-// writer makes all of a pass's writes, one transaction at a time. Windows go first, and then the pages that a slice
-// waits for. Everything else keeps its order, and so a checkpoint follows its pages, and the windows before it.
+// writer makes all of a pass's writes, one transaction at a time. Windows go first, unless they wait for a checkpoint,
+// and then the pages that a slice waits for. Everything else keeps its order, and so a checkpoint follows its pages,
+// and the windows before it.
 type writer struct {
 	*biller
 	session    *billdb.Session
@@ -35,6 +39,7 @@ type writer struct {
 	sweptAt    time.Time
 	numberedAt time.Time // see numbers.go
 	vigil      *vigil.Vigil
+	recorder   *transcript.Recorder
 	// inherited is the files that a former standby needs, until a checkpoint of its own names them.
 	inherited []int64
 	own       ownPages
@@ -45,18 +50,20 @@ type writer struct {
 	lastLead   atomic.Pointer[billdb.Lead] // set once the writer leads
 	baseLags   atomic.Bool                 // the base checkpoint is before the end of the last closed window
 
-	mu        sync.Mutex
-	changed   chan struct{}  // closed and replaced at each change of what follows
-	windows   []*core.Window // until they are committed
-	lines     int            // their Weight
-	unnamed   []*core.Window // those, and any that the database has without their names
-	staged    []stagedWrite  // until they are committed
-	bytes     int            // of their pages, but for those in the spool
-	awaited   []int64        // the files that the closing stage has lately asked to read
-	spool     spool
-	hasClosed bool // a window or a part
-	leads     bool // until it does, the session is the closing stage's; see standby.go
-	finishing bool
+	mu         sync.Mutex
+	changed    chan struct{}  // closed and replaced at each change of what follows
+	windows    []*core.Window // until they are committed
+	lines      int            // their Weight
+	endings    []*core.Ending // of each; nil for a part, or for one that waits for the book to be saved. See keep.go.
+	transcript []history.Page // until they are committed, which is no later than the next window
+	unnamed    []*core.Window // those, and any that the database has without their names
+	staged     []stagedWrite  // until they are committed
+	bytes      int            // of their pages, but for those in the spool
+	awaited    []int64        // the files that the closing stage has lately asked to read
+	spool      spool
+	hasClosed  bool // a window or a part
+	leads      bool // until it does, the session is the closing stage's; see standby.go
+	finishing  bool
 }
 
 // stagedWrite has one page, or else tenants or a checkpoint.
@@ -66,9 +73,9 @@ type stagedWrite struct {
 	own     bool   // whether that is in writer.own, and not in writer.spool
 }
 
-func newWriter(ctx context.Context, b *biller, session *billdb.Session, v *vigil.Vigil) *writer {
-	w := &writer{biller: b, session: session, ctx: ctx, committed: make(chan struct{}, 1), changed: make(chan struct{}), sweptAt: time.Now()}
-	w.vigil, w.newScratch = v, b.scratch
+func newWriter(ctx context.Context, p *pass, session *billdb.Session) *writer {
+	w := &writer{biller: p.biller, session: session, ctx: ctx, committed: make(chan struct{}, 1), changed: make(chan struct{}), sweptAt: time.Now()}
+	w.vigil, w.recorder, w.newScratch = p.vigil, p.recorder, p.scratch
 	w.merges, w.endMerges = context.WithCancel(ctx)
 	w.noteBase()
 	return w
@@ -76,7 +83,7 @@ func newWriter(ctx context.Context, b *biller, session *billdb.Session, v *vigil
 
 func (w *writer) noteBase() {
 	base := w.session.Base()
-	w.baseLags.Store(base != nil && base.AsOf < w.closed.Whole)
+	w.baseLags.Store(base != nil && base.Through() < w.closed.Whole)
 }
 
 // update waits until ready is true, and then makes a change. Both are called under the lock.
@@ -103,11 +110,25 @@ func (w *writer) update(ctx context.Context, ready func() bool, change func()) e
 }
 
 // commit queues a window.
-func (w *writer) commit(window *core.Window) error {
+func (w *writer) commit(window *core.Window, ending *core.Ending) error {
 	return w.update(w.ctx, func() bool { return len(w.windows) < 2*windowsPerCommit && w.lines < 2*linesPerCommit }, func() {
 		w.windows, w.unnamed = append(w.windows, window), append(w.unnamed, window)
-		w.lines += window.Weight()
+		w.lines, w.endings = w.lines+window.Weight(), append(w.endings, ending)
 	})
+}
+
+func (w *writer) addTranscript(pages []history.Page) {
+	_ = w.update(w.ctx, nil, func() { w.transcript = append(w.transcript, pages...) })
+}
+
+// transcriptBytes returns how much of the transcript waits to be written.
+func (w *writer) transcriptBytes() (bytes int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, page := range w.transcript {
+		bytes += len(page.Data)
+	}
+	return bytes
 }
 
 // posted is billing.Options.Posted.
@@ -174,13 +195,13 @@ func (w *writer) run() error {
 		err := w.update(resting, func() bool {
 			write, unnamed, staged = w.next()
 			finishing = w.finishing
-			return len(unnamed)+len(staged) > 0 || finishing || sweep
+			return len(unnamed)+len(staged)+len(write.Pages) > 0 || finishing || sweep
 		}, nil)
 		wake()
 		switch {
 		case err != nil:
 			err = context.Cause(w.ctx)
-		case len(unnamed)+len(staged) > 0:
+		case len(unnamed)+len(staged)+len(write.Pages) > 0:
 			err = w.write(&write, unnamed, staged)
 		case finishing:
 			return nil
@@ -194,7 +215,7 @@ func (w *writer) run() error {
 }
 
 func (w *writer) sweepDue() bool {
-	w.session.Spare(slices.Concat(w.inherited, w.vigil.View().Needed))
+	w.session.Spare(slices.Concat(w.inherited, w.vigil.View().Needed, w.recorder.Files()))
 	files := len(w.session.Garbage())
 	if files == 0 {
 		w.sweptAt = time.Now()
@@ -205,27 +226,60 @@ func (w *writer) sweepDue() bool {
 	return time.Since(w.sweptAt) > sweepAfter
 }
 
-// next returns the next transaction, which is some windows or else some of the staged writes, and the
-// windows whose names go with it.
+// next returns the next transaction, and the windows whose names go with it. It has some windows, or else some
+// of the staged writes. If those end with a checkpoint, it also has the windows that wait for that.
 func (w *writer) next() (write billdb.Write, unnamed []*core.Window, staged []stagedWrite) {
-	for lines := 0; len(write.Windows) < min(len(w.windows), windowsPerCommit) && lines < linesPerCommit; {
-		window := w.windows[len(write.Windows)]
-		if n := len(write.Windows); n > 0 && window.Start <= write.Windows[n-1].Start {
-			break // a commit has at most one part of a window
-		}
-		lines += window.Weight()
-		write.Windows = w.windows[:len(write.Windows)+1]
-	}
+	write.Windows, write.Pages = w.readyWindows(), slices.Clone(w.transcript)
 	w.hastenAwaited()
 	for bytes := 0; len(write.Windows) == 0 && len(staged) < len(w.staged) && bytes < bytesPerWrite; {
 		part := &w.staged[len(staged)]
 		staged = w.staged[:len(staged)+1]
+		if part.Checkpoint != nil {
+			write.Windows = w.windowsThrough(part.Checkpoint.AsOf)
+		}
 		if len(part.Pages) == 0 {
 			break
 		}
 		bytes += len(part.Pages[0].Data) + part.spooled.length
 	}
 	return write, w.toName(len(write.Windows)), staged
+}
+
+// readyWindows returns the first windows that can share a commit, and wait for no checkpoint.
+func (w *writer) readyWindows() []*core.Window {
+	last, lines := w.session.Last(), 0
+	for i, window := range w.windows {
+		if i == windowsPerCommit || lines >= linesPerCommit || i > 0 && window.Start <= w.windows[i-1].Start { // at most one part of a window
+			return w.windows[:i]
+		}
+		if window.Closed == nil && !w.neverSaves {
+			if !last.Meets(w.endings[i]) {
+				return w.windows[:i]
+			}
+			last = last.Extended(w.endings[i])
+		}
+		lines += window.Weight()
+	}
+	return w.windows
+}
+
+func (w *writer) windowsThrough(end event.Time) []*core.Window {
+	if i := slices.IndexFunc(w.windows, func(window *core.Window) bool { return window.End > end }); i >= 0 {
+		return w.windows[:i]
+	}
+	return w.windows
+}
+
+// checkpointAfter returns the checkpoint that a commit of the first so many windows leaves, or nil if that is the last one.
+func (w *writer) checkpointAfter(windows int) (next *core.Checkpoint) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, ending := range w.endings[:windows] {
+		if ending != nil {
+			next = cmp.Or(next, w.session.Last()).Extended(ending)
+		}
+	}
+	return next
 }
 
 // gather adds some staged writes to a transaction, and returns the bytes that they have in memory.
@@ -252,13 +306,19 @@ func (w *writer) gather(write *billdb.Write, staged []stagedWrite) (bytes int, e
 }
 
 func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []stagedWrite) error {
-	asked := time.Now()
+	asked, transcribed := time.Now(), len(write.Pages)
 	bytes, err := w.gather(write, staged)
 	if err == nil {
 		unnamed, err = w.addNames(write, unnamed)
 	}
 	if err != nil {
 		return err
+	}
+	savesBook := write.Checkpoint != nil
+	if savesBook {
+		write.Checkpoint = w.session.Last().Replaced(write.Checkpoint)
+	} else {
+		write.Checkpoint = w.checkpointAfter(len(write.Windows))
 	}
 	base, began := w.session.Base(), time.Now()
 	err = w.ask(w.ctx, func(ctx context.Context) error {
@@ -271,7 +331,7 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 	if err != nil {
 		return err
 	}
-	w.Log.Log(w.ctx, levelOfStage(len(write.Windows) > 0, asked), "committed", "windows", len(write.Windows), "pages", len(write.Pages), "checkpoint", write.Checkpoint != nil, "naming", began.Sub(asked), "took", time.Since(began))
+	w.Log.Log(w.ctx, levelOfStage(len(write.Windows) > 0, asked), "committed", "windows", len(write.Windows), "pages", len(write.Pages), "checkpoint", savesBook, "naming", began.Sub(asked), "took", time.Since(began))
 	if now := w.session.Base(); now != base {
 		w.advertiseBase(now)
 	}
@@ -281,7 +341,7 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 	}
 	w.noteBase()
 	w.own.noteCommitted(write.Pages)
-	if write.Checkpoint != nil {
+	if savesBook {
 		w.inherited = nil
 		w.vigil.Need(nil)
 	}
@@ -294,6 +354,7 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 	defer signal(w.committed)
 	return w.update(w.ctx, nil, func() {
 		w.windows, w.lines = slices.Delete(w.windows, 0, len(write.Windows)), w.lines-lines
+		w.endings, w.transcript = slices.Delete(w.endings, 0, len(write.Windows)), slices.Delete(w.transcript, 0, transcribed)
 		w.unnamed = slices.Delete(w.unnamed, 0, len(unnamed))
 		w.hasClosed = w.hasClosed || len(write.Windows) > 0
 		clear(w.staged[:len(staged)])

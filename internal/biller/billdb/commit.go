@@ -68,7 +68,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	}
 	kept := s.checkpoints
 	if w.Checkpoint != nil {
-		older := slices.DeleteFunc(slices.Clone(kept), func(c *core.Checkpoint) bool { return c.AsOf >= w.Checkpoint.AsOf })
+		older := slices.DeleteFunc(slices.Clone(kept), func(c *core.Checkpoint) bool { return c.Through() >= w.Checkpoint.Through() })
 		kept = core.Retain(append(older, w.Checkpoint), next.closedThrough)
 	}
 	lives, levels := s.newLives(w), s.newLevels(w.Windows)
@@ -129,8 +129,10 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		if err != nil || w.Checkpoint == nil {
 			return err
 		}
-		if err := s.db.joinNames(ctx, tx); err != nil {
-			return err
+		if len(w.Windows) == 0 || w.Checkpoint.Transcript == nil { // or else the close is a quick one
+			if err := s.db.joinNames(ctx, tx); err != nil {
+				return err
+			}
 		}
 		return s.db.keepCheckpoints(ctx, tx, kept)
 	})
@@ -265,13 +267,13 @@ func (db *DB) writeUnresolved(ctx context.Context, tx *transaction, windows []*c
 // keepCheckpoints adds the last of some checkpoints, and deletes all but those.
 func (db *DB) keepCheckpoints(ctx context.Context, tx *transaction, kept []*core.Checkpoint) error {
 	last := kept[len(kept)-1]
-	if _, err := tx.ExecContext(ctx, "DELETE FROM checkpoints WHERE as_of <> $1 OR as_of = $2", int64(kept[0].AsOf), int64(last.AsOf)); err != nil {
+	if _, err := tx.ExecContext(ctx, "DELETE FROM checkpoints WHERE as_of <> $1 OR as_of = $2", int64(kept[0].Through()), int64(last.Through())); err != nil {
 		return err
 	}
 	checkpoints := table{name: "checkpoints"}
-	checkpoints.add(int64(last.AsOf), sealedJSON(last))
+	checkpoints.add(int64(last.Through()), sealedJSON(last))
 	resumes := table{name: "resumes", onConflict: " ON CONFLICT (since) DO UPDATE SET cursors = excluded.cursors"}
-	resumes.add(int64(last.AsOf), jsonText(last.Cursors))
+	resumes.add(int64(last.Through()), jsonText(last.Cursors))
 	return db.insert(ctx, tx, &checkpoints, &resumes)
 }
 

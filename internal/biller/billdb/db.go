@@ -15,9 +15,10 @@ import (
 
 // The formats of the database. Each is named for what it was the first to have.
 const (
-	followVersion = 4 // release 0.3
-	levelsVersion = 5 // also lines, steps with boots and sets, and edition 2 of the rules
-	schemaVersion = levelsVersion
+	followVersion     = 4 // release 0.3
+	levelsVersion     = 5 // release 0.4; also lines, steps with boots and sets, and edition 2 of the rules
+	transcriptVersion = 6
+	schemaVersion     = transcriptVersion
 )
 
 // Times are microseconds since 1970. See package billtext for the lines.
@@ -179,6 +180,9 @@ func (db *DB) checkVersion(ctx context.Context, writer bool) error {
 	}
 	return nil
 }
+
+// precedes reports whether a reader found a format before some version.
+func (db *DB) precedes(version int) bool { return db.earlier != 0 && db.earlier < version }
 
 // unknownVersion is the error for a format that this release cannot use. Trying again does not help.
 type unknownVersion int

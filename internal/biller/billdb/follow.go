@@ -134,7 +134,7 @@ func (db *DB) admitFollower(ctx context.Context, q querier, commit int64) (event
 	if commit <= 0 {
 		return event.MaxTime, nil
 	}
-	if db.earlier != 0 && db.earlier < followVersion { // as when a backup from before the upgrade has been restored
+	if db.precedes(followVersion) { // as when a backup from before the upgrade has been restored
 		closed, err := db.readClosed(ctx, q)
 		if err == nil && commit > closed.Commit {
 			err = &LostRowsError{commit}

@@ -46,7 +46,7 @@ func readLevel(ctx context.Context, q querier, slot int) (level int, err error) 
 
 // AtFirstLevel reports whether windows have been closed, and every cell was at the first level at the last of them.
 func (db *DB) AtFirstLevel(ctx context.Context) (first bool, err error) {
-	if db.earlier != 0 {
+	if db.precedes(levelsVersion) {
 		return true, nil
 	}
 	const query = "SELECT (EXISTS (SELECT 1 FROM windows) OR EXISTS (SELECT 1 FROM sheets)) AND NOT EXISTS (SELECT 1 FROM cell_levels)"

@@ -47,7 +47,7 @@ func TestFormat4IsUpgradedAndItsBillerCanThenCommitNothing(t *testing.T) {
 		testkit.Check(t, testkit.Must(Open(t.Context(), dsn)).Close())
 		version, err := readVersion(t.Context(), old.sql)
 		_, levelErr := readLevel(t.Context(), old.sql, 0)
-		if err := errors.Join(err, levelErr); err != nil || version != levelsVersion {
+		if err := errors.Join(err, levelErr); err != nil || version != schemaVersion {
 			t.Fatal(version, err)
 		}
 		if _, err := old.sql.ExecContext(t.Context(), commit); err == nil || !strings.Contains(err.Error(), "a_later_release") {

@@ -35,7 +35,7 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 			return err
 		}
 	}
-	return db.upgradeFrom4(ctx, tx)
+	return db.upgradeFrom4(ctx, tx, version >= levelsVersion)
 }
 
 // upgradeTo4 turns format 2 or 3 into format 4.
@@ -51,13 +51,13 @@ func (db *DB) upgradeTo4(ctx context.Context, tx *transaction, version int) (err
 	return db.upgradeFrom3(ctx, tx)
 }
 
-// upgradeFrom4 turns format 4 into format 5. No row or page changes, so a follower that has lost nothing goes on.
-// The database is rebased all the same, since this release may close a lost window with other rows than release 0.3 did.
-func (db *DB) upgradeFrom4(ctx context.Context, tx *transaction) error {
+// upgradeFrom4 turns format 4 or 5 into the present one. No row or page changes, so a follower that has lost nothing goes on.
+// The database is rebased all the same, since this release may close a lost window with other rows than an earlier one did.
+func (db *DB) upgradeFrom4(ctx context.Context, tx *transaction, hasTables bool) error {
 	if _, _, err := check(ctx, tx); err != nil {
 		return err
 	}
-	if _, err := tx.ExecContext(ctx, rebase+", version = $1, writer = $2", schemaVersion, newWriter()); err != nil {
+	if _, err := tx.ExecContext(ctx, rebase+", version = $1, writer = $2", schemaVersion, newWriter()); err != nil || hasTables {
 		return err
 	}
 	views := db.dropViews + db.types.Replace(billsView+";"+adjustmentsView+";")

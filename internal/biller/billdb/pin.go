@@ -81,7 +81,7 @@ func readReach(ctx context.Context, q querier) (r Reach, kept []*core.Checkpoint
 	}
 	early, _, err := readProgress(ctx, q)
 	if kept = core.Retain(checkpoints, h.closedThrough); len(kept) > 0 {
-		r.Base, r.Last = kept[0].AsOf, kept[len(kept)-1].AsOf
+		r.Base, r.Last = kept[0].Through(), kept[len(kept)-1].Through()
 	}
 	r.Settled, r.Closed = max(h.closedThrough, early.Through, r.Base), h.closedThrough
 	return r, kept, err
@@ -133,7 +133,7 @@ func (db *DB) AddCell(ctx context.Context, was Pin, c Cell, start cell.Cursor, e
 		}
 		var widened []*core.Checkpoint
 		for _, checkpoint := range kept {
-			if checkpoint.AsOf > empty { // it lacks the cell's first events, so billing resumes from the base
+			if checkpoint.Through() > empty { // it lacks the cell's first events, so billing resumes from the base
 				break
 			}
 			widened = append(widened, checkpoint.WithCell(start))

@@ -12,7 +12,7 @@ const recoveriesTable = "; CREATE TABLE cell_recoveries (slot INTEGER PRIMARY KE
 
 func (s *Session) loadRecoveries(ctx context.Context, q querier) error {
 	s.recoveries = map[int]core.Recovery{}
-	if s.db.earlier != 0 {
+	if s.db.precedes(levelsVersion) {
 		return nil
 	}
 	_, err := all(ctx, q, "SELECT slot, life, closed FROM cell_recoveries", nil, func(rows *sql.Rows) (r core.Recovery, err error) {

@@ -126,10 +126,16 @@ func (s *Session) Saved() core.Saved {
 	saved := core.Saved{ClosedThrough: s.closedThrough, FirstWindow: s.firstWindow, Early: s.early, Unresolved: s.unresolved}
 	saved.Recoveries = maps.Clone(s.recoveries)
 	saved.LastFile = slices.Max(append(s.files, 0))
-	if n := len(s.checkpoints); n > 0 {
-		saved.Checkpoint = s.checkpoints[n-1]
-	}
+	saved.Checkpoint = s.Last()
 	return saved
+}
+
+// Last returns the latest checkpoint, or nil.
+func (s *Session) Last() *core.Checkpoint {
+	if len(s.checkpoints) == 0 {
+		return nil
+	}
+	return s.checkpoints[len(s.checkpoints)-1]
 }
 
 // Base returns the checkpoint whose cursors the cells must retain, or nil.
@@ -144,7 +150,7 @@ func (s *Session) Base() *core.Checkpoint {
 func (s *Session) Rewind(ctx context.Context) error {
 	base := s.Base()
 	err := s.commit(ctx, s.head, func(tx *transaction) error {
-		_, err := tx.ExecContext(ctx, "DELETE FROM checkpoints WHERE as_of <> $1", int64(base.AsOf))
+		_, err := tx.ExecContext(ctx, "DELETE FROM checkpoints WHERE as_of <> $1", int64(base.Through()))
 		return err
 	})
 	if err == nil {
@@ -304,7 +310,7 @@ func check(ctx context.Context, q querier) (h head, checkpoints []*core.Checkpoi
 		err = contradiction("table `sheets` ends with window %v, and table `windows` has events in %v and ends at %v", lastSheet, lastUsed, end)
 	case tenants != h.tenants:
 		err = contradiction("table `tenants` has %d, and table `biller` says %d", tenants, h.tenants)
-	case h.closedThrough != event.Unset && (len(checkpoints) == 0 || checkpoints[0].AsOf > h.closedThrough):
+	case h.closedThrough != event.Unset && (len(checkpoints) == 0 || checkpoints[0].Through() > h.closedThrough):
 		err = contradiction("table `checkpoints` has none up to %v", h.closedThrough)
 	case len(checkpoints) > 0 && h.commitNumber == 0:
 		err = contradiction("table `checkpoints` has rows, and table `biller` is new")

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 )
 
 // backdating is how long before a cell's first window an event can still be charged.
@@ -36,7 +37,7 @@ type Closer struct {
 // Book returns the Closer's book, whose slices only the Closer may advance.
 func (c *Closer) Book() *billing.Book { return c.book }
 
-func (c *Closer) load(from *Checkpoint) error {
+func (c *Closer) load(from *Checkpoint) (err error) {
 	if len(from.Cursors) != c.Cells || len(from.Lives) != c.Cells || len(from.Tallies) != c.Cells {
 		return fmt.Errorf("%w: its checkpoint is for other cells", billing.ErrBadState)
 	}
@@ -55,7 +56,11 @@ func (c *Closer) load(from *Checkpoint) error {
 			c.disputes = append(c.disputes, dispute)
 		}
 	}
-	return c.book.Load(from.State)
+	if err := c.book.Load(from.State); err != nil || from.Transcript == nil {
+		return err
+	}
+	c.saved.Checkpoint, err = c.replay(from)
+	return err
 }
 
 // Outcome is what billing a slice or a part leads to. Either field may be nil.
@@ -97,12 +102,7 @@ func (c *Closer) Close(s *Sealed) (outcome Outcome, err error) {
 	for i := range s.cells {
 		c.seqs[i] = c.seqs[i].with(s.cells[i].seqs)
 	}
-	if start < c.From { // a window that is left out cannot be adjusted
-		release := c.book.Guard.Hold()
-		c.book.Since = max(c.book.Since, start.Add(c.Window))
-		release()
-	}
-	if err := c.book.Advance(s.Slice); err != nil {
+	if err := c.advance(s.Slice); err != nil {
 		return outcome, err
 	}
 	c.note(s, func(c *sealedCell) cell.Cursor { return c.after })
@@ -117,6 +117,15 @@ func (c *Closer) Close(s *Sealed) (outcome Outcome, err error) {
 		outcome.Part = c.lastPart(s, start, bill)
 	}
 	return outcome, nil
+}
+
+func (c *Closer) advance(slice *fold.Slice) error {
+	if start := slice.Start.Window(c.Window); start < c.From { // a window that is left out cannot be adjusted
+		release := c.book.Guard.Hold()
+		c.book.Since = max(c.book.Since, start.Add(c.Window))
+		release()
+	}
+	return c.book.Advance(slice)
 }
 
 // passResealed moves the cursors past the windows that an empty slice has to compare. A checkpoint has them
@@ -202,9 +211,17 @@ func (s *Sealed) matches(tallies []event.Tally) bool {
 }
 
 // Checkpoint saves the book as it is, and returns how many bytes that took. A slice must have been closed.
-func (c *Closer) Checkpoint() (*Checkpoint, int64, error) {
-	state, written, err := c.book.Save()
-	return &Checkpoint{state, c.cursors, c.lives, slices.Clone(c.tallies), cloneSeqs(c.seqs, c.Cells), slices.Clone(c.disputes), c.recovered}, written, err
+func (c *Closer) Checkpoint() (saved *Checkpoint, written int64, err error) {
+	saved = c.position()
+	saved.State, written, err = c.book.Save()
+	return saved, written, err
+}
+
+// position returns all of a checkpoint but the book.
+func (c *Closer) position() *Checkpoint {
+	return &Checkpoint{
+		Cursors: c.cursors, Lives: c.lives, Tallies: slices.Clone(c.tallies), Seqs: cloneSeqs(c.seqs, c.Cells), Disputes: slices.Clone(c.disputes), Recovered: c.recovered,
+	}
 }
 
 // check refuses a slice of the window at start, unless all that a cell has of it was read. An empty

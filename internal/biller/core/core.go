@@ -2,14 +2,14 @@
 // pages and seals slices of time. A Closer bills those, and returns parts and checkpoints to commit.
 // A window is one part, or several if it is closed by tenant.
 //
-// A window's bill is a function of the cells' events alone, so its commit holds no state. A
-// checkpoint is committed apart, whenever the driver likes, and a restart bills again from the last
-// one, passing over the windows that are closed. The driver must keep three rules:
+// A window's bill is a function of the cells' events alone. A restart bills again from the last
+// checkpoint, passing over the windows that are closed. The driver must keep these rules:
 //
 //   - Windows are committed in order, each once, by a transaction that starts where the last ended.
 //     Parts of windows keep their places among them.
 //   - A checkpoint is committed after the pages that were Put before it, and after the windows that
 //     came before it.
+//   - To outlive the loss of a cell's events, whole windows are committed with a checkpoint at their end.
 //   - The checkpoints that Retain names are kept, with their files.
 package core
 
@@ -34,6 +34,8 @@ type Config struct {
 	ByTenant bool
 	// Billed returns the committed windows that start in [from, to).
 	Billed func(from, to event.Time) ([]Billed, error)
+	// OnFolded, if set, is given the batches of each fold, which it must not keep.
+	OnFolded func([]billing.Batch)
 	// OnDispute, if set, is told when a recovered cell turns out to have other events in a closed window.
 	OnDispute func(billing.Unresolved)
 }
@@ -62,6 +64,8 @@ type Checkpoint struct {
 	Disputes []billing.Unresolved `json:"disputes,omitzero"` // that no window has recorded yet
 	// Recovered has, for each cell that has been recovered, how far each of its earlier lives may have closed each tenant's windows.
 	Recovered map[int][]billing.Progress `json:"recovered,omitzero"`
+	// Transcript, if set, has the events after AsOf. The fields above then go by Through instead.
+	Transcript *Transcript `json:"transcript,omitzero"`
 }
 
 // Retain returns those to keep of some checkpoints, which are oldest first: the last, and the base.
@@ -73,7 +77,7 @@ func Retain(checkpoints []*Checkpoint, closedThrough event.Time) []*Checkpoint {
 	}
 	base, last := checkpoints[0], checkpoints[len(checkpoints)-1]
 	for _, c := range checkpoints {
-		if c.AsOf <= closedThrough {
+		if c.Through() <= closedThrough {
 			base = c
 		}
 	}
@@ -155,7 +159,7 @@ func New(config Config, saved Saved) (*Intake, *Closer, error) {
 	} else if saved.ClosedThrough != event.Unset {
 		return nil, nil, fmt.Errorf("%w: it has closed windows and no checkpoint", billing.ErrBadState)
 	}
-	return newIntake(config, saved, c.book), c, nil
+	return newIntake(config, c.saved, c.book), c, nil
 }
 
 // Ceiling returns the start of the first window that does not start before t.

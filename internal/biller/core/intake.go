@@ -153,6 +153,9 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 	if late, ok := errors.AsType[*fold.LateError](err); ok {
 		return fmt.Errorf("cell %q broke its watermark: %w", in.config.Names[late.Cell], err)
 	}
+	if err == nil && in.config.OnFolded != nil {
+		in.config.OnFolded(batches)
+	}
 	for span := range in.Spans {
 		if span.Window.Add(in.config.Window) > in.next {
 			in.feeds[span.Cell].seqs.add(span.Window, span.Producer, span.After, span.Through)

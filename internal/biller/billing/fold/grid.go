@@ -72,3 +72,13 @@ func (g *Grid) IsEve(t event.Time) bool {
 	start, end := g.GrainAt(t)
 	return t == start && !g.NearsEnd(t) && g.NearsEnd(end)
 }
+
+// Eve returns the time at which IsEve holds in the window that has t, or the start of that window's last grain if there is none.
+func (g *Grid) Eve(t event.Time) event.Time {
+	const lastGrains = 3
+	left := g.grain
+	if len(g.tail) >= lastGrains {
+		left = g.tail[len(g.tail)-lastGrains]
+	}
+	return g.windowOf(t) + g.Length - left
+}

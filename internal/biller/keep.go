@@ -1,0 +1,74 @@
+package biller
+
+import (
+	"fmt"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/transcript"
+)
+
+// A cell may be destroyed at any moment, and later windows depend on what the closed ones have read. So each commit of
+// whole windows leaves a checkpoint at their end. Mostly that is the last checkpoint, extended by a transcript of
+// the events since. If the transcript lacks some, as in a backlog, the windows wait until the book itself is saved.
+
+// unkept is the windows that wait for the book to be saved.
+type unkept struct {
+	windows, lines int
+	through        event.Time
+}
+
+// commitWindow gives the writer a whole window, and what keeps its events.
+func (c *closing) commitWindow(window *core.Window) error {
+	if c.neverSaves {
+		return c.writer.commit(window, nil)
+	}
+	if c.unkept.windows == 0 && c.closer.InLivesOf(c.last) && c.writer.transcriptBytes() <= c.stagedBytes() {
+		if cut, whole := c.flushTranscript(c.last.Through()); whole {
+			ending := c.closer.Ending(cut)
+			c.last = c.last.Extended(ending)
+			return c.writer.commit(window, ending)
+		}
+	}
+	c.unkept = unkept{c.unkept.windows + 1, c.unkept.lines + window.Weight(), window.End}
+	if err := c.writer.commit(window, nil); err != nil || c.maySaveLater() {
+		return err
+	}
+	return c.checkpoint()
+}
+
+// maySaveLater reports whether the next window is ready to be billed, and can share a commit with those that wait.
+func (c *closing) maySaveLater() bool {
+	book := c.closer.Book()
+	return event.Time(c.queuedThrough.Load()) > book.AsOf && !c.hasPart.Load() &&
+		c.unkept.windows < windowsPerCommit && c.unkept.lines < linesPerCommit &&
+		book.AsOf > book.FormerUntil // the corrections of an upgrade read the committed rows
+}
+
+// retryForUnkept has a failure to bill one window keep no earlier window open: the next pass commits those before it fails.
+func (c *closing) retryForUnkept(err error) error {
+	if err == nil || c.unkept.windows == 0 || c.unkept.through == c.failedAfter {
+		return err
+	}
+	c.failedAfter = c.unkept.through
+	return fmt.Errorf("%w, to close the windows before this failure: %w", errReread, err)
+}
+
+// flushTranscript gives the writer what the recorder holds, if that has every event from a time on.
+func (c *closing) flushTranscript(from event.Time) (cut transcript.Cut, whole bool) {
+	if cut, whole = c.recorder.Flush(from, c.closer.Book().Store().NewFile); whole {
+		c.writer.addTranscript(cut.Pages)
+	}
+	return cut, whole
+}
+
+// tendTranscript writes the transcript as it grows, so that little is left for a close. It is kept only from the eve of a window's end.
+func (c *closing) tendTranscript() {
+	book := c.closer.Book()
+	eve, end := book.Eve(book.AsOf), book.AsOf.Window(c.window).Add(c.window)
+	c.recorder.SkipTo(eve)
+	stalled := event.Time(c.latest.Load()) > end.Add(longestHush)
+	if c.standby == nil && c.last != nil && !stalled && c.recorder.Held() >= transcript.PageBytes && c.writer.transcriptBytes() == 0 {
+		c.flushTranscript(max(eve, c.last.Through()))
+	}
+}

@@ -1,0 +1,168 @@
+package biller
+
+import (
+	"context"
+	"database/sql"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+var keepSeeds = flag.Uint64("keep-seeds", 9, "how many histories lose their closed windows")
+
+// withLargeState adds so much to a history's sandboxes that its book is saved only seconds apart.
+func withLargeState(h billingtest.History) billingtest.History {
+	wide, r := billingtest.Journal{Producer: event.Producer{Host: "wide", Epoch: 1}}, rand.New(rand.NewPCG(1, 1))
+	for range 60 {
+		name := strings.Map(func(rune) rune { return 'a' + r.Int32N(26) }, strings.Repeat(" ", 8<<10))
+		lease := []event.Value{{Name: event.LeaseMS, Amount: 1e9}}
+		wide.Events = append(wide.Events, event.Event{Type: event.Claim, Tenant: "wide", Sandbox: name, Time: billingtest.Start, Values: lease})
+	}
+	h.Journals = append(slices.Clone(h.Journals), wide)
+	return h
+}
+
+// killedAtClose returns a SQLite database as a kill would leave it, right after the commit that closes it through a time.
+func killedAtClose(t *testing.T, config Config, h billingtest.History, end event.Time) Config {
+	killed, pool := config, testkit.Must(sql.Open("sqlite", config.DB))
+	defer pool.Close()
+	killed.DB = tempDB(t).DB
+	config.OnClosed = func(_, closed event.Time) {
+		if closed == end {
+			if _, err := pool.Exec("VACUUM INTO $1", killed.DB); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	cells := cellsOf(h, 1)
+	for _, c := range cells {
+		c.pages, c.pace = c.pages[:c.sealing(end)], 50*time.Microsecond
+		c.pages[len(c.pages)-1].Watermark = end
+	}
+	testkit.Check(t, billUntil(t.Context(), config, cells, end))
+	return killed
+}
+
+// lacking is a recovered cell whose stream has lost its batches from before a time. A second reading still finds
+// the renews that a late event needs, so that the bills can be compared exactly.
+type lacking struct {
+	*fakeCell
+	before event.Time
+}
+
+func (c lacking) each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
+	return c.fakeCell.each(ctx, options, func(page *reader.Page) error {
+		if options.Follow {
+			page.Batches = slices.DeleteFunc(slices.Clone(page.Batches), func(b reader.Batch) bool { return b.Len() > 0 && slices.Max(b.Times) < c.before })
+			page.Sealed = slices.DeleteFunc(slices.Clone(page.Sealed), func(m cell.Manifest) bool { return m.End <= c.before })
+		}
+		return visit(page)
+	})
+}
+
+func TestBug2031LaterBillsNeedNothingOfTheCellsClosedWindows(t *testing.T) {
+	t.Parallel()
+	testkit.Slow(t)
+	kinds := []func(uint64) billingtest.History{billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateTracked}
+	kept := map[bool]int{} // by whether a transcript did it
+	for seed := range *keepSeeds {
+		h := withLargeState(kinds[seed%3](seed).AmongTenants(1 + seed%5).WithSets(seed))
+		windows := int(h.End.Sub(billingtest.Start) / h.Window)
+		if h.Window%time.Second != 0 || windows < 3 {
+			continue
+		}
+		config, closed := tempDB(t), event.Unset
+		config.Memory = []int64{0, 0, 0, 1}[seed%4]
+		for third := range 2 { // the second biller extends the first one's transcript
+			closed = billingtest.Start.Add(time.Duration((third+1)*windows/3) * h.Window)
+			config = killedAtClose(t, config, h, closed)
+		}
+		kept[testkit.Must(openDB(t, config.DB).Load(t.Context())).Last().Transcript != nil]++
+		ctx, stop := context.WithCancel(testkit.Context(t))
+		config.OnClosed = func(_, end event.Time) {
+			if end == h.End {
+				stop()
+			}
+		}
+		var recovered []source
+		for _, c := range cellsOf(h, 2) {
+			recovered = append(recovered, lacking{c, closed})
+		}
+		if err := run(ctx, config, recovered); ctx.Err() == nil {
+			t.Fatal("seed", seed, err)
+		}
+		stop()
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkBills(t, config.DB, h, billingtest.Start) })
+	}
+	if kept[true] == 0 || kept[false] == 0 {
+		t.Errorf("%d kills left a transcript, and %d a saved book", kept[true], kept[false])
+	}
+}
+
+func TestBug2032AReapThatWasBilledOutlivesItsCell(t *testing.T) {
+	t.Parallel()
+	testkit.Slow(t)
+	for _, window := range []time.Duration{time.Minute, 2 * time.Minute} { // without an eve, and with one
+		doomed := billingtest.Journal{Cell: 1, Producer: event.Producer{Host: "h", Epoch: 1}, Events: []event.Event{
+			{Type: event.Claim, Tenant: "t", Sandbox: "s", Time: minute(0)},
+			{Type: event.Reap, Tenant: "t", Sandbox: "s", Time: minute(6) - 1},
+		}}
+		h := withLargeState(billingtest.History{Cells: 2, Window: window, End: minute(10), Journals: []billingtest.Journal{doomed}})
+		config, cells := tempDB(t), cellsOf(h, 1)
+		billUntilSaved(t, config, []*fakeCell{stalledAt(cells[0], minute(2)), stalledAt(cells[1], minute(2))}, minute(2))
+		config = killedAtClose(t, config, h, minute(6))
+		config.LostCells = []string{second}
+		testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1)[:1], h.End))
+		checkBills(t, config.DB, h, billingtest.Start)
+	}
+}
+
+// down is a cell that has stopped answering.
+type down struct{ source }
+
+func (down) Watermark(context.Context) (cell.Watermark, error) {
+	return cell.Watermark{}, cell.Errorf(cell.Unavailable, "no replica answers")
+}
+
+func TestBug2033NoCheckpointIsDroppedForRoomWhileACellIsDown(t *testing.T) {
+	t.Parallel()
+	full := &fakeCell{heldBy: []cell.Holder{{Reason: cell.Backlog, Cause: cell.CauseStoreFull}}}
+	b := &biller{pin: billdb.Pin{Cells: make([]billdb.Cell, 2)}, sources: []source{full, new(fakeCell)}}
+	if !b.mayNeedRoom(t.Context(), false) {
+		t.Error("a full cell gets no room")
+	}
+	if b.sources[1] = (down{}); b.mayNeedRoom(t.Context(), true) {
+		t.Error("the biller would read a cell again that is down")
+	}
+	if b.pin.Cells[1].Until = minute(1); b.mayNeedRoom(t.Context(), true) {
+		t.Error("the biller would read a cell again that is lost")
+	}
+}
+
+func TestAWindowThatFailsItsCheckKeepsNoEarlierOneOpen(t *testing.T) {
+	t.Parallel()
+	h, config := steady(), tempDB(t)
+	cells := cellsOf(h, 1)
+	for _, page := range cells[0].pages {
+		for i := range page.Sealed {
+			if page.Sealed[i].Start == minute(300) {
+				page.Sealed[i].Events++
+			}
+		}
+	}
+	err := billUntil(t.Context(), config, cells, h.End)
+	if closed := testkit.Must(openDB(t, config.DB).ClosedThrough(t.Context())); err == nil || closed != minute(300) {
+		t.Errorf("it closed through %v, and gave %v", closed, err)
+	}
+}

@@ -1,0 +1,153 @@
+package transcript
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+const (
+	// PageBytes is the content at which a page ends.
+	PageBytes = 1 << 20
+	// mostDecodedBytes of one fold's batches are encoded again. More than that are a backlog, for which saving the book costs less.
+	mostDecodedBytes = 1 << 20
+)
+
+// Recorder copies batches as they are folded, for as long as that is cheap. It is safe for concurrent use.
+type Recorder struct {
+	id       int64
+	maxBytes int
+
+	mu      sync.Mutex
+	from    event.Time // it has every event that it was given with this time or a later one
+	latest  event.Time // of all that it was given
+	files   []File     // that have its earlier batches
+	cut     []File     // of the last Cut, until SkipTo
+	ended   bool       // whether the last of those takes no more pages
+	held    []heldPage // its later batches
+	bytes   int        // of those
+	decoder reader.Decoder
+}
+
+type heldPage struct {
+	content []byte
+	latest  event.Time
+}
+
+// NewRecorder returns one that will be given every event from a time on, and holds at most so many bytes.
+// No other Recorder of the database may have its id.
+func NewRecorder(id int64, from event.Time, maxBytes int) *Recorder {
+	return &Recorder{id: id, from: from, maxBytes: maxBytes}
+}
+
+// Held returns how many bytes wait for Flush.
+func (r *Recorder) Held() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.bytes
+}
+
+// Add takes the batches of a fold. If it cannot keep them, it begins again after them.
+func (r *Recorder) Add(batches []billing.Batch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range batches {
+		r.latest = max(r.latest, batches[i].Highest)
+	}
+	if r.latest >= r.from && !r.hold(batches) {
+		r.skipTo(r.latest + 1)
+	}
+}
+
+func (r *Recorder) hold(batches []billing.Batch) (all bool) {
+	var decodedBytes int64
+	for _, b := range batches {
+		if b.Columns != nil {
+			page := reader.Page{Batches: []reader.Batch{{Columns: b.Columns}}}
+			if decodedBytes += page.Bytes(); decodedBytes > mostDecodedBytes {
+				return false
+			}
+		}
+	}
+	for _, b := range batches {
+		if b.Columns != nil {
+			b.Encoded = reader.Encoded{Block: block.Append(nil, b.Columns), Events: b.Len()}
+			if _, err := r.decoder.Decode(b.Encoded); err != nil {
+				return false
+			}
+		}
+		if n := len(r.held); n == 0 || len(r.held[n-1].content) >= PageBytes {
+			r.held = append(r.held, heldPage{})
+		}
+		page := &r.held[len(r.held)-1]
+		had := len(page.content)
+		page.content, page.latest = appendBatch(page.content, &b), max(page.latest, b.Highest)
+		if r.bytes += len(page.content) - had; r.bytes > r.maxBytes {
+			return false
+		}
+	}
+	return true
+}
+
+// SkipTo lets go of the events before a time, also those that have yet to come.
+func (r *Recorder) SkipTo(t event.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.cut = nil
+	r.skipTo(t)
+}
+
+func (r *Recorder) skipTo(t event.Time) {
+	r.from = max(r.from, t)
+	r.files = filesSince(r.files, t)
+	for len(r.files) == 0 && len(r.held) > 0 && r.held[0].latest < t {
+		r.bytes -= len(r.held[0].content)
+		r.held = slices.Delete(r.held, 0, 1)
+	}
+}
+
+// EndFile has the next page begin a new file, so that the earlier ones can be deleted once a saved book has passed them.
+func (r *Recorder) EndFile() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ended = true
+}
+
+// Cut is what a Recorder has so far.
+type Cut struct {
+	From    event.Time     // it has every event from this time on
+	Stretch Stretch        // with no Through
+	Pages   []history.Page // those of the Stretch that no earlier Cut had
+}
+
+// Flush turns what it holds into pages, which the caller must store. It does nothing unless it has every event from a time on.
+func (r *Recorder) Flush(from event.Time, newFile func() int64) (_ Cut, whole bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.from > from {
+		return Cut{}, false
+	}
+	var pages []history.Page
+	for _, page := range r.held {
+		if len(r.files) == 0 || r.ended {
+			r.files, r.ended = append(r.files, File{Number: newFile()}), false
+		}
+		f := &r.files[len(r.files)-1]
+		pages = append(pages, history.NewPage(f.Number, f.Pages, f.Pages, page.content))
+		f.Pages, f.Latest = f.Pages+1, max(f.Latest, page.latest)
+	}
+	r.held, r.bytes, r.cut = nil, 0, slices.Clone(r.files)
+	return Cut{r.from, Stretch{Recorder: r.id, Files: r.cut}, pages}, true
+}
+
+// Files lists those that the last Cut or a later one may need.
+func (r *Recorder) Files() []int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return Numbers(Stretch{Files: r.cut}, Stretch{Files: r.files})
+}

@@ -1,0 +1,126 @@
+// Package transcript keeps copies of the cells' batches in the billing database.
+//
+// Saving a large book takes seconds, which a close cannot spare. Yet later windows depend on the events of a closed
+// one, and a cell that is destroyed cannot give those again. So a window is committed with a transcript of the
+// events since the book was last saved, and a restart bills those first.
+package transcript
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+)
+
+// A file's pages are numbered from 0, and each holds whole batches. Numbers are varints, and a text is a length and bytes.
+//
+//	batch  2 × slot + at level 2 | host text | epoch | first seq | events | block text
+
+// Stretch is what one biller read. It has every event up to a window's end, from where the Stretch before it or the
+// saved book ends. It may have others too.
+type Stretch struct {
+	Recorder int64      `json:"recorder"` // tells the billers apart
+	Through  event.Time `json:"through"`
+	Files    []File     `json:"files,omitzero"` // in order
+}
+
+// File is the first so many pages of a file.
+type File struct {
+	Number int64      `json:"file"`
+	Pages  int64      `json:"pages"`
+	Latest event.Time `json:"latest"` // of their events' times
+}
+
+// Numbers lists the files of some stretches.
+func Numbers(stretches ...Stretch) (numbers []int64) {
+	for _, s := range stretches {
+		for _, f := range s.Files {
+			numbers = append(numbers, f.Number)
+		}
+	}
+	return numbers
+}
+
+// Append returns some stretches with one more, which may continue the last.
+func Append(stretches []Stretch, next Stretch) []Stretch {
+	if n := len(stretches) - 1; n >= 0 && stretches[n].Recorder == next.Recorder {
+		earlier := slices.DeleteFunc(slices.Clone(stretches[n].Files), func(f File) bool {
+			return len(next.Files) > 0 && f.Number >= next.Files[0].Number
+		})
+		stretches, next.Files = stretches[:n], append(earlier, next.Files...)
+	}
+	return append(slices.Clone(stretches), next)
+}
+
+// Since returns what a book that was saved at a time needs of some stretches.
+func Since(stretches []Stretch, saved event.Time) (needed []Stretch) {
+	for _, s := range stretches {
+		if s.Through > saved {
+			s.Files = filesSince(s.Files, saved)
+			needed = append(needed, s)
+		}
+	}
+	return needed
+}
+
+// filesSince drops only the first files, so that no producer's events have a gap.
+func filesSince(files []File, t event.Time) []File {
+	for len(files) > 0 && files[0].Latest < t {
+		files = files[1:]
+	}
+	return files
+}
+
+// Read visits the batches of a Stretch from so many cells, a page at a time.
+func (s Stretch) Read(pages history.Store, cells int, visit func([]billing.Batch) error) error {
+	const pagesAhead = 8
+	for _, f := range s.Files {
+		scanner := history.Scanner{Store: pages, File: f.Number, Ahead: pagesAhead}
+		for range f.Pages {
+			content, _, err := scanner.Next()
+			if err != nil {
+				return err
+			}
+			batches, err := readBatches(content, cells)
+			if err == nil {
+				err = visit(batches)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// appendBatch adds a batch that is encoded.
+func appendBatch(dst []byte, b *billing.Batch) []byte {
+	slot := 2 * uint64(b.Cell)
+	if b.AtLevel2 {
+		slot++
+	}
+	dst = varint.AppendSized(binary.AppendUvarint(dst, slot), b.Host)
+	for _, n := range []uint64{uint64(b.Epoch), uint64(b.FirstSeq), uint64(b.Encoded.Events)} {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return varint.AppendSized(dst, b.Encoded.Block)
+}
+
+func readBatches(content []byte, cells int) (batches []billing.Batch, err error) {
+	for r := varint.NewReader(content); r.Len() > 0; {
+		slot := r.UpTo(2*cells - 1)
+		b := billing.Batch{Cell: slot / 2, AtLevel2: slot%2 == 1}
+		b.Host, b.Epoch, b.FirstSeq = string(r.Sized()), event.Epoch(r.Uint()), event.Seq(r.Uint())
+		b.Encoded.Events, b.Encoded.Block = r.UpTo(math.MaxInt32), r.Sized()
+		if r.Bad() || b.Encoded.Events == 0 {
+			return nil, fmt.Errorf("%w: a transcript is malformed", billing.ErrBadState)
+		}
+		batches = append(batches, b)
+	}
+	return batches, nil
+}
