@@ -45,6 +45,13 @@ type Usage struct {
 	HeldBy []Holder `json:"held_by"`
 	// SilentCells are not answering. Open may lack their latest events, and HeldBy their hosts.
 	SilentCells []string `json:"silent_cells,omitzero"`
+	// Losses and Drops say what the range may lack, as in a Window. Each lists at most 100. Open windows have only their losses.
+	Losses []Loss `json:"losses,omitzero"`
+	Drops  []Drop `json:"drops,omitzero"`
+	// Unresolved counts the corrections that may be owed for the tenant's closed windows in the range.
+	Unresolved int64 `json:"unresolved,omitzero"`
+	// LeftOutBefore is set if the range has windows that `tally --from` left out. The sums lack the usage before it.
+	LeftOutBefore event.Time `json:"left_out_before,omitzero"`
 
 	// Windows has those in which the tenant has a row, in order.
 	Windows []WindowUsage `json:"windows,omitzero"`

@@ -44,6 +44,8 @@ type Config struct {
 	Name string
 	// From, if set, makes a new database leave out the windows that start before it.
 	From event.Time
+	// CheckNew, if set, can refuse a database that has yet to pin its cells.
+	CheckNew func(context.Context) error
 	// ByTenant has a tenant's window closed as soon as it is final in every cell.
 	ByTenant bool
 	// History is how long after its reap a sandbox is forgotten. With 0, none is.
@@ -87,6 +89,7 @@ type source interface {
 	Status(context.Context) (cell.Status, error)
 	Hosts(context.Context) ([]cell.Host, error)
 	Watermark(context.Context) (cell.Watermark, error)
+	Window(ctx context.Context, start event.Time) (cell.Manifest, error)
 	Unregister(ctx context.Context, name string) error
 	MarkDropped(ctx context.Context, name string) error
 	RegisterClosed(ctx context.Context, name string, cursor cell.Cursor, closedThrough event.Time) error

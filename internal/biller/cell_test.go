@@ -31,7 +31,8 @@ type fakeCell struct {
 	mu         sync.Mutex
 	hosts      []cell.Host
 	clock      event.Time
-	watermark  event.Time // that it answers with, whatever its pages have
+	watermark  event.Time    // that it answers with, whatever its pages have
+	manifest   cell.Manifest // of any window that it is asked about
 	heldBy     []cell.Holder
 	marked     bool // as dropped
 	onMarked   func()
@@ -68,6 +69,10 @@ func (c *fakeCell) Watermark(context.Context) (cell.Watermark, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return cell.Watermark{Watermark: c.watermark, CellClock: c.clock, HeldBy: c.heldBy}, nil
+}
+
+func (c *fakeCell) Window(context.Context, event.Time) (cell.Manifest, error) {
+	return c.manifest, nil
 }
 
 func (c *fakeCell) Unregister(context.Context, string) error { return nil }

@@ -134,6 +134,9 @@ func (b *biller) identify(ctx context.Context) (err error) {
 	if err := b.hear(ctx); err != nil {
 		return err
 	}
+	if err := b.checkNew(ctx); err != nil {
+		return err
+	}
 	slices.SortFunc(b.roll.heard, func(a, b named) int { return cmp.Compare(a.status.CellID, b.status.CellID) })
 	want := billdb.Pin{WindowSeconds: b.roll.heard[0].status.WindowSeconds, Reader: "tally-" + strings.ToLower(rand.Text()[:8])}
 	for _, n := range b.roll.heard {
@@ -176,6 +179,26 @@ func (b *biller) identify(ctx context.Context) (err error) {
 		b.sources = append(b.sources, s)
 	}
 	return nil
+}
+
+// checkNew applies Config.CheckNew, unless this biller or another has pinned the database's cells.
+func (b *biller) checkNew(ctx context.Context) error {
+	isPinned := func() (bool, error) {
+		pin, err := query(ctx, b, b.db.Pinned)
+		return len(pin.Cells) > 0, err
+	}
+	if b.CheckNew == nil || len(b.pin.Cells) > 0 {
+		return nil
+	}
+	if pinned, err := isPinned(); pinned || err != nil {
+		return err
+	}
+	refusal := b.CheckNew(ctx)
+	if pinned, err := isPinned(); refusal == nil || pinned || err != nil {
+		return err
+	}
+	place, _ := b.db.Created()
+	return fmt.Errorf("the billing database %s is new, but %w", place, refusal)
 }
 
 // checkBilled refuses to leave out a cell that the database bills.

@@ -105,6 +105,9 @@ func (d *departure) try(ctx context.Context) error {
 	if err := d.checkBase(reach.Base); err != nil {
 		return err
 	}
+	if err := d.checkManifest(ctx, reach.Base); err != nil {
+		return err
+	}
 	if err := d.checkTail(ctx, reach.Base); err != nil {
 		return err
 	}
@@ -147,8 +150,10 @@ func (d *departure) look(ctx context.Context) (bool, error) {
 		return true, err
 	}
 	d.producers, d.until = len(hosts), max(d.until, event.Unset+1)
-	if slices.ContainsFunc(hosts, func(h cell.Host) bool { return h.State == cell.StateLost }) {
-		d.until = max(d.until, w.CellClock+1, w.Watermark+1) // the windows up to then may have to record the loss
+	for _, h := range hosts {
+		if h.State == cell.StateLost || h.State == cell.StateDropped {
+			d.until = max(d.until, w.CellClock+1, w.Watermark+1, h.Bound+1) // the windows up to then may have to record that
+		}
 	}
 	return true, nil
 }
@@ -162,6 +167,17 @@ func checkLeft(hosts []cell.Host) error {
 		return fmt.Errorf("%d of its hosts have not left, such as %v; use `plimsoll host retire`", len(present), present[0].Producer)
 	}
 	return nil
+}
+
+// checkManifest fails if a loss or a drop lasts into the window after the base checkpoint. A loss reaches past its declaration.
+func (d *departure) checkManifest(ctx context.Context, base event.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	m, err := d.sources[d.slot].Window(ctx, base.Window(d.window))
+	if err == nil && len(m.Losses)+len(m.Drops) > 0 {
+		return fmt.Errorf("its hosts have left, and it waits for window %v to close, which must record a loss or a drop", m.Start)
+	}
+	return err
 }
 
 // checkTail fails if the cell has an event that the base checkpoint lacks.

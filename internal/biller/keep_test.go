@@ -71,6 +71,33 @@ func (c lacking) each(ctx context.Context, options reader.StreamOptions, visit f
 	})
 }
 
+// loseClosedWindows checks the bills of a history whose cells lose the closed windows. It reports whether a transcript had those.
+func loseClosedWindows(t *testing.T, h billingtest.History, memory int64) (transcribed bool) {
+	config, closed := tempDB(t), event.Unset
+	config.Memory = memory
+	for thirds := range time.Duration(2) { // the second biller extends the first one's transcript
+		closed = billingtest.Start.Add(h.End.Sub(billingtest.Start) * (thirds + 1) / 3).Window(h.Window)
+		config = killedAtClose(t, config, h, closed)
+	}
+	killed := testkit.Must(openDB(t, config.DB).Load(t.Context())).Saved()
+	ctx, stop := context.WithCancel(testkit.Context(t))
+	defer stop()
+	config.OnClosed = func(_, end event.Time) {
+		if end == h.End {
+			stop()
+		}
+	}
+	var recovered []source
+	for _, c := range cellsOf(h, 2) {
+		recovered = append(recovered, lacking{c, closed})
+	}
+	if err := run(ctx, config, recovered); ctx.Err() == nil {
+		t.Fatal(err)
+	}
+	checkBills(t, config.DB, h, min(billingtest.Start, killed.FirstWindow))
+	return killed.Checkpoint.Transcript != nil
+}
+
 func TestBug2031LaterBillsNeedNothingOfTheCellsClosedWindows(t *testing.T) {
 	t.Parallel()
 	testkit.Slow(t)
@@ -82,28 +109,7 @@ func TestBug2031LaterBillsNeedNothingOfTheCellsClosedWindows(t *testing.T) {
 		if h.Window%time.Second != 0 || windows < 3 {
 			continue
 		}
-		config, closed := tempDB(t), event.Unset
-		config.Memory = []int64{0, 0, 0, 1}[seed%4]
-		for third := range 2 { // the second biller extends the first one's transcript
-			closed = billingtest.Start.Add(time.Duration((third+1)*windows/3) * h.Window)
-			config = killedAtClose(t, config, h, closed)
-		}
-		kept[testkit.Must(openDB(t, config.DB).Load(t.Context())).Last().Transcript != nil]++
-		ctx, stop := context.WithCancel(testkit.Context(t))
-		config.OnClosed = func(_, end event.Time) {
-			if end == h.End {
-				stop()
-			}
-		}
-		var recovered []source
-		for _, c := range cellsOf(h, 2) {
-			recovered = append(recovered, lacking{c, closed})
-		}
-		if err := run(ctx, config, recovered); ctx.Err() == nil {
-			t.Fatal("seed", seed, err)
-		}
-		stop()
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkBills(t, config.DB, h, billingtest.Start) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { kept[loseClosedWindows(t, h, []int64{0, 0, 0, 1}[seed%4])]++ })
 	}
 	if kept[true] == 0 || kept[false] == 0 {
 		t.Errorf("%d kills left a transcript, and %d a saved book", kept[true], kept[false])

@@ -15,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -161,13 +162,16 @@ func (l *listing) begin(ctx context.Context) (err error) {
 	if err := l.checkCommitNumber(now); err != nil {
 		return err
 	}
-	if l.Provisional {
-		return l.checkProvisionalReach(drafted, now)
+	if l.To != event.Unset && !l.Provisional {
+		return l.checkRange(ctx)
 	}
-	if l.To == event.Unset {
-		return nil
+	if window := l.pin.Window(); window > 0 {
+		l.From = core.Ceiling(l.From, window) // the same windows start in the range
 	}
-	return l.checkRange(ctx)
+	if err := l.checkLeftOut(ctx); err != nil || !l.Provisional {
+		return err
+	}
+	return l.checkProvisionalReach(drafted, now)
 }
 
 // closedThrough is the end of the last window that has all the rows asked for.
@@ -196,12 +200,9 @@ func (l *listing) checkRange(ctx context.Context) error {
 			return fmt.Errorf("%s %v is inside a window, which cannot be divided; the nearest ends of windows are %v and %v", edge.flag, edge.at, start, start.Add(window))
 		}
 	}
-	first, err := l.db.LeftOutBefore(ctx)
-	switch {
+	switch err := l.checkLeftOut(ctx); {
 	case err != nil:
 		return err
-	case l.From < first:
-		return fmt.Errorf("`plimsoll tally --from` left out the windows before %v, so the database lacks their usage; give that time or a later one as --from", first)
 	case closed >= l.To:
 		return nil
 	case l.closed.Tenants.Through < l.To || l.Windows:
@@ -304,8 +305,8 @@ func (l *listing) printAdjustments(ctx context.Context) error {
 
 func (l *listing) printUnresolved(ctx context.Context) error {
 	l.out.header("window_start", "for_window_start", "reason", "tenant", "sandbox", "cell", "detail")
-	for u, err := range l.db.Unresolved(ctx, l.From, l.end) {
-		if err == nil && l.concerns(u) {
+	for u, err := range l.db.UnresolvedAbout(ctx, l.Tenant, l.From, l.end) {
+		if err == nil {
 			err = l.out.write(u.Start, u.For, string(u.Reason), u.Tenant, u.Sandbox, u.Cell, u.Detail)
 		}
 		if err != nil {

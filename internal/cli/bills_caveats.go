@@ -26,56 +26,55 @@ func (l *listing) noteDoubts(ctx context.Context) error {
 		}
 		from = max(from, reached)
 	}
-	if err := l.noteLosses(ctx, from); err != nil {
+	if from >= l.end {
+		return nil
+	}
+	doubts, err := l.db.Doubts(ctx, l.Tenant, from, l.end)
+	if err != nil {
 		return err
 	}
-	return l.noteUnresolved(ctx, from)
-}
-
-func (l *listing) noteLosses(ctx context.Context, from event.Time) error {
-	var first billdb.Window
-	windows := 0
-	for w, err := range l.db.WindowsWithLosses(ctx, from, l.end) {
-		if err != nil {
-			return err
-		}
-		if windows++; windows == 1 {
-			first = w
-		}
+	if len(doubts.Losses) > 0 {
+		loss := doubts.Losses[0]
+		l.notef("usage may be missing: a loss is declared in %d of the windows. The first starts at %v (cell %q, host %q: %q). `plimsoll bills --windows` lists the losses%s",
+			doubts.WindowsWithLosses, doubts.FirstWithLoss, loss.Cell, loss.Host, loss.Reason, l.onceWhole())
 	}
-	if windows > 0 {
-		loss := first.Losses[0]
-		l.notef("usage may be missing: a loss is declared in %d of the windows. The first starts at %v (cell %q, host %q: %q). `plimsoll bills --windows` lists the losses",
-			windows, first.Start, loss.Cell, loss.Host, loss.Reason)
+	if len(doubts.Drops) > 0 {
+		drop := doubts.Drops[0]
+		l.notef("usage that was never confirmed may be missing: the windows have drops of silent hosts, %d in all. The first is from %v (cell %q, host %q). `plimsoll bills --windows` lists them%s",
+			len(doubts.Drops), drop.From, drop.Cell, drop.Host, l.onceWhole())
 	}
-	return nil
-}
-
-// noteUnresolved also counts what a window after the range has recorded about a window in it.
-func (l *listing) noteUnresolved(ctx context.Context, from event.Time) error {
-	var first billdb.Unresolved
-	entries := 0
-	for u, err := range l.db.Unresolved(ctx, from, event.Unset) {
-		if err != nil {
-			return err
-		}
-		inRange := u.Start < l.end || from <= u.For && u.For < l.end
-		if !inRange || !l.concerns(u) {
-			continue
-		}
-		if entries++; entries == 1 {
-			first = u
-		}
-	}
-	if entries > 0 {
+	for first, err := range l.db.UnresolvedAbout(ctx, l.Tenant, from, l.end) {
 		l.notef("a correction may be owed: the windows have unresolved entries, %d in all. The first is %s, for the window at %v. `plimsoll bills --unresolved --from %v` lists them",
-			entries, first.Reason, first.For, first.Start)
+			max(doubts.Unresolved, 1), first.Reason, first.For, first.Start)
+		return err
 	}
 	return nil
 }
 
-// concerns allows for an entry with no tenant, which may concern any.
-func (l *listing) concerns(u billdb.Unresolved) bool { return l.wants(u.Tenant) || u.Tenant == "" }
+// onceWhole qualifies the advice to use --windows, which lacks those that are closed only for some tenants.
+func (l *listing) onceWhole() string {
+	if l.end > l.closed.Whole {
+		return ", once the windows are closed for every tenant"
+	}
+	return ""
+}
+
+// checkLeftOut refuses a range with an end that has windows which `tally --from` left out. If the range has only a start, it notes them.
+func (l *listing) checkLeftOut(ctx context.Context) error {
+	if l.From == event.Unset && l.To == event.Unset {
+		return nil
+	}
+	first, err := l.db.LeftOutBefore(ctx)
+	if err != nil || l.From >= first {
+		return err
+	}
+	lack := fmt.Sprintf("`plimsoll tally --from` left out the windows before %v, so the database lacks their usage", first)
+	if l.To != event.Unset {
+		return errors.New(lack + "; give that time or a later one as --from")
+	}
+	l.notef("%s", lack)
+	return nil
+}
 
 func (l *listing) notef(format string, args ...any) {
 	l.notes = append(l.notes, fmt.Sprintf(format, args...))

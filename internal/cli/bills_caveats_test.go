@@ -52,6 +52,42 @@ func TestEveryListingSaysThatItsRangeHasALossOrSomethingUnresolved(t *testing.T)
 	}
 }
 
+func TestBug2041ADoubtIsNamedInEveryRangeThatItSpans(t *testing.T) {
+	path, commit := hourlyDB(t)
+	late := hourWith(3, "a")
+	late.Unresolved = []billing.Unresolved{{For: hourOf(1), Reason: billing.NotRetained, Tenant: "a"}, {For: hourOf(1), Reason: billing.Resealed}}
+	commit(hourWith(0, "a"), hourWith(1, "a"), hourWith(2, "a"), late, hourWith(4, "a"))
+	for hour, want := range []int{0, 2, 1, 2, 0} {
+		flags := "--tenant a" + hoursFlags(hour, hour+1)
+		_, said := billsSays(t, path, flags)
+		listed := strings.Count(printBills(t, 0, strings.Fields("--unresolved --json --db "+path+" "+flags)...), "\n")
+		if listed != want || strings.Contains(said, fmt.Sprint(want, " in all")) != (want > 0) {
+			t.Errorf("hour %d lists %d entries, and says %q", hour, listed, said)
+		}
+	}
+}
+
+func TestBug2030AnInvoiceOfRowsThatClosedEarlyNamesTheirLoss(t *testing.T) {
+	path, commit := hourlyDB(t)
+	part := hourWith(1, "a")
+	part.Closed = &billing.Progress{Through: hourOf(2), Held: map[string]event.Time{"b": hourOf(1)}}
+	part.Losses, part.Drops = []core.Loss{{Cell: "c", Loss: cell.Loss{Reason: "fire"}}}, []core.Drop{{Cell: "c"}}
+	commit(hourWith(0, "a"), part)
+	if status, said := billsSays(t, path, "--tenant a"+hoursFlags(0, 2)); status != 0 || !strings.Contains(said, "fire") || !strings.Contains(said, "drops") {
+		t.Errorf("status %d and %q", status, said)
+	}
+}
+
+func TestBug2044EveryListingWithARangeTellsOfWindowsThatWereLeftOut(t *testing.T) {
+	path, commit := hourlyDB(t)
+	commit(&core.Window{Start: hourOf(0), End: hourOf(1), LeftOut: true}, hourWith(1, "a"))
+	for flags, want := range map[string]int{"--provisional" + hoursFlags(0, 2): 1, "--provisional --from " + hourOf(0).String(): 0, "--from " + hourOf(0).String(): 0} {
+		if status, said := billsSays(t, path, flags); status != want || !strings.Contains(said, "left out the windows") {
+			t.Errorf("%s: status %d and %q", flags, status, said)
+		}
+	}
+}
+
 func TestACommitNumberFromTheFutureIsRefused(t *testing.T) {
 	testkit.Slow(t)
 	path, commit := hourlyDB(t)

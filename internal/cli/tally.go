@@ -71,7 +71,8 @@ func (f *fleetFlags) cells() (cells [][]string) {
 type tallyCmd struct {
 	fleetFlags
 	dbFlags
-	From event.Time `help:"With a new database, leave out the windows that start before this time." placeholder:"TIME"`
+	From  event.Time `help:"With a new database, leave out the windows that start before this time." placeholder:"TIME"`
+	NewDB bool       `name:"new-db" help:"Let a new database take the place of one whose biller has stopped, and bill its windows again." typed:""`
 	// ByTenant bills most tenants on time while a host is away: 99.66% of rows and 72.7% of usage within 5 s in one
 	// run of 4,000 hosts, but 15.1% and 10.5% in an overloaded one. It is off because it gains nothing without grants,
 	// and a window's rows then come in several commits. Turn it on when hosts run with --grants. See
@@ -173,6 +174,9 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	network, err := cmd.net()
 	if err != nil {
 		return err
+	}
+	if !cmd.NewDB {
+		config.CheckNew = func(ctx context.Context) error { return cmd.checkNewDB(ctx, network, c.Log) }
 	}
 	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, cmd.AddCell, progress)
 	stream := billstream.NewServer(config.Memory, progress.Waiting)

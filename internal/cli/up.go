@@ -87,7 +87,7 @@ func (cmd *upCmd) Run(ctx context.Context, c *console) error {
 	}
 	if err == nil {
 		group.start("agent", "agent", "--host", "local", "--dir", filepath.Join(cmd.Dir, "agent"), "--store", store, "--listen", addr(0), volatile)
-		group.start("tally", "tally", "--store", store, "--db", db, volatile)
+		group.start("tally", "tally", "--store", store, "--db", db, "--new-db", volatile)
 		err = awaitOK(starting, "/readyz", addr(0))
 	}
 	if err == nil {

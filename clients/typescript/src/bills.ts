@@ -67,6 +67,12 @@ export interface Usage {
   open: UsageTotal;
   held_by: (Holder & { cell: string })[];
   silent_cells?: string[];
+  /** These three say what the range may lack, as in a BillWindow. */
+  losses?: BillWindow["losses"];
+  drops?: BillWindow["drops"];
+  unresolved?: number;
+  /** The sums lack the usage before this time, since `tally --from` left it out. */
+  left_out_before?: Time;
   windows?: (Amounts & { window_start: Time; window_end: Time; closed: boolean; events: bigint })[];
   sandboxes?: (Amounts & { sandbox: string })[];
   sandboxes_as_of?: Time;

@@ -257,15 +257,19 @@ func (db *DB) LastUnresolved(ctx context.Context, now event.Time) (at event.Time
 
 // Unresolved yields those of the same windows as Windows.
 func (db *DB) Unresolved(ctx context.Context, from, to event.Time) iter.Seq2[Unresolved, error] {
-	const query = selectUnresolved + ` WHERE (window_start, number) >= ($1, $3) AND window_start < $2 ORDER BY window_start, number LIMIT 4096`
-	next := int64(0)
+	return db.unresolvedWhere(ctx, "window_start >= $1 AND window_start < $2", between(from, to)...)
+}
+
+func (db *DB) unresolvedWhere(ctx context.Context, condition string, args ...any) iter.Seq2[Unresolved, error] {
+	query := fmt.Sprintf("%s WHERE (window_start, number) >= ($%d, $%d) AND %s ORDER BY window_start, number LIMIT 4096", selectUnresolved, len(args)+1, len(args)+2, condition)
+	next := []any{args[0], int64(0)}
 	return batches(func() ([]Unresolved, error) {
 		if db.released {
 			return nil, nil
 		}
-		return readAll(ctx, db, query, append(between(from, to), next), func(rows *sql.Rows) (Unresolved, error) {
+		return readAll(ctx, db, query, slices.Concat(args, next), func(rows *sql.Rows) (Unresolved, error) {
 			u, number, err := scanUnresolved(rows)
-			from, next = u.Start, number+1
+			next = []any{int64(u.Start), number + 1}
 			return u, err
 		})
 	})

@@ -17,7 +17,7 @@ import (
 const (
 	followVersion     = 4 // release 0.3
 	levelsVersion     = 5 // release 0.4; also lines, steps with boots and sets, and edition 2 of the rules
-	transcriptVersion = 6
+	transcriptVersion = 6 // also the losses of parts
 	schemaVersion     = transcriptVersion
 )
 
@@ -154,7 +154,7 @@ var (
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.
 func (db *DB) createSchema(ctx context.Context, tx *transaction) error {
 	tables := strings.ReplaceAll(lastingTables+newColumns+newTables, "{replace}", "")
-	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+"; "+levelsTable+recoveriesTable+dropsColumn+fingerprintColumns+db.ownSince4+db.linesSchema()+
+	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+"; "+levelsTable+recoveriesTable+dropsColumn+fingerprintColumns+db.ownSince4+db.linesSchema()+"; "+partLossesTable+
 		fmt.Sprintf("; INSERT INTO biller (id, version, pin, closed_through) VALUES (1, %d, '', 0)", schemaVersion))
 	return err
 }

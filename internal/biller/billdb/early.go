@@ -163,6 +163,9 @@ func (s *Session) writeParts(ctx context.Context, tx *transaction, windows []*co
 			closed = w.Closed
 		}
 	}
+	if err := s.db.writePartLosses(ctx, tx, windows, closedThrough); err != nil {
+		return err
+	}
 	if _, err := tx.ExecContext(ctx, "DELETE FROM parts WHERE window_start < $1", int64(closedThrough)); err != nil || closed == nil {
 		return err
 	}

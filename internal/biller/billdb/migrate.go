@@ -30,13 +30,35 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 	if err != nil || version >= schemaVersion {
 		return err
 	}
+	if db.dialect == postgres {
+		if _, err := tx.ExecContext(ctx, noteOldTables); err != nil {
+			return err
+		}
+	}
 	if version < followVersion {
 		if err := db.upgradeTo4(ctx, tx, version); err != nil {
 			return err
 		}
 	}
-	return db.upgradeFrom4(ctx, tx, version >= levelsVersion)
+	if err := db.upgradeFrom4(ctx, tx, version >= levelsVersion); err != nil || db.dialect != postgres {
+		return err
+	}
+	_, err = tx.ExecContext(ctx, shareNewTables)
+	return err
 }
+
+// shareNewTables lets each PostgreSQL role that may read table windows read the tables and views that the transaction has made.
+// Otherwise `bills` and `deliver` would stop at an upgrade, if they have a role of their own.
+const shareNewTables = `DO $$ DECLARE statement text; BEGIN FOR statement IN
+	SELECT format('GRANT SELECT ON %s TO %s', made.oid::regclass, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+	FROM pg_class AS made, pg_class AS windows, aclexplode(windows.relacl)
+	WHERE windows.oid = to_regclass('windows') AND privilege_type = 'SELECT' AND made.relnamespace = windows.relnamespace
+		AND made.relkind IN ('r', 'v') AND made.oid <> ALL (current_setting('plimsoll.old_tables')::oid[])
+	LOOP EXECUTE statement; END LOOP; END $$`
+
+// noteOldTables comes before the upgrade, for shareNewTables.
+const noteOldTables = `SELECT set_config('plimsoll.old_tables', array_agg(oid)::text, true) FROM pg_class
+	WHERE relnamespace = to_regnamespace(quote_ident(current_schema()))`
 
 // upgradeTo4 turns format 2 or 3 into format 4.
 func (db *DB) upgradeTo4(ctx context.Context, tx *transaction, version int) (err error) {
@@ -53,11 +75,14 @@ func (db *DB) upgradeTo4(ctx context.Context, tx *transaction, version int) (err
 
 // upgradeFrom4 turns format 4 or 5 into the present one. No row or page changes, so a follower that has lost nothing goes on.
 // The database is rebased all the same, since this release may close a lost window with other rows than an earlier one did.
-func (db *DB) upgradeFrom4(ctx context.Context, tx *transaction, hasTables bool) error {
+func (db *DB) upgradeFrom4(ctx context.Context, tx *transaction, isFormat5 bool) error {
 	if _, _, err := check(ctx, tx); err != nil {
 		return err
 	}
-	if _, err := tx.ExecContext(ctx, rebase+", version = $1, writer = $2", schemaVersion, newWriter()); err != nil || hasTables {
+	if _, err := tx.ExecContext(ctx, rebase+", version = $1, writer = $2", schemaVersion, newWriter()); err != nil {
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, partLossesTable); err != nil || isFormat5 {
 		return err
 	}
 	views := db.dropViews + db.types.Replace(billsView+";"+adjustmentsView+";")

@@ -193,16 +193,22 @@ func (c *Closer) lastPart(s *Sealed, start event.Time, bill billing.Bill) *Windo
 	w := &Window{Start: start, End: s.End, Tallies: c.tallies, Seqs: c.seqs, Lives: c.lives, CellLevels: s.levels(), Bill: bill, source: s}
 	w.Recoveries = s.recoveries()
 	c.tallies, c.seqs = make([]event.Tally, c.Cells), make([]Seqs, c.Cells)
+	c.noteLosses(w)
+	return w
+}
+
+// noteLosses gives a window or a part its losses and drops.
+func (c *Closer) noteLosses(w *Window) {
+	s := w.source
 	for i := range s.cells {
 		for _, loss := range s.cells[i].manifest.Losses {
 			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: loss})
 		}
 		w.Drops = appendDrops(w.Drops, c.Names[i], s.cells[i].manifest.Drops)
-		if t := c.tenure(i); t.lacks(start) {
+		if t := c.tenure(i); t.lacks(w.Start) {
 			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: t.loss()})
 		}
 	}
-	return w
 }
 
 // matches reports whether the manifests of the window that a slice ends have these tallies.

@@ -96,8 +96,8 @@ type Window struct {
 	Start, End event.Time
 	// LeftOut says that it is before Config.From, and only moves Saved.ClosedThrough.
 	LeftOut bool
-	// Closed is set if this is only a part of the window, with some tenants' rows and no Tallies or
-	// Losses. It says how far each tenant's windows are closed with it.
+	// Closed is set if this is only a part of the window, with some tenants' rows and no Tallies.
+	// It says how far each tenant's windows are closed with it.
 	Closed *billing.Progress
 	// Level is set in a part that leaves nothing final unclosed. Every cell has then been read past that time.
 	Level   event.Time

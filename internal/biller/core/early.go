@@ -3,7 +3,9 @@ package core
 import (
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
@@ -86,7 +88,7 @@ func (in *Intake) noteEarly(i int, page *reader.Page) error {
 	said := billing.Progress{Through: early.Frontier, Held: early.HeldTenants}
 	f := in.feeds[i]
 	f.final = f.final.Combine(said, func(was, now event.Time) event.Time { return max(was, now.Window(window)) })
-	in.early.stale = true
+	f.early, in.early.stale = *early, true
 	return nil
 }
 
@@ -194,9 +196,22 @@ func (in *Intake) NextPart() *Part {
 	}
 	for _, f := range in.feeds {
 		c := sealedCell{opening: f.opening, life: f.cursor.Life, level: f.level, before: f.resumeAt(in.next), seqs: f.seqs.copy(start)}
+		c.manifest = f.lossesIn(start, window)
 		part.sealed.cells = append(part.sealed.cells, c)
 	}
 	return part
+}
+
+// lossesIn returns the losses and drops that the cell has so far in a window, sealed or not.
+func (f *feed) lossesIn(start event.Time, window time.Duration) cell.Manifest {
+	if m, sealed := f.manifests[start]; sealed {
+		return cell.Manifest{Losses: m.Losses, Drops: m.Drops}
+	}
+	misses := func(from, to event.Time) bool { return from >= start.Add(window) || to < start }
+	return cell.Manifest{
+		Losses: slices.DeleteFunc(slices.Clone(f.early.Losses), func(l cell.Loss) bool { return misses(l.From, l.To) }),
+		Drops:  slices.DeleteFunc(slices.Clone(f.early.Drops), func(d cell.Drop) bool { return misses(d.From, d.To) }),
+	}
 }
 
 // ClosePart bills a part. The Window that it returns has Closed set.
@@ -227,9 +242,10 @@ func (c *Closer) ClosePart(p *Part) (outcome Outcome, err error) {
 		Start: start, End: start.Add(c.Window), Closed: new(c.book.Ahead), Level: p.level, CellLevels: p.sealed.levels(), Bill: bill, source: p.sealed,
 		Recoveries: p.sealed.recoveries(),
 	}
-	for _, cell := range p.sealed.cells {
-		outcome.Part.Lives = append(outcome.Part.Lives, cell.life)
+	for _, from := range p.sealed.cells {
+		outcome.Part.Lives = append(outcome.Part.Lives, from.life)
 	}
+	c.noteLosses(outcome.Part)
 	return outcome, nil
 }
 

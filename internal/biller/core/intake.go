@@ -47,6 +47,7 @@ type feed struct {
 	marks     []mark           // rising
 	compared  event.Time       // the closed windows before this have been handed on for comparison
 	final     billing.Progress // the end of the last window that it has shown to be final for each tenant
+	early     cell.Early       // the latest that it has said
 	floor     event.Time       // the sealed windows before this are in final
 }
 
@@ -94,7 +95,7 @@ type sealedCell struct {
 	level         int
 	before, after cell.Cursor   // to resume from the slice's start and end
 	seqs          Seqs          // of its window, as far as they have been read and no earlier slice has them
-	manifest      cell.Manifest // if the slice ends a window
+	manifest      cell.Manifest // if the slice ends a window; for a part, only its losses and drops
 	// The cell has sealed the closed windows in [from, to) since the last slice, with these tallies.
 	from, to event.Time
 	again    map[event.Time]event.Tally

@@ -20,6 +20,7 @@ type Previewer interface {
 	Preview(billing.Question) (billing.Answer, error)
 	WindowLength() time.Duration
 	BookBytes() int64
+	BillsFrom() event.Time
 	Positions() []Position
 }
 
@@ -77,3 +78,6 @@ func (in *Intake) BookBytes() int64 { return in.book.Bytes() }
 
 // WindowLength returns the length of a window.
 func (in *Intake) WindowLength() time.Duration { return in.config.Window }
+
+// BillsFrom returns a time before which no window has a bill, or Unset.
+func (in *Intake) BillsFrom() event.Time { return in.config.From }

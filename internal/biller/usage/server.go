@@ -122,9 +122,13 @@ func (s *Server) answer(ctx context.Context, q *query) (*bills.Usage, error) {
 	reply.HeldBy, reply.SilentCells = holdersOf(fleet, q.tenant), silentCells(fleet)
 	closedSum, openSum := newSum(), newSum()
 	if to := min(q.to, open.closedThrough); from < to {
-		if err := s.addClosed(ctx, closedSum, q.tenant, from, to); err != nil {
+		if err := s.addClosed(ctx, reply, closedSum, from, to); err != nil {
 			return nil, err
 		}
+	}
+	noteOpenLosses(reply, fleet, max(from, open.closedThrough), q.to)
+	if err := s.noteLeftOut(ctx, d, reply, from); err != nil {
+		return nil, err
 	}
 	for i := range open.rows {
 		if row := &open.rows[i]; from <= row.Start && row.End <= q.to {
@@ -142,14 +146,14 @@ func (s *Server) answer(ctx context.Context, q *query) (*bills.Usage, error) {
 	return reply, err
 }
 
-// addClosed adds a tenant's bills for the windows from one end to another, which the biller has seen closed.
-func (s *Server) addClosed(ctx context.Context, to *sum, tenant string, start, end event.Time) error {
+// addClosed adds a tenant's bills and their doubts, for the windows from one end to another, which the biller has seen closed.
+func (s *Server) addClosed(ctx context.Context, reply *bills.Usage, to *sum, start, end event.Time) error {
 	const mostRows = 10_000
 	if err := s.closedTurns.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.closedTurns.Release(1)
-	db := s.db.Load()
+	db, tenant := s.db.Load(), reply.Tenant
 	var rows []billing.Row
 	for row, err := range db.TenantRows(ctx, tenant, start, end) {
 		if err != nil {
@@ -170,6 +174,9 @@ func (s *Server) addClosed(ctx context.Context, to *sum, tenant string, start, e
 			}
 			to.addLines(lines, false)
 		}
+	}
+	if err := noteDoubts(ctx, db, reply, start, end); err != nil {
+		return err
 	}
 	return checkClosed(ctx, db, tenant, end)
 }

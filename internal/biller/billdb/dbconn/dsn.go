@@ -25,9 +25,9 @@ var (
 	postgresURL      = regexp.MustCompile(`^postgres(ql)?://`)
 	postgresKeywords = regexp.MustCompile(`(^|\s)(host|hostaddr|port|dbname|user|password|service)\s*=`)
 	// otherDSN is a mistyped URL or another driver's settings, which must not become a file's name.
-	otherDSN = regexp.MustCompile(`(?i)://|^\s*postgres(ql)?:|^[^/]*:.*@|(^|[\s;?&])(host|server|password|pwd)\s*=`)
+	otherDSN = regexp.MustCompile(`(?i)://|^\s*postgres(ql)?(:|;?//)|^[^/]*:.*@|(^|[\s;?&])(host|server|password|pwd)\s*=`)
 	// serverAddress is a server and a database with no scheme, such as db:5432/billing, or SQLite's own file: and :memory:.
-	serverAddress = regexp.MustCompile(`^[^/]*[:@]|^(localhost|[\w-]+(\.[\w-]+)+)/[^/.]+$|\?\w+=`)
+	serverAddress = regexp.MustCompile(`^[^/]*[:@]|^(localhost|[\w-]+(\.[\w-]+)+)/[^/.]+$|^(localhost|\d+(\.\d+){3})$|\?\w+=`)
 	// urlParts are a URL's authority, path, query and fragment.
 	urlParts = regexp.MustCompile(`(?s)^\w+://([^/?#]*)([^?#]*)\??([^#]*)(.*)`)
 	// mayHoldAt is a parameter whose value can have an @ of its own.
@@ -58,6 +58,9 @@ func CheckDSN(dsn string) error {
 	}
 	if serverAddress.MatchString(dsn) && !strings.HasPrefix(dsn, "./") {
 		return errors.New("the billing database looks like a server or a URL: write postgres://HOST:PORT/NAME, or a file's plain path, with ./ before an odd name")
+	}
+	if strings.HasPrefix(dsn, "$") {
+		return errors.New("the billing database begins with a variable that no shell has expanded: write the path itself, with ./ before an odd name")
 	}
 	return nil
 }

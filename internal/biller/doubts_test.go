@@ -1,0 +1,101 @@
+package biller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// usageOnceClosed runs a biller until /v1/usage has a tenant closed through a time, and returns the reply for a range.
+func usageOnceClosed(t *testing.T, config Config, cells []*fakeCell, tenant string, from, through event.Time) (u bills.Usage) {
+	ask := serveUsage(&config)
+	billWhile(t, config, cells, func(*billdb.DB) bool {
+		reply := ask(fmt.Sprintf("tenant=%s&from=%v", tenant, from))
+		u = bills.Usage{}
+		return reply.Code == http.StatusOK && json.Unmarshal(reply.Body.Bytes(), &u) == nil && u.ClosedThrough >= through
+	})
+	return u
+}
+
+func TestBug2030RowsThatCloseEarlyHaveTheirLossesAndDrops(t *testing.T) {
+	t.Parallel()
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		h, config := twoTenants(1, []int{0}, []int{0}), Config{DB: fresh(), ByTenant: true}
+		cells := cellsOf(h, 1)
+		early := holding(cells[0], "a").pages[1].Early
+		early.Losses = []cell.Loss{{From: minute(0), To: minute(0) + 1, Reason: "fire"}, {From: minute(1), To: minute(2), Reason: "a later one"}}
+		early.Drops = []cell.Drop{{From: minute(0), To: minute(0) + 1}}
+		holding(cells[1], "b")
+		if u := usageOnceClosed(t, config, cells, "a", minute(0), h.End); len(u.Losses) != 1 || u.Losses[0].Reason != "fire" || len(u.Drops) != 1 {
+			t.Errorf("the losses are %+v, and the drops %+v", u.Losses, u.Drops)
+		}
+	})
+}
+
+func TestBug2044LiveUsageSaysThatItsRangeHasWindowsThatWereLeftOut(t *testing.T) {
+	t.Parallel()
+	h := twoTenants(4, []int{0, 3}, []int{0})
+	for _, c := range []struct{ billsFrom, asksFrom, want event.Time }{
+		{minute(2), minute(0), minute(2)}, {minute(2), minute(2), event.Unset}, {event.Unset, minute(-5), event.Unset},
+	} {
+		config := tempDB(t)
+		config.From = c.billsFrom
+		for range 2 { // also after a restart
+			if u := usageOnceClosed(t, config, cellsOf(h, 1), "a", c.asksFrom, h.End); u.LeftOutBefore != c.want {
+				t.Errorf("%+v gives %v", c, u.LeftOutBefore)
+			}
+		}
+	}
+}
+
+func TestBug2042ACellIsDroppedOnlyAfterTheWindowsThatItsLossesAndDropsTouch(t *testing.T) {
+	t.Parallel()
+	h, config := withTenure(steady(), 0, minute(60)), tempDB(t)
+	cells := cellsOf(h, 1)
+	billUntilSaved(t, config, []*fakeCell{stalledAt(cells[0], minute(180)), stalledAt(cells[1], minute(180))}, minute(180))
+	config.patience, config.Memory = patience, DefaultMemory
+	b := &biller{Config: config, db: testkit.Must(billdb.Open(t.Context(), config.DB)), sources: []source{cells[0], cells[1]}, window: h.Window}
+	defer b.db.Close()
+	b.pin = testkit.Must(b.db.Pinned(t.Context()))
+	for _, c := range []struct {
+		state   cell.State
+		clock   event.Time
+		next    cell.Manifest
+		dropped bool
+	}{
+		{state: cell.StateDropped, clock: minute(181)},
+		{state: cell.StateLost, clock: minute(180) - 2, next: cell.Manifest{Losses: make([]cell.Loss, 1)}},
+		{state: cell.StateLost, clock: minute(170), dropped: true},
+	} {
+		cells[1].hosts, cells[1].clock, cells[1].manifest = []cell.Host{{State: c.state}}, c.clock, c.next
+		if err := (&departure{biller: b, slot: 1}).try(t.Context()); (err == nil) != c.dropped {
+			t.Fatalf("%+v gives %v", c, err)
+		}
+	}
+}
+
+func TestBug2250OnlyADatabaseWithNoCellsIsCheckedAsNew(t *testing.T) {
+	t.Parallel()
+	h, config, refusal := twoTenants(2, []int{0}, []int{0}), tempDB(t), errors.New("refused")
+	guarded := config
+	guarded.CheckNew = func(context.Context) error { return refusal }
+	for range 2 { // a supervisor starts it again
+		if err := billUntil(t.Context(), guarded, cellsOf(h, 1), h.End); !errors.Is(err, refusal) {
+			t.Fatal(err)
+		}
+	}
+	cells := cellsOf(h, 1)
+	testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{stalledAt(cells[0], minute(1)), cells[1]}, minute(1)))
+	testkit.Check(t, billUntil(t.Context(), guarded, cellsOf(h, 1), h.End))
+}

@@ -1,0 +1,60 @@
+package usage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/sys/survey"
+)
+
+// mostListed is how many losses a reply has at most, and how many drops.
+const mostListed = 100
+
+// noteDoubts says what some of the tenant's closed windows may lack.
+func noteDoubts(ctx context.Context, db *billdb.DB, reply *bills.Usage, from, to event.Time) error {
+	doubts, err := db.Doubts(ctx, reply.Tenant, from, to)
+	for _, loss := range doubts.Losses[:min(len(doubts.Losses), mostListed)] {
+		reply.Losses = append(reply.Losses, bills.Loss(loss))
+	}
+	for _, drop := range doubts.Drops[:min(len(doubts.Drops), mostListed)] {
+		reply.Drops = append(reply.Drops, bills.Drop(drop))
+	}
+	reply.Unresolved = doubts.Unresolved
+	return err
+}
+
+// noteOpenLosses adds the losses that the cells have declared in some open windows.
+func noteOpenLosses(reply *bills.Usage, fleet *survey.Fleet, from, to event.Time) {
+	for i := range fleet.Cells {
+		for _, declared := range fleet.Cells[i].Losses {
+			loss := bills.Loss{Cell: fleet.Cells[i].Cell, Loss: declared}
+			if from < to && loss.From < to && loss.To >= from && len(reply.Losses) < mostListed && !slices.Contains(reply.Losses, loss) {
+				reply.Losses = append(reply.Losses, loss)
+			}
+		}
+	}
+}
+
+// noteLeftOut says so if `tally --from` has left out some of a range.
+func (s *Server) noteLeftOut(ctx context.Context, d *desk, reply *bills.Usage, from event.Time) error {
+	first := d.biller.BillsFrom()
+	if from >= first {
+		return nil
+	}
+	if reply.ClosedThrough <= first { // the database has yet to show whether there was anything to leave out
+		reply.LeftOutBefore = first
+		return nil
+	}
+	if d.leftOut.Load() == nil {
+		before, err := s.db.Load().LeftOutBefore(ctx)
+		if err != nil {
+			return err
+		}
+		d.leftOut.Store(&before)
+	}
+	reply.LeftOutBefore = *d.leftOut.Load()
+	return nil
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
+)
+
+// runningFor is a little longer than a cell goes on calling a reader running after it has stopped.
+const runningFor = 11 * time.Second
+
+// checkNewDB refuses a new database that would take the place of another, and bill its windows again. That is what a mistyped
+// --db looks like. A new database beside one whose biller runs replaces nothing.
+func (cmd *tallyCmd) checkNewDB(ctx context.Context, network *link.Net, log *slog.Logger) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, replicas := range cmd.cells() {
+		client := cellclient.New(network, replicas)
+		group.Go(func() error {
+			return checkOtherDatabases(ctx, cmd.From, log, func() ([]cell.ReaderStatus, error) {
+				var reply struct{ Readers []cell.ReaderStatus }
+				err := client.Call(ctx, http.MethodGet, "/v1/readers", nil, &reply)
+				return reply.Readers, err
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// checkOtherDatabases waits until each database that has billed a cell beyond a time has shown that its biller runs.
+func checkOtherDatabases(ctx context.Context, from event.Time, log *slog.Logger, listReaders func() ([]cell.ReaderStatus, error)) error {
+	const pause = 250 * time.Millisecond
+	first := map[string]event.Time{} // how far each had come
+	for began := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, pause) {
+		waited, proven := time.Since(began), true
+		readers, err := listReaders()
+		if cell.CodeOf(err) == cell.Unavailable {
+			continue
+		} else if err != nil {
+			return fmt.Errorf("a cell does not list its readers: %w", err)
+		}
+		for _, r := range readers {
+			if isDatabase := strings.HasPrefix(r.Owner, "db-") || strings.HasPrefix(r.Name, "tally-"); !isDatabase || r.ClosedThrough <= from {
+				continue
+			}
+			if !r.Running {
+				return fmt.Errorf("another has billed through %v as the reader %s, and its biller has stopped: check --db. "+
+					"To replace that database, give --from %[1]v, or start once with --new-db to bill its windows again", r.ClosedThrough, r.Name)
+			}
+			if _, seen := first[r.Name]; !seen {
+				first[r.Name] = r.ClosedThrough
+				log.Warn("this database is new, and another bills the same cell; it goes on once that one's biller is seen to run", "reader", r.Name)
+			}
+			proven = proven && r.ClosedThrough > first[r.Name]
+		}
+		if proven || waited > runningFor {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
