@@ -21,7 +21,7 @@ import (
 
 var (
 	// unexpanded is a variable as a shell, systemd, Windows or a template writes it.
-	unexpanded = regexp.MustCompile(`\$[{(\pL_]|\{\{|%\w{2,}%|^%[a-zA-Z]/`)
+	unexpanded = regexp.MustCompile(`\$[{(\pL\d_]|\{\{|%\w{2,}%|^%[a-zA-Z]/`)
 	// leftOver is quotes or space around a value, as a file of variables can leave them.
 	leftOver = regexp.MustCompile(`^["'“‘\s]|["'”’\s]$`)
 	// remote is a URL, a path on another machine, or a path with a drive's letter.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 )
 
 func TestBug2250ANewDatabaseDoesNotBillAgainInPlaceOfAnother(t *testing.T) {
@@ -39,8 +38,8 @@ func TestBug2250ANewDatabaseDoesNotBillAgainInPlaceOfAnother(t *testing.T) {
 
 func TestBug2250AServersNameIsNotTakenForAFile(t *testing.T) {
 	for dsn, isFile := range map[string]bool{"localhost": false, "10.0.0.5": false, "$1/x": false, "postgres//h/db": false, "./localhost": true, "postgres/bills.db": true} {
-		if err := dbconn.CheckDSN(dsn); (err == nil) != isFile {
-			t.Errorf("%s: %v", dsn, err)
+		if status, said := billsSays(t, dsn, ""); (status != 2) != isFile {
+			t.Errorf("%s: status %d and %q", dsn, status, said)
 		}
 	}
 }

@@ -59,9 +59,6 @@ func CheckDSN(dsn string) error {
 	if serverAddress.MatchString(dsn) && !strings.HasPrefix(dsn, "./") {
 		return errors.New("the billing database looks like a server or a URL: write postgres://HOST:PORT/NAME, or a file's plain path, with ./ before an odd name")
 	}
-	if strings.HasPrefix(dsn, "$") {
-		return errors.New("the billing database begins with a variable that no shell has expanded: write the path itself, with ./ before an odd name")
-	}
 	return nil
 }
 
