@@ -75,8 +75,8 @@ func (c lacking) each(ctx context.Context, options reader.StreamOptions, visit f
 func loseClosedWindows(t *testing.T, h billingtest.History, memory int64) (transcribed bool) {
 	config, closed := tempDB(t), event.Unset
 	config.Memory = memory
-	for thirds := range time.Duration(2) { // the second biller extends the first one's transcript
-		closed = billingtest.Start.Add(h.End.Sub(billingtest.Start) * (thirds + 1) / 3).Window(h.Window)
+	for thirds := range event.Time(2) { // the second biller extends the first one's transcript
+		closed = (billingtest.Start + (h.End-billingtest.Start)*(thirds+1)/3).Window(h.Window)
 		config = killedAtClose(t, config, h, closed)
 	}
 	killed := testkit.Must(openDB(t, config.DB).Load(t.Context())).Saved()

@@ -36,7 +36,9 @@ func TestBug2045ExplainCoversTheWindowsThatStartInItsRange(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "bills.db")
 	billingtest.Thaw(t, frozenBills+"bills-v3-binary", path)
 	row := strings.Split(strings.Fields(printBills(t, 0, "--db", path, "--tenant", "away"))[1], ",")
-	explain := func(from string) string { return printBills(t, 0, "--db", path, "--explain", "--tenant", "away", "--from", from) }
+	explain := func(from string) string {
+		return printBills(t, 0, "--db", path, "--explain", "--tenant", "away", "--from", from)
+	}
 	whole, inside, next := explain(row[0]), explain(strings.Replace(row[0], "0Z", "1Z", 1)), explain(row[1])
 	if inside != next || whole == next {
 		t.Errorf("from the window's start:\n%sfrom inside it:\n%sfrom its end:\n%s", whole, inside, next)
