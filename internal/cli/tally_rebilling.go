@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,35 +39,40 @@ func (cmd *tallyCmd) checkNewDB(ctx context.Context, network *link.Net, log *slo
 	return group.Wait()
 }
 
-// checkOtherDatabases waits until each database that has billed a cell beyond a time has shown that its biller runs.
+// checkOtherDatabases looks at the databases that have billed a cell beyond a time. If there are any, it waits until one has shown that its biller runs.
 func checkOtherDatabases(ctx context.Context, from event.Time, log *slog.Logger, listReaders func() ([]cell.ReaderStatus, error)) error {
 	const pause = 250 * time.Millisecond
 	first := map[string]event.Time{} // how far each had come
 	for began := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, pause) {
-		waited, proven := time.Since(began), true
-		readers, err := listReaders()
+		waited := time.Since(began)
+		others, err := listReaders()
 		if cell.CodeOf(err) == cell.Unavailable {
 			continue
 		} else if err != nil {
 			return fmt.Errorf("a cell does not list its readers: %w", err)
 		}
-		for _, r := range readers {
-			if isDatabase := strings.HasPrefix(r.Owner, "db-") || strings.HasPrefix(r.Name, "tally-"); !isDatabase || r.ClosedThrough <= from {
-				continue
-			}
-			if !r.Running {
-				return fmt.Errorf("another has billed through %v as the reader %s, and its biller has stopped: check --db. "+
-					"To replace that database, give --from %[1]v, or start once with --new-db to bill its windows again", r.ClosedThrough, r.Name)
-			}
-			if _, seen := first[r.Name]; !seen {
+		others = slices.DeleteFunc(others, func(r cell.ReaderStatus) bool { return !isDatabase(r) || r.ClosedThrough <= from })
+		if len(others) == 0 {
+			return nil
+		}
+		for _, r := range others {
+			if _, seen := first[r.Name]; !seen && r.Running {
 				first[r.Name] = r.ClosedThrough
 				log.Warn("this database is new, and another bills the same cell; it goes on once that one's biller is seen to run", "reader", r.Name)
 			}
-			proven = proven && r.ClosedThrough > first[r.Name]
+			if r.Running && (r.ClosedThrough > first[r.Name] || waited > runningFor) {
+				return nil
+			}
 		}
-		if proven || waited > runningFor {
-			return nil
+		if !slices.ContainsFunc(others, func(r cell.ReaderStatus) bool { return r.Running }) {
+			last := slices.MaxFunc(others, func(a, b cell.ReaderStatus) int { return cmp.Compare(a.ClosedThrough, b.ClosedThrough) })
+			return fmt.Errorf("another has billed through %v as the reader %s, and its biller has stopped: check --db. "+
+				"To replace that database, give --from %[1]v, or start once with --new-db to bill its windows again", last.ClosedThrough, last.Name)
 		}
 	}
 	return ctx.Err()
+}
+
+func isDatabase(r cell.ReaderStatus) bool {
+	return strings.HasPrefix(r.Owner, "db-") || strings.HasPrefix(r.Name, "tally-")
 }

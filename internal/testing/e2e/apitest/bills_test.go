@@ -120,7 +120,7 @@ func TestP7TheGoReaderFollowsTheBillsThroughAStandbyAndARestore(t *testing.T) {
 		stop()
 	}
 
-	afresh, _ := startBiller(t, shop.store, filepath.Join(t.TempDir(), "new.db"))
+	afresh, _ := startBiller(t, shop.store, filepath.Join(t.TempDir(), "new.db"), "--new-db")
 	shop.sell()
 	testkit.Check(t, shop.charge(afresh))
 

@@ -93,7 +93,7 @@ func TestP7AStrayAddressMakesNoBillerCountACellTwice(t *testing.T) {
 	for start := range 8 {
 		addrs := slices.Insert(slices.Clone(b.addrs[:2]), start%3, a.addrs[0])
 		path := a.path(fmt.Sprint("bills", start))
-		biller := a.start("tally", "--store", a.store, "--store", strings.Join(addrs, ","), "--db", path)
+		biller := a.start("tally", "--store", a.store, "--store", strings.Join(addrs, ","), "--db", path, "--new-db")
 		var events uint64
 		testkit.Retry(t, func() (err error) {
 			events, err = billedThrough(a.ctx, path, end)
