@@ -168,7 +168,7 @@ func TestReceiversEqualTheBillsAfterTheDatabaseLosesEveryWindow(t *testing.T) {
 	l := newLab(t)
 	t.Parallel()
 	l.startCell()
-	biller := l.startBiller()
+	biller := l.startBiller("--new-db")
 	var deliveries []*delivery
 	for name := range receivers {
 		d := l.startReceiver(name)
