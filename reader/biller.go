@@ -68,7 +68,7 @@ var trustNames = jsontext.AllowDuplicateNames(true)
 func (b *Biller) get(ctx context.Context, path string, wait time.Duration, reply any) error {
 	const patience, pause = 30 * time.Second, 100 * time.Millisecond
 	var lastFailure error
-	for {
+	for ctx.Err() == nil {
 		var body []byte
 		current := b.current.Load()
 		asking, cancel := context.WithTimeout(ctx, wait+patience)
@@ -80,12 +80,12 @@ func (b *Biller) get(ctx context.Context, path string, wait time.Duration, reply
 		if code := cell.CodeOf(err); code != cell.Unavailable && code != cell.Internal {
 			return err
 		}
+		// A try that the caller ended counts too. Otherwise calls with a short deadline would never leave a frozen biller.
+		b.current.CompareAndSwap(current, current+1)
 		if ctx.Err() == nil {
 			lastFailure = err
-			b.current.CompareAndSwap(current, current+1)
 		}
-		if !clock.Sleep(ctx, pause) {
-			return errors.Join(ctx.Err(), lastFailure)
-		}
+		clock.Sleep(ctx, pause)
 	}
+	return errors.Join(ctx.Err(), lastFailure)
 }

@@ -61,11 +61,13 @@ export class Biller {
   async #get<Reply>(path: string, query: Query, signal: AbortSignal | undefined, waitMs = 0): Promise<Reply> {
     let deadline: number | undefined;
     for (;;) {
+      signal?.throwIfAborted();
       const address = this.#billers.current;
       try {
         const { reply } = await this.#transport.call<Reply>(address, { method: "GET", path, query, signal, timeoutMs: waitMs + ANSWER_MS });
         return reply;
       } catch (caught) {
+        if (signal?.aborted) this.#billers.passOver(address); // or calls with a short deadline would never leave a frozen biller
         deadline ??= performance.now() + this.#patienceMs;
         if (!isTransient(failureOf(caught))) throw caught;
         this.#billers.passOver(address);

@@ -112,10 +112,12 @@ export class Cell {
     const expired = new Set<string>();
     const untried = new Set(this.#replicas.all); // since the first "cursor_expired"
     for (;;) {
+      signal?.throwIfAborted();
       const replica = this.#replicas.current;
       try {
         return await this.#ask(replica, path, query, signal);
       } catch (caught) {
+        if (signal?.aborted) this.#replicas.passOver(replica); // or calls with a short deadline would never leave a frozen replica
         const failure = failureOf(caught);
         if (failure.code === "cursor_expired") {
           expiry ??= failure;

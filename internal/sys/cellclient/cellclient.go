@@ -31,7 +31,7 @@ type Client struct {
 
 	mu        sync.Mutex
 	roster    *roster.Roster
-	preferred string // the last to have answered
+	preferred string // where the next call begins: usually the last to have answered
 }
 
 // New returns a client that starts from the given replicas.
@@ -51,7 +51,11 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) err
 		}
 		refusals, addrs := 0, c.Replicas()
 		for _, addr := range addrs {
+			hadTime := ctx.Err() == nil
 			err := c.try(ctx, addr, method, path, in, out)
+			if hadTime && ctx.Err() != nil && err != nil {
+				c.beginAfter(addr) // or calls that end within silenceLimit would never leave a frozen replica
+			}
 			if err != nil && expiry.Settled(addrs, addr, err) {
 				return expiry.Err
 			}

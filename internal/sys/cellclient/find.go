@@ -18,15 +18,13 @@ func (c *Client) Cell() uint64 {
 	return c.roster.Cell()
 }
 
-// Replicas returns the known replicas, the last to have answered first.
+// Replicas returns the known replicas, in the order in which a call tries them.
 func (c *Client) Replicas() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	addrs := c.roster.Addrs()
-	if i := slices.Index(addrs, c.preferred); i > 0 {
-		addrs[0], addrs[i] = addrs[i], addrs[0]
-	}
-	return addrs
+	first := max(slices.Index(addrs, c.preferred), 0)
+	return slices.Concat(addrs[first:], addrs[:first])
 }
 
 // Most reports whether so many replicas are a majority.
@@ -52,9 +50,16 @@ func (c *Client) prefer(addr string) {
 // PassOver has the next call begin with the replica after the one that last answered.
 func (c *Client) PassOver() {
 	c.mu.Lock()
+	last := c.preferred
+	c.mu.Unlock()
+	c.beginAfter(last)
+}
+
+func (c *Client) beginAfter(addr string) {
+	c.mu.Lock()
 	defer c.mu.Unlock()
 	if addrs := c.roster.Addrs(); len(addrs) > 0 {
-		c.preferred = addrs[(slices.Index(addrs, c.preferred)+1)%len(addrs)]
+		c.preferred = addrs[(slices.Index(addrs, addr)+1)%len(addrs)]
 	}
 }
 

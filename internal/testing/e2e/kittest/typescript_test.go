@@ -29,7 +29,7 @@ func TestTheTypeScriptClient(t *testing.T) {
 			return exec.Command("node", built+"/examples/daemon.mjs", "--agent", socket, "--runtime", runtime, "--lease", fmt.Sprint(lease.Seconds()))
 		})
 	})
-	for _, name := range []string{"appender", "tracker", "units"} {
+	for _, name := range []string{"appender", "failover", "tracker", "units"} {
 		t.Run("passes its tests of "+name, func(t *testing.T) {
 			t.Parallel()
 			runNodeTests(t, binary, built+"/clients/typescript/test/"+name+".test.js")
