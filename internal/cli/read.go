@@ -64,12 +64,12 @@ func (r *readCmd) Run(ctx context.Context, c *console) error {
 		}
 		job.window, filter.From, filter.To = &m, m.Start, m.End
 		job.options = reader.StreamOptions{From: m.FromCursor, Until: m.ToCursor, GiveUp: options.GiveUp}
-	} else if r.From != event.Unset && r.Cursor == "" {
-		job.options.From, err = client.FirstCursor(ctx, r.From, r.To, r.Timeout)
-		if cell.CodeOf(err) == cell.CursorExpired {
-			return fmt.Errorf("%w; `plimsoll windows` lists what is", err)
-		} else if err != nil {
-			return err
+	} else if r.From+r.To != event.Unset {
+		job.gaps = newReadGaps(filter)
+		if r.Cursor == "" {
+			if job.options.From, err = r.surveyRange(ctx, client, status.Window(), job.gaps); err != nil {
+				return err
+			}
 		}
 	}
 	job.options.Tenant, job.options.Sandbox, job.options.Since, job.options.Before = r.Tenant, r.Sandbox, filter.From, filter.To
@@ -130,6 +130,23 @@ func (r *readCmd) selection(c *console) (o reader.StreamOptions, start event.Tim
 	return o, start, nil
 }
 
+// surveyRange returns the cursor at which the range's events begin, and adds to gaps what its windows lack so far.
+func (r *readCmd) surveyRange(ctx context.Context, client *reader.Client, window time.Duration, gaps *readGaps) (first cell.Cursor, err error) {
+	from := max(r.From, event.Unset.Add(window)) // a cell takes any earlier time to mean its oldest retained window
+	err = eachWindow(ctx, client, from, r.To, r.Timeout, func(m cell.Manifest) error {
+		first = cell.Windows{Windows: []cell.Manifest{m}}.FirstCursor(first)
+		gaps.add(m.Losses, m.Drops)
+		return nil
+	})
+	switch {
+	case cell.CodeOf(err) != cell.CursorExpired:
+		return first, err
+	case r.From == event.Unset:
+		return first, cell.Errorf(cell.CursorExpired, "the oldest windows before --to are no longer retained, so give --from; `plimsoll windows` lists what is")
+	}
+	return first, fmt.Errorf("%w; `plimsoll windows` lists what is", err)
+}
+
 func (r *readCmd) sealedWindow(ctx context.Context, client *reader.Client, start event.Time) (cell.Manifest, error) {
 	const pollEvery = 250 * time.Millisecond
 	manifest := client.Window
@@ -165,6 +182,7 @@ type readJob struct {
 	console  *console
 	progress bool
 	window   *cell.Manifest
+	gaps     *readGaps // nil without --from or --to
 
 	batches   []export.Batch
 	tally     event.Tally // of the window
@@ -206,6 +224,9 @@ func (j *readJob) take(p *reader.Page) error {
 	if j.window != nil {
 		j.tally.Add(p.Tally(j.window))
 	}
+	if j.gaps != nil {
+		j.gaps.addPage(p)
+	}
 	j.batches = j.batches[:0]
 	for _, b := range p.Batches {
 		j.batches = append(j.batches, export.Batch{Producer: b.Producer, FirstSeq: b.FirstSeq, Columns: b.Columns})
@@ -242,6 +263,9 @@ func (j *readJob) mark(p *reader.Page) error {
 
 func (j *readJob) summarize() {
 	out, m := j.console.Err, j.window
+	if j.gaps != nil {
+		j.gaps.print(out, "The range")
+	}
 	if m == nil && j.watermark < j.options.Before {
 		fmt.Fprintln(out, "The watermark has not reached --to, so more events before it may come.")
 	}
@@ -254,12 +278,9 @@ func (j *readJob) summarize() {
 	if m.Resealed {
 		fmt.Fprintln(out, "It was sealed again after a recovery of the cell, so it may differ from what was billed.")
 	}
-	for _, l := range m.Losses {
-		fmt.Fprintf(out, "It may lack events of %s after seq %d, declared lost by %s: %q.\n", l.Producer, l.LandedSeq, l.By, l.Reason)
-	}
-	if len(m.Drops) > 0 {
-		fmt.Fprintf(out, "It lacks any usage that its dropped hosts had not confirmed. They number %d, and the first is %s.\n", len(m.Drops), m.Drops[0].Producer)
-	}
+	gaps := newReadGaps(entry.Wanted{})
+	gaps.add(m.Losses, m.Drops)
+	gaps.print(out, "It")
 }
 
 // sequel returns the flags of the next read. The cursor is past the events from --to on that had
