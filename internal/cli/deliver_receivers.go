@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/kafka"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/witness"
 	"github.com/larchpoint/plimsoll/internal/deliver/webhook"
 )
 
@@ -34,7 +35,7 @@ func (cmd *deliverCmd) receiverKind() (receiverKind, error) {
 	case "stripe":
 		address, err := stripe.ParseURL(cmd.To)
 		open := func(ctx context.Context, o deliver.Options) (deliver.Receiver, error) {
-			return stripe.Open(ctx, stripe.Config{Address: address, MappingFile: cmd.Mapping}, o)
+			return stripe.Open(ctx, stripe.Config{Address: address, MappingFile: cmd.Mapping, Witness: witness.Witness{DSN: cmd.DB}}, o)
 		}
 		return receiverKind{name: "Stripe", needsMapping: true, open: open}, err
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/deliver/service"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/witness"
 	"github.com/larchpoint/plimsoll/internal/testing/stripefake"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -149,6 +150,7 @@ func TestAReleasedStripeStateGoesOnToExactInvoices(t *testing.T) {
 		}
 		testkit.Check(t, fake.Replay(testkit.Must(os.ReadFile(frozen+"stripe.sent.jsonl"))))
 		config := stripe.Config{Address: "http://127.0.0.1", MappingFile: filepath.Join(t.TempDir(), "stripe.yaml"), Transport: fake}
+		config.Witness = witness.Witness{DSN: thaw(t, "bills.db")}
 		mapping := strings.Replace(string(testkit.Must(os.ReadFile(frozen+"stripe.yaml"))), "{", "{new: cus_new, ", 1)
 		testkit.Check(t, os.WriteFile(config.MappingFile, []byte(mapping+"unbilled: [{amount: values.images}]"), 0o600))
 		options := deliver.Options{State: openState(t, thaw(t, "stripe.db"), "Stripe"), Secret: stripefake.Key, Log: quiet}

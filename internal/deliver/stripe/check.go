@@ -36,27 +36,37 @@ func (r *Receiver) checkDays(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var checkers errgroup.Group
-	checkers.SetLimit(r.account.Concurrency())
-	for _, check := range checks {
-		checkers.Go(func() error { return r.checkDay(ctx, check) })
+	return inParallel(r.account.Concurrency(), checks, func(check outbox.Check) error { return r.checkDay(ctx, check) })
+}
+
+// inParallel calls do for each item, and returns the first error.
+func inParallel[T any](limit int, items []T, do func(T) error) error {
+	var group errgroup.Group
+	group.SetLimit(limit)
+	for _, item := range items {
+		group.Go(func() error { return do(item) })
 	}
-	return checkers.Wait()
+	return group.Wait()
 }
 
 // checkDay ends a check, or lists what is wrong with its day.
 func (r *Receiver) checkDay(ctx context.Context, check outbox.Check) error {
 	midnight := time.Unix(check.Day, 0).UTC()
 	date := midnight.Format(time.DateOnly)
-	events, err := r.outbox.Events(ctx, check.Lane, check.MeterID, midnight, midnight.Add(day))
+	checked := account.Period{Start: later(midnight, r.lossEnd()), End: midnight.Add(day)} // recover.go compares what precedes a loss
+	events, err := r.outbox.Events(ctx, check.Lane, check.MeterID, checked.Start, checked.End)
 	if err != nil {
 		return err
 	}
 	events = slices.DeleteFunc(events, func(e outbox.Event) bool { return !e.Sent })
-	problem, allDropped, err := r.dayProblem(ctx, check, events)
+	problem, allDropped, err := r.dayProblem(ctx, check, checked, events)
 	switch {
 	case account.IsRejection(err), account.IsForbidden(err):
 		problem, allDropped = err.Error(), account.IsUnknownCustomer(err)
+	case account.IsServerError(err) && time.Since(checked.End) < day: // it must not hold up other customers
+		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.PutOffCheck(check, time.Now().Add(10*time.Minute)) })
+	case account.IsServerError(err):
+		problem = err.Error()
 	case err != nil:
 		return err
 	}
@@ -80,16 +90,18 @@ func (r *Receiver) checkDay(ctx context.Context, check outbox.Check) error {
 }
 
 // dayProblem says why Stripe will not invoice exactly a day's sent events, or returns "".
-func (r *Receiver) dayProblem(ctx context.Context, check outbox.Check, sent []outbox.Event) (problem string, allDropped bool, err error) {
-	midnight := time.Unix(check.Day, 0)
-	summary, err := r.account.Summary(ctx, check.MeterID, check.Customer, midnight, midnight.Add(day))
+func (r *Receiver) dayProblem(ctx context.Context, check outbox.Check, checked account.Period, sent []outbox.Event) (problem string, allDropped bool, err error) {
+	if len(sent) == 0 {
+		return "", false, nil
+	}
+	summary, err := r.account.Summary(ctx, check.MeterID, check.Customer, checked.Start, checked.End)
 	if err != nil {
 		return "", false, err
 	}
 	if !outbox.SentTotal(sent).Matches(summary) {
 		return "Stripe's summary has " + decimal(summary), summary == 0, nil
 	}
-	subscriptions, err := r.calendar.subscriptions(ctx, check.Customer)
+	subscriptions, err := r.calendar.subscriptions(ctx, &sent[len(sent)-1])
 	if err != nil {
 		return "", false, err
 	}

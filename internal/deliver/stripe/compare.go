@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"context"
+	"math/big"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 
 // An event that Stripe accepted in the last day is refused as a duplicate, and an event that Stripe
 // accepted earlier is in its summaries. So an event that the summaries lack is always safe to send.
-// This holds even if the state was lost, or restored from an old copy.
+// Untried events are looked for too, in case a state was lost together with its witness.
 const (
 	identifierLife = day
 	summaryLag     = time.Hour     // the time allowed for an accepted event to reach the summaries
@@ -36,35 +37,49 @@ func (r *Receiver) lookFor(ctx context.Context, e *outbox.Event) (found bool, er
 		}
 	}
 	found, err = r.lookInMinute(ctx, e)
-	if found && e.Tried == 0 {
-		return true, r.noteLostState(ctx)
-	}
 	if moved := e.Time > e.WindowEnd; found || err != nil || !moved {
 		return found, err
 	}
 	return false, r.checkNeverMoved(ctx, e)
 }
 
-// noteLostState records that Stripe has an event which this state never tried to send.
-func (r *Receiver) noteLostState(ctx context.Context) error {
-	return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.PutLossSeen(time.Now()) })
-}
-
 // checkNeverMoved returns a *hold if a state that is now lost may have sent the event under some later date.
-// Totals cannot tell such an event from another of the same value, so any sign of a loss is enough.
 func (r *Receiver) checkNeverMoved(ctx context.Context, e *outbox.Event) error {
-	const doubt = "it missed its invoice, and a later invoice may have this event already: %s"
-	lost, err := r.outbox.LossSeenSince(ctx, e.WindowEnd)
-	if err != nil {
-		return err
-	}
-	if lost {
-		return holdf(unconfirmed, day, doubt, "Stripe has events that this --state did not send")
-	}
 	if agrees, err := r.laneAgrees(ctx, e); agrees || err != nil {
 		return err
 	}
-	return holdf(unconfirmed, time.Hour, doubt, "Stripe's summary has yet to confirm what was sent since")
+	return holdf(unconfirmed, time.Hour, "it missed its invoice, and a later invoice may have this event already: Stripe's summary has yet to confirm what was sent since")
+}
+
+// checkRemainders returns a *hold for an event that is made of remainders alone, if a state that was lost with its witness
+// may have sent those. That state may have carried them to another window, whose identifier Stripe would never see repeated.
+func (r *Receiver) checkRemainders(ctx context.Context, e *outbox.Event) error {
+	if e.Tried != 0 || e.Origin == nil || e.WindowEnd > r.started.Unix() {
+		return nil
+	}
+	own := new(big.Int)
+	for _, a := range e.Origin.Amounts {
+		own.Add(own, a.Sum)
+	}
+	if value, _ := r.mapping.Meter(e.EventName).Unit.Convert(own); value.Sign() != 0 {
+		return nil
+	}
+	end := nextMinute(time.Now())
+	since, err := r.outbox.Beginning(ctx, end.Add(-time.Minute))
+	if since = later(since, r.lossEnd()); err != nil || !since.Before(end) {
+		return err
+	}
+	events, summary, err := r.bothSides(ctx, e.Lane, e.MeterID, since, end)
+	excess := quantity.OfSummary(summary) // over the most that this state can have put there
+	for _, other := range events {
+		if other.Value.Sign() > 0 && other.Tried != 0 || other.Sent && !triedWithin(other, summaryLag) {
+			excess = excess.Plus(other.Value.Negated())
+		}
+	}
+	if err != nil || excess.Sign() <= 0 {
+		return err
+	}
+	return holdf(unconfirmed, time.Hour, "it is made of remainders, and Stripe has %v more than this --state has sent", excess)
 }
 
 // lookInMinute is lookFor, by the summary of the event's minute alone.
@@ -75,7 +90,6 @@ func (r *Receiver) lookInMinute(ctx context.Context, e *outbox.Event) (found boo
 		return false, err
 	}
 	var sent, tried, all quantity.Quantity // each includes the one before
-	inferred := false                      // an event counts as sent only because a summary matched
 	for _, other := range events {
 		all = all.Plus(other.Value)
 		if other.Sent || other.Tried != 0 {
@@ -83,26 +97,22 @@ func (r *Receiver) lookInMinute(ctx context.Context, e *outbox.Event) (found boo
 		}
 		if other.Sent {
 			sent = sent.Plus(other.Value)
-			inferred = inferred || other.Tried == 0
 		}
 	}
-	// Only a lost state can have sent untried events, and in any order. If Stripe has only some of
-	// those, a total cannot say which, so untried events are found all together or not at all.
 	untried := e.Tried == 0
-	mayBeMissing := !untried || !inferred
 	switch {
-	case untried && mayBeMissing && sent.Matches(summary):
+	case untried && sent.Matches(summary):
 		return false, nil
 	case mayLag(events):
 		return false, holdf(unconfirmed, time.Minute, "Stripe's summary may not have caught up yet")
-	case mayBeMissing && sent.Matches(summary):
+	case sent.Matches(summary):
 		return false, nil
 	case !untried && sent.Plus(e.Value).Matches(summary):
 		return true, nil
-	case mayBeMissing && tried.Matches(summary):
+	case tried.Matches(summary):
 		return !untried, nil
-	case all.Matches(summary):
-		return true, nil
+	case all.Matches(summary): // only another state can have sent the untried ones
+		return false, r.stopAt(ctx, e)
 	}
 	return false, holdf(unconfirmed, time.Hour, "Stripe has %s for the minute from %s, and %v is known to be sent, so Stripe may have this event already",
 		decimal(summary), stamp(minute), sent)

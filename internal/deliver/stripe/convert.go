@@ -20,22 +20,16 @@ import (
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
 )
 
-// amount is one of a line's amounts.
-type amount struct {
-	key        string // unique in the row
-	name       string // as the mapping gives it
-	dimensions outbox.Dimensions
-	sum        *big.Int
-}
+const unmappedTenant = "the tenant is not under `customers` in the mapping"
 
 // amountsOf returns a row's amounts other than 0, in a fixed order, and a digest of them.
-func amountsOf(row *bills.Row) (amounts []amount, digest int64) {
+func amountsOf(row *bills.Row) (amounts []outbox.Amount, digest int64) {
 	var content []byte
 	for i, line := range row.Lines {
 		content = append(content, outbox.Dimensions(line.Dimensions).String()...)
 		add := func(name string, sum *big.Int) {
 			if sum != nil && sum.Sign() != 0 {
-				amounts = append(amounts, amount{strconv.Itoa(i) + " " + name, name, line.Dimensions, sum})
+				amounts = append(amounts, outbox.Amount{Key: strconv.Itoa(i) + " " + name, Name: name, Dimensions: line.Dimensions, Sum: sum})
 				content = sum.Append(strconv.AppendQuoteToASCII(content, name), 10)
 			}
 		}
@@ -83,7 +77,7 @@ func (r *Receiver) convertRow(tx *outbox.Tx, row *bills.Row) (refusal *deliver.R
 	record := outbox.Row{WindowEnd: row.End.Std().Unix(), ID: row.ID, Digest: digest, Waiting: map[string]bool{}}
 	earlier, err := tx.Row(record.WindowEnd, row.ID)
 	if earlier != nil {
-		amounts = slices.DeleteFunc(amounts, func(a amount) bool { return !earlier.Waiting[a.key] })
+		amounts = slices.DeleteFunc(amounts, func(a outbox.Amount) bool { return !earlier.Waiting[a.Key] })
 	}
 	customer, known := r.mapping.Customers[row.Tenant]
 	switch {
@@ -94,18 +88,16 @@ func (r *Receiver) convertRow(tx *outbox.Tx, row *bills.Row) (refusal *deliver.R
 	case earlier != nil && earlier.Digest != digest:
 		return &deliver.Refusal{ID: row.ID, Code: rowChanged, Detail: "the row has changed since it was sent to Stripe: correct the difference in Stripe"}, nil
 	case !known && len(amounts) > 0:
-		return &deliver.Refusal{ID: row.ID, Code: noCustomer, Detail: "the tenant is not under `customers` in the mapping"}, nil
+		return &deliver.Refusal{ID: row.ID, Code: noCustomer, Detail: unmappedTenant}, nil
 	}
 	var charges charges
 	for _, a := range amounts {
 		meters, problem := r.metersFor(a)
 		if problem != "" {
-			record.Waiting[a.key] = true
+			record.Waiting[a.Key] = true
 			refusal = &deliver.Refusal{ID: row.ID, Code: noMeter, Detail: problem}
 		}
-		for _, meter := range meters {
-			charges.add(meter, a)
-		}
+		charges.add(meters, a)
 	}
 	if err := r.addEvents(tx, row, customer, charges.inOrder); err != nil {
 		return nil, err
@@ -115,10 +107,10 @@ func (r *Receiver) convertRow(tx *outbox.Tx, row *bills.Row) (refusal *deliver.R
 }
 
 // metersFor returns all the meters of an amount, or none and the reason why the amount must wait.
-func (r *Receiver) metersFor(a amount) (meters []*mapping.Meter, problem string) {
-	meters, mapped := r.mapping.MetersFor(a.name, a.dimensions)
+func (r *Receiver) metersFor(a outbox.Amount) (meters []*mapping.Meter, problem string) {
+	meters, mapped := r.mapping.MetersFor(a.Name, a.Dimensions)
 	if !mapped {
-		return nil, fmt.Sprintf("%s with the dimensions %v is under neither `meters` nor `unbilled` in the mapping", a.name, a.dimensions)
+		return nil, fmt.Sprintf("%s with the dimensions %v is under neither `meters` nor `unbilled` in the mapping", a.Name, a.Dimensions)
 	}
 	for _, meter := range meters {
 		if problem := r.meterProblem(meter.EventName); problem != "" {
@@ -132,7 +124,7 @@ func (r *Receiver) metersFor(a amount) (meters []*mapping.Meter, problem string)
 type charge struct {
 	meter   *mapping.Meter
 	payload outbox.Dimensions
-	first   string // the key of the first amount
+	amounts []outbox.Amount
 	sum     big.Int
 }
 
@@ -141,18 +133,22 @@ type charges struct {
 	byKey   map[[2]string]*charge // by event name and payload
 }
 
-func (c *charges) add(meter *mapping.Meter, a amount) {
-	payload := outbox.Dimensions(meter.Payload(a.dimensions))
-	key := [2]string{meter.EventName, payload.String()}
-	if c.byKey == nil {
-		c.byKey = map[[2]string]*charge{}
+func (c *charges) add(meters []*mapping.Meter, a outbox.Amount) {
+	a.Shared = a.Shared || len(meters) > 1
+	for _, meter := range meters {
+		payload := outbox.Dimensions(meter.Payload(a.Dimensions))
+		key := [2]string{meter.EventName, payload.String()}
+		if c.byKey == nil {
+			c.byKey = map[[2]string]*charge{}
+		}
+		if c.byKey[key] == nil {
+			c.byKey[key] = &charge{meter: meter, payload: payload}
+			c.inOrder = append(c.inOrder, c.byKey[key])
+		}
+		into := c.byKey[key]
+		into.amounts = append(into.amounts, a)
+		into.sum.Add(&into.sum, a.Sum)
 	}
-	if c.byKey[key] == nil {
-		c.byKey[key] = &charge{meter: meter, payload: payload, first: a.key}
-		c.inOrder = append(c.inOrder, c.byKey[key])
-	}
-	sum := &c.byKey[key].sum
-	sum.Add(sum, a.sum)
 }
 
 // addEvents saves an event for each charge that, with the remainder of its series, rounds to more than nothing.
@@ -176,11 +172,12 @@ func (r *Receiver) addEvents(tx *outbox.Tx, row *bills.Row, customer string, cha
 			continue
 		}
 		err = r.addEvent(tx, outbox.Event{
-			Identifier: r.identifier(row.ID, c.meter.EventName, c.first),
+			Identifier: r.identifier(row.ID, c.meter.EventName, c.amounts[0].Key),
 			Tenant:     row.Tenant, WindowStart: row.Start, WindowEnd: end.Unix(),
 			Lane:       outbox.Lane{Customer: customer, EventName: c.meter.EventName},
 			Dimensions: c.payload, Value: value,
-			Time: end.Add(-time.Microsecond).Unix(), // the window's last second leaves the most time to reach its invoice
+			Origin: &outbox.Origin{Row: row.ID, Series: series, Unit: c.meter.Unit.Size, Amounts: c.amounts},
+			Time:   end.Add(-time.Microsecond).Unix(), // the window's last second leaves the most time to reach its invoice
 		})
 		if err != nil {
 			return err
@@ -189,7 +186,7 @@ func (r *Receiver) addEvents(tx *outbox.Tx, row *bills.Row, customer string, cha
 	return nil
 }
 
-// identifier depends on nothing in the state, so a delivery that has lost its state makes the same identifiers.
+// identifier depends on nothing in the state, so Stripe can notice a delivery that has lost its state.
 func (r *Receiver) identifier(parts ...string) string {
 	hash := sha256.Sum256(fmt.Appendf(nil, "%+q", parts))
 	return fmt.Sprintf("%s-%x", r.mapping.Prefix, hash[:16])

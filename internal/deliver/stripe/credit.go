@@ -14,20 +14,9 @@ func (r *Receiver) uncovered(ctx context.Context, e *outbox.Event) (rest quantit
 	if e.Value.Sign() > 0 || e.Tried != 0 {
 		return rest, nil
 	}
-	subscription, err := r.calendar.subscription(ctx, e.Customer, e.MeterID)
+	cover, err := r.cover(ctx, e)
 	if err != nil {
 		return rest, err
-	}
-	period := periodOf(subscription, time.Unix(e.Time, 0))
-	events, err := r.outbox.Events(ctx, e.Lane, e.MeterID, period.Start, period.End)
-	if err != nil {
-		return rest, err
-	}
-	var cover quantity.Quantity // the least that the invoice can have
-	for _, other := range events {
-		if other.Sent || other.Tried != 0 && other.Value.Sign() < 0 {
-			cover = cover.Plus(other.Value)
-		}
 	}
 	if cover.Sign() <= 0 {
 		e.Carried = true
@@ -39,14 +28,54 @@ func (r *Receiver) uncovered(ctx context.Context, e *outbox.Event) (rest quantit
 	return rest, nil
 }
 
+// cover returns the least that the invoice for an event's time can have of its meter.
+func (r *Receiver) cover(ctx context.Context, e *outbox.Event) (cover quantity.Quantity, err error) {
+	subscription, err := r.calendar.subscription(ctx, e)
+	if err != nil {
+		return cover, err
+	}
+	if subscription == nil {
+		return cover, awaitSubscription(e)
+	}
+	period := periodOf(subscription, time.Unix(e.Time, 0))
+	from, lossEnd := later(period.Start, subscription.Began), r.lossEnd()
+	if minute := nextMinute(from); minute.Before(lossEnd) { // only Stripe knows what a lost state put on this invoice
+		if wait := time.Until(lossEnd.Add(summaryLag)); wait > 0 {
+			e.Carried = true
+			return cover, holdf(heldCredit, wait+time.Second, "the credit waits until Stripe's total has all that a lost state sent")
+		}
+		summary, err := r.account.Summary(ctx, e.MeterID, e.Customer, minute, lossEnd)
+		if err != nil {
+			return cover, err
+		}
+		cover = quantity.OfSummary(summary)
+	}
+	events, err := r.outbox.Events(ctx, e.Lane, e.MeterID, later(from, lossEnd), period.End)
+	for _, other := range events {
+		if other.Sent || other.Tried != 0 && other.Value.Sign() < 0 {
+			cover = cover.Plus(other.Value)
+		}
+	}
+	return cover, err
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
 // splitOff takes the uncovered part out of a credit, and saves that part as an event of its own.
 func (r *Receiver) splitOff(tx *outbox.Tx, e *outbox.Event, rest quantity.Quantity) error {
 	if rest.Sign() == 0 {
 		return nil
 	}
-	later := *e
-	later.Identifier = r.identifier(e.Identifier, e.Value.String()) // a credit that fails to go can be split again
-	later.Value, later.Carried = rest, true
+	e.Origin = nil
+	piece := *e
+	piece.Identifier = r.identifier(e.Identifier, e.Value.String()) // a credit that fails to go can be split again
+	piece.Alias, e.Alias = e.Key(), piece.Identifier                // what is still held keeps the id that a person may be about to settle
+	piece.Value, piece.Carried = rest, true
 	e.Value = e.Value.Plus(rest.Negated())
-	return tx.Add(later)
+	return tx.Add(piece)
 }

@@ -4,7 +4,8 @@
 // transaction (convert.go). Each saved event is then sent, or held with a finding (send.go). Stripe
 // remembers an identifier for only a day, so an older event is first looked for in Stripe's summaries
 // (compare.go). Stripe also accepts events that it never bills, so invoice.go and credit.go hold
-// those back, and check.go looks for events that Stripe dropped after accepting them.
+// those back, and check.go looks for events that Stripe dropped after accepting them. lost.go stops a
+// state that does not know all that was sent.
 package stripe
 
 import (
@@ -31,18 +32,21 @@ import (
 
 // The codes of refused rows and the kinds of findings. docs/reference/stripe.md gives each remedy.
 const (
-	noCustomer  = "no_customer"
-	noMeter     = "no_meter"
-	rowChanged  = "row_changed"
-	rowGone     = "row_gone"
-	tooLate     = "too_late"
-	heldCredit  = "credit"
-	pastLimit   = "past_limit"
-	rejected    = "rejected"
-	unconfirmed = "unconfirmed"
-	errorReport = "error_report"
-	mismatch    = "mismatch"
-	badMapping  = "bad_mapping"
+	noCustomer     = "no_customer"
+	noMeter        = "no_meter"
+	noSubscription = "no_subscription"
+	stateLost      = "state_lost"
+	difference     = "difference"
+	rowChanged     = "row_changed"
+	rowGone        = "row_gone"
+	tooLate        = "too_late"
+	heldCredit     = "credit"
+	pastLimit      = "past_limit"
+	rejected       = "rejected"
+	unconfirmed    = "unconfirmed"
+	errorReport    = "error_report"
+	mismatch       = "mismatch"
+	badMapping     = "bad_mapping"
 )
 
 var keyForm = regexp.MustCompile(`^(sk|rk)[a-z]*_[\w-]+$`)
@@ -51,6 +55,7 @@ var keyForm = regexp.MustCompile(`^(sk|rk)[a-z]*_[\w-]+$`)
 type Config struct {
 	Address     string // of the API, from ParseURL
 	MappingFile string
+	Witness     Witness
 	Transport   http.RoundTripper // nil for the network
 }
 
@@ -77,6 +82,14 @@ type Receiver struct {
 	account *account.Account
 	outbox  *outbox.Outbox
 	sent    prometheus.Counter
+	started time.Time
+
+	witness      Witness
+	accountNames []string     // under which the witness keeps this account's marks
+	watched      time.Time    // when the witness last agreed with the state
+	signOnce     func() error // signs the state for the present batch
+	stopped      atomic.Bool  // these two follow the outbox.Standing
+	lostBefore   atomic.Int64
 
 	applied    bool                     // the outbox and the account have been told of the present mapping
 	meters     map[string]account.Meter // the account's, by event name
@@ -98,7 +111,8 @@ func Open(ctx context.Context, config Config, options deliver.Options) (*Receive
 		return nil, errors.New("give one secret or restricted key of Stripe's, which begins with sk_ or rk_, in --secret-file or PLIMSOLL_SECRET")
 	}
 	r := &Receiver{options: options, mapping: file, account: account.New(config.Address, options.Secret, config.Transport)}
-	r.calendar.account = r.account
+	r.witness, r.started = config.Witness, time.Now()
+	r.calendar.account, r.calendar.byCustomer = r.account, map[string]reading{}
 	r.sent = promauto.With(options.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "plimsoll_deliver_stripe_events_total", Help: "Meter events that Stripe has accepted.",
 	})
@@ -123,6 +137,9 @@ func (r *Receiver) checkMode(tx *outbox.Tx) error {
 // SendRows converts the rows into saved events, and then sends each event that is due.
 func (r *Receiver) SendRows(ctx context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
 	if err := r.refreshMapping(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.watch(ctx); err != nil {
 		return nil, err
 	}
 	if len(rows) > 0 {
@@ -158,7 +175,7 @@ func (r *Receiver) Tend(ctx context.Context) error {
 	if r.options.DryRun != nil {
 		return nil
 	}
-	for _, step := range []func(context.Context) error{r.refreshMapping, r.sendDue, r.readReports, r.checkDays} {
+	for _, step := range []func(context.Context) error{r.refreshMapping, r.watch, r.sendDue, r.compareTotals, r.readReports, r.checkDays} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -198,11 +215,11 @@ func (r *Receiver) refreshMeters(ctx context.Context) error {
 	if r.options.DryRun != nil || time.Since(r.metersRead.Round(0)).Abs() < time.Minute { // a step of the clock ends the minute
 		return nil
 	}
-	meters, err := r.account.Meters(ctx)
+	meters, names, err := r.account.Meters(ctx)
 	if err != nil {
 		return err
 	}
-	r.meters, r.metersRead = meters, time.Now()
+	r.meters, r.accountNames, r.metersRead = meters, names, time.Now()
 	return nil
 }
 

@@ -118,6 +118,20 @@ func TestACreditWaitsForUsageThatCoversIt(t *testing.T) {
 	})
 }
 
+func TestACreditKeepsItsIdWhileItIsSentInPieces(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", -1000))
+		id := r.expect("tokens", "0", heldCredit)[0].Key
+		for range 2 {
+			r.bill("acme", tokens("small", 10))
+			r.expect("tokens", "0", heldCredit)
+		}
+		r.restartWith(usualMapping + "settled: " + id)
+		r.bill("acme", tokens("small", 5000))
+		r.expect("tokens", "5000")
+	})
+}
+
 func TestAnEventThatMissesItsInvoiceIsListed(t *testing.T) {
 	simulate(t, func(r *rig) {
 		time.Sleep(9*day - time.Minute)
@@ -161,7 +175,7 @@ func TestABacklogOfManyCustomersNeedsFewReads(t *testing.T) {
 			r.t.Errorf("the backlog took %v", took)
 		}
 		counts, listed := r.fake.Counts(), r.listed()
-		if counts != (stripefake.Counts{Accepted: 200, SubscriptionLists: 2, Summaries: 100}) || strings.Count(fmt.Sprint(listed), "final from 2000-01-01T02") != 100 {
+		if counts != (stripefake.Counts{Accepted: 200, SubscriptionLists: 4, Summaries: 100}) || strings.Count(fmt.Sprint(listed), "final from 2000-01-01T02") != 100 {
 			r.t.Errorf("%d are listed, with %+v", len(listed), counts)
 		}
 	})
@@ -188,15 +202,17 @@ func TestUsageThatNoInvoiceCanHaveIsListed(t *testing.T) {
 	})
 }
 
-func TestUsageAfterACancellationIsListedTheNextDay(t *testing.T) {
+func TestUsageAfterACancellationIsListed(t *testing.T) {
 	simulate(t, func(r *rig) {
-		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now(), Ended: time.Now().Add(time.Minute)})
+		began := time.Now()
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: began, Ended: began.Add(time.Minute)})
 		r.bill("acme", tokens("small", 5))
 		r.settle()
 		r.bill("acme", tokens("small", 2))
-		r.expect("tokens", "5")
+		r.mentions(r.expect("tokens", "5", tooLate), "2 of tokens")
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: began, Ended: began.Add(time.Second)}) // as the first event was being sent
 		time.Sleep(day + summaryLag)
-		r.mentions(r.expect("tokens", "5", mismatch), "no subscription covers 2 of that")
+		r.mentions(r.expect("tokens", "0", mismatch, tooLate), "no subscription covers 5 of that")
 	})
 }
 
@@ -231,7 +247,7 @@ func TestCombinationsPastTheHourlyLimitGoInTheNextHour(t *testing.T) {
 		r.writeMapping(text)
 		for hours, listed := range []int{100, 0} {
 			r.settle()
-			want := stripefake.Counts{Accepted: 10_100 - listed, SubscriptionLists: hours} // an event that is an hour old may be late
+			want := stripefake.Counts{Accepted: 10_100 - listed, SubscriptionLists: 2 * (1 + hours)}
 			if counts := r.fake.Counts(); len(r.listed()) != listed || counts != want {
 				r.t.Fatalf("%d are listed, with %+v", len(r.listed()), counts)
 			}
@@ -257,10 +273,12 @@ func TestAnErrorAfterA200IsListed(t *testing.T) {
 func TestUsageOfAMistypedCustomerIsSentAgainOnceTheIdIsCorrected(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.writeMapping(usualMapping + "  branch: cus_acne\n")
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acne", Began: time.Now()})
+		r.failOnce(stripefake.DropLater)
 		r.bill("branch", tokens("small", 5))
-		r.mentions(r.expect("tokens", "0", errorReport), "meter_event_customer_not_found")
+		r.expect("tokens", "0", errorReport)
+		r.restartWith(usualMapping + "  branch: cus_acm\n")
 		r.bill("branch", tokens("small", 2))
-		time.Sleep(2 * time.Hour)
 		r.mentions(r.expect("tokens", "0", errorReport, rejected), "No such customer")
 		r.writeMapping(usualMapping + "  branch: cus_acme\n")
 		r.expect("tokens", "2", errorReport)
@@ -314,25 +332,6 @@ func TestAnUnansweredCallIsSettledByTheSummaries(t *testing.T) {
 			r.expect("tokens", c.invoiced, c.listed...)
 		})
 	}
-}
-
-func TestALostStateChargesNothingTwice(t *testing.T) {
-	simulate(t, func(r *rig) {
-		r.writeMapping(usualMapping + "late: next_invoice")
-		r.bill("acme", gpus("h100", hourUS))
-		time.Sleep(10 * day)
-		for range 3 {
-			r.bill("acme", tokens("small", 5), tokens("large", 5))
-			r.bill("acme", tokens("small", -2))
-			r.settle()
-			time.Sleep(20 * time.Hour)
-		}
-		r.stop()
-		r.replaceState(nil)
-		r.start()
-		r.expect("tokens", "24", unconfirmed)
-		r.mentions(r.expect("h100_hours", "1", unconfirmed), "a later invoice may have this event already")
-	})
 }
 
 func TestAWrongKeyIsNamedAndNeverShown(t *testing.T) {

@@ -21,6 +21,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/witness"
 	"github.com/larchpoint/plimsoll/internal/testing/stripefake"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -63,6 +64,21 @@ func (l *life) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, err
 }
 
+// memoryWitness is the witness of one account.
+type memoryWitness struct{ mark witness.Mark }
+
+func (w *memoryWitness) Latest(ctx context.Context, _ []string) (witness.Mark, error) {
+	return w.mark, ctx.Err()
+}
+
+func (w *memoryWitness) Record(ctx context.Context, _ []string, mark witness.Mark) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	w.mark = mark
+	return ctx.Err()
+}
+
 // rig is a delivery to a fake Stripe, on a simulated clock that starts on 1 January 2000.
 type rig struct {
 	t    *testing.T
@@ -70,6 +86,8 @@ type rig struct {
 	dir  string
 	key  string
 	rows []bills.Row
+
+	witness memoryWitness
 
 	life     *life
 	receiver *Receiver
@@ -110,7 +128,7 @@ func (r *rig) tryStart() (err error) {
 	testkit.Must(store.DB().Exec("PRAGMA synchronous = off"))
 	r.life = &life{fake: r.fake}
 	r.life.Context, r.life.kill = context.WithCancel(context.Background())
-	config := Config{Address: "http://127.0.0.1", MappingFile: filepath.Join(r.dir, "stripe.yaml"), Transport: r.life}
+	config := Config{Address: "http://127.0.0.1", MappingFile: filepath.Join(r.dir, "stripe.yaml"), Transport: r.life, Witness: &r.witness}
 	r.receiver, err = Open(r.life, config, deliver.Options{State: store, Secret: r.key, Log: slog.New(slog.DiscardHandler)})
 	r.courier = &deliver.Courier{Source: r, Receiver: r.receiver, State: store}
 	return err

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -59,27 +57,41 @@ func TestAKillAtEachStep(t *testing.T) {
 // fixes all of those, but not the order in which concurrent calls meet their faults.
 type story struct {
 	*rig
-	random      *rand.Rand
-	nextInvoice bool
-	losesState  bool // the state is sometimes replaced by an empty or old copy
-	losses      int64
-	oldState    []byte           // such a copy
-	used        map[string]int64 // by tenant and event name
+	random        *rand.Rand
+	nextInvoice   bool
+	losesState    bool             // the state is sometimes replaced by an empty or old copy
+	more, answers string           // lines of the mapping
+	oldState      []byte           // such a copy
+	used          map[string]int64 // by tenant and event name
 }
 
 var storyCustomers = map[string][]string{"cus_acme": {"acme", "branch"}, "cus_other": {"other"}}
 
-func (s *story) writeMapping(more string) {
+func (s *story) mapping() string {
+	text := usualMapping + "  other: cus_other\n" + s.more + s.answers
 	if s.nextInvoice {
-		more += "late: next_invoice\n"
+		text += "late: next_invoice\n"
 	}
-	s.rig.writeMapping(usualMapping + "  other: cus_other\n" + more)
+	return text
+}
+
+// attend is a round with an operator, who answers a stop as it asks. Only a lost state may cause one.
+func (s *story) attend() {
+	answer := answerTo(s.round())
+	if answer == "" {
+		return
+	}
+	if !s.losesState {
+		s.t.Fatal("delivery stopped with its latest state")
+	}
+	s.answers = answer + as("send_differences", answer)
+	s.restartWith(s.mapping())
 }
 
 // amount draws usage, or a correction of earlier usage.
 func (s *story) amount(tenant, eventName string, least, unit int64) int64 {
 	amount := least*unit + s.random.Int64N(3*unit)
-	if used := s.used[tenant+eventName]; least == 0 && !s.losesState && s.random.IntN(5) == 0 {
+	if used := s.used[tenant+eventName]; least == 0 && s.random.IntN(5) == 0 {
 		amount = -s.random.Int64N(used + 1)
 	}
 	s.used[tenant+eventName] += amount
@@ -105,13 +117,10 @@ func (s *story) passTime() {
 func (s *story) restart() {
 	choice := s.random.IntN(4)
 	if s.losesState && choice == 0 {
-		backup := filepath.Join(s.t.TempDir(), "backup.db")
-		testkit.Must(s.courier.State.DB().Exec("VACUUM INTO ?", backup))
-		s.oldState = testkit.Must(os.ReadFile(backup))
+		s.oldState = s.backUp()
 	}
 	s.stop()
 	if s.losesState && choice == 1 {
-		s.losses++
 		s.replaceState(s.oldState)
 	}
 	s.start()
@@ -130,11 +139,12 @@ func (s *story) run() {
 	}
 	s.fake.Lag = time.Duration(s.random.Int64N(int64(50 * time.Minute)))
 	s.fake.AddCustomer(stripefake.Customer{ID: "cus_other", Began: time.Now().Add(-100 * time.Hour)})
-	s.writeMapping("")
+	s.writeMapping(s.mapping())
 	tenants := []string{"acme", "branch", "other"}
 	for turn := range 40 {
 		if turn == 15 {
-			s.writeMapping("  branch: cus_acme\n")
+			s.more = "  branch: cus_acme\n"
+			s.writeMapping(s.mapping())
 		}
 		s.use(tenants[s.random.IntN(len(tenants))], 0)
 		if s.random.IntN(8) == 0 { // as after a failover of the database
@@ -143,13 +153,14 @@ func (s *story) run() {
 		s.passTime()
 		if s.random.IntN(2) == 0 {
 			s.life.stepsLeft.Store(1 + s.random.Int64N(60))
-			_ = s.round()
+			s.attend()
 			s.restart()
 			continue
 		}
-		_ = s.round()
+		s.attend()
 	}
 	s.fake.Inject = nil
+	s.attend()
 	s.calmDays()
 	for _, tenant := range tenants {
 		s.use(tenant, 500) // covers every credit
@@ -177,12 +188,7 @@ func (s *story) check(customer, eventName string, unit, lastPlace int64) {
 			listed.Add(listed, exact)
 		}
 	}
-	right := missing.Cmp(listed) == 0
-	if s.losesState { // then an event that Stripe has may be listed, and each loss may cost a remainder
-		rounding := big.NewRat(s.losses*lastPlace*min(unit-1, 1), unit)
-		right = new(big.Rat).Add(missing, rounding).Sign() >= 0 && missing.Cmp(rounding.Add(rounding, listed)) <= 0
-	}
-	if !right {
+	if missing.Cmp(listed) != 0 {
 		s.t.Errorf("%s lacks %s of %s, and %s is listed", customer, missing.FloatString(6), eventName, listed.FloatString(6))
 	}
 	counted := map[string]bool{}
@@ -208,7 +214,7 @@ func TestInvoicesEqualTheBillsWhateverFails(t *testing.T) {
 					s.check(customer, "tokens", 1, 1)
 				}
 				for _, f := range s.listed() {
-					if expected := s.losesState || f.Kind == tooLate && !s.nextInvoice; !expected {
+					if expected := f.Kind == tooLate && !s.nextInvoice; !expected {
 						r.t.Errorf("%+v is listed", f)
 					}
 				}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,11 @@ type hold struct {
 
 func (h *hold) Error() string { return h.reason }
 
+// about returns the detail of the finding for a held value.
+func (h *hold) about(value quantity.Quantity, lane outbox.Lane) string {
+	return fmt.Sprintf("%v of %s for %s: %s", value, lane.EventName, lane.Customer, h.reason)
+}
+
 func holdf(kind string, pause time.Duration, format string, args ...any) error {
 	return &hold{kind, fmt.Sprintf(format, args...), pause}
 }
@@ -53,37 +59,34 @@ func (r *Receiver) sendDue(ctx context.Context) error {
 		if err := r.refreshMeters(ctx); err != nil {
 			return err
 		}
-		if err := r.outbox.Update(ctx, func(tx *outbox.Tx) error { return r.remap(tx, events) }); err != nil {
-			return err
-		}
-		if err := r.readCalendarAhead(ctx, events); err != nil {
-			return err
-		}
-		if err := r.sendLanes(ctx, byLane(events)); err != nil {
+		if err := r.sendBatch(ctx, events); err != nil {
 			return err
 		}
 	}
 }
 
-// remap brings the events that Stripe cannot have up to date with the mapping and the account's meters.
-func (r *Receiver) remap(tx *outbox.Tx, events []outbox.Event) error {
-	for i := range events {
-		e := &events[i]
-		if e.Tried != 0 {
-			continue
-		}
-		e.MeterID = r.meters[e.EventName].ID
-		if meter := r.mapping.Meter(e.EventName); meter != nil {
-			maps.DeleteFunc(e.Dimensions, func(name, _ string) bool { return !slices.Contains(meter.Dimensions, name) })
-		}
-		if customer := r.mapping.Customers[e.Tenant]; customer != "" && customer != e.Customer {
-			e.Customer = customer
-			if err := tx.Save(e); err != nil {
-				return err
-			}
-		}
+// sendBatch signs the state before its first call and after its last, so that no copy from before or between passes for the latest.
+func (r *Receiver) sendBatch(ctx context.Context, events []outbox.Event) error {
+	err := r.outbox.Update(ctx, func(tx *outbox.Tx) (err error) {
+		events, err = r.remap(tx, events)
+		return err
+	})
+	if err != nil || len(events) == 0 {
+		return err
 	}
-	return nil
+	if err := r.calendar.readAhead(ctx, events); err != nil {
+		return err
+	}
+	last := slices.MaxFunc(events, func(a, b outbox.Event) int { return cmp.Compare(a.WindowEnd, b.WindowEnd) })
+	signed := false
+	r.signOnce = sync.OnceValue(func() error {
+		signed = true
+		return r.sign(ctx, last.WindowEnd)
+	})
+	if err := r.sendLanes(ctx, byLane(events)); err != nil || !signed {
+		return err
+	}
+	return r.sign(ctx, last.WindowEnd)
 }
 
 // inSendingOrder puts the events that Stripe may have before those that it cannot have.
@@ -112,7 +115,7 @@ func (r *Receiver) sendLanes(ctx context.Context, lanes [][]outbox.Event) error 
 			break
 		}
 		senders.Go(func() error {
-			for i := range lane {
+			for i := 0; i < len(lane) && !r.stopped.Load(); i++ {
 				if err := r.sendOrHold(ctx, &lane[i]); err != nil {
 					failedInARow.Add(1)
 					return err
@@ -127,21 +130,45 @@ func (r *Receiver) sendLanes(ctx context.Context, lanes [][]outbox.Event) error 
 
 // sendOrHold leaves an event due only if it returns an error.
 func (r *Receiver) sendOrHold(ctx context.Context, e *outbox.Event) error {
-	if r.mapping.Settled[e.Identifier] || e.Tried == 0 && e.WindowStart.Std().Before(r.mapping.From) {
-		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.Remove(e) })
+	present, err := r.replacement(e)
+	switch {
+	case present != nil && e.Tried == 0:
+		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return r.replace(tx, e, present) })
+	case present != nil:
+		err = r.recall(ctx, e)
+	case err == nil, e.Tried != 0:
+		err = r.send(ctx, e)
 	}
-	err := r.send(ctx, e)
-	if account.IsRejection(err) {
+	switch {
+	case err == nil:
+		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.MarkSent(e, checkTime(e)) })
+	case account.IsRejection(err):
 		err = holdf(rejected, 10*time.Minute, "%v", err)
+	case account.IsServerError(err):
+		if e.Failures++; e.Failures < serverErrors {
+			return errors.Join(err, r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.Save(e) }))
+		}
+		err = holdf(unconfirmed, time.Minute, "%v", err)
 	}
 	if h, held := errors.AsType[*hold](err); held {
-		detail := fmt.Sprintf("%v of %s for %s: %s", e.Value, e.EventName, e.Customer, h.reason)
-		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.Hold(e, h.kind, detail, time.Now().Add(h.pause)) })
+		return r.outbox.Update(ctx, func(tx *outbox.Tx) error {
+			return tx.Hold(e, h.kind, h.about(e.Value, e.Lane), time.Now().Add(h.pause))
+		})
 	}
-	if err != nil {
+	return err
+}
+
+// recall is for a tried event that the mapping no longer bills, and that a repeat could therefore charge wrongly.
+// It returns nil if Stripe has the event. Otherwise it returns a *hold, and the event is untried again once Stripe surely lacks it.
+func (r *Receiver) recall(ctx context.Context, e *outbox.Event) error {
+	if found, err := r.lookFor(ctx, e); found || err != nil {
 		return err
 	}
-	return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.MarkSent(e, checkTime(e)) })
+	pause := 10 * time.Minute
+	if !triedWithin(*e, summaryLag) {
+		e.Tried, pause = 0, time.Second
+	}
+	return holdf(unconfirmed, pause, "a call got no answer, and the mapping has changed since")
 }
 
 // send returns nil once Stripe has the event, or a *hold if the event must wait.
@@ -167,8 +194,14 @@ func (r *Receiver) send(ctx context.Context, e *outbox.Event) error {
 			return err
 		}
 	}
+	if err := r.checkRemainders(ctx, e); err != nil {
+		return err
+	}
 	rest, err := r.uncovered(ctx, e)
 	if err != nil {
+		return err
+	}
+	if err := r.signOnce(); err != nil {
 		return err
 	}
 	if err := r.markTried(ctx, e, rest); err != nil {
@@ -239,9 +272,7 @@ func (r *Receiver) call(ctx context.Context, e *outbox.Event, deadline time.Time
 		Identifier: e.Identifier, Customer: e.Customer, Value: e.Value.String(), Time: time.Unix(e.Time, 0), Dimensions: e.Dimensions,
 	})
 	if duplicate && e.Tried == 0 {
-		if err := r.noteLostState(ctx); err != nil {
-			return err
-		}
+		return r.stopAt(ctx, e)
 	}
 	if !account.HadNoEffect(failure) {
 		e.Tried = time.Now().Unix()
@@ -251,14 +282,8 @@ func (r *Receiver) call(ctx context.Context, e *outbox.Event, deadline time.Time
 		r.lastSent.Store(e.Tried)
 		return nil
 	}
-	if account.IsServerError(failure) {
-		e.Failures++
-	}
 	if err := r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.Save(e) }); err != nil {
 		return err
-	}
-	if account.IsServerError(failure) && e.Failures >= serverErrors {
-		return holdf(unconfirmed, time.Minute, "%v", failure)
 	}
 	return failure
 }

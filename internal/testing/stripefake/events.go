@@ -111,7 +111,6 @@ func (f *Fake) once(key string, answer func() reply) reply {
 }
 
 func (f *Fake) accept(c call, fault Fault) reply {
-	serverError := failure(http.StatusInternalServerError, "", "An unknown error occurred.")
 	switch {
 	case fault == FailBefore:
 		return serverError

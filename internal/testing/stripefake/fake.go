@@ -87,6 +87,8 @@ func failure(status int, code, format string, args ...any) reply {
 	return reply{status, object{"error": detail}}
 }
 
+var serverError = failure(http.StatusInternalServerError, "", "An unknown error occurred.")
+
 // New returns an account with a meter that sums for each event name, and no customers.
 func New(eventNames ...string) *Fake {
 	f := &Fake{

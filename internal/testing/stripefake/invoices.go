@@ -12,14 +12,21 @@ type Customer struct {
 	ID    string
 	Began time.Time // on one of a month's first 28 days; each period starts a whole number of months later
 	Ended time.Time // zero while the subscription runs
+	// Added has, by event name, when a meter's price was added to the running subscription. Earlier usage is on no invoice.
+	Added        map[string]time.Time
+	Unsubscribed bool // the customer's subscription has no metered price
+	Unreadable   bool // each read that concerns the customer gets a server error
 }
 
-// AddCustomer creates a customer.
+// AddCustomer creates a customer, or replaces the one with the same id.
 func (f *Fake) AddCustomer(c Customer) {
 	c.Began = c.Began.UTC()
 	f.locked(func() {
-		f.customers[c.ID] = &c
-		f.inOrder = append(f.inOrder, &c)
+		if f.customers[c.ID] == nil {
+			f.customers[c.ID] = &c
+			f.inOrder = append(f.inOrder, &c)
+		}
+		*f.customers[c.ID] = c
 	})
 }
 
@@ -51,21 +58,25 @@ func (f *Fake) listSubscriptions(r *http.Request) reply {
 		}
 		customers = []*Customer{f.customers[id]}
 	}
-	if renewedAfter := unixField(r.Form, "current_period_start[gt]"); renewedAfter.Unix() != 0 {
-		customers = slices.DeleteFunc(slices.Clone(customers), func(c *Customer) bool { return !c.currentPeriod().After(renewedAfter) })
+	if slices.ContainsFunc(customers, func(c *Customer) bool { return c.Unreadable }) {
+		return serverError
 	}
 	return page(r, customers, func(c *Customer) string { return "sub_" + c.ID }, f.describeSubscription)
 }
 
 func (f *Fake) describeSubscription(c *Customer) object {
-	subscription := object{"object": "subscription", "customer": c.ID, "start_date": c.Began.Unix(), "billing_cycle_anchor": c.Began.Unix()}
+	subscription := object{"object": "subscription", "customer": c.ID, "created": c.Began.Unix(), "start_date": c.Began.Unix(), "billing_cycle_anchor": c.Began.Unix()}
 	start := c.currentPeriod()
 	if c.hasEnded() {
 		subscription["ended_at"] = c.Ended.Unix()
 	}
 	var items []object
 	for _, m := range f.meters {
+		if c.Unsubscribed {
+			break
+		}
 		items = append(items, object{
+			"created":              max(c.Began.Unix(), c.Added[m.EventName].Unix()),
 			"current_period_start": start.Unix(), "current_period_end": start.AddDate(0, 1, 0).Unix(),
 			"price": object{"recurring": object{"interval": "month", "interval_count": 1, "meter": m.id()}},
 		})
@@ -84,7 +95,8 @@ func (f *Fake) Invoiced(customer, eventName string) *big.Rat {
 	for _, e := range f.events[lane{customer, eventName}] {
 		start := c.period(e.Time)
 		afterEnd := !c.Ended.IsZero() && e.Received.After(c.Ended)
-		if afterEnd || e.Time.Before(c.Began) || e.Received.After(start.AddDate(0, 1, 0).Add(f.Grace)) {
+		unpriced := c.Unsubscribed || e.Time.Before(c.Began) || e.Time.Unix() < c.Added[eventName].Unix()
+		if afterEnd || unpriced || e.Received.After(start.AddDate(0, 1, 0).Add(f.Grace)) {
 			continue
 		}
 		if byPeriod[start] == nil {

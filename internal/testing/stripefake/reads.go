@@ -50,6 +50,9 @@ func (f *Fake) summarize(r *http.Request) reply {
 	if f.customers[customer] == nil {
 		return noSuchCustomer(customer)
 	}
+	if f.customers[customer].Unreadable {
+		return serverError
+	}
 	if from.Unix()%60 != 0 || to.Unix()%60 != 0 || !from.Before(to) {
 		return failure(http.StatusBadRequest, "", "The times must be in order, and aligned with minute boundaries.")
 	}

@@ -5,6 +5,7 @@ package account
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -32,9 +33,9 @@ const (
 
 // Account is one Stripe account. Its methods may be called from several goroutines.
 type Account struct {
-	key    string
-	client *stripe.Client
-	pace   pacer
+	address, key string
+	client       *stripe.Client
+	pace         pacer
 }
 
 // New returns the account that key opens at the API's address. A nil transport means the network.
@@ -45,7 +46,7 @@ func New(address, key string, transport http.RoundTripper) *Account {
 		network.ResponseHeaderTimeout = callTimeout
 		transport = network
 	}
-	a := &Account{key: key, pace: pacer{rate.NewLimiter(1, 1), rate.NewLimiter(1, 1), transport}}
+	a := &Account{address: address, key: key, pace: pacer{rate.NewLimiter(1, 1), rate.NewLimiter(1, 1), transport}}
 	limitTo(a.pace.reads, readRate)
 	a.SetRate(0)
 	paced := &http.Client{
@@ -88,18 +89,21 @@ type Meter struct {
 	Sums                  bool   // the meter adds up every event's value
 }
 
-// Meters returns the active meters by event name. It fails if this machine's clock differs from
-// Stripe's, because the deadlines of identifiers and invoices would then be misjudged.
-func (a *Account) Meters(ctx context.Context) (map[string]Meter, error) {
-	params := &stripe.BillingMeterListParams{Status: new("active")}
+// Meters returns the active meters by event name, and names that stand for this account and no other. A key may be
+// unable to read the account's id, so each name is a digest of the key or of a meter's id. Stripe never deletes a meter.
+//
+// It fails if this machine's clock differs from Stripe's, because the deadlines of identifiers and invoices would then be misjudged.
+func (a *Account) Meters(ctx context.Context) (meters map[string]Meter, names []string, err error) {
+	params := &stripe.BillingMeterListParams{}
 	params.Limit = new(pageSize)
 	list := a.client.V1BillingMeters.List(ctx, params)
-	meters := map[string]Meter{}
+	meters, names = map[string]Meter{}, []string{a.nameFrom(a.key)}
 	for m, err := range list.All(ctx) {
 		if err != nil {
-			return nil, a.explain("listing meters", err)
+			return nil, nil, a.explain("listing meters", err)
 		}
-		if m.CustomerMapping == nil || m.ValueSettings == nil || m.DefaultAggregation == nil {
+		names = append(names, a.nameFrom(m.ID))
+		if m.Status == stripe.BillingMeterStatusInactive || m.CustomerMapping == nil || m.ValueSettings == nil || m.DefaultAggregation == nil {
 			continue
 		}
 		meters[m.EventName] = Meter{
@@ -110,9 +114,14 @@ func (a *Account) Meters(ctx context.Context) (map[string]Meter, error) {
 	}
 	stripeTime, err := http.ParseTime(list.LastResponse().Header.Get("Date"))
 	if skew := time.Since(stripeTime).Abs(); err == nil && skew > maxClockSkew {
-		return nil, fmt.Errorf("this machine's clock differs from Stripe's by %v: nothing is sent until the clock is set", skew.Round(time.Second))
+		return nil, nil, fmt.Errorf("this machine's clock differs from Stripe's by %v: nothing is sent until the clock is set", skew.Round(time.Second))
 	}
-	return meters, nil
+	return meters, names, nil
+}
+
+func (a *Account) nameFrom(part string) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %t %q", a.address, a.IsSandbox(), part))
+	return fmt.Sprintf("stripe-%x", digest[:12])
 }
 
 // Event is a meter event.

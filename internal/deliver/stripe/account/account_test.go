@@ -32,18 +32,19 @@ func TestStripeMockAcceptsEachRequest(t *testing.T) {
 	t.Cleanup(func() { _ = mock.Wait() })
 	a, ctx := New("http://"+addr, "sk_test_mock", nil), t.Context()
 	testkit.Retry(t, func() error {
-		_, err := a.Meters(ctx)
+		_, _, err := a.Meters(ctx)
 		return err
 	})
-	if meters := testkit.Must(a.Meters(ctx)); len(meters) != 1 {
+	if meters, _, _ := a.Meters(ctx); len(meters) != 1 {
 		t.Errorf("the meters are %v", meters)
 	}
 	minute := time.Now().Truncate(time.Minute)
 	testkit.Must(a.Send(ctx, meter, anEvent))
 	testkit.Must(a.Summary(ctx, meter.ID, "cus_1", minute, minute.Add(time.Minute)))
 	testkit.Must(a.Subscriptions(ctx, "cus_1"))
-	_, _, err := a.Renewed(ctx, minute, 1)
+	_, _, _, err := a.AllSubscriptions(ctx, 1)
 	testkit.Check(t, err)
+	testkit.Check(t, a.completeItems(ctx, &stripe.Subscription{ID: "sub_1", Items: &stripe.SubscriptionItemList{ListMeta: stripe.ListMeta{HasMore: true}}}))
 	if _, err := a.client.V1BillingMeterEvents.Create(ctx, nil); !strings.Contains(fmt.Sprint(err), "is required") {
 		t.Errorf("stripe-mock does not check requests: an empty event gives %v", err)
 	}
@@ -109,7 +110,7 @@ func TestAWrongClockIsNamed(t *testing.T) {
 		w.Header().Set("Date", time.Now().UTC().Add(time.Hour).Format(http.TimeFormat))
 		fmt.Fprint(w, `{"data": []}`)
 	})
-	if _, err := a.Meters(t.Context()); !strings.Contains(fmt.Sprint(err), "clock differs") {
+	if _, _, err := a.Meters(t.Context()); !strings.Contains(fmt.Sprint(err), "clock differs") {
 		t.Error(err)
 	}
 }

@@ -44,7 +44,10 @@ func (p pacer) sendInTurn(request *http.Request) (*http.Response, error) {
 	if err := p.all.Wait(request.Context()); err != nil {
 		return nil, err
 	}
-	return p.next.RoundTrip(request)
+	// The transport must not repeat a call unseen. Stripe's answer, that it has the event, would then look like a lost state.
+	once := *request
+	once.GetBody = nil
+	return p.next.RoundTrip(&once)
 }
 
 // limitTo keeps a limiter's burst and rate together within perSecond.

@@ -11,44 +11,65 @@ import (
 // Period is the time that one invoice covers. It excludes its end.
 type Period struct{ Start, End time.Time }
 
-// Subscription says when a customer is invoiced for one meter.
+// Subscription says when a customer is invoiced for one meter. It stands for one item of a subscription of Stripe's.
 type Subscription struct {
-	Customer, MeterID string
-	Began             time.Time
+	MeterID           string
+	Began             time.Time // earlier usage is on no invoice
 	Ended             bool
 	EndedAt           time.Time // if Ended
 	Previous, Current Period
 }
 
-// Subscriptions returns a customer's subscriptions to meters.
-func (a *Account) Subscriptions(ctx context.Context, customer string) ([]Subscription, error) {
-	all, _, err := a.listSubscriptions(ctx, &stripe.SubscriptionListParams{Customer: &customer}, math.MaxInt32)
+// Subscriptions returns one customer's subscriptions to meters, under the customer's id.
+func (a *Account) Subscriptions(ctx context.Context, customer string) (map[string][]Subscription, error) {
+	all, _, _, err := a.listSubscriptions(ctx, &stripe.SubscriptionListParams{Customer: &customer}, math.MaxInt32)
 	return all, err
 }
 
-// Renewed returns every customer's subscriptions whose current period began after a time. It gives up after so many calls.
-func (a *Account) Renewed(ctx context.Context, after time.Time, calls int) (renewed []Subscription, complete bool, err error) {
-	params := &stripe.SubscriptionListParams{CurrentPeriodStartRange: &stripe.RangeQueryParams{GreaterThan: after.Unix()}}
-	return a.listSubscriptions(ctx, params, calls)
+// AllSubscriptions returns every customer's subscriptions to meters, and the number of pages that they fill. It gives up after so many pages.
+func (a *Account) AllSubscriptions(ctx context.Context, most int) (byCustomer map[string][]Subscription, pages int, complete bool, err error) {
+	return a.listSubscriptions(ctx, &stripe.SubscriptionListParams{}, most)
 }
 
-func (a *Account) listSubscriptions(ctx context.Context, params *stripe.SubscriptionListParams, calls int) (all []Subscription, complete bool, err error) {
+func (a *Account) listSubscriptions(ctx context.Context, params *stripe.SubscriptionListParams, most int) (all map[string][]Subscription, pages int, complete bool, err error) {
 	params.Status, params.Limit = new("all"), new(pageSize)
-	left := int64(calls) * pageSize
+	all = map[string][]Subscription{}
+	count := int64(0)
 	for s, err := range a.client.V1Subscriptions.List(ctx, params).All(ctx) {
-		if err != nil {
-			return nil, false, a.explain("listing subscriptions", err)
+		if err == nil {
+			err = a.completeItems(ctx, s)
 		}
-		all = append(all, byMeter(s)...)
-		if left--; left == 0 {
-			return all, false, nil
+		if err != nil {
+			return nil, pages, false, a.explain("listing subscriptions", err)
+		}
+		if pages = int(count/pageSize) + 1; pages > most {
+			return nil, most, false, nil
+		}
+		if count++; s.Customer != nil {
+			all[s.Customer.ID] = append(all[s.Customer.ID], byMeter(s)...)
 		}
 	}
-	return all, true, nil
+	return all, pages, true, nil
+}
+
+// completeItems reads all of a subscription's items, if Stripe gave only the first.
+func (a *Account) completeItems(ctx context.Context, s *stripe.Subscription) error {
+	if s.Items == nil || !s.Items.HasMore {
+		return nil
+	}
+	params := &stripe.SubscriptionItemListParams{Subscription: &s.ID}
+	params.Limit, s.Items.Data = new(pageSize), nil
+	for item, err := range a.client.V1SubscriptionItems.List(ctx, params).All(ctx) {
+		if err != nil {
+			return err
+		}
+		s.Items.Data = append(s.Items.Data, item)
+	}
+	return nil
 }
 
 func byMeter(s *stripe.Subscription) (all []Subscription) {
-	if s.Items == nil || s.Customer == nil {
+	if s.Items == nil || s.Status == stripe.SubscriptionStatusPaused { // which makes no invoices
 		return nil
 	}
 	for _, item := range s.Items.Data {
@@ -57,13 +78,23 @@ func byMeter(s *stripe.Subscription) (all []Subscription) {
 		}
 		start := utc(item.CurrentPeriodStart)
 		all = append(all, Subscription{
-			Customer: s.Customer.ID, MeterID: item.Price.Recurring.Meter,
-			Began: utc(s.StartDate), Ended: s.EndedAt != 0, EndedAt: utc(s.EndedAt),
+			MeterID: item.Price.Recurring.Meter,
+			Began:   began(s, item), Ended: s.EndedAt != 0, EndedAt: utc(s.EndedAt),
 			Previous: Period{periodBefore(start, utc(s.BillingCycleAnchor), item.Price.Recurring), start},
 			Current:  Period{start, utc(item.CurrentPeriodEnd)},
 		})
 	}
 	return all
+}
+
+// began returns the time from which an item's usage is invoiced. An item that was added later has only the usage from then on.
+// One that was made with its subscription goes by the subscription's start, which may be backdated.
+func began(s *stripe.Subscription, item *stripe.SubscriptionItem) time.Time {
+	const madeTogether = 5 // seconds
+	if item.Created <= s.Created+madeTogether {
+		return utc(s.StartDate)
+	}
+	return utc(max(s.StartDate, item.Created))
 }
 
 func utc(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }

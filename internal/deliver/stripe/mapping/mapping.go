@@ -23,7 +23,7 @@ const (
 type Mapping struct {
 	Customers map[string]string // Stripe's customer id, by tenant; empty for a tenant that is not billed
 	Meters    []Meter
-	Unbilled  []Selector      // usage that needs no meter
+	Unbilled  []Selector      // free usage
 	From      time.Time       // windows that start earlier are not sent
 	Grace     time.Duration   // how long after its period's end Stripe finalizes an invoice
 	Rate      int             // meter events a second, or 0 for Stripe's limit
@@ -32,6 +32,11 @@ type Mapping struct {
 	// NextInvoice puts usage that missed its invoice on the open invoice, so that no person has to bill it. It is off because
 	// a first run would bill history that was invoiced some other way. Turn it on once From is right. See journal/475-delivering-to-stripe.md.
 	NextInvoice bool
+
+	// The answers to `state_lost`. Each is the time of the stop that it answers.
+	Recover         time.Time // go on, and compare the earlier totals with Stripe's
+	SendDifferences time.Time // send what that comparison lists
+	OtherDatabase   time.Time // no state was lost: the event in Stripe is another billing database's
 }
 
 // Selector picks one amount from the lines that have certain dimensions.
@@ -66,6 +71,34 @@ func (s Selector) picks(amount string, dimensions map[string]string) bool {
 	return true
 }
 
+// covers reports whether s picks every line that other picks.
+func (s Selector) covers(other Selector) bool {
+	for name, allowed := range s.Where {
+		theirs, limited := other.Where[name]
+		if !limited || slices.ContainsFunc(theirs, func(value string) bool { return !slices.Contains(allowed, value) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// overrules reports whether s, an entry of `unbilled`, makes free some of the usage that a meter picks.
+// A meter for only some of the entry's lines is an exception to the entry, as is any meter to a wildcard.
+func (s Selector) overrules(meter *Meter) bool {
+	for name, allowed := range s.Where {
+		theirs, limited := meter.Where[name]
+		if limited && !slices.ContainsFunc(theirs, func(value string) bool { return slices.Contains(allowed, value) }) {
+			return false
+		}
+	}
+	return s.Amount == meter.Amount && (!s.covers(meter.Selector) || meter.covers(s))
+}
+
+// FreesPartOf reports whether `unbilled` takes any usage away from a meter.
+func (m *Mapping) FreesPartOf(meter *Meter) bool {
+	return slices.ContainsFunc(m.Unbilled, func(s Selector) bool { return s.overrules(meter) })
+}
+
 // MetersFor returns the meters that take one amount of a line. If there are none, mapped says
 // whether that is intended: the amount is under `unbilled`, or it is one that every sandbox has and
 // no meter names it. So a new GPU type or a mistyped name is never free by accident.
@@ -74,7 +107,8 @@ func (m *Mapping) MetersFor(amount string, dimensions map[string]string) (meters
 	for i := range m.Meters {
 		meter := &m.Meters[i]
 		named = named || meter.Amount == amount
-		if meter.picks(amount, dimensions) {
+		frees := func(s Selector) bool { return s.picks(amount, dimensions) && s.overrules(meter) }
+		if meter.picks(amount, dimensions) && !slices.ContainsFunc(m.Unbilled, frees) {
 			meters = append(meters, meter)
 		}
 	}

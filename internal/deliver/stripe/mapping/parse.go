@@ -39,12 +39,16 @@ func Parse(text []byte) (*Mapping, error) {
 		"customers": func(node *yaml.Node) error { return eachPair(node, m.readCustomer) },
 		"meters":    listOf(m.readMeter),
 		"unbilled":  listOf(m.readUnbilled),
-		"from":      m.readFrom,
+		"from":      moment(&m.From),
 		"grace":     m.readGrace,
 		"late":      matching(&late, lateForm, "`list` or `next_invoice`"),
 		"rate":      whole(&m.Rate, 1, 100_000),
 		"prefix":    matching(&m.Prefix, prefixForm, "1 to 32 letters, digits, hyphens or underscores"),
 		"settled":   texts(&settled),
+
+		"recover":          moment(&m.Recover),
+		"send_differences": moment(&m.SendDifferences),
+		"other_database":   moment(&m.OtherDatabase),
 	})
 	if err != nil {
 		return nil, err
@@ -151,14 +155,15 @@ func unitSize(amount string, node *yaml.Node) (int64, error) {
 	return length.Microseconds(), nil
 }
 
-func (m *Mapping) readFrom(node *yaml.Node) error {
-	for _, layout := range []string{time.DateOnly, time.RFC3339} {
-		if from, err := time.Parse(layout, node.Value); err == nil {
-			m.From = from
-			return nil
+func moment(into *time.Time) reader {
+	return func(node *yaml.Node) (err error) {
+		for _, layout := range []string{time.DateOnly, time.RFC3339} {
+			if *into, err = time.Parse(layout, node.Value); err == nil {
+				return nil
+			}
 		}
+		return mistake(node, "expected a date or a time, such as 2027-01-01 or 2027-01-01T10:00:00Z")
 	}
-	return mistake(node, "expected a date or a time, such as 2027-01-01 or 2027-01-01T10:00:00Z")
 }
 
 func (m *Mapping) readGrace(node *yaml.Node) error {

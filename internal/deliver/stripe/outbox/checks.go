@@ -30,6 +30,11 @@ func (t *Tx) RepeatCheck(c Check, finding state.Finding, due time.Time) error {
 	return t.exec("UPDATE stripe_checks SET listed = 1, due = ? WHERE day = ? AND customer = ? AND meter = ?", due.Unix(), c.Day, c.Customer, c.MeterID)
 }
 
+// PutOffCheck has a check made again at due.
+func (t *Tx) PutOffCheck(c Check, due time.Time) error {
+	return t.exec("UPDATE stripe_checks SET due = ? WHERE day = ? AND customer = ? AND meter = ?", due.Unix(), c.Day, c.Customer, c.MeterID)
+}
+
 // EndCheck deletes a check and its finding.
 func (t *Tx) EndCheck(c Check, finding state.Finding) error {
 	if err := t.Unlist(finding.Kind, finding.Key); err != nil {
@@ -52,16 +57,4 @@ func (o *Outbox) Agreement(ctx context.Context, lane Lane, since, now time.Time)
 // PutAgreement saves whether a lane's total since a time agreed with Stripe's summary.
 func (t *Tx) PutAgreement(lane Lane, since, expires time.Time, agrees bool) error {
 	return t.exec("INSERT OR REPLACE INTO stripe_agreements VALUES (?, ?, ?, ?, ?)", lane.Customer, lane.EventName, since.Unix(), expires.Unix(), agrees)
-}
-
-// PutLossSeen records when Stripe last turned out to have an event that this state did not send.
-func (t *Tx) PutLossSeen(now time.Time) error {
-	return t.exec("INSERT OR REPLACE INTO stripe_facts VALUES ('loss_seen', ?)", now.Unix())
-}
-
-// LossSeenSince reports whether PutLossSeen was called at or after a time, in seconds since 1970.
-func (o *Outbox) LossSeenSince(ctx context.Context, since int64) (seen bool, err error) {
-	const query = "SELECT count(*) FROM stripe_facts WHERE name = 'loss_seen' AND value >= ?"
-	err = o.store.DB().QueryRowContext(ctx, query, since).Scan(&seen)
-	return seen, err
 }

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"database/sql/driver"
 	"encoding/json"
@@ -44,26 +45,31 @@ type Event struct {
 	Lane
 	Dimensions Dimensions
 	Value      quantity.Quantity
-	Time       int64  // decides which invoice has the event
-	MeterID    string // of the meter that had the event's name when the event was last considered
+	Time       int64   // decides which invoice has the event
+	MeterID    string  // of the meter that had the event's name when the event was last considered
+	Origin     *Origin // nil for a sent event, the piece of a credit, a difference, or an event that release 0.4.0 saved
 
 	// Tried is when the last call began, if any call may have reached Stripe. While Tried is not 0,
 	// the fields above must not change, because Stripe may have the event as it is.
 	Tried      int64
 	FirstTried int64 // when the first of those calls began
 	Failures   int   // calls that Stripe answered with a server error
-	Carried    bool  // the event is a credit that has waited for usage to cover it
+	Carried    bool  // the event may go on any invoice: it is a credit that has waited for usage, or a difference
 	Sent       bool
 	Listed     string // the kind of the event's finding, if it has one
+	Alias      string // the key of that finding, if it is not the identifier
 	Due        int64  // when to consider the event again, if it is not sent
 }
 
+// Key returns the id by which a person knows the event.
+func (e *Event) Key() string { return cmp.Or(e.Alias, e.Identifier) }
+
 const selectEvents = `SELECT number, identifier, tenant, window_start, window_end, customer, event_name, dimensions, value,
-	time, meter, first_tried, tried, failures, carried, sent, listed, due FROM stripe_events `
+	time, meter, first_tried, tried, failures, carried, sent, listed, due, origin, alias FROM stripe_events `
 
 func (e *Event) fields() []any {
 	return []any{&e.Number, &e.Identifier, &e.Tenant, &e.WindowStart, &e.WindowEnd, &e.Customer, &e.EventName, &e.Dimensions, &e.Value,
-		&e.Time, &e.MeterID, &e.FirstTried, &e.Tried, &e.Failures, &e.Carried, &e.Sent, &e.Listed, &e.Due}
+		&e.Time, &e.MeterID, &e.FirstTried, &e.Tried, &e.Failures, &e.Carried, &e.Sent, &e.Listed, &e.Due, &e.Origin, &e.Alias}
 }
 
 // DueEvents returns unsent events whose time to be considered has come. New events come first, in order.
@@ -91,16 +97,17 @@ func SentTotal(events []Event) (total quantity.Quantity) {
 
 // Add saves a new event, which is due at once.
 func (t *Tx) Add(e Event) error {
-	const insert = `INSERT INTO stripe_events (identifier, tenant, window_start, window_end, customer, event_name, dimensions, value, time, carried)
-		VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)`
-	return t.exec(insert, e.Identifier, e.Tenant, int64(e.WindowStart), e.WindowEnd, e.Customer, e.EventName, e.Dimensions, e.Value, e.Time, e.Carried)
+	const insert = `INSERT INTO stripe_events (identifier, tenant, window_start, window_end, customer, event_name, dimensions, value, time, carried, origin, alias)
+		VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)`
+	return t.exec(insert, e.Identifier, e.Tenant, int64(e.WindowStart), e.WindowEnd, e.Customer, e.EventName, e.Dimensions, e.Value, e.Time, e.Carried, e.Origin, e.Alias)
 }
 
 // Save writes an event's changes.
 func (t *Tx) Save(e *Event) error {
 	const update = `UPDATE stripe_events SET customer = ?, dimensions = ?, value = ?, time = ?, meter = ?, first_tried = ?, tried = ?, failures = ?,
-		carried = ?, sent = ?, listed = ?, due = ? WHERE number = ?`
-	return t.exec(update, e.Customer, e.Dimensions, e.Value, e.Time, e.MeterID, e.FirstTried, e.Tried, e.Failures, e.Carried, e.Sent, e.Listed, e.Due, e.Number)
+		carried = ?, sent = ?, listed = ?, due = ?, origin = iif(?, origin, NULL) WHERE number = ?`
+	return t.exec(update, e.Customer, e.Dimensions, e.Value, e.Time, e.MeterID, e.FirstTried, e.Tried, e.Failures, e.Carried, e.Sent, e.Listed, e.Due,
+		e.Origin != nil && !e.Sent, e.Number)
 }
 
 // WouldConfuse reports whether an unanswered call for e would leave a summary unable to show which events Stripe has.
@@ -128,7 +135,7 @@ func (t *Tx) unlistEvent(e *Event) error {
 		return nil
 	}
 	e.Listed = ""
-	return t.Unlist(kind, e.Identifier)
+	return t.Unlist(kind, e.Key())
 }
 
 // Hold saves an event with a finding, and keeps the event from being considered until due.
@@ -140,7 +147,7 @@ func (t *Tx) Hold(e *Event, kind, detail string, due time.Time) error {
 	if err := t.Save(e); err != nil {
 		return err
 	}
-	return t.List(state.Finding{Kind: kind, Key: e.Identifier, Window: e.WindowStart, Tenant: e.Tenant, Detail: detail})
+	return t.List(state.Finding{Kind: kind, Key: e.Key(), Window: e.WindowStart, Tenant: e.Tenant, Detail: detail})
 }
 
 // MarkSent records that Stripe has accepted an event, and puts off the check of the event's day until checkAt.

@@ -14,13 +14,16 @@ func (t *Tx) Horizon() (horizon int64, err error) {
 // Forget moves the horizon up to `retention` before the last window whose marker has come, and deletes
 // what precedes the horizon. The horizon passes no refused row, unsent event or unchecked day. Otherwise
 // a comparison with Stripe's summary could take a forgotten event for an unsent event of the same value.
+// The time before a lost state is known only by its totals, and so is passed all at once, when none is in doubt.
 func (t *Tx) Forget(lastWindow time.Time) error {
-	const advance = `INSERT INTO stripe_facts SELECT 'horizon', min(time) / 86400 * 86400 FROM (
+	const advance = `INSERT INTO stripe_facts SELECT 'horizon', iif(day < (SELECT value + 60 FROM stripe_facts WHERE name = 'lost_before'), 0, day)
+		FROM (SELECT min(time) / 86400 * 86400 AS day FROM (
 			SELECT ? AS time
 			UNION ALL SELECT min(window_start) / 1000000 FROM refused
 			UNION ALL SELECT min(window_start) / 1000000 FROM stripe_events WHERE NOT sent
 			UNION ALL SELECT min(day) FROM stripe_checks
-		) WHERE true ON CONFLICT DO UPDATE SET value = max(value, excluded.value) RETURNING value`
+			UNION ALL SELECT 0 FROM stripe_doubts
+		)) WHERE true ON CONFLICT DO UPDATE SET value = max(value, excluded.value) RETURNING value`
 	var horizon int64
 	if _, err := t.scan([]any{&horizon}, advance, lastWindow.Add(-retention).Unix()); err != nil {
 		return err

@@ -21,7 +21,7 @@ const schema = `
 		window_start INTEGER NOT NULL, window_end INTEGER NOT NULL, customer TEXT NOT NULL, event_name TEXT NOT NULL,
 		dimensions TEXT NOT NULL, value TEXT NOT NULL, time INTEGER NOT NULL, meter TEXT NOT NULL DEFAULT '',
 		first_tried INTEGER NOT NULL DEFAULT 0, tried INTEGER NOT NULL DEFAULT 0, failures INTEGER NOT NULL DEFAULT 0, carried INTEGER NOT NULL,
-		sent INTEGER NOT NULL DEFAULT 0, listed TEXT NOT NULL DEFAULT '', due INTEGER NOT NULL DEFAULT 0);
+		sent INTEGER NOT NULL DEFAULT 0, listed TEXT NOT NULL DEFAULT '', due INTEGER NOT NULL DEFAULT 0, origin TEXT, alias TEXT NOT NULL DEFAULT '');
 	CREATE INDEX IF NOT EXISTS stripe_events_by_time ON stripe_events (customer, event_name, time);
 	CREATE INDEX IF NOT EXISTS stripe_events_unsent ON stripe_events (due) WHERE NOT sent;
 	CREATE INDEX IF NOT EXISTS stripe_events_in_doubt ON stripe_events (customer, event_name, time / 60) WHERE NOT sent AND tried > 0;
@@ -30,6 +30,9 @@ const schema = `
 	CREATE INDEX IF NOT EXISTS stripe_checks_due ON stripe_checks (due);
 	CREATE TABLE IF NOT EXISTS stripe_agreements (customer TEXT, event_name TEXT, since INTEGER NOT NULL, expires INTEGER NOT NULL,
 		agrees INTEGER NOT NULL, PRIMARY KEY (customer, event_name)) WITHOUT ROWID;
+	CREATE TABLE IF NOT EXISTS stripe_doubts (customer TEXT, event_name TEXT, tenant TEXT NOT NULL, value TEXT NOT NULL, kind TEXT NOT NULL DEFAULT '',
+		key TEXT NOT NULL DEFAULT '', due INTEGER NOT NULL DEFAULT 0, PRIMARY KEY (customer, event_name)) WITHOUT ROWID;
+	CREATE INDEX IF NOT EXISTS stripe_doubts_due ON stripe_doubts (due);
 	CREATE TABLE IF NOT EXISTS stripe_combinations (scope TEXT, hour INTEGER, dimensions TEXT, ordinal INTEGER NOT NULL,
 		PRIMARY KEY (scope, hour, dimensions), UNIQUE (scope, hour, ordinal)) WITHOUT ROWID`
 
@@ -51,9 +54,12 @@ type group struct {
 
 // Open creates the tables, if the state has none.
 func Open(ctx context.Context, store *state.Store) (*Outbox, error) {
-	return &Outbox{store: store}, store.Update(ctx, func(tx *sql.Tx) error {
-		_, err := tx.ExecContext(ctx, schema)
-		return err
+	o := &Outbox{store: store}
+	return o, o.Update(ctx, func(tx *Tx) error {
+		if _, err := tx.tx.ExecContext(ctx, schema); err != nil {
+			return err
+		}
+		return tx.upgrade()
 	})
 }
 
@@ -162,9 +168,12 @@ func (t *Tx) PinSandbox(sandbox bool) (pinned bool, err error) {
 	return pinned, err
 }
 
-// Wake makes every held event and every listed check due.
+// Wake makes every held event, doubt and listed check due.
 func (t *Tx) Wake() error {
 	if err := t.exec("UPDATE stripe_events SET due = 0 WHERE NOT sent AND due > 0"); err != nil {
+		return err
+	}
+	if err := t.exec("UPDATE stripe_doubts SET due = 0"); err != nil {
 		return err
 	}
 	return t.exec("UPDATE stripe_checks SET due = 0 WHERE listed")

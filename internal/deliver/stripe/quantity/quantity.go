@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"strconv"
 	"strings"
 )
 
@@ -35,6 +36,12 @@ func (q Quantity) Plus(other Quantity) Quantity {
 // Negated returns -q.
 func (q Quantity) Negated() Quantity { return Quantity{new(big.Rat).Neg(q.rat())} }
 
+// Times returns q × size, which must be a whole number.
+func (q Quantity) Times(size *big.Int) *big.Int {
+	product := new(big.Int).Mul(q.rat().Num(), size)
+	return product.Quo(product, q.rat().Denom())
+}
+
 // Sign returns -1, 0 or 1.
 func (q Quantity) Sign() int { return q.rat().Sign() }
 
@@ -54,6 +61,13 @@ func (q Quantity) Matches(summary float64) bool {
 	nearest, _ := q.rat().Float64()
 	tolerance := max(math.Pow10(-MaxDecimals)/2, math.Abs(nearest)*math.Pow10(-MaxDigits)/2)
 	return math.Abs(nearest-summary) <= tolerance
+}
+
+// OfSummary returns the Quantity that one of Stripe's summaries stands for.
+func OfSummary(summary float64) Quantity {
+	shortest, _ := new(big.Rat).SetString(strconv.FormatFloat(summary, 'f', -1, 64)) // JSON has only finite numbers
+	rounded, _ := shortest.SetString(shortest.FloatString(MaxDecimals))
+	return Quantity{rounded}
 }
 
 // Value stores q in a database as decimal text.

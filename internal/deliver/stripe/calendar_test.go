@@ -1,0 +1,73 @@
+package stripe
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/stripefake"
+)
+
+func TestUsageFromBeforeItsPriceWasAddedIsListedOrMoved(t *testing.T) {
+	for _, wait := range []time.Duration{5 * time.Minute, 3 * time.Hour} {
+		simulate(t, func(r *rig) {
+			r.bill("acme", tokens("small", 9000), gpus("h100", hourUS))
+			time.Sleep(wait)
+			r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().AddDate(0, -1, 9), Added: map[string]time.Time{"tokens": time.Now()}})
+			r.mentions(r.expect("h100_hours", "1", tooLate), "began only")
+			r.writeMapping(usualMapping + "late: next_invoice")
+			r.expect("tokens", "9000")
+		})
+	}
+}
+
+// crowd bills a token to each of 30 further customers.
+func (r *rig) crowd() {
+	var text strings.Builder
+	for c := range 30 {
+		name := fmt.Sprint("cus_", c)
+		fmt.Fprintf(&text, "  %s: %[1]s\n", name)
+		r.fake.AddCustomer(stripefake.Customer{ID: name, Began: time.Now()})
+		r.bill(name, tokens("small", 1))
+	}
+	r.restartWith(usualMapping + text.String())
+}
+
+func TestABacklogIsHeldForEachCustomerWithNoOpenInvoice(t *testing.T) {
+	for _, kind := range []string{tooLate, noSubscription} {
+		simulate(t, func(r *rig) {
+			r.crowd()
+			r.bill("acme", tokens("small", 500))
+			acme := stripefake.Customer{ID: "cus_acme", Began: time.Now().AddDate(0, -1, 9), Ended: time.Now().Add(time.Minute), Unsubscribed: kind == noSubscription}
+			r.fake.AddCustomer(acme)
+			time.Sleep(3 * time.Hour)
+			r.expect("tokens", "0", kind)
+			if counts := r.fake.Counts(); counts.Accepted != 30 {
+				r.t.Errorf("%+v", counts)
+			}
+			r.fake.AddCustomer(stripefake.Customer{ID: acme.ID, Began: acme.Began}) // a backdated subscription
+			time.Sleep(day)
+			r.expect("tokens", "500")
+		})
+	}
+}
+
+func TestACustomerThatCannotBeReadHoldsUpNoOther(t *testing.T) {
+	simulate(t, func(r *rig) {
+		broken := stripefake.Customer{ID: "cus_broken", Began: time.Now()}
+		r.fake.AddCustomer(broken)
+		r.restartWith(usualMapping + "  broken: cus_broken\n")
+		r.bill("broken", tokens("small", 1))
+		r.settle()
+		broken.Unreadable = true
+		r.fake.AddCustomer(broken)
+		time.Sleep(day + summaryLag)
+		r.bill("broken", tokens("small", 1))
+		for range serverErrors {
+			_ = r.round()
+		}
+		r.bill("acme", tokens("small", 5))
+		r.expect("tokens", "5", unconfirmed)
+	})
+}

@@ -1,0 +1,251 @@
+package stripe
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/deliver"
+	"github.com/larchpoint/plimsoll/internal/testing/stripefake"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+var recoverLine = regexp.MustCompile("^state_lost: .*`(recover: [^`]+)`")
+
+// answerTo returns the line that a stop asks for, or "" if the error is no such stop.
+func answerTo(err error) string {
+	found := recoverLine.FindStringSubmatch(fmt.Sprint(err))
+	if _, halts := errors.AsType[*deliver.HaltError](err); !halts || found == nil {
+		return ""
+	}
+	return found[1] + "\n"
+}
+
+// as turns `recover: TIME` into another key with the same time.
+func as(key, answer string) string { return strings.Replace(answer, "recover", key, 1) }
+
+func (r *rig) backUp() []byte {
+	backup := filepath.Join(r.t.TempDir(), "backup.db")
+	testkit.Must(r.courier.State.DB().Exec("VACUUM INTO ?", backup))
+	return testkit.Must(os.ReadFile(backup))
+}
+
+// restore starts again with a copy of the state, or with none.
+func (r *rig) restore(backup []byte) {
+	r.stop()
+	r.replaceState(backup)
+	r.start()
+}
+
+func (r *rig) restartWith(mapping string) {
+	r.stop()
+	r.writeMapping(mapping)
+	r.start()
+}
+
+// expectStop checks that delivery stops with nothing new in Stripe, and stays so after a restart. It returns the line that is asked for.
+func (r *rig) expectStop() string {
+	r.t.Helper()
+	before, first := r.fake.Counts().Accepted, r.round()
+	r.stop()
+	time.Sleep(time.Minute)
+	r.start()
+	answer := answerTo(r.round())
+	if answer == "" || answer != answerTo(first) || r.fake.Counts().Accepted != before {
+		r.t.Fatalf("%d events were sent, with %v, and then %q", r.fake.Counts().Accepted-before, first, answer)
+	}
+	r.mentions(r.listed(), stateLost)
+	return answer
+}
+
+// recover answers a stop, and waits until the totals can be compared.
+func (r *rig) recover(mapping string) (answer string) {
+	r.t.Helper()
+	answer = r.expectStop()
+	r.restartWith(mapping + answer)
+	r.bill("acme", gpus("h100", 0)) // so that a later window closes
+	r.settle()
+	time.Sleep(summaryLag + time.Minute)
+	return answer
+}
+
+func TestALostStateStopsAndThenSendsExactlyWhatStripeLacks(t *testing.T) {
+	for _, witnessToo := range []bool{false, true} {
+		simulate(t, func(r *rig) {
+			const mapping = usualMapping + "late: next_invoice\n"
+			r.writeMapping(mapping)
+			r.bill("acme", gpus("h100", hourUS))
+			time.Sleep(10 * day)
+			for range 3 {
+				r.bill("acme", tokens("small", 5), tokens("large", 5))
+				r.bill("acme", tokens("small", -2))
+				r.settle()
+				time.Sleep(20 * time.Hour)
+			}
+			if r.restore(nil); witnessToo {
+				r.witness = memoryWitness{}
+			}
+			r.bill("acme", tokens("small", 100))
+			answer := r.recover(mapping)
+			r.bill("acme", tokens("small", 1000))
+			r.mentions(r.expect("tokens", "1024", difference), " 100 of tokens for cus_acme")
+			r.writeMapping(mapping + answer + as("send_differences", answer))
+			r.expect("tokens", "1124")
+			time.Sleep(2 * day)
+			r.expect("h100_hours", "1")
+
+			r.restore(nil) // the lines that are left in the mapping do not answer another loss
+			r.recover(mapping + as("send_differences", answer))
+			r.expect("tokens", "1124")
+		})
+	}
+}
+
+func TestACreditThatWentInPiecesIsGivenOnceThoughTheStateIsLostOrRestored(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		simulate(t, func(r *rig) {
+			r.bill("acme", tokens("small", 900))
+			r.settle()
+			time.Sleep(10 * day)
+			r.bill("acme", tokens("small", -860))
+			r.settle()
+			backup := r.backUp()
+			r.bill("acme", tokens("small", 20))
+			r.mentions(r.expect("tokens", "900", heldCredit), "-840")
+			if !restored {
+				backup = nil
+			}
+			r.restore(backup)
+			answer := r.recover(usualMapping)
+			r.mentions(r.expect("tokens", "900", difference), "-840")
+			r.writeMapping(usualMapping + as("send_differences", answer))
+			r.mentions(r.expect("tokens", "900", heldCredit), "-840")
+			r.bill("acme", tokens("small", 2000))
+			r.expect("tokens", "2060")
+		})
+	}
+}
+
+func TestARemainderIsNotChargedAgainByANewState(t *testing.T) {
+	for _, witnessToo := range []bool{false, true} {
+		simulate(t, func(r *rig) {
+			const mapping = usualMapping + "  branch: cus_acme\n"
+			r.bill("branch", gpus("a100", hourUS*6/10))
+			r.expect("a100_hours", "0", noCustomer)
+			r.restartWith(mapping)
+			r.bill("branch", gpus("a100", hourUS*6/10))
+			r.expect("a100_hours", "1")
+			if r.restore(nil); witnessToo {
+				r.witness = memoryWitness{}
+				r.mentions(r.expect("a100_hours", "1", unconfirmed), "made of remainders")
+				return
+			}
+			r.recover(mapping)
+			r.expect("a100_hours", "1")
+		})
+	}
+}
+
+func TestAHalfSentRowIsChargedOnceThoughTheStateIsLost(t *testing.T) {
+	simulate(t, func(r *rig) {
+		mapping := strings.Replace(tokenMeter, "}]", "}, {event_name: surcharge, amount: values.tokens, where: {type: large}, unit: 1}]", 1)
+		r.restartWith(mapping)
+		r.bill("acme", tokens("large", 500), tokens("small", 1000))
+		r.expect("tokens", "100", noMeter)
+		r.fake.AddMeter(stripefake.Meter{EventName: "surcharge", Formula: "sum", CustomerKey: "who", ValueKey: "count"})
+		r.restore(nil)
+		r.restartWith(mapping + as("send_differences", r.recover(mapping)))
+		r.expect("tokens", "150")
+		r.expect("surcharge", "500")
+	})
+}
+
+func TestAStateThatIsRestoredWithItsMappingChargesNothingTwice(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_new", Began: time.Now()})
+		r.bill("acme", tokens("small", 5))
+		r.settle()
+		backup := r.backUp()
+		r.restartWith(strings.Replace(usualMapping, "cus_acme", "cus_new", 1) + "prefix: new\n")
+		r.bill("acme", tokens("small", 70))
+		r.settle()
+		time.Sleep(2 * day)
+		r.writeMapping(usualMapping)
+		r.restore(backup)
+		answer := r.recover(usualMapping)
+		elsewhere := r.expect("tokens", "5", difference)[0]
+		r.writeMapping(usualMapping + as("send_differences", answer) + "settled: " + elsewhere.Key)
+		r.expect("tokens", "5")
+	})
+}
+
+func TestALostStateStopsUnderAChangedMappingUnlessFromIsAfterAllThatWasSent(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 5))
+		r.expect("tokens", "5")
+		const changed = usualMapping + "prefix: new\n"
+		r.writeMapping(changed + "from: " + stamp(r.rows[0].Start.Std()))
+		r.restore(nil)
+		r.restartWith(changed + as("other_database", r.expectStop()))
+		r.expectStop()
+		r.restartWith(changed + "from: " + stamp(r.rows[0].End.Std()))
+		r.bill("acme", tokens("small", 70))
+		r.expect("tokens", "75")
+		time.Sleep(2 * day)
+		r.expect("tokens", "75")
+	})
+}
+
+func TestAnEventThatWasMovedInTheSecondOfTheStopIsCounted(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.Latency = 0
+		r.bill("acme", tokens("small", 5))
+		time.Sleep(10*day - time.Second) // to a whole minute
+		r.restartWith(usualMapping + "late: next_invoice\n")
+		testkit.Check(r.t, r.round())
+		r.restore(nil)
+		r.recover(usualMapping)
+		r.expect("tokens", "5")
+	})
+}
+
+func TestAWitnessThatGoesBackStopsNothingAndIsBroughtUpToDate(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 5))
+		r.settle()
+		r.witness = memoryWitness{}
+		r.expect("tokens", "5")
+		r.writeMapping(usualMapping + "prefix: new\n")
+		r.restore(nil)
+		r.expectStop()
+	})
+}
+
+func TestAnotherDatabasesEventIsNotTakenForThisOnes(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 5))
+		r.settle()
+		r.rows[0], r.witness = rowEnding(r.rows[0].End.Std(), "acme", tokens("small", 70)), memoryWitness{}
+		r.restore(nil)
+		r.restartWith(usualMapping + "prefix: second\n" + as("other_database", r.expectStop()))
+		r.expect("tokens", "75")
+	})
+}
+
+func TestALossThatTheLastReleaseWentOnFromIsComparedAfterTheUpgrade(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 5))
+		r.settle()
+		testkit.Must(r.courier.State.DB().Exec(`INSERT OR REPLACE INTO stripe_facts VALUES ('loss_seen', ?); DELETE FROM stripe_facts WHERE name = 'lost_before';
+			ALTER TABLE stripe_events DROP COLUMN origin; ALTER TABLE stripe_events DROP COLUMN alias; UPDATE stripe_events SET value = '7'`, time.Now().Unix()))
+		r.restartWith(usualMapping)
+		time.Sleep(2 * summaryLag)
+		r.bill("acme", tokens("small", 70))
+		r.mentions(r.expect("tokens", "75", difference), " 2 of tokens")
+	})
+}

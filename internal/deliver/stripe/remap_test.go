@@ -1,0 +1,87 @@
+package stripe
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/testing/stripefake"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+const (
+	tokenMeter = "customers: {acme: cus_acme}\nmeters: [{event_name: tokens, amount: values.tokens, unit: 10, decimals: 0}]\n"
+	freeSmall  = "unbilled: [{amount: values.tokens, where: {type: small}}]\n"
+)
+
+func TestUnbilledUsageIsFreeThoughAMeterPicksIt(t *testing.T) {
+	onlyLarge := strings.Replace(tokenMeter, "unit", "where: {type: large}, unit", 1)
+	for mapping, want := range map[string]string{
+		tokenMeter + freeSmall:                             "10",
+		tokenMeter + "unbilled: [{amount: values.tokens}]": "0",
+		tokenMeter + "unbilled: [{amount: values.*}]":      "100",
+		onlyLarge + "unbilled: [{amount: values.tokens}]":  "10",
+	} {
+		simulate(t, func(r *rig) {
+			r.restartWith(mapping)
+			r.bill("acme", tokens("large", 100), tokens("small", 900))
+			r.expect("tokens", want)
+		})
+	}
+}
+
+// queue leaves an event that Stripe has refused, of 105 large and 902 small tokens. That is 100 tens, and 7 remain.
+func (r *rig) queue() {
+	r.restartWith(tokenMeter)
+	r.failOnce(stripefake.Reject)
+	r.bill("acme", tokens("large", 105), tokens("small", 902))
+	r.expect("tokens", "0", rejected)
+}
+
+func TestAWaitingEventGoesByTheMappingAtTheTimeOfSending(t *testing.T) {
+	edit := func(old, replacement string) string { return strings.Replace(tokenMeter, old, replacement, 1) }
+	for _, c := range []struct {
+		mapping, eventName, want string
+		listed                   []string
+	}{
+		{edit("cus_acme", "unbilled"), "tokens", "0", nil},
+		{edit("{acme", "{other"), "tokens", "0", []string{noCustomer, noCustomer}},
+		{edit("unit", "where: {type: large}, unit"), "tokens", "1", []string{noMeter}},
+		{tokenMeter + freeSmall, "tokens", "11", nil},
+		{edit("unit: 10", "unit: 1"), "tokens", "1012", nil},
+		{edit("name: tokens", "name: a100_hours"), "a100_hours", "101", nil},
+	} {
+		simulate(t, func(r *rig) {
+			r.queue()
+			r.restartWith(c.mapping)
+			r.settle()
+			r.bill("acme", tokens("large", 5))
+			r.expect(c.eventName, c.want, c.listed...)
+		})
+	}
+}
+
+func TestAnEventOfTheLastReleaseIsHeldIfItMayHaveFreeUsage(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.queue()
+		testkit.Must(r.courier.State.DB().Exec("ALTER TABLE stripe_events DROP COLUMN origin; ALTER TABLE stripe_events DROP COLUMN alias"))
+		r.restartWith(tokenMeter + freeSmall)
+		r.mentions(r.expect("tokens", "0", noMeter), "`unbilled` covers a part")
+	})
+}
+
+func TestAnUnansweredCallIsNotRepeatedForATenantThatIsNowUnbilled(t *testing.T) {
+	for fault, want := range map[stripefake.Fault]string{stripefake.LoseRequest: "0", stripefake.LoseReply: "5"} {
+		simulate(t, func(r *rig) {
+			r.failOnce(fault)
+			r.bill("acme", tokens("small", 5))
+			if _, err := r.courier.Step(r.life); err == nil {
+				r.t.Fatal("the step succeeded")
+			}
+			r.restartWith(strings.Replace(usualMapping, "cus_acme", "unbilled", 1))
+			r.expect("tokens", want, unconfirmed)
+			time.Sleep(summaryLag)
+			r.expect("tokens", want)
+		})
+	}
+}
