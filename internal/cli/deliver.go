@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,8 +20,9 @@ import (
 const secretVariable = "PLIMSOLL_SECRET"
 
 type deliverCommands struct {
-	Run  deliverCmd     `cmd:"" default:"withargs" help:"Send each closed window's bills to a webhook, Kafka or Stripe. The word 'run' may be left out."`
-	List deliverListCmd `cmd:"" group:"Operations" help:"Print the rows that a receiver has refused, and other problems of a delivery."`
+	Run    deliverCmd       `cmd:"" default:"withargs" help:"Send each closed window's bills to a webhook, Kafka or Stripe. The word 'run' may be left out."`
+	List   deliverListCmd   `cmd:"" group:"Operations" help:"Print the rows that a receiver has refused, and other problems of a delivery."`
+	Settle deliverSettleCmd `cmd:"" group:"Operations" help:"Drop entries that --start-over has listed, once you have dealt with them."`
 }
 
 type deliverCmd struct {
@@ -29,6 +31,7 @@ type deliverCmd struct {
 	State      string `help:"A file, or a directory for one, that keeps the place and any refused rows. Kafka can do without." placeholder:"FILE"`
 	SecretFile string `help:"A file with the webhook's signing secrets, Kafka's password or Stripe's key. Otherwise the variable PLIMSOLL_SECRET has them." placeholder:"FILE"`
 	Mapping    string `help:"For stripe:, a YAML file that maps tenants to customers, and amounts to meters. It is read again when it changes." placeholder:"FILE"`
+	IDPrefix   string `name:"id-prefix" help:"Begins each event's id. Billing databases that share a webhook or a topic each need their own." placeholder:"TEXT"`
 	// DryRun shows what a receiver would get, and has no gain to measure. It is off because it delivers nothing.
 	// Turn it on to try a new receiver or mapping. See journal/470-delivering-bills.md.
 	DryRun    bool `help:"Print what would be sent, change nothing, and exit."`
@@ -55,6 +58,12 @@ func (cmd *deliverCmd) checkFlags() error {
 	}
 	if kind.needsMapping && cmd.Mapping == "" {
 		return usagef("give --mapping, a YAML file with Stripe's customers and meters")
+	}
+	if kind.needsMapping && cmd.IDPrefix != "" {
+		return usagef("for Stripe, put `prefix` in the mapping in place of --id-prefix")
+	}
+	if !regexp.MustCompile(`^[\w.:-]{0,32}$`).MatchString(cmd.IDPrefix) {
+		return usagef("--id-prefix takes up to 32 letters, digits, dots, colons, hyphens or underscores")
 	}
 	if err := cmd.metricsFlags.checkFlags(); err != nil {
 		return err
@@ -118,7 +127,10 @@ func (cmd *deliverCmd) withCourier(ctx context.Context, options deliver.Options,
 	defer func() { err = errors.Join(err, receiver.Close()) }()
 	source := service.NewDatabase(cmd.DB)
 	defer source.Close()
-	return use(&deliver.Courier{Source: source, Receiver: receiver, State: options.State, Volatile: cmd.State == "" && !cmd.DryRun, StartOver: cmd.StartOver})
+	return use(&deliver.Courier{
+		Source: source, Receiver: receiver, State: options.State, Volatile: cmd.State == "" && !cmd.DryRun,
+		StartOver: cmd.StartOver, IDPrefix: cmd.IDPrefix,
+	})
 }
 
 func (cmd *deliverCmd) openState(ctx context.Context, receiver string) (*state.Store, error) {

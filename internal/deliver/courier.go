@@ -1,9 +1,11 @@
 package deliver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
@@ -33,6 +35,8 @@ type Courier struct {
 	Volatile bool
 	// StartOver sends the stream from its beginning, whatever place was saved.
 	StartOver bool
+	// IDPrefix begins the id of each row and marker.
+	IDPrefix string
 
 	place            place
 	resumed          bool        // place is known to be the last one committed
@@ -40,6 +44,7 @@ type Courier struct {
 	sourceHadOffered bool        // at the last forgetOffered since a failure
 	reoffering       bool        // a round of offering the refused rows again is under way
 	reoffered        int64       // the state.Refused.Number that the round has reached
+	smallerPage      int         // replaces pageRows after ErrTooSlow, and then grows back
 }
 
 // Outcome is what one step achieved, even if the step then failed.
@@ -101,10 +106,12 @@ func (c *Courier) nextPage(ctx context.Context) (*bills.Page, error) {
 	case c.unconfirmed != nil:
 		return c.unconfirmed, nil
 	case c.reoffering:
-		return c.read(ctx, c.place.Cursor, pageRows, 0)
+		return c.read(ctx, c.place.Cursor, c.pageLimit(), 0)
 	}
-	return c.read(ctx, c.place.Cursor, pageRows, longPoll)
+	return c.read(ctx, c.place.Cursor, c.pageLimit(), longPoll)
 }
+
+func (c *Courier) pageLimit() int { return min(cmp.Or(c.smallerPage, pageRows), pageRows) }
 
 func (c *Courier) read(ctx context.Context, cursor bills.Cursor, limit int, wait time.Duration) (*bills.Page, error) {
 	page, err := c.Source.Wait(ctx, cursor, limit, wait)
@@ -116,11 +123,21 @@ func (c *Courier) read(ctx context.Context, cursor bills.Cursor, limit int, wait
 	case err != nil:
 		return nil, fmt.Errorf("reading the bills: %w", err)
 	}
+	if c.IDPrefix != "" {
+		page.Rows = slices.Clone(page.Rows)
+		for i := range page.Rows {
+			page.Rows[i].ID = c.IDPrefix + page.Rows[i].ID
+		}
+	}
 	return page, nil
 }
 
 func (c *Courier) sendPage(ctx context.Context, page *bills.Page, outcome *Outcome) error {
-	if err := c.State.Offer(ctx, string(page.Cursor)); err != nil {
+	var digests []state.Digests
+	if c.keepsDigests() {
+		digests = pack(page.Rows)
+	}
+	if err := c.State.Offer(ctx, string(page.Cursor), digests); err != nil {
 		return err
 	}
 	next := place{Cursor: page.Cursor, Through: c.place.Through}
@@ -130,14 +147,22 @@ func (c *Courier) sendPage(ctx context.Context, page *bills.Page, outcome *Outco
 	refusals, err := c.send(ctx, page.Rows, page.Windows, next, outcome)
 	outcome.Refusals = refusals
 	c.unconfirmed = nil
-	if err != nil && !errors.Is(err, ErrRefusesAll) {
+	if err != nil && !errors.Is(err, ErrRefusesAll) && !errors.Is(err, ErrTooSlow) {
 		c.unconfirmed = page
+	}
+	if err == nil && page.More {
+		c.smallerPage = c.pageLimit() + 1 + c.pageLimit()/16
 	}
 	return err
 }
 
 // send gives the receiver the rows and then the windows' markers, and moves to the next place.
-func (c *Courier) send(ctx context.Context, rows []bills.Row, windows []bills.Window, next place, outcome *Outcome) ([]Refusal, error) {
+func (c *Courier) send(ctx context.Context, rows []bills.Row, windows []bills.Window, next place, outcome *Outcome) (_ []Refusal, err error) {
+	defer func() {
+		if errors.Is(err, ErrTooSlow) {
+			c.smallerPage = max(len(rows)/4, len(windows)/4, 1)
+		}
+	}()
 	refusals, err := c.Receiver.SendRows(ctx, rows)
 	if err != nil {
 		return nil, err
@@ -146,32 +171,17 @@ func (c *Courier) send(ctx context.Context, rows []bills.Row, windows []bills.Wi
 	if err := c.keep(ctx, rows, refusals); err != nil {
 		return nil, err
 	}
-	taken, stillKept, err := c.keptAndTaken(ctx, rows, refusals)
+	taken, err := c.takenAmongKept(ctx, rows, refusals)
 	if err != nil {
 		return nil, err
 	}
-	markers, err := c.markers(ctx, windows, taken, next.Cursor)
+	markers, err := c.markers(ctx, windows, taken)
 	if err != nil {
 		return nil, err
 	}
-	next.RefusedIn, next.RefusedThrough = "", 0
-	if stillKept > 0 {
-		next.RefusedIn = c.State.ID()
-		if next.RefusedThrough, _, err = c.State.LastRefused(ctx); err != nil {
-			return nil, err
-		}
-	}
-	encoded, err := next.encode()
-	if err != nil {
+	if err := c.commit(ctx, next, taken, markers); err != nil {
 		return nil, err
 	}
-	if err := c.Receiver.Commit(ctx, markers, encoded); err != nil {
-		return nil, err
-	}
-	if err := c.State.Advance(ctx, next.progress(taken, markers)); err != nil {
-		return nil, err
-	}
-	c.place = next
 	outcome.Rows += len(rows) - len(refusals)
 	outcome.Markers += len(markers)
 	return refusals, nil

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
@@ -19,11 +20,56 @@ type place struct {
 	RefusedIn string `json:"refused_in,omitempty"`
 	// RefusedThrough is the state.Refused.Number of the last such row, which an older copy of that state has not reached.
 	RefusedThrough int64 `json:"refused_through,omitempty"`
+	// Incomplete is the start of the last window before Through whose final marker the state has yet to send, if there is one.
+	Incomplete event.Time `json:"incomplete,omitzero"`
+	IDPrefix   string     `json:"id_prefix,omitempty"`
 }
 
-func (p place) encode() (string, error) {
-	encoded, err := json.Marshal(p)
-	return string(encoded), err
+// complete fills in what a place says of the state, as that will be once it has saved the progress.
+func (c *Courier) complete(ctx context.Context, p place, progress state.Progress) (place, error) {
+	p = place{Cursor: p.Cursor, Through: p.Through, IDPrefix: c.IDPrefix}
+	incomplete, err := c.State.Incomplete(ctx)
+	if err != nil {
+		return p, err
+	}
+	for _, start := range slices.Backward(incomplete) {
+		if start < p.Through && !slices.Contains(progress.Complete, start) {
+			p.Incomplete = start
+			break
+		}
+	}
+	kept, err := c.State.CountRefused(ctx)
+	if err == nil && kept > len(progress.Delivered) {
+		p.RefusedIn = c.State.ID()
+		p.RefusedThrough, _, err = c.State.LastRefused(ctx)
+	}
+	return p, err
+}
+
+// commit sends the markers, and moves the receiver and then the state to the next place.
+func (c *Courier) commit(ctx context.Context, next place, taken []state.Refused, markers []Marker) error {
+	progress := next.progress(taken, markers)
+	next, err := c.complete(ctx, next, progress)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	err = c.Receiver.Commit(ctx, markers, string(encoded))
+	if refused, ok := errors.AsType[RefusedMarkers](err); ok {
+		progress.Complete = slices.DeleteFunc(progress.Complete, func(start event.Time) bool { return refused[start] != "" })
+		err = c.keepMarkers(ctx, markers, refused)
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.State.Advance(ctx, progress); err != nil {
+		return err
+	}
+	c.place = next
+	return nil
 }
 
 // progress is what the state saves once the receiver has committed the place, the kept rows that it has taken, and the markers.
@@ -42,6 +88,13 @@ func (p place) progress(taken []state.Refused, markers []Marker) state.Progress 
 
 // resume finds the place to go on from. If it reports that the source is behind, it must be called again.
 func (c *Courier) resume(ctx context.Context) (behind bool, err error) {
+	prefix, err := c.State.PinIDPrefix(ctx, c.IDPrefix)
+	if err != nil {
+		return false, err
+	}
+	if err := c.checkPrefix(prefix); err != nil {
+		return false, err
+	}
 	if c.StartOver {
 		return false, c.startOver(ctx)
 	}
@@ -108,47 +161,46 @@ func (c *Courier) loadPlaceFrom(ctx context.Context, keeper PlaceKeeper) error {
 		return err
 	}
 	var saved place
-	if encoded != "" {
-		if err := json.Unmarshal([]byte(encoded), &saved); err != nil {
-			return Halt(fmt.Errorf("the place that the receiver keeps cannot be read: %w", err))
-		}
+	if encoded == "" {
+		err = c.checkNeighbours(ctx)
+	} else if err = json.Unmarshal([]byte(encoded), &saved); err != nil {
+		err = Halt(fmt.Errorf("the place that the receiver keeps cannot be read: %w", err))
+	} else {
+		err = c.checkState(ctx, saved)
 	}
-	_, reached, err := c.State.LastRefused(ctx)
 	if err != nil {
 		return err
 	}
-	if saved.RefusedIn != "" && (saved.RefusedIn != c.State.ID() || saved.RefusedThrough > reached) {
-		return Halt(errors.New("rows that the receiver refused are kept in another --state, or in a later copy of this one: give that state, or run once with --start-over"))
+	if err := c.State.NoteCursor(ctx, string(saved.Cursor), saved.Through); err != nil {
+		return err
 	}
 	c.moveTo(saved)
 	return c.State.Advance(ctx, saved.progress(nil, nil))
 }
 
-// startOver saves the beginning of the stream as the place.
-func (c *Courier) startOver(ctx context.Context) error {
-	if keeper, ok := c.Receiver.(PlaceKeeper); ok {
-		if _, err := keeper.Resume(ctx); err != nil {
-			return err
-		}
-	}
-	// The receiver's place goes back first. Otherwise a crash could leave it beyond rows that are no longer kept.
-	if _, err := c.Receiver.SendRows(ctx, nil); err != nil {
+// checkState halts unless the state has all that the receiver's place relies on.
+func (c *Courier) checkState(ctx context.Context, saved place) error {
+	_, reached, err := c.State.LastRefused(ctx)
+	if err != nil {
 		return err
 	}
-	if err := c.Receiver.Commit(ctx, nil, "{}"); err != nil {
+	incomplete, err := c.State.Incomplete(ctx)
+	if err != nil {
 		return err
 	}
-	if err := c.State.Rewind(ctx); err != nil {
+	lacksRows := saved.RefusedIn != "" && (saved.RefusedIn != c.State.ID() || saved.RefusedThrough > reached)
+	if lacksRows || saved.Incomplete != 0 && !slices.Contains(incomplete, saved.Incomplete) {
+		return Halt(errors.New("rows that the receiver refused, or their final markers, are kept in another --state, or in a later copy of this one: " +
+			"give that state, or run once with --start-over"))
+	}
+	missed, err := c.State.MissedComparing(ctx, string(saved.Cursor))
+	if err != nil {
 		return err
 	}
-	if rewinder, ok := c.Receiver.(Rewinder); ok {
-		if err := rewinder.Rewind(ctx); err != nil {
-			return err
-		}
+	if missed {
+		return Halt(errors.New("this --state began to start over, and the receiver has another place: run once more with --start-over"))
 	}
-	c.moveTo(place{})
-	c.StartOver = false
-	return nil
+	return c.checkPrefix(saved.IDPrefix)
 }
 
 // moveTo adopts a saved place. A step that failed may have saved its place all the same.

@@ -5,6 +5,7 @@ package deliver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
 )
 
@@ -24,7 +26,7 @@ type Receiver interface {
 	// The Courier keeps refused rows and offers them again later, so they can follow their tenant's newer rows.
 	SendRows(ctx context.Context, rows []bills.Row) ([]Refusal, error)
 	// Commit sends the markers, if there are any, and returns nil once the receiver has the rows and
-	// markers for good. Only a PlaceKeeper uses place.
+	// markers for good. Only a PlaceKeeper uses place. Any other may return a RefusedMarkers.
 	Commit(ctx context.Context, markers []Marker, place string) error
 	Close() error
 }
@@ -34,6 +36,12 @@ type PlaceKeeper interface {
 	// Resume abandons whatever was not committed, and returns the place of the last Commit that took
 	// effect, or "" if there is none. It is called before the first SendRows, and after each error.
 	Resume(ctx context.Context) (place string, err error)
+}
+
+// Shared is a PlaceKeeper to which other deliveries may send too.
+type Shared interface {
+	// OtherPlaces returns their places by their names, as the last Resume found them.
+	OtherPlaces() map[string]string
 }
 
 // Rewinder is a Receiver that remembers the rows it was given.
@@ -69,8 +77,18 @@ type Marker struct {
 	bills.Window
 	// Refused counts the window's rows that the receiver has refused. If it is not 0, a second
 	// marker with 0 follows once the receiver has taken them all.
-	Refused int `json:"refused"`
+	Refused  int    `json:"refused"`
+	IDPrefix string `json:"-"`
 }
+
+// RefusedMarkers is the error of a Commit that succeeded for all but some markers. It has the
+// reasons by the windows' starts. The Courier offers those markers again later.
+type RefusedMarkers map[event.Time]string
+
+func (r RefusedMarkers) Error() string { return fmt.Sprintf("the receiver refused %d markers", len(r)) }
+
+// ErrTooSlow is wrapped by an error of a Receiver that could not take a page in time. The Courier then tries a smaller page.
+var ErrTooSlow = errors.New("the page was not taken in time")
 
 // ErrRefusesAll is wrapped by an error of SendRows when the receiver refuses whatever it is sent, so
 // that the rows cannot be blamed. The Courier then reads the page again, in case there are more rows to try.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
@@ -23,18 +24,16 @@ func (c *Courier) Reoffer() {
 func (c *Courier) Reoffering() bool { return c.reoffering }
 
 func (c *Courier) reofferSome(ctx context.Context, outcome *Outcome) error {
-	kept, err := c.State.RefusedAfter(ctx, c.reoffered, reofferRows)
+	kept, err := c.State.OfferableAfter(ctx, c.reoffered, min(reofferRows, c.pageLimit()))
 	if err != nil {
 		return err
 	}
 	if len(kept) == 0 {
 		return c.endRound(ctx, outcome)
 	}
-	rows := make([]bills.Row, len(kept))
-	for i, row := range kept {
-		if err := json.Unmarshal(row.Content, &rows[i]); err != nil {
-			return fmt.Errorf("reading the refused row %s: %w", row.ID, err)
-		}
+	rows, err := rowsOf(kept)
+	if err != nil {
+		return err
 	}
 	if _, err := c.send(ctx, rows, nil, c.place, outcome); err != nil && !errors.Is(err, ErrRefusesAll) {
 		return err
@@ -43,7 +42,17 @@ func (c *Courier) reofferSome(ctx context.Context, outcome *Outcome) error {
 	return nil
 }
 
-// endRound sends a second marker for each window whose refused rows have now all been taken.
+func rowsOf(kept []state.Refused) ([]bills.Row, error) {
+	rows := make([]bills.Row, len(kept))
+	for i, row := range kept {
+		if err := json.Unmarshal(row.Content, &rows[i]); err != nil {
+			return nil, fmt.Errorf("reading the refused row %s: %w", row.ID, err)
+		}
+	}
+	return rows, nil
+}
+
+// endRound sends a second marker for each window whose refused rows have now all been taken, or whose marker was refused.
 func (c *Courier) endRound(ctx context.Context, outcome *Outcome) error {
 	completed, err := c.State.Completed(ctx)
 	if err != nil {
@@ -55,8 +64,8 @@ func (c *Courier) endRound(ctx context.Context, outcome *Outcome) error {
 			return fmt.Errorf("reading an incomplete window: %w", err)
 		}
 	}
-	if len(windows) > 0 {
-		if _, err := c.send(ctx, nil, windows, c.place, outcome); err != nil {
+	for some := range slices.Chunk(windows, c.pageLimit()) {
+		if _, err := c.send(ctx, nil, some, c.place, outcome); err != nil && !errors.Is(err, ErrRefusesAll) {
 			return err
 		}
 	}
@@ -91,11 +100,11 @@ func (c *Courier) keep(ctx context.Context, rows []bills.Row, refusals []Refusal
 	return c.State.Keep(ctx, kept)
 }
 
-// keptAndTaken returns the kept rows that the receiver has now taken, and how many other rows are kept.
-func (c *Courier) keptAndTaken(ctx context.Context, rows []bills.Row, refusals []Refusal) (taken []state.Refused, others int, err error) {
+// takenAmongKept returns the kept rows that the receiver has now taken.
+func (c *Courier) takenAmongKept(ctx context.Context, rows []bills.Row, refusals []Refusal) ([]state.Refused, error) {
 	kept, err := c.State.CountRefused(ctx)
 	if err != nil || kept == 0 {
-		return nil, 0, err
+		return nil, err
 	}
 	refused := byID(refusals)
 	ids := make([]string, 0, len(rows))
@@ -104,14 +113,18 @@ func (c *Courier) keptAndTaken(ctx context.Context, rows []bills.Row, refusals [
 			ids = append(ids, rows[i].ID)
 		}
 	}
-	taken, err = c.State.KeptAmong(ctx, ids)
-	return taken, kept - len(taken), err
+	return c.State.KeptAmong(ctx, ids)
 }
 
 // markers counts each window's refused rows, leaving out the kept rows that are now taken. It saves the windows that have any.
-func (c *Courier) markers(ctx context.Context, windows []bills.Window, taken []state.Refused, cursor bills.Cursor) ([]Marker, error) {
+func (c *Courier) markers(ctx context.Context, windows []bills.Window, taken []state.Refused) ([]Marker, error) {
 	markers := make([]Marker, len(windows))
 	for i, window := range windows {
+		if window.Start >= c.place.Through { // it comes from the stream, and is no second marker
+			if err := c.compareWindow(ctx, window); err != nil {
+				return nil, err
+			}
+		}
 		refused, err := c.State.CountRefusedIn(ctx, window.Start)
 		if err != nil {
 			return nil, err
@@ -121,17 +134,38 @@ func (c *Courier) markers(ctx context.Context, windows []bills.Window, taken []s
 				refused--
 			}
 		}
-		markers[i] = Marker{Window: window, Refused: refused}
+		markers[i] = Marker{Window: window, Refused: refused, IDPrefix: c.IDPrefix}
 		if refused == 0 {
 			continue
 		}
-		content, err := json.Marshal(window)
-		if err != nil {
-			return nil, err
-		}
-		if err := c.State.KeepIncomplete(ctx, window.Start, content, string(cursor)); err != nil {
+		if err := c.keepIncomplete(ctx, window); err != nil {
 			return nil, err
 		}
 	}
 	return markers, nil
+}
+
+func (c *Courier) keepIncomplete(ctx context.Context, window bills.Window) error {
+	content, err := json.Marshal(window)
+	if err != nil {
+		return err
+	}
+	return c.State.KeepIncomplete(ctx, window.Start, content)
+}
+
+// keepMarkers saves and lists the markers that the receiver has refused.
+func (c *Courier) keepMarkers(ctx context.Context, markers []Marker, refused RefusedMarkers) error {
+	for _, marker := range markers {
+		reason := refused[marker.Start]
+		if reason == "" {
+			continue
+		}
+		if err := c.keepIncomplete(ctx, marker.Window); err != nil {
+			return err
+		}
+		if err := c.State.PutFinding(ctx, state.Finding{Kind: state.MarkerRefused, Key: marker.Start.String(), Window: marker.Start, Detail: reason}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
@@ -28,12 +29,28 @@ func AppendRow(dst []byte, row *bills.Row) []byte {
 
 // Marker returns the event for a marker. A marker that counts refused rows has an id of its own,
 // so that the receiver does not drop the window's final marker as a repeat.
-func Marker(marker deliver.Marker) ([]byte, error) {
-	data, err := json.Marshal(marker)
+//
+// If the event would pass a limit in bytes, it counts some losses and drops in place of listing them. It always lists the first of each.
+func Marker(marker deliver.Marker, limit int) ([]byte, error) {
+	for listed := max(len(marker.Losses), len(marker.Drops)); ; listed /= 2 {
+		if encoded, err := shortened(marker, listed); err != nil || len(encoded) <= limit || listed <= 1 {
+			return encoded, err
+		}
+	}
+}
+
+func shortened(marker deliver.Marker, listed int) ([]byte, error) {
+	losses, drops := len(marker.Losses), len(marker.Drops)
+	marker.Losses, marker.Drops = marker.Losses[:min(losses, listed)], marker.Drops[:min(drops, listed)]
+	data, err := json.Marshal(struct {
+		deliver.Marker
+		MoreLosses int `json:"more_losses,omitempty"`
+		MoreDrops  int `json:"more_drops,omitempty"`
+	}{marker, losses - len(marker.Losses), drops - len(marker.Drops)})
 	if err != nil {
 		return nil, err
 	}
-	id := fmt.Sprintf("window-%d", int64(marker.Start))
+	id := fmt.Sprintf("%swindow-%d", marker.IDPrefix, int64(marker.Start))
 	if marker.Refused > 0 {
 		id += "-incomplete"
 	}
@@ -74,7 +91,7 @@ func (p *Printer) SendRows(_ context.Context, rows []bills.Row) ([]deliver.Refus
 // Commit implements deliver.Receiver.
 func (p *Printer) Commit(_ context.Context, markers []deliver.Marker, _ string) error {
 	for _, marker := range markers {
-		encoded, err := Marker(marker)
+		encoded, err := Marker(marker, math.MaxInt)
 		if err != nil {
 			return err
 		}

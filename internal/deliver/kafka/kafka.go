@@ -35,6 +35,7 @@ type Receiver struct {
 	stopProducer context.CancelFunc
 	partitions   int
 	batchBytes   int
+	otherPlaces  map[string]string // by transactional id
 }
 
 // Open returns the receiver for a target. It connects to nothing.
@@ -52,7 +53,7 @@ func Open(target *Target, options deliver.Options) (deliver.Receiver, error) {
 func (r *Receiver) SendRows(ctx context.Context, rows []bills.Row) (refusals []deliver.Refusal, err error) {
 	ctx, done := r.patiently(ctx)
 	defer done()
-	if r.partitions, err = countPartitions(ctx, r.producer, r.target.topic); err != nil {
+	if r.partitions, err = r.target.countPartitions(ctx, r.producer, r.target.topic); err != nil {
 		return nil, err
 	}
 	records, refusals := r.recordsOf(rows)
@@ -101,7 +102,7 @@ func (r *Receiver) Commit(ctx context.Context, markers []deliver.Marker, place s
 	defer done()
 	records := []*kgo.Record{{Topic: r.target.placeTopic(), Key: []byte(r.target.name), Value: []byte(place)}}
 	for _, marker := range markers {
-		value, err := envelope.Marker(marker)
+		value, err := envelope.Marker(marker, r.batchBytes-batchOverhead)
 		if err != nil {
 			return err
 		}
@@ -144,10 +145,14 @@ func (r *Receiver) begin() error {
 }
 
 func (r *Receiver) produce(ctx context.Context, records []*kgo.Record) error {
-	if err := r.producer.ProduceSync(ctx, records...).FirstErr(); err != nil {
-		return fmt.Errorf("writing to Kafka: %w", explainFencing(cmp.Or(ctx.Err(), err)))
+	err := r.producer.ProduceSync(ctx, records...).FirstErr()
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return fmt.Errorf("writing to Kafka for %v: %w", patience, deliver.ErrTooSlow)
 	}
-	return nil
+	return fmt.Errorf("writing to Kafka: %w", explainFencing(cmp.Or(ctx.Err(), err)))
 }
 
 func explainFencing(err error) error {

@@ -5,9 +5,13 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
+
+// tokenSuffix follows the transactional id in the key of a record of fence.
+const tokenSuffix = " started"
 
 // Resume implements deliver.PlaceKeeper. It fences every earlier producer before it reads the place,
 // so that no transaction can commit a later place afterwards.
@@ -48,13 +52,13 @@ func (r *Receiver) Resume(ctx context.Context) (string, error) {
 }
 
 func (r *Receiver) inspectTopics(ctx context.Context, client *kgo.Client) (err error) {
-	if r.partitions, err = countPartitions(ctx, client, r.target.topic); err != nil {
+	if r.partitions, err = r.target.countPartitions(ctx, client, r.target.topic); err != nil {
 		return err
 	}
 	if r.batchBytes, err = batchLimit(ctx, client, r.target.topic); err != nil {
 		return err
 	}
-	return preparePlaceTopic(ctx, client, r.target.placeTopic())
+	return r.target.preparePlaceTopic(ctx, client)
 }
 
 // fence commits a first transaction, which ends any that an earlier producer left open.
@@ -66,11 +70,12 @@ func (r *Receiver) fence(ctx context.Context) (token string, err error) {
 		return "", err
 	}
 	token = rand.Text()
-	return token, r.commit(ctx, []*kgo.Record{{Topic: r.target.placeTopic(), Key: []byte(r.target.name + " started"), Value: []byte(token)}})
+	return token, r.commit(ctx, []*kgo.Record{{Topic: r.target.placeTopic(), Key: []byte(r.target.name + tokenSuffix), Value: []byte(token)}})
 }
 
 // readPlace returns the last place that was committed before the token.
 func (r *Receiver) readPlace(ctx context.Context, reader *kgo.Client, token string) (place string, err error) {
+	r.otherPlaces = map[string]string{}
 	reader.AddConsumePartitions(map[string]map[int32]kgo.Offset{r.target.placeTopic(): {0: kgo.NewOffset().AtStart()}})
 	for {
 		fetches := reader.PollFetches(ctx)
@@ -81,9 +86,14 @@ func (r *Receiver) readPlace(ctx context.Context, reader *kgo.Client, token stri
 			if string(record.Value) == token {
 				return place, nil
 			}
-			if string(record.Key) == r.target.name {
+			if name := string(record.Key); name == r.target.name {
 				place = string(record.Value)
+			} else if !strings.HasSuffix(name, tokenSuffix) {
+				r.otherPlaces[name] = string(record.Value)
 			}
 		}
 	}
 }
+
+// OtherPlaces implements deliver.Shared.
+func (r *Receiver) OtherPlaces() map[string]string { return r.otherPlaces }

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl"
@@ -29,7 +31,7 @@ type Target struct {
 	name          string // the transactional id, and the key of the place
 	user          string
 	mechanism     string // a key of mechanisms, if there is a user
-	tls           bool
+	tls, insecure bool
 	ca, cert, key string // files
 }
 
@@ -59,7 +61,7 @@ func ParseURL(text string, insecure bool) (*Target, error) {
 	if err != nil {
 		return nil, errors.New("the user has a % that begins no escape")
 	}
-	t := &Target{user: user, brokers: strings.Split(parts[2], ","), topic: parts[3]}
+	t := &Target{insecure: insecure, user: user, brokers: strings.Split(parts[2], ","), topic: parts[3]}
 	if err := t.setOptions(parts[4]); err != nil {
 		return nil, err
 	}
@@ -68,7 +70,7 @@ func ParseURL(text string, insecure bool) (*Target, error) {
 		if _, err := strconv.ParseUint(port, 10, 16); err != nil || host == "" {
 			return nil, fmt.Errorf("broker %d is not host:port", i+1)
 		}
-		if !t.tls && !insecure && !link.IsLoopback(broker) {
+		if t.allow(broker) != nil { // whose error would quote the URL
 			return nil, errors.New("brokers other than loopback need ?tls=true, or else --insecure")
 		}
 	}
@@ -117,10 +119,25 @@ func (t *Target) connection(password string) ([]kgo.Opt, error) {
 		opts = append(opts, kgo.SASL(mechanisms[t.mechanism](t.user, password)))
 	}
 	if !t.tls {
-		return opts, nil
+		return append(opts, kgo.Dialer(t.dialInTheClear)), nil
 	}
 	config, err := t.tlsConfig()
 	return append(opts, kgo.DialTLSConfig(config)), err
+}
+
+// allow refuses a broker that would be sent the password or the bills in the clear. Brokers name each other, so the URL does not show them all.
+func (t *Target) allow(broker string) error {
+	if t.tls || t.insecure || link.IsLoopback(broker) {
+		return nil
+	}
+	return fmt.Errorf("the Kafka cluster has a broker at %s, and brokers other than loopback need ?tls=true, or else --insecure", broker)
+}
+
+func (t *Target) dialInTheClear(ctx context.Context, network, broker string) (net.Conn, error) {
+	if err := t.allow(broker); err != nil {
+		return nil, err
+	}
+	return (&net.Dialer{Timeout: 10 * time.Second}).DialContext(ctx, network, broker)
 }
 
 func (t *Target) tlsConfig() (*tls.Config, error) {

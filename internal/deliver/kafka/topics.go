@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -20,7 +21,7 @@ const (
 )
 
 // countPartitions asks a broker how many partitions a topic has. Package kadm would answer from a cache, and a new partition would miss markers.
-func countPartitions(ctx context.Context, client *kgo.Client, topic string) (int, error) {
+func (t *Target) countPartitions(ctx context.Context, client *kgo.Client, topic string) (int, error) {
 	request := kmsg.NewPtrMetadataRequest()
 	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &topic}}
 	reply, err := request.RequestWith(ctx, client)
@@ -29,6 +30,11 @@ func countPartitions(ctx context.Context, client *kgo.Client, topic string) (int
 	}
 	if err != nil {
 		return 0, fmt.Errorf("reaching Kafka: %w", err)
+	}
+	for _, broker := range reply.Brokers { // the client would only retry a refusal to dial, and not report it
+		if err := t.allow(net.JoinHostPort(broker.Host, fmt.Sprint(broker.Port))); err != nil {
+			return 0, err
+		}
 	}
 	if len(reply.Topics) == 1 {
 		err = kerr.ErrorForCode(reply.Topics[0].ErrorCode)
@@ -69,8 +75,9 @@ func batchLimit(ctx context.Context, client *kgo.Client, topic string) (int, err
 }
 
 // preparePlaceTopic creates the topic that keeps the place, or checks that Kafka will not expire the place.
-func preparePlaceTopic(ctx context.Context, client *kgo.Client, topic string) error {
-	_, err := countPartitions(ctx, client, topic)
+func (t *Target) preparePlaceTopic(ctx context.Context, client *kgo.Client) error {
+	topic := t.placeTopic()
+	_, err := t.countPartitions(ctx, client, topic)
 	if errors.Is(err, kerr.UnknownTopicOrPartition) {
 		const brokersDefault = -1
 		// Kafka compacts only finished segments, and each start reads the whole topic.

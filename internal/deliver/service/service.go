@@ -114,7 +114,8 @@ var errBehind = errors.New("the billing database is behind what has been deliver
 // step lets the courier and then the receiver do some work, and records how that went.
 func (s *Service) step(ctx context.Context) (deliver.Outcome, error) {
 	outcome, err := s.courier.Step(ctx)
-	if tender, ok := s.courier.Receiver.(deliver.Tender); ok {
+	_, halted := errors.AsType[*deliver.HaltError](err)
+	if tender, ok := s.courier.Receiver.(deliver.Tender); ok && !halted {
 		err = errors.Join(err, tender.Tend(ctx))
 	}
 	err = errors.Join(err, s.metrics.record(ctx, outcome, s.courier.State))

@@ -3,9 +3,16 @@ package state
 import (
 	"context"
 	"database/sql"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 )
+
+// digestLife is how long before the last delivered window the digests of rows are kept.
+const digestLife = 45 * 24 * time.Hour
+
+// MarkerRefused is the kind of the finding for a window whose marker the receiver has refused. Its key is the window's start.
+const MarkerRefused = "marker_refused"
 
 // Progress is what a receiver has confirmed.
 type Progress struct {
@@ -30,7 +37,13 @@ func (s *Store) Advance(ctx context.Context, p Progress) error {
 		if _, err := tx.ExecContext(ctx, "DELETE FROM offered WHERE cursor = ?", p.Cursor); err != nil {
 			return err
 		}
-		if _, err := tx.ExecContext(ctx, "UPDATE incomplete SET sent = 1 WHERE cursor = ?", p.Cursor); err != nil {
+		const forget = `UPDATE delivery SET digests_from = max(digests_from, ?1) WHERE EXISTS (SELECT 1 FROM digests WHERE window_start < ?1);
+			DELETE FROM digests WHERE window_start < ?1`
+		if _, err := tx.ExecContext(ctx, forget, int64(p.Through)-digestLife.Microseconds()); err != nil {
+			return err
+		}
+		markerOf := func(start event.Time) []any { return []any{MarkerRefused, start.String()} }
+		if err := execEach(ctx, tx, "DELETE FROM findings WHERE kind = ? AND key = ?", p.Complete, markerOf); err != nil {
 			return err
 		}
 		if err := execEach(ctx, tx, "DELETE FROM refused WHERE id = ?", p.Delivered, func(id string) []any { return []any{id} }); err != nil {
@@ -40,25 +53,42 @@ func (s *Store) Advance(ctx context.Context, p Progress) error {
 	})
 }
 
-// KeepIncomplete saves a window whose marker is about to be sent while some of its rows are refused.
-// The marker counts as sent once Advance is given the same cursor.
-func (s *Store) KeepIncomplete(ctx context.Context, start event.Time, content []byte, cursor string) error {
-	const insert = "INSERT INTO incomplete (window_start, content, cursor) VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET cursor = excluded.cursor"
-	_, err := s.db.ExecContext(ctx, insert, int64(start), content, cursor)
+// KeepIncomplete saves a window whose final marker must wait.
+func (s *Store) KeepIncomplete(ctx context.Context, start event.Time, content []byte) error {
+	_, err := s.db.ExecContext(ctx, "INSERT OR REPLACE INTO incomplete VALUES (?, ?)", int64(start), content)
 	return err
 }
 
-// Completed returns the content of the windows whose marker was sent as incomplete, and which have no refused row left.
+// Incomplete returns the starts of those windows, in order.
+func (s *Store) Incomplete(ctx context.Context) ([]event.Time, error) {
+	return QueryAll(ctx, s.db, func(start *event.Time) []any { return []any{start} }, "SELECT window_start FROM incomplete ORDER BY window_start")
+}
+
+// Completed returns the content of those of them that the cursor has passed, and which have no refused row left.
 func (s *Store) Completed(ctx context.Context) ([][]byte, error) {
-	const query = `SELECT content FROM incomplete WHERE sent
+	const query = `SELECT content FROM incomplete WHERE window_start < (SELECT through FROM delivery)
 		AND NOT EXISTS (SELECT 1 FROM refused WHERE refused.window_start = incomplete.window_start) ORDER BY window_start`
 	return QueryAll(ctx, s.db, func(content *[]byte) []any { return []any{content} }, query)
 }
 
-// Offer saves the cursor after a page that is about to be sent. A receiver may then have the page's rows without confirming them.
-func (s *Store) Offer(ctx context.Context, cursor string) error {
-	_, err := s.db.ExecContext(ctx, "INSERT OR IGNORE INTO offered VALUES (?)", cursor)
-	return err
+// PinIDPrefix saves a prefix, unless a page has been offered. It returns the prefix that is saved.
+func (s *Store) PinIDPrefix(ctx context.Context, prefix string) (pinned string, err error) {
+	err = s.db.QueryRowContext(ctx, "UPDATE delivery SET id_prefix = iif(used, id_prefix, ?) RETURNING id_prefix", prefix).Scan(&pinned)
+	return pinned, err
+}
+
+// Offer saves the cursor after a page that is about to be sent, and the digests of its rows. A receiver may then have the rows without confirming them.
+func (s *Store) Offer(ctx context.Context, cursor string, digests []Digests) error {
+	return s.Update(ctx, func(tx *sql.Tx) error {
+		added, err := QueryAll(ctx, tx, func(one *int) []any { return []any{one} }, "INSERT OR IGNORE INTO offered VALUES (?) RETURNING 1", cursor)
+		if err != nil || len(added) == 0 {
+			return err
+		}
+		if _, err := tx.ExecContext(ctx, "UPDATE delivery SET used = 1 WHERE NOT used"); err != nil {
+			return err
+		}
+		return execEach(ctx, tx, "INSERT INTO digests (window_start, packed) VALUES (?, ?)", digests, func(d Digests) []any { return []any{int64(d.Window), d.Packed} })
+	})
 }
 
 // Offered returns the cursors that were given to Offer, and not to Advance afterwards.
@@ -70,12 +100,4 @@ func (s *Store) Offered(ctx context.Context) ([]string, error) {
 func (s *Store) ForgetOffered(ctx context.Context) error {
 	_, err := s.db.ExecContext(ctx, "DELETE FROM offered")
 	return err
-}
-
-// Rewind goes back to the beginning of the stream. It forgets the refused rows, which the stream will give again as they now are.
-func (s *Store) Rewind(ctx context.Context) error {
-	return s.Update(ctx, func(tx *sql.Tx) error {
-		_, err := tx.ExecContext(ctx, "UPDATE delivery SET cursor = '', through = 0; DELETE FROM offered; DELETE FROM refused; DELETE FROM incomplete")
-		return err
-	})
 }

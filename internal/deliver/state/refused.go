@@ -22,7 +22,7 @@ type Refused struct {
 // Keep saves refused rows. A row that is kept already gets the new reason.
 func (s *Store) Keep(ctx context.Context, rows []Refused) error {
 	const insert = `INSERT INTO refused (id, window_start, tenant, code, detail, content) VALUES (?, ?, ?, ?, ?, ?)
-		ON CONFLICT (id) DO UPDATE SET code = excluded.code, detail = excluded.detail, content = excluded.content`
+		ON CONFLICT (id) DO UPDATE SET code = excluded.code, detail = excluded.detail, content = excluded.content, awaited = 0`
 	return s.Update(ctx, func(tx *sql.Tx) error {
 		return execEach(ctx, tx, insert, rows, func(r Refused) []any { return []any{r.ID, int64(r.Window), r.Tenant, r.Code, r.Detail, r.Content} })
 	})
@@ -30,7 +30,16 @@ func (s *Store) Keep(ctx context.Context, rows []Refused) error {
 
 // RefusedAfter returns up to limit kept rows with a Number above the given one, in order.
 func (s *Store) RefusedAfter(ctx context.Context, number int64, limit int) ([]Refused, error) {
-	const query = "SELECT number, id, window_start, tenant, code, detail, content FROM refused WHERE number > ? ORDER BY number LIMIT ?"
+	return s.refusedAfter(ctx, "true", number, limit)
+}
+
+// OfferableAfter is RefusedAfter, without the rows that Rewind and HoldGone hold back.
+func (s *Store) OfferableAfter(ctx context.Context, number int64, limit int) ([]Refused, error) {
+	return s.refusedAfter(ctx, "NOT awaited OR code <> '"+RowGone+"' AND window_start < (SELECT through FROM delivery)", number, limit)
+}
+
+func (s *Store) refusedAfter(ctx context.Context, condition string, number int64, limit int) ([]Refused, error) {
+	query := "SELECT number, id, window_start, tenant, code, detail, content FROM refused WHERE (" + condition + ") AND number > ? ORDER BY number LIMIT ?"
 	fields := func(r *Refused) []any {
 		return []any{&r.Number, &r.ID, &r.Window, &r.Tenant, &r.Code, &r.Detail, &r.Content}
 	}

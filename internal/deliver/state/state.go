@@ -20,7 +20,7 @@ import (
 
 const (
 	fileName = "deliver.db" // of the state, in a directory that is given in place of a file
-	version  = 1
+	version  = 2
 	settings = "?_txlock=immediate&_pragma=busy_timeout(10000)&_pragma=synchronous(full)"
 	schema   = `
 		CREATE TABLE delivery (version INTEGER NOT NULL, id TEXT NOT NULL, receiver TEXT NOT NULL, cursor TEXT NOT NULL, through INTEGER NOT NULL);
@@ -31,6 +31,18 @@ const (
 		CREATE TABLE incomplete (window_start INTEGER PRIMARY KEY, content BLOB NOT NULL, cursor TEXT NOT NULL, sent INTEGER NOT NULL DEFAULT 0);
 		CREATE TABLE findings (kind TEXT NOT NULL, key TEXT NOT NULL, window_start INTEGER NOT NULL,
 			tenant TEXT NOT NULL, detail TEXT NOT NULL, PRIMARY KEY (kind, key))`
+	// toFormat2 follows the schema of format 1.
+	toFormat2 = `
+		ALTER TABLE delivery ADD COLUMN id_prefix TEXT NOT NULL DEFAULT '';
+		ALTER TABLE delivery ADD COLUMN digests_from INTEGER NOT NULL DEFAULT 0;
+		ALTER TABLE delivery ADD COLUMN rewound_at INTEGER NOT NULL DEFAULT 0;
+		ALTER TABLE delivery ADD COLUMN used INTEGER NOT NULL DEFAULT 0;
+		ALTER TABLE refused ADD COLUMN awaited INTEGER NOT NULL DEFAULT 0;
+		ALTER TABLE incomplete DROP COLUMN cursor;
+		ALTER TABLE incomplete DROP COLUMN sent;
+		CREATE TABLE digests (number INTEGER PRIMARY KEY AUTOINCREMENT, window_start INTEGER NOT NULL, packed BLOB NOT NULL);
+		CREATE INDEX digests_by_window ON digests (window_start);
+		UPDATE delivery SET version = 2, digests_from = through, used = cursor <> '' OR EXISTS (SELECT 1 FROM offered)`
 )
 
 // Store is an open state file. Its methods may be called from several goroutines.
@@ -65,7 +77,7 @@ func Inspect(ctx context.Context, path string) (*Store, error) {
 		return nil, err
 	}
 	return connect(path, func() error { return nil }, func(s *Store) error {
-		_, err := s.identify(ctx)
+		_, _, err := s.identify(ctx)
 		return err
 	})
 }
@@ -149,15 +161,20 @@ func (s *Store) prepare(ctx context.Context, receiver string) error {
 			return err
 		}
 	}
-	owner, err := s.identify(ctx)
+	owner, format, err := s.identify(ctx)
 	if err != nil {
 		return err
 	}
 	if owner != receiver {
 		return fmt.Errorf("this is the state of a delivery to %s, and not to %s: give each receiver a --state of its own", owner, receiver)
 	}
-	_, err = s.db.ExecContext(ctx, "PRAGMA journal_mode = wal")
-	return err
+	if _, err = s.db.ExecContext(ctx, "PRAGMA journal_mode = wal"); err != nil || format == version {
+		return err
+	}
+	return s.Update(ctx, func(tx *sql.Tx) error {
+		_, err := tx.ExecContext(ctx, toFormat2)
+		return err
+	})
 }
 
 func (s *Store) create(ctx context.Context, receiver string) error {
@@ -165,21 +182,20 @@ func (s *Store) create(ctx context.Context, receiver string) error {
 		if _, err := tx.ExecContext(ctx, schema); err != nil {
 			return err
 		}
-		_, err := tx.ExecContext(ctx, "INSERT INTO delivery VALUES (?, ?, ?, '', 0)", version, rand.Text(), receiver)
+		_, err := tx.ExecContext(ctx, "INSERT INTO delivery VALUES (1, ?, ?, '', 0)", rand.Text(), receiver)
 		return err
 	})
 }
 
 // identify reads the state's id, and returns the kind of receiver that the state was made for.
-func (s *Store) identify(ctx context.Context) (receiver string, err error) {
-	var found int
-	if err := s.db.QueryRowContext(ctx, "SELECT version, id, receiver FROM delivery").Scan(&found, &s.id, &receiver); err != nil {
-		return "", fmt.Errorf("this is not a state of `plimsoll deliver`: %w", err)
+func (s *Store) identify(ctx context.Context) (receiver string, format int, err error) {
+	if err := s.db.QueryRowContext(ctx, "SELECT version, id, receiver FROM delivery").Scan(&format, &s.id, &receiver); err != nil {
+		return "", 0, fmt.Errorf("this is not a state of `plimsoll deliver`: %w", err)
 	}
-	if found != version {
-		return "", fmt.Errorf("this state has format %d, and this release reads format %d", found, version)
+	if format < 1 || format > version {
+		return "", 0, fmt.Errorf("this state has format %d, and this release reads formats 1 to %d", format, version)
 	}
-	return receiver, nil
+	return receiver, format, nil
 }
 
 // Close closes the state.

@@ -37,5 +37,5 @@ func (r *Receiver) listGone(tx *outbox.Tx, markers []deliver.Marker) error {
 }
 
 func (r *Receiver) unlistSettledRows(tx *outbox.Tx) error {
-	return tx.UnlistAll(rowGone, slices.Collect(maps.Keys(r.mapping.Settled)))
+	return tx.Settle(slices.Collect(maps.Keys(r.mapping.Settled)))
 }

@@ -24,6 +24,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/deliver"
+	"github.com/larchpoint/plimsoll/internal/deliver/state"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/account"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/mapping"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
@@ -37,8 +38,8 @@ const (
 	noSubscription = "no_subscription"
 	stateLost      = "state_lost"
 	difference     = "difference"
-	rowChanged     = "row_changed"
-	rowGone        = "row_gone"
+	rowChanged     = state.RowChanged
+	rowGone        = state.RowGone
 	tooLate        = "too_late"
 	heldCredit     = "credit"
 	pastLimit      = "past_limit"

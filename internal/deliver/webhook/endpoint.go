@@ -17,6 +17,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchpoint/plimsoll/internal/deliver"
+	"github.com/larchpoint/plimsoll/internal/deliver/redial"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/release"
 )
@@ -53,7 +54,7 @@ func newEndpoint(address *url.URL, secrets string) (*endpoint, error) {
 	transport.MaxIdleConnsPerHost = lanes
 	// A redirect would turn the POST into a GET, whose 200 would pass for a delivery.
 	noRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	e := &endpoint{address: address, secrets: secretsIn(address), client: &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: noRedirect}}
+	e := &endpoint{address: address, secrets: secretsIn(address), client: &http.Client{Transport: redial.New(transport), Timeout: requestTimeout, CheckRedirect: noRedirect}}
 	const recipe = `make one with: echo "whsec_$(openssl rand -base64 32)"`
 	for i, secret := range strings.Fields(secrets) {
 		key := strings.TrimPrefix(secret, "whsec_")

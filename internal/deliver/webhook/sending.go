@@ -16,6 +16,7 @@ import (
 // sending is one call of SendRows or Commit.
 type sending struct {
 	*Receiver
+	rows []bills.Row // the page's
 
 	mu         sync.Mutex
 	anyTaken   bool
@@ -24,21 +25,9 @@ type sending struct {
 	refusals   []deliver.Refusal
 }
 
-// post sends a message, unless the endpoint has taken or refused it already.
-func (s *sending) post(ctx context.Context, m message) error {
-	if answer, answered := s.answers.Load(m.id); answered {
-		err, _ := answer.(error)
-		return err
-	}
-	err := s.endpoint.post(ctx, m)
-	if _, refused := errors.AsType[*refusedError](err); err == nil || refused {
-		s.noteAnswer(m, err)
-	}
-	return err
-}
-
-func (s *sending) noteAnswer(m message, answer error) {
-	s.answers.Store(m.id, answer)
+// note saves an answer that brings the page nearer to its end.
+func (s *sending) note(id string, known answer) {
+	s.answers.put(id, known)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.progressed = true
@@ -74,17 +63,53 @@ func (s *sending) sendLane(ctx context.Context, rows []*bills.Row) error {
 		scratch = envelope.AppendRow(scratch[:0], row)
 		events[i] = bytes.Clone(scratch)
 	}
-	post := func(from, to int) error { return s.postRows(ctx, rows[from:to], events[from:to]) }
+	post := func(from, to int) error {
+		err := s.post(ctx, newMessage(events[from:to]))
+		if err == nil {
+			s.lastTaken.Store(new(events[from]))
+		}
+		return err
+	}
 	return s.sendEvents(events, post, func(i int, refusal *refusedError) error {
 		s.mu.Lock()
 		s.refusals = append(s.refusals, deliver.Refusal{ID: rows[i].ID, Code: fmt.Sprint("http_", refusal.status), Detail: refusal.Error()})
 		doubtful := !s.anyTaken && len(s.refusals) == doubtAfter
 		s.mu.Unlock()
 		if doubtful {
-			return s.testEndpoint(ctx)
+			return s.testRefusals(ctx, refusal)
 		}
 		return nil
 	})
+}
+
+func (s *sending) sendMarkers(ctx context.Context, markers []deliver.Marker) (refused deliver.RefusedMarkers, err error) {
+	events := make([][]byte, len(markers))
+	for i, marker := range markers {
+		if events[i], err = envelope.Marker(marker, batchBytes-len("[]")); err != nil {
+			return nil, err
+		}
+	}
+	post := func(from, to int) error {
+		err := s.post(ctx, newMessage(events[from:to]))
+		if !isRefusal(err) || to-from > 1 {
+			return err
+		}
+		shortest, err := envelope.Marker(markers[from], 0) // the endpoint's limit may be lower
+		if err != nil {
+			return err
+		}
+		return s.post(ctx, newMessage([][]byte{shortest}))
+	}
+	refused = deliver.RefusedMarkers{}
+	var last error
+	err = s.sendEvents(events, post, func(i int, refusal *refusedError) error {
+		refused[markers[i].Start], last = refusal.Error(), refusal
+		return nil
+	})
+	if err == nil && last != nil && !s.anyTaken {
+		err = s.testRefusals(ctx, last)
+	}
+	return refused, err
 }
 
 // sendEvents posts events in order. It halves a batch that is refused, and calls refused with the index of each event that is refused alone.
@@ -92,14 +117,14 @@ func (s *sending) sendEvents(events [][]byte, post func(from, to int) error, ref
 	var send func(from, to int) error
 	send = func(from, to int) error {
 		err := post(from, to)
-		refusal, isRefusal := errors.AsType[*refusedError](err)
+		refusal, wasRefused := errors.AsType[*refusedError](err)
 		switch {
 		case err == nil:
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.anyTaken = true
 			return nil
-		case !isRefusal:
+		case !wasRefused:
 			return err
 		case to-from == 1:
 			return refused(from, refusal)
@@ -118,25 +143,16 @@ func (s *sending) sendEvents(events [][]byte, post func(from, to int) error, ref
 	return nil
 }
 
-// testEndpoint posts an empty batch. Many endpoints answer a wrong signature with 400, which must not set every row aside.
-func (s *sending) testEndpoint(ctx context.Context) error {
-	err := s.post(ctx, newMessage(nil))
-	if _, refused := errors.AsType[*refusedError](err); refused {
-		return fmt.Errorf("%w, even an empty batch, as when it has another secret: %w", deliver.ErrRefusesAll, err)
-	}
-	return err
-}
-
 // batches yields the bounds of consecutive runs of events that fit in a request.
 func batches(events [][]byte) iter.Seq2[int, int] {
 	return func(yield func(from, to int) bool) {
-		from, size := 0, 0
+		from, size := 0, len("[") // each event is followed by a comma, or by the closing bracket
 		for i, event := range events {
 			if size += len(event) + len(","); size > batchBytes && i > from {
 				if !yield(from, i) {
 					return
 				}
-				from, size = i, len(event)+len(",")
+				from, size = i, len("[")+len(event)+len(",")
 			}
 		}
 		if from < len(events) {

@@ -4,9 +4,7 @@ package webhook
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/url"
-	"sync"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -29,10 +27,11 @@ const (
 // Receiver is a deliver.Receiver for one URL.
 type Receiver struct {
 	endpoint *endpoint
-	// answers has, by message id, nil or the *refusedError for each request of the present page that was answered so.
-	// A page that fails goes on from there. Otherwise it would never get through an endpoint that limits its rate.
-	answers sync.Map
-	// lastTaken is the event of a row that the endpoint has taken lately; see testWithRow.
+	// pages has the answers of each unfinished page, by the id of its first row. Kept rows take turns with new ones.
+	pages   map[string]*answers
+	page    string // the present one
+	answers *answers
+	// lastTaken is the event of a row that the endpoint has taken lately, with which to test the endpoint.
 	lastTaken atomic.Pointer[[]byte]
 }
 
@@ -45,28 +44,43 @@ func Open(address *url.URL, options deliver.Options) (deliver.Receiver, error) {
 	case err != nil:
 		return nil, err
 	}
-	return &Receiver{endpoint: endpoint}, nil
+	r := &Receiver{endpoint: endpoint, pages: map[string]*answers{}}
+	r.turnTo(nil)
+	return r, nil
+}
+
+// turnTo makes the rows the present page.
+func (r *Receiver) turnTo(rows []bills.Row) {
+	const mostPages = 8 // a page may never be tried again, as after a failover
+	if len(r.pages) >= mostPages {
+		clear(r.pages)
+	}
+	if r.page = ""; len(rows) > 0 {
+		r.page = rows[0].ID
+	}
+	if r.pages[r.page] == nil {
+		r.pages[r.page] = &answers{known: map[string]answer{}}
+	}
+	r.answers = r.pages[r.page]
 }
 
 // SendRows implements deliver.Receiver.
 func (r *Receiver) SendRows(ctx context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
+	r.turnTo(rows)
 	refusals, err := r.sendRows(ctx, rows)
-	if errors.Is(err, deliver.ErrRefusesAll) { // those refusals say nothing about the rows
-		r.forgetRefusals()
-	}
-	return refusals, err
+	return refusals, r.doubt(err)
 }
 
-func (r *Receiver) forgetRefusals() {
-	for id, answer := range r.answers.Range {
-		if answer != nil {
-			r.answers.Delete(id)
-		}
+// doubt forgets the refusals of an endpoint that refuses everything, since they say nothing about the events.
+func (r *Receiver) doubt(err error) error {
+	if errors.Is(err, deliver.ErrRefusesAll) {
+		r.answers.forgetFailures()
 	}
+	return err
 }
 
 func (r *Receiver) sendRows(ctx context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
-	s := &sending{Receiver: r}
+	s := &sending{Receiver: r, rows: rows}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, lane := range intoLanes(rows) {
 		group.Go(func() error { return s.noteBusy(s.sendLane(groupCtx, lane)) })
@@ -78,31 +92,28 @@ func (r *Receiver) sendRows(ctx context.Context, rows []bills.Row) ([]deliver.Re
 		return nil, err
 	}
 	if !s.anyTaken && len(s.refusals) > 0 {
-		if err := s.testEndpoint(ctx); err != nil {
+		if err := s.testRefusals(ctx, errors.New(s.refusals[0].Detail)); err != nil {
 			return nil, err
 		}
 	}
 	return s.refusals, nil
 }
 
-// Commit implements deliver.Receiver. It sends the markers in order, and a marker that is refused is a failure.
-func (r *Receiver) Commit(ctx context.Context, markers []deliver.Marker, _ string) (err error) {
-	events := make([][]byte, len(markers))
-	for i, marker := range markers {
-		if events[i], err = envelope.Marker(marker); err != nil {
-			return err
-		}
-	}
+// Commit implements deliver.Receiver. It sends the markers in order.
+func (r *Receiver) Commit(ctx context.Context, markers []deliver.Marker, _ string) error {
 	s := &sending{Receiver: r}
-	post := func(from, to int) error { return s.post(ctx, newMessage(events[from:to])) }
-	err = s.noteBusy(s.sendEvents(events, post, func(i int, refusal *refusedError) error {
-		return fmt.Errorf("the %s event for %v was refused: %w", envelope.WindowClosed, markers[i].Start, refusal)
-	}))
-	if busy := s.busyError(); busy != nil {
-		return busy
+	refused, err := s.sendMarkers(ctx, markers)
+	if err := s.noteBusy(r.doubt(err)); err != nil {
+		return err
 	}
-	r.answers.Clear()
-	return err
+	if err := s.busyError(); err != nil {
+		return err
+	}
+	delete(r.pages, r.page)
+	if r.turnTo(nil); len(refused) > 0 {
+		return refused
+	}
+	return nil
 }
 
 // Close implements deliver.Receiver.

@@ -15,6 +15,8 @@ import (
 
 	"github.com/stripe/stripe-go/v85"
 	"golang.org/x/time/rate"
+
+	"github.com/larchpoint/plimsoll/internal/deliver/redial"
 )
 
 // Stripe's limits, in calls a second.
@@ -44,7 +46,7 @@ func New(address, key string, transport http.RoundTripper) *Account {
 		network := http.DefaultTransport.(*http.Transport).Clone()
 		network.MaxIdleConns, network.MaxIdleConnsPerHost = maxCalls, maxCalls
 		network.ResponseHeaderTimeout = callTimeout
-		transport = network
+		transport = redial.New(network)
 	}
 	a := &Account{address: address, key: key, pace: pacer{rate.NewLimiter(1, 1), rate.NewLimiter(1, 1), transport}}
 	limitTo(a.pace.reads, readRate)

@@ -1,9 +1,8 @@
 package outbox
 
 import (
-	"encoding/json"
-
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/deliver/state"
 )
 
 // AwaitRows marks each billed row as one that the stream must give again. PutRow takes the mark off.
@@ -18,8 +17,8 @@ func (t *Tx) ListAwaited(start, end event.Time, kind, detail string) error {
 	return t.exec(list, kind, int64(start), detail, end.Std().Unix())
 }
 
-// UnlistAll drops the findings of one kind that have any of the keys.
-func (t *Tx) UnlistAll(kind string, keys []string) error {
-	list, _ := json.Marshal(keys) // strings always encode
-	return t.exec("DELETE FROM findings WHERE kind = ? AND key IN (SELECT value FROM json_each(?))", kind, string(list))
+// Settle drops what starting over has listed under any of the ids.
+func (t *Tx) Settle(ids []string) error {
+	_, err := state.Settle(t.ctx, t.tx, ids)
+	return err
 }

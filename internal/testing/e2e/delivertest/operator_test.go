@@ -80,6 +80,28 @@ func TestARefusedRowIsKeptListedAndSentOnceTheReceiverTakesIt(t *testing.T) {
 	}
 }
 
+func TestALostStateStopsStripeAndIsListedForKafka(t *testing.T) {
+	l := newLab(t)
+	t.Parallel()
+	want := l.billTokens(tenantName(0))
+	stripe, kafka := l.startReceiver("stripe"), l.startReceiver("kafka")
+	for _, d := range []*delivery{stripe, kafka} {
+		courier := l.start(binary, d.command()...)
+		l.awaitDelivered(d, want)
+		courier.kill()
+	}
+	l.mustFail("exit status 1: plimsoll: state_lost", stripe.command("--state", l.path("new-stripe"))...)
+
+	state := l.path("new-kafka")
+	l.await("delivering", l.start(binary, kafka.command("--state", state, "--start-over")...).output)
+	id := regexp.MustCompile(`before-\d+`).FindString(l.run("deliver", "list", "--state", state))
+	l.mustFail("nothing was settled", "deliver", "settle", "--state", state, id, "mistyped")
+	l.run("deliver", "settle", "--state", state, id)
+	if left := l.run("deliver", "list", "--state", state, "--json"); left != "" {
+		t.Errorf("still listed: %s", left)
+	}
+}
+
 func TestDeliveryStopsWhenTheBillsHaveDiverged(t *testing.T) {
 	first, second := newLab(t), newLab(t)
 	t.Parallel()

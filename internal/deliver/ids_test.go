@@ -1,0 +1,61 @@
+package deliver_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// secondDatabase delivers a first database's rows. It returns one with other amounts for the same tenants, and the same receiver.
+func secondDatabase(t *testing.T, atomic bool) (second *world, firstPlace string) {
+	first := plainWorld(t, atomic)
+	testkit.Check(t, first.settle(first.newCourier(first.newState())))
+	second = plainWorld(t, atomic)
+	second.life, second.charged = 1, first.charged
+	for _, next := range second.stream {
+		if next.row != nil {
+			next.row.RunningUS.SetInt64(7)
+		}
+	}
+	return second, first.place
+}
+
+const rowsOfBoth = 24
+
+// sharedTopic is a receiver that also keeps another delivery's place.
+type sharedTopic struct {
+	keeper
+	other string
+}
+
+func (s sharedTopic) OtherPlaces() map[string]string { return map[string]string{"first": s.other} }
+
+func TestASecondDatabaseNeedsAPrefixForATopicAndCannotChangeIt(t *testing.T) {
+	w, firstPlace := secondDatabase(t, true)
+	store := w.newState()
+	for _, c := range []struct{ prefix, says string }{{"", "give this delivery an --id-prefix"}, {"b-", "<nil>"}, {"c-", `--id-prefix of "b-"`}, {"", `--id-prefix of "b-"`}} {
+		courier := w.newCourier(store)
+		courier.Receiver, courier.IDPrefix = sharedTopic{keeper{w}, firstPlace}, c.prefix
+		if err := w.settle(courier); !strings.Contains(fmt.Sprint(err), c.says) {
+			t.Fatalf("the prefix %q gives %v", c.prefix, err)
+		}
+		if c.prefix == "c-" {
+			store = w.newState() // the place has the prefix too
+		}
+	}
+	if len(w.charged) != rowsOfBoth {
+		t.Errorf("%d rows are charged", len(w.charged))
+	}
+}
+
+func TestTwoDatabasesRowsReachOneWebhookWithNoPrefix(t *testing.T) {
+	w, _ := secondDatabase(t, false)
+	testkit.Check(t, w.settle(w.newCourier(w.newState())))
+	var wrong error
+	if len(w.charged) == rowsOfBoth/2 {
+		wrong = fmt.Errorf("the webhook takes %d rows for repeats", rowsOfBoth/2)
+	}
+	testkit.KnownBug(t, 2305, wrong)
+}

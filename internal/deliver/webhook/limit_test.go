@@ -1,0 +1,48 @@
+package webhook
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/internal/deliver/sample"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func TestNoBatchPassesItsLimit(t *testing.T) {
+	for size := batchBytes/2 - 3; size <= batchBytes/2; size++ {
+		events := slices.Repeat([][]byte{make([]byte, size)}, 5)
+		for from, to := range batches(events) {
+			if length := len(newMessage(events[from:to]).body); length > batchBytes {
+				t.Errorf("events of %d bytes make a request of %d", size, length)
+			}
+		}
+	}
+}
+
+func TestAMarkerWithManyLossesAndDropsFitsAndCountsThemAll(t *testing.T) {
+	for _, limit := range []int{1 << 20, 10_000} {
+		markers := sample.Markers(1)
+		markers[0].Losses, markers[0].Drops = make([]bills.Loss, 1500), make([]bills.Drop, 2000)
+		var taken []struct {
+			Data struct {
+				Losses, Drops []any
+				MoreLosses    int `json:"more_losses"`
+				MoreDrops     int `json:"more_drops"`
+			}
+		}
+		receiver := serve(t, func(w http.ResponseWriter, _ *http.Request, body []byte) {
+			if len(body) > limit {
+				w.WriteHeader(http.StatusRequestEntityTooLarge)
+			} else if err := json.Unmarshal(body, &taken); err != nil || len(body) > batchBytes {
+				t.Errorf("a request has %d bytes: %v", len(body), err)
+			}
+		})
+		testkit.Check(t, receiver.Commit(t.Context(), markers, ""))
+		if got := taken[0].Data; len(got.Losses)+got.MoreLosses != 1500 || len(got.Drops)+got.MoreDrops != 2000 || len(got.Losses) == 0 || len(got.Drops) == 0 {
+			t.Errorf("the marker has %d + %d losses, and %d + %d drops", len(got.Losses), got.MoreLosses, len(got.Drops), got.MoreDrops)
+		}
+	}
+}

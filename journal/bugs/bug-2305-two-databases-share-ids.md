@@ -1,0 +1,13 @@
+# Bug 2305: a second billing database's rows were dropped as repeats
+
+**Found by** a model that read release 0.4.0.
+
+**Showed.** Two databases billed one tenant in one window, to one receiver.
+
+**Cause.** Ids do not name the database.
+
+**Fix.** Stripe and Kafka stop by name, and `--id-prefix` keeps the ids apart. **Open for a webhook with no prefix:** [entry 633](../633-two-databases-and-one-receiver.md) says why no default is safe.
+
+**Cost.** A new delivery to Kafka waits while another's place is ahead of its database.
+
+**Test.** `TestAnotherDatabasesEventIsNotTakenForThisOnes`, `TestASecondDatabaseNeedsAPrefixForATopicAndCannotChangeIt`. `TestTwoDatabasesRowsReachOneWebhookWithNoPrefix` is expected to fail.
