@@ -8,7 +8,7 @@
 
 A row that was only refused has a digest too, and so may be listed though the receiver got just its new content. Leaving such rows out would hide one that was taken first, and whose repeat was refused.
 
-`TestEachRowArrivesOrIsListedThoughTheStateIsLostAndTheBillsChange` found that a copy of a Kafka state from the middle of starting over took later rows to be gone. Such a copy now stops.
+`TestEachRowArrivesOrIsListedThoughTheStateIsLostAndTheBillsChange` found that a copy of a Kafka state from the middle of starting over took later rows to be gone. Such a copy now stops. A kept row also seemed gone if the reply to its commit was lost, so it is now noted before sending. It also found changes that went unlisted when a Kafka state was lost: in a window that was half sent, and after starting over. The place now has both times, and they are listed as `not_compared`.
 
 The state has format 2, which release 0.4.0 refuses.
 

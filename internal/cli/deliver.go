@@ -86,6 +86,9 @@ func (cmd *deliverCmd) Run(ctx context.Context, c *console) error {
 	if err := cmd.checkMetrics(cmd.security()); err != nil {
 		return err
 	}
+	if cmd.StartOver && cmd.State == "" {
+		c.Log.Warn("with no --state, rows that have changed cannot be listed: compare the receiver's totals with `plimsoll bills`")
+	}
 	registry := prometheus.NewRegistry()
 	options := deliver.Options{Log: c.Log, Metrics: registry}
 	if cmd.DryRun {

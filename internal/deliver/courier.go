@@ -133,6 +133,9 @@ func (c *Courier) read(ctx context.Context, cursor bills.Cursor, limit int, wait
 }
 
 func (c *Courier) sendPage(ctx context.Context, page *bills.Page, outcome *Outcome) error {
+	if err := c.renewAwaited(ctx, page.Rows); err != nil {
+		return err
+	}
 	var digests []state.Digests
 	if c.keepsDigests() {
 		digests = pack(page.Rows)
@@ -140,7 +143,11 @@ func (c *Courier) sendPage(ctx context.Context, page *bills.Page, outcome *Outco
 	if err := c.State.Offer(ctx, string(page.Cursor), digests); err != nil {
 		return err
 	}
-	next := place{Cursor: page.Cursor, Through: c.place.Through}
+	next := c.place
+	next.Cursor = page.Cursor
+	for i := range page.Rows {
+		next.Reach = max(next.Reach, page.Rows[i].End)
+	}
 	for _, window := range page.Windows {
 		next.Through = window.End
 	}

@@ -15,7 +15,10 @@ import (
 // place is how far a delivery has come. A PlaceKeeper stores it as JSON.
 type place struct {
 	Cursor  bills.Cursor `json:"cursor"`
-	Through event.Time   `json:"through"` // the end of the last window whose marker was delivered
+	Through event.Time   `json:"through"`        // the end of the last window whose marker was delivered
+	Reach   event.Time   `json:"reach,omitzero"` // the end of the last window of which a row was ever sent
+	// StartedOverAt is the Reach when the delivery last started over. Only its state knows which earlier rows had changed.
+	StartedOverAt event.Time `json:"started_over_at,omitzero"`
 	// RefusedIn is the id of the state that keeps refused rows from before the cursor, if there are any.
 	RefusedIn string `json:"refused_in,omitempty"`
 	// RefusedThrough is the state.Refused.Number of the last such row, which an older copy of that state has not reached.
@@ -25,9 +28,11 @@ type place struct {
 	IDPrefix   string     `json:"id_prefix,omitempty"`
 }
 
+func (p place) reach() event.Time { return max(p.Through, p.Reach) }
+
 // complete fills in what a place says of the state, as that will be once it has saved the progress.
 func (c *Courier) complete(ctx context.Context, p place, progress state.Progress) (place, error) {
-	p = place{Cursor: p.Cursor, Through: p.Through, IDPrefix: c.IDPrefix}
+	p.RefusedIn, p.RefusedThrough, p.Incomplete, p.IDPrefix = "", 0, 0, c.IDPrefix
 	incomplete, err := c.State.Incomplete(ctx)
 	if err != nil {
 		return p, err
@@ -171,7 +176,7 @@ func (c *Courier) loadPlaceFrom(ctx context.Context, keeper PlaceKeeper) error {
 	if err != nil {
 		return err
 	}
-	if err := c.State.NoteCursor(ctx, string(saved.Cursor), saved.Through); err != nil {
+	if err := c.notePlace(ctx, saved); err != nil {
 		return err
 	}
 	c.moveTo(saved)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
 )
 
@@ -21,17 +22,17 @@ func (c *Courier) keepsDigests() bool {
 
 // startOver saves the beginning of the stream as the place.
 func (c *Courier) startOver(ctx context.Context) error {
+	var saved place
 	if keeper, ok := c.Receiver.(PlaceKeeper); ok {
 		encoded, err := keeper.Resume(ctx)
 		if err != nil {
 			return err
 		}
-		var saved place
 		_ = json.Unmarshal([]byte(encoded), &saved) // starting over is also the remedy for a place that cannot be read
 		if err := c.checkPrefix(saved.IDPrefix); err != nil && saved.Cursor != "" {
 			return err
 		}
-		if err := c.State.NoteCursor(ctx, string(saved.Cursor), saved.Through); err != nil {
+		if err := c.notePlace(ctx, saved); err != nil {
 			return err
 		}
 	}
@@ -46,24 +47,55 @@ func (c *Courier) startOver(ctx context.Context) error {
 	if err := prepare(ctx); err != nil {
 		return err
 	}
-	if err := c.State.Rewind(ctx); err != nil {
+	if err := c.State.Rewind(ctx, saved.reach()); err != nil {
 		return err
 	}
-	if err := c.commit(ctx, place{}, nil, nil); err != nil {
+	if err := c.commit(ctx, place{Reach: saved.reach(), StartedOverAt: saved.reach()}, nil, nil); err != nil {
 		return err
 	}
 	c.unconfirmed, c.StartOver = nil, false
 	return nil
 }
 
+// notePlace takes the place that the receiver has kept, which another state or a later copy may have reached.
+func (c *Courier) notePlace(ctx context.Context, saved place) error {
+	missed, err := c.State.NoteCursor(ctx, string(saved.Cursor), saved.reach(), saved.StartedOverAt)
+	if err != nil || !missed || c.Volatile { // in which nobody could settle the finding
+		return err
+	}
+	return c.listUncomparedBefore(ctx, saved.StartedOverAt)
+}
+
 // listUncompared lists the time for which the state has no digests, if there is any.
 func (c *Courier) listUncompared(ctx context.Context) error {
 	from, err := c.State.DigestsFrom(ctx)
-	if err != nil || from == 0 {
+	if err != nil {
 		return err
+	}
+	return c.listUncomparedBefore(ctx, from)
+}
+
+func (c *Courier) listUncomparedBefore(ctx context.Context, from event.Time) error {
+	if from == 0 {
+		return nil
 	}
 	detail := fmt.Sprintf("the state has no record of the rows that were sent before %v: compare the receiver's totals with `plimsoll bills`", from)
 	return c.State.PutFinding(ctx, state.Finding{Kind: state.NotCompared, Key: fmt.Sprint("before-", int64(from)), Window: from, Detail: detail})
+}
+
+// renewAwaited replaces the kept rows that have come again. It precedes sending, whose success the state may never learn of.
+func (c *Courier) renewAwaited(ctx context.Context, rows []bills.Row) error {
+	awaited, err := c.State.Awaited(ctx)
+	if err != nil || len(awaited) == 0 {
+		return err
+	}
+	var renewed []state.Refused
+	for i := range rows {
+		if _, found := slices.BinarySearch(awaited, rows[i].ID); found {
+			renewed = append(renewed, state.Refused{ID: rows[i].ID, Content: rows[i].AppendJSON(nil)})
+		}
+	}
+	return c.State.Renew(ctx, renewed)
 }
 
 // compareWindow lists the ways in which a window, all of whose rows have now come, differs from what it was before starting over.

@@ -35,9 +35,11 @@ const (
 	toFormat2 = `
 		ALTER TABLE delivery ADD COLUMN id_prefix TEXT NOT NULL DEFAULT '';
 		ALTER TABLE delivery ADD COLUMN digests_from INTEGER NOT NULL DEFAULT 0;
-		ALTER TABLE delivery ADD COLUMN rewound_at INTEGER NOT NULL DEFAULT 0;
+		ALTER TABLE delivery ADD COLUMN last_earlier_digest INTEGER NOT NULL DEFAULT 0;
+		ALTER TABLE delivery ADD COLUMN started_over_at INTEGER NOT NULL DEFAULT 0;
 		ALTER TABLE delivery ADD COLUMN used INTEGER NOT NULL DEFAULT 0;
 		ALTER TABLE refused ADD COLUMN awaited INTEGER NOT NULL DEFAULT 0;
+		CREATE INDEX refused_awaited ON refused (id) WHERE awaited;
 		ALTER TABLE incomplete DROP COLUMN cursor;
 		ALTER TABLE incomplete DROP COLUMN sent;
 		CREATE TABLE digests (number INTEGER PRIMARY KEY AUTOINCREMENT, window_start INTEGER NOT NULL, packed BLOB NOT NULL);

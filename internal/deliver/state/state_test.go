@@ -20,7 +20,7 @@ func TestAStateLastsAndItsCopyChangesNothing(t *testing.T) {
 	if cursor, _, err := copied.Cursor(ctx); cursor != "saved" {
 		t.Errorf("the copy is at %q: %v", cursor, err)
 	}
-	testkit.Check(t, copied.Rewind(ctx))
+	testkit.Check(t, copied.Rewind(ctx, 0))
 	testkit.Check(t, copied.Close())
 	testkit.Check(t, store.Close())
 
