@@ -8,6 +8,8 @@
 
 **Fix.** The held piece keeps the listed id. The identifiers in Stripe are as before. Settling logs the value that is dropped, so the manual says to settle first and refund that.
 
+**What failed.** At first the finding did not move with the id, and stayed after the credit was sent. The seeded test found that.
+
 **Cost.** None.
 
 **Test.** `TestACreditKeepsItsIdWhileItIsSentInPieces`.

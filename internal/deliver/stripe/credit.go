@@ -74,7 +74,8 @@ func (r *Receiver) splitOff(tx *outbox.Tx, e *outbox.Event, rest quantity.Quanti
 	e.Origin = nil
 	piece := *e
 	piece.Identifier = r.identifier(e.Identifier, e.Value.String()) // a credit that fails to go can be split again
-	piece.Alias, e.Alias = e.Key(), piece.Identifier                // what is still held keeps the id that a person may be about to settle
+	// What is still held keeps the finding and its id, which a person may be about to settle.
+	piece.Alias, e.Alias, e.Listed = e.Key(), piece.Identifier, ""
 	piece.Value, piece.Carried = rest, true
 	e.Value = e.Value.Plus(rest.Negated())
 	return tx.Add(piece)

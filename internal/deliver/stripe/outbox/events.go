@@ -97,17 +97,17 @@ func SentTotal(events []Event) (total quantity.Quantity) {
 
 // Add saves a new event, which is due at once.
 func (t *Tx) Add(e Event) error {
-	const insert = `INSERT INTO stripe_events (identifier, tenant, window_start, window_end, customer, event_name, dimensions, value, time, carried, origin, alias)
-		VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)`
-	return t.exec(insert, e.Identifier, e.Tenant, int64(e.WindowStart), e.WindowEnd, e.Customer, e.EventName, e.Dimensions, e.Value, e.Time, e.Carried, e.Origin, e.Alias)
+	const insert = `INSERT INTO stripe_events (identifier, tenant, window_start, window_end, customer, event_name, dimensions, value, time, carried, origin, alias, listed)
+		VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)`
+	return t.exec(insert, e.Identifier, e.Tenant, int64(e.WindowStart), e.WindowEnd, e.Customer, e.EventName, e.Dimensions, e.Value, e.Time, e.Carried, e.Origin, e.Alias, e.Listed)
 }
 
 // Save writes an event's changes.
 func (t *Tx) Save(e *Event) error {
 	const update = `UPDATE stripe_events SET customer = ?, dimensions = ?, value = ?, time = ?, meter = ?, first_tried = ?, tried = ?, failures = ?,
-		carried = ?, sent = ?, listed = ?, due = ?, origin = iif(?, origin, NULL) WHERE number = ?`
+		carried = ?, sent = ?, listed = ?, due = ?, alias = ?, origin = iif(?, origin, NULL) WHERE number = ?`
 	return t.exec(update, e.Customer, e.Dimensions, e.Value, e.Time, e.MeterID, e.FirstTried, e.Tried, e.Failures, e.Carried, e.Sent, e.Listed, e.Due,
-		e.Origin != nil && !e.Sent, e.Number)
+		e.Alias, e.Origin != nil && !e.Sent, e.Number)
 }
 
 // WouldConfuse reports whether an unanswered call for e would leave a summary unable to show which events Stripe has.
