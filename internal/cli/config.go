@@ -65,9 +65,19 @@ func (s *settings) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (an
 	if s.commands == nil {
 		s.load(ctx)
 	}
-	if commandLineOnly(flag) || ctx.Selected() == nil {
+	// PLIMSOLL_VERSION is a likely name for a variable of an installer's own.
+	if flag.Name == "help" || flag.Name == "version" || ctx.Selected() == nil {
 		return nil, nil
 	}
+	value, err := s.valueOf(ctx, flag)
+	if err == nil && value != nil && value != "false" && commandLineOnly(flag) {
+		return nil, fmt.Errorf("this is for one run, so it is taken only from the command line: remove it from the config file and from $%s", variableOf(flag.Name))
+	}
+	return value, err
+}
+
+// valueOf returns what a variable or the file gives a flag of the running command, or nil.
+func (s *settings) valueOf(ctx *kong.Context, flag *kong.Flag) (any, error) {
 	running := commandName(ctx.Selected())
 	other := otherService(running, flag.Name)
 	if value := os.Getenv(variableOf(running + "-" + flag.Name)); other != "" && value != "" {
