@@ -36,18 +36,20 @@ func (c *Core) reachesPastHorizon(b *checked.Batch) bool {
 // watermark may be waiting for in turn.
 func (c *Core) tooFarAhead(s *Session) bool {
 	switch {
-	case len(s.queue) == 0 || !c.reachesPastHorizon(s.queue[0]):
+	case len(s.queue) == 0 || !c.reachesPastHorizon(s.queue[0]) || c.mayPrecedeHolder(s):
 		return false
-	case s.head.State == wire.State_STATE_FENCED, c.term.head.Unconfirmed():
-		return false // an operator or the rescuer may finish this before turning to the holder
-	case !s.owns():
-		return false // its own epoch ships only afterwards
 	case c.holdsWindow(s.head.Bound):
 		awaited := slices.ContainsFunc(s.queue, func(b *checked.Batch) bool { return c.holdsWindow(b.Earliest) })
 		stuck := s.presence.holdUp.spentBy == s.head.Runs.Tip() && c.holdsWindow(s.impliedBound())
 		return !awaited && !stuck
 	}
 	return true
+}
+
+// mayPrecedeHolder reports whether the watermark may wait for the events of s, whatever its bound. An operator or the rescuer may
+// finish an adoption or a recovery before turning to the holder. And a journal ships its own epoch only after another's.
+func (c *Core) mayPrecedeHolder(s *Session) bool {
+	return s.head.State == wire.State_STATE_FENCED || c.term.head.Unconfirmed() || !s.owns()
 }
 
 // boundPatience is more than a host that has just returned takes to raise its bound.

@@ -1,12 +1,14 @@
 package intake
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // newShortRig retains a second, and has room for three seconds of backlog.
@@ -107,4 +109,22 @@ func TestAHostWaitsForItsBoundOnlyOnceInABacklog(t *testing.T) {
 	h.send(0, at(25*time.Second))
 	r.run(time.Second)
 	h.wantLanded(3)
+}
+
+func TestBug2078AnAbsencePastTheHorizonHoldsOnlyTheHostsOwnTenants(t *testing.T) {
+	r := newShortRig(t)
+	here, away := r.enrolByTenant("here", "t"), r.enrolByTenant("away", "own")
+	r.leader.Close(away.session)
+	r.keepUp(10*time.Second, here)
+	saved := r.now.Wall
+	here.send(saved, saved)
+	r.keepUp(5*time.Second, here)
+	var wrong error
+	if w := testkit.Must(r.leader.TenantWatermark("t", r.now)); w.Watermark <= saved {
+		if w.HeldBy[0].Cause != cell.CauseAwaitsWatermark {
+			t.Fatalf("the tenant is held by %+v", w.HeldBy)
+		}
+		wrong = errors.New("a tenant that the absent host never had waits for it")
+	}
+	testkit.KnownBug(t, 2078, wrong)
 }

@@ -54,7 +54,7 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 		data = c.build(p, now)
 		t.recent[0] += int64(len(data))
 	}
-	t.backlog.Grant(c.heldBack, func(s *Session) { c.tell(s, nil, now) }, now)
+	t.backlog.Grant(c.getsNoCredit, func(s *Session) { c.tell(s, nil, now) }, now)
 	return data, t.burst.Gathering(now) && t.boundsDue(now) || t.room == ample && (t.urgent || t.backlog.Wanted()) || len(t.requests) > 0
 }
 

@@ -23,8 +23,6 @@ const (
 	// A new session of one run does not end its producer's others, or two landers would starve each other.
 	// Whichever does not continue the producer is refused. Past this limit, one of them ends.
 	maxProducerSessions = 4
-	// Queued batches, of one session and of all.
-	maxSessionBytes, maxQueuedBytes = 32 << 20, 256 << 20
 )
 
 // Session is one ship connection.
@@ -215,58 +213,16 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		if b.Backlog {
 			s.account.Receive(b.Load(), now)
 		}
-		if m.parts == nil {
-			c.enqueue(s, b, now)
+		parts := m.parts
+		if parts == nil {
+			parts = []*checked.Batch{b}
 		}
-	}
-	for _, part := range m.parts {
-		if s.send != nil {
-			c.enqueue(s, part, now)
-		}
+		c.enqueue(s, parts, now)
 	}
 	if s.send != nil {
 		c.term.backlog.Enlist(&s.account)
 		c.term.visitBy(s, s.nextVisit(now))
 	}
-}
-
-func (c *Core) enqueue(s *Session, b *checked.Batch, now clock.Now) {
-	t := c.term
-	if n := len(s.queue); n > 0 && b.Bare() {
-		if last := s.queue[n-1]; b.Follows(last) {
-			last.Bound = max(last.Bound, b.Bound)
-			return
-		}
-	}
-	// Batches that are held back must not keep out those that they wait for.
-	holdingBack := t.room != ample || c.pastHorizon(t.cellClock)
-	awaited := holdingBack && c.holdsWindow(s.head.Bound) && len(s.queue) == 0
-	crowded := t.queuedBytes+b.Size() > maxQueuedBytes && !awaited
-	if crowded {
-		t.overloaded(now)
-	}
-	if crowded || s.queuedBytes+b.Size() > maxSessionBytes {
-		c.refuse(s, wire.RefusalKind_REFUSAL_BUSY, errors.New("the leader's queue is full"))
-		return
-	}
-	b.QueuedAt = now.Boot
-	s.queue = append(s.queue, b)
-	s.queuedBytes, t.queuedBytes = s.queuedBytes+b.Size(), t.queuedBytes+b.Size()
-	t.burst.Arrived(t.anyQueued(), t.urgent, now)
-	t.urgent = t.urgent || !b.Bare()
-	if b.Backlog {
-		s.account.Enqueue(b.Load())
-	}
-	if !s.listed {
-		c.relist(s)
-	}
-}
-
-func (t *leaderTerm) dequeue(s *Session) *checked.Batch {
-	b := s.queue[0]
-	s.queue[0], s.queue = nil, s.queue[1:]
-	s.queuedBytes, t.queuedBytes = s.queuedBytes-b.Size(), t.queuedBytes-b.Size()
-	return b
 }
 
 // Close ends a session whose connection is gone, and drops its queued batches.
