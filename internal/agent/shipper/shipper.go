@@ -212,15 +212,21 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 
 // acknowledge checks that what has landed is what this connection sent.
 func (s *Shipper) acknowledge(st *wire.Standing, now clock.Now) error {
-	at := position(st)
+	at, batchEnd := position(st), s.j.Verified().Seq
 	for len(s.inFlight) > 0 && s.inFlight[0].end.Seq <= at.Seq {
 		f := s.inFlight[0]
+		batchEnd = f.end.Seq
 		s.patience.acknowledged(f.bytes, now.Boot-f.sentAt)
 		s.inFlight = s.inFlight[1:]
 		s.live -= f.live
 		if f.end == at {
 			s.j.Landed(journal.Verified{Position: at, Life: s.life})
 		}
+	}
+	if at.Seq > batchEnd && len(s.inFlight) > 0 && !hasLeft(st) && !s.mustSeal(st, now) {
+		// A small store lands a batch in parts, and the checksum at the batch's end will cover them.
+		// If another journal sent these events, the store refuses the batch.
+		return nil
 	}
 	if at != s.j.Verified().Position {
 		return fmt.Errorf("the store has an event %d that was not sent from here: %w", at.Seq, ErrReconnect)

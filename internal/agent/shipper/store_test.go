@@ -1,6 +1,7 @@
 package shipper
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -26,6 +27,10 @@ import (
 // testStore is the real leader, with entries that commit at once. It fails the test if an event
 // lands twice or late, or is billed in two lives.
 type testStore struct {
+	// retain and space, if set, make it a small store.
+	retain time.Duration
+	space  int64
+
 	*world
 	core      *intake.Core
 	id        consensus.Identity
@@ -70,7 +75,7 @@ func (s *testStore) ledger() *ledger.Ledger {
 }
 
 func (s *testStore) restore(from survivor) {
-	s.core = intake.New(intake.Config{Retain: 24 * time.Hour, Replicas: func() []string { return []string{"a"} }})
+	s.core = intake.New(intake.Config{Retain: cmp.Or(s.retain, 24*time.Hour), Replicas: func() []string { return []string{"a"} }})
 	testkit.Check(s.t, s.core.Restore(s.id, from.index, from.checkpoint))
 	s.index, s.landed, s.watermark = from.index, maps.Clone(from.landed), s.ledger().Watermark()
 	s.log = slices.Clone(from.log)
@@ -159,7 +164,7 @@ func (s *testStore) hurry(d time.Duration) {
 
 func (s *testStore) commit() {
 	for {
-		pipeline := consensus.Pipeline{NextIndex: s.index + 1, CellClock: s.now(), Clocks: new(celltime.Keeper), Space: math.MaxInt64}
+		pipeline := consensus.Pipeline{NextIndex: s.index + 1, CellClock: s.now(), Clocks: new(celltime.Keeper), Space: cmp.Or(s.space, math.MaxInt64)}
 		data, _ := s.core.Propose(pipeline, s.clock())
 		data = slices.Clone(data)
 		if data == nil {

@@ -205,7 +205,9 @@ func (m *machine) send() (*wire.Up, time.Duration) {
 		}
 		m.transcript.up(m, up)
 		m.report = cmp.Or(up.Report, m.report)
-		m.store.core.Receive(m.session, intake.NewChecker(producer(m.epoch), time.Second).Check(proto.CloneOf(up)), m.store.clock())
+		checker := intake.NewChecker(producer(m.epoch), time.Second)
+		checker.Retain = m.store.retain
+		m.store.core.Receive(m.session, checker.Check(proto.CloneOf(up)), m.store.clock())
 	}
 	return up, wait
 }
