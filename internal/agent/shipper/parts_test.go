@@ -30,7 +30,7 @@ func TestBug2075AHostStaysConnectedWhileItsBlockLandsInParts(t *testing.T) {
 	testkit.Check(t, m.j.CloseSegment())
 	m.do(m.j.NextCompaction(0))
 	m.cut = false
-	w.run(2 * time.Second)
+	m.step()
 	session := m.session
 	if w.run(3 * time.Second); m.session != session || len(w.store.landed) == 0 || len(w.store.landed) == len(w.saved) {
 		t.Fatalf("%d events have landed, and the connection is the same: %v", len(w.store.landed), m.session == session)
