@@ -32,7 +32,7 @@ func (b *bench) sets() (all []string) {
 	return all
 }
 
-func TestEveryTakeAndRenewHasAllTheTermsAndEveryMeterItsDimensions(t *testing.T) {
+func TestEveryTakeAndRenewHasTheTermsOfItsRunAndEveryMeterItsDimensions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := &bench{T: t, journal: memjournal.New(), zero: time.Now()}
 		var history []host.Change
@@ -66,12 +66,12 @@ usage 3 - [{region eu}]
 usage 5 - [{model m}]
 renew 10 [{gpu 8}] [{region us}]
 hibernate 12 - [{region us}]
-wake 13 [] [{region us}]
-renew 14 [] [{region us}]
-renew 15 - [{region us}]
+wake 13 [] -
+renew 14 [] -
+renew 15 - -
 reap 16 - -
 usage 17 - [{region us}]
-claim 18 - []`
+claim 18 [] []`
 		if got := strings.Join(b.sets(), "\n"); got != want {
 			t.Errorf("it saved\n%s\nand not\n%s", got, want)
 		}

@@ -150,6 +150,13 @@ func (j *Journal) FindTracked(name host.Name) (journal.Sandbox, bool) {
 	return j.journal.FindTracked(name, j.now())
 }
 
+// LastDimensions is for a tracker, and returns the dimensions that a sandbox's meters get.
+func (j *Journal) LastDimensions(name host.Name) []event.Label {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.journal.LastDimensions(name)
+}
+
 // MayLackTracked is for a tracker; see host.Tracker.MayLackSandboxes.
 func (j *Journal) MayLackTracked() bool {
 	j.mu.Lock()

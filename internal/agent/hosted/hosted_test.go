@@ -1,15 +1,20 @@
 package hosted
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host/memjournal"
 	"github.com/larchpoint/plimsoll/internal/agent/tokens"
 	"github.com/larchpoint/plimsoll/internal/agent/tracker"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -52,4 +57,48 @@ func TestAtLevel1NoRequestKeepsItsToken(t *testing.T) {
 	}
 	refusal = nil
 	testkit.Must(s.Start(t.Context(), request("first", `{}`)))
+}
+
+// A client fences the earlier tracker with an empty part, asks about the listed sandboxes, and then ends its history.
+func TestBug1185AChangeBetweenThePartsOfAHistoryIsBilledFromItsOwnTime(t *testing.T) {
+	synctest.Test(t, changeBetweenParts)
+}
+
+func changeBetweenParts(t *testing.T) {
+	s := newService(t, func() error { return nil })
+	saved := s.Journal.(*memjournal.Journal)
+	record := func(token string, step tracker.Step, at event.Time) {
+		const body = `{"seq":1,"changes":[{"tenant":"t","sandbox":"s","vcpu_milli":1,"step":%q,"at":%q}]}`
+		testkit.Must(s.Changes(t.Context(), request(token, fmt.Sprintf(body, step, at.Std().Format(time.RFC3339Nano)))))
+	}
+	after := func(wait time.Duration) event.Time {
+		time.Sleep(wait)
+		return event.TimeOf(time.Now())
+	}
+	testkit.Must(s.Start(t.Context(), request("old", `{"lease_ms":300}`)))
+	started := after(0)
+	record("old", tracker.Start, started)
+
+	testkit.Must(s.Start(t.Context(), request("new", `{"lease_ms":300,"part":1,"more":true}`)))
+	slept, woke := after(2*tracker.MinLease), after(time.Millisecond)
+	testkit.Must(s.Start(t.Context(), request("new", `{"part":2,"alive":[]}`)))
+	record("new", tracker.Hibernate, slept)
+	record("new", tracker.Wake, woke)
+	if len(saved.Running().Sandboxes) != 1 {
+		t.Error("the journal does not list the sandbox that woke")
+	}
+	ended := after(2 * tracker.MinLease)
+	record("new", tracker.End, ended)
+
+	var events []naive.Event
+	for i, e := range saved.Events() {
+		events = append(events, naive.Event{Seq: event.Seq(i), Event: e})
+	}
+	var billed time.Duration
+	for _, c := range naive.Rules(events).Covers {
+		billed += c.To.Sub(c.From)
+	}
+	if ran := slept.Sub(started) + ended.Sub(woke); billed != ran {
+		t.Errorf("%v are billed as %v", ran, billed)
+	}
 }

@@ -481,7 +481,7 @@ func (j *Journal) closeFiles() (err error) {
 	if j.ids != nil {
 		j.ids.Close()
 	}
-	for _, c := range []io.Closer{&j.log, j.marks, &j.holds, j.witness, &j.sandboxes.Spill, &j.sandboxes.Shelf, j.lock} {
+	for _, c := range []io.Closer{&j.log, j.marks, &j.holds, j.witness, &j.sandboxes.Spill, &j.sandboxes.Shelf, &j.sandboxes.Last, j.lock} {
 		if c != nil {
 			err = errors.Join(err, c.Close())
 		}

@@ -37,6 +37,11 @@ func (j *Journal) FindTracked(name running.Name, now clock.Now) (Sandbox, bool) 
 	return j.dateFound(found, j.clocks.Breaks(), j.ReadClocks(now)), true
 }
 
+// LastDimensions returns the dimensions that a sandbox's events on this host last gave, whether or not it still runs.
+func (j *Journal) LastDimensions(name running.Name) []event.Label {
+	return j.sandboxes.LastDimensions(name)
+}
+
 func (j *Journal) dateFound(found running.Found, breaks []stamp.Break, at stamp.Reading) Sandbox {
 	s := found.Sandbox
 	s.Breaks = j.clocks.CountBreaks(breaks, stamp.Dating{CallerClock: stamp.CallerClock{Via: found.Spell}, Given: s.Time}, at)

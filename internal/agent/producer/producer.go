@@ -222,6 +222,13 @@ func (p *Producer) FindTracked(name running.Name) (s journal.Sandbox, found bool
 	return s, found
 }
 
+// LastDimensions is the journal's.
+func (p *Producer) LastDimensions(name running.Name) []event.Label {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.journal.LastDimensions(name)
+}
+
 // MayLackTracked reports whether a tracker's running sandbox may be in no part of Tracked.
 func (p *Producer) MayLackTracked() bool {
 	p.mu.Lock()

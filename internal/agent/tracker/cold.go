@@ -37,6 +37,7 @@ const (
 	packedMissing
 	packedFound
 	packedDenied
+	packedTrimmed
 )
 
 var le = binary.LittleEndian
@@ -115,6 +116,9 @@ func (t *table) pack(s *sandbox) {
 	if s.denied {
 		flags |= packedDenied
 	}
+	if s.trimmed {
+		flags |= packedTrimmed
+	}
 	for _, n := range [...]int{len(name.Tenant), len(name.Sandbox), len(s.changes)} {
 		b = le.AppendUint16(b, uint16(n)) // an event has room for no longer names
 	}
@@ -137,7 +141,7 @@ func (t *table) unpack(bucket *[]byte, offset int) *sandbox {
 	s := &sandbox{
 		names: string(r.names()), tenantBytes: uint32(len(r.tenant())), changes: make([]known, 0, le.Uint16(r[4:])), runs: true,
 		signed: r[6], proven: r[7]&packedProven != 0, missing: r[7]&packedMissing != 0, denied: r[7]&packedDenied != 0,
-		lastRenew: event.Time(le.Uint64(r[8:])),
+		trimmed: r[7]&packedTrimmed != 0, lastRenew: event.Time(le.Uint64(r[8:])),
 	}
 	if r[7]&packedFound != 0 {
 		s.found = event.Time(le.Uint64(r[r.changesEnd():]))

@@ -91,7 +91,7 @@ func TestPackingChangesNoEvent(t *testing.T) {
 }
 
 func TestPackingKnowsEveryField(t *testing.T) {
-	if s, k := reflect.TypeFor[sandbox]().NumField(), reflect.TypeFor[known]().NumField(); s != 15 || k != 5 {
+	if s, k := reflect.TypeFor[sandbox]().NumField(), reflect.TypeFor[known]().NumField(); s != 16 || k != 5 {
 		t.Errorf("a sandbox has %d fields, and a change %d: make pack and unpack keep a new one, unless it is zero in an idle sandbox", s, k)
 	}
 }

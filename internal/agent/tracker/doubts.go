@@ -22,6 +22,47 @@ func (p *Pending) doubtBefore() (statementKind, Moment) {
 	return assumedReap, at
 }
 
+// assumeEnd says that a sandbox has ended by now. The daemon may yet give the true stop, with any time until now.
+// A doubt from before that stop would make all the time since the last renew free, unless that is within a lease.
+func (c *Core) assumeEnd(s *sandbox) {
+	c.lastAssumed = c.now.Moment
+	c.say(s, assumedReap, c.lastAssumed)
+}
+
+// mayPrecedeAssumedEnd reports whether a take or resize happened while the tracker was finding out what had ended.
+// A heard note must then overrule the assumed end.
+func (c *Core) mayPrecedeAssumedEnd(p *Pending) bool {
+	return p.step.Sizes() && c.began.Time < p.event.Time && p.event.Time <= c.lastAssumed.Time
+}
+
+// relist follows the journal's answer for such a change. The assumed end took the sandbox off the journal's list, and only
+// a renew puts it back. The daemon may crash before its next renew, and the next tracker asks only about listed sandboxes.
+func (c *Core) relist(s *sandbox, p *Pending) {
+	leftOut := p.revived != nil || c.listed[s.name()] != nil
+	if leftOut && c.mayPrecedeAssumedEnd(p) && p.known().has(watched) && p.known() == s.last() && s.runs && !s.missing {
+		c.say(s, renewal, c.lastAssumed).terms = s.last().terms
+		s.lastRenew = max(s.lastRenew, c.lastAssumed.Time)
+	}
+}
+
+// endListedRun is assumeEnd for a sandbox that may have had changes while the daemon was asked about it.
+// A stop needs no doubt, and the doubt must not fall into the run of a new take.
+func (c *Core) endListedRun(s *sandbox) {
+	for _, k := range inOrder(s.changes) {
+		switch isNew := k.has(watched) && k.at > c.began.Time; {
+		case k.kind.IsStop() && isNew:
+		case !k.kind.IsTake():
+			continue
+		case isNew:
+			c.say(s, assumedReap, Moment{k.at - 1, c.uptimeAt(k.at - 1)})
+		default: // the take's heard note overrules this
+			c.say(s, assumedReap, c.began.Moment)
+		}
+		return
+	}
+	c.assumeEnd(s)
+}
+
 // replacesListed reports whether a take shows that the listed run before it has ended at an unknown time.
 // A wake or adopt shows that only if the tracker has assumed the end, since an adopt may follow an aborted move.
 func (c *Core) replacesListed(p *Pending) bool {

@@ -14,11 +14,12 @@ import (
 // keptListings is how many listings a Core with MaxBytes may have, before it forgets each further end that it assumes.
 const keptListings = 1 << 14
 
-// Register knows all the running sandboxes that trackers began. Its methods are those of journal.Journal.
+// Register knows all the running sandboxes that trackers began, and the dimensions of the stopped ones. Its methods are those of journal.Journal.
 type Register interface {
 	Tracked(part int) journal.TrackedPart
 	FindTracked(name Name) (journal.Sandbox, bool)
 	MayLackTracked() bool
+	LastDimensions(name Name) []event.Label
 }
 
 // isUnknown reports whether the Core has neither a listing nor a change of a sandbox.

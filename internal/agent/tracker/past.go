@@ -29,6 +29,7 @@ type past struct {
 	hadHistory    bool // the history had a change
 	droppedPart   int  // the next for NextDropped
 	droppedDone   bool
+	lastAssumed   Moment // of the last call of assumeEnd, or else the tracker's beginning
 	// lastSaves is kept only if the clock had been wrong when the tracker began. It says where the journal has
 	// the last known change of each sandbox, by the hash of the name, unless this tracker saved that change.
 	lastSaves map[uint64]savePlace
@@ -59,7 +60,7 @@ func newListing(s *journal.Sandbox) *listing {
 func (c *Core) readList(list journal.Running) {
 	c.listed, c.lastEvent = map[Name]*listing{}, list.LastEvent
 	c.breaksBefore = map[tag]int32{}
-	c.booted = list.Up
+	c.booted, c.lastAssumed = list.Up, c.began.Moment
 	c.early = earlyAnswers{}
 	c.strays = map[Name][]*Pending{}
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
@@ -141,7 +142,11 @@ func (c *Core) datedByOrder(part []Change) []Change {
 }
 
 // mention prepares for a change of the history. A history that has no take before the change begins within the listed run.
+// A meter says nothing of any run.
 func (c *Core) mention(change *Change) {
+	if change.Step == Meter {
+		return
+	}
 	c.hadHistory = true
 	// Saving the history moves the journal's list on, so the signs go first.
 	l := c.listed[change.Name]
@@ -158,26 +163,18 @@ func (c *Core) mention(change *Change) {
 	if s == nil || len(s.changes) == 0 || !s.changes[0].isListedRun() {
 		return
 	}
-	// The listed run stays only if the history has its stop, and this take is of a later run.
-	if len(s.changes) == 1 || !s.changes[1].kind.IsStop() || event.TimeOf(change.At) <= s.changes[1].at {
+	if !precedeTake(s.changes[1:], l, event.TimeOf(change.At)) {
 		c.remove(s, 0)
 	}
 }
 
-// withListedSets completes the terms of a sandbox's first known change. A wake or adopt keeps the sets of an earlier
-// run, which only the list may still know.
-func (c *Core) withListedSets(change *Change, own terms) terms {
-	l := c.listed[change.Name]
-	if l == nil || change.Step == Start || len(c.get(change.Name).changes) > 0 {
-		return own
+// precedeTake reports whether the first changes of a history belong to the listed run, and a take that follows them to a later run.
+// Otherwise they have overtaken that take, or were refused for want of it. The listing may be nil.
+func precedeTake(first []known, l *listing, take event.Time) bool {
+	if i := slices.IndexFunc(first, func(k known) bool { return k.kind != event.Renew }); i >= 0 && first[i].kind.IsStop() {
+		return first[i].at < take || i > 0 && first[i].at == take
 	}
-	if own.sizes == nil {
-		own.sizes = l.terms.sizes
-	}
-	if own.dimensions == nil {
-		own.dimensions = l.terms.dimensions
-	}
-	return own
+	return len(first) > 0 && first[0].at < take && (l == nil || first[0].at >= l.changed)
 }
 
 // Start ends the history. The journal should have answered for the history's changes by now.
@@ -231,7 +228,7 @@ func (c *Core) takeUp(s *sandbox, l *listing) {
 		c.signLastLease(s, l)
 	}
 	if !s.runs && !l.stopped { // the journal had the stop, and lists renews that overtook it
-		c.say(s, assumedReap, c.began.Moment)
+		c.assumeEnd(s)
 	}
 }
 
@@ -270,7 +267,7 @@ func (c *Core) Abandon(name Name) bool {
 	l.stopped, l.assumed = true, true
 	s := c.getOrAdd(name)
 	c.signLastLease(s, l)
-	c.say(s, assumedReap, c.began.Moment)
+	c.endListedRun(s)
 	c.tidy(s)
 	return true
 }

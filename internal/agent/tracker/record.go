@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -67,7 +66,7 @@ func (c *Core) Record(change *Change) *Pending {
 		// The journal's order of two changes follows their times. If this change is not the last, the later
 		// changes may have been misread for want of it, and the renews after them too.
 		from, _ := s.around(tagOf(p.id))
-		p.late = !p.prompt || c.clockWasWrong || len(from) > 1 || p.event.Time <= max(s.lastRenew, c.steadySince)
+		p.late = !p.prompt || c.clockWasWrong || len(from) > 1 || p.event.Time <= max(s.lastRenew, c.steadySince) || c.mayPrecedeAssumedEnd(p)
 		c.enqueue(p)
 		for _, later := range from[1:] {
 			c.sayHeard(s, later.tag)
@@ -95,7 +94,7 @@ func (c *Core) recordOutsideRun(change *Change, p *Pending) *Pending {
 	p.sandbox = nil
 	c.enqueue(p)
 	// The heard note gives the later renews the new size. It also overrules the assumed end, so a missing note takes that end's place.
-	c.say(s, missingNote, c.began.Moment)
+	c.say(s, missingNote, c.lastAssumed)
 	c.say(s, heardNote, Moment{}).tag = tagOf(p.id)
 	return p
 }
@@ -120,19 +119,14 @@ func (c *Core) Replay(part []Change) error {
 	part = c.datedByOrder(given)
 	var admitted []*Pending
 	var tooLarge error
-	for _, meters := range []bool{false, true} { // a meter needs the dimensions of the changes around it
-		for i := range part {
-			if (part[i].Step == Meter) != meters {
-				continue
-			}
-			c.mention(&part[i])
-			p := c.admit(&part[i], true)
-			if cell.CodeOf(p.Err) == cell.TooLarge {
-				tooLarge = p.Err
-			} else if !p.Done && !p.repeat && c.byID[p.id] == nil {
-				p.deduced = part[i].Uptime != given[i].Uptime
-				admitted = append(admitted, p)
-			}
+	for _, i := range c.replayOrder(part) {
+		c.mention(&part[i])
+		p := c.admit(&part[i], true)
+		if cell.CodeOf(p.Err) == cell.TooLarge {
+			tooLarge = p.Err
+		} else if !p.Done && !p.repeat && c.byID[p.id] == nil {
+			p.deduced = part[i].Uptime != given[i].Uptime
+			admitted = append(admitted, p)
 		}
 	}
 	c.held = append(c.held, admitted...)
@@ -213,20 +207,19 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	}
 	p.bareTime = change.Uptime.BootID == "" || change.UptimeDeduced
 	p.repeat = p.repeat || s != nil && change.Step != Meter && s.find(tagOf(id.id)) >= 0
-	if s != nil && len(s.changes) > 0 && len(change.Meters) > 0 && !change.Step.Sizes() && change.Dimensions == nil {
-		p.event.Dimensions = c.dimensionsOf(s, at)
+	if len(change.Meters) > 0 && !change.Step.Sizes() && change.Dimensions == nil {
+		p.event.Dimensions = c.dimensionsOf(change.Name, at)
 	}
 	if p.repeat || change.Step == Meter {
 		return p
 	}
-	if s == nil && change.Step.Takes() && !c.makeRoom() {
+	if s == nil && change.Step.Takes() && !c.makeRoom() && (!history || !c.fitsHistory()) {
 		c.recent.forget(id.id)
 		return &Pending{Done: true, Err: change.refusal(cell.TooLarge, "the tracker has %d running sandboxes, which fill its %d MiB", c.running, c.limit>>20)}
 	}
 	s = c.getOrAdd(change.Name)
 	c.revive(s, p)
 	p.replacesRun = !history && s.runs && change.Step.Takes() && s.wasMissing(at) && (p.prompt || c.clockWasWrong || at > s.last().at)
-	p.own = c.withListedSets(change, p.own)
 	c.addKnown(s, p)
 	// A renew of the take's very time has already ended the old run there.
 	p.replacesRun = (p.replacesRun || c.replacesListed(p) || c.mayFollowOpenRun(p)) && at != s.lastRenew
@@ -262,15 +255,6 @@ func (c *Core) addKnown(s *sandbox, p *Pending) {
 		s.denied = s.denied && !p.history
 		p.followsNo = s.denied
 	}
-}
-
-// dimensionsOf returns the dimensions for meters of a time. A time that the clock has just shown follows every
-// change, even if the clock has stepped back.
-func (c *Core) dimensionsOf(s *sandbox, at event.Time) []event.Label {
-	if last := s.last(); c.isPrompt(Moment{Time: at}) && last.at > c.now.Time {
-		return last.terms.dimensions
-	}
-	return cmp.Or(s.changeAt(at), &s.changes[0]).terms.dimensions
 }
 
 // enqueue queues a change. Each break that came after a take or resize gets a sign. A recorded change may prove to be

@@ -72,6 +72,19 @@ func (c *Core) isNews(p *Pending, result journal.Saved, list func() journal.Runn
 	return !misplaced && slices.ContainsFunc(earlier, func(k known) bool { return k.at < at })
 }
 
+// isForgotten takes a change of a history that the journal has, or has refused for its age. It reports whether this tracker
+// had the change before, and has since let it go for later ones. A client gives its history again after a failure or a long stall.
+func (c *Core) isForgotten(p *Pending, result journal.Saved) bool {
+	s := p.sandbox
+	if !s.trimmed || c.followsKnown(s, result) {
+		return false
+	}
+	if c.clockWasWrong && c.started && result.Duplicate { // the times do not give the order
+		return true
+	}
+	return slices.ContainsFunc(s.changes, func(k known) bool { return k.at > p.event.Time && !k.has(unsaved) && !k.isListedRun() })
+}
+
 // followsSoundHistory reports whether a time follows some changes that are all of the history, by a clock that was right until the tracker began.
 func (c *Core) followsSoundHistory(changes []known, at event.Time) bool {
 	if c.lastSaves != nil {

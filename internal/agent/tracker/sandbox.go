@@ -55,6 +55,7 @@ type sandbox struct {
 	denied      bool   // likewise, but a take counts only once the journal has shown it to be new
 	scheduled   bool   // it has a place among the renews to come
 	doubted     bool   // it has a place among the missing sandboxes to ask about again
+	trimmed     bool   // it has had more changes than it keeps
 	retired     bool   // it has a place among the stopped sandboxes
 }
 
@@ -123,16 +124,6 @@ func (s *sandbox) last() *known {
 	}
 	life := inOrder(s.changes)
 	return life[len(life)-1]
-}
-
-// changeAt returns the change that was in force at a time, or nil if all known changes are later.
-func (s *sandbox) changeAt(at event.Time) (change *known) {
-	for _, k := range inOrder(s.changes) {
-		if k.sortTime() <= at {
-			change = k
-		}
-	}
-	return change
 }
 
 func (s *sandbox) hasUnsaved() bool {

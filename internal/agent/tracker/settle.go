@@ -66,7 +66,7 @@ func (c *Core) keep(b *Batch, refused bool) {
 func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.Running) {
 	p, duplicate := out.Pending, result.Duplicate
 	fresh := !duplicate || c.savedByFailedTry(p, result)
-	if p.sandbox != nil && !fresh && !p.history && !c.isNews(p, result, list) {
+	if p.sandbox != nil && !fresh && (p.history && c.isForgotten(p, result) || !p.history && !c.isNews(p, result, list)) {
 		c.retract(p)
 		p.sandbox = nil
 	}
@@ -98,7 +98,7 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 		c.hearPrevious(p)
 	}
 	heard := out.withHeard && (p.history || !duplicate)
-	c.finish(p, p.late && !heard)
+	c.finish(p, p.late && !heard || c.mayPrecedeAssumedEnd(p)) // that end may still be queued
 }
 
 // hearPrevious is for a change that the journal has taken although it looked too old. The change before it got no heard note for that reason.
@@ -117,6 +117,10 @@ func (c *Core) refused(p *Pending, refusal error) error {
 	}
 	switch {
 	case p.history:
+		if p.sandbox != nil && c.isForgotten(p, journal.Saved{}) {
+			c.retract(p)
+			p.sandbox = nil
+		}
 	case p.repeat || agedInQueue:
 		if hasMeters { // all else of the change takes effect
 			p.Err = refusal
@@ -187,6 +191,7 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 	if p.revived != nil {
 		c.takeUpRevived(s, p.revived)
 	}
+	c.relist(s, p)
 	c.crossAfterWait(s, p)
 	c.tidy(s)
 }

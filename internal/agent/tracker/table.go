@@ -53,6 +53,12 @@ func (t *table) bytes() int {
 
 func (t *table) full() bool { return t.limit > 0 && t.bytes() >= t.limit }
 
+// fitsHistory reports whether the table can take another sandbox of a history. The terms do not count, since resizes
+// are never refused and can have taken them past the limit. So every history whose changes were confirmed fits.
+func (t *table) fitsHistory() bool {
+	return t.limit == 0 || t.count()*(sandboxBytes+knownBytes)+t.nameBytes < t.limit
+}
+
 // get returns nil for a name that the table lacks.
 func (t *table) get(name Name) *sandbox {
 	if s := t.sandboxes[maphash.Comparable(hashSeed, name)]; s != nil {
@@ -81,12 +87,16 @@ func (t *table) getOrAdd(name Name) *sandbox {
 	return s
 }
 
-// add gives a sandbox a change, with the terms that the change itself gave.
+// add gives a sandbox a change, with the terms that the change itself gave. A start says that it keeps no set. A wake or adopt
+// leaves the sets that it does not give to the biller, since another host may have changed them.
 func (t *table) add(s *sandbox, k known, own terms) {
-	if own.sizes == nil {
+	if k.kind == event.Claim {
+		own = own.keepingNothing()
+	}
+	if own.sizes == nil && !k.kind.IsTake() {
 		k.flags |= keepsSizes
 	}
-	if own.dimensions == nil {
+	if own.dimensions == nil && !k.kind.IsTake() {
 		k.flags |= keepsDimensions
 	}
 	k.terms = t.terms.acquire(own)
@@ -121,12 +131,9 @@ func (t *table) follow(s *sandbox) {
 	s.runs = runs
 }
 
-// following returns a change's terms, given those before it. A start clears the sets that it does not give.
+// following returns a change's terms, given those before it.
 func (k *known) following(before terms) terms {
 	after := k.terms.terms
-	if k.kind == event.Claim {
-		before.sizes, before.dimensions = before.sizes[:0], before.dimensions[:0]
-	}
 	if k.has(keepsSizes) {
 		after.sizes = before.sizes
 	}
@@ -169,7 +176,7 @@ func (t *table) trim(s *sandbox, keep int) {
 	if ran && kept[0].kind == event.Renew { // it now stands for the take of its run
 		kept[0].kind = event.Wake
 	}
-	s.changes = kept
+	s.changes, s.trimmed = kept, true
 }
 
 func (t *table) forgetStopped(keep int) {

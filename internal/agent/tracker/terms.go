@@ -27,6 +27,17 @@ func (t *terms) fill(e *event.Event, lease time.Duration) {
 	e.Sizes, e.Dimensions = t.sizes, t.dimensions
 }
 
+// keepingNothing returns the terms with an empty set in place of each nil one.
+func (t terms) keepingNothing() terms {
+	if t.sizes == nil {
+		t.sizes = []event.Value{}
+	}
+	if t.dimensions == nil {
+		t.dimensions = []event.Label{}
+	}
+	return t
+}
+
 // setsKey is a text that differs for any two pairs of sets. It is empty if both sets are nil.
 func (t *terms) setsKey() string {
 	var key []byte

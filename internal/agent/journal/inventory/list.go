@@ -75,6 +75,7 @@ func New(opt Options, h history.View, s *stamp.Clocks) List {
 	}
 	table := running.Table{Spill: running.NewSpill(opt.FS, filepath.Join(opt.Dir, SpillFile), limit)}
 	table.Shelf = running.NewShelf(opt.FS, filepath.Join(opt.Dir, shelfFile), limit)
+	table.Last.Shelf = running.NewShelf(opt.FS, filepath.Join(opt.Dir, dimensionsFile), limit)
 	return List{Table: table, history: h, clocks: s, files: newListFiles(opt), maxSkew: opt.MaxSkew, bootID: opt.BootID, waiting: map[running.Name]newEnd{}}
 }
 
@@ -120,7 +121,9 @@ func (s *List) EndCommit() {
 func (s *List) Abandon() { clear(s.waiting) }
 
 // DiskBytes is the size of all the list's files.
-func (s *List) DiskBytes() int64 { return s.files.size() + s.Spill.Bytes() + s.Shelf.Bytes() }
+func (s *List) DiskBytes() int64 {
+	return s.files.size() + s.Spill.Bytes() + s.Shelf.Bytes() + s.Last.Bytes()
+}
 
 // EndOf returns when a reboot ended the sandbox of an event that has been placed, or the zero value.
 // It notes what the event makes of that, for those that follow it before its sync.
@@ -175,6 +178,7 @@ func (s *List) write(needed place, lastChance bool) error {
 		return nil
 	}
 	s.Spill.Sync()
+	s.Last.Sync()
 	s.Vitals.Running = s.Census()
 	live, stopped := s.Store()
 	list := sandboxList{s.history.End(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Lost(), s.Traced(), s.LastEvent, s.Downs, s.Unread, s.SyncShelf(), s.Strangers()}
@@ -232,6 +236,7 @@ func (s *List) Load(state *lineage.State, firstRelease bool) error {
 	s.Restore(append(list.Sandboxes, list.Stopped...), list.Incomplete, list.Down)
 	s.RestoreDropped(list.Dropped, list.Traced)
 	s.ResumeShelf(list.Shelved)
+	s.Last.Resume()
 	s.RestoreStrangers(list.Strangers)
 	s.RestoreLost(list.Lost)
 	s.LastEvent, s.Downs, s.Unread = list.LastEvent, list.Downs, list.Unread

@@ -141,3 +141,6 @@ func (f *listFiles) dropCopy() bool {
 
 // shelfFile has the names and terms of the sandboxes that the list has dropped; see running/shelved.go.
 const shelfFile = "running.shelf"
+
+// dimensionsFile has the dimensions of the stopped sandboxes that the list has forgotten; see running/lastdimensions.go.
+const dimensionsFile = "running.dimensions"

@@ -89,6 +89,7 @@ func Stops(t event.Type) bool { return t == event.Hibernate || t == event.Reap }
 type Table struct {
 	Spill Spill // for the dropped that memory has no room for
 	Shelf Shelf // for the names and terms of the others
+	Last  LastDimensions
 
 	entries        []entry
 	numbers        map[uint64]int32 // by key: an entry's index, plus one
@@ -522,6 +523,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	// Renews or an assumed reap have overtaken a take or resize. A later tracker may renew the sandbox in spite of that reap.
 	if shape.Change != "" && !superseded && reordered && (e.live || e.tracked) && !Stops(kind) {
 		e.changed, e.tracked = at, true
+		t.beforeChange(e, kind, shape)
 		t.giveTerms(e, shape)
 	}
 	// A renew that is said again with no lease is being taken back for a stop. It starts nothing, and the list keeps its interval.
@@ -571,6 +573,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	}
 	e.setEnd(ended)
 	if e.live {
+		t.beforeChange(e, kind, shape)
 		t.giveTerms(e, shape)
 	}
 	if shape.Change != "" {
@@ -690,8 +693,11 @@ func (t *Table) removeIf(goes func(*entry) bool) {
 		t.bytes -= e.bytes()
 		if e.live {
 			t.drop(e)
-		} else {
-			t.Spill.remove(e.name())
+			continue
+		}
+		t.Spill.remove(e.name())
+		if had := e.sets().dimensions; e.tracked && had != (Dimensions{}) {
+			t.Last.note(e.name(), had, e.last == event.Hibernate)
 		}
 	}
 	if kept < len(t.entries) {

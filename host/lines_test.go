@@ -1,0 +1,159 @@
+package host_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchpoint/plimsoll/host"
+	"github.com/larchpoint/plimsoll/host/memjournal"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+const withGPUs = `{"step": "start", "sizes": {"gpu": 8}, "dimensions": {"tier": "gpu"}}`
+
+func onBench(t *testing.T, script func(*bench)) {
+	synctest.Test(t, func(t *testing.T) {
+		b := &bench{T: t, journal: memjournal.New(), zero: time.Now()}
+		b.track(0)
+		script(b)
+		testkit.Check(t, b.tracker.Close(t.Context()))
+	})
+}
+
+// made waits for a second, and returns a change of size 1 from that second.
+func (b *bench) made(second int, fields string) host.Change {
+	b.until(second)
+	c := b.change("", second, 1)
+	testkit.Check(b, json.Unmarshal([]byte(fields), &c))
+	return c
+}
+
+// wantLastSets compares the last lines of sets.
+func (b *bench) wantLastSets(want ...string) {
+	b.Helper()
+	all := b.sets()
+	if got := all[max(len(all)-len(want), 0):]; !slices.Equal(got, want) {
+		b.Errorf("it saved\n%s\nand not\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))
+	}
+}
+
+func TestBug2003ASandboxThatReturnsGetsNoSetsFromItsEarlierStay(t *testing.T) {
+	for leave, arrive := range map[host.Step]host.Step{host.End: host.Adopt, host.Hibernate: host.Wake, host.Resize: host.Adopt} {
+		onBench(t, func(b *bench) {
+			b.give(b.made(0, withGPUs))
+			b.record(leave, 1, 1)
+			back := b.record(arrive, 5, 1)
+			b.record(host.Resize, 6, 2)
+			b.stopAt(7)
+			b.track(0) // only the list has the terms now
+			b.stopAt(8)
+			b.track(0, back)
+			b.wantLastSets(string(arrive)+" 5 - -", "renew 6 - -", "renew 7 - -", "renew 8 - -")
+		})
+	}
+}
+
+func TestBug2004AStartSaysThatItKeepsNoSets(t *testing.T) {
+	for _, inHistory := range []bool{false, true} {
+		onBench(t, func(b *bench) {
+			b.give(b.made(0, withGPUs))
+			b.stopAt(1)
+			next := b.made(2, `{"step": "start"}`)
+			if b.dead.Store(true); inHistory {
+				b.track(0, next)
+			} else {
+				b.track(0)
+				b.give(next)
+			}
+			if !slices.Contains(b.sets(), "claim 2 [] []") {
+				b.Errorf("it saved %q", b.sets())
+			}
+		})
+	}
+}
+
+func TestBug2006AHistoryMayBeginWithAResizeOfTheListedRun(t *testing.T) {
+	restart := func(want string, steps []host.Step, seconds ...int) func(*bench) string {
+		return func(b *bench) string {
+			b.stopAt(1)
+			history := []host.Change{b.change(host.Resize, 2, 64)}
+			for i, step := range steps {
+				history = append(history, b.change(step, seconds[i], 3))
+			}
+			b.until(8)
+			b.track(0, history...)
+			b.give(history...) // as a client of the agent does with those that it has yet to confirm
+			b.record(host.End, 50, 0)
+			return want
+		}
+	}
+	runScripts(t, map[string]func(*bench) string{
+		"a pause":            restart("0-2 x1, 2-4 x64, 6-50 x3", []host.Step{host.Hibernate, host.Wake}, 4, 6),
+		"a pause of no time": restart("0-2 x1, 2-4 x64, 4-50 x3", []host.Step{host.Hibernate, host.Wake}, 4, 4),
+		"a reused name":      restart("0-2 x1, 2-4 x64, 6-50 x3", []host.Step{host.End, host.Start}, 4, 6),
+		"an aborted move":    restart("0-2 x1, 2-6 x64, 6-50 x3", []host.Step{host.Adopt}, 6),
+	})
+}
+
+func TestBug2010AMeterInAHistoryChargesNoTime(t *testing.T) {
+	runScripts(t, map[string]func(*bench) string{
+		"with Alive": func(b *bench) string {
+			b.stopAt(11)
+			b.dead.Store(true)
+			b.until(200)
+			b.track(0, b.meter(12, "tokens", 700))
+			b.wantMetered("tokens", 700)
+			return "0-10 x1"
+		},
+		"without": func(b *bench) string {
+			b.stopAt(11)
+			b.until(200)
+			b.trackThrough(b.journal, b.meter(12, "tokens", 700))
+			b.until(300)
+			return "0-10 x1"
+		},
+	})
+}
+
+func TestBug2011AMeterHasItsSandboxsDimensionsLongAfterTheStop(t *testing.T) {
+	const storage = `{"step": "meter", "meters": {"gib": 1}}`
+	onBench(t, func(b *bench) {
+		b.give(b.made(0, withGPUs))
+		b.record(host.Hibernate, 1, 0)
+		b.stopAt(2)
+		var others []host.Change
+		for i := range 100 { // long names soon fill the journal's list
+			other := b.change(host.Start, 2, 1)
+			other.Sandbox = fmt.Sprint(i, strings.Repeat("x", 50_000))
+			others = append(others, other)
+			other.Step = host.End
+			others = append(others, other)
+		}
+		b.track(0, others...)
+		b.give(b.made(3, storage))
+		b.record(host.Wake, 4, 1)
+		b.give(b.made(5, `{"step": "end", "meters": {"gib": 1}}`))
+		b.record(host.Start, 6, 1)
+		b.record(host.End, 7, 0)
+		b.stopAt(8)
+		b.track(0)
+		b.give(b.made(9, storage))
+		b.wantLastSets("usage 3 - [{tier gpu}]", "wake 4 - -", "reap 5 - [{tier gpu}]", "claim 6 [] []", "reap 7 - -", "usage 9 - -")
+	})
+}
+
+func TestBug2012AHistoryKeepsTheOrderOfAMeterAndAResizeOfOneTime(t *testing.T) {
+	onBench(t, func(b *bench) {
+		start := b.made(0, `{"step": "start", "dimensions": {"plan": "free"}}`)
+		b.give(start)
+		b.stopAt(1)
+		before, after := b.meter(2, "tokens", 500), b.meter(2, "tokens", 7)
+		b.track(0, start, before, b.made(2, `{"step": "resize", "dimensions": {"plan": "paid"}}`), after)
+		b.wantLastSets("usage 2 - [{plan free}]", "renew 2 [] [{plan paid}]", "usage 2 - [{plan paid}]", "renew 2 [] [{plan paid}]")
+	})
+}

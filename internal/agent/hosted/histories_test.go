@@ -1,0 +1,81 @@
+package hosted
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/host/memjournal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
+	"github.com/larchpoint/plimsoll/internal/agent/tracker"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+type object = map[string]any
+
+func requestWith(token string, body object) Request {
+	return request(token, string(testkit.Must(json.Marshal(body))))
+}
+
+// happen returns a change that is dated a millisecond after the last.
+func happen(sandbox int, step tracker.Step, vcpu int64) tracker.Change {
+	time.Sleep(time.Millisecond)
+	return tracker.Change{Name: tracker.Name{Tenant: "t", Sandbox: fmt.Sprint(sandbox)}, Step: step, At: time.Now(), Size: tracker.Size{VCPUMilli: vcpu}}
+}
+
+func TestBug2007AHistoryThatIsGivenAgainBringsBackNoOldSize(t *testing.T) {
+	testkit.Slow(t)
+	synctest.Test(t, func(t *testing.T) {
+		s := newService(t, func() error { return nil })
+		history := []tracker.Change{happen(0, tracker.Start, 64)}
+		for size := int64(40); size > 0; size-- {
+			history = append(history, happen(0, tracker.Resize, size))
+		}
+		var others []tracker.Change // so many that the tracker no longer knows the ids of the first
+		for range 1 << 16 {
+			others = append(others, happen(1, tracker.Meter, 0))
+		}
+		testkit.Must(s.Start(t.Context(), requestWith("a", object{"history": slices.Concat(history, others)})))
+		for _, stall := range []time.Duration{time.Minute, 48 * time.Hour} {
+			time.Sleep(stall)
+			testkit.Must(s.Start(t.Context(), requestWith("a", object{"history": history})))
+			events := s.Journal.(*memjournal.Journal).Events()
+			if last := events[len(events)-1]; last.Type != event.Renew || trackerid.TermsOf(&last).VCPUMilli != 1 {
+				t.Errorf("after %v, the last event is a %v with %v", stall, last.Type, last.Values)
+			}
+		}
+	})
+}
+
+func TestBug2008AHistoryOfConfirmedChangesAlwaysFits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sandboxes = 1200
+		s := newService(t, func() error { return nil })
+		s.MaxBytes = sandboxes * 50
+		var starts, resizes, history []tracker.Change
+		for i := range sandboxes {
+			start, resize := happen(i, tracker.Start, 8), happen(i, tracker.Resize, 1)
+			resize.Dimensions = map[string]string{"job": resize.Sandbox}
+			starts, resizes, history = append(starts, start), append(resizes, resize), append(history, start, resize)
+		}
+		testkit.Must(s.Start(t.Context(), request("a", `{}`)))
+		testkit.Must(s.Changes(t.Context(), requestWith("a", object{"seq": 1, "changes": slices.Concat(starts, resizes)})))
+		for range 2 {
+			if _, err := s.Start(t.Context(), requestWith("b", object{"history": history})); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, e := range s.Journal.(*memjournal.Journal).Events() {
+			if e.Type == event.Renew && trackerid.TermsOf(&e).VCPUMilli != 1 {
+				t.Fatalf("sandbox %s is renewed with %v", e.Sandbox, e.Values)
+			}
+		}
+		if got := s.Status().Sandboxes; got != sandboxes {
+			t.Errorf("%d sandboxes run", got)
+		}
+	})
+}

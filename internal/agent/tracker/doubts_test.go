@@ -1,0 +1,88 @@
+package tracker
+
+import (
+	"cmp"
+	"testing"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// absence is a script whose sandbox began at second 10, three leases before the tracker, and is left out of the history.
+type absence struct {
+	*script
+	events []naive.Event
+}
+
+func newAbsence(t *testing.T) *absence {
+	claim := event.Event{Type: event.Claim, Tenant: scripted.Tenant, Sandbox: scripted.Sandbox, Time: atSecond(10), Tracked: true, Boot: "the boot", Change: "the take"}
+	(&terms{Size: Size{VCPUMilli: 1}}).fill(&claim, DefaultLease)
+	var table running.Table
+	var b event.Builder
+	b.Add(&claim)
+	table.Note(&b.Columns, running.Source{})
+	return &absence{newScript(t, journal.Running{Sandboxes: table.List()}), []naive.Event{{Event: claim}}}
+}
+
+// billed saves all that waits, and returns the seconds that are charged.
+func (a *absence) billed() (seconds float64) {
+	for batch := a.Next(); batch != nil; batch = a.Next() {
+		for _, e := range batch.Events {
+			e.Time, e.Boot = cmp.Or(e.Time, a.now.Time), a.events[0].Boot
+			a.events = append(a.events, naive.Event{Seq: event.Seq(len(a.events)), Event: e})
+		}
+		testkit.Check(a.t, a.Settle(batch, make([]journal.Saved, len(batch.Events)), nil))
+	}
+	for _, c := range naive.Rules(a.events).Covers {
+		seconds += c.To.Sub(c.From).Seconds()
+	}
+	return seconds
+}
+
+func TestBug1185AChangeWhileTheTrackerStartsIsBilledFromItsOwnTime(t *testing.T) {
+	type given struct {
+		step   Step
+		second float64
+	}
+	for name, c := range map[string]struct {
+		changes []given
+		want    float64 // if the sandbox runs on, it ends at second 200 with no renew
+	}{
+		"an end":                      {[]given{{End, 100.25}}, 90.25},
+		"a hibernate and a wake":      {[]given{{Hibernate, 100.25}, {Wake, 100.5}}, 189.75},
+		"an end and a start together": {[]given{{End, 100.25}, {Start, 100.25}}, 190},
+		"a resize":                    {[]given{{Resize, 100.25}}, 190},
+		"a resize and an end":         {[]given{{Resize, 100.25}, {End, 100.5}}, 90.5},
+		"a start after a death":       {[]given{{Start, 100.25}}, 99.75},
+		"an adopt after a death":      {[]given{{Adopt, 100.25}}, 99.75},
+		"only a death":                {nil, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for early := range len(c.changes) + 1 { // how many changes are given before the daemon's no
+				if early > 0 && c.changes[0].step == Resize { // it would be refused
+					break
+				}
+				a := newAbsence(t)
+				give := func(changes []given) {
+					for _, change := range changes {
+						testkit.Check(t, a.give(change.step, change.second).Err)
+					}
+				}
+				a.until(100.75)
+				give(c.changes[:early])
+				a.Abandon(scripted)
+				give(c.changes[early:])
+				a.billed()
+				if a.until(200); a.Runs(scripted) {
+					a.give(End, 200)
+				}
+				if got := a.billed(); got != c.want {
+					t.Errorf("with %d changes before the no, %v s are billed as %v", early, c.want, got)
+				}
+			}
+		})
+	}
+}
