@@ -335,6 +335,8 @@ paths:
       tags: [agent]
       operationId: recordChanges
       summary: Save changes. Sending one again is harmless.
+      parameters:
+        - {name: Plimsoll-Equal-Meters, in: header, description: "`retries` says that the client itself refuses a new meter which only a coarse time makes equal to an earlier one.", schema: {type: string, enum: [retries]}}
       requestBody:
         required: true
         content:
@@ -353,6 +355,8 @@ paths:
       tags: [agent]
       operationId: reportAlive
       summary: Renew some sandboxes and doubt others, 1,000 in all.
+      parameters:
+        - {name: Plimsoll-Missing, in: header, description: "`dated` says that a request with `missing` names has a `time` from after the asking.", schema: {type: string, enum: [dated]}}
       requestBody:
         required: true
         content:
@@ -1045,9 +1049,10 @@ components:
         dimensions: {type: object, maxProperties: 8, additionalProperties: {type: string}}
         meters: {$ref: "#/components/schemas/Values"}
         labels: {$ref: "#/components/schemas/Labels"}
+        id: {type: string, maxLength: 128, description: "Tells a meter, or a resize with meters, from an equal change of the same time."}
         uptime:
           type: object
-          description: The kernel's boot id and boot-time clock, read together with `at`.
+          description: The kernel's boot id and boot-time clock, read together with `at`. Without `boot_id`, it only tells equal meters apart.
           additionalProperties: false
           properties: {boot_id: {type: string}, elapsed_ns: {type: integer, format: int64}}
         uptime_deduced: {type: boolean, description: "The client worked `uptime` out from `at`, so the event is marked `guessed` if another clock can have given `at`."}

@@ -1,10 +1,13 @@
 package host
 
 import (
+	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/agent/tracker"
 )
 
@@ -20,6 +23,7 @@ type (
 	//	Name                         // Tenant and Sandbox
 	//	Step       Step
 	//	At         time.Time         // when it happened
+	//	ID         string            // optional; tells a meter from an equal one of the same time
 	//	Uptime     event.Uptime      // optional; see Now
 	//	Size                         // VCPUMilli and MemoryMiB, on a take or resize
 	//	Sizes      map[string]int64  // up to 8 more sizes, such as GPUs, which are multiplied by time too
@@ -30,7 +34,7 @@ type (
 	// On a take or resize, Sizes and Dimensions each replace the earlier set whole. A nil map keeps that set, and an
 	// empty map clears it. A Start keeps nothing. Meters get the sandbox's dimensions, unless their change has its own.
 	//
-	// The Name, Step, At and amounts identify a change, so it is saved once however often it is given. A daemon can
+	// The Name, Step, At, Uptime, amounts and ID identify a change, so it is saved once however often it is given. A daemon can
 	// keep a change as JSON. Call its Check method first, which refuses a change that could not be recorded.
 	Change = tracker.Change
 )
@@ -55,7 +59,7 @@ var lastNow struct {
 // Now returns the present time for a change's At, and the machine's uptime for its Uptime. With both, any copy of
 // the journal dates the change rightly, even if the wall clock was wrong and that copy never saw the wrong clock.
 //
-// Now waits until the clock has left the microsecond of the last call, since equal meters with equal times count as one.
+// No two calls give the same result, even in different processes, so equal meters that Now has dated all count.
 func Now() (time.Time, event.Uptime) {
 	const maxReadings = 1000 // a test's clock may stand still
 	lastNow.Lock()
@@ -65,5 +69,19 @@ func Now() (time.Time, event.Uptime) {
 		now = tracker.ReadClocks()
 	}
 	lastNow.time = now.Time
+	now.Uptime.Elapsed -= ((now.Uptime.Elapsed-ownResidue())%residues + residues) % residues
+	if now.Uptime.Elapsed%time.Microsecond == 0 { // that would pass for a rounded uptime
+		now.Uptime.Elapsed -= residues
+	}
 	return now.Time.Std(), now.Uptime
 }
+
+const residues = trackerid.UptimeResidues
+
+// ownResidue is the remainder to which this process rounds its uptimes down, by some microseconds. Two processes can read
+// the very same nanosecond. The namespace counts because two containers can have the same process id.
+var ownResidue = sync.OnceValue(func() time.Duration {
+	var namespace syscall.Stat_t
+	_ = syscall.Stat("/proc/self/ns/pid", &namespace) // without /proc there is only the process id to go by
+	return time.Duration((uint64(os.Getpid()) + 7919*namespace.Ino) % residues)
+})

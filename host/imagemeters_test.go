@@ -172,3 +172,49 @@ func TestAnImagesRepairOfAMeterDoesNotUndoItsOriginalsVoid(t *testing.T) {
 	original.pass(time.Second)
 	testkit.Check(t, l.exactly(restoredWith(t, original, append(append(l.history[:1:1], meters...), resize, end), 3*time.Second, false)))
 }
+
+// The original never heard of the resize, so only the image gives the meter its dimensions.
+func TestAMeterWithAnIDLandsOnceAlthoughAnImageGivesItOtherDimensions(t *testing.T) {
+	original, l := overtakenWorld(t)
+	resize := original.happen(l, Resize, 4)
+	resize.Dimensions = map[string]string{"region": "eu"}
+	original.pass(time.Second)
+	history := []Change{l.history[0], resize}
+	for _, id := range []string{"a", "b"} {
+		meter := original.happen(l, Meter, 0)
+		meter.ID = id
+		original.record(meter)
+		history = append(history, meter)
+	}
+	original.pass(time.Second)
+	for _, connected := range []bool{false, true} {
+		if events := restoredWith(t, original, history, 3*time.Second, connected); billOf(events).egress != l.ran.egress {
+			t.Errorf("connected %v: %d meters are billed as %d", connected, l.ran.egress, billOf(events).egress)
+		}
+	}
+}
+
+// An image that is cut off may give the plain id to another meter than its original did.
+func TestBug1150MetersOfOneTimeLandOnceInWhateverOrderAnImageGetsThem(t *testing.T) {
+	original, l := overtakenWorld(t)
+	first := original.happen(l, Meter, 0)
+	meters := func(amounts ...int64) (changes []Change) {
+		for _, amount := range amounts {
+			first.Meters = map[string]int64{"egress": amount}
+			changes = append(changes, first)
+		}
+		return changes
+	}
+	for _, c := range meters(1, 10) {
+		original.record(c)
+	}
+	original.pass(time.Second)
+	for _, amounts := range [][]int64{{10, 100}, {100}, {10, 1, 100}, {100, 10, 1}} {
+		for _, connected := range []bool{false, true} {
+			history := append(l.history[:1:1], meters(amounts...)...)
+			if got := billOf(restoredWith(t, original, history, 3*time.Second, connected)).egress; got != 111 {
+				t.Errorf("connected %v: with the history %v, %d is billed", connected, amounts, got)
+			}
+		}
+	}
+}

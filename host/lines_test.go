@@ -3,12 +3,14 @@ package host_test
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/host/memjournal"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -155,5 +157,20 @@ func TestBug2012AHistoryKeepsTheOrderOfAMeterAndAResizeOfOneTime(t *testing.T) {
 		before, after := b.meter(2, "tokens", 500), b.meter(2, "tokens", 7)
 		b.track(0, start, before, b.made(2, `{"step": "resize", "dimensions": {"plan": "paid"}}`), after)
 		b.wantLastSets("usage 2 - [{plan free}]", "renew 2 [] [{plan paid}]", "usage 2 - [{plan paid}]", "renew 2 [] [{plan paid}]")
+	})
+}
+
+func TestBug2201AnAliveThatSaysYesToAnyNameRevivesNothingThatTheHistoryLeftOut(t *testing.T) {
+	onBench(t, func(b *bench) {
+		other := b.record(host.Start, 0, 1)
+		other.Sandbox = "other"
+		b.stopAt(1)
+		b.until(100)
+		options := host.TrackOptions{History: []host.Change{other}, Alive: func(host.Name) bool { return true }, Log: slog.New(slog.DiscardHandler)}
+		tracker, err := host.Track(b.Context(), b.journal, options)
+		if cell.CodeOf(err) != cell.Invalid {
+			b.Errorf("the start gave %v", err)
+			b.tracker = tracker
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"reflect"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ type TrackOptions struct {
 	Lease time.Duration
 	// Alive, if given, is asked before each renew, so that a sandbox is not renewed between its
 	// death and the daemon's report of it. It may wait for a lock that callers of Record hold.
+	// It must say no for a name that the daemon does not know, and may be asked about a made-up one.
 	Alive func(Name) bool
 	Log   *slog.Logger
 }
@@ -44,7 +46,7 @@ type TrackOptions struct {
 // Its methods may be called concurrently.
 type Tracker struct {
 	driver *tracker.Tracker
-	recent recentMeters
+	twins  tracker.Twins
 }
 
 // Track gives the journal the history, and returns once that is saved. It ends any sandbox that an earlier tracker
@@ -71,7 +73,7 @@ func Track(ctx context.Context, journal Recorder, o TrackOptions) (*Tracker, err
 		driver.Fence()
 		return nil, err
 	}
-	return &Tracker{driver, recentMeters{byKey: map[meterKey]*recordedMeter{}}}, nil
+	return &Tracker{driver: driver}, nil
 }
 
 // bySandbox puts each sandbox's changes together, so that a tracker still remembers one when it meets the next.
@@ -87,14 +89,15 @@ func bySandbox(history []Change) []Change {
 // first, the change stays in the queue and is saved when the journal can, so there is no need to give it again.
 // One that grows too old for the journal in the queue still takes effect, and is an error only if it has meters, which are lost.
 //
-// Date meters with Now. A second, equal meter is refused as IDConflict if its time is too coarse to tell the two apart.
+// Date meters with Now, or give them an ID. Otherwise a meter whose time is in whole milliseconds is refused as IDConflict
+// if it equals one that was recorded before, unless that call failed or it is the same Change with a Meters map of its own.
 func (t *Tracker) Record(ctx context.Context, c Change) error {
-	forget, err := t.recent.admit(&c)
+	forget, err := t.twins.Admit(&c, reflect.ValueOf(c.Meters).UnsafePointer())
 	if err != nil {
 		return err
 	}
-	if err = t.driver.Record(ctx, c); err != nil {
-		forget() // the daemon may make the change again, to retry
+	if err = t.driver.Record(ctx, c); err != nil && forget != nil {
+		forget()
 	}
 	if refusals, refused := errors.AsType[tracker.Refusals](err); refused {
 		return refusals[0].Err

@@ -166,8 +166,9 @@ func TestATrackerBillsOnlyWhatRan(t *testing.T) {
 			b.give(b.meter(5, "egress", 100))
 			b.stopAt(6)
 			b.track(time.Minute, b.change(host.Start, 0, 1))
-			b.wantRefused(b.meter(5, "ingress", 7), cell.IDConflict)
-			b.give(b.meter(5, "egress", 100))
+			b.give(b.meter(5, "ingress", 7), b.meter(5, "egress", 100))
+			b.wantMetered("ingress", 7)
+			b.wantMetered("egress", 100)
 			return "0-6 x1"
 		},
 		"a second end, with other meters": func(b *bench) string {

@@ -2,20 +2,22 @@
 
 import random
 import unittest
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
+from typing import cast
 
 from plimsoll import Change, Name, Size, Step
-from plimsoll.outbox import Outbox, Round
+from plimsoll.outbox import Entry, Outbox
 
 NAMES = [Name("t", str(i)) for i in range(4)]
 EPOCH = datetime(2027, 1, 1, tzinfo=UTC)
 
 
-class SendsStaleAnswers(Outbox):
+class SendsChangesFirst(Outbox):
     """A planted bug."""
 
-    def answers(self, asked: Round) -> list[tuple[Name, bool]]:
-        return list(asked.answers.items())
+    def ready(self) -> list[Entry]:
+        return list(self.queue)
 
 
 def play(seed: int, kind: type[Outbox]) -> None:
@@ -23,32 +25,56 @@ def play(seed: int, kind: type[Outbox]) -> None:
     running: set[Name] = set()  # in truth
     known: set[Name] = set()  # to the agent
     changed: dict[Name, str] = {}  # the time of the last change that the agent has
+    recorded: dict[Name, datetime] = {}  # that of its last change
     for now in range(1, 200):
         time, name = EPOCH + timedelta(seconds=now), dice.choice(NAMES)
         match dice.choice(["change", "ask", "ask", "send", "restart"]):
             case "change":
-                steps: list[Step] = ["resize", "end"] if name in running else ["start"]
+                steps: list[Step] = ["resize", "end", "adopt"] if name in running else ["start"]
                 step = dice.choice(steps)
                 (running.discard if step == "end" else running.add)(name)
                 outbox.record(Change(name, step, time, Size(1)), now, time)
+                recorded[name] = time
             case "ask":
                 asked, names = outbox.begin_round(now, time, 10)
                 assert set(names) == running, "alive is asked about the running sandboxes"
                 outbox.end_round(asked, [(name, True) for name in names])
-                waiting = [name for asked in outbox.rounds.values() for name, _ in Outbox.answers(outbox, asked)]
+                waiting = [name for asked in outbox.rounds.values() for name in asked.answers if asked.time > recorded[name]]
                 assert sorted(waiting) == sorted(running), "each has its last yes waiting, and no other"
             case "restart":
-                last = {entry.name: entry for entry in outbox.history()}
-                assert {name for name, entry in last.items() if not entry.stops} == running, "the history has what runs"
+                last = {entry.name: entry for entry in (*outbox.history(), *(e for e in outbox.queue if e not in outbox.ready()))}
+                assert {name for name, entry in last.items() if not entry.stops} == running, "the history and the changes that wait have what runs"
             case "send":
-                entries = list(outbox.queue)
-                for entry in entries:
-                    (known.discard if entry.stops else known.add)(entry.name)
-                    changed[entry.name] = entry.json["at"]
-                outbox.settle(entries, {entry.name for entry in entries} - known, now)
-                while outbox.rounds:
-                    _, asked = outbox.rounds.popitem(last=False)
-                    assert all(changed[name] < asked.time.isoformat() for name, _ in outbox.answers(asked)), "no answer is stale"
+                while outbox.queue or outbox.rounds:
+                    entries = outbox.ready()
+                    for entry in entries:
+                        (known.discard if entry.stops else known.add)(entry.name)
+                        changed[entry.name] = entry.json["at"]
+                    outbox.settle(entries, {entry.name for entry in entries} - known, now)
+                    if outbox.rounds:
+                        _, asked = outbox.rounds.popitem(last=False)
+                        assert all(name in known and changed[name] < asked.time.isoformat() for name in asked.answers), "no answer is stale"
+
+
+def sent_after_outage(story: str) -> list[str]:
+    """Plays one word a second to a running sandbox, and returns the order in which an agent that comes back hears of them."""
+    outbox = Outbox(1, [Change(NAMES[0], "start", EPOCH, Size(1))], EPOCH)
+    outbox.started([])
+    for now, word in enumerate(story.split()):
+        time = EPOCH + timedelta(seconds=now)
+        if word in ("yes", "no"):
+            asked, names = outbox.begin_round(now, time, 10)
+            outbox.end_round(asked, [(name, word == "yes") for name in names])
+        else:
+            outbox.record(Change(NAMES[0], cast(Step, word), time, Size(1)), now, time)
+    sent: list[str] = []
+    while outbox.queue or outbox.rounds:
+        sent += [f"{entry.json['step']} {entry.at.second}" for entry in outbox.ready()]
+        outbox.settle(outbox.ready(), [], 0)
+        if outbox.rounds:
+            _, asked = outbox.rounds.popitem(last=False)
+            sent.append(f"{'yes' if asked.answers[NAMES[0]] else 'no'} {asked.time.second}")
+    return sent
 
 
 class OutboxTest(unittest.TestCase):
@@ -60,7 +86,7 @@ class OutboxTest(unittest.TestCase):
     def test_a_planted_bug_is_caught(self) -> None:
         with self.assertRaisesRegex(AssertionError, "stale"):
             for seed in range(100):
-                play(seed, SendsStaleAnswers)
+                play(seed, SendsChangesFirst)
 
     def test_bug_648_a_history_begins_with_no_confirmed_stop(self) -> None:
         outbox, fast = Outbox(1, [], EPOCH), EPOCH + timedelta(hours=1)
@@ -69,13 +95,27 @@ class OutboxTest(unittest.TestCase):
             outbox.settle([outbox.record(Change(NAMES[0], step, time, Size(1)), 0, time)], NAMES if step == "end" else [], 0)
         self.assertEqual([entry.json["step"] for entry in outbox.history()], ["start"])
 
-    def test_an_outage_keeps_the_last_yes_before_the_first_no(self) -> None:
-        outbox = Outbox(1, [Change(NAMES[0], "start", EPOCH, Size(1))], EPOCH)
-        outbox.started([])
-        for now, alive in enumerate([True, True, False, False, True, True]):
-            asked, names = outbox.begin_round(now, EPOCH + timedelta(seconds=now), 10)
-            outbox.end_round(asked, [(name, alive) for name in names])
-        self.assertEqual([(r.time.second, outbox.answers(r)[0][1]) for r in outbox.rounds.values()], [(1, True), (2, False), (5, True)])
+    def test_bug_2200_an_outage_keeps_the_yes_on_either_side_of_the_first_no(self) -> None:
+        self.assertEqual(sent_after_outage("yes yes no no yes yes yes"), ["yes 1", "no 2", "yes 4", "yes 6"])
+
+    def test_bug_2009_a_change_follows_the_answers_before_it(self) -> None:
+        self.assertEqual(sent_after_outage("yes yes no start meter yes"), ["yes 1", "no 2", "start 3", "meter 4", "yes 5"])
+        self.assertEqual(sent_after_outage("yes yes start yes no end"), ["yes 1", "start 2", "yes 3", "no 4", "end 5"])
+        self.assertEqual(sent_after_outage("yes resize yes end"), ["resize 1", "end 3"])
+
+    def test_bug_2005_a_history_has_nothing_of_an_earlier_life(self) -> None:
+        outbox = Outbox(1, [], EPOCH)
+        steps: list[Step] = ["start", "hibernate", "start", "hibernate", "wake"]
+        for now, step in enumerate(steps):
+            change = Change(NAMES[0], step, EPOCH + timedelta(seconds=now), Size(1))
+            change = change if now else replace(change, sizes={"gpu": 8}, dimensions={"tier": "gpu"})
+            outbox.settle([outbox.record(change, now, change.at)], NAMES if change.stops else [], now)
+        self.assertEqual([entry.json["step"] for entry in outbox.history()], ["wake"])
+
+    def test_bug_2010_alive_decides_for_a_sandbox_of_which_the_history_has_only_a_meter(self) -> None:
+        outbox = Outbox(1, [Change(NAMES[0], "meter", EPOCH, meters={"tokens": 1})], EPOCH)
+        outbox.adopt(NAMES[:1])
+        self.assertEqual(outbox.vouched(), NAMES[:1])
 
 
 if __name__ == "__main__":

@@ -108,14 +108,16 @@ class TrackerTest(unittest.TestCase):
     def test_bug_1085_a_meter_that_a_coarse_time_would_hide_is_refused(self) -> None:
         tracker, at = self.track(), datetime.now(UTC).replace(microsecond=0)
         first, second = (Change(self.name, "meter", at, meters={"calls": 1}) for _ in range(2))
-        with mock.patch("plimsoll.twins._WITHIN", PATIENCE):  # a sync can take over a second
-            tracker.record(first)
-            tracker.record(first)
-            with self.assertRaises(Error) as refusal:
-                tracker.record(second)
+        tracker.record(first)
+        tracker.record(first)
+        self.kill_agent()
+        self.start_agent()
+        with self.assertRaises(Error) as refusal:
+            tracker.record(second)
         self.assertEqual(refusal.exception.code, "id_conflict")
-        self.assertEqual(sum(int(row["values"]["calls"]) for row in self.bills()), 1)
-        tracker.record(second)  # so much later, it is a repeat
+        for given in "aba":
+            tracker.record(Change(self.name, "meter", at, meters={"calls": 1}, id=given))
+        self.assertEqual(sum(int(row["values"].get("calls", 0)) for row in self.bills()), 3)
 
     def test_bug_643_sandboxes_that_the_list_dropped_run_on_too(self) -> None:
         names = [Name(self.tenant, f"{i}{'x' * 50_000}") for i in range(100)]  # long names fill the list soon

@@ -53,7 +53,11 @@ func TestBug637MetersThatAreGivenAgainToATrackerWithOtherSetsAreDuplicates(t *te
 	r.does("POST second/changes", object{"seq": 2, "changes": again[2:]})
 
 	r.does("PUT third", object{})
-	r.denies("POST third/changes", object{"seq": 1, "changes": []object{with(meter, object{"meters": object{"egress": 6}})}}, cell.IDConflict, "other amounts")
+	saved = r.status().SavedSeq
+	r.does("POST third/changes", object{"seq": 1, "changes": []object{with(meter, object{"meters": object{"egress": 6}}), meter}})
+	if got := r.status().SavedSeq - saved; got != 1 {
+		t.Errorf("a meter with other amounts, and then the first again, saved %d events", got)
+	}
 	saved = r.status().SavedSeq
 	r.does("POST third/changes", object{"seq": 2, "changes": []object{with(meter, object{"dimensions": object{"model": "small"}})}})
 	if r.status().SavedSeq != saved+1 {

@@ -92,7 +92,10 @@ func (s *server) trackerHandler(serve func(context.Context, hosted.Request) (hos
 			defer file.Close()
 			whole = io.NewSectionReader(file, 0, size)
 		}
-		reply, err := serve(s.appends, hosted.Request{Token: token, Body: whole, Gone: r.Context().Done()})
+		reply, err := serve(s.appends, hosted.Request{
+			Token: token, Body: whole, Gone: r.Context().Done(),
+			RefusesTwins: r.Header.Get("Plimsoll-Equal-Meters") == "retries", DatesMissing: r.Header.Get("Plimsoll-Missing") == "dated",
+		})
 		if err == nil {
 			httpapi.Reply(w, reply)
 		}

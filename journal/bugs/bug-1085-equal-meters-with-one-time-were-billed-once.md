@@ -4,10 +4,12 @@
 
 **Cause.** A change has no id of the daemon's. Its sandbox, step, microsecond and amounts identify it, so a second equal meter with the same time is taken for a repeat.
 
-**Fix.** `host.Now` waits for the next microsecond. Each client also remembers the meters of the last second. It refuses an equal meter as `id_conflict` if that is a different object and the time is in whole milliseconds. Go also refuses one whose time differs only in nanoseconds.
+**Fix.** No `now` gives one reading twice, and a meter can have an `id`. A meter with neither, whose time is in whole milliseconds, is refused if an equal one has been confirmed. The agent does that too, for a daemon with no client. The refusal says that a retry needs nothing more. [The design](../610-which-meters-are-the-same.md) has the rejected fixes.
 
-Moving the second meter by a microsecond was rejected. A daemon may build a change again in order to retry, and would then be billed twice.
+**What failed.** The first fix remembered meters for only a second, only in the clients, and advised a new time, which billed a retry twice.
 
-**What is left.** These still look exactly like repeats: equal meters that are recorded over a second apart, that share one object (in Go, one map), or that are posted to the agent with no client.
+**Cost.** A daemon with coarse times and no ids gets an error if it builds a confirmed meter again, and its bill stays right.
 
-**Tests.** `TestBug1085AMeterThatACoarseTimeWouldHideIsRefused`, `TestBug1085NowNeverGivesOneTimeTwice`, and one in each of the other two clients.
+**What is left.** With coarse times and no ids, these still look exactly like retries: an equal meter after a failed call or a new tracker, or after the agent's restart if there is no client, and equal meters in one object or map until that has had a second time.
+
+**Tests.** `TestBug1085…` in `host` and `internal/agent/hosted`, and one in each of the other two clients.

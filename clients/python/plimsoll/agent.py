@@ -8,6 +8,9 @@ from urllib.parse import urlencode
 from .events import Event, Found, Listing, Sandbox, Saved, micros
 from .transport import call
 
+# A Tracker itself refuses a meter that a coarse time would hide, and dates each no after the asking.
+_TRACKER_HEADERS = {"Plimsoll-Equal-Meters": "retries", "Plimsoll-Missing": "dated"}
+
 
 class Agent:
     """address is the agent's socket, its directory or a host:port. Each call tries once, and may raise Error."""
@@ -58,5 +61,5 @@ class Agent:
 
     def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
         """Makes one of a Tracker's requests, to a path under /v1/trackers/."""
-        reply: dict[str, Any] = call(self._address, self._tls, method, f"/v1/trackers/{path}", body, timeout=30)[0]
+        reply: dict[str, Any] = call(self._address, self._tls, method, f"/v1/trackers/{path}", body, _TRACKER_HEADERS, timeout=30)[0]
         return reply

@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from .transport import RETRY_PAUSE, Error, call
+from .transport import RETRY_PAUSE, Error, Rotation, call
 
 _POLL_SECONDS = 10
 _ANSWER_SECONDS = 30  # that a biller has, beyond the wait that was asked for
@@ -38,7 +38,7 @@ class Biller:
     def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None = None, patience: float = 60) -> None:
         if isinstance(addresses, str) or not addresses:
             raise ValueError("addresses must be a list of host:port")
-        self._addresses = list(addresses)
+        self._addresses = Rotation(addresses)
         self._tls = tls
         self._patience = patience
 
@@ -46,13 +46,14 @@ class Biller:
         path += "?" + urllib.parse.urlencode(query)
         deadline: float | None = None
         while True:
+            address = self._addresses.current
             try:
-                return call(self._addresses[0], self._tls, "GET", path, timeout=wait + _ANSWER_SECONDS)[0]
+                return call(address, self._tls, "GET", path, timeout=wait + _ANSWER_SECONDS)[0]
             except Error as failure:
                 deadline = deadline or time.monotonic() + self._patience
                 if failure.code not in ("unavailable", "internal") or time.monotonic() >= deadline:
                     raise
-            self._addresses = self._addresses[1:] + self._addresses[:1]
+            self._addresses.pass_over(address)
             time.sleep(RETRY_PAUSE)
 
     def bills_page(self, cursor: str | None = None, *, limit: int = 10_000, wait: float = 0) -> BillsPage:

@@ -10,7 +10,7 @@ from datetime import datetime
 from typing import Any
 
 from .events import Event, from_micros, micros
-from .transport import RETRY_PAUSE, Error, call
+from .transport import RETRY_PAUSE, Error, Rotation, call
 
 _POLL_SECONDS = 5
 _EXPIRY_PATIENCE = 3  # seconds for which a replica that cannot answer may be the one that still has the events
@@ -56,7 +56,7 @@ def _times(start: datetime | None, end: datetime | None) -> dict[str, str]:
 
 
 class Cell:
-    """Tries each replica in turn for patience seconds, and keeps to the cell that answers first.
+    """Tries each replica in turn for patience seconds, and keeps to the cell that answers first. Threads may share it.
 
     level is the highest level of a cell that the caller understands. With 1, a read fails with the code
     "level" when it meets an event that needs level 2. A replica of release 0.3 serves only level 1.
@@ -65,7 +65,7 @@ class Cell:
     def __init__(self, replicas: Sequence[str], tls: ssl.SSLContext | None = None, patience: float = 60, level: int = 2) -> None:
         if isinstance(replicas, str) or not replicas:
             raise ValueError("replicas must be a list of host:port")
-        self._replicas = list(replicas)
+        self._replicas = Rotation(replicas)
         self._tls = tls
         self._patience = patience
         self._level = None if level == 1 else str(level)  # release 0.3 refuses the parameter
@@ -77,9 +77,9 @@ class Cell:
         deadline = time.monotonic() + self._patience
         expiry: Error | None = None
         expired: set[str] = set()
-        untried = set(self._replicas)  # since one gave cursor_expired
+        untried = set(self._replicas.all)  # since one gave cursor_expired
         while True:
-            replica = self._replicas[0]
+            replica = self._replicas.current
             try:
                 return self._ask(replica, path)
             except Error as failure:
@@ -91,13 +91,13 @@ class Cell:
                     raise
                 if expiry:
                     untried.discard(replica)
-                    if not untried and (expired == set(self._replicas) or time.monotonic() > deadline):
+                    if not untried and (expired == set(self._replicas.all) or time.monotonic() > deadline):
                         raise expiry from None
-            self._replicas = self._replicas[1:] + self._replicas[:1]
+            self._replicas.pass_over(replica)
             time.sleep(RETRY_PAUSE)
 
     def _ask(self, replica: str, path: str) -> Any:
-        reply, headers = call(replica, self._tls, "GET", path, None, self._headers, 3 * _POLL_SECONDS)
+        reply, headers = call(replica, self._tls, "GET", path, None, dict(self._headers), 3 * _POLL_SECONDS)
         cell = headers.get("Plimsoll-Cell", "0")
         if cell == "0":  # an empty replica answers for its status
             raise Error("unavailable", f"{replica} belongs to no cell")

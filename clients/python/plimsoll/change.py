@@ -1,5 +1,7 @@
 """What happens to a sandbox."""
 
+import os
+import threading
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -15,6 +17,9 @@ Step = Literal["start", "adopt", "wake", "resize", "meter", "hibernate", "end"]
 _TERMS = ("lease_ms", "vcpu_milli", "memory_mib")
 _FIRST_TIME_LABEL = "plimsoll.first_time"
 _TRACKER_BYTES = 36 + 8 + 12  # an event's id, boot and change, which the agent adds
+_MAX_ID_BYTES = 128
+_RESIDUES = 31741  # the agent tells two uptimes of one microsecond apart by their remainders, in nanoseconds
+_LONGEST_READING = 2_000_000  # nanoseconds. A longer pause between the two clocks' readings would look like a step.
 
 
 class Size(NamedTuple):
@@ -32,18 +37,25 @@ class Uptime(NamedTuple):
 
 
 def now() -> tuple[datetime, Uptime]:
-    """Reads a change's at and uptime together. Only a daemon on the agent's own machine may give the uptime."""
+    """Reads a change's at and uptime together. No two calls give the same result, even in different processes."""
     boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    return datetime.now(UTC), Uptime(boot_id, time.clock_gettime_ns(time.CLOCK_BOOTTIME))
+    while True:
+        began, at, elapsed = time.clock_gettime_ns(time.CLOCK_BOOTTIME), datetime.now(UTC), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+        if elapsed - began < _LONGEST_READING:
+            break
+    # Two threads can read the very same nanosecond, so each rounds down to its own remainder. Containers can share a thread id.
+    elapsed -= (elapsed - threading.get_native_id() - 7919 * os.stat("/proc/self/ns/pid").st_ino) % _RESIDUES
+    return at, Uptime(boot_id, elapsed if elapsed % 1000 else elapsed - _RESIDUES)  # whole microseconds would pass for a rounded uptime
 
 
 @dataclass(frozen=True)
 class Change:
-    """Something that has happened to a sandbox. Its name, step, time and amounts identify it, so it is saved once.
+    """Something that has happened to a sandbox. Its name, step, time, uptime, amounts and id identify it, so it is saved once.
 
     A start, adopt, wake or resize needs the size. meters are amounts used since they were last reported.
     sizes are further sizes, such as {"gpu": 8}, and dimensions are strings to bill by, such as {"region": "eu"}.
     Each of the two replaces the sandbox's earlier set whole: {} clears the set, and None keeps it.
+    id tells a meter, or a resize with meters, from an equal change of the same time. Keep it for the history too.
     """
 
     name: Name
@@ -56,6 +68,7 @@ class Change:
     dimensions: Mapping[str, str] | None = None
     uptime: Uptime | None = None
     uptime_deduced: bool = False  # set by Tracker, when it has worked the uptime out from at
+    id: str = ""
 
     def __post_init__(self) -> None:
         micros(self.at)  # refuses a time with no zone
@@ -82,6 +95,8 @@ class Change:
             raise Error("invalid", "a meter, label, size or dimension needs a name")
         if micros(self.at) <= 0 or _FIRST_TIME_LABEL in self.labels:
             raise Error("invalid", f"a change must be dated after 1970, and have no label {_FIRST_TIME_LABEL!r}")
+        if _text_bytes(self.id) > _MAX_ID_BYTES:
+            raise Error("invalid", f"an id can have {_MAX_ID_BYTES} bytes")
         if max(len(sizes), len(dimensions)) > 8 or max(term_bytes, default=0) > 64:
             raise Error("too_large", "a change can have 8 sizes and 8 dimensions, with names and texts of 64 bytes")
         values = [*self.meters, *(_TERMS if self.has_size else ())]
@@ -97,6 +112,8 @@ class Change:
             fields |= zip(Size._fields, self.size)
         fields |= {key: dict(given) for key, given in (("meters", self.meters), ("labels", self.labels)) if given}
         fields |= {key: dict(given) for key, given in (("sizes", self.sizes), ("dimensions", self.dimensions)) if given is not None}
+        if self.id:
+            fields["id"] = self.id
         if self.uptime:
             fields["uptime"] = dict(zip(Uptime._fields, self.uptime))
         if self.uptime_deduced:

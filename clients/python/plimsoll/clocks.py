@@ -26,12 +26,12 @@ class Clocks:
     def __init__(self) -> None:
         self._spans: deque[_Span] = deque(maxlen=_MAX_SPANS)
         try:
-            self._boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+            self.boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
         except OSError:  # this is not Linux, or there is no /proc
-            self._boot_id = ""
+            self.boot_id = ""
 
     def look(self) -> None:
-        if not self._boot_id:
+        if not self.boot_id:
             return
         before, wall, elapsed = time.clock_gettime_ns(time.CLOCK_BOOTTIME), time.time_ns(), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
         if elapsed - before < _LEAST_STEP // 10:  # or else a pause between the readings would look like a step
@@ -53,7 +53,7 @@ class Clocks:
 
         It returns None if the clock has never stepped, as the agent then knows as much, or if this machine is not in the given boot.
         """
-        if len(self._spans) < 2 or boot_id != self._boot_id:
+        if len(self._spans) < 2 or boot_id != self.boot_id:
             return None
         for span in reversed(self._spans):
             if span.first <= wall - span.offset <= span.last:

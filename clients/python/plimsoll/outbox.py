@@ -23,7 +23,9 @@ class Entry:
         self.takes, self.stops, self.only_meters = change.takes, change.stops, change.step == "meter"
         self.queued = queued  # the agent has yet to answer for it
         self.in_history = True
-        self.recorded = 0.0  # by the monotonic clock
+        self.recorded = 0.0  # or was last given in a history, by the monotonic clock
+        self.waits_for = 0  # the round whose answers must be sent first
+        self.dated_here = False  # it was dated while this process ran, and so not in an earlier boot
         self.outdated = False  # the agent has said that it is an old change, given again
         self.refusal: Error | None = None
 
@@ -34,6 +36,7 @@ class Round:
 
     number: int
     time: datetime  # before alive was asked, so that no renew is dated after a death
+    answered: datetime  # after that, so that no missing note is dated before a stop
     answers: dict[Name, bool] = field(default_factory=dict)
 
 
@@ -45,7 +48,10 @@ class _Sandbox:
     queued: int = 0  # how many more of them are in the queue
     changed_after: int = 0  # the last round that began before its last change
     last: Round | None = None  # the round of its last answer
-    alive: bool = False  # that answer
+    alive: bool = True  # that answer
+    turned: int = 0  # the last round whose answer differed from the one before
+    waits_for: int = 0  # as for its last change
+    has_late: bool = False  # one of its queued changes is in no history
     vouched: bool = False  # the journal listed it, the history left it out, and the first answer of alive was not no
     latest: datetime | None = None  # the time of its last change that was in order
 
@@ -70,15 +76,20 @@ class Outbox:
     def record(self, change: Change, now: float, time: datetime) -> Entry:
         """now is by the monotonic clock, and time by the wall clock."""
         entry = Entry(change, queued=True)
-        entry.recorded = now
+        entry.recorded, entry.dated_here = now, self._began <= entry.at <= time
         self.queue.append(entry)
-        if not entry.only_meters:
+        if entry.only_meters:
+            if known := self._sandboxes.get(entry.name):  # its dimensions come from the changes before it
+                entry.waits_for, entry.in_history = known.waits_for, not known.has_late
+        else:
             sandbox = self._sandbox(entry.name)
             # In a history, an old change that is given again would pass for the latest. So such a change waits to be posted.
             latest = sandbox.latest or self._began
             entry.in_history = entry.at >= latest or time < latest  # the second means that the clock has stepped back
             if entry.in_history:
                 sandbox.latest = entry.at
+            sandbox.has_late |= not entry.in_history
+            self._follow_answers(sandbox, entry)
             sandbox.queued += 1
             sandbox.changed_after = self._round_number
             if entry.stops:
@@ -89,6 +100,26 @@ class Outbox:
             else:
                 self._due.setdefault(entry.name, now + self._period)
         return entry
+
+    def _follow_answers(self, sandbox: _Sandbox, entry: Entry) -> None:
+        """Makes a change wait for its sandbox's unsent answers, unless all that they say is that the sandbox ran until the change."""
+        last = sandbox.last
+        if last and last.number in self.rounds and last.number > sandbox.changed_after:
+            only_yes = sandbox.alive and sandbox.turned not in self.rounds
+            if only_yes and entry.in_history and (entry.stops or not entry.takes and entry.at >= last.time):
+                self._drop_answer(last, entry.name)
+            else:
+                sandbox.waits_for = last.number
+        entry.waits_for = sandbox.waits_for
+
+    def _drop_answer(self, asked: Round, name: Name) -> None:
+        del asked.answers[name]
+        if not asked.answers:
+            del self.rounds[asked.number]
+
+    def ready(self) -> list[Entry]:
+        """The queued changes that wait for no answers. They go before the oldest round."""
+        return [entry for entry in self.queue if entry.waits_for not in self.rounds]
 
     def settle(self, entries: list[Entry], stopped: Iterable[Name], now: float) -> None:
         """Takes changes off the queue once the agent has saved them, or has refused them."""
@@ -102,6 +133,7 @@ class Outbox:
                     sandbox.kept.append(entry)
                     sandbox.latest = sandbox.latest or entry.at
                 if not sandbox.queued:
+                    sandbox.has_late = False
                     self._due.setdefault(entry.name, now + self._period)
         self.forget(stopped)
 
@@ -124,12 +156,12 @@ class Outbox:
         return self._sandboxes[name]
 
     def history(self) -> list[Entry]:
-        """What starts the agent's tracker: each running sandbox's confirmed changes, and then all unconfirmed ones.
+        """What starts the agent's tracker: each running sandbox's confirmed changes, and then the unconfirmed ones that are ready.
 
         A stop with no take before it is left out. If a fast clock dated it, the agent would put it after the next take.
         """
         kept = (entry for sandbox in self._sandboxes.values() for entry in itertools.dropwhile(lambda first: first.stops, sandbox.kept))
-        return [entry for entry in (*self._first_history, *kept, *self.queue) if entry.in_history]
+        return [entry for entry in (*self._first_history, *kept, *self.ready()) if entry.in_history]
 
     def vouched(self) -> list[Name]:
         """The sandboxes that run on only because alive did not deny them at first. A later no is only a doubt, as for any sandbox."""
@@ -138,8 +170,8 @@ class Outbox:
     def started(self, stopped: Iterable[Name]) -> None:
         """Takes the agent's reply to the history. Every sandbox that runs is then due."""
         for entry in self._first_history:
-            if entry.in_history:
-                self._sandbox(entry.name).kept += [] if entry.only_meters else [entry]
+            if entry.in_history and not entry.only_meters:
+                self._sandbox(entry.name).kept.append(entry)
                 self._due[entry.name] = 0
         self._first_history = []
         self.forget(stopped)
@@ -147,7 +179,7 @@ class Outbox:
 
     def adopt(self, listed: Iterable[Name]) -> None:
         """Makes those sandboxes due that the journal lists and the history does not explain."""
-        explained = {entry.name for entry in self._first_history}
+        explained = {entry.name for entry in self._first_history if not entry.only_meters}
         for name in listed:
             if name not in explained:
                 self._sandbox(name).vouched = True
@@ -163,10 +195,11 @@ class Outbox:
             self._due[name] = now + self._period
             self._due.move_to_end(name)
         self._round_number += 1
-        return Round(self._round_number, time), names
+        return Round(self._round_number, time, time), names
 
     def end_round(self, asked: Round, answers: Iterable[tuple[Name, bool]]) -> None:
-        """Of a row of equal answers, only the last yes or the first no waits, so nothing grows while the agent is away."""
+        """Of a row of equal answers, only the last yes waits, and the first answer if it differs from the one before.
+        So nothing grows while the agent is away."""
         for name, alive in answers:
             sandbox = self._sandboxes.get(name)
             if not sandbox or sandbox.changed_after >= asked.number:
@@ -177,30 +210,26 @@ class Outbox:
             if last and last.number in self.rounds and last.number > sandbox.changed_after and sandbox.alive == alive:
                 if not alive:
                     continue
-                del last.answers[name]
-                if not last.answers:
-                    del self.rounds[last.number]
+                if last.number != sandbox.turned:
+                    self._drop_answer(last, name)
+            if alive != sandbox.alive:
+                sandbox.turned = asked.number
             sandbox.last, sandbox.alive, asked.answers[name] = asked, alive, alive
         if asked.answers:
             self.rounds[asked.number] = asked
 
-    def answers(self, asked: Round) -> list[tuple[Name, bool]]:
-        """Leaves out the sandboxes that have changed since the round began."""
-        return [
-            (name, alive) for name, alive in asked.answers.items()
-            if (sandbox := self._sandboxes.get(name)) and sandbox.changed_after < asked.number
-        ]
-
 
 def _remains(kept: list[Entry]) -> list[Entry]:
     """What a later history needs of a stopped sandbox: its last stop, whose time tells a take that is given again,
-    and after a hibernate the changes that gave its sizes and dimensions, which a wake may keep."""
+    and after a hibernate the change that gave its dimensions, for its meters if the journal is replaced."""
     stop = [entry for entry in kept if entry.stops][-1:]
     if not stop or stop[0].json["step"] == "end":
         return stop
-    terms = [entry for key in ("sizes", "dimensions") for entry in [e for e in kept if key in e.json and not e.stops][-1:]]
-    first_take = [entry for entry in kept if entry.takes][:1] if terms else []
-    return [entry for entry in kept if entry in (*first_take, *terms, *stop)]
+    terms = [entry for entry in kept if entry.json["step"] == "start" or "dimensions" in entry.json and not entry.stops][-1:]
+    if not terms or "dimensions" not in terms[0].json:
+        return stop
+    its_take = [entry for entry in kept[:kept.index(terms[0]) + 1] if entry.takes][-1:]
+    return [entry for entry in kept if entry in (*its_take, *terms, *stop)]
 
 
 def name_json(name: Name) -> dict[str, Any]:

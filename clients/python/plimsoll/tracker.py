@@ -3,6 +3,7 @@
 import itertools
 import json
 import logging
+import os
 import secrets
 import threading
 import time
@@ -34,7 +35,7 @@ _Item = TypeVar("_Item")
 
 class Tracker:
     """Has the agent renew the sandboxes that run, and save their changes in order through any outage. Its methods
-    may be called from any thread.
+    may be called from any thread, but only in the process that made it.
 
     It starts by giving the agent history, and waits up to timeout seconds until that is saved. An agent has one
     tracker: starting this one fences the last, whose calls then raise Error with the code "fenced".
@@ -57,13 +58,14 @@ class Tracker:
     ) -> None:
         if lease < _MIN_LEASE:
             raise ValueError(f"the lease must be at least {_MIN_LEASE}, not {lease}")
+        self._pid = os.getpid()
         self._agent = agent
         self._alive = alive
         self._lease = lease
         self._token = secrets.token_hex(16)
         self._seq = itertools.count(1)
         self._closed = threading.Event()
-        self._agent_boot_id = ""  # that of the agent's kernel, once the agent has answered
+        self._agent_boot_id: str | None = None  # that of the agent's kernel, once the agent has answered
 
         self._changed = threading.Condition()  # guards all below
         self._outbox = Outbox(lease.total_seconds() / 3, _checked(history), datetime.now(UTC))
@@ -71,12 +73,11 @@ class Tracker:
         self._clocks = Clocks()
         self._clocks.look()
         self._started = False  # the agent's present process has the history
-        self._started_at = 0.0  # by the monotonic clock
         self._problem: Error | None = None  # why nothing is being saved
         self._ending = Error("unavailable", "the tracker is closed")  # what calls raise once it has stopped
         self._draining = False  # no more renews fall due
         self._watches_journal = False  # the daemon relies on the journal's list, and has not been warned that it may lack some
-        self._had_history = bool(self._outbox.history())
+        self._had_history = any(not entry.only_meters for entry in self._outbox.history())
         self.may_lack_sandboxes = False  # by the agent's last reply
 
         try:
@@ -107,6 +108,8 @@ class Tracker:
         queue and is saved when the agent can. One that grows too old for the journal in the queue still takes effect,
         and is an Error only if it has meters, which are lost.
         """
+        if os.getpid() != self._pid:
+            raise Error("forked", "a Tracker's threads do not outlive a fork: make it afterwards, or hand the change to the process that made it")
         try:
             change.check()
         except Error as refusal:
@@ -115,7 +118,7 @@ class Tracker:
         with self._changed:
             if self._closed.is_set():
                 raise Error(self._ending.code, str(self._ending))
-            self._recent_meters.admit(change, time.monotonic())
+            self._recent_meters.admit(change)
             entry = self._outbox.record(self._with_uptime(change), time.monotonic(), datetime.now(UTC))
             self._changed.notify_all()
             try:
@@ -129,11 +132,13 @@ class Tracker:
     def _with_uptime(self, change: Change) -> Change:
         """The agent may be away for all the time that a clock is wrong. The lock must be held."""
         self._clocks.look()
-        uptime = change.uptime or self._clocks.uptime_at(1000 * micros(change.at), self._agent_boot_id)
+        uptime = change.uptime or self._clocks.uptime_at(1000 * micros(change.at), self._agent_boot_id or "")
         return replace(change, uptime=uptime, uptime_deduced=True) if uptime != change.uptime else change
 
     def close(self, timeout: float | None = 10) -> None:
         """Saves what is queued, and stops renewing. Sandboxes are left running, for the next Tracker to take up."""
+        if os.getpid() != self._pid:
+            return
         try:
             with self._changed:
                 self._draining = True
@@ -166,32 +171,50 @@ class Tracker:
 
     def _ask(self) -> None:
         """Is the only caller of alive. The sender cannot be, since a caller of record may hold alive's lock and wait for it."""
-        while self._alive and not self._closed.is_set() and not self._adopt_listed():
+        listed: dict[Name, bool] | None = None
+        while self._alive and not self._closed.is_set() and listed is None:
+            listed = self._adopt_listed()
+        listed_at = time.monotonic()  # with a slow alive, some sandbox would always be due by the present time
+        while self._ask_those_due(listed_at):
             pass
-        while self._ask_those_due():
-            pass
+        self._check_alive(listed or {})
         with self._changed:
             self._watches_journal = self._alive is not None and (not self._had_history or bool(self._outbox.vouched()))
         threading.Thread(target=self._send, name="plimsoll-send", daemon=True).start()
         offset = time.time() - time.monotonic()
-        while self._ask_those_due() or not self._closed.wait(_TICK):
+        while self._ask_those_due(time.monotonic()) or not self._closed.wait(_TICK):
             offset, before = time.time() - time.monotonic(), offset
             if offset - before > _CLOCK_JUMP:
                 with self._changed:
                     self._outbox.ask_all()
 
-    def _adopt_listed(self) -> bool:
+    def _check_alive(self, former: dict[Name, bool]) -> None:
+        """A daemon that keeps a history, as any of release 0.3 did, leaves out the sandboxes that have died. Those must not run on by default."""
+        with self._changed:
+            vouched = self._outbox.vouched()
+        if not vouched or not self._is_alive(Name(vouched[0].tenant, secrets.token_hex(16))):
+            return
+        problem = f"alive says yes to a made-up name, so it cannot show that {vouched[0]} runs: make it say no for a name that the daemon does not know"
+        if self._had_history or any(former[name] for name in vouched):
+            self._ending = Error("invalid", problem)
+            self._stop()
+        else:
+            _log.warning("%s", problem)
+
+    def _adopt_listed(self) -> dict[Name, bool] | None:
+        """Returns whether a tracker of release 0.3 left each of the trackers' sandboxes that the journal lists, or None after a failure."""
         try:
             self._fence_others()
             listing = self._agent.listing()
             dropped = self._agent.tracked() if listing.get("incomplete") else ()
-            names = [Name(sandbox["tenant"], sandbox["sandbox"]) for sandbox in itertools.chain(listing["sandboxes"], dropped)]
+            tracked = (sandbox for sandbox in itertools.chain(dropped, listing["sandboxes"]) if sandbox.get("tracked"))
+            former = {Name(sandbox["tenant"], sandbox["sandbox"]): bool(sandbox.get("former")) for sandbox in tracked}
         except Error as failure:
             self._recover_from(failure)
-            return False
+            return None
         with self._changed:
-            self._outbox.adopt(names)
-        return True
+            self._outbox.adopt(former)
+        return former
 
     def _fence_others(self) -> None:
         """Comes before the reading of the list, or an earlier daemon could start a sandbox that alive is never asked about."""
@@ -201,14 +224,15 @@ class Tracker:
             if failure.code not in _NOT_READY:  # otherwise no daemon can start anything
                 raise
 
-    def _ask_those_due(self) -> bool:
-        """Returns whether more may be due."""
+    def _ask_those_due(self, moment: float) -> bool:
+        """Asks about the sandboxes that were due at a moment of the monotonic clock, and returns whether there may be more."""
         with self._changed:
             self._clocks.look()
             if self._draining or self._closed.is_set():
                 return False
-            asked, names = self._outbox.begin_round(time.monotonic(), datetime.now(UTC), _MAX_ITEMS)
+            asked, names = self._outbox.begin_round(moment, datetime.now(UTC), _MAX_ITEMS)
         if answers := [(name, alive) for name in names if (alive := self._is_alive(name)) is not None]:
+            asked.answered = datetime.now(UTC)
             with self._changed:
                 self._outbox.end_round(asked, answers)
                 self._changed.notify_all()
@@ -249,6 +273,8 @@ class Tracker:
         """Gives the history in parts. It asks for no renews, as those follow with the times of their answers."""
         with self._changed:
             history, vouched = self._outbox.history(), self._outbox.vouched()
+        if self._agent_boot_id is None and any("uptime" in entry.json for entry in history):
+            self._put([], [], 1, more=True)  # only to learn that id
         parts: list[tuple[list[Entry], list[Name]]] = [([], names) for names in _batches(vouched, name_json)]
         parts += [(entries, []) for entries in _batches(history, lambda entry: entry.json)]
         stopped: set[Name] = set()
@@ -257,16 +283,27 @@ class Tracker:
             stopped |= self._put(entries, names, number, more=number < len(parts))
         with self._changed:
             self._outbox.started(stopped - set(vouched))
-            self._started, self._started_at = True, time.monotonic()
+            self._started = True
             self._changed.notify_all()
 
+    def _as_sent(self, entry: Entry) -> dict[str, Any]:
+        """An uptime of another kernel, as in a virtual machine, dates nothing. Without its boot id, it still tells equal meters apart."""
+        uptime = entry.json.get("uptime")
+        if uptime and uptime["boot_id"] != self._agent_boot_id and (entry.dated_here or self._clocks.boot_id != self._agent_boot_id):
+            return entry.json | {"uptime": {"elapsed_ns": uptime["elapsed_ns"]}}
+        return entry.json
+
     def _put(self, entries: list[Entry], vouched: list[Name], part: int, more: bool) -> set[Name]:
-        body = {"history": [entry.json for entry in entries], "alive": [name_json(name) for name in vouched]}
+        body = {"history": [self._as_sent(entry) for entry in entries], "alive": [name_json(name) for name in vouched]}
         try:
             reply = self._call("PUT", "", body | {"lease_ms": self._lease // timedelta(milliseconds=1), "part": part, "more": more, "renew": False})
             self._agent_boot_id = reply.get("boot_id", "")
+            for entry in entries:
+                entry.recorded = time.monotonic()
             return _stopped(reply)
         except Error as failure:
+            if failure.code == "not_found" and self._started:
+                raise
             if failure.code == "not_found" and part == 1:
                 raise Error("not_found", "the agent is of a release before 0.4, and runs no tracker: upgrade the agent first") from failure
             # The next try leaves out a change that is refused, or the takes that may not fit. Those in the queue are posted later.
@@ -285,11 +322,13 @@ class Tracker:
         with self._changed:
             patience = self._lease.total_seconds() if self._watches_journal else None
             busy = self._changed.wait_for(lambda: self._outbox.queue or self._outbox.rounds or self._closed.is_set(), patience)
-            waiting, asked = list(self._outbox.queue), next(iter(self._outbox.rounds.values()), None)
+            waiting, asked = self._outbox.ready(), next(iter(self._outbox.rounds.values()), None)
         if not busy:  # a copy of a journal may learn what it lacks only from the cell, and only a reply can say so
             self._call("POST", "/alive", {"time": datetime.now(UTC).isoformat(), "alive": [], "missing": []})
-        if waiting and time.monotonic() - max(waiting[0].recorded, self._started_at) > _LONG_WAIT:
-            self._start()
+        for_history = [entry for entry in waiting if entry.in_history]
+        if any(time.monotonic() - entry.recorded > _LONG_WAIT for entry in for_history):
+            for entries in _batches(for_history, lambda entry: entry.json):
+                self._put(entries, [], 2, more=False)  # an agent that has restarted takes no second part
         for entries in _batches(waiting, lambda entry: entry.json):
             self._post_changes(entries)
         if asked:
@@ -312,7 +351,7 @@ class Tracker:
         """After a refusal the others are sent again, which is harmless if the agent has saved them."""
         while entries:
             try:
-                finished, reply = entries, self._call("POST", "/changes", {"changes": [entry.json for entry in entries]})
+                finished, reply = entries, self._call("POST", "/changes", {"changes": [self._as_sent(entry) for entry in entries]})
             except Error as failure:
                 if not failure.changes:
                     raise
@@ -327,12 +366,14 @@ class Tracker:
 
     def _post_answers(self, asked: Round) -> None:
         with self._changed:
-            answers = self._outbox.answers(asked)
+            answers = list(asked.answers.items())
         stopped: set[Name] = set()
-        for some in _batches(answers, lambda answer: answer[0]):
-            alive, missing = ([name_json(name) for name, answer in some if answer == wanted] for wanted in (True, False))
+        alive, missing = ([name_json(name) for name, answer in answers if answer == wanted] for wanted in (True, False))
+        bodies = [{"time": asked.time.isoformat(), "alive": some, "missing": []} for some in _batches(alive, dict)]
+        bodies += [{"time": asked.answered.isoformat(), "alive": [], "missing": some} for some in _batches(missing, dict)]
+        for body in bodies:
             try:
-                stopped |= _stopped(self._call("POST", "/alive", {"time": asked.time.isoformat(), "alive": alive, "missing": missing}))
+                stopped |= _stopped(self._call("POST", "/alive", body))
             except Error as failure:
                 if failure.code not in ("invalid", "too_large"):
                     raise

@@ -31,6 +31,19 @@ class Error(Exception):
         self.changes = changes
 
 
+class Rotation:
+    """Addresses of servers that give the same answers. A reader keeps to one until it fails."""
+
+    def __init__(self, addresses: Sequence[str]) -> None:
+        self.all = list(dict.fromkeys(addresses))
+        self.current = self.all[0]
+
+    def pass_over(self, failed: str) -> None:
+        """Moves on once, although several threads may report the same address."""
+        if failed == self.current:
+            self.current = self.all[(self.all.index(failed) + 1) % len(self.all)]
+
+
 def _tls_file(tls_dir: str, usual: str, cert_managers: str) -> str:
     """Returns the path of a file under whichever of its two names the directory has."""
     paths = [os.path.join(tls_dir, name) for name in (usual, cert_managers)]

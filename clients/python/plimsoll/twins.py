@@ -7,28 +7,36 @@ from .change import Change
 from .events import micros
 from .transport import Error
 
-_WITHIN = 1  # seconds for which a meter is remembered. An equal meter that comes later is taken for a repeat.
+_REMEMBERED = 1 << 15  # meters. An equal meter that comes after so many others is taken for a repeat.
 
 
 class RecentMeters:
-    """The meters that were recorded lately with a time in whole milliseconds."""
+    """The last meters that had nothing to tell them apart but a time in whole milliseconds."""
 
     def __init__(self) -> None:
-        self._first: OrderedDict[Hashable, tuple[Change, float]] = OrderedDict()
+        self._first: OrderedDict[Hashable, Change] = OrderedDict()
+        self._last = 0  # the time of the last meter with no id or uptime, in microseconds
+        self._after_fine = False  # the time before that was not in whole milliseconds
 
-    def admit(self, change: Change, now: float) -> None:
-        """Raises Error for a meter that equals a recent one, unless it is the same object. now is monotonic."""
-        if change.step != "meter" or not change.meters or micros(change.at) % 1000:
+    def admit(self, change: Change) -> None:
+        """Raises Error for a meter that equals a recent one, unless it is the same object."""
+        told_apart = change.id or change.uptime and change.uptime[1] % 1000
+        if change.step != "meter" or not change.meters or told_apart or not self._is_coarse(micros(change.at)):
             return
-        while self._first and now - next(iter(self._first.values()))[1] >= _WITHIN:
-            self._first.popitem(last=False)
-        first, _ = self._first.setdefault(_key(change), (change, now))
-        same_reading = change.uptime is not None and change.uptime == first.uptime
-        if first is not change and not same_reading:
+        if self._first.setdefault(_key(change), change) is not change:
             raise Error(
                 "id_conflict",
-                f"{change.name!r} has just had an equal meter with that time, and the two would count as one: date each meter with now()",
+                f"{change.name!r}: an equal meter with that time was recorded before. If this is the same usage, nothing more is needed. "
+                "If it is new, give it an id, as the time is too coarse to tell the two apart",
             )
+        if len(self._first) > _REMEMBERED:
+            self._first.popitem(last=False)
+
+    def _is_coarse(self, at: int) -> bool:
+        """One fine time in a thousand is in whole milliseconds by chance."""
+        if at != self._last:
+            self._last, self._after_fine = at, self._last % 1000 != 0
+        return at % 1_000_000 == 0 or at % 1000 == 0 and not self._after_fine
 
     def forget(self, change: Change) -> None:
         """Lets a change be made and given again, after its call has failed."""

@@ -97,7 +97,9 @@ export class Agent {
 
   /** @internal Makes one of a Tracker's requests, to a path under /v1/trackers/. */
   trackerCall(method: string, path: string, body: object, signal: AbortSignal): Promise<TrackerReply> {
-    return this.#call(method, `/v1/trackers/${path}`, { body, signal }, this.#trackerTransport);
+    // A Tracker itself refuses a meter that a coarse time would hide, and dates each no after the asking.
+    const headers = { "Plimsoll-Equal-Meters": "retries", "Plimsoll-Missing": "dated" };
+    return this.#call(method, `/v1/trackers/${path}`, { body, headers, signal }, this.#trackerTransport);
   }
 
   async #save(path: string, events: readonly NewEvent[], request: Partial<Request>): Promise<Saved[]> {

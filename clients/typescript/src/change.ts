@@ -5,19 +5,22 @@ import { type Integer, int64, int64s, members } from "./json.js";
 import { fromMicros, micros, type Time } from "./time.js";
 
 const STEPS = ["start", "adopt", "wake", "resize", "meter", "hibernate", "end"] as const;
-const FIELDS = "tenant sandbox step at vcpu_milli memory_mib sizes dimensions meters labels uptime uptime_deduced".split(" ");
+const FIELDS = "tenant sandbox step at id vcpu_milli memory_mib sizes dimensions meters labels uptime uptime_deduced".split(" ");
 const TERMS = ["lease_ms", "vcpu_milli", "memory_mib"];
 const FIRST_TIME_LABEL = "plimsoll.first_time";
 const TRACKER_BYTES = 36 + 8 + 12; // an event's id, boot and change, which the agent adds
+const MAX_ID_BYTES = 128;
 
 export type Step = (typeof STEPS)[number];
 
-/** Something that has happened to a sandbox. Its name, step, time and amounts identify it, so it is saved once. */
+/** Something that has happened to a sandbox. Its name, step, time, uptime, amounts and id identify it, so it is saved once. */
 export interface Change extends Name {
   step: Step;
-  /** Take at and uptime from now(). With a Date's precision, a second equal meter in one millisecond is refused. */
+  /** Take at and uptime from now(). With a Date's precision, a second equal meter in one millisecond needs an id. */
   at: Time;
   uptime?: Uptime;
+  /** Tells a meter, or a resize with meters, from an equal change of the same time. Keep it for the history too. */
+  id?: string;
   /** A start, adopt, wake or resize needs the sandbox's whole size. */
   vcpu_milli?: Integer;
   memory_mib?: Integer;
@@ -55,6 +58,8 @@ export function checkedCopy(change: Change): Change {
   const at = micros(change.at);
   if (at <= 0n) refuse("a change must be dated after 1970");
   const copy: Change = { tenant: text(change.tenant), sandbox: text(change.sandbox), step: change.step, at: fromMicros(at) };
+  if (change.id) copy.id = text(change.id);
+  if (Buffer.byteLength(copy.id ?? "") > MAX_ID_BYTES) refuse(`an id can have ${MAX_ID_BYTES} bytes`);
   if (change.meters) copy.meters = int64s(change.meters);
   if (change.sizes) copy.sizes = int64s(change.sizes);
   if (change.labels) copy.labels = texts(change.labels);

@@ -1,7 +1,8 @@
 /** The two clocks that date a change. Node offers neither: Date.now has only milliseconds, and hrtime stops in a suspension. */
 
-import { readFileSync } from "node:fs";
+import { readFileSync, statSync } from "node:fs";
 import os from "node:os";
+import { threadId } from "node:worker_threads";
 import type { Integer } from "./json.js";
 import { fromMicros, type Time } from "./time.js";
 
@@ -9,6 +10,7 @@ import { fromMicros, type Time } from "./time.js";
 const MILLISECOND = 1_000_000n;
 const UPTIME_TICK = 10n * MILLISECOND; // os.uptime is rounded down to this
 const LEAST_STEP = 100n * MILLISECOND; // the smallest jump of the wall clock that counts as a step
+const RESIDUES = 31741n; // the agent tells two uptimes of one microsecond apart by their remainders
 
 const MAX_SPANS = 64;
 
@@ -18,7 +20,9 @@ export interface Uptime {
   elapsed_ns: Integer;
 }
 
-const bootId = readBootId();
+export const bootId = readBootId();
+// Two threads can read the very same nanosecond, so each rounds down to its own remainder. Containers can share a process id.
+const ownResidue = bootId ? BigInt(process.pid + 1009 * threadId + 7919 * statSync("/proc/self/ns/pid").ino) % RESIDUES : 0n;
 let suspended = 0n; // the boot-time clock is at least this far ahead of hrtime
 let wallOffset = BigInt(Math.round((performance.timeOrigin + performance.now()) * 1000)) * 1000n - process.hrtime.bigint();
 let lastWall = 0n;
@@ -33,12 +37,19 @@ function readBootId(): string {
 
 /** Reads the wall clock in microseconds. Successive readings differ, since equal changes with equal times count as one. */
 export function wallMicros(): bigint {
+  return afterLast(readWall());
+}
+
+function readWall(): bigint {
   const earliest = BigInt(Date.now()) * MILLISECOND;
   const monotonic = process.hrtime.bigint();
   const latest = BigInt(Date.now() + 1) * MILLISECOND - 1n;
   if (monotonic + wallOffset < earliest) wallOffset = earliest - monotonic;
   if (monotonic + wallOffset > latest) wallOffset = latest - monotonic;
-  const wall = (monotonic + wallOffset) / 1000n;
+  return (monotonic + wallOffset) / 1000n;
+}
+
+function afterLast(wall: bigint): bigint {
   const steppedBack = (lastWall - wall) * 1000n > LEAST_STEP;
   lastWall = wall > lastWall || steppedBack ? wall : lastWall + 1n;
   return lastWall;
@@ -63,17 +74,20 @@ function readClocks(): { wall: bigint; elapsed: bigint | undefined } {
   for (let tries = 0; tries < 5; tries++) {
     const began = process.hrtime.bigint();
     const elapsed = bootNanos();
-    const wall = wallMicros();
-    if (process.hrtime.bigint() - began < 2n * MILLISECOND) return { wall, elapsed };
+    const wall = readWall();
+    if (process.hrtime.bigint() - began < 2n * MILLISECOND) return { wall: afterLast(wall), elapsed };
   }
   return { wall: wallMicros(), elapsed: undefined };
 }
 
-/** Reads a change's at and uptime together. Only a daemon on the agent's own machine may give the uptime. */
+/** Reads a change's at and uptime together. No two calls give the same result, even in different processes. */
 export function now(): { at: Time; uptime?: Uptime } {
   const { wall, elapsed } = readClocks();
   const at = fromMicros(wall);
-  return elapsed === undefined ? { at } : { at, uptime: { boot_id: bootId, elapsed_ns: elapsed } };
+  if (elapsed === undefined) return { at };
+  const own = elapsed - ((elapsed - ownResidue) % RESIDUES);
+  // Whole microseconds would pass for a rounded uptime.
+  return { at, uptime: { boot_id: bootId, elapsed_ns: own % 1000n ? own : own - RESIDUES } };
 }
 
 /** A stretch of the boot-time clock in which the wall clock did not step. All numbers are nanoseconds. */
@@ -106,7 +120,7 @@ export class ClockSteps {
    * Returns when the wall clock last showed a time, which is in microseconds. There is no result if the clock has never
    * stepped, as the agent then knows as much, or if the agent runs on another kernel.
    */
-  uptimeAt(time: bigint, agentBootId: string): Uptime | undefined {
+  uptimeAt(time: bigint, agentBootId: string | undefined): Uptime | undefined {
     if (this.#spans.length < 2 || agentBootId !== bootId) return undefined;
     const wall = time * 1000n;
     const span = this.#spans.findLast(({ offset, first, last }) => first <= wall - offset && wall - offset <= last);

@@ -86,6 +86,8 @@ export interface Sandbox extends Name {
   sizes?: Record<string, bigint>;
   dimensions?: Record<string, string>;
   tracked?: boolean;
+  /** A tracker of release 0.3 saved its last event. */
+  former?: boolean;
   /** When the machine was last known to be up, if it has rebooted since the sandbox's last event. */
   ended?: Time;
 }

@@ -29,7 +29,9 @@ export class Entry {
   readonly at: bigint;
   queued = false; // the agent has yet to answer for the change
   inHistory = true;
-  recorded = 0; // by the monotonic clock
+  recorded = 0; // or was last given in a history, by the monotonic clock
+  waitsFor: Round | undefined; // the round whose answers must be sent first
+  datedHere = false; // it was dated while this process ran, and so not in an earlier boot
   outdated = false; // the agent has said that this is an old change, given again
   refusal: PlimsollError | undefined;
 
@@ -48,6 +50,7 @@ export class Entry {
 export interface Round {
   readonly number: number;
   readonly time: bigint; // before alive was asked, so that no renew is dated after a death
+  answered: bigint; // after that, so that no missing note is dated before a stop
   readonly answers: Map<Key, boolean>;
 }
 
@@ -57,7 +60,10 @@ class Sandbox {
   queued = 0; // how many more of those are in the queue
   changedAfter = 0; // the last round that began before its last change
   last: Round | undefined; // the round of its last answer
-  alive = false; // that answer
+  alive = true; // that answer
+  turned: Round | undefined; // the last round whose answer differed from the one before
+  waitsFor: Round | undefined; // as for its last change
+  hasLate = false; // one of its queued changes is in no history
   vouched = false; // the journal listed it, the history left it out, and the first answer of alive was not no
   latest: bigint | undefined; // the time of its last change that was in order
 }
@@ -89,19 +95,53 @@ export class Outbox {
     entry.queued = true;
     entry.recorded = now;
     this.queue.add(entry);
-    if (entry.onlyMeters) return entry;
+    entry.datedHere = this.#began <= entry.at && entry.at <= time;
+    if (entry.onlyMeters) {
+      const known = this.#sandboxes.get(entry.key); // its dimensions come from the changes before it
+      entry.waitsFor = known?.waitsFor;
+      entry.inHistory = !known?.hasLate;
+      return entry;
+    }
     const sandbox = this.#sandbox(entry.key);
     // In a history, an old change that is given again would pass for the latest. So such a change waits to be posted.
     const latest = sandbox.latest ?? this.#began;
     const clockSteppedBack = time < latest;
     entry.inHistory = entry.at >= latest || clockSteppedBack;
     if (entry.inHistory) sandbox.latest = entry.at;
+    else sandbox.hasLate = true;
+    this.#followAnswers(sandbox, entry);
     sandbox.queued++;
     sandbox.changedAfter = this.#roundNumber;
     if (stops(change)) this.#due.delete(entry.key);
     else if (Number(time - entry.at) > 1000 * this.#periodMs) this.#due.hurry(entry.key);
     else this.#due.add(entry.key, now);
     return entry;
+  }
+
+  /** Makes a change wait for its sandbox's unsent answers, unless all that they say is that the sandbox ran until the change. */
+  #followAnswers(sandbox: Sandbox, entry: Entry): void {
+    const { last } = sandbox;
+    if (last && this.#isUnsent(last) && last.number > sandbox.changedAfter) {
+      const onlyYes = sandbox.alive && !this.#isUnsent(sandbox.turned);
+      const saysAsMuch = stops(entry.change) || (!takes(entry.change) && entry.at >= last.time);
+      if (onlyYes && entry.inHistory && saysAsMuch) this.#dropAnswer(last, entry.key);
+      else sandbox.waitsFor = last;
+    }
+    entry.waitsFor = sandbox.waitsFor;
+  }
+
+  #isUnsent(round: Round | undefined): boolean {
+    return round !== undefined && this.rounds.has(round);
+  }
+
+  #dropAnswer(round: Round, key: Key): void {
+    round.answers.delete(key);
+    if (!round.answers.size) this.rounds.delete(round);
+  }
+
+  /** Returns the queued changes that wait for no answers. They go before the oldest round. */
+  ready(): Entry[] {
+    return [...this.queue].filter((entry) => !this.#isUnsent(entry.waitsFor));
   }
 
   /** Takes changes off the queue once the agent has saved them, or has refused them. */
@@ -117,7 +157,9 @@ export class Outbox {
         sandbox.kept.push(entry);
         sandbox.latest ??= entry.at;
       }
-      if (!sandbox.queued) this.#due.add(entry.key, now);
+      if (sandbox.queued) continue;
+      sandbox.hasLate = false;
+      this.#due.add(entry.key, now);
     }
     this.forget(stopped);
   }
@@ -151,7 +193,7 @@ export class Outbox {
   }
 
   /**
-   * Returns what starts the agent's tracker: each running sandbox's confirmed changes, and then all unconfirmed changes.
+   * Returns what starts the agent's tracker: each running sandbox's confirmed changes, and then the unconfirmed ones that are ready.
    * A stop with no take before it is left out. If a fast clock dated that stop, the agent would put it after the next take.
    */
   history(): Entry[] {
@@ -159,7 +201,7 @@ export class Outbox {
       const first = kept.findIndex((entry) => !stops(entry.change));
       return first < 0 ? [] : kept.slice(first);
     });
-    return [...this.#firstHistory, ...confirmed, ...this.queue].filter((entry) => entry.inHistory);
+    return [...this.#firstHistory, ...confirmed, ...this.ready()].filter((entry) => entry.inHistory);
   }
 
   /** Returns the sandboxes that run on only because alive did not deny them at first. A later no is only a doubt. */
@@ -170,9 +212,8 @@ export class Outbox {
   /** Takes the agent's reply to the history. Every sandbox that runs is then due. */
   started(stopped: Iterable<Key>): void {
     for (const entry of this.#firstHistory) {
-      if (!entry.inHistory) continue;
-      const sandbox = this.#sandbox(entry.key);
-      if (!entry.onlyMeters) sandbox.kept.push(entry);
+      if (!entry.inHistory || entry.onlyMeters) continue;
+      this.#sandbox(entry.key).kept.push(entry);
       this.#due.hurry(entry.key);
     }
     this.#firstHistory = [];
@@ -182,7 +223,7 @@ export class Outbox {
 
   /** Makes the sandboxes due that the journal lists and the history does not explain. */
   adopt(listed: Iterable<Key>): void {
-    const explained = new Set(this.#firstHistory.map((entry) => entry.key));
+    const explained = new Set(this.#firstHistory.filter((entry) => !entry.onlyMeters).map((entry) => entry.key));
     for (const key of listed) {
       if (explained.has(key)) continue;
       this.#sandbox(key).vouched = true;
@@ -197,10 +238,13 @@ export class Outbox {
   /** Returns the sandboxes that alive should be asked about now. */
   beginRound(now: number, time: bigint, limit: number): { round: Round; keys: Key[] } {
     this.#roundNumber++;
-    return { round: { number: this.#roundNumber, time, answers: new Map() }, keys: this.#due.take(now, limit) };
+    return { round: { number: this.#roundNumber, time, answered: time, answers: new Map() }, keys: this.#due.take(now, limit) };
   }
 
-  /** Of a row of equal answers, only the last yes or the first no waits, so nothing grows while the agent is away. */
+  /**
+   * Of a row of equal answers, only the last yes waits, and the first answer if it differs from the one before.
+   * So nothing grows while the agent is away.
+   */
   endRound(round: Round, answers: Iterable<[Key, boolean]>): void {
     for (const [key, alive] of answers) {
       const sandbox = this.#sandboxes.get(key);
@@ -209,32 +253,27 @@ export class Outbox {
       if (!last && !alive) sandbox.vouched = false;
       if (last && this.rounds.has(last) && last.number > sandbox.changedAfter && sandbox.alive === alive) {
         if (!alive) continue;
-        last.answers.delete(key);
-        if (!last.answers.size) this.rounds.delete(last);
+        if (last !== sandbox.turned) this.#dropAnswer(last, key);
       }
+      if (alive !== sandbox.alive) sandbox.turned = round;
       sandbox.last = round;
       sandbox.alive = alive;
       round.answers.set(key, alive);
     }
     if (round.answers.size) this.rounds.add(round);
   }
-
-  /** Leaves out the sandboxes that have changed since the round began. */
-  answers(round: Round): [Key, boolean][] {
-    return [...round.answers].filter(([key]) => (this.#sandboxes.get(key)?.changedAfter ?? Infinity) < round.number);
-  }
 }
 
 /**
  * Returns what a later history needs of a stopped sandbox. That is its last stop, whose time shows a take that is given
- * again. After a hibernate, it is also the changes that gave its sizes and dimensions, which a wake may keep.
+ * again. After a hibernate, it is also the change that gave its dimensions, for its meters if the journal is replaced.
  */
 function remains(kept: readonly Entry[]): Entry[] {
   const stop = kept.findLast((entry) => stops(entry.change));
   if (!stop) return [];
   if (stop.change.step === "end") return [stop];
-  const sized = kept.findLast(({ change }) => change.sizes && !stops(change));
-  const described = kept.findLast(({ change }) => change.dimensions && !stops(change));
-  const firstTake = sized || described ? kept.find((entry) => takes(entry.change)) : undefined;
-  return kept.filter((entry) => [firstTake, sized, described, stop].includes(entry));
+  const index = kept.findLastIndex(({ change }) => change.step === "start" || (change.dimensions && !stops(change)));
+  if (!kept[index]?.change.dimensions) return [stop];
+  const itsTake = kept.slice(0, index + 1).findLast((entry) => takes(entry.change));
+  return kept.filter((entry) => [itsTake, kept[index], stop].includes(entry));
 }

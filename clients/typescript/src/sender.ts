@@ -1,6 +1,7 @@
 import { randomUUID } from "node:crypto";
 import type { Agent, TrackerReply } from "./agent.js";
 import { takes } from "./change.js";
+import { bootId } from "./clocks.js";
 import { failureOf, type Logger, PlimsollError } from "./errors.js";
 import { toJSON } from "./json.js";
 import { type Entry, type Key, keyOf, nameOf, type Outbox, type Round } from "./outbox.js";
@@ -25,7 +26,7 @@ interface SenderOptions {
 
 /** Makes a Tracker's requests from its Outbox, and gives the Outbox the replies. Its calls must not overlap. */
 export class Sender {
-  agentBootId = ""; // that of the agent's kernel, once the agent has answered
+  agentBootId: string | undefined; // that of the agent's kernel, once the agent has answered
   mayLackSandboxes = false; // by the agent's last reply
   watchesJournal = false; // the daemon relies on the journal's list, and has not been warned that the list may lack some
   readonly #options: SenderOptions;
@@ -38,8 +39,11 @@ export class Sender {
     this.#outbox = options.outbox;
   }
 
-  /** Fences before it reads the list, or an earlier daemon could start a sandbox that alive is never asked about. */
-  async adoptListed(): Promise<void> {
+  /**
+   * Fences before it reads the list, or an earlier daemon could start a sandbox that alive is never asked about.
+   * It returns the sandboxes that a tracker of release 0.3 left.
+   */
+  async adoptListed(): Promise<Set<Key>> {
     try {
       await this.#put([], [], 1, true);
     } catch (caught) {
@@ -49,15 +53,19 @@ export class Sender {
     if (incomplete) {
       for await (const sandbox of this.#options.agent.tracked()) sandboxes.push(sandbox);
     }
-    this.#outbox.adopt(sandboxes.map(keyOf));
+    this.#outbox.adopt(sandboxes.filter(({ tracked }) => tracked).map(keyOf));
+    return new Set(sandboxes.filter(({ former }) => former).map(keyOf));
   }
 
   /** Gives the history in parts. It asks for no renews, as those follow with the times of their answers. */
   async putHistory(): Promise<void> {
     const vouched = this.#outbox.vouched();
+    const history = this.#outbox.history();
+    // An empty part learns the agent's boot id.
+    if (this.agentBootId === undefined && history.some(({ change }) => change.uptime)) await this.#put([], [], 1, true);
     const parts: { entries: Entry[]; keys: Key[] }[] = [
       ...batches(vouched, (key) => key).map((keys) => ({ entries: [], keys })),
-      ...batches(this.#outbox.history(), (entry) => toJSON(entry.change)).map((entries) => ({ entries, keys: [] })),
+      ...batches(history, (entry) => toJSON(entry.change)).map((entries) => ({ entries, keys: [] })),
     ];
     if (!parts.length) parts.push({ entries: [], keys: [] });
     const stopped = new Set<Key>();
@@ -70,15 +78,29 @@ export class Sender {
     this.#outbox.started(stopped);
   }
 
-  async #put(entries: Entry[], vouched: Key[], part: number, more: boolean): Promise<TrackerReply> {
-    const history = entries.map((entry) => entry.change);
+  /** Gives queued changes to the running tracker as more of its history. An agent that has restarted takes no second part. */
+  async addToHistory(entries: readonly Entry[]): Promise<void> {
+    for (const batch of batches(entries, (entry) => toJSON(entry.change))) await this.#put(batch, [], 2, false, true);
+  }
+
+  /** An uptime of another kernel, as in a virtual machine, dates nothing. Without its boot id, it still tells equal meters apart. */
+  #asSent({ change, datedHere }: Entry): object {
+    const { uptime } = change;
+    const isForeign = uptime && uptime.boot_id !== this.agentBootId && (datedHere || bootId !== this.agentBootId);
+    return isForeign ? { ...change, uptime: { elapsed_ns: uptime.elapsed_ns } } : change;
+  }
+
+  async #put(entries: Entry[], vouched: Key[], part: number, more: boolean, started = false): Promise<TrackerReply> {
+    const history = entries.map((entry) => this.#asSent(entry));
     try {
       const body = { history, alive: vouched.map(nameOf), lease_ms: this.#options.leaseMs, part, more, renew: false };
       const reply = await this.#call("PUT", "", body);
       this.agentBootId = reply.boot_id ?? "";
+      for (const entry of entries) entry.recorded = performance.now();
       return reply;
     } catch (caught) {
       const failure = failureOf(caught);
+      if (failure.code === "not_found" && started) throw failure;
       if (failure.code === "not_found" && part === 1) {
         throw new PlimsollError("not_found", "the agent is of a release before 0.4, and runs no tracker: upgrade the agent first");
       }
@@ -106,7 +128,7 @@ export class Sender {
     let finished = batch;
     let reply: TrackerReply = {};
     try {
-      reply = await this.#post("/changes", { changes: batch.map((entry) => entry.change) });
+      reply = await this.#post("/changes", { changes: batch.map((entry) => this.#asSent(entry)) });
     } catch (caught) {
       const failure = failureOf(caught);
       const refused = this.#refused(batch, failure);
@@ -121,9 +143,11 @@ export class Sender {
 
   async postAnswers(round: Round): Promise<void> {
     const stopped: Key[] = [];
-    for (const answers of batches(this.#outbox.answers(round), ([key]) => key)) {
+    const all = [...round.answers];
+    const alike = [true, false].map((wanted) => all.filter(([, answer]) => answer === wanted));
+    for (const answers of alike.flatMap((some) => batches(some, ([key]) => key))) {
       try {
-        stopped.push(...stoppedIn(await this.postAlive(round.time, answers)));
+        stopped.push(...stoppedIn(await this.postAlive(answers[0]?.[1] ? round.time : round.answered, answers)));
       } catch (caught) {
         const { code, message } = failureOf(caught);
         if (code !== "invalid" && code !== "too_large") throw caught;

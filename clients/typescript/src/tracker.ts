@@ -1,3 +1,4 @@
+import { randomUUID } from "node:crypto";
 import { setImmediate as yieldToIO } from "node:timers/promises";
 import type { Agent } from "./agent.js";
 import { type Change, checkedCopy, checkFields } from "./change.js";
@@ -53,7 +54,7 @@ export class Tracker {
   readonly #changed = new Condition();
   readonly #recording = new Map<Entry, Condition>(); // one for each call of record, so that a reply wakes only its own callers
   readonly #ending = new AbortController(); // its reason is what calls throw once the tracker has stopped
-  #startedAt: number | undefined; // when the agent's present process got the history
+  #started = false; // the agent's present process has the history
   #problem: PlimsollError | undefined; // why nothing is being saved
   #draining = false; // no more renews fall due
 
@@ -78,7 +79,7 @@ export class Tracker {
     this.#alive = alive;
     this.#leaseMs = leaseMs;
     this.#logger = logger;
-    this.#hadHistory = changes.length > 0;
+    this.#hadHistory = changes.some(({ step }) => step !== "meter");
     this.#outbox = new Outbox(leaseMs / 3, changes, wallMicros());
     const onSettled = (entry: Entry) => this.#recording.get(entry)?.notify();
     this.#sender = new Sender({ agent, outbox: this.#outbox, leaseMs, logger, signal: this.#ending.signal, onSettled });
@@ -101,7 +102,7 @@ export class Tracker {
     checkFields(change);
     const copy = checkedCopy(change);
     this.#ending.signal.throwIfAborted();
-    this.#recentMeters.admit(change, copy, performance.now());
+    this.#recentMeters.admit(change, copy);
     const entry = this.#outbox.record(this.#withUptime(copy), performance.now(), wallMicros());
     const settled = new Condition();
     this.#recording.set(entry, settled);
@@ -136,10 +137,11 @@ export class Tracker {
 
   /** With no history to save, a tracker that the journal is not ready for may start later, and queues changes meanwhile. */
   async #awaitStart(timeoutMs: number): Promise<void> {
-    const isDecided = () => this.#startedAt !== undefined || this.#problemIs(HOPELESS);
+    const isDecided = () => this.#started || this.#problemIs(HOPELESS);
+    const mayStartLater = this.#outbox.history().length === 0;
     const firstWaitMs = Math.min(timeoutMs, START_WAIT_MS);
     await this.#changed.waitFor(() => isDecided() || this.#stopped, firstWaitMs);
-    await this.#await(this.#changed, () => isDecided() || (!this.#hadHistory && this.#problemIs(NOT_READY)), timeoutMs - firstWaitMs);
+    await this.#await(this.#changed, () => isDecided() || (mayStartLater && this.#problemIs(NOT_READY)), timeoutMs - firstWaitMs);
     if (this.#problemIs(HOPELESS)) throw this.#problem;
   }
 
@@ -192,8 +194,8 @@ export class Tracker {
 
   async #recoverFrom(failure: PlimsollError): Promise<void> {
     if (failure.code === "fenced" || this.#stopped) throw failure;
-    if (failure.code === "not_found" && this.#startedAt !== undefined) {
-      this.#startedAt = undefined; // the agent has restarted
+    if (failure.code === "not_found" && this.#started) {
+      this.#started = false; // the agent has restarted
       return;
     }
     if (!this.#problemIs([failure.code])) this.#logger.warn(`plimsoll: usage cannot be saved, and stays queued: ${failure.message}`);
@@ -204,9 +206,15 @@ export class Tracker {
 
   /** Is the only caller of alive. The sending loop cannot be, since alive may wait for a call of record. */
   async #ask(): Promise<void> {
-    for (let adopted = !this.#alive; !adopted;) adopted = await this.#attempt(() => this.#sender.adoptListed());
+    let former: Set<Key> | undefined;
+    while (this.#alive && !former) {
+      await this.#attempt(async () => {
+        former = await this.#sender.adoptListed();
+      });
+    }
     const listedAt = performance.now(); // with a slow alive, some sandbox would always be due by the present time
     while (await this.#askThoseDue(listedAt)) await yieldToIO();
+    await this.#checkAlive(former);
     this.#sender.watchesJournal = this.#alive !== undefined && (!this.#hadHistory || this.#outbox.vouched().length > 0);
     this.#inBackground(this.#send());
     let offset = Date.now() - performance.now();
@@ -219,6 +227,24 @@ export class Tracker {
     }
   }
 
+  /** A daemon that keeps a history, as any of release 0.3 did, leaves out the sandboxes that have died. Those must not run on by default. */
+  async #checkAlive(former: Set<Key> | undefined): Promise<void> {
+    const vouched = this.#outbox.vouched();
+    if (!vouched[0] || !(await this.#isAlive(keyOf({ ...nameOf(vouched[0]), sandbox: randomUUID() })))) return;
+    const problem = `alive says yes to a made-up name, so it cannot show that ${vouched[0]} runs: make it say no for a name that the daemon does not know`;
+    if (this.#hadHistory || vouched.some((key) => former?.has(key))) throw new PlimsollError("invalid", problem);
+    this.#logger.warn(`plimsoll: ${problem}`);
+  }
+
+  async #isAlive(key: Key): Promise<boolean | undefined> {
+    try {
+      return !this.#alive || Boolean(await this.#alive(nameOf(key)));
+    } catch (failure) {
+      this.#logger.error(`plimsoll: cannot tell whether ${key} is alive: ${failure}`);
+      return undefined;
+    }
+  }
+
   /** Asks about the sandboxes that were due at a moment of the monotonic clock, and returns whether there may be more. */
   async #askThoseDue(moment = performance.now()): Promise<boolean> {
     this.#clockSteps.look();
@@ -226,12 +252,10 @@ export class Tracker {
     const { round, keys } = this.#outbox.beginRound(moment, wallMicros(), MAX_ITEMS);
     const answers: [Key, boolean][] = [];
     for (const key of keys) {
-      try {
-        answers.push([key, !this.#alive || Boolean(await this.#alive(nameOf(key)))]);
-      } catch (failure) {
-        this.#logger.error(`plimsoll: cannot tell whether ${key} is alive: ${failure}`);
-      }
+      const alive = await this.#isAlive(key);
+      if (alive !== undefined) answers.push([key, alive]);
     }
+    round.answered = wallMicros();
     this.#outbox.endRound(round, answers);
     this.#changed.notify();
     return keys.length === MAX_ITEMS;
@@ -240,26 +264,26 @@ export class Tracker {
   /** Makes one request at a time. */
   async #send(): Promise<void> {
     while (!this.#stopped) {
-      const startedAt = this.#startedAt;
-      await this.#attempt(() => (startedAt === undefined ? this.#putHistory() : this.#postWhatWaits(startedAt)));
+      await this.#attempt(() => (this.#started ? this.#postWhatWaits() : this.#putHistory()));
     }
   }
 
   async #putHistory(): Promise<void> {
     await this.#sender.putHistory();
-    this.#startedAt = performance.now();
+    this.#started = true;
   }
 
   /** Sends the changes first, since the oldest answers may follow some of them. */
-  async #postWhatWaits(startedAt: number): Promise<void> {
+  async #postWhatWaits(): Promise<void> {
     const { queue, rounds } = this.#outbox;
     const patienceMs = this.#sender.watchesJournal ? this.#leaseMs : Infinity;
     const busy = await this.#changed.waitFor(() => queue.size > 0 || rounds.size > 0 || this.#stopped, patienceMs);
-    const waiting = [...queue];
+    const waiting = this.#outbox.ready();
     const [round] = rounds;
     // A copy of a journal may learn what it lacks only from the cell, and only a reply can say so.
     if (!busy) await this.#sender.postAlive(wallMicros(), []);
-    if (waiting[0] && performance.now() - Math.max(waiting[0].recorded, startedAt) > LONG_WAIT_MS) await this.#putHistory();
+    const forHistory = waiting.filter((entry) => entry.inHistory);
+    if (forHistory.some((entry) => performance.now() - entry.recorded > LONG_WAIT_MS)) await this.#sender.addToHistory(forHistory);
     await this.#sender.postChanges(waiting);
     if (round) await this.#sender.postAnswers(round);
   }

@@ -3,6 +3,7 @@
 import { statSync } from "node:fs";
 import http from "node:http";
 import https from "node:https";
+import type { Socket } from "node:net";
 import { join } from "node:path";
 import { type PeerCertificate, TLSSocket } from "node:tls";
 import { promisify } from "node:util";
@@ -67,10 +68,17 @@ export class Transport {
 
   async #exchange(address: string, request: Request, body: string | undefined): Promise<Response> {
     const outgoing = this.#open(address, request);
-    const timer = after(request.timeoutMs, () => outgoing.destroy(new Error(`no answer within ${request.timeoutMs} ms`)));
+    let giveUp = (_: Error) => {};
+    const onAbort = () => giveUp(new Error("the call was ended"));
+    const timer = after(request.timeoutMs, () => giveUp(new Error(`no answer within ${request.timeoutMs} ms`)));
+    request.signal?.addEventListener("abort", onAbort);
     try {
       const incoming = await new Promise<http.IncomingMessage>((resolve, reject) => {
-        outgoing.on("response", resolve).on("error", reject).end(body);
+        giveUp = (reason) => {
+          reject(reason); // Node reports no error while the request waits for one of the pool's sockets
+          outgoing.destroy(reason);
+        };
+        outgoing.on("socket", ignoreLateErrors).on("response", resolve).on("error", reject).end(body);
       });
       const peer = incoming.socket instanceof TLSSocket ? peerOf(incoming.socket) : undefined;
       const bytes = Buffer.concat(await incoming.toArray());
@@ -79,11 +87,12 @@ export class Transport {
       return { status: incoming.statusCode ?? 0, text: plain.toString(), cell: incoming.headers["plimsoll-cell"]?.toString() };
     } finally {
       timer.cancel();
+      request.signal?.removeEventListener("abort", onAbort);
     }
   }
 
-  #open(address: string, { method, path, query = {}, headers, signal }: Request): http.ClientRequest {
-    const options = { method, path: path + queryString(query), headers, signal, agent: this.#plain };
+  #open(address: string, { method, path, query = {}, headers }: Request): http.ClientRequest {
+    const options = { method, path: path + queryString(query), headers, agent: this.#plain };
     if (address.includes("/") || !address.includes(":")) {
       const socketPath = statSync(address).isDirectory() ? join(address, "agent.sock") : address;
       return http.request({ ...options, socketPath });
@@ -91,6 +100,13 @@ export class Transport {
     if (this.#tls) return https.request(`https://${address}`, { ...options, agent: this.#tls.poolOf(this) });
     return http.request(`http://${address}`, options);
   }
+}
+
+const ignore = () => {};
+
+/** Node stops listening to a socket once its reply has ended. If that was an early refusal, the rest of the body then fails to be written. */
+function ignoreLateErrors(socket: Socket): void {
+  socket.off("error", ignore).on("error", ignore);
 }
 
 function peerOf(socket: TLSSocket): PeerCertificate {

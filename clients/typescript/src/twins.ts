@@ -5,52 +5,44 @@ import { PlimsollError } from "./errors.js";
 import { keyOf } from "./outbox.js";
 import { micros } from "./time.js";
 
-const WITHIN_MS = 1000; // how long a meter is remembered. An equal meter that comes later is taken for a repeat.
+const REMEMBERED = 1 << 15; // an equal meter that comes after so many others may be taken for a repeat
 
-interface Recorded {
-  readonly key: string;
-  readonly given: Change; // the daemon's own object, which is never read
-  readonly copy: Change;
-  readonly when: number;
-}
-
-/** The meters that were recorded lately with a time in whole milliseconds, as a Date gives. */
+/** The last meters that had nothing to tell them apart but a time in whole milliseconds, as a Date gives. */
 export class RecentMeters {
-  readonly #first = new Map<string, Recorded>();
-  #sweptAt = 0;
+  #newer = new Map<string, Change>(); // the daemon's own objects, which are never read
+  #older = new Map<string, Change>();
+  readonly #onlyKey = new WeakMap<Change, string>(); // of an object, or "" if the daemon alters that object for each meter
+  #last = 0n; // the time of the last meter with no id or uptime
+  #afterFine = false; // the time before that was not in whole milliseconds
 
-  /** Throws for a meter that equals a recent one, unless it is the same object. now is in milliseconds of the monotonic clock. */
-  admit(given: Change, copy: Change, now: number): void {
-    if (!isCoarseMeter(copy)) return;
-    this.#sweep(now);
+  /** Throws for a meter that equals a recent one, unless it is the same object. */
+  admit(given: Change, copy: Change): void {
+    const toldApart = copy.id || BigInt(copy.uptime?.elapsed_ns ?? 0) % 1000n;
+    if (copy.step !== "meter" || !Object.keys(copy.meters ?? {}).length || toldApart || !this.#isCoarse(micros(copy.at))) return;
     const key = meterKey(copy);
-    const first = this.#first.get(key);
-    if (!first || now - first.when >= WITHIN_MS) {
-      this.#first.set(key, { key, given, copy, when: now });
-      return;
+    this.#onlyKey.set(given, (this.#onlyKey.get(given) ?? key) === key ? key : "");
+    const first = this.#newer.get(key) ?? this.#older.get(key);
+    if (first && (first !== given || !this.#onlyKey.get(given))) {
+      throw new PlimsollError(
+        "id_conflict",
+        `${keyOf(copy)}: an equal meter with that time was recorded before. If this is the same usage, nothing more is needed. ` +
+          "If it is new, give it an id, as the time is too coarse to tell the two apart",
+      );
     }
-    const sameReading = copy.uptime !== undefined && copy.uptime.elapsed_ns === first.copy.uptime?.elapsed_ns;
-    if (first.given === given || sameReading) return;
-    const problem = `${keyOf(copy)} has just had an equal meter with that time, and the two would count as one`;
-    throw new PlimsollError("id_conflict", `${problem}: date each meter with now(), and not with a Date`);
+    if (this.#newer.size === REMEMBERED) [this.#newer, this.#older] = [new Map(), this.#newer];
+    this.#newer.set(key, given);
   }
 
   /** Lets a change be made and given again, after its call has failed. */
   forget(copy: Change): void {
-    if (isCoarseMeter(copy)) this.#first.delete(meterKey(copy));
+    if (copy.step === "meter") for (const meters of [this.#newer, this.#older]) meters.delete(meterKey(copy));
   }
 
-  #sweep(now: number): void {
-    if (now - this.#sweptAt < WITHIN_MS) return;
-    this.#sweptAt = now;
-    for (const { key, when } of this.#first.values()) {
-      if (now - when >= WITHIN_MS) this.#first.delete(key);
-    }
+  /** One fine time in a thousand is in whole milliseconds by chance. */
+  #isCoarse(at: bigint): boolean {
+    if (at !== this.#last) [this.#last, this.#afterFine] = [at, this.#last % 1000n !== 0n];
+    return at % 1_000_000n === 0n || (at % 1000n === 0n && !this.#afterFine);
   }
-}
-
-function isCoarseMeter({ step, at, meters = {} }: Change): boolean {
-  return step === "meter" && Object.keys(meters).length > 0 && micros(at) % 1000n === 0n;
 }
 
 function meterKey({ tenant, sandbox, at, meters, dimensions }: Change): string {

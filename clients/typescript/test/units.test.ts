@@ -2,9 +2,10 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { once } from "node:events";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
+import { EventEmitter, once } from "node:events";
 import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
+import type { AddressInfo, Socket } from "node:net";
 import os from "node:os";
 import { type TestContext, test } from "node:test";
 import {
@@ -22,7 +23,7 @@ import {
   Tracker,
   toJSON,
 } from "../src/index.js";
-import { type Key, keyOf, Outbox, type Round } from "../src/outbox.js";
+import { type Entry, type Key, keyOf, Outbox } from "../src/outbox.js";
 
 const quiet = { warn() {}, error() {} };
 const changeAt = (sandbox: string, step: Step, time: bigint): Change => ({
@@ -148,33 +149,38 @@ function play(seed: number, outbox: Outbox): void {
   };
   const running = new Set<Key>(); // in truth
   const saved = new Map<Key, Change>(); // the last change that the agent has
+  const recorded = new Map<Key, bigint>(); // the time of its last change
   for (let tick = 1; tick < 200; tick++) {
     const time = BigInt(tick);
     const action = pick(["change", "ask", "ask", "send", "restart"]);
     if (action === "change") {
       const sandbox = pick(["a", "b", "c", "d"]);
       const key = keyOf({ tenant: "t", sandbox });
-      const step = pick<Step>(running.has(key) ? ["resize", "end"] : ["start"]);
+      const step = pick<Step>(running.has(key) ? ["resize", "end", "adopt"] : ["start"]);
       running[step === "end" ? "delete" : "add"](key);
       outbox.record(changeAt(sandbox, step, time), tick, time);
+      recorded.set(key, time);
     } else if (action === "ask") {
       const { round, keys } = outbox.beginRound(tick, time, 10);
       assert.deepEqual(new Set(keys), running, "alive is asked about the running sandboxes");
       outbox.endRound(round, new Map(keys.map((key) => [key, true])));
-      const waiting = [...outbox.rounds].flatMap((each) => Outbox.prototype.answers.call(outbox, each));
+      const waiting = [...outbox.rounds].flatMap((each) => [...each.answers].filter(([key]) => each.time > (recorded.get(key) ?? 0n)));
       assert.deepEqual(waiting.map(([key]) => key).sort(), [...running].sort(), "each has its last yes waiting, and no other");
     } else if (action === "restart") {
-      const last = new Map(outbox.history().map((entry) => [entry.key, entry.change.step]));
+      const waiting = [...outbox.queue].filter((entry) => !outbox.ready().includes(entry));
+      const last = new Map([...outbox.history(), ...waiting].map((entry) => [entry.key, entry.change.step]));
       assert.deepEqual(new Set([...last.keys()].filter((key) => last.get(key) !== "end")), running, "the history has what runs");
     } else {
-      const entries = [...outbox.queue];
-      for (const entry of entries) saved.set(entry.key, entry.change);
-      const stopped = entries.map((entry) => entry.key).filter((key) => saved.get(key)?.step === "end");
-      outbox.settle(entries, stopped, tick);
-      for (const round of outbox.rounds) {
-        for (const [key] of outbox.answers(round)) assert(micros(saved.get(key)?.at ?? "") < round.time, "no answer is stale");
+      while (outbox.queue.size || outbox.rounds.size) {
+        const entries = outbox.ready();
+        for (const entry of entries) saved.set(entry.key, entry.change);
+        const stopped = entries.map((entry) => entry.key).filter((key) => saved.get(key)?.step === "end");
+        outbox.settle(entries, stopped, tick);
+        const [round] = outbox.rounds;
+        if (!round) continue;
+        for (const key of round.answers.keys()) assert(micros(saved.get(key)?.at ?? "") < round.time, "no answer is stale");
+        outbox.rounds.delete(round);
       }
-      outbox.rounds.clear();
     }
   }
 }
@@ -184,22 +190,147 @@ function playAll(kind: typeof Outbox): void {
 }
 
 test("an outbox keeps only what the agent needs, and a planted bug is caught", () => {
-  class SendsStaleAnswers extends Outbox {
-    override answers(round: Round): [Key, boolean][] {
-      return [...round.answers];
+  class SendsChangesFirst extends Outbox {
+    override ready(): Entry[] {
+      return [...this.queue];
     }
   }
   playAll(Outbox);
-  assert.throws(() => playAll(SendsStaleAnswers), /stale/);
+  assert.throws(() => playAll(SendsChangesFirst), /stale/);
 });
 
-test("an outage keeps the last yes before the first no", () => {
+/** Plays one word a tick to a running sandbox, and returns the order in which an agent that comes back hears of them. */
+function sentAfterOutage(story: string): string {
   const start = changeAt("sb", "start", 0n);
   const outbox = new Outbox(1, [start], 0n);
   outbox.started([]);
-  for (const [tick, alive] of [true, true, false, false, true, true].entries()) {
-    outbox.endRound(outbox.beginRound(tick, BigInt(tick), 10).round, [[keyOf(start), alive]]);
+  for (const [tick, word] of story.split(" ").entries()) {
+    if (word === "yes" || word === "no") outbox.endRound(outbox.beginRound(tick, BigInt(tick), 10).round, [[keyOf(start), word === "yes"]]);
+    else outbox.record(changeAt("sb", word as Step, BigInt(tick)), tick, BigInt(tick));
   }
-  const waiting = [...outbox.rounds].map((round) => `${round.time} ${outbox.answers(round)[0]?.[1]}`);
-  assert.deepEqual(waiting, ["1 true", "2 false", "5 true"]);
+  const sent: string[] = [];
+  while (outbox.queue.size || outbox.rounds.size) {
+    sent.push(...outbox.ready().map(({ change, at }) => `${change.step} ${at}`));
+    outbox.settle(outbox.ready(), [], 0);
+    const [round] = outbox.rounds;
+    if (!round) continue;
+    sent.push(`${round.answers.get(keyOf(start)) ? "yes" : "no"} ${round.time}`);
+    outbox.rounds.delete(round);
+  }
+  return sent.join(", ");
+}
+
+test("bug 2200: an outage keeps the yes on either side of the first no", () => {
+  assert.equal(sentAfterOutage("yes yes no no yes yes yes"), "yes 1, no 2, yes 4, yes 6");
+});
+
+test("bug 2009: a change follows the answers before it", () => {
+  assert.equal(sentAfterOutage("yes yes no start meter yes"), "yes 1, no 2, start 3, meter 4, yes 5");
+  assert.equal(sentAfterOutage("yes yes start yes no end"), "yes 1, start 2, yes 3, no 4, end 5");
+  assert.equal(sentAfterOutage("yes resize yes end"), "resize 1, end 3");
+});
+
+test("bug 2005: a history has nothing of an earlier life", () => {
+  const outbox = new Outbox(1, [], 0n);
+  for (const [tick, step] of (["start", "hibernate", "start", "hibernate", "wake"] as const).entries()) {
+    const change = { ...changeAt("sb", step, BigInt(tick)), ...(tick ? {} : { sizes: { gpu: 8 }, dimensions: { tier: "gpu" } }) };
+    outbox.settle([outbox.record(change, tick, BigInt(tick))], step === "hibernate" ? [keyOf(change)] : [], tick);
+  }
+  assert.deepEqual(
+    outbox.history().map(({ change }) => change.step),
+    ["wake"],
+  );
+});
+
+interface Body {
+  time?: string;
+  alive?: unknown[];
+  missing?: unknown[];
+  history?: Change[];
+  changes?: Change[];
+}
+
+/** Returns an agent on another kernel that lists the sandbox "listed", and accepts every request of a tracker. */
+function fakeAgent(t: TestContext, onRequest: (body: Body) => void): Agent {
+  const agent = new Agent("/no/agent");
+  t.mock.method(agent, "listing", async () => ({ sandboxes: [{ tenant: "t", sandbox: "listed", tracked: true }] }));
+  t.mock.method(agent, "trackerCall", async (_method: string, _path: string, body: Body) => {
+    onRequest(body);
+    return { stopped: [], boot_id: "another" };
+  });
+  return agent;
+}
+
+test("bug 1215: a yes is dated before the asking, and a no after it", async (t) => {
+  const sent = { alive: [] as bigint[], missing: [] as bigint[] };
+  const requests = new EventEmitter();
+  const noSent = once(requests, "no");
+  const agent = fakeAgent(t, (body) => {
+    for (const list of ["alive", "missing"] as const) if (body.time && body[list]?.length) sent[list].push(micros(body.time));
+    if (sent.missing.length) requests.emit("no");
+  });
+  const asked: bigint[] = [];
+  const tracker = await Tracker.start(agent, {
+    history: [changeAt("listed", "start", 1n), changeAt("ended", "start", 1n)],
+    alive({ sandbox }) {
+      asked.push(micros(now().at));
+      return sandbox === "listed";
+    },
+  });
+  await noSent;
+  await tracker.close();
+  const [[yes = 0n], [first = 0n, last = 0n], [no = 0n]] = [sent.alive, asked, sent.missing];
+  assert.ok(0n < yes && yes < first && last <= no, `asked at ${asked}, with a yes of ${yes} and a no of ${no}`);
+});
+
+test("bug 2016: an uptime of another kernel names no boot", async (t) => {
+  const sent: Change[] = [];
+  const start = (sandbox: string) => ({ ...changeAt(sandbox, "start", 1n), at: now().at, uptime: { boot_id: "own", elapsed_ns: 7n } });
+  const agent = fakeAgent(t, (body) => sent.push(...(body.history ?? body.changes ?? [])));
+  const tracker = await Tracker.start(agent, { history: [start("a")] });
+  await tracker.record(start("b"));
+  await tracker.close();
+  assert.deepEqual(
+    sent.map(({ uptime }) => uptime),
+    [{ elapsed_ns: 7n }, { elapsed_ns: 7n }],
+  );
+});
+
+test("bug 2201: an alive that says yes to any name revives nothing that the history left out", async (t) => {
+  const options = { history: [changeAt("other", "start", 1n)], alive: () => true, logger: quiet };
+  const startAndClose = async () =>
+    (
+      await Tracker.start(
+        fakeAgent(t, () => {}),
+        options,
+      )
+    ).close();
+  await assert.rejects(startAndClose, /made-up name/);
+});
+
+test("bug 2202: a socket that fails after its reply does not end the process", async (t) => {
+  const sockets: Socket[] = [];
+  const onSocket = (message: unknown) => sockets.push((message as { socket: Socket }).socket);
+  subscribe("net.client.socket", onSocket);
+  t.after(() => unsubscribe("net.client.socket", onSocket));
+  const refused = new Agent(await refusing(t, 503, "unavailable")).append([{ type: "usage", tenant: "t" }]);
+  await assert.rejects(refused, { code: "unavailable" });
+  assert.equal(sockets.length, 1);
+  for (let i = 0; i < 2; i++) sockets[0]?.emit("error", new Error("write EPIPE")); // throws if nothing listens
+});
+
+test("bug 2203: an append keeps to its timeout while every socket is in use", async (t) => {
+  const server = createServer(() => {});
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close());
+  const agent = new Agent(`127.0.0.1:${(server.address() as AddressInfo).port}`);
+  const events = [{ type: "usage", tenant: "t" }] as const;
+  const endings = Array.from({ length: 100 }, () => new AbortController());
+  let ended = 0;
+  const others = endings.map(({ signal }) => agent.append(events, { signal }).catch(() => ended++));
+  await assert.rejects(new Appender(agent).append(events, { timeoutMs: 10 }), /within 10 ms/);
+  assert.equal(ended, 0);
+  for (const ending of endings) ending.abort();
+  await Promise.all(others);
+  server.closeAllConnections();
 });

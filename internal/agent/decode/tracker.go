@@ -28,7 +28,7 @@ var (
 
 var (
 	nameFields   = []string{"tenant", "sandbox"}
-	changeFields = []string{"tenant", "sandbox", "step", "at", "vcpu_milli", "memory_mib", "sizes", "dimensions", "meters", "labels", "uptime", "uptime_deduced"}
+	changeFields = []string{"tenant", "sandbox", "step", "at", "id", "vcpu_milli", "memory_mib", "sizes", "dimensions", "meters", "labels", "uptime", "uptime_deduced"}
 	uptimeFields = []string{"boot_id", "elapsed_ns"}
 )
 
@@ -227,6 +227,8 @@ func (d *trackerDecoder) changeField(c *tracker.Change, field string) (err error
 		c.Step = tracker.Step(step)
 	case "at":
 		c.At, err = d.time(field)
+	case "id":
+		c.ID, err = d.ownText(field)
 	case "vcpu_milli":
 		c.VCPUMilli, err = d.wholeNumber(field)
 	case "memory_mib":

@@ -56,6 +56,7 @@ type run struct {
 	*tracker.Tracker
 	token string
 	lease time.Duration
+	twins tracker.Twins
 	// Only the holder of the turn uses these two.
 	newestSeq   int64 // the highest of any request since the last PUT, or -1
 	reportedSeq int64 // that of the last "alive" request that was saved, or -1
@@ -131,10 +132,8 @@ func (s *Service) inTurn(in Request, starts bool, serve func() error) error {
 		defer func() { <-s.turn }()
 	case <-in.Gone:
 	}
-	select {
-	case <-in.Gone:
+	if in.isGone() {
 		return cell.Errorf(cell.Unavailable, "the request was given up before its turn: send it again")
-	default:
 	}
 	if err := s.Check(in.Token, starts); err != nil {
 		return err

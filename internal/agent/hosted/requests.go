@@ -32,6 +32,19 @@ type Request struct {
 	Token string
 	Body  Body
 	Gone  <-chan struct{} // is closed once nobody waits for the answer; may be nil
+	// RefusesTwins says that the client itself refuses what tracker.Twins would, so an equal meter in its request is a retry.
+	RefusesTwins bool
+	// DatesMissing says that the client sends its noes apart, with a time from after the asking.
+	DatesMissing bool
+}
+
+func (in Request) isGone() bool {
+	select {
+	case <-in.Gone:
+		return true
+	default:
+		return false
+	}
 }
 
 // Reply is the answer to a request that succeeded.
@@ -188,11 +201,42 @@ func (s *Service) Changes(ctx context.Context, in Request) (reply Reply, err err
 		if err := s.ready(ctx); err != nil {
 			return err
 		}
-		s.running.newestSeq = max(s.running.newestSeq, *request.Seq)
-		reply, err = s.running.record(ctx, in.Body)
+		forget, err := s.running.admitMeters(in, *request.Seq)
+		if err == nil {
+			s.running.newestSeq = max(s.running.newestSeq, *request.Seq)
+			reply, err = s.running.record(ctx, in.Body)
+		}
+		if err != nil || in.isGone() {
+			forget()
+		}
 		return err
 	})
 	return reply, err
+}
+
+// admitMeters refuses a request that has a twin, unless its seq shows it to be a copy of an earlier request.
+// After forget, the client may send the request's meters again.
+func (r *run) admitMeters(in Request, seq int64) (forget func(), err error) {
+	var admitted []func()
+	if !in.RefusesTwins && seq > r.newestSeq {
+		number := 0
+		_, err = read(in.Body, decode.ChangesForm, decode.TrackerLists{Change: func(c tracker.Change) error {
+			number++
+			forget, twin := r.twins.Admit(&c, nil)
+			if twin != nil {
+				return &cell.Error{Code: cell.CodeOf(twin), Message: fmt.Sprintf(`change %d of "changes": %v`, number, twin), Changes: []int{number}}
+			}
+			if forget != nil {
+				admitted = append(admitted, forget)
+			}
+			return nil
+		}})
+	}
+	return func() {
+		for _, forget := range admitted {
+			forget()
+		}
+	}, err
 }
 
 func (r *run) record(ctx context.Context, body Body) (Reply, error) {
@@ -259,6 +303,9 @@ func (s *Service) Alive(ctx context.Context, in Request) (reply Reply, err error
 	request, alive, missing, err := readAlive(in.Body)
 	if err != nil {
 		return reply, err
+	}
+	if in.DatesMissing {
+		arrived = request.Time
 	}
 	err = s.inTurn(in, false, func() error {
 		r, seq := s.running, *request.Seq

@@ -21,6 +21,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/tails"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -240,6 +241,11 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 		} else if e.Hold != "" {
 			j.Release(e.Hold)
 		}
+		if taken := saved[i].IDsTaken; taken > 0 {
+			renamed := *e
+			renamed.ID = trackerid.NthID(e, taken)
+			e = &renamed
+		}
 		if !saved[i].Duplicate {
 			how := j.placer.Place(e, &placed, saved[i].Seq, j.granting.floorOf(e.Tenant, j.floor), &common)
 			if how.Amended {
@@ -302,7 +308,7 @@ func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Conf
 			if err := a.Admit(&w.Attempts[k], q, &saved[n]); err != nil {
 				return 0, 0, explain(err, events, n)
 			}
-			confirmation.note(n, confirmedID{q.Key, w.Attempts[k].Recalled})
+			confirmation.note(n, confirmedID{w.Attempts[k].Key, w.Attempts[k].Recalled})
 			if !saved[n].Duplicate {
 				fresh++
 			}

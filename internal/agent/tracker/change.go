@@ -6,11 +6,14 @@ import (
 	"maps"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
+
+const maxIDBytes = 128
 
 // Name identifies a sandbox: its Tenant and Sandbox.
 type Name = running.Name
@@ -49,12 +52,14 @@ func (s Step) Stops() bool { return s == Hibernate || s == End }
 // Sizes reports whether the step gives the sandbox's size.
 func (s Step) Sizes() bool { return s.Takes() || s == Resize }
 
-// Change is something that has happened to a sandbox. Its Name, Step, At and amounts identify the change, so
+// Change is something that has happened to a sandbox. Its Name, Step, At, Uptime, amounts and ID identify the change, so
 // the change is saved once however often it is given. A daemon can keep it as JSON.
 type Change struct {
 	Name
 	Step Step      `json:"step"`
 	At   time.Time `json:"at"` // when it happened
+	// ID is optional. It tells a meter, or a resize with Meters, from an equal change of the same time. Other changes ignore it.
+	ID string `json:"id,omitzero"`
 	// Uptime is optional. Read together with At, it lets a journal date the change although the wall clock was wrong.
 	Uptime event.Uptime `json:"uptime,omitzero"`
 	// UptimeDeduced is for client libraries. It says that Uptime was worked out from At, so another clock may have given At.
@@ -79,6 +84,8 @@ func (c *Change) Check() error {
 		return c.refusal(cell.Invalid, `"at" is required: a change needs the time at which it happened`)
 	case !event.TimeOf(c.At).Valid():
 		return c.refusal(cell.Invalid, `"at" must be after 1970-01-01T00:00:00Z and before the year 10000`)
+	case len(c.ID) > maxIDBytes || !utf8.ValidString(c.ID): // JSON would alter other bytes, and so the change's identity
+		return c.refusal(cell.Invalid, `"id" must be UTF-8 of at most %d bytes`, maxIDBytes)
 	case c.Step.Sizes() && c.Size == Size{} && len(c.Sizes) == 0:
 		return c.refusal(cell.Invalid, `a %s needs the sandbox's size: give "vcpu_milli", "memory_mib" or "sizes"`, c.Step)
 	}

@@ -65,7 +65,7 @@ func (d *daemon) start() {
 	d.began, d.started, d.nextReport, d.appends = d.now, false, 0, 0
 	var history []tracker.Change
 	for _, r := range d.reports {
-		if r.heard {
+		if r.heard && !d.omits(r) {
 			history = append(history, r.Change)
 		}
 	}

@@ -30,6 +30,7 @@ type fleet struct {
 
 	// What the seed allows. Disorder under a wrong clock cannot be undone, so a history never has both.
 	wrongClocks, disorder, images bool
+	sharedTimes                   bool          // meters come in groups of one time
 	lateness                      int           // a daemon hears of one change in so many ticks
 	spacing                       time.Duration // the least time between two changes of a sandbox
 }
@@ -53,6 +54,7 @@ func (f *fleet) lifeOf(name tracker.Name) *life { return f.lives[name.Sandbox[0]
 func newFleet(seed uint64, planted bug) *fleet {
 	f := &fleet{random: rand.New(rand.NewPCG(seed, 1)), now: billingtest.Start.Add(time.Second), bug: planted}
 	f.wrongClocks, f.images = f.one(3), f.one(3)
+	f.sharedTimes = seed >= firstSharedTimesSeed
 	f.lateness = pick(f, 2, 5, 20)
 	f.disorder = !f.wrongClocks && f.one(2)
 	for _, name := range []string{"a", "b", "c"} {
@@ -130,6 +132,9 @@ func (f *fleet) happen(l *life, d *daemon, step tracker.Step) {
 	r := &report{Change: c, happened: f.now}
 	if d.reports = append(d.reports, r); len(d.unheard()) == 1 && f.one(2) {
 		d.hear(r)
+	}
+	if f.sharedTimes && step == tracker.Meter {
+		f.meterAgain(l, d, c)
 	}
 }
 

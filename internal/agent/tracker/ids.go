@@ -2,7 +2,9 @@ package tracker
 
 import (
 	"encoding/hex"
+	"fmt"
 	"hash/maphash"
+	"strconv"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -27,31 +29,61 @@ func (t tag) String() string { return hex.EncodeToString(t[:]) }
 
 // identity is what the recent changes say of a change that has just been given.
 type identity struct {
-	id     string
-	exact  bool // the id covers the change's amounts
-	repeat bool // this tracker was given the change before
+	id      string // tells the change from every other that this tracker has been given
+	eventID string // the id that the journal tries first
+	amounts string // see event.Hints, as for reading
+	reading uint16
+	exact   bool // id covers the change's amounts
+	repeat  bool // this tracker was given the change before
 }
 
 // recentChanges tells a change that is given again from another change with the same sandbox, step and time.
 // Each map goes from the hash of an id to the hash of the amounts that were first given with that id.
 type recentChanges struct{ newer, older map[uint64]uint64 }
 
-// identify gives a change the id that every release has given it. The first change with a sandbox, step and time has
+// identify leaves the id of a change with meters to the journal, which knows what earlier trackers have saved.
+func (r *recentChanges) identify(c *Change) (identity, error) {
+	at, amounts := event.TimeOf(c.At), c.amounts()
+	if c.ID != "" && len(c.Meters) > 0 && (c.Step == Meter || c.Step == Resize) {
+		return r.noteExact(trackerid.MarkedID(c.Name, at, fmt.Sprintf("%s id %d %s %s", c.Step, len(c.ID), c.ID, amounts))), nil
+	}
+	found, err := r.identifyByOrder(c, amounts)
+	if err != nil || len(c.Meters) == 0 && c.Step != Meter {
+		return found, err
+	}
+	if found.amounts = amounts; found.exact && c.Dimensions == nil && c.terms().sizes == nil { // the journal does not compare sets
+		found.eventID = trackerid.TimedID(c.Name, at, string(c.Step))
+	}
+	if reading := c.reading(); c.Step == Meter && reading != 0 {
+		found.reading, found.id = reading, found.id+strconv.Itoa(int(reading))
+		_, found.repeat = r.note(found.id, "")
+	}
+	return found, nil
+}
+
+// reading is the trackerid.Reading of what the daemon itself read.
+func (c *Change) reading() uint16 {
+	if c.UptimeDeduced {
+		return trackerid.Reading(c.At, 0)
+	}
+	return trackerid.Reading(c.At, c.Uptime.Elapsed)
+}
+
+// identifyByOrder gives a change the id that every release has given it. The first change with a sandbox, step and time has
 // an id made of those three. A later meter or resize with other amounts has an id that covers the amounts too.
 // So has every meter with dimensions of its own, since the journal does not compare the dimensions of the other meters.
 // A sandbox cannot start or stop twice at one time, so a second take or stop with other amounts is refused.
-func (r *recentChanges) identify(c *Change) (identity, error) {
-	at, amounts := event.TimeOf(c.At), c.amounts()
+func (r *recentChanges) identifyByOrder(c *Change, amounts string) (identity, error) {
 	if c.Step == Meter && c.Dimensions != nil {
 		return r.identifyExactly(c, amounts), nil
 	}
-	id := trackerid.TimedID(c.Name, at, string(c.Step))
+	id := trackerid.TimedID(c.Name, event.TimeOf(c.At), string(c.Step))
 	same, seen := r.note(id, amounts)
 	switch {
 	case !seen:
-		return identity{id: id}, nil
+		return identity{id: id, eventID: id}, nil
 	case same || c.Step.Stops() && len(c.Meters) == 0:
-		return identity{id: id, repeat: true}, nil
+		return identity{id: id, eventID: id, repeat: true}, nil
 	case c.Step.Takes() || c.Step.Stops():
 		return identity{}, errOtherAmounts(c.Sandbox, c.Step)
 	}
@@ -60,9 +92,12 @@ func (r *recentChanges) identify(c *Change) (identity, error) {
 
 // identifyExactly gives a change the id that covers its amounts.
 func (r *recentChanges) identifyExactly(c *Change, amounts string) identity {
-	id := trackerid.TimedID(c.Name, event.TimeOf(c.At), string(c.Step)+" "+amounts)
-	_, seen := r.note(id, amounts)
-	return identity{id: id, exact: true, repeat: seen}
+	return r.noteExact(trackerid.TimedID(c.Name, event.TimeOf(c.At), string(c.Step)+" "+amounts))
+}
+
+func (r *recentChanges) noteExact(id string) identity {
+	_, seen := r.note(id, "")
+	return identity{id: id, eventID: id, exact: true, repeat: seen}
 }
 
 // amounts stands for all that a change says which is billed.
@@ -74,6 +109,10 @@ func (c *Change) amounts() string {
 }
 
 func errOtherAmounts(sandbox string, step Step) error {
+	if step == Meter || step == Resize {
+		return cell.Errorf(cell.IDConflict, "sandbox %.200q has a %s at that time from before the upgrade, with other amounts or labels. "+
+			"If this is the same usage, nothing more is needed. If it is new, give it an id", sandbox, step)
+	}
 	return cell.Errorf(cell.IDConflict, "sandbox %.200q already has a %s at that time, with other amounts: give this one a time of its own", sandbox, step)
 }
 

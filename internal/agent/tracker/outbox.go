@@ -180,8 +180,10 @@ func (c *Core) heardEvent(p *Pending) event.Event {
 
 func (c *Core) eventOf(p *Pending) event.Event {
 	e, own := p.event, &p.own
-	// A new change with meters must be told from another of the same time, which only its content can do.
-	e.Hints = &event.Hints{Uptime: p.uptime, Deduced: p.bareTime || p.deduced, DerivedID: p.history || p.repeat || p.exact || len(e.Values) == 0}
+	e.Hints = &event.Hints{
+		Uptime: p.uptime, Deduced: p.bareTime || p.deduced, DerivedID: p.history || p.repeat || p.exact || len(e.Values) == 0,
+		Amounts: p.amounts, Reading: p.reading, FollowsOther: p.exact,
+	}
 	if e.Tracked {
 		e.Change = tagOf(p.id).String()
 	}

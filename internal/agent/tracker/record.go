@@ -195,9 +195,12 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 		return queued
 	}
 	p := &Pending{identity: id, event: change.event(), step: change.Step, own: change.terms(), uptime: change.Uptime, queued: c.now.Steady, history: history, late: history}
+	if p.uptime.BootID == "" { // it only tells one reading from another
+		p.uptime = event.Uptime{}
+	}
 	at, s := p.event.Time, c.get(change.Name)
 	c.compareClocks(p.moment())
-	p.event.ID, p.prompt, p.inTime = id.id, c.isPrompt(p.moment()), at >= c.horizon()
+	p.event.ID, p.prompt, p.inTime = id.eventID, c.isPrompt(p.moment()), at >= c.horizon()
 	p.stepped = c.now.Steady-c.now.Time.Sub(at) < c.steppedAt
 	if p.prompt && !history && p.uptime.BootID == "" { // the journal may be away until that clock has been set
 		p.uptime = c.uptimeAt(at)

@@ -33,6 +33,7 @@ type bug struct {
 	keeps            func(*event.Event) bool // whether the journal gets an event, which it may alter
 	hidesDuplicates  bool                    // from the tracker
 	losesAdjustments bool
+	losesMeterIDs    bool // on the way to the tracker
 	onlyReboots      bool // the tracker takes a suspension for a reboot, and so does not renew at its end
 }
 
@@ -297,13 +298,17 @@ func TestEveryPlantedBugIsCaught(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(200) {
-				if _, err := try(seed, planted, map[limit]time.Duration{}); err != nil {
-					t.Logf("seed %d catches it", seed)
-					return
-				}
-			}
-			t.Error("no seed catches it")
+			wantCaught(t, planted, 0)
 		})
 	}
+}
+
+func wantCaught(t *testing.T, planted bug, first uint64) {
+	for seed := first; seed < first+200; seed++ {
+		if _, err := try(seed, planted, map[limit]time.Duration{}); err != nil {
+			t.Logf("seed %d catches it", seed)
+			return
+		}
+	}
+	t.Error("no seed catches it")
 }

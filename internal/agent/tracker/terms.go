@@ -1,12 +1,12 @@
 package tracker
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 )
 
 // terms is what a sandbox is charged by. A nil set is one that the tracker does not know, and that its events
@@ -38,23 +38,7 @@ func (t terms) keepingNothing() terms {
 	return t
 }
 
-// setsKey is a text that differs for any two pairs of sets. It is empty if both sets are nil.
-func (t *terms) setsKey() string {
-	var key []byte
-	if t.sizes != nil {
-		key = append(key, " sizes"...)
-	}
-	for _, v := range t.sizes {
-		key = fmt.Appendf(key, " %d %s %d", len(v.Name), v.Name, v.Amount)
-	}
-	if t.dimensions != nil {
-		key = append(key, " dimensions"...)
-	}
-	for _, l := range t.dimensions {
-		key = fmt.Appendf(key, " %d %s %d %s", len(l.Name), l.Name, len(l.Text), l.Text)
-	}
-	return string(key)
-}
+func (t *terms) setsKey() string { return trackerid.SetsKey(t.sizes, t.dimensions) }
 
 type termsKey struct {
 	Size

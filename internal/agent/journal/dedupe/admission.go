@@ -25,8 +25,11 @@ type attempt struct {
 	dated    event.Time // that, or its hold's
 	truly    event.Time // that, less the error of the clock that it is taken to be from
 	twin     uint64     // its key among the events that were recalled with no id, if it may be one
+	metered  *metered   // if it is a tracker's change with meters
+	Key      uint64     // of the id that it has once it is admitted, or zero
 	content  uint32
 	derived  bool // its id stands for its content
+	change   bool // it is a tracker's take, resize or stop
 	hasID    bool
 	ageless  bool // it may be of any age, as a repeat would change no bill
 	Follows  bool // it is saved only if the event before it is
@@ -52,14 +55,26 @@ func (a *Admission) Describe(e *event.Event, asked OwnTime, w *Scratch) (try att
 		try.twin = w.TwinKey(e, try.dated)
 	}
 	q.Key, try.content = retryid.Key(e.ID), w.ContentHash(e)
-	try.derived = e.Hints != nil && e.Hints.DerivedID
+	try.Key, try.derived, try.change = q.Key, e.Hints != nil && e.Hints.DerivedID, e.Change != ""
+	if e.Hints != nil && e.Hints.Amounts != "" {
+		try.metered = &metered{*e, w}
+		try.metered.Time, try.metered.ReportedTime = asked.Given, event.Unset
+	}
 	return try, q
 }
 
 // ContentHash covers all that an event says but its id, its time, and what a tracker or the journal chooses anew
 // for each try: the boot, the name of the change, a tracked event's lease, and the sizes and dimensions that a tracker fills in.
+// It also leaves out the labels of a tracker's change, so that other content means other amounts.
 // Stored ids keep such hashes, so the hash of an event that needs no level 2 must never change.
 func (w *Scratch) ContentHash(e *event.Event) uint32 {
+	if len(e.Labels) > 0 && (e.Change != "" || trackerid.HasPlainMeterID(e)) {
+		return w.hash(e, nil)
+	}
+	return w.hash(e, e.Labels)
+}
+
+func (w *Scratch) hash(e *event.Event, labels []event.Label) uint32 {
 	b := append(w.data[:0], byte(e.Type))
 	b = varint.AppendSized(varint.AppendSized(b, e.Tenant), e.Sandbox)
 	values := e.Values
@@ -71,7 +86,7 @@ func (w *Scratch) ContentHash(e *event.Event) uint32 {
 	for _, v := range values {
 		b = le.AppendUint64(varint.AppendSized(b, v.Name), uint64(v.Amount))
 	}
-	given, _ := event.CutFirstTime(e.Labels)
+	given, _ := event.CutFirstTime(labels)
 	for _, l := range given {
 		b = varint.AppendSized(varint.AppendSized(b, l.Name), l.Text)
 	}
@@ -181,10 +196,14 @@ func (a *Admission) Admit(try *attempt, q retryid.Query, result *Saved) error {
 		return nil
 	} else if !try.hasID {
 		return a.age.late(try.age)
+	} else if try.metered != nil {
+		return a.admitMetered(try, q, result)
 	}
 	first, known, err := a.Judge(try, q)
 	var asked retryid.Asked
-	if !a.timedIDs {
+	if try.change {
+		asked = retryid.AskedByTracker
+	} else if !a.timedIDs {
 		asked = retryid.AskedFor(try.asked)
 	}
 	switch {
@@ -195,7 +214,13 @@ func (a *Admission) Admit(try *attempt, q retryid.Query, result *Saved) error {
 		return nil
 	case known:
 		return ErrIDConflict
-	case a.refusal != nil:
+	}
+	return a.add(try, q, asked, result)
+}
+
+// add remembers a new id.
+func (a *Admission) add(try *attempt, q retryid.Query, asked retryid.Asked, result *Saved) error {
+	if a.refusal != nil {
 		return Unremembered{a.refusal}
 	}
 	a.g.ahead.note(try.dated, a.wall, a.past)
@@ -255,13 +280,28 @@ type OwnTime struct{ Given, Age event.Time }
 
 // LandedContent is the ContentHash of a landed event, which has only the key of its id if that id was local.
 func (w *Scratch) LandedContent(e *event.Event, key uint64) uint32 {
-	named := *e
-	if e.ID == "" {
-		if id := trackerid.IDOfTrackersSets(e); id != "" && retryid.Key(id) == key {
-			named.ID = id
-		}
-	}
+	named := withTrackersID(e, key)
 	return w.ContentHash(&named)
+}
+
+// LandedAsked is AskedIf for such an event.
+func LandedAsked(ownTime bool, e *event.Event, key uint64) retryid.Asked {
+	named := withTrackersID(e, key)
+	return AskedIf(ownTime, &named)
+}
+
+// withTrackersID gives a landed event its local id back, if that id changes how the event is compared.
+func withTrackersID(e *event.Event, key uint64) event.Event {
+	named := *e
+	if e.ID != "" {
+		return named
+	}
+	if id := trackerid.IDOfTrackersSets(e); id != "" && retryid.Key(id) == key {
+		named.ID = id
+	} else {
+		named.ID = trackerid.MeterID(e, key)
+	}
+	return named
 }
 
 // Saved is where an append put one event.
@@ -271,4 +311,6 @@ type Saved struct {
 	Epoch     event.Epoch `json:"epoch"`
 	Moved     bool        `json:"moved"`     // it could not keep its own time
 	Duplicate bool        `json:"duplicate"` // its id was saved before, and this is that result
+	// IDsTaken is for the journal's own use. It counts the ids of a tracker's new event that other usage had.
+	IDsTaken uint8 `json:"-"`
 }

@@ -22,6 +22,8 @@ type Options struct {
 	Clocks   *stamp.Clocks
 	// ReadFailed returns the refusal for a file of ids that cannot be read. boot is the reading of the boot-time clock.
 	ReadFailed func(err error, boot time.Duration) error
+	// ReadEvent returns the journal's event at a place, if it still has that event.
+	ReadEvent func(place) (event.Event, bool)
 }
 
 // Guard has what the judging of ids keeps from one append to the next.

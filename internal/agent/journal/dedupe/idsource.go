@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 )
 
@@ -131,6 +132,9 @@ func AskedIn(r *wal.Record, e *event.Event) retryid.Asked {
 
 // AskedIf gives nothing for an event that may have lost its first time for want of room.
 func AskedIf(ownTime bool, e *event.Event) retryid.Asked {
+	if e.Change != "" || e.Type == event.Usage && trackerid.MeterID(e, retryid.Key(e.ID)) != "" {
+		return retryid.AskedByTracker
+	}
 	if !ownTime || !retime.HasRoomForFirstTime(e) {
 		return 0
 	}

@@ -18,6 +18,7 @@ import (
 // otherLease is a landed event whose id the journal has with other content.
 type otherLease struct {
 	twin  uint64 // see retryKey
+	bare  uint64 // see bareKey
 	at    event.Time
 	lease time.Duration
 	meter bool
@@ -45,7 +46,7 @@ type leaseRetry struct {
 
 // retryKey stands for an event's content, but for its lease. It also leaves out the size of a tracker's meter,
 // which is only what that tracker took it to be: one of the two may have heard of a resize late. For the same reason it leaves
-// out the sizes and dimensions that a tracker may have added. Any other daemon means the dimensions that it gives.
+// out the sizes and dimensions that a tracker may have added, and a change's labels. Any other daemon means the dimensions that it gives.
 func (w *Scratch) retryKey(e *event.Event, key uint64) uint64 {
 	bare := *e
 	if trackerid.IsTrackersMeter(e, key) {
@@ -53,8 +54,15 @@ func (w *Scratch) retryKey(e *event.Event, key uint64) uint64 {
 		bare.Type = event.Usage
 	}
 	if e.Tracked || trackerid.IsTrackersMeter(e, key) {
-		bare.Sizes, bare.Dimensions = nil, nil
+		bare.Sizes, bare.Dimensions, bare.Labels = nil, nil, nil
 	}
+	return w.TwinKey(&bare, event.Unset)
+}
+
+// bareKey stands for an event without its dimensions and labels. It is for a meter with a marked id, since the mark may not have landed.
+func (w *Scratch) bareKey(e *event.Event) uint64 {
+	bare := *e
+	bare.Dimensions, bare.Labels = nil, nil
 	return w.TwinKey(&bare, event.Unset)
 }
 
@@ -68,12 +76,15 @@ func (l *LeaseRetries) NoteLanded(key uint64, e *event.Event, w *Scratch) {
 	if l.Landed == nil {
 		l.Landed, l.open = map[uint64]otherLease{}, map[running.Name]leaseRetry{}
 	}
-	l.Landed[key] = otherLease{w.retryKey(e, key), retime.Billed(e), lease, meter}
+	l.Landed[key] = otherLease{w.retryKey(e, key), w.bareKey(e), retime.Billed(e), lease, meter}
 }
 
 // Repeats reports whether a saved event is such a retry, and can be left out whatever follows it.
 func (l *LeaseRetries) Repeats(at place, key uint64, e *event.Event, w *Scratch) bool {
 	first, unlike := l.Landed[key]
+	if unlike && trackerid.HasMarkedID(e) && first.bare == w.bareKey(e) {
+		return true
+	}
 	if !unlike || first.twin != w.retryKey(e, key) {
 		return false
 	}

@@ -174,7 +174,7 @@ func (r *Reading) take(at place, e *event.Event, clues clue.Set, w *dedupe.Scrat
 		r.twins = true
 		return r.takeTwin(&entry, w.TwinKey(e, e.FirstTime()), e)
 	}
-	entry.Key, entry.Asked = key, dedupe.AskedIf(clues.OwnTimes.Has(at.Seq), e)
+	entry.Key, entry.Asked = key, dedupe.LandedAsked(clues.OwnTimes.Has(at.Seq), e, key)
 	own, known, err := ids.FindOwn(entry.Key)
 	switch {
 	case err != nil:
@@ -187,6 +187,9 @@ func (r *Reading) take(at place, e *event.Event, clues clue.Set, w *dedupe.Scrat
 		}
 		r.noteRepeat(own.Position, e)
 	case !own.Asked.Contradicts(entry.Asked):
+		if e.Type == event.Usage && entry.Asked == retryid.AskedByTracker { // this journal gave the id to other amounts of the same time
+			r.remember(&entry, e)
+		}
 		r.leases.NoteLanded(key, e, w)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
@@ -73,10 +74,23 @@ func (r *Reading) repeatsByID(from *wal.Record, at place, e *event.Event, upTo e
 	repeat = repeat && r.wanted[other.Epoch].Has(other.Seq) && // a recovery may have undone an earlier reading's
 		other.Repeats(&retryid.Entry{Content: w.ContentHash(e), Asked: dedupe.AskedIn(from, e)})
 	repeat = repeat || r.leases.Repeats(at, key, e, w)
+	if err == nil && !repeat {
+		repeat, err = r.landedUnderOtherID(*e, w)
+	}
 	if err == nil && !repeat && r.twins && e.FirstTime() <= upTo {
 		_, repeat, err = rc.Guard.ClaimTwin(w.TwinKey(e, e.FirstTime()), key)
 	}
 	return repeat, err
+}
+
+// landedUnderOtherID reports whether an event is a tracker's meter that has landed with its trackerid.OtherMeterID.
+func (r *Reading) landedUnderOtherID(e event.Event, w *dedupe.Scratch) (bool, error) {
+	if e.ID = trackerid.OtherMeterID(&e); e.ID == "" {
+		return false, nil
+	}
+	other, known, err := r.rc.Guard.IDs.FindRecalled(retryid.Key(e.ID))
+	sameAmounts := !trackerid.HasPlainMeterID(&e) || other.Content == w.ContentHash(&e)
+	return known && sameAmounts && r.wanted[other.Epoch].Has(other.Seq), err
 }
 
 func (r *Reading) hasUnindexed() bool { return r.twins || r.forgetful() || len(r.leases.Landed) > 0 }

@@ -11,3 +11,8 @@ func TestThePythonOutboxKeepsOnlyWhatTheAgentNeeds(t *testing.T) {
 	needPython(t)
 	output(t, python(module+"/clients/python/test_outbox.py"))
 }
+
+func TestThePythonClientMakesTheRightRequests(t *testing.T) {
+	needPython(t)
+	output(t, python(module+"/clients/python/test_requests.py"))
+}

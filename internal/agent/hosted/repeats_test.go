@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host/memjournal"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
@@ -76,6 +77,34 @@ func TestBug2008AHistoryOfConfirmedChangesAlwaysFits(t *testing.T) {
 		}
 		if got := s.Status().Sandboxes; got != sandboxes {
 			t.Errorf("%d sandboxes run", got)
+		}
+	})
+}
+
+func TestBug1085AMeterThatACoarseTimeWouldHideIsRefusedWithNoClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, meter := newService(t, func() error { return nil }), happen(0, tracker.Meter, 0)
+		saved := s.Journal.(*memjournal.Journal)
+		meter.Meters = map[string]int64{"calls": 1}
+		post := func(seq int, want cell.Code, changes ...tracker.Change) {
+			t.Helper()
+			if _, err := s.Changes(t.Context(), requestWith("a", object{"seq": seq, "changes": changes})); cell.CodeOf(err) != want {
+				t.Errorf("request %d gave %v", seq, err)
+			}
+		}
+		testkit.Must(s.Start(t.Context(), request("a", `{}`)))
+		post(1, cell.IDConflict, meter, meter)
+		saved.Fail(cell.Errorf(cell.JournalFull, "full"))
+		post(2, cell.JournalFull, meter)
+		saved.Fail(nil)
+		time.Sleep(time.Second)
+		post(3, "", meter) // a retry
+		post(3, "", meter) // a copy
+		post(4, cell.IDConflict, meter)
+		meter.ID = "the second"
+		post(5, "", meter)
+		if got := len(saved.Events()); got != 2 {
+			t.Errorf("%d meters are saved", got)
 		}
 	})
 }

@@ -1,0 +1,118 @@
+"""The requests that the client makes, with a stand-in for the servers. Run by internal/testing/e2e/kittest."""
+
+import os
+import threading
+import time
+import unittest
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
+from typing import Any, cast
+from unittest import mock
+
+from plimsoll import Agent, Biller, Cell, Change, Error, Name, Size, Tracker, now
+from plimsoll.events import Listing
+
+NAME = Name("t", "0")
+
+
+class FakeAgent(Agent):
+    """Lists so many sandboxes, and accepts every request."""
+
+    def __init__(self, listed: int = 0, boot_id: str = now()[1].boot_id) -> None:
+        self.sandboxes = [{"tenant": "t", "sandbox": str(i), "tracked": True} for i in range(listed)]
+        self.boot_id = boot_id
+        self.bodies: list[dict[str, Any]] = []
+        self.heard_no = threading.Event()
+
+    def listing(self) -> Listing:
+        return cast(Listing, {"sandboxes": self.sandboxes})
+
+    def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
+        self.bodies.append(body)
+        if body.get("missing"):
+            self.heard_no.set()
+        return {"stopped": [], "boot_id": self.boot_id}
+
+
+def start_of(name: Name) -> Change:
+    at, uptime = now()
+    return Change(name, "start", at, Size(1), uptime=uptime)
+
+
+class RequestsTest(unittest.TestCase):
+    def track(self, agent: Agent, history: Iterable[Change] = (), alive: Callable[[Name], bool] | None = None) -> Tracker:
+        tracker = Tracker(agent, history, lease=timedelta(seconds=0.3), alive=alive)
+        self.addCleanup(tracker.close, None)
+        return tracker
+
+    def test_bug_1215_a_no_is_dated_after_the_asking(self) -> None:
+        agent = FakeAgent()
+        asked: list[datetime] = []
+
+        def alive(name: Name) -> bool:
+            asked.append(datetime.now(UTC))
+            return False
+
+        self.track(agent, [start_of(NAME)], alive)
+        self.assertTrue(agent.heard_no.wait(60))
+        self.assertGreaterEqual(next(datetime.fromisoformat(body["time"]) for body in agent.bodies if body.get("missing")), asked[0])
+
+    def test_bug_2001_each_thread_has_uptimes_of_its_own(self) -> None:
+        together = threading.Barrier(4)
+
+        def residues(_: int) -> set[int]:
+            together.wait()
+            return {now()[1].elapsed_ns % 31741 for _ in range(100)}
+
+        with ThreadPoolExecutor(4) as pool:
+            self.assertEqual(len(set[int]().union(*pool.map(residues, range(4)))), 4)
+
+    def test_bug_2016_an_uptime_of_another_kernel_names_no_boot(self) -> None:
+        for agent, want in (FakeAgent(), [True, True]), (FakeAgent(boot_id="another"), [False, False]):
+            self.track(agent, [start_of(NAME)]).record(start_of(Name("t", "1")))
+            sent = [change for body in agent.bodies for change in body.get("history", []) + body.get("changes", [])]
+            self.assertEqual(["boot_id" in change["uptime"] for change in sent], want)
+
+    def test_bug_2018_a_tracker_starts_although_one_pass_of_alive_outlasts_the_period(self) -> None:
+        def alive(name: Name) -> bool:
+            time.sleep(0.0002)
+            return name.sandbox.isdigit() and len(name.sandbox) < 5
+
+        self.track(agent := FakeAgent(listed=1000), alive=alive)
+        self.assertEqual(sum(len(body["alive"]) for body in agent.bodies if "part" in body), 1000)
+
+    def test_bug_2019_a_forked_child_is_refused_at_once(self) -> None:
+        tracker = self.track(FakeAgent())
+        if not (child := os.fork()):
+            try:
+                tracker.record(start_of(NAME), timeout=0)
+            except Error as refusal:
+                os._exit(refusal.code != "forked")
+            finally:
+                os._exit(1)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+
+    def test_bug_2021_threads_that_share_a_reader_leave_a_failed_address_together(self) -> None:
+        together = threading.Barrier(2)
+
+        def call(address: str, *args: object, **more: object) -> None:
+            if address == "serving:1":
+                raise Error("served", "")
+            together.wait(60)
+            raise Error("unavailable", "frozen")
+
+        addresses = ["frozen:1", "serving:1"]
+        cell, biller = Cell(addresses), Biller(addresses)
+        reads: dict[str, Callable[[], object]] = {"cell": lambda: next(cell.pages()), "biller": biller.bills_page}
+        for module, read in reads.items():
+            with mock.patch(f"plimsoll.{module}.call", call), ThreadPoolExecutor(2) as pool:
+                self.assertEqual([cast(Error, done.exception()).code for done in [pool.submit(read), pool.submit(read)]], ["served"] * 2)
+
+    def test_bug_2201_an_alive_that_says_yes_to_any_name_revives_nothing_that_the_history_left_out(self) -> None:
+        with self.assertRaisesRegex(Error, "made-up name"):
+            self.track(FakeAgent(listed=2), [start_of(NAME)], lambda name: True)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,78 @@
+package tracker
+
+import (
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
+)
+
+// Twins finds the meters that only a coarse time makes equal to an earlier one. Nothing tells such a twin from a change that is
+// given again, so the journal would confirm it and bill nothing. The zero value is ready, and its methods may be called concurrently.
+type Twins struct {
+	mu           sync.Mutex
+	newer, older coarseMeters
+	// last is the time of the last meter that had nothing but its time to go by, and afterFine says that the one before had a fine time.
+	last      time.Time
+	afterFine bool
+}
+
+// coarseMeters knows each meter by the hash of its sandbox, time and amounts.
+type coarseMeters struct {
+	objects map[uint64]any
+	onlyOf  map[any]uint64 // the meter of an object, or zero if the daemon uses that object for several
+}
+
+// Admit refuses a twin. The object, if any, is the daemon's memory that holds the amounts. A meter that comes again in
+// the same object is no twin, unless the daemon has used that object for another meter too.
+// If the change's call then fails, call forget unless it is nil, since the daemon may give the change again to retry.
+func (t *Twins) Admit(c *Change, object any) (forget func(), err error) {
+	if c.Step != Meter || len(c.Meters) == 0 || c.ID != "" || c.reading() != 0 {
+		return nil, nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.isCoarse(c.At) {
+		return nil, nil
+	}
+	key := maphash.String(hashSeed, trackerid.TimedID(c.Name, event.TimeOf(c.At), c.amounts()))
+	if t.newer.hasTwin(key, object) || t.older.hasTwin(key, object) {
+		return nil, c.refusal(cell.IDConflict, "an equal meter with that time was recorded before. If this is the same usage, nothing more is needed. "+
+			"If it is new, give it an id, as the time is too coarse to tell the two apart")
+	}
+	t.remember(key, object)
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.newer.objects, key)
+		delete(t.older.objects, key)
+	}, nil
+}
+
+func (m *coarseMeters) hasTwin(key uint64, object any) bool {
+	first, seen := m.objects[key]
+	return seen && (object == nil || object != first || m.onlyOf[object] != key)
+}
+
+func (t *Twins) remember(key uint64, object any) {
+	if t.newer.objects == nil || max(len(t.newer.objects), len(t.newer.onlyOf)) == maxRemembered {
+		t.newer, t.older = coarseMeters{map[uint64]any{}, map[any]uint64{}}, t.newer
+	}
+	t.newer.objects[key] = object
+	if only, used := t.newer.onlyOf[object]; used && only != key {
+		key = 0
+	}
+	t.newer.onlyOf[object] = key
+}
+
+// isCoarse reports whether a time is in whole milliseconds, and not by the chance that one fine time in a thousand has.
+func (t *Twins) isCoarse(at time.Time) bool {
+	isFine := func(at time.Time) bool { return time.Duration(at.Nanosecond())%time.Millisecond != 0 }
+	if !at.Equal(t.last) {
+		t.last, t.afterFine = at, isFine(t.last)
+	}
+	return at.Nanosecond() == 0 || !isFine(at) && !t.afterFine
+}
