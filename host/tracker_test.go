@@ -39,8 +39,13 @@ func (b *bench) change(step host.Step, second int, vcpu int64) host.Change {
 func (b *bench) until(second int) { time.Sleep(time.Until(b.change("", second, 0).At)) }
 
 func (b *bench) track(lease time.Duration, history ...host.Change) {
+	alive := func(name host.Name) bool {
+		_, saved := b.journal.FindTracked(name)
+		known := name == sandbox || saved || slices.ContainsFunc(history, func(c host.Change) bool { return c.Name == name })
+		return known && !b.dead.Load()
+	}
 	b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{
-		History: history, Lease: lease, Log: slog.New(slog.DiscardHandler), Alive: func(host.Name) bool { return !b.dead.Load() },
+		History: history, Lease: lease, Log: slog.New(slog.DiscardHandler), Alive: alive,
 	}))
 }
 

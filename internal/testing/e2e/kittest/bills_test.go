@@ -16,7 +16,7 @@ type usage struct {
 	Running int64 `json:"running_us"`
 	VCPU    int64 `json:"vcpu_milli_us"`
 	Memory  int64 `json:"memory_mib_us"`
-	Values  struct{ Egress int64 }
+	Values  struct{ Egress, Tokens int64 }
 }
 
 // slot is one tenant's window of a second.
@@ -75,7 +75,11 @@ type row struct {
 }
 
 // closedRows returns a listing of the windows before a time, once those have closed.
-func closedRows(t *testing.T, binary, db string, end time.Time, flags ...string) (rows []row) {
+func closedRows(t *testing.T, binary, db string, end time.Time, flags ...string) []row {
+	return closed[row](t, binary, db, end, flags...)
+}
+
+func closed[Row any](t *testing.T, binary, db string, end time.Time, flags ...string) (rows []Row) {
 	var text []byte
 	testkit.Retry(t, func() (err error) {
 		time.Sleep(200 * time.Millisecond)
@@ -84,7 +88,7 @@ func closedRows(t *testing.T, binary, db string, end time.Time, flags ...string)
 		return err
 	})
 	for line := range bytes.Lines(text) {
-		var r row
+		var r Row
 		testkit.Check(t, json.Unmarshal(line, &r))
 		rows = append(rows, r)
 	}

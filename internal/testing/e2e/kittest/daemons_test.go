@@ -124,7 +124,7 @@ func output(t *testing.T, cmd *exec.Cmd) []byte {
 
 type process struct {
 	cmd     *exec.Cmd
-	in      io.Writer
+	in      io.WriteCloser
 	answers *bufio.Scanner
 	logFile string // its standard error
 }

@@ -29,6 +29,10 @@ func TestTheTypeScriptClient(t *testing.T) {
 			return exec.Command("node", built+"/examples/daemon.mjs", "--agent", socket, "--runtime", runtime, "--lease", fmt.Sprint(lease.Seconds()))
 		})
 	})
+	t.Run("has no line changed by restarts and stalls of its agent", func(t *testing.T) {
+		t.Parallel()
+		wantFaultsToChangeNoLine(t, binary, agentHosts(binary, "node", built+"/clients/typescript/test/daemon.js"))
+	})
 	for _, name := range []string{"appender", "failover", "tracker", "units"} {
 		t.Run("passes its tests of "+name, func(t *testing.T) {
 			t.Parallel()
