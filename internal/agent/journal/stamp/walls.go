@@ -31,15 +31,32 @@ type wall struct {
 	To   time.Duration `json:"to"`
 	// Floor is the journal's when it was last seen, or Unset.
 	Floor event.Time `json:"floor,omitzero"`
+	// Least and Most bound the offsets that a right clock has had in the stretch. Zero stands for Offset.
+	Least clock.Offset `json:"least,omitzero,string"`
+	Most  clock.Offset `json:"most,omitzero,string"`
 }
 
 // right reports whether the wall clock is known to have had the true time.
 func (w *wall) right() bool { return !w.Unchecked && w.Offset == w.Kept }
 
-// continuedBy reports whether next says nothing new. A clock that is right may step within the skew.
+// offsetsWith returns the least and the most offset that the clock has had in this stretch or the next.
+func (w *wall) offsetsWith(next *wall) (least, most clock.Offset) {
+	least = min(cmp.Or(w.Least, w.Offset), cmp.Or(next.Least, next.Offset))
+	return least, max(cmp.Or(w.Most, w.Offset), cmp.Or(next.Most, next.Offset))
+}
+
+// follow gives a right clock's stretch the offset that the clock has now.
+func (w *wall) follow(offset clock.Offset) {
+	w.Least, w.Most = w.offsetsWith(&wall{Offset: offset})
+	w.Offset, w.Kept = offset, offset
+}
+
+// continuedBy reports whether next says nothing new. A clock that is right may step, as long as all of its steps
+// together stay within the skew. One offset dates the whole stretch, so more would misdate the stretch's start.
 func (w *wall) continuedBy(next *wall, skew time.Duration) bool {
 	if w.right() && next.right() {
-		return w.BootID == next.BootID && w.Offset.Within(skew, next.Offset)
+		least, most := w.offsetsWith(next)
+		return w.BootID == next.BootID && least.Within(skew, most)
 	}
 	return w.BootID == next.BootID && w.Unchecked == next.Unchecked && w.Offset.Within(SameClock, next.Offset) && w.Kept.Within(SameClock, next.Kept)
 }
@@ -52,11 +69,14 @@ func (ws *walls) resume(a Basis, v Vitals) {
 	if n := len(*ws); n > 0 && (*ws)[n-1].BootID == v.BootID {
 		last, offset := &(*ws)[n-1], clock.OffsetOf(v.Time, v.Boot)
 		if last.right() && v.Boot > last.To && last.Kept.Within(time.Second, offset) { // a slight drift is not saved
-			last.Offset, last.Kept = offset, offset
+			last.follow(offset)
 		}
 		last.To = max(last.To, v.Boot)
 	} else if n == 0 && a.Time != event.Unset && !a.Borrowed {
 		*ws = walls{{BootID: a.BootID, Offset: *cmp.Or(a.WrongWall, new(a.offset())), Kept: a.offset(), Seen: v.Opened, To: max(a.Boot, v.Boot)}}
+		if first := &(*ws)[0]; first.right() && v.BootID == a.BootID && v.Least != 0 {
+			first.Least = min(v.Least, first.Offset)
+		}
 	} else if n == 0 && v.Boot > 0 {
 		offset := clock.OffsetOf(v.Time, v.Boot)
 		*ws = walls{{BootID: v.BootID, Offset: offset, Kept: offset, Unchecked: true, Seen: v.Opened, To: v.Boot}}
@@ -76,7 +96,7 @@ func (ws *walls) note(bootID string, at Reading, skew time.Duration) bool {
 		}
 		if last.To = at.Boot; last.continuedBy(&next, skew) {
 			if last.right() {
-				last.Offset, last.Kept = next.Offset, next.Kept
+				last.follow(next.Offset)
 			}
 			return false
 		}
@@ -99,7 +119,10 @@ func (ws *walls) check(skew time.Duration, trueOffset func(*wall) clock.Offset) 
 			}
 		}
 		if n > 0 && checked[n-1].continuedBy(&w, skew) {
-			checked[n-1].To = w.To
+			last := &checked[n-1]
+			if last.To = w.To; last.right() {
+				last.Least, last.Most = last.offsetsWith(&w)
+			}
 		} else {
 			checked = append(checked, w)
 		}
