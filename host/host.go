@@ -69,7 +69,7 @@ type Options struct {
 	// of it. Empty means two: one in memory, and one under /var/tmp. In a container that loses
 	// those when it restarts, give a volume of its own.
 	WitnessDir string
-	// AllowVolatile accepts a Dir on tmpfs or ramfs, which saves the time of each sync. It is off because a reboot then
+	// AllowVolatile accepts a Dir in memory, as on tmpfs, which saves the time of each sync. It is off because a reboot then
 	// loses events that were confirmed. Turn it on for tests and benchmarks. See journal/bugs/bug-508-data-in-memory.md.
 	AllowVolatile bool
 
@@ -122,13 +122,26 @@ func Open(o Options) (*Journal, error) {
 	p, err := producer.Open(producer.Config{
 		Host: o.Host, Dir: o.Dir, Replicas: o.Replicas, Grace: o.Grace, MaxSkew: o.MaxSkew,
 		Keep: o.Keep, MaxBytes: o.MaxBytes, MaxLate: o.MaxLate, LocalIDs: o.LocalIDs, Rejoin: o.Rejoin,
-		WitnessDirs: witnessDirs, Net: net, Log: log.Logger(),
+		WitnessDirs: witnessDirs, WitnessPlaces: judgeWitnessDirs(&o, witnessDirs, log.Logger()), Net: net, Log: log.Logger(),
 		Grants: o.Grants, GrantIdle: o.GrantIdle, Ack: o.Ack, AckTimeout: o.AckTimeout, FenceAfter: o.FenceAfter,
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &Journal{p, log}, nil
+}
+
+// judgeWitnessDirs also warns at once of places that will get a later start refused.
+func judgeWitnessDirs(o *Options, dirs []string, log *slog.Logger) journal.WitnessPlaces {
+	switch {
+	case o.WitnessDir != "":
+		return journal.ChosenPlaces
+	case !disk.Fleeting(dirs):
+		return journal.UsualPlaces
+	case o.Ack != AckLanded && !disk.Fleeting([]string{o.Dir}):
+		log.Warn("the journal's witnesses will not outlast this container, and the journal will not open without them: give --witness-dir on a lasting volume", "places", dirs)
+	}
+	return journal.FleetingPlaces
 }
 
 // Append saves all of the events or none, and returns after the sync. Concurrent calls share a

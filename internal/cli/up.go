@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/proc"
 )
@@ -86,7 +87,11 @@ func (cmd *upCmd) Run(ctx context.Context, c *console) error {
 		err = group.run(starting, "init", "cell", "init", "--store", store, "--name", "local", "--window", cmd.Window.String())
 	}
 	if err == nil {
-		group.start("agent", "agent", "--host", "local", "--dir", filepath.Join(cmd.Dir, "agent"), "--store", store, "--listen", addr(0), volatile)
+		agent := []string{"agent", "--host", "local", "--dir", filepath.Join(cmd.Dir, "agent"), "--store", store, "--listen", addr(0), volatile}
+		if disk.Fleeting([]string{disk.LastingDir()}) { // in a container, only this directory may last
+			agent = append(agent, "--witness-dir", filepath.Join(cmd.Dir, "agent-witness"))
+		}
+		group.start("agent", agent...)
 		group.start("tally", "tally", "--store", store, "--db", db, "--new-db", volatile)
 		err = awaitOK(starting, "/readyz", addr(0))
 	}

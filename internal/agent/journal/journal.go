@@ -101,6 +101,8 @@ type Options struct {
 	Rand      io.Reader
 	// WitnessDirs are places that are not restored with Dir. Each gets a witness.
 	WitnessDirs []string
+	// WitnessPlaces says how far those can be trusted to keep a witness.
+	WitnessPlaces WitnessPlaces
 }
 
 // Journal is an open journal. It joins parts that each have one job, and holds what they must agree on.

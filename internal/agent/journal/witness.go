@@ -1,13 +1,44 @@
 package journal
 
 import (
+	"errors"
+	"fmt"
+
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 )
 
+// WitnessPlaces is what is known of the directories for a journal's witnesses.
+type WitnessPlaces int
+
+// The kinds of WitnessPlaces.
+const (
+	ChosenPlaces   WitnessPlaces = iota // by the operator
+	UsualPlaces                         // the defaults
+	FleetingPlaces                      // the defaults, where none seems to last, as in a container
+)
+
+// ErrWitnessesLost refuses a journal whose witnesses do not outlast its process.
+var ErrWitnessesLost = errors.New("has lost its witnesses, as it does in each new container, so nothing would show if its volume were rolled back: " +
+	"give --witness-dir (in Go, host.Options.WitnessDir) on a lasting volume that is not restored with the journal. " +
+	"If the journal has been restored, first copy its files to a new directory, so that the cell waits for any events that it lacks")
+
+// hasLostWitnesses reports whether the default places have shown that they keep no witness. After a reboot, that shows
+// nothing of a lasting place, since the disk may be on another machine. Release 0.1 wrote no vitals, and kept no witness.
+func (j *Journal) hasLostWitnesses() bool {
+	lastBoot := j.mark.Vitals.BootID
+	distrusted := j.opt.WitnessPlaces == FleetingPlaces || j.opt.WitnessPlaces == UsualPlaces && lastBoot == j.opt.BootID
+	// A copy's epoch stalls anyway, and any other of these has confirmed nothing that it could lack unknown to the cell.
+	needsNone := j.state.Enrolment.Shared != nil || j.state.Seal != nil || j.AcksLanded()
+	return distrusted && lastBoot != "" && !needsNone && !receipt.AnyExists(j.opt.FS, j.witnessPaths(j.state))
+}
+
 // consultWitness makes a journal that lacks events which it once confirmed go on as a copy, so that
 // its epoch stalls for them. It then begins the witness afresh.
 func (j *Journal) consultWitness() error {
+	if j.hasLostWitnesses() {
+		return fmt.Errorf("the journal in %s %w", j.opt.Dir, ErrWitnessesLost)
+	}
 	state, err := j.stateByWitness(j.state)
 	if err == nil && state != nil {
 		err = j.setState(*state)

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -53,6 +54,35 @@ func TestP1AWitnessKnowsWhatWasSavedBeforeARestoreWasUndone(t *testing.T) {
 	r.save(withIDs("other", renews(50))...)
 	if restoreNew(); !r.isCopy() {
 		t.Fatal("50 saved events are gone with no trace")
+	}
+}
+
+func TestP1AJournalWhoseDefaultWitnessesDoNotLastIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		places                  WitnessPlaces
+		rebooted, sealed, opens bool
+	}{
+		{places: FleetingPlaces},
+		{places: FleetingPlaces, rebooted: true},
+		{places: UsualPlaces},
+		{places: UsualPlaces, rebooted: true, opens: true},
+		{places: FleetingPlaces, sealed: true, opens: true},
+		{places: ChosenPlaces, opens: true},
+	} {
+		r := newWitnessedRig(t)
+		r.save(renews(1)...)
+		if r.options.WitnessPlaces = c.places; c.sealed {
+			r.must(r.Seal())
+		}
+		r.disk.Kill()
+		r.reopen() // with its witness
+		r.disk.Kill()
+		if r.must(r.disk.Remove(r.witnessPaths(r.state)[0])); c.rebooted {
+			r.options.BootID = "next"
+		}
+		if _, err := Open(r.options, r.now); c.opens && err != nil || !c.opens && !errors.Is(err, ErrWitnessesLost) {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
 }
 

@@ -39,7 +39,8 @@ type Config struct {
 	Ack                    Ack
 	AckTimeout, FenceAfter time.Duration
 	// WitnessDirs are places that are not restored with Dir, such as disk.WitnessDirs gives.
-	WitnessDirs []string
+	WitnessDirs   []string
+	WitnessPlaces journal.WitnessPlaces
 
 	Net   *link.Net
 	Clock clock.Clock

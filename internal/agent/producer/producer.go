@@ -112,7 +112,7 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 		FS: disk.Sparing{FS: cfg.FS}, Dir: cfg.Dir, Host: cfg.Host, Grace: cfg.Grace, MaxSkew: cfg.MaxSkew, Keep: cfg.Keep,
 		MaxBytes: cfg.MaxBytes, BootID: cfg.Clock.BootID(), Rand: crand.Reader, WitnessDirs: cfg.WitnessDirs,
 		MaxLate: cfg.MaxLate, RetryWait: journal.RetryWait, Rejoin: cfg.Rejoin, LocalIDs: cfg.LocalIDs,
-		Grants: cfg.Grants, GrantIdle: cfg.GrantIdle, AckLanded: cfg.Ack == AckLanded,
+		Grants: cfg.Grants, GrantIdle: cfg.GrantIdle, AckLanded: cfg.Ack == AckLanded, WitnessPlaces: cfg.WitnessPlaces,
 	}, cfg.Clock.Now())
 	if err != nil {
 		return nil, err

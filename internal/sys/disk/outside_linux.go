@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -64,6 +65,15 @@ func WitnessDirs(dir, chosen string) (dirs []string) {
 		}
 	}
 	return dirs
+}
+
+// Fleeting reports whether none of some directories is likely to outlast this process's container or boot.
+// That is so of a container's own files, which are in an overlay or in memory.
+func Fleeting(dirs []string) bool {
+	return !slices.ContainsFunc(dirs, func(dir string) bool {
+		var system unix.Statfs_t
+		return unix.Statfs(dir, &system) == nil && uint32(system.Type) != unix.OVERLAYFS_SUPER_MAGIC && CheckDurable(dir) == nil
+	})
 }
 
 // witnessLife is how long a witness outlasts its journal's last start or commit. It is far more than

@@ -40,6 +40,14 @@ func Paths(dirs []string, host string, salt uint32, identity string) (paths []st
 	return paths
 }
 
+// AnyExists reports whether any of a witness's files is there.
+func AnyExists(files disk.FS, paths []string) bool {
+	return slices.ContainsFunc(paths, func(path string) bool {
+		_, err := disk.ReadFile(files, path)
+		return !errors.Is(err, fs.ErrNotExist)
+	})
+}
+
 // Lacked returns the receipts in a witness's files for commits that a log does not have. present is the log's epoch.
 func Lacked(files disk.FS, paths []string, present event.Epoch, log Log) (lacked []Receipt, err error) {
 	for _, path := range paths {
