@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -66,11 +65,6 @@ func (cmd *certsServeCmd) checkConfig() error {
 }
 
 func (cmd *certsServeCmd) Run(ctx context.Context, c *console) error {
-	if cmd.StateDir != "" {
-		if err := os.MkdirAll(cmd.StateDir, 0o700); err != nil {
-			return err
-		}
-	}
 	signer, err := join.NewSigner(cmd.TLSDir, cmp.Or(cmd.StateDir, cmd.TLSDir), cmd.Valid, c.Log)
 	if err != nil {
 		return err

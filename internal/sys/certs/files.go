@@ -65,11 +65,22 @@ func makePublic(path string) {
 
 // writePEM writes a file that holds no secret.
 func writePEM(path, kind string, blocks ...[]byte) error {
-	var text []byte
+	return disk.Replace(publicFS{}, path, encodePEM(kind, blocks...))
+}
+
+func encodePEM(kind string, blocks ...[]byte) (text []byte) {
 	for _, der := range blocks {
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})...)
 	}
-	return disk.Replace(publicFS{}, path, text)
+	return text
+}
+
+func writeLists(dir string, lists []*x509.RevocationList) error {
+	var blocks [][]byte
+	for _, list := range lists {
+		blocks = append(blocks, list.Raw)
+	}
+	return writePEM(filepath.Join(dir, link.RevokedFile), link.RevocationBlock, blocks...)
 }
 
 // readPEM parses a file's first block.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
@@ -26,28 +27,30 @@ func EnsureKey(dir string) (signer crypto.Signer, err error) {
 	return signer, err
 }
 
-// InstallJoined puts what a signer gave beside the key in a TLS directory. The certificate is written last, so a
-// directory that has a certificate is complete.
-func InstallJoined(dir string, cert *x509.Certificate, roots []*x509.Certificate, lists []*x509.RevocationList) error {
-	blocks := map[string][][]byte{link.CertFile: {cert.Raw}}
+// JoinedFiles returns, by name, the files of a TLS directory that hold the certificates which a signer gave.
+func JoinedFiles(cert *x509.Certificate, roots []*x509.Certificate) map[string][]byte {
+	files := map[string][]byte{link.CertFile: encodePEM("CERTIFICATE", cert.Raw)}
 	for _, root := range roots {
-		file := link.CAFile
+		name := link.CAFile
 		if link.IsJoiningCA(root) {
-			file = link.HostCAFile
+			name = link.HostCAFile
 		}
-		blocks[file] = append(blocks[file], root.Raw)
+		files[name] = append(files[name], encodePEM("CERTIFICATE", root.Raw)...)
 	}
-	for _, list := range lists {
-		blocks[link.RevokedFile] = append(blocks[link.RevokedFile], list.Raw)
-	}
+	return files
+}
+
+// InstallJoined puts JoinedFiles and the signer's lists beside the key in a TLS directory. The certificate is written
+// last, so a directory that has a certificate is complete.
+func InstallJoined(dir string, files map[string][]byte, lists []*x509.RevocationList) error {
 	return withOutput(dir, func() error {
 		if len(lists) > 0 {
-			if err := writePEM(filepath.Join(dir, link.RevokedFile), link.RevocationBlock, blocks[link.RevokedFile]...); err != nil {
+			if err := writeLists(dir, lists); err != nil {
 				return err
 			}
 		}
-		for _, file := range []string{link.CAFile, link.HostCAFile, link.CertFile} {
-			if err := writePEM(filepath.Join(dir, file), "CERTIFICATE", blocks[file]...); err != nil {
+		for _, name := range []string{link.CAFile, link.HostCAFile, link.CertFile} {
+			if err := disk.Replace(publicFS{}, filepath.Join(dir, name), files[name]); err != nil {
 				return err
 			}
 		}

@@ -122,11 +122,7 @@ func (a *authority) publish() error {
 		return errNotLocked
 	}
 	if changed {
-		var blocks [][]byte
-		for _, list := range lists {
-			blocks = append(blocks, list.Raw)
-		}
-		if err := writePEM(filepath.Join(a.dir, link.RevokedFile), link.RevocationBlock, blocks...); err != nil {
+		if err := writeLists(a.dir, lists); err != nil {
 			return err
 		}
 	}

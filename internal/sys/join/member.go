@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -51,7 +53,8 @@ type Member struct {
 	endpoint string
 	name     string
 	key      crypto.Signer
-	cert     *x509.Certificate // the one in cfg.Dir; nil until the host has joined
+	cert     *x509.Certificate // the one in use; nil until the host has joined
+	renewed  *link.Renewed
 
 	failingSince atomic.Pointer[time.Time] // the first failed renewal since the last success, or nil
 }
@@ -84,6 +87,11 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	m, err := open(cfg)
 	if err != nil {
 		return nil, err
+	}
+	m.renewed = link.Renew(cfg.Dir)
+	// Such a list would stop the host from saving events. The journal keeps what was revoked, and the signer sends the list again.
+	if _, fault := link.ReadRevocations(cfg.Dir); fault != nil && os.Remove(filepath.Join(cfg.Dir, link.RevokedFile)) == nil {
+		cfg.Log.Warn("removed a revocation list that does not load", "error", fault)
 	}
 	if m.cert != nil {
 		if _, err := link.ReadRoots(cfg.Dir); err != nil {
@@ -163,19 +171,27 @@ func (m *Member) exchange(ctx context.Context, req request, pins []string) error
 	if err != nil {
 		return fmt.Errorf("the signer's certificate: %w", err)
 	}
-	if err := m.checkSuccessor(cert, time.Now()); err != nil {
+	if err := m.checkSuccessor(cert); err != nil {
 		return err
 	}
-	if err := certs.InstallJoined(m.cfg.Dir, cert, roots, lists); err != nil {
+	unsaved := certs.JoinedFiles(cert, roots)
+	switch err := certs.InstallJoined(m.cfg.Dir, unsaved, lists); {
+	case err == nil:
+		unsaved = nil
+	case m.cert == nil:
 		return err
+	default: // a full disk gets room only by shipping
+		m.cfg.Log.Warn("the renewed certificate cannot be saved, so it is kept in memory", "error", err)
 	}
 	m.cert = cert
+	m.renewed.Installed(unsaved)
 	return nil
 }
 
 // checkSuccessor refuses a certificate that would leave the host worse off. Without this check, a signer with a wrong
-// clock would replace every working certificate in the fleet within an hour.
-func (m *Member) checkSuccessor(next *x509.Certificate, now time.Time) error {
+// clock would replace every working certificate in the fleet within an hour. The wrong clock may be the host's own,
+// so a certificate that the cell turns away does not count as working.
+func (m *Member) checkSuccessor(next *x509.Certificate) error {
 	key, err := x509.MarshalPKIXPublicKey(m.key.Public())
 	if err != nil {
 		return err
@@ -184,13 +200,13 @@ func (m *Member) checkSuccessor(next *x509.Certificate, now time.Time) error {
 	if link.PeerOfCertificate(next) != own || !link.IsJoined(next) || !bytes.Equal(next.RawSubjectPublicKeyInfo, key) {
 		return errors.New("the signer gave a certificate that is not for this host's name and key")
 	}
-	if m.cert != nil && isInDate(m.cert, now) && !isInDate(next, now) {
+	if m.cert != nil && m.isInDate(m.cert) && !m.renewed.Refused() && !m.isInDate(next) {
 		return fmt.Errorf("the signer gave a certificate that is valid only from %s to %s: its clock or this host's is wrong",
 			next.NotBefore.Format(time.RFC3339), next.NotAfter.Format(time.RFC3339))
 	}
 	return nil
 }
 
-func isInDate(cert *x509.Certificate, now time.Time) bool {
-	return !now.Before(cert.NotBefore) && !now.After(cert.NotAfter)
+func (m *Member) isInDate(cert *x509.Certificate) bool {
+	return slices.ContainsFunc(m.renewed.Times(), func(now time.Time) bool { return !now.Before(cert.NotBefore) && !now.After(cert.NotAfter) })
 }

@@ -7,11 +7,13 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"math/big"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -153,4 +155,55 @@ func TestAHostWithDamagedFilesSaysHowToKeepItsName(t *testing.T) {
 	testkit.Check(t, os.Remove(r.path("h/key.pem")))
 	_, err = Join(t.Context(), r.config("h"))
 	r.wantError(err, "lacks the key of host \""+name)
+}
+
+func TestBug2094ARenewalThatCannotBeWrittenIsUsedAllTheSame(t *testing.T) {
+	r := newRig(t)
+	r.serve(time.Nanosecond)
+	m := r.join("h")
+	running := testkit.Must(link.New(link.Options{TLSDir: r.path("h")}))
+	testkit.Check(t, os.MkdirAll(r.path("h/ca.pem.tmp/in the way"), 0o700))
+	r.serve(time.Hour)
+	expired := r.read("h/cert.pem")
+	testkit.Check(t, m.obtain(t.Context()))
+	testkit.Retry(t, func() error { return running.CheckCertificate(link.Use{}) })
+
+	testkit.Check(t, os.RemoveAll(r.path("h/ca.pem.tmp")))
+	if testkit.Check(t, m.obtain(t.Context())); r.read("h/cert.pem") == expired {
+		t.Error("the next renewal has not been saved")
+	}
+}
+
+// To a host whose wall clock is two days slow, a renewal looks as if it were signed two days ahead.
+func TestBug2095ARenewalThatIsNotYetValidIsTakenOnceThereIsReasonToDoubtTheClock(t *testing.T) {
+	const slow = 48 * time.Hour
+	r := newRig(t)
+	testkit.Check(t, certs.Issue(r.path("ca"), r.path("replica"), certs.Request{Role: link.Replica, Name: "127.0.0.1", Valid: time.Hour}))
+	testkit.Check(t, os.Remove(r.path("replica/host-ca.pem"))) // so that it turns the host away
+	replica := testkit.Must(link.New(link.Options{TLSDir: r.path("replica")}))
+	listener := testkit.Must(replica.Listen("127.0.0.1:0"))
+	testkit.Background(t, func(ctx context.Context) error { return replica.Serve(ctx, listener, http.NotFoundHandler()) })
+
+	for name, doubt := range map[string]func(*link.Net){
+		"kept": func(n *link.Net) { n.NoteTime(event.TimeOf(time.Now().Add(slow))) },
+		"refused": func(n *link.Net) {
+			_ = n.Call(t.Context(), listener.Addr().String(), http.MethodGet, "/", nil, nil) // it fails
+		},
+	} {
+		m := r.join(name)
+		next := *m.cert
+		next.NotBefore, next.NotAfter = next.NotBefore.Add(slow), next.NotAfter.Add(slow)
+		r.wantError(m.checkSuccessor(&next), "clock")
+		testkit.Retry(t, func() error {
+			doubt(testkit.Must(link.New(link.Options{TLSDir: r.path(name)})))
+			return m.checkSuccessor(&next)
+		})
+	}
+}
+
+func TestBug2404AJoinedHostStartsWithADamagedRevocationList(t *testing.T) {
+	r := newRig(t)
+	r.join("h")
+	r.write("h/crl.pem", "-----BEGIN X509 CRL-----")
+	testkit.Check(t, r.join("h").check())
 }

@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -52,7 +54,20 @@ func NewSigner(dir, stateDir string, valid time.Duration, log *slog.Logger) (*Si
 	for _, o := range outcomes {
 		s.requests.WithLabelValues(string(o))
 	}
-	return s, s.Ready()
+	if err := s.Ready(); err != nil || stateDir == "" {
+		return s, err
+	}
+	if err := checkWritable(stateDir); err != nil {
+		return nil, fmt.Errorf("the signer cannot keep its revocations, so an old %s would undo them: give a --state-dir that it can write: %w", link.RevokedFile, err)
+	}
+	return s, nil
+}
+
+func checkWritable(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return os.NewSyscallError("access "+dir, unix.Access(dir, unix.W_OK))
 }
 
 // Register adds the signer's metrics.

@@ -139,3 +139,9 @@ func TestBug1088ARestartedSignerRemembersWhatItsListHasLost(t *testing.T) {
 	_, err := Join(testkit.Context(t), r.config("thief"))
 	r.wantError(err, r.token.ID+" is revoked")
 }
+
+func TestBug2407ASignerWithNowhereToKeepItsRevocationsDoesNotStart(t *testing.T) {
+	r := newRig(t)
+	_, err := NewSigner(r.path("signer"), r.path("token/state"), time.Hour, r.log)
+	r.wantError(err, "--state-dir")
+}

@@ -49,7 +49,7 @@ func (n *Net) call(ctx context.Context, addr, method, path string, header http.H
 	req.Header = header
 	resp, err := n.client.Do(req)
 	if err != nil {
-		return nil, unreachable(addr, errors.Unwrap(err))
+		return nil, n.unreachable(addr, errors.Unwrap(err))
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode >= http.StatusMultipleChoices {
@@ -64,7 +64,7 @@ func (n *Net) call(ctx context.Context, addr, method, path string, header http.H
 		err = json.NewDecoder(resp.Body).Decode(out)
 	}
 	if err != nil {
-		return resp.Header, unreachable(addr, err)
+		return resp.Header, n.unreachable(addr, err)
 	}
 	return resp.Header, nil
 }

@@ -19,6 +19,9 @@ type dates struct {
 // NoteTime gives the time that the process has kept, beside its wall clock.
 func (n *Net) NoteTime(kept event.Time) {
 	n.dates.kept.Store(int64(kept.Add(-time.Since(n.dates.began))))
+	if n.keys != nil {
+		renewalOf(n.keys.dir).dates.Store(n.dates)
+	}
 }
 
 // other returns the kept time, if it is far from the wall clock.

@@ -31,7 +31,11 @@ const (
 const reloadEvery = time.Second
 
 // ReadPEM returns a file without the byte-order marks that editors write, each of which would hide a block.
+// A renewal that could not be written stands in for its file.
 func ReadPEM(path string) ([]byte, error) {
+	if unsaved := renewalOf(filepath.Dir(path)).unsaved.Load(); unsaved != nil && (*unsaved)[filepath.Base(path)] != nil {
+		return (*unsaved)[filepath.Base(path)], nil
+	}
 	text, err := os.ReadFile(path)
 	return bytes.ReplaceAll(text, []byte("\uFEFF"), nil), err
 }
@@ -69,7 +73,8 @@ type keyring struct {
 	files  string      // a digest of those that config was loaded from, if all loaded
 	fault  string      // why the last reading failed, or empty
 
-	faultSince time.Time // when the readings began to fail
+	unsaved    *map[string][]byte // as in Renewed, at the last reading
+	faultSince time.Time          // when the readings began to fail
 }
 
 var followedFiles = [...]string{CAFile, HostCAFile, CertFile, KeyFile, RevokedFile, secretCAFile, secretCertFile, secretKeyFile}
@@ -92,6 +97,9 @@ func (k *keyring) loadedWithin(age time.Duration) (*tls.Config, error) {
 		return k.config, nil
 	}
 	k.readAt = time.Now()
+	if unsaved := renewalOf(k.dir).unsaved.Load(); unsaved != k.unsaved {
+		k.unsaved, k.files = unsaved, ""
+	}
 	if k.stamps.Unchanged(k.readAt) && k.files != "" {
 		return k.config, nil
 	}

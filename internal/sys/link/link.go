@@ -108,8 +108,11 @@ func (n *Net) connect(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	conn, err := n.options.Dial(ctx, addr)
-	if err != nil || n.keys == nil {
-		return conn, err
+	if err != nil {
+		return nil, err
+	}
+	if n.keys == nil {
+		return n.refuseImpostor(ctx, conn)
 	}
 	config, err := n.keys.clientConfig(hostOf(addr), cmp.Or(n.options.ServerRole, Replica), n.options.OtherServerRole)
 	if err != nil {
@@ -129,12 +132,17 @@ func (n *Net) connect(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 // unreachable gives a failure to reach addr its code: Forbidden if the certificates are at fault.
-func unreachable(addr string, err error) error {
+func (n *Net) unreachable(addr string, err error) error {
 	if coded, ok := errors.AsType[*cell.Error](err); ok {
 		return coded
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	if op, ok := errors.AsType[*net.OpError](err); untrusted || ok && op.Op == "remote error" {
+	op, ok := errors.AsType[*net.OpError](err)
+	refused := ok && op.Op == "remote error"
+	if refused {
+		renewalOf(n.options.TLSDir).refused.Store(true)
+	}
+	if untrusted || refused {
 		return cell.Errorf(cell.Forbidden, "%s: %v", addr, err)
 	}
 	if _, ok := errors.AsType[tls.RecordHeaderError](err); ok || errors.Is(err, http.ErrSchemeMismatch) {

@@ -3,17 +3,21 @@ package link_test
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
 	"os/user"
 	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/localuser"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -64,6 +68,9 @@ func TestALoopbackPortWithNoTLSIsClosedToOtherUsers(t *testing.T) {
 				reply, err := http.ReadResponse(replies, nil)
 				testkit.Check(t, err)
 				defer reply.Body.Close()
+				if why := string(testkit.Must(io.ReadAll(reply.Body))); reply.StatusCode == http.StatusForbidden && !strings.Contains(why, "/etc/group") {
+					t.Errorf("the refusal does not say which groups count: %s", why)
+				}
 				return reply.StatusCode
 			}
 			get("/healthz") // must not admit the connection's later requests
@@ -71,5 +78,27 @@ func TestALoopbackPortWithNoTLSIsClosedToOtherUsers(t *testing.T) {
 				t.Errorf("status %d, want %d", status, c.status)
 			}
 		})
+	}
+}
+
+func TestBug2405AClientOnAPackagedMachineRefusesAPortThatAnotherUserHasTaken(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can act as another user")
+	}
+	defer func(group string) { localuser.ServiceGroup = group }(localuser.ServiceGroup)
+	nobody := testkit.Must(user.Lookup("nobody"))
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	go func() {
+		runtime.LockOSThread() // as in dialAs
+		testkit.OK(unix.Setfsuid(testkit.Must(strconv.Atoi(nobody.Uid))))
+		_ = http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }))
+	}()
+	for group, want := range map[string]cell.Code{"root": cell.Forbidden, testkit.Must(user.LookupGroupId(nobody.Gid)).Name: "", "no such group": ""} {
+		localuser.ServiceGroup = group
+		err := testkit.Must(link.New(link.Options{})).Call(t.Context(), listener.Addr().String(), http.MethodGet, "/", nil, nil)
+		if cell.CodeOf(err) != want {
+			t.Errorf("if the services' group is %q: %v", group, err)
+		}
 	}
 }

@@ -52,7 +52,7 @@ func (n *Net) dialStream(ctx context.Context, addr, service, stripe string) (*Co
 	defer cancel()
 	socket, err := n.connect(ctx, addr)
 	if err != nil {
-		return nil, unreachable(addr, err)
+		return nil, n.unreachable(addr, err)
 	}
 	conn := &Conn{socket: socket, in: bufio.NewReader(socket)}
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
@@ -62,7 +62,7 @@ func (n *Net) dialStream(ctx context.Context, addr, service, stripe string) (*Co
 	}
 	if err != nil {
 		conn.Close()
-		return nil, unreachable(addr, err)
+		return nil, n.unreachable(addr, err)
 	}
 	return conn, nil
 }

@@ -24,7 +24,7 @@ certificates:
   # An issuer that serves only Plimsoll and fills in ca.crt. By default the chart makes one.
   issuerRef: {}
   duration: 2160h
-  # A Secret of further files for every TLS directory, such as crl.pem, or the host-ca.pem of a signer outside the chart.
+  # A Secret of further files for every TLS directory, such as crl.pem or, only with signer.enabled=false, a signer's host-ca.pem.
   extraSecret: ""
 
 store:
@@ -95,6 +95,8 @@ signer:
   enabled: true
   replicas: 2
   port: 7410
+  # Each signer keeps the revocations that it has seen, so that an old Secret undoes none.
+  storage: {size: 1Gi, className: ""}
   token: {prefix: node, valid: 720h, schedule: "17 3 * * *"}
   resources:
     requests: {cpu: 50m, memory: 64Mi}

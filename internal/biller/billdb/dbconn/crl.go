@@ -77,6 +77,7 @@ func readRevocationLists(path string) (lists []*x509.RevocationList, err error) 
 }
 
 // verify refuses a server if any certificate of its chain is revoked, or has an issuer whose lists have all expired.
+// If there are any lists, every issuer needs one, as in libpq.
 func (r revocationLists) verify(state tls.ConnectionState) error {
 	lists, err := r.read()
 	if err != nil {
@@ -100,6 +101,9 @@ func checkNotRevoked(cert *x509.Certificate, lists []*x509.RevocationList) error
 			return fmt.Errorf("the certificate of %s is revoked", cert.Subject)
 		}
 		listed, current = true, current || list.NextUpdate.IsZero() || time.Now().Before(list.NextUpdate)
+	}
+	if !listed && len(lists) > 0 && !bytes.Equal(cert.RawIssuer, cert.RawSubject) {
+		return fmt.Errorf("there is no revocation list of %s", cert.Issuer)
 	}
 	if listed && !current {
 		return fmt.Errorf("the revocation list of %s has expired", cert.Issuer)

@@ -57,6 +57,7 @@ func rollOutUnderLoad(r *release) {
 	r.values = fmt.Sprintf(everythingValues, postgres.Config().Host, webhook)
 	r.install()
 	r.checkSpread()
+	r.kubectl("get", "persistentvolumeclaim", "data-plimsoll-signer-0", "data-plimsoll-signer-1")
 	r.checkBudget()
 	r.checkAck("landed")
 	r.checkRoles("ca.crt", "tls.crt", "tls.key")

@@ -53,9 +53,9 @@ storageClassName: {{ quote . }}
 {{/*
 A service's ConfigMap, Service and Deployment, with a disruption budget if it has several `replicas`.
 
-A `stateless` service is replaced pod by pod. Any other is stopped whole first, because two releases must not share
-a database or a volume. Such a service also stays reachable while it is not ready: a biller is not ready during
-a stall, which is when its pages are wanted most.
+An `independent` service has a StatefulSet instead, which gives each pod a volume, and replaces them one by one.
+Any other is stopped whole first, because two releases must not share a database or a volume. Such a service also
+stays reachable while it is not ready: a biller is not ready during a stall, which is when its pages are wanted most.
 */}}
 {{- define "plimsoll.deployment" }}
 {{- include "plimsoll.withMetrics" . }}
@@ -66,7 +66,7 @@ kind: Service
 metadata:
   {{- include "plimsoll.metadata" . | nindent 2 }}
 spec:
-  publishNotReadyAddresses: {{ not .stateless }}
+  publishNotReadyAddresses: {{ not .independent }}
   selector:
     {{- include "plimsoll.selector" . | nindent 4 }}
   ports:
@@ -75,12 +75,21 @@ spec:
     {{- end }}
 ---
 apiVersion: apps/v1
-kind: Deployment
+kind: {{ if .independent }}StatefulSet{{ else }}Deployment{{ end }}
 metadata:
   {{- include "plimsoll.metadata" . | nindent 2 }}
 spec:
   replicas: {{ .replicas | default 1 }}
-  strategy: {type: {{ if .stateless }}RollingUpdate{{ else }}Recreate{{ end }}}
+  {{- if .independent }}
+  serviceName: {{ include "plimsoll.name" . }}
+  podManagementPolicy: Parallel
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        {{- include "plimsoll.claimSpec" .values.storage | nindent 8 }}
+  {{- else }}
+  strategy: {type: Recreate}
+  {{- end }}
   selector:
     matchLabels:
       {{- include "plimsoll.selector" . | nindent 6 }}

@@ -2,9 +2,12 @@
 name: signer
 args: [certs, serve]
 replicas: {{ .Values.signer.replicas }}
-stateless: true
+independent: true
 config:
   listen: ":{{ .Values.signer.port }}"
+  state-dir: /var/lib/plimsoll
+mounts:
+  - {name: data, mountPath: /var/lib/plimsoll}
 ports:
   - {name: join, containerPort: {{ .Values.signer.port }}}
 {{- end }}
