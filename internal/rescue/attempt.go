@@ -142,7 +142,7 @@ func (r *Rescuer) act(ctx context.Context, t target, a answer, begun *atomic.Boo
 	case isThere(now) || !inMinimum(now):
 		return notNeeded, nil
 	case a.Dir != "":
-		return r.adopt(ctx, t, now, a.Dir, begun)
+		return r.adopt(ctx, t, now, a, begun)
 	case !r.cfg.DeclareLost:
 		return lossNotAllowed, errors.New(a.Destroyed)
 	}
@@ -154,17 +154,20 @@ func (r *Rescuer) act(ctx context.Context, t target, a answer, begun *atomic.Boo
 	return declaredLost, nil
 }
 
-func (r *Rescuer) adopt(ctx context.Context, t target, listed cell.Host, dir string, begun *atomic.Bool) (outcome, error) {
-	if err := t.checkJournal(listed, dir); err != nil {
+func (r *Rescuer) adopt(ctx context.Context, t target, listed cell.Host, a answer, begun *atomic.Bool) (outcome, error) {
+	if err := t.checkJournal(listed, a.Dir); err != nil {
 		return wrongDisk, err
 	}
 	if err := ctx.Err(); err != nil { // a disk that hung has answered, and the program's word is old
 		return timedOut, err
 	}
 	begun.Store(true)
-	cfg := producer.Config{Dir: dir, Replicas: t.cell.client.Replicas(), Net: r.cfg.Net, Clock: r.cfg.Clock}
+	cfg := producer.Config{Dir: a.Dir, Replicas: t.cell.client.Replicas(), Net: r.cfg.Net, Clock: r.cfg.Clock}
 	_, err := producer.Adopt(ctx, cfg)
-	if disk.CannotWrite(err) { // the program has said that the machine is stopped
+	if disk.CannotWrite(err) {
+		if !a.OutOfUse {
+			return actionFailed, fmt.Errorf(`%w: the journal cannot be sealed, so mount its disk for writing, or answer "out_of_use": true if no agent will ever run on it again`, err)
+		}
 		_, err = producer.OutOfUse{}.Adopt(ctx, cfg)
 	}
 	if err != nil {

@@ -26,6 +26,7 @@ const (
 type answer struct {
 	Dir       string `json:"dir"`
 	Stopped   bool   `json:"stopped"`
+	OutOfUse  bool   `json:"out_of_use"`
 	Destroyed string `json:"destroyed"`
 }
 

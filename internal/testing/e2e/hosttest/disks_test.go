@@ -183,7 +183,10 @@ func TestP6RescueLandsADiskThatCanOnlyBeRead(t *testing.T) {
 	h := l.newHost("h")
 	h.goAway(100)
 	program := filepath.Join(l.dir, "program")
-	script := fmt.Sprintf("#!/bin/sh\n[ \"$2\" = h ] && echo '{\"dir\": %q, \"stopped\": true}'\n", h.dir)
+	script := fmt.Sprintf(`#!/bin/sh
+[ -e "$0.word" ] && word=true
+[ "$2" = h ] && echo >>"$0.runs" && echo '{"dir": %q, "stopped": true, "out_of_use": '"${word:-false}}"
+`, h.dir)
 	syscall.ForkLock.RLock() // a file that is open for writing while another test forks could not be run
 	err := os.WriteFile(program, []byte(script), 0o700)
 	syscall.ForkLock.RUnlock()
@@ -191,7 +194,12 @@ func TestP6RescueLandsADiskThatCanOnlyBeRead(t *testing.T) {
 	l.check(exec.Command("chmod", "a+rx", l.dir, program).Run())
 	l.check(exec.Command("chmod", "-R", "a=rX", h.dir).Run())
 	t.Cleanup(func() { _ = os.Chmod(h.dir, 0o700) }) // so that it can be removed
+	l.check(os.WriteFile(program+".runs", nil, 0o600))
+	l.check(os.Chmod(program+".runs", 0o666))
 	l.start(unprivileged, "rescue", "--store", l.store, "--after", "300ms", "--run", program)
+	l.eventually("a second attempt, since the disk may boot again", func() bool { return testkit.Must(os.Stat(program+".runs")).Size() > 1 })
+	l.wantStates("h", "live")
+	l.check(os.WriteFile(program+".word", nil, 0o600))
 	l.wantStates("h", "retired")
 	l.finish()
 }
