@@ -337,7 +337,7 @@ func recoverCell(c *cell, rng *rand.Rand, missed func(*host) (again func()), abs
 			h.awaitStatus("land, or say why not", func(s agentStatus) bool { return hasty || s.Landed > first.Saved || s.awaitsConfirmation() })
 		}
 	}
-	c.operate("cell", "recover", "--replica", c.addrs[at], "--confirm")
+	c.operate("cell", "recover", "--replica", c.addrs[at], "--confirm", fmt.Sprint("--no-bills=", !withBills))
 	c.note(faultConfirmed, c.name)
 	if c.Archive {
 		c.startArchivers()

@@ -50,6 +50,12 @@ func (s *server) confirmRecovery(_ http.ResponseWriter, r *http.Request) (any, e
 				"stop its replicas and the billers, and give --watermark and --bills again", led.Addr, led.At))
 			return
 		}
+		if l, _ := s.core.Ledger(); r.URL.Query().Get("no_bills") != "true" {
+			if err := recovery.CheckBillsGiven(l); err != nil {
+				done(err)
+				return
+			}
+		}
 		if err := s.core.CheckNoneForgotten(now); err != nil {
 			done(err)
 			return

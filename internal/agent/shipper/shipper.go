@@ -187,6 +187,9 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 		if err := s.own.RaiseLevel(wire.LevelOf(down.Level)); err != nil { // the cell can be upgraded during a connection
 			return err
 		}
+		if err := s.own.NoteEndedLives(down.EndedLives); err != nil {
+			return err
+		}
 	}
 	s.hearPace(down, now)
 	s.seen = max(s.seen, down.Standing.GetIndex())

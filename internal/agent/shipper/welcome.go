@@ -40,6 +40,9 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 	if err := s.own.RaiseLevel(wire.LevelOf(down.Level)); err != nil {
 		return err
 	}
+	if err := s.own.NoteEndedLives(down.EndedLives); err != nil {
+		return err
+	}
 	s.roster.Joined(w.CellId, w.Replicas)
 	s.state, s.problem, s.lastPace = shipping, "", s.pace
 	s.owner, s.findings = w.Role == wire.Role_ROLE_OWNER, findingsOf(w.Findings)
@@ -79,6 +82,9 @@ func (s *Shipper) yield(down *wire.Down) error {
 // chooseEpoch turns to the epoch that the store has welcomed. After a recovery, that may be an earlier one.
 func (s *Shipper) chooseEpoch(w *wire.Welcome) error {
 	state, epoch := s.own.State(), event.Epoch(w.Epoch)
+	if slices.Contains(state.EndedLives, w.Life) {
+		return fmt.Errorf("%s leads a life of the cell that `plimsoll cell recover` has ended: stop and empty the replicas of that life", s.current)
+	}
 	if w.Findings.GetLife() != s.life {
 		s.life = w.Findings.GetLife()
 		clear(s.givenUp)

@@ -1171,6 +1171,8 @@ type Down struct {
 	Owing []uint32 `protobuf:"varint,40,rep,packed,name=owing,proto3" json:"owing,omitempty"`
 	// With the welcome and each later standing: the cell's committed level. Absent at level 1.
 	Level uint32 `protobuf:"varint,50,opt,name=level,proto3" json:"level,omitempty"`
+	// With the same, once a recovery is confirmed: the earlier lives of the cell, to which the journal must never ship again.
+	EndedLives []uint64 `protobuf:"fixed64,61,rep,packed,name=ended_lives,json=endedLives,proto3" json:"ended_lives,omitempty"`
 	// How many producers the cell has. A host in a crowd waits longer for answers, and spreads its attempts.
 	Hosts uint32 `protobuf:"varint,23,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// Paced messages go at multiples of so many milliseconds by the cell clock, so that one entry takes many.
@@ -1316,6 +1318,13 @@ func (x *Down) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *Down) GetEndedLives() []uint64 {
+	if x != nil {
+		return x.EndedLives
+	}
+	return nil
 }
 
 func (x *Down) GetHosts() uint32 {
@@ -2489,7 +2498,7 @@ const file_ship_proto_rawDesc = "" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
-	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xca\x05\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xeb\x05\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -2510,7 +2519,9 @@ const file_ship_proto_rawDesc = "" +
 	"\n" +
 	"carried_to\x18\x16 \x01(\tR\tcarriedTo\x12\x14\n" +
 	"\x05owing\x18( \x03(\rR\x05owing\x12\x14\n" +
-	"\x05level\x182 \x01(\rR\x05level\x12\x14\n" +
+	"\x05level\x182 \x01(\rR\x05level\x12\x1f\n" +
+	"\vended_lives\x18= \x03(\x06R\n" +
+	"endedLives\x12\x14\n" +
 	"\x05hosts\x18\x17 \x01(\rR\x05hosts\x12\x1b\n" +
 	"\tstride_ms\x18\x18 \x01(\rR\bstrideMs\x12\x12\n" +
 	"\x04term\x18\x19 \x01(\x04R\x04term\x12:\n" +

@@ -16,6 +16,13 @@ func writtenOff(head *ledger.Ledger, p *ledger.Producer) runs.Set {
 	if p == nil || p.State != wire.State_STATE_LOST {
 		return nil
 	}
+	// The survivor may have known of a loss, and not that the journal then came back. That loss ends before the events' windows.
+	billed := head.Bills().Before
+	_, losses := head.Open(billed-1, event.MaxTime)
+	again := func(loss *wire.Loss) bool { return loss.Host == p.Host && event.Epoch(loss.Epoch) == p.Epoch }
+	if head.Watermark() < billed && !slices.ContainsFunc(losses, again) {
+		return nil
+	}
 	return head.Bills().All()
 }
 

@@ -60,15 +60,13 @@ func (s *Store) entries(cut Cut) (datadir.GivenUpHead, iter.Seq[CutEntry]) {
 // readCutEntries yields the App's entries after one index and up to another, and the entries that cannot be read. It reports whether yield wants more.
 func readCutEntries(f *datadir.Dir, after, applied, through uint64, yield func(CutEntry) bool) bool {
 	for index := after + 1; index <= through; {
-		entries, _ := f.Log.Read(index, through+1, upkeep.ReadBytes)
-		if len(entries) == 0 { // the read may have failed only once
-			entries, _ = f.Log.Read(index, index+1, upkeep.ReadBytes)
-		}
+		entries, err := readOrRetry(f.Log, index, through)
 		if len(entries) == 0 {
-			if !yield(CutEntry{Term: f.At(index).Term, Applied: index <= applied}) {
-				return false
+			for last := lastUnreadable(f.Log, index, through, err); index <= last; index++ {
+				if !yield(CutEntry{Term: f.At(index).Term, Applied: index <= applied}) {
+					return false
+				}
 			}
-			index++
 		}
 		for _, e := range entries {
 			if datadir.IsApps(e) && !yield(CutEntry{Term: e.Term, Data: e.Data, Applied: index <= applied}) {
@@ -78,6 +76,32 @@ func readCutEntries(f *datadir.Dir, after, applied, through uint64, yield func(C
 		}
 	}
 	return true
+}
+
+// readOrRetry reads some entries from first on. It tries twice, since a read may fail only once.
+func readOrRetry(log *seglog.Log, first, through uint64) ([]seglog.Entry, error) {
+	if entries, _ := log.Read(first, through+1, upkeep.ReadBytes); len(entries) > 0 {
+		return entries, nil
+	}
+	return log.Read(first, first+1, upkeep.ReadBytes)
+}
+
+// lastUnreadable returns how far, up to through, the damage reaches that a read of one entry has met.
+//
+// A failed read of a packed file costs as much as opening it, so not every entry of a damaged span is tried. But a disk that fails
+// for a moment also reports a whole span. So entries are tried at doubling distances, and if one can be read, only first is given up.
+func lastUnreadable(log *seglog.Log, first, through uint64, failure error) uint64 {
+	damage, ok := errors.AsType[*seglog.DamageError](failure)
+	if !ok {
+		return first
+	}
+	last := min(damage.To, through)
+	for step := uint64(1); first+step <= last; step *= 2 {
+		if entries, _ := readOrRetry(log, first+step, first+step); len(entries) > 0 {
+			return first
+		}
+	}
+	return last
 }
 
 // CopyAside starts a job that saves the parts for a cut. The function that it returns saves the note, and can be repeated.

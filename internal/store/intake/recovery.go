@@ -20,6 +20,17 @@ func (c *Core) Confirmed() bool {
 	return c.applied.Life().GetId() == c.id.Life && !c.applied.Unconfirmed()
 }
 
+// endedLives returns the lives that this one has replaced for good. Until it is confirmed, an earlier one may yet go on.
+func (c *Core) endedLives() (lives []uint64) {
+	if !c.Confirmed() {
+		return nil
+	}
+	for _, life := range c.id.Earlier {
+		lives = append(lives, life.ID)
+	}
+	return lives
+}
+
 // Confirms implements consensus.App.
 func (*Core) Confirms(data []byte) bool {
 	var e entry.Entry

@@ -284,6 +284,7 @@ func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now c
 			PaceMs: uint32(pace.Milliseconds()), RestMs: uint32(rest.Milliseconds()), Grants: s.grants.answer,
 			StrideMs: uint32(c.term.schedule.Stride().Milliseconds()), Hosts: uint32(len(c.applied.Minimum())), Term: c.term.number,
 			CopyTo: c.copyTo(s, now), Owing: c.stillOwing(s), Level: wire.LevelField(c.applied.Level()),
+			EndedLives: c.endedLives(),
 		})
 	}
 }

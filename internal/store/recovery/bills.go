@@ -91,6 +91,20 @@ func TakeWord(d *draft.Draft, w cell.Word) error {
 	return d.Control(&wire.Control{Change: &wire.Control_Bills{Bills: &wire.Bills{Word: word}}})
 }
 
+// CheckBillsGiven fails if a recovery has no bills, although a registered reader has closed windows.
+func CheckBillsGiven(l *ledger.Ledger) error {
+	if !l.Unconfirmed() || l.Bills().Before != event.Unset {
+		return nil
+	}
+	for _, at := range l.Readers() {
+		if at.Owner != cell.ArchiveOwner && event.Time(at.ClosedThrough) != event.Unset {
+			return cell.Errorf(cell.Conflict, "the reader %s has billed this cell, and the recovery does not know which events: run `plimsoll cell recover` with --bills first; "+
+				"only if its database cannot be used, add --no-bills and follow the manual's \"Without the bills\"", at.Name)
+		}
+	}
+	return nil
+}
+
 // CheckNoneForgotten fails if the bills prove that there is a journal which the cell does not know, and so would not wait for.
 // runsKnown reports whether a producer's journal has listed its runs to this leader. Such a producer cannot account for an unknown run,
 // whether or not it is still connected. reconnecting says that hosts which an earlier leader has heard may have yet to find this leader.

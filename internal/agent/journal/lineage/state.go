@@ -44,6 +44,8 @@ type State struct {
 	Past       []Past      `json:"past,omitzero"`
 	Level      level.Gate  `json:"level,omitzero"`
 	Forsaken   []Forsaken  `json:"forsaken,omitzero"` // oldest first
+	// EndedLives are the lives of the cell that a confirmed recovery has replaced.
+	EndedLives []uint64 `json:"ended_lives,omitzero"`
 }
 
 // Past is an earlier epoch, for a recovered cell that has lost its events. It outlasts its segments.

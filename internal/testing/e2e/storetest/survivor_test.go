@@ -2,16 +2,21 @@ package storetest
 
 import (
 	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -102,4 +107,37 @@ func TestP1OnlyForceRecoversFromAReplicaThatLacksTheLog(t *testing.T) {
 	})
 	c.run("cell", "recover", "--replica", survivor.addr, "--confirm")
 	l.verify()
+}
+
+// busyReplica keeps the first POST unanswered until its caller gives up. It then answers everything, unless it dies.
+func busyReplica(t *testing.T, dies bool) (addr string) {
+	var asked atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if dies && asked.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		if r.Method == http.MethodPost && !asked.Swap(true) {
+			_, _ = io.Copy(io.Discard, r.Body) // so that the server notices the end
+			<-r.Context().Done()
+			return
+		}
+		httpapi.Reply(w, struct{}{})
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func TestBug1190ARecoveryWaitsForASurvivorThatIsAtWorkButNotForOneThatHasDied(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	for name, dies := range map[string]bool{"at work": false, "dead": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			addr := busyReplica(t, dies)
+			status, output := command(t, "cell", "recover", "--store", addr, "--replica", addr, "--watermark", event.TimeOf(time.Now()).String())
+			if (status != 0) != dies || strings.Contains(output, "starts again") == dies || strings.Contains(output, "still recovering") == dies {
+				t.Errorf("status %d: %s", status, output)
+			}
+		})
+	}
 }
