@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
@@ -38,7 +37,19 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 		return err
 	}
 	defer func() { _ = db.Close() }()
+	pin, err := db.Pinned(ctx)
+	if err != nil {
+		return fmt.Errorf("--bills cannot be used: %w", err)
+	}
 	billed, unusable := db.BilledNames(ctx, m.Identity.Cell)
+	dropped := pin.HasDropped(m.Identity.Cell)
+	if dropped {
+		end := (pin.Cells[pin.Slot(m.Identity.Cell)].Until - 1).Window(pin.Window()).Add(pin.Window())
+		if err := cmd.checkNoLaterBiller(ctx, c, db, pin, end); err != nil {
+			return err
+		}
+		endRecord(&billed, end)
+	}
 	if billed.Level > cell.FirstLevel { // first, so that no billed event lands again at a lower level
 		if err := consensus.CheckLevel(m.Addr, m.Level, billed.Level); err != nil { // release 0.3 would only refuse a field
 			return fmt.Errorf("the bills show the cell's level: %w", err)
@@ -52,9 +63,7 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 			return err
 		}
 	}
-	if pin, err := db.Pinned(ctx); err != nil {
-		return fmt.Errorf("--bills cannot be used: %w", err)
-	} else if pin.HasDropped(m.Identity.Cell) {
+	if dropped {
 		if err := cmd.dropAgain(ctx, c, pin.Reader); err != nil {
 			return err
 		}
@@ -73,16 +82,6 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 		known = fmt.Sprintf("which events were billed before %v, and that %d tenants were held", billed.Closed.Through, held)
 	}
 	_, err = fmt.Fprintf(c.Out, "The cell knows %s. Hosts land the rest, and none twice.\n", known)
-	return err
-}
-
-// dropAgain has a dropped cell refuse new hosts, since its survivor may be from before the drop.
-func (cmd *cellRecoverCmd) dropAgain(ctx context.Context, c *console, biller string) error {
-	if err := cmd.call(ctx, c, http.MethodPut, "/v1/readers/"+url.PathEscape(biller)+"/dropped", nil, nil); err != nil {
-		return fmt.Errorf("telling the cell, which this database has dropped, to refuse new hosts: %w", err)
-	}
-	_, err := fmt.Fprintln(c.Out, "This database has dropped the cell, and bills nothing more from it. So the cell refuses new hosts, until `DELETE /v1/cell/dropped`.\n"+
-		"Retire any that `plimsoll host list` still shows, unless another database bills the cell.")
 	return err
 }
 

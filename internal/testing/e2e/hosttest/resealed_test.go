@@ -42,7 +42,7 @@ func (b *billing) wantDisputed(at event.Time, recovered func()) {
 	b.recoverFromFirst()
 	recovered()
 	b.eventually("the recovery confirmed", func() bool {
-		return b.start("cell", "recover", "--store", b.store, "--replica", b.addrs[0], "--confirm").wait() == nil
+		return b.start("cell", "recover", "--store", b.store, "--replica", b.addrs[0], "--confirm", "--no-bills").wait() == nil
 	})
 	b.waitClosed(b.steady[0].save(1).Add(time.Second))
 	b.biller.end(syscall.SIGTERM)

@@ -36,7 +36,7 @@ func TestP7ARetryOfABilledMeterThatARecoveryLacksIsListed(t *testing.T) {
 	l.recoverFromFirst()
 	l.declareLost("h", 1)
 	l.eventually("the recovery confirmed", func() bool {
-		return l.start("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--confirm").wait() == nil
+		return l.start("cell", "recover", "--store", l.store, "--replica", l.addrs[0], "--confirm", "--no-bills").wait() == nil
 	})
 	next := l.newHost("h")
 	giveMeter(next)

@@ -1,11 +1,17 @@
 package opstest
 
 import (
+	"encoding/json"
 	"net/http"
+	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -82,4 +88,55 @@ func TestP7ADroppedCellThatIsRestoredFromBeforeItsDropRefusesNewHosts(t *testing
 	})
 	old.reopen()
 	fresh.save("claim")
+}
+
+func TestBug2412TheDatabaseThatDroppedACellSaysNothingOfItsLaterEvents(t *testing.T) {
+	t.Parallel()
+	l, old := startLab(t, labOptions{replicas: 1, name: "kept"}), startLab(t, labOptions{replicas: 1, name: "old"})
+	fleet := &disaster{lab: l, db: l.path("bills.db")}
+	fleet.biller = l.start("tally", "--db", fleet.db, "--store", l.store, "--store", old.store, "--drop-cell", "old")
+	l.await("dropped a cell", fleet.biller.output)
+	l.await(`"readers":[]`, func() string { return get(old.addrs[0], "/v1/readers") })
+	_ = fleet.biller.end(syscall.SIGTERM)
+	fleet.biller = l.start("tally", "--db", fleet.db, "--store", l.store)
+	old.reopen()
+	d := &disaster{lab: old, to: old.inDirectory(), db: old.path("bills.db"), archiver: old.archiver(old.inDirectory())}
+	h := old.machine("h").boot(old.store)
+	old.awaitArchived(d.to, 1)
+	d.restore(1) // a survivor that has not heard of the cell's own database
+	d.biller = old.start("tally", "--db", d.db, "--store", old.store)
+	h.meter("t", 100)
+	d.bills()
+	reported := event.TimeOf(time.Now())
+	testkit.Eventually(t, "the biller to report", func() bool {
+		var list struct{ Readers []cell.ReaderStatus }
+		_ = json.Unmarshal([]byte(strings.TrimPrefix(get(old.addrs[0], "/v1/readers"), "200 OK")), &list) // an error shows as no readers
+		return slices.ContainsFunc(list.Readers, func(r cell.ReaderStatus) bool { return r.Owner != cell.ArchiveOwner && r.ClosedThrough > reported })
+	})
+	d.freezeArchive()
+	fleet.bills()
+	for _, p := range []*process{h.process, d.biller, fleet.biller} {
+		_ = p.end(syscall.SIGTERM)
+	}
+	begin := func() {
+		d.replicas[0] = d.startReplica(0)
+		d.run(d.recoverArgs("--watermark", rightNow())...)
+	}
+	d.destroy(0)
+	d.restore(0)
+	begin()
+	d.refused("has billed it since", d.recoverArgs("--bills", fleet.db)...)
+
+	d.destroy(0)
+	testkit.Check(t, os.Rename(d.path("replica1"), d.path("replica0")))
+	begin()
+	d.run(d.recoverArgs("--bills", fleet.db)...)
+	old.reopen()
+	h.boot(old.store)
+	d.awaitConnected("h")
+	d.run(d.recoverArgs("--confirm")...)
+	d.biller = old.start("tally", "--db", d.db, "--store", old.store)
+	if billed := d.metered(); billed != 100 {
+		t.Errorf("100 were saved, and %d are billed", billed)
+	}
 }
