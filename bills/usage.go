@@ -45,7 +45,7 @@ type Usage struct {
 	HeldBy []Holder `json:"held_by"`
 	// SilentCells are not answering. Open may lack their latest events, and HeldBy their hosts.
 	SilentCells []string `json:"silent_cells,omitzero"`
-	// Losses and Drops say what the range may lack, as in a Window. Each lists at most 100. Open windows have only their losses.
+	// Losses and Drops say what the range may lack, as in a Window. Each lists at most 100.
 	Losses []Loss `json:"losses,omitzero"`
 	Drops  []Drop `json:"drops,omitzero"`
 	// Unresolved counts the corrections that may be owed for the tenant's closed windows in the range.

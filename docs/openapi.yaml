@@ -926,7 +926,7 @@ components:
               reason: {$ref: "#/components/schemas/Reason"}
         silent_cells: {type: array, items: {type: string}, description: The cells that do not answer.}
         losses: {type: array, maxItems: 100, description: The declared losses that touch the range., items: {allOf: [{$ref: "#/components/schemas/OfCell"}, {$ref: "#/components/schemas/Loss"}]}}
-        drops: {type: array, maxItems: 100, description: The drops that touch its closed windows., items: {allOf: [{$ref: "#/components/schemas/OfCell"}, {$ref: "#/components/schemas/Drop"}]}}
+        drops: {type: array, maxItems: 100, description: The drops that touch its windows., items: {allOf: [{$ref: "#/components/schemas/OfCell"}, {$ref: "#/components/schemas/Drop"}]}}
         unresolved: {type: integer, description: The corrections that may be owed for its closed windows.}
         left_out_before: {$ref: "#/components/schemas/Time"}
         windows:

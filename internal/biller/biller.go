@@ -67,6 +67,8 @@ type Config struct {
 	OnClosedEarly func(billing.Progress)
 	// OnUnbilled is called each minute for each dropped cell among Cells, with how many hosts use it all the same.
 	OnUnbilled func(cell string, hosts int)
+	// OnStandby is called with true when the biller begins to stand by, and with false when it begins to lead.
+	OnStandby func(bool)
 	// OnWatermark is called when the lowest of the cells' watermarks rises.
 	OnWatermark func(event.Time)
 	// OnResumed is called each time that the database has been loaded. The time is Unset if no window is closed.

@@ -54,14 +54,22 @@ func firstFile(saved *core.Saved) int64 {
 	return max(saved.LastFile+gap, time.Now().UnixMicro())
 }
 
+func (p *pass) noteStandby(standby bool) {
+	if p.OnStandby != nil {
+		p.OnStandby(standby)
+	}
+}
+
 // takeRole returns nil and has the writer lead, unless another biller does.
 func (p *pass) takeRole(w *writer, saved *core.Saved) *standby {
 	if p.vigil.View().Silent || w.session.Leader() == w.session.Name() {
 		p.vigil.Need(nil)
 		w.lead()
+		p.noteStandby(false)
 		return nil
 	}
 	p.Log.Info("standing by, as another biller is closing the windows")
+	p.noteStandby(true)
 	s := &standby{began: time.Now(), heardAt: time.Now(), firstFile: saved.LastFile + 1}
 	if last := saved.Checkpoint; last != nil {
 		s.inherited = slices.DeleteFunc(last.State.Files(), func(file int64) bool { return file == last.File || file == last.Ledger })
@@ -172,6 +180,7 @@ func (c *closing) takeOver(why string) error {
 	}
 	c.Log.Info("took over the billing", "why", why, "closed_through", c.closed.Whole)
 	c.standby = nil
+	c.noteStandby(false)
 	w.lead()
 	return c.recallFindings(w.ctx)
 }

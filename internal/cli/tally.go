@@ -179,6 +179,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		config.CheckNew = func(ctx context.Context) error { return cmd.checkNewDB(ctx, network, c.Log) }
 	}
 	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, cmd.AddCell, progress)
+	page.From, config.OnStandby = config.From, page.StandsBy
 	stream := billstream.NewServer(config.Memory, progress.Waiting)
 	live := liveusage.NewServer(page.Fleet)
 	config.Beside = live.Run

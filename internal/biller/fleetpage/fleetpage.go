@@ -33,6 +33,9 @@ const (
 
 // Page is safe for concurrent use.
 type Page struct {
+	// From is biller.Config.From. Set it before Mount.
+	From event.Time
+
 	monitor *monitor.Monitor
 	reader  string
 	stores  [][]string
@@ -41,6 +44,7 @@ type Page struct {
 	bills   latest[Bills]
 	fleet   latest[survey.Fleet]
 	db      atomic.Pointer[billdb.DB]
+	standby atomic.Bool
 }
 
 // Reply is that of /v1/fleet.
@@ -53,6 +57,9 @@ type Reply struct {
 
 // Biller is how this process is doing.
 type Biller struct {
+	Clock          event.Time `json:"clock"`
+	From           event.Time `json:"from,omitzero"` // its --from
+	Standby        bool       `json:"standby,omitzero"`
 	ReadThrough    event.Time `json:"read_through,omitzero"`
 	WaitingSeconds float64    `json:"waiting_seconds"`
 	NotReady       string     `json:"not_ready,omitzero"`
@@ -73,7 +80,7 @@ type Bills struct {
 func New(ctx context.Context, network *link.Net, stores [][]string, reader string, added []string, m *monitor.Monitor) *Page {
 	p := &Page{monitor: m, reader: reader, stores: stores, added: added}
 	for _, store := range stores {
-		p.cells = append(p.cells, watchCell(ctx, network, store))
+		p.cells = append(p.cells, p.watchCell(ctx, network, store))
 	}
 	p.bills.ask = func(answer func(Bills)) { answer(p.askBills(ctx)) }
 	p.fleet.ask = func(answer func(survey.Fleet)) { answer(p.reply(ctx).Fleet) }
@@ -86,6 +93,9 @@ func (p *Page) Fleet(ctx context.Context) *survey.Fleet { return new(p.fleet.pee
 // Opened takes the database, each time that the biller has opened it.
 func (p *Page) Opened(db *billdb.DB) { p.db.Store(db) }
 
+// StandsBy takes whether another biller closes the windows.
+func (p *Page) StandsBy(standby bool) { p.standby.Store(standby) }
+
 // Mount adds the page and its API.
 func (p *Page) Mount(mux *http.ServeMux) {
 	statuspage.MountFleet(mux)
@@ -94,7 +104,7 @@ func (p *Page) Mount(mux *http.ServeMux) {
 	}, link.Reader, link.Operator))
 }
 
-func watchCell(ctx context.Context, network *link.Net, store []string) *latest[survey.Cell] {
+func (p *Page) watchCell(ctx context.Context, network *link.Net, store []string) *latest[survey.Cell] {
 	client := cellclient.New(network, store)
 	var last survey.Cell
 	watched := new(latest[survey.Cell])
@@ -104,6 +114,12 @@ func watchCell(ctx context.Context, network *link.Net, store []string) *latest[s
 		defer cancel()
 		failed := report.Ask(asking, client) != nil
 		report.CellID = client.Cell()
+		if failed {
+			report.Losses = last.Losses
+		}
+		if bills, _ := p.bills.last(); failed || report.AskDrops(asking, client, bills.ClosedThrough) != nil {
+			report.Drops = last.Drops
+		}
 		// Bad news does not wait for the replicas, nor does a reply that has no other answer to give.
 		if _, recent := watched.last(); failed && last.Serves() || !recent {
 			answer(report)
@@ -189,7 +205,7 @@ func (p *Page) reply(ctx context.Context) Reply {
 	slices.SortStableFunc(billed, func(a, b survey.Cell) int { return cmp.Compare(a.Name(), b.Name()) })
 	reply.Fleet, reply.Bills = survey.FleetOf(billed), bills
 	read, waiting := p.monitor.Reading()
-	reply.Biller = Biller{ReadThrough: read, WaitingSeconds: waiting.Seconds()}
+	reply.Biller = Biller{Clock: event.TimeOf(time.Now()), From: p.From, Standby: p.standby.Load(), ReadThrough: read, WaitingSeconds: waiting.Seconds()}
 	if err := p.monitor.Ready(); err != nil {
 		reply.Biller.NotReady = err.Error()
 	}

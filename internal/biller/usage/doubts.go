@@ -26,13 +26,19 @@ func noteDoubts(ctx context.Context, db *billdb.DB, reply *bills.Usage, from, to
 	return err
 }
 
-// noteOpenLosses adds the losses that the cells have declared in some open windows.
+// noteOpenLosses adds the losses and drops that the cells have in some open windows.
 func noteOpenLosses(reply *bills.Usage, fleet *survey.Fleet, from, to event.Time) {
 	for i := range fleet.Cells {
 		for _, declared := range fleet.Cells[i].Losses {
 			loss := bills.Loss{Cell: fleet.Cells[i].Cell, Loss: declared}
 			if from < to && loss.From < to && loss.To >= from && len(reply.Losses) < mostListed && !slices.Contains(reply.Losses, loss) {
 				reply.Losses = append(reply.Losses, loss)
+			}
+		}
+		for _, made := range fleet.Cells[i].Drops {
+			drop := bills.Drop{Cell: fleet.Cells[i].Cell, Drop: made}
+			if from < to && drop.From < to && drop.To >= from && len(reply.Drops) < mostListed && !slices.Contains(reply.Drops, drop) {
+				reply.Drops = append(reply.Drops, drop)
 			}
 		}
 	}

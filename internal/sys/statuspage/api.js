@@ -11,6 +11,7 @@
 /** @typedef {{cell: string, replica: string, role: string, replicas: string[] | null, window_seconds: number, level?: number, too_old?: string[], spares?: Spare[], shortfall?: {bytes: number}, lossy_links?: {from: string, to: string, loss: number}[], term: number, bytes: number, detail?: string, room?: string, unconfirmed?: boolean}} Status */
 /** @typedef {{name: string, cursor_time: string, behind_seconds: number, pins_retention: boolean, running?: boolean, closed_through?: string}} Reader */
 /** @typedef {{host: string, epoch: number, from: string, to: string, reason: string, cell?: string}} Loss */
+/** @typedef {{host: string, epoch: number, from: string, to: string}} Drop */
 /** @typedef {{start: string, sealed: boolean, events: number, moved: number, losses: Loss[], drops?: {host: string, epoch: number}[]}} Manifest */
 
 const POLL_MS = 1000;

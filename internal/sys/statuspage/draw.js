@@ -10,8 +10,8 @@ export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(
 /** @type {(tag: string, text?: string, className?: string) => HTMLElement} */
 export const element = (tag, text = "", className = "") => Object.assign(document.createElement(tag), { textContent: text, className });
 
-/** @type {(n: number) => string} */
-export const count = (n) => Number(n).toLocaleString("en");
+/** A large integer comes as a string, since a number would round it. @type {(n: number | string | bigint) => string} */
+export const count = (n) => (typeof n === "string" ? BigInt(n) : n).toLocaleString("en");
 /** @type {(n: number, noun: string) => string} */
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 /** @type {(time: string | number) => string} */
@@ -40,10 +40,10 @@ export function advice(h) {
   return [h.detail, backlog, h.remedy].map(sentence).join(" ").trim();
 }
 
-/** Gives a line for each cell and reason, since a whole rack can be lost at once. @type {(losses: Loss[]) => string[]} */
+/** Gives a line for each cell and reason, since a whole rack can be lost at once. The loss of a cell names no host. @type {(losses: Loss[]) => string[]} */
 export function lossLines(losses) {
   const groups = Map.groupBy(losses, (loss) => `in ${loss.cell}: ${loss.reason}`);
-  return [...groups].map(([why, group]) => `Lost ${group.map(name).join(", ")} ${why}`);
+  return [...groups].map(([why, group]) => `Lost ${group.map((loss) => (loss.host ? name(loss) : "every host")).join(", ")} ${why}`);
 }
 
 /** Names only a few, since a whole zone can be dropped at once. @type {(drops?: {host: string, epoch: number}[] | null) => string[]} */

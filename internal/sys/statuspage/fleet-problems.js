@@ -1,17 +1,19 @@
 // Decides what is wrong with a fleet. Each cell is judged as its own page would judge it.
 
 import { clock, name, plural, secondsBetween, span } from "./draw.js";
-import { problemsOfCell, worstFirst } from "./problems.js";
+import { answers, problemsOfCell, worstFirst } from "./problems.js";
 
 /** @typedef {import("./api.js").Holder} Holder */
 /** @typedef {import("./problems.js").Problem} Problem */
 /** @typedef {{cell: string, cell_id?: string, store: string[], leader: string, replicas: import("./api.js").Status[] | null, spares?: import("./api.js").Spare[], room?: string, error?: string}} CellHead */
-/** @typedef {{hosts?: {live: number, fenced: number, connected: number}, readers?: import("./api.js").Reader[], losses?: import("./api.js").Loss[]}} CellLists */
+/** @typedef {{hosts?: {live: number, fenced: number, connected: number}, readers?: import("./api.js").Reader[], losses?: import("./api.js").Loss[], drops?: import("./api.js").Drop[]}} CellLists */
 /** @typedef {CellHead & CellLists & Partial<import("./api.js").Watermark>} CellReport */
 /** @typedef {{window_start: string, window_end: string, closed_at: string, events: number, losses: import("./api.js").Loss[], drops?: {host: string, epoch: number}[], adjustments: number, unresolved: number}} Window */
-/** @typedef {{window_seconds: number, closed_through?: string, frontier?: string, held_tenants: number, windows: Window[] | null, error?: string}} Bills */
+/** @typedef {{name: string, lost?: boolean, whole?: string}} PinnedCell */
+/** @typedef {{clock: string, from?: string, standby?: boolean, read_through?: string, waiting_seconds: number, not_ready?: string}} Biller */
+/** @typedef {{cells: PinnedCell[] | null, window_seconds: number, closed_through?: string, frontier?: string, held_tenants: number, windows: Window[] | null, error?: string}} Bills */
 /** @typedef {{watermark?: string, watermark_at_most?: string, furthest_cell?: string, held_by: (Holder & {cell: string})[]}} Summary */
-/** @typedef {Summary & {cells: CellReport[], dropped_cells: CellReport[], bills: Bills, biller: {read_through?: string, waiting_seconds: number, not_ready?: string}}} Fleet */
+/** @typedef {Summary & {cells: CellReport[], dropped_cells: CellReport[], bills: Bills, biller: Biller}} Fleet */
 
 // A biller needs a moment to close a window.
 const BILLING_BEHIND_SECONDS = 10;
@@ -24,7 +26,7 @@ export const lagOf = (c) => (c.watermark && c.cell_clock ? Math.max(0, secondsBe
 /** @type {(c: CellReport) => Problem[]} */
 export function ofCell(c) {
   const replicas = (c.replicas ?? []).map((r) => ({ ...r, room: c.room }));
-  if (!c.watermark && replicas.every((r) => r.role === "unreachable")) return [{ text: "The cell does not answer", tone: "bad" }];
+  if (!c.watermark && !replicas.some(answers)) return [{ text: "The cell does not answer", tone: "bad" }];
   const { watermark, cell_clock, held_by = [], troubles } = c;
   return worstFirst(problemsOfCell({
     watermark: watermark && cell_clock ? { fresh: { watermark, cell_clock, troubles } } : { failure: c.error ?? "no watermark" },

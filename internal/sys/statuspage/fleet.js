@@ -3,7 +3,7 @@
 import { get, Part } from "./api.js";
 import { advice, byId, clock, count, dropLines, fill, fillList, lossLines, name, pageOf, plural, put, secondsBetween, sentence, showFailure, showVerdict, span } from "./draw.js";
 import { cellName, lagOf, ofCell, ofDropped, problemsOfFleet } from "./fleet-problems.js";
-import { serves } from "./problems.js";
+import { answers, serves } from "./problems.js";
 import { showTenants } from "./tenants.js";
 import { showUsage, watchUsage } from "./usage.js";
 
@@ -15,6 +15,7 @@ import { showUsage, watchUsage } from "./usage.js";
 
 const PAGE_ROWS = 5;
 const MOST_PROBLEMS = 5;
+const MOST_LOSSES = 5;
 const STATE_OF_TONE = { bad: "trouble", warn: "degraded", busy: "landing" };
 
 /** @type {Part<Fleet>} */
@@ -43,27 +44,47 @@ function showWatermark(f) {
   put(byId("watermark-note"), { text: note });
 }
 
-/** @type {(f: Fleet) => void} */
-function showBilling({ bills, biller }) {
-  put(byId("billed"), bills.closed_through ? clock(bills.closed_through) : bills.error ? "unknown" : "no window yet");
-  const notes = [];
-  if (bills.frontier && bills.frontier !== bills.closed_through) {
+/** @type {(cells: CellReport[]) => import("./api.js").Loss[]} */
+const lossesOf = (cells) => cells.flatMap((c) => (c.losses ?? []).map((loss) => ({ ...loss, cell: c.cell })));
+
+/** Names the lost cells and the latest lost hosts, however old their windows are. @type {(f: Fleet) => string[]} */
+function lossNotes({ bills, cells }) {
+  const losses = lossesOf(cells).sort((a, b) => secondsBetween(a.to, b.to));
+  const earlier = losses.splice(MOST_LOSSES).length;
+  return [
+    ...(bills.cells ?? []).filter((c) => c.lost).map((c) => `Cell ${c.name} was lost, so bills${c.whole ? ` from ${clock(c.whole)}` : ""} may lack its events.`),
+    ...losses.map((loss) => `Bills from ${clock(loss.from)} to ${clock(loss.to)} may lack events. ${lossLines([loss])[0]}`),
+    ...(earlier > 0 ? [`${plural(earlier, "more lost host")} not shown.`] : []),
+  ];
+}
+
+/** A window that `tally --from` leaves out counts as closed, but has no bill. @type {(f: Fleet) => void} */
+function showBilling(f) {
+  const { bills, biller } = f;
+  const last = bills.windows?.[0];
+  put(byId("billed"), last ? clock(last.window_end) : bills.error ? "unknown" : "no window yet");
+  const length = bills.window_seconds * 1000;
+  const start = !last && biller.from && length ? Math.ceil(Date.parse(biller.from) / length) * length : 0;
+  const notes = start ? [`Billing starts with the window of ${clock(start)}.`] : [];
+  if (bills.frontier && bills.frontier !== bills.closed_through && Date.parse(bills.frontier) > start) {
     notes.push(`Billed before ${clock(bills.frontier)} for all but ${plural(bills.held_tenants, "held tenant")}.`);
   }
+  if (biller.standby) notes.push("This biller is a standby. Another closes the windows.");
   if (biller.read_through) notes.push(`This biller has read every cell up to ${clock(biller.read_through)}.`);
   if (biller.not_ready) notes.push(sentence(biller.not_ready.replaceAll("`", "")));
-  fillList("billing-notes", "p", notes.map((content) => ({ content })));
+  fillList("billing-notes", "p", [...notes, ...lossNotes(f)].map((text) => ({ content: { text } })));
 }
 
 /** @type {(c: CellReport, found: Problem[], fine: string) => Cell[]} */
 function cellRow(c, found, fine) {
   const replicas = c.replicas ?? [];
   const up = replicas.filter(serves);
-  const spares = c.spares ? `, with ${plural(c.spares.length, "spare")}` : "";
+  const spares = c.spares ? `, with ${plural(c.spares.filter((s) => up.some((r) => r.replica === s.replica)).length, "spare")}` : "";
+  const linked = up[0] ?? replicas.find(answers);
   const lag = lagOf(c);
   const state = found.length === 0 ? fine : c.watermark ? STATE_OF_TONE[found[0].tone] : "down";
   return [
-    { text: cellName(c), href: pageOf(up[0]?.replica ?? c.store[0]) },
+    { text: cellName(c), href: linked && pageOf(linked.replica) },
     fleet.failure ? "unknown" : state,
     lag === undefined ? "unknown" : span(lag),
     c.hosts ? `${count(c.hosts.connected)} of ${count(c.hosts.live + c.hosts.fenced)}` : "",
@@ -104,13 +125,14 @@ function billedRow(w) {
 }
 
 /** The windows that are not billed share a row for each state, as a stall can leave very many. @type {(f: Fleet) => void} */
-function showWindows({ bills, cells, watermark }) {
+function showWindows({ bills, biller, cells, watermark }) {
   const rows = (bills.windows ?? []).map(billedRow);
-  const losses = cells.flatMap((c) => (c.losses ?? []).map((loss) => ({ ...loss, cell: c.cell })));
+  const [losses, drops] = [lossesOf(cells), cells.flatMap((c) => c.drops ?? [])];
   /** @type {(note: string, from: number, to: number) => Cell} */
   const withLosses = (note, from, to) => {
-    const touching = losses.filter((loss) => Date.parse(loss.to) >= from && Date.parse(loss.from) < to);
-    return { text: [note, ...lossLines(touching)].join("\n") };
+    /** @type {(gap: {from: string, to: string}) => boolean} */
+    const touches = (gap) => Date.parse(gap.to) >= from && Date.parse(gap.from) < to;
+    return { text: [note, ...lossLines(losses.filter(touches)), ...dropLines(drops.filter(touches))].join("\n") };
   };
   const unbilledFrom = bills.closed_through ?? watermark;
   if (unbilledFrom && bills.window_seconds) {
@@ -119,7 +141,8 @@ function showWindows({ bills, cells, watermark }) {
     /** @type {(time: string | undefined) => number} */
     const startOf = (time) => Math.max(closed, time ? Math.floor(Date.parse(time) / length) * length : 0);
     const sealed = startOf(watermark);
-    const present = Math.max(sealed, ...cells.map((c) => startOf(c.cell_clock)));
+    const clocks = cells.flatMap((c) => c.cell_clock ?? []);
+    const present = Math.max(sealed, ...(clocks.length > 0 ? clocks : [biller.clock]).map(startOf));
     const waiting = cells.filter((c) => startOf(c.watermark) < present).length;
     if (sealed > closed) rows.unshift([clock(closed), "due", "", withLosses(`${plural((sealed - closed) / length, "window")} from here, sealed in every cell`, closed, sealed)]);
     const awaited = waiting > 0 ? `, waiting for ${plural(waiting, "cell")}` : "";

@@ -44,6 +44,9 @@ export const isBehind = (r) => r.behind_seconds > READER_BEHIND_SECONDS;
 /** @type {(r: import("./api.js").Status) => boolean} */
 export const serves = (r) => ["leader", "follower", "spare"].includes(r.role);
 
+/** @type {(r: import("./api.js").Status) => boolean} */
+export const answers = (r) => r.role !== "unreachable";
+
 /** The alerts tell archivers by their names too. @type {(r: Reader) => boolean} */
 export const isBiller = (r) => !r.name.startsWith("archive");
 

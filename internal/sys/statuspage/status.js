@@ -4,7 +4,7 @@
 import { get, Part } from "./api.js";
 import { advice, byId, clock, count, fill, fillList, name, pageOf, put, secondsBetween, sentence, showFailure, showVerdict, span, toLand } from "./draw.js";
 import { listenForSearches, search, showHosts } from "./hosts.js";
-import { byCause, isBehind, isBiller, problems, silentBillers } from "./problems.js";
+import { answers, byCause, isBehind, isBiller, problems, silentBillers } from "./problems.js";
 import { showTenants } from "./tenants.js";
 import { askWindows, listenForPaging, showWindows } from "./windows.js";
 
@@ -59,7 +59,8 @@ function showHeadline() {
   put(byId("cell"), cell);
   showVerdict(problems(parts), waiting, cell);
 
-  const peers = (status.answer?.replicas ?? []).filter((addr) => addr !== status.answer?.replica);
+  const dead = (parts.replicas.answer ?? []).filter((r) => !answers(r)).map((r) => r.replica);
+  const peers = (status.answer?.replicas ?? []).filter((addr) => addr !== status.answer?.replica && !dead.includes(addr));
   byId("elsewhere").hidden = peers.length === 0 || !(status.failure || watermark.failure);
   put(byId("elsewhere"), "Ask another replica:", ...peers.flatMap((addr) => [" ", { text: addr, href: pageOf(addr) }]));
 }
@@ -69,9 +70,9 @@ function showReplicas(own, replicas) {
   const known = !parts.replicas.failure && !status.failure;
   const all = replicas.length > 0 ? replicas : [own];
   fill("replicas", all.map((r) => [
-    { text: r.replica, href: pageOf(r.replica) },
+    { text: r.replica, href: answers(r) ? pageOf(r.replica) : undefined },
     known ? r.role : "unknown",
-    r.role === "unreachable" ? "" : `${count(Math.round(r.bytes / 2 ** 20))} MiB`,
+    answers(r) ? `${count(Math.round(r.bytes / 2 ** 20))} MiB` : "",
   ]));
   const details = all.filter((r) => r.detail).map((r) => `${r.replica}: ${r.detail}.`);
   const tooOld = (own.too_old ?? []).map((addr) => `${addr} is not admitted, as its release is too old for the cell's level. Upgrade it.`);

@@ -36,6 +36,8 @@ type Cell struct {
 	Error     string              `json:"error,omitzero"`
 	// Losses has the latest declared losses that the cell retains, newest first.
 	Losses []cell.Loss `json:"losses,omitzero"`
+	// Drops is filled only by AskDrops.
+	Drops []cell.Drop `json:"drops,omitzero"`
 	// AgentVersions counts the connected hosts by the release that they run.
 	AgentVersions map[string]int `json:"agent_versions,omitempty"`
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 )
 
@@ -45,4 +46,25 @@ func askLosses(ctx context.Context, client *cellclient.Client) ([]cell.Loss, err
 		}
 	}
 	return losses, nil
+}
+
+// AskDrops fills in the drops of up to 1,000 windows from a time on, or from the watermark if the time is Unset.
+// It follows an Ask that has succeeded.
+func (r *Cell) AskDrops(ctx context.Context, client *cellclient.Client, from event.Time) error {
+	if r.Hosts.Dropped == 0 {
+		return nil
+	}
+	var page cell.Windows
+	if err := client.Call(ctx, http.MethodGet, "/v1/windows?limit=1000&from="+cmp.Or(from, r.Watermark.Watermark).String(), nil, &page); err != nil {
+		return err
+	}
+	seen := map[cell.Drop]bool{}
+	for _, m := range page.Windows {
+		for _, drop := range m.Drops {
+			if !seen[drop] {
+				r.Drops, seen[drop] = append(r.Drops, drop), true
+			}
+		}
+	}
+	return nil
 }
