@@ -6,8 +6,8 @@
 
 **Cause.** Each client moved on only after its own timeout, and forgot a try that its caller had ended.
 
-**Fix.** A try that got no answer moves the client on, whoever ended it. A call that had ended before it asked anyone moves nothing.
+**Fix.** A try that got no answer moves the client on, whoever ended it. A call that had ended before it asked anyone moves nothing. Python's `Cell` counts its patience from the first failure, as the other clients do.
 
 **Cost.** A client cannot tell a frozen server from an impatient caller. So a cancelled call also leaves a healthy server, and the next call may open a new connection or meet a frozen server first.
 
-**Tests.** `TestCallsThatTheirCallerEndsReachEveryServerInTurn` in reader, and failover.test.ts.
+**Tests.** `TestCallsThatTheirCallerEndsReachEveryServerInTurn` in reader, failover.test.ts and test_transport.py.

@@ -51,9 +51,11 @@ class Biller:
                 return call(address, self._tls, "GET", path, timeout=wait + _ANSWER_SECONDS)[0]
             except Error as failure:
                 deadline = deadline or time.monotonic() + self._patience
-                if failure.code not in ("unavailable", "internal") or time.monotonic() >= deadline:
+                if failure.code not in ("unavailable", "internal"):
                     raise
-            self._addresses.pass_over(address)
+                self._addresses.pass_over(address)
+                if time.monotonic() >= deadline:
+                    raise
             time.sleep(RETRY_PAUSE)
 
     def bills_page(self, cursor: str | None = None, *, limit: int = 10_000, wait: float = 0) -> BillsPage:

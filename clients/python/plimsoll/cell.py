@@ -1,6 +1,7 @@
 """Reads a cell."""
 
 import hashlib
+import math
 import ssl
 import time
 import urllib.parse
@@ -56,7 +57,7 @@ def _times(start: datetime | None, end: datetime | None) -> dict[str, str]:
 
 
 class Cell:
-    """Tries each replica in turn for patience seconds, and keeps to the cell that answers first. Threads may share it.
+    """Tries each replica in turn for patience seconds after a failure, and keeps to the cell that answers first. Threads may share it.
 
     level is the highest level of a cell that the caller understands. With 1, a read fails with the code
     "level" when it meets an event that needs level 2. A replica of release 0.3 serves only level 1.
@@ -74,7 +75,7 @@ class Cell:
     def _get(self, path: str, query: dict[str, str] | None = None) -> Any:
         if query:
             path += "?" + urllib.parse.urlencode(query)
-        deadline = time.monotonic() + self._patience
+        deadline = math.inf
         expiry: Error | None = None
         expired: set[str] = set()
         untried = set(self._replicas.all)  # since one gave cursor_expired
@@ -83,17 +84,20 @@ class Cell:
             try:
                 return self._ask(replica, path)
             except Error as failure:
+                deadline = min(deadline, time.monotonic() + self._patience)
                 if failure.code == "cursor_expired":  # replicas delete at different entries, so another may have it
                     if not expiry:
                         expiry, deadline = failure, min(deadline, time.monotonic() + _EXPIRY_PATIENCE)
                     expired.add(replica)
-                elif failure.code not in ("unavailable", "internal") or not expiry and time.monotonic() > deadline:
+                elif failure.code not in ("unavailable", "internal"):
+                    raise
+                self._replicas.pass_over(replica)
+                if not expiry and time.monotonic() >= deadline:
                     raise
                 if expiry:
                     untried.discard(replica)
                     if not untried and (expired == set(self._replicas.all) or time.monotonic() > deadline):
                         raise expiry from None
-            self._replicas.pass_over(replica)
             time.sleep(RETRY_PAUSE)
 
     def _ask(self, replica: str, path: str) -> Any:

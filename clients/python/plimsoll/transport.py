@@ -1,5 +1,6 @@
 """One JSON request, over a socket or a port."""
 
+import contextlib
 import gzip
 import http.client
 import json
@@ -104,7 +105,9 @@ def call(
         chain = _peer_chain(connection.sock) if revocations else []
         if revocations:
             revocations.check(chain)
-        connection.request(method, path, None if body is None else json.dumps(body).encode(), headers or {})
+        # A server may refuse a body and close before all of it is sent. Its refusal can still be read.
+        with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+            connection.request(method, path, None if body is None else json.dumps(body).encode(), headers or {})
         response = connection.getresponse()
         text = response.read()
         if revocations:  # a poll can outlast a revocation

@@ -16,3 +16,8 @@ func TestThePythonClientMakesTheRightRequests(t *testing.T) {
 	needPython(t)
 	output(t, python(module+"/clients/python/test_requests.py"))
 }
+
+func TestThePythonClientCopesWithServersThatAnswerEarlyOrNever(t *testing.T) {
+	needPython(t)
+	output(t, python(module+"/clients/python/test_transport.py"))
+}

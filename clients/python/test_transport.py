@@ -1,0 +1,50 @@
+"""The client against servers that answer early or never. Run by internal/testing/e2e/kittest."""
+
+import json
+import tempfile
+import threading
+import unittest
+from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler
+from socketserver import UnixStreamServer
+from unittest import mock
+
+from plimsoll import Agent, Biller, Cell, Error
+
+
+class TransportTest(unittest.TestCase):
+    def code_of(self, request: Callable[[], object]) -> str:
+        with self.assertRaises(Error) as failed:
+            request()
+        return failed.exception.code
+
+    def test_bug_2450_a_reader_with_little_patience_leaves_a_frozen_server(self) -> None:
+        def call(address: str, *args: object, **more: object) -> None:
+            clock.return_value += 15
+            raise Error("served" if address == "serving:1" else "unavailable", "")
+
+        addresses = ["frozen:1", "serving:1"]
+        for patience, want in (0, ["unavailable", "served"]), (5, ["served", "served"]):
+            cell, biller = Cell(addresses, patience=patience), Biller(addresses, patience=patience)
+            reads: dict[str, Callable[[], object]] = {"cell": lambda: next(cell.pages()), "biller": biller.bills_page}
+            for module, read in reads.items():
+                with mock.patch(f"plimsoll.{module}.call", call), mock.patch("time.monotonic", return_value=1) as clock:
+                    self.assertEqual([self.code_of(read), self.code_of(read)], want, (module, patience))
+
+    def test_bug_2453_a_refusal_that_cuts_the_body_short_is_reported(self) -> None:
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                if code != "unavailable":
+                    refusal = json.dumps({"error": {"code": code, "message": ""}})
+                    self.wfile.write(f"HTTP/1.1 413 \r\nContent-Length: {len(refusal)}\r\n\r\n{refusal}".encode())
+
+        for code in "too_large", "unavailable":
+            with tempfile.TemporaryDirectory() as folder, UnixStreamServer(f"{folder}/agent.sock", Handler) as server:
+                serving = threading.Thread(target=server.handle_request, daemon=True)
+                serving.start()
+                self.assertEqual(self.code_of(lambda: Agent(folder).append([{"type": "usage", "tenant": "t" * 2**24}])), code)
+                serving.join()
+
+
+if __name__ == "__main__":
+    unittest.main()
