@@ -1055,6 +1055,7 @@ components:
           description: The kernel's boot id and boot-time clock, read together with `at`. Without `boot_id`, it only tells equal meters apart.
           additionalProperties: false
           properties: {boot_id: {type: string}, elapsed_ns: {type: integer, format: int64}}
+        waited_ms: {type: integer, format: int64, description: "How long the change has been in the client's queue. Its meters are saved if it was within `--max-late` before that."}
         uptime_deduced: {type: boolean, description: "The client worked `uptime` out from `at`, so the event is marked `guessed` if another clock can have given `at`."}
     SavedCounts:
       type: object

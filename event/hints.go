@@ -19,7 +19,7 @@ type Hints struct {
 	// DerivedID says that the event's id is a hash of everything that the daemon said. An event whose
 	// id is known is then a duplicate, even if the tracker has added other terms to it this time.
 	DerivedID bool
-	// Amounts is set for a change that has meters, and stands for all that the daemon said which is billed. If other usage
+	// Amounts is set for a resize or a change that has meters, and stands for all that the daemon said which is billed. If other usage
 	// has the event's id, the journal saves a meter or resize under an id that covers Amounts, and refuses any other change.
 	Amounts string
 	// Reading stands for the part of the daemon's reading of its clocks that Time is too coarse for, or is zero.
@@ -28,6 +28,8 @@ type Hints struct {
 	FollowsOther bool
 	// Ageless lets a stop with no values be older than the ids that the journal remembers. A repeat of such a stop changes no bill.
 	Ageless bool
+	// WasInTime says that the event has grown too old in a queue. It is then refused only if its id may have been forgotten.
+	WasInTime bool
 	// WithPrevious makes the event a duplicate if the event before it in the append is a duplicate. The event must have no id.
 	WithPrevious bool
 }

@@ -52,10 +52,8 @@ func (w *world) longOutage() {
 	w.tell("the journal fails")
 	w.failing, w.refusing, w.quiet = true, true, true
 	for _, l := range w.lives {
-		egress := l.ran.egress
 		w.change(l, w.one(2) && l.size != 0)
-		l.ran.egress, l.sendAt = egress, w.now // its meters are lost
-		if l.size != 0 {                       // and so is the time up to the first renew that is not too old
+		if l.sendAt = w.now; l.size != 0 { // the time up to the first renew that is not too old is lost
 			l.unproven += (6 * time.Second).Microseconds()
 			l.overpaid += (6 * time.Second).Microseconds()
 		}

@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -173,4 +174,33 @@ func TestBug2201AnAliveThatSaysYesToAnyNameRevivesNothingThatTheHistoryLeftOut(t
 			b.tracker = tracker
 		}
 	})
+}
+
+func TestBug2000ASecondResizeOfOneTimeCountsAfterARestart(t *testing.T) {
+	runScripts(t, map[string]func(*bench) string{"with no history": func(b *bench) string {
+		b.record(host.Resize, 2, 64)
+		b.restart()
+		b.record(host.Resize, 2, 3)
+		b.record(host.End, 50, 0)
+		return "0-2 x1, 2-50 x3"
+	}})
+}
+
+func TestBug2206AResizeWaitsForTheAnswerToAnOldStop(t *testing.T) {
+	runScripts(t, map[string]func(*bench) string{"whose call timed out": func(b *bench) string {
+		pause := b.record(host.Hibernate, 2, 0)
+		wake := b.record(host.Wake, 4, 1)
+		b.until(6)
+		b.restart(wake)
+		b.journal.Fail(cell.Errorf(cell.JournalFull, "full"))
+		ctx, cancel := context.WithTimeout(b.Context(), time.Second)
+		defer cancel()
+		if err := b.tracker.Record(ctx, pause); err == nil {
+			b.Error("a full journal answered")
+		}
+		time.AfterFunc(3*time.Second, func() { b.journal.Fail(nil) })
+		b.record(host.Resize, 8, 3)
+		b.record(host.End, 50, 0)
+		return "0-2 x1, 4-8 x1, 8-50 x3"
+	}})
 }

@@ -87,7 +87,7 @@ func bySandbox(history []Change) []Change {
 //
 // An error with the code Invalid, TooLarge or IDConflict is a refusal, and changes nothing. If ctx ends
 // first, the change stays in the queue and is saved when the journal can, so there is no need to give it again.
-// One that grows too old for the journal in the queue still takes effect, and is an error only if it has meters, which are lost.
+// One that grows too old for the journal in the queue still takes effect, and is an error only if its meters could not be told from a retry.
 //
 // Date meters with Now, or give them an ID. Otherwise a meter whose time is in whole milliseconds is refused as IDConflict
 // if it equals one that was recorded before, unless that call failed or it is the same Change with a Meters map of its own.
@@ -95,6 +95,9 @@ func (t *Tracker) Record(ctx context.Context, c Change) error {
 	forget, err := t.twins.Admit(&c, reflect.ValueOf(c.Meters).UnsafePointer())
 	if err != nil {
 		return err
+	}
+	if c.Step == Resize {
+		t.driver.AwaitStop(ctx, c.Name)
 	}
 	if err = t.driver.Record(ctx, c); err != nil && forget != nil {
 		forget()

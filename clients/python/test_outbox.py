@@ -112,6 +112,15 @@ class OutboxTest(unittest.TestCase):
             outbox.settle([outbox.record(change, now, change.at)], NAMES if change.stops else [], now)
         self.assertEqual([entry.json["step"] for entry in outbox.history()], ["wake"])
 
+    def test_bug_2211_a_change_that_was_sent_twice_leaves_no_gap_in_the_history(self) -> None:
+        outbox = Outbox(1, [], EPOCH)
+        steps: list[Step] = ["start", "resize", "hibernate", "wake", "hibernate"]
+        entries = [outbox.record(Change(NAMES[0], step, EPOCH, Size(1)), 0, EPOCH) for step in steps]
+        for number in 1, 2, 4:  # only the last was given again by the daemon
+            entries[number].outdated = True
+        outbox.settle(entries, [], 0)
+        self.assertEqual(outbox.history(), entries[:4])
+
     def test_bug_2010_alive_decides_for_a_sandbox_of_which_the_history_has_only_a_meter(self) -> None:
         outbox = Outbox(1, [Change(NAMES[0], "meter", EPOCH, meters={"tokens": 1})], EPOCH)
         outbox.adopt(NAMES[:1])

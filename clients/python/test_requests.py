@@ -113,6 +113,12 @@ class RequestsTest(unittest.TestCase):
         with self.assertRaisesRegex(Error, "made-up name"):
             self.track(FakeAgent(listed=2), [start_of(NAME)], lambda name: True)
 
+    def test_bug_2205_a_change_says_that_it_has_waited_long(self) -> None:
+        with mock.patch("plimsoll.tracker._LONG_WAIT", 0):
+            self.track(agent := FakeAgent()).record(start_of(NAME))
+        sent = [change for body in agent.bodies for change in body.get("history", []) + body.get("changes", [])]
+        self.assertEqual(["waited_ms" in change for change in sent], [True, True])
+
 
 if __name__ == "__main__":
     unittest.main()

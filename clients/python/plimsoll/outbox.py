@@ -23,7 +23,8 @@ class Entry:
         self.takes, self.stops, self.only_meters = change.takes, change.stops, change.step == "meter"
         self.queued = queued  # the agent has yet to answer for it
         self.in_history = True
-        self.recorded = 0.0  # or was last given in a history, by the monotonic clock
+        self.recorded = 0.0  # by the monotonic clock
+        self.replayed = 0.0  # likewise, when a history last had it
         self.waits_for = 0  # the round whose answers must be sent first
         self.dated_here = False  # it was dated while this process ran, and so not in an earlier boot
         self.outdated = False  # the agent has said that it is an old change, given again
@@ -45,6 +46,7 @@ class _Sandbox:
     """A sandbox that the agent may take to be running."""
 
     kept: list[Entry] = field(default_factory=list)  # its confirmed takes, resizes and stops
+    passed: list[Entry] = field(default_factory=list)  # outdated ones that may only have been sent twice; see _keep
     queued: int = 0  # how many more of them are in the queue
     changed_after: int = 0  # the last round that began before its last change
     last: Round | None = None  # the round of its last answer
@@ -125,16 +127,15 @@ class Outbox:
         """Takes changes off the queue once the agent has saved them, or has refused them."""
         for entry in entries:
             self.queue.remove(entry)
-            entry.queued, entry.in_history = False, True
             if not entry.only_meters:
                 sandbox = self._sandboxes[entry.name]
                 sandbox.queued -= 1
-                if not entry.refusal and not entry.outdated:
-                    sandbox.kept.append(entry)
-                    sandbox.latest = sandbox.latest or entry.at
+                if not entry.refusal:
+                    _keep(sandbox, entry)
                 if not sandbox.queued:
-                    sandbox.has_late = False
+                    sandbox.has_late, sandbox.passed = False, []
                     self._due.setdefault(entry.name, now + self._period)
+            entry.queued, entry.in_history = False, True
         self.forget(stopped)
 
     def forget(self, stopped: Iterable[Name]) -> None:
@@ -217,6 +218,15 @@ class Outbox:
             sandbox.last, sandbox.alive, asked.answers[name] = asked, alive, alive
         if asked.answers:
             self.rounds[asked.number] = asked
+
+
+def _keep(sandbox: _Sandbox, entry: Entry) -> None:
+    """A new change that is sent twice is outdated by the take or stop behind it in the queue. It is kept once that change is."""
+    if entry.outdated:
+        sandbox.passed += [entry] if entry.in_history else []
+        return
+    sandbox.kept += [*sandbox.passed, entry] if entry.takes or entry.stops else [entry]
+    sandbox.passed, sandbox.latest = [], sandbox.latest or entry.at
 
 
 def _remains(kept: list[Entry]) -> list[Entry]:

@@ -106,7 +106,7 @@ class Tracker:
 
         Error is a refusal, and changes nothing. After TimeoutError, which says what the change waits for, it stays in the
         queue and is saved when the agent can. One that grows too old for the journal in the queue still takes effect,
-        and is an Error only if it has meters, which are lost.
+        and is an Error only if its meters could not be told from a retry.
         """
         if os.getpid() != self._pid:
             raise Error("forked", "a Tracker's threads do not outlive a fork: make it afterwards, or hand the change to the process that made it")
@@ -288,10 +288,12 @@ class Tracker:
 
     def _as_sent(self, entry: Entry) -> dict[str, Any]:
         """An uptime of another kernel, as in a virtual machine, dates nothing. Without its boot id, it still tells equal meters apart."""
-        uptime = entry.json.get("uptime")
+        sent, uptime = dict(entry.json), entry.json.get("uptime")
         if uptime and uptime["boot_id"] != self._agent_boot_id and (entry.dated_here or self._clocks.boot_id != self._agent_boot_id):
-            return entry.json | {"uptime": {"elapsed_ns": uptime["elapsed_ns"]}}
-        return entry.json
+            sent["uptime"] = {"elapsed_ns": uptime["elapsed_ns"]}
+        if entry.queued and (waited := time.monotonic() - entry.recorded) > _LONG_WAIT:
+            sent["waited_ms"] = round(1000 * waited)
+        return sent
 
     def _put(self, entries: list[Entry], vouched: list[Name], part: int, more: bool) -> set[Name]:
         body = {"history": [self._as_sent(entry) for entry in entries], "alive": [name_json(name) for name in vouched]}
@@ -299,7 +301,7 @@ class Tracker:
             reply = self._call("PUT", "", body | {"lease_ms": self._lease // timedelta(milliseconds=1), "part": part, "more": more, "renew": False})
             self._agent_boot_id = reply.get("boot_id", "")
             for entry in entries:
-                entry.recorded = time.monotonic()
+                entry.replayed = time.monotonic()
             return _stopped(reply)
         except Error as failure:
             if failure.code == "not_found" and self._started:
@@ -326,7 +328,7 @@ class Tracker:
         if not busy:  # a copy of a journal may learn what it lacks only from the cell, and only a reply can say so
             self._call("POST", "/alive", {"time": datetime.now(UTC).isoformat(), "alive": [], "missing": []})
         for_history = [entry for entry in waiting if entry.in_history]
-        if any(time.monotonic() - entry.recorded > _LONG_WAIT for entry in for_history):
+        if any(time.monotonic() - max(entry.recorded, entry.replayed) > _LONG_WAIT for entry in for_history):
             for entries in _batches(for_history, lambda entry: entry.json):
                 self._put(entries, [], 2, more=False)  # an agent that has restarted takes no second part
         for entries in _batches(waiting, lambda entry: entry.json):

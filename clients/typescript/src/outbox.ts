@@ -29,7 +29,8 @@ export class Entry {
   readonly at: bigint;
   queued = false; // the agent has yet to answer for the change
   inHistory = true;
-  recorded = 0; // or was last given in a history, by the monotonic clock
+  recorded = 0; // by the monotonic clock
+  replayed = 0; // likewise, when a history last had it
   waitsFor: Round | undefined; // the round whose answers must be sent first
   datedHere = false; // it was dated while this process ran, and so not in an earlier boot
   outdated = false; // the agent has said that this is an old change, given again
@@ -57,6 +58,7 @@ export interface Round {
 /** A sandbox that the agent may take to be running. */
 class Sandbox {
   kept: Entry[] = []; // its confirmed takes, resizes and stops
+  passed: Entry[] = []; // outdated ones that may only have been sent twice; see keep
   queued = 0; // how many more of those are in the queue
   changedAfter = 0; // the last round that began before its last change
   last: Round | undefined; // the round of its last answer
@@ -66,6 +68,18 @@ class Sandbox {
   hasLate = false; // one of its queued changes is in no history
   vouched = false; // the journal listed it, the history left it out, and the first answer of alive was not no
   latest: bigint | undefined; // the time of its last change that was in order
+
+  /** A new change that is sent twice is outdated by the take or stop behind it in the queue. It is kept once that change is. */
+  keep(entry: Entry, wasInOrder: boolean): void {
+    if (entry.outdated) {
+      if (wasInOrder) this.passed.push(entry);
+      return;
+    }
+    if (takes(entry.change) || stops(entry.change)) for (const earlier of this.passed) this.kept.push(earlier);
+    this.kept.push(entry);
+    this.passed = [];
+    this.latest ??= entry.at;
+  }
 }
 
 /** The agent decides which sandboxes run. Each reply names the sandboxes that do not, and only then are they forgotten here. */
@@ -148,17 +162,16 @@ export class Outbox {
   settle(entries: readonly Entry[], stopped: Iterable<Key>, now: number): void {
     for (const entry of entries) {
       this.queue.delete(entry);
+      const wasInOrder = entry.inHistory;
       entry.queued = false;
       entry.inHistory = true;
       if (entry.onlyMeters) continue;
       const sandbox = this.#sandbox(entry.key);
       sandbox.queued--;
-      if (!entry.refusal && !entry.outdated) {
-        sandbox.kept.push(entry);
-        sandbox.latest ??= entry.at;
-      }
+      if (!entry.refusal) sandbox.keep(entry, wasInOrder);
       if (sandbox.queued) continue;
       sandbox.hasLate = false;
+      sandbox.passed = [];
       this.#due.add(entry.key, now);
     }
     this.forget(stopped);

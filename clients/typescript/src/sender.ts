@@ -9,6 +9,7 @@ import { fromMicros } from "./time.js";
 
 export const MAX_ITEMS = 1000; // of one request
 const MAX_BYTES = 1 << 19; // likewise
+export const LONG_WAIT_MS = 60_000; // after so long in the queue, a change goes in a history, where it may be past --max-late
 
 /** The codes of a journal that takes no events at present. */
 export const NOT_READY = ["level", "not_enrolled", "sealed", "journal_full"];
@@ -84,10 +85,15 @@ export class Sender {
   }
 
   /** An uptime of another kernel, as in a virtual machine, dates nothing. Without its boot id, it still tells equal meters apart. */
-  #asSent({ change, datedHere }: Entry): object {
+  #asSent({ change, datedHere, queued, recorded }: Entry): object {
     const { uptime } = change;
     const isForeign = uptime && uptime.boot_id !== this.agentBootId && (datedHere || bootId !== this.agentBootId);
-    return isForeign ? { ...change, uptime: { elapsed_ns: uptime.elapsed_ns } } : change;
+    const waitedMs = queued ? Math.round(performance.now() - recorded) : 0;
+    return {
+      ...change,
+      uptime: isForeign ? { elapsed_ns: uptime.elapsed_ns } : uptime,
+      waited_ms: waitedMs > LONG_WAIT_MS ? waitedMs : undefined,
+    };
   }
 
   async #put(entries: Entry[], vouched: Key[], part: number, more: boolean, started = false): Promise<TrackerReply> {
@@ -96,7 +102,7 @@ export class Sender {
       const body = { history, alive: vouched.map(nameOf), lease_ms: this.#options.leaseMs, part, more, renew: false };
       const reply = await this.#call("PUT", "", body);
       this.agentBootId = reply.boot_id ?? "";
-      for (const entry of entries) entry.recorded = performance.now();
+      for (const entry of entries) entry.replayed = performance.now();
       return reply;
     } catch (caught) {
       const failure = failureOf(caught);

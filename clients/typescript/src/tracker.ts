@@ -7,7 +7,7 @@ import { Condition } from "./condition.js";
 import { failureOf, type Logger, PlimsollError } from "./errors.js";
 import type { Name } from "./events.js";
 import { type Entry, type Key, keyOf, nameOf, Outbox } from "./outbox.js";
-import { MAX_ITEMS, NOT_READY, Sender } from "./sender.js";
+import { LONG_WAIT_MS, MAX_ITEMS, NOT_READY, Sender } from "./sender.js";
 import { micros } from "./time.js";
 import { RETRY_PAUSE_MS } from "./transport.js";
 import { RecentMeters } from "./twins.js";
@@ -16,7 +16,6 @@ const MIN_LEASE_MS = 300;
 const TICK_MS = 50; // between looks for sandboxes that are due
 const START_WAIT_MS = 2000; // how long a new tracker waits for a journal that is not ready
 const CLOCK_JUMP_MS = 1000; // by which the wall clock outruns the monotonic clock across a suspension
-const LONG_WAIT_MS = 60_000; // after so long in the queue, a change goes in a history, where it may be past --max-late
 const HOPELESS = ["not_found", "too_large", "invalid", "forbidden"]; // the codes with which a start fails at once
 
 export interface TrackerOptions {
@@ -283,7 +282,8 @@ export class Tracker {
     // A copy of a journal may learn what it lacks only from the cell, and only a reply can say so.
     if (!busy) await this.#sender.postAlive(wallMicros(), []);
     const forHistory = waiting.filter((entry) => entry.inHistory);
-    if (forHistory.some((entry) => performance.now() - entry.recorded > LONG_WAIT_MS)) await this.#sender.addToHistory(forHistory);
+    const isOverdue = ({ recorded, replayed }: Entry) => performance.now() - Math.max(recorded, replayed) > LONG_WAIT_MS;
+    if (forHistory.some(isOverdue)) await this.#sender.addToHistory(forHistory);
     await this.#sender.postChanges(waiting);
     if (round) await this.#sender.postAnswers(round);
   }

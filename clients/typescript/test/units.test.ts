@@ -242,6 +242,15 @@ test("bug 2005: a history has nothing of an earlier life", () => {
   );
 });
 
+test("bug 2211: a change that was sent twice leaves no gap in the history", () => {
+  const outbox = new Outbox(1, [], 0n);
+  const steps: Step[] = ["start", "resize", "hibernate", "wake", "hibernate"];
+  const entries = steps.map((step) => outbox.record(changeAt("sb", step, 0n), 0, 0n));
+  for (const [index, entry] of entries.entries()) entry.outdated = [1, 2, 4].includes(index); // only the last was given again by the daemon
+  outbox.settle(entries, [], 0);
+  assert.deepEqual(outbox.history(), entries.slice(0, 4));
+});
+
 interface Body {
   time?: string;
   alive?: unknown[];

@@ -28,7 +28,7 @@ var (
 
 var (
 	nameFields   = []string{"tenant", "sandbox"}
-	changeFields = []string{"tenant", "sandbox", "step", "at", "id", "vcpu_milli", "memory_mib", "sizes", "dimensions", "meters", "labels", "uptime", "uptime_deduced"}
+	changeFields = []string{"tenant", "sandbox", "step", "at", "id", "vcpu_milli", "memory_mib", "sizes", "dimensions", "meters", "labels", "uptime", "uptime_deduced", "waited_ms"}
 	uptimeFields = []string{"boot_id", "elapsed_ns"}
 )
 
@@ -243,6 +243,8 @@ func (d *trackerDecoder) changeField(c *tracker.Change, field string) (err error
 		c.Labels, err = readMap(d, field, d.ownText)
 	case "uptime":
 		err = d.uptime(&c.Uptime)
+	case "waited_ms":
+		c.WaitedMS, err = d.wholeNumber(field)
 	case "uptime_deduced":
 		c.UptimeDeduced, err = d.boolean(field)
 	default:

@@ -2,6 +2,7 @@ package hosted
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -105,6 +106,31 @@ func TestBug1085AMeterThatACoarseTimeWouldHideIsRefusedWithNoClient(t *testing.T
 		post(5, "", meter)
 		if got := len(saved.Events()); got != 2 {
 			t.Errorf("%d meters are saved", got)
+		}
+	})
+}
+
+func TestBug2205MetersThatGrowTooOldInAClientsQueueAreSavedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outage = 48 * time.Hour
+		s := newService(t, func() error { return nil })
+		var queued []tracker.Change
+		for _, step := range []tracker.Step{tracker.Start, tracker.Meter, tracker.Resize, tracker.End} {
+			c := happen(0, step, 1)
+			c.Meters, c.WaitedMS = map[string]int64{"calls": 1}, outage.Milliseconds()
+			queued = append(queued, c)
+		}
+		unqueued := happen(0, tracker.Meter, 0)
+		unqueued.Meters = queued[0].Meters
+		time.Sleep(outage)
+		testkit.Must(s.Start(t.Context(), requestWith("a", object{"history": queued})))
+		_, err := s.Changes(t.Context(), requestWith("a", object{"seq": 1, "changes": append(queued, unqueued)}))
+		if refusal, _ := errors.AsType[*cell.Error](err); refusal == nil || !slices.Equal(refusal.Changes, []int{5}) {
+			t.Errorf("only the meter that was too old from the first should be refused: %v", err)
+		}
+		metered := slices.DeleteFunc(s.Journal.(*memjournal.Journal).Events(), func(e event.Event) bool { return !slices.ContainsFunc(e.Values, trackerid.IsMeter) })
+		if len(metered) != len(queued) {
+			t.Errorf("%d of %d meters are saved", len(metered), len(queued))
 		}
 	})
 }

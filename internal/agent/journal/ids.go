@@ -29,7 +29,7 @@ const (
 type place = retryid.Position
 
 func (j *Journal) newAdmission(at stamp.Reading, now clock.Now) dedupe.Admission {
-	return j.guard.NewAdmission(dedupe.Request{At: at, Floor: j.floor, Forsaken: j.state.Forsaken, LacksIDs: j.LacksIDs()}, now)
+	return j.guard.NewAdmission(dedupe.Request{At: at, Floor: j.floor, Enrolled: j.state.EnrolFloor, Forsaken: j.state.Forsaken, LacksIDs: j.LacksIDs()}, now)
 }
 
 // readEvent returns the saved event at a place, unless its segment is gone or cannot be read.

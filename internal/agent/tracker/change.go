@@ -64,6 +64,8 @@ type Change struct {
 	Uptime event.Uptime `json:"uptime,omitzero"`
 	// UptimeDeduced is for client libraries. It says that Uptime was worked out from At, so another clock may have given At.
 	UptimeDeduced bool `json:"uptime_deduced,omitzero"`
+	// WaitedMS is for client libraries too. It says how long the change has been in the client's queue.
+	WaitedMS int64 `json:"waited_ms,omitzero"`
 	Size
 	// Sizes and Dimensions each replace the sandbox's earlier set whole. A nil map keeps that set, and an empty
 	// map clears it. A Start keeps nothing. The Dimensions of a meter or a stop apply only to its own Meters.

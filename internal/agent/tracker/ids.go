@@ -41,14 +41,14 @@ type identity struct {
 // Each map goes from the hash of an id to the hash of the amounts that were first given with that id.
 type recentChanges struct{ newer, older map[uint64]uint64 }
 
-// identify leaves the id of a change with meters to the journal, which knows what earlier trackers have saved.
+// identify leaves the id of a resize or a change with meters to the journal, which knows what earlier trackers have saved.
 func (r *recentChanges) identify(c *Change) (identity, error) {
 	at, amounts := event.TimeOf(c.At), c.amounts()
 	if c.ID != "" && len(c.Meters) > 0 && (c.Step == Meter || c.Step == Resize) {
 		return r.noteExact(trackerid.MarkedID(c.Name, at, fmt.Sprintf("%s id %d %s %s", c.Step, len(c.ID), c.ID, amounts))), nil
 	}
 	found, err := r.identifyByOrder(c, amounts)
-	if err != nil || len(c.Meters) == 0 && c.Step != Meter {
+	if err != nil || len(c.Meters) == 0 && c.Step != Meter && c.Step != Resize {
 		return found, err
 	}
 	if found.amounts = amounts; found.exact && c.Dimensions == nil && c.terms().sizes == nil { // the journal does not compare sets

@@ -37,6 +37,7 @@ type Pending struct {
 	unsigned      []*knownBreak // the breaks that get a sign once the journal has answered, if the change still counts
 	signsEnd      uint64        // the place of the last of those signs in their queue
 	replacesRun   bool          // it is a take of a sandbox whose last run may have ended at an unknown time
+	aged          bool          // it has meters and grew too old in a queue, so it is sent again with word of that
 	bareStop      bool          // the journal refused this stop for its age, so it is sent again without its meters
 }
 
@@ -200,7 +201,9 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	}
 	at, s := p.event.Time, c.get(change.Name)
 	c.compareClocks(p.moment())
-	p.event.ID, p.prompt, p.inTime = id.eventID, c.isPrompt(p.moment()), at >= c.horizon()
+	waited := time.Duration(max(change.WaitedMS, 0)) * time.Millisecond
+	p.queued -= waited
+	p.event.ID, p.prompt, p.inTime = id.eventID, c.isPrompt(p.moment()), at.Add(waited) >= c.horizon()
 	p.stepped = c.now.Steady-c.now.Time.Sub(at) < c.steppedAt
 	if p.prompt && !history && p.uptime.BootID == "" { // the journal may be away until that clock has been set
 		p.uptime = c.uptimeAt(at)

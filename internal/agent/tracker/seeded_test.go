@@ -257,17 +257,21 @@ func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
 }
 
 // Each of these histories meets a limit of docs/reference/limits.md that is too rare to have an excuse in the fleet.
-// The test keeps an example of each limit, and how far its bill is off.
-func TestTheRarestLimitsCostWhatTheManualSays(t *testing.T) {
+// Each should be billed as it ran, or listed.
+func TestBug2207TheRarestHistoriesAreBilledRightlyOrListed(t *testing.T) {
 	for seed, want := range map[uint64]string{
 		907814:  "a ran at size {1 142} from 38.831217 to 38.864134, and is billed at size {9 996}",   // two wrong clocks are 33 ms apart
 		1242507: "a ran at size {7 929} from 118.653983 to 120.070119, and is billed at size {1 449}", // a dead run's lease lies over free time
 		1346449: "b ran at size {0 0} from 19.632351 to 28.794609, and is billed at size {8 66}",      // an image has lost a dead run's record
 		1352816: "b ran at size {2 968} from 149.238638 to 151.266951, and is billed at size {0 0}",   // a bare stop comes after the next start
 	} {
-		if _, err := try(seed, bug{}, map[limit]time.Duration{}); err == nil || !strings.HasPrefix(err.Error(), want) {
-			t.Errorf("seed %d: %.200v", seed, err)
+		_, wrong := try(seed, bug{}, map[limit]time.Duration{})
+		if wrong != nil && !strings.HasPrefix(wrong.Error(), want) {
+			t.Fatalf("seed %d: %.200v", seed, wrong)
+		} else if wrong != nil {
+			wrong = fmt.Errorf("seed %d: %s", seed, want)
 		}
+		testkit.KnownBug(t, 2207, wrong)
 	}
 }
 

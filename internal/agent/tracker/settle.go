@@ -112,6 +112,10 @@ func (c *Core) hearPrevious(p *Pending) {
 func (c *Core) refused(p *Pending, refusal error) error {
 	hasMeters, tooOld := len(p.event.Values) > 0, cell.CodeOf(refusal) == cell.Invalid
 	agedInQueue := tooOld && p.inTime && (p.tried || c.now.Steady-p.queued > prompt)
+	if agedInQueue && hasMeters && !p.aged {
+		p.aged = true
+		return nil
+	}
 	if cell.CodeOf(refusal) == cell.IDConflict {
 		refusal = errOtherAmounts(p.event.Sandbox, p.step)
 	}

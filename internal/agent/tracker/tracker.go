@@ -273,6 +273,15 @@ func (t *Tracker) Report(ctx context.Context, at Moment, alive, missing []Name) 
 	})
 }
 
+// AwaitStop waits until the journal has shown whether a sandbox's queued stop is an old one that was given again, or ctx ends.
+// Until then a resize would be refused.
+func (t *Tracker) AwaitStop(ctx context.Context, name Name) {
+	_ = t.await(ctx, func() bool { // Record meets the same error
+		s := t.core.get(name)
+		return s == nil || s.runs || !s.mayRun()
+	})
+}
+
 // Runs reports whether a sandbox is running, by the changes that the tracker has been given.
 func (t *Tracker) Runs(name Name) bool {
 	t.mu.Lock()

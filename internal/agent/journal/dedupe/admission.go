@@ -20,20 +20,21 @@ import (
 
 // attempt is what an event says that decides whether it is a retry, or too late.
 type attempt struct {
-	asked    event.Time // the caller's own time, if any
-	age      event.Time // that, as its age is judged
-	dated    event.Time // that, or its hold's
-	truly    event.Time // that, less the error of the clock that it is taken to be from
-	twin     uint64     // its key among the events that were recalled with no id, if it may be one
-	metered  *metered   // if it is a tracker's change with meters
-	Key      uint64     // of the id that it has once it is admitted, or zero
-	content  uint32
-	derived  bool // its id stands for its content
-	change   bool // it is a tracker's take, resize or stop
-	hasID    bool
-	ageless  bool // it may be of any age, as a repeat would change no bill
-	Follows  bool // it is saved only if the event before it is
-	Recalled bool // its first copy has been found among the events of another journal
+	asked     event.Time // the caller's own time, if any
+	age       event.Time // that, as its age is judged
+	dated     event.Time // that, or its hold's
+	truly     event.Time // that, less the error of the clock that it is taken to be from
+	twin      uint64     // its key among the events that were recalled with no id, if it may be one
+	metered   *metered   // if it is a tracker's change with meters
+	Key       uint64     // of the id that it has once it is admitted, or zero
+	content   uint32
+	derived   bool // its id stands for its content
+	change    bool // it is a tracker's take, resize or stop
+	hasID     bool
+	ageless   bool // it may be of any age, as a repeat would change no bill
+	wasInTime bool // see event.Hints
+	Follows   bool // it is saved only if the event before it is
+	Recalled  bool // its first copy has been found among the events of another journal
 }
 
 // Describe takes an event that has been placed, and the time that its caller gave.
@@ -56,6 +57,7 @@ func (a *Admission) Describe(e *event.Event, asked OwnTime, w *Scratch) (try att
 	}
 	q.Key, try.content = retryid.Key(e.ID), w.ContentHash(e)
 	try.Key, try.derived, try.change = q.Key, e.Hints != nil && e.Hints.DerivedID, e.Change != ""
+	try.wasInTime = e.Hints != nil && e.Hints.WasInTime
 	if e.Hints != nil && e.Hints.Amounts != "" {
 		try.metered = &metered{*e, w}
 		try.metered.Time, try.metered.ReportedTime = asked.Given, event.Unset
@@ -132,6 +134,7 @@ type Admission struct {
 	boot         time.Duration
 	savedAt      event.Time
 	wall         event.Time
+	enrolled     event.Time
 	past         event.Time // no later start will find a time up to here ahead
 	byJournal    bool
 	timedIDs     bool
@@ -145,6 +148,7 @@ type Admission struct {
 type Request struct {
 	At       stamp.Reading
 	Floor    event.Time
+	Enrolled event.Time         // the floor at which the present epoch began
 	Forsaken []lineage.Forsaken // the ids of these events count as unknown
 	LacksIDs bool               // the journal has yet to read another journal's ids from the cell
 }
@@ -154,7 +158,7 @@ func (g *Guard) NewAdmission(req Request, now clock.Now) Admission {
 	at := req.At
 	a := Admission{
 		g: g, forsaken: req.Forsaken, boot: now.Boot, savedAt: at.Time, byJournal: at.ByJournal, timedIDs: at.TimedIDs,
-		wall: now.Wall, past: at.Time.Add(g.opt.MaxSkew),
+		wall: now.Wall, enrolled: req.Enrolled, past: at.Time.Add(g.opt.MaxSkew),
 	}
 	if at.Unchecked {
 		a.past = min(a.past, req.Floor.Add(g.opt.MaxSkew))
@@ -246,6 +250,8 @@ func (a *Admission) Judge(try *attempt, q retryid.Query) (first retryid.Entry, k
 		return first, false, ErrIDsLacking
 	case try.ageless:
 		return first, false, nil
+	case try.wasInTime && try.dated >= a.enrolled: // another journal of the host may have saved an earlier one
+		return first, false, a.age.forgotten(try.dated, try.truly)
 	}
 	return first, false, a.age.check(try)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // A tracker makes a change's id from its sandbox, step and time, so other usage may have that id already. A history can omit or
-// reorder such changes, and only the journal knows what it has saved. So the journal compares a change that has meters with the
+// reorder such changes, and only the journal knows what it has saved. So the journal compares a resize, or a change that has meters, with the
 // event that has its id. If they differ, it goes on to the change's next id; see trackerid.NthID.
 
 // metered is a tracker's event with event.Hints.Amounts, and its id as the tracker gave it.
