@@ -37,7 +37,7 @@ A life is kept if a tracked host left it without a stop, since that host's next 
 
 Once anything is forgotten, each sandbox whose events span a reboot or suspension is listed, since a forgotten life may have had the later boot. Nearly all such entries are needless.
 
-By reasoning, one bill can differ from the rules with no entry; no seed has shown it. A sleeper is reaped by a host that ran the name only in a life that is already forgotten. The rules take that sleeper for unreaped, but it is forgotten too. A later life that is woken in that cell from another cell then keeps its own terms, where the rules would give it the reaped sleeper's.
+By reasoning, one bill can differ from the rules with no entry; no seed has shown it. A sleeper is reaped by a host that ran the name only in a life that is already forgotten. The rules take that sleeper for unreaped, but it is forgotten too. A later life that is woken in that cell from another cell then keeps its own terms, where the rules would give it the reaped sleeper's. That became [bug 1160](bugs/bug-1160-a-forgotten-sleeper-woke-with-its-namesakes-size.md), and is now listed.
 
 ## Figures
 

@@ -12,7 +12,7 @@
 | A digest that the stream adds up | The rows of several windows are mixed, and checking would read every older row. Not built. |
 | A chained hash that each commit stores | Kept. Checking it is one read by primary key, in place of the read of `closed_at`. |
 
-Early rows cannot be compared, since another copy cannot tell which tenants the follower has. A commit that lists a `forgotten` entry now changes the basis, so losing such rows gives a 410. One case remains: an early row that a forgotten life changes without any entry, which is among the limits in the known issues.
+Early rows cannot be compared, since another copy cannot tell which tenants the follower has. A commit that lists a `forgotten` entry now changes the basis, so losing such rows gives a 410. That missed an early row that a forgotten life changes without any entry, until [bug 1161](bugs/bug-1161-a-lost-early-row-changed-with-no-410.md) was fixed.
 
 The first version hashed empty windows too. A test on real processes then failed, because a biller that starts before the first host closes empty windows, and a later new database does not.
 

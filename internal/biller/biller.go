@@ -230,14 +230,23 @@ func (b *biller) makePasses(ctx context.Context) error {
 			return ctx.Err()
 		case rewind || errors.Is(err, errReread):
 			b.Log.Warn("resuming from a checkpoint", "why", err)
-		case errors.Is(err, billdb.ErrOvertaken) || errors.Is(err, core.ErrOutdated) || errors.Is(err, errStoodLong):
-			b.Log.Info("resuming from the last checkpoint", "why", err)
+		case isRivals(err):
+			level := slog.LevelInfo
+			if errors.Is(err, errFailedBeside) {
+				level = slog.LevelWarn
+			}
+			b.Log.Log(ctx, level, "resuming from the last checkpoint", "why", err)
 			b.hasRival = true
 			clock.Sleep(ctx, standbyPause)
 		default:
 			return err
 		}
 	}
+}
+
+// isRivals reports whether a pass has ended only because the database has another biller.
+func isRivals(err error) bool {
+	return errors.Is(err, billdb.ErrOvertaken) || errors.Is(err, core.ErrOutdated) || errors.Is(err, errStoodLong)
 }
 
 // errReread says that a cell can no longer be read from where the biller was.

@@ -114,7 +114,7 @@ func (b *biller) hear(ctx context.Context) error {
 			return err
 		}
 		awaited := slices.ContainsFunc(b.AddCells, func(name string) bool { return !b.roll.hasName(name) && !droppedByName(pin, name) })
-		if !awaited && b.roll.lacksOnlyDropped(pin, b.LostCells) {
+		if !awaited && (b.roll.lacksOnlyDropped(pin, b.LostCells) || b.mayStartWithout(pin)) {
 			break
 		}
 	}
@@ -175,6 +175,8 @@ func (b *biller) identify(ctx context.Context) (err error) {
 		}
 		if c.Dropped() {
 			s = droppedCell{s}
+		} else if s == nil {
+			s = awaitedCell{}
 		}
 		b.sources = append(b.sources, s)
 	}
@@ -203,6 +205,9 @@ func (b *biller) checkNew(ctx context.Context) error {
 
 // checkBilled refuses to leave out a cell that the database bills.
 func (b *biller) checkBilled() error {
+	if b.mayStartWithout(b.pin) {
+		return nil
+	}
 	for _, c := range b.pin.Cells {
 		if c.Dropped() || b.isToBeLost(c) || b.roll.find(c.ID) >= 0 {
 			continue

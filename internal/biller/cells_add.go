@@ -17,7 +17,7 @@ import (
 // beginning is what the start of a cell's log shows.
 type beginning struct {
 	cursor    cell.Cursor // its very start
-	first     event.Time  // the earliest event read, or MaxTime
+	first     event.Time  // the earliest event or loss read, or MaxTime
 	watermark event.Time
 }
 
@@ -62,7 +62,7 @@ func (b *biller) refuseLate(ctx context.Context, n named, first, settled event.T
 	if moved, err := b.pinHasMoved(ctx); moved || err != nil {
 		return err
 	}
-	return fmt.Errorf("--add-cell %s: it has an event at %v, and the database is closed through %v, so that would never be billed; "+
+	return fmt.Errorf("--add-cell %s: it has an event at %v, or has lost one, and the database is closed through %v, so that would never be billed; "+
 		"nothing was changed. Bill this cell with a --db of its own, or move its hosts to a new cell that is added before they start", n.status.Cell, first, settled)
 }
 
@@ -90,6 +90,11 @@ func (b *biller) readBeginning(ctx context.Context, n named, settled, checkpoint
 		for _, batch := range page.Batches {
 			if batch.Len() > 0 {
 				start.first = min(start.first, slices.Min(batch.Times))
+			}
+		}
+		for _, m := range page.Sealed {
+			if len(m.Losses) > 0 { // a closed window could not record that
+				start.first = min(start.first, m.Start)
 			}
 		}
 		start.watermark = max(start.watermark, page.Watermark)

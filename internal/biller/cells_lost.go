@@ -39,8 +39,15 @@ func (b *biller) pinnedAs(flag, name string) (billdb.Cell, error) {
 
 // loseCell drops a cell with whatever it had that no checkpoint has, unless the database's cells have changed.
 func (b *biller) loseCell(ctx context.Context, slot int) error {
+	now := event.TimeOf(time.Now())
+	for _, n := range b.roll.heard { // this machine's clock may be slow
+		asking, cancel := context.WithTimeout(ctx, cellPatience)
+		w, _ := n.Watermark(asking)
+		cancel()
+		now = max(now, w.CellClock)
+	}
 	lost, err := query(ctx, b, func(ctx context.Context) (bool, error) {
-		return b.db.LoseCell(ctx, b.pin, slot, event.TimeOf(time.Now()))
+		return b.db.LoseCell(ctx, b.pin, slot, now)
 	})
 	if lost {
 		b.Log.Warn("gave up a destroyed cell; each window up to now that is still open will record the loss", "cell", b.pin.Cells[slot].Name)

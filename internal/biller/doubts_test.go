@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -98,4 +100,29 @@ func TestBug2250OnlyADatabaseWithNoCellsIsCheckedAsNew(t *testing.T) {
 	cells := cellsOf(h, 1)
 	testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{stalledAt(cells[0], minute(1)), cells[1]}, minute(1)))
 	testkit.Check(t, billUntil(t.Context(), guarded, cellsOf(h, 1), h.End))
+}
+
+func TestBug2256ACellWithALossInAClosedWindowCannotBeAdded(t *testing.T) {
+	t.Parallel()
+	h, config := twoTenants(4, []int{0}, []int{3}), tempDB(t)
+	testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{stalledAt(cellsOf(h, 1)[0], minute(2))}, minute(2)))
+	cells := cellsOf(h, 1)
+	sealing := &cells[1].pages[cells[1].sealing(minute(2))-1]
+	sealing.Sealed = append(sealing.Sealed, cell.Manifest{Start: minute(1), End: minute(2), Losses: make([]cell.Loss, 1)})
+	config.AddCells = []string{second}
+	if err := billUntil(t.Context(), config, cells, h.End); err == nil || !strings.Contains(err.Error(), "has lost one") {
+		t.Error(err)
+	}
+}
+
+func TestBug2258ALostCellsLossLastsToTheOtherCellsPresent(t *testing.T) {
+	t.Parallel()
+	h, config, ahead := twoTenants(3, []int{0}, []int{0}), tempDB(t), event.TimeOf(time.Now()).Add(time.Hour)
+	cells := cellsOf(h, 1)
+	testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{cells[0], stalledAt(cells[1], minute(1))}, minute(1)))
+	config.LostCells, cells[0].clock = []string{second}, ahead
+	testkit.Check(t, billUntil(t.Context(), config, cells[:1], h.End))
+	if until := testkit.Must(openDB(t, config.DB).Pinned(t.Context())).Cells[1].Until; until != ahead {
+		t.Errorf("the loss ends at %v, and the cells' clock shows %v", until, ahead)
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -28,9 +30,9 @@ func LimitHeap(memory int64, log *slog.Logger) (undo func()) {
 				limit = needed
 				debug.SetMemoryLimit(limit)
 			}
-			if limit > memory && time.Since(warnedAt) > warnInterval {
+			if used := max(limit, residentBytes()); used > memory && time.Since(warnedAt) > warnInterval {
 				warnedAt = time.Now()
-				log.Warn("the biller cannot stay within --memory, and is using more; raise it", "needed_mib", limit>>20)
+				log.Warn("the biller cannot stay within --memory, and is using more; raise it", "needed_mib", used>>20+1)
 			}
 		}
 	})
@@ -39,6 +41,16 @@ func LimitHeap(memory int64, log *slog.Logger) (undo func()) {
 		running.Wait()
 		debug.SetMemoryLimit(before)
 	}
+}
+
+// residentBytes counts what the heap's limit does not, such as the code and SQLite's caches. It is 0 if the kernel does not say.
+func residentBytes() int64 {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	stat, _ := self.Stat()
+	return int64(stat.ResidentMemory())
 }
 
 // heapLimitAt is HeapLimit, unless that leaves a live heap less than an eighth to grow by between collections.

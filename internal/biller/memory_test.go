@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -70,4 +71,14 @@ func TestAHeapLimitThatCannotBeMetGivesWay(t *testing.T) {
 	if undo(); debug.SetMemoryLimit(-1) != before {
 		t.Error("the limit was not undone")
 	}
+}
+
+func TestBug2047MemoryOutsideTheHeapCountsForTheWarning(t *testing.T) {
+	runtime.GC()
+	memory := 2*int64(testkit.LiveHeap()) + 64<<20
+	outside := testkit.Must(unix.Mmap(-1, 0, int(memory), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_POPULATE))
+	defer func() { testkit.Check(t, unix.Munmap(outside)) }()
+	log := new(member)
+	defer LimitHeap(memory, slog.New(slog.NewTextHandler(log, nil)))()
+	testkit.Eventually(t, "a warning", func() bool { return log.hasLogged("cannot stay within --memory") })
 }

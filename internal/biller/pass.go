@@ -89,11 +89,13 @@ func (b *biller) pass(ctx context.Context, rewind bool) error {
 	err = p.bill(ctx, session, rewind)
 	// Retention follows the biller that commits, and so do the database's pages. So what one that has
 	// been overtaken fails to find is no fault. Every standby counts as overtaken, so the cause is kept for the log.
-	if ctx.Err() == nil && !errors.Is(err, billdb.ErrOvertaken) && errors.Is(b.ask(ctx, session.Verify), billdb.ErrOvertaken) {
-		return fmt.Errorf("%s; meanwhile %w", err.Error(), billdb.ErrOvertaken)
+	if ctx.Err() == nil && !isRivals(err) && errors.Is(b.ask(ctx, session.Verify), billdb.ErrOvertaken) {
+		return fmt.Errorf("%s; %w", err.Error(), errFailedBeside)
 	}
 	return err
 }
+
+var errFailedBeside = fmt.Errorf("meanwhile %w", billdb.ErrOvertaken)
 
 // joinRoster tells other billers of this one, until leave is called.
 func (p *pass) joinRoster(ctx context.Context, session *billdb.Session) (leave func(), err error) {

@@ -23,8 +23,8 @@ import (
 )
 
 // serveUsage has a biller answer requests for usage, and returns a function that makes one.
-func serveUsage(config *Config) func(query string) *httptest.ResponseRecorder {
-	server, mux := usage.NewServer(func(context.Context) *survey.Fleet { return new(survey.Fleet) }), http.NewServeMux()
+func serveUsage(config *Config, surveyed ...survey.Cell) func(query string) *httptest.ResponseRecorder {
+	server, mux := usage.NewServer(func(context.Context) *survey.Fleet { return &survey.Fleet{Cells: surveyed} }), http.NewServeMux()
 	server.Mount(mux)
 	config.Beside, config.OnOpened = server.Run, server.Opened
 	return func(query string) *httptest.ResponseRecorder {

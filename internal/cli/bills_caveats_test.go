@@ -67,6 +67,16 @@ func TestBug2041ADoubtIsNamedInEveryRangeThatItSpans(t *testing.T) {
 	}
 }
 
+func TestBug2039EveryLaterInvoiceSaysThatALongLeaseMayBeFree(t *testing.T) {
+	path, commit := hourlyDB(t)
+	first := hourWith(0)
+	first.Unresolved = []billing.Unresolved{{For: hourOf(0), Reason: billing.BeforeHistory, Detail: billing.DroppedLeases}, {For: hourOf(0), Reason: billing.BeforeHistory}}
+	commit(first, hourWith(1, "a"))
+	if _, said := billsSays(t, path, "--tenant a"+hoursFlags(1, 2)); !strings.Contains(said, "1 in all") {
+		t.Errorf("it says %q", said)
+	}
+}
+
 func TestBug2030AnInvoiceOfRowsThatClosedEarlyNamesTheirLoss(t *testing.T) {
 	path, commit := hourlyDB(t)
 	part := hourWith(1, "a")

@@ -262,7 +262,7 @@ func (db *DB) Unresolved(ctx context.Context, from, to event.Time) iter.Seq2[Unr
 
 func (db *DB) unresolvedWhere(ctx context.Context, condition string, args ...any) iter.Seq2[Unresolved, error] {
 	query := fmt.Sprintf("%s WHERE (window_start, number) >= ($%d, $%d) AND %s ORDER BY window_start, number LIMIT 4096", selectUnresolved, len(args)+1, len(args)+2, condition)
-	next := []any{args[0], int64(0)}
+	next := []any{int64(0), int64(0)}
 	return batches(func() ([]Unresolved, error) {
 		if db.released {
 			return nil, nil

@@ -228,6 +228,8 @@ func testContradictions(t *testing.T, fresh func() string) {
 	for _, damage := range []string{
 		"UPDATE biller SET closed_through = 0, first_window = 0, tenants = 0, commit_number = 0",
 		"DELETE FROM windows", "DELETE FROM sheets", "DELETE FROM tenants", "DELETE FROM checkpoints", "DELETE FROM pages",
+		"UPDATE windows SET adjustments = 1", "UPDATE windows SET unresolved = 1", // bug 2040: as if those tables had been skipped
+		"INSERT INTO line_batches SELECT window_start, 1, 1 FROM windows", "INSERT INTO line_pieces SELECT window_start, 1, 0, 0, 0, 0, '', '' FROM windows",
 		"UPDATE checkpoints SET state = replace(state, '2027', '2026')",
 	} {
 		db, w := openNew(t, fresh()), hour(0, billing.Line{Tenant: "t"})
@@ -236,6 +238,9 @@ func testContradictions(t *testing.T, fresh func() string) {
 		testkit.Must(db.sql.Exec(damage))
 		if _, err := db.Load(t.Context()); !errors.Is(err, billing.ErrBadState) {
 			t.Errorf("after %s: %v", damage, err)
+		}
+		if err := db.Check(t.Context()); !errors.Is(err, billing.ErrBadState) && damage != "DELETE FROM pages" {
+			t.Errorf("after %s, a reader gets %v", damage, err)
 		}
 		testkit.Check(t, db.Close())
 	}

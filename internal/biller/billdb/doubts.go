@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
@@ -102,8 +103,10 @@ func (db *DB) writePartLosses(ctx context.Context, tx *transaction, windows []*c
 
 // aboutRange selects the unresolved entries that bear on the windows in [$1, $2), for the tenant $3 unless that is empty. An entry
 // bears on every window from the one that it is for to the one that records it, but two reasons bear only on those two windows.
-const aboutRange = `window_start >= $1 AND CAST($2 AS BIGINT) > $1 AND ($3 = '' OR tenant IN ($3, '')) AND (window_start < $2
-	OR for_window_start < $2 AND (for_window_start >= $1 OR reason NOT IN ('resealed', 'maybe_billed')))`
+// The entry for dropped leases has no end.
+const aboutRange = `CAST($2 AS BIGINT) > $1 AND ($3 = '' OR tenant IN ($3, '')) AND (window_start >= $1 AND (window_start < $2
+		OR for_window_start < $2 AND (for_window_start >= $1 OR reason NOT IN ('resealed', 'maybe_billed')))
+	OR window_start = (SELECT first_window FROM biller) AND window_start < $1 AND detail = '` + billing.DroppedLeases + `')`
 
 // UnresolvedAbout yields the entries that bear on the same rows as Doubts, also those that a later window has recorded.
 func (db *DB) UnresolvedAbout(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[Unresolved, error] {

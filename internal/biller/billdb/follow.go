@@ -14,8 +14,8 @@ import (
 )
 
 // A database that has lost commits closes their windows again. The rows are the same unless it is rebased
-// on the way: upgraded, given other cells, shown a cell in a new life, or made to bill without a forgotten
-// sandbox, since two billers forget at different moments. Only a follower then has the lost
+// on the way: upgraded, given other cells, shown a cell in a new life, or written by a biller that has forgotten
+// any sandbox, since two billers forget at different moments. Only a follower then has the lost
 // rows, and it shows that by a number that no row has. Column rebased_after is the last commit before the
 // latest such change, or 0: a new database may have replaced another.
 //
@@ -52,7 +52,7 @@ func (s *Session) rebases(w *Write) (lives []uint64, changed bool) {
 	}
 	for _, window := range w.Windows {
 		note(window.Lives)
-		changed = changed || slices.ContainsFunc(window.Unresolved, func(u billing.Unresolved) bool { return u.Reason == billing.Forgotten })
+		changed = changed || window.Forgetful || slices.ContainsFunc(window.Unresolved, func(u billing.Unresolved) bool { return u.Reason == billing.Forgotten })
 	}
 	return lives, changed
 }

@@ -27,6 +27,7 @@ type DB struct {
 	created  bool
 	writes   bool
 	current  bool        // it must not be a standby, which may lag
+	follows  bool        // see OpenFollowing
 	listed   *Closed     // see BeginListing
 	timedOut atomic.Bool // whether contend last did
 }
@@ -40,6 +41,11 @@ func OpenExisting(ctx context.Context, dsn string) (*DB, error) { return open(ct
 // OpenCurrent is OpenExisting for those who must see every commit. Of PostgreSQL's servers it takes only a primary.
 func OpenCurrent(ctx context.Context, dsn string) (*DB, error) {
 	return (&DB{current: true}).connect(ctx, dsn)
+}
+
+// OpenFollowing is OpenExisting for those who wait for new commits. Of PostgreSQL's servers it prefers a primary.
+func OpenFollowing(ctx context.Context, dsn string) (*DB, error) {
+	return (&DB{follows: true}).connect(ctx, dsn)
 }
 
 func open(ctx context.Context, dsn string, writer bool) (*DB, error) {

@@ -14,7 +14,7 @@ import (
 )
 
 func (db *DB) openPostgres(ctx context.Context, dsn string, writer bool) error {
-	server, err := dbconn.OpenPostgres(dsn, dbconn.Use{Writes: writer, Current: db.current})
+	server, err := dbconn.OpenPostgres(dsn, dbconn.Use{Writes: writer, Current: db.current, Follows: db.follows})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,10 @@ package billdb
 
 import (
 	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -96,4 +100,29 @@ func TestNamesAreSentAsUTF8WhateverTheRoleSays(t *testing.T) {
 			t.Errorf("%q is stored as %q", tenant, stored)
 		}
 	}
+}
+
+func TestBug2046ASilentServerDoesNotHideTheNext(t *testing.T) {
+	t.Parallel()
+	admin, url := billingtest.Postgres(t)
+	testkit.Check(t, testkit.Must(Open(t.Context(), url)).Close())
+	silent := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	dsn := fmt.Sprintf("host=127.0.0.1,%s port=%d,5432 user=test dbname=postgres connect_timeout=3600", admin.Config().Host, silent.Addr().(*net.TCPAddr).Port)
+	testkit.Check(t, testkit.Must(OpenExisting(testkit.Context(t), dsn)).Close())
+}
+
+func TestBug2253AFollowerUsesAStandbyOnlyWhileNoPrimaryAnswers(t *testing.T) {
+	t.Parallel()
+	testkit.Slow(t)
+	admin, url := billingtest.Postgres(t)
+	testkit.Check(t, testkit.Must(Open(t.Context(), url)).Close())
+	primary := filepath.Join(admin.Config().Host, "p")
+	db := testkit.Must(OpenFollowing(t.Context(), fmt.Sprintf("host=%s,%s port=5432 user=test dbname=postgres", billingtest.Standby(t, admin), primary)))
+	defer db.Close()
+	testkit.Check(t, os.Symlink(".", primary))
+	testkit.Eventually(t, "the primary", func() bool {
+		var standby bool
+		return db.sql.QueryRowContext(t.Context(), "SELECT pg_is_in_recovery()").Scan(&standby) == nil && !standby
+	})
 }

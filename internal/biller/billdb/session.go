@@ -1,6 +1,7 @@
 package billdb
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -67,7 +68,13 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 		}
 	}
 	s := &Session{db: db, name: newWriter(), lives: map[int]uint64{}, levels: map[int]int{}}
-	if err := db.transact(ctx, snapshot, func(tx *transaction) error { return s.load(ctx, tx, event.MaxTime) }); err != nil {
+	err := db.transact(ctx, snapshot, func(tx *transaction) error {
+		if err := s.load(ctx, tx, event.MaxTime); err != nil {
+			return err
+		}
+		return checkDetails(ctx, tx, cmp.Or(db.earlier, schemaVersion), event.Unset)
+	})
+	if err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -235,6 +242,15 @@ type Lead struct {
 // Lead returns the Session's.
 func (s *Session) Lead() *Lead { return &Lead{s.db, s.name, s.head} }
 
+// LastCommit returns the Lead of whichever Session has it.
+func (db *DB) LastCommit(ctx context.Context) (*Lead, error) {
+	h, err := readHead(ctx, db.sql)
+	return &Lead{db, h.writer, h}, err
+}
+
+// ClosedThrough is DB.ClosedThrough at that commit.
+func (l *Lead) ClosedThrough() event.Time { return l.closedThrough }
+
 // Verify returns ErrOvertaken unless the Lead holds.
 func (l *Lead) Verify(ctx context.Context) error { return l.verify(ctx, l.db.sql) }
 
@@ -277,8 +293,10 @@ func (db *DB) Check(ctx context.Context) error {
 		if db.released {
 			return checkReleased(ctx, tx)
 		}
-		_, _, err = check(ctx, tx)
-		return err
+		if _, _, err = check(ctx, tx); err != nil {
+			return err
+		}
+		return checkDetails(ctx, tx, cmp.Or(db.earlier, schemaVersion), event.Unset)
 	})
 }
 

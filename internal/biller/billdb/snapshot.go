@@ -116,13 +116,15 @@ func headQuery(format int) string {
 
 func (s *Snapshot) released() bool { return s.Format == releasedVersion }
 
-// Check is DB.Check.
-func (s *Snapshot) Check(ctx context.Context) error {
+// Check is DB.Check, for a reader that has checked the windows before a time.
+func (s *Snapshot) Check(ctx context.Context, from event.Time) error {
 	if s.released() {
 		return checkReleased(ctx, s.q)
 	}
-	_, _, err := check(ctx, s.q)
-	return err
+	if _, _, err := check(ctx, s.q); err != nil {
+		return err
+	}
+	return checkDetails(ctx, s.q, int(s.Format), from)
 }
 
 // Windows returns the first closed windows that start in [from, to), in order.

@@ -28,7 +28,9 @@ func (b *Book) newExcerpt(wanted *tags.Wanted, workers int) *excerpt {
 	const leastBytes = 4 << 20 // with less, a few sandboxes would need a scratch file for each shard
 	options := b.Options
 	options.MaxBytes, options.TrailBytes, options.Workers = max(b.MaxBytes/4, leastBytes), 0, workers
-	return &excerpt{Book: newBook(options, b.Names, 1), wanted: wanted, sliceBytes: b.MaxBytes / 32, open: map[event.Time]*totals{}}
+	book := newBook(options, b.Names, 1)
+	book.trails = b.trails // which it only reads
+	return &excerpt{Book: book, wanted: wanted, sliceBytes: b.MaxBytes / 32, open: map[event.Time]*totals{}}
 }
 
 // copyTotals copies what some tenants have been charged in a window that has yet to be finished.

@@ -20,7 +20,7 @@ func (b *Book) finish(t *totals, window event.Time, shown *finishedBill) (Bill, 
 		return Bill{}, err
 	}
 	t.finishListed(&b.Tenants)
-	bill := Bill{Counts: t.Counts, Unresolved: slices.SortedFunc(maps.Keys(t.unresolved), compareUnresolved)}
+	bill := Bill{Counts: t.Counts, Unresolved: slices.SortedFunc(maps.Keys(t.unresolved), compareUnresolved), Forgetful: b.store.Forgetting.Forgot}
 	parts := make([]stripeRows, stripes)
 	for i := range parts {
 		parts[i] = stripeRows{stripe: &t.stripes[i], tenants: &b.Tenants, window: window}

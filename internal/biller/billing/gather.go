@@ -104,8 +104,19 @@ func (w *worker) collect(g *group) {
 	line := w.line(g.tenant)
 	for i := range w.arrivals {
 		line.Events += w.arrivals[i].Events()
-		w.setsGiven |= w.arrivals[i].Given & rules.SetBits
+		w.setsGiven |= filledSets(&w.arrivals[i].Terms)
 	}
+}
+
+// filledSets returns the rules.SetBits of the sets that some terms give, but for empty ones. To inherit those changes nothing.
+func filledSets(t *rules.Terms) (bits uint8) {
+	const firstBit = rules.SetBits & -rules.SetBits
+	for kind, number := range t.Sets {
+		if number != 0 {
+			bits |= firstBit << kind
+		}
+	}
+	return bits & t.Given
 }
 
 // warmGroups fetches the first record and the tenant's name for the first few of some groups.

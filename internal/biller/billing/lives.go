@@ -86,8 +86,10 @@ func (w *worker) doubtForgotten(sb *state.Sandbox, arrivals []fold.Arrival) {
 			w.unresolve(sb, arrivals, arrivals[i].Place, Forgotten)
 		}
 	}
-	needs := func(v *rules.Verdict) bool { return v.NeedsPast && (v.NeedsLives || v.ChangesBoot) }
-	if forgetting.Forgot && !hasPutAway(sb) && (needs(&w.before.Verdict) || needs(&w.after.Verdict)) {
+	needs := func(v *rules.Verdict) bool {
+		return !hasPutAway(sb) && v.NeedsPast && (v.NeedsLives || v.ChangesBoot) || forgetting.Collected && v.WakesAbroad
+	}
+	if forgetting.Forgot && (needs(&w.before.Verdict) || needs(&w.after.Verdict)) {
 		w.unresolve(sb, arrivals, w.firstChanged(arrivals), Forgotten)
 	}
 }

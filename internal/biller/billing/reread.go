@@ -7,6 +7,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/trail"
 )
 
@@ -17,7 +18,7 @@ type search struct {
 	places []event.Time
 	marks  []rules.Marks // in step with places
 
-	sighted []rules.Sighting // the last of its events, as its trail has them
+	sighted []rules.Sighting // the last of its events, as its trail or its cell has them
 
 	forLabel bool
 	stopSeq  event.Seq // once the reading has come to it
@@ -37,6 +38,7 @@ func (s *search) see(seq event.Seq, kind event.Type, place event.Time, shape *ev
 	if !s.forLabel {
 		if s.step.Seq <= seq && seq <= s.step.LastSeq {
 			s.places, s.marks = append(s.places, place), append(s.marks, rules.RereadMarks(kind, shape, atLevel2))
+			s.sighted = append(s.sighted, rules.Sighting{Seq: seq, Place: place})
 		}
 		return false
 	}
@@ -63,6 +65,11 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 	}
 	byCell := make([][]*search, b.Cells)
 	for _, s := range b.searchTrails(all) {
+		if r.rehearsal {
+			b.guessed.Store(true)
+			s.apply()
+			continue
+		}
 		byCell[b.CellOf(&s.step)] = append(byCell[b.CellOf(&s.step)], s)
 	}
 	for cell, searches := range byCell {
@@ -73,11 +80,29 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 		}
 	}
 	for _, s := range slices.Concat(byCell...) {
+		if !s.hasAll() && s.peel() { // retention has dropped the start of a long step, which the bill may not need
+			continue
+		}
 		if !s.apply() && r.window >= b.Since && (!r.revising || s.step.Last()+s.step.Reach() > b.Since) {
 			r.totals.unresolved[Unresolved{For: s.step.Place.Window(b.Window), Reason: NotRetained, Tenant: b.Tenants.Value(s.Tenant), Sandbox: s.Name()}] = true
 		}
 	}
 	return nil
+}
+
+// doubtVague lists a sandbox whose arrival is placed among renews that were not to be had. No search is made for those again.
+func (w *worker) doubtVague(sb *state.Sandbox, arrivals []fold.Arrival) {
+	for i := range w.steps {
+		s := &w.steps[i]
+		if s.Flags&rules.Vague != 0 && slices.ContainsFunc(arrivals, func(a fold.Arrival) bool { return s.Place < a.Place && a.Place < s.Until && !isWithin(&a.Step, s) }) {
+			w.unresolve(sb, arrivals, s.Place, NotRetained)
+		}
+	}
+}
+
+// isWithin reports whether a step has been joined to another.
+func isWithin(part, whole *rules.Step) bool {
+	return part.Host == whole.Host && part.Epoch == whole.Epoch && whole.Seq <= part.Seq && part.Seq <= whole.LastSeq
 }
 
 // searchTrails takes apart the steps whose events the trails have, and returns the other searches. A late event is
@@ -111,8 +136,14 @@ func (s *search) applySighted() bool {
 	if !s.forLabel && s.hasAll() {
 		return s.apply()
 	}
-	s.places, s.marks = nil, nil
+	peeled := s.peel()
+	s.places, s.marks, s.sighted = nil, nil, nil
 	s.peelings++
+	return peeled
+}
+
+// peel takes the sighted renews off the end of the step, and reports whether there were any that it hid.
+func (s *search) peel() bool {
 	return !s.forLabel && s.takeApart(func(part *rules.Step) []rules.Step {
 		if *part != s.step {
 			return nil

@@ -112,10 +112,7 @@ func (w *worker) rebill(sb *state.Sandbox, old []rules.Step, arrivals []fold.Arr
 	}
 	before := w.before.Bill(old)
 	if len(before.Inexact)+len(after.Inexact) > 0 {
-		if !w.rehearsal {
-			return hiddenRenews
-		}
-		w.book.guessed.Store(true)
+		return hiddenRenews
 	}
 	return nothing
 }
@@ -164,6 +161,7 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 		w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
 	}
 	w.doubtForgotten(sb, arrivals)
+	w.doubtVague(sb, arrivals)
 	w.doubtTerms(sb, arrivals, after)
 	waits := w.doubtCuts(sb, arrivals, after)
 	w.countCollected(sb, before, -1)

@@ -29,13 +29,15 @@ type State struct {
 	Forgetting state.Forgetting `json:"forgetting,omitzero"`
 	// Ledger is the file of the open window's further sizes, meters and lines, or 0 if it has none.
 	Ledger int64 `json:"ledger,omitzero"`
-	// SetsGiven has the rules.SetBits that any event so far has given.
+	// SetsGiven has the rules.SetBits that any event so far has given with a set that is not empty.
 	SetsGiven uint8 `json:"sets_given,omitzero"`
 
 	// Since is the start of the first window that can be adjusted.
 	Since event.Time `json:"since,omitzero"`
 	// Truncated says that retention had dropped events before the Book's first.
 	Truncated bool `json:"truncated,omitzero"`
+	// SetsDropped says that a cell was at level 2 by then, so those events may have given sizes or dimensions.
+	SetsDropped bool `json:"sets_dropped,omitzero"`
 	// UpgradedCells is how many cells a released biller left sandboxes for. See upgrade.go.
 	UpgradedCells int `json:"upgraded_cells,omitzero"`
 	// Rebuilt says that the cells' logs have been read again for those, and Unjoined that a window has yet

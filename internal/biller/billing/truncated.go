@@ -13,6 +13,10 @@ import (
 // If the first event that it has of one comes after Since, the time up to that may be owed. Any term
 // that such a sandbox has not given since may have been in its claim.
 
+// DroppedLeases is the Detail of an entry in such a Book's first window. It stands for the sandboxes that have no retained event, and a
+// lease that still runs. Nothing says whether there is any, or for how long.
+const DroppedLeases = "a sandbox with a long lease and no retained event is not charged"
+
 // lacksBeginning reports whether an arrival shows that a sandbox ran, and none of w.steps says since when.
 func (w *worker) lacksBeginning(arrivals []fold.Arrival, verdict *rules.Verdict) bool {
 	for i := 0; i < len(arrivals) && w.book.Truncated; i++ {
@@ -135,9 +139,9 @@ func (w *worker) firstChanged(arrivals []fold.Arrival) event.Time {
 
 // doubtCover is doubtTerms for one cover of a sandbox whose claim is gone.
 func (w *worker) doubtCover(sb *state.Sandbox, arrivals []fold.Arrival, given uint8, charged, lapses bool) {
-	needed := uint8(rules.SizeBits)
-	if !isTracked(sb, arrivals) { // a tracker's renews restate the sets
-		needed |= w.book.SetsGiven
+	needed := rules.SizeBits | w.book.SetsGiven
+	if w.book.SetsDropped {
+		needed |= rules.SetBits
 	}
 	if charged && given&needed != needed {
 		w.unresolve(sb, arrivals, w.window, UnknownSize)
@@ -145,14 +149,6 @@ func (w *worker) doubtCover(sb *state.Sandbox, arrivals []fold.Arrival, given ui
 	if lapses && given&rules.LeaseBit == 0 {
 		w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
 	}
-}
-
-// isTracked reports whether a sandbox's latest step comes from a tracker.
-func isTracked(sb *state.Sandbox, arrivals []fold.Arrival) bool {
-	if len(arrivals) > 0 {
-		return arrivals[len(arrivals)-1].Boot != rules.Untracked
-	}
-	return sb.Tail.Boot != rules.Untracked
 }
 
 // followsClaim reports whether a stay's terms go back to a claim that the Book has.

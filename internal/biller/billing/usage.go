@@ -84,6 +84,8 @@ type Bill struct {
 	Unresolved  []Unresolved // in order
 	Counts
 	Early Earlier
+	// Forgetful says that the Book had forgotten some life. Another Book may then bill the same events with other rows.
+	Forgetful bool
 
 	listBytes int64 // of the lines of its rows and adjustments
 }

@@ -41,7 +41,7 @@ func (w *walk) resume(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	sameWindows := fingerprint == w.at.fingerprint
-	inDoubt := w.at.doubtThrough != event.Unset
+	inDoubt := w.at.doubtThrough > w.at.vouched // of rows that no fingerprint covers
 	if hasSheet && sameWindows && (earlyRowsHold || !inDoubt) {
 		w.at.basis = w.db.Basis
 		return true, nil

@@ -74,6 +74,7 @@ func TestP10AFollowerGoesOnThroughASecondFailoverBeforeItHasCaughtUp(t *testing.
 
 // No recovery or upgrade explains these rows, as when the biller has forgotten other sandboxes.
 func TestAFollowerIsToldOfAWindowThatIsClosedAgainWithOtherRows(t *testing.T) {
+	testkit.Slow(t)
 	a, b, z := usage{"a", 2, 1}, usage{"b", 0, 1}, usage{"z", 0, 1}
 	otherLines := windowWith(1, 1, a, b, z)
 	otherLines.Lines[0].Lines = windowWith(1, 1, usage{"a", 2, 5}).Lines[0].Lines
@@ -104,6 +105,14 @@ func TestAFollowerIsToldOfAWindowThatIsClosedAgainWithOtherRows(t *testing.T) {
 }
 
 func TestAFollowerIsToldOfAnEarlyRowThatIsClosedAgainWithoutAForgottenSandbox(t *testing.T) {
+	testLostEarlyRow(t, []billing.Unresolved{{For: hour(1), Reason: billing.Forgotten}}, false)
+}
+
+func TestBug1161AFollowerIsToldOfALostEarlyRowOfABillerThatForgot(t *testing.T) {
+	testLostEarlyRow(t, nil, true)
+}
+
+func testLostEarlyRow(t *testing.T, unresolved []billing.Unresolved, forgetful bool) {
 	w, f := afterFirstWindow(t), follower{}
 	testkit.Check(t, w.writer.CloseByTenant(t.Context()))
 	w.backUp()
@@ -114,7 +123,7 @@ func TestAFollowerIsToldOfAnEarlyRowThatIsClosedAgainWithoutAForgottenSandbox(t 
 
 	w.restoreLastBackup()
 	again := windowWith(1, 1, usage{"a", 0, 2})
-	again.Unresolved = []billing.Unresolved{{For: hour(1), Reason: billing.Forgotten}}
+	again.Unresolved, again.Forgetful = unresolved, forgetful
 	w.writer.commit(t, hour(12), again)
 	if err := f.catchUp(t, w.stream, 0); !errors.Is(err, bills.ErrDiverged) {
 		t.Errorf("got %v", err)
@@ -122,6 +131,7 @@ func TestAFollowerIsToldOfAnEarlyRowThatIsClosedAgainWithoutAForgottenSandbox(t 
 }
 
 func TestAFollowerGoesOnIfItsWindowsAreClosedAgainUnchanged(t *testing.T) {
+	testkit.Slow(t)
 	rows := []usage{{"a", 2, 1}, {"b", 0, 1}}
 	for name, lose := range map[string]func(*world){
 		"a recovery": (*world).restoreLastBackup,
@@ -142,5 +152,28 @@ func TestAFollowerGoesOnIfItsWindowsAreClosedAgainUnchanged(t *testing.T) {
 			testkit.Check(t, f.catchUp(t, w.stream, 0))
 			testkit.Check(t, f.compare(t, w.writer.db))
 		})
+	}
+}
+
+// Each commit of a biller that has forgotten changes the basis. That stops no follower whose lost rows can be compared.
+func TestAFollowerOfABillerThatForgotGoesOnIfItLostOnlyWholeWindows(t *testing.T) {
+	w, f := afterFirstWindow(t), follower{}
+	testkit.Check(t, w.writer.CloseByTenant(t.Context()))
+	commit := func(now, n int, early bool) {
+		window := windowWith(n, 1, usage{"a", 0, 1}, usage{"b", 0, 1})
+		if window.Forgetful = true; early {
+			window.Closed = &billing.Progress{Through: window.End, Held: map[string]event.Time{"held": hour(2)}}
+		}
+		w.writer.commit(t, hour(now), window)
+	}
+	w.backUp()
+	commit(11, 1, false)
+	testkit.Check(t, f.catchUp(t, w.stream, 0))
+
+	w.restoreLastBackup()
+	commit(12, 1, false)
+	for n := 2; n <= 4; n++ {
+		commit(11+n, n, true)
+		testkit.Check(t, f.take(testkit.Must(w.stream.Read(t.Context(), f.cursor, 1))))
 	}
 }

@@ -31,7 +31,7 @@ type Stream struct {
 func Open(ctx context.Context, dsn string) (*Stream, error) {
 	s := &Stream{source: newSource(dsn), workers: runtime.GOMAXPROCS(0)}
 	if !dbconn.IsFile(dsn) {
-		db, err := billdb.OpenExisting(ctx, dsn)
+		db, err := billdb.OpenFollowing(ctx, dsn)
 		if err != nil {
 			return nil, err
 		}

@@ -150,10 +150,11 @@ func (w *walk) takeWindows(ctx context.Context) (err error) {
 
 // checkWhole refuses a database whose restore is half done, which may have windows without their rows.
 func (w *walk) checkWhole(ctx context.Context) error {
-	if checked := w.checked.Load(); checked != nil && *checked == w.db.Head {
+	checked := cmp.Or(w.checked.Load(), new(billdb.Head))
+	if *checked == w.db.Head {
 		return nil
 	}
-	err := w.db.Check(ctx)
+	err := w.db.Check(ctx, checked.ClosedThrough)
 	if err == nil {
 		w.checked.Store(new(w.db.Head))
 	}

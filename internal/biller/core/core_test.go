@@ -34,18 +34,19 @@ var (
 type trial struct {
 	*testing.T
 	billingtest.History
-	config  core.Config
-	db      memdb.DB
-	r       *rand.Rand
-	life    uint64
-	cells   [][]reader.Page
-	faults  float64             // the chance of a checkpoint, and of a kill, after each page
-	forgets bool                // whether the cells retain nothing for a second reading
-	files   []*os.File          // the scratch files that have been made
-	filing  sync.Mutex          // workers ask for files at once
-	oldest  event.Time          // if set, retention has dropped what is before it
-	started func(*billing.Book) // if set, is given each biller's
-	watch   func(*memdb.Biller) // if set, is given each biller
+	config      core.Config
+	db          memdb.DB
+	r           *rand.Rand
+	life        uint64
+	cells       [][]reader.Page
+	faults      float64             // the chance of a checkpoint, and of a kill, after each page
+	forgets     bool                // whether the cells retain nothing for a second reading
+	files       []*os.File          // the scratch files that have been made
+	filing      sync.Mutex          // workers ask for files at once
+	oldest      event.Time          // if set, retention has dropped what is before it
+	oldestLevel int                 // of the cells, at that time
+	started     func(*billing.Book) // if set, is given each biller's
+	watch       func(*memdb.Biller) // if set, is given each biller
 }
 
 func newTrial(t *testing.T, h billingtest.History, seed uint64) *trial {
@@ -343,7 +344,7 @@ func (x *trial) unread(b *memdb.Biller) [][]reader.Page {
 	var left [][]reader.Page
 	for slot, pages := range x.cells {
 		at := x.position(slot, b.Book().AsOf)
-		opening := reader.Page{Cursor: cell.Cursor{Cell: uint64(1 + slot), Life: x.life, Index: at}, Watermark: x.oldest}
+		opening := reader.Page{Cursor: cell.Cursor{Cell: uint64(1 + slot), Life: x.life, Index: at}, Watermark: x.oldest, Level: x.oldestLevel}
 		if at > 0 {
 			opening.Watermark = max(x.oldest, pages[at-1].Watermark)
 		}

@@ -55,6 +55,7 @@ type feed struct {
 type Opening struct {
 	Cursor    cell.Cursor
 	Watermark event.Time // the stream lacks the windows that this seals
+	Level     int
 }
 
 // mark is a cursor just before the cell first showed a time in the grain that starts at reach.
@@ -126,7 +127,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 		}
 		if f.opening == nil && len(pages[i]) > 0 {
 			first := pages[i][0]
-			f.opening = &Opening{first.Cursor, first.Watermark}
+			f.opening = &Opening{first.Cursor, first.Watermark, first.Level}
 			f.cursor, f.compared = first.Cursor, max(first.Watermark, in.config.tenure(i).From).Window(in.config.Window)
 		}
 		before[i] = f.cursor

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
 )
 
 func journeys(seed uint64) billingtest.History {
@@ -109,5 +111,68 @@ func TestAChangeOfBootMayNeedAForgottenLife(t *testing.T) {
 	x.finish()
 	if listed := x.db.Windows[0].Unresolved; len(listed) != 1 || listed[0].Reason != billing.Forgotten {
 		t.Errorf("%+v is unresolved", listed)
+	}
+}
+
+// Host x clears up its copy of the name's first life only while the second life sleeps. A biller that has forgotten the
+// first life takes x for a collector, and forgets the sleeper too. The sleeper then wakes while a namesake sleeps in another cell.
+func TestBug1160AWakeThatMayBeOfAForgottenSleeperIsListed(t *testing.T) {
+	testkit.Slow(t)
+	const (
+		first  = "x 0 claim lease=5 size=1; y 2 adopt; y 4 reap; "
+		second = "a 200 claim lease=30 size=8; a 205 hibernate; %s 210 reap; "
+		third  = "1/b 400 claim lease=30 size=2; 1/b 405 hibernate; c 410 wake; c 415 reap"
+	)
+	for reaper, want := range map[string]int{"x": 1, "a": 0} {
+		x := newTrial(t, billingtest.Parse(first+fmt.Sprintf(second, reaper)+third, 20*time.Second), 0)
+		x.config.History, x.config.MaxDormant = 20*time.Second, 0
+		x.saveEachWindow()
+		_, err := x.checkUnlisted()
+		testkit.Check(t, err)
+		var listed []billing.Unresolved
+		for _, w := range x.db.Windows {
+			listed = append(listed, w.Unresolved...)
+		}
+		if len(listed) != want || !x.db.Windows[len(x.db.Windows)-1].Forgetful {
+			t.Errorf("if %s reaps, %+v is unresolved", reaper, listed)
+		}
+	}
+}
+
+// saveEachWindow gives a biller all the events, and then seals one window at a time, with a checkpoint after each.
+func (x *trial) saveEachWindow() {
+	b := testkit.Must(x.db.Start(x.config))
+	defer b.Discard()
+	cells := x.unread(b)
+	for slot, pages := range cells {
+		for _, page := range pages {
+			page.Watermark, page.Sealed = 0, nil
+			testkit.Check(x.T, b.Read(slot, &page))
+		}
+	}
+	for end := billingtest.Start.Add(x.Window); end <= x.End; end = end.Add(x.Window) {
+		for slot, pages := range cells {
+			seal := reader.Page{Cursor: pages[len(pages)-1].Cursor, Watermark: end}
+			for _, page := range pages {
+				seal.Sealed = append(seal.Sealed, page.Sealed...)
+			}
+			seal.Sealed = slices.DeleteFunc(seal.Sealed, func(m cell.Manifest) bool { return m.End != end })
+			testkit.Check(x.T, b.Read(slot, &seal))
+		}
+		testkit.Check(x.T, b.Save())
+	}
+}
+
+func TestBug2043ALifeThatAWakeGoesOnWithIsNotForgotten(t *testing.T) {
+	h := billingtest.Parse("a 0 claim size=8; a 1 hibernate; a 2 reap; b 30 wake", 20*time.Second)
+	h.End = billingtest.Start.Add(200 * time.Second)
+	x := newTrial(t, h, 0)
+	x.config.History, x.config.MaxDormant = 20*time.Second, 0
+	x.saveEachWindow()
+	b := testkit.Must(x.db.Start(x.config))
+	defer b.Discard()
+	stays := testkit.Must(billing.Explain(b.Book().Options, b.Book().State, "acme", h.End.Add(-h.Window), h.End))
+	if len(stays) != 1 || stays[0].Sized[0] != (billing.Sum{8 * 20e6}) {
+		t.Errorf("the stays are %+v", stays)
 	}
 }

@@ -20,12 +20,45 @@ func billWithFrom(t *testing.T, events string) *trial {
 	return x
 }
 
-// unresolvedWithFrom leaves out the counts of collectors' cuts, which TestP9ACollectorsCutsAreCountedInTheirWindow checks.
+// unresolvedWithFrom leaves out the counts of collectors' cuts, which TestP9ACollectorsCutsAreCountedInTheirWindow checks,
+// and the entry that every such database has.
 func unresolvedWithFrom(t *testing.T, events string) (got []billing.Unresolved) {
 	for _, w := range billWithFrom(t, events).db.Windows {
 		got = append(got, w.Unresolved...)
 	}
-	return slices.DeleteFunc(got, func(u billing.Unresolved) bool { return u.Reason == billing.Collected })
+	return slices.DeleteFunc(got, func(u billing.Unresolved) bool {
+		return u.Reason == billing.Collected || u.Detail == billing.DroppedLeases
+	})
+}
+
+func TestBug2039TheFirstWindowAfterRetentionSaysThatALongLeaseMayBeFree(t *testing.T) {
+	var got []event.Time
+	x := billWithFrom(t, "a 70 claim size=1; a 90 reap")
+	for _, w := range x.db.Windows {
+		if slices.Contains(w.Unresolved, billing.Unresolved{For: x.config.From, Reason: billing.BeforeHistory, Detail: billing.DroppedLeases}) {
+			got = append(got, w.Start)
+		}
+	}
+	if !slices.Equal(got, []event.Time{x.config.From}) {
+		t.Errorf("the windows at %v say so", got)
+	}
+}
+
+// Retention has dropped the claims. No event that is retained gives sizes, but a cell at level 2 allows them.
+func TestBug2038ASandboxThatInheritsDroppedSizesIsUnresolved(t *testing.T) {
+	for _, events := range []string{
+		"a 70 wake size=1 memory_mib=1; a 90 reap",
+		"a 70 wake size=1 memory_mib=1 lease=60 boot=A change=1; a 90 reap boot=A change=2",
+	} {
+		x := newTrial(t, billingtest.Parse(events, time.Minute), 1)
+		x.oldest, x.oldestLevel, x.config.From = billingtest.Start, 2, billingtest.Start.Add(time.Minute)
+		x.finish()
+		if !slices.ContainsFunc(x.db.Windows, func(w *core.Window) bool {
+			return slices.ContainsFunc(w.Unresolved, func(u billing.Unresolved) bool { return u.Reason == billing.UnknownSize })
+		}) {
+			t.Errorf("%s is not listed", events)
+		}
+	}
 }
 
 func TestP9ASandboxWhoseBeginningWasDroppedIsUnresolved(t *testing.T) {

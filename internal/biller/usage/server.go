@@ -154,6 +154,13 @@ func (s *Server) addClosed(ctx context.Context, reply *bills.Usage, to *sum, sta
 	}
 	defer s.closedTurns.Release(1)
 	db, tenant := s.db.Load(), reply.Tenant
+	before, err := db.LastCommit(ctx)
+	if err == nil && before.ClosedThrough() < end {
+		err = checkClosedEarly(ctx, db, tenant, end)
+	}
+	if err != nil {
+		return err
+	}
 	var rows []billing.Row
 	for row, err := range db.TenantRows(ctx, tenant, start, end) {
 		if err != nil {
@@ -178,14 +185,11 @@ func (s *Server) addClosed(ctx context.Context, reply *bills.Usage, to *sum, sta
 	if err := noteDoubts(ctx, db, reply, start, end); err != nil {
 		return err
 	}
-	return checkClosed(ctx, db, tenant, end)
+	return before.Verify(ctx) // or else it may have gone back, and closed the windows again, between the readings
 }
 
-// checkClosed refuses a database that has lost some of a tenant's closed windows, as in a failover.
-func checkClosed(ctx context.Context, db *billdb.DB, tenant string, through event.Time) error {
-	if whole, err := db.ClosedThrough(ctx); err != nil || whole >= through {
-		return err
-	}
+// checkClosedEarly refuses a database that has lost some of a tenant's closed windows, as in a failover.
+func checkClosedEarly(ctx context.Context, db *billdb.DB, tenant string, through event.Time) error {
 	closed, err := db.Closed(ctx)
 	if err == nil && closed.Tenants.Of(tenant) < through {
 		return cell.Errorf(cell.Unavailable, "the billing database has gone back, and the biller has yet to close the windows before %v again", through)

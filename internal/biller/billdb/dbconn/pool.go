@@ -4,24 +4,23 @@ import (
 	"cmp"
 	"database/sql"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/stdlib"
 )
 
 // readOnlySession is the SQLSTATE of a write to a standby, or to a primary that is stepping down.
 const readOnlySession = "25006"
 
-// connectTimeout is for each server, so that one which is silent does not hide the next.
+// connectTimeout is for each address of a server, so that one which is silent does not hide the next.
 const connectTimeout = 15 * time.Second
 
 // Use says which of PostgreSQL's servers will do for a client.
 type Use struct {
 	Writes  bool // the server must take writes
 	Current bool // the server must not be a standby, which may lag
+	Follows bool // a standby will do only while no primary answers
 }
 
 // Postgres is a pool of connections, and what its settings say.
@@ -50,18 +49,16 @@ func OpenPostgres(dsn string, use Use) (Postgres, error) {
 	config.OnPgError = func(conn *pgconn.PgConn, failure *pgconn.PgError) bool {
 		return failure.Code != readOnlySession && survives(conn, failure)
 	}
-	if use.Writes && config.ValidateConnect == nil && namesSeveralServers(config) {
+	if use.Writes && config.ValidateConnect == nil && len(serversOf(config)) > 1 {
 		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	}
 	if use.Current {
 		config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	}
 	_, hasSearchPath := config.RuntimeParams["search_path"]
-	return Postgres{Pool: stdlib.OpenDB(*config), Place: place, HasSearchPath: hasSearchPath}, nil
-}
-
-func namesSeveralServers(config *pgx.ConnConfig) bool {
-	return slices.ContainsFunc(config.Fallbacks, func(other *pgconn.FallbackConfig) bool {
-		return other.Host != config.Host || other.Port != config.Port
-	})
+	connector := serversOf(config)
+	if use.Follows && config.ValidateConnect == nil && len(connector) > 1 {
+		connector = primaryFirst(config)
+	}
+	return Postgres{Pool: sql.OpenDB(connector), Place: place, HasSearchPath: hasSearchPath}, nil
 }

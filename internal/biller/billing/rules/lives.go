@@ -16,6 +16,9 @@ type Lives struct {
 	Steps int // how many
 	// Horizon is the time before which any event needs them, and Leases the time before which a lone stop does.
 	Horizon, Leases event.Time
+	// Collected says that a sandbox among them was reaped only by a host with no stay. If that host had a stay in a life
+	// that was forgotten earlier, its reap only cleared up. The sandbox may then still be there for a wake in its cell.
+	Collected bool
 }
 
 // SortByPlace sorts steps by their first events.
@@ -97,6 +100,7 @@ func (j *Judge) endOf(steps []Step) (lives Lives, ended bool) {
 	if len(j.instances) == 0 { // a later life may be in another cell
 		j.assignInstances()
 	}
+	lives.Collected = slices.ContainsFunc(j.residents, j.lacksOwnReap)
 	return lives, !slices.ContainsFunc(j.residents, j.survives)
 }
 
@@ -126,6 +130,14 @@ func (j *Judge) survives(r resident) bool {
 	holder := &j.Stays[j.instances[r.instance].holder]
 	last := &j.points[holder.last]
 	return !j.endsWith(holder, event.Reap) && !j.reapedBefore(int32(len(j.points)), max(holder.last, last.next))
+}
+
+// lacksOwnReap reports whether the host that last had a resident has not reaped it.
+func (j *Judge) lacksOwnReap(r resident) bool {
+	final := j.finalOf(j.instances[r.instance].holder)
+	return final.kind != event.Reap && !slices.ContainsFunc(j.marksAfter(final.place), func(at int32) bool {
+		return j.points[at].kind == event.Reap && j.points[at].host == final.host
+	})
 }
 
 func (j *Judge) needLives() { j.NeedsPast, j.NeedsLives = true, true }

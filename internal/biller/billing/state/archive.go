@@ -191,5 +191,6 @@ func (st *Store) FinishMerge(m *Merge) {
 	if m.sieve != nil {
 		st.Forgetting.Done = m.sieve.horizon
 		st.Forgetting.Forgot = st.Forgetting.Forgot || m.sieve.forgot
+		st.Forgetting.Collected = st.Forgetting.Collected || m.sieve.collected
 	}
 }

@@ -22,8 +22,9 @@ type Forgetting struct {
 	// Horizon is the time before which ended lives may be gone, and Done the horizon of the last merge that forgot.
 	Horizon event.Time `json:"horizon,omitzero"`
 	Done    event.Time `json:"done,omitzero"`
-	// Forgot says that some life is gone.
-	Forgot bool `json:"forgot,omitzero"`
+	// Forgot says that some life is gone, and Collected that one of those was as in rules.Lives.Collected.
+	Forgot    bool `json:"forgot,omitzero"`
+	Collected bool `json:"collected,omitzero"`
 }
 
 // RaiseHorizon has the lives that ended so long before now forgotten, after the Save that must come next. It raises
@@ -45,7 +46,7 @@ func (st *Store) planForgetting(pages history.Store) *sieve {
 	config := Config{Cells: st.Cells, Names: new(ident.Names), Pages: pages, Pool: spread.Pool{Workers: 1}}
 	return &sieve{
 		horizon: st.Forgetting.Horizon, checkpoint: st.lastSaved, codec: New(config, 1),
-		judge: rules.Judge{Hosts: config.Hosts.Value}, unarchived: map[ident.Key]event.Time{},
+		judge: rules.Judge{Hosts: config.Hosts.Value}, unarchived: map[ident.Key]event.Time{}, goesOn: map[ident.Key]bool{},
 	}
 }
 
@@ -57,18 +58,17 @@ type sieve struct {
 	judge      rules.Judge
 	// unarchived has the place of each sandbox's first step that the archive lacks, if that is before the horizon.
 	unarchived map[ident.Key]event.Time
-	forgot     bool
+	// goesOn has the sandboxes in which that step is no claim, so that the last life in the archive may not have ended.
+	goesOn map[ident.Key]bool
+
+	forgot, collected bool // as in Forgetting
 }
 
 // merge writes what is not forgotten of some runs, as one.
 func (s *sieve) merge(file int64, runs []history.Run) (history.Run, error) {
 	err := s.codec.eachSaved(s.checkpoint, ident.AllShards, func(sb *Sandbox, _ string) bool {
 		steps, ok := s.codec.DecodeSteps(sb.AppendSteps(nil), sb.Older())
-		for i := range steps {
-			if steps[i].Flags&Unarchivable == 0 && steps[i].Place < s.limitOf(sb.Key) {
-				s.unarchived[sb.Key] = steps[i].Place
-			}
-		}
+		s.noteUnarchived(sb.Key, slices.DeleteFunc(steps, func(step rules.Step) bool { return step.Flags&Unarchivable != 0 }))
 		s.dropSets()
 		return ok
 	})
@@ -76,6 +76,19 @@ func (s *sieve) merge(file int64, runs []history.Run) (history.Run, error) {
 		return history.Run{}, err
 	}
 	return history.Sift(s.codec.Pages, file, runs, s.sift)
+}
+
+func (s *sieve) noteUnarchived(k ident.Key, steps []rules.Step) {
+	if len(steps) == 0 {
+		return
+	}
+	rules.SortByPlace(steps)
+	if steps[0].Place < s.limitOf(k) {
+		s.unarchived[k] = steps[0].Place
+	}
+	if steps[0].Kind != event.Claim {
+		s.goesOn[k] = true
+	}
 }
 
 // dropSets keeps the table of sets small. No step that was decoded before it can be used afterwards.
@@ -128,6 +141,9 @@ func (s *sieve) sift(bodies [][]byte) (kept [][]byte, err error) {
 // withoutEnded returns a name's steps but for its ended lives, and reports whether it had such a life.
 func (s *sieve) withoutEnded(r *Record) ([]rules.Step, bool) {
 	steps := rules.DropSplit(slices.Clone(r.Steps))
-	lives := s.judge.FindLives(steps, s.limitOf(r.Key), func(l rules.Lives) bool { return l.Leases <= s.horizon })
+	lives := s.judge.FindLives(steps, s.limitOf(r.Key), func(l rules.Lives) bool {
+		return l.Leases <= s.horizon && (l.Steps < len(steps) || !s.goesOn[r.Key])
+	})
+	s.collected = s.collected || lives.Collected
 	return steps[lives.Steps:], lives.Steps > 0
 }

@@ -1,0 +1,42 @@
+package billdb
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// lack says that one table must reach every window in which another has a row that meets a condition. Only the
+// tables' ends are compared, which finds a table that is empty or from an older backup.
+type lack struct {
+	since        int // the format
+	short, other string
+	condition    string
+}
+
+var lacks = []lack{
+	{releasedVersion + 1, "adjustment_sheets", "windows", "adjustments > 0"},
+	{releasedVersion + 1, "unresolved", "windows", "unresolved > 0"},
+	{levelsVersion, "line_pieces", "line_batches", "true"},
+	{levelsVersion, "line_batches", "line_pieces", "window_start < (SELECT closed_through FROM biller)"}, // later pieces may await their commit
+}
+
+// checkDetails is check, for the tables that only readers need. It may read all of table windows from a time on.
+func checkDetails(ctx context.Context, q querier, format int, from event.Time) error {
+	const query = `SELECT coalesce((SELECT window_start FROM %s WHERE %s AND window_start >= $1
+		AND window_start > (SELECT coalesce(max(window_start), 0) FROM %s) ORDER BY window_start LIMIT 1), 0)`
+	for _, l := range lacks {
+		if format < l.since {
+			continue
+		}
+		var window event.Time
+		if err := q.QueryRowContext(ctx, fmt.Sprintf(query, l.other, l.condition, l.short), int64(from)).Scan(&window); err != nil {
+			return err
+		}
+		if window != event.Unset {
+			return contradiction("table `%s` lacks window %v, although table `%s` says that it has rows there", l.short, window, l.other)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package dbconn
+
+import (
+	"context"
+	"database/sql/driver"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/stdlib"
+)
+
+const (
+	// headStart is how long a server has to answer before the next is tried as well.
+	headStart = 2 * time.Second
+	// standbyLifetime is how long a follower stays with a standby before it looks for a primary again.
+	standbyLifetime = 5 * time.Second
+)
+
+// servers connects to the first of some servers that will do. The driver would wait out each silent server in
+// turn, which can take longer than a request has.
+type servers []driver.Connector
+
+// serversOf returns a connector for each server that some settings name, in order.
+func serversOf(config *pgx.ConnConfig, options ...stdlib.OptionOpenDB) (all servers) {
+	ways := append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...)
+	for len(ways) > 0 {
+		one, n := config.Copy(), 1
+		for n < len(ways) && ways[n].Host == ways[0].Host && ways[n].Port == ways[0].Port { // with TLS and without
+			n++
+		}
+		one.Host, one.Port, one.TLSConfig, one.Fallbacks = ways[0].Host, ways[0].Port, ways[0].TLSConfig, ways[1:n]
+		all, ways = append(all, stdlib.GetConnector(*one, options...)), ways[n:]
+	}
+	return all
+}
+
+// primaryFirst returns servers that settle for a standby only while no primary answers.
+func primaryFirst(config *pgx.ConnConfig) servers {
+	const connectedAt = "plimsoll connected at"
+	primaries := config.Copy()
+	primaries.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	noteTime := stdlib.OptionAfterConnect(func(_ context.Context, conn *pgx.Conn) error {
+		conn.PgConn().CustomData()[connectedAt] = time.Now()
+		return nil
+	})
+	expire := stdlib.OptionResetSession(func(_ context.Context, conn *pgx.Conn) error {
+		if time.Since(conn.PgConn().CustomData()[connectedAt].(time.Time)) > standbyLifetime {
+			return driver.ErrBadConn
+		}
+		return nil
+	})
+	return append(serversOf(primaries), serversOf(config, noteTime, expire)...)
+}
+
+func (s servers) Driver() driver.Driver { return s[0].Driver() }
+
+func (s servers) Connect(ctx context.Context) (driver.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connected, failed := make(chan driver.Conn), make(chan error, len(s))
+	try := func(server driver.Connector) {
+		conn, err := server.Connect(ctx)
+		if err != nil {
+			failed <- err
+			return
+		}
+		select {
+		case connected <- conn:
+		case <-ctx.Done():
+			failed <- errors.Join(ctx.Err(), conn.Close())
+		}
+	}
+	var failures []error
+	for next := 0; len(failures) < len(s); next++ {
+		if next < len(s) {
+			go try(s[next])
+		}
+		select {
+		case conn := <-connected:
+			return conn, nil
+		case err := <-failed:
+			failures = append(failures, err)
+		case <-time.After(headStart):
+		}
+	}
+	return nil, errors.Join(failures...)
+}
