@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -91,7 +92,7 @@ func TestWhatFromHasLeftOutIsUnresolved(t *testing.T) {
 		config.From, config.Log = minute(2), slog.New(slog.NewTextHandler(log, nil))
 		testkit.Check(t, billUntil(t.Context(), config, truncated(h), h.End))
 		want.Tenant, want.Sandbox = "acme", "sb"
-		if got := unresolvedIn(t, config.DB); len(got) != 1 || got[0] != want || !strings.Contains(log.String(), string(want.Reason)) {
+		if got := slices.DeleteFunc(unresolvedIn(t, config.DB), isOfDroppedLeases); len(got) != 1 || got[0] != want || !strings.Contains(log.String(), string(want.Reason)) {
 			t.Errorf("%s: %+v\n%s", events, got, log)
 		}
 	}
@@ -141,3 +142,5 @@ func TestNoRowIsExplainedByACheckpointFromBeforeItsAdjustment(t *testing.T) {
 		t.Errorf("2.5 s are explained as %+v: %v", stays, err)
 	}
 }
+
+func isOfDroppedLeases(u billdb.Unresolved) bool { return u.Detail == billing.DroppedLeases }

@@ -96,3 +96,37 @@ func TestBug2254LiveUsageHasTheTimeThatHiddenRenewsProve(t *testing.T) {
 		t.Errorf("the open usage is %v, and the window will close with %v", u.Open.VCPUMilliUS, want.VCPUMilliUS)
 	}
 }
+
+// Only the leader can find the renews that a late reap needs.
+func TestBug2259AStandbyThatLacksRenewsTakesTheLeadersStateOrListsThem(t *testing.T) {
+	t.Parallel()
+	testkit.Slow(t)
+	for leaderSaves, want := range map[bool]int{true: 0, false: 1} {
+		h, config := script("a 0 claim lease=30"+renews("a", 10, 100)+"; a 45 reap at=200"), tempDB(t)
+		config.deference, config.neverSaves = time.Hour, !leaderSaves
+		stalled := stalledAt(cellsOf(h, 1)[0], minute(7))
+		leader := startOnCells(t, config, []*fakeCell{stalled}, minute(2))
+		leader.await(t, minute(2))
+		cells := cellsOf(h, 1)
+		cells[0].forgets, config.noTrails, config.neverSaves = true, true, false
+		for i := range cells[0].pages {
+			cells[0].life, cells[0].pages[i].Cursor.Life = stalled.life, stalled.life
+		}
+		standby := startOnCells(t, config, cells, minute(2))
+		testkit.Eventually(t, "a standby", standby.standsBy.Load)
+		for n := 5; n <= 7; n++ {
+			leader.allow(minute(n))
+			standby.allow(minute(n))
+			standby.await(t, minute(n))
+		}
+		if leaderSaves {
+			testkit.Eventually(t, "the standby to load again", func() bool { return standby.passes.Load() > 1 })
+		}
+		leader.stop()
+		standby.allow(h.End)
+		standby.await(t, h.End)
+		if got := unresolvedIn(t, config.DB); len(got) != want {
+			t.Errorf("leaderSaves=%t: %+v are unresolved", leaderSaves, got)
+		}
+	}
+}

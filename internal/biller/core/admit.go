@@ -31,6 +31,8 @@ func (c *Closer) Follow(now Saved) error {
 	switch {
 	case (c.saved.Checkpoint == nil) != (now.Checkpoint == nil):
 		return fmt.Errorf("%w: the first checkpoint", ErrOutdated)
+	case c.knowsLessThan(now.Checkpoint):
+		return fmt.Errorf("%w: it had events that this one could not read again", ErrOutdated)
 	case !moved:
 		return nil
 	case now.ClosedThrough < c.saved.ClosedThrough || !closed.Max(was).Equal(closed):
@@ -45,6 +47,14 @@ func (c *Closer) Follow(now Saved) error {
 	c.noteSaved(&now)
 	c.disputes = slices.DeleteFunc(c.disputes, func(u billing.Unresolved) bool { return c.recorded[u] })
 	return nil
+}
+
+// knowsLessThan reports whether another biller has saved its book beyond something that only this Closer found unresolved.
+func (c *Closer) knowsLessThan(other *Checkpoint) bool {
+	return slices.ContainsFunc(c.disputes, func(u billing.Unresolved) bool {
+		at := c.carried[u]
+		return u.Reason == billing.NotRetained && at != event.Unset && other.AsOf >= at && !slices.Contains(other.Disputes, u)
+	})
 }
 
 // noteSaved takes in the parts and the unresolved entries that the database has.
@@ -201,8 +211,8 @@ func (c *Closer) noteSeqs(w *Window, s *Sealed, isNew bool) {
 // closed windows again, and the cells may by then have dropped what the first run read.
 func (c *Closer) carry(entries ...billing.Unresolved) {
 	for _, u := range entries {
-		if !c.recorded[u] {
-			c.recorded[u], c.disputes = true, append(c.disputes, u)
+		if _, carried := c.carried[u]; !carried && !c.recorded[u] {
+			c.carried[u], c.disputes = c.book.AsOf, append(c.disputes, u)
 		}
 	}
 }

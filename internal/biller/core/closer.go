@@ -29,9 +29,10 @@ type Closer struct {
 	disputes  []billing.Unresolved
 	recovered map[int][]billing.Progress
 
-	recorded    map[billing.Unresolved]bool // those of Saved, and those that carry has taken
-	followed    bool                        // whether Follow has taken in windows or parts that another biller committed
-	sawRecovery bool                        // whether a slice has come from another life of a cell than the checkpoint
+	recorded    map[billing.Unresolved]bool       // those of Saved
+	carried     map[billing.Unresolved]event.Time // those that carry has taken, with how far the book had come
+	followed    bool                              // whether Follow has taken in windows or parts that another biller committed
+	sawRecovery bool                              // whether a slice has come from another life of a cell than the checkpoint
 }
 
 // Book returns the Closer's book, whose slices only the Closer may advance.

@@ -150,6 +150,7 @@ func New(config Config, saved Saved) (*Intake, *Closer, error) {
 	}
 	c := &Closer{Config: config, saved: saved, book: billing.New(config.Options, saved.LastFile+1), tallies: make([]event.Tally, config.Cells)}
 	c.seqs, c.recorded = make([]Seqs, config.Cells), map[billing.Unresolved]bool{}
+	c.carried = map[billing.Unresolved]event.Time{}
 	c.noteSaved(&saved)
 	if saved.Checkpoint != nil {
 		if err := c.load(saved.Checkpoint); err != nil {
