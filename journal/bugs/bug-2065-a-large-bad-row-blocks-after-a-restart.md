@@ -6,7 +6,7 @@
 
 **Cause.** The endpoint was tested only with rows of the failing batch.
 
-**Fix.** It is tested with the first rows of eight random tenants of the whole page. A full page of nothing but failing rows still looks like an outage.
+**Fix.** It is tested with the first rows of the whole page's last tenant, and of seven random ones. A full page of nothing but failing rows still looks like an outage.
 
 **Cost.** Up to nine requests for each lane and try, while the endpoint answers only 500.
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/deliver"
@@ -73,9 +74,11 @@ func (s *sending) rowTrials() []message {
 			firsts, seen[row.Tenant] = append(firsts, row), true
 		}
 	}
+	// The last is always tried, since it may have come after all the others had failed.
+	rand.Shuffle(max(len(firsts)-1, 0), func(i, j int) { firsts[i], firsts[j] = firsts[j], firsts[i] })
 	trials := s.repeatTrial()
-	for _, i := range rand.Perm(len(firsts))[:min(len(firsts), trialRows)] {
-		trials = append(trials, newMessage([][]byte{envelope.AppendRow(nil, firsts[i])}))
+	for _, row := range slices.Backward(firsts[max(len(firsts)-trialRows, 0):]) {
+		trials = append(trials, newMessage([][]byte{envelope.AppendRow(nil, row)}))
 	}
 	return trials
 }

@@ -134,3 +134,22 @@ func TestThePeriodBeforeFollowsTheAnchor(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryItemIsReadAndCoversFromWhenStripeInvoicesIt(t *testing.T) {
+	a := answering(t, func(w http.ResponseWriter, r *http.Request) {
+		const first, added = `{"created": 1001, "price": {"recurring": {"meter": "first"}}}`, `{"created": 2000, "price": {"recurring": {"meter": "added"}}}`
+		if r.URL.Path == "/v1/subscription_items" {
+			fmt.Fprintf(w, `{"data": [%s, %s]}`, first, added)
+			return
+		}
+		fmt.Fprintf(w, `{"data": [{"id": "backdated", "customer": "cus_1", "start_date": 500, "created": 1000, "items": {"has_more": true, "data": [%s]}},
+			{"id": "paused", "customer": "cus_1", "status": "paused", "items": {"data": [%[1]s]}}]}`, first)
+	})
+	var got []string
+	for _, s := range testkit.Must(a.Subscriptions(t.Context(), "cus_1"))["cus_1"] {
+		got = append(got, fmt.Sprint(s.MeterID, " ", s.Began.Unix()))
+	}
+	if strings.Join(got, ", ") != "first 500, added 2000" {
+		t.Error(got)
+	}
+}
