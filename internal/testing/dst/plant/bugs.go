@@ -34,11 +34,11 @@ var bugs = []bug{
 
 	// Delivery. Each is caught by the seeded test of the courier, unless byHand names another test.
 	{"deliver: refused rows are not kept", "deliver/refused.go", "c.State.Keep(ctx, kept)", "c.State.Keep(ctx, kept[1:])"},
-	{"deliver: a marker hides refused rows", "deliver/refused.go", "Refused: refused}", "Refused: 0}"},
-	{"deliver: a taken row stays listed", "deliver/courier.go", "next.progress(taken, markers)", "next.progress(nil, markers)"},
-	{"deliver: a failed commit moves the place", "deliver/courier.go", "markers, encoded); err != nil", "markers, encoded); err != nil && false"},
+	{"deliver: a marker hides refused rows", "deliver/refused.go", "Refused: refused,", "Refused: 0,"},
+	{"deliver: a taken row stays listed", "deliver/place.go", "next.progress(taken, markers)", "next.progress(nil, markers)"},
+	{"deliver: a failed commit moves the place", "deliver/place.go", "err = c.Receiver.Commit(", "_ = c.Receiver.Commit("},
 	{"deliver: an unconfirmed page may change", "deliver/place.go", "bills.Cursor(cursor), 1, 0", "bills.Cursor(cursor[:0]), 1, 0"},
-	{"deliver: a final marker passes its page", "deliver/state/progress.go", "FROM incomplete WHERE sent", "FROM incomplete WHERE true"},
+	{"deliver: a final marker passes its page", "deliver/state/progress.go", "FROM incomplete WHERE window_start < (SELECT through FROM delivery)", "FROM incomplete WHERE true"},
 	{"deliver: a crash loses a final marker", "deliver/place.go", "c.State.Advance(ctx, saved.progress(nil, nil))", "nil"},
 
 	// Previews of the open windows. Each is caught by comparing them with the naive rules.
@@ -80,7 +80,7 @@ var bugs = []bug{
 
 	// The Stripe receiver. Each is caught by comparing a fake Stripe's invoices with the usage.
 	{"stripe: a remainder is dropped", "deliver/stripe/convert.go", "remainder.Cmp(carried) != 0", "false"},
-	{"stripe: a repeated row is converted again", "deliver/stripe/convert.go", "return !earlier.Waiting[a.key]", "return false"},
+	{"stripe: a repeated row is converted again", "deliver/stripe/convert.go", "return !earlier.Waiting[a.Key]", "return false"},
 	{"stripe: an identifier is trusted for good", "deliver/stripe/send.go", "!identifierProtects(e) || ", ""},
 	{"stripe: a call is not saved before it is made", "deliver/stripe/send.go", "tx.MarkTried(e, time.Now())", "nil"},
 	{"stripe: a server error is taken to have no effect", "deliver/stripe/account/error.go", "statusOf(err)/100 == 4", "statusOf(err)/100 >= 4"},
