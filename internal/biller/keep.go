@@ -10,7 +10,8 @@ import (
 
 // A cell may be destroyed at any moment, and later windows depend on what the closed ones have read. So each commit of
 // whole windows leaves a checkpoint at their end. Mostly that is the last checkpoint, extended by a transcript of
-// the events since. If the transcript lacks some, as in a backlog, the windows wait until the book itself is saved.
+// the events since. If the transcript lacks some, as in a backlog, or a late event has needed earlier ones,
+// the windows wait until the book itself is saved.
 
 // unkept is the windows that wait for the book to be saved.
 type unkept struct {
@@ -23,7 +24,7 @@ func (c *closing) commitWindow(window *core.Window) error {
 	if c.neverSaves {
 		return c.writer.commit(window, nil)
 	}
-	if c.unkept.windows == 0 && c.closer.InLivesOf(c.last) && c.writer.transcriptBytes() <= c.stagedBytes() {
+	if c.unkept.windows == 0 && c.closer.InLivesOf(c.last) && !c.closer.Book().NeedsSaving() && c.writer.transcriptBytes() <= c.stagedBytes() {
 		if cut, whole := c.flushTranscript(c.last.Through()); whole {
 			ending := c.closer.Ending(cut)
 			c.last = c.last.Extended(ending)

@@ -134,6 +134,26 @@ func TestBug2032AReapThatWasBilledOutlivesItsCell(t *testing.T) {
 	}
 }
 
+func TestBug2263ALateChangeAmongSavedRenewsOutlivesItsCell(t *testing.T) {
+	t.Parallel()
+	testkit.Slow(t)
+	h := withLargeState(script("1/a 0 claim lease=30 size=1" + renews("1/a", 10, 360) + "; 1/a 355 renew lease=600; 1/a 45 renew size=8 at=358"))
+	h = withTenure(h, 0, minute(6))
+	config, cells := tempDB(t), cellsOf(h, 1)
+	for _, c := range cells {
+		c.pages = c.pages[:c.sealing(minute(5))]
+		c.pages[len(c.pages)-1].Watermark = minute(5)
+	}
+	billUntilSaved(t, config, cells, minute(5))
+	config = killedAtClose(t, config, h, minute(6))
+	config.LostCells = []string{second}
+	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1)[:1], h.End))
+	checkBills(t, config.DB, h, billingtest.Start)
+	if got := unresolvedIn(t, config.DB); len(got) > 0 {
+		t.Errorf("unresolved: %+v", got)
+	}
+}
+
 // down is a cell that has stopped answering.
 type down struct{ source }
 

@@ -66,8 +66,8 @@ func checkOtherDatabases(ctx context.Context, from event.Time, log *slog.Logger,
 		}
 		if !slices.ContainsFunc(others, func(r cell.ReaderStatus) bool { return r.Running }) {
 			last := slices.MaxFunc(others, func(a, b cell.ReaderStatus) int { return cmp.Compare(a.ClosedThrough, b.ClosedThrough) })
-			return fmt.Errorf("another has billed through %v as the reader %s, and its biller has stopped: check --db. "+
-				"To replace that database, give --from %[1]v, or start once with --new-db to bill its windows again", last.ClosedThrough, last.Name)
+			return fmt.Errorf("another has billed at least through %v as the reader %s, and its biller has stopped: check --db. "+
+				"To replace that database, start once with --new-db, which bills its windows again", last.ClosedThrough, last.Name)
 		}
 	}
 	return ctx.Err()

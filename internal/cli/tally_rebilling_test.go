@@ -2,6 +2,7 @@ package cli
 
 import (
 	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,7 +30,7 @@ func TestBug2250ANewDatabaseDoesNotBillAgainInPlaceOfAnother(t *testing.T) {
 			err := checkOtherDatabases(t.Context(), c.from, slog.New(slog.DiscardHandler), func() ([]cell.ReaderStatus, error) {
 				return []cell.ReaderStatus{{Reader: cell.Reader{Name: "billing", Owner: c.owner}, ClosedThrough: hourOf(2), Running: time.Since(began) < c.runsFor}}, nil
 			})
-			if (err != nil) != c.refused {
+			if (err != nil) != c.refused || err != nil && strings.Contains(err.Error(), "--from") {
 				t.Errorf("with %s: %v", name, err)
 			}
 		})

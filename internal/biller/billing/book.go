@@ -101,6 +101,9 @@ type Book struct {
 	rates   rates.Table // of the prepaid sandboxes
 	totals  *totals     // of the window that AsOf is in, or ends
 
+	savedAt      event.Time // AsOf at the last Save or Load
+	outranCopies bool       // see NeedsSaving
+
 	// Guard lets Preview overlap with the other methods. Whoever changes State from outside must hold it.
 	Guard       guard.Guard
 	earlyTotals *totals  // of the tenants that CloseEarly is billing, or nil

@@ -55,10 +55,12 @@ func (s *search) see(seq event.Seq, kind event.Type, place event.Time, shape *ev
 func (b *Book) reread(r *round, visitors []*visitor) error {
 	labelled := !r.former || r.revising // whether the rules look at labels
 	var all []*search
+	copiedFrom := max(min(b.Eve(r.Start), r.Start), b.savedAt)
 	for _, v := range visitors {
 		if len(v.inexact) == 0 || v.unjoin() {
 			continue
 		}
+		b.outranCopies = b.outranCopies || slices.ContainsFunc(v.arrivals, func(a fold.Arrival) bool { return a.Place < copiedFrom-rules.Slack })
 		for _, s := range v.inexact {
 			all = append(all, &search{visitor: v, step: s, forLabel: labelled && s.MayBeAssumed(b.FormerUntil)})
 		}
@@ -89,6 +91,10 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 	}
 	return nil
 }
+
+// NeedsSaving reports whether a late event has needed hidden renews since the last Save, from before its own window or that
+// Save. Copies of the events since would not show those renews again.
+func (b *Book) NeedsSaving() bool { return b.outranCopies }
 
 // doubtVague lists a sandbox whose arrival is placed among renews that were not to be had. No search is made for those again.
 func (w *worker) doubtVague(sb *state.Sandbox, arrivals []fold.Arrival) {

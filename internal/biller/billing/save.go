@@ -85,7 +85,7 @@ func (b *Book) Save() (saved State, written int64, err error) {
 	}
 	totals := b.appendTotals(nil)
 	defer b.Guard.Hold()()
-	b.Ledger = ledger
+	b.Ledger, b.savedAt, b.outranCopies = ledger, b.AsOf, false
 	b.store.RaiseHorizon(b.AsOf, b.History)
 	b.Sifting, b.Forgetting = b.store.Sifting, b.store.Forgetting
 	b.File, written, err = b.store.Save(totals)
@@ -107,7 +107,7 @@ func (b *Book) Load(saved State) error {
 	if saved.Edition > edition {
 		return fmt.Errorf("%w: it was billed by edition %d of the rules, and this release has edition %d", state.ErrBadState, saved.Edition, edition)
 	}
-	b.State = saved
+	b.State, b.savedAt = saved, saved.AsOf
 	if saved.Edition >= movesEdition { // it needs no revision
 		b.Edition = edition
 	}
