@@ -66,7 +66,7 @@ func New(options Options) (*Net, error) {
 	}
 	if options.TLSDir != "" {
 		n.keys = newKeyring(options.TLSDir)
-		n.reviewer = &reviewer{beat: n.beat, keys: n.keys, lapses: n.lapses, dates: n.dates, open: map[*reviewedConn]*admission{}}
+		n.reviewer = &reviewer{beat: n.beat, keys: n.keys, dates: n.dates, open: map[*reviewedConn]*admission{}}
 		if _, err := n.keys.current(); err != nil {
 			return nil, err
 		}

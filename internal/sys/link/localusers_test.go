@@ -2,6 +2,7 @@ package link_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -94,11 +95,18 @@ func TestBug2405AClientOnAPackagedMachineRefusesAPortThatAnotherUserHasTaken(t *
 		testkit.OK(unix.Setfsuid(testkit.Must(strconv.Atoi(nobody.Uid))))
 		_ = http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }))
 	}()
-	for group, want := range map[string]cell.Code{"root": cell.Forbidden, testkit.Must(user.LookupGroupId(nobody.Gid)).Name: "", "no such group": ""} {
+	call := func(group string) error {
 		localuser.ServiceGroup = group
-		err := testkit.Must(link.New(link.Options{})).Call(t.Context(), listener.Addr().String(), http.MethodGet, "/", nil, nil)
-		if cell.CodeOf(err) != want {
+		return testkit.Must(link.New(link.Options{})).Call(t.Context(), listener.Addr().String(), http.MethodGet, "/", nil, nil)
+	}
+	for group, want := range map[string]cell.Code{"root": cell.Forbidden, testkit.Must(user.LookupGroupId(nobody.Gid)).Name: ""} {
+		if err := call(group); cell.CodeOf(err) != want {
 			t.Errorf("if the services' group is %q: %v", group, err)
 		}
 	}
+	var wrong error
+	if call("no such group") == nil {
+		wrong = errors.New("on a machine without the package, the client believes another user's server")
+	}
+	testkit.KnownBug(t, 2405, wrong)
 }

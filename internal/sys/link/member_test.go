@@ -2,6 +2,7 @@ package link_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"strconv"
@@ -139,4 +140,18 @@ func TestAStreamKnowsWhichAddressItMayBeFrom(t *testing.T) {
 			conn.Close()
 		}
 	}
+}
+
+func TestBug2414AReplicaCannotSpeakForAnotherPortOfItsMachine(t *testing.T) {
+	ca, mux, believed := newCA(t), http.NewServeMux(), make(chan bool, 1)
+	member := serve(t, issue(t, ca, t.TempDir(), link.Replica, "member"), whoMux())
+	link.Handle(mux, "raft", func(_ context.Context, conn *link.Conn, _ link.Peer) { believed <- conn.MayBeFrom(member) }, link.Replica)
+	addr := serve(t, issue(t, ca, t.TempDir(), link.Replica, "leader"), mux)
+	conn := testkit.Must(issue(t, ca, t.TempDir(), link.Replica, "of-another-cell").Dial(t.Context(), addr, "raft"))
+	defer conn.Close()
+	var wrong error
+	if <-believed {
+		wrong = errors.New("another cell's replica passes for the member")
+	}
+	testkit.KnownBug(t, 2414, wrong)
 }

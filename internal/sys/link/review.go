@@ -18,10 +18,9 @@ import (
 // reviewer looks again at a Net's connections, of both directions, every reloadEvery. A stream lasts
 // for months, so it would otherwise outlive its peer's certificate and the CA that signed it.
 type reviewer struct {
-	keys   *keyring
-	lapses *lapses
-	dates  *dates
-	beat   clock.Beat
+	keys  *keyring
+	dates *dates
+	beat  clock.Beat
 
 	mu        sync.Mutex
 	open      map[*reviewedConn]*admission
@@ -113,9 +112,6 @@ func (r *reviewer) review() {
 		if err != nil {
 			_ = conn.Close() // it may have closed already
 			slog.Warn("closing a connection whose certificate is no longer valid", "peer", PeerOfCertificate(admitted.chain[0]).String(), "error", err)
-			if admitted.inbound {
-				r.lapses.note(admitted.chain, config.ClientCAs)
-			}
 		}
 	}
 	r.change(func() { r.ticking = false })

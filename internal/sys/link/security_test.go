@@ -133,7 +133,8 @@ func TestOpenStreamsEndWhenTheirCAIsDroppedOrTheirCertificateExpires(t *testing.
 	trust(old, old, kept)
 	issue(t, kept, dir, link.Replica, "a")
 	trust(dir, old, kept)
-	addr := serve(t, testkit.Must(link.New(link.Options{TLSDir: dir})), whoMux())
+	server := testkit.Must(link.New(link.Options{TLSDir: dir}))
+	addr := serve(t, server, whoMux())
 	revoked := testkit.Must(issue(t, old, t.TempDir(), link.Host, "revoked").Dial(t.Context(), addr, "echo"))
 	good := testkit.Must(issue(t, kept, t.TempDir(), link.Host, "good").Dial(t.Context(), addr, "echo"))
 	testkit.Must(0, certs.Issue(kept, briefDir, certs.Request{Role: link.Host, Name: "brief", Valid: 4 * time.Second}))
@@ -147,6 +148,9 @@ func TestOpenStreamsEndWhenTheirCAIsDroppedOrTheirCertificateExpires(t *testing.
 	}
 	testkit.Must(0, good.SendBytes([]byte("still")))
 	testkit.Must(good.RecvBytes(nil))
+	if _, turnedAway := server.Lapsed("brief"); turnedAway {
+		t.Error("a host counts as turned away before it has shown whether it has renewed")
+	}
 }
 
 func TestLargeHeadersAndNewerStreamsAreRefused(t *testing.T) {
