@@ -39,24 +39,27 @@ func (s *server) confirmRecovery(_ http.ResponseWriter, r *http.Request) (any, e
 	if id := s.replica.Identity(); len(id.Earlier) == 0 {
 		return nil, cell.Errorf(cell.Conflict, "cell %s has never been recovered, so there is nothing to confirm: a recovery starts with `plimsoll cell recover --watermark`", id.Name)
 	}
-	if s.progress.Load().unconfirmed {
+	if s.progress.Load().confirmedLife != s.replica.Identity().Life {
 		if err := s.replica.CheckNoRival(r.Context()); err != nil {
 			return nil, err
 		}
 	}
 	return nil, s.change(r, func(done func(error), now clock.Now) {
+		l, _ := s.core.Ledger()
+		if l.Life().GetId() != s.core.Identity().Life { // the checks below would take the cell for confirmed
+			done(cell.Errorf(cell.Unavailable, "the recovery has yet to commit its first entry"))
+			return
+		}
 		if led := s.replica.Outlived(); led.At > s.core.Identity().Published && !s.core.Confirmed() {
 			done(cell.Errorf(cell.Conflict, "the cell's earlier life was still led by %s at %v, which is after the recovery's watermark: "+
 				"stop its replicas and the billers, and give --watermark and --bills again", led.Addr, led.At))
 			return
 		}
-		if l, _ := s.core.Ledger(); r.URL.Query().Get("no_bills") != "true" {
-			if err := recovery.CheckBillsGiven(l); err != nil {
-				done(err)
-				return
-			}
-		}
 		if err := s.core.CheckNoneForgotten(now); err != nil {
+			done(err)
+			return
+		}
+		if err := recovery.CheckBillsGiven(l); err != nil && r.URL.Query().Get("no_bills") != "true" {
 			done(err)
 			return
 		}
