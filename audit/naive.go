@@ -58,6 +58,7 @@ func placeOrder(a, b sited) int {
 }
 
 type stay struct {
+	unbegun  bool    // it began with a renew, on a host with no earlier stop
 	events   []sited // a take or a renew, and then renews
 	stop     *sited
 	follows  *stay // the one that its host had open
@@ -122,11 +123,11 @@ func (h *history) findStays(host machine) {
 			h.stays = append(h.stays, open)
 		case open != nil:
 			open.events = append(open.events, e)
-		case stop != nil && e.level >= secondLevel && e.hasMeter() && e.countTerms() == 0: // it only carries meters
+		case e.level >= secondLevel && e.hasMeter() && e.countTerms() == 0: // it only carries meters
 		case stop == nil || e.at > stop.at+slack:
 			strays = append(slices.DeleteFunc(strays, func(stray sited) bool { return e.at > stray.at+hour }), e)
 			if stop == nil || e.at > strays[0].at+slack {
-				open = &stay{events: slices.Clone(strays)}
+				open = &stay{events: slices.Clone(strays), unbegun: stop == nil}
 				first = &open.events[0]
 				h.stays = append(h.stays, open)
 			}

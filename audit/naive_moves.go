@@ -91,14 +91,12 @@ func (h *history) deposes(s, old *stay, take sited) bool {
 	if first.Type == "claim" && next.at <= first.at-second/4 && h.claimedOn(s).stoppedBy(first.at-1) {
 		return false
 	}
-	hostsFirst := h.events[slices.IndexFunc(h.events, func(e sited) bool { return e.machine() == first.machine() })]
-	unbegun := first.Type == "renew" && hostsFirst.usage == first.usage
 	word := s.final()
 	if s.endsIn("reap") && old.leaves(take) {
 		word = s.last()
 	}
-	inTime := old.last().at < word.at+slack || s.adopted() && s.endsIn("hibernate") && !unbegun && !s.pastAt(first)
-	return (tookOver(next, first) && !h.early(old, s) || h.early(s, old) || unbegun && next.Type == "adopt") && inTime
+	inTime := old.last().at < word.at+slack || s.adopted() && s.endsIn("hibernate") && !old.unbegun && !s.pastAt(first)
+	return (tookOver(next, first) && !h.early(old, s) || h.early(s, old) || old.unbegun && next.Type == "adopt") && inTime
 }
 
 // handsOn reports whether a cut is an adopt that can be of e's sandbox.
