@@ -53,7 +53,7 @@ func revoke(c *cell, rng *rand.Rand) {
 		}
 		c.leader()
 		for _, addr := range c.addrs {
-			record("leaver", reader.call(c.ctx, addr, "/v1/events?limit=1", nil, &page{}) == nil)
+			record("leaver", reader.call(c.ctx, addr, "/v1/events?limit=1&level=2", nil, &page{}) == nil)
 		}
 		before := c.epochs("?host=" + h.host)[0]
 		for range 3 {
