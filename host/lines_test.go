@@ -204,3 +204,79 @@ func TestBug2206AResizeWaitsForTheAnswerToAnOldStop(t *testing.T) {
 		return "0-2 x1, 4-8 x1, 8-50 x3"
 	}})
 }
+
+func TestBug2212MetersOnAWakeOrResizeHaveTheSandboxsDimensions(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.give(b.made(0, withGPUs))
+		b.record(host.Hibernate, 1, 0)
+		b.give(b.made(2, `{"step": "wake", "meters": {"tokens": 1}}`))
+		b.record(host.Hibernate, 3, 0)
+		b.record(host.Wake, 4, 1)
+		b.restart()
+		b.give(b.made(5, `{"step": "resize", "meters": {"tokens": 1}}`))
+		b.wantLastSets("wake 2 - [{tier gpu}]", "hibernate 3 - -", "wake 4 - -", "renew 4 - -", "renew 5 - [{tier gpu}]")
+	})
+}
+
+// together queues changes while the journal fails, so that one append could have them all.
+func (b *bench) together(changes ...host.Change) {
+	b.journal.Fail(cell.Errorf(cell.Unavailable, "away"))
+	ended, cancel := context.WithCancel(b.Context())
+	cancel()
+	for _, c := range changes {
+		_ = b.tracker.Record(ended, c) // it stays queued
+	}
+	synctest.Wait()
+	b.journal.Fail(nil)
+	time.Sleep(time.Second)
+}
+
+func TestBug2213AnOldChangeThatIsGivenAgainLendsNoSets(t *testing.T) {
+	onBench(t, func(b *bench) {
+		start := b.made(0, withGPUs)
+		b.give(start)
+		resize := b.made(1, `{"step": "resize", "sizes": {"gpu": 8}, "dimensions": {"tier": "gpu"}}`)
+		b.give(resize)
+		b.record(host.End, 2, 0)
+		b.give(b.made(3, `{"step": "start", "dimensions": {"tier": "cpu"}}`))
+		b.restart()
+		b.together(b.made(5, `{"step": "resize"}`), resize)
+		b.record(host.Hibernate, 7, 0)
+		b.restart()
+		b.together(start, b.meter(7, "gib", 1))
+		b.wantLastSets("usage 7 - [{tier cpu}]")
+		if secondLife := strings.Join(b.sets()[3:], "\n"); strings.Contains(secondLife, "gpu") {
+			b.Errorf("the second life has\n%s", secondLife)
+		}
+	})
+}
+
+func TestBug2214ALateMeterHasTheDimensionsFromBeforeTheTakeThatOvertookIt(t *testing.T) {
+	for _, take := range []string{"wake", "start"} {
+		onBench(t, func(b *bench) {
+			b.give(b.made(0, withGPUs))
+			b.record(host.Hibernate, 1, 0)
+			b.restart()
+			next := b.made(3, `{"step": "`+take+`", "dimensions": {"tier": "cpu"}}`)
+			b.give(next, b.meter(2, "gib", 1))
+			b.wantLastSets("usage 2 - [{tier gpu}]")
+			b.restart(next)
+			b.give(b.meter(2, "gib", 2))
+			b.wantLastSets("usage 2 - [{tier gpu}]")
+		})
+	}
+}
+
+func TestBug2215ANoOfAnEarlierRunFreesNoneOfALateWake(t *testing.T) {
+	runScripts(t, map[string]func(*bench) string{"after a stall of the daemon": func(b *bench) string {
+		b.until(101)
+		b.dead.Store(true)
+		b.until(111)
+		b.give(b.change(host.Hibernate, 101, 0))
+		b.until(150)
+		b.dead.Store(false)
+		b.give(b.change(host.Wake, 102, 1))
+		b.record(host.End, 200, 0)
+		return "0-101 x1, 102-200 x1"
+	}})
+}

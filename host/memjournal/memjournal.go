@@ -151,10 +151,10 @@ func (j *Journal) FindTracked(name host.Name) (journal.Sandbox, bool) {
 }
 
 // LastDimensions is for a tracker, and returns the dimensions that a sandbox's meters get.
-func (j *Journal) LastDimensions(name host.Name) []event.Label {
+func (j *Journal) LastDimensions(name host.Name, at event.Time) []event.Label {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.journal.LastDimensions(name)
+	return j.journal.LastDimensions(name, at)
 }
 
 // MayLackTracked is for a tracker; see host.Tracker.MayLackSandboxes.

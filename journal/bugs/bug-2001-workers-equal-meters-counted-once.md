@@ -10,6 +10,6 @@
 
 **Cost.** An uptime from `now()` is up to 64 µs low.
 
-**What is left.** Two processes whose ids differ by a multiple of 31,741 share a remainder. A power cut can erase the bits of the last meters saved, and an equal meter of the same microsecond then counts as a retry.
+**What is left.** Two processes whose ids differ by a multiple of 31,741 share a remainder. A power cut or a restore can erase the bits of the last meters saved, and an equal meter of the same microsecond then counts as a retry.
 
 **Tests.** `TestBug2001…` in `host`, and `test_bug_2001…`.

@@ -38,8 +38,9 @@ func (j *Journal) FindTracked(name running.Name, now clock.Now) (Sandbox, bool) 
 }
 
 // LastDimensions returns the dimensions that a sandbox's events on this host last gave, whether or not it still runs.
-func (j *Journal) LastDimensions(name running.Name) []event.Label {
-	return j.sandboxes.LastDimensions(name)
+// For a time before its last take, it returns those from before that take.
+func (j *Journal) LastDimensions(name running.Name, at event.Time) []event.Label {
+	return j.sandboxes.LastDimensions(name, at)
 }
 
 func (j *Journal) dateFound(found running.Found, breaks []stamp.Break, at stamp.Reading) Sandbox {

@@ -223,10 +223,10 @@ func (p *Producer) FindTracked(name running.Name) (s journal.Sandbox, found bool
 }
 
 // LastDimensions is the journal's.
-func (p *Producer) LastDimensions(name running.Name) []event.Label {
+func (p *Producer) LastDimensions(name running.Name, at event.Time) []event.Label {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.journal.LastDimensions(name)
+	return p.journal.LastDimensions(name, at)
 }
 
 // MayLackTracked reports whether a tracker's running sandbox may be in no part of Tracked.

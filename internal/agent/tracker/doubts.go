@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"hash/maphash"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -12,14 +13,37 @@ import (
 // doubtBefore returns the doubt that goes just before a take, to end a run whose end has no time. Before a start it is a missing note,
 // which no heard note overrules. Before an adopt a missing note would let the old run cover the time up to that adopt.
 func (p *Pending) doubtBefore() (statementKind, Moment) {
-	at := Moment{p.event.Time - 1, p.uptime}
-	if at.Uptime.Elapsed > 0 {
-		at.Uptime.Elapsed -= time.Microsecond
-	}
+	at := p.moment().justBefore()
 	if p.step == Start {
 		return missingNote, at
 	}
 	return assumedReap, at
+}
+
+func (m Moment) justBefore() Moment {
+	if m.Time--; m.Uptime.Elapsed > 0 {
+		m.Uptime.Elapsed -= time.Microsecond
+	}
+	return m
+}
+
+func (c *Core) noteNo(name Name, at Moment) {
+	if c.noes == nil || len(c.noes) == maxRemembered {
+		c.noes = map[uint64]Moment{}
+	}
+	c.noes[maphash.Comparable(hashSeed, name)] = at
+}
+
+// overruleNo is for the first yes after a take. If the daemon said no after that take happened and before it gave the take, the no was
+// about the earlier run. Its missing note would make the new run free until then, so a renew goes on either side of the note.
+func (c *Core) overruleNo(s *sandbox) {
+	key := maphash.Comparable(hashSeed, s.name())
+	no, found := c.noes[key]
+	if delete(c.noes, key); !found || c.clockWasWrong || !s.runs || s.last().at >= no.Time-1 {
+		return
+	}
+	c.say(s, renewal, no.justBefore()).terms = s.last().terms
+	c.say(s, renewal, no).terms = s.last().terms
 }
 
 // assumeEnd says that a sandbox has ended by now. The daemon may yet give the true stop, with any time until now.

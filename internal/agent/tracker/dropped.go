@@ -19,7 +19,7 @@ type Register interface {
 	Tracked(part int) journal.TrackedPart
 	FindTracked(name Name) (journal.Sandbox, bool)
 	MayLackTracked() bool
-	LastDimensions(name Name) []event.Label
+	LastDimensions(name Name, at event.Time) []event.Label
 }
 
 // isUnknown reports whether the Core has neither a listing nor a change of a sandbox.

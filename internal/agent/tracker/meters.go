@@ -8,37 +8,62 @@ import (
 
 // The biller puts a meter on the line of its own event's dimensions, so the tracker gives it those of its sandbox.
 
-// dimensionsOf returns the dimensions that a sandbox had last been given on this host at a time. Changes of that very time
-// count only if they were given before the meter.
-func (c *Core) dimensionsOf(name Name, at event.Time) []event.Label {
-	for _, k := range slices.Backward(c.changesUntil(name, at)) {
-		if given := k.terms.dimensions; len(given) > 0 {
-			return given
-		} else if given != nil {
-			return nil
+// dimensionsOf returns the dimensions that a sandbox had last been given on this host at a time. It takes the known changes
+// that were given before the meter. If nothing is known from before that time, the first of those counts.
+func (c *Core) dimensionsOf(name Name, changes []known, at event.Time) []event.Label {
+	life := inOrder(changes)
+	until := c.changesUntil(life, at)
+	for _, k := range slices.Backward(until) {
+		if k.terms.dimensions != nil {
+			return noneIfEmpty(k.terms.dimensions)
 		}
 	}
-	if c.cfg.Register == nil {
-		return nil
+	var saved []event.Label
+	if c.clockWasWrong { // the time does not compare with the journal's
+		at = event.MaxTime
 	}
-	return c.cfg.Register.LastDimensions(name)
+	if c.cfg.Register != nil {
+		saved = c.cfg.Register.LastDimensions(name, at)
+	}
+	if saved == nil && len(until) == 0 && len(life) > 0 {
+		return noneIfEmpty(life[0].terms.dimensions)
+	}
+	return saved
 }
 
-// changesUntil returns a sandbox's known changes up to the one that was in force at a time, or else the first.
-// A time that the clock has just shown follows every change, even if the clock has stepped back.
-func (c *Core) changesUntil(name Name, at event.Time) []*known {
-	s := c.get(name)
-	if s == nil || len(s.changes) == 0 {
+func noneIfEmpty(dimensions []event.Label) []event.Label {
+	if len(dimensions) == 0 {
 		return nil
 	}
-	life := inOrder(s.changes)
-	if c.isPrompt(Moment{Time: at}) && life[len(life)-1].at > c.now.Time {
+	return dimensions
+}
+
+// changesUntil returns a life up to the change that was in force at a time.
+// A time that the clock has just shown follows every change, even if the clock has stepped back.
+func (c *Core) changesUntil(life []*known, at event.Time) []*known {
+	if len(life) > 0 && c.isPrompt(Moment{Time: at}) && life[len(life)-1].at > c.now.Time {
 		return life
 	}
-	for len(life) > 1 && life[len(life)-1].sortTime() > at {
+	for len(life) > 0 && life[len(life)-1].sortTime() > at {
 		life = life[:len(life)-1]
 	}
 	return life
+}
+
+// inheritAgain gives a sandbox's queued meters their dimensions anew, once one of its changes has been taken back.
+func (c *Core) inheritAgain(s *sandbox) {
+	earlier := s.changes
+	for _, p := range slices.Backward(c.pending.items) {
+		if p.name() != s.name() {
+			continue
+		}
+		if i := s.find(tagOf(p.id)); p.sandbox == s && i >= 0 {
+			earlier = s.changes[:i]
+		}
+		if p.inherits {
+			p.event.Dimensions = c.dimensionsOf(p.name(), earlier, p.event.Time)
+		}
+	}
 }
 
 // replayOrder returns the indexes of a part of a history in the order given, as when the changes are recorded one by one.

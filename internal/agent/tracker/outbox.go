@@ -152,7 +152,14 @@ func (c *Core) isFree(s *statement) bool {
 
 func (c *Core) changeBatch() *Batch {
 	b := &Batch{}
+	var inDoubt []Name // a meter must not get the dimensions of a change that the journal then shows to be old
 	for _, p := range c.pending.items[:min(c.pending.len(), c.batchLimit)] {
+		if p.inherits && slices.Contains(inDoubt, p.name()) {
+			break
+		}
+		if p.looksOld {
+			inDoubt = append(inDoubt, p.name())
+		}
 		// While refusals split the history, its notes go apart. The changes that the journal has then cost no sync each.
 		apart := p.history && c.batchLimit < MaxBatch
 		out := outgoing{Pending: p, index: len(b.Events), withHeard: p.late && p.sandbox != nil && !apart && c.mayHear(p.sandbox, tagOf(p.id))}
@@ -179,7 +186,7 @@ func (c *Core) heardEvent(p *Pending) event.Event {
 }
 
 func (c *Core) eventOf(p *Pending) event.Event {
-	e, own := p.event, &p.own
+	e, own := p.event, p.own
 	e.Hints = &event.Hints{
 		Uptime: p.uptime, Deduced: p.bareTime || p.deduced, DerivedID: p.history || p.repeat || p.exact || len(e.Values) == 0,
 		Amounts: p.amounts, Reading: p.reading, FollowsOther: p.exact, WasInTime: p.aged,
@@ -188,10 +195,13 @@ func (c *Core) eventOf(p *Pending) event.Event {
 		e.Change = tagOf(p.id).String()
 	}
 	if p.sandbox != nil {
-		own = &p.known().terms.terms
+		own = p.sandbox.sureTerms(p.known())
 	}
 	if p.step.Sizes() {
 		own.fill(&e, c.cfg.Lease)
+	}
+	if p.inherits && e.Dimensions == nil {
+		e.Dimensions = p.event.Dimensions
 	}
 	if p.bareStop {
 		e.Values, e.Hints.Ageless = nil, true

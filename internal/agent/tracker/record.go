@@ -37,12 +37,16 @@ type Pending struct {
 	unsigned      []*knownBreak // the breaks that get a sign once the journal has answered, if the change still counts
 	signsEnd      uint64        // the place of the last of those signs in their queue
 	replacesRun   bool          // it is a take of a sandbox whose last run may have ended at an unknown time
+	inherits      bool          // its meters get the sandbox's dimensions
+	looksOld      bool          // it is dated before the change that was given before it, so it may well be an old one
 	aged          bool          // it has meters and grew too old in a queue, so it is sent again with word of that
 	bareStop      bool          // the journal refused this stop for its age, so it is sent again without its meters
 }
 
 // known returns the change's entry in its sandbox. The pointer lasts until the sandbox's changes are altered.
 func (p *Pending) known() *known { return &p.sandbox.changes[p.sandbox.find(tagOf(p.id))] }
+
+func (p *Pending) name() Name { return Name{Tenant: p.event.Tenant, Sandbox: p.event.Sandbox} }
 
 func (p *Pending) moment() Moment { return Moment{p.event.Time, p.uptime} }
 
@@ -106,7 +110,7 @@ func (c *Core) IsOutdated(p *Pending) bool {
 	if p.step == Meter || p.sandbox != nil {
 		return false
 	}
-	s := c.get(Name{Tenant: p.event.Tenant, Sandbox: p.event.Sandbox})
+	s := c.get(p.name())
 	if s == nil {
 		return true
 	}
@@ -213,8 +217,12 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	}
 	p.bareTime = change.Uptime.BootID == "" || change.UptimeDeduced
 	p.repeat = p.repeat || s != nil && change.Step != Meter && s.find(tagOf(id.id)) >= 0
-	if len(change.Meters) > 0 && !change.Step.Sizes() && change.Dimensions == nil {
-		p.event.Dimensions = c.dimensionsOf(change.Name, at)
+	if p.inherits = len(change.Meters) > 0 && change.Step != Start && change.Dimensions == nil; p.inherits {
+		var earlier []known
+		if s != nil {
+			earlier = s.changes
+		}
+		p.event.Dimensions = c.dimensionsOf(change.Name, earlier, at)
 	}
 	if p.repeat || change.Step == Meter {
 		return p
@@ -225,6 +233,7 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	}
 	s = c.getOrAdd(change.Name)
 	c.revive(s, p)
+	p.looksOld = !history && (len(s.changes) == 0 && at < c.began.Time || len(s.changes) > 0 && at < s.lastGiven().at)
 	p.replacesRun = !history && s.runs && change.Step.Takes() && s.wasMissing(at) && (p.prompt || c.clockWasWrong || at > s.last().at)
 	c.addKnown(s, p)
 	// A renew of the take's very time has already ended the old run there.
@@ -287,6 +296,7 @@ func (c *Core) retract(p *Pending) {
 	c.remove(s, s.find(tagOf(p.id)))
 	c.follow(s)
 	if queued {
+		c.inheritAgain(s)
 		c.crossAfterWait(s, p)
 		c.given++
 		s.changed, s.proven, s.waiting = c.given, false, nil

@@ -1,6 +1,9 @@
 package tracker
 
-import "time"
+import (
+	"hash/maphash"
+	"time"
+)
 
 // schedule says when to ask about each running sandbox. It is empty unless the Core is Paced.
 type schedule struct {
@@ -98,13 +101,16 @@ func (c *Core) Report(at Moment, name Name, alive bool) {
 	case alive:
 		if s.missing {
 			s.missing, s.found = false, at.Time
+			delete(c.noes, maphash.Comparable(hashSeed, name))
 		}
+		c.overruleNo(s)
 		s.denied = false
 		c.sayRenew(s, at)
 	case !s.missing:
 		s.missing, s.denied, s.proven, s.waiting = true, true, false, nil
 		c.sayAnswer(s, missingNote, at)
 		c.doubtResumes(s, at)
+		c.noteNo(name, at)
 	}
 }
 

@@ -126,6 +126,14 @@ func (s *sandbox) last() *known {
 	return life[len(life)-1]
 }
 
+// sureTerms returns a change's terms. It leaves the sets that the change keeps to the biller, if they may come from an old change that was given again.
+func (s *sandbox) sureTerms(k *known) terms {
+	if !k.has(keepsSizes|keepsDimensions) || !slices.ContainsFunc(s.changes, func(other known) bool { return other.tag != k.tag && other.mayBeOld() }) {
+		return k.terms.terms
+	}
+	return k.following(terms{})
+}
+
 func (s *sandbox) hasUnsaved() bool {
 	return slices.ContainsFunc(s.changes, func(k known) bool { return k.has(unsaved) })
 }

@@ -73,7 +73,7 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 	if p.sandbox != nil {
 		c.noteSave(p.sandbox, result, fresh)
 	}
-	l := c.listed[Name{Tenant: p.event.Tenant, Sandbox: p.event.Sandbox}]
+	l := c.listed[p.name()]
 	if l != nil && fresh && p.step.Stops() {
 		l.stopped, l.assumed = true, false
 	}

@@ -558,6 +558,9 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	if kind != event.Renew {
 		e.leaseAtMost = 0
 	}
+	if shape.Change != "" && kind.IsTake() && !e.live {
+		t.beginRun(e)
+	}
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset && !old) {
 		t.clearTerms(e)
 	}
