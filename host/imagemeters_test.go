@@ -218,3 +218,21 @@ func TestBug1150MetersOfOneTimeLandOnceInWhateverOrderAnImageGetsThem(t *testing
 		}
 	}
 }
+
+// What lands has no trace of a meter's uptime.
+func TestBug2001EqualMetersOfOneMicrosecondBothCountAcrossARestore(t *testing.T) {
+	original, l := overtakenWorld(t)
+	first := original.happen(l, Meter, 0)
+	second := first
+	first.Uptime.Elapsed, second.Uptime.Elapsed = 1, 2
+	original.record(first)
+	original.pass(time.Second)
+	switch got := billOf(restoredWith(t, original, []Change{l.history[0], second}, 3*time.Second, true)).egress; got {
+	case l.ran.egress:
+		testkit.KnownBug(t, 2001, fmt.Errorf("two meters of %d are billed as one", got))
+	case 2 * l.ran.egress:
+		testkit.KnownBug(t, 2001, nil)
+	default:
+		t.Errorf("two meters of %d are billed as %d", l.ran.egress, got)
+	}
+}
