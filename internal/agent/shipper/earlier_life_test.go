@@ -1,0 +1,53 @@
+package shipper
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
+)
+
+func TestBug2410AHostShipsNothingToALifeThatAConfirmedRecoveryHasEnded(t *testing.T) {
+	for _, confirmed := range []bool{true, false} {
+		w, m := newWorld(t, 1)
+		w.run(5 * time.Second)
+		old, disks := w.store.id, w.store.survivor()
+		w.store.id.Earlier = []consensus.Life{{ID: old.Life}}
+		w.store.recover(disks)
+		if w.run(5 * time.Second); confirmed {
+			w.settleRecovery(true)
+		}
+
+		m.reboot()
+		w.store.id = old
+		w.store.restore(disks)
+		name := m.save(1)[0]
+		if w.run(5 * time.Second); confirmed {
+			m.wantProblem("has ended")
+		}
+		if _, landed := w.store.landed[name]; landed == confirmed {
+			t.Errorf("the recovery was confirmed: %v; the event landed in the earlier life: %v", confirmed, landed)
+		}
+	}
+}
+
+// The journal's copy stands for the one that --out-of-use makes, and deletes once it has landed.
+func TestBug2409ALossFromBeforeARecoveryExcusesNoEventThatWasBilledAfterIt(t *testing.T) {
+	w, m := newWorld(t, 1)
+	m.goAway()
+	m.save(1)
+	w.store.lose(1)
+	w.run(time.Minute)
+	survivor := w.store.survivor()
+	adopted := w.add(m.fs.Clone())
+	w.run(10 * time.Second)
+	adopted.goAway()
+
+	w.store.recover(survivor)
+	m.cut = false
+	w.settleRecovery(true)
+	if held := w.store.holders(); len(held) == 0 || held[0].Reason != cell.Damaged {
+		t.Fatalf("the event's window seals without it and with no loss: %s, held by %+v", w.store.states(), held)
+	}
+}
