@@ -53,7 +53,7 @@ func TestBug2070ADiskIsKeptWhileAnotherEpochMayBeOnIt(t *testing.T) {
 		"a rejoin that was lost":     {[]cell.Host{{State: lost}}, 1, true},
 		"a return after a drop":      {[]cell.Host{{State: dropped}, {State: live, BranchOf: 2}}, 1, true},
 		"a return that has retired":  {[]cell.Host{{State: dropped}, {State: retired, BranchOf: 2}}, 1, false},
-		"a copy":                     {[]cell.Host{{State: live, BranchOf: 1}}, 1, false},
+		"a restore":                  {[]cell.Host{{State: live, BranchOf: 1}}, 1, true},
 		"a namesake that ran beside": {[]cell.Host{{State: live}}, 2, false},
 		"unreadable events":          {[]cell.Host{{State: live, Reason: cell.Damaged}}, 2, true},
 	} {

@@ -202,16 +202,9 @@ func (t *target) refreshRetired(ctx context.Context) error {
 }
 
 // checkSameDisk fails if the disk of a retired epoch may hold unlanded events of another of its host's epochs, which are in order.
-// The cell cannot tell a journal that has rejoined from a new one, so every epoch after newest counts, unless it began in a copy.
+// The cell cannot tell on which disk a journal has rejoined, been restored or begun anew, so every epoch after newest counts.
 func checkSameDisk(epochs []cell.Host, retired event.Producer, newest event.Epoch) error {
-	var suspects []cell.Host
-	follows := map[event.Epoch]bool{}
-	for _, h := range epochs {
-		follows[h.Epoch] = h.Epoch > newest && (h.BranchOf == 0 || follows[h.BranchOf])
-		if follows[h.Epoch] || h.Reason == cell.Damaged {
-			suspects = append(suspects, h)
-		}
-	}
+	suspects := slices.DeleteFunc(slices.Clone(epochs), func(h cell.Host) bool { return h.Epoch <= newest && h.Reason != cell.Damaged })
 	for i, h := range suspects {
 		// What a lost or dropped epoch still held has gone to the next, if there is one.
 		if inMinimum(h) || h.State != cell.StateRetired && i == len(suspects)-1 {
