@@ -189,9 +189,9 @@ func TestBug2000ASecondResizeOfOneTimeCountsAfterARestart(t *testing.T) {
 func TestBug2206AResizeWaitsForTheAnswerToAnOldStop(t *testing.T) {
 	runScripts(t, map[string]func(*bench) string{"whose call timed out": func(b *bench) string {
 		pause := b.record(host.Hibernate, 2, 0)
-		wake := b.record(host.Wake, 4, 1)
+		b.record(host.Wake, 4, 1)
 		b.until(6)
-		b.restart(wake)
+		b.restart()
 		b.journal.Fail(cell.Errorf(cell.JournalFull, "full"))
 		ctx, cancel := context.WithTimeout(b.Context(), time.Second)
 		defer cancel()

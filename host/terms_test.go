@@ -50,7 +50,7 @@ func TestEveryTakeAndRenewHasTheTermsOfItsRunAndEveryMeterItsDimensions(t *testi
 		give(3, `{"step": "meter", "meters": {"egress": 1}}`)
 		give(5, `{"step": "meter", "meters": {"tokens": 1}, "dimensions": {"model": "m"}}`)
 		give(12, `{"step": "hibernate", "meters": {"egress": 1}}`)
-		give(13, `{"step": "wake", "sizes": {}}`)
+		give(13, `{"step": "wake", "sizes": {}, "meters": {"egress": 1}}`)
 		b.stopAt(14)
 		b.track(0, history...)
 		b.stopAt(15)
@@ -66,9 +66,9 @@ usage 3 - [{region eu}]
 usage 5 - [{model m}]
 renew 10 [{gpu 8}] [{region us}]
 hibernate 12 - [{region us}]
-wake 13 [] -
+wake 13 [] [{region us}]
 renew 14 [] -
-renew 15 - -
+renew 15 - [{region us}]
 reap 16 - -
 usage 17 - [{region us}]
 claim 18 [] []`

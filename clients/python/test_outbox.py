@@ -2,6 +2,7 @@
 
 import random
 import unittest
+from collections import Counter
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from typing import cast
@@ -18,6 +19,10 @@ class SendsChangesFirst(Outbox):
 
     def ready(self) -> list[Entry]:
         return list(self.queue)
+
+
+def adopts(outbox: Outbox) -> Counter[Name]:
+    return Counter(entry.name for entry in outbox.queue if entry.json["step"] == "adopt")
 
 
 def play(seed: int, kind: type[Outbox]) -> None:
@@ -41,9 +46,12 @@ def play(seed: int, kind: type[Outbox]) -> None:
                 outbox.end_round(asked, [(name, True) for name in names])
                 waiting = [name for asked in outbox.rounds.values() for name in asked.answers if asked.time > recorded[name]]
                 assert sorted(waiting) == sorted(running), "each has its last yes waiting, and no other"
+                earlier = Counter(name for asked in outbox.rounds.values() for name in asked.answers if asked.time <= recorded[name])
+                assert earlier <= adopts(outbox), "an earlier yes waits only before an adopt"
             case "restart":
                 last = {entry.name: entry for entry in (*outbox.history(), *(e for e in outbox.queue if e not in outbox.ready()))}
                 assert {name for name, entry in last.items() if not entry.stops} == running, "the history and the changes that wait have what runs"
+                assert {entry.name for entry in outbox.queue if entry not in outbox.history()} <= set(adopts(outbox)), "only an adopt holds any back"
             case "send":
                 while outbox.queue or outbox.rounds:
                     entries = outbox.ready()

@@ -6,7 +6,7 @@
 
 **Fix.** No `now` gives one reading twice, and a meter can have an `id`. A meter with neither, whose time is in whole milliseconds, is refused if an equal one has been confirmed. The agent does that too, for a daemon with no client. The refusal says that a retry needs nothing more. [The design](../610-which-meters-are-the-same.md) has the rejected fixes.
 
-**What failed.** The first fix remembered meters for only a second, only in the clients, and advised a new time, which billed a retry twice.
+**What failed.** The first fix remembered meters for only a second, only in the clients, and advised a new time, which billed a retry twice. The agent's first guard refused retries through the clients of release 0.4.0, which it now knows by the form of their PUT.
 
 **Cost.** A daemon with coarse times and no ids gets an error if it builds a confirmed meter again, and its bill stays right.
 

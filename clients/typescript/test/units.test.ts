@@ -150,6 +150,7 @@ function play(seed: number, outbox: Outbox): void {
   const running = new Set<Key>(); // in truth
   const saved = new Map<Key, Change>(); // the last change that the agent has
   const recorded = new Map<Key, bigint>(); // the time of its last change
+  const adopts = (key: Key) => [...outbox.queue].filter((entry) => entry.key === key && entry.change.step === "adopt").length;
   for (let tick = 1; tick < 200; tick++) {
     const time = BigInt(tick);
     const action = pick(["change", "ask", "ask", "send", "restart"]);
@@ -166,10 +167,15 @@ function play(seed: number, outbox: Outbox): void {
       outbox.endRound(round, new Map(keys.map((key) => [key, true])));
       const waiting = [...outbox.rounds].flatMap((each) => [...each.answers].filter(([key]) => each.time > (recorded.get(key) ?? 0n)));
       assert.deepEqual(waiting.map(([key]) => key).sort(), [...running].sort(), "each has its last yes waiting, and no other");
+      for (const [key, since] of recorded) {
+        const earlier = [...outbox.rounds].filter((each) => each.time <= since && each.answers.has(key));
+        assert(earlier.length <= adopts(key), "an earlier yes waits only before an adopt");
+      }
     } else if (action === "restart") {
       const waiting = [...outbox.queue].filter((entry) => !outbox.ready().includes(entry));
       const last = new Map([...outbox.history(), ...waiting].map((entry) => [entry.key, entry.change.step]));
       assert.deepEqual(new Set([...last.keys()].filter((key) => last.get(key) !== "end")), running, "the history has what runs");
+      for (const entry of outbox.queue) assert(outbox.history().includes(entry) || adopts(entry.key), "only an adopt holds any back");
     } else {
       while (outbox.queue.size || outbox.rounds.size) {
         const entries = outbox.ready();

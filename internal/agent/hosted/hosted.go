@@ -57,7 +57,8 @@ type run struct {
 	token string
 	lease time.Duration
 	twins tracker.Twins
-	// Only the holder of the turn uses these two.
+	// Only the holder of the turn uses the rest.
+	byClient    bool  // the last PUT had the form that the Python and TypeScript clients give it, and they refuse twins themselves
 	newestSeq   int64 // the highest of any request since the last PUT, or -1
 	reportedSeq int64 // that of the last "alive" request that was saved, or -1
 }

@@ -102,6 +102,8 @@ func TestBug1085AMeterThatACoarseTimeWouldHideIsRefusedWithNoClient(t *testing.T
 		post(3, "", meter) // a retry
 		post(3, "", meter) // a copy
 		post(4, cell.IDConflict, meter)
+		testkit.Must(s.Start(t.Context(), request("a", `{"part": 1, "more": false, "renew": false}`)))
+		post(1, "", meter) // a retry through a client of release 0.4.0
 		meter.ID = "the second"
 		post(5, "", meter)
 		if got := len(saved.Events()); got != 2 {

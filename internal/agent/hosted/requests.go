@@ -81,6 +81,7 @@ func (s *Service) Start(ctx context.Context, in Request) (reply Reply, err error
 			return err
 		}
 		s.running.newestSeq, s.running.reportedSeq = -1, -1
+		s.running.byClient = request.Part != nil && request.More != nil && request.Renew != nil && !*request.Renew
 		reply, err = s.running.takeHistory(ctx, request, in.Body)
 		return err
 	})
@@ -218,7 +219,7 @@ func (s *Service) Changes(ctx context.Context, in Request) (reply Reply, err err
 // After forget, the client may send the request's meters again.
 func (r *run) admitMeters(in Request, seq int64) (forget func(), err error) {
 	var admitted []func()
-	if !in.RefusesTwins && seq > r.newestSeq {
+	if !in.RefusesTwins && !r.byClient && seq > r.newestSeq {
 		number := 0
 		_, err = read(in.Body, decode.ChangesForm, decode.TrackerLists{Change: func(c tracker.Change) error {
 			number++

@@ -86,3 +86,13 @@ func TestBug1185AChangeWhileTheTrackerStartsIsBilledFromItsOwnTime(t *testing.T)
 		})
 	}
 }
+
+func TestAnUptimeThatOnlyTheOrderGivesMakesNoMeterAnother(t *testing.T) {
+	s := newScript(t, journal.Running{ClockWasWrong: true})
+	s.cfg.KeepInOrder = func(readings []journal.Reading) { readings[0].Uptime = event.Uptime{BootID: "earlier", Elapsed: 1} }
+	meter := Change{Name: scripted, Step: Meter, At: atSecond(50).Std(), Meters: map[string]int64{"calls": 1}}
+	testkit.Check(t, s.Replay([]Change{meter, {Name: scripted, Step: End, At: atSecond(60).Std()}}))
+	if hints := s.Next().Events[0].Hints; hints.Uptime.BootID == "" || hints.Reading != 0 {
+		t.Errorf("the meter has the hints %+v", hints)
+	}
+}

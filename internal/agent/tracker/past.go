@@ -135,6 +135,7 @@ func (c *Core) datedByOrder(part []Change) []Change {
 		}
 		c.cfg.KeepInOrder(readings)
 		for i, change := range life {
+			change.UptimeDeduced = change.UptimeDeduced || change.Uptime != readings[i].Uptime
 			change.Uptime = readings[i].Uptime
 		}
 	}
