@@ -14,7 +14,7 @@ One simulation of each build paused PostgreSQL for 1.4 s in every 2.4 s, and kil
 
 ## A leader that freezes while it writes provisional rows
 
-That transaction does not lock the head, so nobody ended it. The standby took over, and then its writer waited for the same rows, with all windows behind it. Such a transaction is now ended like a commit. The new test freezes a leader at 17 points, and the four in that transaction failed.
+That transaction does not lock the head, so nobody ended it. The standby took over, and then its writer waited for the same rows, with all windows behind it. Such a transaction is now ended like a commit. See [bug 2034](bug-2034-a-cut-off-leader-stopped-all-bills.md).
 
 ## A leader that freezes before it hears of its commit
 
@@ -29,3 +29,7 @@ With a standby on PostgreSQL, the simulator now also queries the table `windows`
 Each of the three causes was reproduced, and each is fixed. That the third caused the original failure is only inferred, from its times. A fourth cause cannot be ruled out without that run's logs.
 
 A second reader found the new timing as strict: the time is taken after the query has returned the row.
+
+## A test that is not in the repository
+
+One test froze a leader at 17 points, sealed a window every 0.3 s, and wanted new provisional rows within 20 s. Under the race detector it passed four runs. In the fifth, with other suites on the same four cores, three of the points gave up waiting for those rows before any freeze. The likely cause is that a biller makes no provisional rows while windows wait for it, but that was not confirmed. No takeover failed. The test was left out unchanged.
