@@ -69,6 +69,16 @@ func TestAnotherUsersRerunOfAnInterruptedAppendSavesEachEventOnce(t *testing.T) 
 	a.expect(0, 5, "Saved before: 3", input, second, "--resume")
 	a.expect(0, 10, "Events saved: 5", input, second)
 	a.expect(0, 15, "Events saved: 5", input, t.TempDir())
+	a.expect(1, 15, "have finished it", input, first)
+}
+
+func TestACopyOfARunsRecordHasNoMarksOfRefusedEvents(t *testing.T) {
+	a, records, sound := startRealAgent(t), t.TempDir(), strings.Repeat(renewLine, 3)
+	a.expect(1, 3, "line 4", sound+`{"type":"wake","tenant":"t","sandbox":"s","time":"2017-01-04T10:00:00Z"}`, t.TempDir(), "--stream")
+	a.stop()
+	a.start()
+	a.expect(1, 6, "", sound+sound+"oops", records, "--stream", "--resume")
+	a.expect(0, 9, "Saved before: 6", sound+sound+sound, records, "--stream", "--resume")
 }
 
 func TestAMistakeThatOnlyTheAgentCanFindIsNamedByItsLine(t *testing.T) {

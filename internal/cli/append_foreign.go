@@ -20,12 +20,16 @@ import (
 // foreignPatience is how long a foreign run of a file is given to finish, so that two which overlap need no choice.
 const foreignPatience = 2 * time.Second
 
-var errForeignRun = errors.New("an append by another user, in another container or with another --resume-dir sent the same events, and has not finished; " +
-	"give --resume to go on from it, or --no-resume to save every event anew; nothing was saved")
+var errForeignRun = errors.New("an earlier append sent the same events, and another user or container may be running it, or have finished it; " +
+	"give --resume if this is the same usage, or --no-resume to save every event anew; nothing was saved")
 
-// findForeign returns the unfinished foreign runs whose first event was the same.
+// findForeign returns the unfinished foreign runs whose first event was the same. If the agent keeps copies and has
+// none of one of this user's runs, a foreign run may have finished that, so it counts as foreign too.
 func (l *appendLoad) findForeign(ctx context.Context, dir, key string) (found []*attempt.Attempt, err error) {
 	copies, err := l.client.Runs(ctx, l.first)
+	for _, own := range l.interrupted {
+		own.Foreign = copies != nil && copies[own.Name()] == nil
+	}
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(copies)), func(name string) bool { return attempt.FromCopy(dir, key, name, copies[name]) == nil })
 	// It asks again at least once, since a run of this user's may have finished between the answer and the look for its file.
 	for began := time.Now(); len(names) > 0 && err == nil; clock.Sleep(ctx, foreignPatience/100) {

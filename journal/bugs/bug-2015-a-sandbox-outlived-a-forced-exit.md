@@ -6,10 +6,12 @@
 
 **Cause.** The forced reap was untracked, so only rule 9 could overrule it: within the lease, and only if the event before it gave that lease.
 
-**Fix.** A tracker's sandbox gets a tracked assumed reap, and then a tracked renew with a lease of 0. The charge stops at the exit. The sandbox stays on the list, and any later event of that boot proves the time between, as after any restart. Any other sandbox with a lease gets a renew that repeats the lease before its reap, so rule 9 applies. No billing rule changes.
+**Fix.** A tracker's sandbox gets a sign and a tracked assumed reap, which the `heard` note of its history overrules. Any other sandbox has its last renew said again, at that renew's time and with its lease, so rule 9 applies. No billing rule changes.
 
-**What would not do.** A tracked reap alone is a doubt, which only a `heard` note overrules beyond the lease. It also takes the sandbox off the list, so a daemon with no history would never be asked about it. The renew alone would prove all the time since a dead daemon's last renew.
+**What failed.** The first fix dated a renew at the exit. A model that tested it found that the renew proved time which nobody had seen: a sandbox that had moved and ended was billed 17 s for 4.
 
-**Cost.** One more event for each sandbox. A tracker's sandbox now counts as `lapsed` in the window of the exit.
+**What is left.** [Bug 2362](bug-2362-some-forced-reaps-stand.md).
 
-**Test.** `TestP9ASandboxThatOutlivesAForcedExitIsChargedThroughout`.
+**Cost.** One more event for each sandbox. A tracker's sandbox that is missing at the exit ends at its last renew, as after any assumed reap. If it had moved, the time from there to the adopt is then free, which is up to a third of a lease.
+
+**Tests.** `TestP9ASandboxThatOutlivesAForcedExitIsChargedThroughout` and `TestP9AForcedExitProvesNothingOfASandboxThatHasMoved`.

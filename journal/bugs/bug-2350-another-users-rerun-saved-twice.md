@@ -10,6 +10,8 @@
 
 **Why a choice.** The file's lock is what shows that a run has died, and another user cannot test that lock. Two live runs of equal events are two usages, so resuming unasked could lose one. A lock in the agent would take a second connection for each run, and would outlast a machine that lost power. Nothing tells a slow replay from a program that begins each run alike.
 
+**What failed.** A model that tested the first fix found two faults. A record whose run another user had finished swallowed its own user's next run, so a record that the agent lacks now needs the choice too. And a copy kept the marks of refused events, so a later rerun seemed to differ.
+
 **Cost.** Two small requests around each append, and two syncs for each run. A running program whose first event is always the same needs `--no-resume`. An agent of 0.4.0 keeps no copies.
 
 **Tests.** `TestAnotherUsersRerunOfAnInterruptedAppendSavesEachEventOnce` and `TestASlowStreamThatBeginsAsAnInterruptedOneNeedsAChoice`.

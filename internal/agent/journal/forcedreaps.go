@@ -37,10 +37,11 @@ func (j *Journal) ReapAll(now clock.Now) (reaped int, err error) {
 // reap ends those of some sandboxes that a reboot has ended, or that were still being billed at a time.
 func (j *Journal) reap(sandboxes []Sandbox, billedAt event.Time, list Running, now clock.Now) (reaped int, err error) {
 	sandboxes = slices.DeleteFunc(sandboxes, func(s Sandbox) bool { return s.Ended == event.Unset && !s.Covered(billedAt) })
+	oldest := list.Time.Add(-j.IDHorizon(now) / 2) // well within the age that an event may have
 	for some := range slices.Chunk(sandboxes, reapsPerCommit) {
 		var events Slice
 		for i := range some {
-			events = append(events, forcedEnd(&some[i], list.Time)...)
+			events = append(events, forcedEnd(&some[i], list.Time, oldest)...)
 		}
 		commit, err := j.AppendCall(&Call{SaveUngranted: true, ByJournal: true, ByClock: list.Clock}, events, make([]dedupe.Saved, len(events)), now)
 		if err != nil {
@@ -56,27 +57,23 @@ func (j *Journal) reap(sandboxes []Sandbox, billedAt event.Time, list Running, n
 }
 
 // forcedEnd returns the events that stop a sandbox's charge now, or when its machine went down. The sandbox may outlive
-// the agent, so a renew goes with the reap. That lets the host's later events overrule the reap.
-func forcedEnd(s *Sandbox, now event.Time) []event.Event {
+// the agent, so later events must be able to overrule the reap. It may also have died or moved, so no event may say that it runs now.
+func forcedEnd(s *Sandbox, now, oldest event.Time) []event.Event {
 	reap := event.Event{Type: event.Reap, Tenant: s.Tenant, Sandbox: s.Sandbox, Time: s.Ended, Labels: []event.Label{{Name: event.AssumedLabel, Text: "true"}}}
-	if s.Ended != event.Unset {
+	if s.Ended != event.Unset || !s.Covered(now) {
 		return []event.Event{reap}
 	}
 	if s.Time > now { // its caller's clock is ahead
 		reap.Time = s.Time
 	}
-	reap.Tracked = s.Tracked && !s.Former
-	renew := reap
-	renew.Type = event.Renew
-	switch {
-	case reap.Tracked:
-		// With a lease of 0 the renew covers nothing, unless a later event of this boot proves the time. It also keeps
-		// the sandbox on the list, for the next tracker to ask about.
-		renew.Values = []event.Value{{Name: event.LeaseMS}, {Name: event.MemoryMiB, Amount: s.MemoryMiB}, {Name: event.VCPUMilli, Amount: s.VCPUMilli}}
-		renew.Sizes, renew.Dimensions = s.Sizes.List(), s.Dimensions.List()
-		return []event.Event{reap, renew}
-	case s.LeaseMS > 0 && s.Covered(now): // billing rule 9 needs a lease on the event before the reap
-		renew.Values = []event.Value{{Name: event.LeaseMS, Amount: s.LeaseMS}}
+	switch reap.Tracked = s.Tracked && !s.Former; {
+	case reap.Tracked: // billing places the reap at the sign, unless the sandbox is missing
+		sign := event.Event{Type: event.Note, Note: event.Sign, Tenant: s.Tenant, Sandbox: s.Sandbox, Time: reap.Time, Tracked: true}
+		return []event.Event{sign, reap}
+	case s.LeaseMS > 0 && s.LastEvent == event.Renew.String() && s.Time > oldest:
+		// Billing rule 9 needs a lease on the event before the reap, so the last renew is said again with its lease.
+		renew := reap
+		renew.Type, renew.Time, renew.Values = event.Renew, s.Time, []event.Value{{Name: event.LeaseMS, Amount: s.LeaseMS}}
 		return []event.Event{renew, reap}
 	}
 	return []event.Event{reap}

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func claimFor(sandbox string, lease time.Duration, tracked bool) event.Event {
@@ -18,7 +20,8 @@ func claimFor(sandbox string, lease time.Duration, tracked bool) event.Event {
 }
 
 // chargedTimes bills each sandbox of the journal. The events after one seq count as those of a second epoch.
-func (r *rig) chargedTimes(firstEpochEnds event.Seq) map[string]time.Duration {
+// Any further events are another host's.
+func (r *rig) chargedTimes(firstEpochEnds event.Seq, elsewhere ...event.Event) map[string]time.Duration {
 	events, _ := r.shipped(0)
 	histories := map[string][]naive.Event{}
 	for i, e := range events {
@@ -27,6 +30,9 @@ func (r *rig) chargedTimes(firstEpochEnds event.Seq) map[string]time.Duration {
 			landed.Epoch = 2
 		}
 		histories[e.Sandbox] = append(histories[e.Sandbox], landed)
+	}
+	for i, e := range elsewhere {
+		histories[e.Sandbox] = append(histories[e.Sandbox], naive.Event{Producer: event.Producer{Host: "other", Epoch: 1}, Seq: event.Seq(i + 1), Event: e})
 	}
 	charged := map[string]time.Duration{}
 	for name, history := range histories {
@@ -112,10 +118,14 @@ func TestP9ASandboxThatOutlivesAForcedExitIsChargedThroughout(t *testing.T) {
 	for tracked, away := range map[bool]time.Duration{true: time.Hour, false: 5 * time.Second} {
 		r := newRig(t, 1)
 		r.must(r.RaiseLevel(cell.HighestLevel))
+		const change = "0123456789ab"
 		e := claimFor("sb", 30*time.Second, tracked)
+		if tracked {
+			e.Change = change
+		}
 		r.save(e)
 		r.pass(10 * time.Second)
-		e.Type, e.Values = event.Renew, nil
+		e.Type, e.Values, e.Change = event.Renew, nil, ""
 		r.save(e)
 		r.pass(5 * time.Second)
 		_, err := r.ReapAll(r.now)
@@ -124,14 +134,49 @@ func TestP9ASandboxThatOutlivesAForcedExitIsChargedThroughout(t *testing.T) {
 		if got := r.chargedTimes(exit)["sb"]; got != 15*time.Second {
 			t.Errorf("tracked=%v: at the exit, 15 s are charged as %v", tracked, got)
 		}
-		if _, found := r.FindTracked(running.NameOf(&e), r.now); found != tracked {
-			t.Errorf("tracked=%v: the next tracker finds it: %v", tracked, found)
+		if r.pass(away); tracked { // the next tracker is given the claim in its history
+			r.save(event.Event{Type: event.Note, Note: event.Heard, Tenant: e.Tenant, Sandbox: e.Sandbox, Tracked: true, Change: change})
 		}
-		r.pass(away)
 		e.Type = event.Reap
 		r.save(e)
 		if got, want := r.chargedTimes(exit)["sb"], 15*time.Second+away; got != want {
 			t.Errorf("tracked=%v: %v are charged as %v", tracked, want, got)
 		}
 	}
+}
+
+func TestP9AForcedExitProvesNothingOfASandboxThatHasMoved(t *testing.T) {
+	for _, tracked := range []bool{false, true} {
+		r := newRig(t, 1)
+		r.must(r.RaiseLevel(cell.HighestLevel))
+		e := claimFor("sb", time.Minute, tracked)
+		r.save(e)
+		r.pass(3 * time.Second)
+		e.Type, e.Values = event.Renew, nil
+		r.save(e)
+		if r.pass(10 * time.Second); tracked {
+			e.Type, e.Note = event.Note, event.Missing
+			r.save(e)
+		}
+		r.pass(10 * time.Second)
+		_, err := r.ReapAll(r.now)
+		r.must(err)
+		adopt := event.Event{Type: event.Adopt, Tenant: e.Tenant, Sandbox: e.Sandbox, Time: start.Add(3 * time.Second)}
+		reap := event.Event{Type: event.Reap, Tenant: e.Tenant, Sandbox: e.Sandbox, Time: start.Add(5 * time.Second)}
+		if got := r.chargedTimes(r.Saved().Seq, adopt, reap)["sb"]; got != 5*time.Second {
+			t.Errorf("tracked=%v: 5 s are charged as %v", tracked, got)
+		}
+	}
+}
+
+func TestATrackerWithNoHistoryIsNotToldOfAForcedExitsSandboxes(t *testing.T) {
+	r, claim := newRig(t, 1), claimFor("sb", time.Minute, true)
+	r.must(r.RaiseLevel(cell.HighestLevel))
+	r.save(claim)
+	_, err := r.ReapAll(r.now)
+	r.must(err)
+	if _, found := r.FindTracked(running.NameOf(&claim), r.now); !found {
+		err = errors.New("the next tracker cannot ask whether the sandbox has run on")
+	}
+	testkit.KnownBug(t, 2362, err)
 }

@@ -52,7 +52,7 @@ type Record struct {
 // Attempt is one run, together with the interrupted runs that it resumes. Its file is locked while it is open.
 type Attempt struct {
 	Record
-	Foreign        bool // it comes from the agent's copy
+	Foreign        bool // another user or container may be running it, or have finished it
 	dir, key, name string
 	file           *os.File // nil until the first Save
 	marks          marks

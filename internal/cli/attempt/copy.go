@@ -35,5 +35,6 @@ func FromCopy(dir, key, name string, copied []byte) *Attempt {
 		return nil
 	}
 	a.marks.bytes = bytes.Clone(copied[n:][:(len(copied)-n)/markBytes*markBytes])
+	a.Unmark() // the agent's file never shrinks
 	return a
 }

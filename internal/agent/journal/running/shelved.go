@@ -67,7 +67,7 @@ func decodeRecord(body []byte) (f Found, intact bool) {
 	f.Sizes.packed, f.Dimensions.packed = string(r.Sized()), string(r.Sized())
 	f.VCPUMilli, f.MemoryMiB, f.LeaseMS, f.Tracked = r.Int(), r.Int(), r.Int(), r.Int() == 1
 	f.Spell, f.Time, f.LastChange = event.Time(r.Int()), event.Time(r.Int()), event.Time(r.Int())
-	f.LastEvent, f.ZeroLease = string(r.Sized()), f.Tracked && f.LeaseMS == 0 // a tracker always gives a lease
+	f.LastEvent = string(r.Sized())
 	return f, r.Done()
 }
 
