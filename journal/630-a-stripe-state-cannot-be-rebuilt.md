@@ -26,8 +26,10 @@ The witness knows an account by digests of its key and of its meters' ids, since
 
 `TestInvoicesEqualTheBillsWhateverFails` allowed a story with lost states no credits, a rounding error for each loss, and any listing. It now allows credits, and demands exact invoices. Seed 24 then failed in some runs: a lost state had dated an event in the very second of the stop, which was a whole minute, so the compared range ended just before it. The range now includes that second.
 
+`TestInvoicesEqualTheBillsThoughTheWitnessIsLostToo` keeps the earlier terms, for stories that also lose the witness. It found that such a state sent again the windows that had gone as a difference. A mapping that answers a stop which the state never had now stops it.
+
 ## Costs, and what is left
 
 - A lost state needs a person twice, and the usage of the outage waits an hour.
 - A delivery to Stripe needs to write beside or in the billing database, and sends nothing while that is down.
-- A state that is lost or restored **together with its witness** is noticed only through Stripe, and so only under an unchanged customer, meter and `prefix`. An event that is made of remainders alone has no identifier to repeat, so it is held if Stripe's total exceeds the state's. That total may lag.
+- A state that is lost or restored **together with its witness** is noticed only through Stripe, and so only under an unchanged customer, meter and `prefix`. An event that is made of remainders alone has no identifier to repeat, so it is held if Stripe's total exceeds the state's. That total may lag. This is bug 2306.

@@ -113,8 +113,11 @@ func (w *world) checkDeliveredOrListed(store *state.Store, unknowable bool) {
 }
 
 func TestEachRowArrivesOrIsListedThoughTheStateIsLostAndTheBillsChange(t *testing.T) {
-	for i := range testkit.Seeds(*seeds / 2) {
-		seed := *firstSeed + i
+	chosen := []uint64{92, 98, 254, 1396} // each has a rare order of events
+	for i := range testkit.Seeds(*seeds / 4) {
+		chosen = append(chosen, *firstSeed+i)
+	}
+	for _, seed := range chosen {
 		if !t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { newWorld(t, seed).attend(seed%3 > 0) }) {
 			return
 		}

@@ -12,4 +12,4 @@
 
 **Cost.** A lost state needs a person.
 
-**Test.** `TestInvoicesEqualTheBillsWhateverFails`, whose stories now have both credits and losses.
+**Test.** `TestInvoicesEqualTheBillsWhateverFails`, whose stories now have both credits and losses. In case the witness is lost too, the first minute must also agree: `TestACreditHidesNoUsageThatWasSentByAStateLostWithItsWitness`.

@@ -64,22 +64,28 @@ func (r *Receiver) checkRemainders(ctx context.Context, e *outbox.Event) error {
 	if value, _ := r.mapping.Meter(e.EventName).Unit.Convert(own); value.Sign() != 0 {
 		return nil
 	}
+	return r.checkNoExcess(ctx, e.Lane, e.MeterID, "it is made of remainders")
+}
+
+// checkNoExcess returns a *hold if, since any known loss, Stripe has more in a lane than this state can have put there.
+func (r *Receiver) checkNoExcess(ctx context.Context, lane outbox.Lane, meterID, concern string) error {
 	end := nextMinute(time.Now())
 	since, err := r.outbox.Beginning(ctx, end.Add(-time.Minute))
 	if since = later(since, r.lossEnd()); err != nil || !since.Before(end) {
 		return err
 	}
-	events, summary, err := r.bothSides(ctx, e.Lane, e.MeterID, since, end)
-	excess := quantity.OfSummary(summary) // over the most that this state can have put there
-	for _, other := range events {
-		if other.Value.Sign() > 0 && other.Tried != 0 || other.Sent && !triedWithin(other, summaryLag) {
-			excess = excess.Plus(other.Value.Negated())
+	events, summary, err := r.bothSides(ctx, lane, meterID, since, end)
+	var most quantity.Quantity
+	for _, e := range events {
+		if e.Value.Sign() > 0 && e.Tried != 0 || e.Sent && !triedWithin(e, summaryLag) {
+			most = most.Plus(e.Value)
 		}
 	}
-	if err != nil || excess.Sign() <= 0 {
+	excess := quantity.OfSummary(summary).Plus(most.Negated())
+	if err != nil || excess.Sign() <= 0 || most.Matches(summary) {
 		return err
 	}
-	return holdf(unconfirmed, time.Hour, "it is made of remainders, and Stripe has %v more than this --state has sent", excess)
+	return holdf(unconfirmed, time.Hour, "%s, and Stripe has %v more than this --state has sent", concern, excess)
 }
 
 // lookInMinute is lookFor, by the summary of the event's minute alone.
@@ -149,6 +155,13 @@ func (r *Receiver) laneAgrees(ctx context.Context, e *outbox.Event) (bool, error
 		return false, err
 	}
 	agrees := outbox.SentTotal(events).Matches(summary) && !mayLag(events)
+	if agrees && slices.ContainsFunc(events, func(e outbox.Event) bool { return !e.Sent && e.Value.Sign() < 0 }) {
+		// Usage and its credit can cancel in the total, so the first minute must agree too.
+		if events, summary, err = r.bothSides(ctx, e.Lane, e.MeterID, from, from.Add(time.Minute)); err != nil {
+			return false, err
+		}
+		agrees = outbox.SentTotal(events).Matches(summary)
+	}
 	expires := now.Add(time.Minute)
 	if agrees {
 		expires = now.Add(agreementLife)

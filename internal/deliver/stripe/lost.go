@@ -46,6 +46,12 @@ func (r *Receiver) checkWitness(ctx context.Context) error {
 			s.Serial, s.Through = latest.Serial, max(s.Through, latest.Through)
 			s.StoppedAt, s.WitnessedThrough = nextStop(s), s.Through
 		}
+		// A mapping that answers a stop which this state never had is a witness too.
+		answered := later(r.mapping.Recover, r.mapping.SendDifferences)
+		if s.StoppedAt == 0 && answered.Unix() > s.LostBefore && answered.Before(time.Now()) {
+			s.StoppedAt = nextStop(s)
+			s.WitnessedThrough = s.StoppedAt
+		}
 		return r.takeAnswer(tx, s)
 	})
 	if err == nil && latest.Serial < s.Serial { // the billing database has gone back

@@ -214,6 +214,66 @@ func TestAnEventThatWasMovedInTheSecondOfTheStopIsCounted(t *testing.T) {
 	})
 }
 
+func TestACreditHidesNoUsageThatWasSentByAStateLostWithItsWitness(t *testing.T) {
+	simulate(t, func(r *rig) {
+		for _, count := range []int64{5, -5} {
+			r.bill("acme", tokens("small", count))
+			r.settle()
+		}
+		time.Sleep(2 * day)
+		r.witness = memoryWitness{}
+		r.restore(nil)
+		r.expectStop()
+	})
+}
+
+func TestAStateLostWithItsWitnessChargesNothingTwiceUnderAChangedMapping(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 5))
+		r.settle()
+		r.writeMapping(usualMapping + "prefix: new\n")
+		r.witness = memoryWitness{}
+		r.restore(nil)
+		var wrong error
+		if err := r.round(); err == nil && r.fake.Invoiced("cus_acme", "tokens").RatString() == "10" {
+			wrong = errors.New("5 tokens are invoiced as 10")
+		}
+		testkit.KnownBug(r.t, 2306, wrong)
+	})
+}
+
+func TestUsageThatWentAsADifferenceIsNotSentAgainThoughTheWitnessIsLost(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", gpus("h100", hourUS))
+		r.settle()
+		backup := r.backUp()
+		r.restore(nil)
+		r.bill("acme", tokens("small", 5))
+		r.restartWith(usualMapping + as("send_differences", r.recover(usualMapping)))
+		r.expect("tokens", "5")
+		r.witness = memoryWitness{}
+		r.restore(backup)
+		r.recover(usualMapping)
+		r.expect("tokens", "5")
+	})
+}
+
+func TestACopyFromTheMiddleOfARecoveryDoesNotSendItsDifferenceAgain(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", gpus("h100", hourUS))
+		r.settle()
+		r.restore(nil)
+		r.bill("acme", tokens("small", 5))
+		answer := r.recover(usualMapping)
+		backup := r.backUp()
+		r.restartWith(usualMapping + as("send_differences", answer))
+		r.expect("tokens", "5")
+		r.witness = memoryWitness{}
+		r.restore(backup)
+		r.expect("tokens", "5", unconfirmed)
+	})
+}
+
 func TestAWitnessThatGoesBackStopsNothingAndIsBroughtUpToDate(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.bill("acme", tokens("small", 5))

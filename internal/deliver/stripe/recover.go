@@ -37,14 +37,18 @@ func (r *Receiver) compareTotals(ctx context.Context) error {
 func (r *Receiver) compareTotal(ctx context.Context, doubt outbox.Doubt) error {
 	lost := time.Unix(r.lostBefore.Load(), 0)
 	since, lacking, err := r.lacking(ctx, doubt)
+	key := r.identifier(doubt.Customer, doubt.EventName, stamp(lost), lacking.String())
+	if err != nil {
+		lacking = doubt.Value // for all that is known
+	} else if lacking.Sign() != 0 && !r.mapping.Settled[key] && r.mapping.SendDifferences.Equal(lost) {
+		err = r.checkNoExcess(ctx, doubt.Lane, r.meters[doubt.EventName].ID, "a later copy of the state may have sent this difference")
+	}
 	if account.IsRejection(err) || account.IsServerError(err) {
 		err = holdf(unconfirmed, 10*time.Minute, "%v", err)
 	}
-	key := r.identifier(doubt.Customer, doubt.EventName, stamp(lost), lacking.String())
 	h, held := errors.AsType[*hold](err)
 	switch {
 	case held:
-		lacking = doubt.Value
 	case err != nil:
 		return err
 	case lacking.Sign() == 0, r.mapping.Settled[key], r.mapping.SendDifferences.Equal(lost):

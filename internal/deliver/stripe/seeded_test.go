@@ -59,7 +59,9 @@ type story struct {
 	*rig
 	random        *rand.Rand
 	nextInvoice   bool
-	losesState    bool             // the state is sometimes replaced by an empty or old copy
+	losesState    bool // the state is sometimes replaced by an empty or old copy
+	losesWitness  bool // together with the state; such a story has no corrections
+	losses        int64
 	more, answers string           // lines of the mapping
 	oldState      []byte           // such a copy
 	used          map[string]int64 // by tenant and event name
@@ -91,7 +93,7 @@ func (s *story) attend() {
 // amount draws usage, or a correction of earlier usage.
 func (s *story) amount(tenant, eventName string, least, unit int64) int64 {
 	amount := least*unit + s.random.Int64N(3*unit)
-	if used := s.used[tenant+eventName]; least == 0 && s.random.IntN(5) == 0 {
+	if used := s.used[tenant+eventName]; least == 0 && !s.losesWitness && s.random.IntN(5) == 0 {
 		amount = -s.random.Int64N(used + 1)
 	}
 	s.used[tenant+eventName] += amount
@@ -121,7 +123,10 @@ func (s *story) restart() {
 	}
 	s.stop()
 	if s.losesState && choice == 1 {
-		s.replaceState(s.oldState)
+		if s.replaceState(s.oldState); s.losesWitness {
+			s.witness = memoryWitness{}
+			s.losses++
+		}
 	}
 	s.start()
 }
@@ -170,7 +175,14 @@ func (s *story) run() {
 
 func (s *story) calmDays() {
 	for range 4 {
-		s.settle()
+		if s.losesWitness { // Stripe may show the loss at any time
+			for range 3 {
+				s.attend()
+				time.Sleep(time.Minute)
+			}
+		} else {
+			s.settle()
+		}
 		time.Sleep(13 * time.Hour)
 	}
 }
@@ -188,7 +200,12 @@ func (s *story) check(customer, eventName string, unit, lastPlace int64) {
 			listed.Add(listed, exact)
 		}
 	}
-	if missing.Cmp(listed) != 0 {
+	right := missing.Cmp(listed) == 0
+	if s.losesWitness { // then an event that Stripe has may be listed, and each loss may cost a remainder
+		rounding := big.NewRat(s.losses*lastPlace*min(unit-1, 1), unit)
+		right = new(big.Rat).Add(missing, rounding).Sign() >= 0 && missing.Cmp(rounding.Add(rounding, listed)) <= 0
+	}
+	if !right {
 		s.t.Errorf("%s lacks %s of %s, and %s is listed", customer, missing.FloatString(6), eventName, listed.FloatString(6))
 	}
 	counted := map[string]bool{}
@@ -200,13 +217,22 @@ func (s *story) check(customer, eventName string, unit, lastPlace int64) {
 	}
 }
 
-func TestInvoicesEqualTheBillsWhateverFails(t *testing.T) {
+func TestInvoicesEqualTheBillsWhateverFails(t *testing.T) { testStories(t, false) }
+
+func TestInvoicesEqualTheBillsThoughTheWitnessIsLostToo(t *testing.T) { testStories(t, true) }
+
+func testStories(t *testing.T, losesWitness bool) {
 	testkit.Slow(t)
 	for seed := *firstSeed; seed < *firstSeed+testkit.Seeds(*seeds); seed++ {
+		losesState := seed%3 == 0
+		if losesWitness && !losesState {
+			continue
+		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			simulate(t, func(r *rig) {
-				s := &story{rig: r, random: rand.New(rand.NewPCG(seed, 0)), nextInvoice: seed%2 == 0, losesState: seed%3 == 0, used: map[string]int64{}}
+				s := &story{rig: r, random: rand.New(rand.NewPCG(seed, 0)), nextInvoice: seed%2 == 0, used: map[string]int64{}}
+				s.losesState, s.losesWitness = losesState, losesWitness
 				s.run()
 				for customer := range storyCustomers {
 					s.check(customer, "h100_hours", hourUS, hourUS/1_000_000)
@@ -214,7 +240,7 @@ func TestInvoicesEqualTheBillsWhateverFails(t *testing.T) {
 					s.check(customer, "tokens", 1, 1)
 				}
 				for _, f := range s.listed() {
-					if expected := f.Kind == tooLate && !s.nextInvoice; !expected {
+					if expected := s.losesWitness || f.Kind == tooLate && !s.nextInvoice; !expected {
 						r.t.Errorf("%+v is listed", f)
 					}
 				}

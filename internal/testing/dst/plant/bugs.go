@@ -39,7 +39,7 @@ var bugs = []bug{
 	{"deliver: a failed commit moves the place", "deliver/place.go", "err = c.Receiver.Commit(", "_ = c.Receiver.Commit("},
 	{"deliver: an unconfirmed page may change", "deliver/place.go", "bills.Cursor(cursor), 1, 0", "bills.Cursor(cursor[:0]), 1, 0"},
 	{"deliver: a final marker passes its page", "deliver/state/progress.go", "FROM incomplete WHERE window_start < (SELECT through FROM delivery)", "FROM incomplete WHERE true"},
-	{"deliver: a crash loses a final marker", "deliver/place.go", "c.State.Advance(ctx, saved.progress(nil, nil))", "nil"},
+	{"deliver: a restore loses a final marker", "deliver/place.go", "saved.Incomplete != 0", "false"},
 
 	// Previews of the open windows. Each is caught by comparing them with the naive rules.
 	{"usage: a finished window is missing until its commit", "biller/billing/finish.go", "shown.stripes[i] = &parts[i]", ""},
@@ -264,6 +264,8 @@ var byHand = map[string]test{
 	"stream: a window that was closed again is not noticed": {"biller/billstream", "TestAFollowerIsToldOfAnEmptyWindowThatIsClosedAgainWithALoss"},
 	"stream: doubt ends before the last sheet":              {"biller/billstream", "TestP10AFollowerGoesOnThroughASecondFailoverBeforeItHasCaughtUp"},
 
+	"deliver: a restore loses a final marker": {"deliver", "TestAFinalMarkerIsNotForgottenWhenTheStateIsRestoredToTheMiddleOfItsWindow"},
+	"stripe: a lost state is trusted":         {"deliver/stripe", "TestALostStateStopsAndThenSendsExactlyWhatStripeLacks"},
 	"deliver: a final marker passes its page": {"deliver", "TestNoFinalMarkerIsSentForAPageThatWasNeverCommitted"},
 
 	"standby: an overtaken biller commits":         {"biller", "TestAStandbyEndsTheCommitOfAFrozenLeader"},
