@@ -17,10 +17,12 @@ func (c *Courier) checkPrefix(used string) error {
 	if used == c.IDPrefix {
 		return nil
 	}
-	return Halt(fmt.Errorf("rows have been sent with an --id-prefix of %q, and the receiver would charge them again under another", used))
+	return Halt(fmt.Errorf("rows have been sent with an --id-prefix of %q, and the receiver would charge them again under another; "+
+		"a second delivery needs its own --state, and for Kafka its own transactional-id", used))
 }
 
 // checkNeighbours keeps a new delivery from sending another database's ids to the same receiver.
+// It then commits the beginning as its place, so that the next new delivery finds it.
 func (c *Courier) checkNeighbours(ctx context.Context) error {
 	shared, ok := c.Receiver.(Shared)
 	if !ok {
@@ -33,13 +35,17 @@ func (c *Courier) checkNeighbours(ctx context.Context) error {
 		}
 		page, err := c.Source.Wait(ctx, other.Cursor, 1, 0)
 		switch {
-		case errors.Is(err, bills.ErrDiverged):
-			return Halt(fmt.Errorf("%s has sent another billing database's rows to this receiver, under the same ids: give this delivery an --id-prefix", name))
+		case errors.Is(err, bills.ErrDiverged), other.Reach == 0: // a cursor that has passed no row fits any database
+			return Halt(fmt.Errorf("%s sends the same ids to this receiver. If it reads another billing database, give this delivery an --id-prefix; "+
+				"if this one replaces it, run once with --start-over", name))
 		case err != nil:
 			return fmt.Errorf("reading the bills from the place of %s: %w", name, err)
 		case page.Behind:
 			return fmt.Errorf("%s has sent windows that this billing database has yet to close: if it reads another database, give this delivery an --id-prefix", name)
 		}
 	}
-	return nil
+	if _, err := c.Receiver.SendRows(ctx, nil); err != nil {
+		return err
+	}
+	return c.commit(ctx, place{}, nil, nil)
 }

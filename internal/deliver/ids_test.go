@@ -50,6 +50,19 @@ func TestASecondDatabaseNeedsAPrefixForATopicAndCannotChangeIt(t *testing.T) {
 	}
 }
 
+func TestASecondDatabaseNeedsAPrefixThoughTheFirstHasSentNothing(t *testing.T) {
+	first, second := plainWorld(t, true), plainWorld(t, true)
+	first.faulty = false
+	courier := first.newCourier(first.newState())
+	courier.Receiver = sharedTopic{keeper: keeper{first}}
+	testkit.Must(courier.Step(t.Context()))
+	courier = second.newCourier(second.newState())
+	courier.Receiver = sharedTopic{keeper{second}, first.place}
+	if err := second.settle(courier); len(first.charged) > 0 || !strings.Contains(fmt.Sprint(err), "give this delivery an --id-prefix") {
+		t.Errorf("after %d rows of the first, the second gives %v", len(first.charged), err)
+	}
+}
+
 func TestTwoDatabasesRowsReachOneWebhookWithNoPrefix(t *testing.T) {
 	w, _ := secondDatabase(t, false)
 	testkit.Check(t, w.settle(w.newCourier(w.newState())))

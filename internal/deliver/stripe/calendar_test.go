@@ -71,3 +71,15 @@ func TestACustomerThatCannotBeReadHoldsUpNoOther(t *testing.T) {
 		r.expect("tokens", "5", unconfirmed)
 	})
 }
+
+func TestUsageFromAPauseIsNotSentWithItsOwnDateOnResuming(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(10 * time.Minute), PausedFor: day})
+		r.bill("acme", tokens("small", 5000))
+		r.expect("tokens", "0", noSubscription)
+		time.Sleep(10 * time.Minute)
+		r.expect("tokens", "0", tooLate)
+		r.restartWith(usualMapping + "late: next_invoice")
+		r.expect("tokens", "5000")
+	})
+}

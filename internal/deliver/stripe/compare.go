@@ -59,7 +59,9 @@ func (r *Receiver) checkRemainders(ctx context.Context, e *outbox.Event) error {
 	}
 	own := new(big.Int)
 	for _, a := range e.Origin.Amounts {
-		own.Add(own, a.Sum)
+		if !a.Earlier {
+			own.Add(own, a.Sum)
+		}
 	}
 	if value, _ := r.mapping.Meter(e.EventName).Unit.Convert(own); value.Sign() != 0 {
 		return nil
@@ -75,6 +77,30 @@ func (r *Receiver) checkNoExcess(ctx context.Context, lane outbox.Lane, meterID,
 		return err
 	}
 	events, summary, err := r.bothSides(ctx, lane, meterID, since, end)
+	if err != nil {
+		return err
+	}
+	if excess := excessOver(events, summary); excess != "" {
+		return holdf(unconfirmed, time.Hour, "%s, and %s", concern, excess)
+	}
+	// An event that the summary still lacks could hide the excess, so the time before any such event is compared by itself.
+	settled := end
+	for _, e := range events {
+		if minute := time.Unix(e.Time, 0).Truncate(time.Minute); triedWithin(e, summaryLag) && minute.Before(settled) {
+			settled = minute
+		}
+	}
+	if settled.Equal(end) || !since.Before(settled) {
+		return nil
+	}
+	if events, summary, err = r.bothSides(ctx, lane, meterID, since, settled); err == nil && excessOver(events, summary) != "" {
+		return holdf(unconfirmed, time.Hour, "%s, and %s", concern, excessOver(events, summary))
+	}
+	return err
+}
+
+// excessOver says by how much a summary exceeds the most that the events can have put in it, or returns "".
+func excessOver(events []outbox.Event, summary float64) string {
 	var most quantity.Quantity
 	for _, e := range events {
 		if e.Value.Sign() > 0 && e.Tried != 0 || e.Sent && !triedWithin(e, summaryLag) {
@@ -82,10 +108,10 @@ func (r *Receiver) checkNoExcess(ctx context.Context, lane outbox.Lane, meterID,
 		}
 	}
 	excess := quantity.OfSummary(summary).Plus(most.Negated())
-	if err != nil || excess.Sign() <= 0 || most.Matches(summary) {
-		return err
+	if excess.Sign() <= 0 || most.Matches(summary) {
+		return ""
 	}
-	return holdf(unconfirmed, time.Hour, "%s, and Stripe has %v more than this --state has sent", concern, excess)
+	return "Stripe has " + excess.String() + " more than this --state has sent"
 }
 
 // lookInMinute is lookFor, by the summary of the event's minute alone.

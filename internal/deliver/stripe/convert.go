@@ -168,7 +168,14 @@ func (r *Receiver) addEvents(tx *outbox.Tx, row *bills.Row, customer string, cha
 				return err
 			}
 		}
-		if value.Sign() == 0 {
+		earlier, err := tx.TakeRounded(series)
+		if err != nil {
+			return err
+		}
+		if c.amounts = append(c.amounts, earlier...); value.Sign() == 0 {
+			if err := tx.PutRounded(series, c.amounts); err != nil {
+				return err
+			}
 			continue
 		}
 		err = r.addEvent(tx, outbox.Event{

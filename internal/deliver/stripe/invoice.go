@@ -48,6 +48,8 @@ func (r *Receiver) lateness(ctx context.Context, e *outbox.Event) (string, error
 		return fmt.Sprintf("the customer's subscription to this meter began only at %s", stamp(subscription.Began)), nil
 	case time.Until(final) < margin:
 		return fmt.Sprintf("its invoice is final from %s", stamp(final)), nil
+	case (e.Listed == noSubscription || e.Listed == tooLate) && at.Before(subscription.Anchor) && subscription.Anchor.Equal(subscription.Current.Start):
+		return fmt.Sprintf("it had no invoice, and the customer's subscription began anew at %s", stamp(subscription.Anchor)), nil
 	}
 	return "", nil
 }

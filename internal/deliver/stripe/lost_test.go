@@ -274,6 +274,23 @@ func TestACopyFromTheMiddleOfARecoveryDoesNotSendItsDifferenceAgain(t *testing.T
 	})
 }
 
+func TestSettlingADifferenceDropsTheAmountThatItsIdWasListedWith(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 100))
+		r.settle()
+		r.restore(nil)
+		r.bill("acme", tokens("small", 5000))
+		r.bill("branch", tokens("small", 7))
+		answer := r.recover(usualMapping)
+		id := r.expect("tokens", "100", difference, noCustomer)[0].Key
+		const mapping = usualMapping + "  branch: cus_acme\n"
+		r.restartWith(mapping)
+		r.mentions(r.expect("tokens", "100", difference), "5007")
+		r.restartWith(mapping + as("send_differences", answer) + "settled: " + id)
+		r.expect("tokens", "107")
+	})
+}
+
 func TestAWitnessThatGoesBackStopsNothingAndIsBroughtUpToDate(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.bill("acme", tokens("small", 5))

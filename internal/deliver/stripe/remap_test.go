@@ -85,3 +85,28 @@ func TestAnUnansweredCallIsNotRepeatedForATenantThatIsNowUnbilled(t *testing.T) 
 		})
 	}
 }
+
+func TestWindowsThatRoundedToNothingFollowTheMappingToo(t *testing.T) {
+	for mapping, want := range map[string][2]string{
+		strings.Replace(tokenMeter, "name: tokens", "name: a100_hours", 1): {"1", "3"},
+		strings.Replace(tokenMeter, "cus_acme", "unbilled", 1):             {"1", "0"},
+		tokenMeter + freeSmall: {"2", "0"},
+	} {
+		simulate(t, func(r *rig) {
+			r.restartWith(tokenMeter)
+			r.fake.Inject = func(string) stripefake.Fault { return stripefake.Reject }
+			for range 5 {
+				for _, kind := range []string{"large", "small", "small"} {
+					r.bill("acme", tokens(kind, 2))
+				}
+			}
+			r.expect("tokens", "0", rejected, rejected, rejected)
+			r.fake.Inject = nil
+			r.restartWith(mapping)
+			r.expect("a100_hours", want[1])
+			r.restartWith(tokenMeter)
+			r.bill("acme", tokens("large", 10))
+			r.expect("tokens", want[0])
+		})
+	}
+}

@@ -14,8 +14,9 @@ type Customer struct {
 	Ended time.Time // zero while the subscription runs
 	// Added has, by event name, when a meter's price was added to the running subscription. Earlier usage is on no invoice.
 	Added        map[string]time.Time
-	Unsubscribed bool // the customer's subscription has no metered price
-	Unreadable   bool // each read that concerns the customer gets a server error
+	Unsubscribed bool          // the customer's subscription has no metered price
+	PausedFor    time.Duration // until Began, the subscription existed and made no invoices
+	Unreadable   bool          // each read that concerns the customer gets a server error
 }
 
 // AddCustomer creates a customer, or replaces the one with the same id.
@@ -65,7 +66,11 @@ func (f *Fake) listSubscriptions(r *http.Request) reply {
 }
 
 func (f *Fake) describeSubscription(c *Customer) object {
-	subscription := object{"object": "subscription", "customer": c.ID, "created": c.Began.Unix(), "start_date": c.Began.Unix(), "billing_cycle_anchor": c.Began.Unix()}
+	created := c.Began.Add(-c.PausedFor).Unix()
+	subscription := object{"object": "subscription", "customer": c.ID, "created": created, "start_date": created, "billing_cycle_anchor": c.Began.Unix()}
+	if c.PausedFor > 0 && c.Began.After(time.Now()) {
+		subscription["status"] = "paused"
+	}
 	start := c.currentPeriod()
 	if c.hasEnded() {
 		subscription["ended_at"] = c.Ended.Unix()
@@ -76,7 +81,7 @@ func (f *Fake) describeSubscription(c *Customer) object {
 			break
 		}
 		items = append(items, object{
-			"created":              max(c.Began.Unix(), c.Added[m.EventName].Unix()),
+			"created":              max(created, c.Added[m.EventName].Unix()),
 			"current_period_start": start.Unix(), "current_period_end": start.AddDate(0, 1, 0).Unix(),
 			"price": object{"recurring": object{"interval": "month", "interval_count": 1, "meter": m.id()}},
 		})

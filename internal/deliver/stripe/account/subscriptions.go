@@ -18,6 +18,7 @@ type Subscription struct {
 	Ended             bool
 	EndedAt           time.Time // if Ended
 	Previous, Current Period
+	Anchor            time.Time // from which periods are counted; resuming after a pause sets it anew
 }
 
 // Subscriptions returns one customer's subscriptions to meters, under the customer's id.
@@ -81,6 +82,7 @@ func byMeter(s *stripe.Subscription) (all []Subscription) {
 			MeterID: item.Price.Recurring.Meter,
 			Began:   began(s, item), Ended: s.EndedAt != 0, EndedAt: utc(s.EndedAt),
 			Previous: Period{periodBefore(start, utc(s.BillingCycleAnchor), item.Price.Recurring), start},
+			Anchor:   utc(s.BillingCycleAnchor),
 			Current:  Period{start, utc(item.CurrentPeriodEnd)},
 		})
 	}

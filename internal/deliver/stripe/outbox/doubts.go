@@ -74,5 +74,39 @@ func (t *Tx) EndDoubt(d Doubt, meterID string, inStripe quantity.Quantity, since
 	if err := t.Unlist(d.kind, d.key); err != nil {
 		return err
 	}
+	if err := t.closeDifferences(d.Lane); err != nil {
+		return err
+	}
 	return t.exec("DELETE FROM stripe_doubts WHERE customer = ? AND event_name = ?", d.Customer, d.EventName)
+}
+
+// Difference is an amount that has been listed for a lane's doubt. Its key changes with the amount.
+type Difference struct {
+	Key    string
+	Value  quantity.Quantity
+	Closed bool // it, or one that stood for the same usage, has been settled or sent
+}
+
+// Differences returns what has been listed for a lane, the latest first.
+func (o *Outbox) Differences(ctx context.Context, lane Lane) ([]Difference, error) {
+	const query = "SELECT key, value, closed FROM stripe_differences WHERE customer = ? AND event_name = ? ORDER BY rowid DESC"
+	return state.QueryAll(ctx, o.store.DB(), func(d *Difference) []any { return []any{&d.Key, &d.Value, &d.Closed} }, query, lane.Customer, lane.EventName)
+}
+
+// PutDifference records what is being listed.
+func (t *Tx) PutDifference(lane Lane, key string, value quantity.Quantity) error {
+	return t.exec("INSERT OR IGNORE INTO stripe_differences VALUES (?, ?, ?, ?, 0)", lane.Customer, lane.EventName, key, value)
+}
+
+// SettleDifference takes a listed amount off a doubt, which stays due.
+func (t *Tx) SettleDifference(d Doubt, value quantity.Quantity) error {
+	const update = "UPDATE stripe_doubts SET value = ? WHERE customer = ? AND event_name = ?"
+	if err := t.exec(update, d.Value.Plus(value.Negated()), d.Customer, d.EventName); err != nil {
+		return err
+	}
+	return t.closeDifferences(d.Lane)
+}
+
+func (t *Tx) closeDifferences(lane Lane) error {
+	return t.exec("UPDATE stripe_differences SET closed = 1 WHERE customer = ? AND event_name = ?", lane.Customer, lane.EventName)
 }

@@ -87,7 +87,7 @@ var bugs = []bug{
 	{"stripe: an idempotency key is repeated", "deliver/stripe/account/account.go", "rand.Text()", "rand.Text()[:0]"},
 	{"stripe: a late event is sent", "deliver/stripe/invoice.go", "time.Until(final) < margin", "time.Until(final) < -day"},
 	{"stripe: a credit is sent past its cover", "deliver/stripe/credit.go", "left.Sign() < 0", "false"},
-	{"stripe: a lost state is trusted", "deliver/stripe/compare.go", "outbox.SentTotal(events).Matches(summary)", "summary >= 0"},
+	{"stripe: a lost state is trusted", "deliver/stripe/compare.go", "agrees || err != nil {\n\t\t\treturn false", "agrees || true {\n\t\t\treturn false"},
 	{"stripe: a held event's neighbours are forgotten", "deliver/stripe/outbox/forget.go", "stripe_events WHERE NOT sent", "stripe_events WHERE false"},
 
 	// Volumes.
