@@ -53,9 +53,15 @@ func (r *Receiver) convert(ctx context.Context, rows []bills.Row) (refusals []de
 		if err != nil {
 			return err
 		}
+		first, err := tx.FirstWindowEnd()
+		if err != nil {
+			return err
+		}
 		for i := range rows {
 			start, end := rows[i].Start.Std(), rows[i].End.Std()
-			if start.Before(r.mapping.From) || end.Unix() < horizon {
+			// Stripe's total since the state's first row is compared after a loss, so no row of that time may be left out.
+			compared := first <= end.Unix() && end.Unix() <= r.lostBefore.Load()
+			if start.Before(r.mapping.From) && !compared || end.Unix() < horizon {
 				continue
 			}
 			refusal, err := r.convertRow(tx, &rows[i])
@@ -80,10 +86,13 @@ func (r *Receiver) convertRow(tx *outbox.Tx, row *bills.Row) (refusal *deliver.R
 		amounts = slices.DeleteFunc(amounts, func(a outbox.Amount) bool { return !earlier.Waiting[a.Key] })
 	}
 	customer, known := r.mapping.Customers[row.Tenant]
+	// A lost state may have sent the amounts that have meters, before the rest of the row was settled.
+	settled := r.mapping.Settled[row.ID]
+	compared := known && earlier == nil && record.WindowEnd <= r.lostBefore.Load()
 	switch {
 	case err != nil:
 		return nil, err
-	case r.mapping.Settled[row.ID], known && customer == "":
+	case settled && !compared, known && customer == "":
 		return nil, tx.PutRow(record)
 	case earlier != nil && earlier.Digest != digest:
 		return &deliver.Refusal{ID: row.ID, Code: rowChanged, Detail: "the row has changed since it was sent to Stripe: correct the difference in Stripe"}, nil
@@ -93,7 +102,7 @@ func (r *Receiver) convertRow(tx *outbox.Tx, row *bills.Row) (refusal *deliver.R
 	var charges charges
 	for _, a := range amounts {
 		meters, problem := r.metersFor(a)
-		if problem != "" {
+		if problem != "" && !settled {
 			record.Waiting[a.Key] = true
 			refusal = &deliver.Refusal{ID: row.ID, Code: noMeter, Detail: problem}
 		}

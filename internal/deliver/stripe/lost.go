@@ -79,7 +79,7 @@ func (r *Receiver) takeAnswer(tx *outbox.Tx, s *outbox.Standing) (err error) {
 		err = tx.DoubtEveryLane()
 	case witnessed && r.mapping.From.Unix() >= s.WitnessedThrough:
 		s.LostBefore = max(s.LostBefore, s.WitnessedThrough)
-		r.options.Log.Warn("another --state has sent events, all of them from before `from`; usage that it was holding is left out")
+		r.options.Log.Warn("another --state has sent events, all of them from before `from`; usage that it was holding may be left out")
 	case !witnessed && r.mapping.OtherDatabase.Unix() == s.StoppedAt:
 		err = tx.PrefixUntried(r.mapping.Prefix)
 	default:

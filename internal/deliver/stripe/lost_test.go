@@ -291,6 +291,43 @@ func TestSettlingADifferenceDropsTheAmountThatItsIdWasListedWith(t *testing.T) {
 	})
 }
 
+func TestASentRowThatIsNowSettledOrBeforeFromMakesNoDifference(t *testing.T) {
+	for _, settles := range []bool{false, true} {
+		simulate(t, func(r *rig) {
+			r.bill("acme", tokens("small", 100))
+			r.settle()
+			backup := r.backUp()
+			r.bill("acme", tokens("small", 5000))
+			r.bill("acme", tokens("small", 1))
+			r.settle()
+			mapping := usualMapping + "from: " + stamp(r.rows[1].End.Std()) + "\n"
+			if settles {
+				mapping = usualMapping + "settled: " + r.rows[1].ID + "\n"
+			}
+			r.writeMapping(mapping)
+			r.restore(backup)
+			r.recover(mapping)
+			r.expect("tokens", "5101")
+		})
+	}
+}
+
+func TestASentEventThatWasSettledMakesNoDifference(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 100))
+		r.bill("acme", tokens("small", 5000))
+		r.settle()
+		r.restore(nil)
+		r.recover(usualMapping + "settled: " + r.fake.Events("cus_acme", "tokens")[1].Identifier + "\n")
+		r.settle()
+		var wrong error
+		if listed := r.listed(); len(listed) == 1 && strings.HasPrefix(listed[0].Detail, "-5000 of tokens") {
+			wrong = errors.New(listed[0].Detail)
+		}
+		testkit.KnownBug(r.t, 2311, wrong)
+	})
+}
+
 func TestAWitnessThatGoesBackStopsNothingAndIsBroughtUpToDate(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.bill("acme", tokens("small", 5))

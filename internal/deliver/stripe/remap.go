@@ -28,10 +28,10 @@ func (r *Receiver) remap(tx *outbox.Tx, events []outbox.Event) (left []outbox.Ev
 		case r.mapping.Settled[e.Key()]:
 			r.options.Log.Info("a settled event is dropped", "id", e.Key(), "tenant", e.Tenant, "event_name", e.EventName, "value", e.Value.String())
 			err = tx.Remove(&e)
-		case e.Tried == 0 && e.WindowStart.Std().Before(r.mapping.From):
-			err = tx.Remove(&e)
 		case e.WindowEnd <= r.lostBefore.Load(), inLostMinute:
 			err = tx.MoveToDoubt(&e)
+		case e.Tried == 0 && e.WindowStart.Std().Before(r.mapping.From):
+			err = tx.Remove(&e)
 		case e.Customer != earlier:
 			left, err = append(left, e), tx.Save(&e)
 		default:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -73,6 +74,12 @@ func (c *choosy) RoundTrip(request *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: status, Body: http.NoBody}, nil
 }
 
+func (c *choosy) receiver() *Receiver {
+	receiver := testkit.Must(Open(testkit.Must(ParseURL("http://127.0.0.1")), deliver.Options{Secret: newSecret})).(*Receiver)
+	receiver.endpoint.client.Transport = c
+	return receiver
+}
+
 func markerID(window bills.Page) string { return fmt.Sprint("window-", int64(window.Windows[0].Start)) }
 
 func newChoosy(random *rand.Rand) *choosy {
@@ -101,11 +108,7 @@ func testChoosy(t *testing.T, random *rand.Rand) {
 	store := testkit.Must(state.InMemory(t.Context(), "test"))
 	defer store.Close()
 	var courier *deliver.Courier
-	restart := func() {
-		receiver := testkit.Must(Open(testkit.Must(ParseURL("http://127.0.0.1")), deliver.Options{Secret: newSecret})).(*Receiver)
-		receiver.endpoint.client.Transport = c
-		courier = &deliver.Courier{Source: c, Receiver: receiver, State: store}
-	}
+	restart := func() { courier = &deliver.Courier{Source: c, Receiver: c.receiver(), State: store} }
 	round := func(steps int) {
 		for courier.Reoffer(); courier.Reoffering() && steps > 0; steps-- {
 			c.allowed = rate
@@ -149,4 +152,32 @@ func TestOneBadRowOrMarkerHoldsUpNoOtherWhateverTheEndpointAnswers(t *testing.T)
 	for seed := range testkit.Seeds(*seeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { testChoosy(t, rand.New(rand.NewPCG(seed, 0))) })
 	}
+}
+
+// fullFirstPage is a source whose first window fills a page.
+type fullFirstPage struct{ *choosy }
+
+func (f fullFirstPage) Wait(ctx context.Context, cursor bills.Cursor, limit int, wait time.Duration) (*bills.Page, error) {
+	if cursor == "" {
+		return &bills.Page{Rows: f.windows[0].Rows, Cursor: "1", More: true}, nil
+	}
+	return f.choosy.Wait(ctx, cursor, limit, wait)
+}
+
+func TestABadTenantThatFillsTheFirstPageHoldsUpNoOther(t *testing.T) {
+	rows := sample.Rows(2, 1)
+	c := &choosy{
+		windows: []bills.Page{{Rows: rows[:1]}, {Rows: rows[1:]}}, closed: 2, allowed: 1000, taken: map[string]bool{},
+		forTenant: http.StatusInternalServerError, forMarker: http.StatusOK, forEmpty: http.StatusOK,
+	}
+	store := testkit.Must(state.InMemory(t.Context(), "test"))
+	defer store.Close()
+	courier := &deliver.Courier{Source: fullFirstPage{c}, Receiver: c.receiver(), State: store}
+	var wrong error
+	for range 20 {
+		if _, wrong = courier.Step(t.Context()); !errors.Is(wrong, deliver.ErrRefusesAll) {
+			testkit.Check(t, wrong)
+		}
+	}
+	testkit.KnownBug(t, 2312, wrong)
 }

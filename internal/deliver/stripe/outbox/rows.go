@@ -3,6 +3,7 @@ package outbox
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/big"
 )
 
@@ -27,6 +28,13 @@ func (t *Tx) Row(windowEnd int64, id string) (*Row, error) {
 		return row, nil
 	}
 	return row, json.Unmarshal(waiting, &row.Waiting)
+}
+
+// FirstWindowEnd returns the earliest WindowEnd of any row, or the largest number if there is no row.
+func (t *Tx) FirstWindowEnd() (first int64, err error) {
+	first = math.MaxInt64
+	_, err = t.scan([]any{&first}, "SELECT window_end FROM stripe_rows ORDER BY window_end LIMIT 1")
+	return first, err
 }
 
 // PutRow saves the record of a row.
