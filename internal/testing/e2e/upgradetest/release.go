@@ -1,5 +1,5 @@
-// Package upgradetest runs a cell in which every process is of release 0.3.0 or of this checkout, under TLS,
-// and replaces one process at a time. Release 0.3.0 is built from the repository's history.
+// Package upgradetest runs a cell in which every process is of an earlier release or of this checkout, under TLS,
+// and replaces one process at a time. Earlier releases are built from the repository's history.
 package upgradetest
 
 import (
@@ -14,9 +14,18 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-const (
-	oldCommit = "80e1d23b" // release 0.3.0
-	module    = "../../../.."
+const module = "../../../.."
+
+// release is an earlier release, which is built at most once.
+type release struct {
+	commit string
+	build  func() (string, error)
+}
+
+var (
+	third, fourth = releaseAt("80e1d23b"), releaseAt("4b8a17f4") // 0.3.0 and 0.4.0
+
+	buildCheckout = sync.OnceValues(func() (string, error) { return uptest.Build(module, buildDir) })
 )
 
 // Releases is the paths of the two builds of the plimsoll command.
@@ -32,28 +41,33 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Build returns both releases, which it builds once. It skips the test if that is short, or the history is missing.
+// Build returns release 0.3.0 and this checkout. It skips the test if that is short, or the history is missing.
 func Build(t testing.TB) Releases {
 	t.Helper()
-	testkit.Slow(t)
-	if exec.Command("git", "-C", module, "cat-file", "-e", oldCommit+"^{commit}").Run() != nil {
-		t.Skipf("this checkout lacks the history of commit %s, which is release 0.3.0", oldCommit)
-	}
-	releases, err := buildOnce()
-	testkit.Check(t, err)
-	return releases
+	return third.withCheckout(t)
 }
 
-var buildOnce = sync.OnceValues(func() (r Releases, err error) {
-	source := filepath.Join(buildDir, "old")
-	unpack := exec.Command("sh", "-c", `mkdir "$1" && git archive "$2" | tar -x -C "$1"`, "sh", source, oldCommit)
-	unpack.Dir = module
-	if out, err := unpack.CombinedOutput(); err != nil {
-		return r, fmt.Errorf("unpacking release 0.3.0: %w: %s", err, out)
+func (r release) withCheckout(t testing.TB) Releases {
+	t.Helper()
+	testkit.Slow(t)
+	if exec.Command("git", "-C", module, "cat-file", "-e", r.commit+"^{commit}").Run() != nil {
+		t.Skipf("this checkout lacks the history of commit %s", r.commit)
 	}
-	if r.Old, err = uptest.Build(source, source); err != nil {
-		return r, err
-	}
-	r.New, err = uptest.Build(module, buildDir)
-	return r, err
-})
+	old, err := r.build()
+	testkit.Check(t, err)
+	present, err := buildCheckout()
+	testkit.Check(t, err)
+	return Releases{Old: old, New: present}
+}
+
+func releaseAt(commit string) release {
+	return release{commit, sync.OnceValues(func() (string, error) {
+		source := filepath.Join(buildDir, commit)
+		unpack := exec.Command("sh", "-c", `mkdir "$1" && git archive "$2" | tar -x -C "$1"`, "sh", source, commit)
+		unpack.Dir = module
+		if out, err := unpack.CombinedOutput(); err != nil {
+			return "", fmt.Errorf("unpacking commit %s: %w: %s", commit, err, out)
+		}
+		return uptest.Build(source, source)
+	})}
+}

@@ -99,6 +99,39 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	steps.report()
 }
 
+func TestP1ACellOfTheFourthReleaseUpgradesUnderLoad(t *testing.T) {
+	r := fourth.withCheckout(t)
+	l := Found(t, r, r.Old, r.Old, r.Old)
+	hosts := []*Host{l.StartHost(r.Old, "early"), l.StartHost(r.Old, "late")}
+	biller := l.StartBiller(r.Old, "billing", "bills.db")
+	archive := "file://" + l.Path("archive")
+	archiver := l.Start(r.Old, l.As("reader", "archive", "archive", "--to", archive)...)
+	archiver.Await("archiving")
+	load := startLoad(l, hosts, *rate)
+	l.awaitClose(biller)
+	steps := &steps{lab: l, biller: biller}
+	steps.take("an agent that comes early", func() { hosts[0].Restart(r.New) })
+	for i := range l.Replicas {
+		steps.take("a replica", func() { l.RestartReplica(i, r.New) })
+	}
+	steps.take("the archiver", func() { archiver.Restart(r.New) })
+	steps.take("the biller", func() { biller.Restart(r.New) })
+	steps.take("the other agent", func() { hosts[1].Restart(r.New) })
+
+	saved := load.total()
+	l.awaitClose(biller)
+	load.checkLanded()
+	if billed := l.billed(r.New, "bills.db"); billed != saved {
+		t.Errorf("%d events were saved, and %d billed", saved, billed)
+	}
+	if readers := testkit.Must(l.reader().Readers(l.Ctx)); len(readers) != 2 {
+		t.Errorf("the upgraded readers did not take over their positions: %+v", readers)
+	}
+	archiver.Stop()
+	l.Run(r.New, "archive", "verify", "--to", archive)
+	steps.report()
+}
+
 // timeRestart returns how long the agent was away from its cell.
 func (h *Host) timeRestart(binary string) time.Duration {
 	began := time.Now()
