@@ -32,18 +32,19 @@ class Client:
 
     def call(self, method: str, path: str, body: object = None, compressed: bool = False) -> tuple[int, Any]:
         """A read states no level until it is refused for that, and after that at one call in five. Its page says which happened."""
+        headers = {"Accept-Encoding": "gzip"} if compressed else {}
         if method != "GET" or not path.startswith("/v1/events?"):
-            return self.once(method, path, body, compressed)
+            return self.once(method, path, body, headers)
         gate = "stated"
         if not self.met_level_2 or random.random() < 0.2:
-            s, reply = self.once(method, path, body, compressed)
+            s, reply = self.once(method, path, body, headers)
             if s != 409 or reply["error"]["code"] != "level":
                 return s, reply | {"gate": "unstated"}
             self.met_level_2, gate = True, "refused"
-        s, reply = self.once(method, path + "&level=2", body, compressed)
+        s, reply = self.once(method, path + "&level=2", body, headers)
         return s, reply | {"gate": gate}
 
-    def once(self, method: str, path: str, body: object, compressed: bool) -> tuple[int, Any]:
+    def once(self, method: str, path: str, body: object, headers: dict[str, str]) -> tuple[int, Any]:
         """(status, reply), where the status may also be NOT_SENT or NO_REPLY."""
         failure = NOT_SENT
         try:
@@ -55,7 +56,7 @@ class Client:
                 method,
                 path,
                 None if body is None else json.dumps(body).encode(),
-                {"Accept-Encoding": "gzip"} if compressed else {},
+                headers,
             )
             r = self.conn.getresponse()
             data = gzip.decompress(r.read()) if r.getheader("Content-Encoding") == "gzip" else r.read()

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 FENCE_AFTER, ACK_TIMEOUT = 5, 5  # the agent's defaults, in seconds
 SWAP_AFTER = 4  # what the lane spare gives the replicas
+RESCUE_AFTER = 3  # what the lane aside gives the rescuer
+DETOUR = 3  # "about two seconds", after which a host ships through a follower
 TAKEOVER = 4  # the slowest close that a standby allows
 COMMIT = 1.5  # allowed for a host's rest and one commit
 ELECTION, GRACE = 3, 3  # allowed for a new leader, and its grace

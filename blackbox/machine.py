@@ -15,7 +15,7 @@ from blackbox.connection import Client, UnixConnection
 from blackbox.records import Log, Record
 
 # How far above a run's first port each of these services listens
-PORTS = {"tally": 20, "rival": 21, "webhook": 22, "kafka": 23, "stripe": 24, "signer": 25}
+PORTS = {"tally": 20, "rival": 21, "webhook": 22, "kafka": 23, "stripe": 24, "signer": 25, "aside": 26}
 
 
 class Node:
@@ -51,11 +51,13 @@ class Node:
     biller: str = ""  # the name of a biller's certificate
     db: str  # that biller's database
     rival: bool = False  # a second biller on that database, with the cells in the other order
+    history: int = 0  # those billers' --history in seconds, or 0
     serves_bills: bool = False  # those billers listen for requests
     consumer: bool = False  # followers and deliveries of the bills in that database, and their receivers
     signer: bool = False
     joins: bool = False  # its agent gets a name and a certificate from the signer
     tracker: bool = False  # a second daemon, which uses the agent's tracker
+    daemon: bool = False  # a second daemon, which uses the Python client and may be killed
 
     # The load
     origin: float = 0  # when it starts, in Unix seconds

@@ -17,6 +17,8 @@ Log = Callable[..., object]  # writes its keyword arguments as one record
 Span = tuple[float, float]  # from and to, in seconds of true time
 Findings = dict[str, list[object]]  # the evidence for each complaint
 
+PROBE_TENANT = "probe"  # of every event that a probe sends
+
 _seconds: dict[str, int] = {}
 
 
@@ -47,6 +49,8 @@ def key(event: Record) -> str:
     """What the writer called it. A host that may keep its ids local sends each as a label too."""
     if event.get("tenant", "").startswith("tracked-"):  # a tracker names its own events
         return f"tracker {event['host']}/{event['epoch']}/{event['seq']}"
+    if event.get("tenant") == PROBE_TENANT:
+        return f"probe {event['host']}/{event['epoch']}/{event['seq']}"
     return str(event.get("labels", {}).get("k") or event.get("id"))
 
 

@@ -39,4 +39,13 @@ SCENARIOS = [
     Scenario("trackers", "random", 110, "--lines --trackers --lanes host,replica --only kill,restart,pause,cut_off"),
     Scenario("copies", "random", 150, "--relay --lines --copies --store-bytes 32MiB --lanes replica,disk"),
     Scenario("flood", "random", 110, "--relay --cells 1 --lanes flood"),
+    Scenario(
+        "daemons",
+        "random",
+        110,
+        "--lines --late --history 20 --lanes daemon,replica,biller --only kill,kill_both,pause",
+    ),
+    Scenario("small-steps", "random", 100, "--lanes clock,aside --only host_slightly"),
+    Scenario("inputs", "random", 50, "--lanes inputs,replica"),
+    Scenario("leaving", "random", 70, "--lanes leaving,archive"),
 ]

@@ -5,7 +5,7 @@ import threading
 import traceback
 from collections.abc import Callable
 
-from blackbox.clients import archive, bills, final, readers, searches, stream, tracker, webhook, writer
+from blackbox.clients import archive, bills, daemon, final, readers, searches, stream, tracker, webhook, writer
 from blackbox.machine import Node, note
 
 CLIENTS: dict[str, Callable[..., None]] = {
@@ -23,6 +23,7 @@ CLIENTS: dict[str, Callable[..., None]] = {
     "usage": stream.usage,
     "webhook": webhook.webhook,
     "tracker": tracker.tracker,
+    "daemon": daemon.daemon,
 }
 
 

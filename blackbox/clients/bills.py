@@ -120,12 +120,13 @@ def take_bills(n: Node, name: str, db: str) -> tuple[list[Record], tuple[str, st
 
 def final_bills(n: Node) -> None:
     rows, to = take_bills(n, n.biller, n.db)
+    log = n.log("bills-" + n.biller)
     tenants = sorted({r["tenant"] for r in rows if truth.kind(r["tenant"])})
     for tenant in random.sample(tenants, min(40, len(tenants))):
-        with contextlib.suppress(subprocess.SubprocessError):
-            n.log("bills-" + n.biller)(
-                k="explained", r={"tenant": tenant, "stays": bills(n, "--explain", "--tenant", tenant)}
-            )
+        try:
+            log(k="explained", r={"tenant": tenant, "stays": bills(n, "--explain", "--tenant", tenant)})
+        except (subprocess.CalledProcessError, subprocess.TimeoutExpired) as error:
+            log(k="unexplained", r={"tenant": tenant, "said": str(error.stderr)})
     with open(n.records("closers-" + n.biller), "w") as f:
         for name in ("tally", "rival") if n.rival else ("tally",):
             for r in lines(n.path(name + ".log")):

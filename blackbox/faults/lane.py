@@ -36,13 +36,16 @@ class Lane:
         while True:
             yield from self.deck.sample(self.faults, len(self.faults))
 
+    def is_over(self) -> bool:
+        return time.time() > self.fleet.end - 10
+
     def run(self) -> None:
         for fault in self.deal():
             self.rng = random.Random(self.deck.random())  # its own draws, so that timing cannot shift the next fault's
             self.seconds = self.rng.choice([0.2, 1, 2, 4, 8]) * self.rng.uniform(0.7, 1.2)
             time.sleep(self.rng.uniform(*self.rest))
             start = time.time()
-            if start > self.fleet.end - 10:
+            if self.is_over():
                 return
             try:
                 with contextlib.ExitStack() as self.held:

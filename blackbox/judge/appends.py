@@ -3,13 +3,23 @@
 from __future__ import annotations
 
 import collections
+import itertools
 
 from blackbox.connection import NO_REPLY, NOT_SENT
 from blackbox.judge.cell import Cell, Story
 from blackbox.judge.events import FIRST, content, place
 from blackbox.judge.landing import may_land
 from blackbox.judge.times import judge_saved, judge_unconfirmed
+from blackbox.limits import MAX_SKEW
 from blackbox.records import Record, clock, key, micros
+
+
+def is_ahead_of_a_slow_clock(story: Story, given: float, sent: float, landed: float) -> bool:
+    """Whether a right clock elsewhere can have given a time that was over --max-skew ahead of the host's slow clock."""
+    return given <= landed + MAX_SKEW and any(
+        -MAX_SKEW <= error < 0 and since < landed and sent < until + 0.1 and given > max(sent, since) + error + MAX_SKEW
+        for (since, error), (until, _) in itertools.pairwise(story.clocks)
+    )
 
 
 def judge_appends(cell: Cell) -> None:
@@ -126,6 +136,7 @@ def judge_appends(cell: Cell) -> None:
                         (host, clock(r["t0"]), first["saved"][:2], r["saved"][:2], got[0])
                     )
             t0, t1 = q["tries"][0]["t"], first["t1"]
+            story.tries[t0] = [r["t"] for r in q["tries"]]
             if all(got):
                 cell.confirmed.append((story, t0, t1, first["saved"][-1], got[-1]))
                 spans[q["r"].split(".")[0] if story.copies else ""].append((t0, t1, got[0]["at"], got[-1]["at"]))
@@ -152,10 +163,12 @@ def judge_appends(cell: Cell) -> None:
             count["time events marked guessed"] += 1
             story = cell.stories[e["host"]]
             given = micros(e.get("labels", {}).get(FIRST) or e.get("reported_time", e["time"])) / 1e6
-            if any(at - 0.1 <= given <= at + by + 0.1 for at, by in story.steps_back):
+            if any(at < page["t1"] and lo - 0.1 <= given <= hi + 0.1 for at, lo, hi in story.shown_twice):
                 count["time of them with a time that a small step back showed twice"] += 1
+            elif is_ahead_of_a_slow_clock(story, given, cell.sent.get(key(e), 0), page["t1"]):
+                count["time of them with a time that only a slow clock took for the future"] += 1
             elif not story.near(story.gross + story.copies + story.wipes, 0, page["t1"], 1):
                 bad["time: an event is guessed on a host with one journal and a right clock"].append(e)
     for unsent in landed.keys() - cell.sent.keys():
-        if not unsent.startswith("tracker "):  # P9 judges those
+        if not unsent.startswith(("tracker ", "probe ")):  # the lines P9 and probes judge those
             bad["P1 never sent"].append(landed[unsent])

@@ -46,7 +46,7 @@ class Story:
             + [(t, t + 40) for t, _ in self.copies]
             + [(r["t0"], r["t"] + 20) for r in cell.ops(host, "operator")]
         )
-        self.wipes = moments("wipe")
+        self.wipes = moments("wipe", "set_aside")
         self.disposable = all("--ack=landed" in r["flags"] for r in self.runs)
         modes = [(r["t"], "--ack=landed" in r["flags"]) for r in self.runs]
         self.switches: list[float] = [b[0] for a, b in zip(modes, modes[1:]) if a[1] != b[1]]  # changes of --ack
@@ -61,11 +61,11 @@ class Story:
         self.fast_boots = [
             (r["t"], r["args"][0]) for r in steps if r["args"][0] > 5 and self.near(self.boots, r["t"], r["t"], 1)
         ]
-        self.steps_back = [
-            (b["t"], a["args"][0] - b["args"][0])
-            for a, b in zip([{"args": [0]}] + steps, steps)
-            if 0 < a["args"][0] - b["args"][0] <= 5
-        ]
+        small = [(t, was, now) for (_, was), (t, now) in zip(self.clocks, self.clocks[1:]) if 0 < was - now <= 5]
+        self.steps_back = [(t, was - now) for t, was, now in small]
+        # When each small step back was made, and the first and last time that the clock then showed again
+        self.shown_twice = [(t, t + now, t + was) for t, was, now in small]
+        self.tries: dict[float, list[float]] = {}  # when each request was sent, by its first time
         cell.stories[host] = self
 
     def near(self, spans: Iterable[Span], t0: float, t1: float, slack: float) -> bool:

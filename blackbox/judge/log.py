@@ -10,7 +10,7 @@ from operator import itemgetter
 from blackbox.connection import NO_REPLY, NOT_SENT
 from blackbox.judge.cell import Cell
 from blackbox.judge.events import M, term
-from blackbox.records import Findings, Record, clock, micros, page_hash, rfc3339
+from blackbox.records import Findings, Record, Span, clock, micros, page_hash, rfc3339
 
 
 def compare_window(bad: Findings, what: str, m: Record, start: int, cells: list[Cell]) -> None:
@@ -78,9 +78,9 @@ def judge_gate(cell: Cell, name: str, page: Record, at: int, n: int) -> None:
     if page["gate"] == "unstated" and any(usage) or page["gate"] == "refused" and usage[:1] == [False]:
         cell.bad["level: the gate is misplaced"].append((name, at, page["gate"], page["a"]))
     if (
-        any(usage)
+        any(cell.levels.setdefault(i, page["level"]) != page["level"] for i in range(at, at + n))
+        or any(usage)
         and page["level"] != 2
-        or any(cell.levels.setdefault(i, page["level"]) != page["level"] for i in range(at, at + n))
     ):
         cell.bad["level: a page has the wrong level"].append((name, at, page["level"], page["a"]))
 
@@ -119,24 +119,42 @@ def judge_watermarks(cell: Cell) -> None:
         )
 
 
+def committed(cell: Cell, kind: str, host: str, epoch: int) -> Span:
+    """A notice committed after the last query whose cursor was short of it began, and before a reader had it."""
+    offset = 0
+    for page in cell.pages:
+        if any((x["kind"], x["host"], x["epoch"]) == (kind, host, epoch) for x in page["notices"]):
+            return max((q["t0"] for q in cell.queries if cell.offsets.get(q["c"], M) < offset), default=0), page["t1"]
+        offset += len(page["ev"])
+    return 0, 0
+
+
 def is_superseded(cell: Cell, host: str, epoch: int, by: float) -> bool:
     """Whether the epoch can have been ended by a change of --ack or by a new disk, as later appends show."""
     story = cell.stories[host]
+    own = [(t0, t1, saved[0]) for s, t0, t1, saved, _ in cell.confirmed if s is story]
+    enrolled_after, enrolled_by = committed(cell, "enrolled", host, epoch)
+    fenced_after = committed(cell, "fenced", host, epoch)[0]
 
     def oldest_epoch_after(t: float) -> int:
-        return min((int(saved[0]) for s, t0, _, saved, _ in cell.confirmed if s is story and t0 > t), default=M)
+        return min((landed_in for t0, _, landed_in in own if t0 > t), default=M)
+
+    def was_destroyed(wiped: float) -> bool:
+        return enrolled_after < wiped and epoch < oldest_epoch_after(wiped)
 
     def left_out_a_retry(wiped: float) -> bool:
         """A new disk ends its epoch to leave out a retry that the destroyed disk had landed, and only then answers that retry."""
-        own = [(t0, t1, saved[0]) for s, t0, t1, saved, _ in cell.confirmed if s is story]
-        last_used = max((t0 for t0, _, landed_in in own if landed_in == epoch), default=wiped)
-        return any(t0 < wiped <= last_used < t1 and landed_in < epoch for t0, t1, landed_in in own)
+        ended_after = max([fenced_after, wiped] + [t0 for t0, _, landed_in in own if landed_in == epoch])
+        return wiped < enrolled_by and any(
+            t0 < wiped and ended_after < t1 and landed_in < epoch and any(wiped < t < by for t in story.tries[t0])
+            for t0, t1, landed_in in own
+        )
 
     switched = any(t - 1 < by and epoch <= oldest_epoch_after(t) for t in story.switches)
     return (
         switched
         or story.disposable
-        and any(t < by and (epoch < oldest_epoch_after(t) or left_out_a_retry(t)) for t, _ in story.wipes)
+        and any(t < by and (was_destroyed(t) or left_out_a_retry(t)) for t, _ in story.wipes)
     )
 
 

@@ -52,3 +52,14 @@ def judge_trackers(check: Check) -> None:
                 allowed = (200, NOT_SENT, NO_REPLY, 410, 500, 503, 507) + (404,) * (r["method"] == "POST")
                 if r["s"] not in allowed and r["reply"]["error"]["code"] != "level":
                     check.bad["trackers: a good request was refused"].append((name, clock(r["t"]), r))
+
+
+def judge_daemons(check: Check) -> None:
+    for name, r in ((name, r) for cell in check.cells for name, records in cell.named("daemon-") for r in records):
+        if r["k"] == "refused":
+            check.bad["daemons: a good change was refused"].append((name, clock(r["t"]), r))
+        elif r["k"] == "replayed":
+            check.count["daemons histories that were " + ("whole" if r["whole"] else "partial")] += 1
+            check.count["daemons confirmed changes given again"] += r["again"]
+    if "daemon" in check.options["lanes"] and not check.count["daemons confirmed changes given again"]:
+        check.bad["daemons: no history was replayed, so the run shows nothing"].append("")

@@ -9,6 +9,7 @@ from typing import Any
 from blackbox.judge.cell import Cell
 from blackbox.judge.check import Check
 from blackbox.judge.events import TAKES, place
+from blackbox.judge.inheriting import may_inherit_otherwise
 from blackbox.records import Record, key, micros, rfc3339
 
 
@@ -47,19 +48,15 @@ def may_be_billed(check: Check, r: Record) -> bool:
 
 
 def may_inherit_at_level_1(check: Check, r: Record) -> bool:
-    """Whether an entry is the known limit: its window has an adopt of level 1 that lacks a size, just after another host's event."""
-    if r["reason"] != "unknown_size" or not r["detail"].startswith("stays"):
-        return False
+    """Whether the sandbox's events account for an entry that says so."""
     events = [
-        (c, e) for c in check.cells for e in c.stream if (e["tenant"], e["sandbox"]) == (r["tenant"], r["sandbox"])
+        (c.number, c.levels[e["at"]], e)
+        for c in check.cells
+        for e in c.stream
+        if (e["tenant"], e["sandbox"]) == (r["tenant"], r["sandbox"])
     ]
-    for cell, e in events:
-        lacks_size = not {"vcpu_milli", "memory_mib"} <= e.get("values", {}).keys()
-        in_window = 0 <= place(e) - micros(r["for_window_start"]) < check.width
-        if e["type"] == "adopt" and lacks_size and in_window and cell.levels[e["at"]] == 1:
-            if any((c, x["host"]) != (cell, e["host"]) and abs(place(e) - place(x)) < 2 * 10**6 for c, x in events):
-                return True
-    return False
+    start = micros(r["for_window_start"])
+    return may_inherit_otherwise(events, start, start + check.width)
 
 
 def judge_rules(check: Check) -> None:
@@ -98,8 +95,12 @@ def judge_rules(check: Check) -> None:
         ):
             check.bad["rows: a guessed event is not listed on the bill"].append((name, e))
         for r in check.printed(name, "unresolved"):
-            if may_inherit_at_level_1(check, r):
-                check.count["rows listed for an adopt with no size at level 1"] += 1
+            if r["reason"] == "forgotten" and check.options["history"]:  # forgetting.py judges those
+                continue
+            if r["reason"] == "unknown_size" and r["detail"].startswith("stays"):
+                check.count["rows listed for an adopt of level 1"] += 1
+                if not may_inherit_at_level_1(check, r):
+                    check.bad["rows: unresolved, but both levels give the same terms"].append((name, r))
                 continue
             (
                 check.notes

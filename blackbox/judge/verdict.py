@@ -12,10 +12,12 @@ from blackbox.judge.cell import Cell
 from blackbox.judge.check import Check
 from blackbox.judge.closing import judge_closing
 from blackbox.judge.consumers import judge_consumers
+from blackbox.judge.forgetting import judge_forgetting
 from blackbox.judge.landing import drops, landing
 from blackbox.judge.lines import bill_lines
 from blackbox.judge.log import judge_leaving, judge_order, judge_paging, judge_stalls, judge_watermarks, judge_windows
-from blackbox.judge.paths import judge_counters, judge_joined, judge_trackers
+from blackbox.judge.paths import judge_counters, judge_daemons, judge_joined, judge_trackers
+from blackbox.judge.probes import judge_probes
 from blackbox.judge.rows import judge_rules
 from blackbox.judge.searches import judge_archive, judge_searches
 from blackbox.judge.takeovers import spares, standby
@@ -64,6 +66,9 @@ LINES = {
     "trackers": "the agent's tracker takes every change",
     "relay": "followers relayed hosts' messages",
     "copies": "replicas copied packed files",
+    "daemons": "a tracker takes a crashed daemon's history",
+    "history": "tally --history forgets, and lists only what may need a forgotten sandbox",
+    "probes": "each probe has the outcome that the manual gives",
 }
 
 
@@ -116,6 +121,9 @@ def judge_across_cells(cells: list[Cell], without: Collection[str]) -> Check:
     judge_counters(check)
     judge_joined(check)
     judge_trackers(check)
+    judge_daemons(check)
+    judge_probes(check)
+    judge_forgetting(check)
     if check.options["consumers"]:
         judge_consumers(check)
         judge_usage(check)

@@ -31,7 +31,7 @@ def main() -> None:
     p.add_argument(
         "--lanes",
         default="replica,disk,host,biller,archive",
-        help="which kinds of random fault; there are also copy, damage, clock, flood, spot, standby, spare, join, failover and delivery",
+        help="which kinds of random fault or probe; README.md lists them",
     )
     p.add_argument("--only", default="", help="keeps to these faults, in each lane that has any of them")
     p.add_argument(
@@ -54,6 +54,7 @@ def main() -> None:
     p.add_argument("--crowd", type=int, default=0, help="idle hosts in the first cell; over 64 make it ship lazily")
     p.add_argument("--released", help="for upgrade: the binary to begin with")
     p.add_argument("--from-archive", action="store_true", help="for recover: no disk is left")
+    p.add_argument("--history", type=int, default=0, help="the --history of the billers of PostgreSQL, in seconds")
     p.add_argument("--relay", action="store_true", help="replicas run with --relay-from 1")
     p.add_argument("--copies", action="store_true", help="require that replicas copied packed files from one another")
     p.add_argument("--trackers", action="store_true", help="each host also has a daemon that uses the agent's tracker")

@@ -95,6 +95,24 @@ def damage(n: Node, folder: str, back: int) -> None:
             f.write(bytes([data[at] ^ 0x55]))
 
 
+def damage_text(n: Node, host: str, text: str) -> None:
+    """Flips a byte of the record of a stopped journal that has that text."""
+    for path in glob.glob(f"{n.data}/{host}/*.seg"):
+        with open(path, "r+b") as f:
+            if (at := f.read().find(text.encode())) >= 0:
+                f.seek(at)
+                f.write(b"?")
+                return
+    raise LookupError("no record has " + text)
+
+
+def set_aside(n: Node, host: str, to: str) -> None:
+    """Takes a stopped host's journal away, so that its agent starts with an empty directory."""
+    os.rename(f"{n.data}/{host}", to)
+    shutil.rmtree(n.data + "/witness")
+    remove(n.path(host + ".resume"))
+
+
 def wipe(n: Node, host: str) -> None:
     """Destroys a stopped host's journal. The checker then excuses what a declared loss covers."""
     shutil.rmtree(f"{n.data}/{host}")

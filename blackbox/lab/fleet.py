@@ -50,6 +50,7 @@ class Fleet:
         )
         self.crowd: list[subprocess.Popen[bytes]] = []
         self.crowd_dir = ""
+        self.strays: list[subprocess.Popen[bytes]] = []  # the services that probes have started
         self.joined: dict[str, str] = {}  # the name that the signer gave to each joined machine's host
         self.origin = 0.0  # when the load starts
         self.end = 0.0  # when the faults end
@@ -97,7 +98,7 @@ class Fleet:
         if "join" in a.lanes:
             self.join_hosts()
         url = f"postgres://postgres@127.0.0.1:{database}/postgres?sslmode=disable"
-        billers = self.add("pg", biller="biller-a", rival=True, db=url, serves_bills=a.consumers)
+        billers = self.add("pg", biller="biller-a", rival=True, db=url, serves_bills=a.consumers, history=a.history)
         billers.change("flags", ["--by-tenant"] * a.grants)
         self.add("lite", biller="biller-b")
         self.origin, self.rng = time.time() + 4 * a.cells, random.Random(a.seed)
@@ -169,6 +170,7 @@ class Fleet:
                 roaming=80 * a.cells,
                 truth=a.seconds,
                 tracker=a.trackers,
+                daemon="daemon" in a.lanes,
             )
             self.add(f"c{c}{h}x", cell=c, agents={h: 20}, origin=self.origin, seed="clone")
             self.draw_flags(f"c{c}{h}", first=True)
@@ -260,9 +262,9 @@ class Fleet:
         self.on("consumer", "down", "deliver", "stream", "follow")
 
     def stop(self) -> None:
-        for p in self.crowd:
+        for p in self.crowd + self.strays:
             p.kill()
-        for p in self.crowd:
+        for p in self.crowd + self.strays:
             p.wait()
         if self.crowd_dir:
             shutil.rmtree(self.crowd_dir)

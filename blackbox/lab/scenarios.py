@@ -13,6 +13,7 @@ from blackbox.faults.archive import Archive
 from blackbox.faults.biller import Biller
 from blackbox.faults.clocks import Clock
 from blackbox.faults.copies import Copy
+from blackbox.faults.daemon import Daemon
 from blackbox.faults.damage import Damage
 from blackbox.faults.delivery import Delivery
 from blackbox.faults.disk import Disk
@@ -28,6 +29,10 @@ from blackbox.lab.fleet import HOSTS, Fleet
 from blackbox.lab.processes import op, pids
 from blackbox.lab.services import chosen
 from blackbox.machine import note
+from blackbox.probes.aside import Aside
+from blackbox.probes.inputs import Inputs
+from blackbox.probes.leaving import Leaving
+from blackbox.probes.recovery import Recovery
 from blackbox.records import lines, rfc3339
 
 
@@ -36,10 +41,12 @@ def calm(fleet: Fleet) -> None:
 
 
 def random_faults(fleet: Fleet) -> None:
-    lanes = [Biller(fleet), Flood(fleet), Standby(fleet), Failover(fleet), Delivery(fleet), Join(fleet)] + [
+    lanes = [Biller(fleet), Flood(fleet), Standby(fleet), Failover(fleet), Delivery(fleet), Join(fleet)]
+    lanes += [Aside(fleet)]
+    lanes += [
         kind(fleet, c)
         for c in range(fleet.args.cells)
-        for kind in (Replica, Disk, Host, Copy, Damage, Clock, Archive, Spot, Spare)
+        for kind in (Replica, Disk, Host, Copy, Damage, Clock, Archive, Spot, Spare, Daemon, Inputs, Leaving)
     ]
     threads = [
         threading.Thread(target=lane.run, daemon=True)
@@ -189,6 +196,8 @@ def recover(fleet: Fleet) -> None:
         for c in range(1, fleet.args.cells):
             raise_level(fleet, c)
         time.sleep(6)
+    probes = Recovery(fleet)
+    probes.recover("recovering a cell that serves", ahead=-1)
     with lane.cut_from_store("c0" + fleet.rng.choice(["h2", "h3", "h4"])):
         time.sleep(fleet.rng.uniform(0, 6))
         with fleet.net.cut(
@@ -206,6 +215,7 @@ def recover(fleet: Fleet) -> None:
         fleet.on("pg", "down", "tally", "rival")
         fleet.on("c0obs", "down")
         seen = max(r["w"] for r in lines(fleet.nodes["c0obs"].records("poller")) if r["k"] == "wm")
+        probes.remember()
         for name in "reader-0", "reader-1", "reader-2", "poller", "searcher":
             os.remove(fleet.nodes["c0obs"].records(name))
         fleet.on(others + [survivor] * fleet.args.from_archive, "empty")
@@ -239,6 +249,7 @@ def recover(fleet: Fleet) -> None:
             )
 
         step("--watermark", rfc3339(int((stopped + fleet.rng.choice([0, 5])) * 1e6)))
+        probes.recover("recovering to a future time", ahead=3600)
         step("--bills", fleet.nodes["pg"].db)
     time.sleep(5)
     step("--confirm")
@@ -246,6 +257,7 @@ def recover(fleet: Fleet) -> None:
     fleet.on("pg lite", "up", "tally", "rival")
     fleet.on("c0obs c0arc", "up", "")
     time.sleep(10)
+    probes.replay()
     random_faults(fleet)
 
 

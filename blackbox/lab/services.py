@@ -51,7 +51,7 @@ def host_services(n: Node, binary: str, host: str) -> Services:
         agent.append("--rejoin")
     if n.punctual:
         agent.append("--grace=1s")
-    daemons = ["writer"] + ["tracker"] * n.tracker
+    daemons = ["writer"] + ["tracker"] * n.tracker + ["daemon"] * n.daemon
     return {"agent-" + host: agent} | {f"{name}-{host}": client_command(n, name, host) for name in daemons}
 
 
@@ -64,6 +64,7 @@ def database_services(n: Node) -> Services:
 def biller_services(n: Node, binary: str) -> Services:
     tally = [binary, "tally", "--db=" + n.db, "--scratch-dir=" + n.data, f"--tls-dir={n.tls}/{n.biller}"]
     tally += ["--log-format=json", *(n.setting("flags", []) if n.modern() else [])]
+    tally += [f"--history={n.history}s"] * bool(n.history)
     cells = ["--store=" + ",".join(c) for c in n.cells]
     s = {"tally": tally + cells}
     if n.rival:

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from blackbox.records import Run, rfc3339
 from blackbox.selftest import spoil_consumers as consumers
+from blackbox.selftest import spoil_probes as probes
 from blackbox.selftest.spoil import (
     adjusted,
     bump,
@@ -16,6 +17,7 @@ from blackbox.selftest.spoil import (
     dropped_young,
     early,
     events,
+    fences_an_unused_epoch,
     fences_its_newest_epoch,
     found,
     future_time_forgotten,
@@ -30,6 +32,7 @@ from blackbox.selftest.spoil import (
     last_confirmed,
     last_read,
     late,
+    listed_as_forgotten,
     local_host_dropped,
     lost_with_the_disk,
     middle,
@@ -39,11 +42,13 @@ from blackbox.selftest.spoil import (
     never_added,
     never_dropped,
     never_dropped_host,
+    never_forgets,
     no_host_failed,
     none_held,
     of_kind,
     one_cell_only,
     page,
+    plain_move_listed,
     printed,
     ran_longer,
     refused,
@@ -578,4 +583,34 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
         "P3 readers differ",
         lambda f: bump(next(r for r in last_read(f) if r.get("n")), "h"),
     ),
+    (
+        CALM,
+        "a time after a clock became slow is marked",
+        "time: an event is guessed",
+        lambda f: guessed_after_a_step_back(f, ago=1.5, was=0, now=-3),
+    ),
+    (
+        CALM,
+        "an event is marked before its clock steps",
+        "time: an event is guessed",
+        lambda f: guessed_after_a_step_back(f, ago=-4.5, was=0, now=-5),
+    ),
+    (CALM, "a plain move at level 1 is listed", "rows: unresolved", plain_move_listed),
+    (SPOT, "a new disk fences an unused epoch, with no retry waiting", "P6 left or fenced", fences_an_unused_epoch),
+    (
+        "daemons",
+        "a replayed meter is billed again",
+        "P9 wrong total",
+        lambda f: bump(row(f, "tracked")["values"], "net_bytes"),
+    ),
+    (
+        "daemons",
+        "a change is refused when it is given again",
+        "daemons: a good change",
+        lambda f: f[0]["daemon-h1"].append({"k": "refused", "t": 0}),
+    ),
+    ("daemons", "forgetting takes back a charge", "history: a row", lambda f: bump(row(f, "still"), "running_us", -1)),
+    ("daemons", "a new sandbox is listed as forgotten", "history: a sandbox is listed", listed_as_forgotten),
+    ("daemons", "--history forgets nothing", "history: nothing was forgotten", never_forgets),
 ]
+PLANTS += [probes.plant(*wrong) for wrong in probes.WRONG]

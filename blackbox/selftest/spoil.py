@@ -305,19 +305,64 @@ def fences_its_newest_epoch(f: Run) -> None:
     last_page["notices"].append({"kind": "fenced", "host": host, "epoch": epoch, "by": host})
 
 
-def guessed_after_a_step_back(f: Run) -> None:
-    """A clock stepped back by 1 s, and an event of 2 s later is marked."""
+def fences_an_unused_epoch(f: Run) -> None:
+    """A new disk fences an epoch that has confirmed nothing. It had answered its only retry long before."""
+    fences_its_newest_epoch(f)
+    c, wipe = next((c, r) for c in f for r in c["ops"] if r["k"] == "wipe")
+    host = wipe["hosts"][0]
+    epoch = max(e["epoch"] for e in events([c]) if e["host"] == host)
+    wiped = max(r["t"] for r in c["ops"] if r["k"] == "wipe" and r["hosts"] == [host])
+    replies = [r for r in c["writer-" + host] if r["k"] == "rep" and r["s"] == 200]
+    [r for r in replies if r["t1"] < wiped and not r["saved"][0][4]][-1]["t1"] = wiped + 0.001
+    for r in replies:
+        if r["saved"][-1][0] == epoch:
+            r.update(s=500, err={"code": "internal"})
+    c["ops"].append(wipe | {"t": wiped})  # so that the count of its new disks allows one more fence
+
+
+def guessed_after_a_step_back(f: Run, ago: float = 2, was: int = 1, now: int = 0) -> None:
+    """An event is marked, so many seconds after its host's clock went from one error to another."""
     e = page(f)["ev"][0]
     e["guessed"], t = True, micros(e.get("reported_time", e["time"])) / 1e6
-    f[-1]["ops"] += [{"k": "offset", "hosts": [e["host"]], "t": t - ago, "args": [by]} for ago, by in ((4, 1), (2, 0))]
+    steps = (t - ago - 10, was), (t - ago, now)
+    f[-1]["ops"] += [{"k": "offset", "hosts": [e["host"]], "t": at, "args": [by]} for at, by in steps]
+
+
+def plain_move_listed(f: Run) -> None:
+    """At level 1, the bill lists a sandbox that moved with no size, though no copy of it was dropped."""
+    for r in (r for c in f for records in c.values() for r in records if "level" in r):
+        r["level"] = 1
+    heard: dict[str, Record] = {}
+    for e in (e for e in events(f) if e["tenant"].startswith("failover")):
+        last, heard[e["sandbox"]] = heard.get(e["sandbox"], e), e
+        if e["type"] == "adopt" and last["host"] != e["host"] and micros(e["time"]) - micros(last["time"]) < 1.9e6:
+            del e["values"]["vcpu_milli"]
+            return list_as_unknown(f, e)
+    raise StopIteration
 
 
 def size_unknown(f: Run) -> None:
     """The bill lists an adopt with no size, as it may only at level 1."""
-    e = middle(events(f), lambda e: e["type"] == "adopt" and "vcpu_milli" not in e.get("values", {}))
+    list_as_unknown(f, middle(events(f), lambda e: e["type"] == "adopt" and "vcpu_milli" not in e.get("values", {})))
+
+
+def list_as_unknown(f: Run, e: Record) -> None:
     start = rfc3339(micros(e["time"]) // (2 * 10**6) * (2 * 10**6))
     entry = e | {"reason": "unknown_size", "detail": "stays: 1", "window_start": start, "for_window_start": start}
     f[0]["bills-biller-a"].append({"k": "unresolved", "r": entry})
+
+
+def listed_as_forgotten(f: Run) -> None:
+    """A sandbox is listed in the window of its punctual claim, which would excuse its tenant's total."""
+    claim = middle(
+        events(f), lambda e: e["tenant"][:5] == "still" and e["type"] == "claim" and "reported_time" not in e
+    )
+    list_as_unknown(f, claim)
+    f[0]["bills-biller-a"][-1]["r"]["reason"] = "forgotten"
+
+
+def never_forgets(f: Run) -> None:
+    f[0]["bills-biller-a"][:] = [r for r in f[0]["bills-biller-a"] if r["k"] != "unexplained"]
 
 
 def keeps_its_locks(f: Run) -> None:
