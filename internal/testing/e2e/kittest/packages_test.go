@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-const clientVersion = "0.4.0"
+const clientVersion = "0.5.0"
 
 // runIn runs a command that must succeed, and returns its output.
 func runIn(t *testing.T, dir, program string, args ...string) string {
