@@ -6,6 +6,8 @@
 
 **Cause.** After a start, a journal keeps its bound still for 3 s, so that callers' retries keep their times. The leader was not told, and blamed the link for any late bound that it could not explain.
 
-**Still open.** The host's report should say that it waits, and a late bound should then have a cause of its own. Give that the reason `backlog`, as `slow_link` has. With the reason `hold`, every returning host would stop the frontier for 3 s.
+**Fix.** The host's report says that it waits, and a late bound then has the cause `awaits_retries`. Its reason is `backlog`, as that of `slow_link` is, so the frontier passes the host just as before. With the reason `hold`, every returning host would have stopped the frontier for 3 s.
 
-**Test.** `TestAHostThatHasJustStartedIsNotBlamedOnItsLink`, which expects the failure.
+**Cost.** One more field in a report, which an older leader ignores. An older agent is described as before, and so is any host until its first report arrives.
+
+**Test.** `TestAHostThatHasJustStartedIsNotBlamedOnItsLink`.

@@ -36,7 +36,12 @@ func (j *Journal) awaitingRetries(now clock.Now) bool {
 		}
 	}
 	w.wanted = false
-	return now.Boot < w.until && j.state.Seal == nil
+	return j.AwaitsRetries(now)
+}
+
+// AwaitsRetries reports whether a wait for callers' retries is under way.
+func (j *Journal) AwaitsRetries(now clock.Now) bool {
+	return now.Boot < j.retries.until && j.state.Seal == nil
 }
 
 // NoteOpened takes the time at which Open returned. Nobody could retry before that, so a wait that

@@ -53,7 +53,7 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	}
 	if now.Boot-s.reportAt >= Heartbeat || r.trouble != s.report.trouble || (r.backlog > 0) != (s.report.backlog > 0) || up.Batch.GetBacklog() {
 		if beat || up.Batch != nil || r.backlog > 0 && s.report.backlog == 0 {
-			up.Report = &wire.Report{SavedSeq: uint64(s.j.Saved().Seq), BacklogBytes: r.backlog, Trouble: r.trouble, Detail: r.detail}
+			up.Report = &wire.Report{SavedSeq: uint64(s.j.Saved().Seq), BacklogBytes: r.backlog, Trouble: r.trouble, Detail: r.detail, AwaitsRetries: s.j.AwaitsRetries(now)}
 			s.testify(up.Report, now)
 			s.report, s.reportAt = r, now.Boot
 		}

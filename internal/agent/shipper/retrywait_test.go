@@ -1,7 +1,6 @@
 package shipper
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -20,11 +19,8 @@ func TestAHostThatHasJustStartedIsNotBlamedOnItsLink(t *testing.T) {
 	w.run(10 * time.Second)
 	m.retryWait, m.cut = journal.RetryWait, false
 	m.reboot()
-	switch waiting := holderAfter(journal.RetryWait / 2); waiting.Cause {
-	case cell.CauseSlowLink:
-		testkit.KnownBug(t, 2104, fmt.Errorf("while it waits for retries, it is %+v", waiting))
-	default:
-		testkit.KnownBug(t, 2104, nil)
+	if waiting := holderAfter(journal.RetryWait / 2); waiting.Cause != cell.CauseAwaitsRetries {
+		t.Errorf("while it waits for retries, it is %+v", waiting)
 	}
 	if later := holderAfter(journal.RetryWait); later.Reason != cell.Healthy {
 		t.Errorf("after its wait, it is %+v", later)

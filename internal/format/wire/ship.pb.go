@@ -1059,9 +1059,10 @@ type Report struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	SavedSeq uint64                 `protobuf:"varint,1,opt,name=saved_seq,json=savedSeq,proto3" json:"saved_seq,omitempty"`
 	// Backlog not yet sent. More than zero asks for credit.
-	BacklogBytes uint64  `protobuf:"varint,2,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
-	Trouble      Trouble `protobuf:"varint,3,opt,name=trouble,proto3,enum=plimsoll.Trouble" json:"trouble,omitempty"`
-	Detail       string  `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	BacklogBytes  uint64  `protobuf:"varint,2,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	Trouble       Trouble `protobuf:"varint,3,opt,name=trouble,proto3,enum=plimsoll.Trouble" json:"trouble,omitempty"`
+	Detail        string  `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	AwaitsRetries bool    `protobuf:"varint,5,opt,name=awaits_retries,json=awaitsRetries,proto3" json:"awaits_retries,omitempty"` // it keeps its bound still, so that its callers' retries keep their times
 	// The time by a clock that has not stepped, if it has one. It is steady if it has agreed with the
 	// cell clock during this boot.
 	Clock         int64 `protobuf:"fixed64,13,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -1126,6 +1127,13 @@ func (x *Report) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Report) GetAwaitsRetries() bool {
+	if x != nil {
+		return x.AwaitsRetries
+	}
+	return false
 }
 
 func (x *Report) GetClock() int64 {
@@ -2491,12 +2499,13 @@ const file_ship_proto_rawDesc = "" +
 	"\bby_grant\x18\x1e \x01(\bR\abyGrant\x12\x1b\n" +
 	"\tcopied_to\x18\x14 \x03(\tR\bcopiedTo\x12%\n" +
 	"\x05clues\x18( \x01(\v2\x0f.plimsoll.CluesR\x05clues\x121\n" +
-	"\brecalled\x18) \x03(\v2\x15.plimsoll.EpochLandedR\brecalled\"\xce\x01\n" +
+	"\brecalled\x18) \x03(\v2\x15.plimsoll.EpochLandedR\brecalled\"\xf5\x01\n" +
 	"\x06Report\x12\x1b\n" +
 	"\tsaved_seq\x18\x01 \x01(\x04R\bsavedSeq\x12#\n" +
 	"\rbacklog_bytes\x18\x02 \x01(\x04R\fbacklogBytes\x12+\n" +
 	"\atrouble\x18\x03 \x01(\x0e2\x11.plimsoll.TroubleR\atrouble\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12%\n" +
+	"\x0eawaits_retries\x18\x05 \x01(\bR\rawaitsRetries\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
 	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xeb\x05\n" +
 	"\x04Down\x12+\n" +

@@ -199,7 +199,7 @@ func (c *Core) Receive(s *Session, m Message, now clock.Now) {
 		}
 		c.term.hearClock(s, r, now)
 		// A copy, so that a session keeps nothing else of a message, however large.
-		s.report.SavedSeq, s.report.BacklogBytes = r.SavedSeq, r.BacklogBytes
+		s.report.SavedSeq, s.report.BacklogBytes, s.report.AwaitsRetries = r.SavedSeq, r.BacklogBytes, r.AwaitsRetries
 		s.report.Trouble, s.report.Detail = r.Trouble, draft.Clip(r.Detail)
 		s.account.Report(r.BacklogBytes)
 		s.noteRunsKnown()

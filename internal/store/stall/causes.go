@@ -54,6 +54,11 @@ var explanations = map[cell.Cause]explanation{
 		remedy: "run `plimsoll cell recover --bills DB {store} --replica SURVIVOR`; without that record, declare the host lost if it had been before the recovery, " +
 			"or if a copy of its journal had shipped in its place; " + thenConfirm,
 	},
+	cell.CauseAwaitsRetries: {
+		reason: cell.Backlog,
+		detail: "it has just started or filled its journal, and gives its callers a few seconds to retry",
+		remedy: "wait",
+	},
 	cell.CauseSlowLink: {
 		reason: cell.Backlog,
 		detail: "its events are arriving, slowly",

@@ -71,6 +71,8 @@ func (v *View) causeOf(c Connection) cell.Cause {
 		return cell.CauseStoreSlow
 	case late && (c.Queued || c.BoundInFlight):
 		return cell.CauseStoreBusy
+	case late && c.AwaitsRetries:
+		return cell.CauseAwaitsRetries
 	case stuck:
 		return cell.CauseNotArriving
 	case late:

@@ -82,6 +82,8 @@ type Connection struct {
 	LacksRoom bool
 	// PastHorizon is true if the host's next batch waits for the watermark to come nearer.
 	PastHorizon bool
+	// AwaitsRetries is true if the host keeps its bound still for its callers' retries.
+	AwaitsRetries bool
 	// SlowLink is true if a message from the host was lately slow to arrive.
 	SlowLink bool
 	// ClockBehind is how far the host's clock is behind the cell clock, or zero.
