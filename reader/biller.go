@@ -72,7 +72,7 @@ func (b *Biller) get(ctx context.Context, path string, wait time.Duration, reply
 		var body []byte
 		current := b.current.Load()
 		asking, cancel := context.WithTimeout(ctx, wait+patience)
-		err := b.net.Call(asking, b.addresses[current%uint64(len(b.addresses))], http.MethodGet, path, nil, &body)
+		err := b.net.Call(asking, b.address(current), http.MethodGet, path, nil, &body)
 		cancel()
 		if err == nil {
 			return json.Unmarshal(body, reply, trustNames)
@@ -81,7 +81,11 @@ func (b *Biller) get(ctx context.Context, path string, wait time.Duration, reply
 			return err
 		}
 		// A try that the caller ended counts too. Otherwise calls with a short deadline would never leave a frozen biller.
-		b.current.CompareAndSwap(current, current+1)
+		if ctx.Err() != nil && wait > 0 {
+			go b.passOverIfSilent(context.WithoutCancel(ctx), current)
+		} else {
+			b.current.CompareAndSwap(current, current+1)
+		}
 		if ctx.Err() == nil {
 			lastFailure = err
 		}
@@ -89,3 +93,14 @@ func (b *Biller) get(ctx context.Context, path string, wait time.Duration, reply
 	}
 	return errors.Join(ctx.Err(), lastFailure)
 }
+
+// passOverIfSilent follows a long poll that its caller has ended. A healthy biller was silent too, so it is asked with no wait.
+func (b *Biller) passOverIfSilent(ctx context.Context, current uint64) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if err := b.net.Call(ctx, b.address(current), http.MethodGet, "/v1/bills?limit=1", nil, nil); cell.CodeOf(err) == cell.Unavailable {
+		b.current.CompareAndSwap(current, current+1)
+	}
+}
+
+func (b *Biller) address(changes uint64) string { return b.addresses[changes%uint64(len(b.addresses))] }

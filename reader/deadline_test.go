@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
@@ -54,4 +55,34 @@ func TestCallsThatTheirCallerEndsReachEveryServerInTurn(t *testing.T) {
 			call(ctx) // which asks nobody, and so passes nobody over
 		}
 	}
+}
+
+func TestAPollThatItsCallerEndsLeavesOnlyAFrozenBiller(t *testing.T) {
+	var addrs []string
+	polled := make(chan bool)
+	for _, healthy := range []bool{false, true} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Has("wait") {
+				polled <- healthy
+			} else if healthy {
+				httpapi.Reply(w, struct{}{})
+				return
+			}
+			<-r.Context().Done()
+		}))
+		t.Cleanup(server.Close)
+		addrs = append(addrs, server.Listener.Addr().String())
+	}
+	biller, inARow := testkit.Must(reader.OpenBiller(reader.BillerOptions{Addresses: addrs})), 0
+	testkit.Eventually(t, "three polls in a row to go to the healthy biller", func() bool {
+		ctx, end := context.WithCancel(t.Context())
+		var calling sync.WaitGroup
+		calling.Go(func() { _, _ = biller.BillsPage(ctx, "", 0, time.Minute) })
+		if inARow++; !<-polled {
+			inARow = 0
+		}
+		end()
+		calling.Wait()
+		return inARow == 3
+	})
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A try that got no answer moves the client on, whoever ended it. A call that had ended before it asked anyone moves nothing. Python's `Cell` counts its patience from the first failure, as the other clients do.
 
-**Cost.** A client cannot tell a frozen server from an impatient caller. So a cancelled call also leaves a healthy server, and the next call may open a new connection or meet a frozen server first.
+**Cost.** A client cannot tell a frozen server from an impatient caller. So a cancelled call, unless it is a long poll (bug 2454), also leaves a healthy server, and the next call may open a new connection or meet a frozen server first.
 
 **Tests.** `TestCallsThatTheirCallerEndsReachEveryServerInTurn` in reader, failover.test.ts and test_transport.py.

@@ -67,7 +67,7 @@ export class Biller {
         const { reply } = await this.#transport.call<Reply>(address, { method: "GET", path, query, signal, timeoutMs: waitMs + ANSWER_MS });
         return reply;
       } catch (caught) {
-        if (signal?.aborted) this.#billers.passOver(address); // or calls with a short deadline would never leave a frozen biller
+        if (signal?.aborted) this.#billers.noteEnded(address, this.#transport, path, query, waitMs > 0);
         deadline ??= performance.now() + this.#patienceMs;
         if (!isTransient(failureOf(caught))) throw caught;
         this.#billers.passOver(address);

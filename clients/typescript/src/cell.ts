@@ -117,7 +117,7 @@ export class Cell {
       try {
         return await this.#ask(replica, path, query, signal);
       } catch (caught) {
-        if (signal?.aborted) this.#replicas.passOver(replica); // or calls with a short deadline would never leave a frozen replica
+        if (signal?.aborted) this.#replicas.noteEnded(replica, this.#transport, path, query, "wait" in query);
         const failure = failureOf(caught);
         if (failure.code === "cursor_expired") {
           expiry ??= failure;

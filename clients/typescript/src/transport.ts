@@ -14,6 +14,7 @@ import { after } from "./time.js";
 import { POOL_OPTIONS, type TlsDirectory } from "./tls.js";
 
 export const RETRY_PAUSE_MS = 100;
+const PROBE_MS = 1000;
 
 export interface CallOptions {
   /** Ends the call, which then throws the signal's reason. */
@@ -163,6 +164,19 @@ export class Rotation {
   /** Moves on once, although several concurrent calls may report the same address. */
   passOver(failed: string): void {
     if (failed === this.current) this.#index = (this.#index + 1) % this.all.length;
+  }
+
+  /**
+   * Takes a try that its caller has ended. It counts as a failure, or calls with a short deadline would never leave a
+   * frozen server. But a healthy server is silent during a long poll too, so it is first asked again with no wait.
+   */
+  noteEnded(address: string, transport: Transport, path: string, query: Query, wasPoll: boolean): void {
+    if (!wasPoll) {
+      this.passOver(address);
+      return;
+    }
+    const probe = { method: "GET", path, query: { ...query, wait: undefined, limit: 1 }, timeoutMs: PROBE_MS };
+    transport.call(address, probe).catch(() => this.passOver(address));
   }
 }
 

@@ -6,6 +6,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { Biller, Cell } from "../src/index.js";
+import { type Request, Transport } from "../src/transport.js";
 
 test("bug 2450: calls that their caller ends reach every server in turn", async (t) => {
   const addresses: string[] = [];
@@ -22,6 +23,25 @@ test("bug 2450: calls that their caller ends reach every server in turn", async 
       caller = new AbortController();
       assert.equal(await call(caller.signal).catch((reason) => reason), address);
       await assert.rejects(call(caller.signal)); // which asks nobody, and so passes nobody over
+    }
+  }
+});
+
+test("bug 2454: a poll that its caller ends leaves only a frozen server", async (t) => {
+  let caller = new AbortController();
+  t.mock.method(Transport.prototype, "call", async (address: string, { query }: Request) => {
+    if (query?.wait) caller.abort(address);
+    if (query?.wait || address === "frozen:1") throw caller.signal.reason;
+    return { reply: {} };
+  });
+  const addresses = ["frozen:1", "healthy:1"];
+  const [cell, biller] = [new Cell(addresses), new Biller(addresses)];
+  for (const follow of [cell.pages.bind(cell), biller.bills.bind(biller)]) {
+    for (const address of [...addresses, "healthy:1"]) {
+      caller = new AbortController();
+      await assert.rejects(follow(undefined, { signal: caller.signal }).next());
+      assert.equal(caller.signal.reason, address);
+      await new Promise(setImmediate);
     }
   }
 });
