@@ -136,7 +136,9 @@ func (c commandSet) rivalFor(running, flag string, source map[string]string) (ri
 		}
 	}
 	if other := otherService(running, flag); other != "" && !c.speaksFor(source, flag, running, other) {
-		return other, true
+		if !c.configures(source, running) || c.configures(source, other) {
+			return other, true
+		}
 	}
 	// A host's name with nothing beside it is most likely the agent's, and as a filter it would hide other hosts' events.
 	if flag == "host" && own == "read" && !c.speaksFor(source, flag, own, "agent") {

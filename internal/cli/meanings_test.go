@@ -128,6 +128,20 @@ func TestBug2401EachServiceHasItsOwnVariableForAFlagWithTwoMeanings(t *testing.T
 	}
 }
 
+func TestBug2415EachPackagedFileTakesItsServicesFlagWithTwoMeanings(t *testing.T) {
+	for _, c := range [][4]string{
+		{"store", "max-bytes", "1GiB"}, {"agent", "max-bytes", "1GiB", "--host h"}, {"store", "retain", "72h"},
+		{"archive", "retain", "72h", "--to s3://b"}, {"rescue", "dry-run", "true", "--exec /bin/true"}, {"deliver", "dry-run", "true", "--to stripe:"},
+	} {
+		service, flag, file := c[0], c[1], t.TempDir()+"/c.yaml"
+		packaged := testkit.Must(os.ReadFile("../../packaging/config/" + service + ".yaml"))
+		testkit.Check(t, os.WriteFile(file, append(packaged, flag+": "+c[2]+"\n"...), 0o600))
+		if got := resolve(t, service+" --config "+file+" "+c[3], flag); !strings.HasPrefix(got, "<") {
+			t.Errorf("%s with %s: %s", service, flag, got)
+		}
+	}
+}
+
 func TestASectionGivesSettingsToOneCommand(t *testing.T) {
 	t.Chdir(t.TempDir())
 	const file = "retain: 5h\nstore: {dir: /s, listen: 'a:1'}\narchive: {store: &cell 'a:1', to: 's3://b', retain: 1h}\n" +
