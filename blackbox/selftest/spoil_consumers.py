@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable
 
+from blackbox import truth
 from blackbox.records import Record, Run, micros, rfc3339
 from blackbox.selftest.spoil import bump, middle
 
@@ -62,7 +63,8 @@ def usage_is_stale(f: Run) -> None:
 
 
 def busy_usage(f: Run) -> Record:
-    return middle(usage_replies(f), lambda r: r["tenant"] == "t0" and r["closed"]["running_us"] and r["open"]["lines"])
+    unruly = [r for r in usage_replies(f) if not truth.kind(r["tenant"])]
+    return middle(unruly, lambda r: r["closed"]["running_us"] and r["open"]["lines"])
 
 
 def usage_misplaces_the_join(f: Run) -> None:
