@@ -3,7 +3,7 @@ package main
 var bugs = []bug{
 	// Further sizes and lines. Each is caught by comparing the biller with the naive rules.
 	{"lines: a wake needs no archived dimensions", "biller/billing/rules/rules.go", "j.setBits = j.PastSets", "j.setBits = 0"},
-	{"lines: a restart forgets that sets were given", "biller/billing/save.go", "b.State = saved", "b.State, b.SetsGiven = saved, 0"},
+	{"lines: a restart forgets that sets were given", "biller/billing/save.go", "b.State, b.savedAt = saved, saved.AsOf", "b.State, b.savedAt, b.SetsGiven = saved, saved.AsOf, 0"},
 	{"lines: a renew with other dimensions joins its step", "biller/billing/rules/step.go", " && t.Sets == u.Sets", ""},
 	{"lines: a late change leaves renews their dimensions", "biller/billing/rules/stays.go", "given.Sets, given.Given = Sets{}, given.Given&^SetBits", ""},
 	{"lines: a late change of dimensions adjusts nothing", "biller/billing/sandbox.go", " && before[0].Sets == after[0].Sets", ""},
