@@ -223,7 +223,7 @@ func TestP7ARecoveryBillsNothingTwice(t *testing.T) {
 	survivor.says("--confirm")
 	survivor.kill() // in the middle of the recovery
 	survivor.start()
-	c.run("cell", "recover", "--replica", survivor.addr, "--confirm")
+	c.run("cell", "recover", "--replica", survivor.addr, "--confirm", "--no-bills")
 	l.verify()
 	testkit.Eventually(c, "a manifest", func() bool { return leader.get(path+"?resealed=true", &after) == nil })
 	if !before.Sealed || before.Events == 0 || after.Tally != before.Tally {

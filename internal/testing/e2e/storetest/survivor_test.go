@@ -73,7 +73,7 @@ func (l *load) recoverPastDamage(meanwhile func()) {
 	testkit.Eventually(c, "the scrub", func() bool { return strings.Contains(survivor.logged(), "the log is damaged") })
 	c.run("cell", "recover", "--replica", survivor.addr, "--watermark", event.TimeOf(time.Now()).String())
 	survivor.says("--confirm")
-	c.run("cell", "recover", "--replica", survivor.addr, "--confirm")
+	c.run("cell", "recover", "--replica", survivor.addr, "--confirm", "--no-bills")
 }
 
 // The survivor belongs to the cell, and has no entry.
@@ -105,7 +105,7 @@ func TestP1OnlyForceRecoversFromAReplicaThatLacksTheLog(t *testing.T) {
 		_, hosts := c.try("host", "list")
 		return !slices.ContainsFunc([]string{"h0", "h1", "h2"}, func(host string) bool { return !strings.Contains(hosts, host) })
 	})
-	c.run("cell", "recover", "--replica", survivor.addr, "--confirm")
+	c.run("cell", "recover", "--replica", survivor.addr, "--confirm", "--no-bills")
 	l.verify()
 }
 

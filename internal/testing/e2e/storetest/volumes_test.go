@@ -196,7 +196,7 @@ func (c *testCell) loseAllBut(survivor *replica) {
 func (c *testCell) recoverFrom(survivor *replica) {
 	c.run("cell", "recover", "--replica", survivor.addr, "--watermark", event.TimeOf(time.Now()).String())
 	survivor.says("--confirm")
-	c.run("cell", "recover", "--replica", survivor.addr, "--confirm")
+	c.run("cell", "recover", "--replica", survivor.addr, "--confirm", "--no-bills")
 }
 
 func TestP1ASurvivorSalvagesVolumesThatFollowItsDamage(t *testing.T) {
