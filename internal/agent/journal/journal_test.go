@@ -448,3 +448,12 @@ func TestAFullDiskCostsOnlyTheOldestLandedSegments(t *testing.T) {
 func writeAt(files disk.FS, path string, data []byte, offset int64) error {
 	return disk.WriteSynced(testkit.Must(files.Open(path)), data, offset)
 }
+
+// saveBacklog saves about 30 KB in each of so many seconds, while cut off.
+func (r *rig) saveBacklog(seconds int) {
+	r.Disconnected()
+	for _, e := range noise(seconds) {
+		r.now = clock.Now{Wall: r.now.Wall.Add(time.Second), Boot: r.now.Boot + time.Second}
+		r.save(e)
+	}
+}

@@ -1,0 +1,11 @@
+# Bug 2359: a new event is taken for another journal's equal one
+
+**Open.** `TestANewEventIsTakenForAnotherJournalsEqualOne` shows it.
+
+**Found by** a model that read the limits of release 0.4.0.
+
+**Showed.** An event with a new id is answered as a duplicate, if another journal of the host landed one with no id, the same content and the same microsecond.
+
+**Cause.** Release 0.2 landed events with local ids with no trace of those ids, so retries of them are known by their content.
+
+**Why it is open.** No fix has been tried. The match could be kept for events that release 0.2 landed, if the log said which those are.
