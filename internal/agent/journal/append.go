@@ -192,6 +192,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	if at.Stamp = call.stamp(at, now, j.opt.MaxSkew); call != nil {
 		at.ByJournal, at.ByClock, at.TimedIDs = call.ByJournal, call.ByClock, call.timedIDs
 	}
+	at.Least = j.leastTime(&at, now)
 	confirmation := j.newConfirmation(saved)
 	fresh, needed, err := j.number(events, saved, confirmation, at, now)
 	if err == nil {
@@ -247,7 +248,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 			e = &renamed
 		}
 		if !saved[i].Duplicate {
-			how := j.placer.Place(e, &placed, saved[i].Seq, j.granting.floorOf(e.Tenant, j.floor), &common)
+			how := j.placer.Place(e, &placed, saved[i].Seq, j.granting.floorOf(e.Tenant, at.Least), &common)
 			if how.Amended {
 				j.amend(e, &placed, &saved[i])
 			}

@@ -32,6 +32,23 @@ func (j *Journal) target(now clock.Now) event.Time {
 	return min(j.Time(now).Add(-j.opt.Grace), j.holds.Oldest(j.holdsNow(now)), j.granting.waitingFloor(), j.limit(now))
 }
 
+// maxOvertaken is how much of a backlog a new event may be dated before.
+const maxOvertaken = 1 << 20
+
+// leastTime is the earliest that an event which is saved at a reading can land. While the host is cut off, that can be above
+// the floor. A late event holds the bound down until all that was saved before it has landed, and the cell can free no
+// room meanwhile. So it is moved, as on a connected host, once that would be much.
+func (j *Journal) leastTime(at *stamp.Reading, now clock.Now) event.Time {
+	if j.CellClock != event.Unset || j.Unsettled(now) {
+		return j.floor
+	}
+	overtaken := min(j.log.SavedBefore(j.verified.Seq, maxOvertaken), at.Stamp).Add(-j.opt.Grace)
+	if overtaken <= j.floor { // as for any short backlog
+		return j.floor
+	}
+	return max(j.floor, min(overtaken, j.holds.Oldest(j.holdsNow(now)), j.granting.waitingFloor()))
+}
+
 // Advance raises the floor as far as the clock, the holds and the ceiling allow.
 func (j *Journal) Advance(now clock.Now) {
 	j.floor = max(j.floor, min(j.target(now), j.mark.Ceiling))

@@ -25,7 +25,7 @@ func (j *Journal) place(e *event.Event, at *stamp.Reading) (asked dedupe.OwnTime
 
 // placeBy gives an event the time of its dating, as far as the floor, the tenant's grant and the clock allow.
 func (j *Journal) placeBy(e *event.Event, d *stamp.Dating, at *stamp.Reading) {
-	j.clocks.Place(e, d, at, j.floor, j.granting.floorOf(e.Tenant, j.floor))
+	j.clocks.Place(e, d, at, j.floor, j.granting.floorOf(e.Tenant, max(j.floor, at.Least)))
 }
 
 // needsMark reports whether an event that has been placed must be marked as guessed. Level 1 has no such mark.

@@ -63,6 +63,8 @@ type Producer struct {
 	betweenAttempts bool
 
 	lastBoot atomic.Value // an event.Boot, which is stored under mu
+	// lastGreeting is the last attempt whose hello was sent, or nil.
+	lastGreeting atomic.Pointer[shipper.Attempt]
 
 	idle *idleConns // its lock is taken after mu
 
@@ -159,6 +161,11 @@ func (p *Producer) shutDown() error {
 // locked runs f under the lock of the journal and the shipper.
 func (p *Producer) locked(f func()) {
 	p.mu.Lock()
+	p.finishLocked(f)
+}
+
+// finishLocked is locked, for a caller that has taken the lock.
+func (p *Producer) finishLocked(f func()) {
 	defer p.mu.Unlock()
 	f()
 	if boot := p.journal.LastBoot(); boot != p.LastBoot() {

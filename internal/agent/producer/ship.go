@@ -69,11 +69,19 @@ func (p *Producer) shipUntilLeft() {
 	if !p.adopter { // an adopter goes where its operator says, and may not be able to write
 		p.recallMembers()
 	}
+	var doneReading func() // set during a reading of the log, which can take many attempts
+	endReading := func() {
+		if doneReading != nil {
+			doneReading()
+			doneReading = nil
+		}
+	}
+	defer endReading()
 	for p.ctx.Err() == nil {
 		var attempt shipper.Attempt
 		var left bool
 		var turn context.Context
-		p.locked(func() {
+		p.lockedAtWork(func() {
 			turn = p.nextTurn(connections, false)
 			p.cfg.Net.NoteTime(p.journal.Present(p.cfg.Clock.Now()))
 			if left = p.shipper.Status().Left; !left {
@@ -84,6 +92,11 @@ func (p *Producer) shipUntilLeft() {
 			return
 		}
 		var err error
+		if attempt.Hello != nil {
+			endReading()
+		} else if doneReading == nil {
+			doneReading = p.atWork(longestReading)
+		}
 		switch {
 		case attempt.Step:
 			err = p.exclusively(connections, p.shipper.Step)
@@ -94,7 +107,7 @@ func (p *Producer) shipUntilLeft() {
 		}
 		var wait time.Duration
 		var before shipper.Status
-		p.locked(func() {
+		p.lockedAtWork(func() {
 			turn = p.nextTurn(connections, true)
 			before, wait = p.shipper.Status(), p.shipper.Disconnected(err, p.cfg.Clock.Now())
 			if p.adopter && (errors.Is(err, shipper.ErrDenied) || p.journal.Failed() != nil) {
@@ -176,11 +189,12 @@ func (p *Producer) converse(connections, turn context.Context, dialer *dialer, a
 	if err != nil {
 		return err
 	}
+	p.lastGreeting.Store(&attempt)
 	keep := closeWith(ctx, conn)
 	s, endSession := p.beginSession(conn)
 	defer endSession()
 	var silence time.Duration
-	p.locked(func() { silence = p.shipper.WelcomeSilence() })
+	p.lockedAtWork(func() { silence = p.shipper.WelcomeSilence() })
 	if err := p.awaitWelcome(ctx, s, silence+max(2*took, attempt.Crowding())); err != nil {
 		if _, idle := errors.AsType[leavesIdle](err); idle && keep() {
 			dialer.idleConns.add(connections, attempt.Addr, conn)
@@ -188,7 +202,7 @@ func (p *Producer) converse(connections, turn context.Context, dialer *dialer, a
 		return err
 	}
 	p.tendNow.raise() // the ceiling has stood still
-	p.locked(func() {
+	p.lockedAtWork(func() {
 		p.cfg.Log.Info("connected", "replica", attempt.Addr, "epoch", p.journal.State().Epoch,
 			"saved_seq", p.journal.Saved().Seq, "landed_seq", p.journal.Verified().Seq)
 		if problem := p.shipper.Status().Problem; problem != "" {
@@ -216,7 +230,7 @@ func (p *Producer) awaitWelcome(ctx context.Context, s *session, silence time.Du
 		if err := p.receive(ctx, s, silence); err != nil {
 			return err
 		}
-		p.locked(func() { welcomed = p.shipper.Status().Connected })
+		p.lockedAtWork(func() { welcomed = p.shipper.Status().Connected })
 	}
 	return nil
 }
@@ -232,7 +246,7 @@ func (p *Producer) transmit(ctx, connections context.Context, s *session, dialer
 		var direct bool
 		var wait time.Duration
 		var err error
-		p.locked(func() {
+		p.lockedAtWork(func() {
 			now := p.cfg.Clock.Now()
 			if addrs, due := p.shipper.IdleWanted(now); due {
 				dialer.idleConns.keep(connections, addrs)
@@ -314,6 +328,7 @@ func (p *Producer) hear(ctx context.Context, s *session, down *wire.Down) error 
 	}
 	var err error
 	if down.Welcome != nil || down.Refusal != nil {
+		defer p.atWork(longestWork)()
 		err = p.exclusively(ctx, take)
 	} else {
 		p.locked(func() { err = take() })

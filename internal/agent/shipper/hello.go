@@ -36,6 +36,19 @@ type Attempt struct {
 // on that account, since hanging up would only cost such a replica another handshake.
 func (a Attempt) Crowding() time.Duration { return max(a.Patience-DialPatience, 0) }
 
+// WorkWord returns the hello that tells the leader that an attempt's journal is still running.
+func (a Attempt) WorkWord() *wire.Up {
+	hello := a.Hello.Hello
+	return &wire.Up{Hello: &wire.Hello{
+		Version: hello.Version, CellId: hello.CellId, Host: hello.Host, Epochs: hello.Epochs[max(len(hello.Epochs)-1, 0):], Ask: true, Carry: hello.Carry,
+	}}
+}
+
+// WorkWordEvery is how often a host that is too busy for its session sends that hello.
+func WorkWordEvery(fenceAfter time.Duration) time.Duration {
+	return min(cmp.Or(fenceAfter/attemptsBeforeDrop, time.Second), time.Second)
+}
+
 // Connect begins an attempt.
 func (s *Shipper) Connect(now clock.Now) Attempt {
 	s.own.RetryReads(now)

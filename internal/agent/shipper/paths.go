@@ -34,6 +34,35 @@ type paths struct {
 	dialIdleAt time.Duration
 }
 
+// deafness is about a path to the leader that passes hellos and loses batches, as one with a wrong MTU does.
+type deafness struct {
+	before       bool          // a connection has ended for that, and no batch has gone that way since
+	carriedUntil time.Duration // until then, a handshake with the leader does not show that the path is mended
+}
+
+const carriedWhenDeaf = time.Minute
+
+var (
+	errBatchUnheard = fmt.Errorf("the leader has not heard this connection since its last batch: %w", ErrReconnect)
+	errLeaderDeaf   = errors.New("the leader hears this host's hellos and not its batches, as on a path with a wrong MTU")
+)
+
+// checkHeard ends a connection on which the leader has missed a batch. If the next fares no better, a follower is asked to carry.
+func (s *Shipper) checkHeard(down *wire.Down, now time.Duration) error {
+	if !down.Unheard || s.carriedTo != "" || len(s.members) < 2 {
+		return nil
+	}
+	waiting := slices.IndexFunc(s.inFlight, func(f flight) bool { return f.end.Seq > position(down.Standing).Seq })
+	switch {
+	case waiting < 0, down.Refusal == nil && now-s.inFlight[waiting].sentAt < 3*silence+s.patience.allowance(): // the host may have been paused
+		return nil
+	case s.deafness.before:
+		return errLeaderDeaf
+	}
+	s.deafness.before = true
+	return errBatchUnheard
+}
+
 // rumour is a run of refusals that have all named one leader, with no long silence between them.
 type rumour struct {
 	leader      string
@@ -52,7 +81,7 @@ func (r *route) fresh(now time.Duration) bool {
 // wantsCarrying reports whether the followers go on naming a leader that does not answer this host.
 func (r *route) wantsCarrying(now time.Duration) bool {
 	heard := r.rumour
-	return heard.missed && heard.leader != r.current && heard.last-heard.first >= r.carryAfter() && r.fresh(now)
+	return heard.missed && heard.leader != r.current && r.fresh(now) && (heard.last-heard.first >= r.carryAfter() || now < r.deafness.carriedUntil)
 }
 
 // hearPaths takes each message from the store.
@@ -87,6 +116,9 @@ func (r *route) endPaths(cause error, got reply, welcomed bool, now time.Duratio
 	switch {
 	case errors.Is(cause, errLeaderInReach):
 		r.current, heard = r.carriedTo, rumour{}
+	case errors.Is(cause, errLeaderDeaf):
+		heard = rumour{leader: r.current, first: now, last: now, missed: true}
+		r.deafness.carriedUntil = now + carriedWhenDeaf
 	case welcomed && r.carriedTo == "":
 		heard = rumour{}
 	case welcomed: // it is carried again at once

@@ -1,11 +1,14 @@
 package shipper
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestAHostAsksToBeCarriedOnlyIfTheLeaderAloneIsSilent(t *testing.T) {
@@ -35,5 +38,38 @@ func TestAHostAsksToBeCarriedOnlyIfTheLeaderAloneIsSilent(t *testing.T) {
 		if waited := now.Boot - healed; waited < carryAfterDial*DialPatience {
 			t.Errorf("after an outage of %v, it gave the leader only %v", outage, waited)
 		}
+	}
+}
+
+func TestAHostIsCarriedIfTheLeaderHearsItsHellosAndNotItsBatches(t *testing.T) {
+	const leader = "a"
+	members := []string{leader, "b", "c"}
+	_, m := newWorld(t, 1)
+	s, now := New(m.j, Options{Replicas: members, Jitter: noJitter}), m.now()
+	// missBatch has the leader say that it hears nothing, some time after a batch was sent.
+	missBatch := func(after time.Duration) error {
+		s.state, s.members = shipping, members
+		s.inFlight = []flight{{end: journal.Position{Seq: 1}, sentAt: now.Boot}}
+		now.Boot += after
+		return s.checkHeard(&wire.Down{Unheard: true}, now.Boot)
+	}
+	if err := missBatch(time.Millisecond); err != nil {
+		t.Fatalf("a host that has only just sent gives up: %v", err)
+	}
+	for range 2 {
+		if attempt := s.Connect(now); attempt.Addr != leader || attempt.Hello.Hello.Carry {
+			t.Fatalf("it leaves the leader too soon, for %+v", attempt)
+		}
+		now.Boot += s.Disconnected(missBatch(2*time.Second), now)
+	}
+	if attempt := s.Connect(now); attempt.Addr == leader || !attempt.Hello.Hello.Carry {
+		t.Fatalf("it does not ask to be carried: %+v", attempt)
+	}
+	testkit.Check(t, s.Receive(&wire.Down{CarriedTo: leader}, now))
+	s.IdleOpened(leader)
+	testkit.Check(t, s.Receive(new(wire.Down), now))
+	now.Boot += carriedWhenDeaf
+	if err := s.Receive(new(wire.Down), now); !errors.Is(err, errLeaderInReach) {
+		t.Errorf("it never tries the leader again: %v", err)
 	}
 }

@@ -38,6 +38,7 @@ type route struct {
 	hinted  bool  // the present attempt follows a hint
 	paths
 	announcements
+	deafness deafness
 
 	failures   int // attempts since the last welcome
 	silent     int // attempts since the last answer

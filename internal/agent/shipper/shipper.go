@@ -168,8 +168,11 @@ func (s *Shipper) Silence() time.Duration {
 // can write to the journal, so no commit job may be under way for those.
 func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	s.hearPaths(down, now.Boot)
-	if s.inReach {
+	if s.inReach && now.Boot >= s.deafness.carriedUntil {
 		return errLeaderInReach
+	}
+	if err := s.checkHeard(down, now.Boot); err != nil {
+		return err
 	}
 	switch {
 	case down.Refusal != nil:
@@ -222,6 +225,9 @@ func (s *Shipper) acknowledge(st *wire.Standing, now clock.Now) error {
 		s.patience.acknowledged(f.bytes, now.Boot-f.sentAt)
 		s.inFlight = s.inFlight[1:]
 		s.live -= f.live
+		if s.carriedTo == "" {
+			s.deafness.before = false
+		}
 		if f.end == at {
 			s.j.Landed(journal.Verified{Position: at, Life: s.life})
 		}

@@ -465,6 +465,7 @@ type Hello struct {
 	Ceiling int64 `protobuf:"fixed64,17,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	Plan    *Plan `protobuf:"bytes,18,opt,name=plan,proto3" json:"plan,omitempty"` // when asking for a branch
 	// Only ask which cell this is, and who leads it. Any replica answers with REFUSAL_NOT_LEADER.
+	// A leader also takes it as word from the journal, so a host asks while it is too busy for its session.
 	Ask bool `protobuf:"varint,20,opt,name=ask,proto3" json:"ask,omitempty"`
 	// The host cannot reach the leader. A follower that can passes the whole connection on.
 	Carry        bool   `protobuf:"varint,21,opt,name=carry,proto3" json:"carry,omitempty"`
@@ -1187,6 +1188,7 @@ type Down struct {
 	StrideMs      uint32        `protobuf:"varint,24,opt,name=stride_ms,json=strideMs,proto3" json:"stride_ms,omitempty"`
 	Term          uint64        `protobuf:"varint,25,opt,name=term,proto3" json:"term,omitempty"`                // with each standing: the leader's Raft term
 	Announcement  *Announcement `protobuf:"bytes,26,opt,name=announcement,proto3" json:"announcement,omitempty"` // alone, on an idle connection whose host listens
+	Unheard       bool          `protobuf:"varint,27,opt,name=unheard,proto3" json:"unheard,omitempty"`          // the leader is listening, and nothing has come on this connection for a while
 	Relaying      *Relaying     `protobuf:"bytes,11,opt,name=relaying,proto3" json:"relaying,omitempty"`
 	Relayed       *Relayed      `protobuf:"bytes,12,opt,name=relayed,proto3" json:"relayed,omitempty"` // alone, on an idle connection on which the host has sent one
 	unknownFields protoimpl.UnknownFields
@@ -1361,6 +1363,13 @@ func (x *Down) GetAnnouncement() *Announcement {
 		return x.Announcement
 	}
 	return nil
+}
+
+func (x *Down) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
 }
 
 func (x *Down) GetRelaying() *Relaying {
@@ -2507,7 +2516,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12%\n" +
 	"\x0eawaits_retries\x18\x05 \x01(\bR\rawaitsRetries\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x10R\x05clock\x12!\n" +
-	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\xeb\x05\n" +
+	"\fclock_steady\x18\x0e \x01(\bR\vclockSteadyJ\x04\b\x0f\x10\x10\"\x85\x06\n" +
 	"\x04Down\x12+\n" +
 	"\awelcome\x18\x01 \x01(\v2\x11.plimsoll.WelcomeR\awelcome\x12.\n" +
 	"\bstanding\x18\x02 \x01(\v2\x12.plimsoll.StandingR\bstanding\x12\x16\n" +
@@ -2534,7 +2543,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x05hosts\x18\x17 \x01(\rR\x05hosts\x12\x1b\n" +
 	"\tstride_ms\x18\x18 \x01(\rR\bstrideMs\x12\x12\n" +
 	"\x04term\x18\x19 \x01(\x04R\x04term\x12:\n" +
-	"\fannouncement\x18\x1a \x01(\v2\x16.plimsoll.AnnouncementR\fannouncement\x12.\n" +
+	"\fannouncement\x18\x1a \x01(\v2\x16.plimsoll.AnnouncementR\fannouncement\x12\x18\n" +
+	"\aunheard\x18\x1b \x01(\bR\aunheard\x12.\n" +
 	"\brelaying\x18\v \x01(\v2\x12.plimsoll.RelayingR\brelaying\x12+\n" +
 	"\arelayed\x18\f \x01(\v2\x11.plimsoll.RelayedR\arelayed\";\n" +
 	"\fAnnouncement\x12\x17\n" +

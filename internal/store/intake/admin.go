@@ -103,7 +103,7 @@ func (c *Core) DeclareLost(id event.Producer, by, reason string, done func(error
 			return cell.Errorf(cell.Conflict, "%v was dropped, and every event that it had confirmed has landed", id)
 		case p.Left():
 			return cell.Errorf(cell.Conflict, "%v has retired, and all its events have landed", id)
-		case s != nil && !s.cannotLand() && !c.mayAwaitConfirmation(s):
+		case s != nil && !s.cannotLand() && !c.mayAwaitConfirmation(s), s == nil && c.term.presence[id].journalAtWork(d.Now):
 			return cell.Errorf(cell.Conflict, "%v is connected and its journal is intact; to remove it, use `plimsoll host retire %s --epoch %d`", id, id.Host, id.Epoch)
 		case c.term.young(len(d.Head.Minimum()), d.Now):
 			return cell.Errorf(cell.Unavailable, "the leader is new, and %v may be about to reconnect", id)

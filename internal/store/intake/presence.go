@@ -22,6 +22,7 @@ type presence struct {
 	quietFrom time.Duration
 	// greeter is the last session whose hello spoke for a producer that may be dropped. It may be nil.
 	greeter *Session
+	work    work
 	// runsKnown says that an owner has listed the epoch's runs in this term, and has not reported damage, which can hide some.
 	runsKnown bool
 	// expectedBy is when an owner that could land, and was told to connect again, counts as silent.

@@ -91,6 +91,9 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 	s.agentOf = agentOf(hello)
 	s.recalled = hello.Recalled
 	if hello.Ask {
+		if c.term != nil {
+			c.term.heardAtWork(hello, now)
+		}
 		c.refuse(s, wire.RefusalKind_REFUSAL_NOT_LEADER, errors.New("it was only asked for its cell"))
 		return s
 	}
@@ -258,7 +261,7 @@ func (c *Core) refuse(s *Session, kind wire.RefusalKind, why error) {
 		if kind == wire.RefusalKind_REFUSAL_RESYNC && s.presence != nil && s.owns() && !s.cannotLand() {
 			s.presence.expectedBy = s.pulse.SilentAt()
 		}
-		s.send(&wire.Down{Refusal: r, Hosts: uint32(len(c.applied.Minimum()))})
+		s.send(&wire.Down{Refusal: r, Hosts: uint32(len(c.applied.Minimum())), Unheard: errors.Is(why, errUnheard)})
 		c.Close(s)
 	}
 }
@@ -285,6 +288,7 @@ func (c *Core) tellToRest(s *Session, w *wire.Welcome, rest time.Duration, now c
 			StrideMs: uint32(c.term.schedule.Stride().Milliseconds()), Hosts: uint32(len(c.applied.Minimum())), Term: c.term.number,
 			CopyTo: c.copyTo(s, now), Owing: c.stillOwing(s), Level: wire.LevelField(c.applied.Level()),
 			EndedLives: c.endedLives(),
+			Unheard:    s.silent(now) && !c.term.drops.watch.Excused(now.Boot),
 		})
 	}
 }

@@ -135,7 +135,10 @@ type leaderMemory struct{ *Core }
 
 func (m leaderMemory) Connection(id event.Producer, now clock.Now) (stall.Connection, bool) {
 	s := m.term.connection(id, now)
-	if s == nil {
+	if s == nil && m.term.presence[id].journalAtWork(now) {
+		const detail = "the host is beginning its epoch, reading the cell's log or waiting for its disk"
+		return stall.Connection{Applied: m.applied.Producer(id), Backlog: true, Detail: detail}, true
+	} else if s == nil {
 		return stall.Connection{}, false
 	}
 	return stall.Connection{
@@ -163,7 +166,7 @@ func (m leaderMemory) AwaitsWelcome(host string) bool { return len(m.term.greeti
 func (m leaderMemory) HearsAgent(host string, now clock.Now) bool {
 	for _, p := range m.applied.Epochs(host) {
 		at := m.term.presence[p.Producer]
-		if at != nil && slices.ContainsFunc(at.sessions, func(s *Session) bool { return s.agentOf != "" && !s.silent(now) }) {
+		if at.hostAtWork(now) || at != nil && slices.ContainsFunc(at.sessions, func(s *Session) bool { return s.agentOf != "" && !s.silent(now) }) {
 			return true
 		}
 	}

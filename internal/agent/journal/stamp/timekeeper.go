@@ -91,6 +91,7 @@ type Reading struct {
 	Unchecked bool          // time may have to be shifted, so nothing may be promised by it
 	Stamp     event.Time    // only in an append: when it was called, which is before any wait for a grant
 	Called    time.Duration // the same, on the boot-time clock
+	Least     event.Time    // only in an append: the earliest that its events can land, if that is above the floor
 	ByWall    bool          // in a lookup, and for a tracker's event: a time that the wall clock has shown is its reading, though it be near the journal's
 	ByJournal bool          // only in an append: its events' times are by the journal's clock
 	ByClock   Clock         // and by this one, if it is set

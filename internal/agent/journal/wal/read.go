@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -131,6 +132,19 @@ func (l *Log) Waiting(seq event.Seq) (savedAt event.Time, bytes int64, err error
 		bytes += s.bytes
 	}
 	return records[0].SavedAt, max(bytes-records[0].offset, 1), nil
+}
+
+// SavedBefore returns when the last record was saved that has an event after seq, and at least so many bytes after it.
+// It returns Unset if there is none. It reads no file.
+func (l *Log) SavedBefore(seq event.Seq, bytes int64) event.Time {
+	for _, s := range slices.Backward(l.From(seq)) {
+		n := sort.Search(len(s.index), func(i int) bool { return s.bytes-s.index[i].endOffset() < bytes })
+		if n > 0 && s.index[n-1].Last() > seq {
+			return s.index[n-1].SavedAt
+		}
+		bytes -= s.bytes
+	}
+	return event.Unset
 }
 
 // WalkFrom is Walk for all the present epoch's records that hold an event after seq.

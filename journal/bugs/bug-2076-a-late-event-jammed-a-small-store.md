@@ -1,0 +1,17 @@
+# Bug 2076: one late event in a backlog filled the store
+
+**Found by** a model that tested release 0.4.0 from outside.
+
+**Showed.** A backlog of 60 s ended with a reap from its third second. A store with room for 35 s filled, and took no host's events.
+
+**Cause.** A cut-off journal's floor stands still, so the reap kept its time. The bound stayed below it for the whole backlog, and no window could be sealed or freed.
+
+**Fix.** While cut off, the journal moves a late event up to the time at which its backlog was 1 MiB shorter. A connected host would have moved it further. Holds keep their times.
+
+**Not chosen.** Raising the floor would also raise the ceiling, by which a recovered cell judges what a host may have had billed.
+
+**What is left.** A host that has rebooted since it was cut off has no checked time, and moves nothing.
+
+**Cost.** Such an event is billed by an adjustment.
+
+**Tests.** `TestALateEventDoesNotHoldTheBoundBelowALongBacklog` and `TestAHoldKeepsItsTimeBehindALongBacklog`.
