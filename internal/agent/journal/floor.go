@@ -29,7 +29,12 @@ func (j *Journal) target(now clock.Now) event.Time {
 	if j.awaitingRetries(now) {
 		return event.Unset
 	}
-	return min(j.Time(now).Add(-j.opt.Grace), j.holds.Oldest(j.holdsNow(now)), j.granting.waitingFloor(), j.limit(now))
+	return min(j.Time(now).Add(-j.opt.Grace), j.reserved(now), j.limit(now))
+}
+
+// reserved is the earliest time that a hold, or an append that waits for a grant, must be able to keep.
+func (j *Journal) reserved(now clock.Now) event.Time {
+	return min(j.holds.Oldest(j.holdsNow(now)), j.granting.waitingFloor())
 }
 
 // maxOvertaken is how much of a backlog a new event may be dated before.
@@ -46,7 +51,7 @@ func (j *Journal) leastTime(at *stamp.Reading, now clock.Now) event.Time {
 	if overtaken <= j.floor { // as for any short backlog
 		return j.floor
 	}
-	return max(j.floor, min(overtaken, j.holds.Oldest(j.holdsNow(now)), j.granting.waitingFloor()))
+	return max(j.floor, min(overtaken, j.reserved(now)))
 }
 
 // Advance raises the floor as far as the clock, the holds and the ceiling allow.
