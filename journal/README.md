@@ -83,6 +83,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [347](347-the-tracker-on-real-processes.md): The tracker's bills against what ran, on real processes under faults.
 - [363](363-taking-over-a-crowded-host.md): How a tracker with no history finds the sandboxes that the list has dropped.
 - [364](364-bare-times-under-a-stepped-clock.md): Changes with no uptime under a stepped clock, against release 0.3.0.
+- [610](610-which-meters-are-the-same.md): Which meters are the same.
+- [611](611-a-restart-changes-no-total.md): A restart of the agent changes no total.
 
 ## Shipping and flow control
 
@@ -220,6 +222,12 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [525](525-the-fingerprint-of-the-bills.md): A stored fingerprint shows whether lost windows closed again unchanged.
 - [461](461-reading-a-million-rows.md): Reading a million rows of bills, beside a close.
 - [465](465-live-usage.md): Live usage bills a copy of the tenant.
+- [620](620-provisional-rows-leave-the-writer.md): Provisional rows leave the writer.
+- [621](621-a-checkpoint-with-every-close.md): A checkpoint with every close.
+- [630](630-a-stripe-state-cannot-be-rebuilt.md): A Stripe state cannot be rebuilt.
+- [631](631-one-check-before-a-stripe-event-is-sent.md): One check before a Stripe event is sent.
+- [632](632-starting-over-compares.md): Starting over compares.
+- [633](633-two-databases-and-one-receiver.md): Two databases and one receiver.
 
 ## Operating
 
@@ -234,6 +242,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [480](480-joining.md): Hosts join with a token, and the signer keeps no state.
 - [485](485-the-helm-chart.md): The Helm chart makes its cell once, and agents join with either source of certificates.
 - [330](330-loopback-and-other-users.md): A loopback port with no TLS refuses other users.
+- [650](650-log-that-the-archive-may-give-up.md): Log that the archive may give up.
 
 ## Performance
 
@@ -299,6 +308,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [237](237-a-second-reading-of-the-fault-tests.md): A second reading of the fault tests.
 - [349](349-a-second-reading-for-0-4.md): A second reading of the tests that changed for 0.4.0.
 - [350](350-the-short-suite.md): The short suite.
+- [575](575-judging-the-remaining-promises.md): Judging the remaining promises.
+- [607](607-a-second-reading-of-loosened-black-box-rules.md): A second reading of the loosened black-box rules.
 
 ## Suspicions that were looked into
 

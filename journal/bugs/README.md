@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says how a bug showed, its cause, its fix and its tests. The table gives the first of those tests that still exists. A few went with the code that they covered. The bugs that are still open are [known issues](../../docs/known-issues.md).
+Each entry says how a bug showed, its cause, its fix and its tests. The table gives the first of those tests that still exists. A few went with the code that they covered. The bugs that are still open are [known issues](../../README.md#known-issues).
 
 | Bug | Symptom | Test |
 | --- | --- | --- |
@@ -551,64 +551,253 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [770](bug-770-a-worked-out-time-goes-by-another-clock.md) | A time that a daemon works out from a wrong clock can go by another clock | `TestP9ATimeWorkedOutFromASlowClockIsNotSilentlyTakenForAnHourLate` |
 | [790](bug-790-a-repeated-take-overrules-an-assumed-end.md) | A take that is given again overrules the assumed end of its run | `TestATrackerTakesOverTheListedSandboxes` |
 | [791](bug-791-a-resize-without-its-start.md) | A resize that is given before its start prolonged a dead run | `TestBug791AResizeWithoutItsStartProlongsADeadRun` |
+| [800](bug-800-explain-left-a-scratch-file-open.md) | An explanation left a scratch file open | `TestP9LinesAreThoseOfTheNaiveRules` |
 | [820](bug-820-hanging-up-discards-the-batch-before-damage.md) | A host that hangs up at damage loses the batch before it, again and again | `TestTheEventsBeforeADamagedOneLandBeforeTheHostReconnects` |
 | [821](bug-821-faults-of-the-first-drop.md) | Faults of the first version of the drop | `TestP11` |
+| [830](bug-830-a-gate-trusted-a-replaying-peer.md) | A restart gate trusted a peer that had yet to replay a change of members | `TestP1AnOldDiskWaitsForAPeerThatHasYetToReplayASwap` |
+| [840](bug-840-the-first-election-was-counted.md) | The simulator counted a cell's first election | `TestTheFirstTermOutlastsALookThatFails` |
+| [841](bug-841-the-checker-waited-for-a-dead-replica.md) | The checker ran out of time beside a destroyed replica | `TestManifestsAreAskedForAgainSideBySide` |
 | [850](bug-850-a-stream-of-joins-froze-the-watermark.md) | A stream of joins froze the watermark | `TestAStreamOfJoinsAndLeavesDoesNotHoldTheWatermark` |
 | [851](bug-851-overload-was-called-healthy.md) | Overload outlasted its cause, and was called healthy | `TestAHostWhoseBatchesDoNotLandTurnsToBacklog` |
-| [840](bug-840-the-first-election-was-counted.md) | The simulator counted a cell's first election | `TestTheFirstTermOutlastsALookThatFails` |
-| [830](bug-830-a-gate-trusted-a-replaying-peer.md) | A restart gate trusted a peer that had yet to replay a change of members | `TestP1AnOldDiskWaitsForAPeerThatHasYetToReplayASwap` |
-| [841](bug-841-the-checker-waited-for-a-dead-replica.md) | The checker ran out of time beside a destroyed replica | `TestManifestsAreAskedForAgainSideBySide` |
-| [800](bug-800-explain-left-a-scratch-file-open.md) | An explanation left a scratch file open | `TestP9LinesAreThoseOfTheNaiveRules` |
-| [880](bug-880-a-journal-took-its-own-landings-for-anothers.md) | A host that returned from a drop marked its late times as guessed | `TestBug880AJournalThatReturnsUnderANewEpochMarksNoTimeAsGuessed` |
 | [860](bug-860-bare-readers-taken-for-billers.md) | Any stream without ids was taken for a biller's | `TestBug860BareReadersOfHistoryTakeTurnsAndARegisteredBillerDoesNot` |
+| [880](bug-880-a-journal-took-its-own-landings-for-anothers.md) | A host that returned from a drop marked its late times as guessed | `TestBug880AJournalThatReturnsUnderANewEpochMarksNoTimeAsGuessed` |
 | [895](bug-895-four-unmarked-times-under-wrong-clocks.md) | Four ways in which a wrong clock billed a wrong time with no mark | `TestP9ACorrectionByACellThatWasAheadBillsNothingInTheFuture` |
 | [896](bug-896-a-retirement-that-readers-saw-as-a-drop.md) | A retirement that readers saw only as a drop | `TestP6AHostThatIsDroppedWhileItRetiresIsSeenToRetire` |
 | [897](bug-897-a-busy-copy-never-took-an-epoch.md) | A busy copy never took an epoch of its own | `TestABusyCopyThatEnrolsItsOriginalsEpochGoesOnUnderItsOwn` |
+| [905](bug-905-a-standby-hid-its-failures.md) | A standby hid its own failures | `TestBug905AStandbyNamesAScratchDirectoryThatFails` |
+| [906](bug-906-the-trail-filled-the-scratch-disk.md) | The trail took scratch space that billing needed | `TestBug906TheTrailLeavesAFullScratchDiskToWhatBillingNeeds` |
+| [907](bug-907-a-boot-of-an-ended-life-came-back.md) | A boot of an ended life came back unnoticed | `TestP9TrackedBillsAreThoseOfTheNaiveRules` |
 | [915](bug-915-one-sector-lost-a-volume.md) | One bad sector lost a whole volume | `TestBug915OneBadSectorNeverLosesAWholeVolume` |
 | [916](bug-916-a-cut-volume-could-not-be-copied.md) | A volume that a recovery had cut could not be copied | `TestBug916AVolumeThatWasCutAtItsDamageCanBeCopied` |
 | [917](bug-917-the-scrub-skipped-a-table.md) | The scrub stopped checking a repaired volume's table | `TestBug917EachScrubMendsTheTableOfAVolumeWhoseFirstChunkWasRepaired` |
 | [918](bug-918-a-repaired-volume-stayed-unpacked.md) | A repaired volume stayed unpacked | `TestBug918ALostVolumeIsPackedAgainAfterItsRepair` |
-| [905](bug-905-a-standby-hid-its-failures.md) | A standby hid its own failures | `TestBug905AStandbyNamesAScratchDirectoryThatFails` |
-| [906](bug-906-the-trail-filled-the-scratch-disk.md) | The trail took scratch space that billing needed | `TestBug906TheTrailLeavesAFullScratchDiskToWhatBillingNeeds` |
 | [919](bug-919-readers-closed-each-others-volumes.md) | Readers of three volumes closed each other's after every read | `TestBug919ReadersOfManyVolumesDoNotOpenATableForEachRead` |
 | [920](bug-920-silence-while-a-volume-opened.md) | A stream fell silent while a volume opened | `TestBug920AStreamHasHeartbeatsWhileAVolumeOpens` |
-| [907](bug-907-a-boot-of-an-ended-life-came-back.md) | A boot of an ended life came back unnoticed | `TestP9TrackedBillsAreThoseOfTheNaiveRules` |
-| [935](bug-935-a-dropped-copy-undid-a-resize.md) | A dropped copy undid a resize | `TestBug935ADroppedCopyUndoesAResizeOnlyAtLevel1` |
 | [925](bug-925-a-time-corrected-past-its-append.md) | A time that was corrected to after its append had no mark | `TestP9ATimeThatIsCorrectedToAfterItsAppendIsMarked` |
 | [926](bug-926-one-wrong-clock-got-two-shifts.md) | One wrong clock got two shifts | `TestP9AWrongClockThatReturnsIsShiftedAlikeBothTimes` |
 | [927](bug-927-ids-before-a-welcome-were-never-read.md) | Ids that landed just before a welcome were never read | `TestP1AJournalThatGaveUpReadingIsToldToReadTheRest` |
-| [936](bug-936-a-silent-host-sized-the-next-life.md) | A silent host gave its size to the name's next life | `TestP9WorkedExamples` |
 | [928](bug-928-a-time-from-before-a-pause.md) | A caller's time from before a pause had no mark | `TestP9ATimeThatMayBeFromBeforeAPauseIsMarked` |
-| [929](bug-929-times-from-before-the-first-enrolment.md) | An unchecked clock can misplace a caller's time | Open |
-| [940](bug-940-maybe-billed-after-the-recovery.md) | `maybe_billed` for events from after the recovery | `TestBug940ARestartAfterARecoveryListsOnlyMetersFromBeforeIt` |
-| [1020](bug-1020-a-frozen-commit-ended-only-once.md) | A standby waited behind a frozen commit | `TestBug1020AStandbyEndsAFrozenCommitThatBeganJustBeforeTheTakeover` |
-| [1021](bug-1021-billed-slices-stayed-in-memory.md) | Billed slices stayed in memory | `TestBug1021ALargeBatchKeepsNoBilledSliceInMemory` |
-| [1022](bug-1022-an-ignored-renew-is-not-counted.md) | A window's count `ignored` was one too low | `TestP10RowsClosedEarlyAreThoseOfTheWholeWindow` |
 | [929](bug-929-times-from-before-the-first-enrolment.md) | An unchecked clock misplaced a caller's time | `TestP9ASmallStepOfAnUncheckedClockMovesNoTrueTime` |
+| [935](bug-935-a-dropped-copy-undid-a-resize.md) | A dropped copy undid a resize | `TestBug935ADroppedCopyUndoesAResizeOnlyAtLevel1` |
+| [936](bug-936-a-silent-host-sized-the-next-life.md) | A silent host gave its size to the name's next life | `TestP9WorkedExamples` |
+| [940](bug-940-maybe-billed-after-the-recovery.md) | `maybe_billed` for events from after the recovery | `TestBug940ARestartAfterARecoveryListsOnlyMetersFromBeforeIt` |
+| [960](bug-960-a-preview-outgrew-the-memory.md) | A preview of one huge tenant outgrew the memory | `TestAMillionLinesOfOneTenantStayWithinTheMemory` |
+| [970](bug-970-a-page-never-passes-a-rate-limit.md) | A page never passed a webhook's rate limit | `TestAPageGetsThroughAnEndpointThatTakesOnlyAFewRequestsAtATime` |
 | [1010](bug-1010-a-retry-under-a-slow-clock.md) | A retry under a slow clock landed twice with no mark | `TestP1APromptTimeThatMayBeARetryFromAnotherJournalIsMarked` |
 | [1011](bug-1011-an-unshifted-stamp-after-a-recovery.md) | A wrong stamp landed uncorrected after a recovery | `TestP9AStampThatWasLeftToACopyIsMarkedIfItIsSentAfterAll` |
 | [1012](bug-1012-a-lost-id-under-a-copys-epoch.md) | A lost id was not read from a copy's epoch | `TestP1ALostIDIsReadFromTheEpochThatACopyLandedItIn` |
 | [1013](bug-1013-a-believed-clock-taken-for-the-latest-time.md) | A slightly slow clock was taken for the latest time | `TestP9ASlightlySlowClockDoesNotHideAWrongCorrection` |
 | [1014](bug-1014-a-repeat-that-a-recovery-lets-through.md) | A copy's retry is billed again after a recovery | A limit; `TestP7ACopysRetryOfALostEventIsListedAndBillsNoTimeTwice` |
-| [1120](bug-1120-a-stop-that-outlasts-the-calm.md) | A simulated stop outlasts the calm | `TestACrawlWaitsForAStopThatOutlastsTheCalm` |
-| [940](bug-940-maybe-billed-after-the-recovery.md) | `maybe_billed` for events from after the recovery | Open |
-| [970](bug-970-a-page-never-passes-a-rate-limit.md) | A page never passed a webhook's rate limit | `TestAPageGetsThroughAnEndpointThatTakesOnlyAFewRequestsAtATime` |
-| [960](bug-960-a-preview-outgrew-the-memory.md) | A preview of one huge tenant outgrew the memory | `TestAMillionLinesOfOneTenantStayWithinTheMemory` |
+| [1020](bug-1020-a-frozen-commit-ended-only-once.md) | A standby waited behind a frozen commit | `TestBug1020AStandbyEndsAFrozenCommitThatBeganJustBeforeTheTakeover` |
+| [1021](bug-1021-billed-slices-stayed-in-memory.md) | Billed slices stayed in memory | `TestBug1021ALargeBatchKeepsNoBilledSliceInMemory` |
+| [1022](bug-1022-an-ignored-renew-is-not-counted.md) | A window's count `ignored` was one too low | `TestP10RowsClosedEarlyAreThoseOfTheWholeWindow` |
 | [1030](bug-1030-a-volume-could-not-be-trimmed.md) | A full disk could not trim a volume | `TestBug1030ATrimFreesAFullDiskOfAVolumeWhereverItIsInterrupted` |
 | [1031](bug-1031-a-biller-waited-for-other-readers-volumes.md) | A biller waited for other readers' volumes | `TestBug1031ABillerWaitsForNoOtherReadersVolumes` |
 | [1050](bug-1050-usage-was-charged-into-the-future.md) | Live usage was charged into the future | `TestBug1050AnEventDatedAheadDoesNotChargeTheFuture` |
-| [1085](bug-1085-equal-meters-with-one-time-were-billed-once.md) | Equal meters with one time were billed once | `TestBug1085AMeterThatACoarseTimeWouldHideIsRefused` |
-| [1086](bug-1086-a-failed-relay-ended-its-hosts-sessions.md) | A failed relay ended its hosts' sessions | `TestP2RelayedEventsLandOnceWhenTheRelayFails` |
-| [1087](bug-1087-a-slow-relay-stayed-in-use.md) | A slow relay stayed in use | `TestBug1087ATrunkIsOfferedOnlyWhileItIsQuick` |
-| [1088](bug-1088-a-restarted-signer-forgot-revocations.md) | A restarted signer forgot revocations | `TestBug1088ARestartedSignerRemembersWhatItsListHasLost` |
+| [1051](bug-1051-bills-follow-gave-up-at-its-start.md) | `bills --follow` gave up at its start | `TestBug1051BillsFollowWaitsOutADatabaseThatFailsAtItsStart` |
 | [1065](bug-1065-a-window-closed-again-differently-gave-no-410.md) | A window that closed again with other rows gave no 410 | `TestAFollowerIsToldOfAWindowThatIsClosedAgainWithOtherRows` |
 | [1066](bug-1066-one-rows-500-stalled-every-tenant.md) | One row's 500 stalled every tenant | `TestARowThatAlwaysDrawsA500HoldsUpNoOtherTenant` |
 | [1067](bug-1067-a-restored-state-forgot-kafkas-refused-rows.md) | A restored state forgot rows that Kafka had refused | `TestRefusedRowsAreNotForgottenWhenTheirStateIsRestored` |
 | [1068](bug-1068-stripe-kept-a-row-that-had-gone.md) | Stripe kept a row that the bills no longer had | `TestASentRowThatStartingOverNoLongerGivesIsListed` |
-| [1115](bug-1115-waits-for-grants-held-the-watermark.md) | Waits for grants held the watermark | `TestCallsThatWaitForGrantsInTurnDoNotHoldTheBoundForEver` |
-| [1051](bug-1051-bills-follow-gave-up-at-its-start.md) | `bills --follow` gave up at its start | `TestBug1051BillsFollowWaitsOutADatabaseThatFailsAtItsStart` |
+| [1085](bug-1085-equal-meters-with-one-time-were-billed-once.md) | Equal meters with one time were billed once | Open |
+| [1086](bug-1086-a-failed-relay-ended-its-hosts-sessions.md) | A failed relay ended its hosts' sessions | `TestP2RelayedEventsLandOnceWhenTheRelayFails` |
+| [1087](bug-1087-a-slow-relay-stayed-in-use.md) | A slow relay stayed in use | `TestBug1087ATrunkIsOfferedOnlyWhileItIsQuick` |
+| [1088](bug-1088-a-restarted-signer-forgot-revocations.md) | A restarted signer forgot revocations | `TestBug1088ARestartedSignerRemembersWhatItsListHasLost` |
 | [1105](bug-1105-a-larger-binary-and-the-agents-memory.md) | A larger binary took a tracker's agent past 64 MiB | `TestATrackerOf100000SandboxesFitsInTheAgent` |
+| [1115](bug-1115-waits-for-grants-held-the-watermark.md) | Waits for grants held the watermark | `TestCallsThatWaitForGrantsInTurnDoNotHoldTheBoundForEver` |
+| [1120](bug-1120-a-stop-that-outlasts-the-calm.md) | A simulated stop outlasts the calm | `TestACrawlWaitsForAStopThatOutlastsTheCalm` |
 | [1130](bug-1130-a-stopped-biller-rewrote-a-rivals-log.md) | A biller that was stopped as it started could corrupt a SQLite database | `TestAWriterThatIsStoppedAsItStartsLeavesARivalsLogAlone` |
 | [1131](bug-1131-closing-one-database-ended-anothers-locks.md) | Closing a SQLite database ended the locks of its other users in the process | `TestClosingAFileLeavesTheLocksOfAnother` |
 | [1132](bug-1132-a-recovery-overlooked-the-space-that-it-frees.md) | A recovery overlooked the space that it frees | `TestTheBytesThatACutFreesCountAsRoom` |
-| [1133](bug-1133-a-standby-once-did-not-take-over.md) | A standby once did not take over | Open |
+| [1133](bug-1133-a-standby-once-did-not-take-over.md) | A standby once did not take over | `TestAStandbyGoesOnWhenItsBillerIsKilledOrFrozen` |
+| [1140](bug-1140-crowded-leaders-gave-way-for-their-own-loss.md) | Crowded leaders gave way for loss that they caused | `TestBug1140ACrowdedLeaderGivesWayOnlyIfLossDelaysItsCommits` |
+| [1141](bug-1141-queries-kept-a-stalled-cell-from-catching-up.md) | Queries kept a stalled cell from catching up | `TestBug1141PollersOfAStalledCellLeaveMostOfTheLoopFree` |
+| [1142](bug-1142-a-full-cell-is-slow-to-catch-up.md) | A cell at its limit is slow to catch up after an outage | Open |
+| [1143](bug-1143-stripe-delivery-stands-after-a-lost-state.md) | Delivery to Stripe stood for minutes after a lost state | `TestALostStateStopsAndThenSendsExactlyWhatStripeLacks` |
+| [1150](bug-1150-a-history-decided-which-meter-came-first.md) | A history decided which meter of one time came first | `TestP9MetersOfOneTimeAreEachBilledOnce` |
+| [1155](bug-1155-stripe-charged-twice-under-a-changed-mapping.md) | Stripe charged twice after a lost state and a changed mapping | `TestALostStateStopsUnderAChangedMappingUnlessFromIsAfterAllThatWasSent` |
+| [1156](bug-1156-a-credit-hid-sent-usage.md) | A credit hid usage that a lost state had sent | `TestInvoicesEqualTheBillsWhateverFails` |
+| [1160](bug-1160-a-forgotten-sleeper-woke-with-its-namesakes-size.md) | A forgotten sleeper woke with its namesake's size | `TestBug1160AWakeThatMayBeOfAForgottenSleeperIsListed` |
+| [1161](bug-1161-a-lost-early-row-changed-with-no-410.md) | A lost early row changed with no 410 | `TestBug1161AFollowerIsToldOfALostEarlyRowOfABillerThatForgot` |
+| [1175](bug-1175-small-pauses-moved-an-earlier-time.md) | Small pauses moved a time from before them | `TestBoots` |
+| [1176](bug-1176-a-future-time-is-marked-needlessly.md) | A future time can be marked as guessed needlessly | Open |
+| [1180](bug-1180-a-read-with-no-cursor-could-expire.md) | A read with no cursor could expire | `TestBug1180AReadWithNoCursorOutlivesRetention` |
+| [1181](bug-1181-a-403-that-needs-no-tls.md) | The manual promised a 403 that comes only without TLS | In its entry |
+| [1182](bug-1182-a-webhook-request-one-byte-too-long.md) | A webhook request was one byte too long | In its entry |
+| [1183](bug-1183-stripe-got-a-credit-twice.md) | Stripe got a credit twice after a lost state | In its entry |
+| [1184](bug-1184-from-dropped-held-usage.md) | Setting `from` dropped what a lost state was holding | `TestACreditThatWentInPiecesIsGivenOnceThoughTheStateIsLostOrRestored` |
+| [1185](bug-1185-an-assumed-end-preceded-the-true-one.md) | An assumed end preceded the true one | `TestBug1185AChangeWhileTheTrackerStartsIsBilledFromItsOwnTime` |
+| [1190](bug-1190-a-recovery-gave-up-on-a-working-survivor.md) | A recovery gave up on a survivor that was at work | `TestBug1190ADamagedFileIsNotReadAgainForEachOfItsEntries` |
+| [1191](bug-1191-a-rescue-that-worked-was-reported-as-failed.md) | A rescue that worked was reported as failed | `TestBug1191ARescueThatTakesEffectAsItsTimeRunsOutIsReportedAsDone` |
+| [1215](bug-1215-a-delayed-no-preceded-the-stop.md) | A delayed no preceded the stop | In its entry |
+| [2000](bug-2000-a-second-meter-of-one-time-was-lost.md) | A second meter of one time was lost | `TestP9MetersOfOneTimeAreEachBilledOnce` |
+| [2001](bug-2001-workers-equal-meters-counted-once.md) | Workers' equal meters counted once | Open |
+| [2002](bug-2002-a-clock-put-right-frees-time.md) | A clock that was put right freed the time since the last renew | `TestP9AClockThatIsPutRightFreesNoTime` |
+| [2003](bug-2003-a-returning-sandbox-got-its-old-gpus.md) | A returning sandbox got its old GPUs | In its entry |
+| [2004](bug-2004-a-reused-name-inherited-gpus.md) | A reused name inherited GPUs | In its entry |
+| [2005](bug-2005-a-restart-revived-an-earlier-lifes-gpus.md) | A restart revived an earlier life's GPUs | In its entry |
+| [2006](bug-2006-a-queued-resize-overtook-a-later-wake.md) | A queued resize overtook a later wake | In its entry |
+| [2007](bug-2007-a-long-stall-undid-resizes.md) | A long stall undid resizes | In its entry |
+| [2008](bug-2008-a-crowded-tracker-refused-its-own-history.md) | A crowded tracker refused its own history | In its entry |
+| [2009](bug-2009-queued-answers-were-dropped.md) | Queued answers were dropped | In its entry |
+| [2010](bug-2010-a-meter-in-a-history-revived-the-dead.md) | A meter in a history revived the dead | In its entry |
+| [2011](bug-2011-a-meter-lost-its-dimensions.md) | A meter lost its dimensions | `TestTheLastDimensionsOutliveRestartsAndRewrites` |
+| [2012](bug-2012-a-queued-meter-took-the-next-dimensions.md) | A queued meter took the next dimensions | In its entry |
+| [2013](bug-2013-a-gateways-meters-woke-a-sandbox.md) | Meters on another host's renews woke a sandbox | `TestP9ASandboxWhoseBeginningWasDroppedIsUnresolved` |
+| [2014](bug-2014-a-forced-exit-left-sandboxes-running.md) | A forced exit left sandboxes running, and exited 0 | In its entry |
+| [2015](bug-2015-a-sandbox-outlived-a-forced-exit.md) | A sandbox that outlived a forced exit ran free | `TestP9ASandboxThatOutlivesAForcedExitIsChargedThroughout` |
+| [2016](bug-2016-a-daemon-on-another-kernel-was-undercharged.md) | A daemon on another kernel was undercharged | In its entry |
+| [2017](bug-2017-a-retry-with-other-labels-was-refused.md) | A retry with other labels was refused | In its entry |
+| [2018](bug-2018-a-slow-alive-never-started.md) | A tracker with a slow `alive` never started | In its entry |
+| [2019](bug-2019-record-hung-in-a-forked-child.md) | `record` hung in a forked child | In its entry |
+| [2020](bug-2020-append-saved-part-of-a-bad-file.md) | Append saved part of a bad file, and named the wrong event | `TestAMistakeThatOnlyTheAgentCanFindIsNamedByItsLine` |
+| [2021](bug-2021-threads-never-failed-over.md) | Threads never failed over | In its entry |
+| [2030](bug-2030-an-early-invoice-hid-a-loss.md) | An invoice of rows that closed early hid a loss | `TestBug2030RowsThatCloseEarlyHaveTheirLossesAndDrops` |
+| [2031](bug-2031-a-recovery-charged-a-reaped-sandbox.md) | After a recovery, a sandbox whose reap was billed ran again | `TestBug2031LaterBillsNeedNothingOfTheCellsClosedWindows` |
+| [2032](bug-2032-a-lost-cell-charged-a-reaped-sandbox.md) | After `--lost-cell`, a sandbox whose reap was billed ran again | `TestBug2032AReapThatWasBilledOutlivesItsCell` |
+| [2033](bug-2033-a-down-cells-usage-was-forgotten.md) | The biller deleted the last copy of a dead cell's usage | `TestBug2033NoCheckpointIsDroppedForRoomWhileACellIsDown` |
+| [2034](bug-2034-a-cut-off-leader-stopped-all-bills.md) | A leader that was cut off in a write stopped all bills | `TestBug2034AStandbyGoesOnWhenItsLeaderStopsWhileStoringProvisionalRows` |
+| [2035](bug-2035-frozen-provisional-rows-blocked-a-standby.md) | A frozen leader's provisional rows blocked its standby | `TestBug2035NoWindowWaitsForProvisionalRows` |
+| [2036](bug-2036-an-outage-froze-provisional-rows.md) | An outage froze provisional rows for twenty times its length | `TestBug2036OnlyPreviewsThatStaySlowEarnALongRest` |
+| [2037](bug-2037-lost-commits-went-unnoticed-in-a-stall.md) | Lost commits went unnoticed in a stall | `TestBug2037LostWindowsCloseAgainDuringAStall` |
+| [2038](bug-2038-dropped-sizes-were-free.md) | Sizes that only a dropped claim gave were free, and not listed | `TestBug2038ASandboxThatInheritsDroppedSizesIsUnresolved` |
+| [2039](bug-2039-a-long-lease-was-free.md) | A lease that outlasted retention was free, and not listed | `TestBug2039TheFirstWindowAfterRetentionSaysThatALongLeaseMayBeFree` |
+| [2040](bug-2040-a-partial-restore-was-accepted.md) | A restore that lacked lines or adjustments was accepted | In its entry |
+| [2041](bug-2041-a-doubt-that-spanned-an-invoice.md) | A doubt that spanned a whole invoice was not mentioned | `TestBug2041ADoubtIsNamedInEveryRangeThatItSpans` |
+| [2042](bug-2042-a-dropped-cell-hid-a-drop.md) | `--drop-cell` left a host's drop off the bill | `TestBug2042ACellIsDroppedOnlyAfterTheWindowsThatItsLossesAndDropsTouch` |
+| [2043](bug-2043-history-broke-explain.md) | `--history` forgot the claim of a sandbox that still ran | `TestBug2043ALifeThatAWakeGoesOnWithIsNotForgotten` |
+| [2044](bug-2044-left-out-windows-counted-as-zero.md) | Windows that `--from` left out counted as zero | `TestBug2044LiveUsageSaysThatItsRangeHasWindowsThatWereLeftOut` |
+| [2045](bug-2045-explain-began-inside-a-window.md) | `--explain` began inside a window | `TestBug2045ExplainCoversTheWindowsThatStartInItsRange` |
+| [2046](bug-2046-a-silent-primary-stopped-followers.md) | Followers never got past a silent PostgreSQL server | `TestBug2046ASilentServerDoesNotHideTheNext` |
+| [2047](bug-2047-memory-passed-without-a-warning.md) | The biller passed `--memory` with no warning | `TestBug2047MemoryOutsideTheHeapCountsForTheWarning` |
+| [2050](bug-2050-free-usage-is-charged.md) | Usage that the mapping calls `unbilled` was charged | `TestUnbilledUsageIsFreeThoughAMeterPicksIt` |
+| [2051](bug-2051-an-unbilled-tenant-is-charged.md) | Held usage was charged after its tenant became `unbilled` | `TestAWaitingEventGoesByTheMappingAtTheTimeOfSending` |
+| [2052](bug-2052-usage-before-its-price.md) | Usage was sent with a date that no invoice covers | `TestUsageFromBeforeItsPriceWasAddedIsListedOrMoved` |
+| [2053](bug-2053-a-backlog-misses-an-ended-subscription.md) | A backlog was sent to an invoice that was final | `TestABacklogIsHeldForEachCustomerWithNoOpenInvoice` |
+| [2054](bug-2054-start-over-erases-kept-rows.md) | `--start-over` erased the only copy of refused rows | `TestStartingOverKeepsRefusedRowsAndListsWhatHasChanged` |
+| [2055](bug-2055-a-lost-state-loses-a-credit.md) | A lost state lost most of a credit | `TestACreditThatWentInPiecesIsGivenOnceThoughTheStateIsLostOrRestored` |
+| [2056](bug-2056-a-lost-state-charges-a-remainder-twice.md) | A lost state charged a remainder twice | `TestARemainderIsNotChargedAgainByANewState` |
+| [2057](bug-2057-a-restored-state-loses-a-final-marker.md) | After a restored state, a window never got its final marker | `TestAFinalMarkerIsNotForgottenWhenTheStateIsRestoredToTheMiddleOfItsWindow` |
+| [2058](bug-2058-kafka-plaintext-beyond-loopback.md) | Kafka's password and the bills left the machine in the clear | `TestABrokerThatTheClusterNamesNeedsTLSToo` |
+| [2059](bug-2059-a-failed-empty-batch-stalls-for-good.md) | A webhook that answers 500 to `[]` got nothing else | `TestOneBadRowOrMarkerHoldsUpNoOtherWhateverTheEndpointAnswers` |
+| [2060](bug-2060-a-large-marker-stalls-delivery.md) | A marker with many drops blocked all later bills | `TestAMarkerWithManyLossesAndDropsFitsAndCountsThemAll` |
+| [2061](bug-2061-a-dead-http2-connection.md) | Delivery used a dead HTTP/2 connection for ever | `TestOnlyAFailureLeadsToANewConnection` |
+| [2062](bug-2062-retries-keep-an-old-address.md) | Retries stayed on an old address that answered 503 | `TestOnlyAFailureLeadsToANewConnection` |
+| [2063](bug-2063-a-slow-link-never-commits.md) | At 1 Mbit/s nothing was committed to Kafka | `TestAPageThatTakesTooLongIsSentInSmallerOnes` |
+| [2064](bug-2064-a-rate-limit-and-one-bad-row.md) | Under a rate limit, one bad row blocked every tenant | `TestOneBadRowOrMarkerHoldsUpNoOtherWhateverTheEndpointAnswers` |
+| [2065](bug-2065-a-large-bad-row-blocks-after-a-restart.md) | After a restart, a large bad row blocked every tenant | `TestOneBadRowOrMarkerHoldsUpNoOtherWhateverTheEndpointAnswers` |
+| [2066](bug-2066-start-over-in-a-file-is-ignored.md) | `start-over` in a config file was accepted and ignored | `TestAFlagForOneRunIsRefusedInAFileOrAVariable` |
+| [2067](bug-2067-a-request-one-byte-over.md) | A webhook request was one byte over its limit | `TestNoBatchPassesItsLimit` |
+| [2070](bug-2070-retire-passed-a-restarted-host.md) | `host retire` said that a disk could be wiped, with saved events only there | `TestBug2070AListedHostThatHasRestartedSinceIsNotDone` |
+| [2071](bug-2071-the-rescuer-called-a-working-host-down.md) | The rescuer called a working host down | `TestBug2071AReinstalledHostIsCalledDownOnlyAfterItsOwnWait` |
+| [2072](bug-2072-a-slow-disk-was-dropped-for-ever.md) | A host with a slow disk was dropped for ever | `TestP11AHostAtWorkIsNeitherDroppedNorDeclaredLost` |
+| [2073](bug-2073-a-host-was-dropped-while-copying.md) | A returning host was dropped while it copied its backlog | `TestANewEpochCarriesABacklogWithinTheBudget` |
+| [2074](bug-2074-a-host-reading-its-ids-was-dropped.md) | A new host was dropped while it read its ids | `TestP11AHostIsHeardWhileItBeginsAnEpochOrReadsTheLog` |
+| [2075](bug-2075-a-mass-return-deadlocked.md) | A mass return deadlocked in a small store | `TestBug2075BatchesThatWaitNeverKeepOutThoseThatTheyWaitFor` |
+| [2076](bug-2076-a-late-event-jammed-a-small-store.md) | One late event in a backlog filled the store | `TestALateEventDoesNotHoldTheBoundBelowALongBacklog` |
+| [2077](bug-2077-a-dropped-hosts-backlog-jams-a-small-store.md) | A dropped host's backlog fills a small store | Open |
+| [2078](bug-2078-a-long-absence-holds-every-tenant.md) | A long absence holds up tenants that the host never had | Open |
+| [2079](bug-2079-lost-large-packets-were-not-carried.md) | A host with a wrong MTU to the leader never shipped | `TestAHostIsCarriedIfTheLeaderHearsItsHellosAndNotItsBatches` |
+| [2080](bug-2080-verify-skipped-a-whole-cell.md) | `archive verify` passed over a cell that could not be restored | `TestBug2080EachFileThatIsGoneIsNamedAndARestartMendsIt` |
+| [2081](bug-2081-verify-since-missed-a-gap.md) | `verify --since` passed when its first windows were missing | `TestBug2081TheFirstWindowsOfARangeAreMissed` |
+| [2082](bug-2082-a-new-reader-stopped-the-archive.md) | A new reader stopped the archive's checkpoints | `TestBug2082AReaderNeitherBringsBackOldLogNorFillsTheArchive` |
+| [2083](bug-2083-a-backlog-filled-the-archive.md) | After an outage, the archiver filled a volume that had room | `TestBug2083ABacklogIsArchivedInTheRoomOfItsWindows` |
+| [2084](bug-2084-a-slow-verify-blamed-a-sound-archive.md) | A slow `verify` found no usable checkpoint in a sound archive | `TestBug2084VerifyBlamesNothingWhileAnArchiverOvertakesIt` |
+| [2085](bug-2085-verify-raced-the-archiver.md) | `verify` named files as missing that existed | `TestBug2085AWindowThatIsWrittenDuringAListingIsNotMissed` |
+| [2089](bug-2089-an-old-cell-ignored-the-prefix.md) | Against a cell of 0.1, the list of one rack had every host | `TestBug2089ACellThatIgnoresTheChoiceOfHostsIsRefused` |
+| [2090](bug-2090-a-copied-list-revoked-nothing.md) | After the manual's steps, a revoked operator still got in | `TestBug2090OnlyKeysAreClosedToOtherUsers` |
+| [2091](bug-2091-the-charts-signer-could-read-bills.md) | The chart's signer could read all events and bills | `TestTheImageAndTheChart` |
+| [2092](bug-2092-a-rebuilt-list-dropped-joined-hosts.md) | A rebuilt revocation list let a revoked host back | `TestBug2092ARebuiltListHasWhatEarlierJoiningCAsRevoked` |
+| [2093](bug-2093-any-reader-could-close-a-cell.md) | Any reader could close an empty cell to all hosts | `TestBug2093OnlyAnOperatorOrItsOnlyBillerClosesACellToHosts` |
+| [2094](bug-2094-a-full-disk-never-renewed.md) | A full disk could not renew its certificate, so it never shipped | `TestBug2094ARenewalThatCannotBeWrittenIsUsedAllTheSame` |
+| [2095](bug-2095-a-slow-clock-refused-renewals.md) | A host whose clock was a day slow threw away each renewal | `TestBug2095ARenewalThatIsNotYetValidIsTakenOnceThereIsReasonToDoubtTheClock` |
+| [2096](bug-2096-a-port-refused-a-process-group.md) | A loopback port refused a supplementary group, with wrong advice | `TestALoopbackPortWithNoTLSIsClosedToOtherUsers` |
+| [2100](bug-2100-no-usage-while-a-host-was-away.md) | The fleet page said "No usage" while a tenant's host was away | `TestATenantsFiguresAreExactAndSayWhatTheyMayLack` |
+| [2101](bug-2101-the-fleet-page-left-out-losses-and-drops.md) | The fleet page left out losses and drops | `TestATenantsFiguresAreExactAndSayWhatTheyMayLack` |
+| [2102](bug-2102-billed-before-anything-was-billed.md) | The fleet page said "Billed before" the present, with nothing billed | `TestTheFleetPageSaysWhenBillingStarts` |
+| [2103](bug-2103-one-open-window-while-every-cell-was-down.md) | The fleet page counted one open window while every cell was down | `TestThePagesCountAndLinkNothingThatIsDead` |
+| [2104](bug-2104-a-restart-looked-like-a-slow-link.md) | An agent's restart looked like a slow link | `TestAHostThatHasJustStartedIsNotBlamedOnItsLink` |
+| [2105](bug-2105-small-falsehoods-on-the-pages.md) | Five false details on the pages | In its entry |
+| [2110](bug-2110-a-test-packed-what-it-then-replaced.md) | A test packed entries that it then replaced | `TestReadsSyncsAndRetentionOverlapAppends` |
+| [2111](bug-2111-a-test-stopped-reading-too-soon.md) | A test stopped reading before its last events' time | `TestTheTypeScriptClient` |
+| [2112](bug-2112-two-tests-got-one-port.md) | Two tests got one port | `TestBug2112NoOtherProcessGetsAPortOnWhichNothingListens` |
+| [2113](bug-2113-a-busy-biller-made-no-provisional-rows.md) | A saturated biller made no provisional rows | Open |
+| [2114](bug-2114-psql-beside-a-link.md) | The black-box check looked for psql beside a link | `TestBug2114TheBlackBoxCheckFindsPostgresThroughALink` |
+| [2200](bug-2200-an-outage-dropped-the-yes-after-a-no.md) | An outage dropped the yes after a no | In its entry |
+| [2201](bug-2201-an-alive-that-always-says-yes-revived-the-dead.md) | An `Alive` that always says yes revived the dead | In its entry |
+| [2202](bug-2202-an-early-reply-ended-a-node-process.md) | An early reply ended a Node process | In its entry |
+| [2203](bug-2203-an-append-outlasted-its-timeout.md) | An append outlasted its timeout | In its entry |
+| [2204](bug-2204-a-test-of-now-failed-on-a-busy-machine.md) | A test of `now` failed on a busy machine | In its entry |
+| [2205](bug-2205-meters-that-aged-in-the-queue-were-lost.md) | Meters that aged in the queue were lost | `TestAChangeThatGrowsTooOldInTheQueueTakesEffect` |
+| [2206](bug-2206-a-resize-behind-an-old-stop-was-refused.md) | A resize behind an old stop was refused | In its entry |
+| [2207](bug-2207-the-rarest-histories-are-misbilled.md) | The rarest histories are misbilled | Open |
+| [2208](bug-2208-a-meter-misses-another-hosts-dimensions.md) | A meter misses another host's dimensions | Open |
+| [2209](bug-2209-a-restored-journal-renews-too-few.md) | A restored journal renews too few sandboxes | Open |
+| [2210](bug-2210-a-late-resize-of-a-forgotten-run-is-refused.md) | A late resize of a forgotten run is refused | Open |
+| [2211](bug-2211-a-change-sent-twice-left-a-gap.md) | A change that was sent twice left a gap in the history | In its entry |
+| [2212](bug-2212-meters-on-a-wake-lost-their-dimensions.md) | Meters on a wake lost their dimensions | In its entry |
+| [2213](bug-2213-an-old-change-lent-its-sets.md) | An old change lent its sets to a new one | In its entry |
+| [2214](bug-2214-a-late-meter-got-the-next-runs-dimensions.md) | A late meter got the next run's dimensions | In its entry |
+| [2215](bug-2215-a-no-freed-a-late-wake.md) | A no about an earlier run freed a late wake | In its entry |
+| [2250](bug-2250-a-mistyped-db-billed-everything-again.md) | A mistyped `--db` billed everything again | In its entry |
+| [2251](bug-2251-an-upgrade-shut-a-reading-role-out.md) | An upgrade shut a reading role out | `TestBug2251ARoleThatReadsTheBillsGoesOnAfterAnUpgrade` |
+| [2252](bug-2252-a-restart-misbilled-a-long-runner.md) | After a restart, a late change of a long runner was billed wrongly | In its entry |
+| [2253](bug-2253-a-follower-stayed-on-a-stale-standby.md) | A follower stayed on a stale standby | `TestBug2253AFollowerUsesAStandbyOnlyWhileNoPrimaryAnswers` |
+| [2254](bug-2254-live-usage-dropped-proven-time.md) | Live usage dropped time that renews proved | `TestBug2254LiveUsageHasTheTimeThatHiddenRenewsProve` |
+| [2255](bug-2255-live-usage-lacked-closed-windows.md) | Live usage lacked closed windows in a failover | `TestBug2255LiveUsageLacksNoClosedWindowInAFailover` |
+| [2256](bug-2256-an-added-cells-loss-was-on-no-bill.md) | An added cell's loss was on no bill | `TestBug2256ACellWithALossInAClosedWindowCannotBeAdded` |
+| [2257](bug-2257-a-restart-beside-a-dead-cell-ended-live-usage.md) | A restart beside a dead cell ended live usage | `TestBug2257ABillerThatStartsBesideASilentCellServesLiveUsage` |
+| [2258](bug-2258-a-slow-clock-shortened-a-lost-cells-loss.md) | A slow clock shortened a lost cell's loss | `TestBug2258ALostCellsLossLastsToTheOtherCellsPresent` |
+| [2259](bug-2259-a-standby-forgot-its-doubts.md) | A standby forgot its own doubts | `TestBug2259AStandbyThatLacksRenewsTakesTheLeadersStateOrListsThem` |
+| [2260](bug-2260-a-recovery-forgets-an-early-reap.md) | A recovery forgets a reap in a row that closed early | Open |
+| [2261](bug-2261-a-copy-shares-its-originals-position.md) | A copy of a billing database shares its original's position | Open |
+| [2262](bug-2262-a-frozen-biller-keeps-sqlites-lock.md) | A frozen biller keeps SQLite's lock | Open |
+| [2263](bug-2263-a-transcript-needed-its-lost-cell.md) | A transcript with a late event needed its lost cell | `TestBug2263ALateChangeAmongSavedRenewsOutlivesItsCell` |
+| [2264](bug-2264-the-advised-from-billed-early-rows-twice.md) | The advised `--from` billed early rows twice | `TestBug2250ANewDatabaseDoesNotBillAgainInPlaceOfAnother` |
+| [2300](bug-2300-a-state-and-mapping-restored-together.md) | A Stripe state and mapping that were restored together charged twice | `TestAStateThatIsRestoredWithItsMappingChargesNothingTwice` |
+| [2301](bug-2301-a-half-sent-row-after-a-lost-state.md) | A half-sent row was charged wrongly after a lost state | `TestAHalfSentRowIsChargedOnceThoughTheStateIsLost` |
+| [2302](bug-2302-a-settled-credit-is-given-again.md) | A credit that was refunded and settled was given again | `TestACreditKeepsItsIdWhileItIsSentInPieces` |
+| [2303](bug-2303-one-unreadable-customer-stalls-stripe.md) | A lasting server error for one customer stalled all of Stripe's | `TestACustomerThatCannotBeReadHoldsUpNoOther` |
+| [2304](bug-2304-start-over-hides-changed-rows.md) | After `--start-over`, changed and vanished rows were silent | `TestStartingOverKeepsRefusedRowsAndListsWhatHasChanged` |
+| [2305](bug-2305-two-databases-share-ids.md) | A second billing database's rows were dropped as repeats | Open |
+| [2306](bug-2306-a-state-lost-with-its-witness.md) | A Stripe state that is lost with its witness can charge twice | Open |
+| [2307](bug-2307-remapping-strands-rounded-usage.md) | Converting held events again left out windows that had rounded to nothing | `TestWindowsThatRoundedToNothingFollowTheMappingToo` |
+| [2308](bug-2308-a-settled-difference-is-sent.md) | A difference that was settled was sent too | `TestSettlingADifferenceDropsTheAmountThatItsIdWasListedWith` |
+| [2309](bug-2309-two-new-deliveries-share-ids.md) | Two new deliveries sent the same ids to one topic | `TestASecondDatabaseNeedsAPrefixThoughTheFirstHasSentNothing` |
+| [2310](bug-2310-paused-usage-is-sent-on-resuming.md) | Usage from a subscription's pause was sent with a date that no invoice covers | `TestUsageFromAPauseIsNotSentWithItsOwnDateOnResuming` |
+| [2311](bug-2311-recovery-refunds-what-was-rightly-sent.md) | Recovering from a lost state refunded usage that Stripe rightly had | Open |
+| [2312](bug-2312-a-bad-tenant-fills-a-page.md) | One tenant that fills a page and draws 500 blocks the others | Open |
+| [2350](bug-2350-another-users-rerun-saved-twice.md) | Another user's rerun of an interrupted append saved events twice | `TestAnotherUsersRerunOfAnInterruptedAppendSavesEachEventOnce` |
+| [2351](bug-2351-a-disk-in-memory-passed.md) | A disk in memory passed for a disk | `TestADeviceInMemoryIsFoundUnderOtherDevices` |
+| [2352](bug-2352-a-container-had-no-witness.md) | In a container, a rolled-back journal lost events in silence | `TestP1AJournalWhoseDefaultWitnessesDoNotLastIsRefused` |
+| [2353](bug-2353-a-restored-journal-lacked-sandboxes.md) | A restored journal retired with sandboxes running | `TestP9ARestoredJournalListsWhatItsOriginalWentOnToClaim` |
+| [2354](bug-2354-a-restored-journal-misdated-stops.md) | After a reboot, a restored journal misdated stops | `TestP9ARestoredJournalEndsItsSandboxesWhenItsOriginalLastRan` |
+| [2355](bug-2355-an-unseen-wrong-clock-is-believed.md) | A wrong clock that no journal saw is believed | Open |
+| [2356](bug-2356-an-unrecorded-wrong-clock-is-believed.md) | A wrong clock that the disk could not record is believed | Open |
+| [2357](bug-2357-a-true-time-is-moved-with-no-mark.md) | A true time that seems to be in the future is moved with no mark | Open |
+| [2358](bug-2358-a-retry-ships-after-the-log-expired.md) | A retry lands twice if its first try has left the log | Open |
+| [2359](bug-2359-a-new-event-is-taken-for-an-equal-one.md) | A new event is taken for another journal's equal one | Open |
+| [2360](bug-2360-a-rewrite-gives-up-unreadable-events.md) | A rewrite gives up events that were unreadable for a minute | Open |
+| [2361](bug-2361-a-damaged-copy-lands-its-run-again.md) | A damaged copy can land events again after the log has expired | Open |
+| [2362](bug-2362-some-forced-reaps-stand.md) | Some forced reaps stand, though their sandboxes ran on | Open |
+| [2400](bug-2400-the-rescuer-sealed-another-cells-journal.md) | The rescuer sealed a namesake's journal that had never enrolled | `TestBug2400AJournalThatNeverEnrolledMustBeTheOneThatTheCellHeardFrom` |
+| [2401](bug-2401-a-lone-variable-reached-two-services.md) | A lone `PLIMSOLL_RETAIN` reached both the store and the archiver | `TestASettingNeverTakesAnotherCommandsMeaning` |
+| [2402](bug-2402-a-nameless-host-could-read-all-events.md) | A host's certificate with no name could read every host's events | `TestBug2402AHostWithNoNameHasNoRole` |
+| [2403](bug-2403-the-rescuer-retired-an-unsealed-disk.md) | The rescuer retired a read-only disk on a word that nobody gave | `TestP6RescueLandsADiskThatCanOnlyBeRead` |
+| [2404](bug-2404-a-damaged-list-stopped-a-joined-host.md) | A damaged revocation list stopped a joined host from starting | `TestBug2404AJoinedHostStartsWithADamagedRevocationList` |
+| [2405](bug-2405-another-user-posed-as-a-replica.md) | Another user could pose as a stopped replica on loopback (partly fixed) | Open |
+| [2406](bug-2406-a-list-of-another-issuer-passed.md) | The biller took a PostgreSQL certificate whose issuer had no revocation list | `TestBug2406AListOfAnotherIssuerVouchesForNothing` |
+| [2407](bug-2407-the-charts-signer-forgot-revocations.md) | The chart's signer forgot revocations | `TestBug2407ASignerWithNowhereToKeepItsRevocationsDoesNotStart` |
+| [2408](bug-2408-a-recovery-skipped-its-bills.md) | A recovery could be confirmed with step 5 left out | `TestBug2408ARecoveryOfABilledCellIsNotConfirmedWithoutItsBillsByMistake` |
+| [2409](bug-2409-an-old-loss-excused-billed-events.md) | After a recovery, adopting a disk again landed nothing and stalled nothing | `TestBug2409ALossFromBeforeARecoveryExcusesNoEventThatWasBilledAfterIt` |
+| [2410](bug-2410-hosts-shipped-to-an-ended-life.md) | Hosts shipped to replicas that a recovery had replaced | `TestBug2410AHostShipsNothingToALifeThatAConfirmedRecoveryHasEnded` |
+| [2411](bug-2411-cell-add-never-gave-up.md) | `cell add` never gave up on a replica that died while it copied | `TestBug2411CellAddEndsIfTheNewReplicaDiesWhileItCopies` |
+| [2412](bug-2412-a-dropping-database-billed-twice.md) | A recovery with the database that had dropped the cell billed events twice | `TestBug2412TheDatabaseThatDroppedACellSaysNothingOfItsLaterEvents` |
+| [2413](bug-2413-a-renewing-host-was-called-turned-away.md) | `status` said that a host which had renewed was turned away | `TestOpenStreamsEndWhenTheirCAIsDroppedOrTheirCertificateExpires` |
+| [2414](bug-2414-a-replica-speaks-for-another-port.md) | A replica can speak for another port of its machine (open) | Open |
+| [2415](bug-2415-the-packaged-store-file-was-refused.md) | The packaged file of a replica was refused with max-bytes | `TestBug2415EachPackagedFileTakesItsServicesFlagWithTwoMeanings` |
+| [2450](bug-2450-a-client-with-a-deadline-stayed-on-a-frozen-server.md) | A client with a deadline stayed on a frozen server | `TestCallsThatTheirCallerEndsReachEveryServerInTurn` |
+| [2451](bug-2451-a-range-with-no-start-was-read-in-part.md) | `read --to` exported a part of its range, and exited 0 | `TestARangeWithNoStartIsRefusedOnceRetentionHasCutIt` |
+| [2452](bug-2452-a-range-named-no-losses.md) | An exported range named no losses or drops | `TestARangeNamesItsLossesAndDrops` |
+| [2453](bug-2453-python-took-a-refusal-for-an-outage.md) | Python reported an append of 70 MB as `unavailable` | `test_bug_2453_a_refusal_that_cuts_the_body_short_is_reported` |
+| [2454](bug-2454-a-cancelled-poll-left-a-healthy-server.md) | A cancelled long poll left a healthy server for a frozen one | `TestAPollThatItsCallerEndsLeavesOnlyAFrozenBiller` |
