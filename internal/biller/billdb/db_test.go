@@ -229,10 +229,13 @@ func testContradictions(t *testing.T, fresh func() string) {
 		"UPDATE biller SET closed_through = 0, first_window = 0, tenants = 0, commit_number = 0",
 		"DELETE FROM windows", "DELETE FROM sheets", "DELETE FROM tenants", "DELETE FROM checkpoints", "DELETE FROM pages",
 		"UPDATE windows SET adjustments = 1", "UPDATE windows SET unresolved = 1", // bug 2040: as if those tables had been skipped
-		"INSERT INTO line_batches SELECT window_start, 1, 1 FROM windows", "INSERT INTO line_pieces SELECT window_start, 1, 0, 0, 0, 0, '', '' FROM windows",
+		"INSERT INTO line_batches SELECT window_start, 1, 1 FROM windows", "DELETE FROM line_batches",
 		"UPDATE checkpoints SET state = replace(state, '2027', '2026')",
 	} {
 		db, w := openNew(t, fresh()), hour(0, billing.Line{Tenant: "t"})
+		if damage == "DELETE FROM line_batches" {
+			w = hour(0, rowsWithLines(2)...)
+		}
 		w.Windows[0].Tallies = []event.Tally{{Events: 1}}
 		testkit.Check(t, load(t, db).Write(t.Context(), w))
 		testkit.Must(db.sql.Exec(damage))
