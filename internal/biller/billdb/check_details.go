@@ -19,11 +19,18 @@ var lacks = []lack{
 	{releasedVersion + 1, "adjustment_sheets", "windows", "adjustments > 0"},
 	{releasedVersion + 1, "unresolved", "windows", "unresolved > 0"},
 	{levelsVersion, "line_pieces", "line_batches", "true"},
-	{levelsVersion, "line_batches", "line_pieces", "window_start < (SELECT closed_through FROM biller)"}, // later pieces may await their commit
+	{levelsVersion, "line_batches", "line_pieces", "piece = 0 AND " + hasStoredLines},
 }
 
+// hasStoredLines says that a row on a piece's sheet, or an adjustment in its window, refers to pieces. The piece alone
+// proves nothing, since it may have been staged for a commit that never came.
+const hasStoredLines = `coalesce(
+	(SELECT true FROM sheets, {lines} WHERE window_start = line_pieces.window_start AND sheet = line_pieces.sheet
+		AND {field 7 of line} IS NOT NULL LIMIT 1),
+	(SELECT true FROM adjustment_sheets, {lines} WHERE window_start = line_pieces.window_start AND {field 7 of line} IS NOT NULL LIMIT 1))`
+
 // checkDetails is check, for the tables that only readers need. It may read all of table windows from a time on.
-func checkDetails(ctx context.Context, q querier, format int, from event.Time) error {
+func (d *dialect) checkDetails(ctx context.Context, q querier, format int, from event.Time) error {
 	const query = `SELECT coalesce((SELECT window_start FROM %s WHERE %s AND window_start >= $1
 		AND window_start > (SELECT coalesce(max(window_start), 0) FROM %s) ORDER BY window_start LIMIT 1), 0)`
 	for _, l := range lacks {
@@ -31,7 +38,7 @@ func checkDetails(ctx context.Context, q querier, format int, from event.Time) e
 			continue
 		}
 		var window event.Time
-		if err := q.QueryRowContext(ctx, fmt.Sprintf(query, l.other, l.condition, l.short), int64(from)).Scan(&window); err != nil {
+		if err := q.QueryRowContext(ctx, fmt.Sprintf(query, l.other, d.types.Replace(l.condition), l.short), int64(from)).Scan(&window); err != nil {
 			return err
 		}
 		if window != event.Unset {

@@ -208,6 +208,30 @@ func TestStagedLinesCountOnlyOnceTheirWindowIsCommitted(t *testing.T) {
 	}
 }
 
+// A biller dies after staging. The window then closes with no lines, since their cell is lost.
+func TestBug2270AbandonedPiecesOfAClosedWindowAreNoContradiction(t *testing.T) {
+	_, url := billingtest.Postgres(t)
+	db, write := openNew(t, url), hour(0, billing.Line{Tenant: "t"})
+	killed := &piecePlan{start: write.Windows[0].Start, end: write.Windows[0].End, batch: 1}
+	killed.add(&rowsWithLines(stagedLines)[0], killed.start, 0)
+	testkit.Check(t, db.stageLines(t.Context(), []*piecePlan{killed}))
+	testkit.Check(t, load(t, db).Write(t.Context(), write))
+	testkit.Check(t, db.Check(t.Context()))
+	load(t, db)
+}
+
+func TestBug2272ARestoreWithoutBothTablesOfLinesIsRefused(t *testing.T) {
+	db := openNew(t, t.TempDir()+"/bills.db")
+	testkit.Check(t, load(t, db).Write(t.Context(), hour(0, rowsWithLines(2)...)))
+	testkit.Must(db.sql.Exec("DELETE FROM line_pieces; DELETE FROM line_batches"))
+	var wrong error
+	if err := db.Check(t.Context()); !errors.Is(err, billing.ErrBadState) {
+		testkit.Check(t, err)
+		wrong = errors.New("it is accepted")
+	}
+	testkit.KnownBug(t, 2272, wrong)
+}
+
 func draftOf(start event.Time, rows []billing.Line) Draft {
 	var builder DraftBuilder
 	for i := range rows {

@@ -72,7 +72,7 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 		if err := s.load(ctx, tx, event.MaxTime); err != nil {
 			return err
 		}
-		return checkDetails(ctx, tx, cmp.Or(db.earlier, schemaVersion), event.Unset)
+		return db.checkDetails(ctx, tx, cmp.Or(db.earlier, schemaVersion), event.Unset)
 	})
 	if err != nil {
 		return nil, err
@@ -296,7 +296,7 @@ func (db *DB) Check(ctx context.Context) error {
 		if _, _, err = check(ctx, tx); err != nil {
 			return err
 		}
-		return checkDetails(ctx, tx, cmp.Or(db.earlier, schemaVersion), event.Unset)
+		return db.checkDetails(ctx, tx, cmp.Or(db.earlier, schemaVersion), event.Unset)
 	})
 }
 

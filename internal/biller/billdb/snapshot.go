@@ -12,7 +12,8 @@ import (
 // restores, so a Snapshot goes by the format that the database has now, and not the format at opening.
 type Snapshot struct {
 	Head
-	q querier
+	q       querier
+	dialect *dialect
 }
 
 // Head is how far a Snapshot's bills reach. It changes with every commit of rows or windows.
@@ -77,7 +78,7 @@ func (db *DB) snapshotOfFormat(ctx context.Context, format int, work func(*Snaps
 		return unknownVersion(format)
 	}
 	return db.transact(ctx, snapshot, func(tx *transaction) error {
-		s := &Snapshot{q: tx}
+		s := &Snapshot{q: tx, dialect: db.dialect}
 		query := headQuery(format)
 		if db.dialect == postgres {
 			query += walkIndexes
@@ -124,7 +125,7 @@ func (s *Snapshot) Check(ctx context.Context, from event.Time) error {
 	if _, _, err := check(ctx, s.q); err != nil {
 		return err
 	}
-	return checkDetails(ctx, s.q, int(s.Format), from)
+	return s.dialect.checkDetails(ctx, s.q, int(s.Format), from)
 }
 
 // Windows returns the first closed windows that start in [from, to), in order.
