@@ -34,6 +34,8 @@ func (b *biller) mayStartWithout(pin billdb.Pin) bool {
 // awaitedCell stands in the slot of such a cell.
 type awaitedCell struct{ source }
 
+func (b *biller) awaitsCell() bool { return slices.Contains(b.sources, source(awaitedCell{})) }
+
 var errAwaited = cell.Errorf(cell.Unavailable, "the cell has not answered since the biller started")
 
 func (awaitedCell) Watermark(context.Context) (cell.Watermark, error) {

@@ -32,6 +32,10 @@ func (p *pass) mayDraft() bool { return p.atLeisure.Load() && !p.backlogged.Load
 
 // run stores the rows itself, so that no window waits for them in the writer.
 func (d *drafting) run(ctx context.Context) error {
+	if d.awaitsCell() { // the stored rows have that cell's usage, which a preview would lack
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	const poll = 100 * time.Millisecond
 	var dueAt time.Time
 	rest := previewInterval

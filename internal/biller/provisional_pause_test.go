@@ -39,3 +39,27 @@ func TestAPreviewWaitsForABacklogAndForAClose(t *testing.T) {
 		}
 	})
 }
+
+func TestBug2271ARestartBesideASilentCellKeepsTheProvisionalRows(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, config := twoTenants(3, []int{0, 1}, []int{0, 1}), tempDB(t)
+		stalled := func(slot int) source { return stalledAt(cellsOf(h, 1)[slot], minute(1)+2) } // no checkpoint has the last events
+		db := openDB(t, mustExist(t, config.DB))
+		eventsAfter := func(sources ...source) (events int) {
+			ctx, stop := context.WithTimeout(t.Context(), 4*cellPatience)
+			defer stop()
+			if err := run(ctx, config, sources); ctx.Err() == nil {
+				t.Fatal(err)
+			}
+			for _, row := range testkit.Must(db.Provisional(t.Context())) {
+				events += int(row.Events)
+			}
+			return events
+		}
+		before := eventsAfter(stalled(0), stalled(1))
+		if after := eventsAfter(stalled(0), late{source: stalled(1)}); before != 2 || after != 2 {
+			t.Errorf("the rows have %d events before the restart and %d after it, want 2", before, after)
+		}
+	})
+}
