@@ -280,3 +280,33 @@ func TestBug2215ANoOfAnEarlierRunFreesNoneOfALateWake(t *testing.T) {
 		return "0-101 x1, 102-200 x1"
 	}})
 }
+
+func TestBug2221ALateMeterHasTheDimensionsFromBeforeTheResizeThatOvertookIt(t *testing.T) {
+	for _, how := range []string{"many sleeps", "a history from the wake", "no history", "all in a history"} {
+		t.Run(how, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				b.give(b.made(0, withGPUs))
+				var wake host.Change
+				for second := 1; second < 40; second += 2 {
+					b.record(host.Hibernate, second, 0)
+					wake = b.record(host.Wake, second+1, 1)
+				}
+				switch how {
+				case "a history from the wake":
+					b.restart(wake)
+				case "no history":
+					b.restart()
+				}
+				resize := b.made(42, `{"step": "resize", "dimensions": {"tier": "cpu"}}`)
+				if b.give(resize); how == "all in a history" {
+					b.restart(wake, resize, b.meter(41, "gib", 1))
+				} else {
+					b.give(b.meter(41, "gib", 1))
+				}
+				if !slices.Contains(b.sets(), "usage 41 - [{tier gpu}]") {
+					b.Errorf("it saved %q", b.sets()[40:])
+				}
+			})
+		})
+	}
+}
