@@ -70,7 +70,7 @@ func Now() (time.Time, event.Uptime) {
 	}
 	lastNow.time = now.Time
 	now.Uptime.Elapsed -= ((now.Uptime.Elapsed-ownResidue())%residues + residues) % residues
-	if now.Uptime.Elapsed%time.Microsecond == 0 { // that would pass for a rounded uptime
+	if now.Uptime.Elapsed%trackerid.RoundUptime == 0 { // that would pass for a rounded uptime
 		now.Uptime.Elapsed -= residues
 	}
 	return now.Time.Std(), now.Uptime

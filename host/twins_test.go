@@ -179,3 +179,19 @@ func TestBug1085NowNeverGivesOneTimeTwice(t *testing.T) {
 		t.Errorf("%d readings gave %d times", want, len(distinct))
 	}
 }
+
+func TestBug2220AHistoryMayKeepFewerDigitsOfATimeOrUptime(t *testing.T) {
+	const at, uptime = 5345 * time.Nanosecond, time.Hour + 678
+	onBench(t, func(b *bench) {
+		b.until(1)
+		b.give(b.call(at, 0), b.call(time.Microsecond, uptime))
+		for _, unit := range []time.Duration{10, 100} {
+			for _, up := range []time.Duration{0, unit} {
+				b.restart(b.call(at.Truncate(unit)+up, 0), b.call(time.Microsecond, uptime.Truncate(unit)+up))
+				b.wantMetered("calls", 2)
+			}
+		}
+		b.give(b.call(at+15, 0))
+		b.wantMetered("calls", 3)
+	})
+}

@@ -119,6 +119,19 @@ class RequestsTest(unittest.TestCase):
         sent = [change for body in agent.bodies for change in body.get("history", []) + body.get("changes", [])]
         self.assertEqual(["waited_ms" in change for change in sent], [True, True])
 
+    def test_bug_2220_no_uptime_looks_rounded(self) -> None:
+        self.assertNotIn(0, {now()[1].elapsed_ns % 10 for _ in range(1000)})
+
+    def test_known_bug_2222_an_earlier_agent_refuses_a_change_that_has_waited_long(self) -> None:
+        class EarlierAgent(FakeAgent):
+            def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
+                if any("waited_ms" in change for change in body.get("changes", [])):
+                    raise Error("invalid", 'unknown field "waited_ms"', [1])
+                return super().tracker_call(method, path, body)
+
+        with mock.patch("plimsoll.tracker._LONG_WAIT", 0), self.assertRaisesRegex(Error, "waited_ms", msg="bug 2222 no longer shows"):
+            self.track(EarlierAgent()).record(start_of(NAME))
+
 
 if __name__ == "__main__":
     unittest.main()

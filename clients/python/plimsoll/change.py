@@ -45,7 +45,7 @@ def now() -> tuple[datetime, Uptime]:
             break
     # Two threads can read the very same nanosecond, so each rounds down to its own remainder. Containers can share a thread id.
     elapsed -= (elapsed - threading.get_native_id() - 7919 * os.stat("/proc/self/ns/pid").st_ino) % _RESIDUES
-    return at, Uptime(boot_id, elapsed if elapsed % 1000 else elapsed - _RESIDUES)  # whole microseconds would pass for a rounded uptime
+    return at, Uptime(boot_id, elapsed if elapsed % 10 else elapsed - _RESIDUES)  # a last digit of 0 would pass for a rounded uptime
 
 
 @dataclass(frozen=True)

@@ -20,7 +20,7 @@ class RecentMeters:
 
     def admit(self, change: Change) -> None:
         """Raises Error for a meter that equals a recent one, unless it is the same object."""
-        told_apart = change.id or change.uptime and change.uptime[1] % 1000
+        told_apart = change.id or change.uptime and change.uptime[1] % 10
         if change.step != "meter" or not change.meters or told_apart or not self._is_coarse(micros(change.at)):
             return
         if self._first.setdefault(_key(change), change) is not change:

@@ -86,8 +86,8 @@ export function now(): { at: Time; uptime?: Uptime } {
   const at = fromMicros(wall);
   if (elapsed === undefined) return { at };
   const own = elapsed - ((elapsed - ownResidue) % RESIDUES);
-  // Whole microseconds would pass for a rounded uptime.
-  return { at, uptime: { boot_id: bootId, elapsed_ns: own % 1000n ? own : own - RESIDUES } };
+  // A last digit of 0 would pass for a rounded uptime.
+  return { at, uptime: { boot_id: bootId, elapsed_ns: own % 10n ? own : own - RESIDUES } };
 }
 
 /** A stretch of the boot-time clock in which the wall clock did not step. All numbers are nanoseconds. */

@@ -17,7 +17,7 @@ export class RecentMeters {
 
   /** Throws for a meter that equals a recent one, unless it is the same object. */
   admit(given: Change, copy: Change): void {
-    const toldApart = copy.id || BigInt(copy.uptime?.elapsed_ns ?? 0) % 1000n;
+    const toldApart = copy.id || BigInt(copy.uptime?.elapsed_ns ?? 0) % 10n;
     if (copy.step !== "meter" || !Object.keys(copy.meters ?? {}).length || toldApart || !this.#isCoarse(micros(copy.at))) return;
     const key = meterKey(copy);
     this.#onlyKey.set(given, (this.#onlyKey.get(given) ?? key) === key ? key : "");
