@@ -2,10 +2,12 @@ package biller
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -45,7 +47,9 @@ func TestStandbyThatRetentionHasPassedGoesOnFromItsRivalsCommit(t *testing.T) {
 		}
 		c.dropped = testkit.Must(db.Load(ctx)).Saved().Checkpoint.Cursors[0].Index
 	})}})
-	if ctx.Err() == nil || len(c.starts) < 3 {
+	// It starts at an expired cursor, and then at its rival's. It may try the oldest event in between.
+	resumed := slices.ContainsFunc(c.starts, func(from cell.Cursor) bool { return from.Index == c.dropped })
+	if ctx.Err() == nil || c.starts[0].Index >= c.dropped || !resumed {
 		t.Fatal(err, c.starts)
 	}
 	checkBills(t, config.DB, h, billingtest.Start)

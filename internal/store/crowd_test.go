@@ -19,13 +19,20 @@ func TestHostsCannotTakeEveryConnection(t *testing.T) {
 	c.watermark()
 	network := c.net(link.Operator, "crowd")
 	for i := range 2 * connections {
-		conn := testkit.Must(network.Dial(testkit.Context(t), c.addrs[0], wire.ShipService))
+		var conn *link.Conn
+		testkit.Retry(t, func() (err error) { // the replica frees a refused host's place just after closing its connection
+			conn, err = network.Dial(testkit.Context(t), c.addrs[0], wire.ShipService)
+			return err
+		})
 		t.Cleanup(func() { _ = conn.Close() })
 		var down wire.Down
 		c.check(conn.Send(&wire.Up{Hello: &wire.Hello{Version: wire.ShipVersion, Host: fmt.Sprint("h", i), Epochs: []*wire.JournalEpoch{{JournalId: []byte("j"), Runs: []*wire.Span{{Run: 1}}}}}}))
 		c.check(conn.Recv(&down))
 		if busy := down.Refusal.GetKind() == wire.RefusalKind_REFUSAL_BUSY; busy != (i >= forHosts) {
 			t.Fatalf("host %d got %v", i, &down)
+		}
+		if i >= forHosts && conn.Recv(&down) == nil {
+			t.Fatalf("host %d was refused, and then got %v", i, &down)
 		}
 	}
 	c.command(0, "test", "status")

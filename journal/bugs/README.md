@@ -723,6 +723,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2112](bug-2112-two-tests-got-one-port.md) | Two tests got one port | `TestBug2112NoOtherProcessGetsAPortOnWhichNothingListens` |
 | [2113](bug-2113-a-busy-biller-made-no-provisional-rows.md) | A saturated biller made no provisional rows | Open |
 | [2114](bug-2114-psql-beside-a-link.md) | The black-box check looked for psql beside a link | `TestBug2114TheBlackBoxCheckFindsPostgresThroughALink` |
+| [2115](bug-2115-two-tests-assumed-an-order.md) | Two tests assumed the order of a race | `TestStandbyThatRetentionHasPassedGoesOnFromItsRivalsCommit` |
 | [2200](bug-2200-an-outage-dropped-the-yes-after-a-no.md) | An outage dropped the yes after a no | In its entry |
 | [2201](bug-2201-an-alive-that-always-says-yes-revived-the-dead.md) | An `Alive` that always says yes revived the dead | In its entry |
 | [2202](bug-2202-an-early-reply-ended-a-node-process.md) | An early reply ended a Node process | In its entry |
@@ -739,6 +740,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2213](bug-2213-an-old-change-lent-its-sets.md) | An old change lent its sets to a new one | In its entry |
 | [2214](bug-2214-a-late-meter-got-the-next-runs-dimensions.md) | A late meter got the next run's dimensions | In its entry |
 | [2215](bug-2215-a-no-freed-a-late-wake.md) | A no about an earlier run freed a late wake | In its entry |
+| [2220](bug-2220-a-less-exact-history-doubled-meters.md) | A less exact history doubled its meters | Open |
+| [2221](bug-2221-a-late-meter-got-a-later-resizes-dimensions.md) | A late meter got a later resize's dimensions | Open |
+| [2222](bug-2222-a-new-client-loses-its-queue-on-an-old-agent.md) | A new client loses its queue on an old agent | Open |
 | [2250](bug-2250-a-mistyped-db-billed-everything-again.md) | A mistyped `--db` billed everything again | In its entry |
 | [2251](bug-2251-an-upgrade-shut-a-reading-role-out.md) | An upgrade shut a reading role out | `TestBug2251ARoleThatReadsTheBillsGoesOnAfterAnUpgrade` |
 | [2252](bug-2252-a-restart-misbilled-a-long-runner.md) | After a restart, a late change of a long runner was billed wrongly | In its entry |
@@ -754,6 +758,10 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2262](bug-2262-a-frozen-biller-keeps-sqlites-lock.md) | A frozen biller keeps SQLite's lock | Open |
 | [2263](bug-2263-a-transcript-needed-its-lost-cell.md) | A transcript with a late event needed its lost cell | `TestBug2263ALateChangeAmongSavedRenewsOutlivesItsCell` |
 | [2264](bug-2264-the-advised-from-billed-early-rows-twice.md) | The advised `--from` billed early rows twice | `TestBug2250ANewDatabaseDoesNotBillAgainInPlaceOfAnother` |
+| [2270](bug-2270-abandoned-pieces-refuse-a-sound-database.md) | Abandoned pieces of lines made a sound database be refused | `TestBug2270AbandonedPiecesOfAClosedWindowAreNoContradiction` |
+| [2271](bug-2271-a-restart-overwrites-provisional-rows.md) | A restart beside a dead cell overwrote the provisional rows | `TestBug2271ARestartBesideASilentCellKeepsTheProvisionalRows` |
+| [2272](bug-2272-a-restore-without-both-tables-of-lines.md) | A restore that lacks both tables of lines is accepted | Open |
+| [2273](bug-2273-an-upgraded-late-database-lists-nothing.md) | Bugs 2038 and 2039 remain in a database that release 0.4.0 began | Open |
 | [2300](bug-2300-a-state-and-mapping-restored-together.md) | A Stripe state and mapping that were restored together charged twice | `TestAStateThatIsRestoredWithItsMappingChargesNothingTwice` |
 | [2301](bug-2301-a-half-sent-row-after-a-lost-state.md) | A half-sent row was charged wrongly after a lost state | `TestAHalfSentRowIsChargedOnceThoughTheStateIsLost` |
 | [2302](bug-2302-a-settled-credit-is-given-again.md) | A credit that was refunded and settled was given again | `TestACreditKeepsItsIdWhileItIsSentInPieces` |
