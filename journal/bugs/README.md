@@ -771,15 +771,17 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2306](bug-2306-a-state-lost-with-its-witness.md) | A Stripe state that is lost with its witness can charge twice | Open |
 | [2307](bug-2307-remapping-strands-rounded-usage.md) | Converting held events again left out windows that had rounded to nothing | `TestWindowsThatRoundedToNothingFollowTheMappingToo` |
 | [2308](bug-2308-a-settled-difference-is-sent.md) | A difference that was settled was sent too | `TestSettlingADifferenceDropsTheAmountThatItsIdWasListedWith` |
-| [2309](bug-2309-two-new-deliveries-share-ids.md) | Two new deliveries sent the same ids to one topic | `TestASecondDatabaseNeedsAPrefixThoughTheFirstHasSentNothing` |
-| [2310](bug-2310-paused-usage-is-sent-on-resuming.md) | Usage from a subscription's pause was sent with a date that no invoice covers | `TestUsageFromAPauseIsNotSentWithItsOwnDateOnResuming` |
+| [2309](bug-2309-two-new-deliveries-share-ids.md) | Two new deliveries sent the same ids to one topic | Open |
+| [2310](bug-2310-paused-usage-is-sent-on-resuming.md) | Usage from a subscription's pause was sent with a date that no invoice covers | Open |
 | [2311](bug-2311-recovery-refunds-what-was-rightly-sent.md) | Recovering from a lost state refunded usage that Stripe rightly had | Open |
 | [2312](bug-2312-a-bad-tenant-fills-a-page.md) | One tenant that fills a page and draws 500 blocks the others | Open |
+| [2313](bug-2313-a-settled-row-was-charged-again.md) | A settled row is charged again after a lost state | Open |
+| [2314](bug-2314-a-removed-line-holds-later-usage.md) | A remainder of a removed line holds later usage | Open |
 | [2350](bug-2350-another-users-rerun-saved-twice.md) | Another user's rerun of an interrupted append saved events twice | `TestAnotherUsersRerunOfAnInterruptedAppendSavesEachEventOnce` |
 | [2351](bug-2351-a-disk-in-memory-passed.md) | A disk in memory passed for a disk | `TestADeviceInMemoryIsFoundUnderOtherDevices` |
 | [2352](bug-2352-a-container-had-no-witness.md) | In a container, a rolled-back journal lost events in silence | `TestP1AJournalWhoseDefaultWitnessesDoNotLastIsRefused` |
-| [2353](bug-2353-a-restored-journal-lacked-sandboxes.md) | A restored journal retired with sandboxes running | `TestP9ARestoredJournalListsWhatItsOriginalWentOnToClaim` |
-| [2354](bug-2354-a-restored-journal-misdated-stops.md) | After a reboot, a restored journal misdated stops | `TestP9ARestoredJournalEndsItsSandboxesWhenItsOriginalLastRan` |
+| [2353](bug-2353-a-restored-journal-lacked-sandboxes.md) | A restored journal retired with sandboxes running | Open |
+| [2354](bug-2354-a-restored-journal-misdated-stops.md) | After a reboot, a restored journal misdated stops | Open |
 | [2355](bug-2355-an-unseen-wrong-clock-is-believed.md) | A wrong clock that no journal saw is believed | Open |
 | [2356](bug-2356-an-unrecorded-wrong-clock-is-believed.md) | A wrong clock that the disk could not record is believed | Open |
 | [2357](bug-2357-a-true-time-is-moved-with-no-mark.md) | A true time that seems to be in the future is moved with no mark | Open |
@@ -788,6 +790,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2360](bug-2360-a-rewrite-gives-up-unreadable-events.md) | A rewrite gives up events that were unreadable for a minute | Open |
 | [2361](bug-2361-a-damaged-copy-lands-its-run-again.md) | A damaged copy can land events again after the log has expired | Open |
 | [2362](bug-2362-some-forced-reaps-stand.md) | Some forced reaps stand, though their sandboxes ran on | Open |
+| [2363](bug-2363-a-forced-exit-charges-a-moved-sandbox.md) | A forced exit charges a sandbox that had moved and ended | Open |
+| [2364](bug-2364-a-replayed-queue-is-moved.md) | A long queue that is replayed while cut off is moved | Open |
+| [2365](bug-2365-a-stuck-reading-is-not-dropped.md) | A disposable host whose reading of the log is stuck is not dropped | Open |
 | [2400](bug-2400-the-rescuer-sealed-another-cells-journal.md) | The rescuer sealed a namesake's journal that had never enrolled | `TestBug2400AJournalThatNeverEnrolledMustBeTheOneThatTheCellHeardFrom` |
 | [2401](bug-2401-a-lone-variable-reached-two-services.md) | A lone `PLIMSOLL_RETAIN` reached both the store and the archiver | `TestASettingNeverTakesAnotherCommandsMeaning` |
 | [2402](bug-2402-a-nameless-host-could-read-all-events.md) | A host's certificate with no name could read every host's events | `TestBug2402AHostWithNoNameHasNoRole` |

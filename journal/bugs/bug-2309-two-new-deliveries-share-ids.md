@@ -11,3 +11,5 @@
 **Cost.** A new `transactional-id` for the same database may need `--start-over`.
 
 **Test.** `TestASecondDatabaseNeedsAPrefixThoughTheFirstHasSentNothing`.
+
+**Still open.** Two deliveries whose first starts coincide both ran in 2 of 5 tries, since each looks for the other before it commits its own place. It should look again afterwards.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestUsageFromAPauseIsNotSentWithItsOwnDateOnResuming`.
+
+**Still open.** The fix relies on the event having been listed during the pause. It is sent to no invoice, unlisted, if `deliver` was down or the row was unmapped until the subscription resumed, or if another hold replaced that listing.

@@ -27,13 +27,6 @@ func (s *List) NoteForeign(e *event.Event, from running.Source) {
 	s.filed, s.overdue = place{}, true
 }
 
-// OutliveBackup takes a time at which the machine was still up, though this copy's last sign of life is earlier.
-func (s *List) OutliveBackup(up event.Time) {
-	if s.RaiseEnds(up) {
-		s.filed, s.overdue = place{}, true
-	}
-}
-
 // NoteStranger takes an event that another journal has landed, of a sandbox that the list lacks.
 func (s *List) NoteStranger(e *event.Event) {
 	if e.Tracked && e.Type.IsLifecycle() && s.Table.NoteStranger(running.NameOf(e), e.Type) {

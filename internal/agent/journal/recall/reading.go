@@ -10,7 +10,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
@@ -44,24 +43,22 @@ type Reading struct {
 	// LogBegan is when the oldest entry was made that the replica has, once it has said.
 	LogBegan event.Time
 
-	rc       *Recaller
-	landed   HostLandings
-	began    event.Time
-	rebooted event.Time // when the machine came back from its last outage, if it has had one
-	// originalRan is the last time before that at which a copy's original is seen to have run, or Unset.
-	originalRan event.Time
-	boot        time.Duration
-	wanted      map[event.Epoch]runs.Ranges
-	doubts      runs.Ranges
-	unseen      event.Seq
-	taken       map[event.Epoch]runs.Ranges // what the log still had of those that are wanted
-	unvouched   runs.Ranges                 // see misnamed.unvouched
-	unlisted    map[event.Epoch]runs.Ranges // the journal's own, which only its list of sandboxes lacks
-	lost        bool                        // some ids could not be stored
-	twins       bool                        // some events had none
-	alike       map[uint64]uint64           // by the key of such events: how many of the keys from it on are taken, if several are
-	leases      dedupe.LeaseRetries
-	base        event.Seq // the present epoch has landed up to here
+	rc        *Recaller
+	landed    HostLandings
+	began     event.Time
+	rebooted  event.Time // when the machine came back from its last outage, if it has had one
+	boot      time.Duration
+	wanted    map[event.Epoch]runs.Ranges
+	doubts    runs.Ranges
+	unseen    event.Seq
+	taken     map[event.Epoch]runs.Ranges // what the log still had of those that are wanted
+	unvouched runs.Ranges                 // see misnamed.unvouched
+	unlisted  map[event.Epoch]runs.Ranges // the journal's own, which only its list of sandboxes lacks
+	lost      bool                        // some ids could not be stored
+	twins     bool                        // some events had none
+	alike     map[uint64]uint64           // by the key of such events: how many of the keys from it on are taken, if several are
+	leases    dedupe.LeaseRetries
+	base      event.Seq // the present epoch has landed up to here
 	// By the epoch that saved them, and in no order. Weighty repeats would change a bill.
 	repeats, weighty map[event.Epoch][]runs.Range
 	stops            outageStops
@@ -225,13 +222,6 @@ func (r *Reading) remember(entry *retryid.Entry, e *event.Event) {
 	rc := r.rc
 	// Any sandbox that the list neither has nor has dropped may be on another machine.
 	listed := rc.Sandboxes.HasLater(running.NameOf(e), event.Unset) || e.Tracked && rc.Sandboxes.State(running.NameOf(e)) == running.Live
-	// But a copy stands in for its original, and only a tracker can find the original's later sandboxes by itself.
-	if rc.state().Enrolment.Shared != nil {
-		listed = listed || !e.Tracked
-		if at := retime.Billed(e); at < r.rebooted {
-			r.originalRan = max(r.originalRan, at)
-		}
-	}
 	if !rc.Adopter && (r.lost || !listed) {
 		rc.Sandboxes.NoteStranger(e)
 	}
@@ -304,7 +294,6 @@ func (r *Reading) Done() (err error) {
 		rc.Guard.LackIDsUpTo(forgotten, rc.Journal.Floor(), r.boot)
 	}
 	rc.Sandboxes.EndGap()
-	rc.Sandboxes.OutliveBackup(r.originalRan)
 	_ = rc.Sandboxes.Save(rc.History.At(0)) // Trim tries again
 	if rc.Guard.IDs.Forget(forgotten) != nil || unstored {
 		return nil // it holds in this process, and the next welcome reads them again

@@ -53,15 +53,3 @@ func (t *Table) EndAt(name Name, ended event.Time) {
 		t.count(e, 1)
 	}
 }
-
-// RaiseEnds says that the last reboot came no earlier than a true time. It changes the untracked sandboxes that the
-// reboot ended, if their ends are true times, and reports whether there were any.
-func (t *Table) RaiseEnds(to event.Time) (raised bool) {
-	for e := range t.all {
-		if e.Ended != event.Unset && e.EndedIn == event.Unset && !e.tracked && t.down.Time <= e.Ended && e.Ended < to {
-			e.setEnd(End{Moment: Moment{Time: to}})
-			raised = true
-		}
-	}
-	return raised
-}

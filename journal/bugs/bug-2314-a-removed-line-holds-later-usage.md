@@ -1,0 +1,11 @@
+# Bug 2314: a remainder of a removed line holds later usage
+
+**Open.** Found by a model that tried other fixes from outside.
+
+**Showed.** Three tokens of one model rounded to nothing, and that model was then taken out of the mapping. The tenant's next 900,000 tokens of another model were held and listed as `no_meter`.
+
+**Cause.** The remainder joins the next event's origin, and an event is held if any part of its origin has no meter.
+
+**Origin.** It came with the fix of bug 2307, which stays, since that bug was silent. No fix has been tried.
+
+**Test.** None yet.
