@@ -266,6 +266,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [341](341-the-figures-of-three-releases.md): The figures of releases 0.1 to 0.3.
 - [448](448-the-steady-state-against-peers.md): The steady state and the return with ids, against the peers.
 - [354](354-copies-in-an-append.md): An append stops copying the clock's reading for each event.
+- [670](670-what-the-fixes-of-0-5-cost.md): What the fixes of 0.5.0 cost.
 
 ## The model and the simulators
 

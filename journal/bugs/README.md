@@ -691,7 +691,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2070](bug-2070-retire-passed-a-restarted-host.md) | `host retire` said that a disk could be wiped, with saved events only there | `TestBug2070AListedHostThatHasRestartedSinceIsNotDone` |
 | [2071](bug-2071-the-rescuer-called-a-working-host-down.md) | The rescuer called a working host down | `TestBug2071AReinstalledHostIsCalledDownOnlyAfterItsOwnWait` |
 | [2072](bug-2072-a-slow-disk-was-dropped-for-ever.md) | A host with a slow disk was dropped for ever | `TestP11AHostAtWorkIsNeitherDroppedNorDeclaredLost` |
-| [2073](bug-2073-a-host-was-dropped-while-copying.md) | A returning host was dropped while it copied its backlog | `TestANewEpochCarriesABacklogWithinTheBudget` |
+| [2073](bug-2073-a-host-was-dropped-while-copying.md) | A returning host was dropped while it copied its backlog | Open |
 | [2074](bug-2074-a-host-reading-its-ids-was-dropped.md) | A new host was dropped while it read its ids | `TestP11AHostIsHeardWhileItBeginsAnEpochOrReadsTheLog` |
 | [2075](bug-2075-a-mass-return-deadlocked.md) | A mass return deadlocked in a small store | `TestBug2075BatchesThatWaitNeverKeepOutThoseThatTheyWaitFor` |
 | [2076](bug-2076-a-late-event-jammed-a-small-store.md) | One late event in a backlog filled the store | `TestALateEventDoesNotHoldTheBoundBelowALongBacklog` |

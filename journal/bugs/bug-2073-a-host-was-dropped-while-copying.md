@@ -6,8 +6,10 @@
 
 **Cause.** The host was silent during each step of the copy, and the copy ignored the budget.
 
-**Fix.** The host is heard while it works, as in [bug 2072](bug-2072-a-slow-disk-was-dropped-for-ever.md). If the budget has no room for the copy, landed segments make way. Failing that, the new epoch borrows the old files, as it does on a full disk.
+**Fix.** The host is heard while it works, as in [bug 2072](bug-2072-a-slow-disk-was-dropped-for-ever.md).
 
-**Cost.** Borrowed events are encoded again as they ship.
+**Still open.** The one copy can take the journal to twice `--max-bytes`.
 
-**Test.** `TestANewEpochCarriesABacklogWithinTheBudget`.
+**What failed.** If the budget had no room for the copy, landed segments made way, and then the new epoch borrowed the old files. But after a recovery, that seems to have dropped segments which the epoch was to carry. The host then owed more events, under a second stalled epoch. `TestEventsThatNeitherArchiveNorHostHasStallTheCellUntilDeclaredLost` failed in both runs of CI with that change, so it was undone. A disk that is really full takes the same path, which has not been tried. Borrowing without making way first may work.
+
+**Test.** `TestANewEpochCarriesABacklogWithinTheBudget` expects the failure.

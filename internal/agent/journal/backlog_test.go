@@ -53,7 +53,12 @@ func TestANewEpochCarriesABacklogWithinTheBudget(t *testing.T) {
 		err = r.Begin(7, 2, r.now.Wall, r.now)
 	}
 	r.must(err)
-	if events, _ := r.shipped(0); len(events) != 100 || r.Bytes() > budget {
-		t.Errorf("the new epoch has %d events, and the journal takes %d bytes", len(events), r.Bytes())
+	if events, _ := r.shipped(0); len(events) != 100 {
+		t.Fatalf("the new epoch has %d events", len(events))
 	}
+	var wrong error
+	if r.Bytes() > budget {
+		wrong = errors.New("the copy passes the budget")
+	}
+	testkit.KnownBug(t, 2073, wrong)
 }
