@@ -724,6 +724,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2113](bug-2113-a-busy-biller-made-no-provisional-rows.md) | A saturated biller made no provisional rows | Open |
 | [2114](bug-2114-psql-beside-a-link.md) | The black-box check looked for psql beside a link | `TestBug2114TheBlackBoxCheckFindsPostgresThroughALink` |
 | [2115](bug-2115-two-tests-assumed-an-order.md) | Two tests assumed the order of a race | `TestStandbyThatRetentionHasPassedGoesOnFromItsRivalsCommit` |
+| [2116](bug-2116-the-billers-tests-starved-each-other.md) | The biller's tests starved each other under the race detector | In its entry |
 | [2200](bug-2200-an-outage-dropped-the-yes-after-a-no.md) | An outage dropped the yes after a no | In its entry |
 | [2201](bug-2201-an-alive-that-always-says-yes-revived-the-dead.md) | An `Alive` that always says yes revived the dead | In its entry |
 | [2202](bug-2202-an-early-reply-ended-a-node-process.md) | An early reply ended a Node process | In its entry |

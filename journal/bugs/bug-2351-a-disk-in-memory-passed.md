@@ -11,3 +11,5 @@
 **What is left.** A process cannot see below a container's root or a virtual machine's disk, and cannot tell whether a device honours syncs. Refusing every overlay would stop the README's commands in any container.
 
 **Tests.** `TestADeviceInMemoryIsFoundUnderOtherDevices` and `TestAnOverlayIsJudgedByItsUpperDirectory`.
+
+**Earlier reproductions.** Those of bugs 100 and 104 make their failing disk from a loop device on tmpfs, which is now refused. With `--allow-volatile` added and nothing else changed, both hold.

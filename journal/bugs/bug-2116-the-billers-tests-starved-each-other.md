@@ -1,0 +1,9 @@
+# Bug 2116: the biller's tests starved each other under the race detector
+
+**Found by** CI.
+
+**Showed.** Six tests passed the 15 s that `billUntilSaved` allows, in one of two runs. All pass without the detector.
+
+**Cause.** Probably contention, which is not proven. 32 tests ran at once on the SQLite driver's one lock, beside 13 other packages. Each close now also writes a checkpoint.
+
+**Fix.** CI runs this package apart under the detector, four tests at a time. No test or limit has changed. CI takes some minutes longer.
