@@ -48,4 +48,7 @@ SCENARIOS = [
     Scenario("small-steps", "random", 100, "--lanes clock,aside --only host_slightly"),
     Scenario("inputs", "random", 50, "--lanes inputs,replica"),
     Scenario("leaving", "random", 70, "--lanes leaving,archive"),
+    Scenario("clock-replica", "random", 150, "--relay --lanes clock,replica,disk"),
+    Scenario("consumers-billers", "random", 130, "--lines --late --consumers --retain 20 --lanes biller,delivery"),
+    Scenario("consumers-recover", "recover", 130, "--lines --consumers --lanes delivery,replica"),
 ]
