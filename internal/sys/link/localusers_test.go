@@ -35,7 +35,7 @@ func dialAs(uid int, addr string) net.Conn {
 
 func TestALoopbackPortWithNoTLSIsClosedToOtherUsers(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can act as another user")
+		testkit.Lacks(t, "root, to act as another user")
 	}
 	nobody := testkit.Must(user.Lookup("nobody"))
 	other, group := testkit.Must(strconv.Atoi(nobody.Uid)), testkit.Must(user.LookupGroupId(nobody.Gid)).Name
@@ -84,7 +84,7 @@ func TestALoopbackPortWithNoTLSIsClosedToOtherUsers(t *testing.T) {
 
 func TestBug2405AClientOnAPackagedMachineRefusesAPortThatAnotherUserHasTaken(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can act as another user")
+		testkit.Lacks(t, "root, to act as another user")
 	}
 	defer func(group string) { localuser.ServiceGroup = group }(localuser.ServiceGroup)
 	nobody := testkit.Must(user.Lookup("nobody"))

@@ -57,7 +57,7 @@ type Server struct {
 func Start(t testing.TB) *Server {
 	testkit.Slow(t)
 	if _, err := exec.LookPath("garage"); err != nil {
-		t.Skip("garage is not installed")
+		testkit.Lacks(t, "garage")
 	}
 	dir, ip := t.TempDir(), testkit.OwnIP()
 	port := testkit.FreePorts(ip, 2)

@@ -72,7 +72,7 @@ func alterBills(t *testing.T, keys string, scripts map[string]string) {
 func TestAnHourEndsOnADistantDatabaseThatDropsAConnection(t *testing.T) {
 	testkit.Slow(t)
 	if _, err := exec.LookPath("postgres"); err != nil {
-		t.Skip("postgres is not on PATH")
+		testkit.Lacks(t, "postgres")
 	}
 	t.Parallel()
 	dir := t.TempDir()

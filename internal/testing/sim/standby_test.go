@@ -26,7 +26,7 @@ func needPostgres(t *testing.T) {
 	t.Helper()
 	testkit.Slow(t)
 	if _, err := exec.LookPath("postgres"); err != nil {
-		t.Skip("postgres is not on PATH")
+		testkit.Lacks(t, "postgres")
 	}
 }
 

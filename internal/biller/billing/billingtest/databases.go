@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // Databases runs a test on SQLite, and on a PostgreSQL server of its own if postgres is on PATH.
@@ -52,7 +54,7 @@ func startPostgres(t testing.TB, maker string, args ...string) (*pgx.Conn, strin
 	}
 	program, err := exec.LookPath("postgres")
 	if err != nil {
-		t.Skip("postgres is not on PATH")
+		testkit.Lacks(t, "postgres")
 	}
 	program, err = filepath.EvalSymlinks(program)
 	must(t, err)
@@ -77,7 +79,7 @@ func startPostgres(t testing.TB, maker string, args ...string) (*pgx.Conn, strin
 func PgBouncer(t testing.TB) string {
 	program, err := exec.LookPath("pgbouncer")
 	if err != nil {
-		t.Skip("pgbouncer is not on PATH")
+		testkit.Lacks(t, "pgbouncer")
 	}
 	admin, _ := Postgres(t)
 	dir, attributes := serverHome(t)

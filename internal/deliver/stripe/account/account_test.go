@@ -24,7 +24,7 @@ var (
 func TestStripeMockAcceptsEachRequest(t *testing.T) {
 	testkit.Slow(t)
 	if _, err := exec.LookPath("stripe-mock"); err != nil {
-		t.Skip("stripe-mock is not on PATH")
+		testkit.Lacks(t, "stripe-mock")
 	}
 	addr := testkit.FreeAddr("127.0.0.1")
 	mock := proc.Command(t.Context(), "stripe-mock", "-http-addr", addr, "-https-addr", "127.0.0.1:")

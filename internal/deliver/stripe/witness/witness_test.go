@@ -34,7 +34,7 @@ func TestBesideSQLite(t *testing.T) {
 func TestInPostgres(t *testing.T) {
 	testkit.Slow(t)
 	if _, err := exec.LookPath("postgres"); err != nil {
-		t.Skip("postgres is not on PATH")
+		testkit.Lacks(t, "postgres")
 	}
 	server := testkit.Must(database.Start(t.Context(), testkit.FreePorts("127.0.0.1", 1), io.Discard))
 	t.Cleanup(func() { testkit.Check(t, server.Close()) })

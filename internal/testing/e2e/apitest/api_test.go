@@ -95,7 +95,7 @@ func startAgent(t *testing.T, store, host string) (addr string, stop func()) {
 
 func TestThePythonExampleClosesAWindow(t *testing.T) {
 	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("python3 is not installed")
+		testkit.Lacks(t, "python3")
 	}
 	store := startCell(t)
 	agent, _ := startAgent(t, store, "h1")

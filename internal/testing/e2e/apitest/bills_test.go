@@ -133,7 +133,7 @@ func TestP7TheGoReaderFollowsTheBillsThroughAStandbyAndARestore(t *testing.T) {
 
 func TestThePythonReaderFollowsTheBills(t *testing.T) {
 	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("python3 is not installed")
+		testkit.Lacks(t, "python3")
 	}
 	t.Parallel()
 	const program = `

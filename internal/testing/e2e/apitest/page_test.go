@@ -17,7 +17,7 @@ import (
 func TestTheStatusPageShowsAStallAndItsEnd(t *testing.T) {
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip("chromium is not installed")
+		testkit.Lacks(t, "chromium")
 	}
 	store := startCell(t)
 	spare, stopSpare := serve(t, "store", "--witness-dir", t.TempDir())

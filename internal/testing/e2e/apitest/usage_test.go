@@ -137,7 +137,7 @@ func TestThePagesOfATenantsSandboxesListEachOnceAsOfOneCheckpoint(t *testing.T) 
 
 func TestThePythonReaderGivesUsage(t *testing.T) {
 	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("python3 is not installed")
+		testkit.Lacks(t, "python3")
 	}
 	t.Parallel()
 	const program = `

@@ -58,7 +58,7 @@ func (l cutListener) Accept() (net.Conn, error) {
 
 func (kafkaReceiver) flags(l *lab, s site) []string {
 	if _, err := exec.LookPath("kcat"); err != nil {
-		l.Skip("kcat is not on PATH")
+		testkit.Lacks(l, "kcat")
 	}
 	return []string{"--to", "kafka://" + s.addr + "/bills"}
 }

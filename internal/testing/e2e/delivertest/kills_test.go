@@ -74,7 +74,7 @@ func (l *lab) supervisedBiller(flags ...string) victim {
 // the data that the server had at the kill before, as if a standby that lagged had been promoted.
 func (l *lab) startPostgres(failovers bool) victim {
 	if _, err := exec.LookPath("postgres"); err != nil {
-		l.Skip("postgres is not on PATH")
+		testkit.Lacks(l, "postgres")
 	}
 	server := testkit.Must(database.Start(l.Context(), testkit.FreePorts("127.0.0.1", 1), io.Discard))
 	l.Cleanup(func() { testkit.Check(l, server.Close()) })

@@ -101,7 +101,7 @@ func tormentWithAgent(t *testing.T, binary string, cell *uptest.Cell, daemon fun
 func needPython(t *testing.T) {
 	testkit.Slow(t)
 	if python("-c", "import sys; sys.exit(sys.version_info < (3, 11))").Run() != nil {
-		t.Skip("needs Python 3.11")
+		testkit.Lacks(t, "Python 3.11")
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const clientVersion = "0.5.0"
@@ -37,7 +39,7 @@ func clientsRepository(t *testing.T) string {
 func needNode(t *testing.T) {
 	needPython(t) // which the TypeScript tests ask for the kernel's clock
 	if _, err := exec.LookPath("npm"); err != nil {
-		t.Skip("needs Node 20 and npm")
+		testkit.Lacks(t, "Node 20 and npm")
 	}
 }
 
@@ -65,7 +67,7 @@ func pythonWithBuildTools(t *testing.T) string {
 			return program
 		}
 	}
-	t.Skip("needs Python 3.11 with pip, setuptools and wheel")
+	testkit.Lacks(t, "Python 3.11 with pip, setuptools and wheel")
 	return ""
 }
 

@@ -31,11 +31,11 @@ type image struct {
 func need(t *testing.T, programs ...string) {
 	testkit.Slow(t)
 	if os.Getuid() != 0 {
-		t.Skip("mounting the image's files takes root")
+		testkit.Lacks(t, "root, to mount the image's files")
 	}
 	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(program, "is not installed")
+			testkit.Lacks(t, program)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (l *lab) firing(addrs []string) string {
 
 func TestADeadBillerRaisesItsAlertsThoughOneReplicaIsStale(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("promtool is not installed")
+		testkit.Lacks(t, "promtool")
 	}
 	t.Parallel()
 	l := startLab(t, labOptions{replicas: 3, name: "test"})

@@ -226,7 +226,7 @@ func TestTwoArchiversOutlastAServerThatFailsAndStalls(t *testing.T) {
 // duckDB runs the query that docs/operating/archive.md gives, on the lab's archive.
 func (l *lab) duckDB() string {
 	if _, err := exec.LookPath("duckdb"); err != nil {
-		l.Skip("duckdb is not installed")
+		testkit.Lacks(l, "duckdb")
 	}
 	_, query, _ := strings.Cut(readFile("../../../../docs/operating/archive.md"), "```sql\n")
 	query, _, _ = strings.Cut(query, "```")

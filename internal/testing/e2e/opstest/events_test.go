@@ -113,7 +113,7 @@ for e in plimsoll.Cell(sys.argv[1].split(",")).search():
 
 func outputOf(t *testing.T, program string, args ...string) string {
 	if _, err := exec.LookPath(program); err != nil {
-		t.Skip(program, "is not installed")
+		testkit.Lacks(t, program)
 	}
 	command := exec.CommandContext(t.Context(), program, args...)
 	command.Env, command.Stderr = append(os.Environ(), "PYTHONPATH=../../../../clients/python"), t.Output()

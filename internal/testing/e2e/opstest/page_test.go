@@ -33,7 +33,7 @@ type page struct {
 
 func needChromium(t *testing.T) {
 	if _, err := exec.LookPath("chromium"); err != nil {
-		t.Skip("chromium is not installed")
+		testkit.Lacks(t, "chromium")
 	}
 	t.Parallel()
 }

@@ -94,7 +94,7 @@ func TestAClientRefusesARevokedReplica(t *testing.T) {
 // The commands are those of docs/operating/certificates.md.
 func TestAnotherAuthoritysCertificatesAndRevocationsWork(t *testing.T) {
 	if _, err := exec.LookPath("openssl"); err != nil {
-		t.Skip("openssl is not installed")
+		testkit.Lacks(t, "openssl")
 	}
 	l := newTLSLab(t)
 	company := l.path("company")

@@ -41,7 +41,7 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Build returns release 0.3.0 and this checkout. It skips the test if that is short, or the history is missing.
+// Build returns release 0.3.0 and this checkout. It needs the repository's history, and skips a short test.
 func Build(t testing.TB) Releases {
 	t.Helper()
 	return third.withCheckout(t)
@@ -51,7 +51,7 @@ func (r release) withCheckout(t testing.TB) Releases {
 	t.Helper()
 	testkit.Slow(t)
 	if exec.Command("git", "-C", module, "cat-file", "-e", r.commit+"^{commit}").Run() != nil {
-		t.Skipf("this checkout lacks the history of commit %s", r.commit)
+		testkit.Lacks(t, "the repository's history, for commit "+r.commit)
 	}
 	old, err := r.build()
 	testkit.Check(t, err)
