@@ -36,7 +36,7 @@ func TestTheThreeProgramsStayApart(t *testing.T) {
 	for name, source := range files(t, ".go") {
 		from := topFolder(name)
 		allowed, ruled := mayImport[from]
-		if !ruled || strings.HasSuffix(name, "_test.go") {
+		if !ruled || strings.HasSuffix(name, "_test.go") || strings.Contains(name, "/billingtest/") {
 			continue
 		}
 		checked[from] = true
@@ -44,7 +44,7 @@ func TestTheThreeProgramsStayApart(t *testing.T) {
 		for _, spec := range file.Imports {
 			path := testkit.Must(strconv.Unquote(spec.Path.Value))
 			to := topFolder(strings.TrimPrefix(path, "github.com/larchpoint/plimsoll/"))
-			if to != "" && to != from && !slices.Contains(allowed, to) {
+			if to != "" && to != from && !slices.Contains(allowed, to) || strings.HasSuffix(path, "/billingtest") {
 				t.Errorf("%s imports %s", name, path)
 			}
 		}
