@@ -49,9 +49,7 @@ func Standby(t testing.TB, of *pgx.Conn) string {
 
 // startPostgres serves the data that a program makes.
 func startPostgres(t testing.TB, maker string, args ...string) (*pgx.Conn, string) {
-	if testing.Short() { // only test files may import testkit here
-		t.Skip("it starts PostgreSQL")
-	}
+	testkit.Slow(t)
 	program, err := exec.LookPath("postgres")
 	if err != nil {
 		testkit.Lacks(t, "postgres")
