@@ -19,6 +19,7 @@ from blackbox.records import Span
 COMMIT = b"Q\0\0\0\x0bcommit\0"
 DIGEST = re.compile(rb"\0\0\0\x10[0-9a-f]{16}")  # as a statement's parameter: the transaction closes a window
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
+BACKLOG = 256
 
 
 Cuts = dict[object, set[tuple[str, str]]]  # for each cut, the senders and receivers that it separates
@@ -76,10 +77,10 @@ class Network:
             self.poll.unregister(s)
 
     def forward(self, name: str, port: int, to_port: int) -> None:
-        listener = socket.create_server(("127.0.0.1", port), backlog=256)
+        listener = socket.create_server(("127.0.0.1", port), backlog=BACKLOG)
 
-        def accept() -> None:
-            client, server = listener.accept()[0], socket.socket()
+        def connect(client: socket.socket) -> None:
+            server = socket.socket()
             try:
                 server.settimeout(0.05)
                 server.connect(("127.0.0.1", to_port))
@@ -88,7 +89,13 @@ class Network:
                 client.close()
                 server.close()
 
-        self.watch(listener, accept)
+        def accept_all() -> None:
+            """With one dial in each slow pass, the queue would hold only dials that had been given up, and so cut the process off."""
+            with contextlib.suppress(BlockingIOError):
+                for _ in range(BACKLOG):
+                    connect(listener.accept()[0])
+
+        self.watch(listener, accept_all)
 
     @contextlib.contextmanager
     def cut(self, pairs: Iterable[tuple[str, str]]) -> Iterator[None]:
