@@ -6,8 +6,10 @@
 
 **Cause.** Only Stripe is left to show the loss, and it shows a repeat only under the same identifier, or in a total for the same customer and meter.
 
-**Fix.** **Open.** A machine that is restored with its state, its mapping and its SQLite database looks like one that was switched off. PostgreSQL on another machine avoids that.
+**Fix.** Each start reads Stripe's summary for the minute of the first unsent event, in up to four lanes. If Stripe has more than the state can have sent, delivery stops with `state_lost`. That needs no identifier, and so covers a new `prefix`. Reading every lane was rejected: at 20 reads a second, 10,000 lanes would delay each restart by eight minutes.
 
-**Cost.** None.
+**Open** if the customers' ids or the meters have changed too, and the events are over a day old. The state, the record, the mapping and all that Stripe has for the mapped customers are then those of a first run. PostgreSQL on another machine avoids that.
 
-**Test.** `TestAStateLostWithItsWitnessChargesNothingTwiceUnderAChangedMapping` is expected to fail.
+**Cost.** Four reads at a start with a backlog. A second database that shares a customer's meter may be asked for `other_database`, though it has its own `prefix`.
+
+**Tests.** `TestAStateLostWithItsWitnessChargesNothingTwiceUnderAChangedMapping`, `TestAStateRestoredWithItsWitnessStopsUnderANewPrefix`. `TestAStateLostWithItsWitnessChargesNothingTwiceUnderANewCustomer` is expected to fail.

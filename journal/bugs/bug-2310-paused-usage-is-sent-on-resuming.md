@@ -6,10 +6,12 @@
 
 **Cause.** The period before the new billing anchor was taken to have an invoice.
 
-**Fix.** An event that was held for lack of an invoice is `too_late` if it precedes such an anchor. A pause that `deliver` never saw, or that ends with no new anchor, still goes unnoticed.
+**Fix.** Usage from just before the anchor is `too_late`, unless the subscription's latest invoice is a draft from the regular end of a period that has it. By Stripe's manual, such an invoice takes late usage, and one from an update does not. That also covers an anchor that was reset with no pause.
 
-**Cost.** None.
+**What failed.** The first fix relied on the event having been listed during the pause. It missed a `deliver` that was down, an unmapped row, and a hold that replaced the listing. Holding all usage before an anchor was rejected: a subscription that is anchored to the first of the next month looks the same.
 
-**Test.** `TestUsageFromAPauseIsNotSentWithItsOwnDateOnResuming`.
+**Cost.** One read for each such event. A key that may not read invoices gets `too_late` for the last usage of a short first period.
 
-**Still open.** The fix relies on the event having been listed during the pause. It is sent to no invoice, unlisted, if `deliver` was down or the row was unmapped until the subscription resumed, or if another hold replaced that listing.
+**Left.** The subscription shows no trace of a pause that ended with the old anchor.
+
+**Tests.** `TestUsageFromAPauseThatTheDeliveryNeverSawIsListedOrMoved`, `TestUsageFromAPauseIsNotSentWithItsOwnDateOnResuming`, `TestTheLastUsageOfAShortFirstPeriodReachesItsDraftInvoice`.

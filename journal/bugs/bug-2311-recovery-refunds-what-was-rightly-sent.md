@@ -6,8 +6,10 @@
 
 **Cause.** Settled rows, and rows before `from`, were left out of the bills' total and not out of Stripe's.
 
-**Fix.** Both are counted, apart from a settled row's amounts that have no meter. **Open for a settled event:** it is still left out, since most were never sent. One that Stripe has is listed as a false difference, which a person must settle.
+**Fix.** Rows before `from` are counted. Settled rows and events may or may not be in Stripe's total, so only what is due either way is a difference: see [entry 634](../634-what-was-settled-before-a-loss.md).
 
-**Cost.** Such a row that was never sent is listed as a difference.
+**What failed.** Counting settled rows as sent caused bug 2313.
 
-**Test.** `TestASentRowThatIsNowSettledOrBeforeFromMakesNoDifference`. `TestASentEventThatWasSettledMakesNoDifference` is expected to fail.
+**Cost.** A row before `from` that was never sent is listed as a difference.
+
+**Tests.** `TestASentRowThatIsNowSettledOrBeforeFromMakesNoDifference`, `TestASentEventThatWasSettledMakesNoDifference`.

@@ -1,11 +1,15 @@
 # Bug 2314: a remainder of a removed line holds later usage
 
-**Open.** Found by a model that tried other fixes from outside.
+**Found by** a model that tried other fixes from outside.
 
 **Showed.** Three tokens of one model rounded to nothing, and that model was then taken out of the mapping. The tenant's next 900,000 tokens of another model were held and listed as `no_meter`.
 
 **Cause.** The remainder joins the next event's origin, and an event is held if any part of its origin has no meter.
 
-**Origin.** It came with the fix of bug 2307, which stays, since that bug was silent. No fix has been tried.
+**Origin.** It came with the fix of bug 2307, which stays, since that bug was silent.
 
-**Test.** None yet.
+**Fix.** A remainder of less than one unit, whose line has no meter any more, stays with the meter that it had.
+
+**Cost.** None.
+
+**Test.** `TestTheRemainderOfALineThatHasLeftTheMappingHoldsUpNoLaterUsage`.

@@ -83,3 +83,39 @@ func TestUsageFromAPauseIsNotSentWithItsOwnDateOnResuming(t *testing.T) {
 		r.expect("tokens", "5000")
 	})
 }
+
+func TestUsageFromAPauseThatTheDeliveryNeverSawIsListedOrMoved(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(10 * time.Minute), PausedFor: day})
+		r.bill("acme", tokens("small", 5000))
+		time.Sleep(20 * time.Minute)
+		r.mentions(r.expect("tokens", "0", tooLate), "begin anew")
+		r.restartWith(usualMapping + "late: next_invoice")
+		r.expect("tokens", "5000")
+	})
+}
+
+func TestTheLastUsageOfAShortFirstPeriodReachesItsDraftInvoice(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(10 * time.Minute), ShortFirst: day})
+		r.bill("acme", tokens("small", 5000))
+		time.Sleep(20 * time.Minute)
+		r.expect("tokens", "5000")
+	})
+}
+
+func TestNoUsageIsMovedOutOfAFreeTrialOrIntoIt(t *testing.T) {
+	for down, listed := range map[time.Duration][]string{0: nil, day + time.Minute: nil, 3 * day: nil, 40 * day: {tooLate}} {
+		simulate(t, func(r *rig) {
+			r.restartWith(usualMapping + "late: next_invoice")
+			r.bill("acme", tokens("small", 7))
+			r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(day), TrialFor: day})
+			time.Sleep(time.Minute)
+			r.bill("acme", tokens("small", 5000))
+			time.Sleep(down)
+			r.settle()
+			time.Sleep(day)
+			r.expect("tokens", "7", listed...)
+		})
+	}
+}

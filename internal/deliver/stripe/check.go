@@ -49,6 +49,9 @@ func inParallel[T any](limit int, items []T, do func(T) error) error {
 	return group.Wait()
 }
 
+// mismatchPrefix precedes the date in the id of a mismatch.
+func mismatchPrefix(customer, meterID string) string { return customer + "/" + meterID + "/" }
+
 // checkDay ends a check, or lists what is wrong with its day.
 func (r *Receiver) checkDay(ctx context.Context, check outbox.Check) error {
 	midnight := time.Unix(check.Day, 0).UTC()
@@ -71,7 +74,7 @@ func (r *Receiver) checkDay(ctx context.Context, check outbox.Check) error {
 		return err
 	}
 	finding := state.Finding{
-		Kind: mismatch, Key: strings.Join([]string{check.Customer, check.MeterID, date}, "/"),
+		Kind: mismatch, Key: mismatchPrefix(check.Customer, check.MeterID) + date,
 		Window: event.TimeOf(midnight), Tenant: check.Tenant,
 		Detail: fmt.Sprintf("%v of %s was sent for %s on %s; %s", outbox.SentTotal(events), check.EventName, check.Customer, date, problem),
 	}

@@ -88,7 +88,7 @@ func (r *Receiver) convertRow(tx *outbox.Tx, row *bills.Row) (refusal *deliver.R
 	customer, known := r.mapping.Customers[row.Tenant]
 	// A lost state may have sent the amounts that have meters, before the rest of the row was settled.
 	settled := r.mapping.Settled[row.ID]
-	compared := known && earlier == nil && record.WindowEnd <= r.lostBefore.Load()
+	compared := known && (earlier == nil || earlier.Digest == digest) && record.WindowEnd <= r.lostBefore.Load()
 	switch {
 	case err != nil:
 		return nil, err
@@ -108,7 +108,11 @@ func (r *Receiver) convertRow(tx *outbox.Tx, row *bills.Row) (refusal *deliver.R
 		}
 		charges.add(meters, a)
 	}
-	if err := r.addEvents(tx, row, customer, charges.inOrder); err != nil {
+	add := r.addEvents
+	if settled {
+		add = doubtSettled
+	}
+	if err := add(tx, row, customer, charges.inOrder); err != nil {
 		return nil, err
 	}
 	record.Tenant = row.Tenant

@@ -33,9 +33,9 @@ func (r *Receiver) listGone(tx *outbox.Tx, markers []deliver.Marker) error {
 			return err
 		}
 	}
-	return r.unlistSettledRows(tx)
+	return r.unlistSettled(tx)
 }
 
-func (r *Receiver) unlistSettledRows(tx *outbox.Tx) error {
-	return tx.Settle(slices.Collect(maps.Keys(r.mapping.Settled)))
+func (r *Receiver) unlistSettled(tx *outbox.Tx) error {
+	return tx.Settle(slices.Collect(maps.Keys(r.mapping.Settled)), unproven)
 }

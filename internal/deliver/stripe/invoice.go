@@ -46,10 +46,14 @@ func (r *Receiver) lateness(ctx context.Context, e *outbox.Event) (string, error
 		return "the customer's subscription has ended", nil
 	case at.Before(subscription.Began):
 		return fmt.Sprintf("the customer's subscription to this meter began only at %s", stamp(subscription.Began)), nil
+	case subscription.Trial.Has(at) && !e.Carried: // it is free, so it needs no invoice
 	case time.Until(final) < margin:
 		return fmt.Sprintf("its invoice is final from %s", stamp(final)), nil
-	case (e.Listed == noSubscription || e.Listed == tooLate) && at.Before(subscription.Anchor) && subscription.Anchor.Equal(subscription.Current.Start):
-		return fmt.Sprintf("it had no invoice, and the customer's subscription began anew at %s", stamp(subscription.Anchor)), nil
+	case at.Before(subscription.Anchor) && subscription.Anchor.Equal(subscription.Current.Start):
+		// The time before may be a short first period, or a pause, or a period that a new anchor cut off. Only the invoice shows which.
+		if open, err := r.account.DraftPeriod(ctx, subscription.LatestInvoice); err != nil || !open.Has(at) {
+			return fmt.Sprintf("the customer's periods begin anew at %s, and the key can read no draft invoice for the time before", stamp(subscription.Anchor)), err
+		}
 	}
 	return "", nil
 }
@@ -72,6 +76,10 @@ func (r *Receiver) moveToOpenInvoice(ctx context.Context, e *outbox.Event, late 
 		return holdf(tooLate, day, "the customer's subscription has ended")
 	case subscription.Began.After(time.Now()):
 		return holdf(tooLate, time.Minute, "%s", late)
+	case subscription.Trial.Has(time.Unix(e.Time, 0)) && !e.Carried:
+		return holdf(tooLate, day, "%s, and a later invoice would charge for this usage of a free trial", late)
+	case subscription.Trial.Has(time.Now()):
+		return holdf(tooLate, time.Hour, "%s, and it waits until the customer's free trial has ended", late)
 	}
 	if err := r.checkNeverMoved(ctx, e); err != nil {
 		return err

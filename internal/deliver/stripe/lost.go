@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/deliver"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/account"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/witness"
 )
@@ -15,6 +17,9 @@ import (
 // depend on the order in which things happened. So delivery stops as soon as another state is seen to
 // have sent anything: the witness has a later mark, or Stripe has an event that this state never tried.
 // Once a person has answered, recover.go compares totals in place of sending the earlier windows.
+
+// probedLanes is small, because Stripe allows few summaries, and every window waits for these.
+const probedLanes = 4
 
 // Witness keeps a state's latest mark outside the state, as a witness.Witness does.
 type Witness interface {
@@ -103,6 +108,35 @@ func (r *Receiver) sign(ctx context.Context, through int64) error {
 		return err
 	}
 	return r.witness.Record(ctx, r.accountNames, s.Mark)
+}
+
+// probe looks in Stripe for the beginning of the backlog with which this run started, and stops if it is there. A state
+// that went back together with its witness would otherwise be noticed only if it repeated an identifier.
+func (r *Receiver) probe(ctx context.Context, lanes [][]outbox.Event) error {
+	if r.probed || !r.mapping.OtherDatabase.IsZero() {
+		return nil
+	}
+	left := probedLanes
+	for _, lane := range lanes {
+		i := slices.IndexFunc(lane, func(e outbox.Event) bool {
+			return e.Tried == 0 && e.Listed == "" && e.MeterID != "" && e.WindowEnd <= r.started.Unix() && e.Time >= r.lossEnd().Unix()
+		})
+		if i < 0 || left == 0 {
+			continue
+		}
+		left--
+		e := &lane[i]
+		minute := time.Unix(e.Time, 0).Truncate(time.Minute)
+		switch events, summary, err := r.bothSides(ctx, e.Lane, e.MeterID, minute, minute.Add(time.Minute)); {
+		case account.IsRejection(err), account.IsServerError(err), account.IsForbidden(err): // which must not hold up every customer
+		case err != nil:
+			return err
+		case excessOver(events, summary) != "":
+			return r.stopAt(ctx, e)
+		}
+	}
+	r.probed = left < probedLanes
+	return nil
 }
 
 // stopAt stops the delivery, because Stripe has an event that this state has never tried.

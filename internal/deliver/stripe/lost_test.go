@@ -142,6 +142,7 @@ func TestARemainderIsNotChargedAgainByANewState(t *testing.T) {
 			r.expect("a100_hours", "1")
 			if r.restore(nil); witnessToo {
 				r.witness = memoryWitness{}
+				r.receiver.probed = true // as when the probe has met only other lanes
 				r.mentions(r.expect("a100_hours", "1", unconfirmed), "made of remainders")
 				return
 			}
@@ -234,9 +235,38 @@ func TestAStateLostWithItsWitnessChargesNothingTwiceUnderAChangedMapping(t *test
 		r.writeMapping(usualMapping + "prefix: new\n")
 		r.witness = memoryWitness{}
 		r.restore(nil)
+		r.recover(usualMapping + "prefix: new\n")
+		r.expect("tokens", "5")
+	})
+}
+
+func TestAStateRestoredWithItsWitnessStopsUnderANewPrefix(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 5))
+		r.settle()
+		backup, mark := r.backUp(), r.witness
+		r.bill("acme", tokens("small", 70))
+		r.settle()
+		r.writeMapping(usualMapping + "prefix: new\n")
+		r.witness = mark
+		r.restore(backup)
+		r.recover(usualMapping + "prefix: new\n")
+		r.expect("tokens", "75")
+	})
+}
+
+func TestAStateLostWithItsWitnessChargesNothingTwiceUnderANewCustomer(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_new", Began: time.Now()})
+		r.bill("acme", tokens("small", 5))
+		r.expect("tokens", "5")
+		time.Sleep(2 * identifierLife)
+		r.writeMapping(strings.Replace(usualMapping, "cus_acme", "cus_new", 1))
+		r.witness = memoryWitness{}
+		r.restore(nil)
 		var wrong error
-		if err := r.round(); err == nil && r.fake.Invoiced("cus_acme", "tokens").RatString() == "10" {
-			wrong = errors.New("5 tokens are invoiced as 10")
+		if err := r.round(); err == nil && r.fake.Invoiced("cus_new", "tokens").RatString() == "5" {
+			wrong = errors.New("5 tokens are invoiced to both customers")
 		}
 		testkit.KnownBug(r.t, 2306, wrong)
 	})
@@ -319,12 +349,7 @@ func TestASentEventThatWasSettledMakesNoDifference(t *testing.T) {
 		r.settle()
 		r.restore(nil)
 		r.recover(usualMapping + "settled: " + r.fake.Events("cus_acme", "tokens")[1].Identifier + "\n")
-		r.settle()
-		var wrong error
-		if listed := r.listed(); len(listed) == 1 && strings.HasPrefix(listed[0].Detail, "-5000 of tokens") {
-			wrong = errors.New(listed[0].Detail)
-		}
-		testkit.KnownBug(r.t, 2311, wrong)
+		r.expect("tokens", "5100")
 	})
 }
 

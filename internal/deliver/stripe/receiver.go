@@ -38,6 +38,7 @@ const (
 	noSubscription = "no_subscription"
 	stateLost      = "state_lost"
 	difference     = "difference"
+	unproven       = "unproven"
 	rowChanged     = state.RowChanged
 	rowGone        = state.RowGone
 	tooLate        = "too_late"
@@ -88,6 +89,7 @@ type Receiver struct {
 	witness      Witness
 	accountNames []string     // under which the witness keeps this account's marks
 	watched      time.Time    // when the witness last agreed with the state
+	probed       bool         // Stripe has been asked for the first events of this run
 	signOnce     func() error // signs the state for the present batch
 	stopped      atomic.Bool  // these two follow the outbox.Standing
 	lostBefore   atomic.Int64
@@ -202,7 +204,7 @@ func (r *Receiver) refreshMapping(ctx context.Context) error {
 		if err := tx.Relist(badMapping, mistakes); err != nil {
 			return err
 		}
-		if err := r.unlistSettledRows(tx); err != nil {
+		if err := r.unlistSettled(tx); err != nil {
 			return err
 		}
 		return tx.Wake()

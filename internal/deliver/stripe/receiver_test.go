@@ -175,7 +175,7 @@ func TestABacklogOfManyCustomersNeedsFewReads(t *testing.T) {
 			r.t.Errorf("the backlog took %v", took)
 		}
 		counts, listed := r.fake.Counts(), r.listed()
-		if counts != (stripefake.Counts{Accepted: 200, SubscriptionLists: 4, Summaries: 100}) || strings.Count(fmt.Sprint(listed), "final from 2000-01-01T02") != 100 {
+		if counts != (stripefake.Counts{Accepted: 200, SubscriptionLists: 4, Summaries: 100 + probedLanes}) || strings.Count(fmt.Sprint(listed), "final from 2000-01-01T02") != 100 {
 			r.t.Errorf("%d are listed, with %+v", len(listed), counts)
 		}
 	})

@@ -31,35 +31,19 @@ func (r *Receiver) compareTotals(ctx context.Context) error {
 	if err := r.refreshMeters(ctx); err != nil {
 		return err
 	}
-	return inParallel(r.account.Concurrency(), doubts, func(doubt outbox.Doubt) error { return r.settleOrCompare(ctx, doubt) })
+	return inParallel(r.account.Concurrency(), doubts, func(doubt outbox.Doubt) error { return r.compareTotal(ctx, doubt) })
 }
 
-// settleOrCompare drops just the amount that a settled id was listed with, since the difference may have changed after a person read it.
-func (r *Receiver) settleOrCompare(ctx context.Context, doubt outbox.Doubt) error {
-	listed, err := r.outbox.Differences(ctx, doubt.Lane)
-	if err != nil {
-		return err
-	}
-	closed := 0
-	for _, d := range listed {
-		if d.Closed {
-			closed++
-		} else if r.mapping.Settled[d.Key] {
-			return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.SettleDifference(doubt, d.Value) })
-		}
-	}
-	return r.compareTotal(ctx, doubt, closed)
-}
-
-// compareTotal ends or lists a doubt. The count of the lane's closed differences keeps their ids from being used again.
-func (r *Receiver) compareTotal(ctx context.Context, doubt outbox.Doubt, closed int) error {
+// compareTotal ends or lists a doubt.
+func (r *Receiver) compareTotal(ctx context.Context, doubt outbox.Doubt) error {
 	lost := time.Unix(r.lostBefore.Load(), 0)
 	since, lacking, err := r.lacking(ctx, doubt)
-	key := r.identifier(doubt.Customer, doubt.EventName, stamp(lost), lacking.String(), fmt.Sprint(closed))
-	compared := err == nil
-	if !compared {
-		lacking = doubt.Value // for all that is known
-	} else if lacking.Sign() != 0 && r.mapping.SendDifferences.Equal(lost) {
+	b := r.balanceOf(doubt, since, lacking)
+	due := b.proven()
+	key := differenceID{doubt.Lane, lost.Unix(), b.round, due}.String()
+	if err != nil {
+		due, key = doubt.Value, r.identifier(doubt.Customer, doubt.EventName, stamp(lost)) // for all that is known
+	} else if due.Sign() != 0 && r.mapping.SendDifferences.Equal(lost) {
 		err = r.checkNoExcess(ctx, doubt.Lane, r.meters[doubt.EventName].ID, "a later copy of the state may have sent this difference")
 	}
 	if account.IsRejection(err) || account.IsServerError(err) {
@@ -70,25 +54,21 @@ func (r *Receiver) compareTotal(ctx context.Context, doubt outbox.Doubt, closed 
 	case held:
 	case err != nil:
 		return err
-	case lacking.Sign() == 0, r.mapping.SendDifferences.Equal(lost):
+	case due.Sign() == 0, r.mapping.SendDifferences.Equal(lost):
 		return r.outbox.Update(ctx, func(tx *outbox.Tx) error {
-			inStripe := doubt.Value.Plus(lacking.Negated())
-			if err := tx.EndDoubt(doubt, r.meters[doubt.EventName].ID, inStripe, since); err != nil || lacking.Sign() == 0 {
+			dealtWith := doubt.Value.Plus(b.lacking.Negated())
+			err := errors.Join(tx.EndDoubt(doubt, r.meters[doubt.EventName].ID, dealtWith, since), r.listUnproven(tx, doubt, since, b))
+			if err != nil || due.Sign() == 0 {
 				return err
 			}
-			return tx.Add(r.differenceEvent(doubt, key, lacking))
+			return tx.Add(r.differenceEvent(doubt, key, due))
 		})
 	default:
 		h = &hold{kind: difference, pause: day, reason: fmt.Sprintf("the bills before %[1]s exceed Stripe's total by that much. "+
 			"Settle each difference that was billed in another way, and then put `send_differences: %[1]s` in the mapping", stamp(lost))}
 	}
-	finding := state.Finding{Kind: h.kind, Key: key, Window: event.TimeOf(since), Tenant: doubt.Tenant, Detail: h.about(lacking, doubt.Lane)}
-	return r.outbox.Update(ctx, func(tx *outbox.Tx) error {
-		if err := tx.ListDoubt(doubt, finding, time.Now().Add(h.pause)); err != nil || !compared {
-			return err
-		}
-		return tx.PutDifference(doubt.Lane, key, lacking)
-	})
+	finding := state.Finding{Kind: h.kind, Key: key, Window: event.TimeOf(since), Tenant: doubt.Tenant, Detail: h.about(due, doubt.Lane)}
+	return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.ListDoubt(doubt, finding, time.Now().Add(h.pause)) })
 }
 
 // lacking returns the amount by which a lane's total before the loss exceeds Stripe's, and the time from which
@@ -124,7 +104,7 @@ func (r *Receiver) lacking(ctx context.Context, doubt outbox.Doubt) (since time.
 func (r *Receiver) differenceEvent(doubt outbox.Doubt, key string, lacking quantity.Quantity) outbox.Event {
 	now := time.Now()
 	e := outbox.Event{
-		Identifier: r.identifier(key, now.String()), Tenant: doubt.Tenant, Lane: doubt.Lane, Value: lacking,
+		Identifier: r.identifier(key, now.String()), Alias: key + queuedSuffix, Tenant: doubt.Tenant, Lane: doubt.Lane, Value: lacking,
 		WindowStart: event.TimeOf(now), WindowEnd: now.Unix(), Time: now.Unix(), Carried: true,
 	}
 	if meter := r.mapping.Meter(doubt.EventName); meter != nil {

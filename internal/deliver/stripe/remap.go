@@ -1,9 +1,11 @@
 package stripe
 
 import (
+	"errors"
 	"maps"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
@@ -24,13 +26,16 @@ func (r *Receiver) remap(tx *outbox.Tx, events []outbox.Event) (left []outbox.Ev
 		}
 		// A summary cannot show an event that shares its minute with a lost state's.
 		inLostMinute := e.Time < lossEnd.Unix() && time.Since(lossEnd) > summaryLag && !triedWithin(e, summaryLag)
-		switch {
-		case r.mapping.Settled[e.Key()]:
+		settled := r.mapping.Settled[e.Key()]
+		if settled {
 			r.options.Log.Info("a settled event is dropped", "id", e.Key(), "tenant", e.Tenant, "event_name", e.EventName, "value", e.Value.String())
+		}
+		switch {
+		case settled && strings.HasSuffix(e.Key(), queuedSuffix): // its id counts in any doubt
 			err = tx.Remove(&e)
 		case e.WindowEnd <= r.lostBefore.Load(), inLostMinute:
-			err = tx.MoveToDoubt(&e)
-		case e.Tried == 0 && e.WindowStart.Std().Before(r.mapping.From):
+			err = errors.Join(tx.AddToDoubt(e.Lane, e.Tenant, e.Value, settled), tx.Remove(&e))
+		case settled, e.Tried == 0 && e.WindowStart.Std().Before(r.mapping.From):
 			err = tx.Remove(&e)
 		case e.Customer != earlier:
 			left, err = append(left, e), tx.Save(&e)
@@ -79,10 +84,13 @@ func (r *Receiver) replacement(e *outbox.Event) (*charges, error) {
 	same := meter != nil && meter.Unit.Size == e.Origin.Unit
 	for _, a := range e.Origin.Amounts {
 		meters, problem := r.metersFor(a)
+		// The remainder of a line that has left the mapping stays with its meter, and holds up nothing.
+		leftOver := problem != "" && a.Earlier && a.Sum.CmpAbs(big.NewInt(e.Origin.Unit)) < 0
 		switch {
-		case slices.Contains(meters, meter):
+		case slices.Contains(meters, meter), leftOver && meter != nil && meter.Amount == a.Name:
 			present.add([]*mapping.Meter{meter}, a)
 			continue
+		case leftOver:
 		case problem != "":
 			return nil, holdf(noMeter, time.Minute, "%s", problem)
 		case len(meters) == 0 && a.Sum.Sign() < 0:

@@ -110,3 +110,14 @@ func TestWindowsThatRoundedToNothingFollowTheMappingToo(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRemainderOfALineThatHasLeftTheMappingHoldsUpNoLaterUsage(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.restartWith(tokenMeter)
+		r.bill("acme", tokens("small", 3))
+		r.expect("tokens", "0")
+		r.restartWith(strings.Replace(tokenMeter, "unit", "where: {type: large}, unit", 1))
+		r.bill("acme", tokens("large", 9007))
+		r.expect("tokens", "901")
+	})
+}

@@ -77,13 +77,17 @@ func (r *Receiver) sendBatch(ctx context.Context, events []outbox.Event) error {
 	if err := r.calendar.readAhead(ctx, events); err != nil {
 		return err
 	}
+	lanes := byLane(events)
+	if err := r.probe(ctx, lanes); err != nil {
+		return err
+	}
 	last := slices.MaxFunc(events, func(a, b outbox.Event) int { return cmp.Compare(a.WindowEnd, b.WindowEnd) })
 	signed := false
 	r.signOnce = sync.OnceValue(func() error {
 		signed = true
 		return r.sign(ctx, last.WindowEnd)
 	})
-	if err := r.sendLanes(ctx, byLane(events)); err != nil || !signed {
+	if err := r.sendLanes(ctx, lanes); err != nil || !signed {
 		return err
 	}
 	return r.sign(ctx, last.WindowEnd)

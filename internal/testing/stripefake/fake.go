@@ -103,6 +103,7 @@ func New(eventNames ...string) *Fake {
 	f.route("GET /v1/billing/meters", f.reading(f.listMeters))
 	f.route("GET /v1/billing/meters/{id}/event_summaries", f.reading(f.summarize))
 	f.route("GET /v1/subscriptions", f.reading(f.listSubscriptions))
+	f.route("GET /v1/invoices/{id}", f.reading(f.describeInvoice))
 	f.route("GET /v2/core/events", f.reading(f.listReports))
 	return f
 }

@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -16,6 +17,8 @@ type Customer struct {
 	Added        map[string]time.Time
 	Unsubscribed bool          // the customer's subscription has no metered price
 	PausedFor    time.Duration // until Began, the subscription existed and made no invoices
+	ShortFirst   time.Duration // until Began, the subscription had a first period of this length
+	TrialFor     time.Duration // until Began, usage was free
 	Unreadable   bool          // each read that concerns the customer gets a server error
 }
 
@@ -66,11 +69,15 @@ func (f *Fake) listSubscriptions(r *http.Request) reply {
 }
 
 func (f *Fake) describeSubscription(c *Customer) object {
-	created := c.Began.Add(-c.PausedFor).Unix()
+	created := c.Began.Add(-c.PausedFor - c.ShortFirst - c.TrialFor).Unix()
 	subscription := object{"object": "subscription", "customer": c.ID, "created": created, "start_date": created, "billing_cycle_anchor": c.Began.Unix()}
 	if c.PausedFor > 0 && c.Began.After(time.Now()) {
 		subscription["status"] = "paused"
 	}
+	if c.TrialFor > 0 {
+		subscription["trial_start"], subscription["trial_end"] = created, c.Began.Unix()
+	}
+	subscription["latest_invoice"] = "in_" + c.ID
 	start := c.currentPeriod()
 	if c.hasEnded() {
 		subscription["ended_at"] = c.Ended.Unix()
@@ -90,6 +97,23 @@ func (f *Fake) describeSubscription(c *Customer) object {
 	return subscription
 }
 
+// describeInvoice answers with the invoice that was made when a customer's current period began.
+func (f *Fake) describeInvoice(r *http.Request) reply {
+	c := f.customers[strings.TrimPrefix(r.PathValue("id"), "in_")]
+	if c == nil {
+		return failure(http.StatusNotFound, "resource_missing", "No such invoice.")
+	}
+	end := c.currentPeriod()
+	invoice := object{"object": "invoice", "status": "paid", "billing_reason": "subscription_update", "period_start": end.Unix(), "period_end": end.Unix()}
+	if end.After(c.Began) || c.ShortFirst > 0 {
+		invoice["billing_reason"], invoice["period_start"] = "subscription_cycle", max(end.AddDate(0, -1, 0).Unix(), c.Began.Add(-c.ShortFirst).Unix())
+		if time.Since(end) < f.Grace {
+			invoice["status"] = "draft"
+		}
+	}
+	return reply{http.StatusOK, invoice}
+}
+
 // Invoiced returns the quantity on all of a customer's invoices for a meter, the open invoice included.
 // No invoice has an event that came after its own was final, and a negative total is billed as 0.
 func (f *Fake) Invoiced(customer, eventName string) *big.Rat {
@@ -100,7 +124,7 @@ func (f *Fake) Invoiced(customer, eventName string) *big.Rat {
 	for _, e := range f.events[lane{customer, eventName}] {
 		start := c.period(e.Time)
 		afterEnd := !c.Ended.IsZero() && e.Received.After(c.Ended)
-		unpriced := c.Unsubscribed || e.Time.Before(c.Began) || e.Time.Unix() < c.Added[eventName].Unix()
+		unpriced := c.Unsubscribed || e.Time.Before(c.Began.Add(-c.ShortFirst)) || e.Time.Unix() < c.Added[eventName].Unix()
 		if afterEnd || unpriced || e.Received.After(start.AddDate(0, 1, 0).Add(f.Grace)) {
 			continue
 		}

@@ -42,6 +42,7 @@ func TestStripeMockAcceptsEachRequest(t *testing.T) {
 	testkit.Must(a.Send(ctx, meter, anEvent))
 	testkit.Must(a.Summary(ctx, meter.ID, "cus_1", minute, minute.Add(time.Minute)))
 	testkit.Must(a.Subscriptions(ctx, "cus_1"))
+	testkit.Must(a.DraftPeriod(ctx, "in_1"))
 	_, _, _, err := a.AllSubscriptions(ctx, 1)
 	testkit.Check(t, err)
 	testkit.Check(t, a.completeItems(ctx, &stripe.Subscription{ID: "sub_1", Items: &stripe.SubscriptionItemList{ListMeta: stripe.ListMeta{HasMore: true}}}))

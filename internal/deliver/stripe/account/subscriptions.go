@@ -11,6 +11,9 @@ import (
 // Period is the time that one invoice covers. It excludes its end.
 type Period struct{ Start, End time.Time }
 
+// Has reports whether a time is in the period.
+func (p Period) Has(at time.Time) bool { return !at.Before(p.Start) && at.Before(p.End) }
+
 // Subscription says when a customer is invoiced for one meter. It stands for one item of a subscription of Stripe's.
 type Subscription struct {
 	MeterID           string
@@ -19,6 +22,8 @@ type Subscription struct {
 	EndedAt           time.Time // if Ended
 	Previous, Current Period
 	Anchor            time.Time // from which periods are counted; resuming after a pause sets it anew
+	Trial             Period    // whose usage is free
+	LatestInvoice     string    // an id, or ""
 }
 
 // Subscriptions returns one customer's subscriptions to meters, under the customer's id.
@@ -73,6 +78,10 @@ func byMeter(s *stripe.Subscription) (all []Subscription) {
 	if s.Items == nil || s.Status == stripe.SubscriptionStatusPaused { // which makes no invoices
 		return nil
 	}
+	var latestInvoice string
+	if s.LatestInvoice != nil {
+		latestInvoice = s.LatestInvoice.ID
+	}
 	for _, item := range s.Items.Data {
 		if item.Price == nil || item.Price.Recurring == nil || item.Price.Recurring.Meter == "" {
 			continue
@@ -84,6 +93,7 @@ func byMeter(s *stripe.Subscription) (all []Subscription) {
 			Previous: Period{periodBefore(start, utc(s.BillingCycleAnchor), item.Price.Recurring), start},
 			Anchor:   utc(s.BillingCycleAnchor),
 			Current:  Period{start, utc(item.CurrentPeriodEnd)},
+			Trial:    Period{utc(s.TrialStart), utc(s.TrialEnd)}, LatestInvoice: latestInvoice,
 		})
 	}
 	return all
@@ -97,6 +107,25 @@ func began(s *stripe.Subscription, item *stripe.SubscriptionItem) time.Time {
 		return utc(s.StartDate)
 	}
 	return utc(max(s.StartDate, item.Created))
+}
+
+// DraftPeriod returns the period whose usage an invoice still takes. It is empty if the
+// invoice is final, was not made at a period's regular end, or may not be read with this key.
+func (a *Account) DraftPeriod(ctx context.Context, invoiceID string) (Period, error) {
+	if invoiceID == "" {
+		return Period{}, nil
+	}
+	invoice, err := a.client.V1Invoices.Retrieve(ctx, invoiceID, nil)
+	if err != nil {
+		if err := a.explain("reading an invoice", err); !IsForbidden(err) {
+			return Period{}, err
+		}
+		return Period{}, nil
+	}
+	if invoice.Status != stripe.InvoiceStatusDraft || invoice.BillingReason != stripe.InvoiceBillingReasonSubscriptionCycle {
+		return Period{}, nil
+	}
+	return Period{utc(invoice.PeriodStart), utc(invoice.PeriodEnd)}, nil
 }
 
 func utc(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }

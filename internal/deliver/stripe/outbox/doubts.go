@@ -11,17 +11,33 @@ import (
 // Doubt is the total of a lane's events that a lost state may have sent.
 type Doubt struct {
 	Lane
-	Tenant string // of one of those events
-	Value  quantity.Quantity
+	Tenant  string            // of one of those events
+	Value   quantity.Quantity // without what is settled
+	Settled Settled
 
 	kind, key string // of its finding
 }
 
+// Settled adds up amounts that a person has dealt with. Stripe may have any part of them, and is due no more.
+type Settled struct{ Usage, Credits quantity.Quantity }
+
+// Plus returns s with one more amount.
+func (s Settled) Plus(value quantity.Quantity) Settled {
+	if value.Sign() < 0 {
+		return Settled{s.Usage, s.Credits.Plus(value)}
+	}
+	return Settled{s.Usage.Plus(value), s.Credits}
+}
+
+const selectDoubts = "SELECT customer, event_name, tenant, value, settled_usage, settled_credits, kind, key FROM stripe_doubts "
+
+func (d *Doubt) fields() []any {
+	return []any{&d.Customer, &d.EventName, &d.Tenant, &d.Value, &d.Settled.Usage, &d.Settled.Credits, &d.kind, &d.key}
+}
+
 // DueDoubts returns the doubts that have waited longest past their time.
 func (o *Outbox) DueDoubts(ctx context.Context, now time.Time, limit int) ([]Doubt, error) {
-	const query = "SELECT customer, event_name, tenant, value, kind, key FROM stripe_doubts WHERE due <= ? ORDER BY due LIMIT ?"
-	fields := func(d *Doubt) []any { return []any{&d.Customer, &d.EventName, &d.Tenant, &d.Value, &d.kind, &d.key} }
-	return state.QueryAll(ctx, o.store.DB(), fields, query, now.Unix(), limit)
+	return state.QueryAll(ctx, o.store.DB(), (*Doubt).fields, selectDoubts+"WHERE due <= ? ORDER BY due LIMIT ?", now.Unix(), limit)
 }
 
 // Beginning returns the first minute of which the state knows every event, or latest if that is earlier.
@@ -39,17 +55,20 @@ func (t *Tx) DoubtEveryLane() error {
 		SELECT customer, event_name, min(tenant), '0' FROM stripe_events WHERE sent GROUP BY customer, event_name ON CONFLICT DO UPDATE SET due = 0`)
 }
 
-// MoveToDoubt deletes an event, and adds its value to its lane's doubt.
-func (t *Tx) MoveToDoubt(e *Event) error {
-	var total quantity.Quantity
-	if _, err := t.scan([]any{&total}, "SELECT value FROM stripe_doubts WHERE customer = ? AND event_name = ?", e.Customer, e.EventName); err != nil {
+// AddToDoubt adds a tenant's value to a lane's doubt.
+func (t *Tx) AddToDoubt(lane Lane, tenant string, value quantity.Quantity, settled bool) error {
+	var d Doubt
+	if _, err := t.scan(d.fields(), selectDoubts+"WHERE customer = ? AND event_name = ?", lane.Customer, lane.EventName); err != nil {
 		return err
 	}
-	const put = "INSERT INTO stripe_doubts (customer, event_name, tenant, value) VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET value = excluded.value, due = 0"
-	if err := t.exec(put, e.Customer, e.EventName, e.Tenant, total.Plus(e.Value)); err != nil {
-		return err
+	if settled {
+		d.Settled = d.Settled.Plus(value)
+	} else {
+		d.Value = d.Value.Plus(value)
 	}
-	return t.Remove(e)
+	const put = `INSERT OR REPLACE INTO stripe_doubts (customer, event_name, tenant, value, settled_usage, settled_credits, kind, key)
+		VALUES (?, ?, ?, ?, ?, ?, ?, ?)`
+	return t.exec(put, lane.Customer, lane.EventName, tenant, d.Value, d.Settled.Usage, d.Settled.Credits, d.kind, d.key)
 }
 
 // ListDoubt replaces a doubt's finding, and has the doubt considered again at due.
@@ -64,49 +83,16 @@ func (t *Tx) ListDoubt(d Doubt, finding state.Finding, due time.Time) error {
 	return t.List(finding)
 }
 
-// EndDoubt deletes a doubt. The part of it that Stripe has is saved as one sent event, so that the totals still agree after another loss.
-func (t *Tx) EndDoubt(d Doubt, meterID string, inStripe quantity.Quantity, since time.Time) error {
+// EndDoubt deletes a doubt. The part of it that Stripe has, or that was settled as a difference, is saved
+// as one sent event, so that the totals still agree after another loss.
+func (t *Tx) EndDoubt(d Doubt, meterID string, dealtWith quantity.Quantity, since time.Time) error {
 	const record = `INSERT INTO stripe_events (identifier, tenant, window_start, window_end, customer, event_name, dimensions, value, time, meter, carried, sent)
 		VALUES ('', ?, 0, 0, ?, ?, '{}', ?, ?, ?, 0, 1)`
-	if err := t.exec(record, d.Tenant, d.Customer, d.EventName, inStripe, since.Unix(), meterID); err != nil {
+	if err := t.exec(record, d.Tenant, d.Customer, d.EventName, dealtWith, since.Unix(), meterID); err != nil {
 		return err
 	}
 	if err := t.Unlist(d.kind, d.key); err != nil {
 		return err
 	}
-	if err := t.closeDifferences(d.Lane); err != nil {
-		return err
-	}
 	return t.exec("DELETE FROM stripe_doubts WHERE customer = ? AND event_name = ?", d.Customer, d.EventName)
-}
-
-// Difference is an amount that has been listed for a lane's doubt. Its key changes with the amount.
-type Difference struct {
-	Key    string
-	Value  quantity.Quantity
-	Closed bool // it, or one that stood for the same usage, has been settled or sent
-}
-
-// Differences returns what has been listed for a lane, the latest first.
-func (o *Outbox) Differences(ctx context.Context, lane Lane) ([]Difference, error) {
-	const query = "SELECT key, value, closed FROM stripe_differences WHERE customer = ? AND event_name = ? ORDER BY rowid DESC"
-	return state.QueryAll(ctx, o.store.DB(), func(d *Difference) []any { return []any{&d.Key, &d.Value, &d.Closed} }, query, lane.Customer, lane.EventName)
-}
-
-// PutDifference records what is being listed.
-func (t *Tx) PutDifference(lane Lane, key string, value quantity.Quantity) error {
-	return t.exec("INSERT OR IGNORE INTO stripe_differences VALUES (?, ?, ?, ?, 0)", lane.Customer, lane.EventName, key, value)
-}
-
-// SettleDifference takes a listed amount off a doubt, which stays due.
-func (t *Tx) SettleDifference(d Doubt, value quantity.Quantity) error {
-	const update = "UPDATE stripe_doubts SET value = ? WHERE customer = ? AND event_name = ?"
-	if err := t.exec(update, d.Value.Plus(value.Negated()), d.Customer, d.EventName); err != nil {
-		return err
-	}
-	return t.closeDifferences(d.Lane)
-}
-
-func (t *Tx) closeDifferences(lane Lane) error {
-	return t.exec("UPDATE stripe_differences SET closed = 1 WHERE customer = ? AND event_name = ?", lane.Customer, lane.EventName)
 }

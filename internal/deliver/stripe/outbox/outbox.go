@@ -31,10 +31,9 @@ const schema = `
 	CREATE TABLE IF NOT EXISTS stripe_agreements (customer TEXT, event_name TEXT, since INTEGER NOT NULL, expires INTEGER NOT NULL,
 		agrees INTEGER NOT NULL, PRIMARY KEY (customer, event_name)) WITHOUT ROWID;
 	CREATE TABLE IF NOT EXISTS stripe_doubts (customer TEXT, event_name TEXT, tenant TEXT NOT NULL, value TEXT NOT NULL, kind TEXT NOT NULL DEFAULT '',
-		key TEXT NOT NULL DEFAULT '', due INTEGER NOT NULL DEFAULT 0, PRIMARY KEY (customer, event_name)) WITHOUT ROWID;
+		key TEXT NOT NULL DEFAULT '', due INTEGER NOT NULL DEFAULT 0, settled_usage TEXT NOT NULL DEFAULT '0',
+		settled_credits TEXT NOT NULL DEFAULT '0', PRIMARY KEY (customer, event_name)) WITHOUT ROWID;
 	CREATE INDEX IF NOT EXISTS stripe_doubts_due ON stripe_doubts (due);
-	CREATE TABLE IF NOT EXISTS stripe_differences (customer TEXT, event_name TEXT, key TEXT, value TEXT NOT NULL,
-		closed INTEGER NOT NULL DEFAULT 0, UNIQUE (customer, event_name, key));
 	CREATE TABLE IF NOT EXISTS stripe_rounded (series TEXT PRIMARY KEY, amounts TEXT NOT NULL) WITHOUT ROWID;
 	CREATE TABLE IF NOT EXISTS stripe_combinations (scope TEXT, hour INTEGER, dimensions TEXT, ordinal INTEGER NOT NULL,
 		PRIMARY KEY (scope, hour, dimensions), UNIQUE (scope, hour, ordinal)) WITHOUT ROWID`

@@ -3,6 +3,7 @@
 package quantity
 
 import (
+	"cmp"
 	"database/sql/driver"
 	"fmt"
 	"math"
@@ -44,6 +45,11 @@ func (q Quantity) Times(size *big.Int) *big.Int {
 
 // Sign returns -1, 0 or 1.
 func (q Quantity) Sign() int { return q.rat().Sign() }
+
+// Outweighs reports whether q is further from 0 than other is. Of two opposites, the positive one outweighs.
+func (q Quantity) Outweighs(other Quantity) bool {
+	return cmp.Or(new(big.Rat).Abs(q.rat()).Cmp(new(big.Rat).Abs(other.rat())), q.Sign()-other.Sign()) > 0
+}
 
 // String returns the shortest exact decimal, with no exponent.
 func (q Quantity) String() string {
