@@ -8,8 +8,10 @@
 
 **Fix.** The host is heard while it works, as in [bug 2072](bug-2072-a-slow-disk-was-dropped-for-ever.md).
 
-**Still open.** The one copy can take the journal to twice `--max-bytes`.
+If the budget has no room for the copy, segments that the cell has make way. Failing that, the new epoch borrows the old files, as it does on a full disk.
 
-**What failed.** If the budget had no room for the copy, landed segments made way, and then the new epoch borrowed the old files. But after a recovery, that seems to have dropped segments which the epoch was to carry. The host then owed more events, under a second stalled epoch. `TestEventsThatNeitherArchiveNorHostHasStallTheCellUntilDeclaredLost` failed in both runs of CI with that change, so it was undone. A disk that is really full takes the same path, which has not been tried. Borrowing without making way first may work.
+**What failed.** The first try deleted segments that a recovered cell lacked, and was undone. That was [bug 2366](bug-2366-a-full-disk-deleted-what-a-recovered-cell-lacked.md), which a full disk showed too.
 
-**Test.** `TestANewEpochCarriesABacklogWithinTheBudget` expects the failure.
+**Cost.** Borrowed events are encoded again as they ship.
+
+**Test.** `TestANewEpochCarriesABacklogWithinTheBudget`.

@@ -33,6 +33,23 @@ func TestALateEventDoesNotHoldTheBoundBelowALongBacklog(t *testing.T) {
 	}
 }
 
+func TestALongQueueThatIsRetriedAfterAStartKeepsItsTimes(t *testing.T) {
+	r := newRig(t, 1, func(o *Options) { o.RetryWait = RetryWait })
+	r.saveBacklog(100)
+	r.must(r.Close())
+	queued := r.now.Wall
+	r.now.Wall, r.now.Boot = r.now.Wall.Add(time.Minute), r.now.Boot+time.Minute
+	r.reopen()
+	for i, e := range noise(100) {
+		if saved := r.save(dated(e, queued.Add(time.Duration(i)*time.Millisecond))); saved[0].Moved {
+			t.Fatalf("event %d of the queue is saved as %+v", i, saved)
+		}
+	}
+	if saved := r.save(dated(about(event.Reap, "late"), start.Add(3*time.Second))); !saved[0].Moved {
+		t.Errorf("an event from before the whole backlog is saved as %+v", saved)
+	}
+}
+
 func TestAHoldKeepsItsTimeBehindALongBacklog(t *testing.T) {
 	r := newRig(t, 1)
 	hold := r.hold(5 * time.Minute)
@@ -53,12 +70,7 @@ func TestANewEpochCarriesABacklogWithinTheBudget(t *testing.T) {
 		err = r.Begin(7, 2, r.now.Wall, r.now)
 	}
 	r.must(err)
-	if events, _ := r.shipped(0); len(events) != 100 {
-		t.Fatalf("the new epoch has %d events", len(events))
+	if events, _ := r.shipped(0); len(events) != 100 || r.Bytes() > budget {
+		t.Errorf("the new epoch has %d events, and the journal takes %d bytes", len(events), r.Bytes())
 	}
-	var wrong error
-	if r.Bytes() > budget {
-		wrong = errors.New("the copy passes the budget")
-	}
-	testkit.KnownBug(t, 2073, wrong)
 }

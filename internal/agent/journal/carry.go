@@ -44,7 +44,12 @@ type carrying struct {
 // carry writes a new epoch's first segments, or borrows them if they do not fit.
 func (j *Journal) carry(next lineage.State) error {
 	borrowing := j.Borrowing()
-	err := j.withRoom(func() error { return j.carryOn(next, nil) })
+	err := j.withRoom(func() error {
+		if j.carrying == nil && !j.copyFitsBudget(next.Enrolment.Carry) {
+			return errBudget
+		}
+		return j.carryOn(next, nil)
+	})
 	if !disk.IsFull(err) || borrowing {
 		return err
 	}
@@ -52,6 +57,15 @@ func (j *Journal) carry(next lineage.State) error {
 		j.shifting = nil
 	}
 	return j.carryOn(next, &loan{j, next.Enrolment.Plan, next.Enrolment.Parent, next.EnrolFloor, nil})
+}
+
+// copyFitsBudget reports whether the byte budget has room for a second copy of some of the present epoch's events.
+func (j *Journal) copyFitsBudget(events runs.Ranges) bool {
+	if len(events) == 0 || j.opt.MaxBytes == 0 {
+		return true
+	}
+	_, bytes, _ := j.log.Waiting(events[0].After) // the copy meets any failure again
+	return bytes <= j.room()
 }
 
 // carryOn takes a step of the copy that is under way, or begins one.

@@ -48,6 +48,9 @@ func (j *Journal) leastTime(at *stamp.Reading, now clock.Now) event.Time {
 		return j.floor
 	}
 	overtaken := min(j.log.SavedBefore(j.verified.Seq, maxOvertaken), at.Stamp).Add(-j.opt.Grace)
+	if j.awaitingRetries(now) { // a queue from while the agent was down keeps its times, however long it is
+		overtaken = min(overtaken, j.LastAlive().Add(-j.opt.Grace))
+	}
 	if overtaken <= j.floor { // as for any short backlog
 		return j.floor
 	}

@@ -148,6 +148,8 @@ type Journal struct {
 	uncorrected error
 	// carrying is the copy of events into a new epoch that is under way, or nil.
 	carrying *carrying
+	// lacked is the events that the last welcome did not show to be in the cell. It is nil once the present epoch ships.
+	lacked wal.ByEpoch
 	// doublings is how often the size of borrowed segments has been doubled since Begin last succeeded.
 	doublings int
 	// sealing is true from the call of Seal until the seal is in the state. Appends are refused meanwhile.

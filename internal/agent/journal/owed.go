@@ -1,12 +1,36 @@
 package journal
 
 import (
+	"maps"
+
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
 // KeepOwed takes the store's word on which events of earlier epochs it waits for.
 func (j *Journal) KeepOwed(events map[event.Epoch]runs.Ranges) { j.log.KeepOwed(events) }
+
+// KeepLacked takes the events that a welcome does not show to be in the cell. A recovered cell can lack events that the
+// journal has seen land, so this must come before any write for which their segments could make way.
+func (j *Journal) KeepLacked(events map[event.Epoch]runs.Ranges) { j.lacked = events }
+
+// wanted is the events that must stay on the disk, even if the journal has seen them land.
+func (j *Journal) wanted() wal.ByEpoch {
+	wanted := wal.ByEpoch{}
+	maps.Copy(wanted, j.lacked)
+	// An earlier process reached a recovered cell, and stopped before it could ship there.
+	if met := j.state.Enrolment.Met.Life; j.lacked == nil && met != 0 && j.verified.Life != 0 && j.verified.Life != met {
+		for _, s := range j.log.Segments() {
+			wanted[s.Epoch()] = runs.Between(0, runs.End)
+		}
+	}
+	if next := j.state.Next; next != nil {
+		wanted[j.state.Epoch] = wanted[j.state.Epoch].With(next.Carry)
+		wanted[next.Earlier.Epoch] = wanted[next.Earlier.Epoch].With(next.Earlier.Carry)
+	}
+	return wanted
+}
 
 // FirstRefused is the first of some events that the device refuses to give, or zero. Unlike other damage, that can pass.
 func (j *Journal) FirstRefused(events runs.Ranges) (event.Seq, error) {

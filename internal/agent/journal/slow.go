@@ -17,9 +17,9 @@ type syncWatch struct {
 	forgetAt time.Duration
 }
 
-// SlowSync returns how long a recent sync has taken, if that was slow enough to hold the bound back,
-// and else zero. It knows only what it sees, so it must be called several times a second.
-func (j *Journal) SlowSync(now clock.Now) time.Duration {
+// SyncAge returns for how long the oldest sync that is under way has lasted, or zero.
+// It knows only what it sees, so it must be called several times a second.
+func (j *Journal) SyncAge(now clock.Now) time.Duration {
 	w, age := &j.syncs, time.Duration(0)
 	if j.committing {
 		if w.commit != j.queue[0] {
@@ -30,6 +30,13 @@ func (j *Journal) SlowSync(now clock.Now) time.Duration {
 	if j.marking {
 		age = max(age, now.Boot-j.markedAt)
 	}
+	return age
+}
+
+// SlowSync returns how long a recent sync has taken, if that was slow enough to hold the bound back,
+// and else zero. It must be called as often as SyncAge.
+func (j *Journal) SlowSync(now clock.Now) time.Duration {
+	w, age := &j.syncs, j.SyncAge(now)
 	if now.Boot > w.forgetAt {
 		w.slowest = 0
 	}

@@ -23,7 +23,7 @@ const (
 // cell, it can be lower than the last.
 func (j *Journal) Landed(v lineage.Verified) {
 	before := j.verified.Seq
-	j.verified, j.reached = v, max(j.reached, v.Seq)
+	j.verified, j.reached, j.lacked = v, max(j.reached, v.Seq), nil
 	if v.Seq > before {
 		j.full = nil
 		j.dropIndexes(j.log.From(before))
@@ -91,8 +91,8 @@ func (j *Journal) rotate() error {
 func (j *Journal) dropLanded(size int64) bool {
 	before := j.log.Bytes()
 	for j.state.Epoch != 0 && before-j.log.Bytes() < size {
-		s := j.log.Oldest()
-		if !j.history.Landed(s) || s == j.log.Active() && (s.Events() == 0 || j.rotate() != nil) || j.release(s) != nil {
+		s := j.log.Oldest(j.wanted())
+		if s == nil || !j.history.Landed(s) || s == j.log.Active() && (s.Events() == 0 || j.rotate() != nil) || j.release(s) != nil {
 			break
 		}
 	}
@@ -138,8 +138,8 @@ func (j *Journal) Trim(now clock.Now) error {
 
 func (j *Journal) dropOld(now event.Time) error {
 	for {
-		s := j.log.Oldest()
-		if s == j.log.Active() || !j.history.Landed(s) || !j.landings.before(s, now.Add(-j.opt.Keep)) {
+		s := j.log.Oldest(j.wanted())
+		if s == nil || s == j.log.Active() || !j.history.Landed(s) || !j.landings.before(s, now.Add(-j.opt.Keep)) {
 			return nil
 		}
 		if err := j.release(s); err != nil {

@@ -3,6 +3,9 @@ package producer
 import (
 	"cmp"
 	"context"
+	"errors"
+	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/agent/shipper"
@@ -15,16 +18,22 @@ import (
 // would take such a host for absent, and might drop it. So if that lasts, a goroutine that needs no lock speaks for the host.
 
 const (
-	// One step of work is vouched for during longestWork, and a whole reading of the log during longestReading.
-	// After that, the disk is taken to have hung.
-	longestWork, longestReading = time.Minute, time.Hour
+	// One step of work is vouched for during longestWork, and the wait for a page of the log during longestPageWait.
+	// After that, the disk or the network is taken to have failed.
+	longestWork, longestPageWait = time.Minute, time.Second
 	// workWordTimeout limits one exchange with a replica.
 	workWordTimeout = time.Second
 )
 
 // atWork tells the leader that the host is running, unless the function that it returns is called soon, and until that call.
-func (p *Producer) atWork(longest time.Duration) (done func()) {
-	ctx, cancel := context.WithTimeout(p.ctx, longest)
+func (p *Producer) atWork() (done func()) {
+	until := time.Now().Add(longestWork)
+	return p.vouchWhile(func() bool { return time.Now().Before(until) })
+}
+
+// vouchWhile is atWork for as long as the work makes progress.
+func (p *Producer) vouchWhile(progresses func() bool) (done func()) {
+	ctx, cancel := context.WithCancel(p.ctx)
 	every := shipper.WorkWordEvery(p.cfg.FenceAfter)
 	timer := time.AfterFunc(every, func() {
 		attempt := p.lastGreeting.Load()
@@ -32,6 +41,9 @@ func (p *Producer) atWork(longest time.Duration) (done func()) {
 			return
 		}
 		for addr, word := attempt.Addr, attempt.WorkWord(); ctx.Err() == nil; clock.Sleep(ctx, every) {
+			if !progresses() {
+				continue
+			}
 			if leader := p.say(ctx, addr, word); !word.Hello.Carry {
 				addr = cmp.Or(leader, addr)
 			}
@@ -41,6 +53,41 @@ func (p *Producer) atWork(longest time.Duration) (done func()) {
 		timer.Stop()
 		cancel()
 	}
+}
+
+// logReading vouches for a host while it reads the cell's log, which can take many attempts.
+type logReading struct {
+	p        *Producer
+	done     func() // nil between readings
+	until    atomic.Pointer[time.Time]
+	timeouts int // of readings in a row
+}
+
+// allow gives the reading's next step so long.
+func (r *logReading) allow(longest time.Duration) {
+	r.until.Store(new(time.Now().Add(longest)))
+	if r.done == nil {
+		r.done = r.p.vouchWhile(func() bool { return time.Now().Before(*r.until.Load()) })
+	}
+}
+
+func (r *logReading) end() {
+	if r.done != nil {
+		r.done()
+		r.done = nil
+	}
+}
+
+// silenceAfter takes the reason why a reading ended, and returns how long to put off the next hello. A host that cannot
+// read the log cannot raise its bound, and its hellos would keep the cell from ever dropping it.
+func (r *logReading) silenceAfter(err error) time.Duration {
+	if r.timeouts++; !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, context.DeadlineExceeded) {
+		r.timeouts = 0
+	}
+	if r.timeouts < 2 || r.p.cfg.Ack != AckLanded { // one timeout may be a replica's fault
+		return 0
+	}
+	return min(r.p.cfg.FenceAfter, longestWork)
 }
 
 // say sends one hello on a connection of its own, and returns the leader that the answer names, if any.
@@ -66,7 +113,7 @@ func (p *Producer) lockedAtWork(f func()) {
 			p.finishLocked(f)
 			return
 		}
-		defer p.atWork(longestWork)()
+		defer p.atWork()()
 	}
 	p.locked(f)
 }

@@ -1,12 +1,17 @@
 package producer
 
 import (
+	"cmp"
+	"context"
+	"io"
+	"net"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -51,4 +56,32 @@ func TestP11ADisposableHostIsHeardWhileItsLockIsHeld(t *testing.T) {
 	p := c.open(cfg)
 	c.wantWatermarkToPassNow()
 	p.locked(c.wantHeardAtWork)
+}
+
+// smallReads is a connection whose path loses large packets on their way to the host, and so all that follows one.
+type smallReads struct{ net.Conn }
+
+func (c smallReads) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n <= 1280 {
+		return n, err
+	}
+	_, err = io.Copy(io.Discard, c.Conn)
+	return 0, cmp.Or(err, io.EOF)
+}
+
+func TestP11ADisposableHostThatCannotReadTheLogIsDropped(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := startCell(t)
+	first := c.open(c.config(memdisk.New(1), false))
+	c.save(first, 10_000)
+	c.check(first.ForceRetire(c.ctx))
+	cfg := c.config(memdisk.New(2), false)
+	cfg.Ack, cfg.Net = AckLanded, testkit.Must(link.New(link.Options{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return smallReads{conn}, err
+	}}))
+	c.open(cfg)
+	testkit.Eventually(t, "the drop", func() bool { return strings.Contains(c.states(), "dropped") })
 }

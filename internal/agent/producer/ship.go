@@ -69,40 +69,38 @@ func (p *Producer) shipUntilLeft() {
 	if !p.adopter { // an adopter goes where its operator says, and may not be able to write
 		p.recallMembers()
 	}
-	var doneReading func() // set during a reading of the log, which can take many attempts
-	endReading := func() {
-		if doneReading != nil {
-			doneReading()
-			doneReading = nil
-		}
-	}
-	defer endReading()
+	reading := &logReading{p: p}
+	defer reading.end()
 	for p.ctx.Err() == nil {
 		var attempt shipper.Attempt
-		var left bool
+		var left, hangs bool
 		var turn context.Context
 		p.lockedAtWork(func() {
 			turn = p.nextTurn(connections, false)
 			p.cfg.Net.NoteTime(p.journal.Present(p.cfg.Clock.Now()))
-			if left = p.shipper.Status().Left; !left {
+			if left, hangs = p.shipper.Status().Left, p.shipper.DiskHangs(p.cfg.Clock.Now()); !left && !hangs {
 				attempt = p.shipper.Connect(p.cfg.Clock.Now())
 			}
 		})
 		if left {
 			return
 		}
-		var err error
-		if attempt.Hello != nil {
-			endReading()
-		} else if doneReading == nil {
-			doneReading = p.atWork(longestReading)
+		if hangs {
+			reading.end()
+			clock.Sleep(p.ctx, shipper.Heartbeat)
+			continue
 		}
+		var err error
+		var silence time.Duration
 		switch {
 		case attempt.Step:
+			reading.allow(longestWork)
 			err = p.exclusively(connections, p.shipper.Step)
 		case attempt.Read != nil:
-			err = p.compare(connections, attempt)
+			err = p.compare(connections, attempt, reading)
+			silence = reading.silenceAfter(err)
 		default:
+			reading.end()
 			err = p.converse(connections, turn, dialer, attempt)
 		}
 		var wait time.Duration
@@ -129,7 +127,7 @@ func (p *Producer) shipUntilLeft() {
 				p.cfg.Log.Warn("not connected to the store", "replica", attempt.Addr, "reason", err)
 			}
 		}
-		clock.Sleep(turn, wait)
+		clock.Sleep(turn, max(wait, silence))
 	}
 }
 
@@ -155,7 +153,8 @@ func (p *Producer) leaderAnnounced(addr string, a *wire.Announcement) {
 func (p *Producer) idleOpened(addr string) { p.locked(func() { p.shipper.IdleOpened(addr) }) }
 
 // compare streams the host's part of the log to the shipper, and returns why that ended.
-func (p *Producer) compare(connections context.Context, attempt shipper.Attempt) error {
+func (p *Producer) compare(connections context.Context, attempt shipper.Attempt, reading *logReading) error {
+	reading.allow(longestPageWait)
 	ctx, cancel := context.WithCancel(connections)
 	defer cancel()
 	dialing, stop := context.WithTimeout(ctx, frameTimeout)
@@ -170,7 +169,9 @@ func (p *Producer) compare(connections context.Context, attempt shipper.Attempt)
 		if err := errors.Join(conn.SetReadDeadline(time.Now().Add(frameTimeout)), conn.Recv(&frame)); err != nil {
 			return fmt.Errorf("comparing the journal with the cell's log: %w", err)
 		}
+		reading.allow(longestWork)
 		err = p.exclusively(ctx, func() error { return p.shipper.Compare(&frame, p.cfg.Clock.Now()) })
+		reading.allow(longestPageWait)
 	}
 	return err
 }
@@ -328,7 +329,7 @@ func (p *Producer) hear(ctx context.Context, s *session, down *wire.Down) error 
 	}
 	var err error
 	if down.Welcome != nil || down.Refusal != nil {
-		defer p.atWork(longestWork)()
+		defer p.atWork()()
 		err = p.exclusively(ctx, take)
 	} else {
 		p.locked(func() { err = take() })

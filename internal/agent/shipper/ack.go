@@ -42,6 +42,21 @@ func (s *Shipper) beforeDrop(wait time.Duration) time.Duration {
 	return longest - wait%longest
 }
 
+// hungSync is how long a sync may take before a host that may be dropped stops talking to the cell.
+const hungSync = 10 * time.Second
+
+var errDiskHangs = fmt.Errorf("a sync has lasted for over %v, so this host stays silent until that ends, and the cell may drop it", hungSync)
+
+// DiskHangs reports whether the driver must not connect. The bound cannot rise without a sync, and the cell drops only a silent host.
+func (s *Shipper) DiskHangs(now clock.Now) bool {
+	return s.own.AcksLanded() && !s.opt.Adopt && s.own.SyncAge(now) > hungSync && s.hasLandedAll()
+}
+
+func (s *Shipper) hasLandedAll() bool {
+	verified := s.own.Verified()
+	return verified.Life == s.life && verified.Seq == s.own.Saved().Seq
+}
+
 // WelcomeSilence is how long the store may say nothing before a welcome, on a quick link. A host that may be dropped
 // cannot afford that on each of several dead replicas, so it waits less unless its cell is crowded.
 func (s *Shipper) WelcomeSilence() time.Duration {

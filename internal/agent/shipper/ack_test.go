@@ -93,3 +93,27 @@ func TestTheEventsBeforeADamagedOneLandBeforeTheHostReconnects(t *testing.T) {
 		t.Errorf("the host has not gone on past the damage: %+v", m.s.Status())
 	}
 }
+
+func TestP11OnlyADisposableHostFallsSilentWhileItsSyncHangs(t *testing.T) {
+	for _, disposable := range []bool{true, false} {
+		w, m := newTrackedWorld(t, 1)
+		m.ackLanded, m.opt.FenceAfter = disposable, 5*time.Second
+		m.reboot()
+		w.run(2 * time.Second)
+		finish := m.stamp(1, nil)
+		sync := m.j.NextCommit()
+		for range 11 * 40 {
+			if m.session != nil || !m.s.DiskHangs(m.now()) {
+				m.step()
+			}
+			w.elapsed += 25 * time.Millisecond
+		}
+		if status := m.s.Status(); status.Connected == disposable {
+			t.Fatalf("with --ack landed %t, the status is %+v", disposable, status)
+		}
+		m.do(sync)
+		finish()
+		w.run(3 * time.Second)
+		w.wantAllLanded()
+	}
+}

@@ -24,6 +24,9 @@ func (s *Shipper) Next(now clock.Now) (*wire.Up, time.Duration, error) {
 	if s.state == shipping && s.timeInDoubt(now) {
 		return nil, 0, errTimeInDoubt
 	}
+	if s.DiskHangs(now) {
+		return nil, 0, errDiskHangs
+	}
 	s.plannedRest = s.resting
 	up, wait := &wire.Up{Seen: s.seen}, min(s.heartbeatAt+s.resting-now.Boot, s.untilClosing(now))
 	beat, backlog := wait <= 0, uint64(0)

@@ -139,11 +139,12 @@ func (s *Shipper) refused(r *wire.Refusal) error {
 	case wire.RefusalKind_REFUSAL_RESYNC:
 		return cmp.Or(s.withdrawPlan(), fmt.Errorf("%s: %w", r.Message, ErrReconnect))
 	case wire.RefusalKind_REFUSAL_RENUMBER:
+		s.findings = findingsOf(r.Findings)
+		s.keepLacked(s.own.State().Epoch)
 		s.own.Flush()
 		if err := s.checkNames(r.Findings, journal.Position{}); err != nil {
 			return err
 		}
-		s.findings = findingsOf(r.Findings)
 		return s.branch(errors.New(r.Message), false)
 	case wire.RefusalKind_REFUSAL_DENIED, wire.RefusalKind_REFUSAL_BAD_BATCH:
 		return fmt.Errorf("%w: %s", ErrDenied, r.Message)

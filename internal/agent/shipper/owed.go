@@ -20,6 +20,25 @@ type rereading struct {
 	at, gap time.Duration
 }
 
+// keepLacked has the journal keep the events that the findings for an epoch do not show to be in the cell.
+// They say nothing of any later epoch.
+func (s *Shipper) keepLacked(epoch event.Epoch) {
+	all, state := runs.Between(0, runs.End), s.own.State()
+	lacked := map[event.Epoch]runs.Ranges{epoch: all.Without(s.findings.landed)}
+	for _, e := range s.findings.earlier {
+		lacked[event.Epoch(e.Epoch)] = runs.RangesOf(e.Missing)
+	}
+	for _, past := range state.Past {
+		if past.Epoch > epoch {
+			lacked[past.Epoch] = all
+		}
+	}
+	if state.Epoch > epoch {
+		lacked[state.Epoch] = all
+	}
+	s.own.KeepLacked(lacked)
+}
+
 // keepOwed has the journal keep the events of earlier epochs that the welcome says are missing, unless
 // their loss has been declared.
 func (s *Shipper) keepOwed(now clock.Now) {

@@ -37,6 +37,8 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 	if err := s.chooseEpoch(w); err != nil {
 		return err
 	}
+	s.findings = findingsOf(w.Findings)
+	s.keepLacked(event.Epoch(w.Epoch))
 	if err := s.own.RaiseLevel(wire.LevelOf(down.Level)); err != nil {
 		return err
 	}
@@ -45,7 +47,7 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 	}
 	s.roster.Joined(w.CellId, w.Replicas)
 	s.state, s.problem, s.lastPace = shipping, "", s.pace
-	s.owner, s.findings = w.Role == wire.Role_ROLE_OWNER, findingsOf(w.Findings)
+	s.owner = w.Role == wire.Role_ROLE_OWNER
 	s.closing.window = time.Duration(w.WindowSeconds) * time.Second
 	s.heartbeatAt, s.reportAt = now.Boot, now.Boot-Heartbeat
 	if w.Role == wire.Role_ROLE_COPY {

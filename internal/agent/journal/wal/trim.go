@@ -21,15 +21,19 @@ func (b ByEpoch) within(s *Segment) bool {
 // ended, but the device may yet give them, so Oldest passes over their segments.
 func (l *Log) KeepOwed(events ByEpoch) { l.owed = events }
 
-// Oldest is the next segment to trim: the oldest that can have a file, and that holds no event which is owed or
-// borrowed. It can be the active segment, which must be closed before it is trimmed.
-func (l *Log) Oldest() *Segment {
+// Oldest is the next segment to trim: the oldest that can have a file, and that holds no event which is owed, borrowed or
+// wanted. It can be the active segment, which must be closed before it is trimmed. The present epoch is trimmed only
+// from its start, so Oldest returns nil if that has wanted events.
+func (l *Log) Oldest(wanted ByEpoch) *Segment {
 	i, lent := 0, l.lent()
-	for i < l.current && (l.owed.within(l.segments[i]) || lent.within(l.segments[i])) {
+	for i < l.current && (l.owed.within(l.segments[i]) || lent.within(l.segments[i]) || wanted.within(l.segments[i])) {
 		i++
 	}
 	if i == l.current && i+1 < len(l.segments) && l.segments[i].bytes == 0 {
 		i++
+	}
+	if wanted.within(l.segments[i]) {
+		return nil
 	}
 	return l.segments[i]
 }
