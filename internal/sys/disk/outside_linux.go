@@ -54,7 +54,7 @@ func WitnessDirs(dir, chosen string) (dirs []string) {
 			dirs = append(dirs, place)
 		}
 	}
-	sweepOnce.Do(func() { sweepWitnesses(dirs...) })
+	sweepOnce.Do(func() { sweepWitnesses(keptWitnesses, dirs...) })
 	uid := owner(dir + "/.")
 	if os.Getuid() != 0 || uid <= 0 {
 		return dirs
@@ -80,15 +80,26 @@ func Fleeting(dirs []string) bool {
 // a cell waits for a host. A journal that is open puts its witness back.
 const witnessLife = 90 * 24 * time.Hour
 
+// keptWitnesses is how many of a directory's newest witnesses stay, whatever their age. Age alone cannot show that a
+// journal has gone, since its host may be idle or the clock may be wrong.
+const keptWitnesses = 1000
+
 var sweepOnce sync.Once
 
 // sweepWitnesses removes the witnesses of journals that have gone. It is only tidying, so it ignores failures.
-func sweepWitnesses(dirs ...string) {
+func sweepWitnesses(keep int, dirs ...string) {
 	for _, dir := range dirs {
 		paths, _ := filepath.Glob(filepath.Join(dir, "journal-*"))
+		var files []os.FileInfo
 		for _, path := range paths {
-			if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && time.Since(info.ModTime()) > witnessLife {
-				_ = os.Remove(path)
+			if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
+				files = append(files, info)
+			}
+		}
+		slices.SortFunc(files, func(a, b os.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+		for _, info := range files[min(keep, len(files)):] {
+			if time.Since(info.ModTime()) > witnessLife {
+				_ = os.Remove(filepath.Join(dir, info.Name()))
 			}
 		}
 	}

@@ -17,7 +17,11 @@ func TestOnlyLongUnusedWitnessesOfJournalsAreSwept(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	sweepWitnesses(dir)
+	sweepWitnesses(keptWitnesses, dir)
+	if _, err := os.Stat(filepath.Join(dir, "journal-old")); err != nil {
+		t.Fatalf("one of only two witnesses was swept: %v", err)
+	}
+	sweepWitnesses(0, dir)
 	for name := range files {
 		if _, err := os.Stat(filepath.Join(dir, name)); (err != nil) != (name == "journal-old") {
 			t.Errorf("%s: %v", name, err)
