@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -60,7 +59,7 @@ type logReading struct {
 	p        *Producer
 	done     func() // nil between readings
 	until    atomic.Pointer[time.Time]
-	timeouts int // of readings in a row
+	failedAt time.Time // the first failure since the last reading that ended well
 }
 
 // allow gives the reading's next step so long.
@@ -81,10 +80,12 @@ func (r *logReading) end() {
 // silenceAfter takes the reason why a reading ended, and returns how long to put off the next hello. A host that cannot
 // read the log cannot raise its bound, and its hellos would keep the cell from ever dropping it.
 func (r *logReading) silenceAfter(err error) time.Duration {
-	if r.timeouts++; !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, context.DeadlineExceeded) {
-		r.timeouts = 0
+	if errors.Is(err, shipper.ErrReconnect) {
+		r.failedAt = time.Time{}
+		return 0
 	}
-	if r.timeouts < 2 || r.p.cfg.Ack != AckLanded { // one timeout may be a replica's fault
+	r.failedAt = cmp.Or(r.failedAt, time.Now())
+	if time.Since(r.failedAt) < frameTimeout || r.p.cfg.Ack != AckLanded { // a brief failure may be a replica's
 		return 0
 	}
 	return min(r.p.cfg.FenceAfter, longestWork)

@@ -3,6 +3,7 @@ package producer
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"io"
 	"net"
 	"path/filepath"
@@ -75,7 +76,11 @@ func TestP11ADisposableHostThatCannotReadTheLogIsDropped(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
 	first := c.open(c.config(memdisk.New(1), false))
-	c.save(first, 10_000)
+	events := c.events(1000)
+	for i := range events {
+		events[i].ID = rand.Text()
+	}
+	testkit.Must(first.Append(c.ctx, events))
 	c.check(first.ForceRetire(c.ctx))
 	cfg := c.config(memdisk.New(2), false)
 	cfg.Ack, cfg.Net = AckLanded, testkit.Must(link.New(link.Options{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
