@@ -143,18 +143,17 @@ def judge_saved(
     excused = (
         story.near(story.breaks, q.get("hold_t", t0) - 2, t1, 0) or story.near(story.slight, t0, t1, 4) or rebooted
     )
+
+    def needs_a_grant() -> bool:
+        return any("--grants" in f for f in flags) or keeps_to_grants(cell, story, t1)
+
     if "hold" in q:
         count["time events with holds"] += 1
         count["time holds that outlived a restart"] += bool(story.near(story.starts, q["hold_t"], t1, 0) and not moved)
-        if (
-            moved
-            and t1 - q["hold_t"] < q["ttl"]
-            and not excused
-            and (q["granted"] or not any("--grants" in f for f in flags))
-        ):
+        if moved and t1 - q["hold_t"] < q["ttl"] and not excused and (q["granted"] or not needs_a_grant()):
             bad["time: an event with a live hold was moved"].append((clock(t0), q["hold_t"], saved, g))
     if not own:
-        if moved and not excused and not any("--grants" in f for f in flags):
+        if moved and not excused and not needs_a_grant():
             bad["time: a stamped event was moved"].append((clock(t0), g))
         slack = SKEW if story.near(story.slight, t0, t1, 4) else 0.3
         if not rebooted and not t0 - slack <= place(g) / 1e6 <= t1 + slack:
