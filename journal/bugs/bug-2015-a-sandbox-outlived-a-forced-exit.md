@@ -6,12 +6,12 @@
 
 **Cause.** The forced reap was untracked, so only rule 9 could overrule it: within the lease, and only if the event before it gave that lease.
 
-**Fix.** A tracker's sandbox gets a sign and a tracked assumed reap, which the `heard` note of its history overrules. Any other sandbox has its last renew said again, at that renew's time and with its lease, so rule 9 applies. No billing rule changes.
+**Fix.** [The reap says that it is forced](../612-what-a-forced-reap-says.md), and later events overrule it. A sandbox with a lease and no tracker has its last renew said again with that lease, so that a stop can overrule the reap too.
 
-**What failed.** The first fix dated a renew at the exit. A model that tested it found that the renew proved time which nobody had seen: a sandbox that had moved and ended was billed 17 s for 4.
+**What failed.** The first fix dated a renew at the exit. A model that tested it found that the renew proved time which nobody had seen: a sandbox that had moved and ended was billed 17 s for 4. The second saved a sign, which did the same for tracked sandboxes: bug 2363.
 
 **What is left.** [Bug 2362](bug-2362-some-forced-reaps-stand.md).
 
-**Cost.** One more event for each sandbox. A tracker's sandbox that is missing at the exit ends at its last renew, as after any assumed reap. If it had moved, the time from there to the adopt is then free, which is up to a third of a lease.
+**Cost.** One more event for each such sandbox.
 
 **Tests.** `TestP9ASandboxThatOutlivesAForcedExitIsChargedThroughout` and `TestP9AForcedExitProvesNothingOfASandboxThatHasMoved`.

@@ -1,11 +1,15 @@
 # Bug 2362: some forced reaps stand, though their sandboxes ran on
 
-**Open.** `TestATrackerWithNoHistoryIsNotToldOfAForcedExitsSandboxes` shows the first kind.
-
 **Found by** the models that fixed and tested [bug 2015](bug-2015-a-sandbox-outlived-a-forced-exit.md).
 
-**Showed.** After `--retire-on-exit=force`, a tracker with no history is not asked about the reaped sandboxes, so they run free. So does the time of the exit, for a sandbox that the list had dropped or that has no lease.
+**Showed.** After `--retire-on-exit=force`, a tracker with no history was not asked about the reaped sandboxes, so they ran free. So did the time of the exit, for a sandbox that the list had dropped or that had no lease.
 
-**Cause.** The reap takes a sandbox off the list. A dropped sandbox's record lacks the time of its last renew.
+**Cause.** The reap took a sandbox off the list. Overruling it needed the time and lease of the last renew, which a dropped sandbox's record lacks.
 
-**Why it is open.** A renew after the reap kept the sandbox listed, but was false evidence. The list would have to keep such sandboxes apart, with the names of their last changes.
+**Fix.** [A tracker's sandbox stays listed, and any later renew overrules the reap](../612-what-a-forced-reap-says.md).
+
+**Cost.** After a forced exit, the list shows a tracker's sandboxes until the next tracker ends them.
+
+**What is left.** With no tracker, a stop that no renew precedes overrules the reap only within a lease that the list knew. A daemon that clears up after sandboxes which died at the exit sends the same stop, and would be charged for the whole outage.
+
+**Tests.** `TestBug2362…` in `internal/agent/journal`. One of them is expected to fail, and shows what is left.

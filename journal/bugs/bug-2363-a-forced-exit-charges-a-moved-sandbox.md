@@ -1,11 +1,13 @@
-# Bug 2363: a forced exit charges a sandbox that had moved and ended
+# Bug 2363: a forced exit charged a sandbox that had moved and ended
 
-**Open.** Found by a model that tried other fixes from outside.
+**Found by** a model that tried other fixes from outside. No release has the bug.
 
 **Showed.** Another host adopted and reaped a tracker's sandbox. The first host's agent then exited with `--retire-on-exit=force`, before any `missing` note was saved. 2 s were billed as 8, or as 25 if the daemon had stopped first. Nothing was listed.
 
-**Cause.** `forcedEnd` saves a `sign` with the reap, so the first host's stay seems to have gone on until the exit.
+**Cause.** The fix of bug 2015 saved a `sign` with the reap, so the first host's stay seemed to have gone on until the exit.
 
-**Origin.** It came with the fix of bug 2015. That stays, since this costs at most a lease for a sandbox whose stop was not recorded, and that freed a whole outage for every sandbox. No fix has been tried.
+**Fix.** The exit saves no sign. [Its reap says that it is forced](../612-what-a-forced-reap-says.md), and rule 9 decides whether it counts.
 
-**Test.** None yet.
+**Cost.** A biller of your own needs the new part of rule 9, or it bills a forced exit as release 0.4.0 did.
+
+**Tests.** `TestP9AForcedExitProvesNothingOfASandboxThatHasMoved`, `TestP9BillsWithForcedExitsAreThoseOfTheNaiveRules`, and the forced reaps in `billingtest.TrackedCases`.

@@ -56,25 +56,21 @@ func (j *Journal) reap(sandboxes []Sandbox, billedAt event.Time, list Running, n
 	return reaped, nil
 }
 
-// forcedEnd returns the events that stop a sandbox's charge now, or when its machine went down. The sandbox may outlive
-// the agent, so later events must be able to overrule the reap. It may also have died or moved, so no event may say that it runs now.
+// forcedEnd returns the events that stop a sandbox's charge now, or when its machine went down. The sandbox may have died
+// or moved, or may outlive the agent, so no event says that it runs now. Billing rule 9 decides whether the reap counts.
 func forcedEnd(s *Sandbox, now, oldest event.Time) []event.Event {
-	reap := event.Event{Type: event.Reap, Tenant: s.Tenant, Sandbox: s.Sandbox, Time: s.Ended, Labels: []event.Label{{Name: event.AssumedLabel, Text: "true"}}}
+	reap := event.Event{Type: event.Reap, Tenant: s.Tenant, Sandbox: s.Sandbox, Time: s.Ended, Labels: []event.Label{{Name: event.AssumedLabel, Text: event.AtExit}}}
 	if s.Ended != event.Unset || !s.Covered(now) {
 		return []event.Event{reap}
 	}
 	if s.Time > now { // its caller's clock is ahead
 		reap.Time = s.Time
 	}
-	switch reap.Tracked = s.Tracked && !s.Former; {
-	case reap.Tracked: // billing places the reap at the sign, unless the sandbox is missing
-		sign := event.Event{Type: event.Note, Note: event.Sign, Tenant: s.Tenant, Sandbox: s.Sandbox, Time: reap.Time, Tracked: true}
-		return []event.Event{sign, reap}
-	case s.LeaseMS > 0 && s.LastEvent == event.Renew.String() && s.Time > oldest:
-		// Billing rule 9 needs a lease on the event before the reap, so the last renew is said again with its lease.
-		renew := reap
-		renew.Type, renew.Time, renew.Values = event.Renew, s.Time, []event.Value{{Name: event.LeaseMS, Amount: s.LeaseMS}}
-		return []event.Event{renew, reap}
+	if s.Tracked || s.LeaseMS <= 0 || s.LastEvent != event.Renew.String() || s.Time <= oldest {
+		return []event.Event{reap}
 	}
-	return []event.Event{reap}
+	// An untracked stop overrules the reap only within a lease that the event before gives, so the last renew is said again with its lease.
+	renew := reap
+	renew.Type, renew.Time, renew.Values = event.Renew, s.Time, []event.Value{{Name: event.LeaseMS, Amount: s.LeaseMS}}
+	return []event.Event{renew, reap}
 }

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -17,6 +16,15 @@ import (
 func claimFor(sandbox string, lease time.Duration, tracked bool) event.Event {
 	values := []event.Value{{Name: event.LeaseMS, Amount: lease.Milliseconds()}, {Name: event.VCPUMilli, Amount: 1000}}
 	return event.Event{Type: event.Claim, Tenant: "acme", Sandbox: sandbox, Values: values, Tracked: tracked}
+}
+
+// crowd returns more claims than the list has room for.
+func crowd(tracked bool) []event.Event {
+	claims := make([]event.Event, 12_000)
+	for i := range claims {
+		claims[i] = claimFor(fmt.Sprint(strings.Repeat("x", 120), i), time.Minute, tracked)
+	}
+	return claims
 }
 
 // chargedTimes bills each sandbox of the journal. The events after one seq count as those of a second epoch.
@@ -47,10 +55,7 @@ func TestAForcedExitStopsTheChargeOfSandboxesThatTheListHasDropped(t *testing.T)
 	for _, tracked := range []bool{false, true} {
 		r := newRig(t, 1)
 		r.must(r.RaiseLevel(cell.HighestLevel))
-		claims := make([]event.Event, 12_000)
-		for i := range claims {
-			claims[i] = claimFor(fmt.Sprint(strings.Repeat("x", 120), i), time.Minute, tracked)
-		}
+		claims := crowd(tracked)
 		r.save(claims...)
 		for range 2 { // so that a dropped sandbox's record is older than its lease
 			r.pass(40 * time.Second)
@@ -108,8 +113,8 @@ func TestAForcedReapFollowsAClaimThatIsDatedAhead(t *testing.T) {
 	}
 	_, err := r.ReapAll(r.now)
 	r.must(err)
-	if charged, covered := r.chargedTimes(r.Saved().Seq), r.Covered(r.now); len(charged)+len(covered) > 0 {
-		t.Errorf("after the exit, %v is charged, and %+v still run", charged, covered)
+	if charged, listed := r.chargedTimes(r.Saved().Seq), r.Covered(r.now); len(charged) > 0 || len(listed) != 1 || !listed[0].Tracked {
+		t.Errorf("after the exit, %v is charged, and %+v are listed, where only the tracker's sandbox should be", charged, listed)
 	}
 }
 
@@ -146,15 +151,15 @@ func TestP9ASandboxThatOutlivesAForcedExitIsChargedThroughout(t *testing.T) {
 }
 
 func TestP9AForcedExitProvesNothingOfASandboxThatHasMoved(t *testing.T) {
-	for _, tracked := range []bool{false, true} {
-		r := newRig(t, 1)
+	for _, how := range []struct{ tracked, missed bool }{{false, false}, {true, true}, {true, false}} {
+		r, tracked := newRig(t, 1), how.tracked
 		r.must(r.RaiseLevel(cell.HighestLevel))
 		e := claimFor("sb", time.Minute, tracked)
 		r.save(e)
 		r.pass(3 * time.Second)
 		e.Type, e.Values = event.Renew, nil
 		r.save(e)
-		if r.pass(10 * time.Second); tracked {
+		if r.pass(10 * time.Second); how.missed {
 			e.Type, e.Note = event.Note, event.Missing
 			r.save(e)
 		}
@@ -164,19 +169,63 @@ func TestP9AForcedExitProvesNothingOfASandboxThatHasMoved(t *testing.T) {
 		adopt := event.Event{Type: event.Adopt, Tenant: e.Tenant, Sandbox: e.Sandbox, Time: start.Add(3 * time.Second)}
 		reap := event.Event{Type: event.Reap, Tenant: e.Tenant, Sandbox: e.Sandbox, Time: start.Add(5 * time.Second)}
 		if got := r.chargedTimes(r.Saved().Seq, adopt, reap)["sb"]; got != 5*time.Second {
-			t.Errorf("tracked=%v: 5 s are charged as %v", tracked, got)
+			t.Errorf("%+v: 5 s are charged as %v", how, got)
 		}
 	}
 }
 
-func TestATrackerWithNoHistoryIsNotToldOfAForcedExitsSandboxes(t *testing.T) {
-	r, claim := newRig(t, 1), claimFor("sb", time.Minute, true)
+func TestBug2362TheNextTrackerIsToldOfAForcedExitsSandboxes(t *testing.T) {
+	r := newRig(t, 1)
 	r.must(r.RaiseLevel(cell.HighestLevel))
-	r.save(claim)
+	claims := crowd(true)
+	r.save(claims...)
 	_, err := r.ReapAll(r.now)
 	r.must(err)
-	if _, found := r.FindTracked(running.NameOf(&claim), r.now); !found {
-		err = errors.New("the next tracker cannot ask whether the sandbox has run on")
+	for _, claim := range claims {
+		if s, found := r.FindTracked(running.NameOf(&claim), r.now); !found || s.VCPUMilli != 1000 {
+			t.Fatalf("the next tracker finds %+v, %v", s, found)
+		}
 	}
-	testkit.KnownBug(t, 2362, err)
+}
+
+func TestBug2362PlainRenewsOverruleTheForcedReapsOfACrowd(t *testing.T) {
+	r, events := newRig(t, 1), crowd(false)
+	r.save(events...)
+	then := func(kind event.Type) {
+		r.pass(20 * time.Second)
+		for i := range events {
+			events[i].Type, events[i].Values = kind, nil
+		}
+		r.save(events...)
+	}
+	then(event.Renew)
+	r.pass(time.Second)
+	_, err := r.ReapAll(r.now)
+	r.must(err)
+	exit := r.Saved().Seq
+	then(event.Renew)
+	then(event.Reap)
+	charged := r.chargedTimes(exit)
+	for _, e := range events {
+		if got := charged[e.Sandbox]; got != 61*time.Second {
+			t.Fatalf("a sandbox that ran for 61 s is charged %v", got)
+		}
+	}
+}
+
+func TestBug2362AStopAloneOverrulesTheForcedReapOfASandboxWithNoLease(t *testing.T) {
+	r, e := newRig(t, 1), event.Event{Type: event.Claim, Tenant: "acme", Sandbox: "sb"}
+	r.save(e)
+	r.pass(time.Second)
+	_, err := r.ReapAll(r.now)
+	r.must(err)
+	exit := r.Saved().Seq
+	r.pass(time.Minute)
+	e.Type = event.Reap
+	r.save(e)
+	got := r.chargedTimes(exit)["sb"]
+	if got != time.Second && got != 61*time.Second {
+		t.Fatalf("61 s are charged as %v", got)
+	}
+	testkit.KnownBug(t, 2362, wrongIf(got == time.Second, "the time after the exit is free"))
 }

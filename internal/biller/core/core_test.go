@@ -289,6 +289,11 @@ func TestP9TrackedBillsAreThoseOfTheNaiveRules(t *testing.T) {
 	compareWithNaive(t, map[string]func(uint64) billingtest.History{"tracked": billingtest.GenerateTracked, "scrambled": billingtest.GenerateScrambled})
 }
 
+func TestP9BillsWithForcedExitsAreThoseOfTheNaiveRules(t *testing.T) {
+	testkit.Slow(t)
+	compareWithNaive(t, map[string]func(uint64) billingtest.History{"exits": billingtest.GenerateExits})
+}
+
 // P9 holds for each line, so a late change of size or dimension is adjusted line by line.
 func TestP9LinesAreThoseOfTheNaiveRules(t *testing.T) {
 	testkit.Slow(t)

@@ -461,6 +461,11 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 			continue
 		}
 		shape := &c.Shapes[ref]
+		if event.IsForced(c.Types[i], shape.Labels) {
+			if _, tracked := t.FindTracked(Name{shape.Tenant, shape.Sandbox}); tracked {
+				continue // the next tracker must ask whether the sandbox has run on
+			}
+		}
 		if t.bytes > MaxBytes && (byShape[ref] == 0 || shape.MoreSizes != nil || shape.Dimensions != nil) {
 			t.shed()
 			clear(byShape)

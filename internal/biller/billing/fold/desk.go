@@ -58,6 +58,7 @@ func (w *folder) resolve(p *producer, shapes []event.Shape, atLevel2 bool) {
 		*slot = shapeSlot{} // a fuller literal would be made elsewhere, and copied
 		slot.terms.Set(shape.Sizes)
 		slot.assumed, slot.marks = event.IsAssumed(shape.Labels), rules.MarksOf(shape, atLevel2)
+		slot.ofReap = rules.StopMarks(event.Reap, shape)
 		if !shape.Tracked {
 			w.keys = append(w.keys, ident.KeyOf(shape.Tenant, shape.Sandbox))
 			continue

@@ -170,7 +170,8 @@ type folder struct {
 // shapeSlot is what one shape of a batch resolves to.
 type shapeSlot struct {
 	terms   rules.Terms
-	assumed bool // it has event.AssumedLabel
+	assumed bool        // it has event.AssumedLabel
+	ofReap  rules.Marks // in place of marks
 	marks   rules.Marks
 	change  rules.Change
 	boot    rules.Boot

@@ -126,6 +126,9 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 		if terms, marks = (&rules.Terms{}), 0; shape.assumed {
 			flags = rules.Assumed
 		}
+		if kind == event.Reap {
+			marks = shape.ofReap
+		}
 	}
 	if kind == event.Adopt && w.atLevel2 {
 		marks |= rules.AdoptAtLevel2

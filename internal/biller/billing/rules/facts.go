@@ -65,9 +65,11 @@ const (
 	WakeAssumed Marks = 1 << 5
 	// AdoptAtLevel2 marks a step that begins with an adopt which landed at level 2, so that release 0.3 cannot have billed it.
 	AdoptAtLevel2 Marks = 1 << 6
+	// Forced marks a forced reap; see event.AtExit.
+	Forced Marks = 1 << 7
 
 	meterMarks = OnlyMeters | SomeMeters
-	allMarks   = 2*AdoptAtLevel2 - 1
+	allMarks   = Forced | (Forced - 1)
 )
 
 // MarksOf returns the marks that folding gives to a shape's events. An adopt may also get AdoptAtLevel2.
@@ -77,6 +79,14 @@ func MarksOf(shape *event.Shape, atLevel2 bool) Marks {
 		return OnlyMeters
 	}
 	return Marks(shape.Note)
+}
+
+// StopMarks is MarksOf for a stop.
+func StopMarks(kind event.Type, shape *event.Shape) Marks {
+	if !shape.Tracked && event.IsForced(kind, shape.Labels) {
+		return Forced
+	}
+	return 0
 }
 
 // RereadMarks is MarksOf for an event that has been read again.

@@ -180,7 +180,7 @@ func StepOf(kind event.Type, shape *event.Shape, place event.Time, seq event.Seq
 		s.SetSets(shape, table, event.Unset, nil)
 		s.Marks = RereadMarks(kind, shape, atLevel2)
 	case event.IsAssumed(shape.Labels):
-		s.Flags = Assumed
+		s.Flags, s.Marks = Assumed, StopMarks(kind, shape)
 	}
 	return s
 }

@@ -76,7 +76,7 @@ func (r *rereading) add(batch fold.Batch) {
 		if !rules.IsStop(s.Kind) {
 			s.Terms = rules.TermsOf(shape.Sizes)
 		} else if event.IsAssumed(shape.Labels) {
-			s.Flags = rules.Assumed
+			s.Flags, s.Marks = rules.Assumed, rules.StopMarks(s.Kind, shape)
 		}
 		if n := len(*steps); n == 0 || !(*steps)[n-1].Join(&s) {
 			*steps = append(*steps, s)
