@@ -46,7 +46,7 @@ func TestBug643ATrackerWithNoHistoryTakesOverTheSandboxesThatTheListDropped(t *t
 				want = map[bool]string{true: "sign renew %d %d", false: "sign reap"}
 			}
 			var log lockedBuffer
-			saved, alive := len(journal.Events()), func(name host.Name) bool { return name.Sandbox[0] != '3' }
+			saved, alive := len(journal.Events()), func(name host.Name) bool { return name.Sandbox[0] != '3' && strings.HasSuffix(name.Sandbox, "x") }
 			second := testkit.Must(host.Track(t.Context(), journal, host.TrackOptions{Alive: alive, Log: slog.New(slog.NewTextHandler(&log, nil))}))
 			time.Sleep(time.Second)
 			testkit.Check(t, second.Close(t.Context()))

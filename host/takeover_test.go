@@ -138,9 +138,9 @@ func TestATrackerTakesOverTheListedSandboxes(t *testing.T) {
 		"Alive may need a lock that the caller of Track holds": func(b *bench) string {
 			b.stopAt(15)
 			released := make(chan struct{})
-			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{Alive: func(host.Name) bool {
+			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{Alive: func(name host.Name) bool {
 				<-released
-				return true
+				return name == sandbox
 			}}))
 			close(released)
 			b.until(100)

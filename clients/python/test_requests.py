@@ -110,8 +110,9 @@ class RequestsTest(unittest.TestCase):
                 self.assertEqual([cast(Error, done.exception()).code for done in [pool.submit(read), pool.submit(read)]], ["served"] * 2)
 
     def test_bug_2201_an_alive_that_says_yes_to_any_name_revives_nothing_that_the_history_left_out(self) -> None:
-        with self.assertRaisesRegex(Error, "made-up name"):
-            self.track(FakeAgent(listed=2), [start_of(NAME)], lambda name: True)
+        for kept in range(2):
+            with self.assertRaisesRegex(Error, "made-up name"):
+                self.track(FakeAgent(listed=2), [start_of(NAME)][:kept], lambda name: True)
 
     def test_bug_2205_a_change_says_that_it_has_waited_long(self) -> None:
         with mock.patch("plimsoll.tracker._LONG_WAIT", 0):

@@ -96,7 +96,7 @@ class TrackerTest(unittest.TestCase):
         first = self.track()
         first.record(start := self.change("start"))
         first.close()
-        second = self.track(alive=lambda name: True)
+        second = self.track(alive=lambda name: name == start.name)
         self.await_renew()
         self.kill_agent()  # only the answers of alive can keep it running now
         time.sleep(2 * LEASE.total_seconds())
@@ -124,14 +124,14 @@ class TrackerTest(unittest.TestCase):
         began = datetime.now(UTC)
         Tracker(self.agent, [Change(name, "start", began, Size(1000)) for name in names]).close()
         self.assertLess(len(self.agent.running()), len(names))
-        with contextlib.closing(Tracker(self.agent, alive=lambda name: True)) as second:
+        with contextlib.closing(Tracker(self.agent, alive=lambda name: name in names)) as second:
             self.assertEqual(call(self.dir, None, "GET", "/v1/status")[0]["tracker"]["sandboxes"], len(names))
             self.assertFalse(second.may_lack_sandboxes)
         self.track()
         self.assertEqual(list(self.agent.tracked()), [])
 
     def test_bug_735_a_journal_that_may_lack_sandboxes_is_logged(self) -> None:
-        tracker = self.track(alive=lambda name: True)
+        tracker = self.track(alive=lambda name: False)
         lacking = mock.patch.object(self.agent, "tracker_call", return_value={"stopped": [], "may_lack_sandboxes": True})
         with self.assertLogs("plimsoll", "ERROR") as logs, lacking:
             eventually(lambda: logs.output)
@@ -265,7 +265,7 @@ class TrackerTest(unittest.TestCase):
 
         self.agent = Racing(self.dir)
         with self.assertLogs("plimsoll", "ERROR"):
-            new = self.track(alive=lambda name: True)
+            new = self.track(alive=lambda name: name == start.name)
             with self.assertRaises(Error):
                 old.record(self.change("meter"))
         self.assertEqual(len(Agent(self.dir).running()), len(saved))

@@ -6,12 +6,10 @@
 
 **Cause.** The tracker believed any yes.
 
-**Fix.** After a yes for a sandbox that the history leaves out, each tracker asks about a made-up name. A second yes fails the start if the daemon gave a history, or the sandbox is from release 0.3.
+**Fix.** After a yes for a sandbox that the history leaves out, each tracker asks about a made-up name. A second yes fails the start.
 
-**What failed.** Refusing every such `Alive` was rejected. A daemon with no history, whose sandboxes stop only when it says so, is billed rightly with it. That daemon gets a warning.
+**What failed.** The first fix only warned a daemon with no history. But a history is empty if all its sandboxes have died, and those were then renewed for ever.
 
-**Cost.** None.
-
-**What is left.** A daemon that keeps a history, and has an empty one because all its sandboxes died, gets only the warning.
+**Cost.** A daemon whose `Alive` always says yes, against the manual, cannot start beside listed sandboxes that its history leaves out.
 
 **Tests.** `TestBug2201…` in `host`, and one in each client.

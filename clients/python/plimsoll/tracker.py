@@ -171,13 +171,12 @@ class Tracker:
 
     def _ask(self) -> None:
         """Is the only caller of alive. The sender cannot be, since a caller of record may hold alive's lock and wait for it."""
-        listed: dict[Name, bool] | None = None
-        while self._alive and not self._closed.is_set() and listed is None:
-            listed = self._adopt_listed()
+        while self._alive and not self._closed.is_set() and not self._adopt_listed():
+            pass
         listed_at = time.monotonic()  # with a slow alive, some sandbox would always be due by the present time
         while self._ask_those_due(listed_at):
             pass
-        self._check_alive(listed or {})
+        self._check_alive()
         with self._changed:
             self._watches_journal = self._alive is not None and (not self._had_history or bool(self._outbox.vouched()))
         threading.Thread(target=self._send, name="plimsoll-send", daemon=True).start()
@@ -188,33 +187,30 @@ class Tracker:
                 with self._changed:
                     self._outbox.ask_all()
 
-    def _check_alive(self, former: dict[Name, bool]) -> None:
-        """A daemon that keeps a history, as any of release 0.3 did, leaves out the sandboxes that have died. Those must not run on by default."""
+    def _check_alive(self) -> None:
+        """A daemon that keeps a history leaves out the sandboxes that have died, which may be all of them. Those must not run on by default."""
         with self._changed:
             vouched = self._outbox.vouched()
         if not vouched or not self._is_alive(Name(vouched[0].tenant, secrets.token_hex(16))):
             return
         problem = f"alive says yes to a made-up name, so it cannot show that {vouched[0]} runs: make it say no for a name that the daemon does not know"
-        if self._had_history or any(former[name] for name in vouched):
-            self._ending = Error("invalid", problem)
-            self._stop()
-        else:
-            _log.warning("%s", problem)
+        self._ending = Error("invalid", problem)
+        self._stop()
 
-    def _adopt_listed(self) -> dict[Name, bool] | None:
-        """Returns whether a tracker of release 0.3 left each of the trackers' sandboxes that the journal lists, or None after a failure."""
+    def _adopt_listed(self) -> bool:
+        """Makes the trackers' sandboxes that the journal lists due, and returns whether it could."""
         try:
             self._fence_others()
             listing = self._agent.listing()
             dropped = self._agent.tracked() if listing.get("incomplete") else ()
             tracked = (sandbox for sandbox in itertools.chain(dropped, listing["sandboxes"]) if sandbox.get("tracked"))
-            former = {Name(sandbox["tenant"], sandbox["sandbox"]): bool(sandbox.get("former")) for sandbox in tracked}
+            listed = [Name(sandbox["tenant"], sandbox["sandbox"]) for sandbox in tracked]
         except Error as failure:
             self._recover_from(failure)
-            return None
+            return False
         with self._changed:
-            self._outbox.adopt(former)
-        return former
+            self._outbox.adopt(listed)
+        return True
 
     def _fence_others(self) -> None:
         """Comes before the reading of the list, or an earlier daemon could start a sandbox that alive is never asked about."""

@@ -40,11 +40,8 @@ export class Sender {
     this.#outbox = options.outbox;
   }
 
-  /**
-   * Fences before it reads the list, or an earlier daemon could start a sandbox that alive is never asked about.
-   * It returns the sandboxes that a tracker of release 0.3 left.
-   */
-  async adoptListed(): Promise<Set<Key>> {
+  /** Fences before it reads the list, or an earlier daemon could start a sandbox that alive is never asked about. */
+  async adoptListed(): Promise<void> {
     try {
       await this.#put([], [], 1, true);
     } catch (caught) {
@@ -55,7 +52,6 @@ export class Sender {
       for await (const sandbox of this.#options.agent.tracked()) sandboxes.push(sandbox);
     }
     this.#outbox.adopt(sandboxes.filter(({ tracked }) => tracked).map(keyOf));
-    return new Set(sandboxes.filter(({ former }) => former).map(keyOf));
   }
 
   /** Gives the history in parts. It asks for no renews, as those follow with the times of their answers. */

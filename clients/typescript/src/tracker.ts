@@ -205,15 +205,16 @@ export class Tracker {
 
   /** Is the only caller of alive. The sending loop cannot be, since alive may wait for a call of record. */
   async #ask(): Promise<void> {
-    let former: Set<Key> | undefined;
-    while (this.#alive && !former) {
+    let listed = false;
+    while (this.#alive && !listed) {
       await this.#attempt(async () => {
-        former = await this.#sender.adoptListed();
+        await this.#sender.adoptListed();
+        listed = true;
       });
     }
     const listedAt = performance.now(); // with a slow alive, some sandbox would always be due by the present time
     while (await this.#askThoseDue(listedAt)) await yieldToIO();
-    await this.#checkAlive(former);
+    await this.#checkAlive();
     this.#sender.watchesJournal = this.#alive !== undefined && (!this.#hadHistory || this.#outbox.vouched().length > 0);
     this.#inBackground(this.#send());
     let offset = Date.now() - performance.now();
@@ -226,13 +227,12 @@ export class Tracker {
     }
   }
 
-  /** A daemon that keeps a history, as any of release 0.3 did, leaves out the sandboxes that have died. Those must not run on by default. */
-  async #checkAlive(former: Set<Key> | undefined): Promise<void> {
+  /** A daemon that keeps a history leaves out the sandboxes that have died, which may be all of them. Those must not run on by default. */
+  async #checkAlive(): Promise<void> {
     const vouched = this.#outbox.vouched();
     if (!vouched[0] || !(await this.#isAlive(keyOf({ ...nameOf(vouched[0]), sandbox: randomUUID() })))) return;
     const problem = `alive says yes to a made-up name, so it cannot show that ${vouched[0]} runs: make it say no for a name that the daemon does not know`;
-    if (this.#hadHistory || vouched.some((key) => former?.has(key))) throw new PlimsollError("invalid", problem);
-    this.#logger.warn(`plimsoll: ${problem}`);
+    throw new PlimsollError("invalid", problem);
   }
 
   async #isAlive(key: Key): Promise<boolean | undefined> {

@@ -77,7 +77,8 @@ hostTest("a long history goes in parts, and sandboxes that the list dropped run 
   const history = Array.from({ length: 100 }, (_, i) => host.change("start", { sandbox: `${i}${"x".repeat(50_000)}` }));
   await (await host.track({ history, leaseMs: 30_000 })).close();
   assert((await host.agent.listing()).incomplete);
-  await (await host.track({ alive: () => true, leaseMs: 30_000 })).close();
+  const known = new Set(history.map(({ sandbox }) => sandbox));
+  await (await host.track({ alive: ({ sandbox }) => known.has(sandbox), leaseMs: 30_000 })).close();
   assert.equal((await collect(host.agent.tracked())).length, history.length);
   await host.track({ alive: () => false });
   assert.deepEqual(await collect(host.agent.tracked()), []);

@@ -312,15 +312,11 @@ test("bug 2016: an uptime of another kernel names no boot", async (t) => {
 });
 
 test("bug 2201: an alive that says yes to any name revives nothing that the history left out", async (t) => {
-  const options = { history: [changeAt("other", "start", 1n)], alive: () => true, logger: quiet };
-  const startAndClose = async () =>
-    (
-      await Tracker.start(
-        fakeAgent(t, () => {}),
-        options,
-      )
-    ).close();
-  await assert.rejects(startAndClose, /made-up name/);
+  for (const history of [[changeAt("other", "start", 1n)], []]) {
+    const agent = fakeAgent(t, () => {});
+    const startAndClose = async () => (await Tracker.start(agent, { history, alive: () => true, logger: quiet })).close();
+    await assert.rejects(startAndClose, /made-up name/);
+  }
 });
 
 test("bug 2202: a socket that fails after its reply does not end the process", async (t) => {

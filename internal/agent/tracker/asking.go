@@ -42,7 +42,7 @@ func (t *Tracker) keepAsking(alive func(Name) bool, toClaim <-chan []Name, claim
 			return
 		case unmentioned := <-toClaim:
 			said := answers(unmentioned, alive, false)
-			if err := t.checkAlive(alive, unmentioned, said); err != nil {
+			if err := checkAlive(alive, unmentioned, said); err != nil {
 				t.log.Error("this tracker has stopped for good", "error", err)
 				t.end(err)
 				close(claimed)
@@ -62,22 +62,15 @@ func (t *Tracker) keepAsking(alive func(Name) bool, toClaim <-chan []Name, claim
 	}
 }
 
-// checkAlive takes the answers for the sandboxes that the history left out. A daemon that keeps a history, as any of release 0.3 did,
-// leaves out the sandboxes that have died. Those must not run on because alive says yes by default.
-func (t *Tracker) checkAlive(alive func(Name) bool, names []Name, said []bool) error {
+// checkAlive takes the answers for the sandboxes that the history left out. A daemon that keeps a history leaves out
+// the sandboxes that have died, which may be all of them. Those must not run on because alive says yes by default.
+func checkAlive(alive func(Name) bool, names []Name, said []bool) error {
 	i := slices.Index(said, true)
 	if i < 0 || !alive(Name{Tenant: names[i].Tenant, Sandbox: rand.Text()}) {
 		return nil
 	}
-	problem := cell.Errorf(cell.Invalid, "Alive says yes to a made-up name, so it cannot show that sandbox %.200q runs: "+
+	return cell.Errorf(cell.Invalid, "Alive says yes to a made-up name, so it cannot show that sandbox %.200q runs: "+
 		"make it say no for a name that the daemon does not know", names[i].Sandbox)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if l := t.core.listed[names[i]]; t.core.hadHistory || l != nil && l.former {
-		return problem
-	}
-	t.log.Warn(problem.Error())
-	return nil
 }
 
 // askDue asks about every sandbox that is due, a batch at a time, and holds no lock while it asks.
