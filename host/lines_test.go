@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -162,18 +163,20 @@ func TestBug2012AHistoryKeepsTheOrderOfAMeterAndAResizeOfOneTime(t *testing.T) {
 }
 
 func TestBug2201AnAliveThatSaysYesToAnyNameRevivesNothingThatTheHistoryLeftOut(t *testing.T) {
-	onBench(t, func(b *bench) {
-		other := b.record(host.Start, 0, 1)
-		other.Sandbox = "other"
-		b.stopAt(1)
-		b.until(100)
-		options := host.TrackOptions{History: []host.Change{other}, Alive: func(host.Name) bool { return true }, Log: slog.New(slog.DiscardHandler)}
-		tracker, err := host.Track(b.Context(), b.journal, options)
-		if cell.CodeOf(err) != cell.Invalid {
-			b.Errorf("the start gave %v", err)
-			b.tracker = tracker
-		}
-	})
+	for kept := range 2 {
+		onBench(t, func(b *bench) {
+			other := b.record(host.Start, 0, 1)
+			other.Sandbox = "other"
+			b.stopAt(1)
+			b.until(100)
+			options := host.TrackOptions{History: []host.Change{other}[:kept], Alive: func(host.Name) bool { return true }, Log: slog.New(slog.DiscardHandler)}
+			tracker, err := host.Track(b.Context(), b.journal, options)
+			if cell.CodeOf(err) != cell.Invalid {
+				b.Errorf("the start gave %v", err)
+				b.tracker = tracker
+			}
+		})
+	}
 }
 
 func TestBug2000ASecondResizeOfOneTimeCountsAfterARestart(t *testing.T) {
@@ -307,6 +310,44 @@ func TestBug2221ALateMeterHasTheDimensionsFromBeforeTheResizeThatOvertookIt(t *t
 					b.Errorf("it saved %q", b.sets()[40:])
 				}
 			})
+		})
+	}
+}
+
+func TestBug2221AMeterHasTheDimensionsOfItsTimeWhateverHasOvertakenIt(t *testing.T) {
+	for seed := range testkit.Seeds(uint64(100)) {
+		onBench(t, func(b *bench) {
+			random, step, tier := rand.New(rand.NewPCG(seed, 2221)), host.End, "-"
+			next := map[host.Step][]host.Step{host.End: {host.Start}, host.Hibernate: {host.Wake}}
+			var want []string
+			for second := 0; second < 40; second += 2 {
+				steps := next[step]
+				if steps == nil {
+					steps = []host.Step{host.Resize, host.Resize, host.Hibernate, host.Hibernate, host.End}
+				}
+				step = steps[random.IntN(len(steps))]
+				b.until(second)
+				c := b.change(step, second, 1)
+				switch n := random.IntN(4); {
+				case step.Sizes() && n == 0:
+					c.Dimensions, tier = map[string]string{"tier": fmt.Sprint(second)}, fmt.Sprintf("[{tier %d}]", second)
+				case step.Sizes() && n == 1:
+					c.Dimensions, tier = map[string]string{}, "-"
+				case step == host.Start:
+					tier = "-"
+				}
+				if b.give(c); random.IntN(6) == 0 {
+					b.restart()
+				}
+				want = append(want, fmt.Sprintf("usage %d - %s", second+1, tier))
+			}
+			b.until(40)
+			for i := range want {
+				if b.give(b.meter(2*i+1, "gib", 1)); !slices.Contains(b.sets(), want[i]) {
+					b.Errorf("seed %d: %q is not among %q", seed, want[i], b.sets())
+					return
+				}
+			}
 		})
 	}
 }

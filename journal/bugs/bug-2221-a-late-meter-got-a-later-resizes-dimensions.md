@@ -6,10 +6,10 @@
 
 **Cause.** The tracker knew only wakes with no dimensions, so it took the journal's latest.
 
-**Fix.** If a later change gave dimensions, the tracker asks for those from before the run's take, which the journal keeps since bug 2214.
+**Fix.** The journal keeps what each of a sandbox's last 32 changes of dimensions replaced, with the change's time. The tracker asks for the meter's own time.
 
-**Cost.** None.
+**What failed.** The first fix kept only the dimensions from before the last take. That was wrong if both a resize and a take had overtaken the meter.
 
-**What is left.** If the tracker knows no earlier change with dimensions, a meter that both a resize and a take have overtaken still gets the resize's. And if a history leaves out a running sandbox whose take cleared its dimensions, an overtaken meter can get the cleared ones.
+**Cost.** One record in `running.dimensions` for each change of dimensions, in place of one for each take.
 
 **Tests.** `TestBug2221…` in `host`.

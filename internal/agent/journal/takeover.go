@@ -37,10 +37,9 @@ func (j *Journal) FindTracked(name running.Name, now clock.Now) (Sandbox, bool) 
 	return j.dateFound(found, j.clocks.Breaks(), j.ReadClocks(now)), true
 }
 
-// LastDimensions returns the dimensions that a sandbox's events on this host last gave, whether or not it still runs.
-// For a time before its last take, it returns those from before that take.
+// LastDimensions returns the dimensions that a sandbox's events on this host had last given at a time, whether or not it still runs.
 func (j *Journal) LastDimensions(name running.Name, at event.Time) []event.Label {
-	return j.sandboxes.LastDimensions(name, at)
+	return j.sandboxes.DimensionsAt(name, at, j.sandboxes.LastEvent)
 }
 
 func (j *Journal) dateFound(found running.Found, breaks []stamp.Break, at stamp.Reading) Sandbox {

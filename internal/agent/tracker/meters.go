@@ -13,13 +13,15 @@ import (
 func (c *Core) dimensionsOf(name Name, changes []known, at event.Time) []event.Label {
 	life := inOrder(changes)
 	until := c.changesUntil(life, at)
+	if len(until) == 1 && until[0].isListedRun() && at < until[0].at { // the list has only the latest dimensions
+		until = nil
+	}
 	for _, k := range slices.Backward(until) {
 		if k.terms.dimensions != nil {
 			return noneIfEmpty(k.terms.dimensions)
 		}
 	}
 	var saved []event.Label
-	at = timeToAsk(until, life[len(until):], at)
 	if c.clockWasWrong { // the time does not compare with the journal's
 		at = event.MaxTime
 	}
@@ -29,26 +31,7 @@ func (c *Core) dimensionsOf(name Name, changes []known, at event.Time) []event.L
 	if saved == nil && len(until) == 0 && len(life) > 0 {
 		return noneIfEmpty(life[0].terms.dimensions)
 	}
-	return saved
-}
-
-// timeToAsk takes the changes before a meter's time, of which none has dimensions, and those after it. It returns a time for which
-// the journal has the meter's dimensions. If a later change has replaced those, the journal has them only from before the run's take.
-func timeToAsk(until, later []*known, at event.Time) event.Time {
-	next := slices.IndexFunc(later, func(k *known) bool { return k.terms.dimensions != nil })
-	if next < 0 {
-		return at
-	}
-	for _, k := range slices.Backward(until) {
-		switch {
-		case !k.kind.IsTake():
-		case later[next].has(unsaved): // the journal may lack the take too
-			return min(at, k.at-1)
-		default: // k may only stand for the take, and have a later time
-			return event.Unset
-		}
-	}
-	return at
+	return noneIfEmpty(saved)
 }
 
 func noneIfEmpty(dimensions []event.Label) []event.Label {

@@ -13,7 +13,7 @@ import (
 //
 // A name's last record counts. The file is synced before the list, and a replay writes the later records again.
 const (
-	// maxLastDimensions is how many names the file may have, with those of beforeTake. Past that, or past its limit of bytes, it forgets a quarter of them.
+	// maxLastDimensions is how many names the file may have, with those of pastOf. Past that, or past its limit of bytes, it forgets a quarter of them.
 	maxLastDimensions = 100_000 * 4 / 3
 	// maxUnwritten is how many bytes of records may wait in memory while the disk refuses them.
 	maxUnwritten = 1 << 20
@@ -139,30 +139,12 @@ func (l *LastDimensions) rewrite(forget int) {
 	}
 }
 
-// LastDimensions returns the dimensions that a sandbox's events on this host last gave, whether or not it still runs.
-// For a time before its last take, it returns those from before that take.
-func (t *Table) LastDimensions(name Name, at event.Time) []event.Label {
-	if turn := t.LastTurn(name); turn.Live && at < turn.At || !turn.Live && at < turn.Run.Began {
-		return t.Last.find(beforeTake(name)).List()
-	}
-	return t.lastDimensions(name).List()
-}
-
+// lastDimensions returns the dimensions that a sandbox's events on this host last gave, whether or not it still runs.
 func (t *Table) lastDimensions(name Name) Dimensions {
 	if f, _ := t.FindTracked(name); f.Dimensions != (Dimensions{}) {
 		return f.Dimensions
 	}
 	return t.Last.find(name)
-}
-
-// beforeTake returns the name under which the file has a sandbox's dimensions from before its last take. No real name is invalid UTF-8.
-func beforeTake(name Name) Name { return Name{name.Tenant, name.Sandbox + "\xff"} }
-
-// beginRun keeps the dimensions that a sandbox had until a tracker's take.
-func (t *Table) beginRun(e *entry) {
-	if e.more != nil || len(t.Last.records) > 0 {
-		t.Last.note(beforeTake(e.name()), t.lastDimensions(e.name()), false)
-	}
 }
 
 // beforeChange prepares an entry for the terms of a tracker's take or resize. A take has only the sets that it gives,

@@ -528,6 +528,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	// Renews or an assumed reap have overtaken a take or resize. A later tracker may renew the sandbox in spite of that reap.
 	if shape.Change != "" && !superseded && reordered && (e.live || e.tracked) && !Stops(kind) {
 		e.changed, e.tracked = at, true
+		t.keepReplaced(e, kind, at, shape)
 		t.beforeChange(e, kind, shape)
 		t.giveTerms(e, shape)
 	}
@@ -563,9 +564,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	if kind != event.Renew {
 		e.leaseAtMost = 0
 	}
-	if shape.Change != "" && kind.IsTake() && !e.live {
-		t.beginRun(e)
-	}
+	t.keepReplaced(e, kind, at, shape)
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset && !old) {
 		t.clearTerms(e)
 	}
