@@ -24,6 +24,11 @@ type Hints struct {
 	Amounts string
 	// Reading stands for the part of the daemon's reading of its clocks that Time is too coarse for, or is zero.
 	Reading uint16
+	// Slack is set if the daemon may have kept its reading as a float. The first reading was then up to so many nanoseconds
+	// higher, or lower by less than that.
+	Slack uint16
+	// Neighbour is set if such a first reading may have been in another microsecond. It has the event's time and id for that one.
+	Neighbour *Neighbour
 	// FollowsOther says that the tracker was given other amounts with the same sandbox, step and time first.
 	FollowsOther bool
 	// Ageless lets a stop with no values be older than the ids that the journal remembers. A repeat of such a stop changes no bill.
@@ -32,4 +37,10 @@ type Hints struct {
 	WasInTime bool
 	// WithPrevious makes the event a duplicate if the event before it in the append is a duplicate. The event must have no id.
 	WithPrevious bool
+}
+
+// Neighbour is another time that a tracker's change may first have had, and the id that goes with that time.
+type Neighbour struct {
+	Time Time
+	ID   string
 }

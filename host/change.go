@@ -80,8 +80,9 @@ const residues = trackerid.UptimeResidues
 
 // ownResidue is the remainder to which this process rounds its uptimes down, by some microseconds. Two processes can read
 // the very same nanosecond. The namespace counts because two containers can have the same process id.
+// The factors keep the remainders of near ids further apart than a float can alter them.
 var ownResidue = sync.OnceValue(func() time.Duration {
 	var namespace syscall.Stat_t
 	_ = syscall.Stat("/proc/self/ns/pid", &namespace) // without /proc there is only the process id to go by
-	return time.Duration((uint64(os.Getpid()) + 7919*namespace.Ino) % residues)
+	return time.Duration((19617*uint64(os.Getpid()) + 7919*namespace.Ino) % residues)
 })

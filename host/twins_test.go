@@ -2,6 +2,8 @@ package host_test
 
 import (
 	"context"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -192,6 +194,55 @@ func TestBug2220AHistoryMayKeepFewerDigitsOfATimeOrUptime(t *testing.T) {
 			}
 		}
 		b.give(b.call(at+15, 0))
+		b.wantMetered("calls", 3)
+	})
+}
+
+func TestBug2220AHistoryMayKeepItsTimesAndUptimesAsFloats(t *testing.T) {
+	floats := map[string]func(time.Time) time.Time{
+		"nanoseconds": func(at time.Time) time.Time { return time.Unix(0, int64(float64(at.UnixNano()))) },
+		"seconds":     func(at time.Time) time.Time { return time.Unix(0, int64(float64(at.UnixNano())/1e9*1e9)) },
+		"split seconds": func(at time.Time) time.Time {
+			whole, part := math.Modf(float64(at.UnixNano()) / 1e9)
+			return time.Unix(int64(whole), int64(part*1e9))
+		},
+		"only the uptime": func(at time.Time) time.Time { return at },
+	}
+	for name, keep := range floats {
+		for _, clock := range []string{"host.Now", "time.Now", "time.Now and an id"} {
+			t.Run(name+" of "+clock, func(t *testing.T) {
+				onBench(t, func(b *bench) {
+					random := rand.New(rand.NewPCG(2220, 0))
+					history := make([]host.Change, 300)
+					b.until(1)
+					for i := range history {
+						c := b.call(time.Duration(i)*time.Millisecond+time.Duration(1000+random.IntN(900_000)), 0)
+						switch clock {
+						case "host.Now":
+							c.At, c.Uptime.Elapsed = c.At.Truncate(time.Microsecond), time.Duration(random.Int64N(1<<(40+i%16)))
+						case "time.Now and an id":
+							c.ID = "call"
+						}
+						if i%4 > 0 { // the others were never saved
+							b.give(c)
+						}
+						c.At, c.Uptime.Elapsed = keep(c.At), time.Duration(c.Uptime.Elapsed.Seconds()*1e9)
+						history[i] = c
+					}
+					b.restart(history...)
+					b.restart(history...)
+					b.wantMetered("calls", int64(len(history)))
+				})
+			})
+		}
+	}
+}
+
+func TestBug2220NearMetersOfOneHistoryAllCount(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.until(1)
+		b.give(b.call(512, 0))
+		b.restart(b.call(512, 0), b.call(768, 0), b.call(1024, 0))
 		b.wantMetered("calls", 3)
 	})
 }

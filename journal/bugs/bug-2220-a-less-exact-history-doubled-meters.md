@@ -8,8 +8,10 @@
 
 **Fix.** An uptime in whole 10 ns is not compared, and the clients give none. Nor is a time in whole 100 ns. A time in whole 10 ns equals any that can be rounded to it.
 
+A float alters those digits without zeroing them, and can move a time into the next or previous microsecond, which release 0.4.0 billed twice too. So in the history that a daemon first gives, an uptime equals any that a float can have turned into it. So does a time that is within a nanosecond of a float, and the journal then looks in the other microsecond too. Two near readings that one tracker is given stay two. The clients keep the remainders of near process ids far apart.
+
 **Cost.** If `time.Now()` dates two equal meters in one microsecond and neither has an id, a few such pairs in a hundred count once. In release 0.4.0 all did.
 
-**What is left.** A history that alters those digits without zeroing them, as a float can, still has its meters billed again.
+An unsaved meter of such a history is also taken for a retry if an equal one, less than 256 ns from it, was saved and the history leaves that out.
 
 **Tests.** `TestBug2220…` in `host`, and `test_bug_2220…`.

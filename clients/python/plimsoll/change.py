@@ -44,7 +44,8 @@ def now() -> tuple[datetime, Uptime]:
         if elapsed - began < _LONGEST_READING:
             break
     # Two threads can read the very same nanosecond, so each rounds down to its own remainder. Containers can share a thread id.
-    elapsed -= (elapsed - threading.get_native_id() - 7919 * os.stat("/proc/self/ns/pid").st_ino) % _RESIDUES
+    # The factors keep the remainders of near ids further apart than a float can alter them.
+    elapsed -= (elapsed - 19617 * threading.get_native_id() - 7919 * os.stat("/proc/self/ns/pid").st_ino) % _RESIDUES
     return at, Uptime(boot_id, elapsed if elapsed % 10 else elapsed - _RESIDUES)  # a last digit of 0 would pass for a rounded uptime
 
 

@@ -22,7 +22,8 @@ export interface Uptime {
 
 export const bootId = readBootId();
 // Two threads can read the very same nanosecond, so each rounds down to its own remainder. Containers can share a process id.
-const ownResidue = bootId ? BigInt(process.pid + 1009 * threadId + 7919 * statSync("/proc/self/ns/pid").ino) % RESIDUES : 0n;
+// The factors keep the remainders of near ids further apart than a float can alter them.
+const ownResidue = bootId ? BigInt(19617 * (process.pid + 1009 * threadId) + 7919 * statSync("/proc/self/ns/pid").ino) % RESIDUES : 0n;
 let suspended = 0n; // the boot-time clock is at least this far ahead of hrtime
 let wallOffset = BigInt(Math.round((performance.timeOrigin + performance.now()) * 1000)) * 1000n - process.hrtime.bigint();
 let lastWall = 0n;

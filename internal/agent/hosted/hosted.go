@@ -144,7 +144,8 @@ func (s *Service) inTurn(in Request, starts bool, serve func() error) error {
 
 // replace fences the running tracker, if any, and starts another. The token is on the disk first.
 func (s *Service) replace(ctx context.Context, token string, lease time.Duration) error {
-	if err := s.claim(token); err != nil {
+	resumed, err := s.claim(token)
+	if err != nil {
 		return err
 	}
 	if old := s.running; old != nil {
@@ -153,7 +154,7 @@ func (s *Service) replace(ctx context.Context, token string, lease time.Duration
 		s.running = nil
 		s.mu.Unlock()
 	}
-	t, err := tracker.New(ctx, s.Journal, tracker.Options{Lease: lease, Log: s.Log, MaxBytes: s.MaxBytes})
+	t, err := tracker.New(ctx, s.Journal, tracker.Options{Lease: lease, Log: s.Log, MaxBytes: s.MaxBytes, Resumed: resumed})
 	if err != nil {
 		return err
 	}
@@ -165,21 +166,21 @@ func (s *Service) replace(ctx context.Context, token string, lease time.Duration
 	return nil
 }
 
-func (s *Service) claim(token string) error {
+func (s *Service) claim(token string) (resumed bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.Tokens.Of(token) == tokens.Present {
 		s.Log.Info("the daemon's tracker resumes")
-		return nil
+		return true, nil
 	}
 	switch err := s.Tokens.Start(token); {
 	case disk.IsFull(err):
-		return cell.Errorf(cell.JournalFull, "the tracker has not started, as the disk has no room for its token: %v", err)
+		return false, cell.Errorf(cell.JournalFull, "the tracker has not started, as the disk has no room for its token: %v", err)
 	case err != nil:
-		return cell.Errorf(cell.Unavailable, "the tracker has not started, as its token cannot be saved: %v", err)
+		return false, cell.Errorf(cell.Unavailable, "the tracker has not started, as its token cannot be saved: %v", err)
 	}
 	s.Log.Info("a daemon has started a new tracker, and any earlier one is fenced")
-	return nil
+	return false, nil
 }
 
 // ready notes a request, and returns nil once the tracker has saved all that earlier requests gave it.

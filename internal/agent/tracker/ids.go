@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"strconv"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -29,12 +30,15 @@ func (t tag) String() string { return hex.EncodeToString(t[:]) }
 
 // identity is what the recent changes say of a change that has just been given.
 type identity struct {
-	id      string // tells the change from every other that this tracker has been given
-	eventID string // the id that the journal tries first
-	amounts string // see event.Hints, as for reading
-	reading uint16
-	exact   bool // id covers the change's amounts
-	repeat  bool // this tracker was given the change before
+	id        string // tells the change from every other that this tracker has been given
+	eventID   string // the id that the journal tries first
+	amounts   string // see event.Hints, as for the next three
+	reading   uint16
+	slack     uint16
+	neighbour *event.Neighbour
+	hasEqual  bool // this tracker was given a change before that differs at most in its reading
+	exact     bool // id covers the change's amounts
+	repeat    bool // this tracker was given the change before
 }
 
 // recentChanges tells a change that is given again from another change with the same sandbox, step and time.
@@ -55,6 +59,7 @@ func (r *recentChanges) identify(c *Change) (identity, error) {
 		found.eventID = trackerid.TimedID(c.Name, at, string(c.Step))
 	}
 	if reading := c.reading(); c.Step == Meter && reading != 0 {
+		found.hasEqual = found.repeat
 		found.reading, found.id = reading, found.id+strconv.Itoa(int(reading))
 		_, found.repeat = r.note(found.id, "")
 	}
@@ -62,11 +67,31 @@ func (r *recentChanges) identify(c *Change) (identity, error) {
 }
 
 // reading is the trackerid.Reading of what the daemon itself read.
-func (c *Change) reading() uint16 {
+func (c *Change) reading() uint16 { return trackerid.Reading(c.At, c.readUptime()) }
+
+func (c *Change) readUptime() time.Duration {
 	if c.UptimeDeduced {
-		return trackerid.Reading(c.At, 0)
+		return 0
 	}
-	return trackerid.Reading(c.At, c.Uptime.Elapsed)
+	return c.Uptime.Elapsed
+}
+
+// allowForFloats is for a change with meters that a daemon has kept, perhaps with its time or uptime as a float. A saved change
+// with nearly that reading is then the same change, unless this tracker has been given both.
+func (r *recentChanges) allowForFloats(c *Change, found *identity) {
+	if !found.hasEqual {
+		found.slack = trackerid.Slack(c.At, c.readUptime())
+	}
+	other, moved := *c, false
+	if other.At, moved = trackerid.OtherMicrosecond(c.At); !moved {
+		return
+	}
+	first, _ := new(recentChanges).identify(&other) // only an earlier change can cause a refusal
+	at, amounts := event.TimeOf(other.At), c.amounts()
+	if !r.has(first.eventID, amounts) && !r.has(exactID(&other, amounts), "") {
+		found.neighbour = &event.Neighbour{Time: at, ID: first.eventID}
+		found.amounts = amounts
+	}
 }
 
 // identifyByOrder gives a change the id that every release has given it. The first change with a sandbox, step and time has
@@ -92,7 +117,11 @@ func (r *recentChanges) identifyByOrder(c *Change, amounts string) (identity, er
 
 // identifyExactly gives a change the id that covers its amounts.
 func (r *recentChanges) identifyExactly(c *Change, amounts string) identity {
-	return r.noteExact(trackerid.TimedID(c.Name, event.TimeOf(c.At), string(c.Step)+" "+amounts))
+	return r.noteExact(exactID(c, amounts))
+}
+
+func exactID(c *Change, amounts string) string {
+	return trackerid.TimedID(c.Name, event.TimeOf(c.At), string(c.Step)+" "+amounts)
 }
 
 func (r *recentChanges) noteExact(id string) identity {
@@ -131,6 +160,12 @@ func (r *recentChanges) note(id, amounts string) (same, seen bool) {
 	}
 	r.newer[key] = first
 	return first == given, seen
+}
+
+// has reports whether an id was first noted with some amounts.
+func (r *recentChanges) has(id, amounts string) bool {
+	key, given := maphash.String(hashSeed, id), maphash.String(hashSeed, amounts)
+	return r.newer[key] == given || r.older[key] == given
 }
 
 // forget takes back the id of a change that was refused.

@@ -189,7 +189,7 @@ func (c *Core) eventOf(p *Pending) event.Event {
 	e, own := p.event, p.own
 	e.Hints = &event.Hints{
 		Uptime: p.uptime, Deduced: p.bareTime || p.deduced, DerivedID: p.history || p.repeat || p.exact || len(e.Values) == 0,
-		Amounts: p.amounts, Reading: p.reading, FollowsOther: p.exact, WasInTime: p.aged,
+		Amounts: p.amounts, Reading: p.reading, Slack: p.slack, Neighbour: p.neighbour, FollowsOther: p.exact, WasInTime: p.aged,
 	}
 	if e.Tracked {
 		e.Change = tagOf(p.id).String()

@@ -28,7 +28,8 @@ type Options struct {
 	MaxBytes int           // limits the memory of the sandboxes; zero is no limit
 	Log      *slog.Logger
 	// Paced makes the tracker ask about its sandboxes by itself; see StartAsking. Otherwise it renews only through Report.
-	Paced bool
+	Paced   bool
+	Resumed bool // see Config
 }
 
 // Tracker runs a Core against a journal. Give it the history with AddHistory, call Start or StartAsking, and then
@@ -66,7 +67,7 @@ func New(ctx context.Context, r Recorder, o Options) (*Tracker, error) {
 	began := t.now()
 	for deadline := time.Now().Add(recallWait); mayChange(r.Running()) && time.Now().Before(deadline) && clock.Sleep(ctx, retryPause); {
 	}
-	t.core = NewCore(Config{Lease: lease, MaxBytes: o.MaxBytes, Paced: o.Paced}.Connect(r), began)
+	t.core = NewCore(Config{Lease: lease, MaxBytes: o.MaxBytes, Paced: o.Paced, Resumed: o.Resumed}.Connect(r), began)
 	go t.send(&Sender{Journal: r})
 	return t, nil
 }

@@ -1,6 +1,8 @@
 package dedupe
 
 import (
+	"errors"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
@@ -19,28 +21,50 @@ type metered struct {
 // admitMetered is Admit for such an event.
 func (a *Admission) admitMetered(try *attempt, q retryid.Query, result *Saved) error {
 	e := try.metered.Event
-	for {
-		first, known, err := a.Judge(try, q)
-		if err != nil {
+	if near := e.Hints.Neighbour; near != nil {
+		other, otherTry, first := e, *try, Saved{}
+		other.Time, other.ID, otherTry.twin = near.Time, near.ID, 0
+		if _, err := a.findChange(&otherTry, &other, a.retry(&otherTry, &other), &first); err != nil && !errors.Is(err, ErrIDConflict) {
 			return err
 		}
-		if !known {
-			return a.add(try, q, askedOfMetered(&e, result.IDsTaken), result)
-		}
-		if same, err := a.isSameChange(try, &e, &first); err != nil {
-			return err
-		} else if same {
-			*result = DuplicateOf(first)
+		if first.Duplicate {
+			*try, *result = otherTry, first
 			return nil
 		}
-		result.IDsTaken++
-		if e.ID = trackerid.NthID(&try.metered.Event, result.IDsTaken); e.ID == "" || retryid.Key(e.ID) == q.Key {
-			return ErrIDConflict
-		}
-		next := []retryid.Query{{Key: retryid.Key(e.ID)}}
-		a.g.IDs.Screen(next)
-		q, try.Key, try.content, try.Recalled = next[0], next[0].Key, try.metered.scratch.ContentHash(&e), false
 	}
+	free, err := a.findChange(try, &e, q, result)
+	if err != nil || result.Duplicate {
+		return err
+	}
+	return a.add(try, free, askedOfMetered(&e, result.IDsTaken), result)
+}
+
+// findChange goes through an event's ids. It makes the result a duplicate's, or else gives the event the first id that is free.
+func (a *Admission) findChange(try *attempt, e *event.Event, q retryid.Query, result *Saved) (free retryid.Query, err error) {
+	for given := *e; ; q = a.retry(try, e) {
+		first, known, err := a.Judge(try, q)
+		if err != nil || !known {
+			return q, err
+		}
+		if same, err := a.isSameChange(try, e, &first); err != nil {
+			return q, err
+		} else if same {
+			*result = DuplicateOf(first)
+			return q, nil
+		}
+		result.IDsTaken++
+		if e.ID = trackerid.NthID(&given, result.IDsTaken); e.ID == "" || retryid.Key(e.ID) == q.Key {
+			return q, ErrIDConflict
+		}
+	}
+}
+
+// retry prepares an attempt for its event's new id.
+func (a *Admission) retry(try *attempt, e *event.Event) retryid.Query {
+	next := []retryid.Query{{Key: retryid.Key(e.ID)}}
+	a.g.IDs.Screen(next)
+	try.Key, try.content, try.Recalled = next[0].Key, try.metered.scratch.ContentHash(e), false
+	return next[0]
 }
 
 // askedOfMetered keeps the reading, unless the id covers it.
@@ -56,7 +80,7 @@ func askedOfMetered(e *event.Event, idsTaken uint8) retryid.Asked {
 func (a *Admission) isSameChange(try *attempt, e *event.Event, first *retryid.Entry) (bool, error) {
 	reading, byAmounts := first.Asked.Reading(e.Time)
 	switch {
-	case trackerid.ReadingsDiffer(reading, e.Hints.Reading):
+	case trackerid.ReadingsDiffer(reading, e.Hints.Reading) && !trackerid.MayBeAltered(reading, e.Hints.Reading, e.Hints.Slack):
 		return false, nil
 	case first.Content == try.content || !e.Type.IsTake() && !e.Type.IsStop() && e.ID != trackerid.PlainID(e):
 		return true, nil
