@@ -268,7 +268,7 @@ func TestBelowLevel2ATrackerKeepsItsChangesAndSaysWhatToDo(t *testing.T) {
 	runScripts(t, map[string]func(*bench) string{"": func(b *bench) string {
 		var log lockedBuffer
 		b.stopAt(1)
-		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{Log: slog.New(slog.NewTextHandler(&log, nil)), Alive: func(host.Name) bool { return true }}))
+		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{Log: slog.New(slog.NewTextHandler(&log, nil)), Alive: func(name host.Name) bool { return name == sandbox }}))
 		b.journal.Fail(cell.Errorf(cell.Level, "the cell is at level 1"))
 		b.until(5)
 		ctx, cancel := context.WithTimeout(b.Context(), time.Second)

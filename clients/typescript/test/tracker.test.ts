@@ -60,7 +60,7 @@ hostTest(
     const old = await host.track();
     const start = host.change("start");
     await old.record(start);
-    const next = await host.track({ alive: async () => true });
+    const next = await host.track({ alive: async ({ sandbox }) => sandbox === start.sandbox });
     await assert.rejects(old.record(host.change("end")), { code: "fenced" });
     await host.awaitRenew();
     await host.service.kill();
