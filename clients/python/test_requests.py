@@ -123,6 +123,15 @@ class RequestsTest(unittest.TestCase):
     def test_bug_2220_no_uptime_looks_rounded(self) -> None:
         self.assertNotIn(0, {now()[1].elapsed_ns % 10 for _ in range(1000)})
 
+    def test_bug_2223_a_problem_is_logged_before_it_fails_the_start(self) -> None:
+        agent, failed = FakeAgent(), threading.Event()
+        was_late: list[bool] = []
+        slow_log = mock.patch("plimsoll.tracker._log.warning", lambda *_: was_late.append(failed.wait(0.2)))
+        with slow_log, mock.patch.object(agent, "tracker_call", side_effect=Error("not_found", "no such path")), self.assertRaises(Error):
+            self.track(agent)
+        failed.set()
+        self.assertEqual(was_late, [False])
+
     def test_known_bug_2222_an_earlier_agent_refuses_a_change_that_has_waited_long(self) -> None:
         class EarlierAgent(FakeAgent):
             def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:

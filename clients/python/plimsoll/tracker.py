@@ -162,12 +162,12 @@ class Tracker:
             raise Error(self._ending.code, str(self._ending))
 
     def _note(self, problem: Error | None) -> None:
+        """Logs first, since a caller that the problem wakes may end the process."""
+        if problem is not None and not self._problem_is(problem.code):
+            _log.warning("usage cannot be saved, and stays queued: %s", problem)
         with self._changed:
-            is_new = problem is not None and not self._problem_is(problem.code)
             self._problem = problem
             self._changed.notify_all()
-        if is_new:
-            _log.warning("usage cannot be saved, and stays queued: %s", problem)
 
     def _ask(self) -> None:
         """Is the only caller of alive. The sender cannot be, since a caller of record may hold alive's lock and wait for it."""
