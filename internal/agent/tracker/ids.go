@@ -82,7 +82,8 @@ func (r *recentChanges) allowForFloats(c *Change, found *identity) {
 	if !found.hasEqual {
 		found.slack = trackerid.Slack(c.At, c.readUptime())
 	}
-	other, moved := *c, false
+	other := *c
+	var moved bool
 	if other.At, moved = trackerid.OtherMicrosecond(c.At); !moved {
 		return
 	}
