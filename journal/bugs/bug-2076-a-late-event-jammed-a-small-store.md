@@ -10,7 +10,9 @@
 
 **Not chosen.** Raising the floor would also raise the ceiling, by which a recovered cell judges what a host may have had billed.
 
-**What is left.** A host that has rebooted since it was cut off has no checked time, and moves nothing.
+**Second fix.** A host that has rebooted since it was cut off has no checked time, and moves nothing as it saves. It now [moves the late event](../651-ending-a-jam.md) if the store jams, even one that had a hold. `TestABacklogWithLateEventsDrainsThroughASmallStore` fails without that.
+
+**What is left.** A rebooted host with grants does not, for the reason that bug 2077 gives.
 
 **Cost.** Such an event is billed by an adjustment.
 

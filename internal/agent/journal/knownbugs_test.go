@@ -9,9 +9,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/recall"
-	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -27,16 +25,6 @@ func meterAt(id string, at event.Time) event.Event {
 	e := dated(about(event.Renew, "sb", event.Value{Name: "bytes", Amount: 1}), at)
 	e.ID = id
 	return e
-}
-
-func TestACarriedBacklogMustLandInOneWindow(t *testing.T) {
-	r := newRig(t, 1)
-	r.saveBacklog(100)
-	r.must(r.Prepare(&lineage.Enrolment{Plan: lineage.Plan{Branch: &lineage.Branch{Epoch: 1}, Carry: runs.Between(0, runs.End)}}))
-	floor := r.now.Wall
-	r.must(r.Begin(7, 2, floor, r.now))
-	r.pass(time.Hour)
-	testkit.KnownBug(t, 2077, wrongIf(testkit.Must(r.Bound(99)) == floor, "the bound cannot rise until the whole backlog has landed"))
 }
 
 func TestAClockThatIsWrongOnlyWhileTheJournalIsClosedIsBelieved(t *testing.T) {

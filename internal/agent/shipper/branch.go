@@ -69,7 +69,7 @@ func (s *Shipper) plan() (*journal.Enrolment, error) {
 	if keepFrom, err = s.keepIfOutrun(&own, keepFrom); err != nil {
 		return nil, err
 	}
-	plan := journal.Plan{Life: f.life, Least: f.published, Carry: own.Carry, Keep: own.Keep}
+	plan := journal.Plan{Life: f.life, Least: max(f.published, s.moveUpTo), Carry: own.Carry, Keep: own.Keep}
 	plan.Branch = &journal.Branch{Epoch: own.Epoch, Seq: own.Carry[0].After}
 	plan.Forsake = unreadable.Within(s.neverOwed()).Without(f.landed).Without(j.State().Enrolment.Disputed) // a repeat's id must stay known
 	earlier, from, err := s.planEarlier()

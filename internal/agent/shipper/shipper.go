@@ -93,7 +93,8 @@ type session struct {
 	limit    limit
 	cramped  limit // set if the disk is too full for the later events to be shifted
 	awaiting awaiting
-	seen     uint64 // the index of the last standing
+	moveUpTo event.Time // the least time in an epoch that is to end a jam
+	seen     uint64     // the index of the last standing
 
 	sent     journal.Position
 	inFlight []flight

@@ -27,9 +27,10 @@ import (
 // testStore is the real leader, with entries that commit at once. It fails the test if an event
 // lands twice or late, or is billed in two lives.
 type testStore struct {
-	// retain and space, if set, make it a small store.
-	retain time.Duration
-	space  int64
+	// retain, space and reserve, if set, make it a small store.
+	retain  time.Duration
+	space   int64
+	reserve int64
 
 	*world
 	core      *intake.Core
@@ -75,7 +76,7 @@ func (s *testStore) ledger() *ledger.Ledger {
 }
 
 func (s *testStore) restore(from survivor) {
-	s.core = intake.New(intake.Config{Retain: cmp.Or(s.retain, 24*time.Hour), Replicas: func() []string { return []string{"a"} }})
+	s.core = intake.New(intake.Config{Reserve: s.reserve, Retain: cmp.Or(s.retain, 24*time.Hour), Replicas: func() []string { return []string{"a"} }})
 	testkit.Check(s.t, s.core.Restore(s.id, from.index, from.checkpoint))
 	s.index, s.landed, s.watermark = from.index, maps.Clone(from.landed), s.ledger().Watermark()
 	s.log = slices.Clone(from.log)

@@ -45,6 +45,7 @@ type machine struct {
 	*world
 	fs        *memdisk.FS
 	files     disk.FS // in the place of fs, if set
+	host      string  // in the place of "h", if set
 	skew      time.Duration
 	boots     int
 	cut       bool
@@ -93,7 +94,7 @@ func (m *machine) now() clock.Now {
 
 func (m *machine) options() journal.Options {
 	return journal.Options{
-		FS: cmp.Or[disk.FS](m.files, m.fs), Dir: "/j", Host: "h", Grace: 250 * time.Millisecond, MaxSkew: 5 * time.Second,
+		FS: cmp.Or[disk.FS](m.files, m.fs), Dir: "/j", Host: cmp.Or(m.host, "h"), Grace: 250 * time.Millisecond, MaxSkew: 5 * time.Second,
 		Keep: time.Hour, BootID: fmt.Sprint(m.boots), Rand: m.entropy, Grants: m.grants, GrantIdle: time.Second,
 		LocalIDs: m.localIDs, MaxLate: m.maxLate, RetryWait: m.retryWait, AckLanded: m.ackLanded,
 	}
@@ -205,8 +206,8 @@ func (m *machine) send() (*wire.Up, time.Duration) {
 		}
 		m.transcript.up(m, up)
 		m.report = cmp.Or(up.Report, m.report)
-		checker := intake.NewChecker(producer(m.epoch), time.Second)
-		checker.Retain = m.store.retain
+		checker := intake.NewChecker(event.Producer{Host: m.options().Host, Epoch: m.epoch}, time.Second)
+		checker.Retain, checker.Reserve = m.store.retain, m.store.reserve
 		m.store.core.Receive(m.session, checker.Check(proto.CloneOf(up)), m.store.clock())
 	}
 	return up, wait

@@ -1463,6 +1463,7 @@ type Welcome struct {
 	// The host's epochs that have events, as of the standing.
 	Landed        []*EpochLanded `protobuf:"bytes,50,rep,name=landed,proto3" json:"landed,omitempty"`
 	Guesses       []*WrongClock  `protobuf:"bytes,80,rep,name=guesses,proto3" json:"guesses,omitempty"` // the first that the host has given for each clock
+	Jam           *Jam           `protobuf:"bytes,90,opt,name=jam,proto3" json:"jam,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1610,66 @@ func (x *Welcome) GetGuesses() []*WrongClock {
 	return nil
 }
 
+func (x *Welcome) GetJam() *Jam {
+	if x != nil {
+		return x.Jam
+	}
+	return nil
+}
+
+// Jam says that the store can free no room until a window seals, and that the epoch's late events keep the oldest open.
+type Jam struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        int64                  `protobuf:"fixed64,1,opt,name=before,proto3" json:"before,omitempty"`                  // the end of the last unsealed window that has events
+	MovedTo       int64                  `protobuf:"fixed64,2,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"` // the start of the window to which the epoch's next events were moved, if they were
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Jam) Reset() {
+	*x = Jam{}
+	mi := &file_ship_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Jam) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Jam) ProtoMessage() {}
+
+func (x *Jam) ProtoReflect() protoreflect.Message {
+	mi := &file_ship_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Jam.ProtoReflect.Descriptor instead.
+func (*Jam) Descriptor() ([]byte, []int) {
+	return file_ship_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Jam) GetBefore() int64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *Jam) GetMovedTo() int64 {
+	if x != nil {
+		return x.MovedTo
+	}
+	return 0
+}
+
 type EpochLanded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1621,7 +1682,7 @@ type EpochLanded struct {
 
 func (x *EpochLanded) Reset() {
 	*x = EpochLanded{}
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1694,7 @@ func (x *EpochLanded) String() string {
 func (*EpochLanded) ProtoMessage() {}
 
 func (x *EpochLanded) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[11]
+	mi := &file_ship_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1707,7 @@ func (x *EpochLanded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochLanded.ProtoReflect.Descriptor instead.
 func (*EpochLanded) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{11}
+	return file_ship_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EpochLanded) GetEpoch() uint32 {
@@ -1719,7 +1780,7 @@ type Findings struct {
 
 func (x *Findings) Reset() {
 	*x = Findings{}
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1792,7 @@ func (x *Findings) String() string {
 func (*Findings) ProtoMessage() {}
 
 func (x *Findings) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[12]
+	mi := &file_ship_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1805,7 @@ func (x *Findings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Findings.ProtoReflect.Descriptor instead.
 func (*Findings) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{12}
+	return file_ship_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Findings) GetLife() uint64 {
@@ -1926,7 +1987,7 @@ type EarlierFindings struct {
 
 func (x *EarlierFindings) Reset() {
 	*x = EarlierFindings{}
-	mi := &file_ship_proto_msgTypes[13]
+	mi := &file_ship_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +1999,7 @@ func (x *EarlierFindings) String() string {
 func (*EarlierFindings) ProtoMessage() {}
 
 func (x *EarlierFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[13]
+	mi := &file_ship_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2012,7 @@ func (x *EarlierFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierFindings.ProtoReflect.Descriptor instead.
 func (*EarlierFindings) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{13}
+	return file_ship_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EarlierFindings) GetEpoch() uint32 {
@@ -1992,7 +2053,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_ship_proto_msgTypes[14]
+	mi := &file_ship_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2065,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[14]
+	mi := &file_ship_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2078,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{14}
+	return file_ship_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Stretch) GetEpoch() uint32 {
@@ -2073,7 +2134,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_ship_proto_msgTypes[15]
+	mi := &file_ship_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2146,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[15]
+	mi := &file_ship_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2159,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{15}
+	return file_ship_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checksum) GetSeq() uint64 {
@@ -2128,7 +2189,7 @@ type OldBranch struct {
 
 func (x *OldBranch) Reset() {
 	*x = OldBranch{}
-	mi := &file_ship_proto_msgTypes[16]
+	mi := &file_ship_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2201,7 @@ func (x *OldBranch) String() string {
 func (*OldBranch) ProtoMessage() {}
 
 func (x *OldBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[16]
+	mi := &file_ship_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2214,7 @@ func (x *OldBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldBranch.ProtoReflect.Descriptor instead.
 func (*OldBranch) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{16}
+	return file_ship_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OldBranch) GetEpoch() uint32 {
@@ -2196,7 +2257,7 @@ type PartlyBilled struct {
 
 func (x *PartlyBilled) Reset() {
 	*x = PartlyBilled{}
-	mi := &file_ship_proto_msgTypes[17]
+	mi := &file_ship_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2269,7 @@ func (x *PartlyBilled) String() string {
 func (*PartlyBilled) ProtoMessage() {}
 
 func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[17]
+	mi := &file_ship_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2282,7 @@ func (x *PartlyBilled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartlyBilled.ProtoReflect.Descriptor instead.
 func (*PartlyBilled) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{17}
+	return file_ship_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartlyBilled) GetLandedBefore() int64 {
@@ -2262,7 +2323,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_ship_proto_msgTypes[18]
+	mi := &file_ship_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2335,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[18]
+	mi := &file_ship_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2348,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{18}
+	return file_ship_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Standing) GetSeq() uint64 {
@@ -2353,7 +2414,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_ship_proto_msgTypes[19]
+	mi := &file_ship_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2426,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_ship_proto_msgTypes[19]
+	mi := &file_ship_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2439,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_ship_proto_rawDescGZIP(), []int{19}
+	return file_ship_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Refusal) GetKind() RefusalKind {
@@ -2549,7 +2610,7 @@ const file_ship_proto_rawDesc = "" +
 	"\arelayed\x18\f \x01(\v2\x11.plimsoll.RelayedR\arelayed\";\n" +
 	"\fAnnouncement\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa5\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc6\x04\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
@@ -2568,7 +2629,11 @@ const file_ship_proto_rawDesc = "" +
 	"\x06grants\x18\x1e \x01(\v2\x10.plimsoll.GrantsR\x06grants\x12\x1c\n" +
 	"\tpublished\x18\x1f \x01(\x10R\tpublished\x12-\n" +
 	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landed\x12.\n" +
-	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguessesJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"Y\n" +
+	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguesses\x12\x1f\n" +
+	"\x03jam\x18Z \x01(\v2\r.plimsoll.JamR\x03jamJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"8\n" +
+	"\x03Jam\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x10R\x06before\x12\x19\n" +
+	"\bmoved_to\x18\x02 \x01(\x10R\amovedTo\"Y\n" +
 	"\vEpochLanded\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
@@ -2686,7 +2751,7 @@ func file_ship_proto_rawDescGZIP() []byte {
 }
 
 var file_ship_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ship_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ship_proto_goTypes = []any{
 	(Trouble)(0),            // 0: plimsoll.Trouble
 	(Role)(0),               // 1: plimsoll.Role
@@ -2703,75 +2768,77 @@ var file_ship_proto_goTypes = []any{
 	(*Down)(nil),            // 12: plimsoll.Down
 	(*Announcement)(nil),    // 13: plimsoll.Announcement
 	(*Welcome)(nil),         // 14: plimsoll.Welcome
-	(*EpochLanded)(nil),     // 15: plimsoll.EpochLanded
-	(*Findings)(nil),        // 16: plimsoll.Findings
-	(*EarlierFindings)(nil), // 17: plimsoll.EarlierFindings
-	(*Stretch)(nil),         // 18: plimsoll.Stretch
-	(*Checksum)(nil),        // 19: plimsoll.Checksum
-	(*OldBranch)(nil),       // 20: plimsoll.OldBranch
-	(*PartlyBilled)(nil),    // 21: plimsoll.PartlyBilled
-	(*Standing)(nil),        // 22: plimsoll.Standing
-	(*Refusal)(nil),         // 23: plimsoll.Refusal
-	(*GrantChange)(nil),     // 24: plimsoll.GrantChange
-	(*Relayed)(nil),         // 25: plimsoll.Relayed
-	(*WrongClock)(nil),      // 26: plimsoll.WrongClock
-	(*Branch)(nil),          // 27: plimsoll.Branch
-	(*Span)(nil),            // 28: plimsoll.Span
-	(*Clues)(nil),           // 29: plimsoll.Clues
-	(*GrantAnswer)(nil),     // 30: plimsoll.GrantAnswer
-	(*Relaying)(nil),        // 31: plimsoll.Relaying
-	(*Grants)(nil),          // 32: plimsoll.Grants
-	(*HeldTenant)(nil),      // 33: plimsoll.HeldTenant
-	(*Word)(nil),            // 34: plimsoll.Word
+	(*Jam)(nil),             // 15: plimsoll.Jam
+	(*EpochLanded)(nil),     // 16: plimsoll.EpochLanded
+	(*Findings)(nil),        // 17: plimsoll.Findings
+	(*EarlierFindings)(nil), // 18: plimsoll.EarlierFindings
+	(*Stretch)(nil),         // 19: plimsoll.Stretch
+	(*Checksum)(nil),        // 20: plimsoll.Checksum
+	(*OldBranch)(nil),       // 21: plimsoll.OldBranch
+	(*PartlyBilled)(nil),    // 22: plimsoll.PartlyBilled
+	(*Standing)(nil),        // 23: plimsoll.Standing
+	(*Refusal)(nil),         // 24: plimsoll.Refusal
+	(*GrantChange)(nil),     // 25: plimsoll.GrantChange
+	(*Relayed)(nil),         // 26: plimsoll.Relayed
+	(*WrongClock)(nil),      // 27: plimsoll.WrongClock
+	(*Branch)(nil),          // 28: plimsoll.Branch
+	(*Span)(nil),            // 29: plimsoll.Span
+	(*Clues)(nil),           // 30: plimsoll.Clues
+	(*GrantAnswer)(nil),     // 31: plimsoll.GrantAnswer
+	(*Relaying)(nil),        // 32: plimsoll.Relaying
+	(*Grants)(nil),          // 33: plimsoll.Grants
+	(*HeldTenant)(nil),      // 34: plimsoll.HeldTenant
+	(*Word)(nil),            // 35: plimsoll.Word
 }
 var file_ship_proto_depIdxs = []int32{
 	6,  // 0: plimsoll.Up.hello:type_name -> plimsoll.Hello
 	10, // 1: plimsoll.Up.batch:type_name -> plimsoll.Batch
 	11, // 2: plimsoll.Up.report:type_name -> plimsoll.Report
 	5,  // 3: plimsoll.Up.running:type_name -> plimsoll.Running
-	24, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
-	25, // 5: plimsoll.Up.relayed:type_name -> plimsoll.Relayed
+	25, // 4: plimsoll.Up.grants:type_name -> plimsoll.GrantChange
+	26, // 5: plimsoll.Up.relayed:type_name -> plimsoll.Relayed
 	7,  // 6: plimsoll.Hello.epochs:type_name -> plimsoll.JournalEpoch
 	9,  // 7: plimsoll.Hello.plan:type_name -> plimsoll.Plan
-	26, // 8: plimsoll.Hello.guesses:type_name -> plimsoll.WrongClock
-	15, // 9: plimsoll.Hello.recalled:type_name -> plimsoll.EpochLanded
-	27, // 10: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
-	28, // 11: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
+	27, // 8: plimsoll.Hello.guesses:type_name -> plimsoll.WrongClock
+	16, // 9: plimsoll.Hello.recalled:type_name -> plimsoll.EpochLanded
+	28, // 10: plimsoll.JournalEpoch.branch:type_name -> plimsoll.Branch
+	29, // 11: plimsoll.JournalEpoch.runs:type_name -> plimsoll.Span
 	8,  // 12: plimsoll.JournalEpoch.withdrawn:type_name -> plimsoll.Withdrawal
-	29, // 13: plimsoll.Batch.clues:type_name -> plimsoll.Clues
-	15, // 14: plimsoll.Batch.recalled:type_name -> plimsoll.EpochLanded
+	30, // 13: plimsoll.Batch.clues:type_name -> plimsoll.Clues
+	16, // 14: plimsoll.Batch.recalled:type_name -> plimsoll.EpochLanded
 	0,  // 15: plimsoll.Report.trouble:type_name -> plimsoll.Trouble
 	14, // 16: plimsoll.Down.welcome:type_name -> plimsoll.Welcome
-	22, // 17: plimsoll.Down.standing:type_name -> plimsoll.Standing
-	23, // 18: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
-	30, // 19: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
+	23, // 17: plimsoll.Down.standing:type_name -> plimsoll.Standing
+	24, // 18: plimsoll.Down.refusal:type_name -> plimsoll.Refusal
+	31, // 19: plimsoll.Down.grants:type_name -> plimsoll.GrantAnswer
 	13, // 20: plimsoll.Down.announcement:type_name -> plimsoll.Announcement
-	31, // 21: plimsoll.Down.relaying:type_name -> plimsoll.Relaying
-	25, // 22: plimsoll.Down.relayed:type_name -> plimsoll.Relayed
+	32, // 21: plimsoll.Down.relaying:type_name -> plimsoll.Relaying
+	26, // 22: plimsoll.Down.relayed:type_name -> plimsoll.Relayed
 	1,  // 23: plimsoll.Welcome.role:type_name -> plimsoll.Role
-	16, // 24: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
-	32, // 25: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
-	15, // 26: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
-	26, // 27: plimsoll.Welcome.guesses:type_name -> plimsoll.WrongClock
-	18, // 28: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
-	20, // 29: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
-	18, // 30: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
-	17, // 31: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
-	33, // 32: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
-	21, // 33: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
-	34, // 34: plimsoll.Findings.words:type_name -> plimsoll.Word
-	28, // 35: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
-	16, // 36: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
-	19, // 37: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
-	19, // 38: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
-	2,  // 39: plimsoll.Standing.state:type_name -> plimsoll.State
-	3,  // 40: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
-	16, // 41: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	17, // 24: plimsoll.Welcome.findings:type_name -> plimsoll.Findings
+	33, // 25: plimsoll.Welcome.grants:type_name -> plimsoll.Grants
+	16, // 26: plimsoll.Welcome.landed:type_name -> plimsoll.EpochLanded
+	27, // 27: plimsoll.Welcome.guesses:type_name -> plimsoll.WrongClock
+	15, // 28: plimsoll.Welcome.jam:type_name -> plimsoll.Jam
+	19, // 29: plimsoll.Findings.stretches:type_name -> plimsoll.Stretch
+	21, // 30: plimsoll.Findings.old_branches:type_name -> plimsoll.OldBranch
+	19, // 31: plimsoll.Findings.aliases:type_name -> plimsoll.Stretch
+	18, // 32: plimsoll.Findings.earlier:type_name -> plimsoll.EarlierFindings
+	34, // 33: plimsoll.Findings.held:type_name -> plimsoll.HeldTenant
+	22, // 34: plimsoll.Findings.partly_billed:type_name -> plimsoll.PartlyBilled
+	35, // 35: plimsoll.Findings.words:type_name -> plimsoll.Word
+	29, // 36: plimsoll.Findings.landed_as:type_name -> plimsoll.Span
+	17, // 37: plimsoll.EarlierFindings.findings:type_name -> plimsoll.Findings
+	20, // 38: plimsoll.Stretch.first:type_name -> plimsoll.Checksum
+	20, // 39: plimsoll.Stretch.last:type_name -> plimsoll.Checksum
+	2,  // 40: plimsoll.Standing.state:type_name -> plimsoll.State
+	3,  // 41: plimsoll.Refusal.kind:type_name -> plimsoll.RefusalKind
+	17, // 42: plimsoll.Refusal.findings:type_name -> plimsoll.Findings
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_ship_proto_init() }
@@ -2788,7 +2855,7 @@ func file_ship_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ship_proto_rawDesc), len(file_ship_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,13 +19,34 @@ import (
 // absence. It is about thirty times a cell's traffic at its peak.
 const mostBytesPerSecond = 32 << 20
 
+// passedBytesPerSecond is the allowance for each host that the frontier has passed: a whole cell's peak. Other tenants'
+// bills wait for what the horizon keeps out, so such hosts are counted.
+const passedBytesPerSecond = 1 << 20
+
 // pastHorizon reports whether a time is too far ahead of the watermark. Retain is never too far,
 // since the store is sized for that much traffic.
 func (c *Core) pastHorizon(at event.Time) bool {
 	t := c.term
 	ahead := at.Sub(t.head.Watermark())
-	roomFor := float64(t.free-t.reserve) / mostBytesPerSecond
-	return ahead > c.cfg.Retain && ahead.Seconds() > roomFor
+	if ahead <= c.cfg.Retain {
+		return false
+	}
+	perSecond := mostBytesPerSecond
+	if t.passed > 0 && at.Sub(t.head.Frontier(c.id.Window)) <= max(c.cfg.Retain, c.id.Window) {
+		perSecond = t.passed * passedBytesPerSecond
+	}
+	return ahead.Seconds()*float64(perSecond) > float64(t.free-t.reserve)
+}
+
+// countPassed counts the producers behind the frontier, until their allowances add up to mostBytesPerSecond.
+func (c *Core) countPassed() (n int) {
+	head := c.term.head
+	for range head.Behind(head.Frontier(c.id.Window)) {
+		if n++; n*passedBytesPerSecond >= mostBytesPerSecond {
+			break
+		}
+	}
+	return n
 }
 
 func (c *Core) reachesPastHorizon(b *checked.Batch) bool {

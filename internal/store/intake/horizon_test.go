@@ -111,20 +111,30 @@ func TestAHostWaitsForItsBoundOnlyOnceInABacklog(t *testing.T) {
 	h.wantLanded(3)
 }
 
-func TestBug2078AnAbsencePastTheHorizonHoldsOnlyTheHostsOwnTenants(t *testing.T) {
+// holdsOtherTenants returns an error if a host with grants, away for 15 s, holds up a tenant that it never had.
+func holdsOtherTenants(t *testing.T, free int64) error {
 	r := newShortRig(t)
+	r.space = testReserve + free
 	here, away := r.enrolByTenant("here", "t"), r.enrolByTenant("away", "own")
 	r.leader.Close(away.session)
 	r.keepUp(10*time.Second, here)
 	saved := r.now.Wall
 	here.send(saved, saved)
 	r.keepUp(5*time.Second, here)
-	var wrong error
-	if w := testkit.Must(r.leader.TenantWatermark("t", r.now)); w.Watermark <= saved {
-		if w.HeldBy[0].Cause != cell.CauseAwaitsWatermark {
-			t.Fatalf("the tenant is held by %+v", w.HeldBy)
-		}
-		wrong = errors.New("a tenant that the absent host never had waits for it")
+	w := testkit.Must(r.leader.TenantWatermark("t", r.now))
+	if w.Watermark > saved {
+		return nil
 	}
-	testkit.KnownBug(t, 2078, wrong)
+	if w.HeldBy[0].Cause != cell.CauseAwaitsWatermark {
+		t.Fatalf("the tenant is held by %+v", w.HeldBy)
+	}
+	return errors.New("a tenant that the absent host never had waits for it")
+}
+
+func TestBug2078AnAbsenceHoldsOnlyItsOwnTenantsWhileThereIsRoomForItsBacklog(t *testing.T) {
+	testkit.Check(t, holdsOtherTenants(t, 30*passedBytesPerSecond))
+}
+
+func TestBug2078AnAbsencePastTheHorizonHoldsOnlyTheHostsOwnTenants(t *testing.T) {
+	testkit.KnownBug(t, 2078, holdsOtherTenants(t, 3*passedBytesPerSecond))
 }

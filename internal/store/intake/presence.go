@@ -18,6 +18,9 @@ type presence struct {
 	heard    event.Time    // the last word from a session that has ended
 	risenAt  time.Duration // when a higher bound last landed; zero if none has in this term
 	holdUp   holdUp
+	// jam is the last that the producer has met, or nil, and jamAt is how far it had landed then.
+	jam   *wire.Jam
+	jamAt event.Seq
 	// quietFrom is the boot time from which silence counts, going by hellos and by the sessions that have ended. It is zero if there were none.
 	quietFrom time.Duration
 	// greeter is the last session whose hello spoke for a producer that may be dropped. It may be nil.

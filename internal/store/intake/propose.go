@@ -48,6 +48,7 @@ func (c *Core) Propose(p consensus.Pipeline, now clock.Now) (data []byte, soon b
 	t.cellClock, t.clocks, t.copies, t.woke = p.CellClock, p.Clocks, p.Copies, p.Woke
 	t.levels = p.Levels
 	t.gauge(p.Space-p.InFlightBytes, c.cfg.Reserve, now)
+	t.pile, t.passed = c.measurePile(), c.countPassed()
 	c.tick(p.RoundTrip, now)
 	c.doubtSilences(now)
 	if p.InFlightEntries < maxInFlightEntries && p.InFlightBytes < maxInFlightBytes {

@@ -33,7 +33,7 @@ func (c *Core) enqueue(s *Session, parts []*checked.Batch, now clock.Now) {
 	for _, b := range parts {
 		size += b.Size()
 	}
-	awaited := c.holdingBack() && c.holdsWindow(s.head.Bound)
+	awaited := c.holdingBack() && (c.holdsWindow(s.head.Bound) || c.mayPrecedeHolder(s) && !c.heldBack(s))
 	if awaited && t.queuedBytes+size > makeWayBytes {
 		c.makeWay(size, now)
 	}

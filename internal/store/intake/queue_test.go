@@ -10,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -74,4 +75,20 @@ func TestBug2075BatchesThatWaitNeverKeepOutThoseThatTheyWaitFor(t *testing.T) {
 	if r.settle(); ended.last.Credit == 0 {
 		t.Error("it gets no credit when its turn has come")
 	}
+}
+
+// An operator or the rescuer may turn to the host that holds the watermark only once this adoption has ended.
+func TestBug2416BatchesThatWaitNeverKeepOutAnAdoption(t *testing.T) {
+	r := newShortRig(t)
+	holder, adopted := r.enrol("holder"), r.enrol("adopted")
+	holder.send(at(10 * time.Second))
+	r.run(20 * time.Second)
+	adopted.send(at(12 * time.Second))
+	r.check(r.ask(func(done func(error), now clock.Now) { r.leader.Fence(adopted.id, "op", done, now) }))
+	r.settle()
+	r.leader.term.queuedBytes += maxQueuedBytes // of other hosts
+	adopted.send(at(30*time.Second), at(29*time.Second))
+	r.leader.term.queuedBytes -= maxQueuedBytes
+	r.settle()
+	adopted.wantLanded(1)
 }

@@ -79,6 +79,8 @@ type Session struct {
 	// listed is true while the session is in leaderTerm.ready or leaderTerm.deferred, and isDeferred says which.
 	listed, isDeferred bool
 	account            flow.Account[*Session]
+	// toldOfJam is true if the welcome had a wire.Jam.
+	toldOfJam bool
 }
 
 // Open starts a session. by names the peer, which the caller has found to be allowed this hello.
@@ -177,6 +179,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	s.seat.Findings, s.elsewhere = nil, c.landedElsewhere(p)
 	s.welcomedAt, s.welcomeTime = w.Landed, now.Boot
 	s.noteUnreadAtWelcome(p.Epoch)
+	c.tellOfJam(s, w)
 	c.tell(s, w, now)
 }
 

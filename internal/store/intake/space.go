@@ -34,6 +34,8 @@ type space struct {
 	free, reserve int64
 	recent        [2]int64 // bytes proposed since turnedAt, and in the spaceAge before it
 	turnedAt      time.Duration
+	pile          pile
+	passed        int // by countPassed
 }
 
 // gauge sets the room, taking it that free does not yet show what was proposed recently.
@@ -71,7 +73,7 @@ func (c *Core) heldBack(s *Session) bool { return c.lacksRoom(s) || c.tooFarAhea
 
 // lacksRoom reports whether the store is too full for the events of s.
 func (c *Core) lacksRoom(s *Session) bool {
-	return c.term.room == full || c.term.room == tight && !c.holdsWindow(s.head.Bound)
+	return c.term.room == full || c.term.room == tight && (!c.holdsWindow(s.head.Bound) || c.jams(s))
 }
 
 // holdsWindow reports whether the oldest unsealed window waits for a producer with this bound.

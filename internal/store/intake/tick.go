@@ -59,6 +59,7 @@ func (c *Core) visit(s *Session, now clock.Now) {
 	c.watchHoldUp(s, now)
 	t.visitBy(s, s.nextVisit(now))
 	c.remindOfRivals(s, now)
+	c.breakJam(s)
 }
 
 func (t *leaderTerm) visitBy(s *Session, at time.Duration) { t.alarms.Set(s, &s.alarm, at) }

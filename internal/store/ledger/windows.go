@@ -58,6 +58,9 @@ func (l *Ledger) Unsealed(from, to event.Time, limit int) (windows []*wire.Windo
 	return windows, l.lossesIn(from, event.MaxTime)
 }
 
+// AllOpen returns the unsealed windows that have events, in order. The caller must not change or keep them.
+func (l *Ledger) AllOpen() []Window { return l.open }
+
 // OpenWindows is the number of unsealed windows that have events.
 func (l *Ledger) OpenWindows() int { return len(l.open) }
 

@@ -1,0 +1,61 @@
+package shipper
+
+import (
+	"errors"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// A store that is short of room can free none until a window seals. If this journal's late events are what
+// keeps the window open, a new epoch moves them on. They are still billed at their own times.
+
+var errJammed = errors.New("late events keep a window open in a store that is short of room")
+
+// leaveJam asks for such an epoch, or stalls until it can. It reports false if the journal should ship as it is.
+func (s *Shipper) leaveJam(jam *wire.Jam, st *wire.Standing, now clock.Now) (bool, error) {
+	landed, bound := event.Seq(st.Seq), event.Time(st.Bound)
+	if jam == nil || !s.owner || s.j != s.own || s.own.Failed() != nil || s.findings.unconfirmed || bound < s.findings.published {
+		return false, nil
+	}
+	to, err := s.pastJam(jam, landed, bound)
+	if err != nil || to <= bound {
+		return false, err
+	}
+	if late, err := s.own.Earlier(landed, to.Window(s.closing.window)); len(late) == 0 || err != nil {
+		return false, err
+	}
+	s.own.Advance(now)
+	floor, err := s.own.Bound(s.own.Saved().Seq)
+	if err != nil {
+		return false, err
+	}
+	if floor < to && s.own.State().Seal == nil {
+		s.state, s.stall = stalled, stall{detail: "it waits for holds and retries before it moves its late events", until: now.Boot + floorRetry}
+		return true, nil
+	}
+	s.moveUpTo = to
+	return true, s.branch(errJammed, false)
+}
+
+// pastJam returns the time to which the events after landed may be moved, or Unset. An event that was saved on time
+// is moved only if it follows a moved backlog, since journal order then keeps it out of its own window.
+func (s *Shipper) pastJam(jam *wire.Jam, landed event.Seq, bound event.Time) (event.Time, error) {
+	before := event.Time(jam.Before)
+	if movedTo := event.Time(jam.MovedTo); movedTo != event.Unset {
+		older, err := s.own.ShippedBefore(landed, movedTo, func(string) event.Time { return movedTo })
+		if len(older) == 0 || err != nil {
+			return before, err
+		}
+	}
+	if t := s.own.GrantTable(); max(t.AllFrom(), t.StoredFrom(grants.All)) > bound { // a new epoch would lose the grants that keep the older events in place
+		return event.Unset, nil
+	}
+	savedAt, _, savedErr := s.own.Waiting(landed)
+	next, nextErr := s.own.EarliestOf(runs.Between(landed, landed+1))
+	grace, _ := s.own.Tolerances()
+	return min(before, min(savedAt, next).Add(-grace)), errors.Join(savedErr, nextErr)
+}

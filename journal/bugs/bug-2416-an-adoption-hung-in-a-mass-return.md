@@ -1,0 +1,13 @@
+# Bug 2416: `host adopt` hung during a mass return
+
+**Found by** a model that tested the fix of bug 2075.
+
+**Showed.** 150 hosts returned to a small store, and three had died. Adopted one after another, the second did not end until the third began.
+
+**Cause.** Batches that waited for the watermark filled the leader's queue. They made way only for hosts that held the oldest window. An adoption that had passed that window was refused, while the next adoption, which the window did wait for, had yet to start.
+
+**Fix.** They also make way for any session that the horizon lets through because a holder may be waiting behind it: an adoption, a recovery, or a journal that ships another's epoch.
+
+**Cost.** A host that made way sends one block again.
+
+**Test.** `TestBug2416BatchesThatWaitNeverKeepOutAnAdoption`.
