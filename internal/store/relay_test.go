@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/store"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -55,35 +57,73 @@ func (c pathConn) Read(p []byte) (int, error) {
 // can end a session whatever the relays do.
 const stallThatEndsSessions = 350 * time.Millisecond
 
-// watchStalls keeps asking the leader's loop a question. The function that it returns stops that, and counts the new
-// connections to the leader that came neither during a stall nor just after one.
-func (c *testCell) watchStalls(leader string, dials *atomic.Int64) (unexplained func() int64) {
-	const redialWithin = 2 * time.Second
-	ctx, stop := context.WithCancel(c.Context())
-	network, result := c.net(link.Operator, "probe"), make(chan int64, 1)
-	ask := func() { _ = network.Call(ctx, leader, http.MethodGet, "/v1/hosts", nil, nil) } // a quick failure excuses nothing
-	ask()                                                                                  // the handshake is not timed
-	seen := dials.Load()
-	go func() {
-		var count int64
-		// A stall may have ended just before the watch began.
-		stalledAt := time.Now().Add(stallThatEndsSessions - redialWithin)
-		for last := time.Now(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			ask()
-			total := dials.Load()
-			if time.Since(last) > stallThatEndsSessions {
-				stalledAt = time.Now()
-			}
-			if time.Since(stalledAt) > redialWithin {
-				count += total - seen
-			}
-			seen, last = total, time.Now()
+// watchMachine runs a ticker that shares nothing with the cell but the process. The function that it returns reports whether
+// the ticker has been kept waiting for a tenth of the time since some moment. A leader's stall adds up the waits of several
+// threads, so the ticker sees only a part of it.
+func watchMachine(t *testing.T) (starvedSince func(time.Time) bool) {
+	const every = 10 * time.Millisecond
+	var mu sync.Mutex
+	ticks := []time.Time{time.Now()}
+	testkit.Background(t, func(ctx context.Context) error {
+		for clock.Sleep(ctx, every) {
+			mu.Lock()
+			ticks = append(ticks, time.Now())
+			mu.Unlock()
 		}
-		result <- count
-	}()
-	return func() int64 {
+		return nil
+	})
+	return func(since time.Time) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		var waited time.Duration
+		next := time.Now()
+		for _, tick := range slices.Backward(ticks) {
+			if late := next.Sub(tick) - every; late > every && next.After(since) {
+				waited += late
+			}
+			next = tick
+		}
+		return waited > time.Since(since)/10
+	}
+}
+
+// watchLeader keeps asking the leader's loop a question. The function that it returns stops that, and lists the new connections
+// to the leader and the failed questions, except those during or just after a stall that the machine caused. A leader that
+// stalls by itself, as it would if it waited for a failed relay, excuses nothing.
+func (c *testCell) watchLeader(leader string, dials *atomic.Int64, starvedSince func(time.Time) bool) (unexplained func() error) {
+	const redialWithin = 2 * time.Second
+	network := c.net(link.Operator, "probe")
+	ask := func() error { return network.Call(testkit.Context(c), leader, http.MethodGet, "/v1/hosts", nil, nil) }
+	faults := []error{ask()} // the handshake is not timed
+	seen, last := dials.Load(), time.Now()
+	var excusedUntil time.Time
+	if starvedSince(last.Add(-stallThatEndsSessions)) { // a stall may have ended just now
+		excusedUntil = last.Add(stallThatEndsSessions)
+	}
+	look := func() {
+		err := ask()
+		total, now := dials.Load(), time.Now()
+		if now.Sub(last) > stallThatEndsSessions && starvedSince(last) {
+			excusedUntil = now.Add(redialWithin)
+		}
+		if total > seen {
+			err = errors.Join(err, fmt.Errorf("hosts connected to the leader again %d times", total-seen))
+		}
+		if now.After(excusedUntil) {
+			faults = append(faults, err)
+		}
+		seen, last = total, now
+	}
+	stop := testkit.Background(c, func(ctx context.Context) error {
+		for clock.Sleep(ctx, 10*time.Millisecond) {
+			look()
+		}
+		return nil
+	})
+	return func() error {
 		stop()
-		return <-result
+		look()
+		return errors.Join(faults...)
 	}
 }
 
@@ -92,6 +132,7 @@ func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
 	for _, fault := range []string{"it stops", "hosts cannot reach it", "hosts cannot hear it"} {
 		t.Run(fault, func(t *testing.T) {
 			c := newCell(t, 3, store.Config{RelayFrom: 1})
+			starvedSince := watchMachine(t)
 			paths := map[string]*path{c.addrs[0]: {}, c.addrs[1]: {}, c.addrs[2]: {}}
 			dial := func(ctx context.Context, addr string) (net.Conn, error) {
 				conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
@@ -147,7 +188,7 @@ func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
 				follower = (slices.Index(c.addrs, before.Leader) + 1) % len(c.addrs)
 				return paths[c.addrs[follower]].batches.Load() > 20
 			})
-			unexplainedDials := c.watchStalls(before.Leader, &paths[before.Leader].dials)
+			unexplained := c.watchLeader(before.Leader, &paths[before.Leader].dials, starvedSince)
 			switch fault {
 			case "it stops":
 				c.stops[follower]()
@@ -166,8 +207,9 @@ func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
 				}
 			}
 			c.get("/v1/status", &after)
-			if more := unexplainedDials(); more > 0 && after.Term == before.Term {
-				t.Errorf("hosts connected to the leader again %d times", more)
+			// An election ends every session. A slow disk can cause one, and the ticker would not show that.
+			if err := unexplained(); err != nil && after.Term == before.Term {
+				t.Error(err)
 			}
 		})
 	}

@@ -73,7 +73,7 @@ func playSeed(seed uint64, clone func(*Table) *Table) error {
 }
 
 func TestATableAndItsCopiesMatchSortedLists(t *testing.T) {
-	seeds := uint64(40)
+	seeds := uint64(100)
 	if testing.Short() {
 		seeds /= 20
 	}
