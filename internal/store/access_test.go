@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -44,6 +45,8 @@ func TestBug2093OnlyAnOperatorOrItsOnlyBillerClosesACellToHosts(t *testing.T) {
 
 	c.check(c.operator.Call(ctx, http.MethodDelete, "/v1/cell/dropped", nil, nil))
 	c.check(as["exporter"].Unregister(ctx, "exporter"))
+	refused("billing", "never had a host")
+	c.check(c.host("h", "").Retire(ctx))
 	c.check(as["billing"].MarkDropped(ctx, "billing"))
 }
 
@@ -68,4 +71,30 @@ func TestBug2090AReplicaWhoseRevocationsDoNotLoadSaysSo(t *testing.T) {
 	}
 	c.check(os.Remove(list))
 	testkit.Retry(t, ready)
+}
+
+func TestBug2090ALeaderWhoseRevocationsDoNotLoadServesNobodyAndTheCellGoesOn(t *testing.T) {
+	c := newCell(t, 3, store.Config{})
+	host, revoked := c.host("h", ""), c.net(link.Reader, "leaver")
+	var status cell.Status
+	testkit.Eventually(t, "a leader", func() bool {
+		c.get("/v1/status", &status)
+		return status.Leader != ""
+	})
+	read := func() error {
+		return revoked.Call(t.Context(), status.Leader, http.MethodGet, "/v1/watermark", nil, nil)
+	}
+	testkit.Retry(t, read)
+
+	list := filepath.Join(c.tlsDirs[slices.Index(c.addrs, status.Leader)], link.RevokedFile)
+	c.check(os.WriteFile(list, []byte("-----BEGIN X509 CRL-----\nMIH"), 0o600))
+	testkit.Eventually(t, "a refusal that names the list", func() bool {
+		err := read()
+		return cell.CodeOf(err) == cell.Unavailable && strings.Contains(err.Error(), "crl.pem is cut short")
+	})
+	c.sealed(c.save(c.host("new", ""), 1, 1))
+	c.sealed(c.save(host, 1, 1))
+
+	c.check(os.Remove(list))
+	testkit.Retry(t, read)
 }

@@ -30,6 +30,7 @@ type testCell struct {
 	ca       string
 	ip       string // its own, so that nothing else takes a replica's port while it is free
 	addrs    []string
+	tlsDirs  []string // of the replicas
 	configs  []store.Config
 	stops    []func()
 	operator *cellclient.Client
@@ -43,7 +44,8 @@ func newCell(t *testing.T, replicas int, base store.Config) *testCell {
 	c.check(certs.NewCA(c.ca, time.Hour))
 	for i := range replicas {
 		cfg := base
-		cfg.Listen, cfg.Dir, cfg.WitnessDir, cfg.Net = testkit.FreeAddr(c.ip), t.TempDir(), t.TempDir(), c.net(link.Replica, "replica")
+		c.tlsDirs = append(c.tlsDirs, c.tlsDir(link.Replica, "replica"))
+		cfg.Listen, cfg.Dir, cfg.WitnessDir, cfg.Net = testkit.FreeAddr(c.ip), t.TempDir(), t.TempDir(), testkit.Must(link.New(link.Options{TLSDir: c.tlsDirs[i]}))
 		c.addrs, c.configs = append(c.addrs, cfg.Listen), append(c.configs, cfg)
 		c.start(i)
 	}

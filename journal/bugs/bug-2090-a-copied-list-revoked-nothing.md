@@ -6,8 +6,10 @@
 
 **Cause.** Every file was written with mode 0600, which a copy keeps. A directory that did not load was only logged.
 
-**Fix.** Only keys are closed to other users, and the CA's commands open the files that release 0.4.0 wrote. A directory that has not loaded for a second fails `/readyz` on every service that listens, shows in `status`, and raises an alert. The manual's steps say who must own each file. Refusing every caller while the list is bad was rejected: one cut copy to each replica would stop the cell.
+**Fix.** Only keys are closed to other users, and the CA's commands open the files that release 0.4.0 wrote. A directory that has not loaded for a second fails `/readyz` on every service that listens, shows in `status`, and raises an alert. The manual's steps say who must own each file.
 
-**Cost.** A service with a damaged TLS directory is not ready, though it still serves.
+**Second fix.** That still admitted the revoked peer. A list that does not load may name anybody, so the process now closes its callers' connections and answers 503, with the cause. A refusal in the handshake would have told callers that their own certificates were bad. A replica also stops calling its peers, so that another leads.
 
-**Test.** `TestBug2090OnlyKeysAreClosedToOtherUsers` and `TestBug2090AReplicaWhoseRevocationsDoNotLoadSaysSo`.
+**Cost.** A service with a damaged TLS directory is not ready. A damaged list on most replicas, as in a Secret that they share, stops the cell until it is mended. Hosts keep their events meanwhile. A client with a damaged list goes on by the last that loaded.
+
+**Test.** `TestBug2090OnlyKeysAreClosedToOtherUsers`, `TestBug2090ALeaderWhoseRevocationsDoNotLoadServesNobodyAndTheCellGoesOn` and `TestBug2090AReplicaWhoseRevocationsDoNotLoadSaysSo`.

@@ -27,6 +27,7 @@ func (c *Core) SetDropped(by string, byOperator bool, turn Turn, done func(error
 }
 
 // whyNotOnlyBiller returns "" if the reader with that name has closed windows of the cell, and only archivers read it besides.
+// Any reader can claim to have closed a window. But a cell that has had hosts would list its biller too, if it had another.
 func whyNotOnlyBiller(l *ledger.Ledger, name string) string {
 	if l.Unconfirmed() {
 		return "a cell in recovery may have forgotten who bills it"
@@ -43,6 +44,9 @@ func whyNotOnlyBiller(l *ledger.Ledger, name string) string {
 	}
 	if !bills {
 		return "the reader " + name + " has registered no closed window"
+	}
+	if !l.HasHadHosts() {
+		return "the cell has never had a host, and its biller may be yet to come"
 	}
 	return ""
 }

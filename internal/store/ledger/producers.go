@@ -68,6 +68,9 @@ func (l *Ledger) place(id event.Producer) (int, bool) {
 // no order. The slice is the ledger's own, and is valid until its next step.
 func (l *Ledger) Minimum() []*Producer { return l.minimum }
 
+// HasHadHosts reports whether any producer has ever enrolled.
+func (l *Ledger) HasHadHosts() bool { return len(l.minimum) > 0 || l.departed.Size() > 0 }
+
 // ByBound yields the producers in the minimum, lowest bound first. Stopping early is cheap.
 func (l *Ledger) ByBound() iter.Seq[*Producer] {
 	return func(yield func(*Producer) bool) {

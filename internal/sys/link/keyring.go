@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -75,6 +76,9 @@ type keyring struct {
 
 	unsaved    *map[string][]byte // as in Renewed, at the last reading
 	faultSince time.Time          // when the readings began to fail
+
+	listsFailedAt time.Time // when the readings of RevokedFile began to fail, or zero
+	listsFault    atomic.Pointer[error]
 }
 
 var followedFiles = [...]string{CAFile, HostCAFile, CertFile, KeyFile, RevokedFile, secretCAFile, secretCertFile, secretKeyFile}
@@ -165,6 +169,7 @@ func (k *keyring) load() (*tls.Config, error) {
 		roots = k.config.RootCAs // the same pool, so that open connections need no second look
 	}
 	k.revoked.add(lists)
+	k.noteLists(listsErr)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair},
 		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert, VerifyConnection: k.refuse,
@@ -183,7 +188,7 @@ func (k *keyring) refuse(peer tls.ConnectionState) error {
 // clientConfig trusts only a server of that name and role, so a host cannot pose as the store.
 func (k *keyring) clientConfig(server string, role, otherRole Role) (*tls.Config, error) {
 	config, err := k.current()
-	if err != nil {
+	if err := cmp.Or(err, k.unsureAsReplica()); err != nil {
 		return nil, err
 	}
 	config = config.Clone()

@@ -139,7 +139,7 @@ func (n *Net) unreachable(addr string, err error) error {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	op, ok := errors.AsType[*net.OpError](err)
 	refused := ok && op.Op == "remote error"
-	if refused {
+	if refused && strings.Contains(op.Err.Error(), "certificate") { // crypto/tls gives an alert only as text
 		renewalOf(n.options.TLSDir).refused.Store(true)
 	}
 	if untrusted || refused {

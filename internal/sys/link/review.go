@@ -22,6 +22,8 @@ type reviewer struct {
 	dates *dates
 	beat  clock.Beat
 
+	wasUnsure bool // the keyring was, at the last review
+
 	mu        sync.Mutex
 	open      map[*reviewedConn]*admission
 	listeners int
@@ -103,17 +105,21 @@ func (r *reviewer) review() {
 	r.mu.Lock()
 	open := maps.Clone(r.open)
 	r.mu.Unlock()
-	own := r.checkOwn(config)
+	own := cmp.Or(r.checkOwn(config), r.keys.unsureAsReplica())
+	unsure := r.keys.unsure()
 	for conn, admitted := range open {
 		err := admitted.verify(config, r.dates)
 		if !admitted.inbound {
 			err = cmp.Or(err, own)
+		} else if !r.wasUnsure { // later connections can only ask why
+			err = cmp.Or(err, unsure)
 		}
 		if err != nil {
 			_ = conn.Close() // it may have closed already
 			slog.Warn("closing a connection whose certificate is no longer valid", "peer", PeerOfCertificate(admitted.chain[0]).String(), "error", err)
 		}
 	}
+	r.wasUnsure = unsure != nil
 	r.change(func() { r.ticking = false })
 	r.keys.revoked.save() // last, so that a slow disk delays no review
 }

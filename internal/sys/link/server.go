@@ -172,6 +172,9 @@ func (s *serving) admit(r *http.Request, conn *meteredConn) error {
 	if err := s.refuseOtherUsers(r, conn); err != nil {
 		return err
 	}
+	if err := s.net.refuseWhileUnsure(r); err != nil {
+		return err
+	}
 	return httpapi.CheckQuery(r)
 }
 
