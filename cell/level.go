@@ -1,6 +1,7 @@
 package cell
 
-// A cell's level says which events its log may hold, and which rules bill them. It is kept in the log and never falls.
+// A cell's level says which events its log may hold, and which rules bill them. It is kept in the log,
+// and falls only if the cell is recovered from a disk that is older than its upgrade.
 // A replica or reader states the highest level that it understands, and one that states none is at FirstLevel.
 const (
 	// FirstLevel is the level of a cell that was founded by release 0.3 or earlier, until `plimsoll cell upgrade`.

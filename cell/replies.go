@@ -57,7 +57,7 @@ type Holder struct {
 	Tenants *HeldTenants `json:"tenants,omitzero"`
 }
 
-// Manifest describes the window [Start, End). Once Sealed, it never changes.
+// Manifest describes the window [Start, End). Once Sealed, it changes only after a recovery of the cell.
 type Manifest struct {
 	Start  event.Time `json:"start"`
 	End    event.Time `json:"end"`

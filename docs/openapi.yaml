@@ -442,7 +442,7 @@ paths:
         - {name: resealed, in: query, description: Accept a window that a recovered cell has sealed again., schema: {type: boolean}}
       responses:
         "200":
-          description: Once sealed, it never changes.
+          description: Once sealed, it changes only after a recovery of the cell.
           content: {application/json: {schema: {$ref: "#/components/schemas/Manifest"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/readers:
