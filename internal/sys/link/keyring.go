@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -188,7 +189,7 @@ func (k *keyring) refuse(peer tls.ConnectionState) error {
 // clientConfig trusts only a server of that name and role, so a host cannot pose as the store.
 func (k *keyring) clientConfig(server string, role, otherRole Role) (*tls.Config, error) {
 	config, err := k.current()
-	if err := cmp.Or(err, k.unsureAsReplica()); err != nil {
+	if err := errors.Join(err, k.unsureAsReplica()); err != nil {
 		return nil, err
 	}
 	config = config.Clone()

@@ -105,7 +105,7 @@ func (r *reviewer) review() {
 	r.mu.Lock()
 	open := maps.Clone(r.open)
 	r.mu.Unlock()
-	own := cmp.Or(r.checkOwn(config), r.keys.unsureAsReplica())
+	own := errors.Join(r.checkOwn(config), r.keys.unsureAsReplica())
 	unsure := r.keys.unsure()
 	for conn, admitted := range open {
 		err := admitted.verify(config, r.dates)
