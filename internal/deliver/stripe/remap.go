@@ -27,15 +27,18 @@ func (r *Receiver) remap(tx *outbox.Tx, events []outbox.Event) (left []outbox.Ev
 		// A summary cannot show an event that shares its minute with a lost state's.
 		inLostMinute := e.Time < lossEnd.Unix() && time.Since(lossEnd) > summaryLag && !triedWithin(e, summaryLag)
 		settled := r.mapping.Settled[e.Key()]
-		if settled {
+		inDoubt := e.WindowEnd <= r.lostBefore.Load() || inLostMinute
+		// One that Stripe may have stays until a summary shows that, since later totals are compared with what was sent.
+		dropped := settled && (inDoubt || e.Tried == 0 || !triedWithin(e, oldestEvent))
+		if dropped {
 			r.options.Log.Info("a settled event is dropped", "id", e.Key(), "tenant", e.Tenant, "event_name", e.EventName, "value", e.Value.String())
 		}
 		switch {
-		case settled && strings.HasSuffix(e.Key(), queuedSuffix): // its id counts in any doubt
+		case dropped && strings.HasSuffix(e.Key(), queuedSuffix): // its id counts in any doubt
 			err = tx.Remove(&e)
-		case e.WindowEnd <= r.lostBefore.Load(), inLostMinute:
+		case inDoubt:
 			err = errors.Join(tx.AddToDoubt(e.Lane, e.Tenant, e.Value, settled), tx.Remove(&e))
-		case settled, e.Tried == 0 && e.WindowStart.Std().Before(r.mapping.From):
+		case dropped, e.Tried == 0 && e.WindowStart.Std().Before(r.mapping.From):
 			err = tx.Remove(&e)
 		case e.Customer != earlier:
 			left, err = append(left, e), tx.Save(&e)

@@ -138,7 +138,7 @@ func (r *Receiver) sendOrHold(ctx context.Context, e *outbox.Event) error {
 	switch {
 	case present != nil && e.Tried == 0:
 		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return r.replace(tx, e, present) })
-	case present != nil:
+	case present != nil, r.mapping.Settled[e.Key()]:
 		err = r.recall(ctx, e)
 	case err == nil, e.Tried != 0:
 		err = r.send(ctx, e)
@@ -156,13 +156,16 @@ func (r *Receiver) sendOrHold(ctx context.Context, e *outbox.Event) error {
 	}
 	if h, held := errors.AsType[*hold](err); held {
 		return r.outbox.Update(ctx, func(tx *outbox.Tx) error {
+			if r.mapping.Settled[e.Key()] {
+				return tx.PutOff(e, time.Now().Add(h.pause))
+			}
 			return tx.Hold(e, h.kind, h.about(e.Value, e.Lane), time.Now().Add(h.pause))
 		})
 	}
 	return err
 }
 
-// recall is for a tried event that the mapping no longer bills, and that a repeat could therefore charge wrongly.
+// recall is for a tried event that the mapping settles or no longer bills, and that a repeat could therefore charge wrongly.
 // It returns nil if Stripe has the event. Otherwise it returns a *hold, and the event is untried again once Stripe surely lacks it.
 func (r *Receiver) recall(ctx context.Context, e *outbox.Event) error {
 	if found, err := r.lookFor(ctx, e); found || err != nil {

@@ -82,3 +82,22 @@ func TestAMismatchThatWasBilledByHandIsNotSentAfterALoss(t *testing.T) {
 		r.mentions(r.expect("tokens", "2", unproven), "mismatches up to 2000-01-01")
 	})
 }
+
+func TestAnUnansweredEventThatWasSettledBeforeTheBackupIsNotRefunded(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.failOnce(stripefake.LoseReply)
+		r.bill("acme", tokens("small", 5000))
+		if _, err := r.courier.Step(r.life); err == nil {
+			r.t.Fatal("the step succeeded")
+		}
+		mapping := usualMapping + "settled: " + r.fake.Events("cus_acme", "tokens")[0].Identifier + "\n"
+		r.restartWith(mapping)
+		r.expect("tokens", "5000")
+		backup := r.backUp()
+		r.bill("acme", tokens("small", 100))
+		r.settle()
+		r.restore(backup)
+		r.recover(mapping)
+		r.expect("tokens", "5100")
+	})
+}

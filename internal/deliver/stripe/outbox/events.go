@@ -150,6 +150,15 @@ func (t *Tx) Hold(e *Event, kind, detail string, due time.Time) error {
 	return t.List(state.Finding{Kind: kind, Key: e.Key(), Window: e.WindowStart, Tenant: e.Tenant, Detail: detail})
 }
 
+// PutOff is Hold with no finding.
+func (t *Tx) PutOff(e *Event, due time.Time) error {
+	if err := t.unlistEvent(e); err != nil {
+		return err
+	}
+	e.Due = due.Unix()
+	return t.Save(e)
+}
+
 // MarkSent records that Stripe has accepted an event, and puts off the check of the event's day until checkAt.
 func (t *Tx) MarkSent(e *Event, checkAt time.Time) error {
 	if err := t.unlistEvent(e); err != nil {
