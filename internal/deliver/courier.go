@@ -45,6 +45,8 @@ type Courier struct {
 	reoffering       bool        // a round of offering the refused rows again is under way
 	reoffered        int64       // the state.Refused.Number that the round has reached
 	smallerPage      int         // replaces pageRows after ErrTooSlow, and then grows back
+	refusedAll       bool        // the last page failed with ErrRefusesAll
+	scout            *scout
 }
 
 // Outcome is what one step achieved, even if the step then failed.
@@ -133,14 +135,16 @@ func (c *Courier) read(ctx context.Context, cursor bills.Cursor, limit int, wait
 }
 
 func (c *Courier) sendPage(ctx context.Context, page *bills.Page, outcome *Outcome) error {
+	if c.refusedAll && page.More { // first, since the page could use up a limited rate
+		c.refusedAll = false
+		if err := c.tryLaterRows(ctx, page); err != nil {
+			return err
+		}
+	}
 	if err := c.renewAwaited(ctx, page.Rows); err != nil {
 		return err
 	}
-	var digests []state.Digests
-	if c.keepsDigests() {
-		digests = pack(page.Rows)
-	}
-	if err := c.State.Offer(ctx, string(page.Cursor), digests); err != nil {
+	if err := c.offer(ctx, page); err != nil {
 		return err
 	}
 	next := c.place
@@ -160,7 +164,17 @@ func (c *Courier) sendPage(ctx context.Context, page *bills.Page, outcome *Outco
 	if err == nil && page.More {
 		c.smallerPage = c.pageLimit() + 1 + c.pageLimit()/16
 	}
+	c.refusedAll = errors.Is(err, ErrRefusesAll)
 	return err
+}
+
+// offer saves that the receiver may have any of a page's rows.
+func (c *Courier) offer(ctx context.Context, page *bills.Page) error {
+	var digests []state.Digests
+	if c.keepsDigests() {
+		digests = pack(page.Rows)
+	}
+	return c.State.Offer(ctx, string(page.Cursor), digests)
 }
 
 // send gives the receiver the rows and then the windows' markers, and moves to the next place.

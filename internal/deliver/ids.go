@@ -21,13 +21,33 @@ func (c *Courier) checkPrefix(used string) error {
 		"a second delivery needs its own --state, and for Kafka its own transactional-id", used))
 }
 
-// checkNeighbours keeps a new delivery from sending another database's ids to the same receiver.
-// It then commits the beginning as its place, so that the next new delivery finds it.
-func (c *Courier) checkNeighbours(ctx context.Context) error {
+// claimIDs commits the beginning as a new delivery's place. It looks for others again once they can see
+// its claim, so that two deliveries which start together cannot miss each other.
+func (c *Courier) claimIDs(ctx context.Context) error {
 	shared, ok := c.Receiver.(Shared)
 	if !ok {
 		return nil
 	}
+	lookAndCommit := func(p place) error {
+		if err := c.checkNeighbours(ctx, shared); err != nil {
+			return err
+		}
+		if _, err := c.Receiver.SendRows(ctx, nil); err != nil {
+			return err
+		}
+		return c.commit(ctx, p, nil, nil)
+	}
+	if err := lookAndCommit(place{Claim: true}); err != nil {
+		return err
+	}
+	if _, err := shared.Resume(ctx); err != nil {
+		return err
+	}
+	return lookAndCommit(place{})
+}
+
+// checkNeighbours keeps a new delivery from sending another database's ids to the same receiver.
+func (c *Courier) checkNeighbours(ctx context.Context, shared Shared) error {
 	for name, encoded := range shared.OtherPlaces() {
 		var other place
 		if json.Unmarshal([]byte(encoded), &other) != nil || other.IDPrefix != c.IDPrefix {
@@ -44,8 +64,5 @@ func (c *Courier) checkNeighbours(ctx context.Context) error {
 			return fmt.Errorf("%s has sent windows that this billing database has yet to close: if it reads another database, give this delivery an --id-prefix", name)
 		}
 	}
-	if _, err := c.Receiver.SendRows(ctx, nil); err != nil {
-		return err
-	}
-	return c.commit(ctx, place{}, nil, nil)
+	return nil
 }

@@ -1,6 +1,7 @@
 package deliver_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -60,6 +61,39 @@ func TestASecondDatabaseNeedsAPrefixThoughTheFirstHasSentNothing(t *testing.T) {
 	courier.Receiver = sharedTopic{keeper{second}, first.place}
 	if err := second.settle(courier); len(first.charged) > 0 || !strings.Contains(fmt.Sprint(err), "give this delivery an --id-prefix") {
 		t.Errorf("after %d rows of the first, the second gives %v", len(first.charged), err)
+	}
+}
+
+// racingTopic shows the other delivery's place only from the second look on.
+type racingTopic struct {
+	sharedTopic
+	looks *int
+}
+
+func (r racingTopic) Resume(ctx context.Context) (string, error) {
+	*r.looks++
+	return r.sharedTopic.Resume(ctx)
+}
+
+func (r racingTopic) OtherPlaces() map[string]string {
+	if *r.looks < 2 {
+		return nil
+	}
+	return r.sharedTopic.OtherPlaces()
+}
+
+func TestASecondDatabaseNeedsAPrefixThoughBothDeliveriesStartTogether(t *testing.T) {
+	w, firstPlace := secondDatabase(t, true)
+	store, topic := w.newState(), racingTopic{sharedTopic{keeper{w}, firstPlace}, new(int)}
+	for _, c := range []struct{ prefix, says string }{{"", "an --id-prefix"}, {"", "an --id-prefix"}, {"b-", "<nil>"}} {
+		courier := w.newCourier(store)
+		courier.Receiver, courier.IDPrefix = topic, c.prefix
+		if err := w.settle(courier); !strings.Contains(fmt.Sprint(err), c.says) {
+			t.Fatalf("the prefix %q gives %v", c.prefix, err)
+		}
+	}
+	if len(w.charged) != rowsOfBoth {
+		t.Errorf("%d rows are charged", len(w.charged))
 	}
 }
 

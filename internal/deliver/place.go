@@ -1,6 +1,7 @@
 package deliver
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,6 +27,10 @@ type place struct {
 	// Incomplete is the start of the last window before Through whose final marker the state has yet to send, if there is one.
 	Incomplete event.Time `json:"incomplete,omitzero"`
 	IDPrefix   string     `json:"id_prefix,omitempty"`
+	// Claim marks a new delivery that has sent nothing, and must still look for others that use its ids.
+	Claim bool `json:"claim,omitempty"`
+	// Destination is what Replaceable.Destination gave.
+	Destination string `json:"destination,omitempty"`
 }
 
 func (p place) reach() event.Time { return max(p.Through, p.Reach) }
@@ -33,6 +38,7 @@ func (p place) reach() event.Time { return max(p.Through, p.Reach) }
 // complete fills in what a place says of the state, as that will be once it has saved the progress.
 func (c *Courier) complete(ctx context.Context, p place, progress state.Progress) (place, error) {
 	p.RefusedIn, p.RefusedThrough, p.Incomplete, p.IDPrefix = "", 0, 0, c.IDPrefix
+	p.Destination = c.destination()
 	incomplete, err := c.State.Incomplete(ctx)
 	if err != nil {
 		return p, err
@@ -166,10 +172,11 @@ func (c *Courier) loadPlaceFrom(ctx context.Context, keeper PlaceKeeper) error {
 		return err
 	}
 	var saved place
-	if encoded == "" {
-		err = c.checkNeighbours(ctx)
-	} else if err = json.Unmarshal([]byte(encoded), &saved); err != nil {
-		err = Halt(fmt.Errorf("the place that the receiver keeps cannot be read: %w", err))
+	if err := json.Unmarshal([]byte(cmp.Or(encoded, "{}")), &saved); err != nil {
+		return Halt(fmt.Errorf("the place that the receiver keeps cannot be read: %w", err))
+	}
+	if encoded == "" || saved.Claim {
+		saved, err = place{}, c.claimIDs(ctx)
 	} else {
 		err = c.checkState(ctx, saved)
 	}
@@ -205,7 +212,17 @@ func (c *Courier) checkState(ctx context.Context, saved place) error {
 	if missed {
 		return Halt(errors.New("this --state began to start over, and the receiver has another place: run once more with --start-over"))
 	}
+	if now := c.destination(); saved.Destination != "" && now != "" && now != saved.Destination && saved.reach() != 0 {
+		return Halt(errors.New("the topic has been deleted and made again, so it lacks the rows that were sent: run once with --start-over"))
+	}
 	return c.checkPrefix(saved.IDPrefix)
+}
+
+func (c *Courier) destination() string {
+	if replaceable, ok := c.Receiver.(Replaceable); ok {
+		return replaceable.Destination()
+	}
+	return ""
 }
 
 // moveTo adopts a saved place. A step that failed may have saved its place all the same.

@@ -40,8 +40,15 @@ type PlaceKeeper interface {
 
 // Shared is a PlaceKeeper to which other deliveries may send too.
 type Shared interface {
+	PlaceKeeper
 	// OtherPlaces returns their places by their names, as the last Resume found them.
 	OtherPlaces() map[string]string
+}
+
+// Replaceable is a PlaceKeeper whose place can outlive the topic that has the rows.
+type Replaceable interface {
+	// Destination returns an id that a new topic of the same name would not have, or "" if there is no such id.
+	Destination() string
 }
 
 // Rewinder is a Receiver that remembers the rows it was given.

@@ -207,3 +207,41 @@ func TestAPageThatTakesTooLongIsSentInSmallerOnes(t *testing.T) {
 	}
 	w.checkAllDelivered(store)
 }
+
+// namedTopic is a receiver whose topic has an id.
+type namedTopic struct {
+	keeper
+	id string
+}
+
+func (n namedTopic) Destination() string { return n.id }
+
+func TestATopicThatIsMadeAgainStopsDeliveryUntilItStartsOver(t *testing.T) {
+	w := plainWorld(t, true)
+	store := w.newState()
+	deliverTo := func(id string, courier *deliver.Courier) error {
+		courier.Receiver = namedTopic{keeper{w}, id}
+		return w.settle(courier)
+	}
+	testkit.Check(t, deliverTo("old", w.newCourier(store)))
+	clear(w.charged)
+	if err := deliverTo("new", w.newCourier(store)); !asksToStartOver(err) {
+		t.Fatalf("the new topic gives %v", err)
+	}
+	testkit.Check(t, deliverTo("new", w.startingOver(store)))
+	testkit.Check(t, deliverTo("new", w.newCourier(store)))
+	w.checkAllDelivered(store)
+}
+
+func TestAChangedRowIsListedThoughAWebhooksStateWentBackWithTheBills(t *testing.T) {
+	w := plainWorld(t, false)
+	testkit.Check(t, w.settle(w.newCourier(w.newState())))
+	w.life, w.stream[0].row = 1, w.newRow(w.stream[0].window, "t0")
+	store := w.newState()
+	testkit.Check(t, w.settle(w.newCourier(store)))
+	var wrong error
+	if w.lacking(w.stream[0].window) == 1 && len(list(t, store)) == 0 {
+		wrong = errors.New("the webhook keeps the row's old amounts, and nothing is listed")
+	}
+	testkit.KnownBug(t, 2321, wrong)
+}

@@ -6,10 +6,10 @@
 
 **Cause.** The check of bug 2305 found no place, or a cursor that fits any database.
 
-**Fix.** A new delivery commits a place at once. Another goes on only if that place has passed rows that its own database has. Two that first start within the same moment can still miss each other.
+**Fix.** A new delivery commits a place at once. Another goes on only if that place has passed rows that its own database has. The first place is only a claim, and the delivery looks for others again before it sends a row.
 
-**Cost.** A new `transactional-id` for the same database may need `--start-over`.
+**Cost.** A new `transactional-id` for the same database may need `--start-over`. Two that start together may both stop, until one has a prefix.
 
-**Test.** `TestASecondDatabaseNeedsAPrefixThoughTheFirstHasSentNothing`.
+**Test.** `TestASecondDatabaseNeedsAPrefixThoughTheFirstHasSentNothing`, `TestASecondDatabaseNeedsAPrefixThoughBothDeliveriesStartTogether`.
 
-**Still open.** Two deliveries whose first starts coincide both ran in 2 of 5 tries, since each looks for the other before it commits its own place. It should look again afterwards.
+**What failed.** The first fix looked only before it committed. Two deliveries that started together both ran in 2 of 5 tries.

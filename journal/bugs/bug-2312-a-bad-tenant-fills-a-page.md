@@ -6,8 +6,10 @@
 
 **Cause.** The endpoint is tested only with rows of that page, or one that this process has delivered.
 
-**Fix.** **Open.** The failure is logged, and nothing is lost. Reading on for another tenant's row would mend it, and has not been tried.
+**Fix.** The courier reads on for the first rows of up to 32 other tenants, and sends those early. They come again in their turn, so each tenant's rows stay in order.
 
-**Cost.** None.
+**What failed.** At first they were sent just after the page had failed. The seeded test found that the page had then used up a limited rate. They now begin the next step.
 
-**Test.** `TestABadTenantThatFillsTheFirstPageHoldsUpNoOther` is expected to fail.
+**Cost.** A few repeated rows.
+
+**Tests.** `TestABadTenantThatFillsTheFirstPageHoldsUpNoOther`, `TestOneBadRowHoldsUpNoOtherWithFullPagesAGatewayAndLostStates`.

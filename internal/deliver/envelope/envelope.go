@@ -8,11 +8,14 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/url"
+	"strings"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/format/exactjson"
+	"github.com/larchpoint/plimsoll/internal/format/export"
 )
 
 // The events' types.
@@ -23,8 +26,24 @@ const (
 
 // AppendRow appends the event for a row.
 func AppendRow(dst []byte, row *bills.Row) []byte {
-	dst = appendAttributes(dst, Bill, row.ID, row.Tenant, row.Start)
+	dst = appendAttributes(dst, Bill, row.ID, subjectOf(row.Tenant), row.Start)
 	return append(row.AppendJSON(dst), '}')
+}
+
+// subjectOf percent-encodes the characters that CloudEvents forbids in an attribute.
+func subjectOf(tenant string) string {
+	if export.FitsAttribute(tenant) {
+		return tenant
+	}
+	var subject strings.Builder
+	for _, r := range tenant {
+		if !export.FitsAttribute(string(r)) {
+			subject.WriteString(url.PathEscape(string(r)))
+		} else {
+			subject.WriteRune(r)
+		}
+	}
+	return subject.String()
 }
 
 // Marker returns the event for a marker. A marker that counts refused rows has an id of its own,

@@ -33,7 +33,7 @@ type Receiver struct {
 
 	producer     *kgo.Client // made anew by each Resume, so that no failed transaction is ever continued
 	stopProducer context.CancelFunc
-	partitions   int
+	topic        topicShape
 	batchBytes   int
 	otherPlaces  map[string]string // by transactional id
 }
@@ -53,9 +53,14 @@ func Open(target *Target, options deliver.Options) (deliver.Receiver, error) {
 func (r *Receiver) SendRows(ctx context.Context, rows []bills.Row) (refusals []deliver.Refusal, err error) {
 	ctx, done := r.patiently(ctx)
 	defer done()
-	if r.partitions, err = r.target.countPartitions(ctx, r.producer, r.target.topic); err != nil {
+	topic, err := r.target.describe(ctx, r.producer, r.target.topic)
+	if err != nil {
 		return nil, err
 	}
+	if topic.id != r.topic.id {
+		return nil, fmt.Errorf("the id of the Kafka topic %s has changed", r.target.topic)
+	}
+	r.topic = topic
 	records, refusals := r.recordsOf(rows)
 	if len(refusals) > 0 {
 		if err := r.checkBatchLimit(ctx); err != nil {
@@ -81,7 +86,7 @@ func (r *Receiver) recordsOf(rows []bills.Row) (records []*kgo.Record, refusals 
 			continue
 		}
 		record := &kgo.Record{Topic: r.target.topic, Key: []byte(row.Tenant), Value: bytes.Clone(value), Headers: structured}
-		record.Partition = int32(byKey.Partition(record, r.partitions))
+		record.Partition = int32(byKey.Partition(record, r.topic.partitions))
 		records = append(records, record)
 	}
 	return records, refusals
@@ -106,7 +111,7 @@ func (r *Receiver) Commit(ctx context.Context, markers []deliver.Marker, place s
 		if err != nil {
 			return err
 		}
-		for partition := range int32(r.partitions) {
+		for partition := range int32(r.topic.partitions) {
 			records = append(records, &kgo.Record{Topic: r.target.topic, Partition: partition, Value: value, Headers: structured})
 		}
 	}

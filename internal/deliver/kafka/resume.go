@@ -52,13 +52,16 @@ func (r *Receiver) Resume(ctx context.Context) (string, error) {
 }
 
 func (r *Receiver) inspectTopics(ctx context.Context, client *kgo.Client) (err error) {
-	if r.partitions, err = r.target.countPartitions(ctx, client, r.target.topic); err != nil {
+	if r.topic, err = r.target.describe(ctx, client, r.target.topic); err != nil {
 		return err
 	}
 	if r.batchBytes, err = batchLimit(ctx, client, r.target.topic); err != nil {
 		return err
 	}
-	return r.target.preparePlaceTopic(ctx, client)
+	if err := r.target.checkKeepsRows(ctx, client); err != nil {
+		return err
+	}
+	return r.target.preparePlaceTopic(ctx, client, r.topic.replicas)
 }
 
 // fence commits a first transaction, which ends any that an earlier producer left open.
@@ -94,6 +97,9 @@ func (r *Receiver) readPlace(ctx context.Context, reader *kgo.Client, token stri
 		}
 	}
 }
+
+// Destination implements deliver.Replaceable.
+func (r *Receiver) Destination() string { return r.topic.id }
 
 // OtherPlaces implements deliver.Shared.
 func (r *Receiver) OtherPlaces() map[string]string { return r.otherPlaces }

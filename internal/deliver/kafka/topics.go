@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"strconv"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -20,29 +21,39 @@ const (
 	largestBatchBytes = 32 << 20  // far above any row, and within the client's limit on a request
 )
 
-// countPartitions asks a broker how many partitions a topic has. Package kadm would answer from a cache, and a new partition would miss markers.
-func (t *Target) countPartitions(ctx context.Context, client *kgo.Client, topic string) (int, error) {
+// topicShape is what the brokers say of a topic.
+type topicShape struct {
+	id                   string // "" before Kafka 2.8
+	partitions, replicas int
+}
+
+// describe asks a broker about a topic. Package kadm would answer from a cache, and a new partition would miss markers.
+func (t *Target) describe(ctx context.Context, client *kgo.Client, topic string) (shape topicShape, err error) {
 	request := kmsg.NewPtrMetadataRequest()
 	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &topic}}
 	reply, err := request.RequestWith(ctx, client)
 	if errors.Is(err, io.EOF) {
-		return 0, fmt.Errorf("the Kafka broker closed the connection, as it may for a wrong password or other tls or sasl options: %w", err)
+		return shape, fmt.Errorf("the Kafka broker closed the connection, as it may for a wrong password or other tls or sasl options: %w", err)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("reaching Kafka: %w", err)
+		return shape, fmt.Errorf("reaching Kafka: %w", err)
 	}
 	for _, broker := range reply.Brokers { // the client would only retry a refusal to dial, and not report it
 		if err := t.allow(net.JoinHostPort(broker.Host, fmt.Sprint(broker.Port))); err != nil {
-			return 0, err
+			return shape, err
 		}
 	}
 	if len(reply.Topics) == 1 {
 		err = kerr.ErrorForCode(reply.Topics[0].ErrorCode)
-		if partitions := len(reply.Topics[0].Partitions); err == nil && partitions > 0 {
-			return partitions, nil
+		if found := reply.Topics[0]; err == nil && len(found.Partitions) > 0 {
+			shape.partitions, shape.replicas = len(found.Partitions), len(found.Partitions[0].Replicas)
+			if found.TopicID != [16]byte{} {
+				shape.id = fmt.Sprintf("%x", found.TopicID)
+			}
+			return shape, nil
 		}
 	}
-	return 0, fmt.Errorf("finding the Kafka topic %s: %w", topic, cmp.Or[error](err, kerr.UnknownTopicOrPartition))
+	return shape, fmt.Errorf("finding the Kafka topic %s: %w", topic, cmp.Or[error](err, kerr.UnknownTopicOrPartition))
 }
 
 // topicSetting returns one setting of a topic, or "" if this user may not see it.
@@ -74,15 +85,23 @@ func batchLimit(ctx context.Context, client *kgo.Client, topic string) (int, err
 	return min(limit, largestBatchBytes), err
 }
 
+// checkKeepsRows refuses a topic that would keep only each tenant's last row.
+func (t *Target) checkKeepsRows(ctx context.Context, client *kgo.Client) error {
+	policy, err := topicSetting(ctx, client, t.topic, "cleanup.policy")
+	if strings.Contains(policy, "compact") {
+		return fmt.Errorf("the Kafka topic %s has cleanup.policy=%s, so it would keep only each tenant's last row: set it to delete", t.topic, policy)
+	}
+	return err
+}
+
 // preparePlaceTopic creates the topic that keeps the place, or checks that Kafka will not expire the place.
-func (t *Target) preparePlaceTopic(ctx context.Context, client *kgo.Client) error {
+func (t *Target) preparePlaceTopic(ctx context.Context, client *kgo.Client, replicas int) error {
 	topic := t.placeTopic()
-	_, err := t.countPartitions(ctx, client, topic)
+	_, err := t.describe(ctx, client, topic)
 	if errors.Is(err, kerr.UnknownTopicOrPartition) {
-		const brokersDefault = -1
 		// Kafka compacts only finished segments, and each start reads the whole topic.
 		settings := map[string]*string{"cleanup.policy": new("compact"), "segment.ms": new("86400000")}
-		if _, err := kadm.NewClient(client).CreateTopic(ctx, 1, brokersDefault, settings, topic); err != nil {
+		if _, err := kadm.NewClient(client).CreateTopic(ctx, 1, int16(replicas), settings, topic); err != nil {
 			return fmt.Errorf("creating the Kafka topic %s, with one partition and cleanup.policy=compact: %w", topic, err)
 		}
 		return nil

@@ -18,8 +18,8 @@ import (
 const (
 	firstPause   = 100 * time.Millisecond // after a failure; it doubles with each further failure
 	longestPause = 15 * time.Second
-	longestAsked = 10 * time.Minute // the most that a receiver's Retry-After can hold up a delivery
-	reofferEvery = time.Minute      // from the end of one round of refused rows to the start of the next
+	longestAsked = 24 * time.Hour // the most that a receiver's Retry-After can hold up a delivery
+	reofferEvery = time.Minute    // from the end of one round of refused rows to the start of the next
 )
 
 // Service is one running delivery.

@@ -32,12 +32,13 @@ func (oneRow) Wait(ctx context.Context, cursor bills.Cursor, _ int, wait time.Du
 // moody asks for a pause at its first call, refuses the row at its second and third, and then takes the row.
 type moody struct {
 	calls int
+	pause time.Duration
 }
 
 func (m *moody) SendRows(_ context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
 	switch m.calls++; m.calls {
 	case 1:
-		return nil, &deliver.BusyError{Err: errors.New("busy"), Pause: 5 * time.Minute}
+		return nil, &deliver.BusyError{Err: errors.New("busy"), Pause: m.pause}
 	case 2, 3:
 		return []deliver.Refusal{{ID: rows[0].ID}}, nil
 	}
@@ -51,7 +52,7 @@ func TestPausesAndRoundsOfRefusedRowsShowInTheMetrics(t *testing.T) {
 		store := testkit.Must(state.InMemory(t.Context(), "test"))
 		defer store.Close()
 		registry := prometheus.NewRegistry()
-		service := New(&deliver.Courier{Source: oneRow{}, Receiver: &moody{}, State: store}, slog.New(slog.DiscardHandler), registry)
+		service := New(&deliver.Courier{Source: oneRow{}, Receiver: &moody{pause: 5 * time.Minute}, State: store}, slog.New(slog.DiscardHandler), registry)
 		defer testkit.Background(t, service.Run)()
 		after := func(d time.Duration, ready bool, want map[string]float64) {
 			t.Helper()
@@ -72,5 +73,21 @@ func TestPausesAndRoundsOfRefusedRowsShowInTheMetrics(t *testing.T) {
 		after(90*time.Second, true, map[string]float64{"behind_seconds": 0, "refused_rows": 1, "rows_total": 0, "findings": 1})
 		testkit.Check(t, store.ClearFinding(t.Context(), "late", "k"))
 		after(time.Minute, true, map[string]float64{"refused_rows": 0, "rows_total": 1, "findings": 0})
+	})
+}
+
+func TestALongRetryAfterIsObeyed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := testkit.Must(state.InMemory(t.Context(), "test"))
+		defer store.Close()
+		courier := &deliver.Courier{Source: oneRow{}, Receiver: &moody{pause: time.Hour}, State: store}
+		service := New(courier, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+		defer testkit.Background(t, service.Run)()
+		time.Sleep(59 * time.Minute)
+		before := service.Ready()
+		time.Sleep(2 * time.Minute)
+		if after := service.Ready(); before == nil || after != nil {
+			t.Errorf("Ready gives %v before the hour, and %v after it", before, after)
+		}
 	})
 }

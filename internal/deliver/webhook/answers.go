@@ -18,7 +18,7 @@ const (
 type answer struct {
 	stage    stage
 	refusal  error // nil for a batch that was taken
-	failures int   // of a trial
+	failures int   // of a trial, or the timeouts of a batch
 }
 
 // answers has what is known of each request of one page, by message id. A page that fails goes on

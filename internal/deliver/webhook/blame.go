@@ -51,8 +51,21 @@ func (s *sending) post(ctx context.Context, batch message) error {
 			s.note(batch.id, answer{stage: suspected})
 			continue
 		}
-		switch err := s.endpoint.post(ctx, batch); {
-		case err == nil, isRefusal(err):
+		if !s.size.allows(batch) {
+			s.note(batch.id, answer{stage: answered, refusal: errTooLarge})
+			continue
+		}
+		err := s.endpoint.post(ctx, batch)
+		switch _, timedOut := errors.AsType[*timeoutError](err); {
+		case timedOut:
+			known.failures++
+			s.answers.put(batch.id, known)
+			s.size.timedOut(batch, known.failures)
+			return err
+		case err == nil:
+			s.size.taken()
+			s.note(batch.id, answer{stage: answered})
+		case isRefusal(err):
 			s.note(batch.id, answer{stage: answered, refusal: err})
 		case !isCrash(err):
 			return err

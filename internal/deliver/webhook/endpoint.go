@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -26,6 +27,8 @@ const (
 	requestTimeout = 30 * time.Second
 	replyBytes     = 64 << 10 // how much of a reply is read
 	quotedRunes    = 200      // how much of a reply is shown
+
+	cloudflareTimeout = 524 // a status
 )
 
 // ParseURL checks a webhook's URL. Its errors never quote the URL, which may hold a token.
@@ -98,13 +101,14 @@ type refusedError struct {
 
 // message is one batch of events. Its id is a hash of its body, so a retry has the same id, and no other batch has.
 type message struct {
-	id   string
-	body []byte
+	id     string
+	body   []byte
+	events int
 }
 
 func newMessage(events [][]byte) message {
 	body := fmt.Appendf(nil, "[%s]", bytes.Join(events, []byte(",")))
-	return message{id: fmt.Sprintf("msg_%x", xxh3.Hash128(body).Bytes()), body: body}
+	return message{id: fmt.Sprintf("msg_%x", xxh3.Hash128(body).Bytes()), body: body, events: len(events)}
 }
 
 // post returns nil if the endpoint has taken the message.
@@ -115,7 +119,11 @@ func (e *endpoint) post(ctx context.Context, m message) error {
 	}
 	reply, err := e.client.Do(request)
 	if err != nil {
-		return &deliver.BusyError{Err: fmt.Errorf("posting to %s: %w", e.address.Host, errors.Unwrap(err))} // the outer error quotes the URL
+		failure := fmt.Errorf("posting to %s: %w", e.address.Host, errors.Unwrap(err)) // the outer error quotes the URL
+		if operation, ok := errors.AsType[*net.OpError](err); !ok || operation.Op != "dial" {
+			failure = &timeoutError{failure} // a gateway may also just close the connection
+		}
+		return &deliver.BusyError{Err: failure}
 	}
 	defer reply.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(reply.Body, replyBytes)) // only the status decides
@@ -128,6 +136,10 @@ func (e *endpoint) post(ctx context.Context, m message) error {
 	case http.StatusInternalServerError:
 		if pause == 0 {
 			failure = &crashError{failure}
+		}
+	case http.StatusRequestTimeout, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout, cloudflareTimeout:
+		if pause == 0 {
+			failure = &timeoutError{failure}
 		}
 	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
 		return &refusedError{error: failure, status: reply.StatusCode}

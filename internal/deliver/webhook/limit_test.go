@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -43,6 +44,30 @@ func TestAMarkerWithManyLossesAndDropsFitsAndCountsThemAll(t *testing.T) {
 		testkit.Check(t, receiver.Commit(t.Context(), markers, ""))
 		if got := taken[0].Data; len(got.Losses)+got.MoreLosses != 1500 || len(got.Drops)+got.MoreDrops != 2000 || len(got.Losses) == 0 || len(got.Drops) == 0 {
 			t.Errorf("the marker has %d + %d losses, and %d + %d drops", len(got.Losses), got.MoreLosses, len(got.Drops), got.MoreDrops)
+		}
+	}
+}
+
+func TestBatchesThatOutlastAGatewayGetSmaller(t *testing.T) {
+	for _, status := range []int{http.StatusGatewayTimeout, 0} {
+		taken := 0
+		receiver := serve(t, func(w http.ResponseWriter, _ *http.Request, body []byte) {
+			switch events := bytes.Count(body, []byte("specversion")); {
+			case events <= 20:
+				taken += events
+			case status == 0:
+				panic(http.ErrAbortHandler)
+			default:
+				w.WriteHeader(status)
+			}
+		})
+		rows := sample.Rows(1000, 1)
+		_, err := receiver.SendRows(t.Context(), rows)
+		for try := 0; err != nil && try < 40; try++ {
+			_, err = receiver.SendRows(t.Context(), rows)
+		}
+		if err != nil || taken != len(rows) {
+			t.Errorf("with the status %d, %d rows were taken: %v", status, taken, err)
 		}
 	}
 }

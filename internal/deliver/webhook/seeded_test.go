@@ -24,7 +24,10 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-var seeds = flag.Uint64("seeds", 60, "how many endpoints the seeded test tries")
+var (
+	seeds     = flag.Uint64("seeds", 60, "how many endpoints the seeded test tries")
+	firstSeed = flag.Uint64("first", 0, "the first endpoint's seed")
+)
 
 // choosy is an endpoint that fails for one tenant and one marker, and the windows that are delivered to it.
 type choosy struct {
@@ -33,6 +36,8 @@ type choosy struct {
 
 	forTenant, forMarker, forEmpty, forRate int // statuses
 	badMarker                               string
+	// With harsh, each window fills a page, a gateway cuts off every batch of over two events, and a restart may lose the state.
+	harsh bool
 
 	mu      sync.Mutex
 	allowed int // requests until the next pause
@@ -43,8 +48,12 @@ const badTenant = "tenant-0"
 
 func (c *choosy) Wait(_ context.Context, cursor bills.Cursor, _ int, _ time.Duration) (*bills.Page, error) {
 	from, _ := strconv.Atoi(string(cursor))
-	page := &bills.Page{Cursor: bills.Cursor(strconv.Itoa(c.closed))}
-	for _, window := range c.windows[from:c.closed] {
+	to := c.closed
+	if c.harsh {
+		to = min(to, from+1)
+	}
+	page := &bills.Page{Cursor: bills.Cursor(strconv.Itoa(to)), More: to < c.closed}
+	for _, window := range c.windows[from:to] {
 		page.Rows, page.Windows = append(page.Rows, window.Rows...), append(page.Windows, window.Windows...)
 	}
 	return page, nil
@@ -57,6 +66,8 @@ func (c *choosy) RoundTrip(request *http.Request) (*http.Response, error) {
 	switch c.allowed--; {
 	case c.allowed < 0:
 		status = c.forRate
+	case c.harsh && bytes.Count(body, []byte("specversion")) > 2:
+		status = http.StatusGatewayTimeout
 	case string(body) == "[]":
 		status = c.forEmpty
 	case bytes.Contains(body, []byte(`"`+badTenant+`"`)):
@@ -103,12 +114,19 @@ func newChoosy(random *rand.Rand) *choosy {
 	return c
 }
 
-func testChoosy(t *testing.T, random *rand.Rand) {
+func testChoosy(t *testing.T, random *rand.Rand, harsh bool) {
 	c, rate := newChoosy(random), []int{1, 2, 1000}[random.IntN(3)]
 	store := testkit.Must(state.InMemory(t.Context(), "test"))
-	defer store.Close()
+	defer func() { testkit.Check(t, store.Close()) }()
+	c.harsh = harsh
 	var courier *deliver.Courier
-	restart := func() { courier = &deliver.Courier{Source: c, Receiver: c.receiver(), State: store} }
+	restart := func() {
+		if harsh && random.IntN(2) == 0 {
+			testkit.Check(t, store.Close())
+			store = testkit.Must(state.InMemory(t.Context(), "test"))
+		}
+		courier = &deliver.Courier{Source: c, Receiver: c.receiver(), State: store}
+	}
 	round := func(steps int) {
 		for courier.Reoffer(); courier.Reoffering() && steps > 0; steps-- {
 			c.allowed = rate
@@ -148,9 +166,13 @@ func testChoosy(t *testing.T, random *rand.Rand) {
 	}
 }
 
-func TestOneBadRowOrMarkerHoldsUpNoOtherWhateverTheEndpointAnswers(t *testing.T) {
-	for seed := range testkit.Seeds(*seeds) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { testChoosy(t, rand.New(rand.NewPCG(seed, 0))) })
+func TestOneBadRowOrMarkerHoldsUpNoOtherWhateverTheEndpointAnswers(t *testing.T) { testSeeds(t, false) }
+
+func TestOneBadRowHoldsUpNoOtherWithFullPagesAGatewayAndLostStates(t *testing.T) { testSeeds(t, true) }
+
+func testSeeds(t *testing.T, harsh bool) {
+	for seed := *firstSeed; seed < *firstSeed+testkit.Seeds(*seeds); seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { testChoosy(t, rand.New(rand.NewPCG(seed, 0)), harsh) })
 	}
 }
 
@@ -173,11 +195,12 @@ func TestABadTenantThatFillsTheFirstPageHoldsUpNoOther(t *testing.T) {
 	store := testkit.Must(state.InMemory(t.Context(), "test"))
 	defer store.Close()
 	courier := &deliver.Courier{Source: fullFirstPage{c}, Receiver: c.receiver(), State: store}
-	var wrong error
 	for range 20 {
-		if _, wrong = courier.Step(t.Context()); !errors.Is(wrong, deliver.ErrRefusesAll) {
-			testkit.Check(t, wrong)
+		if _, err := courier.Step(t.Context()); !errors.Is(err, deliver.ErrRefusesAll) {
+			testkit.Check(t, err)
 		}
 	}
-	testkit.KnownBug(t, 2312, wrong)
+	if kept := testkit.Must(store.CountRefused(t.Context())); kept != 1 || !c.taken[rows[1].ID] {
+		t.Errorf("%d rows are kept, and these were taken: %v", kept, c.taken)
+	}
 }

@@ -33,6 +33,7 @@ type Receiver struct {
 	answers *answers
 	// lastTaken is the event of a row that the endpoint has taken lately, with which to test the endpoint.
 	lastTaken atomic.Pointer[[]byte]
+	size      sizer
 }
 
 // Open returns the receiver for a URL from ParseURL. It connects to nothing. A dry run needs no secret, but checks any that is given.

@@ -69,15 +69,15 @@ func (f *cloudEvents) Append(dst []byte) []byte {
 }
 
 func (f *cloudEvents) render(s *event.Shape) {
-	if fitsAttribute(s.Tenant) {
+	if FitsAttribute(s.Tenant) {
 		f.text = appendString(append(f.text, `,"subject":`...), s.Tenant)
 	}
 	f.text = append(f.text, `,"datacontenttype":"application/json","data":{`...)
 	f.renderMembers(s)
 }
 
-// fitsAttribute reports whether CloudEvents allows s outside of data.
-func fitsAttribute(s string) bool {
+// FitsAttribute reports whether CloudEvents allows s outside of data.
+func FitsAttribute(s string) bool {
 	return !strings.ContainsFunc(s, func(r rune) bool {
 		return unicode.IsControl(r) || r > unicode.MaxLatin1 && unicode.Is(unicode.Noncharacter_Code_Point, r)
 	})

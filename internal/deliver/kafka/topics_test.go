@@ -1,0 +1,46 @@
+package kafka
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func TestATopicThatIsMadeAgainIsAnotherDestination(t *testing.T) {
+	c := newCluster(t)
+	first := c.resume("").Destination()
+	receiver, admin := c.resume(""), kadm.NewClient(c.client())
+	if first == "" || receiver.Destination() != first {
+		t.Fatalf("one topic is %q and then %q", first, receiver.Destination())
+	}
+	testkit.Must(admin.DeleteTopic(t.Context(), "bills"))
+	testkit.Must(admin.CreateTopic(t.Context(), 3, 1, nil, "bills"))
+	if _, err := receiver.SendRows(t.Context(), nil); !strings.Contains(fmt.Sprint(err), "has changed") {
+		t.Errorf("sending to the new topic gives %v", err)
+	}
+	if c.resume("").Destination() == first {
+		t.Error("the new topic passes for the old")
+	}
+}
+
+func TestThePlaceHasAsManyReplicasAsTheRows(t *testing.T) {
+	c := newCluster(t)
+	testkit.Must(kadm.NewClient(c.client()).CreateTopic(t.Context(), 1, 2, nil, "twice"))
+	receiver := c.open("kafka://BROKERS/twice", "")
+	testkit.Must(receiver.Resume(t.Context()))
+	if got := testkit.Must(receiver.target.describe(t.Context(), c.client(), receiver.target.placeTopic())); got.replicas != 2 {
+		t.Errorf("the place's topic is %+v", got)
+	}
+}
+
+func TestACompactedTopicGetsNoRows(t *testing.T) {
+	c := newCluster(t)
+	testkit.Must(kadm.NewClient(c.client()).CreateTopic(t.Context(), 1, 1, map[string]*string{"cleanup.policy": new("compact,delete")}, "latest"))
+	if _, err := c.open("kafka://BROKERS/latest", "").Resume(t.Context()); !strings.Contains(fmt.Sprint(err), "set it to delete") {
+		t.Errorf("a compacted topic gives %v", err)
+	}
+}

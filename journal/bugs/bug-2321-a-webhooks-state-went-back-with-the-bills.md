@@ -1,0 +1,13 @@
+# Bug 2321: a webhook misses changed rows if its state goes back with the bills
+
+**Found by** the model that fixed bug 2304.
+
+**Showed.** Both were restored, and a recovered cell then closed a window with other amounts. The webhook dropped the row as a repeat, and nothing was listed.
+
+**Cause.** Only the receiver knows what it was sent, and it answers a repeat with 2xx. The state and the database are byte for byte those of a delivery that paused.
+
+**Fix.** **Open.** [Entry 635](../635-what-delivery-and-the-archive-leave-open.md) has the options.
+
+**Cost.** None.
+
+**Test.** `TestAChangedRowIsListedThoughAWebhooksStateWentBackWithTheBills` is expected to fail.
