@@ -74,13 +74,22 @@ func (a Archive) Verify(ctx context.Context, since event.Time) (*Report, error) 
 	return r, ctx.Err()
 }
 
+// shortestLifecycle is the least age at which a lifecycle rule of S3 deletes an object.
+const shortestLifecycle = 24 * time.Hour
+
 // checkEnds looks for archived windows before the first and after the last that were found.
 func (r *Report) checkEnds(archived extent, since event.Time, window time.Duration) {
 	from := max(archived.From, (since.Add(window) - 1).Window(window))
+	expired := func(to event.Time) {
+		r.Notes = append(r.Notes, fmt.Sprintf("the windows from %s to %s have been deleted, as by a lifecycle rule", from, to))
+	}
 	switch {
+	case r.To == event.Unset && since == event.Unset && from < archived.To && time.Since(archived.To.Std()) > shortestLifecycle:
+		expired(archived.To) // the cell has been shut down
+		return
 	case r.To == event.Unset || from >= r.From:
 	case since == event.Unset:
-		r.Notes = append(r.Notes, fmt.Sprintf("the windows from %s to %s have been deleted, as by a lifecycle rule", from, r.From))
+		expired(r.From)
 	default:
 		r.missing(from, r.From)
 	}
