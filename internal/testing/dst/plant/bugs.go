@@ -40,6 +40,8 @@ var bugs = []bug{
 	{"deliver: an unconfirmed page may change", "deliver/place.go", "bills.Cursor(cursor), 1, 0", "bills.Cursor(cursor[:0]), 1, 0"},
 	{"deliver: a final marker passes its page", "deliver/state/progress.go", "FROM incomplete WHERE window_start < (SELECT through FROM delivery)", "FROM incomplete WHERE true"},
 	{"deliver: a restore loses a final marker", "deliver/place.go", "saved.Incomplete != 0", "false"},
+	{"deliver: a bad page blocks the next", "deliver/courier.go", "c.refusedAll && page.More", "false"},
+	{"deliver: a slow batch keeps its size", "deliver/webhook/blame.go", "!s.size.allows(batch)", "false"},
 
 	// Previews of the open windows. Each is caught by comparing them with the naive rules.
 	{"usage: a finished window is missing until its commit", "biller/billing/finish.go", "shown.stripes[i] = &parts[i]", ""},
@@ -88,6 +90,9 @@ var bugs = []bug{
 	{"stripe: a late event is sent", "deliver/stripe/invoice.go", "time.Until(final) < margin", "time.Until(final) < -day"},
 	{"stripe: a credit is sent past its cover", "deliver/stripe/credit.go", "left.Sign() < 0", "false"},
 	{"stripe: a lost state is trusted", "deliver/stripe/compare.go", "agrees || err != nil {\n\t\t\treturn false", "agrees || true {\n\t\t\treturn false"},
+	{"stripe: settled usage is taken to be sent", "deliver/stripe/settled.go", "row.Tenant, value, true", "row.Tenant, value, false"},
+	{"stripe: a settled difference is forgotten", "deliver/stripe/settled.go", "largest[d] = value", "_ = value"},
+	{"stripe: an unanswered event is dropped", "deliver/stripe/remap.go", "(inDoubt || e.Tried == 0 ||", "(true || e.Tried == 0 ||"},
 	{"stripe: a held event's neighbours are forgotten", "deliver/stripe/outbox/forget.go", "stripe_events WHERE NOT sent", "stripe_events WHERE false"},
 
 	// Volumes.
@@ -260,6 +265,11 @@ var bugs = []bug{
 	{"drops: woken leader believes the silence", "store/intake/silence.go", "return max(listening+searchTime+limit, t.drops.lastArrival+arrivalGap)", "return now.Boot"},
 }
 
+var (
+	settlingStories = test{"deliver/stripe", "TestNothingIsChargedTwiceOrLostInSilenceWhateverIsSettledAroundALoss"}
+	harshEndpoints  = test{"deliver/webhook", "TestOneBadRowHoldsUpNoOtherWithFullPagesAGatewayAndLostStates"}
+)
+
 var byHand = map[string]test{
 	"stream: a window that was closed again is not noticed": {"biller/billstream", "TestAFollowerIsToldOfAnEmptyWindowThatIsClosedAgainWithALoss"},
 	"stream: doubt ends before the last sheet":              {"biller/billstream", "TestP10AFollowerGoesOnThroughASecondFailoverBeforeItHasCaughtUp"},
@@ -267,6 +277,12 @@ var byHand = map[string]test{
 	"deliver: a restore loses a final marker": {"deliver", "TestAFinalMarkerIsNotForgottenWhenTheStateIsRestoredToTheMiddleOfItsWindow"},
 	"stripe: a lost state is trusted":         {"deliver/stripe", "TestALostStateStopsAndThenSendsExactlyWhatStripeLacks"},
 	"deliver: a final marker passes its page": {"deliver", "TestNoFinalMarkerIsSentForAPageThatWasNeverCommitted"},
+
+	"stripe: settled usage is taken to be sent": settlingStories,
+	"stripe: a settled difference is forgotten": settlingStories,
+	"stripe: an unanswered event is dropped":    settlingStories,
+	"deliver: a bad page blocks the next":       harshEndpoints,
+	"deliver: a slow batch keeps its size":      harshEndpoints,
 
 	"standby: an overtaken biller commits":         {"biller", "TestAStandbyEndsTheCommitOfAFrozenLeader"},
 	"standby: the leader's parts are not followed": {"biller/core", "TestP7AStandbyGoesOnFromItsOwnState"},
