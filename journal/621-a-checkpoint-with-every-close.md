@@ -26,4 +26,4 @@ A backlog has too many events to copy. Its windows wait until the state is saved
 
 ## What it does not cover
 
-Rows that close early by tenant have no checkpoint of their own. A recovery bills their window afresh from the cell.
+Rows that close early by tenant are in [entry 622](622-early-rows-keep-what-they-read.md).

@@ -39,8 +39,11 @@ type closing struct {
 	staleAt       event.Time    // the same, by how far the book has come, which a restart does not put off
 	saveAt        event.Time    // one is made as the book reaches this, whatever else waits
 	// last is the latest checkpoint that the writer has been given, or that the database has. No earlier one may replace it.
-	last   *core.Checkpoint
-	unkept unkept
+	last        *core.Checkpoint
+	unkept      unkept
+	unkeptParts unkept
+	partsDueAt  time.Time     // when those stop waiting for more
+	savingTook  time.Duration // the last checkpoint
 
 	merges sync.WaitGroup
 	merged chan mergeResult
@@ -100,6 +103,11 @@ func (c *closing) run(ctx, process context.Context) (err error) {
 
 func (c *closing) take(ctx context.Context, j job) error {
 	c.atLeisure.Store(false)
+	if c.unkeptParts.windows > 0 && (j.part == nil || j.part.Start() < c.unkeptParts.through) { // it cannot share their commit
+		if err := c.checkpoint(); err != nil {
+			return err
+		}
+	}
 	var outcome core.Outcome
 	var err error
 	began := time.Now()
@@ -173,7 +181,7 @@ func (c *closing) commitPart(ctx context.Context, part *core.Window) error {
 		return c.commitWindow(fresh)
 	}
 	if fresh != nil {
-		return c.writer.commit(fresh, nil)
+		return c.commitEarly(fresh)
 	}
 	if repeated != nil {
 		if err := c.writer.repeat(repeated); err != nil {
@@ -186,6 +194,9 @@ func (c *closing) commitPart(ctx context.Context, part *core.Window) error {
 // keepUp starts whatever is due, beside the slices. None of it may delay a window.
 func (c *closing) keepUp() error {
 	book, now := c.closer.Book(), time.Now()
+	if c.unkeptParts.windows > 0 && !now.Before(c.partsDueAt) {
+		return c.checkpoint()
+	}
 	idle := len(c.jobs) == 0 && !c.writer.hasWindows()
 	hushed := c.isHushed(now, idle)
 	c.tendTranscript()
@@ -262,8 +273,14 @@ func (c *closing) guardsClose() bool {
 }
 
 func (c *closing) checkpoint() error {
-	asOf := c.closer.Book().AsOf
-	if c.standby != nil || asOf < c.last.Through() || c.unkept.windows > 0 && asOf != c.unkept.through {
+	book := c.closer.Book()
+	if c.standby != nil || c.unkept.windows > 0 && book.AsOf != c.unkept.through {
+		return nil
+	}
+	if book.AsOf < c.last.Through() || !book.Covers(&c.last.State) { // the last leader had come further
+		if c.unkept.windows+c.unkeptParts.windows > 0 {
+			return core.ErrOutdated
+		}
 		return nil
 	}
 	began := time.Now()
@@ -274,7 +291,7 @@ func (c *closing) checkpoint() error {
 	}
 	c.Log.Debug("made a checkpoint", "as_of", checkpoint.AsOf, "bytes", written, "took", time.Since(began))
 	c.noteSaved(written)
-	c.last, c.unkept = checkpoint, unkept{}
+	c.last, c.unkept, c.unkeptParts, c.savingTook = checkpoint, unkept{}, unkept{}, time.Since(began)
 	c.recorder.EndFile()
 	return c.writer.stage(billdb.Write{Checkpoint: checkpoint})
 }

@@ -2,6 +2,7 @@ package biller
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
@@ -11,13 +12,20 @@ import (
 // A cell may be destroyed at any moment, and later windows depend on what the closed ones have read. So each commit of
 // whole windows leaves a checkpoint at their end. Mostly that is the last checkpoint, extended by a transcript of
 // the events since. If the transcript lacks some, as in a backlog, or a late event has needed earlier ones,
-// the windows wait until the book itself is saved.
+// the windows wait until the book itself is saved. So do rows that close early, unless they have no event.
 
 // unkept is the windows that wait for the book to be saved.
 type unkept struct {
 	windows, lines int
 	through        event.Time
 }
+
+func (u *unkept) add(window *core.Window) {
+	*u = unkept{u.windows + 1, u.lines + window.Weight(), window.End}
+}
+
+// hasRoom reports whether one more window fits in their commit.
+func (u *unkept) hasRoom() bool { return u.windows < windowsPerCommit && u.lines < linesPerCommit }
 
 // commitWindow gives the writer a whole window, and what keeps its events.
 func (c *closing) commitWindow(window *core.Window) error {
@@ -31,7 +39,7 @@ func (c *closing) commitWindow(window *core.Window) error {
 			return c.writer.commit(window, ending)
 		}
 	}
-	c.unkept = unkept{c.unkept.windows + 1, c.unkept.lines + window.Weight(), window.End}
+	c.unkept.add(window)
 	if err := c.writer.commit(window, nil); err != nil || c.maySaveLater() {
 		return err
 	}
@@ -41,9 +49,32 @@ func (c *closing) commitWindow(window *core.Window) error {
 // maySaveLater reports whether the next window is ready to be billed, and can share a commit with those that wait.
 func (c *closing) maySaveLater() bool {
 	book := c.closer.Book()
-	return event.Time(c.queuedThrough.Load()) > book.AsOf && !c.hasPart.Load() &&
-		c.unkept.windows < windowsPerCommit && c.unkept.lines < linesPerCommit &&
+	return event.Time(c.queuedThrough.Load()) > book.AsOf && !c.hasPart.Load() && c.unkept.hasRoom() &&
 		book.AsOf > book.FormerUntil // the corrections of an upgrade read the committed rows
+}
+
+// commitEarly gives the writer some tenants' rows. Parts that come faster than the book can be saved share a save.
+func (c *closing) commitEarly(part *core.Window) error {
+	waits := !c.neverSaves && (part.HasEvents() || c.unkeptParts.windows > 0)
+	if waits {
+		if c.unkeptParts.windows == 0 {
+			c.partsDueAt = time.Now().Add(c.savingTook)
+		}
+		c.unkeptParts.add(part)
+	}
+	moreAreDue := part.Level == event.Unset
+	if err := c.writer.commit(part, nil); err != nil || !waits || moreAreDue && c.unkeptParts.hasRoom() {
+		return err
+	}
+	return c.checkpoint()
+}
+
+// replaceRewound commits the book in the place of the checkpoint that it has taken tenants from. See core.ErrRewind.
+func (c *closing) replaceRewound() error {
+	if err := c.checkpoint(); err != nil {
+		return err
+	}
+	return c.writer.awaitStaged()
 }
 
 // retryForUnkept has a failure to bill one window keep no earlier window open: the next pass commits those before it fails.

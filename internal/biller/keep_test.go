@@ -19,7 +19,35 @@ import (
 	"github.com/larchpoint/plimsoll/reader"
 )
 
-var keepSeeds = flag.Uint64("keep-seeds", 9, "how many histories lose their closed windows")
+var (
+	keepSeeds = flag.Uint64("keep-seeds", 9, "how many histories lose their closed rows' events")
+	keepFirst = flag.Uint64("keep-first", 0, "the first of their seeds")
+)
+
+// keptHistories yields those with their seeds.
+func keptHistories(yield func(uint64, billingtest.History) bool) {
+	kinds := []func(uint64) billingtest.History{billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateTracked}
+	for seed := *keepFirst; seed < *keepFirst+*keepSeeds; seed++ {
+		h := withLargeState(kinds[seed%3](seed).AmongTenants(1 + seed%5).WithSets(seed))
+		if h.Window%time.Second == 0 && h.End.Sub(billingtest.Start)/h.Window >= 3 && !yield(seed, h) {
+			return
+		}
+	}
+}
+
+// billSources runs a biller until it has closed a window that ends at a time.
+func billSources(t *testing.T, config Config, sources []source, end event.Time) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	config.OnClosed = func(_, closed event.Time) {
+		if closed == end {
+			stop()
+		}
+	}
+	if err := run(ctx, config, sources); ctx.Err() == nil {
+		t.Fatal(err)
+	}
+}
 
 // withLargeState adds so much to a history's sandboxes that its book is saved only seconds apart.
 func withLargeState(h billingtest.History) billingtest.History {
@@ -80,20 +108,11 @@ func loseClosedWindows(t *testing.T, h billingtest.History, memory int64) (trans
 		config = killedAtClose(t, config, h, closed)
 	}
 	killed := testkit.Must(openDB(t, config.DB).Load(t.Context())).Saved()
-	ctx, stop := context.WithCancel(testkit.Context(t))
-	defer stop()
-	config.OnClosed = func(_, end event.Time) {
-		if end == h.End {
-			stop()
-		}
-	}
 	var recovered []source
 	for _, c := range cellsOf(h, 2) {
 		recovered = append(recovered, lacking{c, closed})
 	}
-	if err := run(ctx, config, recovered); ctx.Err() == nil {
-		t.Fatal(err)
-	}
+	billSources(t, config, recovered, h.End)
 	checkBills(t, config.DB, h, min(billingtest.Start, killed.FirstWindow))
 	return killed.Checkpoint.Transcript != nil
 }
@@ -101,14 +120,8 @@ func loseClosedWindows(t *testing.T, h billingtest.History, memory int64) (trans
 func TestBug2031LaterBillsNeedNothingOfTheCellsClosedWindows(t *testing.T) {
 	t.Parallel()
 	testkit.Slow(t)
-	kinds := []func(uint64) billingtest.History{billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateTracked}
 	kept := map[bool]int{} // by whether a transcript did it
-	for seed := range *keepSeeds {
-		h := withLargeState(kinds[seed%3](seed).AmongTenants(1 + seed%5).WithSets(seed))
-		windows := int(h.End.Sub(billingtest.Start) / h.Window)
-		if h.Window%time.Second != 0 || windows < 3 {
-			continue
-		}
+	for seed, h := range keptHistories {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { kept[loseClosedWindows(t, h, []int64{0, 0, 0, 1}[seed%4])]++ })
 	}
 	if kept[true] == 0 || kept[false] == 0 {

@@ -167,6 +167,9 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	defer abort(nil)
 	base, saved, drafter := session.Base(), session.Saved(), session.Drafter()
 	saved.LastFile = firstFile(&saved) - 1
+	if rewound && saved.Checkpoint != base {
+		saved.Checkpoint, saved.Rewound = base, saved.Checkpoint
+	}
 	since := saved.ClosedThrough
 	if saved.Checkpoint != nil {
 		since = max(since, saved.Checkpoint.Through())
@@ -213,7 +216,12 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		if rewound || p.hasRival { // which may have rewound
 			closing.saveAt = saved.ClosedThrough
 		}
-		err = closing.run(reading, ctx)
+		if saved.Rewound != nil {
+			err = closing.replaceRewound()
+		}
+		if err == nil {
+			err = closing.run(reading, ctx)
+		}
 	}
 	stop(err)
 	w.finish()

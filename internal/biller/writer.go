@@ -71,6 +71,8 @@ type stagedWrite struct {
 	billdb.Write
 	spooled extent // if its length is not 0, the page's data is there
 	own     bool   // whether that is in writer.own, and not in writer.spool
+	// follows is the last window that waited when the write was staged. A checkpoint has billed that one, and no later one.
+	follows *core.Window
 }
 
 func newWriter(ctx context.Context, p *pass, session *billdb.Session) *writer {
@@ -151,7 +153,13 @@ func (w *writer) hasWindows() bool {
 
 // stage queues a write that has no pages.
 func (w *writer) stage(write billdb.Write) error {
-	return w.update(w.ctx, nil, func() { w.staged = append(w.staged, stagedWrite{Write: write}) })
+	return w.update(w.ctx, nil, func() {
+		staged := stagedWrite{Write: write}
+		if n := len(w.windows); n > 0 {
+			staged.follows = w.windows[n-1]
+		}
+		w.staged = append(w.staged, staged)
+	})
 }
 
 // hasStaged reports whether anything but windows waits to be written.
@@ -165,6 +173,10 @@ func (w *writer) stageAndWait(write billdb.Write) error {
 	if err := w.stage(write); err != nil {
 		return err
 	}
+	return w.awaitStaged()
+}
+
+func (w *writer) awaitStaged() error {
 	return w.update(w.ctx, func() bool { return len(w.staged) == 0 }, nil)
 }
 
@@ -235,7 +247,7 @@ func (w *writer) next() (write billdb.Write, unnamed []*core.Window, staged []st
 		part := &w.staged[len(staged)]
 		staged = w.staged[:len(staged)+1]
 		if part.Checkpoint != nil {
-			write.Windows = w.windowsThrough(part.Checkpoint.AsOf)
+			write.Windows = w.windows[:slices.Index(w.windows, part.follows)+1]
 		}
 		if len(part.Pages) == 0 {
 			break
@@ -252,6 +264,9 @@ func (w *writer) readyWindows() []*core.Window {
 		if i == windowsPerCommit || lines >= linesPerCommit || i > 0 && window.Start <= w.windows[i-1].Start { // at most one part of a window
 			return w.windows[:i]
 		}
+		if window.Closed != nil && window.HasEvents() && !w.neverSaves {
+			return w.windows[:i]
+		}
 		if window.Closed == nil && !w.neverSaves {
 			if !last.Meets(w.endings[i]) {
 				return w.windows[:i]
@@ -259,13 +274,6 @@ func (w *writer) readyWindows() []*core.Window {
 			last = last.Extended(w.endings[i])
 		}
 		lines += window.Weight()
-	}
-	return w.windows
-}
-
-func (w *writer) windowsThrough(end event.Time) []*core.Window {
-	if i := slices.IndexFunc(w.windows, func(window *core.Window) bool { return window.End > end }); i >= 0 {
-		return w.windows[:i]
 	}
 	return w.windows
 }

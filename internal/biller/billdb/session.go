@@ -153,8 +153,11 @@ func (s *Session) Base() *core.Checkpoint {
 	return core.Retain(s.checkpoints, s.closedThrough)[0]
 }
 
-// Rewind drops the checkpoints after the base. See core.ErrRewind.
+// Rewind drops the checkpoint after the base, unless it has tenants ahead. See core.ErrRewind.
 func (s *Session) Rewind(ctx context.Context) error {
+	if s.Last().HasAhead() {
+		return s.Touch(ctx)
+	}
 	base := s.Base()
 	err := s.commit(ctx, s.head, func(tx *transaction) error {
 		_, err := tx.ExecContext(ctx, "DELETE FROM checkpoints WHERE as_of <> $1", int64(base.Through()))

@@ -289,7 +289,7 @@ func (w *worker) billPacked(p state.Packed) bool {
 	case !p.Prepaid() || p.Settled() <= w.End:
 		return false
 	}
-	w.countUnsized(p.Sized())
+	w.countUnsized(p.Tenant(), p.Sized())
 	return true
 }
 

@@ -63,6 +63,8 @@ type Options struct {
 	MaxDormant int
 	// History is how long after its reap a sandbox is forgotten. With 0, none is.
 	History time.Duration
+	// CountsByTenant has CloseEarly take its tenants' Counts along, as Graft needs.
+	CountsByTenant bool
 
 	// Pages holds the archive and the saved states.
 	Pages history.Store

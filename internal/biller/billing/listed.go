@@ -60,6 +60,35 @@ func (w *worker) addListed(l listing, amount int64) {
 	w.listed[l] += amount
 }
 
+// These reasons stand for a tenant's Counts.
+const lapsedCount, ignoredCount, unsizedCount Reason = "lapsed", "ignored", "unsized"
+
+// count adds to a tenant's Counts.
+func (w *worker) count(tenant uint32, counts Counts) {
+	if !w.book.CountsByTenant || counts == (Counts{}) {
+		w.counts.add(counts)
+		return
+	}
+	for _, reason := range [...]Reason{lapsedCount, ignoredCount, unsizedCount} {
+		if n := *counts.of(reason); n != 0 {
+			w.addListed(listing{account: account{w.window, tenant}, reason: reason}, n)
+		}
+	}
+}
+
+// of returns the count that a reason stands for, or nil.
+func (c *Counts) of(reason Reason) *int64 {
+	switch reason {
+	case lapsedCount:
+		return &c.Lapsed
+	case ignoredCount:
+		return &c.Ignored
+	case unsizedCount:
+		return &c.Unsized
+	}
+	return nil
+}
+
 // finishListed turns the amounts that have grown into one unresolved entry for each sandbox and reason.
 func (t *totals) finishListed(tenants *ident.Table[string]) {
 	type grown struct {
@@ -68,6 +97,10 @@ func (t *totals) finishListed(tenants *ident.Table[string]) {
 	}
 	sums := map[Unresolved]grown{}
 	for l, amount := range t.listed {
+		if count := t.of(l.reason); count != nil {
+			*count += amount
+			continue
+		}
 		if amount <= 0 {
 			continue
 		}

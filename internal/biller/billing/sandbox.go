@@ -49,12 +49,12 @@ func (w *worker) bill(sb *state.Sandbox) bool {
 func (w *worker) chargeRunning(sb *state.Sandbox) {
 	expiry := sb.Settled - 1
 	if sb.Prepaid && expiry >= w.End {
-		w.countUnsized(sb.Terms.Sized())
+		w.countUnsized(sb.Tenant, sb.Terms.Sized())
 		return
 	}
 	w.endPrepayment(sb)
 	if expiry < w.End {
-		w.counts.Lapsed++
+		w.count(sb.Tenant, Counts{Lapsed: 1})
 	}
 	if w.book.Truncated && !sb.Claimed {
 		w.doubtCover(sb, nil, sb.Terms.Given, expiry > w.Start, expiry < w.End)
@@ -63,7 +63,7 @@ func (w *worker) chargeRunning(sb *state.Sandbox) {
 		return
 	}
 	w.chargeTerms(sb, min(expiry, w.End)-w.Start)
-	w.countUnsized(sb.Terms.Sized())
+	w.countUnsized(sb.Tenant, sb.Terms.Sized())
 	w.prepay(sb)
 }
 
@@ -76,9 +76,9 @@ func (w *worker) chargeTerms(sb *state.Sandbox, micros event.Time) {
 }
 
 // countUnsized counts, once in each window, a sandbox that runs into it with no size.
-func (w *worker) countUnsized(sized bool) {
+func (w *worker) countUnsized(tenant uint32, sized bool) {
 	if !sized && w.Start == w.window {
-		w.counts.Unsized++
+		w.count(tenant, Counts{Unsized: 1})
 	}
 }
 
@@ -183,11 +183,12 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 	if w.book.UpgradedCells > 0 {
 		w.doubtSummaries(sb, arrivals, after)
 	}
+	counts := Counts{Unsized: unsized(after.Covers, w.window, w.End) - unsized(before.Covers, w.window, w.Start)}
 	if !w.revising {
-		w.counts.Ignored += int64(after.Ignored - before.Ignored)
-		w.counts.Lapsed += countBefore(after.Lapses, w.End) - countBefore(before.Lapses, w.Start)
+		counts.Ignored = int64(after.Ignored - before.Ignored)
+		counts.Lapsed = countBefore(after.Lapses, w.End) - countBefore(before.Lapses, w.Start)
 	}
-	w.counts.Unsized += unsized(after.Covers, w.window, w.End) - unsized(before.Covers, w.window, w.Start)
+	w.count(sb.Tenant, counts)
 
 	last := &after.Last
 	sb.Open, sb.Last, sb.Terms, sb.Settled = after.Open > 0, last.Place, last.Terms, 0

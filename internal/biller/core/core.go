@@ -9,7 +9,8 @@
 //     Parts of windows keep their places among them.
 //   - A checkpoint is committed after the pages that were Put before it, and after the windows that
 //     came before it.
-//   - To outlive the loss of a cell's events, whole windows are committed with a checkpoint at their end.
+//   - To outlive the loss of a cell's events, whole windows are committed with a checkpoint at their end,
+//     and parts that have events with a checkpoint that has billed them.
 //   - The checkpoints that Retain names are kept, with their files.
 package core
 
@@ -25,7 +26,7 @@ import (
 
 // Config says what to bill.
 type Config struct {
-	billing.Options          // New sets Cells
+	billing.Options          // New sets Cells and CountsByTenant
 	Names           []string // of the cells, by slot
 	Tenures         []Tenure // likewise; nil if none has a limit
 	// From, if set, makes a database with no window leave out those that start before it.
@@ -45,7 +46,9 @@ type Saved struct {
 	ClosedThrough event.Time // the end of the last window that was committed, or left out
 	FirstWindow   event.Time // the start of the first that was not left out
 	Checkpoint    *Checkpoint
-	Early         SavedEarly
+	// Rewound, if set, is the later checkpoint that Checkpoint is to replace. See ErrRewind.
+	Rewound *Checkpoint
+	Early   SavedEarly
 	// Unresolved has the entries of the closed windows and parts, from the checkpoint's window on.
 	Unresolved []billing.Unresolved
 	Recoveries map[int]Recovery // by slot, as the committed windows and parts had them
@@ -88,7 +91,9 @@ func Retain(checkpoints []*Checkpoint, closedThrough event.Time) []*Checkpoint {
 }
 
 // ErrRewind says that a cell has been recovered since a checkpoint that holds part of an open
-// window. The driver must drop that checkpoint, and start again from the base.
+// window. The driver must drop that checkpoint, and start again from the base. But if it has tenants ahead, it
+// is the only record of what their closed rows have read. The driver then gives it as Saved.Rewound, and
+// replaces it with a checkpoint of the new Closer before it commits anything else.
 var ErrRewind = errors.New("a cell was recovered, so the open window must be read again")
 
 // Window is a window to commit.
@@ -141,7 +146,7 @@ type Billed struct {
 // New loads the saved state. Each cell must then be read from the checkpoint's cursor, or an earlier
 // one, or with no checkpoint from its oldest event. The Intake's methods may overlap with the Closer's.
 func New(config Config, saved Saved) (*Intake, *Closer, error) {
-	config.Cells = len(config.Names)
+	config.Cells, config.CountsByTenant = len(config.Names), config.ByTenant
 	config.From = Ceiling(config.From, config.Window)
 	if saved.FirstWindow != event.Unset {
 		config.From = saved.FirstWindow
@@ -153,7 +158,11 @@ func New(config Config, saved Saved) (*Intake, *Closer, error) {
 	c.carried = map[billing.Unresolved]event.Time{}
 	c.noteSaved(&saved)
 	if saved.Checkpoint != nil {
-		if err := c.load(saved.Checkpoint); err != nil {
+		err := c.load(saved.Checkpoint)
+		if err == nil && saved.Rewound != nil {
+			err = c.graft(saved.Rewound)
+		}
+		if err != nil {
 			c.book.Discard()
 			return nil, nil, err
 		}

@@ -137,10 +137,14 @@ func (in *Intake) refreshFinal() {
 // Part is a window for the Closer to bill early, for some tenants.
 type Part struct {
 	sealed *Sealed // an empty slice, at the start of the first that is open
+	start  event.Time
 	copies []*fold.Slice
 	next   billing.Progress
 	level  event.Time // as in Window
 }
+
+// Start returns that of the part's window.
+func (p *Part) Start() event.Time { return p.start }
 
 // due returns the next window of each tenant that has a final one, and which of those goes first, or MaxTime.
 func (in *Intake) due(open, sealed event.Time) (due billing.Progress, start event.Time) {
@@ -190,7 +194,7 @@ func (in *Intake) NextPart() *Part {
 		}
 		return handed
 	})
-	part := &Part{sealed: &Sealed{recovered: in.recovered, Slice: &fold.Slice{Start: in.next, End: in.next}}, copies: in.Copy(max(start, in.next)), next: in.early.handed}
+	part := &Part{sealed: &Sealed{recovered: in.recovered, Slice: &fold.Slice{Start: in.next, End: in.next}}, start: start, copies: in.Copy(max(start, in.next)), next: in.early.handed}
 	if _, more := in.due(open, sealed); more == event.MaxTime && open >= sealed {
 		part.level = in.early.handed.Through
 	}
@@ -237,9 +241,8 @@ func (c *Closer) ClosePart(p *Part) (outcome Outcome, err error) {
 	if err != nil {
 		return outcome, err
 	}
-	start := p.copies[0].Start.Window(c.Window)
 	outcome.Part = &Window{
-		Start: start, End: start.Add(c.Window), Closed: new(c.book.Ahead), Level: p.level, CellLevels: p.sealed.levels(), Bill: bill, source: p.sealed,
+		Start: p.start, End: p.start.Add(c.Window), Closed: new(c.book.Ahead), Level: p.level, CellLevels: p.sealed.levels(), Bill: bill, source: p.sealed,
 		Recoveries: p.sealed.recoveries(),
 	}
 	for _, from := range p.sealed.cells {
@@ -247,6 +250,28 @@ func (c *Closer) ClosePart(p *Part) (outcome Outcome, err error) {
 	}
 	c.noteLosses(outcome.Part)
 	return outcome, nil
+}
+
+// graft takes over the tenants that are ahead in a later checkpoint than the one that was loaded.
+func (c *Closer) graft(later *Checkpoint) error {
+	if later.Rebuilt != c.book.Rebuilt {
+		return nil // the upgrade from release 0.1 has yet to read the cells again, for every tenant
+	}
+	err := c.book.Graft(later.State)
+	grafted := *c.saved.Checkpoint
+	grafted.Ahead = c.book.Ahead
+	c.saved.Checkpoint = &grafted
+	return err
+}
+
+// HasEvents reports whether Events is above 0.
+func (w *Window) HasEvents() bool {
+	for i := range w.Lines {
+		if w.Lines[i].Events > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // Events counts those in the window's lines.

@@ -30,6 +30,7 @@ type DB struct {
 	recoveries map[int]core.Recovery // of the last window or part
 	standbys   int64                 // that there have been
 	resumes    []*core.Checkpoint    // all that there have been, for their cursors
+	rewound    *core.Checkpoint      // as in core.Saved, until the next start
 	files      map[int64][]history.Page
 	spared     []int64 // the files that a standby needs
 }
@@ -114,7 +115,12 @@ func (db *DB) Cursors(slot int, since event.Time) (cursors []cell.Cursor) {
 }
 
 // Rewind answers core.ErrRewind.
-func (db *DB) Rewind() { db.Checkpoints = db.Checkpoints[:1] }
+func (db *DB) Rewind() {
+	if len(db.Checkpoints) > 1 && db.Checkpoints[1].HasAhead() {
+		db.rewound = db.Checkpoints[1]
+	}
+	db.Checkpoints = db.Checkpoints[:1]
+}
 
 func (db *DB) keep(c *core.Checkpoint) {
 	db.resumes = append(db.resumes, c)
@@ -257,8 +263,13 @@ func (db *DB) saved() core.Saved {
 
 func (db *DB) start(config core.Config, saved core.Saved) (*Biller, error) {
 	config.Pages, config.Billed, config.Posted = db, db.billed, db.posted
+	saved.Rewound, db.rewound = db.rewound, nil
 	intake, closer, err := core.New(config, saved)
-	return &Biller{Intake: intake, Closer: closer, db: db}, err
+	b := &Biller{Intake: intake, Closer: closer, db: db}
+	if err == nil && saved.Rewound != nil {
+		err = b.Save()
+	}
+	return b, err
 }
 
 // Read takes a cell's next page, and commits the windows that it closes.
