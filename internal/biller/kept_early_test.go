@@ -54,7 +54,7 @@ func (c *fakeCell) holdAt(stall, frontier event.Time) {
 func TestBug2260AReapInARowThatClosedEarlyOutlivesItsCell(t *testing.T) {
 	t.Parallel()
 	history := func(events string) billingtest.History {
-		h := withLargeState(script(events))
+		h := withLargeState(billingtest.Parse(events, time.Minute))
 		h.End = minute(2)
 		return h
 	}

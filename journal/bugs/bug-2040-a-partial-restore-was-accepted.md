@@ -6,7 +6,7 @@
 
 **Cause.** The check of the tables left those out.
 
-**Fix.** A biller's load, `bills` and the stream compare the ends of those tables, and of `line_batches`, with the tables that count them. `names` is not checked, since a sound database of an earlier release lacks it too.
+**Fix.** A biller's load, `bills` and the stream compare the ends of those tables, and of `line_batches`, with the tables that count them. [Bug 2272](bug-2272-a-restore-without-both-tables-of-lines.md) covers the other tables.
 
 **Cost.** Each start may read the table `windows` twice.
 

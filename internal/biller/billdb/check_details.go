@@ -29,8 +29,25 @@ const hasStoredLines = `coalesce(
 		AND {field 7 of line} IS NOT NULL LIMIT 1),
 	(SELECT true FROM adjustment_sheets, {lines} WHERE window_start = line_pieces.window_start AND {field 7 of line} IS NOT NULL LIMIT 1))`
 
+// checkLastLines refuses a database of format 5 whose last rows have lost their lines. It reads all those rows.
+func (d *dialect) checkLastLines(ctx context.Context, q querier) error {
+	const query = `SELECT EXISTS (SELECT 1 FROM sheets, {lines} WHERE window_start = (SELECT max(window_start) FROM sheets)
+		AND window_start > (SELECT coalesce(max(window_start), 0) FROM line_batches) AND {field 7 of line} IS NOT NULL)`
+	var lost bool
+	if err := q.QueryRowContext(ctx, d.types.Replace(query)).Scan(&lost); err != nil || !lost {
+		return err
+	}
+	return contradiction("table `line_batches` lacks the lines of the last window in table `sheets`")
+}
+
 // checkDetails is check, for the tables that only readers need. It may read all of table windows from a time on.
-func (d *dialect) checkDetails(ctx context.Context, q querier, format int, from event.Time) error {
+// If that time is Unset, it also counts the rows of some tables.
+func (d *dialect) checkDetails(ctx context.Context, q querier, format int, from event.Time, counted []string) error {
+	if from == event.Unset {
+		if err := checkCounts(ctx, q, format, counted); err != nil {
+			return err
+		}
+	}
 	const query = `SELECT coalesce((SELECT window_start FROM %s WHERE %s AND window_start >= $1
 		AND window_start > (SELECT coalesce(max(window_start), 0) FROM %s) ORDER BY window_start LIMIT 1), 0)`
 	for _, l := range lacks {

@@ -73,7 +73,7 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	}
 	lives, levels := s.newLives(w), s.newLevels(w.Windows)
 	newRuns, runRows := s.newRuns(w.Names)
-	recoveries, recoveryRows := s.newRecoveries(w.Windows)
+	recoveries := s.newRecoveries(w.Windows)
 	lastLives, rebased := s.rebases(w)
 	staging := s.db.beginStaging(ctx, bills.pieces)
 	defer staging.end()
@@ -110,7 +110,10 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		if err := bills.setFingerprints(ctx, tx); err != nil {
 			return err
 		}
-		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.parts, pageTable(w.Pages), runRows, recoveryRows)
+		err := s.db.insert(ctx, tx, &s.directory.rows, &bills.windows, &bills.sheets, &bills.adjustments, &bills.parts, pageTable(w.Pages), runRows)
+		if err == nil {
+			err = writeRecoveries(ctx, tx, recoveries)
+		}
 		if err == nil {
 			err = s.db.writeUnresolved(ctx, tx, w.Windows)
 		}
@@ -267,14 +270,15 @@ func (db *DB) writeUnresolved(ctx context.Context, tx *transaction, windows []*c
 // keepCheckpoints adds the last of some checkpoints, and deletes all but those.
 func (db *DB) keepCheckpoints(ctx context.Context, tx *transaction, kept []*core.Checkpoint) error {
 	last := kept[len(kept)-1]
-	if _, err := tx.ExecContext(ctx, "DELETE FROM checkpoints WHERE as_of <> $1 OR as_of = $2", int64(kept[0].Through()), int64(last.Through())); err != nil {
+	if _, err := tx.deleteFrom(ctx, "checkpoints", "as_of <> $1 OR as_of = $2", int64(kept[0].Through()), int64(last.Through())); err != nil {
 		return err
 	}
 	checkpoints := table{name: "checkpoints"}
 	checkpoints.add(int64(last.Through()), sealedJSON(last))
-	resumes := table{name: "resumes", onConflict: " ON CONFLICT (since) DO UPDATE SET cursors = excluded.cursors"}
-	resumes.add(int64(last.Through()), jsonText(last.Cursors))
-	return db.insert(ctx, tx, &checkpoints, &resumes)
+	if err := db.insert(ctx, tx, &checkpoints); err != nil {
+		return err
+	}
+	return tx.put(ctx, "resumes", "cursors = $2 WHERE since = $1", int64(last.Through()), jsonText(last.Cursors))
 }
 
 // Spare keeps some files out of the Garbage, as a standby needs them. It replaces the last list.
@@ -301,15 +305,11 @@ func (s *Session) Sweep(ctx context.Context) error { return s.sweepFor(ctx, 50*t
 // sweepFor makes at least one statement, and more until it has taken so long.
 func (s *Session) sweepFor(ctx context.Context, long time.Duration) error {
 	const pagesPerStatement = 32
-	const query = "DELETE FROM pages WHERE file = $1 AND last IN (SELECT last FROM pages WHERE file = $1 ORDER BY last DESC LIMIT $2)"
+	const lastPages = "file = $1 AND last IN (SELECT last FROM pages WHERE file = $1 ORDER BY last DESC LIMIT $2)"
 	garbage, gone := s.Garbage(), 0
 	err := s.commit(ctx, s.head, func(tx *transaction) error {
 		for began, more := time.Now(), true; gone < len(garbage) && more; more = time.Since(began) < long {
-			result, err := tx.ExecContext(ctx, query, garbage[gone], pagesPerStatement)
-			if err != nil {
-				return err
-			}
-			if deleted, err := result.RowsAffected(); err != nil {
+			if deleted, err := tx.deleteFrom(ctx, "pages", lastPages, garbage[gone], pagesPerStatement); err != nil {
 				return err
 			} else if deleted < pagesPerStatement {
 				gone++

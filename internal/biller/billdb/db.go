@@ -4,6 +4,7 @@
 package billdb
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 const (
 	followVersion     = 4 // release 0.3
 	levelsVersion     = 5 // release 0.4; also lines, steps with boots and sets, and edition 2 of the rules
-	transcriptVersion = 6 // also the losses of parts
+	transcriptVersion = 6 // also the losses of parts, and counts of rows
 	schemaVersion     = transcriptVersion
 )
 
@@ -154,7 +155,7 @@ var (
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.
 func (db *DB) createSchema(ctx context.Context, tx *transaction) error {
 	tables := strings.ReplaceAll(lastingTables+newColumns+newTables, "{replace}", "")
-	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+"; "+levelsTable+recoveriesTable+dropsColumn+fingerprintColumns+db.ownSince4+db.linesSchema()+"; "+partLossesTable+
+	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+"; "+levelsTable+recoveriesTable+dropsColumn+fingerprintColumns+db.ownSince4+db.linesSchema()+"; "+since5()+
 		fmt.Sprintf("; INSERT INTO biller (id, version, pin, closed_through) VALUES (1, %d, '', 0)", schemaVersion))
 	return err
 }
@@ -180,6 +181,9 @@ func (db *DB) checkVersion(ctx context.Context, writer bool) error {
 	}
 	return nil
 }
+
+// format returns the one that the database had when it was opened, after any upgrade.
+func (db *DB) format() int { return cmp.Or(db.earlier, schemaVersion) }
 
 // precedes reports whether a reader found a format before some version.
 func (db *DB) precedes(version int) bool { return db.earlier != 0 && db.earlier < version }

@@ -191,6 +191,7 @@ func testRuns(t *testing.T, db *DB) {
 		}
 	}
 	testkit.Must(db.sql.Exec("DELETE FROM pages WHERE last = (SELECT min(last) FROM pages WHERE file = 20)"))
+	testkit.Must(db.sql.Exec("UPDATE row_counts SET total = (SELECT count(*) FROM pages) WHERE name = 'pages'")) // so that it still loads
 	for _, some := range [][]int64{locators, locators[:1]} {
 		if err := history.Lookup(store, merged, some, func(int64, []byte) error { return nil }); !errors.Is(err, billing.ErrBadState) {
 			t.Errorf("with a page missing: %v", err)

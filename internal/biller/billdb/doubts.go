@@ -89,16 +89,17 @@ func (db *DB) partLosses(ctx context.Context, from, to event.Time) ([]Window, er
 
 // writePartLosses records those of the parts among some windows, and forgets those of the windows that are now whole.
 func (db *DB) writePartLosses(ctx context.Context, tx *transaction, windows []*core.Window, closedThrough event.Time) error {
-	rows := table{name: "part_losses", onConflict: " ON CONFLICT (window_start) DO UPDATE SET losses = excluded.losses, drops = excluded.drops"}
+	const update = "losses = $2, drops = $3 WHERE window_start = $1"
 	for _, w := range windows {
-		if w.Closed != nil && len(w.Losses)+len(w.Drops) > 0 {
-			rows.add(int64(w.Start), jsonText(append([]Loss{}, w.Losses...)), jsonText(append([]Drop{}, w.Drops...)))
+		if w.Closed == nil || len(w.Losses)+len(w.Drops) == 0 {
+			continue
+		}
+		if err := tx.put(ctx, "part_losses", update, int64(w.Start), jsonText(append([]Loss{}, w.Losses...)), jsonText(append([]Drop{}, w.Drops...))); err != nil {
+			return err
 		}
 	}
-	if _, err := tx.ExecContext(ctx, "DELETE FROM part_losses WHERE window_start < $1", int64(closedThrough)); err != nil {
-		return err
-	}
-	return db.insert(ctx, tx, &rows)
+	_, err := tx.deleteFrom(ctx, "part_losses", "window_start < $1", int64(closedThrough))
+	return err
 }
 
 // aboutRange selects the unresolved entries that bear on the windows in [$1, $2), for the tenant $3 unless that is empty. An entry
@@ -106,7 +107,12 @@ func (db *DB) writePartLosses(ctx context.Context, tx *transaction, windows []*c
 // The entry for dropped leases has no end.
 const aboutRange = `CAST($2 AS BIGINT) > $1 AND ($3 = '' OR tenant IN ($3, '')) AND (window_start >= $1 AND (window_start < $2
 		OR for_window_start < $2 AND (for_window_start >= $1 OR reason NOT IN ('resealed', 'maybe_billed')))
-	OR window_start = (SELECT first_window FROM biller) AND window_start < $1 AND detail = '` + billing.DroppedLeases + `')`
+	OR window_start = (SELECT min(window_start) FROM unresolved WHERE ` + isDroppedLeases + `) AND window_start < $1 AND ` + isDroppedLeases + ")"
+
+const (
+	isDroppedLeases    = "detail = '" + billing.DroppedLeases + "'"
+	droppedLeasesIndex = "CREATE INDEX dropped_leases ON unresolved (window_start) WHERE " + isDroppedLeases
+)
 
 // UnresolvedAbout yields the entries that bear on the same rows as Doubts, also those that a later window has recorded.
 func (db *DB) UnresolvedAbout(ctx context.Context, tenant string, from, to event.Time) iter.Seq2[Unresolved, error] {

@@ -81,9 +81,11 @@ func (db *DB) insertValues(ctx context.Context, tx *transaction, t *table) error
 			for _, row := range rest[:rows] {
 				values = append(values, row...)
 			}
-			if _, err := exec(ctx, values...); err != nil {
+			added, err := affected(exec(ctx, values...))
+			if err != nil {
 				return err
 			}
+			tx.count(t.name, added)
 			rest = rest[rows:]
 		}
 	}

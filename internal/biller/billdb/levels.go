@@ -25,10 +25,8 @@ func (s *Session) newLevels(windows []*core.Window) map[int]int {
 
 // writeLevels never lowers a level, since a recovered cell may show a lower one for a time.
 func writeLevels(ctx context.Context, tx *transaction, levels map[int]int) error {
-	const raise = `INSERT INTO cell_levels VALUES ($1, $2)
-		ON CONFLICT (slot) DO UPDATE SET level = excluded.level WHERE excluded.level > cell_levels.level`
 	for slot, level := range levels {
-		if _, err := tx.ExecContext(ctx, raise, int64(slot), int64(level)); err != nil {
+		if err := tx.put(ctx, "cell_levels", "level = $2 WHERE slot = $1 AND level < $2", int64(slot), int64(level)); err != nil {
 			return err
 		}
 	}

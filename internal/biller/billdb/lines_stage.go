@@ -57,7 +57,11 @@ func (db *DB) stageLines(ctx context.Context, plans []*piecePlan) error {
 		}
 		err := spread.Tasks(stageStreams, stageStreams, func(_, stream int) error {
 			pieces := pieceTable([]*piecePlan{plan}, stream, stageStreams)
-			return db.transact(ctx, nil, func(tx *transaction) error { return db.insert(ctx, tx, pieces) })
+			return db.transact(ctx, nil, func(tx *transaction) error {
+				err := db.insert(ctx, tx, pieces)
+				clear(tx.gained) // keepStaged counts them
+				return err
+			})
 		})
 		if err != nil {
 			return err
@@ -93,6 +97,7 @@ func keepStaged(ctx context.Context, tx *transaction, plan *piecePlan) error {
 	if found != len(plan.pieces) {
 		return fmt.Errorf("it has only %d of the %d pieces of lines that were just written for window %v, as after a failover", found, len(plan.pieces), plan.start)
 	}
+	tx.count("line_pieces", int64(found))
 	return nil
 }
 

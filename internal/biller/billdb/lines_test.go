@@ -220,18 +220,6 @@ func TestBug2270AbandonedPiecesOfAClosedWindowAreNoContradiction(t *testing.T) {
 	load(t, db)
 }
 
-func TestBug2272ARestoreWithoutBothTablesOfLinesIsRefused(t *testing.T) {
-	db := openNew(t, t.TempDir()+"/bills.db")
-	testkit.Check(t, load(t, db).Write(t.Context(), hour(0, rowsWithLines(2)...)))
-	testkit.Must(db.sql.Exec("DELETE FROM line_pieces; DELETE FROM line_batches"))
-	var wrong error
-	if err := db.Check(t.Context()); !errors.Is(err, billing.ErrBadState) {
-		testkit.Check(t, err)
-		wrong = errors.New("it is accepted")
-	}
-	testkit.KnownBug(t, 2272, wrong)
-}
-
 func draftOf(start event.Time, rows []billing.Line) Draft {
 	var builder DraftBuilder
 	for i := range rows {

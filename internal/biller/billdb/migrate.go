@@ -4,6 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
 // since3 is the statements that give the tables of format 3 the present form. A writer's name begins with
@@ -12,6 +15,9 @@ func (d *dialect) since3() string {
 	return `; ALTER TABLE biller ADD guard INTEGER NOT NULL DEFAULT 0
 		CONSTRAINT a_later_release_has_upgraded_the_database CHECK (writer = '' OR writer LIKE (version || ' %'))` + followColumns + d.types.Replace(earlierTables+runHostsTable+d.ownSince3)
 }
+
+// since5 is what format 6 adds.
+func since5() string { return partLossesTable + "; " + droppedLeasesIndex + "; " + rowCountsTable() }
 
 // newWriter returns a name for column `writer` that nobody else has.
 func newWriter() string { return fmt.Sprint(schemaVersion, " ", rand.Text()) }
@@ -40,7 +46,13 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 			return err
 		}
 	}
-	if err := db.upgradeFrom4(ctx, tx, version >= levelsVersion); err != nil || db.dialect != postgres {
+	if err := db.upgradeFrom4(ctx, tx, version >= levelsVersion); err != nil {
+		return err
+	}
+	if err := doubtDropped(ctx, tx); err != nil {
+		return err
+	}
+	if err := tx.beginCounts(ctx); err != nil || db.dialect != postgres {
 		return err
 	}
 	_, err = tx.ExecContext(ctx, shareNewTables)
@@ -82,8 +94,11 @@ func (db *DB) upgradeFrom4(ctx context.Context, tx *transaction, isFormat5 bool)
 	if _, err := tx.ExecContext(ctx, rebase+", version = $1, writer = $2", schemaVersion, newWriter()); err != nil {
 		return err
 	}
-	if _, err := tx.ExecContext(ctx, partLossesTable); err != nil || isFormat5 {
+	if _, err := tx.ExecContext(ctx, since5()); err != nil {
 		return err
+	}
+	if isFormat5 {
+		return db.checkLastLines(ctx, tx)
 	}
 	views := db.dropViews + db.types.Replace(billsView+";"+adjustmentsView+";")
 	_, err := tx.ExecContext(ctx, views+levelsTable+recoveriesTable+dropsColumn+fingerprintColumns+db.ownSince4+db.linesSchema())
@@ -101,7 +116,30 @@ func changeRules(ctx context.Context, tx *transaction) error {
 	for i := 0; i < len(checkpoints) && err == nil; i++ {
 		c := checkpoints[i]
 		c.ChangeRules(h.closedThrough, early.Through)
-		_, err = tx.ExecContext(ctx, "UPDATE checkpoints SET state = $1 WHERE as_of = $2", sealedJSON(c), int64(c.AsOf))
+		err = rewriteCheckpoint(ctx, tx, c)
+	}
+	return err
+}
+
+func rewriteCheckpoint(ctx context.Context, tx *transaction, c *core.Checkpoint) error {
+	_, err := tx.ExecContext(ctx, "UPDATE checkpoints SET state = $1 WHERE as_of = $2", sealedJSON(c), int64(c.Through()))
+	return err
+}
+
+// doubtDropped gives a database that began after retention the doubts that this release would have begun it with.
+// Its cells' levels at that time were not kept. They were 1 if they still are, or if release 0.3 or earlier closed the first window.
+func doubtDropped(ctx context.Context, tx *transaction) error {
+	const wasAtFirstLevel = `SELECT EXISTS (SELECT 1 FROM windows WHERE window_start = $1 AND (fingerprint IS NULL OR NOT EXISTS (SELECT 1 FROM cell_levels)))`
+	h, checkpoints, err := check(ctx, tx)
+	if err != nil || len(checkpoints) == 0 || !checkpoints[0].Truncated {
+		return err
+	}
+	var atFirstLevel bool
+	err = tx.QueryRowContext(ctx, wasAtFirstLevel, int64(h.firstWindow)).Scan(&atFirstLevel)
+	for i := 0; i < len(checkpoints) && err == nil; i++ {
+		c := checkpoints[i]
+		c.SetsDropped, c.Disputes = !atFirstLevel, append(c.Disputes, billing.LeasesDropped(max(h.firstWindow, c.Since)))
+		err = rewriteCheckpoint(ctx, tx, c)
 	}
 	return err
 }

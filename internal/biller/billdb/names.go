@@ -61,8 +61,8 @@ func (s *Session) writeNames(ctx context.Context, tx *transaction, all []Named) 
 		for _, part := range earlier {
 			n.Names.AddAll(part.Names)
 		}
-		const remove = "DELETE FROM part_names WHERE slot = $1 AND window_start >= $2 AND window_start < $3"
-		if _, err := tx.ExecContext(ctx, remove, int64(n.Slot), int64(from), int64(n.To)); err != nil {
+		const takenIn = "slot = $1 AND window_start >= $2 AND window_start < $3"
+		if _, err := tx.deleteFrom(ctx, "part_names", takenIn, int64(n.Slot), int64(from), int64(n.To)); err != nil {
 			return err
 		}
 		rows := namesTable([]Named{n})
@@ -147,7 +147,7 @@ func (db *DB) joinNames(ctx context.Context, tx *transaction) error {
 	if err != nil {
 		return err
 	}
-	if _, err := tx.ExecContext(ctx, "DELETE FROM names WHERE slot = $1 AND window_start >= $2", int64(slot), int64(from)); err != nil {
+	if _, err := tx.deleteFrom(ctx, "names", "slot = $1 AND window_start >= $2", int64(slot), int64(from)); err != nil {
 		return err
 	}
 	return db.insert(ctx, tx, namesTable([]Named{joined}))
@@ -214,6 +214,9 @@ func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 	}
 	if db.released {
 		return Record{Closed: closed.Tenants, Level: level}, errors.New("the database is from before billers kept the names of their events")
+	}
+	if err := checkCounts(ctx, db.sql, db.format(), countedTables); err != nil {
+		return Record{Closed: closed.Tenants, Level: level}, err
 	}
 	named, err := readNames(ctx, db.sql, slot, event.Unset)
 	if err != nil {

@@ -130,7 +130,8 @@ var snapshot = &sql.TxOptions{ReadOnly: true, Isolation: sql.LevelRepeatableRead
 // transaction keeps its connection, for what only the driver can do.
 type transaction struct {
 	*sql.Tx
-	conn *sql.Conn
+	conn   *sql.Conn
+	gained map[string]int64 // rows, by table
 }
 
 // transact does work in one transaction. When it returns nil, the writes are durable in the
@@ -153,6 +154,9 @@ func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*t
 	}
 	if err == nil {
 		err = work(tx)
+	}
+	if err == nil {
+		err = tx.writeCounts(ctx)
 	}
 	if err == nil && options != snapshot {
 		err = db.file.CountCommit(ctx, tx.Tx)

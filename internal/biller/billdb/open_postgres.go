@@ -50,7 +50,8 @@ func copyIn(ctx context.Context, tx *transaction, t *table) error {
 		return row, failure
 	}
 	return tx.conn.Raw(func(conn any) error {
-		_, err := conn.(*stdlib.Conn).Conn().CopyFrom(ctx, pgx.Identifier{t.name}, t.columns, pgx.CopyFromFunc(nextRow))
+		added, err := conn.(*stdlib.Conn).Conn().CopyFrom(ctx, pgx.Identifier{t.name}, t.columns, pgx.CopyFromFunc(nextRow))
+		tx.count(t.name, added)
 		return cmp.Or(failure, err)
 	})
 }

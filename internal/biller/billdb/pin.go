@@ -128,7 +128,7 @@ func (db *DB) AddCell(ctx context.Context, was Pin, c Cell, start cell.Cursor, e
 		}
 		c.From = reach.Settled
 		pin.Cells = append(pin.Cells, c)
-		if _, err := tx.ExecContext(ctx, "DELETE FROM checkpoints"); err != nil {
+		if _, err := tx.deleteFrom(ctx, "checkpoints", "true"); err != nil {
 			return err
 		}
 		var widened []*core.Checkpoint

@@ -26,8 +26,8 @@ func (s *Session) loadRecoveries(ctx context.Context, q querier) error {
 	return err
 }
 
-// newRecoveries returns the recoveries that some windows know of and the database lacks, by slot and as rows.
-func (s *Session) newRecoveries(windows []*core.Window) (map[int]core.Recovery, *table) {
+// newRecoveries returns the recoveries that some windows know of and the database lacks, by slot.
+func (s *Session) newRecoveries(windows []*core.Window) map[int]core.Recovery {
 	fresh := map[int]core.Recovery{}
 	for _, w := range windows {
 		for slot, r := range w.Recoveries {
@@ -36,9 +36,14 @@ func (s *Session) newRecoveries(windows []*core.Window) (map[int]core.Recovery, 
 			}
 		}
 	}
-	rows := &table{name: "cell_recoveries", onConflict: " ON CONFLICT (slot) DO UPDATE SET life = excluded.life, closed = excluded.closed"}
-	for slot, r := range fresh {
-		rows.add(int64(slot), int64(r.Life), jsonText(r.Closed))
+	return fresh
+}
+
+func writeRecoveries(ctx context.Context, tx *transaction, recoveries map[int]core.Recovery) error {
+	for slot, r := range recoveries {
+		if err := tx.put(ctx, "cell_recoveries", "life = $2, closed = $3 WHERE slot = $1", int64(slot), int64(r.Life), jsonText(r.Closed)); err != nil {
+			return err
+		}
 	}
-	return fresh, rows
+	return nil
 }

@@ -1,7 +1,6 @@
 package billdb
 
 import (
-	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -72,7 +71,7 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 		if err := s.load(ctx, tx, event.MaxTime); err != nil {
 			return err
 		}
-		return db.checkDetails(ctx, tx, cmp.Or(db.earlier, schemaVersion), event.Unset)
+		return db.checkDetails(ctx, tx, db.format(), event.Unset, countedTables)
 	})
 	if err != nil {
 		return nil, err
@@ -160,7 +159,7 @@ func (s *Session) Rewind(ctx context.Context) error {
 	}
 	base := s.Base()
 	err := s.commit(ctx, s.head, func(tx *transaction) error {
-		_, err := tx.ExecContext(ctx, "DELETE FROM checkpoints WHERE as_of <> $1", int64(base.Through()))
+		_, err := tx.deleteFrom(ctx, "checkpoints", "as_of <> $1", int64(base.Through()))
 		return err
 	})
 	if err == nil {
@@ -299,7 +298,7 @@ func (db *DB) Check(ctx context.Context) error {
 		if _, _, err = check(ctx, tx); err != nil {
 			return err
 		}
-		return db.checkDetails(ctx, tx, cmp.Or(db.earlier, schemaVersion), event.Unset)
+		return db.checkDetails(ctx, tx, db.format(), event.Unset, billedTables)
 	})
 }
 

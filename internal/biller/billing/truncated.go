@@ -13,9 +13,14 @@ import (
 // If the first event that it has of one comes after Since, the time up to that may be owed. Any term
 // that such a sandbox has not given since may have been in its claim.
 
-// DroppedLeases is the Detail of an entry in such a Book's first window. It stands for the sandboxes that have no retained event, and a
+// DroppedLeases is the Detail of an entry that such a Book has once. It stands for the sandboxes that have no retained event, and a
 // lease that still runs. Nothing says whether there is any, or for how long.
 const DroppedLeases = "a sandbox with a long lease and no retained event is not charged"
+
+// LeasesDropped returns that entry, given the Book's first window.
+func LeasesDropped(first event.Time) Unresolved {
+	return Unresolved{For: first, Reason: BeforeHistory, Detail: DroppedLeases}
+}
 
 // lacksBeginning reports whether an arrival shows that a sandbox ran, and none of w.steps says since when.
 func (w *worker) lacksBeginning(arrivals []fold.Arrival, verdict *rules.Verdict) bool {

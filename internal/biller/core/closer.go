@@ -150,7 +150,7 @@ func (c *Closer) begin(s *Sealed) (*Checkpoint, error) {
 	if c.book.Truncated {
 		c.book.Since = s.Start
 		c.book.SetsDropped = slices.ContainsFunc(s.cells, func(c sealedCell) bool { return c.opening.Watermark != event.Unset && c.opening.Level >= 2 })
-		c.carry(billing.Unresolved{For: max(c.From, s.Start.Window(c.Window)), Reason: billing.BeforeHistory, Detail: billing.DroppedLeases})
+		c.carry(billing.LeasesDropped(max(c.From, s.Start.Window(c.Window))))
 	}
 	c.note(s, func(c *sealedCell) cell.Cursor { return c.before })
 	first, _, err := c.Checkpoint()

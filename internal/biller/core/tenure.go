@@ -12,7 +12,7 @@ import (
 type Tenure struct {
 	// From is set for a cell that was added to a database in use.
 	From event.Time `json:"from,omitzero"`
-	// Until is set for one that was dropped. No checkpoint is earlier, so the cell is never read again.
+	// Until is set for one that was dropped. No checkpoint is earlier, so the cell need not be read again.
 	Until event.Time `json:"until,omitzero"`
 	// Lost says that it was destroyed instead, and that checkpoints may be earlier. Only the windows
 	// before Whole were closed with all its events.

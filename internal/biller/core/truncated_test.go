@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,8 +10,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
-	"github.com/larchpoint/plimsoll/reader"
 )
 
 // billWithFrom bills some events. Retention has dropped all before second 0, and the database begins with the window at 60.
@@ -273,22 +270,3 @@ func TestP9ASandboxWhoseDimensionsMayHaveBeenDroppedIsUnresolved(t *testing.T) {
 }
 
 // Release 0.4.0 saved neither SetsDropped nor the entry about leases.
-func TestBug2273DroppedSizesAreUnresolvedInADatabaseThatAnEarlierReleaseBegan(t *testing.T) {
-	x := newTrial(t, billingtest.Parse("a 200 wake size=1 memory_mib=1; a 210 reap", time.Minute), 1)
-	x.oldest, x.oldestLevel, x.config.From = billingtest.Start, 2, billingtest.Start.Add(time.Minute)
-	all := x.cells[0]
-	x.cells[0] = all[:1+slices.IndexFunc(all, func(p reader.Page) bool { return p.Watermark >= x.config.From })]
-	testkit.Check(t, x.finish().Save())
-	for _, c := range x.db.Checkpoints {
-		c.SetsDropped, c.Disputes = false, nil
-	}
-	x.cells[0] = all
-	x.finish()
-	var wrong error
-	if !slices.ContainsFunc(x.db.Windows, func(w *core.Window) bool {
-		return slices.ContainsFunc(w.Unresolved, func(u billing.Unresolved) bool { return u.Reason == billing.UnknownSize })
-	}) {
-		wrong = errors.New("the woken sandbox is not listed")
-	}
-	testkit.KnownBug(t, 2273, wrong)
-}

@@ -137,3 +137,6 @@ func must(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+// ToFormat5 is the statements that give a new database the tables of release 0.4.
+const ToFormat5 = "DROP TABLE part_losses; DROP TABLE row_counts; DROP INDEX dropped_leases; UPDATE biller SET version = 5, writer = ''; "
