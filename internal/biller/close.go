@@ -216,6 +216,7 @@ func (c *closing) keepUp() error {
 		}
 	}
 	c.atLeisure.Store(idle && !hushed)
+	c.unhushed.Store(!hushed)
 	if hushed {
 		return nil
 	}

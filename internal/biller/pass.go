@@ -52,6 +52,7 @@ type pass struct {
 	// stage is reading a backlog, and the size of the open slices.
 	atLeisure, backlogged atomic.Bool
 	openBytes             atomic.Int64
+	unhushed              atomic.Bool   // whether the closing stage leads, and no window's end is near
 	wake                  chan struct{} // the folding stage
 }
 

@@ -30,6 +30,18 @@ type drafting struct {
 // mayDraft reports whether a preview would now delay neither a close nor the reading of a backlog.
 func (p *pass) mayDraft() bool { return p.atLeisure.Load() && !p.backlogged.Load() }
 
+// mustDraft reports whether a preview that was due at a time has waited long enough for a biller that is never idle.
+func (d *drafting) mustDraft(dueAt time.Time) bool {
+	const perShare, longest = time.Second, time.Minute
+	return time.Since(dueAt) > min(time.Duration(d.shares())*perShare, longest) && d.unhushed.Load() && !d.backlogged.Load()
+}
+
+// shares returns how many a preview would have now.
+func (d *drafting) shares() int {
+	const bytesPerShare, most = 8 << 20, 256
+	return int(min((d.book.Bytes()+d.openBytes.Load())/bytesPerShare+1, most))
+}
+
 // run stores the rows itself, so that no window waits for them in the writer.
 func (d *drafting) run(ctx context.Context) error {
 	if d.awaitsCell() { // the stored rows have that cell's usage, which a preview would lack
@@ -45,7 +57,7 @@ func (d *drafting) run(ctx context.Context) error {
 			dueAt = time.Time{}
 		}
 		wasLevel = level
-		if time.Now().Before(dueAt) || !d.mayDraft() {
+		if time.Now().Before(dueAt) {
 			continue
 		}
 		drafts, took, err := d.draft(ctx)
@@ -75,22 +87,28 @@ func restAfter(took, last time.Duration) time.Duration {
 
 // draft previews the tenants in shares, so that it needs little memory and can pause for a close.
 func (d *drafting) draft(ctx context.Context) (drafts []billdb.Draft, took time.Duration, err error) {
-	const bytesPerShare, mostShares, pause = 8 << 20, 256, 20 * time.Millisecond
+	const pause = 20 * time.Millisecond
 	builders := map[event.Time]*billdb.DraftBuilder{}
-	q := billing.Question{Until: d.intake.Shown() + 1, Windows: billdb.MaxDrafts, Workers: (runtime.GOMAXPROCS(0) + 3) / 4}
+	q := billing.Question{Windows: billdb.MaxDrafts, Workers: (runtime.GOMAXPROCS(0) + 3) / 4}
 	q.Visit = func(window event.Time, row *billing.Line) error {
 		if builders[window] == nil {
 			builders[window] = new(billdb.DraftBuilder)
 		}
 		return builders[window].Add(row)
 	}
-	shares := int(min((d.book.Bytes()+d.openBytes.Load())/bytesPerShare+1, mostShares))
+	dueAt := time.Now()
 	var first billing.Answer // the later shares reach at least as far
-	for share := range shares {
-		for !d.mayDraft() && clock.Sleep(ctx, pause) {
+	for share, shares := 0, 1; share < shares; share++ {
+		for !d.mayDraft() && !d.mustDraft(dueAt) && clock.Sleep(ctx, pause) {
+			if d.backlogged.Load() { // whose windows go first too
+				dueAt = time.Now()
+			}
 		}
 		if err := ctx.Err(); err != nil {
 			return nil, took, err
+		}
+		if share == 0 {
+			q.Until, shares = d.intake.Shown()+1, d.shares()
 		}
 		began := time.Now()
 		q.Wanted = tags.Share(share, shares)

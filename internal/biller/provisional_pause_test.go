@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -36,6 +37,27 @@ func TestAPreviewWaitsForABacklogAndForAClose(t *testing.T) {
 			if !errors.Is(err, c.want) {
 				t.Errorf("%+v gives %v", c, err)
 			}
+		}
+	})
+}
+
+func TestBug2113APreviewDoesNotWaitForEverForABusyBiller(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, config := steady(), tempDB(t)
+		config.OnClosed = func(_, _ event.Time) { time.Sleep(time.Second) } // so some window always waits for the writer
+		db, c := openDB(t, mustExist(t, config.DB)), &gatedCell{fakeCell: cellsOf(h, 1)[0]}
+		c.through.Store(int64(minute(3)))
+		defer testkit.Background(t, func(ctx context.Context) error {
+			_ = run(ctx, config, []source{c}) // a failure leaves no rows
+			return nil
+		})()
+		for n := range 30 {
+			time.Sleep(300 * time.Millisecond)
+			c.through.Store(int64(minute(4 + n)))
+		}
+		if through := testkit.Must(db.ProvisionalThrough(t.Context())); through < minute(20) {
+			t.Errorf("the provisional rows end at %v", through)
 		}
 	})
 }
