@@ -217,6 +217,7 @@ type Status struct {
 	Detail        string   `json:"detail,omitzero"`       // why it does not serve, and the remedy
 	Room          Room     `json:"room,omitzero"`         // only the leader knows
 	Unconfirmed   bool     `json:"unconfirmed,omitzero"`  // the cell was recovered, and waits for `cell recover --confirm`
+	DroppedBy     string   `json:"dropped_by,omitzero"`   // the biller that has dropped the cell, while it refuses new hosts
 	Version       string   `json:"version,omitzero"`      // the release that the replica runs
 	ShipVersion   int      `json:"ship_version,omitzero"` // of the protocol that it speaks with hosts
 	// Level is the cell's level, as far as this replica has applied the log. Releases before 0.4 give none, which means FirstLevel.

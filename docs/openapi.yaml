@@ -1147,6 +1147,7 @@ components:
         life: {type: string, description: Changes at each recovery.}
         room: {type: string, enum: [ample, reserve, full], description: Only the leader gives it.}
         unconfirmed: {type: boolean, description: "The cell was recovered, and waits to be confirmed."}
+        dropped_by: {type: string, description: "The biller that has dropped the cell, while it refuses new hosts."}
         window_seconds: {type: integer}
         replicas: {type: array, nullable: true, items: {type: string}}
         version: {type: string, description: The release that the replica runs.}

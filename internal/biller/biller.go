@@ -38,6 +38,8 @@ type Config struct {
 	// AddCells names those of Cells that the database is to bill, if it does not yet. DropCells names those
 	// that it is to stop billing, once their hosts have left and all of them is billed.
 	AddCells, DropCells []string
+	// ResumeCells names those that were dropped, and are to be billed again.
+	ResumeCells []string
 	// LostCells names those that are destroyed, with no archive. They are dropped at once, as declared losses.
 	LostCells []string
 	// Name is the reader to register as. The default is made up once for each database.

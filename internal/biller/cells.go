@@ -114,6 +114,7 @@ func (b *biller) hear(ctx context.Context) error {
 			return err
 		}
 		awaited := slices.ContainsFunc(b.AddCells, func(name string) bool { return !b.roll.hasName(name) && !droppedByName(pin, name) })
+		awaited = awaited || slices.ContainsFunc(b.ResumeCells, func(name string) bool { return !b.roll.hasName(name) })
 		if !awaited && (b.roll.lacksOnlyDropped(pin, b.LostCells) || b.mayStartWithout(pin)) {
 			break
 		}
@@ -151,7 +152,7 @@ func (b *biller) identify(ctx context.Context) (err error) {
 	}
 	b.announceDropped(was)
 	b.window, b.Name = b.pin.Window(), cmp.Or(b.Name, b.pin.Reader)
-	for _, check := range []func() error{b.checkBilled, b.checkAdded, b.checkDropped, b.checkLost} {
+	for _, check := range []func() error{b.checkBilled, b.checkAdded, b.checkDropped, b.checkLost, b.checkResumed} {
 		if err := check(); err != nil {
 			return err
 		}
@@ -180,6 +181,10 @@ func (b *biller) identify(ctx context.Context) (err error) {
 		}
 		b.sources = append(b.sources, s)
 	}
+	if slot := slices.IndexFunc(b.pin.Cells, b.isToBeResumed); slot >= 0 {
+		return cmp.Or(b.resumeCell(ctx, slot), errRepinned)
+	}
+	b.ResumeCells = nil // another biller may drop them again
 	return nil
 }
 
@@ -230,7 +235,7 @@ func (b *biller) checkAdded() error {
 		wanted, billed := slices.Contains(b.AddCells, c.Name), b.pin.Slot(c.ID) >= 0
 		switch {
 		case wanted && b.pin.HasDropped(c.ID):
-			b.Log.Warn("--add-cell names a cell that was dropped, which is for good; it is not billed", "cell", c.Name)
+			b.Log.Warn("--add-cell names a cell that was dropped; it is not billed without --resume-cell", "cell", c.Name)
 		case billed:
 		case slices.ContainsFunc(taken, func(other billdb.Cell) bool { return other.Name == c.Name }):
 			return fmt.Errorf("the database does not bill cell %q (id %d), and has another cell of that name; check its --store, or give a new cell a name of its own", c.Name, c.ID)

@@ -182,21 +182,32 @@ func (d *departure) checkManifest(ctx context.Context, base event.Time) error {
 
 // checkTail fails if the cell has an event that the base checkpoint lacks.
 func (d *departure) checkTail(ctx context.Context, base event.Time) error {
-	latest := event.Unset
-	err := d.readSince(ctx, d.slot, base, reader.StreamOptions{}, func(page *reader.Page) error {
-		defer page.Release()
-		for _, batch := range page.Batches {
-			if batch.Len() > 0 {
-				latest = max(latest, slices.Max(batch.Times))
-			}
-		}
-		return nil
-	})
-	if !errors.Is(err, io.EOF) {
+	_, latest, err := d.eventsSince(ctx, d.slot, base)
+	if err != nil {
 		return err
 	}
 	d.until = max(base, latest+1)
 	return d.checkBase(base)
+}
+
+// eventsSince returns the times of a cell's first and last events from a time on, or else MaxTime and Unset.
+func (b *biller) eventsSince(ctx context.Context, slot int, since event.Time) (first, last event.Time, err error) {
+	first = event.MaxTime
+	err = b.readSince(ctx, slot, since, reader.StreamOptions{}, func(page *reader.Page) error {
+		defer page.Release()
+		for _, batch := range page.Batches {
+			for i := range batch.Len() {
+				if t := batch.Times[i]; t >= since {
+					first, last = min(first, t), max(last, t)
+				}
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return first, last, err
 }
 
 func (d *departure) checkBase(base event.Time) error {

@@ -80,6 +80,8 @@ type tallyCmd struct {
 	ByTenant bool     `help:"Close a tenant's window once it is final in every cell, even while an absent host holds others. It gains only if hosts run with --grants."`
 	AddCell  []string `help:"Start to bill this cell, which a --store names. It must have no event in a window that has closed. Repeat it for several." placeholder:"NAME"`
 	DropCell []string `help:"Stop billing this cell, once its hosts have left and all of it is billed. Keep its --store until then. Repeat it for several." placeholder:"NAME"`
+	// ResumeCell has no gain to measure. It is never taken from a file, where it would undo a later drop.
+	ResumeCell []string `help:"Bill this dropped cell again, before you let a host return to it. Repeat it for several." placeholder:"NAME" typed:""`
 	// LostCell lets the other cells' bills go on, and has no gain to measure. It names none by default because the
 	// cell's unbilled usage is given up for good. See journal/bugs/bug-125-a-destroyed-cell-cannot-be-dropped.md.
 	LostCell   []string  `help:"Give up this cell, which is destroyed and has no archive. The windows that lack its events record the loss. Repeat it for several." placeholder:"NAME"`
@@ -148,7 +150,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	config := biller.Config{DB: cmd.DB, From: cmd.From, ByTenant: cmd.ByTenant, Memory: int64(*cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
-	config.History = cmd.History
+	config.History, config.ResumeCells = cmd.History, cmd.ResumeCell
 	config.AddCells, config.DropCells, config.LostCells = cmd.AddCell, cmd.DropCell, cmd.LostCell
 	for _, replicas := range cmd.cells() {
 		client, err := reader.Open(reader.Options{Replicas: replicas, TLSDir: cmd.TLSDir, Insecure: cmd.Insecure})

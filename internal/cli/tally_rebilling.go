@@ -29,6 +29,9 @@ func (cmd *tallyCmd) checkNewDB(ctx context.Context, network *link.Net, log *slo
 	for _, replicas := range cmd.cells() {
 		client := cellclient.New(network, replicas)
 		group.Go(func() error {
+			if err := checkNotDropped(ctx, client); err != nil {
+				return err
+			}
 			return checkOtherDatabases(ctx, cmd.From, log, func() ([]cell.ReaderStatus, error) {
 				var reply struct{ Readers []cell.ReaderStatus }
 				err := client.Call(ctx, http.MethodGet, "/v1/readers", nil, &reply)
@@ -37,6 +40,21 @@ func (cmd *tallyCmd) checkNewDB(ctx context.Context, network *link.Net, log *slo
 		})
 	}
 	return group.Wait()
+}
+
+// checkNotDropped refuses a cell whose sandboxes another database goes on charging.
+func checkNotDropped(ctx context.Context, client *cellclient.Client) error {
+	for {
+		var status cell.Status
+		err := client.Call(ctx, http.MethodGet, "/v1/status", nil, &status)
+		if status.DroppedBy != "" {
+			return fmt.Errorf("the database of %s has dropped cell %s, and still charges its leases. To bill a host that returns, "+
+				"start that database's biller with --resume-cell %[2]s. To bill the cell apart all the same, start once with --new-db", status.DroppedBy, status.Cell)
+		}
+		if cell.CodeOf(err) != cell.Unavailable || !clock.Sleep(ctx, time.Second) {
+			return err
+		}
+	}
 }
 
 // checkOtherDatabases looks at the databases that have billed a cell beyond a time. If there are any, it waits until one has shown that its biller runs.

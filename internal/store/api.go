@@ -59,7 +59,7 @@ func (s *server) status(w http.ResponseWriter, _ *http.Request) {
 	if fault := s.Net.TLSFault(); fault != nil {
 		status.Detail = strings.TrimPrefix(status.Detail+"; "+fault.Error(), "; ")
 	}
-	status.Unconfirmed = p.unconfirmed
+	status.Unconfirmed, status.DroppedBy = p.unconfirmed, p.droppedBy
 	if load := s.load.Load(); load != nil {
 		status.Room = load.Room
 	}

@@ -86,6 +86,7 @@ type progress struct {
 	watermark          event.Time
 	serving            error // as intake.Core.Serving
 	unconfirmed        bool
+	droppedBy          string
 	confirmedLife      uint64 // the life that the log has reached, or zero if that is unconfirmed
 	producers, windows int    // in the minimum, and open
 }
@@ -210,7 +211,7 @@ func (s *server) applied(_ uint64, e *entry.Entry) {
 	l, _ := s.core.Ledger()
 	p := &progress{
 		watermark: l.Watermark(), serving: s.core.Serving(),
-		unconfirmed: l.Unconfirmed(), producers: len(l.Minimum()), windows: l.OpenWindows(),
+		unconfirmed: l.Unconfirmed(), droppedBy: l.DroppedBy(), producers: len(l.Minimum()), windows: l.OpenWindows(),
 	}
 	if !p.unconfirmed {
 		p.confirmedLife = l.Life().GetId()

@@ -157,6 +157,18 @@ func (db *DB) DropCell(ctx context.Context, was Pin, slot int, until event.Time)
 	})
 }
 
+// ResumeCell undoes DropCell, for a cell that will never have an event between its drop and empty. It reports
+// false, and changes nothing, if the database has billed more than that or has other cells.
+func (db *DB) ResumeCell(ctx context.Context, was Pin, slot int, empty event.Time) (bool, error) {
+	return db.repin(ctx, was, func(_ *transaction, pin *Pin, reach Reach, _ []*core.Checkpoint) error {
+		if max(reach.Settled, reach.Last) > empty {
+			return errMoved
+		}
+		pin.Cells[slot].Until = event.Unset
+		return nil
+	})
+}
+
 // LoseCell ends the tenure of a cell that was destroyed before now. It reports false, and changes
 // nothing, if the database has other cells.
 func (db *DB) LoseCell(ctx context.Context, was Pin, slot int, now event.Time) (bool, error) {

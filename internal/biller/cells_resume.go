@@ -1,0 +1,76 @@
+package biller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// A host may return to a cell that was dropped. Only the database that dropped the cell can bill it rightly,
+// since that one has gone on charging the leases of the host's sandboxes.
+
+func (b *biller) isToBeResumed(c billdb.Cell) bool {
+	return c.Dropped() && slices.Contains(b.ResumeCells, c.Name)
+}
+
+// checkResumed refuses what is not one cell of the database that can be read again.
+func (b *biller) checkResumed() error {
+	for _, name := range b.ResumeCells {
+		switch c, err := b.pinnedAs("--resume-cell", name); {
+		case err != nil:
+			return err
+		case c.Lost:
+			return fmt.Errorf("--resume-cell %s: that cell was given up as destroyed, so windows have closed without its events", name)
+		case b.roll.find(c.ID) < 0:
+			return fmt.Errorf("--resume-cell %s: no --store names that cell", name)
+		case slices.Contains(b.DropCells, name):
+			return fmt.Errorf("--resume-cell %s: take that cell out of --drop-cell first", name)
+		}
+	}
+	return nil
+}
+
+// resumeCell has the database bill a dropped cell again. It returns nil also if another biller has changed the cells meanwhile.
+func (b *biller) resumeCell(ctx context.Context, slot int) error {
+	c := b.pin.Cells[slot]
+	b.sources[slot] = b.roll.heard[b.roll.find(c.ID)].source
+	b.Log.Info("resuming a cell, once its watermark has passed all that is billed", "cell", c.Name)
+	for {
+		resumed, err := b.tryResuming(ctx, slot)
+		if err != nil {
+			return fmt.Errorf("--resume-cell %s: %w", c.Name, err)
+		}
+		if resumed {
+			b.Log.Info("resumed a cell; let its hosts in with `DELETE /v1/cell/dropped`", "cell", c.Name)
+		}
+		if moved, err := b.pinHasMoved(ctx); moved || err != nil {
+			return err
+		}
+		clock.Sleep(ctx, pinInterval/10)
+	}
+}
+
+// tryResuming reports false if the cell's watermark is behind the database.
+func (b *biller) tryResuming(ctx context.Context, slot int) (bool, error) {
+	w, err := b.sources[slot].Watermark(ctx) // first, since any event that the reading misses is then at this time or later
+	if err != nil {
+		return false, err
+	}
+	first, _, err := b.eventsSince(ctx, slot, b.pin.Cells[slot].Until)
+	if err != nil {
+		return false, err
+	}
+	reach, err := query(ctx, b, b.db.Reach)
+	if err != nil {
+		return false, err
+	}
+	if first < max(reach.Settled, reach.Last) {
+		return false, fmt.Errorf("it has taken an event at %v, since it was dropped; nothing was changed. Bill it with a --db of its own", first)
+	}
+	return query(ctx, b, func(ctx context.Context) (bool, error) {
+		return b.db.ResumeCell(ctx, b.pin, slot, min(first, w.Watermark))
+	})
+}
