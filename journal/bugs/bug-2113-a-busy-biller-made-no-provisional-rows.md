@@ -1,11 +1,13 @@
 # Bug 2113: a saturated biller made no provisional rows
 
-**Open.** Found by CI, in a test that froze the leading biller in each of its transactions.
+**Found by** CI, in a test that froze the leading biller in each of its transactions.
 
 **Showed.** The test "gave up waiting for new provisional rows" under the race detector.
 
-**What was fixed.** Bugs 2035 and 2036 each gave that symptom. Their own tests freeze and cut off a leader as it stores provisional rows, and held 20 times under the race detector.
+**Cause.** Bugs 2035 and 2036 each gave that symptom. So did a third cause: a preview waited for a moment when no slice and no window was queued. A biller whose commits take as long as its windows never has one.
 
-**What is left.** With those fixes the test passed four runs. It failed a fifth, on saturated cores, before anything had been frozen. The likely cause is that a biller makes provisional rows only when it is idle, and that one never was. That is not proven. No closed window was late or wrong.
+**Fix.** A preview waits for such a moment only a second for each 8 MiB of state, and at most a minute. It still gives way to a backlog, and to the last seconds of a window.
 
-**Test.** None. The test was never part of a release, and it fails too rarely to be marked as an expected failure.
+**Cost.** A saturated biller spends up to a twentieth of its time on previews, as an idle one does.
+
+**Test.** `TestBug2113APreviewDoesNotWaitForEverForABusyBiller`, in simulated time.
