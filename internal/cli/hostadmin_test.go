@@ -66,3 +66,20 @@ func TestBug2070ADiskIsKeptWhileAnotherEpochMayBeOnIt(t *testing.T) {
 		}
 	}
 }
+
+func TestBug2070OnlyARunningAgentShowsThatALaterEpochIsElsewhere(t *testing.T) {
+	for name, c := range map[string]struct {
+		first cell.Host
+		want  event.Epoch
+	}{
+		"running":       {cell.Host{State: cell.StateLive, Connected: true}, 2},
+		"away":          {cell.Host{State: cell.StateLive}, 1},
+		"forked":        {cell.Host{State: cell.StateLive, Reason: cell.Forked}, 1},
+		"being adopted": {cell.Host{State: cell.StateFenced, Connected: true}, 1},
+	} {
+		c.first.Epoch = 1
+		if got := newestBeside(c.first, []cell.Host{c.first, {Producer: event.Producer{Epoch: 2}}}); got != c.want {
+			t.Errorf("%s: the epochs up to %d are passed over", name, got)
+		}
+	}
+}

@@ -105,7 +105,7 @@ type target struct {
 	admin hostAdmin
 	whole bool        // it was named with no epoch
 	left  event.Epoch // the one that was named, if its journal has since gone on to this one
-	// newest is the last epoch that the host had while this one was still open. None up to there can follow this one.
+	// newest is the result of newestBeside, from before the command changed anything.
 	newest event.Epoch
 	err    error
 }
@@ -135,14 +135,19 @@ func (s *hostSet) targets(ctx context.Context, c *console, choose chooser) ([]*t
 			failures = append(failures, err)
 		} else if !seen[h.Producer] {
 			seen[h.Producer] = true
-			t := &target{Host: h, admin: hostAdmin{&s.storeFlags, c, p.Host}, whole: p.Epoch == 0, newest: h.Epoch}
-			if all := epochs[p.Host]; inMinimum(h) && !h.Closed {
-				t.newest = all[len(all)-1].Epoch
-			}
-			targets = append(targets, t)
+			targets = append(targets, &target{Host: h, admin: hostAdmin{&s.storeFlags, c, p.Host}, whole: p.Epoch == 0, newest: newestBeside(h, epochs[p.Host])})
 		}
 	}
 	return targets, errors.Join(failures...)
+}
+
+// newestBeside returns the host's last epoch if h's journal is still running under h, which shows that no epoch up to
+// there has taken its place on the disk. Otherwise it returns h's own.
+func newestBeside(h cell.Host, epochs []cell.Host) event.Epoch {
+	if h.State == cell.StateLive && h.Connected && !h.Closed && h.Reason != cell.Forked { // an adopted epoch is fenced
+		return epochs[len(epochs)-1].Epoch
+	}
+	return h.Epoch
 }
 
 func sharedPrefix(a, b string) string {

@@ -40,13 +40,14 @@ func (f *metricsFlags) checkMetrics(security netFlags) error {
 
 // serveBeside runs a service, and serves its metrics, its health and any pages for as long as it runs.
 func (f *metricsFlags) serveBeside(ctx context.Context, security netFlags, registry *prometheus.Registry, ready func() error, service func(context.Context) error, pages ...func(*http.ServeMux)) error {
-	f.probes.SetReady(ready)
-	if f.MetricsListen == "" {
-		return service(ctx)
-	}
 	network, err := link.New(link.Options{TLSDir: security.TLSDir, Insecure: security.Insecure, LocalGroup: f.pagesGroup, MaxConnections: maxScrapers + f.followers})
 	if err != nil {
 		return err
+	}
+	readyToServe := func() error { return errors.Join(ready(), network.TLSFault()) }
+	f.probes.SetReady(readyToServe)
+	if f.MetricsListen == "" {
+		return service(ctx)
 	}
 	listener, err := network.Listen(f.MetricsListen)
 	if err != nil {
@@ -56,8 +57,6 @@ func (f *metricsFlags) serveBeside(ctx context.Context, security netFlags, regis
 	network.Register(registry)
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
-	readyToServe := func() error { return errors.Join(ready(), network.TLSFault()) }
-	f.probes.SetReady(readyToServe)
 	httpapi.Health(mux, readyToServe, registry)
 	for _, mount := range pages {
 		mount(mux)
