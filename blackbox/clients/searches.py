@@ -179,23 +179,11 @@ def run(n: Node) -> None:
         elif "to" not in q or q["to"] > pages[-1][1] or n.retain and "from" not in q:
             span = {"cursor": random.choice(pages[: e["page"] + 1])[0], "until": random.choice(pages[e["page"] :])[0]}
         t0 = n.now()
-        r = subprocess.run(
-            [
-                n.bin,
-                "read",
-                "--store",
-                ",".join(n.stores),
-                "--tls-dir",
-                n.tls + "/watcher",
-                "--format",
-                form,
-                "-o",
-                out,
-                *(f"--{k}={v}" for k, v in (spelled(q) | span).items()),
-            ],
-            capture_output=True,
-            text=True,
-        )
+        command = [n.bin, "read", "--store", ",".join(n.stores), "--tls-dir", n.tls + "/watcher", "--format", form]
+        command += ["-o", out, *(f"--{k}={v}" for k, v in (spelled(q) | span).items())]
+        r = subprocess.run(command, capture_output=True, text=True)
+        if "window" not in q and "read it with --resealed" in r.stderr:
+            r = subprocess.run([*command, "--resealed"], capture_output=True, text=True)
         made = os.path.exists(out)
         log(
             k="export",

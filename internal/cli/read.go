@@ -28,7 +28,7 @@ type readCmd struct {
 	Window string `help:"Only the sealed window that starts at this RFC 3339 time. It is checked against its manifest." placeholder:"START"`
 	// Resealed lets the hours of a recovery be exported, and has no gain to measure. It is off so that nobody bills
 	// such a window twice or differently. Turn it on to inspect one. See journal/89-what-the-audit-excuses.md.
-	Resealed   bool          `help:"Also read a --window that was sealed again after its cell was recovered. It may differ from what was billed."`
+	Resealed   bool          `help:"Also read a window that was sealed again after its cell was recovered. It may differ from what was billed."`
 	From       event.Time    `help:"Only events at or after this time." placeholder:"TIME"`
 	To         event.Time    `help:"Only events before this time. With --follow, stop once the watermark has reached it." placeholder:"TIME"`
 	Host       string        `help:"Only this host's events." placeholder:"H"`
@@ -104,8 +104,8 @@ func (r *readCmd) selection(c *console) (o reader.StreamOptions, start event.Tim
 		return o, 0, checkRange(r.From, r.To)
 	case r.Format == "parquet" && r.Output == "" && onTerminal(c.Out):
 		return o, 0, usagef("Parquet is binary: give --output FILE or redirect the output")
-	case r.Resealed && r.Window == "":
-		return o, 0, usagef("--resealed goes with --window")
+	case r.Resealed && r.Window == "" && r.From+r.To == event.Unset:
+		return o, 0, usagef("--resealed goes with --window, --from or --to")
 	case r.Watermarks && r.Format != "jsonl":
 		return o, 0, usagef("--watermarks adds records of another kind, so it needs --format jsonl")
 	case r.Watermarks && r.Window != "":
@@ -134,11 +134,16 @@ func (r *readCmd) selection(c *console) (o reader.StreamOptions, start event.Tim
 func (r *readCmd) surveyRange(ctx context.Context, client *reader.Client, window time.Duration, gaps *readGaps) (first cell.Cursor, err error) {
 	from := max(r.From, event.Unset.Add(window)) // a cell takes any earlier time to mean its oldest retained window
 	err = eachWindow(ctx, client, from, r.To, r.Timeout, func(m cell.Manifest) error {
+		if m.Resealed && !r.Resealed {
+			return errResealed(m.Start)
+		}
 		first = cell.Windows{Windows: []cell.Manifest{m}}.FirstCursor(first)
 		gaps.add(m.Losses, m.Drops)
 		return nil
 	})
 	switch {
+	case err == nil && r.From != event.Unset && !r.Resealed:
+		return first, r.refuseResealed(ctx, client, r.From.Window(window))
 	case cell.CodeOf(err) != cell.CursorExpired:
 		return first, err
 	case r.From == event.Unset:
@@ -159,7 +164,7 @@ func (r *readCmd) sealedWindow(ctx context.Context, client *reader.Client, start
 		cancel()
 		switch {
 		case cell.CodeOf(err) == cell.Resealed:
-			return m, fmt.Errorf("the window at %s was sealed again after a recovery of the cell, so it may differ from what was billed: read it with --resealed", start)
+			return m, errResealed(start)
 		case m.Sealed || err != nil && (!r.Follow || cell.CodeOf(err) != cell.Unavailable):
 			return m, err
 		case !r.Follow:
@@ -169,6 +174,20 @@ func (r *readCmd) sealedWindow(ctx context.Context, client *reader.Client, start
 			return m, fmt.Errorf("stopped before the window at %s was sealed", start)
 		}
 	}
+}
+
+// refuseResealed asks for one window, since a list leaves out those that are empty. The read itself reports any other failure.
+func (r *readCmd) refuseResealed(ctx context.Context, client *reader.Client, start event.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+	defer cancel()
+	if _, err := client.Window(ctx, start); cell.CodeOf(err) == cell.Resealed {
+		return errResealed(start)
+	}
+	return nil
+}
+
+func errResealed(start event.Time) error {
+	return fmt.Errorf("the window at %s was sealed again after a recovery of the cell, so it may differ from what was billed: read it with --resealed", start)
 }
 
 var errStoppedEarly = errors.New("stopped before the end that --to or --until gives")

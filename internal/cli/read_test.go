@@ -109,6 +109,8 @@ func TestAResealedWindowIsReadOnlyOnRequest(t *testing.T) {
 	r := log.Serve(t, 1, link.Options{})[0]
 	askReplica(t, r, 1, "read it with --resealed", "read", "--window", feedtest.Origin.String())
 	askReplica(t, r, 0, "It was sealed again", "read", "--window", feedtest.Origin.String(), "--resealed")
+	askReplica(t, r, 1, "read it with --resealed", "read", "--from", feedtest.Origin.String())
+	askReplica(t, r, 0, "Wrote", "read", "--from", feedtest.Origin.String(), "--resealed")
 	askReplica(t, r, 2, "goes with --window", "read", "--resealed")
 }
 
@@ -157,4 +159,14 @@ func TestP8StatusNamesTheHolderAndTheRemedy(t *testing.T) {
 	}
 	r.Stop()
 	askReplica(t, r, 1, "no replica could answer", "status", "--timeout", "100ms")
+}
+
+func TestBug2419ARangeThatReachesAResealedWindowIsRefused(t *testing.T) {
+	log, second := feedtest.NewLog(1, 0), feedtest.Origin.Add(feedtest.Window)
+	end := int64(second.Add(feedtest.Window))
+	log.Add(&wire.Entry{Watermark: int64(second)})
+	log.Add(&wire.Entry{WatermarkBefore: int64(second), Watermark: end, SealedBefore: end, Sealed: []*wire.Window{{Start: int64(second), Events: 1, FirstIndex: 1}}})
+	r := log.Serve(t, 1, link.Options{})[0]
+	askReplica(t, r, 0, "Wrote", "read", "--from", feedtest.Origin.String(), "--to", second.String())
+	askReplica(t, r, 1, "read it with --resealed", "read", "--from", feedtest.Origin.String())
 }
