@@ -4,7 +4,7 @@ After a lost Stripe state, each customer's meter is compared with the bills ([en
 
 **What is due is a range.** One end assumes that Stripe has none of the settled amounts, and the other that it has them all. Only the point nearest to 0 is a `difference`. The rest is listed as `unproven`, and never sent. Nothing is listed if Stripe's total equals all the usage, settled or not. A settled `mismatch` has no known amount, so none of that lane's difference is proven.
 
-**A difference's id has its amount.** The mapping then tells any state what was settled, even after a second loss. That deleted the table of listed differences, and its rules for closing them.
+**A difference's id has its amount.** The mapping then tells any state what was settled, even after a second loss. That deleted the table of listed differences, and its rules for closing them. The state also remembers each such id, in case a person tidies the mapping.
 
 | Rejected | Why |
 | --- | --- |

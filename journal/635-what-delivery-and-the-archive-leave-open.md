@@ -22,3 +22,8 @@ Polars refuses a directory whose files differ in their columns, [in either order
 ## A real Kafka broker
 
 No test kills a broker that is writing, since the fake loses its state then. Debian and conda-forge were searched for Kafka, and conda-forge for Redpanda. They have only clients.
+
+## Two suspicions, judged by reading alone
+
+- If someone deletes a file of the archive's log, a running archiver notices at its next listing, within ten minutes, and copies it again. `verify` names the gap meanwhile.
+- A catalog cannot go stale while a replica runs release 0.3. It is used only for a closed segment with the same id and the same range of committed entries.

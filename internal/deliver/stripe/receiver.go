@@ -94,10 +94,11 @@ type Receiver struct {
 	stopped      atomic.Bool  // these two follow the outbox.Standing
 	lostBefore   atomic.Int64
 
-	applied    bool                     // the outbox and the account have been told of the present mapping
-	meters     map[string]account.Meter // the account's, by event name
-	metersRead time.Time
-	calendar   calendar
+	applied       bool                     // the outbox and the account have been told of the present mapping
+	meters        map[string]account.Meter // the account's, by event name
+	settledTotals []string                 // the ids of every difference and mismatch that has been settled
+	metersRead    time.Time
+	calendar      calendar
 
 	lastSent    atomic.Int64 // when Stripe last accepted an event, in seconds since 1970
 	reportsRead time.Time
@@ -204,7 +205,7 @@ func (r *Receiver) refreshMapping(ctx context.Context) error {
 		if err := tx.Relist(badMapping, mistakes); err != nil {
 			return err
 		}
-		if err := r.unlistSettled(tx); err != nil {
+		if err := errors.Join(r.unlistSettled(tx), r.rememberSettled(tx)); err != nil {
 			return err
 		}
 		return tx.Wake()

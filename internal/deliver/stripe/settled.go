@@ -2,7 +2,9 @@ package stripe
 
 import (
 	"fmt"
+	"maps"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,11 +30,18 @@ type differenceID struct {
 const queuedSuffix = "/queued"
 
 func differencePrefix(lane outbox.Lane) string {
-	return "difference/" + url.QueryEscape(lane.Customer) + "/" + url.QueryEscape(lane.EventName) + "/"
+	return difference + "/" + url.QueryEscape(lane.Customer) + "/" + url.QueryEscape(lane.EventName) + "/"
 }
 
 func (d differenceID) String() string {
 	return fmt.Sprintf("%s%d/%d/%v", differencePrefix(d.lane), d.lost, d.round, d.value)
+}
+
+// rememberSettled keeps the settled differences and mismatches in force, though a person takes their ids out of the mapping again.
+func (r *Receiver) rememberSettled(tx *outbox.Tx) (err error) {
+	ofOneAmount := func(id string) bool { return !strings.Contains(id, "/") }
+	r.settledTotals, err = tx.RememberSettled(slices.DeleteFunc(slices.Collect(maps.Keys(r.mapping.Settled)), ofOneAmount))
+	return err
 }
 
 // balance is a lane's total before a loss, compared with Stripe's.
@@ -47,8 +56,8 @@ type balance struct {
 func (r *Receiver) balanceOf(doubt outbox.Doubt, since time.Time, lacking quantity.Quantity) balance {
 	b := balance{lacking: lacking, settled: doubt.Settled}
 	ofDifference, ofMismatch := differencePrefix(doubt.Lane), mismatchPrefix(doubt.Customer, r.meters[doubt.EventName].ID)
-	largest := map[differenceID]quantity.Quantity{} // the ids of one round stand for the same usage, listed at different times
-	for id := range r.mapping.Settled {
+	largest := map[int]quantity.Quantity{} // the ids of one round stand for the same usage, listed at different times
+	for _, id := range r.settledTotals {
 		if date, ok := strings.CutPrefix(id, ofMismatch); ok && date >= since.UTC().Format(time.DateOnly) {
 			b.settledDay = max(b.settledDay, date)
 		}
@@ -60,13 +69,16 @@ func (r *Receiver) balanceOf(doubt outbox.Doubt, since time.Time, lacking quanti
 		var d differenceID
 		var text string
 		var value quantity.Quantity
-		if _, err := fmt.Sscanf(rest, "%d/%d/%s", &d.lost, &d.round, &text); err != nil || value.Scan(text) != nil || d.lost < since.Unix() {
+		if _, err := fmt.Sscanf(rest, "%d/%d/%s", &d.lost, &d.round, &text); err != nil || value.Scan(text) != nil {
 			continue
 		}
-		if b.round = max(b.round, d.round+1); queued {
+		if b.round = max(b.round, d.round+1); d.lost < since.Unix() {
+			continue
+		}
+		if queued {
 			b.lacking, b.settled = b.lacking.Plus(value.Negated()), b.settled.Plus(value)
-		} else if value.Outweighs(largest[d]) {
-			largest[d] = value
+		} else if value.Outweighs(largest[d.round]) {
+			largest[d.round] = value
 		}
 	}
 	for _, value := range largest {

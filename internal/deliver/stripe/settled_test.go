@@ -101,3 +101,18 @@ func TestAnUnansweredEventThatWasSettledBeforeTheBackupIsNotRefunded(t *testing.
 		r.expect("tokens", "5100")
 	})
 }
+
+func TestASettledDifferenceStaysSettledThoughItsIdLeavesTheMapping(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 100))
+		r.settle()
+		r.restore(nil)
+		r.bill("acme", tokens("small", 5000))
+		r.bill("branch", tokens("small", 7))
+		answer := as("send_differences", r.recover(usualMapping))
+		r.restartWith(usualMapping + answer + "settled: " + r.expect("tokens", "100", difference, noCustomer)[0].Key)
+		r.expect("tokens", "100", noCustomer)
+		r.restartWith(usualMapping + "  branch: cus_acme\n" + answer)
+		r.expect("tokens", "107")
+	})
+}

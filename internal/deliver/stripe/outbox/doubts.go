@@ -96,3 +96,13 @@ func (t *Tx) EndDoubt(d Doubt, meterID string, dealtWith quantity.Quantity, sinc
 	}
 	return t.exec("DELETE FROM stripe_doubts WHERE customer = ? AND event_name = ?", d.Customer, d.EventName)
 }
+
+// RememberSettled saves ids, and returns all that have ever been saved.
+func (t *Tx) RememberSettled(ids []string) ([]string, error) {
+	for _, id := range ids {
+		if err := t.exec("INSERT OR IGNORE INTO stripe_settled VALUES (?)", id); err != nil {
+			return nil, err
+		}
+	}
+	return state.QueryAll(t.ctx, t.tx, func(id *string) []any { return []any{id} }, "SELECT id FROM stripe_settled")
+}

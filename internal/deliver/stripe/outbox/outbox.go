@@ -34,6 +34,7 @@ const schema = `
 		key TEXT NOT NULL DEFAULT '', due INTEGER NOT NULL DEFAULT 0, settled_usage TEXT NOT NULL DEFAULT '0',
 		settled_credits TEXT NOT NULL DEFAULT '0', PRIMARY KEY (customer, event_name)) WITHOUT ROWID;
 	CREATE INDEX IF NOT EXISTS stripe_doubts_due ON stripe_doubts (due);
+	CREATE TABLE IF NOT EXISTS stripe_settled (id TEXT PRIMARY KEY) WITHOUT ROWID;
 	CREATE TABLE IF NOT EXISTS stripe_rounded (series TEXT PRIMARY KEY, amounts TEXT NOT NULL) WITHOUT ROWID;
 	CREATE TABLE IF NOT EXISTS stripe_combinations (scope TEXT, hour INTEGER, dimensions TEXT, ordinal INTEGER NOT NULL,
 		PRIMARY KEY (scope, hour, dimensions), UNIQUE (scope, hour, ordinal)) WITHOUT ROWID`

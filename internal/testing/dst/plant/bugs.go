@@ -91,7 +91,7 @@ var bugs = []bug{
 	{"stripe: a credit is sent past its cover", "deliver/stripe/credit.go", "left.Sign() < 0", "false"},
 	{"stripe: a lost state is trusted", "deliver/stripe/compare.go", "agrees || err != nil {\n\t\t\treturn false", "agrees || true {\n\t\t\treturn false"},
 	{"stripe: settled usage is taken to be sent", "deliver/stripe/settled.go", "row.Tenant, value, true", "row.Tenant, value, false"},
-	{"stripe: a settled difference is forgotten", "deliver/stripe/settled.go", "largest[d] = value", "_ = value"},
+	{"stripe: a settled difference is forgotten", "deliver/stripe/settled.go", "largest[d.round] = value", "_ = value"},
 	{"stripe: an unanswered event is dropped", "deliver/stripe/remap.go", "(inDoubt || e.Tried == 0 ||", "(true || e.Tried == 0 ||"},
 	{"stripe: a held event's neighbours are forgotten", "deliver/stripe/outbox/forget.go", "stripe_events WHERE NOT sent", "stripe_events WHERE false"},
 
