@@ -12,6 +12,8 @@
 
 **Cost.** One read for each such event. A key that may not read invoices gets `too_late` for the last usage of a short first period.
 
+**A case that changed.** One script for bug 2055 begins a period by resetting the anchor. If a window is still unsent then, it is now listed as `too_late`, and the script waits in vain for an empty list: 2 of 6 runs on busy cores. A copy that ends the period regularly passes.
+
 **Left.** The subscription shows no trace of a pause that ended with the old anchor.
 
 **Tests.** `TestUsageFromAPauseThatTheDeliveryNeverSawIsListedOrMoved`, `TestUsageFromAPauseIsNotSentWithItsOwnDateOnResuming`, `TestTheLastUsageOfAShortFirstPeriodReachesItsDraftInvoice`.
