@@ -240,6 +240,18 @@ func TestAStateLostWithItsWitnessChargesNothingTwiceUnderAChangedMapping(t *test
 	})
 }
 
+func TestAnOldEventIsLookedForInALaneThatWasNotProbed(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 5))
+		r.settle()
+		time.Sleep(2 * identifierLife)
+		r.witness = memoryWitness{}
+		r.restore(nil)
+		r.receiver.probed = true
+		r.expectStop()
+	})
+}
+
 func TestAStateRestoredWithItsWitnessStopsUnderANewPrefix(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.bill("acme", tokens("small", 5))

@@ -275,7 +275,7 @@ var byHand = map[string]test{
 	"stream: doubt ends before the last sheet":              {"biller/billstream", "TestP10AFollowerGoesOnThroughASecondFailoverBeforeItHasCaughtUp"},
 
 	"deliver: a restore loses a final marker": {"deliver", "TestAFinalMarkerIsNotForgottenWhenTheStateIsRestoredToTheMiddleOfItsWindow"},
-	"stripe: a lost state is trusted":         {"deliver/stripe", "TestALostStateStopsAndThenSendsExactlyWhatStripeLacks"},
+	"stripe: a lost state is trusted":         {"deliver/stripe", "TestAnOldEventIsLookedForInALaneThatWasNotProbed"},
 	"deliver: a final marker passes its page": {"deliver", "TestNoFinalMarkerIsSentForAPageThatWasNeverCommitted"},
 
 	"stripe: settled usage is taken to be sent": settlingStories,
