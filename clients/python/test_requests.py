@@ -6,6 +6,7 @@ import time
 import unittest
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from typing import Any, cast
 from unittest import mock
@@ -132,15 +133,22 @@ class RequestsTest(unittest.TestCase):
         failed.set()
         self.assertEqual(was_late, [False])
 
-    def test_known_bug_2222_an_earlier_agent_refuses_a_change_that_has_waited_long(self) -> None:
-        class EarlierAgent(FakeAgent):
-            def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
-                if any("waited_ms" in change for change in body.get("changes", [])):
-                    raise Error("invalid", 'unknown field "waited_ms"', [1])
-                return super().tracker_call(method, path, body)
 
-        with mock.patch("plimsoll.tracker._LONG_WAIT", 0), self.assertRaisesRegex(Error, "waited_ms", msg="bug 2222 no longer shows"):
-            self.track(EarlierAgent()).record(start_of(NAME))
+def bug_2222() -> None:
+    """Prints what becomes of a change that has waited long, on an agent that knows only the fields of release 0.4.0."""
+
+    class EarlierAgent(FakeAgent):
+        def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
+            if any("waited_ms" in change for change in body.get("changes", [])):
+                raise Error("invalid", 'unknown field "waited_ms"', [1])
+            return super().tracker_call(method, path, body)
+
+    with mock.patch("plimsoll.tracker._LONG_WAIT", 0), closing(Tracker(EarlierAgent())) as tracker:
+        try:
+            tracker.record(start_of(NAME))
+            print("saved")
+        except Error as refusal:
+            print(refusal)
 
 
 if __name__ == "__main__":

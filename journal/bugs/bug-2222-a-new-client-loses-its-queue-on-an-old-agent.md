@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_known_bug_2222…` in `clients/python` expects the refusal.
+**Tests.** `TestBug2222…` in `internal/testing/e2e/kittest` is expected to fail.

@@ -229,3 +229,17 @@ func TestBug2362AStopAloneOverrulesTheForcedReapOfASandboxWithNoLease(t *testing
 	}
 	testkit.KnownBug(t, 2362, wrongIf(got == time.Second, "the time after the exit is free"))
 }
+
+func TestAForcedExitReapsThoughAListedSandboxWentDownLongAgo(t *testing.T) {
+	r := newRig(t, 1)
+	r.must(r.RaiseLevel(cell.HighestLevel))
+	r.save(claimFor("tracked", time.Minute, true), claimFor("untracked", time.Minute, false))
+	r.reboot(time.Minute)
+	r.pass(72 * time.Hour)
+	r.save(claimFor("new", time.Minute, false))
+	r.pass(time.Second)
+	_, err := r.ReapAll(r.now)
+	if got := r.chargedTimes(r.Saved().Seq)["new"]; got != time.Second || err != nil {
+		t.Errorf("1 s is charged as %v, with the error %v", got, err)
+	}
+}

@@ -275,6 +275,22 @@ func TestBug2207TheRarestHistoriesAreBilledRightlyOrListed(t *testing.T) {
 	}
 }
 
+// The fleet excuses three kinds of wrong time that no bill lists.
+func TestBug2224AllTimeThatIsBilledWronglyIsListed(t *testing.T) {
+	counts := map[limit]time.Duration{}
+	for seed := range uint64(12) {
+		_, err := try(seed, bug{}, counts)
+		testkit.Check(t, err)
+	}
+	for _, why := range []limit{beforeEvidence, afterEvidence, unlistedDeath} {
+		var wrong error
+		if counts[why] > 0 {
+			wrong = fmt.Errorf("%v is %s", counts[why], why)
+		}
+		testkit.KnownBug(t, 2224, wrong)
+	}
+}
+
 func TestBug791AResizeWithoutItsStartProlongsADeadRun(t *testing.T) {
 	_, err := try(2046146, bug{}, map[limit]time.Duration{})
 	testkit.Check(t, err)

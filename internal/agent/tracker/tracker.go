@@ -144,13 +144,15 @@ func (t *Tracker) AddHistory(ctx context.Context, part []Change) error {
 	for some := range slices.Chunk(part, MaxBatch) {
 		var tooLarge error
 		replay := func(c *Core) { tooLarge = c.Replay(some) }
-		if t.core.cfg.Paced {
-			t.locked(replay)
-		} else if err := t.save(ctx, replay); err != nil {
-			return err
+		var err error
+		if !t.core.cfg.Paced {
+			err = t.save(ctx, replay)
+		} else if t.locked(replay); len(some) == MaxBatch && some[0].Name == some[MaxBatch-1].Name {
+			// A sandbox keeps all its queued changes, and each of those slows the next.
+			err = t.await(ctx, func() bool { return t.problem != nil || t.core.Reached(t.core.Mark()) })
 		}
-		if tooLarge != nil {
-			return tooLarge
+		if err = cmp.Or(err, tooLarge); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -70,5 +70,8 @@ func FuzzLastDimensions(f *testing.F) {
 		if l.Resume(); len(rest) > 0 && l.find(name).packed != string(rest[1:]) {
 			t.Errorf("it has %q", l.find(name).packed)
 		}
+		if l.note(pastOf(name), Dimensions{string(rest)}, false); len(l.past(name)) > maxReplaced {
+			t.Errorf("it has %d replaced dimensions", len(l.past(name)))
+		}
 	})
 }
