@@ -246,3 +246,11 @@ func TestBug2220NearMetersOfOneHistoryAllCount(t *testing.T) {
 		b.wantMetered("calls", 3)
 	})
 }
+
+func TestBug2226AnEqualCoarseMeterIsRefusedAfterAFineOne(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.until(1)
+		b.give(b.call(time.Microsecond, 0), b.call(time.Millisecond, 0))
+		b.wantRefused(b.call(time.Millisecond, 0), cell.IDConflict)
+	})
+}

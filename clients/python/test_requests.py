@@ -133,6 +133,14 @@ class RequestsTest(unittest.TestCase):
         failed.set()
         self.assertEqual(was_late, [False])
 
+    def test_bug_2226_an_equal_coarse_meter_is_refused_after_a_fine_one(self) -> None:
+        tracker, at = self.track(FakeAgent()), datetime.now(UTC)
+        fine, first, second = (Change(NAME, "meter", at.replace(microsecond=n), meters={"calls": 1}) for n in (1, 1000, 1000))
+        tracker.record(fine)
+        tracker.record(first)
+        with self.assertRaisesRegex(Error, "too coarse"):
+            tracker.record(second)
+
 
 def bug_2222() -> None:
     """Prints what becomes of a change that has waited long, on an agent that knows only the fields of release 0.4.0."""

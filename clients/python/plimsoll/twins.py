@@ -15,13 +15,11 @@ class RecentMeters:
 
     def __init__(self) -> None:
         self._first: OrderedDict[Hashable, Change] = OrderedDict()
-        self._last = 0  # the time of the last meter with no id or uptime, in microseconds
-        self._after_fine = False  # the time before that was not in whole milliseconds
 
     def admit(self, change: Change) -> None:
         """Raises Error for a meter that equals a recent one, unless it is the same object."""
         told_apart = change.id or change.uptime and change.uptime[1] % 10
-        if change.step != "meter" or not change.meters or told_apart or not self._is_coarse(micros(change.at)):
+        if change.step != "meter" or not change.meters or told_apart or micros(change.at) % 1000:
             return
         if self._first.setdefault(_key(change), change) is not change:
             raise Error(
@@ -31,12 +29,6 @@ class RecentMeters:
             )
         if len(self._first) > _REMEMBERED:
             self._first.popitem(last=False)
-
-    def _is_coarse(self, at: int) -> bool:
-        """One fine time in a thousand is in whole milliseconds by chance."""
-        if at != self._last:
-            self._last, self._after_fine = at, self._last % 1000 != 0
-        return at % 1_000_000 == 0 or at % 1000 == 0 and not self._after_fine
 
     def forget(self, change: Change) -> None:
         """Lets a change be made and given again, after its call has failed."""

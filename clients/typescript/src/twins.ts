@@ -12,13 +12,11 @@ export class RecentMeters {
   #newer = new Map<string, Change>(); // the daemon's own objects, which are never read
   #older = new Map<string, Change>();
   readonly #onlyKey = new WeakMap<Change, string>(); // of an object, or "" if the daemon alters that object for each meter
-  #last = 0n; // the time of the last meter with no id or uptime
-  #afterFine = false; // the time before that was not in whole milliseconds
 
   /** Throws for a meter that equals a recent one, unless it is the same object. */
   admit(given: Change, copy: Change): void {
     const toldApart = copy.id || BigInt(copy.uptime?.elapsed_ns ?? 0) % 10n;
-    if (copy.step !== "meter" || !Object.keys(copy.meters ?? {}).length || toldApart || !this.#isCoarse(micros(copy.at))) return;
+    if (copy.step !== "meter" || !Object.keys(copy.meters ?? {}).length || toldApart || micros(copy.at) % 1000n) return;
     const key = meterKey(copy);
     this.#onlyKey.set(given, (this.#onlyKey.get(given) ?? key) === key ? key : "");
     const first = this.#newer.get(key) ?? this.#older.get(key);
@@ -36,12 +34,6 @@ export class RecentMeters {
   /** Lets a change be made and given again, after its call has failed. */
   forget(copy: Change): void {
     if (copy.step === "meter") for (const meters of [this.#newer, this.#older]) meters.delete(meterKey(copy));
-  }
-
-  /** One fine time in a thousand is in whole milliseconds by chance. */
-  #isCoarse(at: bigint): boolean {
-    if (at !== this.#last) [this.#last, this.#afterFine] = [at, this.#last % 1000n !== 0n];
-    return at % 1_000_000n === 0n || (at % 1000n === 0n && !this.#afterFine);
   }
 }
 

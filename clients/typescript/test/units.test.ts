@@ -345,3 +345,12 @@ test("bug 2203: an append keeps to its timeout while every socket is in use", as
   await Promise.all(others);
   server.closeAllConnections();
 });
+
+test("bug 2226: an equal coarse meter is refused after a fine one", async (t) => {
+  const tracker = await Tracker.start(fakeAgent(t, () => {}));
+  t.after(() => tracker.close());
+  const meter = async (time: bigint) => tracker.record({ ...changeAt("sb", "meter", time), meters: { calls: 1 } });
+  await meter(1n);
+  await meter(1000n);
+  await assert.rejects(meter(1000n), { code: "id_conflict" });
+});

@@ -15,9 +15,6 @@ import (
 type Twins struct {
 	mu           sync.Mutex
 	newer, older coarseMeters
-	// last is the time of the last meter that had nothing but its time to go by, and afterFine says that the one before had a fine time.
-	last      time.Time
-	afterFine bool
 }
 
 // coarseMeters knows each meter by the hash of its sandbox, time and amounts.
@@ -30,14 +27,12 @@ type coarseMeters struct {
 // the same object is no twin, unless the daemon has used that object for another meter too.
 // If the change's call then fails, call forget unless it is nil, since the daemon may give the change again to retry.
 func (t *Twins) Admit(c *Change, object any) (forget func(), err error) {
-	if c.Step != Meter || len(c.Meters) == 0 || c.ID != "" || c.reading() != 0 {
+	isFine := time.Duration(c.At.Nanosecond())%time.Millisecond != 0
+	if c.Step != Meter || isFine || len(c.Meters) == 0 || c.ID != "" || c.reading() != 0 {
 		return nil, nil
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.isCoarse(c.At) {
-		return nil, nil
-	}
 	key := maphash.String(hashSeed, trackerid.TimedID(c.Name, event.TimeOf(c.At), c.amounts()))
 	if t.newer.hasTwin(key, object) || t.older.hasTwin(key, object) {
 		return nil, c.refusal(cell.IDConflict, "an equal meter with that time was recorded before. If this is the same usage, nothing more is needed. "+
@@ -66,13 +61,4 @@ func (t *Twins) remember(key uint64, object any) {
 		key = 0
 	}
 	t.newer.onlyOf[object] = key
-}
-
-// isCoarse reports whether a time is in whole milliseconds, and not by the chance that one fine time in a thousand has.
-func (t *Twins) isCoarse(at time.Time) bool {
-	isFine := func(at time.Time) bool { return time.Duration(at.Nanosecond())%time.Millisecond != 0 }
-	if !at.Equal(t.last) {
-		t.last, t.afterFine = at, isFine(t.last)
-	}
-	return at.Nanosecond() == 0 || !isFine(at) && !t.afterFine
 }
