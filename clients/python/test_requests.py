@@ -20,6 +20,8 @@ NAME = Name("t", "0")
 class FakeAgent(Agent):
     """Lists so many sandboxes, and accepts every request."""
 
+    limits = {"max_late_ms": 0}
+
     def __init__(self, listed: int = 0, boot_id: str = now()[1].boot_id) -> None:
         self.sandboxes = [{"tenant": "t", "sandbox": str(i), "tracked": True} for i in range(listed)]
         self.boot_id = boot_id
@@ -33,7 +35,7 @@ class FakeAgent(Agent):
         self.bodies.append(body)
         if body.get("missing"):
             self.heard_no.set()
-        return {"stopped": [], "boot_id": self.boot_id}
+        return {"stopped": [], "boot_id": self.boot_id, **self.limits}
 
 
 def start_of(name: Name) -> Change:
@@ -141,22 +143,11 @@ class RequestsTest(unittest.TestCase):
         with self.assertRaisesRegex(Error, "too coarse"):
             tracker.record(second)
 
-
-def bug_2222() -> None:
-    """Prints what becomes of a change that has waited long, on an agent that knows only the fields of release 0.4.0."""
-
-    class EarlierAgent(FakeAgent):
-        def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
-            if any("waited_ms" in change for change in body.get("changes", [])):
-                raise Error("invalid", 'unknown field "waited_ms"', [1])
-            return super().tracker_call(method, path, body)
-
-    with mock.patch("plimsoll.tracker._LONG_WAIT", 0), closing(Tracker(EarlierAgent())) as tracker:
-        try:
-            tracker.record(start_of(NAME))
-            print("saved")
-        except Error as refusal:
-            print(refusal)
+    def test_bug_2222_only_a_change_that_may_be_too_old_for_its_agent_says_so(self) -> None:
+        for named in ({}, {"max_late_ms": 3_600_000}):
+            with mock.patch("plimsoll.tracker._LONG_WAIT", 0), mock.patch.object(FakeAgent, "limits", named):
+                self.track(agent := FakeAgent()).record(start_of(NAME))
+            self.assertNotIn("waited_ms", str(agent.bodies))
 
 
 if __name__ == "__main__":

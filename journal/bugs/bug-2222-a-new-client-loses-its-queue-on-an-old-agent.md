@@ -6,8 +6,8 @@
 
 **Cause.** A change that has waited a minute has the field `waited_ms`, which that agent does not know. A tracker needs an agent of its own release or later, but nothing checks that when it starts.
 
-**Fix.** None yet. Upgrade the agent first, and roll the client back with it.
+**Fix.** The field matters only for a change that is older than `--max-late`. The agent now names that limit, and a client gives the field only to a change that is half as old. It gives none to an agent that names no limit.
 
-**Cost.** None.
+**Cost.** None. The refusal remains only if the agent goes back to 0.4.0 during an outage of over half of `--max-late`.
 
-**Tests.** `TestBug2222…` in `internal/testing/e2e/kittest` is expected to fail.
+**Tests.** `test_bug_2222…` in `clients/python`, and one in the TypeScript client.

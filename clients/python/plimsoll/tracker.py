@@ -3,6 +3,7 @@
 import itertools
 import json
 import logging
+import math
 import os
 import secrets
 import threading
@@ -27,6 +28,7 @@ _TICK = 0.05  # seconds between looks for sandboxes that are due
 _START_WAIT = 2  # seconds for which a new tracker waits for a journal that is not ready
 _CLOCK_JUMP = 1  # seconds by which the wall clock outruns the monotonic one across a suspension
 _LONG_WAIT = 60  # seconds in the queue after which a change goes in a history, where it may be past --max-late
+_DEFAULT_MAX_LATE_MS = 24 * 3_600_000
 _MAX_ITEMS, _MAX_BYTES = 1000, 1 << 19  # of one request
 _NOT_READY = ("level", "not_enrolled", "sealed", "journal_full")  # the codes of a journal that takes no events at present
 
@@ -66,6 +68,7 @@ class Tracker:
         self._seq = itertools.count(1)
         self._closed = threading.Event()
         self._agent_boot_id: str | None = None  # that of the agent's kernel, once the agent has answered
+        self._max_late_ms: float = _DEFAULT_MAX_LATE_MS  # likewise. An agent that names none takes no waited_ms.
 
         self._changed = threading.Condition()  # guards all below
         self._outbox = Outbox(lease.total_seconds() / 3, _checked(history), datetime.now(UTC))
@@ -287,7 +290,8 @@ class Tracker:
         sent, uptime = dict(entry.json), entry.json.get("uptime")
         if uptime and uptime["boot_id"] != self._agent_boot_id and (entry.dated_here or self._clocks.boot_id != self._agent_boot_id):
             sent["uptime"] = {"elapsed_ns": uptime["elapsed_ns"]}
-        if entry.queued and (waited := time.monotonic() - entry.recorded) > _LONG_WAIT:
+        may_be_too_old = 1000 * (datetime.now(UTC) - entry.at).total_seconds() > self._max_late_ms / 2
+        if entry.queued and may_be_too_old and (waited := time.monotonic() - entry.recorded) > _LONG_WAIT:
             sent["waited_ms"] = round(1000 * waited)
         return sent
 
@@ -295,7 +299,7 @@ class Tracker:
         body = {"history": [self._as_sent(entry) for entry in entries], "alive": [name_json(name) for name in vouched]}
         try:
             reply = self._call("PUT", "", body | {"lease_ms": self._lease // timedelta(milliseconds=1), "part": part, "more": more, "renew": False})
-            self._agent_boot_id = reply.get("boot_id", "")
+            self._agent_boot_id, self._max_late_ms = reply.get("boot_id", ""), reply.get("max_late_ms", math.inf)
             for entry in entries:
                 entry.replayed = time.monotonic()
             return _stopped(reply)

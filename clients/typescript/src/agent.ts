@@ -14,6 +14,7 @@ export interface TrackerReply {
   stopped?: Name[];
   outdated?: number[];
   boot_id?: string;
+  max_late_ms?: number;
   may_lack_sandboxes?: boolean;
 }
 

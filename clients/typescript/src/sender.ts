@@ -34,6 +34,7 @@ export class Sender {
   readonly #outbox: Outbox;
   readonly #token = randomUUID();
   #seq = 0;
+  #maxLateMs = 24 * 3_600_000; // the default, until the agent has answered. An agent that names none takes no waited_ms.
 
   constructor(options: SenderOptions) {
     this.#options = options;
@@ -81,10 +82,11 @@ export class Sender {
   }
 
   /** An uptime of another kernel, as in a virtual machine, dates nothing. Without its boot id, it still tells equal meters apart. */
-  #asSent({ change, datedHere, queued, recorded }: Entry): object {
+  #asSent({ at, change, datedHere, queued, recorded }: Entry): object {
     const { uptime } = change;
     const isForeign = uptime && uptime.boot_id !== this.agentBootId && (datedHere || bootId !== this.agentBootId);
-    const waitedMs = queued ? Math.round(performance.now() - recorded) : 0;
+    const mayBeTooOld = Date.now() - Number(at / 1000n) > this.#maxLateMs / 2;
+    const waitedMs = queued && mayBeTooOld ? Math.round(performance.now() - recorded) : 0;
     return {
       ...change,
       uptime: isForeign ? { elapsed_ns: uptime.elapsed_ns } : uptime,
@@ -98,6 +100,7 @@ export class Sender {
       const body = { history, alive: vouched.map(nameOf), lease_ms: this.#options.leaseMs, part, more, renew: false };
       const reply = await this.#call("PUT", "", body);
       this.agentBootId = reply.boot_id ?? "";
+      this.#maxLateMs = Number(reply.max_late_ms ?? Number.POSITIVE_INFINITY);
       for (const entry of entries) entry.replayed = performance.now();
       return reply;
     } catch (caught) {

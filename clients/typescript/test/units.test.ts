@@ -19,6 +19,7 @@ import {
   fromMicros,
   micros,
   now,
+  PlimsollError,
   type Step,
   Tracker,
   toJSON,
@@ -353,4 +354,24 @@ test("bug 2226: an equal coarse meter is refused after a fine one", async (t) =>
   await meter(1n);
   await meter(1000n);
   await assert.rejects(meter(1000n), { code: "id_conflict" });
+});
+
+test("bug 2222: only a change that may be too old for its agent says how long it has waited", async (t) => {
+  const realNow = performance.now.bind(performance);
+  let ahead = 0;
+  t.mock.method(performance, "now", () => realNow() + ahead);
+  for (const max_late_ms of [undefined, 1e15, 1]) {
+    const agent = new Agent("/no/agent");
+    const sent: { waited_ms?: number }[] = [];
+    t.mock.method(agent, "trackerCall", async (_method: string, _path: string, body: { changes?: object[] }) => {
+      sent.push(...(body.changes ?? []));
+      if (!body.changes || sent.length > 1) return { stopped: [], max_late_ms };
+      ahead += 120_000;
+      throw new PlimsollError("unavailable", "the agent is away");
+    });
+    const tracker = await Tracker.start(agent, { logger: quiet });
+    await tracker.record({ ...changeAt("sb", "meter", 1n), meters: { calls: 1 } });
+    await tracker.close();
+    assert.equal(sent.at(-1)?.waited_ms !== undefined, max_late_ms === 1);
+  }
 });

@@ -59,6 +59,8 @@ type Reply struct {
 	MayLackSandboxes bool `json:"may_lack_sandboxes,omitzero"`
 	// BootID is that of the agent's kernel, in the reply to a PUT. A client with the same boot id may give uptimes.
 	BootID string `json:"boot_id,omitzero"`
+	// MaxLateMS is in the same reply. Only a change that grows so old in a client's queue needs its WaitedMS.
+	MaxLateMS int64 `json:"max_late_ms,omitzero"`
 }
 
 // startRequest is a PUT without its lists.
@@ -151,7 +153,7 @@ func (r *run) takeHistory(ctx context.Context, request startRequest, body Body) 
 		}
 	}
 	reply := stopped.reply()
-	reply.BootID = tracker.ReadClocks().Uptime.BootID
+	reply.BootID, reply.MaxLateMS = tracker.ReadClocks().Uptime.BootID, r.MaxLate().Milliseconds()
 	return reply, nil
 }
 

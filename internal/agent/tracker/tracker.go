@@ -299,6 +299,9 @@ func (t *Tracker) Status() Status {
 	return t.core.Status()
 }
 
+// MaxLate returns how old a change may be when it is recorded.
+func (t *Tracker) MaxLate() time.Duration { return t.core.maxLate }
+
 // Problem returns why the journal is saving nothing, or nil.
 func (t *Tracker) Problem() error {
 	t.mu.Lock()
