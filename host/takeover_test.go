@@ -254,6 +254,7 @@ func TestBug741ChangesThatTheEarlierDaemonSavedAfterTheHistoryCountAfterAWrongCl
 			if len(missed) > 1 { // the first run's stop, given once more, is old by now
 				testkit.Check(t, later.Record(t.Context(), missed[0]))
 			}
+			synctest.Wait() // for the heard note, which follows the answer to its change
 			saved := len(journal.Events())
 			time.Sleep(time.Minute)
 			testkit.Check(t, later.Close(t.Context()))
