@@ -13,3 +13,7 @@ So the reap has the label `plimsoll.assumed` with the text `exit`, and the bille
 | Keeping untracked sandboxes listed | Nothing would ever take one with no lease off the list, so the host could not retire. |
 
 An earlier biller ignores the label's text, and bills as it did.
+
+Renews that only carry meters overrule the reap once they have gone on for over a second. A single one may be a dead sandbox's last report.
+
+The rule has one cost. If a daemon with no tracker and no lease renews a sandbox after a reboot, with no wake, the time for which the machine was off is charged. That is so without a forced exit too, but in release 0.4.0 the forced reap happened to prevent it.
