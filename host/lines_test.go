@@ -351,3 +351,16 @@ func TestBug2221AMeterHasTheDimensionsOfItsTimeWhateverHasOvertakenIt(t *testing
 		})
 	}
 }
+
+func TestBug2221AResizeWithNoDimensionsLendsALateMeterNoLaterOnes(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.give(b.made(0, withGPUs))
+		plain := b.record(host.Resize, 2, 2)
+		cheaper := b.made(4, `{"step": "resize", "dimensions": {"tier": "cpu"}}`)
+		b.give(cheaper)
+		b.restart(plain, cheaper)
+		if b.give(b.meter(3, "gib", 1)); !slices.Contains(b.sets(), "usage 3 - [{tier gpu}]") {
+			b.Errorf("it saved %q", b.sets())
+		}
+	})
+}

@@ -231,6 +231,7 @@ func TestBug2220AHistoryMayKeepItsTimesAndUptimesAsFloats(t *testing.T) {
 					}
 					b.restart(history...)
 					b.restart(history...)
+					b.give(history...)
 					b.wantMetered("calls", int64(len(history)))
 				})
 			})
@@ -253,4 +254,15 @@ func TestBug2226AnEqualCoarseMeterIsRefusedAfterAFineOne(t *testing.T) {
 		b.give(b.call(time.Microsecond, 0), b.call(time.Millisecond, 0))
 		b.wantRefused(b.call(time.Millisecond, 0), cell.IDConflict)
 	})
+}
+
+func TestBug2220AFloatIsNotTakenForAMeterAMicrosecondAway(t *testing.T) {
+	for _, kept := range []time.Duration{1792, 2048} {
+		onBench(t, func(b *bench) {
+			b.until(1)
+			b.give(b.call(time.Microsecond, 7))
+			b.restart(b.call(kept, 7))
+			b.wantMetered("calls", 2)
+		})
+	}
 }

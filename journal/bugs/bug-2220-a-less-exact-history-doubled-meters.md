@@ -14,4 +14,6 @@ A float alters those digits without zeroing them, and can move a time into the n
 
 An unsaved meter of such a history is also taken for a retry if an equal one, less than 256 ns from it, was saved and the history leaves that out.
 
+**What is left.** The TypeScript client cuts a time to microseconds, so a float that is a little low becomes another time, and its meters are billed again. Rounding instead would change the ids of saved changes.
+
 **Tests.** `TestBug2220…` in `host`, and `test_bug_2220…`.

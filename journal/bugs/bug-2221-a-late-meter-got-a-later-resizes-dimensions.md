@@ -12,4 +12,6 @@
 
 **Cost.** One record in `running.dimensions` for each change of dimensions, in place of one for each take.
 
+**What is left.** A late meter of a run with no dimensions gets those of its name's next run, if the list had forgotten the first. Telling that would take a record for every start.
+
 **Tests.** `TestBug2221…` in `host`.

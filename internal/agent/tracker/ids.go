@@ -77,9 +77,9 @@ func (c *Change) readUptime() time.Duration {
 }
 
 // allowForFloats is for a change with meters that a daemon has kept, perhaps with its time or uptime as a float. A saved change
-// with nearly that reading is then the same change, unless this tracker has been given both.
+// with nearly that reading is then the same change, unless this tracker has been given both. A repeat is never new.
 func (r *recentChanges) allowForFloats(c *Change, found *identity) {
-	if !found.hasEqual {
+	if found.repeat || !found.hasEqual {
 		found.slack = trackerid.Slack(c.At, c.readUptime())
 	}
 	other := *c
@@ -87,9 +87,12 @@ func (r *recentChanges) allowForFloats(c *Change, found *identity) {
 	if other.At, moved = trackerid.OtherMicrosecond(c.At); !moved {
 		return
 	}
+	if other.At.Before(c.At) && c.readUptime() != 0 { // a time that came with an uptime was in whole microseconds
+		return
+	}
 	first, _ := new(recentChanges).identify(&other) // only an earlier change can cause a refusal
 	at, amounts := event.TimeOf(other.At), c.amounts()
-	if !r.has(first.eventID, amounts) && !r.has(exactID(&other, amounts), "") {
+	if found.repeat || !r.has(first.eventID, amounts) && !r.has(exactID(&other, amounts), "") {
 		found.neighbour = &event.Neighbour{Time: at, ID: first.eventID}
 		found.amounts = amounts
 	}

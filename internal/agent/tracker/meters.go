@@ -13,8 +13,9 @@ import (
 func (c *Core) dimensionsOf(name Name, changes []known, at event.Time) []event.Label {
 	life := inOrder(changes)
 	until := c.changesUntil(life, at)
-	if len(until) == 1 && until[0].isListedRun() && at < until[0].at { // the list has only the latest dimensions
-		until = nil
+	givesOwn := func(k *known) bool { return !k.has(keepsDimensions) }
+	if len(until) > 0 && until[0].isListedRun() && at < until[0].at && !slices.ContainsFunc(until[1:], givesOwn) {
+		until = nil // the list has only the latest dimensions
 	}
 	for _, k := range slices.Backward(until) {
 		if k.terms.dimensions != nil {

@@ -82,6 +82,8 @@ func (a *Admission) isSameChange(try *attempt, e *event.Event, first *retryid.En
 	switch {
 	case trackerid.ReadingsDiffer(reading, e.Hints.Reading) && !trackerid.MayBeAltered(reading, e.Hints.Reading, e.Hints.Slack):
 		return false, nil
+	case e.Hints.Neighbour != nil && e.Time < e.Hints.Neighbour.Time && trackerid.GainedNanoseconds(reading, e.Hints.Reading):
+		return false, nil // no float is most of a microsecond off
 	case first.Content == try.content || !e.Type.IsTake() && !e.Type.IsStop() && e.ID != trackerid.PlainID(e):
 		return true, nil
 	case !byAmounts:

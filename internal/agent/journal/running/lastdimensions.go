@@ -2,6 +2,8 @@ package running
 
 import (
 	"bytes"
+	"errors"
+	"io/fs"
 
 	"github.com/larchpoint/plimsoll/event"
 )
@@ -9,11 +11,11 @@ import (
 // A meter gets its sandbox's dimensions even if it comes long after the sandbox has stopped, as a sleeper's storage does.
 // The table forgets a stopped sandbox within minutes, so the dimensions that leave the table go to a file. Each record is
 //
-//	the hash of the name (8) | 1 if the sandbox has not ended, or else 0 (1) | the dimensions
+//	the hash of the name (8) | its recordKind (1) | the dimensions
 //
 // A name's last record counts. The file is synced before the list, and a replay writes the later records again.
 const (
-	// maxLastDimensions is how many names the file may have, with those of pastOf. Past that, or past its limit of bytes, it forgets a quarter of them.
+	// maxLastDimensions is how many names the file may have, with those of pastOf. Past that, or past its limit of bytes, it forgets some.
 	maxLastDimensions = 100_000 * 4 / 3
 	// maxUnwritten is how many bytes of records may wait in memory while the disk refuses them.
 	maxUnwritten = 1 << 20
@@ -29,8 +31,16 @@ type LastDimensions struct {
 
 type lastRecord struct {
 	offset uint32
-	lives  bool
+	kind   recordKind
 }
+
+type recordKind byte
+
+const (
+	ofEnded recordKind = iota
+	ofLiving
+	ofPast // see pastOf
+)
 
 // Resume reads the file, up to any damage.
 func (l *LastDimensions) Resume() {
@@ -49,7 +59,7 @@ func (l *LastDimensions) index(offset uint32, body []byte) {
 		if l.records == nil {
 			l.records = map[uint64]lastRecord{}
 		}
-		l.records[le.Uint64(body)] = lastRecord{offset, body[lastHeadBytes-1] == 1}
+		l.records[le.Uint64(body)] = lastRecord{offset, recordKind(body[lastHeadBytes-1])}
 	}
 }
 
@@ -61,10 +71,13 @@ func (l *LastDimensions) note(name Name, dimensions Dimensions, lives bool) {
 		delete(l.records, name.hash())
 		return
 	}
-	body := append(le.AppendUint64(nil, name.hash()), 0)
+	kind := ofEnded
 	if lives {
-		body[lastHeadBytes-1] = 1
+		kind = ofLiving
+	} else if isPast(name) {
+		kind = ofPast
 	}
+	body := append(le.AppendUint64(nil, name.hash()), byte(kind))
 	body = append(body, dimensions.packed...)
 	l.index(l.add(body), body)
 }
@@ -100,37 +113,46 @@ func (l *LastDimensions) write() error {
 	if err := l.flush(); err != nil || l.resting {
 		return err
 	}
-	if len(l.records) > maxLastDimensions || l.size > l.limit {
-		l.rewrite(len(l.records) / 4)
-	} else if l.size > l.compactAt {
-		l.rewrite(0)
+	isOver := func(eighths int) bool {
+		return len(l.records) > maxLastDimensions*eighths/8 || l.size > l.limit*int64(eighths)/8
+	}
+	if !isOver(8) && l.size <= l.compactAt {
+		return nil
+	}
+	l.rewrite(ofPast, 0)
+	for _, kind := range []recordKind{ofPast, ofEnded, ofLiving} {
+		for !l.resting && isOver(7) && l.hasAny(kind) {
+			l.rewrite(kind, 1+len(l.records)/4)
+		}
 	}
 	return nil
 }
 
-// rewrite leaves out the outdated records, and so many names. The oldest of those that have ended go first.
-func (l *LastDimensions) rewrite(forget int) {
-	ended := 0
+func (l *LastDimensions) hasAny(kind recordKind) bool {
 	for _, r := range l.records {
-		if !r.lives {
-			ended++
+		if r.kind == kind {
+			return true
 		}
 	}
-	toForget := map[bool]int{false: min(forget, ended), true: max(forget-ended, 0)} // by lives
+	return false
+}
+
+// rewrite leaves out the outdated records, and so many of the oldest records of one kind.
+func (l *LastDimensions) rewrite(kind recordKind, forget int) {
 	var next LastDimensions
 	err := l.compact(func(body []byte, from, to uint32) bool {
 		if len(body) <= lastHeadBytes || l.records[le.Uint64(body)].offset != from {
 			return false
 		}
-		if lives := body[lastHeadBytes-1] == 1; toForget[lives] > 0 {
-			toForget[lives]--
+		if recordKind(body[lastHeadBytes-1]) == kind && forget > 0 {
+			forget--
 			return false
 		}
 		next.index(to, body)
 		return true
 	})
 	switch {
-	case len(l.records) == 0:
+	case len(l.records) == 0 || errors.Is(err, fs.ErrNotExist) && len(next.records) == 0: // no record is left
 		l.discard()
 	case err == nil:
 		l.records = next.records

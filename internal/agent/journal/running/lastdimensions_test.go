@@ -58,6 +58,20 @@ func TestAFullFileOfDimensionsForgetsTheOldestSandboxesThatEnded(t *testing.T) {
 	}
 }
 
+func TestBug2228ReplacedDimensionsPushOutNoLastOnes(t *testing.T) {
+	for _, changing := range []int{1, 2000} {
+		l := LastDimensions{Shelf: NewShelf(memdisk.New(0), "/dimensions", 4*shelfBuffer)}
+		ended, some := Name{"t", "ended"}, dimensionsWith(strings.Repeat("x", 500))
+		l.note(ended, some, false)
+		for i := range 2000 {
+			l.note(pastOf(Name{"t", fmt.Sprint(i % changing)}), some, false)
+		}
+		if l.Sync(); l.Bytes() > l.limit || l.find(ended) != some {
+			t.Errorf("beside %d that change, and in %d bytes, the ended sandbox has %.20q", changing, l.Bytes(), l.find(ended).packed)
+		}
+	}
+}
+
 func FuzzLastDimensions(f *testing.F) {
 	f.Add([]byte("\x01" + dimensionsWith("eu").packed))
 	f.Fuzz(func(t *testing.T, rest []byte) {

@@ -2,6 +2,7 @@ package running
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/varint"
@@ -21,6 +22,8 @@ type replaced struct {
 
 // pastOf returns the name of that record. No real name is invalid UTF-8.
 func pastOf(name Name) Name { return Name{name.Tenant, name.Sandbox + "\xff"} }
+
+func isPast(name Name) bool { return strings.HasSuffix(name.Sandbox, "\xff") }
 
 func (l *LastDimensions) past(name Name) (all []replaced) {
 	r := varint.NewReader([]byte(l.find(pastOf(name)).packed))

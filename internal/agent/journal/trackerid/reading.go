@@ -82,3 +82,8 @@ func MayBeAltered(first, kept, slack uint16) bool {
 	lost := ((int(first)-int(kept))%modulus + modulus) % modulus
 	return lost <= int(slack) || modulus-lost < int(slack)
 }
+
+// GainedNanoseconds reports whether a time was first in whole microseconds, as those are that come with an uptime, and is not now.
+func GainedNanoseconds(first, kept uint16) bool {
+	return first >= firstOfUptime && kept != 0 && kept < firstOfUptime
+}
