@@ -43,14 +43,17 @@ func billUntil(ctx context.Context, config Config, cells []*fakeCell, end event.
 			}
 		}
 	})
-	var sources []source
-	for _, c := range cells {
-		sources = append(sources, c)
-	}
-	if err = run(ctx, config, sources); errors.Is(ctx.Err(), context.Canceled) {
+	if err = run(ctx, config, sourcesOf(cells)); errors.Is(ctx.Err(), context.Canceled) {
 		return nil
 	}
 	return err
+}
+
+func sourcesOf(cells []*fakeCell) (sources []source) {
+	for _, c := range cells {
+		sources = append(sources, c)
+	}
+	return sources
 }
 
 func openDB(t *testing.T, dsn string) *billdb.DB {

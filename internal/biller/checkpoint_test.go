@@ -20,17 +20,26 @@ import (
 func billUntilSaved(t *testing.T, config Config, cells []*fakeCell, asOf event.Time) {
 	db := testkit.Must(billdb.Open(t.Context(), config.DB))
 	defer func() { _ = db.Close() }()
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	ctx, cancel := context.WithCancel(t.Context())
 	var biller sync.WaitGroup
 	defer biller.Wait()
 	defer cancel()
-	biller.Go(func() { _ = billUntil(ctx, config, cells, event.MaxTime) })
+	began := time.Now()
+	biller.Go(func() {
+		defer cancel()
+		if err := run(ctx, config, sourcesOf(cells)); ctx.Err() == nil {
+			t.Error(err)
+		}
+	})
 	for saved := event.Unset; saved < asOf; time.Sleep(10 * time.Millisecond) {
 		session, err := db.Load(ctx)
 		testkit.Check(t, err)
 		if last := session.Saved().Checkpoint; last != nil {
 			saved = last.AsOf
 		}
+	}
+	if took := time.Since(began); took > 15*time.Second && raceScale() == 1 { // the detector makes SQLite many times as slow
+		t.Fatalf("the save took %v", took)
 	}
 }
 

@@ -81,7 +81,7 @@ func withoutBilled(h billingtest.History, closed billing.Progress) billingtest.H
 		events := slices.Clone(h.Journals[i].Events)
 		for k, e := range events {
 			if e.Time < closed.Of(e.Tenant) {
-				events[k] = event.Event{Type: event.Note, Tenant: e.Tenant, Sandbox: "gone", Time: e.Time}
+				events[k] = event.Event{Type: event.Reap, Tenant: e.Tenant, Sandbox: "gone", Time: e.Time}
 			}
 		}
 		h.Journals[i].Events = events

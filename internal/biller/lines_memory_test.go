@@ -105,7 +105,12 @@ func billManyLines(t *testing.T, config Config, kind string) {
 	debug.SetMemoryLimit(HeapLimit(config.Memory))
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	config.OnClosed = func(_, _ event.Time) { stop() }
+	config.OnClosed = func(_, _ event.Time) {
+		if raceScale() > 1 && scratchBytes(config.ScratchDir) == 0 {
+			t.Error("the small run has spilled nothing")
+		}
+		stop()
+	}
 	c := &manyLinesCell{fakeCell: fakeCell{id: 1, window: time.Minute}, ofSandboxes: kind == "sandboxes" || kind == "previewed-claims"}
 	if strings.HasPrefix(kind, "previewed") {
 		ask, whole := serveUsage(&config), fmt.Sprintf(`"open":{"events":%d,"lines_omitted":true`, manyLines)
@@ -128,6 +133,17 @@ func billManyLines(t *testing.T, config Config, kind string) {
 	if peakKiB<<10 > config.Memory && raceScale() == 1 {
 		t.Fail()
 	}
+}
+
+// scratchBytes returns the size of the files that this process has open in a directory. They have no names there.
+func scratchBytes(dir string) (bytes int64) {
+	for _, open := range testkit.Must(filepath.Glob("/proc/self/fd/*")) {
+		target, _ := os.Readlink(open) // it may have been closed
+		if info, err := os.Stat(open); err == nil && strings.HasPrefix(target, dir) {
+			bytes += info.Size()
+		}
+	}
+	return bytes
 }
 
 func checkManyLines(t *testing.T, dsn string) {

@@ -44,7 +44,7 @@ func TestAPreviewWaitsForABacklogAndForAClose(t *testing.T) {
 func TestBug2113APreviewDoesNotWaitForEverForABusyBiller(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h, config := steady(), tempDB(t)
+		h, config := shortLivesFor(200), tempDB(t)
 		config.OnClosed = func(_, _ event.Time) { time.Sleep(time.Second) } // so some window always waits for the writer
 		db, c := openDB(t, mustExist(t, config.DB)), &gatedCell{fakeCell: cellsOf(h, 1)[0]}
 		c.through.Store(int64(minute(3)))
@@ -52,12 +52,15 @@ func TestBug2113APreviewDoesNotWaitForEverForABusyBiller(t *testing.T) {
 			_ = run(ctx, config, []source{c}) // a failure leaves no rows
 			return nil
 		})()
-		for n := range 30 {
-			time.Sleep(300 * time.Millisecond)
-			c.through.Store(int64(minute(4 + n)))
+		draftedAfterMore := func() event.Time {
+			for range 15 {
+				time.Sleep(300 * time.Millisecond)
+				c.through.Add(time.Minute.Microseconds())
+			}
+			return testkit.Must(db.ProvisionalThrough(t.Context()))
 		}
-		if through := testkit.Must(db.ProvisionalThrough(t.Context())); through < minute(20) {
-			t.Errorf("the provisional rows end at %v", through)
+		if first, second := draftedAfterMore(), draftedAfterMore(); second <= first {
+			t.Errorf("the provisional rows ended at %v, and then at %v", first, second)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestBug2250ANewDatabaseDoesNotBillAgainInPlaceOfAnother(t *testing.T) {
@@ -35,6 +37,19 @@ func TestBug2250ANewDatabaseDoesNotBillAgainInPlaceOfAnother(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBug2275AStandbyWithAMistypedDatabaseIsRefused(t *testing.T) {
+	closed := hourOf(2)
+	err := checkOtherDatabases(t.Context(), event.Unset, slog.New(slog.DiscardHandler), func() ([]cell.ReaderStatus, error) {
+		closed = closed.Add(time.Hour)
+		return []cell.ReaderStatus{{Reader: cell.Reader{Name: "billing", Owner: "db-1"}, ClosedThrough: closed, Running: true}}, nil
+	})
+	var wrong error
+	if err == nil {
+		wrong = errors.New("it begins a second database")
+	}
+	testkit.KnownBug(t, 2275, wrong)
 }
 
 func TestBug2250AServersNameIsNotTakenForAFile(t *testing.T) {

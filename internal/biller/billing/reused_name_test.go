@@ -1,6 +1,7 @@
 package billing_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -56,9 +57,15 @@ func costOfAge(t *testing.T, a *agedBook, days int) error {
 	a.live(t, 60)
 	_, held, err := a.book.Save()
 	if testkit.Check(t, err); a.pages.finds > 0 || held > 1000 {
-		return fmt.Errorf("the archive was asked %d times, and %d bytes are held", a.pages.finds, held)
+		return hoursCost{int64(a.pages.finds), held}
 	}
 	return nil
+}
+
+type hoursCost struct{ finds, held int64 }
+
+func (c hoursCost) Error() string {
+	return fmt.Sprintf("the archive was asked %d times, and %d bytes are held", c.finds, c.held)
 }
 
 func TestBug67AReusedNameThatMovesOrSleepsCostsTheSameAtAnyAge(t *testing.T) {
@@ -77,7 +84,12 @@ func TestBug67AReusedNameThatMovesOrSleepsCostsTheSameAtAnyAge(t *testing.T) {
 
 func TestAReusedNameThatIsCollectedCostsMoreWithAge(t *testing.T) {
 	testkit.Slow(t)
-	testkit.KnownBug(t, 67, costOfAge(t, newAgedBook(1, func(minute int, emit func(int, int, event.Type)) {
+	wrong := costOfAge(t, newAgedBook(1, func(minute int, emit func(int, int, event.Type)) {
 		emit(0, minute%3/2, []event.Type{event.Claim, event.Hibernate, event.Reap}[minute%3])
-	}), 3))
+	}), 3)
+	const slicesPerHour = 12
+	if cost, _ := errors.AsType[hoursCost](wrong); cost.finds > slicesPerHour || cost.held > 1000 {
+		t.Errorf("it has grown worse: %v", wrong)
+	}
+	testkit.KnownBug(t, 67, wrong)
 }
