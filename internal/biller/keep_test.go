@@ -82,17 +82,22 @@ func killedAtClose(t *testing.T, config Config, h billingtest.History, end event
 	return killed
 }
 
-// lacking is a recovered cell whose stream has lost its batches from before a time. A second reading still finds
-// the renews that a late event needs, so that the bills can be compared exactly.
+// lacking is a recovered cell whose stream has lost each producer's first batches, from before a time. No cell leaves a gap
+// among a producer's events. A second reading still finds the renews that a late event needs, so that the bills can be compared exactly.
 type lacking struct {
 	*fakeCell
 	before event.Time
 }
 
 func (c lacking) each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
+	begun := map[event.Producer]bool{}
+	isLost := func(b reader.Batch) bool {
+		begun[b.Producer] = begun[b.Producer] || b.Len() > 0 && slices.Max(b.Times) >= c.before
+		return b.Len() > 0 && !begun[b.Producer]
+	}
 	return c.fakeCell.each(ctx, options, func(page *reader.Page) error {
 		if options.Follow {
-			page.Batches = slices.DeleteFunc(slices.Clone(page.Batches), func(b reader.Batch) bool { return b.Len() > 0 && slices.Max(b.Times) < c.before })
+			page.Batches = slices.DeleteFunc(slices.Clone(page.Batches), isLost)
 			page.Sealed = slices.DeleteFunc(slices.Clone(page.Sealed), func(m cell.Manifest) bool { return m.End <= c.before })
 		}
 		return visit(page)
