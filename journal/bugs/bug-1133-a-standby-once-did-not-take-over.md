@@ -30,6 +30,6 @@ Each of the three causes was reproduced, and each is fixed. That the third cause
 
 A second reader found the new timing as strict: the time is taken after the query has returned the row.
 
-## A test that is not in the repository
+## Tests
 
-One test froze a leader at 17 points, sealed a window every 0.3 s, and wanted new provisional rows within 20 s. Under the race detector it passed four runs. In the fifth, with other suites on the same four cores, three of the points gave up waiting for those rows before any freeze. The likely cause is that a biller makes no provisional rows while windows wait for it, but that was not confirmed. No takeover failed. The test was left out unchanged.
+`TestBug1133AStandbyGoesOnInWhicheverTransactionTheLeaderFreezes` freezes a leader at 17 points. It once gave up waiting for provisional rows, which was bug 2113, and its limits are unchanged. `TestBug1133AStandbyTakesOverWhileTheDatabaseAnswersUnevenly` slows the standby's database.

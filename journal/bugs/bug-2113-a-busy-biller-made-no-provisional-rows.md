@@ -10,4 +10,4 @@
 
 **Cost.** A saturated biller spends up to a twentieth of its time on previews, as an idle one does.
 
-**Test.** `TestBug2113APreviewDoesNotWaitForEverForABusyBiller`, in simulated time.
+**Test.** `TestBug2113APreviewDoesNotWaitForEverForABusyBiller`, in simulated time, and `TestBug1133AStandbyGoesOnInWhicheverTransactionTheLeaderFreezes`, which first showed it.

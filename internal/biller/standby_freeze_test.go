@@ -1,0 +1,123 @@
+package biller
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/vigil"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// pair is a leader and its standby, whose cell seals windows only while a test waits.
+type pair struct {
+	leader, standby *member
+	sealed          event.Time
+}
+
+func startPair(t *testing.T, h billingtest.History, leaderDB, standbyDB string) *pair {
+	p := &pair{sealed: minute(3)}
+	p.leader = startMember(t, Config{DB: leaderDB, deference: time.Hour}, h, p.sealed)
+	p.leader.await(t, p.sealed)
+	p.standby = startMember(t, Config{DB: standbyDB, deference: time.Hour}, h, p.sealed)
+	testkit.Eventually(t, "a standby", p.standby.standsBy.Load)
+	return p
+}
+
+// sealUntil seals a few windows a second. It gives up before any timeout of PostgreSQL's can have helped.
+func (p *pair) sealUntil(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for began := time.Now(); !holds(); time.Sleep(300 * time.Millisecond) {
+		if time.Since(began) > 20*time.Second {
+			t.Fatal("gave up waiting for", what)
+		}
+		p.sealed = p.sealed.Add(time.Minute)
+		p.leader.allow(p.sealed)
+		p.standby.allow(p.sealed)
+	}
+}
+
+func TestBug1133AStandbyGoesOnInWhicheverTransactionTheLeaderFreezes(t *testing.T) {
+	t.Parallel()
+	testkit.Slow(t)
+	admin, dsn := billingtest.Postgres(t)
+	turns := make(chan struct{}, 6) // so that the server has enough connections
+	freezers := []*freezer{{statement: "INSERT INTO running_billers", midway: true}}
+	for _, statement := range []string{
+		"UPDATE biller SET closed_through", "INSERT INTO windows", `copy "sheets"`, `copy "pages"`, "INSERT INTO checkpoints",
+		"DELETE FROM pages", "DELETE FROM drafts", "INSERT INTO drafts",
+	} {
+		freezers = append(freezers, &freezer{statement: statement}, &freezer{statement: statement, midway: true})
+	}
+	for i, f := range freezers {
+		testkit.Must(admin.Exec(t.Context(), fmt.Sprint("CREATE SCHEMA s", i)))
+		t.Run(fmt.Sprint(f.statement, ", midway ", f.midway), func(t *testing.T) {
+			t.Parallel()
+			turns <- struct{}{}
+			t.Cleanup(func() { <-turns })
+			testFreeze(t, fmt.Sprint(dsn, "&search_path=s", i), f)
+		})
+	}
+}
+
+func testFreeze(t *testing.T, dsn string, f *freezer) {
+	f.thaw = make(chan struct{})
+	thaw := sync.OnceFunc(func() { close(f.thaw) })
+	defer thaw()
+	h := shortLivesFor(200)
+	p := startPair(t, h, sendingBy(t, dsn, f.newSender), dsn)
+	db := openDB(t, dsn)
+	awaitDrafts := func() {
+		t.Helper()
+		old := testkit.Must(db.ProvisionalThrough(t.Context()))
+		p.sealUntil(t, "new provisional rows", func() bool { return testkit.Must(db.ProvisionalThrough(t.Context())) > old })
+	}
+	awaitDrafts()
+	f.armed.Store(true)
+	p.sealUntil(t, "the freeze", f.frozen.Load)
+	p.sealUntil(t, "the takeover", func() bool { return p.standby.takeovers.Load() > 0 })
+	awaitDrafts()
+	p.standby.await(t, p.sealed)
+
+	thaw()
+	p.sealUntil(t, "the old leader to stand by", p.leader.standsBy.Load)
+	p.standby.await(t, p.sealed)
+	p.leader.stop()
+	p.standby.stop()
+	h.End = testkit.Must(db.ClosedThrough(t.Context()))
+	checkBills(t, dsn, h, billingtest.Start)
+}
+
+func TestBug1133AStandbyTakesOverWhileTheDatabaseAnswersUnevenly(t *testing.T) {
+	t.Parallel()
+	testkit.Slow(t)
+	for _, every := range []int64{1, 2, 5} {
+		t.Run(fmt.Sprint("one look in ", every, " is slow"), func(t *testing.T) {
+			t.Parallel()
+			_, dsn := billingtest.Postgres(t)
+			f := &freezer{statement: "INSERT INTO windows", thaw: make(chan struct{})}
+			defer close(f.thaw)
+			var looks atomic.Int64
+			uneven := func(request []byte, server io.Writer) {
+				if bytes.Contains(request, []byte("files FROM running_billers")) && looks.Add(1)%every == 0 {
+					clock.Sleep(t.Context(), vigil.Silence)
+				}
+				_, _ = server.Write(request)
+			}
+			p := startPair(t, shortLivesFor(200), sendingBy(t, dsn, f.newSender), sendingBy(t, dsn, func() sender { return uneven }))
+			f.armed.Store(true)
+			p.sealUntil(t, "the freeze", f.frozen.Load)
+			began := time.Now()
+			p.sealUntil(t, "the takeover", func() bool { return p.standby.takeovers.Load() > 0 })
+			t.Log("it took", time.Since(began))
+			p.standby.await(t, p.sealed)
+		})
+	}
+}
