@@ -83,7 +83,7 @@ def judge_following(check: Check, name: str, end: int, final: dict[tuple[int, st
                 check.count["P10 rows closed while their window was unsealed"] += any(
                     c.published(r["t"] + 0.5) < start + check.width for c in check.cells
                 )
-                repeated = (start, tenant) in seen and not lost_its_number
+                repeated = (start, tenant) in seen and not (lost_its_number and check.may_close_again(name, start))
                 if repeated or start < end and final.get((start, tenant)) != h:
                     check.bad["P7 a followed row changed, or came twice"].append((name, rfc3339(start), tenant))
                 seen.add((start, tenant))
