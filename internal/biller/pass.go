@@ -233,7 +233,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 
 func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
 	config := core.Config{
-		From: b.From, ByTenant: b.ByTenant, OnFolded: w.recorder.Add,
+		From: b.From, ByTenant: b.ByTenant, OnFolded: w.recorder.Add, Now: func() event.Time { return event.TimeOf(time.Now()) },
 		Options: billing.Options{
 			Window: b.window, MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch, TrailBytes: b.trailBytes(),
 			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),

@@ -8,11 +8,14 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/sys/survey"
@@ -97,4 +100,28 @@ func (c late) Status(ctx context.Context) (cell.Status, error) {
 	case <-ctx.Done():
 		return cell.Status{}, errAwaited
 	}
+}
+
+// The cell's last page shows a time that is four seconds ahead, as --max-skew allows. Then it is cut off.
+func TestBug2121LiveUsageDoesNotPassTheReadingOfTheLastPage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, config := twoTenants(3, []int{0, 2}, []int{0}), tempDB(t)
+		shown := minute(0).Add(30 * time.Second)
+		read := shown.Add(-4 * time.Second)
+		time.Sleep(read.Sub(event.TimeOf(time.Now())))
+		ask := serveUsage(&config)
+		defer testkit.Background(t, func(ctx context.Context) error {
+			if err := run(ctx, config, []source{stalledAt(cellsOf(h, 1)[0], shown)}); ctx.Err() == nil {
+				return err
+			}
+			return nil
+		})()
+		time.Sleep(3 * time.Second)
+		var u bills.Usage
+		testkit.Check(t, json.Unmarshal(ask("tenant=a").Body.Bytes(), &u))
+		if u.AsOf < read || u.AsOf > read.Add(time.Second) {
+			t.Errorf("the cell was read at %v, and usage is as of %v", read, u.AsOf)
+		}
+	})
 }

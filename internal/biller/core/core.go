@@ -35,6 +35,8 @@ type Config struct {
 	ByTenant bool
 	// Billed returns the committed windows that start in [from, to).
 	Billed func(from, to event.Time) ([]Billed, error)
+	// Now, if set, gives the time. Only Positions depends on it.
+	Now func() event.Time
 	// OnFolded, if set, is given the batches of each fold, which it must not keep.
 	OnFolded func([]billing.Batch)
 	// OnDispute, if set, is told when a recovered cell turns out to have other events in a closed window.

@@ -165,7 +165,9 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 	}
 	for i, f := range in.feeds {
 		if f.opening != nil && !f.ended {
-			f.folded.Store(&Position{f.cursor, max(f.shown, f.watermark)})
+			if len(pages[i]) > 0 {
+				f.folded.Store(in.positionOf(f))
+			}
 			in.markPages(f, folded[i], batches, mark{max(latest[i], in.grainOf(f.watermark)), before[i]})
 		}
 	}

@@ -60,7 +60,17 @@ func (in *Intake) Preview(q billing.Question) (billing.Answer, error) {
 // Position is how far a cell's pages have been folded. It is zero before the first page.
 type Position struct {
 	Cursor cell.Cursor
-	Shown  event.Time // about the highest time in those pages
+	Shown  event.Time // about the highest time in those pages, but no later than their folding
+}
+
+// positionOf is for a cell whose pages have just been folded. An event may be dated up to --max-skew ahead, which does not show
+// that the cell has been read until then.
+func (in *Intake) positionOf(f *feed) *Position {
+	at := &Position{f.cursor, max(f.shown, f.watermark)}
+	if in.config.Now != nil {
+		at.Shown = min(at.Shown, in.config.Now())
+	}
+	return at
 }
 
 // Positions returns that of each cell that is still read. It may overlap with any method.
