@@ -4,7 +4,7 @@
 
 **Choice.** The leader tells the host, in a welcome, where the open windows end. The host takes a new epoch, which moves its late events there. An epoch's copy is already safe against crashes, clones and recoveries, and the welcome shows exactly what has landed. Rewriting segments in place would have had to allow for batches that might still land.
 
-**When.** Only when the store is within its reserve, and the first event of an open window is older than `--retain`. Before that, waiting may bring room. So a store with the default retention moves nothing for five weeks.
+**When.** Only when the store is within its reserve, and the first event of an open window is older than `--retain`. Before that, waiting may bring room. With a `--retain` of over a day, as by default, none of this applies.
 
 **The reserve.** Healthy hosts have events for the same window, and need room to finish it. So a backlog that jams gets none of the reserve, until its host has been told and has stayed. It may therefore wait for up to `--retain` where the reserve would just have held it.
 

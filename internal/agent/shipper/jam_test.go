@@ -74,7 +74,7 @@ func drainLateEvents(t *testing.T, kind string, seed uint64) {
 	m.cut = true
 	m.reboot()
 
-	var onTime []string
+	var onTime, sinceReturn []string
 	cutAt := m.now().Wall
 	for range 60 {
 		if names := m.saveLarge(20, "t"); !m.ackLanded && !m.grants {
@@ -89,7 +89,7 @@ func drainLateEvents(t *testing.T, kind string, seed uint64) {
 
 	m.cut = false
 	for second := range 90 {
-		m.save(1)
+		sinceReturn = append(sinceReturn, m.save(1)...)
 		onTime = append(onTime, healthy.save(1)...)
 		w.runSmall(time.Second)
 		switch n := w.rng.IntN(10); {
@@ -112,6 +112,28 @@ func drainLateEvents(t *testing.T, kind string, seed uint64) {
 			t.Fatalf("%s was on time, and was moved from %v to %v", name, got.ReportedTime, got.Time)
 		}
 	}
+	if m.grants && seed == 0 {
+		got := w.store.landed[sinceReturn[2]] // by then the host had its grant
+		var wrong error
+		if got.Moved() {
+			wrong = errors.New("an event that was saved under a grant has been moved")
+		}
+		testkit.KnownBug(t, 2421, wrong)
+	}
+}
+
+func TestBug2420LateEventsOfAConnectedHostAreNoJam(t *testing.T) {
+	w, m := newTrackedWorld(t, 1)
+	w.store.shrink()
+	w.run(5 * time.Second)
+	w.store.space = w.store.reserve - 1
+	for range 50 {
+		m.stamp(100, func(e *event.Event) { e.Time = m.now().Wall.Add(-3 * time.Second) })()
+		w.run(200 * time.Millisecond)
+	}
+	w.run(time.Second)
+	w.wantStates("live 5000")
+	w.wantCurrentWatermark()
 }
 
 func TestABacklogThatIsPartlyGrantedDrainsThroughASmallStore(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -19,6 +20,9 @@ import (
 
 // leastPile is the number of moved events below which they are not what fills a store.
 const leastPile = 64
+
+// A jam ends only after Retain. If that is longer than this, every backlog may use the reserve instead.
+const longestJam = 24 * time.Hour
 
 var errJammed = errors.New("the store has no room for this backlog until a window seals")
 
@@ -69,13 +73,27 @@ func (s *Session) sendsMovedBacklog() bool {
 	return false
 }
 
+// passesNextEvent reports whether the bound passes the first queued event within so many bytes of the queue.
+// It does for a host that moves each late event as it comes, and does not for a backlog that was moved to one instant.
+func (s *Session) passesNextEvent(bytes int64) bool {
+	for _, b := range s.queue {
+		if event.Time(b.Bound) > s.queue[0].Earliest {
+			return true
+		}
+		if bytes -= int64(b.Size()); bytes < 0 {
+			break
+		}
+	}
+	return false
+}
+
 // jams reports whether the next batch of s would use the reserve, and bring no window nearer to its seal.
 func (c *Core) jams(s *Session) bool {
-	if len(s.queue) == 0 || s.queue[0].Count == 0 || s.toldOfJam || !s.owns() {
+	if len(s.queue) == 0 || s.queue[0].Count == 0 || s.toldOfJam || !s.owns() || c.cfg.Retain > longestJam {
 		return false
 	}
 	p := c.term.pile
-	if (p.moved || !p.measured) && s.sendsMovedBacklog() {
+	if (p.moved || !p.measured) && s.sendsMovedBacklog() && !s.passesNextEvent(lastPart(c.term.reserve)) {
 		return true
 	}
 	return (c.pastHorizon(p.last) || !p.measured) && c.pastHorizon(s.queue[0].Earliest) && c.holdsWindow(s.impliedBound())
