@@ -11,3 +11,5 @@
 **Cost.** A host that made way sends one block again.
 
 **Test.** `TestBug2416BatchesThatWaitNeverKeepOutAnAdoption`.
+
+**Not confirmed on real processes.** The tester's script failed in all three runs after the fix, on four overloaded cores. In the two whose logs were read, the adopter's connections timed out, and none was refused for a full queue. It has yet to be run on a quiet machine.
