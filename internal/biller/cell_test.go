@@ -124,6 +124,8 @@ func (c *fakeCell) each(ctx context.Context, options reader.StreamOptions, visit
 		from.Index = c.dropped
 	case from.Life != c.life && from.Index > c.shared:
 		return cell.Errorf(cell.CursorDiverged, "another life")
+	case from.Index > uint64(len(c.pages)):
+		return cell.Errorf(cell.Unavailable, "behind")
 	case from.Index < c.dropped:
 		return cell.Errorf(cell.CursorExpired, "dropped")
 	}

@@ -185,7 +185,7 @@ func (b *biller) identify(ctx context.Context) (err error) {
 		return cmp.Or(b.resumeCell(ctx, slot), errRepinned)
 	}
 	b.ResumeCells = nil // another biller may drop them again
-	return nil
+	return b.checkStillDropped(ctx)
 }
 
 // checkNew applies Config.CheckNew, unless this biller or another has pinned the database's cells.

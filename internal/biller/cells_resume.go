@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -28,6 +29,29 @@ func (b *biller) checkResumed() error {
 			return fmt.Errorf("--resume-cell %s: no --store names that cell", name)
 		case slices.Contains(b.DropCells, name):
 			return fmt.Errorf("--resume-cell %s: take that cell out of --drop-cell first", name)
+		}
+	}
+	return nil
+}
+
+// checkStillDropped refuses to close the window of a dropped cell's first new event. A database that has lost
+// the commit which resumed the cell, as in a restore, could then never bill it.
+func (b *biller) checkStillDropped(ctx context.Context) error {
+	for slot, c := range b.pin.Cells {
+		if !c.Dropped() || c.Lost || b.roll.find(c.ID) < 0 {
+			continue
+		}
+		first, _, err := b.eventsSince(ctx, slot, c.Until)
+		if err != nil {
+			return err
+		}
+		reach, err := query(ctx, b, b.db.Reach)
+		if err != nil {
+			return err
+		}
+		if first != event.MaxTime && first >= max(reach.Settled, reach.Last) {
+			return fmt.Errorf("the database has dropped cell %q, which has an event at %v, as after a restore from before the cell was resumed; "+
+				"start once with --resume-cell %[1]s, or take out its --store if another database bills it", c.Name, first)
 		}
 	}
 	return nil

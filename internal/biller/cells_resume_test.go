@@ -28,6 +28,11 @@ func TestBug2274AResumedCellsHostAdjustsWhatItsLeaseWasCharged(t *testing.T) {
 
 		h := history(returned)
 		cells := cellsOf(h, 3)
+		if refusal == "" { // bug 2276
+			if err := billUntil(t.Context(), config, cells, h.End); err == nil || !strings.Contains(err.Error(), "--resume-cell") {
+				t.Fatalf("without the flag: %v", err)
+			}
+		}
 		config.ResumeCells, cells[1].watermark = []string{second}, minute(6)
 		switch err := billUntil(t.Context(), config, cells, h.End); {
 		case refusal == "":

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
@@ -42,4 +44,27 @@ func TestBug2262AStandbyTakesOverFromABillerThatFrozeInACommitToSQLite(t *testin
 		t.Fatal(err)
 	}
 	testkit.KnownBug(t, 2262, err)
+}
+
+func TestBug2277ARecoveryKeepsTheCountsFromBeforeClosingByTenant(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, recoverAfterCountingInAll)
+}
+
+func recoverAfterCountingInAll(t *testing.T) {
+	h, config, stall := billingtest.Parse("a 0 claim lease=1; a 57 reap", time.Minute), tempDB(t), minute(0).Add(55*time.Second)
+	h.End = minute(2)
+	cells := cellsOf(h, 1)
+	cells[0].holdAt(stall, minute(1))
+	billUntilSaved(t, config, cells, stall)
+	config.ByTenant = true
+	config, _ = killedAtPart(t, config, cells, 1, h.End)
+	testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 2), h.End))
+	var wrong error
+	for w, err := range openDB(t, config.DB).Windows(t.Context(), minute(0), minute(1)) {
+		if testkit.Check(t, err); w.Unsized != 1 {
+			wrong = fmt.Errorf("it counts %d of 1 sandbox as unsized", w.Unsized)
+		}
+	}
+	testkit.KnownBug(t, 2277, wrong)
 }
