@@ -290,7 +290,7 @@ paths:
                   clock: {type: string, description: "Names the clock while it is unchecked, for a backfill."}
                   unchecked: {type: boolean, description: "The clock has not been checked since the boot."}
                   behind: {type: boolean, description: "The journal is a copy, and has yet to learn what its original went on to save."}
-                  incomplete: {type: boolean, description: "Some were once left out: there were too many, or the file that lists them was lost or out of date. Or a start could not read some events, so one may be missing, or be listed though it has stopped."}
+                  incomplete: {type: boolean, description: "Some were once left out: there were too many, or the file that lists them was lost or out of date. Or a start could not read some events, so one may be missing, or be listed though it has stopped. Or the journal is a copy, and leaves out some that its original may be running."}
         default: {$ref: "#/components/responses/Error"}
   /v1/trackers/{token}:
     parameters: &trackerToken

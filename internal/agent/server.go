@@ -346,7 +346,7 @@ func (s *server) listHolds(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *server) listSandboxes(w http.ResponseWriter, _ *http.Request) error {
-	httpapi.Reply(w, s.journal.Running())
+	httpapi.Reply(w, s.journal.Running().ForDaemon())
 	return nil
 }
 

@@ -66,8 +66,8 @@ func (r recalling) Rename(state lineage.State, renamings []runs.Renaming) error 
 	return r.rename(state, renamings)
 }
 
-func (r recalling) Redate(s *wal.Segment, to map[event.Seq]event.Time, now clock.Now) error {
-	return r.redate(s, to, now)
+func (r recalling) Redate(s *wal.Segment, to map[event.Seq]event.Time, guessed bool, now clock.Now) error {
+	return r.redate(s, to, guessed, now)
 }
 
 func (r recalling) SaveCorrections(events []event.Event, now clock.Now) {

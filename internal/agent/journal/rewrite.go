@@ -3,6 +3,7 @@ package journal
 import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -64,8 +65,13 @@ func (j *Journal) CloseSegment() error {
 	return j.rotate()
 }
 
-// redate rewrites a segment so that some of its events are billed at later times.
-func (j *Journal) redate(s *wal.Segment, to map[event.Seq]event.Time, now clock.Now) error {
+// redate rewrites a segment so that some of its events are billed at other times. guessed says that those are estimates.
+func (j *Journal) redate(s *wal.Segment, to map[event.Seq]event.Time, guessed bool, now clock.Now) error {
+	if guessed = guessed && j.Level() >= level.Tracked; guessed {
+		if err := j.setLevel(j.state.Level.Use(level.Tracked)); err != nil {
+			return err
+		}
+	}
 	if s == j.log.Active() {
 		if err := j.rotate(); err != nil {
 			return err
@@ -89,6 +95,7 @@ func (j *Journal) redate(s *wal.Segment, to map[event.Seq]event.Time, now clock.
 				retime.Move(e, at, true)
 				e.ClockFault = e.Moved() // even if the floor had already put it there
 				e.Boot = ""              // only another journal watched that time
+				e.Guessed = e.Guessed || guessed && !e.Tracked
 				j.sandboxes.NoteForeign(e, running.Source{})
 				retime.TryLift(e, least)
 			}

@@ -54,6 +54,8 @@ type Running struct {
 
 	// ClockWasWrong says that the wall clock is known to have been wrong within MaxLateMS, so callers' times may be out of order.
 	ClockWasWrong bool `json:"-"`
+	// Unclaimed says that the list leaves out untracked sandboxes which this copy's original may still be running.
+	Unclaimed bool `json:"-"`
 	// Recalled says that the journal has learned from the cell of ids that another journal of its host saved.
 	Recalled bool `json:"-"`
 	// LastSaved has the Epoch and Seq of the journal's last event, so a caller can tell its own later appends from older ones.
@@ -68,7 +70,37 @@ func (j *Journal) Running() Running {
 	for i := range list {
 		list[i].EndedIn = event.Unset // which means nothing outside the journal
 	}
-	return Running{Sandboxes: list, LastAlive: j.LastAlive(), Incomplete: j.sandboxes.Incomplete()}
+	return Running{Sandboxes: list, LastAlive: j.LastAlive(), Incomplete: j.sandboxes.Incomplete(), Unclaimed: j.HasUnclaimed()}
+}
+
+// ForDaemon returns the list for a caller that is no tracker, and so needs the unclaimed sandboxes too.
+func (r Running) ForDaemon() Running {
+	r.Incomplete = r.Incomplete || r.Unclaimed
+	return r
+}
+
+// HasUnclaimed is Running.Unclaimed.
+func (j *Journal) HasUnclaimed() bool { return j.sandboxes.AnyUnclaimed() }
+
+// Inherit takes it that no other journal of the host is left to end the sandboxes that the cell's log shows running.
+func (j *Journal) Inherit() { j.sandboxes.Inherit() }
+
+// mayEndInUnseenFall reports whether an event is a stop with no time whose sandbox may have died with the machine, at a time
+// that only this copy's original saw.
+func (j *Journal) mayEndInUnseenFall(e *event.Event) bool {
+	down := j.sandboxes.Down().Time
+	if down == event.Unset || !isUndatedStop(e) {
+		return false
+	}
+	isCopy, name := j.state.Enrolment.Shared != nil, running.NameOf(e)
+	if j.sandboxes.Ended(name).Time != event.Unset {
+		return isCopy || j.recaller.Foreign().OtherFound > down
+	}
+	return isCopy && j.mayBeBehind() && j.sandboxes.IsNew(name)
+}
+
+func isUndatedStop(e *event.Event) bool {
+	return e.Type.IsStop() && e.Time == event.Unset && e.Hold == "" && !e.Tracked
 }
 
 // Covered lists the running sandboxes that are still being billed.
@@ -87,7 +119,7 @@ func (j *Journal) checkUndated(events Events, saved []dedupe.Saved) error {
 	}
 	seen := map[running.Name]bool{}
 	for i, e := range events.All() {
-		undated := e.Type.IsStop() && e.Time == event.Unset && e.Hold == "" && !e.Tracked && !saved[i].Duplicate
+		undated := isUndatedStop(e) && !saved[i].Duplicate
 		if undated && !seen[running.NameOf(e)] && s.MayHaveLost(running.NameOf(e)) {
 			return cell.Errorf(cell.Invalid, `event %d: this stop needs a "time". The machine has rebooted, and the list of sandboxes has lost trace of `+
 				`%.80q. If it was running then, give the list's "down", %v; otherwise give the time at which it stopped`, i+1, e.Sandbox, s.Down().Time)

@@ -1,6 +1,7 @@
 package shipper
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -112,6 +113,7 @@ type session struct {
 	pacing
 	census  census
 	closing closing
+	heir    heir
 }
 
 type flight struct {
@@ -214,7 +216,7 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	if err := s.reread(now); err != nil {
 		return err
 	}
-	return s.acknowledge(down.Standing, now)
+	return cmp.Or(s.acknowledge(down.Standing, now), s.heir.hear(down, now.Boot))
 }
 
 // acknowledge checks that what has landed is what this connection sent.

@@ -201,7 +201,7 @@ func (s *testStore) check(e *wire.Entry) {
 		}
 		testkit.Check(s.t, block.Decode(b.Block, &c))
 		for i, e := range c.All() {
-			if first, twice := s.landed[e.Sandbox]; twice || e.Time < s.watermark {
+			if first, twice := s.landed[e.Sandbox]; twice && (!s.wholeLives || first.Type == e.Type) || e.Time < s.watermark {
 				s.t.Fatalf("%s lands in epoch %d at %v, with the watermark at %v; before: %+v", e.Sandbox, b.Epoch, e.Time, s.watermark, first)
 			}
 			if first, billed := s.billed[e.Sandbox]; billed && e.Time >= s.closedBefore() {

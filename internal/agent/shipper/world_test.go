@@ -39,6 +39,7 @@ type world struct {
 	saved      map[string]journal.Saved
 	rightTimes map[string]event.Time // that callers took from a clock within the skew
 	named      int
+	wholeLives bool // a sandbox may have one event of each type, and the store keeps the last
 }
 
 type machine struct {
@@ -48,6 +49,7 @@ type machine struct {
 	host      string  // in the place of "h", if set
 	skew      time.Duration
 	boots     int
+	bootedAt  time.Duration // taken off the boot-time clock
 	cut       bool
 	grants    bool
 	localIDs  bool
@@ -89,7 +91,7 @@ func (w *world) add(fs *memdisk.FS) *machine {
 }
 
 func (m *machine) now() clock.Now {
-	return clock.Now{Wall: start.Add(m.elapsed + m.skew), Boot: time.Hour + m.elapsed}
+	return clock.Now{Wall: start.Add(m.elapsed + m.skew), Boot: time.Hour + m.elapsed - m.bootedAt}
 }
 
 func (m *machine) options() journal.Options {

@@ -43,7 +43,7 @@ func (r *Reading) correctForeignTimes() error {
 			return nil
 		})
 		if err == nil && len(to) > 0 {
-			err = rc.Journal.Redate(s, to, clock.Now{Boot: r.boot})
+			err = rc.Journal.Redate(s, to, false, clock.Now{Boot: r.boot})
 		}
 		if err != nil {
 			return err

@@ -14,7 +14,8 @@ import (
 
 // An image of a disk looks like a power cut until it reaches the cell, so it dates its sandboxes' stops at the time
 // of the image. If the original went on with one of them, that stop would land in the middle of its run. The recall
-// comes before the stop is sent, and moves it to the original's last event.
+// comes before the stop is sent, and moves it to the original's last event. If the original left an untracked
+// sandbox running, that is its last event of any sandbox. The image stamps the stop of a sandbox that it never knew, and that is moved too.
 
 // outageStop is an unsent stop whose time is only the last at which this journal knew its sandbox to run.
 type outageStop struct {
@@ -23,6 +24,10 @@ type outageStop struct {
 	// The earliest and the latest that another journal has landed between those.
 	first, last event.Time
 	taken       bool // the earliest is a take, so the run did end
+	// lacked says that the copy's own events have no take or renew of the untracked sandbox. stamped says that it did not know the
+	// sandbox at all, and at is then Unset.
+	lacked, stamped bool
+	ended           bool // the last take or stop that another journal saved is a stop
 }
 
 // outageStops has those of each sandbox.
@@ -41,10 +46,14 @@ func (r *Reading) FindOutageStops() error {
 			if seq <= after || !e.Type.IsLifecycle() {
 				continue
 			}
+			first := r.original.noteOwn(e) && !e.Tracked
 			if r.tails.NoteLate(saved, e); len(rc.Sandboxes.Downs) == 0 {
 				continue
 			}
 			for _, stop := range stops[running.NameOf(e)] {
+				if stop.stamped {
+					continue
+				}
 				if at > stop.at || at == stop.at && e.Type.IsTake() { // a tracker has woken it there again
 					stop.until = min(stop.until, at)
 				}
@@ -57,7 +66,9 @@ func (r *Reading) FindOutageStops() error {
 			case len(e.Values) > 0 || !tails.Correctable(e) || r.landed.Own.Has(seq):
 			case at == outlived[running.NameOf(e)] && tails.ChangeOf(e, at, 0) == nil,
 				slices.ContainsFunc(rc.Sandboxes.Downs, func(m moment) bool { return rc.Clocks.Resolve(m).Time == at }):
-				stops[running.OwnName(e)] = append(stops[running.NameOf(e)], &outageStop{seq: seq, at: at, until: r.rebooted})
+				stops[running.OwnName(e)] = append(stops[running.NameOf(e)], &outageStop{seq: seq, at: at, until: r.rebooted, lacked: first})
+			case first && at >= r.rebooted && saved.Blind() && !saved.Is(wal.FlagPromptTimes|wal.FlagRemoteTimes):
+				stops[running.OwnName(e)] = []*outageStop{{seq: seq, until: event.MaxTime, lacked: true, stamped: true}}
 			}
 		}
 		return nil
@@ -79,14 +90,25 @@ func (s *outageStop) note(e *event.Event) {
 	case at < s.at || at >= s.until:
 	case at == s.at:
 		if running.Stops(e.Type) { // that journal has ended the run there too
-			s.first, s.taken = at, true
+			s.first, s.taken, s.ended = at, true, true
 		}
 	default:
 		if s.first == event.Unset || at < s.first {
 			s.first, s.taken = at, e.Type.IsTake()
 		}
-		s.last = max(s.last, at)
+		s.last, s.ended = max(s.last, at), running.Stops(e.Type) || s.ended && e.Type == event.Renew
 	}
+}
+
+// trueTime returns where the stop belongs, or Unset if it stays. originalRan is as original.lastRan.
+func (s *outageStop) trueTime(originalRan event.Time) event.Time {
+	switch {
+	case s.stamped && (s.last == event.Unset || s.ended || s.last > originalRan), !s.stamped && s.taken:
+		return event.Unset
+	case s.lacked && !s.ended && max(s.at, s.last) < originalRan && originalRan < s.until:
+		return originalRan
+	}
+	return s.last
 }
 
 // moveOutageStops puts each stop after the run that it would have cut. That changes no checksum.
@@ -95,8 +117,8 @@ func (r *Reading) moveOutageStops() error {
 	var seqs []event.Seq
 	for _, stops := range r.stops {
 		for _, stop := range stops {
-			if stop.last != event.Unset && !stop.taken {
-				to[stop.seq], seqs = stop.last, append(seqs, stop.seq)
+			if at := stop.trueTime(r.original.lastRan); at != event.Unset {
+				to[stop.seq], seqs = at, append(seqs, stop.seq)
 			}
 		}
 	}
@@ -104,7 +126,7 @@ func (r *Reading) moveOutageStops() error {
 		if !slices.ContainsFunc(seqs, func(seq event.Seq) bool { return s.Start().Seq < seq && seq <= s.End().Seq }) {
 			continue
 		}
-		if err := rc.Journal.Redate(s, to, clock.Now{Boot: r.boot}); err != nil {
+		if err := rc.Journal.Redate(s, to, true, clock.Now{Boot: r.boot}); err != nil {
 			return err
 		}
 	}

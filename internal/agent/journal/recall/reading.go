@@ -63,6 +63,7 @@ type Reading struct {
 	repeats, weighty map[event.Epoch][]runs.Range
 	stops            outageStops
 	outlived         map[running.Name]event.Time // an event can show that its sandbox ran for longer than the journal
+	original         original
 	tails            *tails.Gathering
 	// How far the journal has been walked for stops and late changes, and each epoch for repeats.
 	stopsFound   event.Seq
@@ -127,6 +128,7 @@ func (rc *Recaller) BeginRecall(landed HostLandings, now clock.Now) (*Reading, e
 	earlier, r.rebooted = rc.Journal.Outages(now)
 	r.beginTails(earlier)
 	r.stops, r.outlived, r.repeatsFound = outageStops{}, map[running.Name]event.Time{}, map[event.Epoch]event.Seq{}
+	r.original = originalOf(rc.state())
 	if err = r.FindOutageStops(); err != nil && !errors.Is(err, wal.ErrSurveying) {
 		return nil, err
 	}
@@ -155,6 +157,7 @@ func (r *Reading) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clu
 		if at := (place{Epoch: epoch, Seq: first + event.Seq(i)}); r.wanted[epoch].Has(at.Seq) {
 			r.unseen--
 			r.stops.note(e)
+			r.noteOriginalRan(e)
 			r.rc.recalled.Clocks.Note(e, clues.OwnTimes.Has(at.Seq), r.began, r.rc.MaxSkew)
 			key, _ := clues.KeyOf(at.Seq, e)
 			r.tails.NoteTail(epoch, e, key)
@@ -220,6 +223,7 @@ func (r *Reading) takeTwin(entry *retryid.Entry, twin uint64, e *event.Event) er
 // remember stores an id. If the disk has no room for it, shipping matters more, and it is held only for findUnindexed.
 func (r *Reading) remember(entry *retryid.Entry, e *event.Event) {
 	rc := r.rc
+	unclaimed := !rc.Adopter && r.holdUnclaimed(e)
 	// Any sandbox that the list neither has nor has dropped may be on another machine.
 	listed := rc.Sandboxes.HasLater(running.NameOf(e), event.Unset) || e.Tracked && rc.Sandboxes.State(running.NameOf(e)) == running.Live
 	if !rc.Adopter && (r.lost || !listed) {
@@ -235,8 +239,8 @@ func (r *Reading) remember(entry *retryid.Entry, e *event.Event) {
 	}
 	r.lost = rc.Guard.IDs.Recall(entry, e.FirstTime()) != nil
 	r.lost = r.lost || !rc.Adopter && rc.recalled.words.note(rc.Guard.IDs, entry.Position, e) != nil
-	if listed {
-		rc.Sandboxes.NoteForeign(e, running.Source{Until: r.rebooted})
+	if listed && !unclaimed {
+		r.follow(e)
 	}
 }
 
@@ -294,6 +298,7 @@ func (r *Reading) Done() (err error) {
 		rc.Guard.LackIDsUpTo(forgotten, rc.Journal.Floor(), r.boot)
 	}
 	rc.Sandboxes.EndGap()
+	rc.Sandboxes.OutliveBackup(r.original.lastRan, r.original.mayHaveRunHere)
 	_ = rc.Sandboxes.Save(rc.History.At(0)) // Trim tries again
 	if rc.Guard.IDs.Forget(forgotten) != nil || unstored {
 		return nil // it holds in this process, and the next welcome reads them again

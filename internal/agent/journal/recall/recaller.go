@@ -66,8 +66,8 @@ type Journal interface {
 	// Rename stores a state with some events renamed. Dispute gives events up, so that the cell comes to owe them.
 	Rename(state lineage.State, renamings []runs.Renaming) error
 	Dispute(doubt runs.Range) error
-	// Redate rewrites a segment so that some of its events are billed at later times.
-	Redate(s *wal.Segment, to map[event.Seq]event.Time, now clock.Now) error
+	// Redate rewrites a segment so that some of its events are billed at other times. guessed says that those are estimates.
+	Redate(s *wal.Segment, to map[event.Seq]event.Time, guessed bool, now clock.Now) error
 	// SaveCorrections appends events, and syncs them.
 	SaveCorrections(events []event.Event, now clock.Now)
 }

@@ -29,7 +29,7 @@ func (c Census) with(count int, leaseMS int64) Census {
 func (t *Table) Census() Census {
 	all := t.lost
 	for e := range t.all {
-		if e.live {
+		if e.live && !e.unclaimed {
 			all = all.with(1, e.longestLease())
 		}
 	}

@@ -118,6 +118,8 @@ type Source struct {
 	Slow bool
 	// Elsewhere says that no clock of the host has shown their times.
 	Elsewhere bool
+	// Unclaimed says that another journal saved them, perhaps on another machine.
+	Unclaimed bool
 }
 
 // late reports whether an event with that time is from before an entry's last one, though it was saved under a Slow clock.
@@ -137,6 +139,7 @@ type entry struct {
 	slow               bool // Time is by a Slow clock, and says nothing of other clocks' times
 	runThisBoot        bool // see Run
 	tracked, zeroLease bool
+	unclaimed          bool       // see IsUnclaimed
 	turnSum            ChangeSum  // of the last tracked take or stop
 	more               *sets      // nil if it has none
 	changed            event.Time // of the last tracked take, resize or stop
@@ -398,7 +401,7 @@ func (t *Table) LastEnd(spell event.Time) (last event.Time) {
 func (t *Table) List() []Sandbox {
 	list := make([]Sandbox, 0, t.running)
 	for e := range t.all {
-		if e.live {
+		if e.live && !e.unclaimed {
 			list = append(list, e.sandbox())
 		}
 	}
@@ -510,6 +513,7 @@ func (t *Table) lookUp(shapes []event.Shape) []int32 {
 
 func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from Source, shape *event.Shape) {
 	e.convert(from)
+	e.unclaimed = from.Unclaimed
 	old := at <= from.Until
 	thisBoot := !old && from.Spell != event.Unset && !from.Elsewhere || from.Shown && kind != event.Renew
 	reordered := at < e.Time && (e.slow || !from.Slow) && (moved || old || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
@@ -698,6 +702,10 @@ func (t *Table) removeIf(goes func(*entry) bool) {
 		}
 		t.count(e, -1)
 		t.bytes -= e.bytes()
+		if e.live && e.unclaimed { // a dropped one would count as this machine's
+			t.NoteGap()
+			continue
+		}
 		if e.live {
 			t.drop(e)
 			continue
@@ -720,13 +728,17 @@ func (t *Table) renumber() {
 	}
 }
 
-// shed frees a quarter of a table that is over its limit. The stopped go first, and then those silent for longest.
+// shed frees a quarter of a table that is over its limit. The stopped go first, then the unclaimed, and then those silent for longest.
 func (t *Table) shed() {
 	slices.SortFunc(t.entries, func(a, b entry) int {
 		switch {
 		case a.live != b.live && b.live:
 			return -1
 		case a.live != b.live:
+			return 1
+		case a.unclaimed && !b.unclaimed:
+			return -1
+		case a.unclaimed != b.unclaimed:
 			return 1
 		case a.Time != b.Time:
 			return cmp.Compare(a.Time, b.Time)

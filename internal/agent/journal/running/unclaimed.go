@@ -1,0 +1,65 @@
+package running
+
+import "github.com/larchpoint/plimsoll/event"
+
+// A copy of a journal learns from the cell's log of sandboxes that its original went on to take. They are this machine's if the
+// copy is a restored backup, and another's if it is a clone. So the table holds them as unclaimed: it can date their stops, but does
+// not list them. An event of this journal claims its sandbox, and Inherit claims them all.
+
+// IsUnclaimed reports whether only another journal's events speak of a sandbox in the table.
+func (t *Table) IsUnclaimed(name Name) bool {
+	e := t.find(name)
+	return e != nil && e.unclaimed
+}
+
+// AnyUnclaimed reports whether any such sandbox is running.
+func (t *Table) AnyUnclaimed() bool {
+	for e := range t.all {
+		if e.unclaimed && e.live {
+			return true
+		}
+	}
+	return false
+}
+
+// IsNew reports whether the table has no trace of a sandbox.
+func (t *Table) IsNew(name Name) bool {
+	return t.find(name) == nil && t.State(name) != Live && !t.strangers[name.hash()]
+}
+
+// Claim takes it that a sandbox is this machine's, and reports whether that is news.
+func (t *Table) Claim(name Name) bool {
+	news := t.IsUnclaimed(name)
+	if news {
+		t.find(name).unclaimed = false
+	}
+	return news
+}
+
+// Inherit claims every sandbox.
+func (t *Table) Inherit() {
+	for e := range t.all {
+		e.unclaimed = false
+	}
+}
+
+// ForgetUnclaimed removes an unclaimed sandbox, and leaves no trace of it.
+func (t *Table) ForgetUnclaimed(name Name) {
+	gone := t.find(name)
+	t.count(gone, -1)
+	gone.live = false
+	t.count(gone, 1)
+	t.removeIf(func(e *entry) bool { return e == gone })
+}
+
+// RaiseEnds says that the last reboot came no earlier than a true time. It changes the untracked sandboxes that the reboot ended,
+// if their ends are true times and they are not exempt. It reports whether there were any.
+func (t *Table) RaiseEnds(to event.Time, exempt func(Name) bool) (raised bool) {
+	for e := range t.all {
+		if e.Ended != event.Unset && e.EndedIn == event.Unset && !e.tracked && t.down.Time <= e.Ended && e.Ended < to && !exempt(e.name()) {
+			e.setEnd(End{Moment: Moment{Time: to}})
+			raised = true
+		}
+	}
+	return raised
+}

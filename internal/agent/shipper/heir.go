@@ -1,0 +1,39 @@
+package shipper
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+// A copy takes over its original's sandboxes once no other epoch of its host is in the minimum. Only a welcome says so.
+// So while there are such sandboxes, it asks for one when the minimum has shrunk, and now and then in case it missed that.
+const leastHeirWait, longestHeirWait = 2 * time.Second, 5 * time.Minute
+
+var errMayInherit = fmt.Errorf("this copy's original may have left its sandboxes behind: %w", ErrReconnect)
+
+// heir is that wait.
+type heir struct {
+	waits   bool
+	since   time.Duration
+	minimum uint32 // its size at the last standing
+	shrank  bool
+}
+
+func (s *Shipper) inherit(down *wire.Down, now time.Duration) {
+	alone := len(down.Welcome.Stranded)+len(down.Welcome.Others) == 0
+	if alone && s.owner && s.j == s.own && !s.findings.unconfirmed {
+		s.own.Inherit()
+	}
+	s.heir = heir{waits: s.own.HasUnclaimed() && s.own.State().Seal == nil, since: now, minimum: down.Hosts}
+}
+
+// hear takes a standing, and ends the connection if a welcome is due.
+func (h *heir) hear(down *wire.Down, now time.Duration) error {
+	h.shrank, h.minimum = h.shrank || down.Hosts < h.minimum, down.Hosts
+	if waited := now - h.since; h.waits && (h.shrank && waited >= leastHeirWait || waited >= longestHeirWait) {
+		return errMayInherit
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package shipper
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+func (m *machine) saveAbout(kind event.Type, sandbox string, at event.Time) {
+	m.t.Helper()
+	e := event.Event{Type: kind, Tenant: "t", Sandbox: sandbox, Time: at}
+	if !kind.IsStop() {
+		e.Values = []event.Value{{Name: event.LeaseMS, Amount: time.Hour.Milliseconds()}}
+	}
+	if len(m.stamp(1, func(to *event.Event) { *to = e })()) == 0 {
+		m.t.Fatalf("%+v was refused", e)
+	}
+}
+
+func (m *machine) wantRunning(want string) {
+	m.t.Helper()
+	names := []string{}
+	for _, s := range m.j.Running().Sandboxes {
+		names = append(names, s.Sandbox)
+	}
+	if busy := m.j.Busy(m.now()); fmt.Sprint(names) != want || (busy != nil) != (len(names) > 0) {
+		m.t.Fatalf("the list has %v and not %s, and retiring gives %v", names, want, busy)
+	}
+}
+
+func TestP9ACopyListsItsOriginalsLaterSandboxesOnceThatHasLeft(t *testing.T) {
+	w, m := newTrackedWorld(t, 1)
+	w.wholeLives = true
+	m.saveAbout(event.Claim, "old", event.Unset)
+	w.run(2 * time.Second)
+	backup := m.fs.Clone()
+	m.saveAbout(event.Claim, "runs", event.Unset)
+	m.saveAbout(event.Claim, "new", event.Unset)
+	w.run(time.Second)
+	for _, name := range []string{"old", "new"} { // a renew overtakes each one's stop
+		m.saveAbout(event.Renew, name, event.Unset)
+		m.saveAbout(event.Reap, name, w.store.now().Add(-20*time.Millisecond))
+	}
+	w.run(2 * time.Second)
+	clone := w.add(backup)
+	for range 2 {
+		w.run(3 * time.Second)
+		clone.wantRunning("[]")
+		if reaped := testkit.Must(clone.j.ReapAll(clone.now())); reaped > 0 || !clone.j.Running().ForDaemon().Incomplete {
+			t.Fatalf("beside its original, it reaps %d and lists %+v", reaped, clone.j.Running())
+		}
+		clone.fs.Kill()
+		clone.open()
+	}
+	m.goAway()
+	w.run(3 * time.Second)
+	clone.wantRunning("[]")
+	w.store.lose(1)
+	w.run(3 * time.Second)
+	clone.wantRunning("[runs]")
+}
+
+func TestP9ARestoredJournalEndsSandboxesWhenItsOriginalLastRan(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		w, m := newTrackedWorld(t, 1)
+		w.wholeLives = true
+		m.saveAbout(event.Claim, "old", event.Unset)
+		w.run(2 * time.Second)
+		backup := m.fs.Clone()
+		w.run(10 * time.Second)
+		m.saveAbout(event.Claim, "new", event.Unset)
+		w.run(10 * time.Second)
+		lastRan := w.store.now()
+		m.saveAbout(event.Reap, "other", event.Unset)
+		w.run(time.Second)
+		m.goAway()
+		w.run(20 * time.Second)
+		m.fs, m.bootedAt, m.cut = backup, w.elapsed+time.Hour-time.Second, cutOff
+		m.reboot()
+		w.run(3 * time.Second)
+		stamped := w.store.now()
+		want := map[string]event.Time{"old": lastRan, "new": lastRan, "unknown": stamped}
+		for _, name := range []string{"old", "new", "unknown"} {
+			m.saveAbout(event.Reap, name, event.Unset)
+		}
+		m.cut = false
+		w.run(5 * time.Second)
+		for name, at := range want {
+			if got := w.store.landed[name]; got.Type != event.Reap || retime.Billed(&got.Event) != at || at == lastRan && !got.Guessed {
+				t.Errorf("cut off %t: the stop of %s is due at %v, and lands as %+v", cutOff, name, at, got)
+			}
+		}
+	}
+}
