@@ -8,4 +8,4 @@
 
 **Cause.** The journal marks a time only if it knows of a wrong clock.
 
-**Why it is open.** The same events come from every healthy restart. Marking each time from while the agent was down would list sandboxes in every fleet. An uptime settles it.
+**Why no fix can exist.** Suppose that the agent is down from 10:00 to 11:00, and then gets an event dated 10:30. In one history, that is when it happened. In the other it happened at 10:40, under a slow clock that was then put right. The wall clock, the boot-time clock, the journal and the request are the same in both. The first is every healthy restart, whose bill must have no mark. An uptime with the time settles it.

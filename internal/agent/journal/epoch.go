@@ -107,6 +107,7 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	j.log.Adopt(draft)
 	j.log.KeepOwed(j.state.LeftBehind())
 	j.verified, j.reached, j.assigned = lineage.Verified{}, 0, draft.End().Seq
+	j.excused = nil
 	j.granting.reset(j.Saved().Seq)
 	floor = max(floor, state.Enrolment.Least)
 	j.floor = max(j.floor, floor)

@@ -103,7 +103,7 @@ func (j *Journal) NextMark(now clock.Now) *Job {
 	behind = behind || m.Vitals.Running != j.mark.Vitals.Running
 	// A host is switched off once its seal has landed, so that is recorded at once.
 	due := now.Boot-j.markedAt >= markEvery || j.state.Seal != nil && m.Verified.Position == m.Saved
-	if m.Ceiling == j.mark.Ceiling && m.RetryWait == j.mark.RetryWait && (!behind || !due) {
+	if m.Ceiling == j.mark.Ceiling && m.RetryWait == j.mark.RetryWait && m.Unsaved == j.mark.Unsaved && (!behind || !due) {
 		return nil
 	}
 	j.marking, j.markedAt = true, now.Boot
@@ -125,6 +125,7 @@ func (j *Journal) newMark() mark {
 		Number: j.mark.Number + 1, Ceiling: max(j.mark.Ceiling, j.floor), Basis: j.Basis,
 		Epoch: j.state.Epoch, Saved: j.Saved(), Verified: j.verified, Reached: j.reached, Landings: j.landings,
 		Vitals: j.sandboxes.Vitals, Looked: j.clocks.Aside.Looked(), RetryWait: j.retries.began, HasGrants: j.granting.file.Exists(),
+		Unsaved: j.clocks.Unsaved(),
 	}
 }
 

@@ -150,6 +150,8 @@ type Journal struct {
 	carrying *carrying
 	// lacked is the events that the last welcome did not show to be in the cell. It is nil once the present epoch ships.
 	lacked wal.ByEpoch
+	// excused is the events of the present epoch for which the cell does not wait, as of the last welcome.
+	excused runs.Ranges
 	// doublings is how often the size of borrowed segments has been doubled since Begin last succeeded.
 	doublings int
 	// sealing is true from the call of Seal until the seal is in the state. Appends are refused meanwhile.
@@ -364,7 +366,7 @@ func (j *Journal) resume(now clock.Now) error {
 	}
 	j.clocks.ResumeDoubt()
 	firstRelease := j.mark.Vitals.Time == event.Unset
-	last := stamp.Marked{Number: j.mark.Number, Basis: j.mark.Basis, Vitals: j.mark.Vitals, Looked: j.mark.Looked}
+	last := stamp.Marked{Number: j.mark.Number, Basis: j.mark.Basis, Vitals: j.mark.Vitals, Looked: j.mark.Looked, Unsaved: j.mark.Unsaved}
 	if j.sandboxes.LoadVitals(last, j.opt.BootID, j.opt.Host != "") {
 		if err := j.markReboot(now); err != nil {
 			return err

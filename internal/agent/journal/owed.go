@@ -32,6 +32,14 @@ func (j *Journal) wanted() wal.ByEpoch {
 	return wanted
 }
 
+// Excuse takes the events of the present epoch that the cell does not wait for from this journal.
+func (j *Journal) Excuse(events runs.Ranges) { j.excused = events }
+
+// awaited is the events that a rewrite must not give up, however long the device refuses them.
+func (j *Journal) awaited() runs.Ranges {
+	return runs.Between(j.verified.Seq, runs.End).With(j.lacked[j.state.Epoch]).Without(j.excused)
+}
+
 // FirstRefused is the first of some events that the device refuses to give, or zero. Unlike other damage, that can pass.
 func (j *Journal) FirstRefused(events runs.Ranges) (event.Seq, error) {
 	return j.log.FirstRefused(events.Without(j.state.Enrolment.Disputed))

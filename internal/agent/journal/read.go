@@ -39,9 +39,10 @@ func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 	suspect := judge.clocks.SuspectsAClock()
 	read, err := j.log.Read(seq, through, func(r *wal.Record, first, last event.Seq, c *event.Columns) {
 		b.addClues(r, first, last, c)
-		unshifted := j.isUnshifted(r)
-		if suspect && r.Is(wal.FlagPromptTimes|wal.FlagRemoteTimes) || unshifted {
-			unjudged = append(unjudged, stamp.UnjudgedRun{Origin: r.Origin, First: int(first - seq - 1), Last: int(last - seq - 1), Unshifted: unshifted})
+		run := stamp.UnjudgedRun{Origin: r.Origin, First: int(first - seq - 1), Last: int(last - seq - 1)}
+		run.Unshifted, run.Suspect = j.isUnshifted(r), suspect && r.Is(wal.FlagPromptTimes|wal.FlagRemoteTimes)
+		if run.Unshifted || run.Suspect || judge.clocks.MayRepeatGone(r.Origin) {
+			unjudged = append(unjudged, run)
 		}
 	})
 	if err != nil {

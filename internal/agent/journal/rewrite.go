@@ -77,7 +77,7 @@ func (j *Journal) redate(s *wal.Segment, to map[event.Seq]event.Time, guessed bo
 			return err
 		}
 	}
-	records, err := j.log.RecordsToRewrite(s, now.Boot)
+	records, err := j.log.RecordsToRewrite(s, j.awaited(), now.Boot)
 	if err != nil {
 		return err
 	}

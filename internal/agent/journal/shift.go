@@ -155,7 +155,7 @@ func (j *Journal) shiftSegments(after event.Seq, least event.Time, now clock.Now
 }
 
 func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time, now clock.Now) error {
-	records, err := j.log.RecordsToRewrite(s, now.Boot)
+	records, err := j.log.RecordsToRewrite(s, j.awaited(), now.Boot)
 	g := j.shifting
 	g.ends.Begin()
 	changes := func(r wal.Record) bool {

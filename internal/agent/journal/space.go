@@ -125,6 +125,9 @@ func (j *Journal) Trim(now clock.Now) error {
 			j.full = nil
 		}
 	}
+	if j.clocks.Unsaved() && j.failed == nil {
+		_ = j.clocks.Save() // the mark tells the next start of a failure
+	}
 	j.guard.Look(now)
 	at := j.ReadClocks(now)
 	if j.state.Epoch == 0 || at.Blind {

@@ -138,7 +138,7 @@ func (j *Journal) moveUpToGrants(after, through event.Seq, now clock.Now) (moved
 			return false, err
 		}
 	}
-	records, err := j.log.RecordsToRewrite(s, now.Boot)
+	records, err := j.log.RecordsToRewrite(s, j.awaited(), now.Boot)
 	if err != nil {
 		return false, err
 	}

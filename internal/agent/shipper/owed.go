@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -37,6 +38,15 @@ func (s *Shipper) keepLacked(epoch event.Epoch) {
 		lacked[state.Epoch] = all
 	}
 	s.own.KeepLacked(lacked)
+}
+
+// excused is the events of the present epoch for which the cell does not wait. That is all of them unless the journal owns
+// an epoch in the minimum, since no declared loss could otherwise end a wait for them.
+func (s *Shipper) excused(st *wire.Standing) runs.Ranges {
+	if !s.owner || hasLeft(st) || s.j != s.own || s.own.State().Next != nil {
+		return runs.Between(0, runs.End)
+	}
+	return s.findings.landed.With(s.neverOwed())
 }
 
 // keepOwed has the journal keep the events of earlier epochs that the welcome says are missing, unless

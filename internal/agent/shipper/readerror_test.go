@@ -218,3 +218,29 @@ func TestP1EventsWaitBehindRefusedOnesOnlyUntilAnOperatorActs(t *testing.T) {
 		})
 	}
 }
+
+func TestP1ACorrectionWaitsForRefusedEventsUntilTheirLossIsDeclared(t *testing.T) {
+	for _, recovers := range []bool{true, false} {
+		w, m := newWorld(t, 1)
+		bad := &badSector{FS: m.fs}
+		m.goAway()
+		m.files, m.skew = bad, time.Hour
+		m.reboot()
+		var names []string
+		for m.j.Bytes() < 4*4096 {
+			names = append(names, m.save(1)...)
+		}
+		bad.path, bad.at = m.lastSegment(), 4096
+		m.cut, m.skew = false, 0
+		w.run(3 * time.Minute)
+		if recovers {
+			bad.path, names = "", nil
+		} else {
+			w.store.lose(1)
+			names = names[1 : len(names)-1]
+		}
+		w.run(10 * time.Second)
+		w.wantAllLanded(names...)
+		w.wantCurrentWatermark()
+	}
+}

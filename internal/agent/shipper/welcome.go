@@ -55,6 +55,7 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 			return err
 		}
 	}
+	s.own.Excuse(s.excused(down.Standing))
 	s.inherit(down, now.Boot)
 	if err := s.noteOutrun(); err != nil {
 		return err

@@ -280,6 +280,9 @@ func (r *Reading) Done() (err error) {
 	if len(r.doubts) > 0 {
 		rc.recalled.inherited = place{}
 	}
+	if r.unseen > 0 && rc.History.Saved().Seq > r.base { // any of those may repeat an event that was not seen
+		rc.recalled.GoneUntil = max(rc.recalled.GoneUntil, min(cmp.Or(r.LogBegan, r.From).Add(rc.MaxSkew), r.began))
+	}
 	if rc.Adopter {
 		return nil
 	}

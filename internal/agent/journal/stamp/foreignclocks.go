@@ -21,6 +21,8 @@ type Foreign struct {
 	Clocks foreignClocks `json:"clocks,omitzero"`
 	// OtherFound is when the journal last found that another journal of the host had landed events, or Unset.
 	OtherFound event.Time `json:"other_found,omitzero"`
+	// GoneUntil is the latest time of any such event that had left the log while this journal had unsent events, or Unset.
+	GoneUntil event.Time `json:"gone_until,omitzero"`
 }
 
 // foreignClock is a wall clock that another journal of the host has found wrong.

@@ -18,10 +18,11 @@ type Standing struct {
 
 // Marked is what the journal's last mark says of the clocks.
 type Marked struct {
-	Number uint64
-	Basis  Basis
-	Vitals Vitals
-	Looked int64 // see aside
+	Number  uint64
+	Basis   Basis
+	Vitals  Vitals
+	Looked  int64 // see aside
+	Unsaved bool
 }
 
 // NoteWall records what the wall clock shows. Once the time is known, so is the error of all that it has shown.
@@ -36,7 +37,7 @@ func (s *Clocks) NoteWall(now clock.Now, journal Standing) {
 		changed = s.checkWalls(clock.OffsetOf(at.Time, now.Boot)) || changed
 	}
 	if !at.Unchecked && s.LostUntil == event.MaxTime {
-		s.LostUntil, changed = at.Time, true
+		s.LostUntil, s.unsaved, changed = at.Time, true, true
 	}
 	switch s.newWalls = s.newWalls || changed; {
 	case !s.newWalls || len(s.Walls)+len(s.Undated) == 1 && !newBoots || journal.Closed: // the mark has the first, and a closed journal writes nothing
@@ -76,7 +77,13 @@ func (s *Clocks) Resume(m Marked, v Vitals, lastAlive moment, owner bool) {
 	s.resumeWalls(m.Basis, v)
 	s.resumeBoots(v, lastAlive)
 	s.resumeAside(m, owner)
+	if m.Unsaved { // the previous process may have seen a clock that the record lacks
+		s.LostUntil, s.unsaved = event.MaxTime, true
+	}
 }
+
+// Unsaved reports whether the record has something that its files lack, as after a Save that failed.
+func (s *Clocks) Unsaved() bool { return s.unsaved }
 
 // NoteDown takes the last sign of life before this boot, for any spell that begins before the boot's time is known.
 func (s *Clocks) NoteDown(down moment) { s.down = down }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -149,6 +150,18 @@ type UnjudgedRun struct {
 	// Unshifted says that the events kept a wrong clock's times, because a copy had landed them. A recovered cell
 	// has lost that copy's corrections.
 	Unshifted bool
+	// Suspect says that the record has bare times, and that some clock of the host has been wrong.
+	Suspect bool
+}
+
+// MayRepeatGone reports whether an event of a record may be a retry whose first try has left the cell's log.
+func (s *Clocks) MayRepeatGone(o wal.Origin) bool {
+	return o.Flags&wal.FlagIDs != 0 && s.foreign.GoneUntil != event.Unset && o.SavedAt <= s.foreign.OtherFound.Add(s.maxSkew)
+}
+
+// mayBillTwice is that for an event of such a record. Only a meter's repeat changes a bill.
+func (s *Clocks) mayBillTwice(e *event.Event) bool {
+	return retime.Billed(e) <= s.foreign.GoneUntil && slices.ContainsFunc(e.Values, trackerid.IsMeter)
 }
 
 // MarkUnjudged returns a batch's block with the marks that the journal now knows its events to need.
@@ -164,7 +177,8 @@ func (s *Clocks) MarkUnjudged(stored []byte, runs []UnjudgedRun) ([]byte, error)
 			runs = runs[1:]
 		}
 		if len(runs) > 0 && i >= runs[0].First && !e.Guessed {
-			e.Guessed = runs[0].Unshifted || s.isUnsure(s.bareTimeOf(e, runs[0].Origin))
+			run := &runs[0]
+			e.Guessed = run.Unshifted || run.Suspect && s.isUnsure(s.bareTimeOf(e, run.Origin)) || s.MayRepeatGone(run.Origin) && s.mayBillTwice(e)
 		}
 		moves = e.AppendMove(moves, i)
 	}

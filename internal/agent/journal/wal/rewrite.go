@@ -10,8 +10,9 @@ import (
 )
 
 // RecordsToRewrite reads a segment afresh. A rewrite leaves out the events that cannot be read, so this fails while the
-// device refuses any page, until the refusals have lasted for badsector.Wait. now is the boot-time clock.
-func (l *Log) RecordsToRewrite(s *Segment, now time.Duration) ([]Record, error) {
+// device refuses any page, until the refusals have lasted for badsector.Wait. It goes on failing while any event that
+// is awaited cannot be read. now is the boot-time clock.
+func (l *Log) RecordsToRewrite(s *Segment, awaited runs.Ranges, now time.Duration) ([]Record, error) {
 	records, _, err := l.scan(s)
 	if err != nil {
 		return nil, err
@@ -22,6 +23,11 @@ func (l *Log) RecordsToRewrite(s *Segment, now time.Duration) ([]Record, error) 
 	}
 	if !l.rewriteReads.Spent(now) {
 		return nil, s.refusal
+	}
+	for _, r := range s.index {
+		if r.IsHole() && len(awaited.Within(runs.Between(r.First-1, r.Last()))) > 0 {
+			return nil, fmt.Errorf("events %d to %d need other times, and wait until they can be read or their loss is declared: %w", r.First, r.Last(), s.refusal)
+		}
 	}
 	l.refusals.confirm(s.epoch, runs.Between(s.start.Seq, s.end.Seq))
 	return s.index, nil
