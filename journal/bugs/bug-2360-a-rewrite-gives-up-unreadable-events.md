@@ -6,7 +6,7 @@
 
 **Cause.** The corrected segment replaces the old file.
 
-**Fix.** A rewrite waits for as long as the device refuses events that the cell awaits from this journal. The host stalls as `damaged` meanwhile. Once its epoch has been declared lost, the rewrite goes on, and a new epoch lands the readable events.
+**Fix.** A rewrite waits for as long as the device refuses events that the cell awaits from this journal. The host stalls as `damaged` meanwhile. Once its epoch has been declared lost, the rewrite goes on, and a new epoch lands the readable events. As for any lost journal that returns damaged, a further epoch then owes the rest, and needs its own declaration.
 
 **What is left.** A copy, and a host with `--ack landed` whose refused events were never confirmed, still wait for only a minute. No stall would name the first, and the second has promised nothing.
 

@@ -35,15 +35,6 @@ func TestAClockThatIsWrongOnlyWhileTheJournalIsClosedIsBelieved(t *testing.T) {
 	testkit.KnownBug(t, 2355, wrongIf(billedAt(&e) == read && !e.Guessed, "the event is billed ten minutes early, with no mark"))
 }
 
-func TestATrueTimeThatSeemsToBeInTheFutureIsMovedWithNoMark(t *testing.T) {
-	a := newAway(t, 1)
-	a.must(a.RaiseLevel(level.Tracked))
-	a.truth = a.truth.Add(time.Minute) // a pause that both of the host's clocks leave out
-	a.save(meterAt("m", a.truth))
-	e := a.lastSaved()
-	testkit.KnownBug(t, 2357, wrongIf(billedAt(&e) == a.now.Wall && !e.Guessed, "the event is saved a minute early, with no mark"))
-}
-
 func TestANewEventIsTakenForAnotherJournalsEqualOne(t *testing.T) {
 	r := newRig(t, 1)
 	r.recallAll([]event.Event{meterAt("", start.Add(-time.Second))})

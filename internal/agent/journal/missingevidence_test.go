@@ -38,6 +38,18 @@ func TestP9AWrongClockThatTheDiskCouldNotRecordIsNotBelieved(t *testing.T) {
 	}
 }
 
+func TestP9ATimeThatWasMovedBackIsMarkedOnceAPauseIsFound(t *testing.T) {
+	a := newAway(t, 1)
+	a.must(a.RaiseLevel(level.Tracked))
+	a.truth = a.truth.Add(time.Minute) // a pause that both of the host's clocks leave out
+	a.save(meterAt("true", a.truth), meterAt("future", a.truth.Add(time.Hour)))
+	a.now.Wall = a.truth
+	a.must(a.settle())
+	if events, _ := a.shipped(0); !events[0].Guessed || events[1].Guessed {
+		t.Errorf("only the first time can be true, and they ship as %+v", events)
+	}
+}
+
 func TestP1AMeterWhoseFirstTryMayHaveLeftTheLogIsMarked(t *testing.T) {
 	r := newRig(t, 1)
 	r.must(r.RaiseLevel(level.Tracked))

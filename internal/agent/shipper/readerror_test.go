@@ -237,6 +237,8 @@ func TestP1ACorrectionWaitsForRefusedEventsUntilTheirLossIsDeclared(t *testing.T
 			bad.path, names = "", nil
 		} else {
 			w.store.lose(1)
+			w.run(5 * time.Second)
+			w.wantOneLoss() // the returning journal owes the unreadable events
 			names = names[1 : len(names)-1]
 		}
 		w.run(10 * time.Second)

@@ -154,6 +154,25 @@ type UnjudgedRun struct {
 	Suspect bool
 }
 
+// PausedSince is by how much the host's time has been found to have fallen behind, as in a pause that its clocks left out,
+// since a record with bare times was saved. The record may have been saved that much later than it says.
+func (s *Clocks) PausedSince(o wal.Origin) (total clock.Offset) {
+	for i := 1; i < len(s.Walls) && o.Flags&wal.FlagRemoteTimes != 0; i++ {
+		was, next := &s.Walls[i-1], &s.Walls[i]
+		leapt := was.BootID == next.BootID && next.Kept > was.Kept && !next.Kept.Within(s.maxSkew, was.Kept)
+		if leapt && o.SavedAt <= was.Kept.At(was.To+s.maxSkew) {
+			total += next.Kept - was.Kept
+		}
+	}
+	return total
+}
+
+// mayOnlySeemAhead reports whether an event was moved back from a time that such a pause makes possible.
+func (s *Clocks) mayOnlySeemAhead(e *event.Event, o wal.Origin) bool {
+	paused, given := s.PausedSince(o), e.FirstTime()
+	return paused > 0 && retime.Billed(e) < given && given <= (o.SavedAt+event.Time(paused)).Add(s.maxSkew)
+}
+
 // MayRepeatGone reports whether an event of a record may be a retry whose first try has left the cell's log.
 func (s *Clocks) MayRepeatGone(o wal.Origin) bool {
 	return o.Flags&wal.FlagIDs != 0 && s.foreign.GoneUntil != event.Unset && o.SavedAt <= s.foreign.OtherFound.Add(s.maxSkew)
@@ -178,7 +197,8 @@ func (s *Clocks) MarkUnjudged(stored []byte, runs []UnjudgedRun) ([]byte, error)
 		}
 		if len(runs) > 0 && i >= runs[0].First && !e.Guessed {
 			run := &runs[0]
-			e.Guessed = run.Unshifted || run.Suspect && s.isUnsure(s.bareTimeOf(e, run.Origin)) || s.MayRepeatGone(run.Origin) && s.mayBillTwice(e)
+			e.Guessed = run.Unshifted || run.Suspect && s.isUnsure(s.bareTimeOf(e, run.Origin)) ||
+				s.mayOnlySeemAhead(e, run.Origin) || s.MayRepeatGone(run.Origin) && s.mayBillTwice(e)
 		}
 		moves = e.AppendMove(moves, i)
 	}
