@@ -23,12 +23,22 @@ type witnessFlags struct {
 	WitnessDir string `help:"A directory that is not restored with the journal, for telling it from a backup. By default there are two: one in memory, and one under /var." placeholder:"DIR"`
 }
 
+func (f witnessFlags) places() journal.WitnessPlaces {
+	if f.WitnessDir == "" {
+		return journal.UsualPlaces
+	}
+	return journal.ChosenPlaces
+}
+
 // open locks the journal. An empty host refuses an unsealed copy.
 func (f witnessFlags) open(dir, host string) (*journal.Journal, error) {
-	system := clock.System{}
+	system, places := clock.System{}, journal.ChosenPlaces
+	if host == "" {
+		places = f.places()
+	}
 	j, err := journal.Open(journal.Options{
 		FS: disk.Sparing{FS: disk.OS{}}, Dir: dir, Host: host, BootID: system.BootID(), Rand: rand.Reader,
-		WitnessDirs: disk.WitnessDirs(dir, f.WitnessDir),
+		WitnessDirs: disk.WitnessDirs(dir, f.WitnessDir), WitnessPlaces: places,
 	}, system.Now())
 	return j, adviseUnwritable(err)
 }

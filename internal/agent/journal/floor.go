@@ -110,7 +110,7 @@ func (j *Journal) NextMark(now clock.Now) *Job {
 	return &Job{
 		run: func() error { return writeMark(j.marks, m) },
 		finish: func(err error) error {
-			if j.marking = false; err == nil {
+			if j.marking, j.markFailure = false, err; err == nil {
 				j.mark = m
 			} else if !disk.IsFull(err) {
 				j.stop(err)
@@ -120,12 +120,15 @@ func (j *Journal) NextMark(now clock.Now) *Job {
 	}
 }
 
+// MarkFailure is why the last mark could not be written, or nil. The bound cannot rise meanwhile.
+func (j *Journal) MarkFailure() error { return j.markFailure }
+
 func (j *Journal) newMark() mark {
 	return mark{
 		Number: j.mark.Number + 1, Ceiling: max(j.mark.Ceiling, j.floor), Basis: j.Basis,
 		Epoch: j.state.Epoch, Saved: j.Saved(), Verified: j.verified, Reached: j.reached, Landings: j.landings,
 		Vitals: j.sandboxes.Vitals, Looked: j.clocks.Aside.Looked(), RetryWait: j.retries.began, HasGrants: j.granting.file.Exists(),
-		Unsaved: j.clocks.Unsaved(),
+		Unsaved: j.clocks.Unsaved(), Usual: j.usesUsualPlaces(),
 	}
 }
 

@@ -138,6 +138,8 @@ type Journal struct {
 	receiptRun wal.RunStart
 	// markedAt is when the last mark began to be written, on the boot-time clock.
 	markedAt time.Duration
+	// markFailure is the result of that write.
+	markFailure error
 	// failed is set for good once the disk cannot be trusted, or the journal is closed. No commit begins after that.
 	failed error
 	// full is why the last append was refused for want of room. It is nil again once there may be room.

@@ -23,7 +23,7 @@ func TestTheFullestMarkFitsItsSlot(t *testing.T) {
 	at, id := event.MaxTime, strings.Repeat("f", 36)
 	offset, position, after := clock.Offset(at), Position{Seq: seq, Sum: math.MaxUint64}, place{Epoch: epoch, Seq: seq}
 	m := mark{
-		Number: seq, Ceiling: at, Epoch: epoch, Saved: position, Reached: seq, RetryWait: at, HasGrants: true, Unsaved: true,
+		Number: seq, Ceiling: at, Epoch: epoch, Saved: position, Reached: seq, RetryWait: at, HasGrants: true, Unsaved: true, Usual: true,
 		Looked:   uptime.Milliseconds(),
 		Basis:    stamp.Basis{BootID: id, Boot: uptime, Time: at, WrongWall: &offset, Proven: true},
 		Verified: lineage.Verified{Position: position, Life: math.MaxUint64, Index: seq},

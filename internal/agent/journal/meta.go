@@ -43,7 +43,8 @@ type mark struct {
 	Looked    int64            `json:"looked,omitzero"`     // see aside
 	RetryWait event.Time       `json:"retry_wait,omitzero"` // when the floor last began to wait for retries
 	HasGrants bool             `json:"has_grants,omitzero"` // so a missing file of grants has been lost
-	Unsaved   bool             `json:"unsaved,omitzero"`    // the record of clocks is
+	Unsaved   bool             `json:"unsaved,omitzero"`    // the files of the record of clocks are out of date
+	Usual     bool             `json:"usual,omitzero"`      // see usesUsualPlaces
 }
 
 // setState makes s the state, durably. A failure may leave either state on the disk, so the

@@ -28,17 +28,25 @@ var ErrWitnessesLost = errors.New("has lost its witnesses, as it does in each ne
 func (j *Journal) hasLostWitnesses() bool {
 	lastBoot := j.mark.Vitals.BootID
 	distrusted := j.opt.WitnessPlaces == FleetingPlaces || j.opt.WitnessPlaces == UsualPlaces && lastBoot == j.opt.BootID
+	if j.opt.Host == "" { // an adopter need not have been given the place that the agent chose
+		distrusted = distrusted && j.mark.Usual
+	}
 	// A copy's epoch stalls anyway, and any other of these has confirmed nothing that it could lack unknown to the cell.
 	needsNone := j.state.Enrolment.Shared != nil || j.state.Seal != nil || j.AcksLanded()
 	return distrusted && lastBoot != "" && !needsNone && !receipt.AnyExists(j.opt.FS, j.witnessPaths(j.state))
 }
 
+// usesUsualPlaces reports whether the host's own process keeps its witnesses in the default places.
+func (j *Journal) usesUsualPlaces() bool {
+	if j.opt.Host == "" {
+		return j.mark.Usual
+	}
+	return j.opt.WitnessPlaces != ChosenPlaces
+}
+
 // consultWitness makes a journal that lacks events which it once confirmed go on as a copy, so that
 // its epoch stalls for them. It then begins the witness afresh.
 func (j *Journal) consultWitness() error {
-	if j.hasLostWitnesses() {
-		return fmt.Errorf("the journal in %s %w", j.opt.Dir, ErrWitnessesLost)
-	}
 	state, err := j.stateByWitness(j.state)
 	if err == nil && state != nil {
 		err = j.setState(*state)
@@ -55,6 +63,9 @@ func (j *Journal) witnessPaths(state lineage.State) []string {
 
 // stateByWitness returns the state as a copy's if the witness saw more than the journal has, or else nil.
 func (j *Journal) stateByWitness(state lineage.State) (*lineage.State, error) {
+	if j.hasLostWitnesses() {
+		return nil, fmt.Errorf("the journal in %s %w", j.opt.Dir, ErrWitnessesLost)
+	}
 	lacked, err := receipt.Lacked(j.opt.FS, j.witnessPaths(state), state.Epoch, &j.log)
 	if err != nil || len(lacked) == 0 {
 		return nil, err

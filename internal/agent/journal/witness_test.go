@@ -86,6 +86,21 @@ func TestP1AJournalWhoseDefaultWitnessesDoNotLastIsRefused(t *testing.T) {
 	}
 }
 
+func TestP1AnAdopterIsRefusedIfTheAgentsDefaultWitnessesAreGone(t *testing.T) {
+	for _, agents := range []WitnessPlaces{UsualPlaces, FleetingPlaces, ChosenPlaces} {
+		r := newWitnessedRig(t)
+		r.must(r.Close())
+		r.options.WitnessPlaces = agents
+		r.reopen()
+		r.must(r.Close())
+		r.must(r.disk.Remove(r.witnessPaths(r.state)[0]))
+		r.options.Host, r.options.WitnessPlaces = "", UsualPlaces
+		if _, err := Open(r.options, r.now); errors.Is(err, ErrWitnessesLost) != (agents != ChosenPlaces) {
+			t.Errorf("with the agent's places of kind %d: %v", agents, err)
+		}
+	}
+}
+
 func TestAFrozenWitnessIsRead(t *testing.T) {
 	r := newWitnessedRig(t)
 	r.disk.Kill()

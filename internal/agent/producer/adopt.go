@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -13,7 +14,7 @@ import (
 func Adopt(ctx context.Context, cfg Config) (Status, error) {
 	cfg.Host, cfg.Rejoin, cfg.Grants = "", false, false
 	if cfg.FS == nil && cfg.WitnessDirs == nil {
-		cfg.WitnessDirs = disk.WitnessDirs(cfg.Dir, "")
+		cfg.WitnessDirs, cfg.WitnessPlaces = disk.WitnessDirs(cfg.Dir, ""), journal.UsualPlaces
 	}
 	p, err := open(cfg, true)
 	if err != nil {

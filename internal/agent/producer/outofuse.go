@@ -28,15 +28,15 @@ func (o OutOfUse) Adopt(ctx context.Context, cfg Config) (Status, error) {
 		return Status{}, errors.New("nothing under /var/tmp can be written, to keep a copy of the journal: give --copy-to")
 	}
 	if cfg.WitnessDirs == nil {
-		cfg.WitnessDirs = disk.WitnessDirs(cfg.Dir, "")
+		cfg.WitnessDirs, cfg.WitnessPlaces = disk.WitnessDirs(cfg.Dir, ""), journal.UsualPlaces
 	}
 	clocks := cmp.Or[clock.Clock](cfg.Clock, clock.System{})
-	original := journal.Options{FS: disk.ReadOnly{}, Dir: cfg.Dir, BootID: clocks.BootID(), WitnessDirs: cfg.WitnessDirs}
+	original := journal.Options{FS: disk.ReadOnly{}, Dir: cfg.Dir, BootID: clocks.BootID(), WitnessDirs: cfg.WitnessDirs, WitnessPlaces: cfg.WitnessPlaces}
 	dirs, err := journal.CopyOut(original, disk.OS{}, parent, clocks.Now())
 	if err != nil {
 		return Status{}, err
 	}
-	cfg.WitnessDirs = []string{} // the original's have been heard
+	cfg.WitnessDirs, cfg.WitnessPlaces = []string{}, journal.ChosenPlaces // the original's have been heard
 	// Only the hello shows which producer is this journal's, and makes a recovered cell recall it.
 	cfg.fenceReason = outOfUse
 	var status Status

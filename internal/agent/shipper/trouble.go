@@ -20,6 +20,8 @@ func (s *Shipper) describe(backlog uint64, now clock.Now) report {
 		r.trouble, r.detail = s.stall.trouble, s.stall.detail
 	case s.j.Failed() != nil:
 		r.trouble, r.detail = wire.Trouble_TROUBLE_DAMAGED, s.j.Failed().Error()
+	case s.j.MarkFailure() != nil:
+		r.trouble, r.detail = wire.Trouble_TROUBLE_DISK, "its journal cannot raise its bound: "+s.j.MarkFailure().Error()
 	case s.j.SlowSync(now) > 0:
 		r.trouble, r.detail = wire.Trouble_TROUBLE_DISK, fmt.Sprintf("a sync of its journal has taken %v", s.j.SlowSync(now).Round(100*time.Millisecond))
 	case held:

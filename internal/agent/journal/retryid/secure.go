@@ -20,6 +20,7 @@ const fullTries = 3
 
 // Secure makes the ids up to a position durable without their segments. If the disk stays too full for
 // that, only deleting segments can help. It is then enough that a start would know which ids it lacks.
+// But the last events must stay: with no later record to date the lost ids by, a start would refuse every event that has waited.
 func (s *Store) Secure(through Position) error {
 	last := s.lastFiled()
 	if runs := s.table.between(s.spilled, through); len(runs) > 0 {
@@ -30,7 +31,7 @@ func (s *Store) Secure(through Position) error {
 		if disk.IsFull(err) {
 			s.refused++
 		}
-		if disk.IsFull(err) && s.refused >= fullTries {
+		if disk.IsFull(err) && s.refused >= fullTries && through.Before(s.saved) {
 			return s.setLimits(limits{later(s.limits.last, last), s.start})
 		} else if err != nil {
 			return err

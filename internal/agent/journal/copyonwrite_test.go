@@ -1,0 +1,54 @@
+package journal
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
+	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// denyOverwrites is a full copy-on-write disk, on which even an overwrite needs room, for the files with a suffix.
+func (r *rig) denyOverwrites(suffix string) {
+	r.disk.SetHook(func(op memdisk.Op, path string) error {
+		if op == memdisk.OpWrite && strings.HasSuffix(path, suffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+func TestP1EventsThatWaitedForRoomAreTakenAfterARestart(t *testing.T) {
+	r := newRig(t, 1)
+	r.save(meterAt("first", r.now.Wall))
+	r.denyOverwrites(".log")
+	r.save(meterAt("unlogged", r.now.Wall))
+	r.Landed(lineage.Verified{Position: r.Saved(), Life: 1})
+	for range 10 {
+		r.makeWay(1)
+	}
+	waited := r.now.Wall.Add(time.Second)
+	r.pass(time.Minute)
+	r.disk.Kill()
+	r.disk.SetHook(nil)
+	r.reopen()
+	if saved := r.save(meterAt("waited", waited), meterAt("unlogged", waited.Add(-time.Second))); saved[0].Duplicate || !saved[1].Duplicate {
+		t.Errorf("they are saved as %+v", saved)
+	}
+}
+
+func TestAJournalDoesNotOpenOnAFullCopyOnWriteDisk(t *testing.T) {
+	r := newRig(t, 1)
+	r.save(renews(1)...)
+	r.disk.Kill()
+	r.denyOverwrites("")
+	_, err := Open(r.options, r.now)
+	if err != nil && !disk.IsFull(err) {
+		t.Fatal(err)
+	}
+	testkit.KnownBug(t, 2371, err)
+}
