@@ -88,8 +88,10 @@ func (h *host) open() error {
 	opt.LocalIDs = h.oneIn(3) // so it differs between starts, copies and adopters
 	h.localIDs = opt.LocalIDs
 	j, err := journal.Open(opt, h.clock())
-	if err != nil {
+	if err != nil || h.disk.Dead() { // the process can die in a write whose failure Open ignores
 		h.noteFailedStart()
+	}
+	if err != nil {
 		return err
 	}
 	var addrs []string
