@@ -1,6 +1,6 @@
 # Fresh seeds, and the limits of a host's journal
 
-About 2,500 fresh seeds of the simulator ran on the first fixes of 0.5.0, spread over seven tests. One failed.
+About 2,750 fresh seeds of the simulator ran on the first fixes of 0.5.0, spread over seven tests. One failed.
 
 In seed 31000085 of `TestP10`, a start read a clock that was 25 s fast, and died in a write whose failure `Open` ignores. A later time matched that clock, was corrected by it, and was marked `guessed`, as promised. The checker had no record of the clock, since it noted only starts that failed or went on. It now notes such a start too.
 

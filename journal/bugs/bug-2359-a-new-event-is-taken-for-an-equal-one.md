@@ -8,4 +8,6 @@
 
 **Cause.** Release 0.2 landed events with local ids with no trace of those ids, so retries of them are known by their content.
 
-**Why it is open.** No fix has been tried. The match could be kept for events that release 0.2 landed, if the log said which those are.
+**Fixed part.** Release 0.2 had no `usage` events, sizes or dimensions, so an event with any of those is no longer matched. `TestP1NewUsageIsNotTakenForAnotherJournalsEqualUsage` checks that.
+
+**Why the rest is open.** The match could be kept for events that release 0.2 landed, if the log said which those are.

@@ -6,10 +6,10 @@
 
 **Cause.** The last commit's id could not be logged, and its segment was deleted all the same. No later record could date the lost id, so the start moved the horizon to the end of the outage.
 
-**Fix.** The segment with the last events stays until its ids are safe.
+**Fix.** The name of the file of limits, which a full disk can change, then also has the latest time that a retry of those events can have. A start moves the horizon no further.
 
-**What is left.** An earlier segment can still go with unlogged ids, since nothing else may free room. The horizon then passes only the next record.
+**What failed.** Keeping the last segment until its ids are safe left a thin volume with no way to make room.
 
-**Cost.** Up to one segment's room.
+**Cost.** A longer form of that name, which release 0.4.0 does not read.
 
 **Test.** `TestP1EventsThatWaitedForRoomAreTakenAfterARestart`.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -27,7 +26,7 @@ func TestP1EventsThatWaitedForRoomAreTakenAfterARestart(t *testing.T) {
 	r.save(meterAt("first", r.now.Wall))
 	r.denyOverwrites(".log")
 	r.save(meterAt("unlogged", r.now.Wall))
-	r.Landed(lineage.Verified{Position: r.Saved(), Life: 1})
+	r.land()
 	for range 10 {
 		r.makeWay(1)
 	}
@@ -36,9 +35,8 @@ func TestP1EventsThatWaitedForRoomAreTakenAfterARestart(t *testing.T) {
 	r.disk.Kill()
 	r.disk.SetHook(nil)
 	r.reopen()
-	if saved := r.save(meterAt("waited", waited), meterAt("unlogged", waited.Add(-time.Second))); saved[0].Duplicate || !saved[1].Duplicate {
-		t.Errorf("they are saved as %+v", saved)
-	}
+	r.save(meterAt("waited", waited))
+	r.neverAgain(meterAt("unlogged", waited.Add(-time.Second)))
 }
 
 func TestAJournalDoesNotOpenOnAFullCopyOnWriteDisk(t *testing.T) {

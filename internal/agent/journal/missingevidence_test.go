@@ -67,6 +67,21 @@ func TestP1AMeterWhoseFirstTryMayHaveLeftTheLogIsMarked(t *testing.T) {
 	}
 }
 
+func TestP1NewUsageIsNotTakenForAnotherJournalsEqualUsage(t *testing.T) {
+	for _, savedFirst := range []bool{false, true} {
+		r := newRig(t, 1)
+		r.must(r.RaiseLevel(level.Tracked))
+		landed, fresh := meterAt("", start.Add(-time.Second)), meterAt("new", start.Add(-time.Second))
+		if landed.Type, fresh.Type = event.Usage, event.Usage; savedFirst {
+			r.save(fresh)
+		}
+		r.recallAll([]event.Event{landed})
+		if saved := r.save(fresh); saved[0].Epoch != 1 || len(r.State().Enrolment.Disputed) > 0 {
+			t.Errorf("it is saved as %+v, and %v are left out", saved, r.State().Enrolment.Disputed)
+		}
+	}
+}
+
 // badPage is a disk that refuses the second page of each segment.
 type badPage struct{ disk.FS }
 

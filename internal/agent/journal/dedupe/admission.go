@@ -52,7 +52,7 @@ func (a *Admission) Describe(e *event.Event, asked OwnTime, w *Scratch) (try att
 	if e.Hold != "" {
 		try.dated = try.truly
 	}
-	if try.dated != event.Unset && try.dated <= a.recalledUpTo {
+	if try.dated != event.Unset && try.dated <= a.recalledUpTo && MayHaveTwin(e) {
 		try.twin = w.TwinKey(e, try.dated)
 	}
 	q.Key, try.content = retryid.Key(e.ID), w.ContentHash(e)

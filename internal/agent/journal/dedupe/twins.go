@@ -14,6 +14,11 @@ import (
 // MaxTwinClaims bounds memory. Events that are alike have one time, and so are retried together.
 const MaxTwinClaims = 1 << 14
 
+// MayHaveTwin reports whether release 0.2, which alone landed no keys, can have saved an event with this content.
+func MayHaveTwin(e *event.Event) bool {
+	return e.Type.IsLifecycle() && len(e.Sizes) == 0 && len(e.Dimensions) == 0
+}
+
 // TwinKey leaves out the lease, which a daemon may have changed before its retry.
 func (w *Scratch) TwinKey(e *event.Event, t event.Time) uint64 {
 	bare := *e

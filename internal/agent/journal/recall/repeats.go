@@ -77,7 +77,7 @@ func (r *Reading) repeatsByID(from *wal.Record, at place, e *event.Event, upTo e
 	if err == nil && !repeat {
 		repeat, err = r.landedUnderOtherID(*e, w)
 	}
-	if err == nil && !repeat && r.twins && e.FirstTime() <= upTo {
+	if err == nil && !repeat && r.twins && e.FirstTime() <= upTo && dedupe.MayHaveTwin(e) {
 		_, repeat, err = rc.Guard.ClaimTwin(w.TwinKey(e, e.FirstTime()), key)
 	}
 	return repeat, err

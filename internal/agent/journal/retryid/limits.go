@@ -8,20 +8,38 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
-const limitsName = "ids-%010d-%020d-%020d.limits"
+const (
+	limitsName = "ids-%010d-%020d-%020d.limits"
+	reachName  = "ids-%010d-%020d-%020d-%020d.limits"
+)
 
 // limits is what a start needs in order to tell which ids it lacks. They are the name of an empty file,
 // which a full disk can change and a bad sector cannot.
 type limits struct {
 	last      Position   // of the last id that has to be found without its segment
 	forgotten event.Time // ids of events up to this time may have gone
+	// reach is set if a segment went before its ids were safe. No retry of an event up to last has a later own time.
+	reach event.Time
 }
 
-func (l limits) name() string { return fmt.Sprintf(limitsName, l.last.Epoch, l.last.Seq, l.forgotten) }
+func (l limits) with(last Position, forgotten event.Time) limits {
+	if l.last.Before(last) {
+		return limits{last: last, forgotten: forgotten}
+	}
+	return limits{l.last, forgotten, l.reach}
+}
+
+func (l limits) name() string {
+	if l.reach != event.Unset {
+		return fmt.Sprintf(reachName, l.last.Epoch, l.last.Seq, l.forgotten, l.reach)
+	}
+	return fmt.Sprintf(limitsName, l.last.Epoch, l.last.Seq, l.forgotten)
+}
 
 func parseLimits(name string) (l limits, ok bool) {
-	_, err := fmt.Sscanf(name, limitsName, &l.last.Epoch, &l.last.Seq, (*int64)(&l.forgotten))
-	return l, err == nil && name == l.name()
+	// The shorter name ends the scan early, and the comparison checks either.
+	_, _ = fmt.Sscanf(name, reachName, &l.last.Epoch, &l.last.Seq, (*int64)(&l.forgotten), (*int64)(&l.reach))
+	return l, name == l.name()
 }
 
 // setLimits changes them durably. Zero limits need no file.
@@ -52,7 +70,7 @@ func (s *Store) setLimits(next limits) error {
 // it cannot be stored, and Expire then tries again.
 func (s *Store) Forget(upTo event.Time) error {
 	s.start = max(s.start, upTo)
-	return s.setLimits(limits{s.limits.last, s.start})
+	return s.setLimits(s.limits.with(s.limits.last, s.start))
 }
 
 // loadLimits takes the furthest of the files, since a crash can leave both names of a rename.
@@ -61,7 +79,7 @@ func (l *loader) loadLimits(names []string) error {
 	var spare []string
 	for _, name := range names {
 		if found, ok := parseLimits(name); ok {
-			all = limits{later(all.last, found.last), max(all.forgotten, found.forgotten)}
+			all = found.with(all.last, max(all.forgotten, found.forgotten))
 			l.limits, l.limitsFile, spare = found, name, append(spare, name)
 		}
 	}

@@ -177,7 +177,7 @@ func (l *loader) rebuild(name listed) error {
 	}
 	if gap.Last != (Position{}) {
 		l.losing(l.at, gap.Last)
-		if err := l.lose(gap.Last, Unknown); err != nil {
+		if err := l.lose(gap.Last, Unknown, Unknown); err != nil {
 			return err
 		}
 	}
@@ -206,7 +206,11 @@ func (l *loader) fill(through Position, damaged bool, savedBy event.Time) error 
 	if gap.Damaged || gap.Last != (Position{}) && hadIDs {
 		l.patched = true // so that the next start does not find the same gap
 		l.losing(l.at, gap.Last)
-		if err := l.lose(gap.Last, savedBy); err != nil {
+		reach := Unknown
+		if !gap.Damaged { // deleted segments had no id after the limits' last
+			reach = cmp.Or(l.limits.reach, Unknown)
+		}
+		if err := l.lose(gap.Last, savedBy, reach); err != nil {
 			return err
 		}
 	}
@@ -220,7 +224,8 @@ func (l *loader) losing(after, through Position) {
 }
 
 // lose moves the horizon past the events up to a position, which may be known to have been saved by a time.
-func (l *loader) lose(through Position, savedBy event.Time) error {
+// It need not pass reach.
+func (l *loader) lose(through Position, savedBy, reach event.Time) error {
 	upTo, err := l.from.SavedBy(through)
 	if err != nil {
 		return err
@@ -228,6 +233,7 @@ func (l *loader) lose(through Position, savedBy event.Time) error {
 	if savedBy != event.Unset {
 		upTo = min(upTo, savedBy.Add(MaxAhead))
 	}
+	upTo = min(upTo, reach)
 	l.earlier = max(l.earlier, upTo)
 	if err := l.Forget(upTo); !disk.IsFull(err) {
 		return err

@@ -162,7 +162,7 @@ func (l *loader) loadRecalled(names []string) error {
 		}
 		if isDamage(err) {
 			l.losing(Position{}, Position{})
-			if err = l.lose(l.saved, Unknown); err == nil {
+			if err = l.lose(l.saved, Unknown, Unknown); err == nil {
 				err = l.opt.FS.Remove(l.path(name))
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
 
@@ -20,7 +21,6 @@ const fullTries = 3
 
 // Secure makes the ids up to a position durable without their segments. If the disk stays too full for
 // that, only deleting segments can help. It is then enough that a start would know which ids it lacks.
-// But the last events must stay: with no later record to date the lost ids by, a start would refuse every event that has waited.
 func (s *Store) Secure(through Position) error {
 	last := s.lastFiled()
 	if runs := s.table.between(s.spilled, through); len(runs) > 0 {
@@ -31,18 +31,40 @@ func (s *Store) Secure(through Position) error {
 		if disk.IsFull(err) {
 			s.refused++
 		}
-		if disk.IsFull(err) && s.refused >= fullTries && through.Before(s.saved) {
-			return s.setLimits(limits{later(s.limits.last, last), s.start})
+		if disk.IsFull(err) && s.refused >= fullTries {
+			return s.setLimits(limits{later(s.limits.last, last), s.start, s.reachThrough(later(s.limits.last, last))})
 		} else if err != nil {
 			return err
 		}
 		s.refused = 0
 	}
 	// Without this a start could not tell the loss of these ids from events that had none.
-	if err := s.setLimits(limits{later(s.limits.last, last), s.start}); !disk.IsFull(err) {
+	if err := s.setLimits(s.limits.with(last, s.start)); !disk.IsFull(err) {
 		return err
 	}
 	return nil
+}
+
+// reachThrough is the latest own time that a retry of an event up to a position can have, or Unknown.
+// It goes by the entries, since the age of a chunk also counts appends that were refused.
+func (s *Store) reachThrough(through Position) event.Time {
+	reach := s.limits.reach
+	for _, f := range s.files {
+		reach = max(reach, f.Age.reach())
+	}
+	for _, c := range s.table.between(s.spilled, through) {
+		if c.Saved == Unknown {
+			return Unknown
+		}
+		for i := range c.entries {
+			if e := c.unpack(&c.entries[i]); e.Moved {
+				reach = max(reach, e.Time, min(c.Dated, e.Time.Add(MaxAhead)))
+			} else {
+				reach = max(reach, e.Time)
+			}
+		}
+	}
+	return reach
 }
 
 // secureLate tries again for the ids whose segments have gone.
