@@ -6,6 +6,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
@@ -89,7 +90,7 @@ func (j *Journal) Inherit() { j.sandboxes.Inherit() }
 // that only this copy's original saw.
 func (j *Journal) mayEndInUnseenFall(e *event.Event) bool {
 	down := j.sandboxes.Down().Time
-	if down == event.Unset || !isUndatedStop(e) {
+	if down == event.Unset || !isUndatedStop(e) || j.Level() < level.Tracked { // level 1 has no mark for it
 		return false
 	}
 	isCopy, name := j.state.Enrolment.Shared != nil, running.NameOf(e)
