@@ -6,7 +6,7 @@
 
 **Cause.** Nothing in reach has the id.
 
-**Fix.** The retry must land, since it looks like a new event. But the journal now records when a reading found another journal's events gone from the log. Each unsent meter with an id and an earlier time ships marked `guessed`, so the bill lists its sandbox.
+**Fix.** The retry must land, since it looks like a new event. But the journal now records when a reading found another journal's events gone from the log. Each unsent meter with an earlier time ships marked `guessed`, so the bill lists its sandbox.
 
 **Cost.** The mark does not say that the doubt is a repeat, which would need a new level. Level 1 has no mark.
 

@@ -1,6 +1,7 @@
 package shipper
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -91,4 +93,42 @@ func TestP1ADamagedOriginalThatReturnsAfterTheLogHasExpiredLandsTheRestOfItsRun(
 	w.store.log = nil
 	w.comeBack(m)
 	w.wantAllLanded()
+}
+
+// A later image has compared in time, and has landed the rest of the run under other names.
+func TestADamagedCopyLandsEventsAgainAfterTheLogHasExpired(t *testing.T) {
+	landsAgain := func(damaged bool) bool {
+		w, m := newTrackedWorld(t, 1)
+		clone := m.snapshot(1, 2)[0]
+		w.store.lose(1)
+		clone.save(3)
+		m.save(3)
+		end := len(testkit.Must(disk.ReadFile(m.fs, m.lastSegment())))
+		rest := m.stamp(5, func(e *event.Event) { e.Values = []event.Value{{Name: "bytes", Amount: 1}} })()
+		m.reboot()
+		image := w.add(m.fs.Clone())
+		image.cut = true
+		w.comeBack(clone, image)
+		w.wantAllLanded()
+		if damaged {
+			m.fs.FlipBitAt(m.lastSegment(), int64(end-1))
+		}
+		m.reboot()
+		w.store.expire()
+		clear(w.store.landed) // or the store would end the test
+		w.comeBack(m)
+		got, again := w.store.landed[rest[0]]
+		if again && !got.Guessed {
+			t.Fatalf("%+v lands again with no mark", got)
+		}
+		return again
+	}
+	if landsAgain(false) {
+		t.Fatal("they land again even with no damage")
+	}
+	var wrong error
+	if landsAgain(true) {
+		wrong = errors.New("the rest of the run lands twice")
+	}
+	testkit.KnownBug(t, 2361, wrong)
 }

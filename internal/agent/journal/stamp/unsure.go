@@ -173,9 +173,10 @@ func (s *Clocks) mayOnlySeemAhead(e *event.Event, o wal.Origin) bool {
 	return paused > 0 && retime.Billed(e) < given && given <= (o.SavedAt+event.Time(paused)).Add(s.maxSkew)
 }
 
-// MayRepeatGone reports whether an event of a record may be a retry whose first try has left the cell's log.
+// MayRepeatGone reports whether an event of a record may repeat one that has left the cell's log, as a retry or as
+// a copy's event under another name.
 func (s *Clocks) MayRepeatGone(o wal.Origin) bool {
-	return o.Flags&wal.FlagIDs != 0 && s.foreign.GoneUntil != event.Unset && o.SavedAt <= s.foreign.OtherFound.Add(s.maxSkew)
+	return s.foreign.GoneUntil != event.Unset && o.SavedAt <= s.foreign.OtherFound.Add(s.maxSkew)
 }
 
 // mayBillTwice is that for an event of such a record. Only a meter's repeat changes a bill.
