@@ -13,3 +13,5 @@
 **Tests.** `TestADeviceInMemoryIsFoundUnderOtherDevices` and `TestAnOverlayIsJudgedByItsUpperDirectory`.
 
 **Earlier reproductions.** Those of bugs 100 and 104 make their failing disk from a loop device on tmpfs, which is now refused. With `--allow-volatile` added and nothing else changed, both hold.
+
+An outside check of bug 104 keeps its journal on such a loop device, so its copy now gives `--allow-volatile`.
