@@ -58,7 +58,8 @@ func (a *adoptCmd) Run(ctx context.Context, c *console) error {
 }
 
 func (a *adoptCmd) land(ctx context.Context, c *console) (status producer.Status, err error) {
-	cfg := producer.Config{Dir: a.From, Replicas: a.Store, WitnessDirs: disk.WitnessDirs(a.From, a.WitnessDir), WitnessPlaces: a.places(), Log: c.Log}
+	cfg := producer.Config{Dir: a.From, Replicas: a.Store, WitnessDirs: disk.WitnessDirs(a.From, a.WitnessDir), Log: c.Log}
+	cfg.WitnessPlaces = producer.AdoptersPlaces(a.From, a.WitnessDir)
 	if cfg.Net, err = a.net(); err != nil {
 		return status, err
 	}

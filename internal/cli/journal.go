@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
 	"github.com/larchpoint/plimsoll/internal/format/export"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -23,18 +24,11 @@ type witnessFlags struct {
 	WitnessDir string `help:"A directory that is not restored with the journal, for telling it from a backup. By default there are two: one in memory, and one under /var." placeholder:"DIR"`
 }
 
-func (f witnessFlags) places() journal.WitnessPlaces {
-	if f.WitnessDir == "" {
-		return journal.UsualPlaces
-	}
-	return journal.ChosenPlaces
-}
-
 // open locks the journal. An empty host refuses an unsealed copy.
 func (f witnessFlags) open(dir, host string) (*journal.Journal, error) {
 	system, places := clock.System{}, journal.ChosenPlaces
 	if host == "" {
-		places = f.places()
+		places = producer.AdoptersPlaces(dir, f.WitnessDir)
 	}
 	j, err := journal.Open(journal.Options{
 		FS: disk.Sparing{FS: disk.OS{}}, Dir: dir, Host: host, BootID: system.BootID(), Rand: rand.Reader,

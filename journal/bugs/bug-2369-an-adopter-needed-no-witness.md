@@ -8,7 +8,7 @@
 
 **Fix.** The mark says whether the agent uses the default places. If so, `host adopt`, `journal seal` and the rescuer refuse a journal whose witnesses have gone within one boot.
 
-**What is left.** After a reboot, or on another machine, no witness is expected.
+**What is left.** After a reboot, on another machine, or for a user who is neither root nor the journal's owner, no witness is expected.
 
 **Cost.** An optional field in the mark.
 

@@ -14,7 +14,7 @@ import (
 func Adopt(ctx context.Context, cfg Config) (Status, error) {
 	cfg.Host, cfg.Rejoin, cfg.Grants = "", false, false
 	if cfg.FS == nil && cfg.WitnessDirs == nil {
-		cfg.WitnessDirs, cfg.WitnessPlaces = disk.WitnessDirs(cfg.Dir, ""), journal.UsualPlaces
+		cfg.WitnessDirs, cfg.WitnessPlaces = disk.WitnessDirs(cfg.Dir, ""), AdoptersPlaces(cfg.Dir, "")
 	}
 	p, err := open(cfg, true)
 	if err != nil {
@@ -22,6 +22,15 @@ func Adopt(ctx context.Context, cfg Config) (Status, error) {
 	}
 	err = p.awaitLeft(ctx)
 	return p.Status(), errors.Join(err, p.Close())
+}
+
+// AdoptersPlaces judges what disk.WitnessDirs gives to a process that opens another's journal. Another user's places
+// never had its witnesses, so they count as chosen.
+func AdoptersPlaces(dir, chosen string) journal.WitnessPlaces {
+	if chosen == "" && disk.SeesWitnessesOf(dir) {
+		return journal.UsualPlaces
+	}
+	return journal.ChosenPlaces
 }
 
 // awaitLeft returns once a sealed journal has left the minimum, or says why waiting will not bring that about.

@@ -28,7 +28,7 @@ func (o OutOfUse) Adopt(ctx context.Context, cfg Config) (Status, error) {
 		return Status{}, errors.New("nothing under /var/tmp can be written, to keep a copy of the journal: give --copy-to")
 	}
 	if cfg.WitnessDirs == nil {
-		cfg.WitnessDirs, cfg.WitnessPlaces = disk.WitnessDirs(cfg.Dir, ""), journal.UsualPlaces
+		cfg.WitnessDirs, cfg.WitnessPlaces = disk.WitnessDirs(cfg.Dir, ""), AdoptersPlaces(cfg.Dir, "")
 	}
 	clocks := cmp.Or[clock.Clock](cfg.Clock, clock.System{})
 	original := journal.Options{FS: disk.ReadOnly{}, Dir: cfg.Dir, BootID: clocks.BootID(), WitnessDirs: cfg.WitnessDirs, WitnessPlaces: cfg.WitnessPlaces}

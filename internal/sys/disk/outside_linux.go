@@ -67,6 +67,9 @@ func WitnessDirs(dir, chosen string) (dirs []string) {
 	return dirs
 }
 
+// SeesWitnessesOf reports whether the usual WitnessDirs include those of dir's owner.
+func SeesWitnessesOf(dir string) bool { return os.Getuid() == 0 || os.Getuid() == owner(dir+"/.") }
+
 // Fleeting reports whether none of some directories is likely to outlast this process's container or boot.
 // That is so of a container's own files, which are in an overlay or in memory.
 func Fleeting(dirs []string) bool {
