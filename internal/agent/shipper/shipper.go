@@ -1,7 +1,6 @@
 package shipper
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -216,7 +215,10 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	if err := s.reread(now); err != nil {
 		return err
 	}
-	return cmp.Or(s.acknowledge(down.Standing, now), s.heir.hear(down, now.Boot))
+	if err := s.acknowledge(down.Standing, now); err != nil {
+		return err
+	}
+	return s.heir.hear(down, now.Boot)
 }
 
 // acknowledge checks that what has landed is what this connection sent.

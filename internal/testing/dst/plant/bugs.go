@@ -235,7 +235,7 @@ var bugs = []bug{
 	{"boots: an append marks no time that two clocks showed", "agent/journal/place.go", "placed.Guessed = true", ""},
 	{"boots: a small correction leaves no mark", "agent/journal/stamp/unsure.go", "return t.corrected && ", "return false && "},
 	{"boots: a clock from before enrolment counts as right", "agent/journal/stamp/spells.go", "if dated[w.BootID] {", "if true {"},
-	{"boots: a time is not judged again once its clock is checked", "agent/journal/read.go", "if suspect && ", "if false && suspect && "},
+	{"boots: a time is not judged again once its clock is checked", "agent/journal/read.go", "suspect && r.Is(", "false && suspect && r.Is("},
 	{"boots: a carried event loses its dimensions", "agent/journal/carry.go", "o := shifts.Apply(r, e)", "o := shifts.Apply(r, e)\ne.Dimensions = nil"},
 
 	// Grants.
