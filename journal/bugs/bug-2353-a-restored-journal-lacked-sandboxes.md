@@ -10,6 +10,8 @@
 
 **Fix.** A copy holds such sandboxes as [unclaimed](../640-a-copy-inherits-its-originals-sandboxes.md), in their journal's order. It lists them once no other epoch of the host is in the minimum. Until then its list says `incomplete`.
 
+**Open with `--ack landed`.** A dropped original may still be running, and a welcome does not say how an epoch left. A clone that inherited then reaped a running sandbox, so such a copy inherits nothing. `TestADisposableCopyNeverInherits` shows both sides.
+
 **What is left.** A copy that retires while its original's epoch is still in the minimum reaps none of them, since the original may be running. That epoch then holds the watermark until it is adopted or declared lost.
 
 **Test.** `TestP9ACopyListsItsOriginalsLaterSandboxesOnceThatHasLeft`.

@@ -8,7 +8,7 @@
 
 **Origin.** It came with the fix of bugs 2072 to 2074.
 
-**Fix.** A reading is vouched for during one second of each wait for a page, and one minute of each step. Its hellos between attempts could still keep a host from being dropped. So once readings have gone on failing for 5 s, the host is silent for `--fence-after`, or a minute if that is less.
+**Fix.** A reading is vouched for during each wait for a page, which is at most 5 s, and one minute of each step. Its hellos between attempts could still keep a host from being dropped. So once readings have gone on failing for 5 s, the host is silent for `--fence-after`, or a minute if that is less, and 5 s more. Allowing a page only a second dropped a healthy host on a slow link.
 
 **Cost.** Such a host tries less often. With a `--fence-after` of over a minute it still counts as connected.
 

@@ -19,7 +19,7 @@ import (
 const (
 	// One step of work is vouched for during longestWork, and the wait for a page of the log during longestPageWait.
 	// After that, the disk or the network is taken to have failed.
-	longestWork, longestPageWait = time.Minute, time.Second
+	longestWork, longestPageWait = time.Minute, frameTimeout
 	// workWordTimeout limits one exchange with a replica.
 	workWordTimeout = time.Second
 )
@@ -88,7 +88,8 @@ func (r *logReading) silenceAfter(err error) time.Duration {
 	if time.Since(r.failedAt) < frameTimeout || r.p.cfg.Ack != AckLanded { // a brief failure may be a replica's
 		return 0
 	}
-	return min(r.p.cfg.FenceAfter, longestWork)
+	r.end()
+	return min(r.p.cfg.FenceAfter, longestWork) + frameTimeout
 }
 
 // say sends one hello on a connection of its own, and returns the leader that the answer names, if any.

@@ -2,8 +2,10 @@ package shipper
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -22,6 +24,10 @@ type heir struct {
 }
 
 func (s *Shipper) inherit(down *wire.Down, now time.Duration) {
+	disposable := func(p journal.Past) bool { return p.Enrolment.Ack.Landed }
+	if s.own.AcksLanded() || slices.ContainsFunc(s.own.State().Past, disposable) {
+		return // an original that was dropped has left the minimum, and may still be running
+	}
 	alone := len(down.Welcome.Stranded)+len(down.Welcome.Others) == 0
 	if alone && s.owner && s.j == s.own && !s.findings.unconfirmed {
 		s.own.Inherit()

@@ -1,7 +1,9 @@
 package shipper
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,4 +97,62 @@ func TestP9ARestoredJournalEndsSandboxesWhenItsOriginalLastRan(t *testing.T) {
 			}
 		}
 	}
+}
+
+func expectIf(t *testing.T, bug int, shows bool, what string) {
+	t.Helper()
+	var wrong error
+	if shows {
+		wrong = errors.New(what)
+	}
+	testkit.KnownBug(t, bug, wrong)
+}
+
+func TestADisposableCopyNeverInherits(t *testing.T) {
+	w, m := newTrackedWorld(t, 1)
+	m.ackLanded, m.opt.FenceAfter = true, 5*time.Second
+	m.reboot()
+	w.run(2 * time.Second)
+	backup := m.fs.Clone()
+	m.saveAbout(event.Claim, "runs", event.Unset)
+	w.run(2 * time.Second)
+	clone := w.add(backup)
+	w.run(3 * time.Second)
+	m.goAway()
+	w.run(20 * time.Second)
+	if !strings.Contains(w.store.states(), "dropped") || testkit.Must(clone.j.ReapAll(clone.now())) > 0 {
+		t.Fatalf("a clone must reap nothing of a dropped original; the epochs are %s", w.store.states())
+	}
+	expectIf(t, 2353, clone.j.HasUnclaimed(), "a restored journal looks the same, and lacks the sandbox")
+}
+
+func TestACloneListsASharedSandboxThatItsOriginalRuns(t *testing.T) {
+	w, m := newTrackedWorld(t, 1)
+	w.wholeLives = true
+	m.saveAbout(event.Hibernate, "slept", event.Unset)
+	w.run(2 * time.Second)
+	image := m.fs.Clone()
+	m.saveAbout(event.Wake, "slept", event.Unset)
+	w.run(2 * time.Second)
+	clone := w.add(image)
+	w.run(3 * time.Second)
+	expectIf(t, 2372, testkit.Must(clone.j.ReapAll(clone.now())) == 1, "the clone's forced exit reaps it")
+}
+
+func TestAnImageOfAQuietHostMisdatesAStopWithNoMark(t *testing.T) {
+	w, m := newTrackedWorld(t, 1)
+	w.wholeLives = true
+	m.saveAbout(event.Claim, "old", event.Unset)
+	w.run(2 * time.Second)
+	backup, backedUp := m.fs.Clone(), w.store.now()
+	w.run(15 * time.Second)
+	m.goAway()
+	w.run(20 * time.Second)
+	m.fs, m.bootedAt, m.cut = backup, w.elapsed+time.Hour-time.Second, false
+	m.reboot()
+	w.run(3 * time.Second)
+	m.saveAbout(event.Reap, "old", event.Unset)
+	w.run(2 * time.Second)
+	got := w.store.landed["old"]
+	expectIf(t, 2373, got.Type == event.Reap && retime.Billed(&got.Event) <= backedUp && !got.Guessed, "it ends at the backup's time, with no mark")
 }
