@@ -85,6 +85,10 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [364](364-bare-times-under-a-stepped-clock.md): Changes with no uptime under a stepped clock, against release 0.3.0.
 - [610](610-which-meters-are-the-same.md): Which meters are the same.
 - [611](611-a-restart-changes-no-total.md): A restart of the agent changes no total.
+- [612](612-what-a-forced-reap-says.md): A forced reap counts only as its host's last word.
+- [613](613-what-a-tracker-cannot-know.md): What a tracker cannot know.
+- [640](640-a-copy-inherits-its-originals-sandboxes.md): A copy inherits its original's sandboxes once that has gone.
+- [641](641-fresh-seeds-and-the-hosts-limits.md): Fresh seeds, and the limits of a host's journal.
 
 ## Shipping and flow control
 
@@ -224,10 +228,13 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [465](465-live-usage.md): Live usage bills a copy of the tenant.
 - [620](620-provisional-rows-leave-the-writer.md): Provisional rows leave the writer.
 - [621](621-a-checkpoint-with-every-close.md): A checkpoint with every close.
+- [622](622-early-rows-keep-what-they-read.md): Early rows keep what they read.
 - [630](630-a-stripe-state-cannot-be-rebuilt.md): A Stripe state cannot be rebuilt.
 - [631](631-one-check-before-a-stripe-event-is-sent.md): One check before a Stripe event is sent.
 - [632](632-starting-over-compares.md): Starting over compares.
 - [633](633-two-databases-and-one-receiver.md): Two databases and one receiver.
+- [634](634-what-was-settled-before-a-loss.md): After a lost Stripe state, only what is due in any case is sent.
+- [635](635-what-delivery-and-the-archive-leave-open.md): What delivery and the archive leave open.
 
 ## Operating
 
@@ -243,6 +250,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [485](485-the-helm-chart.md): The Helm chart makes its cell once, and agents join with either source of certificates.
 - [330](330-loopback-and-other-users.md): A loopback port with no TLS refuses other users.
 - [650](650-log-that-the-archive-may-give-up.md): Log that the archive may give up.
+- [651](651-ending-a-jam.md): Ending a jam in a small store.
+- [652](652-a-silent-host.md): What a silent host leaves undecided.
 
 ## Performance
 

@@ -691,10 +691,10 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2070](bug-2070-retire-passed-a-restarted-host.md) | `host retire` said that a disk could be wiped, with saved events only there | `TestBug2070AListedHostThatHasRestartedSinceIsNotDone` |
 | [2071](bug-2071-the-rescuer-called-a-working-host-down.md) | The rescuer called a working host down | `TestBug2071AReinstalledHostIsCalledDownOnlyAfterItsOwnWait` |
 | [2072](bug-2072-a-slow-disk-was-dropped-for-ever.md) | A host with a slow disk was dropped for ever | `TestP11AHostAtWorkIsNeitherDroppedNorDeclaredLost` |
-| [2073](bug-2073-a-host-was-dropped-while-copying.md) | A returning host was dropped while it copied its backlog | Open |
+| [2073](bug-2073-a-host-was-dropped-while-copying.md) | A returning host was dropped while it copied its backlog | `TestANewEpochCarriesABacklogWithinTheBudget` |
 | [2074](bug-2074-a-host-reading-its-ids-was-dropped.md) | A new host was dropped while it read its ids | `TestP11AHostIsHeardWhileItBeginsAnEpochOrReadsTheLog` |
 | [2075](bug-2075-a-mass-return-deadlocked.md) | A mass return deadlocked in a small store | `TestBug2075BatchesThatWaitNeverKeepOutThoseThatTheyWaitFor` |
-| [2076](bug-2076-a-late-event-jammed-a-small-store.md) | One late event in a backlog filled the store | `TestALateEventDoesNotHoldTheBoundBelowALongBacklog` |
+| [2076](bug-2076-a-late-event-jammed-a-small-store.md) | One late event in a backlog filled the store | Open |
 | [2077](bug-2077-a-dropped-hosts-backlog-jams-a-small-store.md) | A dropped host's backlog fills a small store | Open |
 | [2078](bug-2078-a-long-absence-holds-every-tenant.md) | A long absence holds up tenants that the host never had | Open |
 | [2079](bug-2079-lost-large-packets-were-not-carried.md) | A host with a wrong MTU to the leader never shipped | `TestAHostIsCarriedIfTheLeaderHearsItsHellosAndNotItsBatches` |
@@ -721,10 +721,15 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2110](bug-2110-a-test-packed-what-it-then-replaced.md) | A test packed entries that it then replaced | `TestReadsSyncsAndRetentionOverlapAppends` |
 | [2111](bug-2111-a-test-stopped-reading-too-soon.md) | A test stopped reading before its last events' time | `TestTheTypeScriptClient` |
 | [2112](bug-2112-two-tests-got-one-port.md) | Two tests got one port | `TestBug2112NoOtherProcessGetsAPortOnWhichNothingListens` |
-| [2113](bug-2113-a-busy-biller-made-no-provisional-rows.md) | A saturated biller made no provisional rows | Open |
+| [2113](bug-2113-a-busy-biller-made-no-provisional-rows.md) | A saturated biller made no provisional rows | `TestBug2113APreviewDoesNotWaitForEverForABusyBiller` |
 | [2114](bug-2114-psql-beside-a-link.md) | The black-box check looked for psql beside a link | `TestBug2114TheBlackBoxCheckFindsPostgresThroughALink` |
 | [2115](bug-2115-two-tests-assumed-an-order.md) | Two tests assumed the order of a race | `TestStandbyThatRetentionHasPassedGoesOnFromItsRivalsCommit` |
 | [2116](bug-2116-the-billers-tests-starved-each-other.md) | The biller's tests starved each other under the race detector | In its entry |
+| [2117](bug-2117-a-test-encoded-its-hello-after-dialling.md) | A test encoded a large hello after it had dialled | `TestP1AJournalWithManyRunsIsWelcomed` |
+| [2118](bug-2118-a-missing-tool-skipped-tests-in-ci.md) | A missing tool skipped tests in CI | `TestBug2118AMissingToolFailsATestOnlyInCI` |
+| [2119](bug-2119-the-black-box-proxy-cut-off-a-restarted-replica.md) | The black-box check's proxy cut off a restarted replica | In its entry |
+| [2120](bug-2120-the-black-box-check-forgot-that-grants-outlast-their-flag.md) | Two black-box rules forgot that grants outlast their flag | In its entry |
+| [2121](bug-2121-live-usage-claimed-a-time-that-it-had-not-read.md) | Live usage claimed a time that it had not read | `TestBug2121LiveUsageDoesNotPassTheReadingOfTheLastPage` |
 | [2200](bug-2200-an-outage-dropped-the-yes-after-a-no.md) | An outage dropped the yes after a no | In its entry |
 | [2201](bug-2201-an-alive-that-always-says-yes-revived-the-dead.md) | An `Alive` that always says yes revived the dead | In its entry |
 | [2202](bug-2202-an-early-reply-ended-a-node-process.md) | An early reply ended a Node process | In its entry |
@@ -743,7 +748,13 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2215](bug-2215-a-no-freed-a-late-wake.md) | A no about an earlier run freed a late wake | In its entry |
 | [2220](bug-2220-a-less-exact-history-doubled-meters.md) | A less exact history doubled its meters | Open |
 | [2221](bug-2221-a-late-meter-got-a-later-resizes-dimensions.md) | A late meter got a later resize's dimensions | Open |
-| [2222](bug-2222-a-new-client-loses-its-queue-on-an-old-agent.md) | A new client loses its queue on an old agent | Open |
+| [2222](bug-2222-a-new-client-loses-its-queue-on-an-old-agent.md) | A new client loses its queue on an old agent | In its entry |
+| [2223](bug-2223-a-start-failed-before-its-cause-was-logged.md) | A start failed before its cause was logged | In its entry |
+| [2224](bug-2224-time-near-a-reboot-is-wrong-and-unlisted.md) | Time near a reboot or an undated death is wrong, and unlisted | Open |
+| [2225](bug-2225-a-long-history-of-one-sandbox-was-slow.md) | A long history of one sandbox took minutes | In its entry |
+| [2226](bug-2226-a-fine-time-hid-equal-coarse-meters.md) | One fine time hid the next equal coarse meters | In its entry |
+| [2227](bug-2227-a-test-took-a-note-for-a-renew.md) | A test took a note for a renew | In its entry |
+| [2228](bug-2228-replaced-dimensions-pushed-out-the-last.md) | Replaced dimensions pushed out other sandboxes' last ones | In its entry |
 | [2250](bug-2250-a-mistyped-db-billed-everything-again.md) | A mistyped `--db` billed everything again | In its entry |
 | [2251](bug-2251-an-upgrade-shut-a-reading-role-out.md) | An upgrade shut a reading role out | `TestBug2251ARoleThatReadsTheBillsGoesOnAfterAnUpgrade` |
 | [2252](bug-2252-a-restart-misbilled-a-long-runner.md) | After a restart, a late change of a long runner was billed wrongly | In its entry |
@@ -754,15 +765,19 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2257](bug-2257-a-restart-beside-a-dead-cell-ended-live-usage.md) | A restart beside a dead cell ended live usage | `TestBug2257ABillerThatStartsBesideASilentCellServesLiveUsage` |
 | [2258](bug-2258-a-slow-clock-shortened-a-lost-cells-loss.md) | A slow clock shortened a lost cell's loss | `TestBug2258ALostCellsLossLastsToTheOtherCellsPresent` |
 | [2259](bug-2259-a-standby-forgot-its-doubts.md) | A standby forgot its own doubts | `TestBug2259AStandbyThatLacksRenewsTakesTheLeadersStateOrListsThem` |
-| [2260](bug-2260-a-recovery-forgets-an-early-reap.md) | A recovery forgets a reap in a row that closed early | Open |
+| [2260](bug-2260-a-recovery-forgets-an-early-reap.md) | A recovery forgot a reap in a row that closed early | `TestBug2260AReapInARowThatClosedEarlyOutlivesItsCell` |
 | [2261](bug-2261-a-copy-shares-its-originals-position.md) | A copy of a billing database shares its original's position | Open |
 | [2262](bug-2262-a-frozen-biller-keeps-sqlites-lock.md) | A frozen biller keeps SQLite's lock | Open |
 | [2263](bug-2263-a-transcript-needed-its-lost-cell.md) | A transcript with a late event needed its lost cell | `TestBug2263ALateChangeAmongSavedRenewsOutlivesItsCell` |
 | [2264](bug-2264-the-advised-from-billed-early-rows-twice.md) | The advised `--from` billed early rows twice | `TestBug2250ANewDatabaseDoesNotBillAgainInPlaceOfAnother` |
 | [2270](bug-2270-abandoned-pieces-refuse-a-sound-database.md) | Abandoned pieces of lines made a sound database be refused | `TestBug2270AbandonedPiecesOfAClosedWindowAreNoContradiction` |
 | [2271](bug-2271-a-restart-overwrites-provisional-rows.md) | A restart beside a dead cell overwrote the provisional rows | `TestBug2271ARestartBesideASilentCellKeepsTheProvisionalRows` |
-| [2272](bug-2272-a-restore-without-both-tables-of-lines.md) | A restore that lacks both tables of lines is accepted | Open |
-| [2273](bug-2273-an-upgraded-late-database-lists-nothing.md) | Bugs 2038 and 2039 remain in a database that release 0.4.0 began | Open |
+| [2272](bug-2272-a-restore-without-both-tables-of-lines.md) | A restore that lacked both tables of lines was accepted | `TestBug2272ARestoreWithoutBothTablesOfLinesIsRefused` |
+| [2273](bug-2273-an-upgraded-late-database-lists-nothing.md) | Bugs 2038 and 2039 remained in a database that release 0.4.0 began | `TestBug2273ADatabaseThatAnEarlierReleaseBeganAfterRetentionGetsItsDoubts` |
+| [2274](bug-2274-a-dropped-cells-returning-host-was-misbilled.md) | A host that returned to a dropped cell was billed twice, or not at all | `TestBug2274AResumedCellsHostAdjustsWhatItsLeaseWasCharged` |
+| [2275](bug-2275-a-mistyped-standby-begins-a-second-database.md) | A standby with a mistyped `--db` begins a second database | Open |
+| [2276](bug-2276-a-restore-forgot-a-resumed-cell.md) | A restore forgot that a cell had been resumed | `TestBug2274AResumedCellsHostAdjustsWhatItsLeaseWasCharged` |
+| [2277](bug-2277-a-graft-loses-some-counts.md) | After a recovery, a window's counts can lack the tenants that closed early | Open |
 | [2300](bug-2300-a-state-and-mapping-restored-together.md) | A Stripe state and mapping that were restored together charged twice | `TestAStateThatIsRestoredWithItsMappingChargesNothingTwice` |
 | [2301](bug-2301-a-half-sent-row-after-a-lost-state.md) | A half-sent row was charged wrongly after a lost state | `TestAHalfSentRowIsChargedOnceThoughTheStateIsLost` |
 | [2302](bug-2302-a-settled-credit-is-given-again.md) | A credit that was refunded and settled was given again | `TestACreditKeepsItsIdWhileItIsSentInPieces` |
@@ -772,28 +787,45 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2306](bug-2306-a-state-lost-with-its-witness.md) | A Stripe state that is lost with its witness can charge twice | Open |
 | [2307](bug-2307-remapping-strands-rounded-usage.md) | Converting held events again left out windows that had rounded to nothing | `TestWindowsThatRoundedToNothingFollowTheMappingToo` |
 | [2308](bug-2308-a-settled-difference-is-sent.md) | A difference that was settled was sent too | `TestSettlingADifferenceDropsTheAmountThatItsIdWasListedWith` |
-| [2309](bug-2309-two-new-deliveries-share-ids.md) | Two new deliveries sent the same ids to one topic | Open |
-| [2310](bug-2310-paused-usage-is-sent-on-resuming.md) | Usage from a subscription's pause was sent with a date that no invoice covers | Open |
-| [2311](bug-2311-recovery-refunds-what-was-rightly-sent.md) | Recovering from a lost state refunded usage that Stripe rightly had | Open |
-| [2312](bug-2312-a-bad-tenant-fills-a-page.md) | One tenant that fills a page and draws 500 blocks the others | Open |
-| [2313](bug-2313-a-settled-row-was-charged-again.md) | A settled row is charged again after a lost state | Open |
-| [2314](bug-2314-a-removed-line-holds-later-usage.md) | A remainder of a removed line holds later usage | Open |
+| [2309](bug-2309-two-new-deliveries-share-ids.md) | Two new deliveries sent the same ids to one topic | `TestASecondDatabaseNeedsAPrefixThoughTheFirstHasSentNothing` |
+| [2310](bug-2310-paused-usage-is-sent-on-resuming.md) | Usage from a subscription's pause was sent with a date that no invoice covers | `TestUsageFromAPauseThatTheDeliveryNeverSawIsListedOrMoved` |
+| [2311](bug-2311-recovery-refunds-what-was-rightly-sent.md) | Recovering from a lost state refunded usage that Stripe rightly had | `TestASentRowThatIsNowSettledOrBeforeFromMakesNoDifference` |
+| [2312](bug-2312-a-bad-tenant-fills-a-page.md) | One tenant that fills a page and draws 500 blocks the others | `TestABadTenantThatFillsTheFirstPageHoldsUpNoOther` |
+| [2313](bug-2313-a-settled-row-was-charged-again.md) | A settled row is charged again after a lost state | In its entry |
+| [2314](bug-2314-a-removed-line-holds-later-usage.md) | A remainder of a removed line holds later usage | `TestTheRemainderOfALineThatHasLeftTheMappingHoldsUpNoLaterUsage` |
+| [2315](bug-2315-usage-was-moved-across-a-free-trial.md) | Late usage was moved out of a free trial, or into it | `TestNoUsageIsMovedOutOfAFreeTrialOrIntoIt` |
+| [2316](bug-2316-batches-outlasted-a-gateway.md) | Batches that outlasted a gateway's timeout never arrived | `TestBatchesThatOutlastAGatewayGetSmaller` |
+| [2317](bug-2317-retry-after-was-cut-short.md) | A long `Retry-After` was cut short | `TestALongRetryAfterIsObeyed` |
+| [2318](bug-2318-a-subject-had-control-characters.md) | A bill's `subject` had control characters | `TestASubjectHasNoCharacterThatCloudEventsForbids` |
+| [2319](bug-2319-a-new-topic-got-only-later-rows.md) | A Kafka topic that was made again got only later rows | `TestATopicThatIsMadeAgainIsAnotherDestination` |
+| [2320](bug-2320-kafka-topics-could-lose-rows.md) | A topic's settings could lose rows or the place | `TestACompactedTopicGetsNoRows` |
+| [2321](bug-2321-a-webhooks-state-went-back-with-the-bills.md) | A webhook misses changed rows if its state goes back with the bills | Open |
+| [2322](bug-2322-a-settled-event-was-forgotten.md) | A settled event that Stripe had was forgotten | `TestAnUnansweredEventThatWasSettledBeforeTheBackupIsNotRefunded` |
+| [2323](bug-2323-verify-failed-on-an-expired-cell.md) | `archive verify` failed for good once all of a cell's windows had expired | `TestAllOfACellsWindowsPassForExpiredOnlyIfTheyAreOldAndNotAskedFor` |
 | [2350](bug-2350-another-users-rerun-saved-twice.md) | Another user's rerun of an interrupted append saved events twice | `TestAnotherUsersRerunOfAnInterruptedAppendSavesEachEventOnce` |
 | [2351](bug-2351-a-disk-in-memory-passed.md) | A disk in memory passed for a disk | `TestADeviceInMemoryIsFoundUnderOtherDevices` |
 | [2352](bug-2352-a-container-had-no-witness.md) | In a container, a rolled-back journal lost events in silence | `TestP1AJournalWhoseDefaultWitnessesDoNotLastIsRefused` |
 | [2353](bug-2353-a-restored-journal-lacked-sandboxes.md) | A restored journal retired with sandboxes running | Open |
-| [2354](bug-2354-a-restored-journal-misdated-stops.md) | After a reboot, a restored journal misdated stops | Open |
+| [2354](bug-2354-a-restored-journal-misdated-stops.md) | After a reboot, a restored journal misdated stops | `TestP9ARestoredJournalEndsSandboxesWhenItsOriginalLastRan` |
 | [2355](bug-2355-an-unseen-wrong-clock-is-believed.md) | A wrong clock that no journal saw is believed | Open |
-| [2356](bug-2356-an-unrecorded-wrong-clock-is-believed.md) | A wrong clock that the disk could not record is believed | Open |
-| [2357](bug-2357-a-true-time-is-moved-with-no-mark.md) | A true time that seems to be in the future is moved with no mark | Open |
-| [2358](bug-2358-a-retry-ships-after-the-log-expired.md) | A retry lands twice if its first try has left the log | Open |
+| [2356](bug-2356-an-unrecorded-wrong-clock-is-believed.md) | A wrong clock that the disk could not record is believed | `TestP9AWrongClockThatTheDiskCouldNotRecordIsNotBelieved` |
+| [2357](bug-2357-a-true-time-is-moved-with-no-mark.md) | A true time that seems to be in the future is moved with no mark | `TestP9ATimeThatWasMovedBackIsMarkedOnceAPauseIsFound` |
+| [2358](bug-2358-a-retry-ships-after-the-log-expired.md) | A retry lands twice if its first try has left the log | `TestP1AMeterWhoseFirstTryMayHaveLeftTheLogIsMarked` |
 | [2359](bug-2359-a-new-event-is-taken-for-an-equal-one.md) | A new event is taken for another journal's equal one | Open |
-| [2360](bug-2360-a-rewrite-gives-up-unreadable-events.md) | A rewrite gives up events that were unreadable for a minute | Open |
+| [2360](bug-2360-a-rewrite-gives-up-unreadable-events.md) | A rewrite gives up events that were unreadable for a minute | `TestP1ACorrectionKeepsEventsThatCannotBeRead` |
 | [2361](bug-2361-a-damaged-copy-lands-its-run-again.md) | A damaged copy can land events again after the log has expired | Open |
 | [2362](bug-2362-some-forced-reaps-stand.md) | Some forced reaps stand, though their sandboxes ran on | Open |
-| [2363](bug-2363-a-forced-exit-charges-a-moved-sandbox.md) | A forced exit charges a sandbox that had moved and ended | Open |
-| [2364](bug-2364-a-replayed-queue-is-moved.md) | A long queue that is replayed while cut off is moved | Open |
-| [2365](bug-2365-a-stuck-reading-is-not-dropped.md) | A disposable host whose reading of the log is stuck is not dropped | Open |
+| [2363](bug-2363-a-forced-exit-charges-a-moved-sandbox.md) | A forced exit charged a sandbox that had moved and ended | `TestP9AForcedExitProvesNothingOfASandboxThatHasMoved` |
+| [2364](bug-2364-a-replayed-queue-is-moved.md) | A long queue that is replayed while cut off is moved | `TestALongQueueThatIsRetriedAfterAStartKeepsItsTimes` |
+| [2365](bug-2365-a-stuck-reading-is-not-dropped.md) | A disposable host whose reading of the log is stuck is not dropped | `TestP11ADisposableHostThatCannotReadTheLogIsDropped` |
+| [2366](bug-2366-a-full-disk-deleted-what-a-recovered-cell-lacked.md) | A full disk deleted events that a recovered cell lacked | `TestP1AFullDiskKeepsWhatARecoveredCellLacks` |
+| [2367](bug-2367-a-hung-sync-was-never-dropped.md) | A disposable host with a hung sync was never dropped | `TestP11OnlyADisposableHostFallsSilentWhileItsSyncHangs` |
+| [2368](bug-2368-an-agent-swept-its-own-witnesses.md) | An agent deleted its own witnesses, and then refused to start | `TestOnlyLongUnusedWitnessesOfJournalsAreSwept` |
+| [2369](bug-2369-an-adopter-needed-no-witness.md) | An adopter opened a journal that had lost its witnesses | `TestP1AnAdopterIsRefusedIfTheAgentsDefaultWitnessesAreGone` |
+| [2370](bug-2370-a-full-disk-and-a-restart-refused-the-queue.md) | After a full disk and a restart, the events that had waited were refused | `TestP1EventsThatWaitedForRoomAreTakenAfterARestart` |
+| [2371](bug-2371-a-full-copy-on-write-disk.md) | A journal on a full copy-on-write disk does not open | Open |
+| [2372](bug-2372-a-clone-reaps-a-shared-sandbox.md) | A clone reaps a sandbox that it shares with its running original | Open |
+| [2373](bug-2373-a-quiet-originals-copy-misdates-stops.md) | The copy of a quiet original misdates stops with no mark | Open |
 | [2400](bug-2400-the-rescuer-sealed-another-cells-journal.md) | The rescuer sealed a namesake's journal that had never enrolled | `TestBug2400AJournalThatNeverEnrolledMustBeTheOneThatTheCellHeardFrom` |
 | [2401](bug-2401-a-lone-variable-reached-two-services.md) | A lone `PLIMSOLL_RETAIN` reached both the store and the archiver | `TestASettingNeverTakesAnotherCommandsMeaning` |
 | [2402](bug-2402-a-nameless-host-could-read-all-events.md) | A host's certificate with no name could read every host's events | `TestBug2402AHostWithNoNameHasNoRole` |
@@ -810,6 +842,12 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2413](bug-2413-a-renewing-host-was-called-turned-away.md) | `status` said that a host which had renewed was turned away | `TestOpenStreamsEndWhenTheirCAIsDroppedOrTheirCertificateExpires` |
 | [2414](bug-2414-a-replica-speaks-for-another-port.md) | A replica can speak for another port of its machine (open) | Open |
 | [2415](bug-2415-the-packaged-store-file-was-refused.md) | The packaged file of a replica was refused with max-bytes | `TestBug2415EachPackagedFileTakesItsServicesFlagWithTwoMeanings` |
+| [2416](bug-2416-an-adoption-hung-in-a-mass-return.md) | `host adopt` hung during a mass return | `TestBug2416BatchesThatWaitNeverKeepOutAnAdoption` |
+| [2417](bug-2417-any-alert-was-a-refused-certificate.md) | Any TLS alert marked a joined host's certificate as refused | `TestBug2417AnAlertThatIsNotAboutTheCertificateIsNoRefusalOfIt` |
+| [2418](bug-2418-ready-with-a-bad-tls-directory.md) | A service with only `--health-listen` was ready with a bad TLS directory | `TestBug2418AServiceWithNoMetricsIsNotReadyWhileItsTLSDirectoryDoesNotLoad` |
+| [2419](bug-2419-a-range-hid-a-reseal.md) | `read --from` gave a resealed window without being asked | Open |
+| [2420](bug-2420-late-meters-passed-for-a-jam.md) | A connected host's late meters passed for a jam | `TestBug2420LateEventsOfAConnectedHostAreNoJam` |
+| [2421](bug-2421-ending-a-jam-moves-promised-times.md) | Ending a jam moves granted and held events (open) | `TestABacklogWithLateEventsDrainsThroughASmallStore` |
 | [2450](bug-2450-a-client-with-a-deadline-stayed-on-a-frozen-server.md) | A client with a deadline stayed on a frozen server | `TestCallsThatTheirCallerEndsReachEveryServerInTurn` |
 | [2451](bug-2451-a-range-with-no-start-was-read-in-part.md) | `read --to` exported a part of its range, and exited 0 | `TestARangeWithNoStartIsRefusedOnceRetentionHasCutIt` |
 | [2452](bug-2452-a-range-named-no-losses.md) | An exported range named no losses or drops | `TestARangeNamesItsLossesAndDrops` |
