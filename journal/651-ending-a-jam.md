@@ -6,6 +6,8 @@
 
 **When.** Only when the store is within its reserve, and the first event of an open window is older than `--retain`. Before that, waiting may bring room. With a `--retain` of over a day, as by default, none of this applies.
 
+**Only what was never promised.** A new epoch renumbers every unlanded event, and can move any. So the host stays if one had a hold or a grant, or if a plain host confirmed one under a checked clock (bug 2421). The cell then stalls as `store_full` until it has more room.
+
 **The reserve.** Healthy hosts have events for the same window, and need room to finish it. So a backlog that jams gets none of the reserve, until its host has been told and has stayed. It may therefore wait for up to `--retain` where the reserve would just have held it.
 
 **Not chosen.**

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // askReplica runs a command against r, and checks its exit status and what it says on stderr.
@@ -169,4 +172,21 @@ func TestBug2419ARangeThatReachesAResealedWindowIsRefused(t *testing.T) {
 	r := log.Serve(t, 1, link.Options{})[0]
 	askReplica(t, r, 0, "Wrote", "read", "--from", feedtest.Origin.String(), "--to", second.String())
 	askReplica(t, r, 1, "read it with --resealed", "read", "--from", feedtest.Origin.String())
+}
+
+func TestARangeThatReachesAnEmptyResealedWindowIsRefused(t *testing.T) {
+	log, second := feedtest.NewLog(1, 0), feedtest.Origin.Add(feedtest.Window)
+	end := int64(second.Add(feedtest.Window))
+	log.Add(&wire.Entry{Watermark: int64(second)})
+	log.Add(&wire.Entry{WatermarkBefore: int64(second), Watermark: end, SealedBefore: end})
+	r := log.Serve(t, 1, link.Options{})[0]
+	askReplica(t, r, 1, "read it with --resealed", "read", "--window", second.String())
+	var said strings.Builder
+	var wrong error
+	if Main(t.Context(), []string{"read", "--from", feedtest.Origin.String(), "--store", r.Addr}, nil, io.Discard, &said) == 0 {
+		wrong = errors.New("the range was read without --resealed")
+	} else if !strings.Contains(said.String(), "read it with --resealed") {
+		t.Fatal(&said)
+	}
+	testkit.KnownBug(t, 2419, wrong)
 }

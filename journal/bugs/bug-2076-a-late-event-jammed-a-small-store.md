@@ -10,9 +10,9 @@
 
 **Not chosen.** Raising the floor would also raise the ceiling, by which a recovered cell judges what a host may have had billed.
 
-**Second fix.** A host that has rebooted since it was cut off has no checked time, and moves nothing as it saves. It now [moves the late event](../651-ending-a-jam.md) if the store jams, even one that had a hold. `TestABacklogWithLateEventsDrainsThroughASmallStore` fails without that.
+**Second fix.** A host that has rebooted since it was cut off has no checked time, and moves nothing as it saves. It now [moves the late event](../651-ending-a-jam.md) if the store jams. `TestABacklogWithLateEventsDrainsThroughASmallStore` fails without that.
 
-**What is left.** A rebooted host with grants does not, for the reason that bug 2077 gives. A tester, a model, also showed two stalls with several hosts, which have no test. A quiet host's late event lets its earlier events land past the horizon, and another host's whole backlog must then fit behind them. And three rebooted hosts that each end with a late event still fill the store.
+**What is left.** A rebooted host does not if it has grants, may have used a hold, or has saved more since its clock was checked (bug 2421). A tester, a model, also showed two stalls with several hosts. `TestAQuietHostsLateEventLetsAnothersBacklogDrain` expects the first. A quiet host's late event lets its earlier events land past the horizon, and another host's whole backlog must then fit behind them. And three rebooted hosts that each end with a late event still fill the store.
 
 **Cost.** Such an event is billed by an adjustment.
 

@@ -8,8 +8,8 @@
 
 **Fix.** The leader keeps such a backlog out of its reserve, and its host [moves the rest on](../651-ending-a-jam.md) under a new epoch.
 
-**Cost.** The host copies what is left of its backlog once for each filling of the store. What it has saved since its return is moved too.
+**Cost.** The host copies what is left of its backlog once for each filling of the store. With `--ack landed`, what it has saved since its return is moved too, before any of it is confirmed.
 
-**What is left.** A backlog that mixes tenants with and without grants still needs room for all of it. Its window could seal only if events that were on time, and had grants, left their own windows. An agent of release 0.4.0 moves nothing.
+**What is left.** A backlog that mixes tenants with and without grants still needs room for all of it. Its window could seal only if events that were on time, and had grants, left their own windows. So does a backlog that is followed by an event with a grant or a hold, such as that of a host with grants which goes on saving after its return (bug 2421). An agent of release 0.4.0 moves nothing.
 
-**Tests.** `TestABacklogWithLateEventsDrainsThroughASmallStore`. `TestABacklogThatIsPartlyGrantedDrainsThroughASmallStore` expects the failure that is left.
+**Tests.** `TestABacklogWithLateEventsDrainsThroughASmallStore`. Its busy hosts that confirm locally, `TestABacklogThatIsPartlyGrantedDrainsThroughASmallStore` and `TestBug2421AJamMovesNoEventThatWasPromisedItsTime` expect the stall that is left, and check that more room ends it.

@@ -12,4 +12,4 @@
 
 **Cost.** A search across a recovery needs the flag.
 
-**Test.** `TestAResealedWindowIsReadOnlyOnRequest` and `TestBug2419ARangeThatReachesAResealedWindowIsRefused`.
+**Test.** `TestAResealedWindowIsReadOnlyOnRequest` and `TestBug2419ARangeThatReachesAResealedWindowIsRefused`. `TestARangeThatReachesAnEmptyResealedWindowIsRefused` expects the failure that is left.

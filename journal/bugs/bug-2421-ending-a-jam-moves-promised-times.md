@@ -1,11 +1,15 @@
-# Bug 2421: ending a jam moves granted and held events (open)
+# Bug 2421: ending a jam moved granted and held events
 
 **Found by** a model that tested the fix of bug 2077 from outside. That fix caused it.
 
 **Showed.** Claims that a host saved under a grant, behind its moved backlog, landed up to 13 s late. So did a held event at the end of a long backlog, by 41 s. Totals were right, by adjustments.
 
-**Cause.** [Ending a jam](../651-ending-a-jam.md) moves every unlanded event that is before its time.
+**Cause.** [Ending a jam](../651-ending-a-jam.md) moved every unlanded event that was before its time.
 
-**Why it is open.** Such an event lands after the whole backlog, and its window cannot seal until then. So it either moves, or the store stays full for every host until an operator adds room. That was judged worse. Dropping events from the middle of the log has not been tried.
+**Fix.** The journal remembers the last event that had a grant or a hold. A host ends a jam only once that event has landed, and while no hold is live. A plain host also stays if it has confirmed an unlanded event under a checked clock, since a new epoch would change that event's epoch and seq. While it waits for the new epoch, a host refuses whatever it would have to promise.
 
-**Test.** `TestABacklogWithLateEventsDrainsThroughASmallStore` expects the failure, for a grant.
+**Not chosen.** A flag in each record would outlast a restart, but no earlier release wrote one. So after a restart, every saved event counts if the journal has a grant or has ever had a hold. Dropping events from the middle of the store's log has not been tried.
+
+**Cost.** Availability. Such a jam stalls the whole cell as `store_full` until an operator adds room, as it did in release 0.4.0. That is the rest of bug 2077. A host that is cut off just after asking for the new epoch answers 503 until it reaches the cell again.
+
+**Tests.** `TestBug2421AJamMovesNoEventThatWasPromisedItsTime` and `TestBug2421AHostPromisesNothingWhileItLeavesAJam`.

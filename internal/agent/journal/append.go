@@ -154,6 +154,8 @@ func (j *Journal) Refusal() error {
 		return cell.Errorf(cell.NotEnrolled, "host %s has not enrolled yet: it must reach the store once before it can save events", j.state.Host)
 	case j.AcksLanded() && j.Level() < level.Tracked:
 		return j.errAckNeedsLevel()
+	case j.pausedForJam():
+		return cell.Errorf(cell.Unavailable, "nothing was saved: the journal is moving its backlog to a new epoch, since the store is short of room")
 	case disk.IsFull(j.unsettled):
 		return errFull(j.unsettled)
 	case j.unsettled != nil:
@@ -256,6 +258,9 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 			unjudged := j.markIfUnsure(&placed, &how.Dating, &at)
 			c.add(&placed, how.Record, j.idFlags(e, &placed, &at)|unjudged, limit)
 			j.recaller.Tails().NoteIfLate(&late, e, &placed)
+			if j.pinned <= j.assigned && j.pins(e) {
+				j.pinned = j.assigned + event.Seq(fresh)
+			}
 			if j.opt.Grants {
 				j.granting.table.Use(e.Tenant, saved[i].Seq, now.Boot)
 			}

@@ -109,6 +109,7 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	j.verified, j.reached, j.assigned = lineage.Verified{}, 0, draft.End().Seq
 	j.excused = nil
 	j.granting.reset(j.Saved().Seq)
+	j.carryPinned()
 	floor = max(floor, state.Enrolment.Least)
 	j.floor = max(j.floor, floor)
 	j.holds.EndBefore(floor) // the watermark has passed them

@@ -165,6 +165,8 @@ type Journal struct {
 	queue []*Commit
 	// assigned is the last seq given out. The events after Saved and up to assigned are in queue.
 	assigned event.Seq
+	// pinned is the last event that may have had a hold or a grant.
+	pinned event.Seq
 	// ids recognises retries. It covers the events up to assigned, and is nil until Open has loaded it.
 	ids *retryid.Store
 	// guard decides by ids whether an event is a retry, or too old to tell from one.
@@ -360,6 +362,7 @@ func (j *Journal) resume(now clock.Now) error {
 	if err := j.holds.Load(j.holdsNow(now), leastHold); err != nil {
 		return err
 	}
+	j.loadPinned()
 	j.floor = max(min(j.floor, j.holds.Oldest(j.holdsNow(now))), j.state.EnrolFloor)
 	j.retries = retryWait{began: j.mark.RetryWait, wanted: j.opt.Host != ""}
 	j.awaitingRetries(now)

@@ -39,11 +39,16 @@ func findingsOf(f *wire.Findings) findings {
 
 // branch asks for a new epoch, which carries every event that has not landed and still can.
 func (s *Shipper) branch(why error, owesLoss bool) error {
+	return s.branchWith(why, func(next *journal.Enrolment) { next.OwesLoss = owesLoss })
+}
+
+// branchWith is branch for a caller that adds to the request.
+func (s *Shipper) branchWith(why error, amend func(*journal.Enrolment)) error {
 	next, err := s.plan()
 	if err != nil {
 		return inSteps(fmt.Errorf("%w; %w", why, err))
 	}
-	next.OwesLoss = owesLoss
+	amend(next)
 	return cmp.Or(s.own.Prepare(next), fmt.Errorf("%w; going on under a new epoch: %w", why, ErrReconnect))
 }
 
@@ -69,7 +74,7 @@ func (s *Shipper) plan() (*journal.Enrolment, error) {
 	if keepFrom, err = s.keepIfOutrun(&own, keepFrom); err != nil {
 		return nil, err
 	}
-	plan := journal.Plan{Life: f.life, Least: max(f.published, s.moveUpTo), Carry: own.Carry, Keep: own.Keep}
+	plan := journal.Plan{Life: f.life, Least: f.published, Carry: own.Carry, Keep: own.Keep}
 	plan.Branch = &journal.Branch{Epoch: own.Epoch, Seq: own.Carry[0].After}
 	plan.Forsake = unreadable.Within(s.neverOwed()).Without(f.landed).Without(j.State().Enrolment.Disputed) // a repeat's id must stay known
 	earlier, from, err := s.planEarlier()

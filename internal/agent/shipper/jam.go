@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -12,6 +13,7 @@ import (
 
 // A store that is short of room can free none until a window seals. If this journal's late events are what
 // keeps the window open, a new epoch moves them on. They are still billed at their own times.
+// If any unlanded event has been promised its place and time, nothing moves, and the store waits for more room.
 
 var errJammed = errors.New("late events keep a window open in a store that is short of room")
 
@@ -20,6 +22,9 @@ func (s *Shipper) leaveJam(jam *wire.Jam, st *wire.Standing, now clock.Now) (boo
 	landed, bound := event.Seq(st.Seq), event.Time(st.Bound)
 	if jam == nil || !s.owner || s.j != s.own || s.own.Failed() != nil || s.findings.unconfirmed || bound < s.findings.published {
 		return false, nil
+	}
+	if free, err := s.own.Unpromised(landed); !free || err != nil {
+		return false, err
 	}
 	to, err := s.pastJam(jam, landed, bound)
 	if err != nil || to <= bound {
@@ -33,19 +38,18 @@ func (s *Shipper) leaveJam(jam *wire.Jam, st *wire.Standing, now clock.Now) (boo
 	if err != nil {
 		return false, err
 	}
-	if floor < to && s.own.State().Seal == nil {
+	if (floor < to || s.own.Holds(now) > 0) && s.own.State().Seal == nil {
 		s.state, s.stall = stalled, stall{detail: "it waits for holds and retries before it moves its late events", until: now.Boot + floorRetry}
 		return true, nil
 	}
-	s.moveUpTo = to
-	return true, s.branch(errJammed, false)
+	return true, s.branchWith(errJammed, func(next *journal.Enrolment) { next.Least, next.EndsJam = to, true })
 }
 
 // pastJam returns the time to which the events after landed may be moved, or Unset. An event that was saved on time
 // is moved only if it follows a moved backlog, since journal order then keeps it out of its own window.
 func (s *Shipper) pastJam(jam *wire.Jam, landed event.Seq, bound event.Time) (event.Time, error) {
 	before := event.Time(jam.Before)
-	if movedTo := event.Time(jam.MovedTo); movedTo != event.Unset {
+	if movedTo := event.Time(jam.MovedTo); movedTo != event.Unset && s.own.MayMoveStamped() {
 		older, err := s.own.ShippedBefore(landed, movedTo, func(string) event.Time { return movedTo })
 		if len(older) == 0 || err != nil {
 			return before, err

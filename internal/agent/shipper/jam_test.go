@@ -10,6 +10,9 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -64,17 +67,20 @@ func TestABacklogWithLateEventsDrainsThroughASmallStore(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"dropped", "no grant", "overtaken after a reboot"} {
 		for seed := range testkit.Seeds(uint64(2)) {
-			t.Run(fmt.Sprint(kind, "/seed=", seed), func(t *testing.T) { drainLateEvents(t, kind, seed) })
+			for _, busy := range []bool{false, true} {
+				t.Run(fmt.Sprint(kind, "/seed=", seed, "/busy=", busy), func(t *testing.T) { drainLateEvents(t, kind, seed, busy) })
+			}
 		}
 	}
 }
 
-func drainLateEvents(t *testing.T, kind string, seed uint64) {
+// A busy host goes on saving after its return.
+func drainLateEvents(t *testing.T, kind string, seed uint64, busy bool) {
 	w, healthy, m := newSmallWorld(t, seed, kind == "dropped", kind == "no grant")
 	m.cut = true
 	m.reboot()
 
-	var onTime, sinceReturn []string
+	var onTime []string
 	cutAt := m.now().Wall
 	for range 60 {
 		if names := m.saveLarge(20, "t"); !m.ackLanded && !m.grants {
@@ -89,15 +95,22 @@ func drainLateEvents(t *testing.T, kind string, seed uint64) {
 
 	m.cut = false
 	for second := range 90 {
-		sinceReturn = append(sinceReturn, m.save(1)...)
+		if busy {
+			m.save(1)
+		}
 		onTime = append(onTime, healthy.save(1)...)
 		w.runSmall(time.Second)
 		switch n := w.rng.IntN(10); {
 		case second > 30 || seed%2 == 0:
-		case n == 0:
+		case n == 0 && (busy || !m.grants || m.j.State().Enrolment.EndsJam): // or it could not tell which events had its grant
 			m.reboot()
 		case n == 1:
 			w.store.shrink()
+		}
+	}
+	if busy && !m.ackLanded { // its new events have been promised their places
+		if stall := w.endStall(); seed%2 == 0 { // with restarts, the jam may end first
+			testkit.KnownBug(t, 2077, stall)
 		}
 	}
 	w.wantAllLanded()
@@ -112,14 +125,118 @@ func drainLateEvents(t *testing.T, kind string, seed uint64) {
 			t.Fatalf("%s was on time, and was moved from %v to %v", name, got.ReportedTime, got.Time)
 		}
 	}
-	if m.grants && seed == 0 {
-		got := w.store.landed[sinceReturn[2]] // by then the host had its grant
-		var wrong error
-		if got.Moved() {
-			wrong = errors.New("an event that was saved under a grant has been moved")
+}
+
+// Each of these backlogs jams the store, and has an event that must keep its place and time.
+func TestBug2421AJamMovesNoEventThatWasPromisedItsTime(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"grant", "hold", "hold on a dropped host", "checked clock"} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(kind, "/restarts=", restarts), func(t *testing.T) { keepPromiseInJam(t, kind, restarts) })
 		}
-		testkit.KnownBug(t, 2421, wrong)
 	}
+}
+
+func keepPromiseInJam(t *testing.T, kind string, restarts bool) {
+	w, _, m := newSmallWorld(t, 0, kind == "hold on a dropped host", kind == "grant")
+	m.cut = true
+	m.reboot()
+	cutAt := m.now().Wall
+	var token string
+	if kind == "hold" {
+		token = m.holdLong()
+	}
+	for range 60 {
+		m.saveLarge(20, "t")
+		w.runSmall(time.Second)
+	}
+	if kind != "hold" {
+		m.stamp(1, func(e *event.Event) { e.Tenant, e.Time = "t", cutAt.Add(3*time.Second) })()
+		m.cut = false
+		for before := len(w.store.landed); len(w.store.landed) == before; {
+			w.runSmall(LiveEvery)
+		}
+	}
+	if m.ackLanded {
+		token = m.holdLong()
+	}
+	name := m.stamp(1, func(e *event.Event) { e.Tenant, e.Hold = "t", token })()[0]
+	epoch := m.j.State().Epoch
+	if job := m.j.NextHoldSync(); job != nil { // or a reboot could bring the hold back
+		job.Run()
+		testkit.Check(t, job.Finish())
+	}
+	if restarts {
+		m.reboot()
+	}
+	m.cut = false
+	w.runSmall(time.Minute)
+	stall := w.endStall()
+	if got := w.store.landed[name]; got.Time != w.saved[name].Time || m.j.State().Epoch != epoch {
+		t.Fatalf("an event was saved as %+v, and landed at %v in epoch %d", w.saved[name], got.Time, m.j.State().Epoch)
+	}
+	testkit.KnownBug(t, 2077, stall)
+}
+
+// endStall returns an error if events have yet to land. The cell must name the full store, and more room must land them.
+func (w *world) endStall() error {
+	if len(w.store.landed) == len(w.saved) {
+		return nil
+	}
+	if holder := w.store.holders()[0]; holder.Cause != cell.CauseStoreFull {
+		w.t.Fatalf("the watermark is held by %+v", holder)
+	}
+	w.store.space = 1 << 40
+	w.run(30 * time.Second)
+	w.wantAllLanded()
+	w.wantCurrentWatermark()
+	return errors.New("the store stays full until it has more room")
+}
+
+func (m *machine) holdLong() string {
+	return testkit.Must(m.j.Hold(journal.MaxHoldTTL, m.now())).Token
+}
+
+// The new epoch starts at the frontier, which may pass whatever the host saves while it waits for that epoch.
+func TestBug2421AHostPromisesNothingWhileItLeavesAJam(t *testing.T) {
+	t.Parallel()
+	w, _, m := newSmallWorld(t, 0, false, true)
+	m.cut = true
+	for range 60 {
+		m.saveLarge(20, "t")
+		w.runSmall(time.Second)
+	}
+	m.cut = false
+	for m.j.GrantTable().From("t") == grants.Never {
+		w.runSmall(LiveEvery)
+	}
+	m.cut = true
+	next := testkit.Must(m.s.plan())
+	next.EndsJam = true
+	if err := m.j.Prepare(next); err != nil {
+		t.Fatal(err)
+	}
+	m.reboot()
+	_, err := m.j.Append([]event.Event{{Type: event.Usage, Tenant: "t"}}, make([]dedupe.Saved, 1), m.now())
+	if cell.CodeOf(err) != cell.Unavailable {
+		t.Fatalf("an append got %v", err)
+	}
+}
+
+func TestAQuietHostsLateEventLetsAnothersBacklogDrain(t *testing.T) {
+	t.Parallel()
+	w, quiet, busy := newSmallWorld(t, 0, false, false)
+	quiet.cut, busy.cut = true, true
+	cutAt := quiet.now().Wall
+	for range 60 {
+		busy.saveLarge(20, "t")
+		w.runSmall(time.Second)
+	}
+	quiet.save(1)
+	quiet.stamp(1, func(e *event.Event) { e.Time = cutAt.Add(10 * time.Second) })()
+	quiet.cut, busy.cut = false, false
+	w.runSmall(90 * time.Second)
+	testkit.KnownBug(t, 2076, w.endStall())
 }
 
 func TestBug2420LateEventsOfAConnectedHostAreNoJam(t *testing.T) {
@@ -154,12 +271,5 @@ func TestABacklogThatIsPartlyGrantedDrainsThroughASmallStore(t *testing.T) {
 			t.Fatalf("%s had a grant, and was moved from %v to %v", name, got.ReportedTime, got.Time)
 		}
 	}
-	var wrong error
-	if len(w.store.landed) < len(w.saved) {
-		if holder := w.store.holders()[0]; holder.Cause != cell.CauseStoreFull {
-			t.Fatalf("the watermark is held by %+v", holder)
-		}
-		wrong = errors.New("the store stays full")
-	}
-	testkit.KnownBug(t, 2077, wrong)
+	testkit.KnownBug(t, 2077, w.endStall())
 }

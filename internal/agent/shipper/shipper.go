@@ -93,8 +93,7 @@ type session struct {
 	limit    limit
 	cramped  limit // set if the disk is too full for the later events to be shifted
 	awaiting awaiting
-	moveUpTo event.Time // the least time in an epoch that is to end a jam
-	seen     uint64     // the index of the last standing
+	seen     uint64 // the index of the last standing
 
 	sent     journal.Position
 	inFlight []flight

@@ -183,8 +183,10 @@ func (s *Shipper) resume(w *wire.Welcome, st *wire.Standing, now clock.Now) erro
 		}
 		return s.cannotGoOn(w, st)
 	}
-	if leaving, err := s.leaveJam(w.Jam, st, now); leaving || err != nil {
-		return err
+	if len(earlier.Carry) == 0 { // or those would be moved too
+		if leaving, err := s.leaveJam(w.Jam, st, now); leaving || err != nil {
+			return err
+		}
 	}
 	s.sent, s.promised, s.recalling.readings = at, event.Time(st.Bound), 0
 	s.landed(st)

@@ -68,7 +68,7 @@ var explanations = map[cell.Cause]explanation{
 	cell.CauseStoreFull: {
 		reason: cell.Backlog,
 		detail: "the store is too full to take its events",
-		remedy: "{readers}give the replicas more disk, a higher --max-bytes or a lower --retain",
+		remedy: "{readers}give the replicas more disk or a higher --max-bytes; a lower --retain frees only sealed windows",
 	},
 	cell.CauseAwaitsWatermark: {
 		reason: cell.Backlog,

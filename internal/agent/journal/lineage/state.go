@@ -112,6 +112,9 @@ type Plan struct {
 	Least     event.Time  `json:"least,omitzero"`
 	KeepFrom  event.Time  `json:"keep_from,omitzero"`  // the earliest time in Keep
 	KeepTimes bool        `json:"keep_times,omitzero"` // the epoch starts at the watermark, however low
+
+	// EndsJam says that the epoch moves late events up to Least, so that a small store can seal a window.
+	EndsJam bool `json:"ends_jam,omitzero"`
 }
 
 // Rescue is events of an earlier epoch that a recovered cell lacks, and cannot take under that epoch.
