@@ -28,7 +28,8 @@ const (
 	replyBytes     = 64 << 10 // how much of a reply is read
 	quotedRunes    = 200      // how much of a reply is shown
 
-	cloudflareTimeout = 524 // a status
+	cloudflareTimeout = 524         // a status
+	shortestTimeout   = time.Second // of a gateway
 )
 
 // ParseURL checks a webhook's URL. Its errors never quote the URL, which may hold a token.
@@ -117,6 +118,7 @@ func (e *endpoint) post(ctx context.Context, m message) error {
 	if err != nil {
 		return err
 	}
+	began := time.Now()
 	reply, err := e.client.Do(request)
 	if err != nil {
 		failure := fmt.Errorf("posting to %s: %w", e.address.Host, errors.Unwrap(err)) // the outer error quotes the URL
@@ -137,7 +139,11 @@ func (e *endpoint) post(ctx context.Context, m message) error {
 		if pause == 0 {
 			failure = &crashError{failure}
 		}
-	case http.StatusRequestTimeout, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout, cloudflareTimeout:
+	case http.StatusBadGateway, http.StatusServiceUnavailable: // a prompt one is an outage or a limit on the rate, which more requests make worse
+		if pause == 0 && time.Since(began) >= shortestTimeout {
+			failure = &timeoutError{failure}
+		}
+	case http.StatusRequestTimeout, http.StatusGatewayTimeout, cloudflareTimeout:
 		if pause == 0 {
 			failure = &timeoutError{failure}
 		}

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/deliver/sample"
@@ -68,6 +70,34 @@ func TestBatchesThatOutlastAGatewayGetSmaller(t *testing.T) {
 		}
 		if err != nil || taken != len(rows) {
 			t.Errorf("with the status %d, %d rows were taken: %v", status, taken, err)
+		}
+	}
+}
+
+// gateway answers every request with a status, after a delay.
+type gateway struct {
+	status int
+	delay  time.Duration
+}
+
+func (g gateway) RoundTrip(*http.Request) (*http.Response, error) {
+	time.Sleep(g.delay)
+	return &http.Response{StatusCode: g.status, Body: http.NoBody}, nil
+}
+
+func TestOnlyASlow502Or503MakesBatchesSmaller(t *testing.T) {
+	for _, g := range []gateway{{502, 0}, {503, 100 * time.Millisecond}, {502, 10 * time.Second}, {503, 10 * time.Second}} {
+		receiver := serve(t, func(http.ResponseWriter, *http.Request, []byte) {}).(*Receiver)
+		receiver.endpoint.client.Transport = g
+		synctest.Test(t, func(t *testing.T) {
+			for range 2 * timeoutsToShrink {
+				if _, err := receiver.SendRows(t.Context(), sample.Rows(100, 1)); err == nil {
+					t.Fatal("the rows were taken")
+				}
+			}
+		})
+		if shrank := receiver.size.limit != 0; shrank != (g.delay > time.Second) {
+			t.Errorf("%+v leaves the limit %d", g, receiver.size.limit)
 		}
 	}
 }
