@@ -6,7 +6,7 @@
 
 **Cause.** Only Stripe is left to show the loss, and it shows a repeat only under the same identifier, or in a total for the same customer and meter.
 
-**Fix.** Each start reads Stripe's summary for the minute of the first unsent event, in up to four lanes. If Stripe has more than the state can have sent, delivery stops with `state_lost`. That needs no identifier, and so covers a new `prefix`. Reading every lane was rejected: at 20 reads a second, 10,000 lanes would delay each restart by eight minutes.
+**Fix.** A start with a new state or a new `prefix` (bug 2324) reads Stripe's summary for the minute of the first unsent event, in up to four lanes. If Stripe has more than the state can have sent, delivery stops with `state_lost`. That needs no identifier, and so covers a new `prefix`. Reading every lane was rejected: at 20 reads a second, 10,000 lanes would delay each restart by eight minutes.
 
 **Open** if the customers' ids or the meters have changed too, and the events are over a day old. The state, the record, the mapping and all that Stripe has for the mapped customers are then those of a first run. PostgreSQL on another machine avoids that.
 

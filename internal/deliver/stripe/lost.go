@@ -110,6 +110,14 @@ func (r *Receiver) sign(ctx context.Context, through int64) error {
 	return r.witness.Record(ctx, r.accountNames, s.Mark)
 }
 
+// planProbe spares the probe for a state that last sent under the present prefix. If that state has gone back, it repeats
+// an identifier. Any other excess in Stripe may be the usage of another billing database.
+func (r *Receiver) planProbe(tx *outbox.Tx) error {
+	prefix, err := tx.LastSentPrefix()
+	r.probed = prefix == r.mapping.Prefix
+	return err
+}
+
 // probe looks in Stripe for the beginning of the backlog with which this run started, and stops if it is there. A state
 // that went back together with its witness would otherwise be noticed only if it repeated an identifier.
 func (r *Receiver) probe(ctx context.Context, lanes [][]outbox.Event) error {

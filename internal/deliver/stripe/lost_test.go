@@ -388,6 +388,22 @@ func TestAnotherDatabasesEventIsNotTakenForThisOnes(t *testing.T) {
 	})
 }
 
+func TestARestartGoesOnThoughAnotherDatabaseBillsTheSameCustomer(t *testing.T) {
+	simulate(t, func(r *rig) {
+		other := &rig{t: r.t, fake: r.fake, dir: r.t.TempDir(), key: r.key}
+		other.writeMapping(usualMapping + "prefix: other\n")
+		other.start()
+		defer other.stop()
+		r.bill("acme", tokens("small", 100))
+		r.settle()
+		r.bill("acme", tokens("small", 20))
+		other.bill("acme", tokens("small", 900))
+		other.settle()
+		r.restartWith(usualMapping)
+		r.expect("tokens", "1020")
+	})
+}
+
 func TestALossThatTheLastReleaseWentOnFromIsComparedAfterTheUpgrade(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.bill("acme", tokens("small", 5))

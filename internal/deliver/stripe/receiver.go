@@ -89,7 +89,7 @@ type Receiver struct {
 	witness      Witness
 	accountNames []string     // under which the witness keeps this account's marks
 	watched      time.Time    // when the witness last agreed with the state
-	probed       bool         // Stripe has been asked for the first events of this run
+	probed       bool         // Stripe has been asked for the first events of this run, or need not be
 	signOnce     func() error // signs the state for the present batch
 	stopped      atomic.Bool  // these two follow the outbox.Standing
 	lostBefore   atomic.Int64
@@ -126,7 +126,7 @@ func Open(ctx context.Context, config Config, options deliver.Options) (*Receive
 	if options.DryRun != nil {
 		return r, nil
 	}
-	return r, r.outbox.Update(ctx, r.checkMode)
+	return r, r.outbox.Update(ctx, func(tx *outbox.Tx) error { return errors.Join(r.checkMode(tx), r.planProbe(tx)) })
 }
 
 // checkMode refuses a state that was tried in a sandbox, whose rows a live account would never get.

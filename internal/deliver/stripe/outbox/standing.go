@@ -36,8 +36,16 @@ func (t *Tx) PutStanding(s Standing) error {
 	return nil
 }
 
+const afterPrefix = len("-") + 32 // the length of the rest of an identifier
+
+// LastSentPrefix returns the prefix of the newest sent event's identifier, or "".
+func (t *Tx) LastSentPrefix() (prefix string, err error) {
+	const query = "SELECT substr(identifier, 1, length(identifier) - ?) FROM stripe_events WHERE sent AND identifier <> '' ORDER BY number DESC LIMIT 1"
+	_, err = t.scan([]any{&prefix}, query, afterPrefix)
+	return prefix, err
+}
+
 // PrefixUntried gives another prefix to the identifiers of the events that Stripe cannot have.
 func (t *Tx) PrefixUntried(prefix string) error {
-	const afterPrefix = len("-") + 32
 	return t.exec("UPDATE stripe_events SET identifier = ? || substr(identifier, ?) WHERE NOT sent AND tried = 0", prefix, -afterPrefix)
 }
