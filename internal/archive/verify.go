@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/archive/bucket"
 	"github.com/larchpoint/plimsoll/internal/format/backup"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -65,8 +66,12 @@ func (a Archive) Verify(ctx context.Context, since event.Time) (*Report, error) 
 		window = cmp.Or(window, v.manifest.End.Sub(v.manifest.Start))
 	}
 	r.addWindows(first, window)
+	required := since
+	if since == event.Unset && r.To == event.Unset && (len(first) > 0 || bucket.IsDirectory(a.bucket)) {
+		required = archived.From // no lifecycle rule deletes only the manifests, or works on a folder
+	}
 	if window > 0 {
-		r.checkEnds(archived, since, window)
+		r.checkEnds(archived, required, window)
 	}
 	if err := a.verifyResealed(ctx, r, first, since); err != nil {
 		return nil, err

@@ -2,9 +2,12 @@ package archive
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/archive/bucket"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestAllOfACellsWindowsPassForExpiredOnlyIfTheyAreOldAndNotAskedFor(t *testing.T) {
@@ -20,4 +23,30 @@ func TestAllOfACellsWindowsPassForExpiredOnlyIfTheyAreOldAndNotAskedFor(t *testi
 			t.Errorf("%+v gives %+v", c, r)
 		}
 	}
+}
+
+func TestAnOldArchiveWithNoManifestPassesOnlyIfALifecycleRuleExplainsThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := openFrozen(t)
+		whole := f.report()
+		testkit.Check(t, f.putJSON(t.Context(), f.extentKey(), extent{From: whole.From, To: whole.To}))
+		time.Sleep(time.Until(whole.To.Std()) + 2*shortestLifecycle)
+		folder, remote := f.bucket, struct{ bucket.Bucket }{f.bucket}
+		removeAll := func(prefix string) {
+			for _, object := range testkit.Must(folder.List(t.Context(), prefix)) {
+				testkit.Check(t, folder.Delete(t.Context(), object.Key))
+			}
+		}
+		for _, v := range testkit.Must(f.listToCheck(t.Context(), f.windowsDir())) {
+			testkit.Check(t, folder.Delete(t.Context(), v.manifestKey))
+		}
+		f.bucket = remote
+		f.wantProblem(event.Unset, "are missing")
+		removeAll(f.windowsDir())
+		if problems := f.report().Problems; len(problems) > 0 {
+			t.Errorf("an expired cell has the problems %q", problems)
+		}
+		f.bucket = folder
+		f.wantProblem(event.Unset, "are missing")
+	})
 }

@@ -118,3 +118,9 @@ func ignoreMissing(err error) error {
 	}
 	return err
 }
+
+// IsDirectory reports whether b is a folder, and so has no lifecycle rules.
+func IsDirectory(b Bucket) bool {
+	_, is := b.(directory)
+	return is
+}
