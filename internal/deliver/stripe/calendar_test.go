@@ -104,6 +104,21 @@ func TestTheLastUsageOfAShortFirstPeriodReachesItsDraftInvoice(t *testing.T) {
 	})
 }
 
+func TestAKeyThatMayNotReadInvoicesIsNamedEarlyAndCostsNothingOnceMended(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.NoInvoices = true
+		r.mentions(r.expect("tokens", "0", noPermission), "let the key read invoices")
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(10 * time.Minute), ShortFirst: day})
+		r.bill("acme", tokens("small", 5000))
+		time.Sleep(20 * time.Minute)
+		r.mentions(r.expect("tokens", "0", noPermission, noPermission), "5000 of tokens for cus_acme: let the key read invoices before")
+		r.fake.NoInvoices = false
+		r.settle()
+		time.Sleep(time.Hour)
+		r.expect("tokens", "5000")
+	})
+}
+
 func TestNoUsageIsMovedOutOfAFreeTrialOrIntoIt(t *testing.T) {
 	for down, listed := range map[time.Duration][]string{0: nil, day + time.Minute: nil, 3 * day: nil, 40 * day: {tooLate}} {
 		simulate(t, func(r *rig) {

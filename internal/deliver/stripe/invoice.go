@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/deliver/state"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/account"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
 )
 
@@ -25,7 +27,7 @@ func awaitSubscription(e *outbox.Event) error {
 func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 
 // lateness says why no invoice would have an event if it were sent now, or returns "".
-// It returns a *hold for an untried event whose customer has no subscription to the meter.
+// It returns a *hold for an untried event whose customer has no subscription to the meter, or if the key may not read the invoice.
 func (r *Receiver) lateness(ctx context.Context, e *outbox.Event) (string, error) {
 	at := time.Unix(e.Time, 0)
 	if time.Since(at) > oldestEvent {
@@ -51,8 +53,11 @@ func (r *Receiver) lateness(ctx context.Context, e *outbox.Event) (string, error
 		return fmt.Sprintf("its invoice is final from %s", stamp(final)), nil
 	case at.Before(subscription.Anchor) && subscription.Anchor.Equal(subscription.Current.Start):
 		// The time before may be a short first period, or a pause, or a period that a new anchor cut off. Only the invoice shows which.
-		if open, err := r.account.DraftPeriod(ctx, subscription.LatestInvoice); err != nil || !open.Has(at) {
-			return fmt.Sprintf("the customer's periods begin anew at %s, and the key can read no draft invoice for the time before", stamp(subscription.Anchor)), err
+		switch open, err := r.account.DraftPeriod(ctx, subscription.LatestInvoice); {
+		case account.IsForbidden(err):
+			return "", holdf(noPermission, time.Minute, "let the key read invoices before %s, or this will be too late for its invoice: %v", stamp(final.Add(-margin)), err)
+		case err != nil || !open.Has(at):
+			return fmt.Sprintf("the customer's periods begin anew at %s, and there is no draft invoice for the time before", stamp(subscription.Anchor)), err
 		}
 	}
 	return "", nil
@@ -87,4 +92,22 @@ func (r *Receiver) moveToOpenInvoice(ctx context.Context, e *outbox.Event, late 
 	r.options.Log.Info("an event is moved to the open invoice", "identifier", e.Identifier, "tenant", e.Tenant, "value", e.Value.String(), "reason", late)
 	e.Time = time.Now().Unix()
 	return nil
+}
+
+// checkKey lists a key that may not read invoices, since an event that needs the right can wait only for the grace period.
+func (r *Receiver) checkKey(ctx context.Context) error {
+	if time.Since(r.keyChecked) < time.Hour {
+		return nil
+	}
+	err := r.account.TryInvoices(ctx)
+	r.keyChecked = time.Now()
+	finding := state.Finding{Kind: noPermission, Key: "invoices"}
+	switch {
+	case err == nil:
+		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.Unlist(finding.Kind, finding.Key) })
+	case account.IsForbidden(err):
+		finding.Detail = fmt.Sprintf("let the key read invoices, or the last usage of a short first period will be held: %v", err)
+		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.List(finding) })
+	}
+	return ctx.Err() // any other failure says nothing about the key
 }

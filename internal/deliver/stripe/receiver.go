@@ -36,6 +36,7 @@ const (
 	noCustomer     = "no_customer"
 	noMeter        = "no_meter"
 	noSubscription = "no_subscription"
+	noPermission   = "no_permission"
 	stateLost      = "state_lost"
 	difference     = "difference"
 	unproven       = "unproven"
@@ -102,6 +103,7 @@ type Receiver struct {
 
 	lastSent    atomic.Int64 // when Stripe last accepted an event, in seconds since 1970
 	reportsRead time.Time
+	keyChecked  time.Time
 	forgotAt    time.Time // the end of the window at whose marker old records were last deleted
 }
 
@@ -179,7 +181,7 @@ func (r *Receiver) Tend(ctx context.Context) error {
 	if r.options.DryRun != nil {
 		return nil
 	}
-	for _, step := range []func(context.Context) error{r.refreshMapping, r.watch, r.sendDue, r.compareTotals, r.readReports, r.checkDays} {
+	for _, step := range []func(context.Context) error{r.refreshMapping, r.watch, r.sendDue, r.compareTotals, r.readReports, r.checkDays, r.checkKey} {
 		if err := step(ctx); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"time"
 )
@@ -37,6 +38,8 @@ type Fake struct {
 	Latency time.Duration // of each call
 	Lag     time.Duration // before an event is in the summaries or an error report
 	Grace   time.Duration // from a period's end until its invoice is final
+	// NoInvoices takes away the key's right to read invoices.
+	NoInvoices bool
 	// Inject, if set, chooses the fault of each call to create a meter event. It is called concurrently.
 	Inject func(identifier string) Fault
 	// Log, if set, gets each accepted event before the reply, so that the account can outlive its process.
@@ -103,6 +106,9 @@ func New(eventNames ...string) *Fake {
 	f.route("GET /v1/billing/meters", f.reading(f.listMeters))
 	f.route("GET /v1/billing/meters/{id}/event_summaries", f.reading(f.summarize))
 	f.route("GET /v1/subscriptions", f.reading(f.listSubscriptions))
+	f.route("GET /v1/invoices", func(*http.Request) reply { // called only to try the key
+		return reply{http.StatusOK, object{"object": "list", "data": []object{}}}
+	})
 	f.route("GET /v1/invoices/{id}", f.reading(f.describeInvoice))
 	f.route("GET /v2/core/events", f.reading(f.listReports))
 	return f
@@ -128,6 +134,8 @@ func (f *Fake) route(pattern string, answer func(*http.Request) reply) {
 		switch {
 		case r.Header.Get("Authorization") != "Bearer "+Key: // worse than Stripe, which masks most of the key
 			result = failure(http.StatusUnauthorized, "", "Invalid API Key provided: %s", r.Header.Get("Authorization"))
+		case f.NoInvoices && strings.HasPrefix(r.URL.Path, "/v1/invoices"):
+			result = failure(http.StatusForbidden, "", "The key lacks a permission.")
 		case r.ParseForm() != nil: // the caller died while sending
 		case !f.withinRate(r):
 			result = failure(http.StatusTooManyRequests, "rate_limit", "Request rate limit exceeded.")

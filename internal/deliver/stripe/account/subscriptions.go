@@ -110,22 +110,29 @@ func began(s *stripe.Subscription, item *stripe.SubscriptionItem) time.Time {
 }
 
 // DraftPeriod returns the period whose usage an invoice still takes. It is empty if the
-// invoice is final, was not made at a period's regular end, or may not be read with this key.
+// invoice is final, or was not made at a period's regular end.
 func (a *Account) DraftPeriod(ctx context.Context, invoiceID string) (Period, error) {
 	if invoiceID == "" {
 		return Period{}, nil
 	}
 	invoice, err := a.client.V1Invoices.Retrieve(ctx, invoiceID, nil)
 	if err != nil {
-		if err := a.explain("reading an invoice", err); !IsForbidden(err) {
-			return Period{}, err
-		}
-		return Period{}, nil
+		return Period{}, a.explain("reading an invoice", err)
 	}
 	if invoice.Status != stripe.InvoiceStatusDraft || invoice.BillingReason != stripe.InvoiceBillingReasonSubscriptionCycle {
 		return Period{}, nil
 	}
 	return Period{utc(invoice.PeriodStart), utc(invoice.PeriodEnd)}, nil
+}
+
+// TryInvoices reads one invoice, to show whether the key may.
+func (a *Account) TryInvoices(ctx context.Context) error {
+	params := &stripe.InvoiceListParams{}
+	params.Limit = new(int64(1))
+	if err := a.client.V1Invoices.List(ctx, params).Err(); err != nil {
+		return a.explain("listing invoices", err)
+	}
+	return nil
 }
 
 func utc(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }
