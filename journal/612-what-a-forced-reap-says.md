@@ -14,6 +14,6 @@ So the reap has the label `plimsoll.assumed` with the text `exit`, and the bille
 
 An earlier biller ignores the label's text, and bills as it did.
 
-Renews that only carry meters overrule the reap once they have gone on for over a second. A single one may be a dead sandbox's last report.
+Renews that only carry meters never overrule the reap, since they may be [late reports on a dead sandbox](bugs/bug-2230-late-meters-revived-a-sandbox.md). So [a sandbox that has no other renews runs free](bugs/bug-2231-metered-renews-leave-a-forced-reap-standing.md).
 
-The rule has one cost. If a daemon with no tracker and no lease renews a sandbox after a reboot, with no wake, the time for which the machine was off is charged. That is so without a forced exit too, but in release 0.4.0 the forced reap happened to prevent it.
+The rule also has a cost: [a renew after a reboot can charge the time for which the machine was off](bugs/bug-2232-a-renew-charges-the-time-a-machine-was-off.md).

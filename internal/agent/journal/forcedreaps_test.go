@@ -230,6 +230,62 @@ func TestBug2362AStopAloneOverrulesTheForcedReapOfASandboxWithNoLease(t *testing
 	testkit.KnownBug(t, 2362, wrongIf(got == time.Second, "the time after the exit is free"))
 }
 
+// forceExitAfterASecond claims a sandbox with no tracker and no lease, and forces an exit a second later.
+// It returns a renew of that sandbox, and the last seq before the agent's return.
+func (r *rig) forceExitAfterASecond() (renew event.Event, exit event.Seq) {
+	r.save(event.Event{Type: event.Claim, Tenant: "acme", Sandbox: "sb"})
+	r.pass(time.Second)
+	_, err := r.ReapAll(r.now)
+	r.must(err)
+	return event.Event{Type: event.Renew, Tenant: "acme", Sandbox: "sb"}, r.Saved().Seq
+}
+
+func TestBug2230LateMetersReviveNoSandboxThatDiedInAForcedExit(t *testing.T) {
+	r := newRig(t, 1)
+	e, exit := r.forceExitAfterASecond()
+	e.Values = []event.Value{{Name: "egress", Amount: 1}}
+	for range 2 {
+		r.pass(2 * time.Second)
+		r.save(e)
+	}
+	if got := r.chargedTimes(exit)["sb"]; got != time.Second {
+		t.Errorf("1 s is charged as %v", got)
+	}
+}
+
+func TestBug2231ASandboxWhoseRenewsAllCarryMetersIsChargedAfterAForcedExit(t *testing.T) {
+	r := newRig(t, 1)
+	e, exit := r.forceExitAfterASecond()
+	e.Values = []event.Value{{Name: "egress", Amount: 1}}
+	for range 6 {
+		r.pass(10 * time.Second)
+		r.save(e)
+	}
+	e.Type = event.Reap
+	r.save(e)
+	got := r.chargedTimes(exit)["sb"]
+	if got != time.Second && got != 61*time.Second {
+		t.Fatalf("61 s are charged as %v", got)
+	}
+	testkit.KnownBug(t, 2231, wrongIf(got == time.Second, "the time after the exit is free"))
+}
+
+func TestBug2232ARenewAfterAForcedExitChargesNoTimeThatTheMachineWasOff(t *testing.T) {
+	const off = time.Hour
+	r := newRig(t, 1)
+	e, exit := r.forceExitAfterASecond()
+	r.reboot(off)
+	r.save(e)
+	r.pass(time.Second)
+	e.Type = event.Reap
+	r.save(e)
+	got, whole := r.chargedTimes(exit)["sb"], r.now.Wall.Sub(start)
+	if got != whole && (got < 2*time.Second || got > whole-off) {
+		t.Fatalf("2 s are charged as %v", got)
+	}
+	testkit.KnownBug(t, 2232, wrongIf(got == whole, "the hour for which the machine was off is charged"))
+}
+
 func TestAForcedExitReapsThoughAListedSandboxWentDownLongAgo(t *testing.T) {
 	r := newRig(t, 1)
 	r.must(r.RaiseLevel(cell.HighestLevel))

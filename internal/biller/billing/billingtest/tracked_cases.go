@@ -31,7 +31,7 @@ var TrackedCases = []Case{
 	{"a 0 claim lease=30; a 20 renew; a 25 reap forced; a#2 45 renew; a#2 50 reap", 50, 0},
 	{"a 0 claim; a 25 reap forced; a#2 45 renew; a#2 50 reap", 50, 0},
 	{"a 0 claim; a 25 reap forced; a#2 45 renew bytes=1", 25, 0},
-	{"a 0 claim; a 25 reap forced; a#2 45 renew bytes=1; a#2 47 renew bytes=1; a#2 50 reap", 50, 0},
+	{"a 0 claim; a 25 reap forced; a#2 45 renew bytes=1; a#2 47 renew bytes=1", 25, 0},
 	{"a 0 claim lease=30; a 8 reap forced; a#2 900 reap", 8, 0},
 	// A sign past the lease is mistaken if it was saved between a later run's resize and that run's take.
 	{"a 0 claim lease=30 boot=A change=1; a 4000 renew lease=30 boot=B change=3; a 50 sign boot=A; a 100 claim lease=30 boot=B change=2; a 4010 reap boot=B change=4", 3910, 0},

@@ -29,15 +29,10 @@ func hadEnded(reap *Event, earlier []*Event) bool {
 }
 
 // ranOn reports whether another epoch of a forced reap's host goes on with a renew or a tracked stop.
-// The first second of renews that only carry meters may be a dead sandbox's last report.
 func ranOn(reap *Event, later []*Event) bool {
-	firstMeter := never
 	for _, e := range later {
-		switch {
-		case !e.sameHost(reap) || e.Epoch == reap.Epoch || e.Type == event.Note || e.isStop() && e.isAssumed():
-		case e.onlyMeters() && e.Place() <= firstMeter+second:
-			firstMeter = min(firstMeter, e.Place())
-		default:
+		saysNothing := e.Type == event.Note || e.isStop() && e.isAssumed() || e.onlyMeters()
+		if e.sameHost(reap) && e.Epoch != reap.Epoch && !saysNothing {
 			return e.Type == event.Renew || e.isStop() && e.Tracked
 		}
 	}

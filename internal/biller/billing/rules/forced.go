@@ -39,9 +39,7 @@ func (j *Judge) hadEnded(reap *point, earlier []point) bool {
 }
 
 // ranOn reports whether another epoch of a forced reap's host goes on with a renew or a tracked stop.
-// The first second of renews that only carry meters may be a dead sandbox's last report.
 func (j *Judge) ranOn(reap *point, later []point) bool {
-	var metered []*point // renews that only carry meters
 	for i := range later {
 		p := &later[i]
 		if p.host != reap.host || p.step.Epoch == reap.step.Epoch {
@@ -50,22 +48,9 @@ func (j *Judge) ranOn(reap *point, later []point) bool {
 		if p.step.Marks&SomeMeters != 0 {
 			j.doubtStep(p)
 		}
-		if p.kind == event.Note || p.step.Flags&Assumed != 0 {
-			continue
+		if p.kind != event.Note && p.step.Flags&Assumed == 0 && !p.onlyMeters() {
+			return p.kind == event.Renew || IsStop(p.kind) && p.tracked()
 		}
-		if p.onlyMeters() && (metered == nil || p.place <= metered[0].place+Slack) {
-			metered = append(metered, p)
-			continue
-		}
-		if p.kind == event.Renew || IsStop(p.kind) && p.tracked() {
-			return true
-		}
-		for _, m := range metered {
-			if m.step.Renews > ShownRenews && m.step.Until >= p.place {
-				j.doubtStep(m)
-			}
-		}
-		break
 	}
 	return false
 }

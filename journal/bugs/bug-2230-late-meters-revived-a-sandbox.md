@@ -1,0 +1,13 @@
+# Bug 2230: late meters revived a sandbox that died in a forced exit
+
+**Found by** a model that tested an attempt at [bug 2231](bug-2231-metered-renews-leave-a-forced-reap-standing.md) from outside. No release has the bug.
+
+**Showed.** A sandbox with no tracker died in a forced exit. Two renews that only carried meters came later, 2 s apart. With no lease it was then charged without end, and no list showed it.
+
+**Cause.** The biller took such renews for life once they had gone on for over a second.
+
+**Fix.** That rule is undone. Meters wake no sandbox, after a forced reap as after any other stop.
+
+**Cost.** Bug 2231 is open again.
+
+**Tests.** `TestBug2230…` in `internal/agent/journal`, and one of `billingtest.TrackedCases`.
