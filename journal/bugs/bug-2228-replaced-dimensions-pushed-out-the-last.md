@@ -6,7 +6,7 @@
 
 **Cause.** A full `running.dimensions` forgot a quarter of its names, even if outdated records had filled it.
 
-**Fix.** It drops outdated records first, and then replaced dimensions, and forgets a sandbox only if it is still full.
+**Fix.** It drops outdated records first, and then replaced dimensions, and forgets a sandbox only if it is still full. That order caused [bug 2233](bug-2233-a-full-file-forgot-every-change-of-dimensions.md), whose fix replaces it.
 
 **Cost.** A full file may be rewritten a few times in a row.
 

@@ -17,6 +17,11 @@ import (
 const (
 	// maxLastDimensions is how many names the file may have, with those of pastOf. Past that, or past its limit of bytes, it forgets some.
 	maxLastDimensions = 100_000 * 4 / 3
+	// A rewrite leaves the file at most keptEighths full. It spares replaced dimensions up to sparedPastEighths,
+	// and last ones up to the other eighths or sparedLastNames.
+	keptEighths       = 7
+	sparedPastEighths = 1
+	sparedLastNames   = maxLastDimensions / 2
 	// maxUnwritten is how many bytes of records may wait in memory while the disk refuses them.
 	maxUnwritten = 1 << 20
 
@@ -31,6 +36,7 @@ type LastDimensions struct {
 
 type lastRecord struct {
 	offset uint32
+	size   uint32 // in the file
 	kind   recordKind
 }
 
@@ -59,7 +65,7 @@ func (l *LastDimensions) index(offset uint32, body []byte) {
 		if l.records == nil {
 			l.records = map[uint64]lastRecord{}
 		}
-		l.records[le.Uint64(body)] = lastRecord{offset, recordKind(body[lastHeadBytes-1])}
+		l.records[le.Uint64(body)] = lastRecord{offset, uint32(len(body) + frameBytes), recordKind(body[lastHeadBytes-1])}
 	}
 }
 
@@ -113,39 +119,68 @@ func (l *LastDimensions) write() error {
 	if err := l.flush(); err != nil || l.resting {
 		return err
 	}
-	isOver := func(eighths int) bool {
-		return len(l.records) > maxLastDimensions*eighths/8 || l.size > l.limit*int64(eighths)/8
-	}
-	if !isOver(8) && l.size <= l.compactAt {
+	if l.fits(room{len(l.records), l.size}, 8) && l.size <= l.compactAt {
 		return nil
 	}
-	l.rewrite(ofPast, 0)
-	for _, kind := range []recordKind{ofPast, ofEnded, ofLiving} {
-		for !l.resting && isOver(7) && l.hasAny(kind) {
-			l.rewrite(kind, 1+len(l.records)/4)
-		}
+	l.rewrite(false)
+	if !l.resting && !l.fits(room{len(l.records), l.size - shelfHeadBytes}, keptEighths) {
+		l.rewrite(true)
 	}
 	return nil
 }
 
-func (l *LastDimensions) hasAny(kind recordKind) bool {
-	for _, r := range l.records {
-		if r.kind == kind {
-			return true
-		}
-	}
-	return false
+// room is how much of the file some records take.
+type room struct {
+	names int
+	bytes int64
 }
 
-// rewrite leaves out the outdated records, and so many of the oldest records of one kind.
-func (l *LastDimensions) rewrite(kind recordKind, forget int) {
-	var next LastDimensions
-	err := l.compact(func(body []byte, from, to uint32) bool {
-		if len(body) <= lastHeadBytes || l.records[le.Uint64(body)].offset != from {
+func (r *room) add(record lastRecord, times int) {
+	r.names += times
+	r.bytes += int64(times) * int64(record.size)
+}
+
+// fits reports whether r is within so many eighths of both limits of the file.
+func (l *LastDimensions) fits(r room, eighths int) bool {
+	return r.names <= maxLastDimensions*eighths/8 && r.bytes <= l.limit*int64(eighths)/8
+}
+
+// chooseForgotten returns a function that takes each record, oldest first, and says whether to forget it.
+// Last dimensions and replaced ones each have a share that is spared, so that neither can push out all of the other.
+func (l *LastDimensions) chooseForgotten(evenLiving bool) func(lastRecord) bool {
+	var all, last, past room
+	count := func(r lastRecord, times int) {
+		if all.add(r, times); r.kind == ofPast {
+			past.add(r, times)
+		} else {
+			last.add(r, times)
+		}
+	}
+	for _, r := range l.records {
+		count(r, 1)
+	}
+	return func(r lastRecord) bool {
+		spared := last.names <= sparedLastNames && l.fits(last, keptEighths-sparedPastEighths)
+		if r.kind == ofPast {
+			spared = l.fits(past, sparedPastEighths)
+		}
+		if spared || l.fits(all, keptEighths) || r.kind == ofLiving && !evenLiving {
 			return false
 		}
-		if recordKind(body[lastHeadBytes-1]) == kind && forget > 0 {
-			forget--
+		count(r, -1)
+		return true
+	}
+}
+
+// rewrite leaves out the outdated records, and the oldest of the others if the file is nearly full.
+func (l *LastDimensions) rewrite(evenLiving bool) {
+	var next LastDimensions
+	forgets := l.chooseForgotten(evenLiving)
+	err := l.compact(func(body []byte, from, to uint32) bool {
+		if len(body) <= lastHeadBytes {
+			return false
+		}
+		if r := l.records[le.Uint64(body)]; r.offset != from || forgets(r) {
 			return false
 		}
 		next.index(to, body)

@@ -72,6 +72,47 @@ func TestBug2228ReplacedDimensionsPushOutNoLastOnes(t *testing.T) {
 	}
 }
 
+func TestBug2233AFullFileKeepsTheDimensionsThatWereJustReplaced(t *testing.T) {
+	for _, c := range []struct {
+		limit, others int
+		sleep         bool
+	}{{4 * shelfBuffer, 30_000, false}, {4 * shelfBuffer, 30_000, true}, {1 << 30, maxLastDimensions + 5000, false}} {
+		const recent = 1000
+		l := LastDimensions{Shelf: NewShelf(memdisk.New(0), "/dimensions", int64(c.limit))}
+		name, some := func(i int) Name { return Name{"t", fmt.Sprint(i)} }, dimensionsWith("eu")
+		for i := 0; i < c.others; i += recent {
+			l.note(pastOf(name(i)), some, false)
+			for j := range recent {
+				l.note(name(i+j), some, c.sleep)
+			}
+			testkit.Check(t, l.write())
+			if l.Bytes() > l.limit || len(l.records) > maxLastDimensions || l.find(pastOf(name(i))) != some {
+				t.Fatalf("%+v: with %d names in %d bytes, change %d replaced %q", c, len(l.records), l.Bytes(), i, l.find(pastOf(name(i))).packed)
+			}
+		}
+		if l.find(name(0)) == some {
+			t.Errorf("%+v: the file never filled", c)
+		}
+	}
+}
+
+func TestBug2233ManyChangesPushOutOnlySandboxesBeforeTheLast50000(t *testing.T) {
+	const ended, changed = 100_000, 45_000
+	l := LastDimensions{Shelf: NewShelf(memdisk.New(0), "/dimensions", 1<<30)}
+	name, some := func(i int) Name { return Name{"t", fmt.Sprint(i)} }, dimensionsWith("eu")
+	for i := range ended {
+		l.note(name(i), some, false)
+	}
+	for i := range 3 * changed {
+		if l.note(pastOf(name(i)), some, false); i == changed && l.find(pastOf(name(0))) != some {
+			t.Error("a change is forgotten before older sandboxes")
+		}
+	}
+	if l.Sync(); l.find(name(ended-50_000)) != some {
+		t.Error("one of the last 50,000 sandboxes is forgotten")
+	}
+}
+
 func FuzzLastDimensions(f *testing.F) {
 	f.Add([]byte("\x01" + dimensionsWith("eu").packed))
 	f.Fuzz(func(t *testing.T, rest []byte) {
