@@ -3,6 +3,7 @@ package stripe
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
@@ -48,6 +49,8 @@ func (r *Receiver) lateness(ctx context.Context, e *outbox.Event) (string, error
 		return "the customer's subscription has ended", nil
 	case at.Before(subscription.Began):
 		return fmt.Sprintf("the customer's subscription to this meter began only at %s", stamp(subscription.Began)), nil
+	case subscription.Trial.Has(at) && strings.HasSuffix(e.Key(), queuedSuffix):
+		return "this difference is of paid usage", nil
 	case subscription.Trial.Has(at) && !e.Carried: // it is free, so it needs no invoice
 	case time.Until(final) < margin:
 		return fmt.Sprintf("its invoice is final from %s", stamp(final)), nil

@@ -39,6 +39,9 @@ func (r *Receiver) compareTotal(ctx context.Context, doubt outbox.Doubt) error {
 	lost := time.Unix(r.lostBefore.Load(), 0)
 	since, lacking, err := r.lacking(ctx, doubt)
 	b := r.balanceOf(doubt, since, lacking)
+	if err == nil && b.lacking.Sign() != 0 {
+		b.trial, err = r.hadTrial(ctx, doubt.Lane, since)
+	}
 	due := b.proven()
 	key := differenceID{doubt.Lane, lost.Unix(), b.round, due}.String()
 	if err != nil {
@@ -98,6 +101,14 @@ func (r *Receiver) lacking(ctx context.Context, doubt outbox.Doubt) (since time.
 		lacking = total.Plus(quantity.OfSummary(summary).Negated())
 	}
 	return since, lacking, err
+}
+
+// hadTrial reports whether any of a lane's usage from since until the loss may have been free.
+func (r *Receiver) hadTrial(ctx context.Context, lane outbox.Lane, since time.Time) (bool, error) {
+	all, err := r.account.Subscriptions(ctx, lane.Customer)
+	return slices.ContainsFunc(all[lane.Customer], func(s account.Subscription) bool {
+		return s.MeterID == r.meters[lane.EventName].ID && s.Trial.Start.Before(r.lossEnd()) && s.Trial.End.After(since)
+	}), err
 }
 
 // differenceEvent puts what Stripe lacks on the open invoice. A total has no dimensions.

@@ -33,9 +33,12 @@ func (r *Receiver) remap(tx *outbox.Tx, events []outbox.Event) (left []outbox.Ev
 		if dropped {
 			r.options.Log.Info("a settled event is dropped", "id", e.Key(), "tenant", e.Tenant, "event_name", e.EventName, "value", e.Value.String())
 		}
+		if settled && strings.HasSuffix(e.Key(), queuedSuffix) {
+			if r.settledTotals, err = tx.RememberSettled([]string{countedPrefix + e.Key()}); err != nil {
+				return nil, err
+			}
+		}
 		switch {
-		case dropped && strings.HasSuffix(e.Key(), queuedSuffix): // its id counts in any doubt
-			err = tx.Remove(&e)
 		case inDoubt:
 			err = errors.Join(tx.AddToDoubt(e.Lane, e.Tenant, e.Value, settled), tx.Remove(&e))
 		case dropped, e.Tried == 0 && e.WindowStart.Std().Before(r.mapping.From):

@@ -29,6 +29,10 @@ type differenceID struct {
 // queuedSuffix ends the id of a difference that has become an event, of which Stripe may have a part.
 const queuedSuffix = "/queued"
 
+// countedPrefix marks the remembered id of a queued difference that was settled while this state had its event.
+// The state's totals then allow for it, as for any settled event.
+const countedPrefix = "counted/"
+
 func differencePrefix(lane outbox.Lane) string {
 	return difference + "/" + url.QueryEscape(lane.Customer) + "/" + url.QueryEscape(lane.EventName) + "/"
 }
@@ -49,6 +53,7 @@ type balance struct {
 	lacking    quantity.Quantity // what is due if Stripe has none of the settled amounts
 	settled    outbox.Settled
 	settledDay string // the last day whose mismatch was settled, for an amount that nothing records
+	trial      bool   // the total includes time in a free trial, and cannot show which usage was free
 	round      int    // for the next differenceID
 }
 
@@ -72,7 +77,7 @@ func (r *Receiver) balanceOf(doubt outbox.Doubt, since time.Time, lacking quanti
 		if _, err := fmt.Sscanf(rest, "%d/%d/%s", &d.lost, &d.round, &text); err != nil || value.Scan(text) != nil {
 			continue
 		}
-		if b.round = max(b.round, d.round+1); d.lost < since.Unix() {
+		if b.round = max(b.round, d.round+1); d.lost < since.Unix() || queued && slices.Contains(r.settledTotals, countedPrefix+id+queuedSuffix) {
 			continue
 		}
 		if queued {
@@ -83,6 +88,13 @@ func (r *Receiver) balanceOf(doubt outbox.Doubt, since time.Time, lacking quanti
 	}
 	for _, value := range largest {
 		b.lacking = b.lacking.Plus(value.Negated())
+	}
+	// An amount that would undo a settled difference may be the meter event with which a person corrected it.
+	due := b.proven()
+	for _, value := range largest {
+		if value.Sign() == -due.Sign() {
+			b.settled = b.settled.Plus(value)
+		}
 	}
 	return b
 }
@@ -98,7 +110,7 @@ func (b balance) bounds() (least, most quantity.Quantity) {
 // proven returns what is due in any case.
 func (b balance) proven() (due quantity.Quantity) {
 	switch least, most := b.bounds(); {
-	case b.settledDay != "":
+	case b.settledDay != "", b.trial:
 	case least.Sign() > 0:
 		return least
 	case most.Sign() < 0:
@@ -120,6 +132,9 @@ func (r *Receiver) listUnproven(tx *outbox.Tx, doubt outbox.Doubt, since time.Ti
 		doubt.EventName, doubt.Customer, lost, most.Plus(b.settled.Usage.Negated()), most.Plus(b.settled.Credits))
 	if b.settledDay != "" {
 		detail += ", less what you billed for mismatches up to " + b.settledDay
+	}
+	if b.trial {
+		detail += ", less what was used in the customer's free trial"
 	}
 	detail += ": bill what is due yourself, and settle this"
 	return tx.List(state.Finding{Kind: unproven, Key: key, Window: event.TimeOf(since), Tenant: doubt.Tenant, Detail: detail})

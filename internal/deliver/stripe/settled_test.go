@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/account"
 	"github.com/larchpoint/plimsoll/internal/testing/stripefake"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestARowThatWasBilledByHandIsNotSentAfterALoss(t *testing.T) {
@@ -114,5 +116,62 @@ func TestASettledDifferenceStaysSettledThoughItsIdLeavesTheMapping(t *testing.T)
 		r.expect("tokens", "100", noCustomer)
 		r.restartWith(usualMapping + "  branch: cus_acme\n" + answer)
 		r.expect("tokens", "107")
+	})
+}
+
+// loseWith5000Unsent leaves Stripe with 100 tokens, and returns the line that sends the differences.
+func (r *rig) loseWith5000Unsent() string {
+	r.bill("acme", tokens("small", 100))
+	r.settle()
+	r.restore(nil)
+	r.bill("acme", tokens("small", 5000))
+	return as("send_differences", r.recover(usualMapping))
+}
+
+func TestADifferenceThatWasCorrectedInTheMeterAndSettledIsNotUndone(t *testing.T) {
+	for value, want := range map[string][]string{"5000": {"5100"}, "2000": {"2100", unproven}} {
+		simulate(t, func(r *rig) {
+			answer := r.loseWith5000Unsent()
+			id := r.expect("tokens", "100", difference)[0].Key
+			testkit.Must(r.receiver.account.Send(r.life, r.receiver.meters["tokens"], account.Event{
+				Identifier: "by-hand", Customer: "cus_acme", Value: value, Time: r.rows[1].Start.Std(), Dimensions: map[string]string{"type": "small"},
+			}))
+			time.Sleep(time.Minute)
+			r.restartWith(usualMapping + answer + "settled: " + id)
+			r.expect("tokens", want[0], want[1:]...)
+		})
+	}
+}
+
+func TestAQueuedDifferenceThatWasSettledIsDeductedOnce(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("branch", tokens("small", 7))
+		answer := r.loseWith5000Unsent()
+		r.failOnce(stripefake.Reject)
+		r.restartWith(usualMapping + answer)
+		answer += "settled: " + r.expect("tokens", "100", rejected, noCustomer)[0].Key
+		r.restartWith(usualMapping + answer)
+		r.expect("tokens", "100", noCustomer)
+		r.restartWith(usualMapping + "  branch: cus_acme\n" + answer)
+		r.expect("tokens", "107")
+	})
+}
+
+func TestADifferenceThatMayBeOfAFreeTrialIsOnlyListed(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(30 * time.Minute), TrialFor: day})
+		r.restartWith(usualMapping + r.loseWith5000Unsent())
+		r.mentions(r.expect("tokens", "0", unproven), "5000 if all of it had, less what was used in the customer's free trial")
+	})
+}
+
+func TestADifferenceWaitsUntilALaterFreeTrialHasEnded(t *testing.T) {
+	simulate(t, func(r *rig) {
+		answer := r.loseWith5000Unsent()
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(day), TrialFor: day + time.Minute})
+		r.restartWith(usualMapping + answer)
+		r.expect("tokens", "0", tooLate) // the fake forgets the invoices from before a trial
+		time.Sleep(day + time.Hour)
+		r.expect("tokens", "5000")
 	})
 }
