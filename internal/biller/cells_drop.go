@@ -182,23 +182,37 @@ func (d *departure) checkManifest(ctx context.Context, base event.Time) error {
 
 // checkTail fails if the cell has an event that the base checkpoint lacks.
 func (d *departure) checkTail(ctx context.Context, base event.Time) error {
-	_, latest, err := d.eventsSince(ctx, d.slot, base)
+	tail, err := d.readTail(ctx, d.slot, base)
 	if err != nil {
 		return err
 	}
-	d.until = max(base, latest+1)
+	d.until = max(base, tail.last+1)
 	return d.checkBase(base)
 }
 
-// eventsSince returns the times of a cell's first and last events from a time on, or else MaxTime and Unset.
-func (b *biller) eventsSince(ctx context.Context, slot int, since event.Time) (first, last event.Time, err error) {
-	first = event.MaxTime
-	err = b.readSince(ctx, slot, since, reader.StreamOptions{}, func(page *reader.Page) error {
+// logTail is what a cell's log has from some time on.
+type logTail struct {
+	first, last event.Time // of its events, or else MaxTime and Unset
+	lossEnd     event.Time // the end of its first sealed window with a loss, or MaxTime
+	opening     event.Time // the watermark where the reading began, which is later than that time only after retention
+}
+
+func (b *biller) readTail(ctx context.Context, slot int, since event.Time) (logTail, error) {
+	tail := logTail{first: event.MaxTime, lossEnd: event.MaxTime, opening: event.MaxTime}
+	err := b.readSince(ctx, slot, since, reader.StreamOptions{}, func(page *reader.Page) error {
 		defer page.Release()
+		if tail.opening == event.MaxTime {
+			tail.opening = page.Watermark
+		}
+		for _, m := range page.Sealed {
+			if len(m.Losses) > 0 && m.End > since {
+				tail.lossEnd = min(tail.lossEnd, m.End)
+			}
+		}
 		for _, batch := range page.Batches {
 			for i := range batch.Len() {
 				if t := batch.Times[i]; t >= since {
-					first, last = min(first, t), max(last, t)
+					tail.first, tail.last = min(tail.first, t), max(tail.last, t)
 				}
 			}
 		}
@@ -207,7 +221,7 @@ func (b *biller) eventsSince(ctx context.Context, slot int, since event.Time) (f
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	return first, last, err
+	return tail, err
 }
 
 func (d *departure) checkBase(base event.Time) error {

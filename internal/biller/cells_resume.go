@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -41,7 +42,7 @@ func (b *biller) checkStillDropped(ctx context.Context) error {
 		if !c.Dropped() || c.Lost || b.roll.find(c.ID) < 0 {
 			continue
 		}
-		first, _, err := b.eventsSince(ctx, slot, c.Until)
+		tail, err := b.readTail(ctx, slot, c.Until)
 		if err != nil {
 			return err
 		}
@@ -49,9 +50,9 @@ func (b *biller) checkStillDropped(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if first != event.MaxTime && first >= max(reach.Settled, reach.Last) {
+		if tail.first != event.MaxTime && tail.first >= max(reach.Settled, reach.Last) {
 			return fmt.Errorf("the database has dropped cell %q, which has an event at %v, as after a restore from before the cell was resumed; "+
-				"start once with --resume-cell %[1]s, or take out its --store if another database bills it", c.Name, first)
+				"start once with --resume-cell %[1]s, or take out its --store if another database bills it", c.Name, tail.first)
 		}
 	}
 	return nil
@@ -83,7 +84,7 @@ func (b *biller) tryResuming(ctx context.Context, slot int) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	first, _, err := b.eventsSince(ctx, slot, b.pin.Cells[slot].Until)
+	tail, err := b.readTail(ctx, slot, b.pin.Cells[slot].Until)
 	if err != nil {
 		return false, err
 	}
@@ -91,10 +92,31 @@ func (b *biller) tryResuming(ctx context.Context, slot int) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if first < max(reach.Settled, reach.Last) {
-		return false, fmt.Errorf("it has taken an event at %v, since it was dropped; nothing was changed. Bill it with a --db of its own", first)
+	if err := b.checkNothingMissed(ctx, slot, tail, max(reach.Settled, reach.Last)); err != nil {
+		return false, err
 	}
 	return query(ctx, b, func(ctx context.Context) (bool, error) {
-		return b.db.ResumeCell(ctx, b.pin, slot, min(first, w.Watermark))
+		return b.db.ResumeCell(ctx, b.pin, slot, min(tail.first, tail.lossEnd-1, w.Watermark))
 	})
+}
+
+// checkNothingMissed refuses a cell that may have had an event or a loss between its drop and the time billed.
+func (b *biller) checkNothingMissed(ctx context.Context, slot int, tail logTail, billed event.Time) error {
+	const advice = "nothing was changed. Bill it with a --db of its own"
+	dropped := b.pin.Cells[slot].Until
+	switch {
+	case tail.first < billed:
+		return fmt.Errorf("it has taken an event at %v, since it was dropped; %s", tail.first, advice)
+	case tail.lossEnd <= billed:
+		return fmt.Errorf("it has declared a loss in window %v, since it was dropped; %s", tail.lossEnd.Add(-b.window), advice)
+	case tail.opening <= dropped:
+		return nil
+	}
+	hosts, err := b.sources[slot].Hosts(ctx) // a cell remembers its hosts for longer than its log
+	for _, h := range hosts {
+		if h.Bound >= dropped && (h.LandedSeq > 0 || h.State == cell.StateLost) {
+			return fmt.Errorf("retention has deleted some of its log since it was dropped, which may have had events or a loss of %v; %s", h.Producer, advice)
+		}
+	}
+	return err
 }
