@@ -33,6 +33,9 @@ func TestBug905AStandbyNamesAScratchDirectoryThatFails(t *testing.T) {
 	if standby.stop(); !standby.hasLogged(config.ScratchDir) {
 		t.Error("the standby has not logged why it started again")
 	}
+	if !standby.hasLogged(`level=WARN msg="resuming from the last checkpoint"`) {
+		t.Error("the standby has given no warning")
+	}
 }
 
 // The standby knows of windows that it has yet to read. By the time that it reads them, the cell has been recovered

@@ -41,6 +41,14 @@ type world struct {
 	// mayDiverge says that the cell has had another life, or that the biller has forgotten a sandbox.
 	mayDiverge bool
 	seen       *coverage
+	lastRead   map[*follower]reading
+}
+
+// reading is what the database had, when a follower last got a page, of the windows that the follower has come to.
+type reading struct {
+	end   event.Time
+	rows  []string
+	early bool // some of those windows were closed only for some tenants, so the stream cannot compare their rows
 }
 
 // coverage counts what the seeds have come upon.
@@ -60,6 +68,7 @@ func TestP7AFollowerEndsWithTheBillsWhateverFailsOver(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), dsn: t.TempDir() + "/bills.db", now: hour(100), life: 1, seen: &seen}
+			w.lastRead = map[*follower]reading{}
 			w.writer = openWriter(t, w.dsn)
 			w.stream = openStream(t, w.dsn)
 			w.run(seed%2 == 1)
@@ -186,6 +195,9 @@ func (w *world) poll() {
 func (w *world) read(f *follower, limit int) bool {
 	page, err := w.stream.Read(w.t.Context(), f.cursor, limit)
 	if errors.Is(err, bills.ErrDiverged) && w.mayDiverge && f.cursor != "" {
+		if last := w.lastRead[f]; !last.early && slices.Equal(last.rows, w.rowsBefore(last.end)) {
+			w.t.Fatalf("a cursor has diverged, though the rows before %v are unchanged", last.end)
+		}
 		w.seen.diverged.Add(1)
 		*f = follower{}
 		return true
@@ -198,5 +210,20 @@ func (w *world) read(f *follower, limit int) bool {
 		w.seen.behind.Add(1)
 	}
 	testkit.Check(w.t, f.take(page))
+	if !page.Behind {
+		end := f.through
+		for _, row := range f.charged {
+			end = max(end, row.End)
+		}
+		w.lastRead[f] = reading{end, w.rowsBefore(end), end > w.writer.Closed().Whole}
+	}
 	return page.More
+}
+
+func (w *world) rowsBefore(end event.Time) (rows []string) {
+	for row, err := range w.writer.db.Rows(w.t.Context(), 0, max(end, hour(0))) {
+		testkit.Check(w.t, err)
+		rows = append(rows, fmt.Sprint(row.Start, row.Tenant, row.Events, row.Whole()))
+	}
+	return rows
 }

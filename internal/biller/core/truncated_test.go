@@ -268,5 +268,3 @@ func TestP9ASandboxWhoseDimensionsMayHaveBeenDroppedIsUnresolved(t *testing.T) {
 		}
 	}
 }
-
-// Release 0.4.0 saved neither SetsDropped nor the entry about leases.
