@@ -2,6 +2,7 @@ package biller
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -39,6 +40,8 @@ type freezer struct {
 	armed, frozen atomic.Bool
 	thaw          chan struct{}
 }
+
+func (f *freezer) String() string { return fmt.Sprint(f.statement, ", midway ", f.midway) }
 
 func (f *freezer) newSender() sender {
 	found := false

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,12 +33,22 @@ func startPair(t *testing.T, h billingtest.History, leaderDB, standbyDB string) 
 	return p
 }
 
+// story says how far a biller has come, and what it has logged.
+func (m *member) story() string {
+	var lines []string
+	for line := range m.log.Range {
+		lines = append(lines, line.(string))
+	}
+	slices.Sort(lines)
+	return fmt.Sprintf("knows windows closed through %v:\n%s", event.Time(m.known.Load()), strings.Join(lines, ""))
+}
+
 // sealUntil seals a few windows a second. It gives up before any timeout of PostgreSQL's can have helped.
 func (p *pair) sealUntil(t *testing.T, what string, holds func() bool) {
 	t.Helper()
 	for began := time.Now(); !holds(); time.Sleep(300 * time.Millisecond) {
 		if time.Since(began) > 20*time.Second {
-			t.Fatal("gave up waiting for", what)
+			t.Fatalf("gave up waiting for %s, with %v sealed\nthe leader %s\nthe standby %s", what, p.sealed, p.leader.story(), p.standby.story())
 		}
 		p.sealed = p.sealed.Add(time.Minute)
 		p.leader.allow(p.sealed)
@@ -56,23 +68,38 @@ func TestBug1133AStandbyGoesOnInWhicheverTransactionTheLeaderFreezes(t *testing.
 	} {
 		freezers = append(freezers, &freezer{statement: statement}, &freezer{statement: statement, midway: true})
 	}
-	for i, f := range freezers {
-		testkit.Must(admin.Exec(t.Context(), fmt.Sprint("CREATE SCHEMA s", i)))
-		t.Run(fmt.Sprint(f.statement, ", midway ", f.midway), func(t *testing.T) {
+	ends := make([]event.Time, len(freezers))
+	schema := func(i int) string { return fmt.Sprint(dsn, "&search_path=s", i) }
+	t.Run("takeover", func(t *testing.T) {
+		for i, f := range freezers {
+			testkit.Must(admin.Exec(t.Context(), fmt.Sprint("CREATE SCHEMA s", i)))
+			t.Run(f.String(), func(t *testing.T) {
+				t.Parallel()
+				turns <- struct{}{}
+				t.Cleanup(func() { <-turns })
+				ends[i] = testFreeze(t, schema(i), f)
+			})
+		}
+	})
+	for i, f := range freezers { // only now, since the naive rules would take the CPU from billers that are being timed
+		if ends[i] == event.Unset { // its takeover has failed, or -run has left it out
+			continue
+		}
+		t.Run("takeover's bills/"+f.String(), func(t *testing.T) {
 			t.Parallel()
-			turns <- struct{}{}
-			t.Cleanup(func() { <-turns })
-			testFreeze(t, fmt.Sprint(dsn, "&search_path=s", i), f)
+			h := shortLivesFor(200)
+			h.End = ends[i]
+			checkBills(t, schema(i), h, billingtest.Start)
 		})
 	}
 }
 
-func testFreeze(t *testing.T, dsn string, f *freezer) {
+// testFreeze returns how far the two billers have closed the windows.
+func testFreeze(t *testing.T, dsn string, f *freezer) event.Time {
 	f.thaw = make(chan struct{})
 	thaw := sync.OnceFunc(func() { close(f.thaw) })
 	defer thaw()
-	h := shortLivesFor(200)
-	p := startPair(t, h, sendingBy(t, dsn, f.newSender), dsn)
+	p := startPair(t, shortLivesFor(200), sendingBy(t, dsn, f.newSender), dsn)
 	db := openDB(t, dsn)
 	awaitDrafts := func() {
 		t.Helper()
@@ -91,8 +118,7 @@ func testFreeze(t *testing.T, dsn string, f *freezer) {
 	p.standby.await(t, p.sealed)
 	p.leader.stop()
 	p.standby.stop()
-	h.End = testkit.Must(db.ClosedThrough(t.Context()))
-	checkBills(t, dsn, h, billingtest.Start)
+	return testkit.Must(db.ClosedThrough(t.Context()))
 }
 
 func TestBug1133AStandbyTakesOverWhileTheDatabaseAnswersUnevenly(t *testing.T) {

@@ -136,7 +136,12 @@ type Entry struct {
 // Log cuts a cell's journals into batches and lands them in a random order, in which some producers
 // may lag far behind. The last watermark is h.End.
 func (h History) Log(cell int, r *rand.Rand) (log []Entry) {
-	journals := slices.DeleteFunc(slices.Clone(h.Journals), func(j Journal) bool { return j.Cell != cell || len(j.Events) == 0 })
+	var journals []unlanded
+	for _, j := range h.Journals {
+		if j.Cell == cell && len(j.Events) > 0 {
+			journals = append(journals, allOf(j))
+		}
+	}
 	landed, most, laggard := map[event.Producer]int{}, pick(r, 1, 4, 40), r.IntN(2) == 0
 	for len(journals) > 0 {
 		i := r.IntN(len(journals))
@@ -158,13 +163,25 @@ func (h History) Log(cell int, r *rand.Rand) (log []Entry) {
 			journals = slices.Delete(journals, i, i+1)
 		}
 		for _, j := range journals {
-			for k := range j.Events {
-				entry.Watermark = min(entry.Watermark, j.Events[k].Time)
-			}
+			entry.Watermark = min(entry.Watermark, j.earliest[len(j.Events)])
 		}
 		log = append(log, entry)
 	}
 	return log
+}
+
+// unlanded is the rest of a journal.
+type unlanded struct {
+	Journal
+	earliest []event.Time // at n, the earliest time of the journal's last n events
+}
+
+func allOf(j Journal) unlanded {
+	earliest := []event.Time{event.MaxTime}
+	for _, e := range slices.Backward(j.Events) {
+		earliest = append(earliest, min(earliest[len(earliest)-1], e.Time))
+	}
+	return unlanded{j, earliest}
 }
 
 // GenerateBusy lays many of Generate's histories over each other, with the same producers and other
