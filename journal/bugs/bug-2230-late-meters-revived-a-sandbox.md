@@ -6,7 +6,7 @@
 
 **Cause.** The biller took such renews for life once they had gone on for over a second.
 
-**Fix.** That rule is undone. Meters wake no sandbox, after a forced reap as after any other stop.
+**Fix.** That rule is undone. [Within a lease, an older rule still revives the sandbox](bug-2235-a-meter-within-a-lease-overrules-a-forced-reap.md).
 
 **Cost.** Bug 2231 is open again.
 

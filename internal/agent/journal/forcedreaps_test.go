@@ -286,6 +286,23 @@ func TestBug2232ARenewAfterAForcedExitChargesNoTimeThatTheMachineWasOff(t *testi
 	testkit.KnownBug(t, 2232, wrongIf(got == whole, "the hour for which the machine was off is charged"))
 }
 
+func TestBug2235ALateMeterWithinItsLeaseRevivesNoSandboxThatDiedInAForcedExit(t *testing.T) {
+	r, e := newRig(t, 1), claimFor("sb", 30*time.Second, false)
+	r.save(e)
+	r.pass(time.Second)
+	_, err := r.ReapAll(r.now)
+	r.must(err)
+	exit := r.Saved().Seq
+	r.pass(2 * time.Second)
+	e.Type, e.Values = event.Renew, []event.Value{{Name: "egress", Amount: 1}}
+	r.save(e)
+	got := r.chargedTimes(exit)["sb"]
+	if got != time.Second && got != 33*time.Second {
+		t.Fatalf("1 s is charged as %v", got)
+	}
+	testkit.KnownBug(t, 2235, wrongIf(got != time.Second, "the sandbox is charged for a lease past its meter"))
+}
+
 func TestAForcedExitReapsThoughAListedSandboxWentDownLongAgo(t *testing.T) {
 	r := newRig(t, 1)
 	r.must(r.RaiseLevel(cell.HighestLevel))
