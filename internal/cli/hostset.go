@@ -28,6 +28,8 @@ type hostSet struct {
 	Epoch event.Epoch `help:"With one host, which of its journals." placeholder:"N"`
 	storeFlags
 	reportFlags
+
+	judgesDisks bool // the command says whether a disk can be wiped, and so needs each target's newest
 }
 
 // many reports whether the command shows what it will do, and needs --yes.

@@ -15,6 +15,7 @@ import (
 
 const (
 	namesakeLooks = 7
+	besideLooks   = 21 // for an epoch beside a later one, which reconnects whenever that lands events
 	namesakePoll  = 500 * time.Millisecond
 )
 
@@ -30,8 +31,8 @@ func countHosts(hosts []cell.Host, is func(cell.Host) bool) (n int) {
 	return n
 }
 
-// watchEpochs lists the epochs of each host. While a name may stand for two machines it looks again,
-// and counts as connected each epoch that it has seen so.
+// watchEpochs lists the epochs of each host. While a name may stand for two machines, or a named epoch may be
+// running beside a later one, it looks again. It counts as connected each epoch that it has seen so.
 func (s *hostSet) watchEpochs(ctx context.Context, c *console, named []event.Producer) (map[string][]cell.Host, error) {
 	seen := map[event.Producer]bool{}
 	for looks := 1; ; looks++ {
@@ -46,9 +47,14 @@ func (s *hostSet) watchEpochs(ctx context.Context, c *console, named []event.Pro
 			epochs[h.Host] = append(epochs[h.Host], h)
 		}
 		inDoubt := func(p event.Producer) bool {
-			return p.Epoch == 0 && countHosts(epochs[p.Host], mayRun) > 1 && countHosts(epochs[p.Host], running) < 2
+			all := epochs[p.Host]
+			if p.Epoch == 0 {
+				return looks < namesakeLooks && countHosts(all, mayRun) > 1 && countHosts(all, running) < 2
+			}
+			i := slices.IndexFunc(all, func(h cell.Host) bool { return h.Producer == p && mayRun(h) && !h.Connected })
+			return s.judgesDisks && looks < besideLooks && 0 <= i && i < len(all)-1
 		}
-		if looks == namesakeLooks || !slices.ContainsFunc(named, inDoubt) {
+		if !slices.ContainsFunc(named, inDoubt) {
 			return epochs, nil
 		}
 		if !clock.Sleep(ctx, namesakePoll) {

@@ -30,6 +30,7 @@ type retireCmd struct {
 }
 
 func (r *retireCmd) Run(ctx context.Context, c *console) error {
+	r.judgesDisks = true
 	targets, err := r.targets(ctx, c, chooseEpoch)
 	if err == nil && r.many() {
 		err = showPlan(c, targets, r.Yes, "the journal will take no more events, land what it has, and leave the watermark for good")

@@ -8,6 +8,6 @@
 
 **Fix.** Every later epoch counts as being on the same disk, unless there is proof that it is not: the named epoch's agent was still running after it had enrolled. The first fix also passed an epoch that began in a copy, and a tester, a model, showed that a copy can be on the same machine. Another showed that an epoch which is open but away proves nothing, as it may be adopted while the command waits. A `damaged` epoch counts too. Recording each epoch's parent in the log was rejected, since a machine whose directory was emptied has no parent and would be wiped all the same.
 
-**Cost.** Asking again about an epoch that has already been fenced, or that needs an adoption, exits 1 while a newer namesake runs.
+**Cost.** Asking again about an epoch that has already been fenced, or that needs an adoption, exits 1 while a newer namesake runs. An epoch that is not connected beside a newer one is fenced up to 10 s later. Without that wait, a running agent that was just reconnecting made the command exit 1, as two tests showed in CI.
 
 **Test.** `TestBug2070AListedHostThatHasRestartedSinceIsNotDone`, `TestBug2070OnlyARunningAgentShowsThatALaterEpochIsElsewhere` and `TestBug2070ADiskIsKeptWhileAnotherEpochMayBeOnIt`.
