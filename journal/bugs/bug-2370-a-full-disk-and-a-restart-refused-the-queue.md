@@ -6,10 +6,10 @@
 
 **Cause.** The last commit's id could not be logged, and its segment was deleted all the same. No later record could date the lost id, so the start moved the horizon to the end of the outage.
 
-**Fix.** The name of the file of limits, which a full disk can change, then also has the latest time that a retry of those events can have. A start moves the horizon no further.
+**Fix.** The name of an empty file, `ids-*.reach`, then has the latest time that a retry of those events can have. A start moves the horizon no further.
 
 **What failed.** Keeping the last segment until its ids are safe left a thin volume with no way to make room.
 
-**Cost.** A longer form of that name, which release 0.4.0 does not read.
+**Cost.** One more file, which release 0.4.0 ignores: see [bug 2380](bug-2380-going-back-after-a-full-disk.md). If the disk has no room even for its name, the queue is refused as before.
 
 **Test.** `TestP1EventsThatWaitedForRoomAreTakenAfterARestart`.

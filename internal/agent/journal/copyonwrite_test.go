@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,6 +36,9 @@ func TestP1EventsThatWaitedForRoomAreTakenAfterARestart(t *testing.T) {
 	r.pass(time.Minute)
 	r.disk.Kill()
 	r.disk.SetHook(nil)
+	if readByRelease04 := regexp.MustCompile(`ids-0{9}1-0{19}2-\d{20}\.limits$`); !slices.ContainsFunc(r.disk.Paths(), readByRelease04.MatchString) {
+		t.Errorf("release 0.4.0 would not know that it lacks an id: %v", r.disk.Paths())
+	}
 	r.reopen()
 	r.save(meterAt("waited", waited))
 	r.neverAgain(meterAt("unlogged", waited.Add(-time.Second)))

@@ -13,6 +13,7 @@
 //	ids-EPOCH-SEQ-EPOCH-SEQ.bad    one that was found damaged, until the next start rebuilds it
 //	ids-recalled-N-LEVEL.idx       ids that another journal of the host has landed
 //	ids-EPOCH-SEQ-TIME.limits      empty: the last id that may have no segment, and the time up to which ids may have gone
+//	ids-EPOCH-SEQ-TIME.reach       empty, after a full disk: that id again, and the latest time of a retry up to it
 //
 // Numbers are little-endian, and every sum is a CRC-32C.
 //
@@ -103,6 +104,7 @@ type Store struct {
 
 	limits     limits // as they are durable
 	limitsFile string // their name, if they have one
+	reachFile  string // the name of the last reach, if any
 
 	merge   *merge
 	working bool
