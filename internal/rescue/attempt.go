@@ -170,7 +170,11 @@ func (r *Rescuer) adopt(ctx context.Context, t target, listed cell.Host, a answe
 		}
 		_, err = producer.OutOfUse{}.Adopt(ctx, cfg)
 	}
-	if err != nil {
+	if errors.Is(err, journal.ErrWitnessesLost) {
+		return actionFailed, fmt.Errorf("the journal in %s has lost its witnesses, so only a person can say whether its volume was rolled back. "+
+			"If it was not, run `plimsoll host adopt --from %[1]s --witness-dir DIR` with any empty DIR. "+
+			"If it may have been, copy its files to a new directory and adopt that. To avoid this, give agents in containers --witness-dir", a.Dir)
+	} else if err != nil {
 		return actionFailed, err
 	}
 	return adopted, nil

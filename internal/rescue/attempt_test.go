@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
@@ -76,4 +78,27 @@ func TestBug2400AJournalThatNeverEnrolledMustBeTheOneThatTheCellHeardFrom(t *tes
 	if dead.checkJournal(listed, foreign) == nil {
 		t.Error("a journal that this cell has never heard from would be sealed")
 	}
+}
+
+func TestAJournalThatHasLostItsWitnessesIsRefusedWithACommandThatAdoptsIt(t *testing.T) {
+	testkit.Slow(t)
+	ctx, network, dir := testkit.Context(t), testkit.Must(link.New(link.Options{})), t.TempDir()
+	c := celltest.Start(celltest.Options{})
+	defer c.Close()
+	// A container's default places are not the rescuer's.
+	p := testkit.Must(producer.Open(producer.Config{
+		Host: "h", Dir: dir, Replicas: c.Addrs, Net: network, WitnessDirs: []string{t.TempDir()}, WitnessPlaces: journal.FleetingPlaces,
+	}))
+	testkit.Check(t, p.WaitEnrolled(ctx))
+	testkit.Check(t, p.Close())
+
+	dead := target{cell: &watchedCell{client: cellclient.New(network, c.Addrs)}, Producer: event.Producer{Host: "h", Epoch: 1}}
+	testkit.Check(t, dead.cell.identify(ctx))
+	r := New(Config{Net: network}, prometheus.NewRegistry())
+	got, err := r.adopt(ctx, dead, testkit.Must(dead.look(ctx)), answer{Dir: dir}, new(atomic.Bool))
+	if got != actionFailed || !strings.Contains(fmt.Sprint(err), "plimsoll host adopt --from "+dir+" --witness-dir") {
+		t.Fatalf("the outcome is %s: %v", got, err)
+	}
+	_, err = producer.Adopt(ctx, producer.Config{Dir: dir, Replicas: c.Addrs, Net: network, WitnessDirs: []string{t.TempDir()}})
+	testkit.Check(t, err)
 }
