@@ -79,6 +79,7 @@ func TestP2EventsThatFailTheirChecksumLandAfterLaterOnesAtTheirOwnTimes(t *testi
 	if _, landed := w.store.landed[later]; !landed {
 		t.Fatalf("%s waits for damaged events", later)
 	}
+	_, inOrder := w.store.landed[gap[0]]
 	if len(w.damagedEpochs()) != 1 || w.store.watermark > w.saved[gap[0]].Time {
 		t.Fatalf("the watermark is %v, and is held by %+v", w.store.watermark, w.store.holders())
 	}
@@ -91,6 +92,7 @@ func TestP2EventsThatFailTheirChecksumLandAfterLaterOnesAtTheirOwnTimes(t *testi
 		}
 	}
 	w.wantCurrentWatermark()
+	expectIf(t, 264, !inOrder, "the damaged events land after a later one of their journal")
 }
 
 func TestP1AnIntactCopyOvertakesAPlannedBranch(t *testing.T) {

@@ -81,6 +81,8 @@ func TestAnExportedIDNamesOneEventThoughTheWatermarkStood(t *testing.T) {
 	if id := exportedID(was); id == exportedID(w.store.landed[second]) {
 		t.Errorf("%s was %s, and is now %s", id, first, second)
 	}
+	is := w.store.landed[second]
+	expectIf(t, 23, is.epoch == was.epoch && is.seq == was.seq, "one epoch and seq name two events")
 }
 
 // The operator's --watermark is long after the cell stopped, and no bill shows that the cell went on.
@@ -152,6 +154,8 @@ func TestAnExportedIDNamesOneEventThoughARecoveryHasNoBills(t *testing.T) {
 	if id := exportedID(was); id == exportedID(w.store.landed[second]) {
 		t.Errorf("%s was %s, and is now %s", id, first, second)
 	}
+	is := w.store.landed[second]
+	expectIf(t, 23, is.epoch == was.epoch && is.seq == was.seq, "one epoch and seq name two events")
 }
 
 // exportedID returns the source and id of the CloudEvent that a cell of level 2 exports for an event.

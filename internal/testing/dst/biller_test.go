@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
@@ -106,7 +107,8 @@ func (b *billerRun) onClosed(start, end event.Time) {
 // follow reveals the log to the biller as it was revealed to the reader.
 func (b *billerRun) follow() {
 	if len(b.billing.sightings) == 0 { // endStories adds one
-		b.t.Skip("the cell was left ahead of the time before its reader had been given anything")
+		h := b.check.current // the cell was left ahead of the time first, so the biller gets its whole log at once
+		b.saw(cell.Cursor{Life: h.id.Life, Index: h.last() + 1})
 	}
 	began := time.Now()
 	for _, s := range b.billing.sightings {

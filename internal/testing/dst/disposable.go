@@ -84,19 +84,21 @@ func (h *host) chooseAck(opt *journal.Options) time.Duration {
 	return d.fenceAfter
 }
 
-// needsNoOperator reports whether the cell must get over anything that happens to a host by itself.
-func (w *world) needsNoOperator(id *identity) bool {
-	return w.disposing != nil && !w.disposing.everLocal[id] && w.check.current.earlier == nil && !slices.ContainsFunc(w.hosts, id.isDisputedOn)
+// needsNoOperator reports whether the cell must get over anything that happens to an epoch by itself.
+func (w *world) needsNoOperator(p event.Producer) bool {
+	id := w.check.identities[p.Host]
+	disputes := func(h *host) bool { return h.id == id && h.disputes(p.Epoch) }
+	return w.disposing != nil && !w.disposing.everLocal[id] && w.check.current.earlier == nil && !slices.ContainsFunc(w.hosts, disputes)
 }
 
-// isDisputedOn reports whether a copy of the host's journal has events of which nothing can show whether they have landed. Those
+// disputes reports whether an earlier epoch of the journal has events of which nothing can show whether they have landed. Those
 // stall by name in either mode: forgetting their ids could land them twice, and keeping the ids could confirm them falsely.
-func (id *identity) isDisputedOn(h *host) bool {
-	if h.id != id || h.agent == nil {
+func (h *host) disputes(epoch event.Epoch) bool {
+	if h.agent == nil {
 		return false
 	}
 	return slices.ContainsFunc(h.journal.State().Past, func(p journal.Past) bool {
-		return len(p.Enrolment.Disputed.Without(p.Enrolment.Runs.Of(runs.Repeats))) > 0
+		return p.Epoch == epoch && len(p.Enrolment.Disputed.Without(p.Enrolment.Runs.Of(runs.Repeats))) > 0
 	})
 }
 

@@ -247,7 +247,7 @@ func (w *world) remedy(answer cell.Watermark, goal event.Time) {
 	for _, held := range answer.HeldBy {
 		_, calledBilled := w.check.billedThrough[held.Producer] // the runbook says to declare such an epoch lost if it stalls
 		harmed := calledBilled || w.check.identities[held.Host].irregular
-		if (held.Bound > w.trueTime().Add(w.allowedError()) || held.Bound < max(goal, w.trueTime().Add(-remedyAfter))) && harmed && strings.Contains(held.Remedy, "declare-lost") && !w.needsNoOperator(w.check.identities[held.Host]) {
+		if (held.Bound > w.trueTime().Add(w.allowedError()) || held.Bound < max(goal, w.trueTime().Add(-remedyAfter))) && harmed && strings.Contains(held.Remedy, "declare-lost") && !w.needsNoOperator(held.Producer) {
 			w.lose(held.Producer)
 		}
 		w.raiseBudget(held.Remedy)
