@@ -254,7 +254,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 			if how.Amended {
 				j.amend(e, &placed, &saved[i])
 			}
-			how.Dating.Estimated = how.Dating.Estimated || j.mayEndInUnseenFall(e)
+			how.Dating.Estimated = how.Dating.Estimated || j.isGuessedEnd(e)
 			unjudged := j.markIfUnsure(&placed, &how.Dating, &at)
 			c.add(&placed, how.Record, j.idFlags(e, &placed, &at)|unjudged, limit)
 			j.recaller.Tails().NoteIfLate(&late, e, &placed)

@@ -96,6 +96,9 @@ func (j *Journal) Begin(cellID uint64, epoch event.Epoch, floor event.Time, now 
 	if err := j.log.Ready(draft); err != nil {
 		return err
 	}
+	if j.state.Enrolment.Shared != nil {
+		state.CopyUntil = j.Time(now)
+	}
 	if rejoin {
 		state.Seal = nil
 	} else if state.Seal != nil {

@@ -206,6 +206,8 @@ type Journal struct {
 	placer placing.Placer
 	// syncs follows the age of the disk work that is under way.
 	syncs syncWatch
+
+	inherited bool // Inherit has been called in this process
 }
 
 // Job is disk work. Run may overlap the journal's methods and other jobs; Finish may not.

@@ -18,7 +18,7 @@ func (j *Journal) place(e *event.Event, at *stamp.Reading) (asked dedupe.OwnTime
 	if asked.Given != event.Unset && d.Uptime != nil && !d.Unchecked() {
 		asked.Age += event.Time(d.Delta)
 	}
-	d.Estimated = d.Estimated || j.mayEndInUnseenFall(e)
+	d.Estimated = d.Estimated || j.isGuessedEnd(e)
 	j.placeBy(e, &d, at)
 	e.Guessed = j.needsMark(e, &d, at)
 	return asked

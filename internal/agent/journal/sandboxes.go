@@ -84,7 +84,36 @@ func (r Running) ForDaemon() Running {
 func (j *Journal) HasUnclaimed() bool { return j.sandboxes.AnyUnclaimed() }
 
 // Inherit takes it that no other journal of the host is left to end the sandboxes that the cell's log shows running.
-func (j *Journal) Inherit() { j.sandboxes.Inherit() }
+func (j *Journal) Inherit() {
+	j.inherited = true
+	j.sandboxes.Inherit()
+}
+
+// MayHaveOriginal reports whether the journal is or was a copy, and has yet to hear that its original has left.
+func (j *Journal) MayHaveOriginal() bool {
+	return j.state.Enrolment.Shared != nil || j.state.CopyUntil != event.Unset && !j.inherited
+}
+
+// wasCopyAfter reports whether the journal has shared an epoch with its original since a time.
+func (j *Journal) wasCopyAfter(t event.Time) bool {
+	return j.state.Enrolment.Shared != nil || j.state.CopyUntil > t
+}
+
+// isGuessedEnd reports whether an event is a stop whose true time only this copy's original may know.
+func (j *Journal) isGuessedEnd(e *event.Event) bool {
+	return e.Type.IsStop() && (j.mayEndInUnseenFall(e) || j.mayRunOnOriginal(e))
+}
+
+// mayRunOnOriginal reports whether an event is the forced reap of an untracked run that this copy's original may have begun.
+// An original that has left the minimum may still be running.
+func (j *Journal) mayRunOnOriginal(e *event.Event) bool {
+	if !j.wasCopyAfter(event.Unset) || !event.IsForced(e.Type, e.Labels) {
+		return false
+	}
+	_, tracked := j.sandboxes.FindTracked(running.NameOf(e))
+	began := j.sandboxes.LastTurn(running.NameOf(e)).At
+	return !tracked && (j.wasCopyAfter(began) || j.recaller.Foreign().OtherFound > began)
+}
 
 // mayEndInUnseenFall reports whether an event is a stop with no time whose sandbox may have died with the machine, at a time
 // that only this copy's original saw.
@@ -95,9 +124,10 @@ func (j *Journal) mayEndInUnseenFall(e *event.Event) bool {
 	}
 	isCopy, name := j.state.Enrolment.Shared != nil, running.NameOf(e)
 	if j.sandboxes.Ended(name).Time != event.Unset {
-		return isCopy || j.recaller.Foreign().OtherFound > down
+		return j.wasCopyAfter(down) || j.recaller.Foreign().OtherFound > down
 	}
-	return isCopy && j.mayBeBehind() && j.sandboxes.IsNew(name)
+	takeMayBeUnsent := j.wasCopyAfter(down) && j.MayHaveOriginal() && !j.AcksLanded()
+	return (takeMayBeUnsent || isCopy && j.mayBeBehind()) && j.sandboxes.IsNew(name)
 }
 
 func isUndatedStop(e *event.Event) bool {

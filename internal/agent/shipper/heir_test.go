@@ -126,33 +126,112 @@ func TestADisposableCopyNeverInherits(t *testing.T) {
 	expectIf(t, 2353, clone.j.HasUnclaimed(), "a restored journal looks the same, and lacks the sandbox")
 }
 
-func TestACloneListsASharedSandboxThatItsOriginalRuns(t *testing.T) {
+func TestP9ACloneLeavesASandboxThatItsOriginalWoke(t *testing.T) {
+	for _, sleptAtCopy := range []bool{true, false} {
+		w, m := newTrackedWorld(t, 1)
+		w.wholeLives = true
+		m.saveAbout(event.Claim, "slept", event.Unset)
+		w.run(2 * time.Second)
+		image := m.fs.Clone()
+		m.saveAbout(event.Hibernate, "slept", event.Unset)
+		if w.run(2 * time.Second); sleptAtCopy {
+			image = m.fs.Clone()
+		}
+		m.saveAbout(event.Wake, "slept", event.Unset)
+		w.run(2 * time.Second)
+		clone := w.add(image)
+		w.run(3 * time.Second)
+		clone.wantRunning("[]")
+		if testkit.Must(clone.j.ReapAll(clone.now())) > 0 {
+			t.Fatal("the clone's forced exit reaps it")
+		}
+		m.goAway()
+		w.run(3 * time.Second)
+		expectIf(t, 2353, testkit.Must(clone.j.ReapAll(clone.now())) == 0, "nor does a restored journal's, while its dead original is in the minimum")
+		w.store.lose(1)
+		w.run(3 * time.Second)
+		clone.wantRunning("[slept]")
+	}
+}
+
+func TestP9AClonesForcedReapIsMarkedIfTheSandboxRanAtTheCopy(t *testing.T) {
 	w, m := newTrackedWorld(t, 1)
 	w.wholeLives = true
-	m.saveAbout(event.Hibernate, "slept", event.Unset)
+	m.saveAbout(event.Claim, "shared", event.Unset)
 	w.run(2 * time.Second)
 	image := m.fs.Clone()
-	m.saveAbout(event.Wake, "slept", event.Unset)
 	w.run(2 * time.Second)
 	clone := w.add(image)
 	w.run(3 * time.Second)
-	expectIf(t, 2372, testkit.Must(clone.j.ReapAll(clone.now())) == 1, "the clone's forced exit reaps it")
+	clone.saveAbout(event.Claim, "own", event.Unset)
+	w.run(time.Second)
+	testkit.Must(clone.j.ReapAll(clone.now()))
+	w.run(2 * time.Second)
+	w.wantReaped("shared", true)
+	w.wantReaped("own", false)
 }
 
-func TestAnImageOfAQuietHostMisdatesAStopWithNoMark(t *testing.T) {
+func (w *world) wantReaped(name string, guessed bool) {
+	w.t.Helper()
+	if got := w.store.landed[name]; got.Type != event.Reap || got.Guessed != guessed {
+		w.t.Errorf("%s must end with a reap whose guessed is %t, and has %+v", name, guessed, got)
+	}
+}
+
+func TestP9TheCopyOfAQuietOriginalMarksStopsThatItCannotDate(t *testing.T) {
 	w, m := newTrackedWorld(t, 1)
 	w.wholeLives = true
+	reap := func(name string, guessed bool) {
+		t.Helper()
+		m.saveAbout(event.Reap, name, event.Unset)
+		w.run(2 * time.Second)
+		w.wantReaped(name, guessed)
+	}
 	m.saveAbout(event.Claim, "old", event.Unset)
+	m.saveAbout(event.Claim, "reaped late", event.Unset)
 	w.run(2 * time.Second)
-	backup, backedUp := m.fs.Clone(), w.store.now()
+	backup := m.fs.Clone()
 	w.run(15 * time.Second)
 	m.goAway()
 	w.run(20 * time.Second)
 	m.fs, m.bootedAt, m.cut = backup, w.elapsed+time.Hour-time.Second, false
 	m.reboot()
 	w.run(3 * time.Second)
-	m.saveAbout(event.Reap, "old", event.Unset)
+	m.saveAbout(event.Claim, "own", event.Unset)
+	reap("old", true)
+	reap("perhaps the original's", true)
+	reap("own", false)
+
+	w.store.lose(1)
+	w.run(longestHeirWait)
+	reap("another host's", false)
+	m.fs.Kill()
+	m.open()
+	w.run(3 * time.Second)
+	reap("reaped late", true)
+}
+
+func TestACloneInheritsFromAnOriginalThatBecameDisposable(t *testing.T) {
+	w, m := newTrackedWorld(t, 1)
+	w.wholeLives = true
+	image := m.fs.Clone()
+	m.save(1)
 	w.run(2 * time.Second)
-	got := w.store.landed["old"]
-	expectIf(t, 2373, got.Type == event.Reap && retime.Billed(&got.Event) <= backedUp && !got.Guessed, "it ends at the backup's time, with no mark")
+	clone := w.add(image)
+	w.run(3 * time.Second)
+	m.ackLanded, m.opt.FenceAfter = true, 5*time.Second
+	m.reboot()
+	w.run(2 * time.Second)
+	m.saveAbout(event.Claim, "runs", event.Unset)
+	w.run(2 * time.Second)
+	clone.fs.Kill()
+	clone.open()
+	w.run(3 * time.Second)
+	clone.wantRunning("[]")
+	m.goAway()
+	w.run(20 * time.Second)
+	reaped := testkit.Must(clone.j.ReapAll(clone.now()))
+	w.run(2 * time.Second)
+	expectIf(t, 2382, reaped == 1, "the clone's forced exit reaps a sandbox of its dropped original")
+	w.wantReaped("runs", true)
 }

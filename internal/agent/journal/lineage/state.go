@@ -46,6 +46,8 @@ type State struct {
 	Forsaken   []Forsaken  `json:"forsaken,omitzero"` // oldest first
 	// EndedLives are the lives of the cell that a confirmed recovery has replaced.
 	EndedLives []uint64 `json:"ended_lives,omitzero"`
+	// CopyUntil is when the journal, as a copy, last left its original's epoch for one of its own, or Unset.
+	CopyUntil event.Time `json:"copy_until,omitzero"`
 }
 
 // Past is an earlier epoch, for a recovered cell that has lost its events. It outlasts its segments.

@@ -55,7 +55,7 @@ func (r *Reading) noteOriginalRan(e *event.Event) {
 	}
 }
 
-// holdUnclaimed gives the list an event of a sandbox that only the original has run, and reports whether the event is one.
+// holdUnclaimed gives the list an event of a run that the original began after the copy, and reports whether the event is one.
 // A tracker finds its own sandboxes again.
 func (r *Reading) holdUnclaimed(e *event.Event) bool {
 	list, name := r.rc.Sandboxes, running.NameOf(e)
@@ -69,7 +69,12 @@ func (r *Reading) holdUnclaimed(e *event.Event) bool {
 	if !held {
 		_, saved := r.original.own[name]
 		leased := e.Type == event.Renew && slices.ContainsFunc(e.Values, func(v event.Value) bool { return v.Name == event.LeaseMS })
-		if !r.original.exists || saved || r.original.mayHaveRunHere(name) || !e.Type.IsTake() && !leased || !list.IsNew(name) {
+		if !r.original.exists || saved || r.original.mayHaveRunHere(name) || !e.Type.IsTake() && !leased {
+			return false
+		}
+		// A disposable copy never inherits, so it goes on listing every sandbox that it knows.
+		woken := e.Type.IsTake() && list.StoppedBy(name, e.FirstTime()) && !r.rc.state().Enrolment.Ack.Landed
+		if !woken && !list.IsNew(name) {
 			return false
 		}
 	}

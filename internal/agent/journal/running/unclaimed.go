@@ -27,6 +27,12 @@ func (t *Table) IsNew(name Name) bool {
 	return t.find(name) == nil && t.State(name) != Live && !t.strangers[name.hash()]
 }
 
+// StoppedBy reports whether an untracked sandbox's last event is a stop, no later than a time.
+func (t *Table) StoppedBy(name Name, at event.Time) bool {
+	e := t.find(name)
+	return e != nil && !e.live && !e.tracked && e.Time <= at
+}
+
 // Claim takes it that a sandbox is this machine's, and reports whether that is news.
 func (t *Table) Claim(name Name) bool {
 	news := t.IsUnclaimed(name)
