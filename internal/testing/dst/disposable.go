@@ -91,14 +91,14 @@ func (w *world) needsNoOperator(p event.Producer) bool {
 	return w.disposing != nil && !w.disposing.everLocal[id] && w.check.current.earlier == nil && !slices.ContainsFunc(w.hosts, disputes)
 }
 
-// disputes reports whether an earlier epoch of the journal has events of which nothing can show whether they have landed. Those
+// disputes reports whether an epoch is stranded by a journal with events of which nothing can show whether they have landed. Those
 // stall by name in either mode: forgetting their ids could land them twice, and keeping the ids could confirm them falsely.
 func (h *host) disputes(epoch event.Epoch) bool {
-	if h.agent == nil {
+	if h.agent == nil || !slices.Contains(h.shipper.Status().Stranded, epoch) {
 		return false
 	}
 	return slices.ContainsFunc(h.journal.State().Past, func(p journal.Past) bool {
-		return p.Epoch == epoch && len(p.Enrolment.Disputed.Without(p.Enrolment.Runs.Of(runs.Repeats))) > 0
+		return len(p.Enrolment.Disputed.Without(p.Enrolment.Runs.Of(runs.Repeats))) > 0
 	})
 }
 
