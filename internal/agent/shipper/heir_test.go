@@ -3,10 +3,12 @@ package shipper
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -234,4 +236,24 @@ func TestACloneInheritsFromAnOriginalThatBecameDisposable(t *testing.T) {
 	w.run(2 * time.Second)
 	expectIf(t, 2382, reaped == 1, "the clone's forced exit reaps a sandbox of its dropped original")
 	w.wantReaped("runs", true)
+}
+
+func TestADisposableCloneStallsIfTheLogCannotShowWhatLanded(t *testing.T) {
+	w, m := newTrackedWorld(t, 1)
+	m.ackLanded, m.opt.FenceAfter = true, 5*time.Second
+	m.reboot()
+	w.run(2 * time.Second)
+	clone := m.snapshot(1, 2)[0]
+	clone.ackLanded, clone.opt.FenceAfter = true, 5*time.Second
+	m.save(3)
+	clone.save(3)
+	clone.reboot()
+	m.reboot()
+	m.save(4)
+	w.comeBack(m)
+	w.store.log = nil
+	w.comeBack(clone)
+	w.run(20 * time.Second)
+	stalls := slices.ContainsFunc(w.store.holders(), func(h cell.Holder) bool { return h.Reason == cell.Damaged })
+	expectIf(t, 2383, stalls, "an epoch waits for an operator, as damaged")
 }
