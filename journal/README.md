@@ -89,6 +89,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [613](613-what-a-tracker-cannot-know.md): What a tracker cannot know.
 - [640](640-a-copy-inherits-its-originals-sandboxes.md): A copy inherits its original's sandboxes once that has gone.
 - [641](641-fresh-seeds-and-the-hosts-limits.md): Fresh seeds, and the limits of a host's journal.
+- [644](644-three-checks-are-strict-again.md): Three checks of hosts are strict again.
 
 ## Shipping and flow control
 
@@ -252,6 +253,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [650](650-log-that-the-archive-may-give-up.md): Log that the archive may give up.
 - [651](651-ending-a-jam.md): Ending a jam in a small store.
 - [652](652-a-silent-host.md): What a silent host leaves undecided.
+- [654](654-the-relay-test-on-starved-cores.md): The relay test on starved cores.
 
 ## Performance
 

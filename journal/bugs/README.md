@@ -755,6 +755,12 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2226](bug-2226-a-fine-time-hid-equal-coarse-meters.md) | One fine time hid the next equal coarse meters | In its entry |
 | [2227](bug-2227-a-test-took-a-note-for-a-renew.md) | A test took a note for a renew | In its entry |
 | [2228](bug-2228-replaced-dimensions-pushed-out-the-last.md) | Replaced dimensions pushed out other sandboxes' last ones | In its entry |
+| [2230](bug-2230-late-meters-revived-a-sandbox.md) | Late meters revived a sandbox that died in a forced exit | In its entry |
+| [2231](bug-2231-metered-renews-leave-a-forced-reap-standing.md) | A sandbox whose renews all carry meters runs free after a forced exit | Open |
+| [2232](bug-2232-a-renew-charges-the-time-a-machine-was-off.md) | A renew after a forced exit charges the time that the machine was off | Open |
+| [2233](bug-2233-a-full-file-forgot-every-change-of-dimensions.md) | A full file forgot every change of dimensions | In its entry |
+| [2234](bug-2234-a-full-disk-forgets-sleepers-dimensions.md) | A full disk and a restart forget the dimensions of sandboxes that had just stopped | Open |
+| [2235](bug-2235-a-meter-within-a-lease-overrules-a-forced-reap.md) | A late meter within a lease overrules a forced reap | Open |
 | [2250](bug-2250-a-mistyped-db-billed-everything-again.md) | A mistyped `--db` billed everything again | In its entry |
 | [2251](bug-2251-an-upgrade-shut-a-reading-role-out.md) | An upgrade shut a reading role out | `TestBug2251ARoleThatReadsTheBillsGoesOnAfterAnUpgrade` |
 | [2252](bug-2252-a-restart-misbilled-a-long-runner.md) | After a restart, a late change of a long runner was billed wrongly | In its entry |
@@ -778,6 +784,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2275](bug-2275-a-mistyped-standby-begins-a-second-database.md) | A standby with a mistyped `--db` begins a second database | Open |
 | [2276](bug-2276-a-restore-forgot-a-resumed-cell.md) | A restore forgot that a cell had been resumed | `TestBug2274AResumedCellsHostAdjustsWhatItsLeaseWasCharged` |
 | [2277](bug-2277-a-graft-loses-some-counts.md) | After a recovery, a window's counts can lack the tenants that closed early | Open |
+| [2280](bug-2280-a-cell-was-resumed-past-a-loss.md) | A cell was resumed past a loss, or past deleted events | `TestBug2280ACellIsNotResumedPastALossOrDeletedEvents` |
+| [2281](bug-2281-a-restore-forgets-a-resumed-cell-that-is-slow.md) | A restore forgets a resumed cell that is slow to answer | Open |
+| [2282](bug-2282-the-test-of-freezes-starved-its-own-billers.md) | The test of freezes starved its own billers | `TestBug1133AStandbyGoesOnInWhicheverTransactionTheLeaderFreezes` |
 | [2300](bug-2300-a-state-and-mapping-restored-together.md) | A Stripe state and mapping that were restored together charged twice | `TestAStateThatIsRestoredWithItsMappingChargesNothingTwice` |
 | [2301](bug-2301-a-half-sent-row-after-a-lost-state.md) | A half-sent row was charged wrongly after a lost state | `TestAHalfSentRowIsChargedOnceThoughTheStateIsLost` |
 | [2302](bug-2302-a-settled-credit-is-given-again.md) | A credit that was refunded and settled was given again | `TestACreditKeepsItsIdWhileItIsSentInPieces` |
@@ -802,6 +811,13 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2321](bug-2321-a-webhooks-state-went-back-with-the-bills.md) | A webhook misses changed rows if its state goes back with the bills | Open |
 | [2322](bug-2322-a-settled-event-was-forgotten.md) | A settled event that Stripe had was forgotten | `TestAnUnansweredEventThatWasSettledBeforeTheBackupIsNotRefunded` |
 | [2323](bug-2323-verify-failed-on-an-expired-cell.md) | `archive verify` failed for good once all of a cell's windows had expired | `TestAllOfACellsWindowsPassForExpiredOnlyIfTheyAreOldAndNotAskedFor` |
+| [2324](bug-2324-restart-stops-a-sound-state.md) | A restart stopped with `state_lost` if two databases billed one customer | `TestARestartGoesOnThoughAnotherDatabaseBillsTheSameCustomer` |
+| [2325](bug-2325-rate-limit-shrinks-batches.md) | A limit on the rate that answered 503 shrank a webhook's batches to one row | `TestOnlyASlow502Or503MakesBatchesSmaller` |
+| [2326](bug-2326-verify-passes-with-no-manifest.md) | `archive verify` passed a day-old archive that had lost every manifest | `TestAnOldArchiveWithNoManifestPassesOnlyIfALifecycleRuleExplainsThat` |
+| [2327](bug-2327-a-key-that-reads-no-invoices.md) | With a key that read no invoices, the end of a short first period missed its invoice | `TestAKeyThatMayNotReadInvoicesIsNamedEarlyAndCostsNothingOnceMended` |
+| [2328](bug-2328-a-correction-by-hand-is-undone.md) | A difference that was corrected in the meter and settled was undone | Open |
+| [2329](bug-2329-a-difference-crosses-a-trial.md) | A difference was moved out of a free trial, or into one | `TestADifferenceThatMayBeOfAFreeTrialIsOnlyListed` |
+| [2330](bug-2330-a-queued-difference-is-deducted-twice.md) | A queued difference that was settled was deducted twice | `TestAQueuedDifferenceThatWasSettledIsDeductedOnce` |
 | [2350](bug-2350-another-users-rerun-saved-twice.md) | Another user's rerun of an interrupted append saved events twice | `TestAnotherUsersRerunOfAnInterruptedAppendSavesEachEventOnce` |
 | [2351](bug-2351-a-disk-in-memory-passed.md) | A disk in memory passed for a disk | `TestADeviceInMemoryIsFoundUnderOtherDevices` |
 | [2352](bug-2352-a-container-had-no-witness.md) | In a container, a rolled-back journal lost events in silence | `TestP1AJournalWhoseDefaultWitnessesDoNotLastIsRefused` |
@@ -824,8 +840,12 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2369](bug-2369-an-adopter-needed-no-witness.md) | An adopter opened a journal that had lost its witnesses | `TestP1AnAdopterIsRefusedIfTheAgentsDefaultWitnessesAreGone` |
 | [2370](bug-2370-a-full-disk-and-a-restart-refused-the-queue.md) | After a full disk and a restart, the events that had waited were refused | `TestP1EventsThatWaitedForRoomAreTakenAfterARestart` |
 | [2371](bug-2371-a-full-copy-on-write-disk.md) | A journal on a full copy-on-write disk does not open | Open |
-| [2372](bug-2372-a-clone-reaps-a-shared-sandbox.md) | A clone reaps a sandbox that it shares with its running original | Open |
-| [2373](bug-2373-a-quiet-originals-copy-misdates-stops.md) | The copy of a quiet original misdates stops with no mark | Open |
+| [2372](bug-2372-a-clone-reaps-a-shared-sandbox.md) | A clone reaps a sandbox that it shares with its running original | `TestP9ACloneLeavesASandboxThatItsOriginalWoke` |
+| [2373](bug-2373-a-quiet-originals-copy-misdates-stops.md) | The copy of a quiet original misdates stops with no mark | `TestP9TheCopyOfAQuietOriginalMarksStopsThatItCannotDate` |
+| [2380](bug-2380-going-back-after-a-full-disk.md) | An agent that went back to 0.4.0 after a full disk billed retries twice | `TestP1EventsThatWaitedForRoomAreTakenAfterARestart` |
+| [2381](bug-2381-the-rescuer-advised-a-flag-that-it-lacks.md) | The rescuer advised a flag that it lacks | `TestAJournalThatHasLostItsWitnessesIsRefusedWithACommandThatAdoptsIt` |
+| [2382](bug-2382-a-clone-inherits-from-a-dropped-original.md) | A clone inherits from an original that became disposable | Open |
+| [2383](bug-2383-a-disposable-clone-stalls.md) | A disposable host's clone can need an operator | Open |
 | [2400](bug-2400-the-rescuer-sealed-another-cells-journal.md) | The rescuer sealed a namesake's journal that had never enrolled | `TestBug2400AJournalThatNeverEnrolledMustBeTheOneThatTheCellHeardFrom` |
 | [2401](bug-2401-a-lone-variable-reached-two-services.md) | A lone `PLIMSOLL_RETAIN` reached both the store and the archiver | `TestASettingNeverTakesAnotherCommandsMeaning` |
 | [2402](bug-2402-a-nameless-host-could-read-all-events.md) | A host's certificate with no name could read every host's events | `TestBug2402AHostWithNoNameHasNoRole` |
@@ -842,12 +862,12 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2413](bug-2413-a-renewing-host-was-called-turned-away.md) | `status` said that a host which had renewed was turned away | `TestOpenStreamsEndWhenTheirCAIsDroppedOrTheirCertificateExpires` |
 | [2414](bug-2414-a-replica-speaks-for-another-port.md) | A replica can speak for another port of its machine (open) | Open |
 | [2415](bug-2415-the-packaged-store-file-was-refused.md) | The packaged file of a replica was refused with max-bytes | `TestBug2415EachPackagedFileTakesItsServicesFlagWithTwoMeanings` |
-| [2416](bug-2416-an-adoption-hung-in-a-mass-return.md) | `host adopt` hung during a mass return | `TestBug2416BatchesThatWaitNeverKeepOutAnAdoption` |
+| [2416](bug-2416-an-adoption-hung-in-a-mass-return.md) | `host adopt` hung during a mass return | Open |
 | [2417](bug-2417-any-alert-was-a-refused-certificate.md) | Any TLS alert marked a joined host's certificate as refused | `TestBug2417AnAlertThatIsNotAboutTheCertificateIsNoRefusalOfIt` |
 | [2418](bug-2418-ready-with-a-bad-tls-directory.md) | A service with only `--health-listen` was ready with a bad TLS directory | `TestBug2418AServiceWithNoMetricsIsNotReadyWhileItsTLSDirectoryDoesNotLoad` |
 | [2419](bug-2419-a-range-hid-a-reseal.md) | `read --from` gave a resealed window without being asked | Open |
 | [2420](bug-2420-late-meters-passed-for-a-jam.md) | A connected host's late meters passed for a jam | `TestBug2420LateEventsOfAConnectedHostAreNoJam` |
-| [2421](bug-2421-ending-a-jam-moves-promised-times.md) | Ending a jam moves granted and held events (open) | `TestABacklogWithLateEventsDrainsThroughASmallStore` |
+| [2421](bug-2421-ending-a-jam-moves-promised-times.md) | Ending a jam moved granted and held events | `TestBug2421AJamMovesNoEventThatWasPromisedItsTime` |
 | [2450](bug-2450-a-client-with-a-deadline-stayed-on-a-frozen-server.md) | A client with a deadline stayed on a frozen server | `TestCallsThatTheirCallerEndsReachEveryServerInTurn` |
 | [2451](bug-2451-a-range-with-no-start-was-read-in-part.md) | `read --to` exported a part of its range, and exited 0 | `TestARangeWithNoStartIsRefusedOnceRetentionHasCutIt` |
 | [2452](bug-2452-a-range-named-no-losses.md) | An exported range named no losses or drops | `TestARangeNamesItsLossesAndDrops` |
