@@ -13,3 +13,5 @@
 **Cost.** A daemon whose `Alive` always says yes, against the manual, cannot start beside listed sandboxes that its history leaves out.
 
 **Tests.** `TestBug2201…` in `host`, and one in each client.
+
+**An outside check.** One of bug 2018's checks has such an `alive`, and is now refused. A copy whose `alive` says no to unknown names passes.
