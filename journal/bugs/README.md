@@ -868,6 +868,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2419](bug-2419-a-range-hid-a-reseal.md) | `read --from` gave a resealed window without being asked | Open |
 | [2420](bug-2420-late-meters-passed-for-a-jam.md) | A connected host's late meters passed for a jam | `TestBug2420LateEventsOfAConnectedHostAreNoJam` |
 | [2421](bug-2421-ending-a-jam-moves-promised-times.md) | Ending a jam moved granted and held events | `TestBug2421AJamMovesNoEventThatWasPromisedItsTime` |
+| [2425](bug-2425-a-host-refuses-appends-while-it-leaves-a-jam.md) | A host refuses appends while it leaves a jam (open) | Open |
 | [2450](bug-2450-a-client-with-a-deadline-stayed-on-a-frozen-server.md) | A client with a deadline stayed on a frozen server | `TestCallsThatTheirCallerEndsReachEveryServerInTurn` |
 | [2451](bug-2451-a-range-with-no-start-was-read-in-part.md) | `read --to` exported a part of its range, and exited 0 | `TestARangeWithNoStartIsRefusedOnceRetentionHasCutIt` |
 | [2452](bug-2452-a-range-named-no-losses.md) | An exported range named no losses or drops | `TestARangeNamesItsLossesAndDrops` |

@@ -13,3 +13,5 @@
 **What is left.** A backlog that mixes tenants with and without grants still needs room for all of it. Its window could seal only if events that were on time, and had grants, left their own windows. So does a backlog that is followed by an event with a grant or a hold, such as that of a host with grants which goes on saving after its return (bug 2421). An agent of release 0.4.0 moves nothing.
 
 **Tests.** `TestABacklogWithLateEventsDrainsThroughASmallStore`. Its busy hosts that confirm locally, `TestABacklogThatIsPartlyGrantedDrainsThroughASmallStore` and `TestBug2421AJamMovesNoEventThatWasPromisedItsTime` expect the stall that is left, and check that more room ends it.
+
+**Also open.** No record says which events had a hold. So after a restart, a host that has ever taken one moves nothing, as a model showed from outside.

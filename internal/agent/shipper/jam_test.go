@@ -221,6 +221,7 @@ func TestBug2421AHostPromisesNothingWhileItLeavesAJam(t *testing.T) {
 	if cell.CodeOf(err) != cell.Unavailable {
 		t.Fatalf("an append got %v", err)
 	}
+	testkit.KnownBug(t, 2425, err)
 }
 
 func TestAQuietHostsLateEventLetsAnothersBacklogDrain(t *testing.T) {
