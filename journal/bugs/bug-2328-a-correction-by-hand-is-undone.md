@@ -10,4 +10,4 @@
 
 **Cost.** A real credit beside a settled difference is listed, not sent, and one of exactly that amount passes for the correction. In a later comparison, a person's meter event can still hide as much unsent usage. Only an `unproven` entry for every settled difference would show that. The manual asks that nothing else sends to the meter.
 
-**Test.** `TestADifferenceThatWasCorrectedInTheMeterAndSettledIsNotUndone`.
+**Test.** `TestADifferenceThatWasCorrectedInTheMeterAndSettledIsNotUndone`. `TestBug2328ASettledCorrectionInTheMeterHidesNoLaterUsage` expects the failure that is left.

@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -141,6 +142,30 @@ func TestADifferenceThatWasCorrectedInTheMeterAndSettledIsNotUndone(t *testing.T
 			r.expect("tokens", want[0], want[1:]...)
 		})
 	}
+}
+
+func TestBug2328ASettledCorrectionInTheMeterHidesNoLaterUsage(t *testing.T) {
+	simulate(t, func(r *rig) {
+		answer := r.loseWith5000Unsent()
+		settled := "settled: " + r.expect("tokens", "100", difference)[0].Key + "\n"
+		testkit.Must(r.receiver.account.Send(r.life, r.receiver.meters["tokens"], account.Event{
+			Identifier: "by-hand", Customer: "cus_acme", Value: "5000", Time: r.rows[1].Start.Std(), Dimensions: map[string]string{"type": "small"},
+		}))
+		time.Sleep(time.Minute)
+		r.restartWith(usualMapping + answer + settled)
+		r.expect("tokens", "5100")
+
+		r.restore(nil)
+		r.bill("acme", tokens("small", 5000))
+		r.restartWith(usualMapping + settled + as("send_differences", r.recover(usualMapping+settled)))
+		r.settle()
+		var hidden error
+		if got := r.fake.Invoiced("cus_acme", "tokens").RatString(); got != "10100" && len(r.listed()) == 0 {
+			r.expect("tokens", "5100")
+			hidden = errors.New("the last 5,000 tokens are neither invoiced nor listed")
+		}
+		testkit.KnownBug(r.t, 2328, hidden)
+	})
 }
 
 func TestAQueuedDifferenceThatWasSettledIsDeductedOnce(t *testing.T) {
