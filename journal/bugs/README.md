@@ -820,6 +820,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2328](bug-2328-a-correction-by-hand-is-undone.md) | A difference that was corrected in the meter and settled was undone | Open |
 | [2329](bug-2329-a-difference-crosses-a-trial.md) | A difference was moved out of a free trial, or into one | `TestADifferenceThatMayBeOfAFreeTrialIsOnlyListed` |
 | [2330](bug-2330-a-queued-difference-is-deducted-twice.md) | A queued difference that was settled was deducted twice | `TestAQueuedDifferenceThatWasSettledIsDeductedOnce` |
+| [2331](bug-2331-a-paused-trial-is-charged-after-a-lost-state.md) | After a lost state, a trial that ended in a pause is charged (open) | Open |
+| [2332](bug-2332-a-settled-unproven-total-is-asked-for-again.md) | A settled `unproven` total is asked for again (open) | Open |
+| [2333](bug-2333-a-slow-outage-shrinks-a-webhooks-batches.md) | An outage with slow errors shrinks a webhook's batches to one row (open) | Open |
 | [2350](bug-2350-another-users-rerun-saved-twice.md) | Another user's rerun of an interrupted append saved events twice | `TestAnotherUsersRerunOfAnInterruptedAppendSavesEachEventOnce` |
 | [2351](bug-2351-a-disk-in-memory-passed.md) | A disk in memory passed for a disk | `TestADeviceInMemoryIsFoundUnderOtherDevices` |
 | [2352](bug-2352-a-container-had-no-witness.md) | In a container, a rolled-back journal lost events in silence | `TestP1AJournalWhoseDefaultWitnessesDoNotLastIsRefused` |
