@@ -732,6 +732,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2121](bug-2121-live-usage-claimed-a-time-that-it-had-not-read.md) | Live usage claimed a time that it had not read | `TestBug2121LiveUsageDoesNotPassTheReadingOfTheLastPage` |
 | [2122](bug-2122-a-test-of-packing-assumed-no-election.md) | A test of packing assumed that no election comes | `TestTwoReplicasTakeWhatTheThirdHasPacked` |
 | [2123](bug-2123-the-test-of-freezes-outruns-a-slow-preview.md) | Under the race detector, the test of freezes outruns its previews | `TestBug1133AStandbyGoesOnInWhicheverTransactionTheLeaderFreezes` |
+| [2124](bug-2124-a-test-missed-unfinished-volumes.md) | A test missed unfinished volumes until its store was full | `TestP2CursorsOutlastPackingIntoVolumesAndKillsMeanwhile` |
 | [2200](bug-2200-an-outage-dropped-the-yes-after-a-no.md) | An outage dropped the yes after a no | In its entry |
 | [2201](bug-2201-an-alive-that-always-says-yes-revived-the-dead.md) | An `Alive` that always says yes revived the dead | In its entry |
 | [2202](bug-2202-an-early-reply-ended-a-node-process.md) | An early reply ended a Node process | In its entry |

@@ -65,6 +65,16 @@ func (r *replica) awaitVolumes(n int) (paths []string) {
 	return paths
 }
 
+// awaitUnfinishedVolume looks often. A volume may be unfinished only briefly, and the store has room for few.
+func (r *replica) awaitUnfinishedVolume() {
+	r.Helper()
+	for ctx := testkit.Context(r); len(r.volumes(false)) == 0; time.Sleep(time.Millisecond) {
+		if ctx.Err() != nil {
+			r.Fatal("gave up waiting for a volume to be begun, with", r.segments())
+		}
+	}
+}
+
 // firstEntry returns the index that a file of the log is named for.
 func firstEntry(path string) uint64 {
 	return testkit.Must(strconv.ParseUint(filepath.Base(path)[:16], 16, 64))
@@ -138,7 +148,7 @@ func TestP2CursorsOutlastPackingIntoVolumesAndKillsMeanwhile(t *testing.T) {
 		t.Fatalf("the cursor %v is not inside an entry", page.Cursor)
 	}
 	for _, r := range slices.Concat(l.replicas, l.replicas) {
-		testkit.Eventually(l, "a volume to be begun", func() bool { return len(r.volumes(false)) > 0 })
+		r.awaitUnfinishedVolume()
 		r.kill()
 		r.start()
 		l.roles()
