@@ -154,8 +154,6 @@ func (j *Journal) Refusal() error {
 		return cell.Errorf(cell.NotEnrolled, "host %s has not enrolled yet: it must reach the store once before it can save events", j.state.Host)
 	case j.AcksLanded() && j.Level() < level.Tracked:
 		return j.errAckNeedsLevel()
-	case j.pausedForJam():
-		return cell.Errorf(cell.Unavailable, "nothing was saved: the journal is moving its backlog to a new epoch, since the store is short of room")
 	case disk.IsFull(j.unsettled):
 		return errFull(j.unsettled)
 	case j.unsettled != nil:

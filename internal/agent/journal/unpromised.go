@@ -57,8 +57,3 @@ func (j *Journal) carryPinned() {
 		j.pinned = j.assigned
 	}
 }
-
-// pausedForJam reports whether an epoch has been asked for that would break what an append or a hold promised now.
-func (j *Journal) pausedForJam() bool {
-	return j.state.Next != nil && j.state.Next.EndsJam && (!j.AcksLanded() || j.granting.table.AllFrom() == grants.Never)
-}

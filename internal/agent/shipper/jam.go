@@ -1,6 +1,7 @@
 package shipper
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -42,7 +43,12 @@ func (s *Shipper) leaveJam(jam *wire.Jam, st *wire.Standing, now clock.Now) (boo
 		s.state, s.stall = stalled, stall{detail: "it waits for holds and retries before it moves its late events", until: now.Boot + floorRetry}
 		return true, nil
 	}
-	return true, s.branchWith(errJammed, func(next *journal.Enrolment) { next.Least, next.EndsJam = to, true })
+	return true, s.branchWith(errJammed, func(next *journal.Enrolment) {
+		next.Least, next.EndsJam = to, true
+		if s.own.State().Seal == nil { // appends and holds go on meanwhile, and get no time below the floor
+			next.KeepFrom = min(cmp.Or(next.KeepFrom, floor), floor)
+		}
+	})
 }
 
 // pastJam returns the time to which the events after landed may be moved, or Unset. An event that was saved on time

@@ -11,9 +11,9 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/grants"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -197,9 +197,17 @@ func (m *machine) holdLong() string {
 	return testkit.Must(m.j.Hold(journal.MaxHoldTTL, m.now())).Token
 }
 
-// The new epoch starts at the frontier, which may pass whatever the host saves while it waits for that epoch.
-func TestBug2421AHostPromisesNothingWhileItLeavesAJam(t *testing.T) {
+// A new epoch starts at the frontier, which can pass whatever the host saves while it waits for that epoch.
+func TestBug2425AHostSavesAndKeepsItsPromisesWhileItLeavesAJam(t *testing.T) {
 	t.Parallel()
+	for _, enrolled := range []bool{false, true} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint("enrolled=", enrolled, "/restarts=", restarts), func(t *testing.T) { saveWhileLeavingJam(t, enrolled, restarts) })
+		}
+	}
+}
+
+func saveWhileLeavingJam(t *testing.T, enrolled, restarts bool) {
 	w, _, m := newSmallWorld(t, 0, false, true)
 	m.cut = true
 	for range 60 {
@@ -207,21 +215,40 @@ func TestBug2421AHostPromisesNothingWhileItLeavesAJam(t *testing.T) {
 		w.runSmall(time.Second)
 	}
 	m.cut = false
-	for m.j.GrantTable().From("t") == grants.Never {
-		w.runSmall(LiveEvery)
+	for end := w.elapsed + time.Minute; m.j.State().Next == nil; w.runSmall(LiveEvery) {
+		if w.elapsed > end {
+			t.Fatal("the host never asked for a new epoch")
+		}
 	}
-	m.cut = true
-	next := testkit.Must(m.s.plan())
-	next.EndsJam = true
-	if err := m.j.Prepare(next); err != nil {
-		t.Fatal(err)
+	if enrolled { // and the welcome is lost
+		m.session = w.store.core.Open(m.s.Connect(m.now()).Hello.Hello, "h", func(*wire.Down) {}, w.store.clock())
+		w.store.hurry(4 * time.Millisecond)
 	}
-	m.reboot()
-	_, err := m.j.Append([]event.Event{{Type: event.Usage, Tenant: "t"}}, make([]dedupe.Saved, 1), m.now())
-	if cell.CodeOf(err) != cell.Unavailable {
-		t.Fatalf("an append got %v", err)
+	if epochs := len(w.store.ledger().Epochs(m.host)); !m.j.State().Next.EndsJam || (epochs == 2) != enrolled {
+		t.Fatalf("the host has %d epochs, and asks for %+v", epochs, m.j.State().Next)
 	}
-	testkit.KnownBug(t, 2425, err)
+
+	m.cut, w.store.space = true, 1<<40
+	if restarts {
+		m.fs.Kill()
+		m.open()
+	}
+	token := m.holdLong()
+	w.run(3 * time.Second)
+	names := append(m.save(1), m.stamp(1, func(e *event.Event) { e.Hold = token })()...)
+	if len(names) != 2 || m.j.GrantTable().From("t") == grants.Never {
+		t.Fatalf("the host saved %v, under the grants %+v", names, m.j.Grants())
+	}
+	w.run(10 * time.Second)
+	m.cut = false
+	w.run(30 * time.Second)
+	w.wantAllLanded()
+	w.wantCurrentWatermark()
+	for _, name := range names {
+		if got := w.store.landed[name]; got.Time != w.saved[name].Time {
+			t.Errorf("%s was saved as %+v, and landed at %v", name, w.saved[name], got.Time)
+		}
+	}
 }
 
 func TestAQuietHostsLateEventLetsAnothersBacklogDrain(t *testing.T) {

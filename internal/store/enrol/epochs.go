@@ -46,7 +46,7 @@ func (a *admission) checkPlan() error {
 		why = errors.New("the cell has been recovered since the new epoch was planned")
 	case len(c.table.Find(a.landed)) > 0:
 		why = errors.New("another copy of the journal has landed events that the new epoch was to carry")
-	case plan.KeepFrom != 0 && a.draft.Head.Watermark() > event.Time(plan.KeepFrom):
+	case plan.KeepFrom != 0 && a.presentFloor() > event.Time(plan.KeepFrom):
 		why = errors.New("the watermark has passed events that must keep their times")
 	default:
 		return nil
@@ -109,12 +109,16 @@ func (a *admission) recreateForgotten() error {
 }
 
 func (a *admission) enrolPresent() (err error) {
-	floor := max(a.draft.Head.Floor(), a.firstBound())
-	if a.hello.Plan.GetKeepTimes() {
-		floor = max(a.draft.Head.Watermark(), a.draft.Head.Frontier(a.draft.Cell.Window))
-	}
-	a.present.producer, err = a.draft.Enrol(a.notice(a.present, a.freeEpoch(), floor))
+	a.present.producer, err = a.draft.Enrol(a.notice(a.present, a.freeEpoch(), a.presentFloor()))
 	return err
+}
+
+// presentFloor is where the epoch that the journal asks for would start.
+func (a *admission) presentFloor() event.Time {
+	if a.hello.Plan.GetKeepTimes() {
+		return max(a.draft.Head.Watermark(), a.draft.Head.Frontier(a.draft.Cell.Window))
+	}
+	return max(a.draft.Head.Floor(), a.firstBound())
 }
 
 // firstBound is the bound that a journal which begins with no events would send as soon as it was welcomed, or Unset.

@@ -112,7 +112,7 @@ type Plan struct {
 	// In a recovered cell, the carried events that were billed Keep their times, and the rest move up to Least.
 	Keep      runs.Ranges `json:"keep,omitzero"`
 	Least     event.Time  `json:"least,omitzero"`
-	KeepFrom  event.Time  `json:"keep_from,omitzero"`  // the earliest time in Keep
+	KeepFrom  event.Time  `json:"keep_from,omitzero"`  // if set, the epoch may start no later
 	KeepTimes bool        `json:"keep_times,omitzero"` // the epoch starts at the watermark, however low
 
 	// EndsJam says that the epoch moves late events up to Least, so that a small store can seal a window.
