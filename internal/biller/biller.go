@@ -136,7 +136,8 @@ type biller struct {
 	positions []chan cell.Cursor // the latest cursor to register with each
 	window    time.Duration
 
-	loggedDrops sync.Map // by slot
+	loggedDrops  sync.Map // by slot
+	dropsChecked bool     // whether checkStillDropped has passed, with no cell awaited
 
 	failedAfter event.Time    // see closing.retryForUnkept
 	hasRival    bool          // whether another biller has ever overtaken this one

@@ -64,18 +64,21 @@ func (r *rollCall) take(n named) error {
 }
 
 // lacksOnlyDropped reports whether the sources that have been silent for a while can all be cells that were dropped, or are lost.
-func (r *rollCall) lacksOnlyDropped(pin billdb.Pin, lost []string) bool {
+// It also names those of them that may have been resumed.
+func (b *biller) lacksOnlyDropped(pin billdb.Pin) (only bool, doubtful []string) {
 	dropped := 0
 	for _, c := range pin.Cells {
-		if r.find(c.ID) >= 0 {
+		if b.roll.find(c.ID) >= 0 {
 			continue
 		}
-		if !c.Dropped() && !slices.Contains(lost, c.Name) {
-			return false
+		if !c.Dropped() && !b.isToBeLost(c) {
+			return false, nil
 		}
-		dropped++
+		if dropped++; b.mayHaveBeenResumed(c) {
+			doubtful = append(doubtful, c.Name)
+		}
 	}
-	return len(r.heard) > 0 && r.silent() <= dropped && time.Since(r.began) > cellPatience
+	return len(b.roll.heard) > 0 && b.roll.silent() <= dropped && time.Since(b.roll.began) > cellPatience, doubtful
 }
 
 // awaitCell returns the answer of the source with that number, from 0.
@@ -96,7 +99,7 @@ func (b *biller) awaitCell(ctx context.Context, s source, i int) named {
 
 // hear waits for every source that the database may need.
 func (b *biller) hear(ctx context.Context) error {
-	for b.roll.silent() > 0 {
+	for warnedAt := (time.Time{}); b.roll.silent() > 0; {
 		select {
 		case n := <-b.roll.answers:
 			if err := b.roll.take(n); err != nil {
@@ -115,8 +118,13 @@ func (b *biller) hear(ctx context.Context) error {
 		}
 		awaited := slices.ContainsFunc(b.AddCells, func(name string) bool { return !b.roll.hasName(name) && !droppedByName(pin, name) })
 		awaited = awaited || slices.ContainsFunc(b.ResumeCells, func(name string) bool { return !b.roll.hasName(name) })
-		if !awaited && (b.roll.lacksOnlyDropped(pin, b.LostCells) || b.mayStartWithout(pin)) {
+		onlyDropped, doubtful := b.lacksOnlyDropped(pin)
+		if b.roll.silent() == 0 || !awaited && (onlyDropped && len(doubtful) == 0 || b.mayStartWithout(pin)) {
 			break
+		}
+		if onlyDropped && !awaited && time.Since(warnedAt) > time.Minute {
+			warnedAt = time.Now()
+			b.warnOfSilentDropped(doubtful...)
 		}
 	}
 	return nil

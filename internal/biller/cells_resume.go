@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -35,14 +37,29 @@ func (b *biller) checkResumed() error {
 	return nil
 }
 
-// checkStillDropped refuses to close the window of a dropped cell's first new event. A database that has lost
-// the commit which resumed the cell, as in a restore, could then never bill it.
+// mayHaveBeenResumed reports whether only the cell itself can show that it is still dropped. A database that has lost
+// the commit which resumed it, as in a restore, has no trace of that.
+func (b *biller) mayHaveBeenResumed(c billdb.Cell) bool {
+	return c.Dropped() && !c.Lost && !slices.Contains(b.DropCells, c.Name)
+}
+
+func (b *biller) warnOfSilentDropped(names ...string) {
+	b.Log.Warn("no window closes while a --store is silent that may be a dropped cell, since a restored database forgets --resume-cell; "+
+		"if its cell is gone for good, take out that --store", "dropped", strings.Join(names, ","))
+}
+
+// checkStillDropped refuses to close the window of a dropped cell's first new event, which could then never be billed.
+// It waits for the cell at the start, and once the database has lost commits. At other times the cell may have been shut down.
 func (b *biller) checkStillDropped(ctx context.Context) error {
 	for slot, c := range b.pin.Cells {
 		if !c.Dropped() || c.Lost || b.roll.find(c.ID) < 0 {
 			continue
 		}
-		tail, err := b.readTail(ctx, slot, c.Until)
+		closed, err := query(ctx, b, b.db.Closed)
+		if err != nil {
+			return err
+		}
+		tail, err := b.readDropped(ctx, slot, b.mayHaveBeenResumed(c) && (!b.dropsChecked || closed.Commit < b.lastCommit))
 		if err != nil {
 			return err
 		}
@@ -55,7 +72,19 @@ func (b *biller) checkStillDropped(ctx context.Context) error {
 				"start once with --resume-cell %[1]s, or take out its --store if another database bills it", c.Name, tail.first)
 		}
 	}
+	b.dropsChecked = !b.awaitsCell()
 	return nil
+}
+
+// readDropped reads a cell from its drop on. Unless it is to wait, it takes silence for the end.
+func (b *biller) readDropped(ctx context.Context, slot int, wait bool) (logTail, error) {
+	c := b.pin.Cells[slot]
+	if wait {
+		defer func(dropped source) { b.sources[slot] = dropped }(b.sources[slot])
+		b.sources[slot] = b.roll.heard[b.roll.find(c.ID)].source
+		defer time.AfterFunc(cellPatience, func() { b.warnOfSilentDropped(c.Name) }).Stop()
+	}
+	return b.readTail(ctx, slot, c.Until)
 }
 
 // resumeCell has the database bill a dropped cell again. It returns nil also if another biller has changed the cells meanwhile.

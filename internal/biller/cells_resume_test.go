@@ -1,8 +1,9 @@
 package biller
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -95,20 +96,39 @@ func TestBug2280ACellIsNotResumedPastALossOrDeletedEvents(t *testing.T) {
 	}
 }
 
+// lateToRead is a cell that says who it is, and is then away for a while.
+type lateToRead late
+
+func (c lateToRead) each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error {
+	select {
+	case <-c.back:
+		return c.source.each(ctx, options, visit)
+	case <-time.After(cmp.Or(options.GiveUp, time.Hour)):
+		return errAwaited
+	}
+}
+
 func TestBug2281ARestoreWaitsForAResumedCellThatIsSlowToAnswer(t *testing.T) {
 	t.Parallel()
-	var wrong error
-	synctest.Test(t, func(t *testing.T) {
-		config, cells, back := withSecondDropped(t), cellsOf(leaseInSecond("; 1/a 70 reap at=400"), 3), make(chan struct{})
-		time.AfterFunc(2*cellPatience, func() { close(back) })
-		ctx, stop := context.WithTimeout(t.Context(), 4*cellPatience)
-		defer stop()
-		err := run(ctx, config, []source{cells[0], late{cells[1], back}})
-		if closed := testkit.Must(openDB(t, config.DB).ClosedThrough(t.Context())); ctx.Err() != nil && closed > minute(6) {
-			wrong = errors.New("the window of the reap has closed without it")
-		} else if !strings.Contains(err.Error(), "--resume-cell") {
-			t.Fatal(err)
-		}
-	})
-	testkit.KnownBug(t, 2281, wrong)
+	for _, saysWhoItIs := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			config, cells, back := withSecondDropped(t), cellsOf(leaseInSecond("; 1/a 70 reap at=400"), 3), make(chan struct{})
+			time.AfterFunc(2*cellPatience, func() { close(back) })
+			ctx, stop := context.WithTimeout(t.Context(), 4*cellPatience)
+			defer stop()
+			var slow source = late{cells[1], back}
+			if saysWhoItIs {
+				slow = lateToRead{cells[1], back}
+			}
+			var said member
+			config.Log = slog.New(slog.NewTextHandler(&said, nil))
+			err := run(ctx, config, []source{cells[0], slow})
+			if closed := testkit.Must(openDB(t, config.DB).ClosedThrough(t.Context())); closed > minute(6) {
+				t.Errorf("with %T, the window of the reap has closed without it", slow)
+			}
+			if !strings.Contains(err.Error(), "--resume-cell") || !said.hasLogged("dropped="+second) {
+				t.Errorf("with %T it gives %v, and %s", slow, err, said.story())
+			}
+		})
+	}
 }

@@ -1,15 +1,15 @@
-# Bug 2281: a restore forgets a resumed cell that is slow to answer
-
-This bug is open.
+# Bug 2281: a restore forgot a resumed cell that was slow to answer
 
 **Found by** a model that tested the fix of [bug 2276](bug-2276-a-restore-forgot-a-resumed-cell.md) from outside.
 
-**Shows.** A backup from before `--resume-cell` is restored, and that cell does not answer in the biller's first 5 s. The missing windows close without it: 100 units became 0.
+**Showed.** A backup from before `--resume-cell` was restored, and that cell did not answer in the biller's first 5 s. The missing windows closed without it: 100 units became 0.
 
-**Cause.** A biller does not wait for a dropped cell, which may have been shut down. The restored database has no trace of the resumption.
+**Cause.** The restored database has no trace of the resumption, and the biller took 5 s of silence for proof that the cell was shut down. It did so twice: when it asked who the cell was, and when it read its log.
 
-**What was weighed.** No fix was tried. Waiting for every cell that a `--store` names would mend it. But that would stop the bills of a fleet that has shut a dropped cell down and kept its `store` line, which release 0.4.0 allows.
+**Fix.** At its start the biller waits for every `--store` that may be a dropped cell, and logs why. It also waits for that cell's log once its database has lost commits. Only `--drop-cell` excuses a silent cell, since a resumption needs that flag taken out.
 
-**Way round.** Give `--resume-cell` at the first start after such a restore. The biller then waits for that cell.
+**Cost.** A biller that keeps the `store` line of a cell that is shut down, against the manual's advice, closes nothing after a restart until the line is removed.
 
-**Test.** `TestBug2281ARestoreWaitsForAResumedCellThatIsSlowToAnswer` expects the failure.
+**What it cannot see.** A cell that no `--store` names, or a silent one that `--drop-cell` names again. The manual says how to start after such a restore.
+
+**Test.** `TestBug2281ARestoreWaitsForAResumedCellThatIsSlowToAnswer`. The last step of `TestP7CellsAreAddedAndDroppedUnderLoadByBillersThatAreKilled` required the old guess, and now gives `--drop-cell`.

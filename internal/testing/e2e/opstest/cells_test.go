@@ -229,8 +229,8 @@ func TestP7CellsAreAddedAndDroppedUnderLoadByBillersThatAreKilled(t *testing.T) 
 		awaitBilled("held")
 		stopBillers()
 
-		// A dropped cell that is still named, and dead, keeps no biller from starting.
-		a.start("tally", "--db", db, "--store", a.store+";"+b.store+";"+fresher.store)
+		// A dropped cell that is still named, and dead, holds up no biller that is told to drop it.
+		a.start("tally", "--db", db, "--store", a.store+";"+b.store+";"+fresher.store, "--drop-cell", "b")
 		awaitBilled("held")
 		c.checkBills(db)
 	})
