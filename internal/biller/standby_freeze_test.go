@@ -43,17 +43,32 @@ func (m *member) story() string {
 	return fmt.Sprintf("knows windows closed through %v:\n%s", event.Time(m.known.Load()), strings.Join(lines, ""))
 }
 
-// sealUntil seals a few windows a second. It gives up before any timeout of PostgreSQL's can have helped.
-func (p *pair) sealUntil(t *testing.T, what string, holds func() bool) {
+func (p *pair) seal() {
+	p.sealed = p.sealed.Add(time.Minute)
+	p.leader.allow(p.sealed)
+	p.standby.allow(p.sealed)
+}
+
+// await gives up before any timeout of PostgreSQL's can have helped.
+func (p *pair) await(t *testing.T, what string, holds func() bool) {
 	t.Helper()
 	for began := time.Now(); !holds(); time.Sleep(300 * time.Millisecond) {
 		if time.Since(began) > 20*time.Second {
 			t.Fatalf("gave up waiting for %s, with %v sealed\nthe leader %s\nthe standby %s", what, p.sealed, p.leader.story(), p.standby.story())
 		}
-		p.sealed = p.sealed.Add(time.Minute)
-		p.leader.allow(p.sealed)
-		p.standby.allow(p.sealed)
 	}
+}
+
+// sealUntil seals a few windows a second.
+func (p *pair) sealUntil(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	p.await(t, what, func() bool {
+		if holds() {
+			return true
+		}
+		p.seal()
+		return false
+	})
 }
 
 func TestBug1133AStandbyGoesOnInWhicheverTransactionTheLeaderFreezes(t *testing.T) {
@@ -101,14 +116,23 @@ func testFreeze(t *testing.T, dsn string, f *freezer) event.Time {
 	defer thaw()
 	p := startPair(t, shortLivesFor(200), sendingBy(t, dsn, f.newSender), dsn)
 	db := openDB(t, dsn)
+	// The window stays open meanwhile, since one that closes during its preview rightly gets no provisional rows.
 	awaitDrafts := func() {
 		t.Helper()
 		old := testkit.Must(db.ProvisionalThrough(t.Context()))
-		p.sealUntil(t, "new provisional rows", func() bool { return testkit.Must(db.ProvisionalThrough(t.Context())) > old })
+		for p.seal(); p.sealed < old; {
+			p.seal()
+		}
+		p.await(t, "provisional rows of the open window", func() bool { return testkit.Must(db.ProvisionalThrough(t.Context())) > p.sealed })
 	}
 	awaitDrafts()
 	f.armed.Store(true)
-	p.sealUntil(t, "the freeze", f.frozen.Load)
+	if strings.HasSuffix(f.statement, "drafts") {
+		p.seal()
+		p.await(t, "the freeze", f.frozen.Load)
+	} else {
+		p.sealUntil(t, "the freeze", f.frozen.Load)
+	}
 	p.sealUntil(t, "the takeover", func() bool { return p.standby.takeovers.Load() > 0 })
 	awaitDrafts()
 	p.standby.await(t, p.sealed)
