@@ -88,6 +88,7 @@ type dialect struct {
 	ownSince3    string // what format 4 adds in this database alone
 	ownSince4    string // likewise for format 5
 	writeOptions *sql.TxOptions
+	beginRead    string // only a biller runs it
 	beginWrite   string
 	breakLock    string // ends the session of a biller that has stopped in the middle of a statement
 	insertInto   string
@@ -132,9 +133,9 @@ var (
 			WHERE nspname = current_schema() AND relname = 'biller'`,
 		// Whatever the server's default, a writer that has waited for a lock must see what its rival committed.
 		writeOptions: &sql.TxOptions{Isolation: sql.LevelReadCommitted},
-		// A biller that freezes inside a transaction must not keep its locks from a standby, and a
-		// server that is set to acknowledge commits early must not lose a closed window.
-		beginWrite: `SELECT set_config('idle_in_transaction_session_timeout', '30s', true),
+		beginRead:    endIfFrozen,
+		// A server that is set to acknowledge commits early must not lose a closed window.
+		beginWrite: endIfFrozen + `,
 			set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)`,
 		// None of the server's timeouts covers a statement that has been sent in part.
 		breakLock: `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
@@ -151,6 +152,10 @@ var (
 		largestSheet: 16 << 10,
 	}
 )
+
+// endIfFrozen has PostgreSQL end the transaction of a biller that freezes inside it. A write would keep its locks from a standby.
+// A read would keep them from an upgrade, and keep every row that is deleted meanwhile from being vacuumed.
+const endIfFrozen = "SELECT set_config('idle_in_transaction_session_timeout', '30s', true)"
 
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.
 func (db *DB) createSchema(ctx context.Context, tx *transaction) error {

@@ -151,6 +151,8 @@ func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*t
 	}
 	if options != snapshot && db.beginWrite != "" {
 		_, err = tx.ExecContext(ctx, db.beginWrite)
+	} else if db.writes && db.beginRead != "" {
+		_, err = tx.ExecContext(ctx, db.beginRead)
 	}
 	if err == nil {
 		err = work(tx)

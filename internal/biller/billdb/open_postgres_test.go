@@ -2,6 +2,7 @@ package billdb
 
 import (
 	"context"
+	"database/sql"
 	"fmt"
 	"net"
 	"os"
@@ -39,6 +40,22 @@ func TestAReadOnlySessionIsNotKept(t *testing.T) {
 	})
 	testkit.Must(admin.Exec(t.Context(), "ALTER DATABASE postgres RESET default_transaction_read_only"))
 	testkit.Check(t, write())
+}
+
+func TestBug2283PostgreSQLEndsEachTransactionThatABillerFreezesIn(t *testing.T) {
+	t.Parallel()
+	_, url := billingtest.Postgres(t)
+	db := testkit.Must(Open(t.Context(), url))
+	defer db.Close()
+	for kind, options := range map[string]*sql.TxOptions{"read": snapshot, "write": nil} {
+		var timeout string
+		testkit.Check(t, db.transact(t.Context(), options, func(tx *transaction) error {
+			return tx.QueryRowContext(t.Context(), "SHOW idle_in_transaction_session_timeout").Scan(&timeout)
+		}))
+		if timeout != "30s" {
+			t.Errorf("the timeout of a %s is %s", kind, timeout)
+		}
+	}
 }
 
 func TestAStandbyEndsABillerThatFrozeInTheMiddleOfItsRows(t *testing.T) {
