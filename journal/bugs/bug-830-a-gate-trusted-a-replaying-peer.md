@@ -4,6 +4,6 @@
 
 **Cause.** A peer that restarts from an earlier checkpoint names the old voters in its hello until it has replayed the change. Its report counted.
 
-**Fix.** The hello says that the sender is replaying, and such a report does not count. A peer of release 0.3 does not say so.
+**Fix.** The hello says that the sender is replaying, and such a report does not count. A peer of release 0.3 does not say so: see bug 2426.
 
 **Test.** `TestP1AnOldDiskWaitsForAPeerThatHasYetToReplayASwap` sets that peer's state by hand, and fails without the fix.

@@ -156,6 +156,15 @@ func TestAnOperatorMakesASpareAnOrdinaryVoterOrRemovesIt(t *testing.T) {
 // The leader and the spare commit entries that a voter lacks. The leader then gets its disk from before the swap, and the
 // dead voter returns. The restarted voter has yet to replay the swap, so all three name the old voters.
 func TestP1AnOldDiskWaitsForAPeerThatHasYetToReplayASwap(t *testing.T) {
+	waitForReplayingPeer(t, func(*peermsg.Hello) {})
+}
+
+func TestBug2426AnOldDiskWaitsForAReplayingPeerOfAnEarlierRelease(t *testing.T) {
+	waitForReplayingPeer(t, func(h *peermsg.Hello) { h.Replaying = false; h.Level = 0 })
+}
+
+// asSent changes each hello of that peer.
+func waitForReplayingPeer(t *testing.T, asSent func(*peermsg.Hello)) {
 	c := newClusterWithSpares(t, 7, 1, quickSwap)
 	old, laggard, dead := c.roles()
 	spare, image, before := c.nodes[3], old.disk.Clone(), old.members
@@ -171,7 +180,12 @@ func TestP1AnOldDiskWaitsForAPeerThatHasYetToReplayASwap(t *testing.T) {
 	// This is the laggard's state between a start from a checkpoint before the swap, and the end of a slow replay.
 	after, commit := laggard.roster, laggard.commit
 	laggard.roster, laggard.commit = before, laggard.applied.Index+1
-	c.loses = func(_ *node, m *peermsg.Message) bool { return m.Kind != record.Hello }
+	c.loses = func(_ *node, m *peermsg.Message) bool {
+		if m.Kind == record.Hello && m.Hello.Replaying {
+			asSent(m.Hello)
+		}
+		return m.Kind != record.Hello
+	}
 	old.start()
 	dead.start()
 	if c.runFor(5 * time.Second); old.gate == nil {
