@@ -430,6 +430,7 @@ paths:
                 properties:
                   windows: {type: array, items: {$ref: "#/components/schemas/Manifest"}}
                   watermark: {$ref: "#/components/schemas/Time"}
+                  resealed: {type: string, format: date-time, description: "If present, the start of the first window in the page's range that was sealed again after a recovery. It may be empty, and so not listed."}
                   next: {type: string, format: date-time, description: "If present, the `from` with which to ask for the rest."}
         default: {$ref: "#/components/responses/Error"}
   /v1/windows/{start}:

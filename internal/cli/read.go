@@ -66,6 +66,9 @@ func (r *readCmd) Run(ctx context.Context, c *console) error {
 		job.options = reader.StreamOptions{From: m.FromCursor, Until: m.ToCursor, GiveUp: options.GiveUp}
 	} else if r.From+r.To != event.Unset {
 		job.gaps = newReadGaps(filter)
+		if !r.Resealed {
+			job.checkLife = func() error { return r.refuseResealed(ctx, client) }
+		}
 		if r.Cursor == "" {
 			if job.options.From, err = r.surveyRange(ctx, client, status.Window(), job.gaps); err != nil {
 				return err
@@ -142,8 +145,6 @@ func (r *readCmd) surveyRange(ctx context.Context, client *reader.Client, window
 		return nil
 	})
 	switch {
-	case err == nil && r.From != event.Unset && !r.Resealed:
-		return first, r.refuseResealed(ctx, client, r.From.Window(window))
 	case cell.CodeOf(err) != cell.CursorExpired:
 		return first, err
 	case r.From == event.Unset:
@@ -176,14 +177,26 @@ func (r *readCmd) sealedWindow(ctx context.Context, client *reader.Client, start
 	}
 }
 
-// refuseResealed asks for one window, since a list leaves out those that are empty. The read itself reports any other failure.
-func (r *readCmd) refuseResealed(ctx context.Context, client *reader.Client, start event.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
-	defer cancel()
-	if _, err := client.Window(ctx, start); cell.CodeOf(err) == cell.Resealed {
-		return errResealed(start)
+// refuseResealed fails if a retained window of the range has been sealed again.
+func (r *readCmd) refuseResealed(ctx context.Context, client *reader.Client) error {
+	for from := r.From; ; {
+		asking, cancel := context.WithTimeout(ctx, r.Timeout)
+		page, err := client.WindowsPage(asking, from, r.To)
+		cancel()
+		switch {
+		case cell.CodeOf(err) == cell.CursorExpired && from != event.Unset: // a read from a cursor can outlast the range's start
+			from = event.Unset
+		case cell.CodeOf(err) == cell.Unavailable && r.Follow && clock.Sleep(ctx, time.Second):
+		case err != nil:
+			return cmp.Or(context.Cause(ctx), err)
+		case page.Resealed != event.Unset:
+			return errResealed(page.Resealed)
+		case page.More(r.To):
+			from = page.Next
+		default:
+			return nil
+		}
 	}
-	return nil
 }
 
 func errResealed(start event.Time) error {
@@ -202,7 +215,10 @@ type readJob struct {
 	progress bool
 	window   *cell.Manifest
 	gaps     *readGaps // nil without --from or --to
+	// checkLife, if set, comes before the first page of each life of the cell.
+	checkLife func() error
 
+	checked   uint64 // the life that checkLife last passed
 	batches   []export.Batch
 	tally     event.Tally // of the window
 	cursor    cell.Cursor
@@ -240,6 +256,12 @@ func (j *readJob) run(ctx context.Context) error {
 }
 
 func (j *readJob) take(p *reader.Page) error {
+	if j.checkLife != nil && p.Cursor.Life != j.checked {
+		if err := j.checkLife(); err != nil {
+			return err
+		}
+		j.checked = p.Cursor.Life
+	}
 	if j.window != nil {
 		j.tally.Add(p.Tally(j.window))
 	}

@@ -2,8 +2,6 @@ package cli
 
 import (
 	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -18,7 +16,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // askReplica runs a command against r, and checks its exit status and what it says on stderr.
@@ -181,12 +178,10 @@ func TestARangeThatReachesAnEmptyResealedWindowIsRefused(t *testing.T) {
 	log.Add(&wire.Entry{WatermarkBefore: int64(second), Watermark: end, SealedBefore: end})
 	r := log.Serve(t, 1, link.Options{})[0]
 	askReplica(t, r, 1, "read it with --resealed", "read", "--window", second.String())
-	var said strings.Builder
-	var wrong error
-	if Main(t.Context(), []string{"read", "--from", feedtest.Origin.String(), "--store", r.Addr}, nil, io.Discard, &said) == 0 {
-		wrong = errors.New("the range was read without --resealed")
-	} else if !strings.Contains(said.String(), "read it with --resealed") {
-		t.Fatal(&said)
-	}
-	testkit.KnownBug(t, 2419, wrong)
+	from, cursor := feedtest.Origin.String(), cell.Cursor{Cell: feedtest.CellID, Life: feedtest.Life, Index: 1}.String()
+	askReplica(t, r, 1, "read it with --resealed", "read", "--from", from)
+	askReplica(t, r, 1, "read it with --resealed", "read", "--from", from, "--cursor", cursor)
+	askReplica(t, r, 0, "Wrote", "read", "--from", from, "--to", second.String(), "--cursor", cursor)
+	askReplica(t, r, 0, "Wrote", "read", "--from", second.Add(feedtest.Window).String())
+	askReplica(t, r, 0, "Wrote", "read", "--from", from, "--resealed")
 }

@@ -8,8 +8,8 @@
 
 **Fix.** Such a range is refused without `--resealed`.
 
-**What is left.** A cell does not list a window that has no events and no loss, so such a window is noticed only if it is the range's first. A read that goes on from `--cursor` is not checked, and neither is a window that is resealed while the command runs.
+**Second fix.** A list of windows leaves out the empty ones, so it now also names the first resealed window of its range. The command asks for that before the first page of each life of the cell, which covers a read from `--cursor` and a recovery during the read.
 
-**Cost.** A search across a recovery needs the flag.
+**Cost.** A search across a recovery needs the flag. A range's windows are listed twice. A replica of release 0.4.0 names only the resealed windows that it lists.
 
-**Test.** `TestAResealedWindowIsReadOnlyOnRequest` and `TestBug2419ARangeThatReachesAResealedWindowIsRefused`. `TestARangeThatReachesAnEmptyResealedWindowIsRefused` expects the failure that is left.
+**Test.** `TestAResealedWindowIsReadOnlyOnRequest` and `TestBug2419ARangeThatReachesAResealedWindowIsRefused`. `TestARangeThatReachesAnEmptyResealedWindowIsRefused` fails without the second fix. No test has a recovery during the read.

@@ -129,6 +129,10 @@ func listSealed(ctx context.Context, src Source, id Identity, list *cell.Windows
 				list.Windows = append(list.Windows, m)
 			}
 		}
+		first := max(from, event.Time(s.WatermarkBefore).Window(id.Window), event.Unset.Add(id.Window))
+		if first < to && first.Add(id.Window) <= event.Time(min(s.Watermark, s.SealedBefore)) {
+			list.Resealed = cmp.Or(list.Resealed, first)
+		}
 		w.pass(s)
 	}
 	return ctx.Err()
