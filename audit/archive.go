@@ -31,6 +31,7 @@ func (c *cell) archiveURL() string {
 
 // startArchivers runs two at once, and keeps killing and pausing them until stopArchivers, which kills both.
 func (c *cell) startArchivers() {
+	c.archiveIsFrozen.Store(false)
 	args := []string{"archive", "--store", strings.Join(c.addrs, ","), "--tls-dir", c.path("tls/archive"), "--to", c.archiveURL(), "--every", "1s"}
 	archivers := []*process{{lab: c.lab, name: "archive-a", args: args}, {lab: c.lab, name: "archive-b", args: args}}
 	for _, p := range archivers {

@@ -148,7 +148,11 @@ func (h *host) repeatLoss(epoch uint64) {
 }
 
 func (h *host) retire(epoch uint64) {
-	h.cell.operate("host", "retire", "--force", h.host, "--epoch", fmt.Sprint(epoch))
+	args := []string{"host", "retire", "--force", h.host, "--epoch", fmt.Sprint(epoch)}
+	if h.cell.archiveIsFrozen.Load() {
+		args = append(args, "--no-archive")
+	}
+	h.cell.operate(args...)
 }
 
 // hostFaults each leave the host running and the watermark free. Each takes about s seconds at a step.

@@ -83,6 +83,7 @@ type cell struct {
 	hosts    []*host
 
 	stopWatcher, stopArchivers func()
+	archiveIsFrozen            atomic.Bool
 	beforeDisaster             func() (after func()) // what else is going on when the replicas are destroyed
 
 	mu    sync.Mutex

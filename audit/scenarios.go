@@ -370,6 +370,7 @@ func (c *cell) fallBehind(survivor int) {
 	goal := now()
 	if c.Archive {
 		c.awaitArchive("a new checkpoint", func(r archiveReport) bool { return r.Checkpoint > goal })
+		c.archiveIsFrozen.Store(true)
 		c.stopArchivers()
 		return
 	}

@@ -51,7 +51,16 @@ func (t *checkpointTask) step(ctx context.Context) (err error) {
 	default:
 	}
 	t.saved <- cp
+	t.announce(ctx, cp)
 	return t.prune(ctx)
+}
+
+// announce tells the cell of a saved checkpoint, for which `host retire` may be waiting.
+func (t *checkpointTask) announce(ctx context.Context, cp *backup.Checkpoint) {
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	at := cell.Cursor{Cell: cp.Cell, Life: cp.Life, Index: cp.Index}
+	_ = t.Cell.Call(ctx, http.MethodPut, "/v1/backup/archived/"+url.PathEscape(t.Name), at, nil) // the next checkpoint makes up for a failure
 }
 
 // save archives a checkpoint, and its log. The position of the ignored reader does not count.

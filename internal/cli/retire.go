@@ -27,6 +27,9 @@ type retireCmd struct {
 	// journal/142-leaving-without-an-operator.md and journal/bugs/bug-028-fence-if-idle.md.
 	Force bool `help:"Retire a host even while sandboxes are running there. Each is then billed to the end of its lease."`
 	Yes   bool `help:"With several hosts, go ahead. Without it, they are only listed."`
+	// NoArchive saves up to one archiver's checkpoint, 10 s by default. It is off because a cell that is restored may then
+	// lack a wiped host's events. Turn it on if the archiver is down. See journal/bugs/bug-2427-retired-before-the-archive-had-it.md.
+	NoArchive bool `help:"Do not wait for the archive to have the host's events."`
 }
 
 func (r *retireCmd) Run(ctx context.Context, c *console) error {
@@ -48,6 +51,13 @@ func (r *retireCmd) Run(ctx context.Context, c *console) error {
 		}
 	}
 	forEach(targets, func(t *target) error { return t.checkRetired(ctx) })
+	if retired := slices.DeleteFunc(slices.Clone(targets), failed); len(retired) > 0 && !r.NoArchive {
+		if err := r.awaitArchives(ctx, c, start); err != nil {
+			for _, t := range retired {
+				t.err = fmt.Errorf("%v has retired, but do not wipe its disk yet: %w", t.Producer, err)
+			}
+		}
+	}
 	return r.report(c, targets, func(h cell.Host) string {
 		return fmt.Sprintf("%v has retired, and all %d of its events have landed.", h.Producer, h.LandedSeq)
 	})

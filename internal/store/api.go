@@ -31,6 +31,8 @@ func (s *server) mountAPI(mux *http.ServeMux) {
 	route("GET /v1/holders", s.holders, link.Reader, link.Operator)
 	route("GET /v1/hosts", s.hosts, link.Reader, link.Operator)
 	route("GET /v1/readers", s.readers, link.Reader, link.Operator)
+	route("GET /v1/backup/archived", s.archived, link.Reader, link.Operator)
+	route("PUT /v1/backup/archived/{name}", s.noteArchived, link.Reader, link.Operator)
 	route("GET "+link.TurnPath, s.turn, link.Reader, link.Operator, link.Replica)
 	route("PUT /v1/readers/{name}", s.setReader, link.Reader, link.Operator)
 	route("DELETE /v1/readers/{name}", s.deleteReader, link.Reader, link.Operator)

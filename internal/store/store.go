@@ -76,6 +76,9 @@ type server struct {
 	reserve   int64
 	metrics   *metrics
 
+	// archivedAt is the last checkpoint that each archiver has reported. It is used only on the replica's loop.
+	archivedAt map[string]cell.Cursor
+
 	// Hosts may not take every connection, or replicas, readers and operators could not get in.
 	hostsConnected atomic.Int64
 	maxHosts       int64
@@ -171,7 +174,7 @@ func open(cfg Config) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &server{Config: cfg, admission: newAdmission(), ration: newRation(), maxHosts: cfg.Net.MaxConnections() * 7 / 8}
+	s := &server{archivedAt: map[string]cell.Cursor{}, Config: cfg, admission: newAdmission(), ration: newRation(), maxHosts: cfg.Net.MaxConnections() * 7 / 8}
 	s.core = intake.New(intake.Config{
 		Retain: cfg.Retain, RetainMin: cfg.RetainMin, Applied: s.applied, Announce: s.herald.Announce, Lapsed: cfg.Net.Lapsed, Crowded: s.canary.crowded,
 		Replicas: func() []string { return s.replica.Status().Replicas },

@@ -179,3 +179,22 @@ func TestARestoredCellHasTheWindowsThatTheArchiveStillLacks(t *testing.T) {
 	l.archiver(d.to)
 	l.awaitArchived(d.to, 101) // with the one from its boot
 }
+
+func TestBug2427RetiringAHostWaitsUntilTheArchiveHasItsEvents(t *testing.T) {
+	t.Parallel()
+	l := startLab(t, labOptions{replicas: 1, name: "test"})
+	to := l.inDirectory()
+	archiver := l.archiver(to)
+	l.awaitArchived(to, 0)
+	testkit.Check(t, archiver.end(syscall.SIGTERM))
+
+	l.deadMachine("away") // no window seals from here on, and the wait must not need one
+	j := l.embed("h", 1)[0]
+	l.saveNoise(j, 5, 1)
+	retire := []string{"host", "retire", "--store", l.store, "h-000", "--force"}
+	l.run(append(retire, "--no-archive")...)
+	l.refused("has yet to save its events", append(retire, "--timeout", "500ms")...)
+
+	l.archiver(to)
+	l.run(retire...)
+}

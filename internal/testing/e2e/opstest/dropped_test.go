@@ -69,7 +69,7 @@ func TestP7ADroppedCellThatIsRestoredFromBeforeItsDropRefusesNewHosts(t *testing
 	d.biller = l.start("tally", "--db", d.db, "--store", l.store, "--store", old.store, "--drop-cell", "old")
 	old.awaitArchived(d.to, 1)
 	d.freezeArchive()
-	old.run("host", "retire", "leaver", "--store", old.store)
+	old.run("host", "retire", "leaver", "--store", old.store, "--no-archive")
 	_ = leaver.end(syscall.SIGTERM)
 	l.await("dropped a cell", d.biller.output)
 	d.destroy(0)

@@ -211,7 +211,7 @@ func TestEveryDiskOfACellIsDestroyedAndNoBillDiffersFromWhatRan(t *testing.T) {
 				stops = append(stops, stopLate)
 				goOn()
 				stopLeaver()
-				d.run("host", "retire", leaver.name, "--store", d.store)
+				d.run("host", "retire", leaver.name, "--store", d.store, "--no-archive")
 				_ = leaver.end(syscall.SIGTERM)
 				d.destroy(0, 1, 2)
 
