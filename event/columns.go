@@ -24,6 +24,11 @@ type Shape struct {
 	Note       NoteKind
 }
 
+// OnlyMeters reports whether the shape's events have a meter, are not tracked, and give no lease, size or dimension.
+func (s *Shape) OnlyMeters() bool {
+	return len(s.Meters) > 0 && !s.Tracked && len(s.Sizes) == 0 && s.MoreSizes == nil && s.Dimensions == nil
+}
+
 // Move records that the event at Index did not keep its own time, or is guessed. A guessed event that kept its
 // time has that time as Reported.
 type Move struct {

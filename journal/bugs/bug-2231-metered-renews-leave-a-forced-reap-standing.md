@@ -10,4 +10,6 @@
 
 **What failed.** Counting the renews once they had gone on for a second [charged dead sandboxes without end](bug-2230-late-meters-revived-a-sandbox.md). No threshold bills both cases rightly. Only the daemon knows which it is, and one renew with no meters says so.
 
+**Fixed part.** The journal [marks each such renew](../645-the-list-remembers-a-forced-reap.md), so the bill lists the sandbox as `guessed`.
+
 **Test.** `TestBug2231…` in `internal/agent/journal`, which is expected to fail.

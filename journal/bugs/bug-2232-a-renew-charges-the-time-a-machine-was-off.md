@@ -1,6 +1,6 @@
 # Bug 2232: a renew after a forced exit charges the time that the machine was off
 
-**Open.** It came with [the new meaning of a forced reap](../612-what-a-forced-reap-says.md). Release 0.4.0 bills this case rightly.
+It came with [the new meaning of a forced reap](../612-what-a-forced-reap-says.md). Release 0.4.0 bills this case rightly.
 
 **Found by** a model that tested the fix of bug 2362 from outside.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Any later renew overrules the reap, and the bill is then that of a plain restart, which charges the same. Untracked events name no boot, and the sandbox has left the list, so the biller never learns of the reboot.
 
-**Not tried.** A fix has to give the biller the boots of the reap and of the renew, which changes what a journal saves. Undoing the rule would reopen bugs 2362 and 2363, which take no reboot. A daemon that sends a wake when it restores a sandbox is billed rightly.
+**Fix.** [The list remembers the reap](../645-the-list-remembers-a-forced-reap.md). After a reboot, the journal saves a wake before such a renew, and dates a stop with no time at the reap. Within a lease, both had charged the outage too.
 
-**Test.** `TestBug2232…` in `internal/agent/journal`, which is expected to fail.
+**What is left.** A sandbox that a crowded list has forgotten is charged for the outage, and marked `guessed`. A new journal under the old host name has no such memory and marks nothing, so a daemon on a new disk must send the wake.
+
+**Tests.** `TestBug2232…` and `TestP9WhatFollowsAForcedExitIsChargedWithNoMarkIfTheJournalCanTell`.

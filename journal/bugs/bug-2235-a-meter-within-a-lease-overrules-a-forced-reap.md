@@ -10,4 +10,6 @@
 
 **Why it stays.** A living sandbox whose renews all carry meters sends the same events. Passing over them would free it for good, as in [bug 2231](bug-2231-metered-renews-leave-a-forced-reap-standing.md), and would change what the rules give on events that are already billed.
 
+**Fixed part.** The journal [marks the first such renew](../645-the-list-remembers-a-forced-reap.md), so the bill lists the sandbox as `guessed`.
+
 **Test.** `TestBug2235…` in `internal/agent/journal`, which is expected to fail.

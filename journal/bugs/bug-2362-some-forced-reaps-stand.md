@@ -10,6 +10,6 @@
 
 **Cost.** After a forced exit, the list shows a tracker's sandboxes until the next tracker ends them.
 
-**What is left.** With no tracker, a stop that no renew precedes overrules the reap only within a lease that the list knew. A daemon that clears up after sandboxes which died at the exit sends the same stop, and would be charged for the whole outage.
+**What is left.** With no tracker, a stop that no renew precedes overrules the reap only within a lease that the list knew. A daemon that clears up after sandboxes which died at the exit sends the same stop, and would be charged for the whole outage. So the journal [marks that stop](../645-the-list-remembers-a-forced-reap.md), and the bill lists the sandbox as `guessed`.
 
 **Tests.** `TestBug2362…` in `internal/agent/journal`. One of them is expected to fail, and shows what is left.

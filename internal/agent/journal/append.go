@@ -204,7 +204,11 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	if err == nil {
 		err = j.checkUndated(events, saved)
 	}
+	var after sequel
 	if err == nil {
+		if after = j.sequelOf(events, saved, at.Time.Add(-now.Boot)); len(after.unsure) > 0 {
+			needed = level.Tracked
+		}
 		err = j.useLevel(needed)
 	}
 	if err != nil {
@@ -213,6 +217,16 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 			j.refuseAsFull(err)
 		}
 		return nil, err
+	}
+	if len(after.wakes) > 0 {
+		j.ids.Undo(j.history.At(j.assigned))
+		if err := j.saveWakes(call, after.wakes, now); err != nil {
+			return nil, err
+		}
+		return j.AppendCall(call, events, saved, now)
+	}
+	for name := range after.settled {
+		j.sandboxes.Settle(name, j.assigned+event.Seq(fresh))
 	}
 	j.noteClock(confirmation, at, count-fresh)
 	if call != nil {
@@ -252,7 +266,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 			if how.Amended {
 				j.amend(e, &placed, &saved[i])
 			}
-			how.Dating.Estimated = how.Dating.Estimated || j.isGuessedEnd(e)
+			how.Dating.Estimated = how.Dating.Estimated || j.isGuessedEnd(e) || after.unsure[i]
 			unjudged := j.markIfUnsure(&placed, &how.Dating, &at)
 			c.add(&placed, how.Record, j.idFlags(e, &placed, &at)|unjudged, limit)
 			j.recaller.Tails().NoteIfLate(&late, e, &placed)

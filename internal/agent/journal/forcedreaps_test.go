@@ -2,6 +2,7 @@ package journal
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -213,8 +214,9 @@ func TestBug2362PlainRenewsOverruleTheForcedReapsOfACrowd(t *testing.T) {
 	}
 }
 
-func TestBug2362AStopAloneOverrulesTheForcedReapOfASandboxWithNoLease(t *testing.T) {
+func TestBug2362AStopAloneAfterTheForcedReapOfASandboxWithNoLeaseIsMarked(t *testing.T) {
 	r, e := newRig(t, 1), event.Event{Type: event.Claim, Tenant: "acme", Sandbox: "sb"}
+	r.must(r.RaiseLevel(cell.HighestLevel))
 	r.save(e)
 	r.pass(time.Second)
 	_, err := r.ReapAll(r.now)
@@ -227,12 +229,14 @@ func TestBug2362AStopAloneOverrulesTheForcedReapOfASandboxWithNoLease(t *testing
 	if got != time.Second && got != 61*time.Second {
 		t.Fatalf("61 s are charged as %v", got)
 	}
+	r.wantGuessed(1)
 	testkit.KnownBug(t, 2362, wrongIf(got == time.Second, "the time after the exit is free"))
 }
 
 // forceExitAfterASecond claims a sandbox with no tracker and no lease, and forces an exit a second later.
 // It returns a renew of that sandbox, and the last seq before the agent's return.
 func (r *rig) forceExitAfterASecond() (renew event.Event, exit event.Seq) {
+	r.must(r.RaiseLevel(cell.HighestLevel))
 	r.save(event.Event{Type: event.Claim, Tenant: "acme", Sandbox: "sb"})
 	r.pass(time.Second)
 	_, err := r.ReapAll(r.now)
@@ -267,6 +271,7 @@ func TestBug2231ASandboxWhoseRenewsAllCarryMetersIsChargedAfterAForcedExit(t *te
 	if got != time.Second && got != 61*time.Second {
 		t.Fatalf("61 s are charged as %v", got)
 	}
+	r.wantGuessed(7)
 	testkit.KnownBug(t, 2231, wrongIf(got == time.Second, "the time after the exit is free"))
 }
 
@@ -279,15 +284,106 @@ func TestBug2232ARenewAfterAForcedExitChargesNoTimeThatTheMachineWasOff(t *testi
 	r.pass(time.Second)
 	e.Type = event.Reap
 	r.save(e)
-	got, whole := r.chargedTimes(exit)["sb"], r.now.Wall.Sub(start)
-	if got != whole && (got < 2*time.Second || got > whole-off) {
+	if got := r.chargedTimes(exit)["sb"]; got != 2*time.Second {
 		t.Fatalf("2 s are charged as %v", got)
 	}
-	testkit.KnownBug(t, 2232, wrongIf(got == whole, "the hour for which the machine was off is charged"))
+	r.wantGuessed(0)
+}
+
+func (r *rig) wantGuessed(want int) {
+	r.t.Helper()
+	events, _ := r.shipped(0)
+	if guessed := slices.DeleteFunc(events, func(e event.Event) bool { return !e.Guessed }); len(guessed) != want {
+		r.t.Errorf("%d events are marked as guessed, and not %d", len(guessed), want)
+	}
+}
+
+func TestP9WhatFollowsAForcedExitIsChargedWithNoMarkIfTheJournalCanTell(t *testing.T) {
+	for _, c := range []struct {
+		steps   string // a second apart; those with a + between them are one append
+		seconds float64
+		listed  int
+	}{
+		{"renew reap", 3, 0},
+		{"reap", 2, 0},
+		{"renew", 2 + 3600, 1},
+		{"renew+meter meter reap", 4, 0},
+		{"wake+meter reap", 2, 0},
+		{"reboot reap", 1, 0},
+		{"reboot reboot reap+renew", 1, 0},
+		{"reboot renew", 1 + 3600, 1},
+		{"reboot renew+renew meter reap", 3, 0},
+		{"reboot wake+renew reap", 2, 0},
+		{"idle reboot idle renew reap", 2, 0},
+	} {
+		t.Run(c.steps, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.must(r.RaiseLevel(cell.HighestLevel))
+			r.save(claimFor("sb", time.Hour, false))
+			r.pass(time.Second)
+			testkit.Must(r.ReapAll(r.now))
+			exit := r.Saved().Seq
+			for step := range strings.FieldsSeq(c.steps) {
+				switch r.pass(time.Second); step {
+				case "reboot":
+					r.must(r.sandboxes.Save(r.history.At(r.Saved().Seq)))
+					r.reboot(time.Minute)
+				case "idle":
+					r.pass(10 * time.Minute)
+					r.sandboxes.Tidy(r.now.Wall)
+				default:
+					r.save(eventsOfSandbox(step)...)
+				}
+			}
+			if got, listed := r.chargedTimes(exit)["sb"], r.Running().Sandboxes; got.Seconds() != c.seconds || len(listed) != c.listed {
+				t.Errorf("%v s are charged as %v, and the list has %+v", c.seconds, got, listed)
+			}
+			r.wantGuessed(0)
+		})
+	}
+}
+
+func eventsOfSandbox(kinds string) (events []event.Event) {
+	for kind := range strings.SplitSeq(kinds, "+") {
+		e := event.Event{Type: event.Renew, Tenant: "acme", Sandbox: "sb", Values: []event.Value{{Name: "egress", Amount: 1}}}
+		if kind != "meter" {
+			e.Type, _ = event.ParseType(kind)
+			e.Values = nil
+		}
+		events = append(events, e)
+	}
+	return events
+}
+
+func TestBug2232EachSandboxOfACrowdIsChargedRightlyOrMarked(t *testing.T) {
+	r, events := newRig(t, 1), crowd(false)
+	r.must(r.RaiseLevel(cell.HighestLevel))
+	r.save(events...)
+	r.pass(time.Second)
+	testkit.Must(r.ReapAll(r.now))
+	exit := r.Saved().Seq
+	r.reboot(10 * time.Second)
+	for _, kind := range []event.Type{event.Renew, event.Reap} {
+		for i := range events {
+			events[i].Type, events[i].Values = kind, nil
+		}
+		r.save(events...)
+		r.pass(time.Second)
+	}
+	wrong := 0
+	for _, got := range r.chargedTimes(exit) {
+		if got != 2*time.Second {
+			wrong++
+		}
+	}
+	if r.wantGuessed(wrong); wrong > len(events)/2 {
+		t.Errorf("%d are charged wrongly, though the list has room for most", wrong)
+	}
 }
 
 func TestBug2235ALateMeterWithinItsLeaseRevivesNoSandboxThatDiedInAForcedExit(t *testing.T) {
 	r, e := newRig(t, 1), claimFor("sb", 30*time.Second, false)
+	r.must(r.RaiseLevel(cell.HighestLevel))
 	r.save(e)
 	r.pass(time.Second)
 	_, err := r.ReapAll(r.now)
@@ -300,6 +396,7 @@ func TestBug2235ALateMeterWithinItsLeaseRevivesNoSandboxThatDiedInAForcedExit(t 
 	if got != time.Second && got != 33*time.Second {
 		t.Fatalf("1 s is charged as %v", got)
 	}
+	r.wantGuessed(1)
 	testkit.KnownBug(t, 2235, wrongIf(got != time.Second, "the sandbox is charged for a lease past its meter"))
 }
 

@@ -50,6 +50,8 @@ type List struct {
 	overdue   bool // the last try to save them failed, or the file was of no use
 	// Those whose end at a reboot is changed by an event that is waiting for its sync.
 	waiting map[running.Name]newEnd
+	// Those whose forced reap is settled once the event at a seq is synced.
+	settling map[running.Name]event.Seq
 }
 
 // newEnd is what the event at seq makes of a sandbox's end.
@@ -76,7 +78,7 @@ func New(opt Options, h history.View, s *stamp.Clocks) List {
 	table := running.Table{Spill: running.NewSpill(opt.FS, filepath.Join(opt.Dir, SpillFile), limit)}
 	table.Shelf = running.NewShelf(opt.FS, filepath.Join(opt.Dir, shelfFile), limit)
 	table.Last.Shelf = running.NewShelf(opt.FS, filepath.Join(opt.Dir, dimensionsFile), limit)
-	return List{Table: table, history: h, clocks: s, files: newListFiles(opt), maxSkew: opt.MaxSkew, bootID: opt.BootID, waiting: map[running.Name]newEnd{}}
+	return List{Table: table, history: h, clocks: s, files: newListFiles(opt), maxSkew: opt.MaxSkew, bootID: opt.BootID, waiting: map[running.Name]newEnd{}, settling: map[running.Name]event.Seq{}}
 }
 
 // sandboxList is the content of the file.
@@ -98,6 +100,8 @@ type sandboxList struct {
 
 	Shelved   int64    `json:"shelved,omitzero"`
 	Strangers []uint64 `json:"strangers,omitzero"`
+
+	ForgottenFate running.Fate `json:"forgotten_fate,omitzero"`
 }
 
 // noteOwn takes events that this journal has saved.
@@ -115,10 +119,25 @@ func (s *List) NoteSynced(c *event.Columns, name event.Time) { s.noteOwn(c, s.So
 func (s *List) EndCommit() {
 	saved := s.history.Saved().Seq
 	maps.DeleteFunc(s.waiting, func(_ running.Name, e newEnd) bool { return e.seq <= saved })
+	maps.DeleteFunc(s.settling, func(_ running.Name, seq event.Seq) bool { return seq <= saved })
 }
 
 // Abandon forgets the events that were waiting for a sync, since they will never be saved.
-func (s *List) Abandon() { clear(s.waiting) }
+func (s *List) Abandon() {
+	clear(s.waiting)
+	clear(s.settling)
+}
+
+// Settle says that an event which is waiting for its sync, at or before a seq, settles a sandbox's forced reap.
+func (s *List) Settle(name running.Name, seq event.Seq) { s.settling[name] = seq }
+
+// UnsettledExit is ExitOf, but allows for such events.
+func (s *List) UnsettledExit(name running.Name) (exit running.Exit, sure bool) {
+	if _, settled := s.settling[name]; settled {
+		return running.Exit{}, true
+	}
+	return s.ExitOf(name)
+}
 
 // DiskBytes is the size of all the list's files.
 func (s *List) DiskBytes() int64 {
@@ -181,7 +200,7 @@ func (s *List) write(needed place, lastChance bool) error {
 	s.Last.Sync()
 	s.Vitals.Running = s.Census()
 	live, stopped := s.Store()
-	list := sandboxList{s.history.End(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Lost(), s.Traced(), s.LastEvent, s.Downs, s.Unread, s.SyncShelf(), s.Strangers()}
+	list := sandboxList{s.history.End(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Lost(), s.Traced(), s.LastEvent, s.Downs, s.Unread, s.SyncShelf(), s.Strangers(), s.ForgottenFate}
 	err := s.files.write(encodeList(&list))
 	if disk.IsFull(err) && lastChance {
 		list.Stopped = nil // the running ones matter more, and may fit in the old file
@@ -239,7 +258,7 @@ func (s *List) Load(state *lineage.State, firstRelease bool) error {
 	s.Last.Resume()
 	s.RestoreStrangers(list.Strangers)
 	s.RestoreLost(list.Lost)
-	s.LastEvent, s.Downs, s.Unread = list.LastEvent, list.Downs, list.Unread
+	s.LastEvent, s.Downs, s.Unread, s.ForgottenFate = list.LastEvent, list.Downs, list.Unread, list.ForgottenFate
 	at := list.Through
 	if saved.Before(at) { // the file was copied later than the segments
 		at = saved

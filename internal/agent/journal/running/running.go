@@ -90,11 +90,14 @@ type Table struct {
 	Spill Spill // for the dropped that memory has no room for
 	Shelf Shelf // for the names and terms of the others
 	Last  LastDimensions
+	// ForgottenFate is that of the sandboxes with an Exit that the table had no room for.
+	ForgottenFate Fate
 
 	entries        []entry
 	numbers        map[uint64]int32 // by key: an entry's index, plus one
 	bytes          int
 	running, ended int
+	exited         int // entries that have an Exit
 	forgot         bool
 	untraced       bool // some that were forgotten are not in dropped
 	dropped        dropped
@@ -140,6 +143,7 @@ type entry struct {
 	runThisBoot        bool // see Run
 	tracked, zeroLease bool
 	unclaimed          bool       // see IsUnclaimed
+	fate               Fate       // see Exit
 	turnSum            ChangeSum  // of the last tracked take or stop
 	more               *sets      // nil if it has none
 	changed            event.Time // of the last tracked take, resize or stop
@@ -148,6 +152,7 @@ type entry struct {
 	spell              event.Time // by whose clock Time was read, if that is known
 	boot               event.Time // see Source
 	stray              event.Time // see Turn
+	leaseEnds          event.Time // see Exit
 	overtaking         Renewal    // see Overtaken
 	raised             Raised
 	shelved            shelved // its record from when it was last dropped
@@ -420,6 +425,9 @@ func (t *Table) count(e *entry, sign int) {
 	if e.Ended != event.Unset {
 		t.ended += sign
 	}
+	if e.fate != 0 {
+		t.exited += sign
+	}
 }
 
 // number returns that of a name's entry, which it adds if need be.
@@ -518,7 +526,9 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	thisBoot := !old && from.Spell != event.Unset && !from.Elsewhere || from.Shown && kind != event.Renew
 	reordered := at < e.Time && (e.slow || !from.Slow) && (moved || old || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
 	// A tracker sends no renew after a stop that it knows, so one that follows a stop is a wake.
-	stray := kind == event.Renew && !e.live && !shape.Tracked
+	// Nor can a renew have raced a forced reap that it overrules.
+	exit := e.exitAfter(kind, at, old, shape)
+	stray := kind == event.Renew && !e.live && !shape.Tracked && exit.Fate == e.fate
 	raced := stray && e.Time <= at && at <= e.Time.Add(raceWindow)
 	// A tracker's change from before the last one alters nothing, however old it is.
 	superseded := shape.Change != "" && at < min(e.changed, e.Time) && (reordered || from.Spell == event.Unset && e.spell == event.Unset)
@@ -565,6 +575,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	}
 	e.spell, e.boot, e.slow = from.Spell, from.Boot, from.Slow
 	t.count(e, -1)
+	e.fate, e.leaseEnds = exit.Fate, exit.LeaseEnds
 	if kind != event.Renew {
 		e.leaseAtMost = 0
 	}
@@ -671,6 +682,7 @@ func (u Turn) corrected(r *entry, wrong func(event.Time) bool) Turn {
 // spell, an event that is more than skew later has its time from the floor or from another clock.
 func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 	t.down = lastAlive
+	t.rebootExits()
 	t.redateDropped(func(ended Moment) Moment { return cmp.Or(ended, lastAlive) })
 	for e := range t.all {
 		if e.boot, e.thisBoot, e.runThisBoot = event.Unset, false, false; !e.live || e.Ended != event.Unset {
@@ -684,10 +696,10 @@ func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 	}
 }
 
-// Tidy forgets the sandboxes that stopped too long ago for an earlier event to follow unmoved.
+// Tidy forgets the sandboxes that stopped too long ago for an earlier event to follow unmoved, unless they have an Exit.
 func (t *Table) Tidy(now event.Time) {
 	t.removeIf(func(e *entry) bool {
-		return !e.live && e.Time < now.Add(-reorderWindow) && e.overtaking.Time < now.Add(-overtakingKept)
+		return !e.live && e.fate == 0 && e.Time < now.Add(-reorderWindow) && e.overtaking.Time < now.Add(-overtakingKept)
 	})
 }
 
@@ -710,6 +722,7 @@ func (t *Table) removeIf(goes func(*entry) bool) {
 			t.drop(e)
 			continue
 		}
+		t.ForgottenFate = max(t.ForgottenFate, e.fate)
 		t.Spill.remove(e.name())
 		if had := e.sets().dimensions; e.tracked && had != (Dimensions{}) {
 			t.Last.note(e.name(), had, e.last == event.Hibernate)
@@ -728,7 +741,8 @@ func (t *Table) renumber() {
 	}
 }
 
-// shed frees a quarter of a table that is over its limit. The stopped go first, then the unclaimed, and then those silent for longest.
+// shed frees a quarter of a table that is over its limit. The stopped go first, then those with an Exit, then the unclaimed,
+// and then those silent for longest.
 func (t *Table) shed() {
 	slices.SortFunc(t.entries, func(a, b entry) int {
 		switch {
@@ -736,6 +750,8 @@ func (t *Table) shed() {
 			return -1
 		case a.live != b.live:
 			return 1
+		case !a.live && a.fate != b.fate:
+			return cmp.Compare(a.fate, b.fate)
 		case a.unclaimed && !b.unclaimed:
 			return -1
 		case a.unclaimed != b.unclaimed:

@@ -25,6 +25,7 @@ type Stored struct {
 	Changed     event.Time `json:"changed,omitzero"`
 	TurnSum     ChangeSum  `json:"turn_sum,omitzero"`
 	Unclaimed   bool       `json:"unclaimed,omitzero"`
+	Exit        Exit       `json:"exit,omitzero"`
 }
 
 // Entries is the number of sandboxes that Store returns.
@@ -34,7 +35,7 @@ func (t *Table) Entries() int { return len(t.entries) }
 func (t *Table) Store() (live, stopped []Stored) {
 	live = make([]Stored, 0, t.running)
 	for e := range t.all {
-		if s := (Stored{e.sandbox(), e.raised, e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot, e.turn().Run, e.leaseAtMost, e.changed, e.turnSum, e.unclaimed}); e.live {
+		if s := (Stored{e.sandbox(), e.raised, e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot, e.turn().Run, e.leaseAtMost, e.changed, e.turnSum, e.unclaimed, e.exit()}); e.live {
 			live = append(live, s)
 		} else if e.last.Valid() {
 			stopped = append(stopped, s)
@@ -71,7 +72,7 @@ func (t *Table) restoreEntry(e *entry, s *Stored) {
 	}
 	e.VCPUMilli, e.MemoryMiB, e.LeaseMS, e.leaseAtMost = s.VCPUMilli, s.MemoryMiB, s.LeaseMS, s.LeaseAtMost
 	e.zeroLease, e.tracked, e.changed, e.turnSum = s.ZeroLease, s.Tracked, s.Changed, s.TurnSum
-	e.unclaimed = s.Unclaimed
+	e.unclaimed, e.fate, e.leaseEnds = s.Unclaimed, s.Exit.Fate, s.Exit.LeaseEnds
 	t.replaceSets(e, sets{s.Sizes, s.Dimensions})
 	t.count(e, 1)
 }

@@ -74,8 +74,7 @@ const (
 
 // MarksOf returns the marks that folding gives to a shape's events. An adopt may also get AdoptAtLevel2.
 func MarksOf(shape *event.Shape, atLevel2 bool) Marks {
-	givesTerms := len(shape.Sizes) > 0 || shape.MoreSizes != nil || shape.Dimensions != nil
-	if atLevel2 && len(shape.Meters) > 0 && !givesTerms && !shape.Tracked {
+	if atLevel2 && shape.OnlyMeters() {
 		return OnlyMeters
 	}
 	return Marks(shape.Note)
