@@ -226,6 +226,8 @@ type Status struct {
 	ReplicaLevel int `json:"replica_level,omitzero"`
 	// TooOld lists those of Replicas that are not admitted, because they state a level below the cell's.
 	TooOld []string `json:"too_old,omitempty"`
+	// Removed lists the last addresses that an operator took out of the cell.
+	Removed []string `json:"removed,omitempty"`
 	// Spares lists those of Replicas that are spares.
 	Spares []SpareReplica `json:"spares,omitempty"`
 	// LossyLinks lists this replica's links to other replicas that are losing packets.

@@ -1156,6 +1156,7 @@ components:
         level: {type: integer, description: "The cell's level. Release 0.3 gives none, which means 1."}
         replica_level: {type: integer, description: "The highest level that this replica understands. Release 0.3 gives none, which means 1."}
         too_old: {type: array, items: {type: string}, description: "The replicas that are not admitted, as they state a level below the cell's."}
+        removed: {type: array, items: {type: string}, description: The last addresses that an operator took out of the cell.}
         spares: {$ref: "#/components/schemas/Spares"}
         lossy_links:
           type: array

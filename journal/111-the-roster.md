@@ -21,7 +21,7 @@ A member vouches for the other addresses that it lists, so the usual case takes 
 replica costs nothing. Failures from before the first answer are tried again, or the end of an outage
 would hand the choice to whoever came back first. What remains: if only a stray is up when a client with no
 history starts, nothing tells it from the last survivor of the list. A journal and a billing database both
-keep their cell's id, so this touches only their first start.
+keep their cell's id, so this touches only their first start. Bug 2428 has since narrowed that.
 
 Checking replies would be too late for `declare-lost` or a registration, so the request names the cell and
 another cell's replica does nothing. Frames already had the id, and the read protocol keeps its version.

@@ -2408,6 +2408,7 @@ type Refusal struct {
 	Replicas      []string               `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	CellId        uint64                 `protobuf:"fixed64,20,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero from an empty replica. A host heeds only its own cell's refusals.
 	Findings      *Findings              `protobuf:"bytes,8,opt,name=findings,proto3" json:"findings,omitempty"`              // with REFUSAL_RENUMBER
+	Removed       []string               `protobuf:"bytes,21,rep,name=removed,proto3" json:"removed,omitempty"`               // the last addresses that an operator took out of the cell
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2480,6 +2481,13 @@ func (x *Refusal) GetCellId() uint64 {
 func (x *Refusal) GetFindings() *Findings {
 	if x != nil {
 		return x.Findings
+	}
+	return nil
+}
+
+func (x *Refusal) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
 	}
 	return nil
 }
@@ -2697,14 +2705,15 @@ const file_ship_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x0f.plimsoll.StateR\x05state\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x17\n" +
 	"\aif_idle\x18\x06 \x01(\bR\x06ifIdle\x12\x18\n" +
-	"\aadopted\x18\a \x01(\bR\aadopted\"\xd1\x01\n" +
+	"\aadopted\x18\a \x01(\bR\aadopted\"\xeb\x01\n" +
 	"\aRefusal\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.plimsoll.RefusalKindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\tR\breplicas\x12\x17\n" +
 	"\acell_id\x18\x14 \x01(\x06R\x06cellId\x12.\n" +
-	"\bfindings\x18\b \x01(\v2\x12.plimsoll.FindingsR\bfindingsJ\x04\b\x05\x10\b*\xbf\x01\n" +
+	"\bfindings\x18\b \x01(\v2\x12.plimsoll.FindingsR\bfindings\x12\x18\n" +
+	"\aremoved\x18\x15 \x03(\tR\aremovedJ\x04\b\x05\x10\b*\xbf\x01\n" +
 	"\aTrouble\x12\x10\n" +
 	"\fTROUBLE_NONE\x10\x00\x12\x10\n" +
 	"\fTROUBLE_HOLD\x10\x01\x12\x11\n" +

@@ -257,6 +257,7 @@ func (c *Core) beginLife(id Identity, shared uint64) {
 		Members: []datadir.Member{{ID: c.state.ID, Addr: c.cfg.Addr}}, Voters: []uint64{c.state.ID},
 		Invited: slices.DeleteFunc(c.roster.Addrs(), func(addr string) bool { return addr == c.cfg.Addr }),
 		Spares:  c.roster.IdleSpares(c.cfg.Addr),
+		Removed: c.roster.Removed,
 	}
 	copying, origin := !c.holds(c.restored), c.upkeep.Origins.Origin()
 	rewinds := c.upkeep.Origins.Rewinds()

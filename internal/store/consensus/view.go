@@ -34,7 +34,7 @@ func (c *Core) View() View {
 	id := c.state.Charter.Identity
 	v := View{Identity: id, CellClock: c.cellClock(), Stored: c.applied.Index, Shared: c.shared(), Space: c.upkeep.Space(), CommitTime: c.commitTime(), Voters: len(c.roster.Voters), Status: cell.Status{
 		Cell: id.Name, CellID: id.Cell, Life: id.Life, WindowSeconds: int64(id.Window / time.Second),
-		Replica: c.cfg.Addr, Leader: c.addrOf(c.leader), Role: cell.Follower, Replicas: c.roster.Addrs(),
+		Replica: c.cfg.Addr, Leader: c.addrOf(c.leader), Role: cell.Follower, Replicas: c.roster.Addrs(), Removed: c.roster.Removed,
 		Term: c.state.Term, AppliedIndex: c.given().Index, Bytes: c.dir.Log.Bytes(), Detail: c.obstacle(),
 	}}
 	v.ReadableFrom = c.upkeep.ReadableFrom()

@@ -3,6 +3,7 @@ package cellclient
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"net/url"
@@ -107,6 +108,9 @@ func (c *Client) try(ctx context.Context, addr, method, path string, in, out any
 }
 
 func (c *Client) send(ctx context.Context, addr, method, path string, in, out any) error {
+	if err := c.settle(); errors.Is(err, roster.ErrOutnumbered) {
+		return cell.Errorf(cell.Unavailable, "%v", err)
+	}
 	answer, err := c.net.CallCell(ctx, c.Cell(), addr, method, path, in, out)
 	if unusable := c.Heard(addr, answer); unusable != nil {
 		return cell.Errorf(cell.Unavailable, "%v", unusable)

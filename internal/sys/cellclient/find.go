@@ -114,5 +114,5 @@ func (c *Client) probe(ctx context.Context, addr string) (roster.Answer, error) 
 	defer cancel()
 	var status cell.Status
 	err := c.net.Call(ctx, addr, http.MethodGet, "/v1/status", nil, &status)
-	return roster.Answer{Cell: status.CellID, Members: status.Replicas}, err
+	return roster.Answer{Cell: status.CellID, Members: status.Replicas, Removed: status.Removed}, err
 }

@@ -20,12 +20,15 @@ var (
 	ErrForeign   = errors.New("belongs to another cell")
 	ErrUnsettled = errors.New("the other addresses have yet to say which cell they belong to")
 	ErrAmbiguous = errors.New("the addresses given for one cell belong to several")
+	// ErrOutnumbered says that the only cell in reach may have been given by mistake.
+	ErrOutnumbered = errors.New("most of the given addresses do not answer, and are unknown to the only cell that does")
 )
 
 // Answer is what a reply says of the replica that sent it.
 type Answer struct {
 	Cell    uint64   // zero if the replica belongs to none yet
 	Members []string // empty if the reply does not list them
+	Removed []string // the cell's former members, as far as the reply lists them
 	// Current says that the replica is in touch with its cell, so that whoever it leaves out has left.
 	Current bool
 }
@@ -102,7 +105,7 @@ func (r *Roster) Missed(addr string) {
 }
 
 // Settle returns nil once the cell is known. That is the cell of most of the given addresses or,
-// when they have all been tried, the only one that answered.
+// when they have all been tried, the only one that answered, if it has had at least half of them.
 func (r *Roster) Settle() error {
 	if r.cell != 0 {
 		return nil
@@ -128,8 +131,29 @@ func (r *Roster) Settle() error {
 	case len(shares) > 1:
 		return r.ambiguity()
 	}
+	if err := r.checkOutnumbered(); err != nil {
+		return err
+	}
 	r.settleOn(last)
 	return nil
+}
+
+// checkOutnumbered tells a stray whose fellows in the list are down from a survivor whose fellows have been replaced.
+// It cannot if the client knows the cell by other addresses than the cell's own.
+func (r *Roster) checkOutnumbered() error {
+	unknown := slices.DeleteFunc(slices.Clone(r.given), func(addr string) bool { return r.cellAt(addr) != 0 })
+	var members []string
+	for _, addr := range r.given {
+		vote := r.votes[addr]
+		unknown = slices.DeleteFunc(unknown, func(other string) bool { return slices.Contains(vote.Removed, other) })
+		if slices.Contains(vote.Members, addr) {
+			members = vote.Members
+		}
+	}
+	if members == nil || 2*len(unknown) <= len(r.given) {
+		return nil
+	}
+	return fmt.Errorf("%w: start %s, or if you mean that cell, give %s", ErrOutnumbered, strings.Join(unknown, " and "), strings.Join(members, ","))
 }
 
 // cellAt returns the cell that addr has answered for, or else that of a member which lists it.

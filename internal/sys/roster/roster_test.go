@@ -12,10 +12,11 @@ const east, west = 1, 2
 
 var members = map[uint64][]string{east: {"e1", "e2", "e3"}, west: {"w1", "w2", "w3"}}
 
-// ask tries an address. The first letter gives its cell; a capital is behind a NAT, and x is down.
+// ask tries an address. The first letter gives its cell; a capital is behind a NAT, and x and y are down.
+// The cells have removed x1 and x2.
 func ask(r *Roster, addr string) {
 	id := map[string]uint64{"e": east, "w": west}[strings.ToLower(addr[:1])]
-	_ = r.Heard(addr, Answer{Cell: id, Members: members[id]})
+	_ = r.Heard(addr, Answer{Cell: id, Members: members[id], Removed: []string{"x1", "x2"}})
 }
 
 func TestTheCellDoesNotDependOnWhoAnswersFirst(t *testing.T) {
@@ -35,6 +36,21 @@ func TestTheCellDoesNotDependOnWhoAnswersFirst(t *testing.T) {
 			if slices.Contains(r.learned, "w2") {
 				t.Errorf("%s: it knows %v", given, r.Addrs())
 			}
+		}
+	}
+}
+
+func TestBug2428AStrayIsNotTakenForTheCellWhileThatIsDown(t *testing.T) {
+	for given, want := range map[string]uint64{"w1 y1 y2": 0, "w1 w2 y1 y2 y3": 0, "w1 x1 y1": west, "w1 y1": west, "W1 y1 y2": west} {
+		r := New(strings.Fields(given), 0)
+		for _, addr := range slices.Repeat(r.Addrs(), 2) {
+			ask(r, addr)
+		}
+		if err := r.Settle(); r.Cell() != want || (want == 0) != errors.Is(err, ErrOutnumbered) {
+			t.Errorf("%s: cell %d, %v", given, r.Cell(), err)
+		}
+		if want == 0 && (r.Heard("y1", Answer{Cell: east, Members: []string{"y1", "y2", "y3"}}) != nil || r.Cell() != east) {
+			t.Errorf("%s: it has cell %d, once its own is back", given, r.Cell())
 		}
 	}
 }

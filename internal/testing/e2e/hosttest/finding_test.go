@@ -41,6 +41,14 @@ func TestAnAgentGivenOneAddressRestartsAfterEveryReplicaIsReplaced(t *testing.T)
 	l.finish()
 }
 
+func TestANewHostEnrolsThoughTwoOfItsAddressesWereReplaced(t *testing.T) {
+	l := newLab(t)
+	first := strings.Join(l.addrs, ",")
+	l.replaceReplica(0)
+	l.replaceReplica(1)
+	l.waitPast(l.hostAt("late").up(first).save(1))
+}
+
 func TestHostsPassOverAReplicaThatJoinedAnotherCell(t *testing.T) {
 	l := newLab(t)
 	l.replaceReplica(0)

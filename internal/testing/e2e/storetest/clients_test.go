@@ -122,6 +122,24 @@ func TestAStrayAddressNeverAnswersForACell(t *testing.T) {
 	}
 }
 
+func TestBug2428ANewClientAsksAStrayToDoNothingWhileItsCellIsDown(t *testing.T) {
+	east := newCell(t, 3)
+	west := east.neighbour(1)
+	for _, r := range east.replicas {
+		r.kill()
+	}
+	client := east.client(append(west.addrs(), east.addrs()[:2]...)...)
+	testkit.Eventually(t, "the stray to be heard", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := client.Register(ctx, "tally", cell.Cursor{})
+		return err == nil || strings.Contains(err.Error(), "unknown to the only cell")
+	})
+	if readers := testkit.Must(west.client(west.addrs()...).Readers(t.Context())); len(readers) > 0 {
+		t.Errorf("west has the readers %v", readers)
+	}
+}
+
 func TestACommandForOneCellRefusesTwo(t *testing.T) {
 	east := newCell(t, 3)
 	a, b := strings.Join(east.addrs(), ","), east.neighbour(1).addrs()[0]
