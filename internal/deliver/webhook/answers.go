@@ -18,7 +18,8 @@ const (
 type answer struct {
 	stage    stage
 	refusal  error // nil for a batch that was taken
-	failures int   // of a trial, or the timeouts of a batch
+	failures int   // of a trial, or the page's tries that timed out
+	events   int   // before the place where a batch was cut
 }
 
 // answers has what is known of each request of one page, by message id. A page that fails goes on

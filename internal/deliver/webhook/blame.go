@@ -51,19 +51,10 @@ func (s *sending) post(ctx context.Context, batch message) error {
 			s.note(batch.id, answer{stage: suspected})
 			continue
 		}
-		if !s.size.allows(batch) {
-			s.note(batch.id, answer{stage: answered, refusal: errTooLarge})
-			continue
-		}
 		err := s.endpoint.post(ctx, batch)
-		switch _, timedOut := errors.AsType[*timeoutError](err); {
-		case timedOut:
-			known.failures++
-			s.answers.put(batch.id, known)
-			s.size.timedOut(batch, known.failures)
-			return err
+		s.noteSize(batch, err)
+		switch {
 		case err == nil:
-			s.size.taken()
 			s.note(batch.id, answer{stage: answered})
 		case isRefusal(err):
 			s.note(batch.id, answer{stage: answered, refusal: err})

@@ -8,6 +8,8 @@ import (
 	"iter"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/envelope"
@@ -23,6 +25,37 @@ type sending struct {
 	progressed bool               // this call has added to answers
 	busy       *deliver.BusyError // the failure that asks for the longest pause
 	refusals   []deliver.Refusal
+
+	largestTimedOut int // of this call's requests, in bytes, or loneEvent
+}
+
+// noteSize records how the endpoint answered a request of some size.
+func (s *sending) noteSize(batch message, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch _, timedOut := errors.AsType[*timeoutError](err); {
+	case timedOut && batch.events <= 1:
+		s.largestTimedOut = max(s.largestTimedOut, loneEvent)
+	case timedOut:
+		s.largestTimedOut = max(s.largestTimedOut, len(batch.body))
+	case err == nil && batch.events > 1:
+		s.size.took(len(batch.body))
+	}
+}
+
+// blameSize counts a failed try against the size that timed out, unless the page got further, as it does under a limit on the rate.
+func (s *sending) blameSize() {
+	const key = "timeouts"
+	if s.progressed {
+		s.answers.put(key, answer{})
+	}
+	if s.progressed || s.largestTimedOut == 0 {
+		return
+	}
+	tries := s.answers.get(key).failures + 1
+	if s.answers.put(key, answer{failures: tries}); tries%timeoutsToShrink == 0 {
+		s.size.shrink(s.largestTimedOut)
+	}
 }
 
 // note saves an answer that brings the page nearer to its end.
@@ -33,7 +66,7 @@ func (s *sending) note(id string, known answer) {
 	s.progressed = true
 }
 
-// noteBusy keeps a deliver.BusyError for busyError, so that the other lanes go on. It returns any other error.
+// noteBusy keeps a deliver.BusyError for end, so that the other lanes go on. It returns any other error.
 func (s *sending) noteBusy(err error) error {
 	busy, ok := errors.AsType[*deliver.BusyError](err)
 	if !ok {
@@ -47,11 +80,12 @@ func (s *sending) noteBusy(err error) error {
 	return nil
 }
 
-// busyError returns the error that noteBusy has kept, if any. Every lane must have ended.
-func (s *sending) busyError() error {
+// end returns the error that noteBusy has kept, if any. Every lane must have ended.
+func (s *sending) end() error {
 	if s.busy == nil {
 		return nil
 	}
+	s.blameSize()
 	s.busy.Progressed = s.progressed
 	return s.busy
 }
@@ -114,26 +148,30 @@ func (s *sending) sendMarkers(ctx context.Context, markers []deliver.Marker) (re
 
 // sendEvents posts events in order. It halves a batch that is refused, and calls refused with the index of each event that is refused alone.
 func (s *sending) sendEvents(events [][]byte, post func(from, to int) error, refused func(int, *refusedError) error) error {
-	var send func(from, to int) error
-	send = func(from, to int) error {
-		err := post(from, to)
-		refusal, wasRefused := errors.AsType[*refusedError](err)
-		switch {
-		case err == nil:
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.anyTaken = true
-			return nil
-		case !wasRefused:
-			return err
-		case to-from == 1:
-			return refused(from, refusal)
+	var send func(from, end int) error
+	send = func(from, end int) error {
+		for from < end {
+			count, err := s.postFirst(events[from:end], func(count int) error { return post(from, from+count) })
+			refusal, wasRefused := errors.AsType[*refusedError](err)
+			switch {
+			case err == nil:
+				s.mu.Lock()
+				s.anyTaken = true
+				s.mu.Unlock()
+			case !wasRefused:
+			case count == 1:
+				err = refused(from, refusal)
+			default:
+				if err = send(from, from+count/2); err == nil {
+					err = send(from+count/2, from+count)
+				}
+			}
+			if err != nil {
+				return err
+			}
+			from += count
 		}
-		middle := (from + to) / 2
-		if err := send(from, middle); err != nil {
-			return err
-		}
-		return send(middle, to)
+		return nil
 	}
 	for from, to := range batches(events) {
 		if err := send(from, to); err != nil {
@@ -143,20 +181,31 @@ func (s *sending) sendEvents(events [][]byte, post func(from, to int) error, ref
 	return nil
 }
 
+// postFirst posts as many of a batch's first events as the sizer allows, and returns their count.
+// A later try cuts the batch at the same place only if the endpoint took or refused them.
+func (s *sending) postFirst(batch [][]byte, post func(count int) error) (int, error) {
+	key := fmt.Sprint("cut ", xxh3.Hash128(batch[0]), len(batch))
+	if count := s.answers.get(key).events; count > 0 {
+		return count, post(count)
+	}
+	count := s.size.fitting(batch)
+	err := post(count)
+	if err == nil || isRefusal(err) {
+		s.answers.put(key, answer{stage: answered, refusal: err, events: count})
+	}
+	if err == nil && count < len(batch) {
+		s.size.tookCut()
+	}
+	return count, err
+}
+
 // batches yields the bounds of consecutive runs of events that fit in a request.
 func batches(events [][]byte) iter.Seq2[int, int] {
 	return func(yield func(from, to int) bool) {
-		from, size := 0, len("[") // each event is followed by a comma, or by the closing bracket
-		for i, event := range events {
-			if size += len(event) + len(","); size > batchBytes && i > from {
-				if !yield(from, i) {
-					return
-				}
-				from, size = i, len("[")+len(event)+len(",")
+		for from, to := 0, 0; from < len(events); from = to {
+			if to += fitting(events[from:], batchBytes); !yield(from, to) {
+				return
 			}
-		}
-		if from < len(events) {
-			yield(from, len(events))
 		}
 	}
 }

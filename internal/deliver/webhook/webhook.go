@@ -89,7 +89,7 @@ func (r *Receiver) sendRows(ctx context.Context, rows []bills.Row) ([]deliver.Re
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if err := s.busyError(); err != nil {
+	if err := s.end(); err != nil {
 		return nil, err
 	}
 	if !s.anyTaken && len(s.refusals) > 0 {
@@ -107,7 +107,7 @@ func (r *Receiver) Commit(ctx context.Context, markers []deliver.Marker, _ strin
 	if err := s.noteBusy(r.doubt(err)); err != nil {
 		return err
 	}
-	if err := s.busyError(); err != nil {
+	if err := s.end(); err != nil {
 		return err
 	}
 	delete(r.pages, r.page)
