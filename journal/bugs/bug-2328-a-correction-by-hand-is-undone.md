@@ -6,8 +6,8 @@
 
 **Cause.** A settled difference was always taken to be billed outside the meter.
 
-**Fix.** If what seems due would undo a settled difference, that difference becomes a range, like other settled usage ([entry 634](../634-what-was-settled-before-a-loss.md)). What is not due at both ends is `unproven`, and is not sent.
+**Fix.** If what seems due would undo a settled difference, that difference becomes a range, like other settled usage ([entry 634](../634-what-was-settled-before-a-loss.md)). What is not due at both ends is `unproven`, and is not sent. A difference from an earlier loss is always a range, since a person's meter event could hide as much unsent usage.
 
-**Cost.** A real credit beside a settled difference is listed, not sent, and one of exactly that amount passes for the correction. In a later comparison, a person's meter event can still hide as much unsent usage. Only an `unproven` entry for every settled difference would show that. The manual asks that nothing else sends to the meter.
+**Cost.** A real credit beside a settled difference is listed, not sent, and one of exactly that amount passes for the correction. Each later loss lists an `unproven` entry for a meter with a settled difference.
 
-**Test.** `TestADifferenceThatWasCorrectedInTheMeterAndSettledIsNotUndone`. `TestBug2328ASettledCorrectionInTheMeterHidesNoLaterUsage` expects the failure that is left.
+**Test.** `TestADifferenceThatWasCorrectedInTheMeterAndSettledIsNotUndone`, `TestASettledCorrectionInTheMeterHidesNoLaterUsage`.

@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -95,11 +96,18 @@ func (c *calendar) subscriptions(ctx context.Context, e *outbox.Event) ([]accoun
 func (c *calendar) subscription(ctx context.Context, e *outbox.Event) (best *account.Subscription, err error) {
 	all, err := c.subscriptions(ctx, e)
 	for i, s := range all {
-		if s.MeterID == e.MeterID && (best == nil || best.Ended || !s.Ended && s.Began.Before(best.Began)) {
+		if !s.Idle && s.MeterID == e.MeterID && (best == nil || best.Ended || !s.Ended && s.Began.Before(best.Began)) {
 			best = &all[i]
 		}
 	}
 	return best, err
+}
+
+// inTrial reports whether an event is dated in a free trial, even that of a subscription which has since ended or paused.
+func (c *calendar) inTrial(ctx context.Context, e *outbox.Event) (bool, error) {
+	all, err := c.subscriptions(ctx, e)
+	second := account.Period{Start: time.Unix(e.Time, 0), End: time.Unix(e.Time+1, 0)}
+	return slices.ContainsFunc(all, func(s account.Subscription) bool { return s.FreeDuring(e.MeterID, second) }), err
 }
 
 // periodOf returns the period of the invoice for a time. Times before the previous period, or after the current one, each count as one period.

@@ -134,3 +134,23 @@ func TestNoUsageIsMovedOutOfAFreeTrialOrIntoIt(t *testing.T) {
 		})
 	}
 }
+
+func TestNoUsageIsMovedOutOfTheFreeTrialOfAnEarlierSubscription(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		simulate(t, func(r *rig) {
+			r.restartWith(usualMapping + "late: next_invoice")
+			trial := stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(time.Hour), TrialFor: day, Paused: paused}
+			if !paused {
+				trial.Ended = trial.Began
+			}
+			r.bill("acme", tokens("small", 5000))
+			time.Sleep(2 * time.Hour)
+			r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now(), Earlier: &trial})
+			time.Sleep(time.Minute)
+			r.bill("acme", tokens("small", 7))
+			r.settle()
+			time.Sleep(day)
+			r.mentions(r.expect("tokens", "7", tooLate), "free trial")
+		})
+	}
+}

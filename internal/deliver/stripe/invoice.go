@@ -75,6 +75,10 @@ func (r *Receiver) moveToOpenInvoice(ctx context.Context, e *outbox.Event, late 
 	if !r.mapping.NextInvoice && !e.Carried {
 		return holdf(tooLate, day, "%s", late)
 	}
+	free, err := r.calendar.inTrial(ctx, e)
+	if err != nil {
+		return err
+	}
 	switch subscription, err := r.calendar.subscription(ctx, e); {
 	case err != nil:
 		return err
@@ -84,7 +88,7 @@ func (r *Receiver) moveToOpenInvoice(ctx context.Context, e *outbox.Event, late 
 		return holdf(tooLate, day, "the customer's subscription has ended")
 	case subscription.Began.After(time.Now()):
 		return holdf(tooLate, time.Minute, "%s", late)
-	case subscription.Trial.Has(time.Unix(e.Time, 0)) && !e.Carried:
+	case free && !e.Carried:
 		return holdf(tooLate, day, "%s, and a later invoice would charge for this usage of a free trial", late)
 	case subscription.Trial.Has(time.Now()):
 		return holdf(tooLate, time.Hour, "%s, and it waits until the customer's free trial has ended", late)

@@ -97,7 +97,7 @@ type Receiver struct {
 
 	applied       bool                     // the outbox and the account have been told of the present mapping
 	meters        map[string]account.Meter // the account's, by event name
-	settledTotals []string                 // the ids of every difference and mismatch that has been settled
+	settledTotals []string                 // the ids of every total that has been settled or counted
 	metersRead    time.Time
 	calendar      calendar
 

@@ -31,6 +31,9 @@ func (r *Receiver) compareTotals(ctx context.Context) error {
 	if err := r.refreshMeters(ctx); err != nil {
 		return err
 	}
+	if err := r.outbox.Update(ctx, r.rememberSettled); err != nil {
+		return err
+	}
 	return inParallel(r.account.Concurrency(), doubts, func(doubt outbox.Doubt) error { return r.compareTotal(ctx, doubt) })
 }
 
@@ -43,7 +46,7 @@ func (r *Receiver) compareTotal(ctx context.Context, doubt outbox.Doubt) error {
 		b.trial, err = r.hadTrial(ctx, doubt.Lane, since)
 	}
 	due := b.proven()
-	key := differenceID{doubt.Lane, lost.Unix(), b.round, due}.String()
+	key := totalID{kind: difference, lane: doubt.Lane, lost: lost.Unix(), round: b.round, value: due}.String()
 	if err != nil {
 		due, key = doubt.Value, r.identifier(doubt.Customer, doubt.EventName, stamp(lost)) // for all that is known
 	} else if due.Sign() != 0 && r.mapping.SendDifferences.Equal(lost) {
@@ -107,7 +110,7 @@ func (r *Receiver) lacking(ctx context.Context, doubt outbox.Doubt) (since time.
 func (r *Receiver) hadTrial(ctx context.Context, lane outbox.Lane, since time.Time) (bool, error) {
 	all, err := r.account.Subscriptions(ctx, lane.Customer)
 	return slices.ContainsFunc(all[lane.Customer], func(s account.Subscription) bool {
-		return s.MeterID == r.meters[lane.EventName].ID && s.Trial.Start.Before(r.lossEnd()) && s.Trial.End.After(since)
+		return s.FreeDuring(r.meters[lane.EventName].ID, account.Period{Start: since, End: r.lossEnd()})
 	}), err
 }
 

@@ -34,7 +34,7 @@ func (r *Receiver) remap(tx *outbox.Tx, events []outbox.Event) (left []outbox.Ev
 			r.options.Log.Info("a settled event is dropped", "id", e.Key(), "tenant", e.Tenant, "event_name", e.EventName, "value", e.Value.String())
 		}
 		if settled && strings.HasSuffix(e.Key(), queuedSuffix) {
-			if r.settledTotals, err = tx.RememberSettled([]string{countedPrefix + e.Key()}); err != nil {
+			if err := tx.Remember(countedPrefix + e.Key()); err != nil {
 				return nil, err
 			}
 		}

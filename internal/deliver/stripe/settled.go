@@ -1,9 +1,9 @@
 package stripe
 
 import (
+	"errors"
 	"fmt"
 	"maps"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -18,30 +18,7 @@ import (
 // After a loss, nothing says how much of a settled amount had been sent before a person dealt with the rest.
 // What a lane is due is therefore a range. Only the part that is due in any case is sent, and the rest is listed.
 
-// differenceID is the id of a difference. It spells out the amount, so that the mapping alone says what was settled, to any state.
-type differenceID struct {
-	lane  outbox.Lane
-	lost  int64 // the time of the stop, in seconds since 1970
-	round int   // rises with each settled difference, so that an equal amount gets another id
-	value quantity.Quantity
-}
-
-// queuedSuffix ends the id of a difference that has become an event, of which Stripe may have a part.
-const queuedSuffix = "/queued"
-
-// countedPrefix marks the remembered id of a queued difference that was settled while this state had its event.
-// The state's totals then allow for it, as for any settled event.
-const countedPrefix = "counted/"
-
-func differencePrefix(lane outbox.Lane) string {
-	return difference + "/" + url.QueryEscape(lane.Customer) + "/" + url.QueryEscape(lane.EventName) + "/"
-}
-
-func (d differenceID) String() string {
-	return fmt.Sprintf("%s%d/%d/%v", differencePrefix(d.lane), d.lost, d.round, d.value)
-}
-
-// rememberSettled keeps the settled differences and mismatches in force, though a person takes their ids out of the mapping again.
+// rememberSettled keeps the settled totals in force, though a person takes their ids out of the mapping again.
 func (r *Receiver) rememberSettled(tx *outbox.Tx) (err error) {
 	ofOneAmount := func(id string) bool { return !strings.Contains(id, "/") }
 	r.settledTotals, err = tx.RememberSettled(slices.DeleteFunc(slices.Collect(maps.Keys(r.mapping.Settled)), ofOneAmount))
@@ -54,46 +31,35 @@ type balance struct {
 	settled    outbox.Settled
 	settledDay string // the last day whose mismatch was settled, for an amount that nothing records
 	trial      bool   // the total includes time in a free trial, and cannot show which usage was free
-	round      int    // for the next differenceID
+	round      int    // for the next difference's id
+	unproven   int    // likewise for the next unproven amount's
 }
 
 // balanceOf takes what the mapping settles into account. The totals since a time differ by lacking.
 func (r *Receiver) balanceOf(doubt outbox.Doubt, since time.Time, lacking quantity.Quantity) balance {
 	b := balance{lacking: lacking, settled: doubt.Settled}
-	ofDifference, ofMismatch := differencePrefix(doubt.Lane), mismatchPrefix(doubt.Customer, r.meters[doubt.EventName].ID)
-	largest := map[int]quantity.Quantity{} // the ids of one round stand for the same usage, listed at different times
+	ofMismatch := mismatchPrefix(doubt.Customer, r.meters[doubt.EventName].ID)
 	for _, id := range r.settledTotals {
 		if date, ok := strings.CutPrefix(id, ofMismatch); ok && date >= since.UTC().Format(time.DateOnly) {
 			b.settledDay = max(b.settledDay, date)
 		}
-		id, queued := strings.CutSuffix(id, queuedSuffix)
-		rest, ok := strings.CutPrefix(id, ofDifference)
-		if !ok {
-			continue
-		}
-		var d differenceID
-		var text string
-		var value quantity.Quantity
-		if _, err := fmt.Sscanf(rest, "%d/%d/%s", &d.lost, &d.round, &text); err != nil || value.Scan(text) != nil {
-			continue
-		}
-		if b.round = max(b.round, d.round+1); d.lost < since.Unix() || queued && slices.Contains(r.settledTotals, countedPrefix+id+queuedSuffix) {
-			continue
-		}
-		if queued {
-			b.lacking, b.settled = b.lacking.Plus(value.Negated()), b.settled.Plus(value)
-		} else if value.Outweighs(largest[d.round]) {
-			largest[d.round] = value
+	}
+	var differences, unprovens, justListed []totalID
+	differences, b.round = toDeduct(r.settledTotals, difference, doubt.Lane, since)
+	unprovens, b.unproven = toDeduct(r.settledTotals, unproven, doubt.Lane, since)
+	for _, id := range slices.Concat(differences, unprovens) {
+		b.lacking = b.lacking.Plus(id.value.Negated())
+		if id.kind == difference && !id.queued && id.lost == r.lostBefore.Load() {
+			justListed = append(justListed, id)
+		} else {
+			b.settled = b.settled.Plus(id.value)
 		}
 	}
-	for _, value := range largest {
-		b.lacking = b.lacking.Plus(value.Negated())
-	}
-	// An amount that would undo a settled difference may be the meter event with which a person corrected it.
+	// Stripe lacked a difference of this loss when it was listed. If a person has sent it since, it now seems due with the other sign.
 	due := b.proven()
-	for _, value := range largest {
-		if value.Sign() == -due.Sign() {
-			b.settled = b.settled.Plus(value)
+	for _, id := range justListed {
+		if id.value.Sign() == -due.Sign() {
+			b.settled = b.settled.Plus(id.value)
 		}
 	}
 	return b
@@ -124,10 +90,10 @@ func (r *Receiver) listUnproven(tx *outbox.Tx, doubt outbox.Doubt, since time.Ti
 	least, most := b.bounds()
 	least, most = least.Plus(b.proven().Negated()), most.Plus(b.proven().Negated())
 	lost := stamp(time.Unix(r.lostBefore.Load(), 0))
-	key := r.identifier(doubt.Customer, doubt.EventName, lost, least.String(), most.String())
-	if least.Sign() == 0 && most.Sign() == 0 || r.mapping.Settled[key] {
+	if least.Sign() == 0 && most.Sign() == 0 {
 		return nil
 	}
+	key := totalID{kind: unproven, lane: doubt.Lane, lost: r.lostBefore.Load(), round: b.unproven, value: b.lacking.Plus(b.proven().Negated())}.String()
 	detail := fmt.Sprintf("of %s for %s before %s, a further %v is due if none of the settled usage had been sent, and %v if all of it had",
 		doubt.EventName, doubt.Customer, lost, most.Plus(b.settled.Usage.Negated()), most.Plus(b.settled.Credits))
 	if b.settledDay != "" {
@@ -137,7 +103,8 @@ func (r *Receiver) listUnproven(tx *outbox.Tx, doubt outbox.Doubt, since time.Ti
 		detail += ", less what was used in the customer's free trial"
 	}
 	detail += ": bill what is due yourself, and settle this"
-	return tx.List(state.Finding{Kind: unproven, Key: key, Window: event.TimeOf(since), Tenant: doubt.Tenant, Detail: detail})
+	finding := state.Finding{Kind: unproven, Key: key, Window: event.TimeOf(since), Tenant: doubt.Tenant, Detail: detail}
+	return errors.Join(tx.List(finding), tx.Remember(countedPrefix+key))
 }
 
 // doubtSettled adds a settled row's charges to their lanes' doubts. They leave no remainder, which would be charged later.

@@ -1,7 +1,6 @@
 package stripe
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -49,7 +48,7 @@ func TestASettledDifferenceIsSentByNoCopyOfTheState(t *testing.T) {
 			r.restore(backup)
 			r.bill("acme", tokens("small", 5000))
 			r.restartWith(mapping + as("send_differences", r.recover(mapping)))
-			r.expect("tokens", []string{"5101", "10102"}[i])
+			r.mentions(r.expect("tokens", []string{"5101", "10102"}[i], unproven), "a further 0 is due if none")
 		}
 	})
 }
@@ -144,7 +143,7 @@ func TestADifferenceThatWasCorrectedInTheMeterAndSettledIsNotUndone(t *testing.T
 	}
 }
 
-func TestBug2328ASettledCorrectionInTheMeterHidesNoLaterUsage(t *testing.T) {
+func TestASettledCorrectionInTheMeterHidesNoLaterUsage(t *testing.T) {
 	simulate(t, func(r *rig) {
 		answer := r.loseWith5000Unsent()
 		settled := "settled: " + r.expect("tokens", "100", difference)[0].Key + "\n"
@@ -158,13 +157,7 @@ func TestBug2328ASettledCorrectionInTheMeterHidesNoLaterUsage(t *testing.T) {
 		r.restore(nil)
 		r.bill("acme", tokens("small", 5000))
 		r.restartWith(usualMapping + settled + as("send_differences", r.recover(usualMapping+settled)))
-		r.settle()
-		var hidden error
-		if got := r.fake.Invoiced("cus_acme", "tokens").RatString(); got != "10100" && len(r.listed()) == 0 {
-			r.expect("tokens", "5100")
-			hidden = errors.New("the last 5,000 tokens are neither invoiced nor listed")
-		}
-		testkit.KnownBug(r.t, 2328, hidden)
+		r.mentions(r.expect("tokens", "5100", unproven), "0 is due if none of the settled usage had been sent, and 5000 if all")
 	})
 }
 
@@ -198,5 +191,55 @@ func TestADifferenceWaitsUntilALaterFreeTrialHasEnded(t *testing.T) {
 		r.expect("tokens", "0", tooLate) // the fake forgets the invoices from before a trial
 		time.Sleep(day + time.Hour)
 		r.expect("tokens", "5000")
+	})
+}
+
+func TestADifferenceOfATrialThatEndedInAPauseIsOnlyListed(t *testing.T) {
+	for _, after := range []stripefake.Customer{{Paused: true}, {Unsubscribed: true}} {
+		simulate(t, func(r *rig) {
+			trial := stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(30 * time.Minute), TrialFor: day}
+			r.fake.AddCustomer(trial)
+			answer := r.loseWith5000Unsent()
+			after.ID, after.Began, after.TrialFor = trial.ID, trial.Began, trial.TrialFor
+			r.fake.AddCustomer(after)
+			r.restartWith(usualMapping + answer)
+			r.settle()
+			r.fake.AddCustomer(trial)
+			time.Sleep(day)
+			r.expect("tokens", "0", unproven)
+		})
+	}
+}
+
+func TestASettledUnprovenTotalIsDeductedOnceByAnyLaterState(t *testing.T) {
+	for copyOf := range 3 {
+		simulate(t, func(r *rig) {
+			r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(time.Minute), TrialFor: day})
+			answer := r.loseWith5000Unsent()
+			beforeListing := r.backUp()
+			mapping := usualMapping + "settled: " + r.expect("tokens", "0", unproven)[0].Key + "\n"
+			afterListing := r.backUp()
+			r.restartWith(mapping + answer)
+			r.bill("acme", tokens("small", 1))
+			r.expect("tokens", "1")
+
+			r.restore([][]byte{nil, beforeListing, afterListing}[copyOf])
+			r.bill("acme", tokens("small", 7))
+			r.restartWith(mapping + as("send_differences", r.recover(mapping)))
+			r.mentions(r.expect("tokens", "1", unproven), "a further 7 is due if none")
+		})
+	}
+}
+
+func TestTwoEqualUnprovenAmountsAreBothListed(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(time.Minute), TrialFor: day})
+		r.bill("acme", tokens("small", 1))
+		r.settle()
+		r.bill("branch", tokens("small", 5000))
+		answer := r.loseWith5000Unsent()
+		answer += "settled: " + r.expect("tokens", "100", unproven, noCustomer)[0].Key
+		r.restartWith(usualMapping + "  branch: cus_acme\n" + answer)
+		r.mentions(r.expect("tokens", "100", unproven), "a further 5000 is due if none")
 	})
 }

@@ -19,6 +19,8 @@ type Customer struct {
 	PausedFor    time.Duration // until Began, the subscription existed and made no invoices
 	ShortFirst   time.Duration // until Began, the subscription had a first period of this length
 	TrialFor     time.Duration // until Began, usage was free
+	Paused       bool          // the subscription makes no invoices now
+	Earlier      *Customer     // describes another subscription of the customer's, which is only listed
 	Unreadable   bool          // each read that concerns the customer gets a server error
 }
 
@@ -65,13 +67,26 @@ func (f *Fake) listSubscriptions(r *http.Request) reply {
 	if slices.ContainsFunc(customers, func(c *Customer) bool { return c.Unreadable }) {
 		return serverError
 	}
-	return page(r, customers, func(c *Customer) string { return "sub_" + c.ID }, f.describeSubscription)
+	var subscriptions []*Customer
+	for _, c := range customers {
+		if subscriptions = append(subscriptions, c); c.Earlier != nil {
+			subscriptions = append(subscriptions, c.Earlier)
+		}
+	}
+	return page(r, subscriptions, f.subscriptionID, f.describeSubscription)
+}
+
+func (f *Fake) subscriptionID(c *Customer) string {
+	if f.customers[c.ID] != c {
+		return "sub_earlier_" + c.ID
+	}
+	return "sub_" + c.ID
 }
 
 func (f *Fake) describeSubscription(c *Customer) object {
 	created := c.Began.Add(-c.PausedFor - c.ShortFirst - c.TrialFor).Unix()
 	subscription := object{"object": "subscription", "customer": c.ID, "created": created, "start_date": created, "billing_cycle_anchor": c.Began.Unix()}
-	if c.PausedFor > 0 && c.Began.After(time.Now()) {
+	if c.Paused || c.PausedFor > 0 && c.Began.After(time.Now()) {
 		subscription["status"] = "paused"
 	}
 	if c.TrialFor > 0 {

@@ -15,7 +15,9 @@ type Period struct{ Start, End time.Time }
 func (p Period) Has(at time.Time) bool { return !at.Before(p.Start) && at.Before(p.End) }
 
 // Subscription says when a customer is invoiced for one meter. It stands for one item of a subscription of Stripe's.
+// A subscription that is paused, or has no metered item, is Idle and has only its Trial.
 type Subscription struct {
+	Idle              bool
 	MeterID           string
 	Began             time.Time // earlier usage is on no invoice
 	Ended             bool
@@ -24,6 +26,11 @@ type Subscription struct {
 	Anchor            time.Time // from which periods are counted; resuming after a pause sets it anew
 	Trial             Period    // whose usage is free
 	LatestInvoice     string    // an id, or ""
+}
+
+// FreeDuring reports whether the subscription's trial may have made a meter's usage free, at any time in a period.
+func (s Subscription) FreeDuring(meterID string, p Period) bool {
+	return (s.Idle || s.MeterID == meterID) && s.Trial.Start.Before(p.End) && s.Trial.End.After(p.Start)
 }
 
 // Subscriptions returns one customer's subscriptions to meters, under the customer's id.
@@ -75,8 +82,13 @@ func (a *Account) completeItems(ctx context.Context, s *stripe.Subscription) err
 }
 
 func byMeter(s *stripe.Subscription) (all []Subscription) {
+	trial := Period{utc(s.TrialStart), utc(s.TrialEnd)}
+	var idle []Subscription
+	if s.TrialEnd != 0 {
+		idle = []Subscription{{Idle: true, Trial: trial}}
+	}
 	if s.Items == nil || s.Status == stripe.SubscriptionStatusPaused { // which makes no invoices
-		return nil
+		return idle
 	}
 	var latestInvoice string
 	if s.LatestInvoice != nil {
@@ -93,8 +105,11 @@ func byMeter(s *stripe.Subscription) (all []Subscription) {
 			Previous: Period{periodBefore(start, utc(s.BillingCycleAnchor), item.Price.Recurring), start},
 			Anchor:   utc(s.BillingCycleAnchor),
 			Current:  Period{start, utc(item.CurrentPeriodEnd)},
-			Trial:    Period{utc(s.TrialStart), utc(s.TrialEnd)}, LatestInvoice: latestInvoice,
+			Trial:    trial, LatestInvoice: latestInvoice,
 		})
+	}
+	if all == nil {
+		return idle
 	}
 	return all
 }

@@ -97,10 +97,15 @@ func (t *Tx) EndDoubt(d Doubt, meterID string, dealtWith quantity.Quantity, sinc
 	return t.exec("DELETE FROM stripe_doubts WHERE customer = ? AND event_name = ?", d.Customer, d.EventName)
 }
 
+// Remember saves an id.
+func (t *Tx) Remember(id string) error {
+	return t.exec("INSERT OR IGNORE INTO stripe_settled VALUES (?)", id)
+}
+
 // RememberSettled saves ids, and returns all that have ever been saved.
 func (t *Tx) RememberSettled(ids []string) ([]string, error) {
 	for _, id := range ids {
-		if err := t.exec("INSERT OR IGNORE INTO stripe_settled VALUES (?)", id); err != nil {
+		if err := t.Remember(id); err != nil {
 			return nil, err
 		}
 	}
