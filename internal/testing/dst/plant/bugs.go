@@ -41,7 +41,7 @@ var bugs = []bug{
 	{"deliver: a final marker passes its page", "deliver/state/progress.go", "FROM incomplete WHERE window_start < (SELECT through FROM delivery)", "FROM incomplete WHERE true"},
 	{"deliver: a restore loses a final marker", "deliver/place.go", "saved.Incomplete != 0", "false"},
 	{"deliver: a bad page blocks the next", "deliver/courier.go", "c.refusedAll && page.More", "false"},
-	{"deliver: a slow batch keeps its size", "deliver/webhook/blame.go", "!s.size.allows(batch)", "false"},
+	{"deliver: a slow batch keeps its size", "deliver/webhook/size.go", "return fitting(events, s.limit)", "return len(events)"},
 
 	// Previews of the open windows. Each is caught by comparing them with the naive rules.
 	{"usage: a finished window is missing until its commit", "biller/billing/finish.go", "shown.stripes[i] = &parts[i]", ""},
@@ -91,7 +91,7 @@ var bugs = []bug{
 	{"stripe: a credit is sent past its cover", "deliver/stripe/credit.go", "left.Sign() < 0", "false"},
 	{"stripe: a lost state is trusted", "deliver/stripe/compare.go", "agrees || err != nil {\n\t\t\treturn false", "agrees || true {\n\t\t\treturn false"},
 	{"stripe: settled usage is taken to be sent", "deliver/stripe/settled.go", "row.Tenant, value, true", "row.Tenant, value, false"},
-	{"stripe: a settled difference is forgotten", "deliver/stripe/settled.go", "largest[d.round] = value", "_ = value"},
+	{"stripe: a settled difference is forgotten", "deliver/stripe/totalid.go", "largest[id.round] = id", ""},
 	{"stripe: an unanswered event is dropped", "deliver/stripe/remap.go", "(inDoubt || e.Tried == 0 ||", "(true || e.Tried == 0 ||"},
 	{"stripe: a held event's neighbours are forgotten", "deliver/stripe/outbox/forget.go", "stripe_events WHERE NOT sent", "stripe_events WHERE false"},
 
