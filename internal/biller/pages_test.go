@@ -2,10 +2,14 @@ package biller
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -26,4 +30,32 @@ func TestHistoryThatASliceWaitsForIsWrittenBeforeACheckpointsPages(t *testing.T)
 			t.Errorf("the next write has %d pages, from file %d", len(staged), staged[0].Pages[0].File)
 		}
 	})
+}
+
+func TestBug2284AWriterThatIsNeverIdleFreesItsTranscripts(t *testing.T) {
+	t.Parallel()
+	testkit.Slow(t)
+	var wrong error
+	synctest.Test(t, func(t *testing.T) {
+		const commitTakes, windows = 4 * time.Second, 38
+		h, config := billingtest.Parse("a 0 claim lease=900"+renews("a", 10, 3000), time.Minute), tempDB(t)
+		h.End = minute(50)
+		config.OnClosed = func(_, _ event.Time) { time.Sleep(commitTakes) } // so some window always waits for the writer
+		c := &gatedCell{fakeCell: cellsOf(h, 1)[0]}
+		c.through.Store(int64(minute(1)))
+		db := testkit.Must(billdb.Open(t.Context(), config.DB))
+		defer db.Close()
+		defer testkit.Background(t, func(ctx context.Context) error {
+			_ = run(ctx, config, []source{c}) // a failure closes too little to show the bug
+			return nil
+		})()
+		for range windows {
+			time.Sleep(commitTakes - 300*time.Millisecond)
+			c.through.Add(time.Minute.Microseconds())
+		}
+		if last := testkit.Must(db.Load(t.Context())).Last(); last.Through().Sub(last.AsOf) > windows*time.Minute/2 {
+			wrong = fmt.Errorf("the transcript runs from %v to %v", last.AsOf, last.Through())
+		}
+	})
+	testkit.KnownBug(t, 2284, wrong)
 }

@@ -1,0 +1,11 @@
+# Bug 2284: a writer that is never idle frees no pages (open)
+
+**Found by** a model that read the biller's writer.
+
+**Shows.** While each commit takes longer than a window lasts, table `pages` only grows: from 4 files to 34 in 30 windows. A restart must then bill the whole transcript. It takes windows of seconds and a slow database. No bill is wrong.
+
+**Cause.** Windows go first. So the saved state that would replace the transcript is never written, and nothing is swept.
+
+**What failed.** A sweep after each write, once one had been due for a minute, left 29 files, since none was garbage yet. The saved state must be allowed to pass waiting windows too.
+
+**Test.** `TestBug2284AWriterThatIsNeverIdleFreesItsTranscripts` expects the failure.
