@@ -116,7 +116,7 @@ func (b *biller) hear(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		awaited := slices.ContainsFunc(b.AddCells, func(name string) bool { return !b.roll.hasName(name) && !droppedByName(pin, name) })
+		awaited := slices.ContainsFunc(b.AddCells, func(name string) bool { return !b.roll.hasName(name) && !pinnedByName(pin, name) })
 		awaited = awaited || slices.ContainsFunc(b.ResumeCells, func(name string) bool { return !b.roll.hasName(name) })
 		onlyDropped, doubtful := b.lacksOnlyDropped(pin)
 		if b.roll.silent() == 0 || !awaited && (onlyDropped && len(doubtful) == 0 || b.mayStartWithout(pin)) {
@@ -134,8 +134,8 @@ func (r *rollCall) hasName(name string) bool {
 	return slices.ContainsFunc(r.heard, func(n named) bool { return n.status.Cell == name })
 }
 
-func droppedByName(pin billdb.Pin, name string) bool {
-	return slices.ContainsFunc(pin.Cells, func(c billdb.Cell) bool { return c.Name == name && c.Dropped() })
+func pinnedByName(pin billdb.Pin, name string) bool {
+	return slices.ContainsFunc(pin.Cells, func(c billdb.Cell) bool { return c.Name == name })
 }
 
 // identify matches the sources with the database's cells, and adds those that it is told to.
@@ -155,7 +155,7 @@ func (b *biller) identify(ctx context.Context) (err error) {
 	if b.pin, err = query(ctx, b, func(ctx context.Context) (billdb.Pin, error) { return b.db.Pin(ctx, want) }); err != nil {
 		return err
 	}
-	if b.owner, err = query(ctx, b, func(ctx context.Context) (string, error) { return b.db.Owner(ctx, b.pin) }); err != nil {
+	if err := b.findOwner(ctx); err != nil {
 		return err
 	}
 	b.announceDropped(was)
@@ -233,7 +233,7 @@ func (b *biller) checkBilled() error {
 // checkAdded refuses a cell that the database does not bill, unless it is to be added under a name of its own.
 func (b *biller) checkAdded() error {
 	for _, name := range b.AddCells {
-		if !b.roll.hasName(name) && !droppedByName(b.pin, name) {
+		if !b.roll.hasName(name) && !pinnedByName(b.pin, name) {
 			return fmt.Errorf("--add-cell %s: no --store names a cell of that name", name)
 		}
 	}
@@ -271,13 +271,16 @@ func (b *biller) checkDropped() error {
 	return nil
 }
 
-// watchPin returns errRepinned once the database has other cells, or a silent source has answered.
+// watchPin returns errRepinned once the database has other cells or another owner, or a silent source has answered.
 func (b *biller) watchPin(ctx context.Context) error {
 	for clock.Sleep(ctx, pinInterval) {
 		asking, cancel := context.WithTimeout(ctx, b.patience)
 		pin, err := b.db.Pinned(asking) // the writer tells of a database that fails
+		if err == nil {
+			b.noteHome(asking, pin.Home)
+		}
 		cancel()
-		if err == nil && !slices.Equal(pin.Cells, b.pin.Cells) || len(b.roll.answers) > 0 {
+		if err == nil && (!slices.Equal(pin.Cells, b.pin.Cells) || pin.Copy != b.pin.Copy) || len(b.roll.answers) > 0 {
 			return errRepinned
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -41,6 +42,24 @@ func TestDroppingACellThatWasDestroyed(t *testing.T) {
 		defer func() { _ = db.Close() }()
 		wantLossFrom(t, db, minute(180))
 	})
+}
+
+func TestBug2285ACellCanBeLostWhileItIsStillToBeAdded(t *testing.T) {
+	t.Parallel()
+	for stores := 1; stores <= 2; stores++ {
+		synctest.Test(t, func(t *testing.T) {
+			h, config := withTenure(steady(), 0, minute(60)), tempDB(t)
+			cells := cellsOf(h, 1)
+			testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{stalledAt(cells[0], minute(180)), stalledAt(cells[1], minute(180))}, minute(180)))
+			config.AddCells, config.LostCells = []string{second}, []string{second}
+			ctx, stop := context.WithTimeout(t.Context(), 2*cellPatience)
+			defer stop()
+			err := run(ctx, config, []source{cellsOf(h, 1)[0], late{source: cells[1]}}[:stores])
+			if closed := testkit.Must(openDB(t, config.DB).ClosedThrough(t.Context())); closed < h.End {
+				t.Errorf("with %d stores it closed through %v, and gave %v", stores, closed, err)
+			}
+		})
+	}
 }
 
 // Closed windows are billed again from the checkpoint, now without the cell. Their bills stand, and each is reported once.

@@ -18,12 +18,15 @@ type Cell struct {
 	core.Tenure
 }
 
-// Pin is what a database bills. The first biller sets it, and only its cells can change.
+// Pin is what a database bills. The first biller sets it, and its window and reader never change.
 type Pin struct {
 	Cells         []Cell `json:"cells"` // a cell's place here is its slot, for good
 	WindowSeconds int64  `json:"window_seconds"`
 	// Reader is the name under which the billers of this database register with the cells.
 	Reader string `json:"reader"`
+	// Home is where a biller last found the database. Copy is made up each time that it is found to be a copy.
+	Home string `json:"home,omitzero"`
+	Copy string `json:"copy,omitzero"`
 }
 
 // Window is the length of the windows.
