@@ -180,11 +180,11 @@ func waitForReplayingPeer(t *testing.T, asSent func(*peermsg.Hello)) {
 	// This is the laggard's state between a start from a checkpoint before the swap, and the end of a slow replay.
 	after, commit := laggard.roster, laggard.commit
 	laggard.roster, laggard.commit = before, laggard.applied.Index+1
-	c.loses = func(_ *node, m *peermsg.Message) bool {
+	c.loses = func(_ *node, m *peermsg.Message) bool { return m.Kind != record.Hello }
+	c.alters = func(m *peermsg.Message) {
 		if m.Kind == record.Hello && m.Hello.Replaying {
 			asSent(m.Hello)
 		}
-		return m.Kind != record.Hello
 	}
 	old.start()
 	dead.start()
