@@ -24,6 +24,8 @@ const (
 	slowCommit = time.Second
 	// catchUpTime is how long a leader goes on doubting silences after it has fallen behind or turned a host away.
 	catchUpTime = 3 * time.Second
+	// longestDoubt limits how long one host is spared because others are heard late. A few bad links could otherwise spare it for good.
+	longestDoubt = 30 * time.Second
 	// searchTime is what a host may spend on a replica that does not answer. A new or woken leader adds it to the time of each host that it has yet to hear.
 	searchTime = 2500 * time.Millisecond
 	// A host that a new leader has yet to hear is spared until arrivalGap after another such host has found the leader.
@@ -123,7 +125,7 @@ func (t *leaderTerm) heardAfter(quietFrom time.Duration, now clock.Now) {
 		d.late, d.lateSince = 0, now.Boot
 	}
 	if d.late++; d.late >= max(least, len(t.head.Minimum())/oneIn) {
-		t.overloaded(now)
+		d.watch.Doubt(now.Boot + catchUpTime)
 	}
 }
 
@@ -184,7 +186,11 @@ func (c *Core) lookAtSilence(p *ledger.Producer, now clock.Now) time.Duration {
 	for _, s := range at.sessions {
 		quietFrom = max(quietFrom, s.quietFrom())
 	}
-	if listening := max(t.began, t.woke); quietFrom <= listening {
+	listening := max(t.began, t.woke)
+	if spared := min(t.drops.watch.DoubtedUntil(), max(quietFrom, listening)+limit+longestDoubt); now.Boot < spared {
+		return spared
+	}
+	if quietFrom <= listening {
 		return max(listening+searchTime+limit, t.drops.lastArrival+arrivalGap)
 	}
 	limit = max(limit, 3*t.schedule.Pace()) // a host that keeps to the pace is never half way

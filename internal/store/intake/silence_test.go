@@ -162,6 +162,24 @@ func TestP11ALeaderThatMayBeDeafDropsNobody(t *testing.T) {
 	})
 }
 
+func TestBug2429FlappingHostsDoNotSpareADeadOneForGood(t *testing.T) {
+	r := newDropRig(t)
+	var flapping []*host
+	for i := range 12 {
+		flapping = append(flapping, r.enrol(fmt.Sprint("h", i)))
+	}
+	dead, turn := r.disposable("spot"), 0
+	flap := func() {
+		for range len(flapping) / 3 {
+			flapping[turn%len(flapping)].send(r.now.Wall)
+			turn++
+		}
+	}
+	dead.wantSparedFor(fenceAfter+longestDoubt-time.Second, flap)
+	flap()
+	dead.wantDropIn(time.Second + fenceAfter/5) // its connection is ended first
+}
+
 func TestP11AHostThatIsTurnedAwayIsNotSilentAndSparesNoOther(t *testing.T) {
 	r := newDropRig(t)
 	refused, expired, dead := r.disposable("refused"), r.disposable("expired"), r.disposable("dead")

@@ -26,6 +26,7 @@ type Watch struct {
 	times map[event.Producer]time.Duration
 	// excusedUntil is when the leader may next believe a silence.
 	excusedUntil time.Duration
+	doubtedUntil time.Duration
 }
 
 type look struct {
@@ -52,13 +53,19 @@ func (w *Watch) LookAt(id event.Producer, at time.Duration) {
 // Excuse says that hosts may be unheard through the leader's own fault until a time.
 func (w *Watch) Excuse(until time.Duration) { w.excusedUntil = max(w.excusedUntil, until) }
 
-// Excused reports whether the leader may believe no silence yet.
-func (w *Watch) Excused(now time.Duration) bool { return now < w.excusedUntil }
+// Doubt says that hosts may be unheard through an overloaded network until a time. Producers still come due meanwhile.
+func (w *Watch) Doubt(until time.Duration) { w.doubtedUntil = max(w.doubtedUntil, until) }
+
+// DoubtedUntil is the latest time that Doubt was given.
+func (w *Watch) DoubtedUntil() time.Duration { return w.doubtedUntil }
+
+// Excused reports whether a host's silence may be no fault of its own.
+func (w *Watch) Excused(now time.Duration) bool { return now < max(w.excusedUntil, w.doubtedUntil) }
 
 // Due returns the producer that has been due for longest, if any is due. It stays due until LookAt or Forget.
 func (w *Watch) Due(now time.Duration) (id event.Producer, due bool) {
 	first, some := w.queue.Min()
-	return first.id, some && first.at <= now && !w.Excused(now)
+	return first.id, some && first.at <= now && now >= w.excusedUntil
 }
 
 // Forget stops watching a producer.
