@@ -132,6 +132,7 @@ func (s *server) watch(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
+		_ = s.growReserve(ctx) // the next tick tries again
 		load, err := onLoop(ctx, s, func(now clock.Now) (intake.Load, error) { return s.core.Load(now), nil })
 		for err == nil && !load.Done() {
 			err = s.replica.Call(ctx, func(now clock.Now) { s.core.CountMore(&load.Count, now) })

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +43,21 @@ func TestADiskSmallerThanASegmentFreesItsOldEntries(t *testing.T) {
 	for range 4 { // each fits in a window, and together they are more than the disk
 		c.sealed(c.land(a, 12))
 	}
+}
+
+func TestBug2430TheReserveGrowsOnceTheDiskHasRoom(t *testing.T) {
+	const size = 64 << 20
+	fs := smallDisk(size / 16)
+	c := newCell(t, 1, store.Config{FS: fs})
+	fs.SetCapacity(size)
+	testkit.Eventually(c, "a quarter of the disk to be reserved", func() bool {
+		var metrics []byte
+		c.get("/metrics", &metrics)
+		_, value, _ := strings.Cut(string(metrics), "\nplimsoll_store_room_bytes ")
+		var room float64
+		_, _ = fmt.Sscan(value, &room) // there is none at first
+		return room > size/2 && room <= size*3/4
+	})
 }
 
 func TestAnArchiveLongerThanTheCellsRetentionIsRestored(t *testing.T) {

@@ -133,7 +133,7 @@ func (w *sessionWriter) send(down *wire.Down) (sent bool) {
 	if down.Welcome != nil {
 		w.members = down.Welcome.Replicas
 		checker := intake.NewChecker(event.Producer{Host: w.host, Epoch: event.Epoch(down.Welcome.Epoch)}, w.server.replica.Identity().Window)
-		checker.Reserve, checker.Retain = w.server.reserve, w.server.Retain
+		checker.Reserve, checker.Retain = w.server.reserve.Load(), w.server.Retain
 		w.checker.Store(&checker)
 	} else if present := w.server.replica.Status().Replicas; w.answer == nil && !slices.Equal(present, w.members) {
 		down.Replicas, w.members = present, present

@@ -73,7 +73,7 @@ type server struct {
 	hub       trunk.Hub
 	relay     trunk.Relay
 	canary    canary
-	reserve   int64
+	reserve   atomic.Int64 // the core's, for other goroutines
 	metrics   *metrics
 
 	// archivedAt is the last checkpoint that each archiver has reported. It is used only on the replica's loop.
@@ -189,11 +189,33 @@ func open(cfg Config) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	budget := free + s.replica.Log().Bytes()
-	s.reserve = min(budget/4, cmp.Or(cfg.MaxBytes, budget)/4, maxReserve)
-	s.core.SetReserve(s.reserve)
+	s.setReserve(s.reserveFor(free))
 	s.metrics = newMetrics(s)
 	return s, nil
+}
+
+func (s *server) setReserve(bytes int64) {
+	s.reserve.Store(bytes)
+	s.core.SetReserve(bytes)
+}
+
+func (s *server) reserveFor(free int64) int64 {
+	budget := free + s.replica.Log().Bytes()
+	return min(budget/4, cmp.Or(s.MaxBytes, budget)/4, maxReserve)
+}
+
+// growReserve follows a disk that has far more room than at the start. It waits until the room has doubled, so that
+// the larger reserve is always free.
+func (s *server) growReserve(ctx context.Context) error {
+	free, err := s.FS.Free(s.Dir)
+	if err != nil {
+		return err
+	}
+	return s.replica.Call(ctx, func(clock.Now) {
+		if reserve := s.reserveFor(free); reserve >= 2*s.core.Reserve() && 2*reserve <= free {
+			s.setReserve(reserve)
+		}
+	})
 }
 
 func (s *server) routes() http.Handler {
