@@ -10,4 +10,4 @@
 
 **Cost.** If damage keeps such a peer from replaying, and no other replica can tell it the roster, the gate waits and names it.
 
-**Test.** `TestBug2426AnOldDiskWaitsForAReplayingPeerOfAnEarlierRelease` takes the newer fields out of that peer's hellos. It was not tried with a real replica of 0.3.
+**Test.** `TestBug2426AnOldDiskWaitsForAReplayingPeerOfAnEarlierRelease` gives the peers' hellos no level and an old roster. It was not tried with a real replica of 0.3.

@@ -156,15 +156,6 @@ func TestAnOperatorMakesASpareAnOrdinaryVoterOrRemovesIt(t *testing.T) {
 // The leader and the spare commit entries that a voter lacks. The leader then gets its disk from before the swap, and the
 // dead voter returns. The restarted voter has yet to replay the swap, so all three name the old voters.
 func TestP1AnOldDiskWaitsForAPeerThatHasYetToReplayASwap(t *testing.T) {
-	waitForReplayingPeer(t, func(*peermsg.Hello) {})
-}
-
-func TestBug2426AnOldDiskWaitsForAReplayingPeerOfAnEarlierRelease(t *testing.T) {
-	waitForReplayingPeer(t, func(h *peermsg.Hello) { h.Replaying = false; h.Level = 0 })
-}
-
-// asSent changes each hello of that peer.
-func waitForReplayingPeer(t *testing.T, asSent func(*peermsg.Hello)) {
 	c := newClusterWithSpares(t, 7, 1, quickSwap)
 	old, laggard, dead := c.roles()
 	spare, image, before := c.nodes[3], old.disk.Clone(), old.members
@@ -181,11 +172,6 @@ func waitForReplayingPeer(t *testing.T, asSent func(*peermsg.Hello)) {
 	after, commit := laggard.roster, laggard.commit
 	laggard.roster, laggard.commit = before, laggard.applied.Index+1
 	c.loses = func(_ *node, m *peermsg.Message) bool { return m.Kind != record.Hello }
-	c.alters = func(m *peermsg.Message) {
-		if m.Kind == record.Hello && m.Hello.Replaying {
-			asSent(m.Hello)
-		}
-	}
 	old.start()
 	dead.start()
 	if c.runFor(5 * time.Second); old.gate == nil {
@@ -197,4 +183,29 @@ func waitForReplayingPeer(t *testing.T, asSent func(*peermsg.Hello)) {
 	}
 	spare.start()
 	c.converge()
+}
+
+// Such a peer is admitted only at the first level, which has no spares.
+func TestBug2426AnOldDiskWaitsForAReplayingPeerOfAnEarlierRelease(t *testing.T) {
+	c := newCluster(t, 7, 3)
+	_, rebooted, _ := c.roles()
+	before, added, replaying := rebooted.roster, c.addNode(), true
+	c.until("a fourth voter", func() bool { return c.leader().Add(added.addr) == nil })
+	c.converge()
+	c.alters = func(m *peermsg.Message) {
+		if m.Kind != record.Hello || m.Hello.To != rebooted.addr {
+			return
+		}
+		if m.Hello.Level = 0; replaying {
+			m.Hello.Roster = before
+		}
+	}
+	rebooted.reboot()
+	rebooted.start()
+	rebooted.state.Charter.FoundedAt = 0
+	if c.runFor(5 * time.Second); rebooted.gate == nil {
+		t.Fatal("the gate trusted peers whose rosters are older than their last change")
+	}
+	replaying = false
+	c.until("the gate to open", func() bool { return rebooted.gate == nil })
 }
