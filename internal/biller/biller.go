@@ -35,6 +35,8 @@ const DefaultMemory = 2 << 30
 type Config struct {
 	Cells []*reader.Client
 	DB    string // a SQLite file or a postgres:// URL
+	// Stores has the replicas' addresses of each of Cells. It tells which cell a silent one may be.
+	Stores [][]string
 	// AddCells names those of Cells that the database is to bill, if it does not yet. DropCells names those
 	// that it is to stop billing, once their hosts have left and all of them is billed.
 	AddCells, DropCells []string

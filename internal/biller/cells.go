@@ -31,6 +31,7 @@ type named struct {
 	source
 	status cell.Status
 	err    error
+	index  int // among the sources
 }
 
 func (n *named) cell() billdb.Cell { return billdb.Cell{ID: n.status.CellID, Name: n.status.Cell} }
@@ -74,6 +75,9 @@ func (b *biller) lacksOnlyDropped(pin billdb.Pin) (only bool, doubtful []string)
 		if !c.Dropped() && !b.isToBeLost(c) {
 			return false, nil
 		}
+		if !b.mayBeSilent(pin, c) {
+			continue
+		}
 		if dropped++; b.mayHaveBeenResumed(c) {
 			doubtful = append(doubtful, c.Name)
 		}
@@ -88,7 +92,7 @@ func (b *biller) awaitCell(ctx context.Context, s source, i int) named {
 		status, err := s.Status(attempt)
 		cancel()
 		if cell.CodeOf(err) != cell.Unavailable || ctx.Err() != nil {
-			return named{s, status, err}
+			return named{s, status, err, i}
 		}
 		if time.Since(warnedAt) > time.Minute {
 			warnedAt = time.Now()
@@ -175,6 +179,9 @@ func (b *biller) identify(ctx context.Context) (err error) {
 		if b.pin.Slot(n.status.CellID) < 0 {
 			return cmp.Or(b.addCell(ctx, n), errRepinned)
 		}
+	}
+	if err := b.noteStores(ctx); err != nil {
+		return err
 	}
 	b.sources = nil
 	for _, c := range b.pin.Cells {

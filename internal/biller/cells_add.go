@@ -62,7 +62,7 @@ func (b *biller) refuseLate(ctx context.Context, n named, first, settled event.T
 	if moved, err := b.pinHasMoved(ctx); moved || err != nil {
 		return err
 	}
-	return fmt.Errorf("--add-cell %s: it has an event at %v, or has lost one, and the database is closed through %v, so that would never be billed; "+
+	return fmt.Errorf("--add-cell %s: it has an event at %v, or has lost one or dropped a host then, and the database is closed through %v, so that would never be billed; "+
 		"nothing was changed. Bill this cell with a --db of its own, or move its hosts to a new cell that is added before they start", n.status.Cell, first, settled)
 }
 
@@ -93,7 +93,7 @@ func (b *biller) readBeginning(ctx context.Context, n named, settled, checkpoint
 			}
 		}
 		for _, m := range page.Sealed {
-			if len(m.Losses) > 0 { // a closed window could not record that
+			if len(m.Losses)+len(m.Drops) > 0 { // a closed window could not record that
 				start.first = min(start.first, m.Start)
 			}
 		}

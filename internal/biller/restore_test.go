@@ -51,6 +51,18 @@ func TestBug2040ARestoreThatLacksAnyOneRowIsRefused(t *testing.T) {
 	})
 }
 
+func TestBug2288ARestoreWithLaterProgressOfItsTenantsIsRefused(t *testing.T) {
+	t.Parallel()
+	dsn := tempDB(t).DB
+	fillEveryTable(t, dsn)
+	raw := testkit.Must(sql.Open("sqlite", dsn))
+	defer raw.Close()
+	testkit.Must(raw.Exec("UPDATE closed_tenants SET closed_through = closed_through + 60000000 WHERE tenant = ''"))
+	if _, err := openDB(t, dsn).Load(t.Context()); !errors.Is(err, billing.ErrBadState) {
+		t.Errorf("a biller gets %v", err)
+	}
+}
+
 func loseEachRow(t *testing.T, dsn, rowID string, exec func(string)) {
 	const tables = `windows tenants sheets adjustment_sheets unresolved line_batches line_pieces closed_tenants parts part_losses
 		cell_levels checkpoints pages resumes names part_names earlier_names run_hosts cell_recoveries row_counts`

@@ -144,7 +144,35 @@ func (db *DB) writeProgress(ctx context.Context, tx *transaction, p billing.Prog
 	for tenant, through := range p.Held {
 		rows.add(billtext.Escape(tenant), int64(through))
 	}
-	return db.insert(ctx, tx, &rows)
+	if err := db.insert(ctx, tx, &rows); err != nil {
+		return err
+	}
+	_, err := tx.ExecContext(ctx, "INSERT INTO row_counts VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET total = excluded.total", progressSum, sumOfProgress(p))
+	return err
+}
+
+// progressSum names the row of table row_counts that has the sum of the times in table closed_tenants. Tenants
+// advance with no new row anywhere, so nothing else shows that the table is from another moment.
+const progressSum = "sum of closed_tenants"
+
+func sumOfProgress(p billing.Progress) int64 {
+	sum := p.Through
+	for _, through := range p.Held {
+		sum += through // it may wrap
+	}
+	return int64(sum)
+}
+
+func checkProgress(ctx context.Context, q querier) error {
+	var sum int64
+	if err := q.QueryRowContext(ctx, "SELECT total FROM row_counts WHERE name = $1", progressSum).Scan(&sum); err != nil {
+		return err
+	}
+	p, _, err := readProgress(ctx, q)
+	if err == nil && sumOfProgress(p) != sum {
+		return contradiction("table `closed_tenants` is from another moment than table `row_counts`")
+	}
+	return err
 }
 
 // writeParts records how far the parts among some windows have come, and forgets those of the windows that are now closed.

@@ -39,16 +39,12 @@ func (db *DB) Home(ctx context.Context) (home string, err error) {
 
 // Settle records a Home, unless the last is no longer was. It gives a copy a new Owner.
 func (db *DB) Settle(ctx context.Context, was, home string, copied bool) error {
-	return db.contend(ctx, func(tx *transaction) error {
-		var pin Pin
-		err := tx.QueryRowContext(ctx, "UPDATE biller SET pin = pin RETURNING pin").Scan(asJSON{&pin}) // for its lock
-		if err != nil || pin.Home != was || len(pin.Cells) == 0 {
-			return err
+	return db.amendPin(ctx, func(pin *Pin) {
+		if pin.Home != was {
+			return
 		}
 		if pin.Home = home; copied {
 			pin.Copy = rand.Text()
 		}
-		_, err = tx.ExecContext(ctx, "UPDATE biller SET pin = $1", jsonText(pin))
-		return err
 	})
 }

@@ -3,6 +3,7 @@ package billdb
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type Pin struct {
 	// Home is where a biller last found the database. Copy is made up each time that it is found to be a copy.
 	Home string `json:"home,omitzero"`
 	Copy string `json:"copy,omitzero"`
+	// Stores has the addresses at which each cell has last answered a biller's start, by its id.
+	Stores map[uint64][]string `json:"stores,omitzero"`
 }
 
 // Window is the length of the windows.
@@ -52,6 +55,30 @@ func (db *DB) Pin(ctx context.Context, want Pin) (have Pin, err error) {
 		return tx.QueryRowContext(ctx, "SELECT pin FROM biller").Scan(asJSON{&have})
 	})
 	return have, err
+}
+
+// amendPin makes a change that leaves the cells alone, and so overtakes no Session.
+func (db *DB) amendPin(ctx context.Context, change func(*Pin)) error {
+	return db.contend(ctx, func(tx *transaction) error {
+		var pin Pin
+		err := tx.QueryRowContext(ctx, "UPDATE biller SET pin = pin RETURNING pin").Scan(asJSON{&pin}) // for its lock
+		if err != nil || len(pin.Cells) == 0 {
+			return err
+		}
+		change(&pin)
+		_, err = tx.ExecContext(ctx, "UPDATE biller SET pin = $1", jsonText(pin))
+		return err
+	})
+}
+
+// NoteStores records where some cells have answered.
+func (db *DB) NoteStores(ctx context.Context, stores map[uint64][]string) error {
+	return db.amendPin(ctx, func(pin *Pin) {
+		if pin.Stores == nil {
+			pin.Stores = map[uint64][]string{}
+		}
+		maps.Copy(pin.Stores, stores)
+	})
 }
 
 // Pin returns what the database billed when the Session began.

@@ -108,5 +108,8 @@ func checkCounts(ctx context.Context, q querier, format int, tables []string) er
 	if i := slices.IndexFunc(tables, func(table string) bool { return !slices.Contains(names, table) }); err == nil && i >= 0 {
 		return contradiction("table `row_counts` lacks its row for table `%s`", tables[i])
 	}
-	return err
+	if err != nil || !slices.Contains(names, progressSum) {
+		return err
+	}
+	return checkProgress(ctx, q)
 }
