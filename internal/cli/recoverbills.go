@@ -64,9 +64,12 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 		}
 	}
 	if dropped {
-		if err := cmd.dropAgain(ctx, c, pin.Reader); err != nil {
-			return err
-		}
+		err = cmd.dropAgain(ctx, c, pin.Reader)
+	} else if pin.Slot(m.Identity.Cell) >= 0 {
+		err = cmd.resumeAgain(ctx, c)
+	}
+	if err != nil {
+		return err
 	}
 	if unusable != nil {
 		return fmt.Errorf("--bills cannot be used: %w", unusable)

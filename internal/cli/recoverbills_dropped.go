@@ -50,3 +50,16 @@ func (cmd *cellRecoverCmd) dropAgain(ctx context.Context, c *console, biller str
 		"Retire any that `plimsoll host list` still shows, unless another database bills the cell.")
 	return err
 }
+
+// resumeAgain has a cell that is billed take hosts, since its survivor may be from before it was resumed.
+func (cmd *cellRecoverCmd) resumeAgain(ctx context.Context, c *console) error {
+	var status cell.Status
+	if err := cmd.call(ctx, c, http.MethodGet, "/v1/status", nil, &status); err != nil || status.DroppedBy == "" {
+		return err
+	}
+	if err := cmd.call(ctx, c, http.MethodDelete, "/v1/cell/dropped", nil, nil); err != nil {
+		return fmt.Errorf("telling the cell, which this database bills, to take hosts: %w", err)
+	}
+	_, err := fmt.Fprintln(c.Out, "The cell was marked as dropped, but this database bills it. So it takes hosts again.")
+	return err
+}

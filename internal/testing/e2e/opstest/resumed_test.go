@@ -33,3 +33,23 @@ func TestBug2274AHostThatReturnsToADroppedCellIsBilledOnceByTheFleetsDatabase(t 
 		t.Errorf("100 were saved, and %d are billed", billed)
 	}
 }
+
+func TestBug2290ACellThatIsRestoredFromBeforeItWasResumedTakesHosts(t *testing.T) {
+	t.Parallel()
+	l, old := startLab(t, labOptions{replicas: 1, name: "kept"}), startLab(t, labOptions{replicas: 1, name: "old"})
+	d := &disaster{lab: old, to: old.inDirectory(), db: l.path("bills.db"), archiver: old.archiver(old.inDirectory(), "--retain", "1s")}
+	tally := func(flag, done string) {
+		d.biller = l.start("tally", "--db", d.db, "--store", l.store, "--store", old.store, flag, "old")
+		l.await(done, d.biller.output)
+	}
+	tally("--drop-cell", "dropped a cell")
+	old.awaitArchived(d.to, 0)
+	d.freezeArchive()
+	_ = d.biller.end(syscall.SIGTERM)
+	tally("--resume-cell", "resumed a cell")
+	old.reopen()
+	d.bills()
+	d.destroy(0)
+	d.bringBack()
+	old.machine("h").boot(old.store).save("claim")
+}
