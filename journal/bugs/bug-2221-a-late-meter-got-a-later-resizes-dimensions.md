@@ -12,6 +12,6 @@
 
 **Cost.** One record in `running.dimensions` for each change of dimensions, in place of one for each take.
 
-**What is left.** A late meter of a run with no dimensions gets those of its name's next run, if the list had forgotten the first. Telling that would take a record for every start.
+**A run with no dimensions.** Its late meters got those of its name's next run, once the list had forgotten the first. Such a run now leaves a record of 19 bytes when it is forgotten. So a host with no dimensions has the file too, and an index of up to 133,000 names. Giving no dimensions to any meter from before a start was rejected, since a daemon may date a meter at the start of its hour.
 
-**Tests.** `TestBug2221…` in `host`.
+**Tests.** `TestBug2221…` in `host` and `internal/agent/journal`.

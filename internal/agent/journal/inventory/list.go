@@ -117,6 +117,7 @@ func (s *List) NoteSynced(c *event.Columns, name event.Time) { s.noteOwn(c, s.So
 
 // EndCommit follows the last NoteSynced of a commit.
 func (s *List) EndCommit() {
+	s.Last.TakeRoom()
 	saved := s.history.Saved().Seq
 	maps.DeleteFunc(s.waiting, func(_ running.Name, e newEnd) bool { return e.seq <= saved })
 	maps.DeleteFunc(s.settling, func(_ running.Name, seq event.Seq) bool { return seq <= saved })

@@ -9,11 +9,12 @@ import (
 )
 
 // A meter gets its sandbox's dimensions even if it comes long after the sandbox has stopped, as a sleeper's storage does.
-// The table forgets a stopped sandbox within minutes, so the dimensions that leave the table go to a file. Each record is
+// The table forgets a stopped sandbox within minutes, so its dimensions go to a file when it stops. Each record is
 //
 //	the hash of the name (8) | its recordKind (1) | the dimensions
 //
 // A name's last record counts. The file is synced before the list, and a replay writes the later records again.
+// Zeros follow the records, as room for those of the running sandboxes if the disk fills.
 const (
 	// maxLastDimensions is how many names the file may have, with those of pastOf. Past that, or past its limit of bytes, it forgets some.
 	maxLastDimensions = 100_000 * 4 / 3
@@ -32,6 +33,8 @@ const (
 type LastDimensions struct {
 	Shelf
 	records map[uint64]lastRecord // by the hash of the name; only those that have dimensions
+	spare   int64                 // how many zeros should follow the records
+	padded  int64                 // where those zeros end
 }
 
 type lastRecord struct {
@@ -105,6 +108,29 @@ func (l *LastDimensions) find(name Name) Dimensions {
 		return Dimensions{}
 	}
 	return Dimensions{string(body[lastHeadBytes:])}
+}
+
+func (l *LastDimensions) has(name Name) bool { return l.records[name.hash()].offset != 0 }
+
+// expect asks for room for so many more records like one with these dimensions.
+func (l *LastDimensions) expect(count int, like Dimensions) {
+	l.spare = min(max(l.spare, int64(count*(frameBytes+lastHeadBytes+len(like.packed)))), l.limit/8)
+}
+
+// Bytes is the size of the file.
+func (l *LastDimensions) Bytes() int64 { return max(l.size, l.padded) }
+
+// TakeRoom follows each commit, for which the disk has just had room. It writes the new records and the zeros, and syncs nothing.
+func (l *LastDimensions) TakeRoom() {
+	if l.spare > 0 && !l.inUse() {
+		l.add([]byte{0}) // too short to count, but it begins the file
+	}
+	if !l.inUse() || l.write() != nil || l.resting || l.Bytes() >= l.size+l.spare {
+		return
+	}
+	from := l.Bytes()
+	n, err := l.file.WriteAt(make([]byte, l.size+l.spare*9/8-from), from)
+	l.padded, l.resting = from+int64(n), err != nil
 }
 
 // Sync comes before the list is saved. Events matter more, so a failure only leaves the records for the next try.
@@ -189,8 +215,9 @@ func (l *LastDimensions) rewrite(evenLiving bool) {
 	switch {
 	case len(l.records) == 0 || errors.Is(err, fs.ErrNotExist) && len(next.records) == 0: // no record is left
 		l.discard()
+		l.padded = 0
 	case err == nil:
-		l.records = next.records
+		l.records, l.padded = next.records, 0
 	default:
 		l.resting = true
 	}
@@ -202,6 +229,28 @@ func (t *Table) lastDimensions(name Name) Dimensions {
 		return f.Dimensions
 	}
 	return t.Last.find(name)
+}
+
+// keepLast follows an event that has changed an entry.
+func (t *Table) keepLast(e *entry) {
+	switch had := e.sets().dimensions; {
+	case !e.tracked || had == Dimensions{}:
+	case e.live:
+		t.Last.expect(t.running, had)
+	default:
+		t.Last.note(e.name(), had, e.last == event.Hibernate)
+	}
+}
+
+// beforeForgetting is for a stopped entry that leaves the table.
+func (t *Table) beforeForgetting(e *entry) {
+	switch {
+	case !e.tracked || t.Last.has(e.name()):
+	case e.sets().dimensions == Dimensions{}:
+		t.Last.noteNone(e.name())
+	default:
+		t.keepLast(e)
+	}
 }
 
 // beforeChange prepares an entry for the terms of a tracker's take or resize. A take has only the sets that it gives,

@@ -36,6 +36,14 @@ func (l *LastDimensions) past(name Name) (all []replaced) {
 	return all
 }
 
+// noteNone records that a sandbox has run here with no dimensions. Its next dimensions then replace none, whereas those
+// of a new name also go to any meter that is dated before its first take.
+func (l *LastDimensions) noteNone(name Name) {
+	if past := pastOf(name); !l.has(past) {
+		l.note(past, Dimensions{string(varint.AppendSized(appendInts(nil, int64(event.Unset)), ""))}, false)
+	}
+}
+
 // DimensionsAt returns the dimensions that a sandbox's events on this host had last given at a time, whether or not it still runs.
 // They are not nil if a later change has replaced them. A change that is dated after the journal's last event had a wrong clock, and is passed over.
 func (t *Table) DimensionsAt(name Name, at, lastEvent event.Time) []event.Label {
@@ -56,11 +64,16 @@ func (t *Table) keepReplaced(e *entry, kind event.Type, at event.Time, shape *ev
 		return
 	}
 	had := t.lastDimensions(e.name())
-	if t.packed = packDimensions(t.packed[:0], shape.Dimensions); string(t.packed) == had.packed || isNewName && had.packed == "" {
+	if t.packed = packDimensions(t.packed[:0], shape.Dimensions); string(t.packed) == had.packed {
 		return
 	}
 	past := t.Last.past(e.name())
-	if slices.ContainsFunc(past, func(was replaced) bool { return was.until == at }) { // as when a start replays the change
+	if isNewName && had.packed == "" && len(past) == 0 {
+		return
+	}
+	// When a start replays the change, the file may already have it, or the later changes.
+	i := slices.IndexFunc(past, func(was replaced) bool { return was.until >= at })
+	if i >= 0 && (past[i].until == at || isNewName && past[i].packed == string(t.packed)) {
 		return
 	}
 	past = append(slices.DeleteFunc(past, func(was replaced) bool { return was.until > at }), replaced{at, had})

@@ -545,6 +545,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 		t.keepReplaced(e, kind, at, shape)
 		t.beforeChange(e, kind, shape)
 		t.giveTerms(e, shape)
+		t.keepLast(e)
 	}
 	// A renew that is said again with no lease is being taken back for a stop. It starts nothing, and the list keeps its interval.
 	void := kind == event.Renew && (e.last == kind && at == e.Time || !e.live && at <= e.overtaking.Time) && slices.Contains(shape.Sizes, event.Value{Name: event.LeaseMS})
@@ -605,6 +606,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	}
 	e.tracked = shape.Tracked || e.tracked && kind == event.Renew
 	t.count(e, 1)
+	t.keepLast(e)
 }
 
 // convert puts the entry's times on another unchecked clock of the same boot, so that they compare with that one's.
@@ -724,9 +726,7 @@ func (t *Table) removeIf(goes func(*entry) bool) {
 		}
 		t.ForgottenFate = max(t.ForgottenFate, e.fate)
 		t.Spill.remove(e.name())
-		if had := e.sets().dimensions; e.tracked && had != (Dimensions{}) {
-			t.Last.note(e.name(), had, e.last == event.Hibernate)
-		}
+		t.beforeForgetting(e)
 	}
 	if kept < len(t.entries) {
 		t.entries = slices.Delete(t.entries, kept, len(t.entries))
