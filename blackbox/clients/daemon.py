@@ -83,11 +83,15 @@ def daemon(n: Node, host: str) -> None:
     for i in range(noted, len(steps)):
         while happened() <= i:
             time.sleep(0.02)
+        call: Record = {"change": steps[i][1], "at": steps[i][0]["t"], "confirmed": 0}
         try:
             for _ in range(random.choice([1, 1, 1, 2])):
                 tracker.record(made(*steps[i]))
+                call["confirmed"] += 1
         except Error as error:
-            log(k="refused", t=n.now(), change=steps[i][1], code=error.code, said=str(error))
+            log(k="refused", t=n.now(), **call, code=error.code, said=str(error))
+        if call["confirmed"] > 1:
+            log(k="repeated", t=n.now(), **call)
         if random.random() < 0.3:  # so that a crash finds changes that are saved, and not known to be
             log(k="saved", through=i + 1)
     while True:

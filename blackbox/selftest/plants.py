@@ -609,6 +609,12 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
         "daemons: a good change",
         lambda f: f[0]["daemon-h1"].append({"k": "refused", "t": 0}),
     ),
+    (
+        "daemons",
+        "a second equal meter of one millisecond is confirmed",
+        "daemons: an equal coarse meter",
+        lambda f: f[0]["daemon-h1"].append({"k": "repeated", "t": 0, "change": {"step": "meter"}, "at": 1000, "confirmed": 2}),
+    ),
     ("daemons", "forgetting takes back a charge", "history: a row", lambda f: bump(row(f, "still"), "running_us", -1)),
     ("daemons", "a new sandbox is listed as forgotten", "history: a sandbox is listed", listed_as_forgotten),
     ("daemons", "--history forgets nothing", "history: nothing was forgotten", never_forgets),
