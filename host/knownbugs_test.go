@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
-	"time"
 
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -63,15 +62,5 @@ func TestBug2210ALateResizeCountsAlthoughTwoTrackersHaveBegunSinceItsRunEnded(t 
 		b.restart()
 		_ = b.tracker.Record(b.Context(), b.change(host.Resize, 5, 2)) // the bill shows whether it was refused
 		b.knownBug(2210, b.billed(), "0-5 x1, 5-20 x2", "0-20 x1")
-	})
-}
-
-// The TypeScript client cuts a time to microseconds, so a float that is a little low falls a whole microsecond.
-func TestBug2220AFloatThatIsCutToMicrosecondsIsTheSameMeter(t *testing.T) {
-	onBench(t, func(b *bench) {
-		b.until(1)
-		b.give(b.call(2*time.Microsecond, 7))
-		b.restart(b.call(time.Microsecond, 7))
-		b.knownBug(2220, fmt.Sprint(len(b.journal.Events())), "1", "2")
 	})
 }

@@ -14,6 +14,6 @@ A float alters those digits without zeroing them, and can move a time into the n
 
 An unsaved meter of such a history is also taken for a retry if an equal one, less than 256 ns from it, was saved and the history leaves that out.
 
-**What is left.** The TypeScript client cuts a time to microseconds, so a float that is a little low becomes another time, and its meters are billed again. Rounding instead would change the ids of saved changes.
+**Through the agent.** The TypeScript client and the agent each cut a time to microseconds, so a float that was a little low became another time. Both now keep the nanoseconds. Rounding instead would change the ids of saved changes. A daemon that cuts the float itself gives the very time of a new meter, so the manual asks for nine decimals or rounding.
 
-**Tests.** `TestBug2220…` in `host`, and `test_bug_2220…`.
+**Tests.** `TestBug2220…` in `host` and `internal/agent/hosted`, and one in each client.

@@ -2,7 +2,7 @@ import type { Uptime } from "./clocks.js";
 import { PlimsollError } from "./errors.js";
 import type { Name } from "./events.js";
 import { type Integer, int64, int64s, members } from "./json.js";
-import { fromMicros, micros, type Time } from "./time.js";
+import { micros, type Time, timeOfChange } from "./time.js";
 
 const STEPS = ["start", "adopt", "wake", "resize", "meter", "hibernate", "end"] as const;
 const FIELDS = "tenant sandbox step at id vcpu_milli memory_mib sizes dimensions meters labels uptime uptime_deduced".split(" ");
@@ -55,9 +55,8 @@ export function checkFields(change: Change): void {
 export function checkedCopy(change: Change): Change {
   if (!STEPS.includes(change.step)) refuse(`"${change.step}" is not a step`);
   if (!change.tenant || !change.sandbox) refuse("a change needs a tenant and a sandbox");
-  const at = micros(change.at);
-  if (at <= 0n) refuse("a change must be dated after 1970");
-  const copy: Change = { tenant: text(change.tenant), sandbox: text(change.sandbox), step: change.step, at: fromMicros(at) };
+  if (micros(change.at) <= 0n) refuse("a change must be dated after 1970");
+  const copy: Change = { tenant: text(change.tenant), sandbox: text(change.sandbox), step: change.step, at: timeOfChange(change.at) };
   if (change.id) copy.id = text(change.id);
   if (Buffer.byteLength(copy.id ?? "") > MAX_ID_BYTES) refuse(`an id can have ${MAX_ID_BYTES} bytes`);
   if (change.meters) copy.meters = int64s(change.meters);

@@ -23,6 +23,12 @@ export function fromMicros(time: bigint): Time {
   return `${milliseconds.toISOString().slice(0, -1)}${String(rest).padStart(3, "0")}Z`;
 }
 
+/** Writes a change's time. Any nanoseconds are kept, since they show the agent that a float may have altered the time. */
+export function timeOfChange(time: Time | Date): Time {
+  const nanoseconds = /\.\d{6}(\d{0,2}[1-9])/.exec(time instanceof Date ? "" : time)?.[1] ?? "";
+  return fromMicros(micros(time)).replace("Z", `${nanoseconds}Z`);
+}
+
 /** Writes a time for a query. */
 export function optionalTime(time: Time | Date | undefined): Time | undefined {
   return time === undefined ? undefined : fromMicros(micros(time));

@@ -161,3 +161,17 @@ hostTest("bug 1085: each equal meter that a Date has dated is billed or refused"
   assert.equal(billed, BigInt(results.length - codes.length + 1));
   assert.deepEqual(new Set(codes), new Set(["id_conflict"]));
 });
+
+hostTest("bug 2220: meters count once although a history has kept their times as floats", "floats", [], async (host) => {
+  const second = new Date(Date.now() - 1000).toISOString().slice(0, 19);
+  const [history, first] = [[] as Change[], await host.track()];
+  for (let i = 0; i < 20; i++) {
+    const fraction = `.${100_001 + 7 * i}`;
+    const change = host.change("meter", { at: `${second}${fraction}Z`, meters: { calls: 1 } });
+    await first.record(change);
+    const float = Number(`${Date.parse(`${second}Z`) / 1000}${fraction}`);
+    history.push({ ...change, at: `${second}${float.toFixed(9).slice(-10)}Z` });
+  }
+  await host.track({ history });
+  assert.equal(sum((await lab.bills(host.tenant)).map((row) => row.values.calls ?? 0n)), 20n);
+});

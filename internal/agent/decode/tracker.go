@@ -329,5 +329,8 @@ func (d *trackerDecoder) time(field string) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, fmt.Errorf("%q: %w", field, err)
 	}
+	if exact, err := time.Parse(time.RFC3339Nano, text); err == nil { // the nanoseconds show whether two changes are the same
+		return exact.UTC(), nil
+	}
 	return t.Std(), nil
 }

@@ -136,3 +136,22 @@ func TestBug2205MetersThatGrowTooOldInAClientsQueueAreSavedOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestBug2220AFloatOfTheFirstHistoryCountsOnceWhenItsClientResumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newService(t, func() error { return nil })
+		start := happen(0, tracker.Start, 1)
+		start.At, start.Meters = start.At.Add(2*time.Microsecond), map[string]int64{"calls": 1}
+		time.Sleep(time.Second)
+		testkit.Must(s.Start(t.Context(), requestWith("a", object{"history": []tracker.Change{start}})))
+		start.At = time.Unix(0, start.At.UnixNano()&^255)
+		for _, agent := range []*Service{s, New(s.Options)} {
+			testkit.Must(agent.Start(t.Context(), requestWith("b", object{"history": []tracker.Change{start}})))
+			agent.Close()
+		}
+		hasNoMeter := func(e event.Event) bool { return !slices.ContainsFunc(e.Values, trackerid.IsMeter) }
+		if n := len(slices.DeleteFunc(s.Journal.(*memjournal.Journal).Events(), hasNoMeter)); n != 1 {
+			t.Errorf("the meter is saved %d times", n)
+		}
+	})
+}

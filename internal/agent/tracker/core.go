@@ -46,7 +46,8 @@ type Config struct {
 	MaxBytes int // limits the memory of the sandboxes; zero is no limit
 	// Paced makes the Core say, through Due, when to ask about each sandbox. Otherwise the daemon decides when to report.
 	Paced bool
-	// Resumed says that the history comes from the memory of a client that has outlived its agent, and so has exact times.
+	// Resumed says that the history comes from the memory of a client that has outlived its agent.
+	// Only a time with nanoseconds can then be a float, from the history that the client was first given.
 	Resumed bool
 	// List returns the journal's list. The Core asks at its beginning, and after that only in rare cases.
 	List func() journal.Running

@@ -199,7 +199,8 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	if queued := c.byID[id.id]; queued != nil {
 		return queued
 	}
-	if kept := history && !c.started && !c.cfg.Resumed; (kept || id.repeat) && len(change.Meters) > 0 {
+	exact := c.cfg.Resumed && time.Duration(change.At.Nanosecond())%time.Microsecond == 0
+	if kept := history && !c.started && !exact; (kept || id.repeat) && len(change.Meters) > 0 {
 		c.recent.allowForFloats(change, &id)
 	}
 	p := &Pending{identity: id, event: change.event(), step: change.Step, own: change.terms(), uptime: change.Uptime, queued: c.now.Steady, history: history, late: history}
