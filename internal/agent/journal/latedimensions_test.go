@@ -83,8 +83,7 @@ func TestBug2234AReplayTakesNoLaterDimensionsForEarlierOnes(t *testing.T) {
 	r.save(claim, onPlan(1, event.Hibernate, "sb", ""))
 	r.pass(time.Hour)
 	r.sandboxes.Tidy(r.now.Wall)
-	r.must(r.Close())
-	r.reopen()
+	r.must(r.sandboxes.Save(r.history.End()))
 	for _, e := range []event.Event{onPlan(2, event.Wake, "sb", "free"), onPlan(3, event.Renew, "sb", "paid"), onPlan(4, event.Hibernate, "sb", "")} {
 		r.pass(2 * time.Second)
 		r.save(e)

@@ -128,9 +128,12 @@ func (l *LastDimensions) TakeRoom() {
 	if !l.inUse() || l.write() != nil || l.resting || l.Bytes() >= l.size+l.spare {
 		return
 	}
-	from := l.Bytes()
-	n, err := l.file.WriteAt(make([]byte, l.size+l.spare*9/8-from), from)
-	l.padded, l.resting = from+int64(n), err != nil
+	end := l.size + l.spare*9/8
+	zeros := make([]byte, min(end-l.Bytes(), shelfBuffer))
+	for from := l.Bytes(); from < end && !l.resting; from = l.padded {
+		n, err := l.file.WriteAt(zeros[:min(end-from, shelfBuffer)], from)
+		l.padded, l.resting = from+int64(n), err != nil
+	}
 }
 
 // Sync comes before the list is saved. Events matter more, so a failure only leaves the records for the next try.
