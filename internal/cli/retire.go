@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -51,8 +52,8 @@ func (r *retireCmd) Run(ctx context.Context, c *console) error {
 		}
 	}
 	forEach(targets, func(t *target) error { return t.checkRetired(ctx) })
-	if retired := slices.DeleteFunc(slices.Clone(targets), failed); len(retired) > 0 && !r.NoArchive {
-		if err := r.awaitArchives(ctx, c, start); err != nil {
+	if retired := slices.DeleteFunc(slices.Clone(targets), failed); len(retired) > 0 {
+		if err := r.awaitSafeToWipe(ctx, c, start); err != nil {
 			for _, t := range retired {
 				t.err = fmt.Errorf("%v has retired, but do not wipe its disk yet: %w", t.Producer, err)
 			}
@@ -61,6 +62,20 @@ func (r *retireCmd) Run(ctx context.Context, c *console) error {
 	return r.report(c, targets, func(h cell.Host) string {
 		return fmt.Sprintf("%v has retired, and all %d of its events have landed.", h.Producer, h.LandedSeq)
 	})
+}
+
+// awaitSafeToWipe fails if the cell may yet need the disks of hosts that it lists as retired.
+func (r *retireCmd) awaitSafeToWipe(ctx context.Context, c *console, start time.Time) error {
+	var status cell.Status
+	switch err := r.call(ctx, c, http.MethodGet, "/v1/status", nil, &status); {
+	case err != nil:
+		return err
+	case status.Unconfirmed:
+		return errors.New("the cell is being recovered, and may have forgotten a later epoch on that disk; run this again after `plimsoll cell recover --confirm`")
+	case r.NoArchive:
+		return nil
+	}
+	return r.awaitArchives(ctx, c, start)
 }
 
 func failed(t *target) bool { return t.err != nil }

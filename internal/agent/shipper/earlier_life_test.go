@@ -1,11 +1,13 @@
 package shipper
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestBug2410AHostShipsNothingToALifeThatAConfirmedRecoveryHasEnded(t *testing.T) {
@@ -50,4 +52,25 @@ func TestBug2409ALossFromBeforeARecoveryExcusesNoEventThatWasBilledAfterIt(t *te
 	if held := w.store.holders(); len(held) == 0 || held[0].Reason != cell.Damaged {
 		t.Fatalf("the event's window seals without it and with no loss: %s, held by %+v", w.store.states(), held)
 	}
+}
+
+func TestBug2432AnAdoptionThatLeavesOutBilledEventsIsNoSuccess(t *testing.T) {
+	w, m := newWorld(t, 1)
+	survivor, name := w.store.survivor(), m.save(1)[0]
+	w.run(10 * time.Second)
+	m.goAway()
+	w.store.recover(survivor)
+	w.store.lose(1)
+	w.settleRecovery(true)
+	w.run(time.Minute)
+
+	m.cut, m.opt.Adopt = false, true
+	m.reboot()
+	w.run(10 * time.Second)
+	var wrong error
+	_, landed := w.store.landed[name]
+	if status := m.s.Status(); !landed && status.Left && len(status.Stranded) == 0 {
+		wrong = errors.New("the adoption has ended well, and only the disk has its event")
+	}
+	testkit.KnownBug(t, 2432, wrong)
 }

@@ -136,6 +136,20 @@ func (l *lab) giveWord(p *process, epoch, through int) {
 // forgetProgress removes the journal's record of what has landed.
 func (h *host) forgetProgress() { h.check(os.Remove(filepath.Join(h.dir, "mark"))) }
 
+// The survivor knows only the epoch that has retired, and the disk has events of the next.
+func TestBug2431RetireCallsNoDiskSafeToWipeDuringARecovery(t *testing.T) {
+	l := newLab(t)
+	h := l.newHost("h")
+	l.run("host", "retire", "--force", "h", "--store", l.store)
+	h.end(syscall.SIGTERM)
+	l.waitPast(l.steady[0].save(1).Add(2 * time.Second))
+	l.replicas[0].end(syscall.SIGTERM)
+	l.waitPast(h.up(l.store, "--rejoin").save(1))
+	h.end(syscall.SIGTERM)
+	l.recoverFromFirst()
+	l.refused("is being recovered", "host", "retire", "--force", "h", "--store", l.addrs[0])
+}
+
 // The survivor never heard of either epoch, and the watermark has passed both when the host returns.
 func TestP7AForgottenHostThatReturnsAfterTheConfirmationIsNotBilledAgain(t *testing.T) {
 	l := newLab(t)
