@@ -8,8 +8,10 @@
 
 **Fix.** A start with a new state or a new `prefix` (bug 2324) reads Stripe's summary for the minute of the first unsent event, in up to four lanes. If Stripe has more than the state can have sent, delivery stops with `state_lost`. That needs no identifier, and so covers a new `prefix`. Reading every lane was rejected: at 20 reads a second, 10,000 lanes would delay each restart by eight minutes.
 
-**Open** if the customers' ids or the meters have changed too, and the events are over a day old. The state, the record, the mapping and all that Stripe has for the mapped customers are then those of a first run. PostgreSQL on another machine avoids that.
+A state that has never sent also reads that minute for up to 200 customers who are not in the mapping, if the event is over a day old. It stops if one has exactly that usage.
 
-**Cost.** Four reads at a start with a backlog. A second database that shares a customer's meter may be asked for `other_database`, though it has its own `prefix`.
+**Open** if the events are over a day old, and the meters have changed, or the customers' ids have and the state was restored, or the account has more such customers or over 2,000 subscriptions. PostgreSQL on another machine avoids that.
 
-**Tests.** `TestAStateLostWithItsWitnessChargesNothingTwiceUnderAChangedMapping`, `TestAStateRestoredWithItsWitnessStopsUnderANewPrefix`. `TestAStateLostWithItsWitnessChargesNothingTwiceUnderANewCustomer` is expected to fail.
+**Cost.** Four reads at a start with a backlog, and up to 220 more at a first run. A second database that shares a customer's meter may be asked for `other_database`, though it has its own `prefix`.
+
+**Tests.** `TestAStateLostWithItsWitnessChargesNothingTwiceUnderAChangedMapping`, `TestAStateRestoredWithItsWitnessStopsUnderANewPrefix`, `TestAStateLostWithItsWitnessChargesNothingTwiceUnderANewCustomer`. `TestAStateRestoredWithItsWitnessChargesNothingTwiceUnderANewCustomer` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the receiver knows what it was sent, and it answers a repeat with 2xx. The state and the database are byte for byte those of a delivery that paused.
 
-**Fix.** **Open.** [Entry 635](../635-what-delivery-and-the-archive-leave-open.md) has the options.
+**Fix.** **Open.** [Entry 635](../635-what-delivery-and-the-archive-leave-open.md) has the rejected options, and [entry 637](../637-what-could-close-the-webhooks-bugs.md) one that is left to try.
 
 **Cost.** None.
 

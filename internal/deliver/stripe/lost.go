@@ -114,7 +114,7 @@ func (r *Receiver) sign(ctx context.Context, through int64) error {
 // an identifier. Any other excess in Stripe may be the usage of another billing database.
 func (r *Receiver) planProbe(tx *outbox.Tx) error {
 	prefix, err := tx.LastSentPrefix()
-	r.probed = prefix == r.mapping.Prefix
+	r.probed, r.searched = prefix == r.mapping.Prefix, prefix != ""
 	return err
 }
 
@@ -135,11 +135,17 @@ func (r *Receiver) probe(ctx context.Context, lanes [][]outbox.Event) error {
 		left--
 		e := &lane[i]
 		minute := time.Unix(e.Time, 0).Truncate(time.Minute)
-		switch events, summary, err := r.bothSides(ctx, e.Lane, e.MeterID, minute, minute.Add(time.Minute)); {
+		events, summary, err := r.bothSides(ctx, e.Lane, e.MeterID, minute, minute.Add(time.Minute))
+		found := err == nil && excessOver(events, summary) != ""
+		if err == nil && !found && !r.searched && !identifierProtects(e) {
+			found, err = r.strangerHas(ctx, e.MeterID, minute, events)
+			r.searched = err == nil
+		}
+		switch {
 		case account.IsRejection(err), account.IsServerError(err), account.IsForbidden(err): // which must not hold up every customer
 		case err != nil:
 			return err
-		case excessOver(events, summary) != "":
+		case found:
 			return r.stopAt(ctx, e)
 		}
 	}

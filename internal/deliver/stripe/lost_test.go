@@ -276,6 +276,22 @@ func TestAStateLostWithItsWitnessChargesNothingTwiceUnderANewCustomer(t *testing
 		r.writeMapping(strings.Replace(usualMapping, "cus_acme", "cus_new", 1))
 		r.witness = memoryWitness{}
 		r.restore(nil)
+		r.expectStop()
+	})
+}
+
+func TestAStateRestoredWithItsWitnessChargesNothingTwiceUnderANewCustomer(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_new", Began: time.Now()})
+		r.bill("acme", gpus("h100", hourUS))
+		r.settle()
+		backup, mark := r.backUp(), r.witness
+		r.bill("acme", tokens("small", 5))
+		r.expect("tokens", "5")
+		time.Sleep(2 * identifierLife)
+		r.writeMapping(strings.Replace(usualMapping, "cus_acme", "cus_new", 1))
+		r.witness = mark
+		r.restore(backup)
 		var wrong error
 		if err := r.round(); err == nil && r.fake.Invoiced("cus_new", "tokens").RatString() == "5" {
 			wrong = errors.New("5 tokens are invoiced to both customers")

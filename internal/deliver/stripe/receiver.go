@@ -91,6 +91,7 @@ type Receiver struct {
 	accountNames []string     // under which the witness keeps this account's marks
 	watched      time.Time    // when the witness last agreed with the state
 	probed       bool         // Stripe has been asked for the first events of this run, or need not be
+	searched     bool         // likewise among the customers who are not in the mapping
 	signOnce     func() error // signs the state for the present batch
 	stopped      atomic.Bool  // these two follow the outbox.Standing
 	lostBefore   atomic.Int64
