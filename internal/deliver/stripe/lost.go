@@ -53,7 +53,7 @@ func (r *Receiver) checkWitness(ctx context.Context) error {
 		}
 		// A mapping that answers a stop which this state never had is a witness too.
 		answered := later(r.mapping.Recover, r.mapping.SendDifferences)
-		if s.StoppedAt == 0 && answered.Unix() > s.LostBefore && answered.Before(time.Now()) {
+		if answered.Unix() > max(s.LostBefore, s.StoppedAt) && answered.Before(time.Now()) {
 			s.StoppedAt = nextStop(s)
 			s.WitnessedThrough = s.StoppedAt
 		}

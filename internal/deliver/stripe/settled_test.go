@@ -243,3 +243,21 @@ func TestTwoEqualUnprovenAmountsAreBothListed(t *testing.T) {
 		r.mentions(r.expect("tokens", "100", unproven), "a further 5000 is due if none")
 	})
 }
+
+func TestACopyFromAnEarlierStopSendsNothingThatWasSettledAfterALaterOne(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 100))
+		r.settle()
+		r.restore(nil)
+		r.expectStop()
+		stopped := r.backUp()
+		r.bill("acme", tokens("small", 5000))
+		r.restore(nil)
+		answer := r.recover(usualMapping)
+		mapping := usualMapping + "settled: " + r.expect("tokens", "100", difference)[0].Key + "\n"
+		r.writeMapping(mapping + answer)
+		r.restore(stopped)
+		r.recover(mapping)
+		r.expect("tokens", "100", unproven)
+	})
+}
