@@ -266,3 +266,11 @@ func TestBug2220AFloatIsNotTakenForAMeterAMicrosecondAway(t *testing.T) {
 		})
 	}
 }
+
+func TestBug2237AnUptimeThatTheJournalCannotTellApartHidesNoCoarseMeter(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.give(b.call(0, 1), b.call(0, 1), b.call(0, 7))
+		b.wantRefused(b.call(0, 1+trackerid.UptimeResidues), cell.IDConflict)
+		b.wantMetered("calls", 2)
+	})
+}

@@ -135,6 +135,21 @@ class RequestsTest(unittest.TestCase):
         failed.set()
         self.assertEqual(was_late, [False])
 
+    def test_bug_2237_an_uptime_that_the_agent_cannot_tell_apart_hides_no_coarse_meter(self) -> None:
+        tracker, (at, uptime) = self.track(FakeAgent()), now()
+        *good, twin = (
+            Change(NAME, "meter", at.replace(microsecond=0), meters={"calls": 1}, uptime=uptime._replace(elapsed_ns=n)) for n in (1, 1, 7, 31742)
+        )
+        for change in good:
+            tracker.record(change)
+        with self.assertRaisesRegex(Error, "too coarse"):
+            tracker.record(twin)
+
+    def test_bug_2238_an_uptime_may_be_a_float(self) -> None:
+        at, uptime = now()
+        change = Change(NAME, "end", at, uptime=uptime._replace(elapsed_ns=cast(int, 6.97)))
+        self.assertEqual(change.as_json()["uptime"]["elapsed_ns"], 7)
+
     def test_bug_2226_an_equal_coarse_meter_is_refused_after_a_fine_one(self) -> None:
         tracker, at = self.track(FakeAgent()), datetime.now(UTC)
         fine, first, second = (Change(NAME, "meter", at.replace(microsecond=n), meters={"calls": 1}) for n in (1, 1000, 1000))

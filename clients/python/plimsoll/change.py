@@ -18,7 +18,7 @@ _TERMS = ("lease_ms", "vcpu_milli", "memory_mib")
 _FIRST_TIME_LABEL = "plimsoll.first_time"
 _TRACKER_BYTES = 36 + 8 + 12  # an event's id, boot and change, which the agent adds
 _MAX_ID_BYTES = 128
-_RESIDUES = 31741  # the agent tells two uptimes of one microsecond apart by their remainders, in nanoseconds
+RESIDUES = 31741  # the agent tells two uptimes of one microsecond apart by their remainders, in nanoseconds
 _LONGEST_READING = 2_000_000  # nanoseconds. A longer pause between the two clocks' readings would look like a step.
 
 
@@ -45,8 +45,8 @@ def now() -> tuple[datetime, Uptime]:
             break
     # Two threads can read the very same nanosecond, so each rounds down to its own remainder. Containers can share a thread id.
     # The factors keep the remainders of near ids further apart than a float can alter them.
-    elapsed -= (elapsed - 19617 * threading.get_native_id() - 7919 * os.stat("/proc/self/ns/pid").st_ino) % _RESIDUES
-    return at, Uptime(boot_id, elapsed if elapsed % 10 else elapsed - _RESIDUES)  # a last digit of 0 would pass for a rounded uptime
+    elapsed -= (elapsed - 19617 * threading.get_native_id() - 7919 * os.stat("/proc/self/ns/pid").st_ino) % RESIDUES
+    return at, Uptime(boot_id, elapsed if elapsed % 10 else elapsed - RESIDUES)  # a last digit of 0 would pass for a rounded uptime
 
 
 @dataclass(frozen=True)
@@ -116,7 +116,7 @@ class Change:
         if self.id:
             fields["id"] = self.id
         if self.uptime:
-            fields["uptime"] = dict(zip(Uptime._fields, self.uptime))
+            fields["uptime"] = {"boot_id": self.uptime[0], "elapsed_ns": round(self.uptime[1])}  # a history may keep a float
         if self.uptime_deduced:
             fields["uptime_deduced"] = True
         return fields

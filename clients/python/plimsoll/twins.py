@@ -3,7 +3,7 @@
 from collections import OrderedDict
 from collections.abc import Hashable
 
-from .change import Change
+from .change import RESIDUES, Change
 from .events import micros
 from .transport import Error
 
@@ -17,11 +17,11 @@ class RecentMeters:
         self._first: OrderedDict[Hashable, Change] = OrderedDict()
 
     def admit(self, change: Change) -> None:
-        """Raises Error for a meter that equals a recent one, unless it is the same object."""
-        told_apart = change.id or change.uptime and change.uptime[1] % 10
-        if change.step != "meter" or not change.meters or told_apart or micros(change.at) % 1000:
+        """Raises Error for a meter that equals a recent one, unless it is the same object or has the same uptime."""
+        if change.step != "meter" or not change.meters or change.id or micros(change.at) % 1000:
             return
-        if self._first.setdefault(_key(change), change) is not change:
+        first, uptime = self._first.setdefault(_key(change), change), _exact_uptime(change)
+        if first is not change and (uptime is None or uptime != _exact_uptime(first)):
             raise Error(
                 "id_conflict",
                 f"{change.name!r}: an equal meter with that time was recorded before. If this is the same usage, nothing more is needed. "
@@ -35,6 +35,13 @@ class RecentMeters:
         self._first.pop(_key(change), None)
 
 
+def _exact_uptime(change: Change) -> int | None:
+    elapsed = round(change.uptime[1]) if change.uptime else 0
+    return elapsed if elapsed % 10 else None
+
+
 def _key(change: Change) -> Hashable:
+    """What the agent compares. Of an uptime that is only the remainder, which all of a thread's uptimes share."""
+    uptime = _exact_uptime(change)
     dimensions = None if change.dimensions is None else frozenset(change.dimensions.items())
-    return tuple(change.name), change.step, micros(change.at), frozenset(change.meters.items()), dimensions
+    return tuple(change.name), change.step, micros(change.at), frozenset(change.meters.items()), dimensions, uptime and uptime % RESIDUES

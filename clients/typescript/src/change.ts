@@ -63,7 +63,8 @@ export function checkedCopy(change: Change): Change {
   if (change.sizes) copy.sizes = int64s(change.sizes);
   if (change.labels) copy.labels = texts(change.labels);
   if (change.dimensions) copy.dimensions = texts(change.dimensions);
-  if (change.uptime) copy.uptime = { boot_id: text(change.uptime.boot_id), elapsed_ns: int64("elapsed_ns", change.uptime.elapsed_ns) };
+  if (change.uptime)
+    copy.uptime = { boot_id: text(change.uptime.boot_id), elapsed_ns: int64("elapsed_ns", rounded(change.uptime.elapsed_ns)) };
   if (change.uptime_deduced) copy.uptime_deduced = true;
   if (hasSize(change)) {
     copy.vcpu_milli = int64("vcpu_milli", change.vcpu_milli ?? 0);
@@ -97,6 +98,11 @@ function checkLimits(change: Change): void {
   if (values.length > 256 || labels.length > 256 || bytes > 64 << 10) {
     throw new PlimsollError("too_large", "an event can have 64 KiB, 256 values and 256 labels");
   }
+}
+
+/** A history may keep an uptime as a float. */
+function rounded(given: Integer): Integer {
+  return typeof given === "number" && Number.isFinite(given) ? BigInt(Math.round(given)) : given;
 }
 
 function text(given: string): string {

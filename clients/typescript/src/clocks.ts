@@ -10,7 +10,7 @@ import { fromMicros, type Time } from "./time.js";
 const MILLISECOND = 1_000_000n;
 const UPTIME_TICK = 10n * MILLISECOND; // os.uptime is rounded down to this
 const LEAST_STEP = 100n * MILLISECOND; // the smallest jump of the wall clock that counts as a step
-const RESIDUES = 31741n; // the agent tells two uptimes of one microsecond apart by their remainders
+export const RESIDUES = 31741n; // the agent tells two uptimes of one microsecond apart by their remainders
 
 const MAX_SPANS = 64;
 

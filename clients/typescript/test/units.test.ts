@@ -375,3 +375,21 @@ test("bug 2222: only a change that may be too old for its agent says how long it
     assert.equal(sent.at(-1)?.waited_ms !== undefined, max_late_ms === 1);
   }
 });
+
+test("bug 2237: an uptime that the agent cannot tell apart hides no coarse meter", async (t) => {
+  const tracker = await Tracker.start(fakeAgent(t, () => {}));
+  t.after(() => tracker.close());
+  const call = { ...changeAt("sb", "meter", 1000n), meters: { calls: 1 } };
+  const meter = async (elapsed_ns: number) => tracker.record({ ...call, uptime: { boot_id: "b", elapsed_ns } });
+  for (const elapsed of [1, 1, 7]) await meter(elapsed);
+  await assert.rejects(meter(31742), { code: "id_conflict" });
+});
+
+test("bug 2238: a history may keep an uptime as a float", async (t) => {
+  const sent: Change[] = [];
+  const agent = fakeAgent(t, (body) => sent.push(...((body as { history?: Change[] }).history ?? [])));
+  const history = [6.97, 2 ** 54].map((elapsed_ns) => ({ ...changeAt("sb", "meter", 1n), uptime: { boot_id: "b", elapsed_ns } }));
+  await (await Tracker.start(agent, { history })).close();
+  const uptimes = sent.map(({ uptime }) => uptime?.elapsed_ns);
+  assert.deepEqual(uptimes, [7n, 2n ** 54n]);
+});

@@ -155,3 +155,21 @@ func TestBug2220AFloatOfTheFirstHistoryCountsOnceWhenItsClientResumes(t *testing
 		}
 	})
 }
+
+func TestBug2241AFloatUptimeCountsOnceAlthoughTheAgentRestartsAfterTheFence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newService(t, func() error { return nil })
+		meter := happen(0, tracker.Meter, 0)
+		meter.Uptime.Elapsed, meter.Meters = 200*24*time.Hour+3, map[string]int64{"calls": 1}
+		testkit.Must(s.Start(t.Context(), requestWith("a", object{"history": []tracker.Change{meter}})))
+		testkit.Must(s.Start(t.Context(), request("b", `{"more":true}`)))
+		s.Close()
+		s = New(s.Options)
+		defer s.Close()
+		meter.Uptime.Elapsed = time.Duration(float64(meter.Uptime.Elapsed))
+		testkit.Must(s.Start(t.Context(), requestWith("b", object{"history": []tracker.Change{meter}})))
+		if n := len(s.Journal.(*memjournal.Journal).Events()); n != 1 {
+			t.Errorf("the meter is saved %d times", n)
+		}
+	})
+}

@@ -26,6 +26,8 @@ const (
 	prompt = time.Second
 	// leastStep is the smallest jump of the wall clock that counts as a step.
 	leastStep = 100 * time.Millisecond
+	// exactAsFloat is the uptime below which a float of any unit rounds back to the same nanosecond.
+	exactAsFloat = 1 << 51 * time.Nanosecond
 )
 
 // Moment is a reading of the wall clock. The Uptime is optional, and was read together with the Time.
@@ -47,7 +49,7 @@ type Config struct {
 	// Paced makes the Core say, through Due, when to ask about each sandbox. Otherwise the daemon decides when to report.
 	Paced bool
 	// Resumed says that the history comes from the memory of a client that has outlived its agent.
-	// Only a time with nanoseconds can then be a float, from the history that the client was first given.
+	// Only a time with nanoseconds, or a long uptime, can then be a float, from the history that the client was first given.
 	Resumed bool
 	// List returns the journal's list. The Core asks at its beginning, and after that only in rare cases.
 	List func() journal.Running

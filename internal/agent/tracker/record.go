@@ -60,6 +60,9 @@ func (c *Core) Record(change *Change) *Pending {
 	if change.Step == Resize || change.Step.Stops() { // Alive may not have been asked yet
 		c.takeDropped(change.Name)
 	}
+	if l := c.listed[change.Name]; change.Step == Resize && c.cfg.Paced && l != nil && !l.stopped && event.TimeOf(change.At) > l.time {
+		c.Vouch(change.Name)
+	}
 	p := c.admit(change, false)
 	if p.Done || c.byID[p.id] != nil {
 		return p
@@ -199,7 +202,7 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	if queued := c.byID[id.id]; queued != nil {
 		return queued
 	}
-	exact := c.cfg.Resumed && time.Duration(change.At.Nanosecond())%time.Microsecond == 0
+	exact := c.cfg.Resumed && time.Duration(change.At.Nanosecond())%time.Microsecond == 0 && change.readUptime() < exactAsFloat
 	if kept := history && !c.started && !exact; (kept || id.repeat) && len(change.Meters) > 0 {
 		c.recent.allowForFloats(change, &id)
 	}

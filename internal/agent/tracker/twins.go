@@ -28,12 +28,16 @@ type coarseMeters struct {
 // If the change's call then fails, call forget unless it is nil, since the daemon may give the change again to retry.
 func (t *Twins) Admit(c *Change, object any) (forget func(), err error) {
 	isFine := time.Duration(c.At.Nanosecond())%time.Millisecond != 0
-	if c.Step != Meter || isFine || len(c.Meters) == 0 || c.ID != "" || c.reading() != 0 {
+	if c.Step != Meter || isFine || len(c.Meters) == 0 || c.ID != "" {
 		return nil, nil
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	key := maphash.String(hashSeed, trackerid.TimedID(c.Name, event.TimeOf(c.At), c.amounts()))
+	if reading := c.reading(); reading != 0 { // the journal compares only that, which all of a process's uptimes share
+		key += uint64(reading)
+		object = [2]uint64{key, uint64(c.readUptime())}
+	}
 	if t.newer.hasTwin(key, object) || t.older.hasTwin(key, object) {
 		return nil, c.refusal(cell.IDConflict, "an equal meter with that time was recorded before. If this is the same usage, nothing more is needed. "+
 			"If it is new, give it an id, as the time is too coarse to tell the two apart")
