@@ -61,6 +61,9 @@ func (r *Receiver) SendRows(ctx context.Context, rows []bills.Row) (refusals []d
 		return nil, fmt.Errorf("the id of the Kafka topic %s has changed", r.target.topic)
 	}
 	r.topic = topic
+	if err := r.target.checkKeepsRows(ctx, r.producer); err != nil {
+		return nil, err
+	}
 	records, refusals := r.recordsOf(rows)
 	if len(refusals) > 0 {
 		if err := r.checkBatchLimit(ctx); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 
+	"github.com/larchpoint/plimsoll/internal/deliver/sample"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -42,5 +43,15 @@ func TestACompactedTopicGetsNoRows(t *testing.T) {
 	testkit.Must(kadm.NewClient(c.client()).CreateTopic(t.Context(), 1, 1, map[string]*string{"cleanup.policy": new("compact,delete")}, "latest"))
 	if _, err := c.open("kafka://BROKERS/latest", "").Resume(t.Context()); !strings.Contains(fmt.Sprint(err), "set it to delete") {
 		t.Errorf("a compacted topic gives %v", err)
+	}
+}
+
+func TestATopicThatBecomesCompactedGetsNoMoreRows(t *testing.T) {
+	c := newCluster(t)
+	receiver := c.resume("")
+	compact := []kadm.AlterConfig{{Name: "cleanup.policy", Value: new("compact")}}
+	testkit.Must(kadm.NewClient(c.client()).AlterTopicConfigs(t.Context(), compact, "bills"))
+	if _, err := receiver.SendRows(t.Context(), sample.Rows(1, 1)); !strings.Contains(fmt.Sprint(err), "set it to delete") {
+		t.Errorf("sending gives %v", err)
 	}
 }
