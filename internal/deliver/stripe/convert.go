@@ -10,6 +10,7 @@ import (
 	"math/big"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -81,9 +82,15 @@ func (r *Receiver) convert(ctx context.Context, rows []bills.Row) (refusals []de
 func (r *Receiver) convertRow(tx *outbox.Tx, row *bills.Row) (refusal *deliver.Refusal, err error) {
 	amounts, digest := amountsOf(row)
 	record := outbox.Row{WindowEnd: row.End.Std().Unix(), ID: row.ID, Digest: digest, Waiting: map[string]bool{}}
+	r.noteOthers(amounts)
 	earlier, err := tx.Row(record.WindowEnd, row.ID)
 	if earlier != nil {
 		amounts = slices.DeleteFunc(amounts, func(a outbox.Amount) bool { return !earlier.Waiting[a.Key] })
+		for _, a := range amounts {
+			for name := range a.Others {
+				a.Others[name] = nil // an earlier mapping may have billed it
+			}
+		}
 	}
 	customer, known := r.mapping.Customers[row.Tenant]
 	// A lost state may have sent the amounts that have meters, before the rest of the row was settled.
@@ -117,6 +124,27 @@ func (r *Receiver) convertRow(tx *outbox.Tx, row *bills.Row) (refusal *deliver.R
 	}
 	record.Tenant = row.Tenant
 	return refusal, tx.PutRow(record)
+}
+
+// noteOthers gives each of a row's amounts its Others, which a later mapping may bill in its place.
+func (r *Receiver) noteOthers(amounts []outbox.Amount) {
+	for len(amounts) > 0 {
+		number := strings.TrimSuffix(amounts[0].Key, amounts[0].Name)
+		line := map[string]*big.Int{}
+		for _, a := range amounts {
+			if !strings.HasPrefix(a.Key, number) {
+				break
+			}
+			line[a.Name] = nil
+			if meters, mapped := r.mapping.MetersFor(a.Name, a.Dimensions); mapped && len(meters) == 0 {
+				line[a.Name] = a.Sum
+			}
+		}
+		for i, a := range amounts[:len(line)] {
+			amounts[i] = a.In(line)
+		}
+		amounts = amounts[len(line):]
+	}
 }
 
 // metersFor returns all the meters of an amount, or none and the reason why the amount must wait.

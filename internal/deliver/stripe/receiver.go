@@ -194,8 +194,8 @@ func (r *Receiver) Tend(ctx context.Context) error {
 func (r *Receiver) Close() error { return nil }
 
 func (r *Receiver) refreshMapping(ctx context.Context) error {
-	if changed := r.mapping.Refresh(time.Now()); r.applied && !changed {
-		return nil
+	if changed, err := r.mapping.Await(ctx); err != nil || r.applied && !changed {
+		return err
 	}
 	r.account.SetRate(r.mapping.Rate)
 	r.metersRead = time.Time{}

@@ -59,10 +59,17 @@ func (r *Receiver) readdress(e *outbox.Event) {
 	e.MeterID = r.meters[e.EventName].ID
 	if meter := r.mapping.Meter(e.EventName); meter != nil {
 		maps.DeleteFunc(e.Dimensions, func(name, _ string) bool { return !slices.Contains(meter.Dimensions, name) })
+		if e.Carried && e.Origin == nil { // it is of no one line
+			e.Dimensions = meter.Payload(e.Dimensions)
+		}
 	}
 	if customer := r.mapping.Customers[e.Tenant]; customer != "" {
 		e.Customer = customer
 	}
+}
+
+func lacksDimension(e *outbox.Event, meter *mapping.Meter) bool {
+	return slices.ContainsFunc(meter.Dimensions, func(name string) bool { return e.Dimensions[name] == "" })
 }
 
 // replacement returns nil if the mapping bills an event as it is. Otherwise it returns the charges that
@@ -83,11 +90,13 @@ func (r *Receiver) replacement(e *outbox.Event) (*charges, error) {
 		return nil, holdf(noMeter, day, "the mapping no longer has this meter")
 	case e.Value.Sign() > 0 && !e.Carried && r.mapping.FreesPartOf(meter):
 		return nil, holdf(noMeter, day, "`unbilled` covers a part of this meter, and the state does not say which lines made this event")
+	case lacksDimension(e, meter):
+		return nil, holdf(noMeter, day, "this meter has a new dimension, and the state does not say which lines made this event")
 	default:
 		return nil, nil
 	}
 	var present charges
-	same := meter != nil && meter.Unit.Size == e.Origin.Unit
+	same := meter != nil && meter.Unit.Size == e.Origin.Unit && !lacksDimension(e, meter)
 	for _, a := range e.Origin.Amounts {
 		meters, problem := r.metersFor(a)
 		// The remainder of a line that has left the mapping stays with its meter, and holds up nothing.
@@ -97,6 +106,8 @@ func (r *Receiver) replacement(e *outbox.Event) (*charges, error) {
 			present.add([]*mapping.Meter{meter}, a)
 			continue
 		case leftOver:
+			same = false
+			continue
 		case problem != "":
 			return nil, holdf(noMeter, time.Minute, "%s", problem)
 		case len(meters) == 0 && a.Sum.Sign() < 0:
@@ -105,12 +116,49 @@ func (r *Receiver) replacement(e *outbox.Event) (*charges, error) {
 			return nil, holdf(noMeter, day, "the mapping no longer sends %s to this meter, and its other meters may have it already", a.Name)
 		}
 		same = false
-		present.add(meters, a)
+		if err := r.rebillLine(&present, meter, meters, a); err != nil {
+			return nil, err
+		}
 	}
 	if same {
 		return nil, nil
 	}
 	return &present, nil
+}
+
+// rebillLine charges an amount that has left its meter to its present meters, if any, and with it the line's
+// free amounts that the mapping now bills. It returns a *hold if the line's other events may stand for those.
+func (r *Receiver) rebillLine(present *charges, former *mapping.Meter, meters []*mapping.Meter, a outbox.Amount) error {
+	onlyEvent := !a.Shared && !slices.Contains(slices.Collect(maps.Values(a.Others)), nil)
+	names := slices.Sorted(maps.Keys(a.Others))
+	line := map[string]*big.Int{a.Name: nil}
+	if len(meters) == 0 && !a.Shared {
+		line[a.Name] = a.Sum
+	}
+	maps.Copy(line, a.Others)
+	takers := map[string][]*mapping.Meter{}
+	for _, name := range names {
+		other := a.Other(name)
+		theirs, problem := r.metersFor(other)
+		wasFree, takesOver := other.Sum != nil, slices.Contains(theirs, former)
+		switch {
+		case !wasFree && !takesOver:
+		case problem != "":
+			return holdf(noMeter, time.Minute, "%s", problem)
+		case len(theirs) == 0:
+		case onlyEvent, wasFree && takesOver && len(theirs) == 1:
+			takers[name], line[name] = theirs, nil
+		case takesOver, len(meters) == 0:
+			return holdf(noMeter, day, "this is %s, but the mapping now bills the same usage by %s, and other events may cover that", a.Name, name)
+		default:
+			line[name] = nil // another of the line's events may take it
+		}
+	}
+	present.add(meters, a.In(line))
+	for _, name := range names {
+		present.add(takers[name], a.Other(name).In(line))
+	}
+	return nil
 }
 
 // replace undoes the conversion that made an event, and converts the charges instead.

@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"math/big"
 	"strings"
 	"testing"
 	"time"
@@ -119,5 +120,82 @@ func TestTheRemainderOfALineThatHasLeftTheMappingHoldsUpNoLaterUsage(t *testing.
 		r.restartWith(strings.Replace(tokenMeter, "unit", "where: {type: large}, unit", 1))
 		r.bill("acme", tokens("large", 9007))
 		r.expect("tokens", "901")
+	})
+}
+
+func TestWaitingUsageIsBilledByTheAmountThatReplacesItsOwn(t *testing.T) {
+	const (
+		running = "{event_name: h100_hours, amount: running_us, unit: 1s, decimals: 0},"
+		vcpu    = "{event_name: h100_hours, amount: vcpu_milli_us, unit: 1000s},"
+		renamed = "{event_name: a100_hours, amount: vcpu_milli_us, unit: 1000s},"
+		counted = "{event_name: tokens, amount: values.tokens, unit: 1},"
+	)
+	for _, c := range []struct {
+		meters          []string // of each mapping in turn
+		eventName, want string
+		listed          []string
+	}{
+		{[]string{running, vcpu}, "h100_hours", "2", nil},
+		{[]string{running, renamed}, "a100_hours", "2", nil},
+		{[]string{running, vcpu, running}, "h100_hours", "1", nil},
+		{[]string{running, counted}, "tokens", "14", nil},
+		{[]string{running + counted, vcpu + counted}, "h100_hours", "2", nil},
+		{[]string{running + counted, renamed + counted}, "a100_hours", "0", []string{noMeter}},
+		{[]string{running + renamed, vcpu}, "h100_hours", "2", []string{noMeter}},
+	} {
+		simulate(t, func(r *rig) {
+			halfSecond := tokens("small", 7) // the first rounds to nothing
+			halfSecond.RunningUS, halfSecond.VCPUMilliUS = big.NewInt(500_000), big.NewInt(2000*500_000)
+			r.bill("acme", halfSecond)
+			r.bill("acme", halfSecond)
+			r.fake.Inject = func(string) stripefake.Fault { return stripefake.Reject }
+			for i, meters := range c.meters {
+				if i == len(c.meters)-1 {
+					r.fake.Inject = nil
+				}
+				r.restartWith("customers: {acme: cus_acme}\nunbilled: [{amount: values.*}]\nmeters: [" + meters + "]")
+				r.settle()
+			}
+			r.expect(c.eventName, c.want, c.listed...)
+		})
+	}
+}
+
+func TestAWaitingEventIsSplitByANewDimension(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.queue()
+		r.restartWith(strings.Replace(tokenMeter, "unit", "dimensions: [type], unit", 1))
+		r.expect("tokens", "100")
+		var sent string
+		testkit.Check(r.t, r.courier.State.DB().QueryRow("SELECT group_concat(dimensions || value) FROM stripe_events WHERE sent").Scan(&sent))
+		r.mentions(sent, `{"type":"large"}10,{"type":"small"}90`)
+	})
+}
+
+func TestAnEditStopsABacklogThatIsBeingSent(t *testing.T) {
+	simulate(t, func(r *rig) {
+		const slow = tokenMeter + "rate: 1\n"
+		r.restartWith(slow)
+		for range 60 {
+			r.bill("acme", tokens("small", 10))
+		}
+		done := make(chan error)
+		go func() { done <- r.round() }()
+		time.Sleep(20 * time.Second)
+		r.writeMapping(strings.Replace(slow, "cus_acme", "unbilled", 1))
+		testkit.Check(r.t, <-done)
+		r.settle()
+		if got, _ := r.fake.Invoiced("cus_acme", "tokens").Float64(); got == 0 || got > 22 {
+			r.t.Errorf("%v events were sent, at one a second, though the edit came after 20 s", got)
+		}
+	})
+}
+
+func TestTheFirstTryAfterAnEditFollowsIt(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.queue()
+		r.writeMapping(strings.Replace(tokenMeter, "cus_acme", "unbilled", 1))
+		time.Sleep(time.Hour)
+		r.expect("tokens", "0")
 	})
 }

@@ -52,6 +52,11 @@ func holdf(kind string, pause time.Duration, format string, args ...any) error {
 func (r *Receiver) sendDue(ctx context.Context) error {
 	began := time.Now()
 	for {
+		if r.mapping.Edited() { // which also ends a batch early
+			if err := r.refreshMapping(ctx); err != nil {
+				return err
+			}
+		}
 		events, err := r.outbox.DueEvents(ctx, began, batchEvents)
 		if err != nil || len(events) == 0 {
 			return err
@@ -119,7 +124,7 @@ func (r *Receiver) sendLanes(ctx context.Context, lanes [][]outbox.Event) error 
 			break
 		}
 		senders.Go(func() error {
-			for i := 0; i < len(lane) && !r.stopped.Load(); i++ {
+			for i := 0; i < len(lane) && !r.stopped.Load() && !r.mapping.Edited(); i++ {
 				if err := r.sendOrHold(ctx, &lane[i]); err != nil {
 					failedInARow.Add(1)
 					return err

@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"time"
@@ -15,9 +16,9 @@ type File struct {
 	*Mapping       // the last contents that had no mistake
 	Err      error // why the file's present contents are not in use, or nil
 
-	path       string
-	read, seen version
-	seenAt     time.Time
+	path              string
+	read, tried, seen version
+	seenAt            time.Time
 }
 
 // version tells one state of a file from another. It is zero for a missing file.
@@ -39,6 +40,7 @@ func Open(path string) (*File, error) {
 }
 
 func (f *File) load() {
+	f.tried = f.seen
 	text, err := os.ReadFile(f.path)
 	if err != nil {
 		f.read, f.Err = version{size: -1}, fmt.Errorf("reading the mapping: %w", err)
@@ -63,4 +65,23 @@ func (f *File) Refresh(now time.Time) bool {
 	}
 	f.load()
 	return true
+}
+
+// Edited reports whether the file has changed since the last try to read it. Several goroutines may call it at once.
+func (f *File) Edited() bool { return versionOf(f.path) != f.tried }
+
+// Await is Refresh, but waits for an edit to end, so that the caller never goes on with the mapping from before it.
+func (f *File) Await(ctx context.Context) (tried bool, err error) {
+	const looks = 5
+	for range looks {
+		if tried := f.Refresh(time.Now()); tried || !f.Edited() {
+			return tried, nil
+		}
+		select {
+		case <-ctx.Done():
+			return false, ctx.Err()
+		case <-time.After(quiet):
+		}
+	}
+	return false, fmt.Errorf("%s keeps changing, and is read only once it has stayed the same for %v", f.path, quiet)
 }
