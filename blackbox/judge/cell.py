@@ -65,6 +65,9 @@ class Story:
         self.steps_back = [(t, was - now) for t, was, now in small]
         # When each small step back was made, and the first and last time that the clock then showed again
         self.shown_twice = [(t, t + now, t + was) for t, was, now in small]
+        self.copied_at = [t for t, _ in moments("copy_journal")]
+        # By the epoch that saved them: the events that a copy may hold too, and that landed under another epoch
+        self.carried: dict[int, list[Record]] = collections.defaultdict(list)
         self.tries: dict[float, list[float]] = {}  # when each request was sent, by its first time
         cell.stories[host] = self
 

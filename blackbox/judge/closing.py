@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import collections
+import math
 from operator import itemgetter
 
 from blackbox.judge.check import Check
@@ -68,25 +69,40 @@ def judge_closing(check: Check, name: str, windows: list[Record], rows: list[Rec
                 check.bad["progress: a frozen biller kept its locks"].append(clock(r["t0"]))
 
 
+def repeats_after(check: Check, name: str, last: Record, reading: Record) -> float:
+    """A reading by commit may repeat only rows of windows that start after this time.
+
+    A failover must have lost a window of the last reading. The follower's number then tells only how many windows
+    were not yet whole at its commit, rounded up to less than four times as many."""
+    failover = min((t for t in check.failovers if name == "biller-a" and last["t0"] < t < reading["t"]), default=math.inf)
+    lost_from = min((start for start, t in check.closed_at.items() if t > failover), default=math.inf)
+    if all(start < lost_from for start, _, _ in last["rows"]):
+        return math.inf
+    not_whole: float = last["t"] * 1e6 - lost_from
+    return lost_from - 3 * not_whole
+
+
 def judge_following(check: Check, name: str, end: int, final: dict[tuple[int, str], int]) -> None:
     """What was read of a database during the run, by commit and by tenant, against its rows at the end."""
-    seen, by_tenant = set(), collections.defaultdict(list)
-    previous = 0.0  # when the last reading by commit began
+    seen: set[tuple[int, str]] = set()
+    by_tenant = collections.defaultdict(list)
+    last: Record = {"t0": 0, "rows": []}  # the last reading by commit
     for (start, tenant), h in final.items():
         by_tenant[tenant].append((start, h))
     for r in check.gathered("billwatch-" + name):
         if r["k"] == "followed":
-            lost_its_number = name == "biller-a" and any(previous < t < r["t"] for t in check.failovers)
-            previous = r["t0"]
+            excused_after, last = repeats_after(check, name, last, r), r
+            in_this: set[tuple[int, str]] = set()
             for start, tenant, h in r["rows"]:
                 check.count["P7 rows followed by commit"] += 1
                 check.count["P10 rows closed while their window was unsealed"] += any(
                     c.published(r["t"] + 0.5) < start + check.width for c in check.cells
                 )
-                repeated = (start, tenant) in seen and not (lost_its_number and check.may_close_again(name, start))
+                repeated = (start, tenant) in (in_this if start > excused_after else seen)
                 if repeated or start < end and final.get((start, tenant)) != h:
                     check.bad["P7 a followed row changed, or came twice"].append((name, rfc3339(start), tenant))
                 seen.add((start, tenant))
+                in_this.add((start, tenant))
         elif r["k"] == "tenant" and r["to"] <= end:
             check.count["P7 tenants' bills taken with --to"] += 1
             if r["prints"] != sorted(h for start, h in by_tenant[r["tenant"]] if start < r["to"]):

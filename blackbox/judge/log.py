@@ -158,13 +158,27 @@ def is_superseded(cell: Cell, host: str, epoch: int, by: float) -> bool:
     )
 
 
+def was_overtaken(cell: Cell, host: str, epoch: int, page: Record, offset: int) -> bool:
+    """Whether a journal leaves its epoch in this page, for a new one, because a copy had landed its events under a third.
+
+    `offset` counts the events up to the page's end."""
+    return any(
+        e["at"] < offset and epoch < e["epoch"] < x["epoch"]
+        for x in page["notices"]
+        if (x["kind"], x["host"]) == ("enrolled", host)
+        for e in cell.stories[host].carried[epoch]
+    )
+
+
 def judge_leaving(cell: Cell) -> None:
     asked = [r for r in cell.files["ops"] if r["k"] == "operator" and r["args"][0] == "host"]
     top = {}
     fenced = set()
     left = set()
     switched: set[tuple[str, int]] = set()
+    offset = 0
     for page in cell.pages:
+        offset += len(page["ev"])
         for e in page["ev"]:
             top[e["host"], e["epoch"]] = e["seq"]
             if (e["host"], e["epoch"]) in left:
@@ -190,6 +204,10 @@ def judge_leaving(cell: Cell) -> None:
                 and is_superseded(cell, x["host"], x["epoch"], page["t1"])
             ):
                 switched.add(p)
+            if x["kind"] == "fenced" and x.get("by") == x["host"] and was_overtaken(cell, *p, page, offset):
+                cell.count["P6 epochs ended because a copy had landed their next event"] += 1
+                fenced.add(p)
+                continue
             verbs = {
                 "lost": ["declare-lost"],
                 "retired": ["adopt", "retire"],
@@ -205,7 +223,7 @@ def judge_leaving(cell: Cell) -> None:
                 and not (x["kind"] == "retired" and p[0] in cell.copied)
                 and not (p in switched and x["kind"] != "lost")
             ):
-                cell.bad["P6 left or fenced with no operator"].append(x)
+                cell.bad["P6 left or fenced with no operator" + ", by itself" * (x.get("by") == x["host"])].append(x)
             if x["kind"] == "fenced":
                 fenced.add(p)
                 continue

@@ -34,6 +34,8 @@ def judge_saved(
         bad["P11 a result is not the event's landed place and time"].append((clock(t1), saved, g))
     if carried:
         count["P6 events that landed under a later epoch"] += 1
+        if any(t0 < copied for copied in story.copied_at):
+            story.carried[epoch].append(g)
         if not loss and not story.copies or g["epoch"] <= epoch:
             bad["P1 landed under another seq"].append((epoch, seq, g))
     else:

@@ -12,6 +12,7 @@ from blackbox.selftest.spoil import (
     bump,
     charged_to_cleanup,
     closed_late,
+    copy_fences_its_original,
     drop,
     dropped_ahead,
     dropped_young,
@@ -547,6 +548,18 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
     ),
     (CALM, "a time that a clock showed once is marked", "time: an event is guessed", guessed_after_a_step_back),
     (CONSUMERS, "--after-commit repeats a row with no failover", "P7 a followed row", consumers.followed_twice),
+    (
+        CONSUMERS,
+        "--after-commit repeats a row from long before a failover",
+        "P7 a followed row",
+        lambda f: consumers.followed_twice_after_a_failover(f, oldest=True),
+    ),
+    (
+        CONSUMERS,
+        "--after-commit gives a row twice in one reading after a failover",
+        "P7 a followed row",
+        lambda f: consumers.followed_twice_after_a_failover(f, oldest=False),
+    ),
     (CALM, "a size is unknown at level 2", "rows: unresolved", size_unknown),
     ("joined", "a joined host loses an event", "P1 lost", lambda f: consumers.joined_events(f).clear()),
     (
@@ -597,6 +610,7 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
     ),
     (CALM, "a plain move at level 1 is listed", "rows: unresolved", plain_move_listed),
     (SPOT, "a new disk fences an unused epoch, with no retry waiting", "P6 left or fenced", fences_an_unused_epoch),
+    (CLOCK, "a copy fences its original", "P6 left or fenced with no operator, by itself", copy_fences_its_original),
     (
         "daemons",
         "a replayed meter is billed again",

@@ -320,6 +320,22 @@ def fences_an_unused_epoch(f: Run) -> None:
     c["ops"].append(wipe | {"t": wiped})  # so that the count of its new disks allows one more fence
 
 
+def copy_fences_its_original(f: Run) -> None:
+    """The first epoch to begin after a journal was copied ends the one before it."""
+    c, host, p, epoch = next(
+        (c, x["host"], p, x["epoch"])
+        for c in f
+        for copy in c["ops"]
+        if copy["k"] == "copy_journal"
+        for p in c["reader-0"]
+        if p["k"] == "page" and p["t1"] > copy["t"]
+        for x in p["notices"]
+        if x["kind"] == "enrolled" and x["host"] in copy["hosts"]
+    )
+    p["notices"].append({"kind": "fenced", "host": host, "epoch": epoch - 1, "by": host})
+    c["ops"] = [r for r in c["ops"] if r["k"] != "operator" or r["args"][0] != "host"]  # which might excuse that
+
+
 def guessed_after_a_step_back(f: Run, ago: float = 2, was: int = 1, now: int = 0) -> None:
     """An event is marked, so many seconds after its host's clock went from one error to another."""
     e = page(f)["ev"][0]

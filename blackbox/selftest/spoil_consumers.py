@@ -45,6 +45,13 @@ def followed_twice(f: Run) -> None:
     readings[-1]["rows"].append(readings[0]["rows"][0])
 
 
+def followed_twice_after_a_failover(f: Run, oldest: bool) -> None:
+    """The last reading that repeats rows also repeats the run's oldest row, or else gives one of its own twice."""
+    readings = [r["rows"] for r in f[0]["billwatch-biller-a"] if r["k"] == "followed"]
+    rows = next(b for a, b in reversed(list(zip(readings, readings[1:]))) if any(row in b for row in a))
+    rows.append(readings[0][0] if oldest else rows[0])
+
+
 def closed_again_otherwise(f: Run) -> None:
     final = {r["r"]["window_start"]: r["r"] for r in f[0]["bills-biller-a"] if r["k"] == "window"}
     seen = (r for r in f[0]["billwatch-biller-a"] if r["k"] == "closed")
