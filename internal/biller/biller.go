@@ -223,6 +223,8 @@ func (b *biller) billCells(ctx context.Context) error {
 		})
 		if !c.Dropped() && slices.Contains(b.DropCells, c.Name) {
 			group.Go(func() error { return b.dropCell(ctx, slot) })
+		} else if at := b.roll.find(c.ID); at >= 0 && !c.Dropped() {
+			group.Go(func() error { return b.watchMarked(ctx, b.roll.heard[at]) })
 		}
 	}
 	group.Go(func() error { return b.watchPin(ctx) })

@@ -149,3 +149,21 @@ func (b *biller) checkNothingMissed(ctx context.Context, slot int, tail logTail,
 	}
 	return err
 }
+
+// watchMarked complains for as long as a cell that is billed refuses hosts. Windows still close, since that is also
+// how a cell with no hosts looks while another biller drops it.
+func (b *biller) watchMarked(ctx context.Context, s source) error {
+	for warnedAt := (time.Time{}); ; {
+		asking, cancel := context.WithTimeout(ctx, cellPatience)
+		status, _ := s.Status(asking) // no window closes while it is silent
+		cancel()
+		if status.DroppedBy != "" && time.Since(warnedAt) > time.Minute {
+			warnedAt = time.Now()
+			b.Log.Warn("a cell that is billed is marked as dropped, so windows close without the hosts that it refuses; "+
+				"let them in with `DELETE /v1/cell/dropped`, or give --drop-cell", "cell", status.Cell, "dropped_by", status.DroppedBy)
+		}
+		if !clock.Sleep(ctx, cellPatience) {
+			return ctx.Err()
+		}
+	}
+}

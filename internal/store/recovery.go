@@ -63,6 +63,10 @@ func (s *server) confirmRecovery(_ http.ResponseWriter, r *http.Request) (any, e
 			done(err)
 			return
 		}
+		if err := recovery.CheckDropKnown(l); err != nil {
+			done(err)
+			return
+		}
 		s.core.ConfirmRecovery(done, now)
 	})
 }

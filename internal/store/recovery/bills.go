@@ -105,6 +105,15 @@ func CheckBillsGiven(l *ledger.Ledger) error {
 	return nil
 }
 
+// CheckDropKnown fails if a recovered cell refuses hosts, and no bills have shown that it is still dropped.
+func CheckDropKnown(l *ledger.Ledger) error {
+	if !l.Unconfirmed() || l.Bills().Before != event.Unset || l.DroppedBy() == "" {
+		return nil
+	}
+	return cell.Errorf(cell.Conflict, "the cell refuses hosts because %s had dropped it, but it may have been resumed since: run `plimsoll cell recover` with --bills first, "+
+		"or let hosts in with `DELETE /v1/cell/dropped` and compare `plimsoll host list` with your inventory again", l.DroppedBy())
+}
+
 // CheckNoneForgotten fails if the bills prove that there is a journal which the cell does not know, and so would not wait for.
 // runsKnown reports whether a producer's journal has listed its runs to this leader. Such a producer cannot account for an unknown run,
 // whether or not it is still connected. reconnecting says that hosts which an earlier leader has heard may have yet to find this leader.

@@ -53,3 +53,41 @@ func TestBug2290ACellThatIsRestoredFromBeforeItWasResumedTakesHosts(t *testing.T
 	d.bringBack()
 	old.machine("h").boot(old.store).save("claim")
 }
+
+func TestBug2127ARecoveryWithoutTheBillsLeavesOutNoHostOfAResumedCell(t *testing.T) {
+	t.Parallel()
+	l, old := startLab(t, labOptions{replicas: 1, name: "kept"}), startLab(t, labOptions{replicas: 1, name: "old"})
+	d := &disaster{lab: old, to: old.inDirectory(), db: l.path("bills.db"), archiver: old.archiver(old.inDirectory())}
+	tally := func(flags ...string) {
+		d.biller = l.start(append([]string{"tally", "--db", d.db, "--store", l.store, "--store", old.store}, flags...)...)
+	}
+	tally("--drop-cell", "old")
+	l.await("dropped a cell", d.biller.output)
+	old.awaitArchived(d.to, 0)
+	d.freezeArchive()
+	_ = d.biller.end(syscall.SIGTERM)
+	h := old.machine("h")
+	h.process = old.start(h.args(old.store)...)
+	old.await("--resume-cell old", h.output)
+
+	tally("--resume-cell", "old")
+	l.await("a cell that is billed is marked as dropped", d.biller.output)
+	_ = d.biller.end(syscall.SIGTERM)
+	old.reopen()
+	h.save("claim")
+	h.meter("t", 900)
+
+	d.destroy(0)
+	d.restore(0)
+	d.replicas[0] = d.startReplica(0)
+	d.run(d.recoverArgs("--watermark", rightNow())...)
+	confirm := d.recoverArgs("--confirm", "--no-bills")
+	d.refused("may have been resumed", confirm...)
+	old.reopen()
+	d.awaitConnected("h")
+	d.run(confirm...)
+	tally()
+	if billed := d.metered(); billed != 900 {
+		t.Errorf("900 were saved, and %d are billed", billed)
+	}
+}
