@@ -39,8 +39,8 @@ func (s *Shipper) leaveJam(jam *wire.Jam, st *wire.Standing, now clock.Now) (boo
 	if err != nil {
 		return false, err
 	}
-	if (floor < to || s.own.Holds(now) > 0) && s.own.State().Seal == nil {
-		s.state, s.stall = stalled, stall{detail: "it waits for holds and retries before it moves its late events", until: now.Boot + floorRetry}
+	if (floor < max(to, event.Time(jam.Floor)) || s.own.Holds(now) > 0) && s.own.State().Seal == nil {
+		s.state, s.stall = stalled, stall{detail: "it waits for its grace, holds and retries before it moves its late events", until: now.Boot + floorRetry}
 		return true, nil
 	}
 	return true, s.branchWith(errJammed, func(next *journal.Enrolment) {

@@ -301,3 +301,20 @@ func TestABacklogThatIsPartlyGrantedDrainsThroughASmallStore(t *testing.T) {
 	}
 	testkit.KnownBug(t, 2077, w.endStall())
 }
+
+// The frontier follows the other hosts' bounds, which this host's floor trails by several windows.
+func TestBug2440AHostWithALongGraceLeavesItsJam(t *testing.T) {
+	t.Parallel()
+	w, healthy, m := newSmallWorld(t, 0, false, true)
+	healthy.grants, m.grace = true, 15*time.Second
+	healthy.reboot()
+	m.cut = true
+	m.reboot()
+	for range 60 {
+		m.saveLarge(20, "t")
+		w.runSmall(time.Second)
+	}
+	m.cut = false
+	w.runSmall(90 * time.Second)
+	w.wantAllLanded()
+}

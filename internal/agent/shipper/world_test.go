@@ -48,6 +48,7 @@ type machine struct {
 	files     disk.FS // in the place of fs, if set
 	host      string  // in the place of "h", if set
 	skew      time.Duration
+	grace     time.Duration // in the place of 250 ms, if set
 	boots     int
 	bootedAt  time.Duration // taken off the boot-time clock
 	cut       bool
@@ -96,7 +97,7 @@ func (m *machine) now() clock.Now {
 
 func (m *machine) options() journal.Options {
 	return journal.Options{
-		FS: cmp.Or[disk.FS](m.files, m.fs), Dir: "/j", Host: cmp.Or(m.host, "h"), Grace: 250 * time.Millisecond, MaxSkew: 5 * time.Second,
+		FS: cmp.Or[disk.FS](m.files, m.fs), Dir: "/j", Host: cmp.Or(m.host, "h"), Grace: cmp.Or(m.grace, 250*time.Millisecond), MaxSkew: 5 * time.Second,
 		Keep: time.Hour, BootID: fmt.Sprint(m.boots), Rand: m.entropy, Grants: m.grants, GrantIdle: time.Second,
 		LocalIDs: m.localIDs, MaxLate: m.maxLate, RetryWait: m.retryWait, AckLanded: m.ackLanded,
 	}

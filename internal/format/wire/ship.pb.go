@@ -1622,6 +1622,7 @@ type Jam struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Before        int64                  `protobuf:"fixed64,1,opt,name=before,proto3" json:"before,omitempty"`                  // the end of the last unsealed window that has events
 	MovedTo       int64                  `protobuf:"fixed64,2,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"` // the start of the window to which the epoch's next events were moved, if they were
+	Floor         int64                  `protobuf:"fixed64,3,opt,name=floor,proto3" json:"floor,omitempty"`                    // where a new epoch would start now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1666,6 +1667,13 @@ func (x *Jam) GetBefore() int64 {
 func (x *Jam) GetMovedTo() int64 {
 	if x != nil {
 		return x.MovedTo
+	}
+	return 0
+}
+
+func (x *Jam) GetFloor() int64 {
+	if x != nil {
+		return x.Floor
 	}
 	return 0
 }
@@ -2638,10 +2646,11 @@ const file_ship_proto_rawDesc = "" +
 	"\tpublished\x18\x1f \x01(\x10R\tpublished\x12-\n" +
 	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landed\x12.\n" +
 	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguesses\x12\x1f\n" +
-	"\x03jam\x18Z \x01(\v2\r.plimsoll.JamR\x03jamJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"8\n" +
+	"\x03jam\x18Z \x01(\v2\r.plimsoll.JamR\x03jamJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"N\n" +
 	"\x03Jam\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x10R\x06before\x12\x19\n" +
-	"\bmoved_to\x18\x02 \x01(\x10R\amovedTo\"Y\n" +
+	"\bmoved_to\x18\x02 \x01(\x10R\amovedTo\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\x10R\x05floor\"Y\n" +
 	"\vEpochLanded\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +

@@ -62,7 +62,7 @@ func (c *Core) awaitsProof(now clock.Now) *ledger.Producer {
 }
 
 func (c *Core) mayPassByProvenTime(p *ledger.Producer, frontier event.Time, now clock.Now) bool {
-	if p.Grants.HasAll() {
+	if p.Grants.HasAll() || c.isLeavingJam(p, now) {
 		return false
 	}
 	if now.Boot-c.term.began < connectWithin && p.Bound >= frontier {

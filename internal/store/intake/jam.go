@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // A backlog drains through a small store because its windows seal as it lands. Late events defeat that in two ways.
@@ -23,6 +24,9 @@ const leastPile = 64
 
 // A jam ends only after Retain. If that is longer than this, every backlog may use the reserve instead.
 const longestJam = 24 * time.Hour
+
+// jamPatience is how long the frontier waits for a host that has been told of a jam. Each welcome tells it again.
+const jamPatience = 10 * time.Second
 
 var errJammed = errors.New("the store has no room for this backlog until a window seals")
 
@@ -125,8 +129,16 @@ func (c *Core) breakJam(s *Session) {
 }
 
 // tellOfJam adds to a welcome the jam that its producer has met, unless the producer has landed more since, or room has come.
-func (c *Core) tellOfJam(s *Session, w *wire.Welcome) {
+func (c *Core) tellOfJam(s *Session, w *wire.Welcome, now clock.Now) {
 	if at := s.presence; at.jam != nil && at.jamAt == s.head.Seq && c.term.room != ample {
-		w.Jam, s.toldOfJam = at.jam, true
+		w.Jam = &wire.Jam{Before: at.jam.Before, MovedTo: at.jam.MovedTo, Floor: int64(c.term.head.Floor())}
+		s.toldOfJam, at.leavesJamBy = true, now.Boot+jamPatience
 	}
+}
+
+// isLeavingJam reports whether a producer may be about to ask for a new epoch. It can do so only once its floor has
+// reached the frontier, which must therefore stand still.
+func (c *Core) isLeavingJam(p *ledger.Producer, now clock.Now) bool {
+	at := c.term.presence[p.Producer]
+	return at != nil && now.Boot < at.leavesJamBy && at.jamAt == p.Seq
 }

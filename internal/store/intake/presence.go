@@ -21,6 +21,8 @@ type presence struct {
 	// jam is the last that the producer has met, or nil, and jamAt is how far it had landed then.
 	jam   *wire.Jam
 	jamAt event.Seq
+	// leavesJamBy is the boot time until which the frontier waits for the producer to leave that jam.
+	leavesJamBy time.Duration
 	// quietFrom is the boot time from which silence counts, going by hellos and by the sessions that have ended. It is zero if there were none.
 	quietFrom time.Duration
 	// greeter is the last session whose hello spoke for a producer that may be dropped. It may be nil.

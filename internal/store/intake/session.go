@@ -179,7 +179,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	s.seat.Findings, s.elsewhere = nil, c.landedElsewhere(p)
 	s.welcomedAt, s.welcomeTime = w.Landed, now.Boot
 	s.noteUnreadAtWelcome(p.Epoch)
-	c.tellOfJam(s, w)
+	c.tellOfJam(s, w, now)
 	c.tell(s, w, now)
 }
 
