@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -92,9 +91,6 @@ func (cmd *cellAddCmd) Run(ctx context.Context, c *console) error {
 	m, err := cmd.ask(ctx, c, http.MethodGet, "/v1/cell/member", nil)
 	if err != nil {
 		return fmt.Errorf("start `plimsoll store` with an empty directory at %s first: %w", cmd.Replica, err)
-	}
-	if i := slices.Index(cmd.Store, cmd.Replica); i >= 0 && len(cmd.Store) > 1 && m.Identity.Cell == 0 { // or it would count against a cell that is growing
-		cmd.Store = slices.Delete(cmd.Store, i, i+1)
 	}
 	var status cell.Status
 	if err := cmd.call(ctx, c, http.MethodGet, "/v1/status", nil, &status); err != nil {

@@ -101,7 +101,7 @@ func (r *route) asks() bool { return r.roster.Cell() == 0 && r.roster.Size() > 1
 // refusedBy notes who has refused. It returns an error if the refusal is not that of this host's cell.
 func (r *route) refusedBy(refusal *wire.Refusal) error {
 	r.reply = reply{came: true, asked: r.asks()}
-	err := r.roster.Heard(r.current, roster.Answer{Cell: refusal.CellId, Members: refusal.Replicas, Removed: refusal.Removed})
+	err := r.roster.Heard(r.current, roster.AnswerOf(refusal.CellId, refusal.Replicas, refusal.Removed))
 	switch {
 	case err == nil:
 		r.reply.leader = refusal.Leader

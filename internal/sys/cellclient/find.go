@@ -69,9 +69,21 @@ func (c *Client) settle() error {
 	return c.roster.Settle()
 }
 
+type expectedKey struct{}
+
+// Expecting returns a context whose calls apply roster.Roster.Expect, also when they go through a reader.Client.
+func Expecting(ctx context.Context, cells []uint64) context.Context {
+	return context.WithValue(ctx, expectedKey{}, cells)
+}
+
 // Find asks the given addresses for their cell, unless that is settled. It fails, with
 // cell.Conflict, only if they belong to several. If none answers, the cell stays unsettled.
 func (c *Client) Find(ctx context.Context) error {
+	if cells, ok := ctx.Value(expectedKey{}).([]uint64); ok {
+		c.mu.Lock()
+		c.roster.Expect(cells)
+		c.mu.Unlock()
+	}
 	// The first answer earns the addresses that failed before it a second try.
 	if c.Cell() == 0 && c.survey(ctx) && c.Cell() == 0 {
 		c.survey(ctx)
@@ -113,6 +125,8 @@ func (c *Client) probe(ctx context.Context, addr string) (roster.Answer, error) 
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
 	var status cell.Status
-	err := c.net.Call(ctx, addr, http.MethodGet, "/v1/status", nil, &status)
-	return roster.Answer{Cell: status.CellID, Members: status.Replicas, Removed: status.Removed}, err
+	if err := c.net.Call(ctx, addr, http.MethodGet, "/v1/status", nil, &status); err != nil {
+		return roster.Answer{}, err
+	}
+	return roster.AnswerOf(status.CellID, status.Replicas, status.Removed), nil
 }

@@ -29,8 +29,15 @@ type Answer struct {
 	Cell    uint64   // zero if the replica belongs to none yet
 	Members []string // empty if the reply does not list them
 	Removed []string // the cell's former members, as far as the reply lists them
+	// Empty says that a replica did answer, and waits to be added to a cell.
+	Empty bool
 	// Current says that the replica is in touch with its cell, so that whoever it leaves out has left.
 	Current bool
+}
+
+// AnswerOf is the Answer of a status or a refusal.
+func AnswerOf(cell uint64, members, removed []string) Answer {
+	return Answer{Cell: cell, Members: members, Removed: removed, Empty: cell == 0 && len(members) == 0}
 }
 
 // Roster is one client's knowledge. It is not safe for concurrent use.
@@ -44,6 +51,9 @@ type Roster struct {
 	// Until settled: what each given address has answered, and which have failed to since the first answer.
 	votes  map[string]Answer
 	missed map[string]bool
+
+	growing  bool     // a given address is an empty replica, so the list may be ahead of the cell
+	expected []uint64 // the cells that the client has used before
 }
 
 // New returns a roster that starts from the given addresses. A zero cell is settled by their answers.
@@ -69,6 +79,7 @@ func (r *Roster) Size() int { return max(len(r.given), len(r.learned), len(r.mem
 // Heard takes an answer from addr. It returns nil if the reply may be used.
 func (r *Roster) Heard(addr string, answer Answer) error {
 	if answer.Cell == 0 {
+		r.growing = r.growing || answer.Empty
 		r.Missed(addr)
 		return nil
 	}
@@ -96,6 +107,9 @@ func (r *Roster) Joined(cell uint64, members []string) {
 	r.learn(Answer{Members: members, Current: true})
 }
 
+// Expect names cells that the client has used before. If only one of those answers, it is no stray.
+func (r *Roster) Expect(cells []uint64) { r.expected = cells }
+
 // Missed notes that addr did not say which cell it belongs to.
 func (r *Roster) Missed(addr string) {
 	if r.cell == 0 {
@@ -105,7 +119,7 @@ func (r *Roster) Missed(addr string) {
 }
 
 // Settle returns nil once the cell is known. That is the cell of most of the given addresses or,
-// when they have all been tried, the only one that answered, if it has had at least half of them.
+// when they have all been tried, the only one that answered, unless that looks like a stray.
 func (r *Roster) Settle() error {
 	if r.cell != 0 {
 		return nil
@@ -131,7 +145,7 @@ func (r *Roster) Settle() error {
 	case len(shares) > 1:
 		return r.ambiguity()
 	}
-	if err := r.checkOutnumbered(); err != nil {
+	if err := r.checkOutnumbered(); err != nil && !r.growing && !slices.Contains(r.expected, last) {
 		return err
 	}
 	r.settleOn(last)
@@ -143,14 +157,17 @@ func (r *Roster) Settle() error {
 func (r *Roster) checkOutnumbered() error {
 	unknown := slices.DeleteFunc(slices.Clone(r.given), func(addr string) bool { return r.cellAt(addr) != 0 })
 	var members []string
+	renamed := 0 // removed replicas that the list may have under other names
 	for _, addr := range r.given {
 		vote := r.votes[addr]
 		unknown = slices.DeleteFunc(unknown, func(other string) bool { return slices.Contains(vote.Removed, other) })
+		unlisted := slices.DeleteFunc(slices.Clone(vote.Removed), func(other string) bool { return slices.Contains(r.given, other) })
+		renamed = max(renamed, len(unlisted))
 		if slices.Contains(vote.Members, addr) {
 			members = vote.Members
 		}
 	}
-	if members == nil || 2*len(unknown) <= len(r.given) {
+	if members == nil || 2*(len(unknown)-renamed) <= len(r.given) {
 		return nil
 	}
 	return fmt.Errorf("%w: start %s, or if you mean that cell, give %s", ErrOutnumbered, strings.Join(unknown, " and "), strings.Join(members, ","))

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 const east, west = 1, 2
@@ -40,17 +42,48 @@ func TestTheCellDoesNotDependOnWhoAnswersFirst(t *testing.T) {
 	}
 }
 
+// askWest tries each address twice. Only w, whose cell has removed some addresses, and the empty replicas n answer.
+func askWest(r *Roster, removed ...string) {
+	answers := map[byte]Answer{'w': AnswerOf(west, members[west], removed), 'n': AnswerOf(0, nil, nil)}
+	for _, addr := range slices.Repeat(r.Addrs(), 2) {
+		_ = r.Heard(addr, answers[strings.ToLower(addr)[0]])
+	}
+}
+
 func TestBug2428AStrayIsNotTakenForTheCellWhileThatIsDown(t *testing.T) {
 	for given, want := range map[string]uint64{"w1 y1 y2": 0, "w1 w2 y1 y2 y3": 0, "w1 x1 y1": west, "w1 y1": west, "W1 y1 y2": west} {
 		r := New(strings.Fields(given), 0)
-		for _, addr := range slices.Repeat(r.Addrs(), 2) {
-			ask(r, addr)
-		}
+		askWest(r, slices.DeleteFunc(r.Addrs(), func(addr string) bool { return addr[0] != 'x' })...)
 		if err := r.Settle(); r.Cell() != want || (want == 0) != errors.Is(err, ErrOutnumbered) {
 			t.Errorf("%s: cell %d, %v", given, r.Cell(), err)
 		}
 		if want == 0 && (r.Heard("y1", Answer{Cell: east, Members: []string{"y1", "y2", "y3"}}) != nil || r.Cell() != east) {
 			t.Errorf("%s: it has cell %d, once its own is back", given, r.Cell())
+		}
+	}
+}
+
+func TestBug2428AStrayWhoseCellHasRemovedReplicas(t *testing.T) {
+	r := New([]string{"w1", "y1", "y2"}, 0)
+	askWest(r, "x1", "x2")
+	testkit.KnownBug(t, 2428, r.Heard("y1", Answer{Cell: east, Members: []string{"y1", "y2", "y3"}}))
+}
+
+func TestBug2441OnePresentMemberIsEnough(t *testing.T) {
+	for name, c := range map[string]struct {
+		given, removed string
+		expected, want uint64
+	}{
+		"removed under other names": {"w1 X1 X2", "x1 x2", 0, west},
+		"too few were removed":      {"w1 y1 y2 y3 y4", "x1", 0, 0},
+		"growing":                   {"w1 n1 y1 y2 y3", "", 0, west},
+		"used before":               {"w1 y1 y2", "", west, west},
+		"another was used before":   {"w1 y1 y2", "", east, 0},
+	} {
+		r := New(strings.Fields(c.given), 0)
+		r.Expect([]uint64{c.expected})
+		if askWest(r, strings.Fields(c.removed)...); r.Cell() != c.want {
+			t.Errorf("%s: cell %d, %v", name, r.Cell(), r.Settle())
 		}
 	}
 }

@@ -147,3 +147,27 @@ func noise(length int) string {
 	_, _ = rand.Read(raw)
 	return hex.EncodeToString(raw)
 }
+
+// A new database would take this cell for a stray.
+func TestBug2441TallyKnowsItsCellAmongAddressesThatAreDown(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	store, db := testkit.FreeAddr("127.0.0.1"), filepath.Join(t.TempDir(), "bills.db")
+	background(t, "store", "--listen", store, "--dir", t.TempDir(), "--witness-dir", t.TempDir())
+	run(t, "cell", "init", "--store", store, "--name", "known", "--window", "1s")
+	client := testkit.Must(reader.Open(reader.Options{Replicas: []string{store}}))
+	defer client.Close()
+	stop := background(t, "tally", "--store", store, "--db", db)
+	testkit.Eventually(t, "the biller to register", func() bool { return len(testkit.Must(client.Readers(t.Context()))) > 0 })
+	stop()
+
+	journal := testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), Replicas: []string{store}}))
+	defer journal.Close()
+	testkit.Check(t, journal.WaitEnrolled(t.Context()))
+	testkit.Must(journal.Append(t.Context(), []event.Event{{Type: event.Usage, Tenant: "acme", Sandbox: "sb"}}))
+	background(t, "tally", "--store", store+","+testkit.FreeAddr("127.0.0.1")+","+testkit.FreeAddr("127.0.0.1"), "--db", db)
+	testkit.Eventually(t, "the bill", func() bool {
+		events, _ := billedTo(t, db, "acme")
+		return events == 1
+	})
+}

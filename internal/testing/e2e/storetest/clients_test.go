@@ -140,6 +140,18 @@ func TestBug2428ANewClientAsksAStrayToDoNothingWhileItsCellIsDown(t *testing.T) 
 	}
 }
 
+func TestBug2441ACellGrowsFromOneToFiveUnderItsFinalList(t *testing.T) {
+	c := newCell(t, 1)
+	for range 4 {
+		c.newReplica()
+	}
+	for _, addr := range c.addrs()[1:] {
+		if status, out := command(t, "cell", "add", "--store", strings.Join(c.addrs(), ","), "--replica", addr); status != 0 {
+			t.Fatal(out)
+		}
+	}
+}
+
 func TestACommandForOneCellRefusesTwo(t *testing.T) {
 	east := newCell(t, 3)
 	a, b := strings.Join(east.addrs(), ","), east.neighbour(1).addrs()[0]
