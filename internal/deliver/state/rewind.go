@@ -26,7 +26,7 @@ type Digests struct {
 // It is not offered until the stream has given it again, as it now is, or has passed over its window.
 func (s *Store) Rewind(ctx context.Context, startedOverAt event.Time) error {
 	return s.Update(ctx, func(tx *sql.Tx) error {
-		_, err := tx.ExecContext(ctx, `DELETE FROM offered; UPDATE refused SET awaited = 1;
+		_, err := tx.ExecContext(ctx, `DELETE FROM offered; DELETE FROM taken; UPDATE refused SET awaited = 1;
 			UPDATE delivery SET cursor = '', through = 0, digests_from = 0, started_over_at = ?,
 				last_earlier_digest = (SELECT coalesce(max(number), 0) FROM digests)`, int64(startedOverAt))
 		return err

@@ -170,7 +170,7 @@ func (s *Store) prepare(ctx context.Context, receiver string) error {
 	if owner != receiver {
 		return fmt.Errorf("this is the state of a delivery to %s, and not to %s: give each receiver a --state of its own", owner, receiver)
 	}
-	if _, err = s.db.ExecContext(ctx, "PRAGMA journal_mode = wal"); err != nil || format == version {
+	if _, err = s.db.ExecContext(ctx, "PRAGMA journal_mode = wal; "+takenSchema); err != nil || format == version {
 		return err
 	}
 	return s.Update(ctx, func(tx *sql.Tx) error {

@@ -3,9 +3,9 @@ package webhook
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"net/url"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -31,8 +31,8 @@ type Receiver struct {
 	pages   map[string]*answers
 	page    string // the present one
 	answers *answers
-	// lastTaken is the event of a row that the endpoint has taken lately, with which to test the endpoint.
-	lastTaken atomic.Pointer[[]byte]
+
+	lastTaken takenRow
 	size      sizer
 }
 
@@ -46,6 +46,7 @@ func Open(address *url.URL, options deliver.Options) (deliver.Receiver, error) {
 		return nil, err
 	}
 	r := &Receiver{endpoint: endpoint, pages: map[string]*answers{}}
+	r.lastTaken.state, r.lastTaken.address = options.State, sha256.Sum256([]byte(address.String()))
 	r.turnTo(nil)
 	return r, nil
 }
@@ -67,6 +68,11 @@ func (r *Receiver) turnTo(rows []bills.Row) {
 
 // SendRows implements deliver.Receiver.
 func (r *Receiver) SendRows(ctx context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
+	if len(rows) > 0 { // an empty call precedes starting over, after which the row may be in no bill
+		if err := r.lastTaken.recall(ctx); err != nil {
+			return nil, err
+		}
+	}
 	r.turnTo(rows)
 	refusals, err := r.sendRows(ctx, rows)
 	return refusals, r.doubt(err)
@@ -97,11 +103,16 @@ func (r *Receiver) sendRows(ctx context.Context, rows []bills.Row) ([]deliver.Re
 			return nil, err
 		}
 	}
-	return s.refusals, nil
+	return s.refusals, r.lastTaken.save(ctx)
 }
 
 // Commit implements deliver.Receiver. It sends the markers in order.
 func (r *Receiver) Commit(ctx context.Context, markers []deliver.Marker, _ string) error {
+	if len(markers) > 0 {
+		if err := r.lastTaken.recall(ctx); err != nil {
+			return err
+		}
+	}
 	s := &sending{Receiver: r}
 	refused, err := s.sendMarkers(ctx, markers)
 	if err := s.noteBusy(r.doubt(err)); err != nil {
