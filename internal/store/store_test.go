@@ -252,6 +252,8 @@ func TestEachRoleDoesOnlyItsOwnJob(t *testing.T) {
 		"GET /v1/backup/log":            {link.Reader, link.Operator},
 		"GET /v1/backup/checkpoint":     {link.Reader, link.Operator},
 		"GET /v1/backup/archived":       {link.Reader, link.Operator},
+		"PUT /v1/backup/archived/me":    {link.Reader, link.Operator},
+		"PUT /v1/backup/archived/other": {link.Operator},
 		"POST /v1/names":                {link.Reader, link.Operator},
 		"GET " + link.TurnPath:          {link.Reader, link.Operator, link.Replica},
 		"POST /v1/cell/upgrade":         {link.Operator},

@@ -201,13 +201,13 @@ func (m *machine) holdLong() string {
 func TestBug2425AHostSavesAndKeepsItsPromisesWhileItLeavesAJam(t *testing.T) {
 	t.Parallel()
 	for _, enrolled := range []bool{false, true} {
-		for _, restarts := range []bool{false, true} {
-			t.Run(fmt.Sprint("enrolled=", enrolled, "/restarts=", restarts), func(t *testing.T) { saveWhileLeavingJam(t, enrolled, restarts) })
+		for _, fault := range []string{"none", "kill", "reboot"} {
+			t.Run(fmt.Sprint("enrolled=", enrolled, "/fault=", fault), func(t *testing.T) { saveWhileLeavingJam(t, enrolled, fault) })
 		}
 	}
 }
 
-func saveWhileLeavingJam(t *testing.T, enrolled, restarts bool) {
+func saveWhileLeavingJam(t *testing.T, enrolled bool, fault string) {
 	w, _, m := newSmallWorld(t, 0, false, true)
 	m.cut = true
 	for range 60 {
@@ -229,9 +229,12 @@ func saveWhileLeavingJam(t *testing.T, enrolled, restarts bool) {
 	}
 
 	m.cut, w.store.space = true, 1<<40
-	if restarts {
+	switch fault {
+	case "kill":
 		m.fs.Kill()
 		m.open()
+	case "reboot":
+		m.reboot()
 	}
 	token := m.holdLong()
 	w.run(3 * time.Second)
