@@ -35,7 +35,7 @@ func (r *retireCmd) awaitArchives(ctx context.Context, c *console, start time.Ti
 		behind := strings.Join(slices.Sorted(maps.Keys(a.Through)), ", ")
 		if !told && time.Since(began) > retireQuiet {
 			told = true
-			fmt.Fprintf(c.Err, "The events have landed. Waiting for the archiver %s to save a checkpoint that has them. If it is down, or older than release 0.5, this wait will not end: give --no-archive.\n", behind)
+			fmt.Fprintf(c.Err, "The events have landed. Waiting for the archiver %s to save a checkpoint that has them. One of release 0.4 shows that only after the window has sealed. To skip this wait, give --no-archive.\n", behind)
 		}
 		if r.Timeout > 0 && time.Since(start) > r.Timeout || !clock.Sleep(ctx, retirePoll) {
 			return fmt.Errorf("the archiver %s has yet to save its events; run this again to wait for that", behind)
