@@ -271,6 +271,9 @@ var forgeries = map[string]func(r *record){
 		r.reseal(func(m *manifest) { m.Resealed, m.Refused = true, true })
 		r.add(line{Selection: &selection{filter: filter{Start: (*r)[len(*r)-1].Window.Start}}})
 	},
+	"P7 resealed: a range refused needlessly": func(r *record) {
+		r.add(line{Client: "read jsonl", Search: &search{Resealed: true}})
+	},
 	"replies with counts: saved twice": func(r *record) { r.add(line{Append: r.counted()}) },
 	"stamps not moved: a hold between two copies": func(r *record) {
 		e := r.final().Events[0]

@@ -81,6 +81,7 @@ func (c *cell) recordRange(format string, f filter, watermark micros) {
 	l := line{Client: "read " + format, Cell: c.name, Sent: now(), Search: &search{filter: f}}
 	events, err := c.read(format, args...)
 	if err != nil && strings.Contains(err.Error(), "read it with --resealed") {
+		l.Search.Resealed = true
 		events, err = c.read(format, append(args, "--resealed")...)
 	}
 	if l.Search.Pages = []page{{Events: events, Promised: watermark}}; err != nil {

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -67,8 +68,9 @@ func (c *cellCheck) matching(f filter) (events []usage) {
 // search is a filtered reading from the oldest event on. Every matching event before a page's watermark must have come by that page.
 type search struct {
 	filter
-	Pages   []page `json:"pages,omitempty"`
-	Refused string `json:"refused,omitempty"`
+	Pages    []page `json:"pages,omitempty"`
+	Refused  string `json:"refused,omitempty"`
+	Resealed bool   `json:"resealed,omitempty"` // `read` gave it only with --resealed
 }
 
 // searchAgain searches around one known event after another, with a different replica and limit for each page.
@@ -148,6 +150,9 @@ func (c *cellCheck) checkSearches() {
 			continue
 		}
 		c.expect("searches", s.Refused == "", "at %v, %+v got %s", l.Sent, s.filter, s.Refused)
+		if strings.HasPrefix(l.Client, "read ") {
+			c.checkResealedRange(s)
+		}
 		due := c.matching(s.filter)
 		for _, p := range s.Pages {
 			size := len(p.Events)
@@ -161,6 +166,17 @@ func (c *cellCheck) checkSearches() {
 			c.expect("searches", !missed, "at %v, %+v had missed an event before %v", l.Sent, s.filter, mark)
 		}
 	}
+}
+
+// checkResealedRange checks that `read` asks for --resealed if a range has a window that was sealed again, and only if it can have one.
+func (c *cellCheck) checkResealedRange(s *search) {
+	allowed := c.recovered() && (s.End == 0 || s.End+window > c.faults[fault{Kind: faultKept, Target: c.name}])
+	needed := false
+	for _, versions := range c.sealed {
+		m := versions[len(versions)-1]
+		needed = needed || m.Resealed && m.Events > 0 && s.Start < m.End && (s.End == 0 || m.Start < s.End)
+	}
+	c.expect("P7 resealed", s.Resealed && allowed || !s.Resealed && !needed, "`read` of %+v asked for --resealed: %v", s.filter, s.Resealed)
 }
 
 // recordWindowList records what `plimsoll windows` prints.

@@ -182,7 +182,8 @@ def run(n: Node) -> None:
         command = [n.bin, "read", "--store", ",".join(n.stores), "--tls-dir", n.tls + "/watcher", "--format", form]
         command += ["-o", out, *(f"--{k}={v}" for k, v in (spelled(q) | span).items())]
         r = subprocess.run(command, capture_output=True, text=True)
-        if "window" not in q and "read it with --resealed" in r.stderr:
+        resealed = "read it with --resealed" in r.stderr
+        if resealed and "window" not in q:
             r = subprocess.run([*command, "--resealed"], capture_output=True, text=True)
         made = os.path.exists(out)
         log(
@@ -193,6 +194,7 @@ def run(n: Node) -> None:
             until=span.get("until"),
             form=form,
             rc=r.returncode,
+            resealed=resealed,
             said=r.stderr[-300:],
             found=parse(form, out) if made else None,
         )

@@ -40,7 +40,10 @@ def judge_searches(cell: Cell) -> None:
         ),
         default=0,
     )
+    recovered = any(r["k"] == "recovered" for r in cell.files["ops"])
     for r in cell.files["searcher"]:
+        if r.get("resealed") and not recovered:
+            bad["search: --resealed was asked for with no recovery"].append((clock(r["t0"]), r["q"]))
         if r["k"] == "refused":
             cell.count["search reads past retention"] += 1
             if not retained and not r["q"].get("from", M) < restored_from or r["err"]["code"] != "cursor_expired":

@@ -171,6 +171,7 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
     ),
     (CALM, "a search misses an event", "search: a result", lambda f: found(f, "search")["found"].pop()),
     (CALM, "an export is out of order", "search: a result", lambda f: found(f, "export")["found"].reverse()),
+    (CALM, "an export is called resealed", "search: --resealed", lambda f: found(f, "export").update(resealed=True)),
     (CALM, "a list misses a window", "search: a list", lambda f: found(f, "windows")["listed"].pop(1)),
     (
         CALM,
