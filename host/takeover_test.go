@@ -291,3 +291,19 @@ func TestBelowLevel2ATrackerKeepsItsChangesAndSaysWhatToDo(t *testing.T) {
 		return "0-5 x1, 5-601 x2"
 	}})
 }
+
+func TestBug2128ATrackerThatClosesAtOnceHasRenewedWhatAliveVouchedFor(t *testing.T) {
+	runScripts(t, map[string]func(*bench) (want string){
+		"with an Alive that takes a moment": func(b *bench) string {
+			b.runAsFormer()
+			b.until(200)
+			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{Log: slog.New(slog.DiscardHandler), Alive: func(name host.Name) bool {
+				time.Sleep(time.Millisecond)
+				return name == sandbox
+			}}))
+			testkit.Check(b, b.tracker.Close(b.Context()))
+			b.until(201)
+			return "0-1 x1, 5-201 x2"
+		},
+	})
+}

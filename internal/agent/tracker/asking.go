@@ -49,6 +49,9 @@ func (t *Tracker) keepAsking(alive func(Name) bool, toClaim <-chan []Name, claim
 				return
 			}
 			t.claim(unmentioned, said)
+			if slices.Contains(said, true) {
+				t.askDue(alive) // so the start saves their renews, even if Close follows at once
+			}
 			for t.life.Err() == nil && t.claimDropped(alive) {
 				t.askDue(alive)
 			}
