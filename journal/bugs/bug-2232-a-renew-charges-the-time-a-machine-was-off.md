@@ -1,6 +1,6 @@
 # Bug 2232: a renew after a forced exit charges the time that the machine was off
 
-It came with [the new meaning of a forced reap](../612-what-a-forced-reap-says.md). Release 0.4.0 bills this case rightly.
+**Open.** It came with [the new meaning of a forced reap](../612-what-a-forced-reap-says.md). Release 0.4.0 bills this case rightly.
 
 **Found by** a model that tested the fix of bug 2362 from outside.
 
@@ -8,8 +8,8 @@ It came with [the new meaning of a forced reap](../612-what-a-forced-reap-says.m
 
 **Cause.** Any later renew overrules the reap, and the bill is then that of a plain restart, which charges the same. Untracked events name no boot, and the sandbox has left the list, so the biller never learns of the reboot.
 
-**Fix.** [The list remembers the reap](../645-the-list-remembers-a-forced-reap.md). After a reboot, the journal saves a wake before such a renew, and dates a stop with no time at the reap. Within a lease, both had charged the outage too.
+**Fixed part.** [The list remembers the reap](../645-the-list-remembers-a-forced-reap.md). After a reboot, the journal marks the first renew `guessed`, and dates a stop with no time at the reap. A new journal under the old host name does neither.
 
-**What is left.** A sandbox that a crowded list has forgotten is charged for the outage, and marked `guessed`. A new journal under the old host name has no such memory and marks nothing, so a daemon on a new disk must send the wake.
+**What failed.** Saving a wake before the renew caused [bug 2384](bug-2384-an-assumed-wake-took-a-sandbox-back.md). It also missed renews that were queued or out of order.
 
-**Tests.** `TestBug2232…` and `TestP9WhatFollowsAForcedExitIsChargedWithNoMarkIfTheJournalCanTell`.
+**Tests.** `TestBug2232…` in `internal/agent/journal`. One is expected to fail.

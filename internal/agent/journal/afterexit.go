@@ -7,14 +7,12 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // sequel is what an append says of the untracked sandboxes that a forced exit reaped. Their events name no boot,
 // so only the journal knows whether one can have run on. See journal/645-the-list-remembers-a-forced-reap.md.
 type sequel struct {
-	wakes   []event.Event         // to be saved first, or a renew would charge the time for which the machine was off
-	unsure  map[int]bool          // the indexes of the events that a dead sandbox and a running one could both have
+	unsure  map[int]bool          // the indexes of the events that leave in doubt whether their sandbox ran on
 	settled map[running.Name]bool // those whose reaps it confirms or overrules
 }
 
@@ -38,16 +36,14 @@ func (j *Journal) sequelOf(events Events, saved []dedupe.Saved, up event.Time) (
 		unsure, settles := false, true
 		switch wasOff := exit.Fate == running.Rebooted && (!dated || e.Time >= up); {
 		case e.Tracked:
-		case e.Type.IsStop() && wasOff && sure && !dated: // it is dated at the reap
+		case e.Type.IsStop() && wasOff && sure && !dated && e.Hold == "": // it is dated at the reap
 		case e.Type.IsStop():
 			unsure = (wasOff || saved[i].Time > exit.LeaseEnds) && !event.IsAssumed(e.Labels)
 		case e.Type != event.Renew:
 		case atLevel2 && onlyMeters(e):
 			unsure, settles = true, false
-		case wasOff && sure:
-			s.wakes = append(s.wakes, wakeFor(e))
-		default:
-			unsure = wasOff
+		default: // even one from before the boot lets the next charge the outage
+			unsure = exit.Fate == running.Rebooted
 		}
 		if unsure && atLevel2 {
 			s.unsure[i] = true
@@ -63,21 +59,4 @@ func onlyMeters(e *event.Event) bool {
 	var one event.Builder
 	one.Add(e)
 	return one.Shapes[0].OnlyMeters()
-}
-
-// wakeFor returns an assumed wake that is dated as a renew is.
-func wakeFor(renew *event.Event) event.Event {
-	r := renew.Clone()
-	return event.Event{Type: event.Wake, Tenant: r.Tenant, Sandbox: r.Sandbox, Time: r.Time, Hold: r.Hold, Hints: r.Hints, Labels: []event.Label{{Name: event.AssumedLabel, Text: "reboot"}}}
-}
-
-// saveWakes appends a sequel's wakes as if its call had given them. If their commit fails, so do all that follow it.
-func (j *Journal) saveWakes(call *Call, wakes Slice, now clock.Now) error {
-	var own Call
-	if call != nil {
-		own = *call
-	}
-	own.SaveUngranted, own.CutOff = true, false
-	_, err := j.AppendCall(&own, wakes, make([]dedupe.Saved, len(wakes)), now)
-	return err
 }

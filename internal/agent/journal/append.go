@@ -218,13 +218,6 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 		}
 		return nil, err
 	}
-	if len(after.wakes) > 0 {
-		j.ids.Undo(j.history.At(j.assigned))
-		if err := j.saveWakes(call, after.wakes, now); err != nil {
-			return nil, err
-		}
-		return j.AppendCall(call, events, saved, now)
-	}
 	for name := range after.settled {
 		j.sandboxes.Settle(name, j.assigned+event.Seq(fresh))
 	}
