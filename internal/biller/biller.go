@@ -50,8 +50,6 @@ type Config struct {
 	From event.Time
 	// CheckNew, if set, can refuse a database that has yet to pin its cells.
 	CheckNew func(context.Context) error
-	// OwnerRuns, if set, reports whether the cells have a running reader with this owner.
-	OwnerRuns func(ctx context.Context, owner string) bool
 	// ByTenant has a tenant's window closed as soon as it is final in every cell.
 	ByTenant bool
 	// History is how long after its reap a sandbox is forgotten. With 0, none is.
@@ -139,9 +137,6 @@ type biller struct {
 	sources   []source           // in the order of pin.Cells
 	positions []chan cell.Cursor // the latest cursor to register with each
 	window    time.Duration
-
-	copyMark    string // the pin's Copy, when owner was set
-	formerOwner string // of a position that it has had, and is to remove
 
 	loggedDrops  sync.Map // by slot
 	dropsChecked bool     // whether checkStillDropped has passed, with no cell awaited
@@ -297,16 +292,11 @@ func (b *biller) register(ctx context.Context, i int, positions <-chan cell.Curs
 	case <-ctx.Done():
 	case cursor = <-positions:
 	}
-	for former := b.formerOwner; ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		closed := b.published.Load()
 		err := b.sources[i].RegisterClosed(ctx, cell.OwnedName(b.Name, b.owner), cursor, event.Time(closed))
 		if err != nil && ctx.Err() == nil {
 			b.Log.Warn("cannot register as a reader, so retention may not wait", "cell", b.pin.Cells[i].Name, "error", err)
-		}
-		if err == nil && former != "" {
-			if err := b.sources[i].Unregister(ctx, cell.OwnedName(b.Name, former)); err == nil || cell.CodeOf(err) == cell.NotFound {
-				former = ""
-			}
 		}
 		for began := time.Now(); clock.Sleep(ctx, leastInterval) && time.Since(began) < interval; {
 			if err == nil && b.published.Load() != closed {

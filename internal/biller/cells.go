@@ -172,7 +172,7 @@ func (b *biller) identify(ctx context.Context) (err error) {
 	if b.pin, err = query(ctx, b, func(ctx context.Context) (billdb.Pin, error) { return b.db.Pin(ctx, want) }); err != nil {
 		return err
 	}
-	if err := b.findOwner(ctx); err != nil {
+	if b.owner, err = query(ctx, b, func(ctx context.Context) (string, error) { return b.db.Owner(ctx, b.pin) }); err != nil {
 		return err
 	}
 	b.announceDropped(was)
@@ -291,16 +291,13 @@ func (b *biller) checkDropped() error {
 	return nil
 }
 
-// watchPin returns errRepinned once the database has other cells or another owner, or a silent source has answered.
+// watchPin returns errRepinned once the database has other cells, or a silent source has answered.
 func (b *biller) watchPin(ctx context.Context) error {
 	for clock.Sleep(ctx, pinInterval) {
 		asking, cancel := context.WithTimeout(ctx, b.patience)
 		pin, err := b.db.Pinned(asking) // the writer tells of a database that fails
-		if err == nil {
-			b.noteHome(asking, pin.Home)
-		}
 		cancel()
-		if err == nil && (!slices.Equal(pin.Cells, b.pin.Cells) || pin.Copy != b.pin.Copy) || len(b.roll.answers) > 0 {
+		if err == nil && !slices.Equal(pin.Cells, b.pin.Cells) || len(b.roll.answers) > 0 {
 			return errRepinned
 		}
 	}

@@ -48,8 +48,6 @@ func (awaitedCell) Names(context.Context, cell.NamesRequest) (cell.Names, error)
 
 func (awaitedCell) RegisterClosed(context.Context, string, cell.Cursor, event.Time) error { return nil }
 
-func (awaitedCell) Unregister(context.Context, string) error { return errAwaited }
-
 func (awaitedCell) each(ctx context.Context, _ reader.StreamOptions, _ func(*reader.Page) error) error {
 	<-ctx.Done()
 	return ctx.Err()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,20 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
+
+func TestBug2261ACopyOfADatabaseOnAnotherServerHasAPositionOfItsOwn(t *testing.T) {
+	t.Parallel()
+	var owners []string
+	for range 2 {
+		_, dsn := billingtest.Postgres(t)
+		owners = append(owners, testkit.Must(openDB(t, mustExist(t, dsn)).Owner(t.Context(), billdb.Pin{Reader: "copied"})))
+	}
+	var wrong error
+	if len(slices.Compact(owners)) == 1 {
+		wrong = fmt.Errorf("both register as %s", owners[0])
+	}
+	testkit.KnownBug(t, 2261, wrong)
+}
 
 func TestBug2262AStandbyTakesOverFromABillerThatFrozeInACommitToSQLite(t *testing.T) {
 	t.Parallel()

@@ -180,7 +180,6 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	if !cmd.NewDB {
 		config.CheckNew = func(ctx context.Context) error { return cmd.checkNewDB(ctx, network, c.Log) }
 	}
-	config.OwnerRuns = func(ctx context.Context, owner string) bool { return cmd.ownerRuns(ctx, network, owner) }
 	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, cmd.AddCell, progress)
 	page.From, config.OnStandby = config.From, page.StandsBy
 	stream := billstream.NewServer(config.Memory, progress.Waiting)

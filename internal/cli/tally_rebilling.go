@@ -14,11 +14,13 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
+
+// runningFor is a little longer than a cell goes on calling a reader running after it has stopped.
+const runningFor = 11 * time.Second
 
 // checkNewDB refuses a new database that would take the place of another, and bill its windows again. That is what a mistyped
 // --db looks like. A new database beside one whose biller runs replaces nothing.
@@ -30,32 +32,14 @@ func (cmd *tallyCmd) checkNewDB(ctx context.Context, network *link.Net, log *slo
 			if err := checkNotDropped(ctx, client); err != nil {
 				return err
 			}
-			return checkOtherDatabases(ctx, cmd.From, log, func() ([]cell.ReaderStatus, error) { return readersOf(ctx, client) })
+			return checkOtherDatabases(ctx, cmd.From, log, func() ([]cell.ReaderStatus, error) {
+				var reply struct{ Readers []cell.ReaderStatus }
+				err := client.Call(ctx, http.MethodGet, "/v1/readers", nil, &reply)
+				return reply.Readers, err
+			})
 		})
 	}
 	return group.Wait()
-}
-
-func readersOf(ctx context.Context, client *cellclient.Client) ([]cell.ReaderStatus, error) {
-	var reply struct{ Readers []cell.ReaderStatus }
-	err := client.Call(ctx, http.MethodGet, "/v1/readers", nil, &reply)
-	return reply.Readers, err
-}
-
-// ownerRuns is biller.Config.OwnerRuns. A biller registers with every cell, so the first that answers decides.
-func (cmd *tallyCmd) ownerRuns(ctx context.Context, network *link.Net, owner string) bool {
-	const patience = 2 * time.Second
-	for ; ctx.Err() == nil; clock.Sleep(ctx, time.Second) {
-		for _, replicas := range cmd.cells() {
-			asking, cancel := context.WithTimeout(ctx, patience)
-			readers, err := readersOf(asking, cellclient.New(network, replicas))
-			cancel()
-			if cell.CodeOf(err) != cell.Unavailable {
-				return slices.ContainsFunc(readers, func(r cell.ReaderStatus) bool { return r.Owner == owner && r.Running })
-			}
-		}
-	}
-	return false
 }
 
 // checkNotDropped refuses a cell whose sandboxes another database goes on charging.
@@ -94,7 +78,7 @@ func checkOtherDatabases(ctx context.Context, from event.Time, log *slog.Logger,
 				first[r.Name] = r.ClosedThrough
 				log.Warn("this database is new, and another bills the same cell; it goes on once that one's biller is seen to run", "reader", r.Name)
 			}
-			if r.Running && (r.ClosedThrough > first[r.Name] || waited > biller.RunningFor) {
+			if r.Running && (r.ClosedThrough > first[r.Name] || waited > runningFor) {
 				return nil
 			}
 		}

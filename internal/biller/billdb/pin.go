@@ -25,9 +25,6 @@ type Pin struct {
 	WindowSeconds int64  `json:"window_seconds"`
 	// Reader is the name under which the billers of this database register with the cells.
 	Reader string `json:"reader"`
-	// Home is where a biller last found the database. Copy is made up each time that it is found to be a copy.
-	Home string `json:"home,omitzero"`
-	Copy string `json:"copy,omitzero"`
 	// Stores has the addresses at which each cell has last answered a biller's start, by its id.
 	Stores map[uint64][]string `json:"stores,omitzero"`
 }
