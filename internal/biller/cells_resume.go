@@ -125,7 +125,7 @@ func (b *biller) tryResuming(ctx context.Context, slot int) (bool, error) {
 		return false, err
 	}
 	return query(ctx, b, func(ctx context.Context) (bool, error) {
-		return b.db.ResumeCell(ctx, b.pin, slot, min(tail.first, tail.lossEnd-1, w.Watermark))
+		return b.db.ResumeCell(ctx, b.pin, slot, b.Name, min(tail.first, tail.lossEnd-1, w.Watermark))
 	})
 }
 

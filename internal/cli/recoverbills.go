@@ -65,8 +65,8 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 	}
 	if dropped {
 		err = cmd.dropAgain(ctx, c, pin.Reader)
-	} else if pin.Slot(m.Identity.Cell) >= 0 {
-		err = cmd.resumeAgain(ctx, c)
+	} else if slot := pin.Slot(m.Identity.Cell); slot >= 0 {
+		err = cmd.resumeAgain(ctx, c, pin.Reader, pin.Cells[slot].ResumedBy)
 	}
 	if err != nil {
 		return err

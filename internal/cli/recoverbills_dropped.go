@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -52,9 +53,15 @@ func (cmd *cellRecoverCmd) dropAgain(ctx context.Context, c *console, biller str
 }
 
 // resumeAgain has a cell that is billed take hosts, since its survivor may be from before it was resumed.
-func (cmd *cellRecoverCmd) resumeAgain(ctx context.Context, c *console) error {
+// It leaves a drop under any other name than this database's own, since another database may not have resumed the cell.
+func (cmd *cellRecoverCmd) resumeAgain(ctx context.Context, c *console, own ...string) error {
 	var status cell.Status
 	if err := cmd.call(ctx, c, http.MethodGet, "/v1/status", nil, &status); err != nil || status.DroppedBy == "" {
+		return err
+	}
+	if !slices.Contains(own, status.DroppedBy) {
+		_, err := fmt.Fprintf(c.Out, "The cell refuses hosts, because the biller %s has dropped it. If that biller has resumed it since, "+
+			"let hosts in with `DELETE /v1/cell/dropped` before --confirm.\n", status.DroppedBy)
 		return err
 	}
 	if err := cmd.call(ctx, c, http.MethodDelete, "/v1/cell/dropped", nil, nil); err != nil {

@@ -6,6 +6,6 @@
 
 **Cause.** `cell recover --bills` told a cell that it was dropped, but never the reverse.
 
-**Fix.** It lets hosts in if the database bills the cell.
+**Fix.** It lets hosts in if the database bills the cell, and [the drop was its own](bug-2292-a-recovery-undid-another-databases-drop.md).
 
 **Test.** `TestBug2290ACellThatIsRestoredFromBeforeItWasResumedTakesHosts`.

@@ -17,6 +17,8 @@ type Cell struct {
 	ID   uint64 `json:"id,string"`
 	Name string `json:"name"`
 	core.Tenure
+	// ResumedBy is the name that the cell knew the biller by, when this database last resumed it.
+	ResumedBy string `json:"resumed_by,omitzero"`
 }
 
 // Pin is what a database bills. The first biller sets it, and its window and reader never change.
@@ -186,12 +188,12 @@ func (db *DB) DropCell(ctx context.Context, was Pin, slot int, until event.Time)
 
 // ResumeCell undoes DropCell, for a cell that will never have an event between its drop and empty. It reports
 // false, and changes nothing, if the database has billed more than that or has other cells.
-func (db *DB) ResumeCell(ctx context.Context, was Pin, slot int, empty event.Time) (bool, error) {
+func (db *DB) ResumeCell(ctx context.Context, was Pin, slot int, by string, empty event.Time) (bool, error) {
 	return db.repin(ctx, was, func(_ *transaction, pin *Pin, reach Reach, _ []*core.Checkpoint) error {
 		if max(reach.Settled, reach.Last) > empty {
 			return errMoved
 		}
-		pin.Cells[slot].Until = event.Unset
+		pin.Cells[slot].Until, pin.Cells[slot].ResumedBy = event.Unset, by
 		return nil
 	})
 }

@@ -3,6 +3,8 @@ package opstest
 import (
 	"syscall"
 	"testing"
+
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestBug2274AHostThatReturnsToADroppedCellIsBilledOnceByTheFleetsDatabase(t *testing.T) {
@@ -89,5 +91,21 @@ func TestBug2127ARecoveryWithoutTheBillsLeavesOutNoHostOfAResumedCell(t *testing
 	tally()
 	if billed := d.metered(); billed != 900 {
 		t.Errorf("900 were saved, and %d are billed", billed)
+	}
+}
+
+func TestBug2292ARecoveryKeepsTheDropThatAnotherDatabaseMade(t *testing.T) {
+	t.Parallel()
+	l := startLab(t, labOptions{replicas: 1, name: "old"})
+	d := &disaster{lab: l, to: l.inDirectory(), db: l.path("bills.db"), archiver: l.archiver(l.inDirectory())}
+	d.biller = l.start("tally", "--db", d.db, "--store", l.store)
+	d.bills()
+	testkit.Check(t, l.client.MarkDropped(l.ctx, "other"))
+	l.awaitArchived(d.to, 0)
+	d.freezeArchive()
+	d.destroy(0)
+	d.bringBack()
+	if by := testkit.Must(l.client.Status(l.ctx)).DroppedBy; by != "other" {
+		t.Errorf("the cell is dropped by %q", by)
 	}
 }
