@@ -15,13 +15,28 @@ func overlap(a, b []string) bool {
 }
 
 // mayBeSilent reports whether a cell can be one of the sources that have not answered.
+// Release 0.4 recorded no addresses, so a cell with none can be any source that is not at another silent cell's.
 func (b *biller) mayBeSilent(pin billdb.Pin, c billdb.Cell) bool {
-	for i, addresses := range b.Stores {
-		if overlap(addresses, pin.Stores[c.ID]) && !slices.ContainsFunc(b.roll.heard, func(n named) bool { return n.index == i }) {
-			return true
+	if addresses := pin.Stores[c.ID]; addresses != nil {
+		return b.silentAt(addresses) > 0
+	}
+	var others []string
+	for id, addresses := range pin.Stores {
+		if b.roll.find(id) < 0 {
+			others = append(others, addresses...)
 		}
 	}
-	return pin.Stores[c.ID] == nil // release 0.4 recorded none
+	return b.silentAt(others) < b.roll.silent()
+}
+
+// silentAt counts the sources that have one of the addresses, and have not answered.
+func (b *biller) silentAt(addresses []string) (count int) {
+	for i, store := range b.Stores {
+		if overlap(store, addresses) && !slices.ContainsFunc(b.roll.heard, func(n named) bool { return n.index == i }) {
+			count++
+		}
+	}
+	return count
 }
 
 // noteStores records the cells that have answered at new addresses.

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -38,5 +40,21 @@ func TestBug2287ACellWithADropInAClosedWindowCannotBeAdded(t *testing.T) {
 	config.AddCells = []string{second}
 	if err := billUntil(t.Context(), config, cells, h.End); err == nil || !strings.Contains(err.Error(), "dropped a host") {
 		t.Error(err)
+	}
+}
+
+func TestBug2293ALostCellsAddressDoesNotPassForACellWithNone(t *testing.T) {
+	t.Parallel()
+	pin := billdb.Pin{
+		Cells:  []billdb.Cell{{ID: 1}, {ID: 2, Name: "lost"}, {ID: 3, Name: "old", Tenure: core.Tenure{Until: minute(1)}}},
+		Stores: map[uint64][]string{1: {"first"}, 2: {"lost"}},
+	}
+	for silent, goesOn := range map[string]bool{"lost": true, "unknown": false} {
+		var b biller
+		b.LostCells, b.Stores = []string{"lost"}, [][]string{{"first"}, {silent}}
+		b.roll = rollCall{answers: make(chan named, 2), heard: []named{{status: cell.Status{CellID: 1}}}}
+		if only, doubtful := b.lacksOnlyDropped(pin); (only && len(doubtful) == 0) != goesOn {
+			t.Errorf("with %q silent, it lacks only dropped cells: %v, and doubts %v", silent, only, doubtful)
+		}
 	}
 }
