@@ -65,7 +65,8 @@ func Now() (time.Time, event.Uptime) {
 	lastNow.Lock()
 	defer lastNow.Unlock()
 	now := tracker.ReadClocks()
-	for readings := 1; now.Time == lastNow.time && readings < maxReadings; readings++ {
+	// A time in whole milliseconds would pass for a coarse one.
+	for readings := 1; (now.Time == lastNow.time || now.Time.Std().Nanosecond()%int(time.Millisecond) == 0) && readings < maxReadings; readings++ {
 		now = tracker.ReadClocks()
 	}
 	lastNow.time = now.Time

@@ -269,8 +269,13 @@ func TestBug2220AFloatIsNotTakenForAMeterAMicrosecondAway(t *testing.T) {
 
 func TestBug2237AnUptimeThatTheJournalCannotTellApartHidesNoCoarseMeter(t *testing.T) {
 	onBench(t, func(b *bench) {
-		b.give(b.call(0, 1), b.call(0, 1), b.call(0, 7))
-		b.wantRefused(b.call(0, 1+trackerid.UptimeResidues), cell.IDConflict)
-		b.wantMetered("calls", 2)
+		first := b.call(0, 1)
+		b.give(first, first, b.call(0, 7))
+		for _, uptime := range []time.Duration{1, 1 + trackerid.UptimeResidues, 0, 10} {
+			b.wantRefused(b.call(0, uptime), cell.IDConflict)
+		}
+		b.give(b.call(time.Millisecond, 10))
+		b.wantRefused(b.call(time.Millisecond, 11), cell.IDConflict)
+		b.wantMetered("calls", 3)
 	})
 }

@@ -137,13 +137,25 @@ class RequestsTest(unittest.TestCase):
 
     def test_bug_2237_an_uptime_that_the_agent_cannot_tell_apart_hides_no_coarse_meter(self) -> None:
         tracker, (at, uptime) = self.track(FakeAgent()), now()
-        *good, twin = (
-            Change(NAME, "meter", at.replace(microsecond=0), meters={"calls": 1}, uptime=uptime._replace(elapsed_ns=n)) for n in (1, 1, 7, 31742)
-        )
-        for change in good:
+
+        def meter(millisecond: int, elapsed: int) -> Change:
+            return Change(NAME, "meter", at.replace(microsecond=millisecond * 1000), meters={"calls": 1}, uptime=uptime._replace(elapsed_ns=elapsed))
+
+        for change in (first := meter(0, 1)), first, meter(0, 7), meter(1, 10):
             tracker.record(change)
-        with self.assertRaisesRegex(Error, "too coarse"):
-            tracker.record(twin)
+        for twin in meter(0, 1), meter(0, 31742), meter(0, 10), meter(1, 11):
+            with self.assertRaisesRegex(Error, "too coarse"):
+                tracker.record(twin)
+
+    def test_bug_2237_now_gives_no_time_that_looks_coarse(self) -> None:
+        self.assertTrue(all(now()[0].microsecond % 1000 for _ in range(10_000)))
+
+    @unittest.expectedFailure
+    def test_known_bug_2239_an_alive_that_raises_for_unknown_names_vouches_for_none(self) -> None:
+        agent = FakeAgent(listed=1)
+        with mock.patch("plimsoll.tracker._log"):
+            self.track(agent, alive=dict[Name, bool]().__getitem__).close(None)
+        self.assertFalse(any(body.get("alive") for body in agent.bodies))
 
     def test_bug_2238_an_uptime_may_be_a_float(self) -> None:
         at, uptime = now()

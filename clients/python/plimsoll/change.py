@@ -1,5 +1,6 @@
 """What happens to a sandbox."""
 
+import itertools
 import os
 import threading
 import time
@@ -39,9 +40,10 @@ class Uptime(NamedTuple):
 def now() -> tuple[datetime, Uptime]:
     """Reads a change's at and uptime together. No two calls give the same result, even in different processes."""
     boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    while True:
+    for tries in itertools.count():
         began, at, elapsed = time.clock_gettime_ns(time.CLOCK_BOOTTIME), datetime.now(UTC), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
-        if elapsed - began < _LONGEST_READING:
+        looks_coarse = at.microsecond % 1000 == 0 and tries < 10  # a test's clock may stand still
+        if elapsed - began < _LONGEST_READING and not looks_coarse:
             break
     # Two threads can read the very same nanosecond, so each rounds down to its own remainder. Containers can share a thread id.
     # The factors keep the remainders of near ids further apart than a float can alter them.

@@ -53,6 +53,7 @@ function readWall(): bigint {
 function afterLast(wall: bigint): bigint {
   const steppedBack = (lastWall - wall) * 1000n > LEAST_STEP;
   lastWall = wall > lastWall || steppedBack ? wall : lastWall + 1n;
+  if (lastWall % 1000n === 0n) lastWall++; // whole milliseconds would pass for a coarse time
   return lastWall;
 }
 

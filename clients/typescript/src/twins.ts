@@ -8,20 +8,28 @@ import { micros } from "./time.js";
 
 const REMEMBERED = 1 << 15; // an equal meter that comes after so many others may be taken for a repeat
 
+/** Equal meters, by their readings. These are the daemon's own objects, which are never read. */
+type Equals = Map<bigint | undefined, Change>;
+
 /** The last meters that had nothing to tell them apart but a time in whole milliseconds, as a Date gives. */
 export class RecentMeters {
-  #newer = new Map<string, Change | bigint>(); // exact uptimes, or else the daemon's own objects, which are never read
-  #older = new Map<string, Change | bigint>();
+  #newer = new Map<string, Equals>();
+  #older = new Map<string, Equals>();
   readonly #onlyKey = new WeakMap<Change, string>(); // of an object, or "" if the daemon alters that object for each meter
 
-  /** Throws for a meter that equals a recent one, unless it is the same object or has the same uptime. */
+  /** Throws for a meter that equals a recent one, unless it is the same object. */
   admit(given: Change, copy: Change): void {
     if (copy.step !== "meter" || !Object.keys(copy.meters ?? {}).length || copy.id || micros(copy.at) % 1000n) return;
     const key = meterKey(copy);
-    this.#onlyKey.set(given, (this.#onlyKey.get(given) ?? key) === key ? key : "");
-    const first = this.#newer.get(key) ?? this.#older.get(key);
-    const uptime = exactUptime(copy);
-    if (first && first !== uptime && (first !== given || !this.#onlyKey.get(given))) {
+    const exactKey = `${key} ${exactUptime(copy)}`;
+    this.#onlyKey.set(given, (this.#onlyKey.get(given) ?? exactKey) === exactKey ? exactKey : "");
+    const reading = readingOf(copy);
+    const hasTwin = (equals?: Equals) => {
+      if (!equals?.size) return false;
+      if (equals.has(reading)) return equals.get(reading) !== given || !this.#onlyKey.get(given);
+      return reading === undefined || equals.has(undefined); // for the agent, no reading equals any reading
+    };
+    if (hasTwin(this.#newer.get(key)) || hasTwin(this.#older.get(key))) {
       throw new PlimsollError(
         "id_conflict",
         `${keyOf(copy)}: an equal meter with that time was recorded before. If this is the same usage, nothing more is needed. ` +
@@ -29,28 +37,32 @@ export class RecentMeters {
       );
     }
     if (this.#newer.size === REMEMBERED) [this.#newer, this.#older] = [new Map(), this.#newer];
-    this.#newer.set(key, uptime ?? given);
+    const equals: Equals = this.#newer.get(key) ?? new Map();
+    this.#newer.set(key, equals.set(reading, given));
   }
 
   /** Lets a change be made and given again, after its call has failed. */
   forget(copy: Change): void {
-    if (copy.step === "meter") for (const meters of [this.#newer, this.#older]) meters.delete(meterKey(copy));
+    for (const meters of [this.#newer, this.#older]) meters.get(meterKey(copy))?.delete(readingOf(copy));
   }
 }
 
-function exactUptime({ uptime }: Change): bigint | undefined {
+function exactUptime({ uptime, uptime_deduced }: Change): bigint | undefined {
   const elapsed = BigInt(uptime?.elapsed_ns ?? 0);
-  return elapsed % 10n ? elapsed : undefined;
+  return elapsed % 10n > 0n && !uptime_deduced ? elapsed : undefined;
 }
 
-/** What the agent compares. Of an uptime that is only the remainder, which all of a thread's uptimes share. */
-function meterKey(change: Change): string {
-  const { tenant, sandbox, at, meters, dimensions } = change;
+/** What the agent compares of an uptime: only the remainder, which all of a thread's uptimes share. */
+function readingOf(change: Change): bigint | undefined {
   const uptime = exactUptime(change);
+  return uptime && uptime % RESIDUES;
+}
+
+function meterKey({ tenant, sandbox, at, meters, dimensions }: Change): string {
   const sorted = (set?: object) =>
     set &&
     Object.entries(set)
       .map(([name, value]) => JSON.stringify([name, `${value}`]))
       .sort();
-  return JSON.stringify([tenant, sandbox, at, sorted(meters), sorted(dimensions), `${uptime && uptime % RESIDUES}`]);
+  return JSON.stringify([tenant, sandbox, at, sorted(meters), sorted(dimensions)]);
 }

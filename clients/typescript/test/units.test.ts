@@ -379,10 +379,16 @@ test("bug 2222: only a change that may be too old for its agent says how long it
 test("bug 2237: an uptime that the agent cannot tell apart hides no coarse meter", async (t) => {
   const tracker = await Tracker.start(fakeAgent(t, () => {}));
   t.after(() => tracker.close());
-  const call = { ...changeAt("sb", "meter", 1000n), meters: { calls: 1 } };
-  const meter = async (elapsed_ns: number) => tracker.record({ ...call, uptime: { boot_id: "b", elapsed_ns } });
-  for (const elapsed of [1, 1, 7]) await meter(elapsed);
-  await assert.rejects(meter(31742), { code: "id_conflict" });
+  const meter = (at: bigint, elapsed_ns: number) => ({
+    ...changeAt("sb", "meter", at),
+    meters: { calls: 1 },
+    uptime: { boot_id: "b", elapsed_ns },
+  });
+  const first = meter(1000n, 1);
+  for (const change of [first, first, meter(1000n, 7), meter(2000n, 10)]) await tracker.record(change);
+  for (const twin of [meter(1000n, 1), meter(1000n, 31742), meter(1000n, 10), meter(2000n, 11)]) {
+    await assert.rejects(async () => tracker.record(twin), { code: "id_conflict" });
+  }
 });
 
 test("bug 2238: a history may keep an uptime as a float", async (t) => {
