@@ -150,12 +150,17 @@ class RequestsTest(unittest.TestCase):
     def test_bug_2237_now_gives_no_time_that_looks_coarse(self) -> None:
         self.assertTrue(all(now()[0].microsecond % 1000 for _ in range(10_000)))
 
-    @unittest.expectedFailure
-    def test_known_bug_2239_an_alive_that_raises_for_unknown_names_vouches_for_none(self) -> None:
-        agent = FakeAgent(listed=1)
-        with mock.patch("plimsoll.tracker._log"):
-            self.track(agent, alive=dict[Name, bool]().__getitem__).close(None)
-        self.assertFalse(any(body.get("alive") for body in agent.bodies))
+    def test_bug_2243_a_search_with_only_an_end_fails_after_retention(self) -> None:
+        def get(path: str, query: dict[str, str] | None = None) -> dict[str, str]:
+            if query and "1971" <= query.get("from", "") < "2000":
+                raise Error("cursor_expired", "deleted")
+            return {"cursor": "c"}
+
+        cell = Cell(["127.0.0.1:1"])
+        with mock.patch.object(cell, "_get", get), mock.patch.object(cell, "_pages", return_value=[]):
+            self.assertEqual(list(cell.search()), [])
+            with self.assertRaisesRegex(Error, "deleted"):
+                list(cell.search(None, datetime.now(UTC)))
 
     def test_bug_2238_an_uptime_may_be_a_float(self) -> None:
         at, uptime = now()

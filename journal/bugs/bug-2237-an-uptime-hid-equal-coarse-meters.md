@@ -6,8 +6,10 @@
 
 **Cause.** The journal compares only an uptime's remainder, which all of a process's uptimes share. Yet any uptime switched off the refusal of twins.
 
-**Fix.** A coarse meter is refused if an equal one had another uptime with the same remainder.
+**Fix.** Twins are found as the journal compares them: two coarse meters are one if their uptimes have one remainder, or if either has no uptime or one that ends in 0. The second is refused, unless it is the same object. Over HTTP the same uptime shows a retry. `now()` skips times in whole milliseconds, so a retry that it dated is not refused.
 
-**What is left.** A meter with no uptime, or a raw one that ends in 0, still equals a meter with any uptime, and the two count once. One TypeScript run on busy cores had 35 confirmed and 34 billed. That was not traced, but its `now()` gives no uptime after repeated pauses.
+**What failed.** A first fix took the same uptime for a retry in the libraries too, and one run billed 34 of 35. `now()` rounds its uptimes down by up to 32 µs, so near calls share one.
 
-**Tests.** `TestBug2237…` in `host`, and one in each client.
+**Cost.** A library refuses a confirmed coarse meter that is built again, even with its uptime. The first one stands.
+
+**Tests.** `TestBug2237…` in `host` and `internal/agent/tracker`, and two in each client.

@@ -6,6 +6,6 @@
 
 **Cause.** The Python and TypeScript clients vouch for a listed sandbox unless `alive` says no.
 
-**Fix.** None yet. Vouching only after a yes was tried and undone: one passing exception would then end the bill of a live sandbox for good. An exception could count as a no if a made-up name gets one too.
+**Fix.** None yet. Vouching only after a yes was tried and undone: one passing exception would then end the bill of a live sandbox for good. Asking about a made-up name does not help, since a runtime that is briefly down raises for that too.
 
-**Tests.** None yet.
+**Tests.** `TestBug2239…` in `internal/testing/e2e/kittest` is expected to fail.

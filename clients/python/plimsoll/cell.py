@@ -13,6 +13,7 @@ from typing import Any
 from .events import Event, from_micros, micros
 from .transport import RETRY_PAUSE, Error, Rotation, call
 
+_LONG_AGO = datetime.fromisoformat("1971-01-01T00:00:00Z")  # a cell takes the start of 1970 to mean its oldest retained window
 _POLL_SECONDS = 5
 _EXPIRY_PATIENCE = 3  # seconds for which a replica that cannot answer may be the one that still has the events
 
@@ -132,12 +133,13 @@ class Cell:
     ) -> Iterator[Event]:
         """Yields the events that have landed, with times from start up to end, in commit order.
 
-        It fails with cursor_expired if retention has deleted any part of the windows from start on.
+        It fails with cursor_expired if retention has deleted any part of the windows in that range.
+        With neither start nor end, it yields what is retained.
         """
         until = self._get("/v1/watermark")["cursor"]
         query = _given(until=until, host=host, tenant=tenant, sandbox=sandbox) | _times(start, end)
-        if start is not None:
-            self._get("/v1/windows", _times(start, end) | {"limit": "1"})  # fails if retention has passed start
+        if start or end:
+            self._get("/v1/windows", _times(start or _LONG_AGO, end) | {"limit": "1"})  # fails if retention has passed start
         for page in self._pages(None, query):
             yield from page.events
 

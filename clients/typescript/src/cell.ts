@@ -7,6 +7,7 @@ import { toJSON } from "./json.js";
 import { fromMicros, micros, optionalTime, type Time } from "./time.js";
 import { type CallOptions, isTransient, type Query, RETRY_PAUSE_MS, type ReaderOptions, Rotation, Transport } from "./transport.js";
 
+const LONG_AGO = "1971-01-01T00:00:00Z"; // a cell takes the start of 1970 to mean its oldest retained window
 const POLL = "5s";
 const ANSWER_MS = 15_000;
 const EXPIRY_PATIENCE_MS = 3000; // for so long, a replica that cannot answer may be the one that still has the events
@@ -54,11 +55,12 @@ export class Cell {
     return this.#pages(cursor, { ...filter, wait: POLL }, signal);
   }
 
-  /** Yields the events that have landed, in commit order. It fails with "cursor_expired" if retention has passed from. */
+  /** Yields the events that have landed, in commit order. It fails with "cursor_expired" if retention has cut a given range. */
   async *search({ from, to, signal, ...filter }: Filter & Range = {}): AsyncGenerator<Event, void> {
     const range = { from: optionalTime(from), to: optionalTime(to) };
     const { cursor: until } = await this.watermark({ signal });
-    if (from !== undefined) await this.#get("/v1/windows", { ...range, limit: 1 }, signal); // fails if retention has passed from
+    // This fails if retention has cut the range.
+    if (range.from || range.to) await this.#get("/v1/windows", { from: range.from ?? LONG_AGO, to: range.to, limit: 1 }, signal);
     for await (const page of this.#pages(undefined, { ...filter, ...range, until }, signal)) yield* page.events;
   }
 

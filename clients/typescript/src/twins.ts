@@ -43,6 +43,7 @@ export class RecentMeters {
 
   /** Lets a change be made and given again, after its call has failed. */
   forget(copy: Change): void {
+    if (copy.step !== "meter") return;
     for (const meters of [this.#newer, this.#older]) meters.get(meterKey(copy))?.delete(readingOf(copy));
   }
 }

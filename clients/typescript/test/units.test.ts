@@ -399,3 +399,20 @@ test("bug 2238: a history may keep an uptime as a float", async (t) => {
   const uptimes = sent.map(({ uptime }) => uptime?.elapsed_ns);
   assert.deepEqual(uptimes, [7n, 2n ** 54n]);
 });
+
+test("bug 2237: now gives no time that looks coarse", () => {
+  for (let i = 0; i < 10_000; i++) assert.notEqual(micros(now().at) % 1000n, 0n);
+});
+
+test("bug 2243: a search with only an end fails after retention", async (t) => {
+  const server = createServer((request, response) => {
+    const expired = request.url?.includes("from=1971");
+    response.writeHead(expired ? 410 : 200, { "Content-Type": "application/json", Connection: "close" });
+    const page = { cursor: "c", events: [], notices: [], done: true };
+    response.end(JSON.stringify(expired ? { error: { code: "cursor_expired", message: "deleted" } } : page));
+  }).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  const cell = new Cell([`127.0.0.1:${(server.address() as AddressInfo).port}`], { patienceMs: 200 });
+  await assert.rejects(cell.search({ to: new Date() }).next(), { code: "cursor_expired" });
+});

@@ -22,7 +22,7 @@ const (
 func (t *Tracker) StartAsking(ctx context.Context, alive func(Name) bool) error {
 	toClaim, claimed := make(chan []Name, 1), make(chan struct{})
 	go t.keepAsking(alive, toClaim, claimed) // Close does not wait for it, as alive may be waiting for Close's caller
-	unmentioned, err := t.start(ctx, true)
+	unmentioned, err := t.start(ctx, alive == nil)
 	if err != nil {
 		return err
 	}
@@ -58,6 +58,7 @@ func (t *Tracker) keepAsking(alive func(Name) bool, toClaim <-chan []Name, claim
 			if alive != nil && t.reliesOnJournal() && !t.warnOfLacking() {
 				go t.watchForLacking()
 			}
+			t.askDue(alive) // the history's sandboxes wait for their first renew
 			close(claimed)
 		case <-time.After(askTick):
 		}

@@ -22,6 +22,11 @@ func (e earlyAnswers) add(name Name, next answer) {
 	}
 }
 
+func (e earlyAnswers) beginsWithYes(name Name) bool {
+	kept := e[name]
+	return len(kept) > 0 && kept[0].alive
+}
+
 func (e earlyAnswers) endsWithNo(name Name) bool {
 	kept := e[name]
 	return len(kept) > 0 && !kept[len(kept)-1].alive

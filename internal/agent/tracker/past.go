@@ -180,7 +180,8 @@ func precedeTake(first []known, l *listing, take event.Time) bool {
 
 // Start ends the history. The journal should have answered for the history's changes by now.
 // Start signs the breaks that the listed sandboxes came through. If renew is set, it renews every running sandbox
-// as of the tracker's beginning, when the history was true. It leaves the Unmentioned sandboxes to Vouch and Abandon.
+// as of the tracker's beginning, when the history was true. Otherwise a Paced Core does that only after a first answer of yes,
+// and makes each sandbox due at once. Start leaves the Unmentioned sandboxes to Vouch and Abandon.
 func (c *Core) Start(renew bool) {
 	if c.started {
 		return
@@ -198,11 +199,11 @@ func (c *Core) Start(renew bool) {
 		if l := c.listed[s.name()]; l != nil && len(s.changes) > 0 {
 			c.takeUp(s, l)
 		}
-		if s.runs && renew && !s.missing {
+		if s.runs && !s.missing && (renew || c.cfg.Paced && c.early.beginsWithYes(s.name())) {
 			c.sayRenew(s, c.began.Moment)
 		}
 		c.reportEarly(s)
-		c.afterChange(s, c.now.Steady-c.began.Steady > prompt)
+		c.afterChange(s, !renew || c.now.Steady-c.began.Steady > prompt)
 		c.tidy(s)
 	})
 	c.breaksBefore, c.early = nil, nil
