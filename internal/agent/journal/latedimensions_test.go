@@ -2,6 +2,7 @@ package journal
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,5 +93,30 @@ func TestBug2234AReplayTakesNoLaterDimensionsForEarlierOnes(t *testing.T) {
 	r.reopen()
 	if got := r.LastDimensions(running.NameOf(&claim), start.Add(time.Minute)); len(got) != 1 || got[0].Text != "free" {
 		t.Errorf("a meter of the first sleep gets %v", got)
+	}
+}
+
+func TestBug2244AReplayedChangeThatReplacedNothingLeavesThePastAlone(t *testing.T) {
+	for plan, replayed := range map[string][]event.Event{
+		"":     {onPlan(3, event.Reap, "sb", ""), onPlan(4, event.Claim, "sb", ""), onPlan(5, event.Renew, "sb", "paid"), onPlan(6, event.Hibernate, "sb", "")},
+		"free": {onPlan(3, event.Renew, "sb", "free"), onPlan(4, event.Renew, "sb", "paid"), onPlan(5, event.Hibernate, "sb", "")},
+		"same": {onPlan(3, event.Renew, "sb", "same")},
+	} {
+		r, claim := newRig(t, 1), onPlan(0, event.Claim, "sb", plan)
+		r.must(r.RaiseLevel(cell.HighestLevel))
+		r.save(claim, onPlan(1, event.Hibernate, "sb", ""))
+		r.pass(time.Hour)
+		r.sandboxes.Tidy(r.now.Wall)
+		r.must(r.sandboxes.Save(r.history.End()))
+		r.save(onPlan(2, event.Wake, "sb", ""))
+		for _, e := range replayed {
+			r.pass(2 * time.Second)
+			r.save(e)
+		}
+		r.disk.Kill()
+		r.reopen()
+		if got := r.LastDimensions(running.NameOf(&claim), start.Add(time.Minute)); !slices.Equal(got, claim.Dimensions) {
+			t.Errorf("a meter of the first sleep, on the plan %q, gets %v", plan, got)
+		}
 	}
 }

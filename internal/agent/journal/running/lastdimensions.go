@@ -73,7 +73,7 @@ func (l *LastDimensions) index(offset uint32, body []byte) {
 }
 
 func (l *LastDimensions) note(name Name, dimensions Dimensions, lives bool) {
-	if l.limit == 0 || dimensions == (Dimensions{}) && (len(l.records) == 0 || l.records[name.hash()].offset == 0) {
+	if l.limit == 0 || dimensions == (Dimensions{}) && !l.has(name) {
 		return
 	}
 	if len(l.unwritten) >= shelfBuffer && l.write() != nil && len(l.unwritten) >= maxUnwritten {
@@ -110,7 +110,9 @@ func (l *LastDimensions) find(name Name) Dimensions {
 	return Dimensions{string(body[lastHeadBytes:])}
 }
 
-func (l *LastDimensions) has(name Name) bool { return l.records[name.hash()].offset != 0 }
+func (l *LastDimensions) has(name Name) bool {
+	return len(l.records) > 0 && l.records[name.hash()].offset != 0
+}
 
 // expect asks for room for so many more records like one with these dimensions.
 func (l *LastDimensions) expect(count int, like Dimensions) {
@@ -263,7 +265,10 @@ func (t *Table) beforeChange(e *entry, kind event.Type, shape *event.Shape) {
 	case shape.Change == "":
 		return
 	case kind == event.Claim || shape.Dimensions != nil:
-		t.Last.note(e.name(), Dimensions{}, true)
+		// Equal dimensions stay in the file, or a replay of this change would find that they had replaced none.
+		if t.Last.has(e.name()) && t.Last.find(e.name()).packed != string(packDimensions(nil, shape.Dimensions)) {
+			t.Last.note(e.name(), Dimensions{}, true)
+		}
 	case kind.IsTake() && had != (Dimensions{}):
 		t.Last.note(e.name(), had, true)
 	}

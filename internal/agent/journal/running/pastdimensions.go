@@ -72,8 +72,9 @@ func (t *Table) keepReplaced(e *entry, kind event.Type, at event.Time, shape *ev
 		return
 	}
 	// When a start replays the change, the file may already have it, or the later changes.
+	fromFile := e.sets().dimensions == Dimensions{}
 	i := slices.IndexFunc(past, func(was replaced) bool { return was.until >= at })
-	if i >= 0 && (past[i].until == at || isNewName && past[i].packed == string(t.packed)) {
+	if i >= 0 && (past[i].until == at || fromFile && past[i].packed == string(t.packed)) {
 		return
 	}
 	past = append(slices.DeleteFunc(past, func(was replaced) bool { return was.until > at }), replaced{at, had})
