@@ -407,12 +407,12 @@ test("bug 2237: now gives no time that looks coarse", () => {
 test("bug 2243: a search with only an end fails after retention", async (t) => {
   const server = createServer((request, response) => {
     const expired = request.url?.includes("from=1971");
-    response.writeHead(expired ? 410 : 200, { "Content-Type": "application/json", Connection: "close" });
+    response.writeHead(expired ? 410 : 200, { "Plimsoll-Cell": "1", Connection: "close" });
     const page = { cursor: "c", events: [], notices: [], done: true };
     response.end(JSON.stringify(expired ? { error: { code: "cursor_expired", message: "deleted" } } : page));
   }).listen(0, "127.0.0.1");
   t.after(() => server.close());
   await once(server, "listening");
-  const cell = new Cell([`127.0.0.1:${(server.address() as AddressInfo).port}`], { patienceMs: 200 });
+  const cell = new Cell([`127.0.0.1:${(server.address() as AddressInfo).port}`]);
   await assert.rejects(cell.search({ to: new Date() }).next(), { code: "cursor_expired" });
 });
