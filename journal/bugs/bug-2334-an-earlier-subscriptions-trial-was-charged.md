@@ -8,6 +8,6 @@
 
 **Fix.** All of the customer's subscriptions are, by the same rule as after a lost state. The usage is listed as `too_late`.
 
-**Cost.** None.
+**Cost.** It caused bug 2344.
 
 **Test.** `TestNoUsageIsMovedOutOfTheFreeTrialOfAnEarlierSubscription`.

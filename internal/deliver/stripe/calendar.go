@@ -104,10 +104,14 @@ func (c *calendar) subscription(ctx context.Context, e *outbox.Event) (best *acc
 }
 
 // inTrial reports whether an event is dated in a free trial, even that of a subscription which has since ended or paused.
+// An idle subscription may be for another product, so its trial counts only if no subscription to the meter ran at that time.
 func (c *calendar) inTrial(ctx context.Context, e *outbox.Event) (bool, error) {
 	all, err := c.subscriptions(ctx, e)
 	second := account.Period{Start: time.Unix(e.Time, 0), End: time.Unix(e.Time+1, 0)}
-	return slices.ContainsFunc(all, func(s account.Subscription) bool { return s.FreeDuring(e.MeterID, second) }), err
+	subscribed := slices.ContainsFunc(all, func(s account.Subscription) bool { return s.Covers(e.MeterID, second.Start) })
+	return slices.ContainsFunc(all, func(s account.Subscription) bool {
+		return s.FreeDuring(e.MeterID, second) && (!s.Idle || !subscribed)
+	}), err
 }
 
 // periodOf returns the period of the invoice for a time. Times before the previous period, or after the current one, each count as one period.

@@ -154,3 +154,30 @@ func TestNoUsageIsMovedOutOfTheFreeTrialOfAnEarlierSubscription(t *testing.T) {
 		})
 	}
 }
+
+func TestPaidUsageIsMovedDespiteTheTrialOfAFlatPrice(t *testing.T) {
+	for name, c := range map[string]struct {
+		began, ended time.Duration // of the paid subscription, from the time of the usage
+		want         string
+		listed       []string
+	}{
+		"paid at the time": {-day, time.Hour, "900", nil},
+		"ended before":     {-day, -time.Hour, "0", []string{tooLate}},
+		"begun after":      {time.Minute, time.Hour, "0", []string{tooLate}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.restartWith(usualMapping + "late: next_invoice")
+				flat := stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(5 * day), TrialFor: 10 * day, Unsubscribed: true}
+				paid := stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(c.began), Ended: time.Now().Add(c.ended), Earlier: &flat}
+				r.bill("acme", tokens("small", 900))
+				time.Sleep(2 * time.Hour)
+				r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now(), Earlier: &paid})
+				time.Sleep(time.Minute)
+				r.settle()
+				time.Sleep(day)
+				r.expect("tokens", c.want, c.listed...)
+			})
+		})
+	}
+}

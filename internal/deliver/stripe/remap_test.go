@@ -199,3 +199,23 @@ func TestTheFirstTryAfterAnEditFollowsIt(t *testing.T) {
 		r.expect("tokens", "0")
 	})
 }
+
+func TestRewritingTheSameMappingDelaysNothing(t *testing.T) {
+	simulate(t, func(r *rig) {
+		const slow = tokenMeter + "rate: 1\n"
+		r.restartWith(slow)
+		for range 20 {
+			r.bill("acme", tokens("small", 10))
+		}
+		done := make(chan error, 1)
+		go func() { done <- r.round() }()
+		for range 50 {
+			time.Sleep(777 * time.Millisecond)
+			r.writeMapping(slow)
+		}
+		got := r.fake.Invoiced("cus_acme", "tokens").RatString()
+		if err := <-done; err != nil || got != "20" {
+			r.t.Errorf("%s of 20 events were sent during the rewrites: %v", got, err)
+		}
+	})
+}

@@ -69,18 +69,19 @@ func (f *Fake) listSubscriptions(r *http.Request) reply {
 	}
 	var subscriptions []*Customer
 	for _, c := range customers {
-		if subscriptions = append(subscriptions, c); c.Earlier != nil {
-			subscriptions = append(subscriptions, c.Earlier)
+		for ; c != nil; c = c.Earlier {
+			subscriptions = append(subscriptions, c)
 		}
 	}
 	return page(r, subscriptions, f.subscriptionID, f.describeSubscription)
 }
 
 func (f *Fake) subscriptionID(c *Customer) string {
-	if f.customers[c.ID] != c {
-		return "sub_earlier_" + c.ID
+	prefix := "sub_"
+	for later := f.customers[c.ID]; later != nil && later != c; later = later.Earlier {
+		prefix += "earlier_"
 	}
-	return "sub_" + c.ID
+	return prefix + c.ID
 }
 
 func (f *Fake) describeSubscription(c *Customer) object {

@@ -33,6 +33,11 @@ func (s Subscription) FreeDuring(meterID string, p Period) bool {
 	return (s.Idle || s.MeterID == meterID) && s.Trial.Start.Before(p.End) && s.Trial.End.After(p.Start)
 }
 
+// Covers reports whether the subscription was running at a time, with a price for a meter.
+func (s Subscription) Covers(meterID string, at time.Time) bool {
+	return !s.Idle && s.MeterID == meterID && !at.Before(s.Began) && (!s.Ended || at.Before(s.EndedAt))
+}
+
 // Subscriptions returns one customer's subscriptions to meters, under the customer's id.
 func (a *Account) Subscriptions(ctx context.Context, customer string) (map[string][]Subscription, error) {
 	all, _, _, err := a.listSubscriptions(ctx, &stripe.SubscriptionListParams{Customer: &customer}, math.MaxInt32)

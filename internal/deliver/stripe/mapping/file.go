@@ -1,9 +1,11 @@
 package mapping
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +21,8 @@ type File struct {
 	path              string
 	read, tried, seen version
 	seenAt            time.Time
+	text              []byte       // as last read
+	rewritten         atomic.Value // the last version found to have that same text
 }
 
 // version tells one state of a file from another. It is zero for a missing file.
@@ -41,12 +45,13 @@ func Open(path string) (*File, error) {
 
 func (f *File) load() {
 	f.tried = f.seen
+	f.rewritten.Store(f.seen)
 	text, err := os.ReadFile(f.path)
 	if err != nil {
 		f.read, f.Err = version{size: -1}, fmt.Errorf("reading the mapping: %w", err)
 		return
 	}
-	f.read = f.seen
+	f.read, f.text = f.seen, text
 	m, err := Parse(text)
 	if err != nil {
 		f.Err = fmt.Errorf("%s: %w", f.path, err)
@@ -67,8 +72,18 @@ func (f *File) Refresh(now time.Time) bool {
 	return true
 }
 
-// Edited reports whether the file has changed since the last try to read it. Several goroutines may call it at once.
-func (f *File) Edited() bool { return versionOf(f.path) != f.tried }
+// Edited reports whether the file's contents have changed since the last try to read it. Several goroutines may call it at once.
+func (f *File) Edited() bool {
+	current := versionOf(f.path)
+	if current == f.tried || current == f.rewritten.Load() {
+		return false
+	}
+	if text, err := os.ReadFile(f.path); err != nil || !bytes.Equal(text, f.text) {
+		return true
+	}
+	f.rewritten.Store(current)
+	return false
+}
 
 // Await is Refresh, but waits for an edit to end, so that the caller never goes on with the mapping from before it.
 func (f *File) Await(ctx context.Context) (tried bool, err error) {
