@@ -10,8 +10,8 @@ import (
 
 // dimensionsOf returns the dimensions that a sandbox had last been given on this host at a time. It takes the known changes
 // that were given before the meter. If nothing is known from before that time, the first of those counts.
-func (c *Core) dimensionsOf(name Name, changes []known, at event.Time) []event.Label {
-	life := inOrder(changes)
+func (c *Core) dimensionsOf(name Name, changes []known, read Moment) []event.Label {
+	life, at := inOrder(changes), read.Time
 	until := c.changesUntil(life, at)
 	givesOwn := func(k *known) bool { return !k.has(keepsDimensions) }
 	if len(until) > 0 && until[0].isListedRun() && at < until[0].at && !slices.ContainsFunc(until[1:], givesOwn) {
@@ -23,7 +23,7 @@ func (c *Core) dimensionsOf(name Name, changes []known, at event.Time) []event.L
 		}
 	}
 	var saved []event.Label
-	if c.clockWasWrong { // the time does not compare with the journal's
+	if c.clockWasWrong && !c.comparesWithJournal(read) {
 		at = event.MaxTime
 	}
 	if c.cfg.Register != nil {
@@ -65,7 +65,7 @@ func (c *Core) inheritAgain(s *sandbox) {
 			earlier = s.changes[:i]
 		}
 		if p.inherits {
-			p.event.Dimensions = c.dimensionsOf(p.name(), earlier, p.event.Time)
+			p.event.Dimensions = c.dimensionsOf(p.name(), earlier, p.moment())
 		}
 	}
 }

@@ -18,6 +18,9 @@ type past struct {
 	breaksSeen int           // counts those, with any that have been dropped
 	lastEvent  event.Time    // the latest time that the journal had saved
 	booted     event.Time    // when the present boot began, or Unset
+	// journalClock is the journal's time and the uptime when the tracker began, unless that time was unchecked.
+	journalClock  Moment
+	misdatedUntil event.Time // the list's MisdatedUntil
 	// formerDropped is set if the list has dropped sandboxes of a tracker of release 0.3. That tracker had renewed them until about this time.
 	formerDropped event.Time
 	incomplete    bool                // the list has dropped some sandboxes
@@ -66,6 +69,9 @@ func (c *Core) readList(list journal.Running) {
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
 	if list.ClockWasWrong {
 		c.lastSaves = map[uint64]savePlace{}
+	}
+	if !list.Unchecked {
+		c.journalClock, c.misdatedUntil = Moment{list.Time, event.Uptime{BootID: c.began.Uptime.BootID, Elapsed: list.Uptime}}, list.MisdatedUntil
 	}
 	c.addBreaks(list.Breaks)
 	for _, s := range list.Sandboxes {

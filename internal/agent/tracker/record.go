@@ -229,7 +229,7 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 		if s != nil {
 			earlier = s.changes
 		}
-		p.event.Dimensions = c.dimensionsOf(change.Name, earlier, at)
+		p.event.Dimensions = c.dimensionsOf(change.Name, earlier, p.moment())
 	}
 	if p.repeat || change.Step == Meter {
 		return p

@@ -2,14 +2,24 @@ package tracker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 )
 
 // sharesClockWith reports whether two moments are of one boot, with no step of the wall clock between them.
-func (m Moment) sharesClockWith(other Moment) bool {
+func (m Moment) sharesClockWith(other Moment) bool { return m.agreesWithin(prompt, other) }
+
+// agreesWithin reports whether two moments are of one boot, and their times are about as far apart as their uptimes.
+func (m Moment) agreesWithin(most time.Duration, other Moment) bool {
 	drift := m.Time.Sub(other.Time) - (m.Uptime.Elapsed - other.Uptime.Elapsed)
-	return m.Uptime.BootID != "" && m.Uptime.BootID == other.Uptime.BootID && drift.Abs() <= prompt
+	return m.Uptime.BootID != "" && m.Uptime.BootID == other.Uptime.BootID && drift.Abs() <= most
+}
+
+// comparesWithJournal reports whether a time can be compared with those that the journal has saved, even if the clock
+// has been wrong. Its uptime must show that it is the journal's own time, and it must follow any that was saved uncorrected.
+func (c *Core) comparesWithJournal(read Moment) bool {
+	return read.agreesWithin(leastStep, c.journalClock) && read.Time > c.misdatedUntil
 }
 
 func (c *Core) isOfEarlierBoot(read event.Uptime) bool {
