@@ -87,9 +87,11 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [611](611-a-restart-changes-no-total.md): A restart of the agent changes no total.
 - [612](612-what-a-forced-reap-says.md): A forced reap counts only as its host's last word.
 - [613](613-what-a-tracker-cannot-know.md): What a tracker cannot know.
+- [614](614-refusing-an-equal-meter-after-a-restart.md): Refusing an equal meter after a restart.
 - [640](640-a-copy-inherits-its-originals-sandboxes.md): A copy inherits its original's sandboxes once that has gone.
 - [641](641-fresh-seeds-and-the-hosts-limits.md): Fresh seeds, and the limits of a host's journal.
 - [644](644-three-checks-are-strict-again.md): Three checks of hosts are strict again.
+- [645](645-the-list-remembers-a-forced-reap.md): The list remembers a forced reap.
 
 ## Shipping and flow control
 
@@ -230,12 +232,15 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [620](620-provisional-rows-leave-the-writer.md): Provisional rows leave the writer.
 - [621](621-a-checkpoint-with-every-close.md): A checkpoint with every close.
 - [622](622-early-rows-keep-what-they-read.md): Early rows keep what they read.
+- [623](623-leads-on-the-biller.md): Leads on the biller.
 - [630](630-a-stripe-state-cannot-be-rebuilt.md): A Stripe state cannot be rebuilt.
 - [631](631-one-check-before-a-stripe-event-is-sent.md): One check before a Stripe event is sent.
 - [632](632-starting-over-compares.md): Starting over compares.
 - [633](633-two-databases-and-one-receiver.md): Two databases and one receiver.
 - [634](634-what-was-settled-before-a-loss.md): After a lost Stripe state, only what is due in any case is sent.
 - [635](635-what-delivery-and-the-archive-leave-open.md): What delivery and the archive leave open.
+- [636](636-one-rule-for-settled-totals.md): One rule for settled totals.
+- [637](637-what-could-close-the-webhooks-bugs.md): What could close the webhook's open bugs.
 
 ## Operating
 
@@ -254,6 +259,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [651](651-ending-a-jam.md): Ending a jam in a small store.
 - [652](652-a-silent-host.md): What a silent host leaves undecided.
 - [654](654-the-relay-test-on-starved-cores.md): The relay test on starved cores.
+- [655](655-leads-about-the-cell.md): Leads about the cell, the archive and access.
 
 ## Performance
 

@@ -733,6 +733,10 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2122](bug-2122-a-test-of-packing-assumed-no-election.md) | A test of packing assumed that no election comes | `TestTwoReplicasTakeWhatTheThirdHasPacked` |
 | [2123](bug-2123-the-test-of-freezes-outruns-a-slow-preview.md) | Under the race detector, the test of freezes outruns its previews | `TestBug1133AStandbyGoesOnInWhicheverTransactionTheLeaderFreezes` |
 | [2124](bug-2124-a-test-missed-unfinished-volumes.md) | A test missed unfinished volumes until its store was full | `TestP2CursorsOutlastPackingIntoVolumesAndKillsMeanwhile` |
+| [2125](bug-2125-the-check-refused-a-repeat-that-the-manual-allows.md) | The black-box check refused a repeat that the manual allows | See the entry |
+| [2126](bug-2126-the-check-refused-an-overtaken-originals-fork.md) | The black-box check refused the fork of an original that its clone had overtaken | See the entry |
+| [2127](bug-2127-a-recovery-without-bills-forgot-a-resumed-cell.md) | A recovery without the bills forgot that a cell had been resumed | `TestBug2127ARecoveryWithoutTheBillsLeavesOutNoHostOfAResumedCell` |
+| [2128](bug-2128-a-start-returned-before-its-renews.md) | A Go tracker's start returned before it had renewed what `Alive` vouched for | `TestATrackerGoesOnFromOneOfRelease03` |
 | [2200](bug-2200-an-outage-dropped-the-yes-after-a-no.md) | An outage dropped the yes after a no | In its entry |
 | [2201](bug-2201-an-alive-that-always-says-yes-revived-the-dead.md) | An `Alive` that always says yes revived the dead | In its entry |
 | [2202](bug-2202-an-early-reply-ended-a-node-process.md) | An early reply ended a Node process | In its entry |
@@ -749,8 +753,8 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2213](bug-2213-an-old-change-lent-its-sets.md) | An old change lent its sets to a new one | In its entry |
 | [2214](bug-2214-a-late-meter-got-the-next-runs-dimensions.md) | A late meter got the next run's dimensions | In its entry |
 | [2215](bug-2215-a-no-freed-a-late-wake.md) | A no about an earlier run freed a late wake | In its entry |
-| [2220](bug-2220-a-less-exact-history-doubled-meters.md) | A less exact history doubled its meters | Open |
-| [2221](bug-2221-a-late-meter-got-a-later-resizes-dimensions.md) | A late meter got a later resize's dimensions | Open |
+| [2220](bug-2220-a-less-exact-history-doubled-meters.md) | A less exact history doubled its meters | See the entry |
+| [2221](bug-2221-a-late-meter-got-a-later-resizes-dimensions.md) | A late meter got a later resize's dimensions | See the entry |
 | [2222](bug-2222-a-new-client-loses-its-queue-on-an-old-agent.md) | A new client loses its queue on an old agent | In its entry |
 | [2223](bug-2223-a-start-failed-before-its-cause-was-logged.md) | A start failed before its cause was logged | In its entry |
 | [2224](bug-2224-time-near-a-reboot-is-wrong-and-unlisted.md) | Time near a reboot or an undated death is wrong, and unlisted | Open |
@@ -762,8 +766,17 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2231](bug-2231-metered-renews-leave-a-forced-reap-standing.md) | A sandbox whose renews all carry meters runs free after a forced exit | Open |
 | [2232](bug-2232-a-renew-charges-the-time-a-machine-was-off.md) | A renew after a forced exit charges the time that the machine was off | Open |
 | [2233](bug-2233-a-full-file-forgot-every-change-of-dimensions.md) | A full file forgot every change of dimensions | In its entry |
-| [2234](bug-2234-a-full-disk-forgets-sleepers-dimensions.md) | A full disk and a restart forget the dimensions of sandboxes that had just stopped | Open |
+| [2234](bug-2234-a-full-disk-forgets-sleepers-dimensions.md) | A full disk and a restart forget the dimensions of sandboxes that had just stopped | See the entry |
 | [2235](bug-2235-a-meter-within-a-lease-overrules-a-forced-reap.md) | A late meter within a lease overrules a forced reap | Open |
+| [2236](bug-2236-a-check-forbade-a-documented-refusal.md) | A fault test forbade a refusal that the manual requires | See the entry |
+| [2237](bug-2237-an-uptime-hid-equal-coarse-meters.md) | An uptime hid equal coarse meters | See the entry |
+| [2238](bug-2238-a-float-uptime-left-changes-out.md) | A float uptime left changes out of a history | See the entry |
+| [2239](bug-2239-an-exception-from-alive-is-a-yes.md) | An exception from `alive` counts as a yes | See the entry |
+| [2240](bug-2240-a-resize-before-alive-answered-was-refused.md) | A resize was refused while `Alive` had yet to answer | See the entry |
+| [2241](bug-2241-a-restart-after-the-fence-doubled-floats.md) | An agent's restart doubled the meters of a history with float uptimes | See the entry |
+| [2242](bug-2242-go-renewed-a-history-before-it-asked-alive.md) | Go renewed a history before it asked `Alive` | See the entry |
+| [2243](bug-2243-a-search-with-only-an-end-was-short.md) | A search with only an end was short | See the entry |
+| [2244](bug-2244-a-replay-gave-a-late-meter-later-dimensions.md) | A replay gave a late meter later dimensions | See the entry |
 | [2250](bug-2250-a-mistyped-db-billed-everything-again.md) | A mistyped `--db` billed everything again | In its entry |
 | [2251](bug-2251-an-upgrade-shut-a-reading-role-out.md) | An upgrade shut a reading role out | `TestBug2251ARoleThatReadsTheBillsGoesOnAfterAnUpgrade` |
 | [2252](bug-2252-a-restart-misbilled-a-long-runner.md) | After a restart, a late change of a long runner was billed wrongly | In its entry |
@@ -790,6 +803,18 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2280](bug-2280-a-cell-was-resumed-past-a-loss.md) | A cell was resumed past a loss, or past deleted events | `TestBug2280ACellIsNotResumedPastALossOrDeletedEvents` |
 | [2281](bug-2281-a-restore-forgets-a-resumed-cell-that-is-slow.md) | A restore forgets a resumed cell that is slow to answer | Open |
 | [2282](bug-2282-the-test-of-freezes-starved-its-own-billers.md) | The test of freezes starved its own billers | `TestBug1133AStandbyGoesOnInWhicheverTransactionTheLeaderFreezes` |
+| [2283](bug-2283-a-frozen-biller-kept-its-snapshot.md) | A frozen biller kept its snapshot for ever | `TestBug2283PostgreSQLEndsEachTransactionThatABillerFreezesIn` |
+| [2284](bug-2284-a-busy-writer-frees-nothing.md) | A writer that is never idle frees no pages | Open |
+| [2285](bug-2285-a-cell-under-add-cell-could-not-be-lost.md) | `--lost-cell` hung if the cell was still under `add-cell` | `TestBug2285ACellCanBeLostWhileItIsStillToBeAdded` |
+| [2286](bug-2286-a-silent-store-passed-for-a-dropped-cell.md) | Any silent `--store` passed for a dropped cell | `TestBug2286OnlyADroppedCellsOwnAddressMayBeSilent` |
+| [2287](bug-2287-an-added-cells-drop-was-on-no-bill.md) | An added cell's dropped host was on no bill | Open |
+| [2288](bug-2288-a-restore-with-later-progress.md) | A restore with a newer `closed_tenants` was accepted | `TestBug2288ARestoreWithLaterProgressOfItsTenantsIsRefused` |
+| [2289](bug-2289-a-lost-cell-takes-what-was-read.md) | `--lost-cell` discards what was read beyond the last checkpoint | Open |
+| [2290](bug-2290-a-recovery-forgot-a-resumed-cell.md) | A recovery forgot that a cell had been resumed | `TestBug2290ACellThatIsRestoredFromBeforeItWasResumedTakesHosts` |
+| [2291](bug-2291-a-failover-left-a-position-behind.md) | A failover of PostgreSQL left a position behind | See the entry |
+| [2292](bug-2292-a-recovery-undid-another-databases-drop.md) | A recovery undid another database's drop | `TestBug2292ARecoveryKeepsTheDropThatAnotherDatabaseMade` |
+| [2293](bug-2293-lost-cell-waited-for-a-cell-dropped-long-ago.md) | `--lost-cell` waited for a cell that was dropped long ago | `TestBug2293ALostCellsAddressDoesNotPassForACellWithNone` |
+| [2294](bug-2294-a-new-cell-passes-for-a-lost-one.md) | A new cell at a lost cell's address passes for it after a restore | Open |
 | [2300](bug-2300-a-state-and-mapping-restored-together.md) | A Stripe state and mapping that were restored together charged twice | `TestAStateThatIsRestoredWithItsMappingChargesNothingTwice` |
 | [2301](bug-2301-a-half-sent-row-after-a-lost-state.md) | A half-sent row was charged wrongly after a lost state | `TestAHalfSentRowIsChargedOnceThoughTheStateIsLost` |
 | [2302](bug-2302-a-settled-credit-is-given-again.md) | A credit that was refunded and settled was given again | `TestACreditKeepsItsIdWhileItIsSentInPieces` |
@@ -818,12 +843,24 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2325](bug-2325-rate-limit-shrinks-batches.md) | A limit on the rate that answered 503 shrank a webhook's batches to one row | `TestOnlyASlow502Or503MakesBatchesSmaller` |
 | [2326](bug-2326-verify-passes-with-no-manifest.md) | `archive verify` passed a day-old archive that had lost every manifest | `TestAnOldArchiveWithNoManifestPassesOnlyIfALifecycleRuleExplainsThat` |
 | [2327](bug-2327-a-key-that-reads-no-invoices.md) | With a key that read no invoices, the end of a short first period missed its invoice | `TestAKeyThatMayNotReadInvoicesIsNamedEarlyAndCostsNothingOnceMended` |
-| [2328](bug-2328-a-correction-by-hand-is-undone.md) | A difference that was corrected in the meter and settled was undone | Open |
+| [2328](bug-2328-a-correction-by-hand-is-undone.md) | A difference that was corrected in the meter and settled was undone | `TestADifferenceThatWasCorrectedInTheMeterAndSettledIsNotUndone` |
 | [2329](bug-2329-a-difference-crosses-a-trial.md) | A difference was moved out of a free trial, or into one | `TestADifferenceThatMayBeOfAFreeTrialIsOnlyListed` |
 | [2330](bug-2330-a-queued-difference-is-deducted-twice.md) | A queued difference that was settled was deducted twice | `TestAQueuedDifferenceThatWasSettledIsDeductedOnce` |
-| [2331](bug-2331-a-paused-trial-is-charged-after-a-lost-state.md) | After a lost state, a trial that ended in a pause is charged (open) | Open |
-| [2332](bug-2332-a-settled-unproven-total-is-asked-for-again.md) | A settled `unproven` total is asked for again (open) | Open |
-| [2333](bug-2333-a-slow-outage-shrinks-a-webhooks-batches.md) | An outage with slow errors shrinks a webhook's batches to one row (open) | Open |
+| [2331](bug-2331-a-paused-trial-is-charged-after-a-lost-state.md) | After a lost state, a trial that ended in a pause was charged | `TestADifferenceOfATrialThatEndedInAPauseIsOnlyListed` |
+| [2332](bug-2332-a-settled-unproven-total-is-asked-for-again.md) | A settled `unproven` total was asked for again | `TestASettledUnprovenTotalIsDeductedOnceByAnyLaterState` |
+| [2333](bug-2333-a-slow-outage-shrinks-a-webhooks-batches.md) | An outage with slow errors shrank a webhook's batches to one row | `TestBatchesAreWholeAgainAfterEachSlowOutageWhateverLimitsTheRate` |
+| [2334](bug-2334-an-earlier-subscriptions-trial-was-charged.md) | The free trial of an earlier subscription was charged | `TestNoUsageIsMovedOutOfTheFreeTrialOfAnEarlierSubscription` |
+| [2335](bug-2335-equal-unproven-amounts-shared-an-id.md) | A second `unproven` amount of the same size was never listed | `TestTwoEqualUnprovenAmountsAreBothListed` |
+| [2336](bug-2336-a-stopped-copy-kept-its-old-time.md) | A copy of a stopped Stripe state charged usage that had been settled since | `TestNothingIsChargedTwiceOrLostInSilenceWhateverIsSettledAroundALoss` |
+| [2337](bug-2337-a-changed-amount-dropped-waiting-usage.md) | A change to a meter's amount dropped its waiting usage | `TestWaitingUsageIsBilledByTheAmountThatReplacesItsOwn` |
+| [2338](bug-2338-a-backlog-went-by-the-old-mapping.md) | A backlog went to Stripe by the mapping from before an edit | `TestAnEditStopsABacklogThatIsBeingSent` |
+| [2339](bug-2339-held-events-lacked-a-new-dimension.md) | Held events were sent without a meter's new dimension | `TestAWaitingEventIsSplitByANewDimension` |
+| [2340](bug-2340-a-topic-became-compacted-unnoticed.md) | A running delivery did not notice that its topic had become compacted | `TestATopicThatBecomesCompactedGetsNoMoreRows` |
+| [2341](bug-2341-a-bad-row-after-a-restart-stalled-a-webhook.md) | One bad row after a restart stalled a webhook | `TestABadRowIsSetAsideThoughItIsTheFirstAfterARestart` |
+| [2342](bug-2342-a-bad-first-row-stalls-a-webhook.md) | A bad first row stalls a webhook with one tenant | Open |
+| [2343](bug-2343-late-usage-of-a-free-trial-is-charged.md) | Usage of a free trial is charged if it is reported after the trial | Open |
+| [2344](bug-2344-another-products-trial-held-paid-usage.md) | The trial of another product held paid usage | `TestPaidUsageIsMovedDespiteTheTrialOfAFlatPrice` |
+| [2345](bug-2345-an-unchanged-mapping-stalled-delivery.md) | A mapping that was rewritten unchanged stalled delivery | `TestRewritingTheSameMappingDelaysNothing` |
 | [2350](bug-2350-another-users-rerun-saved-twice.md) | Another user's rerun of an interrupted append saved events twice | `TestAnotherUsersRerunOfAnInterruptedAppendSavesEachEventOnce` |
 | [2351](bug-2351-a-disk-in-memory-passed.md) | A disk in memory passed for a disk | `TestADeviceInMemoryIsFoundUnderOtherDevices` |
 | [2352](bug-2352-a-container-had-no-witness.md) | In a container, a rolled-back journal lost events in silence | `TestP1AJournalWhoseDefaultWitnessesDoNotLastIsRefused` |
@@ -852,6 +889,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2381](bug-2381-the-rescuer-advised-a-flag-that-it-lacks.md) | The rescuer advised a flag that it lacks | `TestAJournalThatHasLostItsWitnessesIsRefusedWithACommandThatAdoptsIt` |
 | [2382](bug-2382-a-clone-inherits-from-a-dropped-original.md) | A clone inherits from an original that became disposable | Open |
 | [2383](bug-2383-a-disposable-clone-stalls.md) | A disposable host's clone can need an operator | Open |
+| [2384](bug-2384-an-assumed-wake-took-a-sandbox-back.md) | An assumed wake took back a sandbox that had moved | See the entry |
 | [2400](bug-2400-the-rescuer-sealed-another-cells-journal.md) | The rescuer sealed a namesake's journal that had never enrolled | `TestBug2400AJournalThatNeverEnrolledMustBeTheOneThatTheCellHeardFrom` |
 | [2401](bug-2401-a-lone-variable-reached-two-services.md) | A lone `PLIMSOLL_RETAIN` reached both the store and the archiver | `TestASettingNeverTakesAnotherCommandsMeaning` |
 | [2402](bug-2402-a-nameless-host-could-read-all-events.md) | A host's certificate with no name could read every host's events | `TestBug2402AHostWithNoNameHasNoRole` |
@@ -871,10 +909,19 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2416](bug-2416-an-adoption-hung-in-a-mass-return.md) | `host adopt` hung during a mass return | Open |
 | [2417](bug-2417-any-alert-was-a-refused-certificate.md) | Any TLS alert marked a joined host's certificate as refused | `TestBug2417AnAlertThatIsNotAboutTheCertificateIsNoRefusalOfIt` |
 | [2418](bug-2418-ready-with-a-bad-tls-directory.md) | A service with only `--health-listen` was ready with a bad TLS directory | `TestBug2418AServiceWithNoMetricsIsNotReadyWhileItsTLSDirectoryDoesNotLoad` |
-| [2419](bug-2419-a-range-hid-a-reseal.md) | `read --from` gave a resealed window without being asked | Open |
+| [2419](bug-2419-a-range-hid-a-reseal.md) | `read --from` gave a resealed window without being asked | `TestAResealedWindowIsReadOnlyOnRequest` |
 | [2420](bug-2420-late-meters-passed-for-a-jam.md) | A connected host's late meters passed for a jam | `TestBug2420LateEventsOfAConnectedHostAreNoJam` |
 | [2421](bug-2421-ending-a-jam-moves-promised-times.md) | Ending a jam moved granted and held events | `TestBug2421AJamMovesNoEventThatWasPromisedItsTime` |
-| [2425](bug-2425-a-host-refuses-appends-while-it-leaves-a-jam.md) | A host refuses appends while it leaves a jam (open) | Open |
+| [2425](bug-2425-a-host-refuses-appends-while-it-leaves-a-jam.md) | A host refused appends while it left a jam | `TestBug2425AHostSavesAndKeepsItsPromisesWhileItLeavesAJam` |
+| [2426](bug-2426-a-gate-trusted-an-older-replaying-peer.md) | A restart gate trusted a replaying peer of release 0.3 | `TestBug2426AnOldDiskWaitsForAReplayingPeerOfAnEarlierRelease` |
+| [2427](bug-2427-retired-before-the-archive-had-it.md) | `host retire` let a disk be wiped before the archive had its events | `TestBug2427RetiringAHostWaitsUntilTheArchiveHasItsEvents` |
+| [2428](bug-2428-a-new-client-took-a-strays-cell.md) | A new journal or database took a stray replica's cell | Open |
+| [2429](bug-2429-flapping-hosts-spared-a-dead-one.md) | Four flapping hosts kept a dead one from being dropped | `TestBug2429FlappingHostsDoNotSpareADeadOneForGood` |
+| [2430](bug-2430-a-tiny-reserve-for-good.md) | A replica that started on a nearly full disk kept a tiny reserve | `TestBug2430TheReserveGrowsOnceTheDiskHasRoom` |
+| [2431](bug-2431-retire-believed-a-cell-in-recovery.md) | `host retire` believed a cell that was being recovered | `TestBug2431RetireCallsNoDiskSafeToWipeDuringARecovery` |
+| [2432](bug-2432-an-adoption-leaves-out-billed-events.md) | An adoption leaves out events that were billed before a recovery | Open |
+| [2440](bug-2440-a-trailing-host-never-left-its-jam.md) | A host with a slow clock or a long grace never left its jam | `TestBug2440AHostWithALongGraceLeavesItsJam` |
+| [2441](bug-2441-a-client-took-its-own-cell-for-a-stray.md) | A client took its own cell for a stray | `TestBug2441OnePresentMemberIsEnough` |
 | [2450](bug-2450-a-client-with-a-deadline-stayed-on-a-frozen-server.md) | A client with a deadline stayed on a frozen server | `TestCallsThatTheirCallerEndsReachEveryServerInTurn` |
 | [2451](bug-2451-a-range-with-no-start-was-read-in-part.md) | `read --to` exported a part of its range, and exited 0 | `TestARangeWithNoStartIsRefusedOnceRetentionHasCutIt` |
 | [2452](bug-2452-a-range-named-no-losses.md) | An exported range named no losses or drops | `TestARangeNamesItsLossesAndDrops` |
