@@ -737,6 +737,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2126](bug-2126-the-check-refused-an-overtaken-originals-fork.md) | The black-box check refused the fork of an original that its clone had overtaken | See the entry |
 | [2127](bug-2127-a-recovery-without-bills-forgot-a-resumed-cell.md) | A recovery without the bills forgot that a cell had been resumed | `TestBug2127ARecoveryWithoutTheBillsLeavesOutNoHostOfAResumedCell` |
 | [2128](bug-2128-a-start-returned-before-its-renews.md) | A Go tracker's start returned before it had renewed what `Alive` vouched for | `TestATrackerGoesOnFromOneOfRelease03` |
+| [2129](bug-2129-a-late-meter-after-a-wrong-clock.md) | After a wrong clock, a late meter got the latest dimensions | See the entry |
 | [2200](bug-2200-an-outage-dropped-the-yes-after-a-no.md) | An outage dropped the yes after a no | In its entry |
 | [2201](bug-2201-an-alive-that-always-says-yes-revived-the-dead.md) | An `Alive` that always says yes revived the dead | In its entry |
 | [2202](bug-2202-an-early-reply-ended-a-node-process.md) | An early reply ended a Node process | In its entry |
@@ -771,9 +772,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2236](bug-2236-a-check-forbade-a-documented-refusal.md) | A fault test forbade a refusal that the manual requires | See the entry |
 | [2237](bug-2237-an-uptime-hid-equal-coarse-meters.md) | An uptime hid equal coarse meters | See the entry |
 | [2238](bug-2238-a-float-uptime-left-changes-out.md) | A float uptime left changes out of a history | See the entry |
-| [2239](bug-2239-an-exception-from-alive-is-a-yes.md) | An exception from `alive` counts as a yes | See the entry |
+| [2239](bug-2239-an-exception-from-alive-is-a-yes.md) | An exception from `alive` counts as a yes | Open |
 | [2240](bug-2240-a-resize-before-alive-answered-was-refused.md) | A resize was refused while `Alive` had yet to answer | See the entry |
-| [2241](bug-2241-a-restart-after-the-fence-doubled-floats.md) | An agent's restart doubled the meters of a history with float uptimes | See the entry |
+| [2241](bug-2241-a-restart-after-the-fence-doubled-floats.md) | An agent's restart doubled the meters of a history with float uptimes | Open |
 | [2242](bug-2242-go-renewed-a-history-before-it-asked-alive.md) | Go renewed a history before it asked `Alive` | See the entry |
 | [2243](bug-2243-a-search-with-only-an-end-was-short.md) | A search with only an end was short | See the entry |
 | [2244](bug-2244-a-replay-gave-a-late-meter-later-dimensions.md) | A replay gave a late meter later dimensions | See the entry |
