@@ -737,7 +737,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2126](bug-2126-the-check-refused-an-overtaken-originals-fork.md) | The black-box check refused the fork of an original that its clone had overtaken | See the entry |
 | [2127](bug-2127-a-recovery-without-bills-forgot-a-resumed-cell.md) | A recovery without the bills forgot that a cell had been resumed | `TestBug2127ARecoveryWithoutTheBillsLeavesOutNoHostOfAResumedCell` |
 | [2128](bug-2128-a-start-returned-before-its-renews.md) | A Go tracker's start returned before it had renewed what `Alive` vouched for | `TestATrackerGoesOnFromOneOfRelease03` |
-| [2129](bug-2129-a-late-meter-after-a-wrong-clock.md) | After a wrong clock, a late meter got the latest dimensions | See the entry |
+| [2129](bug-2129-a-late-meter-after-a-wrong-clock.md) | After a wrong clock, a late meter got the latest dimensions | Open |
 | [2200](bug-2200-an-outage-dropped-the-yes-after-a-no.md) | An outage dropped the yes after a no | In its entry |
 | [2201](bug-2201-an-alive-that-always-says-yes-revived-the-dead.md) | An `Alive` that always says yes revived the dead | In its entry |
 | [2202](bug-2202-an-early-reply-ended-a-node-process.md) | An early reply ended a Node process | In its entry |
@@ -862,6 +862,9 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2343](bug-2343-late-usage-of-a-free-trial-is-charged.md) | Usage of a free trial is charged if it is reported after the trial | Open |
 | [2344](bug-2344-another-products-trial-held-paid-usage.md) | The trial of another product held paid usage | `TestPaidUsageIsMovedDespiteTheTrialOfAFlatPrice` |
 | [2345](bug-2345-an-unchanged-mapping-stalled-delivery.md) | A mapping that was rewritten unchanged stalled delivery | `TestRewritingTheSameMappingDelaysNothing` |
+| [2346](bug-2346-a-rename-charged-an-unrelated-meter.md) | Renaming a meter charges its waiting lines to an unrelated new meter | Open |
+| [2347](bug-2347-held-usage-is-lost-when-its-amount-changes.md) | Usage that is held as `no_meter` is lost when its meter's amount changes | Open |
+| [2348](bug-2348-an-old-waiting-event-ignores-a-new-unit.md) | An event that release 0.4.0 left waiting ignores a new unit | Open |
 | [2350](bug-2350-another-users-rerun-saved-twice.md) | Another user's rerun of an interrupted append saved events twice | `TestAnotherUsersRerunOfAnInterruptedAppendSavesEachEventOnce` |
 | [2351](bug-2351-a-disk-in-memory-passed.md) | A disk in memory passed for a disk | `TestADeviceInMemoryIsFoundUnderOtherDevices` |
 | [2352](bug-2352-a-container-had-no-witness.md) | In a container, a rolled-back journal lost events in silence | `TestP1AJournalWhoseDefaultWitnessesDoNotLastIsRefused` |

@@ -15,3 +15,5 @@
 **What is left.** A copy that retires while its original's epoch is still in the minimum reaps none of them, since the original may be running. That epoch then holds the watermark until it is adopted or declared lost.
 
 **Test.** `TestP9ACopyListsItsOriginalsLaterSandboxesOnceThatHasLeft`.
+
+**Tried.** A mark for what is left failed two tests of the shipper, because it landed again at a second forced exit.

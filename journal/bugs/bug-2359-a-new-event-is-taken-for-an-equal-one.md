@@ -11,3 +11,5 @@
 **Fixed part.** Release 0.2 had no `usage` events, sizes or dimensions, so an event with any of those is no longer matched. `TestP1NewUsageIsNotTakenForAnotherJournalsEqualUsage` checks that.
 
 **Why the rest is open.** The match could be kept for events that release 0.2 landed, if the log said which those are.
+
+**Tried.** A narrower match passed this bug's test. But it hid keys that `recall/misnamed.go` needs, so events could land twice, and it was not kept.
