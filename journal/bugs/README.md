@@ -778,6 +778,8 @@ Each entry says how a bug showed, its cause, its fix and its tests. The table gi
 | [2242](bug-2242-go-renewed-a-history-before-it-asked-alive.md) | Go renewed a history before it asked `Alive` | See the entry |
 | [2243](bug-2243-a-search-with-only-an-end-was-short.md) | A search with only an end was short | See the entry |
 | [2244](bug-2244-a-replay-gave-a-late-meter-later-dimensions.md) | A replay gave a late meter later dimensions | See the entry |
+| [2245](bug-2245-a-slow-alive-frees-a-daemons-absence.md) | In Go, a slow `Alive` can free a daemon's absence | Open |
+| [2246](bug-2246-one-passing-no-frees-a-daemons-absence.md) | One passing no at a tracker's start frees the daemon's absence | Open |
 | [2250](bug-2250-a-mistyped-db-billed-everything-again.md) | A mistyped `--db` billed everything again | In its entry |
 | [2251](bug-2251-an-upgrade-shut-a-reading-role-out.md) | An upgrade shut a reading role out | `TestBug2251ARoleThatReadsTheBillsGoesOnAfterAnUpgrade` |
 | [2252](bug-2252-a-restart-misbilled-a-long-runner.md) | After a restart, a late change of a long runner was billed wrongly | In its entry |

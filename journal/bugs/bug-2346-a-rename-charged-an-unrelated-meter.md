@@ -6,4 +6,4 @@
 
 **Cause.** In `rebillLine`, the case `onlyEvent` takes the line's free amounts even if the event's own amount is still billed.
 
-**Why it is open.** It was found too late to fix, and no test shows it. Bug 2337 was worse, since it lost usage.
+**Why it is open.** No test shows it. An empty case `onlyEvent && !takesOver && len(meters) > 0` before that one ended the overcharge on real processes, but has not been through CI. Bug 2337 was worse, since it lost usage.
