@@ -54,6 +54,12 @@ func (j *Journal) mendState() (lost bool, err error) {
 	}
 	state := j.state
 	state.Identity = identity
+	if relocked {
+		// The witness's name follows the identity. It comes first, since a state with no witness does not open.
+		if err := j.openWitness(state); err != nil {
+			return true, err
+		}
+	}
 	for _, name := range lineage.Files {
 		// Unlike setState this makes no room, so a commit may be under way.
 		if err := disk.Replace(j.fs, filepath.Join(j.dir, name), lineage.Encode(state)); err != nil {
@@ -61,8 +67,5 @@ func (j *Journal) mendState() (lost bool, err error) {
 		}
 	}
 	j.state = state
-	if relocked {
-		err = j.openWitness() // its name follows the identity
-	}
-	return true, err
+	return true, nil
 }

@@ -54,7 +54,7 @@ func (j *Journal) consultWitness() error {
 	if err != nil {
 		return err
 	}
-	return j.openWitness()
+	return j.openWitness(j.state)
 }
 
 func (j *Journal) witnessPaths(state lineage.State) []string {
@@ -79,9 +79,9 @@ func (j *Journal) stateByWitness(state lineage.State) (*lineage.State, error) {
 	return &state, nil
 }
 
-// openWitness begins the witness afresh.
-func (j *Journal) openWitness() error {
-	opened, err := receipt.OpenWitness(j.opt.FS, j.witnessPaths(j.state), j.state.Epoch, &j.log)
+// openWitness begins a state's witness afresh.
+func (j *Journal) openWitness(state lineage.State) error {
+	opened, err := receipt.OpenWitness(j.opt.FS, j.witnessPaths(state), state.Epoch, &j.log)
 	if err != nil {
 		return err
 	}

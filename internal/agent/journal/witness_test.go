@@ -3,9 +3,12 @@ package journal
 import (
 	"errors"
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -98,6 +101,44 @@ func TestP1AnAdopterIsRefusedIfTheAgentsDefaultWitnessesAreGone(t *testing.T) {
 		if _, err := Open(r.options, r.now); errors.Is(err, ErrWitnessesLost) != (agents != ChosenPlaces) {
 			t.Errorf("with the agent's places of kind %d: %v", agents, err)
 		}
+	}
+}
+
+// A witness is named after the lock file, so a new lock file needs a new witness.
+func TestBug2580AJournalThatDiesWhileItReplacesItsLockOpens(t *testing.T) {
+	for n, died := 0, true; died; n++ {
+		r := newWitnessedRig(t)
+		r.options.WitnessPlaces = UsualPlaces
+		r.save(renews(100)...)
+		r.must(r.disk.Remove("/j/lock"))
+		r.disk.DieAfter(n)
+		_, _ = r.Mend() // the process may die
+		died = r.disk.Dead()
+		r.disk.Kill()
+		if r.reopen(); r.Saved().Seq != 100 || !died && r.isCopy() {
+			t.Fatalf("crash point %d: %d events, and %+v", n, r.Saved().Seq, r.State().Enrolment)
+		}
+	}
+}
+
+func TestBug2580ANewLocksWitnessIsTriedAgain(t *testing.T) {
+	r := newWitnessedRig(t)
+	r.must(r.disk.Remove("/j/lock"))
+	r.disk.SetHook(func(op memdisk.Op, path string) error {
+		if op == memdisk.OpCreate && strings.HasPrefix(path, "/w/") {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	if _, err := r.Mend(); !errors.Is(err, syscall.EMFILE) {
+		t.Fatalf("with no descriptors, mending gave %v", err)
+	}
+	r.disk.SetHook(nil)
+	testkit.Must(r.Mend())
+	restore := r.backUp()
+	r.save(renews(100)...)
+	if restore(); !r.isCopy() {
+		t.Fatal("100 saved events are gone with no trace")
 	}
 }
 
