@@ -116,6 +116,11 @@ func (t *checkpointTask) save(ctx context.Context, ignored string) (_ *backup.Ch
 	}
 	t.catalog.abandon(next.Abandoned)
 	t.catalog.addCheckpoint(nameOf(cp))
+	if had.Index == 0 { // from now on, Verify expects an extent
+		if err := t.archive.extend(ctx, extent{}); err != nil {
+			return nil, err
+		}
+	}
 	if next.LogFrom = max(next.LogFrom, t.catalog.floor()); !next.equal(had) {
 		if err := t.archive.putJSON(ctx, t.archive.contentsKey(), next); err != nil {
 			return nil, err

@@ -50,3 +50,25 @@ func TestAnOldArchiveWithNoManifestPassesOnlyIfALifecycleRuleExplainsThat(t *tes
 		f.wantProblem(event.Unset, "are missing")
 	})
 }
+
+func TestBug2560AMissingRangeOfWindowsIsNamedAndWrittenAgain(t *testing.T) {
+	s := newStepped(t)
+	s.catchUp()
+	s.remove(s.extentKey())
+	s.wantProblem(event.Unset, "windows.json is missing")
+	s.catchUp()
+}
+
+func TestBug2560AnEarlierReleasesArchiveIsSoundThroughoutItsUpgrade(t *testing.T) {
+	s := newStepped(t)
+	s.catchUp()
+	earlier := testkit.Must(s.readContents(t.Context()))
+	earlier.Index = 0
+	testkit.Check(t, s.putJSON(t.Context(), s.contentsKey(), earlier))
+	s.remove(s.extentKey())
+	before := s.report().Problems
+	testkit.Retry(t, func() error { return s.checkpoints.step(t.Context()) })
+	if after := s.report().Problems; len(before)+len(after) > 0 {
+		t.Errorf("it has the problems %q, and after a checkpoint %q", before, after)
+	}
+}

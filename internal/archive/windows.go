@@ -96,7 +96,7 @@ func (t *windowTask) step(ctx context.Context) (err error) {
 		return err
 	}
 	t.archived = nil
-	if err := t.saveExtent(ctx); err != nil {
+	if err := t.archive.extend(ctx, t.extent); err != nil {
 		return err
 	}
 	t.sweep(ctx)
