@@ -1,4 +1,4 @@
-# Bug 2432: an adoption leaves out events that were billed before a recovery (open)
+# Bug 2432: an adoption leaves out events that were billed before a recovery (partly fixed)
 
 **Found by** a model that tested from outside. Release 0.4.0 has it too.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The cell keeps the recovery's bills for good, and writes their events off once the windows have sealed again.
 
-**Why it is open.** No fix has been tried. If the events landed as late ones, the database that has them would bill them twice, so they would need a mark that each biller judges by its own record. The adoption could at least fail and say that the disk must be kept, but the rescuer would then have to tell that from other failures.
+**Fix.** The adoption lands what it can. If the disk still holds billed events that the cell lacks, it then exits 1, counts them, and says to keep the disk. With `--out-of-use`, the journal's copy stays too.
 
-**Test.** `TestBug2432AnAdoptionThatLeavesOutBilledEventsIsNoSuccess` expects the failure.
+**Cost.** That adoption fails each time, even if no database needs the events.
+
+**What is left.** The events still do not land, so a database that is behind those bills still bills wrongly. Landing them was not tried. As late events, the database that has them would bill them twice, so they would need a mark that each biller judges by its own record. An agent that starts on the disk, `host retire` and the rescuer do not say that events were left out.
+
+**Tests.** `TestP7ARecoveryWithTheBillsLandsWhatWasNotBilled` and `TestBug2432AnAdoptionThatLeavesOutBilledEventsIsNoSuccess`. The latter also expects the event's absence as a known bug.

@@ -44,7 +44,21 @@ func (p *Producer) awaitLeft(ctx context.Context) error {
 				"as the journal is damaged, forked, restored or was copied unsealed: unless the original is running, adopt the original or another copy, or run `plimsoll host declare-lost %s --epoch %[2]d`",
 				who, status.Stranded[0], who.Host)
 		}
+		if status.Left {
+			outcome = errors.Join(outcome, p.checkNoneLeftOut())
+		}
 		return status.Left || outcome != nil
 	})
 	return errors.Join(err, outcome)
+}
+
+// checkNoneLeftOut fails if a journal that has left may hold the only copy of some events.
+func (p *Producer) checkNoneLeftOut() error {
+	events := p.shipper.LeftOut()
+	if events == 0 {
+		return nil
+	}
+	return fmt.Errorf("%v has left the watermark, but keep its disk: %d of its events cannot land again, as they were billed before the cell was recovered. "+
+		"The cell lacks them, and so may the archive and any billing database that is behind the one given to `cell recover --bills`. "+
+		"`plimsoll journal dump` prints the journal's events", p.journal.Producer(), events)
 }

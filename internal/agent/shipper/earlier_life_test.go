@@ -68,9 +68,11 @@ func TestBug2432AnAdoptionThatLeavesOutBilledEventsIsNoSuccess(t *testing.T) {
 	m.reboot()
 	w.run(10 * time.Second)
 	var wrong error
-	_, landed := w.store.landed[name]
-	if status := m.s.Status(); !landed && status.Left && len(status.Stranded) == 0 {
-		wrong = errors.New("the adoption has ended well, and only the disk has its event")
+	if _, landed := w.store.landed[name]; !landed {
+		wrong = errors.New("only the disk has the event")
+	}
+	if wrong != nil && m.s.LeftOut() != 1 {
+		t.Fatalf("%v, and the adoption counts %d as left out: %+v", wrong, m.s.LeftOut(), m.s.Status())
 	}
 	testkit.KnownBug(t, 2432, wrong)
 }

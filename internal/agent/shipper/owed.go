@@ -68,6 +68,18 @@ func (s *Shipper) keepOwed(now clock.Now) {
 	}
 }
 
+// LeftOut counts the events that a journal which has left still holds and the cell lacks, because an earlier life of the cell
+// had landed them for bills that are closed. Landing them again would bill them twice. It may read the disk.
+func (s *Shipper) LeftOut() (events event.Seq) {
+	for _, e := range s.findings.earlier {
+		billed := runs.RangesOf(e.Missing).Within(findingsOf(e.Findings).landedBefore())
+		if view := s.own.ViewOf(event.Epoch(e.Epoch)); view != nil && view.CanReadAny(billed) {
+			events += billed.Count()
+		}
+	}
+	return events
+}
+
 var errBehindRefused = errors.New("its later events wait, to keep their order, until the disk gives those or their loss is declared")
 
 // limitByRefused holds back the events that were saved after one which the device refuses, as that may yet land.

@@ -80,7 +80,9 @@ func TestP7ARecoveryWithTheBillsLandsWhatWasNotBilled(t *testing.T) {
 	l.follow()
 	l.waitPast(before.mark)
 
-	l.run("host", "adopt", "--from", h.dir, "--store", l.store)
+	for range 2 {
+		l.refused("keep its disk: 100 of its events", "host", "adopt", "--from", h.dir, "--store", l.store)
+	}
 	l.history.excuse(from, to)
 	l.finish()
 	l.wantNotLandedAgain(before, from, to)
