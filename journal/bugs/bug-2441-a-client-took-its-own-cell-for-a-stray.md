@@ -1,4 +1,4 @@
-# Bug 2441: a client took its own cell for a stray
+# Bug 2441: a client took its own cell for a stray (partly fixed)
 
 **Found by** a model that tested the fix of bug 2428 from outside. That fix caused it.
 
@@ -6,10 +6,12 @@
 
 **Cause.** Every address that the cell did not know by name counted against it, even that of an empty replica which answered. The biller did not use the ids in its database.
 
-**Fix.** Each removed replica that is not in the list accounts for one unknown address. A list with an empty replica is not checked, since it may be ahead of its cell. A biller that has had no usable answer for 5 s accepts any of its database's cells.
+**Fix.** A list with an empty replica is not checked, since it may be ahead of its cell. A biller that has had no usable answer for 5 s accepts any of its database's cells.
 
-**Cost.** Fewer strays are caught, though more than in release 0.4.0. To a new client, a stray whose cell has removed replicas looks just like its own cell's survivor.
+**Cost.** Fewer strays are caught, though more than in release 0.4.0.
 
-**What is left.** A command or a new client still waits if most of its list is down and was never in the cell. It also waits if most of its list was removed from a cell that still runs release 0.4.0, so upgrade the replicas first. `windows` and `read` then say only that no replica has answered.
+**Undone.** Each removed replica that was not in the list also accounted for one unknown address. That brought back bug 2428 for any stray whose cell had removed a replica.
+
+**What is left.** A command or a new client still waits if most of its list is down and was never in the cell. It waits if most of its list is removed replicas under other names than they advertised, which `TestBug2441ANewClientListsRemovedReplicasUnderOtherNames` expects as a known bug. It also waits if most of its list was removed from a cell that still runs release 0.4.0, so upgrade the replicas first. `windows` and `read` then say only that no replica has answered.
 
 **Tests.** `TestBug2441OnePresentMemberIsEnough`, `TestBug2441TallyKnowsItsCellAmongAddressesThatAreDown` and `TestBug2441ACellGrowsFromOneToFiveUnderItsFinalList`.

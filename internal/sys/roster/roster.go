@@ -157,17 +157,14 @@ func (r *Roster) Settle() error {
 func (r *Roster) checkOutnumbered() error {
 	unknown := slices.DeleteFunc(slices.Clone(r.given), func(addr string) bool { return r.cellAt(addr) != 0 })
 	var members []string
-	renamed := 0 // removed replicas that the list may have under other names
 	for _, addr := range r.given {
 		vote := r.votes[addr]
 		unknown = slices.DeleteFunc(unknown, func(other string) bool { return slices.Contains(vote.Removed, other) })
-		unlisted := slices.DeleteFunc(slices.Clone(vote.Removed), func(other string) bool { return slices.Contains(r.given, other) })
-		renamed = max(renamed, len(unlisted))
 		if slices.Contains(vote.Members, addr) {
 			members = vote.Members
 		}
 	}
-	if members == nil || 2*(len(unknown)-renamed) <= len(r.given) {
+	if members == nil || 2*len(unknown) <= len(r.given) {
 		return nil
 	}
 	return fmt.Errorf("%w: start %s, or if you mean that cell, give %s", ErrOutnumbered, strings.Join(unknown, " and "), strings.Join(members, ","))

@@ -53,7 +53,7 @@ func askWest(r *Roster, removed ...string) {
 func TestBug2428AStrayIsNotTakenForTheCellWhileThatIsDown(t *testing.T) {
 	for given, want := range map[string]uint64{"w1 y1 y2": 0, "w1 w2 y1 y2 y3": 0, "w1 x1 y1": west, "w1 y1": west, "W1 y1 y2": west} {
 		r := New(strings.Fields(given), 0)
-		askWest(r, slices.DeleteFunc(r.Addrs(), func(addr string) bool { return addr[0] != 'x' })...)
+		askWest(r, "x1", "x2")
 		if err := r.Settle(); r.Cell() != want || (want == 0) != errors.Is(err, ErrOutnumbered) {
 			t.Errorf("%s: cell %d, %v", given, r.Cell(), err)
 		}
@@ -63,10 +63,20 @@ func TestBug2428AStrayIsNotTakenForTheCellWhileThatIsDown(t *testing.T) {
 	}
 }
 
-func TestBug2428AStrayWhoseCellHasRemovedReplicas(t *testing.T) {
-	r := New([]string{"w1", "y1", "y2"}, 0)
+func TestBug2428AStrayThatNothingGivesAway(t *testing.T) {
+	for _, given := range []string{"w1 y1", "W1 y1 y2", "w1 y1 n1"} {
+		t.Run(given, func(t *testing.T) {
+			r := New(strings.Fields(given), 0)
+			askWest(r)
+			testkit.KnownBug(t, 2428, r.Heard("y1", Answer{Cell: east, Members: []string{"y1", "y2", "y3"}}))
+		})
+	}
+}
+
+func TestBug2441ANewClientListsRemovedReplicasUnderOtherNames(t *testing.T) {
+	r := New([]string{"w1", "X1", "X2"}, 0)
 	askWest(r, "x1", "x2")
-	testkit.KnownBug(t, 2428, r.Heard("y1", Answer{Cell: east, Members: []string{"y1", "y2", "y3"}}))
+	testkit.KnownBug(t, 2441, r.Settle())
 }
 
 func TestBug2441OnePresentMemberIsEnough(t *testing.T) {
@@ -74,7 +84,7 @@ func TestBug2441OnePresentMemberIsEnough(t *testing.T) {
 		given, removed string
 		expected, want uint64
 	}{
-		"removed under other names": {"w1 X1 X2", "x1 x2", 0, west},
+		"removed under other names": {"w1 X1 X2", "x1 x2", west, west},
 		"too few were removed":      {"w1 y1 y2 y3 y4", "x1", 0, 0},
 		"growing":                   {"w1 n1 y1 y2 y3", "", 0, west},
 		"used before":               {"w1 y1 y2", "", west, west},
