@@ -15,3 +15,5 @@
 **Not confirmed on real processes.** The tester's script failed in all three runs after the fix, on four overloaded cores. In the two whose logs were read, the adopter's connections timed out, and none was refused for a full queue. It has yet to be run on a quiet machine.
 
 A second attempt on four busy cores could not tell the builds apart. With 90 hosts, the script passed once both before and after the fix. With 150, it failed once on each, and the adopter's connections timed out on both.
+
+**Why the rest has no test.** The adopter's connections timed out only with 150 hosts on overloaded cores. That depends on the machine's load, so a test would be slow, and would fail only now and then.
