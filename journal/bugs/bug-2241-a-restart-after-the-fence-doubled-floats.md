@@ -10,4 +10,4 @@
 
 **What is left.** A daemon that itself cuts a shorter float down, and does not round it, can still be billed twice in that case.
 
-**Tests.** `TestBug2241…` in `internal/agent/hosted`.
+**Tests.** `TestBug2241…` in `internal/agent/hosted`. One is expected to fail.

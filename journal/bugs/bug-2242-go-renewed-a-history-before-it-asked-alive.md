@@ -8,6 +8,6 @@
 
 **Fix.** With `Alive`, it asks at once and renews only on a yes.
 
-**Cost.** If `Alive` takes over a second, `Track` returns before those renews. After a reboot, the charge resumes only when `Alive` is asked.
+**Cost.** If `Alive` takes over a second, the history is still believed: [bug 2500](bug-2500-a-slow-no-charges-a-daemons-absence.md).
 
 **Tests.** `TestBug2242…` in `host`.

@@ -1,4 +1,4 @@
-# Bug 2245: in Go, a slow `Alive` can free a daemon's absence (open)
+# Bug 2245: in Go, a slow `Alive` can free a daemon's absence
 
 **Found by** a model that tested the fix of bug 2242 from outside. That fix caused it.
 
@@ -6,4 +6,8 @@
 
 **Cause.** The start no longer renews the history before it asks, and it waits only a second for the answers.
 
-**Why it is open.** No fix has been tried, and no test shows it. When that second runs out, the tracker could renew every sandbox of the history that has had no "no".
+**Fix.** When that second runs out, the tracker renews each sandbox of the history that has had no answer, as 0.4.0 did. A no now counts at once, and does not wait for the rest of its batch.
+
+**Cost.** A no that takes longer comes too late: [bug 2500](bug-2500-a-slow-no-charges-a-daemons-absence.md). Python and TypeScript have [bug 2501](bug-2501-a-client-closes-before-it-renews-its-history.md).
+
+**Test.** `TestBug2245…` in `host`.

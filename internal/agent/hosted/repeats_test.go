@@ -173,3 +173,23 @@ func TestBug2241AFloatUptimeCountsOnceAlthoughTheAgentRestartsAfterTheFence(t *t
 		}
 	})
 }
+
+func TestBug2241AnUptimeThatWasCutDownCountsOnce(t *testing.T) {
+	var wrong error
+	synctest.Test(t, func(t *testing.T) {
+		s := newService(t, func() error { return nil })
+		meter := happen(0, tracker.Meter, 0)
+		meter.Uptime.Elapsed, meter.Meters = time.Hour+3, map[string]int64{"calls": 1}
+		testkit.Must(s.Start(t.Context(), requestWith("a", object{"history": []tracker.Change{meter}})))
+		testkit.Must(s.Start(t.Context(), request("b", `{"more":true}`)))
+		s.Close()
+		s = New(s.Options)
+		defer s.Close()
+		meter.Uptime.Elapsed-- // its float was just below the whole nanosecond
+		testkit.Must(s.Start(t.Context(), requestWith("b", object{"history": []tracker.Change{meter}})))
+		if n := len(s.Journal.(*memjournal.Journal).Events()); n != 1 {
+			wrong = fmt.Errorf("the meter is saved %d times", n)
+		}
+	})
+	testkit.KnownBug(t, 2241, wrong)
+}

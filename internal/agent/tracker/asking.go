@@ -11,7 +11,7 @@ import (
 
 const (
 	askTick = 50 * time.Millisecond // well within the journal's grace, so that renews are not moved
-	// claimWait is how long a start waits for the answers about the sandboxes that the history left out.
+	// claimWait is how long a start waits for the first answer about each sandbox.
 	// The daemon's function may need a lock that the caller of StartAsking holds.
 	claimWait = time.Second
 )
@@ -30,6 +30,7 @@ func (t *Tracker) StartAsking(ctx context.Context, alive func(Name) bool) error 
 	select {
 	case <-claimed:
 	case <-time.After(claimWait):
+		t.locked((*Core).renewUnanswered)
 	}
 	return t.flush(ctx)
 }
@@ -41,7 +42,7 @@ func (t *Tracker) keepAsking(alive func(Name) bool, toClaim <-chan []Name, claim
 		case <-t.life.Done():
 			return
 		case unmentioned := <-toClaim:
-			said := answers(unmentioned, alive, false)
+			said := answers(unmentioned, alive)
 			if err := checkAlive(alive, unmentioned, said); err != nil {
 				t.log.Error("this tracker has stopped for good", "error", err)
 				t.end(err)
@@ -89,22 +90,26 @@ func (t *Tracker) askDue(alive func(Name) bool) {
 		if len(q.Names) == 0 {
 			return
 		}
-		said := answers(q.Names, alive, true)
-		t.locked(func(c *Core) { c.Answer(q, said) })
+		found := make([]Name, 0, len(q.Names))
+		for _, name := range q.Names {
+			if alive == nil || alive(name) {
+				found = append(found, name)
+			} else { // at once, since a start may stop waiting before the batch ends
+				t.locked(func(c *Core) { c.answerFor(q, false, name) })
+			}
+		}
+		t.locked(func(c *Core) { c.answerFor(q, true, found...) })
 		if len(q.Names) < MaxBatch {
 			return
 		}
 	}
 }
 
-// answers asks about each sandbox. With no function to ask, every answer is the given one.
-func answers(names []Name, alive func(Name) bool, otherwise bool) []bool {
+// answers asks about each sandbox. With no function to ask, every answer is no.
+func answers(names []Name, alive func(Name) bool) []bool {
 	said := make([]bool, len(names))
 	for i, name := range names {
-		said[i] = otherwise
-		if alive != nil {
-			said[i] = alive(name)
-		}
+		said[i] = alive != nil && alive(name)
 	}
 	return said
 }

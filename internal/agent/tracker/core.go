@@ -82,7 +82,7 @@ type Core struct {
 	table
 	recent recentChanges
 	given  uint32            // counts the changes that were added to the table
-	noes   map[uint64]Moment // by the hash of the name: the first no that no yes has followed
+	noes   map[uint64]denial // by the hash of the name: the first no that no yes has followed
 	past
 	schedule
 	outbox

@@ -27,11 +27,33 @@ func (m Moment) justBefore() Moment {
 	return m
 }
 
-func (c *Core) noteNo(name Name, at Moment) {
+// denial is a no from the daemon.
+type denial struct {
+	Moment
+	first bool // it was this tracker's first answer about a run that the history had
+}
+
+func (c *Core) noteNo(s *sandbox, at Moment) {
 	if c.noes == nil || len(c.noes) == maxRemembered {
-		c.noes = map[uint64]Moment{}
+		c.noes = map[uint64]denial{}
 	}
-	c.noes[maphash.Comparable(hashSeed, name)] = at
+	first := s.runs && s.last().has(replayed) && s.lastRenew < c.began.Time && s.found == event.Unset
+	c.noes[maphash.Comparable(hashSeed, s.name())] = denial{at, first}
+}
+
+// overruleFirstNo takes evidence that a sandbox still ran under a change at some time. The biller passes over a no only within
+// the lease of the last renew, which may have lapsed in the daemon's absence. So a renew goes just before a first no.
+func (c *Core) overruleFirstNo(s *sandbox, ranUnder *known, at event.Time) {
+	key := maphash.Comparable(hashSeed, s.name())
+	no := c.noes[key]
+	if !no.first || ranUnder == nil || ranUnder.kind.IsStop() || !ranUnder.has(replayed) {
+		return
+	}
+	if ranUnder.at < no.Time-1 && no.Time <= at && at < no.Time.Add(c.cfg.Lease) {
+		c.noes[key] = denial{Moment: no.Moment}
+		renew := c.say(s, renewal, no.justBefore())
+		renew.terms, renew.tag = ranUnder.terms, ranUnder.tag
+	}
 }
 
 // overruleNo is for the first yes after a take. If the daemon said no after that take happened and before it gave the take, the no was
@@ -43,7 +65,7 @@ func (c *Core) overruleNo(s *sandbox) {
 		return
 	}
 	c.say(s, renewal, no.justBefore()).terms = s.last().terms
-	c.say(s, renewal, no).terms = s.last().terms
+	c.say(s, renewal, no.Moment).terms = s.last().terms
 }
 
 // assumeEnd says that a sandbox has ended by now. The daemon may yet give the true stop, with any time until now.

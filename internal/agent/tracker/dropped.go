@@ -91,7 +91,7 @@ func (c *Core) NextDropped() (names []Name, found bool) {
 func (t *Tracker) claimDropped(alive func(Name) bool) (found bool) {
 	var names []Name
 	t.locked(func(c *Core) { names, found = c.NextDropped() })
-	t.claim(names, answers(names, alive, false))
+	t.claim(names, answers(names, alive))
 	return found
 }
 

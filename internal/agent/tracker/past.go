@@ -215,6 +215,16 @@ func (c *Core) Start(renew bool) {
 	c.breaksBefore, c.early = nil, nil
 }
 
+// renewUnanswered takes the history's word for each running sandbox that the daemon has yet to answer for.
+// That answer may never come, or may come only after a death, and the daemon's whole absence would then be free.
+func (c *Core) renewUnanswered() {
+	c.each(func(s *sandbox) {
+		if s.runs && !s.missing && !s.proven && s.last().has(replayed) {
+			c.sayRenew(s, c.began.Moment)
+		}
+	})
+}
+
 // joinFormer signs the last event that a tracker of release 0.3 saved. The sign has a boot, so the time from there to this tracker's events is covered.
 func (c *Core) joinFormer(s *sandbox) {
 	l := c.listed[s.name()]

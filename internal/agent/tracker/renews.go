@@ -70,11 +70,17 @@ func (c *Core) isDue(turns *queue[turn]) bool {
 // since the question may be about either run, so that sandbox is asked about again.
 func (c *Core) Answer(q Question, alive []bool) {
 	for i, name := range q.Names {
+		c.answerFor(q, alive[i], name)
+	}
+}
+
+func (c *Core) answerFor(q Question, alive bool, names ...Name) {
+	for _, name := range names {
 		switch s := c.get(name); {
 		case s == nil:
 		case int32(s.changed-q.given) > 0:
 			c.afterChange(s, true)
-		case alive[i]:
+		case alive:
 			c.Report(q.asked, name, true)
 		default:
 			c.Report(c.now.Moment, name, false) // a no shows a death only by the time of the answer
@@ -100,6 +106,7 @@ func (c *Core) Report(at Moment, name Name, alive bool) {
 		c.early.add(name, answer{at, alive})
 	case alive:
 		if s.missing {
+			c.overruleFirstNo(s, s.last(), at.Time)
 			s.missing, s.found = false, at.Time
 			delete(c.noes, maphash.Comparable(hashSeed, name))
 		}
@@ -110,7 +117,7 @@ func (c *Core) Report(at Moment, name Name, alive bool) {
 		s.missing, s.denied, s.proven, s.waiting = true, true, false, nil
 		c.sayAnswer(s, missingNote, at)
 		c.doubtResumes(s, at)
-		c.noteNo(name, at)
+		c.noteNo(s, at)
 	}
 }
 

@@ -192,6 +192,9 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 	if p.followsNo {
 		c.liftDenial(p)
 	}
+	if s.missing && !p.step.Takes() {
+		c.overruleFirstNo(s, s.before(tagOf(p.id)), p.event.Time)
+	}
 	if p.revived != nil {
 		c.takeUpRevived(s, p.revived)
 	}

@@ -21,3 +21,18 @@ print("vouched:", any(body.get("alive") for body in agent.bodies))`)
 	}
 	testkit.KnownBug(t, 2239, wrong)
 }
+
+func TestBug2501AClientThatClosesBeforeAliveAnswersRenewsItsHistory(t *testing.T) {
+	daemon := python("-c", `
+import threading
+from plimsoll import Tracker
+from test_requests import NAME, FakeAgent, start_of
+agent = FakeAgent()
+Tracker(agent, [start_of(NAME)], alive=lambda name: threading.Event().wait()).close(None)
+print("renewed:", any(body.get("alive") or body.get("renew") for body in agent.bodies))`)
+	var wrong error
+	if strings.Contains(string(output(t, daemon)), "renewed: False") {
+		wrong = errors.New("the client closes with its history's sandbox not renewed")
+	}
+	testkit.KnownBug(t, 2501, wrong)
+}

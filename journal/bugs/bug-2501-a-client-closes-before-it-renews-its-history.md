@@ -1,0 +1,11 @@
+# Bug 2501: a client can close before it renews its history (open)
+
+**Found by** the model that fixed bug 2245, which looked for the same fault in the clients.
+
+**Shows.** A Python tracker starts with a running sandbox in its history, and closes before `alive` has answered. It sends no renew. The daemon's absence is then free if the sandbox dies at an unknown time before the next renew. TypeScript has the same logic, and was not run.
+
+**Cause.** The clients renew only on a yes, and ask about the history's sandboxes only after the start.
+
+**Why it is open.** No fix has been tried. Asking before the start would let a slow `alive` time the start out, as in bug 2018.
+
+**Test.** `TestBug2501…` in `internal/testing/e2e/kittest` is expected to fail.
