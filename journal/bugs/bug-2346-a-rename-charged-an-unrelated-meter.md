@@ -1,9 +1,13 @@
-# Bug 2346: renaming a meter charges its waiting lines to an unrelated new meter (open)
+# Bug 2346: renaming a meter charged its waiting lines to an added meter
 
-**Found by** a model that tested the fix of bug 2337 from outside. That fix caused it.
+**Found by** a model that tested delivery on real processes.
 
-**Showed.** Events of `tokens` waited behind Stripe's 429s. A meter for memory, which had been free, was added, and `tokens` was renamed. Stripe got the tokens, and also 48 GiB-s of a sandbox that had ended before the edit. Release 0.4.0 charges no memory.
+**Showed.** Token events waited. A meter for memory was added, and the tokens' meter was renamed. Stripe was sent the memory of a sandbox that had ended before either edit. No release has this fault.
 
-**Cause.** In `rebillLine`, the case `onlyEvent` takes the line's free amounts even if the event's own amount is still billed.
+**Cause.** The fix for bug 2337 converted a line's free amounts whenever its only event left its meter, even if that event's amount was still billed.
 
-**Why it is open.** No test shows it. An empty case `onlyEvent && !takesOver && len(meters) > 0` before that one ended the overcharge on real processes, but has not been through CI. Bug 2337 was worse, since it lost usage.
+**Fix.** While the amount is still billed, the line's free amounts stay free, unless the event's former meter now takes one.
+
+**Cost.** None known.
+
+**Test.** `TestRenamingAMeterChargesNoWaitingUsageToAnAddedOne`.

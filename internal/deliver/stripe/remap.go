@@ -146,6 +146,7 @@ func (r *Receiver) rebillLine(present *charges, former *mapping.Meter, meters []
 		case problem != "":
 			return holdf(noMeter, time.Minute, "%s", problem)
 		case len(theirs) == 0:
+		case onlyEvent && !takesOver && len(meters) > 0: // the amount is still billed, so nothing replaces it
 		case onlyEvent, wasFree && takesOver && len(theirs) == 1:
 			takers[name], line[name] = theirs, nil
 		case takesOver, len(meters) == 0:

@@ -161,6 +161,37 @@ func TestWaitingUsageIsBilledByTheAmountThatReplacesItsOwn(t *testing.T) {
 	}
 }
 
+func TestRenamingAMeterChargesNoWaitingUsageToAnAddedOne(t *testing.T) {
+	const (
+		counted = "{event_name: tokens, amount: values.tokens, unit: 1},"
+		renamed = "{event_name: a100_hours, amount: values.tokens, unit: 1},"
+		added   = "{event_name: h100_hours, amount: vcpu_milli_us, unit: 1000s},"
+	)
+	for _, mappings := range [][]string{
+		{counted, renamed + added},
+		{counted, counted + added, renamed + added},
+		{counted, renamed, renamed + added},
+	} {
+		simulate(t, func(r *rig) {
+			second := tokens("small", 7)
+			second.RunningUS, second.VCPUMilliUS = big.NewInt(1_000_000), big.NewInt(2000*1_000_000)
+			r.bill("acme", second)
+			r.fake.Inject = func(string) stripefake.Fault { return stripefake.Reject }
+			for i, meters := range mappings {
+				if i == len(mappings)-1 {
+					r.fake.Inject = nil
+				}
+				r.restartWith("customers: {acme: cus_acme}\nmeters: [" + meters + "]")
+				r.settle()
+			}
+			r.expect("a100_hours", "7")
+			r.expect("h100_hours", "0")
+			r.bill("acme", second)
+			r.expect("h100_hours", "2")
+		})
+	}
+}
+
 func TestAWaitingEventIsSplitByANewDimension(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.queue()
