@@ -337,7 +337,7 @@ func (r *rig) wantGuessed(want int) {
 
 func TestP9WhatFollowsAForcedExitIsChargedWithNoMarkIfTheJournalCanTell(t *testing.T) {
 	for _, c := range []struct {
-		steps   string // a second apart; those with a + between them are one append
+		steps   string
 		seconds float64
 		listed  int
 	}{
@@ -352,30 +352,59 @@ func TestP9WhatFollowsAForcedExitIsChargedWithNoMarkIfTheJournalCanTell(t *testi
 		{"idle reboot idle reap", 1, 0},
 	} {
 		t.Run(c.steps, func(t *testing.T) {
-			r := newRig(t, 1)
-			r.must(r.RaiseLevel(cell.HighestLevel))
-			r.save(claimFor("sb", time.Hour, false))
-			r.pass(time.Second)
-			testkit.Must(r.ReapAll(r.now))
-			exit := r.Saved().Seq
-			for step := range strings.FieldsSeq(c.steps) {
-				switch r.pass(time.Second); step {
-				case "reboot":
-					r.must(r.sandboxes.Save(r.history.At(r.Saved().Seq)))
-					r.reboot(time.Minute)
-				case "idle":
-					r.pass(10 * time.Minute)
-					r.sandboxes.Tidy(r.now.Wall)
-				default:
-					r.save(eventsOfSandbox(step)...)
-				}
-			}
+			r, exit := followForcedExit(t, c.steps)
 			if got, listed := r.chargedTimes(exit)["sb"], r.Running().Sandboxes; got.Seconds() != c.seconds || len(listed) != c.listed {
 				t.Errorf("%v s are charged as %v, and the list has %+v", c.seconds, got, listed)
 			}
 			r.wantGuessed(0)
 		})
 	}
+}
+
+func TestBug2232ARenewWithNoWakeAfterAForcedExitAndARebootIsMarked(t *testing.T) {
+	for _, c := range []struct {
+		steps        string
+		seconds, off float64 // off is the time from the exit to the first renew
+		listed       int
+	}{
+		{"reboot renew", 1 + 3600, 62, 1},
+		{"reboot renew+renew meter reap", 3, 62, 0},
+		{"idle reboot idle renew reap", 2, 1264, 0},
+	} {
+		t.Run(c.steps, func(t *testing.T) {
+			r, exit := followForcedExit(t, c.steps)
+			got, listed := r.chargedTimes(exit)["sb"].Seconds(), r.Running().Sandboxes
+			if got != c.seconds && got != c.seconds+c.off || len(listed) != c.listed {
+				t.Fatalf("%v s are charged as %v, and the list has %+v", c.seconds, got, listed)
+			}
+			r.wantGuessed(1)
+			testkit.KnownBug(t, 2232, wrongIf(got != c.seconds, "the time for which the machine was off is charged"))
+		})
+	}
+}
+
+// followForcedExit runs a sandbox for a second, forces an exit, and takes some steps, a second apart.
+// Steps with a + between them are one append.
+func followForcedExit(t *testing.T, steps string) (r *rig, exit event.Seq) {
+	r = newRig(t, 1)
+	r.must(r.RaiseLevel(cell.HighestLevel))
+	r.save(claimFor("sb", time.Hour, false))
+	r.pass(time.Second)
+	testkit.Must(r.ReapAll(r.now))
+	exit = r.Saved().Seq
+	for step := range strings.FieldsSeq(steps) {
+		switch r.pass(time.Second); step {
+		case "reboot":
+			r.must(r.sandboxes.Save(r.history.At(r.Saved().Seq)))
+			r.reboot(time.Minute)
+		case "idle":
+			r.pass(10 * time.Minute)
+			r.sandboxes.Tidy(r.now.Wall)
+		default:
+			r.save(eventsOfSandbox(step)...)
+		}
+	}
+	return r, exit
 }
 
 func eventsOfSandbox(kinds string) (events []event.Event) {
