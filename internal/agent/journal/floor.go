@@ -128,7 +128,7 @@ func (j *Journal) newMark() mark {
 		Number: j.mark.Number + 1, Ceiling: max(j.mark.Ceiling, j.floor), Basis: j.Basis,
 		Epoch: j.state.Epoch, Saved: j.Saved(), Verified: j.verified, Reached: j.reached, Landings: j.landings,
 		Vitals: j.sandboxes.Vitals, Looked: j.clocks.Aside.Looked(), RetryWait: j.retries.began, HasGrants: j.granting.file.Exists(),
-		Unsaved: j.clocks.Unsaved(), Usual: j.usesUsualPlaces(),
+		Unsaved: j.clocks.Unsaved(), Usual: j.usesUsualPlaces(), Pinned: new(j.pinned),
 	}
 }
 

@@ -24,6 +24,7 @@ func TestTheFullestMarkFitsItsSlot(t *testing.T) {
 	offset, position, after := clock.Offset(at), Position{Seq: seq, Sum: math.MaxUint64}, place{Epoch: epoch, Seq: seq}
 	m := mark{
 		Number: seq, Ceiling: at, Epoch: epoch, Saved: position, Reached: seq, RetryWait: at, HasGrants: true, Unsaved: true, Usual: true,
+		Pinned:   new(event.Seq(seq)),
 		Looked:   uptime.Milliseconds(),
 		Basis:    stamp.Basis{BootID: id, Boot: uptime, Time: at, WrongWall: &offset, Proven: true},
 		Verified: lineage.Verified{Position: position, Life: math.MaxUint64, Index: seq},

@@ -45,6 +45,7 @@ type mark struct {
 	HasGrants bool             `json:"has_grants,omitzero"` // so a missing file of grants has been lost
 	Unsaved   bool             `json:"unsaved,omitzero"`    // the files of the record of clocks are out of date
 	Usual     bool             `json:"usual,omitzero"`      // see usesUsualPlaces
+	Pinned    *event.Seq       `json:"pinned,omitzero"`     // see Journal.pinned; nil from release 0.4 and earlier
 }
 
 // setState makes s the state, durably. A failure may leave either state on the disk, so the

@@ -38,13 +38,19 @@ func (j *Journal) pins(e *event.Event) bool {
 	return e.Hold != "" || (j.opt.Grants || t.Len() > 0) && t.From(e.Tenant) != grants.Never
 }
 
-// loadPinned follows a start. No record says which events had a hold or a grant, so all count that may have had one.
+// loadPinned follows a start. No record says which events had a hold or a grant, so all count that may have had one,
+// unless the mark was written after the last of them.
 func (j *Journal) loadPinned() {
 	t, plan, saved := j.granting.table, &j.state.Enrolment.Plan, j.Saved().Seq
 	if plan.EndsJam && saved <= plan.Count(plan.Saved.Seq) {
 		return
 	}
-	if j.holds.Bytes() > 0 || t.Len() > 0 || j.opt.Grants && t.AllFrom() != grants.Never {
+	switch {
+	case j.opt.Grants && t.AllFrom() != grants.Never: // the last process may have had no grants, and so promised every event
+		j.pinned = saved
+	case j.mark.Pinned != nil && j.mark.Epoch == j.state.Epoch && j.mark.Saved == j.Saved():
+		j.pinned = min(*j.mark.Pinned, saved)
+	case j.holds.Bytes() > 0 || t.Len() > 0:
 		j.pinned = saved
 	}
 }

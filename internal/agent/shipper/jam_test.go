@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -319,5 +320,32 @@ func TestBug2440AHostWithALongGraceLeavesItsJam(t *testing.T) {
 	}
 	m.cut = false
 	w.runSmall(90 * time.Second)
+	w.wantAllLanded()
+}
+
+// The host is given a grant on its return, after the whole backlog was saved.
+func TestBug2581AHostThatDiesWhileLeavingItsJamLeavesItLater(t *testing.T) {
+	t.Parallel()
+	w, healthy, m := newSmallWorld(t, 0, false, true)
+	healthy.grants, m.grace = true, 15*time.Second
+	healthy.reboot()
+	m.cut = true
+	m.reboot()
+	for range 60 {
+		m.saveLarge(20, "t")
+		w.runSmall(time.Second)
+	}
+	m.cut = false
+	for end := w.elapsed + time.Minute; !strings.Contains(m.s.stall.detail, "before it moves its late events"); w.runSmall(LiveEvery) {
+		if w.elapsed > end {
+			t.Fatal("the host never began to leave its jam")
+		}
+	}
+	m.cut = true
+	m.reboot()
+	w.runSmall(20 * time.Second)
+	m.reboot()
+	m.cut = false
+	w.runSmall(2 * time.Minute)
 	w.wantAllLanded()
 }
