@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -22,19 +21,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-var binary string
-
-func TestMain(m *testing.M) {
-	flag.Parse()
-	if testing.Short() { // every test here starts processes
-		return
-	}
-	dir := testkit.Must(os.MkdirTemp("", "plimsoll"))
-	defer os.RemoveAll(dir)
-	binary = testkit.Must(uptest.Build("../..", dir))
-	m.Run()
-}
-
 // await runs a shell line until it prints the text.
 func await(t *testing.T, line, text string) {
 	t.Helper()
@@ -50,10 +36,10 @@ func await(t *testing.T, line, text string) {
 func TestUpPrintsLinesThatWorkSurvivesAKillAndResumes(t *testing.T) {
 	dir, port := t.TempDir()+"/it's here", uptest.FreePorts()
 	for run := 1; run <= 2; run++ {
-		c := testkit.Must(uptest.Start(binary, dir, port))
+		c := testkit.Must(uptest.Start(testkit.Binary(t), dir, port))
 		replicas := c.PIDs("store")
 		children := append(append(c.PIDs("agent"), c.PIDs("tally")...), replicas...)
-		if _, err := uptest.Start(binary, t.TempDir(), port); len(children) != 5 || err == nil || !strings.Contains(err.Error(), "--port") {
+		if _, err := uptest.Start(testkit.Binary(t), t.TempDir(), port); len(children) != 5 || err == nil || !strings.Contains(err.Error(), "--port") {
 			t.Fatalf("it runs %v, and a second one on its ports gives: %v", children, err)
 		}
 		wants := []string{fmt.Sprintf(`"seq":%d`, run), fmt.Sprintf(`"seq":%d`, run), `"watermark"`, "acme"}
@@ -69,7 +55,7 @@ func TestUpPrintsLinesThatWorkSurvivesAKillAndResumes(t *testing.T) {
 		if run == 2 {
 			testkit.Must(0, syscall.Kill(replicas[0], syscall.SIGKILL))
 			await(t, "curl "+c.Agent+`/v1/events -d '{"id":"1","type":"claim","tenant":"after","sandbox":"s"}'`, `"seq":3`)
-			await(t, fmt.Sprintf("%s bills --db %q", binary, c.DB), "after")
+			await(t, fmt.Sprintf("%s bills --db %q", testkit.Binary(t), c.DB), "after")
 		}
 		testkit.Must(0, c.Stop())
 		if uptest.PeakMiB(children...) != 0 {
@@ -80,10 +66,10 @@ func TestUpPrintsLinesThatWorkSurvivesAKillAndResumes(t *testing.T) {
 
 func TestTheReadmesLinesWorkAsPasted(t *testing.T) {
 	t.Parallel()
-	c := testkit.Must(uptest.Start(binary, t.TempDir(), uptest.FreePorts()))
+	c := testkit.Must(uptest.Start(testkit.Binary(t), t.TempDir(), uptest.FreePorts()))
 	defer func() { testkit.Must(0, c.Stop()) }()
 	block := strings.Split(string(testkit.Must(os.ReadFile("../../README.md"))), "```")[3]
-	script := strings.NewReplacer("127.0.0.1:7400", c.Agent, "127.0.0.1:7401", c.Store, "go run ./cmd/plimsoll", binary, "plimsoll-data/bills.db", c.DB)
+	script := strings.NewReplacer("127.0.0.1:7400", c.Agent, "127.0.0.1:7401", c.Store, "go run ./cmd/plimsoll", testkit.Binary(t), "plimsoll-data/bills.db", c.DB)
 	out, err := exec.Command("sh", "-ec", script.Replace(strings.TrimPrefix(block, "sh"))).CombinedOutput()
 	if err != nil || !bytes.Contains(out, []byte(`"tenant":"acme"`)) || !bytes.Contains(out, []byte(",acme,")) {
 		t.Fatalf("%v: %s", err, out)
@@ -92,7 +78,7 @@ func TestTheReadmesLinesWorkAsPasted(t *testing.T) {
 
 func TestTheDemoIgnoresVariablesThatAreMeantForARealCell(t *testing.T) {
 	t.Parallel()
-	demo := exec.Command(binary, "demo")
+	demo := exec.Command(testkit.Binary(t), "demo")
 	demo.Env = append(os.Environ(), "PLIMSOLL_TLS_DIR=tls/ops", "PLIMSOLL_TENANT=other", "PLIMSOLL_FROM=/mnt/disk")
 	if out, err := demo.CombinedOutput(); err != nil || !bytes.Contains(out, []byte("window_start")) {
 		t.Fatalf("%v: %s", err, out)
@@ -125,6 +111,7 @@ func postAtOnce(t *testing.T, addr string, body []byte) {
 }
 
 func TestTheAgentStaysIn64MiBAtEveryLimit(t *testing.T) {
+	testkit.Slow(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	noise := func(n int) string {
 		text := make([]byte, n)
@@ -152,7 +139,7 @@ func TestTheAgentStaysIn64MiBAtEveryLimit(t *testing.T) {
 		body := largest(event)
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := testkit.Must(uptest.Start(binary, t.TempDir(), uptest.FreePorts()))
+			c := testkit.Must(uptest.Start(testkit.Binary(t), t.TempDir(), uptest.FreePorts()))
 			defer func() { testkit.Must(0, c.Stop()) }()
 			for range agent.MaxConnections - 16 { // these have sent most of a large header, and wait
 				conn := testkit.Must(net.Dial("tcp", c.Agent))
@@ -179,7 +166,7 @@ func TestTheAgentStaysIn64MiBAtEveryLimit(t *testing.T) {
 }
 
 func TestTheAgentStaysIn64MiBWithManyHeaderLinesOnEveryConnection(t *testing.T) {
-	c := testkit.Must(uptest.Start(binary, t.TempDir(), uptest.FreePorts()))
+	c := testkit.Must(uptest.Start(testkit.Binary(t), t.TempDir(), uptest.FreePorts()))
 	defer func() { testkit.Must(0, c.Stop()) }()
 	request := "POST /v1/events HTTP/1.1\r\nHost: localhost\r\nContent-Length: 10\r\n"
 	for i := 0; len(request) < 8000; i++ {

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -26,23 +25,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/proc"
-	"github.com/larchpoint/plimsoll/internal/testing/e2e/uptest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
-
-// binary is the plimsoll command. OPSTEST_BINARY puts another build in its place.
-var binary = os.Getenv("OPSTEST_BINARY")
-
-func TestMain(m *testing.M) {
-	flag.Parse()
-	if binary == "" && !testing.Short() {
-		dir := testkit.Must(os.MkdirTemp("", "opstest"))
-		defer os.RemoveAll(dir)
-		binary = testkit.Must(uptest.Build("../../../..", dir))
-	}
-	m.Run()
-}
 
 // lab is a cell named "test", with windows of a second.
 type lab struct {
@@ -125,7 +110,7 @@ func (l *lab) start(args ...string) *process {
 }
 
 func (l *lab) startWith(output *os.File, args ...string) *process {
-	p := &process{cmd: proc.Command(l.ctx, binary, args...)}
+	p := &process{cmd: proc.Command(l.ctx, testkit.Binary(l), args...)}
 	p.cmd.Env = append(p.cmd.Env, "GOMAXPROCS=2")
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = output, output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	testkit.Check(l, p.cmd.Start())

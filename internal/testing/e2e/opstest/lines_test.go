@@ -234,8 +234,7 @@ func (l *lab) awaitBilled(db string, end event.Time) {
 func TestP9LinesAreWhatRanThroughKillsLateEventsAndAFailover(t *testing.T) {
 	l := newLab(t)
 	admin, url := billingtest.Postgres(t)
-	example, primary := l.path("biller"), admin.Config().Host
-	testkit.Check(t, exec.CommandContext(l.ctx, "go", "build", "-o", example, "../../../../examples/biller").Run())
+	example, primary := testkit.Program(t, "examples/biller"), admin.Config().Host
 	cloud := &gpuCloud{Rand: rand.New(rand.NewPCG(41, 1)), hosts: l.embed("gpu", 4), truth: items{}}
 	for i := range 2000 {
 		cloud.sandboxes = append(cloud.sandboxes, gpuSandbox{tenant: fmt.Sprint("tenant-", i%50), name: fmt.Sprint("sb-", i), host: i % len(cloud.hosts)})
