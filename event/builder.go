@@ -48,6 +48,7 @@ func (b *Builder) Add(e *Event) {
 	s.Tenant, s.Sandbox, s.Labels = e.Tenant, e.Sandbox, e.Labels
 	s.MoreSizes, s.Dimensions = e.Sizes, e.Dimensions
 	s.Tracked, s.Boot, s.Change, s.Note = e.Tracked, e.Boot, e.Change, e.Note
+	s.Tracker, s.Down = e.Tracker, e.Down
 	s.Sizes, s.Meters = s.Sizes[:0], s.Meters[:0]
 	for _, v := range e.Values {
 		if IsSize(v.Name) {
@@ -133,11 +134,11 @@ func (s *Shape) equalButForSandbox(o *Shape) bool {
 		return true
 	}
 	return s.Change == o.Change && s.Boot == o.Boot && s.Tracked == o.Tracked && s.Note == o.Note &&
-		sameSet(s.MoreSizes, o.MoreSizes) && sameSet(s.Dimensions, o.Dimensions)
+		s.Tracker == o.Tracker && s.Down == o.Down && sameSet(s.MoreSizes, o.MoreSizes) && sameSet(s.Dimensions, o.Dimensions)
 }
 
 func (s *Shape) lacksLevel2Fields() bool {
-	return !s.Tracked && s.Note == 0 && s.Change == "" && s.Boot == "" && s.MoreSizes == nil && s.Dimensions == nil
+	return !s.Tracked && s.Note == 0 && s.Change == "" && s.Boot == "" && s.MoreSizes == nil && s.Dimensions == nil && s.Down == Unset
 }
 
 // sameSet is slices.Equal, except that a nil slice differs from an empty one.

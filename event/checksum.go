@@ -10,6 +10,7 @@ import (
 // Fingerprint is a hash of what an event says: its id, type, shape, meters and first time.
 // Moving an event does not change it, and neither does its position or encoding. It covers whether the
 // event is tracked, but not the text of its Boot, which the journal may correct along with the time.
+// Nor does it cover Down, which is the journal's own word and not the caller's.
 type Fingerprint uint64
 
 // Sum is the running checksum of a journal up to some seq. It is zero before the first event.
@@ -72,9 +73,9 @@ func stampPrint(t Time, kind Type) Fingerprint {
 	return Fingerprint((uint64(t)<<3 | uint64(kind)&7) * 0xD6E8FEB86659FD93)
 }
 
-// appendCanonical appends bytes that differ for any two shapes that differ, other than in Boot.
+// appendCanonical appends bytes that differ for any two shapes that differ, other than in Boot or Down.
 func (s *Shape) appendCanonical(dst []byte) []byte {
-	if s.NeedsLevel2() {
+	if s.Tracked || s.MoreSizes != nil || s.Dimensions != nil || s.Sandbox == "" {
 		dst = s.appendCanonicalLevel2(dst)
 	}
 	text := func(v string) { dst = appendText(dst, v) }
@@ -98,11 +99,15 @@ func (s *Shape) appendCanonical(dst []byte) []byte {
 // appendCanonicalLevel2 appends the fields that level 1 lacks. They begin with a zero byte, and a
 // shape of level 1 begins with the length of its tenant, which is never zero.
 func (s *Shape) appendCanonicalLevel2(dst []byte) []byte {
-	var tracked byte
-	if s.Tracked {
-		tracked = 1
+	switch {
+	case s.Tracker != "":
+		dst = appendText(append(dst, 0, 2), s.Tracker)
+	case s.Tracked:
+		dst = append(dst, 0, 1)
+	default:
+		dst = append(dst, 0, 0)
 	}
-	dst = appendText(append(dst, 0, tracked, byte(s.Note)), s.Change)
+	dst = appendText(append(dst, byte(s.Note)), s.Change)
 	dst = binary.AppendUvarint(dst, setLength(s.MoreSizes))
 	for _, v := range s.MoreSizes {
 		dst = binary.AppendVarint(appendText(dst, v.Name), v.Amount)

@@ -22,6 +22,10 @@ type Shape struct {
 	Change     string
 	Tracked    bool
 	Note       NoteKind
+
+	// Only events that need level 3 have these.
+	Tracker string
+	Down    Time
 }
 
 // OnlyMeters reports whether the shape's events have a meter, are not tracked, and give no lease, size or dimension.
@@ -167,6 +171,7 @@ func (c *Columns) All() iter.Seq2[int, *Event] {
 				Time: c.Times[i], Values: values, Labels: shape.Labels,
 				Sizes: shape.MoreSizes, Dimensions: shape.Dimensions,
 				Tracked: shape.Tracked, Boot: shape.Boot, Change: shape.Change, Note: shape.Note,
+				Tracker: shape.Tracker, Down: shape.Down,
 			}
 			if len(moves) > 0 && moves[0].Index == i {
 				if moves[0].Moved(e.Time) {
@@ -187,6 +192,7 @@ func (e *Event) Clone() Event {
 	out := *e
 	out.Tenant, out.Sandbox = strings.Clone(e.Tenant), strings.Clone(e.Sandbox)
 	out.Boot, out.Change = Boot(strings.Clone(string(e.Boot))), strings.Clone(e.Change)
+	out.Tracker = strings.Clone(e.Tracker)
 	out.Values, out.Labels = cloneValues(nil, e.Values), cloneLabels(nil, e.Labels)
 	if e.Sizes != nil {
 		out.Sizes = cloneValues([]Value{}, e.Sizes)

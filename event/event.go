@@ -131,6 +131,7 @@ type Event struct {
 	// Set by a tracker.
 	Tracked bool     // the event has a Boot, though that may be empty
 	Boot    Boot     // a tracker leaves it empty, and the journal fills it in
+	Tracker string   // the tracker's name, which is empty by default
 	Change  string   // on a take, resize or stop and its Heard: ChangeBytes hex digits that name the change
 	Note    NoteKind // on the type Note only
 	Hints   *Hints   // optional; not stored
@@ -141,6 +142,9 @@ type Event struct {
 	// Guessed says that the journal cannot vouch for the event's time, so the bill lists its sandbox. Either the clock's error
 	// is an estimate, or more than one clock can have given the caller's time. The event need not be moved. It needs level 2.
 	Guessed bool
+	// Down is on a sandbox's first take, renew or stop after a reboot that ended it, and is when the machine went down.
+	// The sandbox's event before this one covers no time after that. A run that a tracker renews has a Boot instead.
+	Down Time
 }
 
 // Moved reports whether the event could not keep its own time.
@@ -190,6 +194,8 @@ func (e *Event) Normalize() error {
 		return errors.New(`"reported_time" and "clock_fault" are set by the journal`)
 	case e.Guessed:
 		return errors.New(`"guessed" is set by the journal`)
+	case e.Down != Unset:
+		return errors.New(`"down" is set by the journal`)
 	case slices.ContainsFunc(e.Labels, isFirstTime):
 		return fmt.Errorf("label %q is set by the journal", FirstTimeLabel)
 	case len(e.Values) > MaxValues:
@@ -282,13 +288,18 @@ const MaxHostBytes = 253
 
 // CheckHost refuses a host name that could not be typed in a command as it is.
 func CheckHost(host string) error {
-	ok := host != "" && len(host) <= MaxHostBytes
-	for i, c := range []byte(host) {
-		alnum := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
-		ok = ok && (alnum || i > 0 && (c == '.' || c == '-' || c == '_'))
-	}
-	if !ok {
+	if len(host) > MaxHostBytes || !isPlainName(host) {
 		return fmt.Errorf("host name %.300q must be 1 to %d letters, digits, '.', '-' or '_', starting with a letter or digit", host, MaxHostBytes)
 	}
 	return nil
+}
+
+// isPlainName reports whether name is a letter or digit, and then any number of those, '.', '-' and '_'.
+func isPlainName(name string) bool {
+	ok := name != ""
+	for i, c := range []byte(name) {
+		alnum := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
+		ok = ok && (alnum || i > 0 && (c == '.' || c == '-' || c == '_'))
+	}
+	return ok
 }

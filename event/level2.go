@@ -1,6 +1,7 @@
 package event
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,13 +11,13 @@ import (
 // NeedsLevel2 reports whether e has a type or field that release 0.3 does not know. A cell takes such
 // an event only at level 2, since an older reader would bill it wrongly.
 func (e *Event) NeedsLevel2() bool {
-	return e.Type > Reap || e.Tracked || e.Sizes != nil || e.Dimensions != nil || e.Note != 0 || e.Change != "" || e.Boot != "" || e.Guessed
+	return e.Type > Reap || e.Tracked || e.Sizes != nil || e.Dimensions != nil || e.Note != 0 || e.Change != "" || e.Boot != "" || e.Guessed || e.NeedsLevel3()
 }
 
 // NeedsLevel2 reports whether every event with this shape needs level 2. An event of the type Usage
 // needs that level whatever its shape.
 func (s *Shape) NeedsLevel2() bool {
-	return s.Tracked || s.MoreSizes != nil || s.Dimensions != nil || s.Sandbox == ""
+	return s.Tracked || s.MoreSizes != nil || s.Dimensions != nil || s.Sandbox == "" || s.Down != Unset
 }
 
 // NeedsLevel2 reports whether any of the events needs level 2. A shape that no event uses does not count.
@@ -67,7 +68,7 @@ func (e *Event) normalizeLevel2() (err error) {
 			return fmt.Errorf("dimension %.80q must be valid UTF-8", l.Name)
 		}
 	}
-	s := Shape{Sandbox: e.Sandbox, MoreSizes: sizes, Dimensions: dimensions, Tracked: e.Tracked, Change: e.Change, Note: e.Note}
+	s := Shape{Sandbox: e.Sandbox, MoreSizes: sizes, Dimensions: dimensions, Tracked: e.Tracked, Tracker: e.Tracker, Change: e.Change, Note: e.Note}
 	// CheckType asks only whether the shape has a built-in size, or a meter.
 	if i := slices.IndexFunc(e.Values, func(v Value) bool { return IsSize(v.Name) }); i >= 0 {
 		s.Sizes = e.Values[i : i+1]
@@ -77,7 +78,7 @@ func (e *Event) normalizeLevel2() (err error) {
 	if err := s.CheckType(e.Type); err != nil {
 		return err
 	}
-	return s.CheckLevel2Fields()
+	return cmp.Or(s.CheckLevel2Fields(), s.CheckLevel3Fields())
 }
 
 // CheckType returns an error if an event of the given type may not have this shape.
@@ -89,6 +90,8 @@ func (s *Shape) CheckType(t Type) error {
 		return fmt.Errorf(`"sizes" is for a claim, wake, adopt or renew, and this event's type is %s`, t)
 	case s.Note != 0 && t != Note:
 		return fmt.Errorf(`"note" is for the type note, and this event's type is %s`, t)
+	case s.Down != Unset && !t.IsLifecycle():
+		return fmt.Errorf(`"down" is for a take, renew or stop, and this event's type is %s`, t)
 	case t == Usage:
 		return s.checkUsage()
 	case t == Note:

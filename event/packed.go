@@ -64,7 +64,7 @@ func appendRow(row []byte, e *Event) []byte {
 	}
 	if e.Tracked {
 		row[head] |= rowIsTracked
-		row = appendText(append(row, byte(e.Note)), e.Change)
+		row = appendText(appendText(append(row, byte(e.Note)), e.Change), e.Tracker)
 	}
 	return row
 }
@@ -157,7 +157,7 @@ func (r *rows) next(e *Event) {
 	e.ID, e.Tenant, e.Sandbox, e.Hold = r.string(), r.string(), r.string(), r.string()
 	e.Values, e.Labels = r.values(e.Values[:0]), r.labels(e.Labels[:0])
 	e.Sizes, e.Dimensions = nil, nil
-	e.Tracked, e.Boot, e.Note, e.Change = head&rowIsTracked != 0, "", 0, ""
+	e.Tracked, e.Boot, e.Note, e.Change, e.Tracker = head&rowIsTracked != 0, "", 0, "", ""
 	if head&rowHasSizes != 0 {
 		r.sizes = r.values(r.sizes[:0])
 		e.Sizes = r.sizes
@@ -167,7 +167,7 @@ func (r *rows) next(e *Event) {
 		e.Dimensions = r.dimensions
 	}
 	if e.Tracked {
-		e.Note, e.Change = NoteKind(r.number()), r.string()
+		e.Note, e.Change, e.Tracker = NoteKind(r.number()), r.string(), r.string()
 	}
 }
 

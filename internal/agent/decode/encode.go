@@ -33,6 +33,7 @@ func AppendJSON(dst []byte, e *event.Event) []byte {
 	if e.Tracked {
 		dst = appendQuoted(dst, `,"boot":`, string(e.Boot))
 	}
+	dst = appendUnlessEmpty(dst, `,"tracker":`, e.Tracker)
 	dst = appendUnlessEmpty(dst, `,"change":`, e.Change)
 	if e.Note != 0 {
 		dst = appendQuoted(dst, `,"note":`, e.Note.String())

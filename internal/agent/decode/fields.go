@@ -66,7 +66,7 @@ func (d *Decoder) optionalText(name string) (text string, given bool, err error)
 	return d.keep(d.unquote(v)), true, nil
 }
 
-var fieldNames = []string{"type", "tenant", "sandbox", "id", "values", "labels", "time", "hold", "sizes", "dimensions", "boot", "change", "note"}
+var fieldNames = []string{"type", "tenant", "sandbox", "id", "values", "labels", "time", "hold", "sizes", "dimensions", "boot", "change", "note", "tracker"}
 
 // fields reads an object in Plimsoll's own form.
 func (d *Decoder) fields(e *event.Event) error {
@@ -120,6 +120,8 @@ func setText(e *event.Event, name, text string) (err error) {
 		e.Hold = text
 	case "boot":
 		e.Tracked, e.Boot = true, event.Boot(text)
+	case "tracker":
+		e.Tracker = text
 	case "change":
 		e.Change = text
 	case "note":
