@@ -36,13 +36,13 @@ type fleet struct {
 }
 
 var (
-	third, fourth = fleet{"v0.3.0", "borrowed"}, fleet{"v0.4.0", "spot"}
+	third, fourth, fifth = fleet{"v0.3.0", "borrowed"}, fleet{"v0.4.0", "spot"}, fleet{"v0.5.0", "spot"}
 
 	hosts = []string{"plain", "local", "granted", "tracked", "replaced"}
 )
 
 func eachFleet(t *testing.T, test func(fleet, *testing.T)) {
-	for _, f := range []fleet{third, fourth} {
+	for _, f := range []fleet{third, fourth, fifth} {
 		t.Run(f.release, func(t *testing.T) { test(f, t) })
 	}
 }
@@ -250,7 +250,9 @@ func (f fleet) testArchive(t *testing.T) {
 
 func TestTheFrozenVolumeGivesItsEvents(t *testing.T) {
 	t.Parallel()
-	addr, _ := startReplica(t, fourth.thaw(t, "volumes"))
-	events := testkit.Must(command(t.Context(), "read", "--store", addr, "--timeout", "1m"))
-	testkit.Check(t, differ(events, fourth.answer("volumes.jsonl")))
+	for _, f := range []fleet{fourth, fifth} {
+		addr, _ := startReplica(t, f.thaw(t, "volumes"))
+		events := testkit.Must(command(t.Context(), "read", "--store", addr, "--timeout", "1m"))
+		testkit.Check(t, differ(events, f.answer("volumes.jsonl")))
+	}
 }
