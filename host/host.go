@@ -26,6 +26,8 @@ type Options struct {
 	Host     string   // unique in the cell
 	Dir      string   // the journal's directory, which is created if need be
 	Replicas []string // any of the cell's replicas, as host:port
+	// Cell is the cell's name. A new journal needs it, and enrols in no other cell. Once enrolled, it knows its cell.
+	Cell string
 
 	// Grace is how old an event's own time may be without a move. Zero is 250 ms; negative is none.
 	Grace time.Duration
@@ -120,7 +122,7 @@ func Open(o Options) (*Journal, error) {
 	}
 	log := logqueue.New(cmp.Or(o.Log, slog.New(slog.DiscardHandler)))
 	p, err := producer.Open(producer.Config{
-		Host: o.Host, Dir: o.Dir, Replicas: o.Replicas, Grace: o.Grace, MaxSkew: o.MaxSkew,
+		Host: o.Host, Dir: o.Dir, Cell: o.Cell, Replicas: o.Replicas, Grace: o.Grace, MaxSkew: o.MaxSkew,
 		Keep: o.Keep, MaxBytes: o.MaxBytes, MaxLate: o.MaxLate, LocalIDs: o.LocalIDs, Rejoin: o.Rejoin,
 		WitnessDirs: witnessDirs, WitnessPlaces: judgeWitnessDirs(&o, witnessDirs, log.Logger()), Net: net, Log: log.Logger(),
 		Grants: o.Grants, GrantIdle: o.GrantIdle, Ack: o.Ack, AckTimeout: o.AckTimeout, FenceAfter: o.FenceAfter,

@@ -19,12 +19,15 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 )
 
 // Options says how to reach one cell.
 type Options struct {
-	// Replicas are host:port addresses. Any one that is up is enough; it names the others.
-	// The client keeps to the cell that most of them belong to, and follows its membership.
+	// Cell is the cell's name. The client reads no other cell, and any one of Replicas that is up is enough.
+	// With no name it reads the cell that most of Replicas belong to, and waits until it knows that.
+	Cell string
+	// Replicas are host:port addresses. The client learns the others, and follows the cell's membership.
 	Replicas []string
 	// TLSDir holds the CA and a reader's certificate. Loopback addresses need none.
 	TLSDir string
@@ -68,7 +71,8 @@ func Open(o Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{net: network, cell: cellclient.New(network, o.Replicas), decoders: o.Decoders, level: cmp.Or(o.Level, cell.HighestLevel)}
+	target := roster.Target{Name: o.Cell, Addrs: o.Replicas}
+	c := &Client{net: network, cell: cellclient.New(network, target), decoders: o.Decoders, level: cmp.Or(o.Level, cell.HighestLevel)}
 	if c.decoders <= 0 {
 		c.decoders = min(runtime.GOMAXPROCS(0), defaultDecoders)
 	}

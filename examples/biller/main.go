@@ -1,7 +1,7 @@
 // Biller is a small biller of your own, built on the packages reader and rules. It reads one cell from its first
 // event, and prints the lines of each sealed window as JSON. They are the lines that `plimsoll bills --lines` prints.
 //
-//	go run ./examples/biller --store 127.0.0.1:7401
+//	go run ./examples/biller --store local=127.0.0.1:7401
 //
 // It keeps every event in memory, and judges every sandbox again in each window. A biller for a large fleet
 // would save its cursor and its sums, and set aside the sandboxes that have stopped.
@@ -22,11 +22,15 @@ import (
 )
 
 func main() {
-	store := flag.String("store", "127.0.0.1:7401", "the cell's replicas, joined by commas")
+	store := flag.String("store", "local=127.0.0.1:7401", "the cell's name and replicas, as NAME=host:port,host:port")
 	tlsDir := flag.String("tls-dir", "", "a reader's certificates, unless the cell is on loopback")
 	follow := flag.Bool("follow", false, "go on as further windows are sealed")
 	flag.Parse()
-	if err := run(context.Background(), reader.Options{Replicas: strings.Split(*store, ","), TLSDir: *tlsDir}, *follow); err != nil {
+	cell, replicas, named := strings.Cut(*store, "=")
+	if !named {
+		log.Fatal("--store needs the cell's name: give NAME=", *store)
+	}
+	if err := run(context.Background(), reader.Options{Cell: cell, Replicas: strings.Split(replicas, ","), TLSDir: *tlsDir}, *follow); err != nil {
 		log.Fatal(err)
 	}
 }

@@ -24,12 +24,16 @@ import (
 func main() {
 	name := flag.String("host", "example", "this host's name")
 	dir := flag.String("dir", "usage", "the journal's directory")
-	store := flag.String("store", "127.0.0.1:7401", "the cell's replicas, separated by commas")
+	store := flag.String("store", "local=127.0.0.1:7401", "the cell's name and replicas, as NAME=host:port,host:port")
 	sandboxes := flag.String("runtime", "sandboxes", "the directory that stands in for a runtime")
 	lease := flag.Duration("lease", 30*time.Second, "the most that a customer overpays if this host is destroyed")
 	tlsDir := flag.String("tls-dir", "", "this host's certificates, for mutual TLS")
 	flag.Parse()
-	options := host.Options{Host: *name, Dir: *dir, Replicas: strings.Split(*store, ","), TLSDir: *tlsDir}
+	cell, replicas, named := strings.Cut(*store, "=")
+	if !named {
+		log.Fatal("--store needs the cell's name: give NAME=", *store)
+	}
+	options := host.Options{Host: *name, Dir: *dir, Cell: cell, Replicas: strings.Split(replicas, ","), TLSDir: *tlsDir}
 	if err := serve(context.Background(), options, runtime(*sandboxes), *lease); err != nil {
 		log.Fatal(err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/archive/bucket"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/e2e/celltest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
@@ -45,7 +46,7 @@ func TestAFullVolumeGivesUpItsExpiredLogAndCanStillBeRestored(t *testing.T) {
 	defer client.Close()
 	volume := &fillingVolume{Bucket: testkit.Must(bucket.Open(bucket.Options{URL: "file://" + t.TempDir()}))}
 	task := &checkpointTask{Archiver: New(Config{
-		Bucket: volume, Reader: client, Cell: cellclient.New(testkit.Must(link.New(link.Options{})), c.Addrs),
+		Bucket: volume, Reader: client, Cell: cellclient.New(testkit.Must(link.New(link.Options{})), roster.Target{Addrs: c.Addrs}),
 		Name: "archive", Retain: time.Hour, Log: slog.New(slog.DiscardHandler),
 	}, prometheus.NewRegistry())}
 	testkit.Check(t, task.begin(ctx))

@@ -22,6 +22,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/archive/bucket"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/e2e/celltest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
@@ -70,7 +71,7 @@ func newStepped(t *testing.T) *stepped {
 	s := &stepped{volume: &smallVolume{testkit.Must(bucket.Open(bucket.Options{URL: "file://" + dir})), math.MaxInt64}}
 	s.config = Config{
 		Bucket: s.volume, Reader: testkit.Must(reader.Open(reader.Options{Replicas: c.Addrs})),
-		Cell: cellclient.New(testkit.Must(link.New(link.Options{})), c.Addrs), Name: "archive", Log: slog.New(slog.DiscardHandler),
+		Cell: cellclient.New(testkit.Must(link.New(link.Options{})), roster.Target{Addrs: c.Addrs}), Name: "archive", Log: slog.New(slog.DiscardHandler),
 	}
 	s.journal = testkit.Must(host.Open(host.Options{Host: "h", Dir: t.TempDir(), Replicas: c.Addrs}))
 	t.Cleanup(func() { s.config.Reader.Close(); testkit.OK(s.journal.Close()) })

@@ -25,6 +25,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -35,8 +36,8 @@ const DefaultMemory = 2 << 30
 type Config struct {
 	Cells []*reader.Client
 	DB    string // a SQLite file or a postgres:// URL
-	// Stores has the replicas' addresses of each of Cells. It tells which cell a silent one may be.
-	Stores [][]string
+	// Stores has the name and addresses of each of Cells. It tells which cell a silent one may be.
+	Stores []roster.Target
 	// AddCells names those of Cells that the database is to bill, if it does not yet. DropCells names those
 	// that it is to stop billing, once their hosts have left and all of them is billed.
 	AddCells, DropCells []string

@@ -12,7 +12,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
-	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -88,10 +87,9 @@ func (b *biller) lacksOnlyDropped(pin billdb.Pin) (only bool, doubtful []string)
 
 // awaitCell returns the answer of the source with that number, from 0.
 func (b *biller) awaitCell(ctx context.Context, s source, i int) named {
-	var billed []uint64
-	for warnedAt := (time.Time{}); ; billed = b.billedCells(ctx) {
+	for warnedAt := (time.Time{}); ; {
 		attempt, cancel := context.WithTimeout(ctx, cellPatience)
-		status, err := s.Status(cellclient.Expecting(attempt, billed))
+		status, err := s.Status(attempt)
 		cancel()
 		if cell.CodeOf(err) != cell.Unavailable || ctx.Err() != nil {
 			return named{s, status, err, i}
@@ -101,17 +99,6 @@ func (b *biller) awaitCell(ctx context.Context, s source, i int) named {
 			b.Log.Warn("waiting for a cell", "store", i+1, "error", err)
 		}
 	}
-}
-
-// billedCells returns the ids of the database's cells, or none if it does not answer.
-func (b *biller) billedCells(ctx context.Context) (ids []uint64) {
-	ctx, cancel := context.WithTimeout(ctx, cellPatience)
-	defer cancel()
-	pin, _ := b.db.Pinned(ctx) // hear tells of a database that fails
-	for _, c := range pin.Cells {
-		ids = append(ids, c.ID)
-	}
-	return ids
 }
 
 // hear waits for every source that the database may need.

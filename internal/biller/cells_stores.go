@@ -32,7 +32,7 @@ func (b *biller) mayBeSilent(pin billdb.Pin, c billdb.Cell) bool {
 // silentAt counts the sources that have one of the addresses, and have not answered.
 func (b *biller) silentAt(addresses []string) (count int) {
 	for i, store := range b.Stores {
-		if overlap(store, addresses) && !slices.ContainsFunc(b.roll.heard, func(n named) bool { return n.index == i }) {
+		if overlap(store.Addrs, addresses) && !slices.ContainsFunc(b.roll.heard, func(n named) bool { return n.index == i }) {
 			count++
 		}
 	}
@@ -43,8 +43,8 @@ func (b *biller) silentAt(addresses []string) (count int) {
 func (b *biller) noteStores(ctx context.Context) error {
 	moved := map[uint64][]string{}
 	for _, n := range b.roll.heard {
-		if n.index < len(b.Stores) && !slices.Equal(b.Stores[n.index], b.pin.Stores[n.status.CellID]) {
-			moved[n.status.CellID] = b.Stores[n.index]
+		if n.index < len(b.Stores) && !slices.Equal(b.Stores[n.index].Addrs, b.pin.Stores[n.status.CellID]) {
+			moved[n.status.CellID] = b.Stores[n.index].Addrs
 		}
 	}
 	if len(moved) == 0 {

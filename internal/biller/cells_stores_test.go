@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -17,9 +18,9 @@ func TestBug2286OnlyADroppedCellsOwnAddressMayBeSilent(t *testing.T) {
 	for silent, goesOn := range map[string]bool{"dropped": true, "added": false} {
 		synctest.Test(t, func(t *testing.T) {
 			config, cells := tempDB(t), cellsOf(leaseInSecond(""), 1)
-			config.DropCells, config.Stores = []string{second}, [][]string{{"first"}, {"replica", "dropped"}}
+			config.DropCells, config.Stores = []string{second}, []roster.Target{{Addrs: []string{"first"}}, {Addrs: []string{"replica", "dropped"}}}
 			billWhile(t, config, []*fakeCell{stalledAt(cells[0], minute(2)), cells[1]}, hasDropped)
-			config.Stores[1] = []string{silent}
+			config.Stores[1].Addrs = []string{silent}
 			ctx, stop := context.WithTimeout(t.Context(), 2*cellPatience)
 			defer stop()
 			err := run(ctx, config, []source{cellsOf(leaseInSecond(""), 1)[0], late{}})
@@ -51,7 +52,7 @@ func TestBug2293ALostCellsAddressDoesNotPassForACellWithNone(t *testing.T) {
 	}
 	for silent, goesOn := range map[string]bool{"lost": true, "unknown": false} {
 		var b biller
-		b.LostCells, b.Stores = []string{"lost"}, [][]string{{"first"}, {silent}}
+		b.LostCells, b.Stores = []string{"lost"}, []roster.Target{{Addrs: []string{"first"}}, {Addrs: []string{silent}}}
 		b.roll = rollCall{answers: make(chan named, 2), heard: []named{{status: cell.Status{CellID: 1}}}}
 		if only, doubtful := b.lacksOnlyDropped(pin); (only && len(doubtful) == 0) != goesOn {
 			t.Errorf("with %q silent, it lacks only dropped cells: %v, and doubts %v", silent, only, doubtful)

@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -98,7 +99,7 @@ func TestBug2294ASilentStoreAtALostCellsAddressIsAwaited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h, config := twoTenants(6, []int{0}, []int{0}), tempDB(t)
 		cells := cellsOf(h, 1)
-		config.Stores = [][]string{{"first"}, {"reused"}}
+		config.Stores = []roster.Target{{Addrs: []string{"first"}}, {Addrs: []string{"reused"}}}
 		testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{stalledAt(cells[0], minute(1)), stalledAt(cells[1], minute(1))}, minute(1)))
 		losing := config
 		losing.LostCells, losing.Stores = []string{second}, config.Stores[:1]

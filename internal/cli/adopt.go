@@ -58,7 +58,7 @@ func (a *adoptCmd) Run(ctx context.Context, c *console) error {
 }
 
 func (a *adoptCmd) land(ctx context.Context, c *console) (status producer.Status, err error) {
-	cfg := producer.Config{Dir: a.From, Replicas: a.Store, WitnessDirs: disk.WitnessDirs(a.From, a.WitnessDir), Log: c.Log}
+	cfg := producer.Config{Dir: a.From, Cell: a.Store.Name, Replicas: a.Store.Addrs, WitnessDirs: disk.WitnessDirs(a.From, a.WitnessDir), Log: c.Log}
 	cfg.WitnessPlaces = producer.AdoptersPlaces(a.From, a.WitnessDir)
 	if cfg.Net, err = a.net(); err != nil {
 		return status, err
@@ -67,7 +67,7 @@ func (a *adoptCmd) land(ctx context.Context, c *console) (status producer.Status
 	defer giveUp(nil)
 	go func() {
 		// The shipper would try for ever, as an agent must while certificates are being replaced.
-		err := cellclient.New(cfg.Net, a.Store).Call(ctx, http.MethodGet, "/v1/status", nil, nil)
+		err := cellclient.New(cfg.Net, a.Store.Target).Call(ctx, http.MethodGet, "/v1/status", nil, nil)
 		if cell.CodeOf(err) == cell.Forbidden {
 			giveUp(err)
 		}

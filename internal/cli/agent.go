@@ -94,7 +94,7 @@ func (a *agentCmd) checkSecurity() error {
 		return a.joinConfig().Check()
 	}
 	ports := slices.DeleteFunc([]string{a.Listen, a.MetricsListen}, agent.IsPath)
-	if err := a.allow(append(ports, a.Store...)...); err != nil {
+	if err := a.allow(append(ports, a.Store.Addrs...)...); err != nil {
 		return err
 	}
 	return a.checkCertificate(a.certificateUse())
@@ -145,7 +145,7 @@ func (a *agentCmd) config(c *console) agent.Config {
 	}
 	return agent.Config{
 		Options: host.Options{
-			Host: a.Host, Dir: a.Dir, Replicas: a.Store, Grace: exact(a.Grace), MaxSkew: a.MaxSkew, Keep: exact(a.Keep),
+			Host: a.Host, Dir: a.Dir, Cell: a.Store.Name, Replicas: a.Store.Addrs, Grace: exact(a.Grace), MaxSkew: a.MaxSkew, Keep: exact(a.Keep),
 			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, LocalIDs: a.LocalIDs, Rejoin: a.Rejoin || a.RetireOnExit != stay,
 			WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
 			Grants: a.Grants, GrantIdle: a.GrantIdle, AllowVolatile: a.AllowVolatile,

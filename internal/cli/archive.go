@@ -15,7 +15,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/archive/bucket"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
-	"github.com/larchpoint/plimsoll/reader"
 )
 
 // s3Flags go with an archive's URL.
@@ -101,14 +100,14 @@ func (cmd *archiveCmd) Run(ctx context.Context, c *console) error {
 	if err != nil {
 		return err
 	}
-	client, err := reader.Open(reader.Options{Replicas: cmd.Store, TLSDir: cmd.TLSDir, Insecure: cmd.Insecure})
+	client, err := cmd.openReader(cmd.Store.Target)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	registry := prometheus.NewRegistry()
 	archiver := archive.New(archive.Config{
-		Bucket: b, Reader: client, Cell: cellclient.New(network, cmd.Store),
+		Bucket: b, Reader: client, Cell: cellclient.New(network, cmd.Store.Target),
 		Name: cmp.Or(cmd.Name, certified, "archive"), Every: cmd.Every, Retain: cmd.Retain, Log: c.Log,
 	}, registry)
 	return cmd.serveBeside(ctx, cmd.netFlags, registry, archiver.Ready, archiver.Run)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -16,7 +17,7 @@ const patience = 15 * time.Second
 
 type cellInitCmd struct {
 	storeFlags
-	Name    string        `required:"" help:"The cell's name."`
+	Name    string        `help:"The cell's name, if --store has none. Give each cell its own."`
 	Window  time.Duration `default:"1h" help:"The billing window: a whole number of seconds that divides a day."`
 	Timeout time.Duration `default:"30s" help:"How long to wait for the replicas."`
 }
@@ -26,7 +27,13 @@ func checkCell(name string, window time.Duration, replicas int) error {
 }
 
 func (cmd *cellInitCmd) checkFlags() error {
-	if err := checkCell(cmd.Name, cmd.Window, len(cmd.Store)); err != nil {
+	switch cmd.Name = cmp.Or(cmd.Name, cmd.Store.Name); {
+	case cmd.Name == "":
+		return usagef("the cell needs a name: give --store NAME=%v", cmd.Store)
+	case cmd.Store.Name != "" && cmd.Store.Name != cmd.Name:
+		return usagef("--name is %q, and --store names %q", cmd.Name, cmd.Store.Name)
+	}
+	if err := checkCell(cmd.Name, cmd.Window, len(cmd.Store.Addrs)); err != nil {
 		return err
 	}
 	return checkPositive("--timeout", cmd.Timeout)
@@ -39,12 +46,12 @@ func (cmd *cellInitCmd) found(ctx context.Context, c *console, approve replica.A
 	if err != nil {
 		return err
 	}
-	ctx, done := c.patiently(ctx, cmd.Timeout, cmd.Store...)
-	err = replica.FoundIf(ctx, network, cmd.Store, cmd.Name, cmd.Window, approve)
+	ctx, done := c.patiently(ctx, cmd.Timeout, cmd.Store.Addrs...)
+	err = replica.FoundIf(ctx, network, cmd.Store.Addrs, cmd.Name, cmd.Window, approve)
 	if done(); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(c.Out, "Cell %s is serving. Replicas: %d. Window: %v.\n", cmd.Name, len(cmd.Store), cmd.Window)
+	_, err = fmt.Fprintf(c.Out, "Cell %s is serving. Replicas: %d. Window: %v.\n", cmd.Name, len(cmd.Store.Addrs), cmd.Window)
 	return err
 }
 
@@ -57,7 +64,7 @@ type replicaFlags struct {
 func (f *replicaFlags) checkFlags() error { return checkHostPort("--replica", f.Replica) }
 
 func (f *replicaFlags) checkConfig() error {
-	return f.allow(append([]string{f.Replica}, f.Store...)...)
+	return f.allow(append([]string{f.Replica}, f.Store.Addrs...)...)
 }
 
 // ask calls the named replica itself.

@@ -134,7 +134,7 @@ func flagValue(flag *kong.Flag, node yaml.Node) (any, error) {
 	if node.Kind != yaml.ScalarNode && node.Decode(&items) != nil || node.ShortTag() == "!!null" || len(items) == 0 || slices.Contains(items, "") {
 		return nil, fmt.Errorf("line %d of the config file needs a value or a list of values", node.Line)
 	}
-	if len(items) > 1 && flag.Target.Kind() != reflect.Slice {
+	if len(items) > 1 && flag.Target.Kind() != reflect.Slice && flag.Name != "store" {
 		return nil, fmt.Errorf("line %d of the config file lists %d values, and this flag takes one", node.Line, len(items))
 	}
 	if flag.IsSlice() && flag.Tag.Sep == -1 {

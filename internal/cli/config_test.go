@@ -14,10 +14,10 @@ import (
 
 // settingsCmd prints the flags that it was given.
 type settingsCmd struct {
-	Host     string   `required:""`
-	Cells    []addrs  `sep:"none"`
-	Store    addrs    `default:"a:1"`
-	Budget   byteSize `name:"max-bytes"`
+	Host     string       `required:""`
+	Cells    []cellTarget `sep:"none"`
+	Store    cellTarget   `default:"a:1"`
+	Budget   byteSize     `name:"max-bytes"`
 	Rejoin   bool
 	netFlags `json:"-"`
 }
@@ -30,9 +30,9 @@ func TestFlagsComeFromLineVariableAndFile(t *testing.T) {
 		status               int
 		want                 string
 	}{
-		{file: "host: 007\nmax_bytes: 1KiB\nrejoin: true", want: `{"Host":"007","Cells":null,"Store":["a:1"],"Budget":1024,"Rejoin":true}`},
-		{file: "\ufeffhost: f\r\nstore: [b:2, c:3]\r\ncells:\r\n- a:1, b:2\r\n- c:3\r\n", want: `"Cells":[["a:1","b:2"],["c:3"]],"Store":["b:2","c:3"]`},
-		{file: "host: f\ncells: a:1,b:2", want: `"Cells":[["a:1","b:2"]]`},
+		{file: "host: 007\nmax_bytes: 1KiB\nrejoin: true", want: `{"Host":"007","Cells":null,"Store":"a:1","Budget":1024,"Rejoin":true}`},
+		{file: "\ufeffhost: f\r\nstore: [b:2, c:3]\r\ncells:\r\n- a:1, b:2\r\n- c:3\r\n", want: `"Cells":["a:1,b:2","c:3"],"Store":"b:2,c:3"`},
+		{file: "host: f\ncells: a:1,b:2", want: `"Cells":["a:1,b:2"]`},
 		{file: "host: f", variable: "v", want: `"Host":"v"`},
 		{file: "host: f", variable: "v", args: "--host l", want: `"Host":"l"`},
 		{file: "# nothing", args: "--host l --check-config", want: "valid"},
@@ -162,3 +162,5 @@ func TestAWaitForADeadReplicaIsExplained(t *testing.T) {
 func TestJournalLandedIsNoCommand(t *testing.T) {
 	expect(t, 2, "landed", "journal landed --dir nowhere --through 7")
 }
+
+func (t cellTarget) MarshalText() ([]byte, error) { return []byte(t.String()), nil }

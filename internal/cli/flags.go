@@ -17,6 +17,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
+	"github.com/larchpoint/plimsoll/reader"
 )
 
 // netFlags say how connections are secured.
@@ -61,13 +63,13 @@ func (f *netFlags) checkConfig() error { return f.allow() }
 
 // storeFlags name one cell.
 type storeFlags struct {
-	Store addrs `required:"" help:"The cell's replicas, as host:port, separated by commas." placeholder:"ADDRS"`
+	Store cellTarget `required:"" help:"The cell's name and replicas, as NAME=host:port,host:port. A new journal needs the name. With none, a command takes the cell of most of the addresses." placeholder:"NAME=ADDRS"`
 	netFlags
 
 	cell *cellclient.Client // made by the first call
 }
 
-func (f *storeFlags) checkConfig() error { return f.allow(f.Store...) }
+func (f *storeFlags) checkConfig() error { return f.allow(f.Store.Addrs...) }
 
 // call asks any replica of the cell.
 func (f *storeFlags) call(ctx context.Context, c *console, method, path string, in, out any) error {
@@ -76,9 +78,9 @@ func (f *storeFlags) call(ctx context.Context, c *console, method, path string, 
 		if err != nil {
 			return err
 		}
-		f.cell = cellclient.New(network, f.Store)
+		f.cell = cellclient.New(network, f.Store.Target)
 	}
-	ctx, done := c.patiently(ctx, patience, f.Store...)
+	ctx, done := c.patiently(ctx, patience, f.Store.Addrs...)
 	defer done()
 	return f.cell.Call(ctx, method, path, in, out)
 }
@@ -93,26 +95,35 @@ type reportFlags struct {
 	JSON bool `name:"json" help:"Print JSON."`
 }
 
-// addrs is the replicas of one cell.
-type addrs []string
+// cellTarget is one cell.
+type cellTarget struct{ roster.Target }
 
-// UnmarshalText reads a comma-separated list of host:port.
-func (a *addrs) UnmarshalText(text []byte) error {
-	if len(*a) > 0 {
+// UnmarshalText reads an optional NAME=, and a comma-separated list of host:port.
+func (t *cellTarget) UnmarshalText(text []byte) error {
+	if len(t.Addrs) > 0 {
 		return errors.New("it is given twice, and this command takes one cell, with commas between its replicas")
 	}
-	for _, addr := range strings.Fields(strings.ReplaceAll(string(text), ",", " ")) {
+	name, addrs := roster.CutName(string(text))
+	if t.Name = name; name == "" && addrs != string(text) {
+		return fmt.Errorf("%q has no name before its =", text)
+	}
+	for _, addr := range strings.Fields(strings.ReplaceAll(addrs, ",", " ")) {
 		if !isHostPort(addr) {
 			return fmt.Errorf("%q is not host:port", addr)
 		}
-		if !slices.Contains(*a, addr) {
-			*a = append(*a, addr)
+		if !slices.Contains(t.Addrs, addr) {
+			t.Addrs = append(t.Addrs, addr)
 		}
 	}
-	if len(*a) == 0 {
+	if len(t.Addrs) == 0 {
 		return fmt.Errorf("%q names no replica: give host:port", text)
 	}
 	return nil
+}
+
+// openReader returns a client of a cell.
+func (f *netFlags) openReader(target roster.Target) (*reader.Client, error) {
+	return reader.Open(reader.Options{Cell: target.Name, Replicas: target.Addrs, TLSDir: f.TLSDir, Insecure: f.Insecure})
 }
 
 func isHostPort(addr string) bool {
@@ -120,7 +131,7 @@ func isHostPort(addr string) bool {
 	if err == nil {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
-	return err == nil && !strings.ContainsAny(addr, "/, ")
+	return err == nil && !strings.ContainsAny(addr, "/, =")
 }
 
 // checkHostPort passes a flag that was not given.

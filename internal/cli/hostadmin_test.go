@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/feed/feedtest"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -21,7 +22,7 @@ func TestAnAdoptionWaitsForTheHostsAgentToReconnect(t *testing.T) {
 		next := cell.Host{Producer: event.Producer{Host: "h", Epoch: 2}, State: cell.StateLive, Connected: asked.Add(1) > 1}
 		httpapi.Reply(w, cell.HostPage{Hosts: []cell.Host{next}})
 	})
-	admin := hostAdmin{&storeFlags{Store: addrs{r.Addr}}, &console{Err: io.Discard}, "h"}
+	admin := hostAdmin{&storeFlags{Store: cellTarget{roster.Target{Addrs: []string{r.Addr}}}}, &console{Err: io.Discard}, "h"}
 	testkit.Check(t, admin.checkOthers(t.Context(), event.Producer{Host: "h", Epoch: 1}, true))
 }
 

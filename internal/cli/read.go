@@ -45,12 +45,12 @@ func (r *readCmd) Run(ctx context.Context, c *console) error {
 	if err != nil {
 		return err
 	}
-	client, err := reader.Open(reader.Options{Replicas: r.Store, TLSDir: r.TLSDir, Insecure: r.Insecure})
+	client, err := r.openReader(r.Store.Target)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	asking, done := c.patiently(ctx, r.Timeout, r.Store...)
+	asking, done := c.patiently(ctx, r.Timeout, r.Store.Addrs...)
 	status, err := client.Status(asking)
 	if done(); err != nil {
 		return err

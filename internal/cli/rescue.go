@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -53,7 +52,7 @@ func (cmd *rescueCmd) checkConfig() error {
 	if _, err := exec.LookPath(cmd.Program); err != nil {
 		return fmt.Errorf("--run takes one program, with no arguments: %w", err)
 	}
-	if err := cmd.allow(slices.Concat(cmd.cells()...)...); err != nil {
+	if err := cmd.allow(cmd.addrs()...); err != nil {
 		return err
 	}
 	if err := cmd.checkCertificate(link.Use{Roles: []link.Role{link.Operator}}); err != nil {

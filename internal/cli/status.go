@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -29,20 +28,20 @@ type statusReport survey.Cell
 
 func (s *statusCmd) checkFlags() error { return checkPositive("--timeout", s.Timeout) }
 
-func (s *statusCmd) checkConfig() error { return s.allow(slices.Concat(s.cells()...)...) }
+func (s *statusCmd) checkConfig() error { return s.allow(s.addrs()...) }
 
 func (s *statusCmd) Run(ctx context.Context, c *console) error {
 	network, err := s.net()
 	if err != nil {
 		return err
 	}
-	cells := joinReplicas(ctx, network, s.cells())
+	cells := s.joinReplicas(ctx, network)
 	if len(cells) > 1 {
 		return s.reportFleet(ctx, c, network, cells)
 	}
 	client := cellclient.New(network, cells[0])
-	report := survey.Cell{Store: cells[0]}
-	asking, done := c.patiently(ctx, s.Timeout, cells[0]...)
+	report := survey.Cell{Store: cells[0].Addrs}
+	asking, done := c.patiently(ctx, s.Timeout, cells[0].Addrs...)
 	failure := report.Ask(asking, client)
 	done()
 	if code := cell.CodeOf(failure); code == cell.Forbidden || code == cell.Conflict {

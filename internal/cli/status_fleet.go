@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/sys/survey"
 )
 
@@ -27,9 +28,9 @@ type cellAnswer struct {
 }
 
 // joinReplicas makes one cell of lone addresses that are all its replicas, as a list in a config file may be.
-func joinReplicas(ctx context.Context, network *link.Net, stores [][]string) [][]string {
-	addrs := slices.Concat(stores...)
-	if len(stores) == 1 || len(addrs) > len(stores) {
+func (f *fleetFlags) joinReplicas(ctx context.Context, network *link.Net) []roster.Target {
+	stores, addrs := f.cells(), f.addrs()
+	if len(stores) == 1 || len(addrs) > len(stores) || slices.ContainsFunc(stores[1:], func(t roster.Target) bool { return t.Name != "" }) {
 		return stores
 	}
 	ctx, cancel := context.WithTimeout(ctx, promptly)
@@ -46,11 +47,11 @@ func joinReplicas(ctx context.Context, network *link.Net, stores [][]string) [][
 			return stores
 		}
 	}
-	return [][]string{addrs}
+	return []roster.Target{{Name: stores[0].Name, Addrs: addrs}}
 }
 
 // reportFleet asks all the cells at once. As text, those that are slow follow the rest, and the fleet's watermark comes last.
-func (s *statusCmd) reportFleet(ctx context.Context, c *console, network *link.Net, stores [][]string) error {
+func (s *statusCmd) reportFleet(ctx context.Context, c *console, network *link.Net, stores []roster.Target) error {
 	answers := make(chan cellAnswer, len(stores))
 	for place, store := range stores {
 		go func() { answers <- cellAnswer{place, s.askCell(ctx, network, store)} }()
@@ -83,8 +84,8 @@ func (s *statusCmd) reportFleet(ctx context.Context, c *console, network *link.N
 	return cmp.Or(printTable(c.Out, func(table io.Writer) { printFleet(table, fleet) }), failure)
 }
 
-func (s *statusCmd) askCell(ctx context.Context, network *link.Net, store []string) survey.Cell {
-	client, report := cellclient.New(network, store), survey.Cell{Store: store}
+func (s *statusCmd) askCell(ctx context.Context, network *link.Net, store roster.Target) survey.Cell {
+	client, report := cellclient.New(network, store), survey.Cell{Store: store.Addrs}
 	asking, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	_ = report.Ask(asking, client) // it is in the report

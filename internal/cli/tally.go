@@ -23,7 +23,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/localuser"
-	"github.com/larchpoint/plimsoll/reader"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 )
 
 // dbFlags name a billing database.
@@ -40,32 +40,34 @@ func (f *dbFlags) checkDB(insecure bool) (err error) {
 	return usage(err)
 }
 
-// cellAddrs is one or more cells. Semicolons let a single variable name several.
-type cellAddrs []addrs
+// cellTargets is one or more cells. Semicolons let a single variable name several.
+type cellTargets []roster.Target
 
-// UnmarshalText reads lists of replicas, separated by semicolons.
-func (c *cellAddrs) UnmarshalText(text []byte) error {
+// UnmarshalText reads cells, separated by semicolons.
+func (c *cellTargets) UnmarshalText(text []byte) error {
 	for part := range bytes.SplitSeq(text, []byte(";")) {
-		var replicas addrs
-		if err := replicas.UnmarshalText(part); err != nil {
+		var one cellTarget
+		if err := one.UnmarshalText(bytes.TrimSpace(part)); err != nil {
 			return err
 		}
-		*c = append(*c, replicas)
+		*c = append(*c, one.Target)
 	}
 	return nil
 }
 
 // fleetFlags name one or more cells.
 type fleetFlags struct {
-	Store []cellAddrs `required:"" sep:"none" help:"One cell's replicas, separated by commas. Repeat it for each cell, or separate cells by semicolons." placeholder:"ADDRS"`
+	Store []cellTargets `required:"" sep:"none" help:"One cell's name and replicas, as NAME=host:port,host:port. Repeat it for each cell, or separate cells by semicolons." placeholder:"NAME=ADDRS"`
 }
 
-// cells returns each cell's replicas.
-func (f *fleetFlags) cells() (cells [][]string) {
-	for _, replicas := range slices.Concat(f.Store...) {
-		cells = append(cells, replicas)
+func (f *fleetFlags) cells() []roster.Target { return slices.Concat(f.Store...) }
+
+// addrs returns the replicas of all the cells.
+func (f *fleetFlags) addrs() (addrs []string) {
+	for _, target := range f.cells() {
+		addrs = append(addrs, target.Addrs...)
 	}
-	return cells
+	return addrs
 }
 
 type tallyCmd struct {
@@ -136,7 +138,7 @@ func (cmd *tallyCmd) checkConfig() error {
 	if _, err := os.ReadDir(cmd.ScratchDir); err != nil && cmd.ScratchDir != "" {
 		return fmt.Errorf("scratch directory: %w", err)
 	}
-	if err := cmd.allow(slices.Concat(cmd.cells()...)...); err != nil {
+	if err := cmd.allow(cmd.addrs()...); err != nil {
 		return err
 	}
 	if err := cmd.checkCertificate(link.Use{Roles: []link.Role{link.Reader, link.Operator}}); err != nil {
@@ -152,8 +154,8 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	config := biller.Config{DB: cmd.DB, From: cmd.From, ByTenant: cmd.ByTenant, Memory: int64(*cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
 	config.History, config.ResumeCells, config.Stores = cmd.History, cmd.ResumeCell, cmd.cells()
 	config.AddCells, config.DropCells, config.LostCells = cmd.AddCell, cmd.DropCell, cmd.LostCell
-	for _, replicas := range cmd.cells() {
-		client, err := reader.Open(reader.Options{Replicas: replicas, TLSDir: cmd.TLSDir, Insecure: cmd.Insecure})
+	for _, target := range cmd.cells() {
+		client, err := cmd.openReader(target)
 		if err != nil {
 			return err
 		}

@@ -26,8 +26,8 @@ const runningFor = 11 * time.Second
 // --db looks like. A new database beside one whose biller runs replaces nothing.
 func (cmd *tallyCmd) checkNewDB(ctx context.Context, network *link.Net, log *slog.Logger) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, replicas := range cmd.cells() {
-		client := cellclient.New(network, replicas)
+	for _, target := range cmd.cells() {
+		client := cellclient.New(network, target)
 		group.Go(func() error {
 			if err := checkNotDropped(ctx, client); err != nil {
 				return err

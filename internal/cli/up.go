@@ -70,7 +70,7 @@ func (cmd *upCmd) Run(ctx context.Context, c *console) error {
 	if err := os.MkdirAll(cmd.Dir, 0o700); err != nil {
 		return err
 	}
-	store, db := strings.Join([]string{addr(1), addr(2), addr(3)}, ","), filepath.Join(cmd.Dir, "bills.db")
+	store, db := "local="+strings.Join([]string{addr(1), addr(2), addr(3)}, ","), filepath.Join(cmd.Dir, "bills.db")
 	group := &processes{self: self, dir: cmd.Dir}
 	running, stop := context.WithCancelCause(ctx)
 	group.fail = stop
@@ -84,7 +84,7 @@ func (cmd *upCmd) Run(ctx context.Context, c *console) error {
 	defer cancel()
 	err = awaitOK(starting, "/healthz", addr(1), addr(2), addr(3))
 	if err == nil {
-		err = group.run(starting, "init", "cell", "init", "--store", store, "--name", "local", "--window", cmd.Window.String())
+		err = group.run(starting, "init", "cell", "init", "--store", store, "--window", cmd.Window.String())
 	}
 	if err == nil {
 		agent := []string{"agent", "--host", "local", "--dir", filepath.Join(cmd.Dir, "agent"), "--store", store, "--listen", addr(0), volatile}

@@ -34,7 +34,7 @@ func checkRange(from, to event.Time) error {
 }
 
 func (cmd *windowsCmd) Run(ctx context.Context, c *console) error {
-	client, err := reader.Open(reader.Options{Replicas: cmd.Store, TLSDir: cmd.TLSDir, Insecure: cmd.Insecure})
+	client, err := cmd.openReader(cmd.Store.Target)
 	if err != nil {
 		return err
 	}

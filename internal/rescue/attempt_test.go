@@ -22,6 +22,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/e2e/celltest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -29,7 +30,7 @@ import (
 func TestBug1191ARescueThatTakesEffectAsItsTimeRunsOutIsReportedAsDone(t *testing.T) {
 	testkit.Slow(t)
 	replica, network := feedtest.NewLog(1, 0).Serve(t, 1, link.Options{})[0], testkit.Must(link.New(link.Options{}))
-	dead := target{cell: &watchedCell{client: cellclient.New(network, []string{replica.Addr})}, Producer: event.Producer{Host: "dead", Epoch: 1}}
+	dead := target{cell: &watchedCell{client: cellclient.New(network, roster.Target{Addrs: []string{replica.Addr}})}, Producer: event.Producer{Host: "dead", Epoch: 1}}
 	var state atomic.Value
 	replica.Mux.HandleFunc("GET /v1/hosts", func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.Reply(w, cell.HostPage{Hosts: []cell.Host{{Producer: dead.Producer, State: state.Load().(cell.State)}}})
@@ -71,7 +72,7 @@ func TestBug2400AJournalThatNeverEnrolledMustBeTheOneThatTheCellHeardFrom(t *tes
 	testkit.Check(t, p.WaitEnrolled(ctx))
 	testkit.Check(t, p.Close())
 
-	dead := target{cell: &watchedCell{client: cellclient.New(network, c.Addrs)}, Producer: event.Producer{Host: "h", Epoch: 1}}
+	dead := target{cell: &watchedCell{client: cellclient.New(network, roster.Target{Addrs: c.Addrs})}, Producer: event.Producer{Host: "h", Epoch: 1}}
 	testkit.Check(t, dead.cell.identify(ctx))
 	listed := testkit.Must(dead.look(ctx))
 	testkit.Check(t, dead.checkJournal(listed, beforeTheReply))
@@ -92,7 +93,7 @@ func TestAJournalThatHasLostItsWitnessesIsRefusedWithACommandThatAdoptsIt(t *tes
 	testkit.Check(t, p.WaitEnrolled(ctx))
 	testkit.Check(t, p.Close())
 
-	dead := target{cell: &watchedCell{client: cellclient.New(network, c.Addrs)}, Producer: event.Producer{Host: "h", Epoch: 1}}
+	dead := target{cell: &watchedCell{client: cellclient.New(network, roster.Target{Addrs: c.Addrs})}, Producer: event.Producer{Host: "h", Epoch: 1}}
 	testkit.Check(t, dead.cell.identify(ctx))
 	r := New(Config{Net: network}, prometheus.NewRegistry())
 	got, err := r.adopt(ctx, dead, testkit.Must(dead.look(ctx)), answer{Dir: dir}, new(atomic.Bool))

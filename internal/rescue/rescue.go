@@ -27,6 +27,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 )
 
 // The cells are surveyed four times in Config.After, within these limits.
@@ -34,7 +35,7 @@ const leastPause, longestPause = 50 * time.Millisecond, time.Second
 
 // Config describes a rescuer. Only Clock has a default.
 type Config struct {
-	Cells       [][]string    // each cell's replicas
+	Cells       []roster.Target
 	After       time.Duration // how long a producer must be seen away
 	Program     string        // is given the cell, the host and the epoch
 	Timeout     time.Duration // of the program, then of the adoption, and then of the check on that
@@ -77,8 +78,8 @@ const (
 func New(cfg Config, registry prometheus.Registerer) *Rescuer {
 	cfg.Clock = cmp.Or[clock.Clock](cfg.Clock, clock.System{})
 	r := &Rescuer{cfg: cfg, metrics: newMetrics(registry), steps: steps{running: map[target]int{}}}
-	for _, replicas := range cfg.Cells {
-		r.cells = append(r.cells, &watchedCell{client: cellclient.New(cfg.Net, replicas)})
+	for _, target := range cfg.Cells {
+		r.cells = append(r.cells, &watchedCell{client: cellclient.New(cfg.Net, target)})
 	}
 	return r
 }

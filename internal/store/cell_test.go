@@ -21,6 +21,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/certs"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -50,7 +51,7 @@ func newCell(t *testing.T, replicas int, base store.Config) *testCell {
 		c.start(i)
 	}
 	network := c.net(link.Operator, "ops")
-	c.operator = cellclient.New(network, c.addrs)
+	c.operator = cellclient.New(network, roster.Target{Addrs: c.addrs})
 	c.check(replica.Found(testkit.Context(c), network, c.addrs, "test", time.Second))
 	return c
 }

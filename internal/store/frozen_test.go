@@ -24,6 +24,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/replica"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -43,7 +44,7 @@ func loneCell(t *testing.T, image string) *testCell {
 		return new(net.Dialer).DialContext(ctx, "tcp", listen)
 	}})
 	c.check(err)
-	c.operator = cellclient.New(network, c.addrs)
+	c.operator = cellclient.New(network, roster.Target{Addrs: c.addrs})
 	c.configs = []store.Config{{Dir: t.TempDir(), Listen: listen, Advertise: frozenAddr, MaxBytes: 256 << 10, Retain: 1e6 * time.Hour, Net: network}}
 	if image != "" {
 		c.check(os.CopyFS(c.configs[0].Dir, os.DirFS(image)))

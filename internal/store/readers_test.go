@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -71,7 +72,7 @@ func (c *testCell) wantReaders(want ...cell.Reader) {
 func TestADelayedRegistrationDoesNotUndoALaterOne(t *testing.T) {
 	c := newCell(t, 1, store.Config{})
 	network := c.net(link.Reader, "biller")
-	cut, client := cutLinkOf(network), cellclient.New(network, c.addrs)
+	cut, client := cutLinkOf(network), cellclient.New(network, roster.Target{Addrs: c.addrs})
 	register := func(at cell.Cursor) {
 		c.check(client.Call(testkit.Context(c), http.MethodPut, billerPath, cell.Reader{Cursor: at}, nil))
 	}

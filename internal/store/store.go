@@ -178,7 +178,6 @@ func open(cfg Config) (*server, error) {
 	s.core = intake.New(intake.Config{
 		Retain: cfg.Retain, RetainMin: cfg.RetainMin, Applied: s.applied, Announce: s.herald.Announce, Lapsed: cfg.Net.Lapsed, Crowded: s.canary.crowded,
 		Replicas: func() []string { return s.replica.Status().Replicas },
-		Removed:  func() []string { return s.replica.Status().Removed },
 	})
 	s.applied(0, nil)
 	s.replica, err = replica.Open(replica.Config{

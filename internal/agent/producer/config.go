@@ -25,6 +25,7 @@ const (
 type Config struct {
 	Host      string
 	Dir       string
+	Cell      string // as in host.Options
 	Replicas  []string
 	Grace     time.Duration // negative for none
 	MaxSkew   time.Duration

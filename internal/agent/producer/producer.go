@@ -131,8 +131,8 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	}
 	p.idle = newIdleConns(cfg.Net, p.idleOpened, p.leaderAnnounced, p.relayed)
 	p.shipper = shipper.New(j, shipper.Options{
-		Replicas: cfg.Replicas, Adopt: adopter, FenceReason: cfg.fenceReason, Rejoin: cfg.Rejoin, Jitter: rand.N[time.Duration], IdleTo: p.idle.has,
-		FenceAfter: cfg.FenceAfter,
+		Cell: cfg.Cell, Replicas: cfg.Replicas, Adopt: adopter, FenceReason: cfg.fenceReason, Rejoin: cfg.Rejoin,
+		Jitter: rand.N[time.Duration], IdleTo: p.idle.has, FenceAfter: cfg.FenceAfter,
 	})
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.close = sync.OnceValue(p.shutDown)

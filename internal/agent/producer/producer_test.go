@@ -22,6 +22,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/e2e/celltest"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -42,7 +43,7 @@ func startCell(t testing.TB) *testCell {
 	t.Cleanup(cancel)
 	c := &testCell{t: t, ctx: ctx, Cell: celltest.Start(celltest.Options{})}
 	t.Cleanup(c.Close)
-	c.client = cellclient.New(testkit.Must(link.New(link.Options{})), c.Addrs)
+	c.client = cellclient.New(testkit.Must(link.New(link.Options{})), roster.Target{Addrs: c.Addrs})
 	return c
 }
 

@@ -70,7 +70,7 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 	state := s.own.State()
 	hello := &wire.Hello{
 		Version: wire.ShipVersion, AgentVersion: agentVersion, CellId: s.roster.Cell(), Host: state.Host,
-		Ask:   s.asks(), // a journal enrols for good, so not at whichever address answers first
+		Ask:   s.Asks(), // a journal enrols for good, so not at whichever address answers first
 		Fence: s.opt.Adopt, FenceReason: s.opt.FenceReason, Ceiling: int64(s.own.Promised()), Epochs: s.epochs(),
 		Sealed: state.Seal != nil, Guesses: describeGuesses(s.unheard), CellLevel: wire.LevelField(s.own.Level()),
 	}

@@ -58,7 +58,7 @@ type reply struct {
 }
 
 func newRoute(opt Options, cell uint64) route {
-	r := route{roster: roster.New(opt.Replicas, cell), turns: roster.Turns{}, jitter: opt.Jitter, idleTo: opt.IdleTo, handshakes: map[string]time.Duration{}}
+	r := route{roster: roster.New(roster.Target{Name: opt.Cell, Addrs: opt.Replicas}, cell), turns: roster.Turns{}, jitter: opt.Jitter, idleTo: opt.IdleTo, handshakes: map[string]time.Duration{}}
 	if len(opt.Replicas) > 0 {
 		r.current = opt.Replicas[0]
 	}
@@ -95,17 +95,17 @@ func (r *route) slowness() time.Duration {
 // dialPatience grows in a crowded cell, where every replica is slow and moving on only adds handshakes.
 func (r *route) dialPatience() time.Duration { return DialPatience + 2*max(r.crowd(), r.slowness()) }
 
-// asks reports whether the addresses must first say which cell they belong to.
-func (r *route) asks() bool { return r.roster.Cell() == 0 && r.roster.Size() > 1 }
+// Asks reports whether the addresses must first say which cell they belong to.
+func (r *route) Asks() bool { return r.roster.AwaitsName() }
 
 // refusedBy notes who has refused. It returns an error if the refusal is not that of this host's cell.
 func (r *route) refusedBy(refusal *wire.Refusal) error {
-	r.reply = reply{came: true, asked: r.asks()}
-	err := r.roster.Heard(r.current, roster.AnswerOf(refusal.CellId, refusal.Replicas, refusal.Removed))
+	r.reply = reply{came: true, asked: r.Asks()}
+	err := r.roster.Heard(r.current, roster.Answer{Cell: refusal.CellId, Name: refusal.Cell, Members: refusal.Replicas})
 	switch {
 	case err == nil:
 		r.reply.leader = refusal.Leader
-	case errors.Is(err, roster.ErrAmbiguous) || r.roster.AllForeign():
+	case roster.Mistaken(err) || r.roster.AllForeign():
 		return fmt.Errorf("%w: %w; correct --store", ErrDenied, err)
 	}
 	return err

@@ -1,6 +1,7 @@
 package shipper
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -52,7 +53,7 @@ func seek(t *testing.T, s *Shipper, now clock.Now, leader string, answer func(ad
 }
 
 func notLeader(cell uint64, leader string, members ...string) *wire.Refusal {
-	return &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_NOT_LEADER, CellId: cell, Leader: leader, Replicas: members}
+	return &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_NOT_LEADER, CellId: cell, Cell: fmt.Sprint(cell), Leader: leader, Replicas: members}
 }
 
 func noJitter(time.Duration) time.Duration { return 0 }
@@ -78,7 +79,7 @@ func TestAHostPassesOverAMachineThatJoinedAnotherCell(t *testing.T) {
 	w, m := newWorld(t, 1)
 	east, fresh := m.j.State().CellID, w.add(memdisk.New(2))
 	for name, j := range map[string]*journal.Journal{"enrolled": m.j, "new": fresh.j} {
-		s := New(j, Options{Replicas: []string{"moved", "e2", "e3"}, Jitter: noJitter})
+		s := New(j, Options{Cell: fmt.Sprint(east), Replicas: []string{"moved", "e2", "e3"}, Jitter: noJitter})
 		took := seek(t, s, m.now(), "e4", func(addr string) *wire.Refusal {
 			if addr[0] == 'w' {
 				t.Errorf("the %s host went to %s", name, addr)

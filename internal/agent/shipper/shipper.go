@@ -34,6 +34,7 @@ var ErrReconnect = errors.New("a new handshake is needed")
 
 // Options describe a shipper.
 type Options struct {
+	Cell     string // the name of the cell in which a new journal enrols
 	Replicas []string
 	Adopt    bool // fence and seal the journal
 	// FenceReason goes into the notice of an adopter's fence.

@@ -18,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/sys/statuspage"
 	"github.com/larchpoint/plimsoll/internal/sys/survey"
 )
@@ -38,7 +39,7 @@ type Page struct {
 
 	monitor *monitor.Monitor
 	reader  string
-	stores  [][]string
+	stores  []roster.Target
 	added   []string
 	cells   []*latest[survey.Cell]
 	bills   latest[Bills]
@@ -77,7 +78,7 @@ type Bills struct {
 
 // New returns the page of some cells, which it asks until ctx ends. The reader is biller.Config.Name,
 // and added is its AddCells.
-func New(ctx context.Context, network *link.Net, stores [][]string, reader string, added []string, m *monitor.Monitor) *Page {
+func New(ctx context.Context, network *link.Net, stores []roster.Target, reader string, added []string, m *monitor.Monitor) *Page {
 	p := &Page{monitor: m, reader: reader, stores: stores, added: added}
 	for _, store := range stores {
 		p.cells = append(p.cells, p.watchCell(ctx, network, store))
@@ -104,12 +105,12 @@ func (p *Page) Mount(mux *http.ServeMux) {
 	}, link.Reader, link.Operator))
 }
 
-func (p *Page) watchCell(ctx context.Context, network *link.Net, store []string) *latest[survey.Cell] {
+func (p *Page) watchCell(ctx context.Context, network *link.Net, store roster.Target) *latest[survey.Cell] {
 	client := cellclient.New(network, store)
 	var last survey.Cell
 	watched := new(latest[survey.Cell])
 	watched.ask = func(answer func(survey.Cell)) {
-		report := survey.Cell{Cell: last.Cell, CellID: client.Cell(), Store: store}
+		report := survey.Cell{Cell: last.Cell, CellID: client.Cell(), Store: store.Addrs}
 		asking, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		failed := report.Ask(asking, client) != nil
@@ -175,7 +176,7 @@ func (p *Page) reply(ctx context.Context) Reply {
 		asking.Go(func() {
 			report, recent := p.cells[i].get(ctx)
 			if !recent {
-				report = survey.Cell{Cell: report.Cell, CellID: report.CellID, Store: p.stores[i], Error: "it has yet to answer"}
+				report = survey.Cell{Cell: report.Cell, CellID: report.CellID, Store: p.stores[i].Addrs, Error: "it has yet to answer"}
 			}
 			cells[i] = report
 		})

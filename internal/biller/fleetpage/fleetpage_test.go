@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/monitor"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/sys/survey"
 )
 
@@ -22,7 +23,7 @@ func TestASilentCellIsShownAsDroppedOnlyIfItCanBeNoOther(t *testing.T) {
 		"the dropped one has answered":      {[]uint64{1, 2, 0}, nil, 1},
 		"more are silent than were dropped": {[]uint64{1, 0, 0}, nil, 0},
 	} {
-		p := &Page{monitor: new(monitor.Monitor), added: c.added, stores: make([][]string, len(c.heard))}
+		p := &Page{monitor: new(monitor.Monitor), added: c.added, stores: make([]roster.Target, len(c.heard))}
 		p.monitor.Watermark(1)
 		p.bills.ask = func(answer func(Bills)) { answer(Bills{Pin: pin}) }
 		for _, id := range c.heard {

@@ -2416,7 +2416,7 @@ type Refusal struct {
 	Replicas      []string               `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	CellId        uint64                 `protobuf:"fixed64,20,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero from an empty replica. A host heeds only its own cell's refusals.
 	Findings      *Findings              `protobuf:"bytes,8,opt,name=findings,proto3" json:"findings,omitempty"`              // with REFUSAL_RENUMBER
-	Removed       []string               `protobuf:"bytes,21,rep,name=removed,proto3" json:"removed,omitempty"`               // the last addresses that an operator took out of the cell
+	Cell          string                 `protobuf:"bytes,22,opt,name=cell,proto3" json:"cell,omitempty"`                     // its name; release 0.5.0 leaves it out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2493,11 +2493,11 @@ func (x *Refusal) GetFindings() *Findings {
 	return nil
 }
 
-func (x *Refusal) GetRemoved() []string {
+func (x *Refusal) GetCell() string {
 	if x != nil {
-		return x.Removed
+		return x.Cell
 	}
-	return nil
+	return ""
 }
 
 var File_ship_proto protoreflect.FileDescriptor
@@ -2721,8 +2721,8 @@ const file_ship_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\tR\breplicas\x12\x17\n" +
 	"\acell_id\x18\x14 \x01(\x06R\x06cellId\x12.\n" +
-	"\bfindings\x18\b \x01(\v2\x12.plimsoll.FindingsR\bfindings\x12\x18\n" +
-	"\aremoved\x18\x15 \x03(\tR\aremovedJ\x04\b\x05\x10\b*\xbf\x01\n" +
+	"\bfindings\x18\b \x01(\v2\x12.plimsoll.FindingsR\bfindings\x12\x12\n" +
+	"\x04cell\x18\x16 \x01(\tR\x04cellJ\x04\b\x05\x10\bJ\x04\b\x15\x10\x16*\xbf\x01\n" +
 	"\aTrouble\x12\x10\n" +
 	"\fTROUBLE_NONE\x10\x00\x12\x10\n" +
 	"\fTROUBLE_HOLD\x10\x01\x12\x11\n" +

@@ -68,8 +68,6 @@ type Config struct {
 	MoreHosts int
 	// Replicas returns the addresses that hosts are told of.
 	Replicas func() []string
-	// Removed, if set, returns the cell's former addresses.
-	Removed func() []string
 	// Lapsed, if set, returns when a host's certificate expired, if it is being turned away for that.
 	Lapsed func(host string) (time.Time, bool)
 	// Announce, if set, is called with what to tell hosts when this replica begins to lead, and with nil when it stops.

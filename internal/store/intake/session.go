@@ -256,10 +256,7 @@ func (c *Core) Close(s *Session) {
 
 func (c *Core) refuse(s *Session, kind wire.RefusalKind, why error) {
 	if s.send != nil {
-		r := &wire.Refusal{Kind: kind, Message: why.Error(), Leader: c.leader, Replicas: c.cfg.Replicas(), CellId: c.id.Cell}
-		if c.cfg.Removed != nil {
-			r.Removed = c.cfg.Removed()
-		}
+		r := &wire.Refusal{Kind: kind, Message: why.Error(), Leader: c.leader, Replicas: c.cfg.Replicas(), CellId: c.id.Cell, Cell: c.id.Name}
 		c.noteRefusal(s.agentOf, r, s.pulse.HeardAt())
 		if kind == wire.RefusalKind_REFUSAL_RENUMBER {
 			r.Findings = s.seat.Findings

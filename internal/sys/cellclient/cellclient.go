@@ -3,7 +3,6 @@ package cellclient
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"net/http"
 	"net/url"
@@ -35,9 +34,9 @@ type Client struct {
 	preferred string // where the next call begins: usually the last to have answered
 }
 
-// New returns a client that starts from the given replicas.
-func New(net *link.Net, replicas []string) *Client {
-	return &Client{net: net, roster: roster.New(replicas, 0)}
+// New returns a client that starts from the target's addresses.
+func New(net *link.Net, target roster.Target) *Client {
+	return &Client{net: net, roster: roster.New(target, 0)}
 }
 
 // Call is link.Net.Call on any replica. It tries them in turn while they are unavailable, until
@@ -108,9 +107,6 @@ func (c *Client) try(ctx context.Context, addr, method, path string, in, out any
 }
 
 func (c *Client) send(ctx context.Context, addr, method, path string, in, out any) error {
-	if err := c.settle(); errors.Is(err, roster.ErrOutnumbered) {
-		return cell.Errorf(cell.Unavailable, "%v", err)
-	}
 	answer, err := c.net.CallCell(ctx, c.Cell(), addr, method, path, in, out)
 	if unusable := c.Heard(addr, answer); unusable != nil {
 		return cell.Errorf(cell.Unavailable, "%v", unusable)

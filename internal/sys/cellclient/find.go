@@ -2,7 +2,6 @@ package cellclient
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -69,26 +68,14 @@ func (c *Client) settle() error {
 	return c.roster.Settle()
 }
 
-type expectedKey struct{}
-
-// Expecting returns a context whose calls apply roster.Roster.Expect, also when they go through a reader.Client.
-func Expecting(ctx context.Context, cells []uint64) context.Context {
-	return context.WithValue(ctx, expectedKey{}, cells)
-}
-
-// Find asks the given addresses for their cell, unless that is settled. It fails, with
-// cell.Conflict, only if they belong to several. If none answers, the cell stays unsettled.
+// Find asks the given addresses for their cell, unless that is settled. It fails, with cell.Conflict, only if they
+// belong to several, or all to a cell of another name. If too few answer, the cell stays unsettled.
 func (c *Client) Find(ctx context.Context) error {
-	if cells, ok := ctx.Value(expectedKey{}).([]uint64); ok {
-		c.mu.Lock()
-		c.roster.Expect(cells)
-		c.mu.Unlock()
-	}
 	// The first answer earns the addresses that failed before it a second try.
 	if c.Cell() == 0 && c.survey(ctx) && c.Cell() == 0 {
 		c.survey(ctx)
 	}
-	if err := c.settle(); errors.Is(err, roster.ErrAmbiguous) {
+	if err := c.settle(); roster.Mistaken(err) {
 		return cell.Errorf(cell.Conflict, "%v", err)
 	}
 	return nil
@@ -128,5 +115,5 @@ func (c *Client) probe(ctx context.Context, addr string) (roster.Answer, error) 
 	if err := c.net.Call(ctx, addr, http.MethodGet, "/v1/status", nil, &status); err != nil {
 		return roster.Answer{}, err
 	}
-	return roster.AnswerOf(status.CellID, status.Replicas, status.Removed), nil
+	return roster.Answer{Cell: status.CellID, Name: status.Cell, Members: status.Replicas}, nil
 }

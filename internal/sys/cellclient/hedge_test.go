@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -30,7 +31,7 @@ func TestHedgePassesOverAReplicaThatDoesNotAnswer(t *testing.T) {
 		t.Cleanup(replica.Close)
 		addrs = append(addrs, replica.Listener.Addr().String())
 	}
-	reply, err := Hedge[string](testkit.Context(t), New(testkit.Must(link.New(link.Options{})), addrs), http.MethodGet, "/v1/query", nil)
+	reply, err := Hedge[string](testkit.Context(t), New(testkit.Must(link.New(link.Options{})), roster.Target{Addrs: addrs}), http.MethodGet, "/v1/query", nil)
 	if reply != "answer" || err != nil {
 		t.Fatalf("got %q, %v", reply, err)
 	}

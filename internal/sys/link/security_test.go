@@ -18,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -176,7 +177,7 @@ func TestOneReplicaWithABadCertificateDoesNotFailACall(t *testing.T) {
 		addrs = append(addrs, serve(t, issue(t, ca, t.TempDir(), link.Replica, "b"), whoMux()))
 	}
 	for role, want := range map[link.Role]cell.Code{link.Operator: "", link.Reader: cell.Forbidden} {
-		if err := cellclient.New(issue(t, ca, t.TempDir(), role, "x"), addrs).Call(t.Context(), "GET", "/who", nil, nil); cell.CodeOf(err) != want {
+		if err := cellclient.New(issue(t, ca, t.TempDir(), role, "x"), roster.Target{Addrs: addrs}).Call(t.Context(), "GET", "/who", nil, nil); cell.CodeOf(err) != want {
 			t.Errorf("%s: %v", role, err)
 		}
 	}

@@ -11,11 +11,11 @@ func FuzzMemory(f *testing.F) {
 	f.Fuzz(func(t *testing.T, addrs string, bit uint) {
 		given := []string{"e1", "nat"}
 		recall := func(memory []byte) *Roster {
-			r := New(given, east)
+			r := New(Target{Addrs: given}, east)
 			r.Recall(memory)
 			return r
 		}
-		r := recall(New(given, east).memoryOf(addrs))
+		r := recall(New(Target{Addrs: given}, east).memoryOf(addrs))
 		for _, addr := range r.learned {
 			if addr == "" || !slices.Contains(strings.Split(addrs, ","), addr) || len(r.learned) > maxLearned {
 				t.Fatalf("it has learnt %q", r.learned)

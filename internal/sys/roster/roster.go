@@ -2,7 +2,8 @@
 // Agents, readers and commands all use it. It holds no goroutine, clock or socket.
 //
 // An address says nothing certain about a cell, since machines move and lists are mistyped. So a
-// roster settles on one cell's id, for good, and takes replies and members from that cell alone.
+// client names its cell, or else needs a majority of its addresses. A roster then settles on that
+// cell's id, for good, and takes replies and members from that cell alone.
 package roster
 
 import (
@@ -20,28 +21,22 @@ var (
 	ErrForeign   = errors.New("belongs to another cell")
 	ErrUnsettled = errors.New("the other addresses have yet to say which cell they belong to")
 	ErrAmbiguous = errors.New("the addresses given for one cell belong to several")
-	// ErrOutnumbered says that the only cell in reach may have been given by mistake.
-	ErrOutnumbered = errors.New("most of the given addresses do not answer, and are unknown to the only cell that does")
+	ErrMisnamed  = errors.New("no address belongs to the cell")
+	ErrUnnamed   = errors.New("no cell is named, and most of the addresses have not answered for one")
 )
 
 // Answer is what a reply says of the replica that sent it.
 type Answer struct {
 	Cell    uint64   // zero if the replica belongs to none yet
+	Name    string   // the cell's; empty if the reply does not give it
 	Members []string // empty if the reply does not list them
-	Removed []string // the cell's former members, as far as the reply lists them
-	// Empty says that a replica did answer, and waits to be added to a cell.
-	Empty bool
 	// Current says that the replica is in touch with its cell, so that whoever it leaves out has left.
 	Current bool
 }
 
-// AnswerOf is the Answer of a status or a refusal.
-func AnswerOf(cell uint64, members, removed []string) Answer {
-	return Answer{Cell: cell, Members: members, Removed: removed, Empty: cell == 0 && len(members) == 0}
-}
-
 // Roster is one client's knowledge. It is not safe for concurrent use.
 type Roster struct {
+	name    string            // empty if the client gave none
 	cell    uint64            // zero until settled
 	given   []string          // never dropped: they may be the only way through a NAT
 	learned []string          // the oldest first
@@ -51,15 +46,12 @@ type Roster struct {
 	// Until settled: what each given address has answered, and which have failed to since the first answer.
 	votes  map[string]Answer
 	missed map[string]bool
-
-	growing  bool     // a given address is an empty replica, so the list may be ahead of the cell
-	expected []uint64 // the cells that the client has used before
 }
 
-// New returns a roster that starts from the given addresses. A zero cell is settled by their answers.
-func New(given []string, cell uint64) *Roster {
-	r := &Roster{cell: cell, foreign: map[string]uint64{}, votes: map[string]Answer{}, missed: map[string]bool{}}
-	for _, addr := range given {
+// New returns a roster that starts from the target's addresses. A zero cell is settled by their answers.
+func New(target Target, cell uint64) *Roster {
+	r := &Roster{name: target.Name, cell: cell, foreign: map[string]uint64{}, votes: map[string]Answer{}, missed: map[string]bool{}}
+	for _, addr := range target.Addrs {
 		if !slices.Contains(r.given, addr) {
 			r.given = append(r.given, addr)
 		}
@@ -70,6 +62,9 @@ func New(given []string, cell uint64) *Roster {
 // Cell returns the cell's id, which is zero until it is settled.
 func (r *Roster) Cell() uint64 { return r.cell }
 
+// AwaitsName reports whether the client has named a cell, and has yet to learn its id.
+func (r *Roster) AwaitsName() bool { return r.cell == 0 && r.name != "" }
+
 // Addrs returns every address to try, the given ones first. A foreign one stays, as it may move back.
 func (r *Roster) Addrs() []string { return slices.Concat(r.given, r.learned) }
 
@@ -79,15 +74,19 @@ func (r *Roster) Size() int { return max(len(r.given), len(r.learned), len(r.mem
 // Heard takes an answer from addr. It returns nil if the reply may be used.
 func (r *Roster) Heard(addr string, answer Answer) error {
 	if answer.Cell == 0 {
-		r.growing = r.growing || answer.Empty
 		r.Missed(addr)
 		return nil
+	}
+	if r.AwaitsName() && answer.Name == "" {
+		return r.Settle()
 	}
 	if r.cell == 0 {
 		if len(r.votes) == 0 {
 			clear(r.missed) // whatever kept the client from every address may be over
 		}
-		r.votes[addr] = answer
+		if earlier := r.votes[addr]; answer.Name != "" || answer.Cell != earlier.Cell { // or it only says less
+			r.votes[addr] = answer
+		}
 		if err := r.Settle(); err != nil {
 			return err
 		}
@@ -107,9 +106,6 @@ func (r *Roster) Joined(cell uint64, members []string) {
 	r.learn(Answer{Members: members, Current: true})
 }
 
-// Expect names cells that the client has used before. If only one of those answers, it is no stray.
-func (r *Roster) Expect(cells []uint64) { r.expected = cells }
-
 // Missed notes that addr did not say which cell it belongs to.
 func (r *Roster) Missed(addr string) {
 	if r.cell == 0 {
@@ -118,69 +114,55 @@ func (r *Roster) Missed(addr string) {
 	}
 }
 
-// Settle returns nil once the cell is known. That is the cell of most of the given addresses or,
-// when they have all been tried, the only one that answered, unless that looks like a stray.
+// Settle returns nil once the cell is known. That is the cell of most of the given addresses, unless it has the wrong
+// name. Once all have been tried, one address is enough for a named cell, if no other cell answers to that name.
 func (r *Roster) Settle() error {
 	if r.cell != 0 {
 		return nil
 	}
-	shares, pending := map[uint64]int{}, false
-	var last uint64
+	shares, pending, misnamed := map[uint64]int{}, false, 0
+	var last Answer
 	for _, addr := range r.given {
-		id := r.cellAt(addr)
-		if id == 0 {
+		switch vote := r.voteOf(addr); {
+		case vote.Cell == 0:
 			pending = pending || !r.missed[addr]
-			continue
-		}
-		shares[id]++
-		last = id
-		if 2*shares[id] > len(r.given) {
-			r.settleOn(id)
-			return nil
+		case r.name != "" && vote.Name != r.name:
+			misnamed++
+		default:
+			last = vote
+			if shares[vote.Cell]++; 2*shares[vote.Cell] > len(r.given) {
+				r.settleOn(vote.Cell)
+				return nil
+			}
 		}
 	}
 	switch {
+	case misnamed == len(r.given):
+		return fmt.Errorf("%w %q: %s", ErrMisnamed, r.name, r.places())
+	case len(shares) == 0 && misnamed > 0:
+		return fmt.Errorf("cell %q has not answered, and %s: %w", r.name, r.places(), ErrUnsettled)
 	case pending || len(shares) == 0:
 		return ErrUnsettled
 	case len(shares) > 1:
-		return r.ambiguity()
+		return fmt.Errorf("%w: %s", ErrAmbiguous, r.places())
+	case r.name == "":
+		return fmt.Errorf("%w: %s; if you mean that cell, give --store %v", ErrUnnamed, r.places(), Target{last.Name, r.given})
 	}
-	if err := r.checkOutnumbered(); err != nil && !r.growing && !slices.Contains(r.expected, last) {
-		return err
-	}
-	r.settleOn(last)
+	r.settleOn(last.Cell)
 	return nil
 }
 
-// checkOutnumbered tells a stray whose fellows in the list are down from a survivor whose fellows have been replaced.
-// It cannot if the client knows the cell by other addresses than the cell's own.
-func (r *Roster) checkOutnumbered() error {
-	unknown := slices.DeleteFunc(slices.Clone(r.given), func(addr string) bool { return r.cellAt(addr) != 0 })
-	var members []string
-	for _, addr := range r.given {
-		vote := r.votes[addr]
-		unknown = slices.DeleteFunc(unknown, func(other string) bool { return slices.Contains(vote.Removed, other) })
-		if slices.Contains(vote.Members, addr) {
-			members = vote.Members
-		}
-	}
-	if members == nil || 2*len(unknown) <= len(r.given) {
-		return nil
-	}
-	return fmt.Errorf("%w: start %s, or if you mean that cell, give %s", ErrOutnumbered, strings.Join(unknown, " and "), strings.Join(members, ","))
-}
-
-// cellAt returns the cell that addr has answered for, or else that of a member which lists it.
-func (r *Roster) cellAt(addr string) uint64 {
+// voteOf returns the answer of addr, or else that of a member which lists it.
+func (r *Roster) voteOf(addr string) Answer {
 	if own, ok := r.votes[addr]; ok {
-		return own.Cell
+		return own
 	}
 	for _, other := range r.given {
 		if vote := r.votes[other]; slices.Contains(vote.Members, other) && slices.Contains(vote.Members, addr) {
-			return vote.Cell
+			return vote
 		}
 	}
-	return 0
+	return Answer{}
 }
 
 func (r *Roster) settleOn(cell uint64) {
@@ -193,15 +175,19 @@ func (r *Roster) settleOn(cell uint64) {
 	r.votes, r.missed = nil, nil
 }
 
-func (r *Roster) ambiguity() error {
+// places says which cell each address is in, as far as that is known.
+func (r *Roster) places() string {
 	var places []string
 	for _, addr := range r.given {
-		if id := r.cellAt(addr); id != 0 {
-			places = append(places, fmt.Sprintf("%s is in the cell with id %d", addr, id))
+		if vote := r.voteOf(addr); vote.Cell != 0 {
+			places = append(places, fmt.Sprintf("%s is in cell %q, with id %d", addr, vote.Name, vote.Cell))
 		}
 	}
-	return fmt.Errorf("%w: %s", ErrAmbiguous, strings.Join(places, ", "))
+	return strings.Join(places, "; ")
 }
+
+// Mistaken reports whether an error of Settle lasts until the target is corrected.
+func Mistaken(err error) bool { return errors.Is(err, ErrAmbiguous) || errors.Is(err, ErrMisnamed) }
 
 func (r *Roster) learn(answer Answer) {
 	if answer.Current && len(answer.Members) > 0 {

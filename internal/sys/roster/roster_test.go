@@ -6,100 +6,108 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-const east, west = 1, 2
+const east, west, namesake = 1, 2, 3
 
-var members = map[uint64][]string{east: {"e1", "e2", "e3"}, west: {"w1", "w2", "w3"}}
+var (
+	members = map[uint64][]string{east: {"e1", "e2", "e3"}, west: {"w1", "w2", "w3"}, namesake: {"n1"}}
+	names   = map[uint64]string{east: "east", west: "west", namesake: "east"}
+)
+
+func target(name, addrs string) Target { return Target{name, strings.Fields(addrs)} }
 
 // ask tries an address. The first letter gives its cell; a capital is behind a NAT, and x and y are down.
-// The cells have removed x1 and x2.
 func ask(r *Roster, addr string) {
-	id := map[string]uint64{"e": east, "w": west}[strings.ToLower(addr[:1])]
-	_ = r.Heard(addr, Answer{Cell: id, Members: members[id], Removed: []string{"x1", "x2"}})
+	id := map[string]uint64{"e": east, "w": west, "n": namesake}[strings.ToLower(addr[:1])]
+	_ = r.Heard(addr, Answer{Cell: id, Name: names[id], Members: members[id]})
 }
 
-func TestTheCellDoesNotDependOnWhoAnswersFirst(t *testing.T) {
-	for given, want := range map[string]uint64{
-		"e1": east, "e1 e2 e3": east, "w1 e2 e3": east, "W1 E2 E3": east, "w1 e1 e2 e3": east, "x1 x2 e3": east,
-		"e1 w1": 0, "e1 e2 e3 w1 w2 w3": 0, "e1 w1 x1": 0,
-	} {
-		addrs := strings.Fields(given)
-		for first := range addrs {
-			r := New(addrs, 0)
-			for i := range 2 * len(addrs) {
-				ask(r, addrs[(first+i)%len(addrs)])
-			}
-			if err := r.Settle(); r.Cell() != want || (want == 0) != errors.Is(err, ErrAmbiguous) {
-				t.Errorf("%s, from %s: cell %d, %v", given, addrs[first], r.Cell(), err)
-			}
-			if slices.Contains(r.learned, "w2") {
-				t.Errorf("%s: it knows %v", given, r.Addrs())
-			}
-		}
+// askAll tries each address twice, beginning with the first given.
+func askAll(r *Roster, first int) {
+	for i := range 2 * len(r.given) {
+		ask(r, r.given[(first+i)%len(r.given)])
 	}
 }
 
-// askWest tries each address twice. Only w, whose cell has removed some addresses, and the empty replicas n answer.
-func askWest(r *Roster, removed ...string) {
-	answers := map[byte]Answer{'w': AnswerOf(west, members[west], removed), 'n': AnswerOf(0, nil, nil)}
-	for _, addr := range slices.Repeat(r.Addrs(), 2) {
-		_ = r.Heard(addr, answers[strings.ToLower(addr)[0]])
+func TestTheCellDoesNotDependOnWhoAnswersFirst(t *testing.T) {
+	for _, c := range []struct {
+		name, given string
+		want        uint64
+		err         error
+	}{
+		{"", "e1", east, nil}, {"", "e1 e2 e3", east, nil}, {"", "w1 e2 e3", east, nil}, {"", "W1 E2 E3", east, nil}, {"", "w1 e1 e2 e3", east, nil},
+		{"", "e1 w1", 0, ErrAmbiguous}, {"", "e1 e2 e3 w1 w2 w3", 0, ErrAmbiguous}, {"", "e1 w1 x1", 0, ErrAmbiguous}, {"", "x1 x2 e3", 0, ErrUnnamed},
+		{"east", "e1 w1", east, nil}, {"east", "w1 w2 E3", east, nil}, {"east", "w1 w2", 0, ErrMisnamed}, {"east", "w1 w2 x1", 0, ErrUnsettled},
+		{"east", "n1 e2 e3", east, nil}, {"east", "n1 e2", 0, ErrAmbiguous},
+	} {
+		for first, addr := range strings.Fields(c.given) {
+			r := New(target(c.name, c.given), 0)
+			askAll(r, first)
+			if err := r.Settle(); r.Cell() != c.want || !errors.Is(err, c.err) {
+				t.Errorf("%s=%s, from %s: cell %d, %v", c.name, c.given, addr, r.Cell(), err)
+			}
+			if slices.Contains(r.learned, "w2") {
+				t.Errorf("%s=%s: it knows %v", c.name, c.given, r.Addrs())
+			}
+		}
 	}
 }
 
 func TestBug2428AStrayIsNotTakenForTheCellWhileThatIsDown(t *testing.T) {
-	for given, want := range map[string]uint64{"w1 y1 y2": 0, "w1 w2 y1 y2 y3": 0, "w1 x1 y1": west, "w1 y1": west, "W1 y1 y2": west} {
-		r := New(strings.Fields(given), 0)
-		askWest(r, "x1", "x2")
-		if err := r.Settle(); r.Cell() != want || (want == 0) != errors.Is(err, ErrOutnumbered) {
-			t.Errorf("%s: cell %d, %v", given, r.Cell(), err)
-		}
-		if want == 0 && (r.Heard("y1", Answer{Cell: east, Members: []string{"y1", "y2", "y3"}}) != nil || r.Cell() != east) {
-			t.Errorf("%s: it has cell %d, once its own is back", given, r.Cell())
-		}
-	}
-}
-
-func TestBug2428AStrayThatNothingGivesAway(t *testing.T) {
-	for _, given := range []string{"w1 y1", "W1 y1 y2", "w1 y1 n1"} {
-		t.Run(given, func(t *testing.T) {
-			r := New(strings.Fields(given), 0)
-			askWest(r)
-			testkit.KnownBug(t, 2428, r.Heard("y1", Answer{Cell: east, Members: []string{"y1", "y2", "y3"}}))
-		})
-	}
-}
-
-func TestBug2441ANewClientListsRemovedReplicasUnderOtherNames(t *testing.T) {
-	r := New([]string{"w1", "X1", "X2"}, 0)
-	askWest(r, "x1", "x2")
-	testkit.KnownBug(t, 2441, r.Settle())
-}
-
-func TestBug2441OnePresentMemberIsEnough(t *testing.T) {
-	for name, c := range map[string]struct {
-		given, removed string
-		expected, want uint64
-	}{
-		"removed under other names": {"w1 X1 X2", "x1 x2", west, west},
-		"too few were removed":      {"w1 y1 y2 y3 y4", "x1", 0, 0},
-		"growing":                   {"w1 n1 y1 y2 y3", "", 0, west},
-		"used before":               {"w1 y1 y2", "", west, west},
-		"another was used before":   {"w1 y1 y2", "", east, 0},
+	for name, lists := range map[string][]string{
+		"":     {"w1 y1 y2", "w1 w2 y1 y2 y3", "w1 x1 y1 y2 y3", "W1 y1 y2", "w1 y1"},
+		"east": {"w1 y1 y2", "w1 w2 y1 y2 y3", "w1 x1 y1", "W1 y1 y2", "w1 y1", "w1 w2 w3 y1"},
 	} {
-		r := New(strings.Fields(c.given), 0)
-		r.Expect([]uint64{c.expected})
-		if askWest(r, strings.Fields(c.removed)...); r.Cell() != c.want {
-			t.Errorf("%s: cell %d, %v", name, r.Cell(), r.Settle())
+		for _, given := range lists {
+			r := New(target(name, given), 0)
+			askAll(r, 0)
+			if err := r.Heard("w1", Answer{Cell: west, Members: members[west], Current: true}); err == nil || r.Cell() != 0 {
+				t.Errorf("%s=%s: it has cell %d, and the error %v", name, given, r.Cell(), err)
+			}
+			_ = r.Heard("y1", Answer{Cell: east, Name: "east", Members: []string{"y1", "y2", "y3"}})
+			if r.Cell() != east && !(name == "" && errors.Is(r.Settle(), ErrAmbiguous)) {
+				t.Errorf("%s=%s: it has cell %d, once its own is back", name, given, r.Cell())
+			}
 		}
 	}
+}
+
+func TestBug2441OnePresentMemberOfANamedCellIsEnough(t *testing.T) {
+	for _, given := range []string{"w1 X1 X2", "W1 y1 y2", "w1 y1 y2 y3 y4"} {
+		named, unnamed := New(target("west", given), 0), New(target("", given), 0)
+		askAll(named, 0)
+		askAll(unnamed, 0)
+		if named.Cell() != west {
+			t.Errorf("%s: %v", given, named.Settle())
+		}
+		if err, remedy := unnamed.Settle(), "--store west="+strings.ReplaceAll(given, " ", ","); err == nil || !strings.HasSuffix(err.Error(), remedy) {
+			t.Errorf("%s, with no name: %v", given, err)
+		}
+	}
+}
+
+func TestOneMemberSpeaksForThoseThatItLists(t *testing.T) {
+	r := New(target("", "e1 e2 e3"), 0)
+	if ask(r, "e2"); r.Cell() != east {
+		t.Error(r.Settle())
+	}
+}
+
+func FuzzAnyNameCanBeGiven(f *testing.F) {
+	for _, name := range []string{"eu-1", "a=b;c", "100%", "%3D", "two words", " padded "} {
+		f.Add(name)
+	}
+	f.Fuzz(func(t *testing.T, name string) {
+		text := Target{name, []string{"a:1"}}.String()
+		if got, addrs := CutName(text); got != name || addrs != "a:1" || strings.Contains(text, ";") {
+			t.Errorf("%q is written %q, and read as %q", name, text, got)
+		}
+	})
 }
 
 func TestAnOutageDoesNotHandTheChoiceToAStray(t *testing.T) {
-	r := New([]string{"w1", "e1", "e2"}, 0)
+	r := New(target("", "w1 e1 e2"), 0)
 	for _, addr := range r.Addrs() {
 		r.Missed(addr)
 	}
@@ -111,7 +119,7 @@ func TestAnOutageDoesNotHandTheChoiceToAStray(t *testing.T) {
 }
 
 func TestItFollowsAnyNumberOfReplacements(t *testing.T) {
-	r := New([]string{"e0"}, east)
+	r := New(target("", "e0"), east)
 	for i := range 3 * maxLearned {
 		present := []string{fmt.Sprint("e", i+1), fmt.Sprint("e", i+2)}
 		if err := r.Heard(present[0], Answer{Cell: east, Members: present, Current: true}); err != nil || !slices.Equal(r.Addrs()[1:], present) {
@@ -127,13 +135,13 @@ func TestItFollowsAnyNumberOfReplacements(t *testing.T) {
 
 func TestAMemoryServesOnlyTheClientThatMadeIt(t *testing.T) {
 	const frozen = "plimsoll replicas 1\ncell 1 given e1\ne2,e3\n7e10562f\n"
-	r := New([]string{"e1"}, 0)
+	r := New(target("", "e1"), 0)
 	ask(r, "e1")
 	if string(r.Memory()) != frozen {
 		t.Fatalf("%q", r.Memory())
 	}
 	recalled := func(given string, cell uint64, memory string) int {
-		r := New([]string{given}, cell)
+		r := New(target("", given), cell)
 		r.Recall([]byte(memory))
 		return len(r.Addrs()) - 1
 	}

@@ -102,7 +102,9 @@ func (h *host) open() error {
 	for _, i := range h.rand.Perm(len(h.replicas)) {
 		addrs = append(addrs, prefix+h.replicas[i].name)
 	}
-	h.agent = &agent{idleConns: map[string]*conn{}, given: addrs, journal: j, shipper: shipper.New(j, shipper.Options{Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, FenceAfter: fenceAfter, Jitter: h.upTo, IdleTo: h.hasIdle})}
+	h.agent = &agent{idleConns: map[string]*conn{}, given: addrs, journal: j, shipper: shipper.New(j, shipper.Options{
+		Cell: cellName, Replicas: addrs, Adopt: h.adopt, Rejoin: h.rejoin, FenceAfter: fenceAfter, Jitter: h.upTo, IdleTo: h.hasIdle,
+	})}
 	h.openedAt = h.clock().Boot
 	h.checkSandboxes()
 	p.settle = h.work

@@ -62,8 +62,7 @@ func (r *replica) open() (err error) {
 	r.level, r.announcement = r.chooseLevel(), nil
 	r.intake = intake.New(intake.Config{
 		Retain: r.plan.retain, Reserve: storeReserve, Replicas: func() []string { return r.core.View().Status.Replicas },
-		Removed: func() []string { return r.core.View().Status.Removed },
-		Credit:  r.paths.credit, AlwaysFanOut: r.paths.fanOut, MoreHosts: r.paths.moreHosts, Announce: r.announce,
+		Credit: r.paths.credit, AlwaysFanOut: r.paths.fanOut, MoreHosts: r.paths.moreHosts, Announce: r.announce,
 	})
 	cfg := consensus.Config{
 		Dir: storeDir, Addr: r.name, BootID: r.bootID, MaxBytes: r.plan.storeBytes, FS: mounts{r.disk, r.tmpfs},

@@ -47,7 +47,7 @@ func (w *world) found() {
 		w.install(w.addReplica())
 	}
 	w.runFor(30 * ms)
-	founding := consensus.Founding{Name: "east", Window: window}
+	founding := consensus.Founding{Name: cellName, Window: window}
 	for _, r := range w.replicas {
 		founding.Members = append(founding.Members, r.core.Member())
 	}
@@ -294,3 +294,5 @@ func (w *world) lackOfLosses(goal event.Time) string {
 	}
 	return ""
 }
+
+const cellName = "east"

@@ -163,7 +163,7 @@ func (b *bills) billAgain(ctx context.Context, db string) error {
 	defer stop()
 	args := []string{"tally", "--db", db, "--new-db", "--allow-volatile", "--memory", fmt.Sprint(b.Workload.BillerGiB, "GiB"), b.securityFlag(operator)}
 	for _, cell := range b.Workload.CellsOf(b.biller.spec.Biller) {
-		args = append(args, "--store", strings.Join(b.layout.cells[cell], ","))
+		args = append(args, "--store", actor.Target(b.layout.cells, cell).String())
 	}
 	cmd := proc.Command(running, b.Binary, args...)
 	if err := cmd.Start(); err != nil {

@@ -57,7 +57,7 @@ func (s *strike) rescue(ctx context.Context, victims []*process) error {
 	for _, p := range victims {
 		for _, h := range s.hostsHit(p) {
 			if dead[h.Cell] == nil {
-				config.Cells = append(config.Cells, s.layout.cells[h.Cell])
+				config.Cells = append(config.Cells, actor.Target(s.layout.cells, h.Cell))
 			}
 			dead[h.Cell] = append(dead[h.Cell], h.Name)
 		}

@@ -222,7 +222,7 @@ func (r *run) awaitGroups(ctx context.Context, patience time.Duration, what stri
 // command runs one of the product's own commands on a cell until it succeeds.
 func (r *run) command(ctx context.Context, patience time.Duration, cell int, args ...string) error {
 	what := "`" + strings.Join(args, " ") + "`"
-	args = append(args, r.securityFlag(operator), "--store", strings.Join(r.layout.voters[cell], ","))
+	args = append(args, r.securityFlag(operator), "--store", actor.Target(r.layout.voters, cell).String())
 	return retry(ctx, patience, what, func(ctx context.Context) error {
 		if output, err := proc.Command(ctx, r.Binary, args...).CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, output)
@@ -282,7 +282,7 @@ func (r *run) prepare(ctx context.Context) error {
 		return err
 	}
 	for _, o := range r.observers {
-		if err := r.command(ctx, patience, o.cell, "cell", "init", "--name", fmt.Sprint("cell-", o.cell), "--window", w.Window.String()); err != nil {
+		if err := r.command(ctx, patience, o.cell, "cell", "init", "--window", w.Window.String()); err != nil {
 			return err
 		}
 		if err := r.addSpares(ctx, patience, o.cell); err != nil {

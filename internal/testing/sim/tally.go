@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"fmt"
 	"net/url"
-	"strings"
 	"time"
 
 	_ "github.com/jackc/pgx/v5/stdlib" // the "pgx" driver
@@ -30,7 +29,7 @@ func (p *process) tallyArgs() ([]string, error) {
 	w := p.run.Workload
 	args := []string{"tally", "--db", p.spec.DB, "--memory", fmt.Sprint(w.BillerGiB, "GiB"), p.run.securityFlag(p.name)}
 	for _, cell := range w.CellsOf(p.spec.Biller) {
-		args = append(args, "--store", strings.Join(p.spec.Cells[cell], ","))
+		args = append(args, "--store", actor.Target(p.spec.Cells, cell).String())
 	}
 	if p.spec.Life > 0 {
 		return args, nil

@@ -15,6 +15,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
+// Name is that of every cell which Start returns.
+const Name = "test"
+
 // Options may all be left out.
 type Options struct {
 	Window time.Duration // by default, a second
@@ -46,7 +49,7 @@ func Start(o Options) *Cell {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), testkit.Patience)
 	defer cancel()
-	testkit.OK(replica.Found(ctx, network(link.Operator), c.Addrs, "test", cmp.Or(o.Window, time.Second)))
+	testkit.OK(replica.Found(ctx, network(link.Operator), c.Addrs, Name, cmp.Or(o.Window, time.Second)))
 	return c
 }
 

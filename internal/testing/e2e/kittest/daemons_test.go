@@ -38,7 +38,7 @@ func TestExampleDaemons(t *testing.T) {
 	t.Run("Go, killed at random, is billed what ran", func(t *testing.T) {
 		cell, journal := newCell(t), t.TempDir()
 		w := newWorld(t, 1, func(runtime string) *exec.Cmd {
-			return exec.Command(daemon, "--dir", journal, "--store", cell.Store, "--runtime", runtime, "--lease", lease.String())
+			return exec.Command(daemon, "--dir", journal, "--store", cell.Named, "--runtime", runtime, "--lease", lease.String())
 		})
 		w.torment(func() {})
 		w.start() // to land the journal, and let windows close
@@ -86,7 +86,7 @@ func tormentWithAgent(t *testing.T, binary string, cell *uptest.Cell, daemon fun
 	t.Cleanup(func() { testkit.Check(t, os.RemoveAll(short)) })
 	journal, addr := t.TempDir(), filepath.Join(short, "agent.sock")
 	startAgent := func() *process {
-		return start(t, exec.Command(binary, "agent", "--host", "tormented", "--dir", journal, "--store", cell.Store, "--listen", addr))
+		return start(t, exec.Command(binary, "agent", "--host", "tormented", "--dir", journal, "--store", cell.Named, "--listen", addr))
 	}
 	agent := startAgent()
 	w := newWorld(t, 2, func(runtime string) *exec.Cmd { return daemon(addr, runtime) })

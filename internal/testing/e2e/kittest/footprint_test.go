@@ -58,7 +58,7 @@ func TestATrackerOf100000SandboxesFitsInTheAgent(t *testing.T) {
 	t.Cleanup(func() { testkit.Check(t, up.Stop()) })
 	dir, addr := t.TempDir(), testkit.FreeAddr("127.0.0.1")
 	startAgent := func() *process {
-		return start(t, exec.Command(binary, "agent", "--host", "big", "--dir", dir, "--store", up.Store, "--listen", addr))
+		return start(t, exec.Command(binary, "agent", "--host", "big", "--dir", dir, "--store", up.Named, "--listen", addr))
 	}
 	agent, began := startAgent(), time.Now()
 	report := func(what string) {

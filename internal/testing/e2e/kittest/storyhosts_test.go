@@ -32,7 +32,7 @@ func agentHosts(binary string, daemon ...string) func(*testing.T, string, *uptes
 		t.Cleanup(func() { testkit.Check(t, os.RemoveAll(dir)) })
 		journal, socket := t.TempDir(), filepath.Join(dir, "agent.sock")
 		h := &agentHost{t: t, startAgent: func() *process {
-			return start(t, exec.Command(binary, "agent", "--host", name, "--dir", journal, "--store", cell.Store, "--listen", socket))
+			return start(t, exec.Command(binary, "agent", "--host", name, "--dir", journal, "--store", cell.Named, "--listen", socket))
 		}}
 		h.agent, h.daemon = h.startAgent(), start(t, exec.Command(daemon[0], slices.Concat(daemon[1:], []string{socket})...))
 		(&world{t: t}).expect(h.daemon, "ready")
@@ -69,7 +69,7 @@ type goHost struct {
 
 func newGoHost(t *testing.T, name string, cell *uptest.Cell) storyHost {
 	log := slog.New(slog.NewTextHandler(t.Output(), nil))
-	h := &goHost{t: t, options: host.Options{Host: name, Dir: t.TempDir(), WitnessDir: t.TempDir(), Replicas: []string{cell.Store}, Log: log}}
+	h := &goHost{t: t, options: host.Options{Host: name, Dir: t.TempDir(), WitnessDir: t.TempDir(), Cell: uptest.Name, Replicas: []string{cell.Store}, Log: log}}
 	h.open()
 	t.Cleanup(h.close)
 	return h

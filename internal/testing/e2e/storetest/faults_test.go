@@ -15,6 +15,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/cellclient"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -166,7 +167,7 @@ func TestP3DamageIsRepairedFromPeers(t *testing.T) {
 func TestP1AFullStoreSealsFreesAndExpiresCursors(t *testing.T) {
 	const budget = 1 << 20
 	c := newCell(t, 3, "--max-bytes", fmt.Sprint(budget), "--retain", "1ms")
-	operator := cellclient.New(c.net, c.addrs())
+	operator := cellclient.New(c.net, roster.Target{Addrs: c.addrs()})
 	var pinned cell.Reader
 	c.check(operator.Call(testkit.Context(c), http.MethodPut, "/v1/readers/stopped", cell.Reader{}, &pinned))
 	l := c.startLoad()

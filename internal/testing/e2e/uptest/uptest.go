@@ -26,9 +26,13 @@ func Build(module, dir string) (string, error) {
 	return binary, nil
 }
 
+// Name is that of the cell which `up` makes.
+const Name = "local"
+
 // Cell is a running `up`, with windows of one second.
 type Cell struct {
 	Agent, Store, DB string
+	Named            string // Store with the cell's name, as --store takes it
 	Guide            string // what it printed
 	up               *exec.Cmd
 	errs             strings.Builder // its standard error
@@ -43,6 +47,7 @@ func Start(binary, dir string, port int) (*Cell, error) {
 		Agent: fmt.Sprint("127.0.0.1:", port), Store: fmt.Sprint("127.0.0.1:", port+1), DB: filepath.Join(dir, "bills.db"),
 		up: exec.Command(binary, "up", "--dir", dir, "--port", fmt.Sprint(port), "--window", "1s"),
 	}
+	c.Named = Name + "=" + c.Store
 	c.up.Stderr, c.up.SysProcAttr = &c.errs, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	out, err := c.up.StdoutPipe()
 	if err == nil {

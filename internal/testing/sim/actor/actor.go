@@ -21,6 +21,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/store"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
@@ -232,7 +233,9 @@ func (a *actor) biller(ctx context.Context) error {
 		OnWatermark:   func(w event.Time) { a.note(Note{Watermark: &Watermark{w, a.clocks.Timeline().True()}}) },
 	}
 	for _, cell := range a.Workload.CellsOf(a.Biller) {
-		client, err := reader.Open(reader.Options{Replicas: a.Cells[cell], TLSDir: options.TLSDir, Insecure: options.Insecure, Dial: options.Dial})
+		client, err := reader.Open(reader.Options{
+			Cell: CellName(cell), Replicas: a.Cells[cell], TLSDir: options.TLSDir, Insecure: options.Insecure, Dial: options.Dial,
+		})
 		if err != nil {
 			return err
 		}
@@ -250,3 +253,11 @@ func BillsPath(dir string) string { return filepath.Join(dir, "bills.db") }
 
 // ReceiptsPath is the receipts of a host whose process has safeDir.
 func ReceiptsPath(safeDir, host string) string { return filepath.Join(safeDir, host+".receipts") }
+
+// CellName is the name of the cell with that number.
+func CellName(cell int) string { return fmt.Sprint("cell-", cell) }
+
+// Target names one of the cells, given the addresses of each.
+func Target(cells [][]string, cell int) roster.Target {
+	return roster.Target{Name: CellName(cell), Addrs: cells[cell]}
+}

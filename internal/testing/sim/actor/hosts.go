@@ -151,7 +151,7 @@ func (h *host) openFiles(ctx context.Context) (err error) {
 		h.setAway(h.net, h.elapsed() < h.ReturnAt)
 	}
 	config := producer.Config{
-		Host: h.Name, Dir: HostDir(h.Dir, h.Name), Replicas: h.Cells[h.Cell], LocalIDs: w.LocalIDs,
+		Host: h.Name, Dir: HostDir(h.Dir, h.Name), Cell: CellName(h.Cell), Replicas: h.Cells[h.Cell], LocalIDs: w.LocalIDs,
 		Net: network, Clock: h.clock, FS: &h.disk, Log: h.log, Grants: w.HasGrants(h.Host), GrantIdle: w.GrantIdle,
 		OnLanded: func(epoch event.Epoch, seq event.Seq) { h.landings.landed(epoch, seq, h.elapsed()) },
 	}
