@@ -42,6 +42,26 @@ type Page struct {
 	More bool `json:"more"`
 	// Behind says that the page is empty because the database has yet to close again what the follower already has.
 	Behind bool `json:"behind"`
+	// IDPrefix begins each Row.ID. It keeps apart the rows of databases that bill different cells.
+	IDPrefix string `json:"id_prefix,omitzero"`
+	// Setbacks lists every time that the database has gone back, oldest first.
+	Setbacks []Setback `json:"setbacks,omitempty"`
+}
+
+// Setback says that a database was found to lack windows that it had closed, as after a restore. It closes them again.
+// A follower whose own state was restored with the database may already have passed on rows of those windows.
+type Setback struct {
+	// From is how far it was found to be closed. It is Unset for a new database that has replaced another.
+	From event.Time `json:"from,omitzero"`
+	// Through is the end of the last window in which it had closed a row.
+	Through event.Time `json:"through"`
+	// HeardAt is when a cell last heard from the database before it went back.
+	HeardAt event.Time `json:"heard_at"`
+	// NoticedAt tells setbacks apart. It is before any window was closed again.
+	NoticedAt event.Time `json:"noticed_at"`
+	// Unproven says that the database may not have gone back. A cell was recovered, and has forgotten whether
+	// the windows that it had sealed up to Through were closed.
+	Unproven bool `json:"unproven,omitzero"`
 }
 
 // Empty reports whether the page has neither a row nor a window.
@@ -104,7 +124,7 @@ type Drop struct {
 	cell.Drop
 }
 
-// ID returns the id of a part of a tenant's row. It depends on nothing but its arguments, so a row keeps
+// ID returns the id of a part of a tenant's row, without Page.IDPrefix. It depends on nothing but its arguments, so a row keeps
 // its id in whichever commit a database closes it. The tenant is hashed to keep the id short and plain.
 func ID(windowStart event.Time, tenant string, part int) string {
 	hash := sha256.Sum256([]byte(tenant))
