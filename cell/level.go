@@ -6,8 +6,12 @@ package cell
 const (
 	// FirstLevel is the level of a cell that was founded by release 0.3 or earlier, until `plimsoll cell upgrade`.
 	FirstLevel = 1
+	// SecondLevel adds usage events, a tracker's events, further sizes and dimensions.
+	SecondLevel = 2
+	// ThirdLevel adds the time at which a machine went down, and the cell's record of its billing database.
+	ThirdLevel = 3
 	// HighestLevel is the highest level that this release understands. New cells begin there.
-	HighestLevel = 2
+	HighestLevel = ThirdLevel
 )
 
 // Upgrade is the reply to POST /v1/cell/upgrade.

@@ -18,20 +18,20 @@ func (cmd *cellUpgradeCmd) Run(ctx context.Context, c *console) error {
 	}
 	var upgrade cell.Upgrade
 	switch err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/upgrade", nil, &upgrade); {
-	case cell.CodeOf(err) == cell.NotFound: // the replica that was asked, or its leader, knows no levels
-		return cmd.nameOldReplicas(ctx, c, err)
 	case err != nil:
 		return err
+	case upgrade.Level < cell.HighestLevel: // the leader knows no higher one
+		return cmd.nameOldReplicas(ctx, c, upgrade.Level)
 	case upgrade.From == upgrade.Level:
 		_, err = fmt.Fprintf(c.Out, "Cell %s is already at level %d.\n", status.Cell, upgrade.Level)
 		return err
 	}
-	_, err := fmt.Fprintf(c.Out, "Cell %s is at level %d, for good. Upgrade the agents next, and then the daemons.\n", status.Cell, upgrade.Level)
+	_, err := fmt.Fprintf(c.Out, "Cell %s is at level %d, for good. Upgrade the agents next, and then the daemons' client libraries.\n", status.Cell, upgrade.Level)
 	return err
 }
 
-// nameOldReplicas explains a refusal that came from a replica too old to name the others.
-func (cmd *cellUpgradeCmd) nameOldReplicas(ctx context.Context, c *console, refusal error) error {
+// nameOldReplicas explains why a cell stays at a level.
+func (cmd *cellUpgradeCmd) nameOldReplicas(ctx context.Context, c *console, level int) error {
 	var all struct{ Replicas []cell.Status }
 	if err := cmd.call(ctx, c, http.MethodGet, "/v1/replicas", nil, &all); err != nil {
 		return err
@@ -43,7 +43,7 @@ func (cmd *cellUpgradeCmd) nameOldReplicas(ctx context.Context, c *console, refu
 		}
 	}
 	if len(obstacles) == 0 {
-		return refusal
+		return cell.Errorf(cell.Conflict, "the cell stays at level %d, the highest that its leader knew: run this again", level)
 	}
-	return cell.Errorf(cell.Conflict, "the cell stays at level %d: %s", cell.FirstLevel, strings.Join(obstacles, "; "))
+	return cell.Errorf(cell.Conflict, "the cell stays at level %d: %s", level, strings.Join(obstacles, "; "))
 }

@@ -18,8 +18,9 @@ import (
 const (
 	followVersion     = 4 // release 0.3
 	levelsVersion     = 5 // release 0.4; also lines, steps with boots and sets, and edition 2 of the rules
-	transcriptVersion = 6 // also the losses of parts, and counts of rows
-	schemaVersion     = transcriptVersion
+	transcriptVersion = 6 // release 0.5; also the losses of parts, and counts of rows
+	witnessedVersion  = 7 // what the cells witness of the database
+	schemaVersion     = witnessedVersion
 )
 
 // Times are microseconds since 1970. See package billtext for the lines.

@@ -41,6 +41,30 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 			return err
 		}
 	}
+	if version < transcriptVersion {
+		if err := db.upgradeTo6(ctx, tx, version); err != nil {
+			return err
+		}
+	}
+	if err := db.upgradeFrom6(ctx, tx); err != nil || db.dialect != postgres {
+		return err
+	}
+	_, err = tx.ExecContext(ctx, shareNewTables)
+	return err
+}
+
+// upgradeFrom6 turns format 6 into the present one. No row or page changes, so a follower that has lost nothing goes on.
+// The database is rebased all the same, since this release may close a lost window with other rows than an earlier one did.
+func (db *DB) upgradeFrom6(ctx context.Context, tx *transaction) error {
+	if _, _, err := check(ctx, tx); err != nil {
+		return err
+	}
+	_, err := tx.ExecContext(ctx, rebase+", version = $1, writer = $2", schemaVersion, newWriter())
+	return err
+}
+
+// upgradeTo6 gives a database of format 2 to 5 the tables of format 6.
+func (db *DB) upgradeTo6(ctx context.Context, tx *transaction, version int) error {
 	if version < followVersion {
 		if err := db.upgradeTo4(ctx, tx, version); err != nil {
 			return err
@@ -52,11 +76,7 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 	if err := doubtDropped(ctx, tx); err != nil {
 		return err
 	}
-	if err := tx.beginCounts(ctx); err != nil || db.dialect != postgres {
-		return err
-	}
-	_, err = tx.ExecContext(ctx, shareNewTables)
-	return err
+	return tx.beginCounts(ctx)
 }
 
 // shareNewTables lets each PostgreSQL role that may read table windows read the tables and views that the transaction has made.
@@ -85,8 +105,7 @@ func (db *DB) upgradeTo4(ctx context.Context, tx *transaction, version int) (err
 	return db.upgradeFrom3(ctx, tx)
 }
 
-// upgradeFrom4 turns format 4 or 5 into the present one. No row or page changes, so a follower that has lost nothing goes on.
-// The database is rebased all the same, since this release may close a lost window with other rows than an earlier one did.
+// upgradeFrom4 adds the tables and views of format 6 to format 4 or 5.
 func (db *DB) upgradeFrom4(ctx context.Context, tx *transaction, isFormat5 bool) error {
 	if _, _, err := check(ctx, tx); err != nil {
 		return err

@@ -21,11 +21,11 @@ func (w *walk) checkBiller(s span) error {
 		s.LevelAfter(), w.at.Index, w.stated)
 }
 
-// checkEvent refuses an event of the decoded batch if it needs level 2, which the reader has not stated.
+// checkEvent refuses an event of the decoded batch if it needs a level that the reader has not stated.
 // An event that is merely guessed passes, since that field changes no amount.
 func (p *pager) checkEvent(i int) error {
 	c := &p.columns
-	if c.Types[i] <= event.Reap && !c.Shapes[c.Refs[i]].NeedsLevel2() {
+	if p.walk.stated >= cell.SecondLevel || c.Types[i] <= event.Reap && !c.Shapes[c.Refs[i]].NeedsLevel2() {
 		return nil
 	}
 	return cell.Errorf(cell.Level, "the next event needs level 2, and the request states level %d: once this reader knows the events of that level, add level=2 to its requests", p.walk.stated)

@@ -47,14 +47,14 @@ type eventName struct {
 	Seq event.Seq
 }
 
-func (h *history) firstAtLevel2() int {
-	return slices.IndexFunc(h.Rows, func(r feedtest.Row) bool { return r.Level == 2 })
+func (h *history) firstUpgraded() int {
+	return slices.IndexFunc(h.Rows, func(r feedtest.Row) bool { return r.Level == cell.HighestLevel })
 }
 
 // anyStart is the number of a row, which is often close to the upgrade.
 func (h *history) anyStart() int {
 	if h.rand.IntN(2) == 0 {
-		return h.firstAtLevel2() - 8 + h.rand.IntN(16)
+		return h.firstUpgraded() - 8 + h.rand.IntN(16)
 	}
 	return h.rand.IntN(len(h.Rows))
 }
@@ -76,7 +76,7 @@ func TestAStreamGivesEachEventTheLevelAtWhichItLanded(t *testing.T) {
 			}
 			level, events := cell.FirstLevel, 0
 			testkit.Check(h.T, h.client.Stream(h.Context(), options).Each(h.Context(), func(page *reader.Page) error {
-				if page.Level < level || page.Cursor.Compare(h.Rows[h.firstAtLevel2()-1].At) <= 0 && page.Level != 1 {
+				if page.Level < level || page.Cursor.Compare(h.Rows[h.firstUpgraded()-1].At) <= 0 && page.Level != 1 {
 					return fmt.Errorf("%+v: a page of level %d at %+v follows one of level %d", options, page.Level, page.Cursor, level)
 				}
 				level = page.Level
@@ -90,7 +90,7 @@ func TestAStreamGivesEachEventTheLevelAtWhichItLanded(t *testing.T) {
 				}
 				return nil
 			}))
-			if level != 2 || events == 0 {
+			if level != cell.HighestLevel || events == 0 {
 				h.Errorf("%+v: the stream ends at level %d, with %d events", options, level, events)
 			}
 		}
@@ -159,7 +159,7 @@ func TestAnOldBillersStreamEndsWhereTheLevelRises(t *testing.T) {
 		for _, joined := range []bool{false, true} {
 			stream, _, err := feed.Open(h.Context(), h.replica, &wire.ReadRequest{NoIds: true, Joined: joined, Follow: true})
 			events := 0
-			for err == nil && events <= h.firstAtLevel2() {
+			for err == nil && events <= h.firstUpgraded() {
 				var frame *wire.ReadFrame
 				frame, err = stream.Next(func() bool { return false })
 				for _, logged := range frame.GetEntries() {
@@ -168,8 +168,8 @@ func TestAnOldBillersStreamEndsWhereTheLevelRises(t *testing.T) {
 					events += int(e.Events)
 				}
 			}
-			if cell.CodeOf(err) != cell.Level || events != h.firstAtLevel2() {
-				h.Errorf("joined %t: %d events and %v, want %d and the code level", joined, events, err, h.firstAtLevel2())
+			if cell.CodeOf(err) != cell.Level || events != h.firstUpgraded() {
+				h.Errorf("joined %t: %d events and %v, want %d and the code level", joined, events, err, h.firstUpgraded())
 			}
 		}
 	})
@@ -186,8 +186,8 @@ func TestAClientThatUnderstandsLevel1StopsWhereTheLevelRises(t *testing.T) {
 			}
 			return nil
 		})
-		if cell.CodeOf(err) != cell.Level || events != h.firstAtLevel2() {
-			h.Errorf("%d events and %v, want %d and the code level", events, err, h.firstAtLevel2())
+		if cell.CodeOf(err) != cell.Level || events != h.firstUpgraded() {
+			h.Errorf("%d events and %v, want %d and the code level", events, err, h.firstUpgraded())
 		}
 	})
 }

@@ -50,7 +50,7 @@ type Log struct {
 	Drift int
 
 	mu              sync.Mutex
-	raised, raising bool // the cell is at level 2; no live entry has said so yet
+	raised, raising bool // the cell is at the highest level; no live entry has said so yet
 	rand            *rand.Rand
 	history         feed.History  // once it is stored
 	records         []feed.Record // from index 1
