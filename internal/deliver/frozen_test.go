@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/big"
@@ -28,13 +29,27 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-const frozen = "testdata/release-0.4.0/"
+// frozen is the folder of what one release wrote.
+type frozen string
+
+const (
+	release4 frozen = "testdata/release-0.4.0/"
+	release5 frozen = "testdata/release-0.5.0/"
+)
+
+func eachRelease(t *testing.T, test func(*testing.T, frozen)) {
+	for _, release := range []frozen{release4, release5} {
+		t.Run(filepath.Base(string(release)), func(t *testing.T) { test(t, release) })
+	}
+}
+
+func (f frozen) read(name string) []byte { return testkit.Must(os.ReadFile(string(f) + name)) }
 
 var quiet = slog.New(slog.DiscardHandler)
 
 // thaw returns the path of a copy of a frozen SQLite file.
-func thaw(t *testing.T, name string) string {
-	packed := testkit.Must(gzip.NewReader(bytes.NewReader(testkit.Must(os.ReadFile(frozen + name + ".gz")))))
+func (f frozen) thaw(t *testing.T, name string) string {
+	packed := testkit.Must(gzip.NewReader(bytes.NewReader(f.read(name + ".gz"))))
 	path := filepath.Join(t.TempDir(), name)
 	testkit.Check(t, os.WriteFile(path, testkit.Must(io.ReadAll(packed)), 0o600))
 	return path
@@ -49,24 +64,20 @@ func decodeLines[T any](text []byte) (all []T) {
 	return all
 }
 
-func frozenLines[T any](name string) []T {
-	return decodeLines[T](testkit.Must(os.ReadFile(frozen + name)))
-}
-
 func openState(t *testing.T, path, receiver string) *state.Store {
 	store := testkit.Must(state.Open(t.Context(), path, receiver))
 	t.Cleanup(func() { testkit.Check(t, store.Close()) })
 	return store
 }
 
-func frozenBills(t *testing.T) *service.Database {
-	source := service.NewDatabase(thaw(t, "bills.db"))
+func (f frozen) bills(t *testing.T) *service.Database {
+	source := service.NewDatabase(f.thaw(t, "bills.db"))
 	t.Cleanup(func() { testkit.Check(t, source.Close()) })
 	return source
 }
 
-func deliverFrozenBills(t *testing.T, store *state.Store, receiver deliver.Receiver) {
-	courier := &deliver.Courier{Source: frozenBills(t), Receiver: receiver, State: store}
+func (f frozen) deliver(t *testing.T, store *state.Store, receiver deliver.Receiver) {
+	courier := &deliver.Courier{Source: f.bills(t), Receiver: receiver, State: store}
 	testkit.Check(t, service.New(courier, quiet, nil).RunOnce(t.Context()))
 }
 
@@ -89,93 +100,166 @@ func list(t *testing.T, store *state.Store) (entries []entry) {
 var frozenReceivers = map[string]string{"webhook": "a webhook", "kafka": "Kafka", "stripe": "Stripe"}
 
 func TestReleasedStatesOpenWhole(t *testing.T) {
-	for kind, name := range frozenReceivers {
-		path, want := thaw(t, kind+".db"), frozenLines[entry](kind+".listed.jsonl")
-		inspected := testkit.Must(state.Inspect(t.Context(), path))
-		before := list(t, inspected)
-		testkit.Check(t, inspected.Close())
-		if after := list(t, openState(t, path, name)); len(want) == 0 || !reflect.DeepEqual(before, want) || !reflect.DeepEqual(after, want) {
-			t.Errorf("%s lists %s, and once it is in use %s; want %s", kind, before, after, want)
+	eachRelease(t, func(t *testing.T, release frozen) {
+		for kind, name := range frozenReceivers {
+			path, want := release.thaw(t, kind+".db"), decodeLines[entry](release.read(kind+".listed.jsonl"))
+			inspected := testkit.Must(state.Inspect(t.Context(), path))
+			before := list(t, inspected)
+			testkit.Check(t, inspected.Close())
+			if after := list(t, openState(t, path, name)); len(want) == 0 || !reflect.DeepEqual(before, want) || !reflect.DeepEqual(after, want) {
+				t.Errorf("%s lists %s, and once it is in use %s; want %s", kind, before, after, want)
+			}
 		}
-	}
+	})
 }
 
 // cloudEvent has what a receiver knows an event by.
 type cloudEvent struct{ Source, ID, Subject string }
 
 // frozenTopic is a receiver that has the frozen place.
-type frozenTopic struct{ deliver.Receiver }
+type frozenTopic struct {
+	deliver.Receiver
+	release frozen
+}
 
-func (frozenTopic) Resume(context.Context) (string, error) {
-	place, err := os.ReadFile(frozen + "kafka.place.json")
-	return string(place), err
+func (f frozenTopic) Resume(context.Context) (string, error) {
+	return string(f.release.read("kafka.place.json")), nil
 }
 
 func TestReleasedEventsKeepTheirIdsAndTheirStatesSendTheRest(t *testing.T) {
-	var out bytes.Buffer
-	printer := envelope.NewPrinter(&out)
-	deliverFrozenBills(t, openState(t, t.TempDir(), "test"), printer)
-	all := decodeLines[cloudEvent](out.Bytes())
-	for kind, receiver := range map[string]deliver.Receiver{"webhook": printer, "kafka": frozenTopic{printer}} {
-		out.Reset()
-		deliverFrozenBills(t, openState(t, thaw(t, kind+".db"), frozenReceivers[kind]), receiver)
-		got := append(frozenLines[cloudEvent](kind+".sent.jsonl"), decodeLines[cloudEvent](out.Bytes())...)
-		got = slices.DeleteFunc(got, func(e cloudEvent) bool { return strings.HasSuffix(e.ID, "-incomplete") })
-		byID := func(a, b cloudEvent) int { return strings.Compare(a.ID, b.ID) }
-		slices.SortFunc(got, byID)
-		if slices.SortFunc(all, byID); !slices.Equal(slices.Compact(got), all) { // what was in flight at the stop comes again
-			t.Errorf("%s has %v, and a new delivery sends %v", kind, got, all)
+	eachRelease(t, func(t *testing.T, release frozen) {
+		var out bytes.Buffer
+		printer := envelope.NewPrinter(&out)
+		release.deliver(t, openState(t, t.TempDir(), "test"), printer)
+		all := decodeLines[cloudEvent](out.Bytes())
+		for kind, receiver := range map[string]deliver.Receiver{"webhook": printer, "kafka": frozenTopic{printer, release}} {
+			out.Reset()
+			release.deliver(t, openState(t, release.thaw(t, kind+".db"), frozenReceivers[kind]), receiver)
+			got := append(decodeLines[cloudEvent](release.read(kind+".sent.jsonl")), decodeLines[cloudEvent](out.Bytes())...)
+			got = slices.DeleteFunc(got, func(e cloudEvent) bool { return strings.HasSuffix(e.ID, "-incomplete") })
+			byID := func(a, b cloudEvent) int { return strings.Compare(a.ID, b.ID) }
+			slices.SortFunc(got, byID)
+			if slices.SortFunc(all, byID); !slices.Equal(slices.Compact(got), all) { // what was in flight at the stop comes again
+				t.Errorf("%s has %v, and a new delivery sends %v", kind, got, all)
+			}
 		}
-	}
+	})
 }
 
 func TestReleasedMeterEventsKeepTheirIdentifiers(t *testing.T) {
-	var out bytes.Buffer
-	options := deliver.Options{State: openState(t, t.TempDir(), "Stripe"), DryRun: &out, Log: quiet}
-	deliverFrozenBills(t, options.State, testkit.Must(stripe.Open(t.Context(), stripe.Config{MappingFile: frozen + "stripe.yaml"}, options)))
-	for _, sent := range frozenLines[struct{ Form url.Values }]("stripe.sent.jsonl") {
-		if !strings.Contains(out.String(), `"`+sent.Form.Get("identifier")+`"`) {
-			t.Errorf("%v is not among %s", sent.Form, &out)
+	eachRelease(t, func(t *testing.T, release frozen) {
+		var out bytes.Buffer
+		options := deliver.Options{State: openState(t, t.TempDir(), "Stripe"), DryRun: &out, Log: quiet}
+		release.deliver(t, options.State, testkit.Must(stripe.Open(t.Context(), stripe.Config{MappingFile: string(release) + "stripe.yaml"}, options)))
+		for _, sent := range decodeLines[struct{ Form url.Values }](release.read("stripe.sent.jsonl")) {
+			if !strings.Contains(out.String(), `"`+sent.Form.Get("identifier")+`"`) {
+				t.Errorf("%v is not among %s", sent.Form, &out)
+			}
 		}
+	})
+}
+
+// frozenAccount is a Stripe account that has what a release sent, and a delivery to it.
+type frozenAccount struct {
+	*stripefake.Fake
+	t       *testing.T
+	release frozen
+	config  stripe.Config
+	options deliver.Options
+}
+
+// account waits until shortly after the release stopped. The customers' periods were renewed while it ran.
+func (f frozen) account(t *testing.T, renewal time.Time) *frozenAccount {
+	time.Sleep(time.Until(renewal.Add(time.Minute)))
+	a := &frozenAccount{Fake: stripefake.New("gpu_seconds", "ktok", "images"), t: t, release: f}
+	for _, name := range []string{"t", "big", "new", "wait", "half", "lost", "owed"} {
+		a.AddCustomer(stripefake.Customer{ID: "cus_" + name, Began: renewal.UTC().AddDate(0, -1, 0)})
+	}
+	testkit.Check(t, a.Replay(f.read("stripe.sent.jsonl")))
+	a.config = stripe.Config{Address: "http://127.0.0.1:12111", MappingFile: filepath.Join(t.TempDir(), "stripe.yaml"), Transport: a.Fake}
+	a.config.Witness = witness.Witness{DSN: f.thaw(t, "bills.db")}
+	if f != release4 {
+		testkit.Check(t, os.Rename(f.thaw(t, "bills.db.deliveries"), a.config.Witness.(witness.Witness).DSN+".deliveries"))
+	}
+	a.options = deliver.Options{State: openState(t, f.thaw(t, "stripe.db"), "Stripe"), Secret: stripefake.Key, Log: quiet}
+	return a
+}
+
+// mapping returns the release's mapping, with the customer that it lacked.
+func (f frozen) mapping() string {
+	return strings.Replace(string(f.read("stripe.yaml")), "{", "{new: cus_new, ", 1)
+}
+
+func (a *frozenAccount) open(mapping string) deliver.Receiver {
+	testkit.Check(a.t, os.WriteFile(a.config.MappingFile, []byte(mapping), 0o600))
+	return testkit.Must(stripe.Open(a.t.Context(), a.config, a.options))
+}
+
+func (a *frozenAccount) deliver(mapping string) {
+	receiver := a.open(mapping)
+	for range 2 { // a credit follows the usage that covers it
+		a.release.deliver(a.t, a.options.State, receiver)
+		time.Sleep(time.Minute)
 	}
 }
 
-func TestAReleasedStripeStateGoesOnToExactInvoices(t *testing.T) {
+func (a *frozenAccount) gpuSeconds() *big.Rat {
+	gpu := new(big.Int)
+	for _, row := range testkit.Must(a.release.bills(a.t).Wait(a.t.Context(), "", 0, 0)).Rows {
+		if used := row.SizesUS["gpu"]; used != nil {
+			gpu.Add(gpu, used)
+		}
+	}
+	return big.NewRat(gpu.Int64(), 1e6)
+}
+
+// expect checks the invoices, by customer and event name, and the codes of all that is listed.
+func (a *frozenAccount) expect(invoiced map[[2]string]*big.Rat, codes ...string) []entry {
+	a.t.Helper()
+	for lane, want := range invoiced {
+		if got := a.Invoiced(lane[0], lane[1]); got.Cmp(want) != 0 {
+			a.t.Errorf("%v is invoiced %v, want %v", lane, got, want)
+		}
+	}
+	left := list(a.t, a.options.State)
+	if !slices.EqualFunc(left, codes, func(e entry, code string) bool { return e.Code == code }) {
+		a.t.Fatalf("want %v, and %s is listed", codes, left)
+	}
+	return left
+}
+
+func units(n int64) *big.Rat { return big.NewRat(n, 1) }
+
+var renewal4, renewal5 = time.Unix(1799483296, 0), time.Unix(1799547320, 0)
+
+func TestAStripeStateOfRelease4GoesOnToExactInvoices(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		renewal := time.Unix(1799483296, 0)
-		time.Sleep(time.Until(renewal.Add(time.Minute)))
-		fake := stripefake.New("gpu_seconds", "ktok")
-		for _, id := range []string{"cus_t", "cus_big", "cus_new"} {
-			fake.AddCustomer(stripefake.Customer{ID: id, Began: renewal.UTC().AddDate(0, -1, 0)})
-		}
-		testkit.Check(t, fake.Replay(testkit.Must(os.ReadFile(frozen+"stripe.sent.jsonl"))))
-		config := stripe.Config{Address: "http://127.0.0.1", MappingFile: filepath.Join(t.TempDir(), "stripe.yaml"), Transport: fake}
-		config.Witness = witness.Witness{DSN: thaw(t, "bills.db")}
-		mapping := strings.Replace(string(testkit.Must(os.ReadFile(frozen+"stripe.yaml"))), "{", "{new: cus_new, ", 1)
-		testkit.Check(t, os.WriteFile(config.MappingFile, []byte(mapping+"unbilled: [{amount: values.images}]"), 0o600))
-		options := deliver.Options{State: openState(t, thaw(t, "stripe.db"), "Stripe"), Secret: stripefake.Key, Log: quiet}
-		receiver := testkit.Must(stripe.Open(t.Context(), config, options))
-		defer receiver.Close()
-		for range 2 { // the credit follows the usage that covers it
-			deliverFrozenBills(t, options.State, receiver)
-			time.Sleep(time.Minute)
-		}
-		gpu := new(big.Int)
-		for _, row := range testkit.Must(frozenBills(t).Wait(t.Context(), "", 0, 0)).Rows {
-			if used := row.SizesUS["gpu"]; used != nil {
-				gpu.Add(gpu, used)
-			}
-		}
-		for lane, want := range map[[2]string]*big.Rat{
-			{"cus_t", "gpu_seconds"}: big.NewRat(gpu.Int64(), 1e6), {"cus_big", "ktok"}: big.NewRat(6, 1), {"cus_new", "ktok"}: big.NewRat(7, 1),
+		a := release4.account(t, renewal4)
+		a.deliver(release4.mapping() + "unbilled: [{amount: values.images}]\n")
+		a.expect(map[[2]string]*big.Rat{
+			{"cus_t", "gpu_seconds"}: a.gpuSeconds(), {"cus_big", "ktok"}: units(6), {"cus_new", "ktok"}: units(7),
 			{"cus_t", "ktok"}: big.NewRat(1600+2000+3100+300, 1000),
-		} {
-			if got := fake.Invoiced(lane[0], lane[1]); got.Cmp(want) != 0 {
-				t.Errorf("%v is invoiced %v, want %v", lane, got, want)
-			}
-		}
-		if left := list(t, options.State); len(left) > 0 {
-			t.Errorf("%s is listed", left)
+		})
+	})
+}
+
+func TestAStripeStateOfRelease5GoesOnToExactInvoices(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := release5.account(t, renewal5)
+		a.deliver(release5.mapping())
+		a.expect(map[[2]string]*big.Rat{
+			{"cus_owed", "gpu_seconds"}: a.gpuSeconds(), {"cus_big", "ktok"}: units(6), {"cus_new", "ktok"}: units(7), {"cus_wait", "ktok"}: units(7),
+			{"cus_half", "ktok"}: units(2), {"cus_lost", "ktok"}: units(3), {"cus_t", "ktok"}: units(7), {"cus_t", "images"}: units(3),
+		})
+	})
+}
+
+func TestTheRecordOfRelease5StopsANewStripeState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := release5.account(t, renewal5)
+		a.options.State = openState(t, t.TempDir(), "Stripe")
+		if _, err := a.open(release5.mapping()).SendRows(t.Context(), nil); !strings.Contains(fmt.Sprint(err), "state_lost: another --state") {
+			t.Errorf("a new state gives %v", err)
 		}
 	})
 }
