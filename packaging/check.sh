@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Builds the .deb, checks its units, and bills an event with its binary and with one from `go install`
 # of this repository's last commit. It installs nothing. Needs Go, git, dpkg-deb and systemd-analyze.
+# It listens on four ports from $PORT, which is 17400 by default.
 set -euo pipefail
 repo=$(cd "$(dirname "$0")/.." && pwd)
 work=$(mktemp -d)
@@ -25,7 +26,7 @@ await() {
 }
 
 bill_an_event() {
-	local plimsoll=$1 data port=$((10000 + RANDOM % 20000))
+	local plimsoll=$1 data port=${PORT:-17400}
 	data=$(mktemp -d -p "$work")
 	"$plimsoll" --version
 	"$plimsoll" up --dir "$data" --port "$port" --window 1s --allow-volatile >"$data/guide" 2>&1 &

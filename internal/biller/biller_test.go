@@ -423,8 +423,7 @@ func TestStalledBillerLetsRetentionPassEveryClosedWindow(t *testing.T) {
 	h := billingtest.History{Cells: 1, Window: time.Second, End: billingtest.Start.Add(5 * time.Second), Journals: make([]billingtest.Journal, 1)}
 	h.Journals[0].Producer = event.Producer{Host: "h", Epoch: 1}
 	for i := range 500 {
-		name := strings.Repeat(" ", 8<<10)
-		name = strings.Map(func(rune) rune { return 'a' + rand.N[rune](26) }, name)
+		name := noise(i, 8<<10)
 		h.Journals[0].Events = append(h.Journals[0].Events, event.Event{Type: event.Claim, Tenant: "t", Sandbox: name, Time: billingtest.Start + event.Time(i)*10_000})
 	}
 	config, cells := tempDB(t), cellsOf(h, 1)
@@ -605,4 +604,10 @@ func TestStalledWindowsHaveProvisionalBills(t *testing.T) {
 			t.Errorf("closed through %v during a stall: %v", closed, err)
 		}
 	})
+}
+
+// noise returns a name that hardly compresses, and differs for each seed.
+func noise(seed, letters int) string {
+	random := testkit.Rand(uint64(seed))
+	return strings.Map(func(rune) rune { return 'a' + random.Int32N(26) }, strings.Repeat(" ", letters))
 }

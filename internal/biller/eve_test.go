@@ -1,8 +1,6 @@
 package biller
 
 import (
-	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +17,7 @@ func TestACheckpointIsMadeShortlyBeforeAWindowEnds(t *testing.T) {
 	journal := billingtest.Journal{Producer: event.Producer{Host: "h", Epoch: 1}}
 	for _, at := range []event.Time{minute(0), minute(2), eve} {
 		for range 500 {
-			name := strings.Map(func(rune) rune { return 'a' + rand.N[rune](26) }, strings.Repeat(" ", 40<<10))
+			name := noise(len(journal.Events), 40<<10)
 			journal.Events = append(journal.Events, event.Event{Type: event.Claim, Tenant: "t", Sandbox: name, Time: at})
 		}
 	}

@@ -2,9 +2,7 @@ package biller
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -68,7 +66,7 @@ func TestABillerThatCatchesUpLetsAFullCellFreeTheClosedWindows(t *testing.T) {
 	h, config := steady(), tempDB(t)
 	h.Cells, h.Journals = 1, append(h.Journals[:1], billingtest.Journal{Producer: event.Producer{Host: "wide", Epoch: 1}})
 	for i := range 500 {
-		name := strings.Map(func(rune) rune { return 'a' + rand.N[rune](26) }, strings.Repeat(" ", 8<<10))
+		name := noise(i, 8<<10)
 		lease := []event.Value{{Name: event.LeaseMS, Amount: 1e9}}
 		h.Journals[1].Events = append(h.Journals[1].Events, event.Event{Type: event.Claim, Tenant: "t", Sandbox: name, Time: minute(1) + event.Time(i), Values: lease})
 	}

@@ -70,9 +70,10 @@ func TestClosedAndOpenUsageMeetWhileRivalsCloseByTenant(t *testing.T) {
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		h, dsn := tireless(), fresh()
 		var checked atomic.Int32
+		random := testkit.Rand(1)
 		keepAsking := func(ctx context.Context, ask func(string) *httptest.ResponseRecorder) {
 			for !t.Failed() && clock.Sleep(ctx, time.Millisecond) {
-				reply := ask(fmt.Sprintf("tenant=t%d&from=%v", rand.IntN(tirelessTenants), billingtest.Start))
+				reply := ask(fmt.Sprintf("tenant=t%d&from=%v", random.IntN(tirelessTenants), billingtest.Start))
 				var u bills.Usage
 				if err := json.Unmarshal(reply.Body.Bytes(), &u); err != nil || reply.Code != http.StatusOK && reply.Code != http.StatusServiceUnavailable {
 					t.Errorf("the reply is %d %s: %v", reply.Code, reply.Body, err)

@@ -3,6 +3,7 @@ package decode
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"math"
@@ -19,6 +20,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
+
+func init() { _ = flag.Set("rapid.seed", "1") }
 
 const (
 	required = `"type":"renew","tenant":"t","sandbox":"s"`

@@ -111,7 +111,7 @@ func testRows(t *testing.T, db *DB) {
 	w := hour(0, lines...)
 	window := w.Windows[0]
 	rows := billingtest.RowsOf(lines, window.Start, window.End)
-	rand.Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+	testkit.Rand(1).Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
 	testkit.Check(t, s.Write(t.Context(), w))
 	same := func(name string, want []billing.Row, got iter.Seq2[billing.Row, error]) {
 		for row, err := range got {

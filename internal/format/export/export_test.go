@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"maps"
@@ -22,6 +23,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
+
+func init() { _ = flag.Set("rapid.seed", "1") }
 
 // row is an event as another program would read it.
 type row struct {

@@ -2,6 +2,7 @@ package numbered
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"reflect"
 	"slices"
@@ -19,6 +20,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/eventtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
+
+func init() { _ = flag.Set("rapid.seed", "1") }
 
 func landingOf(host string, c *event.Columns) *wire.Landing {
 	l := &wire.Landing{Host: host, Epoch: 1, Bound: 7}

@@ -3,6 +3,7 @@ package pack
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"math"
 	"reflect"
 	"slices"
@@ -21,6 +22,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
+
+func init() { _ = flag.Set("rapid.seed", "1") }
 
 // sender makes one producer's landings.
 type sender struct {

@@ -1,11 +1,14 @@
 package quantity
 
 import (
+	"flag"
 	"math/big"
 	"testing"
 
 	"pgregory.net/rapid"
 )
+
+func init() { _ = flag.Set("rapid.seed", "1") }
 
 func TestConvertRoundsDown(t *testing.T) {
 	const hour = 3_600_000_000

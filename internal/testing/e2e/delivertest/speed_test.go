@@ -3,7 +3,6 @@ package delivertest
 import (
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -32,8 +31,9 @@ func (l *lab) closeLargeWindowAt(rows int, start event.Time) *billed {
 	first := &core.Checkpoint{State: billing.State{AsOf: start, File: 1}}
 	testkit.Check(l, session.Write(l.Context(), &billdb.Write{Pages: []history.Page{history.NewPage(1, 0, history.End, nil)}, Checkpoint: first}))
 	window := &core.Window{Start: start, End: start.Add(time.Hour)}
+	random := testkit.Rand(1)
 	for n := range rows {
-		micros := rand.Uint64N(1e11)
+		micros := random.Uint64N(1e11)
 		used := billing.Usage{Events: micros / 2e7, Running: billing.Sum{micros}, Sized: [2]billing.Sum{{micros * 2000}, {micros * 4096}}}
 		window.Lines = append(window.Lines, billing.Line{Tenant: fmt.Sprintf("tenant-%08d", n), Usage: used})
 	}

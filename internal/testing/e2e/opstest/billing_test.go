@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -43,7 +42,7 @@ func (m *machine) flood() {
 		for ; m.lab.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			var body bytes.Buffer
 			for range 1000 {
-				fmt.Fprintf(&body, `{"type":"reap","tenant":"acme","sandbox":"%x%x"}`, rand.Uint64(), rand.Uint64())
+				fmt.Fprintf(&body, `{"type":"reap","tenant":"acme","sandbox":"%x%x"}`, dice.Uint64(), dice.Uint64())
 			}
 			_, _ = m.agent.Append(m.lab.ctx, body.Bytes(), 0) // the store's size shows a failure
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +19,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
+
+// dice are shared by the goroutines of all tests.
+var dice = testkit.Rand(1)
 
 // crowd runs sandboxes that move among some hosts, and keeps what really ran.
 type crowd struct {
@@ -55,7 +57,7 @@ func (c *crowd) charge(tenant string, vcpu int64, from, to event.Time) {
 func (c *crowd) enter() *host.Journal {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	j := c.hosts[rand.IntN(len(c.hosts))]
+	j := c.hosts[dice.IntN(len(c.hosts))]
 	c.using[j]++
 	return j
 }
@@ -80,17 +82,17 @@ func (c *crowd) use(hosts ...[]*host.Journal) {
 
 // live is one sandbox's life. It changes its size as it moves, and its end may be reported after its window has closed.
 func (c *crowd) live(tenant, sandbox string) {
-	j, vcpu := c.enter(), 1+rand.Int64N(9)
+	j, vcpu := c.enter(), 1+dice.Int64N(9)
 	since := c.save(j, event.Claim, tenant, sandbox, vcpu, 0)
-	for moves := rand.IntN(3); ; moves-- {
+	for moves := dice.IntN(3); ; moves-- {
 		for range 3 {
-			time.Sleep(rand.N(100 * time.Millisecond))
+			time.Sleep(time.Duration(dice.Int64N(int64(100 * time.Millisecond))))
 			c.save(j, event.Renew, tenant, sandbox, vcpu, 0)
 		}
 		if moves == 0 {
 			break
 		}
-		next, size := c.enter(), 1+rand.Int64N(9)
+		next, size := c.enter(), 1+dice.Int64N(9)
 		moved := c.save(next, event.Adopt, tenant, sandbox, size, 0)
 		c.charge(tenant, vcpu, since, moved)
 		if next != j {
@@ -101,7 +103,7 @@ func (c *crowd) live(tenant, sandbox string) {
 		time.Sleep(1100 * time.Millisecond) // two moves within a second could be told in either order
 	}
 	end := event.TimeOf(time.Now())
-	if rand.IntN(4) == 0 {
+	if dice.IntN(4) == 0 {
 		time.Sleep(1500 * time.Millisecond)
 	}
 	c.charge(tenant, vcpu, since, c.save(j, event.Reap, tenant, sandbox, 0, end))
@@ -133,7 +135,7 @@ func (l *lab) killedBillers(flags *atomic.Pointer[[]string]) (stop func()) {
 			for ctx.Err() == nil {
 				given := flags.Load()
 				p := l.start(append([]string{"tally"}, *given...)...)
-				kill := time.AfterFunc(rand.N(3*time.Second), func() { p.signal(syscall.SIGKILL) })
+				kill := time.AfterFunc(time.Duration(dice.Int64N(int64(3*time.Second))), func() { p.signal(syscall.SIGKILL) })
 				_ = p.wait() // it is judged by its last words
 				outdated := given != flags.Load() && strings.Contains(p.output(), "which no --store names")
 				if kill.Stop() && !outdated {
