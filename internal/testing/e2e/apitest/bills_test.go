@@ -52,7 +52,7 @@ type tokenShop struct {
 
 func openTokenShop(t *testing.T) *tokenShop {
 	s := &tokenShop{t: t, store: startCell(t), charged: map[string]*big.Int{}}
-	s.journal = testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), Replicas: strings.Split(s.store, ",")}))
+	s.journal = testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), AllowVolatile: true, Replicas: strings.Split(s.store, ",")}))
 	t.Cleanup(func() { _ = s.journal.Close() })
 	testkit.Check(t, s.journal.WaitEnrolled(t.Context()))
 	return s

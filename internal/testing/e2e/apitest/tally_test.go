@@ -47,7 +47,7 @@ func TestP7TallyUnderTLSResumesBehindRetention(t *testing.T) {
 		return !first.IsZero()
 	})
 
-	journal, err := host.Open(host.Options{Host: "h1", Dir: t.TempDir(), Replicas: []string{store}, TLSDir: filepath.Join(dir, "host")})
+	journal, err := host.Open(host.Options{Host: "h1", Dir: t.TempDir(), AllowVolatile: true, Replicas: []string{store}, TLSDir: filepath.Join(dir, "host")})
 	testkit.Check(t, err)
 	defer journal.Close()
 	testkit.Check(t, journal.WaitEnrolled(ctx))
@@ -100,7 +100,7 @@ func TestP9TallyPassesOverAnAssumedStop(t *testing.T) {
 		return db
 	}
 	open := func() *host.Journal {
-		journal := testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), Replicas: []string{store}}))
+		journal := testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), AllowVolatile: true, Replicas: []string{store}}))
 		t.Cleanup(func() { _ = journal.Close() })
 		testkit.Check(t, journal.WaitEnrolled(t.Context()))
 		return journal
@@ -161,7 +161,7 @@ func TestBug2441TallyKnowsItsCellAmongAddressesThatAreDown(t *testing.T) {
 	testkit.Eventually(t, "the biller to register", func() bool { return len(testkit.Must(client.Readers(t.Context()))) > 0 })
 	stop()
 
-	journal := testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), Replicas: []string{store}}))
+	journal := testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), AllowVolatile: true, Replicas: []string{store}}))
 	defer journal.Close()
 	testkit.Check(t, journal.WaitEnrolled(t.Context()))
 	testkit.Must(journal.Append(t.Context(), []event.Event{{Type: event.Usage, Tenant: "acme", Sandbox: "sb"}}))

@@ -69,7 +69,7 @@ func (l *lab) startBiller(flags ...string) *process {
 
 // openHost enrols a host in this process. The caller closes it.
 func (l *lab) openHost(name string, grants bool) *host.Journal {
-	journal := testkit.Must(host.Open(host.Options{Host: name, Dir: l.path(name), Replicas: []string{l.store}, Grants: grants}))
+	journal := testkit.Must(host.Open(host.Options{Host: name, Dir: l.path(name), AllowVolatile: true, Replicas: []string{l.store}, Grants: grants}))
 	testkit.OK(journal.WaitEnrolled(testkit.Context(l)))
 	return journal
 }

@@ -69,7 +69,7 @@ type goHost struct {
 
 func newGoHost(t *testing.T, name string, cell *uptest.Cell) storyHost {
 	log := slog.New(slog.NewTextHandler(t.Output(), nil))
-	h := &goHost{t: t, options: host.Options{Host: name, Dir: t.TempDir(), WitnessDir: t.TempDir(), Cell: uptest.Name, Replicas: []string{cell.Store}, Log: log}}
+	h := &goHost{t: t, options: host.Options{Host: name, Dir: t.TempDir(), WitnessDir: t.TempDir(), AllowVolatile: true, Cell: uptest.Name, Replicas: []string{cell.Store}, Log: log}}
 	h.open()
 	t.Cleanup(h.close)
 	return h

@@ -273,7 +273,7 @@ func (l *lab) embed(prefix string, n int) []*host.Journal {
 	for i := range journals {
 		opening.Go(func() {
 			name := fmt.Sprintf("%s-%03d", prefix, i)
-			journals[i] = testkit.Must(host.Open(host.Options{Host: name, Dir: l.path(name), Replicas: l.addrs}))
+			journals[i] = testkit.Must(host.Open(host.Options{Host: name, Dir: l.path(name), AllowVolatile: true, Replicas: l.addrs}))
 			testkit.OK(journals[i].WaitEnrolled(l.ctx))
 		})
 	}
