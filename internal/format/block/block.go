@@ -19,6 +19,8 @@
 // A block has version 3 if one of its events needs level 2, and otherwise version 2. Version 3 has the
 // same layout. It allows the types usage and note, an empty sandbox, more fields in a shape, and
 // guessed << 17 in the first number of a move. A guessed event whose move gives its own time was not moved.
+//
+// A block has version 4 if one of its events needs level 3. That version adds two fields to a shape.
 package block
 
 import (
@@ -41,6 +43,7 @@ const (
 
 	level1Version = 2
 	level2Version = 3
+	level3Version = 4
 
 	maxAmounts  = MaxBytes / 8
 	millisecond = 1000
@@ -52,10 +55,8 @@ var ErrMalformed = errors.New("the block is malformed")
 
 // Append appends the encoding of c, whose events must be normalized and have times.
 func Append(dst []byte, c *event.Columns) []byte {
-	version := byte(level1Version)
-	if c.NeedsLevel2() {
-		version = level2Version
-	} else if hasLevel2Shape(c) { // left by Drop or Truncate, and version 2 cannot hold it
+	version := versionOf(c)
+	if hasLaterShape(c, version) { // left by Drop or Truncate
 		var used event.Builder
 		used.AddColumns(c)
 		c = &used.Columns
@@ -80,30 +81,45 @@ func Append(dst []byte, c *event.Columns) []byte {
 	return out
 }
 
-func hasLevel2Shape(c *event.Columns) bool {
+// versionOf returns the lowest version that can hold the events.
+func versionOf(c *event.Columns) byte {
+	switch {
+	case !c.NeedsLevel2():
+		return level1Version
+	case !c.NeedsLevel3():
+		return level2Version
+	}
+	return level3Version
+}
+
+// hasLaterShape reports whether c has a shape that a version cannot hold.
+func hasLaterShape(c *event.Columns, version byte) bool {
 	for i := range c.Shapes {
-		if c.Shapes[i].NeedsLevel2() {
+		if s := &c.Shapes[i]; version < level2Version && s.NeedsLevel2() || version < level3Version && s.NeedsLevel3() {
 			return true
 		}
 	}
 	return false
 }
 
-// Level returns the lowest level of a cell or reader that may be given a block: 1 or 2. It looks only
-// at the version, and Decode refuses a block of level 1 that has an event of level 2.
+// Level returns the lowest level of a cell or reader that may be given a block. It looks only
+// at the version, and Decode refuses a block that has an event of a higher level.
 func Level(data []byte) int {
-	if len(data) > 0 && data[0] >= level2Version {
+	switch {
+	case len(data) == 0 || data[0] < level2Version:
+		return 1
+	case data[0] == level2Version:
 		return 2
 	}
-	return 1
+	return 3
 }
 
 // begin reads a block's first byte, and makes the reader bad if this release does not know that version.
 func (r *reader) begin(data []byte, mostBytes int) {
 	r.Reader, r.mostBytes = varint.NewReader(data), mostBytes
 	v := r.Uint()
-	r.Check(v == level1Version || v == level2Version)
-	r.level2 = v == level2Version
+	r.Check(level1Version <= v && v <= level3Version)
+	r.level2, r.level3 = v >= level2Version, v >= level3Version
 }
 
 // Decode replaces c with the block's events, having checked that each is valid. The result shares
@@ -167,8 +183,8 @@ func decodeParts(data []byte, c *event.Columns, ids idMode, mostBytes int, text 
 	if len(data) == 0 || len(data) > MaxBytes {
 		return sizes{}, ErrMalformed
 	}
-	if data[0] != level1Version && data[0] != level2Version {
-		return sizes{}, fmt.Errorf("the block has format version %d, and this release reads versions %d and %d", data[0], level1Version, level2Version)
+	if data[0] < level1Version || data[0] > level3Version {
+		return sizes{}, fmt.Errorf("the block has format version %d, and this release reads versions %d to %d", data[0], level1Version, level3Version)
 	}
 	r := readers.Get().(*reader)
 	defer readers.Put(r)

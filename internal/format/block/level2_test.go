@@ -34,14 +34,19 @@ func TestABlockHasTheLevelThatItsEventsNeed(t *testing.T) {
 		if slices.ContainsFunc(events, func(e event.Event) bool { return e.NeedsLevel2() }) {
 			want = 2
 		}
+		if slices.ContainsFunc(events, func(e event.Event) bool { return e.NeedsLevel3() }) {
+			want = 3
+		}
 		data, got := block.Append(nil, c), new(event.Columns)
 		if err := block.Decode(data, got); err != nil || block.Level(data) != want || !reflect.DeepEqual(eventtest.Events(got), events) {
 			t.Fatalf("level %d, want %d; got %+v, %v", block.Level(data), want, eventtest.Events(got), err)
 		}
-		// A cell of level 1 goes by the version, so that must not be able to hide an event of level 2.
-		data[0] = 2
-		if err := block.DecodeBare(data, got); (err == nil) != (want == 1) {
-			t.Fatalf("a block of level %d, relabelled as version 2, gives %v", want, err)
+		// A cell goes by the version, so that must not be able to hide an event of a higher level.
+		for level := 1; level <= 2; level++ {
+			data[0] = byte(level + 1)
+			if err := block.DecodeBare(data, got); (err == nil) != (want <= level) {
+				t.Fatalf("a block of level %d, relabelled as of level %d, gives %v", want, level, err)
+			}
 		}
 	})
 }
@@ -123,6 +128,28 @@ func TestAFrozenBlockOfVersion3DecodesWhole(t *testing.T) {
 	var c event.Columns
 	testkit.Check(t, block.Decode(testkit.Must(os.ReadFile(path)), &c))
 	if !reflect.DeepEqual(eventtest.Events(&c), frozenEventsOfLevel2()) {
+		t.Fatal("the events differ")
+	}
+}
+
+func TestAFrozenBlockOfVersion4DecodesWhole(t *testing.T) {
+	const path = "testdata/v4.block"
+	events := frozenEventsOfLevel2()
+	for i := range events {
+		e := &events[i]
+		if e.Tracked {
+			e.Tracker = []string{"", "k8s", "cgroup-2.x"}[i/2%3]
+		}
+		if e.Type.IsLifecycle() && i%4 == 0 {
+			e.Down = e.Time - event.Time(i)
+		}
+	}
+	if *freeze {
+		testkit.Check(t, os.WriteFile(path, encode(events), 0o600))
+	}
+	var c event.Columns
+	testkit.Check(t, block.Decode(testkit.Must(os.ReadFile(path)), &c))
+	if !reflect.DeepEqual(eventtest.Events(&c), events) {
 		t.Fatal("the events differ")
 	}
 }

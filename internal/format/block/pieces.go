@@ -19,7 +19,7 @@ const (
 	PartNames  = iota // the tenant and the sandbox: always two strings
 	PartValues        // "given", the built-in sizes and the meters' names
 	PartLabels
-	PartOrigin // the boot and the change
+	PartOrigin // the boot, the change, the tracker and down
 	PartSets   // the further sizes and the dimensions
 	Parts
 )
@@ -128,7 +128,7 @@ func (t *tokenizer) string() {
 	t.made++
 }
 
-// count takes the length of a list.
+// count takes a number of up to two bytes, such as the length of a list.
 func (t *tokenizer) count() int {
 	from := t.at
 	count := t.numbers(1)
@@ -151,14 +151,15 @@ func (p *Pieces) splitFields(shapes int) bool {
 		s.Cuts[PartNames] = t.made
 		t.strings(2)
 		s.Cuts[PartValues] = t.made
-		given := t.numbers(1) // whose first byte has every bit that decides the layout
+		given := t.count()
 		t.numbers(bits.OnesCount(uint(given & builtInSizes)))
 		s.Meters = int32(t.count())
 		t.strings(int(s.Meters))
 		s.Cuts[PartLabels] = t.made
 		t.strings(2 * t.count())
 		s.Cuts[PartOrigin] = t.made
-		t.strings(bits.OnesCount(uint(given & (hasBoot | hasChange))))
+		t.strings(bits.OnesCount(uint(given & (hasBoot | hasChange | hasTracker))))
+		t.numbers(bits.OnesCount(uint(given & hasDown)))
 		s.Cuts[PartSets] = t.made
 		if given&hasMoreSizes != 0 {
 			for range t.count() {

@@ -17,9 +17,9 @@ import (
 //
 //	tenant | sandbox | given | the built-in sizes' amounts, signed | count | meters | count | label names and texts
 //
-// In version 3 these follow, each only if given has its bit:
+// From version 3 these follow, each only if given has its bit. Only version 4 has tracker and down.
 //
-//	boot | change | count, and each further size's name and signed amount | count, and dimension names and texts
+//	boot | change | tracker | down | count, and each further size's name and signed amount | count, and dimension names and texts
 //
 // There a string is 0 for the next one in the text, or the number, from 1, of one used before.
 var sizeNames = [...]string{event.LeaseMS, event.MemoryMiB, event.VCPUMilli}
@@ -32,7 +32,10 @@ const (
 	hasDimensions = 1 << 5
 	hasChange     = 1 << 6
 	noteShift     = 7 // the two bits from here are the event.NoteKind, or zero
-	allGiven      = 1<<(noteShift+2) - 1
+	level2Given   = 1<<(noteShift+2) - 1
+	hasTracker    = 1 << 9
+	hasDown       = 1 << 10
+	level3Given   = 1<<11 - 1
 )
 
 // Shapes share strings, so a small block could claim a great deal of text. Every shape's
@@ -74,7 +77,7 @@ func (w *writer) shapes(shapes []event.Shape) {
 			w.string(name)
 		}
 		w.labels(s.Labels)
-		w.level2Fields(s)
+		w.laterFields(s)
 	}
 	if total > maxShapeBytes {
 		panic("block: the events were not closed at FullBytes")
@@ -102,6 +105,12 @@ func givenBy(s *event.Shape) int {
 	if s.Dimensions != nil {
 		given |= hasDimensions
 	}
+	if s.Tracker != "" {
+		given |= hasTracker
+	}
+	if s.Down != event.Unset {
+		given |= hasDown
+	}
 	return given
 }
 
@@ -113,12 +122,18 @@ func (w *writer) labels(labels []event.Label) {
 	}
 }
 
-func (w *writer) level2Fields(s *event.Shape) {
+func (w *writer) laterFields(s *event.Shape) {
 	if s.Tracked {
 		w.string(string(s.Boot))
 	}
 	if s.Change != "" {
 		w.string(s.Change)
+	}
+	if s.Tracker != "" {
+		w.string(s.Tracker)
+	}
+	if s.Down != event.Unset {
+		w.field(int(s.Down))
 	}
 	if s.MoreSizes != nil {
 		w.field(len(s.MoreSizes))
@@ -187,8 +202,10 @@ func (r *reader) shapes(c *event.Columns, bare bool, text *[]byte) {
 	f.strings = r.readText(text)
 	c.Shapes = slices.Grow(c.Shapes, min(n, f.Len()))
 	mostGiven := builtInSizes
-	if r.level2 {
-		mostGiven = allGiven
+	if r.level3 {
+		mostGiven = level3Given
+	} else if r.level2 {
+		mostGiven = level2Given
 	}
 	for total := 0; len(c.Shapes) < n && !f.Bad(); {
 		if len(c.Shapes) == sampleShapes {
@@ -215,7 +232,7 @@ func (r *reader) shapes(c *event.Columns, bare bool, text *[]byte) {
 		}
 		s.Sizes, s.Meters, s.Labels = slices.Clip(c.SizePool[sizes:]), slices.Clip(c.MeterPool[meters:]), slices.Clip(c.LabelPool[labels:])
 		if given > builtInSizes {
-			f.level2Fields(c, &s, given)
+			f.laterFields(c, &s, given)
 		}
 		size := s.Size()
 		total += footprint(&s, size)
@@ -225,14 +242,20 @@ func (r *reader) shapes(c *event.Columns, bare bool, text *[]byte) {
 	r.Check(f.Done())
 }
 
-// level2Fields reads what follows a shape's labels, into s and the pools of c.
-func (f *fieldReader) level2Fields(c *event.Columns, s *event.Shape, given int) {
-	s.Note = event.NoteKind(given >> noteShift)
+// laterFields reads what follows a shape's labels, into s and the pools of c.
+func (f *fieldReader) laterFields(c *event.Columns, s *event.Shape, given int) {
+	s.Note = event.NoteKind(given & level2Given >> noteShift)
 	if given&hasBoot != 0 {
 		s.Tracked, s.Boot = true, event.Boot(f.string(f.Uint()))
 	}
 	if given&hasChange != 0 {
 		s.Change = f.string(f.Uint())
+	}
+	if given&hasTracker != 0 {
+		s.Tracker = f.string(f.Uint())
+	}
+	if given&hasDown != 0 {
+		s.Down = event.Time(f.Limit(f.Uint(), int(event.MaxTime)))
 	}
 	if given&hasMoreSizes != 0 {
 		start := len(c.SizePool)
@@ -248,7 +271,7 @@ func (f *fieldReader) level2Fields(c *event.Columns, s *event.Shape, given int) 
 		}
 		s.Dimensions = setFrom(c.LabelPool, start)
 	}
-	f.Check(s.CheckLevel2Fields() == nil)
+	f.Check(s.CheckLevel2Fields() == nil && s.CheckLevel3Fields() == nil)
 }
 
 // setFrom returns the end of a pool as a set that was given. So the result is never nil.

@@ -62,7 +62,7 @@ type reader struct {
 	checked             []uint8 // for each shape, a bit for each type that may have it
 	mostBytes           int     // of any stream
 	textBytes           int     // of the text that was last read
-	level2              bool    // the block has version 3
+	level2, level3      bool    // the block may have events of that level
 }
 
 // resize sets the length of a scratch slice, whose content is then arbitrary.

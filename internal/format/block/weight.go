@@ -66,7 +66,7 @@ func (r *reader) weighShapes() (weight int, meters []int) {
 		given := f.Uint()
 		sizes, count := skip(bits.OnesCount64(given&builtInSizes)), skip(f.UpTo(event.MaxValues))
 		labels := skip(2*f.UpTo(event.MaxLabels)) / 2
-		skip(bits.OnesCount64(given & (hasBoot | hasChange)))
+		skip(bits.OnesCount64(given & (hasBoot | hasChange | hasTracker | hasDown)))
 		if given&hasMoreSizes != 0 {
 			sizes += skip(2*f.UpTo(event.MaxSizes)) / 2
 		}

@@ -20,7 +20,7 @@ func TestWeightCountsEveryPartOfABlock(t *testing.T) {
 		data, c, text := Append(nil, eventtest.Columns(events)), new(event.Columns), 0
 		testkit.OK(Decode(data, c))
 		for _, s := range c.Shapes {
-			text += s.Size() + 4*(2+len(s.Meters)+2*len(s.Labels)+len(s.MoreSizes)+2*len(s.Dimensions))
+			text += s.Size() + len(s.Tracker) + 4*(2+len(s.Meters)+2*len(s.Labels)+len(s.MoreSizes)+2*len(s.Dimensions))
 		}
 		exact := eventWeight*c.Len() + shapeWeight*len(c.Shapes) + valueWeight*len(c.SizePool) + meterWeight*len(c.MeterPool) +
 			labelWeight*len(c.LabelPool) + amountWeight*len(c.Amounts) + moveWeight*len(c.Moves) + len(c.IDs.Packed)

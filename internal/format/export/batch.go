@@ -99,6 +99,12 @@ func (b *batch) renderMembers(s *event.Shape) {
 	if s.Note != 0 {
 		b.text = appendString(append(b.text, `,"note":`...), s.Note.String())
 	}
+	if s.Tracker != "" {
+		b.text = appendString(append(b.text, `,"tracker":`...), s.Tracker)
+	}
+	if s.Down != event.Unset {
+		b.text = appendString(append(b.text, `,"down":`...), s.Down.String())
+	}
 }
 
 // appendValues appends an object, or nothing if the shape has no values. meter stands in for each

@@ -9,7 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-const csvHeader = "host,epoch,seq,id,type,tenant,sandbox,time,reported_time,clock_fault,values,labels,sizes,dimensions,tracked,boot,change,note,guessed\n"
+const csvHeader = "host,epoch,seq,id,type,tenant,sandbox,time,reported_time,clock_fault,values,labels,sizes,dimensions,tracked,boot,change,note,guessed,tracker,down\n"
 
 // CSVText returns a text cell that a spreadsheet will not take for a formula. To undo it, drop
 // one leading apostrophe.
@@ -64,6 +64,11 @@ func (f *csvRows) Append(dst []byte) []byte {
 	}
 	dst = f.join(strconv.AppendBool(append(dst, ','), m != nil && m.ClockFault), cuts[1:], `""`)
 	dst = strconv.AppendBool(append(dst, ','), f.guessed())
+	s := f.shape()
+	dst = append(append(append(dst, ','), s.Tracker...), ',') // a tracker's name needs no quotes
+	if s.Down != event.Unset {
+		dst = f.clock.append(dst, s.Down)
+	}
 	f.skip()
 	return dst
 }

@@ -42,6 +42,8 @@ type row struct {
 	Boot                      *string
 	Change, Note              string
 	Guessed                   bool
+	Tracker string
+	Down event.Time
 }
 
 // exact is an integer that is quoted if and only if a float64 might not hold it.
@@ -65,7 +67,7 @@ func fromJSON[T any](text string) (v T) {
 func rowOf(seq int, e event.Event) row {
 	r := row{
 		"h-1", 2, exact(seq), e.ID, e.Type.String(), e.Tenant, e.Sandbox, e.Time, e.ReportedTime, e.ClockFault,
-		amounts(e.Values), texts(e.Labels), amounts(e.Sizes), texts(e.Dimensions), nil, e.Change, "", e.Guessed,
+		amounts(e.Values), texts(e.Labels), amounts(e.Sizes), texts(e.Dimensions), nil, e.Change, "", e.Guessed, e.Tracker, e.Down,
 	}
 	if e.Tracked {
 		r.Boot = new(string(e.Boot))
@@ -138,6 +140,7 @@ var readers = map[string]func(data string) []row{
 				c[i] = strings.TrimPrefix(strings.ReplaceAll(c[i], carriageReturn, "\r"), "'")
 			}
 			reported, _ := event.ParseTime(c[8]) // Unset if empty
+			down, _ := event.ParseTime(c[20])
 			var boot *string
 			if fromJSON[bool](c[14]) {
 				boot = &c[15]
@@ -145,7 +148,7 @@ var readers = map[string]func(data string) []row{
 			rows = append(rows, row{
 				c[0], fromJSON[int64](c[1]), exact(fromJSON[int64](c[2])), c[3], c[4], c[5], c[6], testkit.Must(event.ParseTime(c[7])), reported,
 				fromJSON[bool](c[9]), fromJSON[map[string]exact](c[10]), fromJSON[map[string]string](c[11]),
-				fromJSON[map[string]exact](c[12]), fromJSON[map[string]string](c[13]), boot, c[16], c[17], fromJSON[bool](c[18]),
+				fromJSON[map[string]exact](c[12]), fromJSON[map[string]string](c[13]), boot, c[16], c[17], fromJSON[bool](c[18]), c[19], down,
 			})
 		}
 		return rows
@@ -154,7 +157,7 @@ var readers = map[string]func(data string) []row{
 		for _, p := range testkit.Must(parquet.Read[parquetRow](strings.NewReader(data), int64(len(data)))) {
 			rows = append(rows, row{
 				p.Host, p.Epoch, exact(p.Seq), p.ID, p.Type, p.Tenant, p.Sandbox, event.Time(p.Time), event.Time(p.ReportedTime), p.ClockFault,
-				exactly(p.Values), p.Labels, exactly(p.Sizes), p.Dimensions, p.Boot, p.Change, p.Note, p.Guessed,
+				exactly(p.Values), p.Labels, exactly(p.Sizes), p.Dimensions, p.Boot, p.Change, p.Note, p.Guessed, p.Tracker, event.Time(p.Down),
 			})
 		}
 		return rows

@@ -20,6 +20,8 @@ type parquetRow struct {
 	Change     string            `parquet:"change,optional"`
 	Note       string            `parquet:"note,optional,dict"`
 	Guessed    bool              `parquet:"guessed"`
+	Tracker    string            `parquet:"tracker,optional,dict"`
+	Down       int64             `parquet:"down,optional,timestamp(microsecond)"`
 }
 
 // level1Row is the whole schema of the files that releases up to 0.3 wrote.
@@ -107,6 +109,16 @@ var leaves = [...]func(c *column){
 		}
 	},
 	func(c *column) { c.put(parquet.BooleanValue(c.at.guessed())) },
+	func(c *column) {
+		if s := c.at.shape(); s.Tracker != "" {
+			c.putGiven(text(s.Tracker))
+		}
+	},
+	func(c *column) {
+		if s := c.at.shape(); s.Down != event.Unset {
+			c.putGiven(parquet.Int64Value(int64(s.Down)))
+		}
+	},
 }
 
 // putSet adds the keys or the values of an optional map. A nil set adds nothing, and so becomes null.

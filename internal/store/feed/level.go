@@ -24,11 +24,16 @@ func (w *walk) checkBiller(s span) error {
 // checkEvent refuses an event of the decoded batch if it needs a level that the reader has not stated.
 // An event that is merely guessed passes, since that field changes no amount.
 func (p *pager) checkEvent(i int) error {
-	c := &p.columns
-	if p.walk.stated >= cell.SecondLevel || c.Types[i] <= event.Reap && !c.Shapes[c.Refs[i]].NeedsLevel2() {
+	shape, needed := &p.columns.Shapes[p.columns.Refs[i]], cell.FirstLevel
+	if shape.NeedsLevel3() {
+		needed = cell.ThirdLevel
+	} else if shape.NeedsLevel2() || p.columns.Types[i] > event.Reap {
+		needed = cell.SecondLevel
+	}
+	if needed <= p.walk.stated {
 		return nil
 	}
-	return cell.Errorf(cell.Level, "the next event needs level 2, and the request states level %d: once this reader knows the events of that level, add level=2 to its requests", p.walk.stated)
+	return cell.Errorf(cell.Level, "the next event needs level %d, and the request states level %d: once this reader knows the events of that level, add level=%d to its requests", needed, p.walk.stated, needed)
 }
 
 // asStated lets a reader that knows no levels pass the entry that raises the level, whose version is meant to stop replicas.

@@ -92,6 +92,12 @@ var AnyEvent = rapid.Custom(func(t *rapid.T) event.Event {
 	if e.Note == event.Heard || e.Tracked && e.Type != event.Note && maybe("has change") {
 		e.Change = change.Draw(t, "change")
 	}
+	if e.Tracked {
+		e.Tracker = rapid.SampledFrom([]string{"", "", "", "k8s", "cgroup-2.x"}).Draw(t, "tracker")
+	}
+	if e.Type.IsLifecycle() && maybe("rebooted") && maybe("has down") {
+		e.Down = event.Time(rapid.Int64Range(1, int64(event.MaxTime)).Draw(t, "down"))
+	}
 	return e.Clone()
 })
 
@@ -104,7 +110,7 @@ func Batch(least, most int) *rapid.Generator[[]event.Event] {
 // AsGiven returns a stored event as a caller could have appended it: without what the journal sets.
 func AsGiven(e event.Event) event.Event {
 	e = Unsigned(e)
-	e.ReportedTime, e.ClockFault, e.Guessed, e.Boot = event.Unset, false, false, ""
+	e.ReportedTime, e.ClockFault, e.Guessed, e.Boot, e.Down = event.Unset, false, false, "", event.Unset
 	return e
 }
 
