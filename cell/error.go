@@ -15,6 +15,7 @@ const (
 	Forbidden      Code = "forbidden"       // 403
 	NotFound       Code = "not_found"       // 404
 	Conflict       Code = "conflict"        // 409
+	Taken          Code = "taken"           // 409; the sandbox runs under another tracker
 	IDConflict     Code = "id_conflict"     // 409
 	NoGrant        Code = "no_grant"        // 409
 	Level          Code = "level"           // 409: the request needs a higher level of the cell, or of the reader

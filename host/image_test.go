@@ -26,7 +26,6 @@ func (m *machine) recallEpoch(epoch event.Epoch, shared int, landed []naive.Even
 		b.Add(&landed[i].Event)
 	}
 	testkit.Check(m.t, r.Take(epoch, 1, &b.Columns, clue.Set{}))
-	r.CorrectLate(m.clocks())
 	testkit.Check(m.t, r.Done())
 }
 

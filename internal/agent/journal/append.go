@@ -17,10 +17,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/placing"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/tails"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
@@ -194,7 +192,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	}
 	at.Least = j.leastTime(&at, now)
 	confirmation := j.newConfirmation(saved)
-	fresh, needed, err := j.number(events, saved, confirmation, at, now)
+	fresh, err := j.number(events, saved, confirmation, at, now)
 	if err == nil {
 		err = j.checkConnected(call, events, saved)
 	}
@@ -204,13 +202,6 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	if err == nil {
 		err = j.checkUndated(events, saved)
 	}
-	var after sequel
-	if err == nil {
-		if after = j.sequelOf(events, saved, at.Time.Add(-now.Boot)); len(after.unsure) > 0 {
-			needed = level.Tracked
-		}
-		err = j.useLevel(needed)
-	}
 	if err != nil {
 		j.ids.Undo(j.history.At(j.assigned))
 		if cell.CodeOf(err) == cell.JournalFull {
@@ -218,6 +209,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 		}
 		return nil, err
 	}
+	after := j.sequelOf(events, saved, at.Time.Add(-now.Boot))
 	for name := range after.settled {
 		j.sandboxes.Settle(name, j.assigned+event.Seq(fresh))
 	}
@@ -240,7 +232,6 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 		limit = BatchBytes
 	}
 	var placed event.Event
-	var late tails.LateChanges
 	common := placing.Append{At: at, Floor: j.floor, After: j.assigned, Spell: spell, Source: j.sandboxes.Source(spell)}
 	recalledUpTo := j.ids.RecalledUpTo()
 	for i, e := range events.Take() {
@@ -262,7 +253,6 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 			how.Dating.Estimated = how.Dating.Estimated || j.isGuessedEnd(e) || after.unsure[i]
 			unjudged := j.markIfUnsure(&placed, &how.Dating, &at)
 			c.add(&placed, how.Record, j.idFlags(e, &placed, &at)|unjudged, limit)
-			j.recaller.Tails().NoteIfLate(&late, e, &placed)
 			if j.pinned <= j.assigned && j.pins(e) {
 				j.pinned = j.assigned + event.Seq(fresh)
 			}
@@ -278,11 +268,11 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	}
 	j.assigned += event.Seq(fresh)
 	j.counts.Duplicates += uint64(count - fresh)
-	return cmp.Or(j.correct(&late, now), c), nil
+	return c, nil
 }
 
-// number works out each event's result, and the level that the events need. It changes nothing but the ids.
-func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Confirmation, at stamp.Reading, now clock.Now) (fresh, needed int, err error) {
+// number works out each event's result. It changes nothing but the ids.
+func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Confirmation, at stamp.Reading, now clock.Now) (fresh int, err error) {
 	a, w := j.newAdmission(at, now), dedupe.GetScratch()
 	defer w.Release()
 	var e event.Event
@@ -290,19 +280,13 @@ func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Conf
 	for i, given := range events.All() {
 		if e = *given; e.Hold != "" {
 			if _, ok := holds.TimeOf(e.Hold); !ok {
-				return 0, 0, cell.Errorf(cell.Invalid, `event %d: "hold" %.80q is not a token that a journal gave`, i+1, e.Hold)
+				return 0, cell.Errorf(cell.Invalid, `event %d: "hold" %.80q is not a token that a journal gave`, i+1, e.Hold)
 			}
 		}
-		if needed < level.Tracked && e.NeedsLevel2() {
-			needed = level.Tracked
-			if err := j.state.Level.Check(needed, i+1); err != nil {
-				return 0, 0, err
-			}
+		if err := j.state.Level.Check(&e, i+1); err != nil {
+			return 0, err
 		}
 		try, q := a.Describe(&e, j.place(&e, &at), w)
-		if e.Guessed || j.sandboxes.Vitals.Step.Spans(retime.Billed(&e)) && j.Level() >= level.Tracked { // keepOrder may yet move the event
-			needed = level.Tracked
-		}
 		saved[i] = dedupe.Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}
 		w.Queries, w.Attempts = append(w.Queries, q), append(w.Attempts, try)
 		if len(w.Queries) < retryid.Group && i+1 < len(saved) {
@@ -318,7 +302,7 @@ func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Conf
 			}
 			saved[n].Seq = j.assigned + event.Seq(fresh) + 1
 			if err := a.Admit(&w.Attempts[k], q, &saved[n]); err != nil {
-				return 0, 0, explain(err, events, n)
+				return 0, explain(err, events, n)
 			}
 			confirmation.note(n, confirmedID{w.Attempts[k].Key, w.Attempts[k].Recalled})
 			if !saved[n].Duplicate {
@@ -327,7 +311,7 @@ func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Conf
 		}
 		w.Queries, w.Attempts = w.Queries[:0], w.Attempts[:0]
 	}
-	return fresh, needed, nil
+	return fresh, nil
 }
 
 // NextCommit returns the job that writes and syncs the oldest commit, or nil if there is none or

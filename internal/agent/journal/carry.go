@@ -108,7 +108,7 @@ func (c *carrying) step(present *Journal, sources []source, least event.Time) er
 			if events == nil {
 				return ErrStalePlan
 			}
-			if err := c.shifts.Note(&present.clocks, min(present.Level(), present.state.Level.Used) >= level.Tracked, r, events); err != nil {
+			if err := c.shifts.Note(&present.clocks, present.Level() >= level.Tracked, r, events); err != nil {
 				return err
 			}
 			c.through = r.Last()
@@ -131,7 +131,7 @@ func (c *carrying) step(present *Journal, sources []source, least event.Time) er
 
 // carryTo gives a packer the events of a record that are the source's, and returns how many had to move.
 func (s source) carryTo(p *wal.Packer, r *wal.Record, events *event.Columns, shifts *stamp.CarriedShifts, floor, least event.Time) (moved uint64) {
-	unshifted := s.from.isUnshifted(r) && cmp.Or(s.from.viewed, s.from).state.Level.Used >= level.Tracked
+	unshifted := s.from.isUnshifted(r) && cmp.Or(s.from.viewed, s.from).Level() >= level.Tracked
 	for i, e := range events.All() {
 		seq := r.First + event.Seq(i)
 		if !s.events.Has(seq) {

@@ -87,7 +87,7 @@ func TestAFileOfANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
 			if !strings.HasPrefix(name, victim) || path != "" {
 				return
 			}
-			if data[3] = 5; strings.HasSuffix(name, ".seg") {
+			if data[3] = lineage.NewestVersion + 1; strings.HasSuffix(name, ".seg") {
 				le.PutUint32(data[68:], crc.Update(state.Salt, data[:68]))
 			} else {
 				copy(data, frames.Head(data[3], data[frames.HeadBytes:][:le.Uint32(data[4:])]))
@@ -95,7 +95,7 @@ func TestAFileOfANewerVersionIsRefusedAndLeftAlone(t *testing.T) {
 			path, newer = "/j/"+name, data
 		})
 		_, err := Open(r.options, r.now)
-		if after, _ := disk.ReadFile(r.disk, path); err == nil || !strings.Contains(err.Error(), path+": it has format version 5") || !slices.Equal(after, newer) {
+		if after, _ := disk.ReadFile(r.disk, path); err == nil || !strings.Contains(err.Error(), path+": it has format version 6") || !slices.Equal(after, newer) {
 			t.Errorf("%s gave %v", path, err)
 		}
 	}

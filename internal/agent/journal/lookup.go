@@ -29,8 +29,6 @@ type Found struct {
 	// Now and Clock are the list's Time and Clock.
 	Now   event.Time  `json:"now"`
 	Clock stamp.Clock `json:"clock,omitzero"`
-	// Later is set for at most one event of a sandbox, if others that have overtaken it may need correcting and the journal still has them all.
-	Later *Later `json:"later,omitzero"`
 }
 
 // Lookup takes normalized events that each have an id and a time, and changes nothing. A known one may be waiting for its sync.
@@ -69,7 +67,6 @@ func (j *Journal) Lookup(events Events, now clock.Now) ([]Found, error) {
 			found[i].MovedTo = first.Time
 		}
 	}
-	j.findLater(events, found, at)
 	return found, nil
 }
 

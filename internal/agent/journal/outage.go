@@ -27,8 +27,7 @@ func (j *Journal) List(now clock.Now) Running {
 // RunningAt is Running, with what a daemon needs to count the time since: the journal's own time, and
 // the bounds of the last reboot.
 func (j *Journal) RunningAt(now clock.Now) Running {
-	r, v := j.Running(), &j.sandboxes.Vitals
-	at := j.ReadClocks(now)
+	r, at := j.Running(), j.ReadClocks(now)
 	r.Time, r.Down, r.Unchecked, r.MaxLateMS = at.Time, j.sandboxes.Down().Time, at.Blind, j.opt.maxLate().Milliseconds()
 	r.ClockWasWrong = j.clocks.Walls.WrongSince(at.Time.Add(-j.opt.maxLate()))
 	r.Uptime, r.MisdatedUntil = at.Boot, j.clocks.Walls.MisdatedUntil()
@@ -50,13 +49,22 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 		}
 	}
 	r.Overtaken, r.Earlier = j.overtaken(at), j.clocks.EarlierOutages(j.sandboxes.Downs, r.Down)
-	offset := cmp.Or(v.Least, clock.OffsetOf(r.Time, now.Boot))
-	if r.Up = max(offset.At(0), 1); r.Down != event.Unset && r.Up <= r.Down { // as in a container, whose boot-time clock is its host's
-		if r.Up = offset.At(v.Opened); !at.Blind {
-			r.Up = max(r.Up, r.Down)
-		}
-	}
+	r.Up = j.upSince(at, now)
 	return r
+}
+
+// upSince is Running.Up.
+func (j *Journal) upSince(at stamp.Reading, now clock.Now) event.Time {
+	v, down := &j.sandboxes.Vitals, j.sandboxes.Down().Time
+	offset := cmp.Or(v.Least, clock.OffsetOf(at.Time, now.Boot))
+	if up := max(offset.At(0), 1); up > down {
+		return up
+	}
+	// As in a container, whose boot-time clock is its host's.
+	if at.Blind {
+		return offset.At(v.Opened)
+	}
+	return max(offset.At(v.Opened), down)
 }
 
 // overtaken puts the times that are of this boot on its present clock.

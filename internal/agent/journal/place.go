@@ -18,9 +18,7 @@ func (j *Journal) place(e *event.Event, at *stamp.Reading) (asked dedupe.OwnTime
 	if asked.Given != event.Unset && d.Uptime != nil && !d.Unchecked() {
 		asked.Age += event.Time(d.Delta)
 	}
-	d.Estimated = d.Estimated || j.isGuessedEnd(e)
 	j.placeBy(e, &d, at)
-	e.Guessed = j.needsMark(e, &d, at)
 	return asked
 }
 
@@ -40,12 +38,12 @@ func (j *Journal) markIfUnsure(placed *event.Event, d *stamp.Dating, at *stamp.R
 	if !d.Bare && !d.Estimated {
 		return 0
 	}
-	switch needed := j.needsMark(placed, d, at); {
-	case needed && j.state.Level.Used >= level.Tracked:
+	switch {
+	case j.needsMark(placed, d, at):
 		placed.Guessed = true
 	case !j.clocks.IsPrompt(d, at):
 		return wal.FlagRemoteTimes
-	case needed || at.Unchecked || d.Unchecked():
+	case at.Unchecked || d.Unchecked():
 		return wal.FlagPromptTimes
 	}
 	return 0

@@ -2,12 +2,9 @@ package journal
 
 import (
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/recall"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/tails"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -52,12 +49,11 @@ func (r recalling) Earlier(epoch event.Epoch) *recall.Epoch {
 
 func (r recalling) Floor() event.Time { return r.floor }
 
-func (r recalling) Outages(now clock.Now) (earlier []stamp.Outage, rebooted event.Time) {
-	list := r.RunningAt(now)
-	if list.Down == event.Unset {
-		return list.Earlier, event.Unset
+func (r recalling) Rebooted(now clock.Now) event.Time {
+	if r.sandboxes.Down().Time == event.Unset {
+		return event.Unset
 	}
-	return list.Earlier, list.Up
+	return r.upSince(r.ReadClocks(now), now)
 }
 
 func (r recalling) WithRoom(write func() error) error { return r.withRoom(write) }
@@ -68,27 +64,4 @@ func (r recalling) Rename(state lineage.State, renamings []runs.Renaming) error 
 
 func (r recalling) Redate(s *wal.Segment, to map[event.Seq]event.Time, guessed bool, now clock.Now) error {
 	return r.redate(s, to, guessed, now)
-}
-
-func (r recalling) SaveCorrections(events []event.Event, now clock.Now) {
-	r.saveCorrections(events, now)
-	r.Flush()
-}
-
-// correct saves what some late changes call for, and returns its commit, if any.
-func (j *Journal) correct(late *tails.LateChanges, now clock.Now) *Commit {
-	if len(late.List) == 0 {
-		return nil
-	}
-	events := j.recaller.Tails().Corrections(late, j.recaller.OldestCorrection(now))
-	if len(events) == 0 {
-		return nil
-	}
-	return j.saveCorrections(events, now)
-}
-
-// saveCorrections returns their commit, or nil if they are refused. They have no ids, as a repeat changes no bill.
-func (j *Journal) saveCorrections(events []event.Event, now clock.Now) *Commit {
-	c, _ := j.AppendCall(&Call{SaveUngranted: true, ByJournal: true}, Slice(events), make([]dedupe.Saved, len(events)), now)
-	return c
 }

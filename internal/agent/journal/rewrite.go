@@ -67,11 +67,7 @@ func (j *Journal) CloseSegment() error {
 
 // redate rewrites a segment so that some of its events are billed at other times. guessed says that those are estimates.
 func (j *Journal) redate(s *wal.Segment, to map[event.Seq]event.Time, guessed bool, now clock.Now) error {
-	if guessed = guessed && j.Level() >= level.Tracked; guessed {
-		if err := j.setLevel(j.state.Level.Use(level.Tracked)); err != nil {
-			return err
-		}
-	}
+	guessed = guessed && j.Level() >= level.Tracked
 	if s == j.log.Active() {
 		if err := j.rotate(); err != nil {
 			return err

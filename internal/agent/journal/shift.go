@@ -62,9 +62,6 @@ func (j *Journal) shiftSpells(limits stamp.ShiftLimits, now clock.Now) error {
 		if err := j.noteUnshifted(runs.Between(min(j.verified.Seq, after), after)); err != nil {
 			return err
 		}
-		if err := j.useLevelForMarks(); err != nil {
-			return err
-		}
 		// With no room, a restart chooses the shifts again for what has not landed.
 		if err := j.withRoom(j.clocks.Save); err != nil && !disk.IsFull(err) {
 			return err
@@ -87,9 +84,6 @@ func (j *Journal) noteUnshifted(landed runs.Ranges) error {
 		return nil
 	}
 	state.Enrolment.Unshifted = state.Enrolment.Unshifted.With(landed)
-	if j.Level() >= level.Tracked { // a new epoch marks those events as it carries them
-		state.Level = state.Level.Use(level.Tracked)
-	}
 	return j.setState(state)
 }
 
@@ -161,7 +155,7 @@ func (j *Journal) shiftSegment(s *wal.Segment, after event.Seq, least event.Time
 	changes := func(r wal.Record) bool {
 		p, by := j.clocks.Shifting(&r)
 		own, _ := j.clocks.ClockOf(r.BlindFrom)
-		renamed := own != nil && j.state.Level.Used >= level.Tracked && j.clocks.Boots.IsGuessed(own.BootID)
+		renamed := own != nil && j.Level() >= level.Tracked && j.clocks.Boots.IsGuessed(own.BootID)
 		return p != nil || by.Undated || renamed
 	}
 	if err != nil || !slices.ContainsFunc(records, changes) {
@@ -239,14 +233,6 @@ func (j *Journal) finishSpells(shifts bool, now clock.Now) error {
 // marksGuesses reports whether the events that a spell moves are marked.
 func (j *Journal) marksGuesses(s *stamp.Spell) bool {
 	return j.Level() >= level.Tracked && j.clocks.IsEstimate(s)
-}
-
-// useLevelForMarks must succeed before a shift marks an event, since releases without level 2 cannot read the mark.
-func (j *Journal) useLevelForMarks() error {
-	if !slices.ContainsFunc(j.clocks.List, func(s stamp.Spell) bool { return *s.Shift != 0 && j.marksGuesses(&s) }) {
-		return nil
-	}
-	return j.setLevel(j.state.Level.Use(level.Tracked))
 }
 
 // settledAfter is the events after seq, but for those that the disk has had no room to shift. Their times are wrong, and a shift

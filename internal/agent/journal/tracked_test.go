@@ -47,12 +47,21 @@ func TestAnEventOfLevel2WaitsForTheLevel(t *testing.T) {
 		a.must(a.RaiseLevel(level.Tracked))
 		a.must(a.RaiseLevel(level.First))
 		a.reboot(0)
-		if a.save(plain)[0].Duplicate || a.Level() != level.Tracked || a.stateVersion() != lineage.RunsVersion {
+		if a.save(plain)[0].Duplicate || a.Level() != level.Tracked || a.stateVersion() == lineage.NewestVersion {
 			t.Fatalf("the level is %d and the state has version %d, or the refusal spent an id", a.Level(), a.stateVersion())
 		}
-		if a.save(e); a.stateVersion() != lineage.NewestVersion {
-			t.Errorf("the state has version %d beside %+v", a.stateVersion(), e)
-		}
+		a.save(e)
+	}
+}
+
+func TestATrackersNameWaitsForLevel3WhoseStateNoEarlierReleaseOpens(t *testing.T) {
+	r, e := newRig(t, 1), tracked(event.Claim, "sb")
+	e.Tracker = "k8s"
+	r.must(r.RaiseLevel(level.Tracked))
+	r.refuses(cell.Level, e)
+	r.must(r.RaiseLevel(level.Named))
+	if r.save(e); r.stateVersion() != lineage.NewestVersion {
+		t.Errorf("the state has version %d", r.stateVersion())
 	}
 }
 
@@ -68,6 +77,7 @@ func TestAFullDiskTakesTheLevel(t *testing.T) {
 func TestP1EveryFieldOutlastsAShiftACompactionAndARestart(t *testing.T) {
 	for seed := range uint64(20) {
 		a := newTracked(t, seed)
+		a.must(a.RaiseLevel(cell.HighestLevel))
 		a.reboot(time.Hour)
 		var given []event.Event
 		for i := range 100 {

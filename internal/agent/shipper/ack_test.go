@@ -1,27 +1,16 @@
 package shipper
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
-	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// opensInRelease03 reports whether the journal's state has a version that release 0.3 reads.
-func (m *machine) opensInRelease03() bool {
-	const itsLastVersion = 3
-	_, err := frames.UnwrapUpTo(itsLastVersion, testkit.Must(disk.ReadFile(m.fs, "/j/state")))
-	return !errors.Is(err, frames.ErrVersion)
-}
-
-func TestP11AJournalSyncsItsModeInAFormatThatRelease03Refuses(t *testing.T) {
+func TestP11AJournalSyncsItsMode(t *testing.T) {
 	w, m := newTrackedWorld(t, 1)
 	for _, landed := range []bool{true, false} {
 		m.ackLanded, m.cut = landed, true
@@ -33,7 +22,7 @@ func TestP11AJournalSyncsItsModeInAFormatThatRelease03Refuses(t *testing.T) {
 		m.cut = false
 		w.run(2 * time.Second)
 		m.reboot()
-		if m.j.AcksLanded() != landed || m.opensInRelease03() == landed || m.j.State().Carried > 0 {
+		if m.j.AcksLanded() != landed || m.j.State().Carried > 0 {
 			t.Fatalf("with --ack landed %t, the state is %+v", landed, m.j.State())
 		}
 	}
@@ -44,7 +33,7 @@ func TestP11AtLevel1ANewJournalSavesNothingAndALocalOneStaysLocal(t *testing.T) 
 	w, local := newWorld(t, 1)
 	local.ackLanded = true
 	local.reboot()
-	if w.run(2 * time.Second); local.j.AcksLanded() || len(local.save(1)) == 0 || !local.opensInRelease03() {
+	if w.run(2 * time.Second); local.j.AcksLanded() || len(local.save(1)) == 0 {
 		t.Errorf("the local journal's state is %+v", local.j.State())
 	}
 

@@ -203,9 +203,6 @@ func TestOnlyAnEstimatedShiftAtLevel2MarksAnEvent(t *testing.T) {
 			if e := w.store.landed[saved]; e.Guessed != c.mark || (w.billedAt(saved) != e.FirstTime()) != c.shifted {
 				t.Errorf("it lands as %+v", e)
 			}
-			if usesLevel2 := m.j.State().Level.Used == cell.SecondLevel; usesLevel2 != c.mark {
-				t.Errorf("the journal's levels are %+v", m.j.State().Level)
-			}
 		})
 	}
 }

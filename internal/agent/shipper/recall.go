@@ -139,7 +139,6 @@ func (s *Shipper) recall(frame *wire.ReadFrame, now clock.Now) error {
 	if !frame.Done && !r.Complete() {
 		return nil
 	}
-	r.CorrectLate(now)
 	r.unfinished = r.findRepeats
 	return s.Step()
 }

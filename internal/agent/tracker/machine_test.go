@@ -111,7 +111,6 @@ func (m *machine) recall() {
 		testkit.OK(recall.Take(1, after+1, &columns, m.original.Clues(batch)))
 		after = batch.End.Seq
 	}
-	recall.CorrectLate(m.clocks())
 	testkit.OK(recall.Done())
 }
 

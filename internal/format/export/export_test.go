@@ -42,8 +42,8 @@ type row struct {
 	Boot                      *string
 	Change, Note              string
 	Guessed                   bool
-	Tracker string
-	Down event.Time
+	Tracker                   string
+	Down                      event.Time
 }
 
 // exact is an integer that is quoted if and only if a float64 might not hold it.

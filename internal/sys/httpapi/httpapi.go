@@ -29,7 +29,7 @@ const (
 var statuses = map[cell.Code]int{
 	cell.Invalid: http.StatusBadRequest, cell.BadCursor: http.StatusBadRequest,
 	cell.Forbidden: http.StatusForbidden, cell.NotFound: http.StatusNotFound,
-	cell.Conflict: http.StatusConflict, cell.IDConflict: http.StatusConflict, cell.NoGrant: http.StatusConflict,
+	cell.Conflict: http.StatusConflict, cell.IDConflict: http.StatusConflict, cell.Taken: http.StatusConflict, cell.NoGrant: http.StatusConflict,
 	cell.Level: http.StatusConflict, cell.TrackerFenced: http.StatusConflict,
 	cell.CursorExpired: http.StatusGone, cell.CursorDiverged: http.StatusGone, cell.Resealed: http.StatusGone, cell.Sealed: http.StatusGone,
 	cell.TooLarge: http.StatusRequestEntityTooLarge, cell.Internal: http.StatusInternalServerError,

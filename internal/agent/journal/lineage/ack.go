@@ -46,11 +46,6 @@ func (s State) Requested() Enrolment {
 	return next
 }
 
-// usesAckLanded reports whether the state has anything that a release without that mode would misread.
-func (s State) usesAckLanded() bool {
-	return s.Enrolment.Ack.Landed || s.Next != nil && s.Next.Ack.Landed || len(s.Forsaken) > 0
-}
-
 // ForsakenIn returns the events of an epoch that have been forsaken, or will be when the requested epoch begins.
 func (s State) ForsakenIn(epoch event.Epoch) runs.Ranges {
 	if s.Next != nil && epoch == s.Epoch {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
@@ -16,14 +15,11 @@ import (
 )
 
 const (
-	// RunsVersion of the state added runs. A release that does not know them would give their names to other events.
-	RunsVersion = 2
-	// LoanVersion is only for a state with borrowed events. A release that does not know them would delete them.
-	LoanVersion = 3
-	// NewestVersion is only for a journal that has saved an event of level 2. A release that cannot decode such an
-	// event would take its record for damage. It is also for a journal that confirms only landed events, where such a release
-	// would confirm at the local sync under an epoch that the cell may drop.
-	NewestVersion = 4
+	// level2Version of the state is the newest that release 0.5 reads.
+	level2Version = 4
+	// NewestVersion is for a journal that knows its cell at level 3. A release that cannot decode an event of that level
+	// would take its record for damage.
+	NewestVersion = 5
 )
 
 // Files names the two copies of the state, since without a state no event could land. The first is never the older.
@@ -146,13 +142,10 @@ type Verified struct {
 
 // Encode returns the content of a state file.
 func Encode(s State) []byte {
-	if s.Level.Used > level.First || s.usesAckLanded() {
+	if s.Level.Level() >= level.Named {
 		return frames.EncodeAs(NewestVersion, s)
 	}
-	if s.Enrolment.Borrowed > 0 || slices.ContainsFunc(s.Past, func(p Past) bool { return p.Enrolment.Borrowed > 0 }) {
-		return frames.EncodeAs(LoanVersion, s)
-	}
-	return frames.EncodeAs(RunsVersion, s)
+	return frames.EncodeAs(level2Version, s)
 }
 
 // Read returns the state, and whether both copies hold it.

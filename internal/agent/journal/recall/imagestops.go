@@ -6,7 +6,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/tails"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -33,7 +32,7 @@ type outageStop struct {
 // outageStops has those of each sandbox.
 type outageStops map[running.Name][]*outageStop
 
-// FindOutageStops walks the events that have never been seen to land, in steps, for those and for late changes. It comes before the first Take.
+// FindOutageStops walks the events that have never been seen to land, in steps, for those. It comes before the first Take.
 func (r *Reading) FindOutageStops() error {
 	rc, stops, outlived := r.rc, r.stops, r.outlived
 	after := max(r.base, rc.Journal.Present().Reached, r.stopsFound)
@@ -47,7 +46,7 @@ func (r *Reading) FindOutageStops() error {
 				continue
 			}
 			first := r.original.noteOwn(e) && !e.Tracked
-			if r.tails.NoteLate(saved, e); len(rc.Sandboxes.Downs) == 0 {
+			if len(rc.Sandboxes.Downs) == 0 {
 				continue
 			}
 			for _, stop := range stops[running.NameOf(e)] {
@@ -63,8 +62,8 @@ func (r *Reading) FindOutageStops() error {
 				if saved.Blind() && at < r.rebooted {
 					outlived[running.OwnName(e)] = at
 				}
-			case len(e.Values) > 0 || !tails.Correctable(e) || r.landed.Own.Has(seq):
-			case at == outlived[running.NameOf(e)] && tails.ChangeOf(e, at, 0) == nil,
+			case len(e.Values) > 0 || e.Tracked || r.landed.Own.Has(seq):
+			case at == outlived[running.NameOf(e)],
 				slices.ContainsFunc(rc.Sandboxes.Downs, func(m moment) bool { return rc.Clocks.Resolve(m).Time == at }):
 				stops[running.OwnName(e)] = append(stops[running.NameOf(e)], &outageStop{seq: seq, at: at, until: r.rebooted, lacked: first})
 			case first && at >= r.rebooted && saved.Blind() && !saved.Is(wal.FlagPromptTimes|wal.FlagRemoteTimes):

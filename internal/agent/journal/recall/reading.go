@@ -12,8 +12,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/tails"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -64,8 +62,7 @@ type Reading struct {
 	stops            outageStops
 	outlived         map[running.Name]event.Time // an event can show that its sandbox ran for longer than the journal
 	original         original
-	tails            *tails.Gathering
-	// How far the journal has been walked for stops and late changes, and each epoch for repeats.
+	// How far the journal has been walked for stops, and each epoch for repeats.
 	stopsFound   event.Seq
 	repeatsFound map[event.Epoch]event.Seq
 }
@@ -124,9 +121,7 @@ func (rc *Recaller) BeginRecall(landed HostLandings, now clock.Now) (*Reading, e
 	if len(r.doubts)+len(r.unlisted) == 0 {
 		r.After = rc.recalled.Index
 	}
-	var earlier []stamp.Outage
-	earlier, r.rebooted = rc.Journal.Outages(now)
-	r.beginTails(earlier)
+	r.rebooted = rc.Journal.Rebooted(now)
 	r.stops, r.outlived, r.repeatsFound = outageStops{}, map[running.Name]event.Time{}, map[event.Epoch]event.Seq{}
 	r.original = originalOf(rc.state())
 	if err = r.FindOutageStops(); err != nil && !errors.Is(err, wal.ErrSurveying) {
@@ -159,8 +154,6 @@ func (r *Reading) Take(epoch event.Epoch, first event.Seq, c *event.Columns, clu
 			r.stops.note(e)
 			r.noteOriginalRan(e)
 			r.rc.recalled.Clocks.Note(e, clues.OwnTimes.Has(at.Seq), r.began, r.rc.MaxSkew)
-			key, _ := clues.KeyOf(at.Seq, e)
-			r.tails.NoteTail(epoch, e, key)
 			if err := r.take(at, e, clues, w); err != nil {
 				return r.rc.Guard.ReadFailed(err, r.boot)
 			}

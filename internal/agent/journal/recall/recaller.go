@@ -15,7 +15,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/inventory"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/tails"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -38,7 +37,6 @@ type recalled struct {
 	// LostIn is the last epoch in which the journal has lost ids of its own. It outlasts the reading for them, since
 	// a copy can land their events later.
 	LostIn event.Epoch `json:"lost_in,omitzero"`
-	Tails  tails.Tails `json:"tails,omitzero"`
 	stamp.Foreign
 
 	started   place // the end of the journal at the start
@@ -59,8 +57,8 @@ type Journal interface {
 	// Time is the journal's time, and Floor the least time that a new event can have.
 	Time(now clock.Now) event.Time
 	Floor() event.Time
-	// Outages lists the machine's reboots, oldest first, and says when it came back from the last, or Unset.
-	Outages(now clock.Now) (earlier []stamp.Outage, rebooted event.Time)
+	// Rebooted is when the machine came back from its last reboot, or Unset.
+	Rebooted(now clock.Now) event.Time
 	// WithRoom makes room for a write on a full disk.
 	WithRoom(write func() error) error
 	// Rename stores a state with some events renamed. Dispute gives events up, so that the cell comes to owe them.
@@ -68,8 +66,6 @@ type Journal interface {
 	Dispute(doubt runs.Range) error
 	// Redate rewrites a segment so that some of its events are billed at other times. guessed says that those are estimates.
 	Redate(s *wal.Segment, to map[event.Seq]event.Time, guessed bool, now clock.Now) error
-	// SaveCorrections appends events, and syncs them.
-	SaveCorrections(events []event.Event, now clock.Now)
 }
 
 // Options is the parts of a journal that a recall works on.
@@ -106,9 +102,6 @@ func (rc *Recaller) NoteStart() {
 
 // Foreign returns what the readings have shown of other journals' clocks. The result follows later readings.
 func (rc *Recaller) Foreign() *stamp.Foreign { return &rc.recalled.Foreign }
-
-// Tails returns the renews that other journals have landed after their last change of each sandbox.
-func (rc *Recaller) Tails() tails.Tails { return rc.recalled.Tails }
 
 // Heard reports whether the store has said what has landed, since the journal was opened.
 func (rc *Recaller) Heard() bool { return rc.recalled.heard }

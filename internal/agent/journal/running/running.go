@@ -310,6 +310,14 @@ func (t *Table) LastTime(name Name) event.Time {
 	return event.Unset
 }
 
+// Latest is the time of a sandbox's last event, or of a renew that overtook that. It is Unset if the table lacks the name.
+func (t *Table) Latest(name Name) event.Time {
+	if e := t.find(name); e != nil {
+		return max(e.Time, e.overtaking.Time)
+	}
+	return event.Unset
+}
+
 // LastChange is the time of a sandbox's last tracked take, resize or stop, or Unset.
 func (t *Table) LastChange(name Name) event.Time {
 	if e := t.find(name); e != nil {
