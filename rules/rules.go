@@ -5,6 +5,8 @@
 package rules
 
 import (
+	"cmp"
+
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
@@ -83,7 +85,7 @@ func stepsOf(events []Event, names *ident.Names) []steps.Step {
 		}
 		one.Reset()
 		one.Add(&e.Event)
-		step := steps.StepOf(e.Type, &one.Shapes[0], e.Place(), e.Seq, e.Level != cell.FirstLevel, &names.Sets)
+		step := steps.StepOf(e.Type, &one.Shapes[0], e.Place(), e.Seq, cmp.Or(e.Level, cell.HighestLevel), &names.Sets)
 		step.Host, step.Epoch = names.HostNumber(steps.Host{Cell: e.Cell, Name: e.Host}), e.Epoch
 		all = append(all, step)
 	}

@@ -19,7 +19,7 @@ func (b *Book) finish(t *totals, window event.Time, shown *finishedBill) (Bill, 
 	if err := errors.Join(t.ledger.Err(), b.Sets.Err()); err != nil {
 		return Bill{}, err
 	}
-	t.finishListed(&b.Tenants)
+	t.finishListed(&b.Tenants, b.Window)
 	bill := Bill{Counts: t.Counts, Unresolved: slices.SortedFunc(maps.Keys(t.unresolved), compareUnresolved), Forgetful: b.store.Forgetting.Forgot}
 	parts := make([]stripeRows, stripes)
 	for i := range parts {

@@ -3,6 +3,7 @@ package billing
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
@@ -23,6 +24,10 @@ type listing struct {
 
 // guessedEvents is Guessed for a listing whose amount is a count of events, and not a time.
 const guessedEvents Reason = "guessed events"
+
+// undatedRun is Unwatched for the listing of one run. In place of a window it has the time at which that listing begins,
+// so that a late stop takes nothing from another run's. A window adds up those of each tenant.
+const undatedRun Reason = "undated run"
 
 // disputedStays is UnknownSize for a listing whose amount is a count of stays.
 const disputedStays Reason = "disputed stays"
@@ -52,12 +57,23 @@ func (w *worker) listDifference(sb *state.Sandbox, arrivals []fold.Arrival, befo
 	}
 }
 
+// countUndated adds the undated runs that are due before some time, or takes them back.
+func (w *worker) countUndated(sb *state.Sandbox, arrivals []fold.Arrival, runs []rules.Undated, before event.Time, sign int64) {
+	for _, u := range runs {
+		if from := max(u.From, w.book.Since); u.Due < before && from < u.To {
+			w.addListed(listing{account{from, sb.Tenant}, undatedRun, strings.Clone(nameOf(sb, arrivals))}, sign*int64(u.To-from))
+		}
+	}
+}
+
 // addListed adds to the amount of a listing.
 func (w *worker) addListed(l listing, amount int64) {
 	if w.listed == nil {
 		w.listed = map[listing]int64{}
 	}
-	w.listed[l] += amount
+	if w.listed[l] += amount; w.listed[l] == 0 {
+		delete(w.listed, l)
+	}
 }
 
 // These reasons stand for a tenant's Counts.
@@ -90,7 +106,7 @@ func (c *Counts) of(reason Reason) *int64 {
 }
 
 // finishListed turns the amounts that have grown into one unresolved entry for each sandbox and reason.
-func (t *totals) finishListed(tenants *ident.Table[string]) {
+func (t *totals) finishListed(tenants *ident.Table[string], window time.Duration) {
 	type grown struct {
 		first  event.Time
 		amount int64
@@ -105,6 +121,9 @@ func (t *totals) finishListed(tenants *ident.Table[string]) {
 			continue
 		}
 		u := Unresolved{Reason: l.reason, Tenant: tenants.Value(l.tenant), Sandbox: l.sandbox}
+		if l.reason == undatedRun {
+			u.Reason, u.Sandbox, l.window = Unwatched, "", l.window.Window(window)
+		}
 		sum, found := sums[u]
 		if !found || l.window < sum.first {
 			sum.first = l.window

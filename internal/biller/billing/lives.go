@@ -38,7 +38,7 @@ func (w *worker) keepLastLives(sb *state.Sandbox, name string) bool {
 		return false
 	}
 	steps, tail := slices.Clone(w.steps), w.steps[w.after.Last.Step]
-	if len(steps) > 2*keptSteps && sb.Due < w.End {
+	if len(steps) > 2*keptSteps && max(sb.Due, w.after.Awaited) < w.End {
 		steps = w.putAwayLives(sb, name, steps)
 	}
 	if !sb.Ended || len(steps) > mostKeptSteps {

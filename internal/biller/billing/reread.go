@@ -34,10 +34,10 @@ func (s *search) since() event.Time {
 }
 
 // see takes the next event of the step's sandbox and journal, and reports whether that ends a search for a label.
-func (s *search) see(seq event.Seq, kind event.Type, place event.Time, shape *event.Shape, atLevel2 bool) bool {
+func (s *search) see(seq event.Seq, kind event.Type, place event.Time, shape *event.Shape, level int) bool {
 	if !s.forLabel {
 		if s.step.Seq <= seq && seq <= s.step.LastSeq {
-			s.places, s.marks = append(s.places, place), append(s.marks, rules.RereadMarks(kind, shape, atLevel2))
+			s.places, s.marks = append(s.places, place), append(s.marks, rules.RereadMarks(kind, shape, level))
 			s.sighted = append(s.sighted, rules.Sighting{Seq: seq, Place: place})
 		}
 		return false
@@ -215,7 +215,7 @@ func (b *Book) search(cell int, searches []*search) error {
 		}
 		for i, ref := range batch.Refs {
 			for _, s := range byShape[ref] {
-				if batch.Types[i] != event.Usage && s.see(batch.FirstSeq+event.Seq(i), batch.Types[i], places[i], &batch.Shapes[ref], batch.AtLevel2) {
+				if batch.Types[i] != event.Usage && s.see(batch.FirstSeq+event.Seq(i), batch.Types[i], places[i], &batch.Shapes[ref], batch.Level) {
 					labelsLeft[batch.Producer]--
 				}
 			}

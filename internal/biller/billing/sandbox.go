@@ -30,7 +30,7 @@ func (w *worker) bill(sb *state.Sandbox) bool {
 			return false
 		}
 		return true
-	case sb.Phase == state.Running && (len(w.arrivals) == 0 || len(w.arrivals) == 1 && w.renew(sb, &w.arrivals[0])):
+	case sb.Phase == state.Running && !w.fallsSilent(sb) && (len(w.arrivals) == 0 || len(w.arrivals) == 1 && w.renew(sb, &w.arrivals[0])):
 		w.chargeRunning(sb)
 		sb.Renewable = isRenewable(sb)
 		return true
@@ -43,6 +43,15 @@ func (w *worker) bill(sb *state.Sandbox) bool {
 		return false
 	}
 	return w.settle(sb, w.arrivals)
+}
+
+// fallsSilent reports whether a running sandbox's lease ends in the slice, and rule 13 may come to list it.
+func (w *worker) fallsSilent(sb *state.Sandbox) bool {
+	last := sb.Last
+	if len(w.arrivals) == 1 {
+		last = max(last, w.arrivals[0].Until)
+	}
+	return sb.Tail.MayBeUndated() && last+sb.Terms.Reach() < w.End
 }
 
 // chargeRunning charges a sandbox whose cover runs on from before the slice, until its lease ends.
@@ -166,7 +175,7 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 	waits := w.doubtCuts(sb, arrivals, after)
 	w.countCollected(sb, before, -1)
 	w.countCollected(sb, after, 1)
-	if w.doubtOldHosts(sb, arrivals, after) || waits {
+	if w.doubtOldHosts(sb, arrivals, after) || waits || after.Awaited >= w.End {
 		after.Last.Runs, after.Last.Apart = false, false // so that it keeps its steps, and is judged in each slice
 	}
 	if w.revising {
@@ -180,6 +189,8 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 	if len(before.Listed)+len(after.Listed) > 0 {
 		w.listDifference(sb, arrivals, before.Listed, after.Listed)
 	}
+	w.countUndated(sb, arrivals, before.Undated, w.Start, -1)
+	w.countUndated(sb, arrivals, after.Undated, w.End, 1)
 	if w.book.UpgradedCells > 0 {
 		w.doubtSummaries(sb, arrivals, after)
 	}
@@ -208,6 +219,9 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 	default:
 		sb.Phase = state.Tangled
 	}
+	for i := 0; i < len(after.Undated) && sb.Phase != state.Running; i++ {
+		sb.Settled = max(sb.Settled, after.Undated[i].Due+1)
+	}
 	name := nameOf(sb, arrivals)
 	if w.keepLastLives(sb, name) {
 		return true
@@ -227,7 +241,7 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 // keepSteps gives a sandbox w.steps. If it can, it puts away all but the latest.
 func (w *worker) keepSteps(sb *state.Sandbox, verdict *rules.Verdict) {
 	steps, end, last := w.steps, len(w.steps)-1, &verdict.Last
-	if end >= manySteps && !w.shard.Unnamed && sb.Due < w.End {
+	if end >= manySteps && !w.shard.Unnamed && max(sb.Due, verdict.Awaited) < w.End {
 		bygones, found := w.after.FindIdleMeters(steps)
 		if !found {
 			bygones, found = w.after.FindBygones(steps, w.End)

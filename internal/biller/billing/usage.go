@@ -133,7 +133,7 @@ const (
 	NotRetained   Reason = "not_retained"   // it depends on renews that the cell no longer has
 	UnknownSize   Reason = "unknown_size"   // retention had dropped the claim before billing began
 	Resealed      Reason = "resealed"       // a recovered cell has other events in a closed window
-	Unwatched     Reason = "unwatched"      // no journal watched the time between two tracked events
+	Unwatched     Reason = "unwatched"      // no journal watched the time between two tracked events, or no event dates a run
 	Guessed       Reason = "guessed"        // the time rests on an estimate of a clock's error
 	MaybeBilled   Reason = "maybe_billed"   // a meter may have been billed before its cell was recovered
 	Collected     Reason = "collected"      // a stop by a host with no retained take has cut a stay

@@ -294,6 +294,11 @@ func TestP9BillsWithForcedExitsAreThoseOfTheNaiveRules(t *testing.T) {
 	compareWithNaive(t, map[string]func(uint64) billingtest.History{"exits": billingtest.GenerateExits})
 }
 
+func TestP9BillsAcrossRebootsAreThoseOfTheNaiveRules(t *testing.T) {
+	testkit.Slow(t)
+	compareWithNaive(t, map[string]func(uint64) billingtest.History{"reboots": billingtest.GenerateReboots})
+}
+
 // P9 holds for each line, so a late change of size or dimension is adjusted line by line.
 func TestP9LinesAreThoseOfTheNaiveRules(t *testing.T) {
 	testkit.Slow(t)

@@ -218,7 +218,7 @@ func (p foldedPage) latest(batches []billing.Batch) event.Time {
 
 // BatchOf returns a batch of a page, from the cell with the given slot.
 func BatchOf(cell int, page *reader.Page, b reader.Batch) billing.Batch {
-	return billing.Batch{Cell: cell, Producer: b.Producer, FirstSeq: b.FirstSeq, Columns: b.Columns, Encoded: b.Encoded, AtLevel2: page.Level >= 2}
+	return billing.Batch{Cell: cell, Producer: b.Producer, FirstSeq: b.FirstSeq, Columns: b.Columns, Encoded: b.Encoded, Level: page.Level}
 }
 
 // mustRewind reports whether a cursor shows that the checkpoint may hold events which its cell has lost.

@@ -19,7 +19,9 @@ import (
 
 // A file's pages are numbered from 0, and each holds whole batches. Numbers are varints, and a text is a length and bytes.
 //
-//	batch  2 × slot + at level 2 | host text | epoch | first seq | events | block text
+//	batch  2 × slot + at level 2 or above + 2^16 × at level 3 | host text | epoch | first seq | events | block text
+
+const atLevel3 = 1 << 16
 
 // Stretch is what one biller read. It has every event up to a window's end, from where the Stretch before it or the
 // saved book ends. It may have others too.
@@ -101,8 +103,11 @@ func (s Stretch) Read(pages history.Store, cells int, visit func([]billing.Batch
 // appendBatch adds a batch that is encoded.
 func appendBatch(dst []byte, b *billing.Batch) []byte {
 	slot := 2 * uint64(b.Cell)
-	if b.AtLevel2 {
+	if b.Level >= 2 {
 		slot++
+	}
+	if b.Level >= 3 {
+		slot |= atLevel3
 	}
 	dst = varint.AppendSized(binary.AppendUvarint(dst, slot), b.Host)
 	for _, n := range []uint64{uint64(b.Epoch), uint64(b.FirstSeq), uint64(b.Encoded.Events)} {
@@ -113,11 +118,11 @@ func appendBatch(dst []byte, b *billing.Batch) []byte {
 
 func readBatches(content []byte, cells int) (batches []billing.Batch, err error) {
 	for r := varint.NewReader(content); r.Len() > 0; {
-		slot := r.UpTo(2*cells - 1)
-		b := billing.Batch{Cell: slot / 2, AtLevel2: slot%2 == 1}
+		slot := r.UpTo(2*atLevel3 - 1)
+		b := billing.Batch{Cell: slot % atLevel3 / 2, Level: 1 + slot%2 + slot/atLevel3}
 		b.Host, b.Epoch, b.FirstSeq = string(r.Sized()), event.Epoch(r.Uint()), event.Seq(r.Uint())
 		b.Encoded.Events, b.Encoded.Block = r.UpTo(math.MaxInt32), r.Sized()
-		if r.Bad() || b.Encoded.Events == 0 {
+		if r.Bad() || b.Cell >= cells || b.Encoded.Events == 0 {
 			return nil, fmt.Errorf("%w: a transcript is malformed", billing.ErrBadState)
 		}
 		batches = append(batches, b)

@@ -11,7 +11,7 @@ import (
 
 func encoded(highest event.Time) billing.Batch {
 	return billing.Batch{
-		Cell: 1, Producer: event.Producer{Host: "h", Epoch: 2}, FirstSeq: 3, AtLevel2: true, Highest: highest,
+		Cell: 1, Producer: event.Producer{Host: "h", Epoch: 2}, FirstSeq: 3, Level: 3, Highest: highest,
 		Encoded: reader.Encoded{Block: make([]byte, 100), Events: 4},
 	}
 }

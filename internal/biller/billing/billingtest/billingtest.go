@@ -18,10 +18,20 @@ type Journal struct {
 	Events []event.Event
 	// Level2From is the seq of the first event that lands in a cell of level 2, or 0 if none does.
 	Level2From event.Seq
+	// Level3From is the same for level 3.
+	Level3From event.Seq
 }
 
-// atLevel1 reports whether the event with a seq lands before the cell has level 2.
-func (j *Journal) atLevel1(seq event.Seq) bool { return j.Level2From == 0 || seq < j.Level2From }
+// levelAt returns the level at which the event with a seq lands.
+func (j *Journal) levelAt(seq event.Seq) int {
+	switch {
+	case j.Level2From == 0 || seq < j.Level2From:
+		return 1
+	case j.Level3From == 0 || seq < j.Level3From:
+		return 2
+	}
+	return 3
+}
 
 // Bill returns the rows of the window at start.
 func (h History) Bill(start event.Time) []billing.Row { return h.Close(start).Rows }

@@ -22,6 +22,9 @@ func GenerateExits(seed uint64) History {
 			if whole.Level2From > 0 {
 				part.Level2From = event.Seq(max(int(whole.Level2From)-from, 1))
 			}
+			if whole.Level3From > 0 {
+				part.Level3From = event.Seq(max(int(whole.Level3From)-from, 1))
+			}
 			at := min(whole.Events[to-1].Time+pick[event.Time](r, 0, 1, 300_000, 2e6), h.End-1)
 			for _, e := range whole.Events[max(to-r.IntN(5), 0):to] {
 				if e.Sandbox != "" {

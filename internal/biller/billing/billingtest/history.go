@@ -151,13 +151,13 @@ func (h History) Log(cell int, r *rand.Rand) (log []Entry) {
 		j, builder := &journals[i], &event.Builder{}
 		n := 1 + r.IntN(min(most, len(j.Events)))
 		first := event.Seq(landed[j.Producer] + 1)
-		if first < j.Level2From {
-			n = min(n, int(j.Level2From-first))
+		for j.levelAt(first+event.Seq(n-1)) != j.levelAt(first) {
+			n--
 		}
 		for k := range n {
 			builder.Add(&j.Events[k])
 		}
-		entry := Entry{billing.Batch{Cell: cell, Producer: j.Producer, FirstSeq: first, Columns: &builder.Columns, AtLevel2: !j.atLevel1(first)}, h.End}
+		entry := Entry{billing.Batch{Cell: cell, Producer: j.Producer, FirstSeq: first, Columns: &builder.Columns, Level: j.levelAt(first)}, h.End}
 		landed[j.Producer] += n
 		if j.Events = j.Events[n:]; len(j.Events) == 0 {
 			journals = slices.Delete(journals, i, i+1)

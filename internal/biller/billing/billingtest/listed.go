@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
@@ -37,6 +38,38 @@ func (l listedTime) entries(name Name, reason billing.Reason) []billing.Unresolv
 	}
 	first := slices.Min(slices.Collect(maps.Keys(l)))
 	return []billing.Unresolved{{For: first, Reason: reason, Tenant: name.Tenant, Sandbox: name.Sandbox, Detail: reason.Describe(sum)}}
+}
+
+// undatedTime is how much more time rule 13 lists for each undated run than before.
+type undatedTime map[undatedRun]int64
+
+type undatedRun struct {
+	Name
+	from event.Time
+}
+
+// add takes the runs that are due before end.
+func (u undatedTime) add(name Name, runs []naive.Undated, end event.Time, sign int64) {
+	for _, run := range runs {
+		if run.Due < end {
+			u[undatedRun{name, run.From}] += sign * int64(run.To-run.From)
+		}
+	}
+}
+
+// entries returns one entry for each tenant that has a run whose listed time has grown.
+func (u undatedTime) entries(window time.Duration) (entries []billing.Unresolved) {
+	byTenant := map[string]listedTime{}
+	for run, micros := range u {
+		if byTenant[run.Tenant] == nil {
+			byTenant[run.Tenant] = listedTime{}
+		}
+		byTenant[run.Tenant][run.from.Window(window)] += max(micros, 0)
+	}
+	for tenant, listed := range byTenant {
+		entries = append(entries, listed.entries(Name{Tenant: tenant}, billing.Unwatched)...)
+	}
+	return entries
 }
 
 // guessedEntries returns the one entry for a name's guessed events in the window at start, if it has any.

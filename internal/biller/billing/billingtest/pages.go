@@ -17,8 +17,8 @@ func (h History) Pages(slot int, id, life uint64) (pages []reader.Page) {
 			Batches: []reader.Batch{{Producer: e.Producer, FirstSeq: e.FirstSeq, Columns: e.Columns}},
 			Cursor:  cell.Cursor{Cell: id, Life: life, Index: uint64(len(pages) + 1)}, Watermark: e.Watermark,
 		}
-		if e.AtLevel2 {
-			page.Level = 2
+		if e.Level > cell.FirstLevel {
+			page.Level = e.Level
 		}
 		for start, tally := range e.Tallies(e.DigestKey(), e.FirstSeq, h.Window) {
 			tally.Add(tallies[start])

@@ -20,7 +20,8 @@ func (h History) Names() map[Name][]naive.Event {
 	for _, j := range h.Journals {
 		for i, e := range j.Events {
 			name, seq := Name{e.Tenant, e.Sandbox}, event.Seq(i+1)
-			names[name] = append(names[name], naive.Event{Cell: j.Cell, Producer: j.Producer, Seq: seq, Event: e, AtLevel1: j.atLevel1(seq)})
+			level := j.levelAt(seq)
+			names[name] = append(names[name], naive.Event{Cell: j.Cell, Producer: j.Producer, Seq: seq, Event: e, AtLevel1: level == 1, BeforeLevel3: level < 3})
 		}
 	}
 	return names
@@ -42,6 +43,7 @@ func (h History) Close(start event.Time) Closed { return h.CloseAt(start, start.
 func (h History) CloseAt(start, end event.Time) (c Closed) {
 	length := event.Time(h.Window.Microseconds())
 	sums := sums{length: length, rows: map[rowKey]*billing.Row{}}
+	undated := undatedTime{}
 	for name, events := range h.Names() {
 		unwatched, guessed, disputed := listedTime{}, listedTime{}, listedTime{}
 		for _, side := range []struct {
@@ -53,11 +55,12 @@ func (h History) CloseAt(start, end event.Time) (c Closed) {
 			c.count(verdict, start, side.end, side.sign)
 			unwatched.add(verdict.Unwatched, length, side.sign)
 			guessed.add(verdict.Guessed, length, side.sign)
+			undated.add(name, verdict.Undated, side.end, side.sign)
 			disputed.add(verdict.Disputed, length, side.sign)
 		}
 		c.Listed = append(c.Listed, disputed.entries(name, billing.UnknownSize)...)
 		c.Listed = slices.Concat(c.Listed, unwatched.entries(name, billing.Unwatched), guessed.entries(name, billing.Guessed))
-		c.Listed = InOrder(append(c.Listed, h.guessedEntries(name, events, start)...))
+		c.Listed = append(c.Listed, h.guessedEntries(name, events, start)...)
 		for _, e := range events {
 			if start <= e.Time && e.Time < end {
 				sums.row(e.Tenant, start).Events++
@@ -65,6 +68,7 @@ func (h History) CloseAt(start, end event.Time) (c Closed) {
 			}
 		}
 	}
+	c.Listed = InOrder(append(c.Listed, undated.entries(h.Window)...))
 	totals := map[string]*billing.Row{}
 	for _, key := range slices.SortedFunc(maps.Keys(sums.rows), rowKey.compare) {
 		r := *sums.rows[key]

@@ -45,8 +45,8 @@ func (w *folder) keyOfTracked(shapes []event.Shape, i int) ident.Key {
 
 // resolve finds or makes the track of each of a batch's shapes. Each loop is short, so that its
 // look-ups wait for memory together.
-func (w *folder) resolve(p *producer, shapes []event.Shape, atLevel2 bool) {
-	w.atLevel2 = atLevel2
+func (w *folder) resolve(p *producer, shapes []event.Shape, level int) {
+	w.level = level
 	w.keys, w.shapes = w.keys[:0], slices.Grow(w.shapes[:0], len(shapes))[:len(shapes)]
 	w.strides = slices.Grow(w.strides[:0], len(shapes))[:len(shapes)]
 	warm.Slice(shapes)
@@ -57,13 +57,13 @@ func (w *folder) resolve(p *producer, shapes []event.Shape, atLevel2 bool) {
 		shape, slot := &shapes[i], &w.shapes[i]
 		*slot = shapeSlot{} // a fuller literal would be made elsewhere, and copied
 		slot.terms.Set(shape.Sizes)
-		slot.assumed, slot.marks = event.IsAssumed(shape.Labels), rules.MarksOf(shape, atLevel2)
-		slot.ofReap = rules.StopMarks(event.Reap, shape)
+		slot.assumed, slot.marks = event.IsAssumed(shape.Labels), rules.MarksOf(shape, level)
+		slot.ofReap, slot.down = rules.StopMarks(event.Reap, shape), shape.Down
 		if !shape.Tracked {
 			w.keys = append(w.keys, ident.KeyOf(shape.Tenant, shape.Sandbox))
 			continue
 		}
-		slot.boot, slot.change = rules.BootOf(shape), rules.ChangeOf(shape)
+		slot.boot, slot.change = rules.BootOf(shape, level), rules.ChangeOf(shape)
 		w.keys = append(w.keys, w.keyOfTracked(shapes, i))
 	}
 	w.takeTracks(p, shapes)

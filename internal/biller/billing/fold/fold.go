@@ -27,8 +27,8 @@ type Batch struct {
 	event.Producer
 	FirstSeq event.Seq
 	*event.Columns
-	Encoded  reader.Encoded // the events, if Columns is nil
-	AtLevel2 bool           // whether the cell had reached level 2 when the events landed
+	Encoded reader.Encoded // the events, if Columns is nil
+	Level   int            // of the cell, when the events landed
 	// Highest is the highest of the events' times. Fold sets it.
 	Highest event.Time
 }
@@ -161,7 +161,7 @@ type folder struct {
 	record  []byte
 	links   []trail.Event
 
-	atLevel2 bool // whether the batch that is being folded landed at level 2
+	level int // of the batch that is being folded
 
 	knownSets  [1024]knownSets // by a hash of the sets
 	lastShapes [4096]uint16    // by a hash of its sandbox, the last tracked shape that resolve has met in any batch
@@ -175,10 +175,14 @@ type shapeSlot struct {
 	marks   rules.Marks
 	change  rules.Change
 	boot    rules.Boot
+	down    event.Time
 	track   *track
 	meters  int32  // where the shape's sums start in folder.meters
 	draft   *draft // that meters is for
 }
+
+// beginsStep reports whether a renew with the shape says something that only a step's first event can hold.
+func (s *shapeSlot) beginsStep() bool { return s.change != rules.Change{} || s.down != event.Unset }
 
 // Fold takes in batches, which for each producer must be in journal order. It keeps no reference
 // to them. low is the lowest of the cells' watermarks. It returns, by cell, the start of the last
@@ -281,7 +285,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 	defer w.count(p)
 	defer w.returnTracks(p)
 	warm.Slice(c.SizePool)
-	w.resolve(p, c.Shapes, batch.AtLevel2)
+	w.resolve(p, c.Shapes, batch.Level)
 	warm.Slice(c.Refs)
 	warm.Slice(c.Types)
 	batch.Highest = slices.Max(c.Times)

@@ -99,7 +99,7 @@ func (k *tracking) pack(at int, t *track) {
 	}
 	boot := k.bootNumber(t.Boot)
 	to.boot = uint8(boot)
-	orderly := max(t.reached, t.calm) <= last && !t.mayStray && t.due == event.Unset
+	orderly := max(t.reached, t.calm) <= last && !t.mayStray && t.due == event.Unset && t.Down == event.Unset
 	if n == 0 && orderly && t.body.room <= math.MaxUint16 && boot <= math.MaxUint8 && (t.StopChange == rules.Change{} || t.slice == noSlice) {
 		return
 	}

@@ -18,7 +18,7 @@ const renewalBytes, moreRenewsBytes = 21, 16
 func (t *track) isRenewal() bool {
 	alone := t.body.length == 0 && !t.base.follows && t.base.seq != 0 && t.due == event.Unset
 	fits := (uint64(t.Place-t.slice)|uint64(t.Until-t.slice)|uint64(t.LastSeq-t.base.seq))>>32 == 0
-	return alone && fits && t.Kind == event.Renew && t.Stop == 0 && t.Change == rules.Change{}
+	return alone && fits && t.Kind == event.Renew && t.Stop == 0 && t.Change == rules.Change{} && t.Down == event.Unset
 }
 
 func (t *track) appendRenewal(dst []byte) []byte {

@@ -54,7 +54,7 @@ func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []e
 		}
 		t := shape.track
 		w.endStride(t, seq)
-		justRenews := kind == event.Renew && t.Equal(&shape.terms) && t.Boot == shape.boot && shape.change == rules.Change{}
+		justRenews := kind == event.Renew && t.Equal(&shape.terms) && t.Boot == shape.boot && !shape.beginsStep()
 		if t.isAhead(place) {
 			p.overtake(t, justRenews)
 		}
@@ -69,13 +69,13 @@ func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []e
 			t.Widen(gap)
 			t.Renews++
 			t.Marks.Add(shape.marks)
-		case goesOn && rules.IsStop(kind) && !shape.assumed && t.Boot == shape.boot:
+		case goesOn && rules.IsStop(kind) && !shape.assumed && t.Boot == shape.boot && shape.down == event.Unset:
 			t.Stop, t.StopAt, t.StopChange = kind, place, shape.change
 			w.stop(p, t, kind)
 		default:
 			w.begin(p, t, slice, seq+event.Seq(i), kind, place, shape, shapes[refs[i]].Sandbox)
 		}
-		if shape.change == (rules.Change{}) {
+		if !shape.beginsStep() {
 			w.beginStride(t, refs[i])
 		}
 	}
@@ -130,7 +130,7 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 			marks = shape.ofReap
 		}
 	}
-	if kind == event.Adopt && w.atLevel2 {
+	if kind == event.Adopt && w.level >= 2 {
 		marks |= rules.AdoptAtLevel2
 	}
 	racesStop := (t.Stop != 0 || rules.IsStop(t.Kind)) && kind == event.Renew && place <= t.Last()+rules.Slack
@@ -147,7 +147,7 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 	t.Place, t.Before, t.Until = place, place, place
 	t.Seq, t.LastSeq = seq, seq
 	t.Terms, t.Epoch, t.Kind, t.Flags = *terms, p.Epoch, kind, flags
-	t.Boot, t.Change, t.Marks = shape.boot, shape.change, marks
+	t.Boot, t.Change, t.Marks, t.Down = shape.boot, shape.change, marks, shape.down
 	if rules.IsStop(kind) {
 		w.stop(p, t, kind)
 		return

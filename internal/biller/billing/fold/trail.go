@@ -31,7 +31,7 @@ func (w *folder) extendTrail(p *producer, batch *Batch, places []event.Time) {
 		}
 		shape.track.linked, w.links[i].Marks = seq, shape.marks
 		if kind == event.Wake || kind == event.Adopt {
-			w.links[i].Marks = rules.RereadMarks(kind, &batch.Shapes[ref], batch.AtLevel2)
+			w.links[i].Marks = rules.RereadMarks(kind, &batch.Shapes[ref], batch.Level)
 		}
 	}
 	if p.trail == nil {

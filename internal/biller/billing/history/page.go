@@ -23,8 +23,9 @@ import (
 //
 // The content of a run's page is records, in order of locator. Fixed numbers are big-endian.
 const (
-	// formatVersion 4 may have steps with boots, changes and marks. Version 3 is the same without them.
-	formatVersion, oldestVersion = 4, 3
+	// formatVersion 5 may have steps with a down, and batches and boots of level 3. Version 4 is the same without
+	// those, and version 3 also lacks boots, changes and marks.
+	formatVersion, oldestVersion = 5, 3
 	headerBytes                  = 1 + 3*8
 	// pageBytes is the content at which a run's page ends.
 	pageBytes = 24 << 10

@@ -213,6 +213,9 @@ func (j *judge) weigh(own []*Event) (kept []*Event) {
 	var last *Event // the last take or renew, unless a stop has come since
 	stopped, doubted, rebooted, unwatched := false, false, false, false
 	for i, e := range own {
+		if u, listed := j.undatedAfter(own, i); listed {
+			j.undated = append(j.undated, u)
+		}
 		plain, idle := new(*e), false
 		switch {
 		case e.isDoubt():

@@ -15,6 +15,7 @@ const (
 	hasChange     = 1 << 7
 	hasStopChange = 1 << 8
 	marksShift    = 9
+	hasDown       = 1 << 17
 	hasBoot       = 1 << 11
 	setsShift     = 9 // moves SetBits to just above hasBoot
 
@@ -22,13 +23,14 @@ const (
 )
 
 // Append encodes all of a step but its host, as it differs from a base. Numbers are varints, and
-// brackets are left out if empty. Steps in pages of version 3 have the same form, with no change, boot, marks or sets.
+// brackets are left out if empty. Steps in pages of version 3 have the same form, with no change, boot, marks or sets,
+// and those of version 4 have no down.
 // A set is its length and its bytes, from a table.
 //
-//	kind + 8 × stop + 64 × same terms + 128 × has change + 256 × stop has change + 512 × marks |
+//	kind + 8 × stop + 64 × same terms + 128 × has change + 256 × stop has change + 512 × marks + 2^17 × has down |
 //	[change (6)] | [stop's change (6)] |
 //	[epoch | terms given + 8 × flags + 2048 × has boot + 4096 × sets given | [boot (8)] | [lease in ms] | 2 × [size] | 2 × [set]] |
-//	place − base's last | seq − base's last | renews | [until − place | until − before | last seq − seq | gap in ms] | [stop − until]
+//	place − base's last | seq − base's last | renews | [until − place | until − before | last seq − seq | gap in ms] | [stop − until] | [place − down]
 func (s *Step) Append(dst []byte, base *Step, table *sets.Table) []byte {
 	same := s.Epoch == base.Epoch && s.Flags == base.Flags && s.Boot == base.Boot && s.Equal(&base.Terms)
 	return s.AppendAfter(dst, base.Last(), base.LastSeq, same, table)
@@ -40,6 +42,9 @@ func (s *Step) AppendAfter(dst []byte, last event.Time, lastSeq event.Seq, same 
 	kinds := uint64(min(s.Kind, storedNote)) | uint64(s.Stop)<<3 | uint64(s.Marks)<<marksShift
 	if same {
 		kinds |= sameTerms
+	}
+	if s.Down != event.Unset {
+		kinds |= hasDown
 	}
 	if s.Boot == Untracked {
 		dst = binary.AppendUvarint(dst, kinds)
@@ -60,6 +65,9 @@ func (s *Step) AppendAfter(dst []byte, last event.Time, lastSeq event.Seq, same 
 	}
 	if s.Stop != 0 {
 		dst = binary.AppendUvarint(dst, uint64(s.StopAt-s.Until))
+	}
+	if s.Down != event.Unset {
+		dst = binary.AppendVarint(dst, int64(s.Place-s.Down))
 	}
 	return dst
 }
@@ -124,7 +132,7 @@ func (s *Step) Read(r *varint.Reader, table *sets.Table) {
 	s.Seq = s.LastSeq + event.Seq(r.Int())
 	s.Renews = uint32(r.Uint())
 	s.Before, s.Until, s.LastSeq = s.Place, s.Place, s.Seq
-	s.GapMS, s.StopAt = 0, 0
+	s.GapMS, s.StopAt, s.Down = 0, 0, event.Unset
 	if s.Renews > 0 {
 		s.Until += event.Time(r.Uint())
 		s.Before = s.Until - event.Time(r.Uint())
@@ -134,9 +142,12 @@ func (s *Step) Read(r *varint.Reader, table *sets.Table) {
 	if s.Stop != 0 {
 		s.StopAt = s.Until + event.Time(r.Uint())
 	}
+	if kinds&hasDown != 0 {
+		s.Down = s.Place - event.Time(r.Int())
+	}
 	r.Check(s.Kind != 0 && (s.Stop == 0 || IsStop(s.Stop)))
 	if kinds >= hasChange || s.Kind == event.Note {
-		r.Check(kinds>>marksShift <= uint64(allMarks) && s.isWellMarked())
+		r.Check(kinds < 2*hasDown && s.isWellMarked())
 	}
 }
 

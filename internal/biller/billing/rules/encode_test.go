@@ -39,6 +39,8 @@ func FuzzSteps(f *testing.F) {
 		at(2, Step{Kind: event.Claim, Terms: terms, Boot: 1 << 62, Change: Change{1}, Stop: event.Reap, StopAt: 3, StopChange: Change{2}}),
 		at(4, Step{Kind: event.Note, Boot: Unwatched, Marks: Marks(event.Heard), Change: Change{2}}),
 		at(5, Step{Kind: event.Note, Boot: Unwatched, Marks: Marks(event.Missing)}),
+		at(9, Step{Kind: event.Renew, Down: 6}),
+		at(10, Step{Kind: event.Reap, Boot: 1<<62 | level3Bit, Down: 12}),
 	}
 	if got, ok := decodeSteps(encodeSteps(steps, table), table); !ok || !slices.Equal(got, steps) {
 		f.Fatalf("%+v comes back as %+v", steps, got)

@@ -7,7 +7,8 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 )
 
-// Boot is an event.Boot as a number, or Untracked.
+// Boot is an event.Boot as a number, or Untracked. It also says whether a tracked event landed at level 3, so no step
+// has tracked events from both sides of that level.
 type Boot uint64
 
 // The values of Boot that name no boot.
@@ -16,22 +17,35 @@ const (
 	Unwatched             // the event's boot is empty
 )
 
-// BootOf returns the boot of a shape's events.
-func BootOf(shape *event.Shape) Boot {
-	switch {
-	case !shape.Tracked:
+// level3Bit is in no boot's name, which is ASCII.
+const level3Bit Boot = 0x80
+
+// BootOf returns the boot of a shape's events, which landed at some level.
+func BootOf(shape *event.Shape, level int) Boot {
+	if !shape.Tracked {
 		return Untracked
-	case len(shape.Boot) != event.BootBytes:
-		return Unwatched
 	}
-	return Boot(binary.BigEndian.Uint64([]byte(shape.Boot)))
+	boot := Unwatched
+	if len(shape.Boot) == event.BootBytes {
+		boot = Boot(binary.BigEndian.Uint64([]byte(shape.Boot))).Name()
+	}
+	if level >= 3 {
+		boot |= level3Bit
+	}
+	return boot
 }
+
+// Name returns the boot without its level.
+func (b Boot) Name() Boot { return b &^ level3Bit }
+
+// AtLevel3 reports whether the event is tracked, and landed at level 3 or above.
+func (b Boot) AtLevel3() bool { return b&level3Bit != 0 }
 
 // Guessed is event.Boot.Guessed.
 func (b Boot) Guessed() bool { return byte(b>>56) == event.GuessedBootPrefix[0] }
 
 // Doubtful reports whether rule 13 lists the time between two events that both have this boot.
-func (b Boot) Doubtful() bool { return b == Unwatched || b.Guessed() }
+func (b Boot) Doubtful() bool { return b.Name() == Unwatched || b.Guessed() }
 
 // Change is event.Event.Change as bytes. The zero value means that an event has none.
 type Change [event.ChangeBytes / 2]byte
@@ -69,12 +83,11 @@ const (
 	Forced Marks = 1 << 7
 
 	meterMarks = OnlyMeters | SomeMeters
-	allMarks   = Forced | (Forced - 1)
 )
 
 // MarksOf returns the marks that folding gives to a shape's events. An adopt may also get AdoptAtLevel2.
-func MarksOf(shape *event.Shape, atLevel2 bool) Marks {
-	if atLevel2 && shape.OnlyMeters() {
+func MarksOf(shape *event.Shape, level int) Marks {
+	if level >= 2 && shape.OnlyMeters() {
 		return OnlyMeters
 	}
 	return Marks(shape.Note)
@@ -89,10 +102,10 @@ func StopMarks(kind event.Type, shape *event.Shape) Marks {
 }
 
 // RereadMarks is MarksOf for an event that has been read again.
-func RereadMarks(kind event.Type, shape *event.Shape, atLevel2 bool) Marks {
-	marks := MarksOf(shape, atLevel2)
+func RereadMarks(kind event.Type, shape *event.Shape, level int) Marks {
+	marks := MarksOf(shape, level)
 	switch {
-	case kind == event.Adopt && atLevel2:
+	case kind == event.Adopt && level >= 2:
 		return marks | AdoptAtLevel2
 	case kind != event.Wake || shape.Tracked:
 		return marks

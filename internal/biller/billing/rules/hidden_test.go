@@ -34,6 +34,9 @@ func overtaking(r *rand.Rand) (single, joined []Step, places [][]event.Time) {
 			if s.Before, s.Until = s.Place, s.Place; IsStop(s.Kind) {
 				s.Terms = Terms{}
 			}
+			if r.IntN(4*others) == 0 {
+				s.Down = s.Place - event.Time(r.IntN(8))*tenth
+			}
 			single = append(single, s)
 			if last := len(joined) - 1; seq > 0 && joined[last].Join(&s) {
 				places[last] = append(places[last], s.Place)

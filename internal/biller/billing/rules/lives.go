@@ -77,7 +77,7 @@ func beginsLife(steps []Step) bool {
 // endOf reports whether every sandbox among some steps has been reaped, and no later claim can change its charge.
 func (j *Judge) endOf(steps []Step) (lives Lives, ended bool) {
 	j.billFully(steps)
-	lives = Lives{Steps: len(steps), Horizon: max(j.Last.Place, j.Undecided) + margin}
+	lives = Lives{Steps: len(steps), Horizon: max(j.Last.Place, j.Undecided, j.Awaited) + margin}
 	if len(j.points) == 0 {
 		return lives, true
 	}
@@ -149,8 +149,8 @@ func (j *Judge) askForLives(own []*point) {
 	j.NeedsLives = j.NeedsLives || first >= 0 && !IsTake(own[first].kind)
 	for i, p := range own[1:] {
 		before := own[i]
-		inOrder := before.step.Boot > Unwatched && before.step.Epoch == p.step.Epoch && !p.savedBefore(own[0])
-		changes := p.tracked() && p.step.Boot != before.step.Boot
+		inOrder := before.boot() > Unwatched && before.step.Epoch == p.step.Epoch && !p.savedBefore(own[0])
+		changes := p.tracked() && p.boot() != before.boot()
 		j.ChangesBoot = j.ChangesBoot || changes
 		j.NeedsLives = j.NeedsLives || changes && !inOrder
 		j.NeedsLives = j.NeedsLives || p.isResize() && p.savedBefore(own[0]) // it may show that a sign was mistaken

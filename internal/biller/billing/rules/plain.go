@@ -3,10 +3,9 @@ package rules
 import "github.com/larchpoint/plimsoll/event"
 
 // Most histories are plain: their steps come from one journal, in the order of both seq and place,
-// no renew follows a stop, and no step hides a lapse. If they are tracked, they have one boot and no note or doubt.
-// Nothing then overlaps, and no event bears on
-// any but the one before it, so the rules come down to one pass over the steps. Bill gives the same
-// verdict with or without this file, which is tested.
+// no renew follows a stop, no step hides a lapse, and none has a down. If they are tracked, they have one boot and
+// no note or doubt. Nothing then overlaps, and no event bears on any but the one before it, so the rules come
+// down to one pass over the steps. Bill gives the same verdict with or without this file, which is tested.
 
 // billPlain fills in the verdict if the steps are plain, and reports whether they are.
 func (j *Judge) billPlain(steps []Step) bool {
@@ -23,6 +22,8 @@ func (j *Judge) billPlain(steps []Step) bool {
 		s := &steps[i]
 		switch {
 		case s.Flags&Summary != 0: // its GapMS says nothing
+			return false
+		case s.Down != event.Unset, open && IsTake(s.Kind) && steps[i-1].MayBeUndated():
 			return false
 		case i == 0 && s.Kind == event.Renew && s.Marks&meterMarks != 0: // it may begin no stay
 			return false
@@ -131,6 +132,9 @@ func (j *Judge) describePlain(steps []Step, terms *Terms, open bool) {
 	}
 	if open {
 		j.Open = 1
+		if s.MayBeUndated() {
+			j.Undated = append(j.Undated, silenceAfter(s.Until, s.Until, s.Lease))
+		}
 		last.Runs = terms.Reach() > 0 && last.Place >= Slack
 	}
 	if open || last.Apart {

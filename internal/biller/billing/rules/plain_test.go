@@ -50,6 +50,8 @@ func nearlyPlain(r *rand.Rand) (steps []Step) {
 			s.Seq, s.LastSeq = s.Seq+100, s.LastSeq+100
 		case 4:
 			s.Flags, s.GapMS = Summary, 0
+		case 8:
+			s.Down = max(s.Place-Slack, 1)
 		case 5, 6, 7:
 			s.Flags = pick(r, StandIn, Archived, Vague)
 		}
@@ -60,9 +62,10 @@ func nearlyPlain(r *rand.Rand) (steps []Step) {
 
 // track gives some steps a boot, and now and then another boot or a doubt.
 func track(r *rand.Rand, steps []Step) []Step {
+	boot := 1<<60 | pick(r, 0, level3Bit)
 	for i := range steps {
 		s := &steps[i]
-		if s.Boot = 1 << 60; s.Kind != event.Renew {
+		if s.Boot = boot; s.Kind != event.Renew {
 			s.Change = Change{byte(1 + i)}
 		}
 		switch r.IntN(40) {

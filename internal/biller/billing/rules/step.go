@@ -157,7 +157,8 @@ type Step struct {
 	Place         event.Time // of the first event
 	Before, Until event.Time // of the last two events but the stop; Place if there are fewer
 	StopAt        event.Time
-	Seq, LastSeq  event.Seq // of the first event, and of the last but the stop
+	Down          event.Time // of the first event. No later event of a step has one.
+	Seq, LastSeq  event.Seq  // of the first event, and of the last but the stop
 	Terms
 	Host       uint32 // a number that the caller gives each Host
 	Epoch      event.Epoch
@@ -172,13 +173,13 @@ type Step struct {
 }
 
 // StepOf returns the step of one event that is no usage event, but for its Host and Epoch. It numbers the event's sets in a table.
-func StepOf(kind event.Type, shape *event.Shape, place event.Time, seq event.Seq, atLevel2 bool, table *sets.Table) Step {
-	s := Step{Place: place, Before: place, Until: place, Seq: seq, LastSeq: seq, Kind: kind, Boot: BootOf(shape), Change: ChangeOf(shape)}
+func StepOf(kind event.Type, shape *event.Shape, place event.Time, seq event.Seq, level int, table *sets.Table) Step {
+	s := Step{Place: place, Before: place, Until: place, Seq: seq, LastSeq: seq, Kind: kind, Down: shape.Down, Boot: BootOf(shape, level), Change: ChangeOf(shape)}
 	switch {
 	case !IsStop(kind):
 		s.Set(shape.Sizes)
 		s.SetSets(shape, table, event.Unset, nil)
-		s.Marks = RereadMarks(kind, shape, atLevel2)
+		s.Marks = RereadMarks(kind, shape, level)
 	case event.IsAssumed(shape.Labels):
 		s.Flags, s.Marks = Assumed, StopMarks(kind, shape)
 	}
@@ -237,7 +238,7 @@ func (s *Step) TakesRenews() bool {
 
 // Join adds a step of renews that came next in the journal, and reports whether it could.
 func (s *Step) Join(next *Step) bool {
-	if !s.TakesRenews() || next.Kind != event.Renew || !s.Equal(&next.Terms) || next.Boot != s.Boot || next.Change != (Change{}) {
+	if !s.TakesRenews() || next.Kind != event.Renew || !s.Equal(&next.Terms) || next.Boot != s.Boot || next.Change != (Change{}) || next.Down != event.Unset {
 		return false
 	}
 	return s.Lengthen(next, s.Reach())
@@ -274,7 +275,7 @@ func (s *Step) Split(places []event.Time) []Step {
 		}
 	}
 	last := &steps[len(steps)-1]
-	steps[0].Kind, steps[0].Change, steps[0].Marks = s.Kind, s.Change, s.Marks
+	steps[0].Kind, steps[0].Change, steps[0].Marks, steps[0].Down = s.Kind, s.Change, s.Marks, s.Down
 	last.Seq, last.LastSeq = s.LastSeq, s.LastSeq
 	last.Stop, last.StopAt, last.StopChange = s.Stop, s.StopAt, s.StopChange
 	return steps
@@ -316,7 +317,7 @@ func (s *Step) Peel(known []Sighting) []Step {
 	}
 	head := &parts[0]
 	head.Kind, head.Place, head.Before, head.Seq = s.Kind, s.Place, places[0], s.Seq
-	head.Change, head.Marks = s.Change, s.Marks
+	head.Change, head.Marks, head.Down = s.Change, s.Marks, s.Down
 	head.Renews, head.GapMS = s.Renews-uint32(len(parts)-1), s.GapMS
 	return parts
 }

@@ -41,6 +41,8 @@ func (r reach) doubted() bool { return r == ifInTime || r == toAdopt }
 
 func (p *point) tracked() bool { return p.step.Boot != Untracked }
 
+func (p *point) boot() Boot { return p.step.Boot.Name() }
+
 // isGone reports whether the point is a tracked assumed stop.
 func (p *point) isGone() bool { return p.step.Flags&Assumed != 0 && p.tracked() }
 
@@ -92,7 +94,10 @@ func (j *Judge) restate() {
 			j.askForPast(own)
 			j.askForLives(own)
 			j.doubtInterleaved(own)
-			j.weigh(j.dropMistaken(j.applyHolds(own)))
+			own = j.dropMistaken(j.applyHolds(own))
+			j.findWatched(own)
+			j.listUndated(own)
+			j.weigh(own)
 		}
 	}
 	restated := j.spare[:0]
@@ -118,8 +123,8 @@ func (j *Judge) askForPast(own []*point) {
 	boot := Untracked
 	for _, p := range own {
 		if p.tracked() {
-			j.NeedsPast = j.NeedsPast || p.step.Boot == Unwatched || boot != Untracked && boot != p.step.Boot || p.mayShowMistake(own[0])
-			boot = p.step.Boot
+			j.NeedsPast = j.NeedsPast || p.boot() == Unwatched || boot != Untracked && boot != p.boot() || p.mayShowMistake(own[0])
+			boot = p.boot()
 		}
 	}
 }
@@ -199,7 +204,7 @@ func (j *Judge) extendHold(change *point, own []*point, from int) int {
 func (j *Judge) findWatched(own []*point) {
 	clear(j.boots)
 	for i, p := range slices.Backward(own) {
-		j.boots[p.step.Boot] = i
+		j.boots[p.boot()] = i
 	}
 	j.boots[Unwatched] = len(own)
 	earliest := len(own) // the first point with any of the boots that the later side has
@@ -209,9 +214,9 @@ func (j *Judge) findWatched(own []*point) {
 		case !p.tracked():
 			earliest = len(own)
 		case IsTake(p.kind) || IsStop(p.kind):
-			earliest = j.boots[p.step.Boot]
+			earliest = j.boots[p.boot()]
 		default:
-			earliest = min(earliest, j.boots[p.step.Boot])
+			earliest = min(earliest, j.boots[p.boot()])
 		}
 	}
 }
@@ -221,19 +226,25 @@ func neighbours(from []*point) bool { return len(from) > 1 && from[0].tracked() 
 
 // wentDown reports whether a new boot comes after the first of some points.
 func wentDown(from []*point) bool {
-	return neighbours(from) && !from[0].watched && from[1].step.Boot != Unwatched
+	return neighbours(from) && !from[0].watched && from[1].boot() != Unwatched
 }
 
-// goesOn reports whether the first take, renew or stop that is no doubt, after the first of some points, is a renew
-// or stop. It also reports whether a new boot comes on the way there.
-func goesOn(from []*point) (goesOn, rebooted bool) {
-	for ; len(from) > 1; from = from[1:] {
-		rebooted = rebooted || wentDown(from)
-		if next := from[1]; next.kind != event.Note && !next.isGone() {
-			return !IsTake(next.kind), rebooted
-		}
+// nextFact returns the index of the first take, renew or stop that is no doubt, after the first of some points, or len(from).
+func nextFact(from []*point) int {
+	next := 1
+	for next < len(from) && (from[next].kind == event.Note || from[next].isGone()) {
+		next++
 	}
-	return false, rebooted
+	return next
+}
+
+// goesOn reports whether that is a renew or stop. It also reports whether a new boot comes on the way there.
+func goesOn(from []*point) (goesOn, rebooted bool) {
+	next := nextFact(from)
+	for i := range next {
+		rebooted = rebooted || wentDown(from[i:])
+	}
+	return next < len(from) && !IsTake(from[next].kind), rebooted
 }
 
 // reachOf is rule 12, for the first of some points.
@@ -256,7 +267,6 @@ func reachOf(from []*point) reach {
 
 // weigh is rules 11 to 13, for one host.
 func (j *Judge) weigh(own []*point) {
-	j.findWatched(own)
 	var last *point // the last take or renew, unless a stop has come since
 	stopped, doubted, unwatched := false, false, false
 	for i, p := range own {
@@ -309,11 +319,11 @@ func (j *Judge) weigh(own []*point) {
 // list is rule 13, for the time between two neighbours. It is told whether unwatched time goes on past the first,
 // which is then a sign that counted for nothing, and reports whether this time is unwatched.
 func (j *Judge) list(p, next *point, goesOn bool) (unwatched bool) {
-	unwatched = goesOn || !p.watched && (p.step.Boot == Unwatched || next.step.Boot == Unwatched)
+	unwatched = goesOn || !p.watched && (p.boot() == Unwatched || next.boot() == Unwatched)
 	if unwatched && p.place < next.place {
 		j.Listed = append(j.Listed, Listing{From: p.place, To: next.place, Why: UnwatchedTime})
 	}
-	if (p.step.Boot.Guessed() || next.step.Boot.Guessed()) && p.place < next.place {
+	if (p.boot().Guessed() || next.boot().Guessed()) && p.place < next.place {
 		j.Listed = append(j.Listed, Listing{From: p.place, To: next.place, Why: GuessedTime})
 	}
 	return unwatched

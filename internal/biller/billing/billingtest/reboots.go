@@ -1,0 +1,44 @@
+package billingtest
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// risingToLevel3 has most of a history's journals land at level 3, and some reach that level on the way.
+func (h History) risingToLevel3(seed uint64) History {
+	r := rand.New(rand.NewPCG(seed, 43))
+	for i := range h.Journals {
+		j := &h.Journals[i]
+		j.Level3From = event.Seq(1 + pick(r, 0, 0, 0, r.IntN(1+len(j.Events))))
+	}
+	return h
+}
+
+// GenerateReboots gives the field down to some takes, renews and stops of another kind of history. Most say that the
+// machine went down soon after the sandbox's last event. Some give an earlier time, and some repeat the last.
+func GenerateReboots(seed uint64) History {
+	r := rand.New(rand.NewPCG(seed, 47))
+	h := pick(r, Generate, GenerateLives, GenerateLives, GenerateMoves, GenerateReuses, GenerateExits, GenerateScrambled)(seed)
+	chance := pick(r, 0.01, 0.05, 0.3)
+	for i := range h.Journals {
+		j := &h.Journals[i]
+		j.Events, j.Level2From, j.Level3From = slices.Clone(j.Events), 1, 1
+		heard, told := map[Name]event.Time{}, map[Name]event.Time{}
+		for k := range j.Events {
+			e := &j.Events[k]
+			if !e.Type.IsLifecycle() {
+				continue
+			}
+			name := Name{e.Tenant, e.Sandbox}
+			if last := max(heard[name], Start); r.Float64() < chance {
+				e.Down = pick(r, last, (last+e.Time)/2, (last+e.Time)/2, last-3e6, told[name])
+				told[name] = e.Down
+			}
+			heard[name] = e.Time
+		}
+	}
+	return h
+}
