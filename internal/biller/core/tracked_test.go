@@ -102,11 +102,69 @@ func TestP9UnwatchedAndGuessedTimeIsListed(t *testing.T) {
 		"a 0 claim; a 10 renew at=70 guessed; a 65 usage x=1 at=71 guessed; a 66 reap at=72": {"1m0s for 0s guessed sb events: 2"},
 		"a 0 claim lease=30 boot=~A; a 5 usage x=1 at=6 guessed; a 9 reap boot=~A":           {"0s for 0s guessed sb events: 1", "0s for 0s guessed sb seconds: 9.000000"},
 	} {
-		x := newTrial(t, billingtest.Parse(events, time.Minute), 1)
+		h := billingtest.Parse(events, time.Minute)
+		for i := range h.Journals {
+			h.Journals[i].Level3From = 0 // which would also list the runs that have no date
+		}
+		x := newTrial(t, h, 1)
 		x.finish()
 		if got := listedIn(&x.db); !slices.Equal(got, want) {
 			t.Errorf("%s: got %q, want %q", events, got, want)
 		}
+	}
+}
+
+// Windows last a minute, and leases 30 s.
+func TestP9ARunWithNoDateIsListedOnceALeaseHasPassed(t *testing.T) {
+	const runs = "a 0 claim lease=30 boot=A change=1; a 10 renew lease=30 boot=A; "
+	for events, want := range map[string]string{
+		"a 20 missing boot=A":       "0s for 0s unwatched  seconds: 10.000000",
+		"a 100 reap assumed boot=A": "2m0s for 0s unwatched  seconds: 90.000000",
+		"a 15 sign boot=A; a 50 renew lease=30 boot=B; a 60 reap boot=B change=2":               "1m0s for 0s unwatched  seconds: 40.000000",
+		"a 15 sign boot=A; a 50 wake lease=30 boot=B change=2; a 60 reap boot=B change=3":       "1m0s for 0s unwatched  seconds: 40.000000",
+		"a 20 missing boot=A; a 45 renew lease=30 boot=A; a 46 reap boot=A change=2":            "1m0s for 0s unwatched  seconds: 35.000000",
+		"a 25 wake lease=30 boot=A change=2; a 26 reap boot=A change=3":                         "0s for 0s unwatched  seconds: 15.000000",
+		"b 15 claim; b 26 reap; a 25 adopt lease=30 boot=A change=2; a 26 reap boot=A change=3": "0s for 0s unwatched  seconds: 15.000000",
+		"a 11 usage x=1": "1h0m0s for 0s unwatched  seconds: 3600.000000",
+		// A stop that comes over a lease late corrects the bill, and the entry stands.
+		"a 20 missing boot=A; a 15 reap boot=A change=2 at=70": "0s for 0s unwatched  seconds: 10.000000",
+
+		// A daemon that dates its stops and wakes gets none.
+		"a 15 hibernate boot=A change=2 at=200; a 190 wake lease=30 boot=B change=3 at=200; a 210 reap boot=B change=4": "",
+		"a 40 missing boot=A; a 35 reap boot=A change=2 at=65":                                                          "",
+		"a 20 missing boot=A; a 30 renew lease=30 boot=A; a 31 reap boot=A change=2":                                    "",
+		"a 3000 renew lease=30 boot=A; a 3001 reap boot=A change=2":                                                     "",
+		"b 15 adopt; b 26 reap; a 25 adopt lease=30 boot=A change=2; a 26 reap boot=A change=3":                         "",
+	} {
+		for level3From, want := range map[event.Seq]string{1: want, 3: ""} {
+			h := billingtest.Parse(runs+events, time.Minute)
+			h.Journals[0].Level3From = level3From
+			x := newTrial(t, h, 1)
+			x.finish()
+			if got := strings.Join(listedIn(&x.db), "; "); got != want {
+				t.Errorf("%s, with level 3 from event %d: got %q, want %q", events, level3From, got, want)
+			}
+		}
+	}
+}
+
+// One sandbox's late stop must not hide another's listing.
+func TestP9ATenantHasOneEntryForTheUndatedRunsOfAWindow(t *testing.T) {
+	h := billingtest.History{Cells: 1, Window: time.Minute}
+	for i, events := range []string{"20 missing boot=A; a 15 reap boot=A change=2 at=70", "35 missing boot=A", "37 missing boot=A"} {
+		part := billingtest.Parse("a 10 claim lease=30 boot=A change=1; a "+events, h.Window)
+		j := part.Journals[0]
+		j.Host = fmt.Sprint("host", i)
+		for k := range j.Events {
+			j.Events[k].Sandbox = fmt.Sprint("sb", i)
+		}
+		h.Journals, h.End = append(h.Journals, j), part.End
+	}
+	x := newTrial(t, h, 1)
+	x.finish()
+	want := []string{"0s for 0s unwatched  seconds: 10.000000", "1m0s for 0s unwatched  seconds: 52.000000"}
+	if got := listedIn(&x.db); !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
 

@@ -1,6 +1,6 @@
 package billingtest
 
-// TrackedCases are worked examples of rules 10 to 13, of usage events, and of renews that only carry meters.
+// TrackedCases are worked examples of rules 10 to 13, of reboots, of usage events, and of renews that only carry meters.
 var TrackedCases = []Case{
 	// Rule 10: a late change overrules the renews that were saved before it was heard.
 	{"a 0 claim lease=30 boot=A change=1; a 10 renew lease=30 boot=A; a 20 renew lease=30 boot=A; a 5 reap boot=A change=2; a 25 heard boot=A change=2", 5, 0},
@@ -54,6 +54,18 @@ var TrackedCases = []Case{
 	{"a#2 0 claim lease=30 boot= change=1; a#2 100 renew lease=30 boot=B; a#2 105 reap boot=B change=2", 5, 0},
 	{"a 0 claim lease=30 boot=A change=1; a#2 50 renew lease=30 boot= change=2; a 100 reap boot=A change=3", 100, 0},
 	{"a 0 claim lease=30 boot=~A change=1; a 20 reap boot=~A change=2", 20, 0},
+	// Rule 4: an event covers no further than the down of its host's next.
+	{"a 0 claim; a 3601 renew down=1; a 3602 reap", 2, 0},
+	{"a 0 claim lease=30; a 3601 renew down=1; a 3602 reap", 2, 0},
+	{"a 0 claim lease=30; a 10 renew; a 25 renew down=12; a 26 renew; a 27 renew; a 28 renew; a 30 reap", 17, 0},
+	{"a 0 claim lease=30; a 100 renew down=50; a 101 reap", 31, 0},
+	{"a 0 claim; a 10 renew; a 20 renew down=5; a 21 reap", 11, 0},
+	{"a 0 claim; a 900 reap down=5", 5, 0},
+	{"a 0 claim; a 900 claim down=5; a 901 reap", 6, 0},
+	{"a 0 claim; a 2 reap forced; a#2 17 renew down=2; a#2 18 reap", 3, 0},
+	{"a 0 claim; a 100 renew down=5; a 95 renew down=5; a 110 reap", 20, 0},
+	{"a 0 claim; a 100 renew down=5; a 200 renew down=105; a 210 reap", 20, 0},
+	{"a 0 claim; a 900 renew lease=30 boot=B down=5; a 901 reap boot=B change=1", 6, 0},
 	// Meters prove no running time.
 	{"a 0 claim lease=30; a 20 usage tokens=5; a 100 usage tokens=5", 30, 0},
 	{"a 0 claim lease=30; a 1 hibernate; a 3 renew bytes=1; a 5 renew bytes=1; a 7 renew bytes=1", 1, 0},
