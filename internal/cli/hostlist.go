@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -62,12 +61,6 @@ func (f *storeFlags) listHosts(ctx context.Context, c *console, prefix string, s
 		var page cell.HostPage
 		if err := f.call(ctx, c, http.MethodGet, "/v1/hosts?"+query.Encode(), nil, &page); err != nil {
 			return nil, err
-		}
-		unasked := func(h cell.Host) bool {
-			return !strings.HasPrefix(h.Host, prefix) || len(states) > 0 && !slices.Contains(states, h.State)
-		}
-		if slices.ContainsFunc(page.Hosts, unasked) {
-			return nil, errors.New("the cell has ignored the choice of hosts, as release 0.1 does: upgrade the cell, or use the commands of its own release")
 		}
 		hosts = append(hosts, page.Hosts...)
 		if page.Next == "" {

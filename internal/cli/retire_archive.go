@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -20,10 +19,7 @@ func (r *retireCmd) awaitArchives(ctx context.Context, c *console, start time.Ti
 	var end uint64
 	for began, told := time.Now(), false; ; {
 		var a store.Archived
-		err := r.call(ctx, c, http.MethodGet, "/v1/backup/archived", nil, &a)
-		if cell.CodeOf(err) == cell.NotFound { // a replica of an earlier release cannot say
-			return nil
-		} else if err != nil {
+		if err := r.call(ctx, c, http.MethodGet, "/v1/backup/archived", nil, &a); err != nil {
 			return fmt.Errorf("whether the archive has its events is not known: %w", err)
 		}
 		if end == 0 {
@@ -35,7 +31,7 @@ func (r *retireCmd) awaitArchives(ctx context.Context, c *console, start time.Ti
 		behind := strings.Join(slices.Sorted(maps.Keys(a.Through)), ", ")
 		if !told && time.Since(began) > retireQuiet {
 			told = true
-			fmt.Fprintf(c.Err, "The events have landed. Waiting for the archiver %s to save a checkpoint that has them. One of release 0.4 shows that only after the window has sealed. To skip this wait, give --no-archive.\n", behind)
+			fmt.Fprintf(c.Err, "The events have landed. Waiting for the archiver %s to save a checkpoint that has them. To skip this wait, give --no-archive.\n", behind)
 		}
 		if r.Timeout > 0 && time.Since(start) > r.Timeout || !clock.Sleep(ctx, retirePoll) {
 			return fmt.Errorf("the archiver %s has yet to save its events; run this again to wait for that", behind)

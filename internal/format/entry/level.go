@@ -1,15 +1,11 @@
 package entry
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
-// The fields of wire.Entry that concern levels.
-const versionField, raisedFromField = 1, 26
+// raisedFromField is the number of wire.Entry.RaisedFrom.
+const raisedFromField = 26
 
 // RaisesLevel reports whether some whole fields of a stored entry say that the entry raises the cell's level.
 func RaisesLevel(fields []byte) (raises bool) {
@@ -18,10 +14,4 @@ func RaisesLevel(fields []byte) (raises bool) {
 		return nil
 	})
 	return raises
-}
-
-// AtFirstVersion returns a copy of a stored entry that a reader which knows no levels can parse.
-// Of two values for one field, protobuf takes the last.
-func AtFirstVersion(data []byte) []byte {
-	return appendNumber(slices.Clip(data), versionField, wire.EntryVersion)
 }

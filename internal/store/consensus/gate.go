@@ -41,7 +41,7 @@ func (c *Core) consultWitness(w datadir.Witness) {
 // reporter returns the hello of a member that has spoken since this replica started, or nil. A member
 // that is replaying its log does not count yet, because its hello may name the voters from before a change.
 func (c *Core) reporter(id uint64) *peer {
-	if p := c.peers[c.addrOf(id)]; p != nil && p.id == id && p.current && !p.blank && !p.MayBeReplaying() {
+	if p := c.peers[c.addrOf(id)]; p != nil && p.id == id && p.current && !p.blank && !p.Replaying {
 		return p
 	}
 	return nil

@@ -40,7 +40,7 @@ func (c *Core) levelAt(addr string) int {
 		return c.cfg.Level
 	}
 	if p := c.peers[addr]; p != nil {
-		return max(p.Level, cell.FirstLevel)
+		return p.Level
 	}
 	return c.refusedLevels[addr]
 }
@@ -56,16 +56,15 @@ func (c *Core) cellLevel() int {
 // admitsLevel reports whether the sender of a hello understands the cell's level. If not, the sender is
 // forgotten, and with that its other messages are dropped too.
 func (c *Core) admitsLevel(m *peermsg.Message) bool {
-	stated := max(m.Hello.Level, cell.FirstLevel)
-	if stated >= c.cellLevel() {
+	refusal := CheckLevel(m.From, m.Hello.Level, c.cellLevel())
+	if refusal == nil {
 		delete(c.refusedLevels, m.From)
 		return true
 	}
 	delete(c.peers, m.From)
 	if c.refusedLevels[m.From] == 0 && slices.Contains(c.roster.Addrs(), m.From) {
-		c.cfg.Log.Error("a replica runs a release that is too old for the cell's level, and is not admitted; upgrade it",
-			"replica", m.From, "replica_level", stated, "cell_level", c.cellLevel())
-		c.refusedLevels[m.From] = stated
+		c.cfg.Log.Error("a replica is not admitted", "reason", refusal)
+		c.refusedLevels[m.From] = max(m.Hello.Level, cell.FirstLevel)
 	}
 	return false
 }
@@ -80,7 +79,10 @@ func (c *Core) tooOld() []string {
 
 // CheckLevel refuses a replica that has stated a level below the cell's.
 func CheckLevel(addr string, stated, level int) error {
-	if stated = max(stated, cell.FirstLevel); stated < level {
+	if stated == 0 {
+		return cell.Errorf(cell.Level, "replica %s is of release 0.3: upgrade the whole cell to 0.5.0 first", addr)
+	}
+	if stated < level {
 		return cell.Errorf(cell.Level, "replica %s understands only level %d, and the cell is at level %d: upgrade that replica", addr, stated, level)
 	}
 	return nil
@@ -90,7 +92,7 @@ func CheckLevel(addr string, stated, level int) error {
 func (f Founding) Level() int {
 	level := cell.HighestLevel
 	for _, m := range f.Members {
-		level = min(level, max(m.Level, cell.FirstLevel))
+		level = min(level, m.Level)
 	}
 	return level
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -185,27 +186,17 @@ func TestP1AnOldDiskWaitsForAPeerThatHasYetToReplayASwap(t *testing.T) {
 	c.converge()
 }
 
-// Such a peer is admitted only at the first level, which has no spares.
-func TestBug2426AnOldDiskWaitsForAReplayingPeerOfAnEarlierRelease(t *testing.T) {
+func TestAReplicaThatStatesNoLevelIsNotAdmittedEvenAtTheFirst(t *testing.T) {
 	c := newCluster(t, 7, 3)
-	_, rebooted, _ := c.roles()
-	before, added, replaying := rebooted.roster, c.addNode(), true
-	c.until("a fourth voter", func() bool { return c.leader().Add(added.addr) == nil })
-	c.converge()
+	leader, old, _ := c.roles()
 	c.alters = func(m *peermsg.Message) {
-		if m.Kind != record.Hello || m.Hello.To != rebooted.addr {
-			return
-		}
-		if m.Hello.Level = 0; replaying {
-			m.Hello.Roster = before
+		if m.Kind == record.Hello && m.From == old.addr {
+			m.Hello.Level = 0
 		}
 	}
-	rebooted.reboot()
-	rebooted.start()
-	rebooted.state.Charter.FoundedAt = 0
-	if c.runFor(5 * time.Second); rebooted.gate == nil {
-		t.Fatal("the gate trusted peers whose rosters are older than their last change")
+	leader.state.Charter.FoundedAt = cell.FirstLevel
+	c.until("the refusal", func() bool { return slices.Contains(leader.tooOld(), old.addr) })
+	if err := CheckLevel(old.addr, 0, cell.FirstLevel); err == nil || !strings.Contains(err.Error(), "0.5.0 first") {
+		t.Errorf("adding it gives %v", err)
 	}
-	replaying = false
-	c.until("the gate to open", func() bool { return rebooted.gate == nil })
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/draft"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/sys/release"
 )
 
 // Sessions is what a Registrar needs from the leader's connections.
@@ -102,8 +103,8 @@ func (r *Registrar) Decide(d *draft.Draft, hello *wire.Hello, by string) (Seat, 
 // CheckHello refuses a hello that is for another protocol or cell, or is malformed. It needs no ledger.
 func CheckHello(h *wire.Hello, id consensus.Identity) error {
 	switch {
-	case h.Version < wire.ShipVersion:
-		return fmt.Errorf("the host speaks protocol version %d, and this replica version %d: upgrade the host; its journal keeps its events meanwhile", h.Version, wire.ShipVersion)
+	case h.Version < wire.ShipVersion || release.TooOld(h.AgentVersion):
+		return errors.New("the host runs a release before 0.5.0: upgrade the host to 0.5.0 first; its journal keeps its events meanwhile")
 	case h.Version > wire.ShipVersion:
 		return fmt.Errorf("the host speaks protocol version %d, and this replica version %d: upgrade the replicas first", h.Version, wire.ShipVersion)
 	case len(h.Epochs) == 0:

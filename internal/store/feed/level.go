@@ -3,12 +3,12 @@ package feed
 import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/format/entry"
 )
 
 // A reader states the highest level that it understands, and is never given a read with something left out:
 //
-//   - A stream gets blocks as they are stored, so its reader stops by itself at a block of a later version.
+//   - A stream gets blocks as they are stored, so its reader stops by itself at an entry of a higher level.
+//     A stream of one host's events has entries with no level, so an agent may be upgraded after its cell.
 //   - A biller's stream ends where the cell's level rises, since the rules change there for every event.
 //   - A page of JSON ends before the first wanted event that needs a higher level, and the next request is refused.
 
@@ -34,12 +34,4 @@ func (p *pager) checkEvent(i int) error {
 		return nil
 	}
 	return cell.Errorf(cell.Level, "the next event needs level %d, and the request states level %d: once this reader knows the events of that level, add level=%d to its requests", needed, p.walk.stated, needed)
-}
-
-// asStated lets a reader that knows no levels pass the entry that raises the level, whose version is meant to stop replicas.
-func (w *walk) asStated(s span) span {
-	if w.stated == cell.FirstLevel && s.RaisesLevel() {
-		s.Data = entry.AtFirstVersion(s.Data)
-	}
-	return s
 }

@@ -285,7 +285,7 @@ func (st *Stream) Next(overdue func() bool) (*wire.ReadFrame, error) {
 		} else if err != nil || s.RaisesLevel() && len(frame.Entries) > 0 { // a frame's events are all of one level
 			break
 		}
-		logged, err := selection(w.asStated(s), w.wanted.Host)
+		logged, err := selection(s, w.wanted.Host)
 		if err != nil {
 			return nil, err
 		}

@@ -5,6 +5,16 @@ import (
 	"testing"
 )
 
+func TestAHostOfAReleaseBeforeTheLastIsToldToUpgrade(t *testing.T) {
+	for version, refused := range map[string]bool{"0.3.0": true, "v0.4.1": true, "0.5.0": false, "v0.10.0": false, "(devel)": false} {
+		hello := newHello("h", "journal")
+		hello.AgentVersion = version
+		if h := newRig(t).connect(hello); strings.Contains(h.refusal.GetMessage(), "to 0.5.0 first") != refused {
+			t.Errorf("%s got %v", version, h.refusal)
+		}
+	}
+}
+
 // Release 0.2 speaks version 2, and would seal its journal whatever the condition on a fence.
 func TestAHostOfTheLastProtocolIsToldToUpgrade(t *testing.T) {
 	hello := newHello("h", "journal")

@@ -67,8 +67,3 @@ func (h *Hello) LastRecoverable() datadir.Position {
 	}
 	return h.Last
 }
-
-// MayBeReplaying is Replaying for a sender of any release. One that states no level never sets that field.
-func (h *Hello) MayBeReplaying() bool {
-	return h.Replaying || h.Level == 0 && h.Roster.Index < h.Changed.Index
-}

@@ -53,6 +53,9 @@ func FoundIf(ctx context.Context, net *link.Net, addrs []string, name string, wi
 		if err := Ask(ctx, net, addr, http.MethodGet, "/v1/cell/member", nil, m); err != nil {
 			return err
 		}
+		if err := consensus.CheckLevel(addr, m.Level, cell.FirstLevel); err != nil {
+			return err
+		}
 		switch id := m.Identity; {
 		case id.Cell == 0:
 		case id.Name != name || id.Window != window:
@@ -71,11 +74,6 @@ func FoundIf(ctx context.Context, net *link.Net, addrs []string, name string, wi
 	// Always asking the same replica makes it the judge between two inits that race.
 	judge := cmp.Or(existing.Addr, slices.MinFunc(founding.Members, func(a, b consensus.Member) int { return cmp.Compare(a.Addr, b.Addr) }).Addr)
 	judge = addrs[slices.IndexFunc(founding.Members, func(m consensus.Member) bool { return m.Addr == judge })]
-	if founding.Level() == cell.FirstLevel { // a replica at that level refuses a body with a field that it does not know
-		for i := range founding.Members {
-			founding.Members[i].Level = 0
-		}
-	}
 	if existing.ID == 0 {
 		if err := Ask(ctx, net, judge, http.MethodPost, "/v1/cell/init", founding, nil); err != nil {
 			return err

@@ -1,7 +1,10 @@
 // Package release names the version of Plimsoll that this program holds.
 package release
 
-import "runtime/debug"
+import (
+	"regexp"
+	"runtime/debug"
+)
 
 const module = "github.com/larchpoint/plimsoll"
 
@@ -21,3 +24,9 @@ func Version() string {
 	}
 	return info.Main.Version
 }
+
+var beforeFifth = regexp.MustCompile(`^v?0\.[1-4]\.`)
+
+// TooOld reports whether a peer's Version is that of a release before 0.5.0, which cannot run beside this one.
+// A build from a checkout names no release, and passes.
+func TooOld(version string) bool { return beforeFifth.MatchString(version) }

@@ -12,17 +12,18 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/intake"
 )
 
-// upgrading is a cell that begins at level 1, and whose processes are upgraded one by one amid the faults.
-// A process of the old release is the shipped code, stating level 1. The checker fails what that release could not take.
+// upgrading is a cell that begins below the highest level, and whose processes are upgraded one by one amid the faults.
+// A process of the old release is the shipped code, stating the old level. The checker fails what that release could not take.
 type upgrading struct {
 	oldReplicas map[*replica]bool // those that have yet to be upgraded
 	oldReader   bool
+	oldLevel    int
 }
 
 // RunWithUpgrade is Run for a cell that is upgraded. Half of the runs may recover it, and some of those from a damaged disk.
 func RunWithUpgrade(seed uint64, story io.Writer) Result {
 	w := newWorld(seed, story)
-	w.upgrading = &upgrading{oldReplicas: map[*replica]bool{}, oldReader: true}
+	w.upgrading = &upgrading{oldReplicas: map[*replica]bool{}, oldReader: true, oldLevel: cell.FirstLevel + int(seed%2)}
 	w.plan.faults = append(w.plan.faults, fault{"upgrade of a process", (*world).upgradeProcess})
 	recovers := w.oneIn(2)
 	if recovers {
@@ -55,10 +56,10 @@ func (r *replica) chooseLevel() int {
 	switch {
 	case u == nil:
 	case u.oldReplicas[r]:
-		return cell.FirstLevel
-	case r.stormy && h.level > cell.FirstLevel && len(r.disk.Paths()) == 0 && r.oneIn(2):
-		r.reached["old replica started at level 2"]++
-		return cell.FirstLevel
+		return u.oldLevel
+	case r.stormy && h.level > u.oldLevel && len(r.disk.Paths()) == 0 && r.oneIn(2):
+		r.reached["old replica started after the upgrade"]++
+		return u.oldLevel
 	}
 	return cell.HighestLevel
 }
@@ -102,7 +103,7 @@ func (w *world) upgradeProcesses() {
 	}
 }
 
-// finishUpgrade ends a calm. Nothing may then keep the cell at level 1.
+// finishUpgrade ends a calm. Nothing may then keep the cell at the old level.
 func (w *world) finishUpgrade() {
 	if w.upgrading != nil {
 		w.await(func() string {
@@ -119,7 +120,7 @@ func (w *world) finishUpgrade() {
 func (r *replica) registerReader(at cell.Cursor, done func(error)) {
 	registration := intake.Registration{Name: "tally", Cursor: at, Level: cell.HighestLevel}
 	if r.upgrading != nil && r.upgrading.oldReader {
-		registration.Level = cell.FirstLevel
+		registration.Level = r.upgrading.oldLevel
 	}
 	r.intake.Register(registration, intake.Turn{}, func(_ cell.Reader, err error) { done(err) }, r.clock())
 }
@@ -140,7 +141,7 @@ func (h *history) takeLevel(index uint64, e *wire.Entry) {
 	case (level > h.level || tellsOfDrop(e)) != (e.Version != 1):
 		fail("level", "entry %d has version %d, and takes the level from %d to %d", index, e.Version, h.level, level)
 	case level > h.level:
-		h.checkRaise(index)
+		h.checkRaise(index, level)
 	}
 	h.level = level
 	for _, b := range e.Batches {
@@ -152,11 +153,11 @@ func (h *history) takeLevel(index uint64, e *wire.Entry) {
 	}
 }
 
-func (h *history) checkRaise(index uint64) {
+func (h *history) checkRaise(index uint64, level int) {
 	u := h.check.upgrading
 	switch {
-	case u == nil:
-	case h.earlier != nil && h.earlier.level > cell.FirstLevel:
+	case u == nil || level <= u.oldLevel: // the founding
+	case h.earlier != nil && h.earlier.level > u.oldLevel:
 		h.check.reached["level regained after a recovery"]++
 	case u.oldReader && h.check.readerRegistered && h.earlier == nil:
 		fail("level", "entry %d raises the level, though the registered reader is of the old release", index)
@@ -165,7 +166,7 @@ func (h *history) checkRaise(index uint64) {
 	}
 }
 
-// checkUnderstood fails a replica of the old release that has been given what needs level 2. A recovered cell
+// checkUnderstood fails a replica of the old release that has been given what needs a higher level. A recovered cell
 // does not wait for silent replicas, so there the old release may meet that level, and stops by its version.
 func (a *watched) checkUnderstood() {
 	if r := a.replica; a.Level() > r.level && a.history.earlier == nil {

@@ -162,8 +162,8 @@ var bugs = []bug{
 	// Levels.
 	{"levels: upgrade does not wait for an old replica", "store/intake/level.go", "for _, addr := range lower {", "for _, addr := range lower[:0] {"},
 	{"levels: upgrade does not wait for an old reader", "store/intake/level.go", "wire.LevelOf(r.Level) < level {", "wire.LevelOf(r.Level) < 0 {"},
-	{"levels: new cell ignores an old founder", "store/consensus/level.go", "level = min(level, max(m.Level, cell.FirstLevel))", "_ = m"},
-	{"levels: old replica is admitted", "store/consensus/level.go", "if stated >= c.cellLevel() {", "if stated >= 0 {"},
+	{"levels: new cell ignores an old founder", "store/consensus/level.go", "level = min(level, m.Level)", "_ = m"},
+	{"levels: old replica is admitted", "store/consensus/level.go", "if refusal == nil {", "if true {"},
 	{"levels: recovered cell ignores a host's level", "store/intake/level.go", "|| !c.id.Recovered() {", "|| true {"},
 	{"levels: salvaged events land at level 1", "store/recovery/salvage.go", "d.Raise(part.LevelAfter())", ""},
 	{"levels: checkpoint forgets the level", "store/ledger/checkpoint.go", "l.level = wire.LevelOf(s.Level)", ""},

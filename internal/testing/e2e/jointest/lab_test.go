@@ -19,8 +19,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-func TestMain(m *testing.M) { upgradetest.Main(m) }
-
 // lab is a cell with a signer, and a token with the prefix "web" in the file "token".
 type lab struct {
 	*upgradetest.Lab
@@ -30,7 +28,7 @@ type lab struct {
 
 // newLab runs only this checkout's programs. Certificates last for valid.
 func newLab(t *testing.T, valid string) *lab {
-	binary := upgradetest.Build(t).New
+	binary := testkit.Binary(t)
 	l := addSigner(upgradetest.Found(t, upgradetest.Releases{Old: binary, New: binary}, binary, binary, binary), valid)
 	l.StartBiller(binary, "billing", "bills.db")
 	return l

@@ -17,8 +17,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-func TestMain(m *testing.M) { upgradetest.Main(m) }
-
 // addTLSFlag gives the Go example of release 0.3.0 the one flag that it lacks for a cell under TLS.
 func addTLSFlag(t *testing.T, source string) {
 	path := filepath.Join(source, "examples/daemon/main.go")

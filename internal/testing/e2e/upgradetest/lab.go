@@ -17,7 +17,9 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// Lab is a cell named "test" under TLS, with windows of a second.
+const cellName = "test"
+
+// Lab is a cell under TLS, with windows of a second.
 type Lab struct {
 	testing.TB
 	Releases
@@ -31,6 +33,12 @@ type Lab struct {
 
 // Found starts a replica of each given release, and makes a cell of them with the last one's `cell init`.
 func Found(t testing.TB, r Releases, replicas ...string) *Lab {
+	l := startReplicas(t, r, replicas)
+	l.Run(replicas[len(replicas)-1], l.AsOperator("cell", "init", "--name", cellName, "--window", "1s")...)
+	return l
+}
+
+func startReplicas(t testing.TB, r Releases, replicas []string) *Lab {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
 	// A socket's path must be short, which that of t.TempDir is not.
 	l := &Lab{TB: t, Releases: r, Ctx: ctx, Dir: testkit.Must(os.MkdirTemp("", "upgrade"))}
@@ -45,7 +53,6 @@ func Found(t testing.TB, r Releases, replicas ...string) *Lab {
 		dir := l.ReplicaDir(i)
 		l.Replicas = append(l.Replicas, l.Start(binary, "store", "--dir", dir, "--witness-dir", dir+".witness", "--listen", l.Addrs[i], "--tls-dir", certificate))
 	}
-	l.Run(replicas[len(replicas)-1], l.AsOperator("cell", "init", "--name", "test", "--window", "1s")...)
 	return l
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -19,6 +20,17 @@ type Service struct {
 	log  string
 	cmd  *exec.Cmd
 	wait func() error
+}
+
+// command adds the cell's name to --store for this checkout. Release 0.5.0 cannot parse one.
+func (l *Lab) command(binary string, args []string) *exec.Cmd {
+	if at := slices.Index(args, "--store"); at >= 0 && binary == l.New {
+		args = slices.Clone(args)
+		args[at+1] = cellName + "=" + args[at+1]
+	}
+	cmd := proc.Command(l.Ctx, binary, args...)
+	cmd.Env = append(cmd.Env, "PLIMSOLL_ALLOW_VOLATILE=true") // these tests cut no power
+	return cmd
 }
 
 // Start runs a command line in the background, until the test ends.
@@ -40,7 +52,7 @@ func (l *Lab) Start(binary string, args ...string) *Service {
 func (s *Service) Start(binary string) {
 	log := testkit.Must(os.OpenFile(s.log, os.O_WRONLY|os.O_APPEND, 0))
 	defer log.Close()
-	s.cmd = proc.Command(s.lab.Ctx, binary, s.args...)
+	s.cmd = s.lab.command(binary, s.args)
 	s.cmd.Stdout, s.cmd.Stderr, s.cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	testkit.OK(s.cmd.Start())
 	s.wait = sync.OnceValue(s.cmd.Wait)
@@ -79,7 +91,7 @@ func (s *Service) Await(words string) {
 // Try runs a command to its end, and returns its standard output. The error has what it printed on standard error.
 func (l *Lab) Try(binary string, args ...string) (string, error) {
 	var out, errs strings.Builder
-	cmd := proc.Command(l.Ctx, binary, args...)
+	cmd := l.command(binary, args)
 	cmd.Stdout, cmd.Stderr = &out, &errs
 	if err := cmd.Run(); err != nil {
 		return out.String(), fmt.Errorf("%v: %w: %s", args, err, errs.String())

@@ -3,6 +3,7 @@ package upgradetest
 import (
 	"flag"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/store/consensus"
+	"github.com/larchpoint/plimsoll/internal/store/replica"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -18,8 +21,6 @@ var (
 	rate      = flag.Int("rate", 2000, "how many events they save each second, together")
 	pause     = flag.Duration("pause", 0, "how long the rolling upgrade runs on after each step")
 )
-
-func TestMain(m *testing.M) { Main(m) }
 
 const usageEvent = `{"id":"usage","type":"usage","tenant":"acme","values":{"n":1}}`
 
@@ -39,17 +40,17 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	l.awaitClose(biller)
 	steps := &steps{lab: l, biller: biller}
 	steps.take("nothing, while the load settles", func() {})
-	steps.take("nothing, on 0.3.0", func() {})
+	steps.take("nothing, on 0.5.0", func() {})
 
 	steps.take("the first replica", func() { l.RestartReplica(0, r.New) })
 	l.wantUpgradeRefused(l.Addrs[1], l.Addrs[2])
-	steps.take("that replica, back to 0.3.0 and forward again", func() {
+	steps.take("that replica, back to 0.5.0 and forward again", func() {
 		l.RestartReplica(0, r.Old)
 		l.RestartReplica(0, r.New)
 	})
 	steps.take("the second replica", func() { l.RestartReplica(1, r.New) })
 	l.wantUpgradeRefused(l.Addrs[2])
-	steps.take("an empty replica of 0.3.0, which copies the log from the new ones", func() {
+	steps.take("an empty replica of 0.5.0, which copies the log from the new ones", func() {
 		l.EmptyReplica(2)
 		l.Replicas[2].Start(r.Old)
 		l.AwaitServing(2)
@@ -60,15 +61,9 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	steps.take("the archiver", func() { archiver.Restart(r.New) })
 	steps.take("the biller", func() { biller.Restart(r.New) })
 	steps.take("an agent that comes early", func() { hosts[0].Restart(r.New) })
-	testkit.Eventually(t, "409 level", func() bool {
-		_, err := hosts[0].Agent.Append(l.Ctx, []byte(usageEvent), 0)
-		if err == nil {
-			t.Fatal("a usage event was saved in a cell at level 1")
-		}
-		return cell.CodeOf(err) == cell.Level
-	})
+	hosts[0].save(usageEvent)
 	steps.take("cell upgrade", l.Upgrade)
-	hosts[0].save(usageEvent) // with no restart, and no new connection
+	steps.take("an agent of 0.5.0, which restarts at the new level", func() { hosts[1].Restart(r.Old) })
 	restarts := make([]time.Duration, len(hosts))
 	steps.take("the agents, a tenth at a time", func() {
 		for some := range slices.Chunk(hosts[1:], (len(hosts)+9)/10) {
@@ -84,7 +79,7 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 
 	saved := load.total() + 1
 	l.awaitClose(biller)
-	if byLevel := load.checkLanded(); byLevel[1] == 0 || byLevel[2] == 0 {
+	if byLevel := load.checkLanded(); byLevel[cell.SecondLevel] == 0 || byLevel[cell.ThirdLevel] == 0 {
 		t.Errorf("the events by their level are %v", byLevel)
 	}
 	if billed := l.billed(r.New, "bills.db"); billed != saved {
@@ -99,24 +94,20 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	steps.report()
 }
 
-func TestP1ACellOfTheFourthReleaseUpgradesUnderLoad(t *testing.T) {
-	r := fourth.withCheckout(t)
+func TestP1AnAgentThatIsUpgradedBeforeItsCellLosesNothing(t *testing.T) {
+	r := Build(t)
 	l := Found(t, r, r.Old, r.Old, r.Old)
-	hosts := []*Host{l.StartHost(r.Old, "early"), l.StartHost(r.Old, "late")}
+	hosts := []*Host{l.StartHost(r.Old, "early"), l.StartHost(r.New, "new"), l.StartHost(r.Old, "late")}
 	biller := l.StartBiller(r.Old, "billing", "bills.db")
-	archive := "file://" + l.Path("archive")
-	archiver := l.Start(r.Old, l.As("reader", "archive", "archive", "--to", archive)...)
-	archiver.Await("archiving")
 	load := startLoad(l, hosts, *rate)
 	l.awaitClose(biller)
 	steps := &steps{lab: l, biller: biller}
-	steps.take("an agent that comes early", func() { hosts[0].Restart(r.New) })
+	steps.take("an agent", func() { hosts[0].Restart(r.New) })
+	steps.take("the biller", func() { biller.Restart(r.New) })
 	for i := range l.Replicas {
 		steps.take("a replica", func() { l.RestartReplica(i, r.New) })
 	}
-	steps.take("the archiver", func() { archiver.Restart(r.New) })
-	steps.take("the biller", func() { biller.Restart(r.New) })
-	steps.take("the other agent", func() { hosts[1].Restart(r.New) })
+	steps.take("cell upgrade", l.Upgrade)
 
 	saved := load.total()
 	l.awaitClose(biller)
@@ -124,12 +115,40 @@ func TestP1ACellOfTheFourthReleaseUpgradesUnderLoad(t *testing.T) {
 	if billed := l.billed(r.New, "bills.db"); billed != saved {
 		t.Errorf("%d events were saved, and %d billed", saved, billed)
 	}
-	if readers := testkit.Must(l.reader().Readers(l.Ctx)); len(readers) != 2 {
-		t.Errorf("the upgraded readers did not take over their positions: %+v", readers)
-	}
-	archiver.Stop()
-	l.Run(r.New, "archive", "verify", "--to", archive)
 	steps.report()
+}
+
+// foundAtFirstLevel makes a cell of three new replicas that is as release 0.3 left its cells.
+func foundAtFirstLevel(t *testing.T, r Releases) *Lab {
+	l := startReplicas(t, r, []string{r.New, r.New, r.New})
+	founding := consensus.Founding{Name: cellName, Window: time.Second, Members: make([]consensus.Member, len(l.Addrs))}
+	for i, addr := range l.Addrs {
+		testkit.Check(t, replica.Ask(testkit.Context(t), l.Net, addr, http.MethodGet, "/v1/cell/member", nil, &founding.Members[i]))
+		founding.Members[i].Level = cell.FirstLevel
+	}
+	testkit.Check(t, replica.Ask(testkit.Context(t), l.Net, l.Addrs[0], http.MethodPost, "/v1/cell/init", founding, nil))
+	for i := range l.Replicas {
+		l.AwaitServing(i)
+	}
+	return l
+}
+
+func TestACellOfLevel1RefusesUsageUntilItIsUpgraded(t *testing.T) {
+	r := Build(t)
+	l := foundAtFirstLevel(t, r)
+	host, biller := l.StartHost(r.New, "h"), l.StartBiller(r.New, "billing", "bills.db")
+	host.save(plainEvent)
+	l.awaitClose(biller)
+	if _, err := host.Agent.Append(l.Ctx, []byte(usageEvent), 0); cell.CodeOf(err) != cell.Level {
+		t.Fatalf("a usage event gets %v", err)
+	}
+	l.Upgrade()
+	l.awaitLevel(0, cell.ThirdLevel)
+	host.save(usageEvent) // with no restart, and no new connection
+	l.awaitClose(biller)
+	if billed := l.billed(r.New, "bills.db"); billed != 11 {
+		t.Errorf("the biller has billed %d of 11", billed)
+	}
 }
 
 // timeRestart returns how long the agent was away from its cell.
@@ -148,7 +167,7 @@ func (l *Lab) wantUpgradeRefused(culprits ...string) {
 	l.Helper()
 	_, err := l.Try(l.New, l.AsOperator("cell", "upgrade")...)
 	for _, culprit := range culprits {
-		if err == nil || !strings.Contains(err.Error(), culprit+" has not stated level 2") {
+		if err == nil || !strings.Contains(err.Error(), culprit+" has not stated level 3") {
 			l.Fatalf("the upgrade was not refused for %s: %v", culprit, err)
 		}
 	}
