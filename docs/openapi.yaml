@@ -218,25 +218,6 @@ paths:
                         state: {type: string, enum: [running, stopped], description: "Its sandbox's, whether or not the list has room for it. Absent if the journal cannot tell."}
                         ended: {$ref: "#/components/schemas/Time"}
         default: {$ref: "#/components/responses/Error"}
-  /v1/sandboxes/tracked:
-    get:
-      tags: [agent]
-      operationId: listTrackedSandboxes
-      summary: List the running sandboxes that a tracker began, with those that an incomplete list leaves out.
-      parameters:
-        - {name: part, in: query, schema: {type: integer, minimum: 0, maximum: 127}, description: "The `next` of the last reply."}
-      responses:
-        "200":
-          description: One part, which may be empty.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [sandboxes]
-                properties:
-                  sandboxes: {type: array, items: {$ref: "#/components/schemas/Sandbox"}}
-                  next: {type: integer, description: The last part has none.}
-        default: {$ref: "#/components/responses/Error"}
   /v1/sandboxes:
     get:
       tags: [agent]
@@ -295,10 +276,11 @@ paths:
   /v1/trackers/{token}:
     parameters: &trackerToken
       - {name: token, in: path, required: true, schema: {type: string, pattern: "^[!-~]{1,128}$"}, description: "Random, and made once by each daemon process."}
+      - {name: name, in: query, schema: {type: string, maxLength: 64}, description: "Lets trackers share the agent. Each name has its own sandboxes."}
     put:
       tags: [agent]
       operationId: startTracker
-      summary: Start or resume a tracker, and fence any other. With the running tracker's token, add to its history.
+      summary: Start or resume a tracker, and fence any other of its name. With the running tracker's token, add to its history.
       requestBody:
         required: true
         content:
@@ -306,9 +288,10 @@ paths:
             schema:
               type: object
               additionalProperties: false
+              required: [running]
               properties:
                 history: {type: array, items: {$ref: "#/components/schemas/Change"}}
-                alive: {type: array, items: {$ref: "#/components/schemas/Name"}, description: "Sandboxes that the daemon has found running. They are renewed, and a listed one runs on even with no change in the history."}
+                running: {type: array, items: {$ref: "#/components/schemas/Name"}, description: "The sandboxes that run. The last part ends all that no part has named."}
                 lease_ms: {type: integer, minimum: 300, maximum: 2147483647, default: 30000}
                 part: {type: integer, minimum: 1, description: "A part after the first gets 404 if the agent has restarted since."}
                 more: {type: boolean, description: "Another part follows, so no listed sandbox is ended yet."}
@@ -327,7 +310,6 @@ paths:
                   outdated: {type: array, items: {type: integer}, description: "The changes, counted from 1, that were old ones given again. Keep them out of the next history."}
                   boot_id: {type: string, description: "The boot id of the agent's kernel, in the reply to a PUT. A client that has the same boot id may give uptimes."}
                   ignored: {type: boolean, description: "An alive request was older than another request, or a repeat."}
-                  may_lack_sandboxes: {type: boolean, description: "The journal may not know of some running sandboxes, as when it is a copy. Only a history can have those renewed."}
         default: {$ref: "#/components/responses/Error"}
   /v1/trackers/{token}/changes:
     parameters: *trackerToken
@@ -335,8 +317,6 @@ paths:
       tags: [agent]
       operationId: recordChanges
       summary: Save changes. Sending one again is harmless.
-      parameters:
-        - {name: Plimsoll-Equal-Meters, in: header, description: "`retries` says that the client itself refuses a new meter which only a coarse time makes equal to an earlier one.", schema: {type: string, enum: [retries]}}
       requestBody:
         required: true
         content:
@@ -1050,10 +1030,10 @@ components:
         dimensions: {type: object, maxProperties: 8, additionalProperties: {type: string}}
         meters: {$ref: "#/components/schemas/Values"}
         labels: {$ref: "#/components/schemas/Labels"}
-        id: {type: string, maxLength: 128, description: "Tells a meter, or a resize with meters, from an equal change of the same time."}
+        id: {type: string, maxLength: 128, description: "Unique among all the changes that the sandbox's name ever has. A change with `meters` needs it, and `dimensions`."}
         uptime:
           type: object
-          description: The kernel's boot id and boot-time clock, read together with `at`. Without `boot_id`, it only tells equal meters apart.
+          description: The kernel's boot id and boot-time clock, read together with `at`.
           additionalProperties: false
           properties: {boot_id: {type: string}, elapsed_ns: {type: integer, format: int64}}
         waited_ms: {type: integer, format: int64, description: "How long the change has been in the client's queue. Its meters are saved if it was within `--max-late` before that."}
@@ -1094,7 +1074,7 @@ components:
         sizes: {type: object, additionalProperties: {type: integer, format: int64}}
         dimensions: {type: object, additionalProperties: {type: string}}
         tracked: {type: boolean, description: "A tracker began its present run, or has renewed it. Its size is then that of its last take or resize."}
-        former: {type: boolean, description: "A tracker of release 0.3 saved its last event."}
+        tracker: {type: string, description: That tracker's name.}
         breaks: {type: integer, description: "How many of the list's last `breaks` came after its `time`."}
         ended: {$ref: "#/components/schemas/Time"}
     AgentStatus:
@@ -1113,19 +1093,18 @@ components:
         ack: {type: string, enum: [local, landed], description: "When appends return, under the present epoch."}
         id_horizon_seconds: {type: integer, description: How far back every id is remembered.}
         ids_shortened: {type: boolean, description: The horizon is less than `--max-late`.}
-        tracker:
+        tracker: &trackerStatus
           type: object
-          required: [running, sandboxes, bytes, max_bytes, queued, starts]
+          required: [running, sandboxes, queued, starts]
           properties:
             running: {type: boolean, description: A daemon has started or resumed a tracker since the agent started.}
             sandboxes: {type: integer}
-            bytes: {type: integer}
-            max_bytes: {type: integer, description: New sandboxes are refused once `bytes` would pass this.}
             queued: {type: integer}
             starts: {type: integer}
             lease_ms: {type: integer}
             last_heard: {$ref: "#/components/schemas/Time"}
             problem: {type: string, description: Why the tracker saves nothing.}
+        trackers: {type: object, additionalProperties: *trackerStatus, description: The same for each tracker that has a name.}
         refusal: {type: string, description: Why appends are refused.}
         detail: {type: string, description: Why shipping is held up.}
     Spares:

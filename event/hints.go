@@ -19,18 +19,15 @@ type Hints struct {
 	// DerivedID says that the event's id is a hash of everything that the daemon said. An event whose
 	// id is known is then a duplicate, even if the tracker has added other terms to it this time.
 	DerivedID bool
-	// Amounts is set for a resize or a change that has meters, and stands for all that the daemon said which is billed. If other usage
-	// has the event's id, the journal saves a meter or resize under an id that covers Amounts, and refuses any other change.
-	Amounts string
-	// Reading stands for the part of the daemon's reading of its clocks that Time is too coarse for, or is zero.
-	Reading uint16
-	// Slack is set if the daemon may have kept its reading as a float. The first reading was then up to so many nanoseconds
-	// higher, or lower by less than that.
-	Slack uint16
-	// Neighbour is set if such a first reading may have been in another microsecond. It has the event's time and id for that one.
-	Neighbour *Neighbour
-	// FollowsOther says that the tracker was given other amounts with the same sandbox, step and time first.
-	FollowsOther bool
+	// Rounded says that the event's time may have been rounded, by up to a second, since its id was first given.
+	Rounded bool
+	// Former has the ids under which release 0.5.0 may have saved the event. It is a duplicate if one of them is known.
+	Former []FormerID
+	// MustRepeat refuses the event unless it is a duplicate.
+	MustRepeat bool
+	// MustBeLast is for a take or stop that has an id made of its step and time. If a stop or take of the same time has undone
+	// the event with that id, this one may well be new. It is then saved if that id is a former one, and otherwise refused.
+	MustBeLast bool
 	// Ageless lets a stop with no values be older than the ids that the journal remembers. A repeat of such a stop changes no bill.
 	Ageless bool
 	// WasInTime says that the event has grown too old in a queue. It is then refused only if its id may have been forgotten.
@@ -39,8 +36,9 @@ type Hints struct {
 	WithPrevious bool
 }
 
-// Neighbour is another time that a tracker's change may first have had, and the id that goes with that time.
-type Neighbour struct {
-	Time Time
-	ID   string
+// FormerID is another id that an event may have been saved under.
+type FormerID struct {
+	ID string
+	// Shared says that other amounts may have the id, so it counts only if the values agree.
+	Shared bool
 }

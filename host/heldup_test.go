@@ -12,7 +12,7 @@ import (
 func (w *world) happen(l *life, step Step, size int64) Change {
 	c := Change{Name: l.Name, Step: step, At: w.wall().Std(), Size: Size{VCPUMilli: size}}
 	if l.account(w.now); step == Meter {
-		c.Meters = map[string]int64{"egress": 1}
+		c = w.metered(c, 1)
 		l.ran.egress++
 	} else {
 		l.size = size

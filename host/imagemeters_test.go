@@ -173,34 +173,31 @@ func TestAnImagesRepairOfAMeterDoesNotUndoItsOriginalsVoid(t *testing.T) {
 	testkit.Check(t, l.exactly(restoredWith(t, original, append(append(l.history[:1:1], meters...), resize, end), 3*time.Second, false)))
 }
 
-// The original never heard of the resize, so only the image gives the meter its dimensions.
-func TestAMeterWithAnIDLandsOnceAlthoughAnImageGivesItOtherDimensions(t *testing.T) {
-	original, l := overtakenWorld(t)
-	resize := original.happen(l, Resize, 4)
-	resize.Dimensions = map[string]string{"region": "eu"}
-	original.pass(time.Second)
-	history := []Change{l.history[0], resize}
-	for _, id := range []string{"a", "b"} {
+func TestBug2241AMeterLandsOnceAlthoughAnImageGetsOtherLabelsOrARoundedTime(t *testing.T) {
+	for name, alter := range map[string]func(*Change){
+		"labels": func(c *Change) { c.Labels = map[string]string{"attempt": "2"} },
+		"time":   func(c *Change) { c.At = c.At.Truncate(time.Second) },
+	} {
+		original, l := overtakenWorld(t)
+		original.pass(1300 * time.Millisecond)
 		meter := original.happen(l, Meter, 0)
-		meter.ID = id
 		original.record(meter)
-		history = append(history, meter)
-	}
-	original.pass(time.Second)
-	for _, connected := range []bool{false, true} {
-		if events := restoredWith(t, original, history, 3*time.Second, connected); billOf(events).egress != l.ran.egress {
-			t.Errorf("connected %v: %d meters are billed as %d", connected, l.ran.egress, billOf(events).egress)
+		original.pass(time.Second)
+		alter(&meter)
+		for _, connected := range []bool{false, true} {
+			if got := billOf(restoredWith(t, original, []Change{l.history[0], meter}, 3*time.Second, connected)).egress; got != 1 {
+				t.Errorf("with other %s, connected %v: %d is billed", name, connected, got)
+			}
 		}
 	}
 }
 
-// An image that is cut off may give the plain id to another meter than its original did.
 func TestBug1150MetersOfOneTimeLandOnceInWhateverOrderAnImageGetsThem(t *testing.T) {
 	original, l := overtakenWorld(t)
 	first := original.happen(l, Meter, 0)
 	meters := func(amounts ...int64) (changes []Change) {
 		for _, amount := range amounts {
-			first.Meters = map[string]int64{"egress": amount}
+			first.ID, first.Meters = fmt.Sprint("of ", amount), map[string]int64{"egress": amount}
 			changes = append(changes, first)
 		}
 		return changes
@@ -219,20 +216,14 @@ func TestBug1150MetersOfOneTimeLandOnceInWhateverOrderAnImageGetsThem(t *testing
 	}
 }
 
-// What lands has no trace of a meter's uptime.
 func TestBug2001EqualMetersOfOneMicrosecondBothCountAcrossARestore(t *testing.T) {
 	original, l := overtakenWorld(t)
-	first := original.happen(l, Meter, 0)
-	second := first
-	first.Uptime.Elapsed, second.Uptime.Elapsed = 1, 2
+	first, second := original.happen(l, Meter, 0), original.happen(l, Meter, 0)
 	original.record(first)
 	original.pass(time.Second)
-	switch got := billOf(restoredWith(t, original, []Change{l.history[0], second}, 3*time.Second, true)).egress; got {
-	case l.ran.egress:
-		testkit.KnownBug(t, 2001, fmt.Errorf("two meters of %d are billed as one", got))
-	case 2 * l.ran.egress:
-		testkit.KnownBug(t, 2001, nil)
-	default:
-		t.Errorf("two meters of %d are billed as %d", l.ran.egress, got)
+	for _, connected := range []bool{false, true} {
+		if got := billOf(restoredWith(t, original, []Change{l.history[0], second}, 3*time.Second, connected)).egress; got != 2 {
+			t.Errorf("connected %v: two meters are billed as %d", connected, got)
+		}
 	}
 }

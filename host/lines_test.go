@@ -3,9 +3,7 @@ package host_test
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -87,7 +85,7 @@ func TestBug2006AHistoryMayBeginWithAResizeOfTheListedRun(t *testing.T) {
 			b.stopAt(1)
 			history := []host.Change{b.change(host.Resize, 2, 64)}
 			for i, step := range steps {
-				history = append(history, b.change(step, seconds[i], 3))
+				history = append(history, named(string(step), b.change(step, seconds[i], 3)))
 			}
 			b.until(8)
 			b.track(0, history...)
@@ -124,39 +122,12 @@ func TestBug2010AMeterInAHistoryChargesNoTime(t *testing.T) {
 	})
 }
 
-func TestBug2011AMeterHasItsSandboxsDimensionsLongAfterTheStop(t *testing.T) {
-	const storage = `{"step": "meter", "meters": {"gib": 1}}`
-	onBench(t, func(b *bench) {
-		b.give(b.made(0, withGPUs))
-		b.record(host.Hibernate, 1, 0)
-		b.stopAt(2)
-		var others []host.Change
-		for i := range 100 { // long names soon fill the journal's list
-			other := b.change(host.Start, 2, 1)
-			other.Sandbox = fmt.Sprint(i, strings.Repeat("x", 50_000))
-			others = append(others, other)
-			other.Step = host.End
-			others = append(others, other)
-		}
-		b.track(0, others...)
-		b.give(b.made(3, storage))
-		b.record(host.Wake, 4, 1)
-		b.give(b.made(5, `{"step": "end", "meters": {"gib": 1}}`))
-		b.record(host.Start, 6, 1)
-		b.record(host.End, 7, 0)
-		b.stopAt(8)
-		b.track(0)
-		b.give(b.made(9, storage))
-		b.wantLastSets("usage 3 - [{tier gpu}]", "wake 4 - -", "reap 5 - [{tier gpu}]", "claim 6 [] []", "reap 7 - -", "usage 9 - -")
-	})
-}
-
 func TestBug2012AHistoryKeepsTheOrderOfAMeterAndAResizeOfOneTime(t *testing.T) {
 	onBench(t, func(b *bench) {
 		start := b.made(0, `{"step": "start", "dimensions": {"plan": "free"}}`)
 		b.give(start)
 		b.stopAt(1)
-		before, after := b.meter(2, "tokens", 500), b.meter(2, "tokens", 7)
+		before, after := unnamed(b.meter(2, "tokens", 500)), unnamed(b.meter(2, "tokens", 7))
 		b.track(0, start, before, b.made(2, `{"step": "resize", "dimensions": {"plan": "paid"}}`), after)
 		b.wantLastSets("usage 2 - [{plan free}]", "renew 2 [] [{plan paid}]", "usage 2 - [{plan paid}]", "renew 2 [] [{plan paid}]")
 	})
@@ -170,10 +141,10 @@ func TestBug2201AnAliveThatSaysYesToAnyNameRevivesNothingThatTheHistoryLeftOut(t
 			b.stopAt(1)
 			b.until(100)
 			options := host.TrackOptions{History: []host.Change{other}[:kept], Alive: func(host.Name) bool { return true }, Log: slog.New(slog.DiscardHandler)}
-			tracker, err := host.Track(b.Context(), b.journal, options)
-			if cell.CodeOf(err) != cell.Invalid {
-				b.Errorf("the start gave %v", err)
-				b.tracker = tracker
+			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, takenIn(options.History), options))
+			b.until(200)
+			if slices.ContainsFunc(b.journal.Running().Sandboxes, func(s host.Sandbox) bool { return s.Name == sandbox }) {
+				b.Errorf("it saved %s", b.saved())
 			}
 		})
 	}
@@ -183,7 +154,10 @@ func TestBug2000ASecondResizeOfOneTimeCountsAfterARestart(t *testing.T) {
 	runScripts(t, map[string]func(*bench) string{"with no history": func(b *bench) string {
 		b.record(host.Resize, 2, 64)
 		b.restart()
-		b.record(host.Resize, 2, 3)
+		second := b.change(host.Resize, 2, 3)
+		b.wantRefused(second, cell.IDConflict)
+		second.ID = "the second"
+		b.give(second)
 		b.record(host.End, 50, 0)
 		return "0-2 x1, 2-50 x3"
 	}})
@@ -206,19 +180,6 @@ func TestBug2206AResizeWaitsForTheAnswerToAnOldStop(t *testing.T) {
 		b.record(host.End, 50, 0)
 		return "0-2 x1, 4-8 x1, 8-50 x3"
 	}})
-}
-
-func TestBug2212MetersOnAWakeOrResizeHaveTheSandboxsDimensions(t *testing.T) {
-	onBench(t, func(b *bench) {
-		b.give(b.made(0, withGPUs))
-		b.record(host.Hibernate, 1, 0)
-		b.give(b.made(2, `{"step": "wake", "meters": {"tokens": 1}}`))
-		b.record(host.Hibernate, 3, 0)
-		b.record(host.Wake, 4, 1)
-		b.restart()
-		b.give(b.made(5, `{"step": "resize", "meters": {"tokens": 1}}`))
-		b.wantLastSets("wake 2 - [{tier gpu}]", "hibernate 3 - -", "wake 4 - -", "renew 4 - -", "renew 5 - [{tier gpu}]")
-	})
 }
 
 // together queues changes while the journal fails, so that one append could have them all.
@@ -247,27 +208,10 @@ func TestBug2213AnOldChangeThatIsGivenAgainLendsNoSets(t *testing.T) {
 		b.record(host.Hibernate, 7, 0)
 		b.restart()
 		b.together(start, b.meter(7, "gib", 1))
-		b.wantLastSets("usage 7 - [{tier cpu}]")
 		if secondLife := strings.Join(b.sets()[3:], "\n"); strings.Contains(secondLife, "gpu") {
 			b.Errorf("the second life has\n%s", secondLife)
 		}
 	})
-}
-
-func TestBug2214ALateMeterHasTheDimensionsFromBeforeTheTakeThatOvertookIt(t *testing.T) {
-	for _, take := range []string{"wake", "start"} {
-		onBench(t, func(b *bench) {
-			b.give(b.made(0, withGPUs))
-			b.record(host.Hibernate, 1, 0)
-			b.restart()
-			next := b.made(3, `{"step": "`+take+`", "dimensions": {"tier": "cpu"}}`)
-			b.give(next, b.meter(2, "gib", 1))
-			b.wantLastSets("usage 2 - [{tier gpu}]")
-			b.restart(next)
-			b.give(b.meter(2, "gib", 2))
-			b.wantLastSets("usage 2 - [{tier gpu}]")
-		})
-	}
 }
 
 func TestBug2215ANoOfAnEarlierRunFreesNoneOfALateWake(t *testing.T) {
@@ -282,85 +226,4 @@ func TestBug2215ANoOfAnEarlierRunFreesNoneOfALateWake(t *testing.T) {
 		b.record(host.End, 200, 0)
 		return "0-101 x1, 102-200 x1"
 	}})
-}
-
-func TestBug2221ALateMeterHasTheDimensionsFromBeforeTheResizeThatOvertookIt(t *testing.T) {
-	for _, how := range []string{"many sleeps", "a history from the wake", "no history", "all in a history"} {
-		t.Run(how, func(t *testing.T) {
-			onBench(t, func(b *bench) {
-				b.give(b.made(0, withGPUs))
-				var wake host.Change
-				for second := 1; second < 40; second += 2 {
-					b.record(host.Hibernate, second, 0)
-					wake = b.record(host.Wake, second+1, 1)
-				}
-				switch how {
-				case "a history from the wake":
-					b.restart(wake)
-				case "no history":
-					b.restart()
-				}
-				resize := b.made(42, `{"step": "resize", "dimensions": {"tier": "cpu"}}`)
-				if b.give(resize); how == "all in a history" {
-					b.restart(wake, resize, b.meter(41, "gib", 1))
-				} else {
-					b.give(b.meter(41, "gib", 1))
-				}
-				if !slices.Contains(b.sets(), "usage 41 - [{tier gpu}]") {
-					b.Errorf("it saved %q", b.sets()[40:])
-				}
-			})
-		})
-	}
-}
-
-func TestBug2221AMeterHasTheDimensionsOfItsTimeWhateverHasOvertakenIt(t *testing.T) {
-	for seed := range testkit.Seeds(uint64(100)) {
-		onBench(t, func(b *bench) {
-			random, step, tier := rand.New(rand.NewPCG(seed, 2221)), host.End, "-"
-			next := map[host.Step][]host.Step{host.End: {host.Start}, host.Hibernate: {host.Wake}}
-			var want []string
-			for second := 0; second < 40; second += 2 {
-				steps := next[step]
-				if steps == nil {
-					steps = []host.Step{host.Resize, host.Resize, host.Hibernate, host.Hibernate, host.End}
-				}
-				step = steps[random.IntN(len(steps))]
-				b.until(second)
-				c := b.change(step, second, 1)
-				switch n := random.IntN(4); {
-				case step.Sizes() && n == 0:
-					c.Dimensions, tier = map[string]string{"tier": fmt.Sprint(second)}, fmt.Sprintf("[{tier %d}]", second)
-				case step.Sizes() && n == 1:
-					c.Dimensions, tier = map[string]string{}, "-"
-				case step == host.Start:
-					tier = "-"
-				}
-				if b.give(c); random.IntN(6) == 0 {
-					b.restart()
-				}
-				want = append(want, fmt.Sprintf("usage %d - %s", second+1, tier))
-			}
-			b.until(40)
-			for i := range want {
-				if b.give(b.meter(2*i+1, "gib", 1)); !slices.Contains(b.sets(), want[i]) {
-					b.Errorf("seed %d: %q is not among %q", seed, want[i], b.sets())
-					return
-				}
-			}
-		})
-	}
-}
-
-func TestBug2221AResizeWithNoDimensionsLendsALateMeterNoLaterOnes(t *testing.T) {
-	onBench(t, func(b *bench) {
-		b.give(b.made(0, withGPUs))
-		plain := b.record(host.Resize, 2, 2)
-		cheaper := b.made(4, `{"step": "resize", "dimensions": {"tier": "cpu"}}`)
-		b.give(cheaper)
-		b.restart(plain, cheaper)
-		if b.give(b.meter(3, "gib", 1)); !slices.Contains(b.sets(), "usage 3 - [{tier gpu}]") {
-			b.Errorf("it saved %q", b.sets())
-		}
-	})
 }

@@ -29,6 +29,7 @@ const bootTime = 6 * time.Second
 
 // machine is a real journal and a tracker's core, on simulated clocks.
 type machine struct {
+	lastID      int
 	t           *testing.T
 	disk        *memdisk.FS
 	journal     *journal.Journal
@@ -143,12 +144,12 @@ func (m *machine) Append(ctx context.Context, events []event.Event) ([]Saved, er
 	return m.AppendUngranted(ctx, events)
 }
 
-func (m *machine) AppendUngranted(ctx context.Context, events []event.Event) ([]Saved, error) {
-	return m.append(new(journal.Call).In(ctx), events)
+func (m *machine) AppendUngranted(_ context.Context, events []event.Event) ([]Saved, error) {
+	return m.append(new(journal.Call), events)
 }
 
-func (m *machine) Backfill(ctx context.Context, by Clock, events []event.Event) ([]Saved, error) {
-	return m.append((&journal.Call{ByJournal: true, ByClock: by}).In(ctx), events)
+func (m *machine) Backfill(_ context.Context, by Clock, events []event.Event) ([]Saved, error) {
+	return m.append(&journal.Call{ByJournal: true, ByClock: by}, events)
 }
 
 func (m *machine) append(call *journal.Call, events []event.Event) ([]Saved, error) {
@@ -208,7 +209,10 @@ func (m *machine) track(lease time.Duration, history []Change) {
 		m.noteGiven(c)
 	}
 	for part := range slices.Chunk(bySandbox(history), tracker.MaxBatch) {
-		testkit.Check(m.t, m.tracker.Replay(part))
+		m.tracker.Replay(part)
+	}
+	for _, c := range history {
+		m.tracker.Vouch(c.Name)
 	}
 }
 
@@ -217,6 +221,13 @@ func (m *machine) land() {
 		m.inFlight()
 	}
 	m.inFlight = nil
+}
+
+// metered returns a change with a meter, and with an id that no other change has.
+func (m *machine) metered(c Change, egress int64) Change {
+	m.lastID++
+	c.ID, c.Meters, c.Dimensions = fmt.Sprint(m.lastID), map[string]int64{"egress": egress}, map[string]string{}
+	return c
 }
 
 // record gives a change that is true, so any refusal is of a resize that is given again after its stop.
@@ -285,13 +296,11 @@ func (m *machine) send(random *rand.Rand) bool {
 	}
 }
 
-// start ends the history. The daemon's Alive knows none of the sandboxes that its history leaves out.
+// start ends the history. None of the sandboxes that it leaves out is running.
 func (m *machine) start() {
 	m.started = true
-	m.tracker.Start(true)
-	for _, name := range m.tracker.Unmentioned() {
-		m.tracker.Abandon(name)
-	}
+	_, err := m.tracker.Start(true)
+	testkit.Check(m.t, err)
 }
 
 func (m *machine) noteConfirmed() {

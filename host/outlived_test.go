@@ -94,7 +94,7 @@ func TestADaemonThatDiesWhileItSavesALateMeterBillsNoOutage(t *testing.T) {
 		testkit.Check(t, w.journal.Close())
 		l.account(w.now) // a meter is no evidence that the sandbox ran on
 		w.now = w.now.Add(2500 * time.Millisecond)
-		meter := Change{Name: l.Name, Step: Meter, At: w.wall().Std(), Meters: map[string]int64{"egress": 1}}
+		meter := w.metered(Change{Name: l.Name, Step: Meter, At: w.wall().Std()}, 1)
 		l.ran.egress++
 		w.now = w.now.Add(time.Minute)
 		w.booted, l.since = w.now.Add(-bootTime), w.now

@@ -8,7 +8,7 @@ import (
 )
 
 func (w *world) meter(l *life, egress int64) Change {
-	return Change{Name: l.Name, Step: Meter, At: w.wall().Std(), Meters: map[string]int64{"egress": egress}}
+	return w.metered(Change{Name: l.Name, Step: Meter, At: w.wall().Std()}, egress)
 }
 
 func TestARepeatOfAQueuedMeterOfAStoppedSandboxBeginsNoRun(t *testing.T) {

@@ -57,7 +57,7 @@ func TestP1AChangeThatIsGivenAgainToACutOffImageLandsOnce(t *testing.T) {
 			original, l := untilTheImage()
 			original.failing, original.refusing, original.wrong = true, true, c.wrong
 			original.pass(time.Second)
-			meter := Change{Name: l.Name, Step: Meter, At: original.wall().Std(), Meters: map[string]int64{"egress": 100}}
+			meter := original.metered(Change{Name: l.Name, Step: Meter, At: original.wall().Std()}, 100)
 			original.record(meter)
 			original.pass(time.Second)
 			original.wrong = 0

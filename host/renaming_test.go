@@ -64,7 +64,7 @@ func savedThrough(t *testing.T, wrap func(*memjournal.Journal) host.Recorder) (s
 		b := &bench{T: t, journal: memjournal.New(), zero: time.Now()}
 		var history []host.Change
 		track := func(lease time.Duration) {
-			b.tracker = testkit.Must(host.Track(t.Context(), wrap(b.journal), host.TrackOptions{History: history, Lease: lease}))
+			b.tracker = testkit.Must(host.Track(t.Context(), wrap(b.journal), takenIn(history), host.TrackOptions{History: history, Lease: lease}))
 		}
 		track(30 * time.Second)
 		history = append(history, b.record(host.Start, 0, 1), b.record(host.Hibernate, 15, 0), b.record(host.Wake, 60, 2))

@@ -63,7 +63,7 @@ func (w *world) latePause(l *life) {
 // refusal has a resize of a stopped sandbox refused, once the daemon has kept it. A meter of that sandbox is billed, and begins no run.
 func (w *world) refusal(l *life) {
 	if w.settle(); l.size == 0 {
-		c := Change{Name: l.Name, Step: []Step{Meter, Resize}[w.random.IntN(2)], At: w.wall().Std(), Size: Size{VCPUMilli: 50}, Meters: map[string]int64{"egress": 512}}
+		c := w.metered(Change{Name: l.Name, Step: []Step{Meter, Resize}[w.random.IntN(2)], At: w.wall().Std(), Size: Size{VCPUMilli: 50}}, 512)
 		if w.tell(l.Sandbox, "is stopped, and has a", c.Step); c.Step == Meter {
 			l.ran.egress += 512
 		}

@@ -14,83 +14,55 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/host/memjournal"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// saveAsFormer appends an event as a tracker of release 0.3 saved it. The reason is a step, or "renew".
-func (b *bench) saveAsFormer(kind event.Type, reason string, second int, vcpu int64, meters ...event.Value) {
-	b.until(second)
-	at := event.TimeOf(time.Now())
-	e := event.Event{ID: trackerid.TimedID(sandbox, at, reason), Type: kind, Tenant: sandbox.Tenant, Sandbox: sandbox.Sandbox, Time: at, Values: meters}
-	if !kind.IsStop() {
-		e.Values = append(e.Values, event.Value{Name: event.LeaseMS, Amount: 30_000}, event.Value{Name: event.MemoryMiB}, event.Value{Name: event.VCPUMilli, Amount: vcpu})
-	}
-	testkit.Must(b.journal.Append(b.Context(), []event.Event{e}))
-}
-
-// runAsFormer ends the bench's first run, and has a tracker of release 0.3 save a wake at second 5, a meter and two renews.
-func (b *bench) runAsFormer() []host.Change {
+// runUntracked ends the bench's first run, and has a daemon with no tracker save a wake at second 5 and two renews.
+func (b *bench) runUntracked() host.Change {
 	b.record(host.Hibernate, 1, 0)
 	b.stopAt(2)
-	b.saveAsFormer(event.Wake, "wake", 5, 2)
-	b.saveAsFormer(event.Renew, "meter", 6, 2, event.Value{Name: "egress", Amount: 7})
-	b.saveAsFormer(event.Renew, "renew", 16, 2)
-	b.saveAsFormer(event.Renew, "renew", 26, 2)
-	return []host.Change{b.change(host.Wake, 5, 2), b.meter(6, "egress", 7)}
+	for second, kind := range []event.Type{5: event.Wake, 16: event.Renew, 26: event.Renew} {
+		if b.until(second); kind != 0 {
+			terms := []event.Value{{Name: event.LeaseMS, Amount: 30_000}, {Name: event.VCPUMilli, Amount: 2}}
+			testkit.Must(b.journal.Append(b.Context(), []event.Event{{Type: kind, Tenant: sandbox.Tenant, Sandbox: sandbox.Sandbox, Values: terms}}))
+		}
+	}
+	return b.change(host.Wake, 5, 2)
 }
 
-func TestATrackerGoesOnFromOneOfRelease03(t *testing.T) {
+func TestATrackerGoesOnFromADaemonThatHadNone(t *testing.T) {
 	runScripts(t, map[string]func(*bench) (want string){
-		"after an absence of several leases": func(b *bench) string {
-			history := b.runAsFormer()
+		"with no history, after an absence of several leases": func(b *bench) string {
+			b.runUntracked()
 			b.until(200)
-			b.track(time.Minute, history...)
-			b.give(history...)
-			b.wantMetered("egress", 7)
-			if saved := b.saved(); strings.Count(saved, "wake") != 1 {
-				b.Errorf("it saved %s", saved)
-			}
+			b.track(0)
 			return "0-1 x1, 5-200 x2"
 		},
 		"with a resize that its renews overtook": func(b *bench) string {
-			history := append(b.runAsFormer(), b.change(host.Resize, 10, 3))
+			wake := b.runUntracked()
 			b.until(200)
-			b.track(0, history...)
+			b.track(0, wake, b.change(host.Resize, 10, 3))
 			return "0-1 x1, 5-10 x2, 10-200 x3"
 		},
 		"with a stop that its renews overtook": func(b *bench) string {
-			b.track(0, append(b.runAsFormer(), b.change(host.End, 10, 0))...)
+			b.track(0, b.runUntracked(), b.change(host.End, 10, 0))
 			return "0-1 x1, 5-10 x2"
 		},
 		"after a reboot": func(b *bench) string {
-			history := b.runAsFormer()
+			wake := b.runUntracked()
 			b.until(100)
 			b.journal.RebootFor(50 * time.Second)
 			b.until(160)
-			b.track(0, history...)
+			b.track(0, wake)
 			b.until(170)
 			return "0-1 x1, 5-100 x2, 160-170 x2"
-		},
-		"with a sandbox that has vanished": func(b *bench) string {
-			b.runAsFormer()
-			b.until(200)
-			b.dead.Store(true)
-			b.track(0)
-			return "0-1 x1, 5-26 x2"
-		},
-		"with no history, and an Alive that says yes": func(b *bench) string {
-			b.runAsFormer()
-			b.until(200)
-			b.track(0)
-			return "0-1 x1, 5-200 x2"
 		},
 	})
 }
 
 func TestATrackerTakesOverTheListedSandboxes(t *testing.T) {
 	runScripts(t, map[string]func(*bench) (want string){
-		"one that Alive vouches for runs on, at its last size": func(b *bench) string {
+		"one that is named runs on, at its last size": func(b *bench) string {
 			b.until(25)
 			b.give(b.change(host.Resize, 5, 2))
 			b.stopAt(26)
@@ -100,7 +72,7 @@ func TestATrackerTakesOverTheListedSandboxes(t *testing.T) {
 			b.record(host.End, 160, 0)
 			return "0-5 x1, 5-150 x2, 150-160 x3"
 		},
-		"with no Alive, it has ended": func(b *bench) string {
+		"one that is not has ended": func(b *bench) string {
 			b.stopAt(15)
 			b.until(100)
 			b.trackThrough(b.journal)
@@ -110,8 +82,7 @@ func TestATrackerTakesOverTheListedSandboxes(t *testing.T) {
 			b.stopAt(25)
 			b.until(100)
 			b.trackThrough(b.journal)
-			resize := b.change(host.Resize, 5, 2)
-			resize.Meters = map[string]int64{"egress": 7}
+			resize := withMeter(b.change(host.Resize, 5, 2), "egress", 7)
 			b.give(resize, resize)
 			b.stopAt(200)
 			b.trackThrough(b.journal)
@@ -138,7 +109,7 @@ func TestATrackerTakesOverTheListedSandboxes(t *testing.T) {
 		"Alive may need a lock that the caller of Track holds": func(b *bench) string {
 			b.stopAt(15)
 			released := make(chan struct{})
-			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{Alive: func(name host.Name) bool {
+			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, onlySandbox, host.TrackOptions{Alive: func(name host.Name) bool {
 				<-released
 				return name == sandbox
 			}}))
@@ -207,12 +178,12 @@ func TestBug645AStopThatTheEarlierDaemonSavedDuringATakeoverCountsAfterAWrongClo
 		journal := steppedJournal{memjournal.New()}
 		start := host.Change{Name: host.Name{Tenant: "t", Sandbox: "sb"}, Step: host.Start, At: time.Now(), Size: host.Size{VCPUMilli: 1}}
 		options := host.TrackOptions{History: []host.Change{start}}
-		earlier := testkit.Must(host.Track(t.Context(), journal, options))
+		earlier := testkit.Must(host.Track(t.Context(), journal, takenIn(options.History), options))
 		time.Sleep(5 * time.Second)
 		stop := host.Change{Name: start.Name, Step: host.End, At: time.Now()}
 		testkit.Check(t, earlier.Record(t.Context(), stop))
 		time.Sleep(2 * time.Second)
-		later := testkit.Must(host.Track(t.Context(), journal, options))
+		later := testkit.Must(host.Track(t.Context(), journal, takenIn(options.History), options))
 		testkit.Check(t, later.Record(t.Context(), stop))
 		saved := len(journal.Events())
 		time.Sleep(time.Minute)
@@ -239,7 +210,7 @@ func TestBug741ChangesThatTheEarlierDaemonSavedAfterTheHistoryCountAfterAWrongCl
 				return host.Change{Name: host.Name{Tenant: "t", Sandbox: sandbox}, Step: step, At: time.Now(), Size: host.Size{VCPUMilli: 1}}
 			}
 			history := []host.Change{change("other", host.Start), change("sb", host.Start), change("other", host.End)}
-			earlier := testkit.Must(host.Track(t.Context(), journal, host.TrackOptions{History: history[:2]}))
+			earlier := testkit.Must(host.Track(t.Context(), journal, takenIn(history), host.TrackOptions{History: history[:2]}))
 			var missed []host.Change
 			for _, step := range c.steps {
 				missed = append(missed, change("sb", step))
@@ -247,7 +218,7 @@ func TestBug741ChangesThatTheEarlierDaemonSavedAfterTheHistoryCountAfterAWrongCl
 			}
 			testkit.Check(t, earlier.Record(t.Context(), history[2])) // late, so the history's last save follows the missed changes
 			time.Sleep(c.gap)
-			later := testkit.Must(host.Track(t.Context(), journal, host.TrackOptions{History: history}))
+			later := testkit.Must(host.Track(t.Context(), journal, takenIn(history), host.TrackOptions{History: history}))
 			for _, change := range missed {
 				testkit.Check(t, later.Record(t.Context(), change))
 			}
@@ -269,7 +240,7 @@ func TestBelowLevel2ATrackerKeepsItsChangesAndSaysWhatToDo(t *testing.T) {
 	runScripts(t, map[string]func(*bench) string{"": func(b *bench) string {
 		var log lockedBuffer
 		b.stopAt(1)
-		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{Log: slog.New(slog.NewTextHandler(&log, nil)), Alive: func(name host.Name) bool { return name == sandbox }}))
+		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, onlySandbox, host.TrackOptions{Log: slog.New(slog.NewTextHandler(&log, nil)), Alive: func(name host.Name) bool { return name == sandbox }}))
 		b.journal.Fail(cell.Errorf(cell.Level, "the cell is at level 1"))
 		b.until(5)
 		ctx, cancel := context.WithTimeout(b.Context(), time.Second)
@@ -292,12 +263,12 @@ func TestBelowLevel2ATrackerKeepsItsChangesAndSaysWhatToDo(t *testing.T) {
 	}})
 }
 
-func TestBug2128ATrackerThatClosesAtOnceHasRenewedWhatAliveVouchedFor(t *testing.T) {
+func TestBug2128ATrackerThatClosesAtOnceHasRenewedWhatRuns(t *testing.T) {
 	runScripts(t, map[string]func(*bench) (want string){
 		"with an Alive that takes a moment": func(b *bench) string {
-			b.runAsFormer()
+			b.runUntracked()
 			b.until(200)
-			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{Log: slog.New(slog.DiscardHandler), Alive: func(name host.Name) bool {
+			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, onlySandbox, host.TrackOptions{Log: slog.New(slog.DiscardHandler), Alive: func(name host.Name) bool {
 				time.Sleep(time.Millisecond)
 				return name == sandbox
 			}}))

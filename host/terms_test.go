@@ -32,7 +32,7 @@ func (b *bench) sets() (all []string) {
 	return all
 }
 
-func TestEveryTakeAndRenewHasTheTermsOfItsRunAndEveryMeterItsDimensions(t *testing.T) {
+func TestEveryTakeAndRenewHasTheTermsOfItsRunAndEveryMeterItsOwnDimensions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := &bench{T: t, journal: memjournal.New(), zero: time.Now()}
 		var history []host.Change
@@ -40,6 +40,7 @@ func TestEveryTakeAndRenewHasTheTermsOfItsRunAndEveryMeterItsDimensions(t *testi
 			c := b.change("", second, 1)
 			testkit.Check(t, json.Unmarshal([]byte(text), &c))
 			b.until(second)
+			c.ID = fmt.Sprint(second)
 			b.give(c)
 			history = append(history, c)
 		}
@@ -47,16 +48,16 @@ func TestEveryTakeAndRenewHasTheTermsOfItsRunAndEveryMeterItsDimensions(t *testi
 		give(0, `{"step": "start", "sizes": {"gpu": 8}, "dimensions": {"region": "eu"}}`)
 		give(2, `{"step": "resize", "vcpu_milli": 2}`)
 		give(4, `{"step": "resize", "dimensions": {"region": "us"}}`)
-		give(3, `{"step": "meter", "meters": {"egress": 1}}`)
+		give(3, `{"step": "meter", "meters": {"egress": 1}, "dimensions": {"region": "eu"}}`)
 		give(5, `{"step": "meter", "meters": {"tokens": 1}, "dimensions": {"model": "m"}}`)
-		give(12, `{"step": "hibernate", "meters": {"egress": 1}}`)
-		give(13, `{"step": "wake", "sizes": {}, "meters": {"egress": 1}}`)
+		give(12, `{"step": "hibernate", "meters": {"egress": 1}, "dimensions": {"region": "us"}}`)
+		give(13, `{"step": "wake", "sizes": {}, "meters": {"egress": 1}, "dimensions": {"region": "us"}}`)
 		b.stopAt(14)
 		b.track(0, history...)
 		b.stopAt(15)
 		b.track(0) // only the list has the terms now
 		give(16, `{"step": "end"}`)
-		give(17, `{"step": "meter", "meters": {"egress": 1}}`)
+		give(17, `{"step": "meter", "meters": {"egress": 1}, "dimensions": {"region": "us"}}`)
 		give(18, `{"step": "start"}`)
 		b.stopAt(19)
 		want := `claim 0 [{gpu 8}] [{region eu}]
@@ -67,7 +68,7 @@ usage 5 - [{model m}]
 renew 10 [{gpu 8}] [{region us}]
 hibernate 12 - [{region us}]
 wake 13 [] [{region us}]
-renew 14 [] -
+renew 14 [] [{region us}]
 renew 15 - [{region us}]
 reap 16 - -
 usage 17 - [{region us}]
@@ -80,7 +81,9 @@ claim 18 [] []`
 
 func TestCheckNamesWhatIsWrongWithAChange(t *testing.T) {
 	for text, want := range map[string]string{
-		`{"step": "stop"}`:                              `"step"`,
+		`{"step": "stop"}`: `"step"`,
+		`{"step": "meter", "meters": {"m": 1}, "dimensions": {}}`: `"id"`,
+		`{"step": "end", "meters": {"m": 1}, "id": "a"}`:          `"dimensions"`,
 		`{"step": "start"}`:                             `"vcpu_milli"`,
 		`{"step": "end", "sandbox": ""}`:                `"sandbox"`,
 		`{"step": "end", "at": "1969-01-01T00:00:00Z"}`: `"at"`,

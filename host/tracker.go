@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"reflect"
 	"slices"
 	"time"
 
@@ -22,52 +21,55 @@ type Recorder interface {
 	Running() Running
 }
 
-// TrackOptions may all be left out, on a host that has no sandboxes.
+// TrackOptions may all be left out.
 type TrackOptions struct {
+	// Name lets trackers share a journal. Each has its own sandboxes, and fences only earlier trackers of its name.
+	// A name needs a cell of level 3.
+	Name string
 	// History is what really happened, by the daemon's own record or its runtime's. It has the changes
 	// of every sandbox that is running, from the Start, Adopt or Wake of its present run or earlier,
 	// and of every one whose stop Record has not confirmed, each sandbox's in the order in which they
-	// happened. Those that were saved are not saved again.
-	//
-	// Leave out a sandbox that stopped at an unknown time. It is charged up to its last renew, or
-	// until its machine went down. A sandbox that is left out runs on only if Alive is given and says so.
+	// happened. Those that were saved are not saved again. A running sandbox that the journal knows may be left out.
 	History []Change
 	// Lease is the most that a customer overpays if the host is destroyed. Zero is 30 s.
 	Lease time.Duration
 	// Alive, if given, is asked before each renew, so that a sandbox is not renewed between its
 	// death and the daemon's report of it. It may wait for a lock that callers of Record hold.
-	// It must say no for a name that the daemon does not know, and may be asked about a made-up one.
 	Alive func(Name) bool
 	Log   *slog.Logger
 }
 
-// Tracker owns the events of a journal's sandboxes. It renews those that run, gives every change
-// an id, the lease and the size, and saves the changes in order through any outage.
+// Tracker owns the events of a journal's sandboxes. It renews those that run, gives every event
+// the lease and the size, and saves the changes in order through any outage.
 // Its methods may be called concurrently.
 type Tracker struct {
 	driver *tracker.Tracker
-	twins  tracker.Twins
 }
 
-// Track gives the journal the history, and returns once that is saved. It ends any sandbox that an earlier tracker
-// left running, unless the history or Alive says that the sandbox still runs. A journal has one Tracker at a time:
-// an earlier one is fenced, and its Record then returns an error with the code TrackerFenced.
+// Track gives the journal the history, and returns once that is saved. running names every sandbox that runs now.
+// Those are renewed, and Track fails if one is known neither to the history nor to the journal. Any other sandbox that has no
+// stop is taken to have ended, and is charged up to its last renew, or until its machine went down.
+//
+// Track fences any earlier Tracker of the same name, whose Record then returns an error with the code TrackerFenced.
 //
 // A tracker needs a cell of level 2. Below that it saves nothing and keeps its changes queued. It logs why, and a
 // call whose ctx ends meanwhile returns an error with the code Level.
-func Track(ctx context.Context, journal Recorder, o TrackOptions) (*Tracker, error) {
+func Track(ctx context.Context, journal Recorder, running []Name, o TrackOptions) (*Tracker, error) {
 	for i := range o.History { // before an earlier tracker is fenced
-		if err := o.History[i].Check(); err != nil {
+		if err := o.History[i].CheckKept(); err != nil {
 			return nil, err
 		}
 	}
-	driver, err := tracker.New(ctx, journal, tracker.Options{Lease: o.Lease, Log: o.Log, Paced: true})
+	driver, err := tracker.New(ctx, journal, tracker.Options{Name: o.Name, Lease: o.Lease, Log: o.Log, Paced: true})
 	if err != nil {
 		return nil, err
 	}
-	err = driver.AddHistory(ctx, bySandbox(o.History))
+	if err = driver.AddHistory(ctx, bySandbox(o.History)); err == nil {
+		err = driver.Vouch(running)
+	}
 	if err == nil {
-		err = driver.StartAsking(ctx, o.Alive)
+		go driver.KeepAsking(o.Alive)
+		err = driver.Start(ctx, true)
 	}
 	if err != nil {
 		driver.Fence()
@@ -85,33 +87,19 @@ func bySandbox(history []Change) []Change {
 
 // Record saves a change. Give each sandbox's changes in order, as soon as they have happened.
 //
-// An error with the code Invalid, TooLarge or IDConflict is a refusal, and changes nothing. If ctx ends
+// An error with the code Invalid, TooLarge, IDConflict or Taken is a refusal, and changes nothing. If ctx ends
 // first, the change stays in the queue and is saved when the journal can, so there is no need to give it again.
 // One that grows too old for the journal in the queue still takes effect, and is an error only if its meters could not be told from a retry.
-//
-// Date meters with Now, or give them an ID. Otherwise a meter whose time is in whole milliseconds is refused as IDConflict
-// if it equals one that was recorded before, unless that call failed or it is the same Change with a Meters map of its own.
 func (t *Tracker) Record(ctx context.Context, c Change) error {
-	forget, err := t.twins.Admit(&c, reflect.ValueOf(c.Meters).UnsafePointer())
-	if err != nil {
-		return err
-	}
 	if c.Step == Resize {
 		t.driver.AwaitStop(ctx, c.Name)
 	}
-	if err = t.driver.Record(ctx, c); err != nil && forget != nil {
-		forget()
-	}
+	err := t.driver.Record(ctx, c)
 	if refusals, refused := errors.AsType[tracker.Refusals](err); refused {
 		return refusals[0].Err
 	}
 	return err
 }
-
-// MayLackSandboxes reports whether the journal may not know of some running sandboxes, as when it was restored from a copy.
-// Alive is never asked about those, so they are renewed only if the history had them. The answer can become true later,
-// when a copy first reaches its cell. If the history was empty or left sandboxes out, the tracker also logs an error.
-func (t *Tracker) MayLackSandboxes() bool { return t.driver.MayLackSandboxes() }
 
 // Close saves what is queued, unless ctx ends first, and stops renewing. Sandboxes are left
 // running, for the next Track to take up. The journal stays open.

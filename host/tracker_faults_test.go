@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -17,7 +18,11 @@ import (
 
 func (b *bench) meter(second int, name string, amount int64) host.Change {
 	c := b.change(host.Meter, second, 0)
-	c.Meters = map[string]int64{name: amount}
+	return withMeter(c, name, amount)
+}
+
+func withMeter(c host.Change, name string, amount int64) host.Change {
+	c.ID, c.Meters, c.Dimensions = fmt.Sprint(c.At.UnixMicro(), name, amount), map[string]int64{name: amount}, map[string]string{}
 	return c
 }
 
@@ -48,7 +53,7 @@ func (b *bench) wantMetered(name string, want int64) {
 func (b *bench) trackThrough(r host.Recorder, history ...host.Change) {
 	ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
 	defer cancel()
-	tracker, err := host.Track(ctx, r, host.TrackOptions{History: history, Log: slog.New(slog.DiscardHandler)})
+	tracker, err := host.Track(ctx, r, takenIn(history), host.TrackOptions{History: history, Log: slog.New(slog.DiscardHandler)})
 	testkit.Check(b, err)
 	b.tracker = tracker
 }
@@ -172,8 +177,10 @@ func TestATrackerBillsOnlyWhatRan(t *testing.T) {
 			return "0-6 x1"
 		},
 		"a second end, with other meters": func(b *bench) string {
-			end := b.record(host.End, 5, 0)
-			end.Meters = map[string]int64{"egress": 1}
+			b.until(5)
+			end := withMeter(b.change(host.End, 5, 0), "egress", 1)
+			b.give(end)
+			end.Meters = map[string]int64{"egress": 2}
 			b.wantRefused(end, cell.IDConflict)
 			return "0-5 x1"
 		},
@@ -257,7 +264,7 @@ func TestATrackerSplitsAnAppendThatNeverFits(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		tracker, err := host.Track(ctx, cramped{journal}, host.TrackOptions{History: history, Log: slog.New(slog.DiscardHandler)})
+		tracker, err := host.Track(ctx, cramped{journal}, takenIn(history), host.TrackOptions{History: history, Log: slog.New(slog.DiscardHandler)})
 		testkit.Check(t, err)
 		testkit.Check(t, tracker.Close(ctx))
 		if saved := len(journal.Running().Sandboxes); saved != len(history) {

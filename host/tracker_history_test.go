@@ -163,7 +163,7 @@ func TestATrackerTakesUpAHistory(t *testing.T) {
 			slow := b.change(host.Start, 20-3*day, 2)
 			slow.Sandbox = "slow"
 			options := host.TrackOptions{History: []host.Change{slow}, Alive: func(name host.Name) bool { return name == slow.Name }}
-			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, options))
+			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, []host.Name{slow.Name}, options))
 			b.until(26)
 			return "0-10 x1, 25-26 x2"
 		},

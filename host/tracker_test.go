@@ -21,7 +21,11 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-var sandbox = host.Name{Tenant: "Zoë", Sandbox: "sb"}
+var (
+	sandbox     = host.Name{Tenant: "Zoë", Sandbox: "sb"}
+	onlySandbox = []host.Name{sandbox}
+	quiet       = slog.New(slog.DiscardHandler)
+)
 
 // bench is a daemon with one sandbox and a lease of 30 s, on a fake clock that counts seconds from zero.
 type bench struct {
@@ -38,15 +42,35 @@ func (b *bench) change(step host.Step, second int, vcpu int64) host.Change {
 
 func (b *bench) until(second int) { time.Sleep(time.Until(b.change("", second, 0).At)) }
 
+// track starts a tracker. Unless they are dead, it names every sandbox that the history or an earlier tracker has.
 func (b *bench) track(lease time.Duration, history ...host.Change) {
-	alive := func(name host.Name) bool {
-		_, saved := b.journal.FindTracked(name)
-		known := name == sandbox || saved || slices.ContainsFunc(history, func(c host.Change) bool { return c.Name == name })
-		return known && !b.dead.Load()
+	running := takenIn(history)
+	for _, s := range b.journal.Running().Sandboxes {
+		if s.Tracked || s.Name == sandbox {
+			running = append(running, s.Name)
+		}
 	}
-	b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{
-		History: history, Lease: lease, Log: slog.New(slog.DiscardHandler), Alive: alive,
+	if b.dead.Load() {
+		running = nil
+	}
+	b.tracker = testkit.Must(host.Track(b.Context(), b.journal, running, host.TrackOptions{
+		History: history, Lease: lease, Log: quiet, Alive: func(host.Name) bool { return !b.dead.Load() },
 	}))
+}
+
+func (b *bench) restart(history ...host.Change) {
+	testkit.Check(b, b.tracker.Close(b.Context()))
+	b.track(0, history...)
+}
+
+// takenIn names the sandboxes that have a take in a history.
+func takenIn(history []host.Change) (names []host.Name) {
+	for _, c := range history {
+		if c.Step.Takes() {
+			names = append(names, c.Name)
+		}
+	}
+	return names
 }
 
 func (b *bench) record(step host.Step, second int, vcpu int64) host.Change {
@@ -221,7 +245,7 @@ func TestATrackerBillsWhatHappened(t *testing.T) {
 // A change is recognized after an upgrade only if its id stays the same.
 func TestAChangesIDIsFixed(t *testing.T) {
 	var id string
-	tracker := testkit.Must(host.Track(t.Context(), spy(func(e event.Event) { id = e.ID }), host.TrackOptions{}))
+	tracker := testkit.Must(host.Track(t.Context(), spy(func(e event.Event) { id = e.ID }), nil, host.TrackOptions{}))
 	testkit.Check(t, tracker.Record(t.Context(), host.Change{Name: sandbox, Step: host.End, At: time.Unix(1, 0)}))
 	testkit.Check(t, tracker.Close(t.Context()))
 	if id != "b5f6f3bf-9ad1-e7a8-7e1f-f1c82971a11c" {

@@ -48,7 +48,7 @@ func TestATrackerBillsARunWhoseEndHasNoTime(t *testing.T) {
 			}
 			alive := func(host.Name) bool { return time.Since(b.zero) < time.Minute }
 			options := host.TrackOptions{History: append(history, b.change(host.Start, 0, 1)), Alive: alive, Log: slog.New(slog.DiscardHandler)}
-			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, options))
+			b.tracker = testkit.Must(host.Track(b.Context(), b.journal, onlySandbox, options))
 			b.until(101)
 			return "0-55 x1"
 		},
@@ -86,7 +86,7 @@ func TestBug2225OneSandboxsLongHistoryIsQueuedInParts(t *testing.T) {
 		history[0].Step = host.Start
 		journal := &countingJournal{Journal: memjournal.New()}
 		journal.tracker = testkit.Must(tracker.New(t.Context(), journal, tracker.Options{Paced: true}))
-		testkit.Check(t, errors.Join(journal.tracker.AddHistory(t.Context(), history), journal.tracker.StartAsking(t.Context(), nil), journal.tracker.Close(t.Context())))
+		testkit.Check(t, errors.Join(journal.tracker.AddHistory(t.Context(), history), journal.tracker.Vouch(onlySandbox), journal.tracker.Start(t.Context(), true), journal.tracker.Close(t.Context())))
 		if list := journal.Running().Sandboxes; journal.longest > 2*tracker.MaxBatch || len(list) != 1 || list[0].VCPUMilli != int64(len(history)) {
 			t.Errorf("%d changes were queued at once, and the journal lists %+v", journal.longest, list)
 		}

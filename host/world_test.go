@@ -132,7 +132,7 @@ func (w *world) change(l *life, stop bool) {
 	}
 	for n := range int64(2) {
 		if !c.Step.Takes() {
-			c.Meters = map[string]int64{"egress": 1 + n*100 + w.random.Int64N(100)}
+			c = w.metered(c, 1+n*100+w.random.Int64N(100))
 			l.ran.egress += c.Meters["egress"]
 		}
 		w.tell(l.Sandbox, c.Step, c.VCPUMilli)

@@ -4,11 +4,12 @@
 //	plimsoll up &
 //	go run ./examples/daemon --dir /tmp/usage --runtime /tmp/sandboxes
 //	{"tenant": "acme", "sandbox": "sb-1", "step": "start", "vcpu_milli": 2000, "sizes": {"gpu": 1}, "dimensions": {"gpu_type": "h100"}}
-//	{"tenant": "acme", "sandbox": "sb-1", "step": "end", "meters": {"egress": 512}}
+//	{"tenant": "acme", "sandbox": "sb-1", "step": "end", "meters": {"egress": 512}, "dimensions": {"gpu_type": "h100"}}
 package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"flag"
 	"fmt"
@@ -54,22 +55,29 @@ func serve(ctx context.Context, options host.Options, sandboxes runtime, lease t
 	}
 
 	// These sandboxes stop only when told to. One that is being changed is not renewed until that is recorded.
-	// A tracker also asks about any sandbox that the journal lists and the history leaves out.
 	var changing sync.Mutex
 	alive := func(name host.Name) bool {
 		changing.Lock()
 		defer changing.Unlock()
 		return sandboxes.has(name)
 	}
-	tracker, err := host.Track(ctx, journal, host.TrackOptions{History: history, Lease: lease, Alive: alive})
+	last := map[host.Name]host.Change{} // of each sandbox, meters apart
+	for _, c := range history {
+		if c.Step != host.Meter {
+			last[c.Name] = c
+		}
+	}
+	var running []host.Name
+	for name, c := range last {
+		if !c.Step.Stops() {
+			running = append(running, name)
+		}
+	}
+	tracker, err := host.Track(ctx, journal, running, host.TrackOptions{History: history, Lease: lease, Alive: alive})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, tracker.Close(ctx)) }()
-	last := map[host.Name]host.Change{}
-	for _, c := range history {
-		last[c.Name] = c
-	}
 	for _, c := range last {
 		if err := forgetIfEnded(sandboxes, c); err != nil {
 			return err
@@ -81,6 +89,7 @@ func serve(ctx context.Context, options host.Options, sandboxes runtime, lease t
 		changing.Lock()
 		defer changing.Unlock()
 		c.At, c.Uptime = host.Now()
+		c.ID = rand.Text() // the history keeps it
 		if err := c.Check(); err != nil {
 			fmt.Println("refused:", err)
 			return nil

@@ -73,7 +73,7 @@ func (j *Journal) checkClock() {
 
 // Append is host.Journal's.
 func (j *Journal) Append(ctx context.Context, events []event.Event) ([]host.Saved, error) {
-	return j.append(ctx, nil, events)
+	return j.append(ctx, new(journal.Call), events)
 }
 
 // Backfill is host.Journal's.
@@ -116,7 +116,7 @@ func (j *Journal) append(ctx context.Context, call *journal.Call, events []event
 		}
 	}
 	results := make([]host.Saved, len(events))
-	if _, err := j.journal.AppendCall(call.In(ctx), journal.Slice(events), results, j.now()); err != nil {
+	if _, err := j.journal.AppendCall(call, journal.Slice(events), results, j.now()); err != nil {
 		return nil, err
 	}
 	j.journal.Flush()
@@ -134,34 +134,6 @@ func (j *Journal) Running() host.Running {
 	list := j.journal.List(j.now())
 	list.Source = j
 	return list
-}
-
-// Tracked is host.Journal's.
-func (j *Journal) Tracked(part int) host.TrackedPart {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.journal.Tracked(part, j.now())
-}
-
-// FindTracked is for a tracker, and returns one of the sandboxes of Tracked.
-func (j *Journal) FindTracked(name host.Name) (journal.Sandbox, bool) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.journal.FindTracked(name, j.now())
-}
-
-// LastDimensions is for a tracker, and returns the dimensions that a sandbox's meters get.
-func (j *Journal) LastDimensions(name host.Name, at event.Time) []event.Label {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.journal.LastDimensions(name, at)
-}
-
-// MayLackTracked is for a tracker; see host.Tracker.MayLackSandboxes.
-func (j *Journal) MayLackTracked() bool {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.journal.MayLackTracked()
 }
 
 // BreaksSince is host.Journal's.

@@ -19,7 +19,7 @@ type metrics struct {
 	refusals      *prometheus.CounterVec
 }
 
-func newMetrics(status func() host.Status, tracker func() hosted.Status) *metrics {
+func newMetrics(status func() host.Status, trackers func() map[string]hosted.Status) *metrics {
 	m := &metrics{
 		registry: prometheus.NewRegistry(),
 		appendSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
@@ -33,27 +33,34 @@ func newMetrics(status func() host.Status, tracker func() hosted.Status) *metric
 	m.registry.MustRegister(m.appendSeconds, m.refusals, hostmetrics.Collector(status),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.refusals.WithLabelValues(string(cell.Sealed)) // from zero, so that an alert sees the first
-	m.watchTracker(tracker)
+	m.watchTrackers(trackers)
 	return m
 }
 
-func (m *metrics) watchTracker(status func() hosted.Status) {
-	gauge := func(name, help string, read func(hosted.Status) int) {
-		opts := prometheus.GaugeOpts{Name: hostmetrics.Prefix + name, Help: help}
-		m.registry.MustRegister(prometheus.NewGaugeFunc(opts, func() float64 { return float64(read(status())) }))
-	}
-	gauge("tracker_sandboxes", "Sandboxes that the agent's tracker takes to be running.", func(s hosted.Status) int { return s.Sandboxes })
-	gauge("tracker_bytes", "Memory that counts against the tracker's limit.", func(s hosted.Status) int { return s.Bytes })
-	gauge("tracker_max_bytes", "The tracker's limit, past which new sandboxes are refused.", func(s hosted.Status) int { return s.MaxBytes })
-	gauge("tracker_queued", "What the tracker has been given and has yet to save.", func(s hosted.Status) int { return s.Queued })
-	gauge("tracker_silent_seconds", "Time since the running tracker's daemon made a request, or 0 with no tracker.", func(s hosted.Status) int {
-		if !s.Running {
-			return 0
+// watchTrackers gives one number for the trackers of all names.
+func (m *metrics) watchTrackers(all func() map[string]hosted.Status) {
+	fold := func(add func(total int, s hosted.Status) int) func() float64 {
+		return func() float64 {
+			total := 0
+			for _, s := range all() {
+				total = add(total, s)
+			}
+			return float64(total)
 		}
-		return int(time.Since(s.LastHeard).Seconds())
+	}
+	gauge := func(name, help string, add func(int, hosted.Status) int) {
+		m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: hostmetrics.Prefix + name, Help: help}, fold(add)))
+	}
+	gauge("tracker_sandboxes", "Sandboxes that the agent's trackers take to be running.", func(sum int, s hosted.Status) int { return sum + s.Sandboxes })
+	gauge("tracker_queued", "What the trackers have been given and have yet to save.", func(sum int, s hosted.Status) int { return sum + s.Queued })
+	gauge("tracker_silent_seconds", "The longest time since a running tracker's daemon made a request, or 0 with no tracker.", func(most int, s hosted.Status) int {
+		if !s.Running {
+			return most
+		}
+		return max(most, int(time.Since(s.LastHeard).Seconds()))
 	})
 	starts := prometheus.CounterOpts{Name: hostmetrics.Prefix + "tracker_starts_total", Help: "Trackers that were started or resumed."}
-	m.registry.MustRegister(prometheus.NewCounterFunc(starts, func() float64 { return float64(status().Starts) }))
+	m.registry.MustRegister(prometheus.NewCounterFunc(starts, fold(func(sum int, s hosted.Status) int { return sum + s.Starts })))
 }
 
 func (m *metrics) refuse(err error) {

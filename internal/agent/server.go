@@ -16,7 +16,6 @@ import (
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent/decode"
 	"github.com/larchpoint/plimsoll/internal/agent/hosted"
-	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -37,7 +36,7 @@ type server struct {
 	host     string
 	dir      string // the journal's
 	journal  *host.Journal
-	trackers *hosted.Service
+	trackers *trackers
 	runs     *appendRuns
 	budget   *budget
 	metrics  *metrics
@@ -60,7 +59,7 @@ type scratch struct {
 	reply   []byte
 }
 
-func newServer(appends context.Context, cfg Config, journal *host.Journal, trackers *hosted.Service) *server {
+func newServer(appends context.Context, cfg Config, journal *host.Journal, trackers *trackers) *server {
 	return &server{
 		appends: appends, host: cfg.Host, dir: cfg.Dir, journal: journal, trackers: trackers,
 		budget: newBudget(), metrics: newMetrics(journal.Status, trackers.Status),
@@ -71,14 +70,18 @@ func newServer(appends context.Context, cfg Config, journal *host.Journal, track
 // Status is the reply to GET /v1/status.
 type Status struct {
 	host.Status
-	Tracker hosted.Status `json:"tracker"`
+	Tracker  hosted.Status            `json:"tracker"`            // of the empty name
+	Trackers map[string]hosted.Status `json:"trackers,omitempty"` // of the others
 }
 
 // watchRoutes change nothing.
 func (s *server) watchRoutes() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) {
-		httpapi.Reply(w, Status{s.journal.Status(), s.trackers.Status()})
+		named := s.trackers.Status()
+		unnamed := named[""]
+		delete(named, "")
+		httpapi.Reply(w, Status{s.journal.Status(), unnamed, named})
 	})
 	httpapi.Health(mux, s.ready, s.metrics.registry)
 	return mux
@@ -98,11 +101,10 @@ func (s *server) routes() *http.ServeMux {
 	mux.HandleFunc("POST /v1/grants", s.writer(s.grant))
 	mux.HandleFunc("GET /v1/grants", s.writer(s.listGrants))
 	mux.HandleFunc("GET /v1/sandboxes", s.writer(s.listSandboxes))
-	mux.HandleFunc("GET /v1/sandboxes/tracked", s.writer(s.listTracked))
 	mux.HandleFunc("DELETE /v1/holds/{hold}", s.writer(s.release))
-	mux.HandleFunc("PUT /v1/trackers/{token}", s.trackerHandler(s.trackers.Start))
-	mux.HandleFunc("POST /v1/trackers/{token}/changes", s.trackerHandler(s.trackers.Changes))
-	mux.HandleFunc("POST /v1/trackers/{token}/alive", s.trackerHandler(s.trackers.Alive))
+	mux.HandleFunc("PUT /v1/trackers/{token}", s.trackerHandler((*hosted.Service).Start))
+	mux.HandleFunc("POST /v1/trackers/{token}/changes", s.trackerHandler((*hosted.Service).Changes))
+	mux.HandleFunc("POST /v1/trackers/{token}/alive", s.trackerHandler((*hosted.Service).Alive))
 	return mux
 }
 
@@ -184,11 +186,7 @@ func (s *server) saveEvents(w http.ResponseWriter, r *http.Request, save func(co
 	if err := work.decoder.Request(&events, r.Header, body.buffered(), splitter); err != nil {
 		return err
 	}
-	ctx := s.appends
-	if r.Header.Get("Plimsoll-Ids") == "timed" {
-		ctx = journal.WithTimedIDs(ctx)
-	}
-	saved, err := save(ctx, &events)
+	saved, err := save(s.appends, &events)
 	if err != nil && cell.CodeOf(err) == "" {
 		return cell.Errorf(cell.Internal, "the agent is stopping: %v", err)
 	} else if err != nil {

@@ -38,10 +38,10 @@ func TestBug635AReplyNamesTheOldChangesThatWereGivenAgain(t *testing.T) {
 
 func TestBug637MetersThatAreGivenAgainToATrackerWithOtherSetsAreDuplicates(t *testing.T) {
 	r := startForTracker(t)
-	now, meters := time.Now(), object{"meters": object{"egress": 5}}
+	now, meters := time.Now(), func(id string) object { return object{"id": id, "meters": object{"egress": 5}, "dimensions": object{}} }
 	start := with(change("a", "start", now.Add(-4*time.Second)), object{"sizes": object{"gpu": 1}, "dimensions": object{"region": "eu"}})
-	meter := with(change("a", "meter", now.Add(-3*time.Second)), meters)
-	again := []object{meter, with(change("a", "hibernate", now.Add(-2*time.Second)), meters), with(change("a", "wake", now.Add(-time.Second)), meters)}
+	meter := with(change("a", "meter", now.Add(-3*time.Second)), meters("1"))
+	again := []object{meter, with(change("a", "hibernate", now.Add(-2*time.Second)), meters("2")), with(change("a", "wake", now.Add(-time.Second)), meters("3"))}
 	r.does("PUT first", object{"history": slices.Concat([]object{start}, again, []object{change("a", "end", now)})})
 	r = r.restarted()
 	r.does("PUT second", object{})
@@ -53,15 +53,8 @@ func TestBug637MetersThatAreGivenAgainToATrackerWithOtherSetsAreDuplicates(t *te
 	r.does("POST second/changes", object{"seq": 2, "changes": again[2:]})
 
 	r.does("PUT third", object{})
-	saved = r.status().SavedSeq
-	r.does("POST third/changes", object{"seq": 1, "changes": []object{with(meter, object{"meters": object{"egress": 6}}), meter}})
-	if got := r.status().SavedSeq - saved; got != 1 {
-		t.Errorf("a meter with other amounts, and then the first again, saved %d events", got)
-	}
-	saved = r.status().SavedSeq
-	r.does("POST third/changes", object{"seq": 2, "changes": []object{with(meter, object{"dimensions": object{"model": "small"}})}})
-	if r.status().SavedSeq != saved+1 {
-		t.Error("a meter with dimensions of its own was taken for another")
+	for _, other := range []object{{"meters": object{"egress": 6}}, {"dimensions": object{"model": "small"}}} {
+		r.denies("POST third/changes", object{"seq": 1, "changes": []object{with(meter, other)}}, cell.IDConflict, "id")
 	}
 }
 

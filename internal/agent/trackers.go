@@ -2,72 +2,112 @@ package agent
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"os"
-	"strconv"
+	"sync"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent/decode"
 	"github.com/larchpoint/plimsoll/internal/agent/hosted"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/tokens"
-	"github.com/larchpoint/plimsoll/internal/agent/tracker"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 )
 
 const (
-	// trackerLevel is the level that a cell needs for the events of a tracker.
-	trackerLevel = 2
+	// maxTrackers is how many names an agent's trackers may have, beside the empty one.
+	maxTrackers = 16
 	// maxHistoryBytes limits the body of a PUT. It has room for all the sandboxes that a tracker can hold.
 	maxHistoryBytes = 64 << 20
 	// A tracker's request of over heldBodyBytes waits in a file while it is checked.
 	heldBodyBytes = 1 << 20
 )
 
-func openTrackers(cfg Config, journal *host.Journal) (*hosted.Service, error) {
-	list, err := tokens.Open(disk.OS{}, cfg.Dir, cfg.Log)
+// trackers has a Service for the empty name, and for each other name that a daemon has asked for since the agent started.
+type trackers struct {
+	cfg     Config
+	journal *host.Journal
+
+	mu     sync.Mutex
+	byName map[string]*hosted.Service
+}
+
+func openTrackers(cfg Config, journal *host.Journal) (*trackers, error) {
+	t := &trackers{cfg: cfg, journal: journal, byName: map[string]*hosted.Service{}}
+	_, err := t.named("")
+	return t, err
+}
+
+func (t *trackers) named(name string) (*hosted.Service, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch service := t.byName[name]; {
+	case service != nil:
+		return service, nil
+	case event.CheckTracker(name) != nil:
+		return nil, cell.Errorf(cell.Invalid, "%v", event.CheckTracker(name))
+	case len(t.byName) > maxTrackers:
+		return nil, cell.Errorf(cell.TooLarge, "this agent's trackers have %d names, which is the limit: use one of those, or restart the agent", maxTrackers)
+	}
+	list, err := tokens.Open(disk.OS{}, t.cfg.Dir, name, t.cfg.Log)
 	if err != nil {
 		return nil, err
 	}
-	admit := func() error { return admitTracker(journal.Status(), cfg.Rejoin) }
-	return hosted.New(hosted.Options{Journal: journal, Admit: admit, Tokens: list, MaxBytes: tracker.AgentBytes, Log: cfg.Log}), nil
+	admit := func() error { return admitTracker(t.journal.Status(), name, t.cfg.Rejoin) }
+	t.byName[name] = hosted.New(hosted.Options{Journal: t.journal, Admit: admit, Tokens: list, Name: name, Log: t.cfg.Log})
+	return t.byName[name], nil
+}
+
+// Status returns that of each name.
+func (t *trackers) Status() map[string]hosted.Status {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	all := map[string]hosted.Status{}
+	for name, service := range t.byName {
+		all[name] = service.Status()
+	}
+	return all
+}
+
+// Close stops the trackers. No request may be under way.
+func (t *trackers) Close() {
+	for _, service := range t.byName {
+		service.Close()
+	}
 }
 
 // admitTracker returns why a journal can take no events of a tracker, before a request has fenced or queued anything.
-func admitTracker(status host.Status, rejoins bool) error {
+func admitTracker(status host.Status, name string, rejoins bool) error {
+	needed := level.Tracked
+	if name != "" {
+		needed = cell.ThirdLevel
+	}
 	switch {
 	case status.Epoch == 0 || status.Sealed && rejoins:
 		return cell.Errorf(cell.NotEnrolled, "%s", status.Refusal)
 	case status.Sealed:
 		return cell.Errorf(cell.Sealed, "%s", status.Refusal)
-	case status.Level < trackerLevel:
-		return cell.Errorf(cell.Level, "a tracker needs a cell of level %d, and host %s knows its cell at level %d: "+
-			"upgrade the replicas and readers, and then run `plimsoll cell upgrade`", trackerLevel, status.Host, status.Level)
+	case status.Level < needed:
+		return cell.Errorf(cell.Level, "this tracker needs a cell of level %d, and host %s knows its cell at level %d: "+
+			"upgrade the replicas and readers, and then run `plimsoll cell upgrade`", needed, status.Host, status.Level)
 	}
-	return nil
-}
-
-// listTracked serves GET /v1/sandboxes/tracked.
-func (s *server) listTracked(w http.ResponseWriter, r *http.Request) error {
-	given := cmp.Or(r.URL.Query().Get("part"), "0")
-	part, err := strconv.Atoi(given)
-	if err != nil || part < 0 || part >= running.Parts {
-		return cell.Errorf(cell.Invalid, `"part" must be left out, or be the "next" of an earlier reply, not %.40q`, given)
-	}
-	httpapi.Reply(w, s.journal.Tracked(part))
 	return nil
 }
 
 // trackerHandler gives serve a request whose token may be used, with its whole body.
-func (s *server) trackerHandler(serve func(context.Context, hosted.Request) (hosted.Reply, error)) http.HandlerFunc {
+func (s *server) trackerHandler(serve func(*hosted.Service, context.Context, hosted.Request) (hosted.Reply, error)) http.HandlerFunc {
 	return s.writer(func(w http.ResponseWriter, r *http.Request) error {
 		token, starts, limit := r.PathValue("token"), r.Method == http.MethodPut, int64(decode.MaxRequestBytes)
-		if err := s.trackers.Check(token, starts); err != nil {
+		service, err := s.trackers.named(r.URL.Query().Get("name"))
+		if err != nil {
+			return err
+		}
+		if err := service.Check(token, starts); err != nil {
 			return err
 		}
 		if starts {
@@ -92,9 +132,8 @@ func (s *server) trackerHandler(serve func(context.Context, hosted.Request) (hos
 			defer file.Close()
 			whole = io.NewSectionReader(file, 0, size)
 		}
-		reply, err := serve(s.appends, hosted.Request{
-			Token: token, Body: whole, Gone: r.Context().Done(),
-			RefusesTwins: r.Header.Get("Plimsoll-Equal-Meters") == "retries", DatesMissing: r.Header.Get("Plimsoll-Missing") == "dated",
+		reply, err := serve(service, s.appends, hosted.Request{
+			Token: token, Body: whole, Gone: r.Context().Done(), DatesMissing: r.Header.Get("Plimsoll-Missing") == "dated",
 		})
 		if err == nil {
 			httpapi.Reply(w, reply)

@@ -43,9 +43,19 @@ func starts(first, count int) (history []object) {
 	return history
 }
 
-// ask sends a request such as "PUT a" or "POST a/alive".
+// ask sends a request such as "PUT a" or "POST a/alive". A PUT with no "running" names each sandbox that its history starts.
 func (r *rig) ask(request string, body object) (reply hosted.Reply, err error) {
 	method, path, _ := strings.Cut(request, " ")
+	if _, given := body["running"]; method == "PUT" && !given {
+		history, _ := body["history"].([]object)
+		running := names()
+		for _, c := range history {
+			if c["step"] == "start" {
+				running = append(running, names(c["sandbox"].(string))...)
+			}
+		}
+		body = with(body, object{"running": running})
+	}
 	err = r.call(method, "/v1/trackers/"+path, strings.NewReader(string(testkit.Must(json.Marshal(body)))), &reply)
 	return reply, err
 }
@@ -147,11 +157,10 @@ func TestBadInputSavesNothingAndFencesNobody(t *testing.T) {
 	r.denies("POST live/alive", object{"seq": 1, "alive": names("a")}, cell.Invalid, `"time"`)
 	r.denies("POST live/alive", object{"seq": 1, "time": now, "alive": names("a"), "missing": names("a")}, cell.Invalid, "both")
 	r.denies("POST live/alive", object{"seq": 1, "time": now, "alive": slices.Repeat(names("a"), 1001)}, cell.TooLarge, "1000")
-	var wide []object
-	for i := range r.trackerStatus().MaxBytes/50_000 + 2 {
-		wide = append(wide, change(fmt.Sprint(i, strings.Repeat("x", 50_000)), "start", now))
-	}
-	r.denies("PUT other", object{"history": wide}, cell.TooLarge, `"history" has more running sandboxes`)
+	// The clients of release 0.5.0 keep their queues after this code.
+	r.denies("PUT other", object{"running": nil}, cell.Unavailable, "upgrade")
+	r.denies("PUT other", object{"alive": names()}, cell.Unavailable, "upgrade")
+	r.denies("PUT other?name=../a", object{}, cell.Invalid, "name")
 	if r.does("POST live/alive", object{"seq": 1, "time": time.Now(), "alive": names("a")}).Ignored {
 		t.Error("a refused request used up its seq")
 	}
@@ -200,14 +209,14 @@ func TestAHistoryInPartsEndsListedSandboxesOnlyAfterTheLast(t *testing.T) {
 	now := time.Now()
 	a, b := change("a", "start", now), change("b", "start", now)
 	r.does("PUT first", object{"history": []object{a, b, change("gone", "start", now), change("vouched", "start", now)}})
-	r.does("PUT second", object{"history": []object{a}, "alive": names("vouched"), "part": 1, "more": true})
+	r.does("PUT second", object{"history": []object{a}, "running": names("a", "vouched"), "part": 1, "more": true})
 	r.wantListed("a", "b", "gone", "vouched")
 	r.does("PUT second", object{"history": []object{b}, "part": 2})
 	r.wantListed("a", "b", "vouched")
 
 	// Plain requests add to the history too.
 	r.does("PUT third", object{"history": []object{a}})
-	reply := r.does("PUT third", object{"history": []object{b, change("a", "end", time.Now())}, "alive": names("b")})
+	reply := r.does("PUT third", object{"history": []object{b, change("a", "end", time.Now())}, "running": names("b")})
 	if r.wantListed("b"); !slices.Equal(reply.Stopped, []host.Name{{Tenant: "t", Sandbox: "a"}}) {
 		t.Errorf("the stopped sandboxes are %v", reply.Stopped)
 	}
@@ -297,43 +306,5 @@ func TestALateChangeIsSavedWithItsNotesBeforeTheReply(t *testing.T) {
 		if queued := r.trackerStatus().Queued; queued > 0 {
 			t.Fatalf("%d events are still queued", queued)
 		}
-	}
-}
-
-func TestBug643APutTakesOverOrEndsTheSandboxesThatTheListDropped(t *testing.T) {
-	testkit.Slow(t)
-	r := startForTracker(t)
-	r.does("PUT a", object{"history": starts(0, 20_000)})
-	r = r.restarted()
-	tracked := func() (all []string) {
-		for part, more := 0, true; more; {
-			var some host.TrackedPart
-			testkit.Check(t, r.call("GET", fmt.Sprint("/v1/sandboxes/tracked?part=", part), nil, &some))
-			for _, s := range some.Sandboxes {
-				all = append(all, s.Sandbox)
-			}
-			part, more = some.Next, some.Next != 0
-		}
-		return all
-	}
-	alive := tracked()
-	if len(alive) != 20_000 {
-		t.Fatalf("%d sandboxes are listed", len(alive))
-	}
-	alive = alive[:19_900]
-	if reply := r.does("PUT b", object{"alive": names(alive...)}); reply.MayLackSandboxes || r.trackerStatus().Sandboxes != len(alive) || !slices.Equal(tracked(), alive) {
-		t.Errorf("the reply is %+v, the tracker has %d sandboxes and the journal %d", reply, r.trackerStatus().Sandboxes, len(tracked()))
-	}
-	for _, part := range []string{"-1", "128", "x"} {
-		if err := r.call("GET", "/v1/sandboxes/tracked?part="+part, nil, nil); cell.CodeOf(err) != cell.Invalid {
-			t.Errorf("part %s gives %v", part, err)
-		}
-	}
-
-	r.stop()
-	testkit.Check(t, os.Remove(filepath.Join(r.cfg.Dir, "running.shelf")))
-	r = start(t, r.cfg, "/readyz")
-	if list := tracked(); r.does("PUT c", object{"alive": names(list...)}).MayLackSandboxes != (len(list) < len(alive)) {
-		t.Errorf("with no shelf, %d are listed, and the reply says otherwise", len(list))
 	}
 }

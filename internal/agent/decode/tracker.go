@@ -21,7 +21,7 @@ type TrackerForm []string
 
 // The forms of a tracker's requests.
 var (
-	StartForm   = TrackerForm{"history", "alive", "lease_ms", "part", "more", "renew", "seq"}
+	StartForm   = TrackerForm{"history", "running", "lease_ms", "part", "more", "renew", "seq", "alive"} // a client of 0.5.0 sends "alive"
 	ChangesForm = TrackerForm{"seq", "changes"}
 	AliveForm   = TrackerForm{"seq", "time", "alive", "missing"}
 )
@@ -34,23 +34,24 @@ var (
 
 // TrackerRequest is a request without its lists. A field that was left out, or null, is nil or zero.
 type TrackerRequest struct {
-	Seq, LeaseMS, Part *int64
-	More, Renew        *bool
-	Time               time.Time
-	HasAlive           bool // the list "alive" was given, even if empty
+	Seq, LeaseMS, Part   *int64
+	More, Renew          *bool
+	Time                 time.Time
+	HasRunning, HasAlive bool // that list was given, even if empty
 }
 
 // TrackerLists takes the items of a request's lists one at a time, so that a long list needs no memory.
 // Any function may be nil. An error from one ends the decoding, and is returned as it is.
 type TrackerLists struct {
-	Change         func(tracker.Change) error // of "history" or "changes"
-	Alive, Missing func(tracker.Name) error
+	Change  func(tracker.Change) error // of "history" or "changes"
+	Alive   func(tracker.Name) error   // of "alive" or "running"
+	Missing func(tracker.Name) error
 }
 
 // listFailure carries an error of a TrackerLists function past the wrapping that bad input gets.
 type listFailure struct{ error }
 
-// Tracker reads one request to an agent's tracker. Every change that it passes on has passed its Check.
+// Tracker reads one request to an agent's tracker. Every change that it passes on has passed its Check, or CheckKept in a history.
 // Bad input gives a *cell.Error that names the field, and the change if it is in one.
 func Tracker(r io.Reader, form TrackerForm, lists TrackerLists) (TrackerRequest, error) {
 	d := trackerDecoder{lists: lists}
@@ -100,7 +101,7 @@ func (d *trackerDecoder) explainRequest(err error) error {
 	switch {
 	case d.item == 0:
 		refusal.Message = err.Error()
-	case d.list == "alive" || d.list == "missing":
+	case d.list != "history" && d.list != "changes":
 		refusal.Message = fmt.Sprintf("name %d of %q: %v", d.item, d.list, err)
 	default:
 		refusal.Message, refusal.Changes = fmt.Sprintf("change %d of %q: %v", d.item, d.list, err), []int{d.item}
@@ -131,8 +132,8 @@ func (d *trackerDecoder) requestField(name string) (err error) {
 	switch name {
 	case "history", "changes":
 		return d.eachItem(name, d.change)
-	case "alive":
-		r.HasAlive = true
+	case "alive", "running":
+		r.HasRunning, r.HasAlive = r.HasRunning || name == "running", r.HasAlive || name == "alive"
 		return d.eachItem(name, func() error { return d.name(d.lists.Alive) })
 	case "missing":
 		return d.eachItem(name, func() error { return d.name(d.lists.Missing) })
@@ -213,7 +214,11 @@ func (d *trackerDecoder) change() error {
 	if err := d.knownFields("change", changeFields, func(field string) error { return d.changeField(&c, field) }); err != nil {
 		return err
 	}
-	if err := c.Check(); err != nil {
+	check := c.Check
+	if d.list == "history" {
+		check = c.CheckKept
+	}
+	if err := check(); err != nil {
 		return err
 	}
 	return pass(d.lists.Change, c)
@@ -329,7 +334,7 @@ func (d *trackerDecoder) time(field string) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, fmt.Errorf("%q: %w", field, err)
 	}
-	if exact, err := time.Parse(time.RFC3339Nano, text); err == nil { // the nanoseconds show whether two changes are the same
+	if exact, err := time.Parse(time.RFC3339Nano, text); err == nil { // release 0.5.0 told meters apart by the nanoseconds
 		return exact.UTC(), nil
 	}
 	return t.Std(), nil

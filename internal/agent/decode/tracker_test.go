@@ -24,7 +24,7 @@ func changesOf(body string) (changes []tracker.Change, err error) {
 }
 
 func TestAChangeIsReadAsProgramsWriteIt(t *testing.T) {
-	got, err := changesOf("\uFEFF" + `{"lease_ms":3e4,"alive":null,"history":[
+	got, err := changesOf("\uFEFF" + `{"lease_ms":3e4,"running":null,"history":[
 		{"sandbox":"s","tenant":"Zo\u00eb","step":"wake","at":"2027-01-04 12:00:00.1234567+02:00","vcpu_milli":2000.0,"memory_mib":null,
 		 "sizes":{},"dimensions":null,"meters":{"big":"9007199254740993"},"labels":{"a":"b","c":null},"uptime":{"boot_id":"b","elapsed_ns":5}}]}`)
 	want := []tracker.Change{{
@@ -51,8 +51,8 @@ func TestABadRequestOfATrackerNamesItsField(t *testing.T) {
 		`{"history":[7]}`:                            `change 1 of "history"`,
 		`{"lease_ms":"soon"}`:                        `"lease_ms" must be a whole number`,
 		`{"more":1}`:                                 `"more" must be true or false`,
-		`{"alive":["s"]}`:                            `name 1 of "alive"`,
-		`{"alive":[{"tenant":"t"}]}`:                 `"sandbox" is required`,
+		`{"running":["s"]}`:                          `name 1 of "running"`,
+		`{"running":[{"tenant":"t"}]}`:               `"sandbox" is required`,
 		second(aStart + `,"uptime":{"boot":1}`):      `in "uptime", unknown field "boot"`,
 		second(aStart + `,"gpu":1`):                  `change 2 of "history": unknown field "gpu"`,
 		second(aStart + `,"sizes":{"g":1.5}`):        `in "sizes", "g" must be a whole number`,
@@ -79,7 +79,7 @@ func TestABadRequestOfATrackerNamesItsField(t *testing.T) {
 // FuzzTracker checks that every failure has a code, and that a change which is accepted reads back from its own JSON.
 func FuzzTracker(f *testing.F) {
 	f.Add(`{"history":[{` + aStart + `,"sizes":{"gpu":8},"dimensions":{},"meters":{"m":"1"},"labels":{"a":null}}],"lease_ms":300,"more":true}`)
-	f.Add(`{"alive":[{"tenant":"t","sandbox":"s"}],"history":[{` + aStart + `,"uptime":{"boot_id":"b","elapsed_ns":1e3}}],"part":1}`)
+	f.Add(`{"running":[{"tenant":"t","sandbox":"s"}],"history":[{` + aStart + `,"uptime":{"boot_id":"b","elapsed_ns":1e3}}],"part":1}`)
 	f.Add(`{"seq":1,"time":"2027-01-04T10:00:00Z","missing":[{"tenant":"t","sandbox":"s"}]}`)
 	f.Fuzz(func(t *testing.T, body string) {
 		_, aliveErr := Tracker(strings.NewReader(body), AliveForm, TrackerLists{})

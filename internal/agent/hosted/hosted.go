@@ -1,6 +1,6 @@
 // Package hosted runs the tracker inside an agent, for a daemon that reaches it over HTTP.
 //
-// A daemon names its tracker by a token of its own making. Starting a tracker fences all earlier ones for good.
+// A daemon's process identifies its tracker by a token of its own making. Starting a tracker fences all earlier ones of its name for good.
 // A hosted tracker renews only what its daemon reports, since the daemon may be dead.
 // Every request is read whole and checked before any of it takes effect.
 package hosted
@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/agent/tokens"
 	"github.com/larchpoint/plimsoll/internal/agent/tracker"
@@ -26,24 +28,25 @@ const saveWait = 5 * time.Second
 var (
 	validToken = regexp.MustCompile(`^[!-~]{1,128}$`)
 
-	errFenced     = cell.Errorf(cell.TrackerFenced, "another tracker has since been started on this agent, so this one must stop for good")
+	errFenced     = cell.Errorf(cell.TrackerFenced, "another tracker of the same name has since been started on this agent, so this one must stop for good")
 	errNotStarted = cell.Errorf(cell.NotFound, "that tracker is not running, as after the agent's restart: PUT its history to start it")
 )
 
-// Options describes a Service. All fields are required.
+// Options describes a Service.
 type Options struct {
 	Journal tracker.Recorder
 	// Admit returns why the journal cannot serve a tracker at present, such as its cell's level, or nil.
-	Admit    func() error
-	Tokens   *tokens.List
-	MaxBytes int // the memory that the tracker may take
-	Log      *slog.Logger
+	Admit  func() error
+	Tokens *tokens.List
+	Name   string // of the trackers, which may be empty
+	Log    *slog.Logger
 }
 
-// Service serves the requests of trackers, one at a time. Its methods may be called concurrently.
+// Service serves the requests of the trackers of one name, one at a time. Its methods may be called concurrently.
 type Service struct {
 	Options
-	turn chan struct{} // holds a value while a request is served
+	turn       chan struct{}  // holds a value while a request is served
+	oldClients rate.Sometimes // paces the warnings about them
 
 	mu      sync.Mutex // guards Tokens and the fields below. Only the holder of the turn changes them.
 	running *run       // nil until a tracker is started in this process
@@ -56,15 +59,15 @@ type run struct {
 	*tracker.Tracker
 	token string
 	lease time.Duration
-	twins tracker.Twins
 	// Only the holder of the turn uses the rest.
-	byClient    bool  // the last PUT had the form that the Python and TypeScript clients give it, and they refuse twins themselves
 	newestSeq   int64 // the highest of any request since the last PUT, or -1
 	reportedSeq int64 // that of the last "alive" request that was saved, or -1
 }
 
 // New returns a Service with no running tracker.
-func New(o Options) *Service { return &Service{Options: o, turn: make(chan struct{}, 1)} }
+func New(o Options) *Service {
+	return &Service{Options: o, turn: make(chan struct{}, 1), oldClients: rate.Sometimes{Interval: time.Minute}}
+}
 
 // Close stops the tracker. Changes that it has not saved were never confirmed, so their daemon gives them again.
 // No request may be under way.
@@ -78,8 +81,6 @@ func (s *Service) Close() {
 type Status struct {
 	Running   bool      `json:"running"`             // a daemon has started or resumed it since the agent started
 	Sandboxes int       `json:"sandboxes"`           // that it takes to be running
-	Bytes     int       `json:"bytes"`               // the memory that counts against MaxBytes
-	MaxBytes  int       `json:"max_bytes"`           // past which new sandboxes are refused
 	Queued    int       `json:"queued"`              // what it has yet to save
 	LeaseMS   int64     `json:"lease_ms,omitzero"`   // that its events have
 	LastHeard time.Time `json:"last_heard,omitzero"` // its daemon's last request
@@ -90,14 +91,14 @@ type Status struct {
 // Status does not wait for a request that is under way.
 func (s *Service) Status() Status {
 	s.mu.Lock()
-	r, status := s.running, Status{MaxBytes: s.MaxBytes, Starts: s.starts, LastHeard: s.heard.UTC()}
+	r, status := s.running, Status{Starts: s.starts, LastHeard: s.heard.UTC()}
 	s.mu.Unlock()
 	if r == nil {
 		return status
 	}
 	inner := r.Status()
 	status.Running, status.LeaseMS = true, r.lease.Milliseconds()
-	status.Sandboxes, status.Bytes, status.Queued = inner.Running, inner.Bytes, inner.Queued
+	status.Sandboxes, status.Queued = inner.Running, inner.Queued
 	if problem := r.Problem(); problem != nil {
 		status.Problem = problem.Error()
 	}
@@ -154,7 +155,7 @@ func (s *Service) replace(ctx context.Context, token string, lease time.Duration
 		s.running = nil
 		s.mu.Unlock()
 	}
-	t, err := tracker.New(ctx, s.Journal, tracker.Options{Lease: lease, Log: s.Log, MaxBytes: s.MaxBytes, Resumed: resumed})
+	t, err := tracker.New(ctx, s.Journal, tracker.Options{Name: s.Name, Lease: lease, Log: s.Log, Resumed: resumed})
 	if err != nil {
 		return err
 	}

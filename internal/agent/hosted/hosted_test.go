@@ -22,8 +22,8 @@ import (
 func newService(t *testing.T, admit func() error) *Service {
 	files, quiet := memdisk.New(1), slog.New(slog.DiscardHandler)
 	testkit.Check(t, files.MkdirAll("/j"))
-	list := testkit.Must(tokens.Open(files, "/j", quiet))
-	s := New(Options{Journal: memjournal.New(), Admit: admit, Tokens: list, MaxBytes: tracker.AgentBytes, Log: quiet})
+	list := testkit.Must(tokens.Open(files, "/j", "", quiet))
+	s := New(Options{Journal: memjournal.New(), Admit: admit, Tokens: list, Log: quiet})
 	t.Cleanup(s.Close)
 	return s
 }
@@ -34,11 +34,11 @@ func request(token, body string) Request {
 
 func TestTheRequestOfADaemonThatHasDiedFencesNobody(t *testing.T) {
 	s := newService(t, func() error { return nil })
-	testkit.Must(s.Start(t.Context(), request("live", `{}`)))
+	testkit.Must(s.Start(t.Context(), request("live", `{"running":[]}`)))
 	gone := make(chan struct{})
 	close(gone)
 	for range 20 { // a select would choose at random
-		dead := request("dead", `{}`)
+		dead := request("dead", `{"running":[]}`)
 		dead.Gone = gone
 		if _, err := s.Start(t.Context(), dead); cell.CodeOf(err) != cell.Unavailable {
 			t.Fatalf("the error is %v", err)
@@ -50,16 +50,16 @@ func TestTheRequestOfADaemonThatHasDiedFencesNobody(t *testing.T) {
 func TestAtLevel1NoRequestKeepsItsToken(t *testing.T) {
 	refusal := cell.Errorf(cell.Level, "too low")
 	s := newService(t, func() error { return refusal })
-	_, startErr := s.Start(t.Context(), request("first", `{}`))
+	_, startErr := s.Start(t.Context(), request("first", `{"running":[]}`))
 	_, changesErr := s.Changes(t.Context(), request("first", `{"seq":1}`))
 	if cell.CodeOf(startErr) != cell.Level || cell.CodeOf(changesErr) != cell.Level || s.Tokens.Of("first") != tokens.Unknown {
 		t.Errorf("the errors are %v and %v", startErr, changesErr)
 	}
 	refusal = nil
-	testkit.Must(s.Start(t.Context(), request("first", `{}`)))
+	testkit.Must(s.Start(t.Context(), request("first", `{"running":[]}`)))
 }
 
-// A client fences the earlier tracker with an empty part, asks about the listed sandboxes, and then ends its history.
+// A client fences the earlier tracker with an empty part, and then ends its history.
 func TestBug1185AChangeBetweenThePartsOfAHistoryIsBilledFromItsOwnTime(t *testing.T) {
 	synctest.Test(t, changeBetweenParts)
 }
@@ -75,13 +75,13 @@ func changeBetweenParts(t *testing.T) {
 		time.Sleep(wait)
 		return event.TimeOf(time.Now())
 	}
-	testkit.Must(s.Start(t.Context(), request("old", `{"lease_ms":300}`)))
+	testkit.Must(s.Start(t.Context(), request("old", `{"running":[],"lease_ms":300}`)))
 	started := after(0)
 	record("old", tracker.Start, started)
 
-	testkit.Must(s.Start(t.Context(), request("new", `{"lease_ms":300,"part":1,"more":true}`)))
+	testkit.Must(s.Start(t.Context(), request("new", `{"running":[],"lease_ms":300,"part":1,"more":true}`)))
 	slept, woke := after(2*tracker.MinLease), after(time.Millisecond)
-	testkit.Must(s.Start(t.Context(), request("new", `{"part":2,"alive":[]}`)))
+	testkit.Must(s.Start(t.Context(), request("new", `{"part":2,"running":[]}`)))
 	record("new", tracker.Hibernate, slept)
 	record("new", tracker.Wake, woke)
 	if len(saved.Running().Sandboxes) != 1 {

@@ -1,7 +1,6 @@
 package hosted
 
 import (
-	"hash/maphash"
 	"io"
 	"slices"
 
@@ -73,27 +72,5 @@ func (s *stoppedSet) addChanges(changes []tracker.Change) {
 
 // reply leaves out the sandboxes that a later batch has started again.
 func (s *stoppedSet) reply() Reply {
-	return Reply{Stopped: append([]tracker.Name{}, slices.DeleteFunc(s.names, s.run.Runs)...), MayLackSandboxes: s.run.MayLackSandboxes()}
-}
-
-// load estimates the memory of the sandboxes that a history leaves running. It keeps only hashes of their names.
-type load struct {
-	seed  maphash.Seed
-	costs map[uint64]int32
-	bytes int
-}
-
-func newLoad() *load { return &load{seed: maphash.MakeSeed(), costs: map[uint64]int32{}} }
-
-func (l *load) add(c *tracker.Change) {
-	key := maphash.Comparable(l.seed, c.Name)
-	switch {
-	case c.Step.Takes():
-		cost := tracker.Cost(c)
-		l.bytes += cost - int(l.costs[key])
-		l.costs[key] = int32(cost)
-	case c.Step.Stops():
-		l.bytes -= int(l.costs[key])
-		delete(l.costs, key)
-	}
+	return Reply{Stopped: append([]tracker.Name{}, slices.DeleteFunc(s.names, s.run.Runs)...)}
 }

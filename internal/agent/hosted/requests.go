@@ -32,8 +32,6 @@ type Request struct {
 	Token string
 	Body  Body
 	Gone  <-chan struct{} // is closed once nobody waits for the answer; may be nil
-	// RefusesTwins says that the client itself refuses what tracker.Twins would, so an equal meter in its request is a retry.
-	RefusesTwins bool
 	// DatesMissing says that the client sends its noes apart, with a time from after the asking.
 	DatesMissing bool
 }
@@ -55,8 +53,6 @@ type Reply struct {
 	Outdated []int `json:"outdated,omitzero"`
 	// Ignored says that an "alive" request was older than another request, or a repeat.
 	Ignored bool `json:"ignored,omitzero"`
-	// MayLackSandboxes says that the journal may not know of some running sandboxes. Only a history can have those renewed.
-	MayLackSandboxes bool `json:"may_lack_sandboxes,omitzero"`
 	// BootID is that of the agent's kernel, in the reply to a PUT. A client with the same boot id may give uptimes.
 	BootID string `json:"boot_id,omitzero"`
 	// MaxLateMS is in the same reply. Only a change that grows so old in a client's queue needs its WaitedMS.
@@ -72,7 +68,10 @@ type startRequest struct {
 // Start serves PUT /v1/trackers/{token}. With the token of the running tracker, it adds to that tracker's history.
 func (s *Service) Start(ctx context.Context, in Request) (reply Reply, err error) {
 	request := startRequest{arrived: tracker.Moment{Time: event.TimeOf(time.Now())}}
-	if request.TrackerRequest, err = s.checkStart(in.Body); err != nil {
+	if request.TrackerRequest, err = checkStart(in.Body); err != nil {
+		if errors.Is(err, errOldClient) { // that client logs only the first failure of an outage
+			s.oldClients.Do(func() { s.Log.Warn("a daemon's usage waits in its queue", "error", err) })
+		}
 		return reply, err
 	}
 	err = s.inTurn(in, true, func() error {
@@ -83,26 +82,24 @@ func (s *Service) Start(ctx context.Context, in Request) (reply Reply, err error
 			return err
 		}
 		s.running.newestSeq, s.running.reportedSeq = -1, -1
-		s.running.byClient = request.Part != nil && request.More != nil && request.Renew != nil && !*request.Renew
 		reply, err = s.running.takeHistory(ctx, request, in.Body)
 		return err
 	})
 	return reply, err
 }
 
-// checkStart reads a PUT to its end, unless the sandboxes that its history has running could not fit.
-func (s *Service) checkStart(body Body) (decode.TrackerRequest, error) {
-	load := newLoad()
-	request, err := read(body, decode.StartForm, decode.TrackerLists{Change: func(c tracker.Change) error {
-		if c.Step.Takes() && load.bytes >= s.MaxBytes {
-			return cell.Errorf(cell.TooLarge, `"history" has more running sandboxes than the %d that fit in the %d bytes of an agent's tracker`, len(load.costs), s.MaxBytes)
-		}
-		load.add(&c)
-		return nil
-	}})
+// errOldClient has a code that the clients of release 0.5.0 retry, so they keep their queues.
+var errOldClient = cell.Errorf(cell.Unavailable, `a tracker's start needs "running", the names of the sandboxes that run, in place of "alive": `+
+	`upgrade the client library, or give that list even if it is empty`)
+
+// checkStart reads a PUT to its end.
+func checkStart(body Body) (decode.TrackerRequest, error) {
+	request, err := read(body, decode.StartForm, decode.TrackerLists{})
 	switch {
 	case err != nil:
 		return request, err
+	case !request.HasRunning || request.HasAlive:
+		return request, errOldClient
 	case request.Part != nil && *request.Part < 1:
 		return request, cell.Errorf(cell.Invalid, `"part" counts from 1, and cannot be %d`, *request.Part)
 	case request.LeaseMS == nil:
@@ -129,65 +126,58 @@ func (s *Service) resumeOrReplace(ctx context.Context, token string, request sta
 
 func (r *run) takeHistory(ctx context.Context, request startRequest, body Body) (Reply, error) {
 	stopped := stoppedSet{run: r}
-	history := newBatch(body, func(changes []tracker.Change, _ int) error {
+	history := newBatch(body, func(changes []tracker.Change, before int) error {
 		defer stopped.addChanges(changes)
-		return save(ctx, func(ctx context.Context) error { return r.AddHistory(ctx, changes) })
+		err := save(ctx, func(ctx context.Context) error { return r.AddHistory(ctx, changes) })
+		if refusals, refused := errors.AsType[tracker.Refusals](err); refused {
+			refusal := firstRefusal(refusals, changes, before)
+			refusal.Changes = []int{before + refusals[0].Index + 1}
+			return refusal
+		}
+		return err
 	})
-	vouched := newBatch(body, func(names []tracker.Name, _ int) error {
-		return save(ctx, func(ctx context.Context) error { return r.Vouch(ctx, names) })
-	})
-	if _, err := read(body, decode.StartForm, decode.TrackerLists{Change: history.add, Alive: vouched.add}); err != nil {
+	if _, err := read(body, decode.StartForm, decode.TrackerLists{Change: history.add}); err != nil {
 		return Reply{}, err
 	}
-	if err := errors.Join(vouched.flush(), history.flush()); err != nil {
+	if err := history.flush(); err != nil {
+		return Reply{}, err
+	}
+	if err := eachRunning(body, r.Vouch); err != nil {
 		return Reply{}, err
 	}
 	if request.More == nil || !*request.More {
-		if err := r.endHistory(ctx); err != nil {
+		if err := save(ctx, func(ctx context.Context) error { return r.Start(ctx, false) }); err != nil {
 			return Reply{}, err
 		}
 	}
-	if request.Renew == nil || *request.Renew {
-		if err := r.renewAtStart(ctx, request, body); err != nil {
-			return Reply{}, err
+	err := eachRunning(body, func(names []tracker.Name) error {
+		for _, name := range names {
+			stopped.add(name)
 		}
-	}
-	reply := stopped.reply()
-	reply.BootID, reply.MaxLateMS = tracker.ReadClocks().Uptime.BootID, r.MaxLate().Milliseconds()
-	return reply, nil
-}
-
-// endHistory assumes the end of each sandbox of an earlier tracker that the daemon has not named.
-func (r *run) endHistory(ctx context.Context) error {
-	err := save(ctx, func(ctx context.Context) error { return r.Start(ctx, false) })
-	for more := true; more && err == nil; {
-		err = save(ctx, func(ctx context.Context) (err error) {
-			more, err = r.EndDropped(ctx)
-			return err
-		})
-	}
-	return err
-}
-
-// renewAtStart renews the sandboxes in "alive", a batch at a time. A daemon that gives no such list has only its history
-// to go by, as a Go daemon with no Alive has.
-func (r *run) renewAtStart(ctx context.Context, request startRequest, body Body) error {
-	renewed := newBatch(body, func(names []tracker.Name, _ int) error {
+		if request.Renew != nil && !*request.Renew {
+			return nil
+		}
 		return save(ctx, func(ctx context.Context) error { return r.Report(ctx, request.arrived, names, nil) })
 	})
-	lists := decode.TrackerLists{Alive: renewed.add}
-	if !request.HasAlive {
-		lists.Change = func(c tracker.Change) error {
-			if !c.Step.Takes() {
-				return nil
-			}
-			return renewed.add(c.Name)
-		}
-	}
-	if _, err := read(body, decode.StartForm, lists); err != nil {
+	reply := stopped.reply()
+	reply.BootID, reply.MaxLateMS = tracker.ReadClocks().Uptime.BootID, r.MaxLate().Milliseconds()
+	return reply, err
+}
+
+// eachRunning reads the list "running" of a PUT, a batch at a time.
+func eachRunning(body Body, use func([]tracker.Name) error) error {
+	names := newBatch(body, func(names []tracker.Name, _ int) error { return use(names) })
+	if _, err := read(body, decode.StartForm, decode.TrackerLists{Alive: names.add}); err != nil {
 		return err
 	}
-	return renewed.flush()
+	return names.flush()
+}
+
+// firstRefusal describes the first refusal in a batch, which follows some other changes of its request.
+func firstRefusal(refusals tracker.Refusals, batch []tracker.Change, before int) *cell.Error {
+	first, c := refusals[0], batch[refusals[0].Index]
+	message := fmt.Sprintf("change %d, the %s of sandbox %.200q of tenant %.200q, is refused: %v", before+first.Index+1, c.Step, c.Sandbox, c.Tenant, first.Err)
+	return &cell.Error{Code: cell.CodeOf(first.Err), Message: message}
 }
 
 // Changes serves POST /v1/trackers/{token}/changes. A change is saved once however often it is given, so any seq will do.
@@ -204,42 +194,11 @@ func (s *Service) Changes(ctx context.Context, in Request) (reply Reply, err err
 		if err := s.ready(ctx); err != nil {
 			return err
 		}
-		forget, err := s.running.admitMeters(in, *request.Seq)
-		if err == nil {
-			s.running.newestSeq = max(s.running.newestSeq, *request.Seq)
-			reply, err = s.running.record(ctx, in.Body)
-		}
-		if err != nil || in.isGone() {
-			forget()
-		}
+		s.running.newestSeq = max(s.running.newestSeq, *request.Seq)
+		reply, err = s.running.record(ctx, in.Body)
 		return err
 	})
 	return reply, err
-}
-
-// admitMeters refuses a request that has a twin, unless its seq shows it to be a copy of an earlier request.
-// After forget, the client may send the request's meters again.
-func (r *run) admitMeters(in Request, seq int64) (forget func(), err error) {
-	var admitted []func()
-	if !in.RefusesTwins && !r.byClient && seq > r.newestSeq {
-		number := 0
-		_, err = read(in.Body, decode.ChangesForm, decode.TrackerLists{Change: func(c tracker.Change) error {
-			number++
-			forget, twin := r.twins.Admit(&c, nil)
-			if twin != nil {
-				return &cell.Error{Code: cell.CodeOf(twin), Message: fmt.Sprintf(`change %d of "changes": %v`, number, twin), Changes: []int{number}}
-			}
-			if forget != nil {
-				admitted = append(admitted, forget)
-			}
-			return nil
-		}})
-	}
-	return func() {
-		for _, forget := range admitted {
-			forget()
-		}
-	}, err
 }
 
 func (r *run) record(ctx context.Context, body Body) (Reply, error) {
@@ -259,10 +218,8 @@ func (r *run) record(ctx context.Context, body Body) (Reply, error) {
 		if len(refusals) == 0 {
 			return err
 		}
-		if first := refusals[0]; refused == nil {
-			c := changes[first.Index]
-			message := fmt.Sprintf("change %d, the %s of sandbox %.200q of tenant %.200q, is refused: %v", before+first.Index+1, c.Step, c.Sandbox, c.Tenant, first.Err)
-			refused = &cell.Error{Code: cell.CodeOf(first.Err), Message: message}
+		if refused == nil {
+			refused = firstRefusal(refusals, changes, before)
 		}
 		for _, refusal := range refusals[:min(len(refusals), maxNamed-len(refused.Changes))] {
 			refused.Changes = append(refused.Changes, before+refusal.Index+1)

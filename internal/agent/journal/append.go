@@ -19,7 +19,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/receipt"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -188,7 +187,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	at := j.ReadClocks(now)
 	at.Called = call.began(now)
 	if at.Stamp = call.stamp(at, now, j.opt.MaxSkew); call != nil {
-		at.ByJournal, at.ByClock, at.TimedIDs = call.ByJournal, call.ByClock, call.timedIDs
+		at.ByJournal, at.ByClock = call.ByJournal, call.ByClock
 	}
 	at.Least = j.leastTime(&at, now)
 	confirmation := j.newConfirmation(saved)
@@ -240,9 +239,9 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 		} else if e.Hold != "" {
 			j.Release(e.Hold)
 		}
-		if taken := saved[i].IDsTaken; taken > 0 {
+		if n := saved[i].Former; n > 0 && e.ID != "" {
 			renamed := *e
-			renamed.ID = trackerid.NthID(e, taken)
+			renamed.ID = e.Hints.Former[n-1].ID
 			e = &renamed
 		}
 		if !saved[i].Duplicate {

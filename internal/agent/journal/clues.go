@@ -21,7 +21,7 @@ func (j *Journal) idFlags(given, placed *event.Event, at *stamp.Reading) (f wal.
 	switch {
 	case given.ID == "":
 		return f
-	case given.Hold == "" && given.Time == placed.FirstTime() && !at.TimedIDs:
+	case given.Hold == "" && given.Time == placed.FirstTime():
 		return f | wal.FlagOwnTimes
 	}
 	return f | wal.FlagOtherTimes

@@ -73,9 +73,8 @@ type Call struct {
 	// Confirmation is set by an append that must land before it returns.
 	Confirmation *Confirmation
 
-	timedIDs bool
-	tenants  []string // that it waits for; nil until it has
-	since    instant
+	tenants []string // that it waits for; nil until it has
+	since   instant
 }
 
 // instant is the two clocks when a call is made, and the highest floor under which the call's events keep their times.

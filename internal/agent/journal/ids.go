@@ -3,7 +3,6 @@ package journal
 import (
 	"cmp"
 	"errors"
-	"io"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -30,18 +29,6 @@ type place = retryid.Position
 
 func (j *Journal) newAdmission(at stamp.Reading, now clock.Now) dedupe.Admission {
 	return j.guard.NewAdmission(dedupe.Request{At: at, Floor: j.floor, Enrolled: j.state.EnrolFloor, Forsaken: j.state.Forsaken, LacksIDs: j.LacksIDs()}, now)
-}
-
-// readEvent returns the saved event at a place, unless its segment is gone or cannot be read.
-func (j *Journal) readEvent(at place) (e event.Event, found bool) {
-	every := func(wal.Record) bool { return true }
-	_ = j.history.Replay(place{Epoch: at.Epoch, Seq: at.Seq - 1}, at, every, func(_ place, _ *wal.Record, c *event.Columns) error {
-		for _, saved := range c.All() {
-			e, found = saved.Clone(), true
-		}
-		return io.EOF // ends the walk
-	})
-	return e, found
 }
 
 // idReadFailed returns the refusal for a file of ids that cannot be read. Damage stops the journal.
@@ -146,7 +133,7 @@ func (j *Journal) loadIDs(now clock.Now) (err error) {
 	}
 	opt := dedupe.Options{
 		FS: j.opt.FS, Dir: j.opt.Dir, MaxSkew: j.opt.MaxSkew, MaxLate: j.opt.maxLate(), MaxBytes: j.opt.MaxBytes,
-		Clocks: &j.clocks, ReadFailed: j.idReadFailed, ReadEvent: j.readEvent,
+		Clocks: &j.clocks, ReadFailed: j.idReadFailed,
 	}
 	from := dedupe.Startup{History: j.history, Kept: &j.kept, State: &j.state, SavedBy: j.savedBy(now), Floor: j.floor, Losing: j.recaller.NoteLostIDs}
 	j.guard, err = dedupe.Open(opt, from, now)

@@ -35,9 +35,11 @@ func TestAClockThatIsWrongOnlyWhileTheJournalIsClosedIsBelieved(t *testing.T) {
 	testkit.KnownBug(t, 2355, wrongIf(billedAt(&e) == read && !e.Guessed, "the event is billed ten minutes early, with no mark"))
 }
 
-func TestANewEventIsTakenForAnotherJournalsEqualOne(t *testing.T) {
+func TestBug2359ANewIDIsANewEventAlthoughAnotherJournalHasItsEqual(t *testing.T) {
 	r := newRig(t, 1)
 	r.recallAll([]event.Event{meterAt("", start.Add(-time.Second))})
 	saved := r.save(meterAt("new", start.Add(-time.Second)))
-	testkit.KnownBug(t, 2359, wrongIf(saved[0].Duplicate, "an event with a new id is a duplicate of one that had none"))
+	if saved[0].Duplicate {
+		t.Error("an event with a new id is a duplicate of one that had none")
+	}
 }

@@ -16,8 +16,6 @@ func (j *Journal) List(now clock.Now) Running {
 	r := j.RunningAt(now)
 	for i := range r.Sandboxes {
 		s := &r.Sandboxes[i]
-		s.Former = !s.Tracked && j.byEarlierTracker(s)
-		s.Tracked = s.Tracked || s.Former
 		s.LastChange = j.sandboxes.LastChange(s.Name)
 		s.Began = j.sandboxes.Began(s.Name)
 	}

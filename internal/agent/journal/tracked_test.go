@@ -193,39 +193,6 @@ func TestASetIsKeptUnlessItIsReplaced(t *testing.T) {
 	}
 }
 
-func TestTheListKnowsTheSandboxesOfAnEarlierTracker(t *testing.T) {
-	a := newTracked(t, 1)
-	for _, sandbox := range []string{"a tracker's", "by hand"} {
-		e := dated(about(event.Renew, sandbox, event.Value{Name: event.LeaseMS, Amount: 9000}), a.truth)
-		if e.ID = sandbox; sandbox == "a tracker's" {
-			e.ID = trackerid.TimedID(running.NameOf(&e), e.Time, "renew")
-		}
-		a.save(e)
-	}
-	a.reboot(0)
-	if list := a.List(a.now).Sandboxes; !list[0].Tracked || !list[0].Former || list[0].Breaks != 1 || list[1].Tracked || list[1].Former {
-		t.Errorf("the list is %+v", list)
-	}
-}
-
-func TestBug642TheListKnowsAnEarlierTrackersSandboxByItsTake(t *testing.T) {
-	a, lease := newTracked(t, 1), event.Value{Name: event.LeaseMS, Amount: 9000}
-	// Release 0.3 adds to a renew's reason how many microseconds its two clocks are apart.
-	for _, given := range []struct {
-		kind   event.Type
-		reason string
-	}{{event.Claim, "start"}, {event.Renew, "renew -3"}} {
-		e := dated(about(given.kind, "sb", lease), a.truth)
-		e.ID = trackerid.TimedID(running.NameOf(&e), e.Time, given.reason)
-		a.save(e)
-		a.wait(3 * time.Second)
-	}
-	a.restart()
-	if list := a.List(a.now).Sandboxes; !list[0].Tracked || !list[0].Former {
-		t.Errorf("the list is %+v", list)
-	}
-}
-
 func TestBug637AMeterWithALocalIDHasItsContentAgainOnceItHasLanded(t *testing.T) {
 	saved := usage("")
 	saved.Time, saved.Dimensions = 1e15, []event.Label{{Name: "region", Text: "eu"}}

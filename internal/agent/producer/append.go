@@ -1,6 +1,7 @@
 package producer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ func (p *Producer) AppendAll(ctx context.Context, events journal.Events) ([]Save
 // AppendCall is AppendAll on the call's terms.
 func (p *Producer) AppendCall(ctx context.Context, call *journal.Call, events journal.Events) (saved []Saved, err error) {
 	called := time.Now()
-	call = call.In(ctx)
+	call = cmp.Or(call, new(journal.Call))
 	err = p.withGrants(ctx, call, func() (err error) {
 		saved, err = p.appendWhenReady(ctx, call, events)
 		if errors.Is(err, journal.ErrIDsLacking) && p.awaitRecall(ctx) {

@@ -75,6 +75,9 @@ func (c *testCell) track(p *Producer, history ...tracker.Change) *tracker.Tracke
 	tr := testkit.Must(tracker.New(c.ctx, p, tracker.Options{Lease: tracker.MinLease}))
 	c.t.Cleanup(tr.Fence)
 	c.check(tr.AddHistory(c.ctx, history))
+	for _, change := range history {
+		c.check(tr.Vouch([]tracker.Name{change.Name}))
+	}
 	c.check(tr.Start(c.ctx, true))
 	return tr
 }

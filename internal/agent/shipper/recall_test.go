@@ -47,20 +47,20 @@ func (m *machine) give(events ...event.Event) (duplicates int) {
 // successor starts another journal of the host on a disk.
 func (m *machine) successor(fs *memdisk.FS) *machine {
 	next := m.add(fs)
-	next.localIDs, next.keyless = m.localIDs, m.keyless
+	next.localIDs = m.localIDs
 	next.reboot()
 	return next
 }
 
 func withAndWithoutLocalIDs(t *testing.T, name string, test func(*testing.T, *world, *machine)) {
-	withIDs(t, name, test, "shipped", "local", "local with no hashes")
+	withIDs(t, name, test, "shipped", "local")
 }
 
 func withIDs(t *testing.T, name string, test func(*testing.T, *world, *machine), kinds ...string) {
 	for _, ids := range kinds {
 		t.Run(fmt.Sprintf("%s, ids %s", name, ids), func(t *testing.T) {
 			w, m := newWorld(t, 1)
-			m.localIDs, m.keyless = ids != "shipped", ids == "local with no hashes"
+			m.localIDs = ids == "local"
 			m.reboot()
 			w.run(3 * time.Second)
 			test(t, w, m)

@@ -68,12 +68,13 @@ func (m *machine) returnInSteps(segments int, between ...func()) (wrong error) {
 func TestP8ARecallReadsALongBacklogInSteps(t *testing.T) {
 	const segments = 80
 	w, m := newWorld(t, 1)
-	m.localIDs, m.keyless = true, true
+	m.localIDs = true
 	m.reboot()
 	w.run(3 * time.Second)
 	next := m.successor(memdisk.New(2))
 	w.run(3 * time.Second)
 	next.goAway()
+	next.reboot() // so that it looks for the stops of an outage
 	for i := range segments {
 		next.give(next.meter(fmt.Sprint("later", i)))
 		next.check(next.j.CloseSegment())

@@ -55,7 +55,6 @@ type machine struct {
 	grants    bool
 	localIDs  bool
 	ackLanded bool
-	keyless   bool // its local ids land with no hashes, as under release 0.2
 	maxLate   time.Duration
 	retryWait time.Duration
 	opt       Options
@@ -204,9 +203,6 @@ func (m *machine) receive() {
 func (m *machine) send() (*wire.Up, time.Duration) {
 	up, wait, err := m.s.Next(m.now())
 	if m.check(err); up != nil {
-		if clues := up.Batch.GetClues(); m.keyless && clues != nil {
-			clues.Keyed, clues.Keys = nil, nil
-		}
 		m.transcript.up(m, up)
 		m.report = cmp.Or(up.Report, m.report)
 		checker := intake.NewChecker(event.Producer{Host: m.options().Host, Epoch: m.epoch}, time.Second)

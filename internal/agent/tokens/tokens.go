@@ -1,8 +1,8 @@
 // Package tokens remembers which daemon's tracker an agent runs, and which trackers it has fenced.
 // Without that memory, a stale daemon could start again after the agent's restart and fence the live one.
 //
-// The list is kept in two files, "trackers" and "trackers.copy". Both always have their full size, so
-// that a full disk can overwrite them in place:
+// The list is kept in two files, "trackers" and "trackers.copy". Trackers that have a name have their own, such as
+// "NAME@trackers". Both files always have their full size, so that a full disk can overwrite them in place:
 //
 //	"PLT" | version (1) | trackers ever started (8) | flags (1) | count (2) | Capacity hashes (8 each) | CRC-32C (4)
 //
@@ -36,8 +36,6 @@ const (
 	flagIncomplete = 1
 )
 
-var fileNames = [...]string{"trackers", "trackers.copy"}
-
 var errDamaged = errors.New("its checksum or its layout is wrong")
 
 // Standing is what the list says of a token.
@@ -57,20 +55,25 @@ type content struct {
 	hashes     []uint64 // oldest first
 }
 
-// List is the tokens of one journal's directory. Calls must not overlap.
+// List is the tokens of one tracker's name. Calls must not overlap.
 type List struct {
-	files disk.FS
-	dir   string
+	files     disk.FS
+	dir       string
+	fileNames [2]string
 	content
 }
 
 // Open reads the list in a journal's directory, which the caller has locked, and repairs or creates its files.
 // If both files are damaged it logs that and begins an incomplete list, since usage must still be recorded.
-func Open(files disk.FS, dir string, log *slog.Logger) (*List, error) {
-	l := &List{files: files, dir: dir}
-	var stored [len(fileNames)][]byte
+func Open(files disk.FS, dir, tracker string, log *slog.Logger) (*List, error) {
+	first := "trackers"
+	if tracker != "" {
+		first = tracker + "@" + first
+	}
+	l := &List{files: files, dir: dir, fileNames: [...]string{first, first + ".copy"}}
+	var stored [len(l.fileNames)][]byte
 	intact, damaged := false, false
-	for i, name := range fileNames {
+	for i, name := range l.fileNames {
 		path := filepath.Join(dir, name)
 		data, found, err := read(files, path)
 		switch {
@@ -92,7 +95,7 @@ func Open(files disk.FS, dir string, log *slog.Logger) (*List, error) {
 		l.incomplete = true
 	}
 	data := l.encode()
-	for i, name := range fileNames {
+	for i, name := range l.fileNames {
 		if bytes.Equal(stored[i], data) {
 			continue
 		}
@@ -126,9 +129,9 @@ func (l *List) Start(token string) error {
 		hashes:     append(slices.Clone(l.hashes[dropped:]), hash(token)),
 	}
 	data := next.encode()
-	for i, name := range fileNames {
+	for i, name := range l.fileNames {
 		if err := l.write(name, data); err != nil {
-			return errors.Join(err, l.undo(fileNames[:i+1]))
+			return errors.Join(err, l.undo(l.fileNames[:i+1]))
 		}
 	}
 	l.content = next

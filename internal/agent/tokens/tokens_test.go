@@ -25,7 +25,7 @@ func newDisk(seed uint64) *memdisk.FS {
 	return files
 }
 
-func open(files disk.FS) *List { return testkit.Must(Open(files, dir, quiet)) }
+func open(files disk.FS) *List { return testkit.Must(Open(files, dir, "", quiet)) }
 
 // forgetful is a planted bug: its files are never synced.
 type forgetful struct{ disk.FS }
@@ -56,7 +56,7 @@ func play(seed uint64, wrap func(disk.FS) disk.FS) error {
 		}
 		files.Crash()
 		if err == nil && random.IntN(3) == 0 {
-			files.FlipBit(dir + "/" + fileNames[random.IntN(2)])
+			files.FlipBit(dir + "/" + list.fileNames[random.IntN(2)])
 		}
 		list = open(wrap(files))
 		if err == nil || list.Of(token) == Present { // a start that was cut short may have happened
@@ -133,7 +133,7 @@ func TestAFullListDropsItsOldestTokenAndSaysSo(t *testing.T) {
 func TestWithBothFilesDamagedTheListBeginsAgainIncomplete(t *testing.T) {
 	files := newDisk(1)
 	testkit.Check(t, open(files).Start("live"))
-	for _, name := range fileNames {
+	for _, name := range open(files).fileNames {
 		files.FlipBit(dir + "/" + name)
 	}
 	testkit.Check(t, open(files).Start("live"))
@@ -145,7 +145,7 @@ func TestWithBothFilesDamagedTheListBeginsAgainIncomplete(t *testing.T) {
 func TestALaterVersionIsRefusedByItsNumber(t *testing.T) {
 	files := newDisk(1)
 	testkit.Check(t, disk.Replace(files, dir+"/trackers", crc.Seal([]byte("PLT\x02 and whatever follows"))))
-	if _, err := Open(files, dir, quiet); err == nil || !strings.Contains(err.Error(), "version 2") {
+	if _, err := Open(files, dir, "", quiet); err == nil || !strings.Contains(err.Error(), "version 2") {
 		t.Errorf("the error is %v", err)
 	}
 }

@@ -45,10 +45,10 @@ func (c *Core) resume() {
 			lastQueued[p.sandbox] = p
 		}
 	}
-	c.each(func(s *sandbox) {
+	for _, s := range c.sorted() {
 		s.signed, s.proven, s.waiting = 0, false, nil
 		c.goOn(s, len(fresh), lastQueued[s])
-	})
+	}
 }
 
 // goOn takes a sandbox through the last n breaks, which this tracker has lived through, if the sandbox runs. Its next renew is due at once.

@@ -52,13 +52,18 @@ func (s Step) Stops() bool { return s == Hibernate || s == End }
 // Sizes reports whether the step gives the sandbox's size.
 func (s Step) Sizes() bool { return s.Takes() || s == Resize }
 
-// Change is something that has happened to a sandbox. Its Name, Step, At, Uptime, amounts and ID identify the change, so
-// the change is saved once however often it is given. A daemon can keep it as JSON.
+// undoes reports whether the step leaves nothing of an earlier step of the same time.
+func (s Step) undoes(earlier Step) bool {
+	return earlier.Takes() && s.Stops() || earlier.Stops() && s.Takes() || earlier == Resize && s.Sizes()
+}
+
+// Change is something that has happened to a sandbox. It is saved once however often it is given. A daemon can keep it as JSON.
 type Change struct {
 	Name
 	Step Step      `json:"step"`
 	At   time.Time `json:"at"` // when it happened
-	// ID is optional. It tells a meter, or a resize with Meters, from an equal change of the same time. Other changes ignore it.
+	// ID names the change among all the changes that its sandbox's name ever has. A change with Meters needs one.
+	// A change with no ID is named by its Step and At.
 	ID string `json:"id,omitzero"`
 	// Uptime is optional. Read together with At, it lets a journal date the change although the wall clock was wrong.
 	Uptime event.Uptime `json:"uptime,omitzero"`
@@ -68,7 +73,7 @@ type Change struct {
 	WaitedMS int64 `json:"waited_ms,omitzero"`
 	Size
 	// Sizes and Dimensions each replace the sandbox's earlier set whole. A nil map keeps that set, and an empty
-	// map clears it. A Start keeps nothing. The Dimensions of a meter or a stop apply only to its own Meters.
+	// map clears it. A Start keeps nothing. A change with Meters needs Dimensions. Those of a meter or a stop apply only to its Meters.
 	Sizes      map[string]int64  `json:"sizes,omitzero"`      // more sizes, which are multiplied by time as VCPUMilli is
 	Dimensions map[string]string `json:"dimensions,omitzero"` // strings to bill by
 	Meters     map[string]int64  `json:"meters,omitzero"`     // amounts used since they were last reported
@@ -77,6 +82,19 @@ type Change struct {
 
 // Check refuses a change that could not be recorded. Call it before keeping a change for the history.
 func (c *Change) Check() error {
+	switch err := c.CheckKept(); {
+	case err != nil || len(c.Meters) == 0:
+		return err
+	case c.ID == "":
+		return c.refusal(cell.Invalid, `a change with meters needs an "id", which stays the same if the change is given again`)
+	case c.Dimensions == nil:
+		return c.refusal(cell.Invalid, `a change with meters needs "dimensions": give an empty set for none`)
+	}
+	return nil
+}
+
+// CheckKept is Check for a change of a history. Release 0.5.0 recorded meters with no ID or Dimensions, so those pass.
+func (c *Change) CheckKept() error {
 	switch {
 	case eventTypes[c.Step] == 0:
 		return c.refusal(cell.Invalid, `"step" is %.80q: use start, adopt, wake, resize, meter, hibernate or end`, c.Step)

@@ -26,8 +26,6 @@ const (
 	prompt = time.Second
 	// leastStep is the smallest jump of the wall clock that counts as a step.
 	leastStep = 100 * time.Millisecond
-	// exactAsFloat is the uptime below which a float of any unit rounds back to the same nanosecond.
-	exactAsFloat = 1 << 51 * time.Nanosecond
 )
 
 // Moment is a reading of the wall clock. The Uptime is optional, and was read together with the Time.
@@ -44,12 +42,12 @@ type Now struct {
 
 // Config is the fixed part of a Core.
 type Config struct {
-	Lease    time.Duration
-	MaxBytes int // limits the memory of the sandboxes; zero is no limit
+	Lease time.Duration
+	Name  string // the tracker's, which its events have
 	// Paced makes the Core say, through Due, when to ask about each sandbox. Otherwise the daemon decides when to report.
 	Paced bool
 	// Resumed says that the history comes from the memory of a client that has outlived its agent.
-	// Only a time with nanoseconds, or a long uptime, can then be a float, from the history that the client was first given.
+	// That history may have changes which the client has yet to post, and which are refused only then.
 	Resumed bool
 	// List returns the journal's list. The Core asks at its beginning, and after that only in rare cases.
 	List func() journal.Running
@@ -59,8 +57,6 @@ type Config struct {
 	// LastBoot returns the boot of the journal's last look at the clocks, and must not wait. If it is nil, the Core
 	// learns only of the breaks at which it sees the wall clock jump.
 	LastBoot func() event.Boot
-	// Register has the sandboxes that the list has dropped. If it is nil, only the history can name those.
-	Register Register
 	// KeepInOrder is the journal's method of that name. It may be nil.
 	KeepInOrder func([]journal.Reading)
 }
@@ -91,7 +87,7 @@ type Core struct {
 // NewCore returns a Core that is ready for the history, which must be true as of now.
 func NewCore(cfg Config, now Now) *Core {
 	list := cfg.List()
-	c := &Core{cfg: cfg, began: now, now: now, steadySince: now.Time, steppedAt: now.Steady, boot: list.Boot, table: newTable(cfg.MaxBytes)}
+	c := &Core{cfg: cfg, began: now, now: now, steadySince: now.Time, steppedAt: now.Steady, boot: list.Boot, table: newTable()}
 	c.maxLate = cmp.Or(time.Duration(list.MaxLateMS)*time.Millisecond, journal.DefaultMaxLate)
 	c.outbox = outbox{byID: map[string]*Pending{}, batchLimit: MaxBatch, lastSaved: list.LastSaved}
 	c.spans.Note(now.Time, now.Uptime.Elapsed)
@@ -111,7 +107,6 @@ func (c *Core) Observe(now Now) {
 	}
 	c.now = now
 	c.spans.Note(now.Time, now.Uptime.Elapsed)
-	c.packIdle()
 	was := c.boot
 	if c.cfg.LastBoot != nil {
 		c.boot = c.cfg.LastBoot()
@@ -130,13 +125,12 @@ func (c *Core) Runs(name Name) bool {
 // Status is the size of a tracker.
 type Status struct {
 	Running int // sandboxes
-	Bytes   int // what counts against MaxBytes
 	Queued  int // changes, renews and notes that wait for the journal
 }
 
 // Status returns the tracker's size.
 func (c *Core) Status() Status {
-	return Status{Running: c.running, Bytes: c.bytes(), Queued: c.pending.len() + c.signs.len() + c.reports.len()}
+	return Status{Running: c.running, Queued: c.pending.len() + c.signs.len() + c.reports.len()}
 }
 
 // horizon is the earliest time that the journal takes.

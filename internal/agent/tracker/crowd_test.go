@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/tracker"
@@ -47,19 +45,15 @@ func crowd(t testing.TB, j *slowJournal, o tracker.Options, sandboxes int) *trac
 	driver := testkit.Must(tracker.New(t.Context(), j, o))
 	for first := 0; first < sandboxes; first += tracker.MaxBatch {
 		var part []tracker.Change
+		var names []tracker.Name
 		for i := first; i < min(first+tracker.MaxBatch, sandboxes); i++ {
 			part = append(part, change(i, tracker.Start))
+			names = append(names, part[len(part)-1].Name)
 		}
 		testkit.OK(driver.AddHistory(t.Context(), part))
+		testkit.OK(driver.Vouch(names))
 	}
 	return driver
-}
-
-func liveBytes() int {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc)
 }
 
 func TestAChangeWaitsForOneAppendWhileAHundredThousandAreRenewed(t *testing.T) {
@@ -67,7 +61,8 @@ func TestAChangeWaitsForOneAppendWhileAHundredThousandAreRenewed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		j := &slowJournal{sync: 20 * time.Millisecond}
 		driver := crowd(t, j, tracker.Options{Paced: true}, 100_000)
-		testkit.Check(t, driver.StartAsking(t.Context(), nil))
+		go driver.KeepAsking(nil)
+		testkit.Check(t, driver.Start(t.Context(), true))
 		var waits []time.Duration
 		for i, end := 0, time.Now().Add(15*time.Second); time.Now().Before(end); i++ {
 			began := time.Now()
@@ -79,28 +74,6 @@ func TestAChangeWaitsForOneAppendWhileAHundredThousandAreRenewed(t *testing.T) {
 			t.Errorf("a change waited %v, and %d renews were saved", slices.Max(waits), j.renews.Load())
 		}
 	})
-}
-
-func TestAFullTrackerRefusesOnlyNewSandboxes(t *testing.T) {
-	testkit.Slow(t)
-	before := liveBytes()
-	driver := crowd(t, &slowJournal{}, tracker.Options{MaxBytes: tracker.AgentBytes}, 100_000)
-	defer driver.Fence()
-	testkit.Check(t, driver.Start(t.Context(), true))
-	next := 100_000
-	var refusal error
-	for ; refusal == nil && next < 200_000; next++ {
-		refusal = driver.Record(t.Context(), change(next, tracker.Start))
-	}
-	if cell.CodeOf(refusal) != cell.TooLarge {
-		t.Fatalf("sandbox %d gave %v", next, refusal)
-	}
-	used := liveBytes() - before
-	if t.Logf("%d sandboxes fill it, and take %d KiB", next-1, used>>10); used > tracker.AgentBytes*3/2 {
-		t.Errorf("that is far past its limit of %d KiB", tracker.AgentBytes>>10)
-	}
-	testkit.Check(t, driver.Record(t.Context(), change(0, tracker.Resize), change(1, tracker.End), change(2, tracker.End), change(3, tracker.End)))
-	testkit.Check(t, driver.Record(t.Context(), change(next, tracker.Start)))
 }
 
 func BenchmarkRecord(b *testing.B) {

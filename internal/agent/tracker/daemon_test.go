@@ -1,13 +1,13 @@
 package tracker_test
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/tracker"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 // report is a change that has happened on a host.
@@ -70,7 +70,10 @@ func (d *daemon) start() {
 		}
 	}
 	for part := range slices.Chunk(history, pick(d.fleet, 1, 3, 1000)) {
-		testkit.OK(d.core.Replay(part))
+		d.core.Replay(part)
+	}
+	for _, c := range history { // it has forgotten each sandbox that died unreported
+		d.core.Vouch(c.Name)
 	}
 }
 
@@ -134,10 +137,8 @@ func (d *daemon) work() {
 // finishHistory ends the sandboxes that the history leaves out, as none of them is alive.
 func (d *daemon) finishHistory() {
 	d.started, d.nextReport = true, 0
-	d.core.Start(true)
-	for _, name := range d.core.Unmentioned() {
-		d.core.Abandon(name)
-	}
+	_, err := d.core.Start(true)
+	d.refusal = cmp.Or(d.refusal, err)
 }
 
 // send appends until nothing waits, and reports whether it got that far.
@@ -149,7 +150,7 @@ func (d *daemon) send() bool {
 			d.core = nil
 			return false
 		}
-		testkit.OK(d.core.Settle(batch, saved, err))
+		d.refusal = cmp.Or(d.refusal, d.core.Settle(batch, saved, err))
 		if err != nil && !tracker.IsRefusal(err) {
 			return false
 		}

@@ -30,30 +30,44 @@ func (m Moment) justBefore() Moment {
 // denial is a no from the daemon.
 type denial struct {
 	Moment
-	first bool // it was this tracker's first answer about a run that the history had
+	first   bool // it was this tracker's first answer about a run that the history had
+	assumed bool // it was no answer: the daemon left that run out of the running sandboxes
 }
 
-func (c *Core) noteNo(s *sandbox, at Moment) {
+func (c *Core) noteNo(s *sandbox, at Moment, assumed bool) {
 	if c.noes == nil || len(c.noes) == maxRemembered {
 		c.noes = map[uint64]denial{}
 	}
 	first := s.runs && s.last().has(replayed) && s.lastRenew < c.began.Time && s.found == event.Unset
-	c.noes[maphash.Comparable(hashSeed, s.name())] = denial{at, first}
+	c.noes[maphash.Comparable(hashSeed, s.name())] = denial{at, first, assumed}
 }
 
 // overruleFirstNo takes evidence that a sandbox still ran under a change at some time. The biller passes over a no only within
 // the lease of the last renew, which may have lapsed in the daemon's absence. So a renew goes just before a first no.
-func (c *Core) overruleFirstNo(s *sandbox, ranUnder *known, at event.Time) {
+// An assumed end gives way to evidence from any later time, and overruleFirstNo reports whether one did.
+func (c *Core) overruleFirstNo(s *sandbox, ranUnder *known, at event.Time) (wasAssumed bool) {
 	key := maphash.Comparable(hashSeed, s.name())
 	no := c.noes[key]
 	if !no.first || ranUnder == nil || ranUnder.kind.IsStop() || !ranUnder.has(replayed) {
-		return
+		return false
 	}
-	if ranUnder.at < no.Time-1 && no.Time <= at && at < no.Time.Add(c.cfg.Lease) {
-		c.noes[key] = denial{Moment: no.Moment}
-		renew := c.say(s, renewal, no.justBefore())
-		renew.terms, renew.tag = ranUnder.terms, ranUnder.tag
+	if ranUnder.at >= no.Time-1 || at < no.Time || !no.assumed && at >= no.Time.Add(c.cfg.Lease) {
+		return false
 	}
+	c.noes[key] = denial{Moment: no.Moment}
+	renew := c.say(s, renewal, no.justBefore())
+	renew.terms, renew.tag = ranUnder.terms, ranUnder.tag
+	if no.assumed {
+		c.sayHeard(s, ranUnder.tag)
+	}
+	return no.assumed
+}
+
+// assumeDeath is for a sandbox that the history has running, and that the daemon has not named. The tracker goes on asking about it.
+func (c *Core) assumeDeath(s *sandbox) {
+	s.missing, s.denied = true, true
+	c.assumeEnd(s)
+	c.noteNo(s, c.lastAssumed, true)
 }
 
 // overruleNo is for the first yes after a take. If the daemon said no after that take happened and before it gave the take, the no was
@@ -89,24 +103,6 @@ func (c *Core) relist(s *sandbox, p *Pending) {
 		c.say(s, renewal, c.lastAssumed).terms = s.last().terms
 		s.lastRenew = max(s.lastRenew, c.lastAssumed.Time)
 	}
-}
-
-// endListedRun is assumeEnd for a sandbox that may have had changes while the daemon was asked about it.
-// A stop needs no doubt, and the doubt must not fall into the run of a new take.
-func (c *Core) endListedRun(s *sandbox) {
-	for _, k := range inOrder(s.changes) {
-		switch isNew := k.has(watched) && k.at > c.began.Time; {
-		case k.kind.IsStop() && isNew:
-		case !k.kind.IsTake():
-			continue
-		case isNew:
-			c.say(s, assumedReap, Moment{k.at - 1, c.uptimeAt(k.at - 1)})
-		default: // the take's heard note overrules this
-			c.say(s, assumedReap, c.began.Moment)
-		}
-		return
-	}
-	c.assumeEnd(s)
 }
 
 // replacesListed reports whether a take shows that the listed run before it has ended at an unknown time.

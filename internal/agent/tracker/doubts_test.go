@@ -24,7 +24,7 @@ func newAbsence(t *testing.T) *absence {
 	var b event.Builder
 	b.Add(&claim)
 	table.Note(&b.Columns, running.Source{})
-	return &absence{newScript(t, journal.Running{Sandboxes: table.List()}), []naive.Event{{Event: claim}}}
+	return &absence{newUnstarted(t, journal.Running{Sandboxes: table.List()}), []naive.Event{{Event: claim}}}
 }
 
 // billed saves all that waits, and returns the seconds that are charged.
@@ -61,27 +61,18 @@ func TestBug1185AChangeWhileTheTrackerStartsIsBilledFromItsOwnTime(t *testing.T)
 		"only a death":                {nil, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for early := range len(c.changes) + 1 { // how many changes are given before the daemon's no
-				if early > 0 && c.changes[0].step == Resize { // it would be refused
-					break
-				}
-				a := newAbsence(t)
-				give := func(changes []given) {
-					for _, change := range changes {
-						testkit.Check(t, a.give(change.step, change.second).Err)
-					}
-				}
-				a.until(100.75)
-				give(c.changes[:early])
-				a.Abandon(scripted)
-				give(c.changes[early:])
-				a.billed()
-				if a.until(200); a.Runs(scripted) {
-					a.give(End, 200)
-				}
-				if got := a.billed(); got != c.want {
-					t.Errorf("with %d changes before the no, %v s are billed as %v", early, c.want, got)
-				}
+			a := newAbsence(t)
+			a.until(100.75)
+			testkit.Must(a.Start(true))
+			for _, change := range c.changes {
+				testkit.Check(t, a.give(change.step, change.second).Err)
+			}
+			a.billed()
+			if a.until(200); a.Runs(scripted) {
+				a.give(End, 200)
+			}
+			if got := a.billed(); got != c.want {
+				t.Errorf("%v s are billed as %v", c.want, got)
 			}
 		})
 	}
@@ -91,8 +82,8 @@ func TestAnUptimeThatOnlyTheOrderGivesMakesNoMeterAnother(t *testing.T) {
 	s := newScript(t, journal.Running{ClockWasWrong: true})
 	s.cfg.KeepInOrder = func(readings []journal.Reading) { readings[0].Uptime = event.Uptime{BootID: "earlier", Elapsed: 1} }
 	meter := Change{Name: scripted, Step: Meter, At: atSecond(50).Std(), Meters: map[string]int64{"calls": 1}}
-	testkit.Check(t, s.Replay([]Change{meter, {Name: scripted, Step: End, At: atSecond(60).Std()}}))
-	if hints := s.Next().Events[0].Hints; hints.Uptime.BootID == "" || hints.Reading != 0 {
-		t.Errorf("the meter has the hints %+v", hints)
+	dated := s.datedByOrder([]Change{meter, {Name: scripted, Step: End, At: atSecond(60).Std()}})[0]
+	if dated.Uptime.BootID == "" || dated.reading() != 0 {
+		t.Errorf("the meter is %+v", dated)
 	}
 }

@@ -1,5 +1,7 @@
 package tracker
 
+import "slices"
+
 // answer is what the daemon said of a sandbox at one moment.
 type answer struct {
 	at    Moment
@@ -22,9 +24,8 @@ func (e earlyAnswers) add(name Name, next answer) {
 	}
 }
 
-func (e earlyAnswers) beginsWithYes(name Name) bool {
-	kept := e[name]
-	return len(kept) > 0 && kept[0].alive
+func (e earlyAnswers) hasYes(name Name) bool {
+	return slices.ContainsFunc(e[name], func(a answer) bool { return a.alive })
 }
 
 func (e earlyAnswers) endsWithNo(name Name) bool {

@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -27,9 +26,14 @@ func atSecond(second float64) event.Time {
 
 // newScript starts a tracker at second 100.
 func newScript(t *testing.T, list journal.Running) *script {
+	s := newUnstarted(t, list)
+	testkit.Must(s.Start(true))
+	return s
+}
+
+func newUnstarted(t *testing.T, list journal.Running) *script {
 	s := &script{t: t, list: list}
 	s.Core = NewCore(Config{Lease: DefaultLease, List: func() journal.Running { return s.list }}, Now{Moment: Moment{Time: atSecond(100)}})
-	s.Start(true)
 	return s
 }
 
@@ -138,7 +142,6 @@ func TestAnOldTakeOfAListedSandboxBeginsNoRun(t *testing.T) {
 	listed[0].Began = table.Began(scripted)
 
 	s := newScript(t, journal.Running{Sandboxes: listed})
-	s.Abandon(scripted)
 	s.wantSaved("reap", false)
 	s.give(Start, 90)
 	if s.appendOne(true); s.Runs(scripted) {
@@ -158,20 +161,14 @@ func TestAPromptTakeCrossesAStepOfTheClock(t *testing.T) {
 }
 
 func TestAnAdoptEndsARunThatWasMissingAtItsTime(t *testing.T) {
-	for _, packed := range []bool{false, true} {
-		for adopted, want := range map[float64]string{119: "adopt reap heard", 121: "adopt heard"} {
-			t.Run(fmt.Sprint(packed, adopted), func(t *testing.T) {
-				s := newScript(t, journal.Running{})
-				s.give(Start, 100)
-				s.answer(110, false)
-				s.answer(120, true)
-				s.wantSaved("claim heard missing renew", false)
-				if s.until(125); packed {
-					s.packAll()
-				}
-				s.give(Adopt, adopted)
-				s.wantSaved(want, false)
-			})
-		}
+	for adopted, want := range map[float64]string{119: "adopt reap heard", 121: "adopt heard"} {
+		s := newScript(t, journal.Running{})
+		s.give(Start, 100)
+		s.answer(110, false)
+		s.answer(120, true)
+		s.wantSaved("claim heard missing renew", false)
+		s.until(125)
+		s.give(Adopt, adopted)
+		s.wantSaved(want, false)
 	}
 }

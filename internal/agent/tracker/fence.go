@@ -12,11 +12,17 @@ var (
 	errFenced = cell.Errorf(cell.TrackerFenced, "a later tracker has taken over this journal, so this one has stopped for good")
 )
 
-// seats has the open tracker of each journal in this process. Two trackers on one journal would each renew what the other has ended.
+// seats has the open tracker of each seat in this process. Two trackers in one seat would each renew what the other has ended.
 var seats sync.Map
 
-// seatOf returns the key of a journal in seats. A journal's list names the journal through any wrapper that passes the list on.
-func seatOf(r Recorder) any {
+// seat is a name on a journal.
+type seat struct {
+	journal any
+	name    string
+}
+
+// keyOf identifies a journal. A journal's list names the journal through any wrapper that passes the list on.
+func keyOf(r Recorder) any {
 	if source := r.Running().Source; source != nil {
 		return source
 	}
@@ -26,7 +32,7 @@ func seatOf(r Recorder) any {
 	return new(int)
 }
 
-// takeSeat fences the journal's earlier tracker, if it has one.
+// takeSeat fences the earlier tracker of its seat, if there is one.
 func (t *Tracker) takeSeat() {
 	if earlier, found := seats.Swap(t.seat, t); found {
 		t.log.Warn("the journal's earlier tracker was not closed, and is now fenced")

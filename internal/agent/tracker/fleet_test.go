@@ -21,12 +21,13 @@ const (
 
 // fleet is a few hosts to which things happen at random, and the truth about their sandboxes.
 type fleet struct {
-	random *rand.Rand
-	now    event.Time
-	hosts  []*daemon
-	lives  []*life
-	story  []string
-	bug    bug
+	random  *rand.Rand
+	now     event.Time
+	hosts   []*daemon
+	lives   []*life
+	story   []string
+	bug     bug
+	refusal error // the first by a journal or a start, of which a sound fleet has none
 
 	// What the seed allows. Disorder under a wrong clock cannot be undone, so a history never has both.
 	wrongClocks, disorder, images bool
@@ -114,6 +115,7 @@ func (f *fleet) happen(l *life, d *daemon, step tracker.Step) {
 	}
 	if !step.Takes() {
 		c.Meters = map[string]int64{"egress": 1 + f.random.Int64N(100)}
+		c.ID, c.Dimensions = fmt.Sprint(f.now, step), map[string]string{}
 		l.egress[f.now] += c.Meters["egress"]
 	}
 	switch {

@@ -152,14 +152,7 @@ func (c *Core) isFree(s *statement) bool {
 
 func (c *Core) changeBatch() *Batch {
 	b := &Batch{}
-	var inDoubt []Name // a meter must not get the dimensions of a change that the journal then shows to be old
 	for _, p := range c.pending.items[:min(c.pending.len(), c.batchLimit)] {
-		if p.inherits && slices.Contains(inDoubt, p.name()) {
-			break
-		}
-		if p.looksOld {
-			inDoubt = append(inDoubt, p.name())
-		}
 		// While refusals split the history, its notes go apart. The changes that the journal has then cost no sync each.
 		apart := p.history && c.batchLimit < MaxBatch
 		out := outgoing{Pending: p, index: len(b.Events), withHeard: p.late && p.sandbox != nil && !apart && c.mayHear(p.sandbox, tagOf(p.id))}
@@ -188,11 +181,12 @@ func (c *Core) heardEvent(p *Pending) event.Event {
 func (c *Core) eventOf(p *Pending) event.Event {
 	e, own := p.event, p.own
 	e.Hints = &event.Hints{
-		Uptime: p.uptime, Deduced: p.bareTime || p.deduced, DerivedID: p.history || p.repeat || p.exact || len(e.Values) == 0,
-		Amounts: p.amounts, Reading: p.reading, Slack: p.slack, Neighbour: p.neighbour, FollowsOther: p.exact, WasInTime: p.aged,
+		Uptime: p.uptime, Deduced: p.bareTime || p.deduced, WasInTime: p.aged,
+		DerivedID: p.bareStop || !p.named && (p.history || p.step.Stops()), Rounded: p.history,
+		Former: p.former, MustRepeat: p.mustRepeat && !p.bareStop, MustBeLast: p.mustBeLast && (p.named || !p.tried),
 	}
 	if e.Tracked {
-		e.Change = tagOf(p.id).String()
+		e.Change, e.Tracker = tagOf(p.id).String(), c.cfg.Name
 	}
 	if p.sandbox != nil {
 		own = p.sandbox.sureTerms(p.known())
@@ -200,7 +194,7 @@ func (c *Core) eventOf(p *Pending) event.Event {
 	if p.step.Sizes() {
 		own.fill(&e, c.cfg.Lease)
 	}
-	if p.inherits && e.Dimensions == nil {
+	if e.Dimensions == nil && len(p.event.Values) > 0 {
 		e.Dimensions = p.event.Dimensions
 	}
 	if p.bareStop {
@@ -242,7 +236,7 @@ func (c *Core) isOverruled(renew *statement) bool {
 
 func (c *Core) statementEvent(s *statement) event.Event {
 	name := s.sandbox.name()
-	e := event.Event{Type: event.Note, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: s.at, Tracked: true, Hints: s.hints}
+	e := event.Event{Type: event.Note, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: s.at, Tracked: true, Tracker: c.cfg.Name, Hints: s.hints}
 	switch s.kind {
 	case renewal:
 		e.Type, e.Time = event.Renew, cmp.Or(s.at, c.horizon().Add(appendMargin))

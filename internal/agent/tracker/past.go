@@ -13,30 +13,23 @@ import (
 // past is what a tracker keeps of the journal's list, and its progress through the history.
 type past struct {
 	// listed has the sandboxes that an earlier tracker left running. After Start it has only those that the history left out.
-	listed     map[Name]*listing
-	breaks     []*knownBreak // the reboots and suspensions, oldest first
-	breaksSeen int           // counts those, with any that have been dropped
-	lastEvent  event.Time    // the latest time that the journal had saved
-	booted     event.Time    // when the present boot began, or Unset
-	// journalClock is the journal's time and the uptime when the tracker began, unless that time was unchecked.
-	journalClock  Moment
-	misdatedUntil event.Time // the list's MisdatedUntil
-	// formerDropped is set if the list has dropped sandboxes of a tracker of release 0.3. That tracker had renewed them until about this time.
-	formerDropped event.Time
-	incomplete    bool                // the list has dropped some sandboxes
-	held          []*Pending          // resizes of the history that lie in no known run
-	breaksBefore  map[tag]int32       // for the changes of the history that a break followed: how many had come before
-	strays        map[Name][]*Pending // those that still did at its end
-	early         earlyAnswers
-	started       bool
-	hadHistory    bool // the history had a change
-	droppedPart   int  // the next for NextDropped
-	droppedDone   bool
-	lastAssumed   Moment // of the last call of assumeEnd, or else the tracker's beginning
+	listed       map[Name]*listing
+	breaks       []*knownBreak       // the reboots and suspensions, oldest first
+	breaksSeen   int                 // counts those, with any that have been dropped
+	lastEvent    event.Time          // the latest time that the journal had saved
+	booted       event.Time          // when the present boot began, or Unset
+	incomplete   bool                // the list may lack some sandboxes
+	held         []*Pending          // resizes of the history that lie in no known run
+	breaksBefore map[tag]int32       // for the changes of the history that a break followed: how many had come before
+	strays       map[Name][]*Pending // those that still did at its end
+	early        earlyAnswers
+	started      bool
+	ties         map[tie]Step // the changes of the history that may repeat one which was undone; see ties.go
+	flaw         *Pending     // the first change of the history that was refused, for any reason but its age
+	lastAssumed  Moment       // of the last call of assumeEnd, or else the tracker's beginning
 	// lastSaves is kept only if the clock had been wrong when the tracker began. It says where the journal has
 	// the last known change of each sandbox, by the hash of the name, unless this tracker saved that change.
 	lastSaves map[uint64]savePlace
-	vouched   bool // some sandbox runs on only by the list
 }
 
 // listing is what the journal's list says of one sandbox.
@@ -47,8 +40,7 @@ type listing struct {
 	began    running.ChangeSum // of its last take or stop
 	lease    time.Duration     // of that event
 	breaks   int               // how many of the last breaks came after that time
-	former   bool              // that event has no boot, as when a tracker of release 0.3 saved it
-	foreign  bool              // no tracker is known to have begun it, so it is left alone unless the history has it
+	foreign  bool              // no tracker began it, so it is left alone unless the daemon names it or the history has it
 	wentOn   bool              // the history has a change from before its breaks
 	replaced bool              // the history begins with a new start, so the listed run ended at an unknown time
 	stopped  bool              // this tracker has saved a stop of the sandbox
@@ -57,37 +49,34 @@ type listing struct {
 
 func newListing(s *journal.Sandbox) *listing {
 	own := terms{Size: Size{s.VCPUMilli, s.MemoryMiB}, sizes: s.Sizes.List(), dimensions: s.Dimensions.List()}
-	return &listing{terms: own, began: s.Began, time: s.Time, changed: cmp.Or(s.LastChange, s.Time), lease: time.Duration(s.LeaseMS) * time.Millisecond, breaks: s.Breaks, former: s.Former || !s.Tracked, foreign: !s.Tracked}
+	return &listing{terms: own, began: s.Began, time: s.Time, changed: cmp.Or(s.LastChange, s.Time), lease: time.Duration(s.LeaseMS) * time.Millisecond, breaks: s.Breaks, foreign: !s.Tracked}
 }
 
 func (c *Core) readList(list journal.Running) {
 	c.listed, c.lastEvent = map[Name]*listing{}, list.LastEvent
 	c.breaksBefore = map[tag]int32{}
 	c.booted, c.lastAssumed = list.Up, c.began.Moment
-	c.early = earlyAnswers{}
+	c.early, c.ties = earlyAnswers{}, map[tie]Step{}
 	c.strays = map[Name][]*Pending{}
 	c.incomplete, c.clockWasWrong = list.Incomplete, list.ClockWasWrong
 	if list.ClockWasWrong {
 		c.lastSaves = map[uint64]savePlace{}
 	}
-	if !list.Unchecked {
-		c.journalClock, c.misdatedUntil = Moment{list.Time, event.Uptime{BootID: c.began.Uptime.BootID, Elapsed: list.Uptime}}, list.MisdatedUntil
-	}
 	c.addBreaks(list.Breaks)
 	for _, s := range list.Sandboxes {
+		if s.Tracked && s.Tracker != c.cfg.Name {
+			continue
+		}
 		// A step of the clock takes no time, so an event at its very moment may be on either side of it.
 		if i := len(list.Breaks) - 1 - s.Breaks; i >= 0 && list.Breaks[i].Down.Sub(s.Time).Abs() <= time.Millisecond {
 			s.Breaks++
 		}
 		c.listed[s.Name] = newListing(&s)
-		if list.Incomplete && s.Former && (c.formerDropped == event.Unset || s.Time < c.formerDropped) {
-			c.formerDropped = s.Time
-		}
 	}
 }
 
-// Unmentioned returns the listed sandboxes of which the history has said nothing so far.
-func (c *Core) Unmentioned() (names []Name) {
+// unmentioned returns the listed sandboxes of which the history has said nothing so far.
+func (c *Core) unmentioned() (names []Name) {
 	for name, l := range c.listed {
 		if s := c.get(name); !l.foreign && (s == nil || len(s.changes) == 0) {
 			names = append(names, name)
@@ -97,13 +86,18 @@ func (c *Core) Unmentioned() (names []Name) {
 	return names
 }
 
-// Vouch lets a listed sandbox that has no known change run on, with the terms of its last saved take or resize.
-// It reports whether the sandbox was such a one.
+// Vouch takes the name of a sandbox that runs at the start, and must follow that sandbox's history. One that only the journal
+// lists runs on with its last saved terms. Vouch reports whether the history or the journal knows the sandbox.
 func (c *Core) Vouch(name Name) bool {
-	l := c.listed[name]
-	taken := l != nil && !l.foreign && c.takeListed(name) || c.takeDropped(name)
-	c.vouched = c.vouched || taken
-	return taken
+	if c.takeListed(name) && !c.started {
+		c.afterChange(c.get(name), false)
+	}
+	s := c.get(name)
+	if s == nil || !slices.ContainsFunc(s.changes, func(k known) bool { return k.kind != event.Renew }) {
+		return false
+	}
+	s.named = true
+	return true
 }
 
 // takeListed begins a sandbox's known changes with its listed run, if it has no known change.
@@ -154,16 +148,13 @@ func (c *Core) mention(change *Change) {
 	if change.Step == Meter {
 		return
 	}
-	c.hadHistory = true
 	// Saving the history moves the journal's list on, so the signs go first.
 	l := c.listed[change.Name]
 	if l != nil && l.breaks > 0 && !l.wentOn && c.countBreaks(Moment{event.TimeOf(change.At), change.Uptime}) >= l.breaks {
 		c.signListed(c.getOrAdd(change.Name), l)
 	}
 	if !change.Step.Takes() {
-		if !c.takeListed(change.Name) {
-			c.takeDropped(change.Name)
-		}
+		c.takeListed(change.Name)
 		return
 	}
 	s := c.get(change.Name)
@@ -184,56 +175,60 @@ func precedeTake(first []known, l *listing, take event.Time) bool {
 	return len(first) > 0 && first[0].at < take && (l == nil || first[0].at >= l.changed)
 }
 
-// Start ends the history. The journal should have answered for the history's changes by now.
-// Start signs the breaks that the listed sandboxes came through. If renew is set, it renews every running sandbox
-// as of the tracker's beginning, when the history was true. Otherwise a Paced Core does that only after a first answer of yes,
-// and makes each sandbox due at once. Start leaves the Unmentioned sandboxes to Vouch and Abandon.
-func (c *Core) Start(renew bool) {
+// Flaw returns the first change of the history that has been refused since the last call, or nil.
+func (c *Core) Flaw() (p *Pending) {
+	p, c.flaw = c.flaw, nil
+	return p
+}
+
+// Start ends the history, for whose changes the journal should have answered by now. It signs the breaks that the
+// listed sandboxes came through. If renew is set, it renews the sandboxes that Vouch has named, as of the tracker's
+// beginning. It assumes the end of all the others, and returns their names. After an error it has done none of that.
+func (c *Core) Start(renew bool) (ended []Name, err error) {
 	if c.started {
-		return
+		return nil, nil
+	}
+	if p := c.Flaw(); p != nil {
+		return nil, p.Err
+	}
+	for tie, step := range c.ties {
+		return nil, errConflict(tie.Sandbox, step, false)
 	}
 	c.releaseHeld(true)
 	c.started = true
-	for name, l := range c.listed {
-		if !l.foreign && !c.has(name) {
-			c.getOrAdd(name)
+	for _, s := range c.sorted() {
+		if c.startSandbox(s, renew) {
+			ended = append(ended, s.name())
 		}
 	}
-	c.each(func(s *sandbox) {
-		c.joinFormer(s)
-		c.renewHistory(s)
-		if l := c.listed[s.name()]; l != nil && len(s.changes) > 0 {
-			c.takeUp(s, l)
-		}
-		if s.runs && !s.missing && (renew || c.cfg.Paced && c.early.beginsWithYes(s.name())) {
-			c.sayRenew(s, c.began.Moment)
-		}
-		c.reportEarly(s)
-		c.afterChange(s, !renew || c.now.Steady-c.began.Steady > prompt)
-		c.tidy(s)
-	})
+	for _, name := range c.unmentioned() {
+		c.abandon(name)
+		ended = append(ended, name)
+	}
 	c.breaksBefore, c.early = nil, nil
+	return ended, nil
 }
 
-// renewUnanswered takes the history's word for each running sandbox that the daemon has yet to answer for.
-// That answer may never come, or may come only after a death, and the daemon's whole absence would then be free.
-func (c *Core) renewUnanswered() {
-	c.each(func(s *sandbox) {
-		if s.runs && !s.missing && !s.proven && s.last().has(replayed) {
-			c.sayRenew(s, c.began.Moment)
-		}
-	})
-}
-
-// joinFormer signs the last event that a tracker of release 0.3 saved. The sign has a boot, so the time from there to this tracker's events is covered.
-func (c *Core) joinFormer(s *sandbox) {
+// startSandbox reports whether it has assumed the sandbox's end.
+func (c *Core) startSandbox(s *sandbox, renew bool) (ended bool) {
 	l := c.listed[s.name()]
-	switch {
-	case l != nil && l.former:
+	if l != nil && l.foreign { // its last event has no boot, so only a sign joins it to this tracker's events
 		c.signs.push(&statement{sandbox: s, kind: signNote, at: l.time})
-	case l == nil && s.runs && c.formerDropped != event.Unset:
-		c.signs.push(&statement{sandbox: s, kind: signNote, at: c.formerDropped})
 	}
+	c.renewHistory(s)
+	if l != nil && len(s.changes) > 0 {
+		c.takeUp(s, l)
+	}
+	switch ended = s.runs && !s.named && !c.early.hasYes(s.name()); {
+	case ended:
+		c.assumeDeath(s)
+	case s.runs && renew:
+		c.sayRenew(s, c.began.Moment)
+	}
+	c.reportEarly(s)
+	c.afterChange(s, !renew || ended || c.now.Steady-c.began.Steady > prompt)
+	c.tidy(s)
+	return ended
 }
 
 // takeUp goes on from the listed event of a sandbox that has known changes. The listing has then served its purpose.
@@ -273,19 +268,15 @@ func (c *Core) signLastLease(s *sandbox, l *listing) {
 	}
 }
 
-// Abandon assumes the end of a sandbox that was Unmentioned at Start. It reports whether it had yet to do so.
-func (c *Core) Abandon(name Name) bool {
+// abandon assumes the end of a listed sandbox of which the daemon has said nothing.
+func (c *Core) abandon(name Name) {
 	l := c.listed[name]
-	if l == nil {
-		return c.abandonDropped(name)
-	}
 	if l.stopped {
-		return false
+		return
 	}
 	l.stopped, l.assumed = true, true
 	s := c.getOrAdd(name)
 	c.signLastLease(s, l)
-	c.endListedRun(s)
+	c.assumeEnd(s)
 	c.tidy(s)
-	return true
 }

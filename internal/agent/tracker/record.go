@@ -37,8 +37,7 @@ type Pending struct {
 	unsigned      []*knownBreak // the breaks that get a sign once the journal has answered, if the change still counts
 	signsEnd      uint64        // the place of the last of those signs in their queue
 	replacesRun   bool          // it is a take of a sandbox whose last run may have ended at an unknown time
-	inherits      bool          // its meters get the sandbox's dimensions
-	looksOld      bool          // it is dated before the change that was given before it, so it may well be an old one
+	mustBeLast    bool          // see event.Hints
 	aged          bool          // it has meters and grew too old in a queue, so it is sent again with word of that
 	bareStop      bool          // the journal refused this stop for its age, so it is sent again without its meters
 }
@@ -55,18 +54,31 @@ func (p *Pending) mayPrecedeBreaks() bool {
 	return p.sandbox != nil && p.step.Sizes() && (p.history || !p.prompt || p.stepped)
 }
 
-// Record queues a change that has passed Check.
-func (c *Core) Record(change *Change) *Pending {
-	if change.Step == Resize || change.Step.Stops() { // Alive may not have been asked yet
-		c.takeDropped(change.Name)
+// RecordAll queues some changes that were given together. A change that fails Check is refused.
+func (c *Core) RecordAll(changes []Change) []*Pending {
+	all := make([]*Pending, len(changes))
+	for i, undone := range undoneLater(changes) {
+		change := &changes[i]
+		if err := change.Check(); err != nil {
+			all[i] = &Pending{Done: true, Err: err}
+		} else if !undone && c.isUndone(change) {
+			all[i] = &Pending{Done: true, Err: errConflict(change.Sandbox, change.Step, false)}
+		} else {
+			all[i] = c.record(change, undone)
+		}
 	}
-	if l := c.listed[change.Name]; change.Step == Resize && c.cfg.Paced && l != nil && !l.stopped && event.TimeOf(change.At) > l.time {
-		c.Vouch(change.Name)
-	}
+	return all
+}
+
+// Record is RecordAll for one change.
+func (c *Core) Record(change *Change) *Pending { return c.RecordAll([]Change{*change})[0] }
+
+func (c *Core) record(change *Change, undoneLater bool) *Pending {
 	p := c.admit(change, false)
 	if p.Done || c.byID[p.id] != nil {
 		return p
 	}
+	p.mustBeLast = !undoneLater && (p.step.Takes() || p.step.Stops()) && (!p.named || !p.repeat && len(p.former) > 0)
 	if s := p.sandbox; s != nil {
 		if !c.inRun(p) {
 			return c.recordOutsideRun(change, p)
@@ -96,7 +108,8 @@ func (c *Core) recordOutsideRun(change *Change, p *Pending) *Pending {
 	c.retract(p)
 	if l == nil || !l.assumed || len(s.changes) > 0 || c.clockWasWrong || at <= max(l.changed, c.horizon()) || at > l.time {
 		c.recent.forget(p.id)
-		return &Pending{Done: true, Err: change.refusal(cell.Invalid, "it is not running, so it cannot have a resize")}
+		return &Pending{Done: true, Err: change.refusal(cell.Invalid, "it is not running, so it cannot have a resize. "+
+			"If it ran then, start a tracker whose history has that run's take, this resize and any stop")}
 	}
 	l.terms, l.changed = p.own, at
 	p.sandbox = nil
@@ -121,25 +134,21 @@ func (c *Core) IsOutdated(p *Pending) bool {
 	return len(from) == 0 || len(takesAndStops(from[1:])) > 0
 }
 
-// Replay queues a part of the history, whose changes have passed Check. The error is for a history that is past MaxBytes.
-func (c *Core) Replay(part []Change) error {
-	given := part
-	part = c.datedByOrder(given)
-	var admitted []*Pending
-	var tooLarge error
-	for _, i := range c.replayOrder(part) {
+// Replay queues a part of the history, whose changes have passed CheckKept.
+func (c *Core) Replay(given []Change) []*Pending {
+	part := c.datedByOrder(given)
+	all := make([]*Pending, len(part))
+	for i := range part {
 		c.mention(&part[i])
+		c.noteTie(&part[i])
 		p := c.admit(&part[i], true)
-		if cell.CodeOf(p.Err) == cell.TooLarge {
-			tooLarge = p.Err
-		} else if !p.Done && !p.repeat && c.byID[p.id] == nil {
+		if all[i] = p; !p.Done && !p.repeat && c.byID[p.id] == nil {
 			p.deduced = part[i].Uptime != given[i].Uptime
-			admitted = append(admitted, p)
+			c.held = append(c.held, p)
 		}
 	}
-	c.held = append(c.held, admitted...)
 	c.releaseHeld(c.started)
-	return tooLarge
+	return all
 }
 
 // releaseHeld queues the changes of the history that are known to lie in a run. A resize outside any run stays
@@ -195,26 +204,22 @@ func (c *Core) inRun(p *Pending) bool {
 // admit identifies a change, and adds a new take, resize or stop to its sandbox at once, so that renews need not wait
 // for the journal. It returns a Pending that is Done for a refusal, and the queued one for a change that is still queued.
 func (c *Core) admit(change *Change, history bool) *Pending {
-	id, err := c.recent.identify(change)
+	id, err := c.recent.identify(change, history)
 	if err != nil {
 		return &Pending{Done: true, Err: err}
 	}
 	if queued := c.byID[id.id]; queued != nil {
 		return queued
 	}
-	exact := c.cfg.Resumed && time.Duration(change.At.Nanosecond())%time.Microsecond == 0 && change.readUptime() < exactAsFloat
-	if kept := history && !c.started && !exact; (kept || id.repeat) && len(change.Meters) > 0 {
-		c.recent.allowForFloats(change, &id)
-	}
 	p := &Pending{identity: id, event: change.event(), step: change.Step, own: change.terms(), uptime: change.Uptime, queued: c.now.Steady, history: history, late: history}
-	if p.uptime.BootID == "" { // it only tells one reading from another
+	if p.uptime.BootID == "" { // it dates nothing
 		p.uptime = event.Uptime{}
 	}
 	at, s := p.event.Time, c.get(change.Name)
 	c.compareClocks(p.moment())
 	waited := time.Duration(max(change.WaitedMS, 0)) * time.Millisecond
 	p.queued -= waited
-	p.event.ID, p.prompt, p.inTime = id.eventID, c.isPrompt(p.moment()), at.Add(waited) >= c.horizon()
+	p.event.ID, p.prompt, p.inTime = id.id, c.isPrompt(p.moment()), at.Add(waited) >= c.horizon()
 	p.stepped = c.now.Steady-c.now.Time.Sub(at) < c.steppedAt
 	if p.prompt && !history && p.uptime.BootID == "" { // the journal may be away until that clock has been set
 		p.uptime = c.uptimeAt(at)
@@ -224,23 +229,14 @@ func (c *Core) admit(change *Change, history bool) *Pending {
 	}
 	p.bareTime = change.Uptime.BootID == "" || change.UptimeDeduced
 	p.repeat = p.repeat || s != nil && change.Step != Meter && s.find(tagOf(id.id)) >= 0
-	if p.inherits = len(change.Meters) > 0 && change.Step != Start && change.Dimensions == nil; p.inherits {
-		var earlier []known
-		if s != nil {
-			earlier = s.changes
-		}
-		p.event.Dimensions = c.dimensionsOf(change.Name, earlier, p.moment())
+	if len(change.Meters) > 0 && change.Dimensions == nil {
+		c.inherit(p, s)
 	}
 	if p.repeat || change.Step == Meter {
 		return p
 	}
-	if s == nil && change.Step.Takes() && !c.makeRoom() && (!history || !c.fitsHistory()) {
-		c.recent.forget(id.id)
-		return &Pending{Done: true, Err: change.refusal(cell.TooLarge, "the tracker has %d running sandboxes, which fill its %d MiB", c.running, c.limit>>20)}
-	}
 	s = c.getOrAdd(change.Name)
 	c.revive(s, p)
-	p.looksOld = !history && (len(s.changes) == 0 && at < c.began.Time || len(s.changes) > 0 && at < s.lastGiven().at)
 	p.replacesRun = !history && s.runs && change.Step.Takes() && s.wasMissing(at) && (p.prompt || c.clockWasWrong || at > s.last().at)
 	c.addKnown(s, p)
 	// A renew of the take's very time has already ended the old run there.
@@ -303,7 +299,6 @@ func (c *Core) retract(p *Pending) {
 	c.remove(s, s.find(tagOf(p.id)))
 	c.follow(s)
 	if queued {
-		c.inheritAgain(s)
 		c.crossAfterWait(s, p)
 		c.given++
 		s.changed, s.proven, s.waiting = c.given, false, nil

@@ -89,6 +89,12 @@ func (c *Core) answerFor(q Question, alive bool, names ...Name) {
 	}
 }
 
+// presumedAlive stands in for the answer of a daemon that cannot be asked.
+func (c *Core) presumedAlive(name Name) bool {
+	s := c.get(name)
+	return s != nil && !s.missing && (c.started || s.named)
+}
+
 // askAgain gives a missing sandbox an early turn, since the time until it is found again may be free.
 func (c *Core) askAgain(s *sandbox) {
 	if !s.doubted {
@@ -117,7 +123,7 @@ func (c *Core) Report(at Moment, name Name, alive bool) {
 		s.missing, s.denied, s.proven, s.waiting = true, true, false, nil
 		c.sayAnswer(s, missingNote, at)
 		c.doubtResumes(s, at)
-		c.noteNo(s, at)
+		c.noteNo(s, at, false)
 	}
 }
 

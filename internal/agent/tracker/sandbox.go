@@ -50,6 +50,7 @@ type sandbox struct {
 	changed     uint32 // Core.given at the latest change
 	signed      uint8  // how many of the last breaks it has a sign for
 	runs        bool   // by its changes
+	named       bool   // the daemon named it as running at the start
 	proven      bool   // it has had a renew since the last take, no or break
 	missing     bool   // the daemon's last answer was no, and it has given no take since
 	denied      bool   // likewise, but a take counts only once the journal has shown it to be new

@@ -173,7 +173,9 @@ func (f *fleet) checkListed(l *life, db *memdb.DB, spans []naive.Span) error {
 // try generates a history and bills it. The rules must give what ran at every instant, and the real biller must give the same in every window.
 func try(seed uint64, planted bug, counts map[limit]time.Duration) (adjustments int, err error) {
 	f := newFleet(seed, planted)
-	f.play()
+	if f.play(); f.refusal != nil {
+		return 0, fmt.Errorf("%w\n%s", f.refusal, strings.Join(f.story, ""))
+	}
 	h := f.landed()
 	db, err := f.bill(h)
 	if err != nil {

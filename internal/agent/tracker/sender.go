@@ -38,7 +38,6 @@ type (
 func (cfg Config) Connect(r Recorder) Config {
 	cfg.List = r.Running
 	source := r.Running().Source
-	cfg.Register, _ = source.(Register)
 	if finder, can := methodsOf[breakFinder](r, source); can {
 		cfg.BreaksSince = func(at Moment) int { return len(finder.BreaksSince(at.Time, at.Uptime)) }
 	}

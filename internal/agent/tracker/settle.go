@@ -10,7 +10,7 @@ import (
 // IsRefusal reports whether an error of an append says that the journal will never take one of the events.
 func IsRefusal(err error) bool {
 	code := cell.CodeOf(err)
-	return code == cell.Invalid || code == cell.TooLarge || code == cell.IDConflict
+	return code == cell.Invalid || code == cell.TooLarge || code == cell.IDConflict || code == cell.Taken
 }
 
 // Settle takes the journal's answer to a batch. After an error that is no refusal, all of the batch stays queued,
@@ -97,6 +97,9 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 	if p.sandbox != nil && p.event.Time < c.horizon() {
 		c.hearPrevious(p)
 	}
+	if p.sandbox != nil && result.Former > 0 && c.mayHear(p.sandbox, tagOf(p.id)) { // the saved event has the tag of that id
+		c.say(p.sandbox, heardNote, Moment{}).tag = tagOf(p.former[result.Former-1].ID)
+	}
 	heard := out.withHeard && (p.history || !duplicate)
 	c.finish(p, p.late && !heard || c.mayPrecedeAssumedEnd(p)) // that end may still be queued
 }
@@ -117,21 +120,25 @@ func (c *Core) refused(p *Pending, refusal error) error {
 		return nil
 	}
 	if cell.CodeOf(refusal) == cell.IDConflict {
-		refusal = errOtherAmounts(p.event.Sandbox, p.step)
+		refusal = p.conflict()
 	}
 	switch {
-	case p.history:
+	case p.history && tooOld:
 		if p.sandbox != nil && c.isForgotten(p, journal.Saved{}) {
 			c.retract(p)
 			p.sandbox = nil
 		}
-	case p.repeat || agedInQueue:
+	case tooOld && p.repeat || agedInQueue:
 		if hasMeters { // all else of the change takes effect
 			p.Err = refusal
 		}
 	default:
-		p.Err = refusal
-		c.recent.forget(p.id)
+		if p.Err = refusal; p.history && c.flaw == nil {
+			c.flaw = p
+		}
+		if !p.repeat {
+			c.recent.forget(p.id)
+		}
 		if p.sandbox != nil {
 			c.retract(p)
 			p.sandbox = nil
@@ -148,6 +155,15 @@ func (c *Core) refused(p *Pending, refusal error) error {
 		return nil
 	}
 	return refusal
+}
+
+// conflict explains the journal's IDConflict.
+func (p *Pending) conflict() error {
+	if p.mustRepeat && p.event.Dimensions == nil && len(p.event.Values) > 0 {
+		return cell.Errorf(cell.Invalid, `sandbox %.200q: the history's %s of %v has meters that were never saved, and no dimensions: `+
+			`give it "dimensions", and an "id" of its own`, p.event.Sandbox, p.step, p.event.Time)
+	}
+	return errConflict(p.event.Sandbox, p.step, p.named)
 }
 
 // restateOld states what the journal can still take of a change that is too old, if the journal may lack that change.
@@ -193,7 +209,11 @@ func (c *Core) finish(p *Pending, needsHeard bool) {
 		c.liftDenial(p)
 	}
 	if s.missing && !p.step.Takes() {
-		c.overruleFirstNo(s, s.before(tagOf(p.id)), p.event.Time)
+		wasAssumed := c.overruleFirstNo(s, s.before(tagOf(p.id)), p.event.Time)
+		if wasAssumed && s.runs {
+			s.missing, s.denied = false, false
+			c.afterChange(s, true)
+		}
 	}
 	if p.revived != nil {
 		c.takeUpRevived(s, p.revived)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/tracker"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -13,14 +12,15 @@ import (
 // firstSharedTimesSeed lies past every seed that another test names, so that those keep their histories.
 const firstSharedTimesSeed = 1 << 32
 
-// meterAgain adds more usage at a meter's time. Each addition has either an ID or an amount of its own. Every sandbox and time reuses the same IDs.
+// meterAgain adds more usage at a meter's time. Half of the additions differ from it only in their IDs.
 func (f *fleet) meterAgain(l *life, d *daemon, first tracker.Change) {
 	for i := range f.random.Int64N(5) {
 		c, amount := first, first.Meters["egress"]
 		if f.one(2) {
 			amount += 1 + i
-		} else if !f.bug.losesMeterIDs {
-			c.ID = fmt.Sprint(i)
+		}
+		if !f.bug.losesMeterIDs {
+			c.ID += fmt.Sprint(" ", i)
 		}
 		c.Meters = map[string]int64{"egress": amount}
 		l.egress[f.now] += amount
@@ -45,15 +45,7 @@ func TestP9MetersOfOneTimeAreEachBilledOnce(t *testing.T) {
 	}
 }
 
-func TestEveryPlantedBugOfMetersIsCaught(t *testing.T) {
+func TestMetersThatShareAnIDAreCaught(t *testing.T) {
 	testkit.Slow(t)
-	byOrder := func(e *event.Event) bool {
-		if e.Hints != nil && !e.Hints.FollowsOther {
-			e.Hints.Amounts, e.Hints.DerivedID = "", true
-		}
-		return true
-	}
-	for name, planted := range map[string]bug{"no IDs": {losesMeterIDs: true}, "only the order decides": {keeps: byOrder}} {
-		t.Run(name, func(t *testing.T) { wantCaught(t, planted, firstSharedTimesSeed) })
-	}
+	wantCaught(t, bug{losesMeterIDs: true}, firstSharedTimesSeed)
 }

@@ -10,67 +10,27 @@ import (
 )
 
 const (
-	// AgentBytes is the agent's limit on a tracker's sandboxes. It holds about 125,000 whose tenant and name take 50 bytes together.
-	AgentBytes = 21 << 19
-
-	// What a sandbox takes without its names and changes, and what each change takes, once packed; see cold.go.
-	sandboxBytes = recordHeadBytes
-	knownBytes   = packedKnownBytes
-
 	// A change that comes late is put in order among this many of its sandbox's changes.
 	keptChanges = 32
 	// This many stopped sandboxes are kept, for a take or meter that comes after its stop.
 	keptStopped = 1 << 13
-	// A full table is searched for room only if that would free this many changes.
-	worthShedding = 1000
 )
 
-// Cost is how many bytes of Options.MaxBytes the sandbox of a take needs, apart from the terms that sandboxes share.
-func Cost(c *Change) int { return sandboxBytes + knownBytes + len(c.Tenant) + len(c.Sandbox) }
-
-// table holds the sandboxes that run or have lately stopped, and counts their memory.
+// table holds the sandboxes that run or have lately stopped.
 type table struct {
 	// sandboxes is by the hash of the name, which halves the map. The chance that a name meets another in a full table is one in 10^14.
 	sandboxes map[uint64]*sandbox
-	cold      cold            // those that are not in sandboxes
 	stopped   queue[*sandbox] // oldest first; some may be running again
 	terms     termsTable
-	limit     int // of bytes; zero is none
-	nameBytes int
-	changes   int
 	running   int
 }
 
-func newTable(limit int) table {
-	return table{sandboxes: map[uint64]*sandbox{}, terms: termsTable{byKey: map[termsKey]*sharedTerms{}, byNumber: map[uint32]*sharedTerms{}}, limit: limit}
-}
-
-func (t *table) count() int { return len(t.sandboxes) + t.cold.count }
-
-func (t *table) bytes() int {
-	return t.count()*sandboxBytes + t.nameBytes + t.changes*knownBytes + t.terms.bytes
-}
-
-func (t *table) full() bool { return t.limit > 0 && t.bytes() >= t.limit }
-
-// fitsHistory reports whether the table can take another sandbox of a history. The terms do not count, since resizes
-// are never refused and can have taken them past the limit. So every history whose changes were confirmed fits.
-func (t *table) fitsHistory() bool {
-	return t.limit == 0 || t.count()*(sandboxBytes+knownBytes)+t.nameBytes < t.limit
-}
+func newTable() table { return table{sandboxes: map[uint64]*sandbox{}, terms: termsTable{}} }
 
 // get returns nil for a name that the table lacks.
-func (t *table) get(name Name) *sandbox {
-	if s := t.sandboxes[maphash.Comparable(hashSeed, name)]; s != nil {
-		return s
-	}
-	if bucket, offset := t.cold.find(name); offset >= 0 {
-		return t.unpack(bucket, offset)
-	}
-	return nil
-}
+func (t *table) get(name Name) *sandbox { return t.sandboxes[maphash.Comparable(hashSeed, name)] }
 
-// sorted returns the unpacked sandboxes in order of name, so that a seeded run saves the same events each time.
+// sorted returns the sandboxes in order of name, so that a seeded run saves the same events each time.
 func (t *table) sorted() []*sandbox {
 	all := slices.AppendSeq(make([]*sandbox, 0, len(t.sandboxes)), maps.Values(t.sandboxes))
 	slices.SortFunc(all, func(a, b *sandbox) int { return strings.Compare(a.names, b.names) })
@@ -83,7 +43,6 @@ func (t *table) getOrAdd(name Name) *sandbox {
 	}
 	s := &sandbox{names: name.Tenant + name.Sandbox, tenantBytes: uint32(len(name.Tenant))}
 	t.sandboxes[maphash.Comparable(hashSeed, name)] = s
-	t.nameBytes += len(s.names)
 	return s
 }
 
@@ -101,7 +60,6 @@ func (t *table) add(s *sandbox, k known, own terms) {
 	}
 	k.terms = t.terms.acquire(own)
 	s.changes = append(slices.Clip(s.changes), k)
-	t.changes++
 	t.follow(s)
 }
 
@@ -109,7 +67,6 @@ func (t *table) add(s *sandbox, k known, own terms) {
 func (t *table) remove(s *sandbox, i int) {
 	t.terms.release(s.changes[i].terms)
 	s.changes = slices.Concat(s.changes[:i], s.changes[i+1:])
-	t.changes--
 }
 
 // follow works out whether a sandbox runs, and the terms that each of its changes keeps from the change before.
@@ -145,27 +102,22 @@ func (k *known) following(before terms) terms {
 
 // tidy forgets a sandbox's oldest changes, and the sandboxes that stopped longest ago.
 func (t *table) tidy(s *sandbox) {
-	if t.full() {
-		t.trim(s, 1)
-	} else {
-		t.trim(s, keptChanges)
-	}
+	t.trim(s)
 	if !s.runs && !s.retired {
 		s.retired = true
 		t.stopped.push(s)
 	}
-	t.forgetStopped(keptStopped)
+	t.forgetStopped()
 }
 
 // trim keeps a sandbox's last changes. It keeps all while the journal has yet to answer for any of them.
-func (t *table) trim(s *sandbox, keep int) {
-	if len(s.changes) <= keep || s.hasUnsaved() {
+func (t *table) trim(s *sandbox) {
+	if len(s.changes) <= keptChanges || s.hasUnsaved() {
 		return
 	}
 	life, ran := inOrder(s.changes), false
-	for len(life) > keep || len(life) > 1 && life[0].kind.IsStop() {
+	for len(life) > keptChanges || len(life) > 1 && life[0].kind.IsStop() {
 		t.terms.release(life[0].terms)
-		t.changes--
 		life, ran = life[1:], life[0].runsAfter(ran)
 	}
 	kept := make([]known, len(life))
@@ -179,8 +131,8 @@ func (t *table) trim(s *sandbox, keep int) {
 	s.changes, s.trimmed = kept, true
 }
 
-func (t *table) forgetStopped(keep int) {
-	for t.stopped.len() > keep {
+func (t *table) forgetStopped() {
+	for t.stopped.len() > keptStopped {
 		s := t.stopped.pop()
 		if s.retired = false; s.runs || s.hasUnsaved() {
 			continue
@@ -190,24 +142,6 @@ func (t *table) forgetStopped(keep int) {
 		}
 		if key := maphash.Comparable(hashSeed, s.name()); t.sandboxes[key] == s {
 			delete(t.sandboxes, key)
-			t.nameBytes -= len(s.names)
 		}
 	}
-}
-
-// makeRoom reports whether the table can take another sandbox. A full table first gives up all that it can do without.
-func (t *table) makeRoom() bool {
-	if t.full() {
-		t.forgetStopped(0)
-	}
-	if t.full() && t.changes-t.count() >= min(worthShedding, t.count()) {
-		for _, s := range t.sandboxes {
-			t.trim(s, 1)
-		}
-		t.eachCold(func(s *sandbox) bool {
-			t.trim(s, 1)
-			return true
-		})
-	}
-	return !t.full()
 }

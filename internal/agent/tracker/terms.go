@@ -48,28 +48,17 @@ type termsKey struct {
 // sharedTerms is the one copy of some terms. Its terms never change.
 type sharedTerms struct {
 	terms
-	key    termsKey
-	users  int
-	number uint32 // by which a packed sandbox names the copy
-}
-
-// bytes is about how much memory the copy takes, with its place in a termsTable.
-func (t *sharedTerms) bytes() int {
-	return 224 + 2*len(t.key.sets) + 32*(len(t.sizes)+len(t.dimensions))
+	key   termsKey
+	users int
 }
 
 // termsTable keeps one copy of the terms that known changes use, since most sandboxes have the same few.
-type termsTable struct {
-	byKey    map[termsKey]*sharedTerms
-	byNumber map[uint32]*sharedTerms
-	last     uint32 // the number that was given last
-	bytes    int
-}
+type termsTable map[termsKey]*sharedTerms
 
 // acquire returns the shared copy of t. Each call needs one call of release.
-func (all *termsTable) acquire(t terms) *sharedTerms {
+func (all termsTable) acquire(t terms) *sharedTerms {
 	key := termsKey{t.Size, t.setsKey()}
-	shared := all.byKey[key]
+	shared := all[key]
 	if shared == nil {
 		t.sizes, t.dimensions = slices.Clone(t.sizes), slices.Clone(t.dimensions)
 		for i, v := range t.sizes { // the strings may be parts of a whole request
@@ -78,27 +67,21 @@ func (all *termsTable) acquire(t terms) *sharedTerms {
 		for i, l := range t.dimensions {
 			t.dimensions[i] = event.Label{Name: strings.Clone(l.Name), Text: strings.Clone(l.Text)}
 		}
-		for all.last++; all.byNumber[all.last] != nil; { // the numbers have come round
-			all.last++
-		}
-		shared = &sharedTerms{terms: t, key: key, number: all.last}
-		all.byKey[key], all.byNumber[all.last] = shared, shared
-		all.bytes += shared.bytes()
+		shared = &sharedTerms{terms: t, key: key}
+		all[key] = shared
 	}
 	shared.users++
 	return shared
 }
 
-func (all *termsTable) release(shared *sharedTerms) {
+func (all termsTable) release(shared *sharedTerms) {
 	if shared.users--; shared.users == 0 {
-		delete(all.byKey, shared.key)
-		delete(all.byNumber, shared.number)
-		all.bytes -= shared.bytes()
+		delete(all, shared.key)
 	}
 }
 
 // exchange gives up a shared copy for that of other terms with the same Size.
-func (all *termsTable) exchange(was *sharedTerms, t terms) *sharedTerms {
+func (all termsTable) exchange(was *sharedTerms, t terms) *sharedTerms {
 	if sameSet(was.sizes, t.sizes) && sameSet(was.dimensions, t.dimensions) {
 		return was
 	}

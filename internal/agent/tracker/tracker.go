@@ -24,19 +24,19 @@ const (
 
 // Options may all be left out.
 type Options struct {
-	Lease    time.Duration // zero is DefaultLease
-	MaxBytes int           // limits the memory of the sandboxes; zero is no limit
-	Log      *slog.Logger
-	// Paced makes the tracker ask about its sandboxes by itself; see StartAsking. Otherwise it renews only through Report.
+	Lease time.Duration // zero is DefaultLease
+	Name  string        // see event.CheckTracker
+	Log   *slog.Logger
+	// Paced makes the tracker ask about its sandboxes by itself; see KeepAsking. Otherwise it renews only through Report.
 	Paced   bool
 	Resumed bool // see Config
 }
 
-// Tracker runs a Core against a journal. Give it the history with AddHistory, call Start or StartAsking, and then
-// Record the changes. Its methods may be called concurrently. A method that waits for the journal returns when
+// Tracker runs a Core against a journal. Give it the history with AddHistory, name the running sandboxes with Vouch,
+// call Start, and then Record the changes. Its methods may be called concurrently. A method that waits for the journal returns when
 // its ctx ends, and what it has queued stays queued.
 type Tracker struct {
-	seat       any
+	seat       seat
 	log        *slog.Logger
 	now        func() Now
 	life       context.Context // ends when the tracker is closed or fenced
@@ -52,14 +52,17 @@ type Tracker struct {
 	draining bool          // no more renews fall due
 }
 
-// New fences any earlier tracker of the journal in this process, and reads the journal's list.
+// New fences any earlier tracker of that name and journal in this process, and reads the journal's list.
 func New(ctx context.Context, r Recorder, o Options) (*Tracker, error) {
 	lease := cmp.Or(o.Lease, DefaultLease)
 	if lease < MinLease {
 		return nil, cell.Errorf(cell.Invalid, "the lease must be at least %v, not %v", MinLease, lease)
 	}
+	if err := event.CheckTracker(o.Name); err != nil {
+		return nil, cell.Errorf(cell.Invalid, "%v", err)
+	}
 	t := &Tracker{
-		seat: seatOf(r), log: cmp.Or(o.Log, slog.Default()), now: newClock(),
+		seat: seat{keyOf(r), o.Name}, log: cmp.Or(o.Log, slog.Default()), now: newClock(),
 		queued: make(chan struct{}, 1), senderDone: make(chan struct{}), answered: make(chan struct{}),
 	}
 	t.life, t.stop = context.WithCancelCause(context.WithoutCancel(ctx))
@@ -67,7 +70,7 @@ func New(ctx context.Context, r Recorder, o Options) (*Tracker, error) {
 	began := t.now()
 	for deadline := time.Now().Add(recallWait); mayChange(r.Running()) && time.Now().Before(deadline) && clock.Sleep(ctx, retryPause); {
 	}
-	t.core = NewCore(Config{Lease: lease, MaxBytes: o.MaxBytes, Paced: o.Paced, Resumed: o.Resumed}.Connect(r), began)
+	t.core = NewCore(Config{Lease: lease, Name: o.Name, Paced: o.Paced, Resumed: o.Resumed}.Connect(r), began)
 	go t.send(&Sender{Journal: r})
 	return t, nil
 }
@@ -132,79 +135,65 @@ func (t *Tracker) flush(ctx context.Context) error {
 	return t.save(ctx, func(*Core) {})
 }
 
-// AddHistory saves a part of the history. Giving a change again is harmless. It refuses a part
-// that has a change which fails Check, and saves none of that part. A Paced tracker only queues the part, so that
-// StartAsking can ask about every sandbox while the journal fails.
+// AddHistory saves a part of the history, whose changes have passed CheckKept. Giving a change again is harmless.
+// If it refuses one, the error is Refusals. A Paced tracker only queues the part, so that it can ask about every
+// sandbox while the journal fails, and its Start returns the refusal.
 func (t *Tracker) AddHistory(ctx context.Context, part []Change) error {
-	for i := range part {
-		if err := part[i].Check(); err != nil {
-			return Refusals{{i, err}}
-		}
-	}
-	for some := range slices.Chunk(part, MaxBatch) {
-		var tooLarge error
-		replay := func(c *Core) { tooLarge = c.Replay(some) }
+	for before := 0; before < len(part); before += MaxBatch {
+		some := part[before:min(before+MaxBatch, len(part))]
+		var all []*Pending
+		replay := func(c *Core) { all = c.Replay(some) }
 		var err error
 		if !t.core.cfg.Paced {
-			err = t.save(ctx, replay)
+			err = cmp.Or(t.save(ctx, replay), t.refusalAmong(all, before))
 		} else if t.locked(replay); len(some) == MaxBatch && some[0].Name == some[MaxBatch-1].Name {
 			// A sandbox keeps all its queued changes, and each of those slows the next.
 			err = t.await(ctx, func() bool { return t.problem != nil || t.core.Reached(t.core.Mark()) })
 		}
-		if err = cmp.Or(err, tooLarge); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Vouch says that sandboxes are alive, so those that the journal lists and the history leaves out run on. It renews none.
-func (t *Tracker) Vouch(ctx context.Context, names []Name) error {
-	return t.save(ctx, func(c *Core) {
-		for _, name := range names {
-			c.Vouch(name)
-		}
-	})
+// refusalAmong returns the history's flaw, with its place if that is among some changes.
+func (t *Tracker) refusalAmong(all []*Pending, before int) error {
+	var flaw *Pending
+	if t.locked(func(c *Core) { flaw = c.Flaw() }); flaw == nil {
+		return nil
+	}
+	if i := slices.Index(all, flaw); i >= 0 {
+		return Refusals{{before + i, flaw.Err}}
+	}
+	return flaw.Err
 }
 
-// Start ends the history. It assumes the end of each listed sandbox that neither the history nor Vouch has named.
-// If renew is set, it renews the running sandboxes as of the call of New. A second call only waits for the journal.
-func (t *Tracker) Start(ctx context.Context, renew bool) error {
-	unmentioned, err := t.start(ctx, renew)
-	if err != nil {
+// Vouch takes the names of sandboxes that run, after their history. It renews none.
+// It fails if a sandbox is known neither to the history nor to the journal.
+func (t *Tracker) Vouch(names []Name) error {
+	var unknown []Name
+	t.locked(func(c *Core) { unknown = slices.DeleteFunc(slices.Clone(names), c.Vouch) })
+	if len(unknown) == 0 {
+		return nil
+	}
+	return cell.Errorf(cell.Invalid, "sandbox %.200q of tenant %.200q is named as running, but it is not in the history, and the journal has no run of it "+
+		"by this tracker: put its start, adopt or wake in the history (names that are unknown: %d)", unknown[0].Sandbox, unknown[0].Tenant, len(unknown))
+}
+
+// Start ends the history; see Core.Start. A second call only waits for the journal.
+func (t *Tracker) Start(ctx context.Context, renew bool) (err error) {
+	if err := t.save(ctx, func(*Core) {}); err != nil {
 		return err
 	}
-	t.claim(unmentioned, make([]bool, len(unmentioned)))
-	return t.flush(ctx)
-}
-
-func (t *Tracker) start(ctx context.Context, renew bool) (unmentioned []Name, err error) {
-	if err := t.save(ctx, func(*Core) {}); err != nil {
-		return nil, err
-	}
-	t.locked(func(c *Core) {
-		c.Start(renew)
-		unmentioned = c.Unmentioned()
-	})
-	return unmentioned, nil
-}
-
-// claim lets each sandbox that the history left out run on if it is alive, and assumes the end of the others.
-func (t *Tracker) claim(names []Name, alive []bool) {
 	var ended []Name
-	t.locked(func(c *Core) {
-		for i, name := range names {
-			if alive[i] && c.Vouch(name) {
-				continue
-			}
-			if c.Abandon(name) {
-				ended = append(ended, name)
-			}
-		}
-	})
-	for _, name := range ended {
-		t.log.Warn("a listed sandbox is not in the history and is not known to be alive, so it is taken to have ended", "tenant", name.Tenant, "sandbox", name.Sandbox)
+	if t.locked(func(c *Core) { ended, err = c.Start(renew) }); err != nil {
+		return err
 	}
+	for _, name := range ended {
+		t.log.Warn("a sandbox has no stop and is not named as running, so it is taken to have ended", "tenant", name.Tenant, "sandbox", name.Sandbox)
+	}
+	return t.flush(ctx)
 }
 
 // Refusal is a change that will never be saved.
@@ -231,19 +220,8 @@ func (t *Tracker) RecordAll(ctx context.Context, changes []Change) (outdated []i
 	if t.life.Err() != nil {
 		return nil, context.Cause(t.life)
 	}
-	all := make([]*Pending, len(changes))
-	for i := range changes {
-		if err := changes[i].Check(); err != nil {
-			all[i] = &Pending{Done: true, Err: err}
-		}
-	}
-	t.locked(func(c *Core) {
-		for i := range changes {
-			if all[i] == nil {
-				all[i] = c.Record(&changes[i])
-			}
-		}
-	})
+	var all []*Pending
+	t.locked(func(c *Core) { all = c.RecordAll(changes) })
 	if err := t.await(ctx, func() bool { return !slices.ContainsFunc(all, t.core.isUnconfirmed) }); err != nil {
 		return nil, err
 	}
@@ -361,7 +339,7 @@ func (t *Tracker) noteProblem(err error) bool {
 	t.mu.Unlock()
 	switch {
 	case warn && cell.CodeOf(err) == cell.Level:
-		t.log.Error("a tracker needs a cell of level 2, so changes stay queued and nothing is billed until `plimsoll cell upgrade` has run", "error", err)
+		t.log.Error("the cell's level is too low for this tracker, so changes stay queued and nothing is billed until `plimsoll cell upgrade` has run", "error", err)
 	case warn:
 		t.log.Warn("usage events cannot be saved, and will be retried", "error", err)
 	}

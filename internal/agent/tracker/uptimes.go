@@ -16,12 +16,6 @@ func (m Moment) agreesWithin(most time.Duration, other Moment) bool {
 	return m.Uptime.BootID != "" && m.Uptime.BootID == other.Uptime.BootID && drift.Abs() <= most
 }
 
-// comparesWithJournal reports whether a time can be compared with those that the journal has saved, even if the clock
-// has been wrong. Its uptime must show that it is the journal's own time, and it must follow any that was saved uncorrected.
-func (c *Core) comparesWithJournal(read Moment) bool {
-	return read.agreesWithin(leastStep, c.journalClock) && read.Time > c.misdatedUntil
-}
-
 func (c *Core) isOfEarlierBoot(read event.Uptime) bool {
 	return read.BootID != "" && read.BootID != c.now.Uptime.BootID
 }

@@ -1,8 +1,10 @@
 package dedupe
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -20,30 +22,32 @@ import (
 
 // attempt is what an event says that decides whether it is a retry, or too late.
 type attempt struct {
-	asked     event.Time // the caller's own time, if any
-	age       event.Time // that, as its age is judged
-	dated     event.Time // that, or its hold's
-	truly     event.Time // that, less the error of the clock that it is taken to be from
-	twin      uint64     // its key among the events that were recalled with no id, if it may be one
-	metered   *metered   // if it is a tracker's change with meters
-	Key       uint64     // of the id that it has once it is admitted, or zero
-	content   uint32
-	derived   bool // its id stands for its content
-	change    bool // it is a tracker's take, resize or stop
-	hasID     bool
-	ageless   bool // it may be of any age, as a repeat would change no bill
-	wasInTime bool // see event.Hints
-	Follows   bool // it is saved only if the event before it is
-	Recalled  bool // its first copy has been found among the events of another journal
+	asked      event.Time // the caller's own time, if any
+	age        event.Time // that, as its age is judged
+	dated      event.Time // that, or its hold's
+	truly      event.Time // that, less the error of the clock that it is taken to be from
+	hints      *event.Hints
+	name       running.Name
+	kind       event.Type
+	values     uint32 // if it has former ids: the hash of its content without labels or sets
+	namedMeter bool
+	Key        uint64 // of the id that it has once it is admitted, or zero
+	content    uint32
+	hasID      bool
+	ageless    bool // it may be of any age, as a repeat would change no bill
+	Follows    bool // it is saved only if the event before it is
+	Recalled   bool // its first copy has been found among the events of another journal
 }
+
+var noHints event.Hints
 
 // Describe takes an event that has been placed, and the time that its caller gave.
 func (a *Admission) Describe(e *event.Event, asked OwnTime, w *Scratch) (try attempt, q retryid.Query) {
-	try = attempt{asked: asked.Given, age: asked.Age, dated: asked.Age, hasID: e.ID != ""}
-	anyAge := a.byJournal || e.Hints != nil && e.Hints.Ageless
+	try = attempt{asked: asked.Given, age: asked.Age, dated: asked.Age, hasID: e.ID != "", hints: cmp.Or(e.Hints, &noHints)}
+	anyAge := a.byJournal || try.hints.Ageless
 	try.ageless = e.Type == event.Note || anyAge && running.Stops(e.Type) && len(e.Values) == 0
 	if !try.hasID {
-		try.Follows = e.Hints != nil && e.Hints.WithPrevious
+		try.Follows = try.hints.WithPrevious
 		return try, q
 	}
 	if try.truly = e.Time; e.Moved() && !e.ClockFault {
@@ -52,25 +56,23 @@ func (a *Admission) Describe(e *event.Event, asked OwnTime, w *Scratch) (try att
 	if e.Hold != "" {
 		try.dated = try.truly
 	}
-	if try.dated != event.Unset && try.dated <= a.recalledUpTo && MayHaveTwin(e) {
-		try.twin = w.TwinKey(e, try.dated)
-	}
 	q.Key, try.content = retryid.Key(e.ID), w.ContentHash(e)
-	try.Key, try.derived, try.change = q.Key, e.Hints != nil && e.Hints.DerivedID, e.Change != ""
-	try.wasInTime = e.Hints != nil && e.Hints.WasInTime
-	if e.Hints != nil && e.Hints.Amounts != "" {
-		try.metered = &metered{*e, w}
-		try.metered.Time, try.metered.ReportedTime = asked.Given, event.Unset
+	try.Key, try.name, try.kind = q.Key, running.NameOf(e), e.Type
+	try.namedMeter = e.Hints != nil && e.Type == event.Usage && trackerid.HasNamedID(e)
+	if len(try.hints.Former) > 0 {
+		bare := *e
+		bare.Sizes, bare.Dimensions = nil, nil
+		try.values = w.hash(&bare, nil)
 	}
 	return try, q
 }
 
 // ContentHash covers all that an event says but its id, its time, and what a tracker or the journal chooses anew
 // for each try: the boot, the name of the change, a tracked event's lease, and the sizes and dimensions that a tracker fills in.
-// It also leaves out the labels of a tracker's change, so that other content means other amounts.
+// It also leaves out the labels of a tracker's change, which are not billed.
 // Stored ids keep such hashes, so the hash of an event that needs no level 2 must never change.
 func (w *Scratch) ContentHash(e *event.Event) uint32 {
-	if len(e.Labels) > 0 && (e.Change != "" || trackerid.HasPlainMeterID(e)) {
+	if len(e.Labels) > 0 && (e.Change != "" || trackerid.HasNamedID(e) || trackerid.HasPlainMeterID(e)) {
 		return w.hash(e, nil)
 	}
 	return w.hash(e, e.Labels)
@@ -92,11 +94,17 @@ func (w *Scratch) hash(e *event.Event, labels []event.Label) uint32 {
 	for _, l := range given {
 		b = varint.AppendSized(varint.AppendSized(b, l.Name), l.Text)
 	}
-	if !trackerid.HasTrackersSets(e) {
+	if !isTrackersChange(e) && (e.Dimensions == nil || !trackerid.HasPlainMeterID(e)) {
 		b = appendSets(b, e)
 	}
 	w.data = b
 	return uint32(xxh3.Hash(b))
+}
+
+// isTrackersChange reports whether a tracker made a take, resize or stop. Its id then begins with its Change, or was local and has not landed.
+func isTrackersChange(e *event.Event) bool {
+	const compared = 8
+	return len(e.Change) >= compared && (e.ID == "" || strings.HasPrefix(e.ID, e.Change[:compared]))
 }
 
 func appendSets(b []byte, e *event.Event) []byte {
@@ -137,7 +145,6 @@ type Admission struct {
 	enrolled     event.Time
 	past         event.Time // no later start will find a time up to here ahead
 	byJournal    bool
-	timedIDs     bool
 	age          ageCheck
 	recalledUpTo event.Time
 	lackedUpTo   event.Time // an unknown id that is dated up to here may yet be recalled
@@ -157,7 +164,7 @@ type Request struct {
 func (g *Guard) NewAdmission(req Request, now clock.Now) Admission {
 	at := req.At
 	a := Admission{
-		g: g, forsaken: req.Forsaken, boot: now.Boot, savedAt: at.Time, byJournal: at.ByJournal, timedIDs: at.TimedIDs,
+		g: g, forsaken: req.Forsaken, boot: now.Boot, savedAt: at.Time, byJournal: at.ByJournal,
 		wall: now.Wall, enrolled: req.Enrolled, past: at.Time.Add(g.opt.MaxSkew),
 	}
 	if at.Unchecked {
@@ -200,30 +207,20 @@ func (a *Admission) Admit(try *attempt, q retryid.Query, result *Saved) error {
 		return nil
 	} else if !try.hasID {
 		return a.age.late(try.age)
-	} else if try.metered != nil {
-		return a.admitMetered(try, q, result)
 	}
-	first, known, err := a.Judge(try, q)
-	var asked retryid.Asked
-	if try.change {
-		asked = retryid.AskedByTracker
-	} else if !a.timedIDs {
-		asked = retryid.AskedFor(try.asked)
+	if err := a.findFormer(try, result); err != nil || result.Duplicate {
+		return err
 	}
-	switch {
+	asked := retryid.AskedFor(try.asked)
+	switch first, known, err := a.Judge(try, q); {
 	case err != nil:
 		return err
-	case known && (try.derived || first.Repeats(&retryid.Entry{Content: try.content, Asked: asked})):
+	case known && try.repeats(&first, asked):
 		*result = DuplicateOf(first)
-		return nil
-	case known:
+		return a.checkLast(try, first.Position)
+	case known || try.hints.MustRepeat:
 		return ErrIDConflict
 	}
-	return a.add(try, q, asked, result)
-}
-
-// add remembers a new id.
-func (a *Admission) add(try *attempt, q retryid.Query, asked retryid.Asked, result *Saved) error {
 	if a.refusal != nil {
 		return Unremembered{a.refusal}
 	}
@@ -250,7 +247,7 @@ func (a *Admission) Judge(try *attempt, q retryid.Query) (first retryid.Entry, k
 		return first, false, ErrIDsLacking
 	case try.ageless:
 		return first, false, nil
-	case try.wasInTime && try.dated >= a.enrolled: // another journal of the host may have saved an earlier one
+	case try.hints.WasInTime && try.dated >= a.enrolled: // another journal of the host may have saved an earlier one
 		return first, false, a.age.forgotten(try.dated, try.truly)
 	}
 	return first, false, a.age.check(try)
@@ -266,12 +263,8 @@ func (a *Admission) find(try *attempt, q retryid.Query) (first retryid.Entry, kn
 	if known || err != nil || a.recalledUpTo == event.Unset {
 		return first, known, err
 	}
-	if first, known, err = ids.FindRecalled(q.Key); known || err != nil || try.twin == 0 {
-		try.Recalled = known
-		return first, known, err
-	}
-	first, known, err = a.g.ClaimTwin(try.twin, q.Key)
-	first.Content, try.Recalled = try.content, known
+	first, known, err = ids.FindRecalled(q.Key)
+	try.Recalled = known
 	return first, known, err
 }
 
@@ -299,12 +292,7 @@ func LandedAsked(ownTime bool, e *event.Event, key uint64) retryid.Asked {
 // withTrackersID gives a landed event its local id back, if that id changes how the event is compared.
 func withTrackersID(e *event.Event, key uint64) event.Event {
 	named := *e
-	if e.ID != "" {
-		return named
-	}
-	if id := trackerid.IDOfTrackersSets(e); id != "" && retryid.Key(id) == key {
-		named.ID = id
-	} else {
+	if e.ID == "" {
 		named.ID = trackerid.MeterID(e, key)
 	}
 	return named
@@ -317,6 +305,6 @@ type Saved struct {
 	Epoch     event.Epoch `json:"epoch"`
 	Moved     bool        `json:"moved"`     // it could not keep its own time
 	Duplicate bool        `json:"duplicate"` // its id was saved before, and this is that result
-	// IDsTaken is for the journal's own use. It counts the ids of a tracker's new event that other usage had.
-	IDsTaken uint8 `json:"-"`
+	// Former is for a tracker. It says which of the event's former ids made it a duplicate, from 1.
+	Former uint8 `json:"-"`
 }

@@ -9,8 +9,7 @@
 //  2. An event with an unknown id is refused if its own time is from before the ids that are remembered. The exception is
 //     a time that the wall clock has just shown, since a slow clock would otherwise have every event refused.
 //  3. A future time that a retry can have is durable before its event is. The caller ensures that with BeginWrite.
-//  4. The content hash of an event never changes between releases, since stored ids keep such hashes. The exception is
-//     a tracker's change with labels, whose entry says which hash it has; see metered.go.
+//  4. The content hash of an event never changes between releases, since stored ids keep such hashes.
 package dedupe
 
 import (

@@ -22,8 +22,6 @@ type Options struct {
 	Clocks   *stamp.Clocks
 	// ReadFailed returns the refusal for a file of ids that cannot be read. boot is the reading of the boot-time clock.
 	ReadFailed func(err error, boot time.Duration) error
-	// ReadEvent returns the journal's event at a place, if it still has that event.
-	ReadEvent func(place) (event.Event, bool)
 }
 
 // Guard has what the judging of ids keeps from one append to the next.
@@ -34,7 +32,6 @@ type Guard struct {
 	opt   Options
 	wall  wallWatch // for how long the wall clock may have run without a step
 	ahead ahead     // the future times that retries can have
-	twins twinClaims
 }
 
 // Startup is where Open finds the ids that their own files lack.
@@ -77,11 +74,6 @@ func (g *Guard) BeginWrite() AheadWrite { return g.ahead.nextWrite(g.opt.FS, g.o
 
 // EndWrite follows a write that has succeeded.
 func (g *Guard) EndWrite(w AheadWrite) { g.ahead.wrote(w) }
-
-// ClaimTwin returns the recalled event with no id that an id stands for, if there is one. twin is the TwinKey of the id's event.
-func (g *Guard) ClaimTwin(twin, id uint64) (retryid.Entry, bool, error) {
-	return g.twins.claim(g.IDs, twin, id)
-}
 
 // LackIDsUpTo takes it that a reading of the cell's log, which began at boot, has missed another journal's ids up to a time.
 func (g *Guard) LackIDsUpTo(t, floor event.Time, boot time.Duration) {

@@ -132,7 +132,7 @@ func AskedIn(r *wal.Record, e *event.Event) retryid.Asked {
 
 // AskedIf gives nothing for an event that may have lost its first time for want of room.
 func AskedIf(ownTime bool, e *event.Event) retryid.Asked {
-	if e.Change != "" || e.Type == event.Usage && trackerid.MeterID(e, retryid.Key(e.ID)) != "" {
+	if e.ID != "" && trackerid.MeterID(e, retryid.Key(e.ID)) != "" {
 		return retryid.AskedByTracker
 	}
 	if !ownTime || !retime.HasRoomForFirstTime(e) {

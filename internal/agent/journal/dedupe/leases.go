@@ -22,6 +22,8 @@ type otherLease struct {
 	at    event.Time
 	lease time.Duration
 	meter bool
+	// otherTime says that the two were given different times. Only a named change of a history can be a repeat all the same.
+	otherTime bool
 }
 
 func leaseOf(e *event.Event) (lease time.Duration, given bool) {
@@ -59,15 +61,15 @@ func (w *Scratch) retryKey(e *event.Event, key uint64) uint64 {
 	return w.TwinKey(&bare, event.Unset)
 }
 
-// bareKey stands for an event without its dimensions and labels. It is for a meter with a marked id, since the mark may not have landed.
+// bareKey stands for an event without its sets and labels. It is for a named or marked id, since only the id's key may have landed.
 func (w *Scratch) bareKey(e *event.Event) uint64 {
 	bare := *e
-	bare.Dimensions, bare.Labels = nil, nil
+	bare.Sizes, bare.Dimensions, bare.Labels = nil, nil, nil
 	return w.TwinKey(&bare, event.Unset)
 }
 
-// NoteLanded takes a landed event whose id the journal has with other content.
-func (l *LeaseRetries) NoteLanded(key uint64, e *event.Event, w *Scratch) {
+// NoteLanded takes a landed event whose id the journal has with other content, or with a slightly other time.
+func (l *LeaseRetries) NoteLanded(key uint64, e *event.Event, otherTime bool, w *Scratch) {
 	lease, given := leaseOf(e)
 	meter := slices.ContainsFunc(e.Values, trackerid.IsMeter)
 	if !given && !meter && !e.Tracked {
@@ -76,16 +78,16 @@ func (l *LeaseRetries) NoteLanded(key uint64, e *event.Event, w *Scratch) {
 	if l.Landed == nil {
 		l.Landed, l.open = map[uint64]otherLease{}, map[running.Name]leaseRetry{}
 	}
-	l.Landed[key] = otherLease{w.retryKey(e, key), w.bareKey(e), retime.Billed(e), lease, meter}
+	l.Landed[key] = otherLease{w.retryKey(e, key), w.bareKey(e), retime.Billed(e), lease, meter, otherTime}
 }
 
 // Repeats reports whether a saved event is such a retry, and can be left out whatever follows it.
 func (l *LeaseRetries) Repeats(at place, key uint64, e *event.Event, w *Scratch) bool {
 	first, unlike := l.Landed[key]
-	if unlike && trackerid.HasMarkedID(e) && first.bare == w.bareKey(e) {
+	if unlike && (trackerid.HasNamedID(e) || trackerid.HasMarkedID(e)) && first.bare == w.bareKey(e) {
 		return true
 	}
-	if !unlike || first.twin != w.retryKey(e, key) {
+	if !unlike || first.otherTime || first.twin != w.retryKey(e, key) {
 		return false
 	}
 	lease, given := leaseOf(e)

@@ -43,7 +43,7 @@ func (r *Reading) reachUnsent() error {
 
 // dropEarlierRepeats is findUnindexed and dropRepeats for them. Any for which the tables have no room stay owed.
 func (r *Reading) dropEarlierRepeats() error {
-	rc, upTo, w := r.rc, r.rc.Guard.IDs.RecalledUpTo(), dedupe.GetScratch()
+	rc, w := r.rc, dedupe.GetScratch()
 	defer w.Release()
 	return r.eachUnsent(func(view *Epoch, events runs.Ranges) error {
 		epoch := view.State.Epoch
@@ -59,7 +59,7 @@ func (r *Reading) dropEarlierRepeats() error {
 				if r.leases.Follow(epoch, e, r.addRepeat); e.ID == "" {
 					continue
 				}
-				if repeat, err := r.repeatsByID(from, at, e, upTo, w); err != nil {
+				if repeat, err := r.repeatsByID(from, at, e, w); err != nil {
 					return rc.Guard.ReadFailed(err, r.boot)
 				} else if repeat {
 					r.noteRepeat(at, e)

@@ -53,8 +53,7 @@ type Reading struct {
 	unvouched runs.Ranges                 // see misnamed.unvouched
 	unlisted  map[event.Epoch]runs.Ranges // the journal's own, which only its list of sandboxes lacks
 	lost      bool                        // some ids could not be stored
-	twins     bool                        // some events had none
-	alike     map[uint64]uint64           // by the key of such events: how many of the keys from it on are taken, if several are
+	alike     map[uint64]uint64           // by the key of events with no id: how many of the keys from it on are taken, if several are
 	leases    dedupe.LeaseRetries
 	base      event.Seq // the present epoch has landed up to here
 	// By the epoch that saved them, and in no order. Weighty repeats would change a bill.
@@ -167,7 +166,6 @@ func (r *Reading) take(at place, e *event.Event, clues clue.Set, w *dedupe.Scrat
 	key, keyed := clues.KeyOf(at.Seq, e)
 	entry := retryid.Entry{Position: at, Time: e.Time, Moved: e.Moved(), Content: w.LandedContent(e, key)}
 	if !keyed {
-		r.twins = true
 		return r.takeTwin(&entry, w.TwinKey(e, e.FirstTime()), e)
 	}
 	entry.Key, entry.Asked = key, dedupe.LandedAsked(clues.OwnTimes.Has(at.Seq), e, key)
@@ -186,7 +184,9 @@ func (r *Reading) take(at place, e *event.Event, clues clue.Set, w *dedupe.Scrat
 		if e.Type == event.Usage && entry.Asked == retryid.AskedByTracker { // this journal gave the id to other amounts of the same time
 			r.remember(&entry, e)
 		}
-		r.leases.NoteLanded(key, e, w)
+		r.leases.NoteLanded(key, e, false, w)
+	case own.Moved || entry.Moved || own.Time.Sub(entry.Time).Abs() <= dedupe.MaxRounding:
+		r.leases.NoteLanded(key, e, true, w)
 	}
 	return nil
 }

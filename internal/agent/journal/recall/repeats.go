@@ -21,16 +21,16 @@ func (r *Reading) addRepeat(at place, weighty bool) {
 }
 
 // findUnindexed walks the journal for the repeats that its own ids do not show: those whose first tries
-// landed with no id or with another lease, and those whose ids it has forgotten while they waited.
+// landed under other names or with another lease, and those whose ids it has forgotten while they waited.
 func (r *Reading) findUnindexed() error {
-	if !r.hasUnindexed() && len(r.doubts) == 0 && len(r.expiredAliases()) == 0 {
+	if !r.hasUnindexed() && len(r.doubts) == 0 && len(r.landed.Aliases) == 0 {
 		return nil
 	}
 	misnamed, err := r.newMisnamed()
 	if err != nil {
 		return err
 	}
-	rc, upTo, w := r.rc, r.rc.Guard.IDs.RecalledUpTo(), dedupe.GetScratch()
+	rc, w := r.rc, dedupe.GetScratch()
 	defer w.Release()
 	return r.walkForRepeats(new(rc.Journal.Present()), runs.Between(r.base, runs.End), func(from *wal.Record, c *event.Columns) error {
 		landed := misnamed.landedOf(from)
@@ -48,7 +48,7 @@ func (r *Reading) findUnindexed() error {
 			if r.leases.Follow(rc.state().Epoch, e, r.addRepeat); e.ID == "" {
 				repeat, err = misnamed.landed(seq, e, w)
 			} else {
-				repeat, err = r.repeatsByID(from, rc.History.At(seq), e, upTo, w)
+				repeat, err = r.repeatsByID(from, rc.History.At(seq), e, w)
 			}
 			if err != nil {
 				return rc.Guard.ReadFailed(err, r.boot)
@@ -68,7 +68,7 @@ func (r *Reading) walkForRepeats(in *Epoch, events runs.Ranges, visit func(*wal.
 	return err
 }
 
-func (r *Reading) repeatsByID(from *wal.Record, at place, e *event.Event, upTo event.Time, w *dedupe.Scratch) (bool, error) {
+func (r *Reading) repeatsByID(from *wal.Record, at place, e *event.Event, w *dedupe.Scratch) (bool, error) {
 	rc, key := r.rc, retryid.Key(e.ID)
 	other, repeat, err := rc.Guard.IDs.FindRecalled(key)
 	repeat = repeat && r.wanted[other.Epoch].Has(other.Seq) && // a recovery may have undone an earlier reading's
@@ -76,9 +76,6 @@ func (r *Reading) repeatsByID(from *wal.Record, at place, e *event.Event, upTo e
 	repeat = repeat || r.leases.Repeats(at, key, e, w)
 	if err == nil && !repeat {
 		repeat, err = r.landedUnderOtherID(*e, w)
-	}
-	if err == nil && !repeat && r.twins && e.FirstTime() <= upTo && dedupe.MayHaveTwin(e) {
-		_, repeat, err = rc.Guard.ClaimTwin(w.TwinKey(e, e.FirstTime()), key)
 	}
 	return repeat, err
 }
@@ -93,7 +90,7 @@ func (r *Reading) landedUnderOtherID(e event.Event, w *dedupe.Scratch) (bool, er
 	return known && sameAmounts && r.wanted[other.Epoch].Has(other.Seq), err
 }
 
-func (r *Reading) hasUnindexed() bool { return r.twins || r.forgetful() || len(r.leases.Landed) > 0 }
+func (r *Reading) hasUnindexed() bool { return r.forgetful() || len(r.leases.Landed) > 0 }
 
 func (r *Reading) forgetful() bool { return r.rc.Guard.IDs.Forgotten() != event.Unset }
 

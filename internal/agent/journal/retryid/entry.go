@@ -67,25 +67,8 @@ func AskedFor(t event.Time) Asked {
 // askedPrime is a prime so that no round difference between two times is missed.
 const askedPrime = 32749
 
-// AskedByTracker is the Asked of a tracker's change, whose id stands for its time. AskedFor never returns it.
+// AskedByTracker is the Asked of a tracker's change of release 0.5.0, whose id stands for its time. AskedFor never returns it.
 const AskedByTracker Asked = movedBit - 1
-
-// AskedWithReading is the Asked of a tracker's change that has a time and a trackerid.Reading, which may be zero.
-func AskedWithReading(t event.Time, reading uint16) Asked {
-	if reading == 0 {
-		return AskedByTracker
-	}
-	return AskedFor(t + event.Time(reading))
-}
-
-// Reading undoes AskedWithReading. It returns false for an entry of release 0.4.0 or earlier, which has the time itself or none.
-func (a Asked) Reading(t event.Time) (reading uint16, found bool) {
-	if !a.isTime() {
-		return 0, a == AskedByTracker
-	}
-	reading = uint16((a + askedPrime - AskedFor(t)) % askedPrime)
-	return reading, reading != 0
-}
 
 func (a Asked) isTime() bool { return a != 0 && a != AskedByTracker }
 

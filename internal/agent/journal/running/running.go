@@ -57,8 +57,8 @@ type Sandbox struct {
 	Dimensions Dimensions `json:"dimensions,omitzero"`
 	// Tracked says that a tracker began the sandbox's present run, or has renewed it.
 	Tracked bool `json:"tracked,omitzero"`
-	// Former says that a tracker of release 0.3 saved the last event, which therefore has no boot. Only the journal's list gives it.
-	Former bool `json:"former,omitzero"`
+	// Tracker is the name of that tracker.
+	Tracker string `json:"tracker,omitzero"`
 	// LastChange is the true time of its last tracked take or resize, or Unset. Only the journal's list gives it.
 	LastChange event.Time `json:"-"`
 	// Began stands for the tracked take that began the run, or for a stop if only renews have followed that. Only the journal's list gives it.

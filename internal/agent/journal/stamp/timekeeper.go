@@ -95,7 +95,6 @@ type Reading struct {
 	ByWall    bool          // in a lookup, and for a tracker's event: a time that the wall clock has shown is its reading, though it be near the journal's
 	ByJournal bool          // only in an append: its events' times are by the journal's clock
 	ByClock   Clock         // and by this one, if it is set
-	TimedIDs  bool          // only in an append: a retry may give another time, since its id stands for that
 }
 
 // ReadClocks decides what time it is. The basis moves only with the cell clock, so a series of small

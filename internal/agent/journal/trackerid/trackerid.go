@@ -8,15 +8,11 @@ import (
 	"strconv"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
 
-// A tracker makes each id from its change's time, and may give that change another time once it knows
-// more about the clock. So between two of its tries, the times say nothing that the ids do not.
-
-// TimedID is such an id, which any later process works out again. It has the form of a UUID, which is stored
-// in 16 bytes. The Python client makes the same ids. The reason for a change is its step.
+// TimedID is the id of a change that its daemon has not named. The reason is the change's step.
+// The id has the form of a UUID, which is stored in 16 bytes.
 func TimedID(name running.Name, at event.Time, reason string) string {
 	// This runs for each event that has sizes or dimensions, so it avoids fmt.
 	text := strconv.AppendInt(make([]byte, 0, 128), int64(at), 10)
@@ -27,7 +23,22 @@ func TimedID(name running.Name, at event.Time, reason string) string {
 	return string(event.UnpackID(text[:0], sum[:16]))
 }
 
-const timedIDBytes = 36
+const (
+	timedIDBytes = 36
+	markFrom     = timedIDBytes - 8 // where the last 32 bits begin
+)
+
+// NamedID is the id of a change that its daemon has named. Its last 32 bits show that a tracker made it.
+func NamedID(name running.Name, given string) string {
+	return TimedID(name, 0, "id "+given)[:markFrom] + markOfNamed(name)
+}
+
+func markOfNamed(name running.Name) string { return TimedID(name, 0, "named")[markFrom:] }
+
+// HasNamedID reports whether an event's id is from NamedID.
+func HasNamedID(e *event.Event) bool {
+	return (e.Change != "" || e.Type == event.Usage) && len(e.ID) == timedIDBytes && e.ID[markFrom:] == markOfNamed(running.NameOf(e))
+}
 
 // StepsOf has the steps that a tracker saves as each type of event.
 var StepsOf = map[event.Type][]string{
@@ -35,7 +46,7 @@ var StepsOf = map[event.Type][]string{
 	event.Hibernate: {"hibernate"}, event.Reap: {"end"},
 }
 
-// Amounts stands for all that a change says which is billed. It follows the step in the id of a second change of one time.
+// Amounts stands for all that a change says which is billed.
 func Amounts(e *event.Event, sizes bool) string {
 	var text []byte
 	if t := TermsOf(e); sizes {
@@ -50,29 +61,20 @@ func Amounts(e *event.Event, sizes bool) string {
 	return fmt.Sprintf("%x", sum[:8])
 }
 
-// IsTrackersMeter tells that by the key of an event's id, which is all that lands of a local id.
-// Release 0.3 saved a tracker's meter as a renew.
-func IsTrackersMeter(e *event.Event, key uint64) bool {
-	has := func(reason string) bool { return key == retryid.Key(TimedID(running.NameOf(e), e.FirstTime(), reason)) }
-	return (e.Type == event.Usage || e.Type == event.Renew) && (has("meter") || has("meter "+Amounts(e, false)))
-}
-
-// HasTrackersSets reports whether a tracker may have filled in an event's sizes and dimensions. A tracker fills them in
-// from the changes that it knows, so the next tracker may give the same change other sets. A meter whose daemon
-// gave dimensions has the kind of id that covers the amounts, and those dimensions with them.
-func HasTrackersSets(e *event.Event) bool {
-	return len(e.ID) == timedIDBytes && e.ID == IDOfTrackersSets(e)
-}
-
-// IDOfTrackersSets returns the id that an event has if a tracker filled in its sets, or "" if no tracker can have.
-func IDOfTrackersSets(e *event.Event) string {
-	switch steps := StepsOf[e.Type]; {
-	case e.Sizes == nil && e.Dimensions == nil || e.Sandbox == "":
-		return ""
-	case e.Type == event.Usage:
-		return TimedID(running.NameOf(e), e.FirstTime(), "meter")
-	case e.Tracked && len(steps) > 0:
-		return TimedID(running.NameOf(e), e.FirstTime(), steps[0])
+// SetsKey is a text that differs for any two pairs of sets. It is empty if both sets are nil.
+func SetsKey(sizes []event.Value, dimensions []event.Label) string {
+	var key []byte
+	if sizes != nil {
+		key = append(key, " sizes"...)
 	}
-	return ""
+	for _, v := range sizes {
+		key = fmt.Appendf(key, " %d %s %d", len(v.Name), v.Name, v.Amount)
+	}
+	if dimensions != nil {
+		key = append(key, " dimensions"...)
+	}
+	for _, l := range dimensions {
+		key = fmt.Appendf(key, " %d %s %d %s", len(l.Name), l.Name, len(l.Text), l.Text)
+	}
+	return string(key)
 }

@@ -242,13 +242,12 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	const name = `"tenant":"acme","sandbox":"sb-1"`
 	now := time.Now().Format(time.RFC3339Nano)
 	start := fmt.Sprintf(`{%s,"step":"start","at":%q,"vcpu_milli":1,"sizes":{"gpu":1},"dimensions":{"region":"eu"}}`, name, now)
-	c.call(agent, "PUT /v1/trackers/old", `{"history":[`+start+`],"alive":[{`+name+`}],"lease_ms":30000}`, 200)
+	c.call(agent, "PUT /v1/trackers/old", `{"history":[`+start+`],"running":[{`+name+`}],"lease_ms":30000}`, 200)
 	c.call(agent, "POST /v1/trackers/old/alive", fmt.Sprintf(`{"seq":1,"time":%q,"alive":[{%s}],"missing":[]}`, now, name), 200)
-	c.call(agent, "GET /v1/sandboxes/tracked", "", 200)
 	c.call(agent, "POST /v1/trackers/old/changes", fmt.Sprintf(`{"seq":2,"changes":[{%s,"step":"end","at":%q}]}`, name, now), 200)
 	c.call(agent, "POST /v1/trackers/old/changes", `{"seq":3,"changes":[{}]}`, 400)
 	c.call(agent, "GET /v1/status", "", 200)
-	c.call(agent, "PUT /v1/trackers/new", `{}`, 200)
+	c.call(agent, "PUT /v1/trackers/new", `{"running":[]}`, 200)
 	c.call(agent, "PUT /v1/trackers/old", `{}`, 409)
 
 	c.call(agent, "POST /v1/events", `{"type":"usage","tenant":"acme","values":{"tokens":7},"dimensions":{"region":"eu"}}`, 200)

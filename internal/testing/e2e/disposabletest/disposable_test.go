@@ -209,7 +209,7 @@ func TestP11ARetryThatAnOldImageSavedAgainReturnsWhereItsFirstCopyLanded(t *test
 
 func TestP11ATrackerWaitsOutADropAndRepeatsNothing(t *testing.T) {
 	m := newMachine(t, host.AckLanded, 200*time.Millisecond)
-	tracker := testkit.Must(host.Track(m.ctx, m.Producer, host.TrackOptions{Lease: 3 * time.Second, Log: slog.New(slog.DiscardHandler)}))
+	tracker := testkit.Must(host.Track(m.ctx, m.Producer, nil, host.TrackOptions{Lease: 3 * time.Second, Log: slog.New(slog.DiscardHandler)}))
 	change := func(step host.Step) host.Change {
 		return host.Change{Step: step, Name: host.Name{Tenant: "t", Sandbox: "s"}, At: time.Now()}
 	}

@@ -91,7 +91,7 @@ func (d *daemon) start() sandbox {
 
 func (d *daemon) end(s sandbox) {
 	at, amount := now(), 1+d.random.Int64N(1000)
-	d.post("/changes", object{"changes": []object{{"tenant": d.tenant, "sandbox": s.name, "step": "end", "at": at, "meters": object{"n": amount}}}})
+	d.post("/changes", object{"changes": []object{{"tenant": d.tenant, "sandbox": s.name, "step": "end", "at": at, "id": "end", "dimensions": object{}, "meters": object{"n": amount}}}})
 	d.charge(s, at)
 	d.used.N += amount
 }
@@ -112,7 +112,7 @@ func (d *daemon) charge(s sandbox, until time.Time) {
 // The machine is then scaled down, or destroyed with a sandbox running.
 func (d *daemon) run(destroyed bool, started func()) {
 	defer started()
-	d.send(http.MethodPut, "", object{"history": []object{}, "lease_ms": lease.Milliseconds()})
+	d.send(http.MethodPut, "", object{"running": []object{}, "lease_ms": lease.Milliseconds()})
 	lasting := d.start()
 	started()
 	for until := d.certificate().NotAfter.Add(3 * time.Second); time.Now().Before(until); {

@@ -80,7 +80,7 @@ func TestATrackerOf100000SandboxesFitsInTheAgent(t *testing.T) {
 	}
 	takeOver := func(token, what string) {
 		client = &trackerClient{url: "http://" + addr + "/v1/trackers/" + token}
-		testkit.Retry(t, func() error { return client.call("PUT", "", map[string]any{"history": history, "alive": names}) })
+		testkit.Retry(t, func() error { return client.call("PUT", "", map[string]any{"history": history, "running": names}) })
 		report(what)
 		renew()
 	}

@@ -79,7 +79,13 @@ func (h *goHost) open() {
 	h.journal = testkit.Must(host.OpenWhenFree(h.t.Context(), h.options))
 	testkit.Check(h.t, h.journal.WaitEnrolled(h.t.Context()))
 	options := host.TrackOptions{History: slices.Concat(h.history, h.waiting), Lease: lease, Log: h.options.Log}
-	h.tracker = testkit.Must(host.Track(h.t.Context(), h.journal, options))
+	var running []host.Name // one that has stopped since its take may be named too
+	for _, c := range options.History {
+		if c.Step.Takes() {
+			running = append(running, c.Name)
+		}
+	}
+	h.tracker = testkit.Must(host.Track(h.t.Context(), h.journal, running, options))
 }
 
 func (h *goHost) close() {

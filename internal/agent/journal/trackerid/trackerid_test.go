@@ -1,4 +1,4 @@
-package journal
+package trackerid_test
 
 import (
 	"crypto/sha256"
@@ -11,7 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
 )
 
-// Stored ids and the Python client depend on this form.
+// Stored ids depend on this form.
 func FuzzTimedIDKeepsItsForm(f *testing.F) {
 	f.Add("t", "sb", int64(1_800_000_000_000_000), "start")
 	f.Add("", "", int64(-1), "")
@@ -23,4 +23,11 @@ func FuzzTimedIDKeepsItsForm(f *testing.F) {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	})
+}
+
+func TestANamedIDKeepsItsForm(t *testing.T) {
+	e := event.Event{Type: event.Usage, Tenant: "t", Sandbox: "sb"}
+	if e.ID = trackerid.NamedID(running.NameOf(&e), "a"); e.ID != "b837c0c7-2e46-508b-6c7c-16e01835fa1c" || !trackerid.HasNamedID(&e) {
+		t.Errorf("the id is %s", e.ID)
+	}
 }

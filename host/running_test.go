@@ -1,11 +1,12 @@
 package host_test
 
 import (
-	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -19,7 +20,7 @@ func TestBug2240AResizeCountsAlthoughAliveHasYetToAnswer(t *testing.T) {
 			<-mayAnswer
 			return name == sandbox
 		}
-		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{Alive: alive, Log: slog.New(slog.DiscardHandler)}))
+		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, onlySandbox, host.TrackOptions{Alive: alive, Log: slog.New(slog.DiscardHandler)}))
 		b.until(5)
 		err := b.tracker.Record(b.Context(), b.change(host.Resize, 5, 8))
 		close(mayAnswer)
@@ -31,13 +32,13 @@ func TestBug2240AResizeCountsAlthoughAliveHasYetToAnswer(t *testing.T) {
 	})
 }
 
-func TestBug2242AHistoryDoesNotRenewASandboxThatAliveDenies(t *testing.T) {
+func TestBug2242AHistoryDoesNotRenewASandboxThatIsNotNamed(t *testing.T) {
 	onBench(t, func(b *bench) {
 		start := b.record(host.Start, 0, 1)
 		b.stopAt(1)
 		b.until(100)
 		options := host.TrackOptions{History: []host.Change{start}, Alive: func(host.Name) bool { return false }, Log: slog.New(slog.DiscardHandler)}
-		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, options))
+		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, nil, options))
 		b.until(200)
 		if got := b.billed(); got != "" {
 			b.Errorf("the bill is %s", got)
@@ -53,7 +54,7 @@ func TestAHistorysSandboxIsChargedUpToAStopThatOvertakesAlive(t *testing.T) {
 		answer := make(chan bool)
 		defer close(answer)
 		options := host.TrackOptions{History: []host.Change{start}, Alive: func(host.Name) bool { return <-answer }}
-		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, options))
+		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, onlySandbox, options))
 		b.record(host.End, 105, 0)
 		if got := b.billed(); got != "0-105 x1" {
 			b.Errorf("the bill is %s", got)
@@ -81,7 +82,7 @@ func TestBug2245ASlowAliveDoesNotFreeADaemonsAbsence(t *testing.T) {
 					time.Sleep(3 * time.Second)
 					return !b.dead.Load()
 				}
-				b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{History: []host.Change{denied, start}, Alive: alive}))
+				b.tracker = testkit.Must(host.Track(b.Context(), b.journal, onlySandbox, host.TrackOptions{History: []host.Change{denied, start}, Alive: alive}))
 				then(b)
 				b.stopAt(200)
 				b.until(210)
@@ -95,9 +96,15 @@ func TestBug2245ASlowAliveDoesNotFreeADaemonsAbsence(t *testing.T) {
 
 func TestBug2246APassingNoAtTheStartDoesNotFreeADaemonsAbsence(t *testing.T) {
 	for name, script := range map[string]func(*bench) (want string){
-		"a yes follows":      func(b *bench) string { b.dead.Store(false); b.record(host.End, 150, 0); return "0-150 x1" },
-		"a stop follows":     func(b *bench) string { b.record(host.End, 102, 0); return "0-102 x1" },
-		"a stop is too late": func(b *bench) string { b.record(host.End, 131, 0); return "" },
+		"a yes follows":                          func(b *bench) string { b.dead.Store(false); b.record(host.End, 150, 0); return "0-150 x1" },
+		"a stop follows":                         func(b *bench) string { b.record(host.End, 102, 0); return "0-102 x1" },
+		"a stop follows after more than a lease": func(b *bench) string { b.record(host.End, 151, 0); return "0-151 x1" },
+		"a yes follows after more than a lease": func(b *bench) string {
+			b.until(151)
+			b.dead.Store(false)
+			b.record(host.End, 190, 0)
+			return "0-190 x1"
+		},
 		"a resize follows": func(b *bench) string {
 			b.record(host.Resize, 102, 2)
 			b.dead.Store(false)
@@ -130,7 +137,6 @@ func TestBug2246APassingNoAtTheStartDoesNotFreeADaemonsAbsence(t *testing.T) {
 }
 
 func TestBug2246AYesOverrulesTheFirstNoOfAnEarlierTracker(t *testing.T) {
-	var wrong error
 	onBench(t, func(b *bench) {
 		start := b.record(host.Start, 0, 1)
 		b.stopAt(1)
@@ -142,25 +148,86 @@ func TestBug2246AYesOverrulesTheFirstNoOfAnEarlierTracker(t *testing.T) {
 		b.track(0, start)
 		b.record(host.End, 105, 0)
 		if got := b.billed(); got != "0-105 x1" {
-			wrong = fmt.Errorf("the bill is %s", got)
+			b.Errorf("the bill is %s", got)
 		}
 	})
-	testkit.KnownBug(t, 2246, wrong)
 }
 
-func TestBug2500ASlowNoDeniesAHistorysSandbox(t *testing.T) {
-	var wrong error
+func TestBug2500ASlowNoChargesNoDeadSandbox(t *testing.T) {
 	onBench(t, func(b *bench) {
 		start := b.record(host.Start, 0, 1)
 		b.stopAt(1)
 		b.until(100)
 		alive := func(host.Name) bool { time.Sleep(3 * time.Second); return false }
-		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, host.TrackOptions{History: []host.Change{start}, Alive: alive}))
+		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, nil, host.TrackOptions{History: []host.Change{start}, Alive: alive}))
 		b.stopAt(200)
 		b.until(210)
 		if got := b.billed(); got != "" {
-			wrong = fmt.Errorf("the bill is %s", got)
+			b.Errorf("the bill is %s", got)
 		}
 	})
-	testkit.KnownBug(t, 2500, wrong)
+}
+
+func TestBug2246ANoThatFollowsTheStartFreesNoneOfTheAbsence(t *testing.T) {
+	runScripts(t, map[string]func(*bench) string{"although the next tracker ends the sandbox": func(b *bench) string {
+		b.stopAt(1)
+		b.until(100)
+		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, onlySandbox, host.TrackOptions{Alive: func(host.Name) bool { return false }}))
+		b.stopAt(200)
+		b.trackThrough(b.journal)
+		return "0-100 x1"
+	}})
+}
+
+func TestWithNoAliveOnlyWhatIsNamedOrChangedIsRenewed(t *testing.T) {
+	unnamed := func(b *bench) {
+		b.stopAt(11)
+		b.until(100)
+		b.tracker = testkit.Must(host.Track(b.Context(), b.journal, nil, host.TrackOptions{History: []host.Change{b.change(host.Start, 0, 1)}, Log: quiet}))
+	}
+	runScripts(t, map[string]func(*bench) string{
+		"a sandbox that is not named": func(b *bench) string {
+			unnamed(b)
+			b.until(300)
+			return "0-10 x1"
+		},
+		"a resize of it": func(b *bench) string {
+			unnamed(b)
+			b.record(host.Resize, 150, 2)
+			b.until(300)
+			return "0-150 x1, 150-300 x2"
+		},
+	})
+}
+
+func TestBug2209AStartFailsAndEndsNothingIfARunningSandboxIsUnknown(t *testing.T) {
+	runScripts(t, map[string]func(*bench) string{"on a journal that lacks it": func(b *bench) string {
+		b.stopAt(1)
+		b.until(100)
+		stray := b.change(host.Resize, 50, 1)
+		stray.Sandbox = "stranger"
+		for _, history := range [][]host.Change{nil, {stray}} {
+			_, err := host.Track(b.Context(), b.journal, []host.Name{stray.Name}, host.TrackOptions{History: history})
+			if cell.CodeOf(err) != cell.Invalid || !strings.Contains(err.Error(), `"stranger"`) {
+				b.Errorf("the start gave %v", err)
+			}
+		}
+		b.track(0)
+		return "0-100 x1"
+	}})
+}
+
+func TestBug2210TheRefusalOfALateResizeNamesARemedyThatMendsTheBill(t *testing.T) {
+	runScripts(t, map[string]func(*bench) string{"two trackers after its run has ended": func(b *bench) string {
+		b.until(21)
+		b.dead.Store(true)
+		b.restart()
+		b.restart()
+		resize := b.change(host.Resize, 5, 2)
+		if err := b.tracker.Record(b.Context(), resize); cell.CodeOf(err) != cell.Invalid || !strings.Contains(err.Error(), "history") {
+			b.Errorf("the resize gave %v", err)
+		}
+		b.restart(b.change(host.Start, 0, 1), resize)
+		return "0-5 x1, 5-20 x2"
+	}})
 }

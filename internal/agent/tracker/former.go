@@ -1,0 +1,109 @@
+package tracker
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/trackerid"
+)
+
+// Release 0.5.0 told changes apart by their times and amounts, and filled in the dimensions of meters.
+// This file recognises what it saved, and saves what it left in a history.
+
+// formerIDs returns the ids under which 0.5.0 may have saved a change.
+func (r *recentChanges) formerIDs(c *Change, history bool) (ids []event.FormerID) {
+	step, hasMeters := string(c.Step), len(c.Meters) > 0
+	for _, at := range c.firstTimes(history && hasMeters) {
+		plain := trackerid.TimedID(c.Name, at, step)
+		switch {
+		case c.ID == "" && at == event.TimeOf(c.At): // the plain id is its own
+		case c.ID != "" && hasMeters && (c.Step == Meter || c.Step == Resize):
+			bare := *c
+			bare.Dimensions = nil // its daemon may have added them since
+			for _, amounts := range []string{c.amounts(), bare.amounts()} {
+				ids = append(ids, event.FormerID{ID: trackerid.MarkedID(c.Name, at, fmt.Sprintf("%s id %d %s %s", step, len(c.ID), c.ID, amounts))})
+			}
+		case r.isFirstOfItsTime(plain, c.ID): // 0.5.0 ignored the ids of all other changes
+			ids = append(ids, event.FormerID{ID: plain, Shared: true})
+		case c.Step == Resize:
+			ids = append(ids, event.FormerID{ID: trackerid.ExactID(c.Name, at, step, c.amounts())})
+		}
+	}
+	return ids
+}
+
+// isFirstOfItsTime reports whether a plain id can stand for the change with a daemon's id. It stands for one change at most.
+func (r *recentChanges) isFirstOfItsTime(plain, id string) bool {
+	first, _ := r.note("owner of "+plain, id)
+	return first && !r.has(plain)
+}
+
+// firstTimes returns the times that a change may have had when it was recorded. A daemon that kept a time as a float
+// may have moved it into the next microsecond, or the one before.
+func (c *Change) firstTimes(mayBeFloat bool) []event.Time {
+	const floatGrain = 256 * time.Nanosecond
+	times := []event.Time{event.TimeOf(c.At)}
+	if mayBeFloat && time.Duration(c.At.Nanosecond())%time.Microsecond != 0 {
+		times = append(times, event.TimeOf(c.At.Add(-floatGrain)), event.TimeOf(c.At.Add(floatGrain)))
+		times = slices.Compact(times)
+	}
+	return times
+}
+
+// identifyByContent is for a history's meter or resize that has no id, and may share its time with others.
+func (r *recentChanges) identifyByContent(c *Change, amounts string) identity {
+	step, reading := string(c.Step), strconv.Itoa(c.reading())
+	content := fmt.Sprint("\xff", step, int64(event.TimeOf(c.At)), amounts) // no daemon's id begins so
+	isFirst := true
+	if c.Step == Meter && reading != "0" {
+		isFirst, _ = r.note("reading of "+trackerid.NamedID(c.Name, content), reading)
+	}
+	if !isFirst {
+		content += reading
+	}
+	found := identity{id: trackerid.NamedID(c.Name, content)}
+	_, found.repeat = r.note(found.id, "")
+	beganPlain := c.Step == Resize || c.Dimensions == nil // otherwise the first of some equal meters had the exact id
+	for _, at := range c.firstTimes(len(c.Meters) > 0) {
+		found.former = append(found.former, event.FormerID{ID: trackerid.MarkedID(c.Name, at, fmt.Sprintf("%s reading %s %s", step, reading, amounts))})
+		if isFirst || beganPlain {
+			found.former = append(found.former, event.FormerID{ID: trackerid.ExactID(c.Name, at, step, amounts)})
+		}
+		if isFirst && beganPlain {
+			found.former = append(found.former, event.FormerID{ID: trackerid.TimedID(c.Name, at, step), Shared: true})
+		}
+	}
+	return found
+}
+
+// reading is what told equal meters of one microsecond apart: the nanoseconds of the time, or else a remainder of the uptime.
+// It is zero if both may have been rounded.
+func (c *Change) reading() int {
+	const uptimeResidues = 31741
+	switch nanoseconds, uptime := c.At.Nanosecond()%1000, c.Uptime.Elapsed; {
+	case c.Step != Meter:
+		return 0
+	case nanoseconds%100 != 0:
+		return nanoseconds
+	case c.UptimeDeduced || uptime <= 0 || uptime%10 == 0:
+		return 0
+	default:
+		return 1000 + int(uptime%uptimeResidues)
+	}
+}
+
+// inherit gives a history's meters that have no dimensions those that the history gives their sandbox at that time.
+// Where it gives none, the change can only be recognised.
+func (c *Core) inherit(p *Pending, s *sandbox) {
+	if s != nil && !p.step.Takes() && !c.clockWasWrong {
+		for _, k := range inOrder(s.changes) {
+			if l := c.listed[p.name()]; k.at <= p.event.Time || k.isListedRun() && l != nil && l.changed <= p.event.Time {
+				p.event.Dimensions = k.terms.dimensions
+			}
+		}
+	}
+	p.mustRepeat = p.mustRepeat || p.event.Dimensions == nil && p.step != Start
+}
