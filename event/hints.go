@@ -10,7 +10,7 @@ type Uptime struct {
 }
 
 // Hints is what a tracker knows of an event besides its content. A journal uses hints while it
-// saves the event, and stores none. A Packed does not keep them.
+// saves the event, and stores none. A Packed keeps only the Uptime, which any caller may give.
 type Hints struct {
 	// Uptime was read together with the event's Time, and so names the clock that gave that time.
 	Uptime Uptime

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"strings"
+	"time"
 )
 
 // Packed is a list of events to append, in less memory than their JSON. A slice of small events
@@ -39,32 +40,50 @@ func (p *Packed) Add(e *Event) error {
 	return nil
 }
 
-// The first byte of a row is the event's type and these bits, which say what follows its labels.
+// The first number of a row is the event's type and these bits, which say what follows its labels.
 const (
 	rowHasSizes = 1 << (4 + iota)
 	rowHasDimensions
 	rowIsTracked
+	rowHasUptime
 
 	rowType = rowHasSizes - 1
 )
 
+func headOf(e *Event) uint64 {
+	head := uint64(e.Type)
+	if e.Sizes != nil {
+		head |= rowHasSizes
+	}
+	if e.Dimensions != nil {
+		head |= rowHasDimensions
+	}
+	if e.Tracked {
+		head |= rowIsTracked
+	}
+	if e.Hints != nil && e.Hints.Uptime.BootID != "" {
+		head |= rowHasUptime
+	}
+	return head
+}
+
 func appendRow(row []byte, e *Event) []byte {
-	head := len(row)
-	row = binary.AppendUvarint(append(row, byte(e.Type)), uint64(e.Time))
+	head := headOf(e)
+	row = binary.AppendUvarint(binary.AppendUvarint(row, head), uint64(e.Time))
 	row = appendText(appendText(row, e.ID), e.Tenant)
 	row = appendText(appendText(row, e.Sandbox), e.Hold)
 	row = appendLabels(appendValues(row, e.Values), e.Labels)
 	if e.Sizes != nil {
-		row[head] |= rowHasSizes
 		row = appendValues(row, e.Sizes)
 	}
 	if e.Dimensions != nil {
-		row[head] |= rowHasDimensions
 		row = appendLabels(row, e.Dimensions)
 	}
 	if e.Tracked {
-		row[head] |= rowIsTracked
 		row = appendText(appendText(append(row, byte(e.Note)), e.Change), e.Tracker)
+	}
+	if head&rowHasUptime != 0 {
+		row = binary.AppendUvarint(appendText(row, e.Hints.Uptime.BootID), uint64(e.Hints.Uptime.Elapsed))
 	}
 	return row
 }
@@ -168,6 +187,9 @@ func (r *rows) next(e *Event) {
 	}
 	if e.Tracked {
 		e.Note, e.Change, e.Tracker = NoteKind(r.number()), r.string(), r.string()
+	}
+	if e.Hints = nil; head&rowHasUptime != 0 {
+		e.Hints = &Hints{Uptime: Uptime{r.string(), time.Duration(r.number())}}
 	}
 }
 

@@ -65,7 +65,7 @@ type Options struct {
 	Ack Ack
 	// AckTimeout is how long an append waits to land, with AckLanded. Zero is 5 s.
 	AckTimeout time.Duration
-	// FenceAfter is the silence after which the cell drops this host, with AckLanded. Zero is 5 s, and the least is 1 s.
+	// FenceAfter is the silence after which the cell drops this host. It needs AckLanded. Zero is 5 s, and the least is 1 s.
 	FenceAfter time.Duration
 	// WitnessDir is a directory that is not restored with Dir, for telling the journal from a backup
 	// of it. Empty means two: one in memory, and one under /var/tmp. In a container that loses
@@ -188,12 +188,6 @@ func (j *Journal) Holds() []Hold { return j.p.Holds() }
 // Running lists the sandboxes whose last saved event is not a hibernate or a reap. A daemon that has
 // crashed needs it to put its record right.
 func (j *Journal) Running() Running { return j.p.Running() }
-
-// TrackedPart is a part of the running sandboxes that trackers began.
-type TrackedPart = journal.TrackedPart
-
-// Tracked returns one such part, counted from 0. The parts also have the sandboxes that Running leaves out for want of room.
-func (j *Journal) Tracked(part int) TrackedPart { return j.p.Tracked(part) }
 
 // Status reports progress, and any trouble.
 func (j *Journal) Status() Status { return j.p.Status() }

@@ -158,7 +158,7 @@ func (a *appendRuns) remove(file string) error {
 // Runs returns the records of the unfinished runs of append that began with one event, by their names.
 func (c *Client) Runs(ctx context.Context, first string) (map[string][]byte, error) {
 	var reply runList
-	err := c.callIfKnown(ctx, http.MethodGet, "/v1/appends/"+first, nil, &reply)
+	err := c.callSince05(ctx, http.MethodGet, "/v1/appends/"+first, nil, &reply)
 	return reply.Runs, err
 }
 
@@ -168,10 +168,10 @@ func (c *Client) KeepRun(ctx context.Context, first, run string, record []byte) 
 	if err != nil {
 		return err
 	}
-	return c.callIfKnown(ctx, http.MethodPut, "/v1/appends/"+first+"/"+run, body, nil)
+	return c.callSince05(ctx, http.MethodPut, "/v1/appends/"+first+"/"+run, body, nil)
 }
 
 // ForgetRun deletes that copy.
 func (c *Client) ForgetRun(ctx context.Context, first, run string) error {
-	return c.callIfKnown(ctx, http.MethodDelete, "/v1/appends/"+first+"/"+run, nil, nil)
+	return c.callSince05(ctx, http.MethodDelete, "/v1/appends/"+first+"/"+run, nil, nil)
 }

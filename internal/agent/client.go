@@ -71,7 +71,7 @@ func (c *Client) Load(ctx context.Context, body []byte, patience time.Duration) 
 
 // Check returns the refusal that Append would get for the events themselves, and saves nothing.
 func (c *Client) Check(ctx context.Context, body []byte, patience time.Duration) error {
-	return c.persist(ctx, patience, func() error { return c.callIfKnown(ctx, http.MethodPost, eventsPath+"/check", body, nil) })
+	return c.persist(ctx, patience, func() error { return c.callSince05(ctx, http.MethodPost, eventsPath+"/check", body, nil) })
 }
 
 // Status asks the agent for its status.
@@ -89,12 +89,12 @@ func (*Client) persist(ctx context.Context, patience time.Duration, try func() e
 	}
 }
 
-// callIfKnown is call for a request that an agent of release 0.4.0 or before does not have. With such an agent it does nothing.
-func (c *Client) callIfKnown(ctx context.Context, method, path string, body []byte, reply any) error {
+// callSince05 is call for a request that agents have had since release 0.5.0.
+func (c *Client) callSince05(ctx context.Context, method, path string, body []byte, reply any) error {
 	if err := c.call(ctx, method, path, body, nil, reply); cell.CodeOf(err) != cell.NotFound {
 		return err
 	}
-	return nil
+	return errors.New("the agent is older than release 0.5.0: upgrade it to 0.5.0 first")
 }
 
 // call makes one request. The reply may be nil.

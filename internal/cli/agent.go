@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -40,9 +41,9 @@ type agentCmd struct {
 	// Ack, set to landed, lets the cell drop a dead host after FenceAfter with no loss, where it would otherwise hold the bills
 	// until somebody acts. It is local by default because the other mode saves nothing while the host is cut off. Choose landed where
 	// the disk dies with the machine. See journal/395-dropping-silent-hosts.md.
-	Ack        host.Ack      `enum:"local,landed" default:"local" help:"When an append returns: once it is on this host's disk (local), or once it is in the cell (landed). With landed, the host saves nothing while it is cut off, and the cell drops it if it falls silent."`
-	AckTimeout time.Duration `default:"5s" help:"With --ack landed, how long an append waits to land. It then gets not_landed."`
-	FenceAfter time.Duration `default:"5s" help:"With --ack landed, the silence after which the cell drops this host."`
+	Ack        host.Ack       `enum:"local,landed" default:"local" help:"When an append returns: once it is on this host's disk (local), or once it is in the cell (landed). With landed, the host saves nothing while it is cut off, and the cell drops it if it falls silent."`
+	AckTimeout time.Duration  `default:"5s" help:"With --ack landed, how long an append waits to land. It then gets not_landed."`
+	FenceAfter *time.Duration `help:"With --ack landed, the silence after which the cell drops this host (default: 5s)."`
 	// Rejoin puts a host whose journal was sealed back in service with no operator; the gain was not measured. It is
 	// off because a seal usually means that the host was retired, and a new epoch holds the watermark again. Turn it
 	// on for a machine that is meant to come back. See journal/40-decide-at-the-welcome.md.
@@ -57,6 +58,9 @@ type agentCmd struct {
 	healthFlags
 }
 
+// fenceAfter is zero if the flag was not given.
+func (a *agentCmd) fenceAfter() time.Duration { return *cmp.Or(a.FenceAfter, new(time.Duration)) }
+
 func (a *agentCmd) checkFlags() error {
 	if a.GrantIdle <= 0 {
 		return usagef("--grant-idle must be above zero")
@@ -64,7 +68,10 @@ func (a *agentCmd) checkFlags() error {
 	if a.Ack == host.AckLanded && a.Grants {
 		return usagef("--ack landed cannot go with --grants: such a host holds up no tenant for longer than --fence-after")
 	}
-	if a.FenceAfter < producer.MinFenceAfter || a.FenceAfter > producer.MaxFenceAfter {
+	if a.FenceAfter != nil && a.Ack != host.AckLanded {
+		return usagef("--fence-after needs --ack landed: the cell never drops a host that confirms events from its own disk, so add that flag or remove this one")
+	}
+	if d := a.fenceAfter(); a.FenceAfter != nil && (d < producer.MinFenceAfter || d > producer.MaxFenceAfter) {
 		return usagef("--fence-after must be from %v to %v", producer.MinFenceAfter, producer.MaxFenceAfter)
 	}
 	if err := checkPositive("--ack-timeout", a.AckTimeout); err != nil {
@@ -149,7 +156,7 @@ func (a *agentCmd) config(c *console) agent.Config {
 			MaxBytes: int64(a.MaxBytes), MaxLate: a.MaxLate, LocalIDs: a.LocalIDs, Rejoin: a.Rejoin || a.RetireOnExit != stay,
 			WitnessDir: a.WitnessDir, TLSDir: a.TLSDir, Insecure: a.Insecure, Log: c.Log,
 			Grants: a.Grants, GrantIdle: a.GrantIdle, AllowVolatile: a.AllowVolatile,
-			Ack: a.Ack, AckTimeout: a.AckTimeout, FenceAfter: a.FenceAfter,
+			Ack: a.Ack, AckTimeout: a.AckTimeout, FenceAfter: a.fenceAfter(),
 		},
 		Listen: a.Listen, SocketGroup: a.SocketGroup, MetricsListen: a.MetricsListen, Probes: a.probes,
 		RetireOnExit: a.RetireOnExit != stay, ForceRetire: a.RetireOnExit == retireByForce, RetireTimeout: a.RetireTimeout,

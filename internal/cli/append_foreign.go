@@ -51,7 +51,7 @@ func mayFinishSoon(a *attempt.Attempt) bool {
 	return a.Input.Events > 0 && time.Since(time.Unix(a.SentAt+1, 0)) < foreignPatience
 }
 
-// checkOtherUsers is for an agent of an earlier release, which keeps no copies. Root can then still find the records
+// checkOtherUsers is for an agent that has lost its copies, as with a new disk. Root can then still find the records
 // of other users. Such a record could say anything, so it is followed only when --resume-dir names it.
 func checkOtherUsers(ownDir, key string) error {
 	for _, dir := range disk.AllLastingDirs() {

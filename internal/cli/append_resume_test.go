@@ -61,7 +61,7 @@ func (a *rememberingAgent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	body, fate := testkit.Must(io.ReadAll(r.Body)), answered
-	if refuseUnlessAppend(w, r) {
+	if passUnlessAppend(w, r) {
 		return
 	}
 	if len(a.fates) > 0 {

@@ -18,12 +18,35 @@ import (
 
 const renewLine = `{"type":"renew","tenant":"t","sandbox":"s"}` + "\r\n"
 
-// refuseUnlessAppend answers as an agent of release 0.4.0 does, which checks no input and keeps no copy of a run's record.
-func refuseUnlessAppend(w http.ResponseWriter, r *http.Request) bool {
+// passUnlessAppend answers as an agent that finds no fault in an input, and has lost its copies of runs' records.
+func passUnlessAppend(w http.ResponseWriter, r *http.Request) bool {
 	if r.URL.Path != "/v1/events" {
-		httpapi.Fail(w, cell.Errorf(cell.NotFound, "no such request"))
+		httpapi.Reply(w, struct{}{})
 	}
 	return r.URL.Path != "/v1/events"
+}
+
+func TestAppendSavesNothingThroughAnAgentOlderThanRelease05(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/events" {
+			t.Error("it has sent events")
+		}
+		httpapi.Fail(w, cell.Errorf(cell.NotFound, "no such request"))
+	}))
+	defer server.Close()
+	var out strings.Builder
+	status := Main(t.Context(), []string{"append", "--agent", server.Listener.Addr().String(), "--resume-dir", t.TempDir()}, strings.NewReader(renewLine), &out, &out)
+	if status != 1 || !strings.Contains(out.String(), "upgrade it to 0.5.0 first") {
+		t.Errorf("status %d, and %q", status, &out)
+	}
+}
+
+func TestFenceAfterNeedsAckLanded(t *testing.T) {
+	var out strings.Builder
+	status := Main(t.Context(), []string{"agent", "--host", "h", "--dir", t.TempDir(), "--store", "c=" + t.TempDir() + "/none.sock", "--fence-after", "5s"}, nil, &out, &out)
+	if status != 2 || !strings.Contains(out.String(), "--fence-after needs --ack landed") {
+		t.Errorf("status %d, and %q", status, &out)
+	}
 }
 
 // scriptedAgent answers each request with what answer returns for its number, from 1, or else
@@ -33,7 +56,7 @@ func scriptedAgent(t *testing.T, answer func(request int64) error) (addr string,
 	saved = new(atomic.Int64)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		if refuseUnlessAppend(w, r) {
+		if passUnlessAppend(w, r) {
 			return
 		}
 		if err := answer(requests.Add(1)); cell.CodeOf(err) != "" {

@@ -18,6 +18,10 @@ func AppendJSON(dst []byte, e *event.Event) []byte {
 	if e.Time != event.Unset {
 		dst = appendQuoted(dst, `,"time":`, e.Time.String())
 	}
+	if e.Hints != nil && e.Hints.Uptime.BootID != "" {
+		dst = append(appendQuoted(dst, `,"uptime":{"boot_id":`, e.Hints.Uptime.BootID), `,"elapsed_ns":`...)
+		dst = append(strconv.AppendInt(dst, int64(e.Hints.Uptime.Elapsed), 10), '}')
+	}
 	if len(e.Values) > 0 {
 		dst = appendValues(dst, `,"values":{`, e.Values)
 	}

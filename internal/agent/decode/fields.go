@@ -66,7 +66,7 @@ func (d *Decoder) optionalText(name string) (text string, given bool, err error)
 	return d.keep(d.unquote(v)), true, nil
 }
 
-var fieldNames = []string{"type", "tenant", "sandbox", "id", "values", "labels", "time", "hold", "sizes", "dimensions", "boot", "change", "note", "tracker"}
+var fieldNames = []string{"type", "tenant", "sandbox", "id", "values", "labels", "time", "hold", "sizes", "dimensions", "boot", "change", "note", "tracker", "uptime"}
 
 // fields reads an object in Plimsoll's own form.
 func (d *Decoder) fields(e *event.Event) error {
@@ -74,7 +74,7 @@ func (d *Decoder) fields(e *event.Event) error {
 	return d.object("data", func(name string) (err error) {
 		number := slices.Index(fieldNames, name)
 		if number < 0 {
-			return fmt.Errorf("unknown field %.80q: use id, type, tenant, sandbox, time, values, labels, sizes, dimensions or hold", name)
+			return fmt.Errorf("unknown field %.80q: use id, type, tenant, sandbox, time, uptime, values, labels, sizes, dimensions or hold", name)
 		} else if err := seen.add(number, name); err != nil {
 			return err
 		}
@@ -90,6 +90,12 @@ func (d *Decoder) fields(e *event.Event) error {
 		case "sizes":
 			d.sizes, err = d.readValues(&sizeSet, d.sizes)
 			e.Sizes = d.sizes
+			return err
+		case "uptime":
+			var read event.Uptime
+			if err = d.uptime(&read); read.BootID != "" {
+				e.Hints = &event.Hints{Uptime: read}
+			}
 			return err
 		case "dimensions":
 			d.dimensions, err = d.readLabels(&dimensionSet, d.dimensions)

@@ -110,7 +110,7 @@ func (d *trackerDecoder) explainRequest(err error) error {
 }
 
 // knownFields reads an object whose members must each be known, and given once. It passes over a null member.
-func (d *trackerDecoder) knownFields(what string, known []string, field func(name string) error) error {
+func (d *Decoder) knownFields(what string, known []string, field func(name string) error) error {
 	var seen members
 	return d.object(what, func(name string) error {
 		number := slices.Index(known, name)
@@ -258,14 +258,14 @@ func (d *trackerDecoder) changeField(c *tracker.Change, field string) (err error
 	return err
 }
 
-func (d *trackerDecoder) uptime(u *event.Uptime) error {
+func (d *Decoder) uptime(u *event.Uptime) error {
 	if err := d.knownFields("uptime", uptimeFields, func(field string) error { return d.uptimeField(u, field) }); err != nil {
 		return fmt.Errorf(`in "uptime", %w`, err)
 	}
 	return nil
 }
 
-func (d *trackerDecoder) uptimeField(u *event.Uptime, field string) (err error) {
+func (d *Decoder) uptimeField(u *event.Uptime, field string) (err error) {
 	if field == "boot_id" {
 		u.BootID, err = d.ownText(field)
 		return err
@@ -297,12 +297,12 @@ func readMap[T any](d *trackerDecoder, field string, read func(name string) (T, 
 }
 
 // ownText reads a string that shares no memory with others, since a tracker keeps it for long.
-func (d *trackerDecoder) ownText(field string) (string, error) {
+func (d *Decoder) ownText(field string) (string, error) {
 	text, _, err := d.optionalText(field)
 	return strings.Clone(text), err
 }
 
-func (d *trackerDecoder) wholeNumber(field string) (int64, error) {
+func (d *Decoder) wholeNumber(field string) (int64, error) {
 	v, err := d.json.ReadValue()
 	if err != nil {
 		return 0, err

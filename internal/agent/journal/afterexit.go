@@ -25,7 +25,7 @@ func (j *Journal) sequelOf(events Events, saved []dedupe.Saved, up event.Time) (
 	atLevel2 := j.Level() >= level.Tracked // level 1 has no mark, and bills all renews alike
 	for i, e := range events.All() {
 		name := running.NameOf(e)
-		exit, sure := j.sandboxes.UnsettledExit(name)
+		exit := j.sandboxes.UnsettledExit(name)
 		if exit.Fate == 0 || !e.Type.IsLifecycle() || saved[i].Duplicate || s.settled[name] {
 			continue
 		}
@@ -36,14 +36,10 @@ func (j *Journal) sequelOf(events Events, saved []dedupe.Saved, up event.Time) (
 		unsure, settles := false, true
 		switch wasOff := exit.Fate == running.Rebooted && (!dated || e.Time >= up); {
 		case e.Tracked:
-		case e.Type.IsStop() && wasOff && sure && !dated && e.Hold == "": // it is dated at the reap
-		case e.Type.IsStop():
-			unsure = (wasOff || saved[i].Time > exit.LeaseEnds) && !event.IsAssumed(e.Labels)
-		case e.Type != event.Renew:
-		case atLevel2 && onlyMeters(e):
+		case e.Type.IsStop(): // after a reboot, it is dated at the reap or has a Down
+			unsure = !wasOff && saved[i].Time > exit.LeaseEnds && !event.IsAssumed(e.Labels)
+		case e.Type == event.Renew && atLevel2 && onlyMeters(e):
 			unsure, settles = true, false
-		default: // even one from before the boot lets the next charge the outage
-			unsure = exit.Fate == running.Rebooted
 		}
 		if unsure && atLevel2 {
 			s.unsure[i] = true

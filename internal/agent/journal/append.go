@@ -126,6 +126,17 @@ func (s Slice) All() iter.Seq2[int, *event.Event] {
 	}
 }
 
+// newEvents yields the events that are not duplicates.
+func newEvents(events Events, saved []dedupe.Saved) iter.Seq2[int, *event.Event] {
+	return func(yield func(int, *event.Event) bool) {
+		for i, e := range events.All() {
+			if !saved[i].Duplicate && !yield(i, e) {
+				return
+			}
+		}
+	}
+}
+
 // Check normalizes events for Append. It needs no journal, so it can run outside the lock.
 func Check(events []event.Event) error {
 	for i := range events {
@@ -191,7 +202,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	}
 	at.Least = j.leastTime(&at, now)
 	confirmation := j.newConfirmation(saved)
-	fresh, err := j.number(events, saved, confirmation, at, now)
+	fresh, named, err := j.number(events, saved, confirmation, at, now)
 	if err == nil {
 		err = j.checkConnected(call, events, saved)
 	}
@@ -200,6 +211,9 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	}
 	if err == nil {
 		err = j.checkUndated(events, saved)
+	}
+	if last := j.assigned + event.Seq(fresh); err == nil && j.sandboxes.MayRefuse(int(last-j.Saved().Seq), named) {
+		err = j.sandboxes.Admit(newEvents(events, saved), last, at.Time)
 	}
 	if err != nil {
 		j.ids.Undo(j.history.At(j.assigned))
@@ -232,7 +246,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	}
 	var placed event.Event
 	common := placing.Append{At: at, Floor: j.floor, After: j.assigned, Spell: spell, Source: j.sandboxes.Source(spell)}
-	recalledUpTo := j.ids.RecalledUpTo()
+	recalledUpTo, mayLackRuns := j.ids.RecalledUpTo(), j.mayLackRuns()
 	for i, e := range events.Take() {
 		if e.Hold != "" && c != nil {
 			c.holds = append(c.holds, strings.Clone(e.Hold))
@@ -249,7 +263,11 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 			if how.Amended {
 				j.amend(e, &placed, &saved[i])
 			}
-			how.Dating.Estimated = how.Dating.Estimated || j.isGuessedEnd(e) || after.unsure[i]
+			unsure := j.isUnsureOfOutage(&placed, how.DownUnchecked) || mayLackRuns && j.mayResumeUnknownRun(e, saved[i].Seq)
+			if j.Level() < level.Named {
+				placed.Down = event.Unset
+			}
+			how.Dating.Estimated = how.Dating.Estimated || unsure || j.isGuessedEnd(e) || after.unsure[i]
 			unjudged := j.markIfUnsure(&placed, &how.Dating, &at)
 			c.add(&placed, how.Record, j.idFlags(e, &placed, &at)|unjudged, limit)
 			if j.pinned <= j.assigned && j.pins(e) {
@@ -270,8 +288,8 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	return c, nil
 }
 
-// number works out each event's result. It changes nothing but the ids.
-func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Confirmation, at stamp.Reading, now clock.Now) (fresh int, err error) {
+// number works out each event's result, and whether any has a tracker's name. It changes nothing but the ids.
+func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Confirmation, at stamp.Reading, now clock.Now) (fresh int, named bool, err error) {
 	a, w := j.newAdmission(at, now), dedupe.GetScratch()
 	defer w.Release()
 	var e event.Event
@@ -279,12 +297,13 @@ func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Conf
 	for i, given := range events.All() {
 		if e = *given; e.Hold != "" {
 			if _, ok := holds.TimeOf(e.Hold); !ok {
-				return 0, cell.Errorf(cell.Invalid, `event %d: "hold" %.80q is not a token that a journal gave`, i+1, e.Hold)
+				return 0, false, cell.Errorf(cell.Invalid, `event %d: "hold" %.80q is not a token that a journal gave`, i+1, e.Hold)
 			}
 		}
 		if err := j.state.Level.Check(&e, i+1); err != nil {
-			return 0, err
+			return 0, false, err
 		}
+		named = named || e.Tracker != ""
 		try, q := a.Describe(&e, j.place(&e, &at), w)
 		saved[i] = dedupe.Saved{Epoch: j.state.Epoch, Time: e.Time, Moved: e.Moved()}
 		w.Queries, w.Attempts = append(w.Queries, q), append(w.Attempts, try)
@@ -301,7 +320,7 @@ func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Conf
 			}
 			saved[n].Seq = j.assigned + event.Seq(fresh) + 1
 			if err := a.Admit(&w.Attempts[k], q, &saved[n]); err != nil {
-				return 0, explain(err, events, n)
+				return 0, false, explain(err, events, n)
 			}
 			confirmation.note(n, confirmedID{w.Attempts[k].Key, w.Attempts[k].Recalled})
 			if !saved[n].Duplicate {
@@ -310,7 +329,7 @@ func (j *Journal) number(events Events, saved []dedupe.Saved, confirmation *Conf
 		}
 		w.Queries, w.Attempts = w.Queries[:0], w.Attempts[:0]
 	}
-	return fresh, nil
+	return fresh, named, nil
 }
 
 // NextCommit returns the job that writes and syncs the oldest commit, or nil if there is none or

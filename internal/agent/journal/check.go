@@ -15,6 +15,6 @@ func (j *Journal) Rehearse(events Events, now clock.Now) error {
 	at := j.ReadClocks(now)
 	at.Called, at.Stamp = now.Boot, at.Time
 	defer j.ids.Undo(j.history.At(j.assigned))
-	_, err := j.number(events, make([]dedupe.Saved, events.Len()), nil, at, now)
+	_, _, err := j.number(events, make([]dedupe.Saved, events.Len()), nil, at, now)
 	return err
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -20,23 +19,8 @@ func (j *Journal) ReapAll(now clock.Now) (reaped int, err error) {
 	j.Flush() // a claim may be waiting for its sync
 	j.reaping = true
 	defer func() { j.reaping = false }()
-	list, nameless := j.List(now), j.sandboxes.Nameless(j.silenceMS(now))
-	reaped, err = j.reap(list.Sandboxes, list.Time, list, now)
-	for part := 0; part < running.Parts && err == nil; part++ {
-		var more int
-		shelved, unread := j.sandboxes.Shelved(part)
-		more, err = j.reap(shelved, list.Time.Add(-running.RecordAge), list, now)
-		reaped, nameless = reaped+more, nameless+unread
-	}
-	if err == nil && nameless > 0 {
-		err = fmt.Errorf("the journal's list lacks the names of %d or more", nameless)
-	}
-	return reaped, err
-}
-
-// reap ends those of some sandboxes that a reboot has ended, or that were still being billed at a time.
-func (j *Journal) reap(sandboxes []Sandbox, billedAt event.Time, list Running, now clock.Now) (reaped int, err error) {
-	sandboxes = slices.DeleteFunc(sandboxes, func(s Sandbox) bool { return s.Ended == event.Unset && !s.Covered(billedAt) })
+	list := j.List(now)
+	sandboxes := slices.DeleteFunc(list.Sandboxes, func(s Sandbox) bool { return s.Ended == event.Unset && !j.sandboxes.Covers(s.Name, list.Time) })
 	oldest := list.Time.Add(-j.IDHorizon(now) / 2) // well within the age that an event may have
 	for some := range slices.Chunk(sandboxes, reapsPerCommit) {
 		var events Slice
@@ -52,6 +36,9 @@ func (j *Journal) reap(sandboxes []Sandbox, billedAt event.Time, list Running, n
 			return reaped, err
 		}
 		reaped += len(some)
+	}
+	if nameless := j.unlisted(now); nameless > 0 {
+		return reaped, fmt.Errorf("the journal's list lacks the names of %d or more", nameless)
 	}
 	return reaped, nil
 }

@@ -302,11 +302,14 @@ func (j *Journal) TendGrants(bound event.Time, now clock.Now) {
 
 // useNeededGrants counts each tenant with cover, a hold or a waiting call as in use until the given
 // time. It reports whether those are all: a hold that has outlived a restart names no tenant, nor does a
-// sandbox that the list has dropped.
+// sandbox that the list has lost.
 func (j *Journal) useNeededGrants(now clock.Now, until time.Duration) (known bool) {
 	t := j.granting.table
-	for _, s := range j.Covered(now) {
-		t.Use(s.Tenant, 0, until)
+	present := j.Time(now)
+	for s := range j.sandboxes.Leased {
+		if s.Covered(present) {
+			t.Use(s.Tenant, 0, until)
+		}
 	}
 	for _, call := range j.granting.waiting {
 		for _, tenant := range call.tenants {

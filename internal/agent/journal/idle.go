@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -19,8 +20,6 @@ type attendance struct {
 	unbroken    bool
 	since, seen time.Duration
 	time        event.Time // when it was seen. A correction of this can show a pause that the other clock left out.
-	drops       int
-	droppedBy   time.Duration // the list had dropped so many
 }
 
 func (j *Journal) attend(now clock.Now) {
@@ -28,37 +27,52 @@ func (j *Journal) attend(now clock.Now) {
 	if !a.unbroken || max(now.Boot-a.seen, t.Sub(a.time)) > stoodStill {
 		a.since = now.Boot
 	}
-	if drops := j.sandboxes.Drops(); drops != a.drops {
-		a.drops, a.droppedBy = drops, now.Boot
-	}
 	a.unbroken, a.seen, a.time = j.Refusal() == nil, now.Boot, t
 }
 
-// silenceMS is for how long the sandboxes that the list has dropped or lost are known to have gone without a renew.
-// Their times are gone, so that counts from the last drop.
-func (j *Journal) silenceMS(now clock.Now) int64 {
+// unlisted is about how many sandboxes may still be running whose names the list has lost.
+func (j *Journal) unlisted(now clock.Now) int {
 	j.attend(now)
-	j.sandboxes.Lapse((now.Boot - j.attendance.since).Milliseconds())
-	return (now.Boot - max(j.attendance.since, j.attendance.droppedBy)).Milliseconds()
+	return j.sandboxes.Unlisted((now.Boot - j.attendance.since).Milliseconds())
 }
-
-// unlisted is about how many of those may still be running.
-func (j *Journal) unlisted(now clock.Now) int { return j.sandboxes.Unlisted(j.silenceMS(now)) }
 
 // Unfinished counts the sandboxes that may still be running, and names a few, with so many characters of a sandbox and of
 // a tenant. A lease that has run out shows nothing unless the journal could have taken a renew all that time.
 func (j *Journal) Unfinished(now clock.Now, sandboxChars, tenantChars int) (count int, names []string) {
-	const mostNamed = 10
 	unlisted := j.unlisted(now)
 	t, attended := j.Time(now), (now.Boot - j.attendance.since).Milliseconds()
-	listed := slices.DeleteFunc(j.sandboxes.Leased(), func(s Sandbox) bool { return !s.Covered(t) && attended >= s.LeaseMS })
-	for _, s := range listed[:min(len(listed), mostNamed)] {
-		names = append(names, fmt.Sprintf("%.*q of %.*q", sandboxChars, s.Sandbox, tenantChars, s.Tenant))
+	var listed []running.Name
+	for s := range j.sandboxes.Leased {
+		if s.Covered(t) || attended < s.LeaseMS {
+			listed = append(listed, s.Name)
+		}
 	}
-	if unlisted > 0 && len(names) < mostNamed {
-		names = append(names, "some that the list has lost, or has no room for")
+	slices.SortFunc(listed, running.Name.Compare)
+	if names = nameSome(listed, sandboxChars, tenantChars); unlisted > 0 && len(names) < mostNamed {
+		names = append(names, "some that the list has lost")
 	}
 	return len(listed) + unlisted, names
+}
+
+// mostNamed limits the sandboxes that a message names.
+const mostNamed = 10
+
+func nameSome(all []running.Name, sandboxChars, tenantChars int) (names []string) {
+	for _, s := range all[:min(len(all), mostNamed)] {
+		names = append(names, fmt.Sprintf("%.*q of %.*q", sandboxChars, s.Sandbox, tenantChars, s.Tenant))
+	}
+	return names
+}
+
+// CheckUnclaimed fails if a copy leaves sandboxes that its original took, and that are still being billed. They have died
+// if the copy is a restored backup, and run on if it is a clone, so the copy cannot reap them.
+func (j *Journal) CheckUnclaimed(now clock.Now) error {
+	unclaimed := j.sandboxes.Unclaimed(j.Time(now))
+	if len(unclaimed) == 0 {
+		return nil
+	}
+	return fmt.Errorf("this journal is a copy, and has not reaped the sandboxes that its original went on to take (%d): %s; "+
+		"if the original is gone, reap them from another host, or they are billed to the end of their leases", len(unclaimed), strings.Join(nameSome(unclaimed, 200, 200), ", "))
 }
 
 // Busy gives a Conflict while an event is still to come that a sealed journal would refuse. It does not

@@ -94,7 +94,7 @@ func (j *Journal) IDPressure() (due, overdue bool) {
 
 // fitIDsToSandboxes gives the ids less memory on a host with so many sandboxes that those need it.
 func (j *Journal) fitIDsToSandboxes() {
-	j.ids.SetCrowded(j.sandboxes.Unlisted(0) > running.MaxDropped/2)
+	j.ids.SetCrowded(j.sandboxes.Len() > running.MaxSandboxes/2)
 }
 
 // NextIDJob returns the job that writes out ids or merges their files, or nil if none is due.

@@ -30,8 +30,6 @@
 //	holds                   the live holds; see package holds
 //	grants                  the grants in use, if the epoch has had any; see package grantfile
 //	running, running.copy   the sandboxes that were running at some position
-//	running.dropped         those that neither that nor memory has room for, with a copy; see running/spill.go
-//	running.shelf           the names and terms of dropped sandboxes, for a tracker; see running/shelved.go
 //	recalled                how much of what other journals of the host have landed is among the ids; see package recall
 //	ahead                   the future times that retries can have; see dedupe/ahead.go
 //	run-*                   empty; where each run began, in case an older state is restored; see lineage/runmarks.go
@@ -260,7 +258,7 @@ func openOnce(opt Options, now clock.Now) (*Journal, error) {
 	j := newJournal(opt)
 	j.doubtful = event.MaxTime
 	j.holds = holds.New(opt.FS, opt.Dir, holds.Health{Failed: j.Failed, Stop: j.stop})
-	j.sandboxes = inventory.New(inventory.Options{FS: opt.FS, Dir: opt.Dir, BootID: opt.BootID, MaxSkew: opt.MaxSkew, MaxBytes: opt.MaxBytes}, j.history, &j.clocks)
+	j.sandboxes = inventory.New(inventory.Options{FS: opt.FS, Dir: opt.Dir, BootID: opt.BootID, MaxSkew: opt.MaxSkew}, j.history, &j.clocks)
 	j.placer = placing.New(&j.clocks, &j.sandboxes, &j.holds, j.history, opt.BootID, opt.MaxSkew)
 	j.granting = newGranting(opt)
 	if err := j.open(now); err != nil {
@@ -335,6 +333,9 @@ func (j *Journal) open(now clock.Now) (err error) {
 	}
 	j.clocks.NoteDown(j.sandboxes.BlindSince())
 	j.noteWall(now)
+	if j.opt.Host != "" {
+		j.clocks.NoteAbsence(j.LastAlive(), j.ReadClocks(now))
+	}
 	return nil
 }
 
@@ -494,7 +495,7 @@ func (j *Journal) closeFiles() (err error) {
 	if j.ids != nil {
 		j.ids.Close()
 	}
-	for _, c := range []io.Closer{&j.log, j.marks, &j.holds, j.witness, &j.sandboxes.Spill, &j.sandboxes.Shelf, &j.sandboxes.Last, j.lock} {
+	for _, c := range []io.Closer{&j.log, j.marks, &j.holds, j.witness, j.lock} {
 		if c != nil {
 			err = errors.Join(err, c.Close())
 		}

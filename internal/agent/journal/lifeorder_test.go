@@ -183,7 +183,7 @@ func TestP9ALateEventIsNotMovedByARenewThatCanHaveOvertakenIt(t *testing.T) {
 		a.now.Wall = a.truth.Add(-10 * time.Minute)
 		a.must(a.settle())
 		if kind != event.Claim {
-			a.sandboxes.NoteGap()
+			a.sandboxes.Lacking = true
 		}
 		a.save(about(event.Renew, "sb"))
 		late := a.now.Wall.Add(8 * time.Second)

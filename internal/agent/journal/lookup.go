@@ -23,7 +23,7 @@ type Found struct {
 	MovedTo event.Time `json:"moved_to,omitzero"`
 	// BeforeBoot is set only while the clock is Unchecked, and says that Time is by a clock from before the boot.
 	BeforeBoot bool `json:"before_boot,omitzero"`
-	// State is that of its sandbox, which the list may have dropped. Ended is as in the list.
+	// State is that of its sandbox. Ended is as in the list.
 	State running.State `json:"state,omitzero"`
 	Ended event.Time    `json:"ended,omitzero"`
 	// Now and Clock are the list's Time and Clock.

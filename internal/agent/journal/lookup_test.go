@@ -26,7 +26,7 @@ func TestP9AChangeBetweenTheJournalsEndAndTheRebootIsFromBeforeTheBoot(t *testin
 	}
 }
 
-func TestALookupSaysWhatBecameOfASandboxThatTheListHasDropped(t *testing.T) {
+func TestALookupSaysWhatBecameOfASandboxOfACrowd(t *testing.T) {
 	a := newAway(t, 1)
 	want := func(sandbox string, state running.State, ended bool) {
 		t.Helper()
@@ -46,17 +46,8 @@ func TestALookupSaysWhatBecameOfASandboxThatTheListHasDropped(t *testing.T) {
 	a.must(a.sandboxes.Save(a.history.End()))
 	a.must(a.Close())
 	a.reopen()
-	if a.sandboxes.HasLater(running.NameOf(new(about(event.Wake, "woken"))), event.Unset) {
-		t.Fatal("the list has dropped none")
-	}
 	want("ended", running.Live, true)
 	want("reaped", running.Stopped, false)
 	want("woken", running.Live, false)
 	want("never seen", running.Stopped, false)
-
-	a.claimMany("many-", running.MaxDropped)
-	a.claimMany("next-", 1)
-	a.claimMany("rest-", 20_000)
-	want("next-0", running.Live, false) // which is on the disk
-	want("never seen", running.Unknown, false)
 }

@@ -45,8 +45,8 @@ func TestP9ATimeThatWasMovedBackIsMarkedOnceAPauseIsFound(t *testing.T) {
 	a.save(meterAt("true", a.truth), meterAt("future", a.truth.Add(time.Hour)))
 	a.now.Wall = a.truth
 	a.must(a.settle())
-	if events, _ := a.shipped(0); !events[0].Guessed || events[1].Guessed {
-		t.Errorf("only the first time can be true, and they ship as %+v", events)
+	if events, _ := a.shipped(0); !events[0].Guessed || !events[1].Guessed {
+		t.Errorf("the first time can be true, the second is billed at a stamp that may be early, and they ship as %+v", events)
 	}
 }
 

@@ -1,16 +1,14 @@
 package journal
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-func TestAFutureTimeIsMarkedNeedlesslyIfItsRightClockIsCheckedLate(t *testing.T) {
+func TestAFutureTimeIsNotMarkedThoughItsRightClockIsCheckedLate(t *testing.T) {
 	isMarked := func(checkedAfter time.Duration) bool {
 		a := newAway(t, 1)
 		a.options.Dir = "/new"
@@ -30,9 +28,7 @@ func TestAFutureTimeIsMarkedNeedlesslyIfItsRightClockIsCheckedLate(t *testing.T)
 	if isMarked(0) {
 		t.Fatal("it is marked even if the clock is checked at once")
 	}
-	var wrong error
 	if isMarked(time.Minute) {
-		wrong = errors.New("it is marked as guessed, though every clock was right")
+		t.Error("it is marked as guessed, though every clock was right")
 	}
-	testkit.KnownBug(t, 1176, wrong)
 }

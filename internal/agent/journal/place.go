@@ -41,6 +41,8 @@ func (j *Journal) markIfUnsure(placed *event.Event, d *stamp.Dating, at *stamp.R
 	switch {
 	case j.needsMark(placed, d, at):
 		placed.Guessed = true
+	case !j.clocks.IsPrompt(d, at) && d.Present:
+		return wal.FlagRemoteTimes | wal.FlagOwnSavedAt
 	case !j.clocks.IsPrompt(d, at):
 		return wal.FlagRemoteTimes
 	case at.Unchecked || d.Unchecked():

@@ -41,7 +41,8 @@ func (j *Journal) Read(seq, through event.Seq) (Batch, error) {
 		b.addClues(r, first, last, c)
 		run := stamp.UnjudgedRun{Origin: r.Origin, First: int(first - seq - 1), Last: int(last - seq - 1)}
 		run.Unshifted, run.Suspect = j.isUnshifted(r), suspect && r.Is(wal.FlagPromptTimes|wal.FlagRemoteTimes)
-		if run.Unshifted || run.Suspect || judge.clocks.MayRepeatGone(r.Origin) || judge.clocks.PausedSince(r.Origin) > 0 {
+		run.Paused = judge.clocks.PausedSince(r.Origin)
+		if run.Unshifted || run.Suspect || run.Paused || judge.clocks.MayRepeatGone(r.Origin) || judge.clocks.MayBeOfImage(r.Origin) {
 			unjudged = append(unjudged, run)
 		}
 	})

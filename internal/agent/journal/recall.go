@@ -13,9 +13,12 @@ import (
 // LacksIDs reports whether an unknown id of an event from before this start must wait. While the host is
 // cut off it is saved, since the recall will find a repeat, unless the cell has no ids to find it by.
 func (j *Journal) LacksIDs() bool {
-	e := &j.state.Enrolment
-	replacement := e.Parent == 0 && j.state.Epoch > 1 && !j.recaller.CoversAny()
-	return j.recaller.Active() || j.opt.LocalIDs && !j.recaller.Heard() && (e.Shared != nil || replacement)
+	return j.recaller.Active() || j.opt.LocalIDs && !j.recaller.Heard() && (j.state.Enrolment.Shared != nil || j.isReplacement())
+}
+
+// isReplacement reports whether the host had another journal before this one, of whose events this one has yet to read any.
+func (j *Journal) isReplacement() bool {
+	return j.state.Enrolment.Parent == 0 && j.state.Epoch > 1 && !j.recaller.CoversAny()
 }
 
 // mayBeBehind reports whether events may have landed that the list does not show yet: damaged ones, or those of this copy's original.

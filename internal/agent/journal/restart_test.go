@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -271,15 +272,13 @@ func TestTheRunningSandboxesOutliveRestartsAndSegments(t *testing.T) {
 	}
 }
 
-func TestTooManySandboxesCostOnlyTheSilentOnes(t *testing.T) {
+func TestLongNamesFillTheTableSooner(t *testing.T) {
 	r := newRig(t, 1)
-	for i := range 100 {
-		r.pass(time.Second)
-		r.save(about(event.Renew, "steady"), about(event.Claim, strings.Repeat("x", 50_000+i)))
+	claim := func(i int) event.Event { return about(event.Claim, fmt.Sprint(strings.Repeat("x", 51_000), i)) } // each counts for 100
+	for i := range 1000 {
+		r.save(claim(i))
 	}
-	if got := r.Running(); !got.Incomplete || len(got.Sandboxes) > 70 || got.Sandboxes[0].Sandbox != "steady" {
-		t.Fatalf("%d sandboxes are listed; incomplete: %v", len(got.Sandboxes), got.Incomplete)
-	}
+	r.refuses(cell.TooLarge, claim(1000))
 }
 
 func TestNoSandboxOutlivesAPowerCutJustAfterTheFirstEnrolment(t *testing.T) {
@@ -336,4 +335,9 @@ func TestNoSandboxOutlivesItsMachine(t *testing.T) {
 		wantStop(secondEnd, about(event.Hibernate, "c"))
 		wantStop(firstEnd, about(event.Reap, "d"))
 	}
+}
+
+// Covered lists the running sandboxes that are still being billed.
+func (r *rig) Covered(now clock.Now) []Sandbox {
+	return slices.DeleteFunc(r.Running().Sandboxes, func(s Sandbox) bool { return !s.Covered(r.Time(now)) })
 }

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -11,7 +10,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
-	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 // Sandbox is one that is running on the journal's host.
@@ -22,7 +20,7 @@ type Running struct {
 	Sandboxes []Sandbox `json:"sandboxes"` // by tenant, then name
 	// LastAlive is the last time at which the journal's previous process is known to have run, or Unset.
 	LastAlive event.Time `json:"last_alive,omitzero"`
-	// Incomplete says that some were once left out: those silent for longest if there were too many, or all
+	// Incomplete says that some were once left out: the lapsed ones if there were too many, or all
 	// whose events had been deleted when their file was lost or out of date. It also says that a start could
 	// not read some events, so a sandbox may be missing, or be listed though it has stopped.
 	Incomplete bool `json:"incomplete,omitzero"`
@@ -89,7 +87,11 @@ func (r Running) ForDaemon() Running {
 func (j *Journal) HasUnclaimed() bool { return j.sandboxes.AnyUnclaimed() }
 
 // Inherit takes it that no other journal of the host is left to end the sandboxes that the cell's log shows running.
+// A sealed journal could not end them either.
 func (j *Journal) Inherit() {
+	if j.state.Seal != nil {
+		return
+	}
 	j.inherited = true
 	j.sandboxes.Inherit()
 }
@@ -104,6 +106,29 @@ func (j *Journal) wasCopyAfter(t event.Time) bool {
 	return j.state.Enrolment.Shared != nil || j.state.CopyUntil > t
 }
 
+// isUnsureOfOutage reports whether an event has a Down that cannot be trusted or sent. The original of a copy may have
+// run on past that time, and a biller below level 3 knows no Down.
+func (j *Journal) isUnsureOfOutage(placed *event.Event, unchecked bool) bool {
+	return placed.Down != event.Unset && (unchecked || j.mayHaveOutlived(placed.Down) || j.Level() < level.Named)
+}
+
+// mayHaveOutlived reports whether another journal of the host may have been running after a time.
+func (j *Journal) mayHaveOutlived(t event.Time) bool {
+	return j.wasCopyAfter(t) || j.recaller.Foreign().OtherFound > t
+}
+
+// mayLackRuns reports whether the host can have begun a run that the list does not show.
+func (j *Journal) mayLackRuns() bool {
+	return j.sandboxes.Lacking || j.sandboxes.Crowded || j.mayHaveOutlived(event.Unset) || j.isReplacement() && !j.recaller.Heard()
+}
+
+// mayResumeUnknownRun reports whether an event may be of such a run. Nothing then says whether the machine was off since
+// the run's last event. A stop counts only if the list has forgotten lapsed sandboxes, since most are of ones that slept.
+func (j *Journal) mayResumeUnknownRun(e *event.Event, seq event.Seq) bool {
+	first := !e.Tracked && e.Type.IsLifecycle() && j.sandboxes.IsFirst(e, seq)
+	return first && (e.Type == event.Renew || e.Type.IsStop() && j.sandboxes.Crowded)
+}
+
 // isGuessedEnd reports whether an event is a stop whose true time only this copy's original may know.
 func (j *Journal) isGuessedEnd(e *event.Event) bool {
 	return e.Type.IsStop() && (j.mayEndInUnseenFall(e) || j.mayRunOnOriginal(e))
@@ -115,9 +140,8 @@ func (j *Journal) mayRunOnOriginal(e *event.Event) bool {
 	if !j.wasCopyAfter(event.Unset) || !event.IsForced(e.Type, e.Labels) {
 		return false
 	}
-	_, tracked := j.sandboxes.FindTracked(running.NameOf(e))
 	began := j.sandboxes.LastTurn(running.NameOf(e)).At
-	return !tracked && (j.wasCopyAfter(began) || j.recaller.Foreign().OtherFound > began)
+	return !j.sandboxes.IsTracked(running.NameOf(e)) && j.mayHaveOutlived(began)
 }
 
 // mayEndInUnseenFall reports whether an event is a stop with no time whose sandbox may have died with the machine, at a time
@@ -129,7 +153,7 @@ func (j *Journal) mayEndInUnseenFall(e *event.Event) bool {
 	}
 	isCopy, name := j.state.Enrolment.Shared != nil, running.NameOf(e)
 	if j.sandboxes.Ended(name).Time != event.Unset {
-		return j.wasCopyAfter(down) || j.recaller.Foreign().OtherFound > down
+		return j.mayHaveOutlived(down)
 	}
 	takeMayBeUnsent := j.wasCopyAfter(down) && j.MayHaveOriginal() && !j.AcksLanded()
 	return (takeMayBeUnsent || isCopy && j.mayBeBehind()) && j.sandboxes.IsNew(name)
@@ -139,24 +163,18 @@ func isUndatedStop(e *event.Event) bool {
 	return e.Type.IsStop() && e.Time == event.Unset && e.Hold == "" && !e.Tracked
 }
 
-// Covered lists the running sandboxes that are still being billed.
-func (j *Journal) Covered(now clock.Now) []Sandbox {
-	t := j.Time(now)
-	return slices.DeleteFunc(j.sandboxes.Leased(), func(s Sandbox) bool { return !s.Covered(t) })
-}
-
 // checkUndated refuses a new stop with no time if its sandbox may have been running at the last reboot, and the list has lost
 // all trace of it. Stamping that stop would bill the outage. Dating it at the reboot would cut short a sandbox of another host.
 // The doubt never ends, because a stop with no time can be of any age.
 func (j *Journal) checkUndated(events Events, saved []dedupe.Saved) error {
 	s := &j.sandboxes
-	if !s.Untraced() || s.Down() == (moment{}) {
+	if !s.Lacking || s.Down() == (moment{}) {
 		return nil
 	}
 	seen := map[running.Name]bool{}
 	for i, e := range events.All() {
 		undated := isUndatedStop(e) && !saved[i].Duplicate
-		if undated && !seen[running.NameOf(e)] && s.MayHaveLost(running.NameOf(e)) {
+		if undated && !seen[running.NameOf(e)] && s.IsNew(running.NameOf(e)) {
 			return cell.Errorf(cell.Invalid, `event %d: this stop needs a "time". The machine has rebooted, and the list of sandboxes has lost trace of `+
 				`%.80q. If it was running then, give the list's "down", %v; otherwise give the time at which it stopped`, i+1, e.Sandbox, s.Down().Time)
 		}

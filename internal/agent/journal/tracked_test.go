@@ -83,6 +83,9 @@ func TestP1EveryFieldOutlastsAShiftACompactionAndARestart(t *testing.T) {
 		for i := range 100 {
 			e := eventtest.AsGiven(eventtest.AnyEvent.Example(int(seed)*100 + i))
 			e.ID, e.Time = "", event.Unset
+			if e.Tracked { // two trackers cannot share a sandbox
+				e.Tenant += e.Tracker
+			}
 			given = append(given, e.Clone())
 			a.save(e)
 			a.wait(time.Millisecond)

@@ -27,6 +27,9 @@ const (
 func (c *Config) completeAck() error {
 	c.Ack = cmp.Or(c.Ack, AckLocal)
 	c.AckTimeout = cmp.Or(c.AckTimeout, DefaultAckTimeout)
+	if c.FenceAfter != 0 && c.Ack == AckLocal {
+		return errors.New("FenceAfter needs AckLanded: the cell never drops a host that confirms events from its own disk")
+	}
 	c.FenceAfter = cmp.Or(c.FenceAfter, DefaultFenceAfter)
 	switch {
 	case c.Ack != AckLocal && c.Ack != AckLanded:

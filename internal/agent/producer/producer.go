@@ -16,7 +16,6 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/shipper"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 )
@@ -215,32 +214,6 @@ func (p *Producer) Running() (r Running) {
 	p.locked(func() { r = p.journal.List(p.cfg.Clock.Now()) })
 	r.Source = p
 	return r
-}
-
-// Tracked returns a part of the running sandboxes that trackers began.
-func (p *Producer) Tracked(part int) (some journal.TrackedPart) {
-	p.locked(func() { some = p.journal.Tracked(part, p.cfg.Clock.Now()) })
-	return some
-}
-
-// FindTracked returns one of those sandboxes.
-func (p *Producer) FindTracked(name running.Name) (s journal.Sandbox, found bool) {
-	p.locked(func() { s, found = p.journal.FindTracked(name, p.cfg.Clock.Now()) })
-	return s, found
-}
-
-// LastDimensions is the journal's.
-func (p *Producer) LastDimensions(name running.Name, at event.Time) []event.Label {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.journal.LastDimensions(name, at)
-}
-
-// MayLackTracked reports whether a tracker's running sandbox may be in no part of Tracked.
-func (p *Producer) MayLackTracked() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.journal.MayLackTracked()
 }
 
 // KeepInOrder is the journal's.

@@ -17,7 +17,8 @@ const idlePoll = 100 * time.Millisecond
 
 // Retire waits until no sandbox is running and no hold is open, seals the journal, and returns once
 // it has landed and left the minimum. The seal is the proof, so it needs nobody's leave. It fails if
-// another epoch of the host is in the minimum, whose journal may be on this machine.
+// another epoch of the host is in the minimum, whose journal may be on this machine, or if a copy
+// leaves sandboxes of its original running.
 func (p *Producer) Retire(ctx context.Context) error { return p.retire(ctx, p.sealOnceIdle) }
 
 // ForceRetire is Retire with no wait for sandboxes or holds. It saves an assumed reap for each sandbox that is running.
@@ -49,11 +50,15 @@ func (p *Producer) retire(ctx context.Context, seal func(context.Context) error)
 	}
 	var others []event.Epoch
 	var who event.Producer
-	if p.locked(func() { others, who = p.shipper.Status().Others, p.journal.Producer() }); len(others) > 0 {
-		return fmt.Errorf("only %v has retired, so do not wipe this machine: epochs %v of the host are still in the watermark, and may have events that have not landed; "+
-			"`plimsoll host retire %s` gives the remedy for each", who, others, who.Host)
+	var unreaped error
+	p.locked(func() {
+		others, who, unreaped = p.shipper.Status().Others, p.journal.Producer(), p.journal.CheckUnclaimed(p.cfg.Clock.Now())
+	})
+	if len(others) > 0 {
+		return errors.Join(unreaped, fmt.Errorf("only %v has retired, so do not wipe this machine: epochs %v of the host are still in the watermark, and may have events that have not landed; "+
+			"`plimsoll host retire %s` gives the remedy for each", who, others, who.Host))
 	}
-	return nil
+	return unreaped
 }
 
 // sealOnceIdle returns, if ctx ends, what it was last waiting for.

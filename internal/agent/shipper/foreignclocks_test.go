@@ -98,7 +98,7 @@ func TestP9AJournalMarksABareTimeFromAClockThatOnlyAnotherSaw(t *testing.T) {
 					other.fs.Kill()
 					other.open()
 				}
-				prompt := other.saveAt(other.now().Wall)
+				prompt := other.stamp(1, func(e *event.Event) { e.Type, e.ID, e.Time = event.Claim, e.Sandbox, other.now().Wall })()[0]
 				w.run(10 * time.Second)
 				w.wantAllLanded()
 				w.wantTrueOrGuessed(name, happened)

@@ -74,6 +74,9 @@ func UnwrapUpTo(newest byte, data []byte) ([]byte, error) {
 	return content, nil
 }
 
+// VersionOf returns the version of an intact frame.
+func VersionOf(frame []byte) byte { return frame[3] }
+
 // AnyIn reports whether an intact frame of FirstVersion begins anywhere in data.
 func AnyIn(data []byte) bool {
 	for {

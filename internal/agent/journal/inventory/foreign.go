@@ -52,10 +52,3 @@ func (s *List) Inherit() {
 		s.filed, s.overdue = place{}, true
 	}
 }
-
-// NoteStranger takes an event that another journal has landed, of a sandbox that the list lacks.
-func (s *List) NoteStranger(e *event.Event) {
-	if e.Tracked && e.Type.IsLifecycle() && s.Table.NoteStranger(running.NameOf(e), e.Type) {
-		s.filed, s.overdue = place{}, true
-	}
-}

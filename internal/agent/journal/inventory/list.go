@@ -3,15 +3,14 @@ package inventory
 import (
 	"cmp"
 	"maps"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/history"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/lineage"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/migrate"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/retryid"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
@@ -23,14 +22,7 @@ func (s *List) DatingOf(listed *Sandbox) stamp.Dating {
 	return stamp.Dating{CallerClock: stamp.CallerClock{Via: s.SpellOf(listed.Name)}, Given: listed.Time}
 }
 
-const (
-	maxDowns = 32
-
-	// SpillFile has the sandboxes for which memory has no room.
-	SpillFile = "running.dropped"
-	// maxSpillBytes is for a journal with no budget. It holds about 60 million sandboxes.
-	maxSpillBytes = 1 << 30
-)
+const maxDowns = 32
 
 // List is the running sandboxes, the reboots that ended some, and how much of them is on the disk.
 type List struct {
@@ -52,6 +44,13 @@ type List struct {
 	waiting map[running.Name]newEnd
 	// Those whose forced reap is settled once the event at a seq is synced.
 	settling map[running.Name]event.Seq
+	// The takes and stops that Admit has passed, until they are synced.
+	turning map[running.Name]turn
+	// Those that an event which is waiting for its sync resumes after a reboot, or is the first of.
+	resuming map[running.Name]resumption
+	arriving map[running.Name]event.Seq
+	// swept says that any side files of an earlier release are gone. The first save makes them needless.
+	swept bool
 }
 
 // newEnd is what the event at seq makes of a sandbox's end.
@@ -62,46 +61,19 @@ type newEnd struct {
 
 // Options is what a list needs of its journal.
 type Options struct {
-	FS       disk.FS
-	Dir      string
-	BootID   string
-	MaxSkew  time.Duration
-	MaxBytes int64 // the journal's budget, or zero for none
+	FS      disk.FS
+	Dir     string
+	BootID  string
+	MaxSkew time.Duration
 }
 
 // New returns an empty list. It reads no file.
 func New(opt Options, h history.View, s *stamp.Clocks) List {
-	limit := int64(maxSpillBytes)
-	if opt.MaxBytes > 0 {
-		limit = min(limit, max(opt.MaxBytes, retryid.MinBudget)/8)
+	return List{
+		history: h, clocks: s, files: newListFiles(opt), maxSkew: opt.MaxSkew, bootID: opt.BootID,
+		waiting: map[running.Name]newEnd{}, settling: map[running.Name]event.Seq{}, turning: map[running.Name]turn{},
+		resuming: map[running.Name]resumption{}, arriving: map[running.Name]event.Seq{},
 	}
-	table := running.Table{Spill: running.NewSpill(opt.FS, filepath.Join(opt.Dir, SpillFile), limit)}
-	table.Shelf = running.NewShelf(opt.FS, filepath.Join(opt.Dir, shelfFile), limit)
-	table.Last.Shelf = running.NewShelf(opt.FS, filepath.Join(opt.Dir, dimensionsFile), limit)
-	return List{Table: table, history: h, clocks: s, files: newListFiles(opt), maxSkew: opt.MaxSkew, bootID: opt.BootID, waiting: map[running.Name]newEnd{}, settling: map[running.Name]event.Seq{}}
-}
-
-// sandboxList is the content of the file.
-type sandboxList struct {
-	Through    place            `json:"through"`
-	Sandboxes  []running.Stored `json:"sandboxes"`
-	Incomplete bool             `json:"incomplete,omitzero"`
-	Down       moment           `json:"down,omitzero"`
-
-	Dropped []running.Dropped `json:"dropped,omitzero"`
-	Stopped []running.Stored  `json:"stopped,omitzero"` // lately
-	Spilled running.Spilled   `json:"spilled,omitzero"`
-	Lost    running.Census    `json:"lost,omitzero"`
-
-	Traced    bool        `json:"traced,omitzero"`
-	LastEvent event.Time  `json:"last_event_time,omitzero"`
-	Downs     []moment    `json:"downs,omitzero"`
-	Unread    history.Gap `json:"unread,omitzero"`
-
-	Shelved   int64    `json:"shelved,omitzero"`
-	Strangers []uint64 `json:"strangers,omitzero"`
-
-	ForgottenFate running.Fate `json:"forgotten_fate,omitzero"`
 }
 
 // noteOwn takes events that this journal has saved.
@@ -117,41 +89,41 @@ func (s *List) NoteSynced(c *event.Columns, name event.Time) { s.noteOwn(c, s.So
 
 // EndCommit follows the last NoteSynced of a commit.
 func (s *List) EndCommit() {
-	s.Last.TakeRoom()
 	saved := s.history.Saved().Seq
 	maps.DeleteFunc(s.waiting, func(_ running.Name, e newEnd) bool { return e.seq <= saved })
 	maps.DeleteFunc(s.settling, func(_ running.Name, seq event.Seq) bool { return seq <= saved })
+	maps.DeleteFunc(s.turning, func(_ running.Name, t turn) bool { return t.seq <= saved })
+	maps.DeleteFunc(s.resuming, func(_ running.Name, r resumption) bool { return r.seq <= saved })
+	maps.DeleteFunc(s.arriving, func(_ running.Name, seq event.Seq) bool { return seq <= saved })
 }
 
 // Abandon forgets the events that were waiting for a sync, since they will never be saved.
 func (s *List) Abandon() {
 	clear(s.waiting)
 	clear(s.settling)
+	clear(s.turning)
+	clear(s.resuming)
+	clear(s.arriving)
 }
 
 // Settle says that an event which is waiting for its sync, at or before a seq, settles a sandbox's forced reap.
 func (s *List) Settle(name running.Name, seq event.Seq) { s.settling[name] = seq }
 
 // UnsettledExit is ExitOf, but allows for such events.
-func (s *List) UnsettledExit(name running.Name) (exit running.Exit, sure bool) {
+func (s *List) UnsettledExit(name running.Name) running.Exit {
 	if _, settled := s.settling[name]; settled {
-		return running.Exit{}, true
+		return running.Exit{}
 	}
 	return s.ExitOf(name)
 }
 
-// DiskBytes is the size of all the list's files.
-func (s *List) DiskBytes() int64 {
-	return s.files.size() + s.Spill.Bytes() + s.Shelf.Bytes() + s.Last.Bytes()
-}
+// DiskBytes is the size of the list's files.
+func (s *List) DiskBytes() int64 { return s.files.size() }
 
 // EndOf returns when a reboot ended the sandbox of an event that has been placed, or the zero value.
 // It notes what the event makes of that, for those that follow it before its sync.
 func (s *List) EndOf(placed *event.Event, seq event.Seq, from running.Source) running.End {
-	at := retime.Billed(placed)
-	if from.Slow && placed.Moved() { // as the list will take it
-		at = min(at, placed.ReportedTime)
-	}
+	at := listedTime(placed, from)
 	if !s.AnyEnded() && len(s.waiting) == 0 && at > from.Until {
 		return running.End{}
 	}
@@ -168,6 +140,14 @@ func (s *List) EndOf(placed *event.Event, seq event.Seq, from running.Source) ru
 		s.waiting[running.Name{Tenant: strings.Clone(name.Tenant), Sandbox: strings.Clone(name.Sandbox)}] = newEnd{seq, next}
 	}
 	return change.ended
+}
+
+// listedTime is the time at which the list will take an event that has been placed.
+func listedTime(placed *event.Event, from running.Source) event.Time {
+	if from.Slow && placed.Moved() {
+		return min(retime.Billed(placed), placed.ReportedTime)
+	}
+	return retime.Billed(placed)
 }
 
 // NoteShifted takes a table of the events that have been shifted, and of those among and after them. By
@@ -197,20 +177,21 @@ func (s *List) write(needed place, lastChance bool) error {
 	if !s.filed.Before(needed) && (!s.overdue || lastChance) {
 		return nil
 	}
-	s.Spill.Sync()
-	s.Last.Sync()
 	s.Vitals.Running = s.Census()
-	live, stopped := s.Store()
-	list := sandboxList{s.history.End(), live, s.Incomplete(), s.Down(), s.Dropped(), stopped, s.Spill.Spilled, s.Lost(), s.Traced(), s.LastEvent, s.Downs, s.Unread, s.SyncShelf(), s.Strangers(), s.ForgottenFate}
-	err := s.files.write(encodeList(&list))
+	list := listToWrite{Sandboxes: storedSeq(s.Store(true)), Stopped: storedSeq(s.Store(false)), listHead: listHead{
+		Through: s.history.End(), Down: s.Down(), Downs: s.Downs, LastEvent: s.LastEvent, Unread: s.Unread,
+		Incomplete: s.Incomplete(), Traced: !s.Lacking, Crowded: s.Crowded, Lost: s.Lost, Nameless: s.Nameless(),
+	}}
+	err := s.files.write(list.encode(s.Entries()))
 	if disk.IsFull(err) && lastChance {
 		list.Stopped = nil // the running ones matter more, and may fit in the old file
-		err = s.files.overwrite(encodeList(&list))
+		err = s.files.overwrite(list.encode(s.Entries()))
 	}
 	if s.overdue = err != nil; s.overdue {
 		return err
 	}
 	s.filed = list.Through
+	s.swept = s.swept || migrate.RemoveFiles(s.files.fs, s.files.dir) == nil
 	s.Vitals.Reboots, s.clocks.Unlisted.Reboots, s.clocks.Unlisted.Lowered = nil, nil, nil
 	return nil
 }
@@ -248,18 +229,11 @@ func (s *List) Load(state *lineage.State, firstRelease bool) error {
 	lost := list.Through.Before(deleted)
 	if s.overdue = lost; lost {
 		list.Sandboxes, list.Stopped, list.Incomplete, list.Traced = nil, nil, s.files.size() > 0 || !firstRelease, false
-		list.Spilled, list.Lost, list.Shelved = running.Spilled{}, running.Census{}, 0
+		list.Crowd, list.Lost = migrate.Crowd{}, running.Census{}
 	}
-	if err := s.Spill.Resume(list.Spilled); err != nil {
+	if err := s.restore(&list); err != nil {
 		return err
 	}
-	s.Restore(append(list.Sandboxes, list.Stopped...), list.Incomplete, list.Down)
-	s.RestoreDropped(list.Dropped, list.Traced)
-	s.ResumeShelf(list.Shelved)
-	s.Last.Resume()
-	s.RestoreStrangers(list.Strangers)
-	s.RestoreLost(list.Lost)
-	s.LastEvent, s.Downs, s.Unread, s.ForgottenFate = list.LastEvent, list.Downs, list.Unread, list.ForgottenFate
 	at := list.Through
 	if saved.Before(at) { // the file was copied later than the segments
 		at = saved
@@ -290,12 +264,28 @@ func (s *List) Load(state *lineage.State, firstRelease bool) error {
 	return err
 }
 
+// restore fills the table from its file, and from the side files of an earlier release.
+func (s *List) restore(list *listAsRead) (err error) {
+	all := migrate.Sandboxes{Named: append(list.Sandboxes, list.Stopped...), Nameless: list.Nameless, Lacking: list.Incomplete && !list.Traced}
+	if list.HasFiles() {
+		if all, err = list.Convert(s.files.fs, s.files.dir, all); err != nil {
+			return err
+		}
+		s.overdue = true
+	}
+	s.Restore(all.Named, list.Down)
+	s.RestoreNameless(all.Nameless)
+	s.Lacking, s.Lost, s.Crowded = all.Lacking, list.Lost, list.Crowded || list.ForgottenFate != 0
+	s.LastEvent, s.Downs, s.Unread = list.LastEvent, list.Downs, list.Unread
+	return nil
+}
+
 func (s *List) replay(after, through place, carried event.Seq, in stamp.BootSpan) error {
 	return s.history.ReplayWithGaps(after, through, func(wal.Record) bool { return true }, func(first place, r *wal.Record, c *event.Columns) error {
 		// What this epoch carried over was noted in the one before.
 		if c == nil {
 			if first.Epoch != s.history.Epoch() || r.Last() > carried {
-				s.NoteGap()
+				s.Lacking = true // any sandbox may have been taken or stopped
 				s.Unread = s.Unread.With(place{Epoch: first.Epoch, Seq: first.Seq - 1}, place{Epoch: first.Epoch, Seq: r.Last()})
 			}
 			return nil

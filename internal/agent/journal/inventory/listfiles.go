@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 
-	jsonv2 "github.com/go-json-experiment/json"
-	jsonv1 "github.com/go-json-experiment/json/v1"
-
 	"github.com/larchpoint/plimsoll/internal/agent/journal/badsector"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/frames"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
@@ -25,41 +22,17 @@ const (
 
 // listFiles is where the list is kept.
 type listFiles struct {
-	fs               disk.FS
-	path, copyPath   string
-	bytes, copyBytes int64
+	fs                  disk.FS
+	dir, path, copyPath string
+	bytes, copyBytes    int64
 }
 
 func newListFiles(opt Options) listFiles {
-	return listFiles{fs: opt.FS, path: filepath.Join(opt.Dir, File), copyPath: filepath.Join(opt.Dir, CopyFile)}
-}
-
-// encodeList is Encode in a third of the memory. The list can take megabytes, and so decides the agent's peak.
-// It is encoded twice: first to learn its size, and then into an array of that size.
-func encodeList(list *sandboxList) []byte {
-	encode := func(w writerFunc) {
-		if err := jsonv2.MarshalWrite(w, list, jsonv1.DefaultOptionsV1()); err != nil {
-			panic("journal: " + err.Error())
-		}
-	}
-	size := frames.HeadBytes
-	encode(func(text []byte) { size += len(text) })
-	data := make([]byte, frames.HeadBytes, size+(-size&(badsector.PageBytes-1)))
-	encode(func(text []byte) { data = append(data, text...) })
-	copy(data, frames.Head(frames.FirstVersion, data[frames.HeadBytes:]))
-	return data[:cap(data)]
-}
-
-// writerFunc is an io.Writer that cannot fail.
-type writerFunc func([]byte)
-
-func (w writerFunc) Write(p []byte) (int, error) {
-	w(p)
-	return len(p), nil
+	return listFiles{fs: opt.FS, dir: opt.Dir, path: filepath.Join(opt.Dir, File), copyPath: filepath.Join(opt.Dir, CopyFile)}
 }
 
 // read returns the first that is intact, and mends the other. With neither, it returns the zero list.
-func (f *listFiles) read() (list sandboxList, err error) {
+func (f *listFiles) read() (list listAsRead, err error) {
 	first, intact, err := f.readOne(f.path, &list)
 	if f.bytes = int64(len(first)); err != nil {
 		return list, err
@@ -78,9 +51,9 @@ func (f *listFiles) read() (list sandboxList, err error) {
 	return list, err
 }
 
-func (f *listFiles) readOne(path string, list *sandboxList) (data []byte, intact bool, err error) {
+func (f *listFiles) readOne(path string, list *listAsRead) (data []byte, intact bool, err error) {
 	if data, err = disk.ReadFile(f.fs, path); err == nil {
-		err = frames.Decode(data, list)
+		err = list.decode(data)
 	}
 	if err != nil && !badsector.IsLoss(err) && !errors.Is(err, frames.ErrUnreadable) {
 		return nil, false, fmt.Errorf("%s: %w", path, err)
@@ -135,12 +108,6 @@ func (f *listFiles) dropCopy() bool {
 		return false
 	}
 	f.copyBytes = 0
-	_ = f.fs.SyncDir(filepath.Dir(f.copyPath)) // or the next start finds that it differs
+	_ = f.fs.SyncDir(f.dir) // or the next start finds that it differs
 	return true
 }
-
-// shelfFile has the names and terms of the sandboxes that the list has dropped; see running/shelved.go.
-const shelfFile = "running.shelf"
-
-// dimensionsFile has the dimensions of the stopped sandboxes that the list has forgotten; see running/lastdimensions.go.
-const dimensionsFile = "running.dimensions"

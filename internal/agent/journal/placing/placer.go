@@ -63,6 +63,8 @@ type placement struct {
 	Record moment
 	// Amended says that the event may have another time than Clocks.Place alone gives it.
 	Amended bool
+	// DownUnchecked says that any Down of the event is by a clock whose error is not known. No shift corrects a Down.
+	DownUnchecked bool
 
 	seq   event.Seq
 	least event.Time

@@ -19,8 +19,8 @@ func (pl *Placer) markUndated(given *event.Event, a *Append, by moment, from run
 }
 
 // dateStop keeps a sandbox from outliving its machine. A stop with no time, for a sandbox that was
-// running when the machine went down, is dated then, and so is one that gives that very time. It takes
-// an event as it was given and as it has been placed, its result, and what RecordOf made of it.
+// running when the machine went down, is dated then, and so is one that gives that very time. Any other event
+// that follows the reboot gets its Down. dateStop takes an event as it was given and as it has been placed, its result, and what RecordOf made of it.
 // It returns what takes the place of that.
 func (pl *Placer) dateStop(given, placed *event.Event, result *placement, a *Append, from running.Source) moment {
 	by := result.Record
@@ -28,15 +28,15 @@ func (pl *Placer) dateStop(given, placed *event.Event, result *placement, a *App
 		return by
 	}
 	ended := pl.list.EndOf(placed, result.seq, from)
-	if ended.Time == event.Unset || given.Tracked { // billing ends a tracked run with its boot
+	unsure := ended.Spell != event.Unset
+	undated := given.Time == event.Unset || given.Time == ended.Time || unsure && pl.list.LastAlive == moment{Time: given.Time, Spell: ended.Spell}
+	if ended.Time == event.Unset || given.Tracked || !running.Stops(given.Type) || !undated || given.Hold != "" {
+		placed.Down = pl.list.DownFor(placed, result.seq, ended, from)
+		result.DownUnchecked = unsure || ended.By != event.Unset
 		return by
 	}
-	unsure := ended.Spell != event.Unset
 	raisedIn, raisedBy := pl.clocks.ClockOf(ended.By)
-	undated := given.Time == event.Unset || given.Time == ended.Time || unsure && pl.list.LastAlive == moment{Time: given.Time, Spell: ended.Spell}
 	switch {
-	case !running.Stops(given.Type) || !undated || given.Hold != "":
-		return by
 	case unsure:
 		by = ended.Moment
 	case raisedIn != nil: // it is shifted as the event that raised it is, but to no earlier than it was

@@ -217,11 +217,8 @@ func (r *Reading) takeTwin(entry *retryid.Entry, twin uint64, e *event.Event) er
 func (r *Reading) remember(entry *retryid.Entry, e *event.Event) {
 	rc := r.rc
 	unclaimed := !rc.Adopter && r.holdUnclaimed(e)
-	// Any sandbox that the list neither has nor has dropped may be on another machine.
+	// Any sandbox that the list lacks may be on another machine.
 	listed := rc.Sandboxes.HasLater(running.NameOf(e), event.Unset) || e.Tracked && rc.Sandboxes.State(running.NameOf(e)) == running.Live
-	if !rc.Adopter && (r.lost || !listed) {
-		rc.Sandboxes.NoteStranger(e)
-	}
 	forAppends := !rc.Adopter && !r.lost // an adopter takes none
 	switch {
 	case !forAppends && e.ID != "" && !r.forgetful(): // the journal's own ids have shown that it has no repeat

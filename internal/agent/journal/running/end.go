@@ -53,3 +53,17 @@ func (t *Table) EndAt(name Name, ended event.Time) {
 		t.count(e, 1)
 	}
 }
+
+// Resumption is the earliest event that has said when the sandbox's machine went down. The zero value is none.
+type Resumption struct {
+	Down event.Time `json:"down"`
+	At   event.Time `json:"at"`
+}
+
+// Resumed returns a sandbox's last Resumption.
+func (t *Table) Resumed(name Name) Resumption {
+	if e := t.find(name); e != nil {
+		return e.resumed
+	}
+	return Resumption{}
+}

@@ -23,17 +23,14 @@ type Exit struct {
 }
 
 // AnyExit reports whether ExitOf can return anything but the zero value.
-func (t *Table) AnyExit() bool { return t.exited > 0 || t.ForgottenFate != 0 }
+func (t *Table) AnyExit() bool { return t.exited > 0 }
 
-// ExitOf returns a sandbox's unsettled reap. If it is not sure, the sandbox may be one of those that the table has forgotten.
-func (t *Table) ExitOf(name Name) (exit Exit, sure bool) {
+// ExitOf returns a sandbox's unsettled reap, or the zero value.
+func (t *Table) ExitOf(name Name) Exit {
 	if e := t.find(name); e != nil {
-		return e.exit(), true
+		return e.exit()
 	}
-	if t.ForgottenFate == 0 || !t.IsNew(name) {
-		return Exit{}, true
-	}
-	return Exit{Fate: t.ForgottenFate}, false
+	return Exit{}
 }
 
 func (e *entry) exit() Exit { return Exit{e.fate, e.leaseEnds} }
@@ -58,9 +55,6 @@ func (e *entry) exitAfter(kind event.Type, at event.Time, beforeReboot bool, sha
 
 // rebootExits notes that no sandbox has outlived the machine. A stop with no time is then dated at the forced reap.
 func (t *Table) rebootExits() {
-	if t.ForgottenFate != 0 {
-		t.ForgottenFate = Rebooted
-	}
 	for e := range t.all {
 		if e.fate == 0 {
 			continue

@@ -7,16 +7,12 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unique"
 
 	"github.com/larchpoint/plimsoll/event"
 )
 
 const (
-	// MaxBytes limits a table's memory. It holds about 16,000 sandboxes with short names, and then
-	// drops those that have been silent for longest.
-	MaxBytes   = 3 << 20
-	entryBytes = 176 // counted beside the names, with room for the slice and the map to grow
-
 	// A renew this soon after a stop raced it. A later one may have too, so as in billing, it starts
 	// nothing until another follows by more than this.
 	raceWindow = time.Second
@@ -36,7 +32,7 @@ type Name struct {
 var tenantSeed, sandboxSeed = maphash.MakeSeed(), maphash.MakeSeed()
 
 // key stands for a name. Comparing the names themselves would double the cache misses of a lookup,
-// and the chance that a name meets another in a full table is one in 10^15.
+// and the chance that a name meets another in a full table is one in 10^14.
 func (n Name) key() uint64 {
 	return maphash.String(tenantSeed, n.Tenant) ^ maphash.String(sandboxSeed, n.Sandbox)
 }
@@ -82,31 +78,56 @@ func (s *Sandbox) Covered(now event.Time) bool {
 	return s.LeaseMS <= 0 && !s.ZeroLease || s.LeaseMS > 0 && now.Sub(s.Time).Milliseconds() < s.LeaseMS
 }
 
+// coveredAt is Covered, by the longest lease that the entry can have.
+func (e *entry) coveredAt(now event.Time) bool {
+	leaseMS := e.longestLease()
+	return e.live && !e.zeroLease && (leaseMS == 0 || now.Sub(e.Time).Milliseconds() < leaseMS)
+}
+
+// Covers reports whether a sandbox may still be being billed.
+func (t *Table) Covers(name Name, now event.Time) bool {
+	e := t.find(name)
+	return e != nil && e.coveredAt(now)
+}
+
+// Leased yields the running sandboxes in no order, each with the longest lease that it can have.
+func (t *Table) Leased(yield func(Sandbox) bool) {
+	for e := range t.all {
+		if !e.live || e.unclaimed {
+			continue
+		}
+		s := e.sandbox()
+		if s.LeaseMS = cmp.Or(e.leaseAtMost, e.LeaseMS); !yield(s) {
+			return
+		}
+	}
+}
+
 // Stops reports whether an event of that type ends a sandbox's time on its host.
 func Stops(t event.Type) bool { return t == event.Hibernate || t == event.Reap }
 
 // Table is the running sandboxes, and for a while the stopped ones. The zero value is empty.
 type Table struct {
-	Spill Spill // for the dropped that memory has no room for
-	Shelf Shelf // for the names and terms of the others
-	Last  LastDimensions
-	// ForgottenFate is that of the sandboxes with an Exit that the table had no room for.
-	ForgottenFate Fate
+	// Lacking says that the table may lack any sandbox, since its file or some events were lost.
+	Lacking bool
+	// Lost is those that it is known to lack.
+	Lost Census
+	// Crowded says that it has forgotten lapsed sandboxes to make room.
+	Crowded bool
+	// LastResumed is no earlier than the At of any Resumption.
+	LastResumed event.Time
 
-	entries        []entry
-	numbers        map[uint64]int32 // by key: an entry's index, plus one
-	bytes          int
+	entries  []entry
+	numbers  map[uint64]int32 // by key: an entry's index, plus one
+	nameless []namelessSet
+	down     Moment // the last reboot's
+	packed   []byte // scratch for giveTerms
+
+	// Counts of the entries. held and stopped are by Name.Weight, and together count all.
+	held, stopped  int
 	running, ended int
-	exited         int // entries that have an Exit
-	forgot         bool
-	untraced       bool // some that were forgotten are not in dropped
-	dropped        dropped
-	drops          int
-	spilledLeaseMS int64  // the longest of those that are not in dropped
-	down           Moment // the last reboot's
-	lost           Census
-	strangers      map[uint64]bool // by hash; see NoteStranger
-	packed         []byte          // scratch for giveTerms and shelve
+	exited         int // they have an Exit
+	named          int // they are running under a tracker that has a name
 }
 
 // Source says how some events stand to the last reboot.
@@ -155,28 +176,22 @@ type entry struct {
 	leaseEnds          event.Time // see Exit
 	overtaking         Renewal    // see Overtaken
 	raised             Raised
-	shelved            shelved // its record from when it was last dropped
+	resumed            Resumption
+	tracker            unique.Handle[string] // its name, or zero
 
 	Time, Ended, EndedIn          event.Time
 	VCPUMilli, MemoryMiB, LeaseMS int64
-	// leaseAtMost stands in for a lease that was lost in a drop, for as long as renews give none.
+	// leaseAtMost stands in for a lease or a renew that a list has lost, until an event makes that good.
 	leaseAtMost int64
 }
 
 func (e *entry) name() Name { return Name{e.names[:e.tenantBytes], e.names[e.tenantBytes:]} }
 
-func (e *entry) bytes() int {
-	if e.more == nil {
-		return entryBytes + len(e.names)
-	}
-	return entryBytes + len(e.names) + setsBytes + len(e.more.sizes.packed) + len(e.more.dimensions.packed)
-}
-
 func (e *entry) sandbox() Sandbox {
 	return Sandbox{
 		Name: e.name(), LastEvent: e.last.String(), Time: e.Time, Ended: e.Ended, EndedIn: e.EndedIn,
 		VCPUMilli: e.VCPUMilli, MemoryMiB: e.MemoryMiB, LeaseMS: e.LeaseMS, ZeroLease: e.zeroLease,
-		Sizes: e.sets().sizes, Dimensions: e.sets().dimensions, Tracked: e.tracked,
+		Sizes: e.sets().sizes, Dimensions: e.sets().dimensions, Tracked: e.tracked, Tracker: e.trackerName(),
 	}
 }
 
@@ -197,21 +212,16 @@ func (t *Table) find(name Name) *entry {
 // Len is the number of running sandboxes.
 func (t *Table) Len() int { return t.running }
 
-// Incomplete reports whether a running sandbox has been forgotten for want of room.
-func (t *Table) Incomplete() bool { return t.forgot }
-
-// AnyEnded reports whether some sandbox has had no event since a reboot ended it.
-func (t *Table) AnyEnded() bool { return t.ended > 0 || t.dropped.anyEnded() || t.Spill.anyEnded() }
+// AnyEnded is false if every sandbox has had an event since a reboot ended it.
+func (t *Table) AnyEnded() bool { return t.ended > 0 || len(t.nameless) > 0 }
 
 // Ended returns when a reboot ended a sandbox that has had no event since, or the zero value.
 func (t *Table) Ended(name Name) Moment {
 	if e := t.find(name); e != nil {
 		return Moment{e.Ended, e.EndedIn}
 	}
-	if t.dropped.has(name) {
-		return t.dropped.endOf(name)
-	}
-	return t.Spill.endOf(name)
+	set, _ := t.findNameless(name)
+	return set.ended
 }
 
 // HasLater reports whether a sandbox has had an event after that time.
@@ -372,7 +382,7 @@ func (t *Table) Overtaken() (list []Overtaken) {
 			list = append(list, Overtaken{Name: e.name(), Since: e.Time, Renewal: e.overtaking})
 		}
 	}
-	slices.SortFunc(list, func(a, b Overtaken) int { return a.compare(b.Name) })
+	slices.SortFunc(list, func(a, b Overtaken) int { return a.Compare(b.Name) })
 	return list
 }
 
@@ -382,7 +392,7 @@ func (t *Table) Down() Moment { return t.down }
 // Redate replaces each end that was read from an unchecked clock, and forgets the clocks that have been checked.
 func (t *Table) Redate(correct func(Moment) Moment) {
 	t.down = correct(t.down)
-	t.redateDropped(func(ended Moment) Moment {
+	t.redateNameless(func(ended Moment) Moment {
 		if ended.Spell == event.Unset {
 			return ended
 		}
@@ -418,15 +428,24 @@ func (t *Table) List() []Sandbox {
 			list = append(list, e.sandbox())
 		}
 	}
-	slices.SortFunc(list, func(a, b Sandbox) int { return a.compare(b.Name) })
+	slices.SortFunc(list, func(a, b Sandbox) int { return a.Compare(b.Name) })
 	return list
 }
 
-func (n Name) compare(m Name) int {
+// Compare orders names by tenant, then sandbox.
+func (n Name) Compare(m Name) int {
 	return cmp.Or(strings.Compare(n.Tenant, m.Tenant), strings.Compare(n.Sandbox, m.Sandbox))
 }
 
 func (t *Table) count(e *entry, sign int) {
+	if e.held() {
+		t.held += sign * e.name().Weight()
+	} else {
+		t.stopped += sign * e.name().Weight()
+	}
+	if e.live && e.tracker != noTracker {
+		t.named += sign
+	}
 	if e.live {
 		t.running += sign
 	}
@@ -449,15 +468,10 @@ func (t *Table) number(name Name) int32 {
 	}
 	// Joining the names copies them, as they may be slices of a whole request.
 	e := entry{names: name.Tenant + name.Sandbox, tenantBytes: int32(len(name.Tenant))}
-	if len(t.dropped)+len(t.strangers) > 0 {
-		hash := name.hash()
-		e.leaseAtMost, e.shelved = t.dropped.remove(hash)
-		delete(t.strangers, hash)
-	}
-	e.leaseAtMost = cmp.Or(e.leaseAtMost, t.spilledLeaseMS)
+	t.takeNameless(&e)
 	t.entries = append(t.entries, e)
 	t.numbers[key] = int32(len(t.entries))
-	t.bytes += e.bytes()
+	t.count(&e, 1)
 	return int32(len(t.entries))
 }
 
@@ -480,25 +494,16 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 			continue
 		}
 		shape := &c.Shapes[ref]
-		if event.IsForced(c.Types[i], shape.Labels) {
-			if _, tracked := t.FindTracked(Name{shape.Tenant, shape.Sandbox}); tracked {
-				continue // the next tracker must ask whether the sandbox has run on
-			}
-		}
-		if t.bytes > MaxBytes && (byShape[ref] == 0 || shape.MoreSizes != nil || shape.Dimensions != nil) {
-			t.shed()
-			clear(byShape)
+		if event.IsForced(c.Types[i], shape.Labels) && t.IsTracked(Name{shape.Tenant, shape.Sandbox}) {
+			continue // the next tracker must ask whether the sandbox has run on
 		}
 		if byShape[ref] == 0 {
 			known := len(t.entries)
-			if byShape[ref] = t.number(Name{shape.Tenant, shape.Sandbox}); t.lost.Count > 0 && len(t.entries) > known {
+			if byShape[ref] = t.number(Name{shape.Tenant, shape.Sandbox}); t.Lost.Count > 0 && len(t.entries) > known {
 				t.noteFirst(&t.entries[known], c.Types[i])
 			}
 		}
 		e := &t.entries[byShape[ref]-1]
-		if shape.Change != "" {
-			t.recall(e)
-		}
 		if e.live || c.Types[i] != event.Renew {
 			latest = max(latest, placed)
 		}
@@ -507,6 +512,9 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 		} else {
 			t.apply(e, c.Types[i], at, moved, from, shape)
 		}
+	}
+	if t.hasTooManyStopped() {
+		t.forgetStopped()
 	}
 	return latest
 }
@@ -530,6 +538,9 @@ func (t *Table) lookUp(shapes []event.Shape) []int32 {
 func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from Source, shape *event.Shape) {
 	e.convert(from)
 	e.unclaimed = from.Unclaimed
+	if shape.Down != event.Unset {
+		e.resumed, t.LastResumed = Resumption{shape.Down, at}, max(t.LastResumed, at)
+	}
 	old := at <= from.Until
 	thisBoot := !old && from.Spell != event.Unset && !from.Elsewhere || from.Shown && kind != event.Renew
 	reordered := at < e.Time && (e.slow || !from.Slow) && (moved || old || e.Ended == event.Unset && at >= e.Time.Add(-reorderWindow))
@@ -549,11 +560,12 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	overtaken := Stops(kind) && e.last == event.Renew && !superseded
 	// Renews or an assumed reap have overtaken a take or resize. A later tracker may renew the sandbox in spite of that reap.
 	if shape.Change != "" && !superseded && reordered && (e.live || e.tracked) && !Stops(kind) {
-		e.changed, e.tracked = at, true
-		t.keepReplaced(e, kind, at, shape)
-		t.beforeChange(e, kind, shape)
+		t.count(e, -1)
+		e.changed = at
+		e.setOwner(Owner{true, shape.Tracker})
+		t.count(e, 1)
+		e.beforeChange(kind, shape)
 		t.giveTerms(e, shape)
-		t.keepLast(e)
 	}
 	// A renew that is said again with no lease is being taken back for a stop. It starts nothing, and the list keeps its interval.
 	void := kind == event.Renew && (e.last == kind && at == e.Time || !e.live && at <= e.overtaking.Time) && slices.Contains(shape.Sizes, event.Value{Name: event.LeaseMS})
@@ -585,10 +597,9 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	e.spell, e.boot, e.slow = from.Spell, from.Boot, from.Slow
 	t.count(e, -1)
 	e.fate, e.leaseEnds = exit.Fate, exit.LeaseEnds
-	if kind != event.Renew {
+	if kind != event.Renew || e.LeaseMS > 0 {
 		e.leaseAtMost = 0
 	}
-	t.keepReplaced(e, kind, at, shape)
 	if kind == event.Claim && (!e.live || e.Ended != event.Unset && !old) {
 		t.clearTerms(e)
 	}
@@ -601,10 +612,12 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	var ended End
 	if e.live && old {
 		ended = cmp.Or(e.end(), End{Moment: t.down}).Including(at, from)
+	} else if !e.live && e.fate == Rebooted {
+		ended.Moment = Moment{at, from.Spell}
 	}
 	e.setEnd(ended)
 	if e.live {
-		t.beforeChange(e, kind, shape)
+		e.beforeChange(kind, shape)
 		t.giveTerms(e, shape)
 	}
 	if shape.Change != "" {
@@ -612,9 +625,10 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	} else if kind != event.Renew && !shape.Tracked {
 		e.changed = event.Unset
 	}
-	e.tracked = shape.Tracked || e.tracked && kind == event.Renew
+	if shape.Tracked || kind != event.Renew {
+		e.setOwner(Owner{shape.Tracked, shape.Tracker})
+	}
 	t.count(e, 1)
-	t.keepLast(e)
 }
 
 // convert puts the entry's times on another unchecked clock of the same boot, so that they compare with that one's.
@@ -693,7 +707,7 @@ func (u Turn) corrected(r *entry, wrong func(event.Time) bool) Turn {
 func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 	t.down = lastAlive
 	t.rebootExits()
-	t.redateDropped(func(ended Moment) Moment { return cmp.Or(ended, lastAlive) })
+	t.redateNameless(func(ended Moment) Moment { return cmp.Or(ended, lastAlive) })
 	for e := range t.all {
 		if e.boot, e.thisBoot, e.runThisBoot = event.Unset, false, false; !e.live || e.Ended != event.Unset {
 			continue
@@ -704,71 +718,4 @@ func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 		}
 		t.ended++
 	}
-}
-
-// Tidy forgets the sandboxes that stopped too long ago for an earlier event to follow unmoved, unless they have an Exit.
-func (t *Table) Tidy(now event.Time) {
-	t.removeIf(func(e *entry) bool {
-		return !e.live && e.fate == 0 && e.Time < now.Add(-reorderWindow) && e.overtaking.Time < now.Add(-overtakingKept)
-	})
-}
-
-// removeIf asks about the entries in order, and gives those that stay new numbers.
-func (t *Table) removeIf(goes func(*entry) bool) {
-	kept := 0
-	for e := range t.all {
-		if !goes(e) {
-			t.entries[kept] = *e
-			kept++
-			continue
-		}
-		t.count(e, -1)
-		t.bytes -= e.bytes()
-		if e.live && e.unclaimed { // a dropped one would count as this machine's
-			t.NoteGap()
-			continue
-		}
-		if e.live {
-			t.drop(e)
-			continue
-		}
-		t.ForgottenFate = max(t.ForgottenFate, e.fate)
-		t.Spill.remove(e.name())
-		t.beforeForgetting(e)
-	}
-	if kept < len(t.entries) {
-		t.entries = slices.Delete(t.entries, kept, len(t.entries))
-		t.renumber()
-	}
-}
-
-func (t *Table) renumber() {
-	clear(t.numbers)
-	for i := range t.entries {
-		t.numbers[t.entries[i].name().key()] = int32(i + 1)
-	}
-}
-
-// shed frees a quarter of a table that is over its limit. The stopped go first, then those with an Exit, then the unclaimed,
-// and then those silent for longest.
-func (t *Table) shed() {
-	slices.SortFunc(t.entries, func(a, b entry) int {
-		switch {
-		case a.live != b.live && b.live:
-			return -1
-		case a.live != b.live:
-			return 1
-		case !a.live && a.fate != b.fate:
-			return cmp.Compare(a.fate, b.fate)
-		case a.unclaimed && !b.unclaimed:
-			return -1
-		case a.unclaimed != b.unclaimed:
-			return 1
-		case a.Time != b.Time:
-			return cmp.Compare(a.Time, b.Time)
-		}
-		return a.name().compare(b.name())
-	})
-	t.removeIf(func(*entry) bool { return t.bytes > MaxBytes*3/4 })
-	t.settleShelf()
 }

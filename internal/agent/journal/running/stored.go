@@ -1,7 +1,7 @@
 package running
 
 import (
-	"slices"
+	"iter"
 
 	"github.com/larchpoint/plimsoll/event"
 )
@@ -26,30 +26,35 @@ type Stored struct {
 	TurnSum     ChangeSum  `json:"turn_sum,omitzero"`
 	Unclaimed   bool       `json:"unclaimed,omitzero"`
 	Exit        Exit       `json:"exit,omitzero"`
+	Resumed     Resumption `json:"resumed,omitzero"`
 }
 
 // Entries is the number of sandboxes that Store returns.
 func (t *Table) Entries() int { return len(t.entries) }
 
-// Store returns the running sandboxes and those that have lately stopped, each by name.
-func (t *Table) Store() (live, stopped []Stored) {
-	live = make([]Stored, 0, t.running)
-	for e := range t.all {
-		if s := (Stored{e.sandbox(), e.raised, e.turned, e.twice, e.slow, e.stray, e.spell, int64(e.boot), e.overtaking, e.thisBoot, e.turn().Run, e.leaseAtMost, e.changed, e.turnSum, e.unclaimed, e.exit()}); e.live {
-			live = append(live, s)
-		} else if e.last.Valid() {
-			stopped = append(stopped, s)
+// Store yields the running sandboxes, or else those that have lately stopped.
+func (t *Table) Store(live bool) iter.Seq[*Stored] {
+	return func(yield func(*Stored) bool) {
+		var s Stored
+		for e := range t.all {
+			if e.live != live || !e.last.Valid() {
+				continue
+			}
+			s = Stored{
+				Sandbox: e.sandbox(), Raised: e.raised, Turned: e.turned, Twice: e.twice, Slow: e.slow, Stray: e.stray, Spell: e.spell, Boot: int64(e.boot),
+				Overtaking: e.overtaking, ThisBoot: e.thisBoot, Run: e.turn().Run,
+				LeaseAtMost: e.leaseAtMost, Changed: e.changed, TurnSum: e.turnSum, Unclaimed: e.unclaimed, Exit: e.exit(), Resumed: e.resumed,
+			}
+			if !yield(&s) {
+				return
+			}
 		}
 	}
-	byName := func(a, b Stored) int { return a.compare(b.Name) }
-	slices.SortFunc(live, byName)
-	slices.SortFunc(stopped, byName)
-	return live, stopped
 }
 
-// Restore fills an empty table with what Store, Incomplete and Down returned. With no down, the latest end stands in.
-func (t *Table) Restore(list []Stored, incomplete bool, down Moment) {
-	t.forgot, t.down = incomplete, down
+// Restore fills an empty table with what Store and Down returned. With no down, the latest end stands in.
+func (t *Table) Restore(list []Stored, down Moment) {
+	t.down, t.entries = down, make([]entry, 0, len(list))
 	for _, s := range list {
 		if down == (Moment{}) && s.Ended > t.down.Time {
 			t.down = Moment{s.Ended, s.EndedIn}
@@ -71,8 +76,10 @@ func (t *Table) restoreEntry(e *entry, s *Stored) {
 		e.turned, e.twice = s.Time, true // nothing says what came before it
 	}
 	e.VCPUMilli, e.MemoryMiB, e.LeaseMS, e.leaseAtMost = s.VCPUMilli, s.MemoryMiB, s.LeaseMS, s.LeaseAtMost
-	e.zeroLease, e.tracked, e.changed, e.turnSum = s.ZeroLease, s.Tracked, s.Changed, s.TurnSum
+	e.zeroLease, e.changed, e.turnSum, e.resumed = s.ZeroLease, s.Changed, s.TurnSum, s.Resumed
+	t.LastResumed = max(t.LastResumed, s.Resumed.At)
+	e.setOwner(Owner{s.Tracked, s.Tracker})
 	e.unclaimed, e.fate, e.leaseEnds = s.Unclaimed, s.Exit.Fate, s.Exit.LeaseEnds
-	t.replaceSets(e, sets{s.Sizes, s.Dimensions})
+	e.replaceSets(sets{s.Sizes, s.Dimensions})
 	t.count(e, 1)
 }

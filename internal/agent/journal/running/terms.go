@@ -34,6 +34,11 @@ func (d Dimensions) List() (list []event.Label) {
 	return list
 }
 
+// FromPacked takes the sets as earlier releases stored them: each name and text with its length, and each amount as a signed varint.
+func FromPacked(sizes, dimensions []byte) (Sizes, Dimensions) {
+	return Sizes{string(sizes)}, Dimensions{string(dimensions)}
+}
+
 func packSizes(dst []byte, list []event.Value) []byte {
 	for _, v := range list {
 		dst = binary.AppendVarint(varint.AppendSized(dst, v.Name), v.Amount)
@@ -98,9 +103,6 @@ type sets struct {
 	dimensions Dimensions
 }
 
-// setsBytes is counted beside their text.
-const setsBytes = 32
-
 func (e *entry) sets() sets {
 	if e.more == nil {
 		return sets{}
@@ -108,23 +110,28 @@ func (e *entry) sets() sets {
 	return *e.more
 }
 
-// replaceSets keeps the table's count of its memory.
-func (t *Table) replaceSets(e *entry, next sets) {
+func (e *entry) replaceSets(next sets) {
 	if next == e.sets() {
 		return
 	}
-	t.bytes -= e.bytes()
 	e.more = nil
 	if next != (sets{}) {
 		e.more = new(next)
 	}
-	t.bytes += e.bytes()
 }
 
 // clearTerms is for a claim, which begins a new life.
 func (t *Table) clearTerms(e *entry) {
 	e.VCPUMilli, e.MemoryMiB, e.LeaseMS, e.zeroLease, e.changed = 0, 0, 0, false, event.Unset
-	t.replaceSets(e, sets{})
+	e.replaceSets(sets{})
+}
+
+// beforeChange prepares an entry for the terms of a tracker's take or resize. A take has only the sets that it gives,
+// since another host may have changed them while the sandbox was away.
+func (e *entry) beforeChange(kind event.Type, shape *event.Shape) {
+	if shape.Change != "" && kind.IsTake() {
+		e.replaceSets(sets{})
+	}
 }
 
 // giveTerms takes those of a take or renew. A tracker's plain renew only repeats the terms that the tracker knew,
@@ -147,7 +154,7 @@ func (t *Table) giveTerms(e *entry, shape *event.Shape) {
 	if t.packed = packDimensions(t.packed[:0], shape.Dimensions); shape.Dimensions != nil && string(t.packed) != next.dimensions.packed {
 		next.dimensions.packed = string(t.packed)
 	}
-	t.replaceSets(e, next)
+	e.replaceSets(next)
 }
 
 // resize takes the built-in sizes that an event gives.
@@ -169,7 +176,7 @@ func (e *entry) longestLease() int64 {
 	if e.zeroLease {
 		return 1
 	}
-	return cmp.Or(e.LeaseMS, e.leaseAtMost)
+	return cmp.Or(e.leaseAtMost, e.LeaseMS)
 }
 
 // correctTerms takes the terms that an entry of only the latest events has. That entry lacks any that those events left out.
@@ -177,13 +184,15 @@ func (t *Table) correctTerms(e, right *entry) {
 	if right.LeaseMS != 0 || right.zeroLease {
 		e.LeaseMS, e.zeroLease = right.LeaseMS, right.zeroLease
 	}
-	e.tracked = right.tracked || e.tracked && right.onlyRenewed()
+	if right.tracked || !right.onlyRenewed() {
+		e.setOwner(Owner{right.tracked, right.trackerName()})
+	}
 	switch was, given := e.sets(), right.sets(); {
 	case right.tracked && right.changed != event.Unset && right.live: // a tracker's change has all the terms
 		e.VCPUMilli, e.MemoryMiB = right.VCPUMilli, right.MemoryMiB
-		t.replaceSets(e, given)
+		e.replaceSets(given)
 	case !right.tracked || e.changed == event.Unset:
 		e.VCPUMilli, e.MemoryMiB = cmp.Or(right.VCPUMilli, e.VCPUMilli), cmp.Or(right.MemoryMiB, e.MemoryMiB)
-		t.replaceSets(e, sets{cmp.Or(given.sizes, was.sizes), cmp.Or(given.dimensions, was.dimensions)})
+		e.replaceSets(sets{cmp.Or(given.sizes, was.sizes), cmp.Or(given.dimensions, was.dimensions)})
 	}
 }

@@ -1,6 +1,10 @@
 package running
 
-import "github.com/larchpoint/plimsoll/event"
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
 
 // A copy of a journal learns from the cell's log of sandboxes that its original went on to take. They are this machine's if the
 // copy is a restored backup, and another's if it is a clone. So the table holds them as unclaimed: it can date their stops, but does
@@ -22,9 +26,20 @@ func (t *Table) AnyUnclaimed() bool {
 	return false
 }
 
+// Unclaimed returns those that are still being billed, by name.
+func (t *Table) Unclaimed(now event.Time) (names []Name) {
+	for e := range t.all {
+		if e.unclaimed && e.coveredAt(now) {
+			names = append(names, e.name())
+		}
+	}
+	slices.SortFunc(names, Name.Compare)
+	return names
+}
+
 // IsNew reports whether the table has no trace of a sandbox.
 func (t *Table) IsNew(name Name) bool {
-	return t.find(name) == nil && t.State(name) != Live && !t.strangers[name.hash()]
+	return t.find(name) == nil && !t.Holds(name)
 }
 
 // StoppedBy reports whether an untracked sandbox's last event is a stop, no later than a time.
@@ -52,9 +67,6 @@ func (t *Table) Inherit() {
 // ForgetUnclaimed removes an unclaimed sandbox, and leaves no trace of it.
 func (t *Table) ForgetUnclaimed(name Name) {
 	gone := t.find(name)
-	t.count(gone, -1)
-	gone.live = false
-	t.count(gone, 1)
 	t.removeIf(func(e *entry) bool { return e == gone })
 }
 

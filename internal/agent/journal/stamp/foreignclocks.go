@@ -78,7 +78,7 @@ func (s *Clocks) ForeignShift(t event.Time, future bool, now event.Time) event.T
 		showed := c.First.Add(-skew) <= t && t <= min(c.Last.Add(LateWithin), cmp.Or(c.Ended, event.MaxTime)) && now <= c.Until && c.truly(t) <= now.Add(skew)
 		unlikely := c.Shift > 0 && t < c.truly(c.Last).Add(-skew) || c.Shift < 0 && future
 		watched := func(w wall) bool { return w.Kept.At(w.Seen) <= c.truly(t) && c.truly(t) <= w.Kept.At(w.To) }
-		if showed && unlikely && !slices.ContainsFunc(s.Walls, watched) {
+		if showed && unlikely && (!slices.ContainsFunc(s.Walls, watched) || s.wasAbsentAt(c.truly(t))) {
 			return event.Time(c.Shift)
 		}
 	}

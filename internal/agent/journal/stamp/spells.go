@@ -86,6 +86,8 @@ type Clocks struct {
 	Aside   aside  `json:"aside,omitzero"`
 	Number  uint64 `json:"number,omitzero"` // of the write
 
+	Absences []absence `json:"absences,omitzero"` // oldest first
+
 	Boots    boots.Table `json:"boots,omitzero"`
 	Unlisted unlisted    `json:"unlisted,omitzero"`
 	// LostUntil is when damage was found to have taken the earlier walls, or Unset. It is MaxTime until the time is known.

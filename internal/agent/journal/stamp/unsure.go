@@ -119,7 +119,7 @@ func (s *Clocks) mayBeOfUndatedClock(t, oldest event.Time) bool {
 // NeedsMark applies the rule to an event that an append has placed. A time that rests on an estimate is marked too.
 func (s *Clocks) NeedsMark(placed *event.Event, d *Dating, at *Reading) bool {
 	switch {
-	case d.Estimated, d.Bare && s.isAheadOnlyOfWall(d.Given, at):
+	case d.Estimated, d.Bare && (s.isAheadOnlyOfWall(d.Given, at) || s.isOfAbsence(d, at)):
 		return true
 	case !d.Bare || d.Delta == 0 && !s.SuspectsAClock():
 		return false
@@ -152,25 +152,21 @@ type UnjudgedRun struct {
 	Unshifted bool
 	// Suspect says that the record has bare times, and that some clock of the host has been wrong.
 	Suspect bool
+	// Paused is what PausedSince says of the record.
+	Paused bool
 }
 
-// PausedSince is by how much the host's time has been found to have fallen behind, as in a pause that its clocks left out,
-// since a record with bare times was saved. The record may have been saved that much later than it says.
-func (s *Clocks) PausedSince(o wal.Origin) (total clock.Offset) {
-	for i := 1; i < len(s.Walls) && o.Flags&wal.FlagRemoteTimes != 0; i++ {
+// PausedSince reports whether the host's time has been found to have fallen behind since a record was saved, as in a pause
+// that its clocks left out. Nothing says when that was, so any of the record's events may be early by its length.
+func (s *Clocks) PausedSince(o wal.Origin) bool {
+	for i := 1; i < len(s.Walls); i++ {
 		was, next := &s.Walls[i-1], &s.Walls[i]
-		leapt := was.BootID == next.BootID && next.Kept > was.Kept && !next.Kept.Within(s.maxSkew, was.Kept)
+		leapt := was.BootID == next.BootID && !was.Unchecked && !next.Unchecked && next.Kept > was.Kept && !next.Kept.Within(s.maxSkew, was.Kept)
 		if leapt && o.SavedAt <= was.Kept.At(was.To+s.maxSkew) {
-			total += next.Kept - was.Kept
+			return true
 		}
 	}
-	return total
-}
-
-// mayOnlySeemAhead reports whether an event was moved back from a time that such a pause makes possible.
-func (s *Clocks) mayOnlySeemAhead(e *event.Event, o wal.Origin) bool {
-	paused, given := s.PausedSince(o), e.FirstTime()
-	return paused > 0 && retime.Billed(e) < given && given <= (o.SavedAt+event.Time(paused)).Add(s.maxSkew)
+	return false
 }
 
 // MayRepeatGone reports whether an event of a record may repeat one that has left the cell's log, as a retry or as
@@ -182,6 +178,12 @@ func (s *Clocks) MayRepeatGone(o wal.Origin) bool {
 // mayBillTwice is that for an event of such a record. Only a meter's repeat changes a bill.
 func (s *Clocks) mayBillTwice(e *event.Event) bool {
 	return retime.Billed(e) <= s.foreign.GoneUntil && slices.ContainsFunc(e.Values, trackerid.IsMeter)
+}
+
+// MayBeOfImage reports whether a record was saved after a reboot, and before the journal found that another had run in its place.
+// The machine may then have gone down later than the record's events say.
+func (s *Clocks) MayBeOfImage(o wal.Origin) bool {
+	return o.BlindFrom != event.Unset && o.SavedAt <= s.foreign.OtherFound.Add(s.maxSkew)
 }
 
 // MarkUnjudged returns a batch's block with the marks that the journal now knows its events to need.
@@ -199,7 +201,8 @@ func (s *Clocks) MarkUnjudged(stored []byte, runs []UnjudgedRun) ([]byte, error)
 		if len(runs) > 0 && i >= runs[0].First && !e.Guessed {
 			run := &runs[0]
 			e.Guessed = run.Unshifted || run.Suspect && s.isUnsure(s.bareTimeOf(e, run.Origin)) ||
-				s.mayOnlySeemAhead(e, run.Origin) || s.MayRepeatGone(run.Origin) && s.mayBillTwice(e)
+				run.Paused || s.MayRepeatGone(run.Origin) && s.mayBillTwice(e) ||
+				e.Down != event.Unset && e.Down < s.foreign.OtherFound && s.MayBeOfImage(run.Origin)
 		}
 		moves = e.AppendMove(moves, i)
 	}
@@ -210,7 +213,7 @@ func (s *Clocks) MarkUnjudged(stored []byte, runs []UnjudgedRun) ([]byte, error)
 func (s *Clocks) bareTimeOf(e *event.Event, o wal.Origin) bareTime {
 	t := bareTime{given: e.FirstTime(), billed: retime.Billed(e), saved: o.SavedAt, prompt: o.Flags&wal.FlagRemoteTimes == 0}
 	t.corrected = e.ClockFault || e.Moved() && e.ReportedTime != t.given // an event that was then lifted has three times
-	if o.BlindFrom != event.Unset {                                      // SavedAt may be a reading of the caller's clock, and so be too early
+	if o.BlindFrom != event.Unset && o.Flags&wal.FlagOwnSavedAt == 0 {   // SavedAt may be a reading of the caller's clock, and so be too early
 		t.saved = max(t.saved, s.Walls.lastChecked())
 	}
 	return t

@@ -46,6 +46,7 @@ const (
 	flagWasNamed                      // the events were carried from a record that named its run; release 0.3 ignores this flag
 	FlagPromptTimes                   // some event's time names no clock, and was near the reading of a wall clock that was not checked yet
 	FlagRemoteTimes                   // some event's time names no clock, and was far from the wall clock's reading
+	FlagOwnSavedAt                    // with FlagRemoteTimes: SavedAt is the journal's reading at an append, and not a caller's
 )
 
 // Origin is how a record's events came to be saved. The log stores it, and keeps it through every rewrite.
@@ -96,7 +97,7 @@ func (o Origin) Carried() Origin {
 
 // joins reports whether events of the two origins may share a record.
 func (o Origin) joins(other Origin) bool {
-	sameKind := (o.Flags^other.Flags)&(FlagLocalIDs|FlagRemoteTimes) == 0
+	sameKind := (o.Flags^other.Flags)&(FlagLocalIDs|FlagRemoteTimes|FlagOwnSavedAt) == 0
 	return sameKind && o.BlindFrom == other.BlindFrom && o.Run == other.Run && o.Named() == other.Named()
 }
 

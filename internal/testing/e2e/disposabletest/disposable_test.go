@@ -44,7 +44,10 @@ func newMachine(t *testing.T, ack host.Ack, ackTimeout time.Duration) *machine {
 	t.Cleanup(func() { m.client.Close() })
 	m.cfg = producer.Config{
 		Host: "spot", Dir: "/j", Replicas: c.Addrs, FS: m.disk, Net: testkit.Must(link.New(link.Options{Dial: m.network.Dial})),
-		Ack: ack, AckTimeout: ackTimeout, FenceAfter: 3 * time.Second,
+		Ack: ack, AckTimeout: ackTimeout,
+	}
+	if ack == producer.AckLanded {
+		m.cfg.FenceAfter = 3 * time.Second
 	}
 	m.open()
 	testkit.Check(t, m.WaitEnrolled(m.ctx))

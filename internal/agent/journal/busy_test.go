@@ -34,7 +34,7 @@ func (r *rig) attended(d time.Duration) {
 	}
 }
 
-func TestP9AHostIsBusyWhileASandboxThatItsListHasDroppedMayRun(t *testing.T) {
+func TestP9AHostIsBusyWhileTheQuietestOfACrowdMayRun(t *testing.T) {
 	testkit.Slow(t)
 	for _, c := range []struct {
 		lease          time.Duration
@@ -59,18 +59,13 @@ func TestP9AHostIsBusyWhileASandboxThatItsListHasDroppedMayRun(t *testing.T) {
 			if c.stops {
 				r.save(about(event.Reap, "oldest"))
 			}
-			if c.lease == time.Hour { // it counts for all that were dropped with it
-				for reaps := range slices.Chunk(manyOf(event.Reap, overflowing, 0), 5000) {
-					r.save(reaps...)
-				}
-			}
 			r.attended(10 * time.Second)
 			r.must(r.Busy(r.now))
 		})
 	}
 }
 
-func TestP10ATenantKeepsItsGrantThoughTheListHasDroppedItsSandbox(t *testing.T) {
+func TestP10ATenantKeepsItsGrantForTheQuietestOfACrowd(t *testing.T) {
 	testkit.Slow(t)
 	r := newGrantRig(t, "quiet", "acme")
 	claim := manyOf(event.Claim, 1, 5*time.Minute)[0]
@@ -88,9 +83,9 @@ func TestP10ATenantKeepsItsGrantThoughTheListHasDroppedItsSandbox(t *testing.T) 
 	r.wantGrants()
 }
 
-func TestP8ADroppedSandboxThatRenewsWithNoValuesKeepsItsLease(t *testing.T) {
+func TestP8ASandboxOfACrowdThatRenewsWithNoValuesKeepsItsLease(t *testing.T) {
 	testkit.Slow(t)
-	for _, dies := range []int{0, overflowing - 1} { // the first is dropped again, and the last stays listed
+	for _, dies := range []int{0, overflowing - 1} {
 		r := newGrantRig(t, "acme")
 		for _, kind := range []event.Type{event.Claim, event.Renew, event.Renew, event.Reap} {
 			events := manyOf(kind, overflowing, map[event.Type]time.Duration{event.Claim: 30 * time.Second}[kind])

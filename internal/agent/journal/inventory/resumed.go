@@ -1,0 +1,51 @@
+package inventory
+
+import (
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+)
+
+// An untracked event names no boot, so the biller would charge the time between two events that a reboot parts. The first
+// event after the reboot therefore says when the machine went down. See journal/1321-a-renew-says-when-its-machine-went-down.md.
+
+// resumption is one whose event is waiting for its sync.
+type resumption struct {
+	seq event.Seq
+	running.Resumption
+}
+
+// DownFor returns the event.Event.Down of a take, renew or stop that has been placed, given what EndOf returned for it.
+// An event that is saved after the first of its boot, and dated before it, takes that one's place and so gets the same.
+func (s *List) DownFor(placed *event.Event, seq event.Seq, ended running.End, from running.Source) event.Time {
+	at, name := listedTime(placed, from), running.NameOf(placed)
+	if ended.Time == event.Unset && at >= s.LastResumed || at <= from.Until {
+		return event.Unset
+	}
+	if placed.Tracked && !s.IsUntracked(name) { // billing ends a tracked run with its boot
+		return event.Unset
+	}
+	down := ended.Time
+	if down == event.Unset {
+		first := s.Resumed(name)
+		if waiting, waits := s.resuming[name]; waits {
+			first = waiting.Resumption
+		}
+		if at >= first.At {
+			return event.Unset
+		}
+		down = first.Down
+	}
+	s.resuming[running.OwnName(placed)] = resumption{seq, running.Resumption{Down: down, At: at}}
+	s.LastResumed = max(s.LastResumed, at)
+	return down
+}
+
+// IsFirst reports whether the list has no trace of an event's sandbox, counting the earlier events that it was asked about.
+// The event will be saved at that seq.
+func (s *List) IsFirst(e *event.Event, seq event.Seq) bool {
+	if _, waits := s.arriving[running.NameOf(e)]; waits || !s.IsNew(running.NameOf(e)) {
+		return false
+	}
+	s.arriving[running.OwnName(e)] = seq
+	return true
+}

@@ -1,0 +1,201 @@
+package journal
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
+)
+
+func newLevelled(t *testing.T, at int) *rig {
+	r := newRig(t, 1)
+	r.must(r.RaiseLevel(at))
+	return r
+}
+
+// withUptime dates an event by both clocks.
+func (r *rig) withUptime(e event.Event) event.Event {
+	e.Time, e.Hints = r.now.Wall, &event.Hints{Uptime: event.Uptime{BootID: r.options.BootID, Elapsed: r.now.Boot}}
+	return e
+}
+
+// powerOff keeps the machine off for a while, and starts the journal a second after the next boot.
+func (r *rig) powerOff(d time.Duration) {
+	r.NoteAlive(r.now)
+	r.must(r.Close())
+	r.options.BootID += "+"
+	r.now.Wall, r.now.Boot = r.now.Wall.Add(d+time.Second), time.Second
+	r.reopen()
+}
+
+func TestBug3005NoEventAfterARebootChargesTheOutage(t *testing.T) {
+	for _, lease := range []time.Duration{0, 30 * time.Second} {
+		for _, first := range []event.Type{event.Renew, event.Wake, event.Adopt, event.Claim, event.Hibernate, event.Reap} {
+			for _, at := range []int{level.Tracked, level.Named} {
+				r, claim, want := newLevelled(t, at), about(event.Claim, "sb"), time.Second
+				if lease > 0 {
+					claim = claimFor("sb", lease, false)
+				}
+				r.save(claim)
+				r.pass(time.Second)
+				r.powerOff(time.Hour)
+				r.save(dated(about(first, "sb"), r.now.Wall))
+				if r.pass(time.Second); !first.IsStop() {
+					r.save(about(event.Reap, "sb"))
+					want += time.Second
+				}
+				if at == level.Tracked {
+					r.wantGuessed(1)
+					if events, _ := r.shipped(1); events[0].NeedsLevel3() {
+						t.Errorf("at level 2 it saves %+v", events[0])
+					}
+					continue
+				}
+				if got := r.chargedTimes(r.Saved().Seq)["sb"]; got != want {
+					t.Errorf("with a lease of %v and a %v, %v are charged as %v", lease, first, want, got)
+				}
+				r.wantGuessed(0)
+			}
+		}
+	}
+}
+
+// Sandboxes with no tracker are restored after each outage. Their daemon swaps, batches and retries their renews.
+func TestP9OnlyTimeForWhichTheMachineWasUpIsCharged(t *testing.T) {
+	for seed := range uint64(60) {
+		r, random := newLevelled(t, cell.HighestLevel), rand.New(rand.NewPCG(seed, 0))
+		names, ran, sent := []string{"leased", "unleased"}, time.Duration(0), 0
+		r.save(claimFor(names[0], time.Minute, false), about(event.Claim, names[1]))
+		for range 8 {
+			if random.IntN(3) == 0 && r.Saved().Seq > 2 {
+				_, err := r.ReapAll(r.now)
+				r.must(err)
+			}
+			for range 1 + random.IntN(2) {
+				r.powerOff(time.Duration(1+random.IntN(7200)) * time.Second)
+			}
+			if random.IntN(2) == 0 {
+				r.pass(0) // or else its clock is unchecked at first
+			}
+			var renews []event.Event
+			for range 3 {
+				for _, name := range names {
+					renews = append(renews, r.withUptime(about(event.Renew, name)))
+				}
+				r.now.Wall, r.now.Boot, ran = r.now.Wall.Add(2*time.Second), r.now.Boot+2*time.Second, ran+2*time.Second
+			}
+			sent++
+			renews = withIDs(fmt.Sprint(sent, "-"), renews)
+			random.Shuffle(len(renews), func(i, k int) { renews[i], renews[k] = renews[k], renews[i] })
+			for some := range slices.Chunk(renews, 1+random.IntN(4)) {
+				r.save(some...)
+				if random.IntN(4) == 0 {
+					r.must(r.Trim(r.now))
+					r.disk.Kill()
+					r.reopen()
+					r.save(some...)
+				}
+			}
+			r.pass(0)
+		}
+		r.save(about(event.Reap, names[0]), about(event.Reap, names[1]))
+		if charged := r.chargedTimes(r.Saved().Seq); charged[names[0]] != ran || charged[names[1]] != ran {
+			t.Fatalf("seed %d: %v are charged as %v", seed, ran, charged)
+		}
+		r.wantGuessed(0)
+	}
+}
+
+func TestADownByAnUncheckedClockIsMarked(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.powerOff(time.Minute)
+	r.save(about(event.Claim, "sb"))
+	r.powerOff(time.Minute)
+	r.save(about(event.Renew, "sb"))
+	r.pass(0)
+	r.wantGuessed(1)
+}
+
+func TestACallerCannotGiveADown(t *testing.T) {
+	r, e := newLevelled(t, cell.HighestLevel), about(event.Renew, "sb")
+	e.Down = start
+	r.refuses(cell.Invalid, e)
+}
+
+func TestBug2232ANewJournalMarksItsFirstRenewOfARunThatAnotherBegan(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		r := newLevelled(t, cell.HighestLevel)
+		r.options.Dir = "/new"
+		r.reopen()
+		r.must(r.Begin(7, 2, r.now.Wall, r.now))
+		r.must(r.RaiseLevel(cell.HighestLevel))
+		if r.pass(time.Second); heard {
+			r.recallAll([]event.Event{dated(about(event.Claim, "old"), start)})
+		}
+		r.save(about(event.Claim, "own"), about(event.Renew, "own"), about(event.Reap, "slept"), tracked(event.Renew, "tracked"))
+		r.wantGuessed(0)
+		r.save(about(event.Renew, "old"), about(event.Renew, "old"))
+		r.save(about(event.Renew, "old"), about(event.Renew, "own"))
+		r.wantGuessed(1)
+	}
+}
+
+func TestBug2355ATimeThatAnUnwatchedClockMayHaveGivenIsMarked(t *testing.T) {
+	for _, c := range []struct {
+		name              string
+		away, slow, later time.Duration
+		uptime            bool
+		marks             int
+	}{
+		{name: "dated in the absence", away: time.Hour, slow: 10 * time.Minute, marks: 1},
+		{name: "dated in it, and sent long after", away: time.Hour, slow: 10 * time.Minute, later: time.Hour, marks: 1},
+		{name: "dated while the journal watched", away: time.Minute, slow: 10 * time.Minute},
+		{name: "with an uptime", away: time.Hour, slow: 10 * time.Minute, uptime: true},
+		{name: "after an absence within the skew", away: 4 * time.Second, slow: 10 * time.Minute},
+		{name: "at once, by a right clock", away: time.Hour},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := newLevelled(t, cell.HighestLevel)
+			r.must(r.Close())
+			r.now.Wall, r.now.Boot = r.now.Wall.Add(c.away), r.now.Boot+c.away
+			e, happened := r.withUptime(usage("m")), r.now.Wall
+			if e.Time = e.Time.Add(-c.slow); !c.uptime { // and the clock is then put right
+				e.Hints = nil
+			}
+			r.reopen()
+			r.pass(c.later)
+			r.beDown(0)
+			var packed event.Packed // as the agent gives it
+			r.must(packed.Add(&e))
+			_, err := r.AppendAll(&packed, make([]dedupe.Saved, 1), r.now)
+			r.must(err)
+			r.Flush()
+			r.wantGuessed(c.marks)
+			if events, _ := r.shipped(0); c.uptime && billedAt(&events[0]) != happened {
+				t.Errorf("it happened at %v, and is saved as %+v", happened, events[0])
+			}
+		})
+	}
+}
+
+func TestBug2355ACutOffHostsStampsAreMarkedOnceAPauseIsFound(t *testing.T) {
+	a := newAway(t, 1)
+	a.must(a.RaiseLevel(cell.HighestLevel))
+	a.save(about(event.Claim, "sb"))
+	a.truth = a.truth.Add(time.Hour) // which both of its clocks leave out
+	a.wait(time.Minute)
+	a.save(about(event.Renew, "sb"))
+	a.wantGuessed(0)
+	a.now.Wall = a.truth
+	a.must(a.Settle(stamp.CellTime{Time: a.truth}, stamp.ShiftLimits{}, a.now))
+	a.NoteAlive(a.now)
+	a.save(about(event.Reap, "sb"))
+	a.wantGuessed(2)
+}

@@ -1,0 +1,106 @@
+package running
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// A table has every sandbox that may be running, and never drops one to make room. Its memory is bounded in two ways.
+// It forgets the sandboxes that have stopped or lapsed, and its journal refuses new takes while it is full.
+const (
+	// MaxSandboxes is how many a full table has running, or waiting for word of a forced reap.
+	MaxSandboxes = 100_000
+	// A sandbox counts once more for each nameBytes of its tenant and name.
+	nameBytes = 512
+
+	// The stopped sandboxes may fill the table up to roomySandboxes, and always have room for leastStopped.
+	roomySandboxes, leastStopped = 16_384, 4096
+)
+
+// Weight is for how many sandboxes one of that name counts.
+func (n Name) Weight() int { return 1 + (len(n.Tenant)+len(n.Sandbox))/nameBytes }
+
+// held reports whether the entry counts against MaxSandboxes.
+func (e *entry) held() bool { return e.live || e.fate != 0 }
+
+// Room is how many more sandboxes the table can take. It is negative if renews or an old journal have overfilled the table.
+func (t *Table) Room() int { return MaxSandboxes - t.held }
+
+// Holds reports whether a sandbox already counts against MaxSandboxes.
+func (t *Table) Holds(name Name) bool {
+	if e := t.find(name); e != nil {
+		return e.held()
+	}
+	_, nameless := t.findNameless(name)
+	return nameless
+}
+
+// MakeRoom forgets lapsed sandboxes, oldest first, until there is room for so many or none is left. A sandbox has lapsed
+// if its lease has run out, or a forced exit has reaped it. MakeRoom frees more than it must, since it reads the whole table.
+func (t *Table) MakeRoom(wanted int, now event.Time) {
+	if t.Room() >= wanted {
+		return
+	}
+	lapsed := func(e *entry) bool { return e.held() && !e.coveredAt(now) }
+	if t.forgetOldest(wanted-t.Room()+MaxSandboxes/64, lapsed) {
+		t.Crowded = true
+	}
+}
+
+// hasTooManyStopped reports whether forgetStopped is due.
+func (t *Table) hasTooManyStopped() bool { return t.stopped > max(roomySandboxes-t.held, leastStopped) }
+
+// forgetStopped forgets the older half of the stopped sandboxes.
+func (t *Table) forgetStopped() {
+	t.forgetOldest(t.stopped/2, func(e *entry) bool { return !e.held() })
+}
+
+// forgetOldest removes about that weight of the entries that may go, and reports whether there were any.
+func (t *Table) forgetOldest(weight int, mayGo func(*entry) bool) bool {
+	var candidates []*entry
+	for e := range t.all {
+		if mayGo(e) {
+			candidates = append(candidates, e)
+		}
+	}
+	if len(candidates) == 0 {
+		return false
+	}
+	slices.SortStableFunc(candidates, func(a, b *entry) int { return cmp.Compare(a.Time, b.Time) })
+	going := map[*entry]bool{}
+	for i := 0; i < len(candidates) && weight > 0; i++ {
+		going[candidates[i]] = true
+		weight -= candidates[i].name().Weight()
+	}
+	t.removeIf(func(e *entry) bool { return going[e] })
+	return true
+}
+
+// Tidy forgets the sandboxes that stopped too long ago for an earlier event to follow unmoved, unless they have an Exit.
+func (t *Table) Tidy(now event.Time) {
+	t.removeIf(func(e *entry) bool {
+		return !e.held() && e.Time < now.Add(-reorderWindow) && e.overtaking.Time < now.Add(-overtakingKept)
+	})
+	t.MakeRoom(0, now)
+}
+
+// removeIf asks about the entries in order, and gives those that stay new numbers.
+func (t *Table) removeIf(goes func(*entry) bool) {
+	kept := 0
+	for i := range t.entries {
+		e := &t.entries[i]
+		if goes(e) {
+			t.count(e, -1)
+			delete(t.numbers, e.name().key())
+			continue
+		}
+		if kept < i {
+			t.entries[kept] = *e
+			t.numbers[e.name().key()] = int32(kept + 1)
+		}
+		kept++
+	}
+	t.entries = slices.Delete(t.entries, kept, len(t.entries))
+}
