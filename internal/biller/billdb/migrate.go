@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/migrate"
 )
 
 // since3 is the statements that give the tables of format 3 the present form. A writer's name begins with
@@ -46,6 +47,9 @@ func (db *DB) migrate(ctx context.Context, tx *transaction) error {
 			return err
 		}
 	}
+	if err := planRevisions(ctx, tx); err != nil {
+		return err
+	}
 	if err := db.upgradeFrom6(ctx, tx); err != nil || db.dialect != postgres {
 		return err
 	}
@@ -63,22 +67,6 @@ func (db *DB) upgradeFrom6(ctx context.Context, tx *transaction) error {
 	return err
 }
 
-// upgradeTo6 gives a database of format 2 to 5 the tables of format 6.
-func (db *DB) upgradeTo6(ctx context.Context, tx *transaction, version int) error {
-	if version < followVersion {
-		if err := db.upgradeTo4(ctx, tx, version); err != nil {
-			return err
-		}
-	}
-	if err := db.upgradeFrom4(ctx, tx, version >= levelsVersion); err != nil {
-		return err
-	}
-	if err := doubtDropped(ctx, tx); err != nil {
-		return err
-	}
-	return tx.beginCounts(ctx)
-}
-
 // shareNewTables lets each PostgreSQL role that may read table windows read the tables and views that the transaction has made.
 // Otherwise `bills` and `deliver` would stop at an upgrade, if they have a role of their own.
 const shareNewTables = `DO $$ DECLARE statement text; BEGIN FOR statement IN
@@ -92,86 +80,23 @@ const shareNewTables = `DO $$ DECLARE statement text; BEGIN FOR statement IN
 const noteOldTables = `SELECT set_config('plimsoll.old_tables', array_agg(oid)::text, true) FROM pg_class
 	WHERE relnamespace = to_regnamespace(quote_ident(current_schema()))`
 
-// upgradeTo4 turns format 2 or 3 into format 4.
-func (db *DB) upgradeTo4(ctx context.Context, tx *transaction, version int) (err error) {
-	if version == releasedVersion {
-		err = db.upgradeFrom2(ctx, tx)
-	} else {
-		err = changeRules(ctx, tx)
-	}
-	if err != nil {
-		return err
-	}
-	return db.upgradeFrom3(ctx, tx)
-}
-
-// upgradeFrom4 adds the tables and views of format 6 to format 4 or 5.
-func (db *DB) upgradeFrom4(ctx context.Context, tx *transaction, isFormat5 bool) error {
-	if _, _, err := check(ctx, tx); err != nil {
-		return err
-	}
-	if _, err := tx.ExecContext(ctx, rebase+", version = $1, writer = $2", schemaVersion, newWriter()); err != nil {
-		return err
-	}
-	if _, err := tx.ExecContext(ctx, since5()); err != nil {
-		return err
-	}
-	if isFormat5 {
-		return db.checkLastLines(ctx, tx)
-	}
-	views := db.dropViews + db.types.Replace(billsView+";"+adjustmentsView+";")
-	_, err := tx.ExecContext(ctx, views+levelsTable+recoveriesTable+dropsColumn+fingerprintColumns+db.ownSince4+db.linesSchema())
-	return err
-}
-
-// changeRules tells each checkpoint of format 3 how far the former rules have closed windows. The
-// biller replays those by the same rules, and then posts the difference as adjustments.
-func changeRules(ctx context.Context, tx *transaction) error {
+// planRevisions tells each checkpoint that the rules of release 0.2 have charged how far the database has closed windows.
+func planRevisions(ctx context.Context, tx *transaction) error {
 	h, checkpoints, err := check(ctx, tx)
 	if err != nil {
 		return err
 	}
 	early, _, err := readProgress(ctx, tx)
+	closed := early.Max(billing.Progress{Through: h.closedThrough})
 	for i := 0; i < len(checkpoints) && err == nil; i++ {
-		c := checkpoints[i]
-		c.ChangeRules(h.closedThrough, early.Through)
-		err = rewriteCheckpoint(ctx, tx, c)
+		if c := checkpoints[i]; migrate.Plan(&c.State, closed) {
+			err = rewriteCheckpoint(ctx, tx, c)
+		}
 	}
 	return err
 }
 
 func rewriteCheckpoint(ctx context.Context, tx *transaction, c *core.Checkpoint) error {
 	_, err := tx.ExecContext(ctx, "UPDATE checkpoints SET state = $1 WHERE as_of = $2", sealedJSON(c), int64(c.Through()))
-	return err
-}
-
-// doubtDropped gives a database that began after retention the doubts that this release would have begun it with.
-// Its cells' levels at that time were not kept. They were 1 if they still are, or if release 0.3 or earlier closed the first window.
-func doubtDropped(ctx context.Context, tx *transaction) error {
-	const wasAtFirstLevel = `SELECT EXISTS (SELECT 1 FROM windows WHERE window_start = $1 AND (fingerprint IS NULL OR NOT EXISTS (SELECT 1 FROM cell_levels)))`
-	h, checkpoints, err := check(ctx, tx)
-	if err != nil || len(checkpoints) == 0 || !checkpoints[0].Truncated {
-		return err
-	}
-	var atFirstLevel bool
-	err = tx.QueryRowContext(ctx, wasAtFirstLevel, int64(h.firstWindow)).Scan(&atFirstLevel)
-	for i := 0; i < len(checkpoints) && err == nil; i++ {
-		c := checkpoints[i]
-		c.SetsDropped, c.Disputes = !atFirstLevel, append(c.Disputes, billing.LeasesDropped(max(h.firstWindow, c.Since)))
-		err = rewriteCheckpoint(ctx, tx, c)
-	}
-	return err
-}
-
-// upgradeFrom3 turns format 3 into format 4.
-func (db *DB) upgradeFrom3(ctx context.Context, tx *transaction) error {
-	if _, _, err := check(ctx, tx); err != nil {
-		return err
-	}
-	if _, err := tx.ExecContext(ctx, "UPDATE biller SET version = $1, writer = ''", followVersion); err != nil {
-		return err
-	}
-	// Release 0.2 gave 0 to the rows that it upgraded, and no follower asks for that.
-	_, err := tx.ExecContext(ctx, fmt.Sprint("UPDATE sheets SET commit_number = ", releasedCommit, " WHERE commit_number = 0", db.since3(), "; ", rebase))
 	return err
 }

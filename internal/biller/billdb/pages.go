@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/migrate"
 )
 
 func pageTable(pages []history.Page) *table {
@@ -86,7 +87,7 @@ func (db *DB) Explain(ctx context.Context, options billing.Options, tenant strin
 		if err := checkHistory(last, from, options.Window); err != nil {
 			return err
 		}
-		options.Pages = pageStore{ctx, db, tx}
+		options.Pages, options.Legacy = pageStore{ctx, db, tx}, migrate.Legacy{}
 		stays, err = billing.Explain(options, last.State, tenant, max(from, last.Since), to)
 		return err
 	})
@@ -133,7 +134,7 @@ func (db *DB) SavedStays(ctx context.Context, tenant string, shards ident.ShardR
 		if err := checkHistory(last, from, pin.Window()); err != nil {
 			return err
 		}
-		options := billing.Options{Cells: len(pin.Cells), Window: pin.Window(), Pages: pageStore{ctx, db, tx}}
+		options := billing.Options{Cells: len(pin.Cells), Window: pin.Window(), Pages: pageStore{ctx, db, tx}, Legacy: migrate.Legacy{}}
 		stays, err = billing.ExplainShards(options, last.State, tenant, shards, max(from, last.Since), to)
 		return err
 	})

@@ -3,6 +3,7 @@ package billdb
 import (
 	"context"
 	"database/sql"
+	"fmt"
 	"iter"
 	"math"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/billtext"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/migrate"
 )
 
 // Format 2 has the lasting tables, sheets that hold any tenants, `provisional` in the same form, and
@@ -19,6 +21,77 @@ const releasedVersion = 2
 // A row that was closed in format 2 has the end of its window for a commit_number, before the upgrade and after
 // it, so that it can be followed while release 0.1 still runs. If release 0.2 upgraded it, it has releasedCommit.
 const releasedCommit = 1
+
+// upgradeTo6 gives a database of format 2 to 5 the tables of format 6.
+func (db *DB) upgradeTo6(ctx context.Context, tx *transaction, version int) error {
+	if version == releasedVersion {
+		if err := db.upgradeFrom2(ctx, tx); err != nil {
+			return err
+		}
+	}
+	if version < followVersion {
+		if err := db.upgradeFrom3(ctx, tx); err != nil {
+			return err
+		}
+	}
+	if err := db.upgradeFrom4(ctx, tx, version >= levelsVersion); err != nil {
+		return err
+	}
+	if err := doubtDropped(ctx, tx); err != nil {
+		return err
+	}
+	return tx.beginCounts(ctx)
+}
+
+// upgradeFrom4 adds the tables and views of format 6 to format 4 or 5.
+func (db *DB) upgradeFrom4(ctx context.Context, tx *transaction, isFormat5 bool) error {
+	if _, _, err := check(ctx, tx); err != nil {
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, rebase+", version = $1, writer = $2", schemaVersion, newWriter()); err != nil {
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, since5()); err != nil {
+		return err
+	}
+	if isFormat5 {
+		return db.checkLastLines(ctx, tx)
+	}
+	views := db.dropViews + db.types.Replace(billsView+";"+adjustmentsView+";")
+	_, err := tx.ExecContext(ctx, views+levelsTable+recoveriesTable+dropsColumn+fingerprintColumns+db.ownSince4+db.linesSchema())
+	return err
+}
+
+// doubtDropped gives a database that began after retention the doubts that this release would have begun it with.
+// Its cells' levels at that time were not kept. They were 1 if they still are, or if release 0.3 or earlier closed the first window.
+func doubtDropped(ctx context.Context, tx *transaction) error {
+	const wasAtFirstLevel = `SELECT EXISTS (SELECT 1 FROM windows WHERE window_start = $1 AND (fingerprint IS NULL OR NOT EXISTS (SELECT 1 FROM cell_levels)))`
+	h, checkpoints, err := check(ctx, tx)
+	if err != nil || len(checkpoints) == 0 || !checkpoints[0].Truncated {
+		return err
+	}
+	var atFirstLevel bool
+	err = tx.QueryRowContext(ctx, wasAtFirstLevel, int64(h.firstWindow)).Scan(&atFirstLevel)
+	for i := 0; i < len(checkpoints) && err == nil; i++ {
+		c := checkpoints[i]
+		c.SetsDropped, c.Disputes = !atFirstLevel, append(c.Disputes, billing.LeasesDropped(max(h.firstWindow, c.Since)))
+		err = rewriteCheckpoint(ctx, tx, c)
+	}
+	return err
+}
+
+// upgradeFrom3 turns format 3 into format 4.
+func (db *DB) upgradeFrom3(ctx context.Context, tx *transaction) error {
+	if _, _, err := check(ctx, tx); err != nil {
+		return err
+	}
+	if _, err := tx.ExecContext(ctx, "UPDATE biller SET version = $1, writer = ''", followVersion); err != nil {
+		return err
+	}
+	// Release 0.2 gave 0 to the rows that it upgraded, and no follower asks for that.
+	_, err := tx.ExecContext(ctx, fmt.Sprint("UPDATE sheets SET commit_number = ", releasedCommit, " WHERE commit_number = 0", db.since3(), "; ", rebase))
+	return err
+}
 
 // upgradeFrom2 turns format 2 into format 3.
 func (db *DB) upgradeFrom2(ctx context.Context, tx *transaction) error {
@@ -73,7 +146,7 @@ func (db *DB) upgradeState(ctx context.Context, tx *transaction, pin Pin, closed
 	book := billing.New(billing.Options{Cells: len(pin.Cells), Window: pin.Window(), MaxBytes: memory, Pages: pageStore{ctx, db, tx}}, 1)
 	states := blobs(ctx, tx, "SELECT shard, 0, state FROM shards WHERE (shard, 0) > ($1, $2) ORDER BY shard LIMIT 16")
 	parcels := blobs(ctx, tx, "SELECT node, number, parcel FROM archive WHERE (node, number) > ($1, $2) ORDER BY node, number LIMIT 256")
-	if err := book.Upgrade(resume.From, closedThrough, states, parcels); err != nil {
+	if err := migrate.FromFormat2(book, resume.From, closedThrough, states, parcels); err != nil {
 		return err
 	}
 	checkpoint := &core.Checkpoint{Cursors: resume.Cursors, Tallies: make([]event.Tally, len(pin.Cells))}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
@@ -31,11 +30,7 @@ type round struct {
 	// rehearsal says that the round is a preview: it writes no history, and reads no cell again.
 	rehearsal bool
 	prepays   bool   // whether sandboxes may be prepaid, as they are while all of them fit in memory
-	named     []bool // which of Book.unnamed have been given their names; see upgrade.go
-	// former says that the former rules have charged the time before the round. They also charge
-	// the round's own, unless it is revising. See revise.go.
-	former, revising bool
-	lacksLog         atomic.Bool // set by a round that revises; see State.Unjoined
+	named     []bool // which of Store.Unnamed have been given their names
 }
 
 // worker is one core's scratch space, and what it has yet to add to the totals.
@@ -51,7 +46,6 @@ type worker struct {
 	listed      map[listing]int64
 	counts      Counts
 	waiting     []*visitor
-	strays      []strays
 
 	// The shard that it is billing.
 	shard              *state.Shard
@@ -89,12 +83,10 @@ func (b *Book) Advance(slice *fold.Slice) error {
 }
 
 func (b *Book) billRound(r *round) error {
-	if b.revisesAt(r.Start) && !r.rehearsal {
-		if err := b.revise(r); err != nil {
-			return err
-		}
-		r.named = r.named[:len(b.store.Unnamed.Sandboxes)]
+	if err := b.correctBefore(r); err != nil {
+		return err
 	}
+	r.named = make([]bool, len(b.store.Unnamed.Sandboxes))
 	defer b.beginRound(r)()
 	if err := b.payThrough(r.totals, r.party, r.Start, r.window+b.Length); err != nil {
 		return err
@@ -134,7 +126,6 @@ func (b *Book) billRound(r *round) error {
 // Close returns the bill of the window that the last slice ended, and begins the next.
 func (b *Book) Close() (Bill, error) {
 	defer b.Guard.Hold()()
-	b.doubtUnjoined()
 	bill, err := b.finish(b.totals, b.AsOf-b.Length, b.uncommitted.add(Progress{Through: b.AsOf}))
 	carry := b.takeCarry()
 	bill.add(carry.Counts)
@@ -144,10 +135,7 @@ func (b *Book) Close() (Bill, error) {
 
 func (b *Book) newRound(slice *fold.Slice, to *totals, party party) *round {
 	to.window = slice.Start.Window(b.Window)
-	return &round{
-		Slice: slice, window: to.window, totals: to, party: party, prepays: !b.store.Budget.Crowded.Load(),
-		named: make([]bool, len(b.store.Unnamed.Sandboxes)), former: slice.Start < b.FormerUntil,
-	}
+	return &round{Slice: slice, window: to.window, totals: to, party: party, prepays: !b.store.Budget.Crowded.Load()}
 }
 
 // billShards bills consecutive shards, the first of which has the given number.
@@ -183,11 +171,11 @@ func (b *Book) work(r *round, tasks, nanos int, do func(w *worker, task int) err
 }
 
 func (b *Book) withWorkers(r *round, run func() error) error {
+	unlabelled := b.unlabelled(r)
 	for _, w := range b.workers {
 		w.round, w.cache.totals, w.clerk.Ledger = r, r.totals, r.totals.ledger
 		w.before.PastSets, w.after.PastSets = b.SetsGiven, b.SetsGiven
-		w.before.Former, w.after.Former = r.former, r.former && !r.revising
-		w.before.Unlabelled, w.after.Unlabelled = b.FormerUntil, b.FormerUntil
+		w.before.Unlabelled, w.after.Unlabelled = unlabelled, unlabelled
 	}
 	err := run()
 	cached := 0

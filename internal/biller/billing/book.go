@@ -75,6 +75,8 @@ type Options struct {
 	// Posted visits a tenant's rows in the windows that start in [from, to), once all that have been closed
 	// are committed, and the adjustments in them, each with the window that it is for.
 	Posted func(tenant string, from, to event.Time, visit func(row Row, adjusted event.Time)) error
+	// Legacy is needed if the state goes back to release 0.1 or 0.2.
+	Legacy Legacy
 
 	// Spread calls do for each task, on at most so many workers, and returns the first error. Without
 	// it, and Workers, everything happens in the caller's goroutine.
@@ -128,7 +130,7 @@ func New(options Options, firstFile int64) *Book {
 }
 
 func newBook(options Options, names *ident.Names, firstFile int64) *Book {
-	b := &Book{Options: options, State: State{Edition: edition}, Names: names}
+	b := &Book{Options: options, State: State{Edition: Edition}, Names: names}
 	if b.TrailBytes > 0 {
 		b.trails = trail.NewLog(min(b.MaxBytes/32, 64<<20), b.TrailBytes, b.Scratch)
 		b.Scratch = b.trails.Yielding()

@@ -71,7 +71,7 @@ func (x *excerpt) bill(of *fold.Excerpt) error {
 func (x *excerpt) newRehearsal(slice *fold.Slice, p party) *round {
 	p.within = x.wanted
 	r := x.newRound(slice, x.totalsOf(slice.Start.Window(x.Window)), p)
-	r.rehearsal, r.former = true, x.former(x.AsOf)
+	r.rehearsal = true
 	return r
 }
 

@@ -44,9 +44,15 @@ func ExplainShards(options Options, saved State, tenant string, shards ident.Sha
 	var stays []Stay
 	judge := rules.Judge{Hosts: b.Hosts.Value}
 	reached := saved.Reached(tenant)
-	to, judge.Former = min(to, reached), saved.former(reached)
+	to = min(to, reached)
 	for k, r := range found {
-		verdict := judge.Bill(b.history(r.Steps, judge.Former))
+		var verdict *rules.Verdict
+		if b.hasLegacy() {
+			verdict = b.Legacy.Charged(b, tenant, reached, r.Steps)
+		}
+		if verdict == nil {
+			verdict = judge.Bill(b.judged(tenant, reached, r.Steps))
+		}
 		name := cmp.Or(r.Name, "#"+hex.EncodeToString(k[:]))
 		for _, stay := range slices.Concat(b.staysOf(verdict, from, to)...) {
 			if stay.From >= to || stay.From < from && stay.To <= from {

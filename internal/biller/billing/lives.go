@@ -34,7 +34,7 @@ func needsEnded(v *rules.Verdict) bool { return v.NeedsLives || v.HasLoneStop ||
 // keepLastLives gives a much reused name w.steps, and puts away the lives before its last few. It reports false,
 // and leaves the steps alone, for any other name.
 func (w *worker) keepLastLives(sb *state.Sandbox, name string) bool {
-	if !sb.Ended && (len(w.steps) < agedSteps || hasPutAway(sb) || w.shard.Unnamed || w.former) {
+	if !sb.Ended && (len(w.steps) < agedSteps || hasPutAway(sb) || w.shard.Unnamed) {
 		return false
 	}
 	steps, tail := slices.Clone(w.steps), w.steps[w.after.Last.Step]

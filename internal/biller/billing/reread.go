@@ -53,7 +53,6 @@ func (s *search) see(seq event.Seq, kind event.Type, place event.Time, shape *ev
 
 // reread finds the hidden renews and the labels that visitors need. Those that the trails lack come from the cells.
 func (b *Book) reread(r *round, visitors []*visitor) error {
-	labelled := !r.former || r.revising // whether the rules look at labels
 	var all []*search
 	copiedFrom := max(min(b.Eve(r.Start), r.Start), b.savedAt)
 	for _, v := range visitors {
@@ -62,7 +61,7 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 		}
 		b.outranCopies = b.outranCopies || slices.ContainsFunc(v.arrivals, func(a fold.Arrival) bool { return a.Place < copiedFrom-rules.Slack })
 		for _, s := range v.inexact {
-			all = append(all, &search{visitor: v, step: s, forLabel: labelled && s.MayBeAssumed(b.FormerUntil)})
+			all = append(all, &search{visitor: v, step: s, forLabel: s.MayBeAssumed(b.unlabelled(r))})
 		}
 	}
 	byCell := make([][]*search, b.Cells)
@@ -85,7 +84,7 @@ func (b *Book) reread(r *round, visitors []*visitor) error {
 		if !s.hasAll() && s.peel() { // retention has dropped the start of a long step, which the bill may not need
 			continue
 		}
-		if !s.apply() && r.window >= b.Since && (!r.revising || s.step.Last()+s.step.Reach() > b.Since) {
+		if !s.apply() && r.window >= b.Since && (s.amend == nil || s.step.Last()+s.step.Reach() > b.Since) {
 			r.totals.unresolved[Unresolved{For: s.step.Place.Window(b.Window), Reason: NotRetained, Tenant: b.Tenants.Value(s.Tenant), Sandbox: s.Name()}] = true
 		}
 	}

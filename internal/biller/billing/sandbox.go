@@ -178,28 +178,20 @@ func (w *worker) settle(sb *state.Sandbox, arrivals []fold.Arrival) bool {
 	if w.doubtOldHosts(sb, arrivals, after) || waits || after.Awaited >= w.End {
 		after.Last.Runs, after.Last.Apart = false, false // so that it keeps its steps, and is judged in each slice
 	}
-	if w.revising {
-		w.noteStrays(sb)
-	}
-	if w.revising && w.wasJoined() {
-		w.unresolve(sb, arrivals, w.book.Since, BeforeHistory)
-	} else {
-		w.chargeDifference(sb, arrivals, before.Charged, after.Charged)
-	}
+	w.chargeDifference(sb, arrivals, before.Charged, after.Charged)
 	if len(before.Listed)+len(after.Listed) > 0 {
 		w.listDifference(sb, arrivals, before.Listed, after.Listed)
 	}
 	w.countUndated(sb, arrivals, before.Undated, w.Start, -1)
 	w.countUndated(sb, arrivals, after.Undated, w.End, 1)
-	if w.book.UpgradedCells > 0 {
-		w.doubtSummaries(sb, arrivals, after)
+	if w.book.UpgradedCells > 0 && w.book.Legacy.IsUnsure(w.book, w.steps, after, w.Start, w.End) {
+		w.unresolve(sb, arrivals, w.book.Since-1, BeforeHistory)
 	}
-	counts := Counts{Unsized: unsized(after.Covers, w.window, w.End) - unsized(before.Covers, w.window, w.Start)}
-	if !w.revising {
-		counts.Ignored = int64(after.Ignored - before.Ignored)
-		counts.Lapsed = countBefore(after.Lapses, w.End) - countBefore(before.Lapses, w.Start)
-	}
-	w.count(sb.Tenant, counts)
+	w.count(sb.Tenant, Counts{
+		Lapsed:  countBefore(after.Lapses, w.End) - countBefore(before.Lapses, w.Start),
+		Ignored: int64(after.Ignored - before.Ignored),
+		Unsized: unsized(after.Covers, w.window, w.End) - unsized(before.Covers, w.window, w.Start),
+	})
 
 	last := &after.Last
 	sb.Open, sb.Last, sb.Terms, sb.Settled = after.Open > 0, last.Place, last.Terms, 0
@@ -351,9 +343,7 @@ func (w *worker) charge(sb *state.Sandbox, arrivals []fold.Arrival, c *rules.Cov
 		from, to, sign = to, from, -1
 	}
 	if from < to && from < w.book.Since {
-		if !w.revising {
-			w.unresolve(sb, arrivals, from, BeforeHistory)
-		}
+		w.unresolve(sb, arrivals, from, BeforeHistory)
 		from = w.book.Since
 	}
 	if from < to { // a row's lines include its adjustments

@@ -15,6 +15,11 @@ import (
 	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
+// Edition is that of the rules. Edition 1 is release 0.3's. Editions 2 and 4 add rules that bear only on events which
+// an earlier release cannot have read. In edition 3, meters begin no stay on any host; what edition 2 charged for
+// such a stay is not refunded.
+const Edition = 4
+
 // State says where a saved Book is, and holds the little that its pages do not.
 type State struct {
 	// AsOf is the end of the last slice. To resume, fold every event with that time or a later one.
@@ -38,17 +43,9 @@ type State struct {
 	Truncated bool `json:"truncated,omitzero"`
 	// SetsDropped says that a cell was at level 2 by then, so those events may have given sizes or dimensions.
 	SetsDropped bool `json:"sets_dropped,omitzero"`
-	// UpgradedCells is how many cells a released biller left sandboxes for. See upgrade.go.
-	UpgradedCells int `json:"upgraded_cells,omitzero"`
-	// Rebuilt says that the cells' logs have been read again for those, and Unjoined that a window has yet
-	// to record that some were not in them. See rebuild.go.
-	Rebuilt  bool `json:"rebuilt,omitzero"`
-	Unjoined bool `json:"unjoined,omitzero"`
-	// Disjoint says that release 0.2 has closed windows without saving what it made of those sandboxes.
-	Disjoint bool `json:"disjoint,omitzero"`
-	// Edition is that of the rules, and FormerUntil the time up to which those before it hold, if they do. See revise.go.
-	Edition     int        `json:"edition,omitzero"`
-	FormerUntil event.Time `json:"former_until,omitzero"`
+	// Edition is that of the rules. A state of release 0.1 or 0.2 has none until it is upgraded.
+	Edition int `json:"edition,omitzero"`
+	Inheritance
 
 	// Ahead has the tenants that are billed beyond AsOf, and Carried their counts by window. See early.go.
 	Ahead   fold.Progress   `json:"ahead,omitzero"`
@@ -104,13 +101,11 @@ func (b *Book) saveLedger() (file, written int64, err error) {
 
 // Load fills a new Book with a saved one.
 func (b *Book) Load(saved State) error {
-	if saved.Edition > edition {
-		return fmt.Errorf("%w: it was billed by edition %d of the rules, and this release has edition %d", state.ErrBadState, saved.Edition, edition)
+	if saved.Edition > Edition {
+		return fmt.Errorf("%w: it was billed by edition %d of the rules, and this release has edition %d", state.ErrBadState, saved.Edition, Edition)
 	}
 	b.State, b.savedAt = saved, saved.AsOf
-	if saved.Edition >= movesEdition { // it needs no revision
-		b.Edition = edition
-	}
+	b.Edition = Edition
 	b.reached.Store(int64(b.AsOf))
 	b.totals.window = (b.AsOf - 1).Window(b.Window)
 	b.store.Runs, b.store.Forgetting = saved.Runs, saved.Forgetting

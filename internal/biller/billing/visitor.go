@@ -17,11 +17,14 @@ type visitor struct {
 	state.Sandbox
 	shard    *state.Shard
 	steps    []rules.Step // in place of the sandbox's
-	charged  []rules.Step // in a round that revises: those by which it has been charged
 	arrivals []fold.Arrival
 	need     need
 	inexact  []rules.Step
 	peelings int // how often a trail has given only the end of one of those
+
+	// In a Correction.
+	amend    func(Rejudged)
+	recalled []rules.Step
 }
 
 func (w *worker) wait(sb *state.Sandbox, need need) {
@@ -39,12 +42,8 @@ func (w *worker) wait(sb *state.Sandbox, need need) {
 func (w *worker) enlist(v *visitor) {
 	v.inexact = nil
 	if v.need == hiddenRenews {
-		before := v.steps
-		if w.revising {
-			before = v.charged
-		}
 		for _, i := range w.before.Inexact {
-			v.inexact = append(v.inexact, before[i])
+			v.inexact = append(v.inexact, v.steps[i])
 		}
 		for _, i := range w.after.Inexact {
 			if s := v.unsplit(w.steps[i]); !slices.Contains(v.inexact, s) {
@@ -95,14 +94,14 @@ func (b *Book) serveVisitors(r *round) error {
 		_ = b.work(r, len(byShard), len(visitors)*nanosPerVisitor, func(w *worker, i int) error {
 			for _, v := range byShard[i] {
 				w.shard = v.shard
-				if r.revising {
-					v.need = w.reviseVisitor(v)
-				} else {
-					v.need = w.rebill(&v.Sandbox, v.steps, v.arrivals)
-				}
-				if v.need != nothing {
+				if v.need = w.rebill(&v.Sandbox, v.steps, v.arrivals); v.need != nothing {
 					w.enlist(v)
-				} else if w.settle(&v.Sandbox, v.arrivals) {
+					continue
+				}
+				if v.amend != nil {
+					v.amend(Rejudged{Sandbox: &v.Sandbox, Steps: w.steps, Recalled: v.recalled, Before: &w.before.Verdict, After: &w.after.Verdict})
+				}
+				if w.settle(&v.Sandbox, v.arrivals) {
 					v.shard.Add(&v.Sandbox)
 				}
 			}
@@ -130,9 +129,6 @@ func (b *Book) recall(r *round, byShard [][]*visitor) error {
 			}
 			v.takeOlder(b)
 			if v.Whole {
-				if r.revising {
-					v.charged = slices.Clone(v.steps)
-				}
 				continue
 			}
 			tenant := b.Tenants.Value(v.Tenant)
@@ -177,10 +173,10 @@ func (b *Book) recall(r *round, byShard [][]*visitor) error {
 		if k != v.Key {
 			continue
 		}
-		if r.revising {
-			v.charged = b.history(slices.Clone(v.steps), true)
+		if v.amend != nil {
+			v.recalled = slices.Clone(v.steps)
 		}
-		v.steps = b.history(v.steps, r.former && !r.revising)
+		v.steps = b.judged(b.Tenants.Value(v.Tenant), r.Start, v.steps)
 	}
 	return err
 }
@@ -204,11 +200,9 @@ func (v *visitor) unjoin() (joined bool) {
 // takeApart replaces each of the visitor's steps and arrivals for which split returns parts, and
 // reports whether it replaced any.
 func (v *visitor) takeApart(split func(*rules.Step) []rules.Step) (took bool) {
-	for _, steps := range []*[]rules.Step{&v.steps, &v.charged} {
-		for i := range len(*steps) {
-			if parts := split(&(*steps)[i]); parts != nil {
-				*steps, took = replace(*steps, i, parts), true
-			}
+	for i := range len(v.steps) {
+		if parts := split(&v.steps[i]); parts != nil {
+			v.steps, took = replace(v.steps, i, parts), true
 		}
 	}
 	for i := range len(v.arrivals) {

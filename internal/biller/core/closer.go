@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
+	"github.com/larchpoint/plimsoll/internal/biller/migrate"
 )
 
 // backdating is how long before a cell's first window an event can still be charged.
@@ -162,7 +163,7 @@ func (c *Closer) begin(s *Sealed) (*Checkpoint, error) {
 
 // rebuild returns a checkpoint if billing from a time on needed the cells to be read again, or else nil.
 func (c *Closer) rebuild(start event.Time) (*Checkpoint, error) {
-	if rebuilt, err := c.book.Rebuild(start); !rebuilt {
+	if rebuilt, err := migrate.Rebuild(c.book, start); !rebuilt {
 		return nil, err
 	}
 	checkpoint, _, err := c.Checkpoint()

@@ -22,6 +22,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/migrate"
 )
 
 // Config says what to bill.
@@ -149,6 +150,7 @@ type Billed struct {
 // one, or with no checkpoint from its oldest event. The Intake's methods may overlap with the Closer's.
 func New(config Config, saved Saved) (*Intake, *Closer, error) {
 	config.Cells, config.CountsByTenant = len(config.Names), config.ByTenant
+	config.Legacy = migrate.Legacy{}
 	config.From = Ceiling(config.From, config.Window)
 	if saved.FirstWindow != event.Unset {
 		config.From = saved.FirstWindow

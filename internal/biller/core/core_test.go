@@ -134,7 +134,7 @@ func someEncoded(page reader.Page) *reader.Page {
 	page.Batches = slices.Clone(page.Batches)
 	for i, batch := range page.Batches {
 		encoded := reader.Encoded{Block: block.Append(nil, batch.Columns), Events: batch.Len()}
-		if _, err := new(reader.Decoder).Decode(encoded); err == nil && !batch.NeedsLevel3() { // some histories have events that no journal would take
+		if _, err := new(reader.Decoder).Decode(encoded); err == nil { // some histories have events that no journal would take
 			page.Batches[i].Columns, page.Batches[i].Encoded = nil, encoded
 		}
 	}

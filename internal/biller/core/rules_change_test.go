@@ -1,19 +1,25 @@
 package core_test
 
 import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
 	"fmt"
 	"math/big"
-	"slices"
+	"os"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/core/memdb"
+	"github.com/larchpoint/plimsoll/internal/biller/migrate"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
-	"github.com/larchpoint/plimsoll/reader"
 )
 
 // charges is what is charged for each tenant's time in each window, once the adjustments are in.
@@ -43,40 +49,66 @@ func (c charges) addWindow(start event.Time, rows, adjustments []billing.Row, si
 	}
 }
 
-// withoutLabels returns pages as release 0.2 read them.
-func withoutLabels(pages []reader.Page) []reader.Page {
-	pages = slices.Clone(pages)
-	for i := range pages {
-		pages[i].Batches = slices.Clone(pages[i].Batches)
-		for j := range pages[i].Batches {
-			columns := *pages[i].Batches[j].Columns
-			columns.Shapes = slices.Clone(columns.Shapes)
-			for k := range columns.Shapes {
-				columns.Shapes[k].Labels = nil
-			}
-			pages[i].Batches[j].Columns = &columns
-		}
-	}
-	return pages
+// formerDB is a database that the rules of release 0.2 have billed part of a history into. Its rows have only their time.
+type formerDB struct {
+	Checkpoints    []*core.Checkpoint
+	Pages          []history.Page
+	ClosedThrough  event.Time
+	Closed         billing.Progress
+	Windows, Parts []formerWindow
 }
 
-// beginByFormerRules gives the trial a database that release 0.2 has billed part of, and upgrades it.
-// It returns false if that has no checkpoint.
-func (x *trial) beginByFormerRules() bool {
-	whole := x.cells
-	x.cells = nil
-	for _, pages := range whole {
-		x.cells = append(x.cells, withoutLabels(pages[:len(pages)*(1+x.r.IntN(8))/10]))
+type formerWindow struct {
+	Start, End event.Time
+	Tallies    []event.Tally
+	Closed     *billing.Progress
+	Rows       []struct {
+		For    event.Time // Unset, but for an adjustment
+		Tenant string
+		billing.Usage
 	}
-	x.started = func(b *billing.Book) { b.FormerUntil = event.MaxTime }
-	if b := testkit.Must(x.run(0)); x.r.IntN(2) == 0 {
-		testkit.Check(x.T, b.Save())
+}
+
+func thawWindows(frozen []formerWindow) (windows []*core.Window) {
+	for _, f := range frozen {
+		w := &core.Window{Start: f.Start, End: f.End, Tallies: f.Tallies, Closed: f.Closed}
+		for _, row := range f.Rows {
+			if line := (billing.Line{Tenant: row.Tenant, Usage: row.Usage}); row.For == event.Unset {
+				w.Lines = append(w.Lines, line)
+			} else {
+				w.Adjustments = append(w.Adjustments, billing.Adjustment{For: row.For, Line: line})
+			}
+		}
+		windows = append(windows, w)
 	}
-	x.cells, x.started = whole, nil
+	return windows
+}
+
+// formerDBs has those by name. Neither they nor the histories that they are of may ever change.
+var formerDBs = sync.OnceValue(func() (all map[string]json.RawMessage) {
+	frozen := testkit.Must(os.ReadFile("testdata/format3.json.gz"))
+	testkit.OK(json.NewDecoder(testkit.Must(gzip.NewReader(bytes.NewReader(frozen)))).Decode(&all))
+	return all
+})
+
+// upgrade gives the trial one of formerDBs, after a function has changed its checkpoints. It returns
+// the time up to which the former rules have charged some tenant, or Unset if there is no such database.
+func (x *trial) upgrade(name string, amend func(*billing.State)) (formerUntil event.Time) {
+	var frozen formerDB
+	if text, found := formerDBs()[name]; found {
+		testkit.Check(x.T, json.Unmarshal(text, &frozen))
+	}
+	x.db = memdb.DB{
+		Checkpoints: frozen.Checkpoints, ClosedThrough: frozen.ClosedThrough, Closed: frozen.Closed,
+		Windows: thawWindows(frozen.Windows), Parts: thawWindows(frozen.Parts),
+	}
+	testkit.Check(x.T, x.db.Put(frozen.Pages))
 	for _, c := range x.db.Checkpoints {
-		c.ChangeRules(x.db.ClosedThrough, x.db.Closed.Through)
+		amend(&c.State)
+		migrate.Plan(&c.State, frozen.Closed.Max(billing.Progress{Through: frozen.ClosedThrough}))
+		formerUntil = max(formerUntil, c.FormerUntil)
 	}
-	return len(x.db.Checkpoints) > 0
+	return formerUntil
 }
 
 // checkRevised wants the naive rules' sums from the window after a change of rules on, and their very
@@ -100,17 +132,17 @@ func (x *trial) checkRevised(changed event.Time) (differed bool) {
 func TestP9AChangeOfRulesIsPostedAsAdjustments(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	changeRules(t, *seeds, billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateMoves, billingtest.GenerateReuses)
+	changeRules(t, "mixed", 150, billingtest.Generate, billingtest.GenerateLives, billingtest.GenerateMoves, billingtest.GenerateReuses)
 }
 
 func TestP9AChangeOfRulesFindsTheAssumedStopsThatTheFormerRead(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	changeRules(t, *seeds/3, billingtest.GenerateImages)
+	changeRules(t, "images", 50, billingtest.GenerateImages)
 }
 
 // changeRules upgrades a database of release 0.2 in the middle of each of many histories.
-func changeRules(t *testing.T, histories int, kinds ...func(uint64) billingtest.History) {
+func changeRules(t *testing.T, name string, histories int, kinds ...func(uint64) billingtest.History) {
 	var differed int
 	for seed := range uint64(histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -124,10 +156,10 @@ func changeRules(t *testing.T, histories int, kinds ...func(uint64) billingtest.
 			if x.config.ByTenant = x.r.IntN(3) == 0; x.config.ByTenant {
 				x.land()
 			}
-			if !x.beginByFormerRules() {
+			changed := x.upgrade(fmt.Sprint(name, " ", seed), func(*billing.State) {})
+			if changed == event.Unset { // it had no checkpoint
 				return
 			}
-			changed := slices.MaxFunc(x.db.Checkpoints, func(a, b *core.Checkpoint) int { return int(a.FormerUntil - b.FormerUntil) }).FormerUntil
 			b := x.finish()
 			if x.checkRevised(changed) {
 				differed++
@@ -140,7 +172,7 @@ func changeRules(t *testing.T, histories int, kinds ...func(uint64) billingtest.
 	}
 }
 
-// upgradeAt bills some events by the former rules up to a minute, with one checkpoint at minute 1, and upgrades.
+// upgradeAt upgrades a database in which the former rules have billed some events up to a minute, with one checkpoint at minute 1.
 func upgradeAt(t *testing.T, events string, closed int, amend func(*billing.State)) *trial {
 	h := billingtest.Parse(events, time.Minute)
 	for slot := range h.Cells {
@@ -151,21 +183,8 @@ func upgradeAt(t *testing.T, events string, closed int, amend func(*billing.Stat
 		h.Journals = append(h.Journals, j)
 	}
 	x := newTrial(t, h, 1)
-	whole := x.cells
-	x.started = func(b *billing.Book) { b.FormerUntil = event.MaxTime }
-	for _, until := range []int{1, closed} {
-		x.cells = nil
-		for _, pages := range whole {
-			x.cells = append(x.cells, withoutLabels(pages[:1+slices.IndexFunc(pages, func(p reader.Page) bool { return p.Watermark >= minute(until) })]))
-		}
-		if b := testkit.Must(x.run(0)); until == 1 {
-			testkit.Check(t, b.Save())
-		}
-	}
-	x.cells, x.started = whole, nil
-	for _, c := range x.db.Checkpoints {
-		amend(&c.State)
-		c.ChangeRules(x.db.ClosedThrough, event.Unset)
+	if x.upgrade(fmt.Sprint(events, " until ", closed), amend) == event.Unset {
+		t.Fatal("no such database is frozen")
 	}
 	return x
 }

@@ -29,7 +29,7 @@ func (s *Step) Label(seq event.Seq, assumed bool) []Step {
 
 // dropDisproved is rule 9. It leaves out each assumed stop that another journal of its host has run on through.
 func (j *Judge) dropDisproved(steps []Step) {
-	if j.Former || !slices.ContainsFunc(steps, func(s Step) bool { return s.Flags&Assumed != 0 || s.MayBeAssumed(j.Unlabelled) }) {
+	if !slices.ContainsFunc(steps, func(s Step) bool { return s.Flags&Assumed != 0 || s.MayBeAssumed(j.Unlabelled) }) {
 		return
 	}
 	kept := j.points[:0]

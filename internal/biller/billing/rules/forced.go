@@ -11,7 +11,7 @@ func (p *point) isForced() bool { return p.step.Marks&Forced != 0 }
 // dropNeedless is the part of rule 9 that comes before all other rules. It leaves out each forced reap whose
 // sandbox had already stopped or gone missing, or has run on.
 func (j *Judge) dropNeedless(steps []Step) {
-	if j.Former || !slices.ContainsFunc(steps, func(s Step) bool { return s.Marks&Forced != 0 }) {
+	if !slices.ContainsFunc(steps, func(s Step) bool { return s.Marks&Forced != 0 }) {
 		return
 	}
 	kept := j.points[:0]

@@ -105,7 +105,7 @@ func (j *Judge) swapped(stay, from *Stay) bool {
 
 // aborts reports whether a stay's adopt takes the sandbox back from the adopt that took it from its host.
 func (j *Judge) aborts(stay *Stay, move int32) bool {
-	if j.Former || stay.Kind != event.Adopt || j.points[move].kind != event.Adopt || move > stay.first {
+	if stay.Kind != event.Adopt || j.points[move].kind != event.Adopt || move > stay.first {
 		return false
 	}
 	j.needLives() // its host may have left a stay open
@@ -126,7 +126,7 @@ func (j *Judge) outlasts(stay, old *Stay) bool {
 
 // raced reports whether a stay began with an adopt, and an earlier one has only a renew that raced it to show afterwards.
 func (j *Judge) raced(stay, old *Stay) bool {
-	return !j.Former && stay.Kind == event.Adopt && tookOver(&j.points[stay.first], &j.points[old.first]) &&
+	return stay.Kind == event.Adopt && tookOver(&j.points[stay.first], &j.points[old.first]) &&
 		(j.points[old.last].place < stay.From+Slack || j.outlasts(stay, old)) && !j.endsWith(old, event.Hibernate) && !j.dropped(stay, old)
 }
 
@@ -145,7 +145,7 @@ func (j *Judge) sleptAt(stay *Stay, before *point) event.Time {
 
 // leftAt is rule 8. It returns the time that the cover of a stay's last event cannot pass.
 func (j *Judge) leftAt(stay *Stay) event.Time {
-	if j.Former || j.endsWith(stay, event.Hibernate) {
+	if j.endsWith(stay, event.Hibernate) {
 		return never
 	}
 	first, heard, reap := &j.points[stay.first], j.points[stay.last].place, j.stopOf(stay)
@@ -224,7 +224,7 @@ func (j *Judge) nextLife(stay *Stay, limit event.Time) *point {
 	first := &j.points[stay.first]
 	for _, at := range j.marksAfter(first.place) {
 		switch claim := &j.points[at]; {
-		case j.Former || claim.place > limit:
+		case claim.place > limit:
 			return nil
 		case claim.kind != event.Claim || !j.Stays[claim.stay].fresh || claim.host == first.host || !claim.reaches(first):
 		case j.finalOf(first.stay).place < claim.place+Slack:
@@ -246,7 +246,7 @@ func (j *Judge) leftFor(take, p *point) bool {
 // p, unless its stay has lost the sandbox to another that comes before the take's.
 func (j *Judge) speakerFor(take, p *point, limit event.Time) *point {
 	old, speaker := &j.Stays[p.stay], p
-	if j.Former || j.endsWith(old, event.Hibernate) {
+	if j.endsWith(old, event.Hibernate) {
 		return p
 	}
 	from := old.From - Slack
@@ -306,7 +306,7 @@ func (j *Judge) deposes(stay, old *Stay, take *point) bool {
 
 // followsAdopt reports whether an adopt is ordered before a stay. It may be in any cell, since only a missing take would tie the two.
 func (j *Judge) followsAdopt(stay *Stay) bool {
-	return !j.Former && slices.ContainsFunc(j.marks, func(at int32) bool {
+	return slices.ContainsFunc(j.marks, func(at int32) bool {
 		return at < stay.first && j.points[at].kind == event.Adopt
 	})
 }

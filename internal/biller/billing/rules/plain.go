@@ -49,7 +49,7 @@ func (j *Judge) billPlain(steps []Step) bool {
 		stay := &j.Stays[cover.Stay]
 		stay.To, stay.End = plainEnd(s.Until, &terms, nextKind, nextPlace)
 		if tracked && nextKind != 0 && !IsTake(nextKind) { // rule 12
-			stay.To, stay.End = nextPlace, endingAt(nextKind)
+			stay.To, stay.End = nextPlace, EndingAt(nextKind)
 		}
 		if stay.End == Lapsed {
 			j.Lapses = append(j.Lapses, stay.To)
@@ -57,7 +57,7 @@ func (j *Judge) billPlain(steps []Step) bool {
 		if stay.To > s.Place {
 			cover.From, cover.To = s.Place, stay.To
 			cover.Size, cover.Sets, cover.Given = terms.Size, terms.Sets, terms.Given
-			j.Covers = appendCover(j.Covers, cover)
+			j.Covers = AppendCover(j.Covers, cover)
 		}
 	}
 	j.Charged = append(j.Charged, j.Covers...)
@@ -105,7 +105,7 @@ func plainEnd(place event.Time, terms *Terms, nextKind event.Type, nextPlace eve
 	case nextKind == 0:
 		return expiry, Lapsed
 	case !IsTake(nextKind) && (nextPlace <= expiry || !terms.Leased()):
-		return nextPlace, endingAt(nextKind)
+		return nextPlace, EndingAt(nextKind)
 	case nextPlace <= expiry:
 		return nextPlace, Cut
 	default:

@@ -1,4 +1,4 @@
-package upgrade
+package migrate
 
 import (
 	"math"
@@ -10,29 +10,31 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 )
 
-// Sources reconciles the three sources of a name's steps from before an upgrade: the summaries of format 2,
+// sources reconciles the three sources of a name's steps from before an upgrade: the summaries of format 2,
 // the logs that were read again, and the events that were folded.
-type Sources struct {
+type sources struct {
 	*ident.Names
 	Since event.Time // of the upgrade
 }
 
 func isReread(s rules.Step) bool { return s.Flags&rules.Reread != 0 }
 
-// Reconcile makes all the steps that the Book has of a name into those that are judged, by the former
-// rules or the present ones. It overwrites them.
-func (u Sources) Reconcile(steps []rules.Step, former bool) []rules.Step {
-	if former {
-		steps = slices.DeleteFunc(steps, isReread)
-	} else if slices.ContainsFunc(steps, isReread) {
-		steps = u.dropFolded(u.trimSummaries(steps))
+// withoutReread returns the steps by which release 0.2 has charged a name, and overwrites the others.
+func withoutReread(steps []rules.Step) []rules.Step {
+	return rules.DropSplit(slices.DeleteFunc(steps, isReread))
+}
+
+// reconcile makes all the steps that the Book has of a name into those that the present rules judge. It overwrites them.
+func (u sources) reconcile(steps []rules.Step) []rules.Step {
+	if !slices.ContainsFunc(steps, isReread) {
+		return steps
 	}
-	return rules.DropSplit(steps)
+	return u.dropFolded(u.trimSummaries(steps))
 }
 
 // dropFolded leaves each event once. Those between the last save of format 2 and the upgrade were both
 // read again and folded, and format 2 may also have kept one as a straggler.
-func (u Sources) dropFolded(steps []rules.Step) []rules.Step {
+func (u sources) dropFolded(steps []rules.Step) []rules.Step {
 	isFolded := func(s *rules.Step) bool { return s.Flags&(rules.Reread|rules.Summary) == 0 && s.Place < u.Since }
 	var folded []rules.Step
 	steps = slices.DeleteFunc(steps, func(s rules.Step) bool {
@@ -60,7 +62,7 @@ func (u Sources) dropFolded(steps []rules.Step) []rules.Step {
 
 // trimSummaries leaves of a name's summaries what the steps that were read again do not say. Doing
 // so twice changes nothing.
-func (u Sources) trimSummaries(steps []rules.Step) []rules.Step {
+func (u sources) trimSummaries(steps []rules.Step) []rules.Step {
 	var read []rules.Step
 	first := event.Time(math.MaxInt64)
 	for _, s := range steps {

@@ -1,4 +1,4 @@
-package upgrade
+package migrate
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
@@ -13,12 +14,34 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 )
 
-// ArchiveLog archives the events from before an upgrade as steps. The function read visits one cell's batches.
-func ArchiveLog(store *state.Store, upgrade event.Time, read func(visit func(fold.Batch) bool) error) error {
+// The summaries of format 2 were made by other rules. They have no names, keep each cell apart, and do
+// not say whether a take was a claim, which terms a stay gave itself, or that a stop came before a
+// renew. The cells' logs do. So before such a Book is revised, all that they retain from before
+// State.Since goes to the archive as steps. A summary then counts only for what the logs have dropped.
+
+// Rebuild archives the cells' events from before the upgrade, if a round that begins at a time needs them.
+// It must come before that round. If it reports true, the Book should be saved first: the cells may drop
+// those events, and the round could then not be billed again in the same way.
+func Rebuild(b *billing.Book, start event.Time) (rebuilt bool, err error) {
+	if b.UpgradedCells == 0 || b.Rebuilt || !revisesAt(&b.State, start) {
+		return false, nil
+	}
+	defer b.Guard.Hold()()
+	for cell := range b.UpgradedCells {
+		if err := archiveLog(b, cell); err != nil {
+			return false, err
+		}
+	}
+	b.Rebuilt = true
+	return true, nil
+}
+
+// archiveLog archives one cell's events from before the upgrade as steps.
+func archiveLog(b *billing.Book, cell int) error {
 	var failed error
-	r := rereading{store: store, upgrade: upgrade, names: map[rereadName]*[]rules.Step{}}
-	err := read(func(batch fold.Batch) bool {
-		if r.add(batch); r.bytes > store.Budget.MaxBytes/8 {
+	r := rereading{store: b.Store(), upgrade: b.Since, names: map[rereadName]*[]rules.Step{}}
+	err := b.Reread(cell, event.Unset, billing.Filter{Before: b.Since}, func(batch fold.Batch) bool {
+		if r.add(batch); r.bytes > b.MaxBytes/8 {
 			failed = r.archive()
 		}
 		return failed == nil

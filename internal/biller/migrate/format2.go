@@ -1,6 +1,4 @@
-// Package upgrade makes steps of what release 0.1 left: the summaries in its database, and the events
-// that its cells still retain.
-package upgrade
+package migrate
 
 import (
 	"encoding/binary"
@@ -20,7 +18,7 @@ import (
 
 // A database of format 2 has only a summary of each sandbox, under a hash of its cell and name. Each
 // host's summary becomes one step: its last take, with the terms then in force, and its last event. Those
-// that may still run wait in Book.unnamed, in order of key, until an event gives their names. The
+// that may still run wait in Store.Unnamed, in order of key, until an event gives their names. The
 // rest are archived under their old keys, which a recall asks for beside the new one.
 //
 //	shard      version (1) | as of | has archived (1) | count | count × sandbox |
@@ -42,8 +40,8 @@ const releasedVersion = 2
 // format2 decodes a database of format 2 into a Store.
 type format2 struct{ *state.Store }
 
-// ReadFormat2 fills a new Store from the shards and archived parcels of a database of format 2.
-func ReadFormat2(store *state.Store, states, parcels iter.Seq2[[]byte, error]) error {
+// readFormat2 fills a new Store from the shards and archived parcels of a database of format 2.
+func readFormat2(store *state.Store, states, parcels iter.Seq2[[]byte, error]) error {
 	f := format2{store}
 	count := 0
 	for sealed, err := range states {
