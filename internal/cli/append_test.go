@@ -42,8 +42,10 @@ func TestAppendSavesNothingThroughAnAgentOlderThanRelease05(t *testing.T) {
 }
 
 func TestFenceAfterNeedsAckLanded(t *testing.T) {
+	store := httptest.NewServer(http.NotFoundHandler())
+	defer store.Close()
 	var out strings.Builder
-	status := Main(t.Context(), []string{"agent", "--host", "h", "--dir", t.TempDir(), "--store", "c=" + t.TempDir() + "/none.sock", "--fence-after", "5s"}, nil, &out, &out)
+	status := Main(t.Context(), []string{"agent", "--host", "h", "--dir", t.TempDir(), "--store", "c=" + store.Listener.Addr().String(), "--fence-after", "5s"}, nil, &out, &out)
 	if status != 2 || !strings.Contains(out.String(), "--fence-after needs --ack landed") {
 		t.Errorf("status %d, and %q", status, &out)
 	}
