@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/store"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -147,5 +148,22 @@ func TestAnAdopterKeepsWhatTheAgentWasToldToKeep(t *testing.T) {
 		if !slices.Contains(fs.Paths(), path) {
 			t.Errorf("it has deleted %s", path)
 		}
+	}
+}
+
+func TestBug2353ACopysForcedExitFailsWithTheNamesOfItsOriginalsSandboxes(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c, fs := startCell(t), memdisk.New(1)
+	c.check(c.open(c.config(fs, false)).Close())
+	backup := fs.Copy()
+	original := c.open(c.config(fs, false))
+	testkit.Must(original.Append(c.ctx, journal.Slice{{Type: event.Claim, Tenant: "acme", Sandbox: "later"}}))
+	c.check(original.WaitLanded(c.ctx))
+	c.check(original.Close())
+	restored := c.open(c.config(backup, false))
+	c.eventually("the original's sandbox heard of", func() bool { return restored.Running().Unclaimed })
+	if err := restored.ForceRetire(c.ctx); err == nil || !strings.Contains(err.Error(), `(1): "later" of "acme"`) {
+		t.Errorf("its forced exit gives %v", err)
 	}
 }

@@ -43,6 +43,13 @@ func (p *Producer) retire(ctx context.Context, seal func(context.Context) error)
 	if err := seal(ctx); err != nil {
 		return fmt.Errorf("the host has not retired: %w", err)
 	}
+	err := p.leave(ctx)
+	p.locked(func() { err = errors.Join(err, p.journal.CheckUnclaimed(p.cfg.Clock.Now())) })
+	return err
+}
+
+// leave follows the seal, and returns once every epoch of the host has left the minimum.
+func (p *Producer) leave(ctx context.Context) error {
 	p.askAgain()
 	p.sendNow.raise()
 	if err := p.awaitLeft(ctx); err != nil {
@@ -50,15 +57,11 @@ func (p *Producer) retire(ctx context.Context, seal func(context.Context) error)
 	}
 	var others []event.Epoch
 	var who event.Producer
-	var unreaped error
-	p.locked(func() {
-		others, who, unreaped = p.shipper.Status().Others, p.journal.Producer(), p.journal.CheckUnclaimed(p.cfg.Clock.Now())
-	})
-	if len(others) > 0 {
-		return errors.Join(unreaped, fmt.Errorf("only %v has retired, so do not wipe this machine: epochs %v of the host are still in the watermark, and may have events that have not landed; "+
-			"`plimsoll host retire %s` gives the remedy for each", who, others, who.Host))
+	if p.locked(func() { others, who = p.shipper.Status().Others, p.journal.Producer() }); len(others) > 0 {
+		return fmt.Errorf("only %v has retired, so do not wipe this machine: epochs %v of the host are still in the watermark, and may have events that have not landed; "+
+			"`plimsoll host retire %s` gives the remedy for each", who, others, who.Host)
 	}
-	return unreaped
+	return nil
 }
 
 // sealOnceIdle returns, if ctx ends, what it was last waiting for.

@@ -125,7 +125,15 @@ func TestADisposableCopyNeverInherits(t *testing.T) {
 	if !strings.Contains(w.store.states(), "dropped") || testkit.Must(clone.j.ReapAll(clone.now())) > 0 {
 		t.Fatalf("a clone must reap nothing of a dropped original; the epochs are %s", w.store.states())
 	}
-	expectIf(t, 2353, clone.j.HasUnclaimed(), "a restored journal looks the same, and lacks the sandbox")
+	clone.wantUnreaped("runs") // a restored journal looks the same
+}
+
+// wantUnreaped checks that a copy's exit would fail with the name of its original's sandbox.
+func (m *machine) wantUnreaped(name string) {
+	m.t.Helper()
+	if err := m.j.CheckUnclaimed(m.now()); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("(1): %q of", name)) {
+		m.t.Errorf("its exit gives %v", err)
+	}
 }
 
 func TestP9ACloneLeavesASandboxThatItsOriginalWoke(t *testing.T) {
@@ -149,7 +157,10 @@ func TestP9ACloneLeavesASandboxThatItsOriginalWoke(t *testing.T) {
 		}
 		m.goAway()
 		w.run(3 * time.Second)
-		expectIf(t, 2353, testkit.Must(clone.j.ReapAll(clone.now())) == 0, "nor does a restored journal's, while its dead original is in the minimum")
+		if testkit.Must(clone.j.ReapAll(clone.now())) > 0 {
+			t.Fatal("it reaps the sandbox of an original that may only be cut off")
+		}
+		clone.wantUnreaped("slept")
 		w.store.lose(1)
 		w.run(3 * time.Second)
 		clone.wantRunning("[slept]")
