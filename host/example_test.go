@@ -23,7 +23,7 @@ func Example() {
 	cell := celltest.Start(celltest.Options{}) // stands in for `plimsoll up`
 	defer cell.Close()
 
-	journal, err := host.Open(host.Options{Host: "host-17", Dir: dir, Replicas: cell.Addrs})
+	journal, err := host.Open(host.Options{Host: "host-17", Dir: dir, Cell: "test", Replicas: cell.Addrs})
 	check(err)
 	defer journal.Close()
 	check(journal.WaitEnrolled(ctx)) // only the first start waits for the store

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAnUpgradeWaitsForTheOldProcessToLetGo(t *testing.T) {
-	o := host.Options{AllowVolatile: true, Host: "h", Dir: t.TempDir(), WitnessDir: t.TempDir(), Replicas: []string{testkit.FreeAddr("127.0.0.1")}}
+	o := host.Options{AllowVolatile: true, Host: "h", Dir: t.TempDir(), WitnessDir: t.TempDir(), Cell: "test", Replicas: []string{testkit.FreeAddr("127.0.0.1")}}
 	old := testkit.Must(host.Open(o))
 	if _, err := host.Open(o); !errors.Is(err, host.ErrInUse) {
 		t.Fatalf("a second Open gave %v", err)

@@ -100,7 +100,7 @@ func (t *archiveTrial) fill(ctx context.Context, start event.Time) error {
 		group.Go(func() error {
 			name := fmt.Sprint("host-", h)
 			journal, err := host.Open(host.Options{
-				Host: name, Dir: filepath.Join(t.dir, name), Replicas: []string{t.store}, WitnessDir: t.dir + "/witness", Grace: time.Hour, Keep: -1,
+				Host: name, Dir: filepath.Join(t.dir, name), Cell: t.kind.name, Replicas: []string{t.store}, WitnessDir: t.dir + "/witness", Grace: time.Hour, Keep: -1,
 			})
 			if err != nil {
 				return err

@@ -71,13 +71,13 @@ func (t *trial) run() (err error) {
 }
 
 func (t *trial) useCell(ctx context.Context) error {
-	journal, err := host.Open(host.Options{Host: "embedded", Dir: filepath.Join(t.dir, "embedded"), Replicas: []string{t.cell.Store}, Grants: t.grants})
+	journal, err := host.Open(host.Options{Host: "embedded", Dir: filepath.Join(t.dir, "embedded"), Cell: uptest.Name, Replicas: []string{t.cell.Store}, Grants: t.grants})
 	if err != nil {
 		return err
 	}
 	defer journal.Close()
 	read := func(name string, lines int, flags ...string) error {
-		return t.command(ctx, name, t.made, lines, append([]string{"read", "--store", t.cell.Store}, flags...)...)
+		return t.command(ctx, name, t.made, lines, append([]string{"read", "--store", t.cell.Named}, flags...)...)
 	}
 	steps := []func() error{
 		func() error { return journal.WaitEnrolled(ctx) },
@@ -102,7 +102,7 @@ func (t *trial) useCell(ctx context.Context) error {
 		func() error { return read("read --sandbox", 1, "--sandbox", t.sample.Sandbox) },
 		func() error { return read("read --tenant", 1, "--tenant", t.sample.Tenant) },
 		func() error { return t.command(ctx, "bills", 0, 2, "bills", "--db", t.cell.DB) },
-		func() error { return t.command(ctx, "status", 0, 1, "status", "--store", t.cell.Store) },
+		func() error { return t.command(ctx, "status", 0, 1, "status", "--store", t.cell.Named) },
 	}
 	if !t.waysInOnly {
 		steps = append(steps, waysOut...)
@@ -236,7 +236,7 @@ func (t *trial) inspect(ctx context.Context, verb string, lines int) error {
 
 // restartAgent times an agent, with no store, until it is ready for events.
 func (t *trial) restartAgent(ctx context.Context) error {
-	cmd := exec.CommandContext(ctx, t.binary, "agent", "--host", "local", "--dir", filepath.Join(t.dir, "agent"), "--store", t.cell.Store, "--listen", t.cell.Agent)
+	cmd := exec.CommandContext(ctx, t.binary, "agent", "--host", "local", "--dir", filepath.Join(t.dir, "agent"), "--store", t.cell.Named, "--listen", t.cell.Agent)
 	return t.measure("agent start", 0, 1, 1, func(int) error {
 		if err := cmd.Start(); err != nil {
 			return err

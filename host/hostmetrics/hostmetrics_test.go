@@ -16,7 +16,7 @@ func TestAnEmbeddedJournalHasTheAgentsMetrics(t *testing.T) {
 	testkit.Slow(t)
 	cell := celltest.Start(celltest.Options{})
 	defer cell.Close()
-	journal := testkit.Must(host.Open(host.Options{Host: "h", Dir: t.TempDir(), WitnessDir: t.TempDir(), Replicas: cell.Addrs}))
+	journal := testkit.Must(host.Open(host.Options{Host: "h", Dir: t.TempDir(), WitnessDir: t.TempDir(), Cell: celltest.Name, Replicas: cell.Addrs}))
 	defer journal.Close()
 	registry := prometheus.NewPedanticRegistry()
 	registry.MustRegister(hostmetrics.Collector(journal.Status))

@@ -47,7 +47,7 @@ type rig struct {
 }
 
 func configFor(t testing.TB, replicas []string) Config {
-	return Config{Options: host.Options{Host: "h", Dir: shortDir(t), AllowVolatile: true, Replicas: replicas, Log: quiet}}
+	return Config{Options: host.Options{Host: "h", Dir: shortDir(t), AllowVolatile: true, Cell: celltest.Name, Replicas: replicas, Log: quiet}}
 }
 
 // start returns once the agent answers the path with a success.

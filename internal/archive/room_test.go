@@ -73,7 +73,7 @@ func newStepped(t *testing.T) *stepped {
 		Bucket: s.volume, Reader: testkit.Must(reader.Open(reader.Options{Replicas: c.Addrs})),
 		Cell: cellclient.New(testkit.Must(link.New(link.Options{})), roster.Target{Addrs: c.Addrs}), Name: "archive", Log: slog.New(slog.DiscardHandler),
 	}
-	s.journal = testkit.Must(host.Open(host.Options{Host: "h", Dir: t.TempDir(), AllowVolatile: true, Replicas: c.Addrs}))
+	s.journal = testkit.Must(host.Open(host.Options{Host: "h", Dir: t.TempDir(), AllowVolatile: true, Cell: celltest.Name, Replicas: c.Addrs}))
 	t.Cleanup(func() { s.config.Reader.Close(); testkit.OK(s.journal.Close()) })
 	testkit.Check(t, s.journal.WaitEnrolled(testkit.Context(t)))
 	s.T, s.dir = t, dir

@@ -30,7 +30,7 @@ func startRealAgent(t *testing.T) *realAgent {
 	t.Cleanup(c.Close)
 	dir := testkit.Must(os.MkdirTemp("", "agent")) // t.TempDir may be too long for a socket
 	t.Cleanup(func() { testkit.OK(os.RemoveAll(dir)) })
-	options := host.Options{Host: "h", Dir: dir, Replicas: c.Addrs, WitnessDir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+	options := host.Options{Host: "h", Dir: dir, Cell: celltest.Name, Replicas: c.Addrs, WitnessDir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
 	a := &realAgent{t: t, cfg: agent.Config{Options: options}}
 	a.start()
 	return a

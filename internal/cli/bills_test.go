@@ -120,7 +120,7 @@ func TestTallyBillsWhatAReplicaServes(t *testing.T) {
 	}()
 	var out strings.Builder
 	r.Mux.HandleFunc("GET /v1/readers", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(`{"readers": []}`)) })
-	if status := Main(ctx, []string{"tally", "--store", r.Addr, "--db", path}, nil, &out, &out); status != 0 {
+	if status := Main(ctx, []string{"tally", "--store", "test="+r.Addr, "--db", path}, nil, &out, &out); status != 0 {
 		t.Fatalf("exit status %d: %s", status, &out)
 	}
 	var billed, landed uint64
@@ -137,8 +137,8 @@ func TestTallyBillsWhatAReplicaServes(t *testing.T) {
 	if billed != landed || landed == 0 {
 		t.Errorf("billed %d events of %d", billed, landed)
 	}
-	askReplica(t, r, 1, "named twice", "tally", "--db", path, "--store", r.Addr)
-	askReplica(t, r, 2, "not host:port", "tally", "--db", path, "--store", r.Addr+";junk")
+	askReplica(t, r, 1, "named twice", "tally", "--db", path, "--store", "test="+r.Addr)
+	askReplica(t, r, 2, "not host:port", "tally", "--db", path, "--store", "test="+r.Addr+";junk")
 }
 
 func draftOf(start event.Time, rows []billing.Line) billdb.Draft {

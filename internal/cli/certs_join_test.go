@@ -22,8 +22,8 @@ func TestNoErrorPrintsAJoinTokenThatWasTypedInTheWrongPlace(t *testing.T) {
 		{"certs", "revoke-token", "--ca-dir", dir, token},
 		{"certs", "revoke-token", "--ca-dir", dir, "--id", token},
 		{"certs", "revoke-token", "--ca-dir", dir, "--file", token},
-		{"agent", "--check-config", "--dir", dir, "--store", "localhost:1", "--join", token},
-		{"agent", "--check-config", "--dir", dir, "--store", "localhost:1", "--join", "localhost:2", "--join-token-file", line},
+		{"agent", "--check-config", "--dir", dir, "--store", "test=localhost:1", "--join", token},
+		{"agent", "--check-config", "--dir", dir, "--store", "test=localhost:1", "--join", "localhost:2", "--join-token-file", line},
 	} {
 		if status, _, errs := command(args...); status == 0 || strings.Contains(errs, token[len(token)-20:]) {
 			t.Errorf("mistake %d exits %d with: %s", i, status, errs)

@@ -86,7 +86,7 @@ func expect(t *testing.T, status int, want, line string) {
 func TestCheckConfigRefusesWhatTheCommandDoes(t *testing.T) {
 	testkit.Slow(t)
 	t.Chdir(t.TempDir())
-	t.Setenv("PLIMSOLL_STORE", "127.0.0.1:1")
+	t.Setenv("PLIMSOLL_STORE", "x=127.0.0.1:1")
 	const agent, store = "agent --host h --dir d ", "store --dir d --listen "
 	for status, lines := range map[int]map[string]string{2: {
 		"cell init --name x --window 7s":                   "divides a day",

@@ -14,7 +14,7 @@ import (
 func TestAPathThatNeedsAShellIsRefused(t *testing.T) {
 	testkit.Slow(t)
 	t.Chdir(t.TempDir())
-	t.Setenv("PLIMSOLL_STORE", "127.0.0.1:1")
+	t.Setenv("PLIMSOLL_STORE", "x=127.0.0.1:1")
 	for _, line := range []string{
 		"tally --db ", "bills --db ", "tally --db b --scratch-dir ", "agent --host h --dir ", "agent --host h --dir d --witness-dir ",
 		"store --listen 127.0.0.1:1 --dir ", "up --dir ", "read --output ", "status --tls-dir ", "status --config ", "certs ca --ca-dir ",
@@ -57,7 +57,7 @@ func TestANewDatabaseIsLoggedWithItsFullPath(t *testing.T) {
 	ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
 	defer stop()
 	log := stopAtLine{"database=" + testkit.Must(filepath.Abs("b.db")), stop}
-	Main(ctx, []string{"tally", "--store", "127.0.0.1:1", "--db", "b.db"}, nil, log, log)
+	Main(ctx, []string{"tally", "--store", "test=127.0.0.1:1", "--db", "b.db"}, nil, log, log)
 	if context.Cause(ctx) != context.Canceled { //nolint:errorlint // the cause is this very value
 		t.Error("the path was not logged")
 	}

@@ -22,7 +22,7 @@ import (
 func askReplica(t *testing.T, r *feedtest.Replica, status int, says string, args ...string) (out, errs string) {
 	t.Helper()
 	var stdout, stderr strings.Builder
-	if got := Main(t.Context(), append(args, "--store", r.Addr), nil, &stdout, &stderr); got != status || !strings.Contains(stderr.String(), says) {
+	if got := Main(t.Context(), append(args, "--store", "test="+r.Addr), nil, &stdout, &stderr); got != status || !strings.Contains(stderr.String(), says) {
 		t.Fatalf("%v: exit status %d and %q, want %d and %q", args, got, &stderr, status, says)
 	}
 	return stdout.String(), stderr.String()

@@ -25,7 +25,7 @@ func TestDataInMemoryIsRefusedUnlessAllowed(t *testing.T) {
 	testkit.Check(t, os.MkdirAll("a/b", 0o700))
 	testkit.Check(t, os.Symlink("a/b", "short"))
 	testkit.Check(t, os.Symlink("../../link/absent", "a/b/relative"))
-	t.Setenv("PLIMSOLL_STORE", "127.0.0.1:1")
+	t.Setenv("PLIMSOLL_STORE", "x=127.0.0.1:1")
 	expect(t, 1, "is on tmpfs", "archive --check-config --to file://"+memory+"/archive")
 	expect(t, 0, "valid", "archive --check-config --allow-volatile --to file://"+memory+"/archive")
 	for _, path := range []string{memory + "/new/deep", "link/new", "dangling", "link/../new", "short/relative"} {
@@ -40,7 +40,7 @@ func TestDataInMemoryIsRefusedUnlessAllowed(t *testing.T) {
 	}
 	expect(t, 0, "valid", "agent --host h --dir disk --check-config --witness-dir "+memory)
 
-	options := host.Options{Host: "h", Dir: memory, Replicas: []string{"127.0.0.1:1"}, WitnessDir: t.TempDir()}
+	options := host.Options{Host: "h", Dir: memory, Cell: "test", Replicas: []string{"127.0.0.1:1"}, WitnessDir: t.TempDir()}
 	if _, err := host.Open(options); err == nil || !strings.Contains(err.Error(), "AllowVolatile") {
 		t.Fatalf("a journal in memory: %v", err)
 	}

@@ -61,7 +61,7 @@ func TestBug2400AJournalThatNeverEnrolledMustBeTheOneThatTheCellHeardFrom(t *tes
 	c := celltest.Start(celltest.Options{})
 	defer c.Close()
 	open := func(dir string, replicas ...string) *producer.Producer {
-		return testkit.Must(producer.Open(producer.Config{Host: "h", Dir: dir, Replicas: replicas, Net: network}))
+		return testkit.Must(producer.Open(producer.Config{Host: "h", Dir: dir, Cell: celltest.Name, Replicas: replicas, Net: network}))
 	}
 	own, foreign, beforeTheReply := t.TempDir(), t.TempDir(), t.TempDir()
 	for _, dir := range []string{own, foreign} {
@@ -88,7 +88,7 @@ func TestAJournalThatHasLostItsWitnessesIsRefusedWithACommandThatAdoptsIt(t *tes
 	defer c.Close()
 	// A container's default places are not the rescuer's.
 	p := testkit.Must(producer.Open(producer.Config{
-		Host: "h", Dir: dir, Replicas: c.Addrs, Net: network, WitnessDirs: []string{t.TempDir()}, WitnessPlaces: journal.FleetingPlaces,
+		Host: "h", Dir: dir, Cell: celltest.Name, Replicas: c.Addrs, Net: network, WitnessDirs: []string{t.TempDir()}, WitnessPlaces: journal.FleetingPlaces,
 	}))
 	testkit.Check(t, p.WaitEnrolled(ctx))
 	testkit.Check(t, p.Close())

@@ -104,7 +104,7 @@ func (c *testCell) sealed(t event.Time) (m cell.Manifest) {
 func (c *testCell) command(status int, want string, args ...string) string {
 	c.Helper()
 	var out bytes.Buffer
-	args = append(args, "--store", strings.Join(c.addrs, ","), "--tls-dir", c.tlsDir(link.Operator, "ops"))
+	args = append(args, "--store", "test="+strings.Join(c.addrs, ","), "--tls-dir", c.tlsDir(link.Operator, "ops"))
 	if got := cli.Main(testkit.Context(c), args, nil, &out, &out); got != status || !strings.Contains(out.String(), want) {
 		c.Fatalf("%v: status %d and %q, want %d and %q", args, got, out.String(), status, want)
 	}
@@ -114,7 +114,7 @@ func (c *testCell) command(status int, want string, args ...string) string {
 // host starts an enrolled host, in a new directory if dir is empty.
 func (c *testCell) host(name, dir string) *producer.Producer {
 	c.Helper()
-	p, err := producer.Open(producer.Config{Host: name, Dir: cmp.Or(dir, c.TempDir()), Replicas: c.addrs, Net: c.net(link.Host, name)})
+	p, err := producer.Open(producer.Config{Host: name, Dir: cmp.Or(dir, c.TempDir()), Cell: "test", Replicas: c.addrs, Net: c.net(link.Host, name)})
 	c.check(err)
 	c.Cleanup(func() { _ = p.Close() })
 	c.check(p.WaitEnrolled(testkit.Context(c)))

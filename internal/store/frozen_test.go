@@ -163,7 +163,7 @@ func writeFrozen(c *testCell) {
 	call(http.MethodPut, "/v1/readers/biller", cell.Reader{})
 	var hosts []*producer.Producer
 	for _, name := range []string{"live", "retired", "lost"} {
-		p, err := producer.Open(producer.Config{Host: name, Dir: c.TempDir(), Replicas: c.addrs, Net: network})
+		p, err := producer.Open(producer.Config{Host: name, Dir: c.TempDir(), Cell: "frozen", Replicas: c.addrs, Net: network})
 		c.check(err)
 		c.check(p.WaitEnrolled(testkit.Context(c)))
 		hosts = append(hosts, p)

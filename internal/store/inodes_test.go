@@ -31,7 +31,7 @@ func (f fewInodes) Create(path string) (disk.File, error) {
 // The event has no grant, so its segment must be closed and rewritten.
 func TestP8ABacklogLandsFromADiskWithNoFreeInode(t *testing.T) {
 	c := newCell(t, 1, store.Config{})
-	config := producer.Config{Host: "a", Dir: t.TempDir(), Grants: true, Net: c.net(link.Host, "a")}
+	config := producer.Config{Host: "a", Dir: t.TempDir(), Cell: "test", Grants: true, Net: c.net(link.Host, "a")}
 	session := func(replicas []string, use func(*producer.Producer)) {
 		config.Replicas = replicas
 		p := testkit.Must(producer.Open(config))

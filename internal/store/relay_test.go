@@ -146,7 +146,7 @@ func TestP2RelayedEventsLandOnceWhenTheRelayFails(t *testing.T) {
 			for i := range 40 {
 				name := fmt.Sprint("h", i)
 				network := testkit.Must(link.New(link.Options{TLSDir: c.tlsDir(link.Host, name), Dial: dial}))
-				p := testkit.Must(producer.Open(producer.Config{Host: name, Dir: t.TempDir(), Replicas: c.addrs, Net: network}))
+				p := testkit.Must(producer.Open(producer.Config{Host: name, Dir: t.TempDir(), Cell: "test", Replicas: c.addrs, Net: network}))
 				t.Cleanup(func() { _ = p.Close() })
 				hosts = append(hosts, p)
 			}

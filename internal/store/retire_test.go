@@ -16,7 +16,7 @@ import (
 func (c *testCell) oldDisk() (dir string) {
 	dir = c.TempDir()
 	c.check(c.host("a", dir).Close())
-	old := testkit.Must(producer.Open(producer.Config{Host: "a", Dir: dir, Replicas: []string{testkit.FreeAddr(c.ip)}, Net: c.net(link.Host, "a")}))
+	old := testkit.Must(producer.Open(producer.Config{Host: "a", Dir: dir, Cell: "test", Replicas: []string{testkit.FreeAddr(c.ip)}, Net: c.net(link.Host, "a")}))
 	retried := event.Event{Type: event.Reap, Tenant: "acme", Sandbox: "sb", ID: "once", Time: event.TimeOf(time.Now())}
 	testkit.Must(old.Append(testkit.Context(c), []event.Event{retried}))
 	testkit.Must(old.Append(testkit.Context(c), []event.Event{{Type: event.Claim, Tenant: "acme", Sandbox: "running"}}))

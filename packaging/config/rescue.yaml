@@ -1,6 +1,6 @@
-# Flags of `plimsoll rescue`. Give one store line for each cell.
+# Flags of `plimsoll rescue`. Give one store line for each cell, as NAME=ADDRS.
 store:
-  - 127.0.0.1:7401
+  - local=127.0.0.1:7401
 # Your program. /usr/share/plimsoll/rescue.sh is an example to start from.
 # run: /etc/plimsoll/rescue
 after: 2m

@@ -1,7 +1,7 @@
-# Flags of `plimsoll tally`, which `plimsoll bills --config` also reads. Give one store line for each cell.
+# Flags of `plimsoll tally`, which `plimsoll bills --config` also reads. Give one store line for each cell, as NAME=ADDRS.
 db: /var/lib/plimsoll/tally/bills.db
 store:
-  - 127.0.0.1:7401
+  - local=127.0.0.1:7401
 # add-cell: [NAME]
 # drop-cell: [NAME]
 # lost-cell: [NAME]

@@ -40,7 +40,7 @@ func TestAHostGreetsAnAnnouncedLeaderOnItsIdleConnection(t *testing.T) {
 		link.HandleMany(mux, wire.ShipService, serve, link.Host, link.Operator)
 		testkit.Background(t, func(ctx context.Context) error { return network.Serve(ctx, listener, mux) })
 	}
-	p := testkit.Must(Open(Config{Host: "h", Dir: "/j", Replicas: addrs[1:], Net: network, FS: memdisk.New(1)}))
+	p := testkit.Must(Open(Config{Host: "h", Dir: "/j", Cell: "test", Replicas: addrs[1:], Net: network, FS: memdisk.New(1)}))
 	defer p.Close()
 	select {
 	case up := <-greeted:

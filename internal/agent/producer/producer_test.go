@@ -54,7 +54,7 @@ func (c *testCell) config(fs *memdisk.FS, cut bool) Config {
 	if cut {
 		options.Dial = func(context.Context, string) (net.Conn, error) { return nil, errors.New("cut off") }
 	}
-	return Config{Host: "h", Dir: "/j", Replicas: c.Addrs[:1], Net: testkit.Must(link.New(options)), FS: fs}
+	return Config{Host: "h", Dir: "/j", Cell: celltest.Name, Replicas: c.Addrs[:1], Net: testkit.Must(link.New(options)), FS: fs}
 }
 
 func (c *testCell) open(cfg Config) *Producer {

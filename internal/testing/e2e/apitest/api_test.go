@@ -82,13 +82,13 @@ func startCell(t *testing.T) string {
 		addrs[i], _ = serve(t, "store", "--witness-dir", t.TempDir())
 	}
 	store := strings.Join(addrs, ",")
-	run(t, "cell", "init", "--store", store, "--name", "api", "--window", "1s")
+	run(t, "cell", "init", "--store", "test="+store, "--window", "1s")
 	return store
 }
 
 func startAgent(t *testing.T, store, host string) (addr string, stop func()) {
 	t.Helper()
-	addr, stop = serve(t, "agent", "--host", host, "--store", store)
+	addr, stop = serve(t, "agent", "--host", host, "--store", "test="+store)
 	await(t, addr, "/readyz", "true")
 	return addr, stop
 }
@@ -272,7 +272,7 @@ func TestTheCloudEventsSDKReadsTheExportAndAnAgentTakesItBack(t *testing.T) {
 		await(t, agent, "/v1/status", fmt.Sprintf(`"landed_seq":%d,`, landed))
 	}
 	post("application/json", `{"id":"a","type":"wake","tenant":"é","sandbox":"sb-1","time":"`+anHourAgo.Format(time.RFC3339)+`","values":{"n":"9223372036854775807"}}`, 1)
-	line := run(t, "read", "--store", store, "--format", "cloudevents")
+	line := run(t, "read", "--store", "test="+store, "--format", "cloudevents")
 	var e cloudevents.Event
 	testkit.Check(t, json.Unmarshal([]byte(line), &e))
 	testkit.Check(t, e.Validate())
@@ -283,7 +283,7 @@ func TestTheCloudEventsSDKReadsTheExportAndAnAgentTakesItBack(t *testing.T) {
 	}
 	agent, _ = startAgent(t, store, "h2")
 	post("application/cloudevents+json", line, 1)
-	if both := run(t, "read", "--store", store, "--format", "cloudevents"); !strings.Contains(both, strings.Replace(data, `"id":"a"`, `"id":"/plimsoll/api/h1/1 `+e.ID()+`"`, 1)) {
+	if both := run(t, "read", "--store", "test="+store, "--format", "cloudevents"); !strings.Contains(both, strings.Replace(data, `"id":"a"`, `"id":"/plimsoll/api/h1/1 `+e.ID()+`"`, 1)) {
 		t.Fatalf("got %s", both)
 	}
 }

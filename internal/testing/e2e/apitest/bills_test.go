@@ -21,7 +21,7 @@ import (
 
 func startBiller(t *testing.T, store, db string, flags ...string) (addr string, stop func()) {
 	addr = testkit.FreeAddr("127.0.0.1")
-	return addr, background(t, append([]string{"tally", "--store", store, "--db", db, "--metrics-listen", addr}, flags...)...)
+	return addr, background(t, append([]string{"tally", "--store", "test=" + store, "--db", db, "--metrics-listen", addr}, flags...)...)
 }
 
 // followBills reads pages until it has seen a line with dimensions, and a window with a loss.
@@ -52,7 +52,7 @@ type tokenShop struct {
 
 func openTokenShop(t *testing.T) *tokenShop {
 	s := &tokenShop{t: t, store: startCell(t), charged: map[string]*big.Int{}}
-	s.journal = testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), AllowVolatile: true, Replicas: strings.Split(s.store, ",")}))
+	s.journal = testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), AllowVolatile: true, Cell: "test", Replicas: strings.Split(s.store, ",")}))
 	t.Cleanup(func() { _ = s.journal.Close() })
 	testkit.Check(t, s.journal.WaitEnrolled(t.Context()))
 	return s
@@ -167,7 +167,7 @@ func TestOnlyReadersAndOperatorsGetTheBills(t *testing.T) {
 		run(t, "certs", "issue", role, name, "--ca-dir", dir, "--out", filepath.Join(dir, role))
 	}
 	background(t, "store", "--listen", store, "--dir", t.TempDir(), "--witness-dir", t.TempDir(), "--tls-dir", filepath.Join(dir, "replica"))
-	run(t, "cell", "init", "--store", store, "--name", "tls", "--window", "1s", "--tls-dir", filepath.Join(dir, "operator"))
+	run(t, "cell", "init", "--store", "test="+store, "--window", "1s", "--tls-dir", filepath.Join(dir, "operator"))
 	for _, billersRole := range []string{"reader", "operator"} {
 		own := filepath.Join(dir, "biller-"+billersRole)
 		run(t, "certs", "issue", billersRole, "billing-"+billersRole, "--ca-dir", dir, "--out", own, "--addr", "127.0.0.1")

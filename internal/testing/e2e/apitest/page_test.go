@@ -21,9 +21,9 @@ func TestTheStatusPageShowsAStallAndItsEnd(t *testing.T) {
 	}
 	store := startCell(t)
 	spare, stopSpare := serve(t, "store", "--witness-dir", t.TempDir())
-	run(t, "cell", "add", "--store", store, "--replica", spare)
+	run(t, "cell", "add", "--store", "test="+store, "--replica", spare)
 	startAgent(t, store, "steady")
-	background(t, "tally", "--store", store, "--db", t.TempDir()+"/bills.db")
+	background(t, "tally", "--store", "test="+store, "--db", t.TempDir()+"/bills.db")
 	_, stop := startAgent(t, store, "doomed")
 	_, stopOther := startAgent(t, store, "other")
 
@@ -67,7 +67,7 @@ func TestTheStatusPageShowsAStallAndItsEnd(t *testing.T) {
 	expect("matches", "doomed/1unreachable")
 	for _, host := range []string{"doomed", "other"} {
 		expect("verdict", host+"/1: unreachable")
-		run(t, "host", "declare-lost", host, "--epoch", "1", "--reason", "fire", "--yes", "--store", store)
+		run(t, "host", "declare-lost", host, "--epoch", "1", "--reason", "fire", "--yes", "--store", "test="+store)
 	}
 	expect("verdict", "Keeping up")
 	expect("legend", "2 lost")

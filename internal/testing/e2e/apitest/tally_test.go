@@ -32,11 +32,11 @@ func TestP7TallyUnderTLSResumesBehindRetention(t *testing.T) {
 	store, db := testkit.FreeAddr("127.0.0.1"), filepath.Join(dir, "bills.db")
 	background(t, "store", "--listen", store, "--dir", t.TempDir(), "--witness-dir", t.TempDir(), "--retain", "1ms", "--max-bytes", "8MiB",
 		"--tls-dir", filepath.Join(dir, "replica"))
-	run(t, "cell", "init", "--store", store, "--name", "tls", "--window", "1s", "--tls-dir", filepath.Join(dir, "operator"))
+	run(t, "cell", "init", "--store", "test="+store, "--window", "1s", "--tls-dir", filepath.Join(dir, "operator"))
 	client, err := reader.Open(reader.Options{Replicas: []string{store}, TLSDir: filepath.Join(dir, "operator")})
 	testkit.Check(t, err)
 	defer client.Close()
-	tally := []string{"tally", "--store", store, "--db", db, "--tls-dir", filepath.Join(dir, "reader")}
+	tally := []string{"tally", "--store", "test=" + store, "--db", db, "--tls-dir", filepath.Join(dir, "reader")}
 	stop := background(t, tally...)
 	var first cell.Cursor
 	testkit.Eventually(t, "the biller to register", func() bool {
@@ -47,7 +47,7 @@ func TestP7TallyUnderTLSResumesBehindRetention(t *testing.T) {
 		return !first.IsZero()
 	})
 
-	journal, err := host.Open(host.Options{Host: "h1", Dir: t.TempDir(), AllowVolatile: true, Replicas: []string{store}, TLSDir: filepath.Join(dir, "host")})
+	journal, err := host.Open(host.Options{Host: "h1", Dir: t.TempDir(), AllowVolatile: true, Cell: "test", Replicas: []string{store}, TLSDir: filepath.Join(dir, "host")})
 	testkit.Check(t, err)
 	defer journal.Close()
 	testkit.Check(t, journal.WaitEnrolled(ctx))
@@ -90,17 +90,17 @@ func TestP9TallyPassesOverAnAssumedStop(t *testing.T) {
 	t.Parallel()
 	store := testkit.FreeAddr("127.0.0.1")
 	background(t, "store", "--listen", store, "--dir", t.TempDir(), "--witness-dir", t.TempDir())
-	run(t, "cell", "init", "--store", store, "--name", "assumed", "--window", "1s")
+	run(t, "cell", "init", "--store", "test="+store, "--window", "1s")
 	client := testkit.Must(reader.Open(reader.Options{Replicas: []string{store}}))
 	defer client.Close()
 	tally := func() string {
 		db, before := filepath.Join(t.TempDir(), "bills.db"), len(testkit.Must(client.Readers(t.Context())))
-		background(t, "tally", "--store", store, "--db", db)
+		background(t, "tally", "--store", "test="+store, "--db", db)
 		testkit.Eventually(t, "the biller to register", func() bool { return len(testkit.Must(client.Readers(t.Context()))) > before })
 		return db
 	}
 	open := func() *host.Journal {
-		journal := testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), AllowVolatile: true, Replicas: []string{store}}))
+		journal := testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), AllowVolatile: true, Cell: "test", Replicas: []string{store}}))
 		t.Cleanup(func() { _ = journal.Close() })
 		testkit.Check(t, journal.WaitEnrolled(t.Context()))
 		return journal
@@ -154,18 +154,18 @@ func TestBug2441TallyKnowsItsCellAmongAddressesThatAreDown(t *testing.T) {
 	t.Parallel()
 	store, db := testkit.FreeAddr("127.0.0.1"), filepath.Join(t.TempDir(), "bills.db")
 	background(t, "store", "--listen", store, "--dir", t.TempDir(), "--witness-dir", t.TempDir())
-	run(t, "cell", "init", "--store", store, "--name", "known", "--window", "1s")
+	run(t, "cell", "init", "--store", "test="+store, "--window", "1s")
 	client := testkit.Must(reader.Open(reader.Options{Replicas: []string{store}}))
 	defer client.Close()
-	stop := background(t, "tally", "--store", store, "--db", db)
+	stop := background(t, "tally", "--store", "test="+store, "--db", db)
 	testkit.Eventually(t, "the biller to register", func() bool { return len(testkit.Must(client.Readers(t.Context()))) > 0 })
 	stop()
 
-	journal := testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), AllowVolatile: true, Replicas: []string{store}}))
+	journal := testkit.Must(host.Open(host.Options{Host: "h1", Dir: t.TempDir(), WitnessDir: t.TempDir(), AllowVolatile: true, Cell: "test", Replicas: []string{store}}))
 	defer journal.Close()
 	testkit.Check(t, journal.WaitEnrolled(t.Context()))
 	testkit.Must(journal.Append(t.Context(), []event.Event{{Type: event.Usage, Tenant: "acme", Sandbox: "sb"}}))
-	background(t, "tally", "--store", store+","+testkit.FreeAddr("127.0.0.1")+","+testkit.FreeAddr("127.0.0.1"), "--db", db)
+	background(t, "tally", "--store", "test="+store+","+testkit.FreeAddr("127.0.0.1")+","+testkit.FreeAddr("127.0.0.1"), "--db", db)
 	testkit.Eventually(t, "the bill", func() bool {
 		events, _ := billedTo(t, db, "acme")
 		return events == 1

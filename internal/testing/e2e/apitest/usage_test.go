@@ -79,7 +79,7 @@ func TestUsageHasNoGapOrOverlapThroughClosesAStallAndATakeover(t *testing.T) {
 	defer askers.Wait()
 	defer close(done)
 
-	options := host.Options{Host: "away", Dir: t.TempDir(), WitnessDir: t.TempDir(), AllowVolatile: true, Replicas: strings.Split(shop.store, ",")}
+	options := host.Options{Host: "away", Dir: t.TempDir(), WitnessDir: t.TempDir(), AllowVolatile: true, Cell: "test", Replicas: strings.Split(shop.store, ",")}
 	away := testkit.Must(host.Open(options))
 	testkit.Check(t, away.WaitEnrolled(t.Context()))
 	testkit.Check(t, away.Close())

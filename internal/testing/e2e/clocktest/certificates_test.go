@@ -44,7 +44,7 @@ func TestAWallClockThatStepsPastTheCertificatesCutsNobodyOff(t *testing.T) {
 	start(time.Nanosecond)
 
 	host := testkit.Must(producer.Open(producer.Config{
-		Host: "n", Dir: "/j", Replicas: addrs, Net: issue(t.TempDir(), link.Host, time.Nanosecond), FS: memdisk.New(2), Clock: hourAgo{},
+		Host: "n", Dir: "/j", Cell: "test", Replicas: addrs, Net: issue(t.TempDir(), link.Host, time.Nanosecond), FS: memdisk.New(2), Clock: hourAgo{},
 	}))
 	defer func() { testkit.Check(t, host.Close()) }()
 	testkit.Check(t, host.WaitEnrolled(testkit.Context(t)))

@@ -37,7 +37,7 @@ func (l *lab) wantTrouble(want string) {
 func (l *lab) acceptClocks() {
 	l.Helper()
 	l.eventually("the clocks accepted", func(cell.Watermark) bool {
-		return cli.Main(l.ctx, []string{"cell", "accept-clocks", "--store", l.store}, nil, io.Discard, io.Discard) == 0
+		return cli.Main(l.ctx, []string{"cell", "accept-clocks", "--store", "test=" + l.store}, nil, io.Discard, io.Discard) == 0
 	})
 }
 
@@ -184,7 +184,7 @@ func TestP9TheBillListsAnUntrackedEventOfALostBootAsGuessed(t *testing.T) {
 	defer biller.Wait()
 	defer stop()
 	biller.Go(func() {
-		cli.Main(billing, []string{"tally", "--store", l.store, "--db", db}, nil, io.Discard, t.Output())
+		cli.Main(billing, []string{"tally", "--store", "test=" + l.store, "--db", db}, nil, io.Discard, t.Output())
 	})
 	var listed strings.Builder
 	l.eventually("an unresolved entry", func(cell.Watermark) bool {

@@ -46,7 +46,7 @@ func TestMain(m *testing.M) {
 		panic(store.Run(context.Background(), store.Config{Dir: dir, Listen: os.Args[2], Net: network, Clock: faulty, Log: log}))
 	}
 	p := testkit.Must(producer.Open(producer.Config{
-		Host: filepath.Base(dir), Dir: dir, Replicas: strings.Split(os.Args[2], ","), Net: network, Clock: faulty, FS: slowDisk{faults: faulty}, Log: log,
+		Host: filepath.Base(dir), Dir: dir, Cell: "test", Replicas: strings.Split(os.Args[2], ","), Net: network, Clock: faulty, FS: slowDisk{faults: faulty}, Log: log,
 	}))
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		ctx := context.Background()

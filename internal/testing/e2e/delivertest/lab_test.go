@@ -64,12 +64,12 @@ func (l *lab) startCell() {
 }
 
 func (l *lab) startBiller(flags ...string) *process {
-	return l.start(binary, append([]string{"tally", "--store", l.store, "--db", l.db}, flags...)...)
+	return l.start(binary, append([]string{"tally", "--store", "test=" + l.store, "--db", l.db}, flags...)...)
 }
 
 // openHost enrols a host in this process. The caller closes it.
 func (l *lab) openHost(name string, grants bool) *host.Journal {
-	journal := testkit.Must(host.Open(host.Options{Host: name, Dir: l.path(name), AllowVolatile: true, Replicas: []string{l.store}, Grants: grants}))
+	journal := testkit.Must(host.Open(host.Options{Host: name, Dir: l.path(name), AllowVolatile: true, Cell: "test", Replicas: []string{l.store}, Grants: grants}))
 	testkit.OK(journal.WaitEnrolled(testkit.Context(l)))
 	return journal
 }

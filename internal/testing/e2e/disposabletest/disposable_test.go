@@ -43,7 +43,7 @@ func newMachine(t *testing.T, ack host.Ack, ackTimeout time.Duration) *machine {
 	m := &machine{T: t, ctx: testkit.Context(t), disk: memdisk.New(1), network: fault.NewNet(), client: testkit.Must(reader.Open(reader.Options{Replicas: c.Addrs}))}
 	t.Cleanup(func() { m.client.Close() })
 	m.cfg = producer.Config{
-		Host: "spot", Dir: "/j", Replicas: c.Addrs, FS: m.disk, Net: testkit.Must(link.New(link.Options{Dial: m.network.Dial})),
+		Host: "spot", Dir: "/j", Cell: celltest.Name, Replicas: c.Addrs, FS: m.disk, Net: testkit.Must(link.New(link.Options{Dial: m.network.Dial})),
 		Ack: ack, AckTimeout: ackTimeout,
 	}
 	if ack == producer.AckLanded {

@@ -30,13 +30,13 @@ const frozenAddr = "127.0.0.1:14930" // only the replica's name: it listens on a
 
 // fleet is the files of one release.
 type fleet struct {
-	release string
+	release, cell string
 	// apart is a journal that is only read, since it needs another cell or other settings.
 	apart string
 }
 
 var (
-	third, fourth, fifth = fleet{"v0.3.0", "borrowed"}, fleet{"v0.4.0", "spot"}, fleet{"v0.5.0", "spot"}
+	third, fourth, fifth = fleet{"v0.3.0", "third", "borrowed"}, fleet{"v0.4.0", "fourth", "spot"}, fleet{"v0.5.0", "fifth", "spot"}
 
 	hosts = []string{"plain", "local", "granted", "tracked", "replaced"}
 )
@@ -219,7 +219,7 @@ func (f fleet) testDatabases(t *testing.T) {
 		dsn := fresh()
 		want := f.answer(filepath.Base(billingtest.Thaw(t, f.path("bills"), dsn)) + ".jsonl")
 		testkit.Background(t, func(ctx context.Context) error {
-			cli.Main(ctx, []string{"tally", "--store", addr, "--db", dsn, "--by-tenant"}, nil, io.Discard, t.Output())
+			cli.Main(ctx, []string{"tally", "--store", f.cell + "=" + addr, "--db", dsn, "--by-tenant"}, nil, io.Discard, t.Output())
 			return nil
 		})
 		testkit.Retry(t, func() error {

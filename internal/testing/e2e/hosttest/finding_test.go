@@ -31,22 +31,21 @@ func (l *lab) replaceReplica(old int) {
 
 func TestAnAgentGivenOneAddressRestartsAfterEveryReplicaIsReplaced(t *testing.T) {
 	l := newLab(t)
-	h := l.hostAt("single").up(l.addrs[0])
+	h := l.hostAt("single").up("test=" + l.addrs[0])
 	for old := range 3 {
 		l.replaceReplica(old)
 		l.waitPast(h.save(1))
 	}
 	h.end(syscall.SIGKILL)
-	h.up(l.addrs[0])
+	h.up(l.addrs[0]) // an enrolled journal needs no name
 	l.finish()
 }
 
 func TestANewHostEnrolsThoughTwoOfItsAddressesWereReplaced(t *testing.T) {
 	l := newLab(t)
-	first := strings.Join(l.addrs, ",")
 	l.replaceReplica(0)
 	l.replaceReplica(1)
-	l.waitPast(l.hostAt("late").up(first).save(1))
+	l.waitPast(l.hostAt("late").up(l.store).save(1))
 }
 
 func TestHostsPassOverAReplicaThatJoinedAnotherCell(t *testing.T) {

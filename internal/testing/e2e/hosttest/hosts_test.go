@@ -76,7 +76,7 @@ func TestP6ALanderKilledAtEachStepIsResumed(t *testing.T) {
 func (l *lab) killAndResumeLander(step int) (killed bool) {
 	h := l.newHost(fmt.Sprint("h", step))
 	h.goAway(1000)
-	adopter := l.start("doomed-adopter", h.dir, l.store, fmt.Sprint(step))
+	adopter := l.start("doomed-adopter", h.dir, strings.Join(l.addrs, ","), fmt.Sprint(step))
 	if killed = adopter.wait() != nil; adopter.cmd.ProcessState.ExitCode() > 0 || !killed && step < 8 {
 		l.Fatalf("the adopter ended by itself before step %d", step)
 	}

@@ -55,7 +55,7 @@ type lab struct {
 	ctx      context.Context
 	dir      string
 	addrs    []string
-	store    string // the addresses as a flag
+	store    string // the name and the addresses, as a flag
 	nowhere  string // an address that hangs up, for an agent that is cut off
 	replicas []*process
 	steady   []*host
@@ -78,14 +78,14 @@ func newLab(t *testing.T) *lab {
 		l.replicas = append(l.replicas, l.startReplica(i))
 	}
 	nowhere := testkit.Must(net.Listen("tcp", ip+":0"))
-	l.store, l.nowhere = strings.Join(l.addrs, ","), nowhere.Addr().String()
+	l.store, l.nowhere = "test="+strings.Join(l.addrs, ","), "test="+nowhere.Addr().String()
 	t.Cleanup(func() { _ = nowhere.Close() })
 	go func() {
 		for conn, err := nowhere.Accept(); err == nil; conn, err = nowhere.Accept() {
 			_ = conn.Close()
 		}
 	}()
-	l.run("cell", "init", "--store", l.store, "--name", "test", "--window", "1s")
+	l.run("cell", "init", "--store", l.store, "--window", "1s")
 	l.client = testkit.Must(reader.Open(reader.Options{Replicas: l.addrs}))
 	t.Cleanup(func() { l.client.Close() })
 	l.steady = []*host{l.newHost("steady0"), l.newHost("steady1")}

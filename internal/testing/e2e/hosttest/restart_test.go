@@ -150,7 +150,7 @@ func TestP1ABatchThatWasRefusedCanBeSentAgain(t *testing.T) {
 	l := newLab(t)
 	dir := l.hostAt("h").dir
 	open := func(maxBytes int64) *embedded.Journal {
-		j := testkit.Must(embedded.Open(embedded.Options{Host: "h", Dir: dir, AllowVolatile: true, Replicas: l.addrs, MaxBytes: maxBytes}))
+		j := testkit.Must(embedded.Open(embedded.Options{Host: "h", Dir: dir, AllowVolatile: true, Cell: "test", Replicas: l.addrs, MaxBytes: maxBytes}))
 		l.check(j.WaitEnrolled(l.ctx))
 		return j
 	}

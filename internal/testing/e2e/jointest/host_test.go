@@ -54,7 +54,7 @@ func TestADaemonThatEmbedsTheJournalJoinsAndRenews(t *testing.T) {
 	t.Parallel()
 	l := newLab(t, "4s")
 	ctx := testkit.Context(t)
-	options := host.Options{Dir: l.Path("h"), WitnessDir: l.Path("witness"), AllowVolatile: true, Replicas: l.Addrs}
+	options := host.Options{Dir: l.Path("h"), WitnessDir: l.Path("witness"), AllowVolatile: true, Cell: "test", Replicas: l.Addrs}
 	defer testkit.Must(host.Join(ctx, &options, "https://"+l.signerAddr, l.Path("token"))).Close()
 	journal := testkit.Must(host.Open(options))
 	defer journal.Close()

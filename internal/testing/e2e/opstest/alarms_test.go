@@ -58,7 +58,7 @@ func TestAnotherCellsStallIsNoReasonToRestartTheBiller(t *testing.T) {
 	l := cells[0]
 	biller, _ := l.startBiller("--store", strings.TrimPrefix(store, l.store+";"))
 	closeAll(cells[1].embed("down", 1))
-	p := l.open(l.store)
+	p := l.open(l.addrs[0])
 	p.expect("#reader-notes", "It is running, and may be waiting for another cell")
 	_ = biller.end(syscall.SIGKILL)
 	p.expect("#reader-notes", "Otherwise restart it.")
@@ -77,7 +77,7 @@ func TestADroppedCellThatIsShutDownHoldsNothingAfterTheBillerRestarts(t *testing
 	l.await("200 OK", func() string { return get(addr, "/readyz") })
 	p := l.open(addr)
 	p.expectHeadline("Keeping up")
-	p.expect("#cells", old.store+" dropped")
+	p.expect("#cells", old.addrs[0]+" dropped")
 	l.replicas[0].signal(syscall.SIGSTOP)
 	p.expectHeadline("Cell test gives no watermark")
 }

@@ -60,7 +60,7 @@ func TestANewArchiveBeginsAfterTheLastWindowThatRetentionHasCut(t *testing.T) {
 		testkit.Check(t, hosts[0].WaitLanded(l.ctx))
 	}
 	testkit.Check(t, l.client.Register(l.ctx, "pin", testkit.Must(l.client.Watermark(l.ctx)).Cursor))
-	back := testkit.Must(host.Open(host.Options{Host: "h-001", Dir: l.path("h-001"), AllowVolatile: true, Replicas: l.addrs}))
+	back := testkit.Must(host.Open(host.Options{Host: "h-001", Dir: l.path("h-001"), AllowVolatile: true, Cell: l.name, Replicas: l.addrs}))
 	defer func() { _ = back.Close() }()
 	l.awaitSealed()
 	testkit.Check(t, l.replicas[0].end(syscall.SIGTERM))

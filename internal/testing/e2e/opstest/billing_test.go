@@ -58,9 +58,9 @@ func TestAStoppedBillerThatPinsRetentionIsNamedBeforeAndWhenTheStoreFills(t *tes
 		t.Errorf("a running biller is %+v", r)
 	}
 	testkit.Check(t, biller.end(syscall.SIGTERM))
-	l.awaitMetric(l.store, `plimsoll_store_reader_pins_retention{reader="`+name+`"}`, 1)
-	l.awaitMetric(l.store, `plimsoll_store_reader_behind_seconds{reader="`+name+`"}`, 1)
-	l.awaitMetric(l.store, "plimsoll_store_room_bytes", 4<<20)
+	l.awaitMetric(l.addrs[0], `plimsoll_store_reader_pins_retention{reader="`+name+`"}`, 1)
+	l.awaitMetric(l.addrs[0], `plimsoll_store_reader_behind_seconds{reader="`+name+`"}`, 1)
+	l.awaitMetric(l.addrs[0], "plimsoll_store_room_bytes", 4<<20)
 	status := func() string { return l.run("status", "--store", l.store) }
 	l.await("otherwise restart it, or remove it with DELETE /v1/readers/"+name, status)
 	testkit.Check(t, l.call(http.MethodPut, "/v1/readers/"+name, l.readers()[0], nil)) // an item can be sent back
@@ -76,7 +76,7 @@ func TestAStoppedBillerThatPinsRetentionIsNamedBeforeAndWhenTheStoreFills(t *tes
 	l.await("(backlog): the registered reader "+name+" pins retention", status)
 	l.await("\nStore ", status)
 	testkit.Check(t, l.call(http.MethodDelete, "/v1/readers/"+name, nil, nil))
-	testkit.Eventually(t, "its series to go", func() bool { return !strings.Contains(get(l.store, "/metrics"), name) })
+	testkit.Eventually(t, "its series to go", func() bool { return !strings.Contains(get(l.addrs[0], "/metrics"), name) })
 }
 
 // A machine has moved from the second cell to the first, and is still among the second's addresses.
@@ -92,7 +92,7 @@ func TestP7AStrayAddressMakesNoBillerCountACellTwice(t *testing.T) {
 	for start := range 8 {
 		addrs := slices.Insert(slices.Clone(b.addrs[:2]), start%3, a.addrs[0])
 		path := a.path(fmt.Sprint("bills", start))
-		biller := a.start("tally", "--store", a.store, "--store", strings.Join(addrs, ","), "--db", path, "--new-db")
+		biller := a.start("tally", "--store", a.store, "--store", "b="+strings.Join(addrs, ","), "--db", path, "--new-db")
 		var events uint64
 		testkit.Retry(t, func() (err error) {
 			events, err = billedThrough(a.ctx, path, end)

@@ -39,7 +39,7 @@ func TestCheckConfigGivesWhatIsWrongWithACertificate(t *testing.T) {
 	l.refused("not valid under ca.pem", agent(l.path("foreign"))...)
 	l.run(agent(l.issue("host", "h"))...)
 
-	store := []string{"store", "--check-config", "--dir", l.path("new"), "--listen", l.store, "--tls-dir"}
+	store := []string{"store", "--check-config", "--dir", l.path("new"), "--listen", l.addrs[0], "--tls-dir"}
 	l.refused("needs the role replica", append(store, l.issue("host", "h"))...)
 	l.refused(l.ip, append(store, l.issue("replica", "store-z"))...)
 	l.run(append(store, l.issue("replica", "store-z", "--addr", l.ip))...)

@@ -102,7 +102,7 @@ var waysOut = map[string]func(*testing.T, *lab) []event.Event{
 for e in plimsoll.Cell(sys.argv[1].split(",")).search():
     assert all(type(amount) is int for amount in e.get("sizes", {}).values())
     print(json.dumps(e))`
-		return eventsOfJSON(t, outputOf(t, "python3", "-B", "-c", program, l.store))
+		return eventsOfJSON(t, outputOf(t, "python3", "-B", "-c", program, l.addrs[0]))
 	},
 	"DuckDB on the archive": func(t *testing.T, l *lab) []event.Event {
 		query := fmt.Sprintf(`SET autoinstall_known_extensions = false;

@@ -58,8 +58,8 @@ func TestStatusOfAFleetNamesItsHolderAndDoesNotWaitForASilentCell(t *testing.T) 
 		t.Errorf("it gave the fleet's watermark without one cell: %s", out)
 	}
 	failed := l.start("status", "--store", store, "--timeout", "1s")
-	want := fmt.Sprintf("Fleet's watermark not known; at most %v, which is that of c02 No watermark from %s", held, cells[2].store)
-	if failed.wait() == nil || !strings.Contains(words(failed.output()), want) || !strings.Contains(words(failed.output()), cells[2].store+" none - - 0 of 1 up") {
+	want := fmt.Sprintf("Fleet's watermark not known; at most %v, which is that of c02 No watermark from %s", held, cells[2].addrs[0])
+	if failed.wait() == nil || !strings.Contains(words(failed.output()), want) || !strings.Contains(words(failed.output()), cells[2].addrs[0]+" none - - 0 of 1 up") {
 		t.Errorf("with a silent cell: %s", failed.output())
 	}
 	l.refused(`"watermark_at_most": "`+held.String(), "status", "--store", store, "--timeout", "1s", "--json")

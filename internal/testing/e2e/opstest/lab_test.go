@@ -35,7 +35,8 @@ type lab struct {
 	ctx      context.Context
 	dir, ip  string
 	addrs    []string
-	store    string // the addresses as a flag
+	name     string // the cell's
+	store    string // the name and the addresses, as a flag
 	replicas []*process
 	client   *reader.Client
 	caDir    string // empty without TLS
@@ -73,8 +74,8 @@ func startLab(t *testing.T, o labOptions) *lab {
 		l.addrs = append(l.addrs, l.freeAddr())
 		l.replicas = append(l.replicas, l.startReplica(i, o.storeFlags...))
 	}
-	l.store = strings.Join(l.addrs, ",")
-	l.run(append([]string{"cell", "init", "--store", l.store, "--name", o.name, "--window", cmp.Or(o.window, "1s")}, asOperator...)...)
+	l.name, l.store = o.name, o.name+"="+strings.Join(l.addrs, ",")
+	l.run(append([]string{"cell", "init", "--store", l.store, "--window", cmp.Or(o.window, "1s")}, asOperator...)...)
 	l.client = testkit.Must(reader.Open(reader.Options{Replicas: l.addrs, TLSDir: operator}))
 	t.Cleanup(func() { l.client.Close() })
 	return l
@@ -273,7 +274,7 @@ func (l *lab) embed(prefix string, n int) []*host.Journal {
 	for i := range journals {
 		opening.Go(func() {
 			name := fmt.Sprintf("%s-%03d", prefix, i)
-			journals[i] = testkit.Must(host.Open(host.Options{Host: name, Dir: l.path(name), AllowVolatile: true, Replicas: l.addrs}))
+			journals[i] = testkit.Must(host.Open(host.Options{Host: name, Dir: l.path(name), AllowVolatile: true, Cell: l.name, Replicas: l.addrs}))
 			testkit.OK(journals[i].WaitEnrolled(l.ctx))
 		})
 	}

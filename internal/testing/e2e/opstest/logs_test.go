@@ -33,7 +33,7 @@ func TestServicesWorkAndStopWhenNothingReadsTheirLogs(t *testing.T) {
 			services := []*process{
 				l.startWith(unread, "tally", "--store", l.store, "--db", l.path("bills.db")),
 				l.startWith(unread, m.args(l.store)...),
-				l.startWith(unread, "store", "--dir", dir, "--listen", l.store, "--witness-dir", dir+".witness"),
+				l.startWith(unread, "store", "--dir", dir, "--listen", l.addrs[0], "--witness-dir", dir+".witness"),
 			}
 			m.save("claim")
 			l.await("acme", func() string {
@@ -41,7 +41,7 @@ func TestServicesWorkAndStopWhenNothingReadsTheirLogs(t *testing.T) {
 				_ = bills.wait() // the database may not exist yet
 				return bills.output()
 			})
-			l.await("plimsoll_log_lines_dropped_total", func() string { return get(l.store, "/metrics") })
+			l.await("plimsoll_log_lines_dropped_total", func() string { return get(l.addrs[0], "/metrics") })
 			for _, p := range services {
 				testkit.Check(t, p.end(syscall.SIGTERM))
 			}

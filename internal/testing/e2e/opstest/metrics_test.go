@@ -4,7 +4,7 @@ import (
 	"io"
 	"net"
 	"regexp"
-	"strings"
+	"slices"
 	"testing"
 
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -39,7 +39,7 @@ func TestEveryServerAnswersAHealthCheckThatHasNoHost(t *testing.T) {
 	agent, biller := l.freeAddr(), l.freeAddr()
 	l.machine("h").boot(l.store, "--metrics-listen", agent)
 	l.startBiller("--metrics-listen", biller)
-	for _, addr := range append(strings.Split(l.store, ","), agent, biller, l.rescuer("true").metrics) {
+	for _, addr := range append(slices.Clone(l.addrs), agent, biller, l.rescuer("true").metrics) {
 		l.await("HTTP/1.0 200 OK", func() string {
 			conn, err := net.Dial("tcp", addr)
 			if err != nil {

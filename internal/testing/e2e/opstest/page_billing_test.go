@@ -59,11 +59,11 @@ func TestEachLossNamesItsHostCellAndReason(t *testing.T) {
 			tally := []string{"tally", "--store", fleet, "--db", l.path("bills.db"), "--metrics-listen", addr}
 			biller := l.start(tally...)
 			l.await("200", func() string { return get(addr, "/healthz") })
-			cellPage, fleetPage := l.open(l.store), l.open(addr)
+			cellPage, fleetPage := l.open(l.addrs[0]), l.open(addr)
 			l.awaitState("rack-Doomed", "live 1")
 			_ = doomed.end(syscall.SIGKILL)
 			for _, p := range []*page{cellPage, fleetPage} {
-				p.expect("#holders", l.store+"; only if its disk is destroyed, run")
+				p.expect("#holders", l.addrs[0]+"; only if its disk is destroyed, run")
 			}
 			cellPage.shoot("remedy-" + state)
 

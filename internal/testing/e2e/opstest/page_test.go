@@ -159,7 +159,7 @@ func TestOnePartOfThePageFailsByItself(t *testing.T) {
 	l.startBiller()
 	var broken atomic.Value
 	broken.Store("nothing")
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: l.store})
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: l.addrs[0]})
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasPrefix(r.URL.Path, "/v1/"+broken.Load().(string)) {
 			httpapi.Fail(w, cell.Errorf(cell.Unavailable, "<b>out of order</b>"))
@@ -210,7 +210,7 @@ func TestThePageNamesAStoppedBillerAndThenTheFullStore(t *testing.T) {
 	l := startLab(t, labOptions{replicas: 1, name: "test", storeFlags: []string{"--max-bytes", "8MiB"}})
 	m := l.machine("h").boot(l.store, "--max-bytes", "32MiB")
 	biller, name := l.startBiller()
-	p := l.open(l.store)
+	p := l.open(l.addrs[0])
 	p.expect("#readers", name+" current")
 	testkit.Check(t, biller.end(syscall.SIGTERM))
 	p.expectHeadline("Reader " + name + " is 1")
@@ -225,7 +225,7 @@ func TestEveryHostAndWindowOfAStallCanBeReachedByKeyboardAndOnAPhone(t *testing.
 	l := startLab(t, labOptions{replicas: 1, name: "test"})
 	l.embed("up", 2)
 	closeAll(l.embed("down", 50))
-	p := l.open(l.store)
+	p := l.open(l.addrs[0])
 	p.expectHeadline("by 50 hosts, the furthest down-")
 
 	p.press("#holders button")

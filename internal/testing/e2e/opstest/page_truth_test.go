@@ -93,15 +93,15 @@ func TestThePagesCountAndLinkNothingThatIsDead(t *testing.T) {
 	l.machine("h").boot(l.store)
 	addr := l.freeAddr()
 	l.startBiller("--metrics-listen", addr)
-	cellPage, fleetPage := l.open(l.store), l.open(addr)
+	cellPage, fleetPage := l.open(l.addrs[0]), l.open(addr)
 	fleetPage.expect("#cells", "2 of 2, with 1 spare")
 	fleetPage.expect("#windows", "billed")
 
 	_ = spare.end(syscall.SIGKILL)
 	fleetPage.expect("#cells", "1 of 2, with 0 spares")
-	fleetPage.expectLinks("#cells", l.store)
+	fleetPage.expectLinks("#cells", l.addrs[0])
 	cellPage.expect("#replicas", l.addrs[1]+" unreachable")
-	cellPage.expectLinks("#replicas", l.store)
+	cellPage.expectLinks("#replicas", l.addrs[0])
 
 	_ = l.replicas[0].end(syscall.SIGKILL)
 	fleetPage.expect("#cells", "test down")

@@ -52,7 +52,7 @@ func TestP6TheExampleProgramResolvesTheOldEpochOfAReinstalledHostAndLeavesItRunn
 		m := l.deadMachine(name)
 		testkit.Check(t, os.RemoveAll(m.dir))
 		m.boot(l.store)
-		l.await(`"epoch":2`, func() string { return get(l.store, "/v1/hosts?host="+name) })
+		l.await(`"epoch":2`, func() string { return get(l.addrs[0], "/v1/hosts?host="+name) })
 	}
 	l.writeProgram("machines", `echo "$2"`)
 	example := testkit.Must(filepath.Abs("../../../../examples/rescue.sh"))

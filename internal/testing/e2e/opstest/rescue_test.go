@@ -193,7 +193,7 @@ func TestRescueDoesNothingInAPartitionOf300Hosts(t *testing.T) {
 	network := testkit.Must(link.New(link.Options{}))
 	for i := range 300 { // their disks are in memory, to spare the machine 300 journals' syncs
 		p := testkit.Must(producer.Open(producer.Config{
-			Host: fmt.Sprint("h", i), Dir: "/j", Replicas: l.addrs, Net: network, FS: memdisk.New(uint64(i)),
+			Host: fmt.Sprint("h", i), Dir: "/j", Cell: l.name, Replicas: l.addrs, Net: network, FS: memdisk.New(uint64(i)),
 		}))
 		l.Cleanup(func() { testkit.Check(t, p.Close()) })
 		go func() {

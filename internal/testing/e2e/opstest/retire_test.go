@@ -79,7 +79,7 @@ func TestP6AHostThatCannotRetireOnExitSaysWhyAndLosesNothing(t *testing.T) {
 func TestP6AGoDaemonRetiresAndIsToldIfItComesBackSealed(t *testing.T) {
 	l := newLab(t)
 	_, unread := fullPipe(t)
-	options := host.Options{Host: "h", Dir: l.path("h"), AllowVolatile: true, Replicas: l.addrs, Log: slog.New(slog.NewTextHandler(unread, nil))}
+	options := host.Options{Host: "h", Dir: l.path("h"), AllowVolatile: true, Cell: l.name, Replicas: l.addrs, Log: slog.New(slog.NewTextHandler(unread, nil))}
 	j := testkit.Must(host.Open(options))
 	testkit.Check(t, j.WaitEnrolled(testkit.Context(t)))
 	hold := testkit.Must(j.Hold(0))

@@ -97,7 +97,7 @@ func TestARestartDoesNotGrowWithTheLog(t *testing.T) {
 		return r.peakMiB()
 	}
 	empty := restart()
-	p, err := producer.Open(producer.Config{Host: "h", Dir: t.TempDir(), Replicas: c.addrs(), Net: c.net, Keep: -1})
+	p, err := producer.Open(producer.Config{Host: "h", Dir: t.TempDir(), Cell: "test", Replicas: c.addrs(), Net: c.net, Keep: -1})
 	c.check(err)
 	c.check(p.WaitEnrolled(testkit.Context(c)))
 	for noise := make([]byte, 24<<10); r.status().Bytes < *logMiB<<20; {

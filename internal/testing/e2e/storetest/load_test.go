@@ -46,7 +46,7 @@ func (c *testCell) startLoadOf(eventAt func(host string, seq event.Seq) event.Ev
 	l := &load{testCell: c, eventAt: eventAt, db: filepath.Join(c.TempDir(), "bills"), saved: map[event.Producer][]event.Time{}}
 	hosts, client, addrs := make([]*producer.Producer, 3), c.reader(nil), c.addrs()
 	for i := range hosts {
-		p, err := producer.Open(producer.Config{Host: fmt.Sprint("h", i), Dir: c.TempDir(), Replicas: addrs, Net: c.net})
+		p, err := producer.Open(producer.Config{Host: fmt.Sprint("h", i), Dir: c.TempDir(), Cell: "test", Replicas: addrs, Net: c.net})
 		c.check(err)
 		c.Cleanup(func() { _ = p.Close() })
 		c.check(p.WaitEnrolled(testkit.Context(c)))

@@ -115,7 +115,7 @@ func TestP1BacklogThatIsCopiedToFollowersIsWholeOnEach(t *testing.T) {
 	routes := c.routes()
 	var hosts []*producer.Producer
 	for i := range 4 {
-		p, err := producer.Open(producer.Config{Host: "h" + strconv.Itoa(i), Dir: t.TempDir(), Replicas: c.addrs(), Net: routes.net})
+		p, err := producer.Open(producer.Config{Host: "h" + strconv.Itoa(i), Dir: t.TempDir(), Cell: "test", Replicas: c.addrs(), Net: routes.net})
 		c.check(err)
 		c.Cleanup(func() { _ = p.Close() })
 		c.check(p.WaitEnrolled(testkit.Context(c)))

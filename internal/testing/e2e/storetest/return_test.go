@@ -56,7 +56,7 @@ func (a *absentee) open(addrs []string) {
 		a.load.check(a.Close())
 		a.load.check(os.RemoveAll(filepath.Join(a.dir, "replicas"))) // or it would find the cell by them
 	}
-	a.Producer = testkit.Must(producer.Open(producer.Config{Host: a.name, Dir: a.dir, Replicas: addrs, Net: a.load.net}))
+	a.Producer = testkit.Must(producer.Open(producer.Config{Host: a.name, Dir: a.dir, Cell: "test", Replicas: addrs, Net: a.load.net}))
 }
 
 func (a *absentee) save(count int) {

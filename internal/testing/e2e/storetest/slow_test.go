@@ -41,7 +41,7 @@ func TestWindowsCloseWhenTheLeaderDiesBesideSlowDisks(t *testing.T) {
 
 // host opens a journal, which is closed at the end of the test if not before.
 func (c *testCell) host(dir string, network *link.Net) *producer.Producer {
-	p, err := producer.Open(producer.Config{Host: "h", Dir: dir, Replicas: c.addrs(), Net: network})
+	p, err := producer.Open(producer.Config{Host: "h", Dir: dir, Cell: "test", Replicas: c.addrs(), Net: network})
 	c.check(err)
 	c.Cleanup(func() { _ = p.Close() })
 	return p

@@ -31,7 +31,7 @@ func TestP1ASurvivorKeepsTheEventsOfAWipedHostThatFollowItsDamage(t *testing.T) 
 	c := newCell(t, 3)
 	l := c.startLoad()
 	l.recoverPastDamage(func() {
-		p, err := producer.Open(producer.Config{Host: "wiped", Dir: c.TempDir(), Replicas: c.addrs(), Net: c.net})
+		p, err := producer.Open(producer.Config{Host: "wiped", Dir: c.TempDir(), Cell: "test", Replicas: c.addrs(), Net: c.net})
 		c.check(err)
 		defer p.Close()
 		c.check(p.WaitEnrolled(testkit.Context(c)))

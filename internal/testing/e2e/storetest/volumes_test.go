@@ -221,7 +221,7 @@ func TestP1ASurvivorSalvagesVolumesThatFollowItsDamage(t *testing.T) {
 			path := survivor.awaitVolumes(1)[0]
 
 			// The second or third volume will have the only copy of this host's events.
-			wiped := testkit.Must(producer.Open(producer.Config{Host: "wiped", Dir: t.TempDir(), Replicas: l.addrs(), Net: l.net}))
+			wiped := testkit.Must(producer.Open(producer.Config{Host: "wiped", Dir: t.TempDir(), Cell: "test", Replicas: l.addrs(), Net: l.net}))
 			l.check(wiped.WaitEnrolled(testkit.Context(l)))
 			l.saveBriefly(wiped)
 			l.run("host", "retire", "wiped")
@@ -301,7 +301,7 @@ func TestP1ACopiedJournalIsComparedWithVolumes(t *testing.T) {
 	output := testkit.Must(os.Create(t.TempDir() + "/log"))
 	defer output.Close()
 	open := func(dir string, replicas ...string) *producer.Producer {
-		return testkit.Must(producer.Open(producer.Config{Host: "twin", Dir: dir, Replicas: replicas, Net: l.net, Log: slog.New(slog.NewTextHandler(output, nil))}))
+		return testkit.Must(producer.Open(producer.Config{Host: "twin", Dir: dir, Cell: "test", Replicas: replicas, Net: l.net, Log: slog.New(slog.NewTextHandler(output, nil))}))
 	}
 	dir, copied := t.TempDir(), t.TempDir()
 	p := open(dir, l.addrs()...)

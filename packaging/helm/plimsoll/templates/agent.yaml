@@ -12,7 +12,7 @@ config:
   witness-dir: /run/plimsoll
   listen: /run/plimsoll-agent/agent.sock
   socket-group: plimsoll-append
-  store: {{ include "plimsoll.replicas" . }}
+  store: {{ include "plimsoll.cell" . | quote }}
   join: {{ $values.join.url | default $signer | quote }}
   join-token-file: /etc/plimsoll/join/token
   ack: {{ $ack }}

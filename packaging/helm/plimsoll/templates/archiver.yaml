@@ -2,7 +2,7 @@
 name: archiver
 args: [archive]
 config:
-  store: {{ include "plimsoll.replicas" . }}
+  store: {{ include "plimsoll.cell" . | quote }}
   to: {{ .Values.archiver.to | default "file:///var/lib/plimsoll" | quote }}
 {{- end }}
 

@@ -3,7 +3,7 @@ name: biller
 args: [tally]
 replicas: {{ if and .Values.biller.databaseSecret .Values.biller.standby }}2{{ else }}1{{ end }}
 config:
-  store: [{{ include "plimsoll.replicas" . | quote }}]
+  store: [{{ include "plimsoll.cell" . | quote }}]
   {{- if not .Values.biller.databaseSecret }}
   db: /var/lib/plimsoll/bills.db
   {{- end }}

@@ -3,7 +3,7 @@ name: console
 certificate: operator
 args: [pod, idle]
 env:
-  - {name: PLIMSOLL_STORE, value: {{ include "plimsoll.replicas" . | quote }}}
+  - {name: PLIMSOLL_STORE, value: {{ include "plimsoll.cell" . | quote }}}
 {{- end }}
 
 {{- if .Values.console.enabled }}

@@ -6,9 +6,8 @@ certificate: operator
 args:
   - pod
   - init-cell
-  - {{ .Values.cell.name | default .Release.Name | replace "$" "$$" | printf "--name=%s" | quote }}
   - --window={{ .Values.cell.window }}
-  - --store={{ include "plimsoll.replicas" . }}
+  - --store={{ include "plimsoll.cell" . }}
   - --timeout=10m
   - --config-map={{ $record }}
 rules:
