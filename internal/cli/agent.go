@@ -117,6 +117,9 @@ func (a *agentCmd) checkConfig() error {
 	if err := disk.CheckOwner(disk.OS{}, a.Dir, disk.Journal); err != nil {
 		return err
 	}
+	if err := (&producer.Config{Dir: a.Dir, Cell: a.Store.Name, Replicas: a.Store.Addrs}).CheckNamed(); err != nil {
+		return err
+	}
 	return a.checkDurable(a.Dir)
 }
 

@@ -70,6 +70,21 @@ func (f *fleetFlags) addrs() (addrs []string) {
 	return addrs
 }
 
+// checkNamed requires each cell to have a name of its own. An address may be another cell's, and a bill is for good.
+func (f *fleetFlags) checkNamed() error {
+	given := map[string]bool{}
+	for _, target := range f.cells() {
+		switch {
+		case target.Name == "":
+			return usagef("--store %v needs the name of its cell: give --store NAME=%[1]v; `plimsoll status --store %[1]v` shows the name", target)
+		case given[target.Name]:
+			return usagef("cell %s is named twice: give it one --store, with commas between its replicas", target.Name)
+		}
+		given[target.Name] = true
+	}
+	return nil
+}
+
 type tallyCmd struct {
 	fleetFlags
 	dbFlags
@@ -106,6 +121,9 @@ func (cmd *tallyCmd) checkFlags() error {
 	}
 	if *cmd.Memory < leastMemory {
 		return usagef("--memory must be at least 64MiB")
+	}
+	if err := cmd.checkNamed(); err != nil {
+		return err
 	}
 	if cmd.History < 0 {
 		return usagef("--history must not be negative")

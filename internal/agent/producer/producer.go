@@ -118,6 +118,9 @@ func open(cfg Config, adopter bool) (*Producer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := cfg.checkNamed(j.State()); err != nil {
+		return nil, errors.Join(err, j.Close())
+	}
 	if j.NoteOpened(cfg.Clock.Now()); !adopter {
 		disk.KeepSpareInodes(cfg.FS, cfg.Dir)
 	}
