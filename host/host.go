@@ -25,7 +25,7 @@ import (
 type Options struct {
 	Host     string   // unique in the cell
 	Dir      string   // the journal's directory, which is created if need be
-	Replicas []string // any of the cell's replicas, as host:port
+	Replicas []string // any of the cell's replicas, as host:port or the path of a Unix socket
 	// Cell is the cell's name. A new journal needs it, and enrols in no other cell. Once enrolled, it knows its cell.
 	Cell string
 
@@ -76,7 +76,8 @@ type Options struct {
 	AllowVolatile bool
 
 	TLSDir string // certificates for mutual TLS
-	// Insecure allows plain connections beyond loopback, which saves issuing certificates and the cost of TLS. It is
+	// Insecure allows TCP without TLS, as PLIMSOLL_INSECURE_LOOPBACK=true in the environment does on loopback.
+	// That saves issuing certificates and the cost of TLS. It is
 	// off because anyone on the path could then read or forge usage. Turn it on only where the network itself is
 	// private and authenticated. Runs with and without TLS are in journal/182-the-figures-of-the-first-release.md.
 	Insecure bool

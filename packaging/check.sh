@@ -32,7 +32,7 @@ bill_an_event() {
 	"$plimsoll" up --dir "$data" --port "$port" --window 1s --allow-volatile >"$data/guide" 2>&1 &
 	up=$!
 	await out "Plimsoll is up" cat "$data/guide"
-	echo '{"type":"claim","tenant":"acme","sandbox":"sb-1","values":{"vcpu_milli":2000}}' | "$plimsoll" append --agent "127.0.0.1:$port"
+	echo '{"type":"claim","tenant":"acme","sandbox":"sb-1","values":{"vcpu_milli":2000}}' | "$plimsoll" append --agent "127.0.0.1:$port" --insecure
 	await out "acme,0,1000000,2000000000," "$plimsoll" bills --db "$data/bills.db" --format csv
 	await out '"plimsoll.bill"' "$plimsoll" deliver --db "$data/bills.db" --to "http://127.0.0.1:$port/" --dry-run
 	kill "$up" && wait "$up"

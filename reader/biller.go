@@ -45,8 +45,8 @@ func OpenBiller(o BillerOptions) (*Biller, error) {
 		return nil, err
 	}
 	for _, address := range o.Addresses {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return nil, fmt.Errorf("a biller's address must be host:port: %w", err)
+		if !link.IsAddr(address) {
+			return nil, fmt.Errorf("a biller's address must be host:port, or the path of a Unix socket, and %q is neither", address)
 		}
 		if err := network.Allow(address); err != nil {
 			return nil, err

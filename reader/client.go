@@ -27,11 +27,11 @@ type Options struct {
 	// Cell is the cell's name. The client reads no other cell, and any one of Replicas that is up is enough.
 	// With no name it reads the cell that most of Replicas belong to, and waits until it knows that.
 	Cell string
-	// Replicas are host:port addresses. The client learns the others, and follows the cell's membership.
+	// Replicas are host:port addresses, or the paths of Unix sockets. The client learns the others, and follows the cell's membership.
 	Replicas []string
-	// TLSDir holds the CA and a reader's certificate. Loopback addresses need none.
+	// TLSDir holds the CA and a reader's certificate. A Unix socket needs none.
 	TLSDir string
-	// Insecure allows other addresses without TLS.
+	// Insecure allows TCP without TLS, as PLIMSOLL_INSECURE_LOOPBACK=true in the environment does on loopback.
 	// That saves issuing certificates; a reader's gain in speed was not measured. It is off because anyone on the path
 	// could then read or forge usage. Turn it on only where the network itself is private and authenticated. Runs with
 	// and without TLS are in journal/182-the-figures-of-the-first-release.md.

@@ -8,7 +8,6 @@ import (
 	"math"
 	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -27,7 +26,7 @@ type netFlags struct {
 	// Insecure saves issuing certificates, and the cost of TLS, which journal/182-the-figures-of-the-first-release.md
 	// measures. It is off because anyone on the path could then read or forge usage, and act as an operator. Turn it
 	// on only where the network itself is private and authenticated.
-	Insecure bool `help:"Allow addresses other than loopback without TLS."`
+	Insecure bool `help:"Allow TCP without TLS. PLIMSOLL_INSECURE_LOOPBACK=true allows that on loopback alone."`
 }
 
 func (f *netFlags) net() (*link.Net, error) {
@@ -87,7 +86,7 @@ func (f *storeFlags) call(ctx context.Context, c *console, method, path string, 
 
 // localUserFlags go with a service whose port, on loopback with no TLS, is closed to the machine's other users.
 type localUserFlags struct {
-	AllowGroup string `help:"On loopback with no TLS, a group to admit beside root, this user and the group plimsoll." placeholder:"GROUP"`
+	AllowGroup string `help:"A group to admit to a Unix socket, or to a loopback port with no TLS, beside root and this user. Such a port also admits the group plimsoll." placeholder:"GROUP"`
 }
 
 // reportFlags go with commands that report.
@@ -108,8 +107,8 @@ func (t *cellTarget) UnmarshalText(text []byte) error {
 		return fmt.Errorf("%q has no name before its =", text)
 	}
 	for _, addr := range strings.Fields(strings.ReplaceAll(addrs, ",", " ")) {
-		if !isHostPort(addr) {
-			return fmt.Errorf("%q is not host:port", addr)
+		if !link.IsAddr(addr) {
+			return fmt.Errorf("%q is not host:port, or the absolute path of a Unix socket", addr)
 		}
 		if !slices.Contains(t.Addrs, addr) {
 			t.Addrs = append(t.Addrs, addr)
@@ -126,20 +125,12 @@ func (f *netFlags) openReader(target roster.Target) (*reader.Client, error) {
 	return reader.Open(reader.Options{Cell: target.Name, Replicas: target.Addrs, TLSDir: f.TLSDir, Insecure: f.Insecure})
 }
 
-func isHostPort(addr string) bool {
-	_, port, err := net.SplitHostPort(addr)
-	if err == nil {
-		_, err = strconv.ParseUint(port, 10, 16)
-	}
-	return err == nil && !strings.ContainsAny(addr, "/, =")
-}
-
 // checkHostPort passes a flag that was not given.
 func checkHostPort(flag, addr string) error {
-	if addr == "" || isHostPort(addr) {
+	if addr == "" || link.IsAddr(addr) {
 		return nil
 	}
-	return usagef("%s: %q is not one host:port", flag, addr)
+	return usagef("%s: %q is not one host:port, or the absolute path of a Unix socket", flag, addr)
 }
 
 // checkAgentAddr takes a host:port or a path, but not half of the first for the second.

@@ -18,7 +18,7 @@ const leastRetainMin = 48 * time.Hour
 
 type storeCmd struct {
 	Dir        string        `required:"" help:"The replica's directory. If it is empty, the replica waits for 'cell init' or for its cell to take it in." placeholder:"DIR"`
-	Listen     string        `required:"" help:"The host:port for hosts, readers, operators and other replicas." placeholder:"ADDR"`
+	Listen     string        `required:"" help:"The host:port for hosts, readers, operators and other replicas, or the absolute path of a Unix socket if all run on this machine." placeholder:"ADDR"`
 	Advertise  string        `help:"The host:port at which they reach it, if that is not --listen." placeholder:"ADDR"`
 	Retain     time.Duration `help:"How long sealed events are kept, at least." default:"840h"`
 	MaxBytes   byteSize      `help:"The most that the log may take, such as 500GiB. By default, the whole disk." placeholder:"SIZE"`

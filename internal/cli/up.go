@@ -35,10 +35,12 @@ const upGuide = `Plimsoll is up, with its data and logs in %[1]s. Press Ctrl-C t
 Save an event:
   curl %[2]s/v1/events -d '{"type":"claim","tenant":"acme","sandbox":"sb-1","values":{"vcpu_milli":2000,"memory_mib":4096}}'
 Give it a moment to land, read it, and see how far the cell is complete:
-  sleep 1; curl '%[3]s/v1/events?level=2'
+  sleep 1; curl '%[3]s/v1/events?level=3'
   curl %[3]s/v1/watermark
 See the bill once its window has closed:
   %[4]s bills --db %[5]s
+These ports have no TLS, so use them only for a trial. Other commands need:
+  export %[6]s=true PLIMSOLL_STORE=%[7]s
 The status page is at http://%[3]s/
 `
 
@@ -96,7 +98,7 @@ func (cmd *upCmd) Run(ctx context.Context, c *console) error {
 		err = awaitOK(starting, "/readyz", addr(0))
 	}
 	if err == nil {
-		fmt.Fprintf(c.Out, upGuide, cmd.Dir, addr(0), addr(1), shellWord(os.Args[0]), shellWord(db))
+		fmt.Fprintf(c.Out, upGuide, cmd.Dir, addr(0), addr(1), shellWord(os.Args[0]), shellWord(db), link.LoopbackVariable, store)
 		<-running.Done()
 		err = context.Cause(running)
 	}
@@ -116,7 +118,7 @@ func shellWord(s string) string {
 
 // awaitOK returns once each address has answered a GET of the path.
 func awaitOK(ctx context.Context, path string, addrs ...string) error {
-	network, err := link.New(link.Options{})
+	network, err := link.New(link.Options{Insecure: true})
 	if err != nil {
 		return err
 	}
@@ -146,6 +148,7 @@ func (p *processes) run(ctx context.Context, name string, args ...string) error 
 	}
 	defer log.Close()
 	child := proc.Command(ctx, p.self, args...)
+	child.Env = append(child.Env, link.LoopbackVariable+"=true")
 	child.Stdout, child.Stderr = log, log
 	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 	child.Cancel, child.WaitDelay = func() error { return child.Process.Signal(syscall.SIGTERM) }, 10*time.Second

@@ -141,6 +141,8 @@ func (cfg Config) Check() error {
 	addr := cmp.Or(cfg.Advertise, cfg.Listen)
 	host, _, err := net.SplitHostPort(addr)
 	switch {
+	case link.IsSocket(addr):
+		err = nil
 	case err != nil:
 		err = fmt.Errorf("the advertised address %q is not host:port", addr)
 	case host == "" || net.ParseIP(host).IsUnspecified():
@@ -159,10 +161,12 @@ func (cfg Config) Check() error {
 }
 
 func advertised(cfg Config, bound net.Addr) string {
-	host, port, _ := net.SplitHostPort(cmp.Or(cfg.Advertise, cfg.Listen)) // Check has split it
-	if port == "0" {
-		_, port, _ = net.SplitHostPort(bound.String()) // a TCP address has both parts
+	addr := cmp.Or(cfg.Advertise, cfg.Listen)
+	host, port, _ := net.SplitHostPort(addr) // Check has split it, unless it is a socket's
+	if port != "0" {
+		return addr
 	}
+	_, port, _ = net.SplitHostPort(bound.String()) // a TCP address has both parts
 	return net.JoinHostPort(host, port)
 }
 

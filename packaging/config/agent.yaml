@@ -6,7 +6,7 @@
 # join-token-file: /etc/plimsoll/join-token
 dir: /var/lib/plimsoll/agent
 # The cell's name, as `plimsoll cell init` was given it, and its replicas.
-store: local=127.0.0.1:7401
+store: local=/run/plimsoll-store/store.sock
 # store: eu-1=store-a.example:7401,store-b.example:7401,store-c.example:7401
 # For a daemon that runs as another user, who must be in the group:
 # listen: /run/plimsoll-agent/agent.sock

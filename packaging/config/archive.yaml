@@ -1,5 +1,5 @@
 # Flags of `plimsoll archive`, which `plimsoll archive verify --config` also reads.
-store: local=127.0.0.1:7401
+store: local=/run/plimsoll-store/store.sock
 # Somewhere that outlives the cell's disks. For S3, put the AWS variables in /etc/plimsoll/archive.env.
 # to: s3://usage/fleet
 # to: file:///var/lib/plimsoll/archive

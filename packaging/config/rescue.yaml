@@ -1,6 +1,6 @@
 # Flags of `plimsoll rescue`. Give one store line for each cell, as NAME=ADDRS.
 store:
-  - local=127.0.0.1:7401
+  - local=/run/plimsoll-store/store.sock
 # Your program. /usr/share/plimsoll/rescue.sh is an example to start from.
 # run: /etc/plimsoll/rescue
 after: 2m

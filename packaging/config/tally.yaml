@@ -1,7 +1,7 @@
 # Flags of `plimsoll tally`, which `plimsoll bills --config` also reads. Give one store line for each cell, as NAME=ADDRS.
 db: /var/lib/plimsoll/tally/bills.db
 store:
-  - local=127.0.0.1:7401
+  - local=/run/plimsoll-store/store.sock
 # add-cell: [NAME]
 # drop-cell: [NAME]
 # lost-cell: [NAME]

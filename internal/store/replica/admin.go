@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -53,7 +52,7 @@ func (r *Replica) Members() link.Members {
 }
 
 func (r *Replica) add(c Change) error {
-	if _, _, err := net.SplitHostPort(c.Replica); err != nil || len(c.Replica) > maxAddrBytes {
+	if !link.IsAddr(c.Replica) || len(c.Replica) > maxAddrBytes {
 		return cell.Errorf(cell.Invalid, "replica %.80q is not host:port", c.Replica)
 	}
 	if c.Spare {

@@ -18,7 +18,7 @@ import (
 func (n *Net) Client() *http.Client { return n.client }
 
 // URL is the address of a path, which may have a query, on a replica.
-func (n *Net) URL(addr, path string) string { return n.scheme() + "://" + addr + path }
+func (n *Net) URL(addr, path string) string { return n.scheme() + "://" + urlHost(addr) + path }
 
 func (n *Net) scheme() string {
 	if n.keys != nil {
@@ -86,7 +86,7 @@ func (n *Net) TryForward(w http.ResponseWriter, r *http.Request, addr string) (f
 	proxy := httputil.ReverseProxy{
 		Transport: n.client.Transport,
 		Rewrite: func(p *httputil.ProxyRequest) {
-			p.SetURL(&url.URL{Scheme: n.scheme(), Host: addr})
+			p.SetURL(&url.URL{Scheme: n.scheme(), Host: urlHost(addr)})
 			p.Out.Header.Del("Origin") // checked here, and the leader has another
 			p.Out.Header.Set(callerHeader, url.Values{"role": {string(peer.Role)}, "name": {peer.Name}}.Encode())
 		},

@@ -1,5 +1,5 @@
 // Package link connects Plimsoll's processes: JSON over HTTP and streams of frames on one port,
-// under mutual TLS unless the address is loopback or the operator has said otherwise.
+// under mutual TLS unless the address is a Unix socket or the operator has said otherwise.
 package link
 
 import (
@@ -9,6 +9,8 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,10 +21,15 @@ import (
 
 const dialTimeout = 5 * time.Second
 
+// LoopbackVariable, if true in the environment, allows TCP without TLS on loopback, and nothing else that Insecure does.
+// That saves certificates on one machine. It is off because any user of the machine can then listen on a stopped service's
+// port, and take events or give false ones. Set it where every user is trusted. See journal/1351-no-plain-tcp-by-default.md.
+const LoopbackVariable = "PLIMSOLL_INSECURE_LOOPBACK"
+
 // Options say how a process connects.
 type Options struct {
 	TLSDir   string // holds ca.pem, cert.pem and key.pem; empty for no TLS
-	Insecure bool   // without TLS, allow addresses other than loopback
+	Insecure bool   // allow TCP without TLS
 
 	// A loopback port with no TLS admits root, this process's user and the group plimsoll, unless Insecure is set.
 	LocalGroup   string // a further group to admit
@@ -60,9 +67,7 @@ func New(options Options) (*Net, error) {
 		return nil, err
 	}
 	if options.Dial == nil {
-		n.options.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", addr)
-		}
+		n.options.Dial = dial
 	}
 	if options.TLSDir != "" {
 		n.keys = newKeyring(options.TLSDir)
@@ -72,9 +77,11 @@ func New(options Options) (*Net, error) {
 		}
 	}
 	// connect does the handshake, so that each connection uses the newest certificates.
-	dial := func(ctx context.Context, _, addr string) (net.Conn, error) { return n.connect(ctx, addr) }
+	connect := func(ctx context.Context, _, host string) (net.Conn, error) {
+		return n.connect(ctx, addrOfURLHost(host))
+	}
 	n.client = &http.Client{Transport: &http.Transport{
-		DialContext: dial, DialTLSContext: dial, MaxIdleConnsPerHost: 16, IdleConnTimeout: idleTimeout / 2,
+		DialContext: connect, DialTLSContext: connect, MaxIdleConnsPerHost: 16, IdleConnTimeout: idleTimeout / 2,
 	}}
 	return n, nil
 }
@@ -82,10 +89,17 @@ func New(options Options) (*Net, error) {
 // Beat is when the Net reviews its connections. Other periodic work that keeps to it costs no further wake-up.
 func (n *Net) Beat() clock.Beat { return n.beat }
 
-// Allow refuses an address that would be neither loopback nor secured.
+// Allow refuses an address at which nothing would show who is listening.
 func (n *Net) Allow(addr string) error {
-	if n.keys != nil || n.options.Insecure || IsLoopback(addr) {
+	plainLoopback, _ := strconv.ParseBool(os.Getenv(LoopbackVariable)) // anything else is refused below, with the remedy
+	switch {
+	case IsSocket(addr) && n.keys != nil:
+		return cell.Errorf(cell.Forbidden, "%s is a Unix socket, which has no TLS: give host:port, or leave out --tls-dir", addr)
+	case IsSocket(addr), n.keys != nil, n.options.Insecure, plainLoopback && IsLoopback(addr):
 		return nil
+	case IsLoopback(addr):
+		return cell.Errorf(cell.Forbidden, "%s has no TLS, so any user of this machine could pose as its service: give --tls-dir, or use a Unix socket; "+
+			"if you trust every user, set %s=true, or give --insecure", addr, LoopbackVariable)
 	}
 	return cell.Errorf(cell.Forbidden, "%s is not a loopback address: give --tls-dir for mutual TLS, or --insecure to go without", addr)
 }
@@ -108,11 +122,8 @@ func (n *Net) connect(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	conn, err := n.options.Dial(ctx, addr)
-	if err != nil {
-		return nil, err
-	}
-	if n.keys == nil {
-		return n.refuseImpostor(ctx, conn)
+	if err != nil || n.keys == nil {
+		return conn, err
 	}
 	config, err := n.keys.clientConfig(hostOf(addr), cmp.Or(n.options.ServerRole, Replica), n.options.OtherServerRole)
 	if err != nil {

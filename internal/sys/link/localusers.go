@@ -1,8 +1,6 @@
 package link
 
 import (
-	"context"
-	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -35,23 +33,4 @@ func (s *serving) refuseOtherUsers(r *http.Request, conn *meteredConn) error {
 	}
 	conn.userAdmitted = true
 	return nil
-}
-
-// refuseImpostor closes a connection with no TLS to a loopback port that another user has taken from a packaged service.
-func (n *Net) refuseImpostor(ctx context.Context, conn net.Conn) (net.Conn, error) {
-	server, isTCP := conn.RemoteAddr().(*net.TCPAddr)
-	if !isTCP || n.options.Insecure {
-		return conn, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	err := n.localUsers.Trust(ctx, conn.LocalAddr().(*net.TCPAddr).AddrPort(), server.AddrPort())
-	if errors.Is(err, localuser.ErrNotAService) {
-		err = cell.Errorf(cell.Forbidden, "%s has no TLS, and %v: if that user is meant to run the service, add it to the group %s, or give --insecure",
-			server, err, localuser.ServiceGroup)
-	}
-	if err != nil {
-		return nil, errors.Join(err, conn.Close())
-	}
-	return conn, nil
 }

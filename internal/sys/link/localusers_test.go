@@ -2,23 +2,26 @@ package link_test
 
 import (
 	"bufio"
-	"errors"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/user"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
-	"github.com/larchpoint/plimsoll/internal/sys/localuser"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -82,31 +85,52 @@ func TestALoopbackPortWithNoTLSIsClosedToOtherUsers(t *testing.T) {
 	}
 }
 
-func TestBug2405AClientOnAPackagedMachineRefusesAPortThatAnotherUserHasTaken(t *testing.T) {
-	if os.Geteuid() != 0 {
-		testkit.Lacks(t, "root, to act as another user")
-	}
-	defer func(group string) { localuser.ServiceGroup = group }(localuser.ServiceGroup)
-	nobody := testkit.Must(user.Lookup("nobody"))
-	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	go func() {
-		runtime.LockOSThread() // as in dialAs
-		testkit.OK(unix.Setfsuid(testkit.Must(strconv.Atoi(nobody.Uid))))
-		_ = http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }))
-	}()
-	call := func(group string) error {
-		localuser.ServiceGroup = group
-		return testkit.Must(link.New(link.Options{})).Call(t.Context(), listener.Addr().String(), http.MethodGet, "/", nil, nil)
-	}
-	for group, want := range map[string]cell.Code{"root": cell.Forbidden, testkit.Must(user.LookupGroupId(nobody.Gid)).Name: ""} {
-		if err := call(group); cell.CodeOf(err) != want {
-			t.Errorf("if the services' group is %q: %v", group, err)
+func TestBug2405PlainTCPIsRefusedByDefault(t *testing.T) {
+	var reached atomic.Bool
+	impostor := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached.Store(true) }))
+	defer impostor.Close()
+	addr := impostor.Listener.Addr().String()
+	for _, c := range []struct {
+		variable          string
+		insecure, allowed bool
+	}{{"", false, false}, {"false", false, false}, {"yes", false, false}, {"true", false, true}, {"", true, true}} {
+		t.Setenv(link.LoopbackVariable, c.variable)
+		reached.Store(false)
+		network := testkit.Must(link.New(link.Options{Insecure: c.insecure}))
+		listener, listening := network.Listen("localhost:0")
+		if listening == nil {
+			defer listener.Close()
+		}
+		for _, err := range []error{listening, network.Call(t.Context(), addr, http.MethodGet, "/", nil, nil)} {
+			if c.allowed && err != nil || !c.allowed && (cell.CodeOf(err) != cell.Forbidden || !strings.Contains(err.Error(), link.LoopbackVariable+"=true")) {
+				t.Errorf("%+v: %v", c, err)
+			}
+		}
+		if reached.Load() != c.allowed {
+			t.Errorf("%+v: the port was reached: %v", c, reached.Load())
 		}
 	}
-	var wrong error
-	if call("no such group") == nil {
-		wrong = errors.New("on a machine without the package, the client believes another user's server")
+}
+
+func TestAUnixSocketNeedsNoFlagAndIsClosedToOtherUsers(t *testing.T) {
+	t.Setenv(link.LoopbackVariable, "")
+	network, dir := testkit.Must(link.New(link.Options{})), testkit.Must(os.MkdirTemp("", "link"))
+	defer os.RemoveAll(dir)
+	for _, name := range []string{"a", "b"} {
+		path := filepath.Join(dir, name)
+		listener := testkit.Must(network.Listen(path))
+		testkit.Background(t, func(ctx context.Context) error {
+			return network.Serve(ctx, listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { httpapi.Reply(w, name) }))
+		})
+		var said string
+		if err := network.Call(t.Context(), path, http.MethodGet, "/", nil, &said); err != nil || said != name {
+			t.Errorf("%s says %q: %v", name, said, err)
+		}
+		if mode := testkit.Must(os.Stat(path)).Mode().Perm(); mode != 0o600 {
+			t.Errorf("the socket's mode is %v", mode)
+		}
+		if _, err := network.Listen(path); err == nil {
+			t.Error("a second listener took the socket")
+		}
 	}
-	testkit.KnownBug(t, 2405, wrong)
 }

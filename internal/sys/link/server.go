@@ -38,10 +38,13 @@ func (n *Net) MaxConnections() int64 {
 	return limit
 }
 
-// Listen opens a TCP port, with TLS if the Net has certificates.
+// Listen opens a Unix socket or a TCP port. A port has TLS if the Net has certificates.
 func (n *Net) Listen(addr string) (net.Listener, error) {
 	if err := n.Allow(addr); err != nil {
 		return nil, err
+	}
+	if IsSocket(addr) {
+		return ListenSocket(addr, n.options.LocalGroup)
 	}
 	l, err := (&net.ListenConfig{}).Listen(context.Background(), "tcp", addr)
 	if err != nil {

@@ -28,7 +28,7 @@ const (
 
 // DialWide is Dial for a stream that may carry more than one connection can. Loopback needs only one.
 func (n *Net) DialWide(ctx context.Context, addr, service string) (*Conn, error) {
-	if IsLoopback(addr) {
+	if IsLoopback(addr) || IsSocket(addr) {
 		return n.Dial(ctx, addr, service)
 	}
 	return n.dialStriped(ctx, addr, service)

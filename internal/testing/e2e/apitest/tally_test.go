@@ -148,7 +148,6 @@ func noise(length int) string {
 	return hex.EncodeToString(raw)
 }
 
-// A new database would take this cell for a stray.
 func TestBug2441TallyKnowsItsCellAmongAddressesThatAreDown(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()

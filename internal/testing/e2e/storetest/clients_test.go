@@ -133,7 +133,7 @@ func TestBug2428ANewClientAsksAStrayToDoNothingWhileItsCellIsDown(t *testing.T) 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		err := client.Register(ctx, "tally", cell.Cursor{})
-		return err == nil || strings.Contains(err.Error(), "unknown to the only cell")
+		return err == nil || strings.Contains(err.Error(), "no cell is named")
 	})
 	if readers := testkit.Must(west.client(west.addrs()...).Readers(t.Context())); len(readers) > 0 {
 		t.Errorf("west has the readers %v", readers)
@@ -146,7 +146,7 @@ func TestBug2441ACellGrowsFromOneToFiveUnderItsFinalList(t *testing.T) {
 		c.newReplica()
 	}
 	for _, addr := range c.addrs()[1:] {
-		if status, out := command(t, "cell", "add", "--store", strings.Join(c.addrs(), ","), "--replica", addr); status != 0 {
+		if status, out := command(t, "cell", "add", "--store", "test="+strings.Join(c.addrs(), ","), "--replica", addr); status != 0 {
 			t.Fatal(out)
 		}
 	}
