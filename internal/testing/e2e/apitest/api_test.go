@@ -277,13 +277,13 @@ func TestTheCloudEventsSDKReadsTheExportAndAnAgentTakesItBack(t *testing.T) {
 	testkit.Check(t, json.Unmarshal([]byte(line), &e))
 	testkit.Check(t, e.Validate())
 	const data = `{"tenant":"é","sandbox":"sb-1","values":{"n":"9223372036854775807"},"id":"a"}`
-	if e.Source() != "/plimsoll/api/h1/1" || !regexp.MustCompile(`^1-[0-9a-f]{16}$`).MatchString(e.ID()) || e.Type() != "plimsoll.usage.wake" || e.Subject() != "é" ||
+	if e.Source() != "/plimsoll/test/h1/1" || !regexp.MustCompile(`^1-[0-9a-f]{16}$`).MatchString(e.ID()) || e.Type() != "plimsoll.usage.wake" || e.Subject() != "é" ||
 		e.Extensions()["reportedtime"] != anHourAgo.Format("2006-01-02T15:04:05.000000Z") || string(e.Data()) != data {
 		t.Fatalf("the SDK read %v", e)
 	}
 	agent, _ = startAgent(t, store, "h2")
 	post("application/cloudevents+json", line, 1)
-	if both := run(t, "read", "--store", "test="+store, "--format", "cloudevents"); !strings.Contains(both, strings.Replace(data, `"id":"a"`, `"id":"/plimsoll/api/h1/1 `+e.ID()+`"`, 1)) {
+	if both := run(t, "read", "--store", "test="+store, "--format", "cloudevents"); !strings.Contains(both, strings.Replace(data, `"id":"a"`, `"id":"/plimsoll/test/h1/1 `+e.ID()+`"`, 1)) {
 		t.Fatalf("got %s", both)
 	}
 }
