@@ -112,7 +112,7 @@ func Open(o Options) (*Journal, error) {
 	if err := disk.CheckDurable(o.Dir); err != nil && !o.AllowVolatile {
 		return nil, err
 	}
-	net, err := link.New(link.Options{TLSDir: o.TLSDir, Insecure: o.Insecure})
+	net, err := link.New(link.Options{TLSDir: o.TLSDir, Cell: o.Cell, Insecure: o.Insecure})
 	if err != nil {
 		return nil, err
 	}

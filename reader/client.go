@@ -67,7 +67,7 @@ func Open(o Options) (*Client, error) {
 	if o.Level < 0 || o.Level > cell.HighestLevel {
 		return nil, fmt.Errorf("the level is %d, and this release has levels up to %d", o.Level, cell.HighestLevel)
 	}
-	network, err := link.New(link.Options{TLSDir: o.TLSDir, Insecure: o.Insecure, Dial: o.Dial})
+	network, err := link.New(link.Options{TLSDir: o.TLSDir, Cell: o.Cell, Insecure: o.Insecure, Dial: o.Dial})
 	if err != nil {
 		return nil, err
 	}

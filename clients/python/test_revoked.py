@@ -26,7 +26,7 @@ class RevokedTest(unittest.TestCase):
         self.dir = Path(self.enterContext(tempfile.TemporaryDirectory()))
         for ca, name in ("ca", "s"), ("old", "other"):
             self.certs("ca", ca=ca)
-            self.certs("issue", "replica", name, "--addr", "127.0.0.1", "--out", name, ca=ca)
+            self.certs("issue", "replica", name, "--cell", "test", "--addr", "127.0.0.1", "--out", name, ca=ca)
         self.certs("issue", "reader", "r", "--out", "r")
         self.list, self.other = self.revoke("s"), self.revoke("other", "old")
         self.file = self.dir / "r/crl.pem"

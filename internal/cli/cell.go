@@ -33,6 +33,7 @@ func (cmd *cellInitCmd) checkFlags() error {
 	case cmd.Store.Name != "" && cmd.Store.Name != cmd.Name:
 		return usagef("--name is %q, and --store names %q", cmd.Name, cmd.Store.Name)
 	}
+	cmd.Store.Name = cmd.Name
 	if err := checkCell(cmd.Name, cmd.Window, len(cmd.Store.Addrs)); err != nil {
 		return err
 	}

@@ -35,15 +35,21 @@ type certificateFlags struct {
 	Name string    `arg:"" help:"A replica's DNS name or IP address, a host's --host, or who the reader or operator is."`
 	Out  string    `required:"" help:"The directory to fill." placeholder:"DIR"`
 	Addr []string  `help:"Other DNS names and IP addresses that it is reached by."`
+	Cell string    `help:"For a replica, the name of its cell. Other cells, and their clients, then refuse it." placeholder:"NAME"`
 }
 
 func (f *certificateFlags) request() certs.Request {
-	return certs.Request{Role: f.Role, Name: f.Name, Addrs: f.Addr}
+	return certs.Request{Role: f.Role, Name: f.Name, Cell: f.Cell, Addrs: f.Addr}
+}
+
+func (f *certificateFlags) checkFlags() error {
+	if f.Role == link.Replica && f.Cell == "" {
+		return usagef("a replica's certificate needs the name of its cell: give --cell NAME; `plimsoll status` shows that of a running cell")
+	}
+	return usage(f.request().Check())
 }
 
 type certsRequestCmd struct{ certificateFlags }
-
-func (cmd *certsRequestCmd) checkFlags() error { return usage(cmd.request().Check()) }
 
 func (cmd *certsRequestCmd) Run(c *console) error {
 	if err := certs.WriteRequest(cmd.Out, cmd.request()); err != nil {
@@ -61,8 +67,8 @@ type certsIssueCmd struct {
 }
 
 func (cmd *certsIssueCmd) checkFlags() error {
-	if err := cmd.request().Check(); err != nil {
-		return usage(err)
+	if err := cmd.certificateFlags.checkFlags(); err != nil {
+		return err
 	}
 	return checkPositive("--valid", cmd.Valid)
 }

@@ -70,6 +70,10 @@ type storeFlags struct {
 
 func (f *storeFlags) checkConfig() error { return f.allow(f.Store.Addrs...) }
 
+func (f *storeFlags) net() (*link.Net, error) {
+	return link.New(link.Options{TLSDir: f.TLSDir, Cell: f.Store.Name, Insecure: f.Insecure})
+}
+
 // call asks any replica of the cell.
 func (f *storeFlags) call(ctx context.Context, c *console, method, path string, in, out any) error {
 	if f.cell == nil {

@@ -32,20 +32,42 @@ func TestAReplicasCertificateForAnotherAddressSpeaksForNobody(t *testing.T) {
 		t.Errorf("carrying a host: %v", err)
 	}
 
-	// Nor is it heard when it gives a member's address as its own.
+	c.wantUnheard(stranger)
+}
+
+func TestBug2414AReplicaCannotSpeakForAnotherPortOfItsMachine(t *testing.T) {
+	c := newCell(t, 3, store.Config{})
+	certified := func(cell string) *link.Net {
+		dir := t.TempDir()
+		c.check(certs.Issue(c.ca, dir, certs.Request{Role: link.Replica, Name: c.ip, Cell: cell, Valid: time.Hour}))
+		return testkit.Must(link.New(link.Options{TLSDir: dir}))
+	}
+	c.wantUnheard(certified("other"))
+
+	c.stops[2]()
+	c.configs[2].Net = certified("test")
+	c.start(2)
+	operator := c.net(link.Operator, "ops")
+	testkit.Eventually(t, "the replica to serve with its own cell's certificate", func() bool {
+		return operator.Call(t.Context(), c.addrs[2], http.MethodGet, "/readyz", nil, nil) == nil
+	})
+}
+
+// wantUnheard restarts a replica with a stranger's certificate, so that the stranger gives a member's address as its own.
+func (c *testCell) wantUnheard(stranger *link.Net) {
 	operator := c.net(link.Operator, "ops")
 	silent := func() bool {
 		var status cell.Status
-		c.check(operator.Call(t.Context(), c.addrs[0], http.MethodGet, "/v1/status", nil, &status))
+		c.check(operator.Call(c.Context(), c.addrs[0], http.MethodGet, "/v1/status", nil, &status))
 		return slices.Contains(status.Silent, c.addrs[2])
 	}
 	c.stops[2]()
-	testkit.Eventually(t, "the stopped replica to be missed", silent)
+	testkit.Eventually(c, "the stopped replica to be missed", silent)
 	c.configs[2].Net = stranger
 	c.start(2)
 	for range 20 {
 		if time.Sleep(100 * time.Millisecond); !silent() {
-			t.Fatal("it was taken for the member")
+			c.Fatal("it was taken for the member")
 		}
 	}
 }

@@ -1,17 +1,18 @@
 #!/usr/bin/env bash
 # Prints the Secrets that the chart needs with certificates.source=plimsoll. To renew them, or to publish
 # a revocation, run it again. It contacts no cluster. Needs plimsoll, and a CA from `plimsoll certs ca`.
-# Usage: [CLUSTER_DOMAIN=cluster.local] packaging/helm/secrets.sh CA_DIR NAMESPACE RELEASE | kubectl apply --server-side -f -
+# Usage: [CELL=NAME] [CLUSTER_DOMAIN=cluster.local] packaging/helm/secrets.sh CA_DIR NAMESPACE RELEASE | kubectl apply --server-side -f -
 set -euo pipefail
 usage="usage: $0 CA_DIR NAMESPACE RELEASE"
 ca=${1:?$usage} namespace=${2:?$usage} prefix=${3:?$usage}
+cell=${CELL:-$prefix} # as the value cell.name, whose default is the release's name
 [[ $prefix == *plimsoll* ]] || prefix+=-plimsoll
 domain=$namespace.svc.${CLUSTER_DOMAIN:-cluster.local}
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
 {
-	plimsoll certs issue replica store --addr "*.$prefix-store.$domain" --ca-dir "$ca" --out "$work/store"
+	plimsoll certs issue replica store --cell "$cell" --addr "*.$prefix-store.$domain" --ca-dir "$ca" --out "$work/store"
 	plimsoll certs issue operator operator --ca-dir "$ca" --out "$work/operator"
 	for name in biller archiver deliver; do
 		plimsoll certs issue reader "$name" --addr "$prefix-$name.$domain" --ca-dir "$ca" --out "$work/$name"

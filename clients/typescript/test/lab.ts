@@ -92,7 +92,8 @@ export class Lab {
   }
 
   issue(role: string, name: string): string {
-    this.certs("issue", role, name, "--addr", "127.0.0.1", "--out", this.path(`tls-${name}`));
+    const cell = role === "replica" ? ["--cell", "test"] : [];
+    this.certs("issue", role, name, "--addr", "127.0.0.1", "--out", this.path(`tls-${name}`), ...cell);
     return this.path(`tls-${name}`);
   }
 

@@ -113,6 +113,7 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 		calls: make(chan func(clock.Now), maxCalls), inbox: make(chan func(clock.Now), maxInbox), asks: make(chan func(clock.Now), maxAsks),
 	}
 	r.current.Store(&moment{View: core.View(), boot: now.Boot, next: make(chan struct{})})
+	cfg.Net.SetCell(r.Status().Cell)
 	return r, nil
 }
 
@@ -228,6 +229,9 @@ func (r *Replica) publish(now clock.Now) {
 	if m.Status.AppliedIndex != old.Status.AppliedIndex {
 		m.next = make(chan struct{})
 		defer close(old.next)
+	}
+	if m.Status.Cell != old.Status.Cell {
+		r.cfg.Net.SetCell(m.Status.Cell)
 	}
 	r.current.Store(m)
 }

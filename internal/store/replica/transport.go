@@ -254,6 +254,7 @@ func (r *Replica) receive(ctx context.Context, a *arrivals, conn *link.Conn, pee
 	defer a.leave(id, b)
 	pulsing.Go(func() { pulse(b, conn) })
 	var sender *string // the address that the certificate was found good for
+	checkCell := r.cfg.Net.CellCheck(conn)
 	for len(b.turns) == stripes {
 		_ = conn.SetReadDeadline(time.Now().Add(2 * idleAfter))
 		frame, err := conn.RecvBytes(nil)
@@ -263,6 +264,10 @@ func (r *Replica) receive(ctx context.Context, a *arrivals, conn *link.Conn, pee
 		m, err := peermsg.Decode(frame)
 		if err != nil {
 			r.cfg.Log.Warn("bad message from a replica", "peer", peer, "error", err)
+			return
+		}
+		if err := checkCell(); err != nil { // each time, as this replica may have joined a cell
+			r.cfg.Log.Warn("a replica of another cell is not heard", "error", err)
 			return
 		}
 		if from := m.From; sender == nil || *sender != from {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -71,6 +72,7 @@ func selfSign(template *x509.Certificate, valid time.Duration) ([]byte, crypto.P
 type Request struct {
 	Role  link.Role
 	Name  string   // for a host, its --host
+	Cell  string   // for a replica, the only cell that it may serve
 	Addrs []string // other names and IP addresses that clients reach it by
 	Valid time.Duration
 }
@@ -79,6 +81,9 @@ type Request struct {
 func (req Request) Check() error {
 	if !slices.Contains(link.Roles, req.Role) {
 		return fmt.Errorf("the role %q is not one of %v", req.Role, link.Roles)
+	}
+	if req.Cell != "" && req.Role != link.Replica {
+		return errors.New("only a replica's certificate names a cell")
 	}
 	if err := event.CheckHost(req.Name); err != nil && (req.Role == link.Host || req.Name == "") {
 		return err
@@ -91,6 +96,9 @@ func (req Request) template() *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:  pkix.Name{CommonName: req.Name, OrganizationalUnit: []string{string(req.Role)}},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if req.Cell != "" {
+		template.URIs = []*url.URL{link.CellURI(req.Cell)}
 	}
 	addrs := req.Addrs                                     // a reader or an operator needs them only to serve metrics
 	if req.Role == link.Replica || req.Role == link.Host { // a host's agent may listen on a port

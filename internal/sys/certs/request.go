@@ -32,7 +32,7 @@ func WriteRequest(dir string, req Request) error {
 		return err
 	}
 	wanted := req.template()
-	template := &x509.CertificateRequest{Subject: wanted.Subject, DNSNames: wanted.DNSNames, IPAddresses: wanted.IPAddresses}
+	template := &x509.CertificateRequest{Subject: wanted.Subject, DNSNames: wanted.DNSNames, IPAddresses: wanted.IPAddresses, URIs: wanted.URIs}
 	der, err := x509.CreateCertificateRequest(rand.Reader, template, key)
 	if err != nil {
 		return err
@@ -92,6 +92,9 @@ func checkAsked(asked *x509.CertificateRequest, given *x509.Certificate) error {
 	}
 	if asked.Subject.CommonName != given.Subject.CommonName || !slices.Equal(asked.Subject.OrganizationalUnit, given.Subject.OrganizationalUnit) {
 		return fmt.Errorf("it asks for %.300q, and not %q", asked.Subject.String(), given.Subject.String())
+	}
+	if cell := link.CellOf(&x509.Certificate{URIs: asked.URIs}); cell != "" && cell != link.CellOf(given) {
+		return fmt.Errorf("it asks for cell %.300q, and not %q", cell, link.CellOf(given))
 	}
 	for _, name := range asked.DNSNames {
 		if !slices.Contains(given.DNSNames, name) {

@@ -65,6 +65,8 @@ func LoadPairFrom(dir, certFile, keyFile string) (tls.Certificate, error) {
 
 // keyring follows a TLS directory as its files are replaced.
 type keyring struct {
+	cell atomic.Pointer[string] // as in Options
+
 	dir     string
 	revoked revocations
 
@@ -139,7 +141,10 @@ func (n *Net) TLSFault() error {
 	if k == nil {
 		return nil
 	}
-	_, _ = k.current() // it has loaded before
+	config, _ := k.current() // it has loaded before
+	if err := checkCell(config.Certificates[0].Leaf, *k.cell.Load()); err != nil {
+		return cell.Errorf(cell.Unavailable, "%s: %v: issue it again with the right --cell", FileIn(k.dir, CertFile), err)
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.fault == "" || k.readAt.Sub(k.faultSince) < reloadEvery {
@@ -163,6 +168,9 @@ func (k *keyring) load() (*tls.Config, error) {
 	pair, pairErr := LoadPair(k.dir)
 	roots, rootsErr := loadRoots(k.dir)
 	lists, listsErr := ReadRevocations(k.dir)
+	if k.config != nil && pairErr == nil { // with another cell's certificate, a replica would be shut out of its own
+		pairErr = checkCell(pair.Leaf, *k.cell.Load())
+	}
 	if k.config != nil && pairErr != nil {
 		pair = k.config.Certificates[0]
 	}
@@ -198,6 +206,9 @@ func (k *keyring) clientConfig(server string, role, otherRole Role) (*tls.Config
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if peer := PeerOfCertificate(state.PeerCertificates[0]); peer.Role != role && peer.Role != cmp.Or(otherRole, role) {
 			return &tls.CertificateVerificationError{Err: fmt.Errorf("the server is %s, not a %s", peer, role)}
+		}
+		if err := checkCell(state.PeerCertificates[0], k.wantedCell()); err != nil {
+			return &tls.CertificateVerificationError{Err: err}
 		}
 		return refuseRevoked(state)
 	}

@@ -29,6 +29,7 @@ const LoopbackVariable = "PLIMSOLL_INSECURE_LOOPBACK"
 // Options say how a process connects.
 type Options struct {
 	TLSDir   string // holds ca.pem, cert.pem and key.pem; empty for no TLS
+	Cell     string // if set, a replica whose certificate names another cell is refused
 	Insecure bool   // allow TCP without TLS
 
 	// A loopback port with no TLS admits root, this process's user and the group plimsoll, unless Insecure is set.
@@ -71,6 +72,7 @@ func New(options Options) (*Net, error) {
 	}
 	if options.TLSDir != "" {
 		n.keys = newKeyring(options.TLSDir)
+		n.SetCell(options.Cell)
 		n.reviewer = &reviewer{beat: n.beat, keys: n.keys, dates: n.dates, open: map[*reviewedConn]*admission{}}
 		if _, err := n.keys.current(); err != nil {
 			return nil, err

@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"net/http"
 	"net/url"
@@ -30,6 +29,9 @@ type Members struct {
 func (n *Net) Members(addrs func() []string) Members { return Members{n, addrs} }
 
 func (m Members) include(ctx context.Context, cert *x509.Certificate) bool {
+	if checkCell(cert, m.net.keys.wantedCell()) != nil {
+		return false
+	}
 	addrs := slices.DeleteFunc(slices.Clone(m.addrs()), func(addr string) bool { return !isReplicaAt(cert, addr) })
 	if slices.ContainsFunc(addrs, func(addr string) bool { return m.net.servers.had(addr, cert) }) {
 		return true
@@ -121,12 +123,8 @@ func (m Members) require(next http.HandlerFunc) http.HandlerFunc {
 
 // MayBeFrom reports whether the other end has a certificate for a replica at addr. Without TLS anyone may be.
 func (c *Conn) MayBeFrom(addr string) bool {
-	socket := c.socket
-	if wide, ok := socket.(*striped); ok {
-		socket = wide.Conn
-	}
-	secured, ok := socket.(*tls.Conn)
-	return !ok || isReplicaAt(secured.ConnectionState().PeerCertificates[0], addr)
+	cert := c.certificate()
+	return cert == nil || isReplicaAt(cert, addr)
 }
 
 func isReplicaAt(cert *x509.Certificate, addr string) bool {

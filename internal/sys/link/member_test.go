@@ -2,7 +2,7 @@ package link_test
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"strconv"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/certs"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -142,16 +143,36 @@ func TestAStreamKnowsWhichAddressItMayBeFrom(t *testing.T) {
 	}
 }
 
-func TestBug2414AReplicaCannotSpeakForAnotherPortOfItsMachine(t *testing.T) {
-	ca, mux, believed := newCA(t), http.NewServeMux(), make(chan bool, 1)
-	member := serve(t, issue(t, ca, t.TempDir(), link.Replica, "member"), whoMux())
-	link.Handle(mux, "raft", func(_ context.Context, conn *link.Conn, _ link.Peer) { believed <- conn.MayBeFrom(member) }, link.Replica)
-	addr := serve(t, issue(t, ca, t.TempDir(), link.Replica, "leader"), mux)
-	conn := testkit.Must(issue(t, ca, t.TempDir(), link.Replica, "of-another-cell").Dial(t.Context(), addr, "raft"))
-	defer conn.Close()
-	var wrong error
-	if <-believed {
-		wrong = errors.New("another cell's replica passes for the member")
+func replicaOf(t *testing.T, ca, dir, cell string) *link.Net {
+	testkit.Check(t, certs.Issue(ca, dir, certs.Request{Role: link.Replica, Name: "127.0.0.1", Cell: cell, Valid: time.Hour}))
+	return testkit.Must(link.New(link.Options{TLSDir: dir}))
+}
+
+func TestBug2414AClientRefusesAReplicaOfAnotherCell(t *testing.T) {
+	ca, dir := newCA(t), t.TempDir()
+	issue(t, ca, dir, link.Operator, "ops")
+	const odd = "a b/c%é?"
+	for _, c := range []struct {
+		certified, wanted string
+		code              cell.Code
+	}{{"east", "east", ""}, {odd, odd, ""}, {"", "east", ""}, {"west", "", ""}, {"west", "east", cell.Forbidden}} {
+		addr := serve(t, replicaOf(t, ca, t.TempDir(), c.certified), whoMux())
+		client := testkit.Must(link.New(link.Options{TLSDir: dir, Cell: c.wanted}))
+		if err := client.Call(t.Context(), addr, http.MethodGet, "/who", nil, nil); cell.CodeOf(err) != c.code {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
-	testkit.KnownBug(t, 2414, wrong)
+}
+
+func TestAReplicaKeepsItsCertificateIfTheRenewalIsForAnotherCell(t *testing.T) {
+	ca, dir := newCA(t), t.TempDir()
+	replica := replicaOf(t, ca, dir, "")
+	replica.SetCell("east")
+	addr := serve(t, replica, echoMux(link.Replica))
+	restarted := replicaOf(t, ca, dir, "eats")
+	restarted.SetCell("east")
+	for _, n := range []*link.Net{replica, restarted} {
+		testkit.Eventually(t, "the fault", func() bool { return strings.Contains(fmt.Sprint(n.TLSFault()), `is for cell "eats"`) })
+	}
+	testkit.Must(replicaOf(t, ca, t.TempDir(), "east").Dial(t.Context(), addr, "echo")).Close()
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -286,4 +287,13 @@ func TestTheCloudEventsSDKReadsTheExportAndAnAgentTakesItBack(t *testing.T) {
 	if both := run(t, "read", "--store", "test="+store, "--format", "cloudevents"); !strings.Contains(both, strings.Replace(data, `"id":"a"`, `"id":"/plimsoll/test/h1/1 `+e.ID()+`"`, 1)) {
 		t.Fatalf("got %s", both)
 	}
+}
+
+// issue makes a certificate in a directory under the CA's, which is named for the role.
+func issue(t *testing.T, ca, role, name string) {
+	args := []string{"certs", "issue", role, name, "--ca-dir", ca, "--out", filepath.Join(ca, role)}
+	if role == "replica" {
+		args = append(args, "--cell", "test")
+	}
+	run(t, args...)
 }

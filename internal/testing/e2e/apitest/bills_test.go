@@ -164,7 +164,7 @@ func TestOnlyReadersAndOperatorsGetTheBills(t *testing.T) {
 	dir, store := t.TempDir(), testkit.FreeAddr("127.0.0.1")
 	run(t, "certs", "ca", "--ca-dir", dir)
 	for role, name := range map[string]string{"replica": "127.0.0.1", "host": "h1", "reader": "invoices", "operator": "ops"} {
-		run(t, "certs", "issue", role, name, "--ca-dir", dir, "--out", filepath.Join(dir, role))
+		issue(t, dir, role, name)
 	}
 	background(t, "store", "--listen", store, "--dir", t.TempDir(), "--witness-dir", t.TempDir(), "--tls-dir", filepath.Join(dir, "replica"))
 	run(t, "cell", "init", "--store", "test="+store, "--window", "1s", "--tls-dir", filepath.Join(dir, "operator"))

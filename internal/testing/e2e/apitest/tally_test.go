@@ -27,7 +27,7 @@ func TestP7TallyUnderTLSResumesBehindRetention(t *testing.T) {
 	dir := t.TempDir()
 	run(t, "certs", "ca", "--ca-dir", dir)
 	for role, name := range map[string]string{"replica": "127.0.0.1", "host": "h1", "reader": "billing", "operator": "ops"} {
-		run(t, "certs", "issue", role, name, "--ca-dir", dir, "--out", filepath.Join(dir, role))
+		issue(t, dir, role, name)
 	}
 	store, db := testkit.FreeAddr("127.0.0.1"), filepath.Join(dir, "bills.db")
 	background(t, "store", "--listen", store, "--dir", t.TempDir(), "--witness-dir", t.TempDir(), "--retain", "1ms", "--max-bytes", "8MiB",

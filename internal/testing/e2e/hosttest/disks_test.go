@@ -331,7 +331,7 @@ func TestPastedRemediesNeitherHangNorDeclareALoss(t *testing.T) {
 	ca, keys, addr := filepath.Join(l.dir, "ca"), filepath.Join(l.dir, "keys"), testkit.FreeAddr(testkit.OwnIP())
 	ip, _, _ := strings.Cut(addr, ":")
 	l.run("certs", "ca", "--ca-dir", ca)
-	l.run("certs", "issue", "replica", ip, "--ca-dir", ca, "--out", keys)
+	l.run("certs", "issue", "replica", ip, "--cell", "test", "--ca-dir", ca, "--out", keys)
 	l.start("store", "--dir", l.replicaDir(3), "--listen", addr, "--tls-dir", keys)
 	l.refused("give --tls-dir", "host", "adopt", "--from", h.dir, "--store", addr, "--timeout", "30s")
 }

@@ -12,6 +12,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -75,6 +76,9 @@ func (c certificate) template() *x509.Certificate {
 		Subject:  pkix.Name{CommonName: c.Spec.CommonName, OrganizationalUnit: c.Spec.Subject.OrganizationalUnits},
 		DNSNames: c.Spec.DNSNames, IsCA: c.Spec.IsCA, BasicConstraintsValid: true,
 		NotBefore: time.Now(), NotAfter: time.Now().Add(testkit.Must(time.ParseDuration(c.Spec.Duration))),
+	}
+	for _, uri := range c.Spec.URIs {
+		template.URIs = append(template.URIs, testkit.Must(url.Parse(uri)))
 	}
 	for _, usage := range c.Spec.Usages {
 		template.KeyUsage |= keyUsages[usage]

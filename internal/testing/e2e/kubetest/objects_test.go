@@ -89,9 +89,9 @@ type certificate struct {
 	Spec struct {
 		SecretName, CommonName, Duration string
 
-		IsCA             bool
-		DNSNames, Usages []string
-		Subject          struct{ OrganizationalUnits []string }
-		IssuerRef        struct{ Name string }
+		IsCA                   bool
+		DNSNames, URIs, Usages []string
+		Subject                struct{ OrganizationalUnits []string }
+		IssuerRef              struct{ Name string }
 	}
 }

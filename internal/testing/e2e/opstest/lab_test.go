@@ -59,7 +59,7 @@ func startLab(t *testing.T, o labOptions) *lab {
 	testkit.Slow(t)
 	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Minute)
 	// A socket's path must be short, which that of t.TempDir is not.
-	l := &lab{T: t, ctx: ctx, dir: testkit.Must(os.MkdirTemp("", "opstest")), ip: testkit.OwnIP()}
+	l := &lab{T: t, ctx: ctx, dir: testkit.Must(os.MkdirTemp("", "opstest")), name: o.name, ip: testkit.OwnIP()}
 	t.Cleanup(func() { cancel(); _ = os.RemoveAll(l.dir) })
 	var operator string
 	var asOperator []string
@@ -74,7 +74,7 @@ func startLab(t *testing.T, o labOptions) *lab {
 		l.addrs = append(l.addrs, l.freeAddr())
 		l.replicas = append(l.replicas, l.startReplica(i, o.storeFlags...))
 	}
-	l.name, l.store = o.name, o.name+"="+strings.Join(l.addrs, ",")
+	l.store = o.name + "=" + strings.Join(l.addrs, ",")
 	l.run(append([]string{"cell", "init", "--store", l.store, "--window", cmp.Or(o.window, "1s")}, asOperator...)...)
 	l.client = testkit.Must(reader.Open(reader.Options{Replicas: l.addrs, TLSDir: operator}))
 	t.Cleanup(func() { l.client.Close() })
@@ -92,6 +92,9 @@ func (l *lab) startReplica(i int, flags ...string) *process {
 // issue makes or renews a certificate, and returns its directory.
 func (l *lab) issue(role, name string, flags ...string) string {
 	dir := l.path("tls-" + role + "-" + name)
+	if role == "replica" {
+		flags = append(flags, "--cell", l.name)
+	}
 	l.run(append([]string{"certs", "issue", role, name, "--ca-dir", l.caDir, "--out", dir}, flags...)...)
 	return dir
 }

@@ -16,10 +16,15 @@ Most templates take a component: a dictionary with the chart's context as `root`
 {{ include "plimsoll.name" . }}.{{ .root.Release.Namespace }}.svc.{{ .root.Values.clusterDomain }}
 {{- end }}
 
+{{/* The cell's name, as it stands in --store and in a certificate's URI. Takes the chart's context. */}}
+{{- define "plimsoll.escapedCell" -}}
+{{ .Values.cell.name | default .Release.Name | urlquery | replace "+" "%20" }}
+{{- end }}
+
 {{/* The cell's name and its replicas' addresses, as --store takes them. Takes the chart's context. */}}
 {{- define "plimsoll.cell" -}}
 {{- $store := dict "root" . "name" "store" }}
-{{- .Values.cell.name | default .Release.Name | urlquery | replace "+" "%20" }}=
+{{- include "plimsoll.escapedCell" . }}=
 {{- range $i := until (int .Values.store.replicas) }}
 {{- if $i }},{{ end }}{{ include "plimsoll.name" $store }}-{{ $i }}.{{ include "plimsoll.domain" $store }}:{{ $.Values.store.port }}
 {{- end }}

@@ -12,6 +12,9 @@ spec:
   privateKey: {algorithm: ECDSA, encoding: PKCS8, rotationPolicy: Always}
   subject: {organizationalUnits: [{{ .role }}]}
   commonName: {{ .commonName }}
+  {{- if eq .role "replica" }}
+  uris: ["plimsoll://cell/{{ include "plimsoll.escapedCell" .root }}"]
+  {{- end }}
   {{- if .dnsNames }}
   dnsNames: {{ toJson .dnsNames }}
   usages: [digital signature, client auth, server auth]
