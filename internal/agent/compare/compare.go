@@ -19,6 +19,7 @@ package compare
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -30,14 +31,10 @@ import (
 // ErrRenamed means that the journal's names have changed, so the findings are out of date.
 var ErrRenamed = errors.New("another copy of the journal has given the same names to other events")
 
-// Memory is what earlier comparisons have found.
+// Memory is what earlier comparisons have settled for one epoch, in one life of the cell, since the epoch's
+// names last changed or one of its runs was found to have forked.
 type Memory struct {
-	cloned []runs.ID // the journal's runs that are known to have gone on elsewhere
-	outcome
-}
-
-// outcome is what has been settled for one epoch, in one life of the cell, since its names last changed.
-type outcome struct {
+	forks    int
 	epoch    event.Epoch
 	life     uint64
 	settled  runs.Ranges
@@ -54,6 +51,7 @@ type Comparison struct {
 	memory    *Memory
 	stretches []*wire.Stretch
 	branches  []*oldBranch
+	forked    []runs.ID // the runs that this journal or the cell knows to have gone on in two machines
 	saved     event.Seq
 	mismatch  runs.Range // the checksum says that one of these differs
 
@@ -70,14 +68,16 @@ type Comparison struct {
 // No commit job may be under way.
 func (m *Memory) Begin(j *journal.Journal, f *wire.Findings, agreed journal.Position) (*Comparison, error) {
 	state := j.State()
-	if m.epoch != state.Epoch || m.life != f.GetLife() {
-		m.outcome = outcome{epoch: state.Epoch, life: f.GetLife()}
+	if m.epoch != state.Epoch || m.life != f.GetLife() || m.forks != len(f.GetForkedRuns()) {
+		*m = Memory{epoch: state.Epoch, life: f.GetLife(), forks: len(f.GetForkedRuns())}
 	}
 	landed := runs.RangesOf(f.GetLanded())
-	c := &Comparison{j: j, memory: m, stretches: f.GetStretches(), saved: j.Saved().Seq}
+	c := &Comparison{j: j, memory: m, stretches: f.GetStretches(), saved: j.Saved().Seq, forked: slices.Clone(state.Forked)}
 	if landed.Has(c.saved + 1) { // the present run goes on elsewhere too
-		m.cloned = append(m.cloned, state.Enrolment.Runs.Tip())
-		return nil, c.rename(nil)
+		return nil, c.rename(nil, state.Enrolment.Runs.Tip())
+	}
+	for _, run := range f.GetForkedRuns() {
+		c.forked = append(c.forked, runs.ID(run))
 	}
 	checked, err := c.checkSum(agreed)
 	if err != nil {

@@ -36,7 +36,7 @@ func (c *Comparison) conclude() error {
 	// A readable event may be a clone's own, and nothing says so once the log has lost the other. The name
 	// of a damaged one is trusted, unless other copies are known to have given it too.
 	shared := releasedEvents(c.j.State())
-	for _, run := range c.memory.cloned {
+	for _, run := range c.forked {
 		shared = shared.With(c.j.State().Enrolment.Runs.Of(run))
 	}
 	if unknown := c.unknown().Within(shared.With(c.doubt.Without(c.unreadable))); len(unknown) > 0 {
@@ -88,12 +88,12 @@ func (c *Comparison) fork(first event.Seq) error {
 	if later := rest.Without(runs.Between(0, rejoins-1)); len(later) > 0 {
 		renamings = append(renamings, table.Renamings(later[0], name.Run, name.Skip)...)
 	}
-	return c.rename(renamings)
+	return c.rename(renamings, name.Run)
 }
 
-func (c *Comparison) rename(renamings []runs.Renaming) error {
-	c.memory.outcome = outcome{}
-	return cmp.Or(c.j.Rename(renamings), ErrRenamed)
+func (c *Comparison) rename(renamings []runs.Renaming, forked ...runs.ID) error {
+	*c.memory = Memory{}
+	return cmp.Or(c.j.Rename(renamings, forked...), ErrRenamed)
 }
 
 // giveUp disputes events that cannot be told from another copy's, and the rest of their run, of which
@@ -104,7 +104,7 @@ func (c *Comparison) giveUp(doubt runs.Range) error {
 }
 
 func (c *Comparison) dispute(doubt runs.Range) error {
-	c.memory.outcome = outcome{}
+	*c.memory = Memory{}
 	why := fmt.Errorf("the events after %d can no longer be compared with what has landed: %w", doubt.After, ErrRenamed)
 	return cmp.Or(c.j.Dispute(doubt), why)
 }

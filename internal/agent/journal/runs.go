@@ -119,9 +119,12 @@ func (j *Journal) NoteOutrun(passed lineage.Passed, outrun bool) error {
 }
 
 // Rename changes some events' names in every epoch that has them. The journal goes on in a new run,
-// as another copy may be in the present one. No commit job may be under way.
-func (j *Journal) Rename(renamings []runs.Renaming) error {
-	return j.rename(j.state, slices.Collect(slices.Chunk(renamings, 1))...) // in turn, as they may overlap
+// as another copy may be in the present one. It remembers any runs that have forked. No commit job may be under way.
+func (j *Journal) Rename(renamings []runs.Renaming, forked ...runs.ID) error {
+	state := j.state
+	forked = slices.Compact(slices.Concat(state.Forked, forked))
+	state.Forked = forked[max(len(forked)-runs.MaxForked, 0):]
+	return j.rename(state, slices.Collect(slices.Chunk(renamings, 1))...) // in turn, as they may overlap
 }
 
 func (j *Journal) rename(state lineage.State, steps ...[]runs.Renaming) error {

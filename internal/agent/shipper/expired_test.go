@@ -1,7 +1,6 @@
 package shipper
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -95,40 +94,39 @@ func TestP1ADamagedOriginalThatReturnsAfterTheLogHasExpiredLandsTheRestOfItsRun(
 	w.wantAllLanded()
 }
 
-// A later image has compared in time, and has landed the rest of the run under other names.
-func TestADamagedCopyLandsEventsAgainAfterTheLogHasExpired(t *testing.T) {
-	landsAgain := func(damaged bool) bool {
-		w, m := newTrackedWorld(t, 1)
-		clone := m.snapshot(1, 2)[0]
+// A later image has compared in time, and has landed the rest of the run under other names. The seed
+// decides how long the parts of the run are, whether the log has expired, and whether the original is damaged.
+func TestBug2361ADamagedCopyOfAForkedRunStalls(t *testing.T) {
+	for seed := range uint64(24) {
+		w, m := newTrackedWorld(t, seed)
+		rng := testkit.Rand(seed)
+		clone := m.snapshot(1, 1+rng.IntN(3))[0]
 		w.store.lose(1)
-		clone.save(3)
-		m.save(3)
+		differing := 1 + rng.IntN(4)
+		clone.save(differing)
+		m.save(differing)
 		end := len(testkit.Must(disk.ReadFile(m.fs, m.lastSegment())))
-		rest := m.stamp(5, func(e *event.Event) { e.Values = []event.Value{{Name: "bytes", Amount: 1}} })()
+		rest := m.stamp(1+rng.IntN(5), func(e *event.Event) { e.Values = []event.Value{{Name: "bytes", Amount: 1}} })()
 		m.reboot()
 		image := w.add(m.fs.Clone())
 		image.cut = true
 		w.comeBack(clone, image)
 		w.wantAllLanded()
+		damaged := seed%4 > 0
 		if damaged {
 			m.fs.FlipBitAt(m.lastSegment(), int64(end-1))
 		}
 		m.reboot()
-		w.store.expire()
+		if rng.IntN(2) == 0 {
+			w.store.expire()
+		}
 		clear(w.store.landed) // or the store would end the test
 		w.comeBack(m)
-		got, again := w.store.landed[rest[0]]
-		if again && !got.Guessed {
-			t.Fatalf("%+v lands again with no mark", got)
+		if got, again := w.store.landed[rest[0]]; again {
+			t.Fatalf("seed %d: %+v lands again", seed, got)
 		}
-		return again
+		if w.run(10 * time.Second); damaged && !slices.ContainsFunc(w.store.holders(), func(h cell.Holder) bool { return h.Reason == cell.Damaged }) {
+			t.Errorf("seed %d: no epoch stalls as damaged: %+v", seed, w.store.holders())
+		}
 	}
-	if landsAgain(false) {
-		t.Fatal("they land again even with no damage")
-	}
-	var wrong error
-	if landsAgain(true) {
-		wrong = errors.New("the rest of the run lands twice")
-	}
-	testkit.KnownBug(t, 2361, wrong)
 }

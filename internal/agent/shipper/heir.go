@@ -2,15 +2,13 @@ package shipper
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
-// A copy takes over its original's sandboxes once no other epoch of its host is in the minimum. Only a welcome says so.
-// So while there are such sandboxes, it asks for one when the minimum has shrunk, and now and then in case it missed that.
+// A copy takes over its original's sandboxes once that has been adopted, retired or declared lost. Only a welcome says so.
+// So while there are such sandboxes and other epochs, it asks for one when the minimum has shrunk, and now and then in case it missed that.
 const leastHeirWait, longestHeirWait = 2 * time.Second, 5 * time.Minute
 
 var errMayInherit = fmt.Errorf("this copy's original may have left its sandboxes behind: %w", ErrReconnect)
@@ -25,16 +23,13 @@ type heir struct {
 }
 
 func (s *Shipper) inherit(down *wire.Down, now time.Duration) {
-	disposable := func(p journal.Past) bool { return p.Enrolment.Ack.Landed }
-	if s.own.AcksLanded() || slices.ContainsFunc(s.own.State().Past, disposable) {
-		s.heir = heir{}
-		return // an original that was dropped has left the minimum, and may still be running
-	}
-	alone := len(down.Welcome.Stranded)+len(down.Welcome.Others) == 0
-	if alone && s.owner && s.j == s.own && !s.findings.unconfirmed {
+	w := down.Welcome
+	if w.Heir && s.owner && s.j == s.own && !s.findings.unconfirmed {
 		s.own.Inherit()
 	}
-	open := s.own.State().Seal == nil
+	// A dropped original holds nothing that could end the wait. If it returns and leaves, the store ends this session.
+	dropped := !w.Heir && len(w.Stranded)+len(w.Others) == 0
+	open := s.own.State().Seal == nil && !dropped
 	s.heir = heir{waits: open && s.own.HasUnclaimed(), doubts: open && s.own.MayHaveOriginal(), since: now, minimum: down.Hosts}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
+	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -110,7 +111,7 @@ func expectIf(t *testing.T, bug int, shows bool, what string) {
 	testkit.KnownBug(t, bug, wrong)
 }
 
-func TestADisposableCopyNeverInherits(t *testing.T) {
+func TestADisposableCopyInheritsNothingFromADroppedOriginal(t *testing.T) {
 	w, m := newTrackedWorld(t, 1)
 	m.ackLanded, m.opt.FenceAfter = true, 5*time.Second
 	m.reboot()
@@ -224,7 +225,7 @@ func TestP9TheCopyOfAQuietOriginalMarksStopsThatItCannotDate(t *testing.T) {
 	reap("reaped late", true)
 }
 
-func TestACloneInheritsFromAnOriginalThatBecameDisposable(t *testing.T) {
+func TestBug2382ACloneInheritsNothingFromAnOriginalThatBecameDisposable(t *testing.T) {
 	w, m := newTrackedWorld(t, 1)
 	w.wholeLives = true
 	image := m.fs.Clone()
@@ -243,10 +244,74 @@ func TestACloneInheritsFromAnOriginalThatBecameDisposable(t *testing.T) {
 	clone.wantRunning("[]")
 	m.goAway()
 	w.run(20 * time.Second)
-	reaped := testkit.Must(clone.j.ReapAll(clone.now()))
+	if testkit.Must(clone.j.ReapAll(clone.now())) > 0 {
+		t.Error("the clone's forced exit reaps a sandbox of its dropped original")
+	}
+}
+
+// In each seed the original goes through some of its ways of leaving, and the copy restarts at random.
+func TestP9ACopyInheritsExactlyWhenItsOriginalCannotBeRunning(t *testing.T) {
+	for seed := range uint64(48) {
+		w, m := newTrackedWorld(t, seed)
+		w.wholeLives = true
+		rng := testkit.Rand(seed)
+		setAck := func(m *machine) {
+			m.ackLanded, m.opt.FenceAfter = rng.IntN(2) == 0, 5*time.Second
+			m.reboot()
+			w.run(2 * time.Second)
+		}
+		setAck(m)
+		image := m.fs.Clone()
+		m.save(1)
+		w.run(2 * time.Second)
+		clone := w.add(image)
+		w.run(3 * time.Second)
+		setAck(clone)
+		setAck(m)
+		m.saveAbout(event.Claim, "runs", event.Unset)
+		w.run(2 * time.Second)
+		clone.fs.Kill()
+		clone.open()
+		w.run(3 * time.Second)
+		for range rng.IntN(3) { // a disposable original is dropped, and comes back
+			m.goAway()
+			w.run(20 * time.Second)
+			clone.wantRunning("[]")
+			w.comeBack(m)
+			clone.wantRunning("[]")
+		}
+		m.goAway()
+		want := "[]"
+		if !m.ackLanded || rng.IntN(2) == 0 {
+			w.run(time.Second)
+			w.store.lose(m.j.State().Epoch)
+			want = "[runs]"
+		}
+		w.run(20 * time.Second)
+		t.Logf("seed %d: %s", seed, w.store.states())
+		clone.wantRunning(want)
+	}
+}
+
+func TestACopyInheritsThoughAnEarlierMachineOfThatNameWasDropped(t *testing.T) {
+	w, earlier := newTrackedWorld(t, 1)
+	w.wholeLives = true
+	earlier.ackLanded, earlier.opt.FenceAfter = true, 5*time.Second
+	earlier.reboot()
 	w.run(2 * time.Second)
-	expectIf(t, 2382, reaped == 1, "the clone's forced exit reaps a sandbox of its dropped original")
-	w.wantReaped("runs", true)
+	earlier.goAway()
+	w.run(20 * time.Second)
+	m := w.add(memdisk.New(2))
+	w.run(3 * time.Second)
+	backup := m.fs.Clone()
+	m.saveAbout(event.Claim, "runs", event.Unset)
+	w.run(2 * time.Second)
+	m.goAway()
+	restored := w.add(backup)
+	w.run(3 * time.Second)
+	w.store.lose(m.j.State().Epoch)
+	w.run(3 * time.Second)
+	restored.wantRunning("[runs]")
 }
 
 func TestADisposableCloneStallsIfTheLogCannotShowWhatLanded(t *testing.T) {

@@ -77,6 +77,9 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 	if next := state.Next; next != nil && next.Branch != nil {
 		hello.Plan = &wire.Plan{Life: next.Life, KeepTimes: next.KeepTimes, KeepFrom: int64(next.KeepFrom)}
 	}
+	for _, run := range state.Forked {
+		hello.ForkedRuns = append(hello.ForkedRuns, uint64(run))
+	}
 	if s.recalling.readings >= maxReadings {
 		hello.Recalled = s.recalling.covered
 	}

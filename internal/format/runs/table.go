@@ -20,6 +20,9 @@ import (
 // ID names a run.
 type ID uint64
 
+// MaxForked is how many forked runs a journal remembers, and tells its cell.
+const MaxForked = 16
+
 // Derived is an id that every copy of a journal computes alike from the id of an epoch's journal.
 // With no purpose, it is the one run of an epoch from before there were runs.
 func Derived(journalID []byte, purpose string) ID {

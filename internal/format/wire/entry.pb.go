@@ -931,7 +931,9 @@ type Naming struct {
 	MaxSkewMs uint32       `protobuf:"varint,10,opt,name=max_skew_ms,json=maxSkewMs,proto3" json:"max_skew_ms,omitempty"` // as in the hello. The ledger keeps the highest.
 	ByCopy    bool         `protobuf:"varint,11,opt,name=by_copy,json=byCopy,proto3" json:"by_copy,omitempty"`            // a copy gave the runs, so the original may not have been through the last
 	// Set if the epoch may be dropped. A naming that closes an epoch leaves this as it was.
-	Droppable     *Droppable `protobuf:"bytes,12,opt,name=droppable,proto3" json:"droppable,omitempty"`
+	Droppable *Droppable `protobuf:"bytes,12,opt,name=droppable,proto3" json:"droppable,omitempty"`
+	// From level 3: runs that the journal has found to have gone on in two machines. A naming with none leaves them as they were.
+	ForkedRuns    []uint64 `protobuf:"fixed64,13,rep,packed,name=forked_runs,json=forkedRuns,proto3" json:"forked_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,6 +1020,13 @@ func (x *Naming) GetByCopy() bool {
 func (x *Naming) GetDroppable() *Droppable {
 	if x != nil {
 		return x.Droppable
+	}
+	return nil
+}
+
+func (x *Naming) GetForkedRuns() []uint64 {
+	if x != nil {
+		return x.ForkedRuns
 	}
 	return nil
 }
@@ -2283,7 +2292,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\"1\n" +
 	"\tRunRanges\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
-	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\x83\x02\n" +
+	"\x04ends\x18\x02 \x03(\x04R\x04ends\"\xa4\x02\n" +
 	"\x06Naming\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\"\n" +
@@ -2293,7 +2302,9 @@ const file_entry_proto_rawDesc = "" +
 	"\vmax_skew_ms\x18\n" +
 	" \x01(\rR\tmaxSkewMs\x12\x17\n" +
 	"\aby_copy\x18\v \x01(\bR\x06byCopy\x121\n" +
-	"\tdroppable\x18\f \x01(\v2\x13.plimsoll.DroppableR\tdroppable\"E\n" +
+	"\tdroppable\x18\f \x01(\v2\x13.plimsoll.DroppableR\tdroppable\x12\x1f\n" +
+	"\vforked_runs\x18\r \x03(\x06R\n" +
+	"forkedRuns\"E\n" +
 	"\tDroppable\x12$\n" +
 	"\x0efence_after_ms\x18\x01 \x01(\rR\ffenceAfterMs\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\"\xb5\x01\n" +

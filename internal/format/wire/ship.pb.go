@@ -479,6 +479,7 @@ type Hello struct {
 	CellLevel uint32        `protobuf:"varint,90,opt,name=cell_level,json=cellLevel,proto3" json:"cell_level,omitempty"`   // the highest level at which the journal has known its cell; absent for 1
 	// How far the journal has read the ids of its host's epochs, if the journal means to ship without reading the rest.
 	Recalled      []*EpochLanded `protobuf:"bytes,91,rep,name=recalled,proto3" json:"recalled,omitempty"`
+	ForkedRuns    []uint64       `protobuf:"fixed64,92,rep,packed,name=forked_runs,json=forkedRuns,proto3" json:"forked_runs,omitempty"` // as in Naming
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +636,13 @@ func (x *Hello) GetCellLevel() uint32 {
 func (x *Hello) GetRecalled() []*EpochLanded {
 	if x != nil {
 		return x.Recalled
+	}
+	return nil
+}
+
+func (x *Hello) GetForkedRuns() []uint64 {
+	if x != nil {
+		return x.ForkedRuns
 	}
 	return nil
 }
@@ -1461,9 +1469,11 @@ type Welcome struct {
 	Grants    *Grants  `protobuf:"bytes,30,opt,name=grants,proto3" json:"grants,omitempty"`         // absent for the grant that every epoch begins with
 	Published int64    `protobuf:"fixed64,31,opt,name=published,proto3" json:"published,omitempty"` // as in Life
 	// The host's epochs that have events, as of the standing.
-	Landed        []*EpochLanded `protobuf:"bytes,50,rep,name=landed,proto3" json:"landed,omitempty"`
-	Guesses       []*WrongClock  `protobuf:"bytes,80,rep,name=guesses,proto3" json:"guesses,omitempty"` // the first that the host has given for each clock
-	Jam           *Jam           `protobuf:"bytes,90,opt,name=jam,proto3" json:"jam,omitempty"`
+	Landed  []*EpochLanded `protobuf:"bytes,50,rep,name=landed,proto3" json:"landed,omitempty"`
+	Guesses []*WrongClock  `protobuf:"bytes,80,rep,name=guesses,proto3" json:"guesses,omitempty"` // the first that the host has given for each clock
+	Jam     *Jam           `protobuf:"bytes,90,opt,name=jam,proto3" json:"jam,omitempty"`
+	// Every other journal that may have this one's sandboxes has left by an adoption, a retirement or a declared loss.
+	Heir          bool `protobuf:"varint,91,opt,name=heir,proto3" json:"heir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1615,6 +1625,13 @@ func (x *Welcome) GetJam() *Jam {
 		return x.Jam
 	}
 	return nil
+}
+
+func (x *Welcome) GetHeir() bool {
+	if x != nil {
+		return x.Heir
+	}
+	return false
 }
 
 // Jam says that the store can free no room until a window seals, and that the epoch's late events keep the oldest open.
@@ -1781,7 +1798,8 @@ type Findings struct {
 	// The names of the epoch's last landed events, if the journal has others at those seqs.
 	LandedAs []*Span `protobuf:"bytes,62,rep,name=landed_as,json=landedAs,proto3" json:"landed_as,omitempty"`
 	// Every event that the journal has confirmed after its landing is in this life of the cell.
-	HasConfirmed  bool `protobuf:"varint,80,opt,name=has_confirmed,json=hasConfirmed,proto3" json:"has_confirmed,omitempty"`
+	HasConfirmed  bool     `protobuf:"varint,80,opt,name=has_confirmed,json=hasConfirmed,proto3" json:"has_confirmed,omitempty"`
+	ForkedRuns    []uint64 `protobuf:"fixed64,81,rep,packed,name=forked_runs,json=forkedRuns,proto3" json:"forked_runs,omitempty"` // as in Naming, from any epoch of the host
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1982,6 +2000,13 @@ func (x *Findings) GetHasConfirmed() bool {
 		return x.HasConfirmed
 	}
 	return false
+}
+
+func (x *Findings) GetForkedRuns() []uint64 {
+	if x != nil {
+		return x.ForkedRuns
+	}
+	return nil
 }
 
 type EarlierFindings struct {
@@ -2522,7 +2547,7 @@ const file_ship_proto_rawDesc = "" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\xbf\x04\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\xe0\x04\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -2542,7 +2567,9 @@ const file_ship_proto_rawDesc = "" +
 	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguesses\x12\x1d\n" +
 	"\n" +
 	"cell_level\x18Z \x01(\rR\tcellLevel\x121\n" +
-	"\brecalled\x18[ \x03(\v2\x15.plimsoll.EpochLandedR\brecalledJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x03\n" +
+	"\brecalled\x18[ \x03(\v2\x15.plimsoll.EpochLandedR\brecalled\x12\x1f\n" +
+	"\vforked_runs\x18\\ \x03(\x06R\n" +
+	"forkedRunsJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x03\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2626,7 +2653,7 @@ const file_ship_proto_rawDesc = "" +
 	"\arelayed\x18\f \x01(\v2\x11.plimsoll.RelayedR\arelayed\";\n" +
 	"\fAnnouncement\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc6\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xda\x04\n" +
 	"\aWelcome\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
@@ -2646,7 +2673,8 @@ const file_ship_proto_rawDesc = "" +
 	"\tpublished\x18\x1f \x01(\x10R\tpublished\x12-\n" +
 	"\x06landed\x182 \x03(\v2\x15.plimsoll.EpochLandedR\x06landed\x12.\n" +
 	"\aguesses\x18P \x03(\v2\x14.plimsoll.WrongClockR\aguesses\x12\x1f\n" +
-	"\x03jam\x18Z \x01(\v2\r.plimsoll.JamR\x03jamJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"N\n" +
+	"\x03jam\x18Z \x01(\v2\r.plimsoll.JamR\x03jam\x12\x12\n" +
+	"\x04heir\x18[ \x01(\bR\x04heirJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x0f\x10\x10J\x04\b3\x104\"N\n" +
 	"\x03Jam\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x10R\x06before\x12\x19\n" +
 	"\bmoved_to\x18\x02 \x01(\x10R\amovedTo\x12\x14\n" +
@@ -2655,7 +2683,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x10\n" +
-	"\x03own\x18\x04 \x01(\x04R\x03own\"\xf5\x06\n" +
+	"\x03own\x18\x04 \x01(\x04R\x03own\"\x96\a\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -2683,7 +2711,9 @@ const file_ship_proto_rawDesc = "" +
 	"\tforgotten\x18= \x01(\bR\tforgotten\x12\x16\n" +
 	"\x06copied\x18F \x01(\bR\x06copied\x12+\n" +
 	"\tlanded_as\x18> \x03(\v2\x0e.plimsoll.SpanR\blandedAs\x12#\n" +
-	"\rhas_confirmed\x18P \x01(\bR\fhasConfirmed\"q\n" +
+	"\rhas_confirmed\x18P \x01(\bR\fhasConfirmed\x12\x1f\n" +
+	"\vforked_runs\x18Q \x03(\x06R\n" +
+	"forkedRuns\"q\n" +
 	"\x0fEarlierFindings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\x04R\amissing\x12.\n" +

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
@@ -270,12 +271,22 @@ func (a *admission) rename(c *claim, n *wire.Naming) {
 	p := c.producer
 	tail := c.table.From(p.Seq)
 	n.Droppable = a.offer(c).Terms(a.draft, p.Seq)
-	if !n.Closed && !p.ByCopy && proto.Equal(n.Droppable, p.Droppable) && slices.Equal(tail, p.Runs.From(p.Seq)) && a.hello.MaxSkewMs <= p.MaxSkewMS {
+	n.ForkedRuns = a.forkedRuns()
+	sameNames := slices.Equal(tail, p.Runs.From(p.Seq)) && (len(n.ForkedRuns) == 0 || slices.Equal(n.ForkedRuns, p.ForkedRuns))
+	if !n.Closed && !p.ByCopy && proto.Equal(n.Droppable, p.Droppable) && sameNames && a.hello.MaxSkewMs <= p.MaxSkewMS {
 		return
 	}
 	n.Runs, n.MaxSkewMs = tail.Wire(), a.hello.MaxSkewMs
 	a.draft.Name(p, n)
 	a.sessions.End(p, fmt.Errorf("another run of the journal has spoken for %v", p.Producer))
+}
+
+// forkedRuns is what the ledger is to keep of the forks that the journal has found. A replica below level 3 would not keep them.
+func (a *admission) forkedRuns() []uint64 {
+	if a.draft.Head.Level() < cell.ThirdLevel {
+		return nil
+	}
+	return a.hello.ForkedRuns
 }
 
 // reach is the last event that a journal may land under an epoch which it does not own.

@@ -109,6 +109,8 @@ func CheckHello(h *wire.Hello, id consensus.Identity) error {
 		return fmt.Errorf("the host speaks protocol version %d, and this replica version %d: upgrade the replicas first", h.Version, wire.ShipVersion)
 	case len(h.Epochs) == 0:
 		return errors.New("the hello names no epoch")
+	case len(h.ForkedRuns) > runs.MaxForked:
+		return fmt.Errorf("the hello names over %d forked runs", runs.MaxForked)
 	case h.CellId != id.Cell && (h.CellId != 0 || h.Epochs[0].Epoch != 0):
 		return fmt.Errorf("the journal belongs to the cell with id %d, and this is cell %q, with id %d", h.CellId, id.Name, id.Cell)
 	}

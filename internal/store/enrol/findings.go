@@ -39,6 +39,11 @@ func (a *admission) findings(c *claim) *wire.Findings {
 	f.Words = head.Words(a.hello.Host, c.Epoch)
 	for _, p := range head.Epochs(a.hello.Host) {
 		f.Forked = f.Forked || p.Enrolled.Branch != nil
+		for _, run := range p.ForkedRuns {
+			if c.table.Has(runs.ID(run)) && !slices.Contains(f.ForkedRuns, run) {
+				f.ForkedRuns = append(f.ForkedRuns, run)
+			}
+		}
 		for _, s := range c.table.Match(p.Runs, p.Seq) {
 			first, last := p.Checksums(s.OtherAfter, s.OtherAfter+(s.Through-s.After))
 			f.Stretches = append(f.Stretches, &wire.Stretch{

@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -18,6 +19,8 @@ type Kin struct {
 	Owing []uint32
 	// Others lists the remaining epochs.
 	Others []uint32
+	// Heir is true if no other journal can be running the sandboxes that this one's original left.
+	Heir bool
 	// Own gives, for each of the journal's epochs, the last seq up to which the landed events are the journal's own.
 	Own map[event.Epoch]event.Seq
 }
@@ -51,7 +54,24 @@ func (a *admission) kin() (k Kin) {
 			k.Others = append(k.Others, epoch)
 		}
 	}
+	oldest := event.Epoch(slices.Min(slices.Collect(maps.Keys(lineage))))
+	k.Heir = len(k.Stranded)+len(k.Others) == 0 && !a.mayRunDropped(oldest, k.Own)
 	return k
+}
+
+// mayRunDropped reports whether another journal, of an epoch from oldest on, was dropped and has not come back. It may only be cut off.
+func (a *admission) mayRunDropped(oldest event.Epoch, own map[event.Epoch]event.Seq) bool {
+	epochs := a.draft.Head.Epochs(a.hello.Host)
+	accounted := maps.Clone(own) // how many of each epoch's events this journal, or one with a later epoch, has had
+	for _, p := range epochs {
+		if b := p.Enrolled.Branch; b != nil && !p.IsDebt() {
+			accounted[event.Epoch(b.Epoch)] = max(accounted[event.Epoch(b.Epoch)], event.Seq(b.Seq))
+		}
+	}
+	return slices.ContainsFunc(epochs, func(p *ledger.Producer) bool {
+		through, ok := accounted[p.Epoch]
+		return p.State == wire.State_STATE_DROPPED && p.Epoch >= oldest && (!ok || through < p.Seq)
+	})
 }
 
 // ownParts computes Kin.Own.

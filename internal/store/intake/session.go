@@ -169,7 +169,7 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 		CellId: c.id.Cell, Life: c.id.Life, Epoch: uint32(p.Epoch), EnrolFloor: p.Enrolled.Floor, Replicas: c.cfg.Replicas(),
 		WindowSeconds: uint32(c.id.Window / time.Second),
 		Role:          s.seat.Role, Agrees: s.seat.Agrees, Reach: uint64(s.seat.Reach), Findings: s.seat.Findings, Stranded: s.seat.Stranded, Others: s.seat.Others,
-		Grants: p.Grants.Wire(), Published: int64(c.id.Published), Guesses: c.applied.Clocks(p.Host),
+		Heir: s.seat.Heir, Grants: p.Grants.Wire(), Published: int64(c.id.Published), Guesses: c.applied.Clocks(p.Host),
 	}
 	for _, e := range c.applied.Epochs(p.Host) {
 		if e.Seq > 0 {

@@ -29,6 +29,8 @@ type naming struct {
 	ByCopy bool
 	// Droppable is set if the epoch could be dropped in some life of the cell. See Ledger.FenceAfter.
 	Droppable *wire.Droppable
+	// ForkedRuns have gone on in two machines, so one of their names may stand for two events.
+	ForkedRuns []uint64
 }
 
 // Landed is the names of the events that have landed under p.
@@ -65,7 +67,13 @@ func (l *Ledger) Name(n *wire.Naming) error {
 	if n.Closed {
 		droppable = p.Droppable
 	}
-	p.naming = naming{Runs: p.Runs.Splice(tail), Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: max(p.MaxSkewMS, n.MaxSkewMs), Droppable: droppable}
+	forked := n.ForkedRuns
+	if len(forked) == 0 {
+		forked = p.ForkedRuns
+	}
+	p.naming = naming{
+		Runs: p.Runs.Splice(tail), Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: max(p.MaxSkewMS, n.MaxSkewMs), Droppable: droppable, ForkedRuns: forked,
+	}
 	l.findLimit(p)
 	return nil
 }
@@ -77,11 +85,15 @@ func namingOf(n *wire.Naming, journalID []byte) (naming, error) {
 		return naming{Runs: runs.Unnamed(journalID)}, nil
 	}
 	table, err := runs.TableOf(n.Runs)
-	return naming{Runs: table, Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: n.MaxSkewMs, ByCopy: n.ByCopy, Droppable: n.Droppable}, err
+	return naming{
+		Runs: table, Closed: n.Closed, Owes: runs.SetOf(n.Owes), MaxSkewMS: n.MaxSkewMs, ByCopy: n.ByCopy, Droppable: n.Droppable, ForkedRuns: n.ForkedRuns,
+	}, err
 }
 
 func (n naming) wire() *wire.Naming {
-	return &wire.Naming{Runs: n.Runs.Wire(), Closed: n.Closed, Owes: n.Owes.Wire(), MaxSkewMs: n.MaxSkewMS, ByCopy: n.ByCopy, Droppable: n.Droppable}
+	return &wire.Naming{
+		Runs: n.Runs.Wire(), Closed: n.Closed, Owes: n.Owes.Wire(), MaxSkewMs: n.MaxSkewMS, ByCopy: n.ByCopy, Droppable: n.Droppable, ForkedRuns: n.ForkedRuns,
+	}
 }
 
 func (l *Ledger) findLimit(p *Producer) {

@@ -42,6 +42,8 @@ type State struct {
 	Forsaken   []Forsaken  `json:"forsaken,omitzero"` // oldest first
 	// EndedLives are the lives of the cell that a confirmed recovery has replaced.
 	EndedLives []uint64 `json:"ended_lives,omitzero"`
+	// Forked is the last few runs that the journal has found to have gone on in another machine too.
+	Forked []runs.ID `json:"forked,omitzero"`
 	// CopyUntil is when the journal, as a copy, last left its original's epoch for one of its own, or Unset.
 	CopyUntil event.Time `json:"copy_until,omitzero"`
 }

@@ -72,8 +72,7 @@ func (r *Reading) holdUnclaimed(e *event.Event) bool {
 		if !r.original.exists || saved || r.original.mayHaveRunHere(name) || !e.Type.IsTake() && !leased {
 			return false
 		}
-		// A disposable copy never inherits, so it goes on listing every sandbox that it knows.
-		woken := e.Type.IsTake() && list.StoppedBy(name, e.FirstTime()) && !r.rc.state().Enrolment.Ack.Landed
+		woken := e.Type.IsTake() && list.StoppedBy(name, e.FirstTime())
 		if !woken && !list.IsNew(name) {
 			return false
 		}
