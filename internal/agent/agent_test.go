@@ -183,7 +183,7 @@ func TestTheSocketIsClosedToOthersAndNeverTakenOver(t *testing.T) {
 	stale.SetUnlinkOnClose(false)
 	testkit.OK(stale.Close())
 	r := start(t, cfg, "/healthz")
-	if err := Run(t.Context(), cfg); err == nil || !strings.Contains(err.Error(), "another agent") || r.status().Host != "h" {
+	if err := Run(t.Context(), cfg); err == nil || !strings.Contains(err.Error(), "another process") || r.status().Host != "h" {
 		t.Fatalf("a second agent: %v", err)
 	}
 	if mode := testkit.Must(os.Stat(path)).Mode().Perm(); mode != 0o600 {

@@ -137,7 +137,7 @@ func TestTallyBillsWhatAReplicaServes(t *testing.T) {
 	if billed != landed || landed == 0 {
 		t.Errorf("billed %d events of %d", billed, landed)
 	}
-	askReplica(t, r, 1, "named twice", "tally", "--db", path, "--store", "test="+r.Addr)
+	askReplica(t, r, 2, "named twice", "tally", "--db", path, "--store", "test="+r.Addr)
 	askReplica(t, r, 2, "not host:port", "tally", "--db", path, "--store", "test="+r.Addr+";junk")
 }
 

@@ -167,7 +167,7 @@ func (c commandSet) configures(source map[string]string, command string) bool {
 	var required []string
 	for name, flag := range c[command] {
 		// A source with --join, which frees an agent of --host, has identified the agent above.
-		if flag.Required || command == "agent" && name == "host" {
+		if flag.Required || command == "agent" && name == "host" || command == "cell init" && name == "name" {
 			required = append(required, name)
 		}
 	}

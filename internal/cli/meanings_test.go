@@ -58,7 +58,7 @@ func TestASettingNeverTakesAnotherCommandsMeaning(t *testing.T) {
 		{archiver, "archive verify", "to", "<s3://b/p>"},
 		{archiver, store, "retain", "<840h0m0s>"},
 		{archiver, "read", "to", unset},
-		{archiver, "cell init", "name", "missing flags: --name"},
+		{archiver, "cell init", "name", "<>"},
 		{archiver + ", dir: /s, listen: a:1", "store", "retain", "may be meant for `archive`"},
 		{archiver + ", dir: /s, listen: a:1", "store --retain 9h", "retain", "<9h0m0s>"},
 		{archiver + ", host: h1, dir: /j, db: /b.db", "archive", "retain", "<1h0m0s>"},

@@ -217,7 +217,7 @@ func TestP9TheCopyOfAQuietOriginalMarksStopsThatItCannotDate(t *testing.T) {
 	reap("own", false)
 
 	w.store.lose(1)
-	w.run(longestHeirWait)
+	w.run(3 * time.Second)
 	reap("another host's", false)
 	m.fs.Kill()
 	m.open()

@@ -87,6 +87,7 @@ func (s *Shipper) Connect(now clock.Now) Attempt {
 	hello.GraceMs, hello.MaxSkewMs = milliseconds(grace), milliseconds(skew)
 	shown, _ := s.own.Testimony(now)
 	hello.Clock = int64(shown)
+	hello.MayInherit = s.mayInherit()
 	hello.Carry = s.wantsCarrying(now.Boot)
 	return Attempt{Addr: s.current, Hello: &wire.Up{Hello: hello, Listens: true}, Patience: s.dialPatience()}
 }

@@ -112,7 +112,6 @@ type session struct {
 	pacing
 	census  census
 	closing closing
-	heir    heir
 }
 
 type flight struct {
@@ -215,10 +214,7 @@ func (s *Shipper) Receive(down *wire.Down, now clock.Now) error {
 	if err := s.reread(now); err != nil {
 		return err
 	}
-	if err := s.acknowledge(down.Standing, now); err != nil {
-		return err
-	}
-	return s.heir.hear(down, now.Boot)
+	return s.acknowledge(down.Standing, now)
 }
 
 // acknowledge checks that what has landed is what this connection sent.

@@ -56,7 +56,7 @@ func (s *Shipper) welcome(down *wire.Down, now clock.Now) error {
 		}
 	}
 	s.own.Excuse(s.excused(down.Standing))
-	s.inherit(down, now.Boot)
+	s.inherit(w)
 	if err := s.noteOutrun(); err != nil {
 		return err
 	}

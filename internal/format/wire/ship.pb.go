@@ -480,6 +480,7 @@ type Hello struct {
 	// How far the journal has read the ids of its host's epochs, if the journal means to ship without reading the rest.
 	Recalled      []*EpochLanded `protobuf:"bytes,91,rep,name=recalled,proto3" json:"recalled,omitempty"`
 	ForkedRuns    []uint64       `protobuf:"fixed64,92,rep,packed,name=forked_runs,json=forkedRuns,proto3" json:"forked_runs,omitempty"` // as in Naming
+	MayInherit    bool           `protobuf:"varint,93,opt,name=may_inherit,json=mayInherit,proto3" json:"may_inherit,omitempty"`         // the journal is a copy, and waits for a welcome as heir
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +646,13 @@ func (x *Hello) GetForkedRuns() []uint64 {
 		return x.ForkedRuns
 	}
 	return nil
+}
+
+func (x *Hello) GetMayInherit() bool {
+	if x != nil {
+		return x.MayInherit
+	}
+	return false
 }
 
 type JournalEpoch struct {
@@ -2547,7 +2555,7 @@ const file_ship_proto_rawDesc = "" +
 	"\aRunning\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x03R\bquestion\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"\xe0\x04\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"\x81\x05\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\x06R\x06cellId\x12\x12\n" +
@@ -2569,7 +2577,9 @@ const file_ship_proto_rawDesc = "" +
 	"cell_level\x18Z \x01(\rR\tcellLevel\x121\n" +
 	"\brecalled\x18[ \x03(\v2\x15.plimsoll.EpochLandedR\brecalled\x12\x1f\n" +
 	"\vforked_runs\x18\\ \x03(\x06R\n" +
-	"forkedRunsJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x03\n" +
+	"forkedRuns\x12\x1f\n" +
+	"\vmay_inherit\x18] \x01(\bR\n" +
+	"mayInheritJ\x04\b\x04\x10\bJ\x04\b\t\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x03\n" +
 	"\fJournalEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1d\n" +
 	"\n" +

@@ -32,6 +32,7 @@ func (c *Core) landedElsewhere(p *ledger.Producer) (count event.Seq) {
 // tellOfDepartures has a host's journals connect again when one of its epochs leaves, as after an adoption,
 // if others have landed events since their welcomes. Only a welcome makes a journal read those events' ids.
 // A drop always has them connect again, since nobody will restart a journal that had given up reading beside the dropped one.
+// A copy that waits to inherit always does too.
 func (c *Core) tellOfDepartures(notices []*wire.Notice) {
 	for _, n := range notices {
 		if c.term == nil || !n.Kind.Leaves() {
@@ -39,8 +40,8 @@ func (c *Core) tellOfDepartures(notices []*wire.Notice) {
 		}
 		for _, p := range c.applied.Members(n.Host) {
 			for _, s := range slices.Clone(c.term.presenceOf(p).sessions) {
-				if s.applied != nil && (s.elsewhere != c.landedElsewhere(p) || n.Loss.GetDropped()) {
-					c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, fmt.Errorf("another journal of %s has landed events, and epoch %d has left", n.Host, n.Epoch))
+				if s.mayInherit && !s.seat.Heir || s.applied != nil && (s.elsewhere != c.landedElsewhere(p) || n.Loss.GetDropped()) {
+					c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, fmt.Errorf("epoch %d of %s has left, and another journal may have had it", n.Epoch, n.Host))
 				}
 			}
 		}

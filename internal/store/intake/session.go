@@ -27,6 +27,8 @@ const (
 
 // Session is one ship connection.
 type Session struct {
+	mayInherit bool // as in the hello
+
 	// send is nil once the session is closed.
 	send func(*wire.Down)
 	// slot is the session's index in leaderTerm.sessions, or -1 if it was refused before it got one.
@@ -91,7 +93,7 @@ func (c *Core) Open(hello *wire.Hello, by string, send func(*wire.Down), now clo
 	s := &Session{send: send, slot: -1, pulse: flow.NewPulse(now), report: new(wire.Report), agentVersion: clipVersion(hello.AgentVersion)}
 	s.grace = time.Duration(hello.GraceMs) * time.Millisecond
 	s.agentOf = agentOf(hello)
-	s.recalled = hello.Recalled
+	s.recalled, s.mayInherit = hello.Recalled, hello.MayInherit
 	if hello.Ask {
 		if c.term != nil {
 			c.term.heardAtWork(hello, now)

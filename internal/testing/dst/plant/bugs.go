@@ -257,6 +257,9 @@ var bugs = []bug{
 	{"grants: landed events need one again", "agent/journal/ungranted.go", " || seq <= max(t.Settled(), j.reached)", ""},
 	{"grants: a hold does not keep its own", "agent/journal/granting.go", `if h.Tenant != "" {`, "if false {"},
 	{"grants: the floor passes a waiting claim", "agent/journal/floor.go", ", j.granting.waitingFloor()", ""},
+	{"copies: the ledger forgets a fork", "store/enrol/admit.go", "return a.hello.ForkedRuns", "return nil"},
+	{"copies: a dropped original counts as gone", "store/enrol/kin.go", "p.State == wire.State_STATE_DROPPED &&", "false &&"},
+	{"copies: an heir is not told of a departure", "store/intake/kin.go", "s.mayInherit && !s.seat.Heir ||", ""},
 	{"drops: append returns before it lands", "agent/journal/confirm.go", "j.verified.Seq < c.through ||", ""},
 	{"drops: appends follow the flag", "agent/journal/confirm.go", "if !j.AcksLanded() {", "if !j.AcksLanded() || !j.opt.AckLanded {"},
 	{"drops: carried event keeps its old place", "agent/journal/confirm.go", "renumber(&epochs[k], result)", "_ = k"},
@@ -305,6 +308,10 @@ var byHand = map[string]test{
 	"volumes: a subject's usual terms change":         {"store/numbered", "TestP3EveryEntryComesBackWithItsEvents"},
 
 	"lines: a restart forgets that sets were given": {"biller/core", "TestP9AWakeKeepsArchivedDimensionsAcrossARestart"},
+
+	"copies: the ledger forgets a fork":          {"agent/shipper", "TestBug2361ADamagedCopyOfAForkedRunStalls"},
+	"copies: a dropped original counts as gone":  {"agent/shipper", "TestP9ACopyInheritsExactlyWhenItsOriginalCannotBeRunning"},
+	"copies: an heir is not told of a departure": {"agent/shipper", "TestP9ACopyInheritsExactlyWhenItsOriginalCannotBeRunning"},
 
 	"drops: woken leader believes the silence":                    {"store/intake", "TestP11ALeaderThatMayBeDeafDropsNobody"},
 	"drops: locally saved events need not land":                   {"store/intake", "TestP11AnEpochThatCarriesLocallySavedEventsIsDroppedOnlyOnceTheyHaveLanded"},

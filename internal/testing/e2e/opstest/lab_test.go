@@ -25,6 +25,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/proc"
+	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -74,7 +75,7 @@ func startLab(t *testing.T, o labOptions) *lab {
 		l.addrs = append(l.addrs, l.freeAddr())
 		l.replicas = append(l.replicas, l.startReplica(i, o.storeFlags...))
 	}
-	l.store = o.name + "=" + strings.Join(l.addrs, ",")
+	l.store = roster.Target{Name: o.name, Addrs: l.addrs}.String()
 	l.run(append([]string{"cell", "init", "--store", l.store, "--window", cmp.Or(o.window, "1s")}, asOperator...)...)
 	l.client = testkit.Must(reader.Open(reader.Options{Replicas: l.addrs, TLSDir: operator}))
 	t.Cleanup(func() { l.client.Close() })
