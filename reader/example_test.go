@@ -70,7 +70,7 @@ func startCell(ctx context.Context) []string {
 	addrs := cell.Addrs
 	network, err := link.New(link.Options{})
 	check(err)
-	journal, err := producer.Open(producer.Config{Host: "host-17", Dir: "/h", Replicas: addrs, Net: network, FS: memdisk.New(2)})
+	journal, err := producer.Open(producer.Config{Host: "host-17", Dir: "/h", Cell: "test", Replicas: addrs, Net: network, FS: memdisk.New(2)})
 	check(err)
 	context.AfterFunc(ctx, func() { _ = journal.Close() })
 	err = journal.WaitEnrolled(ctx)

@@ -49,7 +49,7 @@ class TrackerTest(unittest.TestCase):
         self.addCleanup(self.retire)
 
     def start_agent(self) -> None:
-        flags = ["--host", self.tenant, "--dir", self.dir, "--store", os.environ["STORE"], "--retire-on-exit", "--log-level", "error"]
+        flags = ["--host", self.tenant, "--dir", self.dir, "--store", "local=" + os.environ["STORE"], "--retire-on-exit", "--log-level", "error"]
         self.process = subprocess.Popen([os.environ["PLIMSOLL"], "agent", *flags])
         eventually(self.is_ready)
 

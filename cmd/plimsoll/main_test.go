@@ -42,7 +42,7 @@ func TestUpPrintsLinesThatWorkSurvivesAKillAndResumes(t *testing.T) {
 		if _, err := uptest.Start(testkit.Binary(t), t.TempDir(), port); len(children) != 5 || err == nil || !strings.Contains(err.Error(), "--port") {
 			t.Fatalf("it runs %v, and a second one on its ports gives: %v", children, err)
 		}
-		wants := []string{fmt.Sprintf(`"seq":%d`, run), fmt.Sprintf(`"seq":%d`, run), `"watermark"`, "acme"}
+		wants := []string{fmt.Sprintf(`"seq":%d`, run), fmt.Sprintf(`"seq":%d`, run), `"watermark"`, "acme", "leader"}
 		for line := range strings.Lines(c.Guide) {
 			if strings.HasPrefix(line, "  ") {
 				await(t, line, wants[0])

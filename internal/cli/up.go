@@ -39,8 +39,8 @@ Give it a moment to land, read it, and see how far the cell is complete:
   curl %[3]s/v1/watermark
 See the bill once its window has closed:
   %[4]s bills --db %[5]s
-These ports have no TLS, so use them only for a trial. Other commands need:
-  export %[6]s=true PLIMSOLL_STORE=%[7]s
+These ports have no TLS, so they are only for a trial. Tell other commands that you accept that:
+  export %[6]s=true; %[4]s status --store %[7]s
 The status page is at http://%[3]s/
 `
 

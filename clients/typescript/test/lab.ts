@@ -98,7 +98,7 @@ export class Lab {
   }
 
   #as(role: string, name: string): string[] {
-    return ["--store", this.addresses.join(), "--tls-dir", this.issue(role, name)];
+    return ["--store", `test=${this.addresses.join()}`, "--tls-dir", this.issue(role, name)];
   }
 
   #start(...args: string[]): Service {

@@ -65,7 +65,7 @@ type machine struct {
 
 func (l *lab) boot(dir string, flags ...string) *machine {
 	dir = l.Path(dir)
-	args := []string{"agent", "--dir", dir, "--witness-dir", dir + ".witness", "--store", "test=" + strings.Join(l.Addrs, ","), "--join", "https://" + l.signerAddr, "--join-token-file", l.Path("token")}
+	args := []string{"agent", "--dir", dir, "--witness-dir", dir + ".witness", "--store", strings.Join(l.Addrs, ","), "--join", "https://" + l.signerAddr, "--join-token-file", l.Path("token")}
 	return &machine{l.Start(l.New, append(args, flags...)...), l, dir, agent.NewClient(l.Net, filepath.Join(dir, agent.SocketName))}
 }
 
