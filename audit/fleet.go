@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-func (c *cell) storeFlag() []string { return []string{"--store", strings.Join(c.addrs, ",")} }
+func (c *cell) storeFlag() []string { return []string{"--store", c.name + "=" + strings.Join(c.addrs, ",")} }
 
 // logged reports whether any biller has logged text.
 func (l *lab) logged(text string) bool {

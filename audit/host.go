@@ -22,7 +22,7 @@ type host struct {
 
 func (c *cell) newDisk(name string) *host {
 	h := &host{process: &process{lab: c.lab, name: fmt.Sprint(name, "-disk", c.serial.Add(1)), host: name}, cell: c, stopWriter: func() {}}
-	h.args = []string{"agent", "--host", name, "--dir", h.dir(), "--listen", h.socket(), "--store", strings.Join(c.addrs, ","), "--tls-dir", c.path("tls/" + name)}
+	h.args = []string{"agent", "--host", name, "--dir", h.dir(), "--listen", h.socket(), "--store", c.name + "=" + strings.Join(c.addrs, ","), "--tls-dir", c.path("tls/" + name)}
 	if c.Grants {
 		h.args = append(h.args, "--grants", "--grant-idle", "1s")
 	}

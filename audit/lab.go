@@ -183,7 +183,7 @@ func (l *lab) play() {
 	l.billers = []*process{{lab: l, name: "tally-a", args: tally}, {lab: l, name: "tally-b", args: slices.Concat(tally, []string{"--memory", "64MiB"})}}
 	if len(l.cells) > 1 && !l.upgrades() { // and with an address of one cell among another's, as when a machine has moved
 		list := &l.billers[1].args[slices.Index(tally, "--store")+1]
-		*list = l.cells[1].addrs[0] + "," + *list
+		*list = strings.Replace(*list, "=", "="+l.cells[1].addrs[0]+",", 1)
 	}
 	for _, biller := range l.billers {
 		biller.start()
@@ -249,7 +249,7 @@ func (l *lab) background(record func(context.Context, *recorder) error) func() {
 func (l *lab) newCell(name string) *cell {
 	c := &cell{lab: l, name: name}
 	for range l.Replicas {
-		p, addr := l.newReplica()
+		p, addr := c.newReplica()
 		c.addrs, c.replicas = append(c.addrs, addr), append(c.replicas, p)
 	}
 	c.operate("cell", "init", "--name", name, "--window", fmt.Sprint(int(window/second), "s"))
@@ -257,14 +257,15 @@ func (l *lab) newCell(name string) *cell {
 }
 
 // newReplica starts an empty replica, and gives the address of its proxy.
-func (l *lab) newReplica() (*process, string) {
+func (c *cell) newReplica() (*process, string) {
+	l := c.lab
 	// An address of its own keeps other programs from taking its port while it is down.
 	ip := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 	p, listen := &process{lab: l, name: fmt.Sprint("store", l.serial.Add(1))}, ip+":7401"
 	addr, err := l.net.proxy(l.ctx, ip, p.name, listen)
 	must(err)
 	p.args = []string{"store", "--dir", p.dir(), "--witness-dir", p.dir() + ".witness", "--listen", listen, "--advertise", addr,
-		"--tls-dir", l.certify("replica", p.name, "--addr", ip)}
+		"--tls-dir", l.certify("replica", p.name, "--cell", c.name, "--addr", ip)}
 	if l.retains() {
 		p.args = append(p.args, "--retain", shortRetain.String(), "--max-bytes", "4MiB")
 	} else if l.Scenario == "search" {
