@@ -60,5 +60,8 @@ func OpenPostgres(dsn string, use Use) (Postgres, error) {
 	if use.Follows && config.ValidateConnect == nil && len(connector) > 1 {
 		connector = primaryFirst(config)
 	}
+	if prefersStandby(config) {
+		connector = standbyFirst(config)
+	}
 	return Postgres{Pool: sql.OpenDB(connector), Place: place, HasSearchPath: hasSearchPath}, nil
 }

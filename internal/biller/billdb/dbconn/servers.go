@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql/driver"
 	"errors"
+	"reflect"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -52,6 +53,18 @@ func primaryFirst(config *pgx.ConnConfig) servers {
 		return nil
 	})
 	return append(serversOf(primaries), serversOf(config, noteTime, expire)...)
+}
+
+// prefersStandby reports whether the settings have target_session_attrs=prefer-standby, of which the driver keeps only this function.
+func prefersStandby(config *pgx.ConnConfig) bool {
+	return reflect.ValueOf(config.ValidateConnect).Pointer() == reflect.ValueOf(pgconn.ValidateConnectTargetSessionAttrsPreferStandby).Pointer()
+}
+
+// standbyFirst returns servers that settle for a primary only if no standby answers. Given one server, the driver would settle at once.
+func standbyFirst(config *pgx.ConnConfig) servers {
+	standbys := config.Copy()
+	standbys.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsStandby
+	return append(serversOf(standbys), serversOf(config)...)
 }
 
 func (s servers) Driver() driver.Driver { return s[0].Driver() }
