@@ -59,17 +59,19 @@ func (t *Target) describe(ctx context.Context, client *kgo.Client, topic string)
 // topicSetting returns one setting of a topic, or "" if this user may not see it.
 func topicSetting(ctx context.Context, client *kgo.Client, topic, name string) (string, error) {
 	described, err := kadm.NewClient(client).DescribeTopicConfigs(ctx, topic)
+	var resource kadm.ResourceConfig
+	if err == nil {
+		resource, err = described.On(topic, func(found *kadm.ResourceConfig) error { return found.Err })
+	}
 	if errors.Is(err, kerr.TopicAuthorizationFailed) {
 		return "", nil
 	}
 	if err != nil {
 		return "", fmt.Errorf("reading the settings of the Kafka topic %s: %w", topic, err)
 	}
-	for _, resource := range described {
-		for _, setting := range resource.Configs {
-			if setting.Key == name {
-				return setting.MaybeValue(), nil
-			}
+	for _, setting := range resource.Configs {
+		if setting.Key == name {
+			return setting.MaybeValue(), nil
 		}
 	}
 	return "", nil

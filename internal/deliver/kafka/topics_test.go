@@ -1,11 +1,14 @@
 package kafka
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/larchpoint/plimsoll/internal/deliver/sample"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -52,6 +55,19 @@ func TestATopicThatBecomesCompactedGetsNoMoreRows(t *testing.T) {
 	compact := []kadm.AlterConfig{{Name: "cleanup.policy", Value: new("compact")}}
 	testkit.Must(kadm.NewClient(c.client()).AlterTopicConfigs(t.Context(), compact, "bills"))
 	if _, err := receiver.SendRows(t.Context(), sample.Rows(1, 1)); !strings.Contains(fmt.Sprint(err), "set it to delete") {
+		t.Errorf("sending gives %v", err)
+	}
+}
+
+func TestATopicWhoseSettingsDrawAnErrorGetsNoRows(t *testing.T) {
+	c := newCluster(t)
+	receiver := c.resume("")
+	c.fake.ControlKey(int16(kmsg.DescribeConfigs), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		reply := request.ResponseKind().(*kmsg.DescribeConfigsResponse)
+		reply.Resources = []kmsg.DescribeConfigsResponseResource{{ResourceName: "bills", ErrorCode: kerr.UnknownServerError.Code}}
+		return reply, nil, true
+	})
+	if _, err := receiver.SendRows(t.Context(), sample.Rows(1, 1)); !errors.Is(err, kerr.UnknownServerError) {
 		t.Errorf("sending gives %v", err)
 	}
 }
