@@ -84,6 +84,10 @@ func (s *sending) rowTrials() []message {
 	for _, row := range slices.Backward(firsts[max(len(firsts)-trialRows, 0):]) {
 		trials = append(trials, newMessage([][]byte{envelope.AppendRow(nil, row)}))
 	}
+	// If the endpoint has never taken a row, only a later row can show that it works. That row then comes before its turn.
+	if len(s.rows) > len(firsts) && s.lastTaken.Load() == nil {
+		trials = append(trials, newMessage([][]byte{envelope.AppendRow(nil, &s.rows[len(s.rows)-1])}))
+	}
 	return trials
 }
 

@@ -34,11 +34,11 @@ func TestABadRowIsSetAsideThoughItIsTheFirstAfterARestart(t *testing.T) {
 	if refusals, err := send("bills", rows[1:]); err != nil || len(refusals) != 1 || refusals[0].ID != rows[1].ID {
 		t.Errorf("the refusals are %v, and the error is %v", refusals, err)
 	}
-	if _, err := send("other", rows[1:]); !errors.Is(err, deliver.ErrRefusesAll) {
+	if _, err := send("other", rows[1:2]); !errors.Is(err, deliver.ErrRefusesAll) {
 		t.Errorf("an endpoint was tested with another's row: %v", err)
 	}
 	testkit.Check(t, store.Rewind(t.Context(), 0))
-	if _, err := send("bills", rows[1:]); !errors.Is(err, deliver.ErrRefusesAll) {
+	if _, err := send("bills", rows[1:2]); !errors.Is(err, deliver.ErrRefusesAll) {
 		t.Errorf("the endpoint was tested with a row from before starting over: %v", err)
 	}
 }
@@ -46,6 +46,7 @@ func TestABadRowIsSetAsideThoughItIsTheFirstAfterARestart(t *testing.T) {
 func TestABadRowIsSetAsideThoughTheEndpointHasNeverTakenOne(t *testing.T) {
 	rows := sample.Rows(1, 4)
 	_, send := restarting(t, rows[0])
-	_, err := send("bills", rows)
-	testkit.KnownBug(t, 2342, err)
+	if refusals, err := send("bills", rows); err != nil || len(refusals) != 1 || refusals[0].ID != rows[0].ID {
+		t.Errorf("the refusals are %v, and the error is %v", refusals, err)
+	}
 }
