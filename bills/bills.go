@@ -79,6 +79,15 @@ type Row struct {
 	Events      uint64
 	Amounts
 	Lines []Line // at least one
+	// Adjustments are the corrections that the tenant's Rows for this window include. Part 0 has them all.
+	// GET /v1/bills leaves them out.
+	Adjustments []Adjustment
+}
+
+// Adjustment is what a Row adds to an earlier window.
+type Adjustment struct {
+	For   event.Time `json:"for_window_start"`
+	Lines []Line     `json:"lines"`
 }
 
 // Line is the usage in a Row that has one set of dimensions.

@@ -21,7 +21,12 @@ func (r *Row) AppendJSON(dst []byte) []byte {
 	dst = strconv.AppendInt(append(dst, `,"part":`...), int64(r.Part), 10)
 	dst = strconv.AppendInt(append(dst, `,"parts":`...), int64(r.Parts), 10)
 	dst = strconv.AppendUint(append(dst, `,"events":`...), r.Events, 10)
-	return append(appendLines(r.appendMembers(dst), r.Lines), '}')
+	dst = appendLines(r.appendMembers(dst), r.Lines)
+	if len(r.Adjustments) > 0 {
+		text, _ := json.Marshal(r.Adjustments) // times and lines always encode
+		dst = append(append(dst, `,"adjustments":`...), text...)
+	}
+	return append(dst, '}')
 }
 
 func appendLines(dst []byte, lines []Line) []byte {
@@ -69,12 +74,14 @@ func (r *Row) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 		Parts  int        `json:"parts"`
 		Events uint64     `json:"events"`
 		jsonAmounts
-		Lines []jsonLine `json:"lines"`
+		Lines       []jsonLine   `json:"lines"`
+		Adjustments []Adjustment `json:"adjustments"`
 	}
 	if err := json.UnmarshalDecode(in, &read); err != nil {
 		return err
 	}
 	*r = Row{ID: read.ID, Start: read.Start, End: read.End, Tenant: read.Tenant, Part: read.Part, Parts: read.Parts, Events: read.Events, Amounts: read.amounts()}
+	r.Adjustments = read.Adjustments
 	for i := range read.Lines {
 		r.Lines = append(r.Lines, read.Lines[i].line())
 	}

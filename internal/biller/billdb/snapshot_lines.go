@@ -73,7 +73,7 @@ func (s *Snapshot) Pieces(ctx context.Context, parts []RowPart) (Pieces, error) 
 			middle.add(part)
 		}
 	}
-	return s.readPieces(ctx, first, middle, last)
+	return s.readPieces(ctx, "<>", first, middle, last)
 }
 
 // pieceRange has the lowest and highest window, commit and number of some pieces. The zero value has no piece.
@@ -92,16 +92,16 @@ func (r *pieceRange) add(part RowPart) {
 	r.high = pieceKey{max(r.high.commitNumber, key.commitNumber), max(r.high.number, key.number)}
 }
 
-// readPieces makes one query, or none if every range is empty.
-func (s *Snapshot) readPieces(ctx context.Context, ranges ...pieceRange) (Pieces, error) {
+// readPieces makes one query, or none if every range is empty. The operator compares a piece's sheet with noSheet.
+func (s *Snapshot) readPieces(ctx context.Context, operator string, ranges ...pieceRange) (Pieces, error) {
 	const inRange = `SELECT commit_number, piece, words, lines FROM line_batches AS b CROSS JOIN line_pieces AS p
 		WHERE b.window_start BETWEEN $%d AND $%d AND commit_number BETWEEN $%d AND $%d
-		AND p.window_start = b.window_start AND p.batch = b.batch AND piece BETWEEN $%d AND $%d AND sheet + 0 <> %d`
+		AND p.window_start = b.window_start AND p.batch = b.batch AND piece BETWEEN $%d AND $%d AND sheet + 0 %s %d`
 	var queries []string
 	var args []any
 	for _, r := range ranges {
 		if n := len(args); r != (pieceRange{}) {
-			queries = append(queries, fmt.Sprintf(inRange, n+1, n+2, n+3, n+4, n+5, n+6, noSheet))
+			queries = append(queries, fmt.Sprintf(inRange, n+1, n+2, n+3, n+4, n+5, n+6, operator, noSheet))
 			args = append(args, int64(r.firstWindow), int64(r.lastWindow), r.low.commitNumber, r.high.commitNumber, r.low.number, r.high.number)
 		}
 	}

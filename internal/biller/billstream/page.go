@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 )
 
@@ -24,6 +25,9 @@ func (w *walk) page(workers int) (*bills.Page, error) {
 		end := len(w.parts) * (task + 1) / tasks
 		for i := len(w.parts) * task / tasks; i < end && err == nil; i++ {
 			page.Rows[i], err = rowOf(w.parts[i], pieces)
+			if err == nil && w.parts[i].Number == 0 {
+				page.Rows[i].Adjustments, err = w.adjustmentsIn(w.parts[i].Row)
+			}
 		}
 		return err
 	})
@@ -31,6 +35,21 @@ func (w *walk) page(workers int) (*bills.Page, error) {
 		return nil, err
 	}
 	return page, nil
+}
+
+func (w *walk) adjustmentsIn(row *billing.Row) (all []bills.Adjustment, err error) {
+	for _, stored := range w.adjustments[row] {
+		adjustment := bills.Adjustment{For: stored.For}
+		for number := range billdb.PartsOf(&stored.Row) {
+			part, err := rowOf(billdb.RowPart{Row: &stored.Row, Number: number}, &billdb.PartReader{Pieces: w.adjusted})
+			if err != nil {
+				return nil, err
+			}
+			adjustment.Lines = append(adjustment.Lines, part.Lines...)
+		}
+		all = append(all, adjustment)
+	}
+	return all, nil
 }
 
 func rowOf(part billdb.RowPart, pieces *billdb.PartReader) (bills.Row, error) {

@@ -21,6 +21,9 @@ import (
 
 // Stream is the bills of one database. It is safe for concurrent use.
 type Stream struct {
+	// Adjustments fills in each row's Adjustments. Set it before the first read.
+	Adjustments bool
+
 	source  *source
 	workers int // how many cores decode a page
 	shape   sheetShape

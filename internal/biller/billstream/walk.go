@@ -8,12 +8,14 @@ import (
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
-// Whatever its limit of rows, a page ends once it has so many lines, or so many bytes of stored rows.
+// Whatever its limit of rows, a page ends once it has so many lines, named amounts or bytes of stored rows.
 const (
-	maxPageLines = bills.MaxLimit
-	maxPageBytes = 8 << 20
+	maxPageLines   = bills.MaxLimit
+	maxPageAmounts = 4 * maxPageLines
+	maxPageBytes   = 8 << 20
 )
 
 // pageSize says when a page is full. rows also limits its windows.
@@ -33,10 +35,13 @@ type walk struct {
 	size    pageSize
 	room    int // for more parts
 	lines   int // in the parts
+	amounts int // the most meters and further sizes that those lines can have
 	bytes   int // in the sheets that have been passed
 
 	parts        []billdb.RowPart
 	pieces       billdb.Pieces
+	adjustments  map[*billing.Row][]billdb.Adjustment
+	adjusted     billdb.Pieces // of the adjustments
 	windows      []billdb.Window
 	more, behind bool // as in bills.Page
 }
@@ -54,6 +59,11 @@ func (s *Stream) walkFrom(ctx context.Context, db *billdb.Snapshot, at position,
 	if w.pieces, err = db.Pieces(ctx, w.parts); err != nil {
 		return nil, err
 	}
+	if s.Adjustments {
+		if w.adjustments, w.adjusted, err = db.Adjustments(ctx, w.parts); err != nil {
+			return nil, err
+		}
+	}
 	if err := w.takeWindows(ctx); err != nil {
 		return nil, err
 	}
@@ -66,7 +76,9 @@ func (s *Stream) walkFrom(ctx context.Context, db *billdb.Snapshot, at position,
 	return w, nil
 }
 
-func (w *walk) full() bool { return w.room == 0 || w.lines >= w.size.lines || w.bytes >= maxPageBytes }
+func (w *walk) full() bool {
+	return w.room == 0 || w.lines >= w.size.lines || w.amounts >= maxPageAmounts || w.bytes >= maxPageBytes
+}
 
 func (w *walk) empty() bool { return len(w.parts)+len(w.windows) == 0 }
 
@@ -121,6 +133,7 @@ func (w *walk) takePart(part billdb.RowPart) {
 	w.parts = append(w.parts, part)
 	w.room--
 	w.lines += part.Len()
+	w.amounts += part.Len() * (len(part.Row.Values) + len(part.Row.SizesUS))
 	w.at.reach = max(w.at.reach, part.Row.End)
 	w.at.part++
 	if w.at.part >= int64(billdb.PartsOf(part.Row)) {
