@@ -8,9 +8,11 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/service"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
@@ -129,10 +131,11 @@ func (cmd *deliverCmd) withCourier(ctx context.Context, options deliver.Options,
 	}
 	defer func() { err = errors.Join(err, receiver.Close()) }()
 	source := service.NewDatabase(cmd.DB)
+	source.Adjustments = kind.needsMapping // whose entries have dates
 	defer source.Close()
 	return use(&deliver.Courier{
 		Source: source, Receiver: receiver, State: options.State, Volatile: cmd.State == "" && !cmd.DryRun,
-		StartOver: cmd.StartOver, IDPrefix: cmd.IDPrefix,
+		StartOver: cmd.StartOver, IDPrefix: cmd.IDPrefix, StartedAt: event.TimeOf(time.Now()),
 	})
 }
 

@@ -37,7 +37,11 @@ type Courier struct {
 	StartOver bool
 	// IDPrefix begins the id of each row and marker.
 	IDPrefix string
+	// StartedAt is when this process began. Its state has not been replaced since then.
+	StartedAt event.Time
 
+	billsPrefix      string // the source's own prefix of ids
+	prefixChecked    bool   // that is the state's
 	place            place
 	resumed          bool        // place is known to be the last one committed
 	unconfirmed      *bills.Page // a page that failed; it is sent again unchanged, so that requests keep their ids
@@ -85,6 +89,9 @@ func (c *Courier) step(ctx context.Context, outcome *Outcome) error {
 	if err != nil {
 		return err
 	}
+	if err := c.noteSetbacks(ctx, page.Setbacks); err != nil {
+		return err
+	}
 	if !page.Empty() || page.More {
 		if err := c.sendPage(ctx, page, outcome); err != nil {
 			return err
@@ -124,6 +131,9 @@ func (c *Courier) read(ctx context.Context, cursor bills.Cursor, limit int, wait
 		return nil, Halt(fmt.Errorf("the saved place cannot be used: %w", err))
 	case err != nil:
 		return nil, fmt.Errorf("reading the bills: %w", err)
+	}
+	if err := c.checkBillsPrefix(ctx, page); err != nil {
+		return nil, err
 	}
 	if c.IDPrefix != "" {
 		page.Rows = slices.Clone(page.Rows)

@@ -43,6 +43,9 @@ type world struct {
 	life        int // 1 once rows have changed
 	changedFrom int // the first item that may differ between the lives
 
+	idPrefix string
+	setbacks []bills.Setback
+
 	atomic    bool // rows, markers and the place take effect together
 	refuses   map[string]bool
 	pending   []bills.Row
@@ -91,10 +94,10 @@ func (w *world) Wait(_ context.Context, cursor bills.Cursor, limit int, _ time.D
 		return nil, bills.ErrDiverged
 	}
 	if from >= w.closed {
-		return &bills.Page{Cursor: cursor, Behind: from > w.closed}, w.fault()
+		return &bills.Page{Cursor: cursor, Behind: from > w.closed, IDPrefix: w.idPrefix, Setbacks: w.setbacks}, w.fault()
 	}
 	to := min(from+limit, from+w.pageItems, w.closed)
-	page := &bills.Page{Cursor: bills.Cursor(fmt.Sprint(w.life, " ", to)), More: to < w.closed}
+	page := &bills.Page{Cursor: bills.Cursor(fmt.Sprint(w.life, " ", to)), More: to < w.closed, IDPrefix: w.idPrefix, Setbacks: w.setbacks}
 	for _, next := range w.stream[from:to] {
 		if next.row != nil {
 			page.Rows = append(page.Rows, *next.row)

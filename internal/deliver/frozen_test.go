@@ -72,6 +72,7 @@ func openState(t *testing.T, path, receiver string) *state.Store {
 
 func (f frozen) bills(t *testing.T) *service.Database {
 	source := service.NewDatabase(f.thaw(t, "bills.db"))
+	source.Adjustments = true
 	t.Cleanup(func() { testkit.Check(t, source.Close()) })
 	return source
 }
@@ -235,7 +236,10 @@ var renewal4, renewal5 = time.Unix(1799483296, 0), time.Unix(1799547320, 0)
 func TestAStripeStateOfRelease4GoesOnToExactInvoices(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := release4.account(t, renewal4)
-		a.deliver(release4.mapping() + "unbilled: [{amount: values.images}]\n")
+		mapping := release4.mapping() + "unbilled: [{amount: values.images}]\n"
+		a.deliver(mapping)
+		held := a.expect(map[[2]string]*big.Rat{{"cus_t", "ktok"}: units(4)}, "no_meter")[0] // nothing says by which unit it was made
+		a.deliver(mapping + "send_as_listed: " + held.ID)
 		a.expect(map[[2]string]*big.Rat{
 			{"cus_t", "gpu_seconds"}: a.gpuSeconds(), {"cus_big", "ktok"}: units(6), {"cus_new", "ktok"}: units(7),
 			{"cus_t", "ktok"}: big.NewRat(1600+2000+3100+300, 1000),
@@ -262,4 +266,44 @@ func TestTheRecordOfRelease5StopsANewStripeState(t *testing.T) {
 			t.Errorf("a new state gives %v", err)
 		}
 	})
+}
+
+func TestWhatRelease5LeftWaitingIsHeldIfItsEntryChangesWithTheUpgrade(t *testing.T) {
+	for _, edit := range [][2]string{
+		{"unit: 1000,", "unit: 1,"}, {"name: ktok", "name: mtok"}, {"unit: 1000,", "unit: 1000, dimensions: [model],"},
+		{"meters:", "unbilled: [{amount: values.tokens}]\nmeters:"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			a := release5.account(t, renewal5)
+			a.AddMeter(stripefake.Meter{EventName: "mtok", Formula: "sum", CustomerKey: "who", ValueKey: "count"})
+			a.deliver(strings.Replace(release5.mapping(), edit[0], edit[1], 1))
+			if held := a.expect(nil, "no_meter", "no_meter"); held[0].Tenant != "wait" || held[1].Tenant != "wait" {
+				t.Errorf("%s is held", held)
+			}
+		})
+	}
+}
+
+func TestARowThatRelease5HeldIsNotLostIfAnotherAmountTakesThePlaceOfItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := release5.account(t, renewal5)
+		a.deliver(strings.Replace(release5.mapping(), "values.images", "values.tokens", 1) + "unbilled: [{amount: values.images}]")
+		if held := a.expect(nil, "no_meter")[0]; !strings.Contains(held.Detail, "held values.images, which is now free") {
+			t.Errorf("%s is held", held)
+		}
+	})
+}
+
+func TestWhatRelease5SentIsFixedAfterTheUpgrade(t *testing.T) {
+	for _, edit := range [][2]string{{"unit: 1000,", "unit: 1,"}, {"values.images, unit: 1", "memory_mib_us, unit: 1s"}} {
+		synctest.Test(t, func(t *testing.T) {
+			a := release5.account(t, renewal5)
+			a.Inject = func(string) stripefake.Fault { return stripefake.Reject }
+			testkit.Must(a.open(release5.mapping()).SendRows(t.Context(), nil))
+			_, err := a.open(strings.Replace(release5.mapping(), edit[0], edit[1], 1)).SendRows(t.Context(), nil)
+			if !strings.Contains(fmt.Sprint(err), "`from: 2027-01-10T02:15:") {
+				t.Errorf("%q gives %v", edit, err)
+			}
+		})
+	}
 }

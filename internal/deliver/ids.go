@@ -9,8 +9,25 @@ import (
 	"github.com/larchpoint/plimsoll/bills"
 )
 
-// Two billing databases give a tenant's row of one window the same id, so a receiver that gets both
-// drops one. Only Courier.IDPrefix can keep them apart: see journal/633-two-databases-and-one-receiver.md.
+// Two billing databases of the same cells, or of cells that release 0.5.0 billed, give a tenant's row of one window the
+// same id. A receiver that gets both drops one, unless Courier.IDPrefix keeps them apart.
+
+// checkBillsPrefix refuses a database whose ids begin otherwise than those which the state has sent.
+func (c *Courier) checkBillsPrefix(ctx context.Context, page *bills.Page) error {
+	if c.prefixChecked && page.IDPrefix == c.billsPrefix {
+		return nil
+	}
+	if c.billsPrefix, c.prefixChecked = page.IDPrefix, false; page.Empty() { // a new database may have yet to learn its prefix
+		return nil
+	}
+	used, err := c.State.PinBillsPrefix(ctx, page.IDPrefix)
+	if err == nil && used != page.IDPrefix {
+		return Halt(fmt.Errorf("this --state has sent ids that begin with %q, and this billing database's begin with %q: it bills other cells, "+
+			"and needs its own --state. If any of its usage has been sent before, the receiver would charge that again", used, page.IDPrefix))
+	}
+	c.prefixChecked = err == nil
+	return err
+}
 
 // checkPrefix refuses to change the prefix once a receiver may hold ids, since it would take a repeat for a new row.
 func (c *Courier) checkPrefix(used string) error {

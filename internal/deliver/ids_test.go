@@ -1,11 +1,13 @@
 package deliver_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/larchpoint/plimsoll/internal/deliver/envelope"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -97,12 +99,40 @@ func TestASecondDatabaseNeedsAPrefixThoughBothDeliveriesStartTogether(t *testing
 	}
 }
 
-func TestTwoDatabasesRowsReachOneWebhookWithNoPrefix(t *testing.T) {
-	w, _ := secondDatabase(t, false)
-	testkit.Check(t, w.settle(w.newCourier(w.newState())))
-	var wrong error
-	if len(w.charged) == rowsOfBoth/2 {
-		wrong = fmt.Errorf("the webhook takes %d rows for repeats", rowsOfBoth/2)
+// setIDPrefix makes the world a database of other cells.
+func (w *world) setIDPrefix(prefix string) {
+	w.idPrefix = prefix
+	for _, next := range w.stream {
+		if next.row != nil {
+			next.row.ID = prefix + next.row.ID
+		}
 	}
-	testkit.KnownBug(t, 2305, wrong)
+}
+
+func TestTwoDatabasesRowsAndMarkersReachOneWebhookWithNoFlag(t *testing.T) {
+	var out bytes.Buffer
+	for _, prefix := range []string{"", "second00-"} {
+		w := plainWorld(t, false)
+		w.setIDPrefix(prefix)
+		courier := w.newCourier(w.newState())
+		courier.Receiver = envelope.NewPrinter(&out)
+		testkit.Check(t, w.settle(courier))
+	}
+	events, ids := decodeLines[cloudEvent](out.Bytes()), map[string]bool{}
+	for _, e := range events {
+		ids[e.ID] = true
+	}
+	if len(events) <= rowsOfBoth || len(ids) != len(events) {
+		t.Errorf("%d events have %d ids", len(events), len(ids))
+	}
+}
+
+func TestAStateSendsNothingOfADatabaseWhoseIdsBeginOtherwise(t *testing.T) {
+	w := plainWorld(t, false)
+	store := w.newState()
+	testkit.Check(t, w.settle(w.newCourier(store)))
+	w.setIDPrefix("second00-")
+	if err := w.settle(w.startingOver(store)); !strings.Contains(fmt.Sprint(err), "needs its own --state") || len(w.charged) != rowsOfBoth/2 {
+		t.Errorf("%d rows are charged, with %v", len(w.charged), err)
+	}
 }

@@ -57,6 +57,12 @@ type Rewinder interface {
 	Rewind(ctx context.Context) error
 }
 
+// Doubter is a Receiver that would charge again for a row that it does not remember.
+type Doubter interface {
+	// Doubt says that the state may have gone back with the billing database. The same setback may be given again.
+	Doubt(ctx context.Context, setback bills.Setback) error
+}
+
 // Tender is a Receiver with work of its own, such as checking what it has sent.
 type Tender interface {
 	// Tend is called after each page, and about once a second while there is none.

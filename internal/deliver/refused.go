@@ -134,7 +134,7 @@ func (c *Courier) markers(ctx context.Context, windows []bills.Window, taken []s
 				refused--
 			}
 		}
-		markers[i] = Marker{Window: window, Refused: refused, IDPrefix: c.IDPrefix}
+		markers[i] = Marker{Window: window, Refused: refused, IDPrefix: c.IDPrefix + c.billsPrefix}
 		if refused == 0 {
 			continue
 		}

@@ -118,7 +118,7 @@ func (c *Courier) compareWindow(ctx context.Context, window bills.Window) error 
 			kind, what = state.RowGone, "the bills no longer have this row, which was sent"
 		}
 		if !slices.Equal(digests, now[key]) {
-			id := c.IDPrefix + bills.ID(key.window, key.tenant, key.part)
+			id := c.IDPrefix + c.billsPrefix + bills.ID(key.window, key.tenant, key.part)
 			findings = append(findings, state.Finding{Kind: kind, Key: id, Window: key.window, Tenant: key.tenant, Detail: what + ": compare what the receiver has, and correct any difference"})
 		}
 	}

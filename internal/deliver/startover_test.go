@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -237,11 +238,31 @@ func TestAChangedRowIsListedThoughAWebhooksStateWentBackWithTheBills(t *testing.
 	w := plainWorld(t, false)
 	testkit.Check(t, w.settle(w.newCourier(w.newState())))
 	w.life, w.stream[0].row = 1, w.newRow(w.stream[0].window, "t0")
+	w.setbacks = []bills.Setback{{Through: w.stream[len(w.stream)-1].window, NoticedAt: 1}}
 	store := w.newState()
 	testkit.Check(t, w.settle(w.newCourier(store)))
-	var wrong error
-	if w.lacking(w.stream[0].window) == 1 && len(list(t, store)) == 0 {
-		wrong = errors.New("the webhook keeps the row's old amounts, and nothing is listed")
+	listed := list(t, store)
+	if w.lacking(w.stream[0].window) != 1 || len(listed) != 1 || listed[0].Code != state.NotCompared {
+		t.Fatalf("%s is listed", listed)
 	}
-	testkit.KnownBug(t, 2321, wrong)
+	testkit.Must(state.Settle(t.Context(), store.DB(), []string{listed[0].ID}))
+	testkit.Check(t, w.settle(w.newCourier(store)))
+	if listed := list(t, store); len(listed) > 0 {
+		t.Errorf("%s is listed again", listed)
+	}
+}
+
+func TestASetbackListsNothingIfThePlaceCannotHaveGoneBack(t *testing.T) {
+	for _, keepsPlace := range []bool{false, true} {
+		w := plainWorld(t, keepsPlace)
+		store := w.newState()
+		testkit.Check(t, w.settle(w.newCourier(store)))
+		if w.setbacks = []bills.Setback{{From: w.stream[0].window, Through: event.MaxTime, NoticedAt: 1}}; keepsPlace {
+			w.setbacks[0].From = event.MaxTime
+		}
+		testkit.Check(t, w.settle(w.newCourier(store)))
+		if listed := list(t, store); len(listed) > 0 {
+			t.Errorf("%s is listed", listed)
+		}
+	}
 }

@@ -369,7 +369,7 @@ groups:
           summary: The receiver of {{ $labels.instance }} has refused {{ $value }} rows, which are not invoiced.
           action: Run `plimsoll deliver list`, and mend the cause. The rows are offered again each minute.
       - alert: PlimsollDeliveryHasFindings
-        expr: plimsoll_deliver_findings > 0
+        expr: plimsoll_deliver_findings{kind!="trial_window"} > 0
         labels: {severity: warning}
         annotations:
           summary: The delivery on {{ $labels.instance }} has {{ $value }} findings of the kind {{ $labels.kind }}.

@@ -11,6 +11,9 @@ import (
 // Database is a deliver.Source that opens the billing database at its first successful read,
 // so that a delivery can start before the database or the biller does.
 type Database struct {
+	// Adjustments is as in billstream.Stream.
+	Adjustments bool
+
 	dsn    string
 	stream *billstream.Stream
 }
@@ -25,7 +28,7 @@ func (d *Database) Wait(ctx context.Context, cursor bills.Cursor, limit int, wai
 		if err != nil {
 			return nil, err
 		}
-		d.stream = stream
+		stream.Adjustments, d.stream = d.Adjustments, stream
 	}
 	return d.stream.Wait(ctx, cursor, limit, wait)
 }

@@ -31,7 +31,7 @@ func (s *Store) Cursor(ctx context.Context) (cursor string, through event.Time, 
 // Advance saves progress in one transaction.
 func (s *Store) Advance(ctx context.Context, p Progress) error {
 	return s.Update(ctx, func(tx *sql.Tx) error {
-		if _, err := tx.ExecContext(ctx, "UPDATE delivery SET cursor = ?, through = ?", p.Cursor, int64(p.Through)); err != nil {
+		if _, err := tx.ExecContext(ctx, "UPDATE delivery SET cursor = ?1, through = ?2, furthest = max(furthest, ?2)", p.Cursor, int64(p.Through)); err != nil {
 			return err
 		}
 		if _, err := tx.ExecContext(ctx, "DELETE FROM offered WHERE cursor = ?", p.Cursor); err != nil {
@@ -75,6 +75,24 @@ func (s *Store) Completed(ctx context.Context) ([][]byte, error) {
 func (s *Store) PinIDPrefix(ctx context.Context, prefix string) (pinned string, err error) {
 	err = s.db.QueryRowContext(ctx, "UPDATE delivery SET id_prefix = iif(used, id_prefix, ?) RETURNING id_prefix", prefix).Scan(&pinned)
 	return pinned, err
+}
+
+// PinBillsPrefix saves the prefix of the billing database's own ids, unless one is saved. It returns the saved one.
+func (s *Store) PinBillsPrefix(ctx context.Context, prefix string) (pinned string, err error) {
+	err = s.db.QueryRowContext(ctx, "UPDATE delivery SET bills_prefix = coalesce(bills_prefix, ?) RETURNING bills_prefix", prefix).Scan(&pinned)
+	return pinned, err
+}
+
+// Setbacks returns the highest Through that was ever saved, and the time that NoteSetback was last given.
+func (s *Store) Setbacks(ctx context.Context) (furthest, noted event.Time, err error) {
+	err = s.db.QueryRowContext(ctx, "SELECT furthest, last_setback FROM delivery").Scan(&furthest, &noted)
+	return furthest, noted, err
+}
+
+// NoteSetback saves that the billing database's setbacks up to a time have been dealt with.
+func (s *Store) NoteSetback(ctx context.Context, noticedAt event.Time) error {
+	_, err := s.db.ExecContext(ctx, "UPDATE delivery SET last_setback = ?", int64(noticedAt))
+	return err
 }
 
 // Offer saves the cursor after a page that is about to be sent, and the digests of its rows. A receiver may then have the rows without confirming them.

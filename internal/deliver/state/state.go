@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 	_ "modernc.org/sqlite" // the "sqlite" driver
@@ -20,7 +21,7 @@ import (
 
 const (
 	fileName = "deliver.db" // of the state, in a directory that is given in place of a file
-	version  = 2
+	version  = 3
 	settings = "?_txlock=immediate&_pragma=busy_timeout(10000)&_pragma=synchronous(full)"
 	schema   = `
 		CREATE TABLE delivery (version INTEGER NOT NULL, id TEXT NOT NULL, receiver TEXT NOT NULL, cursor TEXT NOT NULL, through INTEGER NOT NULL);
@@ -45,6 +46,12 @@ const (
 		CREATE TABLE digests (number INTEGER PRIMARY KEY AUTOINCREMENT, window_start INTEGER NOT NULL, packed BLOB NOT NULL);
 		CREATE INDEX digests_by_window ON digests (window_start);
 		UPDATE delivery SET version = 2, digests_from = through, used = cursor <> '' OR EXISTS (SELECT 1 FROM offered)`
+	// toFormat3 also keeps release 0.5.0 from the tables that a receiver has changed.
+	toFormat3 = `
+		ALTER TABLE delivery ADD COLUMN bills_prefix TEXT;
+		ALTER TABLE delivery ADD COLUMN furthest INTEGER NOT NULL DEFAULT 0;
+		ALTER TABLE delivery ADD COLUMN last_setback INTEGER NOT NULL DEFAULT 0;
+		UPDATE delivery SET version = 3, furthest = through, bills_prefix = iif(used, '', NULL)`
 )
 
 // Store is an open state file. Its methods may be called from several goroutines.
@@ -174,7 +181,7 @@ func (s *Store) prepare(ctx context.Context, receiver string) error {
 		return err
 	}
 	return s.Update(ctx, func(tx *sql.Tx) error {
-		_, err := tx.ExecContext(ctx, toFormat2)
+		_, err := tx.ExecContext(ctx, strings.Join([]string{toFormat2, toFormat3}[format-1:], ";"))
 		return err
 	})
 }

@@ -38,7 +38,7 @@ func TestAStateLastsAndItsCopyChangesNothing(t *testing.T) {
 func TestAnyOtherFileIsRefusedAndLeftAsItIs(t *testing.T) {
 	for change, want := range map[string]string{
 		"UPDATE delivery SET receiver = 'Kafka'": "a --state of its own",
-		"UPDATE delivery SET version = 3":        "has format 3",
+		"UPDATE delivery SET version = 4":        "has format 4",
 		"ALTER TABLE delivery RENAME TO biller":  "not a state",
 	} {
 		path := filepath.Join(t.TempDir(), "state")

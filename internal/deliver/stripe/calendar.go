@@ -2,7 +2,6 @@ package stripe
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -32,32 +31,43 @@ type reading struct {
 	at, expires   time.Time
 }
 
-// serves reports whether a reading is recent enough for an event. One from before the end of
-// the event's window would miss a subscription that ended or changed within the window.
-func (c *calendar) serves(r reading, e *outbox.Event) bool {
-	needsNoNews := e.Sent || e.Listed == heldCredit // the usage that covers a credit brings a new reading
-	current := r.at.Unix() >= e.WindowEnd && (needsNoNews || r.expires.After(c.began))
+// need is a customer whose subscriptions are wanted.
+type need struct {
+	customer string
+	after    int64 // the end of a window: an earlier reading would miss a subscription that ended or changed within it
+	news     bool  // a reading must also be from the last minute or so
+}
+
+func needOf(e *outbox.Event) need {
+	return need{e.Customer, e.WindowEnd, !e.Sent && e.Listed != heldCredit} // the usage that covers a credit brings a new reading
+}
+
+// serves reports whether a reading is recent enough.
+func (c *calendar) serves(r reading, n need) bool {
+	current := r.at.Unix() >= n.after && (!n.news || r.expires.After(c.began))
 	return (current || !r.at.Before(c.began)) && time.Since(r.at) < longestReadingLife
 }
 
-func (c *calendar) known(e *outbox.Event) ([]account.Subscription, bool) {
+func (c *calendar) known(n need) ([]account.Subscription, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	latest, own := c.byCustomer[e.Customer]
+	latest, own := c.byCustomer[n.customer]
 	if !own {
 		latest = c.everyone
 	}
-	return latest.subscriptions[e.Customer], c.serves(latest, e)
+	all := latest.subscriptions[n.customer]
+	// A listing of everyone leaves out the customers who are on a test clock, which only a sandbox has.
+	return all, c.serves(latest, n) && (own || all != nil || !c.account.IsSandbox())
 }
 
 // readAhead begins a batch. It lists everyone's subscriptions, if that takes fewer calls than asking for
 // each customer's. No other method may be running.
-func (c *calendar) readAhead(ctx context.Context, events []outbox.Event) error {
+func (c *calendar) readAhead(ctx context.Context, needs []need) error {
 	c.began = time.Now()
 	wanted := map[string]bool{}
-	for i := range events {
-		if _, known := c.known(&events[i]); !known {
-			wanted[events[i].Customer] = true
+	for _, n := range needs {
+		if _, known := c.known(n); !known && !c.serves(c.everyone, n) {
+			wanted[n.customer] = true
 		}
 	}
 	if len(wanted) <= max(c.calls, 1) {
@@ -76,42 +86,31 @@ func (c *calendar) readAhead(ctx context.Context, events []outbox.Event) error {
 	return nil
 }
 
-// subscriptions returns all the subscriptions to meters that an event's customer has.
-func (c *calendar) subscriptions(ctx context.Context, e *outbox.Event) ([]account.Subscription, error) {
-	if all, known := c.known(e); known {
+// subscriptions returns all the subscriptions to meters that a customer has.
+func (c *calendar) subscriptions(ctx context.Context, n need) ([]account.Subscription, error) {
+	if all, known := c.known(n); known {
 		return all, nil
 	}
 	at := time.Now()
-	own, err := c.account.Subscriptions(ctx, e.Customer)
+	own, err := c.account.Subscriptions(ctx, n.customer)
 	if err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.byCustomer[e.Customer] = reading{own, at, time.Now().Add(readingLife)}
-	return own[e.Customer], nil
+	c.byCustomer[n.customer] = reading{own, at, time.Now().Add(readingLife)}
+	return own[n.customer], nil
 }
 
 // subscription returns the subscription to an event's meter, or nil. Of several, it prefers one that is running, and then the oldest.
 func (c *calendar) subscription(ctx context.Context, e *outbox.Event) (best *account.Subscription, err error) {
-	all, err := c.subscriptions(ctx, e)
+	all, err := c.subscriptions(ctx, needOf(e))
 	for i, s := range all {
 		if !s.Idle && s.MeterID == e.MeterID && (best == nil || best.Ended || !s.Ended && s.Began.Before(best.Began)) {
 			best = &all[i]
 		}
 	}
 	return best, err
-}
-
-// inTrial reports whether an event is dated in a free trial, even that of a subscription which has since ended or paused.
-// An idle subscription may be for another product, so its trial counts only if no subscription to the meter ran at that time.
-func (c *calendar) inTrial(ctx context.Context, e *outbox.Event) (bool, error) {
-	all, err := c.subscriptions(ctx, e)
-	second := account.Period{Start: time.Unix(e.Time, 0), End: time.Unix(e.Time+1, 0)}
-	subscribed := slices.ContainsFunc(all, func(s account.Subscription) bool { return s.Covers(e.MeterID, second.Start) })
-	return slices.ContainsFunc(all, func(s account.Subscription) bool {
-		return s.FreeDuring(e.MeterID, second) && (!s.Idle || !subscribed)
-	}), err
 }
 
 // periodOf returns the period of the invoice for a time. Times before the previous period, or after the current one, each count as one period.

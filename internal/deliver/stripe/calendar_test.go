@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/testing/stripefake"
 )
 
@@ -120,7 +121,7 @@ func TestAKeyThatMayNotReadInvoicesIsNamedEarlyAndCostsNothingOnceMended(t *test
 }
 
 func TestNoUsageIsMovedOutOfAFreeTrialOrIntoIt(t *testing.T) {
-	for down, listed := range map[time.Duration][]string{0: nil, day + time.Minute: nil, 3 * day: nil, 40 * day: {tooLate}} {
+	for _, down := range []time.Duration{0, day + time.Minute, 3 * day, 40 * day} {
 		simulate(t, func(r *rig) {
 			r.restartWith(usualMapping + "late: next_invoice")
 			r.bill("acme", tokens("small", 7))
@@ -130,7 +131,7 @@ func TestNoUsageIsMovedOutOfAFreeTrialOrIntoIt(t *testing.T) {
 			time.Sleep(down)
 			r.settle()
 			time.Sleep(day)
-			r.expect("tokens", "7", listed...)
+			r.expect("tokens", "7")
 		})
 	}
 }
@@ -150,7 +151,11 @@ func TestNoUsageIsMovedOutOfTheFreeTrialOfAnEarlierSubscription(t *testing.T) {
 			r.bill("acme", tokens("small", 7))
 			r.settle()
 			time.Sleep(day)
-			r.mentions(r.expect("tokens", "7", tooLate), "free trial")
+			if paused { // which hides its prices
+				r.mentions(r.expect("tokens", "7", tooLate), "free trial")
+			} else {
+				r.expect("tokens", "7")
+			}
 		})
 	}
 }
@@ -180,4 +185,149 @@ func TestPaidUsageIsMovedDespiteTheTrialOfAFlatPrice(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWindowInWhichATrialEndsIsFreeAndListedOnce(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(20 * time.Minute), TrialFor: day})
+		for _, count := range []int64{9000, 5} {
+			time.Sleep(time.Hour - time.Second)
+			r.bill("acme", tokens("small", count), tokens("large", count))
+			r.rows[len(r.rows)-1].Start = event.TimeOf(time.Now().Add(-time.Hour))
+		}
+		r.mentions(r.expect("tokens", "10", trialWindow), "nothing to settle")
+		time.Sleep(trialWindowLife)
+		r.bill("acme", tokens("small", 1))
+		r.expect("tokens", "11")
+	})
+}
+
+func TestNoRemainderOfAFreeTrialIsCharged(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(time.Minute), TrialFor: day})
+		r.bill("acme", gpus("a100", hourUS*9/10))
+		r.settle()
+		r.bill("acme", gpus("a100", hourUS*3/2))
+		r.expect("a100_hours", "1")
+	})
+}
+
+func TestAnAdjustmentIsFreeOnlyIfItsOwnWindowIs(t *testing.T) {
+	simulate(t, func(r *rig) {
+		paid := event.TimeOf(time.Now().Add(-2 * day))
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(10 * time.Minute), TrialFor: day})
+		r.adjust("acme", tokens("small", 9000), paid, tokens("small", 300))
+		r.expect("tokens", "0", tooLate)
+		time.Sleep(3 * time.Hour)
+		r.expect("tokens", "300")
+		r.adjust("acme", tokens("small", 20), r.rows[0].Start, tokens("small", 5000))
+		r.adjust("acme", tokens("small", 1), r.rows[0].Start, tokens("small", -1))
+		r.expect("tokens", "321")
+	})
+}
+
+func TestAnAdjustmentWaitsUntilASubscriptionShowsWhetherItIsFree(t *testing.T) {
+	simulate(t, func(r *rig) {
+		acme := stripefake.Customer{ID: "cus_acme", Began: time.Now(), TrialFor: day, Unsubscribed: true}
+		r.fake.AddCustomer(stripefake.Customer{ID: acme.ID, Began: acme.Began, Unsubscribed: true})
+		r.adjust("acme", tokens("small", 20), event.TimeOf(time.Now().Add(-time.Hour)), tokens("small", 5000))
+		r.expect("tokens", "0", noSubscription, noSubscription)
+		acme.Unsubscribed = false
+		r.fake.AddCustomer(acme)
+		time.Sleep(time.Hour)
+		r.expect("tokens", "20")
+	})
+}
+
+func TestTheLastUsageOfAPeriodWithANewPriceIsListedOrMoved(t *testing.T) {
+	for _, ahead := range []time.Duration{0, 2 * time.Minute} {
+		simulate(t, func(r *rig) {
+			r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().AddDate(0, -1, 9), Added: map[string]time.Time{"tokens": time.Now()}})
+			time.Sleep(9*day - time.Second - ahead)
+			r.bill("acme", tokens("small", 9000))
+			r.mentions(r.expect("tokens", "0", tooLate), "final from 2000-01-10T00:00:00Z")
+			r.writeMapping(usualMapping + "late: next_invoice")
+			r.settle()
+			time.Sleep(3 * time.Hour)
+			r.expect("tokens", "9000")
+		})
+	}
+}
+
+func TestUsageFromBeforeItsPriceWasPutOnAnItemIsListedOrMoved(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 9000))
+		time.Sleep(3 * time.Hour)
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().AddDate(0, -1, 9), Swapped: map[string]time.Time{"tokens": time.Now()}})
+		r.mentions(r.expect("tokens", "0", tooLate), "began only")
+		r.writeMapping(usualMapping + "late: next_invoice")
+		r.expect("tokens", "9000")
+	})
+}
+
+func TestUsageWaitsForASubscriptionsFirstPayment(t *testing.T) {
+	for status, want := range map[string][]string{"": {"9000"}, "incomplete_expired": {"0", noSubscription}} {
+		simulate(t, func(r *rig) {
+			acme := stripefake.Customer{ID: "cus_acme", Began: time.Now(), Status: "incomplete"}
+			r.fake.AddCustomer(acme)
+			r.bill("acme", tokens("small", 9000))
+			r.expect("tokens", "0", noSubscription)
+			acme.Status = status
+			r.fake.AddCustomer(acme)
+			time.Sleep(time.Hour)
+			r.expect("tokens", want[0], want[1:]...)
+		})
+	}
+}
+
+func TestCustomersOnATestClockGetTheirUsage(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.key = stripefake.SandboxKey
+		r.restore(nil)
+		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now(), TestClock: true})
+		r.crowd()
+		r.bill("acme", tokens("small", 300))
+		r.expect("tokens", "300")
+	})
+}
+
+func TestAFinalInvoiceThatDiffersFromWhatWasSentIsListed(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 9000), gpus("h100", hourUS/2))
+		time.Sleep(3 * time.Hour) // nothing that delivery reads shows when the price was changed
+		r.fake.AddCustomer(stripefake.Customer{
+			ID: "cus_acme", Began: time.Now().AddDate(0, -1, 9), Swapped: map[string]time.Time{"tokens": time.Now()}, OldPrices: true,
+		})
+		r.bill("acme", tokens("small", 5))
+		r.settle()
+		time.Sleep(2 * day)
+		r.expect("tokens", "5")
+		time.Sleep(8 * day)
+		listed := r.expect("tokens", "5", invoiceDiffers)[0]
+		r.mentions(listed, "tokens for cus_acme: 9005 was sent for the time from 1999-12-10T03:00:01Z until 2000-01-10T03:00:01Z")
+		r.mentions(listed, "] have 5.")
+		r.writeMapping(usualMapping + "settled: " + listed.Key)
+		r.expect("tokens", "5")
+	})
+}
+
+func TestAnInvoiceIsComparedOnlyOnceItIsFinalAndCanBeRead(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.fake.Grace = 3 * day
+		r.bill("acme", tokens("small", 9000))
+		r.settle()
+		time.Sleep(2 * day)
+		r.settle()
+		r.fake.AddCustomer(stripefake.Customer{
+			ID: "cus_acme", Began: r.rows[0].Start.Std().AddDate(0, -1, 9), Swapped: map[string]time.Time{"tokens": time.Now()}, OldPrices: true,
+		})
+		time.Sleep(8 * day)
+		r.expect("tokens", "0")
+		time.Sleep(3 * day)
+		r.fake.NoInvoices = true
+		r.mentions(r.expect("tokens", "0", invoiceDiffers, noPermission), "cannot be compared")
+		r.fake.NoInvoices = false
+		time.Sleep(day)
+		r.mentions(r.expect("tokens", "0", invoiceDiffers), "9000 was sent")
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/account"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/mapping"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
 )
 
@@ -30,13 +31,18 @@ func checkTime(e *outbox.Event) time.Time {
 	return time.Unix(max(dayEnd.Unix(), time.Now().Unix()), 0).Add(summaryLag)
 }
 
-// checkDays compares some days of sent events with Stripe's summaries.
-func (r *Receiver) checkDays(ctx context.Context) error {
+// checkSent compares some days of sent events with Stripe's summaries, and some periods with its invoices.
+func (r *Receiver) checkSent(ctx context.Context) error {
 	checks, err := r.outbox.DueChecks(ctx, time.Now(), checksAtOnce)
 	if err != nil {
 		return err
 	}
-	return inParallel(r.account.Concurrency(), checks, func(check outbox.Check) error { return r.checkDay(ctx, check) })
+	return inParallel(r.account.Concurrency(), checks, func(check outbox.Check) error {
+		if check.PeriodEnd != 0 {
+			return r.checkInvoices(ctx, check)
+		}
+		return r.checkDay(ctx, check)
+	})
 }
 
 // inParallel calls do for each item, and returns the first error.
@@ -54,7 +60,7 @@ func mismatchPrefix(customer, meterID string) string { return customer + "/" + m
 
 // checkDay ends a check, or lists what is wrong with its day.
 func (r *Receiver) checkDay(ctx context.Context, check outbox.Check) error {
-	midnight := time.Unix(check.Day, 0).UTC()
+	midnight := time.Unix(check.Start, 0).UTC()
 	date := midnight.Format(time.DateOnly)
 	checked := account.Period{Start: later(midnight, r.lossEnd()), End: midnight.Add(day)} // recover.go compares what precedes a loss
 	events, err := r.outbox.Events(ctx, check.Lane, check.MeterID, checked.Start, checked.End)
@@ -62,12 +68,19 @@ func (r *Receiver) checkDay(ctx context.Context, check outbox.Check) error {
 		return err
 	}
 	events = slices.DeleteFunc(events, func(e outbox.Event) bool { return !e.Sent })
-	problem, allDropped, err := r.dayProblem(ctx, check, checked, events)
+	var subscriptions []account.Subscription
+	problem, allDropped := "", false
+	if len(events) > 0 {
+		subscriptions, err = r.calendar.subscriptions(ctx, needOf(&events[len(events)-1]))
+	}
+	if len(events) > 0 && err == nil {
+		problem, allDropped, err = r.dayProblem(ctx, check, checked, events, subscriptions)
+	}
 	switch {
 	case account.IsRejection(err), account.IsForbidden(err):
 		problem, allDropped = err.Error(), account.IsUnknownCustomer(err)
 	case account.IsServerError(err) && time.Since(checked.End) < day: // it must not hold up other customers
-		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.PutOffCheck(check, time.Now().Add(10*time.Minute)) })
+		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.PlanCheck(check, time.Now().Add(10*time.Minute)) })
 	case account.IsServerError(err):
 		problem = err.Error()
 	case err != nil:
@@ -81,6 +94,9 @@ func (r *Receiver) checkDay(ctx context.Context, check outbox.Check) error {
 	return r.outbox.Update(ctx, func(tx *outbox.Tx) error {
 		switch {
 		case problem == "", r.mapping.Settled[finding.Key]:
+			if err := r.planInvoiceChecks(tx, check, events, subscriptions); err != nil {
+				return err
+			}
 		case allDropped && r.allRemapped(events):
 			if err := r.requeue(tx, events); err != nil {
 				return err
@@ -93,20 +109,15 @@ func (r *Receiver) checkDay(ctx context.Context, check outbox.Check) error {
 }
 
 // dayProblem says why Stripe will not invoice exactly a day's sent events, or returns "".
-func (r *Receiver) dayProblem(ctx context.Context, check outbox.Check, checked account.Period, sent []outbox.Event) (problem string, allDropped bool, err error) {
-	if len(sent) == 0 {
-		return "", false, nil
-	}
+func (r *Receiver) dayProblem(
+	ctx context.Context, check outbox.Check, checked account.Period, sent []outbox.Event, subscriptions []account.Subscription,
+) (problem string, allDropped bool, err error) {
 	summary, err := r.account.Summary(ctx, check.MeterID, check.Customer, checked.Start, checked.End)
 	if err != nil {
 		return "", false, err
 	}
 	if !outbox.SentTotal(sent).Matches(summary) {
 		return "Stripe's summary has " + decimal(summary), summary == 0, nil
-	}
-	subscriptions, err := r.calendar.subscriptions(ctx, &sent[len(sent)-1])
-	if err != nil {
-		return "", false, err
 	}
 	outside := slices.DeleteFunc(slices.Clone(sent), func(e outbox.Event) bool {
 		return slices.ContainsFunc(subscriptions, func(s account.Subscription) bool { return covers(s, e) })
@@ -139,7 +150,7 @@ func (r *Receiver) requeue(tx *outbox.Tx, events []outbox.Event) error {
 			return err
 		}
 		e.Identifier = r.identifier(e.Identifier, e.Customer)
-		if err := tx.Add(e); err != nil {
+		if err := tx.Add(&e); err != nil {
 			return err
 		}
 	}
@@ -172,7 +183,7 @@ func (r *Receiver) readReports(ctx context.Context) error {
 func (r *Receiver) describe(reports []account.Report) map[string]string {
 	mapped := map[string]bool{}
 	for name, meter := range r.meters {
-		mapped[meter.ID] = r.mapping.Meter(name) != nil
+		mapped[meter.ID] = slices.ContainsFunc(r.mapping.Meters, func(m mapping.Meter) bool { return m.EventName == name })
 	}
 	isOurs := func(s account.Sample) bool { return strings.HasPrefix(s.Request, r.mapping.Prefix+"-") }
 	counts, details := map[string]int64{}, map[string]string{}

@@ -2,7 +2,6 @@ package stripe
 
 import (
 	"context"
-	"math/big"
 	"slices"
 	"time"
 
@@ -54,16 +53,7 @@ func (r *Receiver) checkNeverMoved(ctx context.Context, e *outbox.Event) error {
 // checkRemainders returns a *hold for an event that is made of remainders alone, if a state that was lost with its witness
 // may have sent those. That state may have carried them to another window, whose identifier Stripe would never see repeated.
 func (r *Receiver) checkRemainders(ctx context.Context, e *outbox.Event) error {
-	if e.Tried != 0 || e.Origin == nil || e.WindowEnd > r.started.Unix() {
-		return nil
-	}
-	own := new(big.Int)
-	for _, a := range e.Origin.Amounts {
-		if !a.Earlier {
-			own.Add(own, a.Sum)
-		}
-	}
-	if value, _ := r.mapping.Meter(e.EventName).Unit.Convert(own); value.Sign() != 0 {
+	if e.Tried != 0 || e.Origin == nil || !e.Origin.Remainders || e.WindowEnd > r.started.Unix() {
 		return nil
 	}
 	return r.checkNoExcess(ctx, e.Lane, e.MeterID, "it is made of remainders")

@@ -9,11 +9,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/deliver"
@@ -23,32 +19,48 @@ import (
 
 const unmappedTenant = "the tenant is not under `customers` in the mapping"
 
-// amountsOf returns a row's amounts other than 0, in a fixed order, and a digest of them.
-func amountsOf(row *bills.Row) (amounts []outbox.Amount, digest int64) {
-	var content []byte
-	for i, line := range row.Lines {
-		content = append(content, outbox.Dimensions(line.Dimensions).String()...)
-		add := func(name string, sum *big.Int) {
-			if sum != nil && sum.Sign() != 0 {
-				amounts = append(amounts, outbox.Amount{Key: strconv.Itoa(i) + " " + name, Name: name, Dimensions: line.Dimensions, Sum: sum})
-				content = sum.Append(strconv.AppendQuoteToASCII(content, name), 10)
-			}
-		}
-		add(mapping.Running, line.RunningUS)
-		add(mapping.VCPU, line.VCPUMilliUS)
-		add(mapping.Memory, line.MemoryMiBUS)
-		for _, name := range slices.Sorted(maps.Keys(line.SizesUS)) {
-			add(mapping.SizePrefix+name, line.SizesUS[name])
-		}
-		for _, name := range slices.Sorted(maps.Keys(line.Values)) {
-			add(mapping.ValuePrefix+name, line.Values[name])
-		}
-	}
-	return amounts, int64(xxh3.Hash(content))
+// conversion is the work on one row.
+type conversion struct {
+	row      *bills.Row
+	amounts  []amount
+	customer string
+	reading  subscriptionsRead // the customer's
+	record   outbox.Row
+	open     outbox.OpenRow
+
+	charges []*charge
+	byKey   map[chargeKey]*charge
+	refusal *deliver.Refusal
+}
+
+// charge is the sum of a row's amounts that go to one meter in the same way.
+type charge struct {
+	chargeKey
+	meter   *mapping.Meter
+	payload outbox.Dimensions
+	keys    []string
+	sum     big.Int
+}
+
+type chargeKey struct {
+	series string
+	unit   int64
+	trial  trialCase
 }
 
 // convert saves the events of the rows' amounts that have not been converted before.
 func (r *Receiver) convert(ctx context.Context, rows []bills.Row) (refusals []deliver.Refusal, err error) {
+	conversions := make([]conversion, len(rows))
+	for i := range rows {
+		row, c := &rows[i], &conversions[i]
+		c.row, c.customer = row, r.mapping.Customers[row.Tenant]
+		c.record = outbox.Row{WindowEnd: row.End.Std().Unix(), ID: row.ID}
+		c.open = outbox.OpenRow{ID: row.ID, WindowStart: row.Start, WindowEnd: c.record.WindowEnd, Tenant: row.Tenant}
+		c.amounts, c.record.Digest = amountsOf(row)
+	}
+	if err := r.readTrials(ctx, conversions); err != nil {
+		return nil, err
+	}
 	err = r.outbox.Update(ctx, func(tx *outbox.Tx) error {
 		horizon, err := tx.Horizon()
 		if err != nil {
@@ -58,19 +70,21 @@ func (r *Receiver) convert(ctx context.Context, rows []bills.Row) (refusals []de
 		if err != nil {
 			return err
 		}
-		for i := range rows {
-			start, end := rows[i].Start.Std(), rows[i].End.Std()
+		fixed, err := tx.Fixed()
+		if err != nil {
+			return err
+		}
+		for _, c := range conversions {
 			// Stripe's total since the state's first row is compared after a loss, so no row of that time may be left out.
-			compared := first <= end.Unix() && end.Unix() <= r.lostBefore.Load()
-			if start.Before(r.mapping.From) && !compared || end.Unix() < horizon {
+			compared := first <= c.record.WindowEnd && c.record.WindowEnd <= r.lostBefore.Load()
+			if c.row.Start.Std().Before(r.mapping.From) && !compared || c.record.WindowEnd < horizon {
 				continue
 			}
-			refusal, err := r.convertRow(tx, &rows[i])
-			if err != nil {
+			if err := r.convertRow(tx, &c, fixed); err != nil {
 				return err
 			}
-			if refusal != nil {
-				refusals = append(refusals, *refusal)
+			if c.refusal != nil {
+				refusals = append(refusals, *c.refusal)
 			}
 		}
 		return nil
@@ -78,80 +92,101 @@ func (r *Receiver) convert(ctx context.Context, rows []bills.Row) (refusals []de
 	return refusals, err
 }
 
+func (c *conversion) refuse(code, detail string) {
+	c.refusal = &deliver.Refusal{ID: c.row.ID, Code: code, Detail: detail}
+}
+
 // convertRow converts each amount that has its meters. The row is refused while any amount has none.
-func (r *Receiver) convertRow(tx *outbox.Tx, row *bills.Row) (refusal *deliver.Refusal, err error) {
-	amounts, digest := amountsOf(row)
-	record := outbox.Row{WindowEnd: row.End.Std().Unix(), ID: row.ID, Digest: digest, Waiting: map[string]bool{}}
-	r.noteOthers(amounts)
-	earlier, err := tx.Row(record.WindowEnd, row.ID)
+func (r *Receiver) convertRow(tx *outbox.Tx, c *conversion, fixed mapping.Fixed) error {
+	earlier, err := tx.Row(c.record.WindowEnd, c.row.ID)
+	if err != nil {
+		return err
+	}
+	changed, finished := false, false
 	if earlier != nil {
-		amounts = slices.DeleteFunc(amounts, func(a outbox.Amount) bool { return !earlier.Waiting[a.Key] })
-		for _, a := range amounts {
-			for name := range a.Others {
-				a.Others[name] = nil // an earlier mapping may have billed it
+		open, err := tx.OpenRow(&c.open)
+		if err != nil {
+			return err
+		}
+		c.record.Waiting = earlier.Waiting
+		untouched := open && len(c.open.Charges)+len(earlier.Waiting) == 0
+		changed, finished = earlier.Digest != c.record.Digest && !untouched, !open && len(earlier.Waiting) == 0
+	}
+	_, known := r.mapping.Customers[c.row.Tenant]
+	// A lost state may have sent the amounts that have meters, before the rest of the row was settled.
+	settled := r.mapping.Settled[c.row.ID]
+	compared := known && !changed && c.record.WindowEnd <= r.lostBefore.Load()
+	switch {
+	case settled && !compared, known && c.customer == "":
+		c.open.Waits = false
+	case changed:
+		c.refuse(rowChanged, "the row has changed since it was sent to Stripe: correct the difference in Stripe")
+		return nil
+	case finished:
+		c.record.Tenant = c.row.Tenant
+		return tx.PutRow(c.record)
+	case !known && len(c.amounts) > 0:
+		c.refuse(noCustomer, unmappedTenant)
+		return nil
+	default:
+		if err := r.chargeAmounts(tx, c, settled); err != nil {
+			return err
+		}
+	}
+	if err := tx.PutRow(c.record); err != nil {
+		return err
+	}
+	return tx.KeepOrFinish(&c.open, fixed, func() []byte { return c.row.AppendJSON(nil) })
+}
+
+// chargeAmounts gives each amount to those of its meters that do not have it yet.
+func (r *Receiver) chargeAmounts(tx *outbox.Tx, c *conversion, settled bool) (err error) {
+	done := map[[2]string]bool{}
+	for _, charge := range c.open.Charges {
+		for _, key := range charge.Keys {
+			done[[2]string{charge.EventName, key}] = true
+		}
+	}
+	free := map[string]bool{}
+	for _, a := range c.amounts {
+		halfConverted := len(c.record.Waiting) > 0 // by an earlier release
+		if halfConverted && !c.record.Waiting[a.rowKey] {
+			continue
+		}
+		meters, problem := r.metersFor(a)
+		if len(meters) == 0 && problem == "" {
+			free[a.name] = true
+		}
+		if halfConverted && free[a.name] && problem == "" {
+			if problem, err = r.doubtEarlierRow(tx, c, a); err != nil {
+				return err
 			}
 		}
-	}
-	customer, known := r.mapping.Customers[row.Tenant]
-	// A lost state may have sent the amounts that have meters, before the rest of the row was settled.
-	settled := r.mapping.Settled[row.ID]
-	compared := known && (earlier == nil || earlier.Digest == digest) && record.WindowEnd <= r.lostBefore.Load()
-	switch {
-	case err != nil:
-		return nil, err
-	case settled && !compared, known && customer == "":
-		return nil, tx.PutRow(record)
-	case earlier != nil && earlier.Digest != digest:
-		return &deliver.Refusal{ID: row.ID, Code: rowChanged, Detail: "the row has changed since it was sent to Stripe: correct the difference in Stripe"}, nil
-	case !known && len(amounts) > 0:
-		return &deliver.Refusal{ID: row.ID, Code: noCustomer, Detail: unmappedTenant}, nil
-	}
-	var charges charges
-	for _, a := range amounts {
-		meters, problem := r.metersFor(a)
-		if problem != "" && !settled {
-			record.Waiting[a.Key] = true
-			refusal = &deliver.Refusal{ID: row.ID, Code: noMeter, Detail: problem}
+		if problem != "" && a.sum.Sign() != 0 {
+			c.refuse(noMeter, problem)
 		}
-		charges.add(meters, a)
+		for _, meter := range meters {
+			if done[[2]string{meter.EventName, a.key}] {
+				continue
+			}
+			if trial, known := r.trialCaseOf(c, a, meter); known {
+				c.add(meter, a, trial)
+			}
+		}
 	}
 	add := r.addEvents
 	if settled {
-		add = doubtSettled
+		add, c.refusal = doubtSettled, nil
 	}
-	if err := add(tx, row, customer, charges.inOrder); err != nil {
-		return nil, err
-	}
-	record.Tenant = row.Tenant
-	return refusal, tx.PutRow(record)
-}
-
-// noteOthers gives each of a row's amounts its Others, which a later mapping may bill in its place.
-func (r *Receiver) noteOthers(amounts []outbox.Amount) {
-	for len(amounts) > 0 {
-		number := strings.TrimSuffix(amounts[0].Key, amounts[0].Name)
-		line := map[string]*big.Int{}
-		for _, a := range amounts {
-			if !strings.HasPrefix(a.Key, number) {
-				break
-			}
-			line[a.Name] = nil
-			if meters, mapped := r.mapping.MetersFor(a.Name, a.Dimensions); mapped && len(meters) == 0 {
-				line[a.Name] = a.Sum
-			}
-		}
-		for i, a := range amounts[:len(line)] {
-			amounts[i] = a.In(line)
-		}
-		amounts = amounts[len(line):]
-	}
+	c.record.Tenant, c.open.Free, c.open.Waits = c.row.Tenant, slices.Sorted(maps.Keys(free)), c.refusal != nil
+	return add(tx, c)
 }
 
 // metersFor returns all the meters of an amount, or none and the reason why the amount must wait.
-func (r *Receiver) metersFor(a outbox.Amount) (meters []*mapping.Meter, problem string) {
-	meters, mapped := r.mapping.MetersFor(a.Name, a.Dimensions)
+func (r *Receiver) metersFor(a amount) (meters []*mapping.Meter, problem string) {
+	meters, mapped := r.mapping.MetersFor(a.start, a.name, a.dimensions)
 	if !mapped {
-		return nil, fmt.Sprintf("%s with the dimensions %v is under neither `meters` nor `unbilled` in the mapping", a.Name, a.Dimensions)
+		return nil, fmt.Sprintf("%s with the dimensions %v is under neither `meters` nor `unbilled` in the mapping, at %s", a.name, a.dimensions, stamp(a.start))
 	}
 	for _, meter := range meters {
 		if problem := r.meterProblem(meter.EventName); problem != "" {
@@ -161,77 +196,70 @@ func (r *Receiver) metersFor(a outbox.Amount) (meters []*mapping.Meter, problem 
 	return meters, ""
 }
 
-// charge is the sum of a row's amounts that go to one meter with the same payload.
-type charge struct {
-	meter   *mapping.Meter
-	payload outbox.Dimensions
-	amounts []outbox.Amount
-	sum     big.Int
-}
-
-type charges struct {
-	inOrder []*charge
-	byKey   map[[2]string]*charge // by event name and payload
-}
-
-func (c *charges) add(meters []*mapping.Meter, a outbox.Amount) {
-	a.Shared = a.Shared || len(meters) > 1
-	for _, meter := range meters {
-		payload := outbox.Dimensions(meter.Payload(a.Dimensions))
-		key := [2]string{meter.EventName, payload.String()}
-		if c.byKey == nil {
-			c.byKey = map[[2]string]*charge{}
-		}
-		if c.byKey[key] == nil {
-			c.byKey[key] = &charge{meter: meter, payload: payload}
-			c.inOrder = append(c.inOrder, c.byKey[key])
-		}
-		into := c.byKey[key]
-		into.amounts = append(into.amounts, a)
-		into.sum.Add(&into.sum, a.Sum)
+func (c *conversion) add(meter *mapping.Meter, a amount, trial trialCase) {
+	payload := outbox.Dimensions(meter.Payload(a.dimensions))
+	key := chargeKey{fmt.Sprintf("%+q", []string{c.row.Tenant, meter.EventName, meter.Amount, payload.String()}), meter.Unit.Size, trial}
+	if trial == inTrial {
+		key.series += " in a trial" // so that no invoice has its remainder
+	}
+	if c.byKey == nil {
+		c.byKey = map[chargeKey]*charge{}
+	}
+	if c.byKey[key] == nil {
+		c.byKey[key] = &charge{chargeKey: key, meter: meter, payload: payload}
+		c.charges = append(c.charges, c.byKey[key])
+	}
+	into := c.byKey[key]
+	into.keys = append(into.keys, a.key)
+	if trial != adjustsTrial {
+		into.sum.Add(&into.sum, a.sum)
 	}
 }
 
 // addEvents saves an event for each charge that, with the remainder of its series, rounds to more than nothing.
-func (r *Receiver) addEvents(tx *outbox.Tx, row *bills.Row, customer string, charges []*charge) error {
+func (r *Receiver) addEvents(tx *outbox.Tx, c *conversion) error {
 	// Credits come last, so that the row's own usage can cover them.
-	slices.SortStableFunc(charges, func(a, b *charge) int { return cmp.Compare(b.sum.Sign(), a.sum.Sign()) })
-	end := row.End.Std()
-	for _, c := range charges {
-		series := fmt.Sprintf("%+q", []string{row.Tenant, c.meter.EventName, c.meter.Amount, c.payload.String()})
-		carried, err := tx.Remainder(series)
-		if err != nil {
-			return err
-		}
-		value, remainder := c.meter.Unit.Convert(c.sum.Add(&c.sum, carried))
-		if remainder.Cmp(carried) != 0 {
-			if err := tx.PutRemainder(series, remainder); err != nil {
+	slices.SortStableFunc(c.charges, func(a, b *charge) int { return cmp.Compare(b.sum.Sign(), a.sum.Sign()) })
+	for _, charge := range c.charges {
+		note := outbox.Charge{EventName: charge.meter.EventName, Keys: charge.keys, Series: charge.series, Carried: new(big.Int)}
+		if nothing := charge.sum.Sign() == 0 || charge.trial == inTrial && charge.sum.Sign() < 0; !nothing {
+			if err := r.addEvent(tx, c, charge, &note); err != nil {
 				return err
 			}
 		}
-		earlier, err := tx.TakeRounded(series)
-		if err != nil {
-			return err
-		}
-		if c.amounts = append(c.amounts, earlier...); value.Sign() == 0 {
-			if err := tx.PutRounded(series, c.amounts); err != nil {
-				return err
-			}
-			continue
-		}
-		err = r.addEvent(tx, outbox.Event{
-			Identifier: r.identifier(row.ID, c.meter.EventName, c.amounts[0].Key),
-			Tenant:     row.Tenant, WindowStart: row.Start, WindowEnd: end.Unix(),
-			Lane:       outbox.Lane{Customer: customer, EventName: c.meter.EventName},
-			Dimensions: c.payload, Value: value,
-			Origin: &outbox.Origin{Row: row.ID, Series: series, Unit: c.meter.Unit.Size, Amounts: c.amounts},
-			Time:   end.Add(-time.Microsecond).Unix(), // the window's last second leaves the most time to reach its invoice
-		})
-		if err != nil {
-			return err
-		}
+		c.open.Charges = append(c.open.Charges, note)
 	}
 	return nil
+}
+
+// addEvent notes how to undo what it does.
+func (r *Receiver) addEvent(tx *outbox.Tx, c *conversion, charge *charge, note *outbox.Charge) error {
+	carried, err := tx.Remainder(charge.series)
+	if err != nil {
+		return err
+	}
+	value, remainder := charge.meter.Unit.Convert(new(big.Int).Add(&charge.sum, carried))
+	if note.Carried.Sub(remainder, carried).Sign() != 0 {
+		err = tx.PutRemainder(charge.series, remainder)
+	}
+	if err != nil || value.Sign() == 0 {
+		return err
+	}
+	alone, _ := charge.meter.Unit.Convert(&charge.sum)
+	e := outbox.Event{
+		Identifier: r.identifier(c.row.ID, note.EventName, charge.keys[0]),
+		Tenant:     c.row.Tenant, WindowStart: c.row.Start, WindowEnd: c.record.WindowEnd,
+		Lane:       outbox.Lane{Customer: c.customer, EventName: note.EventName},
+		Dimensions: charge.payload, Value: value, Carried: charge.trial == paidInTrial,
+		Origin: &outbox.Origin{Row: c.row.ID, Unit: charge.unit, Remainders: alone.Sign() == 0},
+		Time:   c.row.End.Std().Add(-time.Microsecond).Unix(), // the window's last second leaves the most time to reach its invoice
+	}
+	if r.options.DryRun != nil {
+		return r.print(e)
+	}
+	err = tx.Add(&e)
+	note.Event = e.Number
+	return err
 }
 
 // identifier depends on nothing in the state, so Stripe can notice a delivery that has lost its state.
@@ -240,10 +268,7 @@ func (r *Receiver) identifier(parts ...string) string {
 	return fmt.Sprintf("%s-%x", r.mapping.Prefix, hash[:16])
 }
 
-func (r *Receiver) addEvent(tx *outbox.Tx, e outbox.Event) error {
-	if r.options.DryRun == nil {
-		return tx.Add(e)
-	}
+func (r *Receiver) print(e outbox.Event) error {
 	payload := maps.Clone(e.Dimensions)
 	payload["stripe_customer_id"], payload["value"] = e.Customer, e.Value.String()
 	request := map[string]any{"event_name": e.EventName, "identifier": e.Identifier, "timestamp": e.Time, "payload": payload}

@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
@@ -71,12 +72,11 @@ func (r *Receiver) splitOff(tx *outbox.Tx, e *outbox.Event, rest quantity.Quanti
 	if rest.Sign() == 0 {
 		return nil
 	}
-	e.Origin = nil
 	piece := *e
 	piece.Identifier = r.identifier(e.Identifier, e.Value.String()) // a credit that fails to go can be split again
 	// What is still held keeps the finding and its id, which a person may be about to settle.
 	piece.Alias, e.Alias, e.Listed = e.Key(), piece.Identifier, ""
 	piece.Value, piece.Carried = rest, true
 	e.Value = e.Value.Plus(rest.Negated())
-	return tx.Add(piece)
+	return errors.Join(tx.Add(&piece), tx.FixMeter(e.EventName, e.WindowEnd))
 }

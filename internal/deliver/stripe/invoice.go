@@ -2,8 +2,9 @@ package stripe
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
@@ -43,15 +44,15 @@ func (r *Receiver) lateness(ctx context.Context, e *outbox.Event) (string, error
 	case subscription == nil:
 		return "", awaitSubscription(e)
 	}
-	final := periodOf(subscription, at).End.Add(r.mapping.Grace)
+	final := r.finalAt(subscription, at)
 	switch {
 	case subscription.Ended:
 		return "the customer's subscription has ended", nil
 	case at.Before(subscription.Began):
 		return fmt.Sprintf("the customer's subscription to this meter began only at %s", stamp(subscription.Began)), nil
-	case subscription.Trial.Has(at) && strings.HasSuffix(e.Key(), queuedSuffix):
-		return "this difference is of paid usage", nil
-	case subscription.Trial.Has(at) && !e.Carried: // it is free, so it needs no invoice
+	case subscription.Trial.Has(at) && e.Carried:
+		return "this is for a time that was not free", nil
+	case subscription.Trial.Has(at): // it is free, so it needs no invoice
 	case time.Until(final) < margin:
 		return fmt.Sprintf("its invoice is final from %s", stamp(final)), nil
 	case at.Before(subscription.Anchor) && subscription.Anchor.Equal(subscription.Current.Start):
@@ -66,18 +67,37 @@ func (r *Receiver) lateness(ctx context.Context, e *outbox.Event) (string, error
 	return "", nil
 }
 
-// moveToOpenInvoice dates a late event now, or returns a *hold. Stripe's summaries must lack the event.
+// finalAt returns when the quantities on the invoice for a time become final. If a price has
+// changed within the period, Stripe may leave out what it is sent in the grace period.
+func (r *Receiver) finalAt(s *account.Subscription, at time.Time) time.Time {
+	period := periodOf(s, at)
+	if s.Repriced.After(period.Start) && s.Repriced.Before(period.End) {
+		return period.End
+	}
+	return period.End.Add(r.mapping.Grace)
+}
+
+var errFree = errors.New("the event is of a free trial, and needs no invoice")
+
+// moveToOpenInvoice dates a late event now, or returns a *hold or errFree. Stripe's summaries must lack the event.
 func (r *Receiver) moveToOpenInvoice(ctx context.Context, e *outbox.Event, late string) error {
 	if triedWithin(*e, identifierLife) {
 		return holdf(unconfirmed, 10*time.Minute, "a call got no answer, and now %s", late)
 	}
 	e.Tried = 0 // a day after the last call, the summaries prove that the call had no effect
-	if !r.mapping.NextInvoice && !e.Carried {
-		return holdf(tooLate, day, "%s", late)
-	}
-	free, err := r.calendar.inTrial(ctx, e)
+	all, err := r.calendar.subscriptions(ctx, needOf(e))
 	if err != nil {
 		return err
+	}
+	at := time.Unix(e.Time, 0)
+	switch _, mayBeFree := trialIn(all, e.MeterID, account.Period{Start: at, End: at.Add(time.Second)}); {
+	case e.Carried:
+	case slices.ContainsFunc(all, func(s account.Subscription) bool { return s.MeterID == e.MeterID && s.Trial.Has(at) }):
+		return errFree
+	case mayBeFree:
+		return holdf(tooLate, day, "%s, and the customer had a free trial that may cover this usage", late)
+	case !r.mapping.NextInvoice:
+		return holdf(tooLate, day, "%s", late)
 	}
 	switch subscription, err := r.calendar.subscription(ctx, e); {
 	case err != nil:
@@ -86,10 +106,8 @@ func (r *Receiver) moveToOpenInvoice(ctx context.Context, e *outbox.Event, late 
 		return awaitSubscription(e)
 	case subscription.Ended:
 		return holdf(tooLate, day, "the customer's subscription has ended")
-	case subscription.Began.After(time.Now()):
+	case subscription.Began.After(time.Now()), time.Until(r.finalAt(subscription, time.Now())) < margin:
 		return holdf(tooLate, time.Minute, "%s", late)
-	case free && !e.Carried:
-		return holdf(tooLate, day, "%s, and a later invoice would charge for this usage of a free trial", late)
 	case subscription.Trial.Has(time.Now()):
 		return holdf(tooLate, time.Hour, "%s, and it waits until the customer's free trial has ended", late)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/account"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
@@ -64,6 +65,29 @@ func (r *Receiver) checkWitness(ctx context.Context) error {
 	}
 	if err == nil {
 		r.watched = time.Now()
+	}
+	return err
+}
+
+// Doubt implements deliver.Doubter. The witness has gone back with the billing database, so the setback takes its place.
+func (r *Receiver) Doubt(ctx context.Context, setback bills.Setback) error {
+	if setback.Unproven || r.options.DryRun != nil {
+		r.probed = false
+		return nil
+	}
+	through := setback.Through.Std().Add(time.Second - time.Microsecond).Unix()
+	_, err := r.changeStanding(ctx, func(_ *outbox.Tx, s *outbox.Standing) error {
+		if s.LostBefore >= through {
+			return nil
+		}
+		s.Through = max(s.Through, through)
+		if s.WitnessedThrough = max(s.WitnessedThrough, through); s.StoppedAt < through {
+			s.StoppedAt = nextStop(s)
+		}
+		return nil
+	})
+	if _, stopped := errors.AsType[*deliver.HaltError](err); stopped { // watch reports that, unless the mapping answers it
+		return nil
 	}
 	return err
 }
@@ -198,7 +222,8 @@ func explainStop(s outbox.Standing) string {
 		"and start again: later windows are then sent, and what Stripe lacks of the earlier ones is listed"
 	at := stamp(time.Unix(s.StoppedAt, 0))
 	if s.WitnessedThrough != 0 {
-		return fmt.Sprintf("another --state, or a later copy of this one, has sent these bills to this Stripe account. "+remedy, at)
+		return fmt.Sprintf("another --state, or a later copy of this one, has sent these bills to this Stripe account, "+
+			"or may have before the billing database went back. "+remedy, at)
 	}
 	return fmt.Sprintf("Stripe has an event that this --state never sent. "+remedy+
 		". If the event is another billing database's, give this mapping a `prefix` of its own, and `other_database: %[1]s` instead", at)

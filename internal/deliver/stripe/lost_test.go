@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/testing/stripefake"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -292,11 +294,61 @@ func TestAStateRestoredWithItsWitnessChargesNothingTwiceUnderANewCustomer(t *tes
 		r.writeMapping(strings.Replace(usualMapping, "cus_acme", "cus_new", 1))
 		r.witness = mark
 		r.restore(backup)
-		var wrong error
-		if err := r.round(); err == nil && r.fake.Invoiced("cus_new", "tokens").RatString() == "5" {
-			wrong = errors.New("5 tokens are invoiced to both customers")
+		r.goBack(r.rows[0].End, r.rows[1].End)
+		r.recover(strings.Replace(usualMapping, "cus_acme", "cus_new", 1))
+		r.mentions(r.expect("tokens", "5", difference), "5 of tokens for cus_new")
+		if counts := r.fake.Counts(); counts.Accepted != 2 {
+			r.t.Errorf("%+v", counts)
 		}
-		testkit.KnownBug(r.t, 2306, wrong)
+	})
+}
+
+// goBack has the cells say that the billing database has lost some windows, just after it closed the last of them.
+func (r *rig) goBack(from, through event.Time) {
+	r.setbacks = append(r.setbacks, bills.Setback{From: from, Through: through, HeardAt: through, NoticedAt: event.TimeOf(time.Now())})
+}
+
+func TestASetbackStopsOnlyAStateThatMayHaveGoneBackToo(t *testing.T) {
+	for name, story := range map[string]func(*rig){
+		"it has run all along": func(r *rig) { r.goBack(r.rows[0].End, r.rows[1].End) },
+		"it is past the backup": func(r *rig) {
+			r.restartWith(usualMapping)
+			r.goBack(r.rows[0].Start, r.rows[1].End)
+		},
+		"it is past the backup, and starts over": func(r *rig) {
+			r.restartWith(usualMapping)
+			r.courier.StartOver = true
+			r.goBack(r.rows[0].Start, r.rows[1].End)
+		},
+		"the database may not have gone back": func(r *rig) {
+			r.restartWith(usualMapping)
+			r.goBack(r.rows[0].End, r.rows[1].End)
+			r.setbacks[0].Unproven = true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(r *rig) {
+				r.bill("acme", tokens("small", 5))
+				r.settle()
+				r.bill("acme", tokens("small", 70))
+				story(r)
+				r.expect("tokens", "75")
+				r.restartWith(usualMapping)
+				r.expect("tokens", "75")
+			})
+		})
+	}
+}
+
+func TestAFirstDeliveryPassesASetbackFromBeforeItsFrom(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 5))
+		r.goBack(r.rows[0].Start, r.rows[0].End)
+		r.bill("acme", tokens("small", 70))
+		r.restartWith(usualMapping + "from: " + stamp(r.rows[1].Start.Std()))
+		r.settle()
+		time.Sleep(2 * summaryLag)
+		r.expect("tokens", "70")
 	})
 }
 
@@ -425,7 +477,8 @@ func TestALossThatTheLastReleaseWentOnFromIsComparedAfterTheUpgrade(t *testing.T
 		r.bill("acme", tokens("small", 5))
 		r.settle()
 		testkit.Must(r.courier.State.DB().Exec(`INSERT OR REPLACE INTO stripe_facts VALUES ('loss_seen', ?); DELETE FROM stripe_facts WHERE name = 'lost_before';
-			ALTER TABLE stripe_events DROP COLUMN origin; ALTER TABLE stripe_events DROP COLUMN alias; UPDATE stripe_events SET value = '7'`, time.Now().Unix()))
+			ALTER TABLE stripe_events DROP COLUMN origin; ALTER TABLE stripe_events DROP COLUMN alias; UPDATE stripe_events SET value = '7';
+			CREATE TABLE stripe_checks (day, customer, meter, event_name, tenant, due, listed)`, time.Now().Unix()))
 		r.restartWith(usualMapping)
 		time.Sleep(2 * summaryLag)
 		r.bill("acme", tokens("small", 70))

@@ -1,11 +1,12 @@
 // Package stripe delivers bills to Stripe as meter events.
 //
 // A page of rows is first converted into events, which are saved with their remainders in one
-// transaction (convert.go). Each saved event is then sent, or held with a finding (send.go). Stripe
-// remembers an identifier for only a day, so an older event is first looked for in Stripe's summaries
+// transaction (convert.go). An edit of the mapping undoes that, or is refused (edit.go).
+// Each saved event is then sent, or held with a finding (send.go). Stripe remembers
+// an identifier for only a day, so an older event is first looked for in Stripe's summaries
 // (compare.go). Stripe also accepts events that it never bills, so invoice.go and credit.go hold
-// those back, and check.go looks for events that Stripe dropped after accepting them. lost.go stops a
-// state that does not know all that was sent.
+// those back, check.go looks for events that Stripe dropped after accepting them, and invoiced.go for
+// those that no invoice has. lost.go stops a state that does not know all that was sent.
 package stripe
 
 import (
@@ -23,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/account"
@@ -49,6 +51,8 @@ const (
 	unconfirmed    = "unconfirmed"
 	errorReport    = "error_report"
 	mismatch       = "mismatch"
+	invoiceDiffers = "invoice_differs"
+	trialWindow    = "trial_window"
 	badMapping     = "bad_mapping"
 )
 
@@ -97,6 +101,7 @@ type Receiver struct {
 	lostBefore   atomic.Int64
 
 	applied       bool                     // the outbox and the account have been told of the present mapping
+	refusedEdit   error                    // why the present mapping's entries cannot be used, or nil
 	meters        map[string]account.Meter // the account's, by event name
 	settledTotals []string                 // the ids of every total that has been settled or counted
 	metersRead    time.Time
@@ -143,6 +148,15 @@ func (r *Receiver) checkMode(tx *outbox.Tx) error {
 
 // SendRows converts the rows into saved events, and then sends each event that is due.
 func (r *Receiver) SendRows(ctx context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
+	for { // An edit may undo the conversion of these very rows, so the refusals must be from after the last edit.
+		refusals, err := r.sendRows(ctx, rows)
+		if err != nil || !r.mapping.Edited() {
+			return refusals, err
+		}
+	}
+}
+
+func (r *Receiver) sendRows(ctx context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
 	if err := r.refreshMapping(ctx); err != nil {
 		return nil, err
 	}
@@ -174,7 +188,9 @@ func (r *Receiver) Commit(ctx context.Context, markers []deliver.Marker, _ strin
 		return nil
 	}
 	r.forgotAt = lastWindow
-	return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.Forget(lastWindow) })
+	return r.outbox.Update(ctx, func(tx *outbox.Tx) error {
+		return errors.Join(tx.Forget(lastWindow), tx.UnlistBefore(trialWindow, event.TimeOf(lastWindow.Add(-trialWindowLife))))
+	})
 }
 
 // Tend takes up a changed mapping, considers held events again, and checks what was sent.
@@ -182,7 +198,7 @@ func (r *Receiver) Tend(ctx context.Context) error {
 	if r.options.DryRun != nil {
 		return nil
 	}
-	for _, step := range []func(context.Context) error{r.refreshMapping, r.watch, r.sendDue, r.compareTotals, r.readReports, r.checkDays, r.checkKey} {
+	for _, step := range []func(context.Context) error{r.refreshMapping, r.watch, r.sendDue, r.compareTotals, r.readReports, r.checkSent, r.checkKey} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -192,30 +208,6 @@ func (r *Receiver) Tend(ctx context.Context) error {
 
 // Close has nothing to release: the state belongs to the caller.
 func (r *Receiver) Close() error { return nil }
-
-func (r *Receiver) refreshMapping(ctx context.Context) error {
-	if changed, err := r.mapping.Await(ctx); err != nil || r.applied && !changed {
-		return err
-	}
-	r.account.SetRate(r.mapping.Rate)
-	r.metersRead = time.Time{}
-	mistakes := map[string]string{}
-	if r.mapping.Err != nil {
-		mistakes["mapping"] = fmt.Sprintf("%v; the last mapping without a mistake stays in use", r.mapping.Err)
-		r.options.Log.Error("the changed mapping is refused", "error", r.mapping.Err)
-	}
-	err := r.outbox.Update(ctx, func(tx *outbox.Tx) error {
-		if err := tx.Relist(badMapping, mistakes); err != nil {
-			return err
-		}
-		if err := errors.Join(r.unlistSettled(tx), r.rememberSettled(tx)); err != nil {
-			return err
-		}
-		return tx.Wake()
-	})
-	r.applied = err == nil
-	return err
-}
 
 // refreshMeters lists the account's meters, unless that was done in the last minute.
 func (r *Receiver) refreshMeters(ctx context.Context) error {

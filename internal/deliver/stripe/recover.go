@@ -67,7 +67,7 @@ func (r *Receiver) compareTotal(ctx context.Context, doubt outbox.Doubt) error {
 			if err != nil || due.Sign() == 0 {
 				return err
 			}
-			return tx.Add(r.differenceEvent(doubt, key, due))
+			return tx.Add(new(r.differenceEvent(doubt, key, due)))
 		})
 	default:
 		h = &hold{kind: difference, pause: day, reason: fmt.Sprintf("the bills before %[1]s exceed Stripe's total by that much. "+
@@ -121,7 +121,7 @@ func (r *Receiver) differenceEvent(doubt outbox.Doubt, key string, lacking quant
 		Identifier: r.identifier(key, now.String()), Alias: key + queuedSuffix, Tenant: doubt.Tenant, Lane: doubt.Lane, Value: lacking,
 		WindowStart: event.TimeOf(now), WindowEnd: now.Unix(), Time: now.Unix(), Carried: true,
 	}
-	if meter := r.mapping.Meter(doubt.EventName); meter != nil {
+	if meter := r.mapping.Meter(now, doubt.EventName); meter != nil {
 		e.Dimensions = meter.Payload(nil)
 	}
 	return e

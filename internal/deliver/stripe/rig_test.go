@@ -87,6 +87,8 @@ type rig struct {
 	key  string
 	rows []bills.Row
 
+	setbacks []bills.Setback
+
 	witness memoryWitness
 
 	life     *life
@@ -130,7 +132,7 @@ func (r *rig) tryStart() (err error) {
 	r.life.Context, r.life.kill = context.WithCancel(context.Background())
 	config := Config{Address: "http://127.0.0.1", MappingFile: filepath.Join(r.dir, "stripe.yaml"), Transport: r.life, Witness: &r.witness}
 	r.receiver, err = Open(r.life, config, deliver.Options{State: store, Secret: r.key, Log: slog.New(slog.DiscardHandler)})
-	r.courier = &deliver.Courier{Source: r, Receiver: r.receiver, State: store}
+	r.courier = &deliver.Courier{Source: r, Receiver: r.receiver, State: store, StartedAt: event.TimeOf(time.Now())}
 	return err
 }
 
@@ -148,7 +150,7 @@ func (r *rig) killed() bool { return r.life.Context.Err() != nil }
 func (r *rig) Wait(_ context.Context, cursor bills.Cursor, limit int, _ time.Duration) (*bills.Page, error) {
 	from, _ := strconv.Atoi(string(cursor))
 	to := min(from+limit, len(r.rows))
-	page := &bills.Page{Rows: r.rows[from:to], Cursor: bills.Cursor(strconv.Itoa(to)), More: to < len(r.rows)}
+	page := &bills.Page{Rows: r.rows[from:to], Cursor: bills.Cursor(strconv.Itoa(to)), More: to < len(r.rows), Setbacks: r.setbacks}
 	if to > from && !page.More {
 		page.Windows = []bills.Window{{Start: r.rows[to-1].Start, End: r.rows[to-1].End}}
 	}
@@ -179,6 +181,15 @@ func rowEnding(end time.Time, tenant string, lines ...bills.Line) bills.Row {
 func (r *rig) bill(tenant string, lines ...bills.Line) {
 	time.Sleep(time.Second)
 	r.rows = append(r.rows, rowEnding(time.Now(), tenant, lines...))
+}
+
+// adjust closes a window of one second, whose row has one line of its own, and adds another to an earlier window.
+func (r *rig) adjust(tenant string, own bills.Line, earlier event.Time, added bills.Line) {
+	sum := own
+	sum.RunningUS = new(big.Int).Add(own.RunningUS, added.RunningUS)
+	sum.Values = map[string]*big.Int{"tokens": new(big.Int).Add(own.Values["tokens"], added.Values["tokens"])}
+	r.bill(tenant, sum)
+	r.rows[len(r.rows)-1].Adjustments = []bills.Adjustment{{For: earlier, Lines: []bills.Line{added}}}
 }
 
 // round does what the service does in a minute, and stops at the first error.

@@ -65,12 +65,13 @@ type story struct {
 	more, answers string           // lines of the mapping
 	oldState      []byte           // such a copy
 	used          map[string]int64 // by tenant and event name
+	prices
 }
 
 var storyCustomers = map[string][]string{"cus_acme": {"acme", "branch"}, "cus_other": {"other"}}
 
 func (s *story) mapping() string {
-	text := usualMapping + "  other: cus_other\n" + s.more + s.answers
+	text := s.entries() + "customers:\n  acme: cus_acme\n  other: cus_other\n" + s.more + s.answers
 	if s.nextInvoice {
 		text += "late: next_invoice\n"
 	}
@@ -79,7 +80,9 @@ func (s *story) mapping() string {
 
 // attend is a round with an operator, who answers a stop as it asks. Only a lost state may cause one.
 func (s *story) attend() {
-	answer := answerTo(s.round())
+	err := s.round()
+	s.followEdit(err)
+	answer := answerTo(err)
 	if answer == "" {
 		return
 	}
@@ -104,6 +107,7 @@ func (s *story) use(tenant string, least int64) {
 	s.bill(tenant,
 		gpus("a100", s.amount(tenant, "a100_hours", least, hourUS)), gpus("h100", s.amount(tenant, "h100_hours", least, hourUS)),
 		tokens("large", s.amount(tenant, "tokens", least, 1)), tokens("small", s.amount(tenant, "tokens", least, 1)))
+	s.noteUse()
 }
 
 func (s *story) passTime() {
@@ -137,13 +141,16 @@ func (s *story) run() {
 	s.fake.Inject = func(string) stripefake.Fault {
 		mu.Lock()
 		defer mu.Unlock()
+		if s.rejectedTurns > 0 {
+			return stripefake.Reject
+		}
 		if fault := stripefake.Fault(faults.IntN(20)); fault <= stripefake.FailAfter {
 			return fault
 		}
 		return stripefake.NoFault
 	}
 	s.fake.Lag = time.Duration(s.random.Int64N(int64(50 * time.Minute)))
-	s.fake.AddCustomer(stripefake.Customer{ID: "cus_other", Began: time.Now().Add(-100 * time.Hour)})
+	s.beginPrices()
 	s.writeMapping(s.mapping())
 	tenants := []string{"acme", "branch", "other"}
 	for turn := range 40 {
@@ -151,6 +158,7 @@ func (s *story) run() {
 			s.more = "  branch: cus_acme\n"
 			s.writeMapping(s.mapping())
 		}
+		s.editAtRandom()
 		s.use(tenants[s.random.IntN(len(tenants))], 0)
 		if s.random.IntN(8) == 0 { // as after a failover of the database
 			s.rows = append(s.rows, s.rows[max(0, len(s.rows)-2):]...)
@@ -166,9 +174,11 @@ func (s *story) run() {
 	}
 	s.fake.Inject = nil
 	s.attend()
+	s.endEdits()
 	s.calmDays()
 	for _, tenant := range tenants {
 		s.use(tenant, 500) // covers every credit
+		s.adjustEachEra(tenant)
 	}
 	s.calmDays()
 }
@@ -187,11 +197,11 @@ func (s *story) calmDays() {
 	}
 }
 
-// check compares a customer's invoices for a meter with the usage, rounded down to the meter's last place.
+// check compares a customer's invoices for a meter with the usage, of which each series is rounded down to the meter's last place.
 func (s *story) check(customer, eventName string, unit, lastPlace int64) {
 	missing := new(big.Rat).Neg(s.fake.Invoiced(customer, eventName))
-	for _, tenant := range storyCustomers[customer] {
-		missing.Add(missing, big.NewRat(s.used[tenant+eventName]/lastPlace*lastPlace, unit))
+	for _, sum := range s.owed(customer, eventName) {
+		missing.Add(missing, big.NewRat(sum/lastPlace*lastPlace, unit))
 	}
 	listed := new(big.Rat)
 	for _, f := range s.listed() {
@@ -232,12 +242,15 @@ func testStories(t *testing.T, losesWitness bool) {
 			t.Parallel()
 			simulate(t, func(r *rig) {
 				s := &story{rig: r, random: rand.New(rand.NewPCG(seed, 0)), nextInvoice: seed%2 == 0, used: map[string]int64{}}
+				s.edits = rand.New(rand.NewPCG(seed, 1))
 				s.losesState, s.losesWitness = losesState, losesWitness
 				s.run()
 				for customer := range storyCustomers {
 					s.check(customer, "h100_hours", hourUS, hourUS/1_000_000)
 					s.check(customer, "a100_hours", hourUS, hourUS)
-					s.check(customer, "tokens", 1, 1)
+					for eventName, unit := range s.units {
+						s.check(customer, eventName, unit, unit)
+					}
 				}
 				for _, f := range s.listed() {
 					if expected := s.losesWitness || f.Kind == tooLate && !s.nextInvoice; !expected {

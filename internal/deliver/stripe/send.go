@@ -48,15 +48,9 @@ func holdf(kind string, pause time.Duration, format string, args ...any) error {
 	return &hold{kind, fmt.Sprintf(format, args...), pause}
 }
 
-// sendDue sends or holds every event that is due.
+// sendDue sends or holds every event that is due, unless the mapping is edited first.
 func (r *Receiver) sendDue(ctx context.Context) error {
-	began := time.Now()
-	for {
-		if r.mapping.Edited() { // which also ends a batch early
-			if err := r.refreshMapping(ctx); err != nil {
-				return err
-			}
-		}
+	for began := time.Now(); !r.mapping.Edited(); {
 		events, err := r.outbox.DueEvents(ctx, began, batchEvents)
 		if err != nil || len(events) == 0 {
 			return err
@@ -67,19 +61,27 @@ func (r *Receiver) sendDue(ctx context.Context) error {
 		if err := r.sendBatch(ctx, events); err != nil {
 			return err
 		}
+		if err := r.outbox.Update(ctx, (*outbox.Tx).FinishRows); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // sendBatch signs the state before its first call and after its last, so that no copy from before or between passes for the latest.
 func (r *Receiver) sendBatch(ctx context.Context, events []outbox.Event) error {
 	err := r.outbox.Update(ctx, func(tx *outbox.Tx) (err error) {
-		events, err = r.remap(tx, events)
+		events, err = r.screen(tx, events)
 		return err
 	})
 	if err != nil || len(events) == 0 {
 		return err
 	}
-	if err := r.calendar.readAhead(ctx, events); err != nil {
+	needs := make([]need, len(events))
+	for i := range events {
+		needs[i] = needOf(&events[i])
+	}
+	if err := r.calendar.readAhead(ctx, needs); err != nil {
 		return err
 	}
 	lanes := byLane(events)
@@ -139,18 +141,17 @@ func (r *Receiver) sendLanes(ctx context.Context, lanes [][]outbox.Event) error 
 
 // sendOrHold leaves an event due only if it returns an error.
 func (r *Receiver) sendOrHold(ctx context.Context, e *outbox.Event) error {
-	present, err := r.replacement(e)
-	switch {
-	case present != nil && e.Tried == 0:
-		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return r.replace(tx, e, present) })
-	case present != nil, r.mapping.Settled[e.Key()]:
+	err := r.checkCustomer(e)
+	if r.mapping.Settled[e.Key()] || r.isFreeUsage(e) {
 		err = r.recall(ctx, e)
-	case err == nil, e.Tried != 0:
+	} else if err == nil {
 		err = r.send(ctx, e)
 	}
 	switch {
 	case err == nil:
 		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.MarkSent(e, checkTime(e)) })
+	case errors.Is(err, errFree):
+		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.Remove(e) })
 	case account.IsRejection(err):
 		err = holdf(rejected, 10*time.Minute, "%v", err)
 	case account.IsServerError(err):
@@ -192,6 +193,9 @@ func (r *Receiver) send(ctx context.Context, e *outbox.Event) error {
 		return holdf(pastLimit, day, "Stripe takes at most %d digits", quantity.MaxDigits)
 	}
 	decided := time.Now()
+	if err := r.dateInTrial(ctx, e); err != nil {
+		return err
+	}
 	late, err := r.lateness(ctx, e)
 	if err != nil {
 		return err
@@ -205,6 +209,9 @@ func (r *Receiver) send(ctx context.Context, e *outbox.Event) error {
 		if err := r.moveToOpenInvoice(ctx, e, late); err != nil {
 			return err
 		}
+	}
+	if err := r.checkEntry(e); err != nil {
+		return err
 	}
 	if err := r.checkRemainders(ctx, e); err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
@@ -108,10 +107,11 @@ func (r *Receiver) listUnproven(tx *outbox.Tx, doubt outbox.Doubt, since time.Ti
 }
 
 // doubtSettled adds a settled row's charges to their lanes' doubts. They leave no remainder, which would be charged later.
-func doubtSettled(tx *outbox.Tx, row *bills.Row, customer string, charges []*charge) error {
-	for _, c := range charges {
-		value, _ := c.meter.Unit.Convert(&c.sum)
-		if err := tx.AddToDoubt(outbox.Lane{Customer: customer, EventName: c.meter.EventName}, row.Tenant, value, true); err != nil {
+func doubtSettled(tx *outbox.Tx, c *conversion) error {
+	for _, charge := range c.charges {
+		value, _ := charge.meter.Unit.Convert(&charge.sum)
+		lane := outbox.Lane{Customer: c.customer, EventName: charge.meter.EventName}
+		if err := errors.Join(tx.AddToDoubt(lane, c.row.Tenant, value, true), tx.FixMeter(lane.EventName, c.record.WindowEnd)); err != nil {
 			return err
 		}
 	}

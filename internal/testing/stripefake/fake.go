@@ -10,13 +10,17 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 )
 
-// Key is the live key that a Fake accepts.
-const Key = "sk_live_standin0secret"
+// The keys that a Fake accepts.
+const (
+	Key        = "sk_live_standin0secret"
+	SandboxKey = "sk_test_standin0secret"
+)
 
 // Fault is how one call to create a meter event goes wrong.
 type Fault int
@@ -106,9 +110,8 @@ func New(eventNames ...string) *Fake {
 	f.route("GET /v1/billing/meters", f.reading(f.listMeters))
 	f.route("GET /v1/billing/meters/{id}/event_summaries", f.reading(f.summarize))
 	f.route("GET /v1/subscriptions", f.reading(f.listSubscriptions))
-	f.route("GET /v1/invoices", func(*http.Request) reply { // called only to try the key
-		return reply{http.StatusOK, object{"object": "list", "data": []object{}}}
-	})
+	f.route("GET /v1/invoices", f.reading(f.listInvoices))
+	f.route("GET /v1/prices/{id}", f.reading(f.describePrice))
 	f.route("GET /v1/invoices/{id}", f.reading(f.describeInvoice))
 	f.route("GET /v2/core/events", f.reading(f.listReports))
 	return f
@@ -132,7 +135,7 @@ func (f *Fake) route(pattern string, answer func(*http.Request) reply) {
 	f.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		var result reply
 		switch {
-		case r.Header.Get("Authorization") != "Bearer "+Key: // worse than Stripe, which masks most of the key
+		case !slices.Contains([]string{"Bearer " + Key, "Bearer " + SandboxKey}, r.Header.Get("Authorization")): // worse than Stripe, which masks most of the key
 			result = failure(http.StatusUnauthorized, "", "Invalid API Key provided: %s", r.Header.Get("Authorization"))
 		case f.NoInvoices && strings.HasPrefix(r.URL.Path, "/v1/invoices"):
 			result = failure(http.StatusForbidden, "", "The key lacks a permission.")

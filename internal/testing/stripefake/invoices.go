@@ -1,6 +1,8 @@
 package stripefake
 
 import (
+	"fmt"
+	"maps"
 	"math/big"
 	"net/http"
 	"slices"
@@ -8,109 +10,12 @@ import (
 	"time"
 )
 
-// Customer has one monthly subscription to every meter.
-type Customer struct {
-	ID    string
-	Began time.Time // on one of a month's first 28 days; each period starts a whole number of months later
-	Ended time.Time // zero while the subscription runs
-	// Added has, by event name, when a meter's price was added to the running subscription. Earlier usage is on no invoice.
-	Added        map[string]time.Time
-	Unsubscribed bool          // the customer's subscription has no metered price
-	PausedFor    time.Duration // until Began, the subscription existed and made no invoices
-	ShortFirst   time.Duration // until Began, the subscription had a first period of this length
-	TrialFor     time.Duration // until Began, usage was free
-	Paused       bool          // the subscription makes no invoices now
-	Earlier      *Customer     // describes another subscription of the customer's, which is only listed
-	Unreadable   bool          // each read that concerns the customer gets a server error
+func (m Meter) price() object {
+	return object{"id": "price_" + m.EventName, "object": "price", "recurring": object{"interval": "month", "interval_count": 1, "meter": m.id()}}
 }
 
-// AddCustomer creates a customer, or replaces the one with the same id.
-func (f *Fake) AddCustomer(c Customer) {
-	c.Began = c.Began.UTC()
-	f.locked(func() {
-		if f.customers[c.ID] == nil {
-			f.customers[c.ID] = &c
-			f.inOrder = append(f.inOrder, &c)
-		}
-		*f.customers[c.ID] = c
-	})
-}
-
-// period returns the start of the customer's period that has a time in it.
-func (c *Customer) period(at time.Time) time.Time {
-	at = at.UTC()
-	start := c.Began.AddDate(at.Year()-c.Began.Year(), int(at.Month()-c.Began.Month()), 0)
-	if start.After(at) {
-		return start.AddDate(0, -1, 0)
-	}
-	return start
-}
-
-func (c *Customer) hasEnded() bool { return !c.Ended.IsZero() && c.Ended.Before(time.Now()) }
-
-func (c *Customer) currentPeriod() time.Time {
-	if c.hasEnded() {
-		return c.period(c.Ended)
-	}
-	return c.period(time.Now())
-}
-
-func (f *Fake) listSubscriptions(r *http.Request) reply {
-	f.counts.SubscriptionLists++
-	customers := f.inOrder
-	if id := r.Form.Get("customer"); id != "" {
-		if f.customers[id] == nil {
-			return noSuchCustomer(id)
-		}
-		customers = []*Customer{f.customers[id]}
-	}
-	if slices.ContainsFunc(customers, func(c *Customer) bool { return c.Unreadable }) {
-		return serverError
-	}
-	var subscriptions []*Customer
-	for _, c := range customers {
-		for ; c != nil; c = c.Earlier {
-			subscriptions = append(subscriptions, c)
-		}
-	}
-	return page(r, subscriptions, f.subscriptionID, f.describeSubscription)
-}
-
-func (f *Fake) subscriptionID(c *Customer) string {
-	prefix := "sub_"
-	for later := f.customers[c.ID]; later != nil && later != c; later = later.Earlier {
-		prefix += "earlier_"
-	}
-	return prefix + c.ID
-}
-
-func (f *Fake) describeSubscription(c *Customer) object {
-	created := c.Began.Add(-c.PausedFor - c.ShortFirst - c.TrialFor).Unix()
-	subscription := object{"object": "subscription", "customer": c.ID, "created": created, "start_date": created, "billing_cycle_anchor": c.Began.Unix()}
-	if c.Paused || c.PausedFor > 0 && c.Began.After(time.Now()) {
-		subscription["status"] = "paused"
-	}
-	if c.TrialFor > 0 {
-		subscription["trial_start"], subscription["trial_end"] = created, c.Began.Unix()
-	}
-	subscription["latest_invoice"] = "in_" + c.ID
-	start := c.currentPeriod()
-	if c.hasEnded() {
-		subscription["ended_at"] = c.Ended.Unix()
-	}
-	var items []object
-	for _, m := range f.meters {
-		if c.Unsubscribed {
-			break
-		}
-		items = append(items, object{
-			"created":              max(created, c.Added[m.EventName].Unix()),
-			"current_period_start": start.Unix(), "current_period_end": start.AddDate(0, 1, 0).Unix(),
-			"price": object{"recurring": object{"interval": "month", "interval_count": 1, "meter": m.id()}},
-		})
-	}
-	subscription["items"] = object{"object": "list", "data": items}
-	return subscription
+func (f *Fake) describePrice(r *http.Request) reply {
+	return reply{http.StatusOK, Meter{EventName: strings.TrimPrefix(r.PathValue("id"), "price_")}.price()}
 }
 
 // describeInvoice answers with the invoice that was made when a customer's current period began.
@@ -130,30 +35,80 @@ func (f *Fake) describeInvoice(r *http.Request) reply {
 	return reply{http.StatusOK, invoice}
 }
 
+// listInvoices answers with an invoice for each of a customer's periods that has ended. Each has a line for every meter.
+func (f *Fake) listInvoices(r *http.Request) reply {
+	c := f.customers[r.Form.Get("customer")]
+	var starts []time.Time
+	if c != nil && !c.Unsubscribed && c.Status == "" {
+		first := later(c.Began.Add(-c.ShortFirst), unixField(r.Form, "created[gte]").Add(-time.Second))
+		for start := c.period(first); start.Before(c.periodEnd(start)) && c.periodEnd(start).Before(time.Now()); start = start.AddDate(0, 1, 0) {
+			starts = append(starts, start)
+		}
+	}
+	slices.Reverse(starts)
+	id := func(start time.Time) string { return fmt.Sprint("in_", c.ID, "_", start.Unix()) }
+	return page(r, starts, id, func(start time.Time) object {
+		period := object{"start": later(start, c.Began.Add(-c.ShortFirst)).Unix(), "end": c.periodEnd(start).Unix()}
+		var lines []object
+		for _, m := range f.meters {
+			quantity := new(big.Rat)
+			if total := f.byPeriod(c, m.EventName)[start]; total != nil {
+				quantity = total
+			}
+			lines = append(lines, object{
+				"period": period, "pricing": object{"price_details": object{"price": m.price()["id"]}},
+				"quantity": new(big.Int).Quo(quantity.Num(), quantity.Denom()), "quantity_decimal": quantity.FloatString(12),
+			})
+		}
+		invoice := object{"object": "invoice", "status": "paid", "lines": object{"object": "list", "data": lines}}
+		if time.Since(c.periodEnd(start)) < f.Grace {
+			invoice["status"] = "draft"
+		}
+		return invoice
+	})
+}
+
+func (c *Customer) periodEnd(start time.Time) time.Time {
+	if end := start.AddDate(0, 1, 0); c.Ended.IsZero() || end.Before(c.Ended) {
+		return end
+	}
+	return c.Ended
+}
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// byPeriod returns a meter's quantities above 0, by the start of their periods. No invoice has an event that came after
+// its own was final, or in the grace period if the meter's price began within the period. A negative total is billed as 0.
+func (f *Fake) byPeriod(c *Customer, eventName string) map[time.Time]*big.Rat {
+	totals := map[time.Time]*big.Rat{}
+	priced := later(c.Added[eventName], c.Swapped[eventName]).Truncate(time.Second)
+	for _, e := range f.events[lane{c.ID, eventName}] {
+		start := c.period(e.Time)
+		final := start.AddDate(0, 1, 0)
+		if !priced.After(start) {
+			final = final.Add(f.Grace)
+		}
+		afterEnd := !c.Ended.IsZero() && e.Received.After(c.Ended)
+		unpriced := c.Unsubscribed || c.Status != "" || e.Time.Before(c.Began.Add(-c.ShortFirst)) || e.Time.Before(priced)
+		if afterEnd || unpriced || e.Received.After(final) {
+			continue
+		}
+		if totals[start] == nil {
+			totals[start] = new(big.Rat)
+		}
+		totals[start].Add(totals[start], e.Value)
+	}
+	maps.DeleteFunc(totals, func(_ time.Time, total *big.Rat) bool { return total.Sign() <= 0 })
+	return totals
+}
+
 // Invoiced returns the quantity on all of a customer's invoices for a meter, the open invoice included.
-// No invoice has an event that came after its own was final, and a negative total is billed as 0.
 func (f *Fake) Invoiced(customer, eventName string) *big.Rat {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	c := f.customers[customer]
-	byPeriod := map[time.Time]*big.Rat{}
-	for _, e := range f.events[lane{customer, eventName}] {
-		start := c.period(e.Time)
-		afterEnd := !c.Ended.IsZero() && e.Received.After(c.Ended)
-		unpriced := c.Unsubscribed || e.Time.Before(c.Began.Add(-c.ShortFirst)) || e.Time.Unix() < c.Added[eventName].Unix()
-		if afterEnd || unpriced || e.Received.After(start.AddDate(0, 1, 0).Add(f.Grace)) {
-			continue
-		}
-		if byPeriod[start] == nil {
-			byPeriod[start] = new(big.Rat)
-		}
-		byPeriod[start].Add(byPeriod[start], e.Value)
-	}
 	invoiced := new(big.Rat)
-	for _, total := range byPeriod {
-		if total.Sign() > 0 {
-			invoiced.Add(invoiced, total)
-		}
+	for _, total := range f.byPeriod(f.customers[customer], eventName) {
+		invoiced.Add(invoiced, total)
 	}
 	return invoiced
 }

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/stripe/stripe-go/v85"
@@ -38,6 +39,7 @@ type Account struct {
 	address, key string
 	client       *stripe.Client
 	pace         pacer
+	prices       sync.Map // *stripe.Price by id
 }
 
 // New returns the account that key opens at the API's address. A nil transport means the network.

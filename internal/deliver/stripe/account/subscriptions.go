@@ -3,6 +3,7 @@ package account
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/stripe/stripe-go/v85"
@@ -14,12 +15,18 @@ type Period struct{ Start, End time.Time }
 // Has reports whether a time is in the period.
 func (p Period) Has(at time.Time) bool { return !at.Before(p.Start) && at.Before(p.End) }
 
+// Overlaps reports whether two periods share any time.
+func (p Period) Overlaps(other Period) bool {
+	return p.Start.Before(other.End) && p.End.After(other.Start)
+}
+
 // Subscription says when a customer is invoiced for one meter. It stands for one item of a subscription of Stripe's.
-// A subscription that is paused, or has no metered item, is Idle and has only its Trial.
+// A subscription that makes no invoices, or has no metered item, is Idle and has only its Trial.
 type Subscription struct {
 	Idle              bool
 	MeterID           string
 	Began             time.Time // earlier usage is on no invoice
+	Repriced          time.Time // when any metered price of the subscription last began, if that was after the subscription did
 	Ended             bool
 	EndedAt           time.Time // if Ended
 	Previous, Current Period
@@ -30,7 +37,7 @@ type Subscription struct {
 
 // FreeDuring reports whether the subscription's trial may have made a meter's usage free, at any time in a period.
 func (s Subscription) FreeDuring(meterID string, p Period) bool {
-	return (s.Idle || s.MeterID == meterID) && s.Trial.Start.Before(p.End) && s.Trial.End.After(p.Start)
+	return (s.Idle || s.MeterID == meterID) && s.Trial.Overlaps(p)
 }
 
 // Covers reports whether the subscription was running at a time, with a price for a meter.
@@ -64,7 +71,7 @@ func (a *Account) listSubscriptions(ctx context.Context, params *stripe.Subscrip
 			return nil, most, false, nil
 		}
 		if count++; s.Customer != nil {
-			all[s.Customer.ID] = append(all[s.Customer.ID], byMeter(s)...)
+			all[s.Customer.ID] = append(all[s.Customer.ID], a.byMeter(s)...)
 		}
 	}
 	return all, pages, true, nil
@@ -86,22 +93,35 @@ func (a *Account) completeItems(ctx context.Context, s *stripe.Subscription) err
 	return nil
 }
 
-func byMeter(s *stripe.Subscription) (all []Subscription) {
+// uninvoiced are the statuses in which a subscription makes no invoices. An incomplete one expires unless its first payment comes.
+var uninvoiced = []stripe.SubscriptionStatus{
+	stripe.SubscriptionStatusPaused, stripe.SubscriptionStatusIncomplete, stripe.SubscriptionStatusIncompleteExpired,
+}
+
+func (a *Account) byMeter(s *stripe.Subscription) (all []Subscription) {
 	trial := Period{utc(s.TrialStart), utc(s.TrialEnd)}
+	if s.EndedAt != 0 && s.EndedAt < s.TrialEnd {
+		trial.End = utc(s.EndedAt)
+	}
 	var idle []Subscription
 	if s.TrialEnd != 0 {
 		idle = []Subscription{{Idle: true, Trial: trial}}
 	}
-	if s.Items == nil || s.Status == stripe.SubscriptionStatusPaused { // which makes no invoices
+	if s.Items == nil || slices.Contains(uninvoiced, s.Status) {
 		return idle
 	}
 	var latestInvoice string
 	if s.LatestInvoice != nil {
 		latestInvoice = s.LatestInvoice.ID
 	}
+	var repriced time.Time
 	for _, item := range s.Items.Data {
 		if item.Price == nil || item.Price.Recurring == nil || item.Price.Recurring.Meter == "" {
 			continue
+		}
+		a.prices.Store(item.Price.ID, item.Price)
+		if priced := began(s, item); priced.Unix() > s.StartDate && priced.After(repriced) {
+			repriced = priced
 		}
 		start := utc(item.CurrentPeriodStart)
 		all = append(all, Subscription{
@@ -116,43 +136,21 @@ func byMeter(s *stripe.Subscription) (all []Subscription) {
 	if all == nil {
 		return idle
 	}
+	for i := range all {
+		all[i].Repriced = repriced
+	}
 	return all
 }
 
 // began returns the time from which an item's usage is invoiced. An item that was added later has only the usage from then on.
 // One that was made with its subscription goes by the subscription's start, which may be backdated.
 func began(s *stripe.Subscription, item *stripe.SubscriptionItem) time.Time {
-	const madeTogether = 5 // seconds
-	if item.Created <= s.Created+madeTogether {
+	const madeTogether = 5                         // seconds
+	added := max(item.Created, item.Price.Created) // an item keeps its time when it gets a new price
+	if added <= s.Created+madeTogether {
 		return utc(s.StartDate)
 	}
-	return utc(max(s.StartDate, item.Created))
-}
-
-// DraftPeriod returns the period whose usage an invoice still takes. It is empty if the
-// invoice is final, or was not made at a period's regular end.
-func (a *Account) DraftPeriod(ctx context.Context, invoiceID string) (Period, error) {
-	if invoiceID == "" {
-		return Period{}, nil
-	}
-	invoice, err := a.client.V1Invoices.Retrieve(ctx, invoiceID, nil)
-	if err != nil {
-		return Period{}, a.explain("reading an invoice", err)
-	}
-	if invoice.Status != stripe.InvoiceStatusDraft || invoice.BillingReason != stripe.InvoiceBillingReasonSubscriptionCycle {
-		return Period{}, nil
-	}
-	return Period{utc(invoice.PeriodStart), utc(invoice.PeriodEnd)}, nil
-}
-
-// TryInvoices reads one invoice, to show whether the key may.
-func (a *Account) TryInvoices(ctx context.Context) error {
-	params := &stripe.InvoiceListParams{}
-	params.Limit = new(int64(1))
-	if err := a.client.V1Invoices.List(ctx, params).Err(); err != nil {
-		return a.explain("listing invoices", err)
-	}
-	return nil
+	return utc(max(s.StartDate, added))
 }
 
 func utc(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }

@@ -22,13 +22,13 @@ const (
 // Mapping is a checked mapping file.
 type Mapping struct {
 	Customers map[string]string // Stripe's customer id, by tenant; empty for a tenant that is not billed
-	Meters    []Meter
-	Unbilled  []Selector      // free usage
-	From      time.Time       // windows that start earlier are not sent
-	Grace     time.Duration   // how long after its period's end Stripe finalizes an invoice
-	Rate      int             // meter events a second, or 0 for Stripe's limit
-	Prefix    string          // begins each identifier
-	Settled   map[string]bool // the ids of listed entries that a person has dealt with
+	Entries
+	From     time.Time       // windows that start earlier are not sent
+	Grace    time.Duration   // how long after its period's end Stripe finalizes an invoice
+	Rate     int             // meter events a second, or 0 for Stripe's limit
+	Prefix   string          // begins each identifier
+	Settled  map[string]bool // the ids of listed entries that a person has dealt with
+	AsListed map[string]bool // the ids of an earlier release's events that a person has approved
 	// NextInvoice puts usage that missed its invoice on the open invoice, so that no person has to bill it. It is off because
 	// a first run would bill history that was invoiced some other way. Turn it on once From is right. See journal/475-delivering-to-stripe.md.
 	NextInvoice bool
@@ -39,10 +39,18 @@ type Mapping struct {
 	OtherDatabase   time.Time // no state was lost: the event in Stripe is another billing database's
 }
 
-// Selector picks one amount from the lines that have certain dimensions.
+// Entries say how usage is billed. States keep them as JSON.
+type Entries struct {
+	Meters   []Meter
+	Unbilled []Selector // free usage
+}
+
+// Selector picks one amount from the lines that have certain dimensions, in the windows that start in [From, Until).
 type Selector struct {
 	Amount string
 	Where  map[string][]string // the allowed values, by dimension; "" stands for a line without the dimension
+
+	From, Until time.Time // zero for no limit
 }
 
 // Meter sends the amounts that its Selector picks to one of Stripe's meters.
@@ -51,16 +59,23 @@ type Meter struct {
 	EventName  string
 	Unit       quantity.Unit
 	Dimensions []string // copied into each event's payload
-	Line       int      // in the file
+	Line       int      `json:"-"` // in the file
 }
 
 func isBuiltIn(amount string) bool { return amount == Running || amount == VCPU || amount == Memory }
 
 func isWildcard(amount string) bool { return amount == SizePrefix+"*" || amount == ValuePrefix+"*" }
 
+func (s Selector) inForce(start time.Time) bool {
+	return !start.Before(s.From) && (s.Until.IsZero() || start.Before(s.Until))
+}
+
+func (s Selector) names(amount string) bool {
+	return s.Amount == amount || isWildcard(s.Amount) && strings.HasPrefix(amount, strings.TrimSuffix(s.Amount, "*"))
+}
+
 func (s Selector) picks(amount string, dimensions map[string]string) bool {
-	byWildcard := isWildcard(s.Amount) && strings.HasPrefix(amount, strings.TrimSuffix(s.Amount, "*"))
-	if s.Amount != amount && !byWildcard {
+	if !s.names(amount) {
 		return false
 	}
 	for name, allowed := range s.Where {
@@ -94,33 +109,32 @@ func (s Selector) overrules(meter *Meter) bool {
 	return s.Amount == meter.Amount && (!s.covers(meter.Selector) || meter.covers(s))
 }
 
-// FreesPartOf reports whether `unbilled` takes any usage away from a meter.
-func (m *Mapping) FreesPartOf(meter *Meter) bool {
-	return slices.ContainsFunc(m.Unbilled, func(s Selector) bool { return s.overrules(meter) })
-}
-
-// MetersFor returns the meters that take one amount of a line. If there are none, mapped says
+// MetersFor returns the meters that take one amount of a line, in the window with a certain start. If there are none, mapped says
 // whether that is intended: the amount is under `unbilled`, or it is one that every sandbox has and
 // no meter names it. So a new GPU type or a mistyped name is never free by accident.
-func (m *Mapping) MetersFor(amount string, dimensions map[string]string) (meters []*Meter, mapped bool) {
+func (m *Entries) MetersFor(start time.Time, amount string, dimensions map[string]string) (meters []*Meter, mapped bool) {
+	frees := func(s Selector) bool { return s.inForce(start) && s.picks(amount, dimensions) }
 	named := false
 	for i := range m.Meters {
 		meter := &m.Meters[i]
+		if !meter.inForce(start) {
+			continue
+		}
 		named = named || meter.Amount == amount
-		frees := func(s Selector) bool { return s.picks(amount, dimensions) && s.overrules(meter) }
-		if meter.picks(amount, dimensions) && !slices.ContainsFunc(m.Unbilled, frees) {
+		overruled := func(s Selector) bool { return frees(s) && s.overrules(meter) }
+		if meter.picks(amount, dimensions) && !slices.ContainsFunc(m.Unbilled, overruled) {
 			meters = append(meters, meter)
 		}
 	}
 	if len(meters) > 0 || isBuiltIn(amount) && !named {
 		return meters, true
 	}
-	return nil, slices.ContainsFunc(m.Unbilled, func(s Selector) bool { return s.picks(amount, dimensions) })
+	return nil, slices.ContainsFunc(m.Unbilled, frees)
 }
 
-// Meter returns the meter with an event name, or nil.
-func (m *Mapping) Meter(eventName string) *Meter {
-	i := slices.IndexFunc(m.Meters, func(meter Meter) bool { return meter.EventName == eventName })
+// Meter returns the entry for an event name that is in force at a time, or nil.
+func (m *Entries) Meter(at time.Time, eventName string) *Meter {
+	i := slices.IndexFunc(m.Meters, func(meter Meter) bool { return meter.EventName == eventName && meter.inForce(at) })
 	if i < 0 {
 		return nil
 	}

@@ -98,7 +98,7 @@ func TestNoAmountIsFreeByAccident(t *testing.T) {
 		{VCPU, "spot", "yes", 0, false},
 		{Memory, "", "", 0, true},
 	} {
-		if meters, mapped := m.MetersFor(c.amount, map[string]string{c.dimension: c.value}); len(meters) != c.meters || mapped != c.mapped {
+		if meters, mapped := m.MetersFor(time.Time{}, c.amount, map[string]string{c.dimension: c.value}); len(meters) != c.meters || mapped != c.mapped {
 			t.Errorf("%+v: %d meters, mapped: %v", c, len(meters), mapped)
 		}
 	}

@@ -91,6 +91,17 @@ func texts(into *[]string) reader {
 	}
 }
 
+func idSet(into map[string]bool) reader {
+	return func(node *yaml.Node) error {
+		var ids []string
+		err := texts(&ids)(node)
+		for _, id := range ids {
+			into[id] = true
+		}
+		return err
+	}
+}
+
 // matching reads a text of a certain form. Its error leaves out the text, which may be a misplaced secret.
 func matching(into *string, form *regexp.Regexp, expected string) reader {
 	return func(node *yaml.Node) error {

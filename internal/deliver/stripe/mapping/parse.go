@@ -3,6 +3,7 @@ package mapping
 import (
 	"errors"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,9 +33,8 @@ func Parse(text []byte) (*Mapping, error) {
 	if root == nil {
 		return nil, errors.New("line 1: the file is empty, and needs `customers` and `meters`")
 	}
-	m := &Mapping{Customers: map[string]string{}, Settled: map[string]bool{}, Grace: time.Hour, Prefix: "plimsoll"}
+	m := &Mapping{Customers: map[string]string{}, Settled: map[string]bool{}, AsListed: map[string]bool{}, Grace: time.Hour, Prefix: "plimsoll"}
 	var late string
-	var settled []string
 	err = readFields(root, map[string]reader{
 		"customers": func(node *yaml.Node) error { return eachPair(node, m.readCustomer) },
 		"meters":    listOf(m.readMeter),
@@ -44,8 +44,9 @@ func Parse(text []byte) (*Mapping, error) {
 		"late":      matching(&late, lateForm, "`list` or `next_invoice`"),
 		"rate":      whole(&m.Rate, 1, 100_000),
 		"prefix":    matching(&m.Prefix, prefixForm, "1 to 32 letters, digits, hyphens or underscores"),
-		"settled":   texts(&settled),
+		"settled":   idSet(m.Settled),
 
+		"send_as_listed":   idSet(m.AsListed),
 		"recover":          moment(&m.Recover),
 		"send_differences": moment(&m.SendDifferences),
 		"other_database":   moment(&m.OtherDatabase),
@@ -57,9 +58,6 @@ func Parse(text []byte) (*Mapping, error) {
 		return nil, mistake(root, "the file has no `meters`, so nothing would be sent")
 	}
 	m.NextInvoice = late == "next_invoice"
-	for _, id := range settled {
-		m.Settled[id] = true
-	}
 	return m, nil
 }
 
@@ -78,11 +76,14 @@ func (s *Selector) read(node *yaml.Node, fields map[string]reader) error {
 	s.Where = map[string][]string{}
 	fields["amount"] = matching(&s.Amount, amountForm, "running_us, vcpu_milli_us, memory_mib_us, sizes_us.NAME or values.NAME")
 	fields["where"] = func(where *yaml.Node) error { return eachPair(where, s.readCondition) }
-	if err := readFields(node, fields); err != nil {
+	fields["from"], fields["until"] = moment(&s.From), moment(&s.Until)
+	switch err := readFields(node, fields); {
+	case err != nil:
 		return err
-	}
-	if s.Amount == "" {
+	case s.Amount == "":
 		return mistake(node, "`amount` is missing")
+	case !s.inForce(s.From):
+		return mistake(node, "`until` must be after `from`")
 	}
 	return nil
 }
@@ -115,13 +116,16 @@ func (m *Mapping) readMeter(node *yaml.Node) error {
 		"decimals":   later(&decimals),
 		"dimensions": texts(&meter.Dimensions),
 	})
-	switch earlier := m.Meter(meter.EventName); {
+	earlier := slices.IndexFunc(m.Meters, func(other Meter) bool {
+		return other.EventName == meter.EventName && (other.inForce(meter.From) || meter.inForce(other.From))
+	})
+	switch {
 	case err != nil:
 		return err
 	case meter.EventName == "":
 		return mistake(node, "`event_name` is missing")
-	case earlier != nil:
-		return mistake(node, "the meter %q is already mapped on line %d", meter.EventName, earlier.Line)
+	case earlier >= 0:
+		return mistake(node, "the meter %q is already mapped on line %d: give one entry an `until`, and the next a `from`", meter.EventName, m.Meters[earlier].Line)
 	case isWildcard(meter.Amount):
 		return mistake(node, "a meter takes one amount: %s is only for `unbilled`", meter.Amount)
 	case unit == nil:

@@ -7,18 +7,29 @@ import (
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
 )
 
-// Check is a day of a lane's sent events that Stripe's summary has not confirmed yet.
+// Check is a lane's sent events of some time, which Stripe has yet to confirm: a day's by its summary, or a period's by its invoices.
 type Check struct {
-	Day int64 // midnight in UTC, in seconds since 1970
+	Start     int64 // in seconds since 1970
+	PeriodEnd int64 // 0 for a day
 	Lane
 	MeterID string
-	Tenant  string // of one of the day's events
+	Tenant  string // of one of the events
+}
+
+const whereCheck = " WHERE start = ? AND period_end = ? AND customer = ? AND meter = ?"
+
+// PlanCheck has a check made at due, and no sooner.
+func (t *Tx) PlanCheck(c Check, due time.Time) error {
+	const plan = "INSERT INTO stripe_comparisons VALUES (?, ?, ?, ?, ?, ?, ?, 0) ON CONFLICT DO UPDATE SET due = excluded.due WHERE due <> excluded.due"
+	return t.exec(plan, c.Start, c.PeriodEnd, c.Customer, c.MeterID, c.EventName, c.Tenant, due.Unix())
 }
 
 // DueChecks returns the checks that have waited longest past their time.
 func (o *Outbox) DueChecks(ctx context.Context, now time.Time, limit int) ([]Check, error) {
-	const query = "SELECT day, customer, event_name, meter, tenant FROM stripe_checks WHERE due <= ? ORDER BY due LIMIT ?"
-	fields := func(c *Check) []any { return []any{&c.Day, &c.Customer, &c.EventName, &c.MeterID, &c.Tenant} }
+	const query = "SELECT start, period_end, customer, event_name, meter, tenant FROM stripe_comparisons WHERE due <= ? ORDER BY due LIMIT ?"
+	fields := func(c *Check) []any {
+		return []any{&c.Start, &c.PeriodEnd, &c.Customer, &c.EventName, &c.MeterID, &c.Tenant}
+	}
 	return state.QueryAll(ctx, o.store.DB(), fields, query, now.Unix(), limit)
 }
 
@@ -27,12 +38,7 @@ func (t *Tx) RepeatCheck(c Check, finding state.Finding, due time.Time) error {
 	if err := t.List(finding); err != nil {
 		return err
 	}
-	return t.exec("UPDATE stripe_checks SET listed = 1, due = ? WHERE day = ? AND customer = ? AND meter = ?", due.Unix(), c.Day, c.Customer, c.MeterID)
-}
-
-// PutOffCheck has a check made again at due.
-func (t *Tx) PutOffCheck(c Check, due time.Time) error {
-	return t.exec("UPDATE stripe_checks SET due = ? WHERE day = ? AND customer = ? AND meter = ?", due.Unix(), c.Day, c.Customer, c.MeterID)
+	return t.exec("UPDATE stripe_comparisons SET listed = 1, due = ?"+whereCheck, due.Unix(), c.Start, c.PeriodEnd, c.Customer, c.MeterID)
 }
 
 // EndCheck deletes a check and its finding.
@@ -40,7 +46,7 @@ func (t *Tx) EndCheck(c Check, finding state.Finding) error {
 	if err := t.Unlist(finding.Kind, finding.Key); err != nil {
 		return err
 	}
-	return t.exec("DELETE FROM stripe_checks WHERE day = ? AND customer = ? AND meter = ?", c.Day, c.Customer, c.MeterID)
+	return t.exec("DELETE FROM stripe_comparisons"+whereCheck, c.Start, c.PeriodEnd, c.Customer, c.MeterID)
 }
 
 // Agreement returns what PutAgreement saved for a lane, if that reaches back to since and has not expired.

@@ -47,18 +47,43 @@ type Event struct {
 	Value      quantity.Quantity
 	Time       int64   // decides which invoice has the event
 	MeterID    string  // of the meter that had the event's name when the event was last considered
-	Origin     *Origin // nil for a sent event, the piece of a credit, a difference, or an event that release 0.4.0 saved
+	Origin     *Origin // nil for a sent event or a difference
 
 	// Tried is when the last call began, if any call may have reached Stripe. While Tried is not 0,
 	// the fields above must not change, because Stripe may have the event as it is.
 	Tried      int64
 	FirstTried int64 // when the first of those calls began
 	Failures   int   // calls that Stripe answered with a server error
-	Carried    bool  // the event may go on any invoice: it is a credit that has waited for usage, or a difference
+	Carried    bool  // the event may go on any invoice: it is a credit that has waited for usage, a difference, or an adjustment that came in a free trial
 	Sent       bool
 	Listed     string // the kind of the event's finding, if it has one
 	Alias      string // the key of that finding, if it is not the identifier
 	Due        int64  // when to consider the event again, if it is not sent
+}
+
+// Origin is what an unsent event was made of.
+type Origin struct {
+	Row        string // the id
+	Unit       int64  // the size of the meter's unit, or 0 if release 0.4.0 made the event
+	Remainders bool   `json:",omitempty"` // the row's own amounts would have rounded to nothing
+	// Amounts is set only by release 0.5.0, which did not keep the row.
+	Amounts []struct {
+		Name       string
+		Dimensions Dimensions
+		Earlier    bool // it is a sum over earlier rows that rounded to nothing
+	} `json:",omitempty"`
+}
+
+// Value stores o in a database as JSON.
+func (o Origin) Value() (driver.Value, error) {
+	text, err := json.Marshal(o)
+	return string(text), err
+}
+
+// Scan reads what Value stored.
+func (o *Origin) Scan(stored any) error {
+	text, _ := stored.(string)
+	return json.Unmarshal([]byte(text), o)
 }
 
 // Key returns the id by which a person knows the event.
@@ -95,11 +120,12 @@ func SentTotal(events []Event) (total quantity.Quantity) {
 	return total
 }
 
-// Add saves a new event, which is due at once.
-func (t *Tx) Add(e Event) error {
+// Add saves a new event, which is due at once, and sets its Number.
+func (t *Tx) Add(e *Event) error {
 	const insert = `INSERT INTO stripe_events (identifier, tenant, window_start, window_end, customer, event_name, dimensions, value, time, carried, origin, alias, listed)
-		VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)`
-	return t.exec(insert, e.Identifier, e.Tenant, int64(e.WindowStart), e.WindowEnd, e.Customer, e.EventName, e.Dimensions, e.Value, e.Time, e.Carried, e.Origin, e.Alias, e.Listed)
+		VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING number`
+	_, err := t.scan([]any{&e.Number}, insert, e.Identifier, e.Tenant, int64(e.WindowStart), e.WindowEnd, e.Customer, e.EventName, e.Dimensions, e.Value, e.Time, e.Carried, e.Origin, e.Alias, e.Listed)
+	return err
 }
 
 // Save writes an event's changes.
@@ -168,8 +194,10 @@ func (t *Tx) MarkSent(e *Event, checkAt time.Time) error {
 	if err := t.Save(e); err != nil {
 		return err
 	}
-	const schedule = "INSERT INTO stripe_checks VALUES (? / 86400 * 86400, ?, ?, ?, ?, ?, 0) ON CONFLICT DO UPDATE SET due = excluded.due WHERE due <> excluded.due"
-	return t.exec(schedule, e.Time, e.Customer, e.MeterID, e.EventName, e.Tenant, checkAt.Unix())
+	if err := t.FixMeter(e.EventName, e.WindowEnd); err != nil {
+		return err
+	}
+	return t.PlanCheck(Check{Start: e.Time / 86400 * 86400, Lane: e.Lane, MeterID: e.MeterID, Tenant: e.Tenant}, checkAt)
 }
 
 // Remove deletes an event and its finding.

@@ -12,7 +12,7 @@ func (t *Tx) Horizon() (horizon int64, err error) {
 }
 
 // Forget moves the horizon up to `retention` before the last window whose marker has come, and deletes
-// what precedes the horizon. The horizon passes no refused row, unsent event or unchecked day. Otherwise
+// what precedes the horizon. The horizon passes no refused row, unsent event or unchecked time. Otherwise
 // a comparison with Stripe's summary could take a forgotten event for an unsent event of the same value.
 // The time before a lost state is known only by its totals, and so is passed all at once, when none is in doubt.
 func (t *Tx) Forget(lastWindow time.Time) error {
@@ -21,7 +21,7 @@ func (t *Tx) Forget(lastWindow time.Time) error {
 			SELECT ? AS time
 			UNION ALL SELECT min(window_start) / 1000000 FROM refused
 			UNION ALL SELECT min(window_start) / 1000000 FROM stripe_events WHERE NOT sent
-			UNION ALL SELECT min(day) FROM stripe_checks
+			UNION ALL SELECT min(start) FROM stripe_comparisons
 			UNION ALL SELECT 0 FROM stripe_doubts
 		)) WHERE true ON CONFLICT DO UPDATE SET value = max(value, excluded.value) RETURNING value`
 	var horizon int64
@@ -30,6 +30,7 @@ func (t *Tx) Forget(lastWindow time.Time) error {
 	}
 	for _, statement := range []string{
 		"DELETE FROM stripe_rows WHERE window_end < ?",
+		"DELETE FROM stripe_open_rows WHERE window_end < ?",
 		"DELETE FROM stripe_events WHERE sent AND time < ?",
 		"DELETE FROM stripe_combinations WHERE hour > 0 AND hour < ?",
 	} {

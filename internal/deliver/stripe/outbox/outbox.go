@@ -8,6 +8,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
 )
 
@@ -25,9 +26,9 @@ const schema = `
 	CREATE INDEX IF NOT EXISTS stripe_events_by_time ON stripe_events (customer, event_name, time);
 	CREATE INDEX IF NOT EXISTS stripe_events_unsent ON stripe_events (due) WHERE NOT sent;
 	CREATE INDEX IF NOT EXISTS stripe_events_in_doubt ON stripe_events (customer, event_name, time / 60) WHERE NOT sent AND tried > 0;
-	CREATE TABLE IF NOT EXISTS stripe_checks (day INTEGER, customer TEXT, meter TEXT, event_name TEXT NOT NULL, tenant TEXT NOT NULL,
-		due INTEGER NOT NULL, listed INTEGER NOT NULL DEFAULT 0, PRIMARY KEY (day, customer, meter)) WITHOUT ROWID;
-	CREATE INDEX IF NOT EXISTS stripe_checks_due ON stripe_checks (due);
+	CREATE TABLE IF NOT EXISTS stripe_comparisons (start INTEGER, period_end INTEGER, customer TEXT, meter TEXT, event_name TEXT NOT NULL,
+		tenant TEXT NOT NULL, due INTEGER NOT NULL, listed INTEGER NOT NULL DEFAULT 0, PRIMARY KEY (start, period_end, customer, meter)) WITHOUT ROWID;
+	CREATE INDEX IF NOT EXISTS stripe_comparisons_due ON stripe_comparisons (due);
 	CREATE TABLE IF NOT EXISTS stripe_agreements (customer TEXT, event_name TEXT, since INTEGER NOT NULL, expires INTEGER NOT NULL,
 		agrees INTEGER NOT NULL, PRIMARY KEY (customer, event_name)) WITHOUT ROWID;
 	CREATE TABLE IF NOT EXISTS stripe_doubts (customer TEXT, event_name TEXT, tenant TEXT NOT NULL, value TEXT NOT NULL, kind TEXT NOT NULL DEFAULT '',
@@ -35,7 +36,11 @@ const schema = `
 		settled_credits TEXT NOT NULL DEFAULT '0', PRIMARY KEY (customer, event_name)) WITHOUT ROWID;
 	CREATE INDEX IF NOT EXISTS stripe_doubts_due ON stripe_doubts (due);
 	CREATE TABLE IF NOT EXISTS stripe_settled (id TEXT PRIMARY KEY) WITHOUT ROWID;
-	CREATE TABLE IF NOT EXISTS stripe_rounded (series TEXT PRIMARY KEY, amounts TEXT NOT NULL) WITHOUT ROWID;
+	CREATE TABLE IF NOT EXISTS stripe_entries (one INTEGER PRIMARY KEY, entries TEXT NOT NULL);
+	CREATE TABLE IF NOT EXISTS stripe_fixed (free INTEGER, name TEXT, until INTEGER NOT NULL, PRIMARY KEY (free, name)) WITHOUT ROWID;
+	CREATE TABLE IF NOT EXISTS stripe_open_rows (id TEXT PRIMARY KEY, window_start INTEGER NOT NULL, window_end INTEGER NOT NULL,
+		tenant TEXT NOT NULL, awaits TEXT NOT NULL, notes TEXT NOT NULL, content BLOB NOT NULL);
+	CREATE INDEX IF NOT EXISTS stripe_open_rows_awaiting ON stripe_open_rows (awaits, window_start);
 	CREATE TABLE IF NOT EXISTS stripe_combinations (scope TEXT, hour INTEGER, dimensions TEXT, ordinal INTEGER NOT NULL,
 		PRIMARY KEY (scope, hour, dimensions), UNIQUE (scope, hour, ordinal)) WITHOUT ROWID`
 
@@ -151,6 +156,11 @@ func (t *Tx) Unlist(kind, key string) error {
 	return state.Finding{Kind: kind, Key: key}.Clear(t.ctx, t.tx)
 }
 
+// UnlistBefore deletes the findings of one kind whose windows start before a time.
+func (t *Tx) UnlistBefore(kind string, start event.Time) error {
+	return t.exec("DELETE FROM findings WHERE kind = ? AND window_start < ?", kind, int64(start))
+}
+
 // Relist replaces every finding of one kind.
 func (t *Tx) Relist(kind string, details map[string]string) error {
 	if err := t.exec("DELETE FROM findings WHERE kind = ?", kind); err != nil {
@@ -179,7 +189,7 @@ func (t *Tx) Wake() error {
 	if err := t.exec("UPDATE stripe_doubts SET due = 0"); err != nil {
 		return err
 	}
-	return t.exec("UPDATE stripe_checks SET due = 0 WHERE listed")
+	return t.exec("UPDATE stripe_comparisons SET due = 0 WHERE listed")
 }
 
 // Admit counts a combination of dimensions in a scope, such as a customer's meter, and in an hour,

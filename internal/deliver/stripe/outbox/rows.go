@@ -13,7 +13,7 @@ type Row struct {
 	ID        string
 	Tenant    string          // for PutRow; empty if the row is not billed
 	Digest    int64           // of the row's lines
-	Waiting   map[string]bool // the amounts that are not converted yet, because they had no meter
+	Waiting   map[string]bool // the amounts that an earlier release left unconverted, if it converted the others
 }
 
 // Row returns the record of a row, or nil.

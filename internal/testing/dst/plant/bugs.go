@@ -88,8 +88,8 @@ var bugs = []bug{
 	{"trail: a full disk stays full", "biller/billing/trail/yield.go", "f.ring.dropFile()", ""},
 
 	// The Stripe receiver. Each is caught by comparing a fake Stripe's invoices with the usage.
-	{"stripe: a remainder is dropped", "deliver/stripe/convert.go", "remainder.Cmp(carried) != 0", "false"},
-	{"stripe: a repeated row is converted again", "deliver/stripe/convert.go", "return !earlier.Waiting[a.Key]", "return false"},
+	{"stripe: a remainder is dropped", "deliver/stripe/convert.go", "err = tx.PutRemainder(charge.series, remainder)", ""},
+	{"stripe: a repeated row is converted again", "deliver/stripe/convert.go", "	case finished:", "	case finished && false:"},
 	{"stripe: an identifier is trusted for good", "deliver/stripe/send.go", "!identifierProtects(e) || ", ""},
 	{"stripe: a call is not saved before it is made", "deliver/stripe/send.go", "tx.MarkTried(e, time.Now())", "nil"},
 	{"stripe: a server error is taken to have no effect", "deliver/stripe/account/error.go", "statusOf(err)/100 == 4", "statusOf(err)/100 >= 4"},
@@ -99,7 +99,12 @@ var bugs = []bug{
 	{"stripe: a lost state is trusted", "deliver/stripe/compare.go", "agrees || err != nil {\n\t\t\treturn false", "agrees || true {\n\t\t\treturn false"},
 	{"stripe: settled usage is taken to be sent", "deliver/stripe/settled.go", "row.Tenant, value, true", "row.Tenant, value, false"},
 	{"stripe: a settled difference is forgotten", "deliver/stripe/totalid.go", "largest[id.round] = id", ""},
-	{"stripe: an unanswered event is dropped", "deliver/stripe/remap.go", "(inDoubt || e.Tried == 0 ||", "(true || e.Tried == 0 ||"},
+	{"stripe: an unanswered event is dropped", "deliver/stripe/screen.go", "(inDoubt || e.Tried == 0 ||", "(true || e.Tried == 0 ||"},
+	{"stripe: an edit of a sent window is taken", "deliver/stripe/mapping/edit.go", `changed == ""`, "true"},
+	{"stripe: an edit leaves its remainders", "deliver/stripe/outbox/open.go", "remainder.Sub(remainder, c.Carried)", "remainder"},
+	{"stripe: an edit forgets what a row has sent", "deliver/stripe/outbox/open.go", "row.Charges, row.Waits = left, true", "row.Charges, row.Waits = left[:0], true"},
+	{"stripe: an adjustment goes by its row's window", "deliver/stripe/amounts.go", "adjustment.For.Std(), sum", "row.Start.Std(), sum"},
+	{"stripe: a trial's remainder is charged", "deliver/stripe/convert.go", `" in a trial"`, `""`},
 	{"stripe: a held event's neighbours are forgotten", "deliver/stripe/outbox/forget.go", "stripe_events WHERE NOT sent", "stripe_events WHERE false"},
 
 	// Volumes.

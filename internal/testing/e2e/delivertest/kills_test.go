@@ -143,7 +143,7 @@ func testKills(t *testing.T, byTenantWithFailovers bool) {
 	for _, name := range slices.Sorted(maps.Keys(receivers)) {
 		d := l.startReceiver(name)
 		deliveries = append(deliveries, d)
-		victims = append(victims, d.server.asVictim(), l.start(binary, d.command()...).asVictim())
+		victims = append(victims, d.server.asVictim(), l.start(l.binary, d.command()...).asVictim())
 	}
 	stopLoad := l.startLoad(*killSeed, byTenantWithFailovers)
 	random := rand.New(rand.NewPCG(*killSeed, 0))
@@ -173,7 +173,7 @@ func TestReceiversEqualTheBillsAfterTheDatabaseLosesEveryWindow(t *testing.T) {
 	for name := range receivers {
 		d := l.startReceiver(name)
 		deliveries = append(deliveries, d)
-		l.start(binary, d.command()...)
+		l.start(l.binary, d.command()...)
 	}
 	stopLoad := l.startLoad(*killSeed, false)
 	time.Sleep(2 * time.Second)
@@ -201,7 +201,7 @@ func TestALargeWindowArrivesWholeThoughItsPagesAreInterrupted(t *testing.T) {
 			t.Parallel()
 			d := l.startReceiver(name)
 			want := l.closeLargeWindow(80_000)
-			courier := l.start(binary, d.command()...)
+			courier := l.start(l.binary, d.command()...)
 			random := rand.New(rand.NewPCG(*killSeed, 2))
 			for range 6 {
 				d.site.awaitGrowth(int64(20_000 + random.IntN(400_000)))

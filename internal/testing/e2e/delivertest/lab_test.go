@@ -3,6 +3,7 @@ package delivertest
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"fmt"
 	"io"
@@ -17,12 +18,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/sys/proc"
-	"github.com/larchpoint/plimsoll/internal/testing/e2e/uptest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
-
-// binary is the plimsoll command.
-var binary string
 
 // TestMain also runs a receiver as a process of its own, when the test binary is given: serve NAME ADDR DIR.
 func TestMain(m *testing.M) {
@@ -31,17 +28,13 @@ func TestMain(m *testing.M) {
 		testkit.OK(receivers[flag.Arg(1)].serve(site{addr: flag.Arg(2), dir: flag.Arg(3)}))
 		return
 	}
-	if !testing.Short() {
-		dir := testkit.Must(os.MkdirTemp("", "delivertest"))
-		defer os.RemoveAll(dir)
-		binary = testkit.Must(uptest.Build("../../../..", dir))
-	}
 	m.Run()
 }
 
 // lab is one test's processes and files.
 type lab struct {
 	*testing.T
+	binary  string // the plimsoll command
 	dir, ip string
 	store   string // the cell's one replica, once startCell has run
 	db      string // a SQLite file, unless the test changes it
@@ -49,7 +42,7 @@ type lab struct {
 
 func newLab(t *testing.T) *lab {
 	testkit.Slow(t)
-	l := &lab{T: t, dir: t.TempDir(), ip: testkit.OwnIP()}
+	l := &lab{T: t, binary: testkit.Binary(t), dir: t.TempDir(), ip: testkit.OwnIP()}
 	l.db = l.path("bills.db")
 	return l
 }
@@ -59,12 +52,12 @@ func (l *lab) path(name string) string { return filepath.Join(l.dir, name) }
 // startCell starts a cell with windows of a second.
 func (l *lab) startCell() {
 	l.store = testkit.FreeAddr(l.ip)
-	l.start(binary, "store", "--dir", l.path("replica"), "--listen", l.store, "--witness-dir", l.path("witness"))
+	l.start(l.binary, "store", "--dir", l.path("replica"), "--listen", l.store, "--witness-dir", l.path("witness"))
 	l.run("cell", "init", "--store", l.store, "--name", "test", "--window", "1s")
 }
 
 func (l *lab) startBiller(flags ...string) *process {
-	return l.start(binary, append([]string{"tally", "--store", "test=" + l.store, "--db", l.db}, flags...)...)
+	return l.start(l.binary, append([]string{"tally", "--store", "test=" + l.store, "--db", l.db}, flags...)...)
 }
 
 // openHost enrols a host in this process. The caller closes it.
@@ -98,8 +91,14 @@ func (l *lab) start(program string, args ...string) *process {
 	return p
 }
 
+func command(ctx context.Context, program string, args ...string) *exec.Cmd {
+	cmd := proc.Command(ctx, program, args...)
+	cmd.Env = append(cmd.Env, "PLIMSOLL_ALLOW_VOLATILE=true") // these tests cut no power
+	return cmd
+}
+
 func (p *process) start() {
-	p.cmd = proc.Command(p.lab.Context(), p.args[0], p.args[1:]...)
+	p.cmd = command(p.lab.Context(), p.args[0], p.args[1:]...)
 	p.cmd.Stdout, p.cmd.Stderr = p.log, p.log
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	testkit.Check(p.lab, p.cmd.Start())
@@ -116,7 +115,7 @@ func (p *process) output() string { return string(testkit.Must(os.ReadFile(p.log
 // try runs a plimsoll command, and returns its standard output. An error has its standard error.
 func (l *lab) try(args ...string) (string, error) {
 	var errs bytes.Buffer
-	cmd := proc.Command(testkit.Context(l), binary, args...)
+	cmd := command(testkit.Context(l), l.binary, args...)
 	cmd.Stderr = &errs
 	out, err := cmd.Output()
 	if err != nil {

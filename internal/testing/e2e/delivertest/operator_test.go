@@ -46,7 +46,7 @@ func TestARefusedRowIsKeptListedAndSentOnceTheReceiverTakesIt(t *testing.T) {
 	d.server.kill() // so that a failure to connect is logged too
 	addr := testkit.FreeAddr(l.ip)
 	metrics := func() string { return get(addr, "/metrics") }
-	courier := l.start(binary, d.command("--metrics-listen", addr)...)
+	courier := l.start(l.binary, d.command("--metrics-listen", addr)...)
 	l.await("connection refused", func() string { return get(addr, "/readyz") })
 	d.server.start()
 	l.await("\nplimsoll_deliver_refused_rows 1\n", metrics)
@@ -86,14 +86,14 @@ func TestALostStateStopsStripeAndIsListedForKafka(t *testing.T) {
 	want := l.billTokens(tenantName(0))
 	stripe, kafka := l.startReceiver("stripe"), l.startReceiver("kafka")
 	for _, d := range []*delivery{stripe, kafka} {
-		courier := l.start(binary, d.command()...)
+		courier := l.start(l.binary, d.command()...)
 		l.awaitDelivered(d, want)
 		courier.kill()
 	}
 	l.mustFail("exit status 1: plimsoll: state_lost", stripe.command("--state", l.path("new-stripe"))...)
 
 	state := l.path("new-kafka")
-	l.await("delivering", l.start(binary, kafka.command("--state", state, "--start-over")...).output)
+	l.await("delivering", l.start(l.binary, kafka.command("--state", state, "--start-over")...).output)
 	id := regexp.MustCompile(`before-\d+`).FindString(l.run("deliver", "list", "--state", state))
 	l.mustFail("nothing was settled", "deliver", "settle", "--state", state, id, "mistyped")
 	l.run("deliver", "settle", "--state", state, id)
@@ -107,7 +107,7 @@ func TestDeliveryStopsWhenTheBillsHaveDiverged(t *testing.T) {
 	t.Parallel()
 	want := first.billTokens("acme")
 	d := first.startReceiver("webhook")
-	courier := first.start(binary, d.command()...)
+	courier := first.start(first.binary, d.command()...)
 	first.awaitDelivered(d, want)
 	courier.kill()
 
@@ -115,13 +115,13 @@ func TestDeliveryStopsWhenTheBillsHaveDiverged(t *testing.T) {
 	sent := func() string { return string(wholeRequests(d.site)) }
 	first.mustFail("exit status 1: plimsoll: cursor_diverged", d.command("--db", second.db)...)
 	addr := testkit.FreeAddr(first.ip)
-	halted := first.start(binary, d.command("--db", second.db, "--metrics-listen", addr)...)
+	halted := first.start(first.binary, d.command("--db", second.db, "--metrics-listen", addr)...)
 	first.await("\nplimsoll_deliver_halted 1\n", func() string { return get(addr, "/metrics") })
 	first.await("cursor_diverged", func() string { return get(addr, "/readyz") })
 	if strings.Contains(sent(), "newcomer") {
 		t.Error("rows of the other database were sent")
 	}
 	halted.kill()
-	first.start(binary, d.command("--db", second.db, "--start-over")...)
+	first.start(first.binary, d.command("--db", second.db, "--start-over")...)
 	first.await("newcomer", sent)
 }

@@ -49,7 +49,7 @@ func TestAWindowOfManyPagesArrivesWhole(t *testing.T) {
 			d := l.startReceiver(name)
 			want := l.closeLargeWindow(*largeRows)
 			addr, began := testkit.FreeAddr(l.ip), time.Now()
-			courier := l.start(binary, d.command("--metrics-listen", addr)...)
+			courier := l.start(l.binary, d.command("--metrics-listen", addr)...)
 			l.await("\nplimsoll_deliver_windows_total 1\n", func() string { return get(addr, "/metrics") })
 			took, peak := time.Since(began), uptest.PeakMiB(courier.cmd.Process.Pid)
 			courier.kill()

@@ -37,7 +37,7 @@ func TestAWindowReachesStripeWithinItsRateLimit(t *testing.T) {
 	stripe := httptest.NewServer(fake)
 	t.Cleanup(stripe.Close)
 	files, addr, began := site{dir: l.dir}, testkit.FreeAddr(l.ip), time.Now()
-	courier := l.start(binary, "deliver", "--db", l.db, "--to", "stripe:"+stripe.URL, "--state", l.path("state"), "--metrics-listen", addr,
+	courier := l.start(l.binary, "deliver", "--db", l.db, "--to", "stripe:"+stripe.URL, "--state", l.path("state"), "--metrics-listen", addr,
 		"--mapping", files.write("stripe.yaml", mapping.String()), "--secret-file", files.write("secret", stripefake.Key))
 	for accepted := 0; accepted < *stripeRows; accepted += 1000 {
 		testkit.Eventually(t, "more events arrive", func() bool { return fake.Counts().Accepted >= accepted })

@@ -2,8 +2,8 @@ package delivertest
 
 import (
 	"errors"
-	"fmt"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,12 +20,17 @@ func TestUsageOfAFreeTrialIsFreeThoughItIsReportedAfterTheTrial(t *testing.T) {
 	journal := l.openHost("h", false)
 	l.Cleanup(func() { testkit.Check(l, journal.Close()) })
 	ran := soon()
-	paid := ran.Add(2 * time.Second)
+	paid := event.TimeOf(ran.Std().Add(2 * time.Second).Truncate(time.Second))
 	l.readBills(paid.Add(time.Second))
-	testkit.Must(journal.Append(l.Context(), []event.Event{
-		{Type: event.Claim, Tenant: "acme", Sandbox: "sb", Time: ran, Values: []event.Value{{Name: "vcpu_milli", Amount: 1000}}},
-		{Type: event.Reap, Tenant: "acme", Sandbox: "sb", Time: ran.Add(time.Second)},
-	}))
+	stay := func(name, kind string, from event.Time, length time.Duration) []event.Event {
+		return []event.Event{
+			{Type: event.Claim, Tenant: "acme", Sandbox: name, Time: from, Values: []event.Value{{Name: "vcpu_milli", Amount: 1000}},
+				Dimensions: []event.Label{{Name: "gpu_type", Text: kind}}},
+			{Type: event.Reap, Tenant: "acme", Sandbox: name, Time: from.Add(length)},
+		}
+	}
+	// Both are adjustments, and one line has free time and paid time.
+	testkit.Must(journal.Append(l.Context(), slices.Concat(stay("free", "a", ran, time.Second), stay("both", "b", ran, paid.Sub(ran)+250*time.Millisecond))))
 
 	fake := stripefake.New("compute")
 	fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: paid.Std(), TrialFor: time.Hour})
@@ -33,7 +38,7 @@ func TestUsageOfAFreeTrialIsFreeThoughItIsReportedAfterTheTrial(t *testing.T) {
 	l.Cleanup(server.Close)
 	files := site{dir: l.dir}
 	mapping := files.write("stripe.yaml", "customers: {acme: cus_acme}\nmeters: [{event_name: compute, amount: running_us, unit: 1s}]")
-	l.start(binary, "deliver", "--db", l.db, "--state", l.path("state"), "--to", "stripe:"+server.URL,
+	l.start(l.binary, "deliver", "--db", l.db, "--state", l.path("state"), "--to", "stripe:"+server.URL,
 		"--mapping", mapping, "--secret-file", files.write("secret", stripefake.Key))
 	var events []stripefake.Event
 	testkit.Retry(l, func() error {
@@ -42,9 +47,7 @@ func TestUsageOfAFreeTrialIsFreeThoughItIsReportedAfterTheTrial(t *testing.T) {
 		}
 		return nil
 	})
-	var wrong error
-	if !events[0].Time.Before(paid.Std()) {
-		wrong = fmt.Errorf("%s s of the trial are on the paid invoice", events[0].Value.FloatString(3))
+	if len(events) != 1 || events[0].Value.FloatString(3) != "0.250" {
+		t.Errorf("Stripe has %v, and 0.25 s were used after the trial", events)
 	}
-	testkit.KnownBug(t, 2343, wrong)
 }

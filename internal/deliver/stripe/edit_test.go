@@ -1,11 +1,14 @@
 package stripe
 
 import (
+	"fmt"
 	"math/big"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/testing/stripefake"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -47,7 +50,7 @@ func TestAWaitingEventGoesByTheMappingAtTheTimeOfSending(t *testing.T) {
 	}{
 		{edit("cus_acme", "unbilled"), "tokens", "0", nil},
 		{edit("{acme", "{other"), "tokens", "0", []string{noCustomer, noCustomer}},
-		{edit("unit", "where: {type: large}, unit"), "tokens", "1", []string{noMeter}},
+		{edit("unit", "where: {type: large}, unit"), "tokens", "11", []string{noMeter}},
 		{tokenMeter + freeSmall, "tokens", "11", nil},
 		{edit("unit: 10", "unit: 1"), "tokens", "1012", nil},
 		{edit("name: tokens", "name: a100_hours"), "a100_hours", "101", nil},
@@ -60,15 +63,6 @@ func TestAWaitingEventGoesByTheMappingAtTheTimeOfSending(t *testing.T) {
 			r.expect(c.eventName, c.want, c.listed...)
 		})
 	}
-}
-
-func TestAnEventOfTheLastReleaseIsHeldIfItMayHaveFreeUsage(t *testing.T) {
-	simulate(t, func(r *rig) {
-		r.queue()
-		testkit.Must(r.courier.State.DB().Exec("ALTER TABLE stripe_events DROP COLUMN origin; ALTER TABLE stripe_events DROP COLUMN alias"))
-		r.restartWith(tokenMeter + freeSmall)
-		r.mentions(r.expect("tokens", "0", noMeter), "`unbilled` covers a part")
-	})
 }
 
 func TestAnUnansweredCallIsNotRepeatedForATenantThatIsNowUnbilled(t *testing.T) {
@@ -89,9 +83,9 @@ func TestAnUnansweredCallIsNotRepeatedForATenantThatIsNowUnbilled(t *testing.T) 
 
 func TestWindowsThatRoundedToNothingFollowTheMappingToo(t *testing.T) {
 	for mapping, want := range map[string][2]string{
-		strings.Replace(tokenMeter, "name: tokens", "name: a100_hours", 1): {"1", "3"},
-		strings.Replace(tokenMeter, "cus_acme", "unbilled", 1):             {"1", "0"},
-		tokenMeter + freeSmall: {"2", "0"},
+		strings.Replace(tokenMeter, "name: tokens", "name: a100_hours", 1): {"0", "3"},
+		strings.Replace(tokenMeter, "cus_acme", "unbilled", 1):             {"0", "0"},
+		tokenMeter + freeSmall: {"1", "0"},
 	} {
 		simulate(t, func(r *rig) {
 			r.restartWith(tokenMeter)
@@ -105,11 +99,17 @@ func TestWindowsThatRoundedToNothingFollowTheMappingToo(t *testing.T) {
 			r.fake.Inject = nil
 			r.restartWith(mapping)
 			r.expect("a100_hours", want[1])
-			r.restartWith(tokenMeter)
-			r.bill("acme", tokens("large", 10))
 			r.expect("tokens", want[0])
+			r.restartWith(switchAt(time.Now(), strings.Replace(mapping, "unbilled}", "cus_acme}", 1), "event_name: tokens, amount: values.tokens, unit: 10, decimals: 0"))
+			r.bill("acme", tokens("large", 19)) // any remainder that was left behind would make that 2
+			r.expect("tokens", map[string]string{"0": "1", "1": "2"}[want[0]])
 		})
 	}
+}
+
+// switchAt ends a mapping's only meter at a time, and begins another.
+func switchAt(at time.Time, mapping, meter string) string {
+	return strings.Replace(mapping, "}]", fmt.Sprintf(", until: %s}, {%s, from: %[1]s}]", stamp(at), meter), 1)
 }
 
 func TestTheRemainderOfALineThatHasLeftTheMappingHoldsUpNoLaterUsage(t *testing.T) {
@@ -117,9 +117,121 @@ func TestTheRemainderOfALineThatHasLeftTheMappingHoldsUpNoLaterUsage(t *testing.
 		r.restartWith(tokenMeter)
 		r.bill("acme", tokens("small", 3))
 		r.expect("tokens", "0")
-		r.restartWith(strings.Replace(tokenMeter, "unit", "where: {type: large}, unit", 1))
+		r.restartWith(switchAt(time.Now(), tokenMeter, "event_name: tokens, amount: values.tokens, where: {type: large}, unit: 10, decimals: 0"))
 		r.bill("acme", tokens("large", 9007))
 		r.expect("tokens", "901")
+	})
+}
+
+var dateToUse = regexp.MustCompile("^bad_mapping: .*`from: ([^`]+)`")
+
+// refusalDate returns the date that a refused edit asks for, or the zero time if the error is no such refusal.
+func refusalDate(err error) time.Time {
+	if found := dateToUse.FindStringSubmatch(fmt.Sprint(err)); found != nil {
+		return testkit.Must(time.Parse(time.RFC3339, found[1]))
+	}
+	return time.Time{}
+}
+
+func TestAnEditOfATriedWindowIsRefusedWithTheDateToUse(t *testing.T) {
+	const renamed = "event_name: a100_hours, amount: values.tokens, unit: 1"
+	edit := func(old, replacement string) string { return strings.Replace(tokenMeter, old, replacement, 1) }
+	for _, mapping := range []string{
+		edit("name: tokens", "name: a100_hours"), edit("unit: 10", "unit: 1"), edit("unit", "dimensions: [type], unit"), tokenMeter + freeSmall,
+		edit("unit", "where: {type: large}, unit"), edit("}]", "}, {"+renamed+"}]"), edit("}]", "}, {event_name: h100_hours, amount: running_us, unit: 1s}]"),
+		edit("unit", "from: 2001-01-01, unit"), edit("unit", "until: 1999-01-01, unit"),
+	} {
+		for _, fault := range []stripefake.Fault{stripefake.NoFault, stripefake.LoseReply} {
+			if fault == stripefake.LoseReply && strings.Contains(mapping, "running_us") {
+				continue // the row is still open, so it can be given to another meter too
+			}
+			simulate(t, func(r *rig) {
+				r.restartWith(tokenMeter)
+				r.failOnce(fault)
+				r.bill("acme", tokens("small", 100))
+				_, _ = r.courier.Step(r.life)
+				r.restartWith(mapping)
+				r.bill("acme", tokens("small", 7))
+				date := refusalDate(r.round())
+				if !date.Equal(r.rows[0].End.Std()) || r.listed()[0].Kind != badMapping {
+					r.t.Fatalf("the date is %v, and %v is listed, for %s", date, r.listed(), mapping)
+				}
+				r.writeMapping(switchAt(date, tokenMeter, renamed))
+				r.expect("tokens", "10")
+				r.expect("a100_hours", "7")
+			})
+		}
+	}
+}
+
+func TestAnEditCannotBothSettleUsageAndSendItToAnotherMeter(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.queue()
+		r.restartWith(strings.Replace(tokenMeter, "name: tokens", "name: a100_hours", 1) + "settled: " + r.listed()[0].Key)
+		if err := r.round(); refusalDate(err).IsZero() {
+			r.t.Errorf("the edit gives %v", err)
+		}
+	})
+}
+
+func TestWaitingUsageAndAdjustmentsGoByTheEntriesOfTheirOwnWindows(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.restartWith(tokenMeter)
+		r.bill("acme", tokens("small", 100))
+		r.bill("branch", tokens("small", 2000))
+		r.expect("tokens", "10", noCustomer)
+		r.restartWith(switchAt(time.Now(), strings.Replace(tokenMeter, "{", "{branch: cus_acme, ", 1), "event_name: a100_hours, amount: values.tokens, unit: 1"))
+		r.adjust("acme", tokens("small", 30), r.rows[0].Start, tokens("small", -30))
+		r.expect("tokens", "207")
+		r.expect("a100_hours", "30")
+	})
+}
+
+func TestUsageIsNotSentInAnOldUnitOnceItsMeterHasANewOne(t *testing.T) {
+	simulate(t, func(r *rig) {
+		mapping := switchAt(time.Now().Add(time.Minute), tokenMeter, "event_name: tokens, amount: values.tokens, unit: 1000")
+		r.restartWith(mapping)
+		r.bill("acme", tokens("small", 100))
+		r.settle()
+		r.adjust("acme", tokens("small", 2000), r.rows[0].Start, tokens("small", 5000))
+		held := r.expect("tokens", "12", noMeter)[0]
+		r.mentions(held, "500 of tokens for cus_acme: the meter has another unit")
+		r.restartWith(mapping + "send_as_listed: " + held.Key)
+		r.expect("tokens", "512")
+	})
+}
+
+func TestARowThatWaitsForItsMeterFollowsAChangeOfItsAmount(t *testing.T) {
+	simulate(t, func(r *rig) {
+		const mapping = "customers: {acme: cus_acme}\nmeters: [{event_name: tokens, amount: values.tokens, unit: 1}, {event_name: compute, amount: %s}]"
+		r.restartWith(fmt.Sprintf(mapping, "running_us, unit: 1s"))
+		line := tokens("small", 7)
+		line.RunningUS, line.VCPUMilliUS = big.NewInt(1e6), big.NewInt(2000*1e6)
+		r.bill("acme", line)
+		r.expect("tokens", "7", noMeter)
+		r.fake.AddMeter(stripefake.Meter{EventName: "compute", Formula: "sum", CustomerKey: "who", ValueKey: "count"})
+		r.restartWith(fmt.Sprintf(mapping, "vcpu_milli_us, unit: 1000s"))
+		r.expect("compute", "2")
+		r.expect("tokens", "7")
+		var open int
+		testkit.Check(r.t, r.courier.State.DB().QueryRow("SELECT count(*) FROM stripe_open_rows").Scan(&open))
+		if open != 0 {
+			r.t.Errorf("%d rows are still kept", open)
+		}
+	})
+}
+
+func TestAnEditWhileItsPageIsBeingSentLosesNoRow(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.restartWith(tokenMeter)
+		r.rows = []bills.Row{rowEnding(time.Now().Add(-time.Second), "acme", tokens("small", 10)), rowEnding(time.Now(), "acme", tokens("small", 20))}
+		r.fake.Inject = func(string) stripefake.Fault {
+			r.fake.Inject = nil
+			r.writeMapping(strings.Replace(tokenMeter, "name: tokens", "name: a100_hours", 1))
+			return stripefake.Reject
+		}
+		r.expect("a100_hours", "3")
+		r.expect("tokens", "0")
 	})
 }
 
@@ -140,8 +252,8 @@ func TestWaitingUsageIsBilledByTheAmountThatReplacesItsOwn(t *testing.T) {
 		{[]string{running, vcpu, running}, "h100_hours", "1", nil},
 		{[]string{running, counted}, "tokens", "14", nil},
 		{[]string{running + counted, vcpu + counted}, "h100_hours", "2", nil},
-		{[]string{running + counted, renamed + counted}, "a100_hours", "0", []string{noMeter}},
-		{[]string{running + renamed, vcpu}, "h100_hours", "2", []string{noMeter}},
+		{[]string{running + counted, renamed + counted}, "a100_hours", "2", nil},
+		{[]string{running + renamed, vcpu}, "h100_hours", "2", nil},
 	} {
 		simulate(t, func(r *rig) {
 			halfSecond := tokens("small", 7) // the first rounds to nothing
@@ -165,7 +277,7 @@ func TestRenamingAMeterChargesNoWaitingUsageToAnAddedOne(t *testing.T) {
 	const (
 		counted = "{event_name: tokens, amount: values.tokens, unit: 1},"
 		renamed = "{event_name: a100_hours, amount: values.tokens, unit: 1},"
-		added   = "{event_name: h100_hours, amount: vcpu_milli_us, unit: 1000s},"
+		added   = "{event_name: h100_hours, amount: vcpu_milli_us, unit: 1000s, from: 2000-01-01T00:01:00Z},"
 	)
 	for _, mappings := range [][]string{
 		{counted, renamed + added},
