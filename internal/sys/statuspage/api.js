@@ -12,7 +12,7 @@
 /** @typedef {{name: string, cursor_time: string, behind_seconds: number, pins_retention: boolean, running?: boolean, closed_through?: string}} Reader */
 /** @typedef {{host: string, epoch: number, from: string, to: string, reason: string, cell?: string}} Loss */
 /** @typedef {{host: string, epoch: number, from: string, to: string}} Drop */
-/** @typedef {{start: string, sealed: boolean, events: number, moved: number, losses: Loss[], drops?: {host: string, epoch: number}[]}} Manifest */
+/** @typedef {{start: string, sealed: boolean, to_cursor: string, events: number, moved: number, losses: Loss[], drops?: {host: string, epoch: number}[]}} Manifest */
 
 const POLL_MS = 1000;
 // An answer is stale once the next has been awaited this long. The request itself gets longer, for a slow cell.

@@ -74,7 +74,24 @@ export function put(target, ...content) {
   const key = JSON.stringify(content);
   if (target.dataset.content === key) return;
   target.dataset.content = key;
-  target.replaceChildren(...content.flatMap(nodesOf));
+  const [old, nodes] = [target.firstChild, content.flatMap(nodesOf)];
+  if (old instanceof HTMLButtonElement && nodes[0] instanceof HTMLButtonElement) { // a new count, which must not spoil a click
+    old.textContent = nodes[0].textContent;
+    old.dataset.finds = nodes[0].dataset.finds;
+    return;
+  }
+  target.replaceChildren(...nodes);
+}
+
+/** Draws a list. The focus then stays with the same search or link, even if that has moved. @type {(list: HTMLElement, draw: () => void) => void} */
+function keepingFocus(list, draw) {
+  /** @type {(control: Element | null) => string | null | undefined} */
+  const aimOf = (control) => control?.getAttribute("data-finds") ?? control?.getAttribute("href");
+  const aim = list.contains(document.activeElement) && aimOf(document.activeElement);
+  draw();
+  if (!aim || aimOf(document.activeElement) === aim) return;
+  const controls = /** @type {NodeListOf<HTMLElement>} */ (list.querySelectorAll("a, button"));
+  [...controls].find((control) => aimOf(control) === aim)?.focus({ preventScroll: true });
 }
 
 /** Gives a list so many children, and returns them. @type {(list: HTMLElement, tag: string, length: number) => HTMLElement[]} */
@@ -86,9 +103,11 @@ export function resize(list, tag, length) {
 
 /** @type {(id: string, tag: string, items: {content: Cell, tone?: string}[]) => void} */
 export function fillList(id, tag, items) {
-  resize(byId(id), tag, items.length).forEach((child, i) => {
-    put(child, items[i].content);
-    child.className = items[i].tone ?? "";
+  keepingFocus(byId(id), () => {
+    resize(byId(id), tag, items.length).forEach((child, i) => {
+      put(child, items[i].content);
+      child.className = items[i].tone ?? "";
+    });
   });
 }
 
@@ -100,11 +119,13 @@ export function fillList(id, tag, items) {
 export function fill(id, rows) {
   const body = byId(id);
   const headings = [...(body.parentElement?.querySelectorAll("th") ?? [])];
-  resize(body, "tr", rows.length).forEach((row, r) => {
-    resize(row, "td", headings.length).forEach((cell, c) => {
-      put(cell, rows[r][c]);
-      cell.dataset.label = headings[c].textContent?.trim();
-      cell.className = c === 1 ? String(rows[r][c]) : "";
+  keepingFocus(body, () => {
+    resize(body, "tr", rows.length).forEach((row, r) => {
+      resize(row, "td", headings.length).forEach((cell, c) => {
+        put(cell, rows[r][c]);
+        cell.dataset.label = headings[c].textContent?.trim();
+        cell.className = c === 1 ? String(rows[r][c]) : "";
+      });
     });
   });
 }

@@ -12,6 +12,8 @@ const PAGE_ROWS = 20;
 const MOST_DEPARTED = 1000;
 const SMALL_SQUARES_FROM = 600;
 
+const STATES = ["healthy", "unreachable", "backlog", "hold", "clock", "forked", "damaged", "unconfirmed", "fenced", "lost", "retired", "dropped"];
+
 const filter = /** @type {HTMLInputElement} */ (byId("filter"));
 let firstRow = 0;
 /** The rows in view that are not healthy, and that held_by does not explain. @type {Host[]} */
@@ -49,14 +51,18 @@ function showGrid({ hosts, counts }) {
   });
 }
 
+/** A state or a cause finds only the hosts that have it, whatever the others are named. @type {(hosts: Host[], text: string) => Host[]} */
+function matching(hosts, text) {
+  const inState = hosts.filter((h) => condition(h) === text || h.cause === text);
+  return inState.length > 0 || STATES.includes(text) ? inState : hosts.filter((h) => name(h).toLowerCase().includes(text));
+}
+
 /** @type {(present: Host[], holders: Holder[]) => void} */
 function showMatches(present, holders) {
   const text = filter.value.trim();
   byId("found").hidden = !text;
   const found = search.answer?.text === text ? search.answer : undefined;
-  const matches = [...present, ...(found?.departed ?? [])].filter(
-    (h) => text && `${name(h)}: ${condition(h)} ${h.cause ?? ""}`.toLowerCase().includes(text.toLowerCase()),
-  );
+  const matches = text ? matching([...present, ...(found?.departed ?? [])], text.toLowerCase()) : [];
   if (firstRow >= matches.length) firstRow = 0;
   const rows = matches.slice(firstRow, firstRow + PAGE_ROWS);
 
@@ -68,7 +74,8 @@ function showMatches(present, holders) {
     return [name(h), condition(h), count(h.landed_seq), clock(h.bound), advice(why)];
   }));
   const range = matches.length > PAGE_ROWS ? `${firstRow + 1} to ${firstRow + rows.length} of ` : "";
-  put(byId("match-count"), `${range}${count(matches.length)} found.${found?.more ? " More have left: type more of a name." : ""}`);
+  const inState = STATES.includes(text.toLowerCase()) ? ` in the state ${text.toLowerCase()}` : "";
+  put(byId("match-count"), `${range}${count(matches.length)} found${inState}.${found?.more ? " More have left: type more of a name." : ""}`);
   byId("previous").ariaDisabled = String(firstRow === 0);
   byId("next").ariaDisabled = String(firstRow + PAGE_ROWS >= matches.length);
 }

@@ -10,7 +10,7 @@ import { byId, clock, count, dropLines, fill, fillList, lossLines, name, plural,
 /** @typedef {{cell: string, host: string, epoch: number, reason: string}} Holder */
 /** @typedef {{losses?: import("./api.js").Loss[], drops?: import("./api.js").Drop[], unresolved?: number, left_out_before?: string}} Doubts */
 /** @typedef {Doubts & {tenant: string, as_of: string, closed_through?: string, closed: Total, open: Total, windows: Row[], held_by: Holder[], silent_cells?: string[]}} Reply */
-/** @typedef {Reply & {from: number, windowMS: number}} Usage A reply, with the start of its range and the length of a window. */
+/** @typedef {Reply & {typed: string, from: number, windowMS: number}} Usage A reply, with the name that was asked for, the start of its range and the length of a window. */
 /** @typedef {{label: string, of: (a: Amounts) => bigint, perUnit: bigint}} Measure Sums stay exact, and are divided by perUnit only to be shown. */
 /** @typedef {{closed_through?: string, window_seconds?: number}} Bills */
 
@@ -30,14 +30,22 @@ const usage = new Part(async () => {
   if (fleet?.answer?.bills.window_seconds) bills = fleet.answer.bills;
   if (!tenant || !bills?.window_seconds) return undefined;
   const windowMS = bills.window_seconds * 1000;
-  const query = new URLSearchParams({ tenant, by: "window" });
+  const typed = tenant;
   const from = bills.closed_through ? Date.parse(bills.closed_through) - CLOSED_WINDOWS * windowMS : 0;
-  query.set("from", new Date(from || windowMS).toISOString());
-  /** @type {Reply} */
-  const reply = await get(`v1/usage?${query}`);
+  /** @type {(name: string) => Promise<Reply>} */
+  const ask = (name) => get(`v1/usage?${new URLSearchParams({ tenant: name, by: "window", from: new Date(from || windowMS).toISOString() })}`);
+  let reply = await ask(typed);
+  // A name may have spaces around it, but a pasted one mostly has them by mistake.
+  if (reply.windows.length === 0 && ![typed, ""].includes(typed.trim())) {
+    const trimmed = await ask(typed.trim());
+    if (trimmed.windows.length > 0) reply = trimmed;
+  }
   const first = Math.floor(Date.parse(reply.windows[0]?.window_start ?? reply.as_of) / windowMS) * windowMS;
-  return { ...reply, windowMS, from: from || first - CLOSED_WINDOWS * windowMS };
+  return { ...reply, typed, windowMS, from: from || first - CLOSED_WINDOWS * windowMS };
 }, "the biller");
+
+/** Quotes a name that has spaces or other characters which would not be seen. @type {(name: string) => string} */
+const visible = (name) => (/^\s|\s$|\s\s|[^\S ]|\p{C}/u.test(name) ? JSON.stringify(name) : name);
 
 /** @type {(sum: bigint, measure: Measure) => string} */
 function amount(sum, { perUnit }) {
@@ -64,7 +72,7 @@ function measuresOf({ closed, open, windowMS }) {
   ];
 }
 
-/** Draws a bar for each window. An adjustment can make one negative. @type {(u: Usage, measure: Measure) => void} */
+/** Draws a bar for each window. An adjustment can make one negative, which is then a refund. @type {(u: Usage, measure: Measure) => void} */
 function showPlot({ windows, from, windowMS, as_of }, measure) {
   const slots = Math.max(Math.ceil((Date.parse(as_of) - from) / windowMS), ...windows.map((w) => (Date.parse(w.window_start) - from) / windowMS + 1), 1);
   const values = windows.map(measure.of);
@@ -72,8 +80,8 @@ function showPlot({ windows, from, windowMS, as_of }, measure) {
   const percent = 100 / Number(high - low || 1);
   resize(byId("usage-plot"), "i", windows.length).forEach((bar, i) => {
     const state = windows[i].closed ? "billed" : "open";
-    bar.className = state;
-    bar.title = `${clock(windows[i].window_start)}, ${state}: ${amount(values[i], measure)}`;
+    bar.className = values[i] < 0 ? `${state} refund` : state;
+    bar.title = `${clock(windows[i].window_start)}, ${state}: ${values[i] < 0 ? "a refund, " : ""}${amount(values[i], measure)}`;
     Object.assign(bar.style, {
       left: `${((Date.parse(windows[i].window_start) - from) / windowMS / slots) * 100}%`,
       width: `${85 / slots}%`,
@@ -81,6 +89,8 @@ function showPlot({ windows, from, windowMS, as_of }, measure) {
       height: `${Math.abs(Number(values[i])) * percent}%`,
     });
   });
+  byId("usage-plot").style.setProperty("--zero", `${-Number(low) * percent}%`);
+  byId("usage-refund").hidden = low === 0n;
   const scale = `${measure.label} in each window, from ${amount(low, measure)} to ${amount(high, measure)}`;
   byId("usage-plot").ariaLabel = scale;
   put(byId("usage-scale"), { text: scale });
@@ -135,13 +145,13 @@ function doubtsAbout({ held_by, silent_cells, losses, drops, unresolved, left_ou
 
 /** @type {() => void} */
 export function showUsage() {
-  const answer = usage.answer?.tenant === tenant ? usage.answer : undefined;
+  const answer = usage.answer?.typed === tenant ? usage.answer : undefined;
   if (tenant) showFailure("usage-part", usage.failure, answer ? usage.answeredAt : 0);
   else showFailure("usage-part", fleet?.failure, fleet?.answeredAt ?? 0);
   byId("usage").hidden = !answer?.windows.length;
   const doubts = answer ? doubtsAbout(answer) : [];
   const state = !answer ? "Looking up" : answer.windows.length > 0 ? "Tenant" : `No ${doubts.length > 0 ? "known " : ""}usage since ${clock(answer.from)} by`;
-  put(byId("usage-tenant"), { text: tenant ? `${state} ${tenant}` : "Enter a tenant's exact name to see its recent windows." });
+  put(byId("usage-tenant"), { text: tenant ? `${state} ${visible(answer?.tenant ?? tenant)}` : "Enter a tenant's exact name to see its recent windows." });
   const notes = answer?.windows.length ? showFigures(answer) : [];
   fillList("usage-notes", "p", [...notes, ...doubts].map((text) => ({ content: { text } })));
 }
@@ -149,7 +159,8 @@ export function showUsage() {
 /** Shows the plot and the table, and returns the notes on them. @type {(answer: Usage) => string[]} */
 function showFigures(answer) {
   const measures = measuresOf(answer);
-  const measure = measures.find((m) => m.label === chosenLabel) ?? measures[0];
+  const used = measures.find((m) => answer.windows.some(m.of));
+  const measure = measures.find((m) => m.label === chosenLabel) ?? used ?? measures[0];
   fillList("usage-measure", "option", measures.map((m) => ({ content: { text: m.label } })));
   menu.selectedIndex = measures.indexOf(measure);
   showPlot(answer, measure);
@@ -164,6 +175,7 @@ export function watchUsage(ofFleet) {
   byId("usage-form").addEventListener("submit", (event) => {
     event.preventDefault();
     tenant = /** @type {HTMLInputElement} */ (byId("usage-name")).value;
+    chosenLabel = "";
     usage.refresh();
     showUsage();
   });

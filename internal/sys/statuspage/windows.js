@@ -20,7 +20,7 @@ async function manifestAt(start) {
   try {
     return [sealed.get(start) ?? (await get(`v1/windows/${new Date(start).toISOString()}?resealed=true`))];
   } catch (error) {
-    if (error instanceof Refusal && error.code === "cursor_expired") return []; // before the cell, or past retention
+    if (error instanceof Refusal && error.code === "cursor_expired") return []; // past retention
     sealed.clear(); // the cell may have been recovered
     throw error;
   }
@@ -35,8 +35,10 @@ export async function askWindows(w, seconds) {
   const present = Math.max(startOf(w.cell_clock), oldestOpen);
   shown = { top: top ?? present, present, length };
   const starts = Array.from({ length: PAGE_ROWS }, (_, back) => shown.top - back * length);
-  const manifests = (await Promise.all(starts.map(manifestAt))).flat();
-  sealed = new Map(manifests.filter((m) => m.sealed).map((m) => [Date.parse(m.start), m]));
+  // A cell's first watermark seals all the windows before it at one cursor. The one just after 1970 shows which cursor that is.
+  const [beforeCell, ...found] = await Promise.all([length, ...starts].map(manifestAt));
+  sealed = new Map([beforeCell, ...found].flat().filter((m) => m.sealed).map((m) => [Date.parse(m.start), m]));
+  const manifests = found.flat().filter((m) => !m.sealed || m.events > 0 || m.to_cursor !== beforeCell[0]?.to_cursor);
   return { manifests, open: (present - oldestOpen) / length + 1, newest: top === undefined };
 }
 

@@ -224,6 +224,7 @@ func TestEveryHostAndWindowOfAStallCanBeReachedByKeyboardAndOnAPhone(t *testing.
 	needChromium(t)
 	l := startLab(t, labOptions{replicas: 1, name: "test"})
 	l.embed("up", 2)
+	l.awaitSealed()
 	closeAll(l.embed("down", 50))
 	p := l.open(l.addrs[0])
 	p.expectHeadline("by 50 hosts, the furthest down-")
