@@ -29,8 +29,8 @@ func TestP10RowsClosedEarlyAreThoseOfTheWholeWindow(t *testing.T) {
 	testkit.Slow(t)
 	for kind, generate := range map[string]func(uint64) billingtest.History{
 		"dense": billingtest.Generate, "lives": billingtest.GenerateLives, "busy": billingtest.GenerateBusy,
-		"tracked": billingtest.GenerateTracked,
-		"lines":   func(seed uint64) billingtest.History { return billingtest.Generate(seed).WithSets(seed) },
+		"tracked": billingtest.GenerateTracked, "reboots": billingtest.GenerateReboots,
+		"lines": func(seed uint64) billingtest.History { return billingtest.Generate(seed).WithSets(seed) },
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

@@ -13,8 +13,8 @@ import (
 // for traffic in which a sandbox stays on its host, has meters only in usage events, and keeps its
 // lease, sizes and dimensions. Its memory follows the sandboxes that are alive, not the events.
 //
-// A sandbox runs from a take to the next stop. The host's skew cancels out of that, so the
-// result is exact.
+// A sandbox runs from a take to the next stop, but for the time that its machine was down. The host's
+// skew cancels out of that, so the result is exact.
 type Ledger struct {
 	account   *Account
 	until     event.Time
@@ -41,6 +41,7 @@ type sandbox struct {
 
 type step struct {
 	place event.Time
+	down  event.Time
 	epoch event.Epoch
 	kind  event.Type
 }
@@ -79,7 +80,7 @@ func (l *Ledger) Add(epoch event.Epoch, e *event.Event) {
 	if len(s.steps) == cap(s.steps) {
 		l.settle(s) // before its steps take more memory
 	}
-	s.steps = append(s.steps, step{place, epoch, e.Type})
+	s.steps = append(s.steps, step{place, e.Down, epoch, e.Type})
 	l.steps++
 }
 
@@ -157,7 +158,7 @@ func (s *sandbox) provenRenews(horizon event.Time) (n int) {
 	}
 	for i, next := range s.steps[1:] {
 		last := s.steps[i]
-		inTime := last.place <= next.place && next.place <= last.place.Add(s.lease)
+		inTime := last.place <= next.place && next.place <= last.place.Add(s.lease) && next.down == event.Unset
 		if n == i && next.kind == event.Renew && next.epoch == last.epoch && inTime && next.place < horizon {
 			n++
 			continue
@@ -179,7 +180,7 @@ func (s *sandbox) over(horizon event.Time) (n int, end event.Time) {
 		case next.place < end:
 			n, end = 0, event.Unset
 		case next.place >= horizon:
-		case next.place > latest && isTake(next.kind):
+		case next.place > latest && isTake(next.kind) && next.down == event.Unset:
 			n, end = i, next.place
 		case next.place > latest && next.kind == event.Reap && i == len(s.steps)-1:
 			return len(s.steps), next.place + 1
@@ -210,13 +211,20 @@ func (l *Ledger) charge(s *sandbox, journal []step, end event.Time) {
 	}
 	var ran, guessed Usage
 	running, sensible, proven := false, true, true
+	told := event.Unset // the last down of the stay
 	for i, this := range steps {
 		// A take finds the sandbox stopped, and any other event finds it running. A reap may find it asleep.
 		sensible = sensible && (isTake(this.kind) != running || this.kind == event.Reap)
 		running = !isStop(this.kind)
 		last, next := i == len(steps)-1, end
+		if isTake(this.kind) || this.down != event.Unset {
+			told = this.down
+		}
 		if !last {
 			next = steps[i+1].place
+			if down := steps[i+1].down; down != event.Unset && down != told {
+				next, proven = min(next, max(down, this.place)), false
+			}
 		}
 		switch lapse := this.place.Add(s.lease); {
 		case !running:
@@ -265,7 +273,7 @@ func (s *sandbox) history(journal []step) []Landed {
 		history[i] = Landed{
 			Producer: event.Producer{Host: "host", Epoch: step.epoch},
 			Seq:      event.Seq(i + 1),
-			Event:    event.Event{Type: step.kind, Tenant: s.tenant, Sandbox: "sandbox", Time: step.place, Values: terms},
+			Event:    event.Event{Type: step.kind, Tenant: s.tenant, Sandbox: "sandbox", Time: step.place, Down: step.down, Values: terms},
 		}
 	}
 	return history

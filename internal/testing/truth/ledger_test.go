@@ -33,7 +33,7 @@ func TestLedgerCountsWhatRanAndWhatIsGuessed(t *testing.T) {
 	}
 }
 
-// plainJournal is one host's traffic, in which events are late, lost, tied and out of order.
+// plainJournal is one host's traffic, in which events are late, lost, tied and out of order, and follow reboots.
 func plainJournal(random *rand.Rand) (journal []Landed) {
 	const slots, events = 4, 200
 	type appended struct {
@@ -62,6 +62,8 @@ func plainJournal(random *rand.Rand) (journal []Landed) {
 			e.Time = now.Add(-300 * ms)
 		case 2, 3, 4:
 			due = now.Add(900 * ms)
+		case 5:
+			e.Down = now.Add(-500 * ms).Window(time.Second) // so that some are alike
 		}
 		all = append(all, appended{Landed{Event: e}, due})
 	}

@@ -79,6 +79,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "down:") {
 		t, ok = test{"agent/journal", "TestP9OnlyTimeForWhichTheMachineWasUpIsCharged"}, true
 	}
+	if strings.HasPrefix(b.name, "reboots:") {
+		t, ok = test{"biller/core", "TestP9BillsAcrossRebootsAreThoseOfTheNaiveRules"}, true
+	}
 	if strings.HasPrefix(b.name, "usage:") && !ok {
 		t, ok = test{"biller/core", "TestUsageIsThatOfTheNaiveRules"}, true
 	}
