@@ -450,7 +450,10 @@ func runSeeds(t *testing.T, plot func(*world)) {
 	t.Parallel()
 	seeds, _ := strconv.Atoi(os.Getenv("TRACKER_SEEDS"))
 	for seed := range uint64(cmp.Or(seeds, testkit.Seeds(200))) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runWorld(t, seed, plot) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runWorld(t, seed, plot)
+		})
 	}
 }
 

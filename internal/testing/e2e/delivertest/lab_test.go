@@ -17,7 +17,7 @@ import (
 	"testing"
 
 	"github.com/larchpoint/plimsoll/host"
-	"github.com/larchpoint/plimsoll/internal/sys/proc"
+	"github.com/larchpoint/plimsoll/internal/testing/e2e/uptest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -92,7 +92,7 @@ func (l *lab) start(program string, args ...string) *process {
 }
 
 func command(ctx context.Context, program string, args ...string) *exec.Cmd {
-	cmd := proc.Command(ctx, program, args...)
+	cmd := uptest.Command(ctx, program, args...)
 	cmd.Env = append(cmd.Env, "PLIMSOLL_ALLOW_VOLATILE=true") // these tests cut no power
 	return cmd
 }

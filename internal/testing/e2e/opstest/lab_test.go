@@ -24,8 +24,8 @@ import (
 	"github.com/larchpoint/plimsoll/host"
 	"github.com/larchpoint/plimsoll/internal/agent"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
-	"github.com/larchpoint/plimsoll/internal/sys/proc"
 	"github.com/larchpoint/plimsoll/internal/sys/roster"
+	"github.com/larchpoint/plimsoll/internal/testing/e2e/uptest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -115,7 +115,7 @@ func (l *lab) start(args ...string) *process {
 }
 
 func (l *lab) startWith(output *os.File, args ...string) *process {
-	p := &process{cmd: proc.Command(l.ctx, testkit.Binary(l), args...)}
+	p := &process{cmd: uptest.Command(l.ctx, testkit.Binary(l), args...)}
 	p.cmd.Env = append(p.cmd.Env, "GOMAXPROCS=2")
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = output, output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	testkit.Check(l, p.cmd.Start())

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/larchpoint/plimsoll/internal/sys/proc"
+	"github.com/larchpoint/plimsoll/internal/testing/e2e/uptest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -28,7 +28,7 @@ func (l *Lab) command(binary string, args []string) *exec.Cmd {
 		args = slices.Clone(args)
 		args[at+1] = cellName + "=" + args[at+1]
 	}
-	cmd := proc.Command(l.Ctx, binary, args...)
+	cmd := uptest.Command(l.Ctx, binary, args...)
 	cmd.Env = append(cmd.Env, "PLIMSOLL_ALLOW_VOLATILE=true") // these tests cut no power
 	return cmd
 }

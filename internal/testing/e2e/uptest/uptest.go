@@ -3,6 +3,7 @@ package uptest
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/larchpoint/plimsoll/internal/sys/proc"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -28,6 +30,16 @@ func Build(module, dir string) (string, error) {
 
 // Name is that of the cell which `up` makes.
 const Name = "local"
+
+// Command is proc.Command for a test, whose environment may allow data in memory.
+func Command(ctx context.Context, binary string, args ...string) *exec.Cmd {
+	const volatile = "PLIMSOLL_ALLOW_VOLATILE"
+	cmd := proc.Command(ctx, binary, args...)
+	if allowed := os.Getenv(volatile); allowed != "" {
+		cmd.Env = append(cmd.Env, volatile+"="+allowed)
+	}
+	return cmd
+}
 
 // Cell is a running `up`, with windows of one second.
 type Cell struct {
