@@ -72,11 +72,12 @@ systemctl --root=root --quiet enable plimsoll-archive.service
 bill_an_event "$work/root/usr/bin/plimsoll"
 
 echo "== go install"
-# The module's address is pointed at this repository. Other modules come from the usual cache if they are in it.
+# The module's address is pointed at this repository. Other modules come from the usual cache, which go.sum has vouched for.
 module=$(go -C "$repo" list -m)
-proxy=file://$(go env GOMODCACHE)/cache/download,$(go env GOPROXY)
+go -C "$repo" mod download
+proxy=file://$(go env GOMODCACHE)/cache/download
 GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0="url.file://$repo.insteadOf" GIT_CONFIG_VALUE_0="https://$module" \
-	GOPRIVATE=$module GOPROXY=$proxy GOMODCACHE=$work/modules GOBIN=$work/bin CGO_ENABLED=0 \
+	GOPRIVATE=$module GOPROXY=$proxy GOSUMDB=off GOMODCACHE=$work/modules GOBIN=$work/bin CGO_ENABLED=0 \
 	go install -modcacherw -trimpath "$module/cmd/plimsoll@$(git -C "$repo" rev-parse HEAD)" 2> >(grep -v '^go: downloading' >&2)
 bill_an_event "$work/bin/plimsoll"
 echo "packaging: ok"
