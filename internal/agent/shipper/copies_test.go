@@ -92,7 +92,7 @@ func TestP2EventsThatFailTheirChecksumLandAfterLaterOnesAtTheirOwnTimes(t *testi
 		}
 	}
 	w.wantCurrentWatermark()
-	expectIf(t, 264, !inOrder, "the damaged events land after a later one of their journal")
+	knownBug(t, 264, !inOrder, "the damaged events land after a later one of their journal")
 }
 
 func TestP1AnIntactCopyOvertakesAPlannedBranch(t *testing.T) {

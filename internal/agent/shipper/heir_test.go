@@ -102,7 +102,7 @@ func TestP9ARestoredJournalEndsSandboxesWhenItsOriginalLastRan(t *testing.T) {
 	}
 }
 
-func expectIf(t *testing.T, bug int, shows bool, what string) {
+func knownBug(t *testing.T, bug int, shows bool, what string) {
 	t.Helper()
 	var wrong error
 	if shows {
@@ -331,5 +331,5 @@ func TestADisposableCloneStallsIfTheLogCannotShowWhatLanded(t *testing.T) {
 	w.comeBack(clone)
 	w.run(20 * time.Second)
 	stalls := slices.ContainsFunc(w.store.holders(), func(h cell.Holder) bool { return h.Reason == cell.Damaged })
-	expectIf(t, 2383, stalls, "an epoch waits for an operator, as damaged")
+	knownBug(t, 2383, stalls, "an epoch waits for an operator, as damaged")
 }

@@ -82,7 +82,7 @@ func TestAnExportedIDNamesOneEventThoughTheWatermarkStood(t *testing.T) {
 		t.Errorf("%s was %s, and is now %s", id, first, second)
 	}
 	is := w.store.landed[second]
-	expectIf(t, 23, is.epoch == was.epoch && is.seq == was.seq, "one epoch and seq name two events")
+	knownBug(t, 23, is.epoch == was.epoch && is.seq == was.seq, "one epoch and seq name two events")
 }
 
 // The operator's --watermark is long after the cell stopped, and no bill shows that the cell went on.
@@ -155,7 +155,7 @@ func TestAnExportedIDNamesOneEventThoughARecoveryHasNoBills(t *testing.T) {
 		t.Errorf("%s was %s, and is now %s", id, first, second)
 	}
 	is := w.store.landed[second]
-	expectIf(t, 23, is.epoch == was.epoch && is.seq == was.seq, "one epoch and seq name two events")
+	knownBug(t, 23, is.epoch == was.epoch && is.seq == was.seq, "one epoch and seq name two events")
 }
 
 // exportedID returns the source and id of the CloudEvent that a cell of level 2 exports for an event.
