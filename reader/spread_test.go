@@ -138,7 +138,11 @@ func TestP3AFaultyReplicaCostsAReaderFarBehindOnlyTime(t *testing.T) {
 			var got seen
 			readTo := func(index uint64) {
 				for got.cursor.Index <= index {
-					p := testkit.Must(stream.Next(ctx))
+					asked := time.Now()
+					p, err := stream.Next(ctx)
+					if err != nil {
+						t.Fatalf("at entry %d of %d, %s after the last page: %v", got.cursor.Index, log.Head(), time.Since(asked), err)
+					}
 					got.take(t, log, p)
 					p.Release()
 				}
