@@ -88,13 +88,13 @@ func (s *Service) Await(words string) {
 	testkit.Eventually(s.lab, "the words "+words, func() bool { return strings.Contains(s.Output(), words) })
 }
 
-// Try runs a command to its end, and returns its standard output. The error has what it printed on standard error.
+// Try runs a command to its end, and returns its standard output. The error has what it printed.
 func (l *Lab) Try(binary string, args ...string) (string, error) {
 	var out, errs strings.Builder
 	cmd := l.command(binary, args)
 	cmd.Stdout, cmd.Stderr = &out, &errs
 	if err := cmd.Run(); err != nil {
-		return out.String(), fmt.Errorf("%v: %w: %s", args, err, errs.String())
+		return out.String(), fmt.Errorf("%v: %w: %s%.2000s", args, err, errs.String(), out.String())
 	}
 	return out.String(), nil
 }
