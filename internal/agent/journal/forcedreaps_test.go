@@ -27,7 +27,8 @@ func crowd(tracked bool) []event.Event {
 	return claims
 }
 
-// chargedTimes bills each sandbox of the journal. The events after one seq count as those of a second epoch.
+// chargedTimes bills each sandbox of the journal. The events after one seq count as those of a second epoch,
+// and a further one begins after each of r.exits.
 // Any further events are another host's.
 func (r *rig) chargedTimes(firstEpochEnds event.Seq, elsewhere ...event.Event) map[string]time.Duration {
 	events, _ := r.shipped(0)
@@ -37,6 +38,8 @@ func (r *rig) chargedTimes(firstEpochEnds event.Seq, elsewhere ...event.Event) m
 		if landed.Seq > firstEpochEnds {
 			landed.Epoch = 2
 		}
+		exits, _ := slices.BinarySearch(r.exits, landed.Seq)
+		landed.Epoch += event.Epoch(exits)
 		histories[e.Sandbox] = append(histories[e.Sandbox], landed)
 	}
 	for i, e := range elsewhere {

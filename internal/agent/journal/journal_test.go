@@ -33,6 +33,7 @@ type rig struct {
 	disk    *memdisk.FS
 	options Options
 	now     clock.Now
+	exits   []event.Seq // see chargedTimes
 }
 
 func newRig(t testing.TB, seed uint64, change ...func(*Options)) *rig {

@@ -77,6 +77,7 @@ func TestP9OnlyTimeForWhichTheMachineWasUpIsCharged(t *testing.T) {
 			if random.IntN(3) == 0 && r.Saved().Seq > 2 {
 				_, err := r.ReapAll(r.now)
 				r.must(err)
+				r.exits = append(r.exits, r.Saved().Seq)
 			}
 			for range 1 + random.IntN(2) {
 				r.powerOff(time.Duration(1+random.IntN(7200)) * time.Second)
