@@ -654,7 +654,7 @@ components:
                   message: {type: string}
                   code:
                     type: string
-                    enum: [invalid, bad_cursor, forbidden, not_found, conflict, id_conflict, cursor_expired, cursor_diverged, resealed,
+                    enum: [invalid, bad_cursor, forbidden, not_found, conflict, id_conflict, taken, cursor_expired, cursor_diverged, resealed,
                       sealed, too_large, bad_encoding, internal, unavailable, not_enrolled, journal_full, no_grant, level, fenced, not_landed]
                   events: {type: array, maxItems: 1000, items: {type: integer}, description: "With no_grant, those that lack one, counted from 1."}
                   changes: {type: array, maxItems: 2000, items: {type: integer}, description: "The changes of a tracker's request that were refused, counted from 1."}
@@ -697,12 +697,18 @@ components:
         tenant: {type: string, minLength: 1}
         sandbox: {type: string, minLength: 1}
         time: {$ref: "#/components/schemas/Time"}
+        uptime:
+          type: object
+          description: The kernel's boot id and boot-time clock, read together with `time`.
+          additionalProperties: false
+          properties: {boot_id: {type: string}, elapsed_ns: {type: integer, format: int64}}
         hold: {type: string}
         values: {$ref: "#/components/schemas/Values"}
         labels: {$ref: "#/components/schemas/Labels"}
         sizes: {$ref: "#/components/schemas/Sizes"}
         dimensions: {$ref: "#/components/schemas/Dimensions"}
         boot: {type: string, maxLength: 0, description: "Marks a tracker's event. The journal fills it in."}
+        tracker: {type: string, maxLength: 64, description: "That tracker's name. It needs level 3."}
         change: {$ref: "#/components/schemas/ChangeDigits"}
         note: {$ref: "#/components/schemas/NoteKind"}
     Saved:
@@ -735,7 +741,9 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         reported_time: {$ref: "#/components/schemas/Time"}
         clock_fault: {type: boolean}
-        guessed: {type: boolean, description: "The event's time rests on an estimate of its clock's error, or another clock can have given that time. Only at level 2."}
+        guessed: {type: boolean, description: "The event's time rests on an estimate of its clock's error, or another clock can have given that time. It needs level 2."}
+        down: {$ref: "#/components/schemas/Time"}
+        tracker: {type: string}
         values: {$ref: "#/components/schemas/Values"}
         labels: {$ref: "#/components/schemas/Labels"}
         sizes: {$ref: "#/components/schemas/Sizes"}

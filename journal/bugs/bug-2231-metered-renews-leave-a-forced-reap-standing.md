@@ -1,6 +1,6 @@
 # Bug 2231: a sandbox whose renews all carry meters runs free after a forced exit
 
-**Open.** Release 0.4.0 has it too.
+**Was open.** Release 0.4.0 has it too.
 
 **Found by** a model that tested the fix of bug 2362 from outside.
 
@@ -13,3 +13,5 @@
 **Fixed part.** The journal [marks each such renew](../645-the-list-remembers-a-forced-reap.md), so the bill lists the sandbox as `guessed`.
 
 **Test.** `TestBug2231…` in `internal/agent/journal`, which is expected to fail.
+
+**How it ended.** Closed as a limit. Two histories give the same events, so the event stays marked `guessed`, and [the limits](../../docs/reference/limits.md#five-cases-that-no-evidence-decides) give both. Its test is now an ordinary one. The list no longer drops sandboxes, which ends that variant.

@@ -1,6 +1,6 @@
 # Bug 2232: a renew after a forced exit charges the time that the machine was off
 
-**Open.** It came with [the new meaning of a forced reap](../612-what-a-forced-reap-says.md). Release 0.4.0 bills this case rightly.
+**Was open.** It came with [the new meaning of a forced reap](../612-what-a-forced-reap-says.md). Release 0.4.0 bills this case rightly.
 
 **Found by** a model that tested the fix of bug 2362 from outside.
 
@@ -13,3 +13,5 @@
 **What failed.** Saving a wake before the renew caused [bug 2384](bug-2384-an-assumed-wake-took-a-sandbox-back.md). It also missed renews that were queued or out of order.
 
 **Tests.** `TestBug2232…` in `internal/agent/journal`. One is expected to fail.
+
+**How it ended.** Fixed. [The first event after a reboot says when the machine went down](../1321-a-renew-says-when-its-machine-went-down.md), and a new journal marks its first renew of a run that another began. The `TestBug2232…` tests now all pass.

@@ -1,6 +1,6 @@
 # Bug 2235: a late meter within a lease overrules a forced reap
 
-**Open.** Release 0.4.0 has it too.
+**Was open.** Release 0.4.0 has it too.
 
 **Found by** the model that found [bug 2230](bug-2230-late-meters-revived-a-sandbox.md). This form outlasted that bug's fix.
 
@@ -13,3 +13,5 @@
 **Fixed part.** The journal [marks the first such renew](../645-the-list-remembers-a-forced-reap.md), so the bill lists the sandbox as `guessed`.
 
 **Test.** `TestBug2235…` in `internal/agent/journal`, which is expected to fail.
+
+**How it ended.** Closed as a limit. Two histories give the same events, so the event stays marked `guessed`, and [the limits](../../docs/reference/limits.md#five-cases-that-no-evidence-decides) give both. Its test is now an ordinary one. The list no longer drops sandboxes, which ends that variant.

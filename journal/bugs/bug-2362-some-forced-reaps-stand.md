@@ -13,3 +13,5 @@
 **What is left.** With no tracker, a stop that no renew precedes overrules the reap only within a lease that the list knew. A daemon that clears up after sandboxes which died at the exit sends the same stop, and would be charged for the whole outage. So the journal [marks that stop](../645-the-list-remembers-a-forced-reap.md), and the bill lists the sandbox as `guessed`.
 
 **Tests.** `TestBug2362…` in `internal/agent/journal`. One of them is expected to fail, and shows what is left.
+
+**How it ended.** Closed as a limit. Two histories give the same events, so the event stays marked `guessed`, and [the limits](../../docs/reference/limits.md#five-cases-that-no-evidence-decides) give both. Its test is now an ordinary one. The list no longer drops sandboxes, which ends that variant.
