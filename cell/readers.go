@@ -11,6 +11,8 @@ type ReaderStatus struct {
 	CursorTime event.Time `json:"cursor_time"`
 	// ClosedThrough is the end of its last closed window, if it has told the cell.
 	ClosedThrough event.Time `json:"closed_through,omitzero"`
+	// SaidAt is when it last registered.
+	SaidAt event.Time `json:"said_at,omitzero"`
 	// Running says that it has registered in the last 10 s. If it is behind, it waits for something else.
 	Running bool `json:"running,omitzero"`
 	// BehindSeconds is how far the watermark has gone past the end of the first window that it has not

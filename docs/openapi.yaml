@@ -467,6 +467,20 @@ paths:
       operationId: markDropped
       summary: Have a cell whose hosts have all left refuse new ones, as this biller will bill it no more.
       responses: *done
+  /v1/databases:
+    post:
+      tags: [store]
+      operationId: witnessDatabase
+      summary: What billing databases have told the cell. The biller compares that with its own, and adds to it.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {database: {type: object}, window: {$ref: "#/components/schemas/Time"}}}
+      responses:
+        "200":
+          description: What the cell knew before the request, as Go's cell.Testimony.
+          content: {application/json: {schema: {type: object, required: [level, databases, readers]}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cell/upgrade:
     post:
       tags: [store]
@@ -995,6 +1009,7 @@ components:
         closed_through: {$ref: "#/components/schemas/Time"}
         cursor_time: {$ref: "#/components/schemas/Time"}
         behind_seconds: {type: number, description: "In the list: how far the watermark is past the end of the window that the cursor is in."}
+        said_at: {$ref: "#/components/schemas/Time"}
         running: {type: boolean, description: "In the list: it has registered in the last 10 s."}
         pins_retention: {type: boolean, description: "In the list: entries are kept only because it is behind."}
     Host:

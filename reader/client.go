@@ -52,6 +52,7 @@ const defaultDecoders = 8
 // Client reads one cell. It is safe for concurrent use.
 type Client struct {
 	net      *link.Net
+	name     string
 	cell     *cellclient.Client
 	decoders int
 	level    int
@@ -72,13 +73,16 @@ func Open(o Options) (*Client, error) {
 		return nil, err
 	}
 	target := roster.Target{Name: o.Cell, Addrs: o.Replicas}
-	c := &Client{net: network, cell: cellclient.New(network, target), decoders: o.Decoders, level: cmp.Or(o.Level, cell.HighestLevel)}
+	c := &Client{net: network, name: o.Cell, cell: cellclient.New(network, target), decoders: o.Decoders, level: cmp.Or(o.Level, cell.HighestLevel)}
 	if c.decoders <= 0 {
 		c.decoders = min(runtime.GOMAXPROCS(0), defaultDecoders)
 	}
 	c.open, c.close = context.WithCancel(context.Background())
 	return c, nil
 }
+
+// Cell returns the name that the client was opened with.
+func (c *Client) Cell() string { return c.name }
 
 // Close ends the client's streams and connections.
 func (c *Client) Close() error {
@@ -156,7 +160,7 @@ func (c *Client) Unregister(ctx context.Context, name string) error {
 	return c.cell.Call(ctx, http.MethodDelete, c.positionPath(name), nil, nil)
 }
 
-// positionPath has the level and the owner in its query, which a replica that knows neither ignores.
+// positionPath has the level and the owner in its query.
 func (c *Client) positionPath(owned string) string {
 	name, owner := cell.SplitOwner(owned)
 	query := url.Values{"level": {strconv.Itoa(c.level)}}

@@ -24,8 +24,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/witness"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
-	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -34,23 +34,21 @@ const DefaultMemory = 2 << 30
 
 // Config says what to bill, and where to keep the bills.
 type Config struct {
-	Cells []*reader.Client
-	DB    string // a SQLite file or a postgres:// URL
-	// Stores has the name and addresses of each of Cells. It tells which cell a silent one may be.
-	Stores []roster.Target
+	Cells []*reader.Client // each opened with its cell's name
+	DB    string           // a SQLite file or a postgres:// URL
 	// AddCells names those of Cells that the database is to bill, if it does not yet. DropCells names those
 	// that it is to stop billing, once their hosts have left and all of them is billed.
 	AddCells, DropCells []string
-	// ResumeCells names those that were dropped, and are to be billed again.
-	ResumeCells []string
 	// LostCells names those that are destroyed, with no archive. They are dropped at once, as declared losses.
 	LostCells []string
 	// Name is the reader to register as. The default is made up once for each database.
 	Name string
 	// From, if set, makes a new database leave out the windows that start before it.
 	From event.Time
-	// CheckNew, if set, can refuse a database that has yet to pin its cells.
-	CheckNew func(context.Context) error
+	// Intent says whether the database, if it is new, is meant to bill cells that another does.
+	Intent witness.Intent
+	// AcceptLoss lets windows up to then close without events that a recovered cell lacks, and that were once billed.
+	AcceptLoss event.Time
 	// ByTenant has a tenant's window closed as soon as it is final in every cell.
 	ByTenant bool
 	// History is how long after its reap a sandbox is forgotten. With 0, none is.
@@ -87,12 +85,15 @@ type Config struct {
 	OnRecalled func(unresolvedAt, lossAt event.Time)
 
 	patience, deference time.Duration // for tests
+	silence             time.Duration // likewise: how long a source has to answer before it counts as silent
 	noTrails            bool          // likewise: every hidden renew comes from its cell, as after a restart
 	neverSaves          bool          // likewise: no checkpoint comes with a close or follows it, as when release 0.4 was killed
 }
 
 // source is a cell, as the biller uses it.
 type source interface {
+	Cell() string // the name in its --store
+	Witness(context.Context, cell.WitnessRequest) (cell.Testimony, error)
 	Status(context.Context) (cell.Status, error)
 	Hosts(context.Context) ([]cell.Host, error)
 	Watermark(context.Context) (cell.Watermark, error)
@@ -131,25 +132,25 @@ func (c client) stream(ctx context.Context, options reader.StreamOptions, visit 
 // biller is what outlasts a pass.
 type biller struct {
 	Config
-	db        *billdb.DB
-	roll      rollCall
-	pin       billdb.Pin
-	owner     string             // of its position in each cell
-	sources   []source           // in the order of pin.Cells
-	positions []chan cell.Cursor // the latest cursor to register with each
-	window    time.Duration
+	db         *billdb.DB
+	roll       rollCall
+	pin        billdb.Pin
+	owner      string       // of its position in each cell
+	sources    []source     // in the order of pin.Cells
+	registrars []*registrar // likewise
+	window     time.Duration
 
-	loggedDrops  sync.Map // by slot
-	dropsChecked bool     // whether checkStillDropped has passed, with no cell awaited
+	loggedDrops sync.Map // by slot
 
-	failedAfter event.Time    // see closing.retryForUnkept
-	hasRival    bool          // whether another biller has ever overtaken this one
-	watermark   event.Time    // the highest given to OnWatermark
-	quietFrom   time.Time     // when it last rose, or a stall was last logged
-	warnedAt    time.Time     // of memory
-	closed      billdb.Closed // as the database was last seen
-	lastCommit  int64         // the highest number that it has been seen with
-	published   atomic.Int64  // closed.Whole, for the registrars and the closing stage
+	failedAfter event.Time                    // see closing.retryForUnkept
+	hasRival    bool                          // whether another biller has ever overtaken this one
+	watermark   event.Time                    // the highest given to OnWatermark
+	quietFrom   time.Time                     // when it last rose, or a stall was last logged
+	warnedAt    time.Time                     // of memory
+	closed      billdb.Closed                 // as the database was last seen
+	lastCommit  int64                         // the highest number that it has been seen with
+	reached     atomic.Pointer[billdb.Closed] // the same, for the registrars
+	published   atomic.Int64                  // closed.Whole, for the other stages
 }
 
 // Run bills until ctx ends, and then returns nil. It outlasts outages of the cells and of the
@@ -168,6 +169,7 @@ func Run(ctx context.Context, config Config) error {
 func run(ctx context.Context, config Config, sources []source) (err error) {
 	config.Memory = cmp.Or(config.Memory, DefaultMemory)
 	config.patience, config.deference = cmp.Or(config.patience, patience), cmp.Or(config.deference, deference)
+	config.silence = cmp.Or(config.silence, cellPatience)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	b := &biller{Config: config, quietFrom: time.Now()}
 	probe, err := b.scratch() // so that a bad directory shows now, and not in the first long stall
@@ -190,8 +192,9 @@ func run(ctx context.Context, config Config, sources []source) (err error) {
 	defer asking.Wait()
 	defer stop()
 	b.roll = rollCall{answers: make(chan named, len(sources)), began: time.Now()}
-	for i, s := range sources {
-		asking.Go(func() { b.roll.answers <- b.awaitCell(ctx, s, i) })
+	for _, s := range sources {
+		b.roll.silent = append(b.roll.silent, s.Cell())
+		asking.Go(func() { b.roll.answers <- b.awaitCell(ctx, s) })
 	}
 	for {
 		if err = b.identify(ctx); err == nil {
@@ -206,20 +209,17 @@ func run(ctx context.Context, config Config, sources []source) (err error) {
 // billCells bills the cells of b.pin, until those change.
 func (b *biller) billCells(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	b.positions = make([]chan cell.Cursor, len(b.sources))
 	for slot, c := range b.pin.Cells {
-		b.positions[slot] = make(chan cell.Cursor, 1)
-		group.Go(func() error {
-			if !c.Dropped() {
-				b.register(ctx, slot, b.positions[slot])
-			} else if at := b.roll.find(c.ID); at >= 0 {
-				b.watchDropped(ctx, b.roll.heard[at])
-			}
-			return nil
-		})
-		if !c.Dropped() && slices.Contains(b.DropCells, c.Name) {
+		at := b.roll.find(c.ID)
+		switch {
+		case at < 0:
+		case c.Dropped():
+			group.Go(func() error { return b.watchDropped(ctx, b.roll.heard[at]) })
+		case slices.Contains(b.DropCells, c.Name):
+			group.Go(func() error { return b.registrars[slot].run(ctx) })
 			group.Go(func() error { return b.dropCell(ctx, slot) })
-		} else if at := b.roll.find(c.ID); at >= 0 && !c.Dropped() {
+		default:
+			group.Go(func() error { return b.registrars[slot].run(ctx) })
 			group.Go(func() error { return b.watchMarked(ctx, b.roll.heard[at]) })
 		}
 	}
@@ -264,49 +264,6 @@ var errReread = errors.New("lost the position in a cell")
 func (b *biller) noteClosed(session *billdb.Session) {
 	b.closed = session.Closed()
 	b.lastCommit = max(b.lastCommit, b.closed.Commit)
+	b.reached.Store(new(b.closed))
 	b.published.Store(int64(b.closed.Whole))
-}
-
-func (b *biller) advertiseBase(base *core.Checkpoint) {
-	for i, cursor := range base.Cursors {
-		b.advertise(i, cursor)
-	}
-}
-
-// advertise has retention keep what a restart would read of a cell.
-func (b *biller) advertise(i int, cursor cell.Cursor) {
-	for {
-		select {
-		case b.positions[i] <- cursor:
-			return
-		case <-b.positions[i]: // it was never sent
-		}
-	}
-}
-
-// register runs beside the passes, so that a slow cell never delays a close. It tells of each close at once, and
-// repeats itself, since a new leader has yet to hear of them.
-func (b *biller) register(ctx context.Context, i int, positions <-chan cell.Cursor) {
-	const interval, leastInterval = 5 * time.Second, 50 * time.Millisecond
-	var cursor cell.Cursor
-	select {
-	case <-ctx.Done():
-	case cursor = <-positions:
-	}
-	for ctx.Err() == nil {
-		closed := b.published.Load()
-		err := b.sources[i].RegisterClosed(ctx, cell.OwnedName(b.Name, b.owner), cursor, event.Time(closed))
-		if err != nil && ctx.Err() == nil {
-			b.Log.Warn("cannot register as a reader, so retention may not wait", "cell", b.pin.Cells[i].Name, "error", err)
-		}
-		for began := time.Now(); clock.Sleep(ctx, leastInterval) && time.Since(began) < interval; {
-			if err == nil && b.published.Load() != closed {
-				break
-			}
-		}
-		select {
-		case cursor = <-positions:
-		default:
-		}
-	}
 }

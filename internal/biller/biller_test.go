@@ -43,7 +43,13 @@ func billUntil(ctx context.Context, config Config, cells []*fakeCell, end event.
 			}
 		}
 	})
-	if err = run(ctx, config, sourcesOf(cells)); errors.Is(ctx.Err(), context.Canceled) {
+	sources := sourcesOf(cells)
+	for _, name := range config.LostCells {
+		if !slices.ContainsFunc(sources, func(s source) bool { return s.Cell() == name }) {
+			sources, config.silence = append(sources, destroyed{name: name}), 100*time.Millisecond
+		}
+	}
+	if err = run(ctx, config, sources); errors.Is(ctx.Err(), context.Canceled) {
 		return nil
 	}
 	return err

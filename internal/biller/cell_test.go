@@ -16,15 +16,17 @@ import (
 
 // fakeCell serves one landing order of a history, an entry to a page.
 type fakeCell struct {
-	id, life uint64
-	window   time.Duration
-	pages    []reader.Page
-	shared   uint64        // so many pages are the same in earlier lives
-	dropped  uint64        // by retention
-	forgets  bool          // whether it retains nothing for a second reading
-	refuses  bool          // whether it then refuses a cursor or a range, as one that retention has cut into
-	nameless bool          // whether it knows no request for names, as under release 0.1
-	pace     time.Duration // the wait before each page
+	id, life  uint64
+	window    time.Duration
+	pages     []reader.Page
+	shared    uint64        // so many pages are the same in earlier lives
+	dropped   uint64        // by retention
+	forgets   bool          // whether it retains nothing for a second reading
+	refuses   bool          // whether it then refuses a cursor or a range, as one that retention has cut into
+	nameless  bool          // whether it knows no request for names, as under release 0.1
+	pace      time.Duration // the wait before each page
+	droppedBy string
+	memory    *cellMemory // nil for a cell that witnesses nothing
 	// beforeReread is called as a second reading begins. It may send pages of its own.
 	beforeReread func(ctx context.Context, visit func(*reader.Page) error) error
 
@@ -55,8 +57,17 @@ func (c *fakeCell) sealing(t event.Time) uint64 {
 	return uint64(1 + slices.IndexFunc(c.pages, func(p reader.Page) bool { return p.Watermark >= t }))
 }
 
+func (c *fakeCell) Cell() string { return string(rune(c.id)) }
+
+func (c *fakeCell) Witness(_ context.Context, request cell.WitnessRequest) (cell.Testimony, error) {
+	if c.memory == nil {
+		return cell.Testimony{}, nil
+	}
+	return c.memory.witness(request), nil
+}
+
 func (c *fakeCell) Status(context.Context) (cell.Status, error) {
-	return cell.Status{Cell: string(rune(c.id)), CellID: c.id, WindowSeconds: int64(c.window / time.Second)}, nil
+	return cell.Status{Cell: c.Cell(), CellID: c.id, DroppedBy: c.droppedBy, WindowSeconds: int64(c.window / time.Second)}, nil
 }
 
 func (c *fakeCell) Hosts(context.Context) ([]cell.Host, error) {
@@ -75,7 +86,10 @@ func (c *fakeCell) Window(context.Context, event.Time) (cell.Manifest, error) {
 	return c.manifest, nil
 }
 
-func (c *fakeCell) Unregister(context.Context, string) error { return nil }
+func (c *fakeCell) Unregister(_ context.Context, name string) error {
+	c.memory.register(name, nil)
+	return nil
+}
 
 func (c *fakeCell) MarkDropped(context.Context, string) error {
 	c.mu.Lock()
@@ -103,7 +117,8 @@ func (c *fakeCell) Names(_ context.Context, request cell.NamesRequest) (cell.Nam
 	return cell.Names{Names: names.Encode(), Hosts: hosts}, nil
 }
 
-func (c *fakeCell) RegisterClosed(_ context.Context, _ string, cursor cell.Cursor, _ event.Time) error {
+func (c *fakeCell) RegisterClosed(_ context.Context, name string, cursor cell.Cursor, closed event.Time) error {
+	c.memory.register(name, &closed)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.registered = append(c.registered, cursor)

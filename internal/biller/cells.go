@@ -3,15 +3,15 @@ package biller
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/witness"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
@@ -26,137 +26,13 @@ const (
 // errRepinned says that the biller must match its sources with the database's cells again.
 var errRepinned = errors.New("the cells have changed")
 
-// named is a source that has said which cell it is, or has refused to.
-type named struct {
-	source
-	status cell.Status
-	err    error
-	index  int // among the sources
-}
-
-func (n *named) cell() billdb.Cell { return billdb.Cell{ID: n.status.CellID, Name: n.status.Cell} }
-
-// rollCall finds out which cell each source is.
-type rollCall struct {
-	answers chan named // has room for all
-	heard   []named
-	began   time.Time
-}
-
-func (r *rollCall) silent() int { return cap(r.answers) - len(r.heard) }
-
-func (r *rollCall) find(id uint64) int {
-	return slices.IndexFunc(r.heard, func(n named) bool { return n.status.CellID == id })
-}
-
-// take notes an answer, unless it cannot be billed beside the others.
-func (r *rollCall) take(n named) error {
-	switch {
-	case n.err != nil:
-		return n.err
-	case r.find(n.status.CellID) >= 0:
-		return fmt.Errorf("cell %q is named twice: give one --store for each cell, with commas between its replicas", n.status.Cell)
-	case len(r.heard) > 0 && n.status.WindowSeconds != r.heard[0].status.WindowSeconds:
-		other := r.heard[0].status
-		return fmt.Errorf("cell %q has windows of %ds and cell %q of %ds; they must be the same", n.status.Cell, n.status.WindowSeconds, other.Cell, other.WindowSeconds)
-	}
-	r.heard = append(r.heard, n)
-	return nil
-}
-
-// lacksOnlyDropped reports whether the sources that have been silent for a while can all be cells that were dropped, or are lost.
-// It also names those of them that may have been resumed.
-func (b *biller) lacksOnlyDropped(pin billdb.Pin) (only bool, doubtful []string) {
-	dropped := 0
-	for _, c := range pin.Cells {
-		if b.roll.find(c.ID) >= 0 {
-			continue
-		}
-		if !c.Dropped() && !b.isToBeLost(c) {
-			return false, nil
-		}
-		if !b.mayBeSilent(pin, c) {
-			continue
-		}
-		if dropped++; b.mayHaveBeenResumed(c) {
-			doubtful = append(doubtful, c.Name)
-		}
-	}
-	return len(b.roll.heard) > 0 && b.roll.silent() <= dropped && time.Since(b.roll.began) > cellPatience, doubtful
-}
-
-// awaitCell returns the answer of the source with that number, from 0.
-func (b *biller) awaitCell(ctx context.Context, s source, i int) named {
-	for warnedAt := (time.Time{}); ; {
-		attempt, cancel := context.WithTimeout(ctx, cellPatience)
-		status, err := s.Status(attempt)
-		cancel()
-		if cell.CodeOf(err) != cell.Unavailable || ctx.Err() != nil {
-			return named{s, status, err, i}
-		}
-		if time.Since(warnedAt) > time.Minute {
-			warnedAt = time.Now()
-			b.Log.Warn("waiting for a cell", "store", i+1, "error", err)
-		}
-	}
-}
-
-// hear waits for every source that the database may need.
-func (b *biller) hear(ctx context.Context) error {
-	for warnedAt := (time.Time{}); b.roll.silent() > 0; {
-		select {
-		case n := <-b.roll.answers:
-			if err := b.roll.take(n); err != nil {
-				return err
-			}
-			if len(b.roll.answers) > 0 {
-				continue
-			}
-		case <-time.After(pinInterval):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		pin, err := query(ctx, b, b.db.Pinned)
-		if err != nil {
-			return err
-		}
-		awaited := slices.ContainsFunc(b.AddCells, func(name string) bool { return !b.roll.hasName(name) && !pinnedByName(pin, name) })
-		awaited = awaited || slices.ContainsFunc(b.ResumeCells, func(name string) bool { return !b.roll.hasName(name) })
-		onlyDropped, doubtful := b.lacksOnlyDropped(pin)
-		if b.roll.silent() == 0 || !awaited && (onlyDropped && len(doubtful) == 0 || b.mayStartWithout(pin)) {
-			break
-		}
-		if onlyDropped && !awaited && time.Since(warnedAt) > time.Minute {
-			warnedAt = time.Now()
-			b.warnOfSilentDropped(doubtful...)
-		}
-	}
-	return nil
-}
-
-func (r *rollCall) hasName(name string) bool {
-	return slices.ContainsFunc(r.heard, func(n named) bool { return n.status.Cell == name })
-}
-
-func pinnedByName(pin billdb.Pin, name string) bool {
-	return slices.ContainsFunc(pin.Cells, func(c billdb.Cell) bool { return c.Name == name })
-}
-
-// identify matches the sources with the database's cells, and adds those that it is told to.
+// identify matches the sources with the database's cells, and adds or gives up those that it is told to.
 func (b *biller) identify(ctx context.Context) (err error) {
 	if err := b.hear(ctx); err != nil {
 		return err
 	}
-	if err := b.checkNew(ctx); err != nil {
-		return err
-	}
-	slices.SortFunc(b.roll.heard, func(a, b named) int { return cmp.Compare(a.status.CellID, b.status.CellID) })
-	want := billdb.Pin{WindowSeconds: b.roll.heard[0].status.WindowSeconds, Reader: "tally-" + strings.ToLower(rand.Text()[:8])}
-	for _, n := range b.roll.heard {
-		want.Cells = append(want.Cells, n.cell())
-	}
 	was := b.pin
-	if b.pin, err = query(ctx, b, func(ctx context.Context) (billdb.Pin, error) { return b.db.Pin(ctx, want) }); err != nil {
+	if b.pin, err = b.pinCells(ctx); err != nil {
 		return err
 	}
 	if b.owner, err = query(ctx, b, func(ctx context.Context) (string, error) { return b.db.Owner(ctx, b.pin) }); err != nil {
@@ -164,26 +40,38 @@ func (b *biller) identify(ctx context.Context) (err error) {
 	}
 	b.announceDropped(was)
 	b.window, b.Name = b.pin.Window(), cmp.Or(b.Name, b.pin.Reader)
-	for _, check := range []func() error{b.checkBilled, b.checkAdded, b.checkDropped, b.checkLost, b.checkResumed} {
+	if seconds := b.roll.heard[0].status.WindowSeconds; b.pin.WindowSeconds != seconds {
+		return fmt.Errorf("the database has windows of %ds, and the cells of %ds", b.pin.WindowSeconds, seconds)
+	}
+	for _, check := range []func() error{b.checkLost, b.checkBilled, b.checkAdded, b.checkDropped} {
 		if err := check(); err != nil {
 			return err
 		}
 	}
-	if b.pin.WindowSeconds != want.WindowSeconds {
-		return fmt.Errorf("the database has windows of %ds, and the cells of %ds", b.pin.WindowSeconds, want.WindowSeconds)
-	}
-	if slot := slices.IndexFunc(b.pin.Cells, b.isToBeLost); slot >= 0 {
-		return cmp.Or(b.loseCell(ctx, slot), errRepinned)
+	for _, name := range b.LostCells {
+		if slot := b.pin.Named(name); slot < 0 || !b.pin.Cells[slot].Dropped() {
+			return cmp.Or(b.loseCell(ctx, name), errRepinned)
+		}
 	}
 	for _, n := range b.roll.heard {
 		if b.pin.Slot(n.status.CellID) < 0 {
 			return cmp.Or(b.addCell(ctx, n), errRepinned)
 		}
 	}
-	if err := b.noteStores(ctx); err != nil {
-		return err
+	if len(was.Cells) == 0 { // later, a status is too old to go by
+		if err := b.checkNoHosts(ctx); err != nil {
+			return err
+		}
 	}
-	b.sources = nil
+	b.fillSlots()
+	closed, err := query(ctx, b, b.db.Closed)
+	b.reached.Store(&closed)
+	return err
+}
+
+// fillSlots gives each of the database's cells its source and registrar.
+func (b *biller) fillSlots() {
+	b.sources, b.registrars = nil, nil
 	for _, c := range b.pin.Cells {
 		var s source
 		if at := b.roll.find(c.ID); at >= 0 {
@@ -194,45 +82,51 @@ func (b *biller) identify(ctx context.Context) (err error) {
 		} else if s == nil {
 			s = awaitedCell{}
 		}
-		b.sources = append(b.sources, s)
+		b.sources, b.registrars = append(b.sources, s), append(b.registrars, b.newRegistrar(s))
 	}
-	if slot := slices.IndexFunc(b.pin.Cells, b.isToBeResumed); slot >= 0 {
-		return cmp.Or(b.resumeCell(ctx, slot), errRepinned)
-	}
-	b.ResumeCells = nil // another biller may drop them again
-	return b.checkStillDropped(ctx)
 }
 
-// checkNew applies Config.CheckNew, unless this biller or another has pinned the database's cells.
-func (b *biller) checkNew(ctx context.Context) error {
-	isPinned := func() (bool, error) {
-		pin, err := query(ctx, b, b.db.Pinned)
-		return len(pin.Cells) > 0, err
+// pinCells returns the database's pin. It gives a new database one, unless the cells refuse that.
+func (b *biller) pinCells(ctx context.Context) (billdb.Pin, error) {
+	if pin, err := query(ctx, b, b.db.Pinned); err != nil || len(pin.Cells) > 0 {
+		return pin, err
 	}
-	if b.CheckNew == nil || len(b.pin.Cells) > 0 {
-		return nil
+	slices.SortFunc(b.roll.heard, func(a, b named) int { return cmp.Compare(a.status.CellID, b.status.CellID) })
+	want := billdb.Pin{WindowSeconds: b.roll.heard[0].status.WindowSeconds, Reader: "tally-" + randomText()}
+	newcomer := witness.Newcomer{Intent: b.Intent, From: b.From, Lost: b.LostCells, FreshPrefix: randomText() + "-"}
+	for _, n := range b.roll.heard {
+		t, err := b.awaitTestimony(ctx, n, cell.WitnessRequest{})
+		if err != nil {
+			return want, err
+		}
+		want.Cells, newcomer.Cells = append(want.Cells, n.cell()), append(newcomer.Cells, witness.Heard{Status: n.status, Testimony: t})
 	}
-	if pinned, err := isPinned(); pinned || err != nil {
-		return err
+	beginning, refusal := newcomer.Begin()
+	if refusal != nil {
+		if pin, err := query(ctx, b, b.db.Pinned); err != nil || len(pin.Cells) > 0 { // the cells may have told of its own other biller
+			return pin, err
+		}
+		place, _ := b.db.Created()
+		return want, fmt.Errorf("the billing database %s is new, but %w", place, refusal)
 	}
-	refusal := b.CheckNew(ctx)
-	if pinned, err := isPinned(); refusal == nil || pinned || err != nil {
-		return err
+	want.IDPrefix = beginning.IDPrefix
+	if setback := beginning.Setback; setback != nil {
+		setback.NoticedAt = event.TimeOf(time.Now())
+		want.Setbacks = append(want.Setbacks, *setback)
 	}
-	place, _ := b.db.Created()
-	return fmt.Errorf("the billing database %s is new, but %w", place, refusal)
+	for _, c := range beginning.Gone {
+		want.Cells = append(want.Cells, b.lostCell(ctx, c))
+	}
+	return query(ctx, b, func(ctx context.Context) (billdb.Pin, error) { return b.db.Pin(ctx, want) })
 }
 
 // checkBilled refuses to leave out a cell that the database bills.
 func (b *biller) checkBilled() error {
-	if b.mayStartWithout(b.pin) {
-		return nil
-	}
 	for _, c := range b.pin.Cells {
-		if c.Dropped() || b.isToBeLost(c) || b.roll.find(c.ID) >= 0 {
+		if c.Dropped() || b.roll.find(c.ID) >= 0 || slices.Contains(b.roll.silent, c.Name) {
 			continue
 		}
-		return fmt.Errorf("the database bills cell %q (id %d), which no --store names; a cell needs its --store until --drop-cell has dropped it, or --lost-cell if it is destroyed", c.Name, c.ID)
+		return fmt.Errorf("the database bills cell %q (id %d), which no --store names; a cell needs its --store until --drop-cell has dropped it, or --lost-cell has given it up", c.Name, c.ID)
 	}
 	return nil
 }
@@ -240,7 +134,7 @@ func (b *biller) checkBilled() error {
 // checkAdded refuses a cell that the database does not bill, unless it is to be added under a name of its own.
 func (b *biller) checkAdded() error {
 	for _, name := range b.AddCells {
-		if !b.roll.hasName(name) && !pinnedByName(b.pin, name) {
+		if !b.roll.hasHeard(name) && !slices.Contains(b.roll.silent, name) && b.pin.Named(name) < 0 {
 			return fmt.Errorf("--add-cell %s: no --store names a cell of that name", name)
 		}
 	}
@@ -250,7 +144,7 @@ func (b *biller) checkAdded() error {
 		wanted, billed := slices.Contains(b.AddCells, c.Name), b.pin.Slot(c.ID) >= 0
 		switch {
 		case wanted && b.pin.HasDropped(c.ID):
-			b.Log.Warn("--add-cell names a cell that was dropped; it is not billed without --resume-cell", "cell", c.Name)
+			b.Log.Warn("--add-cell names a cell that was dropped; a drop is final", "cell", c.Name)
 		case billed:
 		case slices.ContainsFunc(taken, func(other billdb.Cell) bool { return other.Name == c.Name }):
 			return fmt.Errorf("the database does not bill cell %q (id %d), and has another cell of that name; check its --store, or give a new cell a name of its own", c.Name, c.ID)
@@ -265,7 +159,7 @@ func (b *biller) checkAdded() error {
 // checkDropped refuses to drop what is not one cell of the database, or to leave it none.
 func (b *biller) checkDropped() error {
 	for _, name := range b.DropCells {
-		if _, err := b.pinnedAs("--drop-cell", name); err != nil {
+		if err := b.checkOneNamed("--drop-cell", name); err != nil {
 			return err
 		}
 	}
@@ -278,13 +172,21 @@ func (b *biller) checkDropped() error {
 	return nil
 }
 
+// checkOneNamed refuses a flag that does not name one cell of the database.
+func (b *biller) checkOneNamed(flag, name string) error {
+	if found := slices.DeleteFunc(slices.Clone(b.pin.Cells), func(c billdb.Cell) bool { return c.Name != name }); len(found) != 1 {
+		return fmt.Errorf("%s %s: the database has %d cells of that name", flag, name, len(found))
+	}
+	return nil
+}
+
 // watchPin returns errRepinned once the database has other cells, or a silent source has answered.
 func (b *biller) watchPin(ctx context.Context) error {
 	for clock.Sleep(ctx, pinInterval) {
 		asking, cancel := context.WithTimeout(ctx, b.patience)
 		pin, err := b.db.Pinned(asking) // the writer tells of a database that fails
 		cancel()
-		if err == nil && !slices.Equal(pin.Cells, b.pin.Cells) || len(b.roll.answers) > 0 {
+		if err == nil && !pin.Matches(b.pin) || len(b.roll.answers) > 0 {
 			return errRepinned
 		}
 	}

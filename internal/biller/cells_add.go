@@ -68,7 +68,7 @@ func (b *biller) refuseLate(ctx context.Context, n named, first, settled event.T
 
 func (b *biller) pinHasMoved(ctx context.Context) (bool, error) {
 	pin, err := query(ctx, b, b.db.Pinned)
-	return err == nil && !slices.Equal(pin.Cells, b.pin.Cells), err
+	return err == nil && !pin.Matches(b.pin), err
 }
 
 // readBeginning reads a cell from its start, until it finds an event before settled or knows that none will come.

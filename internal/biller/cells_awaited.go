@@ -3,10 +3,8 @@ package biller
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -14,21 +12,15 @@ import (
 // A biller that starts while one of its cells is down can close nothing. It reads the others all the same, so
 // that it serves their live usage. It begins again once the cell answers.
 
-// mayStartWithout reports whether the database's cells that have not answered can all be sources which have been silent for a
-// while. No cell may be waiting to leave, since that needs the answers.
+// mayStartWithout reports whether a silent source is a cell that the database bills, and another such cell has answered.
+// No cell may be waiting to come or leave, since that needs the answers.
 func (b *biller) mayStartWithout(pin billdb.Pin) bool {
-	unheard := 0
-	for _, c := range pin.Cells {
-		switch {
-		case c.Dropped():
-		case b.isToBeLost(c) || slices.Contains(b.DropCells, c.Name):
-			return false
-		case b.roll.find(c.ID) < 0:
-			unheard++
-		}
+	bills := func(name string) bool { return pin.Named(name) >= 0 && !pin.Cells[pin.Named(name)].Dropped() }
+	isNew := func(name string) bool { return pin.Named(name) < 0 }
+	if slices.ContainsFunc(slices.Concat(b.LostCells, b.DropCells), bills) || slices.ContainsFunc(b.AddCells, isNew) {
+		return false
 	}
-	isBilled := func(n named) bool { return pin.Slot(n.status.CellID) >= 0 && !pin.HasDropped(n.status.CellID) }
-	return 0 < unheard && unheard <= b.roll.silent() && slices.ContainsFunc(b.roll.heard, isBilled) && time.Since(b.roll.began) > cellPatience
+	return slices.ContainsFunc(b.roll.silent, bills) && slices.ContainsFunc(b.roll.heard, func(n named) bool { return bills(n.status.Cell) })
 }
 
 // awaitedCell stands in the slot of such a cell.
@@ -45,8 +37,6 @@ func (awaitedCell) Watermark(context.Context) (cell.Watermark, error) {
 func (awaitedCell) Names(context.Context, cell.NamesRequest) (cell.Names, error) {
 	return cell.Names{}, errAwaited
 }
-
-func (awaitedCell) RegisterClosed(context.Context, string, cell.Cursor, event.Time) error { return nil }
 
 func (awaitedCell) each(ctx context.Context, _ reader.StreamOptions, _ func(*reader.Page) error) error {
 	<-ctx.Done()

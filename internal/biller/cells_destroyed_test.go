@@ -44,6 +44,7 @@ func TestDroppingACellThatWasDestroyed(t *testing.T) {
 	})
 }
 
+// A cell whose --store is left out may be alive, so it is not given up.
 func TestBug2285ACellCanBeLostWhileItIsStillToBeAdded(t *testing.T) {
 	t.Parallel()
 	for stores := 1; stores <= 2; stores++ {
@@ -55,7 +56,8 @@ func TestBug2285ACellCanBeLostWhileItIsStillToBeAdded(t *testing.T) {
 			ctx, stop := context.WithTimeout(t.Context(), 2*cellPatience)
 			defer stop()
 			err := run(ctx, config, []source{cellsOf(h, 1)[0], late{source: cells[1]}}[:stores])
-			if closed := testkit.Must(openDB(t, config.DB).ClosedThrough(t.Context())); closed < h.End {
+			closed := testkit.Must(openDB(t, config.DB).ClosedThrough(t.Context()))
+			if stores == 1 && (closed > minute(180) || !strings.Contains(err.Error(), "give that cell's --store")) || stores == 2 && closed < h.End {
 				t.Errorf("with %d stores it closed through %v, and gave %v", stores, closed, err)
 			}
 		})
@@ -116,7 +118,12 @@ func TestP7ALostCellChangesNoClosedWindowAndNoOtherCellsBills(t *testing.T) {
 }
 
 // destroyed is a source that never answers.
-type destroyed struct{ source }
+type destroyed struct {
+	source
+	name string
+}
+
+func (c destroyed) Cell() string { return c.name }
 
 func (destroyed) Status(ctx context.Context) (cell.Status, error) {
 	<-ctx.Done()
@@ -141,7 +148,7 @@ func TestACellIsLostBeforeTheFirstCheckpointWithItsStoreStillNamed(t *testing.T)
 			stop()
 		}
 	}
-	t.Log(run(ctx, config, []source{cellsOf(h, 1)[0], destroyed{}}))
+	t.Log(run(ctx, config, []source{cellsOf(h, 1)[0], destroyed{name: second}}))
 	checkBills(t, config.DB, withTenure(h, 0, 0), billingtest.Start)
 }
 

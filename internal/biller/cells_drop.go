@@ -19,8 +19,6 @@ import (
 // droppedCell stands in the slot of a cell that was dropped. Its source is nil unless it is still named.
 type droppedCell struct{ source }
 
-func (droppedCell) RegisterClosed(context.Context, string, cell.Cursor, event.Time) error { return nil }
-
 func (droppedCell) Names(context.Context, cell.NamesRequest) (cell.Names, error) {
 	return cell.Names{}, errors.New("the cell was dropped")
 }
@@ -182,46 +180,21 @@ func (d *departure) checkManifest(ctx context.Context, base event.Time) error {
 
 // checkTail fails if the cell has an event that the base checkpoint lacks.
 func (d *departure) checkTail(ctx context.Context, base event.Time) error {
-	tail, err := d.readTail(ctx, d.slot, base)
-	if err != nil {
-		return err
-	}
-	d.until = max(base, tail.last+1)
-	return d.checkBase(base)
-}
-
-// logTail is what a cell's log has from some time on.
-type logTail struct {
-	first, last event.Time // of its events, or else MaxTime and Unset
-	lossEnd     event.Time // the end of its first sealed window with a loss, or MaxTime
-	opening     event.Time // the watermark where the reading began, which is later than that time only after retention
-}
-
-func (b *biller) readTail(ctx context.Context, slot int, since event.Time) (logTail, error) {
-	tail := logTail{first: event.MaxTime, lossEnd: event.MaxTime, opening: event.MaxTime}
-	err := b.readSince(ctx, slot, since, reader.StreamOptions{}, func(page *reader.Page) error {
+	until := base
+	err := d.readSince(ctx, d.slot, base, reader.StreamOptions{}, func(page *reader.Page) error {
 		defer page.Release()
-		if tail.opening == event.MaxTime {
-			tail.opening = page.Watermark
-		}
-		for _, m := range page.Sealed {
-			if len(m.Losses) > 0 && m.End > since {
-				tail.lossEnd = min(tail.lossEnd, m.End)
-			}
-		}
 		for _, batch := range page.Batches {
-			for i := range batch.Len() {
-				if t := batch.Times[i]; t >= since {
-					tail.first, tail.last = min(tail.first, t), max(tail.last, t)
-				}
+			if batch.Len() > 0 {
+				until = max(until, slices.Max(batch.Times)+1)
 			}
 		}
 		return nil
 	})
-	if errors.Is(err, io.EOF) {
-		err = nil
+	if !errors.Is(err, io.EOF) {
+		return err
 	}
-	return tail, err
+	d.until = until
+	return d.checkBase(base)
 }
 
 func (d *departure) checkBase(base event.Time) error {
@@ -231,14 +204,31 @@ func (d *departure) checkBase(base event.Time) error {
 	return nil
 }
 
-// watchDropped lets go of a dropped cell that is still named, and complains for as long as a host uses it.
-func (b *biller) watchDropped(ctx context.Context, n named) {
-	for registered, open := true, true; ; {
-		open = open && b.markDropped(ctx, n) != nil // release 0.2 did not tell it
+// checkNoHosts refuses a cell that the database has dropped, and that an operator has opened to hosts which now use it.
+func (b *biller) checkNoHosts(ctx context.Context) error {
+	for _, n := range b.roll.heard {
+		slot := b.pin.Slot(n.status.CellID)
+		if c := b.pin.Cells[slot]; !c.Dropped() || c.Lost || n.status.DroppedBy != "" || slices.Contains(b.DropCells, c.Name) {
+			continue
+		}
 		asking, cancel := context.WithTimeout(ctx, cellPatience)
-		if registered {
-			err := n.Unregister(asking, cell.OwnedName(b.Name, b.owner))
-			registered = err != nil && cell.CodeOf(err) != cell.NotFound
+		hosts, _ := n.Hosts(asking) // it may have been shut down
+		cancel()
+		if len(stillThere(hosts)) > 0 {
+			return fmt.Errorf("the database has dropped cell %q, which has hosts again: bill it with a --db of its own and take out its --store, "+
+				"or if this database was restored from before the cell was resumed, restore a later backup", n.status.Cell)
+		}
+	}
+	return nil
+}
+
+// watchDropped lets go of a dropped cell that is still named, and complains for as long as a host uses it.
+func (b *biller) watchDropped(ctx context.Context, n named) error {
+	for released := false; ; {
+		asking, cancel := context.WithTimeout(ctx, cellPatience)
+		if !released {
+			_, err := n.Witness(asking, cell.WitnessRequest{Database: new(b.own(b.pin, *b.reached.Load()).Database)})
+			released = err == nil && n.Unregister(asking, cell.OwnedName(b.Name, b.owner)) == nil
 		}
 		hosts, _ := n.Hosts(asking) // it may have been shut down
 		cancel()
@@ -249,7 +239,25 @@ func (b *biller) watchDropped(ctx context.Context, n named) {
 			b.OnUnbilled(n.status.Cell, len(stillThere(hosts)))
 		}
 		if !clock.Sleep(ctx, time.Minute) {
-			return
+			return ctx.Err()
+		}
+	}
+}
+
+// watchMarked complains for as long as a cell that is billed refuses hosts. Windows still close, since that is also
+// how a cell with no hosts looks while another biller drops it.
+func (b *biller) watchMarked(ctx context.Context, s source) error {
+	for warnedAt := (time.Time{}); ; {
+		asking, cancel := context.WithTimeout(ctx, cellPatience)
+		status, _ := s.Status(asking) // no window closes while it is silent
+		cancel()
+		if status.DroppedBy != "" && time.Since(warnedAt) > time.Minute {
+			warnedAt = time.Now()
+			b.Log.Warn("a cell that is billed is marked as dropped, so windows close without the hosts that it refuses; "+
+				"let them in with `DELETE /v1/cell/dropped`, or give --drop-cell", "cell", status.Cell, "dropped_by", status.DroppedBy)
+		}
+		if !clock.Sleep(ctx, cellPatience) {
+			return ctx.Err()
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package biller
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -16,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/biller/witness"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -89,17 +88,16 @@ func TestBug2042ACellIsDroppedOnlyAfterTheWindowsThatItsLossesAndDropsTouch(t *t
 
 func TestBug2250OnlyADatabaseWithNoCellsIsCheckedAsNew(t *testing.T) {
 	t.Parallel()
-	h, config, refusal := twoTenants(2, []int{0}, []int{0}), tempDB(t), errors.New("refused")
-	guarded := config
-	guarded.CheckNew = func(context.Context) error { return refusal }
+	h, first, mistyped := twoTenants(2, []int{0}, []int{0}), tempDB(t), tempDB(t)
+	f := newFleet(h)
+	f.bill(t, first, minute(1), 0, 1)
 	for range 2 { // a supervisor starts it again
-		if err := billUntil(t.Context(), guarded, cellsOf(h, 1), h.End); !errors.Is(err, refusal) {
-			t.Fatal(err)
-		}
+		wantRefusal(t, billUntil(t.Context(), mistyped, f.cells(h.End, 0, 1), h.End), "check --db")
 	}
-	cells := cellsOf(h, 1)
-	testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{stalledAt(cells[0], minute(1)), cells[1]}, minute(1)))
-	testkit.Check(t, billUntil(t.Context(), guarded, cellsOf(h, 1), h.End))
+	replacing := mistyped
+	replacing.Intent = witness.Replace
+	f.bill(t, replacing, minute(1), 0, 1)
+	f.bill(t, mistyped, h.End, 0, 1)
 }
 
 func TestBug2256ACellWithALossInAClosedWindowCannotBeAdded(t *testing.T) {
@@ -125,4 +123,15 @@ func TestBug2258ALostCellsLossLastsToTheOtherCellsPresent(t *testing.T) {
 	if until := testkit.Must(openDB(t, config.DB).Pinned(t.Context())).Cells[1].Until; until != ahead {
 		t.Errorf("the loss ends at %v, and the cells' clock shows %v", until, ahead)
 	}
+}
+
+func TestBug2287ACellWithADropInAClosedWindowCannotBeAdded(t *testing.T) {
+	t.Parallel()
+	h, config := twoTenants(4, []int{0}, []int{3}), tempDB(t)
+	testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{stalledAt(cellsOf(h, 1)[0], minute(2))}, minute(2)))
+	cells := cellsOf(h, 1)
+	sealing := &cells[1].pages[cells[1].sealing(minute(2))-1]
+	sealing.Sealed = append(sealing.Sealed, cell.Manifest{Start: minute(1), End: minute(2), Drops: make([]cell.Drop, 1)})
+	config.AddCells = []string{second}
+	wantRefusal(t, billUntil(t.Context(), config, cells, h.End), "dropped a host")
 }

@@ -49,6 +49,11 @@ func (p *pass) newFolding(intake *core.Intake, base *core.Checkpoint, since even
 
 // read queues a cell's pages until it fails.
 func (p *pass) read(ctx context.Context, i int, f *feed, since event.Time) error {
+	select {
+	case <-p.registrars[i].witnessed: // never, if the cell is dropped or awaited
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	return p.readSince(ctx, i, since, reader.StreamOptions{Follow: true, Deferred: true}, func(page *reader.Page) error {
 		if err := f.room.Acquire(ctx, p.weight(page)); err != nil {
 			return err

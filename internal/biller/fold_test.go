@@ -20,7 +20,7 @@ func TestProvisionalRowsPauseOnlyWhileABacklogLands(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b := &biller{Config: Config{Memory: DefaultMemory, Log: slog.New(slog.DiscardHandler)}, window: time.Hour, pin: billdb.Pin{Cells: make([]billdb.Cell, 1)}, sources: make([]source, 1)}
-		b.positions = []chan cell.Cursor{make(chan cell.Cursor, 1)}
+		b.registrars = []*registrar{b.newRegistrar(nil)}
 		p := &pass{biller: b, jobs: make(chan job, queuedSlices+1), wake: make(chan struct{}, 1)}
 		intake, _, err := core.New(core.Config{Names: []string{"c"}, Options: billing.Options{Window: b.window, MaxBytes: b.bookBytes()}}, core.Saved{})
 		testkit.Check(t, err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,23 +11,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
-	"github.com/larchpoint/plimsoll/internal/sys/roster"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
-
-func TestBug2261ACopyOfADatabaseOnAnotherServerHasAPositionOfItsOwn(t *testing.T) {
-	t.Parallel()
-	var owners []string
-	for range 2 {
-		_, dsn := billingtest.Postgres(t)
-		owners = append(owners, testkit.Must(openDB(t, mustExist(t, dsn)).Owner(t.Context(), billdb.Pin{Reader: "copied"})))
-	}
-	var wrong error
-	if len(slices.Compact(owners)) == 1 {
-		wrong = fmt.Errorf("both register as %s", owners[0])
-	}
-	testkit.KnownBug(t, 2261, wrong)
-}
 
 func TestBug2262AStandbyTakesOverFromABillerThatFrozeInACommitToSQLite(t *testing.T) {
 	t.Parallel()
@@ -91,27 +75,4 @@ func TestBug2289ALostCellKeepsWhatWasReadOfItDuringAStall(t *testing.T) {
 		}
 	})
 	testkit.KnownBug(t, 2289, wrong)
-}
-
-func TestBug2294ASilentStoreAtALostCellsAddressIsAwaited(t *testing.T) {
-	t.Parallel()
-	var wrong error
-	synctest.Test(t, func(t *testing.T) {
-		h, config := twoTenants(6, []int{0}, []int{0}), tempDB(t)
-		cells := cellsOf(h, 1)
-		config.Stores = []roster.Target{{Addrs: []string{"first"}}, {Addrs: []string{"reused"}}}
-		testkit.Check(t, billUntil(t.Context(), config, []*fakeCell{stalledAt(cells[0], minute(1)), stalledAt(cells[1], minute(1))}, minute(1)))
-		losing := config
-		losing.LostCells, losing.Stores = []string{second}, config.Stores[:1]
-		testkit.Check(t, billUntil(t.Context(), losing, []*fakeCell{stalledAt(cellsOf(h, 1)[0], minute(2))}, minute(2)))
-		ctx, stop := context.WithTimeout(t.Context(), 2*cellPatience)
-		defer stop()
-		if err := run(ctx, config, []source{cellsOf(h, 1)[0], late{}}); ctx.Err() == nil {
-			t.Fatal(err)
-		}
-		if closed := testkit.Must(openDB(t, config.DB).ClosedThrough(t.Context())); closed > minute(2) {
-			wrong = fmt.Errorf("it closed through %v without what may be a new cell", closed)
-		}
-	})
-	testkit.KnownBug(t, 2294, wrong)
 }

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
@@ -75,7 +75,7 @@ func (b *biller) pass(ctx context.Context, rewind bool) error {
 	if err != nil {
 		return err
 	}
-	if !slices.Equal(session.Pin().Cells, b.pin.Cells) {
+	if !b.pin.Matches(session.Pin()) {
 		return errRepinned
 	}
 	p := &pass{biller: b, jobs: make(chan job, queuedSlices+1), freed: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
@@ -132,6 +132,8 @@ func (b *biller) resume(ctx context.Context, session *billdb.Session, rewind boo
 		b.Log.Error("the database's closed_through has gone back, for all tenants or for some, as after a failover that lost commits; "+
 			"the windows between will be closed again, and whoever has read them must not charge them twice",
 			"was", b.closed.Whole, "closed_through", now.Whole, "was_for_some", b.closed.Tenants.Through, "for_some", now.Tenants.Through)
+		b.closed = now
+		return errRepinned // so that it is compared with the cells first
 	}
 	b.noteClosed(session)
 	closed := b.closed.Whole
@@ -245,6 +247,7 @@ func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
 		Billed: func(from, to event.Time) ([]core.Billed, error) {
 			return query(ctx, b, func(ctx context.Context) ([]core.Billed, error) { return b.db.Billed(ctx, from, to) })
 		},
+		WrittenOff: func(slot int, m cell.Manifest) (bool, error) { return b.writtenOff(ctx, slot, m) },
 		OnDispute: func(u billing.Unresolved) {
 			b.Log.Warn("a recovered cell has other events in a closed window; its bill stands", "window", u.For, "cell", u.Cell, "detail", u.Detail)
 		},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +21,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/fleetpage"
 	"github.com/larchpoint/plimsoll/internal/biller/monitor"
 	liveusage "github.com/larchpoint/plimsoll/internal/biller/usage"
+	"github.com/larchpoint/plimsoll/internal/biller/witness"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/localuser"
@@ -88,8 +90,11 @@ func (f *fleetFlags) checkNamed() error {
 type tallyCmd struct {
 	fleetFlags
 	dbFlags
-	From  event.Time `help:"With a new database, leave out the windows that start before this time." placeholder:"TIME"`
-	NewDB bool       `name:"new-db" help:"Let a new database take the place of one whose biller has stopped, and bill its windows again." typed:""`
+	From event.Time `help:"With a new database, leave out the windows that start before this time." placeholder:"TIME"`
+	// NewDB, SecondDB and AcceptLoss have no gain to measure. The first two are never taken from a file, where they would hide a mistyped --db.
+	NewDB      bool       `name:"new-db" help:"Let a new database take the place of another, and bill its windows again under the same ids." typed:"" xor:"intent"`
+	SecondDB   bool       `name:"second-db" help:"Let a new database bill cells that another bills, or has dropped." typed:"" xor:"intent"`
+	AcceptLoss event.Time `help:"Close windows up to this time although a recovered cell lacks events that they were once billed with. Every later range lists that." placeholder:"TIME"`
 	// ByTenant bills most tenants on time while a host is away: 99.66% of rows and 72.7% of usage within 5 s in one
 	// run of 4,000 hosts, but 15.1% and 10.5% in an overloaded one. It is off because it gains nothing without grants,
 	// and a window's rows then come in several commits. Turn it on when hosts run with --grants. See
@@ -97,11 +102,9 @@ type tallyCmd struct {
 	ByTenant bool     `help:"Close a tenant's window once it is final in every cell, even while an absent host holds others. It gains only if hosts run with --grants."`
 	AddCell  []string `help:"Start to bill this cell, which a --store names. It must have no event in a window that has closed. Repeat it for several." placeholder:"NAME"`
 	DropCell []string `help:"Stop billing this cell, once its hosts have left and all of it is billed. Keep its --store until then. Repeat it for several." placeholder:"NAME"`
-	// ResumeCell has no gain to measure. It is never taken from a file, where it would undo a later drop.
-	ResumeCell []string `help:"Bill this dropped cell again, before you let a host return to it. Repeat it for several." placeholder:"NAME" typed:""`
 	// LostCell lets the other cells' bills go on, and has no gain to measure. It names none by default because the
 	// cell's unbilled usage is given up for good. See journal/bugs/bug-125-a-destroyed-cell-cannot-be-dropped.md.
-	LostCell   []string  `help:"Give up this cell, which is destroyed and has no archive. The windows that lack its events record the loss. Repeat it for several." placeholder:"NAME"`
+	LostCell   []string  `help:"Give up this cell, which is destroyed and has no archive. Keep its --store. The windows that lack its events record the loss. Repeat it for several." placeholder:"NAME"`
 	Memory     *byteSize `help:"The memory to stay within. What does not fit waits in --scratch-dir. The default is half of the machine's, and at most 80% of the cgroup's limit." placeholder:"SIZE"`
 	ScratchDir string    `help:"A directory on a disk for temporary files. The default is TMPDIR, or else /var/tmp." placeholder:"DIR"`
 	// History stops the table pages from growing, by about 90 bytes a sandbox. It is off because a forgotten sandbox can be
@@ -128,6 +131,11 @@ func (cmd *tallyCmd) checkFlags() error {
 	if cmd.History < 0 {
 		return usagef("--history must not be negative")
 	}
+	for _, target := range cmd.cells() {
+		if target.Name == "" {
+			return usagef("--store must name its cell, as NAME=%s; `plimsoll status --store %[1]s` shows the name", strings.Join(target.Addrs, ","))
+		}
+	}
 	for _, name := range cmd.AddCell {
 		if slices.Contains(cmd.DropCell, name) {
 			return usagef("cell %s is given to both --add-cell and --drop-cell", name)
@@ -137,6 +145,16 @@ func (cmd *tallyCmd) checkFlags() error {
 		return err
 	}
 	return cmd.metricsFlags.checkFlags()
+}
+
+func (cmd *tallyCmd) intent() witness.Intent {
+	switch {
+	case cmd.NewDB:
+		return witness.Replace
+	case cmd.SecondDB:
+		return witness.Second
+	}
+	return witness.First
 }
 
 // checkStart makes the checks of this machine that both a start and --check-config need.
@@ -170,7 +188,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	config := biller.Config{DB: cmd.DB, From: cmd.From, ByTenant: cmd.ByTenant, Memory: int64(*cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
-	config.History, config.ResumeCells, config.Stores = cmd.History, cmd.ResumeCell, cmd.cells()
+	config.History, config.Intent, config.AcceptLoss = cmd.History, cmd.intent(), cmd.AcceptLoss
 	config.AddCells, config.DropCells, config.LostCells = cmd.AddCell, cmd.DropCell, cmd.LostCell
 	for _, target := range cmd.cells() {
 		client, err := cmd.openReader(target)
@@ -196,9 +214,6 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	network, err := cmd.net()
 	if err != nil {
 		return err
-	}
-	if !cmd.NewDB {
-		config.CheckNew = func(ctx context.Context) error { return cmd.checkNewDB(ctx, network, c.Log) }
 	}
 	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, cmd.AddCell, progress)
 	page.From, config.OnStandby = config.From, page.StandsBy

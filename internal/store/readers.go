@@ -20,17 +20,20 @@ func (s *server) readers(_ http.ResponseWriter, r *http.Request) (any, error) {
 // maxOwnerBytes limits the owner of a position.
 const maxOwnerBytes = 64
 
+const nameCharacters = "letters, digits, '.', '-' or '_', starting with a letter or digit"
+
+func isOwner(text string) bool { return event.CheckHost(text) == nil && len(text) <= maxOwnerBytes }
+
 // readerName returns the name in the path, if the caller may speak for that reader, and the owner of the position, which may be empty.
-// The owner is in the path, as the list of readers has it, or in the query, where a replica of release 0.3 ignores it.
+// The owner is in the path, as the list of readers has it, or in the query.
 func readerName(r *http.Request) (name, owner string, err error) {
 	name, owner = cell.SplitOwner(r.PathValue("name"))
 	owner, peer := cmp.Or(owner, r.URL.Query().Get("owner")), link.PeerOf(r)
-	const allowed = "letters, digits, '.', '-' or '_', starting with a letter or digit"
 	switch {
 	case event.CheckHost(name) != nil:
-		return "", "", cell.Errorf(cell.Invalid, "reader name %.300q must be 1 to %d %s", name, event.MaxHostBytes, allowed)
-	case owner != "" && (event.CheckHost(owner) != nil || len(owner) > maxOwnerBytes):
-		return "", "", cell.Errorf(cell.Invalid, "owner %.300q must be 1 to %d %s", owner, maxOwnerBytes, allowed)
+		return "", "", cell.Errorf(cell.Invalid, "reader name %.300q must be 1 to %d %s", name, event.MaxHostBytes, nameCharacters)
+	case owner != "" && !isOwner(owner):
+		return "", "", cell.Errorf(cell.Invalid, "owner %.300q must be 1 to %d %s", owner, maxOwnerBytes, nameCharacters)
 	case !peer.Is(link.Operator) && name != peer.Name:
 		return "", "", cell.Errorf(cell.Forbidden, "%v may register only its own position, not that of %q", peer, name)
 	}
@@ -96,4 +99,22 @@ func (s *server) deleteReader(_ http.ResponseWriter, r *http.Request) (any, erro
 	return nil, s.changeInTurn(r, func(turn intake.Turn, done func(error), now clock.Now) {
 		s.core.DeleteReader(intake.Registration{Name: name, Owner: owner, ByOperator: link.PeerOf(r).Is(link.Operator)}, turn, done, now)
 	})
+}
+
+func (s *server) witness(w http.ResponseWriter, r *http.Request) (any, error) {
+	var request cell.WitnessRequest
+	if err := httpapi.Decode(w, r, &request); err != nil {
+		return nil, err
+	}
+	if d := request.Database; d != nil && (!isOwner(d.Owner) || !isOwner(d.ID) || d.IDPrefix != "" && !isOwner(d.IDPrefix)) {
+		return nil, cell.Errorf(cell.Invalid, "a database's owner, id and any id_prefix must be 1 to %d %s", maxOwnerBytes, nameCharacters)
+	}
+	var testimony cell.Testimony
+	err := s.change(r, func(done func(error), now clock.Now) {
+		s.core.Witness(request, func(t cell.Testimony, err error) { testimony = t; done(err) }, now)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return testimony, nil
 }

@@ -104,13 +104,15 @@ func (db *DB) writePartLosses(ctx context.Context, tx *transaction, windows []*c
 
 // aboutRange selects the unresolved entries that bear on the windows in [$1, $2), for the tenant $3 unless that is empty. An entry
 // bears on every window from the one that it is for to the one that records it, but two reasons bear only on those two windows.
-// The entry for dropped leases has no end.
+// The entries for dropped leases and for events that were written off have no end.
 const aboutRange = `CAST($2 AS BIGINT) > $1 AND ($3 = '' OR tenant IN ($3, '')) AND (window_start >= $1 AND (window_start < $2
 		OR for_window_start < $2 AND (for_window_start >= $1 OR reason NOT IN ('resealed', 'maybe_billed')))
-	OR window_start = (SELECT min(window_start) FROM unresolved WHERE ` + isDroppedLeases + `) AND window_start < $1 AND ` + isDroppedLeases + ")"
+	OR window_start = (SELECT min(window_start) FROM unresolved WHERE ` + isDroppedLeases + `) AND window_start < $1 AND ` + isDroppedLeases + `
+	OR window_start = (SELECT min(window_start) FROM unresolved WHERE ` + isWrittenOff + `) AND window_start < $1 AND ` + isWrittenOff + ")"
 
 const (
 	isDroppedLeases    = "detail = '" + billing.DroppedLeases + "'"
+	isWrittenOff       = "reason = 'resealed' AND detail = '" + core.WrittenOff + "'"
 	droppedLeasesIndex = "CREATE INDEX dropped_leases ON unresolved (window_start) WHERE " + isDroppedLeases
 )
 

@@ -3,10 +3,10 @@ package billdb
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
@@ -17,7 +17,7 @@ type Cell struct {
 	ID   uint64 `json:"id,string"`
 	Name string `json:"name"`
 	core.Tenure
-	// ResumedBy is the name that the cell knew the biller by, when this database last resumed it.
+	// ResumedBy is the name that the cell knew the biller by, when release 0.5 undid its drop.
 	ResumedBy string `json:"resumed_by,omitzero"`
 }
 
@@ -25,10 +25,13 @@ type Cell struct {
 type Pin struct {
 	Cells         []Cell `json:"cells"` // a cell's place here is its slot, for good
 	WindowSeconds int64  `json:"window_seconds"`
-	// Reader is the name under which the billers of this database register with the cells.
+	// Reader is the database's id. Without a certificate, its billers register under that name.
 	Reader string `json:"reader"`
-	// Stores has the addresses at which each cell has last answered a biller's start, by its id.
-	Stores map[uint64][]string `json:"stores,omitzero"`
+	// IDPrefix begins the id of each row in the stream.
+	IDPrefix string `json:"id_prefix,omitzero"`
+	// Branch is random text that changes each time that the database is found to have gone back. See Owner.
+	Branch   string          `json:"branch,omitzero"`
+	Setbacks []bills.Setback `json:"setbacks,omitzero"`
 }
 
 // Window is the length of the windows.
@@ -37,6 +40,16 @@ func (p *Pin) Window() time.Duration { return time.Duration(p.WindowSeconds) * t
 // Slot returns that of the cell with an id, or -1.
 func (p *Pin) Slot(id uint64) int {
 	return slices.IndexFunc(p.Cells, func(c Cell) bool { return c.ID == id })
+}
+
+// Named returns the slot of the cell with a name, or -1.
+func (p *Pin) Named(name string) int {
+	return slices.IndexFunc(p.Cells, func(c Cell) bool { return c.Name == name })
+}
+
+// Matches reports whether two pins have the same cells and owner.
+func (p *Pin) Matches(other Pin) bool {
+	return slices.Equal(p.Cells, other.Cells) && p.Branch == other.Branch
 }
 
 // HasDropped reports whether the cell with an id was dropped.
@@ -70,14 +83,19 @@ func (db *DB) amendPin(ctx context.Context, change func(*Pin)) error {
 	})
 }
 
-// NoteStores records where some cells have answered.
-func (db *DB) NoteStores(ctx context.Context, stores map[uint64][]string) error {
-	return db.amendPin(ctx, func(pin *Pin) {
-		if pin.Stores == nil {
-			pin.Stores = map[uint64][]string{}
+// NoteSetback records that the database has gone back, unless the pin has changed since it was compared with a cell.
+// The setback may be nil. It returns the pin in force.
+func (db *DB) NoteSetback(ctx context.Context, was Pin, setback *bills.Setback, branch string) (now Pin, err error) {
+	err = db.amendPin(ctx, func(pin *Pin) {
+		if pin.Matches(was) && len(pin.Setbacks) == len(was.Setbacks) {
+			pin.Branch = branch
+			if setback != nil {
+				pin.Setbacks = append(pin.Setbacks, *setback)
+			}
 		}
-		maps.Copy(pin.Stores, stores)
+		now = *pin
 	})
+	return now, err
 }
 
 // Pin returns what the database billed when the Session began.
@@ -150,12 +168,16 @@ func (db *DB) repin(ctx context.Context, was Pin, change func(*transaction, *Pin
 
 // AddCell gives the next slot to a cell whose log begins at start, and which will never have an event
 // before empty. It reports false, and changes nothing, if the database has settled more than that or has other cells.
+// A cell that is already lost needs no start.
 func (db *DB) AddCell(ctx context.Context, was Pin, c Cell, start cell.Cursor, empty event.Time) (bool, error) {
 	return db.repin(ctx, was, func(tx *transaction, pin *Pin, reach Reach, kept []*core.Checkpoint) error {
 		if reach.Settled > empty {
 			return errMoved
 		}
 		c.From = reach.Settled
+		if c.Lost {
+			c.Whole = reach.Closed
+		}
 		pin.Cells = append(pin.Cells, c)
 		if _, err := tx.deleteFrom(ctx, "checkpoints", "true"); err != nil {
 			return err
@@ -182,18 +204,6 @@ func (db *DB) DropCell(ctx context.Context, was Pin, slot int, until event.Time)
 			return errMoved
 		}
 		pin.Cells[slot].Until = until
-		return nil
-	})
-}
-
-// ResumeCell undoes DropCell, for a cell that will never have an event between its drop and empty. It reports
-// false, and changes nothing, if the database has billed more than that or has other cells.
-func (db *DB) ResumeCell(ctx context.Context, was Pin, slot int, by string, empty event.Time) (bool, error) {
-	return db.repin(ctx, was, func(_ *transaction, pin *Pin, reach Reach, _ []*core.Checkpoint) error {
-		if max(reach.Settled, reach.Last) > empty {
-			return errMoved
-		}
-		pin.Cells[slot].Until, pin.Cells[slot].ResumedBy = event.Unset, by
 		return nil
 	})
 }

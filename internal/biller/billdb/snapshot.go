@@ -128,6 +128,12 @@ func (s *Snapshot) Check(ctx context.Context, from event.Time) error {
 	return s.dialect.checkDetails(ctx, s.q, int(s.Format), from, billedTables)
 }
 
+// Pin returns what the database bills.
+func (s *Snapshot) Pin(ctx context.Context) (pin Pin, err error) {
+	err = s.q.QueryRowContext(ctx, "SELECT pin FROM biller").Scan(asJSON{&pin})
+	return pin, err
+}
+
 // Windows returns the first closed windows that start in [from, to), in order.
 func (s *Snapshot) Windows(ctx context.Context, from, to event.Time, limit int) ([]Window, error) {
 	query := selectWindows(int(s.Format)) + " ORDER BY window_start LIMIT $3"

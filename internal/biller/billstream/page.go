@@ -14,7 +14,7 @@ import (
 func (w *walk) page(workers int) (*bills.Page, error) {
 	page := &bills.Page{
 		Rows: make([]bills.Row, len(w.parts)), Windows: make([]bills.Window, len(w.windows)),
-		Cursor: w.at.cursor(), More: w.more, Behind: w.behind,
+		Cursor: w.at.cursor(), More: w.more, Behind: w.behind, IDPrefix: w.pin.IDPrefix, Setbacks: w.pin.Setbacks,
 	}
 	for i := range w.windows {
 		page.Windows[i] = windowOf(&w.windows[i])
@@ -24,7 +24,7 @@ func (w *walk) page(workers int) (*bills.Page, error) {
 		pieces := &billdb.PartReader{Pieces: w.pieces}
 		end := len(w.parts) * (task + 1) / tasks
 		for i := len(w.parts) * task / tasks; i < end && err == nil; i++ {
-			page.Rows[i], err = rowOf(w.parts[i], pieces)
+			page.Rows[i], err = w.rowOf(w.parts[i], pieces)
 			if err == nil && w.parts[i].Number == 0 {
 				page.Rows[i].Adjustments, err = w.adjustmentsIn(w.parts[i].Row)
 			}
@@ -41,7 +41,7 @@ func (w *walk) adjustmentsIn(row *billing.Row) (all []bills.Adjustment, err erro
 	for _, stored := range w.adjustments[row] {
 		adjustment := bills.Adjustment{For: stored.For}
 		for number := range billdb.PartsOf(&stored.Row) {
-			part, err := rowOf(billdb.RowPart{Row: &stored.Row, Number: number}, &billdb.PartReader{Pieces: w.adjusted})
+			part, err := w.rowOf(billdb.RowPart{Row: &stored.Row, Number: number}, &billdb.PartReader{Pieces: w.adjusted})
 			if err != nil {
 				return nil, err
 			}
@@ -52,14 +52,14 @@ func (w *walk) adjustmentsIn(row *billing.Row) (all []bills.Adjustment, err erro
 	return all, nil
 }
 
-func rowOf(part billdb.RowPart, pieces *billdb.PartReader) (bills.Row, error) {
+func (w *walk) rowOf(part billdb.RowPart, pieces *billdb.PartReader) (bills.Row, error) {
 	lines, err := pieces.Lines(part)
 	if err != nil {
 		return bills.Row{}, err
 	}
 	whole := part.Row
 	row := bills.Row{
-		ID: bills.ID(whole.Start, whole.Tenant, part.Number), Start: whole.Start, End: whole.End, Tenant: whole.Tenant,
+		ID: w.pin.IDPrefix + bills.ID(whole.Start, whole.Tenant, part.Number), Start: whole.Start, End: whole.End, Tenant: whole.Tenant,
 		Part: part.Number, Parts: billdb.PartsOf(whole), Lines: make([]bills.Line, len(lines)),
 	}
 	for i, l := range lines {

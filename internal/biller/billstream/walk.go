@@ -29,6 +29,7 @@ func sizeOf(limit, lines int) pageSize {
 // walk reads one page's worth from one snapshot, in the order of commits, and moves a follower's position past it.
 type walk struct {
 	db      *billdb.Snapshot
+	pin     billdb.Pin
 	at      position
 	queue   sheetQueue
 	checked *atomic.Pointer[billdb.Head] // as in Stream
@@ -47,11 +48,15 @@ type walk struct {
 }
 
 func (s *Stream) walkFrom(ctx context.Context, db *billdb.Snapshot, at position, size pageSize) (*walk, error) {
-	w := &walk{db: db, at: at, size: size, room: size.rows, checked: &s.checked}
+	pin, err := db.Pin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	w := &walk{db: db, pin: pin, at: at, size: size, room: size.rows, checked: &s.checked}
 	w.queue = sheetQueue{db: db, workers: s.workers, shape: &s.shape}
 	resumed, err := w.resume(ctx)
 	if err != nil || !resumed {
-		return &walk{db: db, at: at, behind: true}, err
+		return &walk{db: db, pin: pin, at: at, behind: true}, err
 	}
 	if err := w.takeRows(ctx); err != nil {
 		return nil, err

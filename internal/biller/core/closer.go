@@ -92,7 +92,11 @@ func (c *Closer) Close(s *Sealed) (outcome Outcome, err error) {
 	}
 	for i := range s.cells {
 		c.tallies[i].Add(s.Tallies[i])
-		if err := c.check(s, i, start); err != nil {
+		err := c.check(s, i, start)
+		if err == nil {
+			err = c.checkWrittenOff(i, s.cells[i].manifest)
+		}
+		if err != nil {
 			return outcome, fmt.Errorf("window %v stays open: %w", start, err)
 		}
 	}
@@ -268,6 +272,21 @@ func (c *Closer) check(s *Sealed, i int, start event.Time) (err error) {
 	}
 	return err
 }
+
+// checkWrittenOff lists the events that a recovery did not land again because they were billed, if this database lacks them.
+func (c *Closer) checkWrittenOff(i int, m cell.Manifest) error {
+	if c.WrittenOff == nil || !m.Resealed || len(m.Losses)+len(m.Drops) == 0 || m.Start < c.From || m.End <= c.saved.closed().Through {
+		return nil
+	}
+	lacks, err := c.WrittenOff(i, m)
+	if lacks {
+		c.carry(billing.Unresolved{For: m.Start, Reason: billing.Resealed, Cell: c.Names[i], Detail: WrittenOff})
+	}
+	return err
+}
+
+// WrittenOff is the detail of that entry. The events may have stopped or resized a sandbox, so it bears on every later window.
+const WrittenOff = "the database went back to before a recovery, and lacks events that were billed before it"
 
 // resumesClosed reports whether the window at start is closed, and the checkpoint has part of it.
 func (c *Closer) resumesClosed(start event.Time) bool {

@@ -36,6 +36,9 @@ type Config struct {
 	ByTenant bool
 	// Billed returns the committed windows that start in [from, to).
 	Billed func(from, to event.Time) ([]Billed, error)
+	// WrittenOff, if set, is asked about a window that a recovered cell has sealed again with a loss, before it closes.
+	// It reports whether the cell lacks events that another state of this database had billed. An error keeps the window open.
+	WrittenOff func(slot int, m cell.Manifest) (bool, error)
 	// Now, if set, gives the time. Only Positions depends on it.
 	Now func() event.Time
 	// OnFolded, if set, is given the batches of each fold, which it must not keep.

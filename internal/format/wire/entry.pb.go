@@ -1275,6 +1275,7 @@ type Control struct {
 	//	*Control_Kept
 	//	*Control_DroppedBy
 	//	*Control_Clocks
+	//	*Control_Database
 	Change        isControl_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1389,6 +1390,15 @@ func (x *Control) GetClocks() *HostClocks {
 	return nil
 }
 
+func (x *Control) GetDatabase() *Database {
+	if x != nil {
+		if x, ok := x.Change.(*Control_Database); ok {
+			return x.Database
+		}
+	}
+	return nil
+}
+
 type isControl_Change interface {
 	isControl_Change()
 }
@@ -1425,6 +1435,10 @@ type Control_Clocks struct {
 	Clocks *HostClocks `protobuf:"bytes,16,opt,name=clocks,proto3,oneof"` // in place of that host's last
 }
 
+type Control_Database struct {
+	Database *Database `protobuf:"bytes,40,opt,name=database,proto3,oneof"` // in place of that owner's last; from level 3
+}
+
 func (*Control_SetReader) isControl_Change() {}
 
 func (*Control_DeleteReader) isControl_Change() {}
@@ -1441,6 +1455,161 @@ func (*Control_DroppedBy) isControl_Change() {}
 
 func (*Control_Clocks) isControl_Change() {}
 
+func (*Control_Database) isControl_Change() {}
+
+// Database is what a billing database has said of itself. See cell.Database.
+type Database struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	IdPrefix      string                 `protobuf:"bytes,3,opt,name=id_prefix,json=idPrefix,proto3" json:"id_prefix,omitempty"`
+	Cells         []*BilledCell          `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
+	ClosedThrough int64                  `protobuf:"fixed64,5,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
+	Frontier      int64                  `protobuf:"fixed64,6,opt,name=frontier,proto3" json:"frontier,omitempty"`
+	HeardAt       int64                  `protobuf:"fixed64,7,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"` // the cell clock
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Database) Reset() {
+	*x = Database{}
+	mi := &file_entry_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Database) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Database) ProtoMessage() {}
+
+func (x *Database) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Database.ProtoReflect.Descriptor instead.
+func (*Database) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Database) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Database) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Database) GetIdPrefix() string {
+	if x != nil {
+		return x.IdPrefix
+	}
+	return ""
+}
+
+func (x *Database) GetCells() []*BilledCell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *Database) GetClosedThrough() int64 {
+	if x != nil {
+		return x.ClosedThrough
+	}
+	return 0
+}
+
+func (x *Database) GetFrontier() int64 {
+	if x != nil {
+		return x.Frontier
+	}
+	return 0
+}
+
+func (x *Database) GetHeardAt() int64 {
+	if x != nil {
+		return x.HeardAt
+	}
+	return 0
+}
+
+type BilledCell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Until         int64                  `protobuf:"fixed64,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BilledCell) Reset() {
+	*x = BilledCell{}
+	mi := &file_entry_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BilledCell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BilledCell) ProtoMessage() {}
+
+func (x *BilledCell) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BilledCell.ProtoReflect.Descriptor instead.
+func (*BilledCell) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *BilledCell) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BilledCell) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BilledCell) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // HostClocks is what a host's journals have said of its wrong clocks, for one another.
 type HostClocks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1453,7 +1622,7 @@ type HostClocks struct {
 
 func (x *HostClocks) Reset() {
 	*x = HostClocks{}
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1634,7 @@ func (x *HostClocks) String() string {
 func (*HostClocks) ProtoMessage() {}
 
 func (x *HostClocks) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1647,7 @@ func (x *HostClocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostClocks.ProtoReflect.Descriptor instead.
 func (*HostClocks) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{14}
+	return file_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostClocks) GetHost() string {
@@ -1514,7 +1683,7 @@ type WrongClock struct {
 
 func (x *WrongClock) Reset() {
 	*x = WrongClock{}
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1695,7 @@ func (x *WrongClock) String() string {
 func (*WrongClock) ProtoMessage() {}
 
 func (x *WrongClock) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1708,7 @@ func (x *WrongClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
 func (*WrongClock) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{15}
+	return file_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WrongClock) GetBootId() string {
@@ -1573,7 +1742,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1754,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1767,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{16}
+	return file_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Kept) GetEpochs() []*KeptEpoch {
@@ -1620,7 +1789,7 @@ type KeptEpoch struct {
 
 func (x *KeptEpoch) Reset() {
 	*x = KeptEpoch{}
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1801,7 @@ func (x *KeptEpoch) String() string {
 func (*KeptEpoch) ProtoMessage() {}
 
 func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1814,7 @@ func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptEpoch.ProtoReflect.Descriptor instead.
 func (*KeptEpoch) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{17}
+	return file_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeptEpoch) GetHost() string {
@@ -1698,7 +1867,7 @@ type Bills struct {
 
 func (x *Bills) Reset() {
 	*x = Bills{}
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1879,7 @@ func (x *Bills) String() string {
 func (*Bills) ProtoMessage() {}
 
 func (x *Bills) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1892,7 @@ func (x *Bills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bills.ProtoReflect.Descriptor instead.
 func (*Bills) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{18}
+	return file_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Bills) GetNames() []*RunRanges {
@@ -1807,7 +1976,7 @@ type BilledWindow struct {
 
 func (x *BilledWindow) Reset() {
 	*x = BilledWindow{}
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1988,7 @@ func (x *BilledWindow) String() string {
 func (*BilledWindow) ProtoMessage() {}
 
 func (x *BilledWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +2001,7 @@ func (x *BilledWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledWindow.ProtoReflect.Descriptor instead.
 func (*BilledWindow) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{19}
+	return file_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BilledWindow) GetStart() int64 {
@@ -1862,7 +2031,7 @@ type BilledRun struct {
 
 func (x *BilledRun) Reset() {
 	*x = BilledRun{}
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2043,7 @@ func (x *BilledRun) String() string {
 func (*BilledRun) ProtoMessage() {}
 
 func (x *BilledRun) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2056,7 @@ func (x *BilledRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledRun.ProtoReflect.Descriptor instead.
 func (*BilledRun) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{20}
+	return file_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BilledRun) GetRun() uint64 {
@@ -1929,7 +2098,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2110,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2123,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{21}
+	return file_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -1986,7 +2155,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2167,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2180,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{22}
+	return file_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Word) GetHost() string {
@@ -2065,7 +2234,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2246,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2259,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{23}
+	return file_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -2155,7 +2324,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[24]
+	mi := &file_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2336,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[24]
+	mi := &file_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2349,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{24}
+	return file_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Life) GetId() uint64 {
@@ -2324,7 +2493,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05moved\x18\x03 \x01(\x04R\x05moved\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndex\"\xf3\x02\n" +
+	"firstIndex\"\xa5\x03\n" +
 	"\aControl\x129\n" +
 	"\n" +
 	"set_reader\x18\x01 \x01(\v2\x18.plimsoll.ReaderPositionH\x00R\tsetReader\x12%\n" +
@@ -2336,8 +2505,22 @@ const file_entry_proto_rawDesc = "" +
 	"\x04kept\x18\x06 \x01(\v2\x0e.plimsoll.KeptH\x00R\x04kept\x12\x1f\n" +
 	"\n" +
 	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedBy\x12.\n" +
-	"\x06clocks\x18\x10 \x01(\v2\x14.plimsoll.HostClocksH\x00R\x06clocksB\b\n" +
-	"\x06change\"g\n" +
+	"\x06clocks\x18\x10 \x01(\v2\x14.plimsoll.HostClocksH\x00R\x06clocks\x120\n" +
+	"\bdatabase\x18( \x01(\v2\x12.plimsoll.DatabaseH\x00R\bdatabaseB\b\n" +
+	"\x06change\"\xd7\x01\n" +
+	"\bDatabase\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1b\n" +
+	"\tid_prefix\x18\x03 \x01(\tR\bidPrefix\x12*\n" +
+	"\x05cells\x18\x04 \x03(\v2\x14.plimsoll.BilledCellR\x05cells\x12%\n" +
+	"\x0eclosed_through\x18\x05 \x01(\x10R\rclosedThrough\x12\x1a\n" +
+	"\bfrontier\x18\x06 \x01(\x10R\bfrontier\x12\x19\n" +
+	"\bheard_at\x18\a \x01(\x10R\aheardAt\"F\n" +
+	"\n" +
+	"BilledCell\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x10R\x05until\"g\n" +
 	"\n" +
 	"HostClocks\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x17\n" +
@@ -2421,7 +2604,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -2438,18 +2621,20 @@ var file_entry_proto_goTypes = []any{
 	(*Loss)(nil),           // 12: plimsoll.Loss
 	(*Window)(nil),         // 13: plimsoll.Window
 	(*Control)(nil),        // 14: plimsoll.Control
-	(*HostClocks)(nil),     // 15: plimsoll.HostClocks
-	(*WrongClock)(nil),     // 16: plimsoll.WrongClock
-	(*Kept)(nil),           // 17: plimsoll.Kept
-	(*KeptEpoch)(nil),      // 18: plimsoll.KeptEpoch
-	(*Bills)(nil),          // 19: plimsoll.Bills
-	(*BilledWindow)(nil),   // 20: plimsoll.BilledWindow
-	(*BilledRun)(nil),      // 21: plimsoll.BilledRun
-	(*HeldTenant)(nil),     // 22: plimsoll.HeldTenant
-	(*Word)(nil),           // 23: plimsoll.Word
-	(*ReaderPosition)(nil), // 24: plimsoll.ReaderPosition
-	(*Life)(nil),           // 25: plimsoll.Life
-	(*GrantChange)(nil),    // 26: plimsoll.GrantChange
+	(*Database)(nil),       // 15: plimsoll.Database
+	(*BilledCell)(nil),     // 16: plimsoll.BilledCell
+	(*HostClocks)(nil),     // 17: plimsoll.HostClocks
+	(*WrongClock)(nil),     // 18: plimsoll.WrongClock
+	(*Kept)(nil),           // 19: plimsoll.Kept
+	(*KeptEpoch)(nil),      // 20: plimsoll.KeptEpoch
+	(*Bills)(nil),          // 21: plimsoll.Bills
+	(*BilledWindow)(nil),   // 22: plimsoll.BilledWindow
+	(*BilledRun)(nil),      // 23: plimsoll.BilledRun
+	(*HeldTenant)(nil),     // 24: plimsoll.HeldTenant
+	(*Word)(nil),           // 25: plimsoll.Word
+	(*ReaderPosition)(nil), // 26: plimsoll.ReaderPosition
+	(*Life)(nil),           // 27: plimsoll.Life
+	(*GrantChange)(nil),    // 28: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -2459,7 +2644,7 @@ var file_entry_proto_depIdxs = []int32{
 	13, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	12, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	10, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	26, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	28, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	5,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	4,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
 	13, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
@@ -2475,24 +2660,26 @@ var file_entry_proto_depIdxs = []int32{
 	8,  // 20: plimsoll.Naming.runs:type_name -> plimsoll.Span
 	9,  // 21: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
 	11, // 22: plimsoll.Naming.droppable:type_name -> plimsoll.Droppable
-	24, // 23: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	25, // 24: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	19, // 25: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	17, // 26: plimsoll.Control.kept:type_name -> plimsoll.Kept
-	15, // 27: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
-	16, // 28: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
-	18, // 29: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
-	8,  // 30: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
-	9,  // 31: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	23, // 32: plimsoll.Bills.word:type_name -> plimsoll.Word
-	22, // 33: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	21, // 34: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
-	20, // 35: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	26, // 23: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	27, // 24: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	21, // 25: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	19, // 26: plimsoll.Control.kept:type_name -> plimsoll.Kept
+	17, // 27: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
+	15, // 28: plimsoll.Control.database:type_name -> plimsoll.Database
+	16, // 29: plimsoll.Database.cells:type_name -> plimsoll.BilledCell
+	18, // 30: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
+	20, // 31: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
+	8,  // 32: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
+	9,  // 33: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	25, // 34: plimsoll.Bills.word:type_name -> plimsoll.Word
+	24, // 35: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	23, // 36: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	22, // 37: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -2510,6 +2697,7 @@ func file_entry_proto_init() {
 		(*Control_Kept)(nil),
 		(*Control_DroppedBy)(nil),
 		(*Control_Clocks)(nil),
+		(*Control_Database)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2517,7 +2705,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,7 +41,9 @@ type LedgerState struct {
 	Frontier    int64                  `protobuf:"fixed64,30,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	Level       uint32                 `protobuf:"varint,40,opt,name=level,proto3" json:"level,omitempty"` // absent at level 1
 	// Above level 1, the producers that have left are here instead, as the rows of package departed.
-	Departed      []byte `protobuf:"bytes,41,opt,name=departed,proto3" json:"departed,omitempty"`
+	Departed      []byte      `protobuf:"bytes,41,opt,name=departed,proto3" json:"departed,omitempty"`
+	Databases     []*Database `protobuf:"bytes,50,rep,name=databases,proto3" json:"databases,omitempty"`    // the one that was heard last is last
+	Unprefixed    bool        `protobuf:"varint,51,opt,name=unprefixed,proto3" json:"unprefixed,omitempty"` // the cell had hosts below level 3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,20 @@ func (x *LedgerState) GetDeparted() []byte {
 		return x.Departed
 	}
 	return nil
+}
+
+func (x *LedgerState) GetDatabases() []*Database {
+	if x != nil {
+		return x.Databases
+	}
+	return nil
+}
+
+func (x *LedgerState) GetUnprefixed() bool {
+	if x != nil {
+		return x.Unprefixed
+	}
+	return false
 }
 
 // LedgerMark says that no entry before index is newer than time.
@@ -468,7 +484,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\x1a\n" +
-	"ship.proto\"\xdc\x04\n" +
+	"ship.proto\"\xae\x05\n" +
 	"\vLedgerState\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x10R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -488,7 +504,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06clocks\x18\x10 \x03(\v2\x14.plimsoll.HostClocksR\x06clocks\x12\x1a\n" +
 	"\bfrontier\x18\x1e \x01(\x10R\bfrontier\x12\x14\n" +
 	"\x05level\x18( \x01(\rR\x05level\x12\x1a\n" +
-	"\bdeparted\x18) \x01(\fR\bdeparted\"6\n" +
+	"\bdeparted\x18) \x01(\fR\bdeparted\x120\n" +
+	"\tdatabases\x182 \x03(\v2\x12.plimsoll.DatabaseR\tdatabases\x12\x1e\n" +
+	"\n" +
+	"unprefixed\x183 \x01(\bR\n" +
+	"unprefixed\"6\n" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -537,12 +557,13 @@ var file_ledger_proto_goTypes = []any{
 	(*Bills)(nil),          // 9: plimsoll.Bills
 	(*Kept)(nil),           // 10: plimsoll.Kept
 	(*HostClocks)(nil),     // 11: plimsoll.HostClocks
-	(*Notice)(nil),         // 12: plimsoll.Notice
-	(*Standing)(nil),       // 13: plimsoll.Standing
-	(*Naming)(nil),         // 14: plimsoll.Naming
-	(*Checksum)(nil),       // 15: plimsoll.Checksum
-	(*Grants)(nil),         // 16: plimsoll.Grants
-	(State)(0),             // 17: plimsoll.State
+	(*Database)(nil),       // 12: plimsoll.Database
+	(*Notice)(nil),         // 13: plimsoll.Notice
+	(*Standing)(nil),       // 14: plimsoll.Standing
+	(*Naming)(nil),         // 15: plimsoll.Naming
+	(*Checksum)(nil),       // 16: plimsoll.Checksum
+	(*Grants)(nil),         // 17: plimsoll.Grants
+	(State)(0),             // 18: plimsoll.State
 }
 var file_ledger_proto_depIdxs = []int32{
 	5,  // 0: plimsoll.LedgerState.life:type_name -> plimsoll.Life
@@ -554,20 +575,21 @@ var file_ledger_proto_depIdxs = []int32{
 	9,  // 6: plimsoll.LedgerState.bills:type_name -> plimsoll.Bills
 	10, // 7: plimsoll.LedgerState.kept:type_name -> plimsoll.Kept
 	11, // 8: plimsoll.LedgerState.clocks:type_name -> plimsoll.HostClocks
-	12, // 9: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
-	13, // 10: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
-	14, // 11: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
-	15, // 12: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
-	16, // 13: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
-	4,  // 14: plimsoll.GivenUp.epochs:type_name -> plimsoll.GivenUpEpoch
-	12, // 15: plimsoll.GivenUpEpoch.enrolled:type_name -> plimsoll.Notice
-	17, // 16: plimsoll.GivenUpEpoch.state:type_name -> plimsoll.State
-	14, // 17: plimsoll.GivenUpEpoch.naming:type_name -> plimsoll.Naming
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 9: plimsoll.LedgerState.databases:type_name -> plimsoll.Database
+	13, // 10: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
+	14, // 11: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
+	15, // 12: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
+	16, // 13: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
+	17, // 14: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
+	4,  // 15: plimsoll.GivenUp.epochs:type_name -> plimsoll.GivenUpEpoch
+	13, // 16: plimsoll.GivenUpEpoch.enrolled:type_name -> plimsoll.Notice
+	18, // 17: plimsoll.GivenUpEpoch.state:type_name -> plimsoll.State
+	15, // 18: plimsoll.GivenUpEpoch.naming:type_name -> plimsoll.Naming
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

@@ -340,7 +340,7 @@ func (a *admission) checkDropped() error {
 		return nil
 	}
 	return fmt.Errorf("the biller %s has dropped cell %q, so nothing that landed here would be billed: give this host another cell and a new journal. "+
-		"If this journal has events to land, keep it, start that biller once with --resume-cell %[2]s, and then let hosts in with `DELETE /v1/cell/dropped`", by, a.draft.Cell.Name)
+		"If this journal has events to land, keep it, bill the cell with `plimsoll tally --second-db` and a --db of its own, and let hosts in with `DELETE /v1/cell/dropped`", by, a.draft.Cell.Name)
 }
 
 // owner returns the connection of the run that owns p, or nil.

@@ -48,6 +48,7 @@ func (c *Core) ReadersAt(now event.Time) []cell.ReaderStatus {
 			Level:         wire.LevelOf(at.Level),
 			CursorTime:    landed,
 			ClosedThrough: closed,
+			SaidAt:        event.Time(at.SaidAt),
 			Running:       event.Time(at.SaidAt).Add(runningFor) > now,
 			BehindSeconds: behind.Seconds(),
 			PinsRetention: at.Index < needed && (behind > 0 || c.term != nil && c.term.room != ample),

@@ -61,6 +61,8 @@ type Ledger struct {
 	open        []Window     // by start
 	losses      []*wire.Loss // and drops
 	readers     map[string]*wire.ReaderPosition
+	databases   []*wire.Database // it is replaced, and never changed
+	unprefixed  bool
 	droppedBy   string
 	marks       []*wire.LedgerMark
 	bills       Bills
@@ -115,6 +117,8 @@ func (l *Ledger) Control(c *wire.Control) error {
 		l.readers[change.SetReader.Name] = change.SetReader
 	case *wire.Control_DeleteReader:
 		delete(l.readers, change.DeleteReader)
+	case *wire.Control_Database:
+		return l.keepDatabase(change.Database)
 	case *wire.Control_DroppedBy:
 		l.droppedBy = change.DroppedBy
 	case *wire.Control_BeginLife:

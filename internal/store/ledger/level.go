@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -17,7 +18,8 @@ func (l *Ledger) Raise(level int, e *wire.Entry) {
 	if e.RaisedFrom == 0 {
 		e.RaisedFrom = uint32(l.level)
 	}
-	l.level, e.Version = level, wire.RaisingEntryVersion
+	l.setLevel(level)
+	e.Version = wire.RaisingEntryVersion
 }
 
 // takeLevel is the first step of a committed entry.
@@ -25,6 +27,13 @@ func (l *Ledger) takeLevel(e *wire.Entry) error {
 	if e.LevelBefore() != l.level || e.LevelAfter() < l.level {
 		return fmt.Errorf("it takes the level from %d to %d, and the ledger is at level %d", e.LevelBefore(), e.LevelAfter(), l.level)
 	}
-	l.level = e.LevelAfter()
+	l.setLevel(e.LevelAfter())
 	return nil
+}
+
+func (l *Ledger) setLevel(level int) {
+	if l.level < cell.WitnessLevel && level >= cell.WitnessLevel {
+		l.unprefixed = l.HasHadHosts()
+	}
+	l.level = level
 }

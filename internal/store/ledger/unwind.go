@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
@@ -151,6 +152,9 @@ func (u *Unwinding) From(later *Ledger) (*Ledger, error) {
 	l.life, l.unconfirmed, l.droppedBy, l.kept, l.bills, l.billParts = later.life, later.unconfirmed, later.droppedBy, later.kept, later.bills, later.billParts
 	l.losses = slices.DeleteFunc(u.losses, func(loss *wire.Loss) bool { return u.of(loss.Host, loss.Epoch).left })
 	l.marks = slices.DeleteFunc(slices.Clone(later.marks), func(m *wire.LedgerMark) bool { return m.Index > u.index })
+	if l.level >= cell.WitnessLevel {
+		l.databases, l.unprefixed = later.databases, later.unprefixed
+	}
 	l.readers = maps.Clone(later.readers)
 	for name, r := range l.readers {
 		if u.moved[name] {

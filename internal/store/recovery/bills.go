@@ -110,7 +110,7 @@ func CheckDropKnown(l *ledger.Ledger) error {
 	if !l.Unconfirmed() || l.Bills().Before != event.Unset || l.DroppedBy() == "" {
 		return nil
 	}
-	return cell.Errorf(cell.Conflict, "the cell refuses hosts because %s had dropped it, but it may have been resumed since: run `plimsoll cell recover` with --bills first, "+
+	return cell.Errorf(cell.Conflict, "the cell refuses hosts because %s had dropped it, but an operator may have let hosts in since: run `plimsoll cell recover` with --bills first, "+
 		"or let hosts in with `DELETE /v1/cell/dropped` and compare `plimsoll host list` with your inventory again", l.DroppedBy())
 }
 

@@ -161,7 +161,7 @@ func (b *bills) compareRows(ctx context.Context, db string, s span) error {
 func (b *bills) billAgain(ctx context.Context, db string) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	args := []string{"tally", "--db", db, "--new-db", "--allow-volatile", "--memory", fmt.Sprint(b.Workload.BillerGiB, "GiB"), b.securityFlag(operator)}
+	args := []string{"tally", "--db", db, "--second-db", "--allow-volatile", "--memory", fmt.Sprint(b.Workload.BillerGiB, "GiB"), b.securityFlag(operator)}
 	for _, cell := range b.Workload.CellsOf(b.biller.spec.Biller) {
 		args = append(args, "--store", actor.Target(b.layout.cells, cell).String())
 	}

@@ -1,0 +1,81 @@
+package cell
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// A cell outlives a restore of the billing database, so it is that database's witness. It keeps what each
+// database has said of itself, and a biller compares that with what its database now holds.
+
+// WitnessLevel is the level from which a cell keeps a Database.
+const WitnessLevel = 3
+
+// Database is what a billing database has told a cell. Its times never fall, and its list never shrinks.
+type Database struct {
+	// Owner is that of its position. A copy, or a database that has gone back, has another Owner and the same ID.
+	Owner    string       `json:"owner"`
+	ID       string       `json:"id"`
+	IDPrefix string       `json:"id_prefix,omitzero"` // of its rows
+	Cells    []BilledCell `json:"cells"`
+	// ClosedThrough is the end of the last window that it has closed for every tenant, and Frontier for any.
+	ClosedThrough event.Time `json:"closed_through,omitzero"`
+	Frontier      event.Time `json:"frontier,omitzero"`
+	// HeardAt is when it last told the cell, which sets that. Running says that this was in the last 10 s.
+	HeardAt event.Time `json:"heard_at,omitzero"`
+	Running bool       `json:"running,omitzero"`
+}
+
+// Slot returns the place in Cells of the one with an id, or -1.
+func (d *Database) Slot(id uint64) int {
+	return slices.IndexFunc(d.Cells, func(c BilledCell) bool { return c.ID == id })
+}
+
+// BilledCell is a cell that a database bills, or once did.
+type BilledCell struct {
+	ID    uint64     `json:"id,string"`
+	Name  string     `json:"name"`
+	Until event.Time `json:"until,omitzero"` // set once it was dropped or lost
+}
+
+// WitnessRequest is the body of POST /v1/databases. Either field may be left out.
+type WitnessRequest struct {
+	// Database is added to what the cell has for its Owner. A cell below WitnessLevel ignores it.
+	Database *Database `json:"database,omitzero"`
+	// Window is the start of the window whose Testimony.BilledDigest is wanted.
+	Window event.Time `json:"window,omitzero"`
+}
+
+// Testimony is the reply: what the cell knew before the request.
+type Testimony struct {
+	Level     int            `json:"level"`
+	Databases []Database     `json:"databases"`
+	Readers   []ReaderStatus `json:"readers"`
+	// Unprefixed says that the cell had hosts below WitnessLevel, so its rows may have been given ids with no prefix.
+	Unprefixed bool `json:"unprefixed,omitzero"`
+	// After a recovery, Published is the watermark that it was given, and BilledThrough is how far its bills
+	// were closed. BilledDigest is what those had of the request's Window, if they say.
+	Published     event.Time    `json:"published,omitzero"`
+	BilledThrough event.Time    `json:"billed_through,omitzero"`
+	BilledDigest  *event.Digest `json:"billed_digest,omitzero"`
+}
+
+// Merged returns what the cell keeps for a database that has just told it said.
+func (t *Testimony) Merged(said Database) Database {
+	at := slices.IndexFunc(t.Databases, func(d Database) bool { return d.Owner == said.Owner })
+	if at < 0 {
+		return said
+	}
+	kept := t.Databases[at]
+	kept.ClosedThrough, kept.Frontier = max(kept.ClosedThrough, said.ClosedThrough), max(kept.Frontier, said.Frontier)
+	kept.Cells = slices.Clone(kept.Cells)
+	for _, c := range said.Cells {
+		if slot := kept.Slot(c.ID); slot >= 0 {
+			kept.Cells[slot].Until = max(kept.Cells[slot].Until, c.Until)
+		} else {
+			kept.Cells = append(kept.Cells, c)
+		}
+	}
+	return kept
+}

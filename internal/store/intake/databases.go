@@ -1,0 +1,61 @@
+package intake
+
+import (
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/draft"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// maxBilledCells limits a database's list of cells.
+const maxBilledCells = 1024
+
+// Witness says what the cell knows of billing databases, and then adds what the request says of one.
+// Nothing is ever taken back, so a late or repeated request does no harm.
+func (c *Core) Witness(request cell.WitnessRequest, done func(cell.Testimony, error), now clock.Now) {
+	var t cell.Testimony
+	c.change(func(d *draft.Draft) error {
+		t = cell.Testimony{
+			Level: d.Head.Level(), Databases: []cell.Database{}, Readers: c.Readers(), Unprefixed: d.Head.Unprefixed(),
+			Published: event.Time(d.Head.Life().GetPublished()), BilledThrough: d.Head.Bills().Before,
+		}
+		for _, kept := range d.Head.Databases() {
+			t.Databases = append(t.Databases, databaseOf(kept, d.CellClock))
+		}
+		if request.Window != event.Unset {
+			if digest, known := d.Head.BilledDigests()[request.Window]; known {
+				t.BilledDigest = &digest
+			}
+		}
+		if request.Database == nil || t.Level < cell.WitnessLevel {
+			return nil
+		}
+		merged := t.Merged(*request.Database)
+		if len(merged.Cells) > maxBilledCells {
+			return cell.Errorf(cell.Invalid, "a database may list %d cells", maxBilledCells)
+		}
+		return d.Control(&wire.Control{Change: &wire.Control_Database{Database: wireOf(merged, d.CellClock)}})
+	}, func(err error) { done(t, err) }, now)
+}
+
+func databaseOf(w *wire.Database, now event.Time) cell.Database {
+	d := cell.Database{
+		Owner: w.Owner, ID: w.Id, IDPrefix: w.IdPrefix, ClosedThrough: event.Time(w.ClosedThrough), Frontier: event.Time(w.Frontier),
+		HeardAt: event.Time(w.HeardAt), Running: event.Time(w.HeardAt).Add(runningFor) > now,
+	}
+	for _, c := range w.Cells {
+		d.Cells = append(d.Cells, cell.BilledCell{ID: c.Id, Name: c.Name, Until: event.Time(c.Until)})
+	}
+	return d
+}
+
+func wireOf(d cell.Database, now event.Time) *wire.Database {
+	w := &wire.Database{
+		Owner: d.Owner, Id: d.ID, IdPrefix: d.IDPrefix, ClosedThrough: int64(d.ClosedThrough), Frontier: int64(d.Frontier), HeardAt: int64(now),
+	}
+	for _, c := range d.Cells {
+		w.Cells = append(w.Cells, &wire.BilledCell{Id: c.ID, Name: draft.Clip(c.Name), Until: int64(c.Until)})
+	}
+	return w
+}

@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+)
+
+// maxDatabases limits the billing databases that a cell remembers. The one that has been silent longest makes room.
+const maxDatabases = 64
+
+// Databases returns what each billing database has said of itself. The caller must not change it.
+// Unlike a position, none can be removed, since its id prefix must outlast it.
+func (l *Ledger) Databases() []*wire.Database { return l.databases }
+
+// Unprefixed is as in cell.Testimony.
+func (l *Ledger) Unprefixed() bool { return l.unprefixed }
+
+func (l *Ledger) keepDatabase(d *wire.Database) error {
+	if l.level < cell.WitnessLevel {
+		return fmt.Errorf("a cell of level %d keeps no database", l.level)
+	}
+	others := slices.DeleteFunc(slices.Clone(l.databases), func(other *wire.Database) bool { return other.Owner == d.Owner })
+	l.databases = append(others[max(len(others)-maxDatabases+1, 0):], d)
+	return nil
+}
