@@ -104,7 +104,7 @@ func TestBug2412TheDatabaseThatDroppedACellSaysNothingOfItsLaterEvents(t *testin
 	h := old.machine("h").boot(old.store)
 	old.awaitArchived(d.to, 1)
 	d.restore(1) // a survivor that has not heard of the cell's own database
-	d.biller = old.start("tally", "--db", d.db, "--store", old.store)
+	d.biller = old.start("tally", "--db", d.db, "--store", old.store, "--second-db")
 	h.meter("t", 100)
 	d.bills()
 	reported := event.TimeOf(time.Now())
