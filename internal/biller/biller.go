@@ -74,6 +74,8 @@ type Config struct {
 	OnStandby func(bool)
 	// OnWatermark is called when the lowest of the cells' watermarks rises.
 	OnWatermark func(event.Time)
+	// OnFrontier is called often under ByTenant, with the lowest of the cells' frontiers.
+	OnFrontier func(event.Time)
 	// OnResumed is called each time that the database has been loaded. The time is Unset if no window is closed.
 	OnResumed func(closedThrough event.Time, window time.Duration)
 	// OnFirstWindow is called, while no window is closed, with the one that is to close first.

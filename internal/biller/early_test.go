@@ -6,12 +6,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
 )
 
 // Each run stops after a few parts, and sees the cells in another life. The last does not close by
@@ -63,6 +66,20 @@ func TestP10RivalsThatRestartWriteEachEarlyRowOnce(t *testing.T) {
 			if want := len(h.Close(w.Start).Adjustments); err != nil || w.Unresolved != retries[w.Start] || w.Adjustments != int64(want) {
 				t.Errorf("%+v, want %d adjustments: %v", w, want, err)
 			}
+		}
+	})
+}
+
+func TestBug3012TheFrontierIsReportedWithinAWindow(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		config, c := tempDB(t), cellsOf(steady(), 1)[0]
+		early := &cell.Early{Frontier: minute(7), HeldTenants: map[string]event.Time{"held": minute(0)}}
+		c.pages = []reader.Page{{Cursor: cell.Cursor{Cell: c.id, Life: 1, Index: 1}, Watermark: minute(1), Early: early}}
+		var frontier event.Time
+		config.ByTenant, config.OnFrontier = true, func(f event.Time) { frontier = f }
+		if testkit.Check(t, runFor(t, config, c)); frontier != minute(7) {
+			t.Errorf("it reports %v", frontier)
 		}
 	})
 }

@@ -54,7 +54,11 @@ func (p *pass) read(ctx context.Context, i int, f *feed, since event.Time) error
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	losses := lossWatch{biller: p.biller, slot: i}
 	return p.readSince(ctx, i, since, reader.StreamOptions{Follow: true, Deferred: true}, func(page *reader.Page) error {
+		if err := losses.note(ctx, page.Notices); err != nil {
+			return err
+		}
 		if err := f.room.Acquire(ctx, p.weight(page)); err != nil {
 			return err
 		}
@@ -126,6 +130,9 @@ func (s *folding) fold() (count int, backlogged bool, err error) {
 	for i, f := range s.feeds {
 		f.room.Release(weights[i])
 		count += len(pages[i])
+		if n := len(pages[i]); n > 0 {
+			s.tails[i].heard(pages[i][n-1].Cursor)
+		}
 		for _, page := range pages[i] {
 			page.Release()
 		}
@@ -169,6 +176,9 @@ func (s *folding) report() {
 			s.OnWatermark(low)
 		}
 	}
+	if s.ByTenant && s.OnFrontier != nil {
+		s.OnFrontier(s.FinalThrough())
+	}
 	if now.Sub(s.quietFrom) > stallLogInterval {
 		s.quietFrom = now
 		for i, c := range s.pin.Cells {
@@ -202,6 +212,9 @@ func (s *folding) handOver() {
 			break
 		}
 		end := sealed.End
+		for _, t := range s.tails {
+			t.skipTo(end)
+		}
 		s.announceFirst(sealed)
 		s.unclosed.Add(1)
 		s.jobs <- job{sealed: sealed}

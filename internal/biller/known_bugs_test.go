@@ -1,7 +1,6 @@
 package biller
 
 import (
-	"context"
 	"database/sql"
 	"fmt"
 	"testing"
@@ -53,26 +52,4 @@ func recoverAfterCountingInAll(t *testing.T) {
 		}
 	}
 	testkit.KnownBug(t, 2277, wrong)
-}
-
-func TestBug2289ALostCellKeepsWhatWasReadOfItDuringAStall(t *testing.T) {
-	t.Parallel()
-	var wrong error
-	synctest.Test(t, func(t *testing.T) {
-		h, config := twoTenants(4, []int{0, 1, 3}, []int{0, 2}), tempDB(t)
-		cells := cellsOf(h, 1)
-		ctx, stop := context.WithTimeout(t.Context(), 2*cellPatience)
-		defer stop()
-		if err := run(ctx, config, []source{stalledAt(cells[0], minute(1)), cells[1]}); ctx.Err() == nil {
-			t.Fatal(err)
-		}
-		config.LostCells = []string{second}
-		testkit.Check(t, billUntil(t.Context(), config, cellsOf(h, 1)[:1], h.End))
-		wrong = fmt.Errorf("window %v lacks the lost cell's event", minute(2))
-		for _, err := range openDB(t, config.DB).TenantRows(t.Context(), "b", minute(2), minute(3)) {
-			testkit.Check(t, err)
-			wrong = nil
-		}
-	})
-	testkit.KnownBug(t, 2289, wrong)
 }

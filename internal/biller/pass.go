@@ -33,6 +33,8 @@ type pass struct {
 	*biller
 	vigil    *vigil.Vigil
 	recorder *transcript.Recorder // see keep.go
+	tails    []*tail              // by slot
+	encoder  transcript.Encoder   // for those
 	jobs     chan job             // from folding to closing
 	// unclosed counts the slices that have been sealed and not billed, and freed tells of a fall.
 	unclosed atomic.Int32
@@ -178,6 +180,12 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		since = max(since, saved.Checkpoint.Through())
 	}
 	p.recorder = transcript.NewRecorder(rand.Int64(), since, p.stagedBytes())
+	p.tails = p.newTails()
+	defer func() {
+		for _, t := range p.tails {
+			t.skipTo(event.MaxTime)
+		}
+	}()
 	w := newWriter(writing, p, session)
 	standby := p.takeRole(w, &saved)
 	var stages sync.WaitGroup
@@ -204,7 +212,13 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		for i, f := range folder.feeds {
 			stages.Go(func() { stop(p.read(reading, i, f, folder.since)) })
 		}
-		stages.Go(func() { stop(folder.run(reading)) })
+		stages.Go(func() {
+			if err := folder.foldLost(reading, saved.Checkpoint); err != nil {
+				stop(err)
+			}
+			stop(folder.run(reading))
+		})
+		stages.Go(func() { p.keepTails(reading, w) })
 		stages.Go(func() { p.watchRoom(reading, w) })
 		stages.Go(func() { stop(w.watchLead(reading)) })
 		stages.Go(func() { stop((&drafting{p, intake, closer.Book(), drafter}).run(reading)) })
@@ -233,26 +247,30 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 	return context.Cause(reading)
 }
 
-func (b *biller) coreConfig(ctx context.Context, w *writer) core.Config {
+func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 	config := core.Config{
-		From: b.From, ByTenant: b.ByTenant, OnFolded: w.recorder.Add, Now: func() event.Time { return event.TimeOf(time.Now()) },
+		From: p.From, ByTenant: p.ByTenant, Now: func() event.Time { return event.TimeOf(time.Now()) },
 		Options: billing.Options{
-			Window: b.window, MaxBytes: b.bookBytes(), MaxDormant: b.maxDormant(), Scratch: b.scratch, TrailBytes: b.trailBytes(),
+			Window: p.window, MaxBytes: p.bookBytes(), MaxDormant: p.maxDormant(), Scratch: p.scratch, TrailBytes: p.trailBytes(),
 			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
 			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
-				return b.reread(ctx, cell, since, filter, visit)
+				return p.reread(ctx, cell, since, filter, visit)
 			},
-			Posted: w.posted, History: b.History,
+			Posted: w.posted, History: p.History,
 		},
 		Billed: func(from, to event.Time) ([]core.Billed, error) {
-			return query(ctx, b, func(ctx context.Context) ([]core.Billed, error) { return b.db.Billed(ctx, from, to) })
+			return query(ctx, p.biller, func(ctx context.Context) ([]core.Billed, error) { return p.db.Billed(ctx, from, to) })
 		},
-		WrittenOff: func(slot int, m cell.Manifest) (bool, error) { return b.writtenOff(ctx, slot, m) },
+		OnFolded: func(batches []billing.Batch) {
+			w.recorder.Add(batches)
+			p.addToTails(batches)
+		},
+		WrittenOff: func(slot int, m cell.Manifest) (bool, error) { return p.writtenOff(ctx, slot, m) },
 		OnDispute: func(u billing.Unresolved) {
-			b.Log.Warn("a recovered cell has other events in a closed window; its bill stands", "window", u.For, "cell", u.Cell, "detail", u.Detail)
+			p.Log.Warn("a recovered cell has other events in a closed window; its bill stands", "window", u.For, "cell", u.Cell, "detail", u.Detail)
 		},
 	}
-	for _, c := range b.pin.Cells {
+	for _, c := range p.pin.Cells {
 		config.Names = append(config.Names, c.Name)
 		config.Tenures = append(config.Tenures, c.Tenure)
 	}

@@ -61,7 +61,7 @@ func (s *spool) add(create func() (billing.Scratch, error), data []byte) (at ext
 func (s *spool) read(at extent) ([]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closed {
+	if s.file == nil {
 		return nil, errSpoolClosed
 	}
 	data := make([]byte, at.length)

@@ -37,7 +37,10 @@ func TestABillerStartsWhicheverReplyIsLost(t *testing.T) {
 	for spared := int32(0); proxy.armed.Load() == nil; spared++ {
 		start(&outage{}, spared)
 	}
-	for _, word := range []string{"server_encoding", "UPDATE 0"} { // in opening, and in pinning the cells
+	direct := testkit.Must(sql.Open("pgx", dsn))
+	defer direct.Close()
+	for _, word := range []string{"server_encoding", "UPDATE 1"} { // in opening, and in pinning the cells
+		testkit.Must(direct.Exec("UPDATE biller SET pin = ''"))
 		if start(&outage{word, true}, 0); proxy.armed.Load() != nil {
 			t.Errorf("no reply had %q", word)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
 // A listing must not pass for more than it is. These checks refuse one that cannot be complete, and
@@ -33,10 +34,8 @@ func (l *listing) noteDoubts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(doubts.Losses) > 0 {
-		loss := doubts.Losses[0]
-		l.notef("usage may be missing: a loss is declared in %d of the windows. The first starts at %v (cell %q, host %q: %q). `plimsoll bills --windows` lists the losses%s",
-			doubts.WindowsWithLosses, doubts.FirstWithLoss, loss.Cell, loss.Host, loss.Reason, l.onceWhole())
+	if err := l.noteLosses(ctx, doubts); err != nil {
+		return err
 	}
 	if len(doubts.Drops) > 0 {
 		drop := doubts.Drops[0]
@@ -49,6 +48,25 @@ func (l *listing) noteDoubts(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// noteLosses says that usage may be missing, unless every lost host has since turned up and been billed.
+func (l *listing) noteLosses(ctx context.Context, doubts billdb.Doubts) error {
+	if len(doubts.Losses) == 0 {
+		return nil
+	}
+	hosts, err := l.db.LostHosts(ctx)
+	var madeGood event.Time
+	for _, loss := range doubts.Losses {
+		if madeGood = max(madeGood, hosts.MadeGoodAt(loss)); madeGood >= l.closedThrough() {
+			l.notef("usage may be missing: a loss is declared in %d of the windows. The first starts at %v (cell %q, host %q: %q). `plimsoll bills --windows` lists the losses%s",
+				doubts.WindowsWithLosses, doubts.FirstWithLoss, loss.Cell, loss.Host, loss.Reason, l.onceWhole())
+			return err
+		}
+	}
+	l.notef("a loss is declared in %d of the windows, but each such host has returned, and the events in its journal have since been billed, in the windows before %v",
+		doubts.WindowsWithLosses, core.Ceiling(madeGood+1, l.pin.Window()))
+	return err
 }
 
 // onceWhole qualifies the advice to use --windows, which lacks those that are closed only for some tenants.

@@ -209,13 +209,13 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	registry.MustRegister(progress)
 	config.OnClosed, config.OnWatermark = progress.Closed, progress.Watermark
 	config.OnClosedEarly, config.OnUnbilled = progress.ClosedEarly, progress.Unbilled
-	config.OnFirstWindow = progress.FirstWindow
+	config.OnFirstWindow, config.OnFrontier = progress.FirstWindow, progress.Frontier
 	config.OnResumed, config.OnCommitted, config.OnRecalled = progress.Resumed, progress.Committed, progress.Recalled
 	network, err := cmd.net()
 	if err != nil {
 		return err
 	}
-	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, cmd.AddCell, progress)
+	page := fleetpage.New(ctx, network, cmd.cells(), config.Name, progress)
 	page.From, config.OnStandby = config.From, page.StandsBy
 	stream := billstream.NewServer(config.Memory, progress.Waiting)
 	live := liveusage.NewServer(page.Fleet)

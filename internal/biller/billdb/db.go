@@ -158,10 +158,13 @@ var (
 // A read would keep them from an upgrade, and keep every row that is deleted meanwhile from being vacuumed.
 const endIfFrozen = "SELECT set_config('idle_in_transaction_session_timeout', '30s', true)"
 
+// since6 is what format 7 adds.
+func (db *DB) since6() string { return db.types.Replace("; " + tailsTable + "; " + lostHostsTable) }
+
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.
 func (db *DB) createSchema(ctx context.Context, tx *transaction) error {
 	tables := strings.ReplaceAll(lastingTables+newColumns+newTables, "{replace}", "")
-	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+"; "+levelsTable+recoveriesTable+dropsColumn+fingerprintColumns+db.ownSince4+db.linesSchema()+"; "+since5()+
+	_, err := tx.ExecContext(ctx, db.types.Replace(tables)+db.tuneSchema+db.since3()+"; "+levelsTable+recoveriesTable+dropsColumn+fingerprintColumns+db.ownSince4+db.linesSchema()+"; "+since5()+db.since6()+
 		fmt.Sprintf("; INSERT INTO biller (id, version, pin, closed_through) VALUES (1, %d, '', 0)", schemaVersion))
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"strings"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
@@ -64,6 +65,9 @@ func (db *DB) upgradeFrom6(ctx context.Context, tx *transaction) error {
 		return err
 	}
 	_, err := tx.ExecContext(ctx, rebase+", version = $1, writer = $2", schemaVersion, newWriter())
+	if err == nil {
+		_, err = tx.ExecContext(ctx, strings.TrimPrefix(db.since6(), "; "))
+	}
 	return err
 }
 

@@ -69,11 +69,15 @@ func (db *DB) Pin(ctx context.Context, want Pin) (have Pin, err error) {
 	return have, err
 }
 
+func lockPin(ctx context.Context, tx *transaction) (pin Pin, err error) {
+	err = tx.QueryRowContext(ctx, "UPDATE biller SET pin = pin RETURNING pin").Scan(asJSON{&pin})
+	return pin, err
+}
+
 // amendPin makes a change that leaves the cells alone, and so overtakes no Session.
 func (db *DB) amendPin(ctx context.Context, change func(*Pin)) error {
 	return db.contend(ctx, func(tx *transaction) error {
-		var pin Pin
-		err := tx.QueryRowContext(ctx, "UPDATE biller SET pin = pin RETURNING pin").Scan(asJSON{&pin}) // for its lock
+		pin, err := lockPin(ctx, tx)
 		if err != nil || len(pin.Cells) == 0 {
 			return err
 		}

@@ -29,6 +29,7 @@ type Closer struct {
 	seqs      []Seqs
 	disputes  []billing.Unresolved
 	recovered map[int][]billing.Progress
+	leasing   []int
 
 	recorded    map[billing.Unresolved]bool       // those of Saved
 	carried     map[billing.Unresolved]event.Time // those that carry has taken, with how far the book had come
@@ -44,7 +45,7 @@ func (c *Closer) load(from *Checkpoint) (err error) {
 		return fmt.Errorf("%w: its checkpoint is for other cells", billing.ErrBadState)
 	}
 	c.cursors, c.lives, c.tallies = from.Cursors, from.Lives, slices.Clone(from.Tallies)
-	c.seqs, c.recovered = cloneSeqs(from.Seqs, c.Cells), from.Recovered
+	c.seqs, c.recovered, c.leasing = cloneSeqs(from.Seqs, c.Cells), from.Recovered, from.Leasing
 	for _, dispute := range from.Disputes {
 		if dispute.Reason != billing.Resealed {
 			c.carry(dispute)
@@ -121,6 +122,7 @@ func (c *Closer) Close(s *Sealed) (outcome Outcome, err error) {
 			return outcome, err
 		}
 		outcome.Part = c.lastPart(s, start, bill)
+		return outcome, c.noteLeasing(start)
 	}
 	return outcome, nil
 }
@@ -213,8 +215,8 @@ func (c *Closer) noteLosses(w *Window) {
 			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: loss})
 		}
 		w.Drops = appendDrops(w.Drops, c.Names[i], s.cells[i].manifest.Drops)
-		if t := c.tenure(i); t.lacks(w.Start) {
-			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: t.loss()})
+		if loss, lacks := c.lossOf(i, w); lacks {
+			w.Losses = append(w.Losses, Loss{Cell: c.Names[i], Loss: loss})
 		}
 	}
 }
@@ -235,6 +237,7 @@ func (c *Closer) Checkpoint() (saved *Checkpoint, written int64, err error) {
 func (c *Closer) position() *Checkpoint {
 	return &Checkpoint{
 		Cursors: c.cursors, Lives: c.lives, Tallies: slices.Clone(c.tallies), Seqs: cloneSeqs(c.seqs, c.Cells), Disputes: slices.Clone(c.disputes), Recovered: c.recovered,
+		Leasing: c.leasing,
 	}
 }
 

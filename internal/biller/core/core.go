@@ -73,6 +73,8 @@ type Checkpoint struct {
 	Disputes []billing.Unresolved `json:"disputes,omitzero"` // that no window has recorded yet
 	// Recovered has, for each cell that has been recovered, how far each of its earlier lives may have closed each tenant's windows.
 	Recovered map[int][]billing.Progress `json:"recovered,omitzero"`
+	// Leasing has the slots of the lost cells whose sandboxes were still charged as AsOf's window began, after their tenures.
+	Leasing []int `json:"leasing,omitzero"`
 	// Transcript, if set, has the events after AsOf. The fields above then go by Through instead.
 	Transcript *Transcript `json:"transcript,omitzero"`
 }

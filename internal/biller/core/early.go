@@ -116,6 +116,15 @@ func (in *Intake) Frontier() event.Time {
 	return frontier
 }
 
+// FinalThrough returns the lowest of the cells' frontiers as they last gave them. Unlike Frontier, it also rises within a window.
+func (in *Intake) FinalThrough() event.Time {
+	through := event.MaxTime
+	for _, f := range in.feeds {
+		through = min(through, max(f.watermark, f.early.Frontier))
+	}
+	return through
+}
+
 // refreshFinal works out each tenant's last window that is final in every cell.
 func (in *Intake) refreshFinal() {
 	e := &in.early

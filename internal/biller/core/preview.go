@@ -21,6 +21,7 @@ type Previewer interface {
 	WindowLength() time.Duration
 	BookBytes() int64
 	BillsFrom() event.Time
+	LostCells() []Loss
 	Positions() []Position
 }
 

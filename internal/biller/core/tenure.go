@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 )
 
 // Tenure is the time outside which a cell has no events. Since the bills are a function of the events,
@@ -55,6 +56,51 @@ func (f *feed) end(from *Checkpoint, slot int) {
 	f.opening, f.ended = &Opening{Cursor: f.cursor}, true
 	f.watermark, f.compared = event.MaxTime, event.MaxTime
 	f.final.Through, f.floor = event.MaxTime, event.MaxTime
+}
+
+// LostCells returns the loss of each cell that was given up.
+func (in *Intake) LostCells() (losses []Loss) {
+	for i, t := range in.config.Tenures {
+		if t.Lost {
+			losses = append(losses, Loss{Cell: in.config.Names[i], Loss: t.loss()})
+		}
+	}
+	return losses
+}
+
+// TakeLost folds batches that were kept of a lost cell. It must come before any page, since the cell holds no slice back.
+func (in *Intake) TakeLost(batches []billing.Batch) error {
+	_, err := in.Fold(batches, in.next)
+	if err == nil && in.config.OnFolded != nil {
+		in.config.OnFolded(batches)
+	}
+	return err
+}
+
+// lossOf returns what a window lacks for the loss of the cell in slot i, if anything.
+func (c *Closer) lossOf(i int, w *Window) (_ cell.Loss, lacks bool) {
+	if t := c.tenure(i); t.lacks(w.Start) {
+		return t.loss(), true
+	}
+	const why = "the whole cell was destroyed, and its sandboxes are charged to the end of their leases"
+	return cell.Loss{From: w.Start, To: w.End, By: "--lost-cell", Reason: why}, slices.Contains(c.leasing, i)
+}
+
+// noteLeasing finds the lost cells whose sandboxes are still charged after the window at start, which has just been billed.
+func (c *Closer) noteLeasing(start event.Time) error {
+	var leasing []int
+	for i, t := range c.Tenures {
+		if !slices.Contains(c.leasing, i) && (!t.lacks(start) || t.lacks(c.book.AsOf)) {
+			continue
+		}
+		if charges, err := c.book.ChargesIn(i); err != nil {
+			return err
+		} else if charges {
+			leasing = append(leasing, i)
+		}
+	}
+	c.leasing = leasing
+	return nil
 }
 
 // disputeLost records the closed windows that are billed again without a lost cell's events. Their bills

@@ -40,7 +40,6 @@ type Page struct {
 	monitor *monitor.Monitor
 	reader  string
 	stores  []roster.Target
-	added   []string
 	cells   []*latest[survey.Cell]
 	bills   latest[Bills]
 	fleet   latest[survey.Fleet]
@@ -74,12 +73,13 @@ type Bills struct {
 	HeldTenants   int             `json:"held_tenants"`
 	Windows       []billdb.Window `json:"windows"` // the last that were closed, newest first
 	Error         string          `json:"error,omitzero"`
+
+	lostHosts billdb.LostHosts
 }
 
-// New returns the page of some cells, which it asks until ctx ends. The reader is biller.Config.Name,
-// and added is its AddCells.
-func New(ctx context.Context, network *link.Net, stores []roster.Target, reader string, added []string, m *monitor.Monitor) *Page {
-	p := &Page{monitor: m, reader: reader, stores: stores, added: added}
+// New returns the page of some cells, which it asks until ctx ends. The reader is biller.Config.Name.
+func New(ctx context.Context, network *link.Net, stores []roster.Target, reader string, m *monitor.Monitor) *Page {
+	p := &Page{monitor: m, reader: reader, stores: stores}
 	for _, store := range stores {
 		p.cells = append(p.cells, p.watchCell(ctx, network, store))
 	}
@@ -150,6 +150,9 @@ func readBills(ctx context.Context, db *billdb.DB) (bills Bills, err error) {
 	if bills.Pin, err = db.Pinned(ctx); err != nil {
 		return bills, err
 	}
+	if bills.lostHosts, err = db.LostHosts(ctx); err != nil {
+		return bills, err
+	}
 	closed, err := db.Closed(ctx)
 	if err != nil || closed.Tenants.Through == event.Unset {
 		return bills, err
@@ -187,17 +190,18 @@ func (p *Page) reply(ctx context.Context) Reply {
 	}
 	asking.Wait()
 
-	// A biller reads only once it has heard every cell that it bills. Any other that is named was dropped.
-	restDropped := p.monitor.HasRead() && onlyDroppedAreSilent(cells, bills.Pin, p.added)
 	var billed []survey.Cell
-	for _, c := range cells {
+	for i, c := range cells {
 		// One stalled cell leaves the biller behind in all the others. That is no fault of theirs, and Bills shows it.
-		own := func(r cell.ReaderStatus) bool { return r.Name == cmp.Or(p.reader, bills.Reader) && !r.PinsRetention }
-		c.Readers = slices.DeleteFunc(slices.Clone(c.Readers), own)
-		if slot := bills.Slot(c.CellID); c.Cell == "" && slot >= 0 {
-			c.Cell = bills.Cells[slot].Name
+		own := func(r cell.ReaderStatus) bool {
+			name, _ := cell.SplitOwner(r.Name)
+			return name == cmp.Or(p.reader, bills.Reader) && !r.PinsRetention
 		}
-		if bills.HasDropped(c.CellID) || c.CellID == 0 && restDropped {
+		c.Readers = slices.DeleteFunc(slices.Clone(c.Readers), own)
+		if c.Cell = p.stores[i].Name; !c.Serves() && len(c.Losses) == 0 {
+			c.Losses = bills.lostHosts.Since(c.Cell, bills.ClosedThrough)
+		}
+		if slot := bills.Named(c.Cell); slot >= 0 && bills.Cells[slot].Dropped() {
 			reply.Dropped = append(reply.Dropped, c)
 		} else {
 			billed = append(billed, c)
@@ -211,25 +215,4 @@ func (p *Page) reply(ctx context.Context) Reply {
 		reply.Biller.NotReady = err.Error()
 	}
 	return reply
-}
-
-// onlyDroppedAreSilent reports whether the cells that have not said who they are can only be dropped ones.
-// The pin may be from before a cell was added.
-func onlyDroppedAreSilent(cells []survey.Cell, pin billdb.Pin, added []string) bool {
-	for _, name := range added {
-		if !slices.ContainsFunc(pin.Cells, func(c billdb.Cell) bool { return c.Name == name }) {
-			return false
-		}
-	}
-	silent := len(slices.DeleteFunc(slices.Clone(cells), func(c survey.Cell) bool { return c.CellID != 0 }))
-	for _, c := range pin.Cells {
-		if slices.ContainsFunc(cells, func(heard survey.Cell) bool { return heard.CellID == c.ID }) {
-			continue
-		}
-		if !c.Dropped() {
-			return false
-		}
-		silent--
-	}
-	return silent <= 0
 }

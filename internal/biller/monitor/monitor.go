@@ -23,7 +23,8 @@ const (
 type Monitor struct {
 	mu                   sync.Mutex
 	watermark            event.Time
-	risenAt              time.Time
+	frontier             event.Time
+	risenAt              time.Time // either of those
 	closedThrough        event.Time
 	window               time.Duration // zero while closedThrough is not known
 	firstStart, firstEnd event.Time    // of the window that a new database closes first
@@ -43,6 +44,15 @@ func (m *Monitor) Watermark(w event.Time) {
 		m.watermark, m.risenAt = w, time.Now()
 	}
 	m.noteDue()
+}
+
+// Frontier takes the lowest of the cells' frontiers, from a biller that closes by tenant. Bills are being made while that rises.
+func (m *Monitor) Frontier(f event.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if f > m.frontier && m.watermark != event.Unset {
+		m.frontier, m.risenAt = f, time.Now()
+	}
 }
 
 // Resumed takes what the database holds, each time that it is loaded.

@@ -96,3 +96,20 @@ func TestEachFindingOfAWindowHasAMetric(t *testing.T) {
 		}
 	}
 }
+
+func TestBug3012ABillerThatClosesByTenantIsReadyWhileTheFrontierRises(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m Monitor
+		m.Watermark(event.TimeOf(time.Now()))
+		for range 100 {
+			time.Sleep(time.Second)
+			m.Frontier(event.TimeOf(time.Now()))
+		}
+		testkit.Check(t, m.Ready())
+		stuck := event.TimeOf(time.Now())
+		time.Sleep(2 * readyWithin)
+		if m.Frontier(stuck); m.Ready() == nil {
+			t.Error("it is ready with a frontier that stands")
+		}
+	})
+}

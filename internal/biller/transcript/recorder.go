@@ -31,7 +31,7 @@ type Recorder struct {
 	ended   bool       // whether the last of those takes no more pages
 	held    []heldPage // its later batches
 	bytes   int        // of those
-	decoder reader.Decoder
+	encoder Encoder
 }
 
 type heldPage struct {
@@ -65,33 +65,51 @@ func (r *Recorder) Add(batches []billing.Batch) {
 }
 
 func (r *Recorder) hold(batches []billing.Batch) (all bool) {
-	var decodedBytes int64
-	for _, b := range batches {
-		if b.Columns != nil {
-			page := reader.Page{Batches: []reader.Batch{{Columns: b.Columns}}}
-			if decodedBytes += page.Bytes(); decodedBytes > mostDecodedBytes {
-				return false
-			}
-		}
+	encoded, ok := r.encoder.Encode(batches)
+	if !ok {
+		return false
 	}
-	for _, b := range batches {
-		if b.Columns != nil {
-			b.Encoded = reader.Encoded{Block: block.Append(nil, b.Columns), Events: b.Len()}
-			if _, err := r.decoder.Decode(b.Encoded); err != nil {
-				return false
-			}
-		}
+	for _, b := range encoded {
 		if n := len(r.held); n == 0 || len(r.held[n-1].content) >= PageBytes {
 			r.held = append(r.held, heldPage{})
 		}
 		page := &r.held[len(r.held)-1]
 		had := len(page.content)
-		page.content, page.latest = appendBatch(page.content, &b), max(page.latest, b.Highest)
+		page.content, page.latest = AppendBatch(page.content, &b), max(page.latest, b.Highest)
 		if r.bytes += len(page.content) - had; r.bytes > r.maxBytes {
 			return false
 		}
 	}
 	return true
+}
+
+// Encoder gives blocks to the batches that were decoded.
+type Encoder struct{ decoder reader.Decoder }
+
+// Encode returns the batches of a fold as AppendBatch needs them. It reports false if that would cost too much.
+func (e *Encoder) Encode(batches []billing.Batch) (_ []billing.Batch, ok bool) {
+	var decodedBytes int64
+	for _, b := range batches {
+		if b.Columns != nil {
+			page := reader.Page{Batches: []reader.Batch{{Columns: b.Columns}}}
+			if decodedBytes += page.Bytes(); decodedBytes > mostDecodedBytes {
+				return nil, false
+			}
+		}
+	}
+	if decodedBytes == 0 {
+		return batches, true
+	}
+	batches = slices.Clone(batches)
+	for i := range batches {
+		if b := &batches[i]; b.Columns != nil {
+			b.Encoded, b.Columns = reader.Encoded{Block: block.Append(nil, b.Columns), Events: b.Len()}, nil
+			if _, err := e.decoder.Decode(b.Encoded); err != nil {
+				return nil, false
+			}
+		}
+	}
+	return batches, true
 }
 
 // SkipTo lets go of the events before a time, also those that have yet to come.

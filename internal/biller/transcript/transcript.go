@@ -88,7 +88,7 @@ func (s Stretch) Read(pages history.Store, cells int, visit func([]billing.Batch
 			if err != nil {
 				return err
 			}
-			batches, err := readBatches(content, cells)
+			batches, err := ReadBatches(content, cells)
 			if err == nil {
 				err = visit(batches)
 			}
@@ -100,8 +100,8 @@ func (s Stretch) Read(pages history.Store, cells int, visit func([]billing.Batch
 	return nil
 }
 
-// appendBatch adds a batch that is encoded.
-func appendBatch(dst []byte, b *billing.Batch) []byte {
+// AppendBatch adds a batch that is encoded.
+func AppendBatch(dst []byte, b *billing.Batch) []byte {
 	slot := 2 * uint64(b.Cell)
 	if b.Level >= 2 {
 		slot++
@@ -116,7 +116,8 @@ func appendBatch(dst []byte, b *billing.Batch) []byte {
 	return varint.AppendSized(dst, b.Encoded.Block)
 }
 
-func readBatches(content []byte, cells int) (batches []billing.Batch, err error) {
+// ReadBatches decodes a page with batches from so many cells.
+func ReadBatches(content []byte, cells int) (batches []billing.Batch, err error) {
 	for r := varint.NewReader(content); r.Len() > 0; {
 		slot := r.UpTo(2*atLevel3 - 1)
 		b := billing.Batch{Cell: slot % atLevel3 / 2, Level: 1 + slot%2 + slot/atLevel3}

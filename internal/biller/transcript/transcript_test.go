@@ -29,17 +29,17 @@ func TestARecorderThatOverflowsBeginsAgainAfterAllThatItHasSeen(t *testing.T) {
 }
 
 func FuzzReadBatches(f *testing.F) {
-	f.Add(appendBatch(nil, new(encoded(0))))
+	f.Add(AppendBatch(nil, new(encoded(0))))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		batches, err := readBatches(content, 2)
+		batches, err := ReadBatches(content, 2)
 		if err != nil {
 			return
 		}
 		var written []byte
 		for i := range batches {
-			written = appendBatch(written, &batches[i])
+			written = AppendBatch(written, &batches[i])
 		}
-		if again, err := readBatches(written, 2); err != nil || !reflect.DeepEqual(again, batches) {
+		if again, err := ReadBatches(written, 2); err != nil || !reflect.DeepEqual(again, batches) {
 			t.Errorf("%+v came back as %+v: %v", batches, again, err)
 		}
 	})

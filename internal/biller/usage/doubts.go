@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/bills"
+	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/sys/survey"
@@ -26,14 +27,20 @@ func noteDoubts(ctx context.Context, db *billdb.DB, reply *bills.Usage, from, to
 	return err
 }
 
-// noteOpenLosses adds the losses and drops that the cells have in some open windows.
-func noteOpenLosses(reply *bills.Usage, fleet *survey.Fleet, from, to event.Time) {
+// noteOpenLosses adds the losses and drops that the cells have in some open windows, and the loss of a whole cell.
+func noteOpenLosses(reply *bills.Usage, fleet *survey.Fleet, lostCells []billdb.Loss, from, to event.Time) {
+	note := func(name string, declared cell.Loss) {
+		loss := bills.Loss{Cell: name, Loss: declared}
+		if from < to && loss.From < to && loss.To >= from && len(reply.Losses) < mostListed && !slices.Contains(reply.Losses, loss) {
+			reply.Losses = append(reply.Losses, loss)
+		}
+	}
+	for _, lost := range lostCells {
+		note(lost.Cell, lost.Loss)
+	}
 	for i := range fleet.Cells {
 		for _, declared := range fleet.Cells[i].Losses {
-			loss := bills.Loss{Cell: fleet.Cells[i].Cell, Loss: declared}
-			if from < to && loss.From < to && loss.To >= from && len(reply.Losses) < mostListed && !slices.Contains(reply.Losses, loss) {
-				reply.Losses = append(reply.Losses, loss)
-			}
+			note(fleet.Cells[i].Cell, declared)
 		}
 		for _, made := range fleet.Cells[i].Drops {
 			drop := bills.Drop{Cell: fleet.Cells[i].Cell, Drop: made}

@@ -126,7 +126,7 @@ func (s *Server) answer(ctx context.Context, q *query) (*bills.Usage, error) {
 			return nil, err
 		}
 	}
-	noteOpenLosses(reply, fleet, max(from, open.closedThrough), q.to)
+	noteOpenLosses(reply, fleet, d.biller.LostCells(), max(from, open.closedThrough), q.to)
 	if err := s.noteLeftOut(ctx, d, reply, from); err != nil {
 		return nil, err
 	}

@@ -42,6 +42,8 @@ func (*slowBiller) Shown() event.Time           { return event.TimeOf(time.Now()
 func (*slowBiller) WindowLength() time.Duration { return time.Hour }
 func (*slowBiller) BookBytes() int64            { return 1 << 30 }
 
+func (*slowBiller) LostCells() []core.Loss { return nil }
+
 func (*slowBiller) BillsFrom() event.Time { return event.Unset }
 
 func (b *slowBiller) Positions() []core.Position { return []core.Position{{Shown: b.Shown()}} }

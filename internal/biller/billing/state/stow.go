@@ -90,6 +90,22 @@ func (st *Store) Fetch(sh *Shard) error {
 	return nil
 }
 
+// Any reports whether some sandbox that has not been archived meets a condition.
+func (st *Store) Any(meets func(*Sandbox) bool) (bool, error) {
+	for i := range st.Shards {
+		sh := st.Shards[i].Clone()
+		if err := st.Fetch(sh); err != nil {
+			return false, err
+		}
+		for sb := range sh.all {
+			if meets(sb) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
 // Discard closes the shards' scratch files.
 func (st *Store) Discard() {
 	for i := range st.Shards {

@@ -39,6 +39,15 @@ var bugs = []bug{
 	{"stream: a fingerprint lacks the early rows", "biller/billdb/fingerprint.go", "sums[start] += sum", ""},
 	{"stream: parts of a row share an id", "biller/billstream/page.go", "whole.Tenant, part.Number)", "whole.Tenant, 0)"},
 
+	// The cells as the billing database's witness. Each is caught by the seeded test of restores.
+	{"witness: a database that is behind goes on", "biller/witness/witness.go", "d.ClosedThrough > own.ClosedThrough || d.Frontier > own.Frontier", "false"},
+	{"witness: other owners are not asked", "biller/witness/witness.go", "case starting && isKin(d, own.Database)", "case false && isKin(d, own.Database)"},
+	{"witness: an old setback answers for a new one", "biller/witness/witness.go", " && max(s.HeardAt, s.NoticedAt) >= d.HeardAt", ""},
+	{"witness: a forgotten cell passes", "biller/witness/witness.go", "return &ForgottenError{BilledCell: c}", "continue"},
+	{"witness: a recovered cell vouches for the database", "biller/witness/witness.go", "starting && own.mayLack(published)", "false && own.mayLack(published)"},
+	{"witness: a replacement goes by a stale list", "biller/witness/begin.go", "joined(others)", "others"},
+	{"witness: other cells share a prefix", "biller/witness/begin.go", "len(lacks)+n.adds(other) > 0", "false"},
+
 	// Delivery. Each is caught by the seeded test of the courier, unless byHand names another test.
 	{"deliver: refused rows are not kept", "deliver/refused.go", "c.State.Keep(ctx, kept)", "c.State.Keep(ctx, kept[1:])"},
 	{"deliver: a marker hides refused rows", "deliver/refused.go", "Refused: refused,", "Refused: 0,"},

@@ -97,6 +97,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "stripe:") && !ok {
 		t, ok = test{"deliver/stripe", "TestInvoicesEqualTheBillsWhateverFails"}, true
 	}
+	if strings.HasPrefix(b.name, "witness:") {
+		t, ok = test{"biller/witness", "TestSeededRestoresAreNoticedAndNothingElseIs"}, true
+	}
 	if ok {
 		if out, _ := t.run("-overlay=" + overlay); !strings.Contains(string(out), "--- FAIL: "+t.name) {
 			return "", fmt.Errorf("%s does not fail\n%s", t.name, out)

@@ -1,0 +1,79 @@
+package billdb
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"iter"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/format/crc"
+)
+
+// tailsTable has what a biller had read of a silent cell beyond its checkpoint, in the pages of a transcript, each with a CRC-32C.
+// The other columns are the same for all pages of a cell: the life and index up to which it was read, and its latest time.
+const tailsTable = `CREATE TABLE tails (
+	slot INTEGER NOT NULL, number BIGINT NOT NULL, life BIGINT NOT NULL, reach BIGINT NOT NULL, latest BIGINT NOT NULL,
+	data {bytes} NOT NULL, PRIMARY KEY (slot, number))`
+
+// PutTail replaces a cell's tail, unless the stored one reaches as far. Once the cell is lost, every biller must read
+// the same, so it then changes nothing.
+func (db *DB) PutTail(ctx context.Context, slot int, reach cell.Cursor, latest event.Time, pages iter.Seq2[[]byte, error]) error {
+	err := db.contend(ctx, func(tx *transaction) error {
+		const deleteBehind = "DELETE FROM tails WHERE slot = $1 AND (life <> $2 OR reach < $3)"
+		if _, err := tx.ExecContext(ctx, deleteBehind, int64(slot), int64(reach.Life), int64(reach.Index)); err != nil {
+			return err
+		}
+		var number int64
+		if err := tx.QueryRowContext(ctx, "SELECT count(*) FROM tails WHERE slot = $1", int64(slot)).Scan(&number); err != nil || number > 0 {
+			return err
+		}
+		for page, err := range pages {
+			if err == nil {
+				_, err = tx.ExecContext(ctx, "INSERT INTO tails VALUES ($1, $2, $3, $4, $5, $6)",
+					int64(slot), number, int64(reach.Life), int64(reach.Index), int64(latest), crc.Seal(page[:len(page):len(page)]))
+			}
+			if number++; err != nil {
+				return err
+			}
+		}
+		pin, err := lockPin(ctx, tx)
+		if err == nil && (slot >= len(pin.Cells) || pin.Cells[slot].Dropped()) {
+			return errMoved
+		}
+		return err
+	})
+	if errors.Is(err, errMoved) {
+		return nil
+	}
+	return err
+}
+
+// TailPage returns a page of a cell's tail and its life, or nil after the last.
+func (db *DB) TailPage(ctx context.Context, slot int, number int64) (page []byte, life uint64, err error) {
+	var signed int64
+	err = db.sql.QueryRowContext(ctx, "SELECT data, life FROM tails WHERE slot = $1 AND number = $2", int64(slot), number).Scan(&page, &signed)
+	if errors.Is(err, sql.ErrNoRows) {
+		return nil, 0, nil
+	}
+	page, intact := crc.Open(page)
+	if err == nil && !intact {
+		err = errors.Join(billing.ErrBadState, errors.New("a page of table `tails` fails its checksum"))
+	}
+	return page, uint64(signed), err
+}
+
+// SweepTails deletes the tails that every checkpoint has passed.
+func (db *DB) SweepTails(ctx context.Context) error {
+	const passed = " FROM tails WHERE latest < (SELECT min(as_of) FROM checkpoints)"
+	var found bool
+	if err := db.sql.QueryRowContext(ctx, "SELECT count(*) > 0"+passed).Scan(&found); err != nil || !found {
+		return err
+	}
+	return db.contend(ctx, func(tx *transaction) error {
+		_, err := tx.ExecContext(ctx, "DELETE"+passed)
+		return err
+	})
+}

@@ -1,0 +1,214 @@
+package biller
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/transcript"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// A checkpoint has only the slices that every cell has sealed. So a cell that is destroyed would take with it all that the
+// biller had read beyond those, which in a stall is a lot. The biller keeps those batches, and stores them once the cell
+// has been silent for a while. A pass that finds the cell lost begins by folding them.
+
+const (
+	// tailPageBytes is the content at which a page of a tail ends.
+	tailPageBytes = 64 << 10
+	// tailFileBytes is where a scratch file ends, so that it can go once its pages have.
+	tailFileBytes = 16 << 20
+)
+
+// tail is a cell's batches, from some point on, as far as they have been folded. It is safe for concurrent use.
+type tail struct {
+	scratch           func() (billing.Scratch, error)
+	maxHeld, maxBytes int // in memory, and in all
+
+	mu          sync.Mutex
+	pages       []tailPage // oldest first
+	spooled     int        // so many of them are in scratch files
+	held, bytes int
+	reach       cell.Cursor
+	heardAt     time.Time
+	unstored    bool
+}
+
+type tailPage struct {
+	content []byte // nil once it is in a file
+	file    *spool
+	at      extent
+	latest  event.Time
+}
+
+func (p *pass) newTails() (tails []*tail) {
+	for range p.pin.Cells {
+		cells := len(p.pin.Cells)
+		tails = append(tails, &tail{scratch: p.scratch, maxHeld: int(p.Memory/64) / cells, maxBytes: int(p.Memory/2) / cells})
+	}
+	return tails
+}
+
+// addToTails takes the batches of a fold. If it cannot keep them, the tails of their cells begin again after them.
+func (p *pass) addToTails(batches []billing.Batch) {
+	for len(batches) > 0 {
+		slot, count := batches[0].Cell, 1
+		for count < len(batches) && batches[count].Cell == slot {
+			count++
+		}
+		if encoded, ok := p.encoder.Encode(batches[:count]); ok {
+			p.tails[slot].add(encoded)
+		} else {
+			p.tails[slot].skipTo(event.MaxTime)
+		}
+		batches = batches[count:]
+	}
+}
+
+func (t *tail) add(batches []billing.Batch) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := range batches {
+		if n := len(t.pages); n == t.spooled || len(t.pages[n-1].content) >= tailPageBytes {
+			t.pages = append(t.pages, tailPage{})
+		}
+		page := &t.pages[len(t.pages)-1]
+		had := len(page.content)
+		page.content, page.latest = transcript.AppendBatch(page.content, &batches[i]), max(page.latest, batches[i].Highest)
+		t.held, t.bytes = t.held+len(page.content)-had, t.bytes+len(page.content)-had
+	}
+	t.unstored, t.heardAt = true, time.Now()
+	for t.bytes > t.maxBytes || t.held > t.maxHeld {
+		if t.bytes > t.maxBytes || t.spool() != nil { // a full disk costs only what the loss of a cell would
+			t.dropFirst()
+		}
+	}
+}
+
+// spool moves the oldest page that is in memory to a file.
+func (t *tail) spool() (err error) {
+	page, file := &t.pages[t.spooled], new(spool)
+	if t.spooled > 0 && t.pages[t.spooled-1].file.size() < tailFileBytes {
+		file = t.pages[t.spooled-1].file
+	}
+	if page.at, err = file.add(t.scratch, page.content); err != nil {
+		file.release(0)
+		return err
+	}
+	t.spooled, t.held = t.spooled+1, t.held-len(page.content)
+	page.content, page.file = nil, file
+	return nil
+}
+
+// dropFirst is the only way that pages go, so no producer's events have a gap.
+func (t *tail) dropFirst() {
+	if page := t.pages[0]; page.file != nil {
+		page.file.release(1)
+		t.spooled, t.bytes = t.spooled-1, t.bytes-page.at.length
+	} else {
+		t.held, t.bytes = t.held-len(page.content), t.bytes-len(page.content)
+	}
+	t.pages[0], t.pages = tailPage{}, t.pages[1:]
+}
+
+// skipTo lets go of the first pages that have no event from a time on.
+func (t *tail) skipTo(from event.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for len(t.pages) > 0 && t.pages[0].latest < from {
+		t.dropFirst()
+	}
+}
+
+// heard notes that the cell has been folded up to a cursor.
+func (t *tail) heard(reach cell.Cursor) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reach, t.heardAt = reach, time.Now()
+}
+
+// takeIfSilent returns the pages and their reach, if the cell has fallen silent since they were last taken.
+func (t *tail) takeIfSilent() ([]tailPage, cell.Cursor) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.unstored || time.Since(t.heardAt) < cellPatience-pinInterval {
+		return nil, t.reach
+	}
+	t.unstored = false
+	return slices.Clone(t.pages), t.reach
+}
+
+// keepTails stores the tails of silent cells, while the biller leads.
+func (p *pass) keepTails(ctx context.Context, w *writer) {
+	for sweptAt := time.Now(); clock.Sleep(ctx, pinInterval/4); {
+		if w.lastLead.Load() == nil {
+			continue
+		}
+		for slot, t := range p.tails {
+			if pages, reach := t.takeIfSilent(); len(pages) > 0 && !p.pin.Cells[slot].Dropped() {
+				p.storeTail(ctx, slot, pages, reach)
+			}
+		}
+		if time.Since(sweptAt) > time.Minute {
+			sweptAt = time.Now()
+			_ = p.ask(ctx, p.db.SweepTails) // the writer tells of a database that is damaged
+		}
+	}
+}
+
+func (p *pass) storeTail(ctx context.Context, slot int, pages []tailPage, reach cell.Cursor) {
+	var latest event.Time
+	for _, page := range pages {
+		latest = max(latest, page.latest)
+	}
+	var unread error // as when the cell is back, and a file has gone
+	contents := func(yield func([]byte, error) bool) {
+		for _, page := range pages {
+			if page.file != nil {
+				page.content, unread = page.file.read(page.at)
+			}
+			if !yield(page.content, unread) {
+				return
+			}
+		}
+	}
+	put := func(ctx context.Context) error { return p.db.PutTail(ctx, slot, reach, latest, contents) }
+	if err := p.askWhile(ctx, put, func(error) bool { return unread == nil }); err == nil {
+		p.Log.Info("stored what was read of a silent cell", "cell", p.pin.Cells[slot].Name, "through", latest)
+	}
+}
+
+// foldLost folds the stored tails of the lost cells. One from another life of its cell could repeat the checkpoint's events.
+func (s *folding) foldLost(ctx context.Context, from *core.Checkpoint) error {
+	for slot, c := range s.pin.Cells {
+		for number := int64(0); c.Lost; number++ {
+			var life uint64
+			page, err := query(ctx, s.biller, func(ctx context.Context) (page []byte, err error) {
+				page, life, err = s.db.TailPage(ctx, slot, number)
+				return page, err
+			})
+			if err != nil {
+				return err
+			}
+			if page == nil || from != nil && from.Lives[slot] != life {
+				break
+			}
+			batches, err := transcript.ReadBatches(page, len(s.pin.Cells))
+			if err == nil {
+				err = s.TakeLost(batches)
+			}
+			if err == nil {
+				err = s.makeRoom(ctx)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package biller
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// The first cell stalls while the second is read to its end, and is then destroyed. No event is missing, so the bills are exact.
+func TestBug2289ALostCellKeepsWhatWasReadOfItDuringAStall(t *testing.T) {
+	t.Parallel()
+	histories := append(twoCellHistories(6), twoTenants(4, []int{0, 1, 3}, []int{0, 2}))
+	for i, h := range histories {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				config, cells, middle := tempDB(t), cellsOf(h, 1), middleOf(h)
+				config.ByTenant, config.Memory = i%3 == 2, []int64{DefaultMemory, 256 << 10}[i%2] // the latter spools
+				cells[0].pages = cells[0].pages[:cells[0].sealing(middle)-1]
+				testkit.Check(t, runFor(t, config, cells[0], cells[1]))
+				testkit.Check(t, runFor(t, config, cells[0], destroyed{name: second})) // a restart must not wipe it
+				config.LostCells = []string{second}
+				testkit.Check(t, runFor(t, config, cells[0], destroyed{name: second}))
+				testkit.Check(t, runFor(t, config, cellsOf(h, 1)[0], destroyed{name: second}))
+				checkBills(t, config.DB, h, firstWindowOf(h))
+			})
+		})
+	}
+}
+
+func TestBug2289ALostCellIsListedUntilItsLastLeaseEnds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, config := script("1/a 10 claim lease=320 size=1"), tempDB(t)
+		h.Journals = slices.DeleteFunc(h.Journals, func(j billingtest.Journal) bool { return j.Cell == 1 && j.Host == "ticker" })
+		first := func(through int) *fakeCell {
+			c := stalledAt(cellsOf(h, 1)[0], minute(through))
+			c.clock = minute(2) + 1
+			return c
+		}
+		testkit.Check(t, runFor(t, config, first(2), stalledAt(cellsOf(h, 1)[1], minute(2))))
+		config.LostCells = []string{second}
+		for _, through := range []int{4, 5, 9} {
+			testkit.Check(t, runFor(t, config, first(through), destroyed{name: second}))
+		}
+		db := openDB(t, config.DB)
+		defer db.Close()
+		if doubts := testkit.Must(db.Doubts(t.Context(), "", minute(0), minute(9))); doubts.FirstWithLoss != minute(2) || doubts.WindowsWithLosses != 4 {
+			t.Errorf("the lease ends in minute 5, and the losses are %+v", doubts)
+		}
+	})
+}
+
+func TestTheDatabaseKeepsTheFurthestTailUntilItsCellIsLost(t *testing.T) {
+	t.Parallel()
+	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
+		db := testkit.Must(billdb.Open(t.Context(), fresh()))
+		defer db.Close()
+		pin := testkit.Must(db.Pin(t.Context(), billdb.Pin{Cells: make([]billdb.Cell, 1), WindowSeconds: 1}))
+		put := func(index uint64, text, want string) {
+			t.Helper()
+			testkit.Check(t, db.PutTail(t.Context(), 0, cell.Cursor{Life: 1 << 63, Index: index}, 1, func(yield func([]byte, error) bool) { yield([]byte(text), nil) }))
+			testkit.Check(t, db.SweepTails(t.Context()))
+			if page, life, err := db.TailPage(t.Context(), 0, 0); err != nil || string(page) != want || life != 1<<63 {
+				t.Errorf("after %q it has %q of life %d: %v", text, page, life, err)
+			}
+		}
+		put(5, "first", "first")
+		put(4, "shorter", "first")
+		put(6, "longer", "longer")
+		testkit.Must(db.LoseCell(t.Context(), pin, 0, 1))
+		put(7, "too late", "longer")
+	})
+}
