@@ -248,7 +248,7 @@ func (c *closing) checkpointDue(now time.Time, idle bool) bool {
 	stalled := now.Sub(c.billedAt) > max(leastStall, 2*c.closer.Book().Grain())
 	// Catching up may have passed hours in little time. Two billers restart each other too often to find themselves level.
 	stale := (c.level.Load() || c.hasRival) && c.closer.Book().AsOf >= c.staleAt
-	return stalled || stale || !now.Before(c.checkpointAt) || c.guardsClose()
+	return c.wantsSave.Swap(false) || stalled || stale || !now.Before(c.checkpointAt) || c.guardsClose()
 }
 
 // guardsClose reports whether the book should be saved now, before a window ends. A long window's transcript begins at

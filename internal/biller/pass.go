@@ -48,6 +48,8 @@ type pass struct {
 	// low is the lowest of the cells' watermarks. See room.go for needsRoom.
 	low       atomic.Int64
 	needsRoom atomic.Bool
+	// wantsSave asks for a checkpoint. See tail.go.
+	wantsSave atomic.Bool
 	// latest is about the highest time that any cell has shown.
 	latest atomic.Int64
 	// For the drafting stage: whether the closing stage leads and has time to spare, whether the folding

@@ -151,6 +151,7 @@ func (p *pass) keepTails(ctx context.Context, w *writer) {
 		}
 		for slot, t := range p.tails {
 			if pages, reach := t.takeIfSilent(); len(pages) > 0 && !p.pin.Cells[slot].Dropped() {
+				p.wantsSave.Store(true) // the tail begins where the sealed slices end
 				p.storeTail(ctx, slot, pages, reach)
 			}
 		}

@@ -9,3 +9,5 @@
 **Still open.** A standby could only kill the other process, which may be in another container or stopped on purpose.
 
 **Test.** `TestBug2262AStandbyTakesOverFromABillerThatFrozeInACommitToSQLite` expects the failure.
+
+Refusing the standby was [rejected](../1340-the-cells-witness-the-database.md).

@@ -9,3 +9,5 @@
 **Still open.** Asking for `--new-db` here too would end it. But release 0.4.0 documents a second database beside the first, and several checks of earlier bugs compare two such databases. Each of those would stop.
 
 **Test.** `TestBug2275AStandbyWithAMistypedDatabaseIsRefused` expects the failure.
+
+**Ended** by [the witness](../1340-the-cells-witness-the-database.md). A second database needs `--second-db`. See `TestBug2250And2275ANewDatabaseNeedsToBeMeant`.

@@ -13,3 +13,5 @@
 **What it cannot see.** A cell that no `--store` names, or a silent one that `--drop-cell` names again. The manual says how to start after such a restore.
 
 **Test.** `TestBug2281ARestoreWaitsForAResumedCellThatIsSlowToAnswer`. The last step of `TestP7CellsAreAddedAndDroppedUnderLoadByBillersThatAreKilled` required the old guess, and now gives `--drop-cell`.
+
+**Ended** by [the witness](../1340-the-cells-witness-the-database.md), and a drop is now final. `TestBug2281NoWindowClosesWithoutACellThatARestoreForgot` and `TestBug2276ARestoreFromBeforeACellWasResumedIsRefused` replace the test above.

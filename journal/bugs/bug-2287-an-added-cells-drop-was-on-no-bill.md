@@ -9,3 +9,5 @@
 **Fix and cost.** Such a cell is refused too, and needs a database of its own. `--resume-cell` still accepts one, since its other way would charge a lease twice.
 
 **Test.** `TestBug2287ACellWithADropInAClosedWindowCannotBeAdded`.
+
+**Ended** with `--resume-cell`, which is gone.

@@ -1,4 +1,4 @@
-# Bug 2289: `--lost-cell` discards what was read beyond the last checkpoint (open)
+# Bug 2289: `--lost-cell` discards what was read beyond the last checkpoint
 
 **Found by** a model that destroyed cells on real processes. Release 0.4.0 has it too.
 
@@ -9,3 +9,5 @@
 **Still open.** No fix has been tried. The biller would have to store a silent cell's unsealed batches, and read them in that cell's place.
 
 **Test.** `TestBug2289ALostCellKeepsWhatWasReadOfItDuringAStall` expects the failure.
+
+**Ended** by [storing the silent cell's tail](../1341-a-silent-cells-tail.md). The test now requires the exact bills, and `TestBug2289ALostCellIsListedUntilItsLastLeaseEnds` the loss.

@@ -1,4 +1,4 @@
-# Bug 2294: a new cell at a lost cell's address passes for it after a restore (open)
+# Bug 2294: a new cell at a lost cell's address passes for it after a restore
 
 **Found by** a model that tested restores on real processes. Release 0.4.0 has it too.
 
@@ -9,3 +9,5 @@
 **Still open.** No fix has been tried. One is to excuse it only while `--lost-cell` is given. Every other biller that starts with the lost cell's `store` line would then wait.
 
 **Test.** `TestBug2294ASilentStoreAtALostCellsAddressIsAwaited` expects the failure.
+
+**Ended** by [the witness](../1340-the-cells-witness-the-database.md) and by names: only a store with a dropped cell's name may be silent. See `TestBug2286OnlyADroppedCellsOwnNameMayBeSilent`.

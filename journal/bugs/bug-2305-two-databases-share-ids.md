@@ -11,3 +11,5 @@
 **Cost.** A new delivery to Kafka waits while another's place is ahead of its database.
 
 **Test.** `TestAnotherDatabasesEventIsNotTakenForThisOnes`, `TestASecondDatabaseNeedsAPrefixForATopicAndCannotChangeIt`. `TestTwoDatabasesRowsReachOneWebhookWithNoPrefix` is expected to fail.
+
+**Ended** by [the witness](../1340-the-cells-witness-the-database.md): ids follow the cells. Two databases whose cells had hosts below level 3 still need `--id-prefix`. See `TestBug2305IDsFollowTheCells`.

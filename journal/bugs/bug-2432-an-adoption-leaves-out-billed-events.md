@@ -1,4 +1,4 @@
-# Bug 2432: an adoption leaves out events that were billed before a recovery (partly fixed)
+# Bug 2432: an adoption leaves out events that were billed before a recovery
 
 **Found by** a model that tested from outside. Release 0.4.0 has it too.
 
@@ -13,3 +13,5 @@
 **What is left.** The events still do not land, so a database that is behind those bills still bills wrongly. Landing them was not tried. As late events, the database that has them would bill them twice, so they would need a mark that each biller judges by its own record. An agent that starts on the disk, `host retire` and the rescuer do not say that events were left out.
 
 **Tests.** `TestP7ARecoveryWithTheBillsLandsWhatWasNotBilled` and `TestBug2432AnAdoptionThatLeavesOutBilledEventsIsNoSuccess`. The latter also expects the event's absence as a known bug.
+
+**Ended** by [the witness](../1340-the-cells-witness-the-database.md). A database that lacks those events stops until it is given `--accept-loss`, and every later range lists that. The events stay on the kept disk. See `TestBug2432ARestoreFromBeforeARecoverysBillsStops`.
