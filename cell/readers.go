@@ -5,7 +5,7 @@ import "github.com/larchpoint/plimsoll/event"
 // ReaderStatus is an item of GET /v1/readers: a registered reader, and how far behind it is.
 type ReaderStatus struct {
 	Reader
-	// Level is the highest level that the reader stated when it last registered. A replica of release 0.3 gives none.
+	// Level is the highest level that the reader stated when it last registered.
 	Level int `json:"level,omitzero"`
 	// CursorTime is about when the events at the cursor landed.
 	CursorTime event.Time `json:"cursor_time"`

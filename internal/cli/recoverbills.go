@@ -51,7 +51,7 @@ func (cmd *cellRecoverCmd) giveBills(ctx context.Context, c *console) error {
 		endRecord(&billed, end)
 	}
 	if billed.Level > cell.FirstLevel { // first, so that no billed event lands again at a lower level
-		if err := consensus.CheckLevel(m.Addr, m.Level, billed.Level); err != nil { // release 0.3 would only refuse a field
+		if err := consensus.CheckLevel(m.Addr, m.Level, billed.Level); err != nil {
 			return fmt.Errorf("the bills show the cell's level: %w", err)
 		}
 		if err := cmd.call(ctx, c, http.MethodPost, "/v1/cell/bills", cell.Bills{Level: billed.Level}, nil); err != nil {
