@@ -209,6 +209,9 @@ func (s *story) step() {
 		if c := s.cells[some.ID]; c.earlier != nil && level {
 			c.Databases, c.Published = c.earlier, s.closed+event.Time(s.IntN(2))
 			clear(s.closedAt)
+			if len(s.backups) > 0 && len(s.added) == 0 { // a restore too, with no list for the cell to forget
+				s.db, s.restoredAt = copyOf(s.backups[0]), s.now
+			}
 			s.start()
 		}
 	default:
