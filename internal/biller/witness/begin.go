@@ -126,12 +126,13 @@ func (n *Newcomer) checkFirst(others []cell.Database) error {
 			return fmt.Errorf("another has dropped cell %s, and still charges its leases. To bill the cell apart all the same, start once with --second-db", c.Status.Cell)
 		}
 	}
+	mayHaveForgotten := slices.ContainsFunc(n.Cells, func(c Heard) bool { return c.Published > n.From })
 	for _, d := range others {
 		const remedy = "check --db. To replace that database, start once with --new-db, which bills its windows again. To bill beside it, start once with --second-db"
 		if d.ClosedThrough > n.From {
 			return fmt.Errorf("another, the owner %s, has billed these cells through %v: %s", d.Owner, d.ClosedThrough, remedy)
 		}
-		if d.ClosedThrough == event.Unset && d.Running {
+		if d.ClosedThrough == event.Unset && (d.Running || mayHaveForgotten) {
 			return fmt.Errorf("another, the owner %s, bills these cells: %s", d.Owner, remedy)
 		}
 	}
