@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -130,11 +129,6 @@ func (cmd *tallyCmd) checkFlags() error {
 	}
 	if cmd.History < 0 {
 		return usagef("--history must not be negative")
-	}
-	for _, target := range cmd.cells() {
-		if target.Name == "" {
-			return usagef("--store must name its cell, as NAME=%s; `plimsoll status --store %[1]s` shows the name", strings.Join(target.Addrs, ","))
-		}
 	}
 	for _, name := range cmd.AddCell {
 		if slices.Contains(cmd.DropCell, name) {
