@@ -84,7 +84,7 @@ func TestBug2432ARestoreFromBeforeARecoverysBillsStops(t *testing.T) {
 	h := l.machine("h").boot(l.store)
 	h.meter("t", 100)
 	d.bills()
-	l.awaitArchived(d.to, 1)
+	l.awaitArchived(d.to, 101)
 	d.freezeArchive()
 	restore := d.backUp()
 	h.meter("t", 900)
