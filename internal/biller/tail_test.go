@@ -1,12 +1,14 @@
 package biller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
@@ -57,7 +59,7 @@ func TestBug2289ALostCellIsListedUntilItsLastLeaseEnds(t *testing.T) {
 	})
 }
 
-func TestTheDatabaseKeepsTheFurthestTailUntilItsCellIsLost(t *testing.T) {
+func TestTheDatabaseKeepsTheFurthestTailAndEachLostHost(t *testing.T) {
 	t.Parallel()
 	billingtest.Databases(t, func(t *testing.T, fresh func() string) {
 		db := testkit.Must(billdb.Open(t.Context(), fresh()))
@@ -76,5 +78,13 @@ func TestTheDatabaseKeepsTheFurthestTailUntilItsCellIsLost(t *testing.T) {
 		put(6, "longer", "longer")
 		testkit.Must(db.LoseCell(t.Context(), pin, 0, 1))
 		put(7, "too late", "longer")
+		lost := billdb.LostHost{Loss: billdb.Loss{Cell: "a", Loss: cell.Loss{To: 5}}}
+		for _, lost.ReturnedAt = range []event.Time{event.Unset, 9} {
+			testkit.Check(t, db.NoteLostHosts(t.Context(), billdb.LostHosts{lost}))
+			if at := testkit.Must(db.LostHosts(t.Context())).MadeGoodAt(lost.Loss); at != cmp.Or(lost.ReturnedAt, event.MaxTime) {
+				t.Errorf("%+v is made good at %v", lost, at)
+			}
+		}
+		testkit.Must(db.Load(t.Context())) // which checks the counts of rows
 	})
 }

@@ -159,7 +159,9 @@ var (
 const endIfFrozen = "SELECT set_config('idle_in_transaction_session_timeout', '30s', true)"
 
 // since6 is what format 7 adds.
-func (db *DB) since6() string { return db.types.Replace("; " + tailsTable + "; " + lostHostsTable) }
+func (db *DB) since6() string {
+	return db.types.Replace("; " + tailsTable + "; " + lostHostsTable + "; INSERT INTO row_counts (name) VALUES ('tails'), ('lost_hosts')")
+}
 
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.
 func (db *DB) createSchema(ctx context.Context, tx *transaction) error {

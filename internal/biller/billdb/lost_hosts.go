@@ -26,10 +26,13 @@ type LostHosts []LostHost
 
 // NoteLostHosts adds or replaces some.
 func (db *DB) NoteLostHosts(ctx context.Context, hosts LostHosts) error {
-	const upsert = "INSERT INTO lost_hosts VALUES ($1, $2, $3, $4, $5) ON CONFLICT (cell, host, epoch) DO UPDATE SET loss = $4, returned_at = $5"
+	const update = "loss = $4, returned_at = $5 WHERE cell = $1 AND host = $2 AND epoch = $3"
 	return db.contend(ctx, func(tx *transaction) error {
+		if _, err := lockPin(ctx, tx); err != nil {
+			return err
+		}
 		for _, h := range hosts {
-			if _, err := tx.ExecContext(ctx, upsert, h.Cell, h.Host, int64(h.Epoch), jsonText(h.Loss.Loss), int64(h.ReturnedAt)); err != nil {
+			if err := tx.put(ctx, "lost_hosts", update, h.Cell, h.Host, int64(h.Epoch), jsonText(h.Loss.Loss), int64(h.ReturnedAt)); err != nil {
 				return err
 			}
 		}

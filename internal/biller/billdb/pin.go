@@ -69,6 +69,7 @@ func (db *DB) Pin(ctx context.Context, want Pin) (have Pin, err error) {
 	return have, err
 }
 
+// lockPin locks the head. A transaction that changes any count must, or EndFrozenCommit could not find it.
 func lockPin(ctx context.Context, tx *transaction) (pin Pin, err error) {
 	err = tx.QueryRowContext(ctx, "UPDATE biller SET pin = pin RETURNING pin").Scan(asJSON{&pin})
 	return pin, err

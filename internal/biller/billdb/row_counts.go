@@ -17,6 +17,8 @@ var (
 	}
 	// countedTables adds those that a reader of bills does not need, and so may have no right to read.
 	countedTables = append([]string{"pages", "resumes", "names", "part_names", "earlier_names", "run_hosts", "cell_recoveries"}, billedTables...)
+	// allCounted adds those of format 7.
+	allCounted = append([]string{"tails", "lost_hosts"}, countedTables...)
 )
 
 func rowCountsTable() string {
@@ -59,7 +61,7 @@ func affected(result sql.Result, err error) (int64, error) {
 func (tx *transaction) writeCounts(ctx context.Context) error {
 	var cases []string
 	var gains []any
-	for _, table := range countedTables {
+	for _, table := range allCounted {
 		if tx.gained[table] != 0 {
 			gains = append(gains, tx.gained[table])
 			cases = append(cases, fmt.Sprintf("WHEN '%s' THEN CAST($%d AS BIGINT)", table, len(gains)))

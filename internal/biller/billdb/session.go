@@ -71,7 +71,10 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 		if err := s.load(ctx, tx, event.MaxTime); err != nil {
 			return err
 		}
-		return db.checkDetails(ctx, tx, db.format(), event.Unset, countedTables)
+		if db.precedes(witnessedVersion) {
+			return db.checkDetails(ctx, tx, db.format(), event.Unset, countedTables)
+		}
+		return db.checkDetails(ctx, tx, db.format(), event.Unset, allCounted)
 	})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package billdb
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -22,13 +23,12 @@ const tailsTable = `CREATE TABLE tails (
 // the same, so it then changes nothing.
 func (db *DB) PutTail(ctx context.Context, slot int, reach cell.Cursor, latest event.Time, pages iter.Seq2[[]byte, error]) error {
 	err := db.contend(ctx, func(tx *transaction) error {
-		const deleteBehind = "DELETE FROM tails WHERE slot = $1 AND (life <> $2 OR reach < $3)"
-		if _, err := tx.ExecContext(ctx, deleteBehind, int64(slot), int64(reach.Life), int64(reach.Index)); err != nil {
+		if _, err := tx.deleteFrom(ctx, "tails", "slot = $1 AND (life <> $2 OR reach < $3)", int64(slot), int64(reach.Life), int64(reach.Index)); err != nil {
 			return err
 		}
 		var number int64
 		if err := tx.QueryRowContext(ctx, "SELECT count(*) FROM tails WHERE slot = $1", int64(slot)).Scan(&number); err != nil || number > 0 {
-			return err
+			return cmp.Or(err, errMoved)
 		}
 		for page, err := range pages {
 			if err == nil {
@@ -39,6 +39,7 @@ func (db *DB) PutTail(ctx context.Context, slot int, reach cell.Cursor, latest e
 				return err
 			}
 		}
+		tx.count("tails", number)
 		pin, err := lockPin(ctx, tx)
 		if err == nil && (slot >= len(pin.Cells) || pin.Cells[slot].Dropped()) {
 			return errMoved
@@ -67,13 +68,16 @@ func (db *DB) TailPage(ctx context.Context, slot int, number int64) (page []byte
 
 // SweepTails deletes the tails that every checkpoint has passed.
 func (db *DB) SweepTails(ctx context.Context) error {
-	const passed = " FROM tails WHERE latest < (SELECT min(as_of) FROM checkpoints)"
+	const passed = "latest < (SELECT min(as_of) FROM checkpoints)"
 	var found bool
-	if err := db.sql.QueryRowContext(ctx, "SELECT count(*) > 0"+passed).Scan(&found); err != nil || !found {
+	if err := db.sql.QueryRowContext(ctx, "SELECT count(*) > 0 FROM tails WHERE "+passed).Scan(&found); err != nil || !found {
 		return err
 	}
 	return db.contend(ctx, func(tx *transaction) error {
-		_, err := tx.ExecContext(ctx, "DELETE"+passed)
+		_, err := tx.deleteFrom(ctx, "tails", passed)
+		if err == nil {
+			_, err = lockPin(ctx, tx)
+		}
 		return err
 	})
 }

@@ -199,7 +199,7 @@ var bugs = []bug{
 	{"levels: recovered cell ignores a host's level", "store/intake/level.go", "|| !c.id.Recovered() {", "|| true {"},
 	{"levels: salvaged events land at level 1", "store/recovery/salvage.go", "d.Raise(part.LevelAfter())", ""},
 	{"levels: checkpoint forgets the level", "store/ledger/checkpoint.go", "l.level = wire.LevelOf(s.Level)", ""},
-	{"levels: raising entry has the old version", "store/ledger/level.go", "l.level, e.Version = level, wire.RaisingEntryVersion", "l.level = level"},
+	{"levels: raising entry has the old version", "store/ledger/level.go", "e.Version = wire.RaisingEntryVersion", ""},
 	{"levels: joined run spans an upgrade", "store/pack/join.go", "if i > from && (entry.RaisesLevel", "if false && (entry.RaisesLevel"},
 	{"levels: old biller reads on", "store/feed/level.go", "if !w.wanted.NoIDs ||", "if true ||"},
 	{"levels: page has an event that its reader does not know", "store/feed/page.go", "if gated {", "if gated && false {"},
