@@ -3,6 +3,7 @@ package cli
 import (
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
@@ -33,12 +34,14 @@ func cellOfHosts(t *testing.T, hosts ...cell.Host) *feedtest.Replica {
 	return r
 }
 
-func TestBug2089ACellThatIgnoresTheChoiceOfHostsIsRefused(t *testing.T) {
-	r := cellOfHosts(t,
-		cell.Host{Producer: event.Producer{Host: "rack7-a", Epoch: 1}, State: cell.StateLive},
-		cell.Host{Producer: event.Producer{Host: "rack8-a", Epoch: 1}, State: cell.StateLive})
-	askReplica(t, r, 1, "release 0.1", "host", "list", "--names", "--prefix", "rack7-")
-	askReplica(t, r, 1, "release 0.1", "host", "list", "--names", "--state", "fenced")
+// Release 0.1 ignores the choice of hosts, so a list of one rack would have every host.
+func TestBug2089ACellOfAnOlderReleaseIsRefused(t *testing.T) {
+	for _, status := range []cell.Status{{}, {Version: "v0.4.0", ReplicaLevel: cell.SecondLevel}} {
+		status.Cell, status.CellID = "old", 1
+		old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { httpapi.Reply(w, status) }))
+		expect(t, 1, "to 0.5.0 first", "host list --names --prefix rack7- --store "+old.Listener.Addr().String())
+		old.Close()
+	}
 }
 
 func TestBug2070ADiskIsKeptWhileAnotherEpochMayBeOnIt(t *testing.T) {

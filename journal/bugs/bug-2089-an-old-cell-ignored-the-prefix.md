@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `TestBug2089ACellThatIgnoresTheChoiceOfHostsIsRefused`.
+**Test.** `TestBug2089ACellOfAnOlderReleaseIsRefused`.
+
+**Since then.** Commands and readers refuse every cell from before release 0.5.0, which replaced the check of the list.

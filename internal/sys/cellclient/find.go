@@ -1,12 +1,14 @@
 package cellclient
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
 	"sync"
 
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/internal/sys/release"
 	"github.com/larchpoint/plimsoll/internal/sys/roster"
 )
 
@@ -68,33 +70,40 @@ func (c *Client) settle() error {
 	return c.roster.Settle()
 }
 
-// Find asks the given addresses for their cell, unless that is settled. It fails, with cell.Conflict, only if they
-// belong to several, or all to a cell of another name. If too few answer, the cell stays unsettled.
+// Find asks the given addresses for their cell, unless that is settled. If too few answer, the cell stays unsettled. It fails with
+// cell.Conflict if they belong to several, or all to a cell of another name, and with cell.Level if the cell is too old.
 func (c *Client) Find(ctx context.Context) error {
+	var named bool
+	var tooOld error
 	// The first answer earns the addresses that failed before it a second try.
-	if c.Cell() == 0 && c.survey(ctx) && c.Cell() == 0 {
-		c.survey(ctx)
+	for try := 0; c.Cell() == 0 && (try == 0 || try == 1 && named); try++ {
+		named, tooOld = c.survey(ctx)
 	}
-	if err := c.settle(); roster.Mistaken(err) {
+	switch err := c.settle(); {
+	case roster.Mistaken(err):
 		return cell.Errorf(cell.Conflict, "%v", err)
+	case err != nil:
+		return tooOld
 	}
 	return nil
 }
 
-// survey probes every address at once until the cell is settled, and reports whether any named a cell.
-func (c *Client) survey(ctx context.Context) bool {
+// survey probes every address at once until the cell is settled. It reports whether any named a cell, and any that is too old.
+func (c *Client) survey(ctx context.Context) (named bool, tooOld error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	addrs := c.Replicas()
-	cells := make([]uint64, len(addrs))
+	cells, refusals := make([]uint64, len(addrs)), make([]error, len(addrs))
 	var probes sync.WaitGroup
 	for i, addr := range addrs {
 		probes.Go(func() {
-			answer, _ := c.probe(ctx, addr)
+			answer, err := c.probe(ctx, addr)
 			if ctx.Err() != nil {
 				return
 			}
-			cells[i] = answer.Cell
+			if cells[i] = answer.Cell; cell.CodeOf(err) == cell.Level {
+				refusals[i] = err
+			}
 			if c.Heard(addr, answer) == nil && answer.Cell != 0 {
 				c.prefer(addr)
 			}
@@ -104,7 +113,7 @@ func (c *Client) survey(ctx context.Context) bool {
 		})
 	}
 	probes.Wait()
-	return slices.Max(cells) != 0
+	return slices.Max(cells) != 0, cmp.Or(refusals...)
 }
 
 // probe checks that a replica is awake, and asks whose it is.
@@ -114,6 +123,9 @@ func (c *Client) probe(ctx context.Context, addr string) (roster.Answer, error) 
 	var status cell.Status
 	if err := c.net.Call(ctx, addr, http.MethodGet, "/v1/status", nil, &status); err != nil {
 		return roster.Answer{}, err
+	}
+	if status.Cell != "" && (status.ReplicaLevel == 0 || release.TooOld(status.Version)) { // it may ignore a part of a request
+		return roster.Answer{}, cell.Errorf(cell.Level, "replica %s runs a release before 0.5.0: upgrade the cell to 0.5.0 first, with that release's commands", addr)
 	}
 	return roster.Answer{Cell: status.CellID, Name: status.Cell, Members: status.Replicas}, nil
 }

@@ -39,7 +39,7 @@ func serveReplay(life *history, applied uint64) *replay {
 	mux := http.NewServeMux()
 	feed.Mount(mux, r)
 	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) {
-		httpapi.Reply(w, cell.Status{Cell: "east", CellID: life.id.Cell, Replica: replayAddr, Role: cell.Leader, WindowSeconds: 1, Replicas: []string{replayAddr}})
+		httpapi.Reply(w, cell.Status{Cell: "east", CellID: life.id.Cell, Replica: replayAddr, Role: cell.Leader, ReplicaLevel: cell.HighestLevel, WindowSeconds: 1, Replicas: []string{replayAddr}})
 	})
 	mux.HandleFunc("POST /v1/names", r.names)
 	mux.HandleFunc("PUT /v1/readers/{name}", func(w http.ResponseWriter, _ *http.Request) { httpapi.Reply(w, struct{}{}) })

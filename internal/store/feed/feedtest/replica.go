@@ -79,7 +79,9 @@ func (l *Log) Serve(t testing.TB, n int, options link.Options) []*Replica {
 		replicas[i], peers[i] = r, r.Addr
 		feed.Mount(r.Mux, r)
 		r.Mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) {
-			httpapi.Reply(w, cell.Status{Cell: "test", CellID: CellID, Replica: r.Addr, Leader: peers[0], Role: cell.Follower, WindowSeconds: 1, Replicas: peers})
+			httpapi.Reply(w, cell.Status{
+				Cell: "test", CellID: CellID, Replica: r.Addr, Leader: peers[0], Role: cell.Follower, WindowSeconds: 1, Replicas: peers, ReplicaLevel: cell.HighestLevel,
+			})
 		})
 		t.Cleanup(r.Stop)
 		defer serving.Go(func() { _ = network.Serve(ctx, listener, r.Mux) }) // once peers is complete

@@ -66,7 +66,11 @@ func (l *Lab) ReplicaDir(i int) string { return l.Path(fmt.Sprint("replica", i))
 func (l *Lab) Issue(role, name string) string {
 	dir := l.Path("tls-" + role + "-" + name)
 	if _, err := os.Stat(dir); err != nil {
-		l.Run(l.Old, "certs", "issue", role, name, "--ca-dir", l.Path("ca"), "--out", dir)
+		args := []string{"certs", "issue", role, name, "--ca-dir", l.Path("ca"), "--out", dir}
+		if role == "replica" && l.Old == l.New { // release 0.5.0 names no cell in a certificate
+			args = append(args, "--cell", cellName)
+		}
+		l.Run(l.Old, args...)
 	}
 	return dir
 }
