@@ -1,7 +1,7 @@
 // Biller is a small biller of your own, built on the packages reader and rules. It reads one cell from its first
 // event, and prints the lines of each sealed window as JSON. They are the lines that `plimsoll bills --lines` prints.
 //
-//	go run ./examples/biller --store local=127.0.0.1:7401
+//	PLIMSOLL_INSECURE_LOOPBACK=true go run ./examples/biller --store local=127.0.0.1:7401
 //
 // It keeps every event in memory, and judges every sandbox again in each window. A biller for a large fleet
 // would save its cursor and its sums, and set aside the sandboxes that have stopped.
@@ -23,7 +23,7 @@ import (
 
 func main() {
 	store := flag.String("store", "local=127.0.0.1:7401", "the cell's name and replicas, as NAME=host:port,host:port")
-	tlsDir := flag.String("tls-dir", "", "a reader's certificates, unless the cell is on loopback")
+	tlsDir := flag.String("tls-dir", "", "a reader's certificates, for mutual TLS")
 	follow := flag.Bool("follow", false, "go on as further windows are sealed")
 	flag.Parse()
 	cell, replicas, named := strings.Cut(*store, "=")

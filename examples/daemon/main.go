@@ -2,7 +2,7 @@
 // answers each once it is saved. Kill it at any moment, and start it again.
 //
 //	plimsoll up &
-//	go run ./examples/daemon --dir /tmp/usage --runtime /tmp/sandboxes
+//	PLIMSOLL_INSECURE_LOOPBACK=true go run ./examples/daemon --dir /tmp/usage --runtime /tmp/sandboxes
 //	{"tenant": "acme", "sandbox": "sb-1", "step": "start", "vcpu_milli": 2000, "sizes": {"gpu": 1}, "dimensions": {"gpu_type": "h100"}}
 //	{"tenant": "acme", "sandbox": "sb-1", "step": "end", "meters": {"egress": 512}, "dimensions": {"gpu_type": "h100"}}
 package main

@@ -1,4 +1,4 @@
-# Bug 2405: another user could pose as a stopped replica on loopback (partly fixed)
+# Bug 2405: another user could pose as a stopped replica on loopback
 
 **Found by.** It was a known limit since bug 509.
 
@@ -11,3 +11,5 @@
 **Cost.** One lookup for each connection. On a packaged machine, a service that a user outside the group runs is refused by other users' commands, unless they give `--insecure`.
 
 **Test.** `TestBug2405AClientOnAPackagedMachineRefusesAPortThatAnotherUserHasTaken`.
+
+**How it ended.** [Plain TCP is refused by default](../1351-no-plain-tcp-by-default.md), and a replica can listen on a Unix socket. The check of who listens is deleted. The tests are `TestBug2405PlainTCPIsRefusedByDefault` and `TestBug2405ACellOnUnixSocketsNeedsNoFlag`.

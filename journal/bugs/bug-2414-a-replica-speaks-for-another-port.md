@@ -1,4 +1,4 @@
-# Bug 2414: a replica can speak for another port of its machine (open)
+# Bug 2414: a replica can speak for another port of its machine
 
 **Found by.** It was left open by the fix of bug 190.
 
@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestBug2414AReplicaCannotSpeakForAnotherPortOfItsMachine` expects the failure.
+
+**How it ended.** [A replica's certificate names its cell](../1352-the-cell-in-a-certificate.md). That test now passes on a real cell, and `TestBug2414AClientRefusesAReplicaOfAnotherCell` covers the other direction.

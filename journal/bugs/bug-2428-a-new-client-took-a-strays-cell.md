@@ -15,3 +15,5 @@
 **What is left.** A stray is still taken if it is one of two addresses, or is listed under another name than the one that it advertises. Its cell cannot know the client's names for its fellows then. It is also taken if another address is an empty replica, as in the list of a cell that is growing. `TestBug2428AStrayThatNothingGivesAway` expects all three as known bugs.
 
 **Tests.** `TestBug2428AStrayIsNotTakenForTheCellWhileThatIsDown`, `TestBug2428ANewClientAsksAStrayToDoNothingWhileItsCellIsDown` and `TestANewHostEnrolsThoughTwoOfItsAddressesWereReplaced`. A real agent and biller joined the stray before the fix, and their own cell after it.
+
+**How it ended.** A client [names its cell](../1350-a-cell-is-named.md), and the guesses above are deleted. `tally` and a new journal must give the name. The tests are `TestBug2428AStrayIsNotTakenForTheCellWhileThatIsDown`, which now has all three cases that were left, and `TestBug2428ANewHostAndBillerWaitForTheCellThatTheyName`.

@@ -1,4 +1,4 @@
-# Bug 2441: a client took its own cell for a stray (partly fixed)
+# Bug 2441: a client took its own cell for a stray
 
 **Found by** a model that tested the fix of bug 2428 from outside. That fix caused it.
 
@@ -15,3 +15,5 @@
 **What is left.** A command or a new client still waits if most of its list is down and was never in the cell. It waits if most of its list is removed replicas under other names than they advertised, which `TestBug2441ANewClientListsRemovedReplicasUnderOtherNames` expects as a known bug. It also waits if most of its list was removed from a cell that still runs release 0.4.0, so upgrade the replicas first. `windows` and `read` then say only that no replica has answered.
 
 **Tests.** `TestBug2441OnePresentMemberIsEnough`, `TestBug2441TallyKnowsItsCellAmongAddressesThatAreDown` and `TestBug2441ACellGrowsFromOneToFiveUnderItsFinalList`.
+
+**How it ended.** One address is enough for a client that [names its cell](../1350-a-cell-is-named.md). With no name, the error gives the `--store` to use. The test is `TestBug2441OnePresentMemberOfANamedCellIsEnough`.

@@ -59,7 +59,7 @@ agent:
   settings: {}
 
 biller:
-  # A fleet of several cells has one biller. Turn it off in the other releases, and list every cell in settings.store.
+  # A fleet of several cells has one biller. Turn it off in the other releases, and list every cell in settings.store, as NAME=ADDRS.
   enabled: true
   # A Secret whose key `url` names a PostgreSQL database. With none, the bills are in SQLite, on a volume.
   databaseSecret: ""
