@@ -27,13 +27,6 @@ func TestAnAdoptionWaitsForTheHostsAgentToReconnect(t *testing.T) {
 	testkit.Check(t, admin.checkOthers(t.Context(), event.Producer{Host: "h", Epoch: 1}, true))
 }
 
-// cellOfHosts answers every question about hosts with the same list.
-func cellOfHosts(t *testing.T, hosts ...cell.Host) *feedtest.Replica {
-	r := feedtest.NewLog(1, 0).Serve(t, 1, link.Options{})[0]
-	r.Mux.HandleFunc("GET /v1/hosts", func(w http.ResponseWriter, _ *http.Request) { httpapi.Reply(w, cell.HostPage{Hosts: hosts}) })
-	return r
-}
-
 // Release 0.1 ignores the choice of hosts, so a list of one rack would have every host.
 func TestBug2089ACellOfAnOlderReleaseIsRefused(t *testing.T) {
 	for _, status := range []cell.Status{{}, {Version: "v0.4.0", ReplicaLevel: cell.SecondLevel}} {

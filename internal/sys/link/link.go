@@ -21,7 +21,7 @@ import (
 
 const dialTimeout = 5 * time.Second
 
-// LoopbackVariable, if true in the environment, allows TCP without TLS on loopback, and nothing else that Insecure does.
+// LoopbackVariable allows TCP without TLS on loopback, if it is true in the environment. It does nothing else that Insecure does.
 // That saves certificates on one machine. It is off because any user of the machine can then listen on a stopped service's
 // port, and take events or give false ones. Set it where every user is trusted. See journal/1351-no-plain-tcp-by-default.md.
 const LoopbackVariable = "PLIMSOLL_INSECURE_LOOPBACK"

@@ -66,7 +66,7 @@ func TestBug2428AStrayIsNotTakenForTheCellWhileThatIsDown(t *testing.T) {
 				t.Errorf("%s=%s: it has cell %d, and the error %v", name, given, r.Cell(), err)
 			}
 			_ = r.Heard("y1", Answer{Cell: east, Name: "east", Members: []string{"y1", "y2", "y3"}})
-			if r.Cell() != east && !(name == "" && errors.Is(r.Settle(), ErrAmbiguous)) {
+			if split := name == "" && errors.Is(r.Settle(), ErrAmbiguous); r.Cell() != east && !split {
 				t.Errorf("%s=%s: it has cell %d, once its own is back", name, given, r.Cell())
 			}
 		}
