@@ -197,7 +197,7 @@ func (b *billerRun) asLanded(f *fact, at place) truth.Landed {
 	if strings.HasPrefix(e.Sandbox, "story-") && first != e.Time {
 		b.t.Errorf("P9: %v was dated %s, and lands with the first time %s", f, show(e.Time), show(first))
 	}
-	e.Time, e.ReportedTime, e.ClockFault = at.time, at.reported, at.clockFault
+	e.Time, e.ReportedTime, e.ClockFault, e.Down = at.time, at.reported, at.clockFault, at.down
 	e.Labels = []event.Label{{Name: event.FirstTimeLabel, Text: first.String()}}
 	return truth.NewLanded(0, at.Producer, at.seq, &e)
 }

@@ -58,6 +58,7 @@ type place struct {
 	event.Producer
 	seq                   event.Seq
 	time, reported, first event.Time
+	down                  event.Time
 	clockFault            bool
 	guessed               bool // it says that its time is an estimate, or that no journal watched that time
 }
@@ -173,7 +174,7 @@ func (h *history) rows(e *wire.Entry) (rows []row) {
 		}
 		must(block.Decode(b.Block, &h.columns))
 		for i, e := range h.columns.All() {
-			at := place{event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}, event.Seq(b.FirstSeq) + event.Seq(i), e.Time, e.ReportedTime, e.FirstTime(), e.ClockFault, false}
+			at := place{event.Producer{Host: b.Host, Epoch: event.Epoch(b.Epoch)}, event.Seq(b.FirstSeq) + event.Seq(i), e.Time, e.ReportedTime, e.FirstTime(), e.Down, e.ClockFault, false}
 			at.guessed = e.Guessed || e.Boot.Guessed() || e.Tracked && e.Boot == ""
 			f := h.check.factOf(e)
 			f.checkID(e.ID)

@@ -261,6 +261,7 @@ func (s *Story) Charge(account *Account, history []Landed, until event.Time, ske
 		return nil
 	}
 	account.Charge(s.Tenant, owed)
+	owed = ByRules(withoutReboots(history), until)
 	doubt := time.Duration(s.Handovers) * skew
 	allowed := Largest.For(0, event.Time(doubt.Microseconds()))
 	within := func(amount func(Usage) int64) bool {
@@ -272,6 +273,15 @@ func (s *Story) Charge(account *Account, history []Landed, until event.Time, ske
 		return nil
 	}
 	return fmt.Errorf("%s ran for %v, and the rules give %v on: %s", s.Sandbox, s.Ran, owed, show(history))
+}
+
+// withoutReboots returns a story's events as if no machine had gone down. A story's sandbox runs on regardless.
+func withoutReboots(history []Landed) []Landed {
+	history = slices.Clone(history)
+	for i := range history {
+		history[i].Down = event.Unset
+	}
+	return history
 }
 
 // whole reports whether each event landed once, before until, and with its own time.
