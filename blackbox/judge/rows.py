@@ -59,7 +59,7 @@ def may_inherit_at_level_1(check: Check, r: Record) -> bool:
     return may_inherit_otherwise(events, start, start + check.width)
 
 
-def judge_rules(check: Check) -> None:
+def judge_rows(check: Check) -> None:
     """A row's events and values come straight from the log. Its time must not depend on the biller, its flags or its faults."""
 
     def entry_for(e: Record) -> tuple[int, str, str]:

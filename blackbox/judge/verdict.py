@@ -18,7 +18,8 @@ from blackbox.judge.lines import bill_lines
 from blackbox.judge.log import judge_leaving, judge_order, judge_paging, judge_stalls, judge_watermarks, judge_windows
 from blackbox.judge.paths import judge_counters, judge_daemons, judge_joined, judge_trackers
 from blackbox.judge.probes import judge_probes
-from blackbox.judge.rows import judge_rules
+from blackbox.judge.rows import judge_rows
+from blackbox.judge.rules import judge_by_rules
 from blackbox.judge.searches import judge_archive, judge_searches
 from blackbox.judge.takeovers import spares, standby
 from blackbox.judge.tenants import judge_tenants
@@ -43,6 +44,7 @@ LINES = {
     "membership": "cell add and cell remove",
     "progress": "everything resumes unaided",
     "rows": "rows match the log, and all billers agree",
+    "rules": "each line of a row or adjustment is what the billing rules give",
     "P9": "each tenant's bills add up to what really ran",
     "cleanup": "the same, where a migrated sandbox stopped before its old host's reap",
     "P10": "tenants' watermarks and grants",
@@ -112,7 +114,9 @@ def judge_across_cells(cells: list[Cell], without: Collection[str]) -> Check:
     for name in check.billers:
         judge_closing(check, name, check.printed(name, "window"), check.printed(name, "row"))
     if "rows" not in without:
-        judge_rules(check)
+        judge_rows(check)
+    if not {"rows", "rules"} & set(without):
+        judge_by_rules(check)
     if "P9" not in without:
         judge_totals(check)
     if not {"rows", "P9", "lines"} & set(without):
