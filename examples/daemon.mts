@@ -6,10 +6,11 @@
  *     npm ci && npm run build
  *     node clients/typescript/build/examples/daemon.mjs --runtime /tmp/sandboxes
  *     {"tenant": "acme", "sandbox": "sb-1", "step": "start", "vcpu_milli": 2000}
- *     {"tenant": "acme", "sandbox": "sb-1", "step": "end", "meters": {"egress": 512}}
+ *     {"tenant": "acme", "sandbox": "sb-1", "step": "end", "meters": {"egress": 512}, "dimensions": {}}
  */
 
-import { appendFileSync, existsSync, mkdirSync, readdirSync, readFileSync, renameSync } from "node:fs";
+import { randomUUID } from "node:crypto";
+import { appendFileSync, existsSync, mkdirSync, readdirSync, readFileSync, renameSync, truncateSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { parseArgs } from "node:util";
@@ -36,10 +37,22 @@ class Runtime {
     appendFileSync(this.#path(change), `${toJSON(change)}\n`, { flush: true });
   }
 
+  /** Takes back a sandbox's last change, which was refused and so must be in no history. */
+  undo(name: Name): void {
+    truncateSync(this.#path(name), readFileSync(this.#path(name)).lastIndexOf("\n", -2) + 1);
+  }
+
   history(): Change[] {
     const files = readdirSync(this.#directory).filter((file) => file.endsWith(".jsonl"));
     const lines = files.flatMap((file) => readFileSync(join(this.#directory, file), "utf8").split("\n"));
     return lines.filter(Boolean).map((line) => fromJSON(line) as Change);
+  }
+
+  /** Lists the sandboxes whose last change, meters apart, is not a stop. */
+  running(): Name[] {
+    const changes = this.history().filter(({ step }) => step !== "meter");
+    const last = new Map(changes.map((change) => [this.#path(change), change]));
+    return [...last.values()].filter(({ step }) => step !== "hibernate" && step !== "end");
   }
 
   has(name: Name): boolean {
@@ -65,6 +78,7 @@ const { values: flags } = parseArgs({
 const runtime = new Runtime(flags.runtime);
 const history = runtime.history();
 const tracker = await Tracker.start(new Agent(flags.agent), {
+  running: runtime.running(),
   history,
   alive: (name) => runtime.has(name), // these sandboxes stop only when told to
   leaseMs: Math.round(1000 * Number(flags.lease)),
@@ -73,22 +87,31 @@ const tracker = await Tracker.start(new Agent(flags.agent), {
 runtime.forgetEnded(history);
 console.log("ready");
 
+async function carryOut(change: Change): Promise<void> {
+  checkChange(change);
+  runtime.do(change);
+  try {
+    await tracker.record(change); // anything but a refusal is retried
+  } catch (refusal) {
+    if (refusal instanceof PlimsollError && refusal.code === "fenced") {
+      console.error(`a newer daemon has taken over: ${refusal.message}`);
+      process.exit(1);
+    }
+    runtime.undo(change);
+    throw refusal;
+  }
+  console.log("saved");
+  runtime.forgetEnded([change]);
+}
+
 for await (const line of createInterface({ input: process.stdin })) {
   if (!line.trim()) continue;
   try {
     // Nothing is awaited between dating a change and recording it, so no renew can come between the two.
-    const change = { ...(fromJSON(line) as Change), ...now() };
-    checkChange(change);
-    runtime.do(change);
-    await tracker.record(change); // anything but a refusal is retried
-    console.log("saved");
-    runtime.forgetEnded([change]);
+    // The id is kept with the change, so a history has the same.
+    await carryOut({ id: randomUUID(), ...(fromJSON(line) as Change), ...now() });
   } catch (mistake) {
     if (!(mistake instanceof PlimsollError || mistake instanceof SyntaxError)) throw mistake;
-    if (mistake instanceof PlimsollError && mistake.code === "fenced") {
-      console.error(`a newer daemon has taken over: ${mistake.message}`);
-      process.exit(1);
-    }
     console.log("refused:", mistake.message);
   }
 }

@@ -6,7 +6,7 @@ and answers each once it is saved. Kill it at any moment, and start it again.
     PYTHONPATH=clients/python python3 examples/daemon.py --runtime /tmp/sandboxes
     {"tenant": "acme", "sandbox": "sb-1", "step": "start", "vcpu_milli": 2000}
     {"tenant": "acme", "sandbox": "sb-1", "step": "resize", "vcpu_milli": 2000, "sizes": {"gpu": 1}, "dimensions": {"gpu_type": "h100"}}
-    {"tenant": "acme", "sandbox": "sb-1", "step": "end", "meters": {"egress": 512}}
+    {"tenant": "acme", "sandbox": "sb-1", "step": "end", "meters": {"egress": 512}, "dimensions": {"gpu_type": "h100"}}
 """
 
 import argparse
@@ -14,6 +14,7 @@ import json
 import os
 import sys
 import threading
+import uuid
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
@@ -27,7 +28,7 @@ def parse(order: dict[str, Any]) -> Change:
     size = Size(order.get("vcpu_milli", 0), order.get("memory_mib", 0))
     return Change(
         name, order["step"], datetime.fromisoformat(order["at"]), size, order.get("meters") or {}, order.get("labels") or {},
-        sizes=order.get("sizes"), dimensions=order.get("dimensions"),
+        sizes=order.get("sizes"), dimensions=order.get("dimensions"), id=order.get("id", ""),
     )
 
 
@@ -48,15 +49,24 @@ class Runtime:
             file.flush()
             os.fsync(file.fileno())
 
+    def undo(self, name: Name) -> None:
+        """Takes back a sandbox's last change, which was refused and so must be in no history."""
+        path = self._path(name)
+        os.truncate(path, sum(map(len, path.read_bytes().splitlines(keepends=True)[:-1])))
+
     def history(self) -> list[Change]:
         return [parse(json.loads(line)) for path in self._directory.glob("*.jsonl") for line in path.read_bytes().splitlines()]
-
-    def has(self, name: Name) -> bool:
-        return self._path(name).exists()
 
     def forget_if_ended(self, saved: Change) -> None:
         if saved.step == "end":
             self._path(saved.name).rename(f"{self._path(saved.name)}.done")
+
+
+def note(running: set[Name], change: Change) -> None:
+    if change.takes:
+        running.add(change.name)
+    elif change.stops:
+        running.discard(change.name)
 
 
 def main() -> None:
@@ -66,34 +76,41 @@ def main() -> None:
     parser.add_argument("--lease", default=30, type=float, help="in seconds")
     args = parser.parse_args()
     runtime = Runtime(args.runtime)
-    changing = threading.Lock()
+    history, running, changing = runtime.history(), set[Name](), threading.Lock()
+    for change in history:
+        note(running, change)
 
     def alive(name: Name) -> bool:
         """These sandboxes stop only when told to. One that is being changed is not renewed until that is recorded."""
         with changing:
-            return runtime.has(name)
+            return name in running
 
-    history = runtime.history()
-    tracker = Tracker(Agent(args.agent), history, lease=timedelta(seconds=args.lease), alive=alive, timeout=None)
+    tracker = Tracker(Agent(args.agent), history, running=running, lease=timedelta(seconds=args.lease), alive=alive, timeout=None)
     for change in {change.name: change for change in history}.values():  # the last of each
         runtime.forget_if_ended(change)
     print("ready", flush=True)
 
+    def carry_out(order: dict[str, Any]) -> None:
+        change = parse(order)
+        change.check()
+        runtime.do(change.name, order)
+        try:
+            tracker.record(change)  # anything but a refusal is retried
+        except Error as refusal:
+            if refusal.code == "fenced":
+                sys.exit(f"a newer daemon has taken over: {refusal}")
+            runtime.undo(change.name)
+            raise
+        note(running, change)
+        print("saved", flush=True)
+        runtime.forget_if_ended(change)
+
     for line in filter(str.strip, sys.stdin):
         with changing:
-            try:
-                order = json.loads(line) | {"at": datetime.now(UTC).isoformat()}
-                change = parse(order)
-                change.check()
-                runtime.do(change.name, order)
-                tracker.record(change)  # anything but a refusal is retried
+            try:  # The id is kept with the change, so a history has the same.
+                carry_out({"id": str(uuid.uuid4())} | json.loads(line) | {"at": datetime.now(UTC).isoformat()})
             except (KeyError, ValueError, Error) as mistake:
-                if isinstance(mistake, Error) and mistake.code == "fenced":
-                    sys.exit(f"a newer daemon has taken over: {mistake}")
                 print("refused:", mistake, flush=True)
-                continue
-            print("saved", flush=True)
-            runtime.forget_if_ended(change)
     tracker.close()
 
 

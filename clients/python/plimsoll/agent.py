@@ -1,15 +1,14 @@
 """A client of `plimsoll agent`."""
 
 import ssl
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Any
 from urllib.parse import urlencode
 
 from .events import Event, Found, Listing, Sandbox, Saved, micros
 from .transport import call
 
-# A Tracker itself refuses a meter that a coarse time would hide, and dates each no after the asking.
-_TRACKER_HEADERS = {"Plimsoll-Equal-Meters": "retries", "Plimsoll-Missing": "dated"}
+_TRACKER_HEADERS = {"Plimsoll-Missing": "dated"}  # a Tracker dates each no after the asking
 
 
 class Agent:
@@ -50,14 +49,6 @@ class Agent:
         """Those, with the journal's time and what it knows of the last reboot."""
         listing: Listing = call(self._address, self._tls, "GET", "/v1/sandboxes")[0]
         return listing
-
-    def tracked(self) -> Iterator[Sandbox]:
-        """The running sandboxes that a tracker began, with those that an incomplete listing leaves out."""
-        part: int | None = 0
-        while part is not None:
-            reply = call(self._address, self._tls, "GET", f"/v1/sandboxes/tracked?part={part}")[0]
-            yield from reply["sandboxes"]
-            part = reply.get("next")
 
     def tracker_call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
         """Makes one of a Tracker's requests, to a path under /v1/trackers/."""

@@ -1,8 +1,5 @@
 """What happens to a sandbox."""
 
-import itertools
-import os
-import threading
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -19,7 +16,6 @@ _TERMS = ("lease_ms", "vcpu_milli", "memory_mib")
 _FIRST_TIME_LABEL = "plimsoll.first_time"
 _TRACKER_BYTES = 36 + 8 + 12  # an event's id, boot and change, which the agent adds
 _MAX_ID_BYTES = 128
-RESIDUES = 31741  # the agent tells two uptimes of one microsecond apart by their remainders, in nanoseconds
 _LONGEST_READING = 2_000_000  # nanoseconds. A longer pause between the two clocks' readings would look like a step.
 
 
@@ -38,27 +34,24 @@ class Uptime(NamedTuple):
 
 
 def now() -> tuple[datetime, Uptime]:
-    """Reads a change's at and uptime together. No two calls give the same result, even in different processes."""
+    """Reads a change's at and uptime together."""
     boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    for tries in itertools.count():
+    while True:
         began, at, elapsed = time.clock_gettime_ns(time.CLOCK_BOOTTIME), datetime.now(UTC), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
-        looks_coarse = at.microsecond % 1000 == 0 and tries < 10  # a test's clock may stand still
-        if elapsed - began < _LONGEST_READING and not looks_coarse:
-            break
-    # Two threads can read the very same nanosecond, so each rounds down to its own remainder. Containers can share a thread id.
-    # The factors keep the remainders of near ids further apart than a float can alter them.
-    elapsed -= (elapsed - 19617 * threading.get_native_id() - 7919 * os.stat("/proc/self/ns/pid").st_ino) % RESIDUES
-    return at, Uptime(boot_id, elapsed if elapsed % 10 else elapsed - RESIDUES)  # a last digit of 0 would pass for a rounded uptime
+        if elapsed - began < _LONGEST_READING:
+            return at, Uptime(boot_id, elapsed)
 
 
 @dataclass(frozen=True)
 class Change:
-    """Something that has happened to a sandbox. Its name, step, time, uptime, amounts and id identify it, so it is saved once.
+    """Something that has happened to a sandbox. It is saved once, however often it is given.
 
     A start, adopt, wake or resize needs the size. meters are amounts used since they were last reported.
     sizes are further sizes, such as {"gpu": 8}, and dimensions are strings to bill by, such as {"region": "eu"}.
     Each of the two replaces the sandbox's earlier set whole: {} clears the set, and None keeps it.
-    id tells a meter, or a resize with meters, from an equal change of the same time. Keep it for the history too.
+
+    id tells the change from every other of its tenant and sandbox name, at any time. Keep it for the history too.
+    A change with meters needs an id and dimensions. A change with no id is known by its sandbox, step and time.
     """
 
     name: Name
@@ -84,8 +77,17 @@ class Change:
         if self.meters.keys() & set(_TERMS):
             raise ValueError("a size or a lease is not a meter")
 
-    def check(self) -> None:
-        """Raises Error if no journal would take the change. Call it before keeping a change for the history."""
+    def check(self, *, in_history: bool = False) -> None:
+        """Raises Error if no journal would take the change. Call it before keeping a change for the history.
+
+        A history may have meters with no id or dimensions, as release 0.5.0 recorded them.
+        """
+        if self.meters and not in_history and (not self.id or self.dimensions is None):
+            raise Error(
+                "invalid",
+                "a change with meters needs an id that no other change of its sandbox has, and dimensions ({} for none). "
+                "Keep both for the history, and add no id to a change that was recorded without one",
+            )
         sizes, dimensions = self.sizes or {}, self.dimensions or {}
         term_bytes = [_text_bytes(text) for text in (*sizes, *dimensions, *dimensions.values())]
         text_bytes = sum(map(_text_bytes, (*self.name, *self.meters, *self.labels, *self.labels.values()))) + sum(term_bytes)

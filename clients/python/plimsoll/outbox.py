@@ -11,7 +11,8 @@ from .change import Change
 from .events import Name
 from .transport import Error
 
-_MAX_STOPS = 1 << 15  # how many stopped sandboxes keep their stop
+_MAX_STOPS = 1 << 15  # how many stopped sandboxes keep the time of their stop
+_FIRST_ROUND = 1  # whose answers are the daemon's list of running sandboxes
 
 
 class Entry:
@@ -19,7 +20,7 @@ class Entry:
 
     def __init__(self, change: Change, queued: bool) -> None:
         self.name = Name(*change.name)
-        self.json, self.at = change.as_json(), change.at
+        self.json, self.at, self.id = change.as_json(), change.at, change.id
         self.takes, self.stops, self.only_meters = change.takes, change.stops, change.step == "meter"
         self.queued = queued  # the agent has yet to answer for it
         self.in_history = True
@@ -42,6 +43,17 @@ class Round:
 
 
 @dataclass
+class _Latest:
+    """The time of a sandbox's last change that was in order, and the ids of its changes of that time."""
+
+    at: datetime
+    ids: set[str] = field(default_factory=set)
+
+    def is_followed_by(self, entry: Entry) -> bool:
+        return entry.at > self.at or entry.at == self.at and entry.id not in self.ids
+
+
+@dataclass
 class _Sandbox:
     """A sandbox that the agent may take to be running."""
 
@@ -53,27 +65,45 @@ class _Sandbox:
     alive: bool = True  # that answer
     turned: int = 0  # the last round whose answer differed from the one before
     waits_for: int = 0  # as for its last change
-    has_late: bool = False  # one of its queued changes is in no history
-    vouched: bool = False  # the journal listed it, the history left it out, and the first answer of alive was not no
-    latest: datetime | None = None  # the time of its last change that was in order
+    runs: bool = False  # by the daemon's list, and by the confirmed changes since. A no is only a doubt.
+    latest: _Latest | None = None
+
+    def advance_to(self, entry: Entry) -> None:
+        if not self.latest or self.latest.at != entry.at:
+            self.latest = _Latest(entry.at)
+        if entry.id:
+            self.latest.ids.add(entry.id)
 
 
 class Outbox:
     """The agent decides which sandboxes run. Each reply names those that do not, and only then are they forgotten here."""
 
-    def __init__(self, period: float, history: Iterable[Change], began: datetime) -> None:
+    def __init__(self, period: float, history: Iterable[Change], running: Iterable[Name], now: float, began: datetime) -> None:
+        """now is by the monotonic clock, and began by the wall clock."""
         self.queue: deque[Entry] = deque()
         self.rounds: OrderedDict[int, Round] = OrderedDict()  # with answers to send, oldest first
         self._period = period
         self._began = began  # the history had every change before this time that was not saved
         self._sandboxes: dict[Name, _Sandbox] = {}
         self._due: OrderedDict[Name, float] = OrderedDict()  # when to ask alive, soonest first
-        self._stops: OrderedDict[Name, list[Entry]] = OrderedDict()  # see _remains
+        self._stops: OrderedDict[Name, _Latest] = OrderedDict()  # these tell a take that is given again
         self._first_history = [Entry(change, queued=False) for change in history]  # until the agent has saved it
-        self._round_number = 0
+        self._round_number = _FIRST_ROUND
         for entry in self._first_history:
             if not entry.only_meters:
-                self._sandbox(entry.name).latest = entry.at
+                self._sandbox(entry.name).advance_to(entry)
+        first = Round(_FIRST_ROUND, began, began, dict.fromkeys(running, True))
+        for name in first.answers:
+            sandbox = self._sandbox(name)
+            sandbox.runs, sandbox.last, sandbox.turned = True, first, first.number
+            self._due[name] = now + period
+        if first.answers:
+            self.rounds[first.number] = first
+
+    @property
+    def owes_first_renews(self) -> bool:
+        """Whether the agent has yet to renew the sandboxes of the daemon's list."""
+        return _FIRST_ROUND in self.rounds
 
     def record(self, change: Change, now: float, time: datetime) -> Entry:
         """now is by the monotonic clock, and time by the wall clock."""
@@ -81,26 +111,24 @@ class Outbox:
         entry.recorded, entry.dated_here = now, self._began <= entry.at <= time
         self.queue.append(entry)
         if entry.only_meters:
-            if known := self._sandboxes.get(entry.name):  # its dimensions come from the changes before it
-                entry.waits_for, entry.in_history = known.waits_for, not known.has_late
+            return entry
+        sandbox = self._sandbox(entry.name)
+        # In a history, an old change that is given again would pass for the latest. So such a change waits to be posted.
+        latest = sandbox.latest or _Latest(self._began)
+        clock_stepped_back = time < latest.at
+        entry.in_history = latest.is_followed_by(entry) or clock_stepped_back
+        if entry.in_history:
+            sandbox.advance_to(entry)
+        self._follow_answers(sandbox, entry)
+        sandbox.queued += 1
+        sandbox.changed_after = self._round_number
+        if entry.stops:
+            self._due.pop(entry.name, None)
+        elif (time - entry.at).total_seconds() > self._period:  # a renew is due already
+            self._due[entry.name] = 0
+            self._due.move_to_end(entry.name, last=False)
         else:
-            sandbox = self._sandbox(entry.name)
-            # In a history, an old change that is given again would pass for the latest. So such a change waits to be posted.
-            latest = sandbox.latest or self._began
-            entry.in_history = entry.at >= latest or time < latest  # the second means that the clock has stepped back
-            if entry.in_history:
-                sandbox.latest = entry.at
-            sandbox.has_late |= not entry.in_history
-            self._follow_answers(sandbox, entry)
-            sandbox.queued += 1
-            sandbox.changed_after = self._round_number
-            if entry.stops:
-                self._due.pop(entry.name, None)
-            elif (time - entry.at).total_seconds() > self._period:  # a renew is due already
-                self._due[entry.name] = 0
-                self._due.move_to_end(entry.name, last=False)
-            else:
-                self._due.setdefault(entry.name, now + self._period)
+            self._due.setdefault(entry.name, now + self._period)
         return entry
 
     def _follow_answers(self, sandbox: _Sandbox, entry: Entry) -> None:
@@ -133,7 +161,7 @@ class Outbox:
                 if not entry.refusal:
                     _keep(sandbox, entry)
                 if not sandbox.queued:
-                    sandbox.has_late, sandbox.passed = False, []
+                    sandbox.passed = []
                     self._due.setdefault(entry.name, now + self._period)
             entry.queued, entry.in_history = False, True
         self.forget(stopped)
@@ -145,15 +173,14 @@ class Outbox:
                 continue
             del self._sandboxes[name]
             self._due.pop(name, None)
-            if remains := _remains(sandbox.kept):
-                self._stops[name] = remains
+            if stop := next((entry for entry in reversed(sandbox.kept) if entry.stops), None):
+                self._stops[name] = _Latest(stop.at, {entry.id for entry in sandbox.kept if entry.id and entry.at == stop.at})
             if len(self._stops) > _MAX_STOPS:
                 self._stops.popitem(last=False)
 
     def _sandbox(self, name: Name) -> _Sandbox:
         if name not in self._sandboxes:
-            kept = self._stops.pop(name, [])
-            self._sandboxes[name] = _Sandbox(kept, latest=max((entry.at for entry in kept), default=None))
+            self._sandboxes[name] = _Sandbox(latest=self._stops.pop(name, None))
         return self._sandboxes[name]
 
     def history(self) -> list[Entry]:
@@ -164,27 +191,29 @@ class Outbox:
         kept = (entry for sandbox in self._sandboxes.values() for entry in itertools.dropwhile(lambda first: first.stops, sandbox.kept))
         return [entry for entry in (*self._first_history, *kept, *self.ready()) if entry.in_history]
 
-    def vouched(self) -> list[Name]:
-        """The sandboxes that run on only because alive did not deny them at first. A later no is only a doubt, as for any sandbox."""
-        return [name for name, sandbox in self._sandboxes.items() if sandbox.vouched and not sandbox.kept]
+    def is_unsaved_history(self, entry: Entry) -> bool:
+        """Whether a change is of the history that the daemon gave, and the agent has yet to save that."""
+        return entry in self._first_history
+
+    def running(self) -> list[Name]:
+        """The names that go with the history. If it ends a sandbox that is named, the agent goes by that stop."""
+        taken = (entry.name for entry in self.ready() if entry.takes and entry.in_history)
+        return list(dict.fromkeys((*(name for name, sandbox in self._sandboxes.items() if sandbox.runs), *taken)))
+
+    def may_run(self, name: Name) -> bool:
+        """Whether the daemon has said that the sandbox runs, in its list or by a change since."""
+        sandbox = self._sandboxes.get(name)
+        return sandbox is not None and (sandbox.runs or sandbox.queued > 0)
 
     def started(self, stopped: Iterable[Name]) -> None:
         """Takes the agent's reply to the history. Every sandbox that runs is then due."""
         for entry in self._first_history:
-            if entry.in_history and not entry.only_meters:
+            if not entry.only_meters:
                 self._sandbox(entry.name).kept.append(entry)
                 self._due[entry.name] = 0
         self._first_history = []
         self.forget(stopped)
         self.ask_all()
-
-    def adopt(self, listed: Iterable[Name]) -> None:
-        """Makes those sandboxes due that the journal lists and the history does not explain."""
-        explained = {entry.name for entry in self._first_history if not entry.only_meters}
-        for name in listed:
-            if name not in explained:
-                self._sandbox(name).vouched = True
-                self._due[name] = 0
 
     def ask_all(self) -> None:
         self._due = OrderedDict.fromkeys(self._due, 0)
@@ -206,8 +235,8 @@ class Outbox:
             if not sandbox or sandbox.changed_after >= asked.number:
                 continue
             last = sandbox.last
-            if not last and not alive:
-                sandbox.vouched = False
+            if alive and sandbox.kept and not sandbox.kept[-1].stops:  # the daemon's list may have left it out
+                sandbox.runs = True
             if last and last.number in self.rounds and last.number > sandbox.changed_after and sandbox.alive == alive:
                 if not alive:
                     continue
@@ -226,20 +255,9 @@ def _keep(sandbox: _Sandbox, entry: Entry) -> None:
         sandbox.passed += [entry] if entry.in_history else []
         return
     sandbox.kept += [*sandbox.passed, entry] if entry.takes or entry.stops else [entry]
-    sandbox.passed, sandbox.latest = [], sandbox.latest or entry.at
-
-
-def _remains(kept: list[Entry]) -> list[Entry]:
-    """What a later history needs of a stopped sandbox: its last stop, whose time tells a take that is given again,
-    and after a hibernate the change that gave its dimensions, for its meters if the journal is replaced."""
-    stop = [entry for entry in kept if entry.stops][-1:]
-    if not stop or stop[0].json["step"] == "end":
-        return stop
-    terms = [entry for entry in kept if entry.json["step"] == "start" or "dimensions" in entry.json and not entry.stops][-1:]
-    if not terms or "dimensions" not in terms[0].json:
-        return stop
-    its_take = [entry for entry in kept[:kept.index(terms[0]) + 1] if entry.takes][-1:]
-    return [entry for entry in kept if entry in (*its_take, *terms, *stop)]
+    sandbox.passed, sandbox.runs = [], not entry.stops
+    if not sandbox.latest:
+        sandbox.advance_to(entry)
 
 
 def name_json(name: Name) -> dict[str, Any]:

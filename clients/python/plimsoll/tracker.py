@@ -3,7 +3,6 @@
 import itertools
 import json
 import logging
-import math
 import os
 import secrets
 import threading
@@ -12,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from typing import Any, TypeVar
+from urllib.parse import urlencode
 
 from .agent import Agent
 from .change import Change
@@ -19,7 +19,6 @@ from .clocks import Clocks
 from .events import Name, micros
 from .outbox import Entry, Outbox, Round, name_json
 from .transport import RETRY_PAUSE, Error
-from .twins import RecentMeters
 
 _log = logging.getLogger("plimsoll")
 
@@ -31,6 +30,7 @@ _LONG_WAIT = 60  # seconds in the queue after which a change goes in a history, 
 _DEFAULT_MAX_LATE_MS = 24 * 3_600_000
 _MAX_ITEMS, _MAX_BYTES = 1000, 1 << 19  # of one request
 _NOT_READY = ("level", "not_enrolled", "sealed", "journal_full")  # the codes of a journal that takes no events at present
+_HOPELESS = ("not_found", "too_large", "invalid", "id_conflict", "taken", "forbidden")  # the codes with which a start fails at once
 
 _Item = TypeVar("_Item")
 
@@ -39,24 +39,26 @@ class Tracker:
     """Has the agent renew the sandboxes that run, and save their changes in order through any outage. Its methods
     may be called from any thread, but only in the process that made it.
 
-    It starts by giving the agent history, and waits up to timeout seconds until that is saved. An agent has one
-    tracker: starting this one fences the last, whose calls then raise Error with the code "fenced".
+    It starts by giving the agent history and running, and waits up to timeout seconds until those are saved.
+    An agent has one tracker of each name: starting this one fences the last, whose calls then raise Error with
+    the code "fenced".
+
+    running is every sandbox that runs now. Each is charged for the daemon's absence. The start fails if neither the
+    history nor the journal knows one of them. A sandbox that running leaves out is charged up to its last renew, or
+    until its machine went down.
 
     history is what really happened: the changes of every sandbox that is running, from the start, adopt or wake
-    of its present run or earlier, and of every one whose stop record has not confirmed, each sandbox's in the
-    order in which they happened. A sandbox that the journal lists and history leaves out runs on if alive says
-    so. Otherwise it is charged up to its last renew, or until its machine went down. While may_lack_sandboxes is
-    true, as on a journal that was restored from a copy, the journal may not list every sandbox. The tracker then logs an
-    error if the history was empty or left some out.
+    of its present run or earlier, and every change that record has not confirmed, each sandbox's in the
+    order in which they happened. The start fails if one of them is invalid.
 
     lease is the most that a customer overpays if the host is destroyed. alive is asked before each renew, so
-    that a sandbox is not renewed between its death and the report of it. It may wait for a lock that callers
-    of record hold, but not for one that is held while the Tracker is made.
+    that a sandbox is not renewed between its death and the report of it. An exception is no answer.
+    alive may wait for a lock that the daemon holds while it makes the Tracker or calls record.
     """
 
     def __init__(
-        self, agent: Agent, history: Iterable[Change] = (), *, lease: timedelta = timedelta(seconds=30),
-        alive: Callable[[Name], bool] | None = None, timeout: float | None = 60,
+        self, agent: Agent, history: Iterable[Change] = (), *, running: Iterable[Name], name: str = "",
+        lease: timedelta = timedelta(seconds=30), alive: Callable[[Name], bool] | None = None, timeout: float | None = 60,
     ) -> None:
         if lease < _MIN_LEASE:
             raise ValueError(f"the lease must be at least {_MIN_LEASE}, not {lease}")
@@ -65,43 +67,42 @@ class Tracker:
         self._alive = alive
         self._lease = lease
         self._token = secrets.token_hex(16)
+        self._query = f"?{urlencode({'name': name})}" if name else ""
         self._seq = itertools.count(1)
         self._closed = threading.Event()
         self._agent_boot_id: str | None = None  # that of the agent's kernel, once the agent has answered
-        self._max_late_ms: float = _DEFAULT_MAX_LATE_MS  # likewise. An agent that names none takes no waited_ms.
+        self._max_late_ms = _DEFAULT_MAX_LATE_MS  # likewise
 
+        listed, listed_at = [Name(*each) for each in running], datetime.now(UTC)
         self._changed = threading.Condition()  # guards all below
-        self._outbox = Outbox(lease.total_seconds() / 3, _checked(history), datetime.now(UTC))
-        self._recent_meters = RecentMeters()
+        self._outbox = Outbox(lease.total_seconds() / 3, _checked(history), listed, time.monotonic(), listed_at)
         self._clocks = Clocks()
         self._clocks.look()
         self._started = False  # the agent's present process has the history
         self._problem: Error | None = None  # why nothing is being saved
         self._ending = Error("unavailable", "the tracker is closed")  # what calls raise once it has stopped
         self._draining = False  # no more renews fall due
-        self._watches_journal = False  # the daemon relies on the journal's list, and has not been warned that it may lack some
-        self._had_history = any(not entry.only_meters for entry in self._outbox.history())
-        self.may_lack_sandboxes = False  # by the agent's last reply
 
         try:
             with self._changed:
                 threading.Thread(target=self._ask, name="plimsoll-ask", daemon=True).start()
+                threading.Thread(target=self._send, name="plimsoll-send", daemon=True).start()
                 self._await_start(timeout)
         except BaseException:
             self._stop()
             raise
 
     def _await_start(self, timeout: float | None) -> None:
-        """With no history to save, a tracker that the journal is not ready for may start later, and queues changes meanwhile."""
-        hopeless = ("not_found", "too_large", "invalid")
-        may_start_later = not self._outbox.history()
+        """With nothing to save, a tracker that the journal is not ready for may start later, and queues changes meanwhile."""
+
+        def is_decided() -> bool:
+            return self._started and not self._outbox.owes_first_renews or self._problem_is(*_HOPELESS)
+
+        may_start_later = not self._outbox.history() and not self._outbox.running()
         first_wait = _START_WAIT if timeout is None else min(timeout, _START_WAIT)
-        self._changed.wait_for(lambda: self._started or self._problem_is(*hopeless), first_wait)
-        self._await(
-            lambda: self._started or self._problem_is(*hopeless) or may_start_later and self._problem_is(*_NOT_READY),
-            None if timeout is None else timeout - first_wait,
-        )
-        if self._problem and self._problem_is(*hopeless):
+        self._changed.wait_for(lambda: is_decided() or self._closed.is_set(), first_wait)
+        self._await(lambda: is_decided() or may_start_later and self._problem_is(*_NOT_READY), None if timeout is None else timeout - first_wait)
+        if self._problem and self._problem_is(*_HOPELESS):
             raise self._problem
 
     def record(self, change: Change, timeout: float | None = None) -> None:
@@ -121,14 +122,9 @@ class Tracker:
         with self._changed:
             if self._closed.is_set():
                 raise Error(self._ending.code, str(self._ending))
-            self._recent_meters.admit(change)
             entry = self._outbox.record(self._with_uptime(change), time.monotonic(), datetime.now(UTC))
             self._changed.notify_all()
-            try:
-                self._await(lambda: not entry.queued, timeout)
-            finally:
-                if entry.queued or entry.refusal:
-                    self._recent_meters.forget(change)
+            self._await(lambda: not entry.queued, timeout)
         if entry.refusal:
             raise entry.refusal
 
@@ -174,62 +170,20 @@ class Tracker:
 
     def _ask(self) -> None:
         """Is the only caller of alive. The sender cannot be, since a caller of record may hold alive's lock and wait for it."""
-        while self._alive and not self._closed.is_set() and not self._adopt_listed():
-            pass
-        listed_at = time.monotonic()  # with a slow alive, some sandbox would always be due by the present time
-        while self._ask_those_due(listed_at):
-            pass
-        self._check_alive()
-        with self._changed:
-            self._watches_journal = self._alive is not None and (not self._had_history or bool(self._outbox.vouched()))
-        threading.Thread(target=self._send, name="plimsoll-send", daemon=True).start()
         offset = time.time() - time.monotonic()
-        while self._ask_those_due(time.monotonic()) or not self._closed.wait(_TICK):
+        while self._ask_those_due() or not self._closed.wait(_TICK):
             offset, before = time.time() - time.monotonic(), offset
             if offset - before > _CLOCK_JUMP:
                 with self._changed:
                     self._outbox.ask_all()
 
-    def _check_alive(self) -> None:
-        """A daemon that keeps a history leaves out the sandboxes that have died, which may be all of them. Those must not run on by default."""
-        with self._changed:
-            vouched = self._outbox.vouched()
-        if not vouched or not self._is_alive(Name(vouched[0].tenant, secrets.token_hex(16))):
-            return
-        problem = f"alive says yes to a made-up name, so it cannot show that {vouched[0]} runs: make it say no for a name that the daemon does not know"
-        self._ending = Error("invalid", problem)
-        self._stop()
-
-    def _adopt_listed(self) -> bool:
-        """Makes the trackers' sandboxes that the journal lists due, and returns whether it could."""
-        try:
-            self._fence_others()
-            listing = self._agent.listing()
-            dropped = self._agent.tracked() if listing.get("incomplete") else ()
-            tracked = (sandbox for sandbox in itertools.chain(dropped, listing["sandboxes"]) if sandbox.get("tracked"))
-            listed = [Name(sandbox["tenant"], sandbox["sandbox"]) for sandbox in tracked]
-        except Error as failure:
-            self._recover_from(failure)
-            return False
-        with self._changed:
-            self._outbox.adopt(listed)
-        return True
-
-    def _fence_others(self) -> None:
-        """Comes before the reading of the list, or an earlier daemon could start a sandbox that alive is never asked about."""
-        try:
-            self._put([], [], 1, more=True)
-        except Error as failure:
-            if failure.code not in _NOT_READY:  # otherwise no daemon can start anything
-                raise
-
-    def _ask_those_due(self, moment: float) -> bool:
-        """Asks about the sandboxes that were due at a moment of the monotonic clock, and returns whether there may be more."""
+    def _ask_those_due(self) -> bool:
+        """Returns whether more may be due."""
         with self._changed:
             self._clocks.look()
             if self._draining or self._closed.is_set():
                 return False
-            asked, names = self._outbox.begin_round(moment, datetime.now(UTC), _MAX_ITEMS)
+            asked, names = self._outbox.begin_round(time.monotonic(), datetime.now(UTC), _MAX_ITEMS)
         if answers := [(name, alive) for name in names if (alive := self._is_alive(name)) is not None]:
             asked.answered = datetime.now(UTC)
             with self._changed:
@@ -238,8 +192,12 @@ class Tracker:
         return len(names) == _MAX_ITEMS
 
     def _is_alive(self, name: Name) -> bool | None:
+        """None is no answer."""
+        if self._alive is None:
+            with self._changed:
+                return self._outbox.may_run(name) or None
         try:
-            return self._alive is None or bool(self._alive(name))
+            return bool(self._alive(name))
         except Exception:  # or no sandbox would be renewed again
             _log.exception("cannot tell whether %s is alive", name)
             return None
@@ -269,64 +227,67 @@ class Tracker:
             self._closed.wait(RETRY_PAUSE)
 
     def _start(self) -> None:
-        """Gives the history in parts. It asks for no renews, as those follow with the times of their answers."""
+        """Gives the history and then the running sandboxes, in parts. It asks for no renews, as those follow with the times of their answers."""
         with self._changed:
-            history, vouched = self._outbox.history(), self._outbox.vouched()
+            history, running = self._outbox.history(), self._outbox.running()
         if self._agent_boot_id is None and any("uptime" in entry.json for entry in history):
             self._put([], [], 1, more=True)  # only to learn that id
-        parts: list[tuple[list[Entry], list[Name]]] = [([], names) for names in _batches(vouched, name_json)]
-        parts += [(entries, []) for entries in _batches(history, lambda entry: entry.json)]
+        parts: list[tuple[list[Entry], list[Name]]] = [(entries, []) for entries in _batches(history, lambda entry: entry.json)]
+        parts += [([], names) for names in _batches(running, name_json)]
         stopped: set[Name] = set()
         for number, (entries, names) in enumerate(parts or [([], [])], 1):
-            stopped -= {entry.name for entry in entries}
+            stopped -= {*names, *(entry.name for entry in entries)}
             stopped |= self._put(entries, names, number, more=number < len(parts))
         with self._changed:
-            self._outbox.started(stopped - set(vouched))
+            self._outbox.started(stopped)
             self._started = True
             self._changed.notify_all()
 
     def _as_sent(self, entry: Entry) -> dict[str, Any]:
-        """An uptime of another kernel, as in a virtual machine, dates nothing. Without its boot id, it still tells equal meters apart."""
+        """An uptime of another kernel, as in a virtual machine, dates nothing."""
         sent, uptime = dict(entry.json), entry.json.get("uptime")
         if uptime and uptime["boot_id"] != self._agent_boot_id and (entry.dated_here or self._clocks.boot_id != self._agent_boot_id):
-            sent["uptime"] = {"elapsed_ns": uptime["elapsed_ns"]}
+            sent = {key: value for key, value in sent.items() if key not in ("uptime", "uptime_deduced")}
         may_be_too_old = 1000 * (datetime.now(UTC) - entry.at).total_seconds() > self._max_late_ms / 2
         if entry.queued and may_be_too_old and (waited := time.monotonic() - entry.recorded) > _LONG_WAIT:
             sent["waited_ms"] = round(1000 * waited)
         return sent
 
-    def _put(self, entries: list[Entry], vouched: list[Name], part: int, more: bool) -> set[Name]:
-        body = {"history": [self._as_sent(entry) for entry in entries], "alive": [name_json(name) for name in vouched]}
+    def _put(self, entries: list[Entry], running: list[Name], part: int, more: bool) -> set[Name]:
+        body = {"history": [self._as_sent(entry) for entry in entries], "running": [name_json(name) for name in running]}
         try:
             reply = self._call("PUT", "", body | {"lease_ms": self._lease // timedelta(milliseconds=1), "part": part, "more": more, "renew": False})
-            self._agent_boot_id, self._max_late_ms = reply.get("boot_id", ""), reply.get("max_late_ms", math.inf)
-            for entry in entries:
-                entry.replayed = time.monotonic()
-            return _stopped(reply)
         except Error as failure:
             if failure.code == "not_found" and self._started:
                 raise
-            if failure.code == "not_found" and part == 1:
-                raise Error("not_found", "the agent is of a release before 0.4, and runs no tracker: upgrade the agent first") from failure
-            # The next try leaves out a change that is refused, or the takes that may not fit. Those in the queue are posted later.
-            if failure.changes:
-                left_out = _refused(entries, failure)
-            else:
-                left_out = [entry for entry in entries if failure.code == "too_large" and entry.takes and entry.queued]
-            for entry in left_out:
-                entry.in_history = False
-            if left_out or failure.code == "not_found":
-                raise Error("unavailable", f"the history must be given again: {failure}") from failure
-            raise
+            raise self._failed_put(failure, entries, part) from failure
+        self._agent_boot_id, self._max_late_ms = reply.get("boot_id", ""), reply["max_late_ms"]
+        for entry in entries:
+            entry.replayed = time.monotonic()
+        return _stopped(reply)
+
+    def _failed_put(self, failure: Error, entries: list[Entry], part: int) -> Error:
+        """Prepares the next try, and returns the error to report."""
+        if failure.code == "not_found" and part == 1 or failure.code == "invalid" and 'unknown field "running"' in str(failure):
+            return Error(failure.code, "the agent is of an earlier release than this client: upgrade the agent first")
+        if failure.changes and self._outbox.is_unsaved_history(refused := entries[failure.changes[0] - 1]):
+            return _bad_history(refused.json["step"], refused.name, refused.at, failure)
+        # The next try leaves out a change that is refused, or the takes that may not fit. Those in the queue are posted later.
+        if failure.changes:
+            left_out = _refused(entries, failure)
+        else:
+            left_out = [entry for entry in entries if failure.code == "too_large" and entry.takes and entry.queued]
+        for entry in left_out:
+            entry.in_history = False
+        if left_out or failure.code == "not_found":
+            return Error("unavailable", f"the history must be given again: {failure}")
+        return Error(failure.code, str(failure))
 
     def _post_what_waits(self) -> None:
         """Sends the changes first, since the oldest answers may follow some of them."""
         with self._changed:
-            patience = self._lease.total_seconds() if self._watches_journal else None
-            busy = self._changed.wait_for(lambda: self._outbox.queue or self._outbox.rounds or self._closed.is_set(), patience)
+            self._changed.wait_for(lambda: self._outbox.queue or self._outbox.rounds or self._closed.is_set())
             waiting, asked = self._outbox.ready(), next(iter(self._outbox.rounds.values()), None)
-        if not busy:  # a copy of a journal may learn what it lacks only from the cell, and only a reply can say so
-            self._call("POST", "/alive", {"time": datetime.now(UTC).isoformat(), "alive": [], "missing": []})
         for_history = [entry for entry in waiting if entry.in_history]
         if any(time.monotonic() - max(entry.recorded, entry.replayed) > _LONG_WAIT for entry in for_history):
             for entries in _batches(for_history, lambda entry: entry.json):
@@ -339,15 +300,7 @@ class Tracker:
     def _call(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
         if self._closed.is_set():
             raise Error("closed", "the tracker is closed")
-        reply = self._agent.tracker_call(method, self._token + path, body | ({"seq": next(self._seq)} if path else {}))
-        self.may_lack_sandboxes = reply.get("may_lack_sandboxes", False)
-        if self.may_lack_sandboxes and self._watches_journal and not body.get("more"):  # a later part may have what is lacking
-            self._watches_journal = False
-            _log.error(
-                "the journal may not know of some running sandboxes, as it is a copy or has lost their names. "
-                "Those are not renewed: start a tracker whose history has every running sandbox"
-            )
-        return reply
+        return self._agent.tracker_call(method, self._token + path + self._query, body | ({"seq": next(self._seq)} if path else {}))
 
     def _post_changes(self, entries: list[Entry]) -> None:
         """After a refusal the others are sent again, which is harmless if the agent has saved them."""
@@ -386,14 +339,17 @@ class Tracker:
 
 
 def _checked(history: Iterable[Change]) -> Iterable[Change]:
-    """Leaves out what was refused when it was recorded, since a daemon keeps a change before that."""
     for change in history:
         try:
-            change.check()
+            change.check(in_history=True)
         except Error as refusal:
-            _log.warning("a change of %r in the history is left out: %s", change.name, refusal)
-        else:
-            yield change
+            raise _bad_history(change.step, change.name, change.at, refusal) from None
+        yield change
+
+
+def _bad_history(step: str, name: Name, at: datetime, refusal: Error) -> Error:
+    remedy = "mend it, or leave it out if record refused it"
+    return Error(refusal.code, f"the history's {step} of {name!r} at {at.isoformat()} is refused ({remedy}): {refusal}")
 
 
 def _stopped(reply: dict[str, Any]) -> set[Name]:

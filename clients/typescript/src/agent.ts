@@ -1,4 +1,4 @@
-import type { Found, Grant, Hold, Listing, Name, NewEvent, Sandbox, Saved } from "./events.js";
+import type { Found, Grant, Hold, Listing, Name, NewEvent, Saved } from "./events.js";
 import { makeExact, makeSandboxExact } from "./exact.js";
 import { int64s, members } from "./json.js";
 import type { TlsDirectory } from "./tls.js";
@@ -15,7 +15,6 @@ export interface TrackerReply {
   outdated?: number[];
   boot_id?: string;
   max_late_ms?: number;
-  may_lack_sandboxes?: boolean;
 }
 
 /** A client of `plimsoll agent`. Each call tries once, and may throw a PlimsollError. Appender and Tracker add retries. */
@@ -85,22 +84,10 @@ export class Agent {
     return listing;
   }
 
-  /** Yields the running sandboxes that a tracker began, even those that an incomplete listing leaves out. */
-  async *tracked(): AsyncGenerator<Sandbox, void> {
-    let part: number | undefined = 0;
-    while (part !== undefined) {
-      const reply: { sandboxes: Sandbox[]; next?: number } = await this.#call("GET", "/v1/sandboxes/tracked", { query: { part } });
-      reply.sandboxes.forEach(makeSandboxExact);
-      yield* reply.sandboxes;
-      part = reply.next;
-    }
-  }
-
   /** @internal Makes one of a Tracker's requests, to a path under /v1/trackers/. */
-  trackerCall(method: string, path: string, body: object, signal: AbortSignal): Promise<TrackerReply> {
-    // A Tracker itself refuses a meter that a coarse time would hide, and dates each no after the asking.
-    const headers = { "Plimsoll-Equal-Meters": "retries", "Plimsoll-Missing": "dated" };
-    return this.#call(method, `/v1/trackers/${path}`, { body, headers, signal }, this.#trackerTransport);
+  trackerCall(method: string, path: string, body: object, signal: AbortSignal, name?: string): Promise<TrackerReply> {
+    const headers = { "Plimsoll-Missing": "dated" }; // a Tracker dates each no after the asking
+    return this.#call(method, `/v1/trackers/${path}`, { query: { name }, body, headers, signal }, this.#trackerTransport);
   }
 
   async #save(path: string, events: readonly NewEvent[], request: Partial<Request>): Promise<Saved[]> {

@@ -13,13 +13,16 @@ const MAX_ID_BYTES = 128;
 
 export type Step = (typeof STEPS)[number];
 
-/** Something that has happened to a sandbox. Its name, step, time, uptime, amounts and id identify it, so it is saved once. */
+/** Something that has happened to a sandbox. It is saved once, however often it is given. */
 export interface Change extends Name {
   step: Step;
-  /** Take at and uptime from now(). With a Date's precision, a second equal meter in one millisecond needs an id. */
+  /** Take at and uptime from now(). */
   at: Time;
   uptime?: Uptime;
-  /** Tells a meter, or a resize with meters, from an equal change of the same time. Keep it for the history too. */
+  /**
+   * Tells the change from every other of its tenant and sandbox name, at any time. Keep it for the history too.
+   * A change with no id is known by its sandbox, step and time.
+   */
   id?: string;
   /** A start, adopt, wake or resize needs the sandbox's whole size. */
   vcpu_milli?: Integer;
@@ -28,7 +31,7 @@ export interface Change extends Name {
   sizes?: Readonly<Record<string, Integer>>;
   /** Strings to bill by, such as { region: "eu" }. They are replaced as sizes are. */
   dimensions?: Readonly<Record<string, string>>;
-  /** Amounts used since they were last reported. */
+  /** Amounts used since they were last reported. A change that has any needs an id and dimensions. */
   meters?: Readonly<Record<string, Integer>>;
   labels?: Readonly<Record<string, string>>;
   /** Set by the Tracker, when it has worked the uptime out from at. */
@@ -41,18 +44,16 @@ const hasSize = (change: Change): boolean => takes(change) || change.step === "r
 
 /** Throws a PlimsollError if no journal would take the change. Call it before you keep a change for the history. */
 export function checkChange(change: Change): void {
-  checkFields(change);
   checkedCopy(change);
 }
 
-/** Refuses a misspelt field, whose amount would otherwise go unbilled. */
-export function checkFields(change: Change): void {
+/**
+ * Returns a valid change in the form that the agent takes. The copy shares nothing with the original.
+ * A history may have meters with no id or dimensions, as release 0.5.0 recorded them.
+ */
+export function checkedCopy(change: Change, { inHistory = false } = {}): Change {
   const unknown = Object.keys(change).find((field) => !FIELDS.includes(field));
-  if (unknown !== undefined) refuse(`a change has no field "${unknown}"`);
-}
-
-/** Returns a valid change in the form that the agent takes. The copy shares nothing with the original. */
-export function checkedCopy(change: Change): Change {
+  if (unknown !== undefined) refuse(`a change has no field "${unknown}"`); // its amount would go unbilled
   if (!STEPS.includes(change.step)) refuse(`"${change.step}" is not a step`);
   if (!change.tenant || !change.sandbox) refuse("a change needs a tenant and a sandbox");
   if (micros(change.at) <= 0n) refuse("a change must be dated after 1970");
@@ -72,7 +73,23 @@ export function checkedCopy(change: Change): Change {
   }
   checkContent(copy);
   checkLimits(copy);
+  if (!inHistory) checkMeters(copy);
   return copy;
+}
+
+/** Returns the error with which a refused change of the daemon's history fails the start. */
+export function badHistory({ step, tenant, sandbox, at }: Change, refusal: PlimsollError): PlimsollError {
+  const change = `the history's ${step} of ${JSON.stringify({ tenant, sandbox })} at ${at}`;
+  const remedy = "mend it, or leave it out if record refused it";
+  return new PlimsollError(refusal.code, `${change} is refused (${remedy}): ${refusal.message}`, { cause: refusal });
+}
+
+function checkMeters({ meters = {}, id, dimensions }: Change): void {
+  if (Object.keys(meters).length === 0 || (id && dimensions)) return;
+  refuse(
+    "a change with meters needs an id that no other change of its sandbox has, and dimensions ({} for none). " +
+      "Keep both for the history, and add no id to a change that was recorded without one",
+  );
 }
 
 function checkContent(change: Change): void {

@@ -1,8 +1,7 @@
 /** The two clocks that date a change. Node offers neither: Date.now has only milliseconds, and hrtime stops in a suspension. */
 
-import { readFileSync, statSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import os from "node:os";
-import { threadId } from "node:worker_threads";
 import type { Integer } from "./json.js";
 import { fromMicros, type Time } from "./time.js";
 
@@ -10,7 +9,6 @@ import { fromMicros, type Time } from "./time.js";
 const MILLISECOND = 1_000_000n;
 const UPTIME_TICK = 10n * MILLISECOND; // os.uptime is rounded down to this
 const LEAST_STEP = 100n * MILLISECOND; // the smallest jump of the wall clock that counts as a step
-export const RESIDUES = 31741n; // the agent tells two uptimes of one microsecond apart by their remainders
 
 const MAX_SPANS = 64;
 
@@ -21,9 +19,6 @@ export interface Uptime {
 }
 
 export const bootId = readBootId();
-// Two threads can read the very same nanosecond, so each rounds down to its own remainder. Containers can share a process id.
-// The factors keep the remainders of near ids further apart than a float can alter them.
-const ownResidue = bootId ? BigInt(19617 * (process.pid + 1009 * threadId) + 7919 * statSync("/proc/self/ns/pid").ino) % RESIDUES : 0n;
 let suspended = 0n; // the boot-time clock is at least this far ahead of hrtime
 let wallOffset = BigInt(Math.round((performance.timeOrigin + performance.now()) * 1000)) * 1000n - process.hrtime.bigint();
 let lastWall = 0n;
@@ -36,7 +31,7 @@ function readBootId(): string {
   }
 }
 
-/** Reads the wall clock in microseconds. Successive readings differ, since equal changes with equal times count as one. */
+/** Reads the wall clock in microseconds. Successive readings differ, since changes with no id are known by their times. */
 export function wallMicros(): bigint {
   return afterLast(readWall());
 }
@@ -53,7 +48,6 @@ function readWall(): bigint {
 function afterLast(wall: bigint): bigint {
   const steppedBack = (lastWall - wall) * 1000n > LEAST_STEP;
   lastWall = wall > lastWall || steppedBack ? wall : lastWall + 1n;
-  if (lastWall % 1000n === 0n) lastWall++; // whole milliseconds would pass for a coarse time
   return lastWall;
 }
 
@@ -82,14 +76,11 @@ function readClocks(): { wall: bigint; elapsed: bigint | undefined } {
   return { wall: wallMicros(), elapsed: undefined };
 }
 
-/** Reads a change's at and uptime together. No two calls give the same result, even in different processes. */
+/** Reads a change's at and uptime together. */
 export function now(): { at: Time; uptime?: Uptime } {
   const { wall, elapsed } = readClocks();
   const at = fromMicros(wall);
-  if (elapsed === undefined) return { at };
-  const own = elapsed - ((elapsed - ownResidue) % RESIDUES);
-  // A last digit of 0 would pass for a rounded uptime.
-  return { at, uptime: { boot_id: bootId, elapsed_ns: own % 10n ? own : own - RESIDUES } };
+  return elapsed === undefined ? { at } : { at, uptime: { boot_id: bootId, elapsed_ns: elapsed } };
 }
 
 /** A stretch of the boot-time clock in which the wall clock did not step. All numbers are nanoseconds. */

@@ -9,7 +9,7 @@ import type { Name } from "./events.js";
 import { Schedule } from "./schedule.js";
 import { micros } from "./time.js";
 
-const MAX_STOPS = 1 << 15; // how many stopped sandboxes keep their stop
+const MAX_STOPS = 1 << 15; // how many stopped sandboxes keep the time of their stop
 
 /** A Name as the key of a Map. */
 export type Key = string;
@@ -55,6 +55,16 @@ export interface Round {
   readonly answers: Map<Key, boolean>;
 }
 
+/** The time of a sandbox's last change that was in order, and the ids of its changes of that time. */
+interface Latest {
+  readonly at: bigint;
+  readonly ids: Set<string>;
+}
+
+function follows({ at, change }: Entry, latest: Latest): boolean {
+  return at > latest.at || (at === latest.at && !latest.ids.has(change.id ?? ""));
+}
+
 /** A sandbox that the agent may take to be running. */
 class Sandbox {
   kept: Entry[] = []; // its confirmed takes, resizes and stops
@@ -65,9 +75,13 @@ class Sandbox {
   alive = true; // that answer
   turned: Round | undefined; // the last round whose answer differed from the one before
   waitsFor: Round | undefined; // as for its last change
-  hasLate = false; // one of its queued changes is in no history
-  vouched = false; // the journal listed it, the history left it out, and the first answer of alive was not no
-  latest: bigint | undefined; // the time of its last change that was in order
+  runs = false; // by the daemon's list, and by the confirmed changes since. A no is only a doubt.
+  latest: Latest | undefined;
+
+  advanceTo({ at, change }: Entry): void {
+    if (this.latest?.at !== at) this.latest = { at, ids: new Set() };
+    if (change.id) this.latest.ids.add(change.id);
+  }
 
   /** A new change that is sent twice is outdated by the take or stop behind it in the queue. It is kept once that change is. */
   keep(entry: Entry, wasInOrder: boolean): void {
@@ -78,7 +92,8 @@ class Sandbox {
     if (takes(entry.change) || stops(entry.change)) for (const earlier of this.passed) this.kept.push(earlier);
     this.kept.push(entry);
     this.passed = [];
-    this.latest ??= entry.at;
+    this.runs = !stops(entry.change);
+    if (!this.latest) this.advanceTo(entry);
   }
 }
 
@@ -90,18 +105,33 @@ export class Outbox {
   readonly #began: bigint; // the history had every change before this time that was not saved
   readonly #sandboxes = new Map<Key, Sandbox>();
   readonly #due: Schedule;
-  readonly #stops = new Map<Key, Entry[]>(); // see remains
+  readonly #stops = new Map<Key, Latest>(); // these tell a take that is given again
+  readonly #firstRound: Round; // whose answers are the daemon's list of running sandboxes
   #firstHistory: Entry[]; // until the agent has saved it
-  #roundNumber = 0;
+  #roundNumber = 1;
 
-  constructor(periodMs: number, history: readonly Change[], began: bigint) {
+  constructor(periodMs: number, history: readonly Change[], running: readonly Key[], now: number, began: bigint) {
     this.#periodMs = periodMs;
     this.#began = began;
     this.#due = new Schedule(periodMs);
     this.#firstHistory = history.map((change) => new Entry(change));
     for (const entry of this.#firstHistory) {
-      if (!entry.onlyMeters) this.#sandbox(entry.key).latest = entry.at;
+      if (!entry.onlyMeters) this.#sandbox(entry.key).advanceTo(entry);
     }
+    this.#firstRound = { number: this.#roundNumber, time: began, answered: began, answers: new Map(running.map((key) => [key, true])) };
+    for (const key of running) {
+      const sandbox = this.#sandbox(key);
+      sandbox.runs = true;
+      sandbox.last = this.#firstRound;
+      sandbox.turned = this.#firstRound;
+      this.#due.add(key, now);
+    }
+    if (running.length) this.rounds.add(this.#firstRound);
+  }
+
+  /** Whether the agent has yet to renew the sandboxes of the daemon's list. */
+  get owesFirstRenews(): boolean {
+    return this.rounds.has(this.#firstRound);
   }
 
   record(change: Change, now: number, time: bigint): Entry {
@@ -110,19 +140,13 @@ export class Outbox {
     entry.recorded = now;
     this.queue.add(entry);
     entry.datedHere = this.#began <= entry.at && entry.at <= time;
-    if (entry.onlyMeters) {
-      const known = this.#sandboxes.get(entry.key); // its dimensions come from the changes before it
-      entry.waitsFor = known?.waitsFor;
-      entry.inHistory = !known?.hasLate;
-      return entry;
-    }
+    if (entry.onlyMeters) return entry;
     const sandbox = this.#sandbox(entry.key);
     // In a history, an old change that is given again would pass for the latest. So such a change waits to be posted.
-    const latest = sandbox.latest ?? this.#began;
-    const clockSteppedBack = time < latest;
-    entry.inHistory = entry.at >= latest || clockSteppedBack;
-    if (entry.inHistory) sandbox.latest = entry.at;
-    else sandbox.hasLate = true;
+    const latest = sandbox.latest ?? { at: this.#began, ids: new Set() };
+    const clockSteppedBack = time < latest.at;
+    entry.inHistory = follows(entry, latest) || clockSteppedBack;
+    if (entry.inHistory) sandbox.advanceTo(entry);
     this.#followAnswers(sandbox, entry);
     sandbox.queued++;
     sandbox.changedAfter = this.#roundNumber;
@@ -170,7 +194,6 @@ export class Outbox {
       sandbox.queued--;
       if (!entry.refusal) sandbox.keep(entry, wasInOrder);
       if (sandbox.queued) continue;
-      sandbox.hasLate = false;
       sandbox.passed = [];
       this.#due.add(entry.key, now);
     }
@@ -183,8 +206,10 @@ export class Outbox {
       if (!sandbox || sandbox.queued) continue;
       this.#sandboxes.delete(key);
       this.#due.delete(key);
-      const needed = remains(sandbox.kept);
-      if (needed.length) this.#stops.set(key, needed);
+      const stop = sandbox.kept.findLast((entry) => stops(entry.change));
+      if (!stop) continue;
+      const ids = sandbox.kept.flatMap(({ at, change }) => (at === stop.at && change.id ? [change.id] : []));
+      this.#stops.set(key, { at: stop.at, ids: new Set(ids) });
     }
     for (const oldest of this.#stops.keys()) {
       if (this.#stops.size <= MAX_STOPS) break;
@@ -196,10 +221,7 @@ export class Outbox {
     const known = this.#sandboxes.get(key);
     if (known) return known;
     const sandbox = new Sandbox();
-    sandbox.kept = this.#stops.get(key) ?? [];
-    for (const { at } of sandbox.kept) {
-      if (at > (sandbox.latest ?? 0n)) sandbox.latest = at;
-    }
+    sandbox.latest = this.#stops.get(key);
     this.#stops.delete(key);
     this.#sandboxes.set(key, sandbox);
     return sandbox;
@@ -217,31 +239,34 @@ export class Outbox {
     return [...this.#firstHistory, ...confirmed, ...this.ready()].filter((entry) => entry.inHistory);
   }
 
-  /** Returns the sandboxes that run on only because alive did not deny them at first. A later no is only a doubt. */
-  vouched(): Key[] {
-    return [...this.#sandboxes].filter(([, sandbox]) => sandbox.vouched && !sandbox.kept.length).map(([key]) => key);
+  /** Reports whether a change is of the history that the daemon gave, and the agent has yet to save that. */
+  isUnsavedHistory(entry: Entry): boolean {
+    return this.#firstHistory.includes(entry);
+  }
+
+  /** Returns the names that go with the history. If it ends a sandbox that is named, the agent goes by that stop. */
+  running(): Key[] {
+    const confirmed = [...this.#sandboxes].filter(([, sandbox]) => sandbox.runs).map(([key]) => key);
+    const taken = this.ready().filter((entry) => takes(entry.change) && entry.inHistory);
+    return [...new Set([...confirmed, ...taken.map((entry) => entry.key)])];
+  }
+
+  /** Reports whether the daemon has said that the sandbox runs, in its list or by a change since. */
+  mayRun(key: Key): boolean {
+    const sandbox = this.#sandboxes.get(key);
+    return sandbox !== undefined && (sandbox.runs || sandbox.queued > 0);
   }
 
   /** Takes the agent's reply to the history. Every sandbox that runs is then due. */
   started(stopped: Iterable<Key>): void {
     for (const entry of this.#firstHistory) {
-      if (!entry.inHistory || entry.onlyMeters) continue;
+      if (entry.onlyMeters) continue;
       this.#sandbox(entry.key).kept.push(entry);
       this.#due.hurry(entry.key);
     }
     this.#firstHistory = [];
     this.forget(stopped);
     this.askAll();
-  }
-
-  /** Makes the sandboxes due that the journal lists and the history does not explain. */
-  adopt(listed: Iterable<Key>): void {
-    const explained = new Set(this.#firstHistory.filter((entry) => !entry.onlyMeters).map((entry) => entry.key));
-    for (const key of listed) {
-      if (explained.has(key)) continue;
-      this.#sandbox(key).vouched = true;
-      this.#due.hurry(key);
-    }
   }
 
   askAll(): void {
@@ -263,7 +288,8 @@ export class Outbox {
       const sandbox = this.#sandboxes.get(key);
       if (!sandbox || sandbox.changedAfter >= round.number) continue;
       const { last } = sandbox;
-      if (!last && !alive) sandbox.vouched = false;
+      const lastChange = sandbox.kept.at(-1)?.change;
+      if (alive && lastChange && !stops(lastChange)) sandbox.runs = true; // the daemon's list may have left it out
       if (last && this.rounds.has(last) && last.number > sandbox.changedAfter && sandbox.alive === alive) {
         if (!alive) continue;
         if (last !== sandbox.turned) this.#dropAnswer(last, key);
@@ -275,18 +301,4 @@ export class Outbox {
     }
     if (round.answers.size) this.rounds.add(round);
   }
-}
-
-/**
- * Returns what a later history needs of a stopped sandbox. That is its last stop, whose time shows a take that is given
- * again. After a hibernate, it is also the change that gave its dimensions, for its meters if the journal is replaced.
- */
-function remains(kept: readonly Entry[]): Entry[] {
-  const stop = kept.findLast((entry) => stops(entry.change));
-  if (!stop) return [];
-  if (stop.change.step === "end") return [stop];
-  const index = kept.findLastIndex(({ change }) => change.step === "start" || (change.dimensions && !stops(change)));
-  if (!kept[index]?.change.dimensions) return [stop];
-  const itsTake = kept.slice(0, index + 1).findLast((entry) => takes(entry.change));
-  return kept.filter((entry) => [itsTake, kept[index], stop].includes(entry));
 }

@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
 import type { Agent, TrackerReply } from "./agent.js";
-import { takes } from "./change.js";
+import { badHistory, takes } from "./change.js";
 import { bootId } from "./clocks.js";
 import { failureOf, type Logger, PlimsollError } from "./errors.js";
 import { toJSON } from "./json.js";
@@ -11,12 +11,10 @@ export const MAX_ITEMS = 1000; // of one request
 const MAX_BYTES = 1 << 19; // likewise
 export const LONG_WAIT_MS = 60_000; // after so long in the queue, a change goes in a history, where it may be past --max-late
 
-/** The codes of a journal that takes no events at present. */
-export const NOT_READY = ["level", "not_enrolled", "sealed", "journal_full"];
-
 interface SenderOptions {
   agent: Agent;
   outbox: Outbox;
+  name: string;
   leaseMs: number;
   logger: Logger;
   /** Is aborted when the tracker stops. */
@@ -28,51 +26,34 @@ interface SenderOptions {
 /** Makes a Tracker's requests from its Outbox, and gives the Outbox the replies. Its calls must not overlap. */
 export class Sender {
   agentBootId: string | undefined; // that of the agent's kernel, once the agent has answered
-  mayLackSandboxes = false; // by the agent's last reply
-  watchesJournal = false; // the daemon relies on the journal's list, and has not been warned that the list may lack some
   readonly #options: SenderOptions;
   readonly #outbox: Outbox;
   readonly #token = randomUUID();
   #seq = 0;
-  #maxLateMs = 24 * 3_600_000; // the default, until the agent has answered. An agent that names none takes no waited_ms.
+  #maxLateMs = 24 * 3_600_000; // the default, until the agent has answered
 
   constructor(options: SenderOptions) {
     this.#options = options;
     this.#outbox = options.outbox;
   }
 
-  /** Fences before it reads the list, or an earlier daemon could start a sandbox that alive is never asked about. */
-  async adoptListed(): Promise<void> {
-    try {
-      await this.#put([], [], 1, true);
-    } catch (caught) {
-      if (!NOT_READY.includes(failureOf(caught).code)) throw caught; // otherwise no daemon can start anything
-    }
-    const { sandboxes, incomplete } = await this.#options.agent.listing();
-    if (incomplete) {
-      for await (const sandbox of this.#options.agent.tracked()) sandboxes.push(sandbox);
-    }
-    this.#outbox.adopt(sandboxes.filter(({ tracked }) => tracked).map(keyOf));
-  }
-
-  /** Gives the history in parts. It asks for no renews, as those follow with the times of their answers. */
+  /** Gives the history and then the running sandboxes, in parts. It asks for no renews, as those follow with the times of their answers. */
   async putHistory(): Promise<void> {
-    const vouched = this.#outbox.vouched();
+    const running = this.#outbox.running();
     const history = this.#outbox.history();
     // An empty part learns the agent's boot id.
     if (this.agentBootId === undefined && history.some(({ change }) => change.uptime)) await this.#put([], [], 1, true);
     const parts: { entries: Entry[]; keys: Key[] }[] = [
-      ...batches(vouched, (key) => key).map((keys) => ({ entries: [], keys })),
       ...batches(history, (entry) => toJSON(entry.change)).map((entries) => ({ entries, keys: [] })),
+      ...batches(running, (key) => key).map((keys) => ({ entries: [], keys })),
     ];
     if (!parts.length) parts.push({ entries: [], keys: [] });
     const stopped = new Set<Key>();
     for (const [index, { entries, keys }] of parts.entries()) {
       const reply = await this.#put(entries, keys, index + 1, index + 1 < parts.length);
-      for (const entry of entries) stopped.delete(entry.key);
+      for (const key of [...keys, ...entries.map((entry) => entry.key)]) stopped.delete(key);
       for (const key of stoppedIn(reply)) stopped.add(key);
     }
-    for (const key of vouched) stopped.delete(key);
     this.#outbox.started(stopped);
   }
 
@@ -81,7 +62,7 @@ export class Sender {
     for (const batch of batches(entries, (entry) => toJSON(entry.change))) await this.#put(batch, [], 2, false, true);
   }
 
-  /** An uptime of another kernel, as in a virtual machine, dates nothing. Without its boot id, it still tells equal meters apart. */
+  /** An uptime of another kernel, as in a virtual machine, dates nothing. */
   #asSent({ at, change, datedHere, queued, recorded }: Entry): object {
     const { uptime } = change;
     const isForeign = uptime && uptime.boot_id !== this.agentBootId && (datedHere || bootId !== this.agentBootId);
@@ -89,34 +70,41 @@ export class Sender {
     const waitedMs = queued && mayBeTooOld ? Math.round(performance.now() - recorded) : 0;
     return {
       ...change,
-      uptime: isForeign ? { elapsed_ns: uptime.elapsed_ns } : uptime,
+      ...(isForeign && { uptime: undefined, uptime_deduced: undefined }),
       waited_ms: waitedMs > LONG_WAIT_MS ? waitedMs : undefined,
     };
   }
 
-  async #put(entries: Entry[], vouched: Key[], part: number, more: boolean, started = false): Promise<TrackerReply> {
+  async #put(entries: Entry[], running: Key[], part: number, more: boolean, started = false): Promise<TrackerReply> {
     const history = entries.map((entry) => this.#asSent(entry));
     try {
-      const body = { history, alive: vouched.map(nameOf), lease_ms: this.#options.leaseMs, part, more, renew: false };
+      const body = { history, running: running.map(nameOf), lease_ms: this.#options.leaseMs, part, more, renew: false };
       const reply = await this.#call("PUT", "", body);
       this.agentBootId = reply.boot_id ?? "";
-      this.#maxLateMs = Number(reply.max_late_ms ?? Number.POSITIVE_INFINITY);
+      this.#maxLateMs = Number(reply.max_late_ms);
       for (const entry of entries) entry.replayed = performance.now();
       return reply;
     } catch (caught) {
       const failure = failureOf(caught);
-      if (failure.code === "not_found" && started) throw failure;
-      if (failure.code === "not_found" && part === 1) {
-        throw new PlimsollError("not_found", "the agent is of a release before 0.4, and runs no tracker: upgrade the agent first");
-      }
-      // The next try leaves out a refused change, or the takes that may not fit. Changes in the queue are posted later.
-      const leftOut = failure.changes.length
-        ? [this.#refused(entries, failure)]
-        : entries.filter((entry) => failure.code === "too_large" && takes(entry.change) && entry.queued);
-      for (const entry of leftOut) entry.inHistory = false;
-      if (!leftOut.length && failure.code !== "not_found") throw failure;
-      throw new PlimsollError("unavailable", `the history must be given again: ${failure.message}`, { cause: failure });
+      throw failure.code === "not_found" && started ? failure : this.#failedPut(failure, entries, part);
     }
+  }
+
+  /** Prepares the next try, and returns the error to report. */
+  #failedPut(failure: PlimsollError, entries: readonly Entry[], part: number): PlimsollError {
+    const { code, message, changes } = failure;
+    if ((code === "not_found" && part === 1) || (code === "invalid" && message.includes('unknown field "running"'))) {
+      return new PlimsollError(code, "the agent is of an earlier release than this client: upgrade the agent first", { cause: failure });
+    }
+    const refused = entries[(changes[0] ?? 0) - 1];
+    if (refused && this.#outbox.isUnsavedHistory(refused)) return badHistory(refused.change, failure);
+    // The next try leaves out a refused change, or the takes that may not fit. Changes in the queue are posted later.
+    const leftOut = refused
+      ? [this.#refused(entries, failure)]
+      : entries.filter((entry) => code === "too_large" && takes(entry.change) && entry.queued);
+    for (const entry of leftOut) entry.inHistory = false;
+    if (!leftOut.length && code !== "not_found") return failure;
+    return new PlimsollError("unavailable", `the history must be given again: ${message}`, { cause: failure });
   }
 
   async postChanges(waiting: readonly Entry[]): Promise<void> {
@@ -152,7 +140,7 @@ export class Sender {
     const alike = [true, false].map((wanted) => all.filter(([, answer]) => answer === wanted));
     for (const answers of alike.flatMap((some) => batches(some, ([key]) => key))) {
       try {
-        stopped.push(...stoppedIn(await this.postAlive(answers[0]?.[1] ? round.time : round.answered, answers)));
+        stopped.push(...stoppedIn(await this.#postAlive(answers[0]?.[1] ? round.time : round.answered, answers)));
       } catch (caught) {
         const { code, message } = failureOf(caught);
         if (code !== "invalid" && code !== "too_large") throw caught;
@@ -163,7 +151,7 @@ export class Sender {
     this.#outbox.forget(stopped);
   }
 
-  postAlive(time: bigint, answers: readonly [Key, boolean][]): Promise<TrackerReply> {
+  #postAlive(time: bigint, answers: readonly [Key, boolean][]): Promise<TrackerReply> {
     const names = (wanted: boolean) => answers.filter(([, answer]) => answer === wanted).map(([key]) => nameOf(key));
     return this.#post("/alive", { time: fromMicros(time), alive: names(true), missing: names(false) });
   }
@@ -173,18 +161,9 @@ export class Sender {
     return this.#call("POST", path, { ...body, seq: this.#seq });
   }
 
-  async #call(method: string, path: string, body: Record<string, unknown>): Promise<TrackerReply> {
-    const reply = await this.#options.agent.trackerCall(method, this.#token + path, body, this.#options.signal);
-    this.mayLackSandboxes = reply.may_lack_sandboxes ?? false;
-    // A later part of the history may have what the journal lacks.
-    if (this.mayLackSandboxes && this.watchesJournal && !body.more) {
-      this.watchesJournal = false;
-      this.#options.logger.error(
-        "plimsoll: the journal may not know of some running sandboxes, as it is a copy or has lost their names. " +
-          "Those are not renewed: start a tracker whose history has every running sandbox",
-      );
-    }
-    return reply;
+  #call(method: string, path: string, body: Record<string, unknown>): Promise<TrackerReply> {
+    const { agent, signal, name } = this.#options;
+    return agent.trackerCall(method, this.#token + path, body, signal, name || undefined);
   }
 
   /** Returns the first change that a failure names, which its code and message are about. It throws any other failure. */

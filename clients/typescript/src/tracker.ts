@@ -1,35 +1,40 @@
-import { randomUUID } from "node:crypto";
 import { setImmediate as yieldToIO } from "node:timers/promises";
 import type { Agent } from "./agent.js";
-import { type Change, checkedCopy, checkFields } from "./change.js";
+import { badHistory, type Change, checkedCopy } from "./change.js";
 import { ClockSteps, wallMicros } from "./clocks.js";
 import { Condition } from "./condition.js";
 import { failureOf, type Logger, PlimsollError } from "./errors.js";
 import type { Name } from "./events.js";
 import { type Entry, type Key, keyOf, nameOf, Outbox } from "./outbox.js";
-import { LONG_WAIT_MS, MAX_ITEMS, NOT_READY, Sender } from "./sender.js";
+import { LONG_WAIT_MS, MAX_ITEMS, Sender } from "./sender.js";
 import { micros } from "./time.js";
 import { RETRY_PAUSE_MS } from "./transport.js";
-import { RecentMeters } from "./twins.js";
 
 const MIN_LEASE_MS = 300;
 const TICK_MS = 50; // between looks for sandboxes that are due
 const START_WAIT_MS = 2000; // how long a new tracker waits for a journal that is not ready
 const CLOCK_JUMP_MS = 1000; // by which the wall clock outruns the monotonic clock across a suspension
-const HOPELESS = ["not_found", "too_large", "invalid", "forbidden"]; // the codes with which a start fails at once
+const NOT_READY = ["level", "not_enrolled", "sealed", "journal_full"]; // the codes of a journal that takes no events at present
+const HOPELESS = ["not_found", "too_large", "invalid", "id_conflict", "taken", "forbidden"]; // the codes with which a start fails at once
 
 export interface TrackerOptions {
   /**
+   * Every sandbox that runs now. Each is charged for the daemon's absence. The start fails if neither the history nor
+   * the journal knows one of them. A sandbox that is left out is charged up to its last renew.
+   */
+  running: Iterable<Name>;
+  /**
    * What really happened, each sandbox's changes in order. Include every running sandbox's changes from the take of its
-   * present run on, and the changes of every sandbox whose stop was not confirmed. A sandbox that the journal lists and
-   * the history leaves out runs on if alive says so. Otherwise it is charged up to its last renew.
+   * present run on, and every change that was not confirmed. The start fails if one of them is invalid.
    */
   history?: Iterable<Change>;
   /**
-   * Is asked before each renew, about one sandbox at a time, so it must answer quickly. It must say no for a name that
-   * the daemon does not know. It can be called before start returns.
+   * Is asked before each renew, about one sandbox at a time, so it must answer quickly. An exception is no answer.
+   * It can be called before start returns.
    */
   alive?: (name: Name) => boolean | Promise<boolean>;
+  /** Lets several daemons share an agent. A tracker fences, and ends sandboxes of, only trackers of its own name. */
+  name?: string;
   /** The most that a customer overpays if the host is destroyed. The default is 30 s. */
   leaseMs?: number;
   /** How long start waits until the history is saved. The default is a minute. */
@@ -43,13 +48,10 @@ export interface TrackerOptions {
  */
 export class Tracker {
   readonly #alive: TrackerOptions["alive"];
-  readonly #leaseMs: number;
   readonly #logger: Logger;
   readonly #outbox: Outbox;
   readonly #sender: Sender;
-  readonly #hadHistory: boolean;
   readonly #clockSteps = new ClockSteps();
-  readonly #recentMeters = new RecentMeters();
   readonly #changed = new Condition();
   readonly #recording = new Map<Entry, Condition>(); // one for each call of record, so that a reply wakes only its own callers
   readonly #ending = new AbortController(); // its reason is what calls throw once the tracker has stopped
@@ -57,10 +59,14 @@ export class Tracker {
   #problem: PlimsollError | undefined; // why nothing is being saved
   #draining = false; // no more renews fall due
 
-  /** Gives the agent the history. An agent has one tracker, so this fences the last, whose calls then fail with "fenced". */
-  static async start(agent: Agent, options: TrackerOptions = {}): Promise<Tracker> {
+  /** Gives the agent the history and the running sandboxes. This fences the last tracker, whose calls then fail with "fenced". */
+  static async start(agent: Agent, options: TrackerOptions): Promise<Tracker> {
+    if (!options?.running) {
+      throw new PlimsollError("invalid", "Tracker.start needs the option running: the name of every sandbox that runs now, or [] for none");
+    }
     const tracker = new Tracker(agent, options);
     tracker.#inBackground(tracker.#ask());
+    tracker.#inBackground(tracker.#send());
     try {
       await tracker.#awaitStart(options.timeoutMs ?? 60_000);
     } catch (failure) {
@@ -70,24 +76,18 @@ export class Tracker {
     return tracker;
   }
 
-  private constructor(agent: Agent, { history = [], alive, leaseMs = 30_000, logger = console }: TrackerOptions) {
+  private constructor(agent: Agent, { running, history = [], alive, name = "", leaseMs = 30_000, logger = console }: TrackerOptions) {
     if (!Number.isInteger(leaseMs) || leaseMs < MIN_LEASE_MS) {
       throw new PlimsollError("invalid", `leaseMs must be a whole number of at least ${MIN_LEASE_MS}, not ${leaseMs}`);
     }
-    const changes = validChanges(history, logger);
+    const listed = Array.from(running, keyOf);
+    const listedAt = wallMicros();
     this.#alive = alive;
-    this.#leaseMs = leaseMs;
     this.#logger = logger;
-    this.#hadHistory = changes.some(({ step }) => step !== "meter");
-    this.#outbox = new Outbox(leaseMs / 3, changes, wallMicros());
+    this.#outbox = new Outbox(leaseMs / 3, Array.from(history, checkedHistory), listed, performance.now(), listedAt);
     const onSettled = (entry: Entry) => this.#recording.get(entry)?.notify();
-    this.#sender = new Sender({ agent, outbox: this.#outbox, leaseMs, logger, signal: this.#ending.signal, onSettled });
+    this.#sender = new Sender({ agent, outbox: this.#outbox, name, leaseMs, logger, signal: this.#ending.signal, onSettled });
     this.#clockSteps.look();
-  }
-
-  /** The journal may not list every running sandbox, as when it is a restored copy. Only a history can have those renewed. */
-  get mayLackSandboxes(): boolean {
-    return this.#sender.mayLackSandboxes;
   }
 
   /**
@@ -98,10 +98,8 @@ export class Tracker {
    * the change to the next tracker. Any other PlimsollError is a refusal.
    */
   async record(change: Change, { timeoutMs = Infinity }: { timeoutMs?: number } = {}): Promise<void> {
-    checkFields(change);
     const copy = checkedCopy(change);
     this.#ending.signal.throwIfAborted();
-    this.#recentMeters.admit(change, copy);
     const entry = this.#outbox.record(this.#withUptime(copy), performance.now(), wallMicros());
     const settled = new Condition();
     this.#recording.set(entry, settled);
@@ -110,7 +108,6 @@ export class Tracker {
       await this.#await(settled, () => !entry.queued, timeoutMs);
     } finally {
       this.#recording.delete(entry);
-      if (entry.queued || entry.refusal) this.#recentMeters.forget(copy);
     }
     if (entry.refusal) throw entry.refusal;
   }
@@ -134,10 +131,10 @@ export class Tracker {
     return uptime ? { ...change, uptime, uptime_deduced: true } : change;
   }
 
-  /** With no history to save, a tracker that the journal is not ready for may start later, and queues changes meanwhile. */
+  /** With nothing to save, a tracker that the journal is not ready for may start later, and queues changes meanwhile. */
   async #awaitStart(timeoutMs: number): Promise<void> {
-    const isDecided = () => this.#started || this.#problemIs(HOPELESS);
-    const mayStartLater = this.#outbox.history().length === 0;
+    const isDecided = () => (this.#started && !this.#outbox.owesFirstRenews) || this.#problemIs(HOPELESS);
+    const mayStartLater = this.#outbox.history().length === 0 && this.#outbox.running().length === 0;
     const firstWaitMs = Math.min(timeoutMs, START_WAIT_MS);
     await this.#changed.waitFor(() => isDecided() || this.#stopped, firstWaitMs);
     await this.#await(this.#changed, () => isDecided() || (mayStartLater && this.#problemIs(NOT_READY)), timeoutMs - firstWaitMs);
@@ -178,19 +175,6 @@ export class Tracker {
     return this.#problem !== undefined && codes.includes(this.#problem.code);
   }
 
-  /** Makes some requests, and reports whether they succeeded. After a failure, it pauses. */
-  async #attempt(requests: () => Promise<void>): Promise<boolean> {
-    try {
-      await requests();
-    } catch (caught) {
-      await this.#recoverFrom(failureOf(caught));
-      return false;
-    }
-    this.#problem = undefined;
-    this.#changed.notify();
-    return true;
-  }
-
   async #recoverFrom(failure: PlimsollError): Promise<void> {
     if (failure.code === "fenced" || this.#stopped) throw failure;
     if (failure.code === "not_found" && this.#started) {
@@ -205,18 +189,6 @@ export class Tracker {
 
   /** Is the only caller of alive. The sending loop cannot be, since alive may wait for a call of record. */
   async #ask(): Promise<void> {
-    let listed = false;
-    while (this.#alive && !listed) {
-      await this.#attempt(async () => {
-        await this.#sender.adoptListed();
-        listed = true;
-      });
-    }
-    const listedAt = performance.now(); // with a slow alive, some sandbox would always be due by the present time
-    while (await this.#askThoseDue(listedAt)) await yieldToIO();
-    await this.#checkAlive();
-    this.#sender.watchesJournal = this.#alive !== undefined && (!this.#hadHistory || this.#outbox.vouched().length > 0);
-    this.#inBackground(this.#send());
     let offset = Date.now() - performance.now();
     while (!this.#stopped) {
       const moreAreDue = await this.#askThoseDue();
@@ -227,28 +199,22 @@ export class Tracker {
     }
   }
 
-  /** A daemon that keeps a history leaves out the sandboxes that have died, which may be all of them. Those must not run on by default. */
-  async #checkAlive(): Promise<void> {
-    const vouched = this.#outbox.vouched();
-    if (!vouched[0] || !(await this.#isAlive(keyOf({ ...nameOf(vouched[0]), sandbox: randomUUID() })))) return;
-    const problem = `alive says yes to a made-up name, so it cannot show that ${vouched[0]} runs: make it say no for a name that the daemon does not know`;
-    throw new PlimsollError("invalid", problem);
-  }
-
+  /** Returns undefined if there is no answer. */
   async #isAlive(key: Key): Promise<boolean | undefined> {
+    if (!this.#alive) return this.#outbox.mayRun(key) || undefined;
     try {
-      return !this.#alive || Boolean(await this.#alive(nameOf(key)));
+      return Boolean(await this.#alive(nameOf(key)));
     } catch (failure) {
       this.#logger.error(`plimsoll: cannot tell whether ${key} is alive: ${failure}`);
       return undefined;
     }
   }
 
-  /** Asks about the sandboxes that were due at a moment of the monotonic clock, and returns whether there may be more. */
-  async #askThoseDue(moment = performance.now()): Promise<boolean> {
+  /** Returns whether more may be due. */
+  async #askThoseDue(): Promise<boolean> {
     this.#clockSteps.look();
     if (this.#draining || this.#stopped) return false;
-    const { round, keys } = this.#outbox.beginRound(moment, wallMicros(), MAX_ITEMS);
+    const { round, keys } = this.#outbox.beginRound(performance.now(), wallMicros(), MAX_ITEMS);
     const answers: [Key, boolean][] = [];
     for (const key of keys) {
       const alive = await this.#isAlive(key);
@@ -263,7 +229,13 @@ export class Tracker {
   /** Makes one request at a time. */
   async #send(): Promise<void> {
     while (!this.#stopped) {
-      await this.#attempt(() => (this.#started ? this.#postWhatWaits() : this.#putHistory()));
+      try {
+        await (this.#started ? this.#postWhatWaits() : this.#putHistory());
+        this.#problem = undefined;
+        this.#changed.notify();
+      } catch (caught) {
+        await this.#recoverFrom(failureOf(caught));
+      }
     }
   }
 
@@ -275,12 +247,9 @@ export class Tracker {
   /** Sends the changes first, since the oldest answers may follow some of them. */
   async #postWhatWaits(): Promise<void> {
     const { queue, rounds } = this.#outbox;
-    const patienceMs = this.#sender.watchesJournal ? this.#leaseMs : Infinity;
-    const busy = await this.#changed.waitFor(() => queue.size > 0 || rounds.size > 0 || this.#stopped, patienceMs);
+    await this.#changed.waitFor(() => queue.size > 0 || rounds.size > 0 || this.#stopped, Infinity);
     const waiting = this.#outbox.ready();
     const [round] = rounds;
-    // A copy of a journal may learn what it lacks only from the cell, and only a reply can say so.
-    if (!busy) await this.#sender.postAlive(wallMicros(), []);
     const forHistory = waiting.filter((entry) => entry.inHistory);
     const isOverdue = ({ recorded, replayed }: Entry) => performance.now() - Math.max(recorded, replayed) > LONG_WAIT_MS;
     if (forHistory.some(isOverdue)) await this.#sender.addToHistory(forHistory);
@@ -289,19 +258,10 @@ export class Tracker {
   }
 }
 
-/**
- * Leaves out what was refused when it was recorded, since a daemon keeps a change before that. An unknown field or an
- * unreadable time is an error instead. It suggests a fault in reading the history back, which would end every sandbox.
- */
-function validChanges(history: Iterable<Change>, logger: Logger): Change[] {
-  return [...history].flatMap((change) => {
-    checkFields(change);
-    micros(change.at);
-    try {
-      return [checkedCopy(change)];
-    } catch (caught) {
-      logger.warn(`plimsoll: a change of ${keyOf(change)} in the history is left out: ${failureOf(caught).message}`);
-      return [];
-    }
-  });
+function checkedHistory(change: Change): Change {
+  try {
+    return checkedCopy(change, { inHistory: true });
+  } catch (caught) {
+    throw badHistory(change, failureOf(caught));
+  }
 }
