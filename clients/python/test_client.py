@@ -17,14 +17,14 @@ class ClientTest(unittest.TestCase):
         agent, at = Agent(os.environ["AGENT"]), datetime.now(UTC)
         names = [Name("large", str(i)) for i in range(200)]
         starts = [Change(name, "start", at, Size(1), labels={"prompt": "я" * 15_000}) for name in names]
-        Tracker(agent, starts).close()
+        Tracker(agent, starts, running=names).close()
         self.assertEqual({Name(s["tenant"], s["sandbox"]) for s in agent.running()}, set(names))
-        Tracker(agent).close()
+        Tracker(agent, running=[]).close()
 
     def test_a_window_is_read_whole_past_a_dead_replica(self) -> None:
-        tracker = Tracker(Agent(os.environ["AGENT"]))
+        tracker = Tracker(Agent(os.environ["AGENT"]), running=[])
         at = datetime.now(UTC) + timedelta(seconds=3)  # so that it is not moved
-        start = Change(NAME, "start", at, Size(2000), {"egress": 2**60})
+        start = Change(NAME, "start", at, Size(2000), {"egress": 2**60}, dimensions={}, id="first")
         tracker.record(start)
         tracker.record(start)
         with self.assertLogs("plimsoll"), self.assertRaises(Error) as refused:
@@ -44,13 +44,15 @@ class ClientTest(unittest.TestCase):
 
     def test_a_refusal_changes_nothing(self) -> None:
         agent, now = Agent(os.environ["AGENT"]), datetime.now(UTC)
-        tracker = Tracker(agent, lease=timedelta(seconds=0.3))
+        tracker = Tracker(agent, running=[], lease=timedelta(seconds=0.3))
         self.addCleanup(tracker.close)
         bystander, number = Name("bystander", "sb"), cast(str, 1)
         tracker.record(Change(bystander, "start", now, Size(1)))
         for change in (
             Change(Name("refused", "label"), "start", now, Size(1), labels={"attempt": number}),
-            Change(Name("refused", "meter"), "start", now, Size(1), {"egress": 2**63}),
+            Change(Name("refused", "meter"), "start", now, Size(1), {"egress": 2**63}, dimensions={}, id="a"),
+            Change(Name("refused", "no id"), "start", now, Size(1), {"egress": 1}, dimensions={}),
+            Change(Name("refused", "no dimensions"), "start", now, Size(1), {"egress": 1}, id="a"),
             Change(Name("refused", "caf\udce9"), "start", now, Size(1)),
             Change(Name(number, "tenant"), "start", now, Size(1)),
             Change(Name("refused", "by the agent"), "start", now - timedelta(days=2), Size(1)),

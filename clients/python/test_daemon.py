@@ -10,12 +10,13 @@ from plimsoll.change import Uptime
 
 
 def main() -> None:
-    tracker = Tracker(Agent(sys.argv[1]), lease=timedelta(seconds=0.6), timeout=None)
+    tracker = Tracker(Agent(sys.argv[1]), running=[], lease=timedelta(seconds=0.6), timeout=None)
     print("ready", flush=True)
     for order in map(json.loads, sys.stdin):
         change = Change(
             Name(order["tenant"], order["sandbox"]), order["step"], datetime.fromisoformat(order["at"]), Size(order.get("vcpu_milli", 0)),
             order.get("meters", {}), sizes=order.get("sizes"), dimensions=order.get("dimensions"), uptime=Uptime(**order["uptime"]),
+            id=order.get("id", ""),
         )
         with contextlib.suppress(TimeoutError):  # it stays queued
             tracker.record(change, timeout=0)

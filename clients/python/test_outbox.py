@@ -21,12 +21,19 @@ class SendsChangesFirst(Outbox):
         return list(self.queue)
 
 
+class NamesOnlyConfirmed(Outbox):
+    """Another."""
+
+    def running(self) -> list[Name]:
+        return [name for name, sandbox in self._sandboxes.items() if sandbox.runs]
+
+
 def adopts(outbox: Outbox) -> Counter[Name]:
     return Counter(entry.name for entry in outbox.queue if entry.json["step"] == "adopt")
 
 
 def play(seed: int, kind: type[Outbox]) -> None:
-    dice, outbox = random.Random(seed), kind(1, [], EPOCH)
+    dice, outbox = random.Random(seed), kind(1, [], [], 0, EPOCH)
     running: set[Name] = set()  # in truth
     known: set[Name] = set()  # to the agent
     changed: dict[Name, str] = {}  # the time of the last change that the agent has
@@ -52,6 +59,9 @@ def play(seed: int, kind: type[Outbox]) -> None:
                 last = {entry.name: entry for entry in (*outbox.history(), *(e for e in outbox.queue if e not in outbox.ready()))}
                 assert {name for name, entry in last.items() if not entry.stops} == running, "the history and the changes that wait have what runs"
                 assert {entry.name for entry in outbox.queue if entry not in outbox.history()} <= set(adopts(outbox)), "only an adopt holds any back"
+                given = {entry.name: entry for entry in outbox.history()}
+                assert {name for name, entry in given.items() if not entry.stops} <= set(outbox.running()), "a run of the history is unnamed"
+                assert set(outbox.running()) <= given.keys(), "a name is unknown to the history"
             case "send":
                 while outbox.queue or outbox.rounds:
                     entries = outbox.ready()
@@ -66,8 +76,9 @@ def play(seed: int, kind: type[Outbox]) -> None:
 
 def sent_after_outage(story: str) -> list[str]:
     """Plays one word a second to a running sandbox, and returns the order in which an agent that comes back hears of them."""
-    outbox = Outbox(1, [Change(NAMES[0], "start", EPOCH, Size(1))], EPOCH)
+    outbox = Outbox(1, [Change(NAMES[0], "start", EPOCH, Size(1))], NAMES[:1], 0, EPOCH)
     outbox.started([])
+    outbox.rounds.clear()
     for now, word in enumerate(story.split()):
         time = EPOCH + timedelta(seconds=now)
         if word in ("yes", "no"):
@@ -92,12 +103,13 @@ class OutboxTest(unittest.TestCase):
                 play(seed, Outbox)
 
     def test_a_planted_bug_is_caught(self) -> None:
-        with self.assertRaisesRegex(AssertionError, "stale"):
-            for seed in range(100):
-                play(seed, SendsChangesFirst)
+        for kind, complaint in (SendsChangesFirst, "stale"), (NamesOnlyConfirmed, "unnamed"):
+            with self.assertRaisesRegex(AssertionError, complaint):
+                for seed in range(100):
+                    play(seed, kind)
 
     def test_bug_648_a_history_begins_with_no_confirmed_stop(self) -> None:
-        outbox, fast = Outbox(1, [], EPOCH), EPOCH + timedelta(hours=1)
+        outbox, fast = Outbox(1, [], [], 0, EPOCH), EPOCH + timedelta(hours=1)
         steps: list[tuple[Step, datetime]] = [("start", EPOCH), ("end", fast), ("start", EPOCH + timedelta(seconds=2))]
         for step, time in steps:
             outbox.settle([outbox.record(Change(NAMES[0], step, time, Size(1)), 0, time)], NAMES if step == "end" else [], 0)
@@ -107,12 +119,12 @@ class OutboxTest(unittest.TestCase):
         self.assertEqual(sent_after_outage("yes yes no no yes yes yes"), ["yes 1", "no 2", "yes 4", "yes 6"])
 
     def test_bug_2009_a_change_follows_the_answers_before_it(self) -> None:
-        self.assertEqual(sent_after_outage("yes yes no start meter yes"), ["yes 1", "no 2", "start 3", "meter 4", "yes 5"])
+        self.assertEqual(sent_after_outage("yes yes no start meter yes"), ["meter 4", "yes 1", "no 2", "start 3", "yes 5"])
         self.assertEqual(sent_after_outage("yes yes start yes no end"), ["yes 1", "start 2", "yes 3", "no 4", "end 5"])
         self.assertEqual(sent_after_outage("yes resize yes end"), ["resize 1", "end 3"])
 
     def test_bug_2005_a_history_has_nothing_of_an_earlier_life(self) -> None:
-        outbox = Outbox(1, [], EPOCH)
+        outbox = Outbox(1, [], [], 0, EPOCH)
         steps: list[Step] = ["start", "hibernate", "start", "hibernate", "wake"]
         for now, step in enumerate(steps):
             change = Change(NAMES[0], step, EPOCH + timedelta(seconds=now), Size(1))
@@ -121,7 +133,7 @@ class OutboxTest(unittest.TestCase):
         self.assertEqual([entry.json["step"] for entry in outbox.history()], ["wake"])
 
     def test_bug_2211_a_change_that_was_sent_twice_leaves_no_gap_in_the_history(self) -> None:
-        outbox = Outbox(1, [], EPOCH)
+        outbox = Outbox(1, [], [], 0, EPOCH)
         steps: list[Step] = ["start", "resize", "hibernate", "wake", "hibernate"]
         entries = [outbox.record(Change(NAMES[0], step, EPOCH, Size(1)), 0, EPOCH) for step in steps]
         for number in 1, 2, 4:  # only the last was given again by the daemon
@@ -129,10 +141,18 @@ class OutboxTest(unittest.TestCase):
         outbox.settle(entries, [], 0)
         self.assertEqual(outbox.history(), entries[:4])
 
-    def test_bug_2010_alive_decides_for_a_sandbox_of_which_the_history_has_only_a_meter(self) -> None:
-        outbox = Outbox(1, [Change(NAMES[0], "meter", EPOCH, meters={"tokens": 1})], EPOCH)
-        outbox.adopt(NAMES[:1])
-        self.assertEqual(outbox.vouched(), NAMES[:1])
+    def test_bug_2010_a_meter_in_the_history_does_not_say_that_its_sandbox_runs(self) -> None:
+        meters = [Change(name, "meter", EPOCH, meters={"tokens": 1}) for name in NAMES[:2]]
+        self.assertEqual(Outbox(1, meters, NAMES[:1], 0, EPOCH).running(), NAMES[:1])
+
+    def test_bug_3000_ids_tell_a_new_change_from_an_old_one_of_the_same_time(self) -> None:
+        outbox = Outbox(1, [], [], 0, EPOCH)
+        start, end = (Change(NAMES[0], cast(Step, step), EPOCH, Size(1), id=step) for step in ("start", "end"))
+        outbox.settle([outbox.record(change, 0, EPOCH) for change in (start, end)], NAMES, 0)
+        outbox.record(start, 0, EPOCH)
+        self.assertEqual((outbox.history(), outbox.running()), ([], []))
+        restart = outbox.record(replace(start, id="restart"), 0, EPOCH)
+        self.assertEqual((outbox.history(), outbox.running()), ([restart], NAMES[:1]))
 
 
 if __name__ == "__main__":

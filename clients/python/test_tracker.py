@@ -10,12 +10,13 @@ import threading
 import time
 import unittest
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from typing import Any
 from unittest import mock
 
 from plimsoll import Agent, Cell, Change, Error, Name, Size, Step, Tracker
-from plimsoll.events import Sandbox, micros
+from plimsoll.events import micros
 from plimsoll.transport import call
 
 LEASE = timedelta(seconds=0.6)
@@ -70,13 +71,18 @@ class TrackerTest(unittest.TestCase):
         self.process.terminate()
         self.assertEqual(self.process.wait(PATIENCE), 0)
 
-    def track(self, history: Iterable[Change] = (), alive: Callable[[Name], bool] | None = None) -> Tracker:
-        tracker = Tracker(self.agent, history, lease=LEASE, alive=alive)
+    def track(
+        self, history: Iterable[Change] = (), alive: Callable[[Name], bool] | None = None, running: Iterable[Name] = (), name: str = "",
+    ) -> Tracker:
+        tracker = Tracker(self.agent, history, running=running, name=name, lease=LEASE, alive=alive)
         self.addCleanup(tracker.close)
         return tracker
 
     def change(self, step: Step, **more: Any) -> Change:
         return Change(self.name, step, datetime.now(UTC), Size(1000), **more)
+
+    def meter(self, **meters: int) -> Change:
+        return self.change("meter", meters=meters, dimensions={"region": "eu"}, id=os.urandom(8).hex())
 
     def await_renew(self) -> None:
         after = micros(datetime.now(UTC))
@@ -92,50 +98,76 @@ class TrackerTest(unittest.TestCase):
     def assert_billed(self, start: Change, end: Change) -> None:
         self.assertEqual(sum(int(row["running_us"]) for row in self.bills()), micros(end.at) - micros(start.at))
 
-    def test_bug_500_a_sandbox_with_no_history_runs_on_if_alive_says_so(self) -> None:
+    def test_bug_500_a_sandbox_with_no_history_runs_on_if_it_is_named(self) -> None:
         first = self.track()
         first.record(start := self.change("start"))
         first.close()
-        second = self.track(alive=lambda name: name == start.name)
+        second = self.track(running=[start.name])
         self.await_renew()
-        self.kill_agent()  # only the answers of alive can keep it running now
+        self.kill_agent()  # only the list can keep it running now
         time.sleep(2 * LEASE.total_seconds())
         self.start_agent()
         self.await_renew()
         second.record(end := self.change("end"))
         self.assert_billed(start, end)
 
-    def test_bug_1085_a_meter_that_a_coarse_time_would_hide_is_refused(self) -> None:
-        tracker, at = self.track(), datetime.now(UTC).replace(microsecond=0)
-        first, second = (Change(self.name, "meter", at, meters={"calls": 1}) for _ in range(2))
-        tracker.record(first)
+    def test_bugs_1085_and_2001_equal_meters_count_once_for_each_id(self) -> None:
+        first = replace(self.meter(calls=1), at=datetime.now(UTC).replace(microsecond=0))
+        tracker = self.track()
         tracker.record(first)
         self.kill_agent()
         self.start_agent()
-        with self.assertRaises(Error) as refusal:
-            tracker.record(second)
+        for given in first.id, "a", "b", "a":
+            tracker.record(replace(first, id=given))
+        with self.assertLogs("plimsoll"), self.assertRaises(Error) as refusal:
+            tracker.record(replace(first, meters={"calls": 2}))
         self.assertEqual(refusal.exception.code, "id_conflict")
-        for given in "aba":
-            tracker.record(Change(self.name, "meter", at, meters={"calls": 1}, id=given))
         self.assertEqual(sum(int(row["values"].get("calls", 0)) for row in self.bills()), 3)
 
-    def test_bug_643_sandboxes_that_the_list_dropped_run_on_too(self) -> None:
-        names = [Name(self.tenant, f"{i}{'x' * 50_000}") for i in range(100)]  # long names fill the list soon
-        began = datetime.now(UTC)
-        Tracker(self.agent, [Change(name, "start", began, Size(1000)) for name in names]).close()
-        self.assertLess(len(self.agent.running()), len(names))
-        with contextlib.closing(Tracker(self.agent, alive=lambda name: name in names)) as second:
-            self.assertEqual(call(self.dir, None, "GET", "/v1/status")[0]["tracker"]["sandboxes"], len(names))
-            self.assertFalse(second.may_lack_sandboxes)
-        self.track()
-        self.assertEqual(list(self.agent.tracked()), [])
+    def test_bug_3000_a_restart_within_one_second_needs_ids(self) -> None:
+        tracker, start = self.track(), replace(self.change("start"), at=datetime.now(UTC).replace(microsecond=0))
+        unnamed = replace(start, name=Name(self.tenant, "unnamed"))
+        for change in unnamed, replace(unnamed, step="end"), replace(start, id="1"), replace(start, step="end", id="2"):
+            tracker.record(change)
+        with self.assertLogs("plimsoll"), self.assertRaises(Error) as refusal:
+            tracker.record(unnamed)
+        self.assertEqual(refusal.exception.code, "id_conflict")
+        self.kill_agent()
+        self.start_agent()
+        tracker.record(replace(start, id="3"))
+        self.await_renew()
+        tracker.record(end := self.change("end"))
+        self.assert_billed(start, end)
 
-    def test_bug_735_a_journal_that_may_lack_sandboxes_is_logged(self) -> None:
-        tracker = self.track(alive=lambda name: False)
-        lacking = mock.patch.object(self.agent, "tracker_call", return_value={"stopped": [], "may_lack_sandboxes": True})
-        with self.assertLogs("plimsoll", "ERROR") as logs, lacking:
-            eventually(lambda: logs.output)
-            self.assertEqual((tracker.may_lack_sandboxes, "are not renewed" in logs.output[0]), (True, True))
+    def test_bug_643_a_crowded_journal_knows_every_sandbox(self) -> None:
+        names = [Name(self.tenant, f"{i}{'x' * 50_000}") for i in range(100)]  # long names take much room
+        began = datetime.now(UTC)
+        Tracker(self.agent, [Change(name, "start", began, Size(1000)) for name in names], running=names).close()
+        for running in names, []:
+            Tracker(self.agent, running=running).close()
+            self.assertEqual(call(self.dir, None, "GET", "/v1/status")[0]["tracker"]["sandboxes"], len(running))
+        self.assertEqual(self.agent.running(), [])
+
+    def test_bugs_735_and_2209_a_sandbox_that_nothing_knows_fails_the_start(self) -> None:
+        with self.assertLogs("plimsoll"), self.assertRaisesRegex(Error, "stranger"):
+            self.track(running=[Name(self.tenant, "stranger")])
+
+    def test_a_history_that_the_agent_refuses_fails_the_start(self) -> None:
+        meter = self.meter(calls=1)
+        self.track().record(meter)
+        with self.assertLogs("plimsoll"), self.assertRaisesRegex(Error, "history's meter of"):
+            self.track([replace(meter, meters={"calls": 2})])
+
+    def test_trackers_of_two_names_share_an_agent(self) -> None:
+        ours = self.track()
+        ours.record(start := self.change("start"))
+        theirs = self.track(name="collector")
+        with self.assertLogs("plimsoll"), self.assertRaises(Error) as refusal:
+            theirs.record(self.change("adopt"))
+        self.assertEqual(refusal.exception.code, "taken")
+        self.await_renew()
+        ours.record(end := self.change("end"))
+        self.assert_billed(start, end)
 
     def test_bug_744_a_change_by_a_clock_that_the_agent_never_saw_is_billed_at_its_true_time(self) -> None:
         tracker, true_time = self.track(), time.time_ns
@@ -151,26 +183,35 @@ class TrackerTest(unittest.TestCase):
         billed = sum(int(row["running_us"]) for row in self.bills())
         self.assertAlmostEqual(billed, micros(end.at) - micros(began), delta=100_000)
 
-    def test_with_no_yes_a_sandbox_with_no_history_is_ended(self) -> None:
-        for alive in (None, lambda name: False):
+    def test_a_sandbox_that_is_not_named_is_ended_whatever_alive_says(self) -> None:
+        for alive in (None, lambda name: True, lambda name: False):
             first = self.track()
             first.record(self.change("start"))
             first.close()
             self.track(alive=alive)
             self.assertEqual(self.agent.running(), [])
 
+    def test_a_yes_overrules_a_list_that_left_out_a_sandbox_of_the_history(self) -> None:
+        first = self.track()
+        first.record(start := self.change("start"))
+        first.close()
+        second = self.track([start], alive=lambda name: True)
+        self.await_renew()
+        second.record(end := self.change("end"))
+        self.assert_billed(start, end)
+
     def test_bug_501_an_earlier_tracker_is_fenced_for_good(self) -> None:
-        old = Tracker(self.agent, lease=LEASE)
+        old = Tracker(self.agent, running=[], lease=LEASE)
         old.record(start := self.change("start"))
         with self.assertLogs("plimsoll", "ERROR") as logs:
-            new = self.track([start])
+            new = self.track([start], running=[start.name])
             new.record(end := self.change("end"))
             self.kill_agent()
             self.start_agent()
             with self.assertRaises(Error) as refused:
                 old.record(self.change("wake"))
         self.assertEqual((refused.exception.code, "for good" in logs.output[0]), ("fenced", True))
-        new.record(self.change("meter", meters={"egress": 1}))
+        new.record(self.meter(egress=1))
         self.assert_billed(start, end)
 
     def test_changes_wait_for_an_absent_agent(self) -> None:
@@ -185,7 +226,7 @@ class TrackerTest(unittest.TestCase):
         with self.assertLogs("plimsoll") as logs:
             self.kill_agent()
             with self.assertRaisesRegex(TimeoutError, self.dir):
-                tracker.record(self.change("meter", meters={"egress": 5}), timeout=2 * LEASE.total_seconds())
+                tracker.record(self.meter(egress=5), timeout=2 * LEASE.total_seconds())
             eventually(lambda: logs.output)
         with lock:
             threading.Timer(LEASE.total_seconds(), self.start_agent).start()
@@ -235,13 +276,14 @@ class TrackerTest(unittest.TestCase):
         tracker.record(end := self.change("end"))
         self.assertEqual(sum(int(row["running_us"]) for row in self.bills()), micros(end.at) - micros(first.at) - 1)
 
-    def test_bug_638_only_a_first_no_ends_a_sandbox_with_no_history(self) -> None:
+    def test_bug_638_no_answer_of_alive_ends_a_named_sandbox(self) -> None:
         first = self.track()
         first.record(self.change("start"))
         first.close()
         answers: list[bool] = []
-        with self.assertLogs("plimsoll"):
-            tracker = self.track(alive=lambda name: answers[-1])  # raises at first
+        with self.assertLogs("plimsoll") as logs:
+            tracker = self.track(alive=lambda name: answers[-1], running=[self.name])  # raises at first
+            eventually(lambda: logs.output)
         answers.append(True)
         self.await_renew()
         answers.append(False)
@@ -250,26 +292,6 @@ class TrackerTest(unittest.TestCase):
         self.start_agent()
         tracker.record(self.change("resize"))  # is refused if the sandbox was ended
         tracker.record(self.change("end"))
-
-    def test_bug_639_a_sandbox_that_the_old_daemon_starts_during_a_takeover_runs_on(self) -> None:
-        old, start = Tracker(self.agent, lease=LEASE), self.change("start")
-        saved: list[Change] = []
-
-        class Racing(Agent):
-            def running(self) -> list[Sandbox]:
-                listed = super().running()
-                with contextlib.suppress(Error):
-                    old.record(start)
-                    saved.append(start)
-                return listed
-
-        self.agent = Racing(self.dir)
-        with self.assertLogs("plimsoll", "ERROR"):
-            new = self.track(alive=lambda name: name == start.name)
-            with self.assertRaises(Error):
-                old.record(self.change("meter"))
-        self.assertEqual(len(Agent(self.dir).running()), len(saved))
-        new.record(self.change("end"))
 
     def test_bug_640_a_death_during_the_first_question_does_not_make_an_absence_free(self) -> None:
         first = self.track()
@@ -282,7 +304,7 @@ class TrackerTest(unittest.TestCase):
             deaths.append(self.change("end"))
             return False
 
-        second = Tracker(self.agent, [start], lease=timedelta(seconds=30), alive=alive)
+        second = Tracker(self.agent, [start], running=[start.name], lease=timedelta(seconds=30), alive=alive)
         eventually(lambda: deaths)
         time.sleep(LEASE.total_seconds())  # the daemon hears of the death later
         second.record(deaths[0])
@@ -307,7 +329,7 @@ class TrackerTest(unittest.TestCase):
         agent.refusal = Error("level", "run `plimsoll cell upgrade`")
         start = self.change("start")
         with self.assertLogs("plimsoll"), self.assertRaisesRegex(TimeoutError, "cell upgrade"):
-            Tracker(agent, [start], timeout=0.5)
+            Tracker(agent, [start], running=[start.name], timeout=0.5)
         with self.assertLogs("plimsoll"):
             tracker = self.track()
         with self.assertRaisesRegex(TimeoutError, "cell upgrade"):
@@ -318,9 +340,10 @@ class TrackerTest(unittest.TestCase):
 
     def test_an_older_agent_is_refused_at_once(self) -> None:
         agent = RefusingAgent(self.dir)
-        agent.refusal = Error("not_found", "this server has no PUT /v1/trackers/a")
-        with self.assertLogs("plimsoll"), self.assertRaisesRegex(Error, "upgrade the agent"):
-            Tracker(agent, timeout=None)
+        for refusal in Error("not_found", "this server has no PUT /v1/trackers/a"), Error("invalid", 'unknown field "running"'):
+            agent.refusal = refusal
+            with self.assertLogs("plimsoll"), self.assertRaisesRegex(Error, "upgrade the agent"):
+                Tracker(agent, running=[], timeout=None)
 
     def test_retiring_waits_for_the_trackers_sandboxes(self) -> None:
         tracker = self.track()

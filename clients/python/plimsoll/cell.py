@@ -60,17 +60,17 @@ def _times(start: datetime | None, end: datetime | None) -> dict[str, str]:
 class Cell:
     """Tries each replica in turn for patience seconds after a failure, and keeps to the cell that answers first. Threads may share it.
 
-    level is the highest level of a cell that the caller understands. With 1, a read fails with the code
-    "level" when it meets an event that needs level 2. A replica of release 0.3 serves only level 1.
+    level is the highest level of a cell that the caller understands. A read fails with the code "level" when it
+    meets an event that needs a higher one.
     """
 
-    def __init__(self, replicas: Sequence[str], tls: ssl.SSLContext | None = None, patience: float = 60, level: int = 2) -> None:
+    def __init__(self, replicas: Sequence[str], tls: ssl.SSLContext | None = None, patience: float = 60, level: int = 3) -> None:
         if isinstance(replicas, str) or not replicas:
             raise ValueError("replicas must be a list of host:port")
         self._replicas = Rotation(replicas)
         self._tls = tls
         self._patience = patience
-        self._level = None if level == 1 else str(level)  # release 0.3 refuses the parameter
+        self._level = str(level)
         self._headers = {"Accept-Encoding": "gzip"}
 
     def _get(self, path: str, query: dict[str, str] | None = None) -> Any:

@@ -15,7 +15,7 @@ class Name(NamedTuple):
 
 
 class Event(TypedDict):
-    """An event as docs/reference/api.md describes it. The last five fields are for readers only."""
+    """An event as docs/reference/api.md describes it. The fields from boot on are for readers only."""
 
     type: str
     tenant: str
@@ -26,7 +26,8 @@ class Event(TypedDict):
     labels: NotRequired[dict[str, str]]
     sizes: NotRequired[dict[str, int]]  # {} clears the sandbox's sizes, and leaving the field out keeps them
     dimensions: NotRequired[dict[str, str]]  # likewise
-    boot: NotRequired[str]  # these three are a tracker's
+    boot: NotRequired[str]  # these four are a tracker's
+    tracker: NotRequired[str]
     change: NotRequired[str]
     note: NotRequired[str]
     host: NotRequired[str]
@@ -35,6 +36,7 @@ class Event(TypedDict):
     reported_time: NotRequired[str]
     clock_fault: NotRequired[bool]
     guessed: NotRequired[bool]
+    down: NotRequired[str]  # when the machine went down, on the first event after a reboot that ended the sandbox
 
 
 class Sandbox(TypedDict):

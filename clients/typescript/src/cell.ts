@@ -14,8 +14,8 @@ const EXPIRY_PATIENCE_MS = 3000; // for so long, a replica that cannot answer ma
 const PAGE_LIMIT = 10_000;
 
 export interface CellOptions extends ReaderOptions {
-  /** The highest level that the caller understands, 2 by default. A replica of release 0.3 serves only level 1. */
-  level?: 1 | 2;
+  /** The highest level that the caller understands, 3 by default. */
+  level?: 1 | 2 | 3;
 }
 
 export interface Filter extends CallOptions {
@@ -35,14 +35,14 @@ export class Cell {
   readonly #replicas: Rotation;
   readonly #transport: Transport;
   readonly #patienceMs: number;
-  readonly #level: number | undefined;
+  readonly #level: number;
   #id: string | undefined;
 
-  constructor(replicas: readonly string[], { tls, patienceMs = 60_000, level = 2 }: CellOptions = {}) {
+  constructor(replicas: readonly string[], { tls, patienceMs = 60_000, level = 3 }: CellOptions = {}) {
     this.#replicas = new Rotation(replicas);
     this.#transport = new Transport(tls);
     this.#patienceMs = patienceMs;
-    this.#level = level === 1 ? undefined : level; // release 0.3 refuses the parameter
+    this.#level = level;
   }
 
   /** Returns the cell's watermark or one tenant's, and the hosts that hold it back. */

@@ -40,7 +40,10 @@ export interface Event extends Omit<NewEvent, "hold"> {
   reported_time?: Time;
   clock_fault?: boolean;
   guessed?: boolean;
+  /** When the machine went down, on the first event after a reboot that ended the sandbox. */
+  down?: Time;
   boot?: string;
+  tracker?: string;
   change?: string;
   note?: "heard" | "sign" | "missing";
 }
@@ -86,8 +89,6 @@ export interface Sandbox extends Name {
   sizes?: Record<string, bigint>;
   dimensions?: Record<string, string>;
   tracked?: boolean;
-  /** A tracker of release 0.3 saved its last event. */
-  former?: boolean;
   /** When the machine was last known to be up, if it has rebooted since the sandbox's last event. */
   ended?: Time;
 }

@@ -4,7 +4,7 @@ import { createInterface } from "node:readline";
 import { Agent, type Change, fromJSON, Tracker } from "../src/index.js";
 
 async function main(): Promise<void> {
-  const tracker = await Tracker.start(new Agent(process.argv[2] ?? ""), { leaseMs: 600, timeoutMs: Infinity });
+  const tracker = await Tracker.start(new Agent(process.argv[2] ?? ""), { running: [], leaseMs: 600, timeoutMs: Infinity });
   console.log("ready");
   const calls: Promise<void>[] = [];
   for await (const line of createInterface({ input: process.stdin })) calls.push(tracker.record(fromJSON(line) as Change));

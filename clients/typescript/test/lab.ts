@@ -72,7 +72,7 @@ export class Lab {
     this.replicas = this.addresses.map((listen, i) =>
       this.#start("store", "--dir", this.path(`r${i}`), "--listen", listen, "--tls-dir", this.issue("replica", `r${i}`)),
     );
-    this.run("cell", "init", "--name", "test", "--window", "1s", ...this.#as("operator", "operator"));
+    this.run("cell", "init", "--window", "1s", ...this.#as("operator", "operator"));
     this.tally = this.#start("tally", "--db", this.path("bills.db"), "--metrics-listen", address(3), ...this.#as("reader", "billing"));
     const tls = new TlsDirectory(this.issue("reader", "client"));
     this.cell = new Cell(this.addresses, { tls });

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Agent, type Change, fromMicros, micros, now, type Step, Tracker, type TrackerOptions } from "../src/index.js";
-import { address, collect, eventually, Lab, type Service, sum } from "./lab.js";
+import { address, eventually, Lab, type Service, sum } from "./lab.js";
 
 const LEASE_MS = 600;
 const lab = new Lab();
@@ -21,9 +21,9 @@ class Host {
     readonly service: Service,
   ) {}
 
-  async track(options: TrackerOptions = {}): Promise<Tracker> {
+  async track(options: Partial<TrackerOptions> = {}): Promise<Tracker> {
     const log = (message: string) => this.logged.push(message);
-    const tracker = await Tracker.start(this.agent, { leaseMs: LEASE_MS, logger: { warn: log, error: log }, ...options });
+    const tracker = await Tracker.start(this.agent, { running: [], leaseMs: LEASE_MS, logger: { warn: log, error: log }, ...options });
     this.trackers.push(tracker);
     return tracker;
   }
@@ -53,14 +53,14 @@ function hostTest(title: string, tenant: string, flags: string[], run: (host: Ho
 }
 
 hostTest(
-  "under TLS, a new tracker fences the old, and alive keeps a sandbox with no history running",
+  "under TLS, a new tracker fences the old, and the list keeps a sandbox with no history running",
   "fence",
   ["--listen", address(4)],
   async (host) => {
     const old = await host.track();
     const start = host.change("start");
     await old.record(start);
-    const next = await host.track({ alive: async ({ sandbox }) => sandbox === start.sandbox });
+    const next = await host.track({ running: [start], alive: async ({ sandbox }) => sandbox === start.sandbox });
     await assert.rejects(old.record(host.change("end")), { code: "fenced" });
     await host.awaitRenew();
     await host.service.kill();
@@ -73,15 +73,13 @@ hostTest(
   },
 );
 
-hostTest("a long history goes in parts, and sandboxes that the list dropped run on until alive denies them", "parts", [], async (host) => {
+hostTest("a long history goes in parts, and its sandboxes run on until a list leaves them out", "parts", [], async (host) => {
   const history = Array.from({ length: 100 }, (_, i) => host.change("start", { sandbox: `${i}${"x".repeat(50_000)}` }));
-  await (await host.track({ history, leaseMs: 30_000 })).close();
-  assert((await host.agent.listing()).incomplete);
-  const known = new Set(history.map(({ sandbox }) => sandbox));
-  await (await host.track({ alive: ({ sandbox }) => known.has(sandbox), leaseMs: 30_000 })).close();
-  assert.equal((await collect(host.agent.tracked())).length, history.length);
-  await host.track({ alive: () => false });
-  assert.deepEqual(await collect(host.agent.tracked()), []);
+  await (await host.track({ history, running: history, leaseMs: 30_000 })).close();
+  await (await host.track({ running: history, leaseMs: 30_000 })).close();
+  await (await host.track({ running: history, leaseMs: 30_000 })).record({ ...host.change("resize"), sandbox: history[0]?.sandbox ?? "" });
+  await host.track({ alive: () => true });
+  assert.deepEqual((await host.agent.listing()).sandboxes, []);
 });
 
 hostTest("refusals and old changes that are given again during an outage change nothing", "again", [], async (host) => {
@@ -121,11 +119,38 @@ hostTest("changes by a clock that the agent never saw are billed at their true t
   assert(Math.abs(Number(error)) < 100_000, `the bill is off by ${error} microseconds`);
 });
 
-hostTest("a journal that may lack sandboxes is logged", "lack", [], async (host, t) => {
-  const tracker = await host.track({ alive: () => true });
-  t.mock.method(host.agent, "trackerCall", async () => ({ may_lack_sandboxes: true }));
-  await eventually(() => tracker.mayLackSandboxes);
-  assert.match(host.logged.join(), /are not renewed/);
+hostTest("the start fails for a sandbox that nothing knows, and for a history that the agent refuses", "fails", [], async (host) => {
+  await assert.rejects(host.track({ running: [{ tenant: host.tenant, sandbox: "stranger" }] }), /stranger/);
+  const meter = host.change("meter", { id: "a", dimensions: {}, meters: { calls: 1 } });
+  await (await host.track()).record(meter);
+  await assert.rejects(host.track({ history: [{ ...meter, meters: { calls: 2 } }] }), /history's meter of/);
+});
+
+hostTest("trackers of two names share an agent", "names", [], async (host) => {
+  const ours = await host.track();
+  const start = host.change("start");
+  await ours.record(start);
+  const theirs = await host.track({ name: "collector" });
+  await assert.rejects(theirs.record(host.change("adopt")), { code: "taken" });
+  await host.awaitRenew();
+  const end = host.change("end");
+  await ours.record(end);
+  assert.equal(await host.billedMicros(), micros(end.at) - micros(start.at));
+});
+
+hostTest("bug 3000: a restart within one second needs ids", "second", [], async (host) => {
+  const tracker = await host.track();
+  const at = fromMicros((micros(now().at) / 1_000_000n) * 1_000_000n);
+  const record = (sandbox: string, step: Step, id?: string) => tracker.record(host.change(step, { sandbox, id, at, uptime: undefined }));
+  await Promise.all([record("unnamed", "start"), record("unnamed", "end"), record("sb", "start", "1"), record("sb", "end", "2")]);
+  await assert.rejects(record("unnamed", "start"), { code: "id_conflict" });
+  await host.service.kill();
+  host.service.start();
+  await record("sb", "start", "3");
+  await host.awaitRenew();
+  const end = host.change("end");
+  await tracker.record(end);
+  assert.equal(await host.billedMicros(), micros(end.at) - micros(at));
 });
 
 hostTest("20,000 sandboxes are billed exactly although the agent is killed in each wave of changes", "load", [], async (host, t) => {
@@ -134,8 +159,9 @@ hostTest("20,000 sandboxes are billed exactly although the agent is killed in ea
   let ran = 0n;
   for (const step of ["start", "meter", "end"] as const) {
     const began = performance.now();
-    // The meters are all one sandbox's and all equal, so only their times tell them apart.
-    const fields = (i: number) => (step === "meter" ? { sandbox: "0", meters: { calls: 1 } } : { sandbox: `${i}` });
+    // The meters are all one sandbox's and all equal, so only their ids tell them apart.
+    const meter = { ...now(), sandbox: "0", meters: { calls: 1 }, dimensions: {} };
+    const fields = (i: number) => (step === "meter" ? { ...meter, id: `${i}` } : { sandbox: `${i}` });
     const changes = Array.from({ length: count }, (_, i) => host.change(step, fields(i)));
     const recorded = changes.map((change) => tracker.record(change));
     await recorded[count / 4];
@@ -149,17 +175,14 @@ hostTest("20,000 sandboxes are billed exactly although the agent is killed in ea
   assert.deepEqual([sum(rows.map((row) => row.running_us)), sum(rows.map((row) => row.values.calls))], [ran, BigInt(count)]);
 });
 
-hostTest("bug 1085: each equal meter that a Date has dated is billed or refused", "dated", [], async (host) => {
+hostTest("bug 1085: equal meters that a Date has dated count once for each id", "dated", [], async (host) => {
   const tracker = await host.track();
-  const meter = (): Change => ({ tenant: host.tenant, sandbox: "sb", step: "meter", at: new Date().toISOString(), meters: { calls: 1 } });
-  const results = await Promise.allSettled(Array.from({ length: 2000 }, () => tracker.record(meter())));
-  const codes = results.flatMap((result) => (result.status === "rejected" ? [result.reason.code] : []));
-  await sleep(2);
-  const repeated = meter();
-  await Promise.all([tracker.record(repeated), tracker.record(repeated)]);
-  const billed = sum((await lab.bills(host.tenant)).map((row) => row.values.calls));
-  assert.equal(billed, BigInt(results.length - codes.length + 1));
-  assert.deepEqual(new Set(codes), new Set(["id_conflict"]));
+  const meter = (id: string): Change => {
+    return { tenant: host.tenant, sandbox: "sb", step: "meter", at: new Date().toISOString(), meters: { calls: 1 }, dimensions: {}, id };
+  };
+  const meters = Array.from({ length: 2000 }, (_, i) => meter(`${i}`));
+  await Promise.all([...meters, ...meters.slice(0, 10)].map((change) => tracker.record(change)));
+  assert.equal(sum((await lab.bills(host.tenant)).map((row) => row.values.calls)), 2000n);
 });
 
 hostTest("bug 2220: meters count once although a history has kept their times as floats", "floats", [], async (host) => {
@@ -167,7 +190,7 @@ hostTest("bug 2220: meters count once although a history has kept their times as
   const [history, first] = [[] as Change[], await host.track()];
   for (let i = 0; i < 20; i++) {
     const fraction = `.${100_001 + 7 * i}`;
-    const change = host.change("meter", { at: `${second}${fraction}Z`, meters: { calls: 1 } });
+    const change = host.change("meter", { at: `${second}${fraction}Z`, meters: { calls: 1 }, dimensions: {}, id: `${i}` });
     await first.record(change);
     const float = Number(`${Date.parse(`${second}Z`) / 1000}${fraction}`);
     history.push({ ...change, at: `${second}${float.toFixed(9).slice(-10)}Z` });

@@ -8,6 +8,7 @@ import { createServer } from "node:http";
 import type { AddressInfo, Socket } from "node:net";
 import os from "node:os";
 import { type TestContext, test } from "node:test";
+import { checkedCopy } from "../src/change.js";
 import {
   Agent,
   Appender,
@@ -76,6 +77,8 @@ test("a change's mistakes are named", () => {
     [{ meters: { egress: 2n ** 63n } }, /64 bits/],
     [{ meters: { egress: 0.5 } }, /whole number/],
     [{ meters: new Map([["egress", 1]]) }, /plain object/],
+    [{ meters: { egress: 1 }, dimensions: {} }, /needs an id/],
+    [{ meters: { egress: 1 }, id: "a" }, /and dimensions/],
     [{ labels: { attempt: 1 } }, /must be text/],
     [{ sandbox: "caf\udce9" }, /Unicode/],
     [{ labels: { long: "я".repeat(33_000) } }, /64 KiB/],
@@ -127,8 +130,12 @@ test("a window that does not match its manifest is refused", async (t) => {
 });
 
 test("a tracker refuses an older agent, and at level 1 queues and names the cause", async (t) => {
-  await assert.rejects(Tracker.start(new Agent(await refusing(t, 404, "not_found")), { logger: quiet }), /upgrade the agent/);
-  const tracker = await Tracker.start(new Agent(await refusing(t, 409, "level")), { logger: quiet });
+  const options = { running: [], logger: quiet };
+  const released = await answering(t, 400, { error: { code: "invalid", message: 'unknown field "running"' } });
+  for (const older of [released, await refusing(t, 404, "not_found")]) {
+    await assert.rejects(Tracker.start(new Agent(older), options), /upgrade the agent/);
+  }
+  const tracker = await Tracker.start(new Agent(await refusing(t, 409, "level")), options);
   await assert.rejects(tracker.record(changeAt("sb", "start", 1n), { timeoutMs: 10 }), { code: "timeout", message: /because of level/ });
   await assert.rejects(tracker.close({ timeoutMs: 0 }), { code: "timeout" });
   await assert.rejects(tracker.record(changeAt("sb", "end", 2n)), { code: "closed" });
@@ -177,6 +184,9 @@ function play(seed: number, outbox: Outbox): void {
       const last = new Map([...outbox.history(), ...waiting].map((entry) => [entry.key, entry.change.step]));
       assert.deepEqual(new Set([...last.keys()].filter((key) => last.get(key) !== "end")), running, "the history has what runs");
       for (const entry of outbox.queue) assert(outbox.history().includes(entry) || adopts(entry.key), "only an adopt holds any back");
+      const given = new Map(outbox.history().map((entry) => [entry.key, entry.change.step]));
+      for (const [key, step] of given) assert(step === "end" || outbox.running().includes(key), "a run of the history is unnamed");
+      for (const key of outbox.running()) assert(given.has(key), "a name is unknown to the history");
     } else {
       while (outbox.queue.size || outbox.rounds.size) {
         const entries = outbox.ready();
@@ -193,7 +203,7 @@ function play(seed: number, outbox: Outbox): void {
 }
 
 function playAll(kind: typeof Outbox): void {
-  for (let seed = 1; seed <= 200; seed++) play(seed, new kind(1, [], 0n));
+  for (let seed = 1; seed <= 200; seed++) play(seed, new kind(1, [], [], 0, 0n));
 }
 
 test("an outbox keeps only what the agent needs, and a planted bug is caught", () => {
@@ -202,15 +212,22 @@ test("an outbox keeps only what the agent needs, and a planted bug is caught", (
       return [...this.queue];
     }
   }
+  class NamesNone extends Outbox {
+    override running(): Key[] {
+      return [];
+    }
+  }
   playAll(Outbox);
+  assert.throws(() => playAll(NamesNone), /unnamed/);
   assert.throws(() => playAll(SendsChangesFirst), /stale/);
 });
 
 /** Plays one word a tick to a running sandbox, and returns the order in which an agent that comes back hears of them. */
 function sentAfterOutage(story: string): string {
   const start = changeAt("sb", "start", 0n);
-  const outbox = new Outbox(1, [start], 0n);
+  const outbox = new Outbox(1, [start], [keyOf(start)], 0, 0n);
   outbox.started([]);
+  outbox.rounds.clear();
   for (const [tick, word] of story.split(" ").entries()) {
     if (word === "yes" || word === "no") outbox.endRound(outbox.beginRound(tick, BigInt(tick), 10).round, [[keyOf(start), word === "yes"]]);
     else outbox.record(changeAt("sb", word as Step, BigInt(tick)), tick, BigInt(tick));
@@ -232,13 +249,13 @@ test("bug 2200: an outage keeps the yes on either side of the first no", () => {
 });
 
 test("bug 2009: a change follows the answers before it", () => {
-  assert.equal(sentAfterOutage("yes yes no start meter yes"), "yes 1, no 2, start 3, meter 4, yes 5");
+  assert.equal(sentAfterOutage("yes yes no start meter yes"), "meter 4, yes 1, no 2, start 3, yes 5");
   assert.equal(sentAfterOutage("yes yes start yes no end"), "yes 1, start 2, yes 3, no 4, end 5");
   assert.equal(sentAfterOutage("yes resize yes end"), "resize 1, end 3");
 });
 
 test("bug 2005: a history has nothing of an earlier life", () => {
-  const outbox = new Outbox(1, [], 0n);
+  const outbox = new Outbox(1, [], [], 0, 0n);
   for (const [tick, step] of (["start", "hibernate", "start", "hibernate", "wake"] as const).entries()) {
     const change = { ...changeAt("sb", step, BigInt(tick)), ...(tick ? {} : { sizes: { gpu: 8 }, dimensions: { tier: "gpu" } }) };
     outbox.settle([outbox.record(change, tick, BigInt(tick))], step === "hibernate" ? [keyOf(change)] : [], tick);
@@ -250,7 +267,7 @@ test("bug 2005: a history has nothing of an earlier life", () => {
 });
 
 test("bug 2211: a change that was sent twice leaves no gap in the history", () => {
-  const outbox = new Outbox(1, [], 0n);
+  const outbox = new Outbox(1, [], [], 0, 0n);
   const steps: Step[] = ["start", "resize", "hibernate", "wake", "hibernate"];
   const entries = steps.map((step) => outbox.record(changeAt("sb", step, 0n), 0, 0n));
   for (const [index, entry] of entries.entries()) entry.outdated = [1, 2, 4].includes(index); // only the last was given again by the daemon
@@ -258,7 +275,19 @@ test("bug 2211: a change that was sent twice leaves no gap in the history", () =
   assert.deepEqual(outbox.history(), entries.slice(0, 4));
 });
 
+test("bug 3000: ids tell a new change from an old one of the same time", () => {
+  const outbox = new Outbox(1, [], [], 0, 0n);
+  const record = (step: Step, id: string) => outbox.record({ ...changeAt("sb", step, 0n), id }, 0, 0n);
+  const start = record("start", "1");
+  outbox.settle([start, record("end", "2")], [start.key], 0);
+  record("start", "1");
+  assert.deepEqual([outbox.history(), outbox.running()], [[], []]);
+  const restart = record("start", "3");
+  assert.deepEqual([outbox.history(), outbox.running()], [[restart], [start.key]]);
+});
+
 interface Body {
+  running?: unknown[];
   time?: string;
   alive?: unknown[];
   missing?: unknown[];
@@ -266,13 +295,12 @@ interface Body {
   changes?: Change[];
 }
 
-/** Returns an agent on another kernel that lists the sandbox "listed", and accepts every request of a tracker. */
+/** Returns an agent on another kernel that accepts every request of a tracker. */
 function fakeAgent(t: TestContext, onRequest: (body: Body) => void): Agent {
   const agent = new Agent("/no/agent");
-  t.mock.method(agent, "listing", async () => ({ sandboxes: [{ tenant: "t", sandbox: "listed", tracked: true }] }));
   t.mock.method(agent, "trackerCall", async (_method: string, _path: string, body: Body) => {
     onRequest(body);
-    return { stopped: [], boot_id: "another" };
+    return { stopped: [], boot_id: "another", max_late_ms: 1e15 };
   });
   return agent;
 }
@@ -288,6 +316,7 @@ test("bug 1215: a yes is dated before the asking, and a no after it", async (t) 
   const asked: bigint[] = [];
   const tracker = await Tracker.start(agent, {
     history: [changeAt("listed", "start", 1n), changeAt("ended", "start", 1n)],
+    running: [],
     alive({ sandbox }) {
       asked.push(micros(now().at));
       return sandbox === "listed";
@@ -299,25 +328,75 @@ test("bug 1215: a yes is dated before the asking, and a no after it", async (t) 
   assert.ok(0n < yes && yes < first && last <= no, `asked at ${asked}, with a yes of ${yes} and a no of ${no}`);
 });
 
-test("bug 2016: an uptime of another kernel names no boot", async (t) => {
+test("bug 2016: an uptime of another kernel is not sent", async (t) => {
   const sent: Change[] = [];
   const start = (sandbox: string) => ({ ...changeAt(sandbox, "start", 1n), at: now().at, uptime: { boot_id: "own", elapsed_ns: 7n } });
   const agent = fakeAgent(t, (body) => sent.push(...(body.history ?? body.changes ?? [])));
-  const tracker = await Tracker.start(agent, { history: [start("a")] });
+  const tracker = await Tracker.start(agent, { history: [start("a")], running: [] });
   await tracker.record(start("b"));
   await tracker.close();
   assert.deepEqual(
     sent.map(({ uptime }) => uptime),
-    [{ elapsed_ns: 7n }, { elapsed_ns: 7n }],
+    [undefined, undefined],
   );
 });
 
-test("bug 2201: an alive that says yes to any name revives nothing that the history left out", async (t) => {
-  for (const history of [[changeAt("other", "start", 1n)], []]) {
-    const agent = fakeAgent(t, () => {});
-    const startAndClose = async () => (await Tracker.start(agent, { history, alive: () => true, logger: quiet })).close();
-    await assert.rejects(startAndClose, /made-up name/);
-  }
+test("bugs 2201 and 2239: only the list says what runs at the start", async (t) => {
+  const named: unknown[] = [];
+  const agent = fakeAgent(t, ({ running = [], alive = [], missing = [] }) => named.push(...running, ...alive, ...missing));
+  const logs = new EventEmitter();
+  const logged = once(logs, "logged");
+  const alive = () => assert.fail("no such sandbox");
+  const logger = { ...quiet, error: () => logs.emit("logged") };
+  const tracker = await Tracker.start(agent, { history: [changeAt("sb", "start", 1n)], running: [], alive, logger });
+  await logged;
+  await tracker.close();
+  await (await Tracker.start(agent, { running: [], alive: () => true })).close();
+  assert.deepEqual(named, []);
+});
+
+test("bug 2501: the start renews what runs although alive never answers", async (t) => {
+  const renewed: unknown[] = [];
+  const agent = fakeAgent(t, ({ alive = [] }) => renewed.push(...alive));
+  const running = Array.from({ length: 2500 }, (_, i) => ({ tenant: "t", sandbox: `${i}` }));
+  const tracker = await Tracker.start(agent, { running, alive: () => new Promise(() => {}) });
+  t.after(() => tracker.close());
+  assert.deepEqual(renewed, running);
+});
+
+test("with no alive, only a listed sandbox is renewed", async (t) => {
+  const renews = new EventEmitter();
+  const renewed: unknown[] = [];
+  const thrice = once(renews, "3");
+  const agent = fakeAgent(t, ({ alive = [] }) => renews.emit(`${renewed.push(...alive)}`));
+  const listed = { tenant: "t", sandbox: "listed" };
+  const history = [changeAt("dead", "start", 1n), changeAt("listed", "start", 1n)];
+  const tracker = await Tracker.start(agent, { history, running: [listed], leaseMs: 300 });
+  t.after(() => tracker.close());
+  await thrice;
+  assert.deepEqual(renewed.slice(0, 3), [listed, listed, listed]);
+});
+
+test("the start needs the list, and a history with no invalid change", async (t) => {
+  const agent = fakeAgent(t, () => {});
+  // @ts-expect-error The types refuse it too.
+  await assert.rejects(Tracker.start(agent, {}), /needs the option running/);
+  const history = [{ ...changeAt("sb", "start", 1n), vcpu_milli: -1 }];
+  await assert.rejects(Tracker.start(agent, { history, running: [] }), /history's start of .*"sb".*mend it.*negative/);
+});
+
+test("meters need an id and dimensions, except in a history", async (t) => {
+  const sent: Change[] = [];
+  const agent = fakeAgent(t, (body) => sent.push(...(body.history ?? body.changes ?? [])));
+  const unnamed = { ...changeAt("sb", "meter", 1n), meters: { calls: 1 } };
+  const tracker = await Tracker.start(agent, { history: [unnamed], running: [] });
+  t.after(() => tracker.close());
+  await assert.rejects(tracker.record(unnamed), /needs an id .* and dimensions/);
+  await tracker.record({ ...unnamed, id: "a", dimensions: {} });
+  assert.deepEqual(
+    sent.map(({ id }) => id),
+    [undefined, "a"],
+  );
 });
 
 test("bug 2202: a socket that fails after its reply does not end the process", async (t) => {
@@ -347,20 +426,11 @@ test("bug 2203: an append keeps to its timeout while every socket is in use", as
   server.closeAllConnections();
 });
 
-test("bug 2226: an equal coarse meter is refused after a fine one", async (t) => {
-  const tracker = await Tracker.start(fakeAgent(t, () => {}));
-  t.after(() => tracker.close());
-  const meter = async (time: bigint) => tracker.record({ ...changeAt("sb", "meter", time), meters: { calls: 1 } });
-  await meter(1n);
-  await meter(1000n);
-  await assert.rejects(meter(1000n), { code: "id_conflict" });
-});
-
 test("bug 2222: only a change that may be too old for its agent says how long it has waited", async (t) => {
   const realNow = performance.now.bind(performance);
   let ahead = 0;
   t.mock.method(performance, "now", () => realNow() + ahead);
-  for (const max_late_ms of [undefined, 1e15, 1]) {
+  for (const max_late_ms of [1e15, 1]) {
     const agent = new Agent("/no/agent");
     const sent: { waited_ms?: number }[] = [];
     t.mock.method(agent, "trackerCall", async (_method: string, _path: string, body: { changes?: object[] }) => {
@@ -369,39 +439,17 @@ test("bug 2222: only a change that may be too old for its agent says how long it
       ahead += 120_000;
       throw new PlimsollError("unavailable", "the agent is away");
     });
-    const tracker = await Tracker.start(agent, { logger: quiet });
-    await tracker.record({ ...changeAt("sb", "meter", 1n), meters: { calls: 1 } });
+    const tracker = await Tracker.start(agent, { running: [], logger: quiet });
+    await tracker.record({ ...changeAt("sb", "meter", 1n), meters: { calls: 1 }, dimensions: {}, id: "a" });
     await tracker.close();
     assert.equal(sent.at(-1)?.waited_ms !== undefined, max_late_ms === 1);
   }
 });
 
-test("bug 2237: an uptime that the agent cannot tell apart hides no coarse meter", async (t) => {
-  const tracker = await Tracker.start(fakeAgent(t, () => {}));
-  t.after(() => tracker.close());
-  const meter = (at: bigint, elapsed_ns: number) => ({
-    ...changeAt("sb", "meter", at),
-    meters: { calls: 1 },
-    uptime: { boot_id: "b", elapsed_ns },
-  });
-  const first = meter(1000n, 1);
-  for (const change of [first, first, meter(1000n, 7), meter(2000n, 10)]) await tracker.record(change);
-  for (const twin of [meter(1000n, 1), meter(1000n, 31742), meter(1000n, 10), meter(2000n, 11)]) {
-    await assert.rejects(async () => tracker.record(twin), { code: "id_conflict" });
-  }
-});
-
-test("bug 2238: a history may keep an uptime as a float", async (t) => {
-  const sent: Change[] = [];
-  const agent = fakeAgent(t, (body) => sent.push(...((body as { history?: Change[] }).history ?? [])));
+test("bug 2238: a history may keep an uptime as a float", () => {
   const history = [6.97, 2 ** 54].map((elapsed_ns) => ({ ...changeAt("sb", "meter", 1n), uptime: { boot_id: "b", elapsed_ns } }));
-  await (await Tracker.start(agent, { history })).close();
-  const uptimes = sent.map(({ uptime }) => uptime?.elapsed_ns);
+  const uptimes = history.map((change) => checkedCopy(change, { inHistory: true }).uptime?.elapsed_ns);
   assert.deepEqual(uptimes, [7n, 2n ** 54n]);
-});
-
-test("bug 2237: now gives no time that looks coarse", () => {
-  for (let i = 0; i < 10_000; i++) assert.notEqual(micros(now().at) % 1000n, 0n);
 });
 
 test("bug 2243: a search with only an end fails after retention", async (t) => {
