@@ -48,9 +48,8 @@ class Terms(Instances):
         if next_life and s.final.at < next_life.at + SECOND:
             own = self._giver(earlier, take, next_life.at - 1)
             given = own if own and own[1].leaves(take) else given
-        if not given:
-            return {}
-        return {name: term for name, term in self.terms[given[0]].items() if name != "lease_ms" or term > 0}
+        handed_on = self.terms[given[0]] if given else {}
+        return {name: term for name, term in handed_on.items() if name != "lease_ms" or term > 0}
 
     def _last_by(self, stays: list[Stay], take: Event, by: int) -> tuple[Event, Stay] | None:
         """The last take or renew that bears on a take and is placed by a time, and its stay."""

@@ -1,4 +1,4 @@
-"""Run by internal/testing/e2e/kittest, with AGENT and STORE naming a `plimsoll up` whose windows are a second."""
+"""Run by internal/testing/e2e/kittest, with AGENT, CELL and STORE naming a `plimsoll up` whose windows are a second."""
 
 import os
 import time
@@ -32,7 +32,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(refused.exception.code, "too_large")
         tracker.record(Change(NAME, "end", at))
         tracker.close()
-        cell = Cell([os.path.join(os.path.dirname(__file__), "no.sock"), os.environ["STORE"]])
+        cell = Cell([os.path.join(os.path.dirname(__file__), "no.sock"), os.environ["STORE"]], name=os.environ["CELL"])
         window = cell.window(at)
         self.assertEqual(list(cell.search(at, window.end, tenant="Zoë", sandbox="sb")), window.events)
         self.assertEqual(list(cell.search(tenant="Zoe")), [])

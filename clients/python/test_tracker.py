@@ -1,5 +1,5 @@
 """The Tracker against real agents, which it kills. Run by internal/testing/e2e/kittest, with PLIMSOLL naming the
-program, and STORE and DB a `plimsoll up` whose windows are a second."""
+program, and CELL, STORE and DB a `plimsoll up` whose windows are a second."""
 
 import contextlib
 import json
@@ -50,7 +50,7 @@ class TrackerTest(unittest.TestCase):
         self.addCleanup(self.retire)
 
     def start_agent(self) -> None:
-        flags = ["--host", self.tenant, "--dir", self.dir, "--store", "local=" + os.environ["STORE"], "--retire-on-exit", "--log-level", "error"]
+        flags = ["--host", self.tenant, "--dir", self.dir, "--store", "{CELL}={STORE}".format_map(os.environ), "--retire-on-exit", "--log-level", "error"]
         self.process = subprocess.Popen([os.environ["PLIMSOLL"], "agent", *flags])
         eventually(self.is_ready)
 
@@ -143,7 +143,7 @@ class TrackerTest(unittest.TestCase):
         names = [Name(self.tenant, f"{i}{'x' * 50_000}") for i in range(100)]  # long names take much room
         began = datetime.now(UTC)
         Tracker(self.agent, [Change(name, "start", began, Size(1000)) for name in names], running=names).close()
-        for running in names, []:
+        for running in names, names[:0]:
             Tracker(self.agent, running=running).close()
             self.assertEqual(call(self.dir, None, "GET", "/v1/status")[0]["tracker"]["sandboxes"], len(running))
         self.assertEqual(self.agent.running(), [])

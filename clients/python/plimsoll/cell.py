@@ -15,6 +15,7 @@ from .transport import RETRY_PAUSE, Error, Rotation, call
 
 _LONG_AGO = datetime.fromisoformat("1971-01-01T00:00:00Z")  # a cell takes the start of 1970 to mean its oldest retained window
 _POLL_SECONDS = 5
+_ANSWER_SECONDS = 15
 _EXPIRY_PATIENCE = 3  # seconds for which a replica that cannot answer may be the one that still has the events
 
 
@@ -58,20 +59,26 @@ def _times(start: datetime | None, end: datetime | None) -> dict[str, str]:
 
 
 class Cell:
-    """Tries each replica in turn for patience seconds after a failure, and keeps to the cell that answers first. Threads may share it.
+    """Tries each replica in turn for patience seconds after a failure. Threads may share it.
+
+    It reads only the cell of that name. With no name, it reads the cell that has most of the given addresses.
 
     level is the highest level of a cell that the caller understands. A read fails with the code "level" when it
     meets an event that needs a higher one.
     """
 
-    def __init__(self, replicas: Sequence[str], tls: ssl.SSLContext | None = None, patience: float = 60, level: int = 3) -> None:
+    def __init__(
+        self, replicas: Sequence[str], tls: ssl.SSLContext | None = None, patience: float = 60, level: int = 3, *, name: str = "",
+    ) -> None:
         if isinstance(replicas, str) or not replicas:
             raise ValueError("replicas must be a list of host:port")
         self._replicas = Rotation(replicas)
         self._tls = tls
         self._patience = patience
         self._level = str(level)
-        self._headers = {"Accept-Encoding": "gzip"}
+        self._name = name
+        self._id = ""  # the cell's, once it is known. Replicas of other cells refuse a request that has it.
+        self._addresses: dict[str, set[str]] = {}  # until then, the given addresses that each cell is known to have, by its id
 
     def _get(self, path: str, query: dict[str, str] | None = None) -> Any:
         if query:
@@ -102,12 +109,22 @@ class Cell:
             time.sleep(RETRY_PAUSE)
 
     def _ask(self, replica: str, path: str) -> Any:
-        reply, headers = call(replica, self._tls, "GET", path, None, dict(self._headers), 3 * _POLL_SECONDS)
+        self._id = self._id or self._identify(replica)
+        return call(replica, self._tls, "GET", path, None, {"Accept-Encoding": "gzip", "Plimsoll-Cell": self._id}, _ANSWER_SECONDS)[0]
+
+    def _identify(self, replica: str) -> str:
+        """Returns the id of a replica's cell if that is the one to read, and otherwise raises Error."""
+        status, headers = call(replica, self._tls, "GET", "/v1/status", timeout=_ANSWER_SECONDS)
         cell = headers.get("Plimsoll-Cell", "0")
-        if cell == "0":  # an empty replica answers for its status
+        if cell == "0":
             raise Error("unavailable", f"{replica} belongs to no cell")
-        self._headers["Plimsoll-Cell"] = cell
-        return reply
+        if self._name and status["cell"] != self._name:
+            raise Error("unavailable", f"{replica} belongs to the cell {status['cell']}, not to {self._name}")
+        addresses = self._addresses.setdefault(cell, set())
+        addresses.update({replica, *status.get("replicas", ())} & set(self._replicas.all))
+        if not self._name and 2 * len(addresses) <= len(self._replicas.all):
+            raise Error("unavailable", f"no cell is known to have most of {self._replicas.all}: give Cell the cell's name")
+        return cell
 
     def _pages(self, cursor: str | None, query: dict[str, str]) -> Iterator[Page]:
         done = False

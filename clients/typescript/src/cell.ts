@@ -14,6 +14,8 @@ const EXPIRY_PATIENCE_MS = 3000; // for so long, a replica that cannot answer ma
 const PAGE_LIMIT = 10_000;
 
 export interface CellOptions extends ReaderOptions {
+  /** Only the cell of this name is read. With no name, the cell that has most of the given addresses is. */
+  name?: string;
   /** The highest level that the caller understands, 3 by default. */
   level?: 1 | 2 | 3;
 }
@@ -30,19 +32,22 @@ export interface Range extends CallOptions {
   to?: Time | Date;
 }
 
-/** Reads a cell from any of the given replicas, and keeps to the cell that answers first. */
+/** Reads a cell from any of the given replicas. */
 export class Cell {
   readonly #replicas: Rotation;
   readonly #transport: Transport;
   readonly #patienceMs: number;
   readonly #level: number;
-  #id: string | undefined;
+  readonly #name: string | undefined;
+  #id: string | undefined; // the cell's, once it is known. Replicas of other cells refuse a request that has it.
+  readonly #addresses = new Map<string, Set<string>>(); // until then, the given addresses that each cell is known to have, by its id
 
-  constructor(replicas: readonly string[], { tls, patienceMs = 60_000, level = 3 }: CellOptions = {}) {
+  constructor(replicas: readonly string[], { name, tls, patienceMs = 60_000, level = 3 }: CellOptions = {}) {
     this.#replicas = new Rotation(replicas);
     this.#transport = new Transport(tls);
     this.#patienceMs = patienceMs;
     this.#level = level;
+    this.#name = name;
   }
 
   /** Returns the cell's watermark or one tenant's, and the hosts that hold it back. */
@@ -139,13 +144,27 @@ export class Cell {
   }
 
   async #ask<Reply>(replica: string, path: string, query: Query, signal: AbortSignal | undefined): Promise<Reply> {
-    const headers = { "Accept-Encoding": "gzip", ...(this.#id && { "Plimsoll-Cell": this.#id }) };
-    const request = { method: "GET", path, query, headers, signal, timeoutMs: ANSWER_MS };
-    const { reply, cell = "0" } = await this.#transport.call<Reply>(replica, request);
-    if (cell === "0") throw new PlimsollError("unavailable", `${replica} belongs to no cell`); // an empty replica gives its status
-    this.#id ??= cell;
-    // Two first requests can be under way together, and neither then has the header.
-    if (cell !== this.#id) throw new PlimsollError("unavailable", `${replica} belongs to another cell`);
+    this.#id ??= await this.#identify(replica, signal);
+    const headers = { "Accept-Encoding": "gzip", "Plimsoll-Cell": this.#id };
+    const { reply } = await this.#transport.call<Reply>(replica, { method: "GET", path, query, headers, signal, timeoutMs: ANSWER_MS });
     return reply;
+  }
+
+  /** Returns the id of a replica's cell if that is the one to read, and otherwise throws. */
+  async #identify(replica: string, signal: AbortSignal | undefined): Promise<string> {
+    const request = { method: "GET", path: "/v1/status", signal, timeoutMs: ANSWER_MS };
+    const { reply, cell = "0" } = await this.#transport.call<{ cell?: string; replicas?: string[] }>(replica, request);
+    if (cell === "0") throw new PlimsollError("unavailable", `${replica} belongs to no cell`);
+    if (this.#name && reply.cell !== this.#name) {
+      throw new PlimsollError("unavailable", `${replica} belongs to the cell ${reply.cell}, not to ${this.#name}`);
+    }
+    const { all } = this.#replicas;
+    const members = [replica, ...(reply.replicas ?? [])].filter((address) => all.includes(address));
+    const addresses = new Set([...(this.#addresses.get(cell) ?? []), ...members]);
+    this.#addresses.set(cell, addresses);
+    if (!this.#name && 2 * addresses.size <= all.length) {
+      throw new PlimsollError("unavailable", `no cell is known to have most of ${all}: give Cell the cell's name`);
+    }
+    return cell;
   }
 }

@@ -32,10 +32,10 @@ test("bug 2454: a poll that its caller ends leaves only a frozen server", async 
   t.mock.method(Transport.prototype, "call", async (address: string, { query }: Request) => {
     if (query?.wait) caller.abort(address);
     if (query?.wait || address === "frozen:1") throw caller.signal.reason;
-    return { reply: {} };
+    return { reply: { cell: "c" }, cell: "7" };
   });
   const addresses = ["frozen:1", "healthy:1"];
-  const [cell, biller] = [new Cell(addresses), new Biller(addresses)];
+  const [cell, biller] = [new Cell(addresses, { name: "c" }), new Biller(addresses)];
   for (const follow of [cell.pages.bind(cell), biller.bills.bind(biller)]) {
     for (const address of [...addresses, "healthy:1"]) {
       caller = new AbortController();

@@ -116,12 +116,22 @@ test("a reader passes over replicas that are empty, or have deleted what another
   const empty = await answering(t, 200, { cursor: "of no cell" }, "0");
   const expired = await refusing(t, 410, "cursor_expired");
   const proxy = await answering(t, 502, "bad gateway");
-  const serving = await answering(t, 200, { cursor: "served" });
-  assert.equal((await new Cell([empty, expired, proxy, serving]).watermark()).cursor, "served");
+  const serving = await answering(t, 200, { cursor: "served", cell: "c" });
+  assert.equal((await new Cell([empty, expired, proxy, serving], { name: "c" }).watermark()).cursor, "served");
   await assert.rejects(new Cell([expired, proxy], { patienceMs: 200 }).watermark(), { code: "cursor_expired" });
   await assert.rejects(new Cell([empty, proxy], { patienceMs: 200 }).watermark(), { code: "unavailable" });
   await assert.rejects(new Cell([proxy]).watermark({ signal: AbortSignal.timeout(50) }), { name: "TimeoutError" });
   assert.throws(() => new Cell([`http://${serving}`]), /not a host:port/);
+});
+
+test("bug 2428: a stray that answers first is not read", async (t) => {
+  const stray = await answering(t, 200, { cursor: "stray", cell: "other" }, "9");
+  const own = await answering(t, 200, { cursor: "own", cell: "c", replicas: ["/no/such.sock"] });
+  for (const cell of [new Cell([stray, "/no/such.sock", own]), new Cell([stray, own], { name: "c" })]) {
+    assert.equal((await cell.watermark()).cursor, "own");
+  }
+  await assert.rejects(new Cell([stray, own], { patienceMs: 300 }).watermark(), /give Cell the cell's name/);
+  await assert.rejects(new Cell([stray], { name: "c", patienceMs: 0 }).watermark(), /other, not to c/);
 });
 
 test("a window that does not match its manifest is refused", async (t) => {
