@@ -29,10 +29,11 @@ test("bug 2450: calls that their caller ends reach every server in turn", async 
 
 test("bug 2454: a poll that its caller ends leaves only a frozen server", async (t) => {
   let caller = new AbortController();
-  t.mock.method(Transport.prototype, "call", async (address: string, { query }: Request) => {
+  t.mock.method(Transport.prototype, "call", async (address: string, { path, query }: Request) => {
+    if (path === "/v1/status") return { reply: { cell: "c" }, cell: "7" }; // which a Cell asks once, before the freeze
     if (query?.wait) caller.abort(address);
     if (query?.wait || address === "frozen:1") throw caller.signal.reason;
-    return { reply: { cell: "c" }, cell: "7" };
+    return { reply: {} };
   });
   const addresses = ["frozen:1", "healthy:1"];
   const [cell, biller] = [new Cell(addresses, { name: "c" }), new Biller(addresses)];

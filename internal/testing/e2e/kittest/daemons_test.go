@@ -26,10 +26,7 @@ const (
 var tenants = []string{"acme", "Zoë & Co/eu", "t3"}
 
 func TestExampleDaemons(t *testing.T) {
-	testkit.Slow(t)
-	dir := t.TempDir()
-	binary := testkit.Must(uptest.Build(module, dir))
-	daemon := goDaemon(t, module)
+	binary, daemon := testkit.Binary(t), testkit.Program(t, "examples/daemon")
 	newCell := func(t *testing.T) *uptest.Cell {
 		t.Parallel()
 		return startCell(t, binary)
@@ -47,14 +44,16 @@ func TestExampleDaemons(t *testing.T) {
 
 	t.Run("Python, killed at random with its agent, is billed what ran", func(t *testing.T) {
 		needPython(t)
-		tormentWithAgent(t, binary, newCell(t), func(socket, runtime string) *exec.Cmd { return pythonDaemon(module, socket, runtime) })
+		tormentWithAgent(t, binary, newCell(t), func(socket, runtime string) *exec.Cmd {
+			return pythonDaemon(module+"/examples", module, socket, runtime)
+		})
 	})
 
 	t.Run("the Python client passes its own tests", func(t *testing.T) {
 		needPython(t)
 		cell := newCell(t)
 		tests := python(module + "/clients/python/test_client.py")
-		tests.Env = append(tests.Env, "AGENT="+cell.Agent, "STORE="+cell.Store)
+		tests.Env = append(tests.Env, "AGENT="+cell.Agent, "CELL="+uptest.Name, "STORE="+cell.Store)
 		output(t, tests)
 	})
 
@@ -62,7 +61,7 @@ func TestExampleDaemons(t *testing.T) {
 		needPython(t)
 		cell := newCell(t)
 		tests := python(module + "/clients/python/test_tracker.py")
-		tests.Env = append(tests.Env, "PLIMSOLL="+binary, "STORE="+cell.Store, "DB="+cell.DB)
+		tests.Env = append(tests.Env, "PLIMSOLL="+binary, "CELL="+uptest.Name, "STORE="+cell.Store, "DB="+cell.DB)
 		output(t, tests)
 	})
 
@@ -146,17 +145,9 @@ func (p *process) kill() {
 	_ = p.cmd.Wait()
 }
 
-// goDaemon builds the example daemon of a checkout.
-func goDaemon(t *testing.T, source string) string {
-	daemon := filepath.Join(t.TempDir(), "daemon")
-	build := exec.Command("go", "build", "-o", daemon, "./examples/daemon")
-	build.Dir = source
-	output(t, build)
-	return daemon
-}
-
-func pythonDaemon(source, socket, runtime string) *exec.Cmd {
-	cmd := python(source+"/examples/daemon.py", "--agent", socket, "--runtime", runtime, "--lease", fmt.Sprint(lease.Seconds()))
+// pythonDaemon runs the daemon.py of a directory with the client of a checkout.
+func pythonDaemon(dir, source, socket, runtime string) *exec.Cmd {
+	cmd := python(dir+"/daemon.py", "--agent", socket, "--runtime", runtime, "--lease", fmt.Sprint(lease.Seconds()))
 	cmd.Env = append(cmd.Env, "PYTHONPATH="+source+"/clients/python")
 	return cmd
 }

@@ -53,7 +53,7 @@ func manyStarts(first, count int) (starts []tracker.Change, names []tracker.Name
 
 func TestATrackerOf100000SandboxesFitsInTheAgent(t *testing.T) {
 	testkit.Slow(t)
-	binary := testkit.Must(uptest.Build(module, t.TempDir()))
+	binary := testkit.Binary(t)
 	up := testkit.Must(uptest.Start(binary, t.TempDir(), uptest.FreePorts()))
 	t.Cleanup(func() { testkit.Check(t, up.Stop()) })
 	dir, addr := t.TempDir(), testkit.FreeAddr("127.0.0.1")

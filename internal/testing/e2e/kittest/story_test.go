@@ -48,7 +48,6 @@ type character struct {
 	on         int         // its host
 	sizes      map[string]int64
 	dimensions map[string]string
-	told       [2]map[string]string // the dimensions that each host was last given
 	restsUntil time.Time
 }
 
@@ -75,20 +74,20 @@ func (s *story) happen(who *character, c host.Change) {
 		who.sizes = c.Sizes
 	}
 	if c.Dimensions != nil || c.Step == host.Start {
-		who.dimensions, who.told[who.on] = c.Dimensions, c.Dimensions
+		who.dimensions = c.Dimensions
 	}
 	who.last = c
 	s.hosts[who.on].record(c)
 }
 
-// meter reports up to two meters, if the host has been told the sandbox's dimensions.
+// meter reports up to two meters, which may be equal but for their ids.
 func (s *story) meter(who *character, c host.Change) {
+	c.Step, c.Meters, c.Dimensions = host.Meter, map[string]int64{"tokens": s.random.Int64N(1 << 40)}, map[string]string{}
+	maps.Copy(c.Dimensions, who.dimensions)
 	for range s.random.IntN(3) {
-		c.Step, c.Meters = host.Meter, map[string]int64{"tokens": s.random.Int64N(1 << 40)}
-		if maps.Equal(who.told[who.on], who.dimensions) {
-			s.ran.add(who.dimensions, c.Meters, 1)
-			s.hosts[who.on].record(c)
-		}
+		c.ID = fmt.Sprint(s.random.Uint64())
+		s.ran.add(c.Dimensions, c.Meters, 1)
+		s.hosts[who.on].record(c)
 	}
 }
 
@@ -181,7 +180,7 @@ func wantFaultsToChangeNoLine(t *testing.T, binary string, newHost func(t *testi
 
 func TestRestartsAndStallsChangeNoLine(t *testing.T) {
 	testkit.Slow(t)
-	binary := testkit.Must(uptest.Build(module, t.TempDir()))
+	binary := testkit.Binary(t)
 	t.Run("Go", func(t *testing.T) {
 		t.Parallel()
 		wantFaultsToChangeNoLine(t, binary, newGoHost)

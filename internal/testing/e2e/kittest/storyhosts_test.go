@@ -18,6 +18,12 @@ import (
 
 var stories = flag.Uint64("stories", 1, "how many seeded stories each client plays")
 
+// trackerStart is the first line of input of a client's test daemon.
+type trackerStart struct {
+	History []host.Change `json:"history,omitempty"`
+	Running []host.Name   `json:"running,omitzero"` // nil for a client of release 0.5.0
+}
+
 // agentHost is a daemon that reads changes from its input, and its agent.
 type agentHost struct {
 	t             *testing.T
@@ -35,6 +41,7 @@ func agentHosts(binary string, daemon ...string) func(*testing.T, string, *uptes
 			return start(t, exec.Command(binary, "agent", "--host", name, "--dir", journal, "--store", cell.Named, "--listen", socket))
 		}}
 		h.agent, h.daemon = h.startAgent(), start(t, exec.Command(daemon[0], slices.Concat(daemon[1:], []string{socket})...))
+		testkit.Check(t, json.NewEncoder(h.daemon.in).Encode(trackerStart{Running: []host.Name{}}))
 		(&world{t: t}).expect(h.daemon, "ready")
 		return h
 	}

@@ -10,13 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchpoint/plimsoll/internal/testing/e2e/uptest"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestTheTypeScriptClient(t *testing.T) {
 	needNode(t)
-	binary := testkit.Must(uptest.Build(module, t.TempDir()))
+	binary := testkit.Binary(t)
 	repository := clientsRepository(t)
 	runIn(t, repository, "npm", "ci")
 	runIn(t, repository, "npm", "run", "build")
@@ -32,6 +31,16 @@ func TestTheTypeScriptClient(t *testing.T) {
 	t.Run("has no line changed by restarts and stalls of its agent", func(t *testing.T) {
 		t.Parallel()
 		wantFaultsToChangeNoLine(t, binary, agentHosts(binary, "node", built+"/clients/typescript/test/daemon.js"))
+	})
+	t.Run("loses and doubles no queued meter in an upgrade", func(t *testing.T) {
+		t.Parallel()
+		const daemon = "/clients/typescript/test/daemon.js"
+		released := t.TempDir()
+		runIn(t, released, "cp", "-r", "--no-preserve=mode", testkit.ReleaseSource(t)+"/clients", ".")
+		runIn(t, released, "ln", "-s", repository+"/node_modules")
+		runIn(t, released, "node_modules/.bin/tsc", "-p", "clients/typescript/tsconfig.package.json", "--outDir", "clients/typescript/src")
+		runIn(t, released, "cp", built+daemon, "."+daemon)
+		wantQueuedMetersBilledOnce(t, []string{"node", released + daemon}, []string{"node", built + daemon})
 	})
 	for _, name := range []string{"appender", "failover", "tracker", "units"} {
 		t.Run("passes its tests of "+name, func(t *testing.T) {

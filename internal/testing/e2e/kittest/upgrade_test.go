@@ -1,11 +1,9 @@
 package kittest
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -17,14 +15,13 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// addTLSFlag gives the Go example of release 0.3.0 the one flag that it lacks for a cell under TLS.
-func addTLSFlag(t *testing.T, source string) {
-	path := filepath.Join(source, "examples/daemon/main.go")
-	text := strings.NewReplacer(
-		"flag.Parse()", `tlsDir := flag.String("tls-dir", "", ""); flag.Parse()`,
-		"Dir: *dir,", "Dir: *dir, TLSDir: *tlsDir,",
-	).Replace(string(testkit.Must(os.ReadFile(path))))
-	testkit.Check(t, os.WriteFile(path, []byte(text), 0o600))
+// releasedExamples returns the Go example of release 0.5.0, and a directory with its Python example, which it changes to pass ids on.
+func releasedExamples(t *testing.T) (goBinary, pythonDir string) {
+	source, dir := testkit.ReleaseSource(t), t.TempDir()
+	runIn(t, source, "go", "build", "-o", dir+"/daemon", "./examples/daemon")
+	text := strings.Replace(string(testkit.Must(os.ReadFile(source+"/examples/daemon.py"))), "sizes=", `id=order.get("id", ""), sizes=`, 1)
+	testkit.Check(t, os.WriteFile(dir+"/daemon.py", []byte(text), 0o600))
+	return dir + "/daemon", dir
 }
 
 // fleet is a cell that a Go daemon and a Python daemon feed.
@@ -86,13 +83,12 @@ func (f *fleet) wantClosedRowsKept(binary string) {
 	f.closed = rows
 }
 
-// TestDaemonsAreBilledWhatRanThroughARollingUpgrade follows docs/deploy.md, from release 0.3.0 with its own example daemons.
+// TestDaemonsAreBilledWhatRanThroughARollingUpgrade follows the changelog, from release 0.5.0 with its own example daemons.
 func TestDaemonsAreBilledWhatRanThroughARollingUpgrade(t *testing.T) {
 	needPython(t)
 	r := upgradetest.Build(t)
-	oldSource := filepath.Dir(r.Old)
-	addTLSFlag(t, oldSource)
-	goBinary, newGoBinary, pySource := goDaemon(t, oldSource), goDaemon(t, module), oldSource
+	goBinary, pyDir := releasedExamples(t)
+	pySource := testkit.ReleaseSource(t)
 	l := upgradetest.Found(t, r, r.Old, r.Old, r.Old)
 	biller := l.StartBiller(r.Old, "billing", "bills.db")
 	f := &fleet{Lab: l, t: t, agent: l.StartHost(r.Old, "py"), agentBinary: r.Old}
@@ -100,38 +96,31 @@ func TestDaemonsAreBilledWhatRanThroughARollingUpgrade(t *testing.T) {
 	f.goWorld = newWorld(t, 3, func(runtime string) *exec.Cmd {
 		return exec.Command(goBinary, append(goFlags, "--runtime", runtime)...)
 	})
-	f.pyWorld = newWorld(t, 4, func(runtime string) *exec.Cmd { return pythonDaemon(pySource, f.agent.Socket, runtime) })
+	f.pyWorld = newWorld(t, 4, func(runtime string) *exec.Cmd { return pythonDaemon(pyDir, pySource, f.agent.Socket, runtime) })
+	f.goWorld.unnamed, f.pyWorld.unnamed = true, true
 
-	f.during("all of 0.3.0, with replicas killed", func() { f.killReplicas(r.Old) })
-	if out, err := pythonDaemon(module, f.agent.Socket, t.TempDir()).CombinedOutput(); err == nil || !strings.Contains(string(out), "upgrade the agent") {
-		t.Fatalf("the new Python daemon did not refuse an agent of 0.3.0: %v: %s", err, out)
+	f.during("all of 0.5.0, with replicas killed", func() { f.killReplicas(r.Old) })
+	if out, err := pythonDaemon(module+"/examples", module, f.agent.Socket, t.TempDir()).CombinedOutput(); err == nil || !strings.Contains(string(out), "upgrade the agent") {
+		t.Fatalf("the new Python daemon did not refuse an agent of 0.5.0: %v: %s", err, out)
 	}
 	f.wantClosedRowsKept(r.Old)
+	f.goWorld.unnamed, f.pyWorld.unnamed = false, false
+	f.during("new meters have ids", func() {})
 	for i := range l.Replicas {
 		f.during(fmt.Sprint("replica ", i), func() { l.RestartReplica(i, r.New) })
 	}
 	f.during("the biller", func() { biller.Restart(r.New) })
 	f.wantClosedRowsKept(r.New)
 
-	// One host comes too early. Its change waits, with the cause in the daemon's log.
-	earlyAgent := l.StartHost(r.New, "early")
-	early := newWorld(t, 5, func(runtime string) *exec.Cmd { return pythonDaemon(module, earlyAgent.Socket, runtime) })
-	earlyDaemon := early.start()
-	early.expect(earlyDaemon, "ready")
-	testkit.Check(t, json.NewEncoder(earlyDaemon.in).Encode(early.next()))
-	testkit.Eventually(t, "the daemon to name the level", func() bool { return strings.Contains(earlyDaemon.log(), "plimsoll cell upgrade") })
-
 	f.during("cell upgrade", l.Upgrade)
-	early.expect(earlyDaemon, "saved")
-	f.agentBinary = r.New
-	f.agent.Restart(r.New)
-	f.during("the new agent, under the daemon of 0.3.0", func() {})
 	f.wantClosedRowsKept(r.New)
 
 	if len(f.goWorld.last) == 0 || len(f.pyWorld.last) == 0 {
 		t.Fatal("no sandbox is left for a new daemon to take over")
 	}
-	goBinary, pySource = newGoBinary, module
+	f.agentBinary = r.New
+	f.agent.Restart(r.New)
+	goBinary, pyDir, pySource = testkit.Program(t, "examples/daemon"), module+"/examples", module
 	f.during("the new daemons", func() {})
 	f.during("all new, with replicas killed", func() { f.killReplicas(r.New) })
 	f.during("all new, with the biller killed", func() {
@@ -139,8 +128,7 @@ func TestDaemonsAreBilledWhatRanThroughARollingUpgrade(t *testing.T) {
 		biller.Start(r.New)
 	})
 
-	earlyDaemon.kill()
-	worlds := []*world{f.goWorld, f.pyWorld, early}
+	worlds := []*world{f.goWorld, f.pyWorld}
 	for _, w := range worlds {
 		w.endAll()
 	}

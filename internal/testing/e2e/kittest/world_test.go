@@ -26,6 +26,7 @@ type world struct {
 	names   []host.Name
 	prefix  string // of its sandboxes' names
 	rounds  int    // so far
+	unnamed bool   // its meters have no ids or dimensions, as release 0.5.0 allows
 }
 
 func newWorld(t *testing.T, seed uint64, command func(string) *exec.Cmd) *world {
@@ -62,13 +63,23 @@ func (w *world) next() host.Change {
 		c.Step = []host.Step{host.Wake, host.Wake, host.End}[w.random.IntN(3)]
 	default:
 		c.Step = []host.Step{host.Resize, host.Resize, host.Meter, host.Hibernate, host.End}[w.random.IntN(5)]
-		c.Meters = map[string]int64{"egress": w.random.Int64N(1 << 30)}
+		w.addMeters(&c, w.random.Int64N(1<<30))
 	}
 	w.note(c)
 	return c
 }
 
+func (w *world) addMeters(c *host.Change, egress int64) {
+	c.Meters = map[string]int64{"egress": egress}
+	if !w.unnamed {
+		c.ID, c.Dimensions = fmt.Sprint(w.random.Uint64()), map[string]string{}
+	}
+}
+
 func (w *world) note(c host.Change) {
+	if c.Step == host.Meter {
+		return
+	}
 	w.last[c.Name] = c.Step
 	if c.Step == host.End {
 		delete(w.last, c.Name)
@@ -78,6 +89,11 @@ func (w *world) note(c host.Change) {
 // happen changes a sandbox while no daemon runs.
 func (w *world) happen(c host.Change) {
 	c.At = time.Now()
+	w.keep(c)
+}
+
+// keep adds a dated change to the truth.
+func (w *world) keep(c host.Change) {
 	path := filepath.Join(w.runtime, url.QueryEscape(c.Tenant)+","+url.QueryEscape(c.Sandbox)+".jsonl")
 	file := testkit.Must(os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600))
 	defer file.Close()
