@@ -23,11 +23,12 @@ class UnixConnection(http.client.HTTPConnection):
 
 
 NOT_SENT, NO_REPLY = -1, 0
+LEVEL = 3  # the highest that the readers here understand
 
 
 class Client:
     def __init__(self, make: Callable[[], http.client.HTTPConnection]) -> None:
-        self.make, self.met_level_2 = make, False
+        self.make, self.was_refused = make, False
         self.conn: http.client.HTTPConnection | None = None
 
     def call(self, method: str, path: str, body: object = None, compressed: bool = False) -> tuple[int, Any]:
@@ -36,12 +37,12 @@ class Client:
         if method != "GET" or not path.startswith("/v1/events?"):
             return self.once(method, path, body, headers)
         gate = "stated"
-        if not self.met_level_2 or random.random() < 0.2:
+        if not self.was_refused or random.random() < 0.2:
             s, reply = self.once(method, path, body, headers)
             if s != 409 or reply["error"]["code"] != "level":
                 return s, reply | {"gate": "unstated"}
-            self.met_level_2, gate = True, "refused"
-        s, reply = self.once(method, path + "&level=2", body, headers)
+            self.was_refused, gate = True, "refused"
+        s, reply = self.once(method, path + f"&level={LEVEL}", body, headers)
         return s, reply | {"gate": gate}
 
     def once(self, method: str, path: str, body: object, headers: dict[str, str]) -> tuple[int, Any]:

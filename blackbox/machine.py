@@ -87,9 +87,13 @@ class Node:
             json.dump(value, f)
         os.replace(self.path(name + ".new"), self.path(name + ".setting"))
 
-    def modern(self) -> bool:
-        """Whether its binary has what 0.2 added: grants, local ids, witnesses and commit numbers."""
-        return self.setting("bin", self.bin) == self.bin or not self.setting("from_0_1")
+    def is_upgraded(self) -> bool:
+        """Whether it runs the program under test, and not the last release."""
+        return bool(self.setting("bin", self.bin) == self.bin)
+
+    def store_flag(self, cell: int) -> str:
+        """The last release takes no cell's name."""
+        return "--store=" + f"cell-{cell}=" * self.is_upgraded() + ",".join(self.cells[cell])
 
     def offset(self, t: float = float("inf")) -> int:
         """How many seconds the wall clock of this machine's agent or replica was ahead at a true time."""

@@ -59,8 +59,7 @@ def fingerprint(event: object) -> int:
 
 
 def row_print(row: Record) -> int:
-    """A row that closed at level 1 is printed with an empty sizes_us after `cell upgrade`."""
-    return fingerprint({k: v for k, v in row.items() if k != "commit_number" and (k, v) != ("sizes_us", {})})
+    return fingerprint({k: v for k, v in row.items() if k != "commit_number"})
 
 
 def plain(e: Record) -> int:

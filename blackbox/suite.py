@@ -9,10 +9,10 @@ class Scenario:
     kind: str  # a scenario of lab/scenarios.py
     seconds: int  # of load
     options: str  # of `python3 -m blackbox.lab`
-    from_release: bool = False  # whether it begins on release 0.3.0
+    from_release: bool = False  # whether it begins on release 0.5.0
 
 
-COMMON_OPTIONS = ["--grants", "--local-ids", "--level2"]
+COMMON_OPTIONS = ["--grants", "--local-ids"]
 # A scenario's seed is the first seed plus its index, so add new ones at the end.
 SCENARIOS = [
     Scenario("calm", "calm", 50, "--store-bytes 64MiB"),

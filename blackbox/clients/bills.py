@@ -21,7 +21,7 @@ from blackbox.records import Record, lines, micros, page_hash, rfc3339, row_prin
 
 def bills(n: Node, *args: str, db: str | None = None) -> list[Record]:
     r = subprocess.run(
-        [n.setting("bin", n.bin) if n.modern() else n.bin, "bills", "--db", db or n.db, "--json", *args],
+        [n.setting("bin", n.bin), "bills", "--db", db or n.db, "--json", *args],
         capture_output=True,
         check=True,
         timeout=120,
@@ -55,7 +55,7 @@ def billwatch(n: Node) -> None:
                     h=page_hash(sorted(row_print(r) for r in rows if r["window_start"] == w["window_start"])),
                 )
                 since = ["--from", w["window_end"]]
-            if n.modern() and (rows := bills(n, "--after-commit", str(after))):
+            if rows := bills(n, "--after-commit", str(after)):
                 log(
                     k="followed",
                     t0=t,
@@ -157,7 +157,7 @@ def final_bills(n: Node) -> None:
                     n.data,
                     "--tls-dir",
                     n.tls + "/biller-c",
-                    *("--store=" + ",".join(c) for c in n.cells),
+                    *map(n.store_flag, range(len(n.cells))),
                 ],
                 stdout=out,
                 stderr=out,

@@ -19,25 +19,13 @@ from plimsoll import Agent, Change, Error, Name, Size, Tracker  # noqa: E402
 LEASE = datetime.timedelta(seconds=3)  # shorter than many outages, so only the history makes the bills exact
 
 
-def with_meters(steps: list[tuple[Record, Record]], rng: random.Random) -> list[tuple[Record, Record]]:
-    """Follows some takes and resizes with equal meters, which have one time and ids, or are a microsecond apart."""
-    out = []
-    for fact, change in steps:
-        out.append((fact, change))
-        meter, has_ids = {k: change[k] for k in ("tenant", "sandbox", "meters")} | {"step": "meter"}, rng.random() < 0.5
-        for i in range(rng.choice([0, 0, 2, 3]) if fact["size"] else 0):
-            out.append((fact, meter | {"id": f"call-{i}"}) if has_ids else (fact | {"t": fact["t"] + i + 1}, meter))
-    counts = collections.Counter(fact["sandbox"] for fact, _ in out)
-    return [(fact | {"steps": counts[fact["sandbox"]]}, change) for fact, change in out]
-
-
 def made(fact: Record, change: Record) -> Change:
     return Change(
         Name(change["tenant"], change["sandbox"]),
         change["step"],
         datetime.datetime.fromtimestamp(0, datetime.UTC) + datetime.timedelta(microseconds=fact["t"]),
         Size(change.get("vcpu_milli", 0), change.get("memory_mib", 0)),
-        dict(change["meters"]),
+        change.get("meters", {}),
         sizes=change.get("sizes"),
         dimensions=change.get("dimensions"),
         id=change.get("id", ""),
@@ -47,7 +35,7 @@ def made(fact: Record, change: Record) -> Change:
 def history(happened: list[Change], confirmed: int, whole: bool) -> list[Change]:
     """Each sandbox's changes since the take of its oldest run that is going on or unconfirmed.
 
-    Unless it is whole, it leaves out the sandboxes with nothing unconfirmed, for which `alive` then answers."""
+    Unless it is whole, it leaves out the sandboxes with nothing unconfirmed, which only the list of running sandboxes then names."""
     runs: dict[Name, list[Change]] = collections.defaultdict(list)
     for i, change in enumerate(happened):
         runs[change.name].append(change)
@@ -59,7 +47,7 @@ def history(happened: list[Change], confirmed: int, whole: bool) -> list[Change]
 
 def daemon(n: Node, host: str) -> None:
     log, did = n.log("daemon-" + host), n.log(f"truth-{truth.TRACKED}-{host}")
-    steps = with_meters(plan(n, host), random.Random(f"{n.seed}/meters/{n.cell}/{host}"))
+    steps = plan(n, host)
     noted = sum(1 for _ in lines(n.records(f"truth-{truth.TRACKED}-{host}")))
     confirmed = max((r["through"] for r in lines(n.records("daemon-" + host)) if "through" in r), default=0)
     facts = collections.defaultdict(list)
@@ -77,21 +65,19 @@ def daemon(n: Node, host: str) -> None:
         return noted
 
     whole = random.random() < 0.5
-    given = history([made(*step) for step in steps[: happened()]], confirmed, whole)
-    tracker = Tracker(Agent(n.path(host + ".sock")), given, lease=LEASE, alive=alive, timeout=None)
+    so_far = [made(*step) for step in steps[: happened()]]
+    given, last = history(so_far, confirmed, whole), {c.name: c for c in so_far if c.step != "meter"}
+    running = [name for name, change in last.items() if not change.stops]
+    tracker = Tracker(Agent(n.path(host + ".sock")), given, running=running, lease=LEASE, alive=alive, timeout=None)
     log(k="replayed", t=n.now(), whole=whole, again=len(given) - (noted - confirmed), through=noted)
     for i in range(noted, len(steps)):
         while happened() <= i:
             time.sleep(0.02)
-        call: Record = {"change": steps[i][1], "at": steps[i][0]["t"], "confirmed": 0}
         try:
             for _ in range(random.choice([1, 1, 1, 2])):
                 tracker.record(made(*steps[i]))
-                call["confirmed"] += 1
         except Error as error:
-            log(k="refused", t=n.now(), **call, code=error.code, said=str(error))
-        if call["confirmed"] > 1:
-            log(k="repeated", t=n.now(), **call)
+            log(k="refused", t=n.now(), change=steps[i][1], code=error.code, said=str(error))
         if random.random() < 0.3:  # so that a crash finds changes that are saved, and not known to be
             log(k="saved", through=i + 1)
     while True:

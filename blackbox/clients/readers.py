@@ -8,7 +8,7 @@ import threading
 import time
 from typing import Any
 
-from blackbox.connection import NO_REPLY, NOT_SENT
+from blackbox.connection import LEVEL, NO_REPLY, NOT_SENT
 from blackbox.machine import Node, Replicas
 from blackbox.records import Log, Record, fingerprint, micros, page_hash, rfc3339, slim
 
@@ -86,7 +86,7 @@ def laggard(n: Node) -> None:
             record_page(log, page, **asked)
             cursor, closed = page["cursor"], w // width * width
             passed.append(cursor)
-            if insist("PUT", "/v1/readers/laggard" + "?level=2" * bool(n.setting("level2")), {"cursor": cursor})[0]:
+            if insist("PUT", f"/v1/readers/laggard?level={LEVEL}", {"cursor": cursor})[0]:
                 log(k="registered", c=cursor)
         old = random.choice(["", random.choice(passed[-400:])])
         s, page, asked = cell.call("GET", events_at(old, 5))

@@ -98,7 +98,7 @@ def writer(n: Node, host: str) -> None:
         saved, x = send(client, rid, events, insist), random.random()
         if saved and x < 0.01:
             send(client, rid, events)
-        elif saved and x < 0.02 and n.modern():  # a retry may add a time
+        elif saved and x < 0.02:  # a retry may add a time
             send(
                 client,
                 rid,
@@ -151,7 +151,7 @@ def writer(n: Node, host: str) -> None:
             if random.random() < 0.01:  # refused whole, so its ids are still free
                 request(client, events + [dict(events[-1], id=f"{host}.{run}.{next(ids)}", type="bogus")], invalid=True)
             request(client, events, insist=random.random() < 0.5, wrong=[wrong] * len(events))
-            if n.setting("level2") and n.setting("bin", n.bin) == n.bin and random.random() < 0.1:
+            if random.random() < 0.1:
                 usage = {
                     "type": "usage",
                     "tenant": events[0]["tenant"],
@@ -179,7 +179,7 @@ def writer(n: Node, host: str) -> None:
             t0, ttl = n.now(), random.choice([2, 2, 20])
             granted = (
                 {"tenant": e["tenant"]}
-                if "--grants" in n.setting("flags", []) and n.modern() and random.random() < 0.7
+                if "--grants" in n.setting("flags", []) and random.random() < 0.7
                 else {}
             )
             s, reply = client.call("POST", "/v1/holds", {"ttl": f"{ttl}s", **granted})

@@ -35,7 +35,6 @@ def judge_appends(cell: Cell) -> None:
     for name, records in cell.named("writer-"):
         host, requests, spans = name[7:], {}, collections.defaultdict(list)
         story = Story(cell, host)
-        saved_usage: list[float] = []
         cell.copied |= {host} if story.copies else set()
         for r in records:
             if r["k"] == "req":
@@ -87,10 +86,8 @@ def judge_appends(cell: Cell) -> None:
                             bad["P10 no_grant for a known id, or under a tenant's hold"].append(
                                 (host, clock(r["t0"]), q)
                             )
-                    elif r["err"]["code"] == "level" and q["ev"][0]["type"] == "usage":
-                        count["level appends refused"] += 1
-                        if not cell.upgrades or any(t < r["t0"] for t in saved_usage):
-                            bad["level: an append was refused at level 2"].append((host, clock(r["t0"]), r["err"]))
+                    elif r["err"]["code"] == "level":
+                        bad["level: an append was refused"].append((host, clock(r["t0"]), r["err"]))
                     elif r["s"] < 500 and r["s"] != 410:
                         cell.notes["a valid append was refused"].append((host, clock(r["t0"]), r["err"]))
             got = [landed.get(e["id"], {}) for e in q["ev"]]
@@ -116,11 +113,7 @@ def judge_appends(cell: Cell) -> None:
                     count["P1 unanswered appends that landed " + ("whole" if any(got) else "not at all")] += 1
                 continue
             first = oks[0]
-            if q["ev"][0]["type"] == "usage":
-                count["level usage events saved"] += 1
-                saved_usage += [first["t1"]] * (not saved_usage and not story.copies)
-                if cell.upgrades and first["t1"] < cell.upgrades[0]["t0"]:
-                    bad["level: usage was saved at level 1"].append((host, clock(first["t1"])))
+            count["level usage events saved"] += q["ev"][0]["type"] == "usage"
             if len(first["saved"]) != len(q["ev"]) or len({s[4] for s in first["saved"]}) != 1:
                 bad["P1 an append landed in part"].append(q)
             if first["saved"][0][4]:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import collections
 from collections.abc import Callable, Iterable
-from operator import itemgetter
 
 from blackbox.judge.events import M
 from blackbox.records import Files, Findings, Record, Span, fingerprint, micros
@@ -122,10 +121,6 @@ class Cell:
         self.confirmed: list[
             tuple[Story, float, float, list[int], Record]
         ] = []  # (host's story, first try, reply's time, the reply's last result, how that event landed)
-        self.upgrades = sorted(
-            (r for r in files["ops"] if r["k"] == "operator" and r["args"][:2] == ["cell", "upgrade"]),
-            key=itemgetter("t0"),
-        )
         self.levels: dict[int, int] = {}  # offset in the stream: the level at which that event landed
         self.inexact: set[str] = set()  # the ids of events whose host had a grossly wrong clock
         self.at: dict[tuple[object, ...], int] = {

@@ -15,8 +15,6 @@ class Check:
 
     def __init__(self, cells: list[Cell], without: Collection[str]) -> None:
         self.cells, self.without = cells, without
-        self.upgraded = next((r["t"] * 1e6 for r in cells[0].files["ops"] if r["k"] == "upgraded"), 0)
-        self.from_0_1 = any(r["k"] == "upgraded" and r.get("from_0_1", True) for r in cells[0].files["ops"])
         self.count: collections.Counter[str] = sum((c.count for c in self.cells), collections.Counter())
         self.bad: Findings = collections.defaultdict(list)
         self.notes: Findings = collections.defaultdict(list)

@@ -32,8 +32,8 @@ def judge_closing(check: Check, name: str, windows: list[Record], rows: list[Rec
     got, prints = check.rows.setdefault(name, {}), collections.defaultdict(list)
     for r in rows:
         at = micros(r["window_start"]), r["tenant"]
-        if "sizes_us" not in r and any(2 in c.levels.values() for c in check.cells):
-            check.bad["level: a row has no sizes_us at level 2"].append(r)
+        if "sizes_us" not in r:
+            check.bad["level: a row has no sizes_us"].append(r)
         if at in got:
             check.bad["P7 a row was billed twice"].append(r)
         got[at] = [int(r[k]) for k in ("events", *AMOUNTS)] + [{k: int(v) for k, v in (r.get("values") or {}).items()}]

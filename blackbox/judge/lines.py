@@ -94,7 +94,7 @@ def bill_lines(check: Check) -> None:
             {(tenant, *k): v for tenant in exact for k, v in real[tenant].items()},
         )
 
-        for r in (r for r in check.printed(name, "explained") if r["tenant"] in exact and not check.upgraded):
+        for r in (r for r in check.printed(name, "explained") if r["tenant"] in exact):
             said: collections.Counter[tuple[str, Line, str]] = collections.Counter()
             due: collections.Counter[tuple[str, Line, str]] = collections.Counter()
             for (*_, dimensions, k), v in amounts(
@@ -115,7 +115,7 @@ def bill_lines(check: Check) -> None:
                 and r["h"] != page_hash(sorted(prints[r["start"]]))
             ):
                 bad["lines: those of a closed window changed"].append((name, r["start"]))
-    names = [] if check.upgraded else sorted(billed)
+    names = sorted(billed)
     for a, b in zip(names, names[1:]):
         end = min(check.ends[a], check.ends[b])
         compare(

@@ -72,16 +72,14 @@ def judge_paging(cell: Cell) -> None:
 
 
 def judge_gate(cell: Cell, name: str, page: Record, at: int, n: int) -> None:
-    """A read with no level is refused at, and only at, an event of level 2. Every reader is told the same level for an event."""
-    usage = [e["type"] == "usage" or bool(e.keys() & {"sizes", "dimensions", "boot"}) for e in cell.stream[at : at + n]]
+    """A read with no level is refused at, and only at, an event that needs one. Every reader is told the same level for an event."""
+    events = cell.stream[at : at + n]
+    usage = [e["type"] == "usage" or bool(e.keys() & {"sizes", "dimensions", "boot", "down"}) for e in events]
     cell.count["level pages " + page["gate"]] += 1
     if page["gate"] == "unstated" and any(usage) or page["gate"] == "refused" and usage[:1] == [False]:
         cell.bad["level: the gate is misplaced"].append((name, at, page["gate"], page["a"]))
-    if (
-        any(cell.levels.setdefault(i, page["level"]) != page["level"] for i in range(at, at + n))
-        or any(usage)
-        and page["level"] != 2
-    ):
+    needed = max((3 if e.keys() & {"down", "tracker"} else 2 for e in events), default=1)
+    if any(cell.levels.setdefault(i, page["level"]) != page["level"] for i in range(at, at + n)) or page["level"] < needed:
         cell.bad["level: a page has the wrong level"].append((name, at, page["level"], page["a"]))
 
 

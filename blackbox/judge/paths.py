@@ -4,7 +4,7 @@ so these rules mostly require that each path was taken."""
 from blackbox.connection import NO_REPLY, NOT_SENT
 from blackbox.judge.check import Check
 from blackbox.limits import RENEWAL
-from blackbox.records import Record, clock
+from blackbox.records import clock
 
 
 def counted(check: Check, counter: str) -> int:
@@ -50,24 +50,14 @@ def judge_trackers(check: Check) -> None:
             for r in calls:
                 check.count[f"trackers calls of {r['method']}"] += 1
                 allowed = (200, NOT_SENT, NO_REPLY, 410, 500, 503, 507) + (404,) * (r["method"] == "POST")
-                if r["s"] not in allowed and r["reply"]["error"]["code"] != "level":
+                if r["s"] not in allowed:
                     check.bad["trackers: a good request was refused"].append((name, clock(r["t"]), r))
-
-
-def looks_like_new_usage(call: Record) -> bool:
-    """Whether a confirmed meter was made again with no id and a time in whole milliseconds. A coarse clock gives
-    new usage the same looks, so the manual has it refused. The totals show that the first one stands."""
-    return bool(call.get("confirmed")) and call["change"]["step"] == "meter" and "id" not in call["change"] and call["at"] % 1000 == 0
 
 
 def judge_daemons(check: Check) -> None:
     for name, r in ((name, r) for cell in check.cells for name, records in cell.named("daemon-") for r in records):
-        if r["k"] == "refused" and looks_like_new_usage(r) and r["code"] == "id_conflict" and "too coarse" in r["said"]:
-            check.count["daemons equal coarse meters refused"] += 1
-        elif r["k"] == "refused":
+        if r["k"] == "refused":
             check.bad["daemons: a good change was refused"].append((name, clock(r["t"]), r))
-        elif r["k"] == "repeated" and looks_like_new_usage(r):
-            check.bad["daemons: an equal coarse meter was confirmed"].append((name, clock(r["t"]), r))
         elif r["k"] == "replayed":
             check.count["daemons histories that were " + ("whole" if r["whole"] else "partial")] += 1
             check.count["daemons confirmed changes given again"] += r["again"]

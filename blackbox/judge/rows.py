@@ -3,33 +3,10 @@
 from __future__ import annotations
 
 import collections
-from collections.abc import Iterator
 from typing import Any
 
-from blackbox.judge.cell import Cell
 from blackbox.judge.check import Check
-from blackbox.judge.events import TAKES, place
-from blackbox.judge.inheriting import may_inherit_otherwise
-from blackbox.records import Record, key, micros, rfc3339
-
-
-def relevelled(cell: Cell) -> Iterator[Record]:
-    """The events that the two lives of a cell, recovered across its upgrade, may bill by different rules."""
-    if not cell.upgrades or not any(r["k"] == "recovered" for r in cell.files["ops"]):
-        return
-    stopped = {}
-    for e in sorted(cell.stream, key=place):
-        name, values, sent = (e["tenant"], e["sandbox"], e["host"]), e.get("values", {}), cell.sent.get(key(e), 0)
-        if e["type"] not in ("renew", "usage"):
-            stopped[name] = e["type"] not in TAKES
-        elif (
-            e["type"] == "renew"
-            and stopped.get(name)
-            and values
-            and not values.keys() & {"vcpu_milli", "memory_mib", "lease_ms"}
-        ):
-            if sent < cell.upgrades[-1]["t"] if cell.levels[e["at"]] == 2 else sent > cell.upgrades[0]["t0"] - 1:
-                yield e
+from blackbox.records import Record, micros, rfc3339
 
 
 def may_be_billed(check: Check, r: Record) -> bool:
@@ -45,18 +22,6 @@ def may_be_billed(check: Check, r: Record) -> bool:
         for e in c.stream
         if "rt" in e and (e["tenant"], e["sandbox"]) == (r["tenant"], r["sandbox"])
     )
-
-
-def may_inherit_at_level_1(check: Check, r: Record) -> bool:
-    """Whether the sandbox's events account for an entry that says so."""
-    events = [
-        (c.number, c.levels[e["at"]], e)
-        for c in check.cells
-        for e in c.stream
-        if (e["tenant"], e["sandbox"]) == (r["tenant"], r["sandbox"])
-    ]
-    start = micros(r["for_window_start"])
-    return may_inherit_otherwise(events, start, start + check.width)
 
 
 def judge_rows(check: Check) -> None:
@@ -97,27 +62,15 @@ def judge_rows(check: Check) -> None:
         for r in check.printed(name, "unresolved"):
             if r["reason"] == "forgotten" and check.options["history"]:  # forgetting.py judges those
                 continue
-            if r["reason"] == "unknown_size" and r["detail"].startswith("stays"):
-                check.count["rows listed for an adopt of level 1"] += 1
-                if not may_inherit_at_level_1(check, r):
-                    check.bad["rows: unresolved, but both levels give the same terms"].append((name, r))
-                continue
-            (
-                check.notes
-                if check.upgraded or check.cells[0].files["laggard"] or any(c.inexact for c in check.cells)
-                else check.bad
-            )["rows: unresolved, " + r["reason"]].append((name, r))
-    names = sorted(name for name in check.rows if not (check.upgraded and name == "afterwards"))
-    doubted = {r["tenant"] for name in names for r in check.printed(name, "unresolved")}
-    for e in (e for c in check.cells for e in relevelled(c)):
-        check.notes[
-            "a documented limit: a renew with only meters, after a stop, may have landed again at another level"
-        ].append(e)
-        doubted.add(e["tenant"])
-    check.doubted = doubted
+            may_lack_history = check.cells[0].files["laggard"] or any(c.inexact for c in check.cells)
+            # Every daemon here dates its stops and wakes, so nothing excuses unwatched time.
+            findings = check.notes if may_lack_history and r["reason"] != "unwatched" else check.bad
+            findings["rows: unresolved, " + r["reason"]].append((name, r))
+    names = sorted(check.rows)
+    doubted = check.doubted = {r["tenant"] for name in names for r in check.printed(name, "unresolved")}
     for a, b in zip(names, names[1:]):
         for at in sorted(check.rows[a].keys() | check.rows[b].keys()):
-            if at[0] < min(check.ends[a], check.ends[b]) and at[1] not in doubted and not check.upgraded:
+            if at[0] < min(check.ends[a], check.ends[b]) and at[1] not in doubted:
                 check.count["rows compared between billers"] += 1
                 if check.rows[a].get(at) != check.rows[b].get(at):
                     check.bad["rows: two billers differ"].append(

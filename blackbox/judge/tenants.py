@@ -102,7 +102,6 @@ def judge_tenants(cell: Cell) -> None:
         if not r["label"].startswith(("biller", "archive", "failover", "delivery"))
     ]
     faults += [(r["w"] / 1e6, r["t"] + 8) for r in cell.files["ops"] if r["k"] == "recovered"]
-    faults += [(r["t0"], r["t"]) for r in cell.files["ops"] if r["k"] == "cell upgraded"]
     for story in cell.stories.values():
         for t, g in story.moved:
             if not story.near(faults + story.breaks, t - 3, t + 3, 0):

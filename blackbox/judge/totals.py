@@ -10,26 +10,6 @@ from blackbox.judge.events import AMOUNTS
 from blackbox.records import micros
 
 
-def billed_by_old_rules(check: Check, name: str) -> set[str]:
-    """The tenants for which release 0.1 closed a window with a moved event, a migration or a reused name. Its rules differed, and its bills stand.
-
-    What 0.2 billed is adjusted in full, so it excuses nobody."""
-    if not check.from_0_1:
-        return set()
-    end = max(
-        (micros(w["window_end"]) for w in check.printed(name, "window") if micros(w["closed_at"]) < check.upgraded),
-        default=0,
-    )
-    events = [(i, e) for i, c in enumerate(check.cells) for e in c.stream if e["t"] < end]
-    lives = collections.defaultdict(set)
-    for i, e in events:
-        lives[e["tenant"], e["sandbox"]].add((i, e["host"]))
-    claims = collections.Counter((e["tenant"], e["sandbox"]) for _, e in events if e["type"] == "claim")
-    return {e["tenant"] for _, e in events if "rt" in e} | {
-        k[0] for k in lives if (len(lives[k]) > 1 or claims[k] > 1) and truth.kind(k[0]) != "twins"
-    }
-
-
 def judge_totals(check: Check) -> None:
     """A tenant is judged if its sandboxes' lives were recorded to the end, and the product was given every event."""
     hosts = [facts for c in check.cells for _, facts in c.named("truth-")]
@@ -54,10 +34,7 @@ def judge_totals(check: Check) -> None:
                 amounts = {k: int(r[k]) for k in AMOUNTS} | {k: int(v) for k, v in (r["values"] or {}).items()}
                 billed[r["tenant"]][micros(r["window_start"])].subtract(amounts)
                 billed[r["tenant"]][micros(r["for_window_start"])].update(amounts)
-        unresolved, old_rules = (
-            {r["tenant"] for r in check.printed(name, "unresolved")},
-            billed_by_old_rules(check, name),
-        )
+        unresolved = {r["tenant"] for r in check.printed(name, "unresolved")}
         for tenant in sorted((real.keys() | billed.keys()) - excused):
             got: collections.Counter[str] = collections.Counter()
             due: collections.Counter[str] = collections.Counter()
@@ -80,12 +57,9 @@ def judge_totals(check: Check) -> None:
                             "unresolved" * (tenant in unresolved),
                         )
                     )
-            elif tenant in unresolved or tenant in old_rules:
+            elif tenant in unresolved:
                 if found[2]:
-                    check.notes[
-                        "a total differs, and "
-                        + ("is unresolved" if tenant in unresolved else "release 0.1 billed part of it")
-                    ].append(found)
+                    check.notes["a total differs, and is unresolved"].append(found)
             elif tenant in cleared_up_late:
                 check.count["cleanup totals compared"] += 1
                 check.exact[name].add(tenant)
@@ -104,7 +78,7 @@ def judge_totals(check: Check) -> None:
                 elif any(billed[tenant][w] != real[tenant][w] for w in billed[tenant].keys() | real[tenant].keys()):
                     check.bad["P9 a window's usage is wrong, once adjusted"].append((name, tenant))
         for r in check.printed(name, "explained"):
-            if not check.upgraded and r["tenant"] not in unresolved and r["tenant"] not in excused:
+            if r["tenant"] not in unresolved and r["tenant"] not in excused:
                 check.count["P9 tenants explained"] += 1
                 if any(
                     sum(int(s[k]) for s in r["stays"]) != sum(w[k] for w in billed[r["tenant"]].values())

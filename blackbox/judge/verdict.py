@@ -50,7 +50,7 @@ LINES = {
     "P10": "tenants' watermarks and grants",
     "search": "filtered reads, exports and lists equal the log",
     "archive": "the archive equals the log",
-    "level": "level-2 events are saved and given only at level 2",
+    "level": "a reader gets only events of the level that it states",
     "running": "the list of sandboxes",
     "flood": "mass returns",
     "P11": "saved means landed, and only silent hosts are dropped, in time",

@@ -5,7 +5,7 @@ import signal
 import sys
 
 from blackbox.lab.fleet import Fleet
-from blackbox.lab.scenarios import calm, losses, random_faults, recover, rolling, upgrade
+from blackbox.lab.scenarios import calm, losses, random_faults, recover, rolling
 
 
 def main() -> None:
@@ -13,7 +13,6 @@ def main() -> None:
         "calm": calm,
         "random": random_faults,
         "losses": losses,
-        "upgrade": upgrade,
         "rolling": rolling,
         "recover": recover,
     }
@@ -45,14 +44,11 @@ def main() -> None:
     )
     p.add_argument("--floods", type=int, default=4, help="how many mass returns the lane flood makes")
     p.add_argument("--flood-mib", type=int, default=40, help="each host's backlog in one")
-    p.add_argument(
-        "--level2", action="store_true", help="writers on this release also send usage events with dimensions"
-    )
     p.add_argument("--lines", action="store_true", help="events have sizes and dimensions")
     p.add_argument("--late", action="store_true", help="daemons sometimes hold their changes back while windows close")
     p.add_argument("--landed", action="store_true", help="most hosts have --ack landed, which the lane spot needs")
     p.add_argument("--crowd", type=int, default=0, help="idle hosts in the first cell; over 64 make it ship lazily")
-    p.add_argument("--released", help="for upgrade: the binary to begin with")
+    p.add_argument("--released", help="for rolling and recover: the binary to begin with")
     p.add_argument("--from-archive", action="store_true", help="for recover: no disk is left")
     p.add_argument("--history", type=int, default=0, help="the --history of the billers of PostgreSQL, in seconds")
     p.add_argument("--relay", action="store_true", help="replicas run with --relay-from 1")

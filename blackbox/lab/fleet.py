@@ -41,13 +41,6 @@ class Fleet:
         self.nodes: dict[str, Node] = {}
         self.addrs = [[f"127.0.0.1:{args.port + 5 * c + i}" for i in range(5)] for c in range(args.cells)]
         self.members = [[f"c{c}s{i}" for i in range(3)] for c in range(args.cells)]
-        self.from_0_1 = (
-            bool(args.released)
-            and "--grants"
-            not in subprocess.run(
-                [args.released, "agent", "--help"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-            ).stdout
-        )
         self.crowd: list[subprocess.Popen[bytes]] = []
         self.crowd_dir = ""
         self.strays: list[subprocess.Popen[bytes]] = []  # the services that probes have started
@@ -76,10 +69,8 @@ class Fleet:
             for k in ("seed", "window", "retain", "lag", "store_bytes", "lines", "late", "port", "relay")
         }
         n = self.nodes[name] = setup(f"{self.root}/rec/{name}", shared | settings)
-        n.change("level2", a.level2 and not a.released)
         if a.released:
             n.change("bin", os.path.abspath(a.released))
-            n.change("from_0_1", self.from_0_1)
         return n
 
     def start(self) -> None:
@@ -108,7 +99,7 @@ class Fleet:
         self.hosts = [f"c{c}{h}" for c in cells for h in HOSTS] + list(self.joined)
         self.observers = [f"c{c}obs" for c in cells]
         self.archivers = [f"c{c}arc" for c in cells]
-        self.on(self.observers + ["pg", "lite"] + self.archivers * (not self.from_0_1) + self.hosts, "up")
+        self.on(self.observers + ["pg", "lite"] + self.archivers + self.hosts, "up")
         if a.consumers:
             write_settings(self.add("consumer", consumer=True, db=url, origin=self.origin, truth=a.seconds))
             self.until("pg", "make its database", lambda: self.ask_biller("/readyz") == 200)
@@ -191,7 +182,7 @@ class Fleet:
             issue = ["certs", "issue", "host", name, f"--out={d}.tls", f"--ca-dir={self.root}/tls/ca"]
             subprocess.run([self.args.binary, *issue], check=True, stdout=subprocess.DEVNULL)
             agent = [self.args.binary, "agent", "--host=" + name, "--dir=" + d, f"--listen={d}.sock"]
-            agent += [f"--witness-dir={d}.witness", f"--tls-dir={d}.tls", "--store=" + ",".join(self.addrs[0][:3])]
+            agent += [f"--witness-dir={d}.witness", f"--tls-dir={d}.tls", "--store=cell-0=" + ",".join(self.addrs[0][:3])]
             agent += ["--allow-volatile", *["--ack=landed"] * (i % 2)]
             with open(self.root + "/crowd.log", "ab") as out:
                 self.crowd.append(subprocess.Popen(agent, stdout=out, stderr=out, env=os.environ | {"GOMAXPROCS": "1"}))

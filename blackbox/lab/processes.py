@@ -159,7 +159,7 @@ def op(n: Node, *args: str) -> bool:
     """Runs an operator's command. The checker allows a host to leave only after one."""
     t0 = n.now()
     if "--store" not in args:
-        args += ("--store", ",".join(n.stores))
+        args += ("--store", n.store_flag(n.cell).removeprefix("--store="))
     r = subprocess.run(
         ["timeout", "--foreground", "60", n.setting("bin", n.bin), *args, "--tls-dir", n.tls + "/ops"],
         capture_output=True,

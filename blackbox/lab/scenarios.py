@@ -25,7 +25,7 @@ from blackbox.faults.replica import Replica
 from blackbox.faults.spare import Spare
 from blackbox.faults.spot import Spot
 from blackbox.faults.standby import Standby
-from blackbox.lab.fleet import HOSTS, Fleet
+from blackbox.lab.fleet import Fleet
 from blackbox.lab.processes import op, pids
 from blackbox.lab.services import chosen
 from blackbox.machine import note
@@ -59,36 +59,6 @@ def random_faults(fleet: Fleet) -> None:
         t.join()
 
 
-def upgrade(fleet: Fleet) -> None:
-    """From --released, under load and in the documented order, while one host of each cell has a backlog. Random faults follow."""
-
-    def renew(names: Sequence[str], *services: str, verb: str = "down") -> None:
-        fleet.on(names, verb, *services)
-        for name in names:
-            fleet.nodes[name].change("bin", fleet.nodes[name].bin)
-        fleet.on(names, "up", *services)
-
-    time.sleep(30)
-    note(fleet.nodes["db"], "upgrading")
-    for c, members in enumerate(fleet.members):
-        start = time.time()
-        with Replica(fleet, c).cut_from_store(f"c{c}h2"):
-            time.sleep(3)
-            renew(members, "store")
-            for name in fleet.nodes:
-                if re.fullmatch(rf"c{c}(s\d|h\dx|obs)", name):
-                    fleet.nodes[name].change("bin", fleet.nodes[name].bin)
-            for h in fleet.rng.sample(list(HOSTS), len(HOSTS)):
-                time.sleep(1.5)
-                renew([f"c{c}{h}"], "agent", verb=fleet.rng.choice(["down", "kill"]))
-        note(fleet.nodes[members[0]], "cell upgraded", t0=start)  # until now its hosts were cut off, or refused
-        renew([f"c{c}arc"], "archive", "verifier")
-    time.sleep(fleet.rng.choice([0, 10]))
-    renew(["pg", "lite"], "tally", "rival", verb=fleet.rng.choice(["down", "kill"]))
-    note(fleet.nodes["db"], "upgraded", from_0_1=fleet.from_0_1)
-    random_faults(fleet)
-
-
 def run_as(fleet: Fleet, name: str, binary: str, *services: str, verb: str = "down") -> None:
     """Restarts those of a machine's services that are running, as a release."""
     with fleet.using(name):
@@ -116,8 +86,6 @@ def upgrade_replicas_and_readers(fleet: Fleet, cells: Sequence[int]) -> None:
         run_as(fleet, f"c{c}arc", new, "archive-a", "archive-b")
     for name in "pg", "lite":
         run_as(fleet, name, new, "tally", "rival")
-    for n in fleet.nodes.values():
-        n.change("level2", fleet.args.level2)
 
 
 def raise_level(fleet: Fleet, c: int, strike: bool = False) -> None:
@@ -136,8 +104,8 @@ def raise_level(fleet: Fleet, c: int, strike: bool = False) -> None:
 
 
 def rolling(fleet: Fleet) -> None:
-    """From release 0.3, with random faults throughout. For two fifths of the run replicas go back and forth between the
-    releases, and some agents are upgraded early. Then the manual is followed, while one host is away. Another stays on 0.3."""
+    """From the last release, with random faults throughout. For two fifths of the run replicas go back and forth between the
+    releases, and some agents are upgraded early. Then the manual is followed, while one host is away. Another is never upgraded."""
     a, cells = fleet.args, range(fleet.args.cells)
     faults = threading.Thread(target=random_faults, args=(fleet,), daemon=True)
     faults.start()
@@ -145,7 +113,6 @@ def rolling(fleet: Fleet) -> None:
     def renew_agent(name: str) -> None:
         with fleet.using("own " + name):
             run_as(fleet, name, a.binary, "agent", verb=fleet.rng.choice(["down", "kill"]))
-            fleet.nodes[name].change("level2", a.level2)
             note(fleet.nodes["db"], "fault", t0=time.time() - 4, label="release agent", target=name)
 
     for c in cells:
@@ -186,7 +153,7 @@ def recover(fleet: Fleet) -> None:
     The survivor is seconds behind, or with --from-archive there is none. The observer's record begins again with the new life."""
     lane, (survivor, *others), n = Replica(fleet), fleet.members[0], fleet.nodes["c0s0"]
     time.sleep(20)
-    # From 0.3: neither the survivor nor the archive hears of `cell upgrade`, and h2 stays on 0.3
+    # From the last release: neither the survivor nor the archive hears of `cell upgrade`, and h2 is never upgraded
     if fleet.args.released:
         start = time.time()
         upgrade_replicas_and_readers(fleet, range(fleet.args.cells))

@@ -29,7 +29,7 @@ def replica_services(n: Node, binary: str) -> Services:
     store = [binary, "store", f"--dir={n.data}/store", "--witness-dir=" + n.path("witness")]
     store += ["--advertise=" + n.replica, "--listen=" + n.direct(n.replica)]
     store += [f"--tls-dir={n.tls}/replica-{n.cell}-{n.stores.index(n.replica)}", *n.setting("flags", [])]
-    if n.relay and binary == n.bin:  # release 0.3 has no such flag
+    if n.relay:
         store.append("--relay-from=1")
     if n.retain:
         store.append(f"--retain={n.retain}s")
@@ -40,13 +40,12 @@ def replica_services(n: Node, binary: str) -> Services:
 
 
 def host_services(n: Node, binary: str, host: str) -> Services:
-    agent = [binary, "agent", "--listen=" + n.path(host + ".sock"), "--store=" + ",".join(n.stores)]
+    agent = [binary, "agent", "--listen=" + n.path(host + ".sock"), n.store_flag(n.cell)]
     if n.joins:
         agent += ["--join=https://" + n.address("signer"), f"--join-token-file={n.tls}/token", f"--dir={n.data}/joined"]
     else:
         agent += ["--host=" + host, f"--dir={n.data}/{host}", f"--tls-dir={n.tls}/{host}"]
-    if n.modern():
-        agent += [f"--witness-dir={n.data}/witness", *n.setting("flags", [])]
+    agent += [f"--witness-dir={n.data}/witness", *n.setting("flags", [])]
     if os.path.exists(n.path(host + ".rejoin")):
         agent.append("--rejoin")
     if n.punctual:
@@ -63,9 +62,9 @@ def database_services(n: Node) -> Services:
 
 def biller_services(n: Node, binary: str) -> Services:
     tally = [binary, "tally", "--db=" + n.db, "--scratch-dir=" + n.data, f"--tls-dir={n.tls}/{n.biller}"]
-    tally += ["--log-format=json", *(n.setting("flags", []) if n.modern() else [])]
+    tally += ["--log-format=json", *n.setting("flags", [])]
     tally += [f"--history={n.history}s"] * bool(n.history)
-    cells = ["--store=" + ",".join(c) for c in n.cells]
+    cells = [n.store_flag(c) for c in range(len(n.cells))]
     s = {"tally": tally + cells}
     if n.rival:
         s["rival"] = tally + cells[::-1]
@@ -105,7 +104,7 @@ def observer_services(n: Node) -> Services:
 
 
 def archiver_services(n: Node, binary: str) -> Services:
-    archive = [binary, "archive", "--store=" + ",".join(n.stores), f"--to=file://{n.data}/archive", "--every=2s"]
+    archive = [binary, "archive", n.store_flag(n.cell), f"--to=file://{n.data}/archive", "--every=2s"]
     archive += [f"--retain={n.setting('retain', 30)}s", f"--tls-dir={n.tls}/archive"]
     return {"archive-a": archive, "archive-b": archive, "verifier": client_command(n, "verifier")}
 

@@ -65,15 +65,15 @@ class Aside(Probe):
         self.n = setup(
             root, {"data": root, "bin": binary, "tls": tls, "cells": [[addr]], "replica": addr, "proxied": 0}
         )
-        self.side = "--store=" + addr
+        self.side = "--store=side=" + addr
         store = self.start_store()
-        assert not self.command("cell", "init", "--name=side", "--window=2s", self.side, self.own_tls("ops"))["rc"]
+        assert not self.command("cell", "init", "--window=2s", self.side, self.own_tls("ops"))["rc"]
         return store
 
     def start_store(self, tls: bool = True) -> Process:
         folders = [f"--dir={self.n.data}/store", f"--witness-dir={self.n.data}/witness"]
-        addr, secured = self.n.replica, [self.own_tls("replica-0-0")] * tls
-        return self.start("store", *folders, "--listen=" + addr, "--advertise=" + addr, *secured)
+        addr, secured = self.n.replica, self.own_tls("replica-0-0") if tls else "--insecure"
+        return self.start("store", *folders, "--listen=" + addr, "--advertise=" + addr, secured)
 
     def start_agent(self, host: str) -> Process:
         self.h = host

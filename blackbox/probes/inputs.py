@@ -3,6 +3,7 @@
 import json
 import time
 
+from blackbox.connection import LEVEL
 from blackbox.probes.probe import Probe, event, new_sandbox
 from blackbox.records import PROBE_TENANT, Record, rfc3339
 
@@ -87,7 +88,7 @@ class Inputs(Probe):
 
     def other_cell(self) -> None:
         theirs = Inputs(self.fleet, 1 - self.cell).ask("GET", "/v1/watermark")["cursor"]
-        self.saw("another cell's cursor", self.ask("GET", "/v1/events?level=2&limit=1&cursor=" + theirs))
+        self.saw("another cell's cursor", self.ask("GET", f"/v1/events?level={LEVEL}&limit=1&cursor={theirs}"))
 
     def roles(self) -> None:
         position = {"cursor": self.ask("GET", "/v1/watermark")["cursor"]}

@@ -61,7 +61,8 @@ class Probe(Lane):
         return {"rc": r.returncode, "out": r.stdout, "said": r.stderr[-1500:]}
 
     def store(self, cell: int | None = None) -> str:
-        return "--store=" + ",".join(self.fleet.addrs[self.cell if cell is None else cell][:3])
+        cell = self.cell if cell is None else cell
+        return f"--store=cell-{cell}=" + ",".join(self.fleet.addrs[cell][:3])
 
     def tls(self, name: str) -> str:
         return f"--tls-dir={self.fleet.root}/tls/{name}"

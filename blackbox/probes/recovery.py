@@ -4,6 +4,7 @@ import itertools
 import time
 
 from blackbox.clients.readers import digest
+from blackbox.connection import LEVEL
 from blackbox.probes.probe import Probe
 from blackbox.records import lines, rfc3339
 
@@ -26,10 +27,10 @@ class Recovery(Probe):
 
     def replay(self) -> None:
         for before, page in self.pages:
-            r = self.ask("GET", f"/v1/events?level=2&cursor={before['c']}&until={page['c']}")
+            r = self.ask("GET", f"/v1/events?level={LEVEL}&cursor={before['c']}&until={page['c']}")
             events = r.get("events") or []
             while r["s"] == 200 and not r.get("done"):
-                r = self.ask("GET", f"/v1/events?level=2&cursor={r['cursor']}&until={page['c']}")
+                r = self.ask("GET", f"/v1/events?level={LEVEL}&cursor={r['cursor']}&until={page['c']}")
                 events += r.get("events") or []
             self.saw(
                 "an old cursor",

@@ -10,11 +10,11 @@ from blackbox.judge.verdict import failed, judge, judge_across_cells, line_of, l
 from blackbox.records import Run
 from blackbox.selftest.plants import PLANTS, STILL_PASSING
 
-SLOW_LINES = {"rows", "P9", "lines"}  # left out, unless a plant needs them
+SLOW_LINES = {"rows", "rules", "P9", "lines"}  # left out, unless a plant needs them
 # The plants of these lines change no event, so the cells need not be judged again.
 ACROSS_CELLS = {"P9", "cleanup", "lines", "stream", "follow", "usage", "webhook", "kafka", "stripe"}
-ACROSS_CELLS |= {"probes", "daemons", "history"}
-NEEDS = {"cleanup": {"P9"}, "lines": SLOW_LINES}
+ACROSS_CELLS |= {"probes", "daemons", "history", "rules"}
+NEEDS = {"cleanup": {"P9"}, "lines": {"rows", "P9", "lines"}, "rules": {"rows", "rules"}}
 
 # The forked processes inherit these, which are too large to send.
 records: Run

@@ -49,7 +49,6 @@ from blackbox.selftest.spoil import (
     of_kind,
     one_cell_only,
     page,
-    plain_move_listed,
     printed,
     ran_longer,
     refused,
@@ -61,6 +60,7 @@ from blackbox.selftest.spoil import (
     swap,
     true_line,
     unbill,
+    unruly_line,
     window,
 )
 
@@ -376,7 +376,7 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
         lambda f: future_time_forgotten(f, confirmed=False),
     ),
     (SPOT, "a host fences the epoch of its new disk", "P6 left or fenced", fences_its_newest_epoch),
-    (CALM, "a row of level 2 has no sizes", "level: a row", lambda f: row(f).pop("sizes_us")),
+    (CALM, "a row has no sizes", "level: a row", lambda f: row(f).pop("sizes_us")),
     (SPOT, "a local host is dropped", "P11 a local host", local_host_dropped),
     (
         SPOT,
@@ -561,7 +561,7 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
         "P7 a followed row",
         lambda f: consumers.followed_twice_after_a_failover(f, oldest=False),
     ),
-    (CALM, "a size is unknown at level 2", "rows: unresolved", size_unknown),
+    (CALM, "a size is unknown", "rows: unresolved", size_unknown),
     ("joined", "a joined host loses an event", "P1 lost", lambda f: consumers.joined_events(f).clear()),
     (
         "joined",
@@ -609,7 +609,13 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
         "time: an event is guessed",
         lambda f: guessed_after_a_step_back(f, ago=-4.5, was=0, now=-5),
     ),
-    (CALM, "a plain move at level 1 is listed", "rows: unresolved", plain_move_listed),
+    (CALM, "an unruly sandbox is billed 1 us more", "rules: a row", lambda f: bump(unruly_line(f), "running_us")),
+    (
+        LINES,
+        "an unruly sandbox is adjusted by 1 us more",
+        "rules: an adjustment",
+        lambda f: bump(unruly_line(f, "adjustment line"), "running_us"),
+    ),
     (SPOT, "a new disk fences an unused epoch, with no retry waiting", "P6 left or fenced", fences_an_unused_epoch),
     (CLOCK, "a copy fences its original", "P6 left or fenced with no operator, by itself", copy_fences_its_original),
     (
@@ -626,9 +632,9 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
     ),
     (
         "daemons",
-        "a second equal meter of one millisecond is confirmed",
-        "daemons: an equal coarse meter",
-        lambda f: f[0]["daemon-h1"].append({"k": "repeated", "t": 0, "change": {"step": "meter"}, "at": 1000, "confirmed": 2}),
+        "a dated stop is listed as unwatched",
+        "rows: unresolved, unwatched",
+        lambda f: f[0]["bills-biller-a"].append({"k": "unresolved", "r": row(f, "tracked") | {"reason": "unwatched"}}),
     ),
     ("daemons", "forgetting takes back a charge", "history: a row", lambda f: bump(row(f, "still"), "running_us", -1)),
     ("daemons", "a new sandbox is listed as forgotten", "history: a sandbox is listed", listed_as_forgotten),

@@ -104,8 +104,8 @@ def granted_take(f: Run) -> None:
                 reply["saved"][0][2] -= 1
 
 
-def healthy_renew(f: Run) -> None:
-    """It lands later than its append said, 4 s after its cell's upgrade had ended."""
+def healthy_renew(f: Run) -> float:
+    """It lands later than its append said. Returns when that was sent."""
     records = f[1]["writer-h1"]
     asked = middle(
         records,
@@ -113,14 +113,14 @@ def healthy_renew(f: Run) -> None:
     )
     reply: Record = next(r for r in records if r["k"] == "rep" and r["r"] == asked["r"] and r["s"] == 200)
     reply["saved"][0][2] -= 1
-    f[1]["ops"].append({"k": "cell upgraded", "hosts": [], "t0": 0, "t": reply["t0"] - 4})
+    return float(reply["t0"])
 
 
 def moved_without_grants(f: Run) -> None:
     """The same renew, 5 s after a start with no --grants, on a host that was connected."""
-    healthy_renew(f)
+    sent = healthy_renew(f)
     start = next(r for r in f[1]["ops"] if r["k"] == "started" and r["name"] == "agent-h1")
-    f[1]["ops"].append(start | {"t": f[1]["ops"][-1]["t"] - 1, "flags": [x for x in start["flags"] if x != "--grants"]})
+    f[1]["ops"].append(start | {"t": sent - 5, "flags": [x for x in start["flags"] if x != "--grants"]})
 
 
 def hold_misreported(f: Run) -> None:
@@ -237,6 +237,10 @@ def true_line(f: Run, k: str = "line") -> Record:
     return printed(f, k, lambda r: r["tenant"].startswith("still") and r["dimensions"] and r["sizes_us"].get("gpu"))
 
 
+def unruly_line(f: Run, k: str = "line") -> Record:
+    return printed(f, k, lambda r: not truth.kind(r["tenant"]) and r["running_us"])
+
+
 def drop(f: Run) -> tuple[Files, Record, Record]:
     """(a cell's records, the page that has a drop, the drop)"""
     return next(
@@ -344,25 +348,9 @@ def guessed_after_a_step_back(f: Run, ago: float = 2, was: int = 1, now: int = 0
     f[-1]["ops"] += [{"k": "offset", "hosts": [e["host"]], "t": at, "args": [by]} for at, by in steps]
 
 
-def plain_move_listed(f: Run) -> None:
-    """At level 1, the bill lists a sandbox that moved with no size, though no copy of it was dropped."""
-    for r in (r for c in f for records in c.values() for r in records if "level" in r):
-        r["level"] = 1
-    heard: dict[str, Record] = {}
-    for e in (e for e in events(f) if e["tenant"].startswith("failover")):
-        last, heard[e["sandbox"]] = heard.get(e["sandbox"], e), e
-        if e["type"] == "adopt" and last["host"] != e["host"] and micros(e["time"]) - micros(last["time"]) < 1.9e6:
-            del e["values"]["vcpu_milli"]
-            return list_as_unknown(f, e)
-    raise StopIteration
-
-
 def size_unknown(f: Run) -> None:
-    """The bill lists an adopt with no size, as it may only at level 1."""
-    list_as_unknown(f, middle(events(f), lambda e: e["type"] == "adopt" and "vcpu_milli" not in e.get("values", {})))
-
-
-def list_as_unknown(f: Run, e: Record) -> None:
+    """The bill lists an adopt with no size, although its whole history is known."""
+    e = middle(events(f), lambda e: e["type"] == "adopt" and "vcpu_milli" not in e.get("values", {}))
     start = rfc3339(micros(e["time"]) // (2 * 10**6) * (2 * 10**6))
     entry = e | {"reason": "unknown_size", "detail": "stays: 1", "window_start": start, "for_window_start": start}
     f[0]["bills-biller-a"].append({"k": "unresolved", "r": entry})
