@@ -15,5 +15,6 @@ MAX_SKEW = 5  # how far ahead of its clock an agent accepts a time
 CRASH_CEILING = 1.5  # how far ahead a crash can put the floor
 
 
+REVOCATION = 3  # two seconds in which a process reads new certificates, and one more for a commit
 JOINED_VALID = 30  # how long the certificates of joined hosts last here
 RENEWAL = 45  # allowed for a host with an expired certificate to connect, once it and its signer are up

@@ -8,7 +8,7 @@ import os
 import random
 import ssl
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from blackbox.connection import Client, UnixConnection
@@ -26,20 +26,20 @@ class Node:
     tls: str  # the folder of every certificate
     cells: list[list[str]]  # the addresses of each cell's replicas
     fleet: list[str]  # the names of the hosts, which every cell shares
-    proxied: int  # replicas listen this many ports above their addresses
+    proxied: int = 0  # replicas listen this many ports above their addresses
     seed: str
     window: int  # in seconds
     port: int  # the first of the run's ports
     anchor: float  # true time less the monotonic clock
-    retain: int  # the replicas' --retain in seconds, or 0. With it, the observer runs a slow registered reader.
+    retain: int = 0  # the replicas' --retain in seconds, or 0. With it, the observer runs a slow registered reader.
     lag: int  # how many seconds that reader stays behind
-    store_bytes: str  # the replicas' --max-bytes, if any
-    relay: bool  # followers relay hosts' messages, however few hosts there are
-    clocks: bool  # whether wall clocks may be offset
-    tagged: bool  # each id is sent as a label too, so that agents may use --local-ids
-    punctual: bool  # no event has an old or future time
+    store_bytes: str = ""  # the replicas' --max-bytes, if any
+    relay: bool = False  # followers relay hosts' messages, however few hosts there are
+    clocks: bool = False  # whether wall clocks may be offset
+    tagged: bool = False  # each id is sent as a label too, so that agents may use --local-ids
+    punctual: bool = False  # no event has an old or future time
     lines: bool  # events have sizes and dimensions
-    late: bool  # the daemon sometimes holds its changes back for up to 7 s
+    late: bool = False  # the daemon sometimes holds its changes back for up to 7 s
 
     # What the machine runs
     cell: int = 0
@@ -63,6 +63,7 @@ class Node:
     origin: float = 0  # when it starts, in Unix seconds
     truth: float = 0  # for how many seconds the sandboxes of truth.py run
     roaming: float = 0  # events a second, in the whole fleet, of sandboxes that change hosts
+    visit: Sequence[float] = ()  # if the last cell has hosts for only part of the load, from and to which second
     pace: float = 0.15  # seconds between a thread's requests
 
     def __init__(self, rec: str) -> None:
@@ -95,6 +96,11 @@ class Node:
         """The last release takes no cell's name."""
         return "--store=" + f"cell-{cell}=" * self.is_upgraded() + ",".join(self.cells[cell])
 
+    def places(self, start: float, end: float) -> list[tuple[int, str]]:
+        """Each (cell, host) that is in service throughout those seconds of the load."""
+        is_away = bool(self.visit) and not self.visit[0] <= start <= end <= self.visit[1]
+        return [(cell, host) for cell in range(len(self.cells) - is_away) for host in self.fleet]
+
     def offset(self, t: float = float("inf")) -> int:
         """How many seconds the wall clock of this machine's agent or replica was ahead at a true time."""
         offsets: list[int] = [off for since, off in self.setting("offsets", []) if since <= t]
@@ -123,10 +129,13 @@ class Node:
         return self.tls_client(self.direct(addr), timeout, name)
 
     def tls_client(self, addr: str, timeout: float, name: str = "watcher") -> Client:
-        d = os.path.join(self.tls, name)
-        ctx = ssl.create_default_context(cafile=d + "/ca.pem")
-        ctx.load_cert_chain(d + "/cert.pem", d + "/key.pem")
-        return Client(lambda: http.client.HTTPSConnection(addr, timeout=timeout, context=ctx))
+        def connection() -> http.client.HTTPSConnection:
+            """It reads the files again, since they may have been replaced."""
+            ctx = ssl.create_default_context(cafile=f"{self.tls}/{name}/ca.pem")
+            ctx.load_cert_chain(f"{self.tls}/{name}/cert.pem", f"{self.tls}/{name}/key.pem")
+            return http.client.HTTPSConnection(addr, timeout=timeout, context=ctx)
+
+        return Client(connection)
 
     def agent_client(self, host: str, timeout: float) -> Client:
         return Client(lambda: UnixConnection(self.path(host + ".sock"), timeout))

@@ -51,4 +51,7 @@ SCENARIOS = [
     Scenario("clock-replica", "random", 150, "--relay --lanes clock,replica,disk"),
     Scenario("consumers-billers", "random", 130, "--lines --late --consumers --retain 20 --lanes biller,delivery"),
     Scenario("consumers-recover", "recover", 130, "--lines --consumers --lanes delivery,replica"),
+    Scenario("authority", "random", 70, "--lines --lanes authority,host --only kill,restart,cut_off"),
+    Scenario("visit", "random", 130, "--lines --lanes visit,replica,biller --only kill,pause,isolate,commit_kill"),
+    Scenario("brief", "random", 45, "--lines --late --lanes daemon,replica,biller --only crash,crash_with_agent,kill"),
 ]

@@ -147,11 +147,13 @@ def line(dimensions: Any) -> Line:
     return tuple(sorted((dimensions or {}).items()))
 
 
-def steps(n: Node, places: list[Place], here: Place) -> list[tuple[Record, Record | None]]:
+def steps(n: Node, here: Place) -> list[tuple[Record, Record | None]]:
     """One host's (fact, event with no time or None), in order of time. Every host works out the same lives from the seed."""
     rng, out = random.Random(f"{n.seed}/truth"), []
     for i in range(int((n.truth - LONGEST) * BIRTHS)):
-        born, sort = (i + rng.random()) / BIRTHS, rng.choice(list(KINDS)[: None if len(n.cells) > 1 else -2])
+        born = (i + rng.random()) / BIRTHS
+        places = n.places(born, born + LONGEST)
+        sort = rng.choice(list(KINDS)[: None if len(places) > len(n.fleet) else -2])
         names = {"tenant": f"{sort}-{i // 3}", "sandbox": f"sb-{i}"}
         told = story(rng, sort, places)
         sets = list(priced(random.Random(f"{n.seed}/lines/{i}"), told)) if n.lines else [({}, {})] * len(told)

@@ -59,7 +59,6 @@ def tagged(n: Node, e: Record) -> Record:
 def writer(n: Node, host: str) -> None:
     """Sends two loads: life(), which is unruly so as to reach every billing rule, and truth.py's, which has one right bill."""
     name, here = "writer-" + host, (n.cell, host)
-    everywhere = [(cell, h) for cell in range(len(n.cells)) for h in n.fleet]
     run = os.urandom(3).hex()
     ids, rids = itertools.count(), itertools.count()
     stop = threading.Event()
@@ -201,7 +200,7 @@ def writer(n: Node, host: str) -> None:
         client = n.agent_client(host, 20)
         did = n.log("truth-" + host)
         last: dict[str, str] = {}
-        steps = collections.deque(truth.steps(n, everywhere, here)[sum(1 for _ in lines(n.records("truth-" + host))) :])
+        steps = collections.deque(truth.steps(n, here)[sum(1 for _ in lines(n.records("truth-" + host))) :])
         disk = n.setting("disk")
         for rid, events in owed:
             send(client, rid, events)
@@ -248,9 +247,8 @@ def writer(n: Node, host: str) -> None:
     while not stop.is_set():
         now = n.now() - n.origin
         while slot * SLOT <= now:
-            for t, h, e in itertools.chain(
-                births(n.seed, host, [here], n.agents[host], slot), births(n.seed, "roam", everywhere, n.roaming, slot)
-            ):
+            roaming = births(n.seed, "roam", n.places(slot * SLOT, slot * SLOT), n.roaming, slot)
+            for t, h, e in itertools.chain(births(n.seed, host, [here], n.agents[host], slot), roaming):
                 if h == here and t >= begun:
                     e["id"] = f"{host}.{run}.{next(ids)}"
                     if e["type"] == "claim":

@@ -50,6 +50,9 @@ def judge_closing(check: Check, name: str, windows: list[Record], rows: list[Rec
             if not said.items() <= final.get(s, {}).items() or r["h"] != page_hash(sorted(prints[s])):
                 check.bad["P7 a closed bill changed"].append((name, r, final.get(s)))
         for i, c in enumerate(check.cells):
+            visits = [v for v in c.files["ops"] if v["k"] == "billed" and name == "biller-a"]
+            if any(not v["t0"] < micros(s) / 1e6 < v["t"] for v in visits):
+                continue
             if any(q["t0"] > r["t"] and q["w"] < micros(s) + check.width for q in c.queries):
                 check.bad["P7 closed before every cell had sealed it"].append((name, f"cell {i}", s, clock(r["t"])))
     closed: dict[int, float] = {}  # when each window was last logged as closed

@@ -158,6 +158,11 @@ RULES: dict[str, dict[str, tuple[str, Rule]]] = {
         "another name, with no TLS": ("C5", refused(403, "forbidden")),
         "a request for another role or name": ("C4", lambda r: r["rc"] == 1 and not r["issued"]),
     },
+    "authority": {
+        "a certificate of a replaced CA": ("C8", lambda r: 200 not in r["answers"]),
+        "a revoked leader": ("C3", lambda r: r["s"] != 200),
+    },
+    "visit": {"dropping a cell with a dead host": ("B13", lambda r: not r["dropped"])},
     "recover": {
         "an old cursor": ("A7", lambda r: r["was"] == r["now"] if r["s"] == 200 else is_gone(r, "cursor_diverged")),
         "an old window": ("A7", same_window),

@@ -63,6 +63,7 @@ class Fleet:
             "punctual": a.scenario == "calm",
             "clocks": "clock" in a.lanes,
             "tagged": a.local_ids,
+            "visit": (20, a.seconds - 45) if "visit" in a.lanes else (),
         }
         shared |= {
             k: getattr(a, k)
@@ -99,7 +100,11 @@ class Fleet:
         self.hosts = [f"c{c}{h}" for c in cells for h in HOSTS] + list(self.joined)
         self.observers = [f"c{c}obs" for c in cells]
         self.archivers = [f"c{c}arc" for c in cells]
-        self.on(self.observers + ["pg", "lite"] + self.archivers + self.hosts, "up")
+        later = []  # the machines that the lane visit starts
+        if billers.visit:
+            billers.change("cells", a.cells - 1)
+            later = ["lite", *(f"c{a.cells - 1}{h}" for h in HOSTS)]
+        self.on([m for m in self.observers + ["pg", "lite"] + self.archivers + self.hosts if m not in later], "up")
         if a.consumers:
             write_settings(self.add("consumer", consumer=True, db=url, origin=self.origin, truth=a.seconds))
             self.until("pg", "make its database", lambda: self.ask_biller("/readyz") == 200)

@@ -30,9 +30,11 @@ from blackbox.lab.processes import op, pids
 from blackbox.lab.services import chosen
 from blackbox.machine import note
 from blackbox.probes.aside import Aside
+from blackbox.probes.authority import Authority
 from blackbox.probes.inputs import Inputs
 from blackbox.probes.leaving import Leaving
 from blackbox.probes.recovery import Recovery
+from blackbox.probes.visit import Visit
 from blackbox.records import lines, rfc3339
 
 
@@ -42,7 +44,7 @@ def calm(fleet: Fleet) -> None:
 
 def random_faults(fleet: Fleet) -> None:
     lanes = [Biller(fleet), Flood(fleet), Standby(fleet), Failover(fleet), Delivery(fleet), Join(fleet)]
-    lanes += [Aside(fleet)]
+    lanes += [Aside(fleet), Authority(fleet), Visit(fleet)]
     lanes += [
         kind(fleet, c)
         for c in range(fleet.args.cells)

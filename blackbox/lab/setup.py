@@ -31,24 +31,21 @@ def setup(rec: str, settings: Record) -> Node:
 
 
 def certs(binary: str, tls: str, cells: list[list[str]], hosts: list[str]) -> None:
-    def run(*args: str) -> None:
-        subprocess.run([binary, "certs", *args, "--ca-dir", tls + "/ca"], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([binary, "certs", "ca", f"--ca-dir={tls}/ca"], check=True, stdout=subprocess.DEVNULL)
+    issue_all(binary, tls, cells, hosts)
 
-    run("ca")
+
+def issue_all(binary: str, tls: str, cells: list[list[str]], hosts: list[str]) -> None:
+    def issue(role: str, name: str, *flags: str) -> None:
+        command = [binary, "certs", "issue", role, name, f"--out={tls}/{name}", f"--ca-dir={tls}/ca", *flags]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
     for cell, addrs in enumerate(cells):
-        for i, a in enumerate(addrs):
-            run(
-                "issue",
-                "replica",
-                f"replica-{cell}-{i}",
-                "--addr",
-                a.split(":")[0],
-                "--out",
-                f"{tls}/replica-{cell}-{i}",
-            )
-    for role, name in (
-        [("host", h) for h in hosts]
-        + [("reader", r) for r in ("watcher", "laggard", "biller-a", "biller-b", "biller-c", "archive")]
-        + [("operator", "ops")]
-    ):
-        run("issue", role, name, "--out", f"{tls}/{name}", *["--addr=127.0.0.1"] * (name == "biller-a"))
+        for i, addr in enumerate(addrs):
+            issue("replica", f"replica-{cell}-{i}", "--addr=" + addr.split(":")[0])
+    for host in hosts:
+        issue("host", host)
+    for reader in "watcher", "laggard", "biller-b", "biller-c", "archive":
+        issue("reader", reader)
+    issue("reader", "biller-a", "--addr=127.0.0.1")
+    issue("operator", "ops")
