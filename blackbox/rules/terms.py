@@ -47,7 +47,8 @@ class Terms(Instances):
         next_life = next((claim for claim in claims if self.bears_on(s, claim) and take.at < claim.at <= by), None)
         if next_life and s.final.at < next_life.at + SECOND:
             own = self._giver(earlier, take, next_life.at - 1)
-            given = own if own and own[1].leaves(take) else given
+            if own and own[1].leaves(take):
+                given = own
         handed_on = self.terms[given[0]] if given else {}
         return {name: term for name, term in handed_on.items() if name != "lease_ms" or term > 0}
 

@@ -351,6 +351,10 @@ def guessed_after_a_step_back(f: Run, ago: float = 2, was: int = 1, now: int = 0
 def size_unknown(f: Run) -> None:
     """The bill lists an adopt with no size, although its whole history is known."""
     e = middle(events(f), lambda e: e["type"] == "adopt" and "vcpu_milli" not in e.get("values", {}))
+    list_as_unknown(f, e)
+
+
+def list_as_unknown(f: Run, e: Record) -> None:
     start = rfc3339(micros(e["time"]) // (2 * 10**6) * (2 * 10**6))
     entry = e | {"reason": "unknown_size", "detail": "stays: 1", "window_start": start, "for_window_start": start}
     f[0]["bills-biller-a"].append({"k": "unresolved", "r": entry})
