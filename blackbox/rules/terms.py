@@ -55,7 +55,7 @@ class Terms(Instances):
     def _last_by(self, stays: list[Stay], take: Event, by: int) -> tuple[Event, Stay] | None:
         """The last take or renew that bears on a take and is placed by a time, and its stay."""
         heard = [(e, s) for s in stays for e in s.events if e.at <= by and self.related(e, take)]
-        return max(reversed(heard), key=lambda found: found[0].at, default=None)
+        return max(reversed(heard), key=lambda found: found[0].at) if heard else None
 
     def _giver(self, stays: list[Stay], take: Event, by: int) -> tuple[Event, Stay] | None:
         """The same, unless that stay is deposed."""

@@ -1,4 +1,4 @@
-# Bug 2501: a client can close before it renews its history (open)
+# Bug 2501: a client can close before it renews its history
 
 **Found by** the model that fixed bug 2245, which looked for the same fault in the clients.
 
@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix has been tried. Asking before the start would let a slow `alive` time the start out, as in bug 2018.
 
-**Test.** `TestBug2501…` in `internal/testing/e2e/kittest` is expected to fail.
+**How it ended.** The start's list counts as a first round of yeses, dated when the daemon gave it, and the start returns only once those renews are saved. The tests are `test_bugs_2018_and_2501…` in Python, and its twin in TypeScript.

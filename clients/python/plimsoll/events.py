@@ -22,6 +22,7 @@ class Event(TypedDict):
     sandbox: NotRequired[str]  # only the type "usage" may lack it
     id: NotRequired[str]
     time: NotRequired[str]
+    uptime: NotRequired[dict[str, Any]]  # with time: Uptime._asdict(), which dates the event even if the wall clock was wrong
     values: NotRequired[dict[str, int]]
     labels: NotRequired[dict[str, str]]
     sizes: NotRequired[dict[str, int]]  # {} clears the sandbox's sizes, and leaving the field out keeps them
@@ -88,19 +89,6 @@ class Listing(TypedDict):
     max_late_ms: NotRequired[int]
 
 
-class Later(NamedTuple):
-    """What has overtaken an event. Times are microseconds."""
-
-    strides: list[tuple[range, bool]]  # its sandbox's later renews and assumed takes, and whether they are from before the boot
-    lease: int  # the longest that they give
-    taken: bool  # some is a take
-
-    @classmethod
-    def of(cls, reply: dict[str, Any]) -> "Later":
-        strides = [(range(micros(s["first"]), micros(s["last"]) + 1, s.get("step_us", 1)), s.get("before_boot", False)) for s in reply["strides"]]
-        return cls(strides, int(reply.get("lease_ms", 0)) * 1000, reply.get("taken", False))
-
-
 class Found(NamedTuple):
     """What a lookup says of one event. Times are microseconds, and 0 is none."""
 
@@ -113,14 +101,13 @@ class Found(NamedTuple):
     ended: int = 0
     now: int = 0  # as a listing's time and clock
     clock: str = ""
-    later: Later | None = None
 
     @classmethod
     def of(cls, reply: dict[str, Any]) -> "Found":
         moved_to, ended, now = (micros(reply[key]) if key in reply else 0 for key in ("moved_to", "ended", "now"))
         return cls(
             reply["known"], reply["too_old"], micros(reply["time"]), moved_to, reply.get("before_boot", False), reply.get("state", ""), ended,
-            now, reply.get("clock", ""), Later.of(reply["later"]) if "later" in reply else None,
+            now, reply.get("clock", ""),
         )
 
 

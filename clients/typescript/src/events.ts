@@ -1,5 +1,6 @@
 /** The objects of an agent's and a cell's API, under the field names of docs/openapi.yaml. */
 
+import type { Uptime } from "./clocks.js";
 import type { Integer } from "./json.js";
 import type { Time } from "./time.js";
 
@@ -19,6 +20,8 @@ export interface NewEvent {
   sandbox?: string;
   id?: string;
   time?: Time;
+  /** Goes with time, and dates the event even if the wall clock was wrong. Take both from now(). */
+  uptime?: Uptime;
   /** Gives the event the time of this hold. */
   hold?: string;
   values?: Readonly<Record<string, Integer>>;
@@ -29,7 +32,7 @@ export interface NewEvent {
 }
 
 /** An event that has landed. */
-export interface Event extends Omit<NewEvent, "hold"> {
+export interface Event extends Omit<NewEvent, "hold" | "uptime"> {
   host: string;
   epoch: number;
   seq: bigint;

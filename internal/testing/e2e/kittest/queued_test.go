@@ -112,7 +112,7 @@ func wantQueuedMetersBilledOnce(t *testing.T, released, present []string) {
 	d.during(agent.Kill)
 	d.during(func() {
 		agent.Start(r.New)
-		testkit.Eventually(t, "the agent to turn the old client away", func() bool { return strings.Contains(agent.Output(), "client") })
+		testkit.Eventually(t, "the agent to turn the old client away", func() bool { return strings.Contains(agent.Output(), "waits in its queue") })
 	})
 	if log := d.process.log(); strings.Contains(log, "is refused") {
 		t.Errorf("the old client has dropped a change:\n%s", log)
