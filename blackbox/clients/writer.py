@@ -8,6 +8,7 @@ import heapq
 import itertools
 import json
 import os
+import pathlib
 import queue
 import random
 import signal
@@ -20,6 +21,8 @@ from blackbox.clients.unruly import LONGEST, SLOT, births
 from blackbox.connection import NO_REPLY, NOT_SENT, Client
 from blackbox.machine import Node
 from blackbox.records import Log, Record, lines, micros, rfc3339, slim
+
+BOOT_ID = pathlib.Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
 def sender(n: Node, log: Log, stop: threading.Event) -> Callable[..., list[Record] | None]:
@@ -54,6 +57,14 @@ def sender(n: Node, log: Log, stop: threading.Event) -> Callable[..., list[Recor
 
 def tagged(n: Node, e: Record) -> Record:
     return dict(e, labels=e.get("labels", {}) | {"k": e["id"]}) if n.tagged else e
+
+
+def uptime(n: Node, true_us: int) -> Record:
+    """The field that dates an event whatever the wall clock showed. Runs that step clocks test how bare times fare."""
+    if n.clocks or not n.is_upgraded():
+        return {}
+    elapsed_ns = time.clock_gettime_ns(time.CLOCK_BOOTTIME) - int(1000 * (n.now() * 1e6 - true_us))
+    return {"uptime": {"boot_id": BOOT_ID, "elapsed_ns": elapsed_ns}}
 
 
 def writer(n: Node, host: str) -> None:
@@ -218,7 +229,7 @@ def writer(n: Node, host: str) -> None:
                 did(**fact)
                 if event:
                     wrong.append(wall(fact["t"] / 1e6))
-                    events.append(event | {"time": rfc3339(fact["t"] + wrong[-1] * 10**6)})
+                    events.append(event | {"time": rfc3339(fact["t"] + wrong[-1] * 10**6)} | uptime(n, fact["t"]))
             if events and request(client, events, wrong=wrong):
                 if disk != (disk := n.setting("disk")):  # a new disk does not know the earlier sandboxes
                     last.clear()

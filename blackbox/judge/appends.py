@@ -32,6 +32,7 @@ def judge_appends(cell: Cell) -> None:
         landed[key(e)], e["at"] = e, i
     cell.last_saved, cell.last_time, cell.copied = {}, 0, set()
     cell.owed.update(landed)
+    with_uptime: set[str] = set()
     for name, records in cell.named("writer-"):
         host, requests, spans = name[7:], {}, collections.defaultdict(list)
         story = Story(cell, host)
@@ -92,6 +93,7 @@ def judge_appends(cell: Cell) -> None:
                         cell.notes["a valid append was refused"].append((host, clock(r["t0"]), r["err"]))
             got = [landed.get(e["id"], {}) for e in q["ev"]]
             cell.sent.update((e["id"], q["tries"][0]["t"] if q["tries"] else 0) for e in q["ev"])
+            with_uptime.update(e["id"] for e in q["ev"] if "uptime" in e)
             for e, g in zip(q["ev"], got):
                 if g and (content(e) != content(g) or g["host"] != host or g.get("id", e["id"]) != e["id"]):
                     bad["P1 content changed"].append((e, g))
@@ -160,6 +162,8 @@ def judge_appends(cell: Cell) -> None:
                 count["time of them with a time that a small step back showed twice"] += 1
             elif is_ahead_of_a_slow_clock(story, given, cell.sent.get(key(e), 0), page["t1"]):
                 count["time of them with a time that only a slow clock took for the future"] += 1
+            elif key(e) not in with_uptime and story.near(story.unwatched, given, given, CRASH_CEILING):
+                count["time of them with a bare time from the agent's absence"] += 1
             elif not story.near(story.gross + story.copies + story.wipes, 0, page["t1"], 1):
                 bad["time: an event is guessed on a host with one journal and a right clock"].append(e)
     for unsent in landed.keys() - cell.sent.keys():

@@ -6,6 +6,7 @@ import collections
 from collections.abc import Callable, Iterable
 
 from blackbox.judge.events import M
+from blackbox.limits import CRASH_CEILING, MAX_SKEW
 from blackbox.records import Files, Findings, Record, Span, fingerprint, micros
 
 
@@ -50,6 +51,11 @@ class Story:
         modes = [(r["t"], "--ack=landed" in r["flags"]) for r in self.runs]
         self.switches: list[float] = [b[0] for a, b in zip(modes, modes[1:]) if a[1] != b[1]]  # changes of --ack
         self.launches = [t for t, _ in moments("up", "rejoin")]
+        # When its agent was stopped for so long that nothing watched the clock
+        ends = [r["t"] for r in cell.ops(host, "down", "kill") if not r["args"] or "agent" in r["args"]]
+        ends += [r["t"] for r in cell.ops(host, "exited") if r["name"] == "agent-" + host]
+        gaps = [(end, min((t for t, _ in self.starts if t > end), default=M)) for end in ends]
+        self.unwatched: list[Span] = [(end, start) for end, start in gaps if start - end > MAX_SKEW - CRASH_CEILING - 1]
         self.absences = absences(cell, host)
         self.breaks += self.absences
         steps = cell.ops(host, "offset")

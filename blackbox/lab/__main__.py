@@ -1,5 +1,6 @@
 """Records one run on this machine."""
 
+import os
 import signal
 import sys
 
@@ -13,6 +14,7 @@ def main() -> None:
     if "join" in args.lanes and args.cells > 1:
         p.error("the lane join needs --cells 1")
     args.store_bytes = args.store_bytes or args.retain and "16MiB"
+    os.environ["PLIMSOLL_INSECURE_LOOPBACK"] = "true"  # for the stand-ins, and the probe of a replica with no TLS
     fleet = Fleet(args)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     try:

@@ -61,7 +61,9 @@ class Aside(Probe):
         addr, binary = f"127.0.0.1:{self.fleet.args.port + PORTS['aside']}", self.fleet.nodes["db"].bin
         tls = (root if own_ca else self.fleet.root) + "/tls"
         if own_ca:
-            certs(binary, tls, [[addr]], ["h1"])
+            certs(binary, tls, [], ["h1"])
+        flags = "--addr=127.0.0.1", "--cell=side", f"--out={root}/replica", f"--ca-dir={tls}/ca"
+        assert not self.command("certs", "issue", "replica", "side", *flags)["rc"]
         self.n = setup(
             root, {"data": root, "bin": binary, "tls": tls, "cells": [[addr]], "replica": addr, "proxied": 0}
         )
@@ -72,8 +74,8 @@ class Aside(Probe):
 
     def start_store(self, tls: bool = True) -> Process:
         folders = [f"--dir={self.n.data}/store", f"--witness-dir={self.n.data}/witness"]
-        addr, secured = self.n.replica, self.own_tls("replica-0-0") if tls else "--insecure"
-        return self.start("store", *folders, "--listen=" + addr, "--advertise=" + addr, secured)
+        addr, secured = self.n.replica, [f"--tls-dir={self.n.data}/replica"] * tls
+        return self.start("store", *folders, "--listen=" + addr, "--advertise=" + addr, *secured)
 
     def start_agent(self, host: str) -> Process:
         self.h = host
@@ -176,7 +178,7 @@ class Aside(Probe):
         time.sleep(6)
         for role, name in ("reader", "laggard"), ("host", "h1"):
             self.command("certs", "revoke", role, name, ca)
-        shutil.copy(tls + "/ca/crl.pem", tls + "/replica-0-0")
+        shutil.copy(tls + "/ca/crl.pem", self.n.data + "/replica")
         time.sleep(2)
         after = [client.call("GET", "/v1/watermark")[0] for client in clients] + [status("brief"), status("laggard")]
         at = self.append(event("s"))["saved"][0]["time"]

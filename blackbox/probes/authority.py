@@ -62,7 +62,8 @@ class Authority(Probe):
             self.saw("a revoked leader", s=self.fleet.ask(leader, "/v1/watermark")[0])
             self.on(leader, "kill", "store")
             os.remove(f"{tls}/{name}/key.pem")
-            self.certs("issue", "replica", name, "--addr=127.0.0.1", f"--out={tls}/{name}", f"--ca-dir={tls}/ca")
+            place = "--addr=127.0.0.1", "--cell=cell-0"
+            self.certs("issue", "replica", name, *place, f"--out={tls}/{name}", f"--ca-dir={tls}/ca")
             self.on(leader, "up", "store")
             self.fleet.until(leader, "serve with a new key", lambda: self.fleet.ask(leader, "/readyz")[0] == 200)
         note(self.fleet.nodes["db"], "fault", t0=began, label="replica revoked", target=leader)

@@ -37,6 +37,7 @@ class Visit(Probe):
             self.await_window()
             self.restart_billers(self.cell)
             self.await_window()
+        self.fleet.nodes["lite"].change("flags", ["--new-db"])
         self.on("lite", "up")
 
     def leave(self) -> None:

@@ -255,7 +255,7 @@ class TrackerTest(unittest.TestCase):
     def test_bug_635_an_old_stop_that_is_given_again_ends_no_later_run(self) -> None:
         tracker = self.track()
         tracker.record(first := self.change("start"))
-        tracker.record(pause := self.change("hibernate"))
+        tracker.record(pause := self.change("hibernate", id="pause"))
         tracker.record(Change(self.name, "wake", pause.at, Size(1000)))
         tracker.record(old := self.change("end"))
         tracker.record(Change(self.name, "start", old.at + timedelta(microseconds=1), Size(1000)))

@@ -1,10 +1,10 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Agent, copyEvent } from "./agent.js";
-import { wallMicros } from "./clocks.js";
+import { now } from "./clocks.js";
 import { failureOf, PlimsollError } from "./errors.js";
 import type { NewEvent, Saved } from "./events.js";
-import { after, fromMicros, type Time } from "./time.js";
+import { after, type Time } from "./time.js";
 import { RETRY_PAUSE_MS } from "./transport.js";
 
 const RETRIED = ["unavailable", "internal", "not_enrolled", "not_landed", "journal_full"];
@@ -44,12 +44,12 @@ export class Appender {
   }
 
   /**
-   * Saves all of the events or none. An event with no id gets a random id. An event with no time or hold gets the time of
-   * this call, so that it is billed at that time however long it waits, and although concurrent calls may overtake it.
+   * Saves all of the events or none. An event with no id gets a random id. An event with no time or hold gets the time and
+   * uptime of this call, so that it is billed at that time however long it waits, and although concurrent calls may overtake it.
    */
   async append(events: readonly RepeatableEvent[], { timeoutMs = Infinity, ungranted }: AppendOptions = {}): Promise<Saved[]> {
-    const time = fromMicros(wallMicros());
-    const repeatable = events.map((event) => identified(event, time));
+    const moment = now();
+    const repeatable = events.map((event) => identified(event, moment));
     const expiry = new AbortController();
     const timer = after(timeoutMs, () => expiry.abort(new PlimsollError("unavailable", `the agent gave no answer within ${timeoutMs} ms`)));
     try {
@@ -77,7 +77,7 @@ export class Appender {
   }
 }
 
-function identified(event: NewEvent, time: Time): RepeatableEvent {
+function identified(event: NewEvent, { at, uptime }: ReturnType<typeof now>): RepeatableEvent {
   if (event.id && !event.time && !event.hold) {
     throw new PlimsollError(
       "invalid",
@@ -85,7 +85,8 @@ function identified(event: NewEvent, time: Time): RepeatableEvent {
     );
   }
   const copy = { ...copyEvent(event), id: event.id || randomUUID() };
-  return event.hold ? { ...copy, hold: event.hold } : { ...copy, time: event.time ?? time };
+  if (event.hold) return { ...copy, hold: event.hold };
+  return event.time ? { ...copy, time: event.time } : { ...copy, time: at, uptime };
 }
 
 function mayHaveSaved({ status, cause }: PlimsollError): boolean {

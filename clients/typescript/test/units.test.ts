@@ -9,6 +9,7 @@ import type { AddressInfo, Socket } from "node:net";
 import os from "node:os";
 import { type TestContext, test } from "node:test";
 import { checkedCopy } from "../src/change.js";
+import { bootId } from "../src/clocks.js";
 import {
   Agent,
   Appender,
@@ -156,6 +157,15 @@ test("an appender refuses what it could not repeat exactly", async (t) => {
   // @ts-expect-error The types refuse it too.
   await assert.rejects(appender.append([{ id: "mine", type: "usage", tenant: "t" }]), /needs a time/);
   await assert.rejects(appender.append([{ type: "usage", tenant: "t", values: { tokens: 2 ** 60 } }]), /bigint/);
+});
+
+test("bug 2355: an appender gives its uptime only with its own time", async (t) => {
+  const agent = new Agent("/no/agent");
+  const append = t.mock.method(agent, "append", async () => []);
+  const event = { type: "usage", tenant: "t" } as const;
+  await new Appender(agent).append([event, { ...event, time: now().at }, { ...event, hold: "h" }]);
+  const bootIds = append.mock.calls[0]?.arguments[0]?.map(({ uptime }) => uptime?.boot_id);
+  assert.deepEqual(bootIds, [bootId, undefined, undefined]);
 });
 
 /** Plays a seeded story to an Outbox, with a model in place of the agent. */

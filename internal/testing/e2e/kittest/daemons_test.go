@@ -33,7 +33,7 @@ func TestExampleDaemons(t *testing.T) {
 	}
 
 	t.Run("Go, killed at random, is billed what ran", func(t *testing.T) {
-		cell, journal := newCell(t), t.TempDir()
+		cell, journal := newCell(t), dirOnDisk(t)
 		w := newWorld(t, 1, func(runtime string) *exec.Cmd {
 			return exec.Command(daemon, "--dir", journal, "--store", cell.Named, "--runtime", runtime, "--lease", lease.String())
 		})
@@ -71,6 +71,13 @@ func TestExampleDaemons(t *testing.T) {
 		tests.Env = append(tests.Env, "PLIMSOLL="+binary)
 		output(t, tests)
 	})
+}
+
+// dirOnDisk returns a directory for the Go example's journal, which refuses to lie in memory as t.TempDir may.
+func dirOnDisk(t *testing.T) string {
+	dir := testkit.Must(os.MkdirTemp("/var/tmp", "kit"))
+	t.Cleanup(func() { testkit.Check(t, os.RemoveAll(dir)) })
+	return dir
 }
 
 func startCell(t *testing.T, binary string) *uptest.Cell {

@@ -92,7 +92,7 @@ func TestDaemonsAreBilledWhatRanThroughARollingUpgrade(t *testing.T) {
 	l := upgradetest.Found(t, r, r.Old, r.Old, r.Old)
 	biller := l.StartBiller(r.Old, "billing", "bills.db")
 	f := &fleet{Lab: l, t: t, agent: l.StartHost(r.Old, "py"), agentBinary: r.Old}
-	goFlags := l.As("host", "go", "--host", "go", "--dir", l.Path("go"), "--lease", lease.String())
+	goFlags := l.As("host", "go", "--host", "go", "--dir", dirOnDisk(t), "--lease", lease.String())
 	f.goWorld = newWorld(t, 3, func(runtime string) *exec.Cmd {
 		return exec.Command(goBinary, append(goFlags, "--runtime", runtime)...)
 	})
