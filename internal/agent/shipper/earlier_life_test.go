@@ -1,13 +1,11 @@
 package shipper
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
-	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
 func TestBug2410AHostShipsNothingToALifeThatAConfirmedRecoveryHasEnded(t *testing.T) {
@@ -67,12 +65,8 @@ func TestBug2432AnAdoptionThatLeavesOutBilledEventsIsNoSuccess(t *testing.T) {
 	m.cut, m.opt.Adopt = false, true
 	m.reboot()
 	w.run(10 * time.Second)
-	var wrong error
-	if _, landed := w.store.landed[name]; !landed {
-		wrong = errors.New("only the disk has the event")
+	// Landing it would bill it twice. A billing database that lacks it stops instead, as package witness says.
+	if _, landed := w.store.landed[name]; landed || m.s.LeftOut() != 1 {
+		t.Fatalf("the event has landed: %v, and the adoption counts %d as left out: %+v", landed, m.s.LeftOut(), m.s.Status())
 	}
-	if wrong != nil && m.s.LeftOut() != 1 {
-		t.Fatalf("%v, and the adoption counts %d as left out: %+v", wrong, m.s.LeftOut(), m.s.Status())
-	}
-	testkit.KnownBug(t, 2432, wrong)
 }
