@@ -98,6 +98,9 @@ func TestP9OnlyTimeForWhichTheMachineWasUpIsCharged(t *testing.T) {
 			for some := range slices.Chunk(renews, 1+random.IntN(4)) {
 				r.save(some...)
 				if random.IntN(4) == 0 {
+					r.pass(0)
+				}
+				if random.IntN(4) == 0 {
 					r.must(r.Trim(r.now))
 					r.disk.Kill()
 					r.reopen()
@@ -199,4 +202,31 @@ func TestBug2355ACutOffHostsStampsAreMarkedOnceAPauseIsFound(t *testing.T) {
 	a.NoteAlive(a.now)
 	a.save(about(event.Reap, "sb"))
 	a.wantGuessed(2)
+}
+
+// By its time, an event that follows the correction is earlier than the first of the boot. A Down would cut the wake before it short.
+func TestP9AFastClockThatIsPutRightGivesNoLaterRunADown(t *testing.T) {
+	for _, checked := range []bool{false, true} {
+		for _, stampFirst := range []bool{false, true} {
+			a := newAway(t, 1)
+			a.must(a.RaiseLevel(cell.HighestLevel))
+			a.save(about(event.Claim, "sb"))
+			a.reboot(time.Hour)
+			for _, kind := range []event.Type{event.Renew, event.Hibernate, event.Wake} {
+				a.save(about(kind, "sb"))
+				a.wait(10 * time.Second)
+			}
+			if a.now.Wall = a.truth; checked {
+				a.must(a.settle())
+			}
+			if stampFirst {
+				a.save(about(event.Renew, "sb"))
+			}
+			a.save(a.withUptime(about(event.Reap, "sb")))
+			a.must(a.settle())
+			if got := a.chargedTimes(a.Saved().Seq)["sb"]; got != 20*time.Second {
+				t.Errorf("checked %t, a stamp first %t: 20 s are charged as %v", checked, stampFirst, got)
+			}
+		}
+	}
 }

@@ -16,6 +16,7 @@ type resumption struct {
 
 // DownFor returns the event.Event.Down of a take, renew or stop that has been placed, given what EndOf returned for it.
 // An event that is saved after the first of its boot, and dated before it, takes that one's place and so gets the same.
+// That needs both to be dated by one clock.
 func (s *List) DownFor(placed *event.Event, seq event.Seq, ended running.End, from running.Source) event.Time {
 	at, name := listedTime(placed, from), running.NameOf(placed)
 	if ended.Time == event.Unset && at >= s.LastResumed || at <= from.Until {
@@ -30,12 +31,12 @@ func (s *List) DownFor(placed *event.Event, seq event.Seq, ended running.End, fr
 		if waiting, waits := s.resuming[name]; waits {
 			first = waiting.Resumption
 		}
-		if at >= first.At {
+		if at >= first.At || first.Spell != from.Spell {
 			return event.Unset
 		}
 		down = first.Down
 	}
-	s.resuming[running.OwnName(placed)] = resumption{seq, running.Resumption{Down: down, At: at}}
+	s.resuming[running.OwnName(placed)] = resumption{seq, running.Resumption{Down: down, At: at, Spell: from.Spell}}
 	s.LastResumed = max(s.LastResumed, at)
 	return down
 }

@@ -58,6 +58,8 @@ func (t *Table) EndAt(name Name, ended event.Time) {
 type Resumption struct {
 	Down event.Time `json:"down"`
 	At   event.Time `json:"at"`
+	// Spell names the unchecked clock that gave At, if any. At compares only with that clock's times.
+	Spell event.Time `json:"spell,omitzero"`
 }
 
 // Resumed returns a sandbox's last Resumption.

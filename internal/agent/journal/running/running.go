@@ -402,6 +402,10 @@ func (t *Table) Redate(correct func(Moment) Moment) {
 		if e.spell != event.Unset && correct(Moment{e.Time, e.spell}).Spell == event.Unset {
 			e.spell, e.boot = event.Unset, event.Unset
 		}
+		if e.resumed.Spell != event.Unset {
+			at := correct(Moment{e.resumed.At, e.resumed.Spell})
+			e.resumed.At, e.resumed.Spell, t.LastResumed = at.Time, at.Spell, max(t.LastResumed, at.Time)
+		}
 		if e.EndedIn != event.Unset {
 			ended := correct(Moment{e.Ended, e.EndedIn})
 			e.Ended, e.EndedIn = ended.Time, ended.Spell
@@ -539,7 +543,7 @@ func (t *Table) apply(e *entry, kind event.Type, at event.Time, moved bool, from
 	e.convert(from)
 	e.unclaimed = from.Unclaimed
 	if shape.Down != event.Unset {
-		e.resumed, t.LastResumed = Resumption{shape.Down, at}, max(t.LastResumed, at)
+		e.resumed, t.LastResumed = Resumption{shape.Down, at, from.Spell}, max(t.LastResumed, at)
 	}
 	old := at <= from.Until
 	thisBoot := !old && from.Spell != event.Unset && !from.Elsewhere || from.Shown && kind != event.Renew
@@ -709,6 +713,7 @@ func (t *Table) Reboot(lastAlive Moment, skew time.Duration) {
 	t.rebootExits()
 	t.redateNameless(func(ended Moment) Moment { return cmp.Or(ended, lastAlive) })
 	for e := range t.all {
+		e.resumed = Resumption{}
 		if e.boot, e.thisBoot, e.runThisBoot = event.Unset, false, false; !e.live || e.Ended != event.Unset {
 			continue
 		}

@@ -3,7 +3,7 @@ package main
 var bugs = []bug{
 	// Reboots of a host with no tracker. Each is caught by the seeded test of outages.
 	{"down: no event says when the machine went down", "agent/journal/placing/stops.go", "placed.Down = pl.list.DownFor", "_ = pl.list.DownFor"},
-	{"down: an event that is dated before the first has none", "agent/journal/inventory/resumed.go", "if at >= first.At {", "if true {"},
+	{"down: an event that is dated before the first has none", "agent/journal/inventory/resumed.go", "if at >= first.At ||", "if true ||"},
 	{"down: an event that waits for its sync is overlooked", "agent/journal/inventory/resumed.go", "first = waiting.Resumption", "_ = waiting"},
 	{"down: a start forgets the first event of the boot", "agent/journal/running/stored.go", "t.LastResumed = max(t.LastResumed, s.Resumed.At)", ""},
 	{"down: a reboot leaves a forced reap with no end", "agent/journal/running/exits.go", "e.setEnd(End{Moment: Moment{e.Time, e.spell}})", ""},
