@@ -18,9 +18,9 @@ type turn struct {
 }
 
 // MayRefuse is false if Admit would pass any events. They are so many, with those that wait for a sync, and named says
-// that one has a tracker's name.
+// that one has a tracker's name. It is true well before the table is full, so that Admit has seen the takes that wait by then.
 func (s *List) MayRefuse(count int, named bool) bool {
-	return count > s.Room() || named || s.AnyNamedTracker() || len(s.turning) > 0
+	return count > s.Room()-running.MaxSandboxes/10 || named || s.AnyNamedTracker() || len(s.turning) > 0
 }
 
 // Admit refuses a tracker's event for another tracker's running sandbox, and a take for which the table has no room. It is given

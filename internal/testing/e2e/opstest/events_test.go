@@ -30,6 +30,7 @@ func seededEvents(n int) []event.Event {
 	for i := range events {
 		e := eventtest.AsGiven(rapid.OneOf(eventtest.Event, eventtest.AnyEvent, eventtest.AnyEvent).Example(i))
 		e.Time = event.Unset
+		e.Tenant += e.Tracker // two trackers cannot share a sandbox
 		if e.Type != event.Note {
 			e.ID = fmt.Sprint(i, " ", e.ID)
 		}
@@ -88,7 +89,7 @@ var waysOut = map[string]func(*testing.T, *lab) []event.Event{
 	},
 	"a page of JSON": func(t *testing.T, l *lab) []event.Event {
 		var page struct{ Events json.RawMessage }
-		testkit.Retry(l, func() error { return l.call(http.MethodGet, "/v1/events?level=2&limit=100000", nil, &page) })
+		testkit.Retry(l, func() error { return l.call(http.MethodGet, "/v1/events?level=3&limit=100000", nil, &page) })
 		var objects []json.RawMessage
 		testkit.Check(t, json.Unmarshal(page.Events, &objects))
 		var text strings.Builder
