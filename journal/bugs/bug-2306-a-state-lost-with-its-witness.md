@@ -15,3 +15,5 @@ A state that has never sent also reads that minute for up to 200 customers who a
 **Cost.** Four reads at a start with a backlog, and up to 220 more at a first run. A second database that shares a customer's meter may be asked for `other_database`, though it has its own `prefix`.
 
 **Tests.** `TestAStateLostWithItsWitnessChargesNothingTwiceUnderAChangedMapping`, `TestAStateRestoredWithItsWitnessStopsUnderANewPrefix`, `TestAStateLostWithItsWitnessChargesNothingTwiceUnderANewCustomer`. `TestAStateRestoredWithItsWitnessChargesNothingTwiceUnderANewCustomer` is expected to fail.
+
+**How it ended.** The cells notice that the database went back, and delivery stops as `state_lost`. See [entry 1362](../1362-delivery-after-a-setback.md). The test that was expected to fail passes.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAChangedRowIsListedThoughAWebhooksStateWentBackWithTheBills` is expected to fail.
+
+**How it ended.** The cells notice that the database went back, and the webhook's delivery lists `not_compared`. See [entry 1362](../1362-delivery-after-a-setback.md). The test passes.

@@ -1,4 +1,4 @@
-# Bug 2342 (open): a bad first row stalls a webhook with one tenant
+# Bug 2342: a bad first row stalls a webhook with one tenant
 
 **Found by** the model that fixed bug 2341.
 
@@ -9,3 +9,5 @@
 **Not tried.** The tenant's next row would do as a test. But an endpoint that had just recovered would take it out of order.
 
 **Test.** `TestABadRowIsSetAsideThoughTheEndpointHasNeverTakenOne`, expected to fail.
+
+**How it ended.** If no row was ever taken, the page's last row tests the endpoint. An endpoint that recovers at that moment gets it before its turn. The test passes.

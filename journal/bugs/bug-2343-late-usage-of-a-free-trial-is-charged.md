@@ -1,4 +1,4 @@
-# Bug 2343 (open): usage of a free trial is charged if it is reported after the trial
+# Bug 2343: usage of a free trial is charged if it is reported after the trial
 
 **Found by** a model that tested delivery on real processes.
 
@@ -9,3 +9,5 @@
 **Not tried.** The database has each adjustment's window. If the stream gave that, `deliver` could date or hold the part that falls in a trial. That changes the stream, events' identifiers and the totals that are compared after a lost state.
 
 **Test.** `TestUsageOfAFreeTrialIsFreeThoughItIsReportedAfterTheTrial`, expected to fail.
+
+**How it ended.** The stream gives each adjustment's window, and one for a trial makes no event. See [entry 1360](../1360-a-stripe-mapping-has-dates.md). The test passes, beside `TestAnAdjustmentIsFreeOnlyIfItsOwnWindowIs`.

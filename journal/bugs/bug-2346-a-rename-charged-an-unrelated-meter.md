@@ -11,3 +11,5 @@
 **Cost.** None known.
 
 **Test.** `TestRenamingAMeterChargesNoWaitingUsageToAnAddedOne`.
+
+**How it ended.** The guess is gone. An added meter takes the windows from its `from`. See [entry 1360](../1360-a-stripe-mapping-has-dates.md).
