@@ -14,4 +14,4 @@
 
 **Ended** by [the witness](../1340-the-cells-witness-the-database.md): ids follow the cells. Two databases whose cells had hosts below level 3 still need `--id-prefix`. See `TestBug2305IDsFollowTheCells`.
 
-**How it ended.** Databases of different cells have different prefixes, which markers carry too. Two that release 0.5.0 billed still need `--id-prefix`. See [entry 1362](../1362-delivery-after-a-setback.md). Test: `TestTwoDatabasesRowsAndMarkersReachOneWebhookWithNoFlag`.
+Markers carry the prefix too: see [entry 1362](../1362-delivery-after-a-setback.md), and `TestTwoDatabasesRowsAndMarkersReachOneWebhookWithNoFlag`.

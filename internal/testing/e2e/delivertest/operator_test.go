@@ -122,6 +122,11 @@ func TestDeliveryStopsWhenTheBillsHaveDiverged(t *testing.T) {
 		t.Error("rows of the other database were sent")
 	}
 	halted.kill()
-	first.start(first.binary, d.command("--db", second.db, "--start-over")...)
+	first.mustFail("needs its own --state", d.command("--db", second.db, "--start-over")...)
+	first.start(first.binary, d.command("--db", second.db, "--state", second.path("state"))...)
 	first.await("newcomer", sent)
+	prefixes := regexp.MustCompile(`"id":"(\w+-)\d+-\w+-0"`).FindAllStringSubmatch(sent(), -1)
+	if len(prefixes) == 0 || prefixes[0][1] == prefixes[len(prefixes)-1][1] {
+		t.Errorf("the two databases' ids are %v", prefixes)
+	}
 }
