@@ -16,7 +16,7 @@ import (
 var (
 	cores = []string{"agent/journal", "agent/journal/wal", "agent/journal/badsector", "agent/journal/receipt", "agent/journal/grantfile", "agent/journal/holds", "agent/journal/frames", "agent/journal/recall", "agent/journal/dedupe", "agent/journal/trackerid", "agent/journal/inventory", "agent/journal/placing", "agent/journal/lineage", "agent/journal/migrate", "agent/journal/history", "agent/journal/stamp", "agent/journal/retime", "agent/shipper", "agent/compare", "store/intake", "store/stall", "store/draft", "store/enrol", "store/flow", "store/checked", "store/recovery", "store/datadir", "store/record", "store/upkeep", "store/chore", "store/givenup", "store/ledger", "store/consensus", "store/peermsg", "store/parcels", "store/raftlog", "store/restartgate", "store/celltime", "store/fanout", "store/seglog",
 		"biller/core", "biller/billing", "biller/billing/rules", "biller/billing/history",
-		"biller/billing/fold", "biller/billing/tags", "biller/guard", "biller/billing/state", "biller/billing/upgrade", "sys/roster", "deliver"}
+		"biller/billing/fold", "biller/billing/tags", "biller/guard", "biller/billing/state", "biller/migrate", "biller/migrate/former", "sys/roster", "deliver"}
 	impurePackages  = []string{`"net"`, `"net/http"`, `"os"`, `"crypto/rand"`}
 	impureFunctions = []string{
 		"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTicker", "time.NewTimer",

@@ -17,6 +17,7 @@ var inNotation = strings.NewReplacer(
 	"with a 30 s lease", "lease=30",
 	"with a 40 s lease", "lease=40",
 	"with only meters", "bytes=1",
+	"with down at ", "down=",
 	"with an empty boot", "boot=",
 	"at size ", "size=",
 	"resize to ", "renew change=3 size=",
@@ -52,6 +53,21 @@ func trackedInNotation(row string) string {
 		events = append(events, text)
 	}
 	return strings.Join(events, "; ")
+}
+
+func TestP9TheReferencesExamplesAreWhatTheRulesGive(t *testing.T) {
+	page, err := os.ReadFile("../../../../docs/reference/billing-rules.md")
+	must(t, err)
+	rows := regexp.MustCompile(`(?m)^\| (a 0 .*?) \| ([\d.]+ \| [\d.]+) \|`).FindAllStringSubmatch(string(page), -1)
+	if len(rows) < 4 {
+		t.Fatalf("found only %d examples", len(rows))
+	}
+	for _, row := range rows {
+		billed := Parse(row[1], 3*time.Hour).Bill(Start)[0]
+		if got := fmt.Sprint(float64(billed.RunningUS.Int64())/1e6, " | ", float64(billed.VCPUMilliUS.Int64())/1e6); got != row[2] {
+			t.Errorf("%s: the rules give %s, and the reference %s", row[1], got, row[2])
+		}
+	}
 }
 
 func TestP9TheManualsExamplesAreWhatTheRulesGive(t *testing.T) {
