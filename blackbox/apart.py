@@ -9,7 +9,7 @@ import signal
 import sys
 import time
 
-from blackbox.clients.bills import bills
+from blackbox.clients.bills import has_closed
 from blackbox.lab import processes
 from blackbox.lab.options import parser
 from blackbox.lab.setup import certs, setup
@@ -42,7 +42,7 @@ def observe(n: Node) -> None:
         time.sleep(1)
     processes.up(n)
     time.sleep(max(0, n.origin + n.truth - n.now()))
-    while not bills(n, "--windows", "--from", rfc3339(int(n.origin + n.truth + 10) * 10**6)):
+    while not has_closed(n, "--from", rfc3339(int(n.origin + n.truth + 10) * 10**6)):
         time.sleep(1)
     processes.down(n, "searcher")
     processes.final(n)

@@ -50,6 +50,7 @@ class Node:
     postgres: int = 0  # a server's port
     biller: str = ""  # the name of a biller's certificate
     db: str  # that biller's database
+    second: bool = False  # another database bills the same cells, and began first
     rival: bool = False  # a second biller on that database, with the cells in the other order
     history: int = 0  # those billers' --history in seconds, or 0
     serves_bills: bool = False  # those billers listen for requests

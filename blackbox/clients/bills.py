@@ -29,6 +29,13 @@ def bills(n: Node, *args: str, db: str | None = None) -> list[Record]:
     return [json.loads(x) for x in r.stdout.splitlines()]
 
 
+def has_closed(n: Node, *args: str) -> bool:
+    """Whether the database has a closed window. It may not have been made yet."""
+    with contextlib.suppress(subprocess.CalledProcessError):
+        return bool(bills(n, "--windows", *args))
+    return False
+
+
 def billwatch(n: Node) -> None:
     """Records each closed window and its rows when first seen, follows rows by commit, and asks for single tenants' bills."""
     log = n.log("billwatch-" + n.biller)
@@ -151,6 +158,7 @@ def final_bills(n: Node) -> None:
                     "tally",
                     "--db",
                     db,
+                    "--second-db",
                     "--memory",
                     "256MiB",
                     "--scratch-dir",

@@ -10,7 +10,7 @@ from blackbox.judge.cell import Cell, Story
 from blackbox.judge.events import FIRST, content, place
 from blackbox.judge.landing import may_land
 from blackbox.judge.times import judge_saved, judge_unconfirmed
-from blackbox.limits import MAX_SKEW
+from blackbox.limits import CRASH_CEILING, MAX_SKEW
 from blackbox.records import Record, clock, key, micros
 
 

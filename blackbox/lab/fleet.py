@@ -17,7 +17,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
-from blackbox.clients.bills import bills
+from blackbox.clients.bills import has_closed
 from blackbox.lab import disks, processes
 from blackbox.lab.consumers import has_reached, write_settings
 from blackbox.lab.processes import op, pids
@@ -92,7 +92,10 @@ class Fleet:
         url = f"postgres://postgres@127.0.0.1:{database}/postgres?sslmode=disable"
         billers = self.add("pg", biller="biller-a", rival=True, db=url, serves_bills=a.consumers, history=a.history)
         billers.change("flags", ["--by-tenant"] * a.grants)
-        self.add("lite", biller="biller-b")
+        billers.change("cells", a.cells - bool(billers.visit))
+        self.on("pg", "up")
+        self.until("pg", "close its first window", lambda: has_closed(billers))
+        self.add("lite", biller="biller-b", second=True)
         self.origin, self.rng = time.time() + 4 * a.cells, random.Random(a.seed)
         self.end = self.origin + a.seconds
         for c in cells:
@@ -100,11 +103,8 @@ class Fleet:
         self.hosts = [f"c{c}{h}" for c in cells for h in HOSTS] + list(self.joined)
         self.observers = [f"c{c}obs" for c in cells]
         self.archivers = [f"c{c}arc" for c in cells]
-        later = []  # the machines that the lane visit starts
-        if billers.visit:
-            billers.change("cells", a.cells - 1)
-            later = ["lite", *(f"c{a.cells - 1}{h}" for h in HOSTS)]
-        self.on([m for m in self.observers + ["pg", "lite"] + self.archivers + self.hosts if m not in later], "up")
+        visitors = ["lite", *(f"c{a.cells - 1}{h}" for h in HOSTS)] if billers.visit else []  # their lane starts them
+        self.on([m for m in [*self.observers, "lite", *self.archivers, *self.hosts] if m not in visitors], "up")
         if a.consumers:
             write_settings(self.add("consumer", consumer=True, db=url, origin=self.origin, truth=a.seconds))
             self.until("pg", "make its database", lambda: self.ask_biller("/readyz") == 200)
@@ -229,7 +229,7 @@ class Fleet:
         self.until(
             "pg",
             "close the last windows",
-            lambda: all(bills(self.nodes[b], "--windows", "--from", last) for b in ("pg", "lite")),
+            lambda: all(has_closed(self.nodes[b], "--from", last) for b in ("pg", "lite")),
         )
         if self.args.consumers:
             self.finish_consumers(last)

@@ -89,7 +89,7 @@ class Aside(Probe):
         return outcome(answer(self.n.replica_client(self.n.replica, 5), "GET", path))
 
     def tally(self, *flags: str) -> list[str]:
-        return ["tally", "--db=" + self.n.db, "--scratch-dir=" + self.n.data, self.tls("biller-c"), *flags]
+        return ["tally", "--db=" + self.n.db, "--second-db", "--scratch-dir=" + self.n.data, self.tls("biller-c"), *flags]
 
     def closed(self, *flags: str) -> list[Record]:
         with contextlib.suppress(subprocess.CalledProcessError):

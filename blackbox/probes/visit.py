@@ -5,7 +5,7 @@ Sandboxes move into it and out of it. The biller on SQLite starts after the drop
 import pathlib
 import time
 
-from blackbox.clients.bills import bills
+from blackbox.clients.bills import has_closed
 from blackbox.lab.fleet import HOSTS
 from blackbox.machine import note
 from blackbox.probes.probe import Probe
@@ -37,7 +37,6 @@ class Visit(Probe):
             self.await_window()
             self.restart_billers(self.cell)
             self.await_window()
-        self.fleet.nodes["lite"].change("flags", ["--new-db"])
         self.on("lite", "up")
 
     def leave(self) -> None:
@@ -71,4 +70,4 @@ class Visit(Probe):
 
     def await_window(self) -> None:
         now = rfc3339(int(time.time()) * 10**6)
-        self.fleet.until("pg", "close a window", lambda: bills(self.fleet.nodes["pg"], "--windows", "--from", now))
+        self.fleet.until("pg", "close a window", lambda: has_closed(self.fleet.nodes["pg"], "--from", now))
