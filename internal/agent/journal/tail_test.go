@@ -3,7 +3,9 @@ package journal
 import (
 	"errors"
 	"testing"
+	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/wal"
 	"github.com/larchpoint/plimsoll/internal/sys/disk"
 	"github.com/larchpoint/plimsoll/internal/testing/memdisk"
@@ -70,6 +72,21 @@ func TestP1ALastCommitWithAnySectorUnwrittenIsCut(t *testing.T) {
 		r.disk.CrashKeeping(0)
 		if r.reopen(); r.Saved().Seq != 2 || len(r.verify().Damage) > 0 {
 			t.Fatalf("without the sector at %d: %+v", sector, r.verify())
+		}
+	}
+}
+
+// Two writes to one sector could leave the second with zeros before it, which has the shape of damage.
+func TestBug3140ATornCommitOfSeveralRecordsIsNotDamage(t *testing.T) {
+	for seed := range uint64(200) {
+		r := newRig(t, seed)
+		r.save(renews(1)...)
+		r.disk.DieAfter(int(seed % 5))
+		late := dated(about(event.Renew, "late"), start.Add(-time.Hour)) // it needs a record of its own
+		_, _ = r.try(about(event.Renew, "a"), late, about(event.Renew, "b"))
+		r.disk.CrashKeeping(0.5)
+		if r.reopen(); len(r.verify().Damage) > 0 {
+			t.Fatalf("seed %d: %+v", seed, r.verify())
 		}
 	}
 }

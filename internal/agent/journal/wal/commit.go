@@ -56,10 +56,7 @@ func (c *Commit) Frame(parts []Encoded, shared Origin, savedBy RunStart) (size i
 
 // Write makes the records durable. If it fails, the segment is as it was before, unless Broken reports true.
 func (c *Commit) Write() error {
-	var err error
-	for i := 0; i < len(c.parts) && err == nil; i++ {
-		_, err = c.file.WriteAt(c.parts[i].data, c.records[i].offset)
-	}
+	err := c.writeRecords()
 	var fatal error
 	if err != nil {
 		fatal = c.file.Truncate(c.offset)
@@ -69,6 +66,29 @@ func (c *Commit) Write() error {
 	}
 	c.broken = fatal != nil
 	return errors.Join(err, fatal)
+}
+
+// writeRecords writes each sector once, so that a crash leaves the commit's part of a sector whole or blank. See damagedTail.
+func (c *Commit) writeRecords() error {
+	var carried []byte // the end of the records so far, past the last whole sector
+	offset := c.offset
+	for i := range c.parts {
+		data := c.parts[i].data
+		if len(carried) > 0 {
+			data = append(slices.Clip(carried), data...)
+		}
+		n := len(data)
+		if i+1 < len(c.parts) {
+			n = max(n-int((offset+int64(n))%disk.SectorBytes), 0)
+		}
+		if n > 0 {
+			if _, err := c.file.WriteAt(data[:n], offset); err != nil {
+				return err
+			}
+		}
+		carried, offset = data[n:], offset+int64(n)
+	}
+	return nil
 }
 
 // Broken reports whether Write failed in a way that leaves the file's content unknown. The log must then take no more commits.
