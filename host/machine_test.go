@@ -240,7 +240,9 @@ func (m *machine) record(c Change) {
 }
 
 func (m *machine) noteGiven(c Change) {
-	isRepeat := func(earlier Change) bool { return earlier.Step == c.Step && earlier.At.Equal(c.At) }
+	isRepeat := func(earlier Change) bool {
+		return earlier.ID == c.ID && earlier.Step == c.Step && earlier.At.Equal(c.At)
+	}
 	if c.Step != Meter && !slices.ContainsFunc(m.given[c.Name], isRepeat) {
 		m.given[c.Name] = append(m.given[c.Name], c)
 	}

@@ -62,8 +62,9 @@ type world struct {
 	trusting bool // the tracker has no Alive
 	stamps   bool // the daemon dates its changes with Now, so they have an uptime
 
-	smallSteps bool // a wrong clock is off by so little that it shows some times twice
-	mayList    bool // a sandbox that has a guessed event may be billed for other times, though not for other meters
+	wholeSeconds bool // changes happen only at whole seconds, often several at once, and all have ids
+	smallSteps   bool // a wrong clock is off by so little that it shows some times twice
+	mayList      bool // a sandbox that has a guessed event may be billed for other times, though not for other meters
 }
 
 func (w *world) tell(what ...any) {
@@ -130,9 +131,13 @@ func (w *world) change(l *life, stop bool) {
 	} else if c.Step.Stops() {
 		l.size = 0
 	}
-	for n := range int64(2) {
+	if w.wholeSeconds {
+		w.lastID++
+		c.ID = fmt.Sprint(w.lastID)
+	}
+	for range 2 {
 		if !c.Step.Takes() {
-			c = w.metered(c, 1+n*100+w.random.Int64N(100))
+			c = w.metered(c, 1+w.random.Int64N(100)/50) // so the two are often equal
 			l.ran.egress += c.Meters["egress"]
 		}
 		w.tell(l.Sandbox, c.Step, c.VCPUMilli)
@@ -151,10 +156,20 @@ func (w *world) change(l *life, stop bool) {
 // pass lets time go by, with the daemon at work if it is up.
 func (w *world) pass(d time.Duration) {
 	for ; d > 0; d -= worldTick {
-		w.advance(worldTick + w.upTo(time.Millisecond))
+		if w.wholeSeconds {
+			w.advance(w.now.Window(worldTick).Add(worldTick).Sub(w.now))
+		} else {
+			w.advance(worldTick + w.upTo(time.Millisecond))
+		}
 		for _, l := range w.lives {
-			if w.now >= l.idle && !w.quiet && w.one(40) {
+			switch {
+			case w.now < l.idle || w.quiet:
+			case !w.wholeSeconds && w.one(40):
 				w.change(l, false)
+			case w.wholeSeconds && w.now == w.now.Window(time.Second) && w.one(4):
+				for range 1 + w.random.IntN(4) {
+					w.change(l, false)
+				}
 			}
 			if w.tracker != nil && w.now >= l.sendAt {
 				for _, c := range l.unsent {
@@ -435,6 +450,13 @@ func describe(events []naive.Event) (text string) {
 
 // The bills are exact to the microsecond. TRACKER_SEEDS=N tries more seeds.
 func TestATrackerBillsWhatRanThroughAnyTrouble(t *testing.T) { runSeeds(t, (*world).mixedTrouble) }
+
+func TestBug3000ATrackerBillsChangesOfOneSecondThroughAnyTrouble(t *testing.T) {
+	runSeeds(t, func(w *world) {
+		w.wholeSeconds = true
+		w.mixedTrouble()
+	})
+}
 
 // These seeds have a start that a fast clock dated while the journal failed, and that a later history gives again.
 func TestBug740AStartThatAnUnseenClockDatedDoesNotEndItsOwnRun(t *testing.T) {

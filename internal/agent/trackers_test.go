@@ -308,3 +308,41 @@ func TestALateChangeIsSavedWithItsNotesBeforeTheReply(t *testing.T) {
 		}
 	}
 }
+
+func TestBug643APutWithNoHistoryTakesOverOrEndsEverySandboxOfACrowdedHost(t *testing.T) {
+	testkit.Slow(t)
+	r := startForTracker(t)
+	history := starts(0, 20_000)
+	r.does("PUT a", object{"history": history})
+	r = r.restarted()
+	var running []string
+	for _, c := range history[:19_900] {
+		running = append(running, c["sandbox"].(string))
+	}
+	r.does("PUT b", object{"running": names(running...)})
+	slices.Sort(running)
+	r.wantListed(running...)
+}
+
+func TestTrackersOfTwoNamesShareAnAgent(t *testing.T) {
+	r := startForTracker(t)
+	now := time.Now()
+	pod := []object{change("pod", "start", now)}
+	r.does("PUT daemon", object{"history": []object{change("vm", "start", now)}})
+	r.does("PUT old?name=pods", object{"history": pod})
+	for range 2 {
+		r.does("PUT daemon", object{"running": names("vm")})
+		r.does("PUT new?name=pods", object{"running": names("pod")})
+		r.wantListed("pod", "vm")
+		r.denies("PUT old?name=pods", object{}, cell.TrackerFenced, "")
+		r.denies("PUT daemon", object{"running": names("pod")}, cell.Invalid, `"pod"`)
+		for _, step := range []string{"start", "adopt", "end"} {
+			r.denies("POST daemon/changes", object{"seq": 1, "changes": []object{change("pod", step, time.Now())}}, cell.Taken, "pods")
+		}
+		r = r.restarted()
+	}
+	r.does("PUT last?name=pods", object{})
+	r.wantListed("vm")
+	r.does("PUT daemon", object{"history": []object{change("pod", "start", time.Now())}, "running": names("pod", "vm")})
+	r.wantListed("pod", "vm")
+}

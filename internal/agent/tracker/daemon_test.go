@@ -2,6 +2,7 @@ package tracker_test
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -30,7 +31,9 @@ type daemon struct {
 	leases    map[tracker.Name]time.Duration // the longest that its last saved take or renew can have
 	deaths    []death                        // that its journal may have no note of
 
-	core       *tracker.Core // nil while it is down
+	core       *tracker.Core   // nil while it is down
+	neighbour  *tracker.Core   // another program's tracker on the same journal
+	pod        *tracker.Change // the start of that one's sandbox
 	lease      time.Duration
 	began      event.Time
 	started    bool
@@ -44,6 +47,11 @@ func (d *daemon) list() journal.Running {
 	list := d.journal.List(d.clocks())
 	for i := range list.Breaks {
 		list.Breaks[i].Rebooted = list.Breaks[i].Rebooted || d.bug.onlyReboots
+	}
+	for i := range list.Sandboxes {
+		if d.bug.ignoresNames {
+			list.Sandboxes[i].Tracker = ""
+		}
 	}
 	return list
 }
@@ -137,8 +145,10 @@ func (d *daemon) work() {
 // finishHistory ends the sandboxes that the history leaves out, as none of them is alive.
 func (d *daemon) finishHistory() {
 	d.started, d.nextReport = true, 0
-	_, err := d.core.Start(true)
-	d.refusal = cmp.Or(d.refusal, err)
+	ended, err := d.core.Start(true)
+	if d.refusal = cmp.Or(d.refusal, err); d.pod != nil && slices.Contains(ended, d.pod.Name) {
+		d.refusal = errors.New("a tracker has ended another's sandbox")
+	}
 }
 
 // send appends until nothing waits, and reports whether it got that far.

@@ -27,11 +27,13 @@ type fleet struct {
 	lives   []*life
 	story   []string
 	bug     bug
+	lastID  int
 	refusal error // the first by a journal or a start, of which a sound fleet has none
 
 	// What the seed allows. Disorder under a wrong clock cannot be undone, so a history never has both.
 	wrongClocks, disorder, images bool
 	sharedTimes                   bool          // meters come in groups of one time
+	wholeSeconds                  bool          // changes happen only at whole seconds, often several at once, and all have ids
 	lateness                      int           // a daemon hears of one change in so many ticks
 	spacing                       time.Duration // the least time between two changes of a sandbox
 }
@@ -57,7 +59,8 @@ func newFleet(seed uint64, planted bug) *fleet {
 	f.wrongClocks, f.images = f.one(3), f.one(3)
 	f.sharedTimes = seed >= firstSharedTimesSeed
 	f.lateness = pick(f, 2, 5, 20)
-	f.disorder = !f.wrongClocks && f.one(2)
+	f.wholeSeconds = seed >= firstWholeSecondsSeed
+	f.disorder = !f.wrongClocks && !f.wholeSeconds && f.one(2) // nothing could put changes of one time back in order
 	for _, name := range []string{"a", "b", "c"} {
 		f.lives = append(f.lives, &life{Name: tracker.Name{Tenant: "tenant " + name, Sandbox: name}, egress: map[event.Time]int64{}})
 	}
@@ -74,7 +77,12 @@ func newFleet(seed uint64, planted bug) *fleet {
 
 // step lets one tick pass. With trouble, things may also happen.
 func (f *fleet) step(trouble bool) {
+	before := f.now
 	f.now = f.now.Add(tick + f.upTo(time.Millisecond))
+	onTheSecond := f.wholeSeconds && f.now.Window(time.Second) > before
+	if onTheSecond {
+		f.now = f.now.Window(time.Second)
+	}
 	for _, d := range f.hosts {
 		if d.away != event.Unset && f.now >= d.away {
 			f.comeBack(d)
@@ -84,8 +92,12 @@ func (f *fleet) step(trouble bool) {
 		}
 	}
 	for _, l := range f.lives {
-		if trouble && f.now >= l.changed.Add(f.spacing) && f.one(25) {
+		switch {
+		case !trouble || f.now < l.changed.Add(f.spacing):
+		case !f.wholeSeconds && f.one(25):
 			f.change(l)
+		case onTheSecond && f.one(5):
+			f.changeAtOnce(l)
 		}
 	}
 	f.now = f.now.Add(2 * time.Millisecond) // a daemon asks after a change, and not at its very moment
@@ -95,6 +107,9 @@ func (f *fleet) step(trouble bool) {
 		}
 		if d.core != nil {
 			d.work()
+		}
+		if f.wholeSeconds {
+			d.tendNeighbour()
 		}
 		f.noteEvidence(d)
 		if trouble {
@@ -117,6 +132,10 @@ func (f *fleet) happen(l *life, d *daemon, step tracker.Step) {
 		c.Meters = map[string]int64{"egress": 1 + f.random.Int64N(100)}
 		c.ID, c.Dimensions = fmt.Sprint(f.now, step), map[string]string{}
 		l.egress[f.now] += c.Meters["egress"]
+	}
+	if f.wholeSeconds {
+		f.lastID++
+		c.ID = fmt.Sprint(f.lastID)
 	}
 	switch {
 	case step.Sizes():
@@ -258,7 +277,7 @@ func (f *fleet) vanish(d *daemon, l *life) {
 	l.excuse(afterEvidence, l.evidence, f.now)
 	d.deaths = append(d.deaths, death{life: l, at: f.now, lease: d.leases[l.Name]})
 	if l.unseen != event.Unset && d.imaged != event.Unset { // the image does not list it, so the original's last event has its lease
-		l.excuse(unlistedDeath, d.imaged, d.imaged.Add(maxLease))
+		l.excuse(undatedDeath, d.imaged, d.imaged.Add(maxLease))
 	}
 	l.become(nil, tracker.Size{}, f.now)
 	l.changed, l.died, l.paused = f.now, f.now, false
@@ -296,7 +315,7 @@ func (f *fleet) powerOff(d *daemon) {
 		d.journal.NoteAlive(d.clocks())
 		testkit.OK(d.journal.Close())
 	}
-	d.core, d.failing, d.isOff = nil, false, true
+	d.core, d.neighbour, d.failing, d.isOff = nil, nil, false, true
 	f.stand(d, 10*time.Second+f.upTo(20*time.Second))
 }
 

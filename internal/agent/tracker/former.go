@@ -54,25 +54,27 @@ func (c *Change) firstTimes(mayBeFloat bool) []event.Time {
 }
 
 // identifyByContent is for a history's meter or resize that has no id, and may share its time with others.
-func (r *recentChanges) identifyByContent(c *Change, amounts string) identity {
+// hasFirstAmounts says that the first change of that step and time had the same amounts.
+func (r *recentChanges) identifyByContent(c *Change, amounts string, hasFirstAmounts bool) identity {
 	step, reading := string(c.Step), strconv.Itoa(c.reading())
 	content := fmt.Sprint("\xff", step, int64(event.TimeOf(c.At)), amounts) // no daemon's id begins so
-	isFirst := true
-	if c.Step == Meter && reading != "0" {
-		isFirst, _ = r.note("reading of "+trackerid.NamedID(c.Name, content), reading)
-	}
-	if !isFirst {
-		content += reading
-	}
 	found := identity{id: trackerid.NamedID(c.Name, content)}
+	// Equal meters with different readings took the plain id if they could, then the exact one, and then marked ones.
+	mayBePlain, mayBeExact := c.Step == Resize || c.Dimensions == nil, true
+	if reading != "0" {
+		if isFirst, _ := r.note("first reading of "+found.id, reading); !isFirst {
+			isSecond, _ := r.note("second reading of "+found.id, reading)
+			mayBePlain, mayBeExact = false, isSecond && mayBePlain && hasFirstAmounts
+			found.id = trackerid.NamedID(c.Name, content+reading)
+		}
+	}
 	_, found.repeat = r.note(found.id, "")
-	beganPlain := c.Step == Resize || c.Dimensions == nil // otherwise the first of some equal meters had the exact id
 	for _, at := range c.firstTimes(len(c.Meters) > 0) {
 		found.former = append(found.former, event.FormerID{ID: trackerid.MarkedID(c.Name, at, fmt.Sprintf("%s reading %s %s", step, reading, amounts))})
-		if isFirst || beganPlain {
+		if mayBeExact {
 			found.former = append(found.former, event.FormerID{ID: trackerid.ExactID(c.Name, at, step, amounts)})
 		}
-		if isFirst && beganPlain {
+		if mayBePlain {
 			found.former = append(found.former, event.FormerID{ID: trackerid.TimedID(c.Name, at, step), Shared: true})
 		}
 	}

@@ -65,7 +65,7 @@ func (r *recentChanges) identifyByTime(c *Change, amounts string, history bool) 
 	same, seen := r.note(id, amounts)
 	switch mayShareTime := history && (c.Step == Meter || c.Step == Resize); {
 	case mayShareTime && (len(c.Meters) > 0 || !same):
-		return r.identifyByContent(c, amounts), nil
+		return r.identifyByContent(c, amounts, same), nil
 	case same || c.Step.Stops() && len(c.Meters) == 0:
 		return identity{id: id, repeat: seen, former: r.formerIDs(c, history)}, nil
 	}

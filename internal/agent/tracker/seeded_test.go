@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
@@ -34,6 +35,8 @@ type bug struct {
 	hidesDuplicates  bool                    // from the tracker
 	losesAdjustments bool
 	losesMeterIDs    bool // on the way to the tracker
+	ignoresNames     bool // a tracker takes every listed sandbox for its own
+	rare             bool // is no fault: the history meets a limit that the fleet does not foresee
 	onlyReboots      bool // the tracker takes a suspension for a reboot, and so does not renew at its end
 }
 
@@ -48,7 +51,7 @@ func (f *fleet) landed() billingtest.History {
 			h.End = max(h.End, e.Time)
 		}
 	}
-	h.End = core.Ceiling(h.End.Add(maxLease+time.Second), h.Window)
+	h.End = core.Ceiling(h.End.Add(2*maxLease+time.Second), h.Window)
 	return h
 }
 
@@ -151,12 +154,12 @@ func (f *fleet) checkBills(l *life, db *memdb.DB, window time.Duration, covers [
 	return nil
 }
 
-// checkListed wants the real biller to list all the time that the rules find unwatched, since that time is excused only as listed.
+// checkListed wants the real biller to list all the time that the rules find unwatched or undated, since that time is excused only as listed.
 func (f *fleet) checkListed(l *life, db *memdb.DB, spans []naive.Span) error {
 	first, seconds := event.MaxTime, 0.0
 	for _, w := range db.Windows {
 		for _, u := range w.Unresolved {
-			if u.Reason == billing.Unwatched && u.Tenant == l.Tenant && u.Sandbox == l.Sandbox {
+			if u.Reason == billing.Unwatched && u.Tenant == l.Tenant {
 				first = min(first, u.For)
 				seconds += testkit.Must(strconv.ParseFloat(strings.TrimPrefix(u.Detail, "seconds: "), 64))
 			}
@@ -184,7 +187,11 @@ func try(seed uint64, planted bug, counts map[limit]time.Duration) (adjustments 
 	for _, l := range f.lives {
 		events := h.Names()[billingtest.Name(l.Name)]
 		verdict := naive.Rules(events)
-		if err := errors.Join(l.judge(verdict, counts, f.since), f.checkBills(l, db, h.Window, verdict.Covers), f.checkListed(l, db, verdict.Unwatched)); err != nil {
+		listed := slices.Clone(verdict.Unwatched)
+		for _, u := range verdict.Undated {
+			listed = append(listed, u.Span)
+		}
+		if err := errors.Join(f.judge(l, verdict, listed, counts), f.checkBills(l, db, h.Window, verdict.Covers), f.checkListed(l, db, listed)); err != nil {
 			return 0, fmt.Errorf("%w\n%s%s", err, strings.Join(f.story, ""), f.describe(events))
 		}
 	}
@@ -234,7 +241,7 @@ func TestP9TheBillsOfTrackersAreWhatRan(t *testing.T) {
 	})
 	t.Logf("%d adjustments; %v", adjustments, total)
 	var excused time.Duration
-	for _, why := range []limit{beforeEvidence, afterEvidence, unlistedDeath, unwatched} {
+	for _, why := range []limit{beforeEvidence, afterEvidence, undatedDeath, unwatched} {
 		excused += total[why]
 	}
 	if count >= 100 && (excused > total["ran"]/15 || total[unwatched] > total["ran"]/200) { // fewer seeds vary too much
@@ -258,38 +265,32 @@ func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
 	}
 }
 
-// Each of these histories meets a limit of docs/reference/limits.md that is too rare to have an excuse in the fleet.
-// Each should be billed as it ran, or listed.
-func TestBug2207TheRarestHistoriesAreBilledRightlyOrListed(t *testing.T) {
-	for seed, want := range map[uint64]string{
-		907814:  "a ran at size {1 142} from 38.831217 to 38.864134, and is billed at size {9 996}",   // two wrong clocks are 33 ms apart
-		1242507: "a ran at size {7 929} from 118.653983 to 120.070119, and is billed at size {1 449}", // a dead run's lease lies over free time
-		1346449: "b ran at size {0 0} from 19.632351 to 28.794609, and is billed at size {8 66}",      // an image has lost a dead run's record
-		1352816: "b ran at size {2 968} from 149.238638 to 151.266951, and is billed at size {0 0}",   // a bare stop comes after the next start
+// Each of these histories meets a limit of docs/reference/limits.md that is too rare for the fleet to foresee.
+func TestBug2207TheRarestHistoriesAreBilledWithinTheSkewOrListed(t *testing.T) {
+	for _, seed := range []uint64{
+		907814,  // two wrong clocks are 33 ms apart
+		1242507, // a dead run's lease lies over free time
+		1346449, // an image has lost a dead run's record
+		1352816, // a bare stop comes after the next start
 	} {
-		_, wrong := try(seed, bug{}, map[limit]time.Duration{})
-		if wrong != nil && !strings.HasPrefix(wrong.Error(), want) {
-			t.Fatalf("seed %d: %.200v", seed, wrong)
-		} else if wrong != nil {
-			wrong = fmt.Errorf("seed %d: %s", seed, want)
+		counts := map[limit]time.Duration{}
+		if _, err := try(seed, bug{rare: true}, counts); err != nil || counts[skewed] > producer.DefaultMaxSkew {
+			t.Errorf("seed %d, with %v: %v", seed, counts, err)
 		}
-		testkit.KnownBug(t, 2207, wrong)
 	}
 }
 
-// The fleet excuses three kinds of wrong time that no bill lists.
+// These histories have all three kinds of wrong time, and the judge wants each instant of it listed.
 func TestBug2224AllTimeThatIsBilledWronglyIsListed(t *testing.T) {
 	counts := map[limit]time.Duration{}
 	for seed := range uint64(12) {
 		_, err := try(seed, bug{}, counts)
 		testkit.Check(t, err)
 	}
-	for _, why := range []limit{beforeEvidence, afterEvidence, unlistedDeath} {
-		var wrong error
-		if counts[why] > 0 {
-			wrong = fmt.Errorf("%v is %s", counts[why], why)
+	for _, why := range []limit{beforeEvidence, afterEvidence, undatedDeath} {
+		if counts[why] == 0 {
+			t.Errorf("no time is %s", why)
 		}
-		testkit.KnownBug(t, 2224, wrong)
 	}
 }
 

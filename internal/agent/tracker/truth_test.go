@@ -10,14 +10,15 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 )
 
-// limit is a kind of time that no tracker can bill rightly. docs/integrating/daemons.md lists them.
+// limit is a kind of time that no tracker can bill rightly. Such time must be listed, and must also lie where the fleet expects it.
 type limit string
 
 const (
 	beforeEvidence limit = "free between a boot and its first evidence"
 	afterEvidence  limit = "free after the last evidence"
-	unlistedDeath  limit = "charged within a lease of a death that has no time"
-	unwatched      limit = "wrong, and listed as unwatched"
+	undatedDeath   limit = "charged within a lease of a death that has no time"
+	unwatched      limit = "wrong, in time that an image did not watch"
+	skewed         limit = "wrong and not listed, under a wrong clock"
 )
 
 type span struct {
@@ -96,24 +97,29 @@ func (l *life) prove(now event.Time, interval time.Duration) {
 	}
 }
 
-// judge compares every instant of a verdict with what ran. It adds the time that it excuses, and the time that ran, to counts.
-func (l *life) judge(v naive.Verdict, counts map[limit]time.Duration, at func(event.Time) float64) error {
+// judge compares every instant of a verdict with what ran. Time that is billed wrongly must be listed and, unless the
+// history is a rare one, within a limit. It adds the time of each limit, and the time that ran, to counts.
+func (f *fleet) judge(l *life, v naive.Verdict, listed []naive.Span, counts map[limit]time.Duration) error {
 	var billed []span
 	for _, c := range v.Covers {
 		if slices.ContainsFunc(billed, func(s span) bool { return max(s.from, c.From) < min(s.to, c.To) }) {
-			return fmt.Errorf("%s is billed twice after %v", l.Sandbox, at(c.From))
+			return fmt.Errorf("%s is billed twice after %v", l.Sandbox, f.since(c.From))
 		}
 		billed = append(billed, span{from: c.From, to: c.To, size: tracker.Size{VCPUMilli: c.VCPUMilli, MemoryMiB: c.MemoryMiB}})
 	}
-	excused := slices.Clone(l.excused)
+	expected := slices.Clone(l.excused)
 	for _, s := range v.Unwatched {
-		excused = append(excused, span{from: s.From, to: s.To, limit: unwatched})
+		expected = append(expected, span{from: s.From, to: s.To, limit: unwatched})
 	}
 	var edges []event.Time
-	for _, s := range slices.Concat(billed, l.ran, excused) {
+	for _, s := range slices.Concat(billed, l.ran, expected) {
 		edges = append(edges, s.from, s.to)
 	}
+	for _, s := range listed {
+		edges = append(edges, s.From, s.To)
+	}
 	slices.Sort(edges)
+	edges = slices.Compact(edges)
 	for i := 1; i < len(edges); i++ {
 		from, length := edges[i-1], edges[i].Sub(edges[i-1])
 		charged, ran := spanAt(billed, from), spanAt(l.ran, from)
@@ -123,13 +129,17 @@ func (l *life) judge(v naive.Verdict, counts map[limit]time.Duration, at func(ev
 		if charged.size == ran.size && charged.has(from) == ran.has(from) {
 			continue
 		}
-		k := slices.IndexFunc(excused, func(s span) bool {
+		isListed := slices.ContainsFunc(listed, func(s naive.Span) bool { return s.From <= from && from < s.To })
+		switch k := slices.IndexFunc(expected, func(s span) bool {
 			return s.has(from) && (s.host == nil || s.host == ran.host) && s.limit.allows(charged.has(from), ran.has(from))
-		})
-		if k < 0 && length > 0 {
-			return fmt.Errorf("%s ran at size %v from %v to %v, and is billed at size %v", l.Sandbox, ran.size, at(from), at(edges[i]), charged.size)
-		} else if k >= 0 {
-			counts[excused[k].limit] += length
+		}); {
+		case isListed && k >= 0:
+			counts[expected[k].limit] += length
+		case isListed && f.bug.rare:
+		case f.bug.rare && f.wrongClocks && length < 100*time.Millisecond: // clocks that are closer count as one
+			counts[skewed] += length
+		default:
+			return fmt.Errorf("%s ran at size %v from %v to %v, and is billed at size %v; listed: %v", l.Sandbox, ran.size, f.since(from), f.since(edges[i]), charged.size, isListed)
 		}
 	}
 	return nil
@@ -139,7 +149,7 @@ func (l limit) allows(charged, ran bool) bool {
 	switch l {
 	case beforeEvidence, afterEvidence:
 		return !charged
-	case unlistedDeath:
+	case undatedDeath:
 		return !ran
 	}
 	return true
@@ -165,7 +175,7 @@ type death struct {
 func (d *daemon) excuseDeaths() {
 	for _, dead := range d.deaths {
 		if d.now <= dead.at.Add(dead.lease+markAge) {
-			dead.life.excuse(unlistedDeath, dead.at, min(d.now, dead.at.Add(dead.lease)))
+			dead.life.excuse(undatedDeath, dead.at, min(d.now, dead.at.Add(dead.lease)))
 		}
 	}
 }
@@ -174,7 +184,7 @@ func (d *daemon) excuseDeaths() {
 func (d *daemon) excuseDeathOf(l *life, until event.Time) {
 	for _, dead := range d.deaths {
 		if dead.life == l {
-			l.excuse(unlistedDeath, dead.at, min(until, dead.at.Add(dead.lease)))
+			l.excuse(undatedDeath, dead.at, min(until, dead.at.Add(dead.lease)))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package dst
 
 import (
 	"fmt"
+	"hash/crc32"
 	"io"
 	"reflect"
 	"time"
@@ -80,6 +81,9 @@ func (h *host) track(e *event.Event) {
 		e.Tracked, e.Change, e.Sizes, e.Dimensions = true, change, []event.Value{{Name: "gpu", Amount: h.rand.Int64N(8)}}, region
 	default:
 		e.Tracked, e.Sizes, e.Dimensions = true, []event.Value{}, []event.Label{}
+	}
+	if e.Tracked && crc32.ChecksumIEEE([]byte(e.Sandbox))%2 == 0 { // two trackers share the journal
+		e.Tracker = "pods"
 	}
 }
 

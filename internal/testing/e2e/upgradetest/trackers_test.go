@@ -1,0 +1,162 @@
+package upgradetest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/host"
+	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+type object = map[string]any
+
+func (h *Host) callTracker(l *Lab, method, path string, body object) error {
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", h.Socket)
+	}
+	client := http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
+	resp, err := client.Do(testkit.Must(http.NewRequestWithContext(l.Ctx, method, "http://localhost/v1/trackers/"+path, bytes.NewReader(testkit.Must(json.Marshal(body))))))
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return httpapi.Refusal(resp)
+	}
+	return nil
+}
+
+// oldLife returns a sandbox's changes, with meters in every form that release 0.5.0 told apart.
+func oldLife(random *rand.Rand, name host.Name, at time.Time) (life []host.Change) {
+	one := func(in int) bool { return random.IntN(in) == 0 }
+	for _, step := range []host.Step{host.Start, host.Meter, host.Resize, host.Meter, host.Hibernate, host.Wake, host.Meter, host.End} {
+		at = at.Add(time.Second).Truncate(time.Second)
+		c := host.Change{Name: name, Step: step, At: at, Size: host.Size{VCPUMilli: 1}, Meters: map[string]int64{"calls": 1}}
+		if one(2) {
+			c.At = at.Add(time.Duration(random.IntN(1e9)))
+		}
+		if one(2) || step.Takes() {
+			c.Dimensions = map[string]string{"plan": "free"}
+		}
+		if one(3) {
+			c.Labels = map[string]string{"attempt": "1"}
+		}
+		if one(2) {
+			c.ID = []string{"the same at each time", fmt.Sprint(len(life))}[random.IntN(2)]
+		}
+		c.Uptime.Elapsed = time.Hour + 1
+		life = append(life, c)
+		for n := 0; (step == host.Meter || step == host.Resize) && n < 3 && one(2); n++ {
+			switch {
+			case c.ID != "":
+				c.ID += "+"
+			case step == host.Meter && c.At.Nanosecond() == 0 && one(2):
+				c.Uptime.Elapsed += 100
+			default:
+				c.Meters = map[string]int64{"calls": c.Meters["calls"] + 1}
+			}
+			life = append(life, c)
+		}
+	}
+	return life
+}
+
+// landedCalls returns the meter that has landed for each sandbox, once a sandbox named "last" has.
+func (l *Lab) landedCalls() (calls map[string]int64) {
+	testkit.Retry(l, func() error {
+		out, err := l.Try(l.New, l.AsOperator("read")...)
+		calls = map[string]int64{}
+		for line := range strings.Lines(testkit.WithoutNotes(out)) {
+			var e struct {
+				Sandbox string
+				Values  struct{ Calls int64 }
+			}
+			testkit.Check(l, json.Unmarshal([]byte(line), &e))
+			calls[e.Sandbox] += e.Values.Calls
+		}
+		if err == nil && calls["last"] == 0 {
+			return fmt.Errorf("only %d sandboxes have landed", len(calls))
+		}
+		return err
+	})
+	return calls
+}
+
+// An agent of release 0.5.0 saves most of a history. The next release is given all of it, twice, on that journal or on a new one.
+func TestP1AnUpgradeLosesAndDoublesNoMeterOfAHistory(t *testing.T) {
+	r := Build(t)
+	for _, how := range []string{"in place", "on a new journal", "on a new journal, with local ids"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			l := Found(t, r, r.Old)
+			flags := map[bool][]string{true: {"--local-ids"}}[strings.HasSuffix(how, "ids")]
+			h := l.StartHost(r.Old, "h", flags...)
+			testkit.Retry(t, func() error { return h.callTracker(l, http.MethodPut, "old", object{}) })
+
+			random, want := rand.New(rand.NewPCG(1, 0)), map[string]int64{"last": 1}
+			var history, saved, named []host.Change
+			for i := range 300 {
+				life := oldLife(random, host.Name{Tenant: "t", Sandbox: fmt.Sprint(i)}, time.Now().Add(-10*time.Second))
+				cut := 1 + random.IntN(2*len(life))
+				for n, c := range life {
+					if n < cut {
+						saved = append(saved, c)
+					} else if c.ID != "" { // a daemon that has followed the first step of the upgrade
+						c.ID = fmt.Sprint("new ", n)
+					}
+					if want[c.Sandbox] += c.Meters["calls"]; c.ID != "" && c.Dimensions != nil && c.Step == host.Meter && !strings.Contains(c.ID, "same") {
+						named = append(named, c)
+					}
+					if i%2 == 0 { // this history keeps floats
+						c.At = time.Unix(0, int64(float64(c.At.UnixNano())))
+					}
+					history = append(history, c)
+				}
+			}
+			last := host.Change{Name: host.Name{Tenant: "t", Sandbox: "last"}, Step: host.Meter, At: time.Now(), ID: "1", Meters: map[string]int64{"calls": 1}, Dimensions: map[string]string{}}
+			testkit.Check(t, h.callTracker(l, http.MethodPost, "old/changes", object{"seq": 1, "changes": append(saved, last)}))
+			l.landedCalls()
+
+			l.RestartReplica(0, r.New)
+			l.Upgrade()
+			if how == "in place" {
+				h.Restart(r.New)
+			} else {
+				h.Stop()
+				h = l.StartHost(r.New, "h", flags...)
+			}
+			testkit.Eventually(t, "the old client to be told to wait", func() bool {
+				err := h.callTracker(l, http.MethodPut, "old", object{"history": history, "alive": []host.Name{}})
+				return cell.CodeOf(err) == cell.Unavailable && strings.Contains(err.Error(), "upgrade the client")
+			})
+			for _, token := range []string{"new", "newer"} {
+				testkit.Retry(t, func() error {
+					return h.callTracker(l, http.MethodPut, token, object{"history": history, "running": []host.Name{}})
+				})
+			}
+			named = slices.DeleteFunc(named, func(c host.Change) bool { return c.At.Nanosecond() != 0 })
+			last.ID, want["last"] = "2", 2
+			testkit.Check(t, h.callTracker(l, http.MethodPost, "newer/changes", object{"seq": 1, "changes": append(named, last)}))
+			var got map[string]int64
+			testkit.Eventually(t, "all to land", func() bool { got = l.landedCalls(); return got["last"] >= 2 })
+			for _, sandbox := range slices.Sorted(maps.Keys(want)) {
+				if got[sandbox] != want[sandbox] {
+					its := slices.DeleteFunc(slices.Clone(history), func(c host.Change) bool { return c.Sandbox != sandbox })
+					t.Fatalf("%d calls landed as %d: %s", want[sandbox], got[sandbox], testkit.Must(json.Marshal(its)))
+				}
+			}
+		})
+	}
+}
