@@ -51,7 +51,12 @@ func (f *fleet) landed() billingtest.History {
 			h.End = max(h.End, e.Time)
 		}
 	}
-	h.End = core.Ceiling(h.End.Add(2*maxLease+time.Second), h.Window)
+	for _, events := range h.Names() {
+		for _, u := range naive.Rules(events).Undated {
+			h.End = max(h.End, u.Due)
+		}
+	}
+	h.End = core.Ceiling(h.End.Add(maxLease+time.Second), h.Window)
 	return h
 }
 

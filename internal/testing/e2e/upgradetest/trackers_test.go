@@ -154,7 +154,7 @@ func TestP1AnUpgradeLosesAndDoublesNoMeterOfAHistory(t *testing.T) {
 			for _, sandbox := range slices.Sorted(maps.Keys(want)) {
 				if got[sandbox] != want[sandbox] {
 					its := slices.DeleteFunc(slices.Clone(history), func(c host.Change) bool { return c.Sandbox != sandbox })
-					t.Fatalf("%d calls landed as %d: %s", want[sandbox], got[sandbox], testkit.Must(json.Marshal(its)))
+					t.Errorf("%d calls landed as %d: %s", want[sandbox], got[sandbox], testkit.Must(json.Marshal(its)))
 				}
 			}
 		})
