@@ -19,6 +19,7 @@ func (h History) risingToLevel3(seed uint64) History {
 
 // GenerateReboots gives the field down to some takes, renews and stops of another kind of history. Most say that the
 // machine went down soon after the sandbox's last event. Some give an earlier time, and some repeat the last.
+// Half of the hibernates become power cuts.
 func GenerateReboots(seed uint64) History {
 	r := rand.New(rand.NewPCG(seed, 47))
 	h := pick(r, Generate, GenerateLives, GenerateLives, GenerateMoves, GenerateReuses, GenerateExits, GenerateScrambled)(seed)
@@ -27,17 +28,21 @@ func GenerateReboots(seed uint64) History {
 		j := &h.Journals[i]
 		j.Events, j.Level2From, j.Level3From = slices.Clone(j.Events), 1, 1
 		heard, told := map[Name]event.Time{}, map[Name]event.Time{}
+		cut := map[Name]bool{}
 		for k := range j.Events {
 			e := &j.Events[k]
 			if !e.Type.IsLifecycle() {
 				continue
 			}
 			name := Name{e.Tenant, e.Sandbox}
-			if last := max(heard[name], Start); r.Float64() < chance {
+			if last := max(heard[name], Start); r.Float64() < chance || cut[name] {
 				e.Down = pick(r, last, (last+e.Time)/2, (last+e.Time)/2, last-3e6, told[name])
 				told[name] = e.Down
 			}
-			heard[name] = e.Time
+			heard[name], cut[name] = e.Time, e.Type == event.Hibernate && !e.Tracked && r.IntN(2) == 0
+			if cut[name] {
+				e.Type = event.Renew
+			}
 		}
 	}
 	return h

@@ -62,6 +62,7 @@ var TrackedCases = []Case{
 	{"a 0 claim; a 10 renew; a 20 renew down=5; a 21 reap", 11, 0},
 	{"a 0 claim; a 900 reap down=5", 5, 0},
 	{"a 0 claim; a 900 claim down=5; a 901 reap", 6, 0},
+	{"a 0 claim lease=30; a 5000 wake lease=30 size=1 memory_mib=1 down=5; a 5001 reap", 6, 1},
 	{"a 0 claim; a 2 reap forced; a#2 17 renew down=2; a#2 18 reap", 3, 0},
 	{"a 0 claim; a 100 renew down=5; a 95 renew down=5; a 110 reap", 20, 0},
 	{"a 0 claim; a 100 renew down=5; a 200 renew down=105; a 210 reap", 20, 0},
