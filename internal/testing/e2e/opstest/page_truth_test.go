@@ -128,7 +128,7 @@ func TestTheFleetPageNamesALostCell(t *testing.T) {
 	p.expect("#windows", "billed")
 	_ = cells[1].replicas[0].end(syscall.SIGKILL)
 	_ = biller.end(syscall.SIGTERM)
-	l.start(append(tally, "--store", l.store, "--lost-cell", "c02")...)
+	l.start(append(tally, "--store", store, "--lost-cell", "c02")...)
 	p.expect("#billing-notes", "Cell c02 was lost, so bills from 20")
 	p.shoot("lost-cell")
 
