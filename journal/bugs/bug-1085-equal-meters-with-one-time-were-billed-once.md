@@ -13,3 +13,5 @@
 **What is left.** With coarse times and no ids, these still look exactly like retries: an equal meter after a failed call or a new tracker, or after the agent's restart if there is no client, and equal meters in one object or map until that has had a second time.
 
 **Tests.** `TestBug1085…` in `host` and `internal/agent/hosted`, and one in each of the other two clients.
+
+**How it ended.** [Changes have ids](../1300-changes-have-ids.md). A meter needs an id, so equal meters count once for each. `TestBug1085…` in `host` passes.

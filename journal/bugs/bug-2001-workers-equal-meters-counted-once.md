@@ -13,3 +13,5 @@
 **What is left.** Two processes whose ids differ by a multiple of 31,741 share a remainder. A power cut or a restore can erase the bits of the last meters saved, and an equal meter of the same microsecond then counts as a retry.
 
 **Tests.** `TestBug2001…` in `host`, and `test_bug_2001…`.
+
+**How it ended.** [Changes have ids](../1300-changes-have-ids.md), so no reading of a clock tells meters apart. `TestBug2001…` in `host` passes.

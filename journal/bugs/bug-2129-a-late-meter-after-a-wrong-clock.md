@@ -1,4 +1,4 @@
-# Bug 2129: after a wrong clock, a late meter got the latest dimensions (open)
+# Bug 2129: after a wrong clock, a late meter got the latest dimensions
 
 **Found by.** A model that tested the fix of [bug 2011](bug-2011-a-meter-lost-its-dimensions.md) from outside.
 
@@ -21,3 +21,5 @@
 A whole fix would have the journal date the meter as an append does, and shift those records too. That has not been tried.
 
 **Tests.** `TestBug2129…` in `host`. The one whose meter a wrong clock dated is expected to fail.
+
+**How it ended.** [Changes have ids](../1300-changes-have-ids.md), and a meter has its own dimensions or is refused. `TestBug2129…` in `host` checks the refusal.

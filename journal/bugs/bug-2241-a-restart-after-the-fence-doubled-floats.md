@@ -11,3 +11,5 @@
 **What is left.** A daemon that itself cuts a shorter float down, and does not round it, can still be billed twice in that case.
 
 **Tests.** `TestBug2241…` in `internal/agent/hosted`. One is expected to fail.
+
+**How it ended.** [Changes have ids](../1300-changes-have-ids.md). An id counts once, whatever a history does to its uptime, and if it rounds the time by up to a second. `TestBug2241…` in `host` and `internal/agent/hosted` pass.

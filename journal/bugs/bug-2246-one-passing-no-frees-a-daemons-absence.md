@@ -13,3 +13,5 @@
 **What is left.** The no stands if the daemon or agent restarts before it is overruled. No fix for that has been tried.
 
 **Tests.** `TestBug2246…` in `host`. One is expected to fail.
+
+**How it ended.** [A start is given the running sandboxes](../1301-a-start-names-what-runs.md), and renews them before any answer. `TestBug2246…` in `host` all pass.

@@ -1,6 +1,6 @@
 # Bug 2359: a new event is taken for another journal's equal one
 
-**Open.** `TestANewEventIsTakenForAnotherJournalsEqualOne` shows it.
+`TestANewEventIsTakenForAnotherJournalsEqualOne` shows it.
 
 **Found by** a model that read the limits of release 0.4.0.
 
@@ -13,3 +13,5 @@
 **Why the rest is open.** The match could be kept for events that release 0.2 landed, if the log said which those are.
 
 **Tried.** A narrower match passed this bug's test. But it hid keys that `recall/misnamed.go` needs, so events could land twice, and it was not kept.
+
+**How it ended.** The match by content is gone, with release 0.2's local ids. `TestBug2359…` in `internal/agent/journal` passes.

@@ -1,4 +1,4 @@
-# Bug 2500: in Go, a slow no charges a dead sandbox for its daemon's absence (open)
+# Bug 2500: in Go, a slow no charges a dead sandbox for its daemon's absence
 
 **Found by** the model that fixed bug 2245.
 
@@ -9,3 +9,5 @@
 **What failed.** Renewing only on a yes caused [bug 2245](bug-2245-a-slow-alive-frees-a-daemons-absence.md), which billed true histories wrongly. A late no cannot show whether the death came before the start or after it.
 
 **Test.** `TestBug2500…` in `host` is expected to fail.
+
+**How it ended.** [A start is given the running sandboxes](../1301-a-start-names-what-runs.md), so no answer's speed matters. `TestBug2500…` in `host` passes.

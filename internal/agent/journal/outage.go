@@ -28,7 +28,6 @@ func (j *Journal) RunningAt(now clock.Now) Running {
 	r, at := j.Running(), j.ReadClocks(now)
 	r.Time, r.Down, r.Unchecked, r.MaxLateMS = at.Time, j.sandboxes.Down().Time, at.Blind, j.opt.maxLate().Milliseconds()
 	r.ClockWasWrong = j.clocks.Walls.WrongSince(at.Time.Add(-j.opt.maxLate()))
-	r.Uptime, r.MisdatedUntil = at.Boot, j.clocks.Walls.MisdatedUntil()
 	r.Recalled = j.ids.RecalledUpTo() != event.Unset
 	r.LastSaved = dedupe.Saved{Epoch: j.state.Epoch, Seq: j.Saved().Seq}
 	r.Behind, r.LastEvent = j.mayBeBehind(), j.sandboxes.LastEvent

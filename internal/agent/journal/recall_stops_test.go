@@ -91,7 +91,7 @@ func TestP8EventsThatAreAlikeTakeNoQuadraticWork(t *testing.T) {
 	})
 	r.recallAll(landing, filler[:alike], filler[alike:], landing)
 	for i, saved := range r.save(withIDs("id", slices.Concat(landing, landing, landing[:1]))...) {
-		if saved.Duplicate != (i < 2*alike) {
+		if saved.Duplicate { // a new id is a new event
 			t.Fatalf("try %d gets %+v", i+1, saved)
 		}
 	}

@@ -63,8 +63,12 @@ func TestP1ARepeatIsFoundAfterTheDiskHasRefusedOtherIDs(t *testing.T) {
 			tries := landed[len(landed)-2:]
 			tries[0].Sandbox, tries[0].Tenant = tries[1].Sandbox, tries[1].Tenant
 			r.save(slices.Concat(withIDs("new", renews(1)), tries)...)
+			var clues clue.Set
 			if local {
-				tries[0].ID, tries[1].ID = "", ""
+				for i := range tries {
+					clues.Keys = append(clues.Keys, clue.Key{Seq: event.Seq(len(landed) - 1 + i), Hash: clue.Hash(tries[i].ID)})
+					tries[i].ID = ""
+				}
 			} else {
 				r.expireIDs(tries[0].ID)
 			}
@@ -77,7 +81,7 @@ func TestP1ARepeatIsFoundAfterTheDiskHasRefusedOtherIDs(t *testing.T) {
 
 			other := r.State().Epoch + 1
 			recall := testkit.Must(r.BeginRecall(recall.HostLandings{Epochs: map[event.Epoch]event.Seq{other: event.Seq(len(landed))}}, r.now))
-			r.must(recall.Take(other, 1, eventtest.Columns(landed), clue.Set{}))
+			r.must(recall.Take(other, 1, eventtest.Columns(landed), clues))
 			r.must(recall.Done())
 			if got := r.State().Enrolment.Runs.Of(runs.Repeats); !slices.Equal(got, runs.Between(1, 3)) {
 				t.Fatalf("the repeats are %v", got)

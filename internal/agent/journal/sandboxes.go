@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -54,10 +53,6 @@ type Running struct {
 
 	// ClockWasWrong says that the wall clock is known to have been wrong within MaxLateMS, so callers' times may be out of order.
 	ClockWasWrong bool `json:"-"`
-	// Uptime is what the boot-time clock showed at Time.
-	Uptime time.Duration `json:"-"`
-	// MisdatedUntil is the latest time that a wrong clock showed before it was first right in its boot, or Unset.
-	MisdatedUntil event.Time `json:"-"`
 	// Unclaimed says that the list leaves out untracked sandboxes which this copy's original may still be running.
 	Unclaimed bool `json:"-"`
 	// Recalled says that the journal has learned from the cell of ids that another journal of its host saved.

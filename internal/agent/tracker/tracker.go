@@ -145,7 +145,9 @@ func (t *Tracker) AddHistory(ctx context.Context, part []Change) error {
 		replay := func(c *Core) { all = c.Replay(some) }
 		var err error
 		if !t.core.cfg.Paced {
-			err = cmp.Or(t.save(ctx, replay), t.refusalAmong(all, before))
+			if err = t.save(ctx, replay); err == nil {
+				err = t.refusalAmong(all, before)
+			}
 		} else if t.locked(replay); len(some) == MaxBatch && some[0].Name == some[MaxBatch-1].Name {
 			// A sandbox keeps all its queued changes, and each of those slows the next.
 			err = t.await(ctx, func() bool { return t.problem != nil || t.core.Reached(t.core.Mark()) })

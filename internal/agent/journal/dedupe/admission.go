@@ -29,7 +29,7 @@ type attempt struct {
 	hints      *event.Hints
 	name       running.Name
 	kind       event.Type
-	values     uint32 // if it has former ids: the hash of its content without labels or sets
+	values     uint32 // if it is a change: the hash of its content without labels or sets
 	namedMeter bool
 	Key        uint64 // of the id that it has once it is admitted, or zero
 	content    uint32
@@ -59,7 +59,7 @@ func (a *Admission) Describe(e *event.Event, asked OwnTime, w *Scratch) (try att
 	q.Key, try.content = retryid.Key(e.ID), w.ContentHash(e)
 	try.Key, try.name, try.kind = q.Key, running.NameOf(e), e.Type
 	try.namedMeter = e.Hints != nil && e.Type == event.Usage && trackerid.HasNamedID(e)
-	if len(try.hints.Former) > 0 {
+	if e.Change != "" || len(try.hints.Former) > 0 {
 		bare := *e
 		bare.Sizes, bare.Dimensions = nil, nil
 		try.values = w.hash(&bare, nil)

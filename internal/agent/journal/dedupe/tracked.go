@@ -15,8 +15,9 @@ const MaxRounding = time.Second
 
 // repeats reports whether an attempt is another try of the event that has its id.
 func (try *attempt) repeats(first *retryid.Entry, asked retryid.Asked) bool {
-	// The hash of a meter that landed with a local id covers its labels, so the id and the time must do.
-	sameContent := first.Content == try.content || try.Recalled && try.namedMeter
+	// What landed with a local id does not show who made that id. So the hash of a take, resize or stop then leaves
+	// out its sets. That of a meter covers its labels, and the id and the time must do.
+	sameContent := first.Content == try.content || try.Recalled && (try.namedMeter || first.Content == try.values)
 	// The entry of a moved event no longer has its time.
 	rounded := try.hints.Rounded && (first.Moved || first.Time.Sub(try.truly).Abs() <= MaxRounding)
 	return try.hints.DerivedID || sameContent && (rounded || !first.Asked.Contradicts(asked))

@@ -49,18 +49,6 @@ func (ws walls) WrongSince(since event.Time) bool {
 	return false
 }
 
-// MisdatedUntil returns the latest time that the wall clock showed before it was first right in its boot, or Unset.
-// The journal may have had no other clock then, and so may have saved such times and shifted them only later.
-func (ws walls) MisdatedUntil() (until event.Time) {
-	var wasRight bool
-	for i, w := range ws {
-		if wasRight = w.right() || wasRight && w.BootID == ws[i-1].BootID; !wasRight {
-			until = max(until, w.Offset.At(w.To))
-		}
-	}
-	return until
-}
-
 // PendingAfterReboot reports whether some pending spell began with a reboot.
 func (s *Clocks) PendingAfterReboot() bool { return slices.ContainsFunc(s.List, Spell.followsReboot) }
 
