@@ -103,6 +103,16 @@ test("the uptime is the kernel's boot-time clock", () => {
   assert(before - 10_000_000n <= elapsed && elapsed <= kernels());
 });
 
+test("bug 2355: an appender gives its uptime only with its own time", async (t) => {
+  const agent = new Agent("/no/agent");
+  const append = t.mock.method(agent, "append", async () => []);
+  const event = { type: "usage", tenant: "t" } as const;
+  await new Appender(agent).append([event, { ...event, time: now().at }, { ...event, hold: "h" }]);
+  const bootIds = append.mock.calls[0]?.arguments[0]?.map(({ uptime }) => uptime?.boot_id);
+  assert.deepEqual(bootIds, [bootId, undefined, undefined]);
+});
+
+// The suspension that this test feigns leaves the later tests with no uptime.
 test("there is no uptime where a container shows its own age, and the uptime counts a suspension", (t) => {
   const real = os.uptime;
   const uptime = t.mock.method(os, "uptime", () => 0.5);
@@ -157,15 +167,6 @@ test("an appender refuses what it could not repeat exactly", async (t) => {
   // @ts-expect-error The types refuse it too.
   await assert.rejects(appender.append([{ id: "mine", type: "usage", tenant: "t" }]), /needs a time/);
   await assert.rejects(appender.append([{ type: "usage", tenant: "t", values: { tokens: 2 ** 60 } }]), /bigint/);
-});
-
-test("bug 2355: an appender gives its uptime only with its own time", async (t) => {
-  const agent = new Agent("/no/agent");
-  const append = t.mock.method(agent, "append", async () => []);
-  const event = { type: "usage", tenant: "t" } as const;
-  await new Appender(agent).append([event, { ...event, time: now().at }, { ...event, hold: "h" }]);
-  const bootIds = append.mock.calls[0]?.arguments[0]?.map(({ uptime }) => uptime?.boot_id);
-  assert.deepEqual(bootIds, [bootId, undefined, undefined]);
 });
 
 /** Plays a seeded story to an Outbox, with a model in place of the agent. */

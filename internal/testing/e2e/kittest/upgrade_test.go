@@ -120,6 +120,7 @@ func TestDaemonsAreBilledWhatRanThroughARollingUpgrade(t *testing.T) {
 	}
 	f.agentBinary = r.New
 	f.agent.Restart(r.New)
+	goFlags[slices.Index(goFlags, "--store")+1] = "test=" + strings.Join(l.Addrs, ",")
 	goBinary, pyDir, pySource = testkit.Program(t, "examples/daemon"), module+"/examples", module
 	f.during("the new daemons", func() {})
 	f.during("all new, with replicas killed", func() { f.killReplicas(r.New) })
