@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/witness"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 )
 
@@ -25,7 +26,7 @@ func (cmd *cellRecoverCmd) checkNoLaterBiller(ctx context.Context, c *console, d
 		return err
 	}
 	for _, r := range list.Readers {
-		if r.ClosedThrough > end && r.Owner != "" && r.Owner != owner && r.Owner != cell.ArchiveOwner {
+		if r.ClosedThrough > end && r.Owner != "" && !witness.SamePlace(r.Owner, owner) && r.Owner != cell.ArchiveOwner {
 			return fmt.Errorf("this database dropped the cell at %v, and the reader %s has billed it since: give that reader's database as --bills, "+
 				"or if it has none, remove it with `DELETE /v1/readers/%[2]s`", end, r.Name)
 		}

@@ -153,10 +153,10 @@ func databasesOf(t cell.Testimony) []cell.Database {
 }
 
 // isKin reports whether two owners are of one database, or of its copies.
-func isKin(a, b cell.Database) bool { return a.ID == b.ID || samePlace(a.Owner, b.Owner) }
+func isKin(a, b cell.Database) bool { return a.ID == b.ID || SamePlace(a.Owner, b.Owner) }
 
-// samePlace reports whether two owners differ only in what follows the dot. See billdb.DB.Owner.
-func samePlace(a, b string) bool {
+// SamePlace reports whether two owners differ only in what follows the dot. See billdb.DB.Owner.
+func SamePlace(a, b string) bool {
 	a, _, _ = strings.Cut(a, ".")
 	b, _, _ = strings.Cut(b, ".")
 	return a == b
@@ -166,7 +166,7 @@ func samePlace(a, b string) bool {
 // A copy under the same names cannot be told from those, so it keeps its position only while it runs.
 func LeftBehind(reader, owner string, t cell.Testimony) (owners []string) {
 	for _, r := range t.Readers {
-		if name, _ := cell.SplitOwner(r.Name); name == reader && r.Owner != owner && samePlace(r.Owner, owner) && !r.Running {
+		if name, _ := cell.SplitOwner(r.Name); name == reader && r.Owner != owner && SamePlace(r.Owner, owner) && !r.Running {
 			owners = append(owners, r.Owner)
 		}
 	}

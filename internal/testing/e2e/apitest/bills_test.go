@@ -171,7 +171,7 @@ func TestOnlyReadersAndOperatorsGetTheBills(t *testing.T) {
 	for _, billersRole := range []string{"reader", "operator"} {
 		own := filepath.Join(dir, "biller-"+billersRole)
 		run(t, "certs", "issue", billersRole, "billing-"+billersRole, "--ca-dir", dir, "--out", own, "--addr", "127.0.0.1")
-		addr, stop := startBiller(t, store, own+".db", "--tls-dir", own)
+		addr, stop := startBiller(t, store, own+".db", "--tls-dir", own, "--second-db")
 		for role, want := range map[string]cell.Code{"reader": "", "operator": "", "host": cell.Forbidden, "replica": cell.Forbidden} {
 			biller := testkit.Must(reader.OpenBiller(reader.BillerOptions{Addresses: []string{addr}, TLSDir: filepath.Join(dir, role)}))
 			if _, err := biller.BillsPage(testkit.Context(t), "", 0, 0); cell.CodeOf(err) != want || want == "" && err != nil {

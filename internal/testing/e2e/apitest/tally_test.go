@@ -95,7 +95,7 @@ func TestP9TallyPassesOverAnAssumedStop(t *testing.T) {
 	defer client.Close()
 	tally := func() string {
 		db, before := filepath.Join(t.TempDir(), "bills.db"), len(testkit.Must(client.Readers(t.Context())))
-		background(t, "tally", "--store", "test="+store, "--db", db)
+		background(t, "tally", "--store", "test="+store, "--db", db, "--second-db")
 		testkit.Eventually(t, "the biller to register", func() bool { return len(testkit.Must(client.Readers(t.Context()))) > before })
 		return db
 	}

@@ -77,7 +77,7 @@ func TestADroppedCellThatIsShutDownHoldsNothingAfterTheBillerRestarts(t *testing
 	l.await("200 OK", func() string { return get(addr, "/readyz") })
 	p := l.open(addr)
 	p.expectHeadline("Keeping up")
-	p.expect("#cells", old.addrs[0]+" dropped")
+	p.expect("#cells", "old dropped")
 	l.replicas[0].signal(syscall.SIGSTOP)
 	p.expectHeadline("Cell test gives no watermark")
 }

@@ -252,7 +252,7 @@ func TestP9LinesAreWhatRanThroughKillsLateEventsAndAFailover(t *testing.T) {
 			if billers[i] != nil {
 				_ = billers[i].end(syscall.SIGKILL)
 			}
-			billers[i] = l.start("tally", "--store", l.store, "--db", db)
+			billers[i] = l.start("tally", "--store", l.store, "--db", db, "--second-db")
 		}
 		billed = event.TimeOf(time.Now()).Window(time.Second).Add(2 * time.Second)
 		for _, db := range dbs {
