@@ -233,7 +233,7 @@ func TestBothServersKeepToTheOpenAPIFile(t *testing.T) {
 	c.call(replica, "GET /v1/readers", "", 200)
 	life := testkit.Must(cell.ParseCursor(page["cursor"].(string))).Life
 	c.call(replica, "POST /v1/names", fmt.Sprintf(`{"life":"%d","events":[]}`, life), 200)
-	c.call(replica, "POST /v1/databases", `{"database":{"owner":"db-1","id":"a","cells":[]}}`, 200)
+	c.call(replica, "POST /v1/databases", `{}`, 200)
 	c.call(replica, "POST /v1/databases", `{"database":{"owner":"no owner","id":"a","cells":[]}}`, 400)
 	c.call(replica, "GET /v1/replicas", "", 200)
 	c.call(replica, "PUT /v1/readers/billing/dropped", "", 204)
