@@ -183,6 +183,9 @@ func (c *Core) welcome(s *Session, now clock.Now) {
 	s.noteUnreadAtWelcome(p.Epoch)
 	c.tellOfJam(s, w, now)
 	c.tell(s, w, now)
+	if len(w.Stranded)+len(w.Others) > 0 && c.mayNowInherit(s) {
+		c.refuse(s, wire.RefusalKind_REFUSAL_RESYNC, errors.New("the host's other epochs have left since the hello"))
+	}
 }
 
 // Receive takes a message that followed the welcome.

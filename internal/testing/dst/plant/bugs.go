@@ -284,7 +284,7 @@ var bugs = []bug{
 	{"grants: the floor passes a waiting claim", "agent/journal/floor.go", ", j.granting.waitingFloor()", ""},
 	{"copies: the ledger forgets a fork", "store/enrol/admit.go", "return a.hello.ForkedRuns", "return nil"},
 	{"copies: a dropped original counts as gone", "store/enrol/kin.go", "p.State == wire.State_STATE_DROPPED &&", "false &&"},
-	{"copies: an heir is not told of a departure", "store/intake/kin.go", "s.mayInherit && !s.seat.Heir ||", ""},
+	{"copies: an heir is not told of a departure", "store/intake/kin.go", "c.mayNowInherit(s) ||", ""},
 	{"drops: append returns before it lands", "agent/journal/confirm.go", "j.verified.Seq < c.through ||", ""},
 	{"drops: appends follow the flag", "agent/journal/confirm.go", "if !j.AcksLanded() {", "if !j.AcksLanded() || !j.opt.AckLanded {"},
 	{"drops: carried event keeps its old place", "agent/journal/confirm.go", "renumber(&epochs[k], result)", "_ = k"},
