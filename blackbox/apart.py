@@ -9,6 +9,7 @@ import signal
 import sys
 import time
 
+from blackbox.clients.archive import has_archived
 from blackbox.clients.bills import has_closed
 from blackbox.lab import processes
 from blackbox.lab.options import parser
@@ -29,7 +30,7 @@ def plan(folder: pathlib.Path, args: argparse.Namespace) -> None:
     shared |= {"origin": time.time() + args.after, "truth": args.seconds, "roaming": 2 * RATE}
     machines: Record = {f"s{i + 1}": {"replica": address} for i, address in enumerate(replicas)}
     machines |= {host: {"agents": {host: RATE}} for host in hosts}
-    machines["observer"] = {"observer": True, "biller": "biller-a"}
+    machines["observer"] = {"observer": True, "archiver": True, "biller": "biller-a"}
     (folder / "plan.json").write_text(json.dumps({name: shared | own for name, own in machines.items()}, indent=1))
     print(f"Copy {folder} to each machine, and within {args.after} s run there one of:", *machines)
 
@@ -42,7 +43,8 @@ def observe(n: Node) -> None:
         time.sleep(1)
     processes.up(n)
     time.sleep(max(0, n.origin + n.truth - n.now()))
-    while not has_closed(n, "--from", rfc3339(int(n.origin + n.truth + 10) * 10**6)):
+    last = rfc3339(int(n.origin + n.truth + 10) * 10**6)
+    while not has_closed(n, "--from", last) or not has_archived(n, last):
         time.sleep(1)
     processes.down(n, "searcher")
     processes.final(n)

@@ -6,6 +6,7 @@ import glob
 import itertools
 import json
 import os
+import re
 import subprocess
 import time
 
@@ -26,6 +27,12 @@ def verifier(n: Node) -> None:
         time.sleep(4)
         if glob.glob(n.data + "/archive/manifests/cell=*/*/*.json") + glob.glob(n.data + "/archive/cell=*/*/*.json"):
             log(k="verify", **verify(n))
+
+
+def has_archived(n: Node, start: str) -> bool:
+    """Whether the archive has the manifest of a window that starts at or after that time."""
+    names = (name for _, _, files in os.walk(n.data + "/archive") for name in files if name.endswith(".json"))
+    return any(name[0].isdigit() and name.split("-")[0] >= re.sub(r"[-:]|\.\d*", "", start) for name in names)
 
 
 def final_archive(n: Node) -> None:

@@ -17,6 +17,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
+from blackbox.clients.archive import has_archived
 from blackbox.clients.bills import has_closed
 from blackbox.lab import disks, processes
 from blackbox.lab.consumers import has_reached, write_settings
@@ -235,16 +236,7 @@ class Fleet:
             self.finish_consumers(last)
         self.on(self.observers, "down", "searcher")
         for name in self.archivers:
-            self.until(
-                name,
-                "archive the last windows",
-                lambda: any(
-                    m.split("-")[0] >= re.sub(r"[-:]|\.\d*", "", last)
-                    for _, _, files in os.walk(self.nodes[name].data + "/archive")
-                    for m in files
-                    if m.endswith(".json") and m[0].isdigit()
-                ),
-            )
+            self.until(name, "archive the last windows", lambda: has_archived(self.nodes[name], last))
         with concurrent.futures.ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda name: self.on(name, "final"), self.observers + ["pg", "lite"] + self.archivers))
 
