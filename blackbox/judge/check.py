@@ -40,17 +40,13 @@ class Check:
         self.exact: dict[str, set[str]] = collections.defaultdict(set)
 
     def printed(self, name: str, k: str) -> list[Record]:
-        """What is only listed as maybe_billed or guessed excuses no total, so it is kept apart from what is unresolved."""
-        return [
-            r["r"]
-            for r in self.billers[name]
-            if (
-                r["r"]["reason"]
-                if r["k"] == "unresolved" and r["r"]["reason"] in ("maybe_billed", "guessed")
-                else r["k"]
-            )
-            == k
-        ]
+        """An entry whose reason changes no amount excuses no total, so it is kept apart from what is unresolved."""
+
+        def kind(r: Record) -> object:
+            is_apart = r["k"] == "unresolved" and r["r"]["reason"] in ("maybe_billed", "guessed", "unwatched")
+            return r["r"]["reason"] if is_apart else r["k"]
+
+        return [r["r"] for r in self.billers[name] if kind(r) == k]
 
     def may_close_again(self, name: str, start: int, seen: float = float("-inf")) -> bool:
         """Whether a failover of the biller's database, after the time `seen`, can have lost a commit of that window."""

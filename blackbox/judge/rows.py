@@ -6,6 +6,7 @@ import collections
 from typing import Any
 
 from blackbox.judge.check import Check
+from blackbox.judge.events import place
 from blackbox.records import Record, micros, rfc3339
 
 
@@ -22,6 +23,17 @@ def may_be_billed(check: Check, r: Record) -> bool:
         for e in c.stream
         if "rt" in e and (e["tenant"], e["sandbox"]) == (r["tenant"], r["sandbox"])
     )
+
+
+def has_late_stop(check: Check, r: Record) -> bool:
+    """Every daemon here dates its stops and wakes. So a tenant may be listed only if one of its sandboxes had been
+    missing for a lease when that window ended, and the stop that explains this came after the window."""
+    end = micros(r["window_start"]) + check.width
+    events = [e for c in check.cells for e in c.stream if e["tenant"] == r["tenant"]]
+    leases = {e["sandbox"]: 1000 * int(e["values"]["lease_ms"]) for e in events if "lease_ms" in e.get("values", {})}
+    missed = [e for e in events if e.get("note") == "missing" and place(e) + leases[e["sandbox"]] < end]
+    late = [e for e in events if e["type"] in ("hibernate", "reap") and e["t"] >= end]
+    return any(stop["sandbox"] == note["sandbox"] and place(stop) <= place(note) for note in missed for stop in late)
 
 
 def judge_rows(check: Check) -> None:
@@ -63,9 +75,11 @@ def judge_rows(check: Check) -> None:
             if r["reason"] == "forgotten" and check.options["history"]:  # forgetting.py judges those
                 continue
             may_lack_history = check.cells[0].files["laggard"] or any(c.inexact for c in check.cells)
-            # Every daemon here dates its stops and wakes, so nothing excuses unwatched time.
-            findings = check.notes if may_lack_history and r["reason"] != "unwatched" else check.bad
-            findings["rows: unresolved, " + r["reason"]].append((name, r))
+            (check.notes if may_lack_history else check.bad)["rows: unresolved, " + r["reason"]].append((name, r))
+        for r in check.printed(name, "unwatched"):
+            check.count["rows listed as unwatched"] += 1
+            if not has_late_stop(check, r):
+                check.bad["rows: unwatched, though every stop came in time"].append((name, r))
     names = sorted(check.rows)
     doubted = check.doubted = {r["tenant"] for name in names for r in check.printed(name, "unresolved")}
     for a, b in zip(names, names[1:]):

@@ -633,8 +633,8 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
     (
         "daemons",
         "a dated stop is listed as unwatched",
-        "rows: unresolved, unwatched",
-        lambda f: f[0]["bills-biller-a"].append({"k": "unresolved", "r": row(f, "tracked") | {"reason": "unwatched"}}),
+        "rows: unwatched",
+        lambda f: f[0]["bills-biller-a"].append({"k": "unresolved", "r": row(f, "still") | {"reason": "unwatched"}}),
     ),
     ("daemons", "forgetting takes back a charge", "history: a row", lambda f: bump(row(f, "still"), "running_us", -1)),
     ("daemons", "a new sandbox is listed as forgotten", "history: a sandbox is listed", listed_as_forgotten),
