@@ -2,7 +2,7 @@
 
 ## The problem
 
-The simulators and the unit tests were written with the code in view, and share its packages. A rule that was misread once could be misread in both. So [the audit](../audit/README.md) was written from the design and the docs alone, against the shipped binary with TLS on.
+The simulators and the unit tests were written with the code in view, and share its packages. A rule that was misread once could be misread in both. So the audit was written from the design and the docs alone, against the shipped binary with TLS on.
 
 ## Choices
 
