@@ -77,8 +77,8 @@ def play(seed: int, kind: type[Outbox]) -> None:
 def sent_after_outage(story: str) -> list[str]:
     """Plays one word a second to a running sandbox, and returns the order in which an agent that comes back hears of them."""
     outbox = Outbox(1, [Change(NAMES[0], "start", EPOCH, Size(1))], NAMES[:1], 0, EPOCH)
-    outbox.started([])
     outbox.rounds.clear()
+    outbox.started([])
     for now, word in enumerate(story.split()):
         time = EPOCH + timedelta(seconds=now)
         if word in ("yes", "no"):
@@ -144,6 +144,11 @@ class OutboxTest(unittest.TestCase):
     def test_bug_2010_a_meter_in_the_history_does_not_say_that_its_sandbox_runs(self) -> None:
         meters = [Change(name, "meter", EPOCH, meters={"tokens": 1}) for name in NAMES[:2]]
         self.assertEqual(Outbox(1, meters, NAMES[:1], 0, EPOCH).running(), NAMES[:1])
+
+    def test_the_start_asks_at_once_only_about_what_the_list_leaves_out(self) -> None:
+        outbox = Outbox(1, [Change(name, "start", EPOCH, Size(1)) for name in NAMES[:2]], NAMES[:1], 0, EPOCH)
+        outbox.started([])
+        self.assertEqual([outbox.begin_round(now, EPOCH, 10)[1] for now in (0.5, 1)], [NAMES[1:2], NAMES[:1]])
 
     def test_bug_3000_ids_tell_a_new_change_from_an_old_one_of_the_same_time(self) -> None:
         outbox = Outbox(1, [], [], 0, EPOCH)

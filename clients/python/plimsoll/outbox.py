@@ -125,8 +125,7 @@ class Outbox:
         if entry.stops:
             self._due.pop(entry.name, None)
         elif (time - entry.at).total_seconds() > self._period:  # a renew is due already
-            self._due[entry.name] = 0
-            self._due.move_to_end(entry.name, last=False)
+            self._hurry(entry.name)
         else:
             self._due.setdefault(entry.name, now + self._period)
         return entry
@@ -206,14 +205,20 @@ class Outbox:
         return sandbox is not None and (sandbox.runs or sandbox.queued > 0)
 
     def started(self, stopped: Iterable[Name]) -> None:
-        """Takes the agent's reply to the history. Every sandbox that runs is then due."""
+        """Takes the agent's reply to the history. Every sandbox is then due, unless the daemon's list is about to renew it."""
         for entry in self._first_history:
             if not entry.only_meters:
                 self._sandbox(entry.name).kept.append(entry)
-                self._due[entry.name] = 0
+                if entry.name not in self._due:
+                    self._hurry(entry.name)
         self._first_history = []
         self.forget(stopped)
-        self.ask_all()
+        if not self.owes_first_renews:
+            self.ask_all()
+
+    def _hurry(self, name: Name) -> None:
+        self._due[name] = 0
+        self._due.move_to_end(name, last=False)
 
     def ask_all(self) -> None:
         self._due = OrderedDict.fromkeys(self._due, 0)

@@ -257,16 +257,16 @@ export class Outbox {
     return sandbox !== undefined && (sandbox.runs || sandbox.queued > 0);
   }
 
-  /** Takes the agent's reply to the history. Every sandbox that runs is then due. */
+  /** Takes the agent's reply to the history. Every sandbox is then due, unless the daemon's list is about to renew it. */
   started(stopped: Iterable<Key>): void {
     for (const entry of this.#firstHistory) {
       if (entry.onlyMeters) continue;
       this.#sandbox(entry.key).kept.push(entry);
-      this.#due.hurry(entry.key);
+      if (!this.#firstRound.answers.has(entry.key)) this.#due.hurry(entry.key);
     }
     this.#firstHistory = [];
     this.forget(stopped);
-    this.askAll();
+    if (!this.owesFirstRenews) this.askAll();
   }
 
   askAll(): void {

@@ -247,8 +247,8 @@ test("an outbox keeps only what the agent needs, and a planted bug is caught", (
 function sentAfterOutage(story: string): string {
   const start = changeAt("sb", "start", 0n);
   const outbox = new Outbox(1, [start], [keyOf(start)], 0, 0n);
-  outbox.started([]);
   outbox.rounds.clear();
+  outbox.started([]);
   for (const [tick, word] of story.split(" ").entries()) {
     if (word === "yes" || word === "no") outbox.endRound(outbox.beginRound(tick, BigInt(tick), 10).round, [[keyOf(start), word === "yes"]]);
     else outbox.record(changeAt("sb", word as Step, BigInt(tick)), tick, BigInt(tick));
@@ -294,6 +294,13 @@ test("bug 2211: a change that was sent twice leaves no gap in the history", () =
   for (const [index, entry] of entries.entries()) entry.outdated = [1, 2, 4].includes(index); // only the last was given again by the daemon
   outbox.settle(entries, [], 0);
   assert.deepEqual(outbox.history(), entries.slice(0, 4));
+});
+
+test("the start asks at once only about what the list leaves out", () => {
+  const [named, leftOut] = [changeAt("named", "start", 0n), changeAt("left out", "start", 0n)];
+  const outbox = new Outbox(10, [named, leftOut], [keyOf(named)], 0, 0n);
+  outbox.started([]);
+  assert.deepEqual([outbox.beginRound(5, 0n, 10).keys, outbox.beginRound(10, 0n, 10).keys], [[keyOf(leftOut)], [keyOf(named)]]);
 });
 
 test("bug 3000: ids tell a new change from an old one of the same time", () => {
