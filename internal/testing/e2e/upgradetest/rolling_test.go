@@ -35,7 +35,7 @@ func TestP1ARollingUpgradeFromTheLastReleaseLosesNothing(t *testing.T) {
 	biller := l.StartBiller(r.Old, "billing", "bills.db")
 	archive := "file://" + l.Path("archive")
 	archiver := l.Start(r.Old, l.As("reader", "archive", "archive", "--to", archive)...)
-	archiver.Await("archiving")
+	archiver.Await("archived a window")
 	load := startLoad(l, hosts, *rate)
 	l.awaitClose(biller)
 	steps := &steps{lab: l, biller: biller}
