@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says how a bug showed, its cause, its fix and its tests. The table gives the first of those tests that still exists. A few went with the code that they covered. The bugs that are still open are [known issues](../../README.md#known-issues).
+Each entry says how a bug showed, its cause, its fix and its tests. The table gives the first of those tests that still exists. A few went with the code that they covered. The bugs that are still open are [known issues](../../docs/known-issues.md).
 
 | Bug | Symptom | Test |
 | --- | --- | --- |
