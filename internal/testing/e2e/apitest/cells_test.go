@@ -1,6 +1,7 @@
 package apitest
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -35,8 +36,8 @@ func billOneEvent(t *testing.T, replicas []string, whileWaiting func()) {
 	testkit.Check(t, journal.WaitEnrolled(testkit.Context(t)))
 	testkit.Must(journal.Append(t.Context(), []event.Event{{Type: event.Usage, Tenant: "acme", Sandbox: "sb"}}))
 	testkit.Eventually(t, "the bill", func() bool {
-		_, err := os.Stat(db)
-		return err == nil && strings.Contains(run(t, "bills", "--db", db), "acme")
+		var bills strings.Builder
+		return cli.Main(t.Context(), []string{"bills", "--db", db}, nil, &bills, io.Discard) == 0 && strings.Contains(bills.String(), "acme")
 	})
 }
 
