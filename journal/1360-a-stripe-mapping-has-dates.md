@@ -13,6 +13,8 @@ An edit of `meters` may be a correction (bug 2337) or a new price (2346). Releas
 
 A row is kept only until its meters are fixed in its window, which for most windows is after the first page.
 
+**Remainders.** If an earlier window is converted after a later one, its event may have the later one's remainder. Undoing the later one then overcharged by a unit, which seed 74 found. So a window is also fixed if undoing it would leave a remainder out of range.
+
 **Adjustments.** For Stripe, the stream gives each row's adjustments with their windows. Those that go the same way as the row's own usage stay in its event, so identifiers are unchanged. An event for each adjusted window was rejected: it changes identifiers, and makes a credit of each correction. A row of several parts has all its adjustments in the first.
 
 **Trials** are now read before a row is converted, so that no remainder of a trial is charged. The seeded test found that a reading from before a meter's price was added hid the trial, and that free usage was listed as `too_late`, for a person to bill.

@@ -287,6 +287,9 @@ func TestCustomersOnATestClockGetTheirUsage(t *testing.T) {
 		r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now(), TestClock: true})
 		r.crowd()
 		r.bill("acme", tokens("small", 300))
+		if err := r.round(); err != nil || len(r.listed()) > 0 {
+			r.t.Errorf("%v is listed, with %v", r.listed(), err)
+		}
 		r.expect("tokens", "300")
 	})
 }

@@ -221,7 +221,7 @@ func (r *Receiver) addEvents(tx *outbox.Tx, c *conversion) error {
 	// Credits come last, so that the row's own usage can cover them.
 	slices.SortStableFunc(c.charges, func(a, b *charge) int { return cmp.Compare(b.sum.Sign(), a.sum.Sign()) })
 	for _, charge := range c.charges {
-		note := outbox.Charge{EventName: charge.meter.EventName, Keys: charge.keys, Series: charge.series, Carried: new(big.Int)}
+		note := outbox.Charge{EventName: charge.meter.EventName, Keys: charge.keys, Series: charge.series, Carried: new(big.Int), LastPlace: charge.meter.Unit.LastPlace()}
 		if nothing := charge.sum.Sign() == 0 || charge.trial == inTrial && charge.sum.Sign() < 0; !nothing {
 			if err := r.addEvent(tx, c, charge, &note); err != nil {
 				return err
@@ -242,6 +242,10 @@ func (r *Receiver) addEvent(tx *outbox.Tx, c *conversion, charge *charge, note *
 	if note.Carried.Sub(remainder, carried).Sign() != 0 {
 		err = tx.PutRemainder(charge.series, remainder)
 	}
+	lane := outbox.Lane{Customer: c.customer, EventName: note.EventName}
+	if err == nil && value.Sign() == 0 && c.record.WindowEnd <= r.lostBefore.Load() { // in another order, a lost state may have made an event of it
+		err = tx.AddToDoubt(lane, c.row.Tenant, value, false)
+	}
 	if err != nil || value.Sign() == 0 {
 		return err
 	}
@@ -249,8 +253,7 @@ func (r *Receiver) addEvent(tx *outbox.Tx, c *conversion, charge *charge, note *
 	e := outbox.Event{
 		Identifier: r.identifier(c.row.ID, note.EventName, charge.keys[0]),
 		Tenant:     c.row.Tenant, WindowStart: c.row.Start, WindowEnd: c.record.WindowEnd,
-		Lane:       outbox.Lane{Customer: c.customer, EventName: note.EventName},
-		Dimensions: charge.payload, Value: value, Carried: charge.trial == paidInTrial,
+		Lane: lane, Dimensions: charge.payload, Value: value, Carried: charge.trial == paidInTrial,
 		Origin: &outbox.Origin{Row: c.row.ID, Unit: charge.unit, Remainders: alone.Sign() == 0},
 		Time:   c.row.End.Std().Add(-time.Microsecond).Unix(), // the window's last second leaves the most time to reach its invoice
 	}

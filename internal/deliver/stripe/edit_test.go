@@ -362,3 +362,17 @@ func TestRewritingTheSameMappingDelaysNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAWindowWhoseRemainderHasBeenSentIsFixed(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", tokens("small", 6))
+		r.bill("acme", tokens("large", 6))
+		r.rows = []bills.Row{r.rows[1], r.rows[0]} // as when the first has waited
+		r.restartWith(tokenMeter)
+		r.expect("tokens", "1")
+		r.restartWith(switchAt(r.rows[0].Start.Std(), tokenMeter, "event_name: a100_hours, amount: values.tokens, unit: 1"))
+		if err := r.round(); !refusalDate(err).Equal(r.rows[0].End.Std()) {
+			r.t.Errorf("the edit gives %v", err)
+		}
+	})
+}

@@ -485,3 +485,18 @@ func TestALossThatTheLastReleaseWentOnFromIsComparedAfterTheUpgrade(t *testing.T
 		r.mentions(r.expect("tokens", "75", difference), " 2 of tokens")
 	})
 }
+
+func TestAnEventOfRemaindersIsComparedThoughANewStateMakesNone(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.bill("acme", gpus("a100", hourUS*6/10))
+		r.bill("acme", gpus("a100", -hourUS*5/10))
+		r.bill("acme", gpus("a100", hourUS*6/10))
+		inOrder := r.rows
+		r.rows = []bills.Row{inOrder[0], inOrder[2]}
+		r.expect("a100_hours", "1")
+		r.rows = inOrder
+		r.restore(nil)
+		r.recover(usualMapping)
+		r.mentions(r.expect("a100_hours", "1", difference), "-1 of a100_hours")
+	})
+}

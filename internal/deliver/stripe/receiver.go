@@ -146,17 +146,9 @@ func (r *Receiver) checkMode(tx *outbox.Tx) error {
 	return err
 }
 
-// SendRows converts the rows into saved events, and then sends each event that is due.
+// SendRows converts the rows into saved events, and then sends each event that is due. It takes up an edit
+// only before it converts, since the Courier would take a row that was undone afterwards for delivered.
 func (r *Receiver) SendRows(ctx context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
-	for { // An edit may undo the conversion of these very rows, so the refusals must be from after the last edit.
-		refusals, err := r.sendRows(ctx, rows)
-		if err != nil || !r.mapping.Edited() {
-			return refusals, err
-		}
-	}
-}
-
-func (r *Receiver) sendRows(ctx context.Context, rows []bills.Row) ([]deliver.Refusal, error) {
 	if err := r.refreshMapping(ctx); err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"encoding/json"
+	"math/big"
 	"time"
 
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
@@ -38,10 +39,51 @@ func (t *Tx) Fixed() (mapping.Fixed, error) {
 	return t.readFixed("SELECT free, name, until FROM stripe_fixed")
 }
 
-// FixedOrTried is Fixed, with the meters of the events that Stripe may have.
+// FixedOrTried is Fixed, with the meters of the events that Stripe may have, and of the charges that cannot be undone.
 func (t *Tx) FixedOrTried() (mapping.Fixed, error) {
-	return t.readFixed(`SELECT free, name, max(until) FROM (SELECT * FROM stripe_fixed
+	fixed, err := t.readFixed(`SELECT free, name, max(until) FROM (SELECT * FROM stripe_fixed
 		UNION ALL SELECT 0, event_name, window_end FROM stripe_events WHERE NOT sent AND tried > 0) GROUP BY free, name`)
+	if err != nil {
+		return fixed, err
+	}
+	rows, err := state.QueryAll(t.ctx, t.tx, (*OpenRow).fields, selectOpenRows+"ORDER BY window_end")
+	for more := true; more && err == nil; {
+		more, err = t.fixEntangled(rows, fixed)
+	}
+	return fixed, err
+}
+
+// fixEntangled fixes the charges whose remainders have gone into a fixed charge, which happens when an earlier
+// window is converted after a later one. Undoing those would leave a remainder below 0, or of a whole last place.
+func (t *Tx) fixEntangled(rows []OpenRow, fixed mapping.Fixed) (found bool, err error) {
+	type undone struct {
+		Charge
+		windowEnd int64
+	}
+	bySeries := map[string]undone{}
+	for _, row := range rows {
+		for _, c := range row.Charges {
+			if fixed.HasMeter(row.WindowStart.Std(), c.EventName) {
+				continue
+			}
+			if earlier, has := bySeries[c.Series]; has {
+				c.Carried = new(big.Int).Add(c.Carried, earlier.Carried)
+			}
+			bySeries[c.Series] = undone{c, row.WindowEnd}
+		}
+	}
+	for series, u := range bySeries {
+		left, err := t.Remainder(series)
+		if err != nil {
+			return false, err
+		}
+		left.Sub(left, u.Carried)
+		entangled := u.Carried.Sign() != 0 && (left.Sign() < 0 || left.Cmp(big.NewInt(u.LastPlace)) >= 0)
+		if entangled && u.windowEnd > fixed.Meters[u.EventName].Unix() {
+			fixed.Meters[u.EventName], found = time.Unix(u.windowEnd, 0), true
+		}
+	}
+	return found, nil
 }
 
 func (t *Tx) readFixed(query string) (mapping.Fixed, error) {

@@ -35,6 +35,7 @@ type Charge struct {
 	Keys      []string // of the amounts
 	Series    string   // of the remainder
 	Carried   *big.Int // what the conversion added to that remainder
+	LastPlace int64    // which the remainder is less than
 	Event     int64    // the Number of the event that it made, or 0
 }
 

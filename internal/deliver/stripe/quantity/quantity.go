@@ -105,12 +105,14 @@ func ExactDecimals(size int64) (decimals int) {
 	return decimals
 }
 
+// LastPlace returns how much of an amount makes the least value above 0.
+func (u Unit) LastPlace() int64 { return u.Size / int64(math.Pow10(u.Decimals)) }
+
 // Convert rounds an amount down to the unit's decimal places, or to whole units if Stripe would
 // refuse so many digits. The remainder is never negative, and q × Size + remainder equals amount.
 // The caller adds the remainder to the next amount, so that a customer is never charged ahead of use.
 func (u Unit) Convert(amount *big.Int) (q Quantity, remainder *big.Int) {
-	lastPlace := u.Size / int64(math.Pow10(u.Decimals))
-	remainder = new(big.Int).Mod(amount, big.NewInt(lastPlace))
+	remainder = new(big.Int).Mod(amount, big.NewInt(u.LastPlace()))
 	rounded := new(big.Int).Sub(amount, remainder)
 	q = Quantity{new(big.Rat).SetFrac(rounded, big.NewInt(u.Size))}
 	if u.Decimals > 0 && !q.FitsStripe() {
