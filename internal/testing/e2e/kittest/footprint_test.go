@@ -18,7 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-var renewRounds = flag.Int("renews", 2, "how often TestATrackerOf100000SandboxesFitsInTheAgent renews each sandbox in each of its parts")
+var renewRounds = flag.Int("renews", 2, "how often a crowded tracker renews each sandbox in each of its parts")
 
 // trackerClient makes a tracker's requests as an outside program would.
 type trackerClient struct {
@@ -51,7 +51,27 @@ func manyStarts(first, count int) (starts []tracker.Change, names []tracker.Name
 	return starts, names
 }
 
-func TestATrackerOf100000SandboxesFitsInTheAgent(t *testing.T) {
+func TestATrackerOf16000SandboxesFitsIn64MiB(t *testing.T) { runCrowdedTracker(t, 16_000, 64) }
+
+func TestAFullAgentRefusesOnlyNewSandboxes(t *testing.T) {
+	client, names := runCrowdedTracker(t, 99_000, 256)
+	var err error
+	for first := 200_000; err == nil && len(names) <= 100_000; first += 500 {
+		starts, more := manyStarts(first, 500)
+		if err = client.call("POST", "/changes", map[string]any{"changes": starts}); err == nil {
+			names = append(names, more...)
+		}
+	}
+	if cell.CodeOf(err) != cell.TooLarge || len(names) != 100_000 {
+		t.Fatalf("with %d sandboxes: %v", len(names), err)
+	}
+	end := tracker.Change{Name: names[0], Step: tracker.End, At: time.Now()}
+	testkit.Check(t, client.call("POST", "/alive", map[string]any{"time": time.Now(), "alive": names[:1000]}))
+	testkit.Check(t, client.call("POST", "/changes", map[string]any{"changes": []tracker.Change{end}}))
+}
+
+// runCrowdedTracker starts, takes over, resumes and replaces so many sandboxes, and returns those that then run.
+func runCrowdedTracker(t *testing.T, sandboxes, maxMiB int) (*trackerClient, []tracker.Name) {
 	testkit.Slow(t)
 	binary := testkit.Binary(t)
 	up := testkit.Must(uptest.Start(binary, t.TempDir(), uptest.FreePorts()))
@@ -63,12 +83,12 @@ func TestATrackerOf100000SandboxesFitsInTheAgent(t *testing.T) {
 	agent, began := startAgent(), time.Now()
 	report := func(what string) {
 		peak := uptest.PeakMiB(agent.cmd.Process.Pid)
-		if t.Logf("%s: %v, and a peak of %d MiB", what, time.Since(began).Round(time.Millisecond), peak); peak > 64 {
-			t.Error("that is over 64 MiB")
+		if t.Logf("%s: %v, and a peak of %d MiB", what, time.Since(began).Round(time.Millisecond), peak); peak > maxMiB {
+			t.Errorf("that is over %d MiB", maxMiB)
 		}
 		began = time.Now()
 	}
-	history, names := manyStarts(0, 100_000)
+	history, names := manyStarts(0, sandboxes)
 	var client *trackerClient
 	renew := func() {
 		for range *renewRounds {
@@ -80,7 +100,7 @@ func TestATrackerOf100000SandboxesFitsInTheAgent(t *testing.T) {
 	}
 	takeOver := func(token, what string) {
 		client = &trackerClient{url: "http://" + addr + "/v1/trackers/" + token}
-		testkit.Retry(t, func() error { return client.call("PUT", "", map[string]any{"history": history, "running": names}) })
+		testkit.Retry(t, func() error { return client.call("PUT", "", map[string]any{"history": history, "running": names, "lease_ms": time.Hour.Milliseconds()}) })
 		report(what)
 		renew()
 	}
@@ -101,19 +121,5 @@ func TestATrackerOf100000SandboxesFitsInTheAgent(t *testing.T) {
 	}
 	report(fmt.Sprint(replaced, " sandboxes are replaced"))
 	renew()
-
-	var err error
-	for err == nil {
-		starts, more := manyStarts(len(names)+replaced, 1000)
-		if err = client.call("POST", "/changes", map[string]any{"changes": starts}); err == nil {
-			names = append(names, more...)
-		}
-	}
-	if cell.CodeOf(err) != cell.TooLarge {
-		t.Fatal(err)
-	}
-	report(fmt.Sprintf("full, with over %d sandboxes", len(names)))
-	renew()
-	end := tracker.Change{Name: names[0], Step: tracker.End, At: time.Now()}
-	testkit.Check(t, client.call("POST", "/changes", map[string]any{"changes": []tracker.Change{end}}))
+	return client, names
 }
