@@ -119,7 +119,7 @@ func TestTallyBillsWhatAReplicaServes(t *testing.T) {
 		}
 	}()
 	var out strings.Builder
-	r.Mux.HandleFunc("GET /v1/readers", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(`{"readers": []}`)) })
+	r.Mux.HandleFunc("POST /v1/databases", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(`{}`)) })
 	if status := Main(ctx, []string{"tally", "--store", "test=" + r.Addr, "--db", path}, nil, &out, &out); status != 0 {
 		t.Fatalf("exit status %d: %s", status, &out)
 	}

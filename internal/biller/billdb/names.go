@@ -215,7 +215,7 @@ func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 	if db.released {
 		return Record{Closed: closed.Tenants, Level: level}, errors.New("the database is from before billers kept the names of their events")
 	}
-	if err := checkCounts(ctx, db.sql, db.format(), countedTables); err != nil {
+	if err := checkCounts(ctx, db.sql, db.format(), db.counted()); err != nil {
 		return Record{Closed: closed.Tenants, Level: level}, err
 	}
 	named, err := readNames(ctx, db.sql, slot, event.Unset)

@@ -21,6 +21,14 @@ var (
 	allCounted = append([]string{"tails", "lost_hosts"}, countedTables...)
 )
 
+// counted returns the tables that the database's format counts.
+func (db *DB) counted() []string {
+	if db.precedes(witnessedVersion) {
+		return countedTables
+	}
+	return allCounted
+}
+
 func rowCountsTable() string {
 	return "CREATE TABLE row_counts (name TEXT PRIMARY KEY, total BIGINT NOT NULL DEFAULT 0); " +
 		"INSERT INTO row_counts (name) VALUES ('" + strings.Join(countedTables, "'), ('") + "')"

@@ -71,10 +71,7 @@ func (db *DB) Load(ctx context.Context) (*Session, error) {
 		if err := s.load(ctx, tx, event.MaxTime); err != nil {
 			return err
 		}
-		if db.precedes(witnessedVersion) {
-			return db.checkDetails(ctx, tx, db.format(), event.Unset, countedTables)
-		}
-		return db.checkDetails(ctx, tx, db.format(), event.Unset, allCounted)
+		return db.checkDetails(ctx, tx, db.format(), event.Unset, db.counted())
 	})
 	if err != nil {
 		return nil, err

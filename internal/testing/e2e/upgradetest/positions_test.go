@@ -36,7 +36,7 @@ func TestP1RetentionWaitsForEachDatabaseAndArchiveThatShareACertificate(t *testi
 	stopped := awaitPositions(1)[0]
 
 	testkit.Check(t, os.WriteFile(l.Path("copy.db"), testkit.Must(os.ReadFile(l.Path("first.db"))), 0o600))
-	others := []*Service{l.StartBiller(r.New, "billing", "copy.db"), l.StartBiller(r.New, "billing", "second.db")}
+	others := []*Service{l.StartBiller(r.New, "billing", "copy.db"), l.StartBiller(r.New, "billing", "second.db", "--second-db")}
 	l.Start(r.New, l.As("reader", "billing", "archive", "--to", "file://"+l.Path("archive"))...)
 	for _, other := range others {
 		l.awaitClose(other)
