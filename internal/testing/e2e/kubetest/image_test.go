@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -128,7 +129,7 @@ func (img *image) check(t *testing.T) {
 	j := img.jail("store", "--dir", "/data/store", "--listen", "127.0.0.1:0")
 	data := t.TempDir()
 	testkit.Check(t, os.Chmod(data, 0o777))
-	j.Mounts, j.Env = []mount{{From: data, To: "/data"}}, append(j.Env, "TZ=Asia/Kathmandu")
+	j.Mounts, j.Env = []mount{{From: data, To: "/data"}}, append(j.Env, "TZ=Asia/Kathmandu", link.LoopbackVariable+"=true")
 	log := background(t, j.command(t.Context()))
 	testkit.Eventually(t, "a replica to start", func() bool { return strings.Contains(log(), "replica started") })
 	if !strings.Contains(log(), "+05:45") {
