@@ -13,6 +13,13 @@ import (
 // parquetRow is the file's schema. Columns are only ever added, at the end, so that the files of every
 // release can be queried together.
 type parquetRow struct {
+	level2Row
+	Tracker string `parquet:"tracker,optional,dict"`
+	Down    int64  `parquet:"down,optional,timestamp(microsecond)"`
+}
+
+// level2Row is the whole schema of the files that releases 0.4 and 0.5 wrote.
+type level2Row struct {
 	level1Row
 	Sizes      map[string]int64  `parquet:"sizes,optional" parquet-key:",dict"`
 	Dimensions map[string]string `parquet:"dimensions,optional" parquet-key:",dict" parquet-value:",dict"`
@@ -20,8 +27,6 @@ type parquetRow struct {
 	Change     string            `parquet:"change,optional"`
 	Note       string            `parquet:"note,optional,dict"`
 	Guessed    bool              `parquet:"guessed"`
-	Tracker    string            `parquet:"tracker,optional,dict"`
-	Down       int64             `parquet:"down,optional,timestamp(microsecond)"`
 }
 
 // level1Row is the whole schema of the files that releases up to 0.3 wrote.

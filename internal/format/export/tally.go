@@ -30,7 +30,8 @@ func TallyParquet(r io.ReaderAt, size int64) (total event.Tally, err error) {
 	if err != nil {
 		return total, err
 	}
-	if !parquet.EqualNodes(file.Schema(), parquet.SchemaOf(parquetRow{})) && !parquet.EqualNodes(file.Schema(), parquet.SchemaOf(level1Row{})) {
+	hasRows := func(row any) bool { return parquet.EqualNodes(file.Schema(), parquet.SchemaOf(row)) }
+	if !hasRows(parquetRow{}) && !hasRows(level2Row{}) && !hasRows(level1Row{}) {
 		return total, errors.New("its columns are not those of an export")
 	}
 	var adding sync.Mutex

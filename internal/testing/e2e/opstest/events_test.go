@@ -59,6 +59,9 @@ func eventsOfJSON(t *testing.T, text string) (events []event.Event) {
 		if string(fields["guessed"]) == "false" { // as Parquet has it; the decoder refuses any other value
 			delete(fields, "guessed")
 		}
+		if string(fields["down"]) == "null" { // the same
+			delete(fields, "down")
+		}
 		testkit.Check(t, json.NewEncoder(&appendable).Encode(fields))
 	}
 	var decoder decode.Decoder
