@@ -62,11 +62,11 @@ func (r *replica) metric(name string) float64 {
 	return testkit.Must(strconv.ParseFloat(string(found[1]), 64))
 }
 
-// lands saves an event, and waits until the watermark has passed it.
+// lands saves an event, and waits until the watermark has passed it. The event is a stop, which even a full host takes.
 func (c *testCell) lands(p *producer.Producer) {
 	c.Helper()
 	c.check(p.WaitEnrolled(testkit.Context(c)))
-	saved, err := p.Append(testkit.Context(c), []event.Event{{Type: event.Claim, Tenant: "t", Sandbox: rand.Text()}})
+	saved, err := p.Append(testkit.Context(c), []event.Event{{Type: event.Reap, Tenant: "t", Sandbox: rand.Text()}})
 	c.check(err)
 	client, began := c.reader(nil), time.Now()
 	testkit.Eventually(c, "the watermark to pass the event", func() bool {
