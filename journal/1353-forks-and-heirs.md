@@ -18,6 +18,6 @@ A copy inherited once no other epoch was in the minimum, though a dropped origin
 
 The store now decides, and the welcome has one bit. A list of how each epoch left would grow with the host's history, and an empty one from release 0.5.0 would read as permission. A dropped epoch blocks an heir unless a later epoch has gone on from its last event, or it is older than the copy's first ancestor.
 
-A copy used to reconnect when the minimum shrank, and every five minutes. In a seeded test, a copy that had stopped doing so beside a dropped original missed that original's return and loss. The store now ends a waiting copy's session whenever an epoch of its host leaves, and the polling is deleted.
+A copy used to reconnect when the minimum shrank, and every five minutes. In a seeded test, a copy that had stopped doing so beside a dropped original missed that original's return and loss. The store now ends a waiting copy's session once the host's other epochs have left, and the polling is deleted. The first version did so at every departure, even before the welcome. Copies then kept withdrawing each other's new epochs, which the simulation caught.
 
 The whole-cell simulation has neither clones of a running process nor forced exits, so both have seeded tests of the shipper against the real intake and ledger. Those catch three planted bugs.
