@@ -102,14 +102,14 @@ func TestABillerThatLosesItsHorizonIsCaught(t *testing.T) {
 	t.Error("no seed catches it")
 }
 
-// A forgotten life in boot A would show that the time from 500 to 510 was watched.
+// A forgotten life in boot A would show that the time from 500 to 510 was watched. Without it, that run is undated.
 func TestAChangeOfBootMayNeedAForgottenLife(t *testing.T) {
 	x := newTrial(t, billingtest.Parse("a 500 claim lease=30 boot=C change=3; a 510 renew lease=30 boot=A; a 515 reap boot=A change=4", time.Hour), 0)
 	x.started = func(b *billing.Book) {
 		b.Store().Forgetting = state.Forgetting{Horizon: billingtest.Start, Done: billingtest.Start, Forgot: true}
 	}
 	x.finish()
-	if listed := x.db.Windows[0].Unresolved; len(listed) != 1 || listed[0].Reason != billing.Forgotten {
+	if listed := x.db.Windows[0].Unresolved; len(listed) != 2 || listed[0].Reason != billing.Unwatched || listed[1].Reason != billing.Forgotten {
 		t.Errorf("%+v is unresolved", listed)
 	}
 }
