@@ -14,4 +14,4 @@ A case of the limit in [bug 324](bug-324-retry-of-a-billed-event-that-a-recovery
 
 The other cases in bug 324, such as a first journal that the survivor never knew and that nobody declared lost, still fail the checker.
 
-**Test.** `TestP7ACopysRetryOfALostEventIsListedAndBillsNoTimeTwice` gives the renew a meter, and runs the shipped biller on both of the seed's lives.
+**Test.** `TestP7ACopysRetryOfALostEventIsListedAndBillsNoTimeTwice` gives the renew a meter, and runs the shipped biller on both lives. It first replayed that seed, which later changes took elsewhere, and now scripts the same story.

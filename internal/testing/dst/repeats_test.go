@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,20 +17,55 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
-// In this seed, a recovery and a damaged journal both lose a billed renew, and a copy of the journal lands a retry.
+// loseBilledEvent has a renew billed, and then loses it with its disk and in a recovery. A copy of the journal,
+// which was cut off, has saved a retry.
+func loseBilledEvent() *world {
+	w := newWorld(1, nil)
+	w.plan = plan{replicas: 3, hosts: 1, appendEvery: forever, diskTime: ms, keep: forever, retain: forever, segmentBytes: 1 << 20, witness: true}
+	w.found()
+	w.runFor(2 * time.Second)
+	original, survivor := w.hosts[0], w.replicas[0]
+	backup := original.disk.Copy()
+	survivor.isolateFor(8 * time.Second)
+	w.runFor(2 * time.Second)
+
+	f := original.newFact()
+	f.event.ID, f.event.Values = "renew", []event.Value{{Name: event.LeaseMS, Amount: 1000}}
+	happened := original.clock().Wall
+	f.retryTime = &dating{stamp: original.circumstances(), happened: original.trueTime(), fromWall: true, shown: original.showing}
+	original.process.after(0, func() { original.append(f) })
+	w.runFor(3 * time.Second)
+
+	original.id.copied = true
+	original.destroy()
+	restored := w.addHost(original.id, backup)
+	restored.isolateFor(4 * time.Second)
+	w.runFor(time.Second)
+	restored.process.after(0, func() { restored.retryCutOff(f, happened) })
+	w.runFor(time.Second)
+
+	w.survivor = survivor
+	w.recoverCell()
+	w.bills = bills{}
+	w.calm()
+	w.runFor(2 * window)
+	return w
+}
+
 // The shipped biller reads both lives, in which the test has given the renew a meter.
 func TestP7ACopysRetryOfALostEventIsListedAndBillsNoTimeTwice(t *testing.T) {
 	testkit.Slow(t)
-	w := worldWithDisposableHosts(34000170, nil)
-	if failure := w.play().Failure; failure != nil {
+	var w *world
+	if failure := failureOf(func() { w = loseBilledEvent() }); failure != nil {
 		t.Fatal(failure)
 	}
 	h := w.check.current
-	if len(h.repeats) == 0 {
-		t.Fatal("the seed no longer lands such a retry")
+	if len(h.repeats) != 1 {
+		t.Fatalf("%d retries of billed events have landed", len(h.repeats))
 	}
 	retry := h.repeats[0]
-	addMeter := func(e *event.Event) { e.Values = []event.Value{{Name: "tokens", Amount: 7}} }
+	meter := event.Value{Name: "tokens", Amount: 7}
+	addMeter := func(e *event.Event) { e.Values = append(e.Values, meter) }
 	h.earlier.rewrite(retry.fact, addMeter)
 	h.rewrite(retry.fact, addMeter)
 	listed, running := billBothLives(t, w)
@@ -40,8 +76,8 @@ func TestP7ACopysRetryOfALostEventIsListedAndBillsNoTimeTwice(t *testing.T) {
 		t.Errorf("the bills list %+v, and the retry is %v at %s", u, retry.fact, show(retry.time))
 	}
 
-	h.rewrite(retry.fact, func(e *event.Event) { e.Type = event.Usage }) // which charges no time
-	if _, once := billBothLives(t, w); running != once || once == 0 {
+	h.rewrite(retry.fact, func(e *event.Event) { e.Type, e.Values = event.Usage, []event.Value{meter} }) // which charges no time
+	if _, once := billBothLives(t, w); running != once || once != time.Second.Microseconds() {
 		t.Errorf("%d microseconds are billed with the repeated renew, and %d without it", running, once)
 	}
 }

@@ -180,7 +180,7 @@ var bugs = []bug{
 	{"spares: vote is never given back", "store/standin/standin.go", "return w.nextBack()", "return Swap{}, false"},
 	{"spares: restart in a swap forgets the demoted", "store/datadir/members.go", " LearnersNext: m.Demoted,", ""},
 	{"spares: spare is promoted as any learner", "store/consensus/members.go", "case c.members.IsSpare(addr) || ", "case "},
-	{"spares: gate trusts a peer that is replaying", "store/consensus/gate.go", " && !p.MayBeReplaying()", ""},
+	{"spares: gate trusts a peer that is replaying", "store/consensus/gate.go", " && !p.Replaying", ""},
 
 	// Links, elections and copies.
 	{"lossy leader keeps the lead", "store/consensus/links.go", "stepDown(c.raft)", "c.links.leftTerm = 0"},
