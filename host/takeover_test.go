@@ -185,6 +185,7 @@ func TestBug645AStopThatTheEarlierDaemonSavedDuringATakeoverCountsAfterAWrongClo
 		time.Sleep(2 * time.Second)
 		later := testkit.Must(host.Track(t.Context(), journal, takenIn(options.History), options))
 		testkit.Check(t, later.Record(t.Context(), stop))
+		synctest.Wait() // for the heard note, which follows the answer to its change
 		saved := len(journal.Events())
 		time.Sleep(time.Minute)
 		testkit.Check(t, later.Close(t.Context()))
