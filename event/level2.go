@@ -1,7 +1,6 @@
 package event
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -78,7 +77,10 @@ func (e *Event) normalizeLevel2() (err error) {
 	if err := s.CheckType(e.Type); err != nil {
 		return err
 	}
-	return cmp.Or(s.CheckLevel2Fields(), s.CheckLevel3Fields())
+	if err := s.CheckLevel2Fields(); err != nil {
+		return err
+	}
+	return s.CheckLevel3Fields()
 }
 
 // CheckType returns an error if an event of the given type may not have this shape.

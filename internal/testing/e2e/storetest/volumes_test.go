@@ -343,7 +343,7 @@ func soonRecurringEvent(host string, seq event.Seq) event.Event { return recurri
 func TestP1DisksFillWhileVolumesAreWritten(t *testing.T) {
 	l := newCell(t, 3, "--retain", "48h", cramped).startLoadOf(soonRecurringEvent)
 	for _, r := range l.replicas {
-		testkit.Eventually(l, "a volume to be begun", func() bool { return len(r.volumes(false)) > 0 })
+		r.awaitUnfinishedVolume()
 		l.check(os.WriteFile(fullPath(r.dir), []byte(".vol"), 0o600))
 		testkit.Eventually(l, "packing to fail", func() bool { return strings.Contains(r.logged(), "could not be packed") })
 		l.check(os.WriteFile(fullPath(r.dir), nil, 0o600))
