@@ -60,7 +60,7 @@ func (r *Receiver) applyEntries(tx *outbox.Tx) error {
 	if err != nil {
 		return err
 	}
-	saved, err := tx.Entries()
+	saved, _, err := tx.Entries()
 	if err != nil || bytes.Equal(saved, present) {
 		return err
 	}

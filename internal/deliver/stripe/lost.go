@@ -75,10 +75,17 @@ func (r *Receiver) Doubt(ctx context.Context, setback bills.Setback) error {
 		r.probed = false
 		return nil
 	}
+	if err := r.refreshMapping(ctx); err != nil {
+		return err
+	}
 	through := setback.Through.Std().Add(time.Second - time.Microsecond).Unix()
-	_, err := r.changeStanding(ctx, func(_ *outbox.Tx, s *outbox.Standing) error {
+	_, err := r.changeStanding(ctx, func(tx *outbox.Tx, s *outbox.Standing) error {
 		if s.LostBefore >= through {
 			return nil
+		}
+		if repeats, err := r.wouldRepeat(tx, setback); repeats || err != nil {
+			r.probed = false
+			return err
 		}
 		s.Through = max(s.Through, through)
 		if s.WitnessedThrough = max(s.WitnessedThrough, through); s.StoppedAt < through {
@@ -90,6 +97,21 @@ func (r *Receiver) Doubt(ctx context.Context, setback bills.Setback) error {
 		return nil
 	}
 	return err
+}
+
+// shortSetback is enough for a failover that loses the close of an hour.
+const shortSetback = 2 * time.Hour
+
+// wouldRepeat reports whether this state would repeat the identifiers of a later copy, so that Stripe itself would stop it.
+// A delivery that merely restarted during a failover then needs no person.
+func (r *Receiver) wouldRepeat(tx *outbox.Tx, setback bills.Setback) (bool, error) {
+	_, editedAt, err := tx.Entries()
+	if err != nil {
+		return false, err
+	}
+	prefix, err := tx.LastSentPrefix()
+	unchanged := editedAt < setback.HeardAt && (prefix == "" || prefix == r.mapping.Prefix)
+	return unchanged && time.Since(setback.From.Std()) < shortSetback, err
 }
 
 // nextStop returns the present time, or the other state's if its clock was ahead. No earlier stop has that time.

@@ -310,17 +310,27 @@ func (r *rig) goBack(from, through event.Time) {
 
 func TestASetbackStopsOnlyAStateThatMayHaveGoneBackToo(t *testing.T) {
 	for name, story := range map[string]func(*rig){
-		"it has run all along": func(r *rig) { r.goBack(r.rows[0].End, r.rows[1].End) },
+		"it has run all along": func(r *rig) {
+			time.Sleep(shortSetback)
+			r.goBack(r.rows[0].End, r.rows[1].End)
+		},
+		"it has restarted during a failover": func(r *rig) {
+			r.restartWith(usualMapping)
+			r.goBack(r.rows[0].End, r.rows[1].End)
+		},
 		"it is past the backup": func(r *rig) {
+			time.Sleep(shortSetback)
 			r.restartWith(usualMapping)
 			r.goBack(r.rows[0].Start, r.rows[1].End)
 		},
 		"it is past the backup, and starts over": func(r *rig) {
+			time.Sleep(shortSetback)
 			r.restartWith(usualMapping)
 			r.courier.StartOver = true
 			r.goBack(r.rows[0].Start, r.rows[1].End)
 		},
 		"the database may not have gone back": func(r *rig) {
+			time.Sleep(shortSetback)
 			r.restartWith(usualMapping)
 			r.goBack(r.rows[0].End, r.rows[1].End)
 			r.setbacks[0].Unproven = true
@@ -336,6 +346,28 @@ func TestASetbackStopsOnlyAStateThatMayHaveGoneBackToo(t *testing.T) {
 				r.restartWith(usualMapping)
 				r.expect("tokens", "75")
 			})
+		})
+	}
+}
+
+func TestAStateThatIsRestoredFromMinutesAgoStopsWhateverHasChanged(t *testing.T) {
+	for _, mapping := range []string{
+		tokenMeter, tokenMeter + "prefix: new\n", strings.Replace(tokenMeter, "cus_acme", "cus_new", 1),
+		switchAt(time.Date(2000, 1, 1, 0, 1, 0, 0, time.UTC), tokenMeter, "event_name: a100_hours, amount: values.tokens, unit: 1"),
+	} {
+		simulate(t, func(r *rig) {
+			r.fake.AddCustomer(stripefake.Customer{ID: "cus_new", Began: time.Now()})
+			r.restartWith(tokenMeter)
+			r.bill("acme", tokens("small", 50))
+			r.settle()
+			backup, mark := r.backUp(), r.witness
+			r.bill("acme", tokens("small", 700))
+			r.settle()
+			r.writeMapping(mapping)
+			r.witness = mark
+			r.restore(backup)
+			r.goBack(r.rows[0].End, r.rows[1].End)
+			r.expectStop()
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"time"
 
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/mapping"
 )
@@ -104,13 +105,13 @@ func (t *Tx) readFixed(query string) (mapping.Fixed, error) {
 	return fixed, err
 }
 
-// Entries returns the JSON that PutEntries saved, or nil.
-func (t *Tx) Entries() (entries []byte, err error) {
-	_, err = t.scan([]any{&entries}, "SELECT entries FROM stripe_entries")
-	return entries, err
+// Entries returns the JSON that PutEntries saved, or nil, and when it did.
+func (t *Tx) Entries() (entries []byte, since event.Time, err error) {
+	_, err = t.scan([]any{&entries, &since}, "SELECT entries, since FROM stripe_entries")
+	return entries, since, err
 }
 
 // PutEntries saves the mapping's entries by which rows are converted.
 func (t *Tx) PutEntries(entries []byte) error {
-	return t.exec("INSERT OR REPLACE INTO stripe_entries VALUES (1, ?)", string(entries))
+	return t.exec("INSERT OR REPLACE INTO stripe_entries VALUES (1, ?, ?)", string(entries), time.Now().UnixMicro())
 }

@@ -36,7 +36,7 @@ const schema = `
 		settled_credits TEXT NOT NULL DEFAULT '0', PRIMARY KEY (customer, event_name)) WITHOUT ROWID;
 	CREATE INDEX IF NOT EXISTS stripe_doubts_due ON stripe_doubts (due);
 	CREATE TABLE IF NOT EXISTS stripe_settled (id TEXT PRIMARY KEY) WITHOUT ROWID;
-	CREATE TABLE IF NOT EXISTS stripe_entries (one INTEGER PRIMARY KEY, entries TEXT NOT NULL);
+	CREATE TABLE IF NOT EXISTS stripe_entries (one INTEGER PRIMARY KEY, entries TEXT NOT NULL, since INTEGER NOT NULL);
 	CREATE TABLE IF NOT EXISTS stripe_fixed (free INTEGER, name TEXT, until INTEGER NOT NULL, PRIMARY KEY (free, name)) WITHOUT ROWID;
 	CREATE TABLE IF NOT EXISTS stripe_open_rows (id TEXT PRIMARY KEY, window_start INTEGER NOT NULL, window_end INTEGER NOT NULL,
 		tenant TEXT NOT NULL, awaits TEXT NOT NULL, notes TEXT NOT NULL, content BLOB NOT NULL);

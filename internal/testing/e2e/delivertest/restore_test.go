@@ -59,6 +59,8 @@ func TestStatesThatAreRestoredWithTheDatabaseAreNoticed(t *testing.T) {
 	useAndStop()
 
 	restore()
+	mapping := testkit.Must(os.ReadFile(filepath.Join(stripe.site.dir, "stripe.yaml")))
+	stripe.site.write("stripe.yaml", string(mapping)+"prefix: new\n") // so that no identifier is repeated
 	for _, p := range slices.Backward(machine) {
 		p.start()
 	}
