@@ -1,0 +1,22 @@
+# CI runs its jobs side by side, in lanes
+
+**Problem.** `.ci/run` took 22 to 32 minutes on 32 cores, and two of four runs failed, each for one intermittent test. Its steps ran in series, with eight packages at a time and two under the race detector, to protect the tests in real time. They still shared every core, one disk and one loopback.
+
+**Choice.** Every package is a job in a network namespace of its own. Seeded tests, lint and the model share 14 cores. Each other job gets three cores to itself, and the process tests get a tmpfs. When the shared lane ends, its cores are divided too, so on two cores the lanes simply run one after the other. A package that `.ci/jobs` does not name gets its own cores and the disk, which is slower but safe.
+
+| Change | Gain |
+| --- | --- |
+| `clear_shadow_mmap_threshold` in `GORACE` | One reader test went from 107 CPU-seconds to 22 ([bug 3028](bugs/bug-3028-the-race-detector-held-up-a-reader.md)). |
+| `testkit.Binary` and `testkit.Release` build once, into the user's cache | Not timed alone. 0.3.0 and 0.4.0 are no longer built. |
+| The tracker's seeds run in parallel | Not timed alone. Other seeded tests were left serial, since their lane is full anyway. |
+| The longest tests of a package have jobs of their own | Not timed alone. |
+
+**Options that were left.**
+
+- Two cores for each job would fit more jobs. But the black-box check wants three, and starved tests were a fifth of the intermittent failures.
+- Splitting a package by every Nth test needs no names, but two long tests can then fall together when one is added.
+- A variable with each binary's path would need a second way for a plain `go test`. `go build -o` already leaves an up-to-date file alone.
+
+**What went wrong.** On a tmpfs a volume is half written so briefly that `TestP1DisksFillWhileVolumesAreWritten` missed it for a minute. It and its neighbour stay on the disk. Three labs started their children with no `PLIMSOLL_` variable, so those refused the tmpfs.
+
+**Time.** The only whole run took 17 minutes, with a warm cache for the libraries, on a machine where other work took over half of the 32 cores. It used 14,000 CPU-seconds, which is 7.3 minutes of 32 cores. The goal of 10 minutes has not been shown on a quiet machine. The longest jobs were the shipper's tests, `kittest`, and `host` and the biller under the detector.
