@@ -1,6 +1,6 @@
 # The journal
 
-This is the project's history. Each entry gives a problem, the options that were tried or weighed, and the choice. Entries describe their own day, so [the manual](../docs/README.md) is the place for how things work now. [Bugs](bugs/README.md) have their own table.
+This is the project's history. Each entry gives a problem, the options that were tried or weighed, and the choice. Entries describe their own day, so [the manual](../docs/README.md) is the place for how things work now. [Bugs](bugs/README.md) have their own table. New maintainers start with [twenty decisions](twenty-decisions.md).
 
 A decision stands unless its line says that it was replaced. Figures are of the commit that they were measured on.
 
