@@ -62,6 +62,7 @@ def play(seed: int, kind: type[Outbox]) -> None:
                 given = {entry.name: entry for entry in outbox.history()}
                 assert {name for name, entry in given.items() if not entry.stops} <= set(outbox.running()), "a run of the history is unnamed"
                 assert set(outbox.running()) <= given.keys(), "a name is unknown to the history"
+                assert not any(given[name].stops for name in outbox.running()), "a sandbox that the history ends is named"
             case "send":
                 while outbox.queue or outbox.rounds:
                     entries = outbox.ready()

@@ -195,9 +195,10 @@ class Outbox:
         return entry in self._first_history
 
     def running(self) -> list[Name]:
-        """The names that go with the history. If it ends a sandbox that is named, the agent goes by that stop."""
-        taken = (entry.name for entry in self.ready() if entry.takes and entry.in_history)
-        return list(dict.fromkeys((*(name for name, sandbox in self._sandboxes.items() if sandbox.runs), *taken)))
+        """The names that go with the history: those that run once its queued changes have happened."""
+        runs = {name: sandbox.runs for name, sandbox in self._sandboxes.items()}
+        runs.update((entry.name, entry.takes) for entry in self.ready() if entry.in_history and (entry.takes or entry.stops))
+        return [name for name in runs if runs[name]]
 
     def may_run(self, name: Name) -> bool:
         """Whether the daemon has said that the sandbox runs, in its list or by a change since."""

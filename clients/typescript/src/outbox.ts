@@ -244,11 +244,13 @@ export class Outbox {
     return this.#firstHistory.includes(entry);
   }
 
-  /** Returns the names that go with the history. If it ends a sandbox that is named, the agent goes by that stop. */
+  /** Returns the names that go with the history: those that run once its queued changes have happened. */
   running(): Key[] {
-    const confirmed = [...this.#sandboxes].filter(([, sandbox]) => sandbox.runs).map(([key]) => key);
-    const taken = this.ready().filter((entry) => takes(entry.change) && entry.inHistory);
-    return [...new Set([...confirmed, ...taken.map((entry) => entry.key)])];
+    const runs = new Map([...this.#sandboxes].map(([key, sandbox]) => [key, sandbox.runs]));
+    for (const { key, change, inHistory } of this.ready()) {
+      if (inHistory && (takes(change) || stops(change))) runs.set(key, takes(change));
+    }
+    return [...runs.keys()].filter((key) => runs.get(key));
   }
 
   /** Reports whether the daemon has said that the sandbox runs, in its list or by a change since. */

@@ -208,6 +208,7 @@ function play(seed: number, outbox: Outbox): void {
       const given = new Map(outbox.history().map((entry) => [entry.key, entry.change.step]));
       for (const [key, step] of given) assert(step === "end" || outbox.running().includes(key), "a run of the history is unnamed");
       for (const key of outbox.running()) assert(given.has(key), "a name is unknown to the history");
+      for (const key of outbox.running()) assert.notEqual(given.get(key), "end", "a sandbox that the history ends is named");
     } else {
       while (outbox.queue.size || outbox.rounds.size) {
         const entries = outbox.ready();
