@@ -235,7 +235,7 @@ plimsoll sim workloads/mass-return-local.yaml --seed 77131 --tls --ca-dir ca --m
 `bench/paths.sh` runs a return in network namespaces on one machine, with 20 MB/s between each pair and 60 into each. These are 25 million events with ids, 507 MB, for which the caps allow 8.7 s.
 The first row is of `d4861ce`, in turn with release 0.1.0. The others are single runs on a busy machine, of `a63bf4c` and of `2f299f2`.
 
-| Scenario | Billed, with [fan-out](../docs/internals/intake.md#flow-control) | Before it |
+| Scenario | Billed, with [fan-out](../internal/store/flow/README.md) | Before it |
 | --- | --- | --- |
 | No fault | 10.8 s (10.8) | 26.5 s (27.4) |
 | A follower is dead; is slow | 10.8; 17.5 s | 26.8; 27.5 s |
@@ -478,7 +478,7 @@ late in the return. Live events then waited up to 3 s, and the checker passed.
 
 ### Ten times the fleet
 
-`fleet-10x` has run once at full size, on 1,000 machines, and **failed P8**: one watermark stood for 5 s with no reason. All 2.77 billion events landed and were billed once, but the return took up to 295 s, no window closed steadily, and one cell had three elections too many ([plot](plots/fleet-10x.svg)). That build had almost none of today's [flow control](../docs/internals/intake.md).
+`fleet-10x` has run once at full size, on 1,000 machines, and **failed P8**: one watermark stood for 5 s with no reason. All 2.77 billion events landed and were billed once, but the return took up to 295 s, no window closed steadily, and one cell had three elections too many ([plot](plots/fleet-10x.svg)). That build had almost none of today's [flow control](../internal/store/intake/README.md).
 
 - **Shown since:** one of its twelve cells, at the same size and with the same faults, passes and meets the goal (`fleet-10x-cell` above). [The journal](74-overload.md) has the causes.
 - **Not shown:** twelve such cells together, or a cell whose hosts are spread over 940 machines and not 12. The stall itself was never reproduced, though a bound that stands now always has a reason.

@@ -17,7 +17,7 @@
 // This package orders the steps of its parts, and keeps the floor. Package wal has the saved events, and lineage says
 // who the journal is. An append goes through dedupe, which recognises retries, and then stamp and placing, which give
 // each event its time. Package inventory lists the running sandboxes, and recall reads what the host's other journals
-// have landed. docs/internals/journal.md lists the smaller parts.
+// have landed. README.md lists the smaller parts.
 //
 // # Files
 //
