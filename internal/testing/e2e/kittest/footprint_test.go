@@ -100,7 +100,9 @@ func runCrowdedTracker(t *testing.T, sandboxes, maxMiB int) (*trackerClient, []t
 	}
 	takeOver := func(token, what string) {
 		client = &trackerClient{url: "http://" + addr + "/v1/trackers/" + token}
-		testkit.Retry(t, func() error { return client.call("PUT", "", map[string]any{"history": history, "running": names, "lease_ms": time.Hour.Milliseconds()}) })
+		testkit.Retry(t, func() error {
+			return client.call("PUT", "", map[string]any{"history": history, "running": names, "lease_ms": time.Hour.Milliseconds()})
+		})
 		report(what)
 		renew()
 	}
