@@ -109,6 +109,36 @@ func TestLapsedSandboxesMakeRoomAndTheirLaterEventsAreMarked(t *testing.T) {
 	r.wantGuessed(2)
 }
 
+// Renews overfill a table as an earlier release can have.
+func TestBug3302AnOverfullTableForgetsNoSandboxWhoseLeaseRanOutInARestart(t *testing.T) {
+	r := newRig(t, 1)
+	r.fill(time.Minute)
+	r.save(about(event.Renew, "one more"))
+	r.beDown(time.Hour)
+	r.must(r.Trim(r.now))
+	if list := r.Running(); len(list.Sandboxes) != running.MaxSandboxes+1 || list.Incomplete {
+		t.Fatalf("%d are listed, and incomplete is %t", len(list.Sandboxes), list.Incomplete)
+	}
+	r.pass(10 * time.Minute)
+	if r.must(r.Trim(r.now)); r.sandboxes.Room() <= 0 {
+		t.Errorf("the table keeps %d, though none has been renewed", r.sandboxes.Len())
+	}
+}
+
+// Such as late reports on sandboxes that had stopped. No stop will ever follow them.
+func TestBug3303RenewsOfUnknownSandboxesDoNotFillTheTableForGood(t *testing.T) {
+	testkit.Slow(t)
+	r := newRig(t, 1)
+	r.save(about(event.Claim, "no lease"))
+	r.save(manyOf(event.Renew, running.MaxSandboxes, 0)...)
+	r.refuses(cell.TooLarge, about(event.Claim, "new"))
+	r.pass(2 * time.Hour)
+	r.save(about(event.Claim, "new"))
+	if state := r.sandboxes.State(running.Name{Tenant: "acme", Sandbox: "no lease"}); state != running.Live {
+		t.Errorf("the claimed sandbox is %q", state)
+	}
+}
+
 func TestStoppedSandboxesTakeBoundedRoom(t *testing.T) {
 	r := newRig(t, 1)
 	r.save(about(event.Claim, "running"))

@@ -28,8 +28,8 @@ func (r *rig) withUptime(e event.Event) event.Event {
 
 // powerOff keeps the machine off for a while, and starts the journal a second after the next boot.
 func (r *rig) powerOff(d time.Duration) {
-	r.NoteAlive(r.now)
-	r.must(r.Close())
+	r.must(r.markReboot(r.now)) // as a mark does about once a second
+	r.disk.Crash()
 	r.options.BootID += "+"
 	r.now.Wall, r.now.Boot = r.now.Wall.Add(d+time.Second), time.Second
 	r.reopen()
@@ -125,6 +125,69 @@ func TestADownByAnUncheckedClockIsMarked(t *testing.T) {
 	r.save(about(event.Renew, "sb"))
 	r.pass(0)
 	r.wantGuessed(1)
+}
+
+// The sandboxes can have run on with no agent, so the time that the down cuts may be real.
+func TestBug3300ADownIsMarkedIfTheMachineOutlivedTheAgent(t *testing.T) {
+	for _, c := range []struct {
+		name              string
+		closed, container bool
+		marks             int
+	}{
+		{name: "a power cut"},
+		{name: "a stopped agent", closed: true, marks: 1},
+		{name: "a killed container, whose kernel stays up", container: true, marks: 1},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := newLevelled(t, cell.HighestLevel)
+			r.save(about(event.Claim, "renewed"), about(event.Claim, "stopped"), about(event.Claim, "queued"))
+			if r.pass(time.Second); c.closed {
+				r.must(r.Close())
+			}
+			r.disk.Crash()
+			r.now.Wall, r.now.Boot = r.now.Wall.Add(time.Minute), r.now.Boot+time.Minute
+			queued := r.withUptime(about(event.Renew, "queued"))
+			if r.now.Wall, r.now.Boot = r.now.Wall.Add(time.Hour), r.now.Boot+time.Hour; !c.container {
+				r.now.Boot = time.Second
+			}
+			r.options.BootID += "+"
+			r.reopen()
+			r.beDown(time.Second)
+			r.save(about(event.Hibernate, "stopped"), about(event.Wake, "stopped"))
+			if c.closed {
+				r.save(queued, about(event.Renew, "queued"))
+			}
+			r.wantGuessed(0)
+			r.save(about(event.Renew, "renewed"), about(event.Renew, "renewed"))
+			r.wantGuessed(c.marks)
+			r.pass(time.Minute)
+			r.powerOff(time.Hour)
+			r.save(about(event.Renew, "renewed"))
+			r.wantGuessed(c.marks)
+		})
+	}
+}
+
+func TestBug3301AnEventOfABootBetweenTwoOutagesChargesNeither(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.save(about(event.Claim, "sb"))
+	r.pass(time.Second)
+	first := r.withUptime(about(event.Renew, "sb"))
+	r.powerOff(time.Hour)
+	r.pass(0)
+	second := r.withUptime(about(event.Renew, "sb"))
+	r.pass(time.Second)
+	third := r.withUptime(about(event.Renew, "sb"))
+	r.powerOff(time.Hour)
+	r.pass(0)
+	r.save(first, second)
+	r.save(third, about(event.Renew, "sb"))
+	r.pass(time.Second)
+	r.save(about(event.Reap, "sb"))
+	if got := r.chargedTimes(r.Saved().Seq)["sb"]; got != 3*time.Second {
+		t.Errorf("3 s are charged as %v", got)
+	}
+	r.wantGuessed(0)
 }
 
 func TestACallerCannotGiveADown(t *testing.T) {

@@ -103,7 +103,8 @@ func (j *Journal) wasCopyAfter(t event.Time) bool {
 // isUnsureOfOutage reports whether an event has a Down that cannot be trusted or sent. The original of a copy may have
 // run on past that time, and a biller below level 3 knows no Down.
 func (j *Journal) isUnsureOfOutage(placed *event.Event, unchecked bool) bool {
-	return placed.Down != event.Unset && (unchecked || j.mayHaveOutlived(placed.Down) || j.Level() < level.Named)
+	return placed.Down != event.Unset &&
+		(unchecked || j.mayHaveOutlived(placed.Down) || j.sandboxes.MayHaveRunOn(placed) || j.Level() < level.Named)
 }
 
 // mayHaveOutlived reports whether another journal of the host may have been running after a time.

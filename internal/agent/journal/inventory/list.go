@@ -51,6 +51,8 @@ type List struct {
 	arriving map[running.Name]event.Seq
 	// swept says that any side files of an earlier release are gone. The first save makes them needless.
 	swept bool
+	// The first and last times at which this process tidied the table.
+	firstTidied, tidied event.Time
 }
 
 // newEnd is what the event at seq makes of a sandbox's end.
@@ -202,8 +204,7 @@ const replayedPerSandbox = 256
 // Tend keeps the file past the last reboot, and within a segment of the end. A long list may
 // trail further, since appends wait while it is saved.
 func (s *List) Tend(now event.Time, mayWrite bool) error {
-	s.Tidy(now)
-	if s.Vitals.Running = s.Census(); !mayWrite {
+	if s.tidy(now); !mayWrite {
 		return nil
 	}
 	if s.overdue = s.overdue || len(s.Vitals.Reboots) > 0; s.overdue {
@@ -215,6 +216,25 @@ func (s *List) Tend(now event.Time, mayWrite bool) error {
 		return nil
 	}
 	return s.Save(s.history.At(start))
+}
+
+const (
+	// tidyEvery paces the tidying of a long table.
+	tidyEvery = 10 * time.Second
+	// renewWait is how long a daemon has, after a start, to renew the sandboxes whose leases ran out while the journal was closed.
+	renewWait = 5 * time.Minute
+)
+
+// tidy forgets what the table need not keep, and takes its census.
+func (s *List) tidy(now event.Time) {
+	if s.IsLong() && now.Sub(s.tidied).Abs() < tidyEvery {
+		return
+	}
+	s.firstTidied, s.tidied = cmp.Or(s.firstTidied, now), now
+	if s.Tidy(now); now.Sub(s.firstTidied).Abs() > renewWait {
+		s.MakeRoom(0, now)
+	}
+	s.Vitals.Running = s.Census()
 }
 
 // Load reads the file, and then the events and reboots that follow it. Without the file and its copy, or if some of those

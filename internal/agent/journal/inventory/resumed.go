@@ -1,8 +1,11 @@
 package inventory
 
 import (
+	"slices"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 )
 
 // An untracked event names no boot, so the biller would charge the time between two events that a reboot parts. The first
@@ -19,7 +22,7 @@ type resumption struct {
 // That needs both to be dated by one clock.
 func (s *List) DownFor(placed *event.Event, seq event.Seq, ended running.End, from running.Source) event.Time {
 	at, name := listedTime(placed, from), running.NameOf(placed)
-	if ended.Time == event.Unset && at >= s.LastResumed || at <= from.Until {
+	if ended.Time == event.Unset && at >= s.LastResumed || at <= from.Until && !s.isEarlierBootBetween(ended, at, from) {
 		return event.Unset
 	}
 	if placed.Tracked && !s.IsUntracked(name) { // billing ends a tracked run with its boot
@@ -39,6 +42,24 @@ func (s *List) DownFor(placed *event.Event, seq event.Seq, ended running.End, fr
 	s.resuming[running.OwnName(placed)] = resumption{seq, running.Resumption{Down: down, At: at, Spell: from.Spell}}
 	s.LastResumed = max(s.LastResumed, at)
 	return down
+}
+
+// isEarlierBootBetween reports whether a boot before the present one began between a sandbox's end and a late event.
+func (s *List) isEarlierBootBetween(ended running.End, at event.Time, from running.Source) bool {
+	if ended.Time == event.Unset || ended.Time >= s.Down().Time || ended.Spell != event.Unset || from.Spell != event.Unset {
+		return false
+	}
+	return slices.ContainsFunc(s.clocks.EarlierOutages(s.Downs, s.Down().Time), func(o stamp.Outage) bool {
+		began := o.Up.Add(-s.maxSkew)
+		return max(ended.Time, o.Down) < began && began < at
+	})
+}
+
+// MayHaveRunOn reports whether an event's Down is only when the journal's process ended, on a machine that stayed up.
+// A sandbox that a forced exit has reaped counts as ended then.
+func (s *List) MayHaveRunOn(placed *event.Event) bool {
+	outlived := s.Vitals.Outlived.Time
+	return outlived != event.Unset && placed.Down <= outlived.Add(stamp.CeilingLead) && s.ExitOf(running.NameOf(placed)).Fate == 0
 }
 
 // IsFirst reports whether the list has no trace of an event's sandbox, counting the earlier events that it was asked about.

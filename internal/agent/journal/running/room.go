@@ -3,6 +3,7 @@ package running
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 )
@@ -17,6 +18,11 @@ const (
 
 	// The stopped sandboxes may fill the table up to roomySandboxes, and always have room for leastStopped.
 	roomySandboxes, leastStopped = 16_384, 4096
+	// A stopped sandbox counts once more for each stoppedNameBytes, since nothing limits how many a request stops.
+	stoppedNameBytes = 128
+
+	// assumedLease is how long billing charges a sandbox that has no lease, if nothing follows.
+	assumedLease = time.Hour
 )
 
 // Weight is for how many sandboxes one of that name counts.
@@ -24,6 +30,23 @@ func (n Name) Weight() int { return 1 + (len(n.Tenant)+len(n.Sandbox))/nameBytes
 
 // held reports whether the entry counts against MaxSandboxes.
 func (e *entry) held() bool { return e.live || e.fate != 0 }
+
+// weight is for how many of its kind, held or stopped, the entry counts.
+func (e *entry) weight() int {
+	if e.held() {
+		return e.name().Weight()
+	}
+	return 1 + len(e.names)/stoppedNameBytes
+}
+
+// lapsedAt reports whether a held entry may be forgotten. It may if its lease has run out, or a forced exit has reaped it.
+// With no lease and no take it may be only a late report, which no stop will follow.
+func (e *entry) lapsedAt(now event.Time) bool {
+	return e.held() && (!e.coveredAt(now) || e.onlyRenewed() && e.longestLease() == 0 && now.Sub(e.Time) > assumedLease)
+}
+
+// IsLong reports whether reading the whole table takes long enough to hold up appends.
+func (t *Table) IsLong() bool { return len(t.entries) > roomySandboxes }
 
 // Room is how many more sandboxes the table can take. It is negative if renews or an old journal have overfilled the table.
 func (t *Table) Room() int { return MaxSandboxes - t.held }
@@ -37,13 +60,13 @@ func (t *Table) Holds(name Name) bool {
 	return nameless
 }
 
-// MakeRoom forgets lapsed sandboxes, oldest first, until there is room for so many or none is left. A sandbox has lapsed
-// if its lease has run out, or a forced exit has reaped it. MakeRoom frees more than it must, since it reads the whole table.
+// MakeRoom forgets lapsed sandboxes, oldest first, until there is room for so many or none is left.
+// It frees more than it must, since it reads the whole table.
 func (t *Table) MakeRoom(wanted int, now event.Time) {
 	if t.Room() >= wanted {
 		return
 	}
-	lapsed := func(e *entry) bool { return e.held() && !e.coveredAt(now) }
+	lapsed := func(e *entry) bool { return e.lapsedAt(now) }
 	if t.forgetOldest(wanted-t.Room()+MaxSandboxes/64, lapsed) {
 		t.Crowded = true
 	}
@@ -72,7 +95,7 @@ func (t *Table) forgetOldest(weight int, mayGo func(*entry) bool) bool {
 	going := map[*entry]bool{}
 	for i := 0; i < len(candidates) && weight > 0; i++ {
 		going[candidates[i]] = true
-		weight -= candidates[i].name().Weight()
+		weight -= candidates[i].weight()
 	}
 	t.removeIf(func(e *entry) bool { return going[e] })
 	return true
@@ -83,7 +106,6 @@ func (t *Table) Tidy(now event.Time) {
 	t.removeIf(func(e *entry) bool {
 		return !e.held() && e.Time < now.Add(-reorderWindow) && e.overtaking.Time < now.Add(-overtakingKept)
 	})
-	t.MakeRoom(0, now)
 }
 
 // removeIf asks about the entries in order, and gives those that stay new numbers.

@@ -123,7 +123,7 @@ type Table struct {
 	down     Moment // the last reboot's
 	packed   []byte // scratch for giveTerms
 
-	// Counts of the entries. held and stopped are by Name.Weight, and together count all.
+	// Counts of the entries. held and stopped are by weight, and together count all.
 	held, stopped  int
 	running, ended int
 	exited         int // they have an Exit
@@ -443,9 +443,9 @@ func (n Name) Compare(m Name) int {
 
 func (t *Table) count(e *entry, sign int) {
 	if e.held() {
-		t.held += sign * e.name().Weight()
+		t.held += sign * e.weight()
 	} else {
-		t.stopped += sign * e.name().Weight()
+		t.stopped += sign * e.weight()
 	}
 	if e.live && e.tracker != noTracker {
 		t.named += sign
@@ -516,9 +516,10 @@ func (t *Table) Note(c *event.Columns, from Source) (latest event.Time) {
 		} else {
 			t.apply(e, c.Types[i], at, moved, from, shape)
 		}
-	}
-	if t.hasTooManyStopped() {
-		t.forgetStopped()
+		if t.hasTooManyStopped() {
+			t.forgetStopped()
+			clear(byShape)
+		}
 	}
 	return latest
 }
