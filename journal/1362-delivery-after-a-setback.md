@@ -9,3 +9,5 @@ Doubting every state that is short of the setback's end was rejected. It would s
 **A restart during a failover** looks the same as a restore, and the test that kills everything stopped on one. So Stripe goes on if the restored point is under two hours old, and the state's entries and prefix are unchanged. A restored state then repeats an identifier, and Stripe stops it. That misses an edit of the entries which was made in those hours and was lost with the state.
 
 **Ids.** Rows and markers begin with the database's prefix. A state remembers that prefix, and stops at another, since the same usage could otherwise be charged again under new ids.
+
+**Since bug 3340,** a state that goes on though it may have gone back lists `not_compared`.

@@ -24,7 +24,7 @@ const secretVariable = "PLIMSOLL_SECRET"
 type deliverCommands struct {
 	Run    deliverCmd       `cmd:"" default:"withargs" help:"Send each closed window's bills to a webhook, Kafka or Stripe. The word 'run' may be left out."`
 	List   deliverListCmd   `cmd:"" group:"Operations" help:"Print the rows that a receiver has refused, and other problems of a delivery."`
-	Settle deliverSettleCmd `cmd:"" group:"Operations" help:"Drop entries that --start-over has listed, once you have dealt with them."`
+	Settle deliverSettleCmd `cmd:"" group:"Operations" help:"Drop entries that --start-over or a restore has listed, once you have dealt with them."`
 }
 
 type deliverCmd struct {

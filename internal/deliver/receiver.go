@@ -60,7 +60,8 @@ type Rewinder interface {
 // Doubter is a Receiver that would charge again for a row that it does not remember.
 type Doubter interface {
 	// Doubt says that the state may have gone back with the billing database. The same setback may be given again.
-	Doubt(ctx context.Context, setback bills.Setback) error
+	// It reports whether the receiver stops for that, or has already had a person's answer.
+	Doubt(ctx context.Context, setback bills.Setback) (stops bool, err error)
 }
 
 // Tender is a Receiver with work of its own, such as checking what it has sent.

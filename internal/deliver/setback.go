@@ -24,7 +24,8 @@ func (c *Courier) noteSetbacks(ctx context.Context, setbacks []bills.Setback) er
 		if setback.NoticedAt <= noted {
 			continue
 		}
-		if unaffected := furthest > setback.From || c.StartedAt < setback.HeardAt; !unaffected {
+		if unaffected := furthest >= setback.Through || c.StartedAt < setback.HeardAt; !unaffected {
+			setback.Unproven = setback.Unproven || furthest > setback.From // the state may merely have lagged
 			if err := c.doubt(ctx, setback); err != nil {
 				return err
 			}
@@ -36,13 +37,16 @@ func (c *Courier) noteSetbacks(ctx context.Context, setbacks []bills.Setback) er
 	return nil
 }
 
+// doubt lists a setback, unless the receiver stops for it.
 func (c *Courier) doubt(ctx context.Context, setback bills.Setback) error {
 	if doubter, ok := c.Receiver.(Doubter); ok {
-		return doubter.Doubt(ctx, setback)
+		if stops, err := doubter.Doubt(ctx, setback); stops || err != nil {
+			return err
+		}
 	}
 	return c.State.PutFinding(ctx, state.Finding{
 		Kind: state.NotCompared, Key: fmt.Sprint("setback-", int64(setback.NoticedAt)), Window: setback.From,
-		Detail: fmt.Sprintf("the billing database closes the windows before %v again, and this state may have gone back with it. "+
-			"If rows of that time were sent before, compare the receiver's totals with `plimsoll bills`", setback.Through),
+		Detail: fmt.Sprintf("the billing database closes the windows until %v again. If this state was restored or replaced too, "+
+			"rows of that time may have been sent before: compare the receiver's totals with `plimsoll bills`", setback.Through),
 	})
 }

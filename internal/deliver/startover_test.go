@@ -257,8 +257,8 @@ func TestASetbackListsNothingIfThePlaceCannotHaveGoneBack(t *testing.T) {
 		w := plainWorld(t, keepsPlace)
 		store := w.newState()
 		testkit.Check(t, w.settle(w.newCourier(store)))
-		if w.setbacks = []bills.Setback{{From: w.stream[0].window, Through: event.MaxTime, NoticedAt: 1}}; keepsPlace {
-			w.setbacks[0].From = event.MaxTime
+		if w.setbacks = []bills.Setback{{From: w.stream[0].window, Through: w.stream[len(w.stream)-1].window, NoticedAt: 1}}; keepsPlace {
+			w.setbacks[0].From, w.setbacks[0].Through = event.MaxTime, event.MaxTime
 		}
 		testkit.Check(t, w.settle(w.newCourier(store)))
 		if listed := list(t, store); len(listed) > 0 {

@@ -226,6 +226,54 @@ func TestAnAdjustmentIsFreeOnlyIfItsOwnWindowIs(t *testing.T) {
 	})
 }
 
+func TestUsageThatAnEarlierTrialMayCoverWaitsForAPerson(t *testing.T) {
+	const mapping = usualMapping + "late: next_invoice\n"
+	for _, adjusts := range []bool{false, true} {
+		simulate(t, func(r *rig) {
+			r.restartWith(mapping)
+			r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(day), TrialFor: 2 * day})
+			r.bill("acme", tokens("small", 9000))
+			if adjusts {
+				r.expect("tokens", "0")
+			}
+			time.Sleep(5 * day)
+			r.fake.AddCustomer(stripefake.Customer{ID: "cus_acme", Began: time.Now().Add(-time.Hour), TrialFor: day, BeforeTrial: 5 * day})
+			if adjusts {
+				r.adjust("acme", tokens("small", 20), r.rows[0].Start, tokens("small", 9000))
+			} else {
+				r.bill("acme", tokens("small", 20))
+			}
+			held := r.expect("tokens", "20", earlierTrial)[0]
+			r.mentions(held, "9000 of tokens")
+			r.writeMapping(mapping + "send_as_listed: " + held.Key)
+			r.expect("tokens", "9020")
+		})
+	}
+}
+
+func TestOnlyARealDifferenceIsListedAfterThePeriodsBeginAnewAndOnlyOnce(t *testing.T) {
+	for _, lost := range []int{0, 1} {
+		simulate(t, func(r *rig) {
+			began := time.Now()
+			acme := stripefake.Customer{ID: "cus_acme", Began: began, OldPrices: true}
+			acme.Swapped = map[string]time.Time{"tokens": began.Add(time.Duration(lost) * time.Hour)}
+			for n := range 50 {
+				var listed []string
+				if n == 12 {
+					acme.Began = time.Now().Truncate(time.Second)
+					acme.ShortFirst = acme.Began.Sub(began)
+				} else if n > 12 && lost > 0 {
+					listed = []string{invoiceDiffers}
+				}
+				r.fake.AddCustomer(acme)
+				r.bill("acme", tokens("small", 1))
+				r.expect("tokens", fmt.Sprint(n+1-lost), listed...)
+				time.Sleep(day)
+			}
+		})
+	}
+}
+
 func TestAnAdjustmentWaitsUntilASubscriptionShowsWhetherItIsFree(t *testing.T) {
 	simulate(t, func(r *rig) {
 		acme := stripefake.Customer{ID: "cus_acme", Began: time.Now(), TrialFor: day, Unsubscribed: true}

@@ -46,6 +46,8 @@ type chargeKey struct {
 	series string
 	unit   int64
 	trial  trialCase
+	// mayBeFree is as in outbox.Origin.
+	mayBeFree bool
 }
 
 // convert saves the events of the rows' amounts that have not been converted before.
@@ -170,7 +172,7 @@ func (r *Receiver) chargeAmounts(tx *outbox.Tx, c *conversion, settled bool) (er
 				continue
 			}
 			if trial, known := r.trialCaseOf(c, a, meter); known {
-				c.add(meter, a, trial)
+				c.add(meter, a, trial, a.adjusts() && trial != adjustsTrial && mayHideTrial(c.reading.all, r.meters[meter.EventName].ID, a.start))
 			}
 		}
 	}
@@ -196,11 +198,13 @@ func (r *Receiver) metersFor(a amount) (meters []*mapping.Meter, problem string)
 	return meters, ""
 }
 
-func (c *conversion) add(meter *mapping.Meter, a amount, trial trialCase) {
+func (c *conversion) add(meter *mapping.Meter, a amount, trial trialCase, mayBeFree bool) {
 	payload := outbox.Dimensions(meter.Payload(a.dimensions))
-	key := chargeKey{fmt.Sprintf("%+q", []string{c.row.Tenant, meter.EventName, meter.Amount, payload.String()}), meter.Unit.Size, trial}
+	key := chargeKey{fmt.Sprintf("%+q", []string{c.row.Tenant, meter.EventName, meter.Amount, payload.String()}), meter.Unit.Size, trial, mayBeFree}
 	if trial == inTrial {
 		key.series += " in a trial" // so that no invoice has its remainder
+	} else if mayBeFree {
+		key.series += " before a trial"
 	}
 	if c.byKey == nil {
 		c.byKey = map[chargeKey]*charge{}
@@ -254,7 +258,7 @@ func (r *Receiver) addEvent(tx *outbox.Tx, c *conversion, charge *charge, note *
 		Identifier: r.identifier(c.row.ID, note.EventName, charge.keys[0]),
 		Tenant:     c.row.Tenant, WindowStart: c.row.Start, WindowEnd: c.record.WindowEnd,
 		Lane: lane, Dimensions: charge.payload, Value: value, Carried: charge.trial == paidInTrial,
-		Origin: &outbox.Origin{Row: c.row.ID, Unit: charge.unit, Remainders: alone.Sign() == 0},
+		Origin: &outbox.Origin{Row: c.row.ID, Unit: charge.unit, Remainders: alone.Sign() == 0, MayBeFree: charge.mayBeFree},
 		Time:   c.row.End.Std().Add(-time.Microsecond).Unix(), // the window's last second leaves the most time to reach its invoice
 	}
 	if r.options.DryRun != nil {

@@ -3,6 +3,8 @@ package stripe
 import (
 	"fmt"
 	"math/big"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -340,6 +342,18 @@ func TestTheFirstTryAfterAnEditFollowsIt(t *testing.T) {
 		r.writeMapping(strings.Replace(tokenMeter, "cus_acme", "unbilled", 1))
 		time.Sleep(time.Hour)
 		r.expect("tokens", "0")
+	})
+}
+
+func TestAnEditThatKeepsTheFilesSizeAndTimeIsFollowed(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.queue()
+		path := filepath.Join(r.dir, "stripe.yaml")
+		modified := testkit.Must(os.Stat(path)).ModTime()
+		r.writeMapping(strings.Replace(tokenMeter, "unit: 10", "unit: 20", 1))
+		testkit.Check(r.t, os.Chtimes(path, modified, modified))
+		time.Sleep(time.Hour)
+		r.expect("tokens", "50")
 	})
 }
 

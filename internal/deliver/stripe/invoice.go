@@ -96,6 +96,8 @@ func (r *Receiver) moveToOpenInvoice(ctx context.Context, e *outbox.Event, late 
 		return errFree
 	case mayBeFree:
 		return holdf(tooLate, day, "%s, and the customer had a free trial that may cover this usage", late)
+	case mayHideTrial(all, e.MeterID, at) && !r.mapping.AsListed[e.Key()]:
+		return errEarlierTrial
 	case !r.mapping.NextInvoice:
 		return holdf(tooLate, day, "%s", late)
 	}

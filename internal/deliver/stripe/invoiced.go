@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -54,8 +55,8 @@ func (r *Receiver) planInvoiceChecks(tx *outbox.Tx, day outbox.Check, sent []out
 // checkInvoices ends the check of a period, or lists what is wrong with its invoices.
 func (r *Receiver) checkInvoices(ctx context.Context, check outbox.Check) error {
 	period := account.Period{Start: time.Unix(check.Start, 0), End: time.Unix(check.PeriodEnd, 0)}
-	problem, draft, err := r.invoiceProblem(ctx, check, period)
-	overdue := time.Since(period.End) > longestDraft
+	problem, draft, err := r.invoiceProblem(ctx, check, &period)
+	overdue := time.Since(time.Unix(check.PeriodEnd, 0)) > longestDraft
 	switch {
 	case (draft || account.IsServerError(err)) && !overdue:
 		return r.outbox.Update(ctx, func(tx *outbox.Tx) error { return tx.PlanCheck(check, time.Now().Add(time.Hour)) })
@@ -72,12 +73,18 @@ func (r *Receiver) checkInvoices(ctx context.Context, check outbox.Check) error 
 		if problem == "" || r.mapping.Settled[finding.Key] {
 			return tx.EndCheck(check, finding)
 		}
+		exact := check
+		exact.Start, exact.PeriodEnd = period.Start.Unix(), period.End.Unix()
+		if exact != check { // several checks may have guessed at one period, whose difference must have one id
+			return errors.Join(tx.EndCheck(check, finding), tx.PlanCheck(exact, time.Now()))
+		}
 		return tx.RepeatCheck(check, finding, time.Now().Add(day))
 	})
 }
 
-// invoiceProblem says how a period's invoices differ from what was sent, or returns "". It reports whether any of them is a draft.
-func (r *Receiver) invoiceProblem(ctx context.Context, check outbox.Check, period account.Period) (problem string, draft bool, err error) {
+// invoiceProblem says how a period's invoices differ from what was sent, or returns "". It reports whether any of them is a draft,
+// and gives the period the bounds that they show.
+func (r *Receiver) invoiceProblem(ctx context.Context, check outbox.Check, period *account.Period) (problem string, draft bool, err error) {
 	subscriptions, err := r.calendar.subscriptions(ctx, need{customer: check.Customer, after: check.PeriodEnd})
 	if err != nil {
 		return "", false, err
@@ -95,7 +102,7 @@ func (r *Receiver) invoiceProblem(ctx context.Context, check outbox.Check, perio
 	if err != nil {
 		return "", false, err
 	}
-	lines = slices.DeleteFunc(lines, func(l account.Line) bool { return !l.Period.Overlaps(period) || isFree(l.Period.Start) })
+	lines = slices.DeleteFunc(lines, func(l account.Line) bool { return !l.Period.Overlaps(*period) || isFree(l.Period.Start) })
 	var invoiced, step float64
 	var invoices []string
 	for _, line := range lines {
@@ -106,7 +113,7 @@ func (r *Receiver) invoiceProblem(ctx context.Context, check outbox.Check, perio
 			period.Start = line.Period.Start
 		}
 	}
-	sent, err := r.sentIn(ctx, check, period, isFree)
+	sent, err := r.sentIn(ctx, check, *period, isFree)
 	if err != nil {
 		return "", false, err
 	}

@@ -70,16 +70,16 @@ func (r *Receiver) checkWitness(ctx context.Context) error {
 }
 
 // Doubt implements deliver.Doubter. The witness has gone back with the billing database, so the setback takes its place.
-func (r *Receiver) Doubt(ctx context.Context, setback bills.Setback) error {
+func (r *Receiver) Doubt(ctx context.Context, setback bills.Setback) (stops bool, err error) {
 	if setback.Unproven || r.options.DryRun != nil {
 		r.probed = false
-		return nil
+		return false, nil
 	}
 	if err := r.refreshMapping(ctx); err != nil {
-		return err
+		return false, err
 	}
 	through := setback.Through.Std().Add(time.Second - time.Microsecond).Unix()
-	_, err := r.changeStanding(ctx, func(tx *outbox.Tx, s *outbox.Standing) error {
+	s, err := r.changeStanding(ctx, func(tx *outbox.Tx, s *outbox.Standing) error {
 		if s.LostBefore >= through {
 			return nil
 		}
@@ -94,16 +94,17 @@ func (r *Receiver) Doubt(ctx context.Context, setback bills.Setback) error {
 		return nil
 	})
 	if _, stopped := errors.AsType[*deliver.HaltError](err); stopped { // watch reports that, unless the mapping answers it
-		return nil
+		return true, nil
 	}
-	return err
+	return s.LostBefore >= through, err
 }
 
 // shortSetback is enough for a failover that loses the close of an hour.
 const shortSetback = 2 * time.Hour
 
 // wouldRepeat reports whether this state would repeat the identifiers of a later copy, so that Stripe itself would stop it.
-// A delivery that merely restarted during a failover then needs no person.
+// A delivery that merely restarted during a failover then goes on. An edit that was lost with that copy could have changed
+// the identifiers, so the Courier still lists the setback.
 func (r *Receiver) wouldRepeat(tx *outbox.Tx, setback bills.Setback) (bool, error) {
 	_, editedAt, err := tx.Entries()
 	if err != nil {

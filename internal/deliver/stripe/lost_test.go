@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver"
+	"github.com/larchpoint/plimsoll/internal/deliver/state"
 	"github.com/larchpoint/plimsoll/internal/testing/stripefake"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -314,6 +315,12 @@ func TestASetbackStopsOnlyAStateThatMayHaveGoneBackToo(t *testing.T) {
 			time.Sleep(shortSetback)
 			r.goBack(r.rows[0].End, r.rows[1].End)
 		},
+		"it has all that the database had": func(r *rig) {
+			r.settle()
+			time.Sleep(shortSetback)
+			r.restartWith(usualMapping)
+			r.goBack(r.rows[0].End, r.rows[1].End)
+		},
 		"it has restarted during a failover": func(r *rig) {
 			r.restartWith(usualMapping)
 			r.goBack(r.rows[0].End, r.rows[1].End)
@@ -342,9 +349,13 @@ func TestASetbackStopsOnlyAStateThatMayHaveGoneBackToo(t *testing.T) {
 				r.settle()
 				r.bill("acme", tokens("small", 70))
 				story(r)
-				r.expect("tokens", "75")
+				listed := []string{state.NotCompared}
+				if name == "it has run all along" || name == "it has all that the database had" {
+					listed = nil
+				}
+				r.expect("tokens", "75", listed...)
 				r.restartWith(usualMapping)
-				r.expect("tokens", "75")
+				r.expect("tokens", "75", listed...)
 			})
 		})
 	}
@@ -369,6 +380,35 @@ func TestAStateThatIsRestoredFromMinutesAgoStopsWhateverHasChanged(t *testing.T)
 			r.goBack(r.rows[0].End, r.rows[1].End)
 			r.expectStop()
 		})
+	}
+}
+
+func TestAStateThatWentBackWithAnEditOfItsMappingIsListed(t *testing.T) {
+	renamed := switchAt(time.Date(2000, 1, 1, 0, 1, 0, 0, time.UTC), tokenMeter, "event_name: a100_hours, amount: values.tokens, unit: 1")
+	for _, lostEdit := range []string{renamed, tokenMeter + "prefix: new\n"} {
+		for _, databaseIsOlder := range []bool{false, true} {
+			simulate(t, func(r *rig) {
+				r.restartWith(tokenMeter)
+				r.bill("acme", tokens("small", 50))
+				r.settle()
+				backup, mark := r.backUp(), r.witness
+				r.restartWith(lostEdit)
+				r.bill("acme", tokens("small", 700))
+				r.settle()
+				r.writeMapping(tokenMeter)
+				r.witness = mark
+				r.restore(backup)
+				r.goBack(map[bool]event.Time{false: r.rows[0].End, true: r.rows[0].Start}[databaseIsOlder], r.rows[1].End)
+				if lostEdit != renamed { // the probe finds that
+					r.expectStop()
+					return
+				}
+				listed := r.expect("tokens", "75", state.NotCompared)[0]
+				r.mentions(listed, "until "+r.rows[1].End.String())
+				r.writeMapping(tokenMeter + "settled: " + listed.Key)
+				r.expect("tokens", "75")
+			})
+		}
 	}
 }
 

@@ -53,6 +53,7 @@ const (
 	mismatch       = "mismatch"
 	invoiceDiffers = "invoice_differs"
 	trialWindow    = "trial_window"
+	earlierTrial   = "earlier_trial"
 	badMapping     = "bad_mapping"
 )
 

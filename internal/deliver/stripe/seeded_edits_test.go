@@ -112,7 +112,6 @@ func (s *story) editAtRandom() {
 		s.beforeEdit = slices.Clone(s.eras)
 		s.eras[last] = s.nextEra(s.eras[last].from)
 	}
-	time.Sleep(time.Microsecond) // on the simulated clock, the file could otherwise keep its size and time
 	s.writeMapping(s.mapping())
 }
 

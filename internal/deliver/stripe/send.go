@@ -192,6 +192,9 @@ func (r *Receiver) send(ctx context.Context, e *outbox.Event) error {
 	if !e.Value.FitsStripe() {
 		return holdf(pastLimit, day, "Stripe takes at most %d digits", quantity.MaxDigits)
 	}
+	if e.Tried == 0 && e.Origin != nil && e.Origin.MayBeFree && !r.mapping.AsListed[e.Key()] {
+		return errEarlierTrial
+	}
 	decided := time.Now()
 	if err := r.dateInTrial(ctx, e); err != nil {
 		return err

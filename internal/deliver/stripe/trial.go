@@ -114,6 +114,15 @@ func trialIn(all []account.Subscription, meterID string, p account.Period) (tria
 	return trial, false
 }
 
+// mayHideTrial reports whether a time precedes a subscription's latest trial, and so may be in one that Stripe no longer shows.
+func mayHideTrial(all []account.Subscription, meterID string, at time.Time) bool {
+	return slices.ContainsFunc(all, func(s account.Subscription) bool { return s.MeterID == meterID && s.BeforeTrial.Has(at) })
+}
+
+// errEarlierTrial holds an event of such a time that would go on a later invoice.
+var errEarlierTrial = holdf(earlierTrial, day, "this is for a time before the subscription's latest free trial, and Stripe shows no earlier one. "+
+	"If that time was free, settle this. If it was not, and the value is right, put its id under `send_as_listed`")
+
 // dateInTrial keeps the whole of an event free if a trial begins or ends within its window, and lists that window.
 func (r *Receiver) dateInTrial(ctx context.Context, e *outbox.Event) error {
 	window := account.Period{Start: e.WindowStart.Std(), End: time.Unix(e.WindowEnd, 0)}

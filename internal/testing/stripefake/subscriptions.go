@@ -23,6 +23,7 @@ type Customer struct {
 	PausedFor    time.Duration // until Began, the subscription existed and made no invoices
 	ShortFirst   time.Duration // until Began, the subscription had a first period of this length
 	TrialFor     time.Duration // until Began, usage was free
+	BeforeTrial  time.Duration // the subscription ran for this long before that trial, perhaps with another
 	Paused       bool          // the subscription makes no invoices now
 	Earlier      *Customer     // describes another subscription of the customer's, which is only listed
 	Unreadable   bool          // each read that concerns the customer gets a server error
@@ -91,14 +92,14 @@ func (f *Fake) subscriptionID(c *Customer) string {
 }
 
 func (f *Fake) describeSubscription(c *Customer) object {
-	created := c.Began.Add(-c.PausedFor - c.ShortFirst - c.TrialFor).Unix()
+	created := c.Began.Add(-c.PausedFor - c.ShortFirst - c.TrialFor - c.BeforeTrial).Unix()
 	subscription := object{"object": "subscription", "customer": c.ID, "created": created, "start_date": created, "billing_cycle_anchor": c.Began.Unix()}
 	subscription["status"] = cmp.Or(c.Status, "active")
 	if c.Paused || c.PausedFor > 0 && c.Began.After(time.Now()) {
 		subscription["status"] = "paused"
 	}
 	if c.TrialFor > 0 {
-		subscription["trial_start"], subscription["trial_end"] = created, c.Began.Unix()
+		subscription["trial_start"], subscription["trial_end"] = created+int64(c.BeforeTrial.Seconds()), c.Began.Unix()
 	}
 	subscription["latest_invoice"] = "in_" + c.ID
 	start := c.currentPeriod()

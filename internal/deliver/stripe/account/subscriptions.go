@@ -32,6 +32,7 @@ type Subscription struct {
 	Previous, Current Period
 	Anchor            time.Time // from which periods are counted; resuming after a pause sets it anew
 	Trial             Period    // whose usage is free
+	BeforeTrial       Period    // the time for which it ran before that; Stripe does not show whether this had a trial too
 	LatestInvoice     string    // an id, or ""
 }
 
@@ -114,6 +115,10 @@ func (a *Account) byMeter(s *stripe.Subscription) (all []Subscription) {
 	if s.LatestInvoice != nil {
 		latestInvoice = s.LatestInvoice.ID
 	}
+	var beforeTrial Period
+	if s.TrialStart > s.Created+madeTogether {
+		beforeTrial = Period{utc(s.Created), trial.Start}
+	}
 	var repriced time.Time
 	for _, item := range s.Items.Data {
 		if item.Price == nil || item.Price.Recurring == nil || item.Price.Recurring.Meter == "" {
@@ -130,7 +135,7 @@ func (a *Account) byMeter(s *stripe.Subscription) (all []Subscription) {
 			Previous: Period{periodBefore(start, utc(s.BillingCycleAnchor), item.Price.Recurring), start},
 			Anchor:   utc(s.BillingCycleAnchor),
 			Current:  Period{start, utc(item.CurrentPeriodEnd)},
-			Trial:    trial, LatestInvoice: latestInvoice,
+			Trial:    trial, BeforeTrial: beforeTrial, LatestInvoice: latestInvoice,
 		})
 	}
 	if all == nil {
@@ -142,10 +147,12 @@ func (a *Account) byMeter(s *stripe.Subscription) (all []Subscription) {
 	return all
 }
 
+// madeTogether is how many seconds may lie between the times of things that one call made.
+const madeTogether = 5
+
 // began returns the time from which an item's usage is invoiced. An item that was added later has only the usage from then on.
 // One that was made with its subscription goes by the subscription's start, which may be backdated.
 func began(s *stripe.Subscription, item *stripe.SubscriptionItem) time.Time {
-	const madeTogether = 5                         // seconds
 	added := max(item.Created, item.Price.Created) // an item keeps its time when it gets a new price
 	if added <= s.Created+madeTogether {
 		return utc(s.StartDate)

@@ -28,6 +28,9 @@ type File struct {
 // version tells one state of a file from another. It is zero for a missing file.
 type version struct{ size, modified int64 }
 
+// noVersion is that of no file.
+var noVersion = version{size: -1}
+
 func versionOf(path string) version {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -48,7 +51,7 @@ func (f *File) load() {
 	f.rewritten.Store(f.seen)
 	text, err := os.ReadFile(f.path)
 	if err != nil {
-		f.read, f.Err = version{size: -1}, fmt.Errorf("reading the mapping: %w", err)
+		f.read, f.Err = noVersion, fmt.Errorf("reading the mapping: %w", err)
 		return
 	}
 	f.read, f.text = f.seen, text
@@ -64,6 +67,9 @@ func (f *File) load() {
 func (f *File) Refresh(now time.Time) bool {
 	if current := versionOf(f.path); current != f.seen {
 		f.seen, f.seenAt = current, now
+	} else if f.seen == f.read && f.differs() { // an edit can keep the size and the time, as where a build gives every file one date
+		f.read, f.tried, f.seenAt = noVersion, noVersion, now
+		f.rewritten.Store(noVersion)
 	}
 	if f.seen == f.read || now.Sub(f.seenAt) < quiet {
 		return false
@@ -78,11 +84,16 @@ func (f *File) Edited() bool {
 	if current == f.tried || current == f.rewritten.Load() {
 		return false
 	}
-	if text, err := os.ReadFile(f.path); err != nil || !bytes.Equal(text, f.text) {
+	if f.differs() {
 		return true
 	}
 	f.rewritten.Store(current)
 	return false
+}
+
+func (f *File) differs() bool {
+	text, err := os.ReadFile(f.path)
+	return err != nil || !bytes.Equal(text, f.text)
 }
 
 // Await is Refresh, but waits for an edit to end, so that the caller never goes on with the mapping from before it.

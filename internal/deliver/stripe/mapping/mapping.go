@@ -28,7 +28,7 @@ type Mapping struct {
 	Rate     int             // meter events a second, or 0 for Stripe's limit
 	Prefix   string          // begins each identifier
 	Settled  map[string]bool // the ids of listed entries that a person has dealt with
-	AsListed map[string]bool // the ids of an earlier release's events that a person has approved
+	AsListed map[string]bool // the ids of held events that a person has approved
 	// NextInvoice puts usage that missed its invoice on the open invoice, so that no person has to bill it. It is off because
 	// a first run would bill history that was invoiced some other way. Turn it on once From is right. See journal/475-delivering-to-stripe.md.
 	NextInvoice bool

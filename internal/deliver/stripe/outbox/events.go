@@ -66,6 +66,7 @@ type Origin struct {
 	Row        string // the id
 	Unit       int64  // the size of the meter's unit, or 0 if release 0.4.0 made the event
 	Remainders bool   `json:",omitempty"` // the row's own amounts would have rounded to nothing
+	MayBeFree  bool   `json:",omitempty"` // it adjusts a time that may have been in a trial which Stripe no longer shows
 	// Amounts is set only by release 0.5.0, which did not keep the row.
 	Amounts []struct {
 		Name       string
