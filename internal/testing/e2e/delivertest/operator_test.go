@@ -123,6 +123,11 @@ func TestDeliveryStopsWhenTheBillsHaveDiverged(t *testing.T) {
 	}
 	halted.kill()
 	first.mustFail("needs its own --state", d.command("--db", second.db, "--start-over")...)
+	rows := func() int { return strings.Count(sent(), `"subject":"acme"`) }
+	before, again := rows(), first.start(first.binary, d.command("--start-over")...)
+	testkit.Eventually(t, "the first database's row is sent again", func() bool { return rows() > before })
+	again.kill()
+	first.awaitDelivered(d, want)
 	first.start(first.binary, d.command("--db", second.db, "--state", second.path("state"))...)
 	first.await("newcomer", sent)
 	prefixes := regexp.MustCompile(`"id":"(\w+-)\d+-\w+-0"`).FindAllStringSubmatch(sent(), -1)

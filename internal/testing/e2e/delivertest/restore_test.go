@@ -33,6 +33,12 @@ func (l *lab) backUp(paths ...string) (restore func()) {
 }
 
 func TestStatesThatAreRestoredWithTheDatabaseAreNoticed(t *testing.T) {
+	t.Run("same mapping", func(t *testing.T) { testRestore(t, "", "state_lost: Stripe has an event") })
+	t.Run("new identifiers", func(t *testing.T) { testRestore(t, "prefix: new\n", "before the billing database went back") })
+}
+
+// testRestore adds lines to Stripe's mapping after the restore, and expects that delivery to stop with certain words.
+func testRestore(t *testing.T, lines, stop string) {
 	l := newLab(t)
 	t.Parallel()
 	l.startCell()
@@ -60,10 +66,13 @@ func TestStatesThatAreRestoredWithTheDatabaseAreNoticed(t *testing.T) {
 
 	restore()
 	mapping := testkit.Must(os.ReadFile(filepath.Join(stripe.site.dir, "stripe.yaml")))
-	stripe.site.write("stripe.yaml", string(mapping)+"prefix: new\n") // so that no identifier is repeated
+	stripe.site.write("stripe.yaml", string(mapping)+lines)
 	for _, p := range slices.Backward(machine) {
 		p.start()
 	}
 	l.await("not_compared", func() string { return l.run("deliver", "list", "--state", webhook.state) })
-	l.await("before the billing database went back", machine[1].output)
+	l.await(stop, machine[1].output)
+	want := l.readBills(soon())
+	l.awaitDelivered(webhook, want)
+	testkit.Check(t, stripe.check(l, stripe.site, want))
 }
