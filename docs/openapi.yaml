@@ -215,7 +215,7 @@ paths:
                         time: {$ref: "#/components/schemas/Time"}
                         moved_to: {$ref: "#/components/schemas/Time"}
                         before_boot: {type: boolean, description: "Only while the clock is unchecked: `time` is by a clock from before the boot."}
-                        state: {type: string, enum: [running, stopped], description: "Its sandbox's, whether or not the list has room for it. Absent if the journal cannot tell."}
+                        state: {type: string, enum: [running, stopped], description: "Its sandbox's. Absent if the journal cannot tell."}
                         ended: {$ref: "#/components/schemas/Time"}
         default: {$ref: "#/components/responses/Error"}
   /v1/sandboxes:
@@ -237,6 +237,10 @@ paths:
                   time: {$ref: "#/components/schemas/Time"}
                   down: {$ref: "#/components/schemas/Time"}
                   up: {$ref: "#/components/schemas/Time"}
+                  earlier:
+                    type: array
+                    description: The reboots before that, oldest first.
+                    items: {type: object, required: [down, up], properties: {down: {$ref: "#/components/schemas/Time"}, up: {$ref: "#/components/schemas/Time"}}}
                   overtaken:
                     type: array
                     description: Each sandbox's last renew, if that is later than a stop which was saved after it, and than all since.
@@ -271,7 +275,7 @@ paths:
                   clock: {type: string, description: "Names the clock while it is unchecked, for a backfill."}
                   unchecked: {type: boolean, description: "The clock has not been checked since the boot."}
                   behind: {type: boolean, description: "The journal is a copy, and has yet to learn what its original went on to save."}
-                  incomplete: {type: boolean, description: "Some were once left out: there were too many, or the file that lists them was lost or out of date. Or a start could not read some events, so one may be missing, or be listed though it has stopped. Or the journal is a copy, and leaves out some that its original may be running."}
+                  incomplete: {type: boolean, description: "Some were once left out: a full table forgot lapsed ones, or the file that lists them was lost or out of date. Or a start could not read some events, so one may be missing, or be listed though it has stopped. Or the journal is a copy, and leaves out some that its original may be running."}
         default: {$ref: "#/components/responses/Error"}
   /v1/trackers/{token}:
     parameters: &trackerToken
@@ -309,6 +313,7 @@ paths:
                   stopped: {type: array, maxItems: 2000, items: {$ref: "#/components/schemas/Name"}, description: "The request's sandboxes that do not run, which the daemon may forget."}
                   outdated: {type: array, items: {type: integer}, description: "The changes, counted from 1, that were old ones given again. Keep them out of the next history."}
                   boot_id: {type: string, description: "The boot id of the agent's kernel, in the reply to a PUT. A client that has the same boot id may give uptimes."}
+                  max_late_ms: {type: integer, format: int64, description: "The agent's `--max-late`, in the reply to a PUT."}
                   ignored: {type: boolean, description: "An alive request was older than another request, or a repeat."}
         default: {$ref: "#/components/responses/Error"}
   /v1/trackers/{token}/changes:
@@ -784,7 +789,7 @@ components:
         cursor: {$ref: "#/components/schemas/Cursor"}
         watermark: {$ref: "#/components/schemas/Time"}
         level: {type: integer, description: "The cell's level at the cursor, at which all of the page's events landed."}
-        done: {type: boolean, description: The page reaches until.}
+        done: {type: boolean, description: "The page reaches `until`, or its watermark reaches `to`."}
         early:
           type: object
           description: Which tenants are final at the cursor in unsealed windows. The counts and losses are of all such windows behind the frontier.
@@ -888,7 +893,7 @@ components:
         - type: object
           required: [id, window_start, window_end, tenant, part, parts, events, lines]
           properties:
-            id: {type: string, maxLength: 64, description: "It depends only on the window, the tenant and the part."}
+            id: {type: string, maxLength: 64, description: "It depends only on the page's `id_prefix`, the window, the tenant and the part."}
             window_start: {$ref: "#/components/schemas/Time"}
             window_end: {$ref: "#/components/schemas/Time"}
             tenant: {type: string}
@@ -979,6 +984,19 @@ components:
         cursor: {type: string}
         more: {type: boolean, description: The next page is ready.}
         behind: {type: boolean, description: "The page is empty because the database is behind the cursor, as after a failover."}
+        id_prefix: {type: string, description: "Begins each row's id. Absent for cells that had hosts below level 3."}
+        setbacks:
+          type: array
+          description: Each time that the database went back, oldest first. It had closed the windows from `from` to `through`.
+          items:
+            type: object
+            required: [through, heard_at, noticed_at]
+            properties:
+              from: {$ref: "#/components/schemas/Time"}
+              through: {$ref: "#/components/schemas/Time"}
+              heard_at: {$ref: "#/components/schemas/Time"}
+              noticed_at: {$ref: "#/components/schemas/Time"}
+              unproven: {type: boolean, description: A recovered cell cannot say whether the database went back.}
     Manifest:
       type: object
       required: [start, end, sealed, events, moved, digest, losses, from_cursor, to_cursor]
@@ -1155,8 +1173,8 @@ components:
         replicas: {type: array, nullable: true, items: {type: string}}
         version: {type: string, description: The release that the replica runs.}
         ship_version: {type: integer, description: The version of the protocol that it speaks with hosts.}
-        level: {type: integer, description: "The cell's level. Release 0.3 gives none, which means 1."}
-        replica_level: {type: integer, description: "The highest level that this replica understands. Release 0.3 gives none, which means 1."}
+        level: {type: integer, description: "The cell's level."}
+        replica_level: {type: integer, description: "The highest level that this replica understands."}
         too_old: {type: array, items: {type: string}, description: "The replicas that are not admitted, as they state a level below the cell's."}
         removed: {type: array, items: {type: string}, description: The last addresses that an operator took out of the cell.}
         spares: {$ref: "#/components/schemas/Spares"}

@@ -42,7 +42,7 @@ type Options struct {
 	// core, up to 8.
 	Decoders int
 	// Level is the highest level of a cell that the caller understands. The default is cell.HighestLevel. A biller
-	// that has yet to learn the rules of level 2 gives 1. Its registration then keeps the cell at that level, and if
+	// that has yet to learn a level's rules gives the level below. Its registration then keeps the cell at that level, and if
 	// the cell is higher already, its streams end with cell.Level before the first page of the higher level.
 	Level int
 }
