@@ -300,6 +300,7 @@ paths:
                 part: {type: integer, minimum: 1, description: "A part after the first gets 404 if the agent has restarted since."}
                 more: {type: boolean, description: "Another part follows, so no listed sandbox is ended yet."}
                 renew: {type: boolean, default: true, description: "With false, this request renews nothing."}
+                resume: {type: boolean, description: "An earlier start of this token succeeded. A name that is unknown is then logged and listed as stopped, and fails nothing."}
                 seq: {type: integer, format: int64, description: Has no effect here.}
       responses: &trackerReplies
         "200":
@@ -353,6 +354,7 @@ paths:
               properties:
                 seq: *trackerSeq
                 time: {$ref: "#/components/schemas/Time"}
+                uptime: {$ref: "#/components/schemas/Change/properties/uptime"}
                 alive: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Name"}}
                 missing: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Name"}}
       responses: *trackerReplies

@@ -14,4 +14,4 @@
 
 **What was added.** A change that is given again must stay out of a history, where it would pass for the latest. With whole-second times, the time alone cannot tell it from a restart. So a sandbox also keeps the ids of the changes of its latest time.
 
-**Left.** After an agent's restart on a replaced journal, a sandbox that had no history is unknown. The client then keeps its queue and retries, with the name in its log, until the daemon records that sandbox's take or stop.
+**Left.** After an agent's restart on a replaced journal, a sandbox that had no history is unknown. That held up every other sandbox, until [bug 3400](bugs/bug-3400-one-name-stopped-a-hosts-billing.md).

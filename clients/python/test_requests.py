@@ -61,6 +61,12 @@ class RequestsTest(unittest.TestCase):
         self.assertTrue(agent.heard_no.wait(60))
         self.assertGreaterEqual(next(datetime.fromisoformat(body["time"]) for body in agent.bodies if body.get("missing")), asked[0])
 
+    def test_bug_3401_each_answer_has_an_uptime_if_the_agent_has_this_kernel(self) -> None:
+        for agent, want in (FakeAgent(), True), (FakeAgent(boot_id="another"), False):
+            self.track(agent, [start_of(NAME)], lambda name: False, [NAME])
+            self.assertTrue(agent.heard_no.wait(60))
+            self.assertEqual(["uptime" in body for body in agent.bodies if "time" in body], [want, want])
+
     def test_bug_2016_an_uptime_of_another_kernel_is_not_sent(self) -> None:
         for agent, want in (FakeAgent(), [True, True]), (FakeAgent(boot_id="another"), [False, False]):
             self.track(agent, [start_of(NAME)]).record(start_of(Name("t", "1")))

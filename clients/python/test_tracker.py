@@ -152,6 +152,16 @@ class TrackerTest(unittest.TestCase):
         with self.assertLogs("plimsoll"), self.assertRaisesRegex(Error, "stranger"):
             self.track(running=[Name(self.tenant, "stranger")])
 
+    def test_bug_3400_a_sandbox_that_a_restarted_agent_does_not_know_holds_up_no_other(self) -> None:
+        start, lost = self.change("start"), replace(self.change("start"), name=Name(self.tenant, "lost"))
+        self.track([start, lost], running=[start.name, lost.name]).close()
+        tracker = self.track(running=[start.name, lost.name])
+        self.agent.append([{"type": "reap", "tenant": self.tenant, "sandbox": "lost"}])
+        self.kill_agent()
+        self.start_agent()
+        tracker.record(self.change("end"), timeout=PATIENCE)
+        self.assertEqual(self.agent.running(), [])
+
     def test_a_history_that_the_agent_refuses_fails_the_start(self) -> None:
         meter = self.meter(calls=1)
         self.track().record(meter)

@@ -128,6 +128,33 @@ func TestAFencedTrackerStaysFencedAndThePresentOneResumes(t *testing.T) {
 	r.wantListed("a")
 }
 
+func TestBug3400AnUnknownNameFailsOnlyADaemonsOwnStart(t *testing.T) {
+	r := startForTracker(t)
+	start := object{"history": []object{change("a", "start", time.Now())}, "running": names("a", "lost")}
+	if _, err := r.ask("PUT d", start); cell.CodeOf(err) != cell.Invalid {
+		t.Errorf("the start gives %v", err)
+	}
+	if stopped := r.does("PUT d", with(start, object{"resume": true})).Stopped; len(stopped) != 1 || stopped[0].Sandbox != "lost" {
+		t.Errorf("the reply has %v as stopped", stopped)
+	}
+	r.wantListed("a")
+}
+
+func TestBug3400ANamedSandboxStaysStoppedHoweverManyOthersItsHistoryStops(t *testing.T) {
+	r := startForTracker(t)
+	history := []object{change("a", "start", time.Now())}
+	r.does("PUT old", object{"history": history})
+	history = append(history, change("a", "end", time.Now()))
+	for i := range 9000 {
+		history = append(history, change(fmt.Sprint(i), "end", time.Now()))
+	}
+	testkit.Retry(t, func() error { // a busy machine may not save a batch in time
+		_, err := r.ask("PUT new", object{"history": history, "running": names("a")})
+		return err
+	})
+	r.wantListed()
+}
+
 func TestWithBothListsOfTokensDamagedAStaleTrackerIsStillFenced(t *testing.T) {
 	r := startForTracker(t)
 	r.does("PUT old", object{})

@@ -3,9 +3,10 @@
 import time
 from collections import deque
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 
-from .change import Uptime
+from .change import Uptime, now
 
 _LEAST_STEP = 100_000_000  # the smallest jump of the wall clock that counts as a step, in nanoseconds
 _MAX_SPANS = 64
@@ -29,6 +30,10 @@ class Clocks:
             self.boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
         except OSError:  # this is not Linux, or there is no /proc
             self.boot_id = ""
+
+    def read(self) -> tuple[datetime, Uptime | None]:
+        """Is now, on any system. It needs no lock."""
+        return now() if self.boot_id else (datetime.now(UTC), None)
 
     def look(self) -> None:
         if not self.boot_id:

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any
 
-from .change import Change
+from .change import Change, Uptime
 from .events import Name
 from .transport import Error
 
@@ -40,6 +40,8 @@ class Round:
     time: datetime  # before alive was asked, so that no renew is dated after a death
     answered: datetime  # after that, so that no missing note is dated before a stop
     answers: dict[Name, bool] = field(default_factory=dict)
+    uptime: Uptime | None = None  # read together with time
+    answered_uptime: Uptime | None = None
 
 
 @dataclass
@@ -78,8 +80,10 @@ class _Sandbox:
 class Outbox:
     """The agent decides which sandboxes run. Each reply names those that do not, and only then are they forgotten here."""
 
-    def __init__(self, period: float, history: Iterable[Change], running: Iterable[Name], now: float, began: datetime) -> None:
-        """now is by the monotonic clock, and began by the wall clock."""
+    def __init__(
+        self, period: float, history: Iterable[Change], running: Iterable[Name], now: float, began: datetime, uptime: Uptime | None = None,
+    ) -> None:
+        """now is by the monotonic clock, and began by the wall clock, which was read together with uptime."""
         self.queue: deque[Entry] = deque()
         self.rounds: OrderedDict[int, Round] = OrderedDict()  # with answers to send, oldest first
         self._period = period
@@ -92,7 +96,7 @@ class Outbox:
         for entry in self._first_history:
             if not entry.only_meters:
                 self._sandbox(entry.name).advance_to(entry)
-        first = Round(_FIRST_ROUND, began, began, dict.fromkeys(running, True))
+        first = Round(_FIRST_ROUND, began, began, dict.fromkeys(running, True), uptime)
         for name in first.answers:
             sandbox = self._sandbox(name)
             sandbox.runs, sandbox.last, sandbox.turned = True, first, first.number

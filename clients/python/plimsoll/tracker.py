@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 from urllib.parse import urlencode
 
 from .agent import Agent
-from .change import Change
+from .change import Change, Uptime
 from .clocks import Clocks
 from .events import Name, micros
 from .outbox import Entry, Outbox, Round, name_json
@@ -73,12 +73,13 @@ class Tracker:
         self._agent_boot_id: str | None = None  # that of the agent's kernel, once the agent has answered
         self._max_late_ms = _DEFAULT_MAX_LATE_MS  # likewise
 
-        listed, listed_at = [Name(*each) for each in running], datetime.now(UTC)
         self._changed = threading.Condition()  # guards all below
-        self._outbox = Outbox(lease.total_seconds() / 3, _checked(history), listed, time.monotonic(), listed_at)
         self._clocks = Clocks()
+        listed, listed_at = [Name(*each) for each in running], self._clocks.read()
+        self._outbox = Outbox(lease.total_seconds() / 3, _checked(history), listed, time.monotonic(), *listed_at)
         self._clocks.look()
         self._started = False  # the agent's present process has the history
+        self._resumes = False  # some process of the agent has had it
         self._problem: Error | None = None  # why nothing is being saved
         self._ending = Error("unavailable", "the tracker is closed")  # what calls raise once it has stopped
         self._draining = False  # no more renews fall due
@@ -183,9 +184,11 @@ class Tracker:
             self._clocks.look()
             if self._draining or self._closed.is_set():
                 return False
-            asked, names = self._outbox.begin_round(time.monotonic(), datetime.now(UTC), _MAX_ITEMS)
+            at, uptime = self._clocks.read()
+            asked, names = self._outbox.begin_round(time.monotonic(), at, _MAX_ITEMS)
+            asked.uptime = uptime
         if answers := [(name, alive) for name in names if (alive := self._is_alive(name)) is not None]:
-            asked.answered = datetime.now(UTC)
+            asked.answered, asked.answered_uptime = self._clocks.read()
             with self._changed:
                 self._outbox.end_round(asked, answers)
                 self._changed.notify_all()
@@ -240,7 +243,7 @@ class Tracker:
             stopped |= self._put(entries, names, number, more=number < len(parts))
         with self._changed:
             self._outbox.started(stopped)
-            self._started = True
+            self._started = self._resumes = True
             self._changed.notify_all()
 
     def _as_sent(self, entry: Entry) -> dict[str, Any]:
@@ -254,7 +257,7 @@ class Tracker:
         return sent
 
     def _put(self, entries: list[Entry], running: list[Name], part: int, more: bool) -> set[Name]:
-        body = {"history": [self._as_sent(entry) for entry in entries], "running": [name_json(name) for name in running]}
+        body = {"history": [self._as_sent(entry) for entry in entries], "running": [name_json(name) for name in running], "resume": self._resumes}
         try:
             reply = self._call("PUT", "", body | {"lease_ms": self._lease // timedelta(milliseconds=1), "part": part, "more": more, "renew": False})
         except Error as failure:
@@ -319,13 +322,17 @@ class Tracker:
                 self._changed.notify_all()
             entries = [entry for entry in entries if entry.queued]
 
+    def _dated(self, at: datetime, uptime: Uptime | None) -> dict[str, Any]:
+        """With no uptime, an answer from the agent's absence would be marked as guessed."""
+        return {"time": at.isoformat()} | ({"uptime": uptime._asdict()} if uptime and uptime.boot_id == self._agent_boot_id else {})
+
     def _post_answers(self, asked: Round) -> None:
         with self._changed:
             answers = list(asked.answers.items())
         stopped: set[Name] = set()
         alive, missing = ([name_json(name) for name, answer in answers if answer == wanted] for wanted in (True, False))
-        bodies = [{"time": asked.time.isoformat(), "alive": some, "missing": []} for some in _batches(alive, dict)]
-        bodies += [{"time": asked.answered.isoformat(), "alive": [], "missing": some} for some in _batches(missing, dict)]
+        bodies = [self._dated(asked.time, asked.uptime) | {"alive": some, "missing": []} for some in _batches(alive, dict)]
+        bodies += [self._dated(asked.answered, asked.answered_uptime) | {"alive": [], "missing": some} for some in _batches(missing, dict)]
         for body in bodies:
             try:
                 stopped |= _stopped(self._call("POST", "/alive", body))

@@ -78,9 +78,14 @@ function readClocks(): { wall: bigint; elapsed: bigint | undefined } {
 
 /** Reads a change's at and uptime together. */
 export function now(): { at: Time; uptime?: Uptime } {
+  const [wall, uptime] = readMoment();
+  return { at: fromMicros(wall), ...(uptime && { uptime }) };
+}
+
+/** Is now, with the time in microseconds. */
+export function readMoment(): [bigint, Uptime | undefined] {
   const { wall, elapsed } = readClocks();
-  const at = fromMicros(wall);
-  return elapsed === undefined ? { at } : { at, uptime: { boot_id: bootId, elapsed_ns: elapsed } };
+  return [wall, elapsed === undefined ? undefined : { boot_id: bootId, elapsed_ns: elapsed }];
 }
 
 /** A stretch of the boot-time clock in which the wall clock did not step. All numbers are nanoseconds. */

@@ -4,6 +4,7 @@
  */
 
 import { type Change, stops, takes } from "./change.js";
+import type { Uptime } from "./clocks.js";
 import type { PlimsollError } from "./errors.js";
 import type { Name } from "./events.js";
 import { Schedule } from "./schedule.js";
@@ -53,6 +54,8 @@ export interface Round {
   readonly time: bigint; // before alive was asked, so that no renew is dated after a death
   answered: bigint; // after that, so that no missing note is dated before a stop
   readonly answers: Map<Key, boolean>;
+  uptime?: Uptime | undefined; // read together with time
+  answeredUptime?: Uptime | undefined;
 }
 
 /** The time of a sandbox's last change that was in order, and the ids of its changes of that time. */
@@ -110,7 +113,7 @@ export class Outbox {
   #firstHistory: Entry[]; // until the agent has saved it
   #roundNumber = 1;
 
-  constructor(periodMs: number, history: readonly Change[], running: readonly Key[], now: number, began: bigint) {
+  constructor(periodMs: number, history: readonly Change[], running: readonly Key[], now: number, began: bigint, uptime?: Uptime) {
     this.#periodMs = periodMs;
     this.#began = began;
     this.#due = new Schedule(periodMs);
@@ -119,6 +122,7 @@ export class Outbox {
       if (!entry.onlyMeters) this.#sandbox(entry.key).advanceTo(entry);
     }
     this.#firstRound = { number: this.#roundNumber, time: began, answered: began, answers: new Map(running.map((key) => [key, true])) };
+    this.#firstRound.uptime = uptime;
     for (const key of running) {
       const sandbox = this.#sandbox(key);
       sandbox.runs = true;

@@ -30,6 +30,7 @@ export class Sender {
   readonly #outbox: Outbox;
   readonly #token = randomUUID();
   #seq = 0;
+  #resumes = false; // some process of the agent has had the history
   #maxLateMs = 24 * 3_600_000; // the default, until the agent has answered
 
   constructor(options: SenderOptions) {
@@ -55,6 +56,7 @@ export class Sender {
       for (const key of stoppedIn(reply)) stopped.add(key);
     }
     this.#outbox.started(stopped);
+    this.#resumes = true;
   }
 
   /** Gives queued changes to the running tracker as more of its history. An agent that has restarted takes no second part. */
@@ -79,7 +81,7 @@ export class Sender {
     const history = entries.map((entry) => this.#asSent(entry));
     try {
       const body = { history, running: running.map(nameOf), lease_ms: this.#options.leaseMs, part, more, renew: false };
-      const reply = await this.#call("PUT", "", body);
+      const reply = await this.#call("PUT", "", { ...body, resume: this.#resumes });
       this.agentBootId = reply.boot_id ?? "";
       this.#maxLateMs = Number(reply.max_late_ms);
       for (const entry of entries) entry.replayed = performance.now();
@@ -140,7 +142,7 @@ export class Sender {
     const alike = [true, false].map((wanted) => all.filter(([, answer]) => answer === wanted));
     for (const answers of alike.flatMap((some) => batches(some, ([key]) => key))) {
       try {
-        stopped.push(...stoppedIn(await this.#postAlive(answers[0]?.[1] ? round.time : round.answered, answers)));
+        stopped.push(...stoppedIn(await this.#postAlive(round, answers)));
       } catch (caught) {
         const { code, message } = failureOf(caught);
         if (code !== "invalid" && code !== "too_large") throw caught;
@@ -151,9 +153,12 @@ export class Sender {
     this.#outbox.forget(stopped);
   }
 
-  #postAlive(time: bigint, answers: readonly [Key, boolean][]): Promise<TrackerReply> {
+  /** The answers are all alike. With no uptime, one from the agent's absence would be marked as guessed. */
+  #postAlive(round: Round, answers: readonly [Key, boolean][]): Promise<TrackerReply> {
+    const [time, uptime] = answers[0]?.[1] ? [round.time, round.uptime] : [round.answered, round.answeredUptime];
+    const dated = { time: fromMicros(time), uptime: uptime?.boot_id === this.agentBootId ? uptime : undefined };
     const names = (wanted: boolean) => answers.filter(([, answer]) => answer === wanted).map(([key]) => nameOf(key));
-    return this.#post("/alive", { time: fromMicros(time), alive: names(true), missing: names(false) });
+    return this.#post("/alive", { ...dated, alive: names(true), missing: names(false) });
   }
 
   #post(path: string, body: Record<string, unknown>): Promise<TrackerReply> {

@@ -1,7 +1,7 @@
 import { setImmediate as yieldToIO } from "node:timers/promises";
 import type { Agent } from "./agent.js";
 import { badHistory, type Change, checkedCopy } from "./change.js";
-import { ClockSteps, wallMicros } from "./clocks.js";
+import { ClockSteps, readMoment, wallMicros } from "./clocks.js";
 import { Condition } from "./condition.js";
 import { failureOf, type Logger, PlimsollError } from "./errors.js";
 import type { Name } from "./events.js";
@@ -81,10 +81,10 @@ export class Tracker {
       throw new PlimsollError("invalid", `leaseMs must be a whole number of at least ${MIN_LEASE_MS}, not ${leaseMs}`);
     }
     const listed = Array.from(running, keyOf);
-    const listedAt = wallMicros();
+    const listedAt = readMoment();
     this.#alive = alive;
     this.#logger = logger;
-    this.#outbox = new Outbox(leaseMs / 3, Array.from(history, checkedHistory), listed, performance.now(), listedAt);
+    this.#outbox = new Outbox(leaseMs / 3, Array.from(history, checkedHistory), listed, performance.now(), ...listedAt);
     const onSettled = (entry: Entry) => this.#recording.get(entry)?.notify();
     this.#sender = new Sender({ agent, outbox: this.#outbox, name, leaseMs, logger, signal: this.#ending.signal, onSettled });
     this.#clockSteps.look();
@@ -214,13 +214,15 @@ export class Tracker {
   async #askThoseDue(): Promise<boolean> {
     this.#clockSteps.look();
     if (this.#draining || this.#stopped) return false;
-    const { round, keys } = this.#outbox.beginRound(performance.now(), wallMicros(), MAX_ITEMS);
+    const [time, uptime] = readMoment();
+    const { round, keys } = this.#outbox.beginRound(performance.now(), time, MAX_ITEMS);
+    round.uptime = uptime;
     const answers: [Key, boolean][] = [];
     for (const key of keys) {
       const alive = await this.#isAlive(key);
       if (alive !== undefined) answers.push([key, alive]);
     }
-    round.answered = wallMicros();
+    [round.answered, round.answeredUptime] = readMoment();
     this.#outbox.endRound(round, answers);
     this.#changed.notify();
     return keys.length === MAX_ITEMS;

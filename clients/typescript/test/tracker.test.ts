@@ -198,3 +198,17 @@ hostTest("bug 2220: meters count once although a history has kept their times as
   await host.track({ history });
   assert.equal(sum((await lab.bills(host.tenant)).map((row) => row.values.calls ?? 0n)), 20n);
 });
+
+hostTest("bug 3400: a tracker resumes after more sandboxes have ended than its agent remembers", "drained", [], async (host) => {
+  const tracker = await host.track({ leaseMs: 3_600_000 });
+  const changes = [host.change("start")];
+  await tracker.record(changes[0] as Change);
+  await host.service.kill();
+  changes.push(host.change("end"));
+  for (let i = 0; i < 9000; i++) changes.push(host.change("start", { sandbox: `${i}` }), host.change("end", { sandbox: `${i}` }));
+  const recorded = changes.slice(1).map((change) => tracker.record(change, { timeoutMs: 120_000 }));
+  host.service.start();
+  await Promise.all(recorded);
+  assert.deepEqual((await host.agent.listing()).sandboxes, []);
+  assert.equal(await host.billedMicros(), sum(changes.map(({ step, at }) => (step === "end" ? micros(at) : -micros(at)))));
+});

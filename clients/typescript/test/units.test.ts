@@ -318,18 +318,19 @@ test("bug 3000: ids tell a new change from an old one of the same time", () => {
 interface Body {
   running?: unknown[];
   time?: string;
+  uptime?: unknown;
   alive?: unknown[];
   missing?: unknown[];
   history?: Change[];
   changes?: Change[];
 }
 
-/** Returns an agent on another kernel that accepts every request of a tracker. */
-function fakeAgent(t: TestContext, onRequest: (body: Body) => void): Agent {
+/** Returns an agent that accepts every request of a tracker. By default it is on another kernel. */
+function fakeAgent(t: TestContext, onRequest: (body: Body) => void, bootId = "another"): Agent {
   const agent = new Agent("/no/agent");
   t.mock.method(agent, "trackerCall", async (_method: string, _path: string, body: Body) => {
     onRequest(body);
-    return { stopped: [], boot_id: "another", max_late_ms: 1e15 };
+    return { stopped: [], boot_id: bootId, max_late_ms: 1e15 };
   });
   return agent;
 }
@@ -355,6 +356,19 @@ test("bug 1215: a yes is dated before the asking, and a no after it", async (t) 
   await tracker.close();
   const [[yes = 0n], [first = 0n, last = 0n], [no = 0n]] = [sent.alive, asked, sent.missing];
   assert.ok(0n < yes && yes < first && last <= no, `asked at ${asked}, with a yes of ${yes} and a no of ${no}`);
+});
+
+test("bug 3401: each answer has an uptime if the agent has this kernel", async (t) => {
+  for (const bootId of [now().uptime?.boot_id, "another"]) {
+    const requests = new EventEmitter();
+    const noSent = once(requests, "2");
+    const dated: boolean[] = [];
+    const agent = fakeAgent(t, ({ time, uptime }) => time && requests.emit(`${dated.push(uptime !== undefined)}`), bootId);
+    const tracker = await Tracker.start(agent, { running: [{ tenant: "t", sandbox: "sb" }], alive: () => false, leaseMs: 300 });
+    await noSent;
+    await tracker.close();
+    assert.deepEqual(dated, [bootId !== "another", bootId !== "another"]);
+  }
 });
 
 test("bug 2016: an uptime of another kernel is not sent", async (t) => {

@@ -21,9 +21,9 @@ type TrackerForm []string
 
 // The forms of a tracker's requests.
 var (
-	StartForm   = TrackerForm{"history", "running", "lease_ms", "part", "more", "renew", "seq", "alive"} // a client of 0.5.0 sends "alive"
+	StartForm   = TrackerForm{"history", "running", "lease_ms", "part", "more", "renew", "resume", "seq", "alive"} // a client of 0.5.0 sends "alive"
 	ChangesForm = TrackerForm{"seq", "changes"}
-	AliveForm   = TrackerForm{"seq", "time", "alive", "missing"}
+	AliveForm   = TrackerForm{"seq", "time", "uptime", "alive", "missing"}
 )
 
 var (
@@ -35,9 +35,10 @@ var (
 // TrackerRequest is a request without its lists. A field that was left out, or null, is nil or zero.
 type TrackerRequest struct {
 	Seq, LeaseMS, Part   *int64
-	More, Renew          *bool
+	More, Renew, Resume  *bool
 	Time                 time.Time
-	HasRunning, HasAlive bool // that list was given, even if empty
+	Uptime               event.Uptime // read together with Time
+	HasRunning, HasAlive bool         // that list was given, even if empty
 }
 
 // TrackerLists takes the items of a request's lists one at a time, so that a long list needs no memory.
@@ -147,8 +148,12 @@ func (d *trackerDecoder) requestField(name string) (err error) {
 		r.More, err = pointerTo(d.boolean(name))
 	case "renew":
 		r.Renew, err = pointerTo(d.boolean(name))
+	case "resume":
+		r.Resume, err = pointerTo(d.boolean(name))
 	case "time":
 		r.Time, err = d.time(name)
+	case "uptime":
+		err = d.uptime(&r.Uptime)
 	}
 	return err
 }

@@ -1,9 +1,11 @@
 package hosted
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/host/memjournal"
+	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/agent/tokens"
 	"github.com/larchpoint/plimsoll/internal/agent/tracker"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
@@ -57,6 +60,38 @@ func TestAtLevel1NoRequestKeepsItsToken(t *testing.T) {
 	}
 	refusal = nil
 	testkit.Must(s.Start(t.Context(), request("first", `{"running":[]}`)))
+}
+
+// uptimesSeen notes the uptime of each event that is appended.
+type uptimesSeen struct {
+	tracker.Recorder
+	all []time.Duration
+}
+
+func (u *uptimesSeen) Append(ctx context.Context, events []event.Event) ([]journal.Saved, error) {
+	for _, e := range events {
+		if e.Change == "" && e.Hints != nil {
+			u.all = append(u.all, e.Hints.Uptime.Elapsed)
+		}
+	}
+	return u.Recorder.Append(ctx, events)
+}
+
+func TestBug3401AnAnswerKeepsItsUptime(t *testing.T) {
+	s := newService(t, func() error { return nil })
+	seen := &uptimesSeen{Recorder: s.Journal}
+	s.Journal = seen
+	const name = `{"tenant":"t","sandbox":"s"`
+	at := time.Now().Format(time.RFC3339Nano)
+	testkit.Must(s.Start(t.Context(), request("d", fmt.Sprintf(`{"renew":false,"running":[%s}],"history":[%s,"step":"start","vcpu_milli":1,"at":%q}]}`, name, name, at))))
+	for i, list := range []string{"alive", "missing"} {
+		answer := request("d", fmt.Sprintf(`{"seq":%d,"time":%q,"uptime":{"boot_id":"b","elapsed_ns":%d},%q:[%s}]}`, i, at, i+1, list, name))
+		answer.DatesMissing = true
+		testkit.Must(s.Alive(t.Context(), answer))
+	}
+	if !slices.Equal(seen.all, []time.Duration{1, 2}) {
+		t.Errorf("the answers have the uptimes %v", seen.all)
+	}
 }
 
 // A client fences the earlier tracker with an empty part, and then ends its history.

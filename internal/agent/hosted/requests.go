@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -82,7 +83,7 @@ func (s *Service) Start(ctx context.Context, in Request) (reply Reply, err error
 			return err
 		}
 		s.running.newestSeq, s.running.reportedSeq = -1, -1
-		reply, err = s.running.takeHistory(ctx, request, in.Body)
+		reply, err = s.running.takeHistory(ctx, request, in.Body, s.Log)
 		return err
 	})
 	return reply, err
@@ -124,7 +125,7 @@ func (s *Service) resumeOrReplace(ctx context.Context, token string, request sta
 	return s.replace(ctx, token, cmp.Or(lease, tracker.DefaultLease))
 }
 
-func (r *run) takeHistory(ctx context.Context, request startRequest, body Body) (Reply, error) {
+func (r *run) takeHistory(ctx context.Context, request startRequest, body Body, log *slog.Logger) (Reply, error) {
 	stopped := stoppedSet{run: r}
 	history := newBatch(body, func(changes []tracker.Change, before int) error {
 		defer stopped.addChanges(changes)
@@ -142,7 +143,16 @@ func (r *run) takeHistory(ctx context.Context, request startRequest, body Body) 
 	if err := history.flush(); err != nil {
 		return Reply{}, err
 	}
-	if err := eachRunning(body, r.Vouch); err != nil {
+	vouch := func(names []tracker.Name) error {
+		err := r.Vouch(names)
+		if err == nil || request.Resume == nil || !*request.Resume {
+			return err
+		}
+		// No caller could mend the request, and its failure would hold up every other sandbox.
+		log.Error("a sandbox is not renewed until its daemon restarts or records a take", "error", err)
+		return nil
+	}
+	if err := eachRunning(body, vouch); err != nil {
 		return Reply{}, err
 	}
 	if request.More == nil || !*request.More {
@@ -277,7 +287,7 @@ func (s *Service) Alive(ctx context.Context, in Request) (reply Reply, err error
 			return err
 		}
 		r.newestSeq = seq
-		if err := r.report(ctx, request.Time, arrived, alive, missing); err != nil {
+		if err := r.report(ctx, request, arrived, alive, missing); err != nil {
 			return err
 		}
 		r.reportedSeq = seq
@@ -295,16 +305,17 @@ func (s *Service) Alive(ctx context.Context, in Request) (reply Reply, err error
 //
 // A no shows a death only by the time of its answer, and a missing note from before the sandbox's stop would make
 // the time since its last renew free. So the note is dated at the arrival, unless the answers have waited out an outage.
-func (r *run) report(ctx context.Context, asked, arrived time.Time, alive, missing []tracker.Name) error {
+func (r *run) report(ctx context.Context, request decode.TrackerRequest, arrived time.Time, alive, missing []tracker.Name) error {
+	asked := tracker.Moment{Time: event.TimeOf(request.Time), Uptime: request.Uptime}
 	answered := asked
-	if took := arrived.Sub(asked); took > 0 && took < r.lease {
-		answered = arrived
+	if took := arrived.Sub(request.Time); took > 0 && took < r.lease {
+		answered = tracker.Moment{Time: event.TimeOf(arrived)}
 	}
 	return save(ctx, func(ctx context.Context) error {
-		if err := r.Report(ctx, tracker.Moment{Time: event.TimeOf(asked)}, alive, nil); err != nil {
+		if err := r.Report(ctx, asked, alive, nil); err != nil {
 			return err
 		}
-		return r.Report(ctx, tracker.Moment{Time: event.TimeOf(answered)}, nil, missing)
+		return r.Report(ctx, answered, nil, missing)
 	})
 }
 

@@ -89,6 +89,9 @@ func (c *Core) unmentioned() (names []Name) {
 // Vouch takes the name of a sandbox that runs at the start, and must follow that sandbox's history. One that only the journal
 // lists runs on with its last saved terms. Vouch reports whether the history or the journal knows the sandbox.
 func (c *Core) Vouch(name Name) bool {
+	if l := c.listed[name]; l != nil && l.stopped && !l.assumed && c.get(name) == nil {
+		return true // the history has stopped it, and then more others than the table keeps
+	}
 	if c.takeListed(name) && !c.started {
 		c.afterChange(c.get(name), false)
 	}
