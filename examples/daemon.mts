@@ -48,9 +48,9 @@ class Runtime {
     return lines.filter(Boolean).map((line) => fromJSON(line) as Change);
   }
 
-  /** Lists the sandboxes whose last change, meters apart, is not a stop. */
+  /** Lists the sandboxes whose last take has no stop after it. */
   running(): Name[] {
-    const changes = this.history().filter(({ step }) => step !== "meter");
+    const changes = this.history().filter(({ step }) => step !== "meter" && step !== "resize");
     const last = new Map(changes.map((change) => [this.#path(change), change]));
     return [...last.values()].filter(({ step }) => step !== "hibernate" && step !== "end");
   }

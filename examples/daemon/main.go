@@ -61,15 +61,15 @@ func serve(ctx context.Context, options host.Options, sandboxes runtime, lease t
 		defer changing.Unlock()
 		return sandboxes.has(name)
 	}
-	last := map[host.Name]host.Change{} // of each sandbox, meters apart
+	last := map[host.Name]host.Change{} // each sandbox's last take or stop
 	for _, c := range history {
-		if c.Step != host.Meter {
+		if c.Step.Takes() || c.Step.Stops() {
 			last[c.Name] = c
 		}
 	}
 	var running []host.Name
 	for name, c := range last {
-		if !c.Step.Stops() {
+		if c.Step.Takes() {
 			running = append(running, name)
 		}
 	}
@@ -99,7 +99,7 @@ func serve(ctx context.Context, options host.Options, sandboxes runtime, lease t
 		}
 		if err := tracker.Record(ctx, c); err != nil { // anything but a refusal is retried
 			fmt.Println("refused:", err)
-			return nil
+			return sandboxes.undo(c.Name)
 		}
 		fmt.Println("saved")
 		return forgetIfEnded(sandboxes, c)

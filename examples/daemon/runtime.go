@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -25,6 +26,15 @@ func (r runtime) do(c host.Change) error {
 		return err
 	}
 	return errors.Join(json.NewEncoder(file).Encode(c), file.Sync(), file.Close())
+}
+
+// undo takes back a sandbox's last change, which was refused and so must be in no history.
+func (r runtime) undo(name host.Name) error {
+	kept, err := os.ReadFile(r.path(name))
+	if err != nil {
+		return err
+	}
+	return os.Truncate(r.path(name), int64(bytes.LastIndexByte(kept[:len(kept)-1], '\n')+1))
 }
 
 func (r runtime) has(name host.Name) bool {

@@ -37,6 +37,7 @@ func TestExampleDaemons(t *testing.T) {
 		w := newWorld(t, 1, func(runtime string) *exec.Cmd {
 			return exec.Command(daemon, "--dir", journal, "--store", cell.Named, "--runtime", runtime, "--lease", lease.String())
 		})
+		w.wantARefusedResizeToFailNoStart()
 		w.torment(func() {})
 		w.start() // to land the journal, and let windows close
 		wantBilled(t, binary, cell.DB, w)
@@ -96,6 +97,7 @@ func tormentWithAgent(t *testing.T, binary string, cell *uptest.Cell, daemon fun
 	}
 	agent := startAgent()
 	w := newWorld(t, 2, func(runtime string) *exec.Cmd { return daemon(addr, runtime) })
+	w.wantARefusedResizeToFailNoStart()
 	w.torment(func() {
 		agent.kill()
 		w.pause(2 * lease)

@@ -112,6 +112,13 @@ func (w *world) truth() (changes []host.Change) {
 	return changes
 }
 
+// wantARefusedResizeToFailNoStart is bug 3402: a daemon has kept a resize of a sandbox that never ran, and died before the refusal.
+func (w *world) wantARefusedResizeToFailNoStart() {
+	crashed := newWorld(w.t, 0, w.command)
+	crashed.happen(host.Change{Name: host.Name{Tenant: "t", Sandbox: "never"}, Step: host.Resize, Size: host.Size{VCPUMilli: 1}})
+	crashed.endAll()
+}
+
 // torment kills the daemon with orders under way, and now and then while it recovers. It ends every sandbox.
 func (w *world) torment(interruptAgent func()) {
 	for range rounds {
