@@ -16,4 +16,4 @@ Release 0.5.0 could have saved one change under any of several ids. The tracker 
 
 **What failed.** The first list let any later equal meter match the exact id, so a third one that was never saved was lost. The test that runs 0.5.0's binary found that in one of 300 lives. A named start also matched the plain id of an earlier, unnamed start of that second. It no longer does once a stop has undone that one.
 
-**Left.** Two equal meters of 0.5.0 with no id, and the same time and uptime, are one meter, as they were. If a history has equal ones in another order than that in which they were recorded, one can count twice.
+**Left.** Two equal meters of 0.5.0 with no id, and the same time and uptime, are one meter, as they were. [Bug 3403](bugs/bug-3403-reordered-meters-doubled-in-an-upgrade.md) has equal ones in another order.

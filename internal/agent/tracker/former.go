@@ -54,31 +54,45 @@ func (c *Change) firstTimes(mayBeFloat bool) []event.Time {
 }
 
 // identifyByContent is for a history's meter or resize that has no id, and may share its time with others.
-// hasFirstAmounts says that the first change of that step and time had the same amounts.
-func (r *recentChanges) identifyByContent(c *Change, amounts string, hasFirstAmounts bool) identity {
+func (r *recentChanges) identifyByContent(c *Change, amounts string) identity {
 	step, reading := string(c.Step), strconv.Itoa(c.reading())
 	content := fmt.Sprint("\xff", step, int64(event.TimeOf(c.At)), amounts) // no daemon's id begins so
-	found := identity{id: trackerid.NamedID(c.Name, content)}
-	// Equal meters with different readings took the plain id if they could, then the exact one, and then marked ones.
-	mayBePlain, mayBeExact := c.Step == Resize || c.Dimensions == nil, true
-	if reading != "0" {
-		if isFirst, _ := r.note("first reading of "+found.id, reading); !isFirst {
-			isSecond, _ := r.note("second reading of "+found.id, reading)
-			mayBePlain, mayBeExact = false, isSecond && mayBePlain && hasFirstAmounts
-			found.id = trackerid.NamedID(c.Name, content+reading)
-		}
-	}
+	found := identity{id: trackerid.NamedID(c.Name, content+" "+reading), hasReading: reading != "0"}
 	_, found.repeat = r.note(found.id, "")
+	if found.hasReading {
+		_, found.followsEqual = r.note(fmt.Sprint(c.Name, content), "")
+		found.former = []event.FormerID{{ID: found.id}} // an earlier history may have saved it, and it then needs no other id
+	}
 	for _, at := range c.firstTimes(len(c.Meters) > 0) {
-		found.former = append(found.former, event.FormerID{ID: trackerid.MarkedID(c.Name, at, fmt.Sprintf("%s reading %s %s", step, reading, amounts))})
-		if mayBeExact {
-			found.former = append(found.former, event.FormerID{ID: trackerid.ExactID(c.Name, at, step, amounts)})
-		}
-		if mayBePlain {
+		found.former = append(found.former,
+			event.FormerID{ID: trackerid.MarkedID(c.Name, at, fmt.Sprintf("%s reading %s %s", step, reading, amounts))},
+			event.FormerID{ID: trackerid.ExactID(c.Name, at, step, amounts)})
+		if c.Step == Resize || c.Dimensions == nil {
 			found.former = append(found.former, event.FormerID{ID: trackerid.TimedID(c.Name, at, step), Shared: true})
 		}
 	}
 	return found
+}
+
+// Equal meters with different readings took the plain id if they could, then the exact one, and then marked ones. Nothing says
+// which meter got the first two, so each such id stands for the first meter that the journal recognises by it, and for no other.
+
+// claimFormer takes the former id by which the journal has recognised a change.
+func (r *recentChanges) claimFormer(found *identity, id string) {
+	if found.hasReading {
+		r.note("meter of "+id, found.id)
+	}
+}
+
+// dropClaimed leaves out the former ids that stand for other meters. The journal must have answered for those.
+func (r *recentChanges) dropClaimed(found *identity) {
+	found.former = slices.DeleteFunc(found.former, func(former event.FormerID) bool {
+		if !r.has("meter of " + former.ID) {
+			return false
+		}
+		own, _ := r.note("meter of "+former.ID, found.id)
+		return !own
+	})
 }
 
 // reading is what told equal meters of one microsecond apart: the nanoseconds of the time, or else a remainder of the uptime.

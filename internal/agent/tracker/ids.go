@@ -33,6 +33,9 @@ type identity struct {
 	mustRepeat bool
 	named      bool // its daemon gave it an id
 	repeat     bool // this tracker was given the change before
+
+	hasReading   bool // it is a meter that release 0.5.0 told from equal ones by its reading
+	followsEqual bool // this tracker has been given such an equal one
 }
 
 // recentChanges tells a change that is given again from another change with the same id.
@@ -65,7 +68,7 @@ func (r *recentChanges) identifyByTime(c *Change, amounts string, history bool) 
 	same, seen := r.note(id, amounts)
 	switch mayShareTime := history && (c.Step == Meter || c.Step == Resize); {
 	case mayShareTime && (len(c.Meters) > 0 || !same):
-		return r.identifyByContent(c, amounts, same), nil
+		return r.identifyByContent(c, amounts), nil
 	case same || c.Step.Stops() && len(c.Meters) == 0:
 		return identity{id: id, repeat: seen, former: r.formerIDs(c, history)}, nil
 	}

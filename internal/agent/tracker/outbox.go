@@ -153,6 +153,12 @@ func (c *Core) isFree(s *statement) bool {
 func (c *Core) changeBatch() *Batch {
 	b := &Batch{}
 	for _, p := range c.pending.items[:min(c.pending.len(), c.batchLimit)] {
+		if p.followsEqual {
+			if len(b.changes) > 0 {
+				break
+			}
+			c.recent.dropClaimed(&p.identity)
+		}
 		// While refusals split the history, its notes go apart. The changes that the journal has then cost no sync each.
 		apart := p.history && c.batchLimit < MaxBatch
 		out := outgoing{Pending: p, index: len(b.Events), withHeard: p.late && p.sandbox != nil && !apart && c.mayHear(p.sandbox, tagOf(p.id))}

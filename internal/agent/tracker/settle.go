@@ -97,8 +97,12 @@ func (c *Core) accepted(out outgoing, result journal.Saved, list func() journal.
 	if p.sandbox != nil && p.event.Time < c.horizon() {
 		c.hearPrevious(p)
 	}
-	if p.sandbox != nil && result.Former > 0 && c.mayHear(p.sandbox, tagOf(p.id)) { // the saved event has the tag of that id
-		c.say(p.sandbox, heardNote, Moment{}).tag = tagOf(p.former[result.Former-1].ID)
+	if result.Former > 0 {
+		former := p.former[result.Former-1].ID
+		c.recent.claimFormer(&p.identity, former)
+		if p.sandbox != nil && c.mayHear(p.sandbox, tagOf(p.id)) { // the saved event has the tag of that id
+			c.say(p.sandbox, heardNote, Moment{}).tag = tagOf(former)
+		}
 	}
 	heard := out.withHeard && (p.history || !duplicate)
 	c.finish(p, p.late && !heard || c.mayPrecedeAssumedEnd(p)) // that end may still be queued

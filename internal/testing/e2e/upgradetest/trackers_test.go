@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -71,6 +72,20 @@ func oldLife(random *rand.Rand, name host.Name, at time.Time) (life []host.Chang
 		}
 	}
 	return life
+}
+
+// shuffleEqualMeters reorders the meters that differ only in their uptimes, as the workers of a daemon may keep them.
+func shuffleEqualMeters(random *rand.Rand, history []host.Change) {
+	for i := 1; i < len(history); i++ {
+		first := i
+		for c := history[i]; first > 0 && c.Step == host.Meter; first-- {
+			if c.Uptime = history[first-1].Uptime; !reflect.DeepEqual(c, history[first-1]) {
+				break
+			}
+		}
+		other := first + random.IntN(i-first+1)
+		history[i], history[other] = history[other], history[i]
+	}
 }
 
 // landedCalls returns the meter that has landed for each sandbox, once a sandbox named "last" has.
@@ -142,6 +157,7 @@ func TestP1AnUpgradeLosesAndDoublesNoMeterOfAHistory(t *testing.T) {
 				return cell.CodeOf(err) == cell.Unavailable && strings.Contains(err.Error(), "upgrade the client")
 			})
 			for _, token := range []string{"new", "newer"} {
+				shuffleEqualMeters(random, history)
 				testkit.Retry(t, func() error {
 					return h.callTracker(l, http.MethodPut, token, object{"history": history, "running": []host.Name{}})
 				})
