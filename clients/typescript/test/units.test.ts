@@ -112,6 +112,19 @@ test("bug 2355: an appender gives its uptime only with its own time", async (t) 
   assert.deepEqual(bootIds, [bootId, undefined, undefined]);
 });
 
+test("bug 3401: each answer has an uptime if the agent has this kernel", async (t) => {
+  for (const bootId of [now().uptime?.boot_id, "another"]) {
+    const requests = new EventEmitter();
+    const noSent = once(requests, "2");
+    const dated: boolean[] = [];
+    const agent = fakeAgent(t, ({ time, uptime }) => time && requests.emit(`${dated.push(uptime !== undefined)}`), bootId);
+    const tracker = await Tracker.start(agent, { running: [{ tenant: "t", sandbox: "sb" }], alive: () => false, leaseMs: 300 });
+    await noSent;
+    await tracker.close();
+    assert.deepEqual(dated, [bootId !== "another", bootId !== "another"]);
+  }
+});
+
 // The suspension that this test feigns leaves the later tests with no uptime.
 test("there is no uptime where a container shows its own age, and the uptime counts a suspension", (t) => {
   const real = os.uptime;
@@ -356,19 +369,6 @@ test("bug 1215: a yes is dated before the asking, and a no after it", async (t) 
   await tracker.close();
   const [[yes = 0n], [first = 0n, last = 0n], [no = 0n]] = [sent.alive, asked, sent.missing];
   assert.ok(0n < yes && yes < first && last <= no, `asked at ${asked}, with a yes of ${yes} and a no of ${no}`);
-});
-
-test("bug 3401: each answer has an uptime if the agent has this kernel", async (t) => {
-  for (const bootId of [now().uptime?.boot_id, "another"]) {
-    const requests = new EventEmitter();
-    const noSent = once(requests, "2");
-    const dated: boolean[] = [];
-    const agent = fakeAgent(t, ({ time, uptime }) => time && requests.emit(`${dated.push(uptime !== undefined)}`), bootId);
-    const tracker = await Tracker.start(agent, { running: [{ tenant: "t", sandbox: "sb" }], alive: () => false, leaseMs: 300 });
-    await noSent;
-    await tracker.close();
-    assert.deepEqual(dated, [bootId !== "another", bootId !== "another"]);
-  }
 });
 
 test("bug 2016: an uptime of another kernel is not sent", async (t) => {
