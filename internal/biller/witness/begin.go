@@ -104,6 +104,7 @@ func joined(owners []cell.Database) (all []cell.Database) {
 		}
 		later := &all[at]
 		later.Frontier = max(later.Frontier, d.Frontier)
+		later.IDPrefix = cmp.Or(later.IDPrefix, d.IDPrefix) // a mere position has none
 		for _, c := range d.Cells {
 			if later.Slot(c.ID) < 0 {
 				later.Cells = append(slices.Clip(later.Cells), c)
@@ -121,14 +122,17 @@ func hasLeft(c Heard, d cell.Database) bool {
 
 // checkFirst refuses what a mistyped --db looks like.
 func (n *Newcomer) checkFirst(others []cell.Database) error {
+	const remedy = "check --db. To replace that database, start once with --new-db, which bills its windows again. To bill beside it, start once with --second-db"
 	for _, c := range n.Cells {
 		if c.Status.DroppedBy != "" || slices.ContainsFunc(c.Databases, func(d cell.Database) bool { return hasLeft(c, d) }) && len(others) == 0 {
 			return fmt.Errorf("another has dropped cell %s, and still charges its leases. To bill the cell apart all the same, start once with --second-db", c.Status.Cell)
 		}
+		if c.BilledThrough > n.From { // its survivor may have known nothing of that database
+			return fmt.Errorf("cell %s was recovered with another, which has billed it through %v: %s", c.Status.Cell, c.BilledThrough, remedy)
+		}
 	}
 	mayHaveForgotten := slices.ContainsFunc(n.Cells, func(c Heard) bool { return c.Published > n.From })
 	for _, d := range others {
-		const remedy = "check --db. To replace that database, start once with --new-db, which bills its windows again. To bill beside it, start once with --second-db"
 		if d.ClosedThrough > n.From {
 			return fmt.Errorf("another, the owner %s, has billed these cells through %v: %s", d.Owner, d.ClosedThrough, remedy)
 		}

@@ -285,3 +285,29 @@ func TestACellThatMayHaveBeenBilledKeepsTheEmptyPrefix(t *testing.T) {
 		}
 	}
 }
+
+// A cell below the level of witnesses has only the database's position, which says nothing of ids.
+func TestBug3320AReplacementKeepsThePrefixBesideACellOfLevel2(t *testing.T) {
+	t.Parallel()
+	kept := cell.Database{Owner: "db-1", ID: "a", IDPrefix: "first", Cells: []cell.BilledCell{{ID: 1}, {ID: 2}}, ClosedThrough: 2, Frontier: 2, HeardAt: 5}
+	for _, saidAt := range []event.Time{4, 6} {
+		position := cell.ReaderStatus{Reader: cell.Reader{Name: "billing", Owner: "db-1"}, ClosedThrough: 2, SaidAt: saidAt}
+		n := Newcomer{Intent: Replace, FreshPrefix: "fresh", Cells: []Heard{
+			{cell.Status{CellID: 1}, cell.Testimony{Level: 3, Databases: []cell.Database{kept}}},
+			{cell.Status{CellID: 2}, cell.Testimony{Level: 2, Readers: []cell.ReaderStatus{position}}},
+		}}
+		if b, err := n.Begin(); err != nil || b.IDPrefix != kept.IDPrefix {
+			t.Errorf("with a position of %d, it gives %+v, %v", saidAt, b, err)
+		}
+	}
+}
+
+func TestBug3321ACellThatKnowsOnlyARecoverysBillsRefusesANewDatabase(t *testing.T) {
+	t.Parallel()
+	for from, refused := range map[event.Time]bool{event.Unset: true, 1: true, 2: false} {
+		n := Newcomer{From: from, Cells: []Heard{{Testimony: cell.Testimony{Level: 3, Published: 3, BilledThrough: 2}}}}
+		if _, err := n.Begin(); (err != nil) != refused {
+			t.Errorf("from %d: %v", from, err)
+		}
+	}
+}
