@@ -66,6 +66,8 @@ biller:
   storage: {size: 20Gi, className: ""}
   # Run a second biller, which takes over when the first fails. This applies only with databaseSecret.
   standby: true
+  # Flags that settings cannot hold, since they are for one start: --new-db or --second-db.
+  args: []
   resources:
     requests: {cpu: "1", memory: 2Gi}
     limits: {memory: 2Gi}

@@ -203,7 +203,7 @@ func tryValues(r *release) {
 		"store.spread=preferred,store.replicas=1,store.storage.className=fast,image.pullSecrets[0].name=registry,console.enabled=false",
 		"signer.enabled=false,agent.join.url=https://signer.example,agent.join.tokenSecret=token,certificates.extraSecret=more",
 		"certificates.issuerRef.name=own,certificates.issuerRef.kind=ClusterIssuer,biller.enabled=false,agent.priorityClassName=high",
-		"archiver.to=s3://usage/fleet,archiver.envFrom[0].secretRef.name=aws,store.podLabels.team=a,store.podAnnotations.note=b",
+		"archiver.to=s3://usage/fleet,archiver.envFrom[0].secretRef.name=aws,store.podLabels.team=a,store.podAnnotations.note=b,biller.args[0]=--new-db",
 	} {
 		longest := strings.Repeat("x", 37)
 		render := r.cluster.tool(r.T, "helm", "template", longest, chartDir, "--namespace", r.namespace, "--set", "image.repository=plimsoll,"+values)

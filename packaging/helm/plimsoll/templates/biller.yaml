@@ -1,6 +1,6 @@
 {{- define "plimsoll.biller" }}
 name: biller
-args: [tally]
+args: {{ prepend (.Values.biller.args | default list) "tally" | toJson }}
 replicas: {{ if and .Values.biller.databaseSecret .Values.biller.standby }}2{{ else }}1{{ end }}
 config:
   store: [{{ include "plimsoll.cell" . | quote }}]
