@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -48,6 +49,22 @@ func TestBug2093OnlyAnOperatorOrItsOnlyBillerClosesACellToHosts(t *testing.T) {
 	refused("billing", "never had a host")
 	c.check(c.host("h", "").Retire(ctx))
 	c.check(as["billing"].MarkDropped(ctx, "billing"))
+}
+
+func TestBug3322OnlyItsBillerSpeaksForADatabase(t *testing.T) {
+	c := newCell(t, 1, store.Config{})
+	tell := func(name string, closed event.Time) (cell.Testimony, error) {
+		client := testkit.Must(reader.Open(reader.Options{Replicas: c.addrs, TLSDir: c.tlsDir(link.Reader, name)}))
+		defer client.Close()
+		return client.Witness(testkit.Context(c), cell.WitnessRequest{Database: &cell.Database{Owner: "db-1", ID: "a", ClosedThrough: closed}})
+	}
+	testkit.Must(tell("billing", 1))
+	_, _ = tell("dashboard", 2) // it should be refused
+	var wrong error
+	if kept := testkit.Must(tell("billing", 1)).Databases[0]; kept.ClosedThrough != 1 {
+		wrong = fmt.Errorf("another reader has changed the record to %+v", kept)
+	}
+	testkit.KnownBug(t, 3322, wrong)
 }
 
 func TestBug2090AReplicaWhoseRevocationsDoNotLoadSaysSo(t *testing.T) {
