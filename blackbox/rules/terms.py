@@ -8,9 +8,8 @@ from blackbox.rules.stays import MARGIN, SECOND, Event, Stay, took_over
 
 
 def sized(terms: Record) -> Record:
-    """The terms other than the lease. A size of 0 is no size."""
-    sizes = {name: amount for name, amount in terms.get("sizes", {}).items() if int(amount)}
-    return {name: term for name, term in (terms | {"sizes": sizes}).items() if term and name != "lease_ms"}
+    """The terms other than the lease. One that is 0 or empty differs from one that was never given."""
+    return {name: term for name, term in terms.items() if name != "lease_ms"}
 
 
 class Terms(Instances):
