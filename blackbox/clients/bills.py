@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import collections
+import concurrent.futures
 import contextlib
 import datetime
 import json
@@ -125,15 +126,20 @@ def take_bills(n: Node, name: str, db: str) -> tuple[list[Record], tuple[str, st
     return rows, to
 
 
+def explained(n: Node, tenant: str) -> Record:
+    try:
+        return {"k": "explained", "r": {"tenant": tenant, "stays": bills(n, "--explain", "--tenant", tenant)}}
+    except (subprocess.CalledProcessError, subprocess.TimeoutExpired) as error:
+        return {"k": "unexplained", "r": {"tenant": tenant, "said": str(error.stderr)}}
+
+
 def final_bills(n: Node) -> None:
     rows, to = take_bills(n, n.biller, n.db)
     log = n.log("bills-" + n.biller)
     tenants = sorted({r["tenant"] for r in rows if truth.kind(r["tenant"])})
-    for tenant in random.sample(tenants, min(40, len(tenants))):
-        try:
-            log(k="explained", r={"tenant": tenant, "stays": bills(n, "--explain", "--tenant", tenant)})
-        except (subprocess.CalledProcessError, subprocess.TimeoutExpired) as error:
-            log(k="unexplained", r={"tenant": tenant, "said": str(error.stderr)})
+    with concurrent.futures.ThreadPoolExecutor(5) as pool:  # each waits for the biller's next checkpoint
+        for record in pool.map(lambda tenant: explained(n, tenant), random.sample(tenants, min(40, len(tenants)))):
+            log(**record)
     with open(n.records("closers-" + n.biller), "w") as f:
         for name in ("tally", "rival") if n.rival else ("tally",):
             for r in lines(n.path(name + ".log")):
