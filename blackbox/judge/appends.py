@@ -10,7 +10,7 @@ from blackbox.judge.cell import Cell, Story
 from blackbox.judge.events import FIRST, content, place
 from blackbox.judge.landing import may_land
 from blackbox.judge.times import judge_saved, judge_unconfirmed
-from blackbox.limits import CRASH_CEILING, MAX_SKEW
+from blackbox.limits import MAX_SKEW
 from blackbox.records import Record, clock, key, micros
 
 
@@ -162,7 +162,7 @@ def judge_appends(cell: Cell) -> None:
                 count["time of them with a time that a small step back showed twice"] += 1
             elif is_ahead_of_a_slow_clock(story, given, cell.sent.get(key(e), 0), page["t1"]):
                 count["time of them with a time that only a slow clock took for the future"] += 1
-            elif key(e) not in with_uptime and story.near(story.unwatched, given, given, CRASH_CEILING):
+            elif key(e) not in with_uptime and story.near(story.unwatched, given, given, 0):
                 count["time of them with a bare time from the agent's absence"] += 1
             elif not story.near(story.gross + story.copies + story.wipes, 0, page["t1"], 1):
                 bad["time: an event is guessed on a host with one journal and a right clock"].append(e)

@@ -55,7 +55,10 @@ class Story:
         ends = [r["t"] for r in cell.ops(host, "down", "kill") if not r["args"] or "agent" in r["args"]]
         ends += [r["t"] for r in cell.ops(host, "exited") if r["name"] == "agent-" + host]
         gaps = [(end, min((t for t, _ in self.starts if t > end), default=M)) for end in ends]
-        self.unwatched: list[Span] = [(end, start) for end, start in gaps if start - end > MAX_SKEW - CRASH_CEILING - 1]
+        opening = 1  # seconds from an agent's launch until its journal is open
+        self.unwatched: list[Span] = [
+            (end, start + opening) for end, start in gaps if start + opening - end > MAX_SKEW - CRASH_CEILING
+        ]
         self.absences = absences(cell, host)
         self.breaks += self.absences
         steps = cell.ops(host, "offset")
