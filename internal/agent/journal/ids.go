@@ -28,7 +28,9 @@ const (
 type place = retryid.Position
 
 func (j *Journal) newAdmission(at stamp.Reading, now clock.Now) dedupe.Admission {
-	return j.guard.NewAdmission(dedupe.Request{At: at, Floor: j.floor, Enrolled: j.state.EnrolFloor, Forsaken: j.state.Forsaken, LacksIDs: j.LacksIDs()}, now)
+	return j.guard.NewAdmission(dedupe.Request{
+		At: at, Floor: j.floor, Enrolled: j.state.EnrolFloor, Forsaken: j.state.Forsaken, LacksIDs: j.LacksIDs(), LacksFormerIDs: j.lacksFormerIDs(),
+	}, now)
 }
 
 // idReadFailed returns the refusal for a file of ids that cannot be read. Damage stops the journal.

@@ -13,7 +13,14 @@ import (
 // LacksIDs reports whether an unknown id of an event from before this start must wait. While the host is
 // cut off it is saved, since the recall will find a repeat, unless the cell has no ids to find it by.
 func (j *Journal) LacksIDs() bool {
-	return j.recaller.Active() || j.opt.LocalIDs && !j.recaller.Heard() && (j.state.Enrolment.Shared != nil || j.isReplacement())
+	return j.recaller.Active() || j.opt.LocalIDs && j.awaitsIDs()
+}
+
+// lacksFormerIDs is LacksIDs for an event that release 0.5.0 may have saved under another id, by which no recall would find it.
+func (j *Journal) lacksFormerIDs() bool { return !j.state.Level.Upgraded && j.awaitsIDs() }
+
+func (j *Journal) awaitsIDs() bool {
+	return !j.recaller.Heard() && (j.state.Enrolment.Shared != nil || j.isReplacement())
 }
 
 // isReplacement reports whether the host had another journal before this one, of whose events this one has yet to read any.

@@ -148,6 +148,7 @@ type Admission struct {
 	age          ageCheck
 	recalledUpTo event.Time
 	lackedUpTo   event.Time // an unknown id that is dated up to here may yet be recalled
+	lacksAll     bool       // and not only former ids
 	refusal      error      // why no further id can be remembered
 }
 
@@ -158,6 +159,8 @@ type Request struct {
 	Enrolled event.Time         // the floor at which the present epoch began
 	Forsaken []lineage.Forsaken // the ids of these events count as unknown
 	LacksIDs bool               // the journal has yet to read another journal's ids from the cell
+
+	LacksFormerIDs bool // likewise, but only an event with event.Hints.Former must wait
 }
 
 // NewAdmission begins to judge the events of one append or lookup.
@@ -176,7 +179,7 @@ func (g *Guard) NewAdmission(req Request, now clock.Now) Admission {
 		FitIDs(g.IDs, g.opt.Clocks.Latest(at))
 	}
 	a.age, a.recalledUpTo = g.newAgeCheck(req, now), g.IDs.RecalledUpTo()
-	if req.LacksIDs {
+	if a.lacksAll = req.LacksIDs; req.LacksIDs || req.LacksFormerIDs {
 		a.lackedUpTo = max(at.Time, now.Wall).Add(g.wall.opened - now.Boot)
 	}
 	return a
@@ -243,7 +246,7 @@ func (a *Admission) Judge(try *attempt, q retryid.Query) (first retryid.Entry, k
 		return first, false, a.g.opt.ReadFailed(err, a.boot)
 	case known:
 		return first, true, nil
-	case try.dated != event.Unset && try.dated < a.lackedUpTo:
+	case try.dated != event.Unset && try.dated < a.lackedUpTo && (a.lacksAll || len(try.hints.Former) > 0):
 		return first, false, ErrIDsLacking
 	case try.ageless:
 		return first, false, nil

@@ -17,6 +17,8 @@ const (
 // Gate is what a journal stores of levels. The zero value is at the first level.
 type Gate struct {
 	Granted int `json:"granted,omitzero"` // the highest level that a welcome has stated; it never falls
+	// Upgraded says that this release has reached the cell at level 3. No copy that is made from then on lacks an id of release 0.5.0.
+	Upgraded bool `json:"upgraded,omitzero"`
 }
 
 // Level is the highest level whose events the journal may save.

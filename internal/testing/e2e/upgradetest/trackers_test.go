@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -174,5 +177,46 @@ func TestP1AnUpgradeLosesAndDoublesNoMeterOfAHistory(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Release 0.5.0 saved a meter after a backup. The next release starts on that backup while it is cut off, and is given the meter again.
+func TestBug3404ARestoredJournalThatIsCutOffDoublesNoMeterOfTheLastRelease(t *testing.T) {
+	r := Build(t)
+	l := Found(t, r, r.Old)
+	l.RestartReplica(0, r.New)
+	l.Upgrade()
+	h := l.StartHost(r.Old, "h")
+	dir, backup := filepath.Dir(h.Socket), l.Path("backup")
+	meter := func(sandbox, id string) host.Change {
+		return host.Change{Name: host.Name{Tenant: "t", Sandbox: sandbox}, Step: host.Meter, At: time.Now(), ID: id, Meters: map[string]int64{"calls": 1}, Dimensions: map[string]string{}}
+	}
+	put := func(token string, body object) {
+		testkit.Retry(t, func() error { return h.callTracker(l, http.MethodPut, token, body) })
+	}
+	put("old", object{})
+	h.Stop()
+	testkit.Check(t, os.CopyFS(backup, os.DirFS(dir)))
+	h.Start(r.Old)
+	history := []host.Change{meter("named", "1"), meter("unnamed", ""), meter("last", "1")}
+	put("old", object{"history": history})
+	l.landedCalls()
+	h.Stop()
+
+	l.Replicas[0].Stop()
+	testkit.Check(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir)))
+	h.Start(r.New)
+	start := object{"history": history, "running": []host.Name{}}
+	testkit.Eventually(t, "the copy to answer", func() bool {
+		err := h.callTracker(l, http.MethodPut, "new", start)
+		return err == nil || strings.Contains(err.Error(), "ids are incomplete")
+	})
+	l.Replicas[0].Start(r.New)
+	put("new", start)
+	testkit.Check(t, h.callTracker(l, http.MethodPost, "new/changes", object{"seq": 1, "changes": []host.Change{meter("last", "2"), meter("after", "1")}}))
+	var got map[string]int64
+	testkit.Eventually(t, "all to land", func() bool { got = l.landedCalls(); return got["after"] > 0 })
+	if want := map[string]int64{"named": 1, "unnamed": 1, "last": 2, "after": 1}; !maps.Equal(got, want) {
+		t.Errorf("these calls landed: %v", got)
 	}
 }
