@@ -209,3 +209,23 @@ func TestBug3000ChangesOfOneTimeAllCountOrAreRefused(t *testing.T) {
 		t.Run(string(first), func(t *testing.T) { runScripts(t, scripts) })
 	}
 }
+
+// Bugs 2011, 2208, 2212, 2214 and 2221 gave a late meter the dimensions of another time or host.
+func TestAMeterHasItsOwnDimensionsWhateverItsSandboxHas(t *testing.T) {
+	for own, want := range map[string]string{"": "usage 1 - []", "cpu": "usage 1 - [{tier cpu}]"} {
+		onBench(t, func(b *bench) {
+			start, meter := b.made(0, withGPUs), b.call("late", time.Second)
+			if own != "" {
+				meter.Dimensions = map[string]string{"tier": own}
+			}
+			b.give(start)
+			b.until(5)
+			b.give(meter)
+			meter.ID = "kept"
+			b.restart(start, meter)
+			if usage := slices.DeleteFunc(b.sets(), func(e string) bool { return !strings.HasPrefix(e, "usage") }); !slices.Equal(usage, []string{want, want}) {
+				b.Errorf("it saved %q", usage)
+			}
+		})
+	}
+}

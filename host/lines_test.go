@@ -85,11 +85,17 @@ func TestBug2006AHistoryMayBeginWithAResizeOfTheListedRun(t *testing.T) {
 			b.stopAt(1)
 			history := []host.Change{b.change(host.Resize, 2, 64)}
 			for i, step := range steps {
-				history = append(history, named(string(step), b.change(step, seconds[i], 3)))
+				history = append(history, b.change(step, seconds[i], 3))
 			}
 			b.until(8)
 			b.track(0, history...)
-			b.give(history...) // as a client of the agent does with those that it has yet to confirm
+			for i, c := range history { // as a client of the agent does with those that it has yet to confirm
+				if i+1 < len(history) && c.At.Equal(history[i+1].At) {
+					b.wantRefused(c, cell.IDConflict) // it may be a third change of that time
+				} else {
+					b.give(c)
+				}
+			}
 			b.record(host.End, 50, 0)
 			return want
 		}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
@@ -272,14 +271,14 @@ func TestTheRarestHistoriesAreBilledAsTheyRan(t *testing.T) {
 
 // Each of these histories meets a limit of docs/reference/limits.md that is too rare for the fleet to foresee.
 func TestBug2207TheRarestHistoriesAreBilledWithinTheSkewOrListed(t *testing.T) {
-	for _, seed := range []uint64{
-		907814,  // two wrong clocks are 33 ms apart
-		1242507, // a dead run's lease lies over free time
-		1346449, // an image has lost a dead run's record
-		1352816, // a bare stop comes after the next start
+	for seed, unlisted := range map[uint64]time.Duration{
+		907814:  4 * 33 * time.Millisecond, // two wrong clocks are 33 ms apart, which moves four changes
+		1242507: 0,                         // a dead run's lease lies over free time
+		1346449: 0,                         // an image has lost a dead run's record
+		1352816: 0,                         // a bare stop comes after the next start
 	} {
 		counts := map[limit]time.Duration{}
-		if _, err := try(seed, bug{rare: true}, counts); err != nil || counts[skewed] > producer.DefaultMaxSkew {
+		if _, err := try(seed, bug{rare: true}, counts); err != nil || counts[skewed] > unlisted {
 			t.Errorf("seed %d, with %v: %v", seed, counts, err)
 		}
 	}

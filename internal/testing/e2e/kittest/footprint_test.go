@@ -54,24 +54,28 @@ func manyStarts(first, count int) (starts []tracker.Change, names []tracker.Name
 func TestATrackerOf16000SandboxesFitsIn64MiB(t *testing.T) { runCrowdedTracker(t, 16_000, 64) }
 
 func TestAFullAgentRefusesOnlyNewSandboxes(t *testing.T) {
-	client, names := runCrowdedTracker(t, 99_000, 256)
+	client, names, renew := runCrowdedTracker(t, 99_000, 192)
+	var confirmed []tracker.Change
 	var err error
 	for first := 200_000; err == nil && len(names) <= 100_000; first += 500 {
 		starts, more := manyStarts(first, 500)
 		if err = client.call("POST", "/changes", map[string]any{"changes": starts}); err == nil {
-			names = append(names, more...)
+			names, confirmed = append(names, more...), append(confirmed, starts...)
 		}
 	}
 	if cell.CodeOf(err) != cell.TooLarge || len(names) != 100_000 {
 		t.Fatalf("with %d sandboxes: %v", len(names), err)
 	}
+	client.url += "-next" // bug 2008: a history of confirmed changes always fits
+	testkit.Retry(t, func() error { return client.call("PUT", "", map[string]any{"history": confirmed, "running": names}) })
+	renew(names)
 	end := tracker.Change{Name: names[0], Step: tracker.End, At: time.Now()}
-	testkit.Check(t, client.call("POST", "/alive", map[string]any{"time": time.Now(), "alive": names[:1000]}))
 	testkit.Check(t, client.call("POST", "/changes", map[string]any{"changes": []tracker.Change{end}}))
 }
 
 // runCrowdedTracker starts, takes over, resumes and replaces so many sandboxes, and returns those that then run.
-func runCrowdedTracker(t *testing.T, sandboxes, maxMiB int) (*trackerClient, []tracker.Name) {
+// It also returns a function that renews some and checks the agent's memory.
+func runCrowdedTracker(t *testing.T, sandboxes, maxMiB int) (*trackerClient, []tracker.Name, func([]tracker.Name)) {
 	testkit.Slow(t)
 	binary := testkit.Binary(t)
 	up := testkit.Must(uptest.Start(binary, t.TempDir(), uptest.FreePorts()))
@@ -90,7 +94,7 @@ func runCrowdedTracker(t *testing.T, sandboxes, maxMiB int) (*trackerClient, []t
 	}
 	history, names := manyStarts(0, sandboxes)
 	var client *trackerClient
-	renew := func() {
+	renew := func(names []tracker.Name) {
 		for range *renewRounds {
 			for some := range slices.Chunk(names, 1000) {
 				testkit.Check(t, client.call("POST", "/alive", map[string]any{"time": time.Now(), "alive": some}))
@@ -104,7 +108,7 @@ func runCrowdedTracker(t *testing.T, sandboxes, maxMiB int) (*trackerClient, []t
 			return client.call("PUT", "", map[string]any{"history": history, "running": names, "lease_ms": time.Hour.Milliseconds()})
 		})
 		report(what)
-		renew()
+		renew(names)
 	}
 	takeOver("first", "the whole history in one request")
 	takeOver("second", "another daemon takes over")
@@ -122,6 +126,6 @@ func runCrowdedTracker(t *testing.T, sandboxes, maxMiB int) (*trackerClient, []t
 		names = append(names[500:], more...)
 	}
 	report(fmt.Sprint(replaced, " sandboxes are replaced"))
-	renew()
-	return client, names
+	renew(names)
+	return client, names, renew
 }
