@@ -36,7 +36,7 @@ class Charges(Terms):
         cuts = [e for e in self.events if self.bears_on(s, e) and not self._clears_up(e, s)]
         limit, sleep = self._limit(s, cuts)
         for e, following in zip(s.events, [*s.events[1:], s.stop]):
-            end = min(self._cover_end(s, e, following, cuts), self._machine_down(e))
+            end = min(self._cover_end(s, e, following, cuts), self._machine_down(s, e, following))
             if e is s.last:
                 end = min(end, limit)
             elif following is s.last and sleep and e.at < sleep.at + SECOND:
@@ -46,10 +46,11 @@ class Charges(Terms):
     def _clears_up(self, e: Event, s: Stay) -> bool:
         return e in self.began and e.host != s.first.host and took_over(s.first, self.began[e])
 
-    def _machine_down(self, e: Event) -> int:
-        """When a reboot ended the sandbox, if its host's next event says so."""
-        following = next((x for x in self.events if x.host == e.host and x.order > e.order), None)
-        return following.down if following and following.down is not None else UNLIMITED
+    def _machine_down(self, s: Stay, e: Event, following: Event | None) -> int:
+        """When a reboot ended the sandbox, if the stay's next event or the take that ends it is the first to say so."""
+        following = following or next((later.first for later in self.stays if later.follows is s), None)
+        told = next((x.down for x in reversed(s.events) if x.order <= e.order and x.down), None)
+        return following.down if following and following.down and following.down != told else UNLIMITED
 
     def _lease_end(self, e: Event) -> int:
         lease_ms: int | None = self.terms[e].get("lease_ms")
