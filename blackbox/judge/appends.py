@@ -7,7 +7,7 @@ import itertools
 
 from blackbox.connection import NO_REPLY, NOT_SENT
 from blackbox.judge.cell import Cell, Story
-from blackbox.judge.events import FIRST, content, place
+from blackbox.judge.events import FIRST, TAKES, content, place
 from blackbox.judge.landing import may_land
 from blackbox.judge.times import judge_saved, judge_unconfirmed
 from blackbox.limits import MAX_SKEW
@@ -20,6 +20,13 @@ def is_ahead_of_a_slow_clock(story: Story, given: float, sent: float, landed: fl
         -MAX_SKEW <= error < 0 and since < landed and sent < until + 0.1 and given > max(sent, since) + error + MAX_SKEW
         for (since, error), (until, _) in itertools.pairwise(story.clocks)
     )
+
+
+def lacks_its_take_after_damage(cell: Cell, e: Record) -> bool:
+    """A journal that may have lost its table cannot know of a reboot, so it marks a renew whose take it never saw."""
+    damaged = any(r["t"] < e["t"] / 1e6 for r in cell.ops(e["host"], "damage_text"))
+    own = (x for x in cell.stream if all(x.get(k) == e.get(k) for k in ("host", "tenant", "sandbox")))
+    return damaged and e["type"] == "renew" and not any(x["type"] in TAKES and x["seq"] < e["seq"] for x in own)
 
 
 def judge_appends(cell: Cell) -> None:
@@ -164,6 +171,8 @@ def judge_appends(cell: Cell) -> None:
                 count["time of them with a time that only a slow clock took for the future"] += 1
             elif key(e) not in with_uptime and story.near(story.unwatched, given, given, 0):
                 count["time of them with a bare time from the agent's absence"] += 1
+            elif lacks_its_take_after_damage(cell, e):
+                count["time of them a first renew with no take, after damage"] += 1
             elif not story.near(story.gross + story.copies + story.wipes, 0, page["t1"], 1):
                 bad["time: an event is guessed on a host with one journal and a right clock"].append(e)
     for unsent in landed.keys() - cell.sent.keys():
