@@ -10,7 +10,7 @@ from blackbox.judge.cell import Cell, Story
 from blackbox.judge.events import FIRST, TAKES, content, place
 from blackbox.judge.landing import may_land
 from blackbox.judge.times import judge_saved, judge_unconfirmed
-from blackbox.limits import MAX_SKEW
+from blackbox.limits import CRASH_CEILING, MAX_SKEW
 from blackbox.records import Record, clock, key, micros
 
 
@@ -24,9 +24,16 @@ def is_ahead_of_a_slow_clock(story: Story, given: float, sent: float, landed: fl
 
 def lacks_its_take_after_damage(cell: Cell, e: Record) -> bool:
     """A journal that may have lost its table cannot know of a reboot, so it marks a renew whose take it never saw."""
-    damaged = any(r["t"] < e["t"] / 1e6 for r in cell.ops(e["host"], "damage_text"))
+    damaged = any(r["t"] < micros(e["time"]) / 1e6 for r in cell.ops(e["host"], "damage_text"))
     own = (x for x in cell.stream if all(x.get(k) == e.get(k) for k in ("host", "tenant", "sandbox")))
     return damaged and e["type"] == "renew" and not any(x["type"] in TAKES and x["seq"] < e["seq"] for x in own)
+
+
+def is_end_of_a_boot(cell: Cell, host: str, t: float) -> bool:
+    """Whether a time is the last sign of life of an agent that was stopped for a reboot."""
+    kills = [r["t"] for r in cell.ops(host, "kill", "down")]
+    boots = [r["t"] for r in cell.ops(host, "new_boot")]
+    return any(max(kill for kill in kills if kill < boot) - CRASH_CEILING <= t <= boot for boot in boots)
 
 
 def judge_appends(cell: Cell) -> None:
@@ -161,6 +168,10 @@ def judge_appends(cell: Cell) -> None:
                         (host, clock(t0), cell.stream[first], cell.stream[high])
                     )
     for page in cell.pages:
+        for e in (e for e in page["ev"] if "down" in e):
+            count["time events with down"] += 1
+            if not is_end_of_a_boot(cell, e["host"], micros(e["down"]) / 1e6):
+                bad["time: down is not when the host went down"].append(e)
         for e in (e for e in page["ev"] if e.get("guessed")):
             count["time events marked guessed"] += 1
             story = cell.stories[e["host"]]

@@ -16,9 +16,13 @@ def judge_totals(check: Check) -> None:
     steps = collections.Counter(f["sandbox"] for facts in hosts for f in facts)
     facts = [(c, f) for c in check.cells for _, fs in c.named("truth-") for f in fs]
     excused = {f["tenant"] for c, f in facts if steps[f["sandbox"]] != f["steps"] or f["id"] and f["id"] not in c.owed}
+    check.count["P9 tenants left out, as an event was never saved or was destroyed"] = len(excused)
+    # truth.py runs its sandboxes through a pretended reboot, which no real one outlives. rules/ still judges them.
+    rebooted = {e["tenant"] for c in check.cells for e in c.stream if "down" in e and truth.kind(e["tenant"])}
+    check.count["P9 tenants left out, as their host rebooted"] = len(rebooted)
+    excused |= rebooted
     inexact = {f["tenant"] for c, f in facts if f["id"] in c.inexact}
     moved = {e["tenant"] for c in check.cells for e in c.stream if "rt" in e}
-    check.count["P9 tenants left out, as an event was never saved or was destroyed"] = len(excused)
     check.count["P9 sandboxes"] = len(steps)
     real, cleared_up_late = truth.usage(hosts, check.width), truth.cleared_up_late(hosts)
     for name, rows in check.rows.items():

@@ -636,6 +636,12 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
         "rows: unwatched",
         lambda f: f[0]["bills-biller-a"].append({"k": "unresolved", "r": row(f, "still") | {"reason": "unwatched"}}),
     ),
+    (
+        "leaving",
+        "an event has a down with no reboot",
+        "time: down is not",
+        lambda f: page(f)["ev"][0].update(down=page(f)["ev"][0]["time"]),
+    ),
     ("daemons", "forgetting takes back a charge", "history: a row", lambda f: bump(row(f, "still"), "running_us", -1)),
     ("daemons", "a new sandbox is listed as forgotten", "history: a sandbox is listed", listed_as_forgotten),
     ("daemons", "--history forgets nothing", "history: nothing was forgotten", never_forgets),
