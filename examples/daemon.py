@@ -15,12 +15,12 @@ import os
 import sys
 import threading
 import uuid
-from datetime import UTC, datetime, timedelta
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote_plus
 
-from plimsoll import Agent, Change, Error, Name, Size, Tracker
+from plimsoll import Agent, Change, Error, Name, Size, Tracker, Uptime, now
 
 
 def parse(order: dict[str, Any]) -> Change:
@@ -29,6 +29,7 @@ def parse(order: dict[str, Any]) -> Change:
     return Change(
         name, order["step"], datetime.fromisoformat(order["at"]), size, order.get("meters") or {}, order.get("labels") or {},
         sizes=order.get("sizes"), dimensions=order.get("dimensions"), id=order.get("id", ""),
+        uptime=Uptime(**order["uptime"]) if "uptime" in order else None,
     )
 
 
@@ -107,8 +108,9 @@ def main() -> None:
 
     for line in filter(str.strip, sys.stdin):
         with changing:
-            try:  # The id is kept with the change, so a history has the same.
-                carry_out({"id": str(uuid.uuid4())} | json.loads(line) | {"at": datetime.now(UTC).isoformat()})
+            at, uptime = now()
+            try:  # The id and the uptime are kept with the change, so a history has the same.
+                carry_out({"id": str(uuid.uuid4())} | json.loads(line) | {"at": at.isoformat(), "uptime": uptime._asdict()})
             except (KeyError, ValueError, Error) as mistake:
                 print("refused:", mistake, flush=True)
     tracker.close()

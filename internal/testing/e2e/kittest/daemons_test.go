@@ -50,6 +50,11 @@ func TestExampleDaemons(t *testing.T) {
 		})
 	})
 
+	t.Run("Python gets no mark for a change in its agent's absence", func(t *testing.T) {
+		needPython(t)
+		wantNoMarkAfterAnAbsence(t, binary, newCell(t))
+	})
+
 	t.Run("the Python client passes its own tests", func(t *testing.T) {
 		needPython(t)
 		cell := newCell(t)
@@ -104,6 +109,37 @@ func tormentWithAgent(t *testing.T, binary string, cell *uptest.Cell, daemon fun
 		agent = startAgent()
 	})
 	wantBilled(t, binary, cell.DB, w)
+}
+
+// wantNoMarkAfterAnAbsence has the Python example wait with a change, from the middle of an absence of over twice the skew.
+func wantNoMarkAfterAnAbsence(t *testing.T, binary string, cell *uptest.Cell) {
+	journal := testkit.Must(os.MkdirTemp("", "kit")) // the path of t.TempDir is too long for a socket
+	t.Cleanup(func() { testkit.Check(t, os.RemoveAll(journal)) })
+	startAgent := func() *process {
+		return start(t, exec.Command(binary, "agent", "--host", "away", "--dir", journal, "--store", cell.Named))
+	}
+	agent, daemon := startAgent(), start(t, pythonDaemon(module+"/examples", module, journal+"/agent.sock", t.TempDir()))
+	want := func(answer string) {
+		if !daemon.answers.Scan() || daemon.answers.Text() != answer {
+			t.Fatalf("the daemon answers %q, and not %q", daemon.answers.Text(), answer)
+		}
+	}
+	order := func(fields string) {
+		testkit.Must(fmt.Fprintf(daemon.in, `{"tenant": "acme", "sandbox": "sb", %s}`+"\n", fields))
+	}
+	want("ready")
+	order(`"step": "start", "vcpu_milli": 1000`)
+	want("saved")
+	agent.kill()
+	time.Sleep(3 * time.Second) // the absence is the input, so nothing can be awaited
+	order(`"step": "end"`)
+	time.Sleep(7 * time.Second)
+	startAgent()
+	want("saved")
+	saved := string(output(t, exec.Command(binary, "journal", "dump", "--dir", journal)))
+	if !strings.Contains(saved, `"reap"`) || strings.Contains(saved, `"guessed"`) {
+		t.Errorf("the journal has %s", saved)
+	}
 }
 
 func needPython(t *testing.T) {
