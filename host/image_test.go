@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
+	"github.com/larchpoint/plimsoll/internal/agent/tracker"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/naive"
 	"github.com/larchpoint/plimsoll/internal/format/clue"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
@@ -207,4 +208,20 @@ func lateStopOnAnImage(t *testing.T, afterwards int) error {
 		events = append(events, e)
 	}
 	return l.misbilled(events)
+}
+
+// A name that is not known fails the start, so the sandbox cannot go unrenewed in silence.
+func TestBug735AnImageRefusesTheNameOfASandboxWhichItsOriginalBegan(t *testing.T) {
+	original, l := quietWorld(t)
+	original.change(l, false)
+	original.pass(5 * time.Second)
+	image, _ := quietWorld(t)
+	image.powerCycle(time.Minute)
+	image.recall(0, original.events(l.Name))
+	image.advance(time.Second)
+	image.restartJournal()
+	image.tracker = tracker.NewCore(tracker.Config{Lease: 3 * time.Second, Paced: true}.Connect(image.machine), image.read())
+	if image.tracker.Vouch(l.Name) {
+		t.Error("a tracker takes the name, though it has no size for it")
+	}
 }

@@ -4,6 +4,6 @@
 
 **Cause.** The upkeep forgot lapsed sandboxes before their daemon could renew them.
 
-**Fix.** It waits for five minutes after a start. It also reads a long table only every 10 s.
+**Fix.** It waits for five minutes after a start. It also tends a long table only every 10 s, since on a full disk it encoded the whole table twice a second.
 
 **Test.** `TestBug3302AnOverfullTableForgetsNoSandboxWhoseLeaseRanOutInARestart`.

@@ -246,7 +246,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 	}
 	var placed event.Event
 	common := placing.Append{At: at, Floor: j.floor, After: j.assigned, Spell: spell, Source: j.sandboxes.Source(spell)}
-	recalledUpTo, mayLackRuns := j.ids.RecalledUpTo(), j.mayLackRuns()
+	recalledUpTo, mayLackRuns, suspended := j.ids.RecalledUpTo(), j.mayLackRuns(), j.clocks.LastSuspension()
 	for i, e := range events.Take() {
 		if e.Hold != "" && c != nil {
 			c.holds = append(c.holds, strings.Clone(e.Hold))
@@ -263,7 +263,8 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 			if how.Amended {
 				j.amend(e, &placed, &saved[i])
 			}
-			unsure := j.isUnsureOfOutage(&placed, how.DownUnchecked) || mayLackRuns && j.mayResumeUnknownRun(e, saved[i].Seq)
+			unsure := j.isUnsureOfOutage(&placed, how.DownUnchecked) || mayLackRuns && j.mayResumeUnknownRun(e, saved[i].Seq) ||
+				j.sandboxes.SpansSuspension(&placed, suspended)
 			if j.Level() < level.Named {
 				placed.Down = event.Unset
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal/dedupe"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/level"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
 func newLevelled(t *testing.T, at int) *rig {
@@ -166,6 +167,33 @@ func TestBug3300ADownIsMarkedIfTheMachineOutlivedTheAgent(t *testing.T) {
 			r.wantGuessed(c.marks)
 		})
 	}
+}
+
+// With no wake, nothing says when in those hours it was restored.
+func TestBug3300ADownIsMarkedIfItsSandboxCanHaveRunForHoursSinceTheBoot(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.save(about(event.Claim, "renewed"), about(event.Claim, "reaped"), about(event.Claim, "woken"), claimFor("leased", time.Minute, false))
+	r.powerOff(time.Minute)
+	r.pass(2 * time.Hour)
+	r.save(about(event.Wake, "woken"), about(event.Renew, "leased"))
+	r.wantGuessed(0)
+	r.save(about(event.Renew, "renewed"), dated(about(event.Reap, "reaped"), r.now.Wall))
+	r.wantGuessed(2)
+}
+
+func TestBug3305AnUntrackedEventThatChargesASuspensionIsMarked(t *testing.T) {
+	r := newLevelled(t, cell.HighestLevel)
+	r.save(about(event.Claim, "sb"), about(event.Claim, "late"), claimFor("tracked", time.Minute, true), claimFor("lapsed", time.Millisecond, false))
+	r.pass(time.Second)
+	r.NoteAlive(r.now)
+	before := r.withUptime(about(event.Hibernate, "late"))
+	r.now = clock.Now{Wall: r.now.Wall.Add(time.Hour), Boot: r.now.Boot + time.Hour, Suspended: time.Hour}
+	r.save(before)
+	r.save(about(event.Wake, "late"), tracked(event.Renew, "tracked"), about(event.Renew, "lapsed"), about(event.Claim, "new"))
+	r.wantGuessed(0)
+	r.save(about(event.Renew, "sb"))
+	r.save(about(event.Reap, "sb"), about(event.Reap, "new"), about(event.Reap, "late"))
+	r.wantGuessed(1)
 }
 
 func TestBug3301AnEventOfABootBetweenTwoOutagesChargesNeither(t *testing.T) {

@@ -204,6 +204,9 @@ const replayedPerSandbox = 256
 // Tend keeps the file past the last reboot, and within a segment of the end. A long list may
 // trail further, since appends wait while it is saved.
 func (s *List) Tend(now event.Time, mayWrite bool) error {
+	if s.IsLong() && now.Sub(s.tidied).Abs() < tendEvery {
+		return nil
+	}
 	if s.tidy(now); !mayWrite {
 		return nil
 	}
@@ -219,17 +222,14 @@ func (s *List) Tend(now event.Time, mayWrite bool) error {
 }
 
 const (
-	// tidyEvery paces the tidying of a long table.
-	tidyEvery = 10 * time.Second
+	// tendEvery paces the upkeep of a long table, and so the retries of a save that a full disk has refused.
+	tendEvery = 10 * time.Second
 	// renewWait is how long a daemon has, after a start, to renew the sandboxes whose leases ran out while the journal was closed.
 	renewWait = 5 * time.Minute
 )
 
 // tidy forgets what the table need not keep, and takes its census.
 func (s *List) tidy(now event.Time) {
-	if s.IsLong() && now.Sub(s.tidied).Abs() < tidyEvery {
-		return
-	}
 	s.firstTidied, s.tidied = cmp.Or(s.firstTidied, now), now
 	if s.Tidy(now); now.Sub(s.firstTidied).Abs() > renewWait {
 		s.MakeRoom(0, now)

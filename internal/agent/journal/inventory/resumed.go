@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/agent/journal/retime"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 	"github.com/larchpoint/plimsoll/internal/agent/journal/stamp"
 )
@@ -55,11 +56,25 @@ func (s *List) isEarlierBootBetween(ended running.End, at event.Time, from runni
 	})
 }
 
-// MayHaveRunOn reports whether an event's Down is only when the journal's process ended, on a machine that stayed up.
+// MayHaveRunOn reports whether an event's Down may cut a long time in which its sandbox ran. Either the machine outlived the
+// journal's process, or has been up for hours with no take to say when the sandbox was restored.
 // A sandbox that a forced exit has reaped counts as ended then.
 func (s *List) MayHaveRunOn(placed *event.Event) bool {
-	outlived := s.Vitals.Outlived.Time
-	return outlived != event.Unset && placed.Down <= outlived.Add(stamp.CeilingLead) && s.ExitOf(running.NameOf(placed)).Fate == 0
+	name, outlived := running.NameOf(placed), s.Vitals.Outlived.Time
+	if s.ExitOf(name).Fate != 0 {
+		return false
+	}
+	return outlived != event.Unset && placed.Down <= outlived.Add(stamp.CeilingLead) ||
+		!placed.Type.IsTake() && s.Vitals.Boot > running.AssumedLease && s.Covers(name, retime.Billed(placed))
+}
+
+// SpansSuspension reports whether an untracked event is its running sandbox's first after a suspension that began at a time.
+// The suspension is then charged. A Down would also cut all that the sandbox has run since.
+func (s *List) SpansSuspension(placed *event.Event, began event.Time) bool {
+	if began == event.Unset || placed.Tracked || !placed.Type.IsLifecycle() || retime.Billed(placed) <= began {
+		return false
+	}
+	return s.Covers(running.NameOf(placed), began) && !s.HasLater(running.NameOf(placed), began)
 }
 
 // IsFirst reports whether the list has no trace of an event's sandbox, counting the earlier events that it was asked about.

@@ -21,8 +21,8 @@ const (
 	// A stopped sandbox counts once more for each stoppedNameBytes, since nothing limits how many a request stops.
 	stoppedNameBytes = 128
 
-	// assumedLease is how long billing charges a sandbox that has no lease, if nothing follows.
-	assumedLease = time.Hour
+	// AssumedLease is how long billing charges a sandbox that has no lease, if nothing follows.
+	AssumedLease = time.Hour
 )
 
 // Weight is for how many sandboxes one of that name counts.
@@ -42,7 +42,7 @@ func (e *entry) weight() int {
 // lapsedAt reports whether a held entry may be forgotten. It may if its lease has run out, or a forced exit has reaped it.
 // With no lease and no take it may be only a late report, which no stop will follow.
 func (e *entry) lapsedAt(now event.Time) bool {
-	return e.held() && (!e.coveredAt(now) || e.onlyRenewed() && e.longestLease() == 0 && now.Sub(e.Time) > assumedLease)
+	return e.held() && (!e.coveredAt(now) || e.onlyRenewed() && e.longestLease() == 0 && now.Sub(e.Time) > AssumedLease)
 }
 
 // IsLong reports whether reading the whole table takes long enough to hold up appends.

@@ -27,3 +27,33 @@ func TestOneLateRenewDoesNotBringAStoppedSandboxBack(t *testing.T) {
 		}
 	}
 }
+
+func TestBug736AnOlderChangeAltersNothing(t *testing.T) {
+	const resized = event.Time(1e15)
+	note := func(table *Table, kind event.Type, at event.Time, change string, size int64) {
+		var b event.Builder
+		values := []event.Value{{Name: event.VCPUMilli, Amount: size}}
+		b.Add(&event.Event{Type: kind, Tenant: "t", Sandbox: "s", Time: at, Tracked: true, Change: change, Values: values})
+		table.Note(&b.Columns, Source{})
+	}
+	for _, kind := range []event.Type{event.Renew, event.Reap, event.Claim} {
+		for _, age := range []time.Duration{time.Second, 2 * reorderWindow} {
+			for _, restarted := range []bool{false, true} {
+				table := new(Table)
+				note(table, event.Renew, resized, "resize", 2)
+				if note(table, event.Renew, resized.Add(time.Second), "", 2); restarted {
+					var stored []Stored
+					for s := range table.Store(true) {
+						stored = append(stored, *s)
+					}
+					table = new(Table)
+					table.Restore(stored, Moment{})
+				}
+				note(table, kind, resized.Add(-age), "older", 1)
+				if list := table.List(); len(list) != 1 || list[0].VCPUMilli != 2 {
+					t.Errorf("restarted %t: after a %v that is older by %v, it lists %+v", restarted, kind, age, list)
+				}
+			}
+		}
+	}
+}

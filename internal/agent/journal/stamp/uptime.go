@@ -168,6 +168,16 @@ func (s *Clocks) downOf(stretch int) event.Time {
 	return event.Unset
 }
 
+// LastSuspension is when the machine was last suspended for over the skew in this boot, or Unset.
+func (s *Clocks) LastSuspension() event.Time {
+	for i := len(s.Boots) - 1; i > 0 && s.Boots[i-1].KernelID == s.bootID; i-- {
+		if s.Boots[i].Suspended-s.Boots[i-1].Suspended > s.maxSkew {
+			return s.downOf(i - 1)
+		}
+	}
+	return event.Unset
+}
+
 // Breaks lists those between the latest stretches, as far back as the walls can date them.
 func (s *Clocks) Breaks() []Break {
 	var all []Break

@@ -1,0 +1,9 @@
+# Bug 3305: with no tracker, a suspension was charged in silence
+
+**Showed.** A sandbox ran for 4 s around a suspension of 10 s, and was charged 14 s with no mark.
+
+**Cause.** An untracked event names no boot, and only a reboot gives a `down`.
+
+**Fix.** Its first event after a suspension of over the skew is marked `guessed`. A `down` was rejected: it would also cut the time from the resumption to that event, which can be hours.
+
+**Test.** `TestBug3305AnUntrackedEventThatChargesASuspensionIsMarked`.
