@@ -57,6 +57,7 @@ func followLiveHeap(before int64) {
 // memoryLimit takes the live bytes, and those of the gaps between them, which count against the limit too.
 func memoryLimit(live, gaps int64) int64 {
 	roomy := min(live+gaps+runtimeBytes+garbageBytes, raisedLimitBytes)
-	least := live*9/8 + runtimeBytes
+	// With more live than raisedLimitBytes the agent is past 64 MiB anyway, and a tight limit would only multiply its work.
+	least := live*9/8 + runtimeBytes + max(live-raisedLimitBytes, 0)
 	return max(softLimitBytes, roomy, least)
 }

@@ -61,14 +61,16 @@ func (t *Table) Holds(name Name) bool {
 }
 
 // MakeRoom forgets lapsed sandboxes, oldest first, until there is room for so many or none is left.
-// It frees more than it must, since it reads the whole table.
+// It frees more than it must, since it reads the whole table. If it finds none, it does not look again for a moment.
 func (t *Table) MakeRoom(wanted int, now event.Time) {
-	if t.Room() >= wanted {
+	if t.Room() >= wanted || now >= t.noneLapsed && now.Sub(t.noneLapsed) < time.Second {
 		return
 	}
 	lapsed := func(e *entry) bool { return e.lapsedAt(now) }
 	if t.forgetOldest(wanted-t.Room()+MaxSandboxes/64, lapsed) {
 		t.Crowded = true
+	} else {
+		t.noneLapsed = now
 	}
 }
 

@@ -123,6 +123,8 @@ type Table struct {
 	down     Moment // the last reboot's
 	packed   []byte // scratch for giveTerms
 
+	noneLapsed event.Time // when MakeRoom last found nothing to forget
+
 	// Counts of the entries. held and stopped are by weight, and together count all.
 	held, stopped  int
 	running, ended int
