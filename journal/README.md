@@ -11,6 +11,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [4](04-transport.md): Streams are plain frames, and not gRPC.
 - [300](300-events-of-level-2.md): Usage, notes, sizes and dimensions in the block and the sums.
 - [305](305-levels.md): A cell's level lets two releases run side by side.
+- [1380](1380-one-release-runs-beside-this.md): Only the last release runs beside this one.
 - [340](340-a-manual-sorted-by-reader.md): Where each kind of fact goes in the manual.
 
 ## The journal and its disk
@@ -20,6 +21,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [46](46-a-tear-or-damage.md): A bad last record is judged by its shape and a receipt.
 - [127](127-files-that-lose-their-names.md): A journal notices deleted files, and survives a lack of descriptors.
 - [117](117-running-sandboxes.md): The journal lists the running sandboxes, and dates stops after a reboot.
+- [1320](1320-one-table-of-sandboxes.md): One table holds all of a host's sandboxes.
+- [1321](1321-a-renew-says-when-its-machine-went-down.md): An event says when its machine went down.
 - [245](245-the-parts-of-a-journal.md): The first split of `Journal` into parts.
 - [490](490-splitting-the-journal-again.md): Moving the clocks, retries, sandboxes and recall out of `Journal`.
 - [353](353-the-journal-in-packages.md): The log, receipts, holds and the grants file become packages; what blocks the rest.
@@ -54,6 +57,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [150](150-one-name-for-each-event.md): An event has one name in every copy. **Partly replaced:** [196](196-when-two-events-have-one-name.md) brought back a smaller comparison.
 - [195](195-a-crash-loop-of-runs.md): A host that crashes in a loop must not outgrow its hello.
 - [196](196-when-two-events-have-one-name.md): Clones compare their events with the cell's log.
+- [1353](1353-forks-and-heirs.md): The cell records forks, and a copy inherits only from an original that has left for good.
 
 ## The agent and its commands
 
@@ -79,19 +83,22 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [358](358-the-excuses-of-the-seeded-fleet.md): What the seeded fleet of trackers may excuse, and what narrower excuses found.
 - [366](366-four-causes-of-rare-wrong-bills.md): Four causes of rare wrong bills in the tracker, and the orders of changes that failed.
 - [320](320-the-tracker-over-http.md): The agent runs the tracker for every other language.
-- [321](321-a-large-tracker-in-a-small-agent.md): How a large tracker fits in the agent's memory.
+- [321](321-a-large-tracker-in-a-small-agent.md): How a large tracker fits in the agent's memory. **Replaced** by [1320](1320-one-table-of-sandboxes.md).
 - [347](347-the-tracker-on-real-processes.md): The tracker's bills against what ran, on real processes under faults.
-- [363](363-taking-over-a-crowded-host.md): How a tracker with no history finds the sandboxes that the list has dropped.
+- [363](363-taking-over-a-crowded-host.md): How a tracker with no history finds the sandboxes that the list has dropped. **Replaced** by [1301](1301-a-start-names-what-runs.md).
 - [364](364-bare-times-under-a-stepped-clock.md): Changes with no uptime under a stepped clock, against release 0.3.0.
-- [610](610-which-meters-are-the-same.md): Which meters are the same.
+- [610](610-which-meters-are-the-same.md): Which meters are the same. **Replaced** by [1300](1300-changes-have-ids.md).
 - [611](611-a-restart-changes-no-total.md): A restart of the agent changes no total.
 - [612](612-what-a-forced-reap-says.md): A forced reap counts only as its host's last word.
 - [613](613-what-a-tracker-cannot-know.md): What a tracker cannot know.
-- [614](614-refusing-an-equal-meter-after-a-restart.md): Refusing an equal meter after a restart.
+- [614](614-refusing-an-equal-meter-after-a-restart.md): Refusing an equal meter after a restart. **Replaced** by [1300](1300-changes-have-ids.md).
 - [640](640-a-copy-inherits-its-originals-sandboxes.md): A copy inherits its original's sandboxes once that has gone.
 - [641](641-fresh-seeds-and-the-hosts-limits.md): Fresh seeds, and the limits of a host's journal.
 - [644](644-three-checks-are-strict-again.md): Three checks of hosts are strict again.
 - [645](645-the-list-remembers-a-forced-reap.md): The list remembers a forced reap.
+- [1300](1300-changes-have-ids.md): A meter has an id and dimensions, and any change may have an id.
+- [1301](1301-a-start-names-what-runs.md): A tracker has a name, and starts with the sandboxes that run.
+- [1310](1310-the-clients-list-is-a-round-of-yeses.md): The clients treat the start's list as a round of yeses.
 
 ## Shipping and flow control
 
@@ -175,7 +182,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [51](51-text-exports.md): Exports render each shape once.
 - [52](52-decoding.md): What limits the decoding of one stream.
 - [54](54-drafts-and-parts.md): Pages and exports are made on several cores.
-- [111](111-the-roster.md): Clients check which cell answered, and learn its members.
+- [111](111-the-roster.md): Clients check which cell answered, and learn its members. **Partly replaced** by [1350](1350-a-cell-is-named.md).
+- [1350](1350-a-cell-is-named.md): A client names its cell.
 - [112](112-reads-that-stall-or-skip-ids.md): Stalled pages, expired damage, and streams without ids.
 - [141](141-a-reader-that-is-behind.md): How a reader's lag is measured.
 - [168](168-reading-from-every-replica.md): A reader that is behind draws on every replica.
@@ -192,6 +200,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [208](208-the-next-lifes-claim.md): A stay does not take the terms of the name's next life.
 - [236](236-a-stop-that-was-retried.md): A retried stop of an earlier life does not void a claim.
 - [325](325-rules-for-tracked-events.md): Rules 10 to 13 in the incremental biller.
+- [1330](1330-undated-runs.md): Runs that end or resume with no date are listed.
+- [1331](1331-the-former-rules-leave-the-book.md): The rules of release 0.2 move to a package of migrations.
 
 ## The biller
 
@@ -236,11 +246,16 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [630](630-a-stripe-state-cannot-be-rebuilt.md): A Stripe state cannot be rebuilt.
 - [631](631-one-check-before-a-stripe-event-is-sent.md): One check before a Stripe event is sent.
 - [632](632-starting-over-compares.md): Starting over compares.
-- [633](633-two-databases-and-one-receiver.md): Two databases and one receiver.
+- [633](633-two-databases-and-one-receiver.md): Two databases and one receiver. **Partly replaced** by [1340](1340-the-cells-witness-the-database.md).
 - [634](634-what-was-settled-before-a-loss.md): After a lost Stripe state, only what is due in any case is sent.
 - [635](635-what-delivery-and-the-archive-leave-open.md): What delivery and the archive leave open.
 - [636](636-one-rule-for-settled-totals.md): One rule for settled totals.
 - [637](637-what-could-close-the-webhooks-bugs.md): What could close the webhook's open bugs.
+- [1340](1340-the-cells-witness-the-database.md): The cells witness the billing database.
+- [1341](1341-a-silent-cells-tail.md): The biller keeps what it had read of a silent cell.
+- [1360](1360-a-stripe-mapping-has-dates.md): A Stripe mapping has dates.
+- [1361](1361-invoices-are-compared.md): Final invoices are compared with what was sent.
+- [1362](1362-delivery-after-a-setback.md): Delivery after the billing database has gone back.
 
 ## Operating
 
@@ -254,7 +269,10 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [239](239-revoking-one-certificate.md): One certificate can be revoked.
 - [480](480-joining.md): Hosts join with a token, and the signer keeps no state.
 - [485](485-the-helm-chart.md): The Helm chart makes its cell once, and agents join with either source of certificates.
-- [330](330-loopback-and-other-users.md): A loopback port with no TLS refuses other users.
+- [330](330-loopback-and-other-users.md): A loopback port with no TLS refuses other users. **Partly replaced** by [1351](1351-no-plain-tcp-by-default.md).
+- [1351](1351-no-plain-tcp-by-default.md): Plain TCP is refused by default.
+- [1352](1352-the-cell-in-a-certificate.md): A replica's certificate names its cell.
+- [715](715-an-agent-with-a-damaged-revocation-list.md): An agent with a damaged revocation list.
 - [650](650-log-that-the-archive-may-give-up.md): Log that the archive may give up.
 - [651](651-ending-a-jam.md): Ending a jam in a small store.
 - [652](652-a-silent-host.md): What a silent host leaves undecided.
@@ -284,6 +302,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [448](448-the-steady-state-against-peers.md): The steady state and the return with ids, against the peers.
 - [354](354-copies-in-an-append.md): An append stops copying the clock's reading for each event.
 - [670](670-what-the-fixes-of-0-5-cost.md): What the fixes of 0.5.0 cost.
+- [1381](1381-what-the-required-facts-cost.md): What ending the wrong bills cost.
 
 ## The model and the simulators
 
@@ -314,7 +333,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [368](368-the-checks-after-the-new-tracker.md): The checks after the new tracker, and the causes that the open bugs share.
 - [370](370-one-rule-for-callers-times.md): One rule marks a caller's time that another clock can have given.
 - [375](375-the-roots-of-rare-wrong-bills.md): The roots of the tracker's rare wrong bills, and what is left.
-- [88](88-audit.md): The audit sees the binary only from outside.
+- [88](88-audit.md): The audit sees the binary only from outside. **Replaced** by [1311](1311-one-check-from-outside.md).
 - [89](89-what-the-audit-excuses.md): Each of the audit's excuses is compared with what its fault forces.
 - [155](155-the-audit-keeps-the-truth.md): The audit knows what each sandbox really used.
 - [156](156-auditing-an-upgrade-and-a-recovery.md): Auditing an upgrade and a recovery.
@@ -328,6 +347,8 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [350](350-the-short-suite.md): The short suite.
 - [575](575-judging-the-remaining-promises.md): Judging the remaining promises.
 - [607](607-a-second-reading-of-loosened-black-box-rules.md): A second reading of the loosened black-box rules.
+- [1311](1311-one-check-from-outside.md): The black-box check takes over from the audit.
+- [1370](1370-ci-in-lanes.md): CI runs its jobs side by side, in lanes.
 
 ## Suspicions that were looked into
 

@@ -9,3 +9,5 @@
 **Cost.** While the host is cut off, a new tenant's take delays other events by 2 s, at most once in 12 s. A Go `Recorder` that wraps a journal must pass on `AppendUngranted`.
 
 **Tests.** "a take with no grant" in `TestATrackerSavesOnlyWhatRan`, and `test_a_missing_grant_holds_up_nothing`.
+
+**Area.** trackers

@@ -7,3 +7,5 @@
 **Fix.** The first renew is timed by the shorter lease. A run that the history has running is renewed up to `ended`, and then reaped. It costs nothing more.
 
 **Tests.** "a much longer lease" and "a daemon that was down before the reboot" in `TestATrackerSavesOnlyWhatRan`.
+
+**Area.** trackers

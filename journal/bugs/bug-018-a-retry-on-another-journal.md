@@ -17,3 +17,5 @@ An event that landed with a local id is known by its content and exact time. A j
 **What remains.** A retry is not recognised if it was saved while cut off and its first try has left the log, if it has a local id and no time, or if two copies are connected at once and both get it. Of over 4,096 separate stretches of saved retries, renews with no meter are sent again, and beyond 4,096 of the rest so are those.
 
 **Tests.** `shipper/recall_test.go`, and `retryOnEveryDisk` in the simulation.
+
+**Area.** agent

@@ -15,3 +15,5 @@ A start with no room for its run goes on in the last one. The state's files have
 **What remained.** A backlog that had to go to a new epoch still needed room for its copy: [bug 165](bug-165-no-room-to-carry.md).
 
 **Tests.** `shipper/full_test.go`.
+
+**Area.** agent

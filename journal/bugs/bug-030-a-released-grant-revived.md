@@ -11,3 +11,5 @@
 **Cost.** A release takes a rename and a sync of the directory.
 
 **Tests.** `journal/grantfile_test.go`.
+
+**Area.** agent

@@ -9,3 +9,5 @@
 **Cost.** Counted with [bug 51](bug-051-a-migration-was-overcharged.md), whose migration it shares.
 
 **Tests.** The worked examples under "Skew places an adopt before the take" and "A sandbox that ends just as its name is claimed again".
+
+**Area.** biller

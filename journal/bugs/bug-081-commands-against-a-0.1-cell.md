@@ -13,3 +13,5 @@ Bug 414 extends this to release 0.2.
 **Tests.** `TestHostFiltersHoldAgainstACellOfTheFirstRelease`, `TestAdoptLeavesAJournalAsItIsForACellOfTheFirstRelease`.
 
 Release 0.4 deleted this fix and its tests. It works only with programs of 0.3 and later, which need none of it.
+
+**Area.** operating

@@ -15,3 +15,5 @@
 **Tests.** `TestBug1085…` in `host` and `internal/agent/hosted`, and one in each of the other two clients.
 
 **How it ended.** [Changes have ids](../1300-changes-have-ids.md). A meter needs an id, so equal meters count once for each. `TestBug1085…` in `host` passes.
+
+**Area.** trackers

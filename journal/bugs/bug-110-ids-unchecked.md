@@ -13,3 +13,5 @@ This entry is about ids. [Times](bug-110-times-unchecked.md) have their own.
 **What it found.** Bug 156, the cut tail of [bug 101](bug-101-a-failed-read-gives-up-events.md), and by chance bug 157.
 
 **Not done.** A journal that lacks the first try gets no retry while it is cut off, or after a recovery. `shipper/recall_test.go` covers the first.
+
+**Area.** checks

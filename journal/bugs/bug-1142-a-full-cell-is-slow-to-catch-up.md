@@ -9,3 +9,5 @@ The same happened with no outage, when the leader's machine was 80% busy. That m
 One run on a starved machine also stood for 100 s after power returned to 15,000 hosts. Its logs are gone.
 
 **Why it has no test.** It showed only with thousands of hosts and a leader that was short of CPU. A run of real processes at that size is neither quick nor repeatable.
+
+**Area.** store

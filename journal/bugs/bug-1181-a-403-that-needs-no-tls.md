@@ -5,3 +5,5 @@
 **Showed.** A loopback listener under mutual TLS answered a request that named another host. The manual promised 403 on every loopback listener.
 
 **Fix.** The manual now says that the name is checked only without TLS. With TLS, the client needs a certificate, and checks the server's name itself. The code is unchanged.
+
+**Area.** operating

@@ -13,3 +13,5 @@
 **Cost.** A lost state needs a person.
 
 **Test.** Those of bug 2055.
+
+**Area.** delivery

@@ -9,3 +9,5 @@
 **Cost.** One more request for a round with both answers.
 
 **Tests.** One in each client checks the requests.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** Room for a second copy.
 
 **Tests.** `journal/copyout_test.go`.
+
+**Area.** agent

@@ -25,3 +25,5 @@
 **Release 0.4.** The journal now refuses such a stop, and names `down` in the message. The spill file records whether it is whole, so a host that has only spilled names refuses nothing. The refusal lasts for `--max-late` after a reboot: the loss of trace is permanent, and without that limit no collector could ever reap a sleeping sandbox there with no time. A stop that comes later still is stamped. A tracker does not depend on the list for this. `TestP9AStopWithNoTimeIsRefusedOnceBothFilesOfTheDroppedAreLost` replaces the expected failure.
 
 **The refusal no longer ends.** A stop that came after `--max-late` was stamped, which billed the whole outage for a sandbox with no lease, and up to a lease for any other. The price is that a collector must date its reaps on such a host, as the refusal says.
+
+**Area.** agent

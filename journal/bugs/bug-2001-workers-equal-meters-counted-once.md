@@ -15,3 +15,5 @@
 **Tests.** `TestBug2001…` in `host`, and `test_bug_2001…`.
 
 **How it ended.** [Changes have ids](../1300-changes-have-ids.md), so no reading of a clock tells meters apart. `TestBug2001…` in `host` passes.
+
+**Area.** trackers

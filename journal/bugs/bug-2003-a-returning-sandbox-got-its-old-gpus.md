@@ -13,3 +13,5 @@
 **What is left.** A meter has the dimensions of its own event, and no host knows what another was told. So after a take with no dimensions, meters get the last that were given on this host. The manual asks for dimensions on every take.
 
 **Tests.** `TestBug2003…` in `host`.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** Readers see empty `sizes` and `dimensions` on those events.
 
 **Tests.** `TestBug2004…` in `host`.
+
+**Area.** trackers

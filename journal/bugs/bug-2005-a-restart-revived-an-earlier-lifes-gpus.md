@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** One in each client's tests of its outbox.
+
+**Area.** trackers

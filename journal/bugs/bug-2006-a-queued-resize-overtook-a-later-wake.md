@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestBug2006…` in `host`.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestBug2007…` in `internal/agent/hosted`.
+
+**Area.** trackers

@@ -13,3 +13,5 @@
 **Cost.** A history can take the agent past its limit of memory, as far as the resizes had.
 
 **Tests.** `TestBug2008…` in `internal/agent/hosted`.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** After an outage, such a change is confirmed some requests later.
 
 **Tests.** One in each client's tests of its outbox.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestBug2010…` in `host`.
+
+**Area.** trackers

@@ -15,3 +15,5 @@
 **What is left.** The file keeps at least 100,000 names if `--max-bytes` has room, and forgets ended sandboxes before sleepers. It lacks the sandboxes that stopped before the upgrade, or on a journal that has been replaced.
 
 **Tests.** `TestBug2011…` in `host`, and `TestTheLastDimensionsOutliveRestartsAndRewrites`.
+
+**Area.** agent

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestBug2012…` in `host`.
+
+**Area.** trackers

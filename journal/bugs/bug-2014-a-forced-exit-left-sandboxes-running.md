@@ -18,3 +18,5 @@
 **Cost.** A host with over 16,000 running sandboxes and no tracker now writes the shelf too.
 
 **Tests.** The four `TestAForced…` tests in internal/agent/journal/forcedreaps_test.go.
+
+**Area.** agent

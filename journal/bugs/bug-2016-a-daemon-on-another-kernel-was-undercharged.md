@@ -11,3 +11,5 @@
 **Cost.** One more request at a start.
 
 **Tests.** One in each client.
+
+**Area.** trackers

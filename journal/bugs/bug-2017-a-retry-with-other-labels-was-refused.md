@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestBug2017…` in `host`.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_bug_2019…`.
+
+**Area.** trackers

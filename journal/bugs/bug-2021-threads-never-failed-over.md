@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_bug_2021…`.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** Each start may read the table `windows` twice.
 
 **Test.** Four more damages in `testContradictions`.
+
+**Area.** biller

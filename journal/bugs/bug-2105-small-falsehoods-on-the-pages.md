@@ -13,3 +13,5 @@
 **Cost.** One more field.
 
 **Tests.** Those of internal/testing/e2e/opstest/page_truth_test.go.
+
+**Area.** operating

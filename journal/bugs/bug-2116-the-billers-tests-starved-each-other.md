@@ -9,3 +9,5 @@
 **Fix.** Under the detector, CI runs two packages of eight tests at a time, and no longer 14 of 32. Those packages need about 4,300 CPU-seconds, of which `host` takes 1,700 and the biller 970.
 
 **Later.** `billUntilSaved` now waits for the save itself, and judges the 15 s only without the detector.
+
+**Area.** checks

@@ -7,3 +7,5 @@
 **Cause.** The check was at fault. Its proxy accepted one connection in each pass, and a pass was slow. Dials came faster than that, so the queue filled, and each dial had been given up before its turn.
 
 **Fix.** A pass accepts all that wait. No limit or workload has changed, and the product is untouched.
+
+**Area.** checks

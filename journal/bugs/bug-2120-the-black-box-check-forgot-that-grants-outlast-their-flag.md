@@ -7,3 +7,5 @@
 **Cause.** The rules were wrong. The cell was still closing other tenants' windows without that host, so its events with no grant had to move. The manual says so, and a third rule already allowed for it.
 
 **Fix.** All three use `keeps_to_grants`, which ends a second after the host has landed an event of its new run. An event under a grant still must not move. The product is untouched.
+
+**Area.** checks

@@ -9,3 +9,5 @@
 **Fix.** A reading may repeat rows back to where that rounding can reach, and only if a failover since the last reading lost one of that reading's windows. It may no longer give a row twice itself.
 
 **Tests.** The same record passes. Two new planted faults are caught: a repeat from long before a failover, and a row that one reading has twice.
+
+**Area.** checks

@@ -9,3 +9,5 @@
 **Fix.** A host may fence an epoch as it enrols a new one, if an event of the old one, sent before the journal was copied, has already landed under an epoch between the two.
 
 **Tests.** The same record passes. A new planted fault is caught: a copy fences its original as it forks.
+
+**Area.** checks

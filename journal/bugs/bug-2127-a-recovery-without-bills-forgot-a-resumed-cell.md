@@ -13,3 +13,5 @@
 **Cost.** A biller asks each cell for its status every 5 s.
 
 **Test.** `TestBug2127ARecoveryWithoutTheBillsLeavesOutNoHostOfAResumedCell`.
+
+**Area.** biller

@@ -11,3 +11,5 @@
 **Cost.** `Track` waits for one more answer for each, within its limit of a second.
 
 **Test.** `TestBug2128ATrackerThatClosesAtOnceHasRenewedWhatAliveVouchedFor` fails every time without the fix.
+
+**Area.** trackers

@@ -23,3 +23,5 @@ A whole fix would have the journal date the meter as an append does, and shift t
 **Tests.** `TestBug2129…` in `host`. The one whose meter a wrong clock dated is expected to fail.
 
 **How it ended.** [Changes have ids](../1300-changes-have-ids.md), and a meter has its own dimensions or is refused. `TestBug2129…` in `host` checks the refusal.
+
+**Area.** trackers

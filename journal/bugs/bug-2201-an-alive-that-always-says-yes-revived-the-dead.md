@@ -15,3 +15,5 @@
 **Tests.** `TestBug2201…` in `host`, and one in each client.
 
 **An outside check.** One of bug 2018's checks has such an `alive`, and is now refused. A copy whose `alive` says no to unknown names passes.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `bug 2202` in units.test.ts.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** The test itself, which is unchanged.
+
+**Area.** trackers

@@ -13,3 +13,5 @@
 **What is left.** The resize is still refused if its own call ends before that answer.
 
 **Tests.** `TestBug2206…` in `host`.
+
+**Area.** trackers

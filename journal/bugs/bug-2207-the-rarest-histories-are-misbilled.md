@@ -13,3 +13,5 @@
 **Tests.** `TestBug2207…` in `internal/agent/tracker` is expected to fail. It used to require the wrong bills.
 
 **How it ended.** [Undated runs are listed](../1330-undated-runs.md). Three of the four histories are now listed, among them the bare stop after the next start. The fourth is off by 33 ms at each of four changes, which is within the clocks' skew. `TestBug2207…` passes.
+
+**Area.** trackers

@@ -13,3 +13,5 @@
 **Tests.** `TestBug2208…` in `host` is expected to fail.
 
 **How it ended.** [Changes have ids](../1300-changes-have-ids.md), and a meter has its own dimensions or is refused. `TestBug2129…` in `host` checks the refusal.
+
+**Area.** trackers

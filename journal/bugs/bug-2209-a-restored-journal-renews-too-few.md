@@ -13,3 +13,5 @@
 **Tests.** `TestBug2209…` in `host` is expected to fail.
 
 **How it ended.** [A start is given the running sandboxes](../1301-a-start-names-what-runs.md), and fails on a name that nothing knows. `TestBug2209…` in `host` passes.
+
+**Area.** trackers

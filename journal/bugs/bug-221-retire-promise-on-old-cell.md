@@ -11,3 +11,5 @@
 **Cost.** One field. A connected host in such a cell is retired as 0.2 did it, so a sandbox that starts just after the question is not waited for.
 
 **Tests.** `TestRetireLeavesAHostThatIsAwayUnfencedInACellThatWouldNotWaitForItsSandboxes`.
+
+**Area.** operating

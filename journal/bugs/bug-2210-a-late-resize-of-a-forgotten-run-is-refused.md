@@ -13,3 +13,5 @@
 **Tests.** `TestBug2210…` in `host` is expected to fail.
 
 **How it ended.** The refusal stays, and names its remedy. `TestBug2210…` in `host` checks that the remedy mends the bill.
+
+**Area.** trackers

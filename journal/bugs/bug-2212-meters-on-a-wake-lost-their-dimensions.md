@@ -13,3 +13,5 @@
 **Cost.** If another host has changed the dimensions, such an event changes them back; see [bug 2208](bug-2208-a-meter-misses-another-hosts-dimensions.md). Sizes are never brought back.
 
 **Tests.** `TestBug2212…` in `host`.
+
+**Area.** trackers

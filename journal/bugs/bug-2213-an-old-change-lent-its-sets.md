@@ -11,3 +11,5 @@
 **Cost.** One more append for each such meter.
 
 **Tests.** `TestBug2213…` in `host`.
+
+**Area.** trackers

@@ -13,3 +13,5 @@
 **What is left.** After a restart, a meter that is later still can get later dimensions: one that two takes have overtaken, or one that any change has, if the history leaves out its running sandbox.
 
 **Tests.** `TestBug2214…` in `host`.
+
+**Area.** trackers

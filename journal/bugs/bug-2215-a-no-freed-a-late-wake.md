@@ -13,3 +13,5 @@
 **What is left.** The time is still free if the tracker restarts, or the sandbox changes again, before that yes.
 
 **Tests.** `TestBug2215…` in `host`.
+
+**Area.** trackers

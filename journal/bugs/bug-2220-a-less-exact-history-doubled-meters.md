@@ -17,3 +17,5 @@ An unsaved meter of such a history is also taken for a retry if an equal one, le
 **Through the agent.** The TypeScript client and the agent each cut a time to microseconds, so a float that was a little low became another time. Both now keep the nanoseconds. Rounding instead would change the ids of saved changes. A daemon that cuts the float itself gives the very time of a new meter, so the manual asks for nine decimals or rounding.
 
 **Tests.** `TestBug2220…` in `host` and `internal/agent/hosted`, and one in each client.
+
+**Area.** trackers

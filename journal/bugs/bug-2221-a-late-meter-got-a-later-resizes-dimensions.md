@@ -15,3 +15,5 @@
 **A run with no dimensions.** Its late meters got those of its name's next run, once the list had forgotten the first. Such a run now leaves a record of 19 bytes when it is forgotten. So a host with no dimensions has the file too, and an index of up to 133,000 names. Giving no dimensions to any meter from before a start was rejected, since a daemon may date a meter at the start of its hour.
 
 **Tests.** `TestBug2221…` in `host` and `internal/agent/journal`.
+
+**Area.** trackers

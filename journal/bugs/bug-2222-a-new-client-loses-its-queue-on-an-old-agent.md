@@ -11,3 +11,5 @@
 **Cost.** None. The refusal remains only if the agent goes back to 0.4.0 during an outage of over half of `--max-late`.
 
 **Tests.** `test_bug_2222…` in `clients/python`, and one in the TypeScript client.
+
+**Area.** trackers

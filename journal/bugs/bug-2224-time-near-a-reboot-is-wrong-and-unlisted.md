@@ -11,3 +11,5 @@ Found by a model that read the seeded fleet's excuses as faults.
 **Test.** `TestBug2224…` in `internal/agent/tracker` is expected to fail.
 
 **How it ended.** [Undated runs are listed](../1330-undated-runs.md). The seeded fleet now wants each wrongly billed instant listed by the real biller, and still within its old bounds. 7,500 histories pass.
+
+**Area.** trackers

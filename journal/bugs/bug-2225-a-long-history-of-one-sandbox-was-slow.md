@@ -11,3 +11,5 @@
 **Cost.** While the journal fails, such a history is as slow as before.
 
 **Test.** `TestBug2225…` in `host`.
+
+**Area.** trackers

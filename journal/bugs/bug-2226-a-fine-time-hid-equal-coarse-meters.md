@@ -11,3 +11,5 @@
 **Cost.** One time in a thousand from a clock of microseconds is in whole milliseconds. If such a meter is built again after it was confirmed, it is refused, and the bill stays right.
 
 **Tests.** `TestBug2226…` in `host`, and one in each client.
+
+**Area.** trackers

@@ -9,3 +9,5 @@
 **Fix.** The test lets the tracker finish before it counts. No time passes meanwhile, so it misses no renew.
 
 **Cost.** None.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** A full file may be rewritten a few times in a row.
 
 **Test.** `TestBug2228…` in `internal/agent/journal/running`.
+
+**Area.** trackers

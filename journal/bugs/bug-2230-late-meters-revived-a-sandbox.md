@@ -11,3 +11,5 @@
 **Cost.** Bug 2231 is open again.
 
 **Tests.** `TestBug2230…` in `internal/agent/journal`, and one of `billingtest.TrackedCases`.
+
+**Area.** biller

@@ -15,3 +15,5 @@
 **Tests.** `TestBug2232…` in `internal/agent/journal`. One is expected to fail.
 
 **How it ended.** Fixed. [The first event after a reboot says when the machine went down](../1321-a-renew-says-when-its-machine-went-down.md), and a new journal marks its first renew of a run that another began. The `TestBug2232…` tests now all pass.
+
+**Area.** biller

@@ -11,3 +11,5 @@
 **Cost.** Each name takes up to 8 more bytes of memory. The file is still bounded, so a change can be forgotten after about 50,000 other sandboxes have changed. It takes fewer under `--max-bytes`, and 16,666 if the file is full of sleepers.
 
 **Tests.** `TestBug2233…` in `internal/agent/journal/running`.
+
+**Area.** agent

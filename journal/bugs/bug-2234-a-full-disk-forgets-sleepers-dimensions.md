@@ -13,3 +13,5 @@
 **What failed.** Marking such a list as overdue, so that it is soon written whole. All 300 meters were still wrong, since the other program takes any room that is freed.
 
 **Test.** `TestBug2234…` in `internal/agent/journal`.
+
+**Area.** agent

@@ -11,3 +11,5 @@
 **Fix.** The check now requires that refusal for exactly those calls, and still forbids every other. The workload, the faults and the check of totals are the same.
 
 **Test.** A planted fault confirms such a meter, and the check must catch it.
+
+**Area.** checks

@@ -13,3 +13,5 @@
 **Cost.** A library refuses a confirmed coarse meter that is built again, even with its uptime. The first one stands.
 
 **Tests.** `TestBug2237…` in `host` and `internal/agent/tracker`, and two in each client.
+
+**Area.** trackers

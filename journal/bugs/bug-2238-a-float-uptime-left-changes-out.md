@@ -9,3 +9,5 @@
 **Fix.** The clients round an uptime.
 
 **Tests.** One in each client.
+
+**Area.** trackers

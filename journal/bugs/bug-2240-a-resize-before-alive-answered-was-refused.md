@@ -9,3 +9,5 @@
 **Fix.** A resize that is dated after a listed sandbox's last event vouches for it.
 
 **Tests.** `TestBug2240…` in `host`.
+
+**Area.** trackers

@@ -13,3 +13,5 @@
 **Tests.** `TestBug2241…` in `internal/agent/hosted`. One is expected to fail.
 
 **How it ended.** [Changes have ids](../1300-changes-have-ids.md). An id counts once, whatever a history does to its uptime, and if it rounds the time by up to a second. `TestBug2241…` in `host` and `internal/agent/hosted` pass.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** If `Alive` takes over a second, the history is still believed: [bug 2500](bug-2500-a-slow-no-charges-a-daemons-absence.md).
 
 **Tests.** `TestBug2242…` in `host`.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** Once retention has deleted anything, a search with an end needs a start.
 
 **Tests.** One in each client, named for this bug.
+
+**Area.** trackers

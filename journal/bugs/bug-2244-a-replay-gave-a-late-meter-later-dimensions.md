@@ -11,3 +11,5 @@
 **Cost.** One more read of the file for such a change.
 
 **Tests.** `TestBug2244…` in `internal/agent/journal`.
+
+**Area.** agent

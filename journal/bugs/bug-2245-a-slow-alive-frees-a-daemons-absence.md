@@ -11,3 +11,5 @@
 **Cost.** A no that takes longer comes too late: [bug 2500](bug-2500-a-slow-no-charges-a-daemons-absence.md). Python and TypeScript have [bug 2501](bug-2501-a-client-closes-before-it-renews-its-history.md).
 
 **Test.** `TestBug2245…` in `host`.
+
+**Area.** trackers

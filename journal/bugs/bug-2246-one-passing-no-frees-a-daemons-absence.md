@@ -15,3 +15,5 @@
 **Tests.** `TestBug2246…` in `host`. One is expected to fail.
 
 **How it ended.** [A start is given the running sandboxes](../1301-a-start-names-what-runs.md), and renews them before any answer. `TestBug2246…` in `host` all pass.
+
+**Area.** trackers

@@ -13,3 +13,5 @@
 **Cost.** A deliberate replacement needs the flag, or a `--from` where the old database ended. A second database waits up to 11 s at its first start.
 
 **Test.** The three tests `TestBug2250…`.
+
+**Area.** biller

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** The two tests `TestBug2252…`.
+
+**Area.** biller

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestBug2250ANewDatabaseDoesNotBillAgainInPlaceOfAnother` checks the advice.
+
+**Area.** biller

@@ -11,3 +11,5 @@
 **Cost.** None. A standby with no `--add-cell` can still mistake it for those seconds, if a dropped cell is no longer named.
 
 **Tests.** `TestASilentCellIsShownAsDroppedOnlyIfItCanBeNoOther`.
+
+**Area.** biller

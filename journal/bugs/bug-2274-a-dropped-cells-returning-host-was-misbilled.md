@@ -13,3 +13,5 @@
 **What is left.** A cell that is opened to hosts first, and takes an event, cannot be resumed. That is refused by name.
 
 **Test.** `TestBug2274AResumedCellsHostAdjustsWhatItsLeaseWasCharged`, and `TestBug2274AHostThatReturnsToADroppedCellIsBilledOnceByTheFleetsDatabase` on real processes.
+
+**Area.** biller

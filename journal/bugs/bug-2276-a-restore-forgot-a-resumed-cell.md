@@ -13,3 +13,5 @@
 **Cost.** That reading, at each start.
 
 **Test.** `TestBug2274AResumedCellsHostAdjustsWhatItsLeaseWasCharged` first starts without the flag.
+
+**Area.** biller

@@ -11,3 +11,5 @@
 **Cost.** A host that retired within about a window before the drop can have such a bound too. Once retention has passed the drop, its cell is refused needlessly, and needs a database of its own.
 
 **Test.** `TestBug2280ACellIsNotResumedPastALossOrDeletedEvents`.
+
+**Area.** biller

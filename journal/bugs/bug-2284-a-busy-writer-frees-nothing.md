@@ -1,4 +1,4 @@
-# Bug 2284: a writer that is never idle frees no pages (open)
+# Bug 2284: a writer that is never idle frees no pages
 
 **Found by** a model that read the biller's writer.
 

@@ -9,3 +9,5 @@
 **Fix.** The pin records each cell's addresses. A silent source passes for a dropped or lost cell only if it has one of those. A cell that 0.4.0 dropped has none recorded, so there only [bug 2281's rule](bug-2281-a-restore-forgets-a-resumed-cell-that-is-slow.md) applies.
 
 **Test.** `TestBug2286OnlyADroppedCellsOwnAddressMayBeSilent`.
+
+**Area.** biller

@@ -9,3 +9,5 @@
 **Fix.** It lets hosts in if the database bills the cell, and [the drop was its own](bug-2292-a-recovery-undid-another-databases-drop.md).
 
 **Test.** `TestBug2290ACellThatIsRestoredFromBeforeItWasResumedTakesHosts`.
+
+**Area.** biller

@@ -7,3 +7,5 @@
 **Cause.** A fix for [bug 2261](bug-2261-a-copy-shares-its-originals-position.md) took the promoted server for a copy, because the old biller still renewed its position.
 
 **Fix.** That fix is undone, and bug 2261 is open again. It needs a copy that runs, and it ends in a refusal. This one needed only a failover, and stopped the cell.
+
+**Area.** biller

@@ -9,3 +9,5 @@
 **Fix.** A source at another silent cell's recorded address is not taken for it.
 
 **Test.** `TestBug2293ALostCellsAddressDoesNotPassForACellWithNone`.
+
+**Area.** biller

@@ -11,3 +11,5 @@
 **Cost.** A customer's meter with settled usage usually gets one `unproven` entry after a loss.
 
 **Tests.** Those in `internal/deliver/stripe/settled_test.go`.
+
+**Area.** delivery

@@ -11,3 +11,5 @@
 **Cost.** Bug 2232 is open again, though the bill lists it.
 
 **Test.** `TestBug2384…` in `internal/agent/journal`.
+
+**Area.** agent

@@ -11,3 +11,5 @@
 **Cost.** If damage keeps such a peer from replaying, and no other replica can tell it the roster, the gate waits and names it.
 
 **Test.** `TestBug2426AnOldDiskWaitsForAReplayingPeerOfAnEarlierRelease` gives the peers' hellos no level and an old roster. It was not tried with a real replica of 0.3.
+
+**Area.** store

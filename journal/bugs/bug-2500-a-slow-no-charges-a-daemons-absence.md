@@ -11,3 +11,5 @@
 **Test.** `TestBug2500…` in `host` is expected to fail.
 
 **How it ended.** [A start is given the running sandboxes](../1301-a-start-names-what-runs.md), so no answer's speed matters. `TestBug2500…` in `host` passes.
+
+**Area.** trackers

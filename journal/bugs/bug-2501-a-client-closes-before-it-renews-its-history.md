@@ -9,3 +9,5 @@
 **Why it is open.** No fix has been tried. Asking before the start would let a slow `alive` time the start out, as in bug 2018.
 
 **How it ended.** The start's list counts as a first round of yeses, dated when the daemon gave it, and the start returns only once those renews are saved. The tests are `test_bugs_2018_and_2501…` in Python, and its twin in TypeScript.
+
+**Area.** trackers

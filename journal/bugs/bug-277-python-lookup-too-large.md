@@ -11,3 +11,5 @@
 **Cost.** The refused request is sent in vain.
 
 **Test.** `test_a_history_that_is_too_large_for_one_lookup_is_taken_up`.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** A daemon with no ids that gives the first change again by itself, after the second, gets a refusal. The bill is right.
 
 **Tests.** `TestBug3000…` in `host` and `internal/agent/hosted`, and the seeded fleet in whole seconds.
+
+**Area.** trackers

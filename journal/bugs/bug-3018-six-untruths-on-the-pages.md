@@ -12,3 +12,5 @@
 | A new count took the focus from its button. | The button stays, and the focus follows it if it moves. |
 
 **Tests.** `TestBug3018…` in `internal/testing/e2e/opstest`, one for each.
+
+**Area.** operating

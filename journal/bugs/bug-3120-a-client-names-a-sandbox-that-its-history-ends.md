@@ -9,3 +9,5 @@
 **Fix.** The clients name only what runs once the queued changes have happened.
 
 **Tests.** That test, and the seeded stories of both outboxes.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** A second append of such a change. An agent of 0.2.0 does not list `overtaken`, so bug 284 remains with one, and it takes the renews that follow a stop for a run until the next take.
 
 **Tests.** `TestATrackerWithNoLookupBillsChangesThatItHearsOfLate`, whose seeds all failed, and `TestWithNoLookupALateStopIsMadeGoodThoughATrackerIsKilled`.
+
+**Area.** trackers

@@ -11,3 +11,5 @@
 **Cost.** None was seen.
 
 **Test.** `TestP9AFollowerIsToldOfAReturnToAnEarlierRelease` fails without the fix. The tester's script passes. Nothing else was tried.
+
+**Area.** biller

@@ -5,3 +5,5 @@
 **Fix.** Only a take makes an example name a sandbox. The Go example takes back a refused change, as the others did.
 
 **Test.** `wantARefusedResizeToFailNoStart`, for all three examples.
+
+**Area.** trackers

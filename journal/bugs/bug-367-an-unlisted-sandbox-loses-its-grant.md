@@ -11,3 +11,5 @@
 **Cost.** Such a host holds more tenants in an absence.
 
 **Test.** `TestP10ATenantKeepsItsGrantThoughTheListHasDroppedItsSandbox`, which fails without the fix. The tester's script passes.
+
+**Area.** agent

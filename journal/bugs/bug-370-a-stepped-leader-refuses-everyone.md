@@ -7,3 +7,5 @@
 **Cause.** The server checked its clients' dates by the wall clock.
 
 **Fix, cost and tests.** Those of [bug 362](bug-362-a-stepped-host-refuses-the-replicas.md). The tester's script passes.
+
+**Area.** access

@@ -13,3 +13,5 @@
 **What is left.** Past about 115,000 sandboxes stops are not counted. If one of those had no lease, the host keeps its grants and needs `--force` for as long as it has that list.
 
 **Test.** `TestP8ADroppedSandboxThatRenewsWithNoValuesKeepsItsLease`, which fails without the fix. The tester's script passes.
+
+**Area.** agent

@@ -11,3 +11,5 @@
 **Cost.** None was seen. In `go test ./internal/biller/billing/naive -v -lives 30000 -depth 0`, lives that are wrongly sized fall from 216 to 201 of 90,000, and no other count rises. A whole stay within 250 ms of the claim still looks like skew.
 
 **Tests.** The cases of `billingtest.Cases` under "A life that was over".
+
+**Area.** biller

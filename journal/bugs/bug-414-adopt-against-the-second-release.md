@@ -11,3 +11,5 @@
 **Test.** `TestAdoptLeavesAJournalAsItIsForACellOfTheSecondRelease`, with frozen journals of both releases.
 
 Release 0.4 deleted this fix and its tests. It works only with programs of 0.3 and later, which need none of it.
+
+**Area.** operating

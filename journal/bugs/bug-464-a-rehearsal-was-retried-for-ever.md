@@ -9,3 +9,5 @@
 **Fix.** The rehearsal is gone. That reopens part of bug 452.
 
 **Test.** None of its own, since the code is gone. The tester's script passes.
+
+**Area.** trackers

@@ -7,3 +7,5 @@
 **Cause.** `--bills` marks the cell as dropped again, and a dropped cell enrols nobody.
 
 **What changed.** Only the manual, which now has the way through: let hosts in, adopt, give `--bills` again, and confirm. The tester ran those steps, and every event landed. No bill changes and nothing is lost, so the code is as it was, and there is no test.
+
+**Area.** store

@@ -1,4 +1,4 @@
-# Bug 469: a meter on each side of a reboot has a late stop wake a run before its reap (open, as bug 458)
+# Bug 469: a meter on each side of a reboot has a late stop wake a run before its reap
 
 **Showed.** A cut-off image had its original's meter from 7.3 s in its history, and reaped the run there. It saved another meter after the boot, and then heard of the end from 14.5 s. 116 vCPU-s were billed as 104 in Go, and 107 in Python.
 
@@ -9,3 +9,5 @@
 **Not fixed,** and no fix was tried. Undoing 462's would bill 102 with only the later meter, which is the likelier input.
 
 **Test.** It has none of its own. That of bug 458 shows the same cause.
+
+**Area.** trackers

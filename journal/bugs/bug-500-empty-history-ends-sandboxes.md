@@ -7,3 +7,5 @@
 **Fix.** The Python client reads the journal's list, asks `alive` about each sandbox that the history leaves out, and names those that are alive in its PUT. They run on with the listed terms. It names them again whenever the agent restarts. With no `alive`, they are ended as before, and each end is logged.
 
 **Test.** `test_bug_500_a_sandbox_with_no_history_runs_on_if_alive_says_so`, which fails with the client of 0.3.0.
+
+**Area.** trackers

@@ -5,3 +5,5 @@
 - A replica with no leader named only `cell recover`. It now says first to start the others, and to look for one that cannot be reached or runs another version.
 
 **Tests.** Those of bugs 522 and 523.
+
+**Area.** operating

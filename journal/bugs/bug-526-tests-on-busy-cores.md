@@ -16,3 +16,5 @@ The failures that were seen came from a backlog. The test saves events all the t
 - A window took ten round trips in turn. Eight small windows are now prepared at once, and written in order. The check after one write serves as the check before the next.
 
 The changes were not timed one by one. With the first three, one copy of the test on two busy cores took 119 s, and 172 s before. Ten copies still gave up on the backlog. With all four, six copies on two cores pass in 162 s. Ten copies still fail, now at the lab's deadline of 240 s. Where their time goes was not measured. The test is unchanged.
+
+**Area.** checks

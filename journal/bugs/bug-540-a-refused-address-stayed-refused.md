@@ -7,3 +7,5 @@
 **Fix.** A refusal is forgotten once its address is out of the cell.
 
 **Test.** `TestP3AnOldReplicaIsNotAdmittedAtLevel2`, which failed without the fix.
+
+**Area.** operating

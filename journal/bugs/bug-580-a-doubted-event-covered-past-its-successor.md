@@ -5,3 +5,5 @@
 **Found by** the scrambled histories, in 4 of the first 150 seeds, before any release. The design's model has the same fault in its wording.
 
 **Fix.** The adopt must come before the host's next renew or stop. `TrackedCases` has the example.
+
+**Area.** biller

@@ -7,3 +7,5 @@
 **Cause.** The search was for the first part, but the waiting sandbox had the whole step, so the answer was applied to nothing.
 
 **Fix.** `visitor.unsplit` asks for the whole step. `TrackedCases` has the example.
+
+**Area.** biller

@@ -5,3 +5,5 @@
 **Fix.** The unit is also wanted by the mounts of `/var/lib/plimsoll/archive` and `/var/lib/plimsoll`, so their return starts it. The other services were left as they are: an agent or replica that started whenever its disk was mounted would start in the middle of a restore.
 
 **Test.** `packaging/check.sh` enables the unit in a scratch root and looks for the link. No running systemd has been tried.
+
+**Area.** archive

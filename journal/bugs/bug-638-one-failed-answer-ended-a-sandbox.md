@@ -5,3 +5,5 @@
 **Fix.** Only a no as the first answer ends such a sandbox. Without a yes it is still not renewed.
 
 **Test.** `test_bug_638_only_a_first_no_ends_a_sandbox_with_no_history`.
+
+**Area.** trackers

@@ -5,3 +5,5 @@
 **Fix.** The tracker fences first, with an empty first part of the history.
 
 **Test.** `test_bug_639_a_sandbox_that_the_old_daemon_starts_during_a_takeover_runs_on`.
+
+**Area.** trackers

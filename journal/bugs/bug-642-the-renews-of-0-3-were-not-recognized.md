@@ -5,3 +5,5 @@
 **Fix.** The journal also tries the id of the run's take. That fails once the id has expired, so the manual asks for a history at the first start.
 
 **Test.** `TestBug642TheListKnowsAnEarlierTrackersSandboxByItsTake`.
+
+**Area.** agent

@@ -7,3 +7,5 @@
 **Second fix.** The journal keeps their names and terms on the disk, and a tracker takes them over too; see [the decision](../363-taking-over-a-crowded-host.md).
 
 **Test.** `TestBug643ATrackerWithNoHistoryTakesOverTheSandboxesThatTheListDropped`, and `TestBug643APutTakesOverOrEndsTheSandboxesThatTheListDropped` for the agent.
+
+**Area.** trackers

@@ -7,3 +7,5 @@
 **Fix.** Before the list applies a change to a sandbox that it once dropped, it reads the time of the last change back from the shelf. It does the same before it replaces the record, which is at most once an hour for a sandbox that is only renewed. Nothing more is kept in memory.
 
 **Test.** `TestBug736AnOlderChangeOfADroppedSandboxAltersNothing` and `TestOlderChangesAlterNothingThroughCrashes`.
+
+**Area.** agent

@@ -18,3 +18,5 @@ Release 0.3.0 has the same rule, and both tests give the same errors on its sour
 ## Closed
 
 Both cases are placed as before, and are now marked `guessed` at level 2, so the bill lists them. The two tests require that. See [370](../370-one-rule-for-callers-times.md).
+
+**Area.** agent

@@ -2,7 +2,6 @@ package trackerid
 
 import (
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/agent/journal/running"
 )
 
 // IsMeter reports whether a value is an amount used, and not a lease or a size.
@@ -30,16 +29,4 @@ func TermsOf(e *event.Event) (t Terms) {
 		}
 	}
 	return t
-}
-
-// SameSize reports whether two terms differ at most in their leases.
-func (t Terms) SameSize(u Terms) bool {
-	return t.MemoryMiB == u.MemoryMiB && t.VCPUMilli == u.VCPUMilli
-}
-
-// Renew returns a renew with these terms.
-func (t Terms) Renew(name running.Name, at event.Time) event.Event {
-	return event.Event{Type: event.Renew, Tenant: name.Tenant, Sandbox: name.Sandbox, Time: at, Values: []event.Value{
-		{Name: event.LeaseMS, Amount: t.LeaseMS}, {Name: event.MemoryMiB, Amount: t.MemoryMiB}, {Name: event.VCPUMilli, Amount: t.VCPUMilli},
-	}}
 }
