@@ -20,7 +20,6 @@ def judge_totals(check: Check) -> None:
     # truth.py runs its sandboxes through a pretended reboot, which no real one outlives. rules/ still judges them.
     rebooted = {e["tenant"] for c in check.cells for e in c.stream if "down" in e and truth.kind(e["tenant"])}
     check.count["P9 tenants left out, as their host rebooted"] = len(rebooted)
-    excused |= rebooted
     inexact = {f["tenant"] for c, f in facts if f["id"] in c.inexact}
     moved = {e["tenant"] for c in check.cells for e in c.stream if "rt" in e}
     check.count["P9 sandboxes"] = len(steps)
@@ -39,7 +38,7 @@ def judge_totals(check: Check) -> None:
                 billed[r["tenant"]][micros(r["window_start"])].subtract(amounts)
                 billed[r["tenant"]][micros(r["for_window_start"])].update(amounts)
         unresolved = {r["tenant"] for r in check.printed(name, "unresolved")}
-        for tenant in sorted((real.keys() | billed.keys()) - excused):
+        for tenant in sorted((real.keys() | billed.keys()) - excused - rebooted):
             got: collections.Counter[str] = collections.Counter()
             due: collections.Counter[str] = collections.Counter()
             for total, windows in (got, billed[tenant]), (due, real[tenant]):

@@ -921,7 +921,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [2420](bug-2420-late-meters-passed-for-a-jam.md) | agent | closed | a connected host's late meters passed for a jam | `TestBug2420LateEventsOfAConnectedHostAreNoJam` |
 | [2421](bug-2421-ending-a-jam-moves-promised-times.md) | agent | closed | ending a jam moved granted and held events | `TestBug2421AJamMovesNoEventThatWasPromisedItsTime` |
 | [2425](bug-2425-a-host-refuses-appends-while-it-leaves-a-jam.md) | agent | closed | a host refused appends while it left a jam | `TestBug2425AHostSavesAndKeepsItsPromisesWhileItLeavesAJam` |
-| [2426](bug-2426-a-gate-trusted-an-older-replaying-peer.md) | store | closed | a restart gate trusted a replaying peer of release 0.3 |  |
+| [2426](bug-2426-a-gate-trusted-an-older-replaying-peer.md) | store | closed | a restart gate trusted a replaying peer of release 0.3 | `TestAReplicaThatStatesNoLevelIsNotAdmittedEvenAtTheFirst` |
 | [2427](bug-2427-retired-before-the-archive-had-it.md) | archive | closed | `host retire` let a disk be wiped before the archive had its events | `TestBug2427RetiringAHostWaitsUntilTheArchiveHasItsEvents` |
 | [2428](bug-2428-a-new-client-took-a-strays-cell.md) | operating | closed | a new journal or database took a stray replica's cell | `TestBug2428AStrayIsNotTakenForTheCellWhileThatIsDown` |
 | [2429](bug-2429-flapping-hosts-spared-a-dead-one.md) | store | closed | four flapping hosts kept a dead one from being dropped | `TestBug2429FlappingHostsDoNotSpareADeadOneForGood` |

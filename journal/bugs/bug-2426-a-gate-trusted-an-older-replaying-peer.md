@@ -12,4 +12,4 @@
 
 **Test.** `TestBug2426AnOldDiskWaitsForAReplayingPeerOfAnEarlierRelease` gives the peers' hellos no level and an old roster. It was not tried with a real replica of 0.3.
 
-**Area.** store
+**Since.** A replica of 0.3 is now refused at any level, so the fix and its test are gone. `TestAReplicaThatStatesNoLevelIsNotAdmittedEvenAtTheFirst` checks the refusal.
