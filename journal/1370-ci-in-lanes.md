@@ -19,4 +19,6 @@
 
 **What went wrong.** On a tmpfs a volume is half written so briefly that `TestP1DisksFillWhileVolumesAreWritten` missed it for a minute. It and its neighbour stay on the disk. Three labs started their children with no `PLIMSOLL_` variable, so those refused the tmpfs.
 
-**Time.** The only whole run took 17 minutes, with a warm cache for the libraries, on a machine where other work took over half of the 32 cores. It used 14,000 CPU-seconds, which is 7.3 minutes of 32 cores. The goal of 10 minutes has not been shown on a quiet machine. The longest jobs were the shipper's tests, `kittest`, and `host` and the biller under the detector.
+**Time.** A run took 17 minutes on a machine where other work took over half of the 32 cores, and 19 jobs failed. It used 14,000 CPU-seconds, which is 7.3 minutes of 32 cores. On the nearly quiet machine, with its tools installed, the first run that passed took 745 s, of which 102 were building. So the goal of 10 minutes is missed. The longest jobs were `internal/biller/core` (519 s), `host` under the detector (414) and `kittest` (406), and `hosttest` did not start until 552 s.
+
+**A starved lane still fails.** With the machine's load near 250, four jobs failed on time limits and counts of elections, and each passed on three quiet cores. The lanes protect a test only from CI's other jobs.
