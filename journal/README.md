@@ -349,6 +349,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [607](607-a-second-reading-of-loosened-black-box-rules.md): A second reading of the loosened black-box rules.
 - [1311](1311-one-check-from-outside.md): The black-box check takes over from the audit.
 - [1370](1370-ci-in-lanes.md): CI runs its jobs side by side, in lanes.
+- [1382](1382-the-black-box-check-after-the-required-facts.md): What the black-box check showed of 0.6.0, and where it became weaker.
 
 ## Suspicions that were looked into
 
