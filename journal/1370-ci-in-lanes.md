@@ -22,3 +22,5 @@
 **Time.** A run took 17 minutes on a machine where other work took over half of the 32 cores, and 19 jobs failed. It used 14,000 CPU-seconds, which is 7.3 minutes of 32 cores. On the nearly quiet machine, with its tools installed, the first run that passed took 745 s, of which 102 were building. So the goal of 10 minutes is missed. The longest jobs were `internal/biller/core` (519 s), `host` under the detector (414) and `kittest` (406), and `hosttest` did not start until 552 s.
 
 **A starved lane still fails.** With the machine's load near 250, four jobs failed on time limits and counts of elections, and each passed on three quiet cores. The lanes protect a test only from CI's other jobs.
+
+**The black-box job runs alone.** On three cores of its own it failed in one of three whole runs: its proxy stood still 20 times, and grants then moved events of a healthy host. It now runs last, on every core, with the same seed, load and rules. That adds about two minutes.
