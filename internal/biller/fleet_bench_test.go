@@ -1,6 +1,7 @@
 package biller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -29,11 +30,12 @@ var (
 )
 
 // BenchmarkFleet gives the biller's share of the slowest close, its CPU and its live heap, with two cells that serve
-// blocks from memory. A case takes one or two minutes, and 600 bytes a sandbox for the blocks. With -v the biller logs each stage.
+// blocks from memory. A case takes one to three minutes, and 600 to 1,300 bytes a sandbox for the blocks. With -v the biller logs each stage.
 func BenchmarkFleet(b *testing.B) {
 	const short, every = 30 * time.Second, 5 * time.Second
 	for _, c := range []fleetCase{
 		{name: "short", window: short, every: every},
+		{name: "three-distant", window: short, every: every, distant: true, live: 3 * short},
 		{name: "shortest", window: 10 * time.Second, every: 3 * time.Second},
 		{name: "short-plain", window: short, every: every, plain: true},
 		{name: "hour-distant", window: time.Hour, every: every, distant: true},
@@ -50,6 +52,7 @@ type fleetCase struct {
 	name     string
 	window   time.Duration
 	every    time.Duration // each sandbox has an event, on average
+	live     time.Duration // how long events come at their real pace; 30 s if it is not set
 	plain    bool          // otherwise events have two dimensions and a size, and a fifth are of the type usage
 	distant  bool          // whether the database is PostgreSQL, 7 ms away, and not SQLite
 	byTenant bool
@@ -97,7 +100,7 @@ func (c fleetCase) config(b *testing.B) Config {
 
 func (c fleetCase) run(b *testing.B) {
 	const afterwards = 5 * time.Second // events go on during the close
-	live, landed, end := 30*time.Second, time.Duration(0), billingtest.Start.Add(time.Hour)
+	live, landed, end := cmp.Or(c.live, 30*time.Second), time.Duration(0), billingtest.Start.Add(time.Hour)
 	if c.behind {
 		live, landed = time.Minute, time.Minute
 	}
@@ -129,7 +132,9 @@ func (c fleetCase) run(b *testing.B) {
 		}
 		closedThrough = closed
 		if !c.behind || closed == end {
-			slowest = max(slowest, time.Since(f.due(closed)))
+			took := time.Since(f.due(closed))
+			b.Logf("closed %v after %v", closed, took.Round(time.Millisecond))
+			slowest = max(slowest, took)
 		}
 		if closed == end {
 			reportFleet(b, slowest, (cpuTime()-cpu).Seconds()/(time.Since(f.liveAt)-landed).Seconds())
