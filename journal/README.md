@@ -303,6 +303,7 @@ A decision stands unless its line says that it was replaced. Figures are of the 
 - [354](354-copies-in-an-append.md): An append stops copying the clock's reading for each event.
 - [670](670-what-the-fixes-of-0-5-cost.md): What the fixes of 0.5.0 cost.
 - [1381](1381-what-the-required-facts-cost.md): What ending the wrong bills cost.
+- [1560](1560-where-the-time-goes.md): Where the time of a close goes, at full size.
 
 ## The model and the simulators
 

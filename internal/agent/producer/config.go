@@ -49,6 +49,8 @@ type Config struct {
 	Log   *slog.Logger
 	// OnLanded is called, one call at a time, when more events have landed. It must not block.
 	OnLanded func(event.Epoch, event.Seq)
+	// OnBounds is given the highest bound that was sent, and the landed one, after each message. It must not block.
+	OnBounds func(sent, landed event.Time)
 
 	fenceReason string // an adopter's
 }

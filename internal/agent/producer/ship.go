@@ -261,6 +261,7 @@ func (p *Producer) transmit(ctx, connections context.Context, s *session, dialer
 				again, direct = s.paths.Send(up, now.Boot, dialer.idleConns.pass)
 			}
 			wait = s.paths.Due(now.Boot, wait)
+			p.tellBounds()
 			p.wakeGrants()
 		})
 		if err != nil {
@@ -285,6 +286,13 @@ func (p *Producer) transmit(ctx, connections context.Context, s *session, dialer
 		}
 	}
 	return ctx.Err()
+}
+
+func (p *Producer) tellBounds() {
+	if p.cfg.OnBounds != nil {
+		status := p.shipper.Status()
+		p.cfg.OnBounds(status.Promised, status.Bound)
+	}
 }
 
 // receive hands the shipper one message from the session's own connection.
@@ -336,6 +344,7 @@ func (p *Producer) hear(ctx context.Context, s *session, down *wire.Down) error 
 		}
 		p.wakeGrants()
 		p.announce()
+		p.tellBounds()
 		s.failure = err
 		return err
 	}

@@ -145,6 +145,7 @@ func New(j *journal.Journal, opt Options) *Shipper {
 type Status struct {
 	Connected bool
 	Bound     event.Time // the landed one
+	Promised  event.Time // the highest that was sent
 	Left      bool       // sealed and landed, so there is nothing more to do
 	// Stranded is the epochs in the minimum that this journal has left behind, or that owe its events.
 	Stranded []event.Epoch
@@ -154,7 +155,7 @@ type Status struct {
 
 // Status reports on the shipper.
 func (s *Shipper) Status() Status {
-	return Status{Connected: s.welcomed(), Bound: s.bound, Left: s.state == left, Stranded: s.kin.stranded, Others: s.kin.others, Problem: s.problem}
+	return Status{Connected: s.welcomed(), Bound: s.bound, Promised: s.promised, Left: s.state == left, Stranded: s.kin.stranded, Others: s.kin.others, Problem: s.problem}
 }
 
 func (s *Shipper) welcomed() bool { return s.state == shipping || s.state == stalled }

@@ -99,7 +99,7 @@ func (b *bills) take(from *process, note actor.Note) {
 				b.BacklogRead = at
 			}
 		}
-		b.watermark = m.Watermark
+		b.watermark, b.Read = m.Watermark, b.rises(b.Read, m.Watermark, m.At)
 	}
 }
 

@@ -17,6 +17,7 @@ func (r *run) fillHosts(record *report.Record) error {
 	record.Trails, record.Owed = map[string]check.Trail{}, new(truth.Account)
 	record.Append, record.Landed = report.NewHistogram(), report.NewHistogram()
 	record.Granted, record.Acked = report.NewHistogram(), report.NewHistogram()
+	record.Crossings = map[string][]report.Crossing{}
 	var hosts []workload.Host
 	saved, beyondRate := map[string]uint64{}, map[string]uint64{}
 	for _, p := range r.groups {
@@ -30,6 +31,7 @@ func (r *run) fillHosts(record *report.Record) error {
 			record.Granted.Merge(load.Granted)
 			record.Acked.Merge(load.Acked)
 			record.Owed.Merge(load.Owed)
+			maps.Copy(record.Crossings, load.Crossings)
 			record.WorstHostLanded = max(record.WorstHostLanded, load.WorstHostLanded)
 			for host, events := range load.Backlogs {
 				record.Backlog += events

@@ -138,12 +138,22 @@ func (o *observer) read(ctx context.Context) error {
 				behind, o.seen.BacklogRead = false, t.Elapsed()
 				o.mu.Unlock()
 			}
+			o.seen.Sealed = o.rises(o.seen.Sealed, page.Watermark, o.timeline.Load().True())
 			summary := make(chan *check.Summary, 1)
 			summaries <- summarized{page, summary}
 			go func() { summary <- check.Summarize(page, o.Workload.Window) }()
 		}
 	})
 	return group.Wait()
+}
+
+// rises adds the timed windows that a reader's watermark has passed at the true time at.
+func (r *run) rises(before []report.Rise, watermark, at event.Time) []report.Rise {
+	t := r.timeline.Load()
+	if t.Start == event.Unset || watermark < t.Origin {
+		return before
+	}
+	return report.Rises(before, report.TimedEnds(r.Workload, t.Origin), watermark.Sub(t.Origin), at.Sub(t.Origin))
 }
 
 // awaitLive returns at the start of live load.

@@ -98,6 +98,7 @@ type run struct {
 	standby   *standby // nil unless this machine has another's standby
 	observers []*observer
 	audits    []*audit
+	counters  []report.Counters // written by sampleMachine alone
 
 	mu         sync.Mutex // also orders calls of Narrate
 	faultsDone []int
@@ -343,6 +344,7 @@ func (r *run) live(ctx context.Context) error {
 	for _, p := range r.replicas {
 		r.spawn(func() error { return p.sampleSize(ctx) })
 	}
+	r.spawn(func() error { return r.sampleMachine(ctx) })
 	r.narrate("live load runs until %s", r.Workload.Duration)
 	if err := errors.Join(r.inflictAll(ctx), r.sleepUntil(ctx, r.Workload.End())); err != nil {
 		return err
@@ -462,7 +464,7 @@ func (r *run) cellsHere() (cells []int) {
 // fill completes the record, once the processes have stopped.
 func (r *run) fill(record *report.Record) {
 	record.Origin, record.FaultsDone = r.timeline.Load().Origin, r.faultsDone
-	record.Swapped = r.swapped
+	record.Swapped, record.Counters = r.swapped, r.counters
 	if err := r.fillHosts(record); err != nil {
 		r.violations.Addf(check.Run, "%v", err)
 	}

@@ -83,10 +83,11 @@ type Note struct {
 
 // Load is what a group of hosts has done since its process started.
 type Load struct {
-	Done            bool                   // and landed
-	Backlogs        map[string]uint64      `json:",omitzero"` // the events that each host wrote beforehand
-	Saved           map[string]check.Trail `json:",omitzero"` // once Done, of the hosts that keep no receipts
-	Owed            *truth.Account         `json:",omitzero"` // once Done, by the hosts that are not Watched
+	Done            bool                         // and landed
+	Backlogs        map[string]uint64            `json:",omitzero"` // the events that each host wrote beforehand
+	Saved           map[string]check.Trail       `json:",omitzero"` // once Done, of the hosts that keep no receipts
+	Owed            *truth.Account               `json:",omitzero"` // once Done, by the hosts that are not Watched
+	Crossings       map[string][]report.Crossing `json:",omitzero"` // once Done, for each timed window
 	Append, Landed  *report.Histogram
 	Granted         *report.Histogram // takes that needed a new grant
 	Acked           *report.Histogram // appends of the hosts with ack_landed, from the call

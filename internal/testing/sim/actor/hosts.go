@@ -69,6 +69,9 @@ func (a *actor) hosts(ctx context.Context) error {
 	case <-ctx.Done():
 		return nil
 	}
+	for _, h := range hosts {
+		h.timeCrossings()
+	}
 	done := make(chan error, 1)
 	go func() { done <- each(ctx, hosts, len(hosts), (*host).serve) }()
 	var notes <-chan time.Time
@@ -108,11 +111,14 @@ func load(hosts []*host, done bool) *Load {
 	l := &Load{Done: done, Append: hosts[0].appends, Granted: hosts[0].granted, Acked: hosts[0].acked, Landed: report.NewHistogram(), Saved: map[string]check.Trail{}}
 	l.Backlogs = map[string]uint64{}
 	if done {
-		l.Owed = new(truth.Account)
+		l.Owed, l.Crossings = new(truth.Account), map[string][]report.Crossing{}
 	}
 	for _, h := range hosts {
 		if done && !h.lostTrack {
 			l.Owed.Merge(&h.owed)
+		}
+		if done {
+			l.Crossings[h.Name] = h.crossings.result()
 		}
 		if h.backlog > 0 {
 			l.Backlogs[h.Name] = h.backlog
@@ -153,6 +159,7 @@ func (h *host) openFiles(ctx context.Context) (err error) {
 	config := producer.Config{
 		Host: h.Name, Dir: HostDir(h.Dir, h.Name), Cell: CellName(h.Cell), Replicas: h.Cells[h.Cell], LocalIDs: w.LocalIDs,
 		Net: network, Clock: h.clock, FS: &h.disk, Log: h.log, Grants: w.HasGrants(h.Host), GrantIdle: w.GrantIdle,
+		OnBounds: h.takeBounds,
 		OnLanded: func(epoch event.Epoch, seq event.Seq) { h.landings.landed(epoch, seq, h.elapsed()) },
 	}
 	if h.AckLanded {

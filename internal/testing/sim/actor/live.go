@@ -49,6 +49,8 @@ type host struct {
 	acked    *report.Histogram
 	landings landings
 
+	crossings crossings
+
 	ledger       *truth.Ledger // nil until it has an event
 	owed         truth.Account
 	lostTrack    bool       // a drop has moved its events from times that it does not know, so the checker keeps its account
@@ -189,7 +191,9 @@ func (h *host) timeAppend(saved []producer.Saved, began time.Duration) {
 		if s.Duplicate {
 			continue
 		}
-		count++
+		if count++; h.batch[i].Hold != "" {
+			h.noteHeld(s.Time)
+		}
 		if next := i + 1; next < len(saved) && !saved[next].Duplicate && h.dues[next] == h.dues[i] {
 			continue
 		}

@@ -80,7 +80,10 @@ type Report struct {
 	BillerCPUSPerMillion float64      `json:"biller_cpu_s_per_million"`
 	BillerMaxRSSMiB      float64      `json:"biller_max_rss_mib"`
 	Cells                []CellReport `json:"cells"`
+	Phases               []Phases     `json:"phases"`
+	MachineUse           []Machine    `json:"machine_use"`
 
+	steady   map[time.Duration]bool // by the window's end
 	cells    []Cell
 	replicas []Replica
 }
@@ -108,7 +111,7 @@ func Merge(records []*Record) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Report{Name: w.Name, Seed: w.Seed, Machines: records[0].Machines, TLS: records[0].TLS}
+	r := &Report{Name: w.Name, Seed: w.Seed, Machines: records[0].Machines, TLS: records[0].TLS, steady: map[time.Duration]bool{}}
 	var violations check.Violations
 	all := r.add(&violations, records)
 	if len(records) < r.Machines {
@@ -127,6 +130,7 @@ func Merge(records []*Record) (*Report, error) {
 	r.measureBiller(w, billers, r.measureDrops(w, hosts, all))
 	r.measureFaults(w, all.Cells, billers.Closes)
 	r.measureCosts(all)
+	r.measurePhases(w, hosts, records, all, billers.Closes)
 	if b := w.Backlog; b.LevelBy > 0 && !all.Aborted {
 		if read := slices.IndexFunc(all.Billers, func(b Biller) bool { return b.BacklogRead == 0 }) < 0; !read || r.Return.Seconds > (b.LevelBy-b.ReturnAt).Seconds() {
 			violations.Addf(check.Run, "the biller was not level by %s, so the next close includes catching up", b.LevelBy)
@@ -318,6 +322,7 @@ func (r *Report) measureBiller(w *workload.Workload, b *Biller, deaths []silence
 			dropping.Record(c.At-c.End, 1)
 		} else if !slices.ContainsFunc(disturbances, func(f workload.Fault) bool { return f.Covers(c.End) }) {
 			steady.Record(c.At-c.End, 1)
+			r.steady[c.End] = true
 		}
 	}
 	r.CloseMS, r.SteadyCloseMS, r.DropCloseMS = every.latency(), steady.latency(), dropping.latency()

@@ -34,6 +34,7 @@ func (r *Report) Summary() string {
 	latency("close", r.CloseMS)
 	latency("steady close", r.SteadyCloseMS)
 	latency("close in drop", r.DropCloseMS)
+	r.printPhases(line)
 	for _, f := range r.Faults {
 		line("fault", "%s %s: closed in %.0f ms, level %.0f ms after its end; elections: %d", f.Do, f.Target, f.CloseMS, f.LevelMS, f.Elections)
 	}

@@ -40,6 +40,7 @@ type Record struct {
 	FaultsDone []int         // indexes into Workload.Faults
 	Ready      time.Duration // how long the machine took to start its processes and enrol its hosts
 	Swapped    time.Duration // the longest time from a replica's destruction to its swap
+	Counters   []Counters
 
 	// Of the machine's hosts.
 	Trails                             map[string]check.Trail // what must have landed; of an exposed host, only the count that its audit matched
@@ -51,6 +52,7 @@ type Record struct {
 	HostsCPU                           time.Duration
 	HostsRSS                           int64 // the sum of the processes' peaks
 	WorstHostLanded                    time.Duration
+	Crossings                          map[string][]Crossing // for each of TimedEnds
 
 	Replicas []Replica
 	Cells    []Cell
@@ -80,6 +82,7 @@ type Cell struct {
 	Owed           *truth.Account // by the hosts that are Watched
 	Shared         []truth.Landed // every event, if sandboxes move between hosts
 	Samples        []Sample
+	Sealed         []Rise // of the checker's watermark
 	Named          []Naming
 	BacklogRead    time.Duration // when the reader had decoded the whole backlog
 	Elections      uint64
@@ -106,6 +109,7 @@ type Naming struct {
 type Biller struct {
 	Biller      int
 	Closes      []Close        // of the windows that end after the backlog, or live load, starts
+	Read        []Rise         // of its watermark
 	Billed      []check.Window // from its database, if they have events
 	BilledUntil event.Time
 	Charged     *truth.Account  // in the windows before Workload.AccountedUntil
