@@ -31,8 +31,8 @@ func (cmd *certsCACmd) Run(c *console) error {
 
 // certificateFlags say whom a certificate is for.
 type certificateFlags struct {
-	Role link.Role `arg:"" enum:"replica,host,reader,operator" help:"replica, host, reader or operator."`
-	Name string    `arg:"" help:"A replica's DNS name or IP address, a host's --host, or who the reader or operator is."`
+	Role link.Role `arg:"" enum:"replica,host,reader,biller,operator" help:"replica, host, reader, biller or operator."`
+	Name string    `arg:"" help:"A replica's DNS name or IP address, a host's --host, or who the reader, biller or operator is."`
 	Out  string    `required:"" help:"The directory to fill." placeholder:"DIR"`
 	Addr []string  `help:"Other DNS names and IP addresses that it is reached by."`
 	Cell string    `help:"For a replica, the name of its cell. Other cells, and their clients, then refuse it." placeholder:"NAME"`
@@ -74,7 +74,7 @@ func (cmd *certsIssueCmd) checkFlags() error {
 }
 
 func (cmd *certsIssueCmd) Run(c *console) error {
-	req, peer := cmd.request(), link.Peer{Role: cmd.Role, Name: cmd.Name}
+	req, peer := cmd.request(), link.PeerAs(cmd.Role, cmd.Name)
 	req.Valid = cmd.Valid
 	if cmd.Request != "" {
 		if err := certs.Sign(cmd.CADir, cmd.Out, cmd.Request, req); err != nil {
@@ -91,14 +91,14 @@ func (cmd *certsIssueCmd) Run(c *console) error {
 }
 
 type certsRevokeCmd struct {
-	Role  link.Role `arg:"" enum:"replica,host,reader,operator" help:"replica, host, reader or operator."`
+	Role  link.Role `arg:"" enum:"replica,host,reader,biller,operator" help:"replica, host, reader, biller or operator."`
 	Name  string    `arg:"" help:"The name that it was issued to."`
 	CADir string    `name:"ca-dir" required:"" help:"The CA's directory." placeholder:"DIR"`
 	Cert  string    `help:"Revoke only the certificate in this file." placeholder:"FILE"`
 }
 
 func (cmd *certsRevokeCmd) Run(c *console) error {
-	peer := link.Peer{Role: cmd.Role, Name: cmd.Name}
+	peer := link.PeerAs(cmd.Role, cmd.Name)
 	revoked, err := cmd.certificates(peer)
 	if err != nil {
 		return err
@@ -115,7 +115,7 @@ func (cmd *certsRevokeCmd) Run(c *console) error {
 		fmt.Fprintf(c.Out, "Revoked every certificate that a signer has given to %s. The signers need the list too.\n", peer)
 	}
 	for _, cert := range revoked {
-		fmt.Fprintf(c.Out, "Revoked the certificate %X of %s, which was valid until %s.\n", cert.SerialNumber, peer, cert.NotAfter.UTC().Format(time.DateOnly))
+		fmt.Fprintf(c.Out, "Revoked the certificate %X of %s, which was valid until %s.\n", cert.SerialNumber, link.PeerOfCertificate(cert), cert.NotAfter.UTC().Format(time.DateOnly))
 	}
 	fmt.Fprintf(c.Out, "A process refuses that once %s is in its --tls-dir. Copy it now to everything that listens on a port.\n", filepath.Join(cmd.CADir, link.RevokedFile))
 	return nil
@@ -141,7 +141,7 @@ func (cmd *certsRevokeCmd) certificates(peer link.Peer) ([]*x509.Certificate, er
 		return issued, err
 	}
 	cert, err := certs.Read(cmd.Cert)
-	if err == nil && link.PeerOfCertificate(cert) != peer {
+	if err == nil && !link.PeerOfCertificate(cert).SameHolder(peer) {
 		err = fmt.Errorf("%s is for %s, and not %s", cmd.Cert, link.PeerOfCertificate(cert), peer)
 	}
 	return []*x509.Certificate{cert}, err

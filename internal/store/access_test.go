@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -52,19 +51,47 @@ func TestBug2093OnlyAnOperatorOrItsOnlyBillerClosesACellToHosts(t *testing.T) {
 }
 
 func TestBug3322OnlyItsBillerSpeaksForADatabase(t *testing.T) {
-	c := newCell(t, 1, store.Config{})
-	tell := func(name string, closed event.Time) (cell.Testimony, error) {
-		client := testkit.Must(reader.Open(reader.Options{Replicas: c.addrs, TLSDir: c.tlsDir(link.Reader, name)}))
-		defer client.Close()
-		return client.Witness(testkit.Context(c), cell.WitnessRequest{Database: &cell.Database{Owner: "db-1", ID: "a", ClosedThrough: closed}})
+	c := newCell(t, 3, store.Config{})
+	for _, step := range []struct {
+		why       string
+		role      link.Role
+		owner, id string
+		refused   bool
+	}{
+		{"a biller of 0.5.0", link.Reader, "db-1", "a", false},
+		{"the same after a restore", link.Reader, "db-1.2", "a", false},
+		{"a second database's", link.Reader, "db-2", "b", false},
+		{"the first once it is renewed", link.Biller, "db-1.2", "a", false},
+		{"a dashboard", link.Reader, "db-1.2", "a", true},
+		{"a dashboard, under another id", link.Reader, "db-1.2", "b", true},
+		{"a dashboard, as an earlier owner", link.Reader, "db-1", "a", true},
+		{"a dashboard, as a new database", link.Reader, "db-3", "c", true},
+		{"the second database's, which is not yet renewed", link.Reader, "db-2", "b", false},
+		{"an operator", link.Operator, "db-1.2", "a", false},
+		{"a dashboard after the operator", link.Reader, "db-1.2", "a", true},
+	} {
+		network := c.net(step.role, "billing")
+		for _, addr := range c.addrs { // two of which pass the request on
+			call := func(d *cell.Database) (before cell.Testimony, err error) {
+				testkit.Eventually(t, "a leader", func() bool {
+					err = network.Call(t.Context(), addr, http.MethodPost, "/v1/databases", cell.WitnessRequest{Database: d}, &before)
+					return err == nil || cell.CodeOf(err) == cell.Forbidden
+				})
+				return before, err
+			}
+			said := cell.Database{Owner: step.owner, ID: step.id, ClosedThrough: 1, Certified: true}
+			if step.refused {
+				said.ClosedThrough = 2
+			}
+			if _, err := call(&said); (err != nil) != step.refused {
+				t.Fatalf("%s gets %v", step.why, err)
+			}
+			kept := testkit.Must(call(nil)).Databases
+			if slices.ContainsFunc(kept, func(d cell.Database) bool { return d.ClosedThrough != 1 }) {
+				t.Fatalf("after %s, the cell has %+v", step.why, kept)
+			}
+		}
 	}
-	testkit.Must(tell("billing", 1))
-	_, _ = tell("dashboard", 2) // it should be refused
-	var wrong error
-	if kept := testkit.Must(tell("billing", 1)).Databases[0]; kept.ClosedThrough != 1 {
-		wrong = fmt.Errorf("another reader has changed the record to %+v", kept)
-	}
-	testkit.KnownBug(t, 3322, wrong)
 }
 
 func TestBug2090AReplicaWhoseRevocationsDoNotLoadSaysSo(t *testing.T) {

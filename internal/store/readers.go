@@ -109,9 +109,15 @@ func (s *server) witness(w http.ResponseWriter, r *http.Request) (any, error) {
 	if d := request.Database; d != nil && (!isOwner(d.Owner) || !isOwner(d.ID) || d.IDPrefix != "" && !isOwner(d.IDPrefix)) {
 		return nil, cell.Errorf(cell.Invalid, "a database's owner, id and any id_prefix must be 1 to %d %s", maxOwnerBytes, nameCharacters)
 	}
+	by := intake.ByReader
+	if peer := link.PeerOf(r); peer.Bills {
+		by = intake.ByBiller
+	} else if peer.Is(link.Operator) {
+		by = intake.ByOperator
+	}
 	var testimony cell.Testimony
 	err := s.change(r, func(done func(error), now clock.Now) {
-		s.core.Witness(request, func(t cell.Testimony, err error) { testimony = t; done(err) }, now)
+		s.core.Witness(request, by, func(t cell.Testimony, err error) { testimony = t; done(err) }, now)
 	})
 	if err != nil {
 		return nil, err

@@ -973,7 +973,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3305](bug-3305-a-suspension-was-charged-in-silence.md) | agent | closed | with no tracker, a suspension was charged in silence | `TestBug3305AnUntrackedEventThatChargesASuspensionIsMarked` |
 | [3320](bug-3320-a-replacement-lost-the-id-prefix.md) | biller | closed | a replacement database lost the id prefix | `TestBug3320AReplacementKeepsThePrefixBesideACellOfLevel2` |
 | [3321](bug-3321-a-recovered-cell-took-a-mistyped-database.md) | biller | closed | a recovered cell took a mistyped database | `TestBug3321ACellThatKnowsOnlyARecoverysBillsRefusesANewDatabase` |
-| [3322](bug-3322-any-reader-can-speak-for-a-database.md) | store | **open** | any reader can speak for a billing database | `TestBug3322OnlyItsBillerSpeaksForADatabase` |
+| [3322](bug-3322-any-reader-can-speak-for-a-database.md) | store | closed | any reader can speak for a billing database | `TestBug3322OnlyItsBillerSpeaksForADatabase` |
 | [3340](bug-3340-a-lost-edit-charged-twice-in-silence.md) | delivery | closed | an edit that was lost with the state charged twice in silence | `TestAStateThatWentBackWithAnEditOfItsMappingIsListed` |
 | [3341](bug-3341-an-earlier-trial-was-charged.md) | delivery | closed | usage of an earlier free trial was charged | `TestUsageThatAnEarlierTrialMayCoverWaitsForAPerson` |
 | [3342](bug-3342-an-invoices-difference-was-listed-thrice.md) | delivery | closed | one invoice's difference was listed up to three times | `TestOnlyARealDifferenceIsListedAfterThePeriodsBeginAnewAndOnlyOnce` |

@@ -4,6 +4,15 @@
 
 **Cause.** A biller has a reader's role, as in bug 2093.
 
-**Why it stayed open.** Tying a record to its certificate's name would stop a biller whose certificate is renamed, or a standby with its own. Heeding only one's own name would miss a restore in those cases. A secret in the database would protect a running biller, but not a replacement, which has lost it. The fix is a role for billers, which needs new certificates.
+**Fix.** A biller has its own role. Once a cell has heard a biller's certificate, a reader's may only go on with another database that the cell already knows, and a mere position is no longer taken for a database.
+
+| Rejected | Why |
+| --- | --- |
+| Tying a record to its certificate's name | It stops a biller that is renamed, or a standby with its own certificate. |
+| A secret in the database | A replacement has lost it. |
+| The role as the organizational unit | Replicas and clients of 0.5.0 refuse that certificate. They ignore a URI. |
+| Marking new readers' certificates instead | The hole would stay until every reader was renewed, and for good with an outside CA. |
+
+**Left.** A cell that has yet to hear a biller's certificate believes a reader's, since 0.5.0's billers have no other.
 
 **Test.** `TestBug3322OnlyItsBillerSpeaksForADatabase`.

@@ -7,4 +7,4 @@ store:
 # lost-cell: [NAME]
 # metrics-listen: 127.0.0.1:7402
 # db: postgres://plimsoll:PASSWORD@db.example/billing
-# tls-dir: /etc/plimsoll/tls/reader
+# tls-dir: /etc/plimsoll/tls/billing

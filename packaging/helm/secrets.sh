@@ -14,7 +14,8 @@ trap 'rm -rf "$work"' EXIT
 {
 	plimsoll certs issue replica store --cell "$cell" --addr "*.$prefix-store.$domain" --ca-dir "$ca" --out "$work/store"
 	plimsoll certs issue operator operator --ca-dir "$ca" --out "$work/operator"
-	for name in biller archiver deliver; do
+	plimsoll certs issue biller biller --addr "$prefix-biller.$domain" --ca-dir "$ca" --out "$work/biller"
+	for name in archiver deliver; do
 		plimsoll certs issue reader "$name" --addr "$prefix-$name.$domain" --ca-dir "$ca" --out "$work/$name"
 	done
 	plimsoll certs signer --addr "$prefix-signer.$domain" --ca-dir "$ca" --out "$work/signer"

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
@@ -308,6 +309,19 @@ func TestBug3321ACellThatKnowsOnlyARecoverysBillsRefusesANewDatabase(t *testing.
 		n := Newcomer{From: from, Cells: []Heard{{Testimony: cell.Testimony{Level: 3, Published: 3, BilledThrough: 2}}}}
 		if _, err := n.Begin(); (err != nil) != refused {
 			t.Errorf("from %d: %v", from, err)
+		}
+	}
+}
+
+func TestBug3322AReadersPositionIsNoDatabaseOnceABillerHasSpoken(t *testing.T) {
+	own := Own{Database: cell.Database{Owner: "db-1.a", ID: "a", ClosedThrough: 5, Frontier: 5}, Window: time.Microsecond}
+	forged := cell.ReaderStatus{Reader: cell.Reader{Name: "dashboard", Owner: "db-1.b"}, ClosedThrough: 9}
+	for _, certified := range []bool{false, true} {
+		kept := own.Database
+		kept.Certified = certified
+		v, err := Compare(own, cell.Testimony{Databases: []cell.Database{kept}, Readers: []cell.ReaderStatus{forged}}, true)
+		if err != nil || (v.Setback == nil) != certified {
+			t.Errorf("certified %t: %+v, %v", certified, v, err)
 		}
 	}
 }

@@ -1467,6 +1467,7 @@ type Database struct {
 	ClosedThrough int64                  `protobuf:"fixed64,5,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
 	Frontier      int64                  `protobuf:"fixed64,6,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	HeardAt       int64                  `protobuf:"fixed64,7,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"` // the cell clock
+	Certified     bool                   `protobuf:"varint,15,opt,name=certified,proto3" json:"certified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1548,6 +1549,13 @@ func (x *Database) GetHeardAt() int64 {
 		return x.HeardAt
 	}
 	return 0
+}
+
+func (x *Database) GetCertified() bool {
+	if x != nil {
+		return x.Certified
+	}
+	return false
 }
 
 type BilledCell struct {
@@ -2507,7 +2515,7 @@ const file_entry_proto_rawDesc = "" +
 	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedBy\x12.\n" +
 	"\x06clocks\x18\x10 \x01(\v2\x14.plimsoll.HostClocksH\x00R\x06clocks\x120\n" +
 	"\bdatabase\x18( \x01(\v2\x12.plimsoll.DatabaseH\x00R\bdatabaseB\b\n" +
-	"\x06change\"\xd7\x01\n" +
+	"\x06change\"\xf5\x01\n" +
 	"\bDatabase\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1b\n" +
@@ -2515,7 +2523,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x05cells\x18\x04 \x03(\v2\x14.plimsoll.BilledCellR\x05cells\x12%\n" +
 	"\x0eclosed_through\x18\x05 \x01(\x10R\rclosedThrough\x12\x1a\n" +
 	"\bfrontier\x18\x06 \x01(\x10R\bfrontier\x12\x19\n" +
-	"\bheard_at\x18\a \x01(\x10R\aheardAt\"F\n" +
+	"\bheard_at\x18\a \x01(\x10R\aheardAt\x12\x1c\n" +
+	"\tcertified\x18\x0f \x01(\bR\tcertified\"F\n" +
 	"\n" +
 	"BilledCell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +

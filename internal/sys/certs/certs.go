@@ -79,8 +79,8 @@ type Request struct {
 
 // Check refuses a role or a name that no certificate can have.
 func (req Request) Check() error {
-	if !slices.Contains(link.Roles, req.Role) {
-		return fmt.Errorf("the role %q is not one of %v", req.Role, link.Roles)
+	if roles := append([]link.Role{link.Biller}, link.Roles...); !slices.Contains(roles, req.Role) {
+		return fmt.Errorf("the role %q is not one of %v", req.Role, roles)
 	}
 	if req.Cell != "" && req.Role != link.Replica {
 		return errors.New("only a replica's certificate names a cell")
@@ -93,12 +93,16 @@ func (req Request) Check() error {
 
 // template returns the fields of the certificate, but for its key and dates.
 func (req Request) template() *x509.Certificate {
+	holder := link.PeerAs(req.Role, req.Name)
 	template := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: req.Name, OrganizationalUnit: []string{string(req.Role)}},
+		Subject:  pkix.Name{CommonName: req.Name, OrganizationalUnit: []string{string(holder.Role)}},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if req.Cell != "" {
 		template.URIs = []*url.URL{link.CellURI(req.Cell)}
+	}
+	if holder.Bills {
+		template.URIs = []*url.URL{&link.BillerURI}
 	}
 	addrs := req.Addrs                                     // a reader or an operator needs them only to serve metrics
 	if req.Role == link.Replica || req.Role == link.Host { // a host's agent may listen on a port

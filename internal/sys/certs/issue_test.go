@@ -55,3 +55,24 @@ func BenchmarkIssueAtOnce(b *testing.B) {
 	b.ResetTimer()
 	testkit.Check(b, issueAtOnce(caDir, b.N, func(i int) string { return filepath.Join(out, fmt.Sprint(i)) }))
 }
+
+func TestABillersCertificateIsAlsoThatOfTheReaderOfItsName(t *testing.T) {
+	ca, old, renewed := t.TempDir(), t.TempDir(), t.TempDir()
+	reader, biller := Request{Role: link.Reader, Name: "billing", Valid: time.Hour}, Request{Role: link.Biller, Name: "billing", Valid: time.Hour}
+	testkit.Check(t, NewCA(ca, time.Hour))
+	testkit.Check(t, Issue(ca, old, reader))
+	testkit.Check(t, WriteRequest(renewed, biller))
+	if Sign(ca, renewed, filepath.Join(renewed, RequestFile), reader) == nil {
+		t.Error("a biller's request was signed for a reader")
+	}
+	testkit.Check(t, Sign(ca, renewed, filepath.Join(renewed, RequestFile), biller))
+	for dir, bills := range map[string]bool{old: false, renewed: true} {
+		peer := link.PeerOfCertificate(testkit.Must(Read(filepath.Join(dir, link.CertFile))))
+		if peer.Role != link.Reader || peer.Is(link.Biller) != bills {
+			t.Errorf("the certificate is for %+v", peer)
+		}
+		if revocable := testkit.Must(IssuedTo(ca, peer)); len(revocable) != 2 {
+			t.Errorf("revoking %v would revoke %d certificates", peer, len(revocable))
+		}
+	}
+}

@@ -75,7 +75,7 @@ func IssuedTo(caDir string, peer link.Peer) ([]*x509.Certificate, error) {
 		return nil, err
 	}
 	issued, err := records(dirs, issuedDir)
-	return slices.DeleteFunc(issued, func(cert *x509.Certificate) bool { return link.PeerOfCertificate(cert) != peer }), err
+	return slices.DeleteFunc(issued, func(cert *x509.Certificate) bool { return !link.PeerOfCertificate(cert).SameHolder(peer) }), err
 }
 
 // Read returns a file's first certificate.

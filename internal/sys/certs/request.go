@@ -93,6 +93,9 @@ func checkAsked(asked *x509.CertificateRequest, given *x509.Certificate) error {
 	if asked.Subject.CommonName != given.Subject.CommonName || !slices.Equal(asked.Subject.OrganizationalUnit, given.Subject.OrganizationalUnit) {
 		return fmt.Errorf("it asks for %.300q, and not %q", asked.Subject.String(), given.Subject.String())
 	}
+	if peer := link.PeerOfCertificate(&x509.Certificate{Subject: asked.Subject, URIs: asked.URIs}); peer.Bills && !link.PeerOfCertificate(given).Bills {
+		return fmt.Errorf("it asks for the role %s, and not %s", link.Biller, link.Reader)
+	}
 	if cell := link.CellOf(&x509.Certificate{URIs: asked.URIs}); cell != "" && cell != link.CellOf(given) {
 		return fmt.Errorf("it asks for cell %.300q, and not %q", cell, link.CellOf(given))
 	}

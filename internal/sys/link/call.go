@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"strconv"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
@@ -88,7 +89,7 @@ func (n *Net) TryForward(w http.ResponseWriter, r *http.Request, addr string) (f
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.SetURL(&url.URL{Scheme: n.scheme(), Host: urlHost(addr)})
 			p.Out.Header.Del("Origin") // checked here, and the leader has another
-			p.Out.Header.Set(callerHeader, url.Values{"role": {string(peer.Role)}, "name": {peer.Name}}.Encode())
+			p.Out.Header.Set(callerHeader, url.Values{"role": {string(peer.Role)}, "name": {peer.Name}, "bills": {strconv.FormatBool(peer.Bills)}}.Encode())
 		},
 		ModifyResponse: func(resp *http.Response) error { // this replica has set its own
 			resp.Header.Del(cellHeader)

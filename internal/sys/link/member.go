@@ -83,7 +83,7 @@ func (m Members) Forwardable(next http.HandlerFunc, roles ...Role) http.HandlerF
 	direct := Require(next, roles...)
 	forwarded := m.require(func(w http.ResponseWriter, r *http.Request) {
 		named, _ := url.ParseQuery(r.Header.Get(callerHeader)) // what does not parse has no role
-		caller := Peer{Role(named.Get("role")), named.Get("name")}
+		caller := Peer{Role: Role(named.Get("role")), Name: named.Get("name"), Bills: named.Get("bills") == "true"}
 		if !PeerOf(r).MayName(caller) {
 			httpapi.Fail(w, cell.Errorf(cell.Forbidden, "no certificate gives the role %.40q", caller.Role))
 			return

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -19,23 +20,49 @@ const (
 	Host     Role = "host"
 	Reader   Role = "reader"
 	Operator Role = "operator"
+	// Biller is a Reader that also speaks for a billing database. Its certificate is a reader's with BillerURI,
+	// so whatever takes a reader's takes it, release 0.5.0 included.
+	Biller Role = "biller"
 	// Anyone is the caller on a connection without TLS. No certificate gives this role.
 	Anyone Role = "anyone"
 )
 
-// Roles are those that a certificate can give.
+// Roles are those that an organizational unit can give.
 var Roles = []Role{Replica, Host, Reader, Operator}
+
+// BillerURI is the alternative name that makes a reader's certificate a biller's.
+var BillerURI = url.URL{Scheme: "plimsoll", Host: "role", Path: "/biller"}
 
 // Peer is the other end of a connection.
 type Peer struct {
 	Role Role
 	Name string // the certificate's common name; without TLS, the IP address
+	// Bills says that a Reader is also a Biller.
+	Bills bool
 }
 
-func (p Peer) String() string { return fmt.Sprintf("%s %q", p.Role, p.Name) }
+// PeerAs returns the holder of a certificate that was issued for a role, which may be Biller.
+func PeerAs(role Role, name string) Peer {
+	if role == Biller {
+		return Peer{Role: Reader, Name: name, Bills: true}
+	}
+	return Peer{Role: role, Name: name}
+}
+
+func (p Peer) String() string {
+	if p.Bills {
+		return fmt.Sprintf("%s %q", Biller, p.Name)
+	}
+	return fmt.Sprintf("%s %q", p.Role, p.Name)
+}
+
+// SameHolder reports whether two certificates are for one holder. A biller is the same as the reader of its name.
+func (p Peer) SameHolder(other Peer) bool { return p.Role == other.Role && p.Name == other.Name }
 
 // Is reports whether the peer may act in one of the roles.
-func (p Peer) Is(roles ...Role) bool { return p.Role == Anyone || slices.Contains(roles, p.Role) }
+func (p Peer) Is(roles ...Role) bool {
+	return p.Role == Anyone || slices.Contains(roles, p.Role) || p.Bills && slices.Contains(roles, Biller)
+}
 
 // PeerOfCertificate returns whom a certificate is for.
 func PeerOfCertificate(cert *x509.Certificate) Peer {
@@ -46,13 +73,14 @@ func PeerOfCertificate(cert *x509.Certificate) Peer {
 			peer.Role = role
 		}
 	}
+	peer.Bills = peer.Role == Reader && slices.ContainsFunc(cert.URIs, func(uri *url.URL) bool { return uri.String() == BillerURI.String() })
 	return peer
 }
 
 // PeerOf returns who made the request.
 func PeerOf(r *http.Request) Peer {
 	if r.TLS == nil {
-		return Peer{Anyone, hostOf(r.RemoteAddr)}
+		return Peer{Role: Anyone, Name: hostOf(r.RemoteAddr)}
 	}
 	if caller, ok := r.Context().Value(callerKey{}).(Peer); ok {
 		return caller

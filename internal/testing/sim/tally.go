@@ -34,7 +34,7 @@ func (p *process) tallyArgs() ([]string, error) {
 	if p.spec.Life > 0 {
 		return args, nil
 	}
-	return args, p.run.credentials.Issue(link.Reader, p.name)
+	return args, p.run.credentials.Issue(link.Biller, p.name)
 }
 
 // watchCloses notes each window when a query first sees it, which is after its commit.

@@ -151,17 +151,17 @@ func TestTheBillerOutlastsItsCertificate(t *testing.T) {
 	tally := func(dir string, flags ...string) []string {
 		return append([]string{"tally", "--store", l.store, "--db", l.path("bills.db"), "--tls-dir", dir}, flags...)
 	}
-	l.refused("issue it again with --addr", tally(l.issue("reader", "billing"), "--metrics-listen", metrics)...)
-	l.refused("needs the role reader", tally(l.issue("host", "h"), "--check-config")...)
+	l.refused("issue it again with --addr", tally(l.issue("biller", "billing"), "--metrics-listen", metrics)...)
+	l.refused("needs the role biller", tally(l.issue("host", "h"), "--check-config")...)
 
 	// No port is served with a certificate that has already expired, and a busy machine can start the biller that late.
 	var biller *process
 	for valid := 3 * time.Second; biller == nil || strings.Contains(biller.output(), "cert.pem: it, or a certificate that signed it, expired"); valid *= 2 {
-		biller = l.start(tally(l.issue("reader", "billing", "--valid", valid.String(), "--addr", l.ip), "--metrics-listen", metrics)...)
+		biller = l.start(tally(l.issue("biller", "billing", "--valid", valid.String(), "--addr", l.ip), "--metrics-listen", metrics)...)
 		l.await("expired", biller.output)
 	}
 	m.save("claim")
-	l.issue("reader", "billing", "--addr", l.ip)
+	l.issue("biller", "billing", "--addr", l.ip)
 	renewed := time.Now()
 	testkit.Eventually(t, "a window that ends after the renewal", func() bool {
 		return strings.Contains(l.run("bills", "--db", l.path("bills.db"), "--from", renewed.UTC().Truncate(time.Second).Add(time.Second).Format(time.RFC3339)), "acme")

@@ -14,6 +14,8 @@ spec:
   commonName: {{ .commonName }}
   {{- if eq .role "replica" }}
   uris: ["plimsoll://cell/{{ include "plimsoll.escapedCell" .root }}"]
+  {{- else if eq .name "biller" }}
+  uris: ["plimsoll://role/biller"]
   {{- end }}
   {{- if .dnsNames }}
   dnsNames: {{ toJson .dnsNames }}
