@@ -54,7 +54,7 @@ func (s *Shipper) checkHeard(down *wire.Down, now time.Duration) error {
 	}
 	waiting := slices.IndexFunc(s.inFlight, func(f flight) bool { return f.end.Seq > position(down.Standing).Seq })
 	switch {
-	case waiting < 0, down.Refusal == nil && now-s.inFlight[waiting].sentAt < 3*silence+s.patience.allowance(): // the host may have been paused
+	case waiting < 0, down.Refusal == nil && now-s.inFlight[waiting].sentAt < 3*BaseSilence+s.patience.allowance(): // the host may have been paused
 		return nil
 	case s.deafness.before:
 		return errLeaderDeaf

@@ -20,7 +20,7 @@ func (p *patience) sent(bytes int) { p.unacknowledged += bytes }
 // acknowledged takes the time from sending a batch to its landing. On a quick link, no patience is left.
 func (p *patience) acknowledged(bytes int, took time.Duration) {
 	p.unacknowledged -= bytes
-	p.extra = min(max(took-silence, 0), maxPatience)
+	p.extra = min(max(took-BaseSilence, 0), maxPatience)
 }
 
 // welcomed begins a connection. If the last one ended with the link full, this one waits longer.

@@ -79,10 +79,12 @@ func (r *route) Handshake(addr string, took time.Duration, failed bool) {
 	r.handshakes[addr] = min(took, maxHandshake)
 }
 
-// crowd is about how long a replica takes to answer one message from every host. It is zero in a small cell.
-func (r *route) crowd() time.Duration {
-	return min(time.Duration(max(r.hosts-uncrowdedHosts, 0))*crowdPerHost, maxCrowd)
+// Crowd is about how long a replica takes to answer one message from each of so many hosts. It is zero in a small cell.
+func Crowd(hosts int) time.Duration {
+	return min(time.Duration(max(hosts-uncrowdedHosts, 0))*crowdPerHost, maxCrowd)
 }
+
+func (r *route) crowd() time.Duration { return Crowd(r.hosts) }
 
 // slowness tells how crowded the present replica is. In a small cell, a slow one has failed instead.
 func (r *route) slowness() time.Duration {

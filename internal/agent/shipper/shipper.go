@@ -20,11 +20,12 @@ const (
 	LiveEvery = 25 * time.Millisecond
 	// BacklogAge is how long ago the oldest waiting event was saved when it becomes backlog.
 	BacklogAge = 3 * time.Second
+	// BaseSilence is how long the store of a small cell may say nothing before it counts as gone.
+	BaseSilence = 550 * time.Millisecond
 
 	maxLiveBytes = 4 << 20 // unacknowledged
 	maxInFlight  = 1024    // batches
 	stallRetry   = 2 * time.Second
-	silence      = 550 * time.Millisecond
 	maxPace      = time.Second // well below BacklogAge
 	maxRest      = 3 * time.Second
 )
@@ -163,7 +164,7 @@ func (s *Shipper) welcomed() bool { return s.state == shipping || s.state == sta
 // Silence is how long the store may say nothing before it counts as gone: the gap between its heartbeats, and an allowance
 // that depends only on the cell's size and this host's link.
 func (s *Shipper) Silence() time.Duration {
-	return silence + s.pace + s.resting + s.crowd() + s.patience.allowance()
+	return BaseSilence + s.pace + s.resting + s.crowd() + s.patience.allowance()
 }
 
 // Receive takes a message from the store. An error ends the connection. A welcome or a refusal

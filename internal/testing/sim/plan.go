@@ -120,6 +120,10 @@ func (r *run) planHosts() error {
 	if err != nil {
 		return err
 	}
+	perProcess := hostsPerProcess
+	if r.Workload.Light {
+		perProcess = lightHostsPerProcess
+	}
 	filling, slots := map[string]*process{}, map[int]*process{}
 	for _, h := range hosts {
 		for _, o := range r.observers {
@@ -130,7 +134,7 @@ func (r *run) planHosts() error {
 		}
 		kind := fmt.Sprint(h.SlotFaults, h.Backlogged)
 		p := cmp.Or(slots[h.Slot], filling[kind])
-		if p == nil || h.Slot == h.Index && len(p.spec.Hosts) == hostsPerProcess {
+		if p == nil || h.Slot == h.Index && len(p.spec.Hosts) == perProcess {
 			name := fmt.Sprint("hosts-", len(r.groups))
 			p = r.newProcess(name, actor.Spec{Role: actor.Hosts, Dir: filepath.Join(r.HostDir, name)})
 			// The hosts' certificates and receipts are kept off the replicas' disk.

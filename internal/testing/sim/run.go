@@ -33,7 +33,7 @@ import (
 )
 
 const (
-	hostsPerProcess = 200
+	hostsPerProcess, lightHostsPerProcess = 200, 5000
 	// settle is the time from the jump of the clocks to the start of live load. The jump costs an
 	// election and every host's connection.
 	settle = 3 * time.Second

@@ -21,7 +21,7 @@ var errOutOfTime = errors.New("the host was still cut off at the end of the run"
 // appendUntilLanded sends the same events again after each 503 or 504, until they are confirmed or ctx ends.
 func (h *host) appendUntilLanded(ctx context.Context, events []event.Event) ([]producer.Saved, error) {
 	for written := false; ; {
-		saved, err := h.producer.Append(context.WithoutCancel(ctx), events)
+		saved, err := h.agent.Append(context.WithoutCancel(ctx), events)
 		switch code := cell.CodeOf(err); {
 		case err == nil:
 			for i := range saved {
@@ -55,7 +55,7 @@ func (h *host) isPresent() bool {
 
 // serve takes the host through live load. It returns once the host has left, or all that it saved has landed.
 func (h *host) serve(ctx context.Context) error {
-	if h.producer == nil {
+	if h.agent == nil {
 		if h.Life > 0 && h.LeavesAt > 0 && h.LeavesAt <= h.elapsed() {
 			return nil // it left in an earlier life of the process
 		}
@@ -72,7 +72,7 @@ func (h *host) serve(ctx context.Context) error {
 	if err := h.offer(ctx); err != nil {
 		return err
 	}
-	return errors.Join(h.producer.WaitLanded(ctx), h.closeAccount())
+	return errors.Join(h.agent.WaitLanded(ctx), h.closeAccount())
 }
 
 func (h *host) join(ctx context.Context) error {

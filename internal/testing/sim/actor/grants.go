@@ -28,7 +28,7 @@ func (h *host) append(ctx context.Context, events []event.Event) ([]producer.Sav
 	if h.Workload.Grants && h.Backlogged {
 		return h.producer.AppendUngranted(ctx, events)
 	}
-	return h.producer.Append(ctx, events)
+	return h.agent.Append(ctx, events)
 }
 
 // grantBacklog gets the grants that a host's backlog will need.
@@ -99,13 +99,13 @@ func (h *host) abandon(sandbox string, from int) {
 			continue
 		}
 		if token := h.batch[i].Hold; token != "" {
-			h.producer.Release(token)
+			h.agent.Release(token)
 		}
 		h.batch, h.dues = slices.Delete(h.batch, i, i+1), slices.Delete(h.dues, i, i+1)
 	}
 	h.held = slices.DeleteFunc(h.held, func(e heldEvent) bool {
 		if e.Sandbox == sandbox {
-			h.producer.Release(e.Hold)
+			h.agent.Release(e.Hold)
 		}
 		return e.Sandbox == sandbox
 	})

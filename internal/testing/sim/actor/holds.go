@@ -64,5 +64,5 @@ func (h *host) hold(ctx context.Context, e *event.Event) (producer.Hold, error) 
 	if h.waitsForGrants() && isTake(e) {
 		return h.producer.HoldFor(ctx, e.Tenant, holdTTL)
 	}
-	return h.producer.Hold(holdTTL)
+	return h.agent.Hold(holdTTL)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/check"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/light"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/report"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
@@ -165,9 +166,16 @@ func (h *host) openFiles(ctx context.Context) (err error) {
 	if h.AckLanded {
 		config.Ack = producer.AckLanded
 	}
+	if w.Light {
+		h.agent = light.Open(config)
+		return nil
+	}
 	// A new journal cannot be made on a full disk. A supervisor would keep starting the agent.
 	for h.producer, err = producer.Open(config); errors.Is(err, syscall.ENOSPC) && fault.Sleep(ctx, pollEvery) == nil; {
 		h.producer, err = producer.Open(config)
+	}
+	if err == nil {
+		h.agent = h.producer
 	}
 	return err
 }
@@ -178,14 +186,14 @@ func (h *host) open(ctx context.Context) error {
 		return err
 	}
 	h.openedAt = h.trueTime()
-	// The events that an earlier life had yet to append died with it, and their holds did not.
-	for _, hold := range h.producer.Holds() {
-		h.producer.Release(hold.Token)
-	}
 	if h.restarted {
+		// The events that an earlier life had yet to append died with it, and their holds did not.
+		for _, hold := range h.producer.Holds() {
+			h.producer.Release(hold.Token)
+		}
 		return nil
 	}
-	if err := h.producer.WaitEnrolled(ctx); err != nil {
+	if err := h.agent.WaitEnrolled(ctx); err != nil {
 		return err
 	}
 	if err := h.awaitPromise(ctx); err != nil || !h.Backlogged {
@@ -221,13 +229,13 @@ func (h *host) writeBacklog(ctx context.Context) error {
 }
 
 func (h *host) close() {
-	if h.producer != nil {
-		if err := h.producer.Close(); err != nil {
+	if h.agent != nil {
+		if err := h.agent.Close(); err != nil {
 			h.log.Warn("closing", "host", h.Name, "error", err)
 		}
 	}
 	if h.receipts != nil {
 		_ = h.receipts.Close() // every write has been checked
 	}
-	h.producer, h.receipts = nil, nil
+	h.agent, h.producer, h.receipts = nil, nil, nil
 }

@@ -29,6 +29,16 @@ const (
 // errReceipts stops a host: without its receipts, nothing about it can be checked.
 var errReceipts = errors.New("the receipts cannot be written")
 
+// agent is what takes a host's events: a producer, or a light host.
+type agent interface {
+	Append(context.Context, []event.Event) ([]producer.Saved, error)
+	Hold(ttl time.Duration) (producer.Hold, error)
+	Release(token string)
+	WaitEnrolled(context.Context) error
+	WaitLanded(context.Context) error
+	Close() error
+}
+
 // host is one simulated host. Once it runs, all but its histograms belong to one goroutine.
 type host struct {
 	workload.Host
@@ -37,8 +47,9 @@ type host struct {
 	lifecycle *traffic.Host
 	clock     *fault.Clock
 	net       *fault.Net
-	producer  *producer.Producer
-	restarted bool // it had run in an earlier life of the process
+	agent     agent
+	producer  *producer.Producer // the agent, unless the host is light
+	restarted bool               // it had run in an earlier life of the process
 
 	trail    check.Trail
 	receipts *check.Receipts // only if the host is exposed
@@ -105,7 +116,7 @@ func (h *host) offer(ctx context.Context) error {
 		}
 	}
 	for _, e := range h.held {
-		h.producer.Release(e.Hold)
+		h.agent.Release(e.Hold)
 	}
 	return nil
 }
@@ -155,7 +166,7 @@ func (h *host) appendLive(ctx context.Context) error {
 		}
 		for _, e := range h.batch {
 			if e.Hold != "" {
-				h.producer.Release(e.Hold)
+				h.agent.Release(e.Hold)
 			}
 		}
 		return nil

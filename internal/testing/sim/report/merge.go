@@ -20,9 +20,10 @@ type Report struct {
 	Machines   int               `json:"machines"`
 	HostDir    string            `json:"host_dir"`
 	TLS        bool              `json:"tls"`
+	Light      bool              `json:"light"`
 	OK         bool              `json:"ok"`
 	Violations []check.Violation `json:"violations"`
-	// Counts says that the figures are worth quoting: the run is OK, and the healthy hosts kept their load and their places.
+	// Counts says that the figures are worth quoting: the run is OK and not Light, and the healthy hosts kept their load and their places.
 	Counts            bool    `json:"counts"`
 	HealthySavedShare float64 `json:"healthy_saved_share"`
 
@@ -111,7 +112,7 @@ func Merge(records []*Record) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Report{Name: w.Name, Seed: w.Seed, Machines: records[0].Machines, TLS: records[0].TLS, steady: map[time.Duration]bool{}}
+	r := &Report{Name: w.Name, Seed: w.Seed, Machines: records[0].Machines, TLS: records[0].TLS, Light: w.Light, steady: map[time.Duration]bool{}}
 	var violations check.Violations
 	all := r.add(&violations, records)
 	if len(records) < r.Machines {
@@ -139,7 +140,7 @@ func Merge(records []*Record) (*Report, error) {
 	r.Violations = violations.List()
 	r.OK = len(r.Violations) == 0
 	r.HealthySavedShare = 1 - float64(all.HealthyUnsaved)/float64(max(all.HealthyOffered, 1))
-	r.Counts = r.OK && r.HealthySavedShare >= leastSavedShare && r.DroppedHealthy == 0
+	r.Counts = r.OK && !r.Light && r.HealthySavedShare >= leastSavedShare && r.DroppedHealthy == 0
 	return r, nil
 }
 

@@ -71,7 +71,9 @@ func (r *Report) Summary() string {
 	if r.OK {
 		line("verdict", "every promise was kept")
 	}
-	if r.OK && !r.Counts {
+	if r.Light {
+		line("", "the hosts were light, so this run is only for tuning and its figures do not count")
+	} else if r.OK && !r.Counts {
 		line("", "but the figures do not count: healthy hosts saved %.3f%% of their load, and %d were dropped", 100*r.HealthySavedShare, r.DroppedHealthy)
 	}
 	return out.String()

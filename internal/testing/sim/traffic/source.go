@@ -97,6 +97,7 @@ func (s *Source) Due() (time.Duration, bool) { return s.due, s.due < s.end }
 // Take makes e the event that is due. Live load starts at origin.
 func (s *Source) Take(lifecycle *Host, origin event.Time, e *event.Event) {
 	if s.arrivals != nil {
+		lifecycle.grow(s.due)
 		lifecycle.Next(origin.Add(s.due), e)
 	} else {
 		next := s.listed[0]

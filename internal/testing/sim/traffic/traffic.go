@@ -1,6 +1,6 @@
 // Package traffic generates sandbox lifecycle events and the times at which they are due.
 //
-// A host has a fixed number of slots, and each event goes to a random one. An empty slot is
+// A host has a number of slots, and each event goes to a random one. An empty slot is
 // claimed, or one time in three adopted. A sandbox renews, sometimes hibernates and wakes, and is
 // reaped at its first event after its log-normal lifetime. Its name is a UUID, and its tenant,
 // sizes, lease, labels and dimensions never change. A usage event is a meter of a running sandbox.
@@ -146,6 +146,13 @@ func (h *Host) nextStep(now event.Time, e *event.Event) {
 	}
 	if kind == event.Reap {
 		*s = sandbox{}
+	}
+}
+
+// grow adds the slots of a rush.
+func (h *Host) grow(due time.Duration) {
+	for slots := h.w.SlotsAt(due); len(h.slots) < slots; {
+		h.slots = append(h.slots, sandbox{})
 	}
 }
 

@@ -98,3 +98,21 @@ func TestUsageSizesAndDimensionsAreDrawnAsAsked(t *testing.T) {
 		t.Errorf("%d usage events, and the regions %v", usage, regions)
 	}
 }
+
+func TestARushStartsMoreSandboxes(t *testing.T) {
+	w, hosts := parse(t, "{name: a, hosts: 1, rate: 10000, duration: 4s, lifetime: 1000h, rush: {at: 1s, for: 2s, sandboxes_per_host: 100}}")
+	sources, err := Sources(w, hosts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lifecycle, started := NewModel(w).Host(0, 0), [4]int{}
+	for due, more := sources[0].Due(); more; due, more = sources[0].Due() {
+		var e event.Event
+		if sources[0].Take(lifecycle, origin, &e); e.Type == event.Claim || e.Type == event.Adopt {
+			started[due/time.Second]++
+		}
+	}
+	if started[0] != 20 || started[1] < 45 || started[2] < 45 || started[1]+started[2]+started[3] != 100 {
+		t.Errorf("sandboxes started in each second: %v", started)
+	}
+}

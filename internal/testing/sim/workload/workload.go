@@ -33,6 +33,7 @@ type Workload struct {
 	RelayFrom        int           `yaml:"relay_from"`
 	Standby          bool          `yaml:"standby"`
 	Hosts            int           `yaml:"hosts"`
+	Light            bool          `yaml:"light"`
 	AckLanded        float64       `yaml:"ack_landed"`
 	Churn            Churn         `yaml:"churn"`
 	Rate             float64       `yaml:"rate"`
@@ -41,6 +42,7 @@ type Workload struct {
 	Tenants          int           `yaml:"tenants"`
 	TenantZipf       float64       `yaml:"tenant_zipf"`
 	SandboxesPerHost int           `yaml:"sandboxes_per_host"`
+	Rush             Rush          `yaml:"rush"`
 	Lifetime         time.Duration `yaml:"lifetime"`
 	Lease            time.Duration `yaml:"lease"`
 	Traffic          string        `yaml:"traffic"`
@@ -76,6 +78,22 @@ type Burst struct {
 	At    time.Duration `yaml:"at"`
 	For   time.Duration `yaml:"for"`
 	Times float64       `yaml:"times"`
+}
+
+// Rush gives each host more sandboxes, evenly over a span.
+type Rush struct {
+	At               time.Duration `yaml:"at"`
+	For              time.Duration `yaml:"for"`
+	SandboxesPerHost int           `yaml:"sandboxes_per_host"`
+}
+
+// SlotsAt is how many sandboxes a host has room for, so long after the start of live load.
+func (w *Workload) SlotsAt(at time.Duration) int {
+	r := w.Rush
+	if r.SandboxesPerHost == 0 || at <= r.At {
+		return w.SandboxesPerHost
+	}
+	return w.SandboxesPerHost + int(float64(r.SandboxesPerHost)*min(float64(at-r.At)/float64(r.For), 1))
 }
 
 // Backlog is the hosts that have been cut off for Span when live load starts.
@@ -268,6 +286,9 @@ func (w *Workload) checkKeys() error {
 		rule{w.HostZipf >= 0 && w.TenantZipf >= 0, "host_zipf and tenant_zipf must not be negative"},
 		rule{share(w.IdleHosts) && share(w.StampFirst.Share), "idle_hosts and stamp_first.share must be from 0 to 1"},
 		rule{w.Tenants > 0 && w.SandboxesPerHost > 0, "tenants and sandboxes_per_host must be at least 1"},
+		rule{w.Rush == Rush{} || w.Rush.At >= 0 && w.Rush.For > 0 && w.Rush.SandboxesPerHost > 0, "a rush needs at ≥ 0, for > 0 and sandboxes_per_host > 0"},
+		rule{!w.Light || !w.Grants && !w.LocalIDs && b.Hosts == 0 && w.Churn == Churn{} && w.Traffic == Plain && w.Trace == "",
+			"light hosts have only plain traffic, and no grants, local_ids, backlog or churn"},
 		rule{w.IDs == "none" || w.IDs == "uuid", "ids must be none or uuid"},
 		rule{0 <= w.Labels && w.Labels <= 256, "labels must be from 0 to 256"},
 		rule{0 <= w.Dimensions && w.Dimensions <= 8 && 0 <= w.Sizes && w.Sizes <= 8, "dimensions and sizes must be from 0 to 8"},
@@ -294,6 +315,8 @@ func (w *Workload) checkFault(f Fault) error {
 		rule{slices.Contains(actions, f.Do), fmt.Sprint("do must be one of ", actions)},
 		rule{slices.Contains(targets, f.Target), fmt.Sprint("target must be one of ", targets)},
 		rule{0 <= f.At && f.At <= w.Duration && f.For >= 0, "at must be within the duration, and for not negative"},
+		rule{!w.Light || f.Target != OnHost || f.Do == Destroy || f.Do == Join, "light hosts can only join or be destroyed"},
+		rule{!w.Light || f.Do != ClockStep && f.Do != Freeze, "light hosts need sound clocks in their cell"},
 		rule{0 < f.Count && f.Count <= maxHosts, "count must be from 1 to 1000000"},
 		rule{!f.Do.Permanent() || f.Do == Destroy || f.Target == OnHost, "its target must be host"},
 		rule{f.Do != Destroy || f.Target != Replicas && f.Target != Biller, "its target must be host, leader or follower"},
