@@ -26,6 +26,7 @@ const (
 // Watermark says that every event before Watermark lies before Cursor.
 type Watermark struct {
 	Watermark event.Time `json:"watermark"`
+	Cutoff    event.Time `json:"cutoff,omitzero"` // only while it is ahead of the watermark; see Cut
 	Cursor    Cursor     `json:"cursor"`
 	HeldBy    []Holder   `json:"held_by"` // the producers furthest behind, lowest bound first
 	CellClock event.Time `json:"cell_clock"`

@@ -8,6 +8,7 @@ import (
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 )
 
@@ -19,7 +20,19 @@ type Batch struct {
 	*event.Columns
 	// Encoded has the events in place of Columns, if StreamOptions.Deferred has left them as they came.
 	Encoded Encoded
+	// Cutoff, if set, is the cell's cutoff when the batch landed. It is set for every batch with an earlier event,
+	// and is the same on every read.
+	Cutoff event.Time
+	// Resent is set after a recovery, if the cell's earlier life may have had the events under any epoch and seq. It gives
+	// them names that hold in every life.
+	Resent Runs
 }
+
+// Runs names the events of a batch by their seqs.
+type Runs = runs.Table
+
+// Due is when event i of the Columns is due: at its time, or at the cutoff that stood when it landed if that is later.
+func (b Batch) Due(i int) event.Time { return max(b.Times[i], b.Cutoff) }
 
 // Len is the number of events.
 func (b Batch) Len() int {
@@ -41,6 +54,11 @@ type Page struct {
 	Cursor cell.Cursor
 	// Watermark says that every event with an earlier time lies before Cursor.
 	Watermark event.Time
+	// Cutoff says that every event which is due earlier lies before Cursor. It is the Watermark, unless the cell has passed
+	// hosts that are away. Unlike the Watermark, it does not say that any time is complete.
+	Cutoff event.Time
+	// Cuts has the windows whose ends this page takes the Cutoff over, in order, but for those that have nothing to list.
+	Cuts []cell.Cut
 	// Level is the cell's level at Cursor, which is also the level at which every event of the page landed.
 	// It is the same for an event whichever replica serves it, and wherever the stream began.
 	Level int
@@ -114,11 +132,18 @@ func (p *Page) decode(wanted entry.Wanted, deferred bool) error {
 		if err := e.Parse(logged.Entry); err != nil {
 			return fmt.Errorf("log entry %d: %w", logged.Index, err)
 		}
+		resent, err := e.ResentRuns()
+		if err != nil {
+			return fmt.Errorf("log entry %d: %w", logged.Index, err)
+		}
 		for run := range e.Runs(logged.Skip, e.Events-min(logged.Beyond, e.Events)) {
 			if sifted && len(run.Block) == 0 {
 				continue
 			}
-			batch := Batch{Producer: event.Producer{Host: w.host(run.Host), Epoch: run.Epoch}, FirstSeq: run.Seq()}
+			batch := Batch{Producer: event.Producer{Host: w.host(run.Host), Epoch: run.Epoch}, FirstSeq: run.Seq(), Cutoff: e.DueFrom()}
+			if resent != nil {
+				batch.Resent = resent[entry.BatchID{Producer: batch.Producer, FirstSeq: run.FirstSeq}]
+			}
 			if events := int(run.Count); deferred && events < mostDeferred && run.To-run.From == events {
 				batch.Encoded = Encoded{run.Block, events}
 			} else {
@@ -137,7 +162,8 @@ func (p *Page) decode(wanted entry.Wanted, deferred bool) error {
 				}
 			}
 			p.Notices = e.AppendNotices(p.Notices)
-			p.Sealed = e.AppendManifests(p.Sealed, window, cell.Cursor{Cell: p.Cursor.Cell, Life: p.Cursor.Life, Index: logged.Index + 1})
+			after := cell.Cursor{Cell: p.Cursor.Cell, Life: p.Cursor.Life, Index: logged.Index + 1}
+			p.Sealed, p.Cuts = e.AppendManifests(p.Sealed, window, after), e.AppendCuts(p.Cuts, window, after)
 		}
 	}
 	p.Batches = w.batches

@@ -39,6 +39,7 @@ type receiver struct {
 	needed    cell.Cursor // if set, a replica whose log begins later lacks events of the wanted times
 	at        cell.Cursor // after the last page
 	watermark event.Time
+	cutoff    event.Time
 	pages     int
 	silence   time.Duration
 	served    time.Time // when a replica last sent a frame
@@ -270,7 +271,9 @@ func (r *receiver) deliver(ctx context.Context, w *work) error {
 		return nil
 	}
 	r.at, r.watermark, r.pages = at, max(r.watermark, event.Time(w.frame.Watermark)), r.pages+1
-	p := &pending{page: Page{Cursor: at, Watermark: r.watermark, Level: wire.LevelOf(w.frame.Level), Early: entry.Early(w.frame.Early), work: w}, ready: make(chan struct{})}
+	r.cutoff = max(r.cutoff, r.watermark, event.Time(w.frame.Cutoff))
+	page := Page{Cursor: at, Watermark: r.watermark, Cutoff: r.cutoff, Level: wire.LevelOf(w.frame.Level), Early: entry.Early(w.frame.Early), work: w}
+	p := &pending{page: page, ready: make(chan struct{})}
 	p.bytes = min(int64(len(w.raw))*r.stream.growth.Load(), r.stream.roomBytes/2) // two pages always fit
 	if err := r.stream.room.Acquire(ctx, p.bytes); err != nil {
 		return err

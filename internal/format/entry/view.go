@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -111,9 +112,9 @@ func appendLossOrDrop(losses *[]cell.Loss, drops *[]cell.Drop, l *wire.Loss) {
 	}
 }
 
-// Tally returns what a window counts.
+// Tally returns what a window counts. w may be nil.
 func Tally(w *wire.Window) event.Tally {
-	return event.Tally{Events: w.Events, Moved: w.Moved, Digest: event.Digest(w.Digest)}
+	return event.Tally{Events: w.GetEvents(), Moved: w.GetMoved(), Digest: event.Digest(w.GetDigest())}
 }
 
 // Describe returns the unsealed manifest of window w, whose range ends at the cursor to.
@@ -137,30 +138,40 @@ func Describe(w *wire.Window, length time.Duration, losses []*wire.Loss, to cell
 
 // Manifest describes a window that this entry seals. after is the cursor that follows the entry.
 func (e *Entry) Manifest(start event.Time, length time.Duration, after cell.Cursor) cell.Manifest {
-	w := &wire.Window{Start: int64(start)}
-	if i, ok := slices.BinarySearchFunc(e.Sealed, w.Start, func(w *wire.Window, t int64) int { return int(w.Start - t) }); ok {
-		w = e.Sealed[i]
-	}
-	m := Describe(w, length, e.Losses, after)
+	m := Describe(windowAt(e.Sealed, start), length, e.Losses, after)
 	m.Sealed, m.Resealed = true, m.End <= event.Time(e.SealedBefore)
 	return m
 }
 
+// windowAt finds a window in a list that is in order, and that leaves out the empty ones.
+func windowAt(windows []*wire.Window, start event.Time) *wire.Window {
+	if i, ok := slices.BinarySearchFunc(windows, int64(start), func(w *wire.Window, t int64) int { return cmp.Compare(w.Start, t) }); ok {
+		return windows[i]
+	}
+	return &wire.Window{Start: int64(start)}
+}
+
 // AppendManifests appends, in order, the windows that this entry seals and that have events, losses or drops.
 func (e *Entry) AppendManifests(dst []cell.Manifest, length time.Duration, after cell.Cursor) []cell.Manifest {
-	var starts []event.Time
-	for _, w := range e.Sealed {
-		starts = append(starts, event.Time(w.Start))
+	from, to := event.Time(e.WatermarkBefore).Window(length), event.Time(e.Watermark).Window(length)
+	for _, start := range listedStarts(e.Sealed, e.Losses, from, to, length) {
+		dst = append(dst, e.Manifest(start, length, after))
 	}
-	for _, l := range e.Losses {
-		start := event.Time(max(l.From, e.WatermarkBefore)).Window(length)
-		for ; start <= event.Time(l.To) && start.Add(length) <= event.Time(e.Watermark); start = start.Add(length) {
+	return dst
+}
+
+// listedStarts returns, in order, the starts in [from, to) of some windows, and of those that the losses overlap.
+func listedStarts(windows []*wire.Window, losses []*wire.Loss, from, to event.Time, length time.Duration) (starts []event.Time) {
+	for _, w := range windows {
+		if start := event.Time(w.Start); from <= start && start < to {
+			starts = append(starts, start)
+		}
+	}
+	for _, l := range losses {
+		for start := max(event.Time(l.From).Window(length), from); start <= event.Time(l.To) && start < to; start = start.Add(length) {
 			starts = append(starts, start)
 		}
 	}
 	slices.Sort(starts)
-	for _, start := range slices.Compact(starts) {
-		dst = append(dst, e.Manifest(start, length, after))
-	}
-	return dst
+	return slices.Compact(starts)
 }

@@ -125,7 +125,16 @@ type Entry struct {
 	// The cell's level, at which the batches land. Absent at level 1.
 	Level uint32 `protobuf:"varint,25,opt,name=level,proto3" json:"level,omitempty"`
 	// Only in an entry that raises the level, which it does before its other steps: the level before.
-	RaisedFrom    uint32 `protobuf:"varint,26,opt,name=raised_from,json=raisedFrom,proto3" json:"raised_from,omitempty"`
+	RaisedFrom uint32 `protobuf:"varint,26,opt,name=raised_from,json=raisedFrom,proto3" json:"raised_from,omitempty"`
+	// From level 3: the cutoff before and after the entry. Each is absent unless it is above the watermark.
+	CutoffBefore int64 `protobuf:"fixed64,27,opt,name=cutoff_before,json=cutoffBefore,proto3" json:"cutoff_before,omitempty"`
+	Cutoff       int64 `protobuf:"fixed64,28,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// A batch with events is of a producer whose bound was below cutoff_before, so some may be due later than their times.
+	Late bool `protobuf:"varint,29,opt,name=late,proto3" json:"late,omitempty"`
+	// Only if the entry takes the cutoff over a window's end, and its sealed windows do not say the same.
+	Cuts *Cuts `protobuf:"bytes,30,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	// After a recovery: the runs of each batch whose events the earlier life may have billed. The first span begins with the batch.
+	Resent        []*Naming `protobuf:"bytes,31,rep,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +344,179 @@ func (x *Entry) GetRaisedFrom() uint32 {
 	return 0
 }
 
+func (x *Entry) GetCutoffBefore() int64 {
+	if x != nil {
+		return x.CutoffBefore
+	}
+	return 0
+}
+
+func (x *Entry) GetCutoff() int64 {
+	if x != nil {
+		return x.Cutoff
+	}
+	return 0
+}
+
+func (x *Entry) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *Entry) GetCuts() *Cuts {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+func (x *Entry) GetResent() []*Naming {
+	if x != nil {
+		return x.Resent
+	}
+	return nil
+}
+
+// Cuts describes the windows whose ends an entry takes the cutoff over.
+type Cuts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Landed        []*Window              `protobuf:"bytes,1,rep,name=landed,proto3" json:"landed,omitempty"` // so far, by start, leaving out those with no events
+	Late          *Window                `protobuf:"bytes,2,opt,name=late,proto3" json:"late,omitempty"`     // the events of earlier windows that are due in the first of them
+	Passed        []*Passed              `protobuf:"bytes,3,rep,name=passed,proto3" json:"passed,omitempty"` // the producers whose bounds are before the end of the last, by host and epoch
+	Losses        []*Loss                `protobuf:"bytes,4,rep,name=losses,proto3" json:"losses,omitempty"` // and drops, that overlap any of them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cuts) Reset() {
+	*x = Cuts{}
+	mi := &file_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cuts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cuts) ProtoMessage() {}
+
+func (x *Cuts) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cuts.ProtoReflect.Descriptor instead.
+func (*Cuts) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Cuts) GetLanded() []*Window {
+	if x != nil {
+		return x.Landed
+	}
+	return nil
+}
+
+func (x *Cuts) GetLate() *Window {
+	if x != nil {
+		return x.Late
+	}
+	return nil
+}
+
+func (x *Cuts) GetPassed() []*Passed {
+	if x != nil {
+		return x.Passed
+	}
+	return nil
+}
+
+func (x *Cuts) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// Passed is a producer that the cutoff has gone on without.
+type Passed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Bound         int64                  `protobuf:"fixed64,3,opt,name=bound,proto3" json:"bound,omitempty"`
+	LandedSeq     uint64                 `protobuf:"varint,4,opt,name=landed_seq,json=landedSeq,proto3" json:"landed_seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Passed) Reset() {
+	*x = Passed{}
+	mi := &file_entry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Passed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Passed) ProtoMessage() {}
+
+func (x *Passed) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Passed.ProtoReflect.Descriptor instead.
+func (*Passed) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Passed) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Passed) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Passed) GetBound() int64 {
+	if x != nil {
+		return x.Bound
+	}
+	return 0
+}
+
+func (x *Passed) GetLandedSeq() uint64 {
+	if x != nil {
+		return x.LandedSeq
+	}
+	return 0
+}
+
 // Landing is a run of one producer's events, which may be empty, and its bound after them.
 type Landing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -352,7 +534,7 @@ type Landing struct {
 
 func (x *Landing) Reset() {
 	*x = Landing{}
-	mi := &file_entry_proto_msgTypes[1]
+	mi := &file_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +546,7 @@ func (x *Landing) String() string {
 func (*Landing) ProtoMessage() {}
 
 func (x *Landing) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[1]
+	mi := &file_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +559,7 @@ func (x *Landing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Landing.ProtoReflect.Descriptor instead.
 func (*Landing) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{1}
+	return file_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Landing) GetHost() string {
@@ -443,7 +625,7 @@ type Clues struct {
 
 func (x *Clues) Reset() {
 	*x = Clues{}
-	mi := &file_entry_proto_msgTypes[2]
+	mi := &file_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +637,7 @@ func (x *Clues) String() string {
 func (*Clues) ProtoMessage() {}
 
 func (x *Clues) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[2]
+	mi := &file_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +650,7 @@ func (x *Clues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clues.ProtoReflect.Descriptor instead.
 func (*Clues) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{2}
+	return file_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Clues) GetOwnTimes() []uint32 {
@@ -504,7 +686,7 @@ type LandingClues struct {
 
 func (x *LandingClues) Reset() {
 	*x = LandingClues{}
-	mi := &file_entry_proto_msgTypes[3]
+	mi := &file_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +698,7 @@ func (x *LandingClues) String() string {
 func (*LandingClues) ProtoMessage() {}
 
 func (x *LandingClues) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[3]
+	mi := &file_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +711,7 @@ func (x *LandingClues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LandingClues.ProtoReflect.Descriptor instead.
 func (*LandingClues) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{3}
+	return file_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LandingClues) GetHost() string {
@@ -580,7 +762,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_entry_proto_msgTypes[4]
+	mi := &file_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +774,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[4]
+	mi := &file_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +787,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{4}
+	return file_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Notice) GetKind() NoticeKind {
@@ -704,7 +886,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +898,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[5]
+	mi := &file_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +911,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{5}
+	return file_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Departure) GetEnrolled() *Notice {
@@ -764,7 +946,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +958,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +971,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{6}
+	return file_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Branch) GetEpoch() uint32 {
@@ -818,7 +1000,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1012,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1025,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{7}
+	return file_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Span) GetRun() uint64 {
@@ -877,7 +1059,7 @@ type RunRanges struct {
 
 func (x *RunRanges) Reset() {
 	*x = RunRanges{}
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1071,7 @@ func (x *RunRanges) String() string {
 func (*RunRanges) ProtoMessage() {}
 
 func (x *RunRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[8]
+	mi := &file_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1084,7 @@ func (x *RunRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRanges.ProtoReflect.Descriptor instead.
 func (*RunRanges) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{8}
+	return file_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunRanges) GetRun() uint64 {
@@ -940,7 +1122,7 @@ type Naming struct {
 
 func (x *Naming) Reset() {
 	*x = Naming{}
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1134,7 @@ func (x *Naming) String() string {
 func (*Naming) ProtoMessage() {}
 
 func (x *Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[9]
+	mi := &file_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1147,7 @@ func (x *Naming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Naming.ProtoReflect.Descriptor instead.
 func (*Naming) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{9}
+	return file_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Naming) GetHost() string {
@@ -1042,7 +1224,7 @@ type Droppable struct {
 
 func (x *Droppable) Reset() {
 	*x = Droppable{}
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1236,7 @@ func (x *Droppable) String() string {
 func (*Droppable) ProtoMessage() {}
 
 func (x *Droppable) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[10]
+	mi := &file_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1249,7 @@ func (x *Droppable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Droppable.ProtoReflect.Descriptor instead.
 func (*Droppable) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{10}
+	return file_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Droppable) GetFenceAfterMs() uint32 {
@@ -1101,7 +1283,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1295,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[11]
+	mi := &file_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1308,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{11}
+	return file_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Loss) GetHost() string {
@@ -1199,7 +1381,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1393,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[12]
+	mi := &file_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1406,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{12}
+	return file_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Window) GetStart() int64 {
@@ -1283,7 +1465,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1477,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[13]
+	mi := &file_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1490,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{13}
+	return file_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Control) GetChange() isControl_Change {
@@ -1474,7 +1656,7 @@ type Database struct {
 
 func (x *Database) Reset() {
 	*x = Database{}
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1668,7 @@ func (x *Database) String() string {
 func (*Database) ProtoMessage() {}
 
 func (x *Database) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[14]
+	mi := &file_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1681,7 @@ func (x *Database) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Database.ProtoReflect.Descriptor instead.
 func (*Database) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{14}
+	return file_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Database) GetOwner() string {
@@ -1569,7 +1751,7 @@ type BilledCell struct {
 
 func (x *BilledCell) Reset() {
 	*x = BilledCell{}
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1763,7 @@ func (x *BilledCell) String() string {
 func (*BilledCell) ProtoMessage() {}
 
 func (x *BilledCell) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[15]
+	mi := &file_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1776,7 @@ func (x *BilledCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledCell.ProtoReflect.Descriptor instead.
 func (*BilledCell) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{15}
+	return file_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BilledCell) GetId() uint64 {
@@ -1630,7 +1812,7 @@ type HostClocks struct {
 
 func (x *HostClocks) Reset() {
 	*x = HostClocks{}
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1824,7 @@ func (x *HostClocks) String() string {
 func (*HostClocks) ProtoMessage() {}
 
 func (x *HostClocks) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[16]
+	mi := &file_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1837,7 @@ func (x *HostClocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostClocks.ProtoReflect.Descriptor instead.
 func (*HostClocks) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{16}
+	return file_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HostClocks) GetHost() string {
@@ -1691,7 +1873,7 @@ type WrongClock struct {
 
 func (x *WrongClock) Reset() {
 	*x = WrongClock{}
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1885,7 @@ func (x *WrongClock) String() string {
 func (*WrongClock) ProtoMessage() {}
 
 func (x *WrongClock) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1898,7 @@ func (x *WrongClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
 func (*WrongClock) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{17}
+	return file_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WrongClock) GetBootId() string {
@@ -1750,7 +1932,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1944,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1957,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{18}
+	return file_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Kept) GetEpochs() []*KeptEpoch {
@@ -1797,7 +1979,7 @@ type KeptEpoch struct {
 
 func (x *KeptEpoch) Reset() {
 	*x = KeptEpoch{}
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1991,7 @@ func (x *KeptEpoch) String() string {
 func (*KeptEpoch) ProtoMessage() {}
 
 func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +2004,7 @@ func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptEpoch.ProtoReflect.Descriptor instead.
 func (*KeptEpoch) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{19}
+	return file_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeptEpoch) GetHost() string {
@@ -1875,7 +2057,7 @@ type Bills struct {
 
 func (x *Bills) Reset() {
 	*x = Bills{}
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2069,7 @@ func (x *Bills) String() string {
 func (*Bills) ProtoMessage() {}
 
 func (x *Bills) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2082,7 @@ func (x *Bills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bills.ProtoReflect.Descriptor instead.
 func (*Bills) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{20}
+	return file_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Bills) GetNames() []*RunRanges {
@@ -1984,7 +2166,7 @@ type BilledWindow struct {
 
 func (x *BilledWindow) Reset() {
 	*x = BilledWindow{}
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2178,7 @@ func (x *BilledWindow) String() string {
 func (*BilledWindow) ProtoMessage() {}
 
 func (x *BilledWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2191,7 @@ func (x *BilledWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledWindow.ProtoReflect.Descriptor instead.
 func (*BilledWindow) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{21}
+	return file_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BilledWindow) GetStart() int64 {
@@ -2039,7 +2221,7 @@ type BilledRun struct {
 
 func (x *BilledRun) Reset() {
 	*x = BilledRun{}
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2233,7 @@ func (x *BilledRun) String() string {
 func (*BilledRun) ProtoMessage() {}
 
 func (x *BilledRun) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2246,7 @@ func (x *BilledRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledRun.ProtoReflect.Descriptor instead.
 func (*BilledRun) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{22}
+	return file_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BilledRun) GetRun() uint64 {
@@ -2106,7 +2288,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2300,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2313,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{23}
+	return file_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -2163,7 +2345,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[24]
+	mi := &file_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2357,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[24]
+	mi := &file_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2370,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{24}
+	return file_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Word) GetHost() string {
@@ -2242,7 +2424,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[25]
+	mi := &file_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2436,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[25]
+	mi := &file_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2449,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{25}
+	return file_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -2332,7 +2514,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[26]
+	mi := &file_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2526,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[26]
+	mi := &file_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2539,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{26}
+	return file_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Life) GetId() uint64 {
@@ -2392,7 +2574,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\x9f\a\n" +
+	"\ventry.proto\x12\bplimsoll\x1a\fgrants.proto\"\xbe\b\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -2422,7 +2604,23 @@ const file_entry_proto_rawDesc = "" +
 	"\brecapped\x18\x18 \x01(\bR\brecapped\x12\x14\n" +
 	"\x05level\x18\x19 \x01(\rR\x05level\x12\x1f\n" +
 	"\vraised_from\x18\x1a \x01(\rR\n" +
-	"raisedFrom\"\xa4\x01\n" +
+	"raisedFrom\x12#\n" +
+	"\rcutoff_before\x18\x1b \x01(\x10R\fcutoffBefore\x12\x16\n" +
+	"\x06cutoff\x18\x1c \x01(\x10R\x06cutoff\x12\x12\n" +
+	"\x04late\x18\x1d \x01(\bR\x04late\x12\"\n" +
+	"\x04cuts\x18\x1e \x01(\v2\x0e.plimsoll.CutsR\x04cuts\x12(\n" +
+	"\x06resent\x18\x1f \x03(\v2\x10.plimsoll.NamingR\x06resent\"\xa8\x01\n" +
+	"\x04Cuts\x12(\n" +
+	"\x06landed\x18\x01 \x03(\v2\x10.plimsoll.WindowR\x06landed\x12$\n" +
+	"\x04late\x18\x02 \x01(\v2\x10.plimsoll.WindowR\x04late\x12(\n" +
+	"\x06passed\x18\x03 \x03(\v2\x10.plimsoll.PassedR\x06passed\x12&\n" +
+	"\x06losses\x18\x04 \x03(\v2\x0e.plimsoll.LossR\x06losses\"g\n" +
+	"\x06Passed\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05bound\x18\x03 \x01(\x10R\x05bound\x12\x1d\n" +
+	"\n" +
+	"landed_seq\x18\x04 \x01(\x04R\tlandedSeq\"\xa4\x01\n" +
 	"\aLanding\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
@@ -2613,82 +2811,90 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
-	(*Landing)(nil),        // 2: plimsoll.Landing
-	(*Clues)(nil),          // 3: plimsoll.Clues
-	(*LandingClues)(nil),   // 4: plimsoll.LandingClues
-	(*Notice)(nil),         // 5: plimsoll.Notice
-	(*Departure)(nil),      // 6: plimsoll.Departure
-	(*Branch)(nil),         // 7: plimsoll.Branch
-	(*Span)(nil),           // 8: plimsoll.Span
-	(*RunRanges)(nil),      // 9: plimsoll.RunRanges
-	(*Naming)(nil),         // 10: plimsoll.Naming
-	(*Droppable)(nil),      // 11: plimsoll.Droppable
-	(*Loss)(nil),           // 12: plimsoll.Loss
-	(*Window)(nil),         // 13: plimsoll.Window
-	(*Control)(nil),        // 14: plimsoll.Control
-	(*Database)(nil),       // 15: plimsoll.Database
-	(*BilledCell)(nil),     // 16: plimsoll.BilledCell
-	(*HostClocks)(nil),     // 17: plimsoll.HostClocks
-	(*WrongClock)(nil),     // 18: plimsoll.WrongClock
-	(*Kept)(nil),           // 19: plimsoll.Kept
-	(*KeptEpoch)(nil),      // 20: plimsoll.KeptEpoch
-	(*Bills)(nil),          // 21: plimsoll.Bills
-	(*BilledWindow)(nil),   // 22: plimsoll.BilledWindow
-	(*BilledRun)(nil),      // 23: plimsoll.BilledRun
-	(*HeldTenant)(nil),     // 24: plimsoll.HeldTenant
-	(*Word)(nil),           // 25: plimsoll.Word
-	(*ReaderPosition)(nil), // 26: plimsoll.ReaderPosition
-	(*Life)(nil),           // 27: plimsoll.Life
-	(*GrantChange)(nil),    // 28: plimsoll.GrantChange
+	(*Cuts)(nil),           // 2: plimsoll.Cuts
+	(*Passed)(nil),         // 3: plimsoll.Passed
+	(*Landing)(nil),        // 4: plimsoll.Landing
+	(*Clues)(nil),          // 5: plimsoll.Clues
+	(*LandingClues)(nil),   // 6: plimsoll.LandingClues
+	(*Notice)(nil),         // 7: plimsoll.Notice
+	(*Departure)(nil),      // 8: plimsoll.Departure
+	(*Branch)(nil),         // 9: plimsoll.Branch
+	(*Span)(nil),           // 10: plimsoll.Span
+	(*RunRanges)(nil),      // 11: plimsoll.RunRanges
+	(*Naming)(nil),         // 12: plimsoll.Naming
+	(*Droppable)(nil),      // 13: plimsoll.Droppable
+	(*Loss)(nil),           // 14: plimsoll.Loss
+	(*Window)(nil),         // 15: plimsoll.Window
+	(*Control)(nil),        // 16: plimsoll.Control
+	(*Database)(nil),       // 17: plimsoll.Database
+	(*BilledCell)(nil),     // 18: plimsoll.BilledCell
+	(*HostClocks)(nil),     // 19: plimsoll.HostClocks
+	(*WrongClock)(nil),     // 20: plimsoll.WrongClock
+	(*Kept)(nil),           // 21: plimsoll.Kept
+	(*KeptEpoch)(nil),      // 22: plimsoll.KeptEpoch
+	(*Bills)(nil),          // 23: plimsoll.Bills
+	(*BilledWindow)(nil),   // 24: plimsoll.BilledWindow
+	(*BilledRun)(nil),      // 25: plimsoll.BilledRun
+	(*HeldTenant)(nil),     // 26: plimsoll.HeldTenant
+	(*Word)(nil),           // 27: plimsoll.Word
+	(*ReaderPosition)(nil), // 28: plimsoll.ReaderPosition
+	(*Life)(nil),           // 29: plimsoll.Life
+	(*GrantChange)(nil),    // 30: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
-	2,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
-	5,  // 1: plimsoll.Entry.notices:type_name -> plimsoll.Notice
-	14, // 2: plimsoll.Entry.controls:type_name -> plimsoll.Control
-	13, // 3: plimsoll.Entry.added:type_name -> plimsoll.Window
-	13, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
-	12, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
-	10, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	28, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
-	5,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
-	4,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
-	13, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
-	6,  // 11: plimsoll.Entry.recaps:type_name -> plimsoll.Departure
-	3,  // 12: plimsoll.LandingClues.clues:type_name -> plimsoll.Clues
-	0,  // 13: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
-	7,  // 14: plimsoll.Notice.branch:type_name -> plimsoll.Branch
-	12, // 15: plimsoll.Notice.loss:type_name -> plimsoll.Loss
-	10, // 16: plimsoll.Notice.naming:type_name -> plimsoll.Naming
-	6,  // 17: plimsoll.Notice.departure:type_name -> plimsoll.Departure
-	5,  // 18: plimsoll.Departure.enrolled:type_name -> plimsoll.Notice
-	10, // 19: plimsoll.Departure.naming:type_name -> plimsoll.Naming
-	8,  // 20: plimsoll.Naming.runs:type_name -> plimsoll.Span
-	9,  // 21: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
-	11, // 22: plimsoll.Naming.droppable:type_name -> plimsoll.Droppable
-	26, // 23: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	27, // 24: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	21, // 25: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	19, // 26: plimsoll.Control.kept:type_name -> plimsoll.Kept
-	17, // 27: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
-	15, // 28: plimsoll.Control.database:type_name -> plimsoll.Database
-	16, // 29: plimsoll.Database.cells:type_name -> plimsoll.BilledCell
-	18, // 30: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
-	20, // 31: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
-	8,  // 32: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
-	9,  // 33: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	25, // 34: plimsoll.Bills.word:type_name -> plimsoll.Word
-	24, // 35: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	23, // 36: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
-	22, // 37: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	4,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
+	7,  // 1: plimsoll.Entry.notices:type_name -> plimsoll.Notice
+	16, // 2: plimsoll.Entry.controls:type_name -> plimsoll.Control
+	15, // 3: plimsoll.Entry.added:type_name -> plimsoll.Window
+	15, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
+	14, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
+	12, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
+	30, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	7,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
+	6,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
+	15, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
+	8,  // 11: plimsoll.Entry.recaps:type_name -> plimsoll.Departure
+	2,  // 12: plimsoll.Entry.cuts:type_name -> plimsoll.Cuts
+	12, // 13: plimsoll.Entry.resent:type_name -> plimsoll.Naming
+	15, // 14: plimsoll.Cuts.landed:type_name -> plimsoll.Window
+	15, // 15: plimsoll.Cuts.late:type_name -> plimsoll.Window
+	3,  // 16: plimsoll.Cuts.passed:type_name -> plimsoll.Passed
+	14, // 17: plimsoll.Cuts.losses:type_name -> plimsoll.Loss
+	5,  // 18: plimsoll.LandingClues.clues:type_name -> plimsoll.Clues
+	0,  // 19: plimsoll.Notice.kind:type_name -> plimsoll.NoticeKind
+	9,  // 20: plimsoll.Notice.branch:type_name -> plimsoll.Branch
+	14, // 21: plimsoll.Notice.loss:type_name -> plimsoll.Loss
+	12, // 22: plimsoll.Notice.naming:type_name -> plimsoll.Naming
+	8,  // 23: plimsoll.Notice.departure:type_name -> plimsoll.Departure
+	7,  // 24: plimsoll.Departure.enrolled:type_name -> plimsoll.Notice
+	12, // 25: plimsoll.Departure.naming:type_name -> plimsoll.Naming
+	10, // 26: plimsoll.Naming.runs:type_name -> plimsoll.Span
+	11, // 27: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
+	13, // 28: plimsoll.Naming.droppable:type_name -> plimsoll.Droppable
+	28, // 29: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	29, // 30: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	23, // 31: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	21, // 32: plimsoll.Control.kept:type_name -> plimsoll.Kept
+	19, // 33: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
+	17, // 34: plimsoll.Control.database:type_name -> plimsoll.Database
+	18, // 35: plimsoll.Database.cells:type_name -> plimsoll.BilledCell
+	20, // 36: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
+	22, // 37: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
+	10, // 38: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
+	11, // 39: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	27, // 40: plimsoll.Bills.word:type_name -> plimsoll.Word
+	26, // 41: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	25, // 42: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	24, // 43: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -2697,7 +2903,7 @@ func file_entry_proto_init() {
 		return
 	}
 	file_grants_proto_init()
-	file_entry_proto_msgTypes[13].OneofWrappers = []any{
+	file_entry_proto_msgTypes[15].OneofWrappers = []any{
 		(*Control_SetReader)(nil),
 		(*Control_DeleteReader)(nil),
 		(*Control_BeginLife)(nil),
@@ -2714,7 +2920,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

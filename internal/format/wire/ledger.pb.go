@@ -44,6 +44,8 @@ type LedgerState struct {
 	Departed      []byte      `protobuf:"bytes,41,opt,name=departed,proto3" json:"departed,omitempty"`
 	Databases     []*Database `protobuf:"bytes,50,rep,name=databases,proto3" json:"databases,omitempty"`    // the one that was heard last is last
 	Unprefixed    bool        `protobuf:"varint,51,opt,name=unprefixed,proto3" json:"unprefixed,omitempty"` // the cell had hosts below level 3
+	Cutoff        int64       `protobuf:"fixed64,52,opt,name=cutoff,proto3" json:"cutoff,omitempty"`        // absent unless it is above the watermark
+	Late          *Window     `protobuf:"bytes,53,opt,name=late,proto3" json:"late,omitempty"`              // the events of earlier windows that are due in the cutoff's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +204,20 @@ func (x *LedgerState) GetUnprefixed() bool {
 		return x.Unprefixed
 	}
 	return false
+}
+
+func (x *LedgerState) GetCutoff() int64 {
+	if x != nil {
+		return x.Cutoff
+	}
+	return 0
+}
+
+func (x *LedgerState) GetLate() *Window {
+	if x != nil {
+		return x.Late
+	}
+	return nil
 }
 
 // LedgerMark says that no entry before index is newer than time.
@@ -484,7 +500,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\bplimsoll\x1a\ventry.proto\x1a\fgrants.proto\x1a\n" +
-	"ship.proto\"\xae\x05\n" +
+	"ship.proto\"\xec\x05\n" +
 	"\vLedgerState\x12\x1c\n" +
 	"\twatermark\x18\x01 \x01(\x10R\twatermark\x12\x1d\n" +
 	"\n" +
@@ -508,7 +524,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\tdatabases\x182 \x03(\v2\x12.plimsoll.DatabaseR\tdatabases\x12\x1e\n" +
 	"\n" +
 	"unprefixed\x183 \x01(\bR\n" +
-	"unprefixed\"6\n" +
+	"unprefixed\x12\x16\n" +
+	"\x06cutoff\x184 \x01(\x10R\x06cutoff\x12$\n" +
+	"\x04late\x185 \x01(\v2\x10.plimsoll.WindowR\x04late\"6\n" +
 	"\n" +
 	"LedgerMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -576,20 +594,21 @@ var file_ledger_proto_depIdxs = []int32{
 	10, // 7: plimsoll.LedgerState.kept:type_name -> plimsoll.Kept
 	11, // 8: plimsoll.LedgerState.clocks:type_name -> plimsoll.HostClocks
 	12, // 9: plimsoll.LedgerState.databases:type_name -> plimsoll.Database
-	13, // 10: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
-	14, // 11: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
-	15, // 12: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
-	16, // 13: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
-	17, // 14: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
-	4,  // 15: plimsoll.GivenUp.epochs:type_name -> plimsoll.GivenUpEpoch
-	13, // 16: plimsoll.GivenUpEpoch.enrolled:type_name -> plimsoll.Notice
-	18, // 17: plimsoll.GivenUpEpoch.state:type_name -> plimsoll.State
-	15, // 18: plimsoll.GivenUpEpoch.naming:type_name -> plimsoll.Naming
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 10: plimsoll.LedgerState.late:type_name -> plimsoll.Window
+	13, // 11: plimsoll.LedgerProducer.enrolled:type_name -> plimsoll.Notice
+	14, // 12: plimsoll.LedgerProducer.standing:type_name -> plimsoll.Standing
+	15, // 13: plimsoll.LedgerProducer.naming:type_name -> plimsoll.Naming
+	16, // 14: plimsoll.LedgerProducer.run_ends:type_name -> plimsoll.Checksum
+	17, // 15: plimsoll.LedgerProducer.grants:type_name -> plimsoll.Grants
+	4,  // 16: plimsoll.GivenUp.epochs:type_name -> plimsoll.GivenUpEpoch
+	13, // 17: plimsoll.GivenUpEpoch.enrolled:type_name -> plimsoll.Notice
+	18, // 18: plimsoll.GivenUpEpoch.state:type_name -> plimsoll.State
+	15, // 19: plimsoll.GivenUpEpoch.naming:type_name -> plimsoll.Naming
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

@@ -220,7 +220,9 @@ type ReadFrame struct {
 	// The cell's level at (next_index, next_offset), at which all of the frame's events landed. Absent at level 1.
 	Level uint32 `protobuf:"varint,24,opt,name=level,proto3" json:"level,omitempty"`
 	// The replica leads a large cell, whose hosts need its link. A reader that follows the log should try another replica.
-	BusyLeader    bool `protobuf:"varint,25,opt,name=busy_leader,json=busyLeader,proto3" json:"busy_leader,omitempty"`
+	BusyLeader bool `protobuf:"varint,25,opt,name=busy_leader,json=busyLeader,proto3" json:"busy_leader,omitempty"`
+	// The cutoff in force at (next_index, next_offset). Absent unless it is above the watermark.
+	Cutoff        int64 `protobuf:"fixed64,26,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *ReadFrame) GetBusyLeader() bool {
 		return x.BusyLeader
 	}
 	return false
+}
+
+func (x *ReadFrame) GetCutoff() int64 {
+	if x != nil {
+		return x.Cutoff
+	}
+	return 0
 }
 
 // Early says which tenants are final in windows that are not sealed, after the entry at index.
@@ -551,7 +560,7 @@ const file_read_proto_rawDesc = "" +
 	"\x02to\x18\x16 \x01(\x10R\x02to\x12\x16\n" +
 	"\x06joined\x18\x17 \x01(\bR\x06joined\x12\x14\n" +
 	"\x05level\x18\x18 \x01(\rR\x05level\x12\x16\n" +
-	"\x06biller\x18\x19 \x01(\tR\x06biller\"\x8d\x04\n" +
+	"\x06biller\x18\x19 \x01(\tR\x06biller\"\xa5\x04\n" +
 	"\tReadFrame\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\x06R\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12*\n" +
@@ -574,7 +583,8 @@ const file_read_proto_rawDesc = "" +
 	"\tlog_began\x18\x17 \x01(\x10R\blogBegan\x12\x14\n" +
 	"\x05level\x18\x18 \x01(\rR\x05level\x12\x1f\n" +
 	"\vbusy_leader\x18\x19 \x01(\bR\n" +
-	"busyLeader\"\x90\x02\n" +
+	"busyLeader\x12\x16\n" +
+	"\x06cutoff\x18\x1a \x01(\x10R\x06cutoff\"\x90\x02\n" +
 	"\x05Early\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x10R\bfrontier\x12C\n" +

@@ -159,7 +159,7 @@ func (b *builder) removeRepeats() {
 // extendStride adds a live entry, and reports whether the stride must end with it.
 func (b *builder) extendStride(e *entry.Entry) bool {
 	if b.standIn == nil {
-		b.standIn = &wire.Entry{Version: wire.EntryVersion, WatermarkBefore: e.WatermarkBefore, Level: wire.LevelField(e.LevelBefore())}
+		b.standIn = &wire.Entry{Version: wire.EntryVersion, WatermarkBefore: e.WatermarkBefore, CutoffBefore: e.CutoffBefore, Level: wire.LevelField(e.LevelBefore())}
 	}
 	for _, w := range e.Added {
 		sum := b.added[w.Start]
@@ -172,9 +172,10 @@ func (b *builder) extendStride(e *entry.Entry) bool {
 	}
 	s.Watermark, s.SealedBefore = e.Watermark, e.SealedBefore
 	s.Notices, s.Sealed, s.Losses = e.Notices, e.Sealed, e.Losses
+	s.Cutoff, s.Cuts = e.Cutoff, e.Cuts
 	s.VersionDrops()
 	crosses := event.Time(e.Watermark).Window(b.window) != event.Time(e.WatermarkBefore).Window(b.window)
-	return crosses || len(e.Notices)+len(e.Sealed)+len(e.Losses) > 0
+	return crosses || e.Cuts != nil || len(e.Notices)+len(e.Sealed)+len(e.Losses) > 0
 }
 
 func (b *builder) endStride(last uint64) (err error) {

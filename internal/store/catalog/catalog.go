@@ -11,9 +11,9 @@
 // Numbers in the head are unsigned varints, and the others little-endian. The first CRC-32C covers all
 // before it. A block's starts from the first CRC plus the block's number, so it holds only in its place.
 //
-// A stride is a run of entries that ends with one that has a notice or takes the watermark into
-// another window, or with the segment. Its stand-in is a wire.Entry with no batches: the first entry's
-// watermark_before, the last one's watermark, notices and seals, and in left_out all that they add to
+// A stride is a run of entries that ends with one that has a notice or takes the watermark or the cutoff into
+// another window, or with the segment. Its stand-in is a wire.Entry with no batches: the first entry's watermark_before
+// and cutoff_before, the last one's watermark, cutoff, notices, seals and cuts, and in left_out all that they add to
 // windows. A stride with no live entry has an empty stand-in.
 //
 // The blocks are a Bloom filter of hosts, tenants and sandboxes. A name is hashed with XXH3-64, seeded

@@ -13,12 +13,14 @@
 package draft
 
 import (
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
 	"github.com/larchpoint/plimsoll/internal/store/consensus"
 	"github.com/larchpoint/plimsoll/internal/store/ledger"
@@ -84,8 +86,13 @@ func (d *Draft) Name(p *ledger.Producer, n *wire.Naming) {
 // Land adds a batch of p, with the clues to its events' ids, if it has any, and what the batch adds to each window.
 // A landing with no events only raises the bound.
 func (d *Draft) Land(p *ledger.Producer, l *entry.Landing, clues *wire.Clues, windows []ledger.Window) error {
+	resent := l.Count > 0 && d.Head.MayResend(p)
 	if err := d.Head.Land(l); err != nil {
 		return err
+	}
+	if resent {
+		table := slices.DeleteFunc(p.Runs.From(l.FirstSeq-1), func(s runs.Span) bool { return s.After >= p.Seq })
+		d.Entry.Resent = append(d.Entry.Resent, &wire.Naming{Host: p.Host, Epoch: uint32(p.Epoch), Runs: table.Wire()})
 	}
 	d.Entry.Batches = append(d.Entry.Batches, l.Wire())
 	if l.Count > 0 && clues != nil {

@@ -38,7 +38,7 @@ type Series struct {
 	namedIn map[event.Producer]uint64
 }
 
-// Finish closes a draft, whose clock and frontier must have been set, and returns the encoded entry.
+// Finish closes a draft, whose clock, frontier and cutoff must have been set, and returns the encoded entry.
 // The next call overwrites the result.
 func (s *Series) Finish(d *Draft) []byte {
 	for _, w := range d.added {

@@ -211,7 +211,7 @@ func stamp(frame *wire.ReadFrame, w *walk) error {
 	at, watermark, err := w.position()
 	frame.CellId, frame.Life, frame.WindowSeconds = at.Cell, at.Life, uint32(w.id.Window/time.Second)
 	frame.NextIndex, frame.NextOffset, frame.Watermark, frame.Done = at.Index, at.Offset, int64(watermark), w.done()
-	frame.EndIndex, frame.Level = w.src.Applied()+1, wire.LevelField(w.level)
+	frame.EndIndex, frame.Level, frame.Cutoff = w.src.Applied()+1, wire.LevelField(w.level), int64(w.cutoff)
 	if !w.until.IsZero() {
 		frame.EndIndex = min(frame.EndIndex, w.until.Index)
 	}
@@ -324,13 +324,16 @@ func hasBlock(l entry.Landing) bool { return len(l.Block) > 0 }
 // selection returns what a reader wants of s, which is nil if that is nothing.
 func selection(s span, host string) (*wire.Logged, error) {
 	if host == "" {
-		if s.from == s.to && (!s.whole || len(s.Notices)+len(s.Sealed)+len(s.Losses)+len(s.LeftOut) == 0) {
+		if s.from == s.to && (!s.whole || len(s.Notices)+len(s.Sealed)+len(s.Losses)+len(s.LeftOut) == 0 && s.Cuts == nil) {
 			return nil, nil
 		}
 		return &wire.Logged{Index: s.Index, Entry: s.Data, Skip: s.from, Beyond: s.Events - s.to, Partial: !s.whole}, nil
 	}
 	logged := &wire.Logged{Index: s.Index, Partial: !s.whole}
 	own := &wire.Entry{Version: wire.EntryVersion, Term: s.Term, CellClock: s.CellClock, WatermarkBefore: s.WatermarkBefore, Watermark: s.Watermark}
+	if s.Late {
+		own.Late, own.CutoffBefore, own.Cutoff = true, s.CutoffBefore, s.Cutoff
+	}
 	for run := range s.Runs(s.from, s.to) {
 		if string(run.Host) != host {
 			continue
@@ -342,6 +345,11 @@ func selection(s span, host string) (*wire.Logged, error) {
 	for _, c := range s.Clues {
 		if c.Host == host {
 			own.Clues = append(own.Clues, c)
+		}
+	}
+	for _, n := range s.Resent {
+		if n.Host == host {
+			own.Resent = append(own.Resent, n)
 		}
 	}
 	for _, n := range s.Notices {

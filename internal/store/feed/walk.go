@@ -33,6 +33,7 @@ type walk struct {
 	at, until cell.Cursor // until is zero if there is no end
 
 	watermark event.Time // in force at the cursor, if known
+	cutoff    event.Time // likewise, if it is above the watermark
 	level     int        // likewise
 	known     bool
 	rose      bool // an entry that the walk passed raised the watermark
@@ -163,9 +164,9 @@ func (w *walk) peek() (span, bool, error) {
 	return span{}, false, nil
 }
 
-// arriveAt takes the watermark and the level at the cursor, which is just before e or among its events.
+// arriveAt takes the watermark, the cutoff and the level at the cursor, which is just before e or among its events.
 func (w *walk) arriveAt(e *entry.Entry) {
-	w.watermark, w.level, w.known = event.Time(e.WatermarkBefore), e.LevelBefore(), true
+	w.watermark, w.cutoff, w.level, w.known = event.Time(e.WatermarkBefore), event.Time(e.CutoffBefore), e.LevelBefore(), true
 	if w.at.Offset > 0 {
 		w.level = e.LevelAfter()
 	}
@@ -182,7 +183,7 @@ func (w *walk) pass(s span) {
 	}
 	w.ahead, w.at = w.ahead[1:], w.id.Cursor(s.Index+1)
 	w.watermark, w.rose = event.Time(s.Watermark), w.rose || s.Watermark > s.WatermarkBefore
-	w.frontierRose = w.frontierRose || s.Frontier != 0
+	w.cutoff, w.frontierRose = event.Time(s.Cutoff), w.frontierRose || s.Frontier != 0
 	w.bytes += len(s.Data)
 }
 
@@ -249,7 +250,7 @@ func (w *walk) readAhead(hi uint64) ([]Record, error) {
 	return records, errs[0]
 }
 
-// position returns the cursor and the watermark in force there. It also sets the walk's level.
+// position returns the cursor and the watermark in force there. It also sets the walk's cutoff and level.
 func (w *walk) position() (cell.Cursor, event.Time, error) {
 	if w.known {
 		return w.at, w.watermark, nil
@@ -263,10 +264,10 @@ func (w *walk) position() (cell.Cursor, event.Time, error) {
 	w.arriveAt(&e)
 	for i := w.at.Index; err == nil && !found && i > w.src.FirstIndex(); i-- {
 		_, found, err = seek(w.src, i-1, i, &e)
-		w.watermark, w.level = event.Time(e.Watermark), e.LevelAfter()
+		w.watermark, w.cutoff, w.level = event.Time(e.Watermark), event.Time(e.Cutoff), e.LevelAfter()
 	}
 	if !found {
-		w.watermark, w.level = event.Unset, cell.FirstLevel
+		w.watermark, w.cutoff, w.level = event.Unset, event.Unset, cell.FirstLevel
 	}
 	w.known = err == nil
 	return w.at, w.watermark, err

@@ -1,4 +1,4 @@
-// Package ledger is a cell's replicated state: the producer table, the watermark, the frontier, the open
+// Package ledger is a cell's replicated state: the producer table, the watermark, the frontier, the cutoff, the open
 // windows, declared losses and registered readers. It does not grow with the log.
 //
 // The leader builds an entry by calling Raise, Land, Name, ChangeGrants, Note, Force and Control on a copy that runs
@@ -51,7 +51,8 @@ const (
 type Ledger struct {
 	level       int
 	watermark   event.Time
-	frontier    event.Time             // Unset until it has been above the watermark
+	frontier    event.Time // Unset until it has been above the watermark
+	cutoff      cutoff
 	clock       event.Time             // the latest that an entry gave
 	life        *wire.Life             // nil before the first entry
 	unconfirmed bool                   // recovered, and the producer table may be missing some
@@ -146,9 +147,12 @@ func (l *Ledger) Control(c *wire.Control) error {
 	return nil
 }
 
-// Close ends entry e, whose other steps have been taken. It counts e.Added, takes e.Frontier, advances the
-// watermark, and sets e's level, watermarks, sealed windows and losses.
+// Close ends entry e, whose other steps have been taken. It counts e.Added, takes e.Frontier and e.Cutoff, advances the
+// watermark, and sets e's level, watermarks, cutoffs, cuts, sealed windows and losses.
 func (l *Ledger) Close(index uint64, e *wire.Entry, window time.Duration) error {
+	if err := l.checkCutoff(e, window); err != nil {
+		return err
+	}
 	if err := l.count(index, e.Added, window); err != nil {
 		return err
 	}
@@ -169,6 +173,7 @@ func (l *Ledger) Close(index uint64, e *wire.Entry, window time.Duration) error 
 		l.watermark = min(l.watermark, l.open[maxSealed].Start)
 	}
 	e.Level, e.WatermarkBefore, e.Watermark = wire.LevelField(l.level), int64(before), int64(l.watermark)
+	l.cut(e, window)
 	e.Sealed, e.Losses = l.seal(before.Window(window), l.watermark.Window(window))
 	if end := before.Window(window).Add(window); end <= min(l.watermark, event.Time(l.life.GetPublished())) {
 		e.SealedBefore = l.life.Published
@@ -217,7 +222,7 @@ func (l *Ledger) Apply(index uint64, e *entry.Entry, window time.Duration) error
 			return err
 		}
 	}
-	own := wire.Entry{CellClock: e.CellClock, Added: e.Added, Frontier: e.Frontier}
+	own := wire.Entry{CellClock: e.CellClock, Added: e.Added, Frontier: e.Frontier, Cutoff: e.Cutoff}
 	if err := l.Close(index, &own, window); err != nil {
 		return err
 	}
@@ -227,6 +232,9 @@ func (l *Ledger) Apply(index uint64, e *entry.Entry, window time.Duration) error
 	}
 	if !equal(own.Sealed, e.Sealed) || !equal(own.Losses, e.Losses) || own.SealedBefore != e.SealedBefore {
 		return errors.New("its manifests differ from the ledger's")
+	}
+	if own.CutoffBefore != e.CutoffBefore || own.Cutoff != e.Cutoff || own.Late != e.Late || !proto.Equal(own.Cuts, e.Cuts) {
+		return errors.New("its cutoff or cuts differ from the ledger's")
 	}
 	return nil
 }

@@ -103,6 +103,7 @@ func (l *Ledger) Land(b *entry.Landing) error {
 		return fmt.Errorf("the bound of %v cannot go from %d to %d", p.Producer, p.Bound, b.Bound)
 	}
 	if b.Count > 0 {
+		l.cutoff.landedBehind = l.cutoff.landedBehind || p.Bound < l.cutoff.at
 		p.noteRunEnds(b)
 		p.Seq, p.Sum = p.Seq+event.Seq(b.Count), b.Sum
 		l.limitRivals(p, p.Seq-event.Seq(b.Count))

@@ -21,7 +21,7 @@ const (
 // Join returns a run of packed entries from lo on and before hi, with each producer's events in
 // a few large landings. A whole segment's blocks go as they are stored. The events are in the run's
 // first entries, in each producer's order only, and all else is where it was. So the run means
-// nothing in part. Join returns nil if lo is not packed, or has events that packing left alone.
+// nothing in part. Join returns nil if lo is not packed, or has events that packing left alone or that must stay in their entry.
 // shrink, if set, may give the landings other blocks before they are copied.
 func Join(log *seglog.Log, lo, hi uint64, shrink func([]entry.Landing)) (entries []seglog.Entry, err error) {
 	err = log.WithPacked(lo, func(u seglog.Unpacked, first, end uint64) error {
@@ -77,6 +77,9 @@ func (s *segment) joinable(from, to int) (outlines []outline, byProducer [][]int
 	for i, events, weight := from, 0, 0; i < to && events < maxJoinedEvents && weight < maxJoinedWeight; i++ {
 		e := s.entries[i]
 		if e.from == e.to && literal.Parse(e.before) == nil && literal.Events > 0 {
+			break
+		}
+		if entry.MarksBatches(e.before) || entry.MarksBatches(e.after) {
 			break
 		}
 		if i > from && (entry.RaisesLevel(e.before) || entry.RaisesLevel(e.after)) { // events must stay at the level at which they landed
