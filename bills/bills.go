@@ -109,8 +109,15 @@ type Amounts struct {
 type Window struct {
 	Start event.Time `json:"window_start"`
 	End   event.Time `json:"window_end"`
-	// Tally is the sum of the cells' manifests.
+	// Tally is the sum of the cells' manifests. Under `tally --close-at cutoff`, it counts the events that were due in the window.
 	event.Tally
+	// CompleteThrough is the end of a window, and says how far the bills are proven: every event before it is in this
+	// window's rows or earlier ones. It never falls. It is End, unless the window was closed without some hosts.
+	CompleteThrough event.Time `json:"complete_through"`
+	// Passed lists those hosts, lowest bound first, up to MaxPassed. Their usage follows as adjustments.
+	Passed        []Passed `json:"passed"`
+	PassedOmitted int      `json:"passed_omitted,omitzero"` // how many more there are
+
 	Losses      []Loss     `json:"losses"`
 	Drops       []Drop     `json:"drops"`
 	Unresolved  int64      `json:"unresolved"`  // corrections that may be owed, and could not be worked out
@@ -119,6 +126,15 @@ type Window struct {
 	Ignored     int64      `json:"ignored"`     // renews that followed a stop, and began no stay
 	Unsized     int64      `json:"unsized"`     // stays that were charged with no vcpu_milli
 	ClosedAt    event.Time `json:"closed_at"`
+}
+
+// MaxPassed is the most hosts that a Window names, so that it fits in one message. `plimsoll bills --windows` names all.
+const MaxPassed = 1000
+
+// Passed is a host that a window was closed without.
+type Passed struct {
+	Cell string `json:"cell"`
+	cell.Passed
 }
 
 // Loss is a declared loss that touches a window.

@@ -962,7 +962,7 @@ components:
     OfCell: {type: object, required: [cell], properties: {cell: {type: string}}}
     BillWindow:
       type: object
-      required: [window_start, window_end, events, moved, digest, losses, drops, unresolved, adjustments, lapsed, ignored, unsized, closed_at]
+      required: [window_start, window_end, events, moved, digest, losses, drops, unresolved, adjustments, lapsed, ignored, unsized, closed_at, complete_through, passed]
       properties:
         window_start: {$ref: "#/components/schemas/Time"}
         window_end: {$ref: "#/components/schemas/Time"}
@@ -977,6 +977,19 @@ components:
         ignored: {type: integer}
         unsized: {type: integer}
         closed_at: {$ref: "#/components/schemas/Time"}
+        complete_through: {$ref: "#/components/schemas/Time", description: "Every event before it is in this window's rows or earlier ones. It is `window_end`, unless hosts were passed."}
+        passed: {type: array, maxItems: 1000, description: The hosts that the window was closed without., items: {$ref: "#/components/schemas/PassedHost"}}
+        passed_omitted: {type: integer, description: How many more there are.}
+    PassedHost:
+      type: object
+      description: It may have events after `landed_seq`, with times from `bound` on.
+      required: [cell, host, epoch, bound, landed_seq]
+      properties:
+        cell: {type: string}
+        host: {type: string}
+        epoch: {type: integer, format: int64}
+        bound: {$ref: "#/components/schemas/Time"}
+        landed_seq: {type: integer, format: int64}
     BillsPage:
       type: object
       required: [rows, windows, cursor, more, behind]

@@ -51,6 +51,9 @@ type Config struct {
 	AcceptLoss event.Time
 	// ByTenant has a tenant's window closed as soon as it is final in every cell.
 	ByTenant bool
+	// AtCutoff has windows closed once every cell's cutoff has passed them, from the first window that can still be.
+	// Without it they wait for the watermarks. It excludes ByTenant.
+	AtCutoff bool
 	// History is how long after its reap a sandbox is forgotten. With 0, none is.
 	History time.Duration
 	// Memory is the bytes to stay within. Open windows that do not fit wait in files in ScratchDir,

@@ -94,6 +94,10 @@ type tallyCmd struct {
 	NewDB      bool       `name:"new-db" help:"Let a new database take the place of another, and bill its windows again under the same ids." typed:"" xor:"intent"`
 	SecondDB   bool       `name:"second-db" help:"Let a new database bill cells that another bills, or has dropped." typed:"" xor:"intent"`
 	AcceptLoss event.Time `help:"Close windows up to this time although a recovered cell lacks events that they were once billed with. Every later range lists that." placeholder:"TIME"`
+	// CloseAt cutoff bills every tenant on time while hosts are away. The default is watermark because a row that is
+	// closed at the cutoff may be too high or too low until its adjustments follow. Turn it on when invoices cannot wait for
+	// every host. See journal/1440-closing-at-the-cutoff.md.
+	CloseAt string `help:"When a window closes. watermark: once it is proven complete. cutoff: without the hosts that are away, whose usage follows as adjustments." enum:"watermark,cutoff" default:"watermark"`
 	// ByTenant bills most tenants on time while a host is away: 99.66% of rows and 72.7% of usage within 5 s in one
 	// run of 4,000 hosts, but 15.1% and 10.5% in an overloaded one. It is off because it gains nothing without grants,
 	// and a window's rows then come in several commits. Turn it on when hosts run with --grants. See
@@ -126,6 +130,9 @@ func (cmd *tallyCmd) checkFlags() error {
 	}
 	if err := cmd.checkNamed(); err != nil {
 		return err
+	}
+	if cmd.CloseAt == "cutoff" && cmd.ByTenant {
+		return usagef("--close-at cutoff already closes every tenant's window while hosts are away; leave out --by-tenant")
 	}
 	if cmd.History < 0 {
 		return usagef("--history must not be negative")
@@ -183,6 +190,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	}
 	config := biller.Config{DB: cmd.DB, From: cmd.From, ByTenant: cmd.ByTenant, Memory: int64(*cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
 	config.History, config.Intent, config.AcceptLoss = cmd.History, cmd.intent(), cmd.AcceptLoss
+	config.AtCutoff = cmd.CloseAt == "cutoff"
 	config.AddCells, config.DropCells, config.LostCells = cmd.AddCell, cmd.DropCell, cmd.LostCell
 	for _, target := range cmd.cells() {
 		client, err := cmd.openReader(target)

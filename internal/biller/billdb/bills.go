@@ -16,7 +16,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
-// Window is a closed window. Its Tally is the sum of the cells' manifests.
+// Window is a closed window. Its Tally is that of core.Window.
 type Window struct {
 	Start event.Time `json:"window_start"`
 	End   event.Time `json:"window_end"`
@@ -27,8 +27,12 @@ type Window struct {
 	billing.Counts
 	Unresolved  int64 `json:"unresolved"`
 	Adjustments int64 `json:"adjustments"`
+	// CompleteThrough and Passed are as in bills.Window, but no host is left out.
+	CompleteThrough event.Time `json:"complete_through"`
+	Passed          []Passed   `json:"passed"`
 
 	cells []event.Tally
+	late  map[int]core.Late
 }
 
 // Loss is a declared loss that touches a window.

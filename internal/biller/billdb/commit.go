@@ -182,9 +182,10 @@ type billTables struct {
 
 func (t *billTables) add(w *core.Window, closedAt event.Time) {
 	start, sum := int64(w.Start), w.Tally()
-	t.windows.add(start, int64(w.End), int64(sum.Events), int64(sum.Moved), sum.Digest.String(), jsonText(append([]Loss{}, w.Losses...)), int64(closedAt),
-		w.Lapsed, w.Ignored, w.Unsized, int64(len(w.Unresolved))+w.Early.Unresolved, int64(len(w.Adjustments))+w.Early.Adjustments, jsonText(w.Tallies),
-		jsonText(append([]Drop{}, w.Drops...)), nil) // setFingerprints replaces the nil
+	columns := []any{start, int64(w.End), int64(sum.Events), int64(sum.Moved), sum.Digest.String(), jsonText(append([]Loss{}, w.Losses...)), int64(closedAt),
+		w.Lapsed, w.Ignored, w.Unsized, int64(len(w.Unresolved)) + w.Early.Unresolved, int64(len(w.Adjustments)) + w.Early.Adjustments, jsonText(w.Tallies),
+		jsonText(append([]Drop{}, w.Drops...)), nil} // setFingerprints replaces the nil
+	t.windows.add(append(columns, cutoffValues(w)...)...)
 	t.whole = append(t.whole, w)
 	t.rowHashes[w.Start] += hashRows(w.Lines)
 	t.addRows(w)

@@ -58,7 +58,10 @@ func hashRows(rows []billing.Line) int64 {
 	return int64(total.Load())
 }
 
-// setFingerprints fills in the last column of each new window. It can be called again when a commit is retried.
+// fingerprintColumn is its place among the columns of table windows.
+const fingerprintColumn = 14
+
+// setFingerprints fills in that column of each new window. It can be called again when a commit is retried.
 func (t *billTables) setFingerprints(ctx context.Context, tx *transaction) error {
 	if len(t.whole) == 0 {
 		return nil
@@ -79,8 +82,7 @@ func (t *billTables) setFingerprints(ctx context.Context, tx *transaction) error
 	}
 	for i, window := range t.whole {
 		fingerprint = nextFingerprint(fingerprint, window, sums[window.Start])
-		columns := t.windows.rows[i]
-		columns[len(columns)-1] = fingerprint
+		t.windows.rows[i][fingerprintColumn] = fingerprint
 	}
 	return nil
 }

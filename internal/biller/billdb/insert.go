@@ -94,8 +94,8 @@ func (db *DB) insertValues(ctx context.Context, tx *transaction, t *table) error
 
 // rowsFor returns how many of some rows go in the next statement. A row's last value may be large.
 func (d *dialect) rowsFor(rows [][]any) (n int) {
-	const bytesPerQuery = 8 << 20
-	for size := 0; n < min(len(rows), d.rowsPerQuery) && size < bytesPerQuery; n++ {
+	const bytesPerQuery, mostParameters = 8 << 20, 1<<16 - 1
+	for size := 0; n < min(len(rows), d.rowsPerQuery, mostParameters/len(rows[0])) && size < bytesPerQuery; n++ {
 		switch last := rows[n][len(rows[n])-1].(type) {
 		case []byte:
 			size += len(last)

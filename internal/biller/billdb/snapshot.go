@@ -150,14 +150,19 @@ func selectWindows(format int) string {
 	if format < levelsVersion {
 		drops = ", '[]'"
 	}
-	return "SELECT window_start, window_end, events, moved, digest, losses, closed_at, " + added + drops +
+	cutoff := ", complete_through, passed, late"
+	if format < witnessedVersion {
+		cutoff = ", window_end, '[]', ''"
+	}
+	return "SELECT window_start, window_end, events, moved, digest, losses, closed_at, " + added + drops + cutoff +
 		" FROM windows WHERE window_start >= $1 AND window_start < $2"
 }
 
 func scanWindow(rows *sql.Rows) (w Window, err error) {
 	var digest []byte
 	err = rows.Scan(&w.Start, &w.End, &w.Events, &w.Moved, &digest, asJSON{&w.Losses}, &w.ClosedAt,
-		&w.Lapsed, &w.Ignored, &w.Unsized, &w.Unresolved, &w.Adjustments, asJSON{&w.cells}, asJSON{&w.Drops})
+		&w.Lapsed, &w.Ignored, &w.Unsized, &w.Unresolved, &w.Adjustments, asJSON{&w.cells}, asJSON{&w.Drops},
+		&w.CompleteThrough, asJSON{&w.Passed}, asJSON{&w.late})
 	if err != nil {
 		return w, err
 	}

@@ -117,6 +117,10 @@ func windowOf(w *billdb.Window) bills.Window {
 	window := bills.Window{
 		Start: w.Start, End: w.End, Tally: w.Tally, Losses: []bills.Loss{}, Drops: []bills.Drop{}, ClosedAt: w.ClosedAt,
 		Unresolved: w.Unresolved, Adjustments: w.Adjustments, Lapsed: w.Lapsed, Ignored: w.Ignored, Unsized: w.Unsized,
+		CompleteThrough: w.CompleteThrough, Passed: []bills.Passed{}, PassedOmitted: max(0, len(w.Passed)-bills.MaxPassed),
+	}
+	for _, passed := range w.Passed[:len(w.Passed)-window.PassedOmitted] {
+		window.Passed = append(window.Passed, bills.Passed(passed))
 	}
 	for _, loss := range w.Losses {
 		window.Losses = append(window.Losses, bills.Loss(loss))

@@ -125,15 +125,19 @@ type Window struct {
 	Recoveries  map[int]Recovery // by slot
 	Losses      []Loss
 	Drops       []Drop
+	// Passed, CompleteThrough and Late are Unset or empty unless the cutoff bears on the window. See cutoff.go.
+	Passed          []Passed
+	CompleteThrough event.Time
+	Late            map[int]Late // by slot
 	billing.Bill
 
 	source *Sealed // what it was billed from, until Closer.Admit
 }
 
-// Tally is the sum of the cells' manifests.
+// Tally counts the window's events by their own times. It is the sum of the cells' manifests, unless some are Late.
 func (w *Window) Tally() (sum event.Tally) {
-	for _, t := range w.Tallies {
-		sum.Add(t)
+	for slot, t := range w.Tallies {
+		sum.Add(w.Late[slot].Undo(t))
 	}
 	return sum
 }
