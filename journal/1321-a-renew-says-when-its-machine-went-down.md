@@ -17,6 +17,6 @@ An untracked event names no boot. So the biller charged the time between two eve
 - The machine went down under an unchecked clock. No shift corrects a `down`.
 - The journal is a copy whose original may have run past `down`. An image learns that only later, so the mark is added as the event ships.
 - The journal is new or a copy, or has lost part of its table, and the renew is of a sandbox that it does not know. A host that has had one journal does not mark those, as they are late reports on sandboxes that it saw stop.
-- The machine is known to have outlived the agent, or has been up for hours ([3300](bugs/bug-3300-a-down-cut-time-that-ran.md)).
+- The sandbox may have outlived the agent, or was restored with no take. That is nearly every `down` ([3640](bugs/bug-3640-time-with-a-killed-agent-was-free.md)).
 
-**What is left.** A sandbox with no later event is charged to the end of its lease. `down` is the agent's last sign of life, so time between a killed agent and the power cut is free.
+**What is left.** A sandbox with no later event is charged to the end of its lease.

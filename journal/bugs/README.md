@@ -965,7 +965,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3222](bug-3222-a-lost-states-event-of-remainders.md) | delivery | closed | a lost state's event of remainders was never compared | `TestInvoicesEqualTheBillsWhateverFails` |
 | [3240](bug-3240-a-test-counted-a-heard-note-as-a-renew.md) | trackers | closed | a test counted a heard note as a renew | `TestBug645AStopThatTheEarlierDaemonSavedDuringATakeoverCountsAfterAWrongClock` |
 | [3260](bug-3260-a-test-hung-on-one-seed.md) | checks | closed | a test of the simulation hung on one seed | `TestP7ACopysRetryOfALostEventIsListedAndBillsNoTimeTwice` |
-| [3300](bug-3300-a-down-cut-time-that-ran.md) | agent | closed | a down cut time that had run, in silence | `TestBug3300ADownIsMarkedIfTheMachineOutlivedTheAgent` |
+| [3300](bug-3300-a-down-cut-time-that-ran.md) | agent | closed | a down cut time that had run, in silence | `TestBug3640TimeAroundARebootIsChargedOrMarked` |
 | [3301](bug-3301-a-late-event-between-two-outages.md) | agent | closed | a late event from between two outages charged the first | `TestBug3301AnEventOfABootBetweenTwoOutagesChargesNeither` |
 | [3302](bug-3302-an-overfull-table-forgot-at-its-start.md) | agent | closed | an overfull table forgot running sandboxes at its start | `TestBug3302AnOverfullTableForgetsNoSandboxWhoseLeaseRanOutInARestart` |
 | [3303](bug-3303-the-table-had-no-bound.md) | agent | closed | some events took unbounded room in the table | `TestBug3303RenewsOfUnknownSandboxesDoNotFillTheTableForGood` |
@@ -984,3 +984,5 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3403](bug-3403-reordered-meters-doubled-in-an-upgrade.md) | operating | closed | equal meters of 0.5.0 doubled if a history reordered them | `TestP1AnUpgradeLosesAndDoublesNoMeterOfAHistory` |
 | [3404](bug-3404-a-restored-journal-doubled-old-meters.md) | operating | closed | a restored journal doubled the meters of 0.5.0 | `TestBug3404ARestoredJournalThatIsCutOffDoublesNoMeterOfTheLastRelease` |
 | [3405](bug-3405-a-crowded-agent-was-slow.md) | agent | closed | an agent with 99,000 sandboxes took five times the CPU | `TestBug3405ALargeHeapHasRoomForGarbage` |
+| [3640](bug-3640-time-with-a-killed-agent-was-free.md) | agent | closed | time with a killed agent was free, in silence | `TestBug3640TimeAroundARebootIsChargedOrMarked` |
+| [3641](bug-3641-a-restored-sandbox-lost-time-in-silence.md) | agent | closed | a sandbox that was restored with no wake lost time in silence | `TestBug3641ASandboxThatIsRestoredWithNoWakeIsMarked` |

@@ -4,6 +4,6 @@
 
 **Cause.** `down` is the agent's last sign of life, and was always taken for the machine's.
 
-**Fix.** The mark records a clean close. After one, or if the new boot's uptime goes on from the old one's, an event with that `down` is marked `guessed`. So is a renew or stop over an hour after the boot, within its lease or with none, since the sandbox may have been restored at any time. The amount stays, since nothing says how much of the time ran. An agent that is killed long before its machine looks like a power cut, which is in the limits.
+**Fix.** The mark records a clean close. After one, or if the new boot's uptime goes on from the old one's, an event with that `down` is marked `guessed`. So is a renew or stop over an hour after the boot, within its lease or with none, since the sandbox may have been restored at any time. The amount stays, since nothing says how much of the time ran. An agent that is killed long before its machine looks like a power cut, so [bug 3640](bug-3640-time-with-a-killed-agent-was-free.md) replaced these conditions.
 
-**Test.** `TestBug3300ADownIsMarkedIfTheMachineOutlivedTheAgent`. The tests' `powerOff` had closed the journal, and now cuts its power.
+**Test.** `TestBug3640TimeAroundARebootIsChargedOrMarked`. The tests' `powerOff` had closed the journal, and now cuts its power.

@@ -263,7 +263,7 @@ func (j *Journal) AppendCall(call *Call, events Events, saved []dedupe.Saved, no
 			if how.Amended {
 				j.amend(e, &placed, &saved[i])
 			}
-			unsure := j.isUnsureOfOutage(&placed, how.DownUnchecked) || mayLackRuns && j.mayResumeUnknownRun(e, saved[i].Seq) ||
+			unsure := how.Presumed || j.isUnsureOfOutage(&placed, how.DownUnchecked) || mayLackRuns && j.mayResumeUnknownRun(e, saved[i].Seq) ||
 				j.sandboxes.SpansSuspension(&placed, suspended)
 			if j.Level() < level.Named {
 				placed.Down = event.Unset

@@ -271,7 +271,7 @@ func TestBug2232ARenewAfterAForcedExitChargesNoTimeThatTheMachineWasOff(t *testi
 	if got := r.chargedTimes(exit)["sb"]; got != 2*time.Second {
 		t.Errorf("2 s are charged as %v", got)
 	}
-	r.wantGuessed(0)
+	r.wantGuessed(1)
 }
 
 func TestBug2384AStaleRenewAfterAForcedExitTakesNoMovedSandboxBack(t *testing.T) {
@@ -326,26 +326,27 @@ func TestP9WhatFollowsAForcedExitIsChargedWithNoMarkIfTheJournalCanTell(t *testi
 		steps   string
 		seconds float64
 		listed  int
+		marks   int // a renew does not say when its sandbox was restored
 	}{
-		{"renew reap", 3, 0},
-		{"reap", 2, 0},
-		{"renew", 2 + 3600, 1},
-		{"renew+meter meter reap", 4, 0},
-		{"wake+meter reap", 2, 0},
-		{"reboot reap", 1, 0},
-		{"reboot reboot reap+renew", 1, 0},
-		{"reboot wake+renew reap", 2, 0},
-		{"idle reboot idle reap", 1, 0},
-		{"reboot renew", 1 + 3600, 1},
-		{"reboot renew+renew meter reap", 3, 0},
-		{"idle reboot idle renew reap", 2, 0},
+		{"renew reap", 3, 0, 0},
+		{"reap", 2, 0, 0},
+		{"renew", 2 + 3600, 1, 0},
+		{"renew+meter meter reap", 4, 0, 0},
+		{"wake+meter reap", 2, 0, 0},
+		{"reboot reap", 1, 0, 0},
+		{"reboot reboot reap+renew", 1, 0, 0},
+		{"reboot wake+renew reap", 2, 0, 0},
+		{"idle reboot idle reap", 1, 0, 0},
+		{"reboot renew", 1 + 3600, 1, 1},
+		{"reboot renew+renew meter reap", 3, 0, 1},
+		{"idle reboot idle renew reap", 2, 0, 1},
 	} {
 		t.Run(c.steps, func(t *testing.T) {
 			r, exit := followForcedExit(t, c.steps)
 			if got, listed := r.chargedTimes(exit)["sb"], r.Running().Sandboxes; got.Seconds() != c.seconds || len(listed) != c.listed {
 				t.Errorf("%v s are charged as %v, and the list has %+v", c.seconds, got, listed)
 			}
-			r.wantGuessed(0)
+			r.wantGuessed(c.marks)
 		})
 	}
 }
@@ -406,7 +407,7 @@ func TestBug2232EachSandboxOfACrowdIsChargedRightly(t *testing.T) {
 			t.Fatalf("%s ran for 2 s, and is charged %v", sandbox, got)
 		}
 	}
-	r.wantGuessed(0)
+	r.wantGuessed(len(events))
 }
 
 func TestBug2235AMeteredRenewWithinTheLeaseOfAForcedReapIsMarked(t *testing.T) {

@@ -484,7 +484,7 @@ func (j *Journal) Close() error {
 	if j.failed == nil && j.state.Epoch != 0 {
 		_ = j.sandboxes.CatchUp() // the next start finds out what it lacks
 		m := j.newMark()
-		m.Ceiling, m.Vitals.Closed = j.floor, m.Vitals.Closed || j.opt.Host != ""
+		m.Ceiling = j.floor
 		err = errors.Join(err, writeMark(j.marks, m))
 	}
 	j.failed = cmp.Or(j.failed, cell.Errorf(cell.Unavailable, "the journal is closed"))

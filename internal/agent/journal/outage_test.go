@@ -62,7 +62,7 @@ func TestBug3005NoEventAfterARebootChargesTheOutage(t *testing.T) {
 				if got := r.chargedTimes(r.Saved().Seq)["sb"]; got != want {
 					t.Errorf("with a lease of %v and a %v, %v are charged as %v", lease, first, want, got)
 				}
-				r.wantGuessed(0)
+				r.wantGuessed(1)
 			}
 		}
 	}
@@ -114,7 +114,10 @@ func TestP9OnlyTimeForWhichTheMachineWasUpIsCharged(t *testing.T) {
 		if charged := r.chargedTimes(r.Saved().Seq); charged[names[0]] != ran || charged[names[1]] != ran {
 			t.Fatalf("seed %d: %v are charged as %v", seed, ran, charged)
 		}
-		r.wantGuessed(0)
+		events, _ := r.shipped(0)
+		if i := slices.IndexFunc(events, func(e event.Event) bool { return e.Guessed != (e.Down != event.Unset) }); i >= 0 {
+			t.Fatalf("seed %d: a renew with a down must be marked, and no other event: %+v", seed, events[i])
+		}
 	}
 }
 
@@ -128,54 +131,68 @@ func TestADownByAnUncheckedClockIsMarked(t *testing.T) {
 	r.wantGuessed(1)
 }
 
-// The sandboxes can have run on with no agent, so the time that the down cuts may be real.
-func TestBug3300ADownIsMarkedIfTheMachineOutlivedTheAgent(t *testing.T) {
-	for _, c := range []struct {
-		name              string
-		closed, container bool
-		marks             int
-	}{
-		{name: "a power cut"},
-		{name: "a stopped agent", closed: true, marks: 1},
-		{name: "a killed container, whose kernel stays up", container: true, marks: 1},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			r := newLevelled(t, cell.HighestLevel)
-			r.save(about(event.Claim, "renewed"), about(event.Claim, "stopped"), about(event.Claim, "queued"))
-			if r.pass(time.Second); c.closed {
-				r.must(r.Close())
+// Each sandbox runs for a minute with no agent, and is restored ten seconds before its next event.
+func TestBug3640TimeAroundARebootIsChargedOrMarked(t *testing.T) {
+	const ran = 61*time.Second + 11*time.Second
+	for _, agent := range []string{"killed", "stopped", "in a container"} {
+		for _, lease := range []time.Duration{0, 5 * time.Minute} {
+			for _, c := range []struct {
+				stop  string
+				wakes bool
+				marks int
+			}{{"dated", true, 0}, {"undated", true, 1}, {"none", true, 1}, {"none", false, 1}} {
+				r, claim := newLevelled(t, cell.HighestLevel), about(event.Claim, "sb")
+				if lease > 0 {
+					claim = claimFor("sb", lease, false)
+				}
+				r.save(claim)
+				r.pass(time.Second)
+				if r.must(r.markReboot(r.now)); agent == "stopped" {
+					r.must(r.Close())
+				}
+				r.disk.Crash()
+				r.now.Wall, r.now.Boot = r.now.Wall.Add(time.Minute), r.now.Boot+time.Minute
+				lastSeen := r.withUptime(about(event.Hibernate, "sb"))
+				if r.now.Wall, r.now.Boot = r.now.Wall.Add(time.Hour), r.now.Boot+time.Hour; agent != "in a container" {
+					r.now.Boot = time.Second
+				}
+				r.options.BootID += "+"
+				r.reopen()
+				r.pass(0)
+				switch c.stop {
+				case "dated":
+					r.save(lastSeen)
+				case "undated":
+					r.save(about(event.Hibernate, "sb"))
+				}
+				if r.pass(time.Second); c.wakes {
+					r.save(about(event.Wake, "sb"))
+				}
+				r.pass(10 * time.Second)
+				r.save(about(event.Renew, "sb"))
+				r.pass(time.Second)
+				r.save(about(event.Reap, "sb"))
+				if agent == "in a container" { // whose boots overlap, so that the stop may be of either
+					c.marks = 1
+				}
+				if got := r.chargedTimes(r.Saved().Seq)["sb"]; got > ran || (got == ran) != (c.marks == 0) {
+					t.Errorf("agent %s, lease %v, %+v: %v are charged as %v", agent, lease, c, ran, got)
+				}
+				r.wantGuessed(c.marks)
 			}
-			r.disk.Crash()
-			r.now.Wall, r.now.Boot = r.now.Wall.Add(time.Minute), r.now.Boot+time.Minute
-			queued := r.withUptime(about(event.Renew, "queued"))
-			if r.now.Wall, r.now.Boot = r.now.Wall.Add(time.Hour), r.now.Boot+time.Hour; !c.container {
-				r.now.Boot = time.Second
-			}
-			r.options.BootID += "+"
-			r.reopen()
-			r.beDown(time.Second)
-			r.save(about(event.Hibernate, "stopped"), about(event.Wake, "stopped"))
-			if c.closed {
-				r.save(queued, about(event.Renew, "queued"))
-			}
-			r.wantGuessed(0)
-			r.save(about(event.Renew, "renewed"), about(event.Renew, "renewed"))
-			r.wantGuessed(c.marks)
-			r.pass(time.Minute)
-			r.powerOff(time.Hour)
-			r.save(about(event.Renew, "renewed"))
-			r.wantGuessed(c.marks)
-		})
+		}
 	}
 }
 
-// With no wake, nothing says when in those hours it was restored.
-func TestBug3300ADownIsMarkedIfItsSandboxCanHaveRunForHoursSinceTheBoot(t *testing.T) {
+// A forced exit says when the sandbox ended. With no wake, nothing says when it was restored.
+func TestBug3641ASandboxThatIsRestoredWithNoWakeIsMarked(t *testing.T) {
 	r := newLevelled(t, cell.HighestLevel)
-	r.save(about(event.Claim, "renewed"), about(event.Claim, "reaped"), about(event.Claim, "woken"), claimFor("leased", time.Minute, false))
+	r.save(about(event.Claim, "renewed"), about(event.Claim, "reaped"), about(event.Claim, "woken"), about(event.Claim, "dead"))
+	_, err := r.ReapAll(r.now)
+	r.must(err)
 	r.powerOff(time.Minute)
-	r.pass(2 * time.Hour)
-	r.save(about(event.Wake, "woken"), about(event.Renew, "leased"))
+	r.pass(50 * time.Minute)
+	r.save(about(event.Wake, "woken"), about(event.Reap, "dead"))
 	r.wantGuessed(0)
 	r.save(about(event.Renew, "renewed"), dated(about(event.Reap, "reaped"), r.now.Wall))
 	r.wantGuessed(2)
@@ -215,7 +232,7 @@ func TestBug3301AnEventOfABootBetweenTwoOutagesChargesNeither(t *testing.T) {
 	if got := r.chargedTimes(r.Saved().Seq)["sb"]; got != 3*time.Second {
 		t.Errorf("3 s are charged as %v", got)
 	}
-	r.wantGuessed(0)
+	r.wantGuessed(2)
 }
 
 func TestACallerCannotGiveADown(t *testing.T) {

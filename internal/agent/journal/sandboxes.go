@@ -100,11 +100,11 @@ func (j *Journal) wasCopyAfter(t event.Time) bool {
 	return j.state.Enrolment.Shared != nil || j.state.CopyUntil > t
 }
 
-// isUnsureOfOutage reports whether an event has a Down that cannot be trusted or sent. The original of a copy may have
-// run on past that time, and a biller below level 3 knows no Down.
+// isUnsureOfOutage reports whether an event has a Down that may cut time which ran, or that cannot be sent. Only a take says
+// when its sandbox was restored. The original of a copy may have run on past the Down, and a biller below level 3 knows none.
 func (j *Journal) isUnsureOfOutage(placed *event.Event, unchecked bool) bool {
 	return placed.Down != event.Unset &&
-		(unchecked || j.mayHaveOutlived(placed.Down) || j.sandboxes.MayHaveRunOn(placed) || j.Level() < level.Named)
+		(!placed.Type.IsTake() || j.sandboxes.MayHaveRunOn(placed) || unchecked || j.mayHaveOutlived(placed.Down) || j.Level() < level.Named)
 }
 
 // mayHaveOutlived reports whether another journal of the host may have been running after a time.

@@ -33,7 +33,7 @@ func TestP9ADownOutlastsAShiftAndANewEpoch(t *testing.T) {
 		}
 		w.comeBack(m)
 		w.run(10 * time.Second)
-		if got := w.store.landed["sb"]; got.Type != event.Renew || got.Down.Sub(down).Abs() > 2*time.Second || got.Guessed || (got.epoch > 1) != lost {
+		if got := w.store.landed["sb"]; got.Type != event.Renew || got.Down.Sub(down).Abs() > 2*time.Second || !got.Guessed || (got.epoch > 1) != lost {
 			t.Errorf("lost=%t: the machine went down at %v, and the renew lands as %+v", lost, down, got)
 		}
 	}

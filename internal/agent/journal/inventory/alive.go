@@ -14,15 +14,9 @@ import (
 func (s *List) NoteAlive(at stamp.Reading, now clock.Now) {
 	v := &s.Vitals
 	if v.BootID != s.bootID {
-		// A container can have a new boot id at each start, though its kernel's uptime goes on.
-		sameKernel := v.Boot > 0 && now.Boot > v.Boot && clock.OffsetOf(at.Time, now.Boot).Within(s.maxSkew, clock.OffsetOf(v.Time, v.Boot))
-		if v.Closed || sameKernel {
-			v.Outlived = s.LastAlive
-		}
 		v.Opened, v.Least, v.Step = now.Boot, 0, stamp.Step{}
 	}
 	s.clocks.NoteBoot(now)
-	v.Closed = false
 	v.BootID, v.Time, v.Boot, v.Stretch = s.bootID, at.Time, now.Boot, s.clocks.Boots.Place()
 	// A change of Least costs a sync, so a step back lowers it only if it must.
 	if !at.Unchecked && (v.Least == 0 || at.Time < max(v.Least.At(v.Opened), v.Least.At(now.Boot-s.maxSkew))) {
@@ -133,7 +127,7 @@ func (s *List) savedByClockOf(alive moment, name, savedAt event.Time) bool {
 
 // redateDeaths shifts every time at which the machine went down, if its spell's shift has been chosen.
 func (s *List) redateDeaths() {
-	s.LastAlive, s.Vitals.Outlived = s.clocks.Resolve(s.LastAlive), s.clocks.Resolve(s.Vitals.Outlived)
+	s.LastAlive = s.clocks.Resolve(s.LastAlive)
 	s.Vitals.Reboots = slices.Clone(s.Vitals.Reboots) // a mark that is being written shares them
 	for _, reboots := range [][]stamp.Reboot{s.clocks.Unlisted.Reboots, s.Vitals.Reboots} {
 		for i := range reboots {

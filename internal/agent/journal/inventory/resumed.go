@@ -56,16 +56,10 @@ func (s *List) isEarlierBootBetween(ended running.End, at event.Time, from runni
 	})
 }
 
-// MayHaveRunOn reports whether an event's Down may cut a long time in which its sandbox ran. Either the machine outlived the
-// journal's process, or has been up for hours with no take to say when the sandbox was restored.
-// A sandbox that a forced exit has reaped counts as ended then.
+// MayHaveRunOn reports whether a sandbox that a reboot has ended may have run past that end. The end is only the journal's last
+// sign of life, and a killed process leaves the same as a power cut. One that a forced exit has reaped counts as ended then.
 func (s *List) MayHaveRunOn(placed *event.Event) bool {
-	name, outlived := running.NameOf(placed), s.Vitals.Outlived.Time
-	if s.ExitOf(name).Fate != 0 {
-		return false
-	}
-	return outlived != event.Unset && placed.Down <= outlived.Add(stamp.CeilingLead) ||
-		!placed.Type.IsTake() && s.Vitals.Boot > running.AssumedLease && s.Covers(name, retime.Billed(placed))
+	return s.ExitOf(running.NameOf(placed)).Fate == 0
 }
 
 // SpansSuspension reports whether an untracked event is its running sandbox's first after a suspension that began at a time.

@@ -65,6 +65,8 @@ type placement struct {
 	Amended bool
 	// DownUnchecked says that any Down of the event is by a clock whose error is not known. No shift corrects a Down.
 	DownUnchecked bool
+	// Presumed says that the event is a stop with no time, which has been dated at a last sign of life that it may have outlived.
+	Presumed bool
 
 	seq   event.Seq
 	least event.Time

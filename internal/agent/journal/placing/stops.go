@@ -35,6 +35,7 @@ func (pl *Placer) dateStop(given, placed *event.Event, result *placement, a *App
 		result.DownUnchecked = unsure || ended.By != event.Unset
 		return by
 	}
+	result.Presumed = given.Time == event.Unset && pl.list.MayHaveRunOn(placed)
 	raisedIn, raisedBy := pl.clocks.ClockOf(ended.By)
 	switch {
 	case unsure:

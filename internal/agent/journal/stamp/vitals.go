@@ -20,10 +20,6 @@ type Vitals struct {
 	Least   clock.Offset  `json:"least,omitzero,string"`
 	Step    Step          `json:"step,omitzero"`
 	Stretch boots.Place   `json:"stretch,omitzero"` // that Time is in
-	// Closed says that the journal was closed at Time, so the machine was still up afterwards.
-	Closed bool `json:"closed,omitzero"`
-	// Outlived is the latest last sign of life of any boot in which the machine is known to have outlived the journal's process.
-	Outlived moment `json:"outlived,omitzero"`
 
 	Running running.Census `json:"running,omitzero"` // for a start that has lost the list
 }

@@ -6,6 +6,7 @@ var bugs = []bug{
 	{"down: an event that is dated before the first has none", "agent/journal/inventory/resumed.go", "if at >= first.At ||", "if true ||"},
 	{"down: an event that waits for its sync is overlooked", "agent/journal/inventory/resumed.go", "first = waiting.Resumption", "_ = waiting"},
 	{"down: a start forgets the first event of the boot", "agent/journal/running/stored.go", "t.LastResumed = max(t.LastResumed, s.Resumed.At)", ""},
+	{"down: a renew after a forced exit is not marked", "agent/journal/sandboxes.go", "!placed.Type.IsTake() || j.sandboxes", "j.sandboxes"},
 	{"down: a reboot leaves a forced reap with no end", "agent/journal/running/exits.go", "e.setEnd(End{Moment: Moment{e.Time, e.spell}})", ""},
 
 	// Further sizes and lines. Each is caught by comparing the biller with the naive rules.
