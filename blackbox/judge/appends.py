@@ -47,6 +47,7 @@ def judge_appends(cell: Cell) -> None:
     cell.last_saved, cell.last_time, cell.copied = {}, 0, set()
     cell.owed.update(landed)
     with_uptime: set[str] = set()
+    undated_stops: set[str] = set()
     for name, records in cell.named("writer-"):
         host, requests, spans = name[7:], {}, collections.defaultdict(list)
         story = Story(cell, host)
@@ -107,6 +108,7 @@ def judge_appends(cell: Cell) -> None:
                         cell.notes["a valid append was refused"].append((host, clock(r["t0"]), r["err"]))
             got = [landed.get(e["id"], {}) for e in q["ev"]]
             cell.sent.update((e["id"], q["tries"][0]["t"] if q["tries"] else 0) for e in q["ev"])
+            undated_stops.update(e["id"] for e in q["ev"] if e["type"] in ("reap", "hibernate") and "time" not in e)
             with_uptime.update(e["id"] for e in q["ev"] if "uptime" in e)
             for e, g in zip(q["ev"], got):
                 if g and (content(e) != content(g) or g["host"] != host or g.get("id", e["id"]) != e["id"]):
@@ -172,6 +174,8 @@ def judge_appends(cell: Cell) -> None:
             count["time events with down"] += 1
             if not is_end_of_a_boot(cell, e["host"], micros(e["down"]) / 1e6):
                 bad["time: down is not when the host went down"].append(e)
+            if e["type"] not in TAKES and not e.get("guessed"):
+                bad["time: a renew or stop with a down is not marked"].append(e)
         for e in (e for e in page["ev"] if e.get("guessed")):
             count["time events marked guessed"] += 1
             story = cell.stories[e["host"]]
@@ -182,6 +186,8 @@ def judge_appends(cell: Cell) -> None:
                 count["time of them with a time that only a slow clock took for the future"] += 1
             elif key(e) not in with_uptime and story.near(story.unwatched, given, given, 0):
                 count["time of them with a bare time from the agent's absence"] += 1
+            elif "down" in e or key(e) in undated_stops and is_end_of_a_boot(cell, e["host"], given):
+                count["time of them resting on an agent's last sign of life"] += 1
             elif lacks_its_take_after_damage(cell, e):
                 count["time of them a first renew with no take, after damage"] += 1
             elif not story.near(story.gross + story.copies + story.wipes, 0, page["t1"], 1):
