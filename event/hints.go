@@ -41,4 +41,8 @@ type FormerID struct {
 	ID string
 	// Shared says that other amounts may have the id, so it counts only if the values agree.
 	Shared bool
+	// Reading is what told the event from an equal meter of the microsecond At, or zero. The id does not count if it
+	// was saved with another reading, unless a float that loses up to Slack can have turned that into this one.
+	Reading, Slack uint16
+	At             Time
 }

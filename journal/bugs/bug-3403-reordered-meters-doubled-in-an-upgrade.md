@@ -8,6 +8,6 @@
 
 **Rejected.** Comparing the uptime that 0.5.0 kept beside the id. A journal loses that when it rebuilds or recalls its ids.
 
-**Left.** A history that leaves out a saved meter, and has an equal one that was never saved, loses the second. The upgrade's first step therefore waits until meters with no id are confirmed.
+**Left.** A history that leaves out a saved meter, and has an equal one that was never saved, loses the second. That is [bug 3642](bug-3642-an-unconfirmed-meter-was-lost-in-an-upgrade.md).
 
 **Test.** `TestP1AnUpgradeLosesAndDoublesNoMeterOfAHistory` shuffles them before each start.

@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -41,10 +42,12 @@ func (r *recentChanges) isFirstOfItsTime(plain, id string) bool {
 	return first && !r.has(plain)
 }
 
+// floatGrain is the step between two present-day times as floats of 64 bits, in any unit.
+const floatGrain = 256 * time.Nanosecond
+
 // firstTimes returns the times that a change may have had when it was recorded. A daemon that kept a time as a float
 // may have moved it into the next microsecond, or the one before.
 func (c *Change) firstTimes(mayBeFloat bool) []event.Time {
-	const floatGrain = 256 * time.Nanosecond
 	times := []event.Time{event.TimeOf(c.At)}
 	if mayBeFloat && time.Duration(c.At.Nanosecond())%time.Microsecond != 0 {
 		times = append(times, event.TimeOf(c.At.Add(-floatGrain)), event.TimeOf(c.At.Add(floatGrain)))
@@ -64,18 +67,20 @@ func (r *recentChanges) identifyByContent(c *Change, amounts string) identity {
 		found.former = []event.FormerID{{ID: found.id}} // an earlier history may have saved it, and it then needs no other id
 	}
 	for _, at := range c.firstTimes(len(c.Meters) > 0) {
-		found.former = append(found.former,
-			event.FormerID{ID: trackerid.MarkedID(c.Name, at, fmt.Sprintf("%s reading %s %s", step, reading, amounts))},
-			event.FormerID{ID: trackerid.ExactID(c.Name, at, step, amounts)})
+		marked := event.FormerID{ID: trackerid.MarkedID(c.Name, at, fmt.Sprintf("%s reading %s %s", step, reading, amounts))}
+		exact := event.FormerID{ID: trackerid.ExactID(c.Name, at, step, amounts), Reading: uint16(c.reading()), Slack: c.slack(), At: at}
+		found.former = append(found.former, marked, exact)
 		if c.Step == Resize || c.Dimensions == nil {
-			found.former = append(found.former, event.FormerID{ID: trackerid.TimedID(c.Name, at, step), Shared: true})
+			plain := exact
+			plain.ID, plain.Shared = trackerid.TimedID(c.Name, at, step), true
+			found.former = append(found.former, plain)
 		}
 	}
 	return found
 }
 
-// Equal meters with different readings took the plain id if they could, then the exact one, and then marked ones. Nothing says
-// which meter got the first two, so each such id stands for the first meter that the journal recognises by it, and for no other.
+// Equal meters with different readings took the plain id if they could, then the exact one, and then marked ones. A journal that
+// has rebuilt its ids no longer knows which meter got the first two. So each stands for the first meter that it recognises, and for no other.
 
 // claimFormer takes the former id by which the journal has recognised a change.
 func (r *recentChanges) claimFormer(found *identity, id string) {
@@ -98,7 +103,6 @@ func (r *recentChanges) dropClaimed(found *identity) {
 // reading is what told equal meters of one microsecond apart: the nanoseconds of the time, or else a remainder of the uptime.
 // It is zero if both may have been rounded.
 func (c *Change) reading() int {
-	const uptimeResidues = 31741
 	switch nanoseconds, uptime := c.At.Nanosecond()%1000, c.Uptime.Elapsed; {
 	case c.Step != Meter:
 		return 0
@@ -107,8 +111,22 @@ func (c *Change) reading() int {
 	case c.UptimeDeduced || uptime <= 0 || uptime%10 == 0:
 		return 0
 	default:
-		return 1000 + int(uptime%uptimeResidues)
+		return trackerid.FirstOfUptime + int(uptime%trackerid.UptimeResidues)
 	}
+}
+
+// slack is the most that a history which keeps floats can have moved the reading.
+func (c *Change) slack() uint16 {
+	if c.reading() >= trackerid.FirstOfUptime {
+		return 1 + uint16(c.Uptime.Elapsed>>51)
+	}
+	for _, unit := range []float64{1e9, 1e6, 1e3, 1} {
+		_, exponent := math.Frexp(float64(c.At.Unix()) * 1e9 / unit)
+		if math.Abs(math.Remainder(float64(c.At.Nanosecond()), math.Ldexp(unit, exponent-53))) < 1 {
+			return uint16(floatGrain)
+		}
+	}
+	return 0
 }
 
 // inherit gives a history's meters that have no dimensions those that the history gives their sandbox at that time.

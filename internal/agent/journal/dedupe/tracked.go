@@ -41,7 +41,7 @@ func (a *Admission) findFormer(try *attempt, result *Saved) error {
 		if err != nil {
 			return err
 		}
-		if !known || former.Shared && first.Content != try.values {
+		if !known || former.Shared && first.Content != try.values || trackerid.IsAnothers(former, first.Asked) {
 			continue
 		}
 		if undone, err := a.isUndone(try, first.Position); err != nil || undone {

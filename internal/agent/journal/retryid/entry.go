@@ -70,6 +70,14 @@ const askedPrime = 32749
 // AskedByTracker is the Asked of a tracker's change of release 0.5.0, whose id stands for its time. AskedFor never returns it.
 const AskedByTracker Asked = movedBit - 1
 
+// Reading returns what release 0.5.0 added to the time of a meter to tell it from equal ones, or zero.
+func (a Asked) Reading(t event.Time) uint16 {
+	if !a.isTime() {
+		return 0
+	}
+	return uint16((a + askedPrime - AskedFor(t)) % askedPrime)
+}
+
 func (a Asked) isTime() bool { return a != 0 && a != AskedByTracker }
 
 // Contradicts reports whether two tries both gave a time, and not the same one.

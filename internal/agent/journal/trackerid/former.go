@@ -67,3 +67,25 @@ func OtherMeterID(e *event.Event) string {
 	plain, exact := plainMeterID(e), exactMeterID(e, "")
 	return map[string]string{plain: exact, exact: plain}[e.ID]
 }
+
+// Beside a plain or exact id, 0.5.0 kept a reading: the nanoseconds of the time, or FirstOfUptime plus a remainder of the uptime.
+const (
+	FirstOfUptime  = 1000
+	UptimeResidues = 31741
+)
+
+// IsAnothers reports whether a former id was saved with the reading of another meter.
+func IsAnothers(id event.FormerID, saved retryid.Asked) bool {
+	first, kept := int(saved.Reading(id.At)), int(id.Reading)
+	modulus, slack := UptimeResidues, int(id.Slack)
+	if first == 0 || kept == 0 || (first < FirstOfUptime) != (kept < FirstOfUptime) {
+		return false
+	}
+	if kept < FirstOfUptime {
+		if modulus = FirstOfUptime; first%10 == 0 || kept%10 == 0 { // it may have been rounded to that
+			slack = max(slack, 10)
+		}
+	}
+	lost := ((first-kept)%modulus + modulus) % modulus
+	return lost > slack && modulus-lost >= slack
+}

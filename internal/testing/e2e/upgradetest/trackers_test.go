@@ -220,3 +220,54 @@ func TestBug3404ARestoredJournalThatIsCutOffDoublesNoMeterOfTheLastRelease(t *te
 		t.Errorf("these calls landed: %v", got)
 	}
 }
+
+// Two workers record equal meters with no id in one microsecond. Release 0.5.0 confirms the first, so the history has only the second.
+func TestBug3642AnUnconfirmedMeterOfTheLastReleaseIsNotTakenForAnEqualOne(t *testing.T) {
+	r := Build(t)
+	l := Found(t, r, r.Old)
+	h := l.StartHost(r.Old, "h")
+	put := func(token string, body object) {
+		testkit.Retry(t, func() error { return h.callTracker(l, http.MethodPut, token, body) })
+	}
+	at, want := time.Now().Truncate(time.Second), map[string]int64{"last": 2}
+	var saved, history []host.Change
+	for sandbox, c := range map[string]struct {
+		dimensions   map[string]string
+		saved        int
+		time, uptime time.Duration // between two meters
+	}{
+		"by uptime":                {saved: 1, uptime: 100},
+		"by uptime, after two":     {saved: 2, uptime: 100},
+		"by uptime, with its plan": {dimensions: map[string]string{"plan": "free"}, saved: 1, uptime: 100},
+		"by nanoseconds":           {saved: 1, time: 303},
+	} {
+		start := host.Change{Name: host.Name{Tenant: "t", Sandbox: sandbox}, Step: host.Start, At: at.Add(-time.Second), Size: host.Size{VCPUMilli: 1}}
+		start.Dimensions = map[string]string{"plan": "paid"}
+		saved, history = append(saved, start), append(history, start)
+		meter := host.Change{Name: start.Name, Step: host.Meter, At: at.Add(c.time), Meters: map[string]int64{"calls": 1}, Dimensions: c.dimensions}
+		meter.Uptime.Elapsed = time.Hour + 1
+		for range c.saved {
+			saved = append(saved, meter)
+			meter.At, meter.Uptime.Elapsed = meter.At.Add(c.time), meter.Uptime.Elapsed+c.uptime
+		}
+		history, want[sandbox] = append(history, meter), int64(c.saved)+1
+	}
+	last := host.Change{Name: host.Name{Tenant: "t", Sandbox: "last"}, Step: host.Meter, At: time.Now(), ID: "1", Meters: map[string]int64{"calls": 1}, Dimensions: map[string]string{}}
+	put("old", object{})
+	testkit.Check(t, h.callTracker(l, http.MethodPost, "old/changes", object{"seq": 1, "changes": append(saved, last)}))
+	l.landedCalls()
+
+	l.RestartReplica(0, r.New)
+	l.Upgrade()
+	h.Restart(r.New)
+	for _, token := range []string{"new", "newer"} {
+		put(token, object{"history": history, "running": []host.Name{}})
+	}
+	last.ID = "2"
+	testkit.Check(t, h.callTracker(l, http.MethodPost, "newer/changes", object{"seq": 1, "changes": []host.Change{last}}))
+	var got map[string]int64
+	testkit.Eventually(t, "all to land", func() bool { got = l.landedCalls(); return got["last"] >= 2 })
+	if !maps.Equal(got, want) {
+		t.Errorf("these calls landed: %v, and not %v", got, want)
+	}
+}
