@@ -986,3 +986,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3405](bug-3405-a-crowded-agent-was-slow.md) | agent | closed | an agent with 99,000 sandboxes took five times the CPU | `TestBug3405ALargeHeapHasRoomForGarbage` |
 | [3640](bug-3640-time-with-a-killed-agent-was-free.md) | agent | closed | time with a killed agent was free, in silence | `TestBug3640TimeAroundARebootIsChargedOrMarked` |
 | [3641](bug-3641-a-restored-sandbox-lost-time-in-silence.md) | agent | closed | a sandbox that was restored with no wake lost time in silence | `TestBug3641ASandboxThatIsRestoredWithNoWakeIsMarked` |
+| [3642](bug-3642-an-unconfirmed-meter-was-lost-in-an-upgrade.md) | operating | closed | an unconfirmed meter was lost in an upgrade | `TestBug3642AnUnconfirmedMeterOfTheLastReleaseIsNotTakenForAnEqualOne` |
