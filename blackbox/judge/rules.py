@@ -27,12 +27,12 @@ def entries(tenant: str, events: list[Event], width: int, end: int) -> Iterator[
 
 def judge_by_rules(check: Check) -> None:
     """A tenant is left out if it has a tracker's events, which are held to what really ran, or is listed as unresolved."""
-    landed = [(c.number, e) for c in check.cells for e in c.stream]
-    left_out = check.doubted | {e["tenant"] for _, e in landed if "boot" in e}
+    landed = [(c.number, e, c.levels.get(i, 3)) for c in check.cells for i, e in enumerate(c.stream)]
+    left_out = check.doubted | {e["tenant"] for _, e, _ in landed if "boot" in e}
     names = collections.defaultdict(list)
-    for cell, e in landed:
+    for cell, e, level in landed:
         if e["tenant"] not in left_out:
-            names[e["tenant"], e.get("sandbox", "")].append(Event(cell, e))
+            names[e["tenant"], e.get("sandbox", "")].append(Event(cell, e, level))
     due: collections.Counter[Amount] = collections.Counter()
     for (tenant, _), events in names.items():
         for at, amount in entries(tenant, events, check.width, max(check.ends.values())):

@@ -18,9 +18,10 @@ SETS = ("sizes", "dimensions")
 class Event:
     """An event of the log, as the rules see it."""
 
-    def __init__(self, cell: int, landed: Record) -> None:
+    def __init__(self, cell: int, landed: Record, level: int = 3) -> None:
         values = {name: int(amount) for name, amount in landed.get("values", {}).items()}
         self.cell, self.host = cell, (cell, landed["host"])
+        self.level = level  # at which it landed
         self.type: str = landed["type"]
         self.epoch: int = landed["epoch"]
         self.seq: int = landed["seq"]

@@ -7,9 +7,9 @@ from blackbox.rules.instances import Instances
 from blackbox.rules.stays import MARGIN, SECOND, Event, Stay, took_over
 
 
-def sized(terms: Record) -> Record:
-    """The terms other than the lease. One that is 0 or empty differs from one that was never given."""
-    return {name: term for name, term in terms.items() if name != "lease_ms"}
+def sized(terms: Record, level: int) -> Record:
+    """The terms other than the lease. Below level 3, one that is 0 or empty differs from one that was never given."""
+    return {name: term for name, term in terms.items() if name != "lease_ms" and (term or level < 3)}
 
 
 class Terms(Instances):
@@ -93,7 +93,8 @@ class Terms(Instances):
     def _is_aborted(self, new: Stay, old: Stay) -> bool:
         """Whether the adopted copy was dropped, and a resize shows that the sandbox ran on where it was."""
         after = min(new.first.at + MARGIN, new.final.at)
-        resizes = (b for a, b in zip(old.events, old.events[1:]) if sized(self.terms[a]) != sized(self.terms[b]))
+        terms = {e: sized(self.terms[e], new.first.level) for e in old.events}
+        resizes = (b for a, b in zip(old.events, old.events[1:]) if terms[a] != terms[b])
         return new.first.type == "adopt" and new.dropped_for(old) and any(renew.at > after for renew in resizes)
 
     def claimed_on(self, s: Stay) -> Stay:

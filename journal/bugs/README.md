@@ -987,3 +987,4 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3640](bug-3640-time-with-a-killed-agent-was-free.md) | agent | closed | time with a killed agent was free, in silence | `TestBug3640TimeAroundARebootIsChargedOrMarked` |
 | [3641](bug-3641-a-restored-sandbox-lost-time-in-silence.md) | agent | closed | a sandbox that was restored with no wake lost time in silence | `TestBug3641ASandboxThatIsRestoredWithNoWakeIsMarked` |
 | [3642](bug-3642-an-unconfirmed-meter-was-lost-in-an-upgrade.md) | operating | closed | an unconfirmed meter was lost in an upgrade | `TestBug3642AnUnconfirmedMeterOfTheLastReleaseIsNotTakenForAnEqualOne` |
+| [3643](bug-3643-an-empty-set-passed-for-a-resize.md) | biller | closed | an empty set passed for a resize | `TestP9WorkedExamples` |

@@ -130,8 +130,8 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 			marks = shape.ofReap
 		}
 	}
-	if kind == event.Adopt && w.level >= 2 {
-		marks |= rules.AdoptAtLevel2
+	if kind == event.Adopt {
+		marks |= rules.AdoptMarks(w.level)
 	}
 	racesStop := (t.Stop != 0 || rules.IsStop(t.Kind)) && kind == event.Renew && place <= t.Last()+rules.Slack
 	if t.slice == slice && t.body.length < longestBody {

@@ -217,7 +217,7 @@ func (j *judge) outgrew(old, s *stay) bool {
 	}
 	after := min(adopt.Place()+skew, s.stop.Place())
 	for i, renew := range old.events[1:] {
-		if renew.Place() > after && !reflect.DeepEqual(j.unleased(old.events[i]), j.unleased(renew)) {
+		if renew.Place() > after && !reflect.DeepEqual(j.unleased(old.events[i], adopt), j.unleased(renew, adopt)) {
 			return true
 		}
 	}
@@ -239,11 +239,15 @@ func (j *judge) disputed() (spans []Span) {
 	return spans
 }
 
-// unleased returns the terms in force at an event, without the lease.
-func (j *judge) unleased(e *Event) terms {
+// unleased returns the terms in force at an event, without the lease. For an adopt of level 3 it also leaves out those that are 0 or empty.
+func (j *judge) unleased(e, adopt *Event) terms {
 	t := j.terms[e]
 	t.values = maps.Clone(t.values)
 	delete(t.values, event.LeaseMS)
+	if !adopt.BeforeLevel3 {
+		maps.DeleteFunc(t.values, func(_ string, amount int64) bool { return amount == 0 })
+		t.sizes, t.dimensions = append([]event.Value{}, t.sizes...), append([]event.Label{}, t.dimensions...)
+	}
 	return t
 }
 

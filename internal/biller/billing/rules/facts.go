@@ -79,18 +79,31 @@ const (
 	WakeAssumed Marks = 1 << 5
 	// AdoptAtLevel2 marks a step that begins with an adopt which landed at level 2, so that release 0.3 cannot have billed it.
 	AdoptAtLevel2 Marks = 1 << 6
+	// AdoptAtLevel3 is the same for level 3 and release 0.5.0. No adopt is a wake, so the two share a bit.
+	AdoptAtLevel3 = WakeAssumed
 	// Forced marks a forced reap; see event.AtExit.
 	Forced Marks = 1 << 7
 
 	meterMarks = OnlyMeters | SomeMeters
 )
 
-// MarksOf returns the marks that folding gives to a shape's events. An adopt may also get AdoptAtLevel2.
+// MarksOf returns the marks that folding gives to a shape's events. An adopt also gets AdoptMarks.
 func MarksOf(shape *event.Shape, level int) Marks {
 	if level >= 2 && shape.OnlyMeters() {
 		return OnlyMeters
 	}
 	return Marks(shape.Note)
+}
+
+// AdoptMarks returns the marks that say at which level an adopt landed.
+func AdoptMarks(level int) Marks {
+	switch {
+	case level >= 3:
+		return AdoptAtLevel2 | AdoptAtLevel3
+	case level == 2:
+		return AdoptAtLevel2
+	}
+	return 0
 }
 
 // StopMarks is MarksOf for a stop.
@@ -105,8 +118,8 @@ func StopMarks(kind event.Type, shape *event.Shape) Marks {
 func RereadMarks(kind event.Type, shape *event.Shape, level int) Marks {
 	marks := MarksOf(shape, level)
 	switch {
-	case kind == event.Adopt && level >= 2:
-		return marks | AdoptAtLevel2
+	case kind == event.Adopt:
+		return marks | AdoptMarks(level)
 	case kind != event.Wake || shape.Tracked:
 		return marks
 	case event.IsAssumed(shape.Labels):

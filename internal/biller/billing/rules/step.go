@@ -99,9 +99,9 @@ func (t *Terms) SetSets(shape *event.Shape, table *sets.Table, until event.Time,
 // Leased reports whether the terms have a lease.
 func (t *Terms) Leased() bool { return t.Given&LeaseBit != 0 }
 
-// unleased returns the terms without their lease.
-func (t *Terms) unleased() Terms {
-	return Terms{Size: t.Size, Sets: t.Sets, Given: t.Given &^ LeaseBit}
+// unleased returns the terms without their lease, and without some bits of Given.
+func (t *Terms) unleased(bits uint8) Terms {
+	return Terms{Size: t.Size, Sets: t.Sets, Given: t.Given &^ bits}
 }
 
 // Sized reports whether the terms have vcpu_milli.

@@ -65,7 +65,7 @@ func (p *point) change() Change {
 func (p *point) isChange() bool {
 	switch {
 	case IsTake(p.kind):
-		return p.step.Marks&WakeAssumed == 0
+		return p.kind != event.Wake || p.step.Marks&WakeAssumed == 0
 	case IsStop(p.kind):
 		return p.step.Flags&Assumed == 0
 	}
