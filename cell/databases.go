@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -12,7 +13,7 @@ import (
 // WitnessLevel is the level from which a cell keeps a Database.
 const WitnessLevel = 3
 
-// Database is what a billing database has told a cell. Its times never fall, and its list never shrinks.
+// Database is what a billing database has told a cell. Its times never fall, and its lists never shrink.
 type Database struct {
 	// Owner is that of its position. A copy, or a database that has gone back, has another Owner and the same ID.
 	Owner    string       `json:"owner"`
@@ -22,11 +23,19 @@ type Database struct {
 	// ClosedThrough is the end of the last window that it has closed for every tenant, and Frontier for any.
 	ClosedThrough event.Time `json:"closed_through,omitzero"`
 	Frontier      event.Time `json:"frontier,omitzero"`
+	// CloseAt has each change of its --close-at, in order. Before the first, it closes at the watermark.
+	CloseAt []CloseAtChange `json:"close_at,omitempty"`
 	// HeardAt is when it last told the cell, which sets that. Running says that this was in the last 10 s.
 	HeardAt event.Time `json:"heard_at,omitzero"`
 	Running bool       `json:"running,omitzero"`
 	// Certified says that it has spoken with a biller's certificate. The cell sets that too.
 	Certified bool `json:"certified,omitzero"`
+}
+
+// CloseAtChange says how a database closes the windows that start at From or later.
+type CloseAtChange struct {
+	From   event.Time `json:"from"`
+	Cutoff bool       `json:"cutoff"` // or else at the watermark
 }
 
 // Slot returns the place in Cells of the one with an id, or -1.
@@ -72,9 +81,11 @@ func (t *Testimony) Guarded() bool {
 func (t *Testimony) Merged(said Database) Database {
 	at := slices.IndexFunc(t.Databases, func(d Database) bool { return d.Owner == said.Owner })
 	if at < 0 {
+		said.CloseAt = MergeCloseAt(said.CloseAt, nil)
 		return said
 	}
 	kept := t.Databases[at]
+	kept.CloseAt = MergeCloseAt(kept.CloseAt, said.CloseAt)
 	kept.ClosedThrough, kept.Frontier = max(kept.ClosedThrough, said.ClosedThrough), max(kept.Frontier, said.Frontier)
 	kept.Cells = slices.Clone(kept.Cells)
 	for _, c := range said.Cells {
@@ -85,4 +96,11 @@ func (t *Testimony) Merged(said Database) Database {
 		}
 	}
 	return kept
+}
+
+// MergeCloseAt returns the changes of both lists, in order. Of two with the same From, it takes the one in kept.
+func MergeCloseAt(kept, said []CloseAtChange) []CloseAtChange {
+	all := slices.Concat(kept, said)
+	slices.SortStableFunc(all, func(a, b CloseAtChange) int { return cmp.Compare(a.From, b.From) })
+	return slices.CompactFunc(all, func(a, b CloseAtChange) bool { return a.From == b.From })
 }

@@ -27,6 +27,7 @@ const (
 type Watermark struct {
 	Watermark event.Time `json:"watermark"`
 	Cutoff    event.Time `json:"cutoff,omitzero"` // only while it is ahead of the watermark; see Cut
+	Passed    int        `json:"passed,omitzero"` // counts the producers that the cutoff has gone on without
 	Cursor    Cursor     `json:"cursor"`
 	HeldBy    []Holder   `json:"held_by"` // the producers furthest behind, lowest bound first
 	CellClock event.Time `json:"cell_clock"`
@@ -54,6 +55,7 @@ type Holder struct {
 	BacklogEvents uint64     `json:"backlog_events,omitzero"`
 	SecondsLeft   float64    `json:"seconds_left,omitzero"`
 	Remedy        string     `json:"remedy,omitzero"` // what ends the stall, with the command
+	Passed        bool       `json:"passed,omitzero"` // the cutoff has gone on without it
 	// Tenants is set, in Holders, if the producer is not healthy and holds only some tenants.
 	Tenants *HeldTenants `json:"tenants,omitzero"`
 }

@@ -474,6 +474,18 @@ paths:
       operationId: markDropped
       summary: Have a cell whose hosts have all left refuse new ones, as this biller will bill it no more.
       responses: *done
+  /v1/readers/{name}/progress:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    put:
+      tags: [store]
+      operationId: reportProgress
+      summary: For 3 s, have the backlogs of passed hosts land no faster than this registered reader takes them.
+      parameters: [{$ref: "#/components/parameters/Level"}, {$ref: "#/components/parameters/Owner"}]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [cursor], properties: {cursor: {$ref: "#/components/schemas/Cursor"}}}
+      responses: *done
   /v1/databases:
     post:
       tags: [store]

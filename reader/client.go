@@ -14,6 +14,8 @@ import (
 	"net/url"
 	"runtime"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
@@ -154,6 +156,18 @@ func (c *Client) RegisterClosed(ctx context.Context, name string, cursor cell.Cu
 	}{cursor, closedThrough}
 	return c.cell.Call(ctx, http.MethodPut, c.positionPath(name), body, nil)
 }
+
+// Progress tells the cell how far a registered reader that closes windows at the cutoff has worked through the log. The cell then lands
+// the backlogs of passed hosts no faster than the reader takes them. Repeat it every ProgressEvery while pages have a Cutoff above their Watermark.
+func (c *Client) Progress(ctx context.Context, name string, cursor cell.Cursor) error {
+	body := struct {
+		Cursor cell.Cursor `json:"cursor"`
+	}{cursor}
+	return c.cell.Call(ctx, http.MethodPut, strings.Replace(c.positionPath(name), "?", "/progress?", 1), body, nil)
+}
+
+// ProgressEvery is how often to call Progress.
+const ProgressEvery = 100 * time.Millisecond
 
 // Unregister stops retention from waiting for a reader.
 func (c *Client) Unregister(ctx context.Context, name string) error {

@@ -68,6 +68,10 @@ func (r *statusReport) printParts(table io.Writer) {
 		if r.Frontier > w.Watermark {
 			fmt.Fprintf(table, "Frontier\t%s, up to which windows are final for the tenants that no host holds\n", r.Frontier)
 		}
+		if w.Passed > 0 {
+			fmt.Fprintf(table, "Cutoff\t%s, %s the cell clock; --close-at cutoff bills without the hosts marked as passed, %d in all\n",
+				w.Cutoff, behindOrAhead(w.CellClock.Sub(w.Cutoff)), w.Passed)
+		}
 		for _, t := range w.Troubles {
 			fmt.Fprintf(table, "Trouble\t%s: %s\n", t.Detail, t.Remedy)
 		}
@@ -161,6 +165,9 @@ func printHolders(table io.Writer, holders []survey.Holder, host func(survey.Hol
 	for _, h := range holders[:min(len(holders), maxRows)] {
 		if h.BacklogEvents > 0 {
 			h.Detail = backlogLeft(h.BacklogEvents, h.SecondsLeft)
+		}
+		if h.Passed {
+			h.Detail = strings.TrimSuffix("passed; "+h.Detail, "; ")
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", host(h), h.Epoch, h.Bound, roughly(h.Behind), h.Reason, harmless(h.Detail))
 	}

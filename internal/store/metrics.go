@@ -32,9 +32,9 @@ type metrics struct {
 	refusals                                      *prometheus.CounterVec
 
 	// Zero except on the leader.
-	sessions, pace, queued, pushingBack, backlog prometheus.Gauge
-	producers                                    *prometheus.GaugeVec
-	clocks                                       *clockMetrics
+	sessions, pace, queued, pushingBack, backlog, passed prometheus.Gauge
+	producers                                            *prometheus.GaugeVec
+	clocks                                               *clockMetrics
 
 	paths pathMetrics
 }
@@ -56,6 +56,7 @@ func newMetrics(s *server) *metrics {
 	}
 	reading("watermark_timestamp_seconds", "The watermark, in seconds since 1970.", func() float64 { return float64(s.progress.Load().watermark) / 1e6 })
 	reading("watermark_lag_seconds", "How far the watermark is behind the cell clock.", func() float64 { return s.lag().Seconds() })
+	reading("cutoff_lag_seconds", "How far the cutoff is behind the cell clock.", func() float64 { return s.lagOf(s.progress.Load().cutoff).Seconds() })
 	reading("window_seconds", "The length of the cell's windows.", func() float64 { return s.replica.Identity().Window.Seconds() })
 	reading("open_windows", "Unsealed windows that have events.", func() float64 { return float64(s.progress.Load().windows) })
 	reading("minimum_producers", "Producers that have not left the minimum.", func() float64 { return float64(s.progress.Load().producers) })
@@ -82,6 +83,7 @@ func newMetrics(s *server) *metrics {
 		queued:      gauge("queued_bytes", "Batches waiting on this leader for an entry."),
 		pushingBack: gauge("pushing_back", "1 if this leader holds back events for lack of space."),
 		backlog:     gauge("backlog_events", "Backlog that connected hosts report to this leader."),
+		passed:      gauge("passed_producers", "Producers that this leader's cutoff has gone on without."),
 		producers:   add.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + "producers", Help: "Producers in the minimum, as this leader explains their bounds."}, []string{"reason"}),
 	}
 	for kind := wire.RefusalKind_REFUSAL_NOT_LEADER; kind <= wire.RefusalKind_REFUSAL_BUSY; kind++ {
@@ -114,9 +116,11 @@ func (m *metrics) refusalsOf(kind wire.RefusalKind) prometheus.Counter {
 	return m.refusals.WithLabelValues(strings.ToLower(strings.TrimPrefix(kind.String(), "REFUSAL_")))
 }
 
-func (s *server) lag() time.Duration {
-	if w := s.progress.Load().watermark; w != event.Unset {
-		return max(0, s.replica.CellClock().Sub(w))
+func (s *server) lag() time.Duration { return s.lagOf(s.progress.Load().watermark) }
+
+func (s *server) lagOf(t event.Time) time.Duration {
+	if t != event.Unset {
+		return max(0, s.replica.CellClock().Sub(t))
 	}
 	return 0
 }
@@ -147,6 +151,7 @@ func (s *server) watch(ctx context.Context) {
 		s.metrics.queued.Set(float64(load.QueuedBytes))
 		s.metrics.pushingBack.Set(oneIf(load.PushingBack))
 		s.metrics.backlog.Set(float64(load.BacklogEvents))
+		s.metrics.passed.Set(float64(load.Passed))
 		for _, reason := range reasons {
 			s.metrics.producers.WithLabelValues(string(reason)).Set(float64(load.Reasons[reason]))
 		}

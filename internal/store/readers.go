@@ -71,6 +71,26 @@ func (s *server) setReader(w http.ResponseWriter, r *http.Request) (any, error) 
 	return listed, nil
 }
 
+func (s *server) readerProgress(w http.ResponseWriter, r *http.Request) (any, error) {
+	name, owner, err := readerName(r)
+	if err != nil {
+		return nil, err
+	}
+	var body struct {
+		Cursor cell.Cursor `json:"cursor"`
+	}
+	if err := httpapi.Decode(w, r, &body); err != nil {
+		return nil, err
+	}
+	at, err := s.identity().Accept(body.Cursor)
+	if err != nil {
+		return nil, err
+	}
+	return onLoop(r.Context(), s, func(now clock.Now) (any, error) {
+		return nil, s.core.Progress(intake.Registration{Name: name, Owner: owner, Cursor: at}, now)
+	})
+}
+
 // position reads a cursor that must lie in the retained log.
 func (s *server) position(text string) (cell.Cursor, error) {
 	id, first := s.identity(), s.replica.FirstIndex()

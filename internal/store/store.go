@@ -86,7 +86,7 @@ type server struct {
 
 // progress is what goroutines other than the loop may know of the applied ledger.
 type progress struct {
-	watermark          event.Time
+	watermark, cutoff  event.Time
 	serving            error // as intake.Core.Serving
 	unconfirmed        bool
 	droppedBy          string
@@ -239,7 +239,7 @@ func (s *server) routes() http.Handler {
 func (s *server) applied(_ uint64, e *entry.Entry) {
 	l, _ := s.core.Ledger()
 	p := &progress{
-		watermark: l.Watermark(), serving: s.core.Serving(),
+		watermark: l.Watermark(), cutoff: l.Cutoff(), serving: s.core.Serving(),
 		unconfirmed: l.Unconfirmed(), droppedBy: l.DroppedBy(), producers: len(l.Minimum()), windows: l.OpenWindows(),
 	}
 	if !p.unconfirmed {

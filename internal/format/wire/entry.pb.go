@@ -755,6 +755,7 @@ type Notice struct {
 	Naming        *Naming                `protobuf:"bytes,10,opt,name=naming,proto3" json:"naming,omitempty"`                       // enrolled; absent from before there were runs
 	IfIdle        bool                   `protobuf:"varint,11,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`        // fenced: the journal is to seal only once no sandbox is running and no hold is open
 	Adopted       bool                   `protobuf:"varint,12,opt,name=adopted,proto3" json:"adopted,omitempty"`                    // fenced: by the adopter of the journal that owns the epoch, so a copy is not to seal
+	Joined        int64                  `protobuf:"fixed64,13,opt,name=joined,proto3" json:"joined,omitempty"`                     // enrolled, from level 3: the cell clock
 	Departure     *Departure             `protobuf:"bytes,30,opt,name=departure,proto3" json:"departure,omitempty"`                 // retired, lost or dropped; absent from before release 0.3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -865,6 +866,13 @@ func (x *Notice) GetAdopted() bool {
 		return x.Adopted
 	}
 	return false
+}
+
+func (x *Notice) GetJoined() int64 {
+	if x != nil {
+		return x.Joined
+	}
+	return 0
 }
 
 func (x *Notice) GetDeparture() *Departure {
@@ -1650,6 +1658,7 @@ type Database struct {
 	Frontier      int64                  `protobuf:"fixed64,6,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	HeardAt       int64                  `protobuf:"fixed64,7,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"` // the cell clock
 	Certified     bool                   `protobuf:"varint,15,opt,name=certified,proto3" json:"certified,omitempty"`
+	CloseAt       []*CloseAtChange       `protobuf:"bytes,16,rep,name=close_at,json=closeAt,proto3" json:"close_at,omitempty"` // by from
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1740,6 +1749,65 @@ func (x *Database) GetCertified() bool {
 	return false
 }
 
+func (x *Database) GetCloseAt() []*CloseAtChange {
+	if x != nil {
+		return x.CloseAt
+	}
+	return nil
+}
+
+type CloseAtChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	Cutoff        bool                   `protobuf:"varint,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseAtChange) Reset() {
+	*x = CloseAtChange{}
+	mi := &file_entry_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseAtChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseAtChange) ProtoMessage() {}
+
+func (x *CloseAtChange) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseAtChange.ProtoReflect.Descriptor instead.
+func (*CloseAtChange) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CloseAtChange) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *CloseAtChange) GetCutoff() bool {
+	if x != nil {
+		return x.Cutoff
+	}
+	return false
+}
+
 type BilledCell struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1751,7 +1819,7 @@ type BilledCell struct {
 
 func (x *BilledCell) Reset() {
 	*x = BilledCell{}
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1831,7 @@ func (x *BilledCell) String() string {
 func (*BilledCell) ProtoMessage() {}
 
 func (x *BilledCell) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[17]
+	mi := &file_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1844,7 @@ func (x *BilledCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledCell.ProtoReflect.Descriptor instead.
 func (*BilledCell) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{17}
+	return file_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BilledCell) GetId() uint64 {
@@ -1812,7 +1880,7 @@ type HostClocks struct {
 
 func (x *HostClocks) Reset() {
 	*x = HostClocks{}
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1892,7 @@ func (x *HostClocks) String() string {
 func (*HostClocks) ProtoMessage() {}
 
 func (x *HostClocks) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[18]
+	mi := &file_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1905,7 @@ func (x *HostClocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostClocks.ProtoReflect.Descriptor instead.
 func (*HostClocks) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{18}
+	return file_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HostClocks) GetHost() string {
@@ -1873,7 +1941,7 @@ type WrongClock struct {
 
 func (x *WrongClock) Reset() {
 	*x = WrongClock{}
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1953,7 @@ func (x *WrongClock) String() string {
 func (*WrongClock) ProtoMessage() {}
 
 func (x *WrongClock) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[19]
+	mi := &file_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1966,7 @@ func (x *WrongClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongClock.ProtoReflect.Descriptor instead.
 func (*WrongClock) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{19}
+	return file_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WrongClock) GetBootId() string {
@@ -1932,7 +2000,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2012,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[20]
+	mi := &file_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2025,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{20}
+	return file_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Kept) GetEpochs() []*KeptEpoch {
@@ -1979,7 +2047,7 @@ type KeptEpoch struct {
 
 func (x *KeptEpoch) Reset() {
 	*x = KeptEpoch{}
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2059,7 @@ func (x *KeptEpoch) String() string {
 func (*KeptEpoch) ProtoMessage() {}
 
 func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[21]
+	mi := &file_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2072,7 @@ func (x *KeptEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptEpoch.ProtoReflect.Descriptor instead.
 func (*KeptEpoch) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{21}
+	return file_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeptEpoch) GetHost() string {
@@ -2057,7 +2125,7 @@ type Bills struct {
 
 func (x *Bills) Reset() {
 	*x = Bills{}
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2137,7 @@ func (x *Bills) String() string {
 func (*Bills) ProtoMessage() {}
 
 func (x *Bills) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[22]
+	mi := &file_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2150,7 @@ func (x *Bills) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bills.ProtoReflect.Descriptor instead.
 func (*Bills) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{22}
+	return file_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Bills) GetNames() []*RunRanges {
@@ -2166,7 +2234,7 @@ type BilledWindow struct {
 
 func (x *BilledWindow) Reset() {
 	*x = BilledWindow{}
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2246,7 @@ func (x *BilledWindow) String() string {
 func (*BilledWindow) ProtoMessage() {}
 
 func (x *BilledWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[23]
+	mi := &file_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2259,7 @@ func (x *BilledWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledWindow.ProtoReflect.Descriptor instead.
 func (*BilledWindow) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{23}
+	return file_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BilledWindow) GetStart() int64 {
@@ -2221,7 +2289,7 @@ type BilledRun struct {
 
 func (x *BilledRun) Reset() {
 	*x = BilledRun{}
-	mi := &file_entry_proto_msgTypes[24]
+	mi := &file_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2301,7 @@ func (x *BilledRun) String() string {
 func (*BilledRun) ProtoMessage() {}
 
 func (x *BilledRun) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[24]
+	mi := &file_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2314,7 @@ func (x *BilledRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BilledRun.ProtoReflect.Descriptor instead.
 func (*BilledRun) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{24}
+	return file_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BilledRun) GetRun() uint64 {
@@ -2288,7 +2356,7 @@ type HeldTenant struct {
 
 func (x *HeldTenant) Reset() {
 	*x = HeldTenant{}
-	mi := &file_entry_proto_msgTypes[25]
+	mi := &file_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2368,7 @@ func (x *HeldTenant) String() string {
 func (*HeldTenant) ProtoMessage() {}
 
 func (x *HeldTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[25]
+	mi := &file_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2381,7 @@ func (x *HeldTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldTenant.ProtoReflect.Descriptor instead.
 func (*HeldTenant) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{25}
+	return file_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HeldTenant) GetTenant() string {
@@ -2345,7 +2413,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_entry_proto_msgTypes[26]
+	mi := &file_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2425,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[26]
+	mi := &file_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2438,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{26}
+	return file_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Word) GetHost() string {
@@ -2424,7 +2492,7 @@ type ReaderPosition struct {
 
 func (x *ReaderPosition) Reset() {
 	*x = ReaderPosition{}
-	mi := &file_entry_proto_msgTypes[27]
+	mi := &file_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2504,7 @@ func (x *ReaderPosition) String() string {
 func (*ReaderPosition) ProtoMessage() {}
 
 func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[27]
+	mi := &file_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2517,7 @@ func (x *ReaderPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderPosition.ProtoReflect.Descriptor instead.
 func (*ReaderPosition) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{27}
+	return file_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReaderPosition) GetName() string {
@@ -2514,7 +2582,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_entry_proto_msgTypes[28]
+	mi := &file_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2594,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[28]
+	mi := &file_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2607,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{28}
+	return file_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Life) GetId() uint64 {
@@ -2637,7 +2705,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
 	"\tfirst_seq\x18\x03 \x01(\x04R\bfirstSeq\x12%\n" +
-	"\x05clues\x18\x04 \x01(\v2\x0f.plimsoll.CluesR\x05clues\"\x85\x03\n" +
+	"\x05clues\x18\x04 \x01(\v2\x0f.plimsoll.CluesR\x05clues\"\x9d\x03\n" +
 	"\x06Notice\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.plimsoll.NoticeKindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
@@ -2651,7 +2719,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x06naming\x18\n" +
 	" \x01(\v2\x10.plimsoll.NamingR\x06naming\x12\x17\n" +
 	"\aif_idle\x18\v \x01(\bR\x06ifIdle\x12\x18\n" +
-	"\aadopted\x18\f \x01(\bR\aadopted\x121\n" +
+	"\aadopted\x18\f \x01(\bR\aadopted\x12\x16\n" +
+	"\x06joined\x18\r \x01(\x10R\x06joined\x121\n" +
 	"\tdeparture\x18\x1e \x01(\v2\x13.plimsoll.DepartureR\tdepartureJ\x04\b\t\x10\n" +
 	"\"u\n" +
 	"\tDeparture\x12,\n" +
@@ -2713,7 +2782,7 @@ const file_entry_proto_rawDesc = "" +
 	"dropped_by\x18\x0f \x01(\tH\x00R\tdroppedBy\x12.\n" +
 	"\x06clocks\x18\x10 \x01(\v2\x14.plimsoll.HostClocksH\x00R\x06clocks\x120\n" +
 	"\bdatabase\x18( \x01(\v2\x12.plimsoll.DatabaseH\x00R\bdatabaseB\b\n" +
-	"\x06change\"\xf5\x01\n" +
+	"\x06change\"\xa9\x02\n" +
 	"\bDatabase\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1b\n" +
@@ -2722,7 +2791,11 @@ const file_entry_proto_rawDesc = "" +
 	"\x0eclosed_through\x18\x05 \x01(\x10R\rclosedThrough\x12\x1a\n" +
 	"\bfrontier\x18\x06 \x01(\x10R\bfrontier\x12\x19\n" +
 	"\bheard_at\x18\a \x01(\x10R\aheardAt\x12\x1c\n" +
-	"\tcertified\x18\x0f \x01(\bR\tcertified\"F\n" +
+	"\tcertified\x18\x0f \x01(\bR\tcertified\x122\n" +
+	"\bclose_at\x18\x10 \x03(\v2\x17.plimsoll.CloseAtChangeR\acloseAt\";\n" +
+	"\rCloseAtChange\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x10R\x04from\x12\x16\n" +
+	"\x06cutoff\x18\x02 \x01(\bR\x06cutoff\"F\n" +
 	"\n" +
 	"BilledCell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -2811,7 +2884,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_entry_proto_goTypes = []any{
 	(NoticeKind)(0),        // 0: plimsoll.NoticeKind
 	(*Entry)(nil),          // 1: plimsoll.Entry
@@ -2831,19 +2904,20 @@ var file_entry_proto_goTypes = []any{
 	(*Window)(nil),         // 15: plimsoll.Window
 	(*Control)(nil),        // 16: plimsoll.Control
 	(*Database)(nil),       // 17: plimsoll.Database
-	(*BilledCell)(nil),     // 18: plimsoll.BilledCell
-	(*HostClocks)(nil),     // 19: plimsoll.HostClocks
-	(*WrongClock)(nil),     // 20: plimsoll.WrongClock
-	(*Kept)(nil),           // 21: plimsoll.Kept
-	(*KeptEpoch)(nil),      // 22: plimsoll.KeptEpoch
-	(*Bills)(nil),          // 23: plimsoll.Bills
-	(*BilledWindow)(nil),   // 24: plimsoll.BilledWindow
-	(*BilledRun)(nil),      // 25: plimsoll.BilledRun
-	(*HeldTenant)(nil),     // 26: plimsoll.HeldTenant
-	(*Word)(nil),           // 27: plimsoll.Word
-	(*ReaderPosition)(nil), // 28: plimsoll.ReaderPosition
-	(*Life)(nil),           // 29: plimsoll.Life
-	(*GrantChange)(nil),    // 30: plimsoll.GrantChange
+	(*CloseAtChange)(nil),  // 18: plimsoll.CloseAtChange
+	(*BilledCell)(nil),     // 19: plimsoll.BilledCell
+	(*HostClocks)(nil),     // 20: plimsoll.HostClocks
+	(*WrongClock)(nil),     // 21: plimsoll.WrongClock
+	(*Kept)(nil),           // 22: plimsoll.Kept
+	(*KeptEpoch)(nil),      // 23: plimsoll.KeptEpoch
+	(*Bills)(nil),          // 24: plimsoll.Bills
+	(*BilledWindow)(nil),   // 25: plimsoll.BilledWindow
+	(*BilledRun)(nil),      // 26: plimsoll.BilledRun
+	(*HeldTenant)(nil),     // 27: plimsoll.HeldTenant
+	(*Word)(nil),           // 28: plimsoll.Word
+	(*ReaderPosition)(nil), // 29: plimsoll.ReaderPosition
+	(*Life)(nil),           // 30: plimsoll.Life
+	(*GrantChange)(nil),    // 31: plimsoll.GrantChange
 }
 var file_entry_proto_depIdxs = []int32{
 	4,  // 0: plimsoll.Entry.batches:type_name -> plimsoll.Landing
@@ -2853,7 +2927,7 @@ var file_entry_proto_depIdxs = []int32{
 	15, // 4: plimsoll.Entry.sealed:type_name -> plimsoll.Window
 	14, // 5: plimsoll.Entry.losses:type_name -> plimsoll.Loss
 	12, // 6: plimsoll.Entry.namings:type_name -> plimsoll.Naming
-	30, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
+	31, // 7: plimsoll.Entry.grants:type_name -> plimsoll.GrantChange
 	7,  // 8: plimsoll.Entry.forced:type_name -> plimsoll.Notice
 	6,  // 9: plimsoll.Entry.clues:type_name -> plimsoll.LandingClues
 	15, // 10: plimsoll.Entry.left_out:type_name -> plimsoll.Window
@@ -2875,26 +2949,27 @@ var file_entry_proto_depIdxs = []int32{
 	10, // 26: plimsoll.Naming.runs:type_name -> plimsoll.Span
 	11, // 27: plimsoll.Naming.owes:type_name -> plimsoll.RunRanges
 	13, // 28: plimsoll.Naming.droppable:type_name -> plimsoll.Droppable
-	28, // 29: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
-	29, // 30: plimsoll.Control.begin_life:type_name -> plimsoll.Life
-	23, // 31: plimsoll.Control.bills:type_name -> plimsoll.Bills
-	21, // 32: plimsoll.Control.kept:type_name -> plimsoll.Kept
-	19, // 33: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
+	29, // 29: plimsoll.Control.set_reader:type_name -> plimsoll.ReaderPosition
+	30, // 30: plimsoll.Control.begin_life:type_name -> plimsoll.Life
+	24, // 31: plimsoll.Control.bills:type_name -> plimsoll.Bills
+	22, // 32: plimsoll.Control.kept:type_name -> plimsoll.Kept
+	20, // 33: plimsoll.Control.clocks:type_name -> plimsoll.HostClocks
 	17, // 34: plimsoll.Control.database:type_name -> plimsoll.Database
-	18, // 35: plimsoll.Database.cells:type_name -> plimsoll.BilledCell
-	20, // 36: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
-	22, // 37: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
-	10, // 38: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
-	11, // 39: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
-	27, // 40: plimsoll.Bills.word:type_name -> plimsoll.Word
-	26, // 41: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
-	25, // 42: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
-	24, // 43: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	19, // 35: plimsoll.Database.cells:type_name -> plimsoll.BilledCell
+	18, // 36: plimsoll.Database.close_at:type_name -> plimsoll.CloseAtChange
+	21, // 37: plimsoll.HostClocks.clocks:type_name -> plimsoll.WrongClock
+	23, // 38: plimsoll.Kept.epochs:type_name -> plimsoll.KeptEpoch
+	10, // 39: plimsoll.KeptEpoch.runs:type_name -> plimsoll.Span
+	11, // 40: plimsoll.Bills.names:type_name -> plimsoll.RunRanges
+	28, // 41: plimsoll.Bills.word:type_name -> plimsoll.Word
+	27, // 42: plimsoll.Bills.held:type_name -> plimsoll.HeldTenant
+	26, // 43: plimsoll.Bills.runs:type_name -> plimsoll.BilledRun
+	25, // 44: plimsoll.Bills.windows:type_name -> plimsoll.BilledWindow
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -2920,7 +2995,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,8 @@ type Account[S any] struct {
 	activeAt time.Duration
 	// listed is true while the account is in Backlog.wanting.
 	listed bool
+	// passed is true while windows are being billed without the producer.
+	passed bool
 	closed bool
 }
 
@@ -61,6 +63,15 @@ func (a *Account[S]) Dequeue(bytes int) {
 // Close notes that the session has ended. The next round of grants drops the account.
 func (a *Account[S]) Close() { a.closed = true }
 
+// SetPassed says whether windows are being billed without the producer. Its backlog then goes after those that a bill waits for.
+func (a *Account[S]) SetPassed(passed bool) { a.passed = passed }
+
+// Yields reports whether the account has a large backlog, for which no bill waits.
+func (a *Account[S]) Yields() bool { return a.passed && !a.small() }
+
+// Sitting reports whether the host has credit for its backlog, and does not use it.
+func (a *Account[S]) Sitting(now clock.Now) bool { return a.queuedBatches == 0 && a.sitting(now) }
+
 // Credit is the total that the host may send in this session.
 func (a *Account[S]) Credit() uint64 { return uint64(a.credit) }
 
@@ -83,13 +94,17 @@ func (a *Account[S]) charge(now clock.Now) int64 {
 func (a *Account[S]) small() bool { return a.reported <= leastShare && a.queued <= leastShare }
 
 // compare puts the oldest bound first, except that small backlogs go before the rest. A live host that has
-// stalled for a few seconds would otherwise wait for the whole return of many hosts.
+// stalled for a few seconds would otherwise wait for the whole return of many hosts. Those that yield go last.
 func (a *Account[S]) compare(b *Account[S]) int {
+	return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.producer.Bound, b.producer.Bound))
+}
+
+func (a *Account[S]) rank() int {
 	switch {
-	case a.small() == b.small():
-		return cmp.Compare(a.producer.Bound, b.producer.Bound)
 	case a.small():
-		return -1
+		return 0
+	case a.passed:
+		return 2
 	}
 	return 1
 }

@@ -129,6 +129,7 @@ type leaderTerm struct {
 	refusals  stall.Refusals
 	rivalry   rivalry
 	drops     dropper
+	cutter    cutter
 
 	// Each session with queued batches is in ready, in order of arrival, or in deferred if its next batch was
 	// backlog or held back at the last look. queuedBytes is the size of all queued batches.

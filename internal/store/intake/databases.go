@@ -10,8 +10,8 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-// maxBilledCells limits a database's list of cells.
-const maxBilledCells = 1024
+// maxListed limits a database's lists of cells and of changes to --close-at.
+const maxListed = 1024
 
 // Speaker is what the certificate of a request to Witness proves.
 type Speaker uint8
@@ -53,8 +53,8 @@ func (c *Core) Witness(request cell.WitnessRequest, by Speaker, done func(cell.T
 		said.Certified = false
 		merged := t.Merged(said)
 		merged.Certified = merged.Certified || by == ByBiller
-		if len(merged.Cells) > maxBilledCells {
-			return cell.Errorf(cell.Invalid, "a database may list %d cells", maxBilledCells)
+		if max(len(merged.Cells), len(merged.CloseAt)) > maxListed {
+			return cell.Errorf(cell.Invalid, "a database may list %d cells, and as many changes of --close-at", maxListed)
 		}
 		return d.Control(&wire.Control{Change: &wire.Control_Database{Database: wireOf(merged, d.CellClock)}})
 	}, func(err error) { done(t, err) }, now)
@@ -76,6 +76,9 @@ func databaseOf(w *wire.Database, now event.Time) cell.Database {
 	for _, c := range w.Cells {
 		d.Cells = append(d.Cells, cell.BilledCell{ID: c.Id, Name: c.Name, Until: event.Time(c.Until)})
 	}
+	for _, c := range w.CloseAt {
+		d.CloseAt = append(d.CloseAt, cell.CloseAtChange{From: event.Time(c.From), Cutoff: c.Cutoff})
+	}
 	return d
 }
 
@@ -86,6 +89,9 @@ func wireOf(d cell.Database, now event.Time) *wire.Database {
 	}
 	for _, c := range d.Cells {
 		w.Cells = append(w.Cells, &wire.BilledCell{Id: c.ID, Name: draft.Clip(c.Name), Until: int64(c.Until)})
+	}
+	for _, c := range d.CloseAt {
+		w.CloseAt = append(w.CloseAt, &wire.CloseAtChange{From: int64(c.From), Cutoff: c.Cutoff})
 	}
 	return w
 }

@@ -49,11 +49,11 @@ func (c *Core) HoldsOnlyItsTenants(p *ledger.Producer, now clock.Now) bool {
 	return c.applied.FrontierMayRise() && c.mayPass(p, c.applied.Frontier(c.id.Window), now)
 }
 
-// awaitsProof returns a producer that the frontier would pass if the time were proven, or nil.
+// awaitsProof returns a producer that the frontier, or a cutoff that is billed, would pass if the time were proven, or nil.
 func (c *Core) awaitsProof(now clock.Now) *ledger.Producer {
 	if t := c.term; t.clocks.Verdict().Unproven && now.Boot-t.began >= connectWithin {
 		for p := range t.head.Behind(t.cellClock.Add(-celltime.Tolerance)) {
-			if c.mayPassByProvenTime(p, event.Unset, now) {
+			if c.mayPassByProvenTime(p, event.Unset, now) || t.head.BilledAtCutoff() && c.lapseOf(p, now) == away {
 				return p
 			}
 		}

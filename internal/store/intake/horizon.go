@@ -19,7 +19,7 @@ import (
 // absence. It is about thirty times a cell's traffic at its peak.
 const mostBytesPerSecond = 32 << 20
 
-// passedBytesPerSecond is the allowance for each host that the frontier has passed: a whole cell's peak. Other tenants'
+// passedBytesPerSecond is the allowance for each host that the bills go on without: a whole cell's peak. Those
 // bills wait for what the horizon keeps out, so such hosts are counted.
 const passedBytesPerSecond = 1 << 20
 
@@ -32,16 +32,24 @@ func (c *Core) pastHorizon(at event.Time) bool {
 		return false
 	}
 	perSecond := mostBytesPerSecond
-	if t.passed > 0 && at.Sub(t.head.Frontier(c.id.Window)) <= max(c.cfg.Retain, c.id.Window) {
+	if t.passed > 0 && at.Sub(c.billedAhead()) <= max(c.cfg.Retain, c.id.Window) {
 		perSecond = t.passed * passedBytesPerSecond
 	}
 	return ahead.Seconds()*float64(perSecond) > float64(t.free-t.reserve)
 }
 
-// countPassed counts the producers behind the frontier, until their allowances add up to mostBytesPerSecond.
-func (c *Core) countPassed() (n int) {
+// billedAhead is how far windows can be billed: the frontier, or the window of a cutoff that is billed.
+func (c *Core) billedAhead() event.Time {
 	head := c.term.head
-	for range head.Behind(head.Frontier(c.id.Window)) {
+	if head.BilledAtCutoff() {
+		return max(head.Frontier(c.id.Window), head.Cutoff().Window(c.id.Window))
+	}
+	return head.Frontier(c.id.Window)
+}
+
+// countPassed counts the producers behind billedAhead, until their allowances add up to mostBytesPerSecond.
+func (c *Core) countPassed() (n int) {
+	for range c.term.head.Behind(c.billedAhead()) {
 		if n++; n*passedBytesPerSecond >= mostBytesPerSecond {
 			break
 		}

@@ -95,7 +95,11 @@ func (c *Core) build(p consensus.Pipeline, now clock.Now) []byte {
 	}
 	d.Entry.CellClock, d.Entry.CommitLag = int64(t.pacedClock(d.Entry, idle)), uint32(index-c.index)
 	d.Entry.Frontier = int64(c.nextFrontier(event.Time(d.Entry.CellClock), now))
+	d.Entry.Cutoff = int64(c.nextCutoff(event.Time(d.Entry.CellClock), now))
 	data := t.series.Finish(d)
+	if d.Entry.Late {
+		t.cutter.tether.Proposed(index, f.backlogEvents, now)
+	}
 	f.placeCopies(t.copies, data)
 	t.flights, t.proposedAt = append(t.flights, f.flight), now.Boot
 	return data
@@ -269,7 +273,7 @@ func checkFits(b *checked.Batch, s *Session) error {
 
 // offersBacklog reports whether the next batch of s is backlog that may land now.
 func (c *Core) offersBacklog(s *Session, now clock.Now) bool {
-	return c.mayLand(s) && s.queue[0].Backlog && !c.awaitsCopies(s.queue[0], now)
+	return c.mayLand(s) && s.queue[0].Backlog && !c.awaitsCopies(s.queue[0], now) && !c.awaitsBiller(s, now)
 }
 
 // takeBacklog fills the draft's share of backlog, oldest bound first.

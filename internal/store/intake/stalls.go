@@ -30,6 +30,9 @@ func (c *Core) watermarkHeldBy(counts func(*ledger.Producer) bool, now clock.Now
 		Watermark: c.applied.Watermark(), Cursor: cell.Cursor{Cell: c.id.Cell, Life: c.id.Life, Index: c.index + 1},
 		CellClock: t.cellClock, BacklogEvents: t.backlogEvents(now), Troubles: v.Troubles(t.doubtingCopy, c.awaitsProof(now)),
 	}
+	if cutoff := c.applied.Cutoff(); cutoff > w.Watermark {
+		w.Cutoff, w.Passed = cutoff, c.applied.CountPassed()
+	}
 	w.SecondsLeft = t.backlog.SecondsToLand(w.BacklogEvents)
 	w.HeldBy = v.Holders(counts, w.SecondsLeft)
 	if t.schedule.Rest() > 0 {
@@ -66,6 +69,7 @@ type Load struct {
 	QueuedBytes   int
 	PushingBack   bool // the store is too full to take every host's events
 	BacklogEvents uint64
+	Passed        int         // producers, by the cutoff
 	stall.Count               // of the producers in the minimum, by reason
 	Furthest      cell.Holder // the producer with the lowest bound
 	Troubles      []cell.Trouble
@@ -83,6 +87,7 @@ func (c *Core) Load(now clock.Now) Load {
 		Readers: c.Readers(), Room: rooms[t.room], RoomBytes: max(t.free-t.reserve, 0),
 		Sessions: len(t.sessions), Pace: t.schedule.Pace(), QueuedBytes: t.queuedBytes, PushingBack: t.room != ample,
 		BacklogEvents: t.backlogEvents(now), Troubles: v.Troubles(t.doubtingCopy, c.awaitsProof(now)), Ahead: max(v.Ahead(), 0),
+		Passed: c.applied.CountPassed(),
 	}
 	load.Count, load.Furthest = v.BeginCount(), v.Furthest()
 	v.CountMore(&load.Count)

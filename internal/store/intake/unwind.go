@@ -23,7 +23,7 @@ type unwinding struct {
 // Unwind implements consensus.App.
 func (*Core) Unwind(id consensus.Identity, index uint64, later []byte) (consensus.Unwinding, error) {
 	l, err := ledger.Restore(later)
-	return &unwinding{id: id, index: index, later: l, back: ledger.Unwind(index)}, err
+	return &unwinding{id: id, index: index, later: l, back: ledger.Unwind(index, id.Window)}, err
 }
 
 func (u *unwinding) Take(index, term uint64, data []byte) error {

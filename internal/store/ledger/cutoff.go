@@ -63,11 +63,7 @@ func (l *Ledger) cut(e *wire.Entry, window time.Duration) {
 	c := &l.cutoff
 	e.CutoffBefore, e.Late, c.landedBehind = int64(c.at), c.landedBehind, false
 	from := max(c.at, event.Time(e.WatermarkBefore)).Window(window)
-	for _, w := range e.Added {
-		if event.Time(w.Start) < from {
-			c.late.Add(entry.Tally(w))
-		}
-	}
+	c.late.Add(lateIn(e, window))
 	if c.at = max(c.at, event.Time(e.Cutoff)); c.at <= l.watermark {
 		c.at = event.Unset
 	}
@@ -81,9 +77,49 @@ func (l *Ledger) cut(e *wire.Entry, window time.Duration) {
 	c.late = event.Tally{}
 }
 
-// passed lists the producers whose bounds are before a time.
+// lateIn counts an entry's events that are due in a later window than their own.
+func lateIn(e *wire.Entry, window time.Duration) (late event.Tally) {
+	for _, w := range e.Added {
+		if event.Time(w.Start) < event.Time(e.CutoffBefore).Window(window) {
+			late.Add(entry.Tally(w))
+		}
+	}
+	return late
+}
+
+// HoldsCutoffAt is how far the cutoff can rise without passing p. While a host is away, each new producer begins with a bound
+// as low as the watermark. If the cutoff waited for those, a cell that hosts keep joining would never cut a window.
+func (p *Producer) HoldsCutoffAt() event.Time { return max(p.Bound, event.Time(p.Enrolled.Joined)) }
+
+// Passes reports whether the cutoff has gone on without p.
+func (l *Ledger) Passes(p *Producer) bool { return p.HoldsCutoffAt() < l.cutoff.at }
+
+// CountPassed counts the producers for which Passes is true.
+func (l *Ledger) CountPassed() (n int) {
+	if l.cutoff.at == event.Unset {
+		return 0
+	}
+	for _, p := range l.Minimum() {
+		if l.Passes(p) {
+			n++
+		}
+	}
+	return n
+}
+
+// passed lists the producers whose bounds are before a time. It leaves out those that have joined since, unless there is no other.
 func (l *Ledger) passed(end event.Time) (passed []*wire.Passed) {
-	for _, p := range slices.SortedFunc(l.Behind(end), compareNames) {
+	var behind []*Producer
+	for _, p := range l.Minimum() {
+		if p.Bound < end {
+			behind = append(behind, p)
+		}
+	}
+	if older := slices.DeleteFunc(slices.Clone(behind), func(p *Producer) bool { return p.HoldsCutoffAt() >= end }); len(older) > 0 {
+		behind = older
+	}
+	slices.SortFunc(behind, compareNames)
+	for _, p := range behind {
 		passed = append(passed, &wire.Passed{Host: p.Host, Epoch: uint32(p.Epoch), Bound: int64(p.Bound), LandedSeq: uint64(p.Seq)})
 	}
 	return passed

@@ -15,6 +15,11 @@ const maxDatabases = 64
 // Unlike a position, none can be removed, since its id prefix must outlast it.
 func (l *Ledger) Databases() []*wire.Database { return l.databases }
 
+// BilledAtCutoff reports whether some database last said that it closes windows at the cutoff.
+func (l *Ledger) BilledAtCutoff() bool {
+	return slices.ContainsFunc(l.databases, func(d *wire.Database) bool { return len(d.CloseAt) > 0 && d.CloseAt[len(d.CloseAt)-1].Cutoff })
+}
+
 // Unprefixed is as in cell.Testimony.
 func (l *Ledger) Unprefixed() bool { return l.unprefixed }
 

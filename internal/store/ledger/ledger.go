@@ -233,7 +233,10 @@ func (l *Ledger) Apply(index uint64, e *entry.Entry, window time.Duration) error
 	if !equal(own.Sealed, e.Sealed) || !equal(own.Losses, e.Losses) || own.SealedBefore != e.SealedBefore {
 		return errors.New("its manifests differ from the ledger's")
 	}
-	if own.CutoffBefore != e.CutoffBefore || own.Cutoff != e.Cutoff || own.Late != e.Late || !proto.Equal(own.Cuts, e.Cuts) {
+	if own.Cuts != nil { // Passed and Late go by the bounds, which an Unwinding can only estimate
+		own.Cuts.Passed = e.Cuts.GetPassed()
+	}
+	if own.CutoffBefore != e.CutoffBefore || own.Cutoff != e.Cutoff || !proto.Equal(own.Cuts, e.Cuts) {
 		return errors.New("its cutoff or cuts differ from the ledger's")
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,16 +19,20 @@ import (
 
 // Unwinding works out the state after an entry from a later state and the entries between, which it takes oldest first.
 //
-// The result is only for a recovery to start from. What has landed, the watermark, the open windows and the losses
-// are exact. The entries do not say what they replaced, so the rest errs on the safe side:
+// The result is only for a recovery to start from. What has landed, the watermark, the cutoff, the open windows and the
+// losses are exact. The entries do not say what they replaced, so the rest errs on the safe side:
 //
 //   - A bound is the highest watermark that it is known to have allowed.
 //   - An epoch already has the names that its later events took.
 //   - A reader that has moved since is at the next entry.
 //   - There is no frontier or grant, as a new life forgets those.
 type Unwinding struct {
-	index     uint64
-	first     *wire.Entry // with only its clock, its levels and the watermark before it
+	index  uint64
+	first  *wire.Entry // with only its clock, its levels, and the watermark and cutoff before it
+	window time.Duration
+	// late is what has since been added to the late events of the first cutoff's window. firstCuts is nil until that is cut with a record.
+	late      event.Tally
+	firstCuts *wire.Cuts
 	producers map[event.Producer]*since
 	added     map[event.Time]event.Tally // to the windows that are still open
 	open      []Window                   // at index, of those that have been sealed since
@@ -47,8 +52,8 @@ type since struct {
 }
 
 // Unwind begins to work out the state after the entry at index.
-func Unwind(index uint64) *Unwinding {
-	return &Unwinding{index: index, producers: map[event.Producer]*since{}, added: map[event.Time]event.Tally{}, moved: map[string]bool{}}
+func Unwind(index uint64, window time.Duration) *Unwinding {
+	return &Unwinding{index: index, window: window, producers: map[event.Producer]*since{}, added: map[event.Time]event.Tally{}, moved: map[string]bool{}}
 }
 
 func (u *Unwinding) of(host string, epoch uint32) *since {
@@ -62,7 +67,11 @@ func (u *Unwinding) of(host string, epoch uint32) *since {
 // Take takes the next entry that is not void.
 func (u *Unwinding) Take(e *entry.Entry) error {
 	if u.first == nil {
-		u.first = &wire.Entry{CellClock: e.CellClock, WatermarkBefore: e.WatermarkBefore, Level: e.Level, RaisedFrom: e.RaisedFrom}
+		u.first = &wire.Entry{CellClock: e.CellClock, WatermarkBefore: e.WatermarkBefore, CutoffBefore: e.CutoffBefore, Level: e.Level, RaisedFrom: e.RaisedFrom}
+	}
+	if u.firstCuts == nil {
+		u.late.Add(lateIn(&e.Entry, u.window))
+		u.firstCuts = e.Cuts
 	}
 	for _, b := range e.Landings {
 		if err := u.of(string(b.Host), uint32(b.Epoch)).take(&b, event.Time(e.WatermarkBefore)); err != nil {
@@ -149,6 +158,7 @@ func (u *Unwinding) From(later *Ledger) (*Ledger, error) {
 	l := New()
 	l.level = u.first.LevelBefore()
 	l.watermark, l.clock, l.open = event.Time(u.first.WatermarkBefore), event.Time(u.first.CellClock), u.open
+	l.cutoff = u.cutoffFrom(later)
 	l.life, l.unconfirmed, l.droppedBy, l.kept, l.bills, l.billParts = later.life, later.unconfirmed, later.droppedBy, later.kept, later.bills, later.billParts
 	l.losses = slices.DeleteFunc(u.losses, func(loss *wire.Loss) bool { return u.of(loss.Host, loss.Epoch).left })
 	l.marks = slices.DeleteFunc(slices.Clone(later.marks), func(m *wire.LedgerMark) bool { return m.Index > u.index })
@@ -172,6 +182,16 @@ func (u *Unwinding) From(later *Ledger) (*Ledger, error) {
 		l.findLimit(p)
 	}
 	return l, nil
+}
+
+// cutoffFrom relies on this: a window with late events is cut with a record, which is then the first.
+func (u *Unwinding) cutoffFrom(later *Ledger) cutoff {
+	all := later.cutoff.late
+	if u.firstCuts != nil {
+		all = entry.Tally(u.firstCuts.Late)
+	}
+	late := event.Tally{Events: all.Events - u.late.Events, Moved: all.Moved - u.late.Moved, Digest: all.Digest - u.late.Digest}
+	return cutoff{at: event.Time(u.first.CutoffBefore), late: late}
 }
 
 func (s *since) undo(p Producer) *Producer {
@@ -199,7 +219,7 @@ func (s *since) undo(p Producer) *Producer {
 	return &p
 }
 
-// LandedAlike reports whether two ledgers have the same producers, events, bounds, windows and losses.
+// LandedAlike reports whether two ledgers have the same producers, events, bounds, cutoff, windows and losses.
 func (l *Ledger) LandedAlike(other *Ledger) bool {
 	alike := func(p, q *Producer) bool {
 		return p.Producer == q.Producer && p.State == q.State && p.Seq == q.Seq && p.Sum == q.Sum && p.Bound == q.Bound &&
@@ -213,5 +233,5 @@ func (l *Ledger) LandedAlike(other *Ledger) bool {
 		}
 	}
 	_, hasMore := next()
-	return !hasMore && l.watermark == other.watermark && slices.Equal(l.open, other.open) && equal(l.losses, other.losses)
+	return !hasMore && l.watermark == other.watermark && l.cutoff == other.cutoff && slices.Equal(l.open, other.open) && equal(l.losses, other.losses)
 }

@@ -32,7 +32,7 @@ func (v *View) Holders(counts func(*ledger.Producer) bool, secondsLeft float64) 
 		if h.BacklogEvents > 0 { // the oldest bounds land first, so backlogs tend to end together
 			h.SecondsLeft = secondsLeft
 		}
-		h.Remedy = v.remedy(h)
+		h.Remedy, h.Passed = v.remedy(h), v.Applied.Passes(p)
 		holders = append(holders, h)
 	}
 	return holders
@@ -57,7 +57,7 @@ func (v *View) AppendAbsent(holders []cell.Holder, notConnected iter.Seq[*ledger
 	slices.SortFunc(absent, func(a, b *ledger.Producer) int { return cmp.Or(cmp.Compare(a.Bound, b.Bound), a.Compare(b.Producer)) })
 	for _, p := range absent[:min(len(absent), mostHolders-len(holders))] {
 		h := v.Explain(p)
-		h.Remedy = v.remedy(h)
+		h.Remedy, h.Passed = v.remedy(h), v.Applied.Passes(p)
 		holders = append(holders, h)
 	}
 	return holders

@@ -1,0 +1,153 @@
+package intake
+
+import (
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/store/flow"
+	"github.com/larchpoint/plimsoll/internal/store/ledger"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+)
+
+// The leader chooses whom the cutoff passes. No choice can make a total wrong, since an event that is passed is only due
+// later. But a passed host is named in the bills, so the leader waits for any host whose delay may be the cell's own fault.
+const (
+	// passAfter is how far a bound must trail the clock, and how long an absent host must have been silent.
+	passAfter = 2500 * time.Millisecond
+	// If more than one in stragglersOneIn of the hosts are connected and late, the cell is overloaded.
+	stragglersOneIn = 4
+	// Choosing looks at every producer. Unless a window waits to be cut, it is done only this often.
+	chooseEvery = 100 * time.Millisecond
+)
+
+// cutter is what a leader keeps for the cutoff.
+type cutter struct {
+	chosenAt time.Duration
+	tether   flow.Tether
+}
+
+// lapse says why a producer's bound trails the clock, as far as that matters to the cutoff.
+type lapse int
+
+const (
+	// awaited is a producer that is healthy, or that may be waiting for the cell.
+	awaited lapse = iota
+	// straggling is one that is connected, and whose link or the leader's is slow.
+	straggling
+	// away is one that is gone, that reports a fault of its own, or that was passed and has yet to catch up.
+	away
+)
+
+// nextCutoff returns the cutoff for an entry with the given clock, or Unset if it has nothing to add to the watermark.
+func (c *Core) nextCutoff(entryClock event.Time, now clock.Now) event.Time {
+	t, window := c.term, c.id.Window
+	from, limit := t.head.Cutoff(), min(t.head.CutoffLimit(entryClock, window), t.cellClock)
+	if limit.Window(window) <= from && now.Boot-t.cutter.chosenAt < chooseEvery {
+		return event.Unset
+	}
+	t.cutter.chosenAt = now.Boot
+	billed := t.head.BilledAtCutoff()
+	for s := range t.backlog.Sessions {
+		s.account.SetPassed(billed && s.head.Bound < from)
+	}
+	// Until the time is proven, all who vouch for it may be wrong alike, and the host that is away right.
+	if limit <= from || t.clocks.Verdict().Unproven || t.cellClock.Sub(t.head.Watermark()) < passAfter {
+		return event.Unset
+	}
+	to, passed := c.lowestAwaited(now)
+	if to == event.MaxTime { // no host vouches for the time
+		to = min(entryClock, t.cellClock).Add(-ledger.IdleLag)
+	}
+	if to = min(to, limit); !passed || to <= from {
+		return event.Unset
+	}
+	return to
+}
+
+// lowestAwaited returns where the producers that may not be passed hold the cutoff, and whether any other is below that.
+func (c *Core) lowestAwaited(now clock.Now) (to event.Time, passed bool) {
+	t := c.term
+	lowest := [...]event.Time{awaited: event.MaxTime, straggling: event.MaxTime, away: event.MaxTime}
+	late, lateBefore := 0, t.cellClock.Add(-passAfter)
+	for _, p := range t.head.Minimum() {
+		at, kind := p.HoldsCutoffAt(), awaited
+		if at <= lateBefore {
+			if kind = c.lapseOf(p, now); kind != away && t.connection(p.Producer, now) != nil {
+				late++
+			}
+		}
+		lowest[kind] = min(lowest[kind], at)
+	}
+	if to = lowest[awaited]; late > max(len(t.head.Minimum())/stragglersOneIn, 1) {
+		to = min(to, lowest[straggling])
+	}
+	return to, min(lowest[straggling], lowest[away]) < to
+}
+
+// lapseOf judges a producer of the head ledger whose bound is at least passAfter behind the clock.
+func (c *Core) lapseOf(p *ledger.Producer, now clock.Now) lapse {
+	t := c.term
+	s := t.connection(p.Producer, now)
+	if s == nil {
+		if t.head.Passes(p) || c.isGone(p, now) {
+			return away
+		}
+		return awaited
+	}
+	v := c.view(now)
+	switch h := v.Explain(s.applied); {
+	case h.Reason == cell.Healthy:
+		return awaited
+	case t.head.Passes(p), h.Cause == cell.CauseBacklog && p.Bound < t.head.Cutoff(): // a new epoch may bring an old backlog
+		return away
+	case t.drops.watch.Excused(now.Boot):
+		return awaited
+	case h.Cause == cell.CauseNotArriving, h.Cause == cell.CauseSlowLink, h.Cause == cell.CauseBacklog && s.account.Sitting(now):
+		return straggling
+	case h.Cause == cell.CauseHostDisk, h.Cause == cell.CauseHostDescriptors, h.Cause == cell.CauseAwaitsRetries,
+		h.Reason == cell.Fenced, h.Reason == cell.Damaged:
+		return away
+	}
+	return awaited
+}
+
+// isGone reports whether a producer with no session that is heard has been silent for long enough, while the leader was listening.
+func (c *Core) isGone(p *ledger.Producer, now clock.Now) bool {
+	t := c.term
+	if t.drops.watch.Excused(now.Boot) || len(t.greetings[p.Host]) > 0 {
+		return false
+	}
+	var quietFrom time.Duration
+	if at := t.presence[p.Producer]; at.journalAtWork(now) {
+		return true
+	} else if at != nil {
+		quietFrom = at.quietFrom
+		for _, s := range at.sessions {
+			quietFrom = max(quietFrom, s.quietFrom())
+		}
+	}
+	if listening := max(t.began, t.woke); quietFrom <= listening {
+		return now.Boot >= listening+flow.ReconnectTime(len(t.head.Minimum()))
+	}
+	return now.Boot >= quietFrom+passAfter
+}
+
+// Progress takes the word of a registered reader that it has worked through the log up to r.Cursor. The word lasts a few seconds.
+func (c *Core) Progress(r Registration, now clock.Now) error {
+	t := c.term
+	if t == nil {
+		return errNotLeader
+	}
+	name, _ := r.listedAs(t.head)
+	if t.head.Reader(name) == nil {
+		return cell.Errorf(cell.NotFound, "the reader %s is not registered", name)
+	}
+	t.cutter.tether.Read(name, r.Cursor.Index, now)
+	return nil
+}
+
+// awaitsBiller reports whether the backlog of s would only keep a biller from the next cut.
+func (c *Core) awaitsBiller(s *Session, now clock.Now) bool {
+	return s.account.Yields() && c.term.cutter.tether.Taut(now)
+}

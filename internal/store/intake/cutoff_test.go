@@ -1,0 +1,270 @@
+package intake
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/format/entry"
+	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/celltime"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+)
+
+// newCutoffRig returns a cell of the highest level, whose leader is no longer new, with so many hosts that have kept up.
+func newCutoffRig(t *testing.T, n int) (r *rig, hosts []*host) {
+	r = newDropRig(t)
+	for i := range n {
+		hosts = append(hosts, r.enrol(fmt.Sprint("h", i)))
+	}
+	r.keepUp(time.Second, hosts...)
+	return r, hosts
+}
+
+// cuts returns what a reader of the whole log gets.
+func (r *rig) cuts() (cuts []cell.Cut) {
+	for _, e := range r.log {
+		var parsed entry.Entry
+		r.check(parsed.Parse(testkit.Must(proto.Marshal(e))))
+		cuts = parsed.AppendCuts(cuts, r.id.Window, cell.Cursor{})
+	}
+	return cuts
+}
+
+// wantPassed fails unless the cuts so far have named just these hosts.
+func (r *rig) wantPassed(want ...*host) {
+	r.Helper()
+	var got, names []string
+	for _, cut := range r.cuts() {
+		for _, p := range cut.Passed {
+			got = append(got, p.Host)
+		}
+	}
+	for _, h := range want {
+		names = append(names, h.id.Host)
+	}
+	slices.Sort(got)
+	if got = slices.Compact(got); !slices.Equal(got, slices.Sorted(slices.Values(names))) {
+		r.Fatalf("the cuts name %v, want %v", got, names)
+	}
+}
+
+// worstCutoffLag keeps some hosts up, and returns the most that the cutoff trailed the clock meanwhile.
+func (r *rig) worstCutoffLag(d time.Duration, hosts ...*host) (worst time.Duration) {
+	for ; d > 0; d -= 100 * time.Millisecond {
+		r.keepUp(100*time.Millisecond, hosts...)
+		worst = max(worst, r.now.Wall.Sub(r.follower.applied.Cutoff()))
+	}
+	return worst
+}
+
+func (h *host) sendBacklog(left uint64, bound event.Time, times ...event.Time) {
+	b := h.batch(bound, times...)
+	b.Backlog = true
+	h.up(&wire.Up{Batch: b, Report: &wire.Report{SavedSeq: uint64(h.seq) + left, BacklogBytes: left}})
+}
+
+func (r *rig) tell(d cell.Database) (before cell.Testimony) {
+	r.check(r.ask(func(done func(error), now clock.Now) {
+		r.leader.Witness(cell.WitnessRequest{Database: &d}, ByOperator, func(t cell.Testimony, err error) { before = t; done(err) }, now)
+	}))
+	return before
+}
+
+func TestTheCutoffPassesAnAbsentHostAndItsBacklogIsDueWhenItLands(t *testing.T) {
+	for name, leave := range map[string]func(*host){"closed": func(h *host) { h.rig.leader.Close(h.session) }, "silent": func(*host) {}} {
+		t.Run(name, func(t *testing.T) {
+			r, hosts := newCutoffRig(t, 2)
+			here, away, left := hosts[0], hosts[1], r.now.Wall
+			away.send(left, left)
+			r.run(50 * time.Millisecond)
+			leave(away)
+			if lag := r.worstCutoffLag(8*time.Second, here); lag > passAfter+300*time.Millisecond {
+				t.Fatalf("the cutoff trailed by %v", lag)
+			}
+			cuts, w := r.cuts(), r.watermark()
+			last := cuts[len(cuts)-1]
+			if w.Watermark > left || w.Passed != 1 || !w.HeldBy[0].Passed || w.HeldBy[1].Passed || w.Cutoff < last.End {
+				t.Fatalf("the host left at %v, and the cell says %+v", left, w)
+			}
+			if want := (cell.Passed{Producer: away.id, Bound: w.Watermark, LandedSeq: away.seq}); !slices.Equal(last.Passed, []cell.Passed{want}) || last.CompleteThrough != w.Watermark {
+				t.Fatalf("the last cut is %+v, want it to pass %+v", last, want)
+			}
+
+			away = r.connect(away.again())
+			away.sendBacklog(1<<20, left.Add(time.Second), left, left.Add(time.Second))
+			if lag := r.worstCutoffLag(3*time.Second, here); lag > 300*time.Millisecond {
+				t.Fatalf("while the host caught up, the cutoff trailed by %v", lag)
+			}
+			away.sendBacklog(0, r.now.Wall, left.Add(2*time.Second))
+			here.send(r.now.Wall, r.now.Wall.Add(time.Second))
+			r.keepUp(3*time.Second, here, away)
+			var late uint64
+			for _, last = range r.cuts() {
+				late += last.Late.Events
+			}
+			if w = r.watermark(); late != 3 || len(last.Passed) > 0 || last.CompleteThrough != last.End || w.Cutoff != event.Unset {
+				t.Fatalf("%d events were late, the last cut is %+v, and the cell says %+v", late, last, w)
+			}
+			r.failOver()
+		})
+	}
+}
+
+func TestBelowItsLevelOrWithAnUnprovenTimeTheCutoffIsTheWatermark(t *testing.T) {
+	old := newRig(t)
+	unproven, _ := newCutoffRig(t, 0)
+	for _, r := range []*rig{old, unproven} {
+		here, away := r.enrol("here"), r.enrol("away")
+		if r == unproven {
+			r.tell(cell.Database{Owner: "db", ID: "a", CloseAt: []cell.CloseAtChange{{From: t0, Cutoff: true}}})
+			r.clocks = new(celltime.Keeper)
+			r.clocks.Judge(nil, 1, r.now)
+		}
+		r.leader.Close(away.session)
+		r.keepUp(15*time.Second, here)
+		if i := slices.IndexFunc(r.log, func(e *wire.Entry) bool { return e.Cutoff != 0 || e.Cuts != nil }); i >= 0 {
+			t.Fatalf("an entry has a cutoff: %v", r.log[i])
+		}
+	}
+	if troubles := unproven.watermark().Troubles; len(troubles) != 1 || troubles[0].Cause != cell.CauseCellClock {
+		t.Fatalf("the bills wait for the time to be proven, and the troubles are %+v", troubles)
+	}
+}
+
+func TestANewLeaderWaitsForTheHostsThatHadKeptUpAndForNoOther(t *testing.T) {
+	r, hosts := newCutoffRig(t, 3)
+	quick, slow, away := hosts[0], hosts[1], hosts[2]
+	r.keepUp(5*time.Second, quick, slow)
+	r.failOver()
+	quick = r.connect(quick.again())
+	r.keepUp(3800*time.Millisecond, quick)
+	slow = r.connect(slow.again())
+	r.keepUp(time.Second, quick, slow)
+
+	r.failOver()
+	quick, slow = r.connect(quick.again()), r.connect(slow.again())
+	if lag := r.worstCutoffLag(3*time.Second, quick, slow); lag > 300*time.Millisecond {
+		t.Fatalf("the new leader waited %v for a host that had been passed", lag)
+	}
+	r.wantPassed(away)
+
+	r.failOver()
+	r.keepUp(5*time.Second, r.connect(quick.again()))
+	r.wantPassed(away, slow)
+}
+
+func TestAnOverloadedCellPassesNoHostThatHadKeptUp(t *testing.T) {
+	for name, overload := range map[string]func(r *rig, hosts []*host){
+		"slow commits": func(r *rig, hosts []*host) {
+			r.commitDelay = 1500 * time.Millisecond
+			r.keepUp(time.Second, hosts...)
+			r.keepUp(10*time.Second, hosts[0])
+		},
+		"most bounds arrive late": func(r *rig, hosts []*host) {
+			for from := r.now.Wall; r.now.Wall.Sub(from) < 10*time.Second; r.keepUp(100*time.Millisecond, hosts[0]) {
+				for _, h := range hosts[1:] {
+					h.send(from.Add(r.now.Wall.Sub(from) / 10))
+				}
+			}
+		},
+		"one host has turned to backlog": func(r *rig, hosts []*host) {
+			for from := r.now.Wall; r.now.Wall.Sub(from) < 10*time.Second; r.keepUp(100*time.Millisecond, hosts[1:]...) {
+				bound := from.Add(r.now.Wall.Sub(from) / 10)
+				hosts[0].sendBacklog(1<<20, bound, bound)
+			}
+		},
+		"the store is full": func(r *rig, hosts []*host) {
+			r.space = 0
+			hosts[0].send(r.now.Wall, r.now.Wall)
+			r.keepUp(10*time.Second, hosts...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, hosts := newCutoffRig(t, 8)
+			overload(r, hosts)
+			if lag := r.now.Wall.Sub(r.follower.applied.Watermark()); lag < 5*time.Second {
+				t.Fatalf("the watermark trails by only %v", lag)
+			}
+			r.wantPassed()
+		})
+	}
+}
+
+func TestAFewConnectedHostsWhoseBoundsDoNotArriveArePassed(t *testing.T) {
+	r, hosts := newCutoffRig(t, 8)
+	for range 60 {
+		hosts[0].up(&wire.Up{Report: &wire.Report{}})
+		hosts[1].up(&wire.Up{Report: &wire.Report{Trouble: wire.Trouble_TROUBLE_DISK}})
+		if lag := r.worstCutoffLag(100*time.Millisecond, hosts[2:]...); lag > 3500*time.Millisecond {
+			t.Fatalf("the cutoff trails by %v", lag)
+		}
+	}
+	r.wantPassed(hosts[0], hosts[1])
+}
+
+// Each new host begins at the watermark, which the absent one holds.
+func TestHostsThatKeepJoiningNeitherStopTheCutoffNorArePassed(t *testing.T) {
+	r, hosts := newCutoffRig(t, 2)
+	away, hosts := hosts[0], hosts[1:]
+	for i := range 80 {
+		joining := r.enrol(fmt.Sprint("new", i))
+		if lag := r.worstCutoffLag(100*time.Millisecond, hosts...); lag > passAfter+500*time.Millisecond {
+			t.Fatalf("the cutoff trails by %v", lag)
+		}
+		hosts = append(hosts, joining)
+	}
+	r.wantPassed(away)
+}
+
+func TestACellKeepsEachChangeOfCloseAtAndTakesNoneBack(t *testing.T) {
+	r, _ := newCutoffRig(t, 0)
+	first, second := cell.CloseAtChange{From: at(time.Second), Cutoff: true}, cell.CloseAtChange{From: at(time.Minute)}
+	for _, said := range [][]cell.CloseAtChange{{second}, {first}, {{From: first.From}}, nil} {
+		r.tell(cell.Database{Owner: "db", ID: "a", CloseAt: said})
+	}
+	r.failOver()
+	if got := r.tell(cell.Database{Owner: "db", ID: "a"}).Databases[0].CloseAt; !slices.Equal(got, []cell.CloseAtChange{first, second}) {
+		t.Fatalf("the cell has %+v", got)
+	}
+}
+
+func TestAPassedHostsBacklogWaitsForTheBillerAndOtherBacklogsDoNot(t *testing.T) {
+	r, hosts := newCutoffRig(t, 2)
+	here, away, left := hosts[0], hosts[1], r.now.Wall
+	r.tell(cell.Database{Owner: "db", ID: "a", CloseAt: []cell.CloseAtChange{{From: t0, Cutoff: true}}})
+	biller := Registration{Name: "tally"}
+	if err := r.leader.Progress(biller, r.now); cell.CodeOf(err) != cell.NotFound {
+		t.Fatalf("a reader that is not registered got %v", err)
+	}
+	r.check(r.ask(func(done func(error), now clock.Now) {
+		r.leader.Register(biller, Turn{}, func(_ cell.Reader, err error) { done(err) }, now)
+	}))
+	r.keepUp(5*time.Second, here)
+	away = r.connect(away.again())
+	away.sendBacklog(1<<30, left)
+	r.keepUp(200*time.Millisecond, here)
+
+	biller.Cursor.Index = r.index + 1
+	r.check(r.leader.Progress(biller, r.now))
+	const batches, each = 20, 1 << 16
+	for range batches {
+		away.sendBacklog(1<<30, left, slices.Repeat([]event.Time{left}, each)...)
+		r.run(5 * time.Millisecond)
+	}
+	here.sendBacklog(1<<30, r.now.Wall, r.now.Wall)
+	r.keepUp(100*time.Millisecond, here)
+	away.wantLanded(1 << 20)
+	here.wantLanded(1)
+
+	biller.Cursor.Index = r.index + 1
+	r.check(r.leader.Progress(biller, r.now))
+	r.keepUp(100*time.Millisecond, here)
+	away.wantLanded(batches * each)
+}
