@@ -222,7 +222,7 @@ var bugs = []bug{
 	{"flow: new host enrols ahead of the clocks", "store/enrol/epochs.go", "min(hostClock, d.CellClock).Add(", "hostClock.Add(time.Minute).Add("},
 	{"flow: deferred session is forgotten", "store/intake/propose.go", "t.deferred = append(t.deferred, s)", ""},
 	{"silent host counts as healthy", "store/intake/presence.go", "s.applied == nil || s.silent(now)", "s.applied == nil"},
-	{"page inside an entry takes its watermark", "store/feed/walk.go", "event.Time(e.WatermarkBefore), e.LevelBefore(), true", "event.Time(e.Watermark), e.LevelBefore(), true"},
+	{"page inside an entry takes its watermark", "store/feed/walk.go", "= event.Time(e.WatermarkBefore), event.Time(e.CutoffBefore),", "= event.Time(e.Watermark), event.Time(e.CutoffBefore),"},
 	{"cursor of a lost life is accepted", "store/feed/source.go", "!ok || c.Compare(id.Cursor(shared+1)) > 0", "!ok && shared > 0"},
 
 	// Replicas.
