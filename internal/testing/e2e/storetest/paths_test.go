@@ -109,8 +109,10 @@ func TestAHostFindsANewLeaderWithNoNewConnection(t *testing.T) {
 	c.lands(p)
 }
 
+// The leader asks for copies only while several hosts' backlog queues at once. The hosts are welcomed seconds apart,
+// because the disks are slow, so each keeps its backlog topped up until a copy has been used.
 func TestP1BacklogThatIsCopiedToFollowersIsWholeOnEach(t *testing.T) {
-	const batches, each = 20, 20_000 // about 40 MB
+	const backlog, each = 100_000, 20_000 // about 10 MB on each host
 	c := newCell(t, 3, slowable)
 	routes := c.routes()
 	var hosts []*producer.Producer
@@ -123,15 +125,20 @@ func TestP1BacklogThatIsCopiedToFollowersIsWholeOnEach(t *testing.T) {
 	}
 	routes.cutAll(true)
 	sandboxes := map[string]bool{}
-	for i := range batches {
-		events := make([]event.Event, each)
-		for j := range events {
-			events[j] = event.Event{Type: event.Renew, Tenant: "t", Sandbox: rand.Text() + rand.Text() + rand.Text() + rand.Text() + rand.Text()[:20]}
-			sandboxes[events[j].Sandbox] = true
+	topUp := func() {
+		for _, p := range hosts {
+			for status := p.Status(); status.SavedSeq-status.LandedSeq < backlog; status.SavedSeq += each {
+				events := make([]event.Event, each)
+				for i := range events {
+					events[i] = event.Event{Type: event.Renew, Tenant: "t", Sandbox: rand.Text() + rand.Text() + rand.Text() + rand.Text() + rand.Text()[:20]}
+					sandboxes[events[i].Sandbox] = true
+				}
+				_, err := p.Append(testkit.Context(c), events)
+				c.check(err)
+			}
 		}
-		_, err := hosts[i%len(hosts)].Append(testkit.Context(c), events)
-		c.check(err)
 	}
+	topUp()
 	time.Sleep(shipper.BacklogAge)
 	_, followers := c.roles()
 	for _, r := range followers {
@@ -139,6 +146,7 @@ func TestP1BacklogThatIsCopiedToFollowersIsWholeOnEach(t *testing.T) {
 	}
 	routes.cutAll(false)
 	testkit.Eventually(c, "a follower to use a copy", func() bool {
+		topUp()
 		return followers[0].metric("copied_bytes_used_total")+followers[1].metric("copied_bytes_used_total") > 0
 	})
 	for _, r := range c.replicas {
