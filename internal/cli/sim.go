@@ -37,7 +37,7 @@ type simCmd struct {
 
 	Machines []string   `group:"On several machines" help:"The names or IP addresses of all the machines, separated by commas."`
 	Index    int        `group:"On several machines" help:"This machine's place in --machines, from 0."`
-	Start    event.Time `group:"On several machines" help:"When live load starts, in RFC 3339. Leave time to enrol and write backlogs." placeholder:"TIME"`
+	Start    event.Time `group:"On several machines" help:"When live load starts, in RFC 3339. Leave time to enrol and write backlogs. Without it, load starts once all machines are ready." placeholder:"TIME"`
 	Port     int        `group:"On several machines" help:"The first replica's port. Each further replica has the next." default:"7400"`
 	Record   string     `group:"On several machines" help:"Where to write this machine's record, for sim-merge." placeholder:"FILE"`
 	Resume   bool       `group:"On several machines" help:"Rejoin a run in progress after a power cut or on a replacement. Only for a machine that has nothing but replicas."`
@@ -108,8 +108,10 @@ func (s *simCmd) checkFlags() error {
 	switch several := len(s.Machines) > 1; {
 	case len(s.Machines) == 0 && (s.Index != 0 || s.Start != event.Unset || s.Resume):
 		return usagef("--index, --start and --resume go with --machines")
-	case several && (s.Start == event.Unset || s.Record == ""):
-		return usagef("several machines need --start and --record")
+	case several && s.Record == "":
+		return usagef("several machines need --record")
+	case s.Resume && s.Start == event.Unset:
+		return usagef("--resume needs the --start that the run was given")
 	case several && (s.Report != "" || s.Plot != "" || s.JSON):
 		return usagef("with several machines, the report and the plot come from sim-merge")
 	case s.CADir != "" && !s.TLS || several && s.TLS && s.CADir == "":

@@ -86,7 +86,7 @@ func TestAHostThatIsDroppedWithNoFaultIsStillCheckedAndTheRunDoesNotCount(t *tes
 func TestSeveralMachinesRunSparesAStandbyAndChurn(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	records := onMachines(t, 8, consecutivePorts(t, 5), `
+	records := onMachines(t, 8, `
 hosts: 12
 window: 2s
 duration: 16s

@@ -15,6 +15,7 @@ type layout struct {
 	billers  []int
 	checkers []int    // one for each cell
 	evidence []string // where each checker serves what landed
+	starter  string   // where machine 0 gives out the timeline
 	hosts    []int    // hosts are dealt to these in turn
 	// If the standbys have machines of their own: those machines, and where each reaches its biller's machine.
 	standbys  []int
@@ -49,6 +50,7 @@ func newLayout(w *workload.Workload, machines []string, port func(replica int) i
 		l.checkers = append(l.checkers, l.hosts[(w.Billers+cell)%len(l.hosts)])
 		l.evidence = append(l.evidence, net.JoinHostPort(machines[l.checkers[cell]], strconv.Itoa(port(w.Cells*stores+cell))))
 	}
+	l.starter = net.JoinHostPort(machines[0], strconv.Itoa(port(w.Cells*(stores+1)+w.Billers)))
 	if len(l.hosts) > w.Billers+w.Cells {
 		l.hosts = l.hosts[w.Billers+w.Cells:]
 	}

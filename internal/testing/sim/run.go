@@ -58,7 +58,7 @@ type Config struct {
 	CADir string
 
 	// For a run on several machines: their names, this one's place among them, when live load
-	// starts, and the first of the replicas' ports.
+	// starts, and the first of the replicas' ports. With no Start, it starts once all are ready.
 	Machines []string
 	Index    int
 	Start    event.Time
@@ -99,6 +99,10 @@ type run struct {
 	observers []*observer
 	audits    []*audit
 	counters  []report.Counters // written by sampleMachine alone
+
+	// On machine 0 of a run that is given no start: which machines are ready, and whether the start is set.
+	ready   []atomic.Bool
+	started chan struct{}
 
 	mu         sync.Mutex // also orders calls of Narrate
 	faultsDone []int
@@ -156,7 +160,7 @@ func (r *run) rereadPatience() time.Duration {
 }
 
 // firstTimeline puts a run with a backlog in the past, so far that it cannot reach the backlog's
-// start before the hosts have enrolled. A run on one machine starts when it is ready.
+// start before the hosts have enrolled. A run that is given no start begins when it is ready.
 func (r *run) firstTimeline() *fault.Timeline {
 	w, t := r.Workload, &fault.Timeline{Origin: r.Start, Start: r.Start}
 	if r.Start != event.Unset {
@@ -274,6 +278,8 @@ func (r *run) prepare(ctx context.Context) error {
 	w, patience := r.Workload, r.patience()
 	if r.Start != event.Unset {
 		patience = -r.elapsed() - settle
+	} else if err := r.shareFirstTimeline(ctx); err != nil {
+		return err
 	}
 	if patience <= 0 {
 		return fmt.Errorf("the start, %s, has passed or is less than %s away", r.Start, settle)
@@ -321,15 +327,9 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.awaitGroups(ctx, patience, "enrolling and writing backlogs", (*process).isReady); err != nil {
 		return err
 	}
-	const notice = 500 * time.Millisecond // for the processes to get the timeline
-	t := *r.timeline.Load()
-	if t.JumpAt = fault.Real().Add(notice); w.Backlog.Hosts > 0 {
-		t.Start = t.JumpAt.Add(settle)
-	} else {
-		t.Start = w.FirstStart(t.JumpAt)
-		t.Origin = t.Start
+	if err := r.agreeOnStart(ctx); err != nil {
+		return err
 	}
-	r.timeline.Store(&t)
 	return changeAll(r.processes)
 }
 

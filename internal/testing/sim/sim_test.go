@@ -5,13 +5,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -186,26 +184,10 @@ func TestTraceIsReplayedWithItsGaps(t *testing.T) {
 	}
 }
 
-// portsGiven keeps apart the ports of tests that have yet to listen on them.
-var portsGiven atomic.Int64
-
-// consecutivePorts returns the first of n ports that are free.
-func consecutivePorts(t *testing.T, n int) int {
-	offset := int(portsGiven.Add(100) % 1000)
-	for first, free := 5000+os.Getpid()%400*10+offset, 0; first < 10000; {
-		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+free)); err != nil || l.Close() != nil {
-			first, free = first+free+1, 0
-		} else if free++; free == n {
-			return first
-		}
-	}
-	t.Fatal("no free ports")
-	return 0
-}
-
 // onMachines runs a workload on that many machines, which are all this one, and returns their records' files.
-func onMachines(t *testing.T, machines, firstPort int, text string, flags ...string) (records []string) {
+func onMachines(t *testing.T, machines int, text string, flags ...string) (records []string) {
 	t.Helper()
+	const mostPorts = 16
 	dir := t.TempDir()
 	workload := write(t, dir, "w.yaml", traffic+text)
 	ca := filepath.Join(dir, "ca")
@@ -213,8 +195,8 @@ func onMachines(t *testing.T, machines, firstPort int, text string, flags ...str
 		t.Fatal(err)
 	}
 	shared := []string{
-		"sim", workload, "--tls", "--ca-dir", ca, "--machines", strings.Repeat(",127.0.0.1", machines)[1:], "--port", fmt.Sprint(firstPort),
-		"--start", time.Now().Add(15 * time.Second).Format(time.RFC3339),
+		"sim", workload, "--tls", "--ca-dir", ca, "--machines", strings.Repeat(",127.0.0.1", machines)[1:],
+		"--port", fmt.Sprint(testkit.FreePorts("127.0.0.1", mostPorts)),
 	}
 	var running sync.WaitGroup
 	for i := range machines {
@@ -237,7 +219,7 @@ func TestMachinesWorkOutTheirPartsAndTheirRecordsMerge(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	const machines = 9 // so that hosts are audited on other machines than their checkers
-	records := onMachines(t, machines, consecutivePorts(t, 8), `
+	records := onMachines(t, machines, `
 cells: 2
 billers: 2
 hosts: 6
@@ -257,6 +239,17 @@ faults:
 	}
 }
 
+func TestMachinesKeepToTheStartThatTheyAreGiven(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	start := time.Now().Add(testkit.Patience)
+	records := onMachines(t, 3, "replicas: 1\nhosts: 2\nduration: 1s\nbacklog: {hosts: 1, span: 10s, rate_per_host: 100}", "--start", start.Format(time.RFC3339Nano))
+	if early := time.Until(start); early > 0 {
+		t.Errorf("the run ended %v before its start", early)
+	}
+	passes(t, append([]string{"sim-merge"}, records...)...)
+}
+
 func TestWrongUsageStartsNothing(t *testing.T) {
 	testkit.Slow(t)
 	dir := t.TempDir()
@@ -266,12 +259,13 @@ func TestWrongUsageStartsNothing(t *testing.T) {
 		status int
 		args   []string
 	}{
-		"rtae":          {2, []string{"sim", write(t, dir, "typo.yaml", "name: a\nrtae: 1")}},
-		"is not empty":  {1, []string{"sim", good, "--dir", dir}},
-		"need --start":  {2, []string{"sim", good, "--machines", "127.0.0.1,127.0.0.1"}},
-		"--ca-dir":      {2, append([]string{}, append(several, "--tls", "--machines", "127.0.0.1,127.0.0.1")...)},
-		"has passed":    {1, append([]string{}, append(several, "--machines", "127.0.0.1,127.0.0.1")...)},
-		"not a whole r": {1, []string{"sim-merge", good}},
+		"rtae":              {2, []string{"sim", write(t, dir, "typo.yaml", "name: a\nrtae: 1")}},
+		"is not empty":      {1, []string{"sim", good, "--dir", dir}},
+		"need --record":     {2, []string{"sim", good, "--machines", "127.0.0.1,127.0.0.1"}},
+		"needs the --start": {2, []string{"sim", good, "--machines", "127.0.0.1", "--resume"}},
+		"--ca-dir":          {2, append([]string{}, append(several, "--tls", "--machines", "127.0.0.1,127.0.0.1")...)},
+		"has passed":        {1, append([]string{}, append(several, "--machines", "127.0.0.1,127.0.0.1")...)},
+		"not a whole r":     {1, []string{"sim-merge", good}},
 	} {
 		if status, _, errs := plimsoll(t, c.args...); status != c.status || !strings.Contains(errs, want) {
 			t.Errorf("%v: status %d, %s", c.args, status, errs)

@@ -45,7 +45,7 @@ func TestAStandbyGoesOnWhenItsBillerIsKilledOrFrozen(t *testing.T) {
 func TestAStandbyOnItsOwnMachineGoesOn(t *testing.T) {
 	needPostgres(t)
 	t.Parallel()
-	records := onMachines(t, 5, consecutivePorts(t, 3), billerFaults, "--postgres")
+	records := onMachines(t, 5, billerFaults, "--postgres")
 	checkStandbyWentOn(t, passes(t, append([]string{"sim-merge"}, records...)...))
 	log := testkit.Must(os.ReadFile(filepath.Join(strings.TrimSuffix(records[3], ".record"), "logs", "biller-0-standby.log")))
 	if !strings.Contains(string(log), "msg=billing") {
