@@ -4,6 +4,6 @@
 
 **Cause.** After a short setback, delivery relied on a repeated identifier, which has the meter's name in it. A state that was newer than the restored database was not doubted at all, for a webhook either.
 
-**Fix.** A state that has restarted, and lacks a window that had closed, lists `not_compared` unless it stops. The second charge is still made. Stopping instead would need a person after a mere failover.
+**Fix.** A state that has restarted, and lacks a window that had closed, lists `not_compared` unless it stops. Stopping for every such state would need a person after a mere failover. Since [bug 3644](bug-3644-a-restored-state-charged-twice-under-another-mapping.md), it stops if Stripe shows the first charge.
 
-**Test.** `TestAStateThatWentBackWithAnEditOfItsMappingIsListed`.
+**Test.** `TestAStateThatWentBackWithAnEditOfItsMappingStops`, `TestASetbackThatStripeDoesNotShowIsListedUntilItIsSettled`.

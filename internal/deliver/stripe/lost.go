@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/internal/deliver"
-	"github.com/larchpoint/plimsoll/internal/deliver/stripe/account"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/outbox"
 	"github.com/larchpoint/plimsoll/internal/deliver/stripe/witness"
 )
@@ -18,9 +16,6 @@ import (
 // depend on the order in which things happened. So delivery stops as soon as another state is seen to
 // have sent anything: the witness has a later mark, or Stripe has an event that this state never tried.
 // Once a person has answered, recover.go compares totals in place of sending the earlier windows.
-
-// probedLanes is small, because Stripe allows few summaries, and every window waits for these.
-const probedLanes = 4
 
 // Witness keeps a state's latest mark outside the state, as a witness.Witness does.
 type Witness interface {
@@ -72,7 +67,7 @@ func (r *Receiver) checkWitness(ctx context.Context) error {
 // Doubt implements deliver.Doubter. The witness has gone back with the billing database, so the setback takes its place.
 func (r *Receiver) Doubt(ctx context.Context, setback bills.Setback) (stops bool, err error) {
 	if setback.Unproven || r.options.DryRun != nil {
-		r.probed = false
+		r.probed, r.doubted = false, true
 		return false, nil
 	}
 	if err := r.refreshMapping(ctx); err != nil {
@@ -84,7 +79,7 @@ func (r *Receiver) Doubt(ctx context.Context, setback bills.Setback) (stops bool
 			return nil
 		}
 		if repeats, err := r.wouldRepeat(tx, setback); repeats || err != nil {
-			r.probed = false
+			r.probed, r.doubted = false, true
 			return err
 		}
 		s.Through = max(s.Through, through)
@@ -157,54 +152,14 @@ func (r *Receiver) sign(ctx context.Context, through int64) error {
 	return r.witness.Record(ctx, r.accountNames, s.Mark)
 }
 
-// planProbe spares the probe for a state that last sent under the present prefix. If that state has gone back, it repeats
-// an identifier. Any other excess in Stripe may be the usage of another billing database.
-func (r *Receiver) planProbe(tx *outbox.Tx) error {
-	prefix, err := tx.LastSentPrefix()
-	r.probed, r.searched = prefix == r.mapping.Prefix, prefix != ""
-	return err
-}
-
-// probe looks in Stripe for the beginning of the backlog with which this run started, and stops if it is there. A state
-// that went back together with its witness would otherwise be noticed only if it repeated an identifier.
-func (r *Receiver) probe(ctx context.Context, lanes [][]outbox.Event) error {
-	if r.probed || !r.mapping.OtherDatabase.IsZero() {
-		return nil
-	}
-	left := probedLanes
-	for _, lane := range lanes {
-		i := slices.IndexFunc(lane, func(e outbox.Event) bool {
-			return e.Tried == 0 && e.Listed == "" && e.MeterID != "" && e.WindowEnd <= r.started.Unix() && e.Time >= r.lossEnd().Unix()
-		})
-		if i < 0 || left == 0 {
-			continue
-		}
-		left--
-		e := &lane[i]
-		minute := time.Unix(e.Time, 0).Truncate(time.Minute)
-		events, summary, err := r.bothSides(ctx, e.Lane, e.MeterID, minute, minute.Add(time.Minute))
-		found := err == nil && excessOver(events, summary) != ""
-		if err == nil && !found && !r.searched && !identifierProtects(e) {
-			found, err = r.strangerHas(ctx, e.MeterID, minute, events)
-			r.searched = err == nil
-		}
-		switch {
-		case account.IsRejection(err), account.IsServerError(err), account.IsForbidden(err): // which must not hold up every customer
-		case err != nil:
-			return err
-		case found:
-			return r.stopAt(ctx, e)
-		}
-	}
-	r.probed = left < probedLanes
-	return nil
-}
-
-// stopAt stops the delivery, because Stripe has an event that this state has never tried.
+// stopAt stops the delivery, because Stripe has an event that this state has never tried. It saves e, unless that is nil.
 func (r *Receiver) stopAt(ctx context.Context, e *outbox.Event) error {
 	_, err := r.changeStanding(context.WithoutCancel(ctx), func(tx *outbox.Tx, s *outbox.Standing) error {
 		if s.StoppedAt == 0 {
 			s.StoppedAt = nextStop(s)
+		}
+		if e == nil {
+			return nil
 		}
 		return tx.Save(e)
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/deliver"
 	"github.com/larchpoint/plimsoll/internal/deliver/state"
+	"github.com/larchpoint/plimsoll/internal/deliver/stripe/account"
 	"github.com/larchpoint/plimsoll/internal/testing/stripefake"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -383,9 +384,8 @@ func TestAStateThatIsRestoredFromMinutesAgoStopsWhateverHasChanged(t *testing.T)
 	}
 }
 
-func TestAStateThatWentBackWithAnEditOfItsMappingIsListed(t *testing.T) {
-	renamed := switchAt(time.Date(2000, 1, 1, 0, 1, 0, 0, time.UTC), tokenMeter, "event_name: a100_hours, amount: values.tokens, unit: 1")
-	for _, lostEdit := range []string{renamed, tokenMeter + "prefix: new\n"} {
+func TestAStateThatWentBackWithAnEditOfItsMappingStops(t *testing.T) {
+	for _, lostEdit := range []string{renamedTokens(), tokenMeter + "prefix: new\n"} {
 		for _, databaseIsOlder := range []bool{false, true} {
 			simulate(t, func(r *rig) {
 				r.restartWith(tokenMeter)
@@ -399,14 +399,7 @@ func TestAStateThatWentBackWithAnEditOfItsMappingIsListed(t *testing.T) {
 				r.witness = mark
 				r.restore(backup)
 				r.goBack(map[bool]event.Time{false: r.rows[0].End, true: r.rows[0].Start}[databaseIsOlder], r.rows[1].End)
-				if lostEdit != renamed { // the probe finds that
-					r.expectStop()
-					return
-				}
-				listed := r.expect("tokens", "75", state.NotCompared)[0]
-				r.mentions(listed, "until "+r.rows[1].End.String())
-				r.writeMapping(tokenMeter + "settled: " + listed.Key)
-				r.expect("tokens", "75")
+				r.expectStop()
 			})
 		}
 	}
@@ -571,4 +564,109 @@ func TestAnEventOfRemaindersIsComparedThoughANewStateMakesNone(t *testing.T) {
 		r.recover(usualMapping)
 		r.mentions(r.expect("a100_hours", "1", difference), "-1 of a100_hours")
 	})
+}
+
+// goBackWithoutTheBills restores a state and its witness, after a later copy has sent 700 tokens by a mapping of its own.
+func (r *rig) goBackWithoutTheBills(lost, present string, away time.Duration) {
+	r.fake.AddCustomer(stripefake.Customer{ID: "cus_new", Began: time.Now().AddDate(0, 0, -1)})
+	r.restartWith(tokenMeter)
+	r.bill("acme", tokens("small", 50))
+	r.settle()
+	backup, mark := r.backUp(), r.witness
+	r.restartWith(lost)
+	r.bill("acme", tokens("small", 700))
+	testkit.Check(r.t, r.round())
+	if sent := r.fake.Counts().Accepted; sent != 2 {
+		r.t.Fatalf("%d events were sent", sent)
+	}
+	time.Sleep(away)
+	r.writeMapping(present)
+	r.witness = mark
+	r.restore(backup)
+}
+
+func renamedTokens() string {
+	return switchAt(time.Date(2000, 1, 1, 0, 1, 0, 0, time.UTC), tokenMeter, "event_name: a100_hours, amount: values.tokens, unit: 1")
+}
+
+func withNewCustomer(mapping string) string {
+	return strings.Replace(mapping, "cus_acme", "cus_new", 1)
+}
+
+func TestBug3644AStateThatWentBackWithoutTheBillsChargesNothingTwice(t *testing.T) {
+	for name, c := range map[string]struct{ lost, present string }{
+		"a lost rename":                   {renamedTokens(), tokenMeter},
+		"a lost prefix":                   {tokenMeter + "prefix: new\n", tokenMeter},
+		"a lost customer":                 {withNewCustomer(tokenMeter), tokenMeter},
+		"a later rename":                  {tokenMeter, renamedTokens()},
+		"a later customer":                {tokenMeter, withNewCustomer(tokenMeter)},
+		"a later rename, with a customer": {tokenMeter, withNewCustomer(renamedTokens())},
+	} {
+		for _, away := range []time.Duration{time.Minute, 2 * identifierLife} {
+			t.Run(fmt.Sprint(name, " ", away), func(t *testing.T) {
+				simulate(t, func(r *rig) {
+					r.goBackWithoutTheBills(c.lost, c.present, away)
+					r.expectStop()
+				})
+			})
+		}
+	}
+}
+
+func TestBug3644WhatStripesSummariesLackedAtTheStartIsFoundLater(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.goBackWithoutTheBills(renamedTokens(), tokenMeter, 0)
+		r.expect("tokens", "75")
+		time.Sleep(summaryLag)
+		r.expectStop()
+	})
+}
+
+func TestASetbackThatStripeDoesNotShowIsListedUntilItIsSettled(t *testing.T) {
+	simulate(t, func(r *rig) {
+		r.goBackWithoutTheBills(withNewCustomer(renamedTokens()), tokenMeter, time.Minute)
+		r.goBack(r.rows[0].End, r.rows[1].End)
+		listed := r.expect("tokens", "75", state.NotCompared)[0]
+		r.mentions(listed, "until "+r.rows[1].End.String())
+		r.writeMapping(tokenMeter + "settled: " + listed.Key)
+		r.expect("tokens", "75")
+	})
+}
+
+func TestAMeterThatOthersFeedStopsNoRestart(t *testing.T) {
+	simulate(t, func(r *rig) {
+		other := func() { // another product, which reports in the minute of each window
+			e := account.Event{Identifier: time.Now().String(), Customer: "cus_acme", Value: "3", Time: time.Now().Add(-time.Second)}
+			testkit.Must(r.receiver.account.Send(r.t.Context(), testkit.Must(r.activeMeters())["a100_hours"], e))
+		}
+		for range 3 {
+			r.restartWith(tokenMeter)
+			other()
+			time.Sleep(2 * summaryLag)
+			r.bill("acme", tokens("small", 50))
+			other()
+			time.Sleep(time.Minute)
+			r.restartWith(tokenMeter)
+			r.settle()
+			time.Sleep(summaryLag)
+			r.settle()
+		}
+		r.expect("tokens", "15")
+	})
+}
+
+func (r *rig) activeMeters() (map[string]account.Meter, error) {
+	meters, _, err := r.receiver.account.Meters(r.t.Context())
+	return meters, err
+}
+
+func TestBug3645ALostEditOfBothMeterAndCustomerChargesNothingTwice(t *testing.T) {
+	var wrong error
+	simulate(t, func(r *rig) {
+		r.goBackWithoutTheBills(withNewCustomer(renamedTokens()), tokenMeter, time.Minute)
+		if err := r.round(); answerTo(err) == "" {
+			wrong = fmt.Errorf("the same usage is sent again, with %v and %v", err, r.listed())
+		}
+	})
+	testkit.KnownBug(t, 3645, wrong)
 }

@@ -6,7 +6,7 @@
 // an identifier for only a day, so an older event is first looked for in Stripe's summaries
 // (compare.go). Stripe also accepts events that it never bills, so invoice.go and credit.go hold
 // those back, check.go looks for events that Stripe dropped after accepting them, and invoiced.go for
-// those that no invoice has. lost.go stops a state that does not know all that was sent.
+// those that no invoice has. lost.go and probe.go stop a state that does not know all that was sent.
 package stripe
 
 import (
@@ -95,11 +95,16 @@ type Receiver struct {
 	witness      Witness
 	accountNames []string     // under which the witness keeps this account's marks
 	watched      time.Time    // when the witness last agreed with the state
-	probed       bool         // Stripe has been asked for the first events of this run, or need not be
-	searched     bool         // likewise among the customers who are not in the mapping
 	signOnce     func() error // signs the state for the present batch
 	stopped      atomic.Bool  // these two follow the outbox.Standing
 	lostBefore   atomic.Int64
+
+	hasSent      bool           // the state had sent events before this run
+	doubted      bool           // it is new, has a new prefix, or may have gone back with the billing database
+	probed       bool           // Stripe has been asked for the first events of this run
+	searched     bool           // likewise among the customers who are not in the mapping
+	probedEvents []outbox.Event // those that have yet to be asked for again
+	probedAt     time.Time
 
 	applied       bool                     // the outbox and the account have been told of the present mapping
 	refusedEdit   error                    // why the present mapping's entries cannot be used, or nil
@@ -191,7 +196,7 @@ func (r *Receiver) Tend(ctx context.Context) error {
 	if r.options.DryRun != nil {
 		return nil
 	}
-	for _, step := range []func(context.Context) error{r.refreshMapping, r.watch, r.sendDue, r.compareTotals, r.readReports, r.checkSent, r.checkKey} {
+	for _, step := range []func(context.Context) error{r.refreshMapping, r.watch, r.probeAgain, r.sendDue, r.compareTotals, r.readReports, r.checkSent, r.checkKey} {
 		if err := step(ctx); err != nil {
 			return err
 		}
