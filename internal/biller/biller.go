@@ -47,6 +47,8 @@ type Config struct {
 	From event.Time
 	// Intent says whether the database, if it is new, is meant to bill cells that another does.
 	Intent witness.Intent
+	// IDPrefix is witness.Newcomer.SaidPrefix.
+	IDPrefix *string
 	// AcceptLoss lets windows up to then close without events that a recovered cell lacks, and that were once billed.
 	AcceptLoss event.Time
 	// ByTenant has a tenant's window closed as soon as it is final in every cell.

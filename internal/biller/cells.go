@@ -93,7 +93,7 @@ func (b *biller) pinCells(ctx context.Context) (billdb.Pin, error) {
 	}
 	slices.SortFunc(b.roll.heard, func(a, b named) int { return cmp.Compare(a.status.CellID, b.status.CellID) })
 	want := billdb.Pin{WindowSeconds: b.roll.heard[0].status.WindowSeconds, Reader: "tally-" + randomText()}
-	newcomer := witness.Newcomer{Intent: b.Intent, From: b.From, Lost: b.LostCells, FreshPrefix: randomText() + "-"}
+	newcomer := witness.Newcomer{Intent: b.Intent, From: b.From, Lost: b.LostCells, FreshPrefix: randomText() + "-", SaidPrefix: b.IDPrefix}
 	for _, n := range b.roll.heard {
 		t, err := b.awaitTestimony(ctx, n, cell.WitnessRequest{})
 		if err != nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 )
 
-// lossWatch stores a cell's losses as it reads of them, so that they are known while the cell is down.
+// lossWatch stores a cell's losses and drops as it reads of them, so that they are known while the cell is down.
 // It also notes when a lost epoch's journal turns up.
 type lossWatch struct {
 	*biller
@@ -19,6 +19,9 @@ type lossWatch struct {
 
 func (w *lossWatch) note(ctx context.Context, notices []cell.Notice) error {
 	name := w.pin.Cells[w.slot].Name
+	if err := w.noteDrops(ctx, name, notices); err != nil {
+		return err
+	}
 	if w.lost == nil && len(notices) > 0 {
 		known, err := query(ctx, w.biller, w.db.LostHosts)
 		if err != nil {
@@ -45,6 +48,20 @@ func (w *lossWatch) note(ctx context.Context, notices []cell.Notice) error {
 		return nil
 	}
 	return w.ask(ctx, func(ctx context.Context) error { return w.db.NoteLostHosts(ctx, changed) })
+}
+
+func (w *lossWatch) noteDrops(ctx context.Context, name string, notices []cell.Notice) error {
+	var drops []cell.Drop
+	closed := w.reached.Load().Whole
+	for _, n := range notices {
+		if n.Drop != nil && n.Drop.To >= closed {
+			drops = append(drops, *n.Drop)
+		}
+	}
+	if len(drops) == 0 {
+		return nil
+	}
+	return w.ask(ctx, func(ctx context.Context) error { return w.db.NoteDrops(ctx, name, drops, closed) })
 }
 
 // goesOnFrom reports whether the cell says that an epoch has the journal of an earlier one.

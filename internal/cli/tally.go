@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"time"
 
@@ -93,6 +94,7 @@ type tallyCmd struct {
 	// NewDB, SecondDB and AcceptLoss have no gain to measure. The first two are never taken from a file, where they would hide a mistyped --db.
 	NewDB      bool       `name:"new-db" help:"Let a new database take the place of another, and bill its windows again under the same ids." typed:"" xor:"intent"`
 	SecondDB   bool       `name:"second-db" help:"Let a new database bill cells that another bills, or has dropped." typed:"" xor:"intent"`
+	IDPrefix   *string    `name:"id-prefix" help:"With --new-db, how the ids of the replaced database began. It is needed only if a recovery has made the cells forget that." placeholder:"PREFIX"`
 	AcceptLoss event.Time `help:"Close windows up to this time although a recovered cell lacks events that they were once billed with. Every later range lists that." placeholder:"TIME"`
 	// CloseAt cutoff bills every tenant on time while hosts are away. The default is watermark because a row that is
 	// closed at the cutoff may be too high or too low until its adjustments follow. Turn it on when invoices cannot wait for
@@ -120,6 +122,8 @@ type tallyCmd struct {
 	netFlags
 }
 
+var idPrefixForm = regexp.MustCompile(`^([[:alnum:]]{1,26}-)?$`)
+
 func (cmd *tallyCmd) checkFlags() error {
 	const leastMemory = 64 << 20
 	if cmd.Memory == nil {
@@ -133,6 +137,9 @@ func (cmd *tallyCmd) checkFlags() error {
 	}
 	if cmd.CloseAt == "cutoff" && cmd.ByTenant {
 		return usagef("--close-at cutoff already closes every tenant's window while hosts are away; leave out --by-tenant")
+	}
+	if cmd.IDPrefix != nil && (!cmd.NewDB || !idPrefixForm.MatchString(*cmd.IDPrefix)) {
+		return usagef("--id-prefix needs --new-db, and the id_prefix of a page of bills, with its final '-'")
 	}
 	if cmd.History < 0 {
 		return usagef("--history must not be negative")
@@ -189,6 +196,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 		return err
 	}
 	config := biller.Config{DB: cmd.DB, From: cmd.From, ByTenant: cmd.ByTenant, Memory: int64(*cmd.Memory), ScratchDir: cmd.ScratchDir, Log: c.Log}
+	config.IDPrefix = cmd.IDPrefix
 	config.History, config.Intent, config.AcceptLoss = cmd.History, cmd.intent(), cmd.AcceptLoss
 	config.AtCutoff = cmd.CloseAt == "cutoff"
 	config.AddCells, config.DropCells, config.LostCells = cmd.AddCell, cmd.DropCell, cmd.LostCell

@@ -950,7 +950,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3011](bug-3011-prefer-standby-read-the-primary.md) | biller | closed | `prefer-standby` read the primary | `TestAFollowerThatPrefersAStandbyTakesAPrimaryOnlyIfNoStandbyAnswers` |
 | [3012](bug-3012-a-biller-by-tenant-was-not-ready.md) | biller | closed | a biller that closed by tenant was not ready | `TestBug3012ABillerThatClosesByTenantIsReadyWhileTheFrontierRises` |
 | [3013](bug-3013-fence-after-did-nothing.md) | operating | closed | `--fence-after` without `--ack landed` did nothing | `TestFenceAfterNeedsAckLanded` |
-| [3014](bug-3014-live-usage-forgot-losses.md) | operating | **open** | live usage forgot losses | `TestBug2289And3014ADestroyedCellsUnsealedUsageIsBilledAndItsLossShown` |
+| [3014](bug-3014-live-usage-forgot-losses.md) | operating | closed | live usage forgot losses | `TestBug2289And3014ADestroyedCellsUnsealedUsageIsBilledAndItsLossShown` |
 | [3015](bug-3015-usage-may-be-missing-stayed.md) | operating | closed | "usage may be missing" outlasted the loss | `TestBug3015BillsSaysThatALostHostHasSinceBeenBilled` |
 | [3016](bug-3016-old-events-are-charged-today.md) | biller | closed | the manual said that history cannot be loaded, and part of it was charged |  |
 | [3017](bug-3017-a-topics-error-was-ignored.md) | delivery | closed | an error in a Kafka topic's settings was ignored | `TestATopicWhoseSettingsDrawAnErrorGetsNoRows` |
@@ -974,7 +974,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3320](bug-3320-a-replacement-lost-the-id-prefix.md) | biller | closed | a replacement database lost the id prefix | `TestBug3320AReplacementKeepsThePrefixBesideACellOfLevel2` |
 | [3321](bug-3321-a-recovered-cell-took-a-mistyped-database.md) | biller | closed | a recovered cell took a mistyped database | `TestBug3321ACellThatKnowsOnlyARecoverysBillsRefusesANewDatabase` |
 | [3322](bug-3322-any-reader-can-speak-for-a-database.md) | store | closed | any reader can speak for a billing database | `TestBug3322OnlyItsBillerSpeaksForADatabase` |
-| [3340](bug-3340-a-lost-edit-charged-twice-in-silence.md) | delivery | closed | an edit that was lost with the state charged twice in silence | `TestAStateThatWentBackWithAnEditOfItsMappingIsListed` |
+| [3340](bug-3340-a-lost-edit-charged-twice-in-silence.md) | delivery | closed | an edit that was lost with the state charged twice in silence | `TestAStateThatWentBackWithAnEditOfItsMappingStops` |
 | [3341](bug-3341-an-earlier-trial-was-charged.md) | delivery | closed | usage of an earlier free trial was charged | `TestUsageThatAnEarlierTrialMayCoverWaitsForAPerson` |
 | [3342](bug-3342-an-invoices-difference-was-listed-thrice.md) | delivery | closed | one invoice's difference was listed up to three times | `TestOnlyARealDifferenceIsListedAfterThePeriodsBeginAnewAndOnlyOnce` |
 | [3343](bug-3343-an-edit-with-the-same-size-and-time-was-missed.md) | delivery | closed | an edit that kept the mapping's size and time was missed | `TestAnEditThatKeepsTheFilesSizeAndTimeIsFollowed` |
@@ -990,3 +990,5 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3641](bug-3641-a-restored-sandbox-lost-time-in-silence.md) | agent | closed | a sandbox that was restored with no wake lost time in silence | `TestBug3641ASandboxThatIsRestoredWithNoWakeIsMarked` |
 | [3642](bug-3642-an-unconfirmed-meter-was-lost-in-an-upgrade.md) | operating | closed | an unconfirmed meter was lost in an upgrade | `TestBug3642AnUnconfirmedMeterOfTheLastReleaseIsNotTakenForAnEqualOne` |
 | [3643](bug-3643-an-empty-set-passed-for-a-resize.md) | biller | closed | an empty set passed for a resize | `TestP9WorkedExamples` |
+| [3644](bug-3644-a-restored-state-charged-twice-under-another-mapping.md) | delivery | closed | a restored state charged twice under another mapping | `TestBug3644AStateThatWentBackWithoutTheBillsChargesNothingTwice` |
+| [3645](bug-3645-a-lost-edit-that-the-probe-misses.md) | delivery | **open** | a lost edit that the probe misses charges twice | `TestBug3645ALostEditOfBothMeterAndCustomerChargesNothingTwice` |

@@ -4,6 +4,6 @@
 
 **Cause.** Both came only from cells that answered.
 
-**Fix.** The name comes from `--store`, a lost cell from the pin, and each declared loss is stored as it is read. A down cell's drops are still forgotten at a restart.
+**Fix.** The name comes from `--store`, a lost cell from the pin, and each declared loss and drop is stored as it is read.
 
-**Test.** `TestBug2289And3014ADestroyedCellsUnsealedUsageIsBilledAndItsLossShown`, `TestBug3014ASilentCellIsKnownByItsNameAndKeepsItsLosses`.
+**Test.** `TestBug2289And3014ADestroyedCellsUnsealedUsageIsBilledAndItsLossShown`, `TestBug3014ASilentCellIsKnownByItsNameAndKeepsItsLosses`, `TestBug3014ACellThatIsDownKeepsItsDropsAcrossARestart`.

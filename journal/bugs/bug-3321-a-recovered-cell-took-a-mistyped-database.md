@@ -6,6 +6,6 @@
 
 **Fix.** A recovery's bills refuse it too. Having `--bills` write the record was rejected: that database may itself be restored, and the record's time would then hide the setback from a delivery.
 
-**Left.** Such a cell does not know the prefix until the biller has started once. A `--new-db` before then makes another, at which `deliver` stops.
+**Second fix.** Such a cell does not know the id prefix either, so `--new-db` made another, and a follower would charge each row again. It now needs `--id-prefix`. Having `--bills` pass the prefix on would not help where the database was lost with the cell. Deriving it from the cells' ids would be wrong, in silence, once a cell had been added.
 
-**Test.** `TestBug3321ACellThatKnowsOnlyARecoverysBillsRefusesANewDatabase`.
+**Test.** `TestBug3321ACellThatKnowsOnlyARecoverysBillsRefusesANewDatabase`, `TestBug3321AReplacementMustBeToldAPrefixThatTheCellsHaveForgotten`.

@@ -160,7 +160,8 @@ const endIfFrozen = "SELECT set_config('idle_in_transaction_session_timeout', '3
 
 // since6 is what format 7 adds.
 func (db *DB) since6() string {
-	return db.types.Replace("; " + tailsTable + "; " + lostHostsTable + "; INSERT INTO row_counts (name) VALUES ('tails'), ('lost_hosts')" + cutoffColumns)
+	return db.types.Replace("; " + tailsTable + "; " + lostHostsTable + "; " + droppedHostsTable +
+		"; INSERT INTO row_counts (name) VALUES ('tails'), ('lost_hosts'), ('dropped_hosts')" + cutoffColumns)
 }
 
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.

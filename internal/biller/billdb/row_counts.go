@@ -18,7 +18,7 @@ var (
 	// countedTables adds those that a reader of bills does not need, and so may have no right to read.
 	countedTables = append([]string{"pages", "resumes", "names", "part_names", "earlier_names", "run_hosts", "cell_recoveries"}, billedTables...)
 	// allCounted adds those of format 7.
-	allCounted = append([]string{"tails", "lost_hosts"}, countedTables...)
+	allCounted = append([]string{"tails", "lost_hosts", "dropped_hosts"}, countedTables...)
 )
 
 // counted returns the tables that the database's format counts.

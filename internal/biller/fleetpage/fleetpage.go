@@ -75,6 +75,7 @@ type Bills struct {
 	Error         string          `json:"error,omitzero"`
 
 	lostHosts billdb.LostHosts
+	drops     map[string][]cell.Drop // of the open windows, by cell
 }
 
 // New returns the page of some cells, which it asks until ctx ends. The reader is biller.Config.Name.
@@ -154,6 +155,9 @@ func readBills(ctx context.Context, db *billdb.DB) (bills Bills, err error) {
 		return bills, err
 	}
 	closed, err := db.Closed(ctx)
+	if err == nil {
+		bills.drops, err = db.DropsSince(ctx, closed.Whole)
+	}
 	if err != nil || closed.Tenants.Through == event.Unset {
 		return bills, err
 	}
@@ -200,6 +204,9 @@ func (p *Page) reply(ctx context.Context) Reply {
 		c.Readers = slices.DeleteFunc(slices.Clone(c.Readers), own)
 		if c.Cell = p.stores[i].Name; !c.Serves() && len(c.Losses) == 0 {
 			c.Losses = bills.lostHosts.Since(c.Cell, bills.ClosedThrough)
+		}
+		if !c.Serves() && len(c.Drops) == 0 {
+			c.Drops = bills.drops[c.Cell]
 		}
 		if slot := bills.Named(c.Cell); slot >= 0 && bills.Cells[slot].Dropped() {
 			reply.Dropped = append(reply.Dropped, c)

@@ -34,6 +34,8 @@ type Newcomer struct {
 	Cells  []Heard
 	// FreshPrefix is a random id prefix, in case it needs one.
 	FreshPrefix string
+	// SaidPrefix is its --id-prefix, or nil. It is that of the database which it replaces.
+	SaidPrefix *string
 }
 
 // Beginning is what a new database pins beside its cells.
@@ -56,7 +58,7 @@ func (n *Newcomer) Begin() (Beginning, error) {
 		}
 	}
 	if len(others) == 0 {
-		return Beginning{IDPrefix: n.ownPrefix()}, nil
+		return n.beginAlone()
 	}
 	other := slices.MinFunc(joined(others), func(a, b cell.Database) int {
 		return cmp.Or(cmp.Compare(len(n.lacks(a)), len(n.lacks(b))), cmp.Compare(n.adds(a), n.adds(b)), cmp.Compare(b.Frontier, a.Frontier))
@@ -67,6 +69,8 @@ func (n *Newcomer) Begin() (Beginning, error) {
 		return Beginning{IDPrefix: n.freshPrefix()}, nil
 	case n.Intent != Replace:
 		return b, nil
+	case n.SaidPrefix != nil && *n.SaidPrefix != b.IDPrefix:
+		return b, fmt.Errorf("the ids of the one that it replaces begin with %q: leave out --id-prefix", b.IDPrefix)
 	case len(lacks) > 0:
 		return b, fmt.Errorf("the one that it replaces bills cell %q too: give that cell's --store, with --lost-cell %[1]s if it is destroyed. "+
 			"To bill these cells apart, under other ids, start once with --second-db", lacks[0])
@@ -76,6 +80,19 @@ func (n *Newcomer) Begin() (Beginning, error) {
 	}
 	b.Gone = slices.DeleteFunc(slices.Clone(other.Cells), func(c cell.BilledCell) bool { return n.has(c.ID) })
 	return b, nil
+}
+
+// beginAlone is Begin for cells that know of no database. A recovery may have forgotten the one that is being replaced.
+func (n *Newcomer) beginAlone() (Beginning, error) {
+	own, recovered := n.ownPrefix(), slices.IndexFunc(n.Cells, func(c Heard) bool { return max(c.Published, c.BilledThrough) != event.Unset })
+	switch {
+	case n.SaidPrefix != nil:
+		return Beginning{IDPrefix: *n.SaidPrefix}, nil
+	case n.Intent == Replace && own != "" && recovered >= 0:
+		return Beginning{}, fmt.Errorf("cell %s was recovered, and does not know how the ids of the one that it replaces began: "+
+			"give --id-prefix, with the id_prefix of a page of those bills, or with any if nobody has read them", n.Cells[recovered].Status.Cell)
+	}
+	return Beginning{IDPrefix: own}, nil
 }
 
 // others returns the databases that bill any of the cells, once for each cell that knows them.

@@ -325,3 +325,31 @@ func TestBug3322AReadersPositionIsNoDatabaseOnceABillerHasSpoken(t *testing.T) {
 		}
 	}
 }
+
+func TestBug3321AReplacementMustBeToldAPrefixThatTheCellsHaveForgotten(t *testing.T) {
+	t.Parallel()
+	known := []cell.Database{{Owner: "db-1", ID: "a", IDPrefix: "old-"}}
+	for _, c := range []struct {
+		cell.Testimony
+		said *string
+		want string
+	}{
+		{cell.Testimony{Published: 3}, nil, "refused"},
+		{cell.Testimony{Published: 3, BilledThrough: 2}, nil, "refused"},
+		{cell.Testimony{Published: 3}, new("old-"), "old-"},
+		{cell.Testimony{Published: 3, Unprefixed: true}, nil, ""},
+		{cell.Testimony{Published: 3, Databases: known}, nil, "old-"},
+		{cell.Testimony{Published: 3, Databases: known}, new("mistyped-"), "refused"},
+		{cell.Testimony{}, nil, "fresh-"},
+	} {
+		c.Level = cell.WitnessLevel
+		n := Newcomer{Intent: Replace, Cells: []Heard{{Testimony: c.Testimony}}, FreshPrefix: "fresh-", SaidPrefix: c.said}
+		b, err := n.Begin()
+		if err != nil {
+			b.IDPrefix = "refused"
+		}
+		if b.IDPrefix != c.want {
+			t.Errorf("%+v: %q, %v", c, b.IDPrefix, err)
+		}
+	}
+}

@@ -11,6 +11,8 @@ import (
 
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
 
@@ -138,6 +140,33 @@ func TestBug2289And3014ADestroyedCellsUnsealedUsageIsBilledAndItsLossShown(t *te
 	if billed := d.metered(); billed != 500 {
 		t.Errorf("500 were read, and %d are billed", billed)
 	}
+}
+
+func TestBug3014ACellThatIsDownKeepsItsDropsAcrossARestart(t *testing.T) {
+	t.Parallel()
+	l := startLab(t, labOptions{replicas: 1, name: "east"})
+	path, addr := l.path("bills.db"), l.freeAddr()
+	l.deadMachine("away") // which keeps the windows open
+	spot := l.machine("spot").boot(l.store, "--ack", "landed")
+	other := startLab(t, labOptions{replicas: 1, name: "west"})
+	tally := []string{"tally", "--store", l.store, "--store", other.store, "--db", path, "--metrics-listen", addr}
+	biller := l.start(tally...)
+	spot.save("claim")
+	_ = spot.end(syscall.SIGKILL)
+	testkit.Eventually(t, "the drop to be stored", func() bool {
+		db, err := billdb.OpenExisting(l.ctx, path)
+		if err != nil {
+			return false
+		}
+		defer db.Close()
+		drops, _ := db.DropsSince(l.ctx, event.Unset) // an error shows as none
+		return len(drops["east"]) > 0
+	})
+	l.replicas[0].signal(syscall.SIGKILL)
+	_ = biller.end(syscall.SIGKILL)
+
+	l.start(tally...)
+	l.await(`"cell":"east","host":"spot"`, func() string { return get(addr, "/v1/usage?tenant=acme") })
 }
 
 func TestBug3015BillsSaysThatALostHostHasSinceBeenBilled(t *testing.T) {

@@ -1,0 +1,47 @@
+package billdb
+
+import (
+	"context"
+	"database/sql"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+)
+
+// droppedHostsTable has each drop from when a biller has read of it until its windows have closed. No bill depends on it.
+const droppedHostsTable = `CREATE TABLE dropped_hosts (
+	cell TEXT NOT NULL, host TEXT NOT NULL, epoch BIGINT NOT NULL, content TEXT NOT NULL, ends BIGINT NOT NULL, PRIMARY KEY (cell, host, epoch))`
+
+// NoteDrops adds some of a cell's drops, and forgets all that only closed windows have.
+func (db *DB) NoteDrops(ctx context.Context, name string, drops []cell.Drop, closedThrough event.Time) error {
+	const update = "content = $4, ends = $5 WHERE cell = $1 AND host = $2 AND epoch = $3"
+	return db.contend(ctx, func(tx *transaction) error {
+		if _, err := lockPin(ctx, tx); err != nil {
+			return err
+		}
+		for _, d := range drops {
+			if err := tx.put(ctx, "dropped_hosts", update, name, d.Host, int64(d.Epoch), jsonText(d), int64(d.To)); err != nil {
+				return err
+			}
+		}
+		_, err := tx.deleteFrom(ctx, "dropped_hosts", "ends < $1", int64(closedThrough))
+		return err
+	})
+}
+
+// DropsSince returns the noted drops that reach a time, by the name of their cell.
+func (db *DB) DropsSince(ctx context.Context, t event.Time) (map[string][]cell.Drop, error) {
+	if db.precedes(witnessedVersion) {
+		return nil, nil
+	}
+	const query = "SELECT cell, content FROM dropped_hosts WHERE ends >= $1 ORDER BY ends, host"
+	all, err := readAll(ctx, db, query, []any{int64(t)}, func(rows *sql.Rows) (d Drop, err error) {
+		err = rows.Scan(&d.Cell, asJSON{&d.Drop})
+		return d, err
+	})
+	byCell := map[string][]cell.Drop{}
+	for _, d := range all {
+		byCell[d.Cell] = append(byCell[d.Cell], d.Drop)
+	}
+	return byCell, err
+}
