@@ -65,6 +65,8 @@ type Options struct {
 	History time.Duration
 	// CountsByTenant has CloseEarly take its tenants' Counts along, as Graft needs.
 	CountsByTenant bool
+	// CloseAt says which windows close at the cutoff, and so when each event is due.
+	CloseAt fold.CloseAt
 
 	// Pages holds the archive and the saved states.
 	Pages history.Store
@@ -152,7 +154,7 @@ func newBook(options Options, names *ident.Names, firstFile int64) *Book {
 func (b *Book) Folder() *fold.Folder {
 	return fold.New(fold.Config{
 		Cells: b.Cells, Grid: &b.Grid, Names: b.Names, Budget: b.store.Budget, Pool: b.pool, Billed: &b.reached, Trails: b.trails,
-		CutEvents: b.CutEvents,
+		CutEvents: b.CutEvents, CloseAt: b.CloseAt,
 	}, b.AsOf)
 }
 

@@ -30,6 +30,7 @@ type Closer struct {
 	disputes  []billing.Unresolved
 	recovered map[int][]billing.Progress
 	leasing   []int
+	unproven  map[int]Unproven
 
 	recorded    map[billing.Unresolved]bool       // those of Saved
 	carried     map[billing.Unresolved]event.Time // those that carry has taken, with how far the book had come
@@ -46,6 +47,7 @@ func (c *Closer) load(from *Checkpoint) (err error) {
 	}
 	c.cursors, c.lives, c.tallies = from.Cursors, from.Lives, slices.Clone(from.Tallies)
 	c.seqs, c.recovered, c.leasing = cloneSeqs(from.Seqs, c.Cells), from.Recovered, from.Leasing
+	c.unproven = cloneUnproven(from.Unproven)
 	for _, dispute := range from.Disputes {
 		if dispute.Reason != billing.Resealed {
 			c.carry(dispute)
@@ -93,6 +95,7 @@ func (c *Closer) Close(s *Sealed) (outcome Outcome, err error) {
 	}
 	for i := range s.cells {
 		c.tallies[i].Add(s.Tallies[i])
+		c.countLate(i, &s.cells[i], start)
 		err := c.check(s, i, start)
 		if err == nil {
 			err = c.checkWrittenOff(i, s.cells[i].manifest)
@@ -122,6 +125,9 @@ func (c *Closer) Close(s *Sealed) (outcome Outcome, err error) {
 			return outcome, err
 		}
 		outcome.Part = c.lastPart(s, start, bill)
+		if err := c.prove(outcome.Part); err != nil {
+			return outcome, err
+		}
 		return outcome, c.noteLeasing(start)
 	}
 	return outcome, nil
@@ -163,6 +169,7 @@ func (c *Closer) begin(s *Sealed) (*Checkpoint, error) {
 	first, _, err := c.Checkpoint()
 	if err == nil {
 		clear(first.Tallies)
+		first.Unproven = nil
 	}
 	return first, err
 }
@@ -237,7 +244,7 @@ func (c *Closer) Checkpoint() (saved *Checkpoint, written int64, err error) {
 func (c *Closer) position() *Checkpoint {
 	return &Checkpoint{
 		Cursors: c.cursors, Lives: c.lives, Tallies: slices.Clone(c.tallies), Seqs: cloneSeqs(c.seqs, c.Cells), Disputes: slices.Clone(c.disputes), Recovered: c.recovered,
-		Leasing: c.leasing,
+		Leasing: c.leasing, Unproven: cloneUnproven(c.unproven),
 	}
 }
 
@@ -257,7 +264,7 @@ func (c *Closer) check(s *Sealed, i int, start event.Time) (err error) {
 		}
 		return nil
 	}
-	read, manifest := c.tallies[i], from.manifest.Tally
+	read, manifest := c.unproven[i].Late.Own(start, c.tallies[i]), from.manifest.Tally
 	if c.resumesClosed(start) {
 		read = manifest // the checkpoint may have been saved in this life, with events that only an earlier one had
 	}
@@ -269,6 +276,8 @@ func (c *Closer) check(s *Sealed, i int, start event.Time) (err error) {
 			read.Events, read.Moved, read.Digest, name, manifest.Events, manifest.Moved, manifest.Digest)
 	case resumed == nil && c.From == event.Unset && oldest != event.Unset:
 		err = fmt.Errorf("cell %q no longer retains the events before it, which may have set sizes and leases", name)
+	case !c.resumesClosed(start):
+		err = c.checkLate(i, from, start)
 	}
 	if err != nil && c.saved.FirstWindow == event.Unset && oldest != event.Unset {
 		return fmt.Errorf("%w; to leave out what retention has dropped, start with --from %v", err, max(end, oldest.Window(c.Window)))
@@ -308,22 +317,24 @@ func (c *Closer) compare(s *Sealed) error {
 			return err
 		}
 		for _, w := range windows {
-			c.compareWindow(w, i, from.again[w.Start])
+			c.compareWindow(w, i, w.ByOwnTimes(), from.again[w.Start])
 		}
 	}
 	return nil
 }
 
 // compareWindow disputes a closed window, once, unless the cell in slot i still has what was billed.
-func (c *Closer) compareWindow(w Billed, i int, now event.Tally) {
-	if i >= len(w.Tallies) || w.Tallies[i] == now || slices.Contains(w.Disputed, c.Names[i]) {
-		return
+func (c *Closer) compareWindow(w Billed, i int, billed []event.Tally, now event.Tally) {
+	if i < len(billed) && billed[i] != now && !slices.Contains(w.Disputed, c.Names[i]) {
+		c.dispute(resealed(w.Start, c.Names[i], billed[i], now))
 	}
-	billed := w.Tallies[i]
-	c.dispute(billing.Unresolved{
-		For: w.Start, Reason: billing.Resealed, Cell: c.Names[i],
+}
+
+func resealed(start event.Time, name string, billed, now event.Tally) billing.Unresolved {
+	return billing.Unresolved{
+		For: start, Reason: billing.Resealed, Cell: name,
 		Detail: fmt.Sprintf("billed %d events (digest %v); the cell now has %d (digest %v)", billed.Events, billed.Digest, now.Events, now.Digest),
-	})
+	}
 }
 
 func (c *Closer) dispute(u billing.Unresolved) {

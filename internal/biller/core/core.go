@@ -39,6 +39,8 @@ type Config struct {
 	// WrittenOff, if set, is asked about a window that a recovered cell has sealed again with a loss, before it closes.
 	// It reports whether the cell lacks events that another state of this database had billed. An error keeps the window open.
 	WrittenOff func(slot int, m cell.Manifest) (bool, error)
+	// RecordOf is called for a cell that has been recovered since the checkpoint, if the last windows closed at the cutoff.
+	RecordOf func(slot int) (Record, error)
 	// Now, if set, gives the time. Only Positions depends on it.
 	Now func() event.Time
 	// OnFolded, if set, is given the batches of each fold, which it must not keep.
@@ -75,6 +77,8 @@ type Checkpoint struct {
 	Recovered map[int][]billing.Progress `json:"recovered,omitzero"`
 	// Leasing has the slots of the lost cells whose sandboxes were still charged as AsOf's window began, after their tenures.
 	Leasing []int `json:"leasing,omitzero"`
+	// Unproven has, by slot, the cells that had not sealed every earlier window, or that have late events in this one.
+	Unproven map[int]Unproven `json:"unproven,omitzero"`
 	// Transcript, if set, has the events after AsOf. The fields above then go by Through instead.
 	Transcript *Transcript `json:"transcript,omitzero"`
 }
@@ -125,7 +129,7 @@ type Window struct {
 	Recoveries  map[int]Recovery // by slot
 	Losses      []Loss
 	Drops       []Drop
-	// Passed, CompleteThrough and Late are Unset or empty unless the cutoff bears on the window. See cutoff.go.
+	// Passed and CompleteThrough are as in bills.Window. A part has neither, and no Late. See cutoff.go.
 	Passed          []Passed
 	CompleteThrough event.Time
 	Late            map[int]Late // by slot
@@ -137,7 +141,8 @@ type Window struct {
 // Tally counts the window's events by their own times. It is the sum of the cells' manifests, unless some are Late.
 func (w *Window) Tally() (sum event.Tally) {
 	for slot, t := range w.Tallies {
-		sum.Add(w.Late[slot].Undo(t))
+		sum.Add(w.Late[slot].Own(w.Start, t))
+		sum.Add(w.Late[slot].Earlier(w.Start))
 	}
 	return sum
 }
@@ -153,6 +158,8 @@ type Billed struct {
 	Start    event.Time
 	Tallies  []event.Tally // by cell; nil if they were not kept
 	Disputed []string      // the cells for which a later window has recorded billing.Resealed
+	// Manifests is for CountLate and ByOwnTimes.
+	Manifests []event.Tally
 }
 
 // New loads the saved state. Each cell must then be read from the checkpoint's cursor, or an earlier

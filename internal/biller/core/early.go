@@ -71,7 +71,7 @@ func (in *Intake) Take(pages [][]*reader.Page) error {
 func (in *Intake) noteEarly(i int, page *reader.Page) error {
 	window, early := in.config.Window, page.Early
 	from := page.Watermark.Window(window)
-	if from < max(in.next.Window(window), in.saved.ClosedThrough, in.config.From) || page.Watermark < in.next {
+	if from < max(in.next.Window(window), in.saved.ClosedThrough, in.config.From) || page.Watermark < in.next || !in.mayCloseEarly(from) {
 		return nil // the cell is repeating what was billed or left out
 	}
 	read := in.Tally(i, from, early.Frontier)
@@ -104,7 +104,7 @@ func (in *Intake) noteSealed(slice *fold.Slice) {
 
 // Reach returns the highest time before which a cell has given all the events of some tenant.
 func (in *Intake) Reach(cell int) event.Time {
-	return max(in.feeds[cell].watermark, in.feeds[cell].final.Through)
+	return max(in.feeds[cell].low, in.feeds[cell].final.Through)
 }
 
 // Frontier returns the lowest Reach. Without Config.ByTenant it is Low.
@@ -120,7 +120,7 @@ func (in *Intake) Frontier() event.Time {
 func (in *Intake) FinalThrough() event.Time {
 	through := event.MaxTime
 	for _, f := range in.feeds {
-		through = min(through, max(f.watermark, f.early.Frontier))
+		through = min(through, max(f.low, f.early.Frontier))
 	}
 	return through
 }
@@ -178,7 +178,7 @@ func (in *Intake) due(open, sealed event.Time) (due billing.Progress, start even
 func (in *Intake) NextPart() *Part {
 	window := in.config.Window
 	open := in.next.Window(window)
-	if !in.config.ByTenant || in.next == event.Unset || open < max(in.saved.ClosedThrough, in.config.From) {
+	if !in.config.ByTenant || in.next == event.Unset || open < max(in.saved.ClosedThrough, in.config.From) || !in.mayCloseEarly(open) {
 		return nil
 	}
 	sealed := in.Low().Window(window)

@@ -34,6 +34,8 @@ type Intake struct {
 
 // feed is the position in one cell.
 type feed struct {
+	cutoffFeed
+	slot      int
 	cursor    cell.Cursor
 	folded    atomic.Pointer[Position]
 	shown     event.Time // as in Position, with the pages that are being folded
@@ -55,6 +57,7 @@ type feed struct {
 type Opening struct {
 	Cursor    cell.Cursor
 	Watermark event.Time // the stream lacks the windows that this seals
+	Cutoff    event.Time // and the cuts up to this
 	Level     int
 }
 
@@ -91,6 +94,7 @@ func (s *Sealed) levels() []int {
 
 // sealedCell is what one cell has to do with a slice.
 type sealedCell struct {
+	cutSlice
 	opening       *Opening
 	life          uint64
 	level         int
@@ -106,10 +110,11 @@ func newIntake(config Config, saved Saved, book *billing.Book) *Intake {
 	in := &Intake{Folder: book.Folder(), config: config, saved: saved, book: book, next: book.AsOf, first: event.MaxTime}
 	in.early = newEarlyIntake(config.Cells, saved.Checkpoint)
 	for slot := range config.Cells {
-		f := &feed{manifests: map[event.Time]cell.Manifest{}, seqs: seqsByWindow{}}
+		f := &feed{slot: slot, manifests: map[event.Time]cell.Manifest{}, seqs: seqsByWindow{}}
 		if config.tenure(slot).Dropped() {
 			f.end(saved.Checkpoint, slot)
 		}
+		in.loadCutoff(f)
 		in.feeds = append(in.feeds, f)
 	}
 	if c := saved.Checkpoint; c != nil {
@@ -127,7 +132,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 		}
 		if f.opening == nil && len(pages[i]) > 0 {
 			first := pages[i][0]
-			f.opening = &Opening{first.Cursor, first.Watermark, first.Level}
+			f.opening = &Opening{first.Cursor, first.Watermark, first.Cutoff, first.Level}
 			f.cursor, f.compared = first.Cursor, max(first.Watermark, in.config.tenure(i).From).Window(in.config.Window)
 		}
 		before[i] = f.cursor
@@ -135,10 +140,13 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 			if in.mustRewind(i, page.Cursor) {
 				return ErrRewind
 			}
+			if err := in.checkRecovery(f, page.Cursor.Life); err != nil {
+				return err
+			}
 			from := len(batches)
 			for _, batch := range page.Batches {
 				if batch.Len() > 0 {
-					batches = append(batches, BatchOf(i, page, batch))
+					batches = append(batches, in.batchOf(i, page, batch))
 				}
 			}
 			folded[i] = append(folded[i], foldedPage{page, from, len(batches)})
@@ -158,6 +166,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 	if err == nil && in.config.OnFolded != nil {
 		in.config.OnFolded(batches)
 	}
+	in.noteLate(batches)
 	for span := range in.Spans {
 		if span.Window.Add(in.config.Window) > in.next {
 			in.feeds[span.Cell].seqs.add(span.Window, span.Producer, span.After, span.Through)
@@ -168,7 +177,7 @@ func (in *Intake) take(pages [][]*reader.Page) error {
 			if len(pages[i]) > 0 {
 				f.folded.Store(in.positionOf(f))
 			}
-			in.markPages(f, folded[i], batches, mark{max(latest[i], in.grainOf(f.watermark)), before[i]})
+			in.markPages(f, folded[i], batches, mark{max(latest[i], in.grainOf(in.timeShown(f.watermark, f.cutoff))), before[i]})
 		}
 	}
 	in.CutIfDue(in.now, in.Behind)
@@ -183,7 +192,7 @@ func (in *Intake) markPages(f *feed, pages []foldedPage, batches []billing.Batch
 	if len(f.marks) == 0 || all.reach.Window(window) > f.marks[len(f.marks)-1].reach.Window(window) {
 		before := all.cursor
 		for _, page := range pages {
-			f.addMark(mark{in.grainOf(page.latest(batches)), before})
+			f.addMark(mark{in.grainOf(max(page.latest(batches), in.timeShown(page.Watermark, page.Cutoff))), before})
 			before = page.Cursor
 		}
 	}
@@ -218,7 +227,7 @@ func (p foldedPage) latest(batches []billing.Batch) event.Time {
 
 // BatchOf returns a batch of a page, from the cell with the given slot.
 func BatchOf(cell int, page *reader.Page, b reader.Batch) billing.Batch {
-	return billing.Batch{Cell: cell, Producer: b.Producer, FirstSeq: b.FirstSeq, Columns: b.Columns, Encoded: b.Encoded, Level: page.Level}
+	return billing.Batch{Cell: cell, Producer: b.Producer, FirstSeq: b.FirstSeq, Columns: b.Columns, Encoded: b.Encoded, Level: page.Level, Cutoff: b.Cutoff}
 }
 
 // mustRewind reports whether a cursor shows that the checkpoint may hold events which its cell has lost.
@@ -240,16 +249,17 @@ func (in *Intake) note(f *feed, page *reader.Page) {
 		in.first = min(in.first, m.Start)
 		f.manifests[m.Start] = m
 	}
+	in.noteCutoff(f, page)
 }
 
 // Watermark returns the highest that a cell has shown.
 func (in *Intake) Watermark(cell int) event.Time { return in.feeds[cell].watermark }
 
-// Low returns the lowest of the cells' watermarks.
+// Low returns the time before which every cell has given all that is due: the lowest of their watermarks, or of their cutoffs.
 func (in *Intake) Low() event.Time {
 	low := event.MaxTime
 	for _, f := range in.feeds {
-		low = min(low, f.watermark)
+		low = min(low, f.low)
 	}
 	return low
 }
@@ -272,6 +282,9 @@ func (in *Intake) resealed() (sealed *Sealed) {
 	for i, f := range in.feeds {
 		if f.opening == nil || f.watermark >= in.next || in.saved.Checkpoint == nil || f.cursor.Life == in.saved.Checkpoint.Lives[i] {
 			continue
+		}
+		if compared := in.comparesBefore(f); compared < in.saved.ClosedThrough && f.watermark > compared {
+			continue // a restart needs the manifests of the unproven windows
 		}
 		c := sealedCell{after: f.cursor}
 		if in.sealedAgain(f, &c); c.from >= c.to {
@@ -310,8 +323,11 @@ func (in *Intake) nextSlice() *Sealed {
 		c := sealedCell{opening: f.opening, life: f.cursor.Life, level: f.level, before: f.resumeAt(slice.Start), after: f.resumeAt(slice.End)}
 		c.seqs = f.seqs.take(slice.Start.Window(window))
 		in.sealedAgain(f, &c)
-		if start := slice.Start.Window(window); slice.End == start.Add(window) {
+		start := slice.Start.Window(window)
+		if slice.End == start.Add(window) {
 			c.manifest = f.manifests[start]
+		}
+		if in.sealCutoff(f, slice, &c); f.proven > start {
 			delete(f.manifests, start)
 		}
 		sealed.cells = append(sealed.cells, c)
@@ -321,7 +337,7 @@ func (in *Intake) nextSlice() *Sealed {
 
 // sealedAgain lists the closed windows that a cell's stream has sealed since the last call.
 func (in *Intake) sealedAgain(f *feed, c *sealedCell) {
-	c.from, c.to = f.compared, min(f.watermark.Window(in.config.Window), in.saved.ClosedThrough)
+	c.from, c.to = f.compared, min(f.watermark.Window(in.config.Window), in.comparesBefore(f))
 	if c.from >= c.to {
 		return
 	}
@@ -331,7 +347,7 @@ func (in *Intake) sealedAgain(f *feed, c *sealedCell) {
 		if start < c.to {
 			c.again[start] = m.Tally
 		}
-		if start < in.saved.Checkpoint.AsOf.Window(in.config.Window) {
+		if start < f.provenAtLoad {
 			delete(f.manifests, start)
 		}
 	}

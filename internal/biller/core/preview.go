@@ -67,7 +67,7 @@ type Position struct {
 // positionOf is for a cell whose pages have just been folded. An event may be dated up to --max-skew ahead, which does not show
 // that the cell has been read until then.
 func (in *Intake) positionOf(f *feed) *Position {
-	at := &Position{f.cursor, max(f.shown, f.watermark)}
+	at := &Position{f.cursor, max(f.shown, f.low)}
 	if in.config.Now != nil {
 		at.Shown = min(at.Shown, in.config.Now())
 	}

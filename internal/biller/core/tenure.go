@@ -71,6 +71,7 @@ func (in *Intake) LostCells() (losses []Loss) {
 // TakeLost folds batches that were kept of a lost cell. It must come before any page, since the cell holds no slice back.
 func (in *Intake) TakeLost(batches []billing.Batch) error {
 	_, err := in.Fold(batches, in.next)
+	in.noteLate(batches)
 	if err == nil && in.config.OnFolded != nil {
 		in.config.OnFolded(batches)
 	}
@@ -115,7 +116,7 @@ func (c *Closer) disputeLost(start event.Time, tallies []event.Tally) error {
 			return err
 		}
 		for _, w := range windows {
-			c.compareWindow(w, i, tallies[i])
+			c.compareWindow(w, i, w.Tallies, tallies[i])
 		}
 	}
 	return nil

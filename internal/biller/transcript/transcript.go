@@ -19,9 +19,10 @@ import (
 
 // A file's pages are numbered from 0, and each holds whole batches. Numbers are varints, and a text is a length and bytes.
 //
-//	batch  2 × slot + at level 2 or above + 2^16 × at level 3 | host text | epoch | first seq | events | block text
+//	batch  2 × slot + at level 2 or above + 2^16 × at level 3 + 2^17 × has a cutoff | any cutoff |
+//	       host text | epoch | first seq | events | block text
 
-const atLevel3 = 1 << 16
+const atLevel3, hasCutoff = 1 << 16, 1 << 17
 
 // Stretch is what one biller read. It has every event up to a window's end, from where the Stretch before it or the
 // saved book ends. It may have others too.
@@ -109,7 +110,12 @@ func AppendBatch(dst []byte, b *billing.Batch) []byte {
 	if b.Level >= 3 {
 		slot |= atLevel3
 	}
-	dst = varint.AppendSized(binary.AppendUvarint(dst, slot), b.Host)
+	if b.Cutoff == event.Unset {
+		dst = binary.AppendUvarint(dst, slot)
+	} else {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, slot|hasCutoff), uint64(b.Cutoff))
+	}
+	dst = varint.AppendSized(dst, b.Host)
 	for _, n := range []uint64{uint64(b.Epoch), uint64(b.FirstSeq), uint64(b.Encoded.Events)} {
 		dst = binary.AppendUvarint(dst, n)
 	}
@@ -119,8 +125,11 @@ func AppendBatch(dst []byte, b *billing.Batch) []byte {
 // ReadBatches decodes a page with batches from so many cells.
 func ReadBatches(content []byte, cells int) (batches []billing.Batch, err error) {
 	for r := varint.NewReader(content); r.Len() > 0; {
-		slot := r.UpTo(2*atLevel3 - 1)
-		b := billing.Batch{Cell: slot % atLevel3 / 2, Level: 1 + slot%2 + slot/atLevel3}
+		slot := r.UpTo(2*hasCutoff - 1)
+		b := billing.Batch{Cell: slot % atLevel3 / 2, Level: 1 + slot%2 + slot%hasCutoff/atLevel3}
+		if slot >= hasCutoff {
+			b.Cutoff = event.Time(r.UpTo(int(event.MaxTime)))
+		}
 		b.Host, b.Epoch, b.FirstSeq = string(r.Sized()), event.Epoch(r.Uint()), event.Seq(r.Uint())
 		b.Encoded.Events, b.Encoded.Block = r.UpTo(math.MaxInt32), r.Sized()
 		if r.Bad() || b.Cell >= cells || b.Encoded.Events == 0 {

@@ -29,8 +29,12 @@ type Batch struct {
 	*event.Columns
 	Encoded reader.Encoded // the events, if Columns is nil
 	Level   int            // of the cell, when the events landed
-	// Highest is the highest of the events' times. Fold sets it.
+	Cutoff  event.Time     // as in reader.Batch
+	// Unbilled is set for some batches of a recovered cell. See cutoff.go.
+	Unbilled *Unbilled
+	// Highest is the highest of the times at which the events are due, and Delays has those that are due late. Fold sets both.
 	Highest event.Time
+	Delays  []Delay
 }
 
 // size returns how many events and shapes the batch has, or may have.
@@ -89,6 +93,7 @@ type Config struct {
 	Trails *trail.Log
 	// CutEvents is the fewest events for which a grain is cut. See cuts.go.
 	CutEvents int
+	CloseAt   CloseAt
 }
 
 // New returns a Folder that passes over the events before a time.
@@ -150,6 +155,7 @@ type folder struct {
 	reaps, lived float64    // for slicer.note
 
 	decoder reader.Decoder
+	due     dueColumns
 	desk    desk
 	keys    []ident.Key
 	tenants []string
@@ -281,7 +287,7 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 		batch.Columns = decoded
 		defer func() { batch.Columns = nil }()
 	}
-	c := batch.Columns
+	c := w.atDueTimes(p, batch)
 	defer w.count(p)
 	defer w.returnTracks(p)
 	warm.Slice(c.SizePool)

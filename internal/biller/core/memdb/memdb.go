@@ -81,6 +81,9 @@ func (db *DB) billed(from, to event.Time) (billed []core.Billed, err error) {
 			}
 		}
 	}
+	for _, w := range db.Windows {
+		core.CountLate(billed, w.Start, w.Late)
+	}
 	return billed, nil
 }
 
