@@ -38,6 +38,10 @@ type Usage struct {
 	AsOf event.Time `json:"as_of"`
 	// ClosedThrough is the end of the tenant's last closed window, or Unset if none has closed.
 	ClosedThrough event.Time `json:"closed_through,omitzero"`
+	// CompleteThrough and Passed are those of the Window that ends then, with up to 100 hosts. The closed windows
+	// from CompleteThrough on are billed and not proven: adjustments for them may follow.
+	CompleteThrough event.Time `json:"complete_through,omitzero"`
+	Passed          []Passed   `json:"passed,omitzero"`
 	// Closed is the sum of the tenant's bills in the range, and is final. Open is the rest of the range, and is an estimate.
 	Closed Total `json:"closed"`
 	Open   Total `json:"open"`

@@ -946,6 +946,8 @@ components:
               epoch: {type: integer}
               bound: {$ref: "#/components/schemas/Time"}
               reason: {$ref: "#/components/schemas/Reason"}
+        complete_through: {$ref: "#/components/schemas/Time", description: "How far the bills are proven. It is `closed_through`, unless hosts were passed."}
+        passed: {type: array, maxItems: 100, description: The hosts that the last window was closed without., items: {$ref: "#/components/schemas/PassedHost"}}
         silent_cells: {type: array, items: {type: string}, description: The cells that do not answer.}
         losses: {type: array, maxItems: 100, description: The declared losses that touch the range., items: {allOf: [{$ref: "#/components/schemas/OfCell"}, {$ref: "#/components/schemas/Loss"}]}}
         drops: {type: array, maxItems: 100, description: The drops that touch its windows., items: {allOf: [{$ref: "#/components/schemas/OfCell"}, {$ref: "#/components/schemas/Drop"}]}}

@@ -79,6 +79,10 @@ type Config struct {
 	OnStandby func(bool)
 	// OnWatermark is called when the lowest of the cells' watermarks rises.
 	OnWatermark func(event.Time)
+	// OnCutoff is called when the time rises that all due events are before. That is the lowest watermark, unless windows close at the cutoff.
+	OnCutoff func(event.Time)
+	// OnProven is called soon after a window has closed, if any has ever closed at the cutoff, with how many hosts that window has passed.
+	OnProven func(completeThrough event.Time, passed int)
 	// OnFrontier is called often under ByTenant, with the lowest of the cells' frontiers.
 	OnFrontier func(event.Time)
 	// OnResumed is called each time that the database has been loaded. The time is Unset if no window is closed.
@@ -108,6 +112,7 @@ type source interface {
 	Unregister(ctx context.Context, name string) error
 	MarkDropped(ctx context.Context, name string) error
 	RegisterClosed(ctx context.Context, name string, cursor cell.Cursor, closedThrough event.Time) error
+	Progress(ctx context.Context, name string, cursor cell.Cursor) error
 	Names(context.Context, cell.NamesRequest) (cell.Names, error)
 	// each calls visit with each page of a stream, until either fails. A stream that ends gives io.EOF.
 	each(ctx context.Context, options reader.StreamOptions, visit func(*reader.Page) error) error
@@ -148,6 +153,9 @@ type biller struct {
 	window     time.Duration
 
 	loggedDrops sync.Map // by slot
+
+	followsCloseAt bool       // see cutoff.go
+	cutoff         event.Time // the highest given to OnCutoff
 
 	failedAfter event.Time                    // see closing.retryForUnkept
 	hasRival    bool                          // whether another biller has ever overtaken this one

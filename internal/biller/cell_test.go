@@ -91,6 +91,8 @@ func (c *fakeCell) Unregister(_ context.Context, name string) error {
 	return nil
 }
 
+func (c *fakeCell) Progress(context.Context, string, cell.Cursor) error { return nil }
+
 func (c *fakeCell) MarkDropped(context.Context, string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

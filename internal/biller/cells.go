@@ -39,6 +39,7 @@ func (b *biller) identify(ctx context.Context) (err error) {
 		return err
 	}
 	b.announceDropped(was)
+	b.announceCloseAt(was)
 	b.window, b.Name = b.pin.Window(), cmp.Or(b.Name, b.pin.Reader)
 	if seconds := b.roll.heard[0].status.WindowSeconds; b.pin.WindowSeconds != seconds {
 		return fmt.Errorf("the database has windows of %ds, and the cells of %ds", b.pin.WindowSeconds, seconds)
@@ -96,11 +97,15 @@ func (b *biller) pinCells(ctx context.Context) (billdb.Pin, error) {
 	newcomer := witness.Newcomer{Intent: b.Intent, From: b.From, Lost: b.LostCells, FreshPrefix: randomText() + "-", SaidPrefix: b.IDPrefix}
 	for _, n := range b.roll.heard {
 		t, err := b.awaitTestimony(ctx, n, cell.WitnessRequest{})
+		if err == nil {
+			err = b.checkCutoffLevel(n.status.Cell, t)
+		}
 		if err != nil {
 			return want, err
 		}
 		want.Cells, newcomer.Cells = append(want.Cells, n.cell()), append(newcomer.Cells, witness.Heard{Status: n.status, Testimony: t})
 	}
+	newcomer.AtCutoff = b.AtCutoff
 	beginning, refusal := newcomer.Begin()
 	if refusal != nil {
 		if pin, err := query(ctx, b, b.db.Pinned); err != nil || len(pin.Cells) > 0 { // the cells may have told of its own other biller
@@ -109,7 +114,7 @@ func (b *biller) pinCells(ctx context.Context) (billdb.Pin, error) {
 		place, _ := b.db.Created()
 		return want, fmt.Errorf("the billing database %s is new, but %w", place, refusal)
 	}
-	want.IDPrefix = beginning.IDPrefix
+	want.IDPrefix, want.CloseAt = beginning.IDPrefix, newcomer.CloseAt(beginning)
 	if setback := beginning.Setback; setback != nil {
 		setback.NoticedAt = event.TimeOf(time.Now())
 		want.Setbacks = append(want.Setbacks, *setback)

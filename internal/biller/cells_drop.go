@@ -185,7 +185,7 @@ func (d *departure) checkTail(ctx context.Context, base event.Time) error {
 		defer page.Release()
 		for _, batch := range page.Batches {
 			if batch.Len() > 0 {
-				until = max(until, slices.Max(batch.Times)+1)
+				until = max(until, d.pin.CloseAt.Due(slices.Max(batch.Times), batch.Cutoff)+1)
 			}
 		}
 		return nil

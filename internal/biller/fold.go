@@ -170,10 +170,14 @@ func (s *folding) report() {
 	low, now := s.Low(), time.Now()
 	s.low.Store(int64(low))
 	s.latest.Store(int64(s.Latest()))
-	if low > s.watermark {
-		s.watermark, s.quietFrom = low, now
-		if s.OnWatermark != nil {
-			s.OnWatermark(low)
+	if watermark := s.LowWatermark(); watermark > s.watermark {
+		if s.watermark = watermark; s.OnWatermark != nil {
+			s.OnWatermark(watermark)
+		}
+	}
+	if low > s.cutoff {
+		if s.cutoff, s.quietFrom = low, now; s.OnCutoff != nil {
+			s.OnCutoff(low)
 		}
 	}
 	if s.ByTenant && s.OnFrontier != nil {
@@ -182,8 +186,8 @@ func (s *folding) report() {
 	if now.Sub(s.quietFrom) > stallLogInterval {
 		s.quietFrom = now
 		for i, c := range s.pin.Cells {
-			if s.Watermark(i) == low {
-				s.Log.Warn("waiting for a cell's watermark; `plimsoll status` says why", "cell", c.Name, "watermark", low)
+			if s.LowOf(i) == low {
+				s.Log.Warn("waiting for a cell's watermark; `plimsoll status` says why", "cell", c.Name, "watermark", s.Watermark(i))
 			}
 		}
 	}

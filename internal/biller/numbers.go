@@ -26,7 +26,7 @@ func (w *writer) renumber(ctx context.Context, write *billdb.Write) {
 	}
 	now, sealed, answers := event.MaxTime, event.MaxTime, w.watermarks(ctx)
 	for _, answer := range answers {
-		now, sealed = min(now, answer.CellClock), min(sealed, answer.Watermark)
+		now, sealed = min(now, answer.CellClock), min(sealed, w.pin.CloseAt.Due(answer.Watermark, answer.Cutoff))
 	}
 	if len(answers) == 0 {
 		now = event.TimeOf(time.Now())

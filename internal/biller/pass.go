@@ -213,6 +213,7 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		folder := p.newFolding(intake, base, closer.Book().AsOf)
 		for i, f := range folder.feeds {
 			stages.Go(func() { stop(p.read(reading, i, f, folder.since)) })
+			stages.Go(func() { p.tellProgress(reading, w, i, intake) })
 		}
 		stages.Go(func() {
 			if err := folder.foldLost(reading, saved.Checkpoint); err != nil {
@@ -222,6 +223,12 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 		})
 		stages.Go(func() { p.keepTails(reading, w) })
 		stages.Go(func() { p.watchRoom(reading, w) })
+		stages.Go(func() { p.watchProof(reading) })
+		stages.Go(func() {
+			if err := p.changeCloseAt(reading, w); err != nil {
+				stop(err)
+			}
+		})
 		stages.Go(func() { stop(w.watchLead(reading)) })
 		stages.Go(func() { stop((&drafting{p, intake, closer.Book(), drafter}).run(reading)) })
 		if p.Beside != nil {
@@ -258,7 +265,7 @@ func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
 				return p.reread(ctx, cell, since, filter, visit)
 			},
-			Posted: w.posted, History: p.History,
+			Posted: w.posted, History: p.History, CloseAt: p.pin.CloseAt,
 		},
 		Billed: func(from, to event.Time) ([]core.Billed, error) {
 			return query(ctx, p.biller, func(ctx context.Context) ([]core.Billed, error) { return p.db.Billed(ctx, from, to) })
@@ -268,6 +275,9 @@ func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 			p.addToTails(batches)
 		},
 		WrittenOff: func(slot int, m cell.Manifest) (bool, error) { return p.writtenOff(ctx, slot, m) },
+		RecordOf: func(slot int, closedThrough event.Time) (core.Record, error) {
+			return p.recordOf(ctx, slot, closedThrough)
+		},
 		OnDispute: func(u billing.Unresolved) {
 			p.Log.Warn("a recovered cell has other events in a closed window; its bill stands", "window", u.For, "cell", u.Cell, "detail", u.Detail)
 		},

@@ -68,7 +68,7 @@ func (r *registrar) run(ctx context.Context) error {
 			r.Log.Warn("cannot register as a reader, so retention may not wait", "cell", r.Cell(), "error", failure)
 		}
 		// A standby is often behind the cell, so only the database can confirm a difference.
-		if v, err := witness.Compare(own, t, false); err != nil || v != (witness.Verdict{}) {
+		if v, err := witness.Compare(own, t, false); err != nil || v != (witness.Verdict{}) || len(witness.Unknown(own, t, false)) > 0 {
 			if err := r.compare(ctx, t, false); err != nil {
 				return err
 			}
@@ -89,6 +89,9 @@ func (r *registrar) run(ctx context.Context) error {
 // begin compares the database with the cell, and then tells the cell of it.
 func (r *registrar) begin(ctx context.Context) error {
 	t, err := r.awaitTestimony(ctx, r.source, cell.WitnessRequest{})
+	if err == nil {
+		err = r.checkCutoffLevel(r.Cell(), t)
+	}
 	if err == nil {
 		err = r.compare(ctx, t, true)
 	}
@@ -123,9 +126,13 @@ func (r *registrar) compare(ctx context.Context, t cell.Testimony, starting bool
 	}
 	pin, err := query(ctx, r.biller, r.db.Pinned)
 	for err == nil && pin.Matches(r.pin) {
-		v, refusal := witness.Compare(r.own(pin, closed), t, starting)
-		if refusal != nil || v == (witness.Verdict{}) {
+		own := r.own(pin, closed)
+		v, refusal := witness.Compare(own, t, starting)
+		if refusal != nil {
 			return refusal
+		}
+		if v == (witness.Verdict{}) {
+			return r.restoreCloseAt(ctx, pin, own, t, starting)
 		}
 		pin, err = r.noteVerdict(ctx, pin, v)
 	}
@@ -159,7 +166,7 @@ func frontierOf(closed billdb.Closed) event.Time { return max(closed.Whole, clos
 // own returns the database as a cell is told of it.
 func (b *biller) own(pin billdb.Pin, closed billdb.Closed) witness.Own {
 	own := witness.Own{Setbacks: pin.Setbacks, Window: pin.Window()}
-	own.Database = cell.Database{Owner: b.owner, ID: pin.Reader, IDPrefix: pin.IDPrefix, ClosedThrough: closed.Whole, Frontier: frontierOf(closed)}
+	own.Database = cell.Database{Owner: b.owner, ID: pin.Reader, IDPrefix: pin.IDPrefix, ClosedThrough: closed.Whole, Frontier: frontierOf(closed), CloseAt: pin.CloseAt}
 	for _, c := range pin.Cells {
 		own.Cells = append(own.Cells, cell.BilledCell{ID: c.ID, Name: c.Name, Until: c.Until})
 		if c.Lost {

@@ -25,7 +25,7 @@ type billsCmd struct {
 	Format      *string    `help:"csv, which is the default, or jsonl." enum:"csv,jsonl"`
 	JSON        bool       `name:"json" help:"The same as --format jsonl."`
 	Provisional bool       `help:"Also print the open windows so far, marked as provisional." xor:"what"`
-	Windows     bool       `help:"Print the closed windows themselves, with their digests and declared losses." xor:"what"`
+	Windows     bool       `help:"Print the closed windows themselves, with their digests, declared losses and passed hosts." xor:"what"`
 	Adjustments bool       `help:"Print the corrections to earlier windows that the rows include." xor:"what"`
 	Unresolved  bool       `help:"Print the corrections that may be owed and could not be worked out." xor:"what"`
 	Explain     bool       `help:"Print the sandboxes and stays behind the rows of --tenant." xor:"what"`
@@ -217,13 +217,17 @@ func count(n uint64) exactInt { return exactInt{new(big.Int).SetUint64(n)} }
 
 func (l *listing) printWindows(ctx context.Context) error {
 	names := []string{"window_start", "window_end", "events", "moved", "digest", "losses", "closed_at", "adjustments", "unresolved", "lapsed", "ignored", "unsized"}
-	if !l.atFirstLevel {
+	if !l.atFirstLevel || len(l.pin.CloseAt) > 0 {
 		names = append(names, "drops")
+	}
+	if len(l.pin.CloseAt) > 0 {
+		names = append(names, "complete_through", "passed")
 	}
 	l.out.header(names...)
 	for w, err := range l.db.Windows(ctx, l.From, l.end) {
 		if err == nil {
-			err = l.out.write(w.Start, w.End, count(w.Events), count(w.Moved), w.Digest, w.Losses, w.ClosedAt, w.Adjustments, w.Unresolved, w.Lapsed, w.Ignored, w.Unsized, w.Drops)
+			err = l.out.write(w.Start, w.End, count(w.Events), count(w.Moved), w.Digest, w.Losses, w.ClosedAt, w.Adjustments, w.Unresolved, w.Lapsed, w.Ignored, w.Unsized,
+				w.Drops, w.CompleteThrough, w.Passed)
 		}
 		if err != nil {
 			return err

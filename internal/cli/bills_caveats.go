@@ -37,6 +37,9 @@ func (l *listing) noteDoubts(ctx context.Context) error {
 	if err := l.noteLosses(ctx, doubts); err != nil {
 		return err
 	}
+	if err := l.notePassed(ctx, doubts.Last); err != nil {
+		return err
+	}
 	if len(doubts.Drops) > 0 {
 		drop := doubts.Drops[0]
 		l.notef("usage that was never confirmed may be missing: the windows have drops of silent hosts, %d in all. The first is from %v (cell %q, host %q). `plimsoll bills --windows` lists them%s",
@@ -67,6 +70,29 @@ func (l *listing) noteLosses(ctx context.Context, doubts billdb.Doubts) error {
 	l.notef("a loss is declared in %d of the windows, but each such host has returned, and the events in its journal have since been billed, in the windows before %v",
 		doubts.WindowsWithLosses, core.Ceiling(madeGood+1, l.pin.Window()))
 	return err
+}
+
+// notePassed says so if the range's last window was closed without some hosts, and whether their usage has been billed since.
+func (l *listing) notePassed(ctx context.Context, last *billdb.Window) error {
+	if last == nil {
+		return nil
+	}
+	latest, err := l.db.LastWindow(ctx, l.closed.Whole)
+	if err != nil {
+		return err
+	}
+	if latest.CompleteThrough >= last.End {
+		l.notef("the windows from %v were closed without some hosts, whose usage has since been billed in later windows. `plimsoll bills --adjustments --from %v` lists it",
+			last.CompleteThrough, last.End)
+		return nil
+	}
+	hosts := "some hosts"
+	if away := slices.DeleteFunc(latest.Passed, func(p billdb.Passed) bool { return p.Bound >= last.End }); len(away) > 0 {
+		hosts = fmt.Sprintf("some hosts, %d in all. The first has been missing since %v (cell %q, host %q)", len(away), away[0].Bound, away[0].Cell, away[0].Host)
+	}
+	l.notef("amounts may be too high or too low until adjustments follow: the bills are proven only through %v, and the later windows were closed without %s. "+
+		"`plimsoll bills --windows` lists them", latest.CompleteThrough, hosts)
+	return nil
 }
 
 // onceWhole qualifies the advice to use --windows, which lacks those that are closed only for some tenants.

@@ -218,6 +218,7 @@ func (cmd *tallyCmd) Run(ctx context.Context, c *console) error {
 	progress, registry := new(monitor.Monitor), prometheus.NewRegistry()
 	registry.MustRegister(progress)
 	config.OnClosed, config.OnWatermark = progress.Closed, progress.Watermark
+	config.OnCutoff, config.OnProven = progress.Cutoff, progress.Proven
 	config.OnClosedEarly, config.OnUnbilled = progress.ClosedEarly, progress.Unbilled
 	config.OnFirstWindow, config.OnFrontier = progress.FirstWindow, progress.Frontier
 	config.OnResumed, config.OnCommitted, config.OnRecalled = progress.Resumed, progress.Committed, progress.Recalled

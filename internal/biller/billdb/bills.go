@@ -91,13 +91,15 @@ func (db *DB) Billed(ctx context.Context, from, to event.Time) (billed []core.Bi
 	if err != nil {
 		return nil, err
 	}
+	var windows []Window
 	for w, err := range db.Windows(ctx, from, to) {
 		if err != nil {
 			return nil, err
 		}
+		windows = append(windows, Window{Start: w.Start, End: w.End, CompleteThrough: w.CompleteThrough, late: w.late})
 		billed = append(billed, core.Billed{Start: w.Start, Tallies: w.cells, Disputed: disputed[w.Start]})
 	}
-	return billed, nil
+	return billed, db.countLate(ctx, billed, windows)
 }
 
 // sheet is lines of one window, or of its adjustments for one other.

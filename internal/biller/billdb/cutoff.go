@@ -2,7 +2,13 @@ package billdb
 
 import (
 	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
 
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
@@ -20,4 +26,108 @@ func cutoffValues(w *core.Window) []any {
 		late = jsonText(w.Late)
 	}
 	return []any{int64(cmp.Or(w.CompleteThrough, w.End)), jsonText(append([]Passed{}, w.Passed...)), late}
+}
+
+// ChangeCloseAt has the windows close in another way, from the first that is open for every tenant and does not start before
+// the given one. It reports false, and changes nothing, if the pin has changed.
+func (db *DB) ChangeCloseAt(ctx context.Context, was Pin, change cell.CloseAtChange) (bool, error) {
+	return db.addCloseAt(ctx, was, func(reach Reach) []cell.CloseAtChange {
+		change.From = max(change.From, reach.Settled)
+		if n := len(was.CloseAt); n > 0 {
+			change.From = max(change.From, was.CloseAt[n-1].From.Add(was.Window()))
+		}
+		return []cell.CloseAtChange{change}
+	})
+}
+
+// RestoreCloseAt is ChangeCloseAt for changes, in order, that the database once had and has lost.
+func (db *DB) RestoreCloseAt(ctx context.Context, was Pin, lost []cell.CloseAtChange) (bool, error) {
+	return db.addCloseAt(ctx, was, func(Reach) []cell.CloseAtChange { return lost })
+}
+
+func (db *DB) addCloseAt(ctx context.Context, was Pin, changesAt func(Reach) []cell.CloseAtChange) (bool, error) {
+	return db.repin(ctx, was, func(tx *transaction, pin *Pin, reach Reach, kept []*core.Checkpoint) error {
+		changes := changesAt(reach)
+		if !pin.Matches(was) {
+			return errMoved
+		}
+		pin.CloseAt = cell.MergeCloseAt(pin.CloseAt, changes)
+		if len(kept) < 2 || reach.Last <= changes[0].From {
+			return nil
+		}
+		return db.keepCheckpoints(ctx, tx, kept[:1]) // the later one has folded events at times that no longer hold
+	})
+}
+
+// LastWindow returns the last closed window that starts before a time. It is zero if there is none.
+func (db *DB) LastWindow(ctx context.Context, before event.Time) (w Window, err error) {
+	query := selectWindows(db.format()) + " ORDER BY window_start DESC LIMIT 1"
+	windows, err := readAll(ctx, db, query, between(event.Unset, before), scanWindow)
+	if len(windows) > 0 {
+		w = windows[0]
+	}
+	return w, err
+}
+
+// readProven returns the last window's complete_through, or closed_through if no window has been billed.
+func readProven(ctx context.Context, q querier) (proven event.Time, err error) {
+	const query = "SELECT coalesce((SELECT complete_through FROM windows ORDER BY window_start DESC LIMIT 1), closed_through) FROM biller"
+	err = q.QueryRowContext(ctx, query).Scan(&proven)
+	return proven, err
+}
+
+// windowsToProof yields those windows from a time on that meet a condition, up to the first that has proven all before that time.
+// Only those can have late events or losses of the earlier windows.
+func (db *DB) windowsToProof(ctx context.Context, from event.Time, condition string) iter.Seq2[Window, error] {
+	const proof = ` AND window_start <= coalesce((SELECT window_start FROM windows WHERE window_start >= %[1]d AND complete_through >= %[1]d
+		ORDER BY window_start LIMIT 1), $2) AND `
+	return db.windowsWhere(ctx, from, event.Unset, fmt.Sprintf(proof, int64(from))+condition)
+}
+
+// countLate gives some consecutive windows the tallies that their manifests should have.
+func (db *DB) countLate(ctx context.Context, billed []core.Billed, windows []Window) error {
+	for i := range windows {
+		core.CountLate(billed, windows[i].Start, windows[i].late)
+	}
+	if len(windows) == 0 || windows[len(windows)-1].IsComplete() {
+		return nil
+	}
+	for w, err := range db.windowsToProof(ctx, windows[len(windows)-1].End, "late <> ''") {
+		if err != nil {
+			return err
+		}
+		core.CountLate(billed, w.Start, w.late)
+	}
+	return nil
+}
+
+// IsComplete reports whether the window was closed with all the events up to its end.
+func (w *Window) IsComplete() bool { return w.CompleteThrough >= w.End }
+
+// RecordOf is that of core.Config.
+func (db *DB) RecordOf(ctx context.Context, slot int, closedThrough event.Time) (core.Record, error) {
+	named, err := readNames(ctx, db.sql, slot, event.Unset)
+	if named.To < closedThrough {
+		named.From = closedThrough
+	}
+	return core.Record{From: named.From, Names: named.Names}, err
+}
+
+// noteUnproven sets the Last of a range's doubts. A loss or a drop may then have been declared only after the windows that it touches
+// had closed, so it also notes the later windows that list one of those.
+func (db *DB) noteUnproven(ctx context.Context, d *Doubts, from, to event.Time, note func(Window)) error {
+	last, err := db.LastWindow(ctx, to)
+	if err != nil || last.IsComplete() || last.Start < from {
+		return err
+	}
+	d.Last = &last
+	for w, err := range db.windowsToProof(ctx, last.End, "(losses LIKE '[{%' OR drops LIKE '[{%')") {
+		if err != nil {
+			return err
+		}
+		w.Losses = slices.DeleteFunc(w.Losses, func(l Loss) bool { return l.From >= last.End || slices.Contains(d.Losses, l) })
+		w.Drops = slices.DeleteFunc(w.Drops, func(drop Drop) bool { return drop.From >= last.End })
+		note(w)
+	}
+	return nil
 }

@@ -25,6 +25,8 @@ type Doubts struct {
 	FirstWithLoss     event.Time
 	// Unresolved counts the entries of UnresolvedAbout.
 	Unresolved int64
+	// Last is the range's last window that is closed for every tenant, if that is not complete.
+	Last *Window
 }
 
 // Doubts returns those of the windows that start in [from, to), which must be closed for the tenant. An empty tenant means any.
@@ -52,6 +54,9 @@ func (db *DB) Doubts(ctx context.Context, tenant string, from, to event.Time) (d
 	}
 	if db.released {
 		return d, nil
+	}
+	if err := db.noteUnproven(ctx, &d, from, to, note); err != nil {
+		return d, err
 	}
 	err = db.reading(ctx)(func(q querier) error {
 		return q.QueryRowContext(ctx, "SELECT count(*) FROM unresolved WHERE "+aboutRange, int64(from), int64(to), billtext.Escape(tenant)).Scan(&d.Unresolved)

@@ -248,15 +248,13 @@ func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 // digests returns what a cell's windows were billed with, from one on.
 func (db *DB) digests(ctx context.Context, slot int, from event.Time) (map[event.Time]event.Digest, error) {
 	digests := map[event.Time]event.Digest{}
-	for w, err := range db.Windows(ctx, from, event.Unset) {
-		if err != nil {
-			return nil, err
-		}
-		if slot < len(w.cells) {
-			digests[w.Start] = w.cells[slot].Digest
+	windows, err := db.Billed(ctx, from, event.Unset)
+	for _, w := range windows {
+		if tallies := w.ByOwnTimes(); slot < len(tallies) {
+			digests[w.Start] = tallies[slot].Digest
 		}
 	}
-	return digests, nil
+	return digests, err
 }
 
 // addParts reads Partly, and moves From past any window whose latest part has no names.

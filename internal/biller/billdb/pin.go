@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/bills"
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 )
 
@@ -32,6 +33,8 @@ type Pin struct {
 	// Branch is random text that changes each time that the database is found to have gone back. See Owner.
 	Branch   string          `json:"branch,omitzero"`
 	Setbacks []bills.Setback `json:"setbacks,omitzero"`
+	// CloseAt has each change of `tally --close-at`.
+	CloseAt fold.CloseAt `json:"close_at,omitempty"`
 }
 
 // Window is the length of the windows.
@@ -47,9 +50,9 @@ func (p *Pin) Named(name string) int {
 	return slices.IndexFunc(p.Cells, func(c Cell) bool { return c.Name == name })
 }
 
-// Matches reports whether two pins have the same cells and owner.
+// Matches reports whether two pins have the same cells and owner, and close windows alike.
 func (p *Pin) Matches(other Pin) bool {
-	return slices.Equal(p.Cells, other.Cells) && p.Branch == other.Branch
+	return slices.Equal(p.Cells, other.Cells) && p.Branch == other.Branch && slices.Equal(p.CloseAt, other.CloseAt)
 }
 
 // HasDropped reports whether the cell with an id was dropped.
@@ -111,8 +114,8 @@ type Reach struct {
 	// Settled is the time before which nothing can be billed again: the end of the last window that is
 	// closed for any tenant, or the base checkpoint if that is later.
 	Settled event.Time
-	// Closed is the end of the last window that is closed for all tenants.
-	Closed event.Time
+	// Proven is the end of the last window that is closed for all tenants, and all of whose events are billed.
+	Proven event.Time
 	// Base and Last are the times of the base checkpoint and of the latest. They are Unset if there is none.
 	Base, Last event.Time
 }
@@ -135,7 +138,9 @@ func readReach(ctx context.Context, q querier) (r Reach, kept []*core.Checkpoint
 	if kept = core.Retain(checkpoints, h.closedThrough); len(kept) > 0 {
 		r.Base, r.Last = kept[0].Through(), kept[len(kept)-1].Through()
 	}
-	r.Settled, r.Closed = max(h.closedThrough, early.Through, r.Base), h.closedThrough
+	if r.Settled = max(h.closedThrough, early.Through, r.Base); err == nil {
+		r.Proven, err = readProven(ctx, q)
+	}
 	return r, kept, err
 }
 
@@ -181,7 +186,7 @@ func (db *DB) AddCell(ctx context.Context, was Pin, c Cell, start cell.Cursor, e
 		}
 		c.From = reach.Settled
 		if c.Lost {
-			c.Whole = reach.Closed
+			c.Whole = reach.Proven
 		}
 		pin.Cells = append(pin.Cells, c)
 		if _, err := tx.deleteFrom(ctx, "checkpoints", "true"); err != nil {
@@ -218,7 +223,7 @@ func (db *DB) DropCell(ctx context.Context, was Pin, slot int, until event.Time)
 func (db *DB) LoseCell(ctx context.Context, was Pin, slot int, now event.Time) (bool, error) {
 	return db.repin(ctx, was, func(_ *transaction, pin *Pin, reach Reach, _ []*core.Checkpoint) error {
 		c := &pin.Cells[slot]
-		c.Lost, c.Whole, c.Until = true, reach.Closed, max(now, reach.Last+1, reach.Settled+1)
+		c.Lost, c.Whole, c.Until = true, reach.Proven, max(now, reach.Last+1, reach.Settled+1)
 		return nil
 	})
 }

@@ -40,7 +40,7 @@ type Config struct {
 	// It reports whether the cell lacks events that another state of this database had billed. An error keeps the window open.
 	WrittenOff func(slot int, m cell.Manifest) (bool, error)
 	// RecordOf is called for a cell that has been recovered since the checkpoint, if the last windows closed at the cutoff.
-	RecordOf func(slot int) (Record, error)
+	RecordOf func(slot int, closedThrough event.Time) (Record, error)
 	// Now, if set, gives the time. Only Positions depends on it.
 	Now func() event.Time
 	// OnFolded, if set, is given the batches of each fold, which it must not keep.

@@ -73,7 +73,7 @@ func (in *Intake) checkRecovery(f *feed, life uint64) error {
 	if f.low >= closed || !in.config.CloseAt.CutsIn(min(f.proven, closed-1), closed+1) {
 		return nil
 	}
-	record, err := in.config.RecordOf(f.slot)
+	record, err := in.config.RecordOf(f.slot, closed)
 	if err != nil {
 		return fmt.Errorf("cell %q was recovered: %w", in.config.Names[f.slot], err)
 	}
@@ -194,6 +194,12 @@ func (in *Intake) comparesBefore(f *feed) event.Time {
 	}
 	return in.saved.ClosedThrough
 }
+
+// LowOf is Low for one cell.
+func (in *Intake) LowOf(cell int) event.Time { return in.feeds[cell].low }
+
+// EverCuts reports whether any window closes at the cutoff. It may overlap with any method.
+func (in *Intake) EverCuts() bool { return len(in.config.CloseAt) > 0 }
 
 // LowWatermark returns the lowest of the cells' watermarks.
 func (in *Intake) LowWatermark() event.Time {

@@ -22,6 +22,7 @@ type Previewer interface {
 	BookBytes() int64
 	BillsFrom() event.Time
 	LostCells() []Loss
+	EverCuts() bool
 	Positions() []Position
 }
 
@@ -62,12 +63,14 @@ func (in *Intake) Preview(q billing.Question) (billing.Answer, error) {
 type Position struct {
 	Cursor cell.Cursor
 	Shown  event.Time // about the highest time in those pages, but no later than their folding
+	// Passing says that the cell has passed hosts, and that windows close without them.
+	Passing bool
 }
 
 // positionOf is for a cell whose pages have just been folded. An event may be dated up to --max-skew ahead, which does not show
 // that the cell has been read until then.
 func (in *Intake) positionOf(f *feed) *Position {
-	at := &Position{f.cursor, max(f.shown, f.low)}
+	at := &Position{f.cursor, max(f.shown, f.low), f.low > f.watermark}
 	if in.config.Now != nil {
 		at.Shown = min(at.Shown, in.config.Now())
 	}
@@ -78,10 +81,15 @@ func (in *Intake) positionOf(f *feed) *Position {
 func (in *Intake) Positions() (all []Position) {
 	for _, f := range in.feeds {
 		if !f.ended {
-			all = append(all, *cmp.Or(f.folded.Load(), new(Position)))
+			all = append(all, in.PositionOf(f.slot))
 		}
 	}
 	return all
+}
+
+// PositionOf returns that of one cell. It may overlap with any method.
+func (in *Intake) PositionOf(slot int) Position {
+	return *cmp.Or(in.feeds[slot].folded.Load(), new(Position))
 }
 
 // BookBytes returns the memory of the sandboxes. It may overlap with any method.

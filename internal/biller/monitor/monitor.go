@@ -2,6 +2,7 @@
 package monitor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -23,8 +24,10 @@ const (
 type Monitor struct {
 	mu                   sync.Mutex
 	watermark            event.Time
-	frontier             event.Time
-	risenAt              time.Time // either of those
+	frontier, cutoff     event.Time
+	risenAt              time.Time  // any of those
+	proven               event.Time // Unset unless some window has closed at the cutoff
+	passed               int
 	closedThrough        event.Time
 	window               time.Duration // zero while closedThrough is not known
 	firstStart, firstEnd event.Time    // of the window that a new database closes first
@@ -53,6 +56,23 @@ func (m *Monitor) Frontier(f event.Time) {
 	if f > m.frontier && m.watermark != event.Unset {
 		m.frontier, m.risenAt = f, time.Now()
 	}
+}
+
+// Cutoff takes the time before which the cells have given all that is due. Windows close as that rises.
+func (m *Monitor) Cutoff(c event.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if c > m.cutoff {
+		m.cutoff, m.risenAt = c, time.Now()
+	}
+	m.noteDue()
+}
+
+// Proven takes the last closed window's complete_through, and how many hosts that window has passed.
+func (m *Monitor) Proven(completeThrough event.Time, passed int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.proven, m.passed = completeThrough, passed
 }
 
 // Resumed takes what the database holds, each time that it is loaded.
@@ -110,7 +130,7 @@ func (m *Monitor) next() (start, end event.Time) {
 }
 
 func (m *Monitor) noteDue() {
-	if _, end := m.next(); end != event.Unset && m.dueSince.IsZero() && m.watermark >= end {
+	if _, end := m.next(); end != event.Unset && m.dueSince.IsZero() && max(m.watermark, m.cutoff) >= end {
 		m.dueSince = time.Now()
 	}
 }
@@ -147,7 +167,7 @@ func (m *Monitor) Ready() error {
 		start, _ := m.next()
 		return fmt.Errorf("the window at %v has been sealed for %v, and is not closed: see the biller's log", start, m.waiting().Round(time.Second))
 	case time.Since(m.risenAt) > readyWithin:
-		return fmt.Errorf("the biller has read no further than %v for %v: see its log, and `plimsoll status` on each cell", m.watermark, time.Since(m.risenAt).Round(time.Second))
+		return fmt.Errorf("the biller has read no further than %v for %v: see its log, and `plimsoll status` on each cell", max(m.watermark, m.cutoff), time.Since(m.risenAt).Round(time.Second))
 	}
 	return nil
 }
@@ -201,6 +221,8 @@ func (m *Monitor) Collect(out chan<- prometheus.Metric) {
 	}
 	if m.window > 0 {
 		gauge("closed_through_timestamp_seconds", "The end of the last closed window.", float64(m.closedThrough)/1e6)
+		gauge("complete_through_timestamp_seconds", "How far the bills are proven complete.", float64(cmp.Or(m.proven, m.closedThrough))/1e6)
+		gauge("passed_hosts", "Hosts that the last window was closed without.", float64(m.passed))
 	}
 	if closed := m.early.Max(billing.Progress{Through: m.closedThrough}); closed.Through != event.Unset {
 		gauge("frontier_timestamp_seconds", "The end of the last window that is closed for the tenants that no host holds.", float64(closed.Through)/1e6)

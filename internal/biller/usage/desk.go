@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
@@ -28,10 +29,11 @@ const (
 // one preview serves all the requests that wait. Billing them takes time in proportion to their number, so
 // the tenants that have proved large have a lane of their own, and their views are reused.
 type desk struct {
-	leftOut atomic.Pointer[event.Time] // as billdb.DB.LeftOutBefore, once that can no longer change
-	biller  core.Previewer
-	stopped <-chan struct{}
-	present present
+	leftOut    atomic.Pointer[event.Time]    // as billdb.DB.LeftOutBefore, once that can no longer change
+	lastClosed atomic.Pointer[billdb.Window] // see cutoff.go
+	biller     core.Previewer
+	stopped    <-chan struct{}
+	present    present
 
 	mu           sync.Mutex
 	small, large lane

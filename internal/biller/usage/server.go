@@ -120,6 +120,7 @@ func (s *Server) answer(ctx context.Context, q *query) (*bills.Usage, error) {
 	}
 	reply := &bills.Usage{Tenant: q.tenant, AsOf: open.asOf, ClosedThrough: open.closedThrough}
 	reply.HeldBy, reply.SilentCells = holdersOf(fleet, q.tenant), silentCells(fleet)
+	s.noteProof(ctx, d, reply)
 	closedSum, openSum := newSum(), newSum()
 	if to := min(q.to, open.closedThrough); from < to {
 		if err := s.addClosed(ctx, reply, closedSum, from, to); err != nil {

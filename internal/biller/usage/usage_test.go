@@ -44,6 +44,8 @@ func (*slowBiller) BookBytes() int64            { return 1 << 30 }
 
 func (*slowBiller) LostCells() []core.Loss { return nil }
 
+func (*slowBiller) EverCuts() bool { return false }
+
 func (*slowBiller) BillsFrom() event.Time { return event.Unset }
 
 func (b *slowBiller) Positions() []core.Position { return []core.Position{{Shown: b.Shown()}} }

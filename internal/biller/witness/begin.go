@@ -32,6 +32,8 @@ type Newcomer struct {
 	From   event.Time // its --from
 	Lost   []string   // its --lost-cell
 	Cells  []Heard
+	// AtCutoff is its --close-at.
+	AtCutoff bool
 	// FreshPrefix is a random id prefix, in case it needs one.
 	FreshPrefix string
 	// SaidPrefix is its --id-prefix, or nil. It is that of the database which it replaces.
@@ -44,12 +46,14 @@ type Beginning struct {
 	Setback  *bills.Setback // without NoticedAt
 	// Gone are the cells of the database that it replaces, whose usage it will lack.
 	Gone []cell.BilledCell
+
+	sharesIDs *cell.Database // the other database whose rows it has, if any
 }
 
 // Begin refuses a new database that would bill another's windows again, unless that is meant.
 //
 // Ids follow the cells. A database of the same cells as another has the same rows, and so takes the same prefix.
-// One of other cells gets a prefix of its own.
+// One of other cells, or a second one with another --close-at, gets a prefix of its own.
 func (n *Newcomer) Begin() (Beginning, error) {
 	others := n.others()
 	if n.Intent == First {
@@ -61,11 +65,12 @@ func (n *Newcomer) Begin() (Beginning, error) {
 		return n.beginAlone()
 	}
 	other := slices.MinFunc(joined(others), func(a, b cell.Database) int {
-		return cmp.Or(cmp.Compare(len(n.lacks(a)), len(n.lacks(b))), cmp.Compare(n.adds(a), n.adds(b)), cmp.Compare(b.Frontier, a.Frontier))
+		return cmp.Or(cmp.Compare(len(n.lacks(a)), len(n.lacks(b))), cmp.Compare(n.adds(a), n.adds(b)),
+			cmp.Compare(n.closesOtherwise(a), n.closesOtherwise(b)), cmp.Compare(b.Frontier, a.Frontier))
 	})
-	b, lacks := Beginning{IDPrefix: other.IDPrefix}, n.lacks(other)
+	b, lacks := Beginning{IDPrefix: other.IDPrefix, sharesIDs: &other}, n.lacks(other)
 	switch {
-	case n.Intent == Second && len(lacks)+n.adds(other) > 0, n.Intent == First && len(lacks) > 0:
+	case n.Intent == Second && len(lacks)+n.adds(other)+n.closesOtherwise(other) > 0, n.Intent == First && len(lacks) > 0:
 		return Beginning{IDPrefix: n.freshPrefix()}, nil
 	case n.Intent != Replace:
 		return b, nil
@@ -120,7 +125,7 @@ func joined(owners []cell.Database) (all []cell.Database) {
 			continue
 		}
 		later := &all[at]
-		later.Frontier = max(later.Frontier, d.Frontier)
+		later.Frontier, later.CloseAt = max(later.Frontier, d.Frontier), cell.MergeCloseAt(later.CloseAt, d.CloseAt)
 		later.IDPrefix = cmp.Or(later.IDPrefix, d.IDPrefix) // a mere position has none
 		for _, c := range d.Cells {
 			if later.Slot(c.ID) < 0 {

@@ -1,0 +1,147 @@
+package biller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchpoint/plimsoll/cell"
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/core"
+	"github.com/larchpoint/plimsoll/internal/biller/witness"
+	"github.com/larchpoint/plimsoll/internal/sys/clock"
+	"github.com/larchpoint/plimsoll/reader"
+)
+
+// The pin has each change of --close-at, and every biller goes by that. A change ends all passes, and the next ones read
+// nothing from a cell until they have told it of the change.
+//
+// A biller whose flag differs from the pin at its start changes the pin once, when it leads. From then on it follows the pin, so
+// two billers with different flags do not take turns.
+
+// checkCutoffLevel refuses --close-at cutoff for a cell that has no cutoff.
+func (b *biller) checkCutoffLevel(name string, t cell.Testimony) error {
+	if b.AtCutoff && t.Level < cell.CutoffLevel {
+		return fmt.Errorf("--close-at cutoff needs level %d, and cell %q is below that: raise its level, or leave the flag out", cell.CutoffLevel, name)
+	}
+	return nil
+}
+
+// restoreCloseAt gives the database the changes that a cell shows it to have lost. It returns errRepinned if there are any.
+func (r *registrar) restoreCloseAt(ctx context.Context, pin billdb.Pin, own witness.Own, t cell.Testimony, starting bool) error {
+	lost := witness.Unknown(own, t, starting)
+	if len(lost) == 0 {
+		return nil
+	}
+	restored, err := query(ctx, r.biller, func(ctx context.Context) (bool, error) { return r.db.RestoreCloseAt(ctx, pin, lost) })
+	if err != nil {
+		return err
+	}
+	if restored {
+		r.Log.Warn("a cell has changes of --close-at that the database has lost; the windows will close as they did before", "cell", r.Cell(), "from", lost[0].From)
+	}
+	return errRepinned
+}
+
+// changeCloseAt makes the pin agree with the flag, and then returns errRepinned. It returns nil if there is nothing to do.
+func (p *pass) changeCloseAt(ctx context.Context, w *writer) error {
+	for slot, c := range p.pin.Cells {
+		if c.Dropped() {
+			continue
+		}
+		select {
+		case <-p.registrars[slot].witnessed: // so the pin lacks no change
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	p.followsCloseAt = p.followsCloseAt || p.pin.CloseAt.Last(event.MaxTime).Cutoff == p.AtCutoff
+	for !p.followsCloseAt && ctx.Err() == nil {
+		if w.lastLead.Load() == nil {
+			clock.Sleep(ctx, pinInterval/10)
+			continue
+		}
+		from, err := p.firstUnclosable(ctx)
+		if err != nil {
+			return err
+		}
+		if from == event.MaxTime {
+			clock.Sleep(ctx, pinInterval)
+			continue
+		}
+		change := cell.CloseAtChange{From: from, Cutoff: p.AtCutoff}
+		p.followsCloseAt, err = query(ctx, p.biller, func(ctx context.Context) (bool, error) { return p.db.ChangeCloseAt(ctx, p.pin, change) })
+		if err != nil {
+			return err
+		}
+		return errRepinned
+	}
+	return nil
+}
+
+// firstUnclosable returns the start of the first window that no biller can have closed for any tenant, even in a commit that
+// the database has lost. It returns MaxTime unless every cell answers.
+func (b *biller) firstUnclosable(ctx context.Context) (event.Time, error) {
+	closed, err := query(ctx, b, b.db.Closed)
+	answers := b.watermarks(ctx)
+	if err != nil || len(answers) < len(slices.DeleteFunc(slices.Clone(b.pin.Cells), func(c billdb.Cell) bool { return c.Dropped() })) {
+		return event.MaxTime, err
+	}
+	low := event.MaxTime
+	for _, w := range answers {
+		if closed.ByTenant { // no frontier is ahead of the cutoff
+			low = min(low, max(w.Watermark, w.Cutoff))
+		} else {
+			low = min(low, b.pin.CloseAt.Due(w.Watermark, w.Cutoff))
+		}
+	}
+	return low.Window(b.window), nil
+}
+
+// announceCloseAt logs the latest change, if it is new to this biller.
+func (b *biller) announceCloseAt(was billdb.Pin) {
+	if n := len(b.pin.CloseAt); n > len(was.CloseAt) {
+		at := map[bool]string{false: "watermark", true: "cutoff"}[b.pin.CloseAt[n-1].Cutoff]
+		b.Log.Info("windows close at the "+at, "from", b.pin.CloseAt[n-1].From)
+	}
+}
+
+// recordOf is core.Config.RecordOf. It refuses a recovery whose cutoff does not wait for all the events of the closed windows.
+func (b *biller) recordOf(ctx context.Context, slot int, closedThrough event.Time) (core.Record, error) {
+	t, err := b.awaitTestimony(ctx, b.sources[slot], cell.WitnessRequest{})
+	if err != nil {
+		return core.Record{}, err
+	}
+	if max(t.Published, b.AcceptLoss) < closedThrough {
+		return core.Record{}, fmt.Errorf("its --watermark was %v, and windows are closed at the cutoff through %v. Events between the two may be billed twice or never. "+
+			"To go on all the same, give --accept-loss %[2]v; `plimsoll bills --unresolved` then lists each window that is affected", t.Published, closedThrough)
+	}
+	return query(ctx, b, func(ctx context.Context) (core.Record, error) { return b.db.RecordOf(ctx, slot, closedThrough) })
+}
+
+// watchProof tells OnProven of the last closed window, whichever biller has closed it.
+func (p *pass) watchProof(ctx context.Context) {
+	const interval = 100 * time.Millisecond
+	for told := event.Unset; p.OnProven != nil && len(p.pin.CloseAt) > 0 && clock.Sleep(ctx, interval); {
+		if closed := event.Time(p.published.Load()); closed != told {
+			w, err := query(ctx, p.biller, func(ctx context.Context) (billdb.Window, error) { return p.db.LastWindow(ctx, closed) })
+			if told = closed; err == nil && w.End != event.Unset {
+				p.OnProven(w.CompleteThrough, len(w.Passed))
+			}
+		}
+	}
+}
+
+// tellProgress tells a cell how far it has been folded, while the biller leads and the cell has passed hosts. The cell then lands
+// their backlogs no faster than the biller takes them, and a close is never far behind in the log.
+func (p *pass) tellProgress(ctx context.Context, w *writer, slot int, intake *core.Intake) {
+	for len(p.pin.CloseAt) > 0 && clock.Sleep(ctx, reader.ProgressEvery) {
+		if at := intake.PositionOf(slot); at.Passing && w.lastLead.Load() != nil {
+			asking, cancel := context.WithTimeout(ctx, cellPatience)
+			_ = p.sources[slot].Progress(asking, cell.OwnedName(p.Name, p.owner), at.Cursor) // without it, a backlog only lands faster
+			cancel()
+		}
+	}
+}
