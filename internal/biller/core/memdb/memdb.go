@@ -26,6 +26,7 @@ type DB struct {
 	Spills        int              // of open slices, by all the billers that there have been
 	ClosedThrough event.Time
 	Checkpoints   []*core.Checkpoint // those that are retained; the base is the first
+	SavesAtClose  bool               // whether each window is committed with a checkpoint at its end, as a biller does
 
 	recoveries map[int]core.Recovery // of the last window or part
 	standbys   int64                 // that there have been
@@ -151,6 +152,9 @@ func (b *Biller) commit(outcome core.Outcome, err error) error {
 	fresh, _ := b.Admit(outcome.Part)
 	err = b.db.add(fresh)
 	b.Book().Committed(b.db.Closed.Max(billing.Progress{Through: b.db.ClosedThrough}))
+	if err == nil && b.db.SavesAtClose && fresh != nil && fresh.Closed == nil {
+		return b.Save()
+	}
 	return err
 }
 
