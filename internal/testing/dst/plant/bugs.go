@@ -27,6 +27,18 @@ var bugs = []bug{
 	{"lines: a sum past 64 bits is lost", "biller/billing/lines/table.go", "t.addLarge(*k, i, sums[i])", ""},
 	{"lines: the line with no dimensions has the whole row", "biller/billing/lines/finish.go", "sum.Times(-1)", "sum.Times(0)"},
 
+	// Closing at the cutoff. Each is caught by comparing the biller with the naive rules.
+	{"due: a late event loses an earlier place", "biller/billing/fold/cutoff.go", "move.Reported = min(t, moves[0].Reported)", ""},
+	{"due: a window at the watermark does not take late events", "biller/billing/fold/cutoff.go", "return min(cutoff, change.From)", "return cutoff"},
+	{"due: a resent event counts as billed", "biller/core/cutoff_intake.go", "f.record = &record", ""},
+	{"due: a resent event counts as unbilled", "biller/core/cutoff_intake.go", "all.Without(b.Resent.Find(record.Names))", "all"},
+	{"due: a restart counts late events again", "biller/core/cutoff_intake.go", "delay.Due >= in.next {", "true {"},
+	{"due: a restart misses a cut", "biller/core/cutoff_intake.go", "if in.config.CloseAt.CutsIn(watermark, cutoff) {", "if false {"},
+	{"due: a restart misses a manifest", "biller/core/cutoff_intake.go", "f.manifests[m.Start] = m", "_ = m"},
+	{"due: a restart disputes a window that is sealed late", "biller/core/cutoff_intake.go", "return f.provenAtLoad", "return in.saved.ClosedThrough"},
+	{"due: a recovery disputes the late events", "biller/core/closer.go", "w.ByOwnTimes()", "w.Tallies"},
+	{"due: one cell proves a window", "biller/core/cutoff.go", "min(w.CompleteThrough, from.proven)", "from.proven"},
+
 	// The stream of bills. Each is caught by the seeded test of failovers, unless byHand names another test.
 	{"stream: a lost commit is taken for present", "biller/billstream/resume.go", "if hasSheet && sameWindows && (", "if sameWindows && ("},
 	{"stream: a window that was closed again is not noticed", "biller/billstream/resume.go", "sameWindows := fingerprint == w.at.fingerprint", "sameWindows := true"},
@@ -47,7 +59,7 @@ var bugs = []bug{
 	{"witness: a forgotten cell passes", "biller/witness/witness.go", "return &ForgottenError{BilledCell: c}", "continue"},
 	{"witness: a recovered cell vouches for the database", "biller/witness/witness.go", "starting && own.mayLack(published)", "false && own.mayLack(published)"},
 	{"witness: a replacement goes by a stale list", "biller/witness/begin.go", "joined(others)", "others"},
-	{"witness: other cells share a prefix", "biller/witness/begin.go", "len(lacks)+n.adds(other) > 0", "false"},
+	{"witness: other cells share a prefix", "biller/witness/begin.go", "len(lacks)+n.adds(other)+n.closesOtherwise(other) > 0", "false"},
 
 	// Delivery. Each is caught by the seeded test of the courier, unless byHand names another test.
 	{"deliver: refused rows are not kept", "deliver/refused.go", "c.State.Keep(ctx, kept)", "c.State.Keep(ctx, kept[1:])"},

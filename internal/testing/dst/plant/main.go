@@ -82,6 +82,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "reboots:") {
 		t, ok = test{"biller/core", "TestP9BillsAcrossRebootsAreThoseOfTheNaiveRules"}, true
 	}
+	if strings.HasPrefix(b.name, "due:") && !ok {
+		t, ok = test{"biller/core", "TestBillsAtTheCutoffAreThoseOfTheNaiveRules"}, true
+	}
 	if strings.HasPrefix(b.name, "usage:") && !ok {
 		t, ok = test{"biller/core", "TestUsageIsThatOfTheNaiveRules"}, true
 	}
