@@ -11,7 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
 
-// A host's message waits for a handshake, the scheduler, memory, a decoder and the loop before the core hears of it. The core
+// A host's message waits for a handshake, the poller, the scheduler, memory, a decoder and the loop before the core hears of it. The core
 // cannot see those queues, and would take a long wait in one for the host's silence. So a canary passes through them all.
 const (
 	canaryEvery = 200 * time.Millisecond
@@ -31,7 +31,7 @@ func (c *canary) crowded() bool {
 // flyCanary runs until ctx ends.
 func (s *server) flyCanary(ctx context.Context) {
 	for clock.Sleep(ctx, canaryEvery) && s.admission.pass(ctx) == nil && s.replica.CallBehindHosts(ctx, func(clock.Now) {}) == nil {
-		if !link.HandshakesWaiting() {
+		if !link.HandshakesWaiting() && s.poller.Round() < canaryEvery {
 			s.canary.passed.Store(new(time.Now()))
 		}
 	}

@@ -15,24 +15,24 @@ const carriedService = "carried"
 
 // carry joins a host's connection to the leader, until either hangs up. It reports false, having
 // sent the host nothing, if this replica knows no other leader or cannot reach it.
-func (s *server) carry(ctx context.Context, conn *link.Conn, peer link.Peer, first *wire.Up) bool {
-	status := s.replica.Status()
+func (h *hostConn) carry(first *wire.Up) bool {
+	status := h.replica.Status()
 	if status.Leader == "" || status.Leader == status.Replica {
 		return false
 	}
-	leader, err := s.Net.Dial(ctx, status.Leader, carriedService)
+	leader, err := h.Net.Dial(h.ctx, status.Leader, carriedService)
 	if err != nil {
 		return false
 	}
 	defer leader.Close()
-	caller, err := json.Marshal(peer)
+	caller, err := json.Marshal(h.peer)
 	if err != nil || leader.SendBytes(caller) != nil || leader.Send(first) != nil {
 		return false
 	}
-	s.metrics.paths.carried.Inc()
-	defer s.metrics.paths.carried.Dec()
-	if send(conn, &wire.Down{CarriedTo: status.Leader}) == nil {
-		link.Splice(conn, leader)
+	h.metrics.paths.carried.Inc()
+	defer h.metrics.paths.carried.Dec()
+	if h.conn.Send(&wire.Down{CarriedTo: status.Leader}) == nil {
+		link.Splice(h.conn, leader)
 	}
 	return true
 }
@@ -47,9 +47,7 @@ func (s *server) shipCarried(ctx context.Context, conn *link.Conn, carrier link.
 	if err != nil || json.Unmarshal(caller, &peer) != nil || !carrier.MayName(peer) {
 		return
 	}
-	first, leave := s.enter(ctx, conn, peer)
-	defer leave()
-	if first != nil && s.permits(conn, peer, first.Hello) {
-		s.converse(ctx, conn, peer, first.Hello)
-	}
+	ended := make(chan struct{})
+	(&hostConn{server: s, ctx: ctx, conn: conn, peer: peer, carried: true, end: func() { close(ended) }}).serve()
+	<-ended
 }

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync/atomic"
+	"runtime/debug"
 	"time"
 
-	"github.com/larchpoint/plimsoll/event"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/larchpoint/plimsoll/internal/format/wire"
-	"github.com/larchpoint/plimsoll/internal/store/intake"
-	"github.com/larchpoint/plimsoll/internal/store/trunk"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 )
@@ -25,127 +23,145 @@ const (
 	refusalTimeout = time.Second
 )
 
+// hostConn is one host's connection. It has a goroutine only while it is in the middle of a large or slow message, or of a hello.
+// At other times it is parked, and the poller gives its messages to its role.
+type hostConn struct {
+	*server
+	ctx  context.Context
+	conn *link.Conn
+	peer link.Peer
+	// carried is true if the connection comes through a follower. It is then never idle, and never carried further.
+	carried bool
+	// role is nil before the first message and after the last. Only the connection's reader uses it.
+	role role
+	end  func()
+}
+
+// role is what a connection is being used for: a session, or an idle connection.
+type role interface {
+	// silence is how long the host may send nothing, or zero for ever.
+	silence() time.Duration
+	// takeSmall takes a message without waiting for any host. It returns false, having done nothing, if it cannot.
+	takeSmall(up *wire.Up) bool
+	// takeNext waits for a message. If that ends the role it returns false, and any hello that came.
+	takeNext() (hello *wire.Up, goesOn bool)
+	stop()
+}
+
 // ship serves one host's connection, which is an idle connection whenever it has no session.
-func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer) {
-	up, leave := s.enter(ctx, conn, peer)
-	defer leave()
-	if up.GetIdle() {
-		up = s.keepIdle(ctx, conn, up)
-	}
-	for up != nil && s.permits(conn, peer, up.Hello) {
-		if up.Hello.Carry && s.carry(ctx, conn, peer, up) {
-			return
+func (s *server) ship(ctx context.Context, conn *link.Conn, peer link.Peer, end func()) {
+	(&hostConn{server: s, ctx: ctx, conn: conn, peer: peer, end: end}).serve()
+}
+
+// serve reads on this goroutine until the connection is parked or has ended.
+func (h *hostConn) serve() {
+	parked := false
+	defer func() {
+		if h.logPanic(recover()); !parked {
+			h.stopRole()
+			h.end()
 		}
-		if idle := s.converse(ctx, conn, peer, up.Hello); !idle {
-			return
-		}
-		up = s.keepIdle(ctx, conn, up)
+	}()
+	for !parked && h.takeNext() {
+		parked = h.conn.Park(h.role.silence(), h.takeSmall, h.serve)
 	}
 }
 
-// enter counts a host's connection until leave, and returns its first message, or nil to end it.
-func (s *server) enter(ctx context.Context, conn *link.Conn, peer link.Peer) (first *wire.Up, leave func()) {
-	first, release, err := s.admission.receive(ctx, conn, helloFrame, helloTimeout, func() {})
+// takeNext waits for a message, and reports whether the connection goes on.
+func (h *hostConn) takeNext() bool {
+	if h.role == nil {
+		h.begin(h.enter())
+	} else if hello, goesOn := h.role.takeNext(); !goesOn {
+		h.stopRole()
+		// The host waits for this word as it would for a handshake.
+		if hello != nil && h.conn.Send(new(wire.Down)) == nil {
+			h.greet(hello)
+		}
+	}
+	return h.role != nil
+}
+
+func (h *hostConn) takeSmall(message []byte) (taken bool) {
+	defer func() {
+		if h.logPanic(recover()) {
+			_ = h.conn.Close()
+			taken = true
+		}
+	}()
+	up := new(wire.Up)
+	return proto.Unmarshal(message, up) == nil && h.role.takeSmall(up)
+}
+
+// logPanic keeps a fault in one host's messages from ending the others' connections.
+func (h *hostConn) logPanic(cause any) (panicked bool) {
+	if cause != nil {
+		h.Log.Error("a host's connection panicked", "peer", h.peer.String(), "panic", cause, "stack", string(debug.Stack()))
+	}
+	return cause != nil
+}
+
+func (h *hostConn) stopRole() {
+	if h.role != nil {
+		h.role.stop()
+		h.role = nil
+	}
+}
+
+// enter counts the connection until its end, and returns its first message, or nil to end it.
+func (h *hostConn) enter() *wire.Up {
+	if h.conn.Adopt() != nil {
+		return nil
+	}
+	first, release, err := h.admission.receive(h.ctx, h.conn, helloFrame, helloTimeout, func() {})
 	if err != nil {
-		return nil, func() {}
+		return nil
 	}
 	release()
-	if s.hostsConnected.Add(1) > s.maxHosts {
-		why := fmt.Sprintf("the replica takes %d hosts, and has that many: split the cell, or raise its limit on open files", s.maxHosts)
-		s.turnAway(peer, conn, first.GetHello(), &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_BUSY, Message: why})
-		first = nil
+	end := h.end
+	h.end = func() {
+		h.hostsConnected.Add(-1)
+		end()
 	}
-	return first, func() { s.hostsConnected.Add(-1) }
+	if h.hostsConnected.Add(1) > h.maxHosts {
+		why := fmt.Sprintf("the replica takes %d hosts, and has that many: split the cell, or raise its limit on open files", h.maxHosts)
+		h.turnAway(first.GetHello(), &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_BUSY, Message: why})
+		return nil
+	}
+	return first
+}
+
+// begin gives the connection the role that its first message asks for, if any.
+func (h *hostConn) begin(first *wire.Up) {
+	if first.GetIdle() && !h.carried {
+		h.beginIdle(first)
+	} else if first != nil {
+		h.greet(first)
+	}
+}
+
+// greet answers a hello, and gives the connection the role that follows, if any.
+func (h *hostConn) greet(up *wire.Up) {
+	if !h.permits(up.Hello) || up.Hello.Carry && !h.carried && h.carry(up) {
+		return
+	}
+	answer := h.beginSession(up.Hello)
+	if answer.GetWelcome() != nil {
+		return
+	}
+	h.stopRole()
+	h.conn.Flush()
+	if answer.GetRefusal().GetKind() == wire.RefusalKind_REFUSAL_NOT_LEADER && !h.carried {
+		h.beginIdle(up)
+	}
 }
 
 // permits refuses a hello that the peer may not send.
-func (s *server) permits(conn *link.Conn, peer link.Peer, hello *wire.Hello) bool {
-	err := mayShip(peer, hello)
+func (h *hostConn) permits(hello *wire.Hello) bool {
+	err := mayShip(h.peer, hello)
 	if err != nil {
-		s.turnAway(peer, conn, hello, &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_DENIED, Message: err.Error()})
+		h.turnAway(hello, &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_DENIED, Message: err.Error()})
 	}
 	return err == nil
-}
-
-// converse runs a session, and reports whether it has left the connection fit to be an idle connection.
-// This goroutine reads, and the outbox's goroutines write.
-func (s *server) converse(ctx context.Context, conn *link.Conn, peer link.Peer, hello *wire.Hello) (idle bool) {
-	var session *intake.Session // only on the loop
-	writer := &sessionWriter{server: s, conn: conn, peer: peer, host: hello.Host, answer: make(chan *wire.Down, 1)}
-	take := func(up *wire.Up, release func()) {
-		m := s.admission.check(*writer.checker.Load(), up)
-		s.replica.Do(func(now clock.Now) {
-			s.core.Receive(session, m, now)
-			release()
-		})
-	}
-	writer.paths = s.hub.Open(take, func() { s.replica.Do(func(now clock.Now) { s.core.Remind(session, now) }) })
-	defer writer.paths.Close()
-	answered, box := writer.answer, s.outbox.NewBox(writer.write)
-	if !s.replica.Do(func(now clock.Now) { session = s.core.Open(hello, peer.Name, box.Put, now) }) {
-		return false
-	}
-	defer s.replica.Do(func(clock.Now) { s.core.Close(session) })
-
-	var answer *wire.Down
-	select {
-	case answer = <-answered:
-	case <-ctx.Done():
-	}
-	if answer.GetWelcome() == nil {
-		return answer.GetRefusal().GetKind() == wire.RefusalKind_REFUSAL_NOT_LEADER
-	}
-	s.readBatches(ctx, conn, writer.paths, session)
-	return false
-}
-
-// sessionWriter sends one session's messages.
-type sessionWriter struct {
-	server *server
-	conn   *link.Conn
-	peer   link.Peer
-	host   string
-	paths  *trunk.Session
-	// checker is set before the welcome is sent, and so before the host can send a batch by either path.
-	checker atomic.Pointer[intake.Checker]
-	// answer gets the welcome or refusal once that has been sent, or nil if the connection has failed first. It is nil afterwards.
-	answer chan *wire.Down
-	// members is the replicas as the host last heard them.
-	members []string
-}
-
-func (w *sessionWriter) write(down *wire.Down) {
-	switch {
-	case !w.send(down):
-		_ = w.conn.Close() // which ends the reading
-		w.answered(nil)
-	case down.Refusal != nil && w.answer == nil:
-		time.AfterFunc(refusalTimeout, func() { _ = w.conn.Close() })
-	case down.Refusal != nil, down.Welcome != nil:
-		w.answered(down)
-	}
-}
-
-func (w *sessionWriter) send(down *wire.Down) (sent bool) {
-	if down.Refusal != nil {
-		return w.server.refused(w.peer, w.conn, down)
-	}
-	if down.Welcome != nil {
-		w.members = down.Welcome.Replicas
-		checker := intake.NewChecker(event.Producer{Host: w.host, Epoch: event.Epoch(down.Welcome.Epoch)}, w.server.replica.Identity().Window)
-		checker.Reserve, checker.Retain = w.server.reserve.Load(), w.server.Retain
-		w.checker.Store(&checker)
-	} else if present := w.server.replica.Status().Replicas; w.answer == nil && !slices.Equal(present, w.members) {
-		down.Replicas, w.members = present, present
-	}
-	return w.paths.Send(down) || send(w.conn, down) == nil
-}
-
-func (w *sessionWriter) answered(down *wire.Down) {
-	if w.answer != nil {
-		w.answer <- down
-		w.answer = nil
-	}
 }
 
 func mayShip(peer link.Peer, hello *wire.Hello) error {
@@ -162,39 +178,22 @@ func mayShip(peer link.Peer, hello *wire.Hello) error {
 	return nil
 }
 
-func (s *server) readBatches(ctx context.Context, conn *link.Conn, paths *trunk.Session, session *intake.Session) {
-	arriving := func() { s.replica.Do(func(now clock.Now) { s.core.Arriving(session, now) }) }
-	for {
-		up, release, err := s.admission.receive(ctx, conn, largeFrame, shipTimeout, arriving)
-		if err != nil {
-			return
-		}
-		paths.Receive(up, release)
-	}
-}
-
 // turnAway refuses a hello that the core has not seen, and tells the core that its host is up.
-func (s *server) turnAway(peer link.Peer, conn *link.Conn, hello *wire.Hello, refusal *wire.Refusal) {
-	s.refused(peer, conn, &wire.Down{Refusal: refusal})
-	s.replica.Do(func(now clock.Now) { s.core.TurnedAway(hello, refusal, now) })
+func (h *hostConn) turnAway(hello *wire.Hello, refusal *wire.Refusal) {
+	h.refused(&wire.Down{Refusal: refusal})
+	h.replica.Do(func(now clock.Now) { h.core.TurnedAway(hello, refusal, now) })
+	h.conn.Flush()
 }
 
 // refused records a refusal, and reports whether it was sent.
-func (s *server) refused(peer link.Peer, conn *link.Conn, down *wire.Down) bool {
+func (h *hostConn) refused(down *wire.Down) bool {
 	kind := down.Refusal.Kind
-	down.Refusal.CellId = s.replica.Status().CellID
-	s.metrics.refusalsOf(kind).Inc()
+	down.Refusal.CellId = h.replica.Status().CellID
+	h.metrics.refusalsOf(kind).Inc()
 	if kind == wire.RefusalKind_REFUSAL_DENIED || kind == wire.RefusalKind_REFUSAL_BAD_BATCH {
-		s.Log.Warn("refused a host", "peer", peer.String(), "why", down.Refusal.Message)
+		h.Log.Warn("refused a host", "peer", h.peer.String(), "why", down.Refusal.Message)
 	} else {
-		s.Log.Debug("refused a host", "peer", peer.String(), "why", down.Refusal.Message)
+		h.Log.Debug("refused a host", "peer", h.peer.String(), "why", down.Refusal.Message)
 	}
-	return send(conn, down) == nil
-}
-
-func send(conn *link.Conn, down *wire.Down) error {
-	if err := conn.WriteWithin(shipTimeout); err != nil {
-		return err
-	}
-	return conn.Send(down)
+	return h.conn.Send(down) == nil
 }

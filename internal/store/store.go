@@ -21,7 +21,6 @@ import (
 	"github.com/larchpoint/plimsoll/internal/store/feed"
 	"github.com/larchpoint/plimsoll/internal/store/herald"
 	"github.com/larchpoint/plimsoll/internal/store/intake"
-	"github.com/larchpoint/plimsoll/internal/store/outbox"
 	"github.com/larchpoint/plimsoll/internal/store/replica"
 	"github.com/larchpoint/plimsoll/internal/store/trunk"
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
@@ -29,6 +28,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/health"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
+	"github.com/larchpoint/plimsoll/internal/sys/poll"
 	"github.com/larchpoint/plimsoll/internal/sys/statuspage"
 )
 
@@ -68,7 +68,8 @@ type server struct {
 	load      atomic.Pointer[intake.Load] // as watch last saw it; nil at first
 	admission *admission
 	ration    ration
-	outbox    outbox.Outbox
+	poller    *poll.Poller
+	post      post
 	herald    herald.Herald
 	hub       trunk.Hub
 	relay     trunk.Relay
@@ -101,7 +102,12 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.Check(); err != nil {
 		return err
 	}
-	listener, err := cfg.Net.Listen(cfg.Listen)
+	poller, err := poll.New()
+	if err != nil {
+		return err
+	}
+	defer poller.Close()
+	listener, err := cfg.Net.ListenPolled(cfg.Listen, poller)
 	if err != nil {
 		return err
 	}
@@ -113,6 +119,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	s.poller, s.hub.Delivered = poller, s.replica.Wake
 	cfg.Probes.SetReady(s.ready)
 	cfg.Log.Info("replica started", "listen", listener.Addr().String(), "advertise", cfg.Advertise, "dir", cfg.Dir)
 
@@ -120,11 +127,15 @@ func Run(ctx context.Context, cfg Config) error {
 	ctx, stopReplica := context.WithCancel(ctx)
 	defer stopReplica()
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
-	var serveErr error
+	var serveErr, pollErr error
 	var running sync.WaitGroup
 	running.Go(func() {
 		defer stopReplica()
 		serveErr = cfg.Net.Serve(serving, listener, s.routes())
+	})
+	running.Go(func() {
+		defer stopReplica()
+		pollErr = poller.Run(serving, s.replica.Wake)
 	})
 	running.Go(func() { s.watch(ctx) })
 	running.Go(func() { s.flyCanary(ctx) })
@@ -133,7 +144,7 @@ func Run(ctx context.Context, cfg Config) error {
 	err = s.replica.Run(ctx)
 	stopServing()
 	running.Wait()
-	return errors.Join(err, serveErr)
+	return errors.Join(err, serveErr, pollErr)
 }
 
 // Check refuses addresses and a directory that a replica cannot start with. It needs FS, and changes nothing.

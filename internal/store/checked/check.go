@@ -49,10 +49,19 @@ func (c Checker) Receive(sent *wire.Batch, limits Limits) (whole *Batch, parts [
 			return whole, nil, fmt.Errorf("the batch at seq %d: %w", sent.FirstSeq, err)
 		}
 	}
-	if events, span := limits.forParts(whole); events < int(whole.Count) || span < whole.span() {
+	if limits.exceededBy(whole) {
+		events, span := limits.forParts(whole)
 		parts, err = c.split(sent, events, span)
 	}
 	return whole, parts, err
+}
+
+// ReceiveSmall is Receive for a caller that cannot wait. It returns nil unless the batch is small, sound and within the limits.
+func (c Checker) ReceiveSmall(sent *wire.Batch, limits Limits) *Batch {
+	if b := (&Batch{Batch: sent, Earliest: event.MaxTime}); c.check(b, smallStreamBytes) == nil && !limits.exceededBy(b) {
+		return b
+	}
+	return nil
 }
 
 // checkSmall reports whether b is as small as live batches are, and has passed Check.
@@ -63,6 +72,11 @@ func (c Checker) checkSmall(b *Batch) bool {
 	_ = checkingSmall.Acquire(context.Background(), 1) // cannot fail
 	defer checkingSmall.Release(1)
 	return c.check(b, smallStreamBytes) == nil
+}
+
+func (l Limits) exceededBy(b *Batch) bool {
+	events, span := l.forParts(b)
+	return events < int(b.Count) || span < b.span()
 }
 
 // forParts returns the most events of b that may land together, and how far apart their windows may start.

@@ -39,14 +39,31 @@ type Message struct {
 
 // Check decodes a message that follows the welcome, and takes it over.
 func (c Checker) Check(up *wire.Up) Message {
-	m := Message{report: up.Report, running: up.Running, grants: up.Grants, seen: up.Seen}
+	m := checkHead(up)
+	if m.err == nil && up.Batch != nil {
+		m.batch, m.parts, m.err = c.batches.Receive(up.Batch, c.limits())
+	}
+	return m
+}
+
+// CheckSmall is Check for a caller that cannot wait. If it returns false, the message needs Check.
+func (c Checker) CheckSmall(up *wire.Up) (m Message, ok bool) {
+	if m = checkHead(up); m.err != nil || up.Batch == nil {
+		return m, true
+	}
+	m.batch = c.batches.ReceiveSmall(up.Batch, c.limits())
+	return m, m.batch != nil
+}
+
+func (c Checker) limits() checked.Limits {
+	return checked.Limits{Load: lastPart(c.Reserve) / 2, Span: c.Retain}
+}
+
+// checkHead checks all of a message but its batch.
+func checkHead(up *wire.Up) Message {
+	m := Message{report: up.Report, running: up.Running, grants: up.Grants, seen: up.Seen, err: checkGrantChange(up.Grants)}
 	if up.Hello != nil {
 		m.err = errors.New("a second hello")
-		return m
-	}
-	m.err = checkGrantChange(up.Grants)
-	if m.err == nil && up.Batch != nil {
-		m.batch, m.parts, m.err = c.batches.Receive(up.Batch, checked.Limits{Load: lastPart(c.Reserve) / 2, Span: c.Retain})
 	}
 	return m
 }

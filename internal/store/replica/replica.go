@@ -66,16 +66,18 @@ type Replica struct {
 	// Hosts' messages wait in calls. Raft's messages wait in inbox, and readers' and operators' requests in asks, so that neither
 	// waits behind thousands of hosts. An overloaded leader can then still say why the watermark is late.
 	calls, inbox, asks chan func(clock.Now)
-	stopped            chan struct{}
-	laggards           laggards
-	traffic            *traffic
-	sampleTimer        chore.Timer // on the loop only
-	index              *catalog.Index
-	final              atomic.Uint64 // the segments up to this entry are packed or stay as they are; zero during a backlog
-	packing            supply.Worker
-	suppliers          atomic.Pointer[[]supply.Peer] // nil until the peers have been asked
-	filesTaken         atomic.Uint64
-	current            atomic.Pointer[moment]
+	// bell wakes the loop for calls, so that one wake-up can serve many.
+	bell        chan struct{}
+	stopped     chan struct{}
+	laggards    laggards
+	traffic     *traffic
+	sampleTimer chore.Timer // on the loop only
+	index       *catalog.Index
+	final       atomic.Uint64 // the segments up to this entry are packed or stay as they are; zero during a backlog
+	packing     supply.Worker
+	suppliers   atomic.Pointer[[]supply.Peer] // nil until the peers have been asked
+	filesTaken  atomic.Uint64
+	current     atomic.Pointer[moment]
 }
 
 // moment is what the loop last published. next is closed once a later one has another applied index.
@@ -109,7 +111,7 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 		core.Log().Fit(cfg.MaxBytes)
 	}
 	r := &Replica{
-		cfg: cfg, core: core, index: catalog.New(core.Log()), stopped: make(chan struct{}), traffic: counts,
+		cfg: cfg, core: core, index: catalog.New(core.Log()), bell: make(chan struct{}, 1), stopped: make(chan struct{}), traffic: counts,
 		calls: make(chan func(clock.Now), maxCalls), inbox: make(chan func(clock.Now), maxInbox), asks: make(chan func(clock.Now), maxAsks),
 	}
 	r.current.Store(&moment{View: core.View(), boot: now.Boot, next: make(chan struct{})})
@@ -173,8 +175,7 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 			f(r.cfg.Clock.Now())
 		case f := <-r.asks:
 			f(r.cfg.Clock.Now())
-		case f := <-r.calls:
-			f(r.cfg.Clock.Now())
+		case <-r.bell:
 			onlyHosts = true
 		case <-ticker.C:
 			ticker.Reset(beat.Until(consensus.TickEvery))
@@ -191,6 +192,7 @@ func (r *Replica) loop(ctx context.Context, peers *transport, jobs *sync.WaitGro
 		}
 		others := r.takeQueued(r.inbox)
 		r.takeQueued(r.calls)
+		r.Wake()
 		others += r.takeQueued(r.asks)
 		onlyHosts = onlyHosts && others == 0
 	}
@@ -242,6 +244,9 @@ func (r *Replica) put(ctx context.Context, queue chan func(clock.Now), f func(cl
 		return false
 	default:
 	}
+	if len(queue) >= maxBatch {
+		r.Wake()
+	}
 	select { // the usual case, which locks only one channel
 	case queue <- f:
 		return true
@@ -262,7 +267,23 @@ func (r *Replica) errStopped() error {
 }
 
 // Do queues f for the loop, and reports false if the replica has stopped. Never call it on the loop.
-func (r *Replica) Do(f func(clock.Now)) bool { return r.put(context.Background(), r.calls, f) }
+func (r *Replica) Do(f func(clock.Now)) bool {
+	defer r.Wake()
+	return r.Queue(f)
+}
+
+// Queue is Do for a caller that has many, and calls Wake after the last.
+func (r *Replica) Queue(f func(clock.Now)) bool { return r.put(context.Background(), r.calls, f) }
+
+// Wake has the loop take what is queued.
+func (r *Replica) Wake() {
+	if len(r.calls) > 0 {
+		select {
+		case r.bell <- struct{}{}:
+		default:
+		}
+	}
+}
 
 // KeepCopy takes a block that a host has also sent to the leader, and calls kept once the loop has it.
 func (r *Replica) KeepCopy(block []byte, kept func()) bool {
@@ -290,6 +311,7 @@ func (r *Replica) call(ctx context.Context, queue chan func(clock.Now), f func(c
 		f(now)
 		close(done)
 	})
+	r.Wake()
 	return r.await(ctx, done)
 }
 

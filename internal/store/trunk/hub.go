@@ -24,6 +24,9 @@ func now() time.Duration { return time.Since(started) }
 
 // Hub is a replica's end of the trunks that come to it. It is safe for concurrent use, and the zero Hub is ready.
 type Hub struct {
+	// Delivered, if set, is called once the sessions have taken the messages of a frame.
+	Delivered func()
+
 	mu       sync.RWMutex
 	offered  []*arrival
 	sessions map[uint64]*Session // by token
@@ -93,6 +96,9 @@ func (h *Hub) deliver(a *arrival, envelopes []*wire.Relayed) {
 			s.receive(up, a.Trunk, func() {})
 		}
 	}
+	if h.Delivered != nil {
+		h.Delivered()
+	}
 }
 
 // Session joins the two paths of one session.
@@ -140,16 +146,34 @@ func (s *Session) Receive(up *wire.Up, release func()) {
 	}
 }
 
+// TryReceive is Receive for a caller that cannot wait, and has its own way to take the message. It returns false,
+// having done nothing, if another message of the session is being taken.
+func (s *Session) TryReceive(up *wire.Up, take func()) bool {
+	if !s.taking.TryLock() {
+		return false
+	}
+	defer s.taking.Unlock()
+	if s.isNext(up, relay.Direct) {
+		take()
+	} else {
+		s.remind()
+	}
+	return true
+}
+
 func (s *Session) receive(up *wire.Up, trunk uint64, release func()) (taken bool) {
 	s.taking.Lock()
 	defer s.taking.Unlock()
-	s.mu.Lock()
-	taken = s.order.Receive(up, trunk, now())
-	s.mu.Unlock()
-	if taken {
+	if taken = s.isNext(up, trunk); taken {
 		s.take(up, release)
 	}
 	return taken
+}
+
+func (s *Session) isNext(up *wire.Up, trunk uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.order.Receive(up, trunk, now())
 }
 
 // Send adds an offer to a message. It reports whether it has also sent the message, or else the caller must. Calls must not overlap.

@@ -9,10 +9,12 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchpoint/plimsoll/internal/format/crc"
+	"github.com/larchpoint/plimsoll/internal/sys/poll"
 )
 
 // A stream carries frames each way. TCP's own checksum is too weak for money:
@@ -38,6 +40,9 @@ var (
 type Conn struct {
 	socket net.Conn
 	in     *bufio.Reader
+	// polled and unread are set by Adopt. in then reads from unread.
+	polled atomic.Pointer[poll.Socket]
+	unread *unreader
 
 	readBy, writeBy looseDeadline
 }
@@ -154,6 +159,9 @@ func (c *Conn) recvBytes(buf []byte, from io.Reader) ([]byte, error) {
 
 // Close ends the stream and any send or receive that is waiting.
 func (c *Conn) Close() error {
+	if polled := c.polled.Load(); polled != nil {
+		defer polled.Interrupt() // Options.WrapListener may hold the close back
+	}
 	if secured, ok := c.socket.(*tls.Conn); ok {
 		return secured.NetConn().Close() // its own Close can wait for a peer that has stalled
 	}

@@ -86,6 +86,9 @@ type gatedConn struct {
 	holding atomic.Bool
 }
 
+// NetConn returns the connection that c wraps.
+func (c *gatedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *gatedConn) takeSlot(rank Rank) error {
 	wait := hostHandshakeWait
 	if rank == FirstRank {

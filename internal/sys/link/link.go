@@ -41,6 +41,7 @@ type Options struct {
 	OtherServerRole Role  // a second role that a server may have, as a biller may be a reader or an operator
 
 	// Dial and WrapListener replace the network under TLS. Both may be nil.
+	// A wrapped connection can be parked only if it has a method NetConn, as tls.Conn does.
 	Dial         func(ctx context.Context, addr string) (net.Conn, error)
 	WrapListener func(net.Listener) net.Listener
 }

@@ -37,6 +37,9 @@ type reviewedConn struct {
 	closed bool // under by.mu
 }
 
+// NetConn returns the connection that c wraps.
+func (c *reviewedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *reviewedConn) Close() error {
 	c.by.mu.Lock()
 	c.closed = true

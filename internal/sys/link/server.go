@@ -16,6 +16,7 @@ import (
 
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/internal/sys/httpapi"
+	"github.com/larchpoint/plimsoll/internal/sys/poll"
 )
 
 // Limits of every listener.
@@ -40,17 +41,30 @@ func (n *Net) MaxConnections() int64 {
 
 // Listen opens a Unix socket or a TCP port. A port has TLS if the Net has certificates.
 func (n *Net) Listen(addr string) (net.Listener, error) {
+	return n.listen(addr, func(l net.Listener) net.Listener { return l })
+}
+
+// ListenPolled is Listen for a server whose streams may be parked with a poller.
+func (n *Net) ListenPolled(addr string, poller *poll.Poller) (net.Listener, error) {
+	return n.listen(addr, poller.Wrap)
+}
+
+func (n *Net) listen(addr string, wrap func(net.Listener) net.Listener) (net.Listener, error) {
 	if err := n.Allow(addr); err != nil {
 		return nil, err
 	}
 	if IsSocket(addr) {
-		return ListenSocket(addr, n.options.LocalGroup)
+		l, err := ListenSocket(addr, n.options.LocalGroup)
+		if err != nil {
+			return nil, err
+		}
+		return wrap(l), nil
 	}
 	l, err := (&net.ListenConfig{}).Listen(context.Background(), "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	if n.options.WrapListener != nil {
+	if l = wrap(l); n.options.WrapListener != nil {
 		l = n.options.WrapListener(l)
 	}
 	if n.keys == nil {
@@ -124,18 +138,17 @@ type serving struct {
 	detached sync.WaitGroup
 }
 
-// detach goes on with a handler's stream on a new goroutine, which counts against the limit, and which Serve waits for.
-func (s *serving) detach(serve func(context.Context), path string) {
+// detach keeps a stream after its handler has returned. Until end, it counts against the limit, and Serve waits for it.
+func (s *serving) detach(conn *Conn) (end func()) {
 	s.open.Add(1)
-	s.detached.Go(func() {
-		defer s.open.Add(-1)
-		defer func() {
-			if cause := recover(); cause != nil {
-				slog.Error("a stream's handler panicked", "path", path, "panic", cause, "stack", string(debug.Stack()))
-			}
-		}()
-		serve(s.ctx)
-	})
+	s.detached.Add(1)
+	keep := context.AfterFunc(s.ctx, func() { conn.Close() })
+	return func() {
+		keep()
+		conn.Close()
+		s.open.Add(-1)
+		s.detached.Done()
+	}
 }
 
 func (s *serving) ServeHTTP(w http.ResponseWriter, r *http.Request) {

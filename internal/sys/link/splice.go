@@ -10,7 +10,7 @@ import (
 func Splice(a, b *Conn) {
 	pass := func(to, from *Conn) {
 		if from.SetReadDeadline(time.Time{}) == nil && to.SetWriteDeadline(time.Time{}) == nil {
-			_, _ = io.Copy(to.socket, from.in) // each end learns of a failure from the close
+			_, _ = io.Copy(flushing{to}, from.in) // each end learns of a failure from the close
 		}
 		_ = a.Close()
 		_ = b.Close()
@@ -19,4 +19,12 @@ func Splice(a, b *Conn) {
 	back.Go(func() { pass(a, b) })
 	pass(b, a)
 	back.Wait()
+}
+
+// flushing writes no faster than the peer reads, even to an adopted stream.
+type flushing struct{ *Conn }
+
+func (f flushing) Write(p []byte) (int, error) {
+	defer f.Flush()
+	return f.socket.Write(p)
 }

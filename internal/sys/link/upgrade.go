@@ -98,29 +98,15 @@ func Handle(mux *http.ServeMux, service string, serve func(context.Context, *Con
 
 // HandleMany is Handle for a service that has thousands of streams, none of them wide. Each is served on a new goroutine once
 // its request has ended. That frees the HTTP server's buffers, and a stack that the handshake has made deep.
-func HandleMany(mux *http.ServeMux, service string, serve func(context.Context, *Conn, Peer), roles ...Role) {
+// The stream outlives serve, so that it can be parked, and lasts until end is called.
+func HandleMany(mux *http.ServeMux, service string, serve func(ctx context.Context, conn *Conn, peer Peer, end func()), roles ...Role) {
 	mux.HandleFunc("GET "+streamPath+service, Require(func(w http.ResponseWriter, r *http.Request) {
-		conn, peer := acceptStream(w, r), PeerOf(r)
-		if conn == nil {
-			return
+		if conn := acceptStream(w, r); conn != nil {
+			s := r.Context().Value(servingKey{}).(*serving)
+			go serve(s.ctx, conn, PeerOf(r), s.detach(conn))
 		}
-		if conn.in.Buffered() == 0 {
-			size := plainBufferBytes
-			if r.TLS != nil {
-				size = headerBytes
-			}
-			conn.in = bufio.NewReaderSize(conn.socket, size)
-		}
-		r.Context().Value(servingKey{}).(*serving).detach(func(ctx context.Context) {
-			defer conn.Close()
-			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			serve(ctx, conn, peer)
-		}, r.URL.Path)
 	}, roles...))
 }
-
-// plainBufferBytes is how far a stream reads ahead without TLS, which has a buffer of its own.
-const plainBufferBytes = 4 << 10
 
 func upgradeTo(serve func(context.Context, *Conn, Peer)) http.HandlerFunc {
 	wide := &gatherer{waiting: map[wideKey]*gathering{}}

@@ -119,6 +119,9 @@ func (n *Net) newConn(raw net.Conn) *conn {
 	return &conn{Conn: raw, net: n, changed: sync.Cond{L: &n.mu}}
 }
 
+// NetConn returns the connection that c wraps.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 func (c *conn) update(change func()) {
 	c.net.mu.Lock()
 	defer c.net.mu.Unlock()
