@@ -17,7 +17,7 @@ import (
 // its size, which it holds until the loop has it. So connections cannot add up to more, and slow
 // blocks of backlog keep no live batch waiting.
 const (
-	smallFrame, mediumFrame, largeFrame = 8 << 10, 256 << 10, block.MaxBytes + smallFrame
+	smallFrame, mediumFrame, largeFrame = link.ParkedBytes, 256 << 10, block.MaxBytes + 8<<10
 	// A hello outlives its share of the budget, so it is kept smaller.
 	helloFrame                = 2 << 20
 	mediumBudget, largeBudget = 32 << 20, 96 << 20

@@ -11,7 +11,7 @@ import (
 
 // writeAlone is how long one goroutine writes before another helps it. Several at once can overflow the
 // network device's queue, and each lost packet delays a host by 200 ms.
-const writeAlone = 10 * time.Millisecond
+const writeAlone = 20 * time.Millisecond
 
 // post writes to hosts for the replica's loop, in rounds. No write waits for a host, so one host delays no other.
 // The zero post is ready, and has no goroutine while it has nothing to write.

@@ -66,3 +66,22 @@ func TestTheFrameFormatIsFrozen(t *testing.T) {
 		t.Fatalf("read %q and %v, and wrote %q", body, err, frameOf(body))
 	}
 }
+
+// FuzzParkedFrames checks that a parked stream takes the messages that a receive would, and leaves the rest.
+func FuzzParkedFrames(f *testing.F) {
+	f.Add(append(frameOf([]byte("one")), frameOf(nil)...))
+	f.Add(append(frameOf([]byte("one")), frameOf([]byte("cut"))[:9]...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		left := data
+		rest, _ := takeFrames(data, func(got []byte) bool {
+			if want, err := receive(left); err != nil || !bytes.Equal(got, want) {
+				t.Fatalf("took %q, where a receive gives %q, %v", got, want, err)
+			}
+			left = left[headerBytes+len(got):]
+			return true
+		})
+		if next, err := receive(rest); !bytes.Equal(rest, left) || err == nil && len(next) <= ParkedBytes {
+			t.Fatalf("left %q of %q", rest, data)
+		}
+	})
+}

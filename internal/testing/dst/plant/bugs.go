@@ -9,6 +9,10 @@ var bugs = []bug{
 	{"down: a renew after a forced exit is not marked", "agent/journal/sandboxes.go", "!placed.Type.IsTake() || j.sandboxes", "j.sandboxes"},
 	{"down: a reboot leaves a forced reap with no end", "agent/journal/running/exits.go", "e.setEnd(End{Moment: Moment{e.Time, e.spell}})", ""},
 
+	// Parked streams. Each is caught by the seeded test of chopped streams.
+	{"parked: part of a message is dropped", "sys/link/parked.go", "slices.Concat(rest, c.unread.early)", "c.unread.early"},
+	{"parked: a message that was left is parked", "sys/link/parked.go", "len(rest) == 0 && errors.Is(err, poll.ErrDrained)", "len(rest) < headerBytes || errors.Is(err, poll.ErrDrained)"},
+
 	// Further sizes and lines. Each is caught by comparing the biller with the naive rules.
 	{"lines: a wake needs no archived dimensions", "biller/billing/rules/rules.go", "j.setBits = j.PastSets", "j.setBits = 0"},
 	{"lines: a restart forgets that sets were given", "biller/billing/save.go", "b.State, b.savedAt = saved, saved.AsOf", "b.State, b.savedAt, b.SetsGiven = saved, saved.AsOf, 0"},

@@ -100,6 +100,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "stripe:") && !ok {
 		t, ok = test{"deliver/stripe", "TestInvoicesEqualTheBillsWhateverFails"}, true
 	}
+	if strings.HasPrefix(b.name, "parked:") {
+		t, ok = test{"sys/link", "TestParkedStreamsGiveEachMessageOnceAndInOrder"}, true
+	}
 	if strings.HasPrefix(b.name, "witness:") {
 		t, ok = test{"biller/witness", "TestSeededRestoresAreNoticedAndNothingElseIs"}, true
 	}
