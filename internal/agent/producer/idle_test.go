@@ -37,7 +37,7 @@ func TestAHostGreetsAnAnnouncedLeaderOnItsIdleConnection(t *testing.T) {
 	for i, serve := range []func(context.Context, *link.Conn, link.Peer){next, deposed} {
 		listener, mux := testkit.Must(network.Listen("127.0.0.1:0")), http.NewServeMux()
 		addrs[i] = listener.Addr().String()
-		link.HandleMany(mux, wire.ShipService, serve, link.Host, link.Operator)
+		link.Handle(mux, wire.ShipService, serve, link.Host, link.Operator)
 		testkit.Background(t, func(ctx context.Context) error { return network.Serve(ctx, listener, mux) })
 	}
 	p := testkit.Must(Open(Config{Host: "h", Dir: "/j", Cell: "test", Replicas: addrs[1:], Net: network, FS: memdisk.New(1)}))
