@@ -101,7 +101,7 @@ func (r *Report) measurePhases(w *workload.Workload, hosts []workload.Host, reco
 		for _, m := range records {
 			for name, crossings := range m.Crossings {
 				h := byName[name]
-				if i >= len(crossings) || crossings[i].Landed == 0 || !w.Healthy(h) {
+				if i >= len(crossings) || crossings[i].Landed == 0 || !w.Healthy(h) || h.JoinsAt > end-time.Second {
 					continue
 				}
 				c := crossings[i]
