@@ -32,6 +32,7 @@ func readCounters(at time.Duration) report.Counters {
 		cpu := stat.CPUTotal
 		c.User, c.Kernel, c.Stolen, c.Idle = cpu.User+cpu.Nice, cpu.System+cpu.IRQ+cpu.SoftIRQ, cpu.Steal, cpu.Idle+cpu.Iowait
 		devices, _ := fs.NetDev()
+		delete(devices, "lo")
 		for _, d := range devices { // a tunnel's bytes pass through two devices
 			c.Sent, c.Received = max(c.Sent, d.TxBytes), max(c.Received, d.RxBytes)
 		}

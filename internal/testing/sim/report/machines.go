@@ -10,7 +10,7 @@ type Counters struct {
 	At                         time.Duration
 	User, Kernel, Stolen, Idle float64
 	Disk                       time.Duration // for which its busiest disk had a request
-	Sent, Received             uint64        // bytes, on its busiest network device
+	Sent, Received             uint64        // bytes, on its busiest network device but loopback
 }
 
 // Machine shows what one machine did during the steady closes.
