@@ -41,6 +41,7 @@ var bugs = []bug{
 	{"due: a restart misses a manifest", "biller/core/cutoff_intake.go", "f.manifests[m.Start] = m", "_ = m"},
 	{"due: a restart disputes a window that is sealed late", "biller/core/cutoff_intake.go", "return f.provenAtLoad", "return in.saved.ClosedThrough"},
 	{"due: a recovery disputes the late events", "biller/core/closer.go", "w.ByOwnTimes()", "w.Tallies"},
+	{"due: a recovered cell's late events are lost", "biller/billdb/cutoff.go", "if named.To < closedThrough {", "if true {"},
 	{"due: one cell proves a window", "biller/core/cutoff.go", "min(w.CompleteThrough, from.proven)", "from.proven"},
 
 	// The stream of bills. Each is caught by the seeded test of failovers, unless byHand names another test.
