@@ -324,6 +324,8 @@ var (
 )
 
 var byHand = map[string]test{
+	"due: a recovered cell's late events are lost": {"testing/e2e/opstest", "TestP7ARecoveryUnderTheCutoffBillsEachLateEventOnce"},
+
 	"stream: a window that was closed again is not noticed": {"biller/billstream", "TestAFollowerIsToldOfAnEmptyWindowThatIsClosedAgainWithALoss"},
 	"stream: doubt ends before the last sheet":              {"biller/billstream", "TestP10AFollowerGoesOnThroughASecondFailoverBeforeItHasCaughtUp"},
 
