@@ -665,7 +665,7 @@ func TestBug3645ALostEditOfBothMeterAndCustomerChargesNothingTwice(t *testing.T)
 	simulate(t, func(r *rig) {
 		r.goBackWithoutTheBills(withNewCustomer(renamedTokens()), tokenMeter, time.Minute)
 		if err := r.round(); answerTo(err) == "" {
-			wrong = fmt.Errorf("the same usage is sent again, with %v and %v", err, r.listed())
+			wrong = fmt.Errorf("the same usage is sent again, with %s and %v", fmt.Sprint(err), r.listed())
 		}
 	})
 	testkit.KnownBug(t, 3645, wrong)
