@@ -51,6 +51,8 @@ type cluster struct {
 	history      []uint32
 	leaders      map[uint64]*node
 	earlyBytes   int
+	entryPadding int    // bytes in each proposal
+	bulkRate     int    // the bytes a second that reach each node in bulk messages, in order; zero for no limit
 	packs        bool   // each replica packs what it has applied
 	binds        bool   // and they pack into volumes
 	pinned       uint64 // by every entry, if it is not zero
@@ -82,6 +84,8 @@ type node struct {
 	sent                   map[string]lossy.Traffic // since the last report
 	reportTimer            chore.Timer
 	stalledUntil           time.Duration // a pause of the loop alone, during which the process gives signs of life
+	bulkBytes              int           // sent to it under bulkRate
+	bulkEnds               time.Duration // when the last of those will have come
 	connected              int64         // hosts
 	toldWoke               time.Duration // by the last poll
 	hangs                  func() bool   // picks the jobs that never end, as each is handed out; may be nil
@@ -309,8 +313,14 @@ func (n *node) work() {
 		if c.alters != nil {
 			c.alters(m)
 		}
+		queueing := time.Duration(0)
+		if c.bulkRate > 0 && m.Bulk() {
+			to.bulkBytes += len(frame)
+			to.bulkEnds = max(to.bulkEnds, c.now) + time.Duration(len(frame))*time.Second/time.Duration(c.bulkRate)
+			queueing = to.bulkEnds - c.now
+		}
 		for again := true; again; again = c.rand.Float64() < c.loss {
-			c.after(200*time.Microsecond+c.delay+c.upTo(c.jitter), func() { to.input(0, func(now clock.Now) { to.Step(m, now) }) })
+			c.after(200*time.Microsecond+queueing+c.delay+c.upTo(c.jitter), func() { to.input(0, func(now clock.Now) { to.Step(m, now) }) })
 		}
 	}
 }
@@ -426,7 +436,7 @@ func (n *node) Propose(p Pipeline, now clock.Now) ([]byte, bool) {
 	}
 	data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, p.NextIndex), n.c.rand.Uint64())
 	data = binary.BigEndian.AppendUint64(data, n.index)
-	return append(data, make([]byte, n.c.rand.IntN(100))...), false
+	return append(data, make([]byte, n.c.entryPadding+n.c.rand.IntN(100))...), false
 }
 
 func (n *node) Proves(_ uint64, data []byte) uint64 { return binary.BigEndian.Uint64(data[16:]) }

@@ -495,6 +495,7 @@ func (c *Core) deliver(m *pb.Message) {
 	if m.GetTo() == c.state.ID {
 		c.step(m)
 	} else if addr := c.addrOf(m.GetTo()); addr != "" && !ledIn(c.links.leftTerm, m) {
+		c.lightenProbe(m)
 		c.send(addr, c.abridge(addr, m))
 	}
 }

@@ -54,10 +54,11 @@ type election struct {
 	stopping bool
 	// owesVote is true if the replica led when it was asked to stop, so that its successor may need its vote.
 	owesVote bool
+	lost     loss
 }
 
 func (c *Core) resetElection() {
-	c.heardLeader = c.now.Boot
+	c.heardLeader, c.lost.conferring = c.now.Boot, false
 	c.putOffCampaign()
 }
 
@@ -88,6 +89,9 @@ func (c *Core) turnHasCome() bool {
 	place := ballot.Place(self, others, len(c.roster.Voters))
 	grace := c.graceForLeader()
 	turn := c.stretch(campaignTurn) + grace/4
+	if c.lost.conferring {
+		grace = 0
+	}
 	return c.now.Boot >= c.campaignAt+grace+time.Duration(place)*turn
 }
 
@@ -129,7 +133,7 @@ func (c *Core) abdicate() {
 
 func (c *Core) onRaft(in *peermsg.Message) {
 	m := in.Raft
-	if c.raft == nil || c.gate != nil || m.GetTo() != c.state.ID || m.GetFrom() != in.ID || ledIn(c.peers[in.From].LeftTerm, m) {
+	if c.raft == nil || c.gate != nil || m.GetTo() != c.state.ID || m.GetFrom() != in.ID || ledIn(c.peers[in.From].LeftTerm, m) || c.isFromLostLeader(in) {
 		return
 	}
 	current := m.GetTerm() >= c.state.Term
@@ -233,7 +237,7 @@ func (c *Core) tickElection() {
 		c.step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
 	}
 	if c.leader == raft.None && c.electionAwaitsDisks() {
-		c.putOffCampaign()
+		c.awaitDisks()
 	}
 	if c.turnHasCome() && c.mayCampaign() && !c.benched() && !c.givesWay() {
 		c.resetElection()

@@ -72,6 +72,7 @@ func (c *cluster) disturb() {
 	switch c.rand.IntN(13) {
 	case 0:
 		n.kill()
+		c.tellGone(n, time.Second) // by when it may be back
 	case 1:
 		n.reboot()
 	case 2:

@@ -126,6 +126,15 @@ func (c *Core) resumeAppends(index uint64) {
 	}
 }
 
+// lightenProbe takes the entries out of a large append that only looks for the end of a follower's log. Raft repeats a probe at each
+// heartbeat until it is answered, so on a link that takes longer than that, the copies would queue without end.
+func (c *Core) lightenProbe(m *pb.Message) {
+	const probeBytes = 16 << 10
+	if m.GetType() == pb.MsgApp && raftlog.DataBytes(m.Entries) > probeBytes && c.progressOf(m.GetTo()).State == tracker.StateProbe {
+		m.Entries = nil
+	}
+}
+
 func (c *Core) progressOf(id uint64) (found tracker.Progress) {
 	c.raft.WithProgress(func(other uint64, _ raft.ProgressType, p tracker.Progress) {
 		if other == id {

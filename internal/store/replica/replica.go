@@ -124,6 +124,7 @@ func Open(cfg Config, app consensus.App) (*Replica, error) {
 func (r *Replica) Run(ctx context.Context) error {
 	var jobs sync.WaitGroup
 	peers := newTransport(r.cfg.Net, r.cfg.Log, r.traffic)
+	peers.gone = func(addr string) { r.put(peers.ctx, r.inbox, func(now clock.Now) { r.core.Gone(addr, now) }) }
 	packing, stopPacking := context.WithCancel(context.Background())
 	jobs.Go(func() { r.packSegments(packing) })
 	jobs.Go(func() { r.watchSuppliers(packing) })

@@ -41,6 +41,7 @@ const (
 
 	dialTimeout = time.Second
 	redialAfter = 50 * time.Millisecond
+	closingFor  = 300 * time.Millisecond
 	pulseEvery  = 250 * time.Millisecond
 	// TCP backs off during a cut, so a new connection resumes sooner than a silent one.
 	deadAfter = 2 * time.Second
@@ -59,6 +60,8 @@ type transport struct {
 	wg      sync.WaitGroup
 	lanes   map[lane]*bundle
 	beats   map[string]int // the lane of the last heartbeat to each peer
+	// gone, if set, is told of a peer whose connection has ended and whose port is closed. It is called off the loop.
+	gone func(addr string)
 }
 
 type lane struct {
@@ -143,13 +146,30 @@ func (t *transport) open(l lane) *bundle {
 		b.queues = append(b.queues, queue)
 		greeting := binary.BigEndian.AppendUint64([]byte{transportVersion, byte(l.stripes), byte(stripe)}, id)
 		t.wg.Go(func() {
-			defer b.cancel()
-			if err := t.carry(b.ctx, l.addr, greeting, queue); b.ctx.Err() == nil {
-				t.log.Debug("no connection to a replica", "replica", l.addr, "error", err)
+			connected, err := t.carry(b.ctx, l.addr, greeting, queue)
+			failed := b.ctx.Err() == nil
+			if b.cancel(); !failed {
+				return
+			}
+			t.log.Debug("no connection to a replica", "replica", l.addr, "error", err)
+			if connected && l.stripes == 1 && l.control == 0 && t.gone != nil && t.portCloses(l.addr) {
+				t.gone(l.addr)
 			}
 		})
 	}
 	return b
+}
+
+// portCloses reports whether a peer's port is closed, or soon will be. A process with thousands of connections takes a while to close all.
+func (t *transport) portCloses(addr string) bool {
+	ctx, cancel := context.WithTimeout(t.ctx, closingFor)
+	defer cancel()
+	for !t.net.Refuses(ctx, addr) {
+		if !clock.Sleep(ctx, closingFor/20) {
+			return false
+		}
+	}
+	return true
 }
 
 // dial gives up soon on a peer that does not accept the connection. One that has accepted is
@@ -163,10 +183,10 @@ func (t *transport) dial(ctx context.Context, addr string) (*link.Conn, error) {
 }
 
 // carry sends a queue over one connection, until it fails or falls idle.
-func (t *transport) carry(ctx context.Context, addr string, greeting []byte, queue <-chan *peermsg.Message) error {
+func (t *transport) carry(ctx context.Context, addr string, greeting []byte, queue <-chan *peermsg.Message) (connected bool, err error) {
 	conn, err := t.dial(ctx, addr)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer t.traffic.watch(addr, conn, t.log)()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
@@ -197,7 +217,7 @@ func (t *transport) carry(ctx context.Context, addr string, greeting []byte, que
 	}
 	_ = conn.Close()
 	<-dead
-	return err
+	return true, err
 }
 
 // arrivals is the receiving side: the bundles that have a connection.

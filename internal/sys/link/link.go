@@ -12,6 +12,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/larchpoint/plimsoll/cell"
@@ -143,6 +144,18 @@ func (n *Net) connect(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	n.servers.note(addr, secured.ConnectionState().PeerCertificates[0])
 	return secured, nil
+}
+
+// Refuses reports whether the machine at addr says that nothing listens there.
+func (n *Net) Refuses(ctx context.Context, addr string) bool {
+	if n.Allow(addr) != nil {
+		return false
+	}
+	conn, err := n.options.Dial(ctx, addr)
+	if err == nil {
+		_ = conn.Close() // nothing was sent
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // unreachable gives a failure to reach addr its code: Forbidden if the certificates are at fault.

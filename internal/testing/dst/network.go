@@ -121,3 +121,13 @@ func (c *conn) deadline(limit func() time.Duration) {
 		c.receive(nil)
 	}
 }
+
+// tellOfClosedPort has the other replicas find that the process on a replica's machine has ended. It may be back by then.
+func (m *machine) tellOfClosedPort() {
+	if !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.machine == m }) {
+		return
+	}
+	for _, r := range m.replicas {
+		m.post(m, r.machine, func() { r.core.Gone(m.name, r.clock()) })
+	}
+}

@@ -240,6 +240,7 @@ func (m *machine) kill() {
 		for _, c := range p.conns {
 			c.close()
 		}
+		m.tellOfClosedPort()
 	}
 	m.process = nil
 	m.disk.Kill()

@@ -13,6 +13,11 @@ var bugs = []bug{
 	{"parked: part of a message is dropped", "sys/link/parked.go", "slices.Concat(rest, c.unread.early)", "c.unread.early"},
 	{"parked: a message that was left is parked", "sys/link/parked.go", "len(rest) == 0 && errors.Is(err, poll.ErrDrained)", "len(rest) < headerBytes || errors.Is(err, poll.ErrDrained)"},
 
+	// Failover.
+	{"failover: probes carry entries", "store/consensus/storage.go", "m.Entries = nil", "_ = m"},
+	{"failover: a dead leader's last heartbeat counts", "store/consensus/election.go", " || c.isFromLostLeader(in)", ""},
+	{"failover: a last write puts the campaign off", "store/consensus/gone.go", "if c.lost.conferring {", "if false {"},
+
 	// Further sizes and lines. Each is caught by comparing the biller with the naive rules.
 	{"lines: a wake needs no archived dimensions", "biller/billing/rules/rules.go", "j.setBits = j.PastSets", "j.setBits = 0"},
 	{"lines: a restart forgets that sets were given", "biller/billing/save.go", "b.State, b.savedAt = saved, saved.AsOf", "b.State, b.savedAt, b.SetsGiven = saved, saved.AsOf, 0"},
@@ -325,6 +330,10 @@ var (
 
 var byHand = map[string]test{
 	"due: a recovered cell's late events are lost": {"testing/e2e/opstest", "TestP7ARecoveryUnderTheCutoffBillsEachLateEventOnce"},
+
+	"failover: probes carry entries":                  {"store/consensus", "TestAFollowerOnASlowLinkIsSentTheLogAboutOnce"},
+	"failover: a dead leader's last heartbeat counts": {"store/consensus", "TestAKilledLeaderIsReplacedAtOnceInOneElection"},
+	"failover: a last write puts the campaign off":    {"store/consensus", "TestAKilledLeaderIsReplacedAtOnceInOneElection"},
 
 	"stream: a window that was closed again is not noticed": {"biller/billstream", "TestAFollowerIsToldOfAnEmptyWindowThatIsClosedAgainWithALoss"},
 	"stream: doubt ends before the last sheet":              {"biller/billstream", "TestP10AFollowerGoesOnThroughASecondFailoverBeforeItHasCaughtUp"},
