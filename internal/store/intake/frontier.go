@@ -32,7 +32,7 @@ func (c *Core) nextFrontier(entryClock event.Time, now clock.Now) event.Time {
 	if passed == len(t.head.Minimum()) { // no host vouches for the time
 		to = min(entryClock, t.cellClock).Add(-ledger.IdleLag).Window(window)
 	}
-	if passed == 0 || to <= from || t.head.Minimum()[0].Bound >= to {
+	if passed == 0 || to <= from || t.head.LowestBound() >= to {
 		return event.Unset
 	}
 	return to

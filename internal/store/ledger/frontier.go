@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -70,17 +69,6 @@ func (l *Ledger) FloorFor(p *Producer, tenant string) event.Time {
 
 // FloorForAll is the time from which p needs no grant for a particular tenant.
 func (l *Ledger) FloorForAll(p *Producer) event.Time { return min(l.frontier, p.Grants.AllFrom()) }
-
-// Behind yields the producers in the minimum whose bound is before t, the lowest first.
-func (l *Ledger) Behind(t event.Time) iter.Seq[*Producer] {
-	return func(yield func(*Producer) bool) {
-		for p := range l.ByBound() {
-			if p.Bound >= t || !yield(p) {
-				return
-			}
-		}
-	}
-}
 
 // TenantWatermark is a time before which no event of the tenant will ever land.
 func (l *Ledger) TenantWatermark(tenant string, window time.Duration) event.Time {

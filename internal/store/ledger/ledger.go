@@ -58,7 +58,8 @@ type Ledger struct {
 	unconfirmed bool                   // recovered, and the producer table may be missing some
 	hosts       map[string][]*Producer // those in the minimum, by epoch
 	departed    *departed.Table
-	minimum     boundHeap
+	minimum     []*Producer
+	bounds      []event.Time // of the minimum, in its order
 	open        []Window     // by start
 	losses      []*wire.Loss // and drops
 	readers     map[string]*wire.ReaderPosition
@@ -165,7 +166,7 @@ func (l *Ledger) Close(index uint64, e *wire.Entry, window time.Duration) error 
 	switch {
 	case l.unconfirmed:
 	case len(l.minimum) > 0:
-		l.watermark = l.minimum[0].Bound
+		l.watermark = l.LowestBound()
 	default:
 		l.watermark = max(before, l.clock.Add(-IdleLag))
 	}

@@ -108,7 +108,7 @@ func TestByBoundMatchesASort(t *testing.T) {
 			testkit.Check(t, l.Land(&entry.Landing{Host: []byte(p.Host), Epoch: 1, Bound: p.Bound + event.Time(rng.Int64N(4))}))
 		}
 		want := slices.DeleteFunc(slices.Collect(l.Snapshot().Producers(event.Producer{}, true)), (*Producer).Left)
-		slices.SortFunc(want, compareBounds)
+		slices.SortStableFunc(want, func(a, b *Producer) int { return int(a.Bound - b.Bound) })
 		if !slices.EqualFunc(slices.Collect(l.ByBound()), want, func(a, b *Producer) bool { return a.Producer == b.Producer && a.Bound == b.Bound }) {
 			t.Fatalf("after step %d the order is wrong", i)
 		}

@@ -101,8 +101,7 @@ func (l *Ledger) findLimit(p *Producer) {
 }
 
 // limitRivals keeps the other producers of p's host from landing the events that p just has.
-func (l *Ledger) limitRivals(p *Producer, after event.Seq) {
-	members := l.hosts[p.Host]
+func limitRivals(p *Producer, members []*Producer, after event.Seq) {
 	if len(members) == 1 {
 		return
 	}

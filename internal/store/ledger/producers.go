@@ -2,9 +2,7 @@ package ledger
 
 import (
 	"cmp"
-	"container/heap"
 	"fmt"
-	"iter"
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -28,7 +26,7 @@ type Producer struct {
 	runEnds []*wire.Checksum // replaced and never changed
 	// inherited is its bound when a recovery began, until that is confirmed.
 	inherited event.Time
-	slot      int // its place in the heap, until it leaves
+	slot      int // its place in the minimum, until it leaves
 }
 
 // Is reports whether p and other are the same epoch of the same host. other may be nil.
@@ -51,8 +49,10 @@ func (l *Ledger) Epochs(host string) []*Producer {
 
 // Producer returns nil if there is no such producer.
 func (l *Ledger) Producer(id event.Producer) *Producer {
-	if at, ok := l.place(id); ok {
-		return l.hosts[id.Host][at]
+	for _, p := range l.hosts[id.Host] {
+		if p.Epoch == id.Epoch {
+			return p
+		}
 	}
 	if r, ok := l.departed.Get(id); ok {
 		return fromRow(r)
@@ -64,35 +64,18 @@ func (l *Ledger) place(id event.Producer) (int, bool) {
 	return slices.BinarySearchFunc(l.hosts[id.Host], id.Epoch, func(p *Producer, e event.Epoch) int { return cmp.Compare(p.Epoch, e) })
 }
 
-// Minimum returns the producers that have not left, with the lowest bound first and the rest in
-// no order. The slice is the ledger's own, and is valid until its next step.
-func (l *Ledger) Minimum() []*Producer { return l.minimum }
-
 // HasHadHosts reports whether any producer has ever enrolled.
 func (l *Ledger) HasHadHosts() bool { return len(l.minimum) > 0 || l.departed.Size() > 0 }
 
-// ByBound yields the producers in the minimum, lowest bound first. Stopping early is cheap.
-func (l *Ledger) ByBound() iter.Seq[*Producer] {
-	return func(yield func(*Producer) bool) {
-		// The next is always a child, in the heap, of one that has been yielded.
-		next := slices.Clone(l.minimum[:min(1, len(l.minimum))])
-		for len(next) > 0 && yield(next[0]) {
-			first := min(2*next[0].slot+1, len(l.minimum))
-			next = next[1:]
-			for _, child := range l.minimum[first:min(first+2, len(l.minimum))] {
-				at, _ := slices.BinarySearchFunc(next, child, compareBounds)
-				next = slices.Insert(next, at, child)
-			}
-		}
-	}
-}
-
 // Land adds a run of events to its producer and raises the producer's bound.
 func (l *Ledger) Land(b *entry.Landing) error {
-	p, err := l.member(event.Producer{Host: string(b.Host), Epoch: b.Epoch})
+	members := l.hosts[string(b.Host)]
+	at := slices.IndexFunc(members, func(p *Producer) bool { return p.Epoch == b.Epoch })
+	if at < 0 {
+		return errNoMember(event.Producer{Host: string(b.Host), Epoch: b.Epoch})
+	}
+	p := members[at]
 	switch {
-	case err != nil:
-		return err
 	case b.Count > 0 && b.FirstSeq != p.Seq+1:
 		return fmt.Errorf("a batch of %v starts at seq %d, and the next to land is %d", p.Producer, b.FirstSeq, p.Seq+1)
 	case b.Count > 0 && p.Seq+event.Seq(b.Count) > p.Limit:
@@ -106,10 +89,9 @@ func (l *Ledger) Land(b *entry.Landing) error {
 		l.cutoff.landedBehind = l.cutoff.landedBehind || p.Bound < l.cutoff.at
 		p.noteRunEnds(b)
 		p.Seq, p.Sum = p.Seq+event.Seq(b.Count), b.Sum
-		l.limitRivals(p, p.Seq-event.Seq(b.Count))
+		limitRivals(p, members, p.Seq-event.Seq(b.Count))
 	}
-	p.Bound = b.Bound
-	heap.Fix(&l.minimum, p.slot)
+	p.Bound, l.bounds[p.slot] = b.Bound, b.Bound
 	return nil
 }
 
@@ -191,7 +173,7 @@ func (l *Ledger) enrol(id event.Producer, n *wire.Notice) error {
 }
 
 func (l *Ledger) leave(p *Producer) {
-	heap.Remove(&l.minimum, p.slot)
+	l.leaveMinimum(p)
 	at, _ := l.place(p.Producer)
 	l.hosts[p.Host] = slices.Delete(l.hosts[p.Host], at, at+1)
 	if len(l.hosts[p.Host]) == 0 {
@@ -206,10 +188,12 @@ func (l *Ledger) leave(p *Producer) {
 func (l *Ledger) member(id event.Producer) (*Producer, error) {
 	p := l.Producer(id)
 	if p == nil || p.Left() {
-		return nil, fmt.Errorf("%v has left or was never enrolled", id)
+		return nil, errNoMember(id)
 	}
 	return p, nil
 }
+
+func errNoMember(id event.Producer) error { return fmt.Errorf("%v has left or was never enrolled", id) }
 
 func (l *Ledger) insert(p *Producer) error {
 	switch {
@@ -223,35 +207,6 @@ func (l *Ledger) insert(p *Producer) error {
 	}
 	at, _ := l.place(p.Producer)
 	l.hosts[p.Host] = slices.Insert(l.hosts[p.Host], at, p)
-	heap.Push(&l.minimum, p)
+	l.joinMinimum(p)
 	return nil
-}
-
-// compareBounds is a total order, so that the heap's history never shows.
-func compareBounds(a, b *Producer) int {
-	if a.Bound != b.Bound {
-		return cmp.Compare(a.Bound, b.Bound)
-	}
-	return a.Compare(b.Producer)
-}
-
-type boundHeap []*Producer
-
-func (h boundHeap) Len() int           { return len(h) }
-func (h boundHeap) Less(i, j int) bool { return compareBounds(h[i], h[j]) < 0 }
-
-func (h boundHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].slot, h[j].slot = i, j
-}
-
-func (h *boundHeap) Push(x any) {
-	p := x.(*Producer)
-	p.slot, *h = len(*h), append(*h, p)
-}
-
-func (h *boundHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }

@@ -65,9 +65,13 @@ func (v *View) AppendAbsent(holders []cell.Holder, notConnected iter.Seq[*ledger
 
 // Furthest explains the producer with the lowest bound, if there is one.
 func (v *View) Furthest() (h cell.Holder) {
-	if minimum := v.Applied.Minimum(); len(minimum) > 0 {
-		h = v.Explain(minimum[0])
+	if len(v.Applied.Minimum()) == 0 {
+		return h
+	}
+	for p := range v.Applied.Behind(v.Applied.LowestBound() + 1) {
+		h = v.Explain(p)
 		h.Remedy = v.remedy(h)
+		break
 	}
 	return h
 }

@@ -230,7 +230,7 @@ var bugs = []bug{
 	{"levels: frame spans an upgrade", "store/feed/stream.go", "s.RaisesLevel() && len(frame.Entries) > 0", "false"},
 
 	// The store.
-	{"watermark is the highest bound", "store/ledger/ledger.go", "l.watermark = l.minimum[0].Bound", "l.watermark = max(before, l.minimum[len(l.minimum)-1].Bound)"},
+	{"watermark is the highest bound", "store/ledger/ledger.go", "l.watermark = l.LowestBound()", "l.watermark = slices.Max(l.bounds)"},
 	{"fence removes a producer", "store/intake/admin.go", "step(d, p, by)\n\t\t}", "step(d, p, by)\n_ = d.Head.Note(&wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED, Host: p.Host, Epoch: uint32(p.Epoch)})\n" +
 		"d.Entry.Notices = append(d.Entry.Notices, &wire.Notice{Kind: wire.NoticeKind_NOTICE_RETIRED, Host: p.Host, Epoch: uint32(p.Epoch)})\n}"},
 	{"window leaves out its losses", "store/ledger/windows.go", "l.open[n:], l.lossesIn(start, end)", "l.open[n:], nil"},
