@@ -15,6 +15,8 @@ type network struct {
 	jitter    time.Duration
 	distance  time.Duration // between replicas, one way
 	blockTime time.Duration // that a block takes on a host's link
+	// showsClosedPorts is false where a proxy or a firewall hides them. It is true for odd seeds.
+	showsClosedPorts bool
 }
 
 type route struct{ from, to *machine }
@@ -124,7 +126,7 @@ func (c *conn) deadline(limit func() time.Duration) {
 
 // tellOfClosedPort has the other replicas find that the process on a replica's machine has ended. It may be back by then.
 func (m *machine) tellOfClosedPort() {
-	if !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.machine == m }) {
+	if !m.showsClosedPorts || !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.machine == m }) {
 		return
 	}
 	for _, r := range m.replicas {

@@ -52,6 +52,7 @@ type world struct {
 
 func newWorld(seed uint64, story io.Writer) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), story: story, reached: map[string]int{}}
+	w.showsClosedPorts = seed%2 == 1
 	w.entropy = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)})
 	w.cut, w.check = map[route]bool{}, newChecker(w)
 	w.plan = w.drawPlan()
