@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	gcmetrics "runtime/metrics"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -14,17 +15,17 @@ import (
 // Below it the collector is lax, since a return makes garbage of every byte that passes through.
 const heapLimit, gcPercent = 700 << 20, 400
 
-// Each collection looks at every host's connection, which is a goroutine. So with many hosts the collector gets more room,
-// and runs less often. largestRoom leaves a replica within 2 GiB.
-const roomPerGoroutine, largestRoom = 64 << 10, 1600 << 20
+// Each collection looks at every host's connection. So with many hosts the collector gets more room,
+// and runs less often. largestRoom leaves a replica within 1.5 GiB.
+const roomPerHost, largestRoom = 48 << 10, 1400 << 20
 
-func roomyLimit(goroutines int) int64 {
-	return min(heapLimit+int64(goroutines)*roomPerGoroutine, largestRoom)
-}
+// hostsInProcess counts the hosts' connections to all of the process's replicas.
+var hostsInProcess atomic.Int64
+
+func roomyLimit(hosts int64) int64 { return min(heapLimit+hosts*roomPerHost, largestRoom) }
 
 // memoryNeeded is the least limit for what is live, since a limit that can barely be met makes the collector
-// run without pause, and the queues then grow. Go counts more than the heap against it: with
-// many hosts, their goroutines' stacks take as much again.
+// run without pause, and the queues then grow. Go counts more than the heap against it, such as stacks.
 func memoryNeeded() int64 {
 	samples := []gcmetrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
@@ -71,7 +72,7 @@ func FitRuntime(ctx context.Context) {
 		time.Sleep(fitEvery)
 		elapsed := time.Since(began)
 		used = usage()
-		if limit := max(roomyLimit(runtime.NumGoroutine()), memoryNeeded()) &^ (limitStep - 1); limits && limit != debug.SetMemoryLimit(-1) {
+		if limit := max(roomyLimit(hostsInProcess.Load()), memoryNeeded()) &^ (limitStep - 1); limits && limit != debug.SetMemoryLimit(-1) {
 			debug.SetMemoryLimit(limit)
 		}
 		fit.wrote(used.written - before.written)

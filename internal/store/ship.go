@@ -120,8 +120,10 @@ func (h *hostConn) enter() *wire.Up {
 	end := h.end
 	h.end = func() {
 		h.hostsConnected.Add(-1)
+		hostsInProcess.Add(-1)
 		end()
 	}
+	hostsInProcess.Add(1)
 	if h.hostsConnected.Add(1) > h.maxHosts {
 		why := fmt.Sprintf("the replica takes %d hosts, and has that many: split the cell, or raise its limit on open files", h.maxHosts)
 		h.turnAway(first.GetHello(), &wire.Refusal{Kind: wire.RefusalKind_REFUSAL_BUSY, Message: why})
