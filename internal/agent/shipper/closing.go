@@ -45,7 +45,7 @@ func (s *Shipper) turn(now clock.Now) time.Duration {
 		return 0
 	}
 	slow := now.Boot + s.cellAhead - time.Duration(s.j.Time(now))*time.Microsecond
-	return max(s.opt.Jitter(s.crowd()/3)-max(slow, 0), 0)
+	return max(s.opt.Jitter(s.crowd()/8)-max(slow, 0), 0)
 }
 
 // sentBound notes a message that had the highest bound there was. Looking again after each spares an

@@ -11,7 +11,7 @@ var bugs = []bug{
 
 	// Parked streams. Each is caught by the seeded test of chopped streams.
 	{"parked: part of a message is dropped", "sys/link/parked.go", "slices.Concat(rest, c.unread.early)", "c.unread.early"},
-	{"parked: a message that was left is parked", "sys/link/parked.go", "len(rest) == 0 && errors.Is(err, poll.ErrDrained)", "len(rest) < headerBytes || errors.Is(err, poll.ErrDrained)"},
+	{"parked: a message that needs a goroutine is dropped", "sys/link/parked.go", "|| !take(body) {", "|| !take(body) && false {"},
 
 	// Failover.
 	{"failover: probes carry entries", "store/consensus/storage.go", "m.Entries = nil", "_ = m"},

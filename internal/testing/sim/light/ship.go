@@ -180,7 +180,7 @@ func (h *Host) transmit(ctx context.Context, s *session) error {
 			wall := h.cfg.Clock.Now().Wall
 			slow := max(event.TimeOf(now).Sub(wall), 0)
 			reach := max(end.Add(producer.DefaultGrace).Sub(wall), 0)
-			closing = multipleAfter(now.Add(reach+max(rand.N(crowd/3+1)-slow, 0)), shipper.LiveEvery)
+			closing = multipleAfter(now.Add(reach+max(rand.N(crowd/8+1)-slow, 0)), shipper.LiveEvery)
 		}
 		next = earlier(paced, closing)
 		timer.Reset(time.Until(next))
