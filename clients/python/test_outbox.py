@@ -9,6 +9,7 @@ from typing import cast
 
 from plimsoll import Change, Name, Size, Step
 from plimsoll.outbox import Entry, Outbox
+from plimsoll.schedule import Schedule
 
 NAMES = [Name("t", str(i)) for i in range(4)]
 EPOCH = datetime(2027, 1, 1, tzinfo=UTC)
@@ -48,7 +49,7 @@ def play(seed: int, kind: type[Outbox]) -> None:
                 outbox.record(Change(name, step, time, Size(1)), now, time)
                 recorded[name] = time
             case "ask":
-                asked, names = outbox.begin_round(now, time, 10)
+                asked, names = outbox.begin_round(time, outbox.take_due(now, 10))
                 assert set(names) == running, "alive is asked about the running sandboxes"
                 outbox.end_round(asked, [(name, True) for name in names])
                 waiting = [name for asked in outbox.rounds.values() for name in asked.answers if asked.time > recorded[name]]
@@ -83,7 +84,7 @@ def sent_after_outage(story: str) -> list[str]:
     for now, word in enumerate(story.split()):
         time = EPOCH + timedelta(seconds=now)
         if word in ("yes", "no"):
-            asked, names = outbox.begin_round(now, time, 10)
+            asked, names = outbox.begin_round(time, outbox.take_due(now, 10))
             outbox.end_round(asked, [(name, word == "yes") for name in names])
         else:
             outbox.record(Change(NAMES[0], cast(Step, word), time, Size(1)), now, time)
@@ -149,7 +150,31 @@ class OutboxTest(unittest.TestCase):
     def test_the_start_asks_at_once_only_about_what_the_list_leaves_out(self) -> None:
         outbox = Outbox(1, [Change(name, "start", EPOCH, Size(1)) for name in NAMES[:2]], NAMES[:1], 0, EPOCH)
         outbox.started([])
-        self.assertEqual([outbox.begin_round(now, EPOCH, 10)[1] for now in (0.5, 1)], [NAMES[1:2], NAMES[:1]])
+        self.assertEqual([outbox.take_due(now, 10) for now in (0.5, 1)], [NAMES[1:2], NAMES[:2]])
+
+    def test_sandboxes_are_due_in_a_few_sweeps_each_within_a_period_of_its_last(self) -> None:
+        schedule, sweeps_in = Schedule(100, lambda: 0.5), [0, 0, 0]
+        last: dict[Name, int] = {}
+        for now in range(1500):
+            for name in (Name(str(i), str(now)) for i in range(10) if now < 250):
+                schedule.add(name, now)
+                last[name] = now
+            for name in [name for name in last if name.tenant != "0"] if now == 500 else []:
+                schedule.remove(name)
+                del last[name]
+            names = schedule.take(now, 1000)
+            self.assertLessEqual(set(names), last.keys())
+            last.update(dict.fromkeys(names, now))
+            self.assertGreater(min(last.values()), now - 100)
+            sweeps_in[now // 500] += bool(names)
+        self.assertLessEqual(sweeps_in[0], 15)
+        self.assertEqual(sweeps_in[2], 5)
+
+    def test_a_sandbox_that_stops_while_its_sweep_is_asked_about_is_left_out(self) -> None:
+        outbox = Outbox(1, [Change(name, "start", EPOCH, Size(1)) for name in NAMES[:2]], NAMES[:2], 0, EPOCH)
+        due = outbox.take_due(1, 10)
+        outbox.record(Change(NAMES[0], "end", EPOCH + timedelta(seconds=1)), 1, EPOCH + timedelta(seconds=1))
+        self.assertEqual(outbox.begin_round(EPOCH + timedelta(seconds=1), due)[1], NAMES[1:2])
 
     def test_bug_3000_ids_tell_a_new_change_from_an_old_one_of_the_same_time(self) -> None:
         outbox = Outbox(1, [], [], 0, EPOCH)

@@ -2,13 +2,14 @@
 
 import itertools
 from collections import OrderedDict, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any
 
 from .change import Change, Uptime
 from .events import Name
+from .schedule import Schedule
 from .transport import Error
 
 _MAX_STOPS = 1 << 15  # how many stopped sandboxes keep the time of their stop
@@ -34,7 +35,7 @@ class Entry:
 
 @dataclass
 class Round:
-    """The answers of alive for the sandboxes that were due together."""
+    """The answers of alive for the sandboxes that were asked about together."""
 
     number: int
     time: datetime  # before alive was asked, so that no renew is dated after a death
@@ -82,14 +83,15 @@ class Outbox:
 
     def __init__(
         self, period: float, history: Iterable[Change], running: Iterable[Name], now: float, began: datetime, uptime: Uptime | None = None,
+        jitter: Callable[[], float] = lambda: 0,
     ) -> None:
-        """now is by the monotonic clock, and began by the wall clock, which was read together with uptime."""
+        """now is by the monotonic clock, and began by the wall clock, which was read together with uptime. jitter is as in Schedule."""
         self.queue: deque[Entry] = deque()
         self.rounds: OrderedDict[int, Round] = OrderedDict()  # with answers to send, oldest first
         self._period = period
         self._began = began  # the history had every change before this time that was not saved
         self._sandboxes: dict[Name, _Sandbox] = {}
-        self._due: OrderedDict[Name, float] = OrderedDict()  # when to ask alive, soonest first
+        self._due = Schedule(period, jitter)
         self._stops: OrderedDict[Name, _Latest] = OrderedDict()  # these tell a take that is given again
         self._first_history = [Entry(change, queued=False) for change in history]  # until the agent has saved it
         self._round_number = _FIRST_ROUND
@@ -100,7 +102,7 @@ class Outbox:
         for name in first.answers:
             sandbox = self._sandbox(name)
             sandbox.runs, sandbox.last, sandbox.turned = True, first, first.number
-            self._due[name] = now + period
+            self._due.add(name, now)
         if first.answers:
             self.rounds[first.number] = first
 
@@ -127,11 +129,11 @@ class Outbox:
         sandbox.queued += 1
         sandbox.changed_after = self._round_number
         if entry.stops:
-            self._due.pop(entry.name, None)
+            self._due.remove(entry.name)
         elif (time - entry.at).total_seconds() > self._period:  # a renew is due already
-            self._hurry(entry.name)
+            self._due.hurry(entry.name)
         else:
-            self._due.setdefault(entry.name, now + self._period)
+            self._due.add(entry.name, now)
         return entry
 
     def _follow_answers(self, sandbox: _Sandbox, entry: Entry) -> None:
@@ -165,7 +167,7 @@ class Outbox:
                     _keep(sandbox, entry)
                 if not sandbox.queued:
                     sandbox.passed = []
-                    self._due.setdefault(entry.name, now + self._period)
+                    self._due.add(entry.name, now)
             entry.queued, entry.in_history = False, True
         self.forget(stopped)
 
@@ -175,7 +177,7 @@ class Outbox:
             if not sandbox or sandbox.queued:
                 continue
             del self._sandboxes[name]
-            self._due.pop(name, None)
+            self._due.remove(name)
             if stop := next((entry for entry in reversed(sandbox.kept) if entry.stops), None):
                 self._stops[name] = _Latest(stop.at, {entry.id for entry in sandbox.kept if entry.id and entry.at == stop.at})
             if len(self._stops) > _MAX_STOPS:
@@ -215,27 +217,23 @@ class Outbox:
             if not entry.only_meters:
                 self._sandbox(entry.name).kept.append(entry)
                 if entry.name not in self._due:
-                    self._hurry(entry.name)
+                    self._due.hurry(entry.name)
         self._first_history = []
         self.forget(stopped)
         if not self.owes_first_renews:
             self.ask_all()
 
-    def _hurry(self, name: Name) -> None:
-        self._due[name] = 0
-        self._due.move_to_end(name, last=False)
-
     def ask_all(self) -> None:
-        self._due = OrderedDict.fromkeys(self._due, 0)
+        self._due.hurry_all()
 
-    def begin_round(self, now: float, time: datetime, limit: int) -> tuple[Round, list[Name]]:
+    def take_due(self, now: float, limit: int) -> list[Name]:
         """Returns the sandboxes that alive should be asked about now."""
-        names = list(itertools.islice(itertools.takewhile(lambda name: self._due[name] <= now, self._due), limit))
-        for name in names:
-            self._due[name] = now + self._period
-            self._due.move_to_end(name)
+        return self._due.take(now, limit)
+
+    def begin_round(self, time: datetime, due: list[Name]) -> tuple[Round, list[Name]]:
+        """Also returns those of the due sandboxes that have not stopped since they were taken."""
         self._round_number += 1
-        return Round(self._round_number, time, time), names
+        return Round(self._round_number, time, time), [name for name in due if name in self._due]
 
     def end_round(self, asked: Round, answers: Iterable[tuple[Name, bool]]) -> None:
         """Of a row of equal answers, only the last yes waits, and the first answer if it differs from the one before.

@@ -4,6 +4,7 @@ import itertools
 import json
 import logging
 import os
+import random
 import secrets
 import threading
 import time
@@ -24,6 +25,7 @@ _log = logging.getLogger("plimsoll")
 
 _MIN_LEASE = timedelta(milliseconds=300)
 _TICK = 0.05  # seconds between looks for sandboxes that are due
+_ANSWERS_WAIT = 0.1  # seconds for which answers wait for the rest of their sweep; well within the journal's grace
 _START_WAIT = 2  # seconds for which a new tracker waits for a journal that is not ready
 _CLOCK_JUMP = 1  # seconds by which the wall clock outruns the monotonic one across a suspension
 _LONG_WAIT = 60  # seconds in the queue after which a change goes in a history, where it may be past --max-late
@@ -76,7 +78,7 @@ class Tracker:
         self._changed = threading.Condition()  # guards all below
         self._clocks = Clocks()
         listed, listed_at = [Name(*each) for each in running], self._clocks.read()
-        self._outbox = Outbox(lease.total_seconds() / 3, _checked(history), listed, time.monotonic(), *listed_at)
+        self._outbox = Outbox(lease.total_seconds() / 3, _checked(history), listed, time.monotonic(), *listed_at, random.SystemRandom().random)
         self._clocks.look()
         self._started = False  # the agent's present process has the history
         self._resumes = False  # some process of the agent has had it
@@ -184,15 +186,31 @@ class Tracker:
             self._clocks.look()
             if self._draining or self._closed.is_set():
                 return False
+            names = self._outbox.take_due(time.monotonic(), _MAX_ITEMS)
+        more = len(names) == _MAX_ITEMS
+        while names and not self._closed.is_set():
+            names = self._ask_some(names)
+        return more
+
+    def _ask_some(self, due: list[Name]) -> list[Name]:
+        """Asks for up to _ANSWERS_WAIT, and returns the sandboxes that are left."""
+        with self._changed:
+            self._clocks.look()
             at, uptime = self._clocks.read()
-            asked, names = self._outbox.begin_round(time.monotonic(), at, _MAX_ITEMS)
+            asked, names = self._outbox.begin_round(at, due)
             asked.uptime = uptime
-        if answers := [(name, alive) for name in names if (alive := self._is_alive(name)) is not None]:
+        answers, left, until = [], iter(names), time.monotonic() + _ANSWERS_WAIT
+        for name in left:
+            if (alive := self._is_alive(name)) is not None:
+                answers.append((name, alive))
+            if time.monotonic() >= until:
+                break
+        if answers:
             asked.answered, asked.answered_uptime = self._clocks.read()
             with self._changed:
                 self._outbox.end_round(asked, answers)
                 self._changed.notify_all()
-        return len(names) == _MAX_ITEMS
+        return list(left)
 
     def _is_alive(self, name: Name) -> bool | None:
         """None is no answer."""

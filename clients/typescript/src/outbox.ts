@@ -113,10 +113,18 @@ export class Outbox {
   #firstHistory: Entry[]; // until the agent has saved it
   #roundNumber = 1;
 
-  constructor(periodMs: number, history: readonly Change[], running: readonly Key[], now: number, began: bigint, uptime?: Uptime) {
+  constructor(
+    periodMs: number,
+    history: readonly Change[],
+    running: readonly Key[],
+    now: number,
+    began: bigint,
+    uptime?: Uptime,
+    jitter = () => 0,
+  ) {
     this.#periodMs = periodMs;
     this.#began = began;
-    this.#due = new Schedule(periodMs);
+    this.#due = new Schedule(periodMs, jitter);
     this.#firstHistory = history.map((change) => new Entry(change));
     for (const entry of this.#firstHistory) {
       if (!entry.onlyMeters) this.#sandbox(entry.key).advanceTo(entry);
@@ -280,9 +288,15 @@ export class Outbox {
   }
 
   /** Returns the sandboxes that alive should be asked about now. */
-  beginRound(now: number, time: bigint, limit: number): { round: Round; keys: Key[] } {
+  takeDue(now: number, limit: number): Key[] {
+    return this.#due.take(now, limit);
+  }
+
+  /** Also returns those of the due sandboxes that have not stopped since they were taken. */
+  beginRound(time: bigint, due: Key[]): { round: Round; keys: Key[] } {
     this.#roundNumber++;
-    return { round: { number: this.#roundNumber, time, answered: time, answers: new Map() }, keys: this.#due.take(now, limit) };
+    const keys = due.filter((key) => this.#due.has(key));
+    return { round: { number: this.#roundNumber, time, answered: time, answers: new Map() }, keys };
   }
 
   /**

@@ -12,6 +12,7 @@ import { RETRY_PAUSE_MS } from "./transport.js";
 
 const MIN_LEASE_MS = 300;
 const TICK_MS = 50; // between looks for sandboxes that are due
+const ANSWERS_WAIT_MS = 100; // how long answers wait for the rest of their sweep; well within the journal's grace
 const START_WAIT_MS = 2000; // how long a new tracker waits for a journal that is not ready
 const CLOCK_JUMP_MS = 1000; // by which the wall clock outruns the monotonic clock across a suspension
 const NOT_READY = ["level", "not_enrolled", "sealed", "journal_full"]; // the codes of a journal that takes no events at present
@@ -81,10 +82,10 @@ export class Tracker {
       throw new PlimsollError("invalid", `leaseMs must be a whole number of at least ${MIN_LEASE_MS}, not ${leaseMs}`);
     }
     const listed = Array.from(running, keyOf);
-    const listedAt = readMoment();
+    const [listedAt, uptime] = readMoment();
     this.#alive = alive;
     this.#logger = logger;
-    this.#outbox = new Outbox(leaseMs / 3, Array.from(history, checkedHistory), listed, performance.now(), ...listedAt);
+    this.#outbox = new Outbox(leaseMs / 3, Array.from(history, checkedHistory), listed, performance.now(), listedAt, uptime, Math.random);
     const onSettled = (entry: Entry) => this.#recording.get(entry)?.notify();
     this.#sender = new Sender({ agent, outbox: this.#outbox, name, leaseMs, logger, signal: this.#ending.signal, onSettled });
     this.#clockSteps.look();
@@ -214,18 +215,34 @@ export class Tracker {
   async #askThoseDue(): Promise<boolean> {
     this.#clockSteps.look();
     if (this.#draining || this.#stopped) return false;
+    let keys = this.#outbox.takeDue(performance.now(), MAX_ITEMS);
+    const more = keys.length === MAX_ITEMS;
+    while (keys.length && !this.#stopped) {
+      keys = await this.#askSome(keys);
+      if (keys.length) await yieldToIO();
+    }
+    return more;
+  }
+
+  /** Asks for up to ANSWERS_WAIT_MS, and returns the sandboxes that are left. */
+  async #askSome(due: Key[]): Promise<Key[]> {
+    this.#clockSteps.look();
     const [time, uptime] = readMoment();
-    const { round, keys } = this.#outbox.beginRound(performance.now(), time, MAX_ITEMS);
+    const { round, keys } = this.#outbox.beginRound(time, due);
     round.uptime = uptime;
     const answers: [Key, boolean][] = [];
+    const until = performance.now() + ANSWERS_WAIT_MS;
+    let asked = 0;
     for (const key of keys) {
+      asked++;
       const alive = await this.#isAlive(key);
       if (alive !== undefined) answers.push([key, alive]);
+      if (performance.now() >= until) break;
     }
     [round.answered, round.answeredUptime] = readMoment();
     this.#outbox.endRound(round, answers);
     this.#changed.notify();
-    return keys.length === MAX_ITEMS;
+    return keys.slice(asked);
   }
 
   /** Makes one request at a time. */

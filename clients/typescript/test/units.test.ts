@@ -27,6 +27,7 @@ import {
   toJSON,
 } from "../src/index.js";
 import { type Entry, type Key, keyOf, Outbox } from "../src/outbox.js";
+import { Schedule } from "../src/schedule.js";
 
 const quiet = { warn() {}, error() {} };
 const changeAt = (sandbox: string, step: Step, time: bigint): Change => ({
@@ -204,7 +205,7 @@ function play(seed: number, outbox: Outbox): void {
       outbox.record(changeAt(sandbox, step, time), tick, time);
       recorded.set(key, time);
     } else if (action === "ask") {
-      const { round, keys } = outbox.beginRound(tick, time, 10);
+      const { round, keys } = outbox.beginRound(time, outbox.takeDue(tick, 10));
       assert.deepEqual(new Set(keys), running, "alive is asked about the running sandboxes");
       outbox.endRound(round, new Map(keys.map((key) => [key, true])));
       const waiting = [...outbox.rounds].flatMap((each) => [...each.answers].filter(([key]) => each.time > (recorded.get(key) ?? 0n)));
@@ -264,7 +265,7 @@ function sentAfterOutage(story: string): string {
   outbox.rounds.clear();
   outbox.started([]);
   for (const [tick, word] of story.split(" ").entries()) {
-    if (word === "yes" || word === "no") outbox.endRound(outbox.beginRound(tick, BigInt(tick), 10).round, [[keyOf(start), word === "yes"]]);
+    if (word === "yes" || word === "no") outbox.endRound(outbox.beginRound(BigInt(tick), []).round, [[keyOf(start), word === "yes"]]);
     else outbox.record(changeAt("sb", word as Step, BigInt(tick)), tick, BigInt(tick));
   }
   const sent: string[] = [];
@@ -314,7 +315,32 @@ test("the start asks at once only about what the list leaves out", () => {
   const [named, leftOut] = [changeAt("named", "start", 0n), changeAt("left out", "start", 0n)];
   const outbox = new Outbox(10, [named, leftOut], [keyOf(named)], 0, 0n);
   outbox.started([]);
-  assert.deepEqual([outbox.beginRound(5, 0n, 10).keys, outbox.beginRound(10, 0n, 10).keys], [[keyOf(leftOut)], [keyOf(named)]]);
+  assert.deepEqual([outbox.takeDue(5, 10), outbox.takeDue(10, 10)], [[keyOf(leftOut)], [keyOf(named), keyOf(leftOut)]]);
+});
+
+test("sandboxes are due in a few sweeps, each within a period of its last", () => {
+  const schedule = new Schedule(100, () => 0.5);
+  const last = new Map<string, number>();
+  const sweepsIn = [0, 0, 0];
+  for (let now = 0; now < 1500; now++) {
+    for (let i = 0; now < 250 && i < 10; i++) {
+      schedule.add(`${now}-${i}`, now);
+      last.set(`${now}-${i}`, now);
+    }
+    for (const key of now === 500 ? [...last.keys()].filter((key) => !key.endsWith("-0")) : []) {
+      schedule.delete(key);
+      last.delete(key);
+    }
+    const keys = schedule.take(now, 1000);
+    for (const key of keys) {
+      assert.ok(last.has(key));
+      last.set(key, now);
+    }
+    assert.ok(Math.min(...last.values()) > now - 100, `a sandbox is overdue at ${now}`);
+    if (keys.length) sweepsIn[Math.floor(now / 500)] = (sweepsIn[Math.floor(now / 500)] ?? 0) + 1;
+  }
+  assert.ok((sweepsIn[0] ?? 0) <= 15);
+  assert.equal(sweepsIn[2], 5);
 });
 
 test("bug 3000: ids tell a new change from an old one of the same time", () => {

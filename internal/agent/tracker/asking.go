@@ -6,7 +6,11 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/clock"
 )
 
-const askTick = 50 * time.Millisecond // well within the journal's grace, so that renews are not moved
+const (
+	askTick = 50 * time.Millisecond
+	// answersWait is how long answers wait for the rest of their sweep. It is well within the journal's grace, so that renews are not moved.
+	answersWait = 100 * time.Millisecond
+)
 
 // KeepAsking is for a Paced tracker. Until the tracker ends, it calls alive before each renew, also while the history waits
 // for the journal. With a nil alive, it renews each sandbox that was named at the start or has been taken since.
@@ -32,19 +36,29 @@ func (t *Tracker) askDue(alive func(Name) bool) {
 				q = c.Due()
 			}
 		})
-		found := make([]Name, 0, len(q.Names))
-		for _, name := range q.Names {
-			if alive(name) {
-				found = append(found, name)
-			} else { // at once, since a no is dated by its answer
-				t.locked(func(c *Core) { c.answerFor(q, false, name) })
-			}
+		more := len(q.Names) >= MaxBatch
+		for len(q.Names) > 0 && t.life.Err() == nil {
+			q = t.askSome(q, alive)
 		}
-		if len(found) > 0 {
-			t.locked(func(c *Core) { c.answerFor(q, true, found...) })
-		}
-		if len(q.Names) < MaxBatch {
+		if !more {
 			return
 		}
 	}
+}
+
+// askSome asks about a question's sandboxes for up to answersWait, and returns a fresh question with the rest.
+func (t *Tracker) askSome(q Question, alive func(Name) bool) (rest Question) {
+	found, asked := make([]Name, 0, len(q.Names)), 0
+	for began := time.Now(); asked < len(q.Names) && (asked == 0 || time.Since(began) < answersWait); asked++ {
+		if name := q.Names[asked]; alive(name) {
+			found = append(found, name)
+		} else { // at once, since a no is dated by its answer
+			t.locked(func(c *Core) { c.answerFor(q, false, name) })
+		}
+	}
+	t.locked(func(c *Core) {
+		c.answerFor(q, true, found...)
+		rest = c.question(q.Names[asked:])
+	})
+	return rest
 }

@@ -7,8 +7,8 @@ import (
 
 // schedule says when to ask about each running sandbox. It is empty unless the Core is Paced.
 type schedule struct {
-	turns  queue[turn]     // in order of time, since every sandbox has the same interval
-	doubts queue[turn]     // the same for the sandboxes that are missing, which are asked about more often
+	sweeps sweeps
+	doubts queue[turn]     // the sandboxes that are missing, which are asked about more often; in order of time
 	soon   queue[*sandbox] // to be asked at once
 }
 
@@ -24,7 +24,7 @@ type Question struct {
 	given uint32
 }
 
-// afterChange gives a running sandbox its turns. A sandbox that is urgent is also asked about at once.
+// afterChange puts a running sandbox in a sweep. A sandbox that is urgent is also asked about at once.
 func (c *Core) afterChange(s *sandbox, urgent bool) {
 	if !c.cfg.Paced || !s.mayRun() {
 		return
@@ -34,36 +34,38 @@ func (c *Core) afterChange(s *sandbox, urgent bool) {
 	}
 	if !s.scheduled {
 		s.scheduled = true
-		c.turns.push(turn{s, c.now.Steady + c.cfg.Lease/3})
+		c.sweeps.add(s, c.now)
 	}
 }
 
-// Due returns up to MaxBatch sandboxes to ask about. Each is due every third of the lease.
+// Due returns the sandboxes to ask about. Each is due every third of the lease. With MaxBatch or more, others may be due too.
 func (c *Core) Due() Question {
-	q := Question{asked: c.now.Moment, given: c.given}
+	q := c.question(nil)
 	for len(q.Names) < MaxBatch && c.soon.len() > 0 {
 		if s := c.soon.pop(); s.runs {
 			q.Names = append(q.Names, s.name())
 		}
 	}
-	for len(q.Names) < MaxBatch && c.isDue(&c.doubts) {
+	for len(q.Names) < MaxBatch && c.doubts.len() > 0 && c.doubts.items[0].due <= c.now.Steady {
 		s := c.doubts.pop().sandbox
 		if s.doubted = false; s.runs && s.missing {
 			q.Names = append(q.Names, s.name())
 		}
 	}
-	for len(q.Names) < MaxBatch && c.isDue(&c.turns) {
-		s := c.turns.pop().sandbox
-		if s.scheduled = false; s.mayRun() {
+	for len(q.Names) < MaxBatch {
+		swept, due := c.sweeps.take(c.now.Steady)
+		if !due {
+			break
+		}
+		for _, s := range swept {
 			q.Names = append(q.Names, s.name())
-			c.afterChange(s, false)
 		}
 	}
 	return q
 }
 
-func (c *Core) isDue(turns *queue[turn]) bool {
-	return turns.len() > 0 && turns.items[0].due <= c.now.Steady
+func (c *Core) question(names []Name) Question {
+	return Question{Names: names, asked: c.now.Moment, given: c.given}
 }
 
 // Answer takes whether each sandbox of a question is alive. An answer for a sandbox that has changed

@@ -54,7 +54,7 @@ type sandbox struct {
 	proven      bool   // it has had a renew since the last take, no or break
 	missing     bool   // the daemon's last answer was no, and it has given no take since
 	denied      bool   // likewise, but a take counts only once the journal has shown it to be new
-	scheduled   bool   // it has a place among the renews to come
+	scheduled   bool   // it is in a sweep
 	doubted     bool   // it has a place among the missing sandboxes to ask about again
 	trimmed     bool   // it has had more changes than it keeps
 	retired     bool   // it has a place among the stopped sandboxes
