@@ -29,7 +29,8 @@ type Options struct {
 	Log   *slog.Logger
 	// Paced makes the tracker ask about its sandboxes by itself; see KeepAsking. Otherwise it renews only through Report.
 	Paced   bool
-	Resumed bool // see Config
+	Resumed bool        // see Config
+	Clock   clock.Clock // nil is the machine's
 }
 
 // Tracker runs a Core against a journal. Give it the history with AddHistory, name the running sandboxes with Vouch,
@@ -62,7 +63,7 @@ func New(ctx context.Context, r Recorder, o Options) (*Tracker, error) {
 		return nil, cell.Errorf(cell.Invalid, "%v", err)
 	}
 	t := &Tracker{
-		seat: seat{keyOf(r), o.Name}, log: cmp.Or(o.Log, slog.Default()), now: newClock(),
+		seat: seat{keyOf(r), o.Name}, log: cmp.Or(o.Log, slog.Default()), now: newClock(cmp.Or[clock.Clock](o.Clock, clock.System{})),
 		queued: make(chan struct{}, 1), senderDone: make(chan struct{}), answered: make(chan struct{}),
 	}
 	t.life, t.stop = context.WithCancelCause(context.WithoutCancel(ctx))

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
@@ -17,9 +17,6 @@ import (
 	"github.com/larchpoint/plimsoll/reader"
 )
 
-// latestMove is how far behind the watermark an event can be placed, beyond the run's faults.
-const latestMove = time.Minute
-
 // evidence is what a cell's observer keeps, from its one reading of the log, about hosts that
 // cannot say for themselves what landed: each one's events for its audit, and what it ran.
 type evidence struct {
@@ -27,21 +24,20 @@ type evidence struct {
 	cell   int
 	spools map[string]*check.Spool // of the exposed hosts
 	owed   truth.Account
-	// lateness is how far behind the watermark an event can be placed.
-	lateness time.Duration
 	// selfAccounted is true for the hosts with ack_landed that keep their own accounts, until a drop moves their events.
 	selfAccounted map[string]bool
 
-	mu       sync.Mutex
-	complete bool                     // every event of the run has been taken
-	ledgers  map[string]*truth.Ledger // of the hosts that are Watched; nil until they have an event
-	shared   []truth.Landed           // every event, if sandboxes move between hosts
-	awaited  map[string]bool          // hosts whose audits are on other machines, and have not ended
+	mu        sync.Mutex
+	complete  bool                      // every event of the run has been taken
+	ledgers   map[string]*truth.Ledger  // of the hosts that are Watched; nil until they have an event
+	histories map[string][]truth.Landed // in place of those, for the hosts that only the rules can judge
+	shared    []truth.Landed            // every event, if sandboxes move between hosts
+	awaited   map[string]bool           // hosts whose audits are on other machines, and have not ended
 }
 
 func newEvidence(r *run, cell int) *evidence {
 	return &evidence{
-		run: r, cell: cell, lateness: latestMove + r.Workload.StampFirst.Max + r.Workload.LongestFault(),
+		run: r, cell: cell, histories: map[string][]truth.Landed{},
 		spools: map[string]*check.Spool{}, ledgers: map[string]*truth.Ledger{}, awaited: map[string]bool{},
 		selfAccounted: map[string]bool{},
 	}
@@ -52,10 +48,14 @@ func (r *run) spoolPath(host string) string { return filepath.Join(r.HostDir, "l
 
 // expect is told of each of the cell's hosts before the run.
 func (e *evidence) expect(h workload.Host) {
-	if e.Workload.Watched(h) {
+	switch w := e.Workload; {
+	case !w.Watched(h):
+		e.selfAccounted[h.Name] = h.AckLanded && !w.Tracked()
+	case w.Tracked() && slices.ContainsFunc(h.Faults, func(i int) bool { return w.Faults[i].Do != workload.Destroy }):
+		e.histories[h.Name] = nil // a Ledger knows nothing of a tracker's restart
+	default:
 		e.ledgers[h.Name] = nil
 	}
-	e.selfAccounted[h.Name] = h.AckLanded && !e.Workload.Watched(h)
 	if !e.Workload.Exposed(h) {
 		return
 	}
@@ -75,14 +75,21 @@ func (e *evidence) take(page *reader.Page) error {
 			}
 		}
 		if e.Workload.SharesSandboxes() {
-			for i, landed := range b.All() {
-				e.shared = append(e.shared, truth.NewLanded(e.cell, b.Producer, b.FirstSeq+event.Seq(i), landed))
-			}
+			e.shared = e.appendLanded(e.shared, b)
+		} else if history, kept := e.histories[b.Host]; kept {
+			e.histories[b.Host] = e.appendLanded(history, b)
 		} else if _, watched := e.ledgers[b.Host]; watched {
 			e.account(b, page.Watermark)
 		}
 	}
 	return nil
+}
+
+func (e *evidence) appendLanded(all []truth.Landed, b reader.Batch) []truth.Landed {
+	for i, landed := range b.All() {
+		all = append(all, truth.NewLanded(e.cell, b.Producer, b.FirstSeq+event.Seq(i), landed))
+	}
+	return all
 }
 
 func (e *evidence) account(b reader.Batch, watermark event.Time) {
@@ -95,7 +102,7 @@ func (e *evidence) account(b reader.Batch, watermark event.Time) {
 		ledger.Add(b.Epoch, landed)
 	}
 	// Later batches of this page may still lie before the page's watermark.
-	ledger.Advance(min(watermark, b.Times[0]).Add(-e.lateness))
+	ledger.Advance(min(watermark, b.Times[0]).Add(-e.Workload.Lateness()))
 }
 
 // accountForMoved reads the log again for the hosts that gave up their accounts. Only an unplanned drop causes that.
@@ -134,6 +141,9 @@ func (e *evidence) close() error {
 		if ledger != nil {
 			errs = append(errs, ledger.Close())
 		}
+	}
+	for _, history := range e.histories {
+		e.owed.ChargeAllByRules(history, e.Workload.AccountedUntil(e.timeline.Load().Origin))
 	}
 	e.complete = true
 	return errors.Join(errs...)

@@ -31,6 +31,10 @@ func (r *run) fillHosts(record *report.Record) error {
 			record.Granted.Merge(load.Granted)
 			record.Acked.Merge(load.Acked)
 			record.Owed.Merge(load.Owed)
+			record.Offered += load.Unoffered
+			if len(p.spec.Hosts[0].SlotFaults) == 0 {
+				record.HealthyUnsaved += load.Unoffered
+			}
 			maps.Copy(record.Crossings, load.Crossings)
 			record.WorstHostLanded = max(record.WorstHostLanded, load.WorstHostLanded)
 			for host, events := range load.Backlogs {
@@ -52,6 +56,9 @@ func (r *run) fillHosts(record *report.Record) error {
 	}
 	for i, h := range hosts {
 		offered := live[i] + beyondRate[h.Name]
+		if r.Workload.Tracked() { // the tracker decides how many events there are
+			offered, live[i] = saved[h.Name], saved[h.Name]
+		}
 		record.Offered += offered
 		record.Saved += saved[h.Name]
 		if r.Workload.Healthy(h) {

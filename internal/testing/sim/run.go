@@ -386,7 +386,7 @@ func (r *run) sleepUntil(ctx context.Context, at time.Duration) error {
 func (r *run) finalWatermark() event.Time {
 	w, last := r.Workload, r.elapsed()
 	if len(r.Machines) > 1 {
-		last = w.End() + actor.Overtime + time.Second
+		last = w.End() + workload.Overtime + time.Second
 	}
 	if w.StepsClocks(workload.OnHost, workload.Leader, workload.Follower, workload.Replicas) {
 		last += producer.DefaultMaxSkew
@@ -395,7 +395,7 @@ func (r *run) finalWatermark() event.Time {
 	if w.Window <= workload.LongestAwaitedWindow {
 		final = final.Window(w.Window).Add(w.Window)
 	}
-	return final
+	return max(final, w.AccountedUntil(r.timeline.Load().Origin))
 }
 
 // drain waits until this machine's readers have seen every event, and until no other machine

@@ -14,7 +14,7 @@ import (
 // lease, sizes and dimensions. Its memory follows the sandboxes that are alive, not the events.
 //
 // A sandbox runs from a take to the next stop, but for the time that its machine was down. The host's
-// skew cancels out of that, so the result is exact.
+// skew cancels out of that, so the result is exact. The host may have a tracker, if that never restarts.
 type Ledger struct {
 	account   *Account
 	until     event.Time
@@ -40,10 +40,11 @@ type sandbox struct {
 }
 
 type step struct {
-	place event.Time
-	down  event.Time
-	epoch event.Epoch
-	kind  event.Type
+	place   event.Time
+	down    event.Time
+	epoch   event.Epoch
+	kind    event.Type
+	tracked bool
 }
 
 func isTake(t event.Type) bool { return t == event.Claim || t == event.Wake || t == event.Adopt }
@@ -57,7 +58,7 @@ func NewLedger(account *Account, until event.Time, abandoned bool) *Ledger {
 
 // Add takes the host's next event, which has its time.
 func (l *Ledger) Add(epoch event.Epoch, e *event.Event) {
-	if e.Time >= l.until {
+	if e.Time >= l.until || e.Type == event.Note {
 		return
 	}
 	if e.Type == event.Usage {
@@ -80,7 +81,7 @@ func (l *Ledger) Add(epoch event.Epoch, e *event.Event) {
 	if len(s.steps) == cap(s.steps) {
 		l.settle(s) // before its steps take more memory
 	}
-	s.steps = append(s.steps, step{place, e.Down, epoch, e.Type})
+	s.steps = append(s.steps, step{place, e.Down, epoch, e.Type, e.Tracked})
 	l.steps++
 }
 
@@ -209,6 +210,7 @@ func (l *Ledger) charge(s *sandbox, journal []step, end event.Time) {
 	if !slices.IsSortedFunc(steps, byPlace) {
 		steps = slices.SortedStableFunc(slices.Values(journal), byPlace)
 	}
+	steps = withoutRacingRenews(steps)
 	var ran, guessed Usage
 	running, sensible, proven := false, true, true
 	told := event.Unset // the last down of the stay
@@ -228,7 +230,7 @@ func (l *Ledger) charge(s *sandbox, journal []step, end event.Time) {
 		}
 		switch lapse := this.place.Add(s.lease); {
 		case !running:
-		case next > lapse || last && l.abandoned:
+		case next > lapse && (last || !this.tracked || !steps[i+1].tracked) || last && l.abandoned:
 			guessed.Add(s.size.For(this.place, min(next, lapse)))
 			proven = false
 		default:
@@ -244,17 +246,31 @@ func (l *Ledger) charge(s *sandbox, journal []step, end event.Time) {
 	l.account.ByRulesUS += guessed.RunningUS
 }
 
+// withoutRacingRenews leaves out the renews that a tracker made between a stop and the news of it.
+func withoutRacingRenews(steps []step) []step {
+	if len(steps) == 0 || !steps[0].tracked {
+		return steps
+	}
+	var kept []step
+	for _, s := range steps {
+		if s.kind != event.Renew || len(kept) > 0 && !isStop(kept[len(kept)-1].kind) {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
+
 // chargeTime charges running time to the sandbox's line, with the sandbox's further sizes.
 func (l *Ledger) chargeTime(s *sandbox, ran Usage) {
 	ran.SizesUS = ran.RunningUS * s.sizes
 	l.account.ChargeLine(s.tenant, s.line, ran)
 }
 
-// hasLateStop reports whether a stop was appended after an event that it happened before.
+// hasLateStop reports whether an untracked stop was appended after an event that it happened before.
 func hasLateStop(journal []step) bool {
 	latest := event.Unset
 	for _, s := range journal {
-		if isStop(s.kind) && s.place < latest {
+		if isStop(s.kind) && !s.tracked && s.place < latest {
 			return true
 		}
 		latest = max(latest, s.place)

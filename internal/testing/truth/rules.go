@@ -22,14 +22,54 @@ func NewLanded(cell int, producer event.Producer, seq event.Seq, e *event.Event)
 func ByRules(history []Landed, until event.Time) (total Usage) {
 	history = slices.DeleteFunc(slices.Clone(history), func(e Landed) bool { return e.Time >= until })
 	for _, c := range naive.Rules(history).Covers {
-		total.Add(Size{c.VCPUMilli, c.MemoryMiB}.For(c.From, min(c.To, until)))
+		total.Add(usageOf(c, until))
 	}
-	for _, e := range history {
-		for _, v := range e.Values {
-			if !event.IsSize(v.Name) {
-				total.AddValue(v.Name, v.Amount)
-			}
-		}
+	for i := range history {
+		total.Add(metersOf(&history[i]))
 	}
 	return total
+}
+
+// BySandbox splits events into the histories of their names, in order.
+func BySandbox[E any](events []E, of func(*E) *Landed) map[[2]string][]E {
+	histories := map[[2]string][]E{}
+	for i := range events {
+		e := of(&events[i])
+		name := [2]string{e.Tenant, e.Sandbox}
+		histories[name] = append(histories[name], events[i])
+	}
+	return histories
+}
+
+// ChargeAllByRules counts what the rules give for the events before until, by line.
+func (a *Account) ChargeAllByRules(events []Landed, until event.Time) {
+	events = slices.DeleteFunc(slices.Clone(events), func(e Landed) bool { return e.Time >= until })
+	for name, history := range BySandbox(events, func(e *Landed) *Landed { return e }) {
+		for _, c := range naive.Rules(history).Covers {
+			used := usageOf(c, until)
+			a.ChargeLine(name[0], LineOf(c.Dimensions), used)
+			a.ByRulesUS += used.RunningUS
+		}
+		for i := range history {
+			a.ChargeLine(name[0], LineOf(history[i].Dimensions), metersOf(&history[i]))
+		}
+	}
+}
+
+// usageOf returns a cover's usage before until.
+func usageOf(c naive.Cover, until event.Time) Usage {
+	used := Size{c.VCPUMilli, c.MemoryMiB}.For(c.From, min(c.To, until))
+	for _, size := range c.Sizes {
+		used.AddSize(size.Name, size.Amount*used.RunningUS)
+	}
+	return used
+}
+
+func metersOf(e *Landed) (used Usage) {
+	for _, v := range e.Values {
+		if !event.IsSize(v.Name) {
+			used.AddValue(v.Name, v.Amount)
+		}
+	}
+	return used
 }

@@ -26,7 +26,7 @@ func (h *host) account(events []event.Event, saved []producer.Saved) {
 	if len(saved) == 0 || w.Watched(h.Host) || w.SharesSandboxes() {
 		return
 	}
-	h.lostTrack = h.lostTrack || h.AckLanded && slices.ContainsFunc(saved, func(s producer.Saved) bool { return s.Moved })
+	h.lostTrack = h.lostTrack || h.AckLanded && !w.Tracked() && slices.ContainsFunc(saved, func(s producer.Saved) bool { return s.Moved })
 	if h.lostTrack {
 		h.ledger = nil
 		return
@@ -35,11 +35,20 @@ func (h *host) account(events []event.Event, saved []producer.Saved) {
 		h.ledger = truth.NewLedger(&h.owed, w.AccountedUntil(h.clocks.Timeline().Origin), false)
 	}
 	for i, s := range saved {
+		if s.Duplicate {
+			continue
+		}
 		e := events[i]
+		if w.Tracked() && s.Moved {
+			e.ReportedTime = e.Time
+		}
 		e.Time = s.Time
 		h.ledger.Add(s.Epoch, &e)
 	}
 	horizon := saved[len(saved)-1].Time
+	if w.Tracked() { // changes overtake the renews in a tracker's queue
+		horizon = min(horizon, events[0].Time).Add(-w.Lateness())
+	}
 	for _, e := range h.held {
 		horizon = min(horizon, e.Time)
 	}

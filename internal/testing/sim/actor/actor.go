@@ -88,6 +88,7 @@ type Load struct {
 	Saved           map[string]check.Trail       `json:",omitzero"` // once Done, of the hosts that keep no receipts
 	Owed            *truth.Account               `json:",omitzero"` // once Done, by the hosts that are not Watched
 	Crossings       map[string][]report.Crossing `json:",omitzero"` // once Done, for each timed window
+	Unoffered       uint64                       `json:",omitzero"` // once Done, the arrivals that hosts with trackers had no time for
 	Append, Landed  *report.Histogram
 	Granted         *report.Histogram // takes that needed a new grant
 	Acked           *report.Histogram // appends of the hosts with ack_landed, from the call

@@ -11,6 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/agent/producer"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/fault"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 )
 
 // This file has what is particular to hosts with ack_landed: their retries, and how they come and go.
@@ -32,7 +33,7 @@ func (h *host) appendUntilLanded(ctx context.Context, events []event.Event) ([]p
 			written = true
 		case code != cell.Unavailable && (!written || !refused(err)): // after a 504, a refusal settles nothing
 			return nil, err
-		case !written && h.elapsed() > h.Workload.End()+Overtime:
+		case !written && h.elapsed() > h.Workload.End()+workload.Overtime:
 			return nil, errOutOfTime
 		}
 		if err := fault.Sleep(ctx, retryEvery); err != nil {

@@ -121,6 +121,9 @@ func load(hosts []*host, done bool) *Load {
 		if done {
 			l.Crossings[h.Name] = h.crossings.result()
 		}
+		if done {
+			l.Unoffered += h.unoffered
+		}
 		if h.backlog > 0 {
 			l.Backlogs[h.Name] = h.backlog
 		}

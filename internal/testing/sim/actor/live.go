@@ -19,9 +19,6 @@ import (
 )
 
 const (
-	// Overtime is how long after the workload's end a host that has fallen behind keeps appending.
-	Overtime = 2 * time.Second
-
 	maxLiveBatch = 4096
 	retryEvery   = 200 * time.Millisecond
 )
@@ -51,14 +48,15 @@ type host struct {
 	producer  *producer.Producer // the agent, unless the host is light
 	restarted bool               // it had run in an earlier life of the process
 
-	trail    check.Trail
-	receipts *check.Receipts // only if the host is exposed
-	scratch  []check.Receipt
-	backlog  uint64
-	appends  *report.Histogram
-	granted  *report.Histogram
-	acked    *report.Histogram
-	landings landings
+	trail     check.Trail
+	receipts  *check.Receipts // only if the host is exposed
+	scratch   []check.Receipt
+	backlog   uint64
+	unoffered uint64 // the arrivals that a host with a tracker had no time for
+	appends   *report.Histogram
+	granted   *report.Histogram
+	acked     *report.Histogram
+	landings  landings
 
 	crossings crossings
 
@@ -86,6 +84,9 @@ func (h *host) retries() bool {
 // offer appends the host's load in open loop: an event's latency counts from when it was due,
 // however long earlier appends took.
 func (h *host) offer(ctx context.Context) error {
+	if h.Workload.Tracked() {
+		return h.track(ctx)
+	}
 	if h.Backlogged {
 		time.AfterFunc(h.ReturnAt-h.elapsed(), func() { h.setAway(h.net, false) })
 	}
@@ -95,7 +96,7 @@ func (h *host) offer(ctx context.Context) error {
 	h.random = rand.New(rand.NewPCG(h.Workload.Seed, uint64(h.Index)))
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for last := h.Workload.End() + Overtime; h.elapsed() < last; {
+	for last := h.Workload.End() + workload.Overtime; h.elapsed() < last; {
 		due, more := h.nextDue()
 		if len(h.held) > 0 && (!more || h.held[0].due < due) {
 			due = h.held[0].due

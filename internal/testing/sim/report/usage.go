@@ -42,11 +42,7 @@ func (r *Report) checkUsage(v *check.Violations, w *workload.Workload, all *Reco
 // chargeShared counts the events of one biller's cells: by the truth for stories, and by the rules
 // for a trace.
 func chargeShared(v *check.Violations, w *workload.Workload, owed *truth.Account, landed []truth.Landed, until event.Time) {
-	histories := map[[2]string][]truth.Landed{}
-	for _, e := range landed {
-		name := [2]string{e.Tenant, e.Sandbox}
-		histories[name] = append(histories[name], e)
-	}
+	histories := truth.BySandbox(landed, func(e *truth.Landed) *truth.Landed { return e })
 	for _, story := range w.Stories() {
 		name := [2]string{story.Tenant, story.Sandbox}
 		if err := story.Charge(owed, histories[name], until, w.ClockSkew); err != nil {

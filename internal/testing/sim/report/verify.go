@@ -47,7 +47,7 @@ func verifyEvents(v *check.Violations, w *workload.Workload, h workload.Host, sa
 	upset = upset || w.HasGrants(h) && (len(h.Faults) > 0 || h.Backlogged)
 	// What a dropped host had not confirmed lands moved.
 	upset = upset || len(landed.Drops) > 0
-	if landed.Moved > 0 && !w.Scripted() && !upset {
+	if landed.Moved > 0 && !w.Scripted() && !w.Tracked() && !upset {
 		v.Addf(check.Moved, "%d events of %s were moved, though its disk and clock were healthy", landed.Moved, h.Name)
 	}
 }

@@ -116,16 +116,16 @@ func stream(seed uint64, host, purpose int) *rand.Rand {
 // shared, and must not be changed.
 func (h *Host) Next(now event.Time, e *event.Event) {
 	if isUsage := h.w.Usage > 0 && h.random.Float64() < h.w.Usage && h.nextUsage(e); !isUsage {
-		h.nextStep(now, e)
+		h.Step(h.random.IntN(len(h.slots)), now, e)
 	}
 	if h.w.IDs == "uuid" {
 		e.ID = h.UUID()
 	}
 }
 
-// nextStep makes e the next step in the life of a random slot's sandbox.
-func (h *Host) nextStep(now event.Time, e *event.Event) {
-	s := &h.slots[h.random.IntN(len(h.slots))]
+// Step makes e the next step in the life of a slot's sandbox. It gives e no id.
+func (h *Host) Step(slot int, now event.Time, e *event.Event) {
+	s := &h.slots[slot]
 	kind := event.Renew
 	switch {
 	case s.name == "":

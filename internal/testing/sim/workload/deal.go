@@ -101,12 +101,19 @@ func (w *Workload) FirstStart(earliest event.Time) event.Time {
 	return (earliest - 1).Window(step).Add(step)
 }
 
-// AccountedUntil is the end of the last window that ends during live load, which starts at origin.
-// Usage is checked up to there.
+// Overtime is how long after the workload's end a host that has fallen behind keeps appending.
+const Overtime = 2 * time.Second
+
+// AccountedUntil is the time up to which usage is checked, if live load starts at origin. That is the end of the last
+// window that ends during live load. If events may correct earlier windows, and windows are short, it is after the last event.
 func (w *Workload) AccountedUntil(origin event.Time) event.Time {
 	until := origin.Add(w.Duration)
-	if w.SharesSandboxes() && w.Window <= LongestAwaitedWindow {
-		until = until.Add(w.Window) // the last events are part of the story
+	switch {
+	case w.Window > LongestAwaitedWindow:
+	case w.Tracked():
+		until = origin.Add(w.End() + Overtime + w.ClockSkew + w.Window)
+	case w.SharesSandboxes():
+		until = until.Add(w.Window)
 	}
 	return until.Window(w.Window)
 }
@@ -114,12 +121,13 @@ func (w *Workload) AccountedUntil(origin event.Time) event.Time {
 // LongestAwaitedWindow is the longest window that a run waits for the end of.
 const LongestAwaitedWindow = 10 * time.Second
 
-// LongestFault is how long an event can wait for a fault to be undone.
-func (w *Workload) LongestFault() (longest time.Duration) {
+// Lateness is how long before another event of its host, or before the watermark, an event can be placed.
+func (w *Workload) Lateness() time.Duration {
+	var longestFault time.Duration
 	for _, f := range w.Faults {
-		longest = max(longest, f.For)
+		longestFault = max(longestFault, f.For)
 	}
-	return longest
+	return time.Minute + w.StampFirst.Max + longestFault
 }
 
 // FaultCell is the cell that a fault on replicas hits. All such faults hit the same one, so that

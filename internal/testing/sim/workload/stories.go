@@ -11,8 +11,9 @@ import (
 
 // The kinds of generated traffic.
 const (
-	Plain   = "plain"   // each sandbox stays on one host, and its events are stamped by the journal
-	Daemons = "daemons" // stories from package truth
+	Plain    = "plain"    // each sandbox stays on one host, and its events are stamped by the journal
+	Daemons  = "daemons"  // stories from package truth
+	Trackers = "trackers" // as Plain, but through the real tracker, which makes the renews
 )
 
 // storiesEndBy keeps the last event of a story within the live load, on any host's clock.
@@ -20,6 +21,9 @@ const storiesEndBy = time.Second
 
 // Scripted reports whether the hosts act out Stories.
 func (w *Workload) Scripted() bool { return w.Traffic == Daemons }
+
+// Tracked reports whether each host runs the real tracker.
+func (w *Workload) Tracked() bool { return w.Traffic == Trackers }
 
 // Stories yields every story of a scripted workload, and when it starts.
 func (w *Workload) Stories() iter.Seq2[time.Duration, truth.Story] {
@@ -40,8 +44,15 @@ func (w *Workload) Stories() iter.Seq2[time.Duration, truth.Story] {
 }
 
 func (w *Workload) checkTraffic() error {
+	if w.Tracked() {
+		return firstBroken(
+			rule{w.Trace == "" && w.Backlog.Hosts == 0 && w.StampFirst.Share == 0 && !w.Grants, "trackers traffic has no trace, backlog, stamp_first or grants"},
+			rule{w.IDs == "uuid" && !w.LocalIDs, "trackers traffic needs ids: uuid, and no local_ids"},
+			rule{!w.StepsClocks(targets...), "trackers traffic needs sound clocks"},
+		)
+	}
 	if !w.Scripted() {
-		return firstBroken(rule{w.Traffic == Plain, "traffic must be plain or daemons"})
+		return firstBroken(rule{w.Traffic == Plain, "traffic must be plain, daemons or trackers"})
 	}
 	return firstBroken(
 		rule{w.Trace == "" && w.Backlog.Hosts == 0 && w.StampFirst.Share == 0 && len(w.Bursts) == 0, "daemons traffic has no trace, backlog, stamp_first or bursts"},

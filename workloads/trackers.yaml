@@ -1,0 +1,19 @@
+# Real trackers on disposable hosts whose sandboxes seldom change, so that nearly every event is a renew.
+name: trackers
+seed: 26
+hosts: 300
+traffic: trackers
+ack_landed: 1
+duration: 60s
+window: 10s
+rate: 300
+tenants: 4000
+sandboxes_per_host: 200
+lifetime: 17m
+ids: uuid
+labels: 3
+dimensions: 2
+sizes: 1
+usage: 0.1
+tenant_zipf: 1.0
+clock_skew: 200ms
