@@ -27,6 +27,7 @@ type simCmd struct {
 	HostDir  string        `help:"A directory on another file system, under which the hosts keep their journals." placeholder:"DIR"`
 	Seed     *uint64       `help:"Use this seed in place of the workload's."`
 	Duration time.Duration `help:"Run the live load for this long, in place of the workload's duration." placeholder:"DURATION"`
+	CloseAt  *string       `enum:"watermark,cutoff,grants" help:"Close windows in this way, in place of the workload's close_at and grants: watermark, cutoff or grants." placeholder:"HOW"`
 	TLS      bool          `name:"tls" help:"Use mutual TLS, with a certificate for each replica, host and biller."`
 	simOutputFlags
 
@@ -60,6 +61,13 @@ func (s *simCmd) checkConfig() error {
 func (s *simCmd) override(w *workload.Workload) {
 	if s.Seed != nil {
 		w.Seed = *s.Seed
+	}
+	if s.CloseAt != nil {
+		if w.CloseAt, w.Grants = *s.CloseAt, *s.CloseAt == "grants"; w.Grants {
+			w.CloseAt = workload.Watermark
+		} else {
+			w.GrantIdle = 0
+		}
 	}
 	w.Duration = cmp.Or(s.Duration, w.Duration)
 }

@@ -28,6 +28,9 @@ func (s span) flags() []string {
 // readWindows counts the closed windows, and splits them into a span for each core.
 func (b *bills) readWindows(ctx context.Context) (spans []span, err error) {
 	var windows []span
+	if b.Workload.AtCutoff() {
+		b.Dues = report.NewBillerDues()
+	}
 	first := b.timeline.Load().Origin.Add(-b.Workload.Backlog.Span)
 	err = b.eachRow(ctx, func(w *billRow) {
 		if n := len(windows); n > 0 && w.Start < windows[n-1].to {
@@ -37,6 +40,9 @@ func (b *bills) readWindows(ctx context.Context) (spans []span, err error) {
 		if w.Start < b.BilledUntil && (w.End > first || w.Events > 0) {
 			b.Windows++
 			b.Listings = append(b.Listings, check.Listing{Start: w.Start, End: w.End, Drops: w.Drops})
+			if b.Dues != nil {
+				b.Dues.Markers = append(b.Dues.Markers, check.Marker{Start: w.Start, End: w.End, CompleteThrough: w.CompleteThrough, Passed: w.Passed, PassedOmitted: w.PassedOmitted})
+			}
 		}
 	}, "--windows")
 	from := event.Unset // the spans leave no gap, so a row that belongs to no window is read too
@@ -76,7 +82,7 @@ func (b *bills) readSpan(ctx context.Context, s span, timer *rowTimer) error {
 	}
 	var billed []check.Window
 	var sums check.LineSums
-	early := report.NewEarlyRows()
+	early, dues := report.NewEarlyRows(), report.NewBillerDues()
 	err := b.eachRow(ctx, func(row *billRow) {
 		if timer != nil {
 			timer.add(early, row)
@@ -88,8 +94,15 @@ func (b *bills) readSpan(ctx context.Context, s span, timer *rowTimer) error {
 		}
 		if row.Start < b.BilledUntil {
 			billed = countEvents(billed, row)
+			dues.Row(row.Start, int64(row.RunningUS))
+		}
+		if b.sampled(row.Tenant) {
+			dues.Rows.Add(row.Tenant, row.End, row.usage())
 		}
 	}, s.flags()...)
+	if err == nil && b.Dues != nil {
+		err = b.readAdjustments(ctx, s, accounted, &charged, dues)
+	}
 	if err == nil && b.Workload.HasLines() {
 		err = b.eachRow(ctx, func(line *billRow) {
 			sums.Line(line.Start, line.Tenant, line.usage())
@@ -105,6 +118,9 @@ func (b *bills) readSpan(ctx context.Context, s span, timer *rowTimer) error {
 	defer b.mu.Unlock()
 	b.Charged.Merge(&charged)
 	b.Billed = append(b.Billed, billed...)
+	if b.Dues != nil {
+		b.Dues.Merge(dues)
+	}
 	if timer != nil {
 		b.Early.Merge(early)
 	}

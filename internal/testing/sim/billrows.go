@@ -18,7 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
-// billRow is what `plimsoll bills` prints for a row, for a window with --windows, or for a line with --lines.
+// billRow is what `plimsoll bills` prints for a row, for a window with --windows, for a line with --lines, or for an adjustment.
 type billRow struct {
 	Start       event.Time `json:"window_start"`
 	End         event.Time `json:"window_end"`
@@ -31,6 +31,12 @@ type billRow struct {
 	SizesUS     map[string]wrapped `json:"sizes_us"`
 	Dimensions  map[string]string  // of a line
 	Drops       []cell.Drop        // of a window
+	// These are of a window too.
+	CompleteThrough event.Time `json:"complete_through"`
+	Passed          []cell.Passed
+	PassedOmitted   int `json:"passed_omitted"`
+
+	For event.Time `json:"for_window_start"` // of an adjustment
 }
 
 // wrapped is the low 64 bits of a sum, which is a number or a decimal string.

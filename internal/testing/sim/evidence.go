@@ -32,6 +32,7 @@ type evidence struct {
 	ledgers   map[string]*truth.Ledger  // of the hosts that are Watched; nil until they have an event
 	histories map[string][]truth.Landed // in place of those, for the hosts that only the rules can judge
 	shared    []truth.Landed            // every event, if sandboxes move between hosts
+	due       []truth.Due               // the events of the sampled tenants
 	awaited   map[string]bool           // hosts whose audits are on other machines, and have not ended
 }
 
@@ -69,6 +70,7 @@ func (e *evidence) take(page *reader.Page) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, b := range page.Batches {
+		e.keepSampled(b)
 		if spool := e.spools[b.Host]; spool != nil {
 			if err := spool.Batch(b.FirstSeq, b.Columns); err != nil {
 				return err

@@ -36,6 +36,7 @@ type observer struct {
 	*run
 	cell       int
 	stream     *check.Stream
+	cuts       *check.Cuts
 	tenants    *check.Tenants
 	underFault map[string]bool
 	lease      *lease
@@ -55,7 +56,7 @@ type observer struct {
 func newObserver(r *run, cell int) *observer {
 	return &observer{
 		run: r, cell: cell, stream: check.NewStream(&r.violations, r.Workload.Window), evidence: newEvidence(r, cell),
-		tenants:    check.NewTenants(&r.violations, r.Workload.Window),
+		tenants: check.NewTenants(&r.violations, r.Workload.Window), cuts: check.NewCuts(&r.violations, r.Workload.Window),
 		underFault: map[string]bool{}, seen: report.Cell{Cell: cell, FaultElections: map[int]uint64{}}, named: map[report.Naming]time.Duration{},
 	}
 }
@@ -122,6 +123,7 @@ func (o *observer) read(ctx context.Context) error {
 				o.tenants.Page(next.page)
 			}
 			next.page.Release()
+			o.cuts.Page(summary)
 			o.stream.Page(summary)
 		}
 		return nil
@@ -286,5 +288,8 @@ func (o *observer) recheckWindows(ctx context.Context, windows []check.Window) e
 func (o *observer) result() report.Cell {
 	o.seen.Hosts, o.seen.Windows = o.stream.Result()
 	o.seen.Owed, o.seen.Shared = &o.evidence.owed, o.evidence.shared
+	if o.Workload.AtCutoff() {
+		o.seen.Dues = o.dueRows()
+	}
 	return o.seen
 }

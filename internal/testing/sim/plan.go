@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/testing/ports"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/actor"
+	"github.com/larchpoint/plimsoll/internal/testing/sim/traffic"
 	"github.com/larchpoint/plimsoll/internal/testing/sim/workload"
 	"github.com/larchpoint/plimsoll/reader"
 )
@@ -115,6 +116,9 @@ func (r *run) planHosts() error {
 	hosts, err := r.Workload.Deal()
 	if err != nil {
 		return err
+	}
+	if r.Workload.AtCutoff() && len(r.observers)+len(r.billers) > 0 {
+		r.sample = traffic.Sample(r.Workload, hosts)
 	}
 	credentials, err := r.credentials.CopyTo(filepath.Join(r.HostDir, "tls"))
 	if err != nil {

@@ -83,6 +83,7 @@ type Config struct {
 type run struct {
 	Config
 	layout      layout
+	sample      map[string]bool // see sampled
 	credentials actor.Credentials
 	net         *link.Net        // as an operator
 	clients     []*reader.Client // for each cell
@@ -352,7 +353,12 @@ func (r *run) live(ctx context.Context) error {
 	r.narrate("live load has ended; draining and checking")
 	var waits errgroup.Group
 	if len(r.Machines) > 1 {
-		waits.Go(func() error { return r.awaitFinal(ctx, r.finalWatermark()) })
+		waits.Go(func() error {
+			if err := r.awaitFinal(ctx, r.finalWatermark()); err != nil {
+				return err
+			}
+			return r.awaitNextWindow(ctx, r.finalWatermark())
+		})
 	}
 	waits.Go(func() error {
 		return r.awaitGroups(ctx, r.patience(), "landing what the hosts saved", (*process).isDone)
@@ -409,6 +415,9 @@ func (r *run) drain(ctx context.Context) error {
 	}
 	for _, b := range r.billers {
 		if err := b.awaitFinal(ctx, final); err != nil {
+			return err
+		}
+		if err := b.awaitComplete(ctx); err != nil {
 			return err
 		}
 	}

@@ -31,6 +31,9 @@ func (p *process) tallyArgs() ([]string, error) {
 	for _, cell := range w.CellsOf(p.spec.Biller) {
 		args = append(args, "--store", actor.Target(p.spec.Cells, cell).String())
 	}
+	if w.AtCutoff() {
+		args = append(args, "--close-at", w.CloseAt)
+	}
 	if p.spec.Life > 0 {
 		return args, nil
 	}

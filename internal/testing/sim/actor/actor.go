@@ -229,7 +229,7 @@ func (a *actor) biller(ctx context.Context) error {
 	memory := a.Workload.BillerGiB << 30
 	defer biller.LimitHeap(memory, a.log)()
 	config := biller.Config{
-		DB: a.DB, Name: BillerName(a.Biller), Memory: memory, ByTenant: a.Workload.Grants, Log: a.log,
+		DB: a.DB, Name: BillerName(a.Biller), Memory: memory, ByTenant: a.Workload.Grants, AtCutoff: a.Workload.AtCutoff(), Log: a.log,
 		OnClosed:      func(start, end event.Time) { a.note(Note{Closed: &Closed{start, end, a.clocks.Timeline().True()}}) },
 		OnClosedEarly: func(p billing.Progress) { a.note(Note{Part: &Part{p, a.clocks.Timeline().True()}}) },
 		OnWatermark:   func(w event.Time) { a.note(Note{Watermark: &Watermark{w, a.clocks.Timeline().True()}}) },

@@ -1,7 +1,6 @@
 package actor
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,7 +79,7 @@ var steps = map[event.Type]tracker.Step{
 
 // track is offer for a host with a tracker.
 func (h *host) track(ctx context.Context) error {
-	journal := &trackerJournal{host: h, from: max(h.elapsed(), 0), span: min(cmp.Or(h.Workload.Lease, tracker.DefaultLease)/3, h.Workload.Duration/4)}
+	journal := &trackerJournal{host: h, from: max(h.elapsed(), 0), span: min(h.Workload.TrackerLease()/3, h.Workload.Duration/4)}
 	h.source.Skip(journal.from + journal.span)
 	t, err := tracker.New(ctx, journal, tracker.Options{Lease: h.Workload.Lease, Paced: true, Clock: h.clock, Log: h.log})
 	if err != nil {

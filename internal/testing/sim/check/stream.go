@@ -32,6 +32,11 @@ type Summary struct {
 	sealed    []cell.Manifest
 	cursor    cell.Cursor
 	watermark event.Time
+
+	onTime []Window // the parts of windows that are due in them
+	late   []lateRun
+	cuts   []cell.Cut
+	cutoff event.Time
 }
 
 type batch struct {
@@ -41,6 +46,7 @@ type batch struct {
 	placed   Trail
 	moved    int
 	earliest event.Time
+	cutoff   event.Time
 }
 
 var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
@@ -48,6 +54,7 @@ var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
 // Summarize reads a page, and keeps none of its memory.
 func Summarize(page *reader.Page, window time.Duration) *Summary {
 	s := &Summary{notices: slices.Clone(page.Notices), sealed: slices.Clone(page.Sealed), cursor: page.Cursor, watermark: page.Watermark}
+	s.cuts, s.cutoff = slices.Clone(page.Cuts), page.Cutoff
 	u, _ := unpackers.Get().(*unpacker)
 	defer unpackers.Put(u)
 	for _, b := range page.Batches {
@@ -59,7 +66,7 @@ func Summarize(page *reader.Page, window time.Duration) *Summary {
 			trail.Add(b.FirstSeq+event.Seq(i), r)
 			placed.Add(b.FirstSeq+event.Seq(i), Receipt{r.Content, b.Times[i]})
 		}
-		s.batches = append(s.batches, batch{b.Producer, b.FirstSeq, trail, placed, len(b.Moves), slices.Min(b.Times)})
+		s.batches = append(s.batches, batch{b.Producer, b.FirstSeq, trail, placed, len(b.Moves), slices.Min(b.Times), b.Cutoff})
 		tenants := u.shapes[:0]
 		for i := range b.Shapes {
 			tenants = append(tenants, TenantHash(b.Shapes[i].Tenant))
@@ -69,6 +76,12 @@ func Summarize(page *reader.Page, window time.Duration) *Summary {
 			w := Window{Start: start, Tally: tally}
 			for _, ref := range refs[:tally.Events] {
 				w.Tenants += tenants[ref]
+			}
+			if done := b.Len() - len(refs); b.Cutoff >= start.Add(window) {
+				earliest := slices.Min(b.Times[done:][:tally.Events])
+				s.late = append(s.late, lateRun{w, b.Producer, b.FirstSeq + event.Seq(done), earliest, b.Cutoff.Window(window)})
+			} else {
+				s.onTime = append(s.onTime, w)
 			}
 			refs, s.windows = refs[tally.Events:], append(s.windows, w)
 		}

@@ -17,7 +17,7 @@ import (
 
 // Violation is a broken promise, or a part of the run that could not be carried out.
 type Violation struct {
-	Promise string `json:"promise"` // P1 to P11, Moved or Run
+	Promise string `json:"promise"` // P1 to P11, Cutoff, Moved or Run
 	Detail  string `json:"detail"`
 }
 

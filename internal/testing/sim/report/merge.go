@@ -41,9 +41,12 @@ type Report struct {
 	Dropped        int    `json:"dropped"`
 	DroppedHealthy int    `json:"dropped_healthy"`
 
+	PassedHealthy int `json:"passed_healthy"`
+
 	Usage Usage `json:"usage"`
 
 	CloseMS       Latency `json:"close_ms"`
+	CompleteMS    Latency `json:"complete_ms"`
 	SteadyCloseMS Latency `json:"steady_close_ms"`
 	DropCloseMS   Latency `json:"drop_close_ms"`
 	AppendMS      Latency `json:"append_ms"`
@@ -61,7 +64,8 @@ type Report struct {
 
 	Faults []FaultReport `json:"faults,omitzero"`
 
-	Early *Early `json:"early,omitzero"`
+	Early  *Early  `json:"early,omitzero"`
+	Cutoff *Cutoff `json:"cutoff,omitzero"`
 
 	Return struct {
 		Events       uint64  `json:"events"`
@@ -119,7 +123,9 @@ func Merge(records []*Record) (*Report, error) {
 		all.Aborted = true
 		violations.Addf(check.Run, "only %d of the %d machines' records were given", len(records), r.Machines)
 	}
+	r.measureCutoff(w, hosts, all)
 	if !all.Aborted {
+		r.verifyCutoff(&violations, w, all)
 		verify(&violations, w, hosts, all)
 		verifyListings(&violations, w, all)
 		r.checkUsage(&violations, w, all)
@@ -128,7 +134,7 @@ func Merge(records []*Record) (*Report, error) {
 	r.measureStore(all.Replicas)
 	r.measureEarly(all)
 	billers := together(all.Billers)
-	r.measureBiller(w, billers, r.measureDrops(w, hosts, all))
+	r.measureBiller(w, billers, proofsOf(all), r.measureDrops(w, hosts, all))
 	r.measureFaults(w, all.Cells, billers.Closes)
 	r.measureCosts(all)
 	r.measurePhases(w, hosts, records, all, billers.Closes)
@@ -287,7 +293,7 @@ func (r *Report) measureCosts(all *Record) {
 	}
 }
 
-func (r *Report) measureBiller(w *workload.Workload, b *Biller, deaths []silence) {
+func (r *Report) measureBiller(w *workload.Workload, b *Biller, proofs []Close, deaths []silence) {
 	r.WindowsClosed, r.StallMS, r.BillerMaxRSSMiB = b.Windows, milliseconds(b.Stall), float64(b.MaxRSS)/mib
 	for _, window := range b.Billed {
 		r.Billed += window.Events
@@ -295,14 +301,14 @@ func (r *Report) measureBiller(w *workload.Workload, b *Biller, deaths []silence
 	disturbances := w.Faults
 	if backlog := w.Backlog; backlog.Hosts > 0 {
 		done := b.BacklogRead
-		for _, c := range b.Closes {
+		for _, c := range proofs {
 			if c.End <= 0 || c.End < backlog.ReturnAt {
 				done = max(done, c.At)
 			}
 		}
 		r.Return.Seconds = (done - backlog.ReturnAt).Seconds()
-		if len(b.Closes) > 0 {
-			r.Return.FirstWindowS = (b.Closes[0].At - backlog.ReturnAt).Seconds()
+		if len(proofs) > 0 {
+			r.Return.FirstWindowS = (proofs[0].At - backlog.ReturnAt).Seconds()
 		}
 		disturbances = append(slices.Clip(disturbances), workload.Fault{For: done})
 	}
@@ -313,6 +319,13 @@ func (r *Report) measureBiller(w *workload.Workload, b *Biller, deaths []silence
 			}
 		}
 	}
+	complete := NewHistogram()
+	for _, c := range proofs {
+		if 0 < c.End && c.End <= w.Duration {
+			complete.Record(c.At-c.End, 1)
+		}
+	}
+	r.CompleteMS = complete.latency()
 	every, steady, dropping := NewHistogram(), NewHistogram(), NewHistogram()
 	for _, c := range b.Closes {
 		if c.End <= 0 || c.End > w.Duration {

@@ -38,6 +38,11 @@ func (r *Report) Summary() string {
 	for _, f := range r.Faults {
 		line("fault", "%s %s: closed in %.0f ms, level %.0f ms after its end; elections: %d", f.Do, f.Target, f.CloseMS, f.LevelMS, f.Elections)
 	}
+	if c := r.Cutoff; c != nil {
+		latency("complete", r.CompleteMS)
+		line("cutoff", "%.2f%% of running time billed within %s, %.4f%% refunded; %d hosts passed (%d while healthy); %s rows checked",
+			100*c.UsageShare, onTime, 100*c.RefundedShare, c.Passed, r.PassedHealthy, Count(uint64(c.RowsChecked)))
+	}
 	if e := r.Early; e != nil {
 		line("by tenant", "%.2f%% of rows and %.1f%% of running time closed within %s; p99 %.0f ms if no host held them", 100*e.TenantShare, 100*e.UsageShare, onTime, e.FreeP99MS)
 		if r := e.Reboot; r != nil {

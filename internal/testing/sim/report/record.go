@@ -81,6 +81,7 @@ type Cell struct {
 	Windows        []check.Window
 	Owed           *truth.Account // by the hosts that are Watched
 	Shared         []truth.Landed // every event, if sandboxes move between hosts
+	Dues           *CellDues      // if the biller closed at the cutoff
 	Samples        []Sample
 	Sealed         []Rise // of the checker's watermark
 	Named          []Naming
@@ -114,6 +115,7 @@ type Biller struct {
 	BilledUntil event.Time
 	Charged     *truth.Account  // in the windows before Workload.AccountedUntil
 	Early       *EarlyRows      // if it closed by tenant
+	Dues        *BillerDues     // if it closed at the cutoff
 	Listings    []check.Listing // the drops in each window's bill
 	CPU         time.Duration   // of the busier process, if there is a standby
 	Windows     int

@@ -24,12 +24,17 @@ func verify(v *check.Violations, w *workload.Workload, hosts []workload.Host, al
 		verifyEvents(v, w, h, all.Trails[h.Name], landed)
 		verifyLeaving(v, w, h, landed, all.Cells[h.Cell].dropsOf(h.Name))
 	}
-	var sealed []check.Window
-	for _, c := range all.Cells {
-		sealed = append(sealed, c.Windows...)
+	for _, b := range all.Billers {
+		var due []check.Window
+		for _, i := range w.CellsOf(b.Biller) {
+			if c := all.Cells[i]; w.AtCutoff() {
+				due = append(due, c.Dues.Events()...)
+			} else {
+				due = append(due, c.Windows...)
+			}
+		}
+		check.CompareBills(v, due, b.Billed, b.BilledUntil)
 	}
-	billers := together(all.Billers)
-	check.CompareBills(v, sealed, billers.Billed, billers.BilledUntil)
 }
 
 // verifyEvents compares what a host saved with what landed for it.

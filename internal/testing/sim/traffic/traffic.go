@@ -168,8 +168,10 @@ func (h *Host) drawTenant() string {
 		return h.only[h.random.IntN(len(h.only))]
 	}
 	rank, _ := slices.BinarySearch(h.cumulative, h.random.Float64()*h.cumulative[len(h.cumulative)-1])
-	return fmt.Sprintf("tenant-%04d", rank+1)
+	return tenantName(rank)
 }
+
+func tenantName(rank int) string { return fmt.Sprintf("tenant-%04d", rank+1) }
 
 // Confine draws a tenant for each slot, and returns them. Until Free, new sandboxes are only theirs.
 func (h *Host) Confine() []string {

@@ -110,7 +110,7 @@ func (w *Workload) AccountedUntil(origin event.Time) event.Time {
 	until := origin.Add(w.Duration)
 	switch {
 	case w.Window > LongestAwaitedWindow:
-	case w.Tracked():
+	case w.Tracked(), w.AtCutoff():
 		until = origin.Add(w.End() + Overtime + w.ClockSkew + w.Window)
 	case w.SharesSandboxes():
 		until = until.Add(w.Window)

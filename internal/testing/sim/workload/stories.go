@@ -1,11 +1,13 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math/rand/v2"
 	"time"
 
+	"github.com/larchpoint/plimsoll/internal/agent/tracker"
 	"github.com/larchpoint/plimsoll/internal/testing/truth"
 )
 
@@ -24,6 +26,9 @@ func (w *Workload) Scripted() bool { return w.Traffic == Daemons }
 
 // Tracked reports whether each host runs the real tracker.
 func (w *Workload) Tracked() bool { return w.Traffic == Trackers }
+
+// TrackerLease is the lease of the hosts' trackers.
+func (w *Workload) TrackerLease() time.Duration { return cmp.Or(w.Lease, tracker.DefaultLease) }
 
 // Stories yields every story of a scripted workload, and when it starts.
 func (w *Workload) Stories() iter.Seq2[time.Duration, truth.Story] {

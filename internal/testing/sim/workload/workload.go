@@ -55,6 +55,7 @@ type Workload struct {
 	ClockSkew        time.Duration `yaml:"clock_skew"`
 	Batch            time.Duration `yaml:"batch"`
 	StampFirst       StampFirst    `yaml:"stamp_first"`
+	CloseAt          string        `yaml:"close_at"`
 	Grants           bool          `yaml:"grants"`
 	GrantIdle        time.Duration `yaml:"grant_idle"`
 	Bursts           []Burst       `yaml:"bursts"`
@@ -66,6 +67,15 @@ type Workload struct {
 	// TraceHosts are the hosts that the trace names, sorted.
 	TraceHosts []string `yaml:"-"`
 }
+
+// The values of CloseAt.
+const (
+	Watermark = "watermark"
+	Cutoff    = "cutoff"
+)
+
+// AtCutoff reports whether the biller closes windows without the hosts that are away.
+func (w *Workload) AtCutoff() bool { return w.CloseAt == Cutoff }
 
 // StampFirst is the share of events that take a hold and are appended up to Max later.
 type StampFirst struct {
@@ -194,7 +204,7 @@ func Load(path string, changes ...Change) (*Workload, error) {
 func Parse(text []byte, dir string, changes ...Change) (*Workload, error) {
 	w := &Workload{
 		Seed: 1, Window: time.Second, Retain: 840 * time.Hour, Billers: 1, BillerGiB: 2, Cells: 1, Replicas: 3, Hosts: 10, Rate: 1000,
-		Tenants: 100, SandboxesPerHost: 20, Lifetime: time.Minute, IDs: "none", Traffic: Plain, SwapAfter: time.Minute,
+		Tenants: 100, SandboxesPerHost: 20, Lifetime: time.Minute, IDs: "none", Traffic: Plain, CloseAt: Watermark, SwapAfter: time.Minute,
 	}
 	if _, err := yamldoc.Only(text); err != nil {
 		return nil, err
@@ -298,6 +308,7 @@ func (w *Workload) checkKeys() error {
 		rule{0 < w.BillerGiB && w.BillerGiB <= 1<<20, "biller_gib must be from 1 to 1048576"},
 		rule{w.Lease >= 0 && w.Lease%time.Millisecond == 0, "lease must be a whole number of milliseconds"},
 		rule{len(w.RandomFaults.Of) == 0 || w.RandomFaults.Every > w.Duration/maxRandomFaults, "random_faults.every must be over a 100000th of the duration"},
+		rule{w.CloseAt == Watermark || w.CloseAt == Cutoff && !w.Grants, "close_at must be watermark, or cutoff with no grants"},
 		rule{w.GrantIdle >= 0 && (w.Grants || w.GrantIdle == 0), "grant_idle needs grants, and must not be negative"},
 		rule{w.ClockSkew >= 0, "clock_skew must not be negative"},
 		rule{0 <= w.Batch && w.Batch <= 10*time.Second, "batch must be from 0 to 10s"},
