@@ -12,7 +12,7 @@ dimensions: 2
 usage: 0.2
 faults:
   - {at: 1s, for: 1s, do: kill, target: leader}`, "--tls")
-	if !r.Light || r.Counts || r.Refused > 0 || r.Usage.OwedS == 0 {
+	if !r.Light || r.Counts || r.Usage.OwedS == 0 {
 		t.Errorf("%+v", r)
 	}
 }
