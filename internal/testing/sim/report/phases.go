@@ -14,7 +14,7 @@ const maxTimedWindows = 60
 
 // TimedEnds returns the ends of the live windows whose phases are timed: all of them, or some spread evenly.
 func TimedEnds(w *workload.Workload, origin event.Time) (ends []time.Duration) {
-	step := w.Window * (1 + (w.Duration/w.Window-1)/maxTimedWindows)
+	step := w.Window * time.Duration(1+(int64(w.Duration/w.Window)-1)/maxTimedWindows)
 	for end := origin.Window(w.Window).Add(w.Window).Sub(origin); end <= w.Duration; end += step {
 		ends = append(ends, end)
 	}
