@@ -5,10 +5,10 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
-	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/vigil"
@@ -45,6 +45,9 @@ type closing struct {
 	partsDueAt  time.Time     // when those stop waiting for more
 	savingTook  time.Duration // the last checkpoint
 
+	pouring   sync.Mutex   // keeps the transcript's pages in order, from the recorder to the writer
+	pourUntil atomic.Int64 // the transcript is written as it grows, until a cell shows a later time
+
 	merges sync.WaitGroup
 	merged chan mergeResult
 }
@@ -76,6 +79,7 @@ func (c *closing) noteSaved(bytes int64) {
 func (c *closing) run(ctx, process context.Context) (err error) {
 	defer c.merges.Wait()
 	defer c.writer.endMerges()
+	defer c.pourTranscript(ctx)()
 	tick := time.NewTicker(vigil.Interval / 2)
 	defer tick.Stop()
 	for err == nil {
@@ -168,7 +172,8 @@ func (c *closing) commitFirst(ctx context.Context, first *core.Checkpoint) error
 		return core.ErrOutdated
 	}
 	c.last = first
-	return c.writer.stageAndWait(billdb.Write{Checkpoint: first})
+	c.writer.stageCheckpoint(first)
+	return c.writer.awaitStaged()
 }
 
 // commitPart gives the writer what the database lacks of a part.
@@ -228,9 +233,7 @@ func (c *closing) keepUp() error {
 	if !idle {
 		return nil
 	}
-	if err := c.stageTenants(); err != nil {
-		return err
-	}
+	c.stageTenants()
 	if !c.writer.hasStaged() {
 		if merge := book.Store().PlanMerge(c.writer.forMerges()); merge != nil {
 			c.merges.Go(func() { c.merged <- mergeResult{merge, merge.Run()} })
@@ -294,21 +297,19 @@ func (c *closing) checkpoint() error {
 	c.noteSaved(written)
 	c.last, c.unkept, c.unkeptParts, c.savingTook = checkpoint, unkept{}, unkept{}, time.Since(began)
 	c.recorder.EndFile()
-	return c.writer.stage(billdb.Write{Checkpoint: checkpoint})
+	c.writer.stageCheckpoint(checkpoint)
+	return nil
 }
 
 // stageTenants has the database learn new tenants before a window names them.
-func (c *closing) stageTenants() error {
+func (c *closing) stageTenants() {
 	const tenantsPerWrite = 8 << 10
 	fresh := c.closer.Book().TenantsMet(c.tenants)
 	if len(fresh) < tenantsPerWrite/8 {
-		return nil // so few cost a window's commit nothing
+		return // so few cost a window's commit nothing
 	}
 	c.tenants += len(fresh)
 	for some := range slices.Chunk(fresh, tenantsPerWrite) {
-		if err := c.writer.stage(billdb.Write{Tenants: some}); err != nil {
-			return err
-		}
+		c.writer.stageTenants(some)
 	}
-	return nil
 }

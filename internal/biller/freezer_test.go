@@ -47,10 +47,13 @@ func (f *freezer) newSender() sender {
 	found := false
 	return func(request []byte, server io.Writer) {
 		found = found || f.armed.Load() && bytes.Contains(request, []byte(f.statement))
-		if found && (f.midway || bytes.HasSuffix(request, []byte("commit\x00"))) && !f.frozen.Swap(true) {
-			last := len(request) - 1
-			_, _ = server.Write(request[:last])
-			request = request[last:]
+		at := bytes.Index(request, []byte("\x00commit\x00")) // the text of a statement with no name
+		if f.midway && at < 0 {
+			at = len(request) - 1
+		}
+		if found && at >= 0 && !f.frozen.Swap(true) {
+			_, _ = server.Write(request[:at])
+			request = request[at:]
 		}
 		if f.frozen.Load() {
 			<-f.thaw

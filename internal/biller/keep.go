@@ -1,7 +1,9 @@
 package biller
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/larchpoint/plimsoll/event"
@@ -88,19 +90,41 @@ func (c *closing) retryForUnkept(err error) error {
 
 // flushTranscript gives the writer what the recorder holds, if that has every event from a time on.
 func (c *closing) flushTranscript(from event.Time) (cut transcript.Cut, whole bool) {
+	c.pouring.Lock()
+	defer c.pouring.Unlock()
 	if cut, whole = c.recorder.Flush(from, c.closer.Book().Store().NewFile); whole {
 		c.writer.addTranscript(cut.Pages)
 	}
 	return cut, whole
 }
 
-// tendTranscript writes the transcript as it grows, so that little is left for a close. It is kept only from the eve of a window's end.
+// tendTranscript tells the recorder how far the book has come. The transcript is kept only from the eve of a window's end,
+// and not in a stall or a backlog.
 func (c *closing) tendTranscript() {
 	book := c.closer.Book()
-	eve, end := book.Eve(book.AsOf), book.AsOf.Window(c.window).Add(c.window)
-	c.recorder.SkipTo(eve)
-	stalled := event.Time(c.latest.Load()) > end.Add(longestHush)
-	if c.standby == nil && c.last != nil && !stalled && c.recorder.Held() >= transcript.PageBytes && c.writer.transcriptBytes() == 0 {
-		c.flushTranscript(max(eve, c.last.Through()))
+	c.recorder.SkipTo(book.Eve(book.AsOf))
+	if c.standby == nil && c.last != nil {
+		c.recorder.Supply(book.Store().NewFile)
+		c.pourUntil.Store(int64(book.AsOf.Window(c.window).Add(c.window + longestHush)))
+	}
+}
+
+// pourTranscript gives the writer the transcript as it grows, so that little is left for a close. The closing stage
+// cannot do that, since the recorder would overflow during one long slice or checkpoint.
+func (c *closing) pourTranscript(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var pouring sync.WaitGroup
+	pouring.Go(func() {
+		for c.recorder.AwaitPage(ctx) {
+			if c.latest.Load() <= c.pourUntil.Load() && c.writer.transcriptBytes() <= c.stagedBytes() {
+				c.pouring.Lock()
+				c.writer.addTranscript(c.recorder.Pour())
+				c.pouring.Unlock()
+			}
+		}
+	})
+	return func() {
+		cancel()
+		pouring.Wait()
 	}
 }

@@ -2,9 +2,7 @@ package biller
 
 import (
 	"context"
-	"slices"
 
-	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 )
 
@@ -25,7 +23,7 @@ func (w *writer) forBook() history.Store {
 
 // forMerges returns a store that leaves most of the writer's queue to the closing stage.
 func (w *writer) forMerges() history.Store {
-	return pageStore{w, w.merges, bytesPerWrite, 0, false}
+	return pageStore{w, w.merges, 2 * leastBatch, 0, false}
 }
 
 // putOwn is Put for a standby.
@@ -36,9 +34,7 @@ func (s pageStore) putOwn(pages []history.Page) error {
 			return err
 		}
 		page.Data = nil
-		_ = s.update(s.ctx, nil, func() {
-			s.staged = append(s.staged, stagedWrite{Write: billdb.Write{Pages: []history.Page{page}}, spooled: at, own: true})
-		})
+		_ = s.update(s.ctx, nil, func() { s.state.add(&queuedPage{Page: page, spooled: at, own: true}) })
 	}
 	return s.ctx.Err()
 }
@@ -53,7 +49,7 @@ func (s pageStore) Put(pages []history.Page) error {
 	for _, page := range pages {
 		var fits bool
 		err := s.update(s.ctx, func() bool {
-			fits = s.bytes <= s.inMemory
+			fits = s.state.inMemory <= s.inMemory
 			return fits || s.spool.size() < s.inSpool
 		}, nil)
 		var spooled extent
@@ -64,10 +60,7 @@ func (s pageStore) Put(pages []history.Page) error {
 		if err != nil {
 			return err
 		}
-		_ = s.update(s.ctx, nil, func() {
-			s.staged = append(s.staged, stagedWrite{Write: billdb.Write{Pages: []history.Page{page}}, spooled: spooled})
-			s.bytes += len(page.Data)
-		})
+		_ = s.update(s.ctx, nil, func() { s.state.add(&queuedPage{Page: page, spooled: spooled}) })
 	}
 	return s.ctx.Err()
 }
@@ -100,35 +93,13 @@ func (s pageStore) Find(files, numbers []int64) ([]history.Page, error) {
 
 // read makes a request once the database has all of some files.
 func (s pageStore) read(files []int64, request func(history.Store) ([]history.Page, error)) ([]history.Page, error) {
-	wanted := func(w stagedWrite) bool { return w.isPageOf(files) }
 	if s.urgent {
 		s.mu.Lock()
-		s.awaited = slices.Clone(files)
+		s.state.hasten(files)
 		s.mu.Unlock()
 	}
-	if err := s.update(s.ctx, func() bool { return !slices.ContainsFunc(s.staged, wanted) }, nil); err != nil {
+	if err := s.update(s.ctx, func() bool { return !s.state.hasAny(files) }, nil); err != nil {
 		return nil, err
 	}
 	return query(s.ctx, s.biller, func(ctx context.Context) ([]history.Page, error) { return request(s.db.Pages(ctx)) })
-}
-
-func (w *stagedWrite) isPageOf(files []int64) bool {
-	return len(w.Pages) > 0 && slices.Contains(files, w.Pages[0].File)
-}
-
-// hastenAwaited moves the pages that a slice waits for to the front of the queue, where a checkpoint may be a minute ahead of them.
-// A page may always be written sooner. It is called under the lock, between transactions.
-func (w *writer) hastenAwaited() {
-	if w.awaited == nil {
-		return
-	}
-	var first, rest []stagedWrite
-	for _, write := range w.staged {
-		if write.isPageOf(w.awaited) {
-			first = append(first, write)
-		} else {
-			rest = append(rest, write)
-		}
-	}
-	w.staged, w.awaited = slices.Concat(first, rest), nil
 }

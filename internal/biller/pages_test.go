@@ -2,7 +2,6 @@ package biller
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,15 +18,15 @@ func TestHistoryThatASliceWaitsForIsWrittenBeforeACheckpointsPages(t *testing.T)
 		const checkpoint, archive = 1, 2
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		w := &writer{session: new(billdb.Session), biller: &biller{Config: Config{Memory: DefaultMemory}}, ctx: ctx, changed: make(chan struct{}), leads: true}
-		data := make([]byte, bytesPerWrite)
+		w := &writer{biller: &biller{Config: Config{Memory: DefaultMemory}}, ctx: ctx, changed: make(chan struct{}), leads: true}
+		data := make([]byte, leastBatch)
 		testkit.Check(t, w.forBook().Put([]history.Page{{File: checkpoint, Data: data}, {File: checkpoint, Last: 1, Data: data}, {File: archive, Data: data}}))
 		go func() { _, _ = w.forBook().Find([]int64{archive}, []int64{0}) }()
 		synctest.Wait()
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if _, _, staged := w.next(); len(staged) != 1 || staged[0].Pages[0].File != archive || len(w.staged) != 3 {
-			t.Errorf("the next write has %d pages, from file %d", len(staged), staged[0].Pages[0].File)
+		if batch := w.dueQueue(1).take(leastBatch); len(batch) != 1 || batch[0].File != archive || len(w.state.waiting) != 2 {
+			t.Errorf("the next write has %d pages, from file %d", len(batch), batch[0].File)
 		}
 	})
 }
@@ -35,7 +34,6 @@ func TestHistoryThatASliceWaitsForIsWrittenBeforeACheckpointsPages(t *testing.T)
 func TestBug2284AWriterThatIsNeverIdleFreesItsTranscripts(t *testing.T) {
 	t.Parallel()
 	testkit.Slow(t)
-	var wrong error
 	synctest.Test(t, func(t *testing.T) {
 		const commitTakes, windows = 4 * time.Second, 38
 		h, config := billingtest.Parse("a 0 claim lease=900"+renews("a", 10, 3000), time.Minute), tempDB(t)
@@ -46,7 +44,9 @@ func TestBug2284AWriterThatIsNeverIdleFreesItsTranscripts(t *testing.T) {
 		db := testkit.Must(billdb.Open(t.Context(), config.DB))
 		defer db.Close()
 		defer testkit.Background(t, func(ctx context.Context) error {
-			_ = run(ctx, config, []source{c}) // a failure closes too little to show the bug
+			if err := run(ctx, config, []source{c}); ctx.Err() == nil {
+				return err
+			}
 			return nil
 		})()
 		for range windows {
@@ -54,8 +54,7 @@ func TestBug2284AWriterThatIsNeverIdleFreesItsTranscripts(t *testing.T) {
 			c.through.Add(time.Minute.Microseconds())
 		}
 		if last := testkit.Must(db.Load(t.Context())).Last(); last.Through().Sub(last.AsOf) > windows*time.Minute/2 {
-			wrong = fmt.Errorf("the transcript runs from %v to %v", last.AsOf, last.Through())
+			t.Errorf("the transcript runs from %v to %v", last.AsOf, last.Through())
 		}
 	})
-	testkit.KnownBug(t, 2284, wrong)
 }

@@ -65,7 +65,7 @@ func TestBug2288ARestoreWithLaterProgressOfItsTenantsIsRefused(t *testing.T) {
 
 func loseEachRow(t *testing.T, dsn, rowID string, exec func(string)) {
 	const tables = `windows tenants sheets adjustment_sheets unresolved line_batches line_pieces closed_tenants parts part_losses
-		cell_levels checkpoints pages resumes names part_names earlier_names run_hosts cell_recoveries row_counts`
+		cell_levels checkpoints pages page_streams resumes names part_names earlier_names run_hosts cell_recoveries row_counts`
 	fillEveryTable(t, dsn)
 	db := openDB(t, dsn)
 	for table := range strings.FieldsSeq(tables) {

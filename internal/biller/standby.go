@@ -110,7 +110,8 @@ func (c *closing) keepWatch() error {
 func (c *closing) awaitLeader(ctx context.Context, done func() bool) error {
 	closedAt, wroteAt := time.Now(), time.Now()
 	for c.standby != nil && !done() {
-		closed, deference := c.closed, c.deference+time.Duration(c.closer.Book().Bytes())*deferencePerByte
+		closed, sent := c.closed, c.writer.session.Sent()
+		deference := c.deference + time.Duration(c.closer.Book().Bytes())*deferencePerByte
 		var err error
 		switch {
 		case c.vigil.View().Silent:
@@ -126,7 +127,7 @@ func (c *closing) awaitLeader(ctx context.Context, done func() bool) error {
 		if !closed.Includes(c.closed) {
 			closedAt = time.Now()
 		}
-		if closed.Commit != c.closed.Commit {
+		if closed.Commit != c.closed.Commit || sent != c.writer.session.Sent() {
 			wroteAt = time.Now()
 		}
 		if !clock.Sleep(ctx, vigil.Interval/2) {

@@ -3,15 +3,17 @@ package biller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
 	"github.com/larchpoint/plimsoll/internal/biller/core"
 	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 	"github.com/larchpoint/plimsoll/internal/biller/vigil"
@@ -20,15 +22,14 @@ import (
 const (
 	// The windows that close during one commit share the next, up to these limits.
 	windowsPerCommit, linesPerCommit = 1024, 100_000
-	// bytesPerWrite is the most pages in a transaction, and so about the longest that a window waits for one.
-	bytesPerWrite = 2 << 20
 	// Garbage is swept once there are so many files, or has waited so long.
 	sweepFiles, sweepAfter = 16, 10 * time.Second
+	// If windows have kept the writer from sweeping for so long, a sweep goes before them.
+	sweepOverdue = time.Minute
 )
 
-// writer makes all of a pass's writes, one transaction at a time. Windows go first, unless they wait for a checkpoint,
-// and then the pages that a slice waits for. Everything else keeps its order, and so a checkpoint follows its pages,
-// and the windows before it.
+// writer makes all of a pass's writes. It commits one transaction at a time, while streams store the pages. Windows and
+// checkpoints keep their order, except that windows pass a checkpoint whose pages are not all stored. Tenants go last.
 type writer struct {
 	*biller
 	session    *billdb.Session
@@ -36,7 +37,8 @@ type writer struct {
 	committed  chan struct{}   // tells that windows have been committed
 	merges     context.Context
 	endMerges  context.CancelFunc
-	sweptAt    time.Time
+	sweptAt    time.Time // when there was last no garbage
+	overdueAt  time.Time // see sweepOverdue
 	numberedAt time.Time // see numbers.go
 	vigil      *vigil.Vigil
 	recorder   *transcript.Recorder
@@ -50,28 +52,26 @@ type writer struct {
 	lastLead   atomic.Pointer[billdb.Lead] // set once the writer leads
 	baseLags   atomic.Bool                 // the base checkpoint is before the end of the last closed window
 
-	mu         sync.Mutex
-	changed    chan struct{}  // closed and replaced at each change of what follows
-	windows    []*core.Window // until they are committed
-	lines      int            // their Weight
-	endings    []*core.Ending // of each; nil for a part, or for one that waits for the book to be saved. See keep.go.
-	transcript []history.Page // until they are committed, which is no later than the next window
-	unnamed    []*core.Window // those, and any that the database has without their names
-	staged     []stagedWrite  // until they are committed
-	bytes      int            // of their pages, but for those in the spool
-	awaited    []int64        // the files that the closing stage has lately asked to read
-	spool      spool
-	hasClosed  bool // a window or a part
-	leads      bool // until it does, the session is the closing stage's; see standby.go
-	finishing  bool
+	mu          sync.Mutex
+	changed     chan struct{}      // closed and replaced at each change of what follows
+	windows     []*core.Window     // until they are committed
+	lines       int                // their Weight
+	endings     []*core.Ending     // of each; nil for a part, or for one that waits for the book to be saved. See keep.go.
+	unnamed     []*core.Window     // those, and any that the database has without their names
+	checkpoints []queuedCheckpoint // until they are committed
+	tenants     [][]string         // likewise
+	transcript  pageQueue
+	state       pageQueue
+	spool       spool
+	hasClosed   bool // a window or a part
+	leads       bool // until it does, the session is the closing stage's; see standby.go
+	finishing   bool
 }
 
-// stagedWrite has one page, or else tenants or a checkpoint.
-type stagedWrite struct {
-	billdb.Write
-	spooled extent // if its length is not 0, the page's data is there
-	own     bool   // whether that is in writer.own, and not in writer.spool
-	// follows is the last window that waited when the write was staged. A checkpoint has billed that one, and no later one.
+// queuedCheckpoint is that of a saved book.
+type queuedCheckpoint struct {
+	*core.Checkpoint
+	// follows is the last window that waited when the checkpoint was queued. The book has billed that one, and no later one.
 	follows *core.Window
 }
 
@@ -119,20 +119,6 @@ func (w *writer) commit(window *core.Window, ending *core.Ending) error {
 	})
 }
 
-func (w *writer) addTranscript(pages []history.Page) {
-	_ = w.update(w.ctx, nil, func() { w.transcript = append(w.transcript, pages...) })
-}
-
-// transcriptBytes returns how much of the transcript waits to be written.
-func (w *writer) transcriptBytes() (bytes int) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, page := range w.transcript {
-		bytes += len(page.Data)
-	}
-	return bytes
-}
-
 // posted is billing.Options.Posted.
 func (w *writer) posted(tenant string, from, to event.Time, visit func(billing.Row, event.Time)) error {
 	if err := w.update(w.ctx, func() bool { return len(w.windows) == 0 }, nil); err != nil {
@@ -151,34 +137,31 @@ func (w *writer) hasWindows() bool {
 	return len(w.windows) > 0
 }
 
-// stage queues a write that has no pages.
-func (w *writer) stage(write billdb.Write) error {
-	return w.update(w.ctx, nil, func() {
-		staged := stagedWrite{Write: write}
+// stageCheckpoint queues one whose pages have been queued.
+func (w *writer) stageCheckpoint(checkpoint *core.Checkpoint) {
+	_ = w.update(w.ctx, nil, func() {
+		queued := queuedCheckpoint{Checkpoint: checkpoint}
 		if n := len(w.windows); n > 0 {
-			staged.follows = w.windows[n-1]
+			queued.follows = w.windows[n-1]
 		}
-		w.staged = append(w.staged, staged)
+		w.checkpoints = append(w.checkpoints, queued)
 	})
 }
 
-// hasStaged reports whether anything but windows waits to be written.
+func (w *writer) stageTenants(tenants []string) {
+	_ = w.update(w.ctx, nil, func() { w.tenants = append(w.tenants, tenants) })
+}
+
+// hasStaged reports whether anything but windows and their transcript waits to be written.
 func (w *writer) hasStaged() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.staged) > 0
+	return !w.isStored()
 }
 
-func (w *writer) stageAndWait(write billdb.Write) error {
-	if err := w.stage(write); err != nil {
-		return err
-	}
-	return w.awaitStaged()
-}
+func (w *writer) isStored() bool { return len(w.checkpoints)+len(w.tenants) == 0 && w.state.isEmpty() }
 
-func (w *writer) awaitStaged() error {
-	return w.update(w.ctx, func() bool { return len(w.staged) == 0 }, nil)
-}
+func (w *writer) awaitStaged() error { return w.update(w.ctx, w.isStored, nil) }
 
 // finish has run return once the queues are empty.
 func (w *writer) finish() { _ = w.update(w.ctx, nil, func() { w.finishing = true }) }
@@ -196,29 +179,54 @@ func (w *writer) run() error {
 	if err := w.update(w.ctx, func() bool { return w.leads || w.finishing }, func() { leads = w.leads }); err != nil || !leads {
 		return err
 	}
-	for {
+	group, ctx := errgroup.WithContext(w.ctx)
+	group.Go(func() error { return w.commitAll(ctx, group) })
+	if err := group.Wait(); !errors.Is(err, errFinished) {
+		return err
+	}
+	return nil
+}
+
+// errFinished ends the streams.
+var errFinished = errors.New("the writer has finished")
+
+// commitAll makes the commits. It starts the streams after the first, which takes them from any other biller.
+func (w *writer) commitAll(ctx context.Context, group *errgroup.Group) error {
+	w.overdueAt = time.Now().Add(sweepOverdue)
+	for streaming := false; ; {
+		if store := w.session.Streams(); store != nil && !streaming {
+			streams, _ := store.Limits()
+			for number := range streams {
+				group.Go(func() error { return w.stream(ctx, store, number) })
+			}
+			streaming = true
+		}
+		w.lastLead.Store(w.session.Lead())
 		var write billdb.Write
 		var unnamed []*core.Window
-		var staged []stagedWrite
-		var finishing bool
-		w.lastLead.Store(w.session.Lead())
+		var needsStreams, writes, finished bool
 		sweep := w.sweepDue()
-		resting, wake := context.WithTimeout(w.ctx, time.Second) // to see whether a sweep has become due
+		resting, wake := context.WithTimeout(ctx, time.Second) // to see whether a sweep has become due
 		err := w.update(resting, func() bool {
-			write, unnamed, staged = w.next()
-			finishing = w.finishing
-			return len(unnamed)+len(staged)+len(write.Pages) > 0 || finishing || sweep
+			write, unnamed = w.next()
+			needsStreams = !streaming && !(w.transcript.isEmpty() && w.state.isEmpty())
+			writes = len(unnamed)+len(write.Tenants) > 0 || write.Checkpoint != nil
+			finished = w.finishing && w.isStored() && w.transcript.isEmpty()
+			return needsStreams || writes || finished || sweep
 		}, nil)
 		wake()
 		switch {
 		case err != nil:
-			err = context.Cause(w.ctx)
-		case len(unnamed)+len(staged)+len(write.Pages) > 0:
-			err = w.write(&write, unnamed, staged)
-		case finishing:
-			return nil
+			err = context.Cause(ctx)
+		case needsStreams:
+			err = w.ask(ctx, w.session.Touch)
+		case writes && (!sweep || time.Now().Before(w.overdueAt)):
+			err = w.write(ctx, &write, unnamed)
+		case finished && !writes:
+			return errFinished
 		default:
-			err = w.ask(w.ctx, w.session.Sweep)
+			err = w.ask(ctx, w.session.Sweep)
+			w.overdueAt = time.Now().Add(time.Second)
 		}
 		if err != nil {
 			return err
@@ -227,10 +235,16 @@ func (w *writer) run() error {
 }
 
 func (w *writer) sweepDue() bool {
-	w.session.Spare(slices.Concat(w.inherited, w.vigil.View().Needed, w.recorder.Files()))
+	spared := slices.Concat(w.inherited, w.vigil.View().Needed, w.recorder.Files())
+	w.mu.Lock() // only now, since the recorder lets go of a window's files once the window is here
+	for _, ending := range w.endings {
+		spared = append(spared, ending.Files()...)
+	}
+	w.mu.Unlock()
+	w.session.Spare(spared)
 	files := len(w.session.Garbage())
 	if files == 0 {
-		w.sweptAt = time.Now()
+		w.sweptAt, w.overdueAt = time.Now(), time.Now().Add(sweepOverdue)
 	}
 	if files >= sweepFiles {
 		w.sweptAt = time.Time{} // until all is gone
@@ -238,23 +252,19 @@ func (w *writer) sweepDue() bool {
 	return time.Since(w.sweptAt) > sweepAfter
 }
 
-// next returns the next transaction, and the windows whose names go with it. It has some windows, or else some
-// of the staged writes. If those end with a checkpoint, it also has the windows that wait for that.
-func (w *writer) next() (write billdb.Write, unnamed []*core.Window, staged []stagedWrite) {
-	write.Windows, write.Pages = w.readyWindows(), slices.Clone(w.transcript)
-	w.hastenAwaited()
-	for bytes := 0; len(write.Windows) == 0 && len(staged) < len(w.staged) && bytes < bytesPerWrite; {
-		part := &w.staged[len(staged)]
-		staged = w.staged[:len(staged)+1]
-		if part.Checkpoint != nil {
-			write.Windows = w.windows[:slices.Index(w.windows, part.follows)+1]
+// next returns the next transaction, and the windows whose names go with it. A checkpoint comes with the windows that wait for it.
+func (w *writer) next() (write billdb.Write, unnamed []*core.Window) {
+	write.Windows = w.readyWindows()
+	if len(w.checkpoints) > 0 && !w.state.hasAny(w.checkpoints[0].Files()) {
+		billed := w.windows[:slices.Index(w.windows, w.checkpoints[0].follows)+1]
+		if len(write.Windows) == 0 || len(billed) == 0 {
+			write.Windows, write.Checkpoint = billed, w.checkpoints[0].Checkpoint
 		}
-		if len(part.Pages) == 0 {
-			break
-		}
-		bytes += len(part.Pages[0].Data) + part.spooled.length
 	}
-	return write, w.toName(len(write.Windows)), staged
+	if len(write.Windows) == 0 && write.Checkpoint == nil && len(w.tenants) > 0 {
+		write.Tenants = w.tenants[0]
+	}
+	return write, w.toName(len(write.Windows))
 }
 
 // readyWindows returns the first windows that can share a commit, and wait for no checkpoint.
@@ -290,46 +300,25 @@ func (w *writer) checkpointAfter(windows int) (next *core.Checkpoint) {
 	return next
 }
 
-// gather adds some staged writes to a transaction, and returns the bytes that they have in memory.
-func (w *writer) gather(write *billdb.Write, staged []stagedWrite) (bytes int, err error) {
-	for _, part := range staged {
-		write.Tenants, write.Checkpoint = part.Tenants, part.Checkpoint
-		if w.neverSaves && w.hasClosed {
-			write.Checkpoint = nil
-		}
-		for _, page := range part.Pages {
-			bytes += len(page.Data)
-			if part.own {
-				page.Data, err = w.own.read(part.spooled)
-			} else if part.spooled.length > 0 {
-				page.Data, err = w.spool.take(part.spooled)
-			}
-			if err != nil {
-				return 0, err
-			}
-			write.Pages = append(write.Pages, page)
-		}
+func (w *writer) write(ctx context.Context, write *billdb.Write, unnamed []*core.Window) error {
+	asked, savesBook := time.Now(), write.Checkpoint != nil
+	if len(write.Windows) > 0 {
+		write.Await = w.awaitTranscript()
 	}
-	return bytes, nil
-}
-
-func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []stagedWrite) error {
-	asked, transcribed := time.Now(), len(write.Pages)
-	bytes, err := w.gather(write, staged)
-	if err == nil {
-		unnamed, err = w.addNames(write, unnamed)
+	if w.neverSaves && w.hasClosed {
+		write.Checkpoint = nil
 	}
+	unnamed, err := w.addNames(write, unnamed)
 	if err != nil {
 		return err
 	}
-	savesBook := write.Checkpoint != nil
-	if savesBook {
+	if write.Checkpoint != nil {
 		write.Checkpoint = w.session.Last().Replaced(write.Checkpoint)
 	} else {
 		write.Checkpoint = w.checkpointAfter(len(write.Windows))
 	}
 	base, began := w.session.Base(), time.Now()
-	err = w.ask(w.ctx, func(ctx context.Context) error {
+	err = w.ask(ctx, func(ctx context.Context) error {
 		if len(write.Windows) > 0 {
 			w.renumber(ctx, write)
 		}
@@ -339,7 +328,7 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 	if err != nil {
 		return err
 	}
-	w.Log.Log(w.ctx, levelOfStage(len(write.Windows) > 0, asked), "committed", "windows", len(write.Windows), "pages", len(write.Pages), "checkpoint", savesBook, "naming", began.Sub(asked), "took", time.Since(began))
+	w.Log.Log(w.ctx, levelOfStage(len(write.Windows) > 0, asked), "committed", "windows", len(write.Windows), "checkpoint", savesBook, "naming", began.Sub(asked), "took", time.Since(began))
 	if now := w.session.Base(); now != base {
 		w.advertiseBase(now)
 	}
@@ -348,7 +337,6 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 		w.onClosed(w.closed.Tenants)
 	}
 	w.noteBase()
-	w.own.noteCommitted(write.Pages)
 	if savesBook {
 		w.inherited = nil
 		w.vigil.Need(nil)
@@ -362,11 +350,15 @@ func (w *writer) write(write *billdb.Write, unnamed []*core.Window, staged []sta
 	defer signal(w.committed)
 	return w.update(w.ctx, nil, func() {
 		w.windows, w.lines = slices.Delete(w.windows, 0, len(write.Windows)), w.lines-lines
-		w.endings, w.transcript = slices.Delete(w.endings, 0, len(write.Windows)), slices.Delete(w.transcript, 0, transcribed)
+		w.endings = slices.Delete(w.endings, 0, len(write.Windows))
 		w.unnamed = slices.Delete(w.unnamed, 0, len(unnamed))
 		w.hasClosed = w.hasClosed || len(write.Windows) > 0
-		clear(w.staged[:len(staged)])
-		w.staged, w.bytes = w.staged[len(staged):], w.bytes-bytes
+		if savesBook {
+			w.checkpoints = slices.Delete(w.checkpoints, 0, 1)
+		}
+		if len(write.Tenants) > 0 {
+			w.tenants = slices.Delete(w.tenants, 0, 1)
+		}
 	})
 }
 

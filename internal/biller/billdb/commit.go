@@ -27,6 +27,8 @@ type Write struct {
 	Tenants    []string
 	Pages      []history.Page
 	Checkpoint *core.Checkpoint
+	// Await, if set, returns once the Streams have stored the pages that the checkpoint needs. The bills are prepared meanwhile.
+	Await func(context.Context) error
 }
 
 // Write stores all of w or none of it.
@@ -79,6 +81,11 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 	defer staging.end()
 	if s.retrying { // a transaction that waits for the staging may have timed out, or taken a pooler's last session
 		if err := staging.wait(); err != nil {
+			return err
+		}
+	}
+	if w.Await != nil {
+		if err := w.Await(ctx); err != nil {
 			return err
 		}
 	}
@@ -155,11 +162,15 @@ func (s *Session) Write(ctx context.Context, w *Write) error {
 		}
 	}
 	for _, page := range w.Pages {
-		if !slices.Contains(s.files, page.File) {
-			s.files = append(s.files, page.File)
-		}
+		s.noteFile(page.File)
 	}
 	return nil
+}
+
+func (s *Session) noteFile(file int64) {
+	if !slices.Contains(s.files, file) {
+		s.files = append(s.files, file)
+	}
 }
 
 func sheetTable() table {
@@ -271,7 +282,7 @@ func (db *DB) writeUnresolved(ctx context.Context, tx *transaction, windows []*c
 // keepCheckpoints adds the last of some checkpoints, and deletes all but those.
 func (db *DB) keepCheckpoints(ctx context.Context, tx *transaction, kept []*core.Checkpoint) error {
 	last := kept[len(kept)-1]
-	if _, err := tx.deleteFrom(ctx, "checkpoints", "as_of <> $1 OR as_of = $2", int64(kept[0].Through()), int64(last.Through())); err != nil {
+	if err := tx.deleteFrom(ctx, "checkpoints", "as_of <> $1 OR as_of = $2", int64(kept[0].Through()), int64(last.Through())); err != nil {
 		return err
 	}
 	checkpoints := table{name: "checkpoints"}
@@ -287,6 +298,9 @@ func (s *Session) Spare(files []int64) { s.spared = files }
 
 // Garbage lists the files that no checkpoint needs, or ever will.
 func (s *Session) Garbage() (files []int64) {
+	for _, file := range s.streams.takeFiles() {
+		s.noteFile(file)
+	}
 	if len(s.checkpoints) == 0 {
 		return nil
 	}
@@ -310,9 +324,11 @@ func (s *Session) sweepFor(ctx context.Context, long time.Duration) error {
 	garbage, gone := s.Garbage(), 0
 	err := s.commit(ctx, s.head, func(tx *transaction) error {
 		for began, more := time.Now(), true; gone < len(garbage) && more; more = time.Since(began) < long {
-			if deleted, err := tx.deleteFrom(ctx, "pages", lastPages, garbage[gone], pagesPerStatement); err != nil {
+			deleted, err := affected(tx.ExecContext(ctx, "DELETE FROM pages WHERE "+lastPages, garbage[gone], pagesPerStatement))
+			if err != nil {
 				return err
-			} else if deleted < pagesPerStatement {
+			}
+			if tx.count("pages", -deleted); deleted < pagesPerStatement {
 				gone++
 			}
 		}

@@ -6,7 +6,6 @@ package billdb
 import (
 	"cmp"
 	"context"
-	"database/sql"
 	"fmt"
 	"strings"
 
@@ -88,7 +87,6 @@ type dialect struct {
 	setAside     string // renames the sheets of format 2, and makes way for a new bills view unless {replace} does
 	ownSince3    string // what format 4 adds in this database alone
 	ownSince4    string // likewise for format 5
-	writeOptions *sql.TxOptions
 	beginRead    string // only a biller runs it
 	beginWrite   string
 	breakLock    string // ends the session of a biller that has stopped in the middle of a statement
@@ -132,9 +130,7 @@ var (
 		numbersIn: "SELECT CAST(value AS BIGINT) AS value FROM json_array_elements_text(CAST(CAST(%s AS TEXT) AS json))",
 		hasSchema: `SELECT count(*) > 0 FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
 			WHERE nspname = current_schema() AND relname = 'biller'`,
-		// Whatever the server's default, a writer that has waited for a lock must see what its rival committed.
-		writeOptions: &sql.TxOptions{Isolation: sql.LevelReadCommitted},
-		beginRead:    endIfFrozen,
+		beginRead: endIfFrozen,
 		// A server that is set to acknowledge commits early must not lose a closed window.
 		beginWrite: endIfFrozen + `,
 			set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)`,
@@ -161,7 +157,7 @@ const endIfFrozen = "SELECT set_config('idle_in_transaction_session_timeout', '3
 // since6 is what format 7 adds.
 func (db *DB) since6() string {
 	return db.types.Replace("; " + tailsTable + "; " + lostHostsTable + "; " + droppedHostsTable +
-		"; INSERT INTO row_counts (name) VALUES ('tails'), ('lost_hosts'), ('dropped_hosts')" + cutoffColumns)
+		"; INSERT INTO row_counts (name) VALUES ('tails'), ('lost_hosts'), ('dropped_hosts'); " + streamsTable + cutoffColumns)
 }
 
 // createSchema makes the tables. A name that is already taken is an error: that table is someone else's.

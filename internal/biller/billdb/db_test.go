@@ -384,7 +384,7 @@ func testDurability(t *testing.T, dsn string) {
 		dsn, query, want = dsn+"&synchronous_commit=off", "SHOW synchronous_commit", "on"
 	}
 	var got string
-	testkit.Check(t, openNew(t, dsn).transact(t.Context(), nil, func(tx *transaction) error { return tx.QueryRow(query).Scan(&got) }))
+	testkit.Check(t, openNew(t, dsn).transact(t.Context(), nil, func(tx *transaction) error { return tx.QueryRowContext(t.Context(), query).Scan(&got) }))
 	if got != want {
 		t.Fatalf("%s: got %q, want %q", query, got, want)
 	}

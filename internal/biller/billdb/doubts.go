@@ -103,8 +103,7 @@ func (db *DB) writePartLosses(ctx context.Context, tx *transaction, windows []*c
 			return err
 		}
 	}
-	_, err := tx.deleteFrom(ctx, "part_losses", "window_start < $1", int64(closedThrough))
-	return err
+	return tx.deleteFrom(ctx, "part_losses", "window_start < $1", int64(closedThrough))
 }
 
 // aboutRange selects the unresolved entries that bear on the windows in [$1, $2), for the tenant $3 unless that is empty. An entry

@@ -136,7 +136,7 @@ func (s *Session) CloseByTenant(ctx context.Context) error {
 }
 
 func (db *DB) writeProgress(ctx context.Context, tx *transaction, p billing.Progress) error {
-	if _, err := tx.deleteFrom(ctx, "closed_tenants", "true"); err != nil {
+	if err := tx.deleteFrom(ctx, "closed_tenants", "true"); err != nil {
 		return err
 	}
 	rows := table{name: "closed_tenants"}
@@ -194,7 +194,7 @@ func (s *Session) writeParts(ctx context.Context, tx *transaction, windows []*co
 	if err := s.db.writePartLosses(ctx, tx, windows, closedThrough); err != nil {
 		return err
 	}
-	if _, err := tx.deleteFrom(ctx, "parts", "window_start < $1", int64(closedThrough)); err != nil || closed == nil {
+	if err := tx.deleteFrom(ctx, "parts", "window_start < $1", int64(closedThrough)); err != nil || closed == nil {
 		return err
 	}
 	return s.db.writeProgress(ctx, tx, *closed)

@@ -2,7 +2,9 @@ package billdb
 
 import (
 	"context"
+	"database/sql"
 	"encoding/json"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,10 +15,41 @@ type table struct {
 	name       string
 	rows       [][]any
 	onConflict string
+	// staged says that the rows are written apart from a commit. PostgreSQL gets them as a stream, and table row_counts leaves them out.
+	staged bool
 	// columns are given for a table that can be large, so that PostgreSQL gets it as a stream.
 	columns []string
 	// batches make further rows, of which there may be too many to hold at once. None is empty.
 	batches []func() ([][]any, error)
+}
+
+// isLarge reports whether the table is worth the two round trips of a stream.
+func (t *table) isLarge() bool {
+	const fewRows, fewBytes = 2048, 64 << 10
+	bytes := 0
+	for _, row := range t.rows[:min(len(t.rows), fewRows)] {
+		bytes += sizeOfLast(row)
+	}
+	return t.columns != nil && (t.staged || len(t.batches) > 0 || len(t.rows) > fewRows || bytes > fewBytes)
+}
+
+// sizeOfLast returns the length of a row's last value, which is the only one that may be large.
+func sizeOfLast(row []any) int {
+	switch last := row[len(row)-1].(type) {
+	case []byte:
+		return len(last)
+	case string:
+		return len(last)
+	}
+	return 0
+}
+
+// counted returns the row of table row_counts that counts the rows, if any does.
+func (t *table) counted() string {
+	if t.staged {
+		return ""
+	}
+	return t.name
 }
 
 func (t *table) add(values ...any) { t.rows = append(t.rows, values) }
@@ -48,7 +81,7 @@ func (db *DB) insert(ctx context.Context, tx *transaction, tables ...*table) (er
 	for _, t := range tables {
 		switch {
 		case len(t.rows)+len(t.batches) == 0:
-		case db.dialect == postgres && t.columns != nil:
+		case db.dialect == postgres && t.isLarge():
 			err = copyIn(ctx, tx, t)
 		default:
 			err = db.insertValues(ctx, tx, t)
@@ -61,47 +94,42 @@ func (db *DB) insert(ctx context.Context, tx *transaction, tables ...*table) (er
 }
 
 func (db *DB) insertValues(ctx context.Context, tx *transaction, t *table) error {
-	var exec execution
-	var values []any
-	prepared := 0
+	var prepared *sql.Stmt // in SQLite, for so many rows
+	preparedRows := 0
 	for rest, err := range t.each {
+		for err == nil && len(rest) > 0 {
+			rows := db.rowsFor(rest)
+			insert := func() string {
+				return db.insertInto + t.name + " VALUES " + db.tuples(rows, len(rest[0])) + t.onConflict
+			}
+			values := slices.Concat(rest[:rows]...)
+			if tx.plain == nil {
+				err = tx.run(ctx, statement{query: insert(), args: values, table: t.counted(), each: 1})
+				rest = rest[rows:]
+				continue
+			}
+			if rows != preparedRows {
+				if prepared, err = tx.plain.PrepareContext(ctx, insert()); err != nil { // closed with tx
+					return err
+				}
+			}
+			var added int64
+			added, err = affected(prepared.ExecContext(ctx, values...))
+			tx.count(t.counted(), added)
+			rest, preparedRows = rest[rows:], rows
+		}
 		if err != nil {
 			return err
-		}
-		for len(rest) > 0 {
-			rows := db.rowsFor(rest)
-			if rows != prepared {
-				prepared = rows
-				exec, err = db.statement(ctx, tx, db.insertInto+t.name+" VALUES "+db.tuples(rows, len(rest[0]))+t.onConflict)
-			}
-			if err != nil {
-				return err
-			}
-			values = values[:0]
-			for _, row := range rest[:rows] {
-				values = append(values, row...)
-			}
-			added, err := affected(exec(ctx, values...))
-			if err != nil {
-				return err
-			}
-			tx.count(t.name, added)
-			rest = rest[rows:]
 		}
 	}
 	return nil
 }
 
-// rowsFor returns how many of some rows go in the next statement. A row's last value may be large.
+// rowsFor returns how many of some rows go in the next statement.
 func (d *dialect) rowsFor(rows [][]any) (n int) {
 	const bytesPerQuery, mostParameters = 8 << 20, 1<<16 - 1
 	for size := 0; n < min(len(rows), d.rowsPerQuery, mostParameters/len(rows[0])) && size < bytesPerQuery; n++ {
-		switch last := rows[n][len(rows[n])-1].(type) {
-		case []byte:
-			size += len(last)
-		case string:
-			size += len(last)
-		}
+		size += sizeOfLast(rows[n])
 	}
 	return n
 }

@@ -57,11 +57,8 @@ func (db *DB) stageLines(ctx context.Context, plans []*piecePlan) error {
 		}
 		err := spread.Tasks(stageStreams, stageStreams, func(_, stream int) error {
 			pieces := pieceTable([]*piecePlan{plan}, stream, stageStreams)
-			return db.transact(ctx, nil, func(tx *transaction) error {
-				err := db.insert(ctx, tx, pieces)
-				clear(tx.gained) // keepStaged counts them
-				return err
-			})
+			pieces.staged = true // keepStaged counts them
+			return db.transact(ctx, nil, func(tx *transaction) error { return db.insert(ctx, tx, pieces) })
 		})
 		if err != nil {
 			return err

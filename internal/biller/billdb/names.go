@@ -62,7 +62,7 @@ func (s *Session) writeNames(ctx context.Context, tx *transaction, all []Named) 
 			n.Names.AddAll(part.Names)
 		}
 		const takenIn = "slot = $1 AND window_start >= $2 AND window_start < $3"
-		if _, err := tx.deleteFrom(ctx, "part_names", takenIn, int64(n.Slot), int64(from), int64(n.To)); err != nil {
+		if err := tx.deleteFrom(ctx, "part_names", takenIn, int64(n.Slot), int64(from), int64(n.To)); err != nil {
 			return err
 		}
 		rows := namesTable([]Named{n})
@@ -147,7 +147,7 @@ func (db *DB) joinNames(ctx context.Context, tx *transaction) error {
 	if err != nil {
 		return err
 	}
-	if _, err := tx.deleteFrom(ctx, "names", "slot = $1 AND window_start >= $2", int64(slot), int64(from)); err != nil {
+	if err := tx.deleteFrom(ctx, "names", "slot = $1 AND window_start >= $2", int64(slot), int64(from)); err != nil {
 		return err
 	}
 	return db.insert(ctx, tx, namesTable([]Named{joined}))

@@ -1,7 +1,6 @@
 package billdb
 
 import (
-	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -12,7 +11,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/sqlitefile"
 )
 
-// connections is the size of the pool, apart from PostgreSQL's sessions for staging lines. Each SQLite connection has its own cache.
+// connections is the size of the pool, apart from PostgreSQL's sessions for pages. Each SQLite connection has its own cache.
 const connections = 6
 
 // DB is a billing database. It is safe for concurrent use, also by several processes.
@@ -30,6 +29,8 @@ type DB struct {
 	follows  bool        // see OpenFollowing
 	listed   *Closed     // see BeginListing
 	timedOut atomic.Bool // whether contend last did
+	// turn has SQLite's writers take turns in order. The file's own lock would let a busy one keep out the others.
+	turn chan struct{}
 }
 
 // Open opens a SQLite file or a PostgreSQL database, and creates the tables if they are missing.
@@ -71,7 +72,7 @@ func (db *DB) connect(ctx context.Context, dsn string) (*DB, error) {
 func (db *DB) use(pool *sql.DB, d *dialect) {
 	size := connections
 	if d == postgres && db.writes {
-		size += stageStreams
+		size += stageStreams + streamCount
 	}
 	pool.SetMaxOpenConns(size)
 	pool.SetMaxIdleConns(size)
@@ -122,69 +123,4 @@ func (db *DB) Close() error {
 		return db.sql.Close()
 	}
 	return nil
-}
-
-// snapshot makes a transaction's reads see one state of the database.
-var snapshot = &sql.TxOptions{ReadOnly: true, Isolation: sql.LevelRepeatableRead}
-
-// transaction keeps its connection, for what only the driver can do.
-type transaction struct {
-	*sql.Tx
-	conn   *sql.Conn
-	gained map[string]int64 // rows, by table
-}
-
-// transact does work in one transaction. When it returns nil, the writes are durable in the
-// database that was named to Open.
-func (db *DB) transact(ctx context.Context, options *sql.TxOptions, work func(*transaction) error) error {
-	if err := db.file.Check(); err != nil {
-		return err
-	}
-	conn, err := db.sql.Conn(ctx)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = conn.Close() }()
-	tx := &transaction{conn: conn}
-	if tx.Tx, err = conn.BeginTx(ctx, cmp.Or(options, db.writeOptions)); err != nil {
-		return err
-	}
-	if options != snapshot && db.beginWrite != "" {
-		_, err = tx.ExecContext(ctx, db.beginWrite)
-	} else if db.writes && db.beginRead != "" {
-		_, err = tx.ExecContext(ctx, db.beginRead)
-	}
-	if err == nil {
-		err = work(tx)
-	}
-	if err == nil {
-		err = tx.writeCounts(ctx)
-	}
-	if err == nil && options != snapshot {
-		err = db.file.CountCommit(ctx, tx.Tx)
-	}
-	if err != nil {
-		_ = tx.Rollback()
-		return err
-	}
-	if err := tx.Commit(); err != nil {
-		return err
-	}
-	return db.file.Check()
-}
-
-// execution runs one statement with some arguments.
-type execution func(ctx context.Context, args ...any) (sql.Result, error)
-
-// statement readies a query that tx will run many times. Use it in place of PrepareContext, whose
-// statements outlive the transaction in PostgreSQL, where a pooler then lends the session to others.
-func (db *DB) statement(ctx context.Context, tx *transaction, query string) (execution, error) {
-	if db.dialect != sqlite {
-		return func(ctx context.Context, args ...any) (sql.Result, error) { return tx.ExecContext(ctx, query, args...) }, nil
-	}
-	prepared, err := tx.PrepareContext(ctx, query) // closed with tx
-	if err != nil {
-		return nil, err
-	}
-	return prepared.ExecContext, nil
 }

@@ -8,7 +8,6 @@ import (
 	"iter"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/stdlib"
 
 	"github.com/larchpoint/plimsoll/internal/biller/billdb/dbconn"
 )
@@ -49,9 +48,12 @@ func copyIn(ctx context.Context, tx *transaction, t *table) error {
 		}
 		return row, failure
 	}
-	return tx.conn.Raw(func(conn any) error {
-		added, err := conn.(*stdlib.Conn).Conn().CopyFrom(ctx, pgx.Identifier{t.name}, t.columns, pgx.CopyFromFunc(nextRow))
-		tx.count(t.name, added)
+	if err := tx.flush(ctx); err != nil {
+		return err
+	}
+	return withDriver(tx.conn, func(conn *pgx.Conn) error {
+		added, err := conn.CopyFrom(ctx, pgx.Identifier{t.name}, t.columns, pgx.CopyFromFunc(nextRow))
+		tx.count(t.counted(), added)
 		return cmp.Or(failure, err)
 	})
 }

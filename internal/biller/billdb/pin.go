@@ -189,7 +189,7 @@ func (db *DB) AddCell(ctx context.Context, was Pin, c Cell, start cell.Cursor, e
 			c.Whole = reach.Proven
 		}
 		pin.Cells = append(pin.Cells, c)
-		if _, err := tx.deleteFrom(ctx, "checkpoints", "true"); err != nil {
+		if err := tx.deleteFrom(ctx, "checkpoints", "true"); err != nil {
 			return err
 		}
 		var widened []*core.Checkpoint

@@ -18,7 +18,7 @@ var (
 	// countedTables adds those that a reader of bills does not need, and so may have no right to read.
 	countedTables = append([]string{"pages", "resumes", "names", "part_names", "earlier_names", "run_hosts", "cell_recoveries"}, billedTables...)
 	// allCounted adds those of format 7.
-	allCounted = append([]string{"tails", "lost_hosts", "dropped_hosts"}, countedTables...)
+	allCounted = append([]string{"tails", "lost_hosts", "dropped_hosts", "page_streams"}, countedTables...)
 )
 
 // counted returns the tables that the database's format counts.
@@ -42,20 +42,18 @@ func (tx *transaction) count(table string, rows int64) {
 	tx.gained[table] += rows
 }
 
-// deleteFrom deletes a table's rows that meet a condition, and returns how many did.
-func (tx *transaction) deleteFrom(ctx context.Context, table, condition string, args ...any) (int64, error) {
-	deleted, err := affected(tx.ExecContext(ctx, "DELETE FROM "+table+" WHERE "+condition, args...))
-	tx.count(table, -deleted)
-	return deleted, err
+// deleteFrom deletes a table's rows that meet a condition.
+func (tx *transaction) deleteFrom(ctx context.Context, table, condition string, args ...any) error {
+	return tx.run(ctx, statement{query: "DELETE FROM " + table + " WHERE " + condition, args: args, table: table, each: -1})
 }
 
 // put adds a row. If its key is taken, it makes an update instead, whose parameters are the same values.
 func (tx *transaction) put(ctx context.Context, table, update string, values ...any) error {
-	added, err := affected(tx.ExecContext(ctx, "INSERT INTO "+table+" VALUES "+postgres.tuples(1, len(values))+" ON CONFLICT DO NOTHING", values...))
-	if tx.count(table, added); err == nil && added == 0 {
-		_, err = tx.ExecContext(ctx, "UPDATE "+table+" SET "+update, values...)
+	if err := tx.send(ctx, "UPDATE "+table+" SET "+update, values...); err != nil {
+		return err
 	}
-	return err
+	insert := "INSERT INTO " + table + " VALUES " + postgres.tuples(1, len(values)) + " ON CONFLICT DO NOTHING"
+	return tx.run(ctx, statement{query: insert, args: values, table: table, each: 1})
 }
 
 func affected(result sql.Result, err error) (int64, error) {
@@ -67,6 +65,11 @@ func affected(result sql.Result, err error) (int64, error) {
 
 // writeCounts must come last in a transaction.
 func (tx *transaction) writeCounts(ctx context.Context) error {
+	if slices.ContainsFunc(tx.waiting, func(s statement) bool { return s.table != "" }) {
+		if err := tx.flush(ctx); err != nil {
+			return err
+		}
+	}
 	var cases []string
 	var gains []any
 	for _, table := range allCounted {
@@ -79,8 +82,7 @@ func (tx *transaction) writeCounts(ctx context.Context) error {
 		return nil
 	}
 	gain := "CASE name " + strings.Join(cases, " ") + " END"
-	_, err := tx.ExecContext(ctx, "UPDATE row_counts SET total = total + "+gain+" WHERE "+gain+" <> 0", gains...)
-	return err
+	return tx.send(ctx, "UPDATE row_counts SET total = total + "+gain+" WHERE "+gain+" <> 0", gains...)
 }
 
 // countOf is an expression for the rows of whichever of some tables the column `name` says.
@@ -98,8 +100,8 @@ func countOf(tables []string) string {
 
 // beginCounts takes the tables as they are.
 func (tx *transaction) beginCounts(ctx context.Context) error {
-	clear(tx.gained)
 	_, err := tx.ExecContext(ctx, "UPDATE row_counts SET total = "+countOf(countedTables))
+	clear(tx.gained)
 	return err
 }
 
@@ -108,7 +110,11 @@ func checkCounts(ctx context.Context, q querier, format int, tables []string) er
 	if format < transcriptVersion {
 		return nil
 	}
-	names, err := all(ctx, q, "SELECT name, total, coalesce("+countOf(tables)+", total) FROM row_counts", nil, func(rows *sql.Rows) (name string, err error) {
+	total := "total"
+	if slices.Contains(tables, "page_streams") {
+		total = "CAST(total + CASE name WHEN 'pages' THEN (SELECT coalesce(sum(sent), 0) FROM page_streams) ELSE 0 END AS BIGINT)"
+	}
+	names, err := all(ctx, q, "SELECT name, "+total+", coalesce("+countOf(tables)+", total) FROM row_counts", nil, func(rows *sql.Rows) (name string, err error) {
 		var written, found int64
 		if err = rows.Scan(&name, &written, &found); err == nil && found < written {
 			err = contradiction("table `%s` has only %d of its %d rows", name, found, written)

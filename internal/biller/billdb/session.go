@@ -50,6 +50,8 @@ type Session struct {
 	notedRuns   map[slotRun]bool      // in table run_hosts
 	least       int64                 // number for a commit
 	byTenant    bool                  // as in Closed
+	sent        sentCounts            // when it was loaded
+	streams     *Streams              // from its first commit on
 	spared      []int64               // see Spare
 	untidy      bool                  // whether the last Write has left work for Tidy
 	retrying    bool                  // whether the last Write has failed
@@ -92,6 +94,11 @@ func (s *Session) load(ctx context.Context, tx *transaction, unresolvedFrom even
 			SELECT file FROM found WHERE file IS NOT NULL`
 	if s.files, err = all(ctx, tx, files, nil, scanOne[int64]); err != nil {
 		return err
+	}
+	if s.db.writes {
+		if s.sent, err = readSent(ctx, tx); err != nil {
+			return err
+		}
 	}
 	if err := s.loadEarly(ctx, tx); err != nil {
 		return err
@@ -159,8 +166,7 @@ func (s *Session) Rewind(ctx context.Context) error {
 	}
 	base := s.Base()
 	err := s.commit(ctx, s.head, func(tx *transaction) error {
-		_, err := tx.deleteFrom(ctx, "checkpoints", "as_of <> $1", int64(base.Through()))
-		return err
+		return tx.deleteFrom(ctx, "checkpoints", "as_of <> $1", int64(base.Through()))
 	})
 	if err == nil {
 		s.checkpoints = []*core.Checkpoint{base}
@@ -179,7 +185,8 @@ func (s *Session) NumberFrom(least int64) { s.least = least }
 
 func (s *Session) nextCommit() int64 { return max(s.commitNumber+1, s.least) }
 
-var errCommitted = errors.New("an earlier try was committed")
+// errSwap says that a transaction has not found the database as its Session left it.
+var errSwap = errors.New("the database has changed under this biller")
 
 // contend is transact for work that changes the head or the drafts, which a frozen biller may have locked.
 func (db *DB) contend(ctx context.Context, work func(*transaction) error) error {
@@ -196,33 +203,34 @@ func (db *DB) contend(ctx context.Context, work func(*transaction) error) error 
 // commit does work in a transaction that replaces the head, unless someone else has.
 func (s *Session) commit(ctx context.Context, next head, work func(*transaction) error) error {
 	const swap = `UPDATE biller SET closed_through = $1, first_window = $2, tenants = $3, commit_number = $4, writer = $5
-		WHERE commit_number = $6 AND writer = $7 AND NOT EXISTS (SELECT 1 FROM windows WHERE window_start >= $8)`
+		WHERE commit_number = $6 AND writer = $7 AND NOT EXISTS (SELECT 1 FROM windows WHERE window_start >= $8) RETURNING id`
 	next.commitNumber, next.writer = max(next.commitNumber, s.nextCommit()), s.name
 	err := s.db.contend(ctx, func(tx *transaction) error {
-		result, err := tx.ExecContext(ctx, swap, int64(next.closedThrough), int64(next.firstWindow), next.tenants, next.commitNumber, next.writer,
+		err := tx.require(ctx, 1, errSwap, swap, int64(next.closedThrough), int64(next.firstWindow), next.tenants, next.commitNumber, next.writer,
 			s.commitNumber, s.writer, int64(s.closedThrough))
+		if err == nil {
+			err = s.holdStreams(ctx, tx)
+		}
 		if err != nil {
 			return err
 		}
-		if changed, err := result.RowsAffected(); err != nil {
-			return err
-		} else if changed == 1 {
-			return work(tx)
-		}
-		found, err := readHead(ctx, tx)
-		if err != nil {
-			return err
-		}
-		next.commitNumber = found.commitNumber // an earlier try may have had another
-		if found == next && found.commitNumber > s.commitNumber {
-			return errCommitted
-		}
-		return ErrOvertaken
+		return work(tx)
 	})
-	if err != nil && !errors.Is(err, errCommitted) {
+	if errors.Is(err, errSwap) {
+		var found head
+		found, err = readHead(ctx, s.db.sql)
+		next.commitNumber = found.commitNumber // an earlier try, with another number, may have been committed
+		if err == nil && (found != next || found.commitNumber <= s.commitNumber) {
+			err = ErrOvertaken
+		}
+	}
+	if err != nil {
 		return err
 	}
 	s.head, s.followed = next, false
+	if s.streams == nil {
+		s.streams = &Streams{db: s.db, name: s.name, sent: s.sent, files: map[int64]bool{}}
+	}
 	return nil
 }
 
@@ -231,7 +239,10 @@ func (s *Session) Verify(ctx context.Context) error {
 	if s.followed {
 		return ErrOvertaken
 	}
-	return s.Lead().Verify(ctx)
+	if err := s.Lead().Verify(ctx); err != nil {
+		return err
+	}
+	return s.streams.verify(ctx)
 }
 
 // Lead is a Session's last commit, for other goroutines. It holds until another Session commits, or the database loses that commit.

@@ -23,7 +23,7 @@ const tailsTable = `CREATE TABLE tails (
 // the same, so it then changes nothing.
 func (db *DB) PutTail(ctx context.Context, slot int, reach cell.Cursor, latest event.Time, pages iter.Seq2[[]byte, error]) error {
 	err := db.contend(ctx, func(tx *transaction) error {
-		if _, err := tx.deleteFrom(ctx, "tails", "slot = $1 AND (life <> $2 OR reach < $3)", int64(slot), int64(reach.Life), int64(reach.Index)); err != nil {
+		if err := tx.deleteFrom(ctx, "tails", "slot = $1 AND (life <> $2 OR reach < $3)", int64(slot), int64(reach.Life), int64(reach.Index)); err != nil {
 			return err
 		}
 		var number int64
@@ -74,7 +74,7 @@ func (db *DB) SweepTails(ctx context.Context) error {
 		return err
 	}
 	return db.contend(ctx, func(tx *transaction) error {
-		_, err := tx.deleteFrom(ctx, "tails", passed)
+		err := tx.deleteFrom(ctx, "tails", passed)
 		if err == nil {
 			_, err = lockPin(ctx, tx)
 		}

@@ -48,6 +48,14 @@ func (c *Closer) Ending(cut transcript.Cut) *Ending {
 	return &Ending{cut.From, *c.position(), cut.Stretch}
 }
 
+// Files lists those that the Ending needs. It may be nil.
+func (e *Ending) Files() []int64 {
+	if e == nil {
+		return nil
+	}
+	return transcript.Numbers(e.stretch)
+}
+
 // InLivesOf reports whether no cell has been recovered since a checkpoint.
 func (c *Closer) InLivesOf(last *Checkpoint) bool { return slices.Equal(c.lives, last.Lives) }
 

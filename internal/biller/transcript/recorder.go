@@ -1,6 +1,7 @@
 package transcript
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -22,6 +23,7 @@ const (
 type Recorder struct {
 	id       int64
 	maxBytes int
+	filled   chan struct{} // tells that it holds a whole page
 
 	mu      sync.Mutex
 	from    event.Time // it has every event that it was given with this time or a later one
@@ -29,6 +31,7 @@ type Recorder struct {
 	files   []File     // that have its earlier batches
 	cut     []File     // of the last Cut, until SkipTo
 	ended   bool       // whether the last of those takes no more pages
+	next    int64      // the number for its next file, or 0
 	held    []heldPage // its later batches
 	bytes   int        // of those
 	encoder Encoder
@@ -42,14 +45,17 @@ type heldPage struct {
 // NewRecorder returns one that will be given every event from a time on, and holds at most so many bytes.
 // No other Recorder of the database may have its id.
 func NewRecorder(id int64, from event.Time, maxBytes int) *Recorder {
-	return &Recorder{id: id, from: from, maxBytes: maxBytes}
+	return &Recorder{id: id, from: from, maxBytes: maxBytes, filled: make(chan struct{}, 1)}
 }
 
-// Held returns how many bytes wait for Flush.
-func (r *Recorder) Held() int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.bytes
+// AwaitPage returns once an Add has left a whole page or more to Pour. It reports false if ctx ends first.
+func (r *Recorder) AwaitPage(ctx context.Context) bool {
+	select {
+	case <-r.filled:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // Add takes the batches of a fold. If it cannot keep them, it begins again after them.
@@ -61,6 +67,9 @@ func (r *Recorder) Add(batches []billing.Batch) {
 	}
 	if r.latest >= r.from && !r.hold(batches) {
 		r.skipTo(r.latest + 1)
+	}
+	if r.bytes >= PageBytes && len(r.filled) == 0 {
+		r.filled <- struct{}{}
 	}
 }
 
@@ -140,32 +149,72 @@ func (r *Recorder) EndFile() {
 type Cut struct {
 	From    event.Time     // it has every event from this time on
 	Stretch Stretch        // with no Through
-	Pages   []history.Page // those of the Stretch that no earlier Cut had
+	Pages   []history.Page // those of the Stretch that no earlier Cut or Pour had
 }
 
-// Flush turns what it holds into pages, which the caller must store. It does nothing unless it has every event from a time on.
-func (r *Recorder) Flush(from event.Time, newFile func() int64) (_ Cut, whole bool) {
+// Supply gives the Recorder a number for its next file, if it has none.
+func (r *Recorder) Supply(newFile func() int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.from > from {
-		return Cut{}, false
+	if r.next == 0 {
+		r.next = newFile()
 	}
+}
+
+// Pour turns what it holds into pages, which the caller must store. It does nothing if it needs a file and has been supplied none.
+func (r *Recorder) Pour() []history.Page {
+	r.mu.Lock()
 	var pages []history.Page
+	if r.next != 0 || !r.needsFile() {
+		pages = r.take(nil)
+	}
+	r.mu.Unlock()
+	return pack(pages)
+}
+
+// Flush is Pour for the end of a window. It does nothing unless it has every event from a time on.
+func (r *Recorder) Flush(from event.Time, newFile func() int64) (cut Cut, whole bool) {
+	r.mu.Lock()
+	if whole = r.from <= from; whole {
+		pages := r.take(newFile)
+		r.cut = slices.Clone(r.files)
+		cut = Cut{r.from, Stretch{Recorder: r.id, Files: r.cut}, pages}
+	}
+	r.mu.Unlock()
+	pack(cut.Pages)
+	return cut, whole
+}
+
+func (r *Recorder) needsFile() bool { return len(r.files) == 0 || r.ended }
+
+// take numbers the held pages, and returns them with their content for data.
+func (r *Recorder) take(newFile func() int64) (pages []history.Page) {
 	for _, page := range r.held {
-		if len(r.files) == 0 || r.ended {
-			r.files, r.ended = append(r.files, File{Number: newFile()}), false
+		if r.needsFile() {
+			if r.next == 0 {
+				r.next = newFile()
+			}
+			r.files, r.ended, r.next = append(r.files, File{Number: r.next}), false, 0
 		}
 		f := &r.files[len(r.files)-1]
-		pages = append(pages, history.NewPage(f.Number, f.Pages, f.Pages, page.content))
+		pages = append(pages, history.Page{File: f.Number, Last: f.Pages, Data: page.content})
 		f.Pages, f.Latest = f.Pages+1, max(f.Latest, page.latest)
 	}
-	r.held, r.bytes, r.cut = nil, 0, slices.Clone(r.files)
-	return Cut{r.from, Stretch{Recorder: r.id, Files: r.cut}, pages}, true
+	r.held, r.bytes = nil, 0
+	return pages
+}
+
+// pack finishes what take has returned. It is called with no lock, so that no fold waits for it.
+func pack(pages []history.Page) []history.Page {
+	for i, page := range pages {
+		pages[i] = history.NewPage(page.File, page.Last, page.Last, page.Data)
+	}
+	return pages
 }
 
 // Files lists those that the last Cut or a later one may need.
 func (r *Recorder) Files() []int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return Numbers(Stretch{Files: r.cut}, Stretch{Files: r.files})
+	return append(Numbers(Stretch{Files: r.cut}, Stretch{Files: r.files}), r.next)
 }

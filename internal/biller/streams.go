@@ -1,0 +1,179 @@
+package biller
+
+import (
+	"context"
+	"slices"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+)
+
+// The writer's pages go to the database on several streams, beside the commits. The transcript goes first, since
+// the next close waits for it, and it has streams that the state's pages never take.
+const (
+	transcriptStreams = 2
+	// leastBatch is the bytes of the state's pages that are worth a further stream.
+	leastBatch = 1 << 20
+)
+
+// queuedPage is a page that the database does not have yet.
+type queuedPage struct {
+	history.Page
+	spooled extent // if its length is not 0, the page's data is there
+	own     bool   // whether that is in writer.own, and not in writer.spool
+	stored  bool   // set at last, under the writer's lock
+}
+
+func (p *queuedPage) size() int { return len(p.Data) + p.spooled.length }
+
+// pageQueue is guarded by the writer's lock.
+type pageQueue struct {
+	waiting      []*queuedPage // for a stream
+	waitingBytes int
+	taken        []*queuedPage // by streams
+	streams      int           // that have some of those
+	inMemory     int           // the bytes of all its pages, but for those in a scratch file
+	files        map[int64]int // how many pages it has of each
+}
+
+func (q *pageQueue) add(page *queuedPage) {
+	if q.files == nil {
+		q.files = map[int64]int{}
+	}
+	q.waiting = append(q.waiting, page)
+	q.waitingBytes += page.size()
+	q.inMemory += len(page.Data)
+	q.files[page.File]++
+}
+
+func (q *pageQueue) isEmpty() bool { return len(q.files) == 0 }
+
+// hasAny reports whether the database lacks a page of one of some files.
+func (q *pageQueue) hasAny(files []int64) bool {
+	return slices.ContainsFunc(files, func(file int64) bool { return q.files[file] > 0 })
+}
+
+// hasten moves the pages of some files to the front, where a checkpoint may be many seconds ahead of them.
+func (q *pageQueue) hasten(files []int64) {
+	if !q.hasAny(files) {
+		return
+	}
+	var first, rest []*queuedPage
+	for _, page := range q.waiting {
+		if slices.Contains(files, page.File) {
+			first = append(first, page)
+		} else {
+			rest = append(rest, page)
+		}
+	}
+	q.waiting = append(first, rest...)
+}
+
+// take gives a stream the first pages, up to the one that reaches so many bytes.
+func (q *pageQueue) take(most int) (batch []*queuedPage) {
+	for bytes := 0; len(q.waiting) > 0 && bytes < most; q.waiting = q.waiting[1:] {
+		page := q.waiting[0]
+		batch, q.waiting[0] = append(batch, page), nil
+		bytes += page.size()
+		q.waitingBytes -= page.size()
+	}
+	q.taken = append(q.taken, batch...)
+	q.streams++
+	return batch
+}
+
+// noteStored takes back what take has given.
+func (q *pageQueue) noteStored(batch []*queuedPage) {
+	for _, page := range batch {
+		q.inMemory -= len(page.Data)
+		if q.files[page.File]--; q.files[page.File] == 0 {
+			delete(q.files, page.File)
+		}
+		page.stored, page.Data = true, nil
+	}
+	q.taken = slices.DeleteFunc(q.taken, func(page *queuedPage) bool { return page.stored })
+	q.streams--
+}
+
+// dueQueue returns the queue that a free one of so many streams should serve, or nil.
+func (w *writer) dueQueue(streams int) *pageQueue {
+	switch state := &w.state; {
+	case len(w.transcript.waiting) > 0:
+		return &w.transcript
+	case len(state.waiting) > 0 && state.streams == 0, state.waitingBytes >= leastBatch && state.streams < streams-transcriptStreams:
+		return state
+	}
+	return nil
+}
+
+// stream stores pages on one stream, until ctx ends or the database refuses them.
+func (w *writer) stream(ctx context.Context, store *billdb.Streams, number int) error {
+	streams, most := store.Limits()
+	most = min(most, max(w.stagedBytes()/streams, leastBatch))
+	for {
+		var queue *pageQueue
+		var batch []*queuedPage
+		err := w.update(ctx, func() bool {
+			queue = w.dueQueue(streams)
+			return queue != nil
+		}, func() {
+			batch = queue.take(min(most, max(queue.waitingBytes/streams, leastBatch)))
+		})
+		if err != nil {
+			return err
+		}
+		pages, err := w.gather(batch)
+		if err != nil {
+			return err
+		}
+		if err := w.ask(ctx, func(ctx context.Context) error { return store.Put(ctx, number, pages) }); err != nil {
+			return err
+		}
+		w.own.noteCommitted(pages)
+		_ = w.update(ctx, nil, func() { queue.noteStored(batch) })
+	}
+}
+
+// gather returns some pages with their data.
+func (w *writer) gather(batch []*queuedPage) (pages []history.Page, err error) {
+	for _, queued := range batch {
+		page := queued.Page
+		if queued.own {
+			page.Data, err = w.own.read(queued.spooled)
+		} else if queued.spooled.length > 0 {
+			page.Data, err = w.spool.take(queued.spooled)
+		}
+		if err != nil {
+			return nil, err
+		}
+		pages = append(pages, page)
+	}
+	return pages, nil
+}
+
+func (w *writer) addTranscript(pages []history.Page) {
+	_ = w.update(w.ctx, nil, func() {
+		for _, page := range pages {
+			w.transcript.add(&queuedPage{Page: page})
+		}
+	})
+}
+
+// transcriptBytes returns how much of the transcript waits to be written.
+func (w *writer) transcriptBytes() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.transcript.inMemory
+}
+
+// awaitTranscript returns a function that waits until the database has the transcript as far as it goes now.
+func (w *writer) awaitTranscript() func(context.Context) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	pages := slices.Concat(w.transcript.taken, w.transcript.waiting)
+	return func(ctx context.Context) error {
+		return w.update(ctx, func() bool {
+			return !slices.ContainsFunc(pages, func(page *queuedPage) bool { return !page.stored })
+		}, nil)
+	}
+}
