@@ -8,9 +8,12 @@ import (
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billdb"
+	"github.com/larchpoint/plimsoll/internal/biller/billing"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/billingtest"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/history"
+	"github.com/larchpoint/plimsoll/internal/biller/transcript"
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
+	"github.com/larchpoint/plimsoll/reader"
 )
 
 func TestHistoryThatASliceWaitsForIsWrittenBeforeACheckpointsPages(t *testing.T) {
@@ -27,6 +30,36 @@ func TestHistoryThatASliceWaitsForIsWrittenBeforeACheckpointsPages(t *testing.T)
 		defer w.mu.Unlock()
 		if batch := w.dueQueue(1).take(leastBatch); len(batch) != 1 || batch[0].File != archive || len(w.state.waiting) != 2 {
 			t.Errorf("the next write has %d pages, from file %d", len(batch), batch[0].File)
+		}
+	})
+}
+
+// The closing stage does nothing here, as during a long slice, and the state's pages keep all their streams busy.
+func TestBug3026TheTranscriptGoesOutDuringACheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const streams, state, file, pages = 8, 1, 2, 10
+		p := &pass{biller: &biller{Config: Config{Memory: DefaultMemory}}, recorder: transcript.NewRecorder(1, minute(0), 2*transcript.PageBytes)}
+		w := &writer{biller: p.biller, ctx: t.Context(), changed: make(chan struct{}), leads: true}
+		for last := range int64(2 * streams) {
+			testkit.Check(t, w.forBook().Put([]history.Page{{File: state, Last: last, Data: make([]byte, leastBatch)}}))
+		}
+		for w.dueQueue(streams) != nil {
+			w.state.take(leastBatch)
+		}
+		c := &closing{pass: p, writer: w}
+		p.recorder.Supply(func() int64 { return file })
+		defer c.pourTranscript(t.Context())()
+		for range pages {
+			batch := billing.Batch{Highest: minute(0)}
+			batch.Encoded = reader.Encoded{Block: make([]byte, transcript.PageBytes), Events: 1}
+			p.recorder.Add([]billing.Batch{batch})
+			synctest.Wait()
+		}
+		if _, whole := p.recorder.Flush(minute(0), nil); !whole || w.transcript.files[file] != pages {
+			t.Errorf("the writer has %d pages; whether that is all: %v", w.transcript.files[file], whole)
+		}
+		if w.state.streams == streams || w.dueQueue(streams) != &w.transcript {
+			t.Error("no stream is free for the transcript")
 		}
 	})
 }

@@ -809,7 +809,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [2281](bug-2281-a-restore-forgets-a-resumed-cell-that-is-slow.md) | operating | closed | a restore forgot a resumed cell that was slow to answer | `TestP7CellsAreAddedAndDroppedUnderLoadByBillersThatAreKilled` |
 | [2282](bug-2282-the-test-of-freezes-starved-its-own-billers.md) | biller | closed | the test of freezes starved its own billers | `TestBug1133AStandbyGoesOnInWhicheverTransactionTheLeaderFreezes` |
 | [2283](bug-2283-a-frozen-biller-kept-its-snapshot.md) | biller | closed | a frozen biller kept its snapshot for ever | `TestBug2283PostgreSQLEndsEachTransactionThatABillerFreezesIn` |
-| [2284](bug-2284-a-busy-writer-frees-nothing.md) | biller | **open** | a writer that is never idle frees no pages | `TestBug2284AWriterThatIsNeverIdleFreesItsTranscripts` |
+| [2284](bug-2284-a-busy-writer-frees-nothing.md) | biller | closed | a writer that is never idle frees no pages | `TestBug2284AWriterThatIsNeverIdleFreesItsTranscripts` |
 | [2285](bug-2285-a-cell-under-add-cell-could-not-be-lost.md) | biller | closed | `--lost-cell` hung if the cell was still under `add-cell` | `TestBug2285ACellCanBeLostWhileItIsStillToBeAdded` |
 | [2286](bug-2286-a-silent-store-passed-for-a-dropped-cell.md) | biller | closed | any silent `--store` passed for a dropped cell |  |
 | [2287](bug-2287-an-added-cells-drop-was-on-no-bill.md) | biller | closed | an added cell's dropped host was on no bill | `TestBug2287ACellWithADropInAClosedWindowCannotBeAdded` |
@@ -956,6 +956,7 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3017](bug-3017-a-topics-error-was-ignored.md) | delivery | closed | an error in a Kafka topic's settings was ignored | `TestATopicWhoseSettingsDrawAnErrorGetsNoRows` |
 | [3018](bug-3018-six-untruths-on-the-pages.md) | operating | closed | six untruths on the status and fleet pages |  |
 | [3024](bug-3024-wide-rows-took-gigabytes.md) | biller | closed | `deliver` took gigabytes for wide rows | `TestAPageOfLinesWithManyMetersEndsEarly` |
+| [3026](bug-3026-a-close-waited-for-a-whole-checkpoint.md) | biller | closed | a close waited for a whole checkpoint | `TestBug3026TheTranscriptGoesOutDuringACheckpoint` |
 | [3028](bug-3028-the-race-detector-held-up-a-reader.md) | readers | closed | a reader's test ran out of time under the race detector | `TestP3AFaultyReplicaCostsAReaderFarBehindOnlyTime` |
 | [3120](bug-3120-a-client-names-a-sandbox-that-its-history-ends.md) | trackers | closed | a client named a sandbox that its own history ended |  |
 | [3140](bug-3140-a-torn-commit-passed-for-damage.md) | agent | closed | a torn commit of several records passed for damage | `TestP1P2P5ThroughCrashesCutsAndClockSteps` |

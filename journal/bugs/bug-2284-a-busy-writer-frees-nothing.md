@@ -8,4 +8,6 @@
 
 **What failed.** A sweep after each write, once one had been due for a minute, left 29 files, since none was garbage yet. The saved state must be allowed to pass waiting windows too.
 
-**Test.** `TestBug2284AWriterThatIsNeverIdleFreesItsTranscripts` expects the failure.
+**Fix.** The state's pages are [streamed beside the commits](../1420-pages-go-beside-the-commits.md). A checkpoint whose pages are stored goes before the windows that came after it, and a sweep that has been due for a minute goes before them all.
+
+**Test.** `TestBug2284AWriterThatIsNeverIdleFreesItsTranscripts`.

@@ -24,8 +24,7 @@ func (db *DB) NoteDrops(ctx context.Context, name string, drops []cell.Drop, clo
 				return err
 			}
 		}
-		_, err := tx.deleteFrom(ctx, "dropped_hosts", "ends < $1", int64(closedThrough))
-		return err
+		return tx.deleteFrom(ctx, "dropped_hosts", "ends < $1", int64(closedThrough))
 	})
 }
 

@@ -49,6 +49,11 @@ var bugs = []bug{
 	{"due: a recovered cell's late events are lost", "biller/billdb/cutoff.go", "if named.To < closedThrough {", "if true {"},
 	{"due: one cell proves a window", "biller/core/cutoff.go", "min(w.CompleteThrough, from.proven)", "from.proven"},
 
+	// The pages of the billing database. Each is caught by the seeded test of their streams, unless byHand names another test.
+	{"pages: a commit overlooks a lost page", "biller/billdb/streams.go", "return tx.require(ctx, 0, errSwap, query, args...)", "return tx.send(ctx, query, args...)"},
+	{"pages: a biller stores them after it is overtaken", "biller/billdb/streams.go", "AND writer = $2 AND", "AND $2 <> '' AND"},
+	{"pages: a takeover overlooks the latest", "biller/billdb/streams.go", "WHERE sent = \" + seen", "WHERE sent >= \" + seen"},
+
 	// The stream of bills. Each is caught by the seeded test of failovers, unless byHand names another test.
 	{"stream: a lost commit is taken for present", "biller/billstream/resume.go", "if hasSheet && sameWindows && (", "if sameWindows && ("},
 	{"stream: a window that was closed again is not noticed", "biller/billstream/resume.go", "sameWindows := fingerprint == w.at.fingerprint", "sameWindows := true"},

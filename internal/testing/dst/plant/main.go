@@ -100,6 +100,9 @@ func (b bug) hunt(root, scratch string, seeds int) (string, error) {
 	if strings.HasPrefix(b.name, "stripe:") && !ok {
 		t, ok = test{"deliver/stripe", "TestInvoicesEqualTheBillsWhateverFails"}, true
 	}
+	if strings.HasPrefix(b.name, "pages:") && !ok {
+		t, ok = test{"biller/billdb", "TestACommitVouchesForEveryPageThatItsSessionHasStored"}, true
+	}
 	if strings.HasPrefix(b.name, "parked:") {
 		t, ok = test{"sys/link", "TestParkedStreamsGiveEachMessageOnceAndInOrder"}, true
 	}
