@@ -52,6 +52,8 @@ type Options struct {
 	ShortestSlice time.Duration
 	// CutEvents is the fewest events for which a slice is ended sooner than that. The default is 100,000.
 	CutEvents int
+	// AllContested has the rules judge every sandbox in every slice, with no fast path. It changes no bill, which tests check.
+	AllContested bool
 
 	// MaxBytes is the memory for sandboxes and open slices. See Folder.Fullness.
 	MaxBytes int64
@@ -154,7 +156,7 @@ func newBook(options Options, names *ident.Names, firstFile int64) *Book {
 func (b *Book) Folder() *fold.Folder {
 	return fold.New(fold.Config{
 		Cells: b.Cells, Grid: &b.Grid, Names: b.Names, Budget: b.store.Budget, Pool: b.pool, Billed: &b.reached, Trails: b.trails,
-		CutEvents: b.CutEvents, CloseAt: b.CloseAt,
+		CutEvents: b.CutEvents, CloseAt: b.CloseAt, AllContested: b.AllContested,
 	}, b.AsOf)
 }
 

@@ -69,13 +69,13 @@ func (w *worker) groupOf(k *ident.Key, add bool) *group {
 	if !add && !w.filter.MayHave(k) {
 		return nil
 	}
-	slot := w.index.Find(k, func(i int32) *ident.Key { return &w.groups[i].key })
+	slot := w.index.Find(k.Tag(), func(i int32) bool { return w.groups[i].key == *k })
 	if slot.Number == 0 {
 		if !add {
 			return nil
 		}
 		w.groups = append(w.groups, group{key: *k, first: none})
-		w.index.Fill(slot, k)
+		w.index.Add(k.Tag())
 		return &w.groups[len(w.groups)-1]
 	}
 	return &w.groups[slot.Number-1]

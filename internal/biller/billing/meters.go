@@ -20,9 +20,11 @@ func (r *round) addMeters(b *Book) error {
 		if err != nil {
 			return err
 		}
+		var m fold.Meter
 		for in := varint.NewReader(data); in.Len() > 0; {
 			for n := 0; n < metersPerPause && in.Len() > 0; n++ {
-				w.takeMeter(fold.ReadMeter(&in))
+				m.Read(&in)
+				w.takeMeter(&m)
 			}
 			if r.MeterBytes[i] = len(data) - in.Len(); b.underway != nil {
 				b.Guard.Pause()
@@ -33,18 +35,21 @@ func (r *round) addMeters(b *Book) error {
 }
 
 // takeMeter adds one meter of a segment.
-func (w *worker) takeMeter(m fold.Meter, sum wide.Sum) {
+func (w *worker) takeMeter(m *fold.Meter) {
+	if !w.bills(m.Tenant) {
+		return
+	}
+	if m.Events > 0 {
+		w.eventCounts.add(w.round.totals, m.Tenant, uint64(m.Events))
+	}
 	switch a := (account{m.Window, m.Tenant}); {
-	case !w.bills(m.Tenant):
 	case m.Use == fold.Summed:
-		addMeter(&w.clerk, w.window, a, m.Dimensions, m.Name, sum)
-	case m.Use == fold.UsageEvents:
-		w.line(m.Tenant).Events += sum[0]
+		addMeter(&w.clerk, w.window, a, m.Dimensions, m.Name, wide.OfInt(m.Sum))
 	case w.window < w.book.Since:
 	case m.Use == fold.Guessed:
-		w.addListed(listing{a, guessedEvents, strings.Clone(m.Name)}, int64(sum[0]))
-	default:
-		w.addListed(listing{a, MaybeBilled, strings.Clone(m.Name)}, int64(sum[0]))
+		w.addListed(listing{a, guessedEvents, strings.Clone(m.Name)}, m.Sum)
+	case m.Use == fold.MaybeBilled:
+		w.addListed(listing{a, MaybeBilled, strings.Clone(m.Name)}, m.Sum)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 
 // prepay charges a running sandbox, which has been billed for the slice, for the rest of the window.
 func (w *worker) prepay(sb *state.Sandbox) {
-	if !w.prepays || w.rehearsal || w.shard.Unnamed || sb.Settled <= w.End || w.book.Truncated && !sb.Claimed {
+	if !w.prepays || w.book.AllContested || w.rehearsal || w.shard.Unnamed || sb.Settled <= w.End || w.book.Truncated && !sb.Claimed {
 		return
 	}
 	if sb.Prepaid = w.book.rates.Add(sb.Tenant, &sb.Terms); sb.Prepaid {

@@ -30,6 +30,7 @@ func (w *worker) bill(sb *state.Sandbox) bool {
 			return false
 		}
 		return true
+	case w.book.AllContested:
 	case sb.Phase == state.Running && !w.fallsSilent(sb) && (len(w.arrivals) == 0 || len(w.arrivals) == 1 && w.renew(sb, &w.arrivals[0])):
 		w.chargeRunning(sb)
 		sb.Renewable = isRenewable(sb)

@@ -183,6 +183,15 @@ func (x *trial) check(name string) {
 	}
 }
 
+// checkContested bills the history again with no fast path, and wants the same rows.
+func (x *trial) checkContested() {
+	x.Helper()
+	slow := newTrial(x.T, x.History, 0)
+	slow.config.AllContested, slow.config.LongestSlice = true, x.config.LongestSlice
+	slow.finish()
+	slow.check(x.Name() + ", all contested")
+}
+
 // withoutRetries returns a window's unresolved entries but for the meters that may be retries. It wants each of
 // those to follow a recovery, and to be of a sandbox with a meter that was moved into the window from an earlier one.
 func (x *trial) withoutRetries(w *core.Window) []billing.Unresolved {
@@ -335,6 +344,7 @@ func compareWithNaive(t *testing.T, kinds map[string]func(uint64) billingtest.Hi
 					b := x.finish()
 					x.check(t.Name())
 					x.checkExplained(t.Name(), b)
+					x.checkContested()
 					spills, runs = spills+x.db.Spills, runs+len(b.Book().Runs)
 					stows += len(x.files) - x.db.Spills
 					for _, w := range x.db.Windows {

@@ -176,15 +176,23 @@ type sizes struct {
 	unread int // of the ids that were left out
 }
 
+// checkHead refuses a block of a length or version that this release cannot read.
+func checkHead(data []byte) error {
+	if len(data) == 0 || len(data) > MaxBytes {
+		return ErrMalformed
+	}
+	if data[0] < level1Version || data[0] > level3Version {
+		return fmt.Errorf("the block has format version %d, and this release reads versions %d to %d", data[0], level1Version, level3Version)
+	}
+	return nil
+}
+
 // decodeParts refuses a block if any of its streams has over mostBytes when decompressed.
 // Unless text is nil, the shapes' strings point into it.
 func decodeParts(data []byte, c *event.Columns, ids idMode, mostBytes int, text *[]byte) (found sizes, err error) {
 	c.Reset()
-	if len(data) == 0 || len(data) > MaxBytes {
-		return sizes{}, ErrMalformed
-	}
-	if data[0] < level1Version || data[0] > level3Version {
-		return sizes{}, fmt.Errorf("the block has format version %d, and this release reads versions %d to %d", data[0], level1Version, level3Version)
+	if err := checkHead(data); err != nil {
+		return sizes{}, err
 	}
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
@@ -192,7 +200,7 @@ func decodeParts(data []byte, c *event.Columns, ids idMode, mostBytes int, text 
 	if n := r.UpTo(event.MaxColumnEvents); n > 0 {
 		r.shapes(c, ids == leftOut, text)
 		found.text = r.textBytes
-		r.keys(c, n)
+		r.keys(c, n, len(c.Shapes))
 		r.times(c, n)
 		r.amounts(c)
 		r.moves(c)
@@ -222,19 +230,19 @@ func (w *writer) keys(types []event.Type, refs []uint16, shapes int) {
 	w.ints(keys)
 }
 
-func (r *reader) keys(c *event.Columns, n int) {
+func (r *reader) keys(c *event.Columns, n, shapes int) {
 	p := r.planes(n)
 	if !r.Check(p != nil && len(p) <= narrowPlanes) {
 		return
 	}
-	refs, types, shift := resize(&c.Refs, n), resize(&c.Types, n), uint(shapeBits(len(c.Shapes)))&63
+	refs, types, shift := resize(&c.Refs, n), resize(&c.Types, n), uint(shapeBits(shapes))&63
 	done, lastType := 0, event.Reap
 	if r.level2 {
 		lastType = event.Note
 	}
 	if len(p) == 2 && n >= lanes {
 		done = n &^ (lanes - 1)
-		r.Check(splitKeys(refs[:done], types, p[0], p[1], shift, len(c.Shapes), lastType))
+		r.Check(splitKeys(refs[:done], types, p[0], p[1], shift, shapes, lastType))
 	}
 	top, middle, low, spare := p.narrow()
 	mask := uint64(1)<<shift - 1
@@ -244,7 +252,7 @@ func (r *reader) keys(c *event.Columns, n int) {
 		refs[i], types[i] = uint16(key&mask), event.Type(key>>shift)+event.Claim
 		topKey, topRef = max(topKey, key), max(topRef, key&mask)
 	}
-	r.Check(topRef < uint64(len(c.Shapes)) && topKey>>shift <= uint64(lastType-event.Claim))
+	r.Check(topRef < uint64(shapes) && topKey>>shift <= uint64(lastType-event.Claim))
 }
 
 // checkTypes refuses an event whose type may not have its shape, and a note with an id.

@@ -196,17 +196,23 @@ func (f *fieldReader) string(number uint64) string {
 	return f.strings[number-1]
 }
 
+// mostGiven is the highest number "given" that the block's version allows.
+func (r *reader) mostGiven() int {
+	switch {
+	case r.level3:
+		return level3Given
+	case r.level2:
+		return level2Given
+	}
+	return builtInSizes
+}
+
 func (r *reader) shapes(c *event.Columns, bare bool, text *[]byte) {
 	n := r.UpTo(event.MaxColumnEvents)
 	f := fieldReader{Reader: varint.NewReader(r.sized(&r.fields))}
 	f.strings = r.readText(text)
 	c.Shapes = slices.Grow(c.Shapes, min(n, f.Len()))
-	mostGiven := builtInSizes
-	if r.level3 {
-		mostGiven = level3Given
-	} else if r.level2 {
-		mostGiven = level2Given
-	}
+	mostGiven := r.mostGiven()
 	for total := 0; len(c.Shapes) < n && !f.Bad(); {
 		if len(c.Shapes) == sampleShapes {
 			c.SizePool, c.MeterPool, c.LabelPool = reserve(c.SizePool, n, &f), reserve(c.MeterPool, n, &f), reserve(c.LabelPool, n, &f)

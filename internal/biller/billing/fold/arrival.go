@@ -61,20 +61,26 @@ func seqBefore(before *rules.Step, place event.Time) event.Seq {
 	return 0
 }
 
-// append adds the track's steps as a record.
-func (t *track) append(dst []byte, p *producer, body []byte) []byte {
-	at := len(dst)
-	dst = append(append(dst, 0, 0, 0, 0), t.key[:]...)
-	dst = binary.LittleEndian.AppendUint32(dst, t.tenant)
+// beginRecord begins a record in room, which is empty.
+func beginRecord(room []byte, key *ident.Key, tenant uint32) []byte {
+	return binary.LittleEndian.AppendUint32(append(append(room, 0, 0, 0, 0), key[:]...), tenant)
+}
+
+// endRecord gives a record its length.
+func endRecord(record []byte) []byte {
+	binary.LittleEndian.PutUint32(record, uint32(len(record)))
+	return record
+}
+
+// record encodes the track's steps in room, which is empty.
+func (t *track) record(room []byte, p *producer, body []byte) []byte {
+	dst := beginRecord(room, &t.key, t.tenant)
 	if t.Host = p.host; t.isRenewal() {
-		dst = t.appendRenewal(append(dst, renewalForm))
-	} else {
-		dst = binary.AppendUvarint(append(dst, stepsForm), uint64(p.host))
-		dst = binary.AppendUvarint(dst, uint64(t.due))
-		dst = t.appendStep(t.openBody(append(dst, body...)))
+		return endRecord(appendRenewal(dst, &t.Step, t.base.seq, t.slice))
 	}
-	binary.LittleEndian.PutUint32(dst[at:], uint32(len(dst)-at))
-	return dst
+	dst = binary.AppendUvarint(append(dst, stepsForm), uint64(p.host))
+	dst = binary.AppendUvarint(dst, uint64(t.due))
+	return endRecord(t.appendStep(t.openBody(append(dst, body...))))
 }
 
 // openBody adds an empty name to what ends with the track's body, if that has none.

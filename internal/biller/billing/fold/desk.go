@@ -2,23 +2,18 @@ package fold
 
 import (
 	"encoding/binary"
-	"runtime"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
-	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
-	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
-// desk has the tracks of the batch that a worker is folding, unpacked. It stays in the worker's cache, and a sandbox
+// desk has the tracks that the present batch does more than renew, unpacked. It stays in the worker's cache, and a sandbox
 // that begins and ends within a large batch never reaches its producer's memory.
 type desk struct {
 	tracks []track
 	homes  []int32     // for each, one more than its place in the producer's tracks, or 0
-	index  ident.Index // one more than a key's place in tracks
+	index  ident.Index // one more than a new print's place in tracks
 	text   []byte      // the bodies that have outgrown their room
 }
 
@@ -30,94 +25,87 @@ func (d *desk) keepText(text []byte) {
 	}
 }
 
-// keyOfTracked returns the key of a batch's shape, given those of the shapes before it. Each change has a shape of its
-// own, so a tracked sandbox has several. Finding an earlier one takes a fraction of the time of hashing the name again.
-func (w *folder) keyOfTracked(shapes []event.Shape, i int) ident.Key {
-	shape := &shapes[i]
-	last := &w.lastShapes[xxh3.HashString(shape.Sandbox)%uint64(len(w.lastShapes))]
-	earlier := int(*last)
-	*last = uint16(i)
-	if earlier < i && shapes[earlier].Sandbox == shape.Sandbox && shapes[earlier].Tenant == shape.Tenant {
-		return w.keys[earlier]
+// findTracks finds each shape's track, or makes one on the desk. Each loop is short, so that its look-ups wait for memory together.
+func (w *folder) findTracks(p *producer) {
+	d, gists := &w.desk, w.skimmer.Gists
+	d.tracks, d.homes, w.tenants = slices.Grow(d.tracks[:0], len(gists)), d.homes[:0], w.tenants[:0]
+	d.index.Reset(len(gists))
+	for i := range gists {
+		p.index.Warm(uint32(gists[i].Name[0]))
 	}
-	return ident.KeyOf(shape.Tenant, shape.Sandbox)
-}
-
-// resolve finds or makes the track of each of a batch's shapes. Each loop is short, so that its
-// look-ups wait for memory together.
-func (w *folder) resolve(p *producer, shapes []event.Shape, level int) {
-	w.level = level
-	w.keys, w.shapes = w.keys[:0], slices.Grow(w.shapes[:0], len(shapes))[:len(shapes)]
-	w.strides = slices.Grow(w.strides[:0], len(shapes))[:len(shapes)]
-	warm.Slice(shapes)
-	for i := range shapes {
-		warm.Name(shapes[i].Sandbox)
+	for i := range gists {
+		w.shapes[i].home = p.index.Guess(uint32(gists[i].Name[0]))
 	}
-	for i := range shapes {
-		shape, slot := &shapes[i], &w.shapes[i]
-		*slot = shapeSlot{} // a fuller literal would be made elsewhere, and copied
-		slot.terms.Set(shape.Sizes)
-		slot.assumed, slot.marks = event.IsAssumed(shape.Labels), rules.MarksOf(shape, level)
-		slot.ofReap, slot.down = rules.StopMarks(event.Reap, shape), shape.Down
-		if !shape.Tracked {
-			w.keys = append(w.keys, ident.KeyOf(shape.Tenant, shape.Sandbox))
+	for i := range w.shapes {
+		if home := w.shapes[i].home; home != 0 {
+			p.tracks[home-1].warm()
+		}
+	}
+	for i := range gists {
+		shape, name := &w.shapes[i], printOf(&gists[i].Name)
+		if shape.home != 0 && p.tracks[shape.home-1].print != name {
+			shape.home = p.index.Find(name.tag(), func(i int32) bool { return p.tracks[i].print == name }).Number
+		}
+		if shape.home == 0 {
+			shape.track = w.newTrack(i, name)
 			continue
 		}
-		slot.boot, slot.change = rules.BootOf(shape, level), rules.ChangeOf(shape)
-		w.keys = append(w.keys, w.keyOfTracked(shapes, i))
+		shape.packed = &p.tracks[shape.home-1]
+		shape.tenant = shape.packed.tenant
 	}
-	w.takeTracks(p, shapes)
+	if len(w.tenants) > 0 {
+		w.numberTenants()
+	}
 }
 
-// takeTracks gives each shape its track on the desk, given the shapes' keys.
-func (w *folder) takeTracks(p *producer, shapes []event.Shape) {
+// newTrack returns the track of a shape whose name the producer lacks. The desk must have only such tracks so far.
+func (w *folder) newTrack(shape int, name fingerprint) *track {
 	d := &w.desk
-	d.tracks, d.homes, w.tenants = slices.Grow(d.tracks[:0], len(shapes)), d.homes[:0], w.tenants[:0]
-	d.index.Reset(len(shapes))
-	var lines byte
-	for i := range w.keys {
-		if guess := p.index.Guess(&w.keys[i]); guess != 0 {
-			packed := &p.tracks[guess-1]
-			lines += packed.key[0] + byte(packed.seq) + packed.bits
-		}
+	if number := d.index.Find(name.tag(), func(i int32) bool { return d.tracks[i].print == name }).Number; number != 0 {
+		return &d.tracks[number-1]
 	}
-	runtime.KeepAlive(lines)
-	for i := range w.keys {
-		k := &w.keys[i]
-		slot := d.index.Find(k, func(i int32) *ident.Key { return &d.tracks[i].key })
-		if slot.Number != 0 {
-			w.shapes[i].track = &d.tracks[slot.Number-1]
-			continue
-		}
-		d.index.Fill(slot, k)
-		home := p.index.Find(k, p.keyAt).Number
-		d.tracks, d.homes = d.tracks[:len(d.tracks)+1], append(d.homes, home)
-		t := &d.tracks[len(d.tracks)-1]
-		if w.shapes[i].track = t; home != 0 {
-			p.unpack(int(home-1), t)
-			continue
-		}
-		*t = track{}
-		t.key, t.slice, t.filedIn, t.lease = *k, noSlice, noSlice, unknown
-		w.tenants = append(w.tenants, shapes[i].Tenant)
-	}
-	w.numberTenants()
+	d.index.Add(name.tag())
+	tenant, sandbox := w.skimmer.Names(shape)
+	w.tenants = append(w.tenants, tenant)
+	t := d.add(0)
+	*t = track{}
+	t.key, t.print, t.slice, t.filedIn, t.lease = ident.KeyOf(tenant, sandbox), name, noSlice, noSlice, unknown
+	return t
 }
 
-// numberTenants gives the desk's new tracks their tenants, which w.tenants has in order.
+// add returns room for one more track, which is not cleared.
+func (d *desk) add(home int32) *track {
+	d.tracks, d.homes = d.tracks[:len(d.tracks)+1], append(d.homes, home)
+	return &d.tracks[len(d.tracks)-1]
+}
+
+// trackOf returns a shape's track, which it unpacks onto the desk if need be.
+func (w *folder) trackOf(p *producer, shape *shapeSlot) *track {
+	if shape.track != nil {
+		return shape.track
+	}
+	if packed := shape.packed; packed.bits&isOnDesk == 0 {
+		p.unpack(int(shape.home-1), w.desk.add(shape.home))
+		packed.bits, packed.bodyAt = packed.bits|isOnDesk, uint32(len(w.desk.tracks)-1)
+	}
+	shape.track = &w.desk.tracks[shape.packed.bodyAt]
+	return shape.track
+}
+
+// numberTenants gives the desk's tracks their tenants, which w.tenants has in order.
 func (w *folder) numberTenants() {
-	next := 0
-	for i, home := range w.desk.homes {
-		if home != 0 {
-			continue
+	for i, tenant := range w.tenants {
+		if i%warm.Together == 0 {
+			ident.WarmNumbers(&w.config.Tenants, w.tenants[i:])
 		}
-		if next%warm.Together == 0 {
-			ident.WarmNumbers(&w.config.Tenants, w.tenants[next:])
-		}
-		w.desk.tracks[i].tenant = w.config.TenantNumber(w.tenants[next])
-		next++
+		w.desk.tracks[i].tenant = w.config.TenantNumber(tenant)
 	}
 	clear(w.tenants)
+	for i := range w.shapes {
+		if shape := &w.shapes[i]; shape.track != nil {
+			shape.tenant = shape.track.tenant
+		}
+	}
 }
 
 // returnTracks packs the desk's tracks into their producer's memory.
@@ -141,7 +129,7 @@ func (w *folder) returnTracks(p *producer) {
 			}
 			p.tracks = append(p.tracks, packedTrack{})
 			p.tags.Add(t.tenant)
-			p.index.Fill(p.index.Find(&t.key, p.keyAt), &t.key)
+			p.index.Add(t.print.tag())
 			home = int32(len(p.tracks))
 		}
 		p.pack(int(home-1), t)

@@ -88,11 +88,15 @@ func (w *folder) file(p *producer, t *track) {
 	if t.slice == noSlice {
 		return
 	}
-	d := w.draft(t.slice)
-	w.record = t.append(w.record[:0], p, w.body(p, t))
-	w.bytes += int64(d.AddFor(t.tenant, w.record))
+	w.record = t.record(w.record[:0], p, w.body(p, t))
+	w.addRecord(t.slice, t.tenant, w.record)
 	t.filedIn = t.slice
 	t.slice, t.due, t.body = noSlice, event.Unset, extent{}
+}
+
+func (w *folder) addRecord(slice event.Time, tenant uint32, record []byte) {
+	d := w.draft(slice)
+	w.bytes += int64(d.AddFor(tenant, record))
 	if d.Room > segmentBytes {
 		sorted := newSegment(&draft{Records: d.Records}) // the meters stay, as Fold points to them
 		d.segments = append(d.segments, sorted)
@@ -105,15 +109,16 @@ func (w *folder) file(p *producer, t *track) {
 func newSegment(drafts ...*draft) segment {
 	var sums []byte
 	var sumStarts []uint32
+	var sumTags tags.Column
 	var all [][]byte
 	indexed := 0
 	for _, d := range drafts {
 		all = append(all, d.Chunks()...)
-		sums = d.meters.append(sums, &sumStarts)
-		indexed += d.Tags.Len() + d.meters.tags.Len()
+		sums = d.meters.append(sums, &sumStarts, &sumTags)
+		indexed += d.Tags.Len()
 	}
 	var at [MeterPart + 1]uint32
-	at[indexPart], at[MeterPart] = uint32(indexed*(tags.Bytes+placeBytes)), uint32(len(sums))
+	at[indexPart], at[MeterPart] = uint32((indexed+len(sumStarts))*(tags.Bytes+placeBytes)), uint32(len(sums))
 	for _, chunk := range all {
 		warm.Slice(chunk)
 		for len(chunk) > 0 {
@@ -136,9 +141,7 @@ func newSegment(drafts ...*draft) segment {
 	for _, d := range drafts {
 		index = append(index, d.Tags...)
 	}
-	for _, d := range drafts {
-		index = append(index, d.meters.tags...)
-	}
+	index = append(index, sumTags...)
 	for _, chunk := range all {
 		for len(chunk) > 0 {
 			n, shard := RecordLength(chunk), chunk[lengthBytes]

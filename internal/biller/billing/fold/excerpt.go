@@ -7,7 +7,6 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
-	"github.com/larchpoint/plimsoll/internal/format/varint"
 )
 
 // Queue is the sealed slices from some slice on, with all that are sealed later. It keeps them in memory.
@@ -129,7 +128,7 @@ func (f *Folder) copyOpen(wanted *tags.Wanted, start, end event.Time) (open []*E
 		for i := task; i < len(f.all); i += len(f.workers) {
 			f.all[i].eachTrack(wanted, func(t *track) {
 				if at, isOpen := slices.BinarySearch(starts, t.slice); isOpen {
-					record = t.append(record[:0], f.all[i], t.body.in(f.all[i].text))
+					record = t.record(record[:0], f.all[i], t.body.in(f.all[i].text))
 					open[at].drafts[task].AddFor(t.tenant, record)
 				}
 			})
@@ -141,7 +140,7 @@ func (f *Folder) copyOpen(wanted *tags.Wanted, start, end event.Time) (open []*E
 
 func (p *producer) eachTrack(wanted *tags.Wanted, visit func(*track)) {
 	for i := range wanted.In(p.tags) {
-		if wanted.Has(p.tracks[i].tenant) {
+		if packed := &p.tracks[i]; p.mayHaveSteps(i) && wanted.Has(packed.tenant) {
 			var t track
 			p.unpack(i, &t)
 			visit(&t)
@@ -154,29 +153,13 @@ func (d *draft) copyUnsorted(from *draft, wanted *tags.Wanted) {
 	for records := range from.Of(wanted) {
 		d.copyRecord(records, wanted)
 	}
-	for i := range wanted.In(from.meters.tags) {
-		sum := &from.meters.sums[i]
-		if key := from.meters.keys[sum.from:sum.to]; wanted.Has(meterTenant(key)) {
-			at := d.meters.find(key)
-			d.meters.sums[at].Add(sum.Sum)
-		}
-	}
+	from.meters.copyTo(&d.meters, wanted)
 }
 
 // copyRecord adds the first of some records, if its tenant is wanted.
 func (d *draft) copyRecord(records []byte, wanted *tags.Wanted) {
 	if tenant := RecordTenant(records); wanted.Has(tenant) {
 		d.AddFor(tenant, records[:RecordLength(records)])
-	}
-}
-
-// copyMeter adds the first of a segment's encoded meters, if its tenant is wanted.
-func (d *draft) copyMeter(meters []byte, wanted *tags.Wanted) {
-	if wanted.Has(meterTenant(meters)) {
-		r := varint.NewReader(meters)
-		m, sum := ReadMeter(&r)
-		at := d.meters.find(m.append(nil))
-		d.meters.sums[at].Add(sum)
 	}
 }
 
@@ -200,7 +183,7 @@ func (x *Excerpt) Slice(maxBytes int64) (*Slice, error) {
 		}
 	}
 	for i := range x.drafts {
-		if d := &x.drafts[i]; d.Room+len(d.meters.sums) > 0 {
+		if d := &x.drafts[i]; d.Room+d.meters.bytes() > 0 {
 			slice.drafts = append(slice.drafts, d)
 		}
 	}
@@ -234,7 +217,7 @@ func (x *Excerpt) copySegment(segment int, room int64) (copied bool, err error) 
 			}
 		}
 		if found := parts[number][place-s.parts[number]:]; number == MeterPart {
-			d.copyMeter(found, wanted)
+			d.meters.copyFirst(found, wanted)
 		} else {
 			d.copyRecord(found, wanted)
 		}

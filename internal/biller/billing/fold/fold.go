@@ -18,6 +18,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/guard"
 	"github.com/larchpoint/plimsoll/internal/biller/spread"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
+	"github.com/larchpoint/plimsoll/internal/format/block"
 	"github.com/larchpoint/plimsoll/reader"
 )
 
@@ -94,6 +95,8 @@ type Config struct {
 	// CutEvents is the fewest events for which a grain is cut. See cuts.go.
 	CutEvents int
 	CloseAt   CloseAt
+	// AllContested is as in billing.Options.
+	AllContested bool
 }
 
 // New returns a Folder that passes over the events before a time.
@@ -112,14 +115,6 @@ func New(config Config, from event.Time) *Folder {
 // Recovered says how far the windows were closed at each of a cell's recoveries. The cell may lack events that
 // those windows billed, so the retry of a meter from then may be billed again, and is listed.
 func (f *Folder) Recovered(cell int, closed []Progress) { f.closedBefore[cell] = closed }
-
-// crossesRecovery reports whether a tenant's event has been moved out of a window that was closed before
-// a recovery of its cell, into a window that was not.
-func (f *Folder) crossesRecovery(cell int, tenant string, place, window event.Time) bool {
-	return slices.ContainsFunc(f.closedBefore[cell], func(closed Progress) bool {
-		return place < closed.Of(tenant) && closed.Of(tenant) <= window
-	})
-}
 
 type producerKey struct {
 	cell int
@@ -154,41 +149,25 @@ type folder struct {
 	bytes        int64      // its part of the memory in use; may be negative
 	reaps, lived float64    // for slicer.note
 
-	decoder reader.Decoder
+	// The batch that is being folded.
+	level   int
+	inPlace bool // whether renewPacked may take its renews
+	skimmer block.Skimmer
 	due     dueColumns
 	desk    desk
-	keys    []ident.Key
-	tenants []string
+	tenants []string // of the desk's new tracks
 	shapes  []shapeSlot
 	strides []stride // by shape; all zero between calls of extend
 	places  []event.Time
-	meters  []int32 // indices of a draft's sums
-	text    []byte  // of a set
-	record  []byte
+	kinds   []uint32 // of the shapes' meters
+	amounts []meterSum
 	links   []trail.Event
 
-	level int // of the batch that is being folded
-
-	knownSets  [1024]knownSets // by a hash of the sets
-	lastShapes [4096]uint16    // by a hash of its sandbox, the last tracked shape that resolve has met in any batch
+	text, record []byte
+	renewal      rules.Step // has only what a renewal's record does
+	forms        [2048]form // by their hashes
+	serials      uint64     // how many it has given to tables of meters
 }
-
-// shapeSlot is what one shape of a batch resolves to.
-type shapeSlot struct {
-	terms   rules.Terms
-	assumed bool        // it has event.AssumedLabel
-	ofReap  rules.Marks // in place of marks
-	marks   rules.Marks
-	change  rules.Change
-	boot    rules.Boot
-	down    event.Time
-	track   *track
-	meters  int32  // where the shape's sums start in folder.meters
-	draft   *draft // that meters is for
-}
-
-// beginsStep reports whether a renew with the shape says something that only a step's first event can hold.
-func (s *shapeSlot) beginsStep() bool { return s.change != rules.Change{} || s.down != event.Unset }
 
 // Fold takes in batches, which for each producer must be in journal order. It keeps no reference
 // to them. low is the lowest of the cells' watermarks. It returns, by cell, the start of the last
@@ -278,26 +257,44 @@ func (f *Folder) producer(key producerKey) *producer {
 	return p
 }
 
-func (w *folder) fold(p *producer, batch *Batch) error {
-	if batch.Columns == nil { // decoded only now, the events never leave this core's cache
-		decoded, err := w.decoder.Decode(batch.Encoded)
-		if err != nil {
-			return fmt.Errorf("batch of %s at seq %d: %w", batch.Producer, batch.FirstSeq, err)
+// skim gives a batch to the skimmer, and returns its events without their shapes.
+func (w *folder) skim(batch *Batch) (*event.Columns, error) {
+	if c := batch.Columns; c != nil {
+		warm.Slice(c.Shapes)
+		warm.Slice(c.SizePool)
+		for i := range c.Shapes {
+			warm.Name(c.Shapes[i].Sandbox)
 		}
-		batch.Columns = decoded
+		w.skimmer.Take(c)
+		warm.Slice(c.Refs)
+		warm.Slice(c.Types)
+		return c, nil
+	}
+	c, err := w.skimmer.Skim(batch.Encoded.Block) // decoded only now, the events never leave this core's cache
+	if err == nil && c.Len() != batch.Encoded.Events {
+		err = fmt.Errorf("it has %d events, not %d", c.Len(), batch.Encoded.Events)
+	}
+	return c, err
+}
+
+func (w *folder) fold(p *producer, batch *Batch) error {
+	const eventsPerStride = 3 // with more for each shape, strides repay the unpacking
+	c, err := w.skim(batch)
+	if err != nil {
+		return fmt.Errorf("batch of %s at seq %d: %w", batch.Producer, batch.FirstSeq, err)
+	}
+	if batch.Columns == nil {
+		batch.Columns = c
 		defer func() { batch.Columns = nil }()
 	}
-	c := w.atDueTimes(p, batch)
+	c = w.atDueTimes(p, batch)
 	defer w.count(p)
 	defer w.returnTracks(p)
-	warm.Slice(c.SizePool)
-	w.resolve(p, c.Shapes, batch.Level)
-	warm.Slice(c.Refs)
-	warm.Slice(c.Types)
 	batch.Highest = slices.Max(c.Times)
-	w.resolveSets(c, batch.Highest)
+	w.level, w.inPlace = batch.Level, !w.config.AllContested && c.Len() < eventsPerStride*len(w.skimmer.Gists)
+	w.resolve(p, c, batch.Highest)
 	w.limitMeters()
-	w.meters = w.meters[:0]
+	w.kinds = w.kinds[:0]
 	began := p.latest
 	w.places = PlacesOf(c, w.places)
 	places, amounts, from := c.Times, c.Amounts, 0
@@ -313,17 +310,17 @@ func (w *folder) fold(p *producer, batch *Batch) error {
 			d = w.draftFor(grain)
 			d.tallies[p.cell].Add(tally)
 			p.latest, p.oldest = max(p.latest, grain), min(p.oldest, d.start)
-			w.extend(p, d.start, batch.FirstSeq+event.Seq(from), c.Shapes, c.Refs[from:to], c.Types[from:to], places[from:to])
+			w.extend(p, d.start, batch.FirstSeq+event.Seq(from), c.Refs[from:to], c.Types[from:to], places[from:to])
 		} else if grain >= w.from {
 			return &LateError{p.cell, p.Producer}
 		} else {
 			w.interrupt(p, c.Refs[from:to])
 		}
-		amounts = w.sumMeters(d, p, c.Shapes, c.Refs[from:to], places[from:to], amounts)
+		amounts = w.sumMeters(d, p, c.Refs[from:to], c.Types[from:to], places[from:to], amounts)
 		moves = w.countGuessed(d, c, moves, to)
 		from = to
 	}
-	w.extendTrail(p, batch, places)
+	w.extendTrail(p, batch.FirstSeq, c, places)
 	if began != event.Unset {
 		w.lived += float64(p.keptTracks) * p.latest.Sub(began).Seconds()
 	}

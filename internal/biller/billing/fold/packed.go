@@ -10,12 +10,13 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 )
 
-// packedTrack is a track between batches, in half the bytes. Times and seqs are counted back from until and
+// packedTrack is a track between batches, in two cache lines. Times and seqs are counted back from until and
 // lastSeq, and leases are in milliseconds. A track with any value that does not fit is kept whole, in tracking.unusual.
 type packedTrack struct {
 	key            ident.Key
 	until          event.Time
 	lastSeq        event.Seq
+	print          fingerprint
 	tenant, linked uint32
 
 	place, before, baseLast uint32
@@ -24,19 +25,19 @@ type packedTrack struct {
 	seq, baseSeq            uint32
 	gapMS, renews           uint32
 
-	givenLease, lease uint32 // the latter is one more, or 0 if it is unknown
-	size              [rules.Dimensions]int32
-	sets              rules.Sets
+	lease uint32 // that the step gives, or else the one in force
+	size  [rules.Dimensions]int32
+	sets  rules.Sets
 
-	bodyAt               uint32
+	bodyAt               uint32 // or its place on the desk
 	bodyLength, bodyRoom uint16
 
-	change     rules.Change
-	given      uint8
-	kind, stop event.Type
-	marks      rules.Marks
-	boot       uint8 // one more than its place in tracking.boots, or 0
-	bits       uint8
+	change rules.Change
+	given  uint8
+	kinds  uint8 // the step's Kind, and 16 times its Stop
+	marks  rules.Marks
+	boot   uint8 // one more than its place in tracking.boots, or 0
+	bits   uint16
 }
 
 // The bits of a packedTrack.
@@ -49,6 +50,8 @@ const (
 	takesRenews
 	isAssumed
 	sameTerms
+	knowsLease
+	isOnDesk // so its other fields are out of date
 )
 
 // ahead is how far after until a packed time may lie, as the slice of a late event does.
@@ -64,7 +67,7 @@ func (n *narrower) cut(v uint64) uint32 {
 
 func (n *narrower) time(t event.Time) uint32 { return n.cut(uint64(t)) }
 
-func bitIf(set bool, bit uint8) uint8 {
+func bitIf(set bool, bit uint16) uint16 {
 	if set {
 		return bit
 	}
@@ -79,18 +82,19 @@ func (k *tracking) pack(at int, t *track) {
 	}
 	var n narrower
 	origin, last := t.Until+ahead, t.Last()
-	to.key, to.until, to.lastSeq, to.tenant, to.linked = t.key, t.Until, t.LastSeq, t.tenant, t.linked
+	to.key, to.print, to.until, to.lastSeq, to.tenant, to.linked = t.key, t.print, t.Until, t.LastSeq, t.tenant, t.linked
 	to.place, to.before, to.stopAfter = n.time(origin-t.Place), n.time(origin-t.Before), n.time(last-t.Until)
 	to.seq, to.gapMS, to.renews = n.cut(uint64(t.LastSeq-t.Seq)), t.GapMS, t.Renews
-	to.givenLease, to.lease = n.time(t.Lease/1000), n.time((t.lease+1000)/1000)
+	to.lease = n.time(max(t.Lease, t.lease) / 1000)
 	for d, size := range t.Size {
 		to.size[d] = int32(size)
 		n.cut(uint64(size - math.MinInt32))
 	}
 	to.bodyAt, to.bodyLength, to.bodyRoom = t.body.at, uint16(t.body.length), uint16(t.body.room)
-	to.sets, to.change, to.given, to.kind, to.stop, to.marks = t.Sets, t.Change, t.Given, t.Kind, t.Stop, t.Marks
-	to.bits = bitIf(t.limit != 0, takesRenews) | bitIf(t.Flags != 0, isAssumed)
+	to.sets, to.change, to.given, to.kinds, to.marks = t.Sets, t.Change, t.Given, uint8(t.Kind|t.Stop<<4), t.Marks
+	to.bits = bitIf(t.limit != 0, takesRenews) | bitIf(t.Flags != 0, isAssumed) | bitIf(t.lease != unknown, knowsLease)
 	if t.slice != noSlice {
+		k.noteOpen(at)
 		to.bits |= isOpen | bitIf(t.base.follows, followsStep) | bitIf(t.base.seq != 0, followsSeq) | bitIf(t.base.sameTerms, sameTerms)
 		to.slice, to.baseLast = n.time(origin-t.slice), n.time(origin-t.base.last)
 		to.baseSeq = n.cut(uint64(t.LastSeq - cmp.Or(t.base.seq, t.LastSeq)))
@@ -100,7 +104,8 @@ func (k *tracking) pack(at int, t *track) {
 	boot := k.bootNumber(t.Boot)
 	to.boot = uint8(boot)
 	orderly := max(t.reached, t.calm) <= last && !t.mayStray && t.due == event.Unset && t.Down == event.Unset
-	if n == 0 && orderly && t.body.room <= math.MaxUint16 && boot <= math.MaxUint8 && (t.StopChange == rules.Change{} || t.slice == noSlice) {
+	oneLease := !t.Leased() || t.lease == unknown || t.lease == t.Lease
+	if n == 0 && orderly && oneLease && t.body.room <= math.MaxUint16 && boot <= math.MaxUint8 && (t.StopChange == rules.Change{} || t.slice == noSlice) {
 		return
 	}
 	if k.unusual == nil {
@@ -110,15 +115,10 @@ func (k *tracking) pack(at int, t *track) {
 	k.unusual[t.key] = new(*t)
 }
 
-// packFiled is pack for an open track that has only been filed since it was unpacked.
-func (k *tracking) packFiled(at int, t *track) {
-	to := &k.tracks[at]
-	if to.bits&isUnusual != 0 {
-		k.pack(at, t)
-		return
-	}
-	to.bits = to.bits&^(isOpen|followsStep|followsSeq|sameTerms) | wasFiled
-	to.bodyAt, to.bodyLength, to.bodyRoom = 0, 0, 0
+// markFiled is pack for an open track that has only been filed since.
+func (t *packedTrack) markFiled() {
+	t.bits = t.bits&^(isOpen|followsStep|followsSeq|sameTerms) | wasFiled
+	t.bodyAt, t.bodyLength, t.bodyRoom = 0, 0, 0
 }
 
 // bootNumber returns a packedTrack's boot, or a number that is too large for that.
@@ -135,6 +135,31 @@ func (k *tracking) bootNumber(boot rules.Boot) int {
 	return at + 1
 }
 
+func (k *tracking) bootOf(t *packedTrack) rules.Boot {
+	if t.boot == 0 {
+		return rules.Untracked
+	}
+	return k.boots[t.boot-1]
+}
+
+// sliceOf is track.slice, for an open track.
+func (k *tracking) sliceOf(t *packedTrack) event.Time {
+	if t.bits&isUnusual != 0 {
+		return k.unusual[t.key].slice
+	}
+	return t.sliceStart()
+}
+
+// reach is the lease as a time.
+func (t *packedTrack) reach() event.Time { return event.Time(t.lease) * 1000 }
+
+func (t *packedTrack) unpackTerms(to *rules.Terms) {
+	to.Size[rules.VCPU], to.Size[rules.Memory] = int64(t.size[rules.VCPU]), int64(t.size[rules.Memory])
+	if to.Sets, to.Given, to.Lease = t.sets, t.given, 0; to.Leased() {
+		to.Lease = t.reach()
+	}
+}
+
 // unpack fills t from a place in p.tracks.
 func (p *producer) unpack(at int, t *track) {
 	from := &p.tracks[at]
@@ -144,20 +169,19 @@ func (p *producer) unpack(at int, t *track) {
 	}
 	*t = track{}
 	origin := from.until + ahead
-	t.key, t.Until, t.LastSeq, t.tenant, t.linked, t.Epoch = from.key, from.until, from.lastSeq, from.tenant, from.linked, p.Epoch
+	t.key, t.print, t.tenant, t.linked = from.key, from.print, from.tenant, from.linked
+	t.Until, t.LastSeq, t.Epoch = from.until, from.lastSeq, p.Epoch
 	t.Place, t.Before = origin-event.Time(from.place), origin-event.Time(from.before)
 	t.Seq, t.GapMS, t.Renews = from.lastSeq-event.Seq(from.seq), from.gapMS, from.renews
-	t.Lease, t.lease = event.Time(from.givenLease)*1000, max(event.Time(from.lease)*1000-1000, unknown)
-	for d, size := range from.size {
-		t.Size[d] = int64(size)
+	from.unpackTerms(&t.Terms)
+	if t.lease = unknown; from.bits&knowsLease != 0 {
+		t.lease = from.reach()
 	}
 	t.body = extent{at: from.bodyAt, length: uint32(from.bodyLength), room: uint32(from.bodyRoom)}
-	t.Sets, t.Change, t.Given, t.Kind, t.Stop, t.Marks = from.sets, from.change, from.given, from.kind, from.stop, from.marks
+	t.Change, t.Kind, t.Stop, t.Marks = from.change, event.Type(from.kinds&15), event.Type(from.kinds>>4), from.marks
+	t.Boot = p.bootOf(from)
 	if t.Stop != 0 {
 		t.StopAt = t.Until + event.Time(from.stopAfter)
-	}
-	if from.boot != 0 {
-		t.Boot = p.boots[from.boot-1]
 	}
 	if from.bits&isAssumed != 0 {
 		t.Flags = rules.Assumed

@@ -21,19 +21,20 @@ func (t *track) isRenewal() bool {
 	return alone && fits && t.Kind == event.Renew && t.Stop == 0 && t.Change == rules.Change{} && t.Down == event.Unset
 }
 
-func (t *track) appendRenewal(dst []byte) []byte {
+// appendRenewal appends the form and the renewal of a step, which comes after a seq.
+func appendRenewal(dst []byte, s *rules.Step, after event.Seq, slice event.Time) []byte {
 	le := binary.LittleEndian
-	dst = le.AppendUint64(dst, uint64(t.base.seq))
-	dst = le.AppendUint32(dst, uint32(t.Place-t.slice))
-	dst = le.AppendUint32(dst, uint32(t.Seq-t.base.seq))
-	dst = append(le.AppendUint32(dst, t.Renews), byte(t.Marks))
-	if t.Renews > 0 {
-		dst = le.AppendUint32(dst, uint32(t.Before-t.slice))
-		dst = le.AppendUint32(dst, uint32(t.Until-t.slice))
-		dst = le.AppendUint32(dst, uint32(t.LastSeq-t.base.seq))
-		dst = le.AppendUint32(dst, t.GapMS)
+	dst = le.AppendUint64(append(dst, renewalForm), uint64(after))
+	dst = le.AppendUint32(dst, uint32(s.Place-slice))
+	dst = le.AppendUint32(dst, uint32(s.Seq-after))
+	dst = append(le.AppendUint32(dst, s.Renews), byte(s.Marks))
+	if s.Renews > 0 {
+		dst = le.AppendUint32(dst, uint32(s.Before-slice))
+		dst = le.AppendUint32(dst, uint32(s.Until-slice))
+		dst = le.AppendUint32(dst, uint32(s.LastSeq-after))
+		dst = le.AppendUint32(dst, s.GapMS)
 	}
-	return t.AppendSource(dst)
+	return s.AppendSource(dst)
 }
 
 // ReadRenewal decodes the places, seqs and marks of the first of some records, and returns the rest, which is

@@ -167,19 +167,20 @@ func (w *folder) flush(p *producer, end event.Time) {
 	if w.silent(p, end) {
 		w.weed(p, func(*track) bool { return false })
 	}
-	warm.Slice(p.tracks)
 	warm.Slice(p.text)
 	var t track
-	for i := range p.tracks {
-		if p.tracks[i].bits&isOpen == 0 {
+	for i := range p.mayBeOpen {
+		switch packed := &p.tracks[i]; {
+		case packed.bits&isOpen == 0:
+		case p.sliceOf(packed) >= end:
+			p.oldest = min(p.oldest, p.sliceOf(packed))
 			continue
-		}
-		if p.unpack(i, &t); t.slice < end {
+		case !w.fileRenewal(p, packed):
+			p.unpack(i, &t)
 			w.file(p, &t)
-			p.packFiled(i, &t)
-		} else {
-			p.oldest = min(p.oldest, t.slice)
+			p.pack(i, &t)
 		}
+		p.open[i/64] &^= 1 << (i % 64)
 	}
 	if p.oldest == event.MaxTime {
 		p.text, p.keptText = nil, 0

@@ -40,7 +40,7 @@ func (w *folder) beginStride(t *track, ref uint16) {
 
 // endStride gives a track its stride's renews, if it has one. The event with index 0 has seq.
 func (w *folder) endStride(t *track, seq event.Seq) {
-	if !t.striding {
+	if t == nil || !t.striding {
 		return
 	}
 	s := &w.strides[t.stride]

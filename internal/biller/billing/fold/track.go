@@ -20,6 +20,7 @@ type track struct {
 	calm    event.Time // a step that begins shortly before this takes in no renew; see overtake
 
 	key      ident.Key
+	print    fingerprint
 	tenant   uint32
 	stride   uint16 // the shape that has one, if striding
 	striding bool
@@ -42,17 +43,22 @@ const (
 )
 
 // extend folds events of one slice, the first of which has seq.
-func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []event.Shape, refs []uint16, kinds []event.Type, places []event.Time) {
+func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, refs []uint16, kinds []event.Type, places []event.Time) {
 	for i := 0; ; i++ {
 		if i = takeRenews(w.strides, refs, kinds, places, i); i == len(refs) {
 			break
 		}
 		shape, kind, place := &w.shapes[refs[i]], kinds[i], places[i]
 		if kind == event.Usage {
-			w.countUsage(w.draft(slice), shape.track.tenant)
+			if shape.meters == 0 { // otherwise it is counted with those
+				w.addToMeter(w.draft(slice), Meter{Tenant: shape.tenant, Use: onlyEvents, Events: 1})
+			}
 			continue
 		}
-		t := shape.track
+		if shape.track == nil && kind == event.Renew && w.inPlace && w.renewPacked(p, shape, slice, seq+event.Seq(i), place) {
+			continue
+		}
+		t := w.trackOf(p, shape)
 		w.endStride(t, seq)
 		justRenews := kind == event.Renew && t.Equal(&shape.terms) && t.Boot == shape.boot && !shape.beginsStep()
 		if t.isAhead(place) {
@@ -73,7 +79,7 @@ func (w *folder) extend(p *producer, slice event.Time, seq event.Seq, shapes []e
 			t.Stop, t.StopAt, t.StopChange = kind, place, shape.change
 			w.stop(p, t, kind)
 		default:
-			w.begin(p, t, slice, seq+event.Seq(i), kind, place, shape, shapes[refs[i]].Sandbox)
+			w.begin(p, t, slice, seq+event.Seq(i), kind, place, refs[i])
 		}
 		if !shape.beginsStep() {
 			w.beginStride(t, refs[i])
@@ -105,7 +111,7 @@ func (p *producer) overtake(t *track, justRenews bool) {
 // step may reach across one.
 func (w *folder) interrupt(p *producer, refs []uint16) {
 	for _, ref := range refs {
-		t := w.shapes[ref].track
+		t := w.trackOf(p, &w.shapes[ref])
 		if t.slice != noSlice {
 			w.file(p, t)
 		}
@@ -120,7 +126,8 @@ func (w *folder) keepGap(p *producer, t *track, gap event.Time) {
 }
 
 // begin starts a track's next step.
-func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, kind event.Type, place event.Time, shape *shapeSlot, name string) {
+func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, kind event.Type, place event.Time, ref uint16) {
+	shape := &w.shapes[ref]
 	terms, flags, marks := &shape.terms, rules.Flags(0), shape.marks
 	if rules.IsStop(kind) {
 		if terms, marks = (&rules.Terms{}), 0; shape.assumed {
@@ -140,7 +147,7 @@ func (w *folder) begin(p *producer, t *track, slice event.Time, seq event.Seq, k
 		t.base.last, t.base.seq = t.Last(), t.LastSeq
 		t.base.follows, t.base.sameTerms = true, t.Equal(terms) && t.Flags == flags && t.Boot == shape.boot
 	} else {
-		w.beginRecord(p, t, slice, kind, place, name)
+		w.beginRecord(p, t, slice, kind, place, ref)
 	}
 	t.reached = max(t.reached, t.Last())
 	t.Step = rules.Step{} // a literal would be made elsewhere, and copied
@@ -179,13 +186,14 @@ func limitFor(lease event.Time) event.Time {
 
 // beginRecord files what a track has, and readies it for a step that begins with the given event.
 // The name is left out if that renews in time, or the slice has had it: the Book then has it.
-func (w *folder) beginRecord(p *producer, t *track, slice event.Time, kind event.Type, place event.Time, name string) {
+func (w *folder) beginRecord(p *producer, t *track, slice event.Time, kind event.Type, place event.Time, ref uint16) {
 	if t.slice != noSlice {
 		w.file(p, t)
 	}
 	t.slice, t.base = slice, base{last: slice, seq: seqBefore(&t.Step, place)}
 	renewsInTime := t.base.seq != 0 && kind == event.Renew && place-t.Until <= t.lease
 	if !renewsInTime && t.filedIn != slice {
+		_, name := w.skimmer.Names(int(ref))
 		w.record = varint.AppendSized(w.record[:0], name)
 		w.write(p, t, w.record)
 	}

@@ -1,6 +1,8 @@
 package fold
 
 import (
+	"math/bits"
+	"runtime"
 	"slices"
 	"unsafe"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
+	"github.com/larchpoint/plimsoll/internal/format/block"
 )
 
 // tracking is the tracks of the sandboxes that a producer has named lately. It has no pointer for
@@ -15,7 +18,8 @@ import (
 type tracking struct {
 	tracks  []packedTrack
 	tags    tags.Column          // in step with tracks
-	index   ident.Index          // one more than a key's place in tracks
+	index   ident.Index          // one more than a print's place in tracks
+	open    []uint64             // a bit for each track, which is set if it may have steps to file
 	text    []byte               // the tracks' bodies, and what they have outgrown
 	boots   []rules.Boot         // that the tracks have
 	unusual map[ident.Key]*track // the tracks that cannot be packed
@@ -42,14 +46,47 @@ func appendBody(text *[]byte, body []byte, room uint32) extent {
 	return extent{at: uint32(at), length: uint32(copy((*text)[at:], body)), room: room}
 }
 
-func (k *tracking) keyAt(i int32) *ident.Key { return &k.tracks[i].key }
+// fingerprint finds a name among a producer's tracks. It is 96 bits of a block.Hash, and takes a tenth of the time of an ident.Key.
+type fingerprint [3]uint32
+
+func printOf(name *block.Hash) fingerprint {
+	return fingerprint{uint32(name[0]), uint32(name[1]), uint32(name[1] >> 32)}
+}
+
+func (p *fingerprint) tag() uint32 { return p[0] }
+
+func (k *tracking) noteOpen(at int) {
+	for at/64 >= len(k.open) {
+		k.open = append(k.open, 0)
+	}
+	k.open[at/64] |= 1 << (at % 64)
+}
+
+func (k *tracking) mayHaveSteps(at int) bool {
+	return at/64 < len(k.open) && k.open[at/64]&(1<<(at%64)) != 0
+}
+
+// mayBeOpen yields the place of every track that has steps to file, and perhaps of others.
+func (k *tracking) mayBeOpen(yield func(int) bool) {
+	for i, word := range k.open {
+		for rest := word; rest != 0; rest &= rest - 1 {
+			k.tracks[64*i+bits.TrailingZeros64(rest)].warm()
+		}
+		for rest := word; rest != 0; rest &= rest - 1 {
+			if !yield(64*i + bits.TrailingZeros64(rest)) {
+				return
+			}
+		}
+	}
+}
+
+func (t *packedTrack) warm() { runtime.KeepAlive(t.key[0] + byte(t.bits)) }
 
 // reindex makes the index anew.
 func (k *tracking) reindex() {
 	k.index.Reset(len(k.tracks))
 	for i := range k.tracks {
-		key := &k.tracks[i].key
-		k.index.Fill(k.index.Find(key, k.keyAt), key)
+		k.index.Add(k.tracks[i].print.tag())
 	}
 }
 

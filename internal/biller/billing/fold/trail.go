@@ -15,27 +15,36 @@ const backlogBatch = 4096
 func (p *producer) journal() trail.Journal { return trail.Journal{Host: p.host, Epoch: p.Epoch} }
 
 // extendTrail adds a batch that has just been folded to its producer's trail. A usage event has no link, and none leads to it.
-func (w *folder) extendTrail(p *producer, batch *Batch, places []event.Time) {
-	if w.config.Trails == nil || batch.Len() >= backlogBatch && !p.disorderly {
+func (w *folder) extendTrail(p *producer, first event.Seq, c *event.Columns, places []event.Time) {
+	if w.config.Trails == nil || c.Len() >= backlogBatch && !p.disorderly {
 		return
 	}
-	w.links = slices.Grow(w.links[:0], batch.Len())[:batch.Len()]
-	for i, ref := range batch.Refs {
-		shape, seq, kind := &w.shapes[ref], uint32(batch.FirstSeq)+uint32(i), batch.Types[i]
+	w.links = slices.Grow(w.links[:0], c.Len())[:c.Len()]
+	for i, ref := range c.Refs {
+		shape, seq, kind := &w.shapes[ref], uint32(first)+uint32(i), c.Types[i]
 		w.links[i] = trail.Event{}
 		if kind == event.Usage {
 			continue
 		}
-		if shape.track.linked != 0 {
-			w.links[i].Link = seq - shape.track.linked
+		linked := w.linkedOf(p, shape)
+		if *linked != 0 {
+			w.links[i].Link = seq - *linked
 		}
-		shape.track.linked, w.links[i].Marks = seq, shape.marks
+		*linked, w.links[i].Marks = seq, shape.marks
 		if kind == event.Wake || kind == event.Adopt {
-			w.links[i].Marks = rules.RereadMarks(kind, &batch.Shapes[ref], batch.Level)
+			w.links[i].Marks = rules.RereadMarks(kind, w.skimmer.Shape(int(ref)), w.level)
 		}
 	}
 	if p.trail == nil {
 		p.trail = w.config.Trails.Trail(p.journal())
 	}
-	p.trail.Add(batch.FirstSeq, places, w.links)
+	p.trail.Add(first, places, w.links)
+}
+
+// linkedOf returns track.linked, wherever a shape's track is.
+func (w *folder) linkedOf(p *producer, shape *shapeSlot) *uint32 {
+	if shape.packed != nil && shape.packed.bits&isOnDesk == 0 {
+		return &shape.packed.linked
+	}
+	return &w.trackOf(p, shape).linked
 }

@@ -26,6 +26,9 @@ func hashName(prefix []byte, tenant, sandbox string) Key {
 	return Key(hash[:KeyBytes])
 }
 
+// Tag is the key's tag in an Index.
+func (k *Key) Tag() uint32 { return binary.LittleEndian.Uint32(k[4:]) }
+
 // TenantLocators returns the range of the archive that holds a tenant's sandboxes.
 func TenantLocators(tenant string) (first, last int64) {
 	first = int64(xxh3.HashString(tenant)>>33) << 32
@@ -36,71 +39,6 @@ func TenantLocators(tenant string) (first, last int64) {
 func (k *Key) Locator(tenant string) int64 {
 	first, _ := TenantLocators(tenant)
 	return first + int64(binary.BigEndian.Uint32(k[:]))
-}
-
-// Index numbers keys from 1 on, by open addressing. Its user keeps the keys themselves.
-type Index struct {
-	slots []keySlot
-	used  int
-}
-
-type keySlot struct {
-	tag    uint32 // part of the key
-	Number int32
-}
-
-func (k *Key) tag() uint32 { return binary.LittleEndian.Uint32(k[4:]) }
-
-// Reset empties the index, and makes room for about n keys.
-func (x *Index) Reset(n int) {
-	size := max(1<<bits.Len(uint(n+n/2)), 4)
-	x.used = 0
-	if size > cap(x.slots) || 8*size < cap(x.slots) {
-		x.slots = make([]keySlot, size)
-	} else {
-		x.slots = x.slots[:size]
-		clear(x.slots)
-	}
-}
-
-// Find returns the slot that has the key, or else the empty one where it belongs. keyAt gives the
-// Key whose number is one more than its argument.
-func (x *Index) Find(k *Key, keyAt func(int32) *Key) *keySlot {
-	tag := k.tag()
-	for i := tag; ; i++ {
-		if slot := &x.slots[i&uint32(len(x.slots)-1)]; slot.Number == 0 || slot.tag == tag && *keyAt(slot.Number - 1) == *k {
-			return slot
-		}
-	}
-}
-
-// Guess returns the number that Find will most likely give, without reading any key.
-func (x *Index) Guess(k *Key) int32 {
-	tag := k.tag()
-	for i := tag; ; i++ {
-		if slot := &x.slots[i&uint32(len(x.slots)-1)]; slot.Number == 0 || slot.tag == tag {
-			return slot.Number
-		}
-	}
-}
-
-// Fill gives the next number to a key, in the slot that find has just returned. That is then invalid.
-func (x *Index) Fill(slot *keySlot, k *Key) {
-	x.used++
-	*slot = keySlot{k.tag(), int32(x.used)}
-	if 4*x.used <= 3*len(x.slots) {
-		return
-	}
-	old := x.slots
-	x.slots = make([]keySlot, 2*len(old))
-	for _, s := range old {
-		for i := s.tag; s.Number != 0; i++ {
-			if to := &x.slots[i&uint32(len(x.slots)-1)]; to.Number == 0 {
-				*to = s
-				break
-			}
-		}
-	}
 }
 
 // ReleasedKey returns the key that release 0.1 gave a sandbox in one cell.

@@ -1,0 +1,158 @@
+package fold
+
+import (
+	"encoding/binary"
+	"math"
+	"runtime"
+	"slices"
+	"unsafe"
+
+	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
+	"github.com/larchpoint/plimsoll/internal/format/varint"
+)
+
+// meterTable is the sums of a draft's meters. It has no pointer for each, as there may be millions.
+type meterTable struct {
+	sums     []meterSum // open-addressed, and at most three quarters full
+	used     int
+	sumBytes int // about what those take when they are encoded
+
+	kinds     []string // encoded
+	numbers   map[string]uint32
+	kindBytes int
+	serial    uint64 // tells it from its worker's other tables, or is 0
+
+	encoded []byte // further meters: those that a sum had no room for, and an excerpt's
+}
+
+type meterSum struct {
+	tenant uint32
+	kind   uint32 // one more than its place in kinds, or 0 in an empty slot
+	sum    int64
+	events uint32
+}
+
+func (t *meterTable) bytes() int {
+	const bytesPerKind = 64
+	return int(unsafe.Sizeof(meterSum{}))*len(t.sums) + bytesPerKind*len(t.kinds) + t.kindBytes + cap(t.encoded)
+}
+
+// encodedBytes is about how much append gives.
+func (t *meterTable) encodedBytes() int { return t.sumBytes + len(t.encoded) }
+
+// number returns that of an encoded kind.
+func (t *meterTable) number(kind []byte) uint32 {
+	number := t.numbers[string(kind)]
+	if number == 0 {
+		if t.numbers == nil {
+			t.numbers = map[string]uint32{}
+		}
+		t.kinds, t.kindBytes = append(t.kinds, string(kind)), t.kindBytes+len(kind)
+		number = uint32(len(t.kinds))
+		t.numbers[t.kinds[number-1]] = number
+	}
+	return number
+}
+
+func (t *meterTable) home(s *meterSum) uint64 {
+	return (uint64(s.tenant)<<32 | uint64(s.kind)) * 0x9e3779b97f4a7c15 >> 32 & uint64(len(t.sums)-1)
+}
+
+// slot returns the one that has the same tenant and kind as s, or else the empty one where those belong.
+func (t *meterTable) slot(s *meterSum) *meterSum {
+	for i := t.home(s); ; i++ {
+		if slot := &t.sums[i&uint64(len(t.sums)-1)]; slot.kind == 0 || slot.kind == s.kind && slot.tenant == s.tenant {
+			return slot
+		}
+	}
+}
+
+func (t *meterTable) grow() {
+	old := t.sums
+	t.sums = make([]meterSum, max(4*len(old), 8))
+	for i := range old {
+		if old[i].kind != 0 {
+			*t.slot(&old[i]) = old[i]
+		}
+	}
+}
+
+func (t *meterTable) add(sums []meterSum) {
+	const numbersBytes = 8
+	for 4*(t.used+len(sums)) > 3*len(t.sums) {
+		t.grow()
+	}
+	for i := range sums {
+		runtime.KeepAlive(t.sums[t.home(&sums[i])].kind + 1)
+	}
+	for i := range sums {
+		s := &sums[i]
+		switch slot := t.slot(s); {
+		case slot.kind == 0:
+			*slot = *s
+			t.used++
+			t.sumBytes += len(t.kinds[s.kind-1]) + numbersBytes
+		case (slot.sum+s.sum < slot.sum) != (s.sum < 0) || slot.events == math.MaxUint32:
+			t.encoded = t.appendSum(t.encoded, slot)
+			*slot = *s
+		default:
+			slot.sum += s.sum
+			slot.events += s.events
+		}
+	}
+}
+
+func (t *meterTable) appendSum(dst []byte, s *meterSum) []byte {
+	dst = append(binary.AppendUvarint(dst, uint64(s.tenant)), t.kinds[s.kind-1]...)
+	return binary.AppendUvarint(binary.AppendVarint(dst, s.sum), uint64(s.events))
+}
+
+// firstMeter returns the tenant and the bytes of the first of some encoded meters.
+func firstMeter(meters []byte) (tenant uint32, first []byte) {
+	var m Meter
+	r := varint.NewReader(meters)
+	m.Read(&r)
+	return m.Tenant, meters[:len(meters)-r.Len()]
+}
+
+// append encodes each meter. It adds to starts where each begins in dst, and to column its tenant's tag.
+func (t *meterTable) append(dst []byte, starts *[]uint32, column *tags.Column) []byte {
+	dst, *starts, *column = slices.Grow(dst, t.encodedBytes()), slices.Grow(*starts, t.used), slices.Grow(*column, tags.Bytes*t.used)
+	begin := func(tenant uint32) {
+		*starts = append(*starts, uint32(len(dst)))
+		column.Add(tenant)
+	}
+	for i := range t.sums {
+		if s := &t.sums[i]; s.kind != 0 {
+			begin(s.tenant)
+			dst = t.appendSum(dst, s)
+		}
+	}
+	for rest := t.encoded; len(rest) > 0; {
+		tenant, first := firstMeter(rest)
+		begin(tenant)
+		dst, rest = append(dst, first...), rest[len(first):]
+	}
+	return dst
+}
+
+// copyTo adds some tenants' meters to another table.
+func (t *meterTable) copyTo(to *meterTable, wanted *tags.Wanted) {
+	for i := range t.sums {
+		if s := &t.sums[i]; wanted.Has(s.tenant) && s.kind != 0 {
+			to.encoded = t.appendSum(to.encoded, s)
+		}
+	}
+	for rest := t.encoded; len(rest) > 0; {
+		rest = to.copyFirst(rest, wanted)
+	}
+}
+
+// copyFirst adds the first of some encoded meters, if its tenant is wanted. It returns the others.
+func (t *meterTable) copyFirst(meters []byte, wanted *tags.Wanted) []byte {
+	tenant, first := firstMeter(meters)
+	if wanted.Has(tenant) {
+		t.encoded = append(t.encoded, first...)
+	}
+	return meters[len(first):]
+}

@@ -1,0 +1,104 @@
+package fold
+
+import (
+	"slices"
+
+	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/format/block"
+)
+
+// shapeSlot is what one shape of a batch resolves to.
+type shapeSlot struct {
+	terms   rules.Terms
+	boot    rules.Boot
+	down    event.Time
+	change  rules.Change
+	assumed bool        // it has event.AssumedLabel
+	ofReap  rules.Marks // in place of marks
+	marks   rules.Marks
+	meters  uint16
+	tenant  uint32
+
+	home   int32        // one more than its place in the producer's tracks, or 0
+	packed *packedTrack // at that place
+	track  *track       // on the desk; nil until trackOf is asked
+
+	// Where the shape's meters start in folder.kinds, and the draft and window that those are for.
+	firstKind int32
+	draft     *draft
+	window    event.Time
+}
+
+// beginsStep reports whether a renew with the shape says something that only a step's first event can hold.
+func (s *shapeSlot) beginsStep() bool { return s.change != rules.Change{} || s.down != event.Unset }
+
+// form is what a worker has found of the shapes that have one block.Gist.Form. A fleet has few, so it seldom makes a whole shape.
+type form struct {
+	hash          block.Hash
+	level         int
+	assumed       bool
+	marks, ofReap rules.Marks
+
+	sets  rules.Terms // which give nothing else
+	until event.Time  // the table of sets keeps their numbers until then
+
+	kinds  []uint32 // of its meters, for this window and in the table with this serial
+	window event.Time
+	serial uint64
+}
+
+// formOf returns a shape's form, which is valid until the next call.
+func (w *folder) formOf(shape int) *form {
+	hash := &w.skimmer.Gists[shape].Form
+	f := &w.forms[hash[0]%uint64(len(w.forms))]
+	if f.hash != *hash || f.level != w.level {
+		whole := w.skimmer.Shape(shape)
+		*f = form{hash: *hash, level: w.level, kinds: f.kinds[:0]}
+		f.assumed, f.marks, f.ofReap = event.IsAssumed(whole.Labels), rules.MarksOf(whole, w.level), rules.StopMarks(event.Reap, whole)
+	}
+	return f
+}
+
+// resolve fills a slot for each of a batch's shapes. None of its events is later than highest.
+func (w *folder) resolve(p *producer, c *event.Columns, highest event.Time) {
+	gists, hasSets := w.skimmer.Gists, false
+	w.shapes = slices.Grow(w.shapes[:0], len(gists))[:len(gists)]
+	w.strides = slices.Grow(w.strides[:0], len(gists))[:len(gists)]
+	var sizes [3]event.Value
+	tracked := event.Shape{Tracked: true}
+	for i := range gists {
+		g, slot, form := &gists[i], &w.shapes[i], w.formOf(i)
+		*slot = shapeSlot{} // a fuller literal would be made elsewhere, and copied
+		slot.terms.Set(g.Sizes(&sizes))
+		slot.assumed, slot.marks, slot.ofReap = form.assumed, form.marks, form.ofReap
+		slot.down, slot.meters = g.Down, uint16(g.Meters)
+		if g.Tracked() {
+			tracked.Boot, tracked.Change = g.Boot, g.Change
+			slot.boot, slot.change = rules.BootOf(&tracked, w.level), rules.ChangeOf(&tracked)
+		}
+		hasSets = hasSets || g.HasSets()
+	}
+	if hasSets {
+		w.resolveSets(c, highest)
+	}
+	w.findTracks(p)
+}
+
+// resolveSets adds the further sizes and dimensions to the terms of a batch's takes and renews. Those
+// of other events get no number, so that they can leave memory with their slice.
+func (w *folder) resolveSets(c *event.Columns, highest event.Time) {
+	_, end := w.GrainAt(highest)
+	for i, ref := range c.Refs {
+		terms := &w.shapes[ref].terms
+		if terms.Given&rules.SetBits != 0 || c.Types[i] != event.Renew && !c.Types[i].IsTake() {
+			continue
+		}
+		form := w.formOf(int(ref))
+		if form.until != end-1 {
+			form.sets, form.until = rules.Terms{}, end-1
+			w.text = form.sets.SetSets(w.skimmer.Shape(int(ref)), &w.config.Sets, form.until, w.text)
+		}
+		terms.Sets, terms.Given = form.sets.Sets, terms.Given|form.sets.Given
+	}
+}
