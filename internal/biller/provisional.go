@@ -88,6 +88,9 @@ func restAfter(took, last time.Duration) time.Duration {
 // draft previews the tenants in shares, so that it needs little memory and can pause for a close.
 func (d *drafting) draft(ctx context.Context) (drafts []billdb.Draft, took time.Duration, err error) {
 	const pause = 20 * time.Millisecond
+	// A large fleet has short slices, and its rows take minutes to write. So they are read from the lines as the last slice
+	// left them, if that is recent enough. That copies no sandbox.
+	const lagPerShare = 100 * time.Millisecond
 	builders := map[event.Time]*billdb.DraftBuilder{}
 	q := billing.Question{Windows: billdb.MaxDrafts, Workers: (runtime.GOMAXPROCS(0) + 3) / 4}
 	q.Visit = func(window event.Time, row *billing.Line) error {
@@ -97,7 +100,7 @@ func (d *drafting) draft(ctx context.Context) (drafts []billdb.Draft, took time.
 		return builders[window].Add(row)
 	}
 	dueAt := time.Now()
-	var first billing.Answer // the later shares reach at least as far
+	var first billing.Answer // of the share that reaches least far
 	for share, shares := 0, 1; share < shares; share++ {
 		for !d.mayDraft() && !d.mustDraft(dueAt) && clock.Sleep(ctx, pause) {
 			if d.backlogged.Load() { // whose windows go first too
@@ -110,13 +113,14 @@ func (d *drafting) draft(ctx context.Context) (drafts []billdb.Draft, took time.
 		if share == 0 {
 			q.Until, shares = d.intake.Shown()+1, d.shares()
 		}
+		q.Enough = q.Until.Add(-lagPerShare * time.Duration(shares-1))
 		began := time.Now()
 		q.Wanted = tags.Share(share, shares)
 		answer, err := d.intake.Preview(q)
 		if err != nil {
 			return nil, took, err
 		}
-		if share == 0 {
+		if share == 0 || answer.To < first.To {
 			first = answer
 		}
 		took += time.Since(began)

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	nanosPerSandbox = 50
+	nanosPerSandbox = 10
+	nanosPerTenant  = 50
 	nanosPerStowed  = 1500
 	none            = -1
 )
@@ -49,11 +50,15 @@ type worker struct {
 
 	// The shard that it is billing.
 	shard              *state.Shard
-	parts              [][]byte // its arrivals
+	parts              [][]byte      // its arrivals
+	records            []foundRecord // in those
+	directory          ident.Index   // of its sandboxes
+	arrived            []uint8       // how many records have each foundRecord.sandbox
+	marked             []bool        // the sandboxes that may have a group
+	due                []int32       // those, and the others that the slice must visit
 	links              []link
 	groups             []group
-	index              ident.Index  // one more than a key's place in groups
-	filter             ident.Filter // of those keys
+	index              ident.Index // one more than a key's place in groups
 	room, list, framed []byte
 
 	// The sandbox that it is billing.
@@ -151,10 +156,11 @@ func (b *Book) billShards(r *round, first int, some []*state.Shard) error {
 		if err := b.store.Fetch(some[i]); err != nil {
 			return err
 		}
+		w.shard = some[i]
 		if err := w.gather(first + i); err != nil {
 			return err
 		}
-		w.billShard(some[i])
+		w.billShard()
 		return b.store.Fit(some[i], had)
 	})
 	if err != nil {
@@ -184,7 +190,7 @@ func (b *Book) withWorkers(r *round, run func() error) error {
 		b.SetsGiven |= w.setsGiven
 		cached += len(w.used)
 	}
-	_ = b.pool.Do(len(b.workers), cached*nanosPerSandbox, func(_, i int) error {
+	_ = b.pool.Do(len(b.workers), cached*nanosPerTenant, func(_, i int) error {
 		b.workers[i].rest()
 		return nil
 	})
@@ -217,9 +223,9 @@ func wiped[T any](scratch []T) []T {
 }
 
 // billShard bills the shard's sandboxes and those that arrive, but for those that must wait.
-func (w *worker) billShard(sh *state.Shard) {
-	w.shard = sh
-	dormant := 0 // or more
+func (w *worker) billShard() {
+	sh, dormant := w.shard, 0 // or more
+	w.due, dormant = sh.Due(w.due[:0], w.End, w.marked)
 	count := func(settled event.Time, stays bool) bool {
 		if stays && settled <= w.End {
 			dormant++
@@ -230,10 +236,7 @@ func (w *worker) billShard(sh *state.Shard) {
 		stays := w.bill(sb)
 		return count(sb.Settled, stays)
 	}
-	sh.Keep(func(p state.Packed) bool {
-		billed := w.billPacked(p)
-		return count(p.Settled(), billed)
-	}, bill)
+	sh.KeepSome(w.due, func(number int) bool { return count(sh.At(number).Settled(), w.billPacked(number)) }, bill)
 	whole := !w.book.hasPast() && sh.Retired.Room == 0
 	for i := range w.groups {
 		if i%warm.Together == 0 {
@@ -261,19 +264,20 @@ func (w *worker) billShard(sh *state.Shard) {
 }
 
 // billPacked reports true if it could bill a sandbox without unpacking it. Otherwise it collects the sandbox's arrivals.
-func (w *worker) billPacked(p state.Packed) bool {
+func (w *worker) billPacked(number int) bool {
+	p := w.shard.At(number)
 	if !w.bills(p.Tenant()) {
 		return true
 	}
 	w.arrivals = w.arrivals[:0]
 	switch g := w.groupOf(p.Key(), false); {
 	case g != nil:
-		if g.met = true; !w.renewPacked(p, g) {
-			w.collect(g)
-			return false
-		}
-	case p.Settled() <= w.Start:
-		return p.Phase() != state.Reaped
+		g.met = true
+		w.collect(g)
+		return false
+	case p.Settled() <= w.Start && p.Phase() != state.Reaped:
+		w.shard.MarkDormant(number)
+		return true
 	case !p.Prepaid() || p.Settled() <= w.End:
 		return false
 	}

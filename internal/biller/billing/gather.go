@@ -24,51 +24,80 @@ type link struct {
 	next     int32 // or 0
 }
 
+// foundRecord is where a record of arrivals is in worker.parts, and which sandbox has its tag.
+type foundRecord struct {
+	part, at int32
+	sandbox  int32 // one more than its number, or 0
+}
+
+// several is as far as a sandbox's records are counted.
+const several = 2
+
 // pendingRecord is a record of arrivals, and where the first is placed.
 type pendingRecord struct {
 	record []byte
 	place  event.Time
 }
 
-// gather reads a shard's arrivals, and links those of each sandbox.
+// gather reads a shard's arrivals. It joins each plain renewal to its sandbox, and links the other arrivals of each sandbox.
 func (w *worker) gather(number int) error {
-	w.index.Reset(len(w.groups))
-	w.parts, w.links, w.groups = w.parts[:0], w.links[:0], w.groups[:0]
+	w.parts, w.links, w.groups, w.records = w.parts[:0], w.links[:0], w.groups[:0], w.records[:0]
+	sandboxes := w.shard.Len()
+	w.marked, w.arrived = cleared(w.marked, sandboxes), cleared(w.arrived, sandboxes+1)
 	for i := range w.Segments {
 		part, err := w.Segments[i].Part(number)
 		if err != nil {
 			return err
 		}
-		warm.Slice(part)
-		for at := 0; at < len(part); at += fold.RecordLength(part[at:]) {
-			if !w.billsRecord(part[at:]) {
-				continue
-			}
-			next := int32(len(w.links))
-			if g := w.groupOf(fold.RecordKey(part[at:]), true); g.first == none {
-				g.first, g.last, g.tenant = next, next, fold.RecordTenant(part[at:])
-			} else {
-				w.links[g.last].next = next
-				g.last = next
-			}
-			w.links = append(w.links, link{part: int32(len(w.parts)), at: int32(at)})
-		}
 		if len(part) > 0 {
 			w.parts = append(w.parts, part)
 		}
 	}
-	w.filter.Reset(len(w.groups))
-	for i := range w.groups {
-		w.filter.Add(&w.groups[i].key)
+	if len(w.parts) > 0 {
+		w.findSandboxes()
+	}
+	others := w.renewAll(w.records)
+	w.index.Reset(len(others))
+	for _, r := range others {
+		if r.sandbox != 0 {
+			w.marked[r.sandbox-1] = true
+		}
+		record, next := w.parts[r.part][r.at:], int32(len(w.links))
+		if g := w.groupOf(fold.RecordKey(record), true); g.first == none {
+			g.first, g.last, g.tenant = next, next, fold.RecordTenant(record)
+		} else {
+			w.links[g.last].next = next
+			g.last = next
+		}
+		w.links = append(w.links, link{part: r.part, at: r.at})
 	}
 	return nil
 }
 
+func cleared[T any](scratch []T, length int) []T { return append(scratch[:0], make([]T, length)...) }
+
+// findSandboxes lists the records of w.parts, and counts them for each sandbox. It reads no sandbox, but goes by their tags.
+func (w *worker) findSandboxes() {
+	w.shard.FillIndex(&w.directory, func(first, second int) {
+		w.arrived[first+1], w.marked[first], w.marked[second] = several, true, true
+	})
+	for i, part := range w.parts {
+		warm.Slice(part)
+		for at := 0; at < len(part); at += fold.RecordLength(part[at:]) {
+			if w.billsRecord(part[at:]) {
+				w.records = append(w.records, foundRecord{int32(i), int32(at), int32(fold.RecordKey(part[at:]).Tag())})
+			}
+		}
+	}
+	for i := range w.records {
+		r := &w.records[i]
+		r.sandbox = w.directory.Guess(uint32(r.sandbox))
+		w.arrived[r.sandbox] = min(w.arrived[r.sandbox]+1, several)
+	}
+}
+
 // groupOf returns a key's group. If there is none, it adds one or returns nil.
 func (w *worker) groupOf(k *ident.Key, add bool) *group {
-	if !add && !w.filter.MayHave(k) {
-		return nil
-	}
 	slot := w.index.Find(k.Tag(), func(i int32) bool { return w.groups[i].key == *k })
 	if slot.Number == 0 {
 		if !add {

@@ -2,11 +2,13 @@ package billing
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
 // renew takes the common arrival, if this is it: the running host renews in time, on the same terms.
@@ -54,14 +56,34 @@ func isRenewable(sb *state.Sandbox) bool {
 	return terms.Equal(&sb.Terms) && tail.TakesRenews() && !tail.Boot.Doubtful() && mayHideRenews(sb)
 }
 
-// renewPacked is renew for a prepaid sandbox that stays packed. It reports false, and changes nothing, unless
-// the sandbox's only arrival is a renewal that keeps it running past the slice.
-func (w *worker) renewPacked(p state.Packed, g *group) bool {
-	if g.first != g.last || !p.Prepaid() {
+// renewAll joins to its sandbox each renewal that renewPacked takes, and returns the other records.
+func (w *worker) renewAll(records []foundRecord) []foundRecord {
+	const together = warm.Together / 4 // each has several lines
+	others := records[:0]
+	for some := range slices.Chunk(records, together) {
+		for _, r := range some {
+			if r.sandbox != 0 {
+				w.shard.Warm(int(r.sandbox - 1))
+				warm.Start(w.parts[r.part][r.at:])
+			}
+		}
+		for _, r := range some {
+			if r.sandbox == 0 || w.arrived[r.sandbox] != 1 || !w.renewPacked(int(r.sandbox-1), w.parts[r.part][r.at:]) {
+				others = append(others, r)
+			}
+		}
+	}
+	return others
+}
+
+// renewPacked is renew for a prepaid sandbox that stays packed, given its only record. It reports false, and changes
+// nothing, unless that is a renewal which keeps it running past the slice.
+func (w *worker) renewPacked(number int, record []byte) bool {
+	p, a, tail := w.shard.At(number), &w.renewal, &w.tail
+	if !p.Prepaid() || *p.Key() != *fold.RecordKey(record) {
 		return false
 	}
-	a, tail, l := &w.renewal, &w.tail, &w.links[g.first]
-	source := a.ReadRenewal(w.parts[l.part][l.at:], w.Start)
+	source := a.ReadRenewal(record, w.Start)
 	if source == nil || !bytes.Equal(source, p.ReadRenews(tail)) {
 		return false
 	}
@@ -69,9 +91,9 @@ func (w *worker) renewPacked(p state.Packed, g *group) bool {
 	if a.After != tail.LastSeq || a.Gap() > reach || a.Until+reach < w.End {
 		return false
 	}
-	if !tail.Lengthen(&a.Step, reach) || !p.WriteRenews(tail, a.Until+reach+1) {
+	if !tail.Lengthen(&a.Step, reach) || !w.shard.WriteRenews(number, p, tail, a.Until+reach+1) {
 		return false
 	}
-	w.eventCounts.add(w.round.totals, g.tenant, a.Events())
+	w.eventCounts.add(w.round.totals, p.Tenant(), a.Events())
 	return true
 }

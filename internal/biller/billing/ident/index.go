@@ -48,13 +48,22 @@ func (x *Index) Guess(tag uint32) int32 {
 	return x.Find(tag, func(int32) bool { return true }).Number
 }
 
-// Add gives the next number to a key that the index lacks.
-func (x *Index) Add(tag uint32) {
+// Add gives the next number to a key that the index lacks. It returns what Guess did until then.
+func (x *Index) Add(tag uint32) (twin int32) {
 	x.used++
-	x.put(Slot{tag, int32(x.used)})
-	if 4*x.used <= 3*len(x.slots) {
-		return
+	slot := x.Find(tag, func(int32) bool { return true })
+	if twin = slot.Number; twin == 0 {
+		*slot = Slot{tag, int32(x.used)}
+	} else {
+		x.put(Slot{tag, int32(x.used)})
 	}
+	if 4*x.used > 3*len(x.slots) {
+		x.grow()
+	}
+	return twin
+}
+
+func (x *Index) grow() {
 	old := x.slots
 	x.slots = make([]Slot, 2*len(old))
 	for _, slot := range old {

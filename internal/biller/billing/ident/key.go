@@ -4,7 +4,6 @@ package ident
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
@@ -63,29 +62,4 @@ func (r ShardRange) Locators(tenant string) (first, last int64) {
 	const perShard = 1 << 32 / Shards
 	base, _ := TenantLocators(tenant)
 	return base + int64(r.First)*perShard, base + int64(r.End)*perShard - 1
-}
-
-// Filter rules out most keys that were never added. It is small enough to stay in a core's cache, where an Index is not.
-type Filter struct{ words []uint64 }
-
-// Reset empties the filter, and makes room for about n keys.
-func (f *Filter) Reset(n int) {
-	f.words = append(f.words[:0], make([]uint64, 1<<bits.Len(uint(n/4)))...)
-}
-
-func (f *Filter) bit(k *Key) (word *uint64, mask uint64) {
-	number := binary.LittleEndian.Uint32(k[8:])
-	return &f.words[number/64&uint32(len(f.words)-1)], 1 << (number % 64)
-}
-
-// Add adds a key.
-func (f *Filter) Add(k *Key) {
-	word, mask := f.bit(k)
-	*word |= mask
-}
-
-// MayHave reports false only for a key that was never added.
-func (f *Filter) MayHave(k *Key) bool {
-	word, mask := f.bit(k)
-	return *word&mask != 0
 }

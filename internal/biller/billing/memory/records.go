@@ -19,7 +19,7 @@ type Records struct {
 	// The index has the records of AddFor. See index.go.
 	Tags   tags.Column
 	places []uint32
-	gaps   int // the bytes that Edit has left unused
+	gaps   int // the bytes that changes have left unused
 }
 
 var chunks = sync.Pool{New: func() any { return new([mostChunk]byte) }}

@@ -44,11 +44,10 @@ func (sh *Shard) copyTo(to *Shard, wanted *tags.Wanted, prepaid func(Packed)) {
 	for records := range sh.packed.Of(wanted) {
 		if tenant := Packed(records).Tenant(); wanted.Has(tenant) {
 			sb := Packed(records[:binary.LittleEndian.Uint32(records)])
-			to.packed.AddFor(tenant, sb)
+			to.addPacked(sb)
 			if sb.Prepaid() {
 				prepaid(sb)
 			}
-			to.count++
 		}
 	}
 	to.clearPrepaid() // the copy has no rates

@@ -108,12 +108,7 @@ func (p Packed) ReadRenews(tail *rules.Step) (source []byte) {
 	return p[sourceAt+1:][:p[sourceAt]] // a source is shorter than 128 bytes
 }
 
-// WriteRenews gives a Renewable sandbox a tail that has more renews, and a new time to be settled at. It reports
-// false, and changes nothing, if the tail is too long for that.
-func (p Packed) WriteRenews(tail *rules.Step, settled event.Time) bool {
-	if !fitsRenews(tail) {
-		return false
-	}
+func (p Packed) writeRenews(tail *rules.Step, settled event.Time) {
 	le := binary.LittleEndian
 	le.PutUint64(p[settledAt:], uint64(settled))
 	le.PutUint64(p[lastAt:], uint64(tail.Until))
@@ -123,7 +118,6 @@ func (p Packed) WriteRenews(tail *rules.Step, settled event.Time) bool {
 	le.PutUint32(p[gapAt:], tail.GapMS)
 	le.PutUint32(p[renewsAt:], tail.Renews)
 	p[marksAt] = byte(tail.Marks)
-	return true
 }
 
 func fitsRenews(tail *rules.Step) bool { return tail.Until-tail.Place <= math.MaxUint32 }
@@ -141,7 +135,7 @@ func (sb *Sandbox) pack(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(sb.Last))
 	if renewable {
 		dst = append(dst, make([]byte, sourceAt-headBytes)...)
-		Packed(dst).WriteRenews(tail, sb.Settled)
+		Packed(dst).writeRenews(tail, sb.Settled)
 	}
 	lengthAt := len(dst)
 	dst = tail.AppendSource(append(dst, 0))
@@ -222,11 +216,5 @@ func (sb *Sandbox) unpack(p Packed) {
 	}
 	if r.Bad() {
 		panic("state: a packed sandbox is malformed")
-	}
-}
-
-func (sh *Shard) clearPrepaid() {
-	for record := range sh.packed.All {
-		record[flagsAt] &^= prepaidFlag
 	}
 }

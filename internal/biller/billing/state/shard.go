@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
 // Shard has the sandboxes whose keys start with its number, but for those that have been archived.
@@ -16,7 +17,7 @@ type Shard struct {
 	// Sandboxes are those of the unnamed shard, in order of key. Every other shard keeps its own in packed.
 	Sandboxes []Sandbox
 	packed    memory.Records // see packed.go
-	count     int            // of those
+	entries   []entry        // in step with those; see directory.go
 	stowed    stowage
 	Retired   memory.Records // that wait for the next run of the archive
 	// abandoned is a Bloom filter of the sandboxes that were archived with a stay still open. Only
@@ -115,11 +116,11 @@ func restsAt(settled, last, due event.Time) event.Time { return max(settled, las
 
 // HeldBytes is about the memory of the shard's sandboxes.
 func (sh *Shard) HeldBytes() int64 {
-	return int64(cap(sh.Sandboxes))*int64(unsafe.Sizeof(Sandbox{})) + int64(sh.packed.Room)
+	return int64(cap(sh.Sandboxes))*int64(unsafe.Sizeof(Sandbox{})) + int64(sh.packed.Room+entryBytes*len(sh.entries))
 }
 
 // Len is how many sandboxes the shard has in memory.
-func (sh *Shard) Len() int { return sh.count + len(sh.Sandboxes) }
+func (sh *Shard) Len() int { return len(sh.entries) + len(sh.Sandboxes) }
 
 // Add keeps a copy of a sandbox.
 func (sh *Shard) Add(sb *Sandbox) {
@@ -128,8 +129,12 @@ func (sh *Shard) Add(sb *Sandbox) {
 		return
 	}
 	var room [512]byte
-	sh.packed.AddFor(sb.Tenant, sb.pack(room[:0]))
-	sh.count++
+	sh.addPacked(sb.pack(room[:0]))
+}
+
+func (sh *Shard) addPacked(p Packed) {
+	sh.packed.AddFor(p.Tenant(), p)
+	sh.entries = append(sh.entries, entryOf(p))
 }
 
 // Keep has a function change each sandbox, and drops those for which it returns false. The function must not add
@@ -138,6 +143,15 @@ func (sh *Shard) Add(sb *Sandbox) {
 // Unpacking is most of the cost of a sandbox. So each packed one is first given to skips, and stays if that returns true.
 // A clone of a shard cannot be changed.
 func (sh *Shard) Keep(skips func(Packed) bool, stays func(sb *Sandbox) bool) {
+	all := make([]int32, len(sh.entries))
+	for i := range all {
+		all[i] = int32(i)
+	}
+	sh.KeepSome(all, func(number int) bool { return skips(sh.At(number)) }, stays)
+}
+
+// KeepSome is Keep for the packed sandboxes with some numbers, which rise, and for all that are not packed. It renumbers them.
+func (sh *Shard) KeepSome(numbers []int32, skips func(number int) bool, stays func(sb *Sandbox) bool) {
 	kept := sh.Sandboxes[:0]
 	for i := range sh.Sandboxes {
 		if sb := &sh.Sandboxes[i]; stays(sb) {
@@ -146,18 +160,28 @@ func (sh *Shard) Keep(skips func(Packed) bool, stays func(sb *Sandbox) bool) {
 	}
 	sh.Sandboxes = kept
 	var sb Sandbox
-	var room []byte
-	sh.packed.Edit(func(record []byte) []byte {
-		if skips(record) {
-			return record
+	var room Packed
+	for ; len(numbers) > 0; numbers = numbers[:max(len(numbers)-warm.Together, 0)] {
+		some := numbers[max(len(numbers)-warm.Together, 0):]
+		for _, number := range some {
+			sh.Warm(int(number))
 		}
-		if sb.unpack(record); !stays(&sb) {
-			sh.count--
-			return nil
+		for _, number := range slices.Backward(some) {
+			if skips(int(number)) {
+				continue
+			}
+			if sb.unpack(sh.At(int(number))); stays(&sb) {
+				room = sb.pack(room[:0])
+				sh.packed.Replace(int(number), room)
+				sh.entries[number] = entryOf(room)
+				continue
+			}
+			last := len(sh.entries) - 1
+			sh.packed.Remove(int(number))
+			sh.entries[number], sh.entries = sh.entries[last], sh.entries[:last]
 		}
-		room = sb.pack(room[:0])
-		return room
-	})
+	}
+	sh.packed.Tidy()
 }
 
 // SkipNone is for a Keep that visits every sandbox whole.
@@ -171,8 +195,13 @@ func (sh *Shard) all(yield func(*Sandbox) bool) {
 		}
 	}
 	var sb Sandbox
-	for record := range sh.packed.All {
-		if sb.unpack(record); !yield(&sb) {
+	for i := range sh.entries {
+		if i%warm.Together == 0 {
+			for next := i; next < min(i+warm.Together, len(sh.entries)); next++ {
+				sh.Warm(next)
+			}
+		}
+		if sb.unpack(sh.At(i)); !yield(&sb) {
 			return
 		}
 	}
@@ -181,7 +210,7 @@ func (sh *Shard) all(yield func(*Sandbox) bool) {
 // Clone returns a shard that can be added to and read in place of sh.
 func (sh *Shard) Clone() *Shard {
 	twin := &Shard{Sandboxes: slices.Clone(sh.Sandboxes), Retired: sh.Retired.Share(), Unnamed: sh.Unnamed, stowed: sh.stowed}
-	twin.packed, twin.count = sh.packed.Share(), sh.count
+	twin.packed, twin.entries = sh.packed.Share(), slices.Clip(sh.entries)
 	if sh.abandoned != nil {
 		twin.abandoned = new(*sh.abandoned)
 	}

@@ -29,7 +29,7 @@ func stowError(err error) error {
 func (st *Store) Stowed() (stowed, held int) {
 	for i := range st.Shards {
 		stowed += st.Shards[i].stowed.count
-		held += st.Shards[i].count
+		held += len(st.Shards[i].entries)
 	}
 	return stowed, held
 }
@@ -45,7 +45,7 @@ func (st *Store) StowedBytes() (bytes int64) {
 // Fit counts what a shard's sandboxes have grown by since they took so many bytes, and stows them if
 // the Book then holds too many. None of them may be stowed already.
 func (st *Store) Fit(sh *Shard, had int64) error {
-	if st.held.Add(sh.HeldBytes()-had) <= st.Budget.Share(7, 4) || sh.count == 0 {
+	if st.held.Add(sh.HeldBytes()-had) <= st.Budget.Share(7, 4) || len(sh.entries) == 0 {
 		return nil
 	}
 	if sh.stowed.file == nil {
@@ -62,10 +62,10 @@ func (st *Store) Fit(sh *Shard, had int64) error {
 	st.held.Add(-sh.HeldBytes())
 	st.Budget.Crowded.Store(true)
 	st.HasStowed.Store(true)
-	sh.stowed.bytes, sh.stowed.count, sh.stowed.packed = len(data), sh.count, sh.packed.Room
+	sh.stowed.bytes, sh.stowed.count, sh.stowed.packed = len(data), len(sh.entries), sh.packed.Room
 	sh.stowed.tags = sh.packed.Tags
 	sh.packed.Release()
-	sh.count = 0
+	sh.entries = nil
 	return nil
 }
 
