@@ -258,14 +258,14 @@ func (p *pass) bill(ctx context.Context, session *billdb.Session, rewound bool) 
 
 func (p *pass) coreConfig(ctx context.Context, w *writer) core.Config {
 	config := core.Config{
-		From: p.From, ByTenant: p.ByTenant, Now: func() event.Time { return event.TimeOf(time.Now()) },
+		From: p.From, ByTenant: p.ByTenant,
 		Options: billing.Options{
 			Window: p.window, MaxBytes: p.bookBytes(), MaxDormant: p.maxDormant(), Scratch: p.scratch, TrailBytes: p.trailBytes(),
 			Pages: w.forBook(), Spread: spread.Tasks, Workers: runtime.GOMAXPROCS(0),
 			Reread: func(cell int, since event.Time, filter billing.Filter, visit func(billing.Batch) bool) error {
 				return p.reread(ctx, cell, since, filter, visit)
 			},
-			Posted: w.posted, History: p.History, CloseAt: p.pin.CloseAt,
+			Posted: w.posted, History: p.History, Now: func() event.Time { return event.TimeOf(time.Now()) }, CloseAt: p.pin.CloseAt,
 		},
 		Billed: func(from, to event.Time) ([]core.Billed, error) {
 			return query(ctx, p.biller, func(ctx context.Context) ([]core.Billed, error) { return p.db.Billed(ctx, from, to) })

@@ -9,6 +9,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/biller/billing/fold"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/rates"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/state"
 	"github.com/larchpoint/plimsoll/internal/biller/warm"
@@ -41,6 +42,7 @@ type worker struct {
 	cache
 	eventCounts eventCounts
 	clerk       lines.Clerk
+	rateClerk   rates.Clerk
 	setsGiven   uint8 // by its arrivals, as in State
 	late        map[account]*Usage
 	unresolved  []Unresolved
@@ -202,6 +204,7 @@ func (w *worker) handIn() {
 	w.flush()
 	w.eventCounts.flush(w.cache.totals)
 	w.clerk.Flush()
+	w.rateClerk.Flush(&w.book.rates)
 }
 
 // rest is handIn, and lets go of the round.

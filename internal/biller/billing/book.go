@@ -52,6 +52,8 @@ type Options struct {
 	ShortestSlice time.Duration
 	// CutEvents is the fewest events for which a slice is ended sooner than that. The default is 100,000.
 	CutEvents int
+	// Now, if set, gives the time. No bill depends on it.
+	Now func() event.Time
 	// AllContested has the rules judge every sandbox in every slice, with no fast path. It changes no bill, which tests check.
 	AllContested bool
 
@@ -156,7 +158,7 @@ func newBook(options Options, names *ident.Names, firstFile int64) *Book {
 func (b *Book) Folder() *fold.Folder {
 	return fold.New(fold.Config{
 		Cells: b.Cells, Grid: &b.Grid, Names: b.Names, Budget: b.store.Budget, Pool: b.pool, Billed: &b.reached, Trails: b.trails,
-		CutEvents: b.CutEvents, CloseAt: b.CloseAt, AllContested: b.AllContested,
+		CutEvents: b.CutEvents, CloseAt: b.CloseAt, Now: b.Now, AllContested: b.AllContested,
 	}, b.AsOf)
 }
 

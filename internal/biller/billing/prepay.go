@@ -21,7 +21,8 @@ func (w *worker) prepay(sb *state.Sandbox) {
 	if !w.prepays || w.book.AllContested || w.rehearsal || w.shard.Unnamed || sb.Settled <= w.End || w.book.Truncated && !sb.Claimed {
 		return
 	}
-	if sb.Prepaid = w.book.rates.Add(sb.Tenant, &sb.Terms); sb.Prepaid {
+	if sb.Prepaid = rates.Fits(&sb.Terms); sb.Prepaid {
+		w.rateClerk.Add(&w.book.rates, rates.Of(sb.Tenant, &sb.Terms, 1))
 		w.chargeTerms(sb, w.window+w.book.Length-w.End)
 	}
 }
@@ -30,7 +31,7 @@ func (w *worker) prepay(sb *state.Sandbox) {
 func (w *worker) endPrepayment(sb *state.Sandbox) {
 	if sb.Prepaid {
 		sb.Prepaid = false
-		w.book.rates.Remove(sb.Tenant, &sb.Terms)
+		w.rateClerk.Add(&w.book.rates, rates.Of(sb.Tenant, &sb.Terms, -1))
 		w.chargeTerms(sb, w.Start-(w.window+w.book.Length))
 	}
 }
@@ -48,6 +49,7 @@ func (b *Book) payThrough(t *totals, p party, billed, through event.Time) error 
 		unpaid[stripe] = true
 	}
 	return b.workOpenly(&round{window: t.window, totals: t, party: p}, stripes, nanosPerByte*int(b.rates.Bytes()), func(w *worker, stripe int) error {
+		b.rates.Tidy(stripe)
 		w.chargeRates(&b.rates, stripe, nil, micros)
 		unpaid[stripe] = false
 		return nil
@@ -56,21 +58,17 @@ func (b *Book) payThrough(t *totals, p party, billed, through event.Time) error 
 
 // chargeRates charges a stretch of time to those of a stripe's tenants that are wanted and in the round's party.
 func (w *worker) chargeRates(table *rates.Table, stripe int, wanted *tags.Wanted, micros event.Time) {
-	for tenant, own := range table.InStripe(stripe, wanted) {
-		if !w.bills(tenant) {
+	for rate := range table.InStripe(stripe, wanted) {
+		if !w.bills(rate.Tenant) {
 			continue
 		}
-		var sum Usage
-		for i := range own {
-			var usage Usage
-			usage.Running.AddProduct(own[i].Sandboxes, int64(micros))
-			for d, size := range own[i].Size {
-				usage.Sized[d].AddProduct(size, int64(micros))
-			}
-			sum.add(&usage)
-			w.addToLine(account{w.window, tenant}, own[i].Sets, &usage)
+		var usage Usage
+		usage.Running.AddProduct(int64(rate.Sandboxes), int64(micros))
+		for d, size := range rate.Size {
+			usage.Sized[d].AddProduct(size, int64(micros))
 		}
-		w.round.totals.add(tenant, &sum)
+		w.line(rate.Tenant).add(&usage)
+		w.addToLine(account{w.window, rate.Tenant}, rate.Sets, &usage)
 	}
 }
 

@@ -89,10 +89,10 @@ func (b *Book) Preview(folder *fold.Folder, q Question) (answer Answer, err erro
 func (x *excerpt) copyFrom(b *Book, folder *fold.Folder, q *Question) error {
 	x.State = b.State
 	if b.underway != nil {
+		b.settleWorkers(b.underway)
 		if b.store.HasStowed.Load() && b.rates.Bytes() > 0 { // scratch files do not record who is prepaid
 			return ErrBusy
 		}
-		b.settleWorkers(b.underway)
 		x.copyRound(b, q.Wanted)
 	}
 	if err := x.copyTotals(b.totals, q.Wanted); err != nil {

@@ -97,7 +97,7 @@ func (x *excerpt) copyRound(b *Book, wanted *tags.Wanted) {
 // notePrepaid is given each prepaid sandbox that is copied. Calls may overlap.
 func (x *excerpt) notePrepaid(sb state.Packed) {
 	if x.rest != nil && x.rest.billed.Shards[sb.Key()[0]] {
-		x.rest.prepaid.Add(sb.Tenant(), new(sb.Terms()))
+		x.rest.prepaid.Add(rates.Of(sb.Tenant(), new(sb.Terms()), 1))
 	}
 }
 

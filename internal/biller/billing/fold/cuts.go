@@ -16,7 +16,7 @@ const (
 	// defaultCutEvents is Config.CutEvents when that is 0. So many take a core about 0.1 s to bill.
 	defaultCutEvents = 100_000
 	// furthestCut is how far ahead of the lowest watermark a cut is of use. Beyond it, slices wait anyway, and fewer cost less.
-	furthestCut = 8 * rules.Slack
+	furthestCut = 30 * rules.Slack
 	// shortestRest is the least of a grain that is worth a slice of its own.
 	shortestRest = rules.Slack / 2
 )
@@ -63,14 +63,14 @@ func (f *Folder) CutIfDue(shown event.Time, behind bool) {
 func (f *Folder) isWorthCutting(lasted, ofGrain, ofWindow event.Time, behind bool) bool {
 	// Each slice visits every sandbox, which costs about as much as an event does for every 32nd.
 	const bytesPerSandbox, sandboxesPerEvent = 128, 32
-	// Far from the end, a slice should have two events for each sandbox, since a run of renews costs no more than one renew.
-	const longerFarFromTheEnd = 2 * sandboxesPerEvent
+	// Far from the end, a slice should have three events for each sandbox, since a run of renews costs no more than one renew.
+	const longerFarFromTheEnd = 3 * sandboxesPerEvent
 	enough := max(cmp.Or(f.config.CutEvents, defaultCutEvents), int(f.config.Budget.Sandboxes.Load()/bytesPerSandbox/sandboxesPerEvent))
 	if f.uncut < enough || ofGrain < shortestRest || 4*ofGrain < lasted && ofGrain < ofWindow {
 		return false
 	}
-	// A cut halfway to the end leaves each slice as long to be billed in as it has lasted.
-	return f.uncut >= longerFarFromTheEnd*enough || lasted >= ofWindow && !behind
+	// A cut two thirds of the way to the end leaves each slice half as long to be billed in as it has lasted.
+	return f.uncut >= longerFarFromTheEnd*enough && (ofWindow > lasted || behind) || lasted >= 2*ofWindow && !behind
 }
 
 // forgetCuts drops the cuts within the sealed slices. The Folder's own start stays, as it tells old events from late ones.

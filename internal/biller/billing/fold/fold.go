@@ -95,7 +95,8 @@ type Config struct {
 	// CutEvents is the fewest events for which a grain is cut. See cuts.go.
 	CutEvents int
 	CloseAt   CloseAt
-	// AllContested is as in billing.Options.
+	// Now and AllContested are as in billing.Options.
+	Now          func() event.Time
 	AllContested bool
 }
 
@@ -165,8 +166,8 @@ type folder struct {
 
 	text, record []byte
 	renewal      rules.Step // has only what a renewal's record does
-	forms        [2048]form // by their hashes
-	serials      uint64     // how many it has given to tables of meters
+	forms        forms
+	serials      uint64 // how many it has given to tables of meters
 }
 
 // Fold takes in batches, which for each producer must be in journal order. It keeps no reference

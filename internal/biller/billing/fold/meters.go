@@ -68,7 +68,7 @@ func (w *folder) kindsOf(d *draft, shape int, window event.Time) []uint32 {
 		w.serials++
 		d.meters.serial = w.serials
 	}
-	form := w.formOf(shape)
+	form := &w.forms.all[w.shapes[shape].form]
 	if form.serial != d.meters.serial || form.window != window {
 		whole := w.skimmer.Shape(shape)
 		w.text = sets.AppendDimensions(w.text[:0], whole.Dimensions)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/format/block"
 )
@@ -19,6 +20,7 @@ type shapeSlot struct {
 	marks   rules.Marks
 	meters  uint16
 	tenant  uint32
+	form    int32 // its place in folder.forms
 
 	home   int32        // one more than its place in the producer's tracks, or 0
 	packed *packedTrack // at that place
@@ -48,16 +50,33 @@ type form struct {
 	serial uint64
 }
 
-// formOf returns a shape's form, which is valid until the next call.
-func (w *folder) formOf(shape int) *form {
-	hash := &w.skimmer.Gists[shape].Form
-	f := &w.forms[hash[0]%uint64(len(w.forms))]
-	if f.hash != *hash || f.level != w.level {
-		whole := w.skimmer.Shape(shape)
-		*f = form{hash: *hash, level: w.level, kinds: f.kinds[:0]}
-		f.assumed, f.marks, f.ofReap = event.IsAssumed(whole.Labels), rules.MarksOf(whole, w.level), rules.StopMarks(event.Reap, whole)
+// forms is those that a worker has met lately.
+type forms struct {
+	all   []form
+	index ident.Index // one more than a hash's place in all
+}
+
+// trim forgets them all, if they are too many for a core's cache. It is called before each batch.
+func (f *forms) trim() {
+	const most = 4096
+	if len(f.all) > most || f.all == nil {
+		f.all = make([]form, 0, 16)
+		f.index.Reset(cap(f.all))
 	}
-	return f
+}
+
+// formOf returns the place of a shape's form in w.forms.all.
+func (w *folder) formOf(shape int) int32 {
+	f, hash := &w.forms, &w.skimmer.Gists[shape].Form
+	if number := f.index.Find(uint32(hash[0]), func(i int32) bool { return f.all[i].hash == *hash && f.all[i].level == w.level }).Number; number != 0 {
+		return number - 1
+	}
+	whole := w.skimmer.Shape(shape)
+	f.index.Add(uint32(hash[0]))
+	f.all = append(f.all, form{
+		hash: *hash, level: w.level, assumed: event.IsAssumed(whole.Labels), marks: rules.MarksOf(whole, w.level), ofReap: rules.StopMarks(event.Reap, whole),
+	})
+	return int32(len(f.all) - 1)
 }
 
 // resolve fills a slot for each of a batch's shapes. None of its events is later than highest.
@@ -65,11 +84,14 @@ func (w *folder) resolve(p *producer, c *event.Columns, highest event.Time) {
 	gists, hasSets := w.skimmer.Gists, false
 	w.shapes = slices.Grow(w.shapes[:0], len(gists))[:len(gists)]
 	w.strides = slices.Grow(w.strides[:0], len(gists))[:len(gists)]
+	w.forms.trim()
 	var sizes [3]event.Value
 	tracked := event.Shape{Tracked: true}
 	for i := range gists {
-		g, slot, form := &gists[i], &w.shapes[i], w.formOf(i)
+		g, slot := &gists[i], &w.shapes[i]
 		*slot = shapeSlot{} // a fuller literal would be made elsewhere, and copied
+		slot.form = w.formOf(i)
+		form := &w.forms.all[slot.form]
 		slot.terms.Set(g.Sizes(&sizes))
 		slot.assumed, slot.marks, slot.ofReap = form.assumed, form.marks, form.ofReap
 		slot.down, slot.meters = g.Down, uint16(g.Meters)
@@ -94,7 +116,7 @@ func (w *folder) resolveSets(c *event.Columns, highest event.Time) {
 		if terms.Given&rules.SetBits != 0 || c.Types[i] != event.Renew && !c.Types[i].IsTake() {
 			continue
 		}
-		form := w.formOf(int(ref))
+		form := &w.forms.all[w.shapes[ref].form]
 		if form.until != end-1 {
 			form.sets, form.until = rules.Terms{}, end-1
 			w.text = form.sets.SetSets(w.skimmer.Shape(int(ref)), &w.config.Sets, form.until, w.text)

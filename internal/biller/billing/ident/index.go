@@ -30,6 +30,9 @@ func (x *Index) Reset(n int) {
 	}
 }
 
+// Bytes is the memory of the index.
+func (x *Index) Bytes() int { return 8 * cap(x.slots) }
+
 // Warm fetches the slot at which Find will begin.
 func (x *Index) Warm(tag uint32) { runtime.KeepAlive(x.slots[tag&uint32(len(x.slots)-1)].tag + 1) }
 

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/larchpoint/plimsoll/event"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/sets"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/wide"
@@ -115,7 +116,7 @@ func (t *table) add(addends []addend) {
 func (t *table) addToCell(k *key, sums *Time) {
 	slot := t.slot(k)
 	if *slot == 0 {
-		t.cells = append(t.cells, cell{key: *k})
+		t.cells = append(memory.RoomForOne(t.cells), cell{key: *k})
 		t.tags.Add(k.tenant)
 		*slot = int32(len(t.cells))
 	}

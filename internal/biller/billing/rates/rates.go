@@ -5,31 +5,44 @@ package rates
 import (
 	"cmp"
 	"iter"
-	"slices"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/larchpoint/plimsoll/internal/biller/billing/ident"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/lines"
+	"github.com/larchpoint/plimsoll/internal/biller/billing/memory"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/rules"
 	"github.com/larchpoint/plimsoll/internal/biller/billing/tags"
-)
-
-const (
-	// mostPerTenant keeps an insertion into a tenant's sorted rates short.
-	mostPerTenant = 1024
-	// largestSize keeps the sum of any number of sandboxes that fit in memory within 64 bits.
-	largestSize = 1<<31 - 1
+	"github.com/larchpoint/plimsoll/internal/biller/warm"
 )
 
 // Rate is the sum of a tenant's sandboxes that have the same further sizes and dimensions.
 type Rate struct {
+	Tenant    uint32
 	Sets      rules.Sets
-	Sandboxes int64
+	Sandboxes int32
 	Size      [rules.Dimensions]int64
 }
 
-// Table has every tenant's rates. Add and Remove may overlap with each other. The zero value is empty.
+// Fits reports whether a sandbox can count in a Rate. The sum of any number of those that fit in memory stays within 64 bits.
+func Fits(terms *rules.Terms) bool {
+	return uint64(terms.Size[rules.VCPU]|terms.Size[rules.Memory]) < 1<<31
+}
+
+// Of returns the rate of one sandbox, times 1 or -1.
+func Of(tenant uint32, terms *rules.Terms, sign int32) Rate {
+	size := [...]int64{rules.VCPU: int64(sign) * terms.Size[rules.VCPU], rules.Memory: int64(sign) * terms.Size[rules.Memory]}
+	return Rate{tenant, terms.Sets, sign, size}
+}
+
+func (r *Rate) tag() uint32 {
+	const odd = 0x9e3779b97f4a7c15
+	return uint32(((uint64(r.Sets[0])<<32|uint64(r.Sets[1]))*odd + uint64(r.Tenant)) * odd >> 32)
+}
+
+// Table has every tenant's rates. The zero value is empty.
 type Table struct {
 	stripes [lines.Stripes]stripe
 	bytes   atomic.Int64
@@ -37,88 +50,63 @@ type Table struct {
 
 // stripe has the tenants whose numbers leave one remainder.
 type stripe struct {
-	mu      sync.Mutex
-	tenants [][]Rate    // by the quotient, each in the order of its sets
-	tags    tags.Column // in step with tenants
+	mu    sync.Mutex
+	rates []Rate // some may have no sandbox
+	tags  tags.Column
+	index ident.Index
 }
 
-const rateBytes, tenantBytes = int(unsafe.Sizeof(Rate{})), int(unsafe.Sizeof([]Rate{})) + tags.Bytes
+func (s *stripe) bytes() int64 {
+	return int64(cap(s.rates)*int(unsafe.Sizeof(Rate{})) + cap(s.tags) + s.index.Bytes())
+}
 
 // Bytes is about the memory that the Table takes. It may overlap with any method.
 func (t *Table) Bytes() int64 { return t.bytes.Load() }
 
-// Add counts a sandbox. It reports false, and does nothing, if the sizes are unusual or the tenant has too many rates.
-func (t *Table) Add(tenant uint32, terms *rules.Terms) bool {
-	if uint64(terms.Size[rules.VCPU]|terms.Size[rules.Memory]) > largestSize {
-		return false
-	}
-	s := &t.stripes[tenant%lines.Stripes]
+// Add adds changes to the rates of one stripe's tenants. Calls may overlap.
+func (t *Table) Add(changes ...Rate) {
+	s := &t.stripes[changes[0].Tenant%lines.Stripes]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for next := len(s.tenants); next <= int(tenant/lines.Stripes); next++ {
-		s.tenants = append(s.tenants, nil)
-		s.tags.Add(uint32(next)*lines.Stripes + tenant%lines.Stripes)
-		t.bytes.Add(int64(tenantBytes))
+	before := s.bytes()
+	if s.rates == nil {
+		s.index.Reset(0)
 	}
-	own := &s.tenants[tenant/lines.Stripes]
-	at, found := find(*own, terms.Sets)
-	if !found {
-		if len(*own) == mostPerTenant {
-			return false
+	for i := range changes {
+		s.index.Warm(changes[i].tag())
+	}
+	for i := range changes {
+		if number := s.index.Guess(changes[i].tag()); number != 0 {
+			runtime.KeepAlive(s.rates[number-1].Sandboxes + 1)
 		}
-		t.replace(own, slices.Insert(*own, at, Rate{Sets: terms.Sets}))
 	}
-	(*own)[at].add(terms, 1)
-	return true
+	for i := range changes {
+		s.add(&changes[i])
+	}
+	t.bytes.Add(s.bytes() - before)
 }
 
-// Remove undoes an Add that reported true.
-func (t *Table) Remove(tenant uint32, terms *rules.Terms) {
-	s := &t.stripes[tenant%lines.Stripes]
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	own := &s.tenants[tenant/lines.Stripes]
-	at, found := find(*own, terms.Sets)
-	if !found {
-		panic("rates: removing a sandbox that was never added")
+func (s *stripe) add(change *Rate) {
+	number := s.index.Find(change.tag(), func(i int32) bool { return s.rates[i].Tenant == change.Tenant && s.rates[i].Sets == change.Sets }).Number
+	if number == 0 {
+		s.rates = append(memory.RoomForOne(s.rates), *change)
+		s.tags.Add(change.Tenant)
+		s.index.Add(change.tag())
+		return
 	}
-	(*own)[at].add(terms, -1)
-	switch {
-	case (*own)[at].Sandboxes > 0:
-	case len(*own) == 1:
-		t.replace(own, nil)
-	default:
-		*own = slices.Delete(*own, at, at+1)
+	r := &s.rates[number-1]
+	r.Sandboxes += change.Sandboxes
+	for d, size := range change.Size {
+		r.Size[d] += size
 	}
 }
 
-func find(own []Rate, sets rules.Sets) (at int, found bool) {
-	order := func(s rules.Sets) uint64 { return uint64(s[rules.DimensionSet])<<32 | uint64(s[rules.MoreSizes]) }
-	return slices.BinarySearchFunc(own, order(sets), func(r Rate, wanted uint64) int { return cmp.Compare(order(r.Sets), wanted) })
-}
-
-func (r *Rate) add(terms *rules.Terms, sign int64) {
-	r.Sandboxes += sign
-	for d, size := range terms.Size {
-		r.Size[d] += sign * size
-	}
-}
-
-// replace gives a tenant other rates, and counts their memory.
-func (t *Table) replace(own *[]Rate, with []Rate) {
-	if grown := cap(with) - cap(*own); grown != 0 {
-		t.bytes.Add(int64(grown * rateBytes))
-	}
-	*own = with
-}
-
-// InStripe yields each tenant of a stripe that has any rate, with its rates. If wanted is not nil, it yields only those tenants.
-func (t *Table) InStripe(number int, wanted *tags.Wanted) iter.Seq2[uint32, []Rate] {
-	return func(yield func(uint32, []Rate) bool) {
+// InStripe yields the rates of a stripe. If wanted is not nil, it yields only those of some tenants.
+func (t *Table) InStripe(number int, wanted *tags.Wanted) iter.Seq[*Rate] {
+	return func(yield func(*Rate) bool) {
 		s, wanted := &t.stripes[number], cmp.Or(wanted, everyone)
 		for i := range wanted.In(s.tags) {
-			tenant := uint32(i*lines.Stripes + number)
-			if len(s.tenants[i]) > 0 && wanted.Has(tenant) && !yield(tenant, s.tenants[i]) {
+			if r := &s.rates[i]; r.Sandboxes != 0 && wanted.Has(r.Tenant) && !yield(r) {
 				return
 			}
 		}
@@ -127,8 +115,50 @@ func (t *Table) InStripe(number int, wanted *tags.Wanted) iter.Seq2[uint32, []Ra
 
 var everyone = tags.Share(0, 1)
 
+// Tidy drops a stripe's rates that have no sandbox, if they are many.
+func (t *Table) Tidy(number int) {
+	s, used := &t.stripes[number], 0
+	for i := range s.rates {
+		used += min(int(s.rates[i].Sandboxes), 1)
+	}
+	if used >= len(s.rates)-len(s.rates)/8 {
+		return
+	}
+	old, before := s.rates, s.bytes()
+	s.rates, s.tags = make([]Rate, 0, used+used/8), s.tags[:0]
+	s.index.Reset(used)
+	for i := range old {
+		if old[i].Sandboxes != 0 {
+			s.add(&old[i])
+		}
+	}
+	t.bytes.Add(s.bytes() - before)
+}
+
 // Clear drops every rate.
 func (t *Table) Clear() {
 	clear(t.stripes[:])
 	t.bytes.Store(0)
+}
+
+// Clerk gathers one worker's changes, until their stripe has enough to be worth the lock.
+type Clerk [lines.Stripes][]Rate
+
+// Add adds a change to a Table, by the next Flush.
+func (c *Clerk) Add(to *Table, change Rate) {
+	waiting := &c[change.Tenant%lines.Stripes]
+	if *waiting = append(*waiting, change); len(*waiting) == warm.Together {
+		to.Add(*waiting...)
+		*waiting = (*waiting)[:0]
+	}
+}
+
+// Flush adds all that the Clerk has gathered.
+func (c *Clerk) Flush(to *Table) {
+	for i, waiting := range c {
+		if len(waiting) > 0 {
+			to.Add(waiting...)
+			c[i] = waiting[:0]
+		}
+	}
 }

@@ -86,14 +86,17 @@ func (t *Trail) Add(seq event.Seq, places []event.Time, events []Event) {
 		}
 		t.floor, t.first, t.next = seq, seq, seq
 	}
-	for i, e := range events {
-		if e.Marks == 0 {
-			t.open = binary.AppendUvarint(t.open, 2*uint64(e.Link))
-		} else {
-			t.open = append(binary.AppendUvarint(t.open, 2*uint64(e.Link)+1), byte(e.Marks))
+	for i := 0; i < len(events); {
+		open, place := t.open, t.place
+		for ; i < len(events) && len(open) < chunkBytes-mostOverhead; i++ {
+			if e := events[i]; e.Marks == 0 {
+				open = binary.AppendUvarint(open, 2*uint64(e.Link))
+			} else {
+				open = append(binary.AppendUvarint(open, 2*uint64(e.Link)+1), byte(e.Marks))
+			}
+			open, place = binary.AppendVarint(open, int64(places[i]-place)), places[i]
 		}
-		t.open, t.place = binary.AppendVarint(t.open, int64(places[i]-t.place)), places[i]
-		if t.next++; len(t.open) >= chunkBytes-mostOverhead {
+		if t.open, t.place, t.next = open, place, seq+event.Seq(i); len(open) >= chunkBytes-mostOverhead {
 			t.endChunk()
 		}
 	}

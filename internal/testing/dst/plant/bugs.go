@@ -26,7 +26,7 @@ var bugs = []bug{
 	{"lines: a late change of dimensions adjusts nothing", "biller/billing/sandbox.go", " && before[0].Sets == after[0].Sets", ""},
 	{"lines: a checkpoint leaves out the ledger", "biller/billing/save.go", "b.totals.ledger.IsEmpty()", "true"},
 	{"lines: a checkpoint keeps prepaid time", "biller/billing/save.go", "b.AsOf, b.AsOf)", "b.AsOf, max(b.AsOf, b.totals.paidThrough))"},
-	{"lines: a stopped sandbox keeps its rate", "biller/billing/prepay.go", "w.book.rates.Remove(sb.Tenant, &sb.Terms)", ""},
+	{"lines: a stopped sandbox keeps its rate", "biller/billing/prepay.go", "w.rateClerk.Add(&w.book.rates, rates.Of(sb.Tenant, &sb.Terms, -1))", ""},
 	{"lines: stowed sandboxes keep their rates", "biller/billing/state/stow.go", "st.HasStowed.Store(true)", ""},
 	{"lines: a prepaid lease never runs out", "biller/billing/advance.go", "!p.Prepaid() || p.Settled() <= w.End", "!p.Prepaid()"},
 	{"lines: a packed sandbox takes renews on other terms", "biller/billing/renew.go", "!bytes.Equal(source, p.ReadRenews(tail))", "bytes.Equal(nil, p.ReadRenews(tail))"},
