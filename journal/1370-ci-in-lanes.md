@@ -10,6 +10,7 @@
 | `testkit.Binary` and `testkit.Release` build once, into the user's cache | Not timed alone. 0.3.0 and 0.4.0 are no longer built. |
 | The tracker's seeds run in parallel | Not timed alone. Other seeded tests were left serial, since their lane is full anyway. |
 | The longest tests of a package have jobs of their own | Not timed alone. |
+| `GOGC=400` in the shared lane | With `-short` on one core, `shipper`, `biller/core`, `host` and `consensus` each took 18 to 22% less time. One run each. |
 
 **Options that were left.**
 
