@@ -3,11 +3,11 @@ package cli
 import (
 	"bytes"
 	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -153,13 +153,14 @@ func TestAnyFlagCanBeAVariableAndAnEmptyOneIsUnset(t *testing.T) {
 
 func TestAWaitForADeadReplicaIsExplained(t *testing.T) {
 	testkit.Slow(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-	defer cancel()
-	var out bytes.Buffer
+	ctx, stop := context.WithCancel(testkit.Context(t))
+	defer stop()
+	var text bytes.Buffer
+	out := io.MultiWriter(&text, stopAtLine{"Waiting", stop})
 	dead := testkit.FreeAddr(testkit.OwnIP())
-	Main(ctx, []string{"cell", "add", "--store", dead, "--replica", dead}, nil, &out, &out)
-	if !strings.HasPrefix(out.String(), "Waiting up to 15s for "+dead) {
-		t.Error(&out)
+	Main(ctx, []string{"cell", "add", "--store", dead, "--replica", dead}, nil, out, out)
+	if !strings.HasPrefix(text.String(), "Waiting up to 15s for "+dead) {
+		t.Error(&text)
 	}
 }
 

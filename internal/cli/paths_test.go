@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/larchpoint/plimsoll/internal/testing/testkit"
 )
@@ -54,7 +53,7 @@ func (s stopAtLine) Write(line []byte) (int, error) {
 
 func TestANewDatabaseIsLoggedWithItsFullPath(t *testing.T) {
 	t.Chdir(t.TempDir())
-	ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
+	ctx, stop := context.WithCancel(testkit.Context(t))
 	defer stop()
 	log := stopAtLine{"database=" + testkit.Must(filepath.Abs("b.db")), stop}
 	Main(ctx, []string{"tally", "--store", "test=127.0.0.1:1", "--db", "b.db"}, nil, log, log)

@@ -54,9 +54,10 @@ func TestAStoppedBillerThatPinsRetentionIsNamedBeforeAndWhenTheStoreFills(t *tes
 	l := startLab(t, labOptions{replicas: 1, name: "test", storeFlags: []string{"--max-bytes", "8MiB", "--retain", "1s"}})
 	m := l.machine("h").boot(l.store, "--max-bytes", "32MiB")
 	biller, name := l.startBiller()
-	if r := l.readers()[0]; r.BehindSeconds > 0 || r.PinsRetention {
-		t.Errorf("a running biller is %+v", r)
-	}
+	testkit.Eventually(t, "a running biller to be neither behind nor pinning", func() bool { // it may have started late
+		r := l.readers()
+		return len(r) > 0 && r[0].BehindSeconds == 0 && !r[0].PinsRetention
+	})
 	testkit.Check(t, biller.end(syscall.SIGTERM))
 	l.awaitMetric(l.addrs[0], `plimsoll_store_reader_pins_retention{reader="`+name+`"}`, 1)
 	l.awaitMetric(l.addrs[0], `plimsoll_store_reader_behind_seconds{reader="`+name+`"}`, 1)

@@ -112,11 +112,15 @@ func TestAStrayAddressNeverAnswersForACell(t *testing.T) {
 	for _, r := range east.replicas {
 		r.kill()
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if err := client.Register(ctx, "tally", cell.Cursor{}); err == nil || !strings.Contains(err.Error(), "belongs to another cell") {
-		t.Errorf("registering: %v", err)
-	}
+	testkit.Eventually(t, "the stray to be heard", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := client.Register(ctx, "tally", cell.Cursor{})
+		if err == nil {
+			t.Fatal("it has registered")
+		}
+		return strings.Contains(err.Error(), "belongs to another cell")
+	})
 	if readers := testkit.Must(west.client(west.addrs()...).Readers(t.Context())); len(readers) > 0 {
 		t.Errorf("west has the readers %v", readers)
 	}
