@@ -11,7 +11,7 @@ from blackbox.judge.events import FIRST, TAKES, content, place
 from blackbox.judge.landing import may_land
 from blackbox.judge.times import judge_saved, judge_unconfirmed
 from blackbox.limits import CRASH_CEILING, MAX_SKEW
-from blackbox.records import Record, clock, key, micros
+from blackbox.records import PROBE_TENANT, Record, clock, key, micros
 
 
 def is_ahead_of_a_slow_clock(story: Story, given: float, sent: float, landed: float) -> bool:
@@ -36,6 +36,17 @@ def is_end_of_a_boot(cell: Cell, host: str, t: float) -> bool:
     return any(max(kill for kill in kills if kill < boot) - CRASH_CEILING <= t <= boot for boot in boots)
 
 
+def is_down_dated_ahead(cell: Cell, e: Record) -> bool:
+    """Whether e's down is the time of an earlier event of its sandbox, which was sent before a reboot and dated after it."""
+    boots = [r["t"] for r in cell.ops(e["host"], "new_boot")]
+    own = (x for x in cell.stream if all(x.get(k) == e.get(k) for k in ("host", "epoch", "tenant", "sandbox")))
+    return any(
+        x["seq"] < e["seq"] and x["time"] == e["down"] and cell.sent.get(key(x), boot) < boot < x["t"] / 1e6
+        for x in own
+        for boot in boots
+    )
+
+
 def judge_appends(cell: Cell) -> None:
     bad = cell.bad
     count = cell.count
@@ -47,7 +58,7 @@ def judge_appends(cell: Cell) -> None:
     cell.last_saved, cell.last_time, cell.copied = {}, 0, set()
     cell.owed.update(landed)
     with_uptime: set[str] = set()
-    undated_stops: set[str] = set()
+    undated_stops = {key(e) for e in cell.stream if e["tenant"] == PROBE_TENANT and e["type"] == "reap"}
     for name, records in cell.named("writer-"):
         host, requests, spans = name[7:], {}, collections.defaultdict(list)
         story = Story(cell, host)
@@ -172,7 +183,7 @@ def judge_appends(cell: Cell) -> None:
     for page in cell.pages:
         for e in (e for e in page["ev"] if "down" in e):
             count["time events with down"] += 1
-            if not is_end_of_a_boot(cell, e["host"], micros(e["down"]) / 1e6):
+            if not is_end_of_a_boot(cell, e["host"], micros(e["down"]) / 1e6) and not is_down_dated_ahead(cell, e):
                 bad["time: down is not when the host went down"].append(e)
             if e["type"] not in TAKES and not e.get("guessed"):
                 bad["time: a renew or stop with a down is not marked"].append(e)

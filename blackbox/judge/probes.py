@@ -34,6 +34,11 @@ def mapped_once(r: Record) -> bool:
     return saved_once(r) and (r["landed"][0]["type"], r["landed"][0]["values"]) == ("reap", {"n": 7})
 
 
+def ends_at_the_reboot(r: Record) -> bool:
+    stop = r["landed"][1]
+    return bool(r["alive"] - 1 <= place(stop) / 1e6 <= r["dead"] and stop.get("guessed"))
+
+
 def held_by_the_old_epoch(r: Record) -> bool:
     (old, new), holder = r["epochs"], r["held_by"][0]
     stands = micros(r["watermark"]) / 1e6 <= r["dead"]
@@ -129,7 +134,7 @@ RULES: dict[str, dict[str, tuple[str, Rule]]] = {
     },
     "leaving": {
         "appends with no store": ("H12", lambda r: [x["s"] for x in r["replies"]] == [200] * len(r["landed"])),
-        "a stop after a reboot": ("H15", lambda r: r["alive"] - 1 <= place(r["landed"][1]) / 1e6 <= r["dead"]),
+        "a stop after a reboot": ("H15", ends_at_the_reboot),
         "retiring a busy host": ("L2", exits(1, "--force")),
         "an append to a sealed journal": ("L2", refused(410, "sealed")),
         "sealing a live journal or its copy": ("L3", exits(1, "in use", "copy")),
