@@ -14,11 +14,12 @@ import tempfile
 import time
 
 from blackbox.build import build, build_released
+from blackbox.judge.verdict import NO_VERDICT
 from blackbox.lab.services import POSTGRES
 from blackbox.selftest.plants import PLANTS
 from blackbox.suite import COMMON_OPTIONS, SCENARIOS, Scenario
 
-CORES_EACH, PORTS_EACH = 3, 100
+CORES_EACH, PORTS_EACH = 6, 100
 
 
 def step(module: str, *args: object, output: pathlib.Path, nice: int = 0) -> bool:
@@ -56,6 +57,9 @@ def assess(name: str, seed: int, out: pathlib.Path, recorded: bool, jobs: int) -
     passed = step("judge", records, output=verdict, nice=10)
     said = verdict.read_text()
     facts = [f"seed {seed}", *re.findall(r"[\d,]+ events landed", said)]
+    if said.endswith(NO_VERDICT + "\n"):
+        print(f"{name:24} {NO_VERDICT}  seed {seed}, the checker's own proxy was short of a core: see {verdict}", flush=True)
+        return False
     if planted := sum(plant[0] == name for plant in PLANTS):
         passed &= step("selftest", records, name, f"--jobs={jobs}", output=selftest, nice=10)
         said += selftest.read_text()
@@ -125,7 +129,7 @@ def main() -> int:
             labs.shutdown(cancel_futures=True)
     failures = sum(not verdict.result() for verdict in verdicts)
     print(
-        f"{'FAILED' if failures else 'PASSED'}: {len(seeds) - failures} of {len(seeds)} scenarios passed, in {time.monotonic() - began:.0f} s"
+        f"{'NOT PASSED' if failures else 'PASSED'}: {len(seeds) - failures} of {len(seeds)} scenarios passed, in {time.monotonic() - began:.0f} s"
     )
     return int(failures > 0)
 

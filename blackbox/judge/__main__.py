@@ -1,4 +1,4 @@
-"""Judges the records under a folder, and exits 1 if a promise was broken."""
+"""Judges the records under a folder, and exits 1 if a promise was broken or there is no verdict."""
 
 import argparse
 import gc

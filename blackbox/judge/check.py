@@ -34,8 +34,10 @@ class Check:
             micros(w["window_start"]): micros(w["closed_at"]) / 1e6 for w in self.printed("biller-a", "window")
         }
         self.doubted: set[str] = set()  # the tenants on whom billers may differ
-        for t0, t1 in cells[0].starved:
-            self.notes["the checker's own proxy stood still"].append((clock(t0), round(t1 - t0, 1)))
+        # When the checker's own proxy stood still, or mostly waited for a core
+        self.starved = [(r["t0"], r["t1"]) for r in self.gathered("ops") if r["k"] in ("starved", "crowded")]
+        for t0, t1 in self.starved:
+            self.notes["the checker's own proxy was short of a core"].append((clock(t0), round(t1 - t0, 1)))
         # For each biller, the tenants whose totals must be exactly right
         self.exact: dict[str, set[str]] = collections.defaultdict(set)
 

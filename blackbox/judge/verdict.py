@@ -73,6 +73,19 @@ LINES = {
     "probes": "each probe has the outcome that the manual gives",
 }
 
+# The complaints that slow links can cause. A proxy that is short of a core slows every link, with no fault to excuse it.
+TIME_LIMITS = (
+    "P10 grants moved an event of a healthy host",
+    "P11 a healthy host was dropped",
+    "P11 a silent host held the watermark too long",
+    "joined: a host took too long",
+    "pace",
+    "spares: it took too long",
+    "standby",
+    "usage: no open sum was compared",
+)
+PASSED, FAILED, NO_VERDICT = "PASSED", "FAILED", "NO VERDICT"
+
 
 def load(folder: str) -> Run:
     """For each cell, {file's name: records}. Files of one name on several machines are joined."""
@@ -142,6 +155,17 @@ def failed(check: Check) -> set[str]:
     return {line_of(k) for k, found in check.bad.items() if found} - set(check.without)
 
 
+def outcome(check: Check) -> str:
+    """A run whose proxy was short of a core has no verdict if it broke only time limits, or if it did not finish."""
+    broken = [k for k, found in check.bad.items() if found and line_of(k) in failed(check)]
+    if not broken:
+        return PASSED
+    unfinished = "progress: something did not happen in time" in broken and "progress: a process panicked" not in broken
+    if check.starved and (unfinished or all(k.startswith(TIME_LIMITS) for k in broken)):
+        return NO_VERDICT
+    return FAILED
+
+
 def report(check: Check) -> None:
     def show(title: str, found: list[object]) -> None:
         print(f"  {title}: {len(found)}")
@@ -170,4 +194,4 @@ def report(check: Check) -> None:
         for k, found in check.bad.items():
             if line_of(k) == line and verdict == "FAILED":
                 show("VIOLATION: " + k, found)
-    print("FAILED" if failed(check) else "PASSED")
+    print(outcome(check))

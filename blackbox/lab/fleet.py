@@ -258,6 +258,8 @@ class Fleet:
             shutil.rmtree(self.crowd_dir)
         for t0, t1 in self.net.pauses:
             note(self.nodes["db"], "starved", t0=t0, t1=t1)
+        for t0, t1 in self.net.crowded:
+            note(self.nodes["db"], "crowded", t0=t0, t1=t1)
         self.on([name for name in self.nodes if "obs" in name] + list(self.nodes)[::-1], "down")
 
     def on(self, names: str | Sequence[str], verb: str, *args: object) -> None:

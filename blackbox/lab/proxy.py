@@ -49,11 +49,27 @@ class Network:
             None  # a list, to which is added the next link that sends a closing COMMIT. That is held back.
         )
         self.pauses: list[Span] = []  # when this thread got no core, which cuts every link
+        self.crowded: list[Span] = []  # when it spent most of its time waiting for a core, which slows every link
         self.poll = select.epoll()
         self.handlers: dict[int, Callable[[], object]] = {}
         self.waiting: set[Flow] = set()
         self.lock = threading.Lock()
-        threading.Thread(target=self.serve, daemon=True).start()
+        server = threading.Thread(target=self.serve, daemon=True)
+        server.start()
+        threading.Thread(target=self.watch_cores, args=[server.native_id], daemon=True).start()
+
+    def watch_cores(self, thread: int) -> None:
+        def sample() -> tuple[float, float]:
+            """The time, and how long the thread has waited for a core in all."""
+            with open(f"/proc/self/task/{thread}/schedstat") as f:
+                return time.time(), int(f.read().split()[1]) / 1e9
+
+        now, waited = sample()
+        while True:
+            time.sleep(5)
+            (before, waited_before), (now, waited) = (now, waited), sample()
+            if waited - waited_before > (now - before) / 2:
+                self.crowded.append((before, now))
 
     def serve(self) -> None:
         last = time.time()

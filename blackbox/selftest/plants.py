@@ -12,6 +12,7 @@ from blackbox.selftest.spoil import (
     bump,
     charged_to_cleanup,
     closed_late,
+    closes_early,
     copy_fences_its_original,
     drop,
     dropped_ahead,
@@ -106,12 +107,7 @@ PLANTS: list[tuple[str, str, str, Spoil]] = [
         lambda f: f[0]["bills-biller-a"].append({"k": "row", "r": row(f)}),
     ),
     (CALM, "a window leaves a cell out", "P7 a closed window differs from the events", one_cell_only),
-    (
-        CALM,
-        "a window closes early",
-        "P7 closed before every cell had sealed it",
-        lambda f: bump(of_kind(f[0]["billwatch-biller-a"], "closed"), "t", -5),
-    ),
+    (CALM, "a window closes early", "P7 closed before every cell had sealed it", closes_early),
     (CALM, "a crash loses a commit", "P7 a closed bill changed", lambda f: window(f).update(closed_at=rfc3339(0))),
     (CALM, "a window is skipped", "P7 a window was closed twice or skipped", lambda f: unbill(f, window(f))),
     (

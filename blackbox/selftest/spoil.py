@@ -27,6 +27,13 @@ def page(f: Run) -> Record:
     return middle(f[-1]["reader-0"], lambda r: len(r.get("ev", ())) > 3)
 
 
+def closes_early(f: Run) -> None:
+    """A window is seen closed just before the last query that finds it unsealed."""
+    closed = of_kind(f[0]["billwatch-biller-a"], "closed")
+    end = micros(closed["w"]["window_end"])
+    closed["t"] = max(q["t0"] for q in f[0]["poller"] if q["k"] == "wm" and q["w"] < end) - 0.001
+
+
 def late(f: Run) -> None:
     p, records = page(f), f[-1]["reader-0"]
     before = [r for r in records[: records.index(p)] if r["k"] == "page"][-1]
