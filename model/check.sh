@@ -75,6 +75,20 @@ grantRules=(
   "SETTLED SAME -DEVENTS=1"
 )
 
+# And for cutoff.pml.
+cutoffSizes=("-DEVENTS=2 -DLAST=3")
+cutoffRules=(
+  "DUE_AT_CUTOFF CUT"
+  "DUE_FROM_LOG SAME"
+  "KEEP_CUTOFF CUT"
+  "REST ONCE"
+  "TIME_COVERS_CLOSED ONCE"
+  "NAME_RESENT ALL"
+  "NAME_UNCONFIRMED ALL"
+  "SKIP_RECORDED ONCE"
+  "BY_NAME ONCE"
+)
+
 for tool in spin "${CC:=cc}"; do
   command -v "$tool" >/dev/null || { echo "$tool is missing; on Debian: apt-get install spin gcc" >&2; exit 1; }
 done
@@ -117,7 +131,7 @@ breaks() {
 case "${1:-all} $#" in
 "size 4") holds "${@:2}" ;;
 "trace 2")
-  for rule in "${rules[@]}" "${runRules[@]}" "${cloneRules[@]}" "${dropRules[@]}" "${grantRules[@]}"; do
+  for rule in "${rules[@]}" "${runRules[@]}" "${cloneRules[@]}" "${dropRules[@]}" "${grantRules[@]}" "${cutoffRules[@]}"; do
     read -r name promise size <<<"$rule"
     [ "$name" = "$2" ] || continue
     order=-DBFS
@@ -125,11 +139,12 @@ case "${1:-all} $#" in
     [[ " ${grantRules[*]} " != *" $rule "* ]] || model=grants.pml
     [[ " ${cloneRules[*]} " != *" $rule "* ]] || model=clones.pml
     [[ " ${dropRules[*]} " != *" $rule "* ]] || model=drops.pml
+    [[ " ${cutoffRules[*]} " != *" $rule "* ]] || model=cutoff.pml
     breaks $rule
     spin -DNO_"$name" -DONLY="$promise" $size -t -T "$model" | sed '/assertion violated/q'
     exit
   done
-  echo "unknown rule $2; use one of: ${rules[*]%% *} ${runRules[*]%% *} ${cloneRules[*]%% *} ${dropRules[*]%% *} ${grantRules[*]%% *}" >&2 && exit 2
+  echo "unknown rule $2; use one of: ${rules[*]%% *} ${runRules[*]%% *} ${cloneRules[*]%% *} ${dropRules[*]%% *} ${grantRules[*]%% *} ${cutoffRules[*]%% *}" >&2 && exit 2
   ;;
 "all 0")
   start() {
@@ -150,6 +165,9 @@ case "${1:-all} $#" in
   model=grants.pml
   for size in "${grantSizes[@]}"; do start exhaust "grants $size" $size; done
   for rule in "${grantRules[@]}"; do start breaks $rule; done
+  model=cutoff.pml
+  for size in "${cutoffSizes[@]}"; do start exhaust "cutoff $size" $size; done
+  for rule in "${cutoffRules[@]}"; do start breaks $rule; done
   wait
   [ ! -e "$work/failed" ]
   ;;
