@@ -53,6 +53,8 @@ type Bills struct {
 	Digests map[event.Time]event.Digest `json:"digests,omitzero"`
 	// Before is the end of the last window that was closed for any tenant. Only the last part has it.
 	Before event.Time `json:"before,omitzero"`
+	// IncompleteFrom, if set, is the last window's complete_through, which is before its end. Only the last part has it.
+	IncompleteFrom event.Time `json:"incomplete_from,omitzero"`
 	// Level stands in place of the rest. It is the highest level at which the biller has read the cell.
 	Level int `json:"level,omitzero"`
 	// Word stands in place of the rest, for a biller that keeps no record.

@@ -141,7 +141,7 @@ func partsOf(record billdb.Record) []cell.Bills {
 	if len(record.Digests) > 0 {
 		parts = append(parts, cell.Bills{Names: runs.Set{}.Encode(), Digests: record.Digests})
 	}
-	parts[len(parts)-1].Before = record.Closed.Through
+	parts[len(parts)-1].Before, parts[len(parts)-1].IncompleteFrom = record.Closed.Through, record.IncompleteFrom
 	return parts
 }
 

@@ -17,6 +17,7 @@ type findings struct {
 	watermark, published       event.Time
 	sealedBefore, billedBefore event.Time
 	billedFrom, lostBefore     event.Time
+	completeBefore             event.Time // of the billed windows, those that wait for no more events
 	landed, billed             runs.Ranges
 	words                      []*wire.Word
 	unconfirmed, forked        bool
@@ -30,7 +31,8 @@ func findingsOf(f *wire.Findings) findings {
 	return findings{
 		life: f.GetLife(), watermark: event.Time(f.GetWatermark()), published: event.Time(f.GetPublished()),
 		sealedBefore: event.Time(f.GetSealedBefore()), billedBefore: event.Time(f.GetBilledBefore()),
-		billedFrom: event.Time(f.GetBilledFrom()), lostBefore: event.Time(f.GetLostBefore()),
+		completeBefore: event.Time(cmp.Or(f.GetIncompleteFrom(), f.GetBilledBefore())),
+		billedFrom:     event.Time(f.GetBilledFrom()), lostBefore: event.Time(f.GetLostBefore()),
 		landed: runs.RangesOf(f.GetLanded()), billed: runs.RangesOf(f.GetBilled()),
 		words: f.GetWords(), unconfirmed: f.GetUnconfirmed(), forked: f.GetForked(), copied: f.GetCopied(),
 		held: f.GetHeld(), partlyBilled: f.GetPartlyBilled(), earlier: f.GetEarlier(), hasConfirmed: f.GetHasConfirmed(),

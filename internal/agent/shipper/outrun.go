@@ -34,7 +34,7 @@ func (s *Shipper) noteOutrun() error {
 	if promised := s.own.Promised(); passed.Life != f.life && begunBefore && promised < f.published {
 		passed = journal.Passed{Life: f.life, Promised: promised, ByGrants: s.own.GrantTable().AllFrom() > promised}
 	}
-	proven := f.copied || !passed.ByGrants && passed.Promised < f.billedBefore
+	proven := f.copied || !passed.ByGrants && passed.Promised < f.completeBefore
 	return s.own.NoteOutrun(passed, outrun || s.wasPassed(passed) && proven)
 }
 

@@ -21,6 +21,9 @@ import (
 //	in a closed window  stays there          is moved to an open one, by a new epoch
 //	later               never lands          see below
 //
+// A window that was closed at the cutoff, and is not complete, counts as closed only for the events that were billed. Its biller
+// takes the others where they are, and a reader that goes by the watermark may already have done so.
+//
 // An event of any other sealed window stays there if the journal saw it land. The rest are in doubt,
 // and wait for the recovery to be confirmed. Then they stay if the host has never forked or been
 // declared lost, and are otherwise moved. An epoch that confirms only landed events counts as forked, because the
@@ -151,7 +154,11 @@ func (t trial) readRecord(seq event.Seq) (r record, err error) {
 		r.billed = r.billed.With(billed)
 	}
 	t.j.NoteBilled(r.billed)
-	r.closed, err = t.j.ShippedBefore(seq, f.billedBefore, closedFor)
+	if r.closed, err = t.j.ShippedBefore(seq, f.billedBefore, closedFor); err != nil || f.completeBefore == f.billedBefore {
+		return r, err
+	}
+	complete, err := t.j.ShippedBefore(seq, f.completeBefore, func(string) event.Time { return f.completeBefore })
+	r.closed = r.closed.Within(complete.With(r.billed))
 	return r, err
 }
 

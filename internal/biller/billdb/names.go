@@ -187,6 +187,8 @@ type Record struct {
 	Runs    []cell.BilledRun
 	// Digests is those of the last windows that are closed for every tenant, by their starts.
 	Digests map[event.Time]event.Digest
+	// IncompleteFrom is the last window's CompleteThrough, if that is before its end.
+	IncompleteFrom event.Time
 	// Level is the highest that the cell had shown when a window was closed.
 	Level int
 }
@@ -237,6 +239,14 @@ func (db *DB) BilledNames(ctx context.Context, cellID uint64) (Record, error) {
 	}
 	if record.Digests, err = db.digests(ctx, slot, closed.Whole.Add(-recordedDigests*pin.Window())); err != nil {
 		return record, err
+	}
+	for last, err := range db.Windows(ctx, closed.Whole.Add(-pin.Window()), closed.Whole) {
+		if err != nil {
+			return record, err
+		}
+		if last.CompleteThrough < last.End {
+			record.IncompleteFrom = last.CompleteThrough
+		}
 	}
 	again, err := db.Closed(ctx)
 	if err == nil && (again.Whole != closed.Whole || !again.Tenants.Equal(closed.Tenants)) {

@@ -755,7 +755,6 @@ type Notice struct {
 	Naming        *Naming                `protobuf:"bytes,10,opt,name=naming,proto3" json:"naming,omitempty"`                       // enrolled; absent from before there were runs
 	IfIdle        bool                   `protobuf:"varint,11,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`        // fenced: the journal is to seal only once no sandbox is running and no hold is open
 	Adopted       bool                   `protobuf:"varint,12,opt,name=adopted,proto3" json:"adopted,omitempty"`                    // fenced: by the adopter of the journal that owns the epoch, so a copy is not to seal
-	Joined        int64                  `protobuf:"fixed64,13,opt,name=joined,proto3" json:"joined,omitempty"`                     // enrolled, from level 3: the cell clock
 	Departure     *Departure             `protobuf:"bytes,30,opt,name=departure,proto3" json:"departure,omitempty"`                 // retired, lost or dropped; absent from before release 0.3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -866,13 +865,6 @@ func (x *Notice) GetAdopted() bool {
 		return x.Adopted
 	}
 	return false
-}
-
-func (x *Notice) GetJoined() int64 {
-	if x != nil {
-		return x.Joined
-	}
-	return 0
 }
 
 func (x *Notice) GetDeparture() *Departure {
@@ -2114,13 +2106,15 @@ type Bills struct {
 	LandedBefore int64         `protobuf:"fixed64,4,opt,name=landed_before,json=landedBefore,proto3" json:"landed_before,omitempty"`
 	Held         []*HeldTenant `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
 	// If set, the parts with this number have names from a life before the last, which were billed except for some tenants.
-	Earlier       uint32          `protobuf:"varint,6,opt,name=earlier,proto3" json:"earlier,omitempty"`
-	Except        []string        `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
-	From          int64           `protobuf:"fixed64,9,opt,name=from,proto3" json:"from,omitempty"`      // the record may lack what was billed in the windows before this
-	Runs          []*BilledRun    `protobuf:"bytes,8,rep,name=runs,proto3" json:"runs,omitempty"`        // only those that the cell did not know
-	Windows       []*BilledWindow `protobuf:"bytes,10,rep,name=windows,proto3" json:"windows,omitempty"` // the last that were closed for every tenant
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Earlier uint32          `protobuf:"varint,6,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Except  []string        `protobuf:"bytes,7,rep,name=except,proto3" json:"except,omitempty"`
+	From    int64           `protobuf:"fixed64,9,opt,name=from,proto3" json:"from,omitempty"`      // the record may lack what was billed in the windows before this
+	Runs    []*BilledRun    `protobuf:"bytes,8,rep,name=runs,proto3" json:"runs,omitempty"`        // only those that the cell did not know
+	Windows []*BilledWindow `protobuf:"bytes,10,rep,name=windows,proto3" json:"windows,omitempty"` // the last that were closed for every tenant
+	// In the last part, if the windows from this time up to before were closed at the cutoff, and may lack events.
+	IncompleteFrom int64 `protobuf:"fixed64,11,opt,name=incomplete_from,json=incompleteFrom,proto3" json:"incomplete_from,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Bills) Reset() {
@@ -2221,6 +2215,13 @@ func (x *Bills) GetWindows() []*BilledWindow {
 		return x.Windows
 	}
 	return nil
+}
+
+func (x *Bills) GetIncompleteFrom() int64 {
+	if x != nil {
+		return x.IncompleteFrom
+	}
+	return 0
 }
 
 // BilledWindow says which version of a window was billed.
@@ -2705,7 +2706,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1b\n" +
 	"\tfirst_seq\x18\x03 \x01(\x04R\bfirstSeq\x12%\n" +
-	"\x05clues\x18\x04 \x01(\v2\x0f.plimsoll.CluesR\x05clues\"\x9d\x03\n" +
+	"\x05clues\x18\x04 \x01(\v2\x0f.plimsoll.CluesR\x05clues\"\x85\x03\n" +
 	"\x06Notice\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.plimsoll.NoticeKindR\x04kind\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
@@ -2719,8 +2720,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06naming\x18\n" +
 	" \x01(\v2\x10.plimsoll.NamingR\x06naming\x12\x17\n" +
 	"\aif_idle\x18\v \x01(\bR\x06ifIdle\x12\x18\n" +
-	"\aadopted\x18\f \x01(\bR\aadopted\x12\x16\n" +
-	"\x06joined\x18\r \x01(\x10R\x06joined\x121\n" +
+	"\aadopted\x18\f \x01(\bR\aadopted\x121\n" +
 	"\tdeparture\x18\x1e \x01(\v2\x13.plimsoll.DepartureR\tdepartureJ\x04\b\t\x10\n" +
 	"\"u\n" +
 	"\tDeparture\x12,\n" +
@@ -2817,7 +2817,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\"\n" +
 	"\x04runs\x18\x03 \x03(\v2\x0e.plimsoll.SpanR\x04runs\x12\x12\n" +
-	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\"\xde\x02\n" +
+	"\x04seqs\x18\x04 \x03(\x04R\x04seqs\"\x87\x03\n" +
 	"\x05Bills\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.plimsoll.RunRangesR\x05names\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x10R\x06before\x12\"\n" +
@@ -2829,7 +2829,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x04from\x18\t \x01(\x10R\x04from\x12'\n" +
 	"\x04runs\x18\b \x03(\v2\x13.plimsoll.BilledRunR\x04runs\x120\n" +
 	"\awindows\x18\n" +
-	" \x03(\v2\x16.plimsoll.BilledWindowR\awindows\"<\n" +
+	" \x03(\v2\x16.plimsoll.BilledWindowR\awindows\x12'\n" +
+	"\x0fincomplete_from\x18\v \x01(\x10R\x0eincompleteFrom\"<\n" +
 	"\fBilledWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x10R\x05start\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"]\n" +

@@ -1790,6 +1790,8 @@ type Findings struct {
 	// If the recovery was given the biller's record: the end of the windows that were billed, and their events.
 	BilledBefore int64    `protobuf:"fixed64,6,opt,name=billed_before,json=billedBefore,proto3" json:"billed_before,omitempty"`
 	Billed       []uint64 `protobuf:"varint,7,rep,packed,name=billed,proto3" json:"billed,omitempty"`
+	// If set, the biller closed the windows from here on at the cutoff, and still takes the events that those lack.
+	IncompleteFrom int64 `protobuf:"fixed64,82,opt,name=incomplete_from,json=incompleteFrom,proto3" json:"incomplete_from,omitempty"`
 	// The record may lack the windows before billed_from, and an earlier recovery may have lost the events before lost_before.
 	BilledFrom int64 `protobuf:"fixed64,30,opt,name=billed_from,json=billedFrom,proto3" json:"billed_from,omitempty"`
 	LostBefore int64 `protobuf:"fixed64,31,opt,name=lost_before,json=lostBefore,proto3" json:"lost_before,omitempty"`
@@ -1917,6 +1919,13 @@ func (x *Findings) GetBilled() []uint64 {
 		return x.Billed
 	}
 	return nil
+}
+
+func (x *Findings) GetIncompleteFrom() int64 {
+	if x != nil {
+		return x.IncompleteFrom
+	}
+	return 0
 }
 
 func (x *Findings) GetBilledFrom() int64 {
@@ -2693,7 +2702,7 @@ const file_ship_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x06R\x03sum\x12\x10\n" +
-	"\x03own\x18\x04 \x01(\x04R\x03own\"\x96\a\n" +
+	"\x03own\x18\x04 \x01(\x04R\x03own\"\xbf\a\n" +
 	"\bFindings\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x10R\twatermark\x12\x16\n" +
@@ -2706,7 +2715,8 @@ const file_ship_proto_rawDesc = "" +
 	" \x01(\x10R\tpublished\x12#\n" +
 	"\rsealed_before\x18\x05 \x01(\x10R\fsealedBefore\x12#\n" +
 	"\rbilled_before\x18\x06 \x01(\x10R\fbilledBefore\x12\x16\n" +
-	"\x06billed\x18\a \x03(\x04R\x06billed\x12\x1f\n" +
+	"\x06billed\x18\a \x03(\x04R\x06billed\x12'\n" +
+	"\x0fincomplete_from\x18R \x01(\x10R\x0eincompleteFrom\x12\x1f\n" +
 	"\vbilled_from\x18\x1e \x01(\x10R\n" +
 	"billedFrom\x12\x1f\n" +
 	"\vlost_before\x18\x1f \x01(\x10R\n" +

@@ -69,9 +69,6 @@ func (d *Draft) Producer(id event.Producer) (*ledger.Producer, error) {
 
 // Enrol adds the producer that an enrolment notice describes.
 func (d *Draft) Enrol(n *wire.Notice) (*ledger.Producer, error) {
-	if d.Head.Level() >= cell.CutoffLevel {
-		n.Joined = int64(d.CellClock)
-	}
 	if err := d.Head.Note(n); err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ func (a *admission) findings(c *claim) *wire.Findings {
 		HasConfirmed: a.hasConfirmed,
 	}
 	if bills.Before != event.Unset {
-		f.BilledBefore, f.Billed = int64(bills.Before), c.table.Find(bills.Names).Wire()
+		f.BilledBefore, f.IncompleteFrom, f.Billed = int64(bills.Before), int64(bills.IncompleteFrom), c.table.Find(bills.Names).Wire()
 		f.BilledFrom, f.LostBefore = int64(bills.From), int64(event.Time(head.Life().GetPublishedBefore()).Window(a.draft.Cell.Window))
 	}
 	// The list of held tenants may be long, and a journal that has landed all the billed windows has no use for it.

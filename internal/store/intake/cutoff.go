@@ -71,13 +71,13 @@ func (c *Core) lowestAwaited(now clock.Now) (to event.Time, passed bool) {
 	lowest := [...]event.Time{awaited: event.MaxTime, straggling: event.MaxTime, away: event.MaxTime}
 	late, lateBefore := 0, t.cellClock.Add(-passAfter)
 	for _, p := range t.head.Minimum() {
-		at, kind := p.HoldsCutoffAt(), awaited
-		if at <= lateBefore {
+		kind := awaited
+		if p.Bound <= lateBefore {
 			if kind = c.lapseOf(p, now); kind != away && t.connection(p.Producer, now) != nil {
 				late++
 			}
 		}
-		lowest[kind] = min(lowest[kind], at)
+		lowest[kind] = min(lowest[kind], p.Bound)
 	}
 	if to = lowest[awaited]; late > max(len(t.head.Minimum())/stragglersOneIn, 1) {
 		to = min(to, lowest[straggling])
@@ -99,7 +99,7 @@ func (c *Core) lapseOf(p *ledger.Producer, now clock.Now) lapse {
 	switch h := v.Explain(s.applied); {
 	case h.Reason == cell.Healthy:
 		return awaited
-	case t.head.Passes(p), h.Cause == cell.CauseBacklog && p.Bound < t.head.Cutoff(): // a new epoch may bring an old backlog
+	case t.head.Passes(p):
 		return away
 	case t.drops.watch.Excused(now.Boot):
 		return awaited

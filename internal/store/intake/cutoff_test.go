@@ -209,12 +209,13 @@ func TestAFewConnectedHostsWhoseBoundsDoNotArriveArePassed(t *testing.T) {
 	r.wantPassed(hosts[0], hosts[1])
 }
 
-// Each new host begins at the watermark, which the absent one holds.
 func TestHostsThatKeepJoiningNeitherStopTheCutoffNorArePassed(t *testing.T) {
 	r, hosts := newCutoffRig(t, 2)
 	away, hosts := hosts[0], hosts[1:]
 	for i := range 80 {
-		joining := r.enrol(fmt.Sprint("new", i))
+		hello := newHello(fmt.Sprint("new", i), "journal")
+		hello.Clock, hello.MaxSkewMs = int64(r.now.Wall), 5000
+		joining := r.connect(hello)
 		if lag := r.worstCutoffLag(100*time.Millisecond, hosts...); lag > passAfter+500*time.Millisecond {
 			t.Fatalf("the cutoff trails by %v", lag)
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -74,6 +75,7 @@ func (l *Ledger) cut(e *wire.Entry, window time.Duration) {
 	}
 	landed, _ := l.Unsealed(from, to, len(l.open))
 	e.Cuts = &wire.Cuts{Landed: landed, Late: c.lateWire(), Passed: l.passed(to), Losses: l.lossesIn(from, to)}
+	slices.SortFunc(e.Cuts.Passed, func(a, b *wire.Passed) int { return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Epoch, b.Epoch)) })
 	c.late = event.Tally{}
 }
 
@@ -87,40 +89,21 @@ func lateIn(e *wire.Entry, window time.Duration) (late event.Tally) {
 	return late
 }
 
-// HoldsCutoffAt is how far the cutoff can rise without passing p. While a host is away, each new producer begins with a bound
-// as low as the watermark. If the cutoff waited for those, a cell that hosts keep joining would never cut a window.
-func (p *Producer) HoldsCutoffAt() event.Time { return max(p.Bound, event.Time(p.Enrolled.Joined)) }
-
 // Passes reports whether the cutoff has gone on without p.
-func (l *Ledger) Passes(p *Producer) bool { return p.HoldsCutoffAt() < l.cutoff.at }
+func (l *Ledger) Passes(p *Producer) bool { return p.Bound < l.cutoff.at }
 
 // CountPassed counts the producers for which Passes is true.
-func (l *Ledger) CountPassed() (n int) {
-	if l.cutoff.at == event.Unset {
-		return 0
-	}
-	for _, p := range l.Minimum() {
-		if l.Passes(p) {
-			n++
-		}
-	}
-	return n
-}
+func (l *Ledger) CountPassed() int { return len(l.passed(l.cutoff.at)) }
 
-// passed lists the producers whose bounds are before a time. It leaves out those that have joined since, unless there is no other.
+// passed lists the producers whose bounds are before a time, in no order.
 func (l *Ledger) passed(end event.Time) (passed []*wire.Passed) {
-	var behind []*Producer
+	if end <= l.watermark {
+		return nil
+	}
 	for _, p := range l.Minimum() {
 		if p.Bound < end {
-			behind = append(behind, p)
+			passed = append(passed, &wire.Passed{Host: p.Host, Epoch: uint32(p.Epoch), Bound: int64(p.Bound), LandedSeq: uint64(p.Seq)})
 		}
-	}
-	if older := slices.DeleteFunc(slices.Clone(behind), func(p *Producer) bool { return p.HoldsCutoffAt() >= end }); len(older) > 0 {
-		behind = older
-	}
-	slices.SortFunc(behind, compareNames)
-	for _, p := range behind {
-		passed = append(passed, &wire.Passed{Host: p.Host, Epoch: uint32(p.Epoch), Bound: int64(p.Bound), LandedSeq: uint64(p.Seq)})
 	}
 	return passed
 }

@@ -120,6 +120,8 @@ type Bills struct {
 	From   event.Time // the record may lack the windows before this
 	Names  runs.Set   // in the windows that were closed for every tenant
 	Held   []*wire.HeldTenant
+	// IncompleteFrom, if set, says that the windows from there on were closed at the cutoff, and may lack events.
+	IncompleteFrom event.Time
 	// Partly is the events of later windows, by how far their tenant must be closed for them to be billed.
 	Partly map[event.Time]runs.Set
 	// Earlier is those of the lives before that one, where windows were closed for only some tenants.
@@ -256,5 +258,6 @@ func (l *Ledger) takeBills(b *wire.Bills) {
 	l.bills.Held = append(l.bills.Held, b.Held...)
 	l.bills.From = max(l.bills.From, event.Time(b.From))
 	l.bills.Before = max(l.bills.Before, event.Time(b.Before))
+	l.bills.IncompleteFrom = max(l.bills.IncompleteFrom, event.Time(b.IncompleteFrom))
 	l.billParts = append(slices.Clip(l.billParts), b)
 }

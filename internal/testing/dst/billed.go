@@ -13,6 +13,7 @@ import (
 	"github.com/larchpoint/plimsoll/internal/agent/journal"
 	"github.com/larchpoint/plimsoll/internal/format/runs"
 	"github.com/larchpoint/plimsoll/internal/format/wire"
+	"github.com/larchpoint/plimsoll/internal/store/recovery"
 )
 
 // bills is the biller's record, which the operator gives to a recovered cell.
@@ -34,17 +35,21 @@ func (w *world) planBills() {
 
 // billedBefore is the end of the windows that the biller had closed in the earlier life.
 func (h *history) billedBefore() event.Time {
-	return max(h.closedFor("").Add(-h.check.bills.lag).Window(window), event.Unset)
+	return h.billedFor("")
 }
 
 // billedFor is billedBefore for one tenant. With grants, the biller is `tally --by-tenant`.
 func (h *history) billedFor(tenant string) event.Time {
-	return max(h.closedFor(tenant).Add(-h.check.bills.lag).Window(window), event.Unset)
+	closed := h.closedFor(tenant)
+	if h.check.cutting != nil && h.earlier != nil {
+		closed = h.check.cutting.closed
+	}
+	return max(closed.Add(-h.check.bills.lag).Window(window), event.Unset)
 }
 
 // wasBilled reports whether an earlier life had the event in a window that the biller closed.
 func (h *history) wasBilled(f *fact) bool {
-	return h.earlier != nil && h.earlier.has(f) && h.earlier.landed[f].time < h.billedFor(f.event.Tenant)
+	return h.earlier != nil && h.earlier.has(f) && h.earlier.billedAt(f) < h.billedFor(f.event.Tenant)
 }
 
 func (h *history) billedNames() runs.Set {
@@ -75,8 +80,11 @@ func (h *history) record() []*wire.Bills {
 		}
 	}
 	byWindow, described := map[event.Time]runs.Set{}, map[runs.ID]*wire.BilledRun{}
-	for _, at := range h.earlier.landed {
-		end := at.time.Window(window).Add(window)
+	if complete := h.completeBefore(); complete < h.billedBefore() {
+		last.IncompleteFrom = int64(complete)
+	}
+	for f, at := range h.earlier.landed {
+		end := h.earlier.billedAt(f).Window(window).Add(window)
 		if end > event.Time(last.Before) {
 			continue
 		}
@@ -117,7 +125,13 @@ func (w *world) giveBills() string {
 	if parts[len(parts)-1].Before == 0 {
 		return ""
 	}
-	w.onLeader(func(r *replica) { w.giveParts(r, h, parts) })
+	w.onLeader(func(r *replica) {
+		if before := event.Time(parts[len(parts)-1].Before); w.cutting != nil && r.intake.Identity().Published < before {
+			r.intake.ExpectBills(recovery.Reach{Before: before}, func(error) {}, r.clock()) // which raises the recovery's watermark
+		} else {
+			w.giveParts(r, h, parts)
+		}
+	})
 	return "the bills cannot be given"
 }
 
@@ -181,7 +195,8 @@ func (h *history) checkBilledOnce(f *fact, at place) {
 	// leaves the cell as it would be after a recovery whose watermark was too high.
 	forked := slices.ContainsFunc(h.producers, func(p *producer) bool { return p.Host == at.Host && p.branch })
 	closed, sealed := at.time < h.billedFor(f.event.Tenant), at.time < h.closedFor(f.event.Tenant).Window(window)
-	traceless := (h.check.bills.withheld || !closed) && f.host.cloned && !forked
+	complete := closed && (h.check.cutting == nil || at.time < h.completeBefore()) // or the biller takes the event by its name
+	traceless := (h.check.bills.withheld || !complete) && f.host.cloned && !forked
 	switch {
 	case h.wasBilled(f) && !closed && h.mayBeListedRetry(f, at):
 		h.repeats = append(h.repeats, row{f, at})
@@ -190,7 +205,7 @@ func (h *history) checkBilledOnce(f *fact, at place) {
 		fail("P7", "%v was billed as %v seq %d for %s, and lands again as %v seq %d for %s, with bills closed up to %s",
 			f, was.Producer, was.seq, show(was.billed()), at.Producer, at.seq, show(at.billed()), show(h.billedFor(f.event.Tenant)))
 	case h.earlier == nil || traceless:
-	case closed && !h.wasBilled(f), sealed && !h.earlier.has(f):
+	case complete && !h.wasBilled(f), sealed && !h.earlier.has(f):
 		fail("P7", "%v lands as %v at %s, in a window that closed without it", f, at.Producer, show(at.time))
 	}
 }

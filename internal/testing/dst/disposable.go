@@ -51,12 +51,17 @@ func worldWithDisposableHosts(seed uint64, story io.Writer) *world {
 func RunWithHealthyDisposableHosts(seed uint64, story io.Writer) Result {
 	w := newWorld(seed, story)
 	w.disposing = &disposing{fenceAfter: 5 * time.Second, healthy: true}
+	return w.withHealthyHosts().play()
+}
+
+// withHealthyHosts plans a long storm that strikes no host.
+func (w *world) withHealthyHosts() *world {
 	w.plan.stormLength, w.plan.faultEvery = 30*time.Second, pick(w, 500*ms, 2*time.Second, 5*time.Second)
 	w.plan.faults = []fault{{"replica long pause", onReplica(func(r *replica) { r.pausedUntil = r.now + r.upTo(10*time.Second) })}, {"long pause of all replicas", (*world).pauseReplicas}}
 	for _, name := range []string{"replica kill", "replica power loss", "replica stop", "replica isolation", "replica slow disk", "replica full disk", "bad network"} {
 		w.plan.faults = append(w.plan.faults, faultNamed(name))
 	}
-	return w.play()
+	return w
 }
 
 func (w *world) pauseReplicas() string {

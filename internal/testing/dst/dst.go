@@ -26,7 +26,7 @@ type Result struct {
 
 // Failure is a broken promise.
 type Failure struct {
-	Promise string // P1 to P11, "level", "progress", "stopped" or "panic"
+	Promise string // P1 to P11, "level", "cutoff", "progress", "stopped" or "panic"
 	Detail  string
 }
 
@@ -66,6 +66,9 @@ func (w *world) play() (result Result) {
 	if w.oneIn(12) {
 		w.cutHostsFromLeader()
 		w.calm()
+	}
+	if w.cutting != nil {
+		w.checkCutoffKeepsUp()
 	}
 	if w.billing != nil {
 		w.endStories() // whose sandboxes may keep their grants for an hour

@@ -66,6 +66,12 @@ func TestP11SparesHealthyHosts(t *testing.T) {
 	runSeeds(t, RunWithHealthyDisposableHosts, (*seeds+9)/10)
 }
 
+// TestCutoff does the same with hosts that stay away, and a biller that closes at the cutoff.
+func TestCutoff(t *testing.T) { runSeeds(t, RunWithCutoff, (*seeds+3)/4) }
+
+// TestCutoffSparesHealthyHosts does the same with faults only of the replicas and the network.
+func TestCutoffSparesHealthyHosts(t *testing.T) { runSeeds(t, RunWithHealthyHosts, (*seeds+19)/20) }
+
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, seeds uint64) {
 	seeds = testkit.Seeds(seeds)
 	defer debug.SetGCPercent(debug.SetGCPercent(800))

@@ -191,12 +191,18 @@ func (h *history) closedFor(tenant string) event.Time {
 	if g := h.check.granting; g != nil && h.earlier != nil {
 		return max(g.cellClosed, g.closed[tenant])
 	}
+	if c := h.check.cutting; c != nil && h.earlier != nil {
+		return c.sealed
+	}
 	return h.id.Published
 }
 
 // highestPublished is the --watermark of `cell recover`.
 func (w *world) highestPublished() event.Time {
 	highest := w.check.published
+	if w.cutting != nil {
+		return w.publishedAtCutoff()
+	}
 	if g := w.granting; g != nil {
 		g.cellClosed, g.closed = highest, map[string]event.Time{}
 		for tenant, at := range g.seen {

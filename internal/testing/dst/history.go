@@ -37,6 +37,7 @@ type history struct {
 	windows     map[event.Time]tally
 	columns     event.Columns
 	lastStamped map[*host]*fact
+	cuts        cutHistory
 }
 
 // committed is one entry.
@@ -45,6 +46,7 @@ type committed struct {
 	data      []byte
 	rows      []row
 	watermark event.Time // after it
+	cutoff    event.Time // likewise
 	level     int        // likewise
 }
 
@@ -79,12 +81,14 @@ type producer struct {
 	closed       bool // no journal speaks for it
 	loss, drop   *wire.Loss
 	lostAt       uint64 // the entry that has either
+	enrolledAt   uint64
 }
 
 func newHistory(c *checker, id consensus.Identity) *history {
 	return &history{
 		check: c, id: id, level: cell.FirstLevel, entries: make([]committed, 1), leaders: map[uint64]string{},
 		landed: map[*fact]place{}, windows: map[event.Time]tally{}, final: map[string]event.Time{}, lastStamped: map[*host]*fact{},
+		cuts: cutHistory{due: map[*fact]event.Time{}, tallies: map[event.Time]cell.Cut{}, made: map[event.Time]cell.Cut{}},
 	}
 }
 
@@ -127,6 +131,7 @@ func (h *history) applied(by string, index, term uint64, data []byte) {
 		h.takeLevel(index, e)
 		c.rows = h.rows(e)
 		checked := len(h.repeats)
+		h.checkDue(e, c.rows)
 		h.land(index, e, c.rows)
 		for _, n := range e.Namings {
 			p := h.member(n.Host, n.Epoch)
@@ -138,8 +143,9 @@ func (h *history) applied(by string, index, term uint64, data []byte) {
 			h.notice(index, n)
 		}
 		h.advance(index, e)
+		h.checkCuts(index, e, data)
 	}
-	c.watermark, c.level = h.watermark, h.level
+	c.watermark, c.cutoff, c.level = h.watermark, h.cuts.cutoff, h.level
 	h.entries = append(h.entries, c)
 }
 
@@ -294,7 +300,10 @@ func (h *history) notice(index uint64, n *wire.Notice) {
 				fail("P2", "%v branches, though its journal was never copied, damaged or declared lost", id)
 			}
 		}
-		h.producers = append(h.producers, &producer{Producer: id, bound: event.Time(n.Floor), branch: n.Branch != nil, runs: tableOf(n.Naming), closed: n.Naming.Closed})
+		h.producers = append(h.producers, &producer{
+			Producer: id, bound: event.Time(n.Floor), branch: n.Branch != nil, runs: tableOf(n.Naming), closed: n.Naming.Closed,
+			enrolledAt: index,
+		})
 		return
 	}
 	p := h.member(n.Host, n.Epoch)

@@ -197,6 +197,7 @@ func (rd *reader) read(s source, request *wire.ReadRequest) {
 		}
 		rd.at, rd.watermark, rd.check.published = to, watermark, max(rd.check.published, watermark)
 		rd.saw(to)
+		rd.sawCutoff(to)
 	case code == cell.CursorDiverged && rd.check.current.earlier != nil, code == cell.CursorExpired && !rd.registered && rd.plan.retain < forever:
 		rd.reached[string(code)]++
 		rd.at, rd.registered = cell.Cursor{}, false
@@ -236,6 +237,7 @@ func (s source) page(request *wire.ReadRequest) (from, to cell.Cursor, err error
 		fail("P3", "%s serves up to entry %d, and %d are committed", s.name, to.Index-1, h.last())
 	}
 	h.checkFrameLevel(frame)
+	h.checkFrameCuts(s, from, frame)
 	var got, want []row
 	for i := from.Index; i <= min(to.Index, h.last()); i++ {
 		rows := h.entries[i].rows

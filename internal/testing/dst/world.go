@@ -41,6 +41,7 @@ type world struct {
 	upgrading        *upgrading    // nil unless the cell begins at level 1
 	tracking         *tracking     // nil unless daemons save events of level 2
 	disposing        *disposing    // nil unless hosts confirm only landed events
+	cutting          *cutting      // nil unless the biller closes at the cutoff
 	stormy           bool
 	readerRegistered bool
 	lateCallers      bool

@@ -47,6 +47,8 @@ func (b bug) simulate(flags ...string) ([]byte, error) {
 	suite := "P1ToP8"
 	if strings.HasPrefix(b.name, "grants:") {
 		suite = "TestP10"
+	} else if strings.HasPrefix(b.name, "cutoff:") {
+		suite = "TestCutoff$|TestCutoffSparesHealthyHosts"
 	} else if strings.HasPrefix(b.name, "levels:") {
 		suite = "TestLevels"
 	} else if strings.HasPrefix(b.name, "drops:") {
