@@ -41,6 +41,7 @@ func (c *Core) noteAbsence(p *ledger.Producer, now clock.Now) {
 func (c *Core) heardFrom(s *Session, note func(clock.Now), now clock.Now) {
 	wasSilent := s.silent(now)
 	note(now)
+	c.term.cutter.hear(now)
 	if wasSilent {
 		c.noteAbsence(s.applied, now)
 	}

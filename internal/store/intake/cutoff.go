@@ -17,6 +17,8 @@ const (
 	passAfter = 2500 * time.Millisecond
 	// If more than one in stragglersOneIn of the hosts are connected and late, the cell is overloaded.
 	stragglersOneIn = 4
+	// A leader that has heard no host at all for deafAfter may be the one that is cut off.
+	deafAfter = 1500 * time.Millisecond
 	// Choosing looks at every producer. Unless a window waits to be cut, it is done only this often.
 	chooseEvery = 100 * time.Millisecond
 )
@@ -24,7 +26,21 @@ const (
 // cutter is what a leader keeps for the cutoff.
 type cutter struct {
 	chosenAt time.Duration
-	tether   flow.Tether
+	// heardAt is when the leader last heard any host, and deafUntil when it last did so after deafAfter.
+	heardAt, deafUntil time.Duration
+	tether             flow.Tether
+}
+
+func (c *cutter) hear(now clock.Now) {
+	if now.Boot-c.heardAt >= deafAfter {
+		c.deafUntil = now.Boot
+	}
+	c.heardAt = now.Boot
+}
+
+// deafSince reports whether the leader has at some point after a time heard no host for deafAfter.
+func (c *cutter) deafSince(at time.Duration, now clock.Now) bool {
+	return c.deafUntil > at || now.Boot-c.heardAt >= deafAfter
 }
 
 // lapse says why a producer's bound trails the clock, as far as that matters to the cutoff.
@@ -127,8 +143,11 @@ func (c *Core) isGone(p *ledger.Producer, now clock.Now) bool {
 			quietFrom = max(quietFrom, s.quietFrom())
 		}
 	}
-	if listening := max(t.began, t.woke); quietFrom <= listening {
-		return now.Boot >= listening+flow.ReconnectTime(len(t.head.Minimum()))
+	switch listening, toReconnect := max(t.began, t.woke), flow.ReconnectTime(len(t.head.Minimum())); {
+	case quietFrom <= listening:
+		return now.Boot >= listening+max(searchTime+passAfter, toReconnect)
+	case t.cutter.deafSince(quietFrom, now): // hosts may be on their way through a follower
+		return now.Boot >= quietFrom+toReconnect
 	}
 	return now.Boot >= quietFrom+passAfter
 }

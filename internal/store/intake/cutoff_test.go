@@ -144,7 +144,7 @@ func TestANewLeaderWaitsForTheHostsThatHadKeptUpAndForNoOther(t *testing.T) {
 	r.keepUp(5*time.Second, quick, slow)
 	r.failOver()
 	quick = r.connect(quick.again())
-	r.keepUp(3800*time.Millisecond, quick)
+	r.keepUp(4800*time.Millisecond, quick)
 	slow = r.connect(slow.again())
 	r.keepUp(time.Second, quick, slow)
 
@@ -156,7 +156,7 @@ func TestANewLeaderWaitsForTheHostsThatHadKeptUpAndForNoOther(t *testing.T) {
 	r.wantPassed(away)
 
 	r.failOver()
-	r.keepUp(5*time.Second, r.connect(quick.again()))
+	r.keepUp(6*time.Second, r.connect(quick.again()))
 	r.wantPassed(away, slow)
 }
 
@@ -180,6 +180,10 @@ func TestAnOverloadedCellPassesNoHostThatHadKeptUp(t *testing.T) {
 				hosts[0].sendBacklog(1<<20, bound, bound)
 			}
 		},
+		"no host is heard": func(r *rig, hosts []*host) {
+			r.run(3 * time.Second)
+			r.keepUp(900*time.Millisecond, hosts[0])
+		},
 		"the store is full": func(r *rig, hosts []*host) {
 			r.space = 0
 			hosts[0].send(r.now.Wall, r.now.Wall)
@@ -189,7 +193,7 @@ func TestAnOverloadedCellPassesNoHostThatHadKeptUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, hosts := newCutoffRig(t, 8)
 			overload(r, hosts)
-			if lag := r.now.Wall.Sub(r.follower.applied.Watermark()); lag < 5*time.Second {
+			if lag := r.now.Wall.Sub(r.follower.applied.Watermark()); lag < passAfter+time.Second {
 				t.Fatalf("the watermark trails by only %v", lag)
 			}
 			r.wantPassed()
