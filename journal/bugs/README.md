@@ -993,3 +993,5 @@ Each entry says how a bug showed, its cause, its fix and its tests. A bug is ope
 | [3643](bug-3643-an-empty-set-passed-for-a-resize.md) | biller | closed | an empty set passed for a resize | `TestP9WorkedExamples` |
 | [3644](bug-3644-a-restored-state-charged-twice-under-another-mapping.md) | delivery | closed | a restored state charged twice under another mapping | `TestBug3644AStateThatWentBackWithoutTheBillsChargesNothingTwice` |
 | [3645](bug-3645-a-lost-edit-that-the-probe-misses.md) | delivery | **open** | a lost edit that the probe misses charges twice | `TestBug3645ALostEditOfBothMeterAndCustomerChargesNothingTwice` |
+| [3646](bug-3646-a-further-size-of-0-passes-for-a-resize.md) | biller | **open** | a further size of 0 passes for a resize | `TestBug3646AFurtherSizeOfZeroIsNoResize` |
+| [3647](bug-3647-a-new-journal-loses-an-unconfirmed-meter.md) | operating | **open** | a new journal loses an unconfirmed meter of 0.5.0 | `TestBug3647ANewJournalTellsAnUnconfirmedMeterFromAnEqualOne` |

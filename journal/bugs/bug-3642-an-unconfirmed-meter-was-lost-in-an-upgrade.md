@@ -6,6 +6,6 @@
 
 **Fix.** It does, with the same allowance for floats. Bug 3403 had rejected that as a replacement for matching each id once, but the two work together.
 
-**Left.** A journal that has rebuilt or recalled its ids has no readings. It then cannot tell the second meter from a retry, and nor could 0.5.0.
+**Left.** [A journal that has rebuilt or recalled its ids](bug-3647-a-new-journal-loses-an-unconfirmed-meter.md) has no readings.
 
 **Test.** `TestBug3642AnUnconfirmedMeterOfTheLastReleaseIsNotTakenForAnEqualOne`.

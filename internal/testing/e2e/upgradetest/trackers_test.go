@@ -221,8 +221,17 @@ func TestBug3404ARestoredJournalThatIsCutOffDoublesNoMeterOfTheLastRelease(t *te
 	}
 }
 
-// Two workers record equal meters with no id in one microsecond. Release 0.5.0 confirms the first, so the history has only the second.
 func TestBug3642AnUnconfirmedMeterOfTheLastReleaseIsNotTakenForAnEqualOne(t *testing.T) {
+	testkit.Check(t, upgradeWithUnconfirmedMeters(t, false))
+}
+
+func TestBug3647ANewJournalTellsAnUnconfirmedMeterFromAnEqualOne(t *testing.T) {
+	testkit.KnownBug(t, 3647, upgradeWithUnconfirmedMeters(t, true))
+}
+
+// upgradeWithUnconfirmedMeters has workers record equal meters with no id in one microsecond. Release 0.5.0 confirms all but
+// the last, so the history has only that.
+func upgradeWithUnconfirmedMeters(t *testing.T, newJournal bool) (wrong error) {
 	r := Build(t)
 	l := Found(t, r, r.Old)
 	h := l.StartHost(r.Old, "h")
@@ -259,7 +268,12 @@ func TestBug3642AnUnconfirmedMeterOfTheLastReleaseIsNotTakenForAnEqualOne(t *tes
 
 	l.RestartReplica(0, r.New)
 	l.Upgrade()
-	h.Restart(r.New)
+	if newJournal {
+		h.Stop()
+		h = l.StartHost(r.New, "h")
+	} else {
+		h.Restart(r.New)
+	}
 	for _, token := range []string{"new", "newer"} {
 		put(token, object{"history": history, "running": []host.Name{}})
 	}
@@ -268,6 +282,7 @@ func TestBug3642AnUnconfirmedMeterOfTheLastReleaseIsNotTakenForAnEqualOne(t *tes
 	var got map[string]int64
 	testkit.Eventually(t, "all to land", func() bool { got = l.landedCalls(); return got["last"] >= 2 })
 	if !maps.Equal(got, want) {
-		t.Errorf("these calls landed: %v, and not %v", got, want)
+		return fmt.Errorf("these calls landed: %v, and not %v", got, want)
 	}
+	return nil
 }
