@@ -260,6 +260,7 @@ func (s *strike) replaceDisk(p *process, old diskCopy) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	err := os.RemoveAll(p.spec.Dir)
+	p.spec.Wiped = p.spec.Wiped || old.dir == ""
 	if err == nil && old.dir != "" {
 		err = os.Rename(old.dir, p.spec.Dir)
 	}

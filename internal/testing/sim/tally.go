@@ -34,6 +34,9 @@ func (p *process) tallyArgs() ([]string, error) {
 	if w.AtCutoff() {
 		args = append(args, "--close-at", w.CloseAt)
 	}
+	if p.spec.Wiped {
+		args = append(args, "--new-db")
+	}
 	if p.spec.Life > 0 {
 		return args, nil
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/larchpoint/plimsoll/event"
 	"github.com/larchpoint/plimsoll/internal/biller"
 	"github.com/larchpoint/plimsoll/internal/biller/billing"
+	"github.com/larchpoint/plimsoll/internal/biller/witness"
 	"github.com/larchpoint/plimsoll/internal/store"
 	"github.com/larchpoint/plimsoll/internal/sys/link"
 	"github.com/larchpoint/plimsoll/internal/sys/roster"
@@ -56,6 +57,7 @@ type Spec struct {
 	DB          string // and its database
 	Life        int    // how many times the process has been started before
 	Reboots     int    // how many times its machine has
+	Wiped       bool   // its disk has been replaced by an empty one
 	Order       Order
 }
 
@@ -233,6 +235,9 @@ func (a *actor) biller(ctx context.Context) error {
 		OnClosed:      func(start, end event.Time) { a.note(Note{Closed: &Closed{start, end, a.clocks.Timeline().True()}}) },
 		OnClosedEarly: func(p billing.Progress) { a.note(Note{Part: &Part{p, a.clocks.Timeline().True()}}) },
 		OnWatermark:   func(w event.Time) { a.note(Note{Watermark: &Watermark{w, a.clocks.Timeline().True()}}) },
+	}
+	if a.Wiped {
+		config.Intent = witness.Replace
 	}
 	for _, cell := range a.Workload.CellsOf(a.Biller) {
 		client, err := reader.Open(reader.Options{

@@ -102,3 +102,16 @@ func TestARowHasTheEventsThatWereDue(t *testing.T) {
 		t.Errorf("got %v", v.List())
 	}
 }
+
+func TestP11ABillAtTheCutoffListsADropOrPassesItsHost(t *testing.T) {
+	drop := cell.Drop{Producer: host, From: second(1), To: second(6)}
+	window, passed := Listing{Start: second(1), End: second(2)}, newAbsence().markers[1]
+	unnamed, complete := passed, passed
+	unnamed.Passed, complete.CompleteThrough = nil, second(2)
+	for i, m := range []Marker{passed, unnamed, complete} {
+		var v Violations
+		if CompareDropsAtCutoff(&v, window, m, []cell.Drop{drop}); len(v.List()) != min(i, 1) {
+			t.Errorf("%+v: %v", m, v.List())
+		}
+	}
+}

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"github.com/larchpoint/plimsoll/cell"
 	"github.com/larchpoint/plimsoll/event"
 )
@@ -27,4 +29,13 @@ func CompareDrops(v *Violations, where string, window Listing, noticed []cell.Dr
 	for d := range listed {
 		v.Addf("P11", "the %s of window %s lists a drop of %s that no notice gave", where, window.Start, d.Producer)
 	}
+}
+
+// CompareDropsAtCutoff is CompareDrops for a bill that closed at the cutoff. If the drop came later, the window must name
+// the host as passed instead, and must not be complete beyond the host's bound.
+func CompareDropsAtCutoff(v *Violations, window Listing, m Marker, noticed []cell.Drop) {
+	CompareDrops(v, "bill", window, slices.DeleteFunc(slices.Clone(noticed), func(d cell.Drop) bool {
+		passed := m.PassedOmitted > 0 || slices.ContainsFunc(m.Passed, func(p cell.Passed) bool { return p.Producer == d.Producer })
+		return passed && m.CompleteThrough <= d.From && !slices.Contains(window.Drops, d)
+	}))
 }

@@ -88,8 +88,12 @@ func verifyListings(v *check.Violations, w *workload.Workload, all *Record) {
 				noticed = append(noticed, landed.Drops...)
 			}
 		}
-		for _, listing := range b.Listings {
-			check.CompareDrops(v, "bill", listing, noticed)
+		for i, listing := range b.Listings {
+			if b.Dues == nil {
+				check.CompareDrops(v, "bill", listing, noticed)
+			} else {
+				check.CompareDropsAtCutoff(v, listing, b.Dues.Markers[i], noticed)
+			}
 		}
 	}
 }
